@@ -68,7 +68,8 @@ func create(dir string, o Options) (c *Cluster, err error) {
 		return nil, err
 	}
 	shape.PGBin = string(bin)
-	c = &Cluster{Dir: dir, state: state{Format: format, Password: rand.Text()}}
+	c = in(dir)
+	c.state = state{Format: format, Password: rand.Text()}
 	if _, err := os.Stat(c.ConfigPath()); err == nil {
 		return nil, fmt.Errorf("%s is not a dev cluster's file; choose another directory", c.ConfigPath())
 	}

@@ -4,6 +4,7 @@
 package dev
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -38,6 +39,8 @@ type Cluster struct {
 	Launch
 
 	state        state
+	user         string // the applications' superuser
+	configPath   string
 	releasePorts func()
 }
 
@@ -66,7 +69,7 @@ func Open(dir string) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &Cluster{Dir: dir}
+	c := in(dir)
 	text, err := os.ReadFile(c.path(stateFile))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil, fmt.Errorf("%w in %s; `cleave dev up --dir %[2]s` makes one", ErrNoCluster, dir)
@@ -86,10 +89,27 @@ func Open(dir string) (*Cluster, error) {
 	return c, nil
 }
 
+func in(dir string) *Cluster {
+	return &Cluster{Dir: dir, user: User, configPath: filepath.Join(dir, configFile)}
+}
+
+// Attach is for a cluster that runs elsewhere, so its processes cannot be started, stopped or awaited.
+// It creates the given superuser in every store, unless that role exists.
+func Attach(ctx context.Context, configPath, user, password string) (c *Cluster, err error) {
+	c = &Cluster{user: user, configPath: configPath, state: state{Password: password}}
+	if c.Config, err = config.Load(configPath); err != nil {
+		return nil, err
+	}
+	if c.state.Verifier, err = verifier(password); err != nil {
+		return nil, err
+	}
+	return c, c.createUser(ctx)
+}
+
 func (c *Cluster) path(parts ...string) string { return filepath.Join(c.Dir, filepath.Join(parts...)) }
 
 // ConfigPath is the cluster file.
-func (c *Cluster) ConfigPath() string { return c.path(configFile) }
+func (c *Cluster) ConfigPath() string { return c.configPath }
 
 // LogPath is the file that a process writes its log to, over all its runs.
 func (c *Cluster) LogPath(name string) string { return c.path("logs", name+".log") }
@@ -99,7 +119,7 @@ func (c *Cluster) DataDir(name string) string { return filepath.Join(c.state.Dat
 
 // DSN is the application user's connection URL for a router's or a node's address.
 func (c *Cluster) DSN(addr string) string {
-	u := url.URL{Scheme: "postgres", User: url.UserPassword(User, c.state.Password), Host: addr, Path: c.Config.Database, RawQuery: "sslmode=disable"}
+	u := url.URL{Scheme: "postgres", User: url.UserPassword(c.user, c.state.Password), Host: addr, Path: c.Config.Database, RawQuery: "sslmode=disable"}
 	return u.String()
 }
 
@@ -119,7 +139,7 @@ func (c *Cluster) Env() []string {
 		host, port, _ := net.SplitHostPort(c.Config.Routers[0].Addr)
 		env = append(env, "PGHOST="+host, "PGPORT="+port)
 	}
-	return append(env, "PGUSER="+User, "PGPASSWORD="+c.state.Password, "PGDATABASE="+c.Config.Database)
+	return append(env, "PGUSER="+c.user, "PGPASSWORD="+c.state.Password, "PGDATABASE="+c.Config.Database)
 }
 
 // Names lists the processes of a role, or all if role is empty.

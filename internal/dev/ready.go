@@ -123,10 +123,10 @@ func (c *Cluster) createUser(ctx context.Context) error {
 		return err
 	}
 	defer stores.Close()
-	create := fmt.Sprintf(`CREATE ROLE %s LOGIN SUPERUSER PASSWORD '%s'`, User, c.state.Verifier)
+	create := fmt.Sprintf(`CREATE ROLE %s LOGIN SUPERUSER PASSWORD '%s'`, pgx.Identifier{c.user}.Sanitize(), c.state.Verifier)
 	for _, s := range stores.All() {
 		err := s.Retry(ctx, func(g *store.Grant) error {
-			err := g.Pool.QueryRow(ctx, `SELECT FROM pg_roles WHERE rolname = $1`, User).Scan()
+			err := g.Pool.QueryRow(ctx, `SELECT FROM pg_roles WHERE rolname = $1`, c.user).Scan()
 			if errors.Is(err, pgx.ErrNoRows) {
 				_, err = g.Pool.Exec(ctx, create)
 			}

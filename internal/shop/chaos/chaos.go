@@ -116,17 +116,26 @@ func (h *harness) say(format string, args ...any) {
 }
 
 // prepare loads the shop, saves the disks that will come back as old ones, and starts the traffic.
-func (h *harness) prepare(ctx context.Context) (err error) {
-	size := schema.Default
-	size.Customers, size.Products, size.Orders, size.Tables = 2000, 2000, 2000, 11
-	size.Stock = int64(h.Rate) * int64(h.Rounds) / 2 // the hottest products sell out during the run
-	if err := h.rig.Load(ctx, size); err != nil {
+func (h *harness) prepare(ctx context.Context) error {
+	if err := h.load(ctx); err != nil {
 		return err
 	}
 	if err := h.saveDisks(ctx); err != nil {
 		return err
 	}
-	for _, g := range size.Groups() {
+	return h.trade(ctx)
+}
+
+func (h *harness) load(ctx context.Context) error {
+	size := schema.Default
+	size.Customers, size.Products, size.Orders, size.Tables = 2000, 2000, 2000, 11
+	size.Stock = int64(h.Rate) * int64(h.Rounds) / 2 // the hottest products sell out during the run
+	return h.rig.Load(ctx, size)
+}
+
+// trade declares the groups and starts the traffic.
+func (h *harness) trade(ctx context.Context) (err error) {
+	for _, g := range h.rig.Size.Groups() {
 		if _, err := h.rig.Cleave(ctx, rig.Declare(g)...); err != nil {
 			return err
 		}

@@ -144,17 +144,33 @@ type GroupStatus struct {
 	Phase string `json:"phase"`
 }
 
-// Groups returns each group's status, by name.
-func (r *Rig) Groups(ctx context.Context) (map[string]GroupStatus, error) {
+// Status is what the shop needs of `cleave status`.
+type Status struct {
+	Groups []GroupStatus `json:"groups"`
+	Stores []struct {
+		Name    string `json:"name"`
+		Primary string `json:"primary"`
+	} `json:"stores"`
+	Problems []string `json:"problems"`
+}
+
+// Status asks the cluster how it is.
+func (r *Rig) Status(ctx context.Context) (status Status, err error) {
 	out, err := r.Cleave(ctx, "status", "--json")
 	if err != nil {
-		return nil, err
-	}
-	var status struct {
-		Groups []GroupStatus `json:"groups"`
+		return status, err
 	}
 	if err := json.Unmarshal([]byte(out), &status); err != nil {
-		return nil, fmt.Errorf("read the output of cleave status: %w", err)
+		return status, fmt.Errorf("read the output of cleave status: %w", err)
+	}
+	return status, nil
+}
+
+// Groups returns each group's status, by name.
+func (r *Rig) Groups(ctx context.Context) (map[string]GroupStatus, error) {
+	status, err := r.Status(ctx)
+	if err != nil {
+		return nil, err
 	}
 	groups := map[string]GroupStatus{}
 	for _, g := range status.Groups {
