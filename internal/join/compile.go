@@ -86,6 +86,9 @@ func compile(ctx context.Context, r *Request) (*plan, error) {
 	if c.err != nil {
 		return nil, c.err
 	}
+	if err := c.findAnonymous(ctx); err != nil {
+		return nil, err
+	}
 	if err := c.estimate(ctx); err != nil {
 		return nil, err
 	}

@@ -24,6 +24,7 @@ type scan struct {
 	whole        bool // the row is used as a value
 	systemColumn string
 	live         bool // its rows are written or locked, so the statement needs the table itself
+	anonymous    bool // it is live, and its rows are told apart by their values alone
 
 	filters  []string   // conditions on its row, t, that every row that matters meets
 	settled  []*pg.Node // parts of the statement that every fetched row meets

@@ -43,6 +43,7 @@ type Request struct {
 	Cache     *analyze.Cache
 	Statement analyze.Statement
 	Query     wire.Query // its parameters and formats
+	Role      string     // current_user
 	Stores    Stores
 	Owner     func(*catalog.Relation) int
 	Home      int // the store that the session needs it to run in, or Anywhere
@@ -107,7 +108,7 @@ func withLiterals(s analyze.Statement, q wire.Query) wire.Query {
 
 // key holds all that a plan depends on, beyond the statement's shape.
 func (r *Request) key() string {
-	key := append([]byte(r.Query.SQL), 0, byte(r.Home))
+	key := append([]byte(r.Query.SQL+"\x00"+r.Role), 0, byte(r.Home))
 	if r.Cut != nil {
 		key = append(key, 'c')
 	}

@@ -79,27 +79,48 @@ func written(n *pg.RangeVar) from {
 	return fromItem(newItem(nameOf(n), unknownColumns))
 }
 
-// modify reads an UPDATE or DELETE, and returns the scope of its old rows.
-func (c *compiler) modify(s *scope, target *pg.RangeVar, others []*pg.Node, where **pg.Node, returning []*pg.Node) *scope {
-	node := &pg.Node{Node: &pg.Node_RangeVar{RangeVar: target}}
+// target reads the table whose rows a statement changes.
+func (c *compiler) target(n *pg.RangeVar) *item {
+	node := &pg.Node{Node: &pg.Node_RangeVar{RangeVar: n}}
 	it := c.relation(&scope{}, node)
 	if node.GetRangeVar() == nil {
-		c.fail(refusal(hintOneStore, "view %s spans stores, so it cannot be written", target.Relname))
+		c.fail(refusal(hintOneStore, "view %s spans stores, so it cannot be written", n.Relname))
 	}
+	if it.scan != nil {
+		it.scan.live = true
+	}
+	return it
+}
+
+// modify reads an UPDATE or DELETE, and returns the scope of its old rows.
+func (c *compiler) modify(s *scope, target *pg.RangeVar, others []*pg.Node, where **pg.Node, returning []*pg.Node) *scope {
+	it := c.target(target)
 	rest := c.fromList(s, others, from{})
 	all := s.enter(fromItem(it).and(rest))
 	c.where(all, *where, all.reach)
 	c.targetList(s.enter(written(target).and(rest)), returning)
 	if it.scan != nil {
-		it.scan.live = true
-		c.rechecks = append(c.rechecks, recheck{[]*scan{it.scan}, append([]*pg.Node{node}, others...), where})
+		c.rechecks = append(c.rechecks, recheck{live: []*scan{it.scan}, from: append([]*pg.Node{it.scan.node}, others...), where: where})
 	}
 	return all
 }
 
 func (c *compiler) merge(s *scope, n *pg.MergeStmt) {
-	s = s.enter(c.fromList(s, []*pg.Node{n.SourceRelation}, written(n.Relation)))
-	c.expression(s, n.JoinCondition)
+	source := c.fromList(s, []*pg.Node{n.SourceRelation}, from{})
+	if c.Cut == nil {
+		c.expression(s.enter(written(n.Relation).and(source)), n.JoinCondition)
+	} else if it := c.target(n.Relation); it.scan != nil {
+		it.scan.anonymous = true
+		matched := s.enter(fromItem(it).and(source))
+		c.where(matched, n.JoinCondition, reach{it: false})
+		for _, when := range n.MergeWhenClauses {
+			for _, ref := range find[*pg.ColumnRef](when.GetMergeWhenClause().Condition) {
+				matched.resolve(ref)
+			}
+		}
+		c.rechecks = append(c.rechecks, recheck{live: []*scan{it.scan}, where: &n.JoinCondition, merge: true})
+	}
+	s = s.enter(written(n.Relation).and(source))
 	c.expressions(s, n.MergeWhenClauses)
 	c.targetList(s, n.ReturningList)
 	for _, when := range n.MergeWhenClauses {
@@ -276,7 +297,7 @@ func (c *compiler) lock(s *scope, n *pg.SelectStmt) {
 	}
 	if locked != nil {
 		slices.SortFunc(locked, func(a, b *scan) int { return a.index - b.index })
-		c.rechecks = append(c.rechecks, recheck{locked, n.FromClause, &n.WhereClause})
+		c.rechecks = append(c.rechecks, recheck{live: locked, from: n.FromClause, where: &n.WhereClause})
 	}
 }
 

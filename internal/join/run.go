@@ -161,8 +161,10 @@ func (r *runner) enough(ctx context.Context, p *plan) (bool, error) {
 		return true, nil
 	}
 	results, err := r.Stores.Exec(ctx, p.home, r.bind(*p.enough))
-	return err == nil && string(results[0].Rows[0][0]) == "t", err
+	return err == nil && isTrue(results[0]), err
 }
+
+func isTrue(result wire.Result) bool { return string(result.Rows[0][0]) == "t" }
 
 // bind gives a statement its parameters. Those that it does not use are NULL.
 func (r *runner) bind(s statement) wire.Query {

@@ -105,7 +105,7 @@ func runsInFirst(p *analyze.Plan) bool {
 func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire.Query, err error) {
 	s, tx := a.s, &a.s.tx
 	request := join.Request{
-		Cache: cache, Statement: r.Statement, Query: r.query,
+		Cache: cache, Statement: r.Statement, Query: r.query, Role: s.env.role,
 		Stores: a, Owner: a.owner, Home: join.Anywhere, Limit: join.DefaultLimit,
 	}
 	if runsInFirst(r.Plan) {

@@ -20,6 +20,7 @@ import (
 type env struct {
 	searchPath string
 	path       []string // its schemas
+	role       string
 	isolation  string
 	noBarrier  bool
 	reported   map[string]string // what PostgreSQL tells clients of
@@ -71,6 +72,7 @@ func makeEnv(conn *pool.Conn, shown []wire.Result, noBarrier bool) (*env, error)
 	if role == "none" {
 		role = e.reported["session_authorization"]
 	}
+	e.role = role
 	for _, item := range pathItem.FindAllString(value(0), -1) {
 		if quoted := len(item) > 1 && item[0] == '"'; quoted {
 			item = strings.ReplaceAll(item[1:len(item)-1], `""`, `"`)

@@ -7,11 +7,13 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/clustertest"
+	"cleave/internal/pgtest"
 	"cleave/internal/sqlstate"
 )
 
@@ -27,6 +29,7 @@ func TestWriteAfterItsCut(t *testing.T) {
 	p.move("billing", "payments", "east")
 	other := p.cluster.Connect(1)
 	const unpaid = `DELETE FROM orders o WHERE total > (SELECT coalesce(sum(amount), 0) FROM payments WHERE order_id = o.id)`
+	const merge = `MERGE INTO orders o USING payments p ON o.payer = p.order_id WHEN MATCHED THEN UPDATE SET total = total + amount`
 	for _, c := range []struct {
 		name, statement, meanwhile string
 		want                       answer
@@ -46,7 +49,13 @@ func TestWriteAfterItsCut(t *testing.T) {
 			`UPDATE orders SET payer = 2 WHERE id = 1; INSERT INTO payments VALUES (2, 1)`, answer{Error: sqlstate.Retry}, "1:5 2:7"},
 		{"so does a changed primary key", `UPDATE orders o SET total = 0 FROM payments WHERE order_id = o.payer`,
 			`UPDATE orders SET id = 0 WHERE id = 1`, answer{Error: sqlstate.Retry}, "0:5 2:7"},
+		{"also one that another row has given up", unpaid, `DELETE FROM orders WHERE id = 1; UPDATE orders SET id = 1 WHERE id = 2`,
+			answer{Error: sqlstate.Retry}, "1:7"},
 		{"but not a deleted row", unpaid, `DELETE FROM orders WHERE id = 2`, answer{Tag: "DELETE 0"}, "1:5"},
+		{"MERGE fails if it would match a new row", merge, `INSERT INTO orders VALUES (3, 5, 1); DELETE FROM payments`,
+			answer{Error: sqlstate.Retry}, "1:5 2:7 3:5"},
+		{"but not for other changes", merge, `UPDATE orders SET total = total + 100; INSERT INTO orders VALUES (3, 5, 3)`,
+			answer{Tag: "MERGE 1"}, "1:110 2:107 3:5"},
 		{"a new row with no key fails", `DELETE FROM drafts d WHERE NOT EXISTS (SELECT FROM payments p WHERE p.order_id = d.order_id)`,
 			`INSERT INTO drafts VALUES (3); INSERT INTO payments VALUES (3, 5)`, answer{Error: sqlstate.Retry}, "1:5 2:7"},
 	} {
@@ -66,6 +75,58 @@ func TestWriteAfterItsCut(t *testing.T) {
 		var orders string
 		require.NoError(t, other.QueryRow(t.Context(), `SELECT string_agg(id || ':' || total, ' ' ORDER BY id) FROM orders`).Scan(&orders))
 		assert.Equal(t, c.orders, orders, c.name)
+	}
+}
+
+// Each statement waits for a row that another transaction has changed. PostgreSQL then goes on with the new version.
+func TestWriteThatWaitsForItsRow(t *testing.T) {
+	p := newPair(t, twoStores+`; CREATE ROLE clerk; GRANT SELECT ON payments TO clerk;
+		GRANT SELECT (id, total, payer), UPDATE (total), DELETE ON orders TO clerk`)
+	p.move("billing", "payments", "east")
+	other := p.session()
+	watchers := map[*pgconn.PgConn]*pgx.Conn{
+		p.plain: pgtest.Connect(t, p.plainDSN), p.routed: pgtest.Connect(t, p.cluster.StoreDSN("shared")),
+	}
+	race := func(conn, rival *pgconn.PgConn, sql, change string) []answer {
+		require.NoError(t, rival.Exec(t.Context(), "BEGIN; "+change).Close())
+		done := make(chan answer)
+		go func() {
+			got, _ := p.ask(conn, statement{sql: sql})
+			done <- got
+		}()
+		require.Eventually(t, func() (waits bool) {
+			err := watchers[conn].QueryRow(t.Context(), `SELECT EXISTS (SELECT FROM pg_stat_activity
+				WHERE wait_event = 'transactionid' AND query ~ 'orders')`).Scan(&waits)
+			return err == nil && waits
+		}, patience, poll, sql)
+		require.NoError(t, rival.Exec(t.Context(), "COMMIT").Close())
+		got := <-done
+		orders, _ := p.ask(rival, statement{sql: "TABLE orders"})
+		return []answer{got, orders}
+	}
+	for _, role := range []string{"app", "clerk"} {
+		p.must("SET ROLE " + role)
+		for _, sql := range []string{
+			`UPDATE orders o SET total = 0 FROM payments WHERE order_id = o.payer`,
+			`UPDATE orders SET total = 0 WHERE payer = (SELECT min(order_id) FROM payments)`,
+			`DELETE FROM orders o WHERE total >= (SELECT sum(amount) FROM payments WHERE order_id = o.payer)`,
+			`DELETE FROM orders o WHERE total > (SELECT count(*) FROM payments WHERE order_id = o.id) AND payer = 1`,
+			`SELECT o.id FROM orders o JOIN payments ON order_id = o.payer FOR UPDATE OF o`,
+		} {
+			for change, mayFail := range map[string]bool{
+				`UPDATE orders SET id = 0 WHERE id = 1`:                                  true,
+				`DELETE FROM orders WHERE id = 2; UPDATE orders SET id = 2 WHERE id = 1`: true,
+				`UPDATE orders SET total = 6 WHERE id = 1`:                               role == "clerk",
+				`DELETE FROM orders WHERE id = 1`:                                        false,
+			} {
+				other.must(`DELETE FROM orders; DELETE FROM payments;
+					INSERT INTO orders VALUES (1, 5, 1), (2, 7, 2); INSERT INTO payments VALUES (1, 5)`)
+				want, got := race(p.plain, other.plain, sql, change), race(p.routed, other.routed, sql, change)
+				if !mayFail || got[0].Error != sqlstate.Retry {
+					assert.Equal(t, want, got, "%s: %s; meanwhile %s", role, sql, change)
+				}
+			}
+		}
 	}
 }
 
