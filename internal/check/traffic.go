@@ -35,7 +35,10 @@ func (m *move) checkTraffic(ctx context.Context) error {
 			f.Detail += fmt.Sprintf(" It was last seen at %s.", s.Last.Format("2006-01-02 15:04 MST"))
 			f.Action += fmt.Sprintf(" Then run `cleave check --forget-traffic --application %q`.", s.Application)
 		}
-		if f.Application, f.PerSecond = s.Application, s.PerSecond(); f.Verdict != "" {
+		if s.HasRate() {
+			f.PerSecond = s.PerSecond()
+		}
+		if f.Application = s.Application; f.Verdict != "" {
 			m.add(f)
 		}
 	}

@@ -1,6 +1,7 @@
 package traffic
 
 import (
+	"cmp"
 	"context"
 	"hash/maphash"
 	"log/slog"
@@ -19,6 +20,7 @@ const (
 	maxPatterns   = 10_000  // in a router, in one period
 	maxStored     = 100_000 // in the store
 	maxShape      = 8 << 10 // bytes; a longer statement is recorded by its beginning and its tables
+	maxPerTick    = 100     // patterns whose counts are saved although they are neither new nor quiet
 	tickEvery     = time.Second
 	ticksInPeriod = 30
 )
@@ -45,6 +47,7 @@ type key struct {
 
 type counter struct {
 	Pattern
+	began             time.Time
 	n                 atomic.Int64
 	saved, atLastTick int64 // values of n
 }
@@ -149,7 +152,7 @@ func (c *counts) add(k key, describe func() Pattern) bool {
 	if len(c.all) >= maxPatterns {
 		k, describe = key{}, func() Pattern { return Pattern{Dropped: true} }
 	}
-	fresh := &counter{Pattern: describe()}
+	fresh := &counter{Pattern: describe(), began: time.Now()}
 	fresh.Application = strings.ToValidUTF8(k.application, "?")
 	known, loaded := c.byKey.LoadOrStore(k, fresh)
 	if !loaded {
@@ -171,12 +174,12 @@ func (r *Recorder) Run(ctx context.Context, first *store.Store) {
 		if last {
 			r.counts.Store(&counts{})
 		}
-		patterns, numbers := c.due(last)
-		if len(patterns) == 0 {
+		due := c.due(last)
+		if len(due) == 0 {
 			continue
 		}
 		attempt, cancel := context.WithTimeout(ctx, time.Minute)
-		err := first.Retry(attempt, func(g *store.Grant) error { return save(attempt, g, patterns, numbers, last) })
+		err := first.Retry(attempt, func(g *store.Grant) error { return save(attempt, g, due, last) })
 		cancel()
 		if err != nil && ctx.Err() == nil {
 			slog.Warn("cannot save the traffic counts", "error", err)
@@ -184,27 +187,48 @@ func (r *Recorder) Run(ctx context.Context, first *store.Store) {
 	}
 }
 
-// due takes the counts of patterns that are new or have gone quiet. Busy ones wait for the end of the period.
-func (c *counts) due(last bool) (patterns []Pattern, numbers []int64) {
+// tally is a pattern's count since it was last saved.
+type tally struct {
+	*counter
+	count int64
+}
+
+// due takes the counts of patterns that are new or have gone quiet, and of the busiest. The rest wait for the end of
+// the period.
+func (c *counts) due(last bool) (due []tally) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.closed = last
+	var busy []tally
 	for _, k := range c.all {
 		n := k.n.Load()
-		if n > k.saved && (last || k.saved == 0 || n == k.atLastTick) {
-			patterns, numbers, k.saved = append(patterns, k.Pattern), append(numbers, n-k.saved), n
+		switch {
+		case n == k.saved:
+		case last || k.saved == 0 || n == k.atLastTick:
+			due = append(due, tally{k, n - k.saved})
+		default:
+			busy = append(busy, tally{k, n - k.saved})
 		}
 		k.atLastTick = n
 	}
-	return patterns, numbers
+	slices.SortFunc(busy, func(a, b tally) int { return cmp.Compare(b.count, a.count) })
+	due = append(due, busy[:min(len(busy), maxPerTick)]...)
+	for _, t := range due {
+		t.saved += t.count
+	}
+	return due
 }
 
-func save(ctx context.Context, g *store.Grant, patterns []Pattern, numbers []int64, prune bool) error {
+func save(ctx context.Context, g *store.Grant, due []tally, prune bool) error {
+	patterns, numbers, ages := make([]Pattern, len(due)), make([]int64, len(due)), make([]time.Duration, len(due))
+	for i, t := range due {
+		patterns[i], numbers[i], ages[i] = t.Pattern, t.count, time.Since(t.began)
+	}
 	_, err := g.Pool.Exec(ctx, `
 		INSERT INTO cleave.traffic AS t (id, pattern, count, first_seen)
-		SELECT encode(sha256(convert_to(p::text, 'UTF8')), 'hex'), p, sum(n), now() - $3::interval
-		FROM unnest($1::jsonb[], $2::bigint[]) u(p, n) GROUP BY p ORDER BY 1
-		ON CONFLICT (id) DO UPDATE SET count = t.count + excluded.count, last_seen = now()`, patterns, numbers, tickEvery)
+		SELECT encode(sha256(convert_to(p::text, 'UTF8')), 'hex'), p, sum(n), now() - max(age)
+		FROM unnest($1::jsonb[], $2::bigint[], $3::interval[]) u(p, n, age) GROUP BY p ORDER BY 1
+		ON CONFLICT (id) DO UPDATE SET count = t.count + excluded.count, last_seen = now()`, patterns, numbers, ages)
 	if err == nil && prune {
 		// A failure here must not count the traffic twice, and the next attempt makes up for it.
 		_, _ = g.Pool.Exec(ctx, `DELETE FROM cleave.traffic WHERE last_seen < now() - $1::interval

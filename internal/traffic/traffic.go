@@ -38,6 +38,9 @@ type Seen struct {
 // PerSecond is the average rate while the pattern was in use.
 func (s Seen) PerSecond() float64 { return float64(s.Count) / max(s.Last.Sub(s.First).Seconds(), 1) }
 
+// HasRate says whether the pattern has been in use for so long that the routers' unsaved counts hardly matter.
+func (s Seen) HasRate() bool { return s.Last.Sub(s.First) >= 5*tickEvery }
+
 // Load returns the patterns seen lately, the most frequent first.
 func Load(ctx context.Context, stores *store.Set) ([]Seen, error) {
 	db, err := stores.First().Pool(ctx)
