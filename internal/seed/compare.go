@@ -108,43 +108,54 @@ type DriftError struct {
 }
 
 func (e *DriftError) Error() string {
-	const most = 10
-	shown := e.Findings
-	if len(shown) > most {
-		shown = append(shown[:most:most], fmt.Sprintf("and %d more", len(shown)-most))
-	}
-	return fmt.Sprintf("the stores' schemas may have drifted apart:\n  %s\n%s", strings.Join(shown, "\n  "), e.Advice)
+	return fmt.Sprintf("the stores' schemas may have drifted apart:\n  %s\n%s", strings.Join(e.Findings, "\n  "), e.Advice)
 }
 
-// compare returns a DriftError if the stores differ: in a group's tables, or for nil in anything.
-func compare(ctx context.Context, one, other *store.Store, group *int) error {
+// abridged keeps the first few of one store's findings.
+func abridged(findings []string, s *store.Store) []string {
+	const most = 10
+	if len(findings) <= most {
+		return findings
+	}
+	return append(findings[:most], fmt.Sprintf("and %d more for store %s", len(findings)-most, s.Name))
+}
+
+// compare returns a DriftError if any of the others differs from one: in a group's tables, or for nil in anything.
+func compare(ctx context.Context, group *int, one *store.Store, others ...*store.Store) error {
 	a, err := describe(ctx, one, group)
 	if err != nil {
 		return err
 	}
-	b, err := describe(ctx, other, group)
-	if err != nil {
-		return err
-	}
-	all := maps.Clone(a.objects)
-	maps.Copy(all, b.objects)
 	var findings []string
-	for _, name := range slices.Sorted(maps.Keys(all)) {
-		x, inA := a.objects[name]
-		y, inB := b.objects[name]
-		switch {
-		case !inA:
-			findings = append(findings, fmt.Sprintf("%s is in store %s but not in store %s", name, b.store, a.store))
-		case !inB:
-			findings = append(findings, fmt.Sprintf("%s is in store %s but not in store %s", name, a.store, b.store))
-		case x.facts != y.facts || a.major == b.major && x.gist() != y.gist():
-			findings = append(findings, fmt.Sprintf("%s differs between stores %s and %s", name, a.store, b.store))
+	for _, other := range others {
+		b, err := describe(ctx, other, group)
+		if err != nil {
+			return err
 		}
+		findings = append(findings, abridged(a.differences(b), other)...)
 	}
 	if findings == nil {
 		return nil
 	}
-	return &DriftError{findings, "Connect to the stores directly (`cleave status --json` gives each primary), make them agree, and run `cleave reconcile`."}
+	return &DriftError{findings, "Connect to each store with `cleave psql STORE`, make them agree, and run `cleave reconcile`."}
+}
+
+func (d description) differences(other description) (findings []string) {
+	all := maps.Clone(d.objects)
+	maps.Copy(all, other.objects)
+	for _, name := range slices.Sorted(maps.Keys(all)) {
+		x, here := d.objects[name]
+		y, there := other.objects[name]
+		switch {
+		case !here:
+			findings = append(findings, fmt.Sprintf("%s is in store %s but not in store %s", name, other.store, d.store))
+		case !there:
+			findings = append(findings, fmt.Sprintf("%s is in store %s but not in store %s", name, d.store, other.store))
+		case x.facts != y.facts || d.major == other.major && x.gist() != y.gist():
+			findings = append(findings, fmt.Sprintf("%s differs between stores %s and %s", name, d.store, other.store))
+		}
+	}
+	return findings
 }
 
 // CheckDrift returns a DriftError unless a group can pass between two stores with its schema unchanged.
@@ -158,7 +169,7 @@ func CheckDrift(ctx context.Context, stores *store.Set, group int, source, targe
 		if err != nil {
 			return err
 		}
-		findings = append(findings, strays...)
+		findings = append(findings, abridged(strays, s)...)
 	}
 	if findings != nil {
 		return &DriftError{findings, "Run `cleave reconcile`, which lists what differs."}
@@ -179,11 +190,11 @@ func Strays(ctx context.Context, s *store.Store) ([]string, error) {
 
 // CompareGroup returns a DriftError if a group's tables are defined differently in two stores.
 func CompareGroup(ctx context.Context, stores *store.Set, group int, source, target *store.Store) error {
-	if compare(ctx, source, target, &group) == nil {
+	if compare(ctx, &group, source, target) == nil {
 		return nil
 	}
 	// A router's DDL may have been halfway through its commit.
-	return WithoutDDL(ctx, stores, func(ctx context.Context, _ *store.Grant) error { return compare(ctx, source, target, &group) })
+	return WithoutDDL(ctx, stores, func(ctx context.Context, _ *store.Grant) error { return compare(ctx, &group, source, target) })
 }
 
 // Reconcile forgives the DDL that bypassed the routers, if all seeded stores now have the same schema. It calls
@@ -191,6 +202,7 @@ func CompareGroup(ctx context.Context, stores *store.Set, group int, source, tar
 func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Context) error) error {
 	return WithoutDDL(ctx, stores, func(ctx context.Context, _ *store.Grant) error {
 		strays := map[*store.Grant][]time.Time{} // the strays that were there before the comparison
+		var seeded []*store.Store
 		for _, s := range stores.All() {
 			g, err := s.Refresh(ctx)
 			if err != nil {
@@ -203,9 +215,10 @@ func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Con
 			if strays[g], err = pgx.CollectRows(rows, pgx.RowTo[time.Time]); err != nil {
 				return err
 			}
-			if err := compare(ctx, stores.First(), s, nil); err != nil {
-				return err
-			}
+			seeded = append(seeded, s)
+		}
+		if err := compare(ctx, nil, seeded[0], seeded[1:]...); err != nil {
+			return err
 		}
 		for g := range strays {
 			if err := fence.Reconcile(ctx, g.Pool); err != nil {

@@ -2,6 +2,7 @@ package seed_test
 
 import (
 	"context"
+	"fmt"
 	"strings"
 	"testing"
 	"time"
@@ -112,6 +113,24 @@ func TestEachKindOfDriftIsNamed(t *testing.T) {
 		exec(t, second, ddl)
 		require.NoError(t, reconcile(t, stores))
 		require.NoError(t, seed.CheckDrift(t.Context(), stores, 1, stores.First(), stores.All()[1]))
+	}
+}
+
+func TestReconcileNamesEveryStoreThatDiffers(t *testing.T) {
+	c := pgtest.Cluster(t, "shared", "orders", "billing")
+	stores, err := store.Open(c, nil)
+	require.NoError(t, err)
+	t.Cleanup(stores.Close)
+	for _, s := range stores.All()[1:] {
+		require.NoError(t, seed.Store(t.Context(), c, stores, s))
+	}
+	for i := range 12 {
+		exec(t, pgtest.Connect(t, c.Stores[0].External), fmt.Sprintf(`CREATE TABLE stray_%d ()`, i))
+	}
+	err = reconcile(t, stores)
+	for _, name := range []string{"orders", "billing"} {
+		require.ErrorContains(t, err, "stray_0 is in store shared but not in store "+name)
+		require.ErrorContains(t, err, "and 2 more for store "+name)
 	}
 }
 
