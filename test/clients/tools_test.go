@@ -55,5 +55,5 @@ func TestPsqlAndPgDump(t *testing.T) {
 	}
 	out, err := command(t.Context(), t, routed, "pg_dump").CombinedOutput()
 	require.Error(t, err)
-	require.Contains(t, string(out), "cleave's own")
+	require.Contains(t, string(out), "use cleave backup")
 }
