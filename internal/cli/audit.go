@@ -112,6 +112,9 @@ func (a *app) audited(cmd *cobra.Command, args []string, run func() error) error
 }
 
 func commandLine(cmd *cobra.Command, args []string) string {
+	if cmd.Name() == "psql" {
+		args = args[:1] // its options can hold passwords
+	}
 	words := slices.Concat(strings.Fields(cmd.CommandPath())[1:], args)
 	cmd.Flags().Visit(func(f *pflag.Flag) {
 		if f.Name != "config" && f.Name != "json" {

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -54,7 +53,7 @@ func Take(ctx context.Context, c *config.Cluster, first *store.Primary, options 
 }
 
 func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Primary, options []string) error {
-	address, err := urlWithoutPassword(c, first)
+	address, err := first.URL(c, c.Stores[0])
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrSetup, err)
 	}
@@ -106,22 +105,4 @@ func run(cmd *exec.Cmd) error {
 		err = fmt.Errorf("%w: set pg_bin to a PostgreSQL as new as the first store's: %w", ErrSetup, err)
 	}
 	return err
-}
-
-func urlWithoutPassword(c *config.Cluster, first *store.Primary) (string, error) {
-	address := c.Stores[0].External
-	if address == "" {
-		address = store.NodeURL(c, first.Addr)
-	}
-	u, err := url.Parse(address)
-	if err != nil || u.Scheme == "" {
-		return "", fmt.Errorf("the address of store %s must be a postgres:// URL", c.Stores[0].Name)
-	}
-	query := u.Query()
-	query.Del("password")
-	u.User, u.RawQuery = url.User(first.ConnConfig().User), strings.ReplaceAll(query.Encode(), "+", "%20")
-	if u.Host != "" {
-		u.Host = first.Addr
-	}
-	return u.String(), nil
 }

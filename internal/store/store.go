@@ -3,12 +3,14 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"maps"
 	"net"
 	"net/url"
 	"strconv"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -209,6 +211,21 @@ func NodeURL(c *config.Cluster, addr string) string {
 		u.RawQuery = "sslmode=disable"
 	}
 	return u.String()
+}
+
+// URL is the system user's connection URL for the primary of a store, without the password, for PostgreSQL's programs.
+func (p *Primary) URL(c *config.Cluster, sc config.Store) (string, error) {
+	u, err := url.Parse(cmp.Or(sc.External, NodeURL(c, p.Addr)))
+	if err != nil || u.Scheme == "" {
+		return "", fmt.Errorf("the address of store %s must be a postgres:// URL", sc.Name)
+	}
+	query := u.Query()
+	query.Del("password")
+	u.User, u.RawQuery = url.User(p.node.ConnConfig.User), strings.ReplaceAll(query.Encode(), "+", "%20")
+	if u.Host != "" {
+		u.Host = p.Addr
+	}
+	return u.String(), nil
 }
 
 // IsLoopback says whether host:port names this machine's loopback interface.
