@@ -165,7 +165,10 @@ func inspect(ctx context.Context, login *pgx.ConnConfig) (database, error) {
 	if err == nil {
 		err = store.CheckUnpublished(ctx, conn)
 	}
-	if err == nil && db.superuser {
+	if err == nil {
+		err = store.CheckGrants(ctx, conn)
+	}
+	if err == nil {
 		err = conn.QueryRow(ctx, `SELECT array_agg(rolname::text ORDER BY rolname) FROM pg_authid
 			WHERE rolcanlogin AND coalesce(rolpassword, '') NOT LIKE 'SCRAM-SHA-256$%'`).Scan(&db.notSCRAM)
 	}
@@ -178,8 +181,6 @@ func (db database) unfit() error {
 		return fmt.Errorf("the database runs PostgreSQL %d, and cleave needs 15 to 18", db.version)
 	case db.standby:
 		return errors.New("that server is a standby; name the primary, or name all hosts and add ?target_session_attrs=primary")
-	case !db.superuser:
-		return errors.New("cleave needs a superuser, to install event triggers and to read password verifiers; log in as one")
 	}
 	return nil
 }
@@ -195,6 +196,9 @@ func (db database) warnings() []string {
 	if db.prepared == 0 {
 		warnings = append(warnings, "max_prepared_transactions is 0, so this database has to decide every cross-store transaction that "+
 			"it takes part in. Raise it at the next restart.")
+	}
+	if !db.superuser {
+		warnings = append(warnings, "This user is not a superuser. That is enough for routers, groups and checks, but not for a move.")
 	}
 	if len(db.notSCRAM) > 0 {
 		warnings = append(warnings, fmt.Sprintf("These roles have no SCRAM password, and cannot log in through a router until they get one: %s.",

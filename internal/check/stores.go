@@ -18,7 +18,8 @@ type facts struct {
 	Encoding, Locale      string
 	Settings              map[string]string // that change answers
 	Extensions, Available []string
-	Seeded                bool
+	User                  string // cleave's own, quoted
+	Superuser, Seeded     bool
 	Fsync, Synchronous    bool
 	Standbys, Lagging     int    // all, and those that commits do not wait for
 	Occupant              string // a table that is there already
@@ -34,6 +35,8 @@ const factsSQL = `
 			WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'default_text_search_config', 'bytea_output')),
 		'Extensions', (SELECT json_agg(extname) FROM pg_extension),
 		'Available', (SELECT json_agg(name) FROM pg_available_extensions),
+		'User', quote_ident(current_user),
+		'Superuser', cleave.is_superuser(),
 		'Seeded', (SELECT seeded FROM cleave.meta),
 		'Fsync', current_setting('fsync')::boolean,
 		'Synchronous', current_setting('synchronous_standby_names') <> '',
@@ -71,6 +74,7 @@ func (m *move) checkStores(ctx context.Context) error {
 		}
 		all[s] = f
 		m.checkDurability(f)
+		m.checkPrivileges(f)
 	}
 	m.checkTarget(all[m.stores.First()], all[m.target])
 	m.checkPreparing()
@@ -96,6 +100,14 @@ func (m *move) checkDurability(f *facts) {
 	case !f.Synchronous:
 		m.addForStore(Costs, f, "If its disk is not replicated, give it a synchronous standby.",
 			"It has no standby. While it is down, work that needs it waits, and it cannot be put back to an earlier time alone.")
+	}
+}
+
+func (m *move) checkPrivileges(f *facts) {
+	if !f.Superuser {
+		m.addForStore(BlocksMove, f, fmt.Sprintf("Have a superuser run `ALTER ROLE %s SUPERUSER` there. Nothing needs a restart.", f.User),
+			"A move creates event triggers, switches foreign keys' own triggers, and settles any role's prepared transactions. "+
+				"PostgreSQL allows that only to a superuser, and cleave's user %s is not one.", f.User)
 	}
 }
 

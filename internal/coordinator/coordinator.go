@@ -60,6 +60,7 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 		jobs.Go(func() { repeat(ctx, s, "settle transactions", settler.step) })
 		jobs.Go(func() { repeat(ctx, s, "advance the era", clock.step) })
 	}
+	jobs.Go(func() { repeat(ctx, c.stores.First(), "poll for DDL", new(ddlPoller).step) })
 	jobs.Wait()
 	return nil
 }

@@ -118,6 +118,8 @@ func (s *session) obstacle(r *request, t *template) string {
 	switch {
 	case t.Obstacle != "":
 		return t.Obstacle
+	case !s.stores.First().Last().State.Watched:
+		return "cleave's user is not a superuser"
 	case tx.isolation == repeatableRead || tx.isolation == serializable:
 		return "its transaction is not READ COMMITTED"
 	case len(tx.log) > 0 || tx.changedSettings || len(s.pinned) > 0 || strings.Contains(strings.ToLower(tx.begin), "only"):

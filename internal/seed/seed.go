@@ -53,7 +53,7 @@ func Store(ctx context.Context, c *config.Cluster, stores *store.Set, target *st
 }
 
 func watchForStrays(ctx context.Context, first *store.Grant) error {
-	_, err := first.Pool.Exec(ctx, `INSERT INTO cleave.split SELECT WHERE NOT EXISTS (SELECT FROM cleave.split)`)
+	_, err := first.Pool.Exec(ctx, `SELECT cleave.watch_ddl(); INSERT INTO cleave.split SELECT WHERE NOT EXISTS (SELECT FROM cleave.split)`)
 	return err
 }
 
@@ -83,7 +83,7 @@ func restore(ctx context.Context, to *store.Primary, name, script string) error 
 		} else if err != nil {
 			return err
 		}
-		_, err = tx.Exec(ctx, `RESET ALL; SELECT cleave.reconcile(); INSERT INTO cleave.split DEFAULT VALUES;
+		_, err = tx.Exec(ctx, `RESET ALL; SELECT cleave.watch_ddl(); SELECT cleave.reconcile(); INSERT INTO cleave.split DEFAULT VALUES;
 			UPDATE cleave.meta SET seeded = true; SELECT cleave.touch()`)
 		return err
 	})

@@ -58,7 +58,8 @@ type Store struct {
 	Detail   string `json:"detail,omitempty"`
 	Nodes    []Node `json:"nodes"`
 
-	strays []string
+	strays  []string
+	demoted bool // it takes part in a split, and cleave's user is no longer a superuser there
 }
 
 // Node is a node's own report. Its pid is its supervisor's.
@@ -161,6 +162,7 @@ func (src Source) store(ctx context.Context, index int) Store {
 	} else {
 		s.Primary = grant.Addr
 		s.strays, _ = seed.Strays(ctx, src.Stores.All()[index]) // a flip asks for itself
+		_ = grant.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.split) AND NOT cleave.is_superuser()`).Scan(&s.demoted)
 	}
 	asking.Wait()
 	s.measureLag()
@@ -182,6 +184,9 @@ func (s *Status) problems(groupsErr error) []string {
 	for _, st := range s.Stores {
 		if st.Primary == "" {
 			problems = append(problems, st.Detail)
+		}
+		if st.demoted {
+			problems = append(problems, fmt.Sprintf("cleave's user is no longer a superuser in store %s, so moves and transactions in doubt cannot end; make it one again", st.Name))
 		}
 		for _, n := range st.Nodes {
 			if !n.Voting {

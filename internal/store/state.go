@@ -34,6 +34,7 @@ type State struct {
 	Catalog    int64       `json:"catalog"`
 	Era        int64       `json:"era"`
 	Seeded     bool        `json:"seeded"`
+	Watched    bool        `json:"watched"` // event triggers report its DDL; otherwise coordinators poll for it
 	CanPrepare bool        `json:"can_prepare"`
 	Authority  []Authority `json:"authority"`
 	Marks      Marks       `json:"marks"`

@@ -12,7 +12,10 @@ CREATE TABLE cleave.meta (
 );
 
 -- Raised by every transaction that changes what routers load from the first store's catalog.
-CREATE TABLE cleave.catalog (version bigint NOT NULL);
+CREATE TABLE cleave.catalog (
+    version bigint NOT NULL,
+    polled  numeric                      -- the schema's digest at the last poll, if there has been one
+);
 INSERT INTO cleave.catalog VALUES (1);
 
 CREATE TABLE cleave.leases (
@@ -69,6 +72,7 @@ BEGIN
         'catalog', (SELECT version FROM cleave.catalog),
         'era', (SELECT last_value FROM cleave.era),
         'seeded', m.seeded,
+        'watched', cleave.is_watched(),
         'can_prepare', current_setting('max_prepared_transactions') <> '0',
         'authority', CASE WHEN m.version <> known THEN (
             SELECT json_agg(json_build_object('group', group_id, 'epoch', epoch, 'state', state, 'peer', peer))

@@ -76,6 +76,8 @@ SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit 
 BEGIN
     IF NOT (pg_has_role(session_user, current_user, 'MEMBER') OR cleave.is_broadcast()) THEN
         PERFORM cleave.require_token(NULL);
+    ELSIF cleave.is_broadcast() AND NOT cleave.is_watched() THEN
+        PERFORM cleave.require_owning_team();
     END IF;
     PERFORM cleave.refresh_members();
     PERFORM cleave.repair(relation) FROM cleave.repairs();

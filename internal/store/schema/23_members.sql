@@ -20,14 +20,17 @@ CREATE FUNCTION cleave.owns(grp int) RETURNS boolean LANGUAGE sql
 RETURN coalesce(cleave.epoch(grp) <> 0, cleave.is_ungrouped_here(grp));
 
 CREATE FUNCTION cleave.regroup_table(tbl regclass, was int, now int) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog SET cleave.relay = on AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog AS $$
 DECLARE
+    relay    text := current_setting('cleave.relay', true); -- only a superuser could name it in a SET clause
     has_rows boolean;
 BEGIN
     IF cleave.owns(was) AND cleave.owns(now) AND NOT EXISTS (SELECT FROM cleave.authority WHERE group_id IN (was, now) AND peer <> '') THEN
         RETURN;
     END IF;
+    PERFORM set_config('cleave.relay', 'on', true);
     EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %s)', tbl) INTO has_rows;
+    PERFORM set_config('cleave.relay', coalesce(relay, ''), true);
     IF has_rows THEN
         RAISE feature_not_supported USING
             MESSAGE = format('table %s has rows, and its new parent is moving or lives in another store', tbl),

@@ -66,8 +66,3 @@ BEGIN
         DELETE FROM cleave.strays WHERE ctid IN (SELECT ctid FROM cleave.strays ORDER BY at DESC OFFSET 100 FOR UPDATE SKIP LOCKED);
     END IF;
 END $$;
-
-CREATE EVENT TRIGGER cleave_ddl ON ddl_command_end EXECUTE FUNCTION cleave.notice_ddl();
-CREATE EVENT TRIGGER cleave_drop ON sql_drop EXECUTE FUNCTION cleave.notice_ddl();
-ALTER EVENT TRIGGER cleave_ddl ENABLE ALWAYS;
-ALTER EVENT TRIGGER cleave_drop ENABLE ALWAYS;

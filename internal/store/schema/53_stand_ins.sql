@@ -160,7 +160,3 @@ BEGIN
         RAISE insufficient_privilege USING MESSAGE = 'only cleave may make a trigger of its own functions';
     END IF;
 END $$;
-
-CREATE EVENT TRIGGER cleave_stand_ins ON ddl_command_end WHEN TAG IN ('CREATE TRIGGER', 'CREATE SCHEMA', 'CREATE EXTENSION')
-EXECUTE FUNCTION cleave.protect_stand_ins();
-ALTER EVENT TRIGGER cleave_stand_ins ENABLE ALWAYS;

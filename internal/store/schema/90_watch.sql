@@ -1,0 +1,69 @@
+-- How a store notices DDL. Event triggers do so in the DDL's own transaction, which a move relies on, but only a
+-- superuser may create them. Until cleave's user is one, coordinators poll the catalog instead.
+
+CREATE FUNCTION cleave.is_superuser() RETURNS boolean LANGUAGE sql STABLE
+RETURN (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user);
+
+CREATE FUNCTION cleave.is_watched() RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtname = 'cleave_ddl');
+
+-- Creates the event triggers, unless they exist.
+CREATE FUNCTION cleave.watch_ddl() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(hashtextextended('cleave watch', 0));
+    IF cleave.is_watched() THEN
+        RETURN;
+    END IF;
+    CREATE EVENT TRIGGER cleave_ddl ON ddl_command_end EXECUTE FUNCTION cleave.notice_ddl();
+    CREATE EVENT TRIGGER cleave_drop ON sql_drop EXECUTE FUNCTION cleave.notice_ddl();
+    CREATE EVENT TRIGGER cleave_stand_ins ON ddl_command_end WHEN TAG IN ('CREATE TRIGGER', 'CREATE SCHEMA', 'CREATE EXTENSION')
+    EXECUTE FUNCTION cleave.protect_stand_ins();
+    ALTER EVENT TRIGGER cleave_ddl ENABLE ALWAYS;
+    ALTER EVENT TRIGGER cleave_drop ENABLE ALWAYS;
+    ALTER EVENT TRIGGER cleave_stand_ins ENABLE ALWAYS;
+    UPDATE cleave.catalog SET version = version + 1 WHERE polled IS NOT NULL; -- for DDL since the last poll
+END $$;
+
+-- Changes with any DDL that routers must know of, and not with temporary objects, TRUNCATE or ANALYZE.
+CREATE FUNCTION cleave.schema_digest() RETURNS numeric LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    WITH schemas AS (
+        SELECT oid, xmin FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cleave')
+    ), rels AS (
+        SELECT oid, concat_ws(' ', oid, relname, relnamespace, relowner, relpersistence, relrowsecurity, reloptions, relacl) AS facts
+        FROM pg_class WHERE relnamespace IN (SELECT oid FROM schemas)
+    ), of_relations (relation, written) AS (
+        SELECT attrelid, xmin FROM pg_attribute WHERE attnum > 0 AND attrelid >= 16384
+        UNION ALL SELECT adrelid, xmin FROM pg_attrdef
+        UNION ALL SELECT indrelid, xmin FROM pg_index
+        UNION ALL SELECT inhrelid, xmin FROM pg_inherits
+        UNION ALL SELECT tgrelid, xmin FROM pg_trigger
+        UNION ALL SELECT ev_class, xmin FROM pg_rewrite
+        UNION ALL SELECT polrelid, xmin FROM pg_policy
+    ), of_schemas (schema, written) AS (
+        TABLE schemas
+        UNION ALL SELECT connamespace, xmin FROM pg_constraint
+        UNION ALL SELECT typnamespace, xmin FROM pg_type WHERE oid >= 16384
+        UNION ALL SELECT pronamespace, xmin FROM pg_proc WHERE oid >= 16384
+        UNION ALL SELECT oprnamespace, xmin FROM pg_operator WHERE oid >= 16384
+    )
+    SELECT coalesce(sum(hashtextextended(fact, 0)), 0) FROM (
+        SELECT facts FROM rels
+        UNION ALL SELECT written::text FROM of_relations WHERE relation IN (SELECT oid FROM rels)
+        UNION ALL SELECT written::text FROM of_schemas WHERE schema IN (SELECT oid FROM schemas)
+    ) facts (fact)
+$$;
+
+-- Tells the routers of DDL since the last call, or hands that job to the event triggers if it can.
+CREATE FUNCTION cleave.poll_ddl() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+DECLARE
+    digest numeric := cleave.schema_digest();
+BEGIN
+    IF cleave.is_superuser() THEN
+        PERFORM cleave.watch_ddl();
+    END IF;
+    UPDATE cleave.catalog SET version = version + 1, polled = digest WHERE polled IS DISTINCT FROM digest;
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.watch_ddl, cleave.schema_digest, cleave.poll_ddl FROM PUBLIC;
+
+SELECT CASE WHEN cleave.is_superuser() THEN cleave.watch_ddl() ELSE cleave.poll_ddl() END;
