@@ -153,12 +153,13 @@ func (h *harness) trade(ctx context.Context) (err error) {
 }
 
 func (h *harness) saveDisks(ctx context.Context) error {
+	h.disks.images = slices.Contains(h.Faults, "power-loss") || slices.Contains(h.Faults, "blackout")
 	if err := h.rig.Down(); err != nil {
 		return err
 	}
 	for _, name := range slices.Concat(h.rig.Names(config.RoleNode), h.rig.Names(config.RoleControl)) {
 		err := h.disks.save(name)
-		if err == nil && slices.Contains(h.Faults, "full-disk") {
+		if err == nil && (h.disks.images || slices.Contains(h.Faults, "full-disk")) {
 			err = h.disks.mount(name)
 		}
 		if err != nil {

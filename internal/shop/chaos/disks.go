@@ -19,6 +19,7 @@ type disks struct {
 	cluster *dev.Cluster
 	copies  string // directory
 	mounted []string
+	images  bool // the disks can lose power; see power.go
 }
 
 func (d *disks) save(name string) error {
@@ -30,15 +31,21 @@ func (d *disks) save(name string) error {
 }
 
 func (d *disks) restore(name string) error {
-	return errors.Join(d.wipe(name), run("", "cp", "-a", filepath.Join(d.copies, name)+"/.", d.cluster.DataDir(name)))
+	dir := d.cluster.DataDir(name)
+	return errors.Join(d.wipe(name), run("", "cp", "-a", filepath.Join(d.copies, name)+"/.", dir), d.settle(name))
 }
 
 func (d *disks) wipe(name string) error { return removeContents(d.cluster.DataDir(name)) }
 
-// mount moves a saved directory onto a file system of its own, in memory, so that it can fill up alone.
-func (d *disks) mount(name string) error {
+// mount moves a saved directory onto a file system of its own, so that it can fill up or lose power alone.
+func (d *disks) mount(name string) (err error) {
 	dir := d.cluster.DataDir(name)
-	if err := syscall.Mount("tmpfs", dir, "tmpfs", 0, diskSize); err != nil {
+	if d.images {
+		err = d.makeImage(name)
+	} else {
+		err = syscall.Mount("tmpfs", dir, "tmpfs", 0, diskSize)
+	}
+	if err != nil {
 		return fmt.Errorf("mount a disk for %s: %w", name, err)
 	}
 	d.mounted = append(d.mounted, dir)
@@ -55,6 +62,9 @@ func (d *disks) unmount() error {
 
 // fill shrinks the disk to what is in use. The kernel refuses if more was written meanwhile.
 func (d *disks) fill(name string) error {
+	if d.images {
+		return d.fillImage(name)
+	}
 	dir := d.cluster.DataDir(name)
 	for {
 		var fs syscall.Statfs_t
@@ -69,6 +79,9 @@ func (d *disks) fill(name string) error {
 }
 
 func (d *disks) free(name string) error {
+	if d.images {
+		return os.RemoveAll(d.filler(name))
+	}
 	return syscall.Mount("", d.cluster.DataDir(name), "", syscall.MS_REMOUNT, diskSize)
 }
 

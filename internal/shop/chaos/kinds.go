@@ -38,6 +38,8 @@ var kinds = []*kind{
 	{name: "old-disk", targets: withDisks, event: history.Loss, losesDisk: true, strike: oldDisk},
 	{name: "empty-disk", targets: withDisks, event: history.Loss, losesDisk: true, strike: emptyDisk},
 	{name: "full-disk", targets: withDisks, event: history.Damage, needsRoot: true, strike: fullDisk, undo: freeDisk},
+	{name: "power-loss", targets: withDisks, event: history.Loss, needsRoot: true, strike: powerLoss},
+	{name: "blackout", targets: []string{primary, config.RoleControl}, event: history.Damage, needsRoot: true, strike: blackout},
 }
 
 // Kinds lists the kinds of fault. All but the unprivileged ones need namespaces, and so root.
