@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"os/exec"
+	"regexp"
 	"strings"
 	"sync"
 	"testing"
@@ -72,11 +73,12 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	for _, want := range []string{">healthy<", ">flipped<", "orders → shared", "sales (copy)", ">1 key<", ">flip sales<", "&lt;b&gt;team"} {
 		require.Contains(t, page, want)
 	}
-	require.Equal(t, 4, strings.Count(page, `class="plot"`))
+	require.Equal(t, 5, strings.Count(page, `class="plot"`))
 
 	stop := contend(t, c)
+	plotted := regexp.MustCompile(`(?s)aria-label="Hot keys".*<path d="M.*>public\.stock 42: [1-9]`)
 	require.Eventually(t, func() bool {
-		return strings.Contains(render(t, browser, url), "<td>public.stock</td><td>42</td>")
+		return plotted.MatchString(render(t, browser, url))
 	}, clustertest.Timeout, time.Millisecond)
 	stop()
 

@@ -41,7 +41,6 @@ type state struct {
 	Status      *status.Status       `json:"status"`
 	ForeignKeys []foreignKeys        `json:"foreign_keys"`
 	Samples     []sample             `json:"samples"`
-	HotKeys     []hotKey             `json:"hot_keys"`
 	Audit       []control.AuditEntry `json:"audit"`
 }
 
@@ -88,7 +87,6 @@ func (d *Dashboard) serveState(w http.ResponseWriter, r *http.Request) {
 	var asking sync.WaitGroup
 	asking.Go(func() { s.Audit, _ = d.control.AuditLog(ctx, auditLines) })
 	asking.Go(func() { s.ForeignKeys, _ = countForeignKeys(ctx, stores.First()) })
-	asking.Go(func() { s.HotKeys = hottestKeys(ctx, d.cluster) })
 	s.Status = status.Source{Cluster: d.cluster, Stores: stores, Control: d.control}.Collect(r.Context())
 	asking.Wait()
 	serve.WriteJSON(w, s)

@@ -46,7 +46,9 @@ func (h *history) record(ctx context.Context, c *config.Cluster) {
 				last[i] = now
 			}
 		}
-		h.add(total.sample(time.Now()))
+		s := total.sample(time.Now())
+		s.Keys = hottestKeys(ctx, c)
+		h.add(s)
 		select {
 		case <-ctx.Done():
 			return

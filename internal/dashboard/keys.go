@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/json"
-	"regexp"
+	"maps"
 	"slices"
 	"sync"
 
@@ -13,20 +13,14 @@ import (
 	"cleave/internal/serve"
 )
 
-const keyLines = 6
+// keysKept is how many rows a sample keeps, so that a plotted row stays in it while others overtake it.
+const keysKept = 16
 
-// rowName splits a row's name into its table, which may have quoted parts, and its key.
-var rowName = regexp.MustCompile(`(?s)^((?:"[^"]*"|[^" ])*) ?(.*)$`)
-
-// hotKey is a counter row, and how many updates a second found another transaction on it.
-type hotKey struct {
-	Table string `json:"table"`
-	Key   string `json:"key"`
-	Rate  int    `json:"rate"`
-}
-
-// hottestKeys adds up the counts of the routers that answer.
-func hottestKeys(ctx context.Context, c *config.Cluster) []hotKey {
+// hottestKeys returns, for the most contended counter rows, how many updates a second found another transaction on
+// them. It adds up the counts of the routers that answer.
+func hottestKeys(ctx context.Context, c *config.Cluster) map[string]int {
+	ctx, cancel := context.WithTimeout(ctx, sampleEvery/2)
+	defer cancel()
 	routers := slices.DeleteFunc(c.Members(), func(m config.Member) bool { return m.Role != config.RoleRouter })
 	counts := make([]map[string]int, len(routers))
 	var asking sync.WaitGroup
@@ -44,11 +38,9 @@ func hottestKeys(ctx context.Context, c *config.Cluster) []hotKey {
 			totals[row] += n
 		}
 	}
-	var keys []hotKey
-	for row, n := range totals {
-		name := rowName.FindStringSubmatch(row)
-		keys = append(keys, hotKey{name[1], name[2], n})
+	rows := slices.SortedFunc(maps.Keys(totals), func(a, b string) int { return cmp.Or(totals[b]-totals[a], cmp.Compare(a, b)) })
+	for _, row := range rows[min(len(rows), keysKept):] {
+		delete(totals, row)
 	}
-	slices.SortFunc(keys, func(a, b hotKey) int { return cmp.Or(b.Rate-a.Rate, cmp.Compare(a.Key, b.Key)) })
-	return keys[:min(len(keys), keyLines)]
+	return totals
 }

@@ -32,6 +32,7 @@ type sample struct {
 	P99          *float64           `json:"p99_ms"`
 	Stall        float64            `json:"stall_ms"`  // the mean of the stalls that ended in the interval
 	Hot          map[string]float64 `json:"hot"`       // deferred updates, by table
+	Keys         map[string]int     `json:"keys"`      // updates that met another, by table and key
 	Crossings    map[string]float64 `json:"crossings"` // commits, by the two stores' names with a space between
 }
 

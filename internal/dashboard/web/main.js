@@ -57,8 +57,6 @@ function draw(state) {
     ["Group", "Team", "Owner → copy", "Phase", "Copied", "Lag", "Last stall", "Epoch", ""],
     state.status.groups.map(groupRow), "None to show. Declare one with: cleave group create"));
   drawPlots(state.samples ?? []);
-  byId("keys").replaceChildren(table(
-    ["Table", "Key", "Rate"], (state.hot_keys ?? []).map((k) => [k.table, k.key, number(k.rate)]), "No row is contended."));
   byId("audit").replaceChildren(table(["Time", "Who", "Action", "Outcome"], (state.audit ?? []).reverse().map(auditRow), "None to show."));
 }
 

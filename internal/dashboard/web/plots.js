@@ -18,16 +18,19 @@ export function drawPlots(samples) {
     ]),
     plot("Latency", "ms", samples, [{ name: "median", value: (s) => s.p50_ms }, { name: "p99", value: (s) => s.p99_ms }]),
     plot("Flip stalls", "ms", samples, [{ name: "latest", value: (s) => s.stall_ms || null, bars: true }]),
-    plot("Hot rows", "batched updates/s", samples, hottest(samples).map((name) => ({ name, value: (s) => s.hot[name] ?? 0 }))),
+    plot("Hot tables", "batched writes/s", samples, hottest(samples, (s) => s.hot)),
   );
+  byId("keys").replaceChildren(plot("Hot keys", "updates/s that met another", samples, hottest(samples, (s) => s.keys)));
 }
 
-/** @type {(samples: Sample[]) => string[]} */
-function hottest(samples) {
-  /** @type {Map<string, number>} */
-  const totals = new Map();
-  for (const [table, rate] of samples.flatMap((s) => Object.entries(s.hot))) totals.set(table, (totals.get(table) ?? 0) + rate);
-  return [...totals].sort((a, b) => b[1] - a[1]).slice(0, hottestShown).map(([table]) => table).sort();
+/**
+ * Returns a series for each of the names with the highest peaks, so that a new spike shows at once.
+ * @type {(samples: Sample[], rates: (sample: Sample) => Record<string, number>) => Series[]}
+ */
+function hottest(samples, rates) {
+  const byRate = samples.flatMap((s) => Object.entries(rates(s))).sort((a, b) => b[1] - a[1]);
+  const names = [...new Set(byRate.map(([name]) => name))].slice(0, hottestShown);
+  return names.sort().map((name) => ({ name, value: (s) => rates(s)[name] ?? 0 }));
 }
 
 /** @type {(highest: number) => number} */
@@ -70,7 +73,7 @@ function plot(title, unit, samples, series) {
 function legend(samples, series) {
   const entries = series.map(({ name, value, bars }, i) => {
     const latest = samples.map(value).filter((v) => !bars || v !== null).at(-1) ?? null;
-    return html("span", { class: `dot c${i}` }, `${name} ${latest === null ? "–" : number(latest)}`);
+    return html("span", { class: `dot c${i}` }, `${name}: ${latest === null ? "–" : number(latest)}`);
   });
   return html("div", { class: "legend" }, ...(entries.length ? entries : [html("span", { class: "quiet" }, "none")]));
 }

@@ -10,10 +10,10 @@
  * @typedef {{routers: Process[], coordinators: Process[], movers: Process[], control: Process[], stores: Store[],
  *   groups: Group[], problems: string[], warnings: string[]}} Status
  * @typedef {{time: number, transactions: Record<string, number>, errors: number, p50_ms: ?number, p99_ms: ?number,
- *   stall_ms: number, hot: Record<string, number>, crossings: Record<string, number>}} Sample
+ *   stall_ms: number, hot: Record<string, number>, keys: Record<string, number>, crossings: Record<string, number>}} Sample
  * @typedef {{time: string, actor: string, action: string, outcome: string}} AuditEntry
  * @typedef {{database: string, status: Status, foreign_keys: ?{child: string, parent: string, count: number}[],
- *   samples: ?Sample[], hot_keys: ?{table: string, key: string, rate: number}[], audit: ?AuditEntry[]}} State
+ *   samples: ?Sample[], audit: ?AuditEntry[]}} State
  */
 
 export {};
