@@ -18,7 +18,10 @@ import (
 	"cleave/internal/sleep"
 )
 
-const shownLines = 6 // of a command's output
+const (
+	shownLines = 6  // of a command's output
+	mostProbes = 15 // of each kind, a second
+)
 
 // Options tune the demo.
 type Options struct {
@@ -68,7 +71,7 @@ func (d *demo) open(ctx context.Context) (err error) {
 	d.say("Starting a flash sale at %.0f orders/s, with cancellations, read-backs, joins and racing deletes", d.Rate)
 	d.traffic, err = traffic.Start(ctx, traffic.Config{
 		Routers: d.rig.DSNs(), Stores: d.rig.StoreDSNs(), Conns: 12,
-		Loads: append(traffic.Probes(d.Rate/15), traffic.Load{Name: "flash", Rate: d.Rate, Conns: 8 + int(d.Rate/8)}),
+		Loads: append(traffic.Probes(min(d.Rate/15, mostProbes)), traffic.Load{Name: "flash", Rate: d.Rate, Conns: 8 + int(d.Rate/8)}),
 	})
 	return err
 }

@@ -37,9 +37,14 @@ func demoCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "demo", Short: "Start a cluster, split a live shop's database, and judge every promise", Args: cobra.NoArgs}
 	var o demo.Options
 	cleaveFlag(cmd, &o.Cleave)
-	cmd.Flags().Float64Var(&o.Rate, "rate", 50, "flash-sale orders a second")
+	cmd.Flags().Float64Var(&o.Rate, "rate", 0, "flash-sale orders a second (default: 50 to 1000, by the idle cores)")
 	cmd.Flags().DurationVar(&o.Pause, "pause", 8*time.Second, "how long the shop trades after each cutover")
-	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
+	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
+		if !cmd.Flags().Changed("rate") {
+			if o.Rate, err = demo.FairRate(cmd.Context()); err != nil {
+				return fmt.Errorf("cannot tell how busy this machine is, so give --rate: %w", err)
+			}
+		}
 		if err := (traffic.Load{Name: "flash", Rate: o.Rate}).Validate(); err != nil {
 			return err
 		}
