@@ -20,14 +20,6 @@ The router runs the command line's own code, from a tree that has only the team 
 put the command in the start-up message. But a driver answers a failed login by trying again without TLS or at the next
 host, which would have repeated a failed order. So the login only marks the connection.
 
-## No superuser
-
-The hope was a list of grants in place of a superuser. A role with every attribute short of `SUPERUSER`, and with
-`pg_read_all_data`, `pg_write_all_data`, `pg_monitor` and `pg_signal_backend`, was refused `CREATE EVENT TRIGGER`, the
-disabling of a foreign key's triggers on its own table, and an update of `pg_index` (PostgreSQL 15). Capture cannot follow
-DDL without the first, and a key cannot stay in the catalog without the second. So cleave's own user is a superuser, and
-nobody else needs to be.
-
 ## What external stores showed
 
 Moving the shop between two external stores, with an `ALTER TABLE` after each step, found three faults.

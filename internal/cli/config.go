@@ -26,7 +26,7 @@ func initCommand(a *app) *cobra.Command {
 		Short: "Write a cluster file for an existing database",
 		Long: "Init writes a cluster file in which the existing database is the store \"shared\", and puts a new secret and the\n" +
 			"database's password in private files beside it. It changes nothing in the database, and overwrites no file.",
-		Example: "  PGPASSWORD=... cleave init postgres://postgres@db.example.com/shop --stores orders,billing --hosts a,b,c",
+		Example: "  PGPASSWORD=... cleave init postgres://cleave@db.example.com/shop --stores orders,billing --hosts a,b,c",
 		Args:    cobra.ExactArgs(1),
 		RunE: func(cmd *cobra.Command, args []string) error {
 			if len(layout.Hosts) == 0 || layout.Routers < 1 {
