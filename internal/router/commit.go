@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"maps"
 	"math"
 	"slices"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"cleave/internal/hot"
+	"cleave/internal/receipt"
 	"cleave/internal/sqlstate"
 	"cleave/internal/store"
 	"cleave/internal/wire"
@@ -113,11 +115,36 @@ func (s *session) commitOne(p *part) error {
 	if !p.writer && !p.drew {
 		return s.sendCommit(p)
 	}
-	err := s.sendCommit(p, s.beforeCommit(p))
+	last, r := s.withReceipt(p)
+	err := s.sendCommit(p, last)
 	if err != nil && sqlstate.Of(err) == "" {
-		return outcomeUnknown(p.store, err)
+		return s.findOutcome(p, r, err)
 	}
 	return err
+}
+
+// withReceipt is beforeCommit, with a receipt if the store's log can be read and the session can outlive its connection.
+func (s *session) withReceipt(p *part) (wire.Query, receipt.Receipt) {
+	if p.store.External || p.conn.Pinned() {
+		return s.beforeCommit(p), receipt.Receipt{}
+	}
+	return receipt.Issue(p.store, s.beforeCommit(p), p.mustDecide)
+}
+
+// findOutcome follows a single-store commit that was not confirmed. It returns nil if the transaction is committed
+// after all, and doubt if it never will be.
+func (s *session) findOutcome(p *part, r receipt.Receipt, doubt error) error {
+	ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
+	defer cancel()
+	p.conn.Close()
+	committed, err := s.receipts.Committed(ctx, r, p.conn.Primary, p.conn.PID)
+	switch {
+	case err != nil:
+		return outcomeUnknown(p.store, fmt.Errorf("%w; %w", doubt, err))
+	case committed:
+		return nil
+	}
+	return doubt
 }
 
 // sendCommit runs queries and then COMMIT, where no cancel request can reach them.

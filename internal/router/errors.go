@@ -16,6 +16,8 @@ var (
 	errAborted = sqlstate.Errorf("25P02", "current transaction is aborted, commands ignored until end of transaction block")
 	errPrivate = sqlstate.Errorf("42501", "schema cleave and the cleave.* settings are cleave's own; to dump the database, use cleave backup")
 
+	errResultsLost = sqlstate.Errorf(sqlstate.OutcomeUnknown, "the transaction was committed, but its results were lost; do not run it again")
+
 	// boundValues matches the end of an error's context if that lists parameters, of which one may be the token.
 	boundValues = regexp.MustCompile(`(?s)\n?[^\n]*portal [^\n]*(with parameters: |parameter )\$\d+ = '.*`)
 )

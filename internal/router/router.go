@@ -28,6 +28,7 @@ import (
 	"cleave/internal/oidmap"
 	"cleave/internal/order"
 	"cleave/internal/pool"
+	"cleave/internal/receipt"
 	"cleave/internal/rpc"
 	"cleave/internal/serve"
 	"cleave/internal/store"
@@ -48,6 +49,7 @@ type Router struct {
 	stores    *store.Set
 	pools     *pool.Pools
 	committer *xact.Committer
+	receipts  *receipt.Finder
 	barrier   *barrier.Barrier
 	cutter    *cut.Cutter
 	prober    *foreignkey.Prober
@@ -116,6 +118,7 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 	r.stores = r.tracker.Stores
 	r.pools = pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()))
 	r.committer = xact.NewCommitter(r.stores, r.token)
+	r.receipts = receipt.NewFinder(r.stores)
 	r.barrier = barrier.New(r.stores)
 	r.cutter = cut.New(r.stores, r.barrier)
 	r.coordinators = rpc.Open(c)

@@ -11,6 +11,7 @@ import (
 
 	"cleave/internal/analyze"
 	"cleave/internal/catalog"
+	"cleave/internal/receipt"
 	"cleave/internal/sqlstate"
 	"cleave/internal/store"
 	"cleave/internal/wire"
@@ -197,15 +198,19 @@ func (s *session) runAlone(p *part, r *request) (string, error) {
 		return "", err
 	}
 	s.queueStatement(p, r)
+	var issued receipt.Receipt
 	if (p.writer || p.drew) && !r.NoTransaction {
-		last := s.beforeCommit(p)
+		var last wire.Query
+		last, issued = s.withReceipt(p)
 		p.conn.QueueSilent(&last)
 	}
 	p.conn.QueueSync()
 	tag, err := s.relay.receive(p, r)
 	switch {
-	case p.writer && isLost(err):
+	case p.writer && isLost(err) && r.Commits:
 		err = outcomeUnknown(p.store, err)
+	case p.writer && isLost(err):
+		err = cmp.Or[error](s.findOutcome(p, issued, err), errResultsLost)
 	// A cancel may have cut the wait for the standbys short, and the others can commit without it.
 	case r.Commits, err == nil && (s.relay.unreplicated || p.writer && (r.NoTransaction || r.SessionState)):
 		err = cmp.Or(s.awaitStandbys(p), err)

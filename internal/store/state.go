@@ -33,6 +33,7 @@ type State struct {
 	Version    int64       `json:"version"`
 	Catalog    int64       `json:"catalog"`
 	Era        int64       `json:"era"`
+	Flushed    uint64      `json:"flushed"` // how far the log went
 	Seeded     bool        `json:"seeded"`
 	Watched    bool        `json:"watched"` // event triggers report its DDL; otherwise coordinators poll for it
 	CanPrepare bool        `json:"can_prepare"`

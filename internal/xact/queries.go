@@ -21,7 +21,8 @@ const replicate = `pg_catalog.set_config('synchronous_commit', 'on', true),
 	THEN pg_catalog.set_config('client_min_messages', 'warning', true) END`
 
 // BeforeCommit returns the last statement of a single-store transaction that wrote. It returns one row.
-// Gate is for a transaction that wrote a joined table. Send the commit in the same flight.
+// Gate is for a transaction that wrote a joined table. Send the commit in the same flight. The statement is a select
+// list and no more, so that a receipt can join it.
 func (c *Committer) BeforeCommit(gate bool) wire.Query {
 	if gate {
 		return wire.Query{SQL: `SELECT cleave.pass_gate()`}

@@ -3,6 +3,7 @@ package wal
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -12,8 +13,22 @@ import (
 // ErrDamaged reports a log that stops short of a point that it is known to have reached.
 var ErrDamaged = errors.New("the write-ahead log is damaged")
 
-// Dir is a pg_wal directory.
+// Files are those of a pg_wal directory, wherever it is. Opening a missing one gives fs.ErrNotExist.
+type Files interface {
+	Open(name string) (File, error)
+}
+
+// File is an open segment.
+type File interface {
+	io.ReaderAt
+	io.Closer
+}
+
+// Dir is a pg_wal directory on this machine.
 type Dir string
+
+// Open implements Files.
+func (d Dir) Open(name string) (File, error) { return os.Open(filepath.Join(string(d), name)) }
 
 // End returns the end of the last whole record that recovery would replay. Nothing may be writing the log. The byte
 // before known must be part of a whole record; reading starts there.

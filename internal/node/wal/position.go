@@ -1,4 +1,4 @@
-// Package wal reads how far a PostgreSQL data directory's log goes, and on which timeline, without a running server.
+// Package wal reads a PostgreSQL log from its files: how far it goes, on which timeline, and the messages in it.
 //
 // In a managed store a timeline's number is the term of the primary that wrote it. So every page of the log is stamped
 // with its term, and no two primaries ever share a timeline.

@@ -7,8 +7,6 @@ import (
 	"hash/crc32"
 	"io"
 	"io/fs"
-	"os"
-	"path/filepath"
 )
 
 // The log's layout, from xlog_internal.h and xlogrecord.h. It is the same in PostgreSQL 15 to 18.
@@ -42,18 +40,19 @@ var (
 
 // scanner reads records along one history.
 type scanner struct {
-	dir     Dir
+	files   Files
 	history History
-	file    *os.File
+	file    File
+	name    string // of file
 	page    [pageSize]byte
-	loaded  LSN      // the page's address, or 0
-	head    [64]byte // how the last record begins
+	loaded  LSN       // the page's address, or 0
+	head    [128]byte // how the last record begins
 }
 
 // scan follows records from the last that starts before known, and returns where they stop being valid.
-func scan(d Dir, h History, known LSN) (LSN, error) {
-	s := &scanner{dir: d, history: h}
-	defer func() { _ = s.file.Close() }()
+func scan(files Files, h History, known LSN) (LSN, error) {
+	s := &scanner{files: files, history: h}
+	defer s.close()
 	var previous, end LSN
 	start, err := s.recordBefore(known)
 	for err == nil {
@@ -65,7 +64,8 @@ func scan(d Dir, h History, known LSN) (LSN, error) {
 		return 0, err
 	}
 	// A restartpoint removes segments oldest first. If it has taken the first, it may have overtaken the scan.
-	if _, err := os.Stat(filepath.Join(string(d), h.segmentFile(known-1))); errors.Is(err, fs.ErrNotExist) {
+	s.close()
+	if err := s.open(h.segmentFile(known - 1)); errors.Is(err, errNoSegment) {
 		return 0, nil
 	}
 	return end, nil
@@ -77,8 +77,8 @@ func (d Dir) NextXID(timeline uint32, checkpoint LSN) (uint32, error) {
 	if err != nil {
 		return 0, err
 	}
-	s := &scanner{dir: d, history: h}
-	defer func() { _ = s.file.Close() }()
+	s := &scanner{files: d, history: h}
+	defer s.close()
 	if _, _, err := s.record(checkpoint, 0); err != nil {
 		return 0, fmt.Errorf("read the checkpoint at %v: %w", checkpoint, err)
 	}
@@ -150,7 +150,7 @@ func (s *scanner) load(page LSN) error {
 		return nil
 	}
 	s.loaded = 0
-	if err := s.open(filepath.Join(string(s.dir), s.history.segmentFile(page))); err != nil {
+	if err := s.open(s.history.segmentFile(page)); err != nil {
 		return err
 	}
 	_, err := s.file.ReadAt(s.page[:], int64(page%segmentSize))
@@ -164,15 +164,26 @@ func (s *scanner) load(page LSN) error {
 	return nil
 }
 
-func (s *scanner) open(path string) (err error) {
-	if s.file != nil && s.file.Name() == path {
+func (s *scanner) open(name string) error {
+	if s.name == name {
 		return nil
 	}
-	_ = s.file.Close()
-	if s.file, err = os.Open(path); errors.Is(err, fs.ErrNotExist) {
+	s.close()
+	file, err := s.files.Open(name)
+	if errors.Is(err, fs.ErrNotExist) {
 		return errNoSegment
+	} else if err != nil {
+		return err
 	}
-	return err
+	s.file, s.name = file, name
+	return nil
+}
+
+func (s *scanner) close() {
+	if s.file != nil {
+		_ = s.file.Close()
+	}
+	s.file, s.name = nil, ""
 }
 
 // remainder is how many bytes of an earlier page's record are still to come at the start of this page.

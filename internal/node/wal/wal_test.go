@@ -112,3 +112,83 @@ func TestHistory(t *testing.T) {
 	assert.Equal(t, h[:2], ancestor)
 	assert.Empty(t, h.FileOf(5))
 }
+
+func TestEndAfterASwitchRecordThatSpansTwoPages(t *testing.T) {
+	t.Parallel()
+	dir, conn := quietServer(t)
+	const spill = 16 // bytes of the switch record that fall on the second page
+	for range 100 {
+		// A message of the right size leaves room for the rest of the switch record. Other log may get in between.
+		short := ask(t, conn, `pg_logical_emit_message(false, '', repeat('x', 300))`)
+		overhead := ask(t, conn, `pg_logical_emit_message(false, '', repeat('x', 300))`) - short - 300
+		room := pageSize - (short+overhead+300)%pageSize
+		if room < 1000 {
+			continue
+		}
+		ask(t, conn, fmt.Sprintf(`pg_logical_emit_message(false, '', repeat('x', %d))`, room-overhead-(recordHeaderSize-spill)))
+		if switched := ask(t, conn, `pg_switch_wal()`); switched%pageSize == pageHeaderSize+spill {
+			known := switched - switched%segmentSize + segmentSize
+			end, err := dir.End(known)
+			require.NoError(t, err)
+			require.GreaterOrEqual(t, end.LSN, known)
+			return
+		}
+	}
+	t.Fatal("no switch record came to span two pages")
+}
+
+// overtaken removes the segments up to one, as a restartpoint would, just as that one is about to be opened.
+type overtaken struct {
+	Dir
+	at string
+}
+
+func (o overtaken) Open(name string) (File, error) {
+	if name == o.at {
+		_ = o.each(func(path string, _ uint32) error {
+			if filepath.Base(path) <= name {
+				return os.Remove(path)
+			}
+			return nil
+		})
+	}
+	return o.Dir.Open(name)
+}
+
+func TestScanThatIsOvertakenFindsNoEnd(t *testing.T) {
+	t.Parallel()
+	dir, conn := quietServer(t)
+	ask(t, conn, `(pg_create_physical_replication_slot('keep', true)).lsn`)
+	known, h := write(t, conn, 10), History{{1, 0}}
+	ask(t, conn, `pg_switch_wal()`)
+	middle := write(t, conn, 10)
+	ask(t, conn, `pg_switch_wal()`)
+	last := write(t, conn, 10)
+
+	end, err := scan(dir, h, known)
+	require.NoError(t, err)
+	require.Greater(t, end, last)
+	end, err = scan(overtaken{dir, h.segmentFile(middle)}, h, known)
+	require.NoError(t, err)
+	require.Zero(t, end, "the start of a removed segment is not the log's end")
+}
+
+func TestMessagesAreFoundAcrossPagesAndSegments(t *testing.T) {
+	t.Parallel()
+	dir, conn := quietServer(t)
+	from := write(t, conn, 10)
+	var want, got []string
+	for i := range 1000 {
+		want = append(want, fmt.Sprintf("%04d", i))
+		ask(t, conn, fmt.Sprintf(`pg_logical_emit_message(true, 'wanted', '%04d')`, i))
+		write(t, conn, i%10)
+		if i == 500 {
+			ask(t, conn, `pg_switch_wal()`)
+		}
+	}
+	to, h := write(t, conn, 10), History{{1, 0}}
+	collect := func(content []byte) { got = append(got, string(content)) }
+	require.NoError(t, Messages(dir, h, from, to, "wanted", 4, collect))
+	require.Equal(t, want, got)
+	require.Error(t, Messages(dir, h, from, to+pageSize, "wanted", 4, collect), "a log that stops short proves nothing")
+}

@@ -71,6 +71,7 @@ BEGIN
         'version', m.version,
         'catalog', (SELECT version FROM cleave.catalog),
         'era', (SELECT last_value FROM cleave.era),
+        'flushed', pg_current_wal_flush_lsn() - '0/0',
         'seeded', m.seeded,
         'watched', cleave.is_watched(),
         'can_prepare', current_setting('max_prepared_transactions') <> '0',
