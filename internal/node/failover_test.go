@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"os"
 	"path/filepath"
 	"slices"
@@ -216,4 +217,20 @@ func TestTheCheckNoticesALostWrite(t *testing.T) {
 	l.exec(`DELETE FROM written WHERE id = 1`)
 	require.ErrorContains(t, l.check(), "acknowledged writes are lost")
 	l.checked = true
+}
+
+func TestNewUnloggedSequencesSurviveAPromotion(t *testing.T) {
+	t.Parallel()
+	g, l := startGroup(t, 3, nil)
+	l.exec(`CREATE UNLOGGED SEQUENCE tickets START 70; CREATE UNLOGGED TABLE scratch (id serial PRIMARY KEY)`)
+	l.exec(`BEGIN; CREATE UNLOGGED SEQUENCE late START 5; PREPARE TRANSACTION '-1'`)
+	survive(g, l, faults["machine killed"])
+	l.exec(`COMMIT PREPARED '-1'`)
+	g.await("the sequences to work", func() bool {
+		_, err := l.store.Last().Pool.Exec(t.Context(), `SELECT FROM tickets, late, scratch_id_seq`)
+		require.NotContains(t, fmt.Sprint(err), "bad magic number")
+		return err == nil
+	})
+	l.exec(`INSERT INTO scratch DEFAULT VALUES;
+		DO $$ BEGIN ASSERT (nextval('tickets'), nextval('late'), (TABLE scratch)) = (70, 5, 1); END $$`)
 }
