@@ -74,14 +74,17 @@ func (c *Cluster) await(ctx context.Context, names []string, check func(context.
 
 func (c *Cluster) storesReady(ctx context.Context) error {
 	for _, s := range c.Config.Stores {
-		hasPrimary := s.External != ""
+		hasPrimary, terms := s.External != "", map[uint64]bool{}
 		for _, n := range s.Nodes {
 			report, err := node.Status(ctx, c.Config, n)
 			if err != nil {
 				return fmt.Errorf("%s: %w", n.Name, err)
 			}
-			if !report.Voting {
+			if !report.Voting || report.Role == node.Joining {
 				return fmt.Errorf("%s has not caught up: %s", n.Name, report.Detail)
+			}
+			if terms[report.Term] = true; len(terms) > 1 { // a primary that has just woken still thinks that it has a vote
+				return fmt.Errorf("the nodes of store %s are in different terms", s.Name)
 			}
 			hasPrimary = hasPrimary || report.Role == node.Primary
 		}

@@ -189,7 +189,7 @@ func (s *Status) problems(groupsErr error) []string {
 			problems = append(problems, fmt.Sprintf("cleave's user is no longer a superuser in store %s, so moves and transactions in doubt cannot end; make it one again", st.Name))
 		}
 		for _, n := range st.Nodes {
-			if !n.Voting {
+			if !n.Voting || n.Role == node.Joining {
 				problems = append(problems, fmt.Sprintf("%s: %s", n.Name, cmp.Or(n.Detail, "catching up")))
 			}
 		}
