@@ -195,6 +195,7 @@ func (s *session) changeSchemaInSteps(r *request) (string, error) {
 // maintain runs VACUUM, ANALYZE and their like where the named tables are, or everywhere if none is named.
 func (s *session) maintain(r *request) (string, error) {
 	if len(r.Writes) == 0 && !r.Unknown {
+		s.surveyOwners()
 		return s.runOnEach(s.view.Owners, r)
 	}
 	var homes []*store.Store

@@ -89,6 +89,7 @@ func (s *session) keepToOneStore(r *request, homes []*store.Store) error {
 // freeze takes a snapshot in every store that is up, on one cut.
 func (s *session) freeze() error {
 	tx := &s.tx
+	s.stores.WakeAll()
 	frozen := s.view
 	if len(frozen.Owners) == 1 {
 		tx.frozen = frozen

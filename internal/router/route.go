@@ -46,6 +46,9 @@ func (s *session) leaveGroups(keep int) {
 
 // route appends the stores that a statement needs to homes, those that it writes first. There is at least one.
 func (s *session) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Store, error) {
+	if s.tx.isolation == repeatableRead && s.tx.frozen == nil {
+		s.surveyOwners() // its snapshot must take in every owner
+	}
 	for i, relations := range [...][]*catalog.Relation{plan.Writes, plan.Locks, plan.Sequences, plan.Reads} {
 		for _, rel := range relations {
 			at, err := s.owner(rel, i < 3)
@@ -100,5 +103,16 @@ func (r *Router) anyStore() *store.Store {
 			return at
 		}
 	}
+	for _, at := range r.stores.All() {
+		if at.Resting() {
+			return at
+		}
+	}
 	return r.stores.First()
+}
+
+// surveyOwners brings the session's view up to date with the stores that this router has not used lately.
+func (s *session) surveyOwners() {
+	s.stores.WakeAll()
+	s.view = s.tracker.Latest()
 }

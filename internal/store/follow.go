@@ -1,18 +1,23 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+
+	"cleave/internal/sleep"
 )
 
 const (
 	renewEvery     = Lease / 5
+	searchAfter    = 2 * renewEvery        // of silence, when the other nodes are tried
 	searchEvery    = 25 * time.Millisecond // between tries at a node, while the store seems to have no primary
 	connectTimeout = time.Second
 	renewTimeout   = 2 * time.Second
@@ -23,24 +28,58 @@ var errStandby = errors.New("the node is a standby")
 // follow tries one node whenever the store's lease is getting old, and renews there for as long as that works.
 // Only the true primary can complete a replicated write, so no other source of truth is needed.
 func (s *Store) follow(ctx context.Context, node *pgxpool.Config) {
-	pause := searchEvery
-	for ctx.Err() == nil {
-		g := s.Last()
-		if g == nil || g.node == node || time.Since(g.sent) > 2*renewEvery {
-			err := s.renewOn(ctx, node)
-			s.noteFailure(ctx, err)
-			// A store that stays down is tried less often.
-			if g = s.Last(); g != nil && time.Since(g.sent) < 10*time.Second {
-				pause = searchEvery
-			} else {
-				pause = min(pause+searchEvery/5, 10*searchEvery)
-			}
+	for pause := searchEvery; ctx.Err() == nil; {
+		if !s.awaitTurn(ctx, node) {
+			continue
 		}
+		err := s.renewOn(ctx, node)
+		if errors.Is(err, errResting) {
+			s.rest(ctx)
+			continue
+		}
+		s.noteFailure(ctx, err)
+		// A store that stays down is tried less often.
+		if s.silence() < 10*time.Second {
+			pause = searchEvery
+		} else {
+			pause = min(pause+searchEvery/5, 10*searchEvery)
+		}
+		sleep.For(ctx, pause)
+	}
+}
+
+// awaitTurn says whether the node is worth a try now. If not, it first waits until that may have changed.
+func (s *Store) awaitTurn(ctx context.Context, node *pgxpool.Config) bool {
+	s.mu.Lock()
+	g, changed, asleep := s.Last(), s.changed, s.woke.IsZero()
+	s.mu.Unlock()
+	switch silence := s.silence(); {
+	case g != nil && g.givenUp && asleep:
 		select {
 		case <-ctx.Done():
-		case <-time.After(pause):
+		case <-changed:
 		}
+	case g == nil || g.node == node || silence >= searchAfter:
+		return true
+	default:
+		sleep.For(ctx, searchAfter-silence)
 	}
+	return false
+}
+
+// silence is how long the store has kept this process waiting for a newer grant.
+func (s *Store) silence() time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	switch g := s.Last(); {
+	case g == nil:
+		return math.MaxInt64
+	case !g.givenUp:
+		return time.Since(g.sent)
+	case s.woke.IsZero():
+		return 0
+	}
+	return time.Since(s.woke)
 }
 
 func (s *Store) noteFailure(ctx context.Context, err error) {
@@ -63,9 +102,11 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 		return err
 	}
 	defer hangUp(conn)
-	listening, stopListening := context.WithCancel(ctx)
-	defer stopListening()
-	go s.listen(listening, node)
+	if s.router != nil {
+		if err := listen(ctx, conn); err != nil {
+			return err
+		}
+	}
 	for {
 		sent := time.Now()
 		state, err := s.renew(ctx, conn, node, started)
@@ -75,29 +116,59 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 		if err := s.publish(ctx, node, started, state, sent); err != nil {
 			return err
 		}
-		select {
-		case <-ctx.Done():
+		resting := s.mayRest(s.Last())
+		if !resting {
+			s.awaitCause(ctx, conn, sent.Add(renewEvery))
+		}
+		if resting || ctx.Err() != nil {
 			s.giveUpLease(conn)
-			return ctx.Err()
-		case <-s.kick:
-		case <-time.After(renewEvery - time.Since(sent)):
+			return cmp.Or(ctx.Err(), errResting)
 		}
 	}
+}
+
+// listen turns the store's notifications into renewals. Without them a change is still seen, at the next renewal.
+func listen(ctx context.Context, conn *pgx.Conn) error {
+	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
+	defer cancel()
+	_, err := conn.Exec(ctx, `LISTEN cleave`)
+	return err
+}
+
+// awaitCause returns when the next renewal is due or has been asked for. Meanwhile it reads the connection, whose
+// notifications are kicks.
+func (s *Store) awaitCause(ctx context.Context, conn *pgx.Conn, due time.Time) {
+	ctx, cancel := context.WithDeadline(ctx, due)
+	defer cancel()
+	done := make(chan struct{})
+	go func() {
+		defer close(done)
+		for conn.PgConn().WaitForNotification(ctx) == nil {
+		}
+	}()
+	select {
+	case <-s.kick:
+		cancel()
+	case <-done:
+	}
+	<-done
 }
 
 // connectIfPrimary waits on a standby while the store has no primary, since that node may be the next.
 func (s *Store) connectIfPrimary(ctx context.Context, node *pgxpool.Config) (conn *pgx.Conn, started time.Time, err error) {
 	dialing, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	if conn, err = pgx.ConnectConfig(dialing, node.ConnConfig); err != nil {
+	c := node.ConnConfig.Copy()
+	c.OnNotification = func(*pgconn.PgConn, *pgconn.Notification) { s.Kick() }
+	if conn, err = pgx.ConnectConfig(dialing, c); err != nil {
 		return nil, started, err
 	}
 	ctx, cancel = context.WithTimeout(ctx, 5*renewTimeout)
 	defer cancel()
 	for standby := true; standby && err == nil; {
 		err = conn.QueryRow(ctx, `SELECT pg_is_in_recovery(), pg_postmaster_start_time()`).Scan(&standby, &started)
-		if g := s.Last(); err == nil && standby {
-			if g != nil && time.Since(g.sent) < 2*renewEvery {
+		if err == nil && standby {
+			if s.silence() < searchAfter {
 				err = errStandby
 			}
 			time.Sleep(searchEvery)
@@ -119,30 +190,27 @@ func hangUp(conn *pgx.Conn) {
 	_ = conn.Close(ctx)
 }
 
-// renew writes the lease and then reads the state. Whoever changes the state reads the leases afterwards, so one of
-// the two sees the other.
+// renew writes the lease and then reads the state, in one round trip.
 func (s *Store) renew(ctx context.Context, conn *pgx.Conn, node *pgxpool.Config, started time.Time) (*State, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), renewTimeout)
 	defer cancel()
-	var err error
-	if s.router == nil {
-		err = Sync(ctx, conn)
-	} else {
-		seen, held := s.router.Ack(s)
-		_, err = conn.Exec(ctx, `INSERT INTO cleave.leases (router, seen, held) VALUES ($1, $2, coalesce($3::int[], '{}'))
-			ON CONFLICT (router) DO UPDATE SET beat = excluded.beat, seen = excluded.seen, held = excluded.held`,
-			s.router.ID(), seen, held)
-	}
-	if err != nil {
-		return nil, err
+	var router *string
+	var seen int64
+	var held []int32
+	if s.router != nil {
+		router = new(s.router.ID())
+		seen, held = s.router.Ack(s)
 	}
 	known := &State{}
 	if g := s.Last(); g != nil && g.node == node && g.started.Equal(started) {
 		known = g.State
 	}
 	state := &State{}
-	if err := conn.QueryRow(ctx, `SELECT cleave.state($1)`, known.Version).Scan(state); err != nil {
+	if err := conn.QueryRow(ctx, `CALL cleave.renew($1, $2, $3, $4, NULL)`, router, seen, held, known.Version).Scan(state); err != nil {
 		return nil, err
+	}
+	if conn.PgConn().CustomData()[unreplicatedKey] != nil {
+		return nil, ErrUnreplicated
 	}
 	if state.Version == known.Version {
 		state.Authority, state.Marks = known.Authority, known.Marks
@@ -176,36 +244,14 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 			s.Kick() // acknowledge at once
 		}
 	}
-	s.grant.Store(next)
 	s.failure = nil
-	close(s.changed)
-	s.changed = make(chan struct{})
+	s.setGrant(next)
 	return nil
 }
 
-// giveUpLease spares others the wait for the lease of a router that has stopped serving.
-func (s *Store) giveUpLease(conn *pgx.Conn) {
-	if s.router != nil {
-		ctx, cancel := context.WithTimeout(context.Background(), renewEvery)
-		defer cancel()
-		_, _ = conn.Exec(ctx, `DELETE FROM cleave.leases WHERE router = $1`, s.router.ID())
-	}
-}
-
-// listen turns the store's notifications into renewals. Without it a change is still seen, at the next renewal.
-func (s *Store) listen(ctx context.Context, node *pgxpool.Config) {
-	if s.router == nil {
-		return
-	}
-	c := node.ConnConfig.Copy()
-	c.OnNotification = func(*pgconn.PgConn, *pgconn.Notification) { s.Kick() }
-	conn, err := pgx.ConnectConfig(ctx, c)
-	if err != nil {
-		return
-	}
-	defer hangUp(conn)
-	_, err = conn.Exec(ctx, `LISTEN cleave`)
-	for err == nil {
-		err = conn.PgConn().WaitForNotification(ctx)
-	}
+// setGrant wakes all who wait for a grant. The caller holds the lock.
+func (s *Store) setGrant(g *Grant) {
+	s.grant.Store(g)
+	close(s.changed)
+	s.changed = make(chan struct{})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -21,7 +22,8 @@ type Primary struct {
 	Pool *pgxpool.Pool
 
 	node    *pgxpool.Config
-	started time.Time // when its postmaster started; a restart makes a new Primary
+	started time.Time    // when its postmaster started; a restart makes a new Primary
+	conns   atomic.Int64 // open through it
 	ctx     context.Context
 	end     context.CancelCauseFunc
 }
@@ -75,16 +77,20 @@ func (p *Primary) dial(ctx context.Context, network, addr string) (net.Conn, err
 	if err != nil {
 		return nil, err
 	}
-	return &boundConn{conn, context.AfterFunc(p.ctx, func() { _ = conn.Close() })}, nil
+	p.conns.Add(1)
+	return &boundConn{conn, p, context.AfterFunc(p.ctx, func() { _ = conn.Close() })}, nil
 }
 
 type boundConn struct {
 	net.Conn
-	unbind func() bool
+	primary *Primary
+	unbind  func() bool
 }
 
 func (c *boundConn) Close() error {
-	c.unbind()
+	if c.unbind() {
+		c.primary.conns.Add(-1)
+	}
 	return c.Conn.Close()
 }
 

@@ -114,28 +114,36 @@ type Store struct {
 	nodes  []*pgxpool.Config
 	kick   chan struct{}
 	grant  atomic.Pointer[Grant]
+	wanted atomic.Bool // since the last renewal
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced by each renewal
 	failure error         // why the last attempt to renew failed
+
+	lastWanted time.Time
+	woke       time.Time // when the last rest ended; zero during it
 }
 
 // Grant is the result of one renewal.
 type Grant struct {
 	*Primary
 	State *State
-	sent  time.Time
+
+	sent    time.Time
+	givenUp bool
 }
 
 // Valid says whether the lease still runs.
-func (g *Grant) Valid() bool { return g != nil && time.Since(g.sent) < Lease && g.ctx.Err() == nil }
+func (g *Grant) Valid() bool {
+	return g != nil && !g.givenUp && time.Since(g.sent) < Lease && g.ctx.Err() == nil
+}
 
 // Last returns the latest grant, which may have run out, or nil before the first.
 func (s *Store) Last() *Grant { return s.grant.Load() }
 
 // Await returns a valid grant, waiting for one if need be.
 func (s *Store) Await(ctx context.Context) (*Grant, error) {
-	if g := s.Last(); g.Valid() {
+	if g := s.Want(); g.Valid() {
 		return g, nil
 	}
 	return s.await(ctx, (*Grant).Valid)
@@ -146,7 +154,7 @@ const HoldLimit = 10 * time.Second
 
 // AwaitBriefly is Await, but gives up after HoldLimit.
 func (s *Store) AwaitBriefly(ctx context.Context) (*Grant, error) {
-	if g := s.Last(); g.Valid() {
+	if g := s.Want(); g.Valid() {
 		return g, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, HoldLimit)
@@ -157,6 +165,7 @@ func (s *Store) AwaitBriefly(ctx context.Context) (*Grant, error) {
 // Refresh returns a valid grant whose renewal began after the call.
 func (s *Store) Refresh(ctx context.Context) (*Grant, error) {
 	asked := time.Now()
+	s.Want()
 	s.Kick()
 	return s.await(ctx, func(g *Grant) bool { return g.Valid() && g.sent.After(asked) })
 }
@@ -164,7 +173,7 @@ func (s *Store) Refresh(ctx context.Context) (*Grant, error) {
 func (s *Store) await(ctx context.Context, good func(*Grant) bool) (*Grant, error) {
 	for {
 		s.mu.Lock()
-		g, changed := s.Last(), s.changed
+		g, changed := s.Want(), s.changed
 		s.mu.Unlock()
 		if good(g) {
 			return g, nil

@@ -13,6 +13,9 @@ import (
 	"cleave/internal/store"
 )
 
+// searchAfter is how long a group may have no known owner before the router looks in the stores that it does not use.
+const searchAfter = 50 * time.Millisecond
+
 // Latest returns the newest view, whose catalog is nil before the first has been loaded.
 func (t *Tracker) Latest() *View { return t.current.Load() }
 
@@ -46,7 +49,7 @@ func (t *Tracker) Locate(ctx context.Context, group int, writer bool) (Place, er
 	var place Place
 	admit := func(v *View) bool {
 		place = v.Place(group)
-		if !place.Open || !place.Store.Last().Valid() {
+		if !t.want(place) || !place.Open {
 			return false
 		}
 		if writer {
@@ -63,13 +66,30 @@ func (t *Tracker) Locate(ctx context.Context, group int, writer bool) (Place, er
 	if admit(t.Latest()) {
 		return place, nil
 	}
-	_, err := t.hold(ctx, admit, func(v *View) string {
+	start := time.Now()
+	search := func(v *View) bool {
+		if v.Place(group).Store == nil && time.Since(start) > searchAfter {
+			t.Stores.WakeAll()
+		}
+		return admit(v)
+	}
+	_, err := t.hold(ctx, search, func(v *View) string {
 		if p := v.Place(group); p.Open {
 			return fmt.Sprintf("store %s has no primary", p.Store.Name)
 		}
 		return fmt.Sprintf("no store that this router can reach owns group %s", v.Catalog.Groups[group])
 	})
 	return place, err
+}
+
+// want keeps up the leases on a group's store and on the one that it may flip to, and says whether the former runs.
+func (t *Tracker) want(p Place) bool {
+	if p.Peer != "" {
+		if peer, err := t.Stores.Get(p.Peer); err == nil {
+			peer.Want()
+		}
+	}
+	return p.Store != nil && p.Store.Want().Valid()
 }
 
 // Leave ends a writer's stay in a group.

@@ -71,6 +71,23 @@ func (t *Tracker) Observe(s *store.Store, state *store.State, lapsed bool) {
 	if lapsed || previous.Version != state.Version {
 		t.publish()
 	}
+	if previous != nil && previous.Version != state.Version {
+		t.lookForOwners(state)
+	}
+}
+
+// lookForOwners visits the stores to which a store's groups may have gone while this router rested on them.
+func (t *Tracker) lookForOwners(state *store.State) {
+	for _, a := range state.Authority {
+		if t.Latest().Place(a.Group).Store != nil {
+			continue
+		}
+		for _, s := range t.Stores.All() {
+			if a.Peer == s.Name || a.Peer == "" && !s.Last().Valid() {
+				s.Kick()
+			}
+		}
+	}
 }
 
 func (t *Tracker) catalogIsOld() bool {
@@ -105,8 +122,15 @@ func (t *Tracker) Ack(s *store.Store) (seen int64, held []int32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	for group, p := range t.current.Load().places {
-		if p.Store == s && !p.Open && t.count(group).Load() == 0 {
+		if p.Store != s {
+			continue
+		}
+		idle := t.count(group).Load() == 0
+		if idle && !p.Open {
 			held = append(held, int32(group))
+		}
+		if !idle {
+			s.Want() // a writer may have deferred all its statements, and so hold no connection
 		}
 	}
 	return t.seen[s.Index], held
@@ -135,11 +159,11 @@ func (t *Tracker) loadCatalog(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
 	first := t.Stores.First()
-	pool, err := first.Pool(ctx)
+	g, err := first.Await(ctx)
 	if err != nil {
 		return err
 	}
-	loaded, err := catalog.Load(ctx, pool)
+	loaded, err := sharedCatalog(ctx, g.Pool, g.State.Catalog)
 	if err != nil {
 		return err
 	}

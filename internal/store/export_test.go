@@ -1,0 +1,5 @@
+package store
+
+import "time"
+
+func init() { restAfter = 300 * time.Millisecond }
