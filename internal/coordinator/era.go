@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"time"
 
@@ -62,10 +63,19 @@ func Drop(ctx context.Context, stores *store.Set, decider *store.Store) error {
 	if err != nil {
 		return err
 	}
+	var named []string
+	err = g.Pool.QueryRow(ctx, `SELECT array_agg(DISTINCT part) FROM (SELECT DISTINCT parts FROM cleave.decisions WHERE era < $1) d,
+		string_to_table(parts, ',') part`, oldest).Scan(&named)
+	if err != nil {
+		return fmt.Errorf("drop old decisions: %w", err)
+	}
 	var mu sync.Mutex
 	var lists sync.WaitGroup
 	listed, needed, errs := []string{}, oldest, []error{}
 	for _, s := range stores.All() {
+		if !slices.Contains(named, s.Name) && !mayHaveMark(s, decider) {
+			continue
+		}
 		lists.Go(func() {
 			era, err := release(ctx, s, decider, oldest)
 			mu.Lock()
@@ -85,6 +95,13 @@ func Drop(ctx context.Context, stores *store.Set, decider *store.Store) error {
 		return fmt.Errorf("drop old decisions: %w", err)
 	}
 	return nil
+}
+
+// mayHaveMark spares Drop the stores that the decider has nothing to do with, or its cost would grow as their square.
+// Every prepared part that wrote is under a mark. A store that is wrongly passed over is one that was not listed.
+func mayHaveMark(s, decider *store.Store) bool {
+	g := s.Last()
+	return g == nil || slices.Contains(xact.Deciders(g.State, store.AllTables), decider.Name)
 }
 
 // release returns the first of the decider's eras that s may still need, and drops its marks for earlier ones.
