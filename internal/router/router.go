@@ -19,6 +19,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
+
 	"cleave/internal/barrier"
 	"cleave/internal/config"
 	"cleave/internal/cut"
@@ -54,6 +56,7 @@ type Router struct {
 	cutter    *cut.Cutter
 	prober    *foreignkey.Prober
 	traffic   *traffic.Recorder
+	lookUps   *semaphore.Weighted // of accounts; a crowd of logins must not open a connection each
 
 	coordinators *rpc.Client
 	heat         *hot.Heat
@@ -101,7 +104,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, orders order.Handl
 
 // New starts to follow the cluster's stores.
 func New(c *config.Cluster, self config.Router) (*Router, error) {
-	r := &Router{cluster: c, token: c.Secret.Token()}
+	r := &Router{cluster: c, token: c.Secret.Token(), lookUps: semaphore.NewWeighted(2)}
 	if self.TLSCert != "" {
 		cert, err := tls.LoadX509KeyPair(self.TLSCert, self.TLSKey)
 		if err != nil {

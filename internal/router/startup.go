@@ -242,6 +242,10 @@ func (s *session) lookUp(user string) (role account, err error) {
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, startupTimeout/4)
 	defer cancel()
+	if err := s.lookUps.Acquire(ctx, 1); err != nil {
+		return role, err
+	}
+	defer s.lookUps.Release(1)
 	err = s.withRetries(func() error {
 		db, err := s.anyStore().Pool(ctx)
 		if err != nil {

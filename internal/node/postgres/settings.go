@@ -1,6 +1,7 @@
 package postgres
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,8 +19,6 @@ import (
 
 // defaults are what a store's own settings may change.
 var defaults = map[string]string{
-	"max_connections":           "1200",
-	"max_prepared_transactions": "1200",
 	"shared_buffers":            "256MB",
 	"max_wal_size":              "4GB",
 	"max_wal_senders":           "24",
@@ -137,6 +136,12 @@ func (s *Server) writeSettings(upstream *Upstream) error {
 
 func (s *Server) configured() map[string]string {
 	settings := maps.Clone(defaults)
+	routers := len(s.cluster.Routers)
+	limit := strconv.Itoa(1200 + 16*max(0, routers-8))
+	settings["max_connections"], settings["max_prepared_transactions"] = limit, limit
+	// Applications that fill the store must leave room for leases, and for whoever settles their transactions.
+	slots, _ := strconv.Atoi(cmp.Or(s.store.Settings["max_connections"], limit))
+	settings["superuser_reserved_connections"] = strconv.Itoa(min(32+4*routers, slots/4))
 	maps.Copy(settings, s.store.Settings)
 	return settings
 }
