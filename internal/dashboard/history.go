@@ -65,7 +65,7 @@ func scrape(ctx context.Context, members []config.Member) []reading {
 	var asking sync.WaitGroup
 	for i, m := range members {
 		asking.Go(func() {
-			if page, err := serve.Get(ctx, m, "/metrics"); err == nil {
+			if page, err := serve.Get(ctx, m, metricsPage); err == nil {
 				readings[i] = parseReading(page, time.Now())
 			}
 		})

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"maps"
 	"math"
+	"net/url"
 	"slices"
 	"strings"
 	"time"
@@ -22,6 +23,11 @@ const (
 	stallsMetric       = "cleave_flip_stall_seconds"
 	startMetric        = "process_start_time_seconds"
 )
+
+var plotted = []string{transactionsMetric, errorsMetric, crossingsMetric, hotMetric, stallsMetric}
+
+// metricsPage leaves out the rest, which with hundreds of routers would keep a control member busy.
+var metricsPage = "/metrics?" + url.Values{"name[]": append([]string{startMetric}, plotted...)}.Encode()
 
 // sample is what the whole cluster did over one interval. Rates are per second.
 type sample struct {
@@ -69,7 +75,7 @@ func parseReading(page []byte, at time.Time) reading {
 	for _, m := range families[startMetric].GetMetric() {
 		r.started = m.GetGauge().GetValue()
 	}
-	for _, name := range []string{transactionsMetric, errorsMetric, crossingsMetric, hotMetric, stallsMetric} {
+	for _, name := range plotted {
 		for _, m := range families[name].GetMetric() {
 			r.put(name, m)
 		}
