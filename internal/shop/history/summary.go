@@ -66,9 +66,7 @@ func Summarize(warmUp time.Duration, records ...*Record) Summary {
 		}
 	}
 	for _, f := range figures {
-		slices.Sort(f.latencies)
-		f.P50, f.P99, f.Max = Quantile(f.latencies, 0.5), Quantile(f.latencies, 0.99), Quantile(f.latencies, 1)
-		f.latencies = nil
+		f.finish()
 	}
 	return Summary{
 		Figures: slices.SortedFunc(maps.Values(figures), func(a, b *Figures) int {
@@ -88,6 +86,14 @@ func (f *Figures) add(op *Op, span time.Duration) {
 	if op.Outcome == Done {
 		f.Goodput += 1 / span.Seconds()
 	}
+}
+
+func (f *Figures) finish() {
+	if len(f.latencies) > 0 {
+		slices.Sort(f.latencies)
+		f.P50, f.P99, f.Max = Quantile(f.latencies, 0.5), Quantile(f.latencies, 0.99), Quantile(f.latencies, 1)
+	}
+	f.latencies = nil
 }
 
 // Of returns the figures of a load's first kind of operation. A load that did nothing was infinitely slow.

@@ -1,6 +1,11 @@
 package schema
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+)
 
 // PaddingRows is the number of rows, with ids from 1, in each padding table.
 const PaddingRows = 200
@@ -26,12 +31,34 @@ var groupNames = []string{"orders", "inventory", "billing", "shipping", "search"
 func (s Size) Padding() []string {
 	tables := make([]string, s.Tables-coreTables)
 	for i := range tables {
-		tables[i] = fmt.Sprintf("%s_%03d", groupNames[i%len(groupNames)], i/len(groupNames))
+		tables[i] = fmt.Sprintf("%s_%03d", groupName(i%s.teams()), i/s.teams())
 	}
 	return tables
 }
 
-// Groups lists the shop's groups: three without padding, nine with it. Customers and products are in none.
+// PaddingOf names the padding tables of some groups.
+func (s Size) PaddingOf(groups []string) ([]string, error) {
+	var tables []string
+	for _, group := range groups {
+		own := slices.DeleteFunc(s.Padding(), func(table string) bool { return !strings.HasPrefix(table, group+"_") })
+		if len(own) == 0 {
+			return nil, fmt.Errorf("no group %q has padding tables: use the names that `shop load` printed", group)
+		}
+		tables = append(tables, own...)
+	}
+	return tables, nil
+}
+
+func (s Size) teams() int { return cmp.Or(s.Teams, len(groupNames)) }
+
+func groupName(n int) string {
+	if n < len(groupNames) {
+		return groupNames[n]
+	}
+	return fmt.Sprintf("team%d", n+1)
+}
+
+// Groups lists the shop's groups: three without padding, by default nine with it. Customers and products are in none.
 func (s Size) Groups() []Group {
 	groups := []Group{
 		{"orders", []string{"orders", "order_lines"}},
@@ -39,9 +66,9 @@ func (s Size) Groups() []Group {
 		{"billing", []string{"invoices"}},
 	}
 	for i, table := range s.Padding() {
-		g := i % len(groupNames)
+		g := i % s.teams()
 		if g == len(groups) {
-			groups = append(groups, Group{Name: groupNames[g]})
+			groups = append(groups, Group{Name: groupName(g)})
 		}
 		groups[g].Tables = append(groups[g].Tables, table)
 	}

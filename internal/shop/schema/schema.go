@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	version    = 1
+	version    = 2
 	coreTables = 8
 
 	// FlashProducts is how many products, numbered from 1, take part in the flash sale.
@@ -32,10 +32,11 @@ type Size struct {
 	Stock     int64 // units available of each product
 	Orders    int   // shipped orders from before any run
 	Tables    int   // padding tables make up the number
+	Teams     int   // the groups that the padding is spread over
 }
 
 // Default is a shop that loads in about a second and does not sell out.
-var Default = Size{Customers: 20_000, Products: 10_000, Stock: 1_000_000_000, Orders: 20_000, Tables: coreTables}
+var Default = Size{Customers: 20_000, Products: 10_000, Stock: 1_000_000_000, Orders: 20_000, Tables: coreTables, Teams: len(groupNames)}
 
 // Price is a product's price in cents.
 func Price(product int64) int64 { return 199 + 100*(product%90) }
@@ -47,7 +48,7 @@ func (s Size) PastOrder(n int) (customer, product int64) {
 
 // Load creates the shop in an empty database.
 func Load(ctx context.Context, dsn string, size Size) error {
-	if size.Customers < 1 || size.Products < FlashProducts || size.Stock < 0 || size.Orders < 0 || size.Tables < coreTables {
+	if size.Customers < 1 || size.Products < FlashProducts || size.Stock < 0 || size.Orders < 0 || size.Tables < coreTables || size.Teams < 0 {
 		return fmt.Errorf("a shop needs at least 1 customer, %d products and %d tables, and no negative count", FlashProducts, coreTables)
 	}
 	conn, err := pgx.Connect(ctx, dsn)
@@ -57,8 +58,8 @@ func Load(ctx context.Context, dsn string, size Size) error {
 	defer conn.Close(ctx)
 	steps := []string{
 		tablesSQL,
-		fmt.Sprintf("INSERT INTO shop_size VALUES (%d, %d, %d, %d, %d, %d)",
-			version, size.Customers, size.Products, size.Stock, size.Orders, size.Tables),
+		fmt.Sprintf("INSERT INTO shop_size VALUES (%d, %d, %d, %d, %d, %d, %d)",
+			version, size.Customers, size.Products, size.Stock, size.Orders, size.Tables, size.Teams),
 		rowsSQL,
 	}
 	for _, table := range size.Padding() {
@@ -75,8 +76,8 @@ func Load(ctx context.Context, dsn string, size Size) error {
 // ReadSize returns the size that the shop was loaded with.
 func ReadSize(ctx context.Context, conn *pgx.Conn) (Size, error) {
 	var s Size
-	err := conn.QueryRow(ctx, "SELECT customers, products, stock, orders, tables FROM shop_size WHERE version = $1", version).
-		Scan(&s.Customers, &s.Products, &s.Stock, &s.Orders, &s.Tables)
+	err := conn.QueryRow(ctx, "SELECT customers, products, stock, orders, tables, teams FROM shop_size WHERE version = $1", version).
+		Scan(&s.Customers, &s.Products, &s.Stock, &s.Orders, &s.Tables, &s.Teams)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return s, errors.New("another version of this program loaded the shop: load it again into an empty database")
 	}

@@ -4,7 +4,8 @@ CREATE TABLE shop_size (
     products  int    NOT NULL,
     stock     bigint NOT NULL,
     orders    int    NOT NULL,
-    tables    int    NOT NULL
+    tables    int    NOT NULL,
+    teams     int    NOT NULL
 );
 
 CREATE TABLE customers (

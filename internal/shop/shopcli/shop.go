@@ -5,10 +5,12 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"runtime"
 	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/shop/history"
 	"cleave/internal/shop/judge"
@@ -25,6 +27,7 @@ func loadCommand() *cobra.Command {
 	flags.Int64Var(&size.Stock, "stock", size.Stock, "units of each product")
 	flags.IntVar(&size.Orders, "orders", size.Orders, "orders from before any run")
 	flags.IntVar(&size.Tables, "tables", size.Tables, "pad the schema to this many tables, such as 420")
+	flags.IntVar(&size.Teams, "groups", size.Teams, "spread the padding over this many groups")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := schema.Load(cmd.Context(), *dsn, size); err != nil {
 			return err
@@ -46,6 +49,7 @@ func runCommand() *cobra.Command {
 	flags.StringArrayVar(&config.Stores, "store", nil, "connection string of a store, for the direct load; repeat for each")
 	specs := flags.StringArray("load", []string{"flash=100"}, fmt.Sprintf("NAME=RATE[,style=STYLE][,conns=N]; repeat to mix\nloads: %s\nstyles: %s\n",
 		strings.Join(traffic.LoadNames(), ", "), strings.Join(traffic.StyleNames(), ", ")))
+	flags.StringSliceVar(&config.Groups, "groups", nil, "keep point-read and revise to these groups' tables (default: all)")
 	flags.IntVar(&config.Conns, "conns", 64, "connections, shared out by rate among the loads that name no number")
 	flags.BoolVar(&config.Literals, "literals", false, literalsUsage)
 	flags.DurationVar(&config.Timeout, "timeout", 10*time.Second, "how long a client waits for a connection, and for an answer")
@@ -115,10 +119,15 @@ func checkCommand() *cobra.Command {
 func reportCommand() *cobra.Command {
 	cmd := &cobra.Command{Use: "report RECORD...", Short: "Merge the figures of generators that ran side by side", Args: cobra.MinimumNArgs(1)}
 	show, warmUp := output(cmd), warmUpFlag(cmd)
+	every := cmd.Flags().Duration("every", 0, "show the figures of each interval of this length instead")
 	cmd.RunE = func(_ *cobra.Command, paths []string) error {
 		records, err := readRecords(paths)
 		if err != nil {
 			return err
+		}
+		if *every > 0 {
+			timeline := history.NewTimeline(*every, records...)
+			return show(timeline, timeline.Print)
 		}
 		summary := history.Summarize(*warmUp, records...)
 		return show(summary, summary.Print)
@@ -131,13 +140,14 @@ func warmUpFlag(cmd *cobra.Command) *time.Duration {
 }
 
 func readRecords(paths []string) ([]*history.Record, error) {
-	var records []*history.Record
-	for _, path := range paths {
-		record, err := history.Read(path)
-		if err != nil {
-			return nil, err
-		}
-		records = append(records, record)
+	records := make([]*history.Record, len(paths))
+	var readers errgroup.Group
+	readers.SetLimit(runtime.GOMAXPROCS(0))
+	for i, path := range paths {
+		readers.Go(func() (err error) {
+			records[i], err = history.Read(path)
+			return err
+		})
 	}
-	return records, nil
+	return records, readers.Wait()
 }

@@ -38,6 +38,7 @@ type Config struct {
 	Routers   []string // DSNs; connections are spread over them
 	Stores    []string // DSNs for the direct load
 	Loads     []Load
+	Groups    []string      // those whose padding tables are used; empty for all
 	Conns     int           // shared out by rate among the loads that name no number
 	Literals  bool          // use the simple protocol in place of prepared statements
 	Timeout   time.Duration // for an answer
@@ -121,7 +122,11 @@ func (g *Generator) survey(ctx context.Context) error {
 	if g.size, err = schema.ReadSize(ctx, conn); err != nil {
 		return err
 	}
-	g.padding = g.size.Padding()
+	if g.padding = g.size.Padding(); len(g.config.Groups) > 0 {
+		if g.padding, err = g.size.PaddingOf(g.config.Groups); err != nil {
+			return err
+		}
+	}
 	for _, load := range g.config.Loads {
 		if err := load.Validate(); err != nil {
 			return err
