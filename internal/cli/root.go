@@ -40,6 +40,7 @@ func Main(args []string) int {
 	}
 	a.auditActions(root)
 	a.offerToTeams(root)
+	a.completeNames(root)
 	root.SetArgs(args)
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()

@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"os"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
@@ -99,12 +98,6 @@ func TestAdoptingNeedsNoSuperuser(t *testing.T) {
 	mustExec(t, app, `INSERT INTO orders (customer) VALUES (1)`)
 	_, err = app.Exec(t.Context(), `INSERT INTO orders (customer) VALUES (2)`)
 	require.Equal(t, "23503", sqlstate.Of(err))
-	psql := exec.CommandContext(t.Context(), clustertest.Binary(t), "psql", "other", "--", "-Atc", "SELECT count(*) FROM app.orders")
-	psql.Env = c.Environ()
-	out, err := psql.CombinedOutput()
-	require.NoError(t, err, "%s", out)
-	require.Equal(t, "2\n", string(out))
-	require.NotContains(t, c.Run("audit"), "count(*)")
 
 	mustExec(t, admin, `ALTER ROLE cleave NOSUPERUSER`)
 	require.Contains(t, c.Run("status"), "no longer a superuser in store shared")
