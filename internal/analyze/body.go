@@ -18,6 +18,7 @@ type body struct {
 	statements []*pg.Node
 	opaque     bool // it has dynamic SQL, or a part that could not be parsed
 	commits    bool
+	quotesTime bool
 }
 
 func (c *Cache) body(f *catalog.Function) body {
@@ -51,6 +52,7 @@ func parseBody(f *catalog.Function) (b body) {
 		return body{opaque: true}
 	}
 	b.collect(tree)
+	b.quotesTime = quotesTime(f.Source, b.opaque)
 	return b
 }
 

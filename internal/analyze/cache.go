@@ -21,6 +21,8 @@ type Cache struct {
 	catalog *catalog.Catalog
 	bodies  sync.Map // *catalog.Function -> body
 
+	storesTime func() bool
+
 	mu         sync.RWMutex
 	young, old map[string]*entry
 	youngBytes int
@@ -41,7 +43,7 @@ type part struct {
 
 // NewCache returns an empty cache.
 func NewCache(c *catalog.Catalog) *Cache {
-	return &Cache{catalog: c, young: map[string]*entry{}}
+	return &Cache{catalog: c, young: map[string]*entry{}, storesTime: sync.OnceValue(func() bool { return storesTime(c) })}
 }
 
 // Catalog returns the catalog that the plans refer to.

@@ -20,6 +20,7 @@ func (a *analysis) ddl(s scope, tree *pg.Node) {
 		p.Opaque = p.Opaque || !slices.Equal(s.path, p.Path) // its names mean something else to the caller
 	}
 	p.Temp = p.Temp || createsTemp(tree)
+	a.timeInDDL(s, tree)
 
 	switch n := Unwrap(tree).(type) {
 	case *pg.SelectStmt:

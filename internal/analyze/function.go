@@ -112,11 +112,14 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 	if f.Path != nil {
 		s.path = f.Path
 	}
-	s = scope{path: s.path}
+	s = scope{path: s.path, fixed: f.Extension != ""}
 	if !a.first(f, fmt.Sprintf("%q", s.path)) {
 		return
 	}
 	a.depend(s, f.Uses, false)
+	if f.Extension == "moddatetime" {
+		a.noteClock(catalog.SharedClock)
+	}
 	switch {
 	case f.Language == "sql" || f.Language == "plpgsql":
 		a.body(s, a.cache.body(f))
@@ -158,6 +161,7 @@ func (a *analysis) body(s scope, b body) {
 	if b.opaque {
 		a.opaque()
 	}
+	a.plan.Time.Own = a.plan.Time.Own || b.quotesTime
 	a.plan.Commits = a.plan.Commits || b.commits
 	for _, tree := range b.statements {
 		a.statement(s, tree)
@@ -172,5 +176,5 @@ func (a *analysis) do(s scope, n *pg.DoStmt) {
 		return
 	}
 	source := option(n.Args, "as").GetArg().GetString_().GetSval()
-	a.body(scope{path: s.path}, parseBody(&catalog.Function{Language: "plpgsql", Result: "void", Source: source}))
+	a.body(scope{path: s.path, fixed: true}, parseBody(&catalog.Function{Language: "plpgsql", Result: "void", Source: source}))
 }

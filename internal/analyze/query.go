@@ -25,6 +25,9 @@ type analysis struct {
 	pinAll bool
 	values map[int]bool // parameters can replace them
 
+	spelled   *catalog.Relation     // the table whose defaults can be written into the statement
+	cascading []*catalog.ForeignKey // the actions that have led here
+
 	listsSequences bool // it reads pg_sequences
 }
 
@@ -36,10 +39,11 @@ type visit struct {
 
 // scope is where a piece of SQL stands.
 type scope struct {
-	path []string
-	ctes []string
-	own  bool // in the client's text, not in a function
-	lock bool // under FOR UPDATE or the like
+	path  []string
+	ctes  []string
+	own   bool // in the client's text, not in a function
+	fixed bool // in code that no store rewrites
+	lock  bool // under FOR UPDATE or the like
 }
 
 func newAnalysis(c *Cache, path []string) *analysis {
@@ -136,6 +140,9 @@ func (a *analysis) rest(s scope, m message, target *pg.RangeVar) {
 }
 
 func (a *analysis) expression(s scope, m message) {
+	if readsTime(m) {
+		a.noteTime(s)
+	}
 	switch n := m.(type) {
 	case *pg.FuncCall:
 		a.call(s, n)

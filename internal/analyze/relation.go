@@ -45,6 +45,7 @@ func (a *analysis) policies(s scope, r *catalog.Relation) {
 
 // depend adds what a stored expression or query does.
 func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
+	a.noteClock(d.Clock)
 	for _, r := range d.Reads {
 		a.read(s, r, lock)
 	}
@@ -135,9 +136,14 @@ func (a *analysis) defaults(s scope, r *catalog.Relation, given []string) {
 		return
 	}
 	for _, c := range r.Columns {
-		if c.Default != nil && !slices.Contains(given, c.Name) {
-			a.depend(s, *c.Default, false)
+		if c.Default == nil || slices.Contains(given, c.Name) {
+			continue
 		}
+		d := *c.Default
+		if s.own && r.Root == a.spelled && r.HasRows() && !c.Domain && d.Clock != catalog.NoClock {
+			a.plan.Time.InText, d.Clock = true, catalog.NoClock
+		}
+		a.depend(s, d, false)
 	}
 }
 
@@ -181,9 +187,16 @@ func (a *analysis) foreignKeys(s scope, r *catalog.Relation, events catalog.Even
 
 // act adds what a foreign key does to its children when their parent is deleted or changes its key.
 func (a *analysis) act(s scope, k *catalog.ForeignKey, action catalog.Action, event catalog.Event) {
-	switch {
-	case k.StandIn:
+	if k.StandIn {
 		a.plan.Notes = true
+		a.timeInCascade(s, k, action, event)
+	} else {
+		a.actNatively(s, k, action, event)
+	}
+}
+
+func (a *analysis) actNatively(s scope, k *catalog.ForeignKey, action catalog.Action, event catalog.Event) {
+	switch {
 	case action == catalog.NoAction || action == catalog.Restrict:
 	case action == catalog.Cascade && event == catalog.Delete:
 		a.write(s, k.Child, catalog.Delete, nil)

@@ -20,6 +20,9 @@ func (a *analysis) top(tree *pg.Node) {
 	})
 	p.Kind = kindOf(tree)
 	a.describe(tree)
+	if n := tree.GetInsertStmt(); TakesDefaults(n) {
+		a.spelled = a.catalog.Lookup(p.Path, n.Relation.Schemaname, n.Relation.Relname)
+	}
 	a.statement(scope{path: p.Path, own: true}, tree)
 	switch p.Kind {
 	case Select, Insert, Update, Delete, Merge:

@@ -175,7 +175,18 @@ type Dependencies struct {
 	Reads, Locks, Writes []*Relation
 	Sequences            []*Relation
 	Functions            []*Function
+	Clock                Clock
 }
+
+// Clock says whether a stored expression reads the transaction's time, and whether a store can give it another's.
+type Clock int
+
+// The clocks.
+const (
+	NoClock     Clock = iota
+	SharedClock       // cleave.share_time rewrites it, in every store but the first
+	OwnClock
+)
 
 // Lookup resolves a relation's name as PostgreSQL does, given the effective search_path. Schema may be empty.
 // It returns nil if there is no such relation.

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -11,6 +12,18 @@ const (
 	accessShareLock = 1
 	rowShareLock    = 2
 )
+
+var (
+	readsTime  = regexp.MustCompile(`:funcid (1299|2647) |SQLVALUEFUNCTION :op [0-8] `)
+	roundsTime = regexp.MustCompile(`SQLVALUEFUNCTION :op [2468] `)
+)
+
+// keepOwnClock marks an expression that cleave.share_time leaves alone.
+func (d *Dependencies) keepOwnClock() {
+	if d.Clock != NoClock {
+		d.Clock = OwnClock
+	}
+}
 
 // depend adds what a pg_node_tree refers to. Unlike pg_depend, the tree also names built-in functions and tells
 // reads from writes.
@@ -34,6 +47,9 @@ func (l linker) depend(d *Dependencies, p part) {
 			add(&d.Functions, l.functionByOID[number(word)])
 		}
 		field = word
+	}
+	if readsTime.MatchString(p.Tree) {
+		d.Clock = max(d.Clock, SharedClock)
 	}
 	for _, oid := range p.Sequences {
 		add(&d.Sequences, l.byOID[oid])

@@ -208,6 +208,9 @@ func (l linker) linkConstraints() {
 		r := l.byOID[row.Relation]
 		row.Columns = r.numbered(row.Numbers)
 		l.depend(&row.Uses, row.part)
+		if r.Kind != Table || r.Root != r || r.Children != nil {
+			row.Uses.keepOwnClock()
+		}
 		r.Checks = append(r.Checks, &row.Check)
 	}
 	l.standIns = map[int]*ForeignKey{}
@@ -246,6 +249,7 @@ func (l linker) linkTriggers() {
 		t.Row, t.Before, t.Instead = row.Type&triggerRow != 0, row.Type&triggerBefore != 0, row.Type&triggerInstead != 0
 		t.Columns = r.numbered(row.Numbers)
 		l.depend(&t.When, row.part)
+		t.When.keepOwnClock()
 		r.Triggers = append(r.Triggers, t)
 	}
 }
@@ -255,10 +259,14 @@ func (l linker) linkRules() {
 		r := l.byOID[row.Relation]
 		if row.Query {
 			l.depend(&r.Query, row.part)
+			if roundsTime.MatchString(row.Tree) {
+				r.Query.keepOwnClock()
+			}
 			r.Query.Reads = slices.DeleteFunc(r.Query.Reads, func(read *Relation) bool { return read == r })
 		} else {
 			r.HasRules = true
 			l.depend(&r.Rules, row.part)
+			r.Rules.keepOwnClock()
 		}
 	}
 	for _, row := range l.dump.Policies {

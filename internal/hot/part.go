@@ -44,9 +44,10 @@ type Statement struct {
 	// Unchecked lists the parents in other stores that the batch must check, by foreignkey.KeyName. There are none in
 	// the decider.
 	Unchecked []string
-	Row       string // that an update locks; empty for an insert
-	MergedTag string // see Template.MergedTag
-	Answered  string // the tag that the client was given; empty if the client waits for the real result
+	SetTime   *wire.Query // goes ahead of it in a batch, if its triggers or functions read the time
+	Row       string      // that an update locks; empty for an insert
+	MergedTag string      // see Template.MergedTag
+	Answered  string      // the tag that the client was given; empty if the client waits for the real result
 }
 
 // ErrAlone says that a part was not applied, and must run in a transaction of its own to get its answer.
@@ -105,6 +106,9 @@ func (p *Part) encode() []byte {
 		s := &p.Statements[i]
 		b.CStrings(s.Store, s.Table, strconv.Itoa(s.Group), strings.Join(s.Unchecked, " "), s.Row, s.Answered, s.MergedTag)
 		b.Query(&s.Query)
+		if b.CStrings(strconv.FormatBool(s.SetTime != nil)); s.SetTime != nil {
+			b.Query(s.SetTime)
+		}
 	}
 	return b
 }
@@ -120,6 +124,9 @@ func decodePart(request []byte) (*Part, error) {
 		s := Statement{Store: text(), Table: text()}
 		s.Group, _ = strconv.Atoi(text())
 		s.Unchecked, s.Row, s.Answered, s.MergedTag, s.Query = strings.Fields(text()), text(), text(), text(), f.Query()
+		if text() == "true" {
+			s.SetTime = new(f.Query())
+		}
 		p.Statements = append(p.Statements, s)
 	}
 	return p, errors.Join(eraErr, serialErr, f.Err())

@@ -64,6 +64,9 @@ func lockTimeout(d time.Duration) *wire.Query {
 func run(conn *pool.Conn, steps []*Step) (*Step, error) {
 	calls := merge(steps)
 	for _, c := range calls {
+		if setTime := c.steps[0].SetTime; setTime != nil {
+			conn.QueueSilent(setTime)
+		}
 		conn.Queue(c.query)
 	}
 	conn.QueueSync()

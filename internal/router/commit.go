@@ -268,6 +268,7 @@ func (s *session) forget(committed bool) {
 		}
 		s.release(p)
 	}
+	s.noteUseOfFirst()
 	s.dropDeferred()
 	s.missDraws()
 	s.leaveGroups(0)

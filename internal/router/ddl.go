@@ -64,6 +64,10 @@ func (s *session) changeTemporary(r *request) (string, error) {
 // so that two schema changes cannot wait for each other, and its replies are the ones that the client gets.
 func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
 	s.tx.changedSchema, s.tx.analyzer = true, nil
+	elsewhere, err := ddlElsewhere(r)
+	if err != nil {
+		return "", err
+	}
 	for _, at := range stores {
 		p := s.tx.part(at)
 		p.writer = true
@@ -73,7 +77,7 @@ func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.
 		if at.Index == 0 {
 			tag, err = s.runInside(p, r)
 		} else {
-			_, err = s.exec(p, r.query)
+			_, err = s.exec(p, elsewhere)
 		}
 		if err == nil && len(s.view.Catalog.Groups) > 0 {
 			err = keys.After(s.ctx, execer{s, p})

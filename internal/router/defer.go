@@ -132,6 +132,8 @@ func (s *session) obstacle(r *request, t *template) string {
 		return "its user calls currval or lastval"
 	case !t.IsUpdate() && t.Doubted() && !s.canWait(r, t):
 		return "it has lately failed"
+	case r.ownTime && !tx.begunAt(s.view.Place(t.Table.Group).Store), r.Time.Stored && hasDeferrableTrigger(t.Table.Root):
+		return "it reads its store's own time"
 	case t.Resting():
 		return "its transactions go on to read"
 	case len(tx.deferral.items) >= maxDeferred || len(r.query.SQL)+size(r.query.Params) > flushAt:
@@ -188,6 +190,9 @@ func (s *session) putOff(r *request, item deferred, rivals int) (tag string, err
 		s.revealed(p)
 	}
 	item.Query, item.MergedTag = item.Clone(), item.runs.MergedTag()
+	if r.Time.Stored {
+		item.SetTime, item.MergedTag = s.setTime(), ""
+	}
 	d.items = append(d.items, item)
 	s.noteUse(p, r)
 	s.noteDraw(nil, r.Plan)

@@ -1,7 +1,6 @@
 package router
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 
@@ -21,6 +20,7 @@ type request struct {
 	alone  bool // nothing follows it before the client's Sync
 	next   byte // the type of the message after its Execute
 
+	ownTime   bool // it reads the time of the store that runs it, so it cannot run in a batch
 	rewritten bool // its query is no longer the client's text
 
 	// These are set by running it.
@@ -40,6 +40,9 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 	if r.Private && (r.Name != barrierSetting || r.Kind != analyze.Set && r.Kind != analyze.Show) {
 		return "", errPrivate
 	}
+	if limit := s.env.timeouts.statement; limit > 0 && r.Kind != analyze.Commit {
+		defer s.interruptAfter(limit, &err)()
+	}
 	r.alone = r.alone && s.tx.state == noTransaction
 	s.beginImplicit()
 	s.tx.alone = r.alone
@@ -51,7 +54,7 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 	if err := s.adapt(r); err != nil {
 		return "", err
 	}
-	if err := cmp.Or(s.replan(r), s.refuseShadows(r)); err != nil {
+	if err := s.refuseShadows(r); err != nil {
 		return "", err
 	}
 	tag, err = s.perform(r)

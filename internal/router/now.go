@@ -1,7 +1,6 @@
 package router
 
 import (
-	"context"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -12,125 +11,256 @@ import (
 
 	"cleave/internal/analyze"
 	"cleave/internal/catalog"
+	"cleave/internal/sqlstate"
 	"cleave/internal/store"
-	"cleave/internal/txtime"
 	"cleave/internal/wire"
 )
 
-// A transaction's time is that of the first store in which it begins. Statements that run elsewhere are rewritten to
-// take it as a parameter.
+// A transaction has one time. It is that of the store in which the transaction begins, so one that stays there pays
+// nothing. It is the router's if BEGIN came too long before, or if statements are deferred.
+//
+// Any other store is given it. A statement takes it as a parameter, and functions and stored expressions through
+// cleave.set_time. The first store's have not been rewritten for that, and dynamic SQL cannot be. A transaction that
+// runs such code must take its time from the store that runs it, which the router foresees by habit.
+
+const (
+	// clockSlack is how long after BEGIN a store's time still counts as BEGIN's.
+	clockSlack = 5 * time.Millisecond
+
+	firstGuesses = 32   // transactions of a new kind that take the first store's time, in case they need it
+	habitLength  = 4096 // transactions that take a store's time after the last one that needed it
+	maxHabits    = 4096
+)
 
 // clock is a transaction's time.
 type clock struct {
-	from *part         // whose now() it is; nil if it is the router's
-	now  []byte        // in binary format, once it is known
-	plan *analyze.Plan // of the statement that chose from
+	from  *part  // whose now() it is; nil if it is the router's
+	now   []byte // in binary format, once it is known
+	late  bool   // its client was slow to follow BEGIN
+	read  bool   // a statement has used it, so it can no longer change
+	own   bool   // a statement could see no other store's
+	told  bool   // the other parts need it for their stored code
+	habit *habit // nil before the first statement
+}
+
+// habit is what the transactions that begin with one statement go on to need.
+type habit struct {
+	askedFor atomic.Bool // their time, in another store
+	ownTime  atomic.Pointer[store.Store]
+	left     atomic.Int32 // transactions that will take their time from ownTime
 }
 
 // timeMemo is kept with a plan.
 type timeMemo struct {
-	timeless  atomic.Bool
 	rewritten *lru.Cache[string, string]
-	askedFor  atomic.Bool // a transaction that began with the statement went on to need its time elsewhere
+	habit     *habit
 }
 
-func timeMemoOf(plan *analyze.Plan) *timeMemo {
+func (s *session) timeMemoOf(plan *analyze.Plan) *timeMemo {
 	memo, ok := plan.TimeMemo.Load().(*timeMemo)
-	if !ok {
-		memo = &timeMemo{}
-		memo.rewritten, _ = lru.New[string, string](maxPlanVariants)
-		plan.TimeMemo.Store(memo)
+	if ok {
+		return memo
 	}
+	memo = &timeMemo{habit: &habit{}}
+	memo.rewritten, _ = lru.New[string, string](maxPlanVariants)
+	memo.habit.ownTime.Store(s.stores.First())
+	if s.view.Analyzer.StoresTime() {
+		memo.habit.left.Store(firstGuesses)
+	}
+	if known, ok, _ := s.habits.PeekOrAdd(plan.Shape, memo.habit); ok && known.left.Load() >= memo.habit.left.Load() {
+		memo.habit = known // it outlasts a schema change
+	}
+	s.habits.Add(plan.Shape, memo.habit)
+	plan.TimeMemo.Store(memo)
 	return memo
+}
+
+// shareTime makes a statement see its transaction's time.
+func (s *session) shareTime(r *request) error {
+	c, t := &s.tx.clock, r.Time
+	if !runsQuery(r) || r.alone && t.Cascades == nil && r.Kind != analyze.DDL {
+		return nil
+	}
+	if c.habit == nil {
+		if err := s.chooseClock(r); err != nil {
+			return err
+		}
+	}
+	if !t.Any() && !s.usesTemporary(r.Plan) {
+		return nil
+	}
+	home, err := s.timeHome(r)
+	if err == nil {
+		err = s.takeOwnTime(r, home)
+	}
+	if err != nil {
+		return err
+	}
+	if c.from == nil && c.now == nil && !s.mayDefer(r) {
+		c.from = s.tx.part(home)
+	}
+	c.read = true
+	if r.ownTime = c.from != nil && c.from.store == home; r.ownTime && t.Cascades == nil && r.Kind != analyze.DDL && s.runsOnlyAt(r.Plan, home) {
+		return nil
+	}
+	return s.giveTime(r)
+}
+
+func runsQuery(r *request) bool {
+	return r.Kind <= analyze.Truncate && r.Kind != analyze.Lock || r.Kind == analyze.Declare || r.Kind == analyze.DDL && !r.NoTransaction
+}
+
+// chooseClock comes before a transaction's first statement.
+func (s *session) chooseClock(r *request) error {
+	tx, c := &s.tx, &s.tx.clock
+	c.habit = s.timeMemoOf(r.Plan).habit
+	if c.from != nil && (c.from.lost() || s.mayDefer(r)) && len(tx.log) == 0 { // see awaitFirstQuery
+		s.drop(c.from)
+	}
+	if c.from != nil {
+		c.habit.left.Add(-min(c.habit.left.Load(), 1))
+		return nil
+	}
+	if left := c.habit.left.Load(); len(s.view.Owners) > 1 && tx.isolation != serializable && (left > firstGuesses || left > 0 && !c.late) {
+		c.habit.left.Add(-1)
+		if at := c.habit.ownTime.Load(); at.Last().Valid() && !s.runsOnlyAt(r.Plan, at) {
+			c.from = tx.part(at)
+			return s.readClock()
+		}
+	}
+	if c.late {
+		c.now = binaryTime(tx.started)
+	}
+	return nil
+}
+
+// awaitFirstQuery notices a client that is slow to follow BEGIN. Its transaction then starts in the first store
+// meanwhile, if it may need that store's time.
+func (s *session) awaitFirstQuery() {
+	tx, c := &s.tx, &s.tx.clock
+	if tx.state != explicit || tx.failed || c.habit != nil || c.late || s.clientSpeaks(clockSlack) {
+		return
+	}
+	c.late = true
+	if len(tx.parts) > 0 || s.avoidedFirst || !s.view.Analyzer.StoresTime() || !s.stores.First().Last().Valid() {
+		return
+	}
+	p := s.tx.part(s.stores.First())
+	if _, err := s.exec(p); err != nil {
+		s.drop(p)
+		return
+	}
+	c.from = p
+}
+
+func (s *session) noteUseOfFirst() {
+	if tx := &s.tx; tx.state == explicit && tx.last != nil && tx.clock.habit != nil {
+		s.avoidedFirst = tx.last.store.Index != 0 && tx.clock.habit.left.Load() <= 0
+	} else if tx.deferral.at != nil {
+		s.avoidedFirst = true
+	}
 }
 
 // startClock notes a transaction's first statement, and says whether its flight should end with nowQuery.
 func (s *session) startClock(p *part, r *request) bool {
 	c := &s.tx.clock
-	if r.alone || !takesSnapshot(r.Kind) || c.from != nil || c.now != nil {
+	if c.habit == nil || c.now != nil || c.from != nil && c.from != p {
 		return false
 	}
-	c.from, c.plan = p, r.Plan
-	return timeMemoOf(r.Plan).askedFor.Load()
+	c.from = p
+	return takesSnapshot(r.Kind) && c.habit.askedFor.Load()
 }
 
-var nowQuery = wire.Query{SQL: `SELECT pg_catalog.now()`, ResultFormats: []int16{pgtype.BinaryFormatCode}}
+// timeHome returns the store that runs a statement's functions. For a read of several it is the first, if that is one.
+func (s *session) timeHome(r *request) (*store.Store, error) {
+	if r.Kind == analyze.DDL {
+		return s.stores.First(), nil
+	}
+	var buf [4]*store.Store
+	homes, err := s.route(r.Plan, buf[:0])
+	if err != nil {
+		return nil, err
+	}
+	if first := s.stores.First(); len(r.Writes)+len(r.Locks) == 0 && slices.Contains(homes, first) {
+		return first, nil
+	}
+	return homes[0], nil
+}
 
-// shareTime rewrites a statement that would otherwise see another time than its transaction's.
-func (s *session) shareTime(r *request) error {
-	tx := &s.tx
-	if r.alone || r.Kind < analyze.Select || r.Kind > analyze.Merge || tx.changedSchema || r.Unknown {
-		return nil
+// takeOwnTime makes the transaction's time that of any store in which the statement could see no other.
+func (s *session) takeOwnTime(r *request, home *store.Store) error {
+	t, first := r.Time, s.stores.First()
+	// A temporary table's defaults are unknown, and those of a table that the transaction has changed cannot be read.
+	stored := t.Stored || t.InText && s.spellsNoDefaults(r) || r.Kind == analyze.Insert && s.usesTemporary(r.Plan)
+	if t.Own || home == first && (stored || t.InText && r.Kind == analyze.DDL) {
+		if err := s.takeTimeOf(home); err != nil {
+			return err
+		}
 	}
-	// A deferred statement runs in a transaction that is not the client's.
-	if tx.clock.from == nil && tx.clock.now == nil && !s.mayDefer(r) {
-		return nil
+	if slices.ContainsFunc(t.Cascades, func(rel *catalog.Relation) bool { return s.view.Place(rel.Group).Store == first }) {
+		s.tx.clock.read = s.tx.clock.read || t.Own
+		return s.takeTimeOf(first)
 	}
-	if from := tx.clock.from; from != nil && s.runsOnlyAt(r.Plan, from.store) {
-		return nil
+	return nil
+}
+
+func (s *session) spellsNoDefaults(r *request) bool {
+	return r.Kind == analyze.Insert && s.tx.changedSchema
+}
+
+func (s *session) takeTimeOf(at *store.Store) error {
+	c, p := &s.tx.clock, s.tx.part(at)
+	if c.read && c.from != p && c.own {
+		e := sqlstate.Errorf(sqlstate.Unsupported, "the transaction would see one now() in store %s and another in store %s", c.from.store.Name, at.Name)
+		e.Hint = "Dynamic SQL, DO blocks and rules read their own store's time. Pass now() to them as a value, as with EXECUTE ... USING."
+		return e
 	}
-	q, ok := parameterized(r)
-	if !ok {
-		return nil
+	c.habit.ownTime.Store(at)
+	c.habit.left.Store(habitLength)
+	switch {
+	case c.from == p:
+	case c.read:
+		e := sqlstate.Errorf(sqlstate.Retry, "the transaction needs the now() of store %s, and has already used another", at.Name)
+		e.Hint = "Nothing was applied. Run the transaction again, and it will take its time from that store."
+		return e
+	default:
+		c.from, c.now = p, nil
 	}
-	sql, err := s.timedSQL(r.Plan, q)
-	if sql == "" {
-		return err
-	}
-	if err := s.readClock(); err != nil {
-		return err
-	}
-	q = q.Extensible(1)
-	q.Append(tx.clock.now, pgtype.TimestamptzOID, pgtype.BinaryFormatCode)
-	q.SQL, q.Once = sql, false
-	return s.rewrite(r, q)
+	c.own = true
+	return nil
 }
 
 func (s *session) runsOnlyAt(plan *analyze.Plan, at *store.Store) bool {
-	if len(plan.Reads)+len(plan.Writes) == 0 {
-		return len(s.view.Owners) == 1
-	}
 	elsewhere := func(rel *catalog.Relation) bool { return s.view.Place(rel.Group).Store != at }
 	return !slices.ContainsFunc(plan.Reads, elsewhere) && !slices.ContainsFunc(plan.Writes, elsewhere)
 }
 
-// timedSQL returns the statement with the time as one more parameter, or "" if it does not use the time.
-func (s *session) timedSQL(plan *analyze.Plan, q wire.Query) (string, error) {
-	memo := timeMemoOf(plan)
-	if memo.timeless.Load() {
-		return "", nil
-	}
-	if sql, ok := memo.rewritten.Get(q.SQL); ok {
-		return sql, nil
-	}
-	ctx, cancel := context.WithTimeout(s.ctx, store.HoldLimit)
-	defer cancel()
-	db, err := s.anyStore().Pool(ctx)
-	if err != nil {
-		return "", err
-	}
-	sql, err := txtime.Rewrite(ctx, q.SQL, len(q.Params)+1, plan.Path, s.view.Catalog, db)
-	if err == nil {
-		memo.timeless.Store(sql == "")
-		memo.rewritten.Add(q.SQL, sql)
-	}
-	return sql, err
+const postgresEpoch = 946684800e6
+
+func binaryTime(t time.Time) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(t.UnixMicro()-postgresEpoch))
 }
+
+var nowQuery = wire.Query{SQL: `SELECT pg_catalog.now()`, ResultFormats: []int16{pgtype.BinaryFormatCode}}
 
 func (s *session) readClock() error {
 	c := &s.tx.clock
-	switch {
+	switch from := c.from; {
 	case c.now != nil:
-	case c.from == nil:
-		const postgresEpoch = 946684800e6
-		c.now = binary.BigEndian.AppendUint64(nil, uint64(time.Now().UnixMicro()-postgresEpoch))
+	case from == nil:
+		c.now = binaryTime(s.tx.started)
 	default:
-		timeMemoOf(c.plan).askedFor.Store(true)
-		results, err := s.exec(c.from, nowQuery)
+		if from.begun {
+			c.habit.askedFor.Store(true)
+		}
+		if err := s.beforeSnapshot(from); err != nil {
+			return err
+		}
+		results, err := s.exec(from, nowQuery)
 		if err != nil {
 			return err
 		}
-		c.now = results[0].Rows[0][0]
+		c.from, c.now = from, results[0].Rows[0][0]
 	}
 	return nil
 }

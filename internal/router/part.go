@@ -38,6 +38,7 @@ type progress struct {
 	unguarded []int        // those of them for which the call is still to come
 	ranAhead  int          // inserts that did not wait for the barrier
 
+	toldTime      bool // its stored code has the transaction's time
 	ownsSequences bool // its connection has no currval from another transaction
 	readBack      bool // the session has that connection's lastval
 }
@@ -160,6 +161,7 @@ func (s *session) open(p *part) error {
 		p.conn.QueueSilent(&p.owed[i])
 	}
 	p.owed = nil
+	s.queueTime(p)
 	if s.tx.changedSettings {
 		p.conn.Scope = s.env.scope
 	}
@@ -175,7 +177,9 @@ func (s *session) fly(p *part, sink wire.Sink) ([]wire.Result, error) {
 func (s *session) receive(p *part, sink wire.Sink) ([]wire.Result, error) {
 	s.watch(p.conn)
 	defer s.unwatch(p.conn)
-	return p.conn.Receive(sink, nil)
+	results, err := p.conn.Receive(sink, nil)
+	s.keepAwake(p.conn)
+	return results, err
 }
 
 // exec runs the router's own queries inside the transaction. Calls for different parts may run at the same time once
@@ -249,8 +253,8 @@ func (s *session) drop(p *part) {
 	}
 	s.release(p)
 	p.progress = progress{}
-	if s.tx.clock.from == p {
-		s.tx.clock.from = nil
+	if c := &s.tx.clock; c.from == p {
+		c.from, c.own = nil, false
 	}
 }
 

@@ -18,6 +18,9 @@ func (s *session) adapt(r *request) error {
 			return err
 		}
 	}
+	if err := s.replan(r); err != nil {
+		return err
+	}
 	return s.shareTime(r)
 }
 

@@ -19,6 +19,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"cleave/internal/barrier"
@@ -70,9 +71,10 @@ type Router struct {
 	life          context.Context
 	stop          context.CancelFunc
 	draining      atomic.Bool
-	schemaChanges atomic.Uint64 // made through this router, which its catalog may not show yet
-	sequenceUsers sync.Map      // the users who have called currval or lastval
-	shuttles      sync.Map      // shuttleKey -> *shuttle
+	schemaChanges atomic.Uint64              // made through this router, which its catalog may not show yet
+	sequenceUsers sync.Map                   // the users who have called currval or lastval
+	shuttles      sync.Map                   // shuttleKey -> *shuttle
+	habits        *lru.Cache[string, *habit] // by the shape of a transaction's first statement
 	lastPID       atomic.Uint32
 	sessions      sync.Map // pid -> *session
 }
@@ -119,6 +121,7 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 		return nil, err
 	}
 	r.stores = r.tracker.Stores
+	r.habits, _ = lru.New[string, *habit](maxHabits)
 	r.pools = pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()))
 	r.committer = xact.NewCommitter(r.stores, r.token)
 	r.receipts = receipt.NewFinder(r.stores)

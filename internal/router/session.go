@@ -45,16 +45,17 @@ type session struct {
 	unnamed    portal
 	skipping   bool // after an error in the extended protocol, until Sync
 
-	view      *view.View // as of the current statement
-	tx        txn
-	pinned    map[*store.Store]*pool.Conn // connections that hold this session's temporary objects, locks or cursors
-	pins      pinState
-	cursors   map[string]cursor
-	relay     relay
-	sequences sequenceValues
-	listening bool
-	origin    originCache
-	doomed    error // ends the session at its next message
+	view         *view.View // as of the current statement
+	tx           txn
+	pinned       map[*store.Store]*pool.Conn // connections that hold this session's temporary objects, locks or cursors
+	pins         pinState
+	cursors      map[string]cursor
+	relay        relay
+	sequences    sequenceValues
+	listening    bool
+	avoidedFirst bool // its last transaction block had no use for the first store
+	origin       originCache
+	doomed       error // ends the session at its next message
 }
 
 func newSession(r *Router, conn net.Conn) *session {
@@ -84,8 +85,8 @@ var errShutdown = sqlstate.Errorf("57P01", "terminating connection because the r
 // serve handles messages until the connection must end.
 func (s *session) serve() error {
 	for {
-		if s.tx.state == noTransaction && s.in.Buffered() == 0 && len(s.out) == 0 {
-			if err := s.awaitClient(); err != nil {
+		if s.in.Buffered() == 0 && len(s.out) == 0 {
+			if err := s.idle(); err != nil {
 				return err
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"cleave/internal/catalog"
 	"cleave/internal/pool"
 	"cleave/internal/sqlstate"
 	"cleave/internal/wire"
@@ -23,6 +24,7 @@ type env struct {
 	role       string
 	isolation  string
 	noBarrier  bool
+	timeouts   timeouts
 	reported   map[string]string // what PostgreSQL tells clients of
 	scope      string            // see wire.Conn.Scope
 }
@@ -43,6 +45,7 @@ func isPrivateSetting(name string) bool {
 var envQueries = []wire.Query{
 	{SQL: "SHOW search_path"}, {SQL: "SHOW role"}, {SQL: "SHOW default_transaction_isolation"},
 	{SQL: "SHOW log_parameter_max_length_on_error"}, {SQL: "SHOW debug_print_plan"},
+	{SQL: "SHOW statement_timeout"}, {SQL: "SHOW idle_in_transaction_session_timeout"}, {SQL: "SHOW idle_session_timeout"},
 }
 
 var barrierQuery = wire.Text(`SELECT coalesce(nullif(pg_catalog.current_setting($1, true), '')::bool, true)`, barrierSetting)
@@ -55,8 +58,6 @@ func readEnv(conn *pool.Conn) (*env, error) {
 	}
 	return makeEnv(conn, results[1:], string(results[0].Rows[0][0]) == "f")
 }
-
-var pathItem = regexp.MustCompile(`"(?:[^"]|"")*"|[^\s,]+`)
 
 func makeEnv(conn *pool.Conn, shown []wire.Result, noBarrier bool) (*env, error) {
 	value := func(i int) string { return string(shown[i].Rows[0][0]) }
@@ -73,12 +74,8 @@ func makeEnv(conn *pool.Conn, shown []wire.Result, noBarrier bool) (*env, error)
 		role = e.reported["session_authorization"]
 	}
 	e.role = role
-	for _, item := range pathItem.FindAllString(value(0), -1) {
-		if quoted := len(item) > 1 && item[0] == '"'; quoted {
-			item = strings.ReplaceAll(item[1:len(item)-1], `""`, `"`)
-		} else {
-			item = strings.ToLower(item)
-		}
+	e.timeouts = timeouts{parseTimeout(value(5)), parseTimeout(value(6)), parseTimeout(value(7))}
+	for _, item := range catalog.SplitPath(value(0)) {
 		if item == "$user" {
 			item = role
 		}

@@ -55,7 +55,7 @@ const describeSQL = `
 		concat(pg_get_expr(polqual, polrelid), pg_get_expr(polwithcheck, polrelid))
 	FROM rels r JOIN pg_policy ON polrelid = r.oid
 	UNION ALL
-	SELECT 'function ' || oid::regprocedure, concat_ws(' ', md5(prosrc), prorettype::regtype, prosecdef, provolatile, proconfig),
+	SELECT 'function ' || oid::regprocedure, concat_ws(' ', md5(cleave.unshared(prosrc)), prorettype::regtype, prosecdef, provolatile, proconfig),
 		coalesce(pg_get_function_sqlbody(oid), '')
 	FROM pg_proc WHERE $1 IS NULL AND pronamespace IN (TABLE schemas) AND oid NOT IN (TABLE extras)
 	UNION ALL
@@ -94,7 +94,7 @@ func describe(ctx context.Context, s *store.Store, group *int) (description, err
 		}
 		var name string
 		var def definition
-		rows, _ := tx.Query(ctx, describeSQL, group)
+		rows, _ := tx.Query(ctx, `SELECT name, facts, cleave.unshared(printed) FROM (`+describeSQL+`) d (name, facts, printed)`, group)
 		_, err = pgx.ForEachRow(rows, []any{&name, &def.facts, &def.printed}, func() error { d.objects[name] = def; return nil })
 		return err
 	})

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -15,15 +16,30 @@ import (
 	"cleave/internal/catalog"
 )
 
-// Rewrite returns the statement with parameter n in place of now() and its like, in its text and in the defaults
-// that it inserts. It returns "" if there are none.
-func Rewrite(ctx context.Context, sql string, n int, path []string, cat *catalog.Catalog, db catalog.Querier) (string, error) {
-	parsed, err := analyze.Parse(sql)
+// Parameter returns the time as parameter n, for Rewrite.
+func Parameter(n int) string { return fmt.Sprintf("$%d", n) }
+
+// Constant returns the time as a constant, for Rewrite.
+func Constant(t time.Time) string {
+	return t.UTC().Format("'2006-01-02 15:04:05.999999Z'::timestamptz")
+}
+
+// Rewrite returns the statement with the expression now in place of now() and its like, or "" if there are none.
+func Rewrite(sql, now string) (string, error) {
+	tree, err := analyze.Statement{SQL: sql}.Tree()
 	if err != nil {
 		return "", err
 	}
-	tree := parsed[0].GetStmt()
-	if insert := tree.GetInsertStmt(); insert != nil {
+	return printReplaced(tree, now)
+}
+
+// RewriteWithDefaults is Rewrite for the defaults that the statement inserts as well.
+func RewriteWithDefaults(ctx context.Context, sql, now string, path []string, cat *catalog.Catalog, db catalog.Querier) (string, error) {
+	tree, err := analyze.Statement{SQL: sql}.Tree()
+	if err != nil {
+		return "", err
+	}
+	if insert := tree.GetInsertStmt(); analyze.TakesDefaults(insert) {
 		table := cat.Lookup(path, insert.GetRelation().GetSchemaname(), insert.GetRelation().GetRelname())
 		if table != nil && table.HasRows() {
 			if err := spellOutDefaults(ctx, insert, table, db); err != nil {
@@ -31,10 +47,28 @@ func Rewrite(ctx context.Context, sql string, n int, path []string, cat *catalog
 			}
 		}
 	}
-	if !replace(tree, n) {
+	return printReplaced(tree, now)
+}
+
+func printReplaced(tree *pg.Node, now string) (string, error) {
+	if !replace(tree, now) {
 		return "", nil
 	}
 	return analyze.Print(tree)
+}
+
+// Share changes DDL as cleave.share_time would change what it defines, and reports whether it reads the time.
+func Share(tree *pg.Node) bool {
+	return analyze.ReplaceCalls(tree, func(n *pg.Node) (name, sql string) {
+		switch r, ok := readingOf(n); {
+		case !ok:
+			return "", ""
+		case r.precision >= 0:
+			return r.name, fmt.Sprintf("cleave.%s(%d)", r.name, r.precision)
+		default:
+			return r.name, "cleave." + r.name + "()"
+		}
+	})
 }
 
 // reading is one way to ask for the transaction's time.
@@ -67,7 +101,7 @@ func readingOf(n *pg.Node) (reading, bool) {
 }
 
 // replace reports whether it changed anything.
-func replace(tree *pg.Node, parameter int) bool {
+func replace(tree *pg.Node, now string) bool {
 	return analyze.ReplaceCalls(tree, func(n *pg.Node) (name, sql string) {
 		r, ok := readingOf(n)
 		if !ok {
@@ -76,7 +110,7 @@ func replace(tree *pg.Node, parameter int) bool {
 		if r.precision >= 0 {
 			r.as += fmt.Sprintf("(%d)", r.precision)
 		}
-		return r.name, fmt.Sprintf("$%d::%s", parameter, r.as)
+		return r.name, now + "::" + r.as
 	})
 }
 
@@ -85,8 +119,7 @@ func spellOutDefaults(ctx context.Context, insert *pg.InsertStmt, table *catalog
 	timed, err := timedDefaults(ctx, table, db)
 	source := insert.GetSelectStmt().GetSelectStmt()
 	rows := source.GetValuesLists()
-	// A constant changes nothing in a query's grouping, but would be one branch's alone in a UNION.
-	if err != nil || len(timed) == 0 || source.GetLarg() != nil || len(rows) == 0 && len(insert.GetCols()) == 0 && source != nil {
+	if err != nil || len(timed) == 0 {
 		return err
 	}
 	if source == nil { // DEFAULT VALUES
@@ -121,7 +154,7 @@ func spellOutDefaults(ctx context.Context, insert *pg.InsertStmt, table *catalog
 
 func timedDefaults(ctx context.Context, table *catalog.Relation, db catalog.Querier) (map[string]*pg.Node, error) {
 	var texts map[string]string
-	err := db.QueryRow(ctx, `SELECT json_object_agg(attname, pg_get_expr(adbin, adrelid))
+	err := db.QueryRow(ctx, `SELECT json_object_agg(attname, cleave.unshared(pg_get_expr(adbin, adrelid)))
 		FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
 		WHERE adrelid = $1::text::regclass AND attgenerated = ''`, table.Qualified).Scan(&texts)
 	if err != nil {
@@ -133,7 +166,7 @@ func timedDefaults(ctx context.Context, table *catalog.Relation, db catalog.Quer
 		if err != nil {
 			return nil, err
 		}
-		if replace(proto.CloneOf(expression), 1) {
+		if replace(proto.CloneOf(expression), Parameter(1)) {
 			timed[name] = expression
 		}
 	}

@@ -96,6 +96,13 @@ func (c *Conn) QueueSync() {
 	c.steps = append(c.steps, step{kind: sync})
 }
 
+// Nudge sends a message that has no reply. It stops the server's idle timeouts until the end of the next flight.
+func (c *Conn) Nudge() {
+	if _, err := c.net.Write([]byte{'H', 0, 0, 0, 4}); err != nil {
+		_ = c.lose(err)
+	}
+}
+
 // Exec implements Execer. If ctx ends first, the connection is lost.
 func (c *Conn) Exec(ctx context.Context, queries ...Query) ([]Result, error) {
 	for i := range queries {

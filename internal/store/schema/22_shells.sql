@@ -82,6 +82,7 @@ BEGIN
     PERFORM cleave.refresh_members();
     PERFORM cleave.repair(relation) FROM cleave.repairs();
     PERFORM cleave.exhaust_sequences();
+    PERFORM cleave.share_time();
     DISCARD PLANS; -- those made during the DDL have passed the seals
 END $$;
 

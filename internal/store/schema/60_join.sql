@@ -8,7 +8,7 @@ AS $$ SELECT format('%s', value) $$;
 -- Prints a view's query so that it means the same in any session.
 CREATE FUNCTION cleave.view_text(view text) RETURNS text LANGUAGE sql STABLE
 SET search_path = pg_catalog SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres'
-AS $$ SELECT pg_get_viewdef(view::regclass) $$;
+AS $$ SELECT cleave.unshared(pg_get_viewdef(view::regclass)) $$;
 
 CREATE FUNCTION cleave.fail(code text, message text, hint text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN

@@ -1,0 +1,112 @@
+package analyze
+
+import (
+	"regexp"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/catalog"
+)
+
+// Time says where a statement reads its transaction's time, which decides how it can be given another store's.
+type Time struct {
+	InText   bool                // in the statement, or in a default that can be written into it
+	Stored   bool                // in functions or stored expressions, which every store but the first can give any time
+	Own      bool                // in code that sees only the time of the store that runs it
+	Cascades []*catalog.Relation // in what a foreign key's action fires on these tables
+}
+
+// Any says whether the statement reads the time at all.
+func (t *Time) Any() bool { return t.InText || t.Stored || t.Own || t.Cascades != nil }
+
+// readsTime says whether an expression is now() or one of its like.
+func readsTime(m message) bool {
+	switch n := m.(type) {
+	case *pg.FuncCall:
+		schema, name := SplitName(n.Funcname)
+		return (name == "now" || name == "transaction_timestamp") && (schema == "" || schema == "pg_catalog") && n.Args == nil
+	case *pg.SQLValueFunction:
+		return n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
+	}
+	return false
+}
+
+func (a *analysis) noteTime(s scope) {
+	switch t := &a.plan.Time; {
+	case s.own:
+		t.InText = true
+	case s.fixed:
+		t.Own = true
+	default:
+		t.Stored = true
+	}
+}
+
+func (a *analysis) noteClock(c catalog.Clock) {
+	t := &a.plan.Time
+	t.Stored, t.Own = t.Stored || c == catalog.SharedClock, t.Own || c == catalog.OwnClock
+}
+
+// timeInDDL looks for the time in the value that a new column takes in existing rows.
+func (a *analysis) timeInDDL(s scope, tree *pg.Node) {
+	for _, cmd := range tree.GetAlterTableStmt().GetCmds() {
+		if cmd.GetAlterTableCmd().GetSubtype() == pg.AlterTableType_AT_AddColumn {
+			Walk(cmd, func(m message) bool {
+				if readsTime(m) {
+					a.noteTime(s)
+				}
+				return true
+			})
+		}
+	}
+}
+
+// TakesDefaults says whether the defaults that an INSERT uses can be written into it. A constant changes nothing in
+// a query's grouping, but would be one branch's alone in a UNION.
+func TakesDefaults(n *pg.InsertStmt) bool {
+	source := n.GetSelectStmt().GetSelectStmt()
+	return n != nil && n.WithClause == nil && !usesDefault(n.OnConflictClause) &&
+		source.GetLarg() == nil && (source == nil || source.ValuesLists != nil || n.Cols != nil)
+}
+
+// timeInCascade notes a table on which a foreign key's action, which a router runs, reads the time.
+func (a *analysis) timeInCascade(s scope, k *catalog.ForeignKey, action catalog.Action, event catalog.Event) {
+	if slices.Contains(a.cascading, k) {
+		return
+	}
+	inner := newAnalysis(a.cache, s.path)
+	inner.cascading = append(slices.Clip(a.cascading), k)
+	inner.actNatively(scope{path: s.path}, k, action, event)
+	t := &inner.plan.Time
+	if t.Stored || t.Own {
+		add(&a.plan.Time.Cascades, k.Child.Root)
+	}
+	for _, table := range t.Cascades {
+		add(&a.plan.Time.Cascades, table)
+	}
+}
+
+var timeWords = regexp.MustCompile(`(?i)\bnow\s*\(|\b(transaction_timestamp|current_(timestamp|date|time)|localtime(stamp)?)\b`)
+
+// quotesTime says whether a function's strings read the time: as dynamic SQL, or as the value 'now'.
+func quotesTime(source string, dynamic bool) bool {
+	for t := next(source, 0); t.kind != endToken; t = next(source, t.end) {
+		if text := source[t.start:t.end]; t.kind == stringToken && (text == "'now'" || dynamic && timeWords.MatchString(text)) {
+			return true
+		}
+	}
+	return false
+}
+
+// StoresTime says whether any function, view, policy or constraint of the schema reads the time.
+func (c *Cache) StoresTime() bool { return c.storesTime() }
+
+func storesTime(c *catalog.Catalog) bool {
+	return slices.ContainsFunc(c.AllFunctions(), func(f *catalog.Function) bool {
+		return f.Extension == "moddatetime" || f.Uses.Clock != catalog.NoClock || timeWords.MatchString(f.Source)
+	}) || slices.ContainsFunc(c.Relations, func(r *catalog.Relation) bool {
+		return max(r.Query.Clock, r.Policies.Clock, r.Rules.Clock) != catalog.NoClock ||
+			slices.ContainsFunc(r.Checks, func(check *catalog.Check) bool { return check.Uses.Clock != catalog.NoClock })
+	})
+}

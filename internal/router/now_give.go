@@ -1,0 +1,119 @@
+package router
+
+import (
+	"context"
+	"encoding/binary"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"cleave/internal/analyze"
+	"cleave/internal/store"
+	"cleave/internal/txtime"
+	"cleave/internal/wire"
+)
+
+// giveTime brings the transaction's time to a statement that runs in another store than the time is from.
+func (s *session) giveTime(r *request) error {
+	c, t := &s.tx.clock, r.Time
+	if !t.Any() {
+		return nil
+	}
+	if err := s.readClock(); err != nil {
+		return err
+	}
+	if t.Stored || t.Cascades != nil || s.tx.changedSchema || r.Kind == analyze.DDL {
+		c.told = true
+		for _, p := range s.tx.parts { // a rollback to a savepoint, or RESET ALL, may have taken it away
+			p.toldTime = false
+		}
+	}
+	switch {
+	case !t.InText || r.Kind == analyze.DDL:
+		return nil
+	case r.Kind < analyze.Select || r.Kind > analyze.Merge:
+		return s.writeTimeIn(r)
+	}
+	return s.passTime(r)
+}
+
+// passTime rewrites a statement to take the time as one more parameter.
+func (s *session) passTime(r *request) error {
+	q, ok := parameterized(r)
+	if !ok {
+		return nil
+	}
+	memo := s.timeMemoOf(r.Plan)
+	sql, known := memo.rewritten.Get(q.SQL)
+	if !known {
+		var err error
+		if sql, err = s.timedSQL(r, q.SQL, txtime.Parameter(len(q.Params)+1)); err != nil {
+			return err
+		}
+		if !s.tx.changedSchema {
+			memo.rewritten.Add(q.SQL, sql)
+		}
+	}
+	if sql == "" {
+		return nil
+	}
+	q = q.Extensible(1)
+	q.Append(s.tx.clock.now, pgtype.TimestamptzOID, pgtype.BinaryFormatCode)
+	q.SQL, q.Once, r.ownTime = sql, false, false
+	return s.rewrite(r, q)
+}
+
+// writeTimeIn is passTime for statements that may take no parameter.
+func (s *session) writeTimeIn(r *request) (err error) {
+	q := r.query
+	moment := time.UnixMicro(int64(binary.BigEndian.Uint64(s.tx.clock.now)) + postgresEpoch)
+	if q.SQL, err = s.timedSQL(r, q.SQL, txtime.Constant(moment)); q.SQL == "" {
+		return err
+	}
+	q.Once = true
+	return s.rewrite(r, q)
+}
+
+func (s *session) timedSQL(r *request, sql, now string) (string, error) {
+	if s.tx.changedSchema {
+		return txtime.Rewrite(sql, now)
+	}
+	ctx, cancel := context.WithTimeout(s.ctx, store.HoldLimit)
+	defer cancel()
+	db, err := s.anyStore().Pool(ctx)
+	if err != nil {
+		return "", err
+	}
+	return txtime.RewriteWithDefaults(ctx, sql, now, r.Path, s.view.Catalog, db)
+}
+
+// ddlElsewhere returns DDL as the stores other than the first run it.
+func ddlElsewhere(r *request) (wire.Query, error) {
+	q := r.query
+	if !r.Time.InText || r.Kind != analyze.DDL {
+		return q, nil
+	}
+	tree, err := r.Tree()
+	if err == nil && txtime.Share(tree) {
+		q.SQL, err = analyze.Print(tree)
+	}
+	return q, err
+}
+
+// queueTime goes ahead of a part's statements.
+func (s *session) queueTime(p *part) {
+	if c := &s.tx.clock; c.told && !p.toldTime && c.from != p && p.store.Index != 0 {
+		p.toldTime = true
+		p.conn.QueueSilent(s.setTime())
+	}
+}
+
+func (s *session) setTime() *wire.Query {
+	now := s.tx.clock.now
+	if now == nil {
+		now = binaryTime(s.tx.started)
+	}
+	return &wire.Query{
+		SQL: `SELECT cleave.set_time($1, $2)`, Params: [][]byte{[]byte(s.token), now}, ParamFormats: []int16{0, pgtype.BinaryFormatCode},
+	}
+}

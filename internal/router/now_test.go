@@ -1,0 +1,215 @@
+package router_test
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/clustertest"
+	"cleave/internal/pgtest"
+	"cleave/internal/sqlstate"
+)
+
+// compared is a cluster whose tables b and c are in stores of their own, and one PostgreSQL with the same schema.
+type compared struct {
+	*clustertest.Cluster
+	t             *testing.T
+	plainDSN      string
+	routed, plain *pgx.Conn
+}
+
+func compare(t *testing.T, schema string) *compared {
+	t.Helper()
+	t.Parallel()
+	c := &compared{Cluster: clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "b", "c"}, Routers: 2}), t: t}
+	c.plainDSN = pgtest.Start(t).DSN + "&timezone=UTC"
+	c.reconnect()
+	c.same(`CREATE TABLE gone (n int); DROP TABLE gone`) // so that the stores' OIDs differ
+	c.ok(schema)
+	for _, name := range []string{"b", "c"} {
+		c.Run("group", "create", name, "--owner", "team", "--tables", name+","+name+"_log")
+		c.Run("move", name, "--to", name)
+		c.Run("flip", name)
+	}
+	return c
+}
+
+func (c *compared) reconnect() { c.routed, c.plain = c.Connect(0), pgtest.Connect(c.t, c.plainDSN) }
+
+// same requires the same answers of both, and returns the last.
+func (c *compared) same(statements ...string) (answer string) {
+	c.t.Helper()
+	for _, sql := range statements {
+		answer = transcript(c.t.Context(), c.plain.PgConn(), sql)
+		if got := transcript(c.t.Context(), c.routed.PgConn(), sql); got != answer {
+			_, err := c.routed.Exec(c.t.Context(), `ROLLBACK`)
+			require.NoError(c.t, err)
+			_, err = c.routed.Exec(c.t.Context(), sql)
+			require.Equal(c.t, answer, got, "%s\nby itself: %v", sql, err)
+		}
+	}
+	return answer
+}
+
+// ok is same for statements that must succeed.
+func (c *compared) ok(statements ...string) {
+	c.t.Helper()
+	for _, sql := range statements {
+		require.Contains(c.t, c.same(sql), "error ,", "%s", sql)
+	}
+}
+
+// routedCode runs statements through the router until one fails, and returns its SQLSTATE.
+func (c *compared) routedCode(statements ...string) string {
+	for _, sql := range statements {
+		if _, err := c.routed.Exec(c.t.Context(), sql); err != nil {
+			_, _ = c.routed.Exec(c.t.Context(), `ROLLBACK`)
+			return sqlstate.Of(err)
+		}
+	}
+	return ""
+}
+
+// forEach repeats SQL for tables a, b and c, which it calls @.
+func forEach(sql string) (all string) {
+	for _, name := range []string{"a", "b", "c"} {
+		all += strings.ReplaceAll(sql, "@", name)
+	}
+	return all
+}
+
+var timedSchema = `CREATE EXTENSION moddatetime; CREATE DOMAIN moment AS timestamptz DEFAULT transaction_timestamp();
+	CREATE TABLE parents (id int PRIMARY KEY, at timestamptz DEFAULT now());
+	CREATE FUNCTION touch() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+		NEW.at := CURRENT_TIMESTAMP; -- it's not now()
+		NEW.note := 'now() ' || $x$ localtime $x$ || (SELECT (r.now = pg_catalog.now() AND r.localtimestamp = LOCALTIMESTAMP(6))::text FROM (SELECT now(), localtimestamp) r);
+		RETURN NEW;
+	END $$;` + forEach(`
+	CREATE TABLE @ (id int, parent int REFERENCES parents ON DELETE SET NULL, note text, at timestamptz DEFAULT now() CHECK (at <= now()));
+	CREATE TABLE @_log (id int, at timestamptz DEFAULT now(), since moment, day date DEFAULT CURRENT_DATE);
+	CREATE TRIGGER touch BEFORE UPDATE ON @ FOR EACH ROW EXECUTE FUNCTION touch();
+	CREATE TRIGGER touch BEFORE UPDATE ON @_log FOR EACH ROW EXECUTE FUNCTION moddatetime(at);
+	CREATE VIEW @_fresh WITH (security_barrier) AS SELECT id, CURRENT_TIMESTAMP, CURRENT_DATE FROM @ WHERE at = now();
+	CREATE FUNCTION @_add(n int) RETURNS void LANGUAGE sql SET search_path = public AS 'INSERT INTO @ (id) VALUES (n)';
+	CREATE FUNCTION @_dynamic(n int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+		DELETE FROM @ WHERE false; EXECUTE 'INSERT INTO @ (id, at) VALUES ($1, now())' USING n; END $$;
+	CREATE PROCEDURE @_put(n int, t timestamptz) BEGIN ATOMIC INSERT INTO @ (id, at) VALUES (n, t), (n, now()); END;`)
+
+func TestOneNowInEveryStore(t *testing.T) {
+	c := compare(t, timedSchema)
+	c.Run("reconcile") // the stores' schemas still count as the same
+	id := 0
+	oneTime := func(statements ...string) {
+		t.Helper()
+		id++
+		for _, sql := range statements {
+			c.ok(strings.ReplaceAll(sql, "#", fmt.Sprint(id)))
+		}
+		rows := forEach(`SELECT id, at FROM @ UNION ALL SELECT id, at FROM @_log UNION ALL `) + `TABLE parents`
+		require.Contains(t, c.same(fmt.Sprintf(`SELECT count(DISTINCT at) FROM (%s) r WHERE id = %d`, rows, id)), `[["1"]]`, "%q", statements)
+	}
+	for _, way := range []string{
+		`INSERT INTO @ (id) VALUES (#)`,
+		`INSERT INTO @ (id, at) VALUES (#, '2001-01-01'); UPDATE @ SET id = id WHERE id = # RETURNING note`,
+		`INSERT INTO @_log (id) VALUES (#) RETURNING since = at`,
+		`INSERT INTO @_log VALUES (#, NULL); UPDATE @_log SET id = id WHERE id = #`,
+		`SELECT @_add(#)`,
+		`CALL @_put(#, now())`,
+		`INSERT INTO @ (id) SELECT # UNION SELECT #`,
+		`WITH w AS (INSERT INTO @ (id) VALUES (#)) SELECT`,
+		`MERGE INTO @ USING (SELECT) s ON false WHEN NOT MATCHED THEN INSERT (id) VALUES (#)`,
+		`COPY @ (id) FROM PROGRAM 'echo #'`,
+		`SAVEPOINT s; SELECT @_add(#); ROLLBACK TO s; SELECT @_add(#); SELECT count(*) FROM @_fresh`,
+		`SELECT @_add(#); DECLARE @ CURSOR FOR SELECT bool_and(at = now()) FROM @ WHERE id = #; FETCH @`,
+	} {
+		for _, order := range []string{"abc", "bca", "cb"} {
+			for _, begin := range []string{"BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"} {
+				statements := []string{begin}
+				for _, table := range order {
+					statements = append(statements, strings.ReplaceAll(way, "@", string(table)))
+				}
+				oneTime(append(statements, "COMMIT")...)
+			}
+		}
+	}
+	oneTime(`INSERT INTO parents VALUES (-1)`, forEach(`INSERT INTO @ (id, parent) VALUES (#, -1);`), `DELETE FROM parents WHERE id = -1`)
+	oneTime(`BEGIN`, `CREATE FUNCTION later() RETURNS timestamptz LANGUAGE sql RETURN now()`, `INSERT INTO b (id) VALUES (#)`,
+		`INSERT INTO c (id, at) VALUES (#, later()), (#, now())`, `INSERT INTO a (id) VALUES (#)`, `COMMIT`)
+	oneTime(`BEGIN`, `SELECT b_dynamic(#)`, `INSERT INTO parents (id) VALUES (#)`, `SELECT c_add(#)`, `COMMIT`)
+	c.Run("finish", "b")
+	c.ok(`BEGIN`, `ALTER TABLE b ADD since timestamptz DEFAULT CURRENT_TIMESTAMP`, `SELECT bool_and(since = now()) FROM b`, `COMMIT`,
+		`SELECT prosrc FROM pg_proc WHERE oid = 'touch'::regproc`, `SELECT pg_get_viewdef('b_fresh')`)
+	c.Run("reconcile")
+
+	t.Run("code that reads its own store's time", func(t *testing.T) {
+		late := []string{`BEGIN`, `INSERT INTO c (note) VALUES ('late')`, `SELECT b_dynamic(0)`, `COMMIT`}
+		require.Equal(t, sqlstate.Retry, c.routedCode(late...))
+		require.Empty(t, c.routedCode(late...))
+		require.Equal(t, sqlstate.Unsupported, c.routedCode(`BEGIN`, `SELECT c_dynamic(0)`, `SELECT b_dynamic(0)`))
+	})
+
+	t.Run("a client cannot choose the time", func(t *testing.T) {
+		direct := pgtest.Connect(t, c.StoreDSN("b"))
+		var signed string
+		c.ok(`BEGIN`, `SELECT a_add(0)`, `SELECT b_add(0)`)
+		require.NoError(t, c.routed.QueryRow(t.Context(), `SELECT current_setting('cleave' || '.now') FROM b LIMIT 1`).Scan(&signed))
+		c.ok(`COMMIT`)
+		require.NotEmpty(t, signed)
+		var own bool
+		require.NoError(t, direct.QueryRow(t.Context(), `SELECT cleave.now() = now() FROM set_config('cleave.now', $1, true)`, signed).Scan(&own))
+		require.True(t, own)
+	})
+}
+
+func TestNowIsTheTimeOfBegin(t *testing.T) {
+	c := compare(t, timedSchema)
+	clock := c.Connect(1)
+	for _, table := range []string{"a", "b", "b", "c"} {
+		for _, write := range []string{`INSERT INTO @ (id) VALUES (1)`, `SELECT @_add(1)`} {
+			if table == "a" {
+				c.reconnect()
+			}
+			c.ok(forEach(`DELETE FROM @;`), `BEGIN`)
+			var after string
+			require.NoError(t, clock.QueryRow(t.Context(), `SELECT (clock_timestamp() - interval '200 ms')::text FROM pg_sleep(0.6)`).Scan(&after))
+			c.ok(strings.ReplaceAll(write, "@", table))
+			require.Contains(t, c.same(`SELECT at = now(), at < '`+after+`' FROM `+table), `[["t" "t"]]`)
+			c.ok(`COMMIT`)
+		}
+	}
+}
+
+func TestOneNowInAHotBatch(t *testing.T) {
+	c := compare(t, plainSchema+`ALTER TABLE b ADD n int DEFAULT 0, ADD times timestamptz[]; ALTER TABLE c_log ADD at timestamptz DEFAULT now();
+		CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.times := NEW.times || CURRENT_TIMESTAMP; RETURN NEW; END $$;
+		CREATE TRIGGER stamp BEFORE UPDATE ON b FOR EACH ROW EXECUTE FUNCTION stamp()`)
+	var clients errgroup.Group
+	for range 16 {
+		conn := c.Connect(0)
+		clients.Go(func() error {
+			for metricOf(t, c.Config.Routers[0], `cleave_hot_deferred_total\{table="public.b"\}`) < 300 {
+				err := pgx.BeginFunc(t.Context(), conn, func(tx pgx.Tx) error {
+					_, inserting := tx.Exec(t.Context(), `INSERT INTO c_log (id) VALUES ($1)`, 1)
+					_, updating := tx.Exec(t.Context(), `UPDATE b SET n = n + 1 WHERE id = $1`, 1)
+					return cmp.Or(inserting, updating)
+				})
+				if err != nil && sqlstate.Of(err) != sqlstate.Retry {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	require.NoError(t, clients.Wait())
+	var stamped, logged []time.Time
+	require.NoError(t, c.routed.QueryRow(t.Context(), `SELECT array_agg(t ORDER BY t) FROM b, unnest(times) t`).Scan(&stamped))
+	require.NoError(t, c.routed.QueryRow(t.Context(), `SELECT array_agg(at ORDER BY at) FROM c_log`).Scan(&logged))
+	require.NotEmpty(t, logged)
+	require.Equal(t, logged, stamped)
+}

@@ -1,0 +1,86 @@
+package router
+
+import (
+	"errors"
+	"os"
+	"strconv"
+	"strings"
+	"time"
+
+	"cleave/internal/pool"
+	"cleave/internal/sqlstate"
+)
+
+// A store sees only its share of a statement, and takes a transaction for idle while it works elsewhere. So the router
+// keeps the session's timeouts.
+
+// timeouts are a session's settings. Zero is no limit.
+type timeouts struct{ statement, idleInTransaction, idle time.Duration }
+
+var (
+	errStatementTimeout = sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout")
+	errIdleTransaction  = sqlstate.Errorf("25P03", "terminating connection due to idle-in-transaction timeout")
+	errIdleSession      = sqlstate.Errorf("57P05", "terminating connection due to idle-session timeout")
+
+	timeUnits = map[string]time.Duration{"ms": time.Millisecond, "s": time.Second, "min": time.Minute, "h": time.Hour, "d": 24 * time.Hour}
+)
+
+// parseTimeout takes a value as SHOW prints it.
+func parseTimeout(shown string) time.Duration {
+	unit := strings.TrimLeft(shown, "0123456789")
+	n, _ := strconv.Atoi(strings.TrimSuffix(shown, unit))
+	return time.Duration(n) * timeUnits[unit]
+}
+
+// interruptAfter times a statement, until the function that it returns is called. That names the timeout in *err.
+func (s *session) interruptAfter(limit time.Duration, err *error) (stop func()) {
+	done := make(chan struct{})
+	timer := time.AfterFunc(limit, func() {
+		defer close(done)
+		s.interrupt(errStatementTimeout)
+	})
+	return func() {
+		if timer.Stop() {
+			return
+		}
+		<-done
+		if *err != nil && sqlstate.Of(s.clientError(*err)) == sqlstate.Retry {
+			*err = errStatementTimeout // a wait of the router's own was cut short
+		} else if *err == nil {
+			s.rearm(s.life)
+		}
+	}
+}
+
+// keepAwake follows a flight, and keeps the store from timing the connection's idleness by itself.
+func (s *session) keepAwake(conn *pool.Conn) {
+	if t := s.env.timeouts; t.idleInTransaction > 0 && conn.TxStatus != 'I' || t.idle > 0 && conn.TxStatus == 'I' {
+		conn.Nudge()
+	}
+}
+
+// idle waits for the client's next message.
+func (s *session) idle() error {
+	if s.tx.state == noTransaction {
+		if limit := s.env.timeouts.idle; limit > 0 {
+			for _, conn := range s.pinned {
+				s.keepAwake(conn)
+			}
+			defer time.AfterFunc(limit, func() { s.mail.end(errIdleSession) }).Stop()
+		}
+		return s.awaitClient()
+	}
+	s.awaitFirstQuery()
+	if limit := s.env.timeouts.idleInTransaction; limit > 0 && s.tx.state == explicit && !s.clientSpeaks(limit) {
+		return errIdleTransaction
+	}
+	return nil
+}
+
+// clientSpeaks says whether anything arrives within limit. An error of the connection is left for the next read.
+func (s *session) clientSpeaks(limit time.Duration) bool {
+	_ = s.client.SetReadDeadline(time.Now().Add(limit))
+	_, _, err := s.in.Peek()
+	_ = s.client.SetReadDeadline(time.Time{})
+	return !errors.Is(err, os.ErrDeadlineExceeded) || s.in.Buffered() > 0
+}

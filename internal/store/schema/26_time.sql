@@ -1,0 +1,144 @@
+-- One now() for a transaction in every store.
+--
+-- PostgreSQL cannot be told a transaction's time. So in every store but the first, whose catalog is the one that clients
+-- see, the application's functions and stored expressions call these functions in place of the built-in ones. They
+-- give the store's own time unless a router has set another.
+
+-- Policies and audit triggers trust now(), so a value of cleave.now is signed, and good for one transaction.
+CREATE FUNCTION cleave.time_signature(micros text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
+RETURN (SELECT encode(sha256(timestamptz_send(now()) || textsend(micros || ' now ' || token)), 'hex') FROM cleave.meta);
+REVOKE ALL ON FUNCTION cleave.time_signature FROM PUBLIC;
+
+CREATE FUNCTION cleave.set_time(given text, moment timestamptz) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    micros text := (extract(epoch FROM moment) * 1000000)::bigint;
+BEGIN
+    PERFORM cleave.require_token(given);
+    PERFORM set_config('cleave.now', cleave.time_signature(micros) || micros, true);
+END $$;
+
+CREATE FUNCTION cleave.signed_time(setting text) RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE SECURITY DEFINER
+RETURN CASE WHEN left(setting, 64) = cleave.time_signature(substr(setting, 65))
+    THEN timestamptz 'epoch' + substr(setting, 65)::bigint * interval '1 microsecond' ELSE now() END;
+
+CREATE FUNCTION cleave.now() RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
+RETURN CASE WHEN current_setting('cleave.now', true) <> '' THEN cleave.signed_time(current_setting('cleave.now')) ELSE now() END;
+
+-- Each has the name of the form that it replaces, so that result columns keep theirs.
+DO $$
+DECLARE
+    create_function text := 'CREATE FUNCTION cleave.%I(%s) RETURNS %s LANGUAGE sql STABLE PARALLEL SAFE RETURN %s';
+    f record;
+BEGIN
+    FOR f IN SELECT * FROM (VALUES
+        ('transaction_timestamp', 'timestamptz', false), ('current_date', 'date', false), ('current_timestamp', 'timestamptz', true),
+        ('localtimestamp', 'timestamp', true), ('current_time', 'timetz', true), ('localtime', 'time', true)) v (name, type, rounds)
+    LOOP
+        EXECUTE format(create_function, f.name, '', f.type, 'cleave.now()::' || f.type);
+        IF f.rounds THEN
+            EXECUTE format(create_function, f.name, 'int', f.type, format('pg_catalog.%1$I(cleave.now()::%1$s, $1)', f.type));
+        END IF;
+    END LOOP;
+END $$;
+
+-- Returns SQL that calls the functions above. Strings and comments stay as they are, but for a routine's own body.
+CREATE FUNCTION cleave.shared(rest text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog AS $f$
+DECLARE
+    calls    text := '(?:pg_catalog\.)?"?(?:now|transaction_timestamp)"?\s*\(\s*\)';
+    keywords text := '(?:current_(?:timestamp|date|time)|localtime(?:stamp)?)';
+    pattern  text := $$--[^\n]*|/\*|\me'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|(?<![\w$])\$(?:[a-z_]\w*)?\$|\mas\s+$$ || keywords || '\M'
+        || '|(?<![\w$.]|cleave\. )(?:' || calls || '|' || keywords || '(?![\w$])(?:\s*\()?)';
+    done  text := '';
+    at    int;
+    token text;
+BEGIN
+    LOOP
+        at := regexp_instr(rest, pattern, 1, 1, 0, 'i');
+        EXIT WHEN at = 0;
+        token := regexp_substr(rest, pattern, 1, 1, 'i');
+        done := done || left(rest, at - 1);
+        rest := substr(rest, at + length(token));
+        IF token = '/*' OR token ~ '^\$' AND token !~ '^\$(function|procedure)x*\$$' THEN
+            at := strpos(rest, replace(token, '/*', '*/'));
+            at := CASE WHEN at > 0 THEN at + length(token) - 1 ELSE length(rest) END;
+            token := token || left(rest, at);
+            rest := substr(rest, at + 1);
+        ELSIF token ~* ('^' || calls) THEN
+            token := 'cleave.' || regexp_replace(token, '^pg_catalog\.', ' ', 'i');
+        ELSIF token ~* ('^' || keywords) THEN
+            token := 'cleave.' || token || CASE WHEN token LIKE '%(' THEN '' ELSE '()' END;
+        END IF;
+        done := done || token;
+    END LOOP;
+    RETURN done || rest;
+END $f$;
+
+-- Undoes cleave.shared, in a function's source or in what PostgreSQL prints.
+CREATE FUNCTION cleave.unshared(sql text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog AS $$
+DECLARE
+    keyword text;
+BEGIN
+    IF strpos(sql, 'cleave.') = 0 THEN
+        RETURN sql;
+    END IF;
+    FOREACH keyword IN ARRAY '{current_timestamp,current_date,current_time,localtimestamp,localtime}'::text[] LOOP
+        sql := regexp_replace(sql, format('cleave\."%s"(\(\))?', keyword), upper(keyword), 'g');
+        sql := regexp_replace(sql, format('cleave\.(%s)\M(\(\))?', keyword), '\1', 'gi');
+    END LOOP;
+    sql := regexp_replace(sql, 'cleave\. (?="?(now|transaction_timestamp)\M)', 'pg_catalog.', 'gi');
+    RETURN regexp_replace(sql, 'cleave\.(?="?(now|transaction_timestamp)\M)', '', 'gi');
+END $$;
+
+CREATE FUNCTION cleave.reads_time(tree text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN tree ~ ':funcid (1299|2647) |SQLVALUEFUNCTION :op [0-8] ';
+
+-- The statements that would define again each of the application's objects that may read the store's own time.
+-- The catalog package's Clock must agree with this list.
+CREATE FUNCTION cleave.time_readers() RETURNS SETOF text LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
+    WITH schemas AS (
+        SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cleave')
+    ), rels AS (
+        SELECT oid, oid::regclass AS name, relkind, reloptions, relhassubclass FROM pg_class WHERE relnamespace IN (TABLE schemas)
+    )
+    SELECT pg_get_functiondef(p.oid) FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+    WHERE pronamespace IN (TABLE schemas) AND lanname IN ('sql', 'plpgsql')
+        AND (prosrc ~* '(?<!cleave\.)\m(now|transaction_timestamp|current_(date|time)|localtime)' OR cleave.reads_time(concat(prosqlbody, proargdefaults)))
+        AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_proc'::regclass, p.oid, 'e'))
+    UNION ALL
+    SELECT format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', name, attname, pg_get_expr(adbin, adrelid))
+    FROM rels r JOIN pg_attrdef ON adrelid = r.oid JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE cleave.reads_time(adbin)
+    UNION ALL
+    SELECT format('ALTER DOMAIN %s SET DEFAULT %s', oid::regtype, pg_get_expr(typdefaultbin, 0))
+    FROM pg_type WHERE typnamespace IN (TABLE schemas) AND cleave.reads_time(typdefaultbin)
+    UNION ALL
+    SELECT format('ALTER TABLE %s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s', name, conname, pg_get_constraintdef(k.oid))
+    FROM rels r JOIN pg_constraint k ON conrelid = r.oid WHERE cleave.reads_time(conbin) AND coninhcount = 0 AND NOT relhassubclass AND relkind = 'r'
+    UNION ALL
+    SELECT concat(format('ALTER POLICY %I ON %s', polname, name),
+        ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
+    FROM rels r JOIN pg_policy ON polrelid = r.oid WHERE cleave.reads_time(concat(polqual, polwithcheck))
+    UNION ALL
+    SELECT concat('CREATE OR REPLACE VIEW ', name, ' WITH (' || array_to_string(reloptions, ', ') || ')', ' AS ', pg_get_viewdef(r.oid))
+    FROM rels r JOIN pg_rewrite ON ev_class = r.oid AND ev_type = '1'
+    WHERE relkind = 'v' AND cleave.reads_time(ev_action) AND ev_action !~ 'SQLVALUEFUNCTION :op [2468] ' -- its column would lose the precision
+$$;
+
+CREATE FUNCTION cleave.share_time() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog SET check_function_bodies = off
+SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' AS $$
+DECLARE
+    definition text;
+BEGIN
+    IF (SELECT first FROM cleave.meta) THEN
+        RETURN;
+    END IF;
+    FOR definition IN SELECT shared FROM cleave.time_readers() original, cleave.shared(original) shared WHERE shared <> original LOOP
+        EXECUTE definition;
+    END LOOP;
+    -- The extension moddatetime is an updated_at trigger written in C.
+    FOR definition IN SELECT oid::regprocedure FROM pg_proc WHERE probin = '$libdir/moddatetime' AND pg_has_role(proowner, 'USAGE') LOOP
+        EXECUTE format('CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %L', definition,
+            'BEGIN RETURN pg_catalog.jsonb_populate_record(NEW, pg_catalog.jsonb_build_object(TG_ARGV[0], cleave.now())); END');
+    END LOOP;
+END $$;
+REVOKE ALL ON FUNCTION cleave.time_readers, cleave.share_time FROM PUBLIC;
