@@ -98,10 +98,20 @@ func checkCommand() *cobra.Command {
 		Args:  cobra.MinimumNArgs(1),
 	}
 	show, dsn, warmUp := output(cmd), cmd.Flags().String("dsn", "", dsnUsage), warmUpFlag(cmd)
+	faultLog := cmd.Flags().String("fault-log", "", "a file with a line for each fault that you made: START END loss|damage NAME")
 	cmd.RunE = func(cmd *cobra.Command, paths []string) error {
 		records, err := readRecords(paths)
 		if err != nil {
 			return err
+		}
+		if *faultLog != "" {
+			faults, err := history.ReadFaults(*faultLog)
+			if err != nil {
+				return err
+			}
+			for _, r := range records {
+				r.Events = append(r.Events, faults...)
+			}
 		}
 		verdict, err := judge.Check(cmd.Context(), *dsn, records...)
 		if err != nil {
