@@ -20,7 +20,7 @@ export function drawPlots(samples) {
     plot("Flip stalls", "ms", samples, [{ name: "latest", value: (s) => s.stall_ms || null, bars: true }]),
     plot("Hot tables", "batched writes/s", samples, hottest(samples, (s) => s.hot)),
   );
-  byId("keys").replaceChildren(plot("Hot keys", "updates/s that met another", samples, hottest(samples, (s) => s.keys)));
+  byId("keys").replaceChildren(plot("Hot keys", "contended updates/s", samples, hottest(samples, (s) => s.keys)));
 }
 
 /**

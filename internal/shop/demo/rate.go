@@ -7,12 +7,13 @@ import (
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 
 	"cleave/internal/sleep"
 )
 
-// A core serves about 100 orders a second when it has nothing else to do. The demo asks for a third of that, since
-// copies and probes run beside the sale, and since on a small machine twelve servers' own upkeep takes a large share.
+// An order costs the whole cluster about 8 ms of processor time. The demo asks for a quarter of what that allows, since
+// an overloaded machine breaks the promise on stalls.
 const (
 	ratePerCore = 32
 	lowestRate  = 50
@@ -32,11 +33,21 @@ func FairRate(ctx context.Context) (float64, error) {
 	return min(max(lowestRate*math.Round(ratePerCore*cores/lowestRate), lowestRate), highestRate), err
 }
 
-func idleSeconds() (float64, error) {
+// idleSeconds adds up the idle time of the cores that this process may run on.
+func idleSeconds() (idle float64, err error) {
+	var allowed unix.CPUSet
+	if err := unix.SchedGetaffinity(0, &allowed); err != nil {
+		return 0, err
+	}
 	proc, err := procfs.NewDefaultFS()
 	if err != nil {
 		return 0, err
 	}
 	stat, err := proc.Stat()
-	return stat.CPUTotal.Idle, err
+	for core, times := range stat.CPU {
+		if allowed.IsSet(int(core)) {
+			idle += times.Idle
+		}
+	}
+	return idle, err
 }
