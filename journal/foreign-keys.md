@@ -70,6 +70,28 @@ Bulk statements are linear. On the three-node cluster, `COPY` of 50,000, 100,000
 - **Nobody reads the notes of a hot-row batch.** An insert that was deferred before its key got a stand-in was never checked.
   `TestDeferredStatementsKeepForeignKeys` commits the orphan if that guard is removed.
 
+## Telling a router from an impostor
+
+A stand-in only sends a note, so it must know that somebody reads it. It went by `cleave.catalog`, which any role can set on a
+connection of its own; a test made orphans that way.
+
+| Option | Verdict |
+| --- | --- |
+| The token in a setting | The application's functions can read settings. Not built. |
+| `currval` of a private sequence | Cheap to check, but setting it is a write, and `DISCARD SEQUENCES` clears it. Not built. |
+| A digest of the token and the process id | Ids come round again. Not built. |
+| The same with the backend's start time, checked when the trigger is planned | Chosen. |
+
+Reading the start time copies every backend's status, which is too slow for each row. But the answer cannot change, so the check
+is declared immutable and raises its error in the planner. A plan that exists has passed it, and a row pays nothing.
+
+## Functions that could notice
+
+A late check was listed as a difference, and some of it was silent: a function that deleted a parent and put it back succeeded
+where PostgreSQL fails. A trigger cannot wait for another store, so these cases can only be refused. Refusing every function that
+writes a key, or has a handler, would have been simplest, and would have broken calls that violate nothing. The router refuses on
+evidence instead: the order of the notes, a note whose row has gone, or a removed parent that still has children at the end.
+
 ## A wrong guess
 
 Under `REPEATABLE READ` I first locked a parent that another transaction had touched, to get PostgreSQL's 40001, and thought

@@ -53,6 +53,23 @@ Printed definitions looked like a free way to compare two stores. They differ st
 'b'))` on a `varchar` prints with other casts once it has been printed and parsed again. The comparison drops casts, aliases
 and brackets. Since it can miss things, it only *clears* the doubt; an event trigger raises it, for any DDL that no router sent.
 
-## Still open
+## Reads that plan nothing
 
-`COPY t TO` plans nothing, so `pg_dump` of one store reads its shells as empty tables. Routers send `COPY` to the owner.
+**`pg_dump`** uses `COPY t TO`, so it dumped shells as empty tables and exited 0. That is the worst way to lose data.
+
+| Option | Verdict |
+| --- | --- |
+| Row security, which turns `COPY` into a query | Backups run as superusers, whom it does not bind. Not built. |
+| A table in cleave's schema that cannot be read | `--table` and `--schema` skip it. Not built. |
+| A seal on `pg_transform`, which `pg_dump` reads after it has locked its tables | Chosen. It looks at the transaction's locks, so a dump of only owned tables works. |
+
+The first version read a view of cleave's, and failed every dump: `pg_dump` forbids views that are not the system's. It cannot
+tell `--schema-only`, which takes the same locks. A bare `COPY t TO` still reads a shell.
+
+**A cached plan** survived the `GRANT`, in a transaction that already held the table's lock: a backend reads invalidations only
+when it starts a transaction or takes a new lock. Nothing makes it look, so a flip now ends such transactions, after the seal
+has committed. Routers, cleave's own readers and `pg_dump` are spared.
+
+**A `CYCLE` sequence** has no state in which `nextval` fails. Clearing the flag in a shell works, but the first store's catalog is
+what clients and backups see, so there it would be another wrong answer. The flag is cleared in the other stores, and such a
+sequence may not leave the first.

@@ -19,6 +19,7 @@ type body struct {
 	opaque     bool // it has dynamic SQL, or a part that could not be parsed
 	commits    bool
 	quotesTime bool
+	catches    bool // it has a handler for the violation of a foreign key
 }
 
 func (c *Cache) body(f *catalog.Function) body {
@@ -37,8 +38,9 @@ func parseBody(f *catalog.Function) (b body) {
 		b.add(f.Source)
 		return b
 	}
+	b.catches = catchesViolation(f.Source)
 	if tooDeep(f.Source) || nesting(f.Source) > maxDepth {
-		return body{opaque: true}
+		return body{opaque: true, catches: b.catches}
 	}
 	header := fmt.Sprintf("FUNCTION f(%s) RETURNS %s", f.Arguments, f.Result)
 	if f.Result == "" {
@@ -49,11 +51,34 @@ func parseBody(f *catalog.Function) (b body) {
 	text, err := pg.ParsePlPgSqlToJSON("CREATE " + header + " LANGUAGE plpgsql AS '" + source + "'")
 	var tree any
 	if err != nil || json.Unmarshal([]byte(text), &tree) != nil {
-		return body{opaque: true}
+		return body{opaque: true, catches: b.catches}
 	}
 	b.collect(tree)
 	b.quotesTime = quotesTime(f.Source, b.opaque)
 	return b
+}
+
+var violationConditions = []string{
+	"others", "integrity_constraint_violation", "'23000'", "foreign_key_violation", "'23503'", "restrict_violation", "'23001'",
+}
+
+// catchesViolation says whether a PL/pgSQL body has a handler for the violation of a foreign key.
+func catchesViolation(source string) bool {
+	inHandlers, inCondition, previous := false, false, ""
+	for t := next(source, 0); t.kind != endToken; t = next(source, t.end) {
+		word := strings.ToLower(source[t.start:t.end])
+		switch {
+		case word == "when":
+			inHandlers = inHandlers || previous == "exception"
+			inCondition = inHandlers
+		case word == "then":
+			inCondition = false
+		case inCondition && slices.Contains(violationConditions, word):
+			return true
+		}
+		previous = word
+	}
+	return false
 }
 
 // nesting bounds how deep the blocks of a PL/pgSQL body go.

@@ -163,6 +163,7 @@ func (a *analysis) body(s scope, b body) {
 	}
 	a.plan.Time.Own = a.plan.Time.Own || b.quotesTime
 	a.plan.Commits = a.plan.Commits || b.commits
+	a.plan.Catches = a.plan.Catches || b.catches
 	for _, tree := range b.statements {
 		a.statement(s, tree)
 	}

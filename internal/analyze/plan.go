@@ -79,6 +79,8 @@ type Plan struct {
 	MayWrite      bool // may change data or schema; using a sequence or taking a lock does not count
 	Blind         bool // a plain INSERT ... VALUES or COPY FROM that reads nothing
 	Notes         bool // may make a write that a foreign key's stand-in must check
+	Catches       bool // has an EXCEPTION block that would catch the violation of a foreign key
+	HiddenTiming  bool // runs SET CONSTRAINTS inside a function or DO block
 	SessionState  bool // may change settings or create temporary objects out of sight
 	Temp          bool // creates temporary objects
 	HiddenDDL     bool // runs DDL inside a function or DO block, where it would reach one store only

@@ -283,6 +283,8 @@ func (a *analysis) statement(s scope, tree *pg.Node) {
 			add(&p.Writes, r)
 			a.depend(s, r.Query, false)
 		}
+	case *pg.ConstraintsSetStmt:
+		p.HiddenTiming = p.HiddenTiming || !s.own
 	case *pg.NotifyStmt:
 		p.Notifies = true
 	case *pg.ListenStmt, *pg.UnlistenStmt:

@@ -11,7 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// LoadSQL returns the catalog as one value. Any role may run it.
+// LoadSQL returns the catalog as one value. Its parameter is the router's token, which a superuser does not need.
 //
 //go:embed load.sql
 var LoadSQL string
@@ -24,7 +24,7 @@ type Querier interface {
 // Load reads a store's catalog in one snapshot. It takes no lock on the application's tables.
 func Load(ctx context.Context, q Querier) (*Catalog, error) {
 	var text []byte
-	if err := q.QueryRow(ctx, LoadSQL).Scan(&text); err != nil {
+	if err := q.QueryRow(ctx, LoadSQL, "").Scan(&text); err != nil {
 		return nil, fmt.Errorf("load the catalog: %w", err)
 	}
 	return Decode(text)

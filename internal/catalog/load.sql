@@ -15,7 +15,7 @@ WITH rel AS (
     SELECT t.*, p.pronamespace = 'cleave'::regnamespace AS ours FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid
 )
 SELECT json_build_object(
-'Grouping', cleave.grouping(),
+'Grouping', cleave.grouping($1),
 
 'Relations', (SELECT json_agg(x ORDER BY x.schema, x.name) FROM (
     SELECT r.oid::int8, nspname AS schema, relname AS name, format('%I.%I', nspname, relname) AS qualified,

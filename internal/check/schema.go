@@ -108,7 +108,7 @@ func (m *move) checkFunctions() {
 			finding.Detail = "It catches foreign key violations. A key between stores is checked when the client's statement ends, so the handler would never run."
 			finding.Action = "Handle the error in the application, or put the key's tables in one group."
 		case crossing && catchesAll.MatchString(f.Source):
-			finding.Detail = "Its WHEN OTHERS will not catch the violation of a foreign key between stores. The client gets that error instead."
+			finding.Detail = "Its WHEN OTHERS cannot catch the violation of a foreign key between stores. The client gets SQLSTATE 0A000 instead."
 		case plan.Opaque:
 			finding.Detail = "Not all of its tables can be seen, because of dynamic SQL or its language. A call that reaches a table of another store fails."
 			finding.Action = "Make sure that each call stays in one store."
@@ -136,6 +136,10 @@ const tablesSQL = `
 		'A crash or failover empties it unseen, and the two copies would differ.',
 		'Make it logged with ALTER ... SET LOGGED, or leave it out of the group.'
 	FROM tables WHERE relpersistence = 'u'
+	UNION ALL
+	SELECT true, 'sequence', name, 'It is declared CYCLE, so its old copy could not be kept from handing out values.',
+		'Make it NO CYCLE and take its value modulo the range, or leave it out of the group.'
+	FROM tables t JOIN pg_sequence ON seqrelid = t.oid WHERE seqcycle
 	UNION ALL
 	SELECT true, 'foreign table', name, 'Its rows are in another server, where writes cannot be captured or fenced.',
 		'Detach it, or leave its parent out of the group.'

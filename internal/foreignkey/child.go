@@ -25,6 +25,9 @@ func (e *Enforcer) checkNoted(ctx context.Context) error {
 		if err != nil {
 			return err
 		}
+		if !allFound && w.early {
+			return errInFunction(w.key, "writes a row of %s that has no parent, and takes it back", w.key.Child)
+		}
 		if allFound && !w.nested && len(w.tokens) <= maxKnown {
 			for _, token := range w.tokens {
 				e.remember(parent{w.key.StandInID, token}, found)

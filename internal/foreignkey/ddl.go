@@ -6,6 +6,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -144,6 +145,11 @@ func (c *SchemaChange) follow(cmd *pg.AlterTableCmd, table *catalog.Relation, l 
 		case pg.AlterTableType_AT_ValidateConstraint:
 			if key.Name == cmd.Name && key.Child == table && !key.Validated {
 				c.Before, c.recheck = append(c.Before, c.mark(key.StandInID, true)), append(c.recheck, key.StandInID)
+			}
+		case pg.AlterTableType_AT_DisableTrigAll, pg.AlterTableType_AT_DisableTrig, pg.AlterTableType_AT_EnableReplicaTrig, pg.AlterTableType_AT_EnableAlwaysTrig:
+			if cmd.Name == "" || strings.HasPrefix(cmd.Name, "RI_ConstraintTrigger") {
+				return refusal("Use DISABLE TRIGGER USER, which leaves foreign keys on, or SET session_replication_role = replica, which switches them off.",
+					"the triggers of foreign key %q cannot be switched, because %s and %s are in two stores or about to be", key.Name, key.Child, key.Parent)
 			}
 		case pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_DropColumn:
 			c.liftFor(key, table, cmd)

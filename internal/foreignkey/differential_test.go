@@ -43,7 +43,7 @@ func TestKeysMatchPostgreSQLBeforeAFlip(t *testing.T) {
 	_, err := direct.Exec(t.Context(), `INSERT INTO b_cascade VALUES (1, 1)`)
 	require.ErrorContains(t, err, "must go through a cleave router")
 	_, err = direct.Exec(t.Context(), `SET cleave.catalog = 1; INSERT INTO b_cascade VALUES (1, 1)`)
-	require.Equal(t, sqlstate.StaleEpoch, sqlstate.Of(err))
+	require.ErrorContains(t, err, "must go through a cleave router")
 
 	forEachGroup(c, "abort")
 	require.Zero(t, count(t, direct, standIns))
@@ -78,6 +78,8 @@ func TestSchemaChangesMatchPostgreSQL(t *testing.T) {
 		`BEGIN ISOLATION LEVEL SERIALIZABLE; DELETE FROM a_parted`:        sqlstate.Unsupported,
 		`CREATE TABLE a_kids (p int REFERENCES b_null) PARTITION BY LIST (p); CREATE TABLE a_kid AS SELECT 1 AS p;
 			ALTER TABLE a_kids ATTACH PARTITION a_kid DEFAULT`: sqlstate.Unsupported,
+		`ALTER TABLE b_null DISABLE TRIGGER ALL`:                                           sqlstate.Unsupported,
+		`ALTER TABLE a_plain DISABLE TRIGGER ALL`:                                          sqlstate.Unsupported,
 		`ALTER TABLE b_null DISABLE TRIGGER USER; INSERT INTO b_null VALUES (2, 12345678)`: "23503",
 	} {
 		_, err := routed.Exec(t.Context(), sql)

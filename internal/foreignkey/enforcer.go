@@ -79,6 +79,11 @@ type Enforcer struct {
 	known     map[parent]provenance
 	forgetful bool // it has removed a parent, so it remembers none
 
+	functions    functions
+	parentNotes  int
+	hiddenTiming bool                // a function may have run SET CONSTRAINTS
+	deferrable   *catalog.ForeignKey // a deferrable key that has been written
+
 	timing
 	savepoints []savepoint
 }
@@ -101,6 +106,9 @@ type written struct {
 	tokens []string
 	seen   map[string]struct{} // made when tokens is too long to search
 	nested bool                // some note came from inside a function, which may have rolled back its write and lock
+
+	early     bool // an application's function wrote a child whose parent it had not added
+	overtaken bool // and the parents changed after that
 }
 
 // NewEnforcer returns an Enforcer for a transaction.
@@ -119,18 +127,43 @@ func (e *Enforcer) Note(n *pgconn.Notice) {
 	number, token, _ := strings.Cut(rest, " ")
 	id, _ := strconv.Atoi(number)
 	key := e.key(id)
+	if key == nil {
+		if kind != "parent" {
+			e.failure = errKeyChanged()
+		}
+		return
+	}
+	calls := depth(n)
+	if kind != "parent" {
+		e.functions.wrote, e.functions.deep = e.functions.wrote || calls > 0, e.functions.deep || calls > 1
+		if key.Deferrable {
+			e.deferrable = key
+		}
+	}
+	if w := e.writtenOf(key); w != nil && kind != "child" {
+		w.overtaken = w.early
+	}
 	switch {
-	case key == nil && kind != "parent":
-		e.failure = errKeyChanged()
 	case kind == "child" && e.known[parent{id, token}] == 0:
-		e.noteChild(key, token, !isDirect(n))
-	case kind == "parent" && isDirect(n):
-		e.remember(parent{id, token}, inserted)
+		e.noteChild(key, token, !isDirect(n), calls > 0)
+	case kind == "parent":
+		e.noteParent(parent{id, token}, isDirect(n))
 	case kind == "changed":
 		e.Forget()
 		if !slices.Contains(e.changed, key.Parent) {
 			e.changed = append(e.changed, key.Parent)
 		}
+		if old, role, ok := strings.Cut(token, " "); ok && calls > 0 {
+			e.noteRemoved(key, old, role)
+		}
+	}
+}
+
+func (e *Enforcer) noteParent(p parent, direct bool) {
+	if e.parentNotes++; direct {
+		e.remember(p, inserted)
+	} else {
+		e.functions.noteAdded(p)
 	}
 }
 
@@ -140,19 +173,33 @@ func isDirect(n *pgconn.Notice) bool {
 	return strings.Contains(n.Where, " cleave.key_") && !strings.ContainsAny(n.Where, "\"\n")
 }
 
-func (e *Enforcer) noteChild(key *catalog.ForeignKey, token string, nested bool) {
-	i := slices.IndexFunc(e.noted, func(w *written) bool { return w.key == key })
-	if i < 0 {
-		i, e.noted = len(e.noted), append(e.noted, &written{key: key})
+func (e *Enforcer) writtenOf(key *catalog.ForeignKey) *written {
+	if i := slices.IndexFunc(e.noted, func(w *written) bool { return w.key == key }); i >= 0 {
+		return e.noted[i]
 	}
-	w := e.noted[i]
-	w.nested = w.nested || nested
-	if e.count+e.waiting >= maxPending {
-		e.failure = sqlstate.Errorf(sqlstate.TooLarge,
-			"more than %d keys are waiting for a check in another store; write %s in smaller pieces", maxPending, key.Child)
-	} else if w.add(token) {
+	return nil
+}
+
+func (e *Enforcer) noteChild(key *catalog.ForeignKey, token string, nested, inFunction bool) {
+	w := e.writtenOf(key)
+	if w == nil {
+		w = &written{key: key}
+		e.noted = append(e.noted, w)
+	}
+	_, parentFirst := e.functions.added[parent{key.StandInID, token}]
+	w.nested, w.early = w.nested || nested, w.early || inFunction && !parentFirst
+	if e.hasRoom(key.Child) && w.add(token) {
 		e.count++
 	}
+}
+
+// hasRoom fails the transaction if it cannot remember another key.
+func (e *Enforcer) hasRoom(table *catalog.Relation) bool {
+	if e.count+e.waiting >= maxPending {
+		e.failure = sqlstate.Errorf(sqlstate.TooLarge,
+			"more than %d keys are waiting for a check in another store; write %s in smaller pieces", maxPending, table)
+	}
+	return e.failure == nil
 }
 
 func (w *written) add(token string) bool {
@@ -188,6 +235,15 @@ func (e *Enforcer) Pending() bool { return len(e.noted) > 0 || len(e.changed) > 
 
 // AfterStatement runs the actions and checks that the notes so far call for, and those that they call for in turn.
 func (e *Enforcer) AfterStatement(ctx context.Context) error {
+	err := e.functions.explain(e.serveNotes(ctx))
+	if err == nil {
+		err = e.checkUndone(ctx)
+	}
+	e.functions, e.count = functions{}, 0
+	return err
+}
+
+func (e *Enforcer) serveNotes(ctx context.Context) error {
 	for e.Pending() {
 		var err error
 		switch {

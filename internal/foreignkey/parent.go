@@ -98,9 +98,13 @@ func (e *Enforcer) serve(ctx context.Context, r *removal) error {
 	case action == catalog.NoAction:
 		return e.checkParents(ctx, key, r.relation, r.old)
 	}
-	act := wire.Text(`SELECT cleave.act_on_children($1, $2, $3, $4)`, e.prober.token, strconv.Itoa(r.id), array(r.old), array(r.new))
+	act := wire.Text(`SELECT cleave.act_on_children($1, $2, $3, $4, $5)`,
+		e.prober.token, strconv.Itoa(r.id), array(r.old), array(r.new), e.functions.remover)
 	if r.new == nil {
 		act.Params[3] = nil
+	}
+	for _, token := range r.old {
+		delete(e.functions.removed[r.id], token)
 	}
 	if _, err := e.exec(ctx, key.Child, access, exclude, act); err != nil {
 		return err

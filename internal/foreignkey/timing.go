@@ -145,7 +145,7 @@ func (e *Enforcer) Release(name string) {
 func (e *Enforcer) RollbackTo(name string) {
 	if i := e.findSavepoint(name); i >= 0 {
 		e.timing, e.savepoints = e.savepoints[i].timing, e.savepoints[:i+1]
-		e.noted, e.changed, e.count, e.failure = nil, nil, 0, nil
+		e.noted, e.changed, e.count, e.failure, e.functions = nil, nil, 0, nil, functions{}
 		clear(e.known)
 	}
 }

@@ -49,7 +49,8 @@ type Conn struct {
 	Stamp   uint64 // the router's mark for the epochs that it has set there; 0 for none
 	Schema  uint64 // the router's mark for the schema that its statements were prepared under
 
-	settings  *Settings // nil if unknown
+	proof     wire.Query // tells the store that the connection is a router's
+	settings  *Settings  // nil if unknown
 	home      *pool
 	slot      *slots // nil while it is pinned
 	unpinned  bool
@@ -61,6 +62,7 @@ type Conn struct {
 type Pools struct {
 	size     int
 	greeting wire.Query
+	token    string
 	pools    sync.Map // key -> *pool
 	defaults sync.Map // user -> string
 }
@@ -77,8 +79,8 @@ type pool struct {
 }
 
 // New returns pools that close idle connections until ctx ends. Each new connection runs greeting.
-func New(ctx context.Context, size int, greeting wire.Query) *Pools {
-	ps := &Pools{size: size, greeting: greeting}
+func New(ctx context.Context, size int, greeting wire.Query, token string) *Pools {
+	ps := &Pools{size: size, greeting: greeting, token: token}
 	go func() {
 		for ctx.Err() == nil {
 			select {
@@ -168,8 +170,12 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 		conn.Close()
 		return nil, &wire.LostError{Cause: err.Error()}
 	}
-	conn.QueueSilent(&ps.greeting) // it goes with the first settings
-	return &Conn{Conn: conn, Primary: g.Primary, home: p, defaults: defaults}, nil
+	proof, err := ps.greet(ctx, conn)
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return &Conn{Conn: conn, Primary: g.Primary, proof: proof, home: p, defaults: defaults}, nil
 }
 
 func (p *pool) pop(settings *Settings) *Conn {

@@ -65,6 +65,7 @@ func (c *Conn) Use(s *Settings) error {
 	c.QueueSilent(&wire.Query{SQL: `SET SESSION AUTHORIZATION DEFAULT`})
 	c.QueueSilent(&wire.Query{SQL: `RESET ROLE`})
 	c.QueueSilent(&wire.Query{SQL: `RESET ALL`})
+	c.QueueProof()
 	for _, q := range Assignments(s.values, false) {
 		c.QueueSilent(&q)
 	}

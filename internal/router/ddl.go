@@ -136,7 +136,7 @@ func (s *session) replan(r *request) error {
 // catalogInTransaction returns the schema as the transaction has changed it.
 func (s *session) catalogInTransaction() (*catalog.Catalog, error) {
 	if s.tx.analyzer == nil {
-		results, err := s.exec(s.tx.part(s.stores.First()), wire.Text(catalog.LoadSQL))
+		results, err := s.exec(s.tx.part(s.stores.First()), wire.Text(catalog.LoadSQL, s.token))
 		if err != nil {
 			return nil, err
 		}

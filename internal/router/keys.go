@@ -22,6 +22,7 @@ type foreignKeys struct {
 	looked   bool                 // a check has gone to a store since afterKeyChecks
 	catalog  *catalog.Catalog     // its own, once it has added a key between stores
 	late     bool                 // a deferred trigger may write a key as the transaction commits
+	catches  bool                 // and may have a handler for its violation
 }
 
 func (s *session) enforcer() *foreignkey.Enforcer {
@@ -67,6 +68,11 @@ func (s *session) checkKeysAfter(r *request) error {
 		s.forgetParents()
 	}
 	s.watchLateWrites(r.Plan)
+	if s.tx.keys.enforcer != nil || r.HiddenTiming {
+		if err := s.enforcer().Ran(s.ctx, r.Plan); err != nil {
+			return err
+		}
+	}
 	return s.checkKeys()
 }
 
@@ -76,6 +82,7 @@ func (s *session) watchLateWrites(plan *analyze.Plan) {
 		tables = s.view.Catalog.Relations
 	}
 	s.tx.keys.late = s.tx.keys.late || plan.Notes && slices.ContainsFunc(tables, hasDeferrableTrigger)
+	s.tx.keys.catches = s.tx.keys.catches || s.tx.keys.late && plan.Catches
 }
 
 func hasDeferrableTrigger(rel *catalog.Relation) bool {
@@ -122,6 +129,9 @@ func (s *session) checkDeferredKeys() error {
 	}
 	if s.tx.keys.late {
 		if err := s.runEverywhere(logged{query: wire.Query{SQL: "SET CONSTRAINTS ALL IMMEDIATE"}}); err != nil {
+			return err
+		}
+		if err := s.enforcer().Ran(s.ctx, &analyze.Plan{Catches: s.tx.keys.catches}); err != nil {
 			return err
 		}
 	}
@@ -229,8 +239,10 @@ func (s *session) cascade(p *part, table *catalog.Relation, access foreignkey.Ac
 	for i := range queries {
 		p.conn.QueueSilent(&queries[i])
 	}
-	_, err = s.fly(p, &s.relay)
-	return err
+	if _, err = s.fly(p, &s.relay); err != nil {
+		return err
+	}
+	return s.enforcer().Ran(s.ctx, r.Plan)
 }
 
 // cascadeLike returns a statement that can do all that an action on the table can.

@@ -122,6 +122,7 @@ func (s *session) queueEpochs(p *part) error {
 		return nil
 	}
 	// SET, unlike set_config, takes no snapshot.
+	p.conn.QueueProof()
 	p.conn.QueueSilent(&wire.Query{SQL: "SET cleave.epochs = '" + s.view.Epochs + "'", Once: true})
 	p.conn.QueueSilent(&wire.Query{SQL: "SET cleave.catalog = " + strconv.FormatInt(s.view.Catalog.Version, 10), Once: true})
 	if own := s.tx.keys.catalog; own != nil {
@@ -148,6 +149,7 @@ func (s *session) open(p *part) error {
 	if err := s.queueEpochs(p); err != nil {
 		return err
 	}
+	replays := len(p.owed) > 0 || !p.begun
 	if !p.begun {
 		p.begun = true
 		p.conn.QueueSilent(&wire.Query{SQL: s.tx.begin})
@@ -161,6 +163,12 @@ func (s *session) open(p *part) error {
 		p.conn.QueueSilent(&p.owed[i])
 	}
 	p.owed = nil
+	if replays && s.tx.resetAll {
+		p.stamp = 0
+		if err := s.queueEpochs(p); err != nil {
+			return err
+		}
+	}
 	s.queueTime(p)
 	if s.tx.changedSettings {
 		p.conn.Scope = s.env.scope

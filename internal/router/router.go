@@ -122,7 +122,7 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 	}
 	r.stores = r.tracker.Stores
 	r.habits, _ = lru.New[string, *habit](maxHabits)
-	r.pools = pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()))
+	r.pools = pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()), r.token)
 	r.committer = xact.NewCommitter(r.stores, r.token)
 	r.receipts = receipt.NewFinder(r.stores)
 	r.barrier = barrier.New(r.stores)

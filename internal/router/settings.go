@@ -124,7 +124,7 @@ func (s *session) set(r *request) (string, error) {
 		return "", err
 	}
 	if r.Name == "" || strings.Contains(strings.ToLower(r.Shape), "characteristics") {
-		p.settings.unknown = true
+		p.settings.unknown, tx.resetAll = true, tx.resetAll || r.Name == ""
 		for _, other := range tx.parts { // RESET ALL takes the epochs too
 			other.stamp = 0
 		}

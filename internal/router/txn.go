@@ -50,6 +50,7 @@ type txn struct {
 
 	lastSavepoint   int
 	changedSettings bool
+	resetAll        bool // which takes the router's own settings too, in each part that replays it
 	changedSchema   bool
 	analyzer        *analyze.Cache // of the schema as it has changed it, once a statement has needed that
 	keys            foreignKeys

@@ -33,7 +33,7 @@ const describeSQL = `
 		concat(pg_get_expr(relpartbound, oid), CASE WHEN relkind = 'v' THEN pg_get_viewdef(oid) END)
 	FROM rels
 	UNION ALL
-	SELECT 'range of ' || name, concat_ws(' ', seqincrement, seqmin, seqmax, seqcycle), '' FROM rels JOIN pg_sequence ON seqrelid = oid
+	SELECT 'range of ' || name, concat_ws(' ', seqincrement, seqmin, seqmax), '' FROM rels JOIN pg_sequence ON seqrelid = oid
 	UNION ALL
 	SELECT format('column %s.%I', name, attname),
 		concat_ws(' ', rank() OVER (PARTITION BY r.oid ORDER BY attnum), format_type(atttypid, atttypmod), attnotnull,

@@ -36,7 +36,7 @@ func sharedCatalog(ctx context.Context, db *pgxpool.Pool, wanted int64) (*catalo
 
 func loadAndShare(ctx context.Context, db *pgxpool.Pool) (*catalog.Catalog, error) {
 	var text []byte
-	if err := db.QueryRow(ctx, catalog.LoadSQL).Scan(&text); err != nil {
+	if err := db.QueryRow(ctx, catalog.LoadSQL, "").Scan(&text); err != nil {
 		return nil, fmt.Errorf("load the catalog: %w", err)
 	}
 	loaded, err := catalog.Decode(text)

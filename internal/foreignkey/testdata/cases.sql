@@ -173,13 +173,22 @@ RESET ROLE
 
 -- case: writes that a function undoes
 INSERT INTO a_plain VALUES (1)
-INSERT INTO b_cascade VALUES (1, 1)
 SELECT delete_parent_and_undo(1)
+INSERT INTO b_cascade VALUES (1, 1)
 BEGIN
 SELECT add_parent_and_undo(5)
 INSERT INTO b_cascade VALUES (2, 5)
 ROLLBACK
 SELECT add_child_and_undo(1)
+
+-- case: RESET ALL leaves the router's own settings
+BEGIN
+RESET ALL
+INSERT INTO a_plain VALUES (1)
+INSERT INTO b_cascade VALUES (1, 1)
+RESET ALL
+DELETE FROM a_plain
+COMMIT
 
 -- case: a write at commit
 INSERT INTO a_plain VALUES (1)

@@ -1,4 +1,4 @@
--- The state that routers follow. Functions are callable by everyone unless revoked; tables are private.
+-- The state that routers follow. 11_access.sql says who may use it.
 CREATE SCHEMA cleave;
 GRANT USAGE ON SCHEMA cleave TO PUBLIC;
 

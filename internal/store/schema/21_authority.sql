@@ -141,5 +141,26 @@ BEGIN
     END IF;
 END $$;
 
+-- A transaction that holds a table's lock already does not hear that its plans are stale. So this ends the transactions
+-- that have read the group's old copy, other than a router's or cleave's own, which check the epoch, and pg_dump's, which
+-- keeps its snapshot.
+CREATE FUNCTION cleave.evict_readers(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+BEGIN
+    PERFORM pg_terminate_backend(pid) FROM pg_stat_activity
+    WHERE cleave.epoch(grp) = 0 AND backend_type = 'client backend' AND datname = current_database()
+        AND application_name NOT IN ('cleave', 'pg_dump') AND pid IN (
+            SELECT l.pid FROM pg_locks l LEFT JOIN cleave.placements p USING (relation) WHERE l.granted GROUP BY l.pid
+            HAVING bool_or(p.group_id = grp AND p.kind <> 'S' AND l.mode = 'AccessShareLock')
+                AND NOT bool_or(l.locktype = 'advisory' AND l.classid = 1668052594)); -- every router's connection holds this
+END $$;
+
+-- Readers are looked for only once the seal is committed, so that none can come in between.
+CREATE PROCEDURE cleave.retire(grp int, at_epoch bigint) LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM cleave.retire_copy(grp, at_epoch);
+    COMMIT;
+    PERFORM cleave.evict_readers(grp);
+END $$;
+
 REVOKE ALL ON FUNCTION cleave.set_epoch, cleave.enrol, cleave.hold, cleave.fence, cleave.sequence_values, cleave.hand_over,
     cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy FROM PUBLIC;

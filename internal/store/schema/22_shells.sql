@@ -17,6 +17,10 @@ CREATE FUNCTION cleave.exhaust_sequences() RETURNS void LANGUAGE plpgsql SET sea
 DECLARE
     s record;
 BEGIN
+    -- A sequence that cycles has no last value. It never leaves the first store: see cleave.require_no_cycle.
+    IF NOT (SELECT first FROM cleave.meta) THEN
+        UPDATE pg_sequence SET seqcycle = false WHERE seqcycle AND seqrelid IN (SELECT relation FROM cleave.placements);
+    END IF;
     FOR s IN
         SELECT p.relation, p.group_id, bound FROM cleave.placements p JOIN pg_sequence q ON q.seqrelid = p.relation,
             LATERAL (SELECT CASE WHEN q.seqincrement > 0 THEN q.seqmax ELSE q.seqmin END) AS b (bound)
@@ -28,6 +32,17 @@ BEGIN
             PERFORM setval(s.relation, s.bound);
         END IF;
     END LOOP;
+END $$;
+
+CREATE FUNCTION cleave.require_no_cycle() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+DECLARE
+    cycling regclass := (SELECT min(seqrelid) FROM pg_sequence JOIN cleave.placements ON relation = seqrelid WHERE seqcycle AND guarded);
+BEGIN
+    IF cycling IS NOT NULL AND (SELECT first FROM cleave.meta) THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('sequence %s cannot CYCLE, because its group is moving or lives in another store', cycling),
+            HINT = 'Use NO CYCLE, and take its value modulo the range.';
+    END IF;
 END $$;
 
 -- Returns, for each table whose guard or seal is not as it should be, the statements that put it right.
@@ -81,9 +96,28 @@ BEGIN
     END IF;
     PERFORM cleave.refresh_members();
     PERFORM cleave.repair(relation) FROM cleave.repairs();
-    PERFORM cleave.exhaust_sequences();
+    PERFORM cleave.require_no_cycle(), cleave.exhaust_sequences();
     PERFORM cleave.share_time();
     DISCARD PLANS; -- those made during the DDL have passed the seals
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.exhaust_sequences, cleave.repairs, cleave.repair FROM PUBLIC;
+
+-- COPY of a table plans nothing, so no seal stops pg_dump. But pg_dump locks the tables that it will dump, and then reads
+-- pg_transform, which hardly anything else does. So that catalog has a seal, which looks at the transaction's locks.
+CREATE FUNCTION cleave.refuse_partial_dump() RETURNS int LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    shell regclass := ( -- pg_dump forbids views such as cleave.placements
+        SELECT min(relation) FROM pg_locks
+            JOIN pg_statistic_ext ON stxrelid = relation AND stxnamespace = 'cleave'::regnamespace,
+            CAST(substring(stxname FROM '^seal_[0-9]+_([0-9]+)$') AS int) grp
+        WHERE pid = pg_backend_pid() AND mode = 'AccessShareLock' AND grp IS NOT NULL
+            AND (coalesce(cleave.epoch(grp), 0) = 0 OR NOT cleave.sees_opening(grp)));
+BEGIN
+    IF shell IS NOT NULL AND NOT (cleave.is_relay() OR cleave.is_router() OR cleave.is_maintaining()) THEN
+        RAISE object_not_in_prerequisite_state USING
+            MESSAGE = format('store "%s" does not own table %s, so a dump of it would lack rows; use cleave backup', (SELECT store FROM cleave.meta), shell),
+            HINT = 'To dump one store, name only the tables that it owns. To dump the schema, connect to a router.';
+    END IF;
+    RETURN 0;
+END $$;

@@ -218,7 +218,7 @@ BEGIN
     ELSIF armed AND latest = prior THEN
         RETURN;
     END IF;
-    PERFORM set_config('cleave.changing_capture', pg_current_xact_id()::text, true);
+    PERFORM set_config('cleave.changing_capture', md5(cleave.broadcast_proof(true)), true);
     IF NOT armed OR latest - 'constrained' IS DISTINCT FROM prior - 'constrained' THEN
         PERFORM cleave.create_capture(group_id, rel, latest);
     END IF;
@@ -239,7 +239,7 @@ $$;
 
 CREATE FUNCTION cleave.release_table(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog SET client_min_messages = warning AS $$
 BEGIN
-    PERFORM set_config('cleave.changing_capture', pg_current_xact_id()::text, true);
+    PERFORM set_config('cleave.changing_capture', md5(cleave.broadcast_proof(true)), true);
     DELETE FROM cleave.captured WHERE relation = rel;
     IF EXISTS (SELECT FROM pg_class WHERE oid = rel) THEN
         EXECUTE format('DROP TRIGGER IF EXISTS cleave_capture_truncate ON %s', rel::regclass);
@@ -265,7 +265,7 @@ BEGIN
         IF pg_event_trigger_table_rewrite_reason() & 6 <> 0 THEN -- a volatile default or a column's new type
             PERFORM cleave.note_reload(pg_event_trigger_table_rewrite_oid());
         END IF;
-    ELSIF TG_TAG <> 'REINDEX' AND current_setting('cleave.changing_capture', true) IS DISTINCT FROM pg_current_xact_id()::text
+    ELSIF TG_TAG <> 'REINDEX' AND current_setting('cleave.changing_capture', true) IS DISTINCT FROM md5(cleave.broadcast_proof(true))
         AND (SELECT bool_and(schema_name IN ('pg_temp', 'cleave')) FROM pg_event_trigger_ddl_commands()) IS NOT TRUE THEN
         PERFORM cleave.release_table(relation) FROM cleave.captured WHERE relation NOT IN (SELECT relation FROM cleave.to_capture);
         PERFORM cleave.capture_table(t.group_id, t.relation) FROM cleave.to_capture t

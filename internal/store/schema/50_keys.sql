@@ -44,7 +44,7 @@ RETURN coalesce(nullif(current_setting(name, true), '')::bigint, 0);
 CREATE FUNCTION cleave.refuse_key_writer(relation regclass, key name) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF cleave.key_setting('cleave.catalog') > 0 THEN
+    IF cleave.is_router() AND cleave.key_setting('cleave.catalog') > 0 THEN
         RAISE SQLSTATE 'CL001' USING MESSAGE = format('the router does not know yet that it enforces foreign key "%s"', key);
     END IF;
     RAISE object_not_in_prerequisite_state USING
@@ -52,6 +52,20 @@ BEGIN
         DETAIL = format('Routers enforce foreign key "%s", whose tables are in two stores or about to be.', key),
         HINT = 'Connect the application to a router, or run cleave abort for the group that is moving.';
 END $$;
+
+-- Returns true on a router's connection, and fails on any other. It is declared immutable so that it runs only when a
+-- stand-in is planned, which makes it free: a connection that has proved itself is a router's for good.
+CREATE FUNCTION cleave.require_router(relation regclass, key name) RETURNS boolean
+LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT cleave.is_router() THEN
+        PERFORM cleave.refuse_key_writer(relation, key);
+    END IF;
+    RETURN true;
+END $$;
+
+-- Only a restart changes it.
+CREATE FUNCTION cleave.max_locks() RETURNS int LANGUAGE sql IMMUTABLE RETURN current_setting('max_locks_per_transaction')::int;
 
 CREATE FUNCTION cleave.take_key_changes(token text, after bigint, most int) RETURNS SETOF cleave.key_changes
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
@@ -72,12 +86,66 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT format('SELECT cleave.key_%s_act($1, $2)', stand_in);
 $$;
 
--- Runs a key's action on the children of these parents. The application's triggers fire under the session's
--- search_path, so this function sets none and names everything in full.
-CREATE FUNCTION cleave.act_on_children(token text, stand_in int, old_keys text[], new_keys text[]) RETURNS void
+CREATE FUNCTION cleave.act_as_owner(token text, stand_in int, old_keys text[], new_keys text[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER AS $$
 BEGIN
     EXECUTE cleave.key_action_call(token, stand_in) USING old_keys, new_keys;
+END $$;
+
+-- PostgreSQL runs an action as the child's owner, but before version 18 it runs the AFTER triggers that this fires as
+-- whoever removed the parent. One statement has one role, so where there are such triggers the whole action runs as the
+-- caller, if nothing else can tell.
+CREATE FUNCTION cleave.acts_as_caller(token text, stand_in int, deleted boolean, caller name, remover text) RETURNS boolean
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    k       record;
+    deletes boolean;
+    after   name;
+    before  boolean;
+BEGIN
+    PERFORM cleave.require_token(token);
+    remover := coalesce(cleave.key_part(remover, 1), caller);
+    SELECT c.*, r.relowner, r.relrowsecurity INTO k FROM cleave.stand_ins s
+        JOIN pg_constraint c ON (c.conrelid, c.conname) = (s.child, s.name) JOIN pg_class r ON r.oid = s.child
+    WHERE s.id = stand_in;
+    IF NOT FOUND OR current_setting('server_version_num')::int >= 180000 OR remover = pg_get_userbyid(k.relowner) THEN
+        RETURN false;
+    END IF;
+    deletes := deleted AND k.confdeltype = 'c';
+    WITH RECURSIVE reached (relation, deletes, own) AS (
+        SELECT conrelid, deletes, true FROM pg_constraint WHERE oid IN (SELECT cleave.key_constraints(k.oid))
+        UNION
+        SELECT c.conrelid, r.deletes AND c.confdeltype = 'c', false FROM reached r
+            JOIN pg_trigger t ON t.tgrelid = r.relation AND t.tgenabled <> 'D' JOIN pg_constraint c ON c.oid = t.tgconstraint
+        WHERE c.confrelid = r.relation AND CASE WHEN r.deletes THEN c.confdeltype ELSE c.confupdtype END IN ('c', 'n', 'd'))
+    SELECT min(t.tgname) FILTER (WHERE t.tgtype & 2 = 0), bool_or(r.own AND t.tgtype & 2 <> 0) INTO after, before
+    FROM reached r JOIN pg_trigger t ON t.tgrelid = r.relation JOIN pg_proc f ON f.oid = t.tgfoid
+    WHERE t.tgtype & CASE WHEN r.deletes THEN 8 ELSE 16 END <> 0 AND t.tgenabled IN ('O', 'A')
+        AND NOT (t.tgisinternal OR t.tginitdeferred OR f.prosecdef OR f.pronamespace = 'cleave'::regnamespace);
+    IF after IS NULL THEN
+        RETURN false;
+    ELSIF remover <> caller OR before OR k.relrowsecurity OR NOT has_table_privilege(caller, k.conrelid, 'SELECT')
+        OR NOT has_table_privilege(caller, k.conrelid, CASE WHEN deletes THEN 'DELETE' ELSE 'UPDATE' END)
+    THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('foreign key "%s" between stores cannot change %s as its owner and then fire trigger %I as role %I',
+                k.conname, k.conrelid::regclass, after, remover),
+            HINT = 'Make the trigger''s function SECURITY DEFINER, change the children first, or use PostgreSQL 18.';
+    END IF;
+    RETURN true;
+END $$;
+
+-- Runs a key's action on the children of these parents. Remover is a token of the role that removed them inside a
+-- function, or empty. The application's triggers fire under the session's search_path, so this function and those that
+-- it calls set none and name everything in full.
+CREATE FUNCTION cleave.act_on_children(token text, stand_in int, old_keys text[], new_keys text[], remover text DEFAULT '')
+RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    IF cleave.acts_as_caller(token, stand_in, new_keys IS NULL, current_user, remover) THEN
+        EXECUTE pg_catalog.format('SELECT cleave.key_%s_act_as_caller($1, $2)', stand_in) USING old_keys, new_keys;
+    ELSE
+        PERFORM cleave.act_as_owner(token, stand_in, old_keys, new_keys);
+    END IF;
 END $$;
 
 -- A constraint with its copies on partitions.

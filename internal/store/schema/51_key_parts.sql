@@ -79,7 +79,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
         s.id, to_char(s.id, 'FM000000') AS rank, s.since, quote_literal(s.name) AS name,
         k.confmatchtype = 'f' AS match_full,
         k.conrelid::regclass AS child, cleave.key_table(k.conrelid) AS child_rows,
-        quote_literal(k.conrelid::regclass) AS child_name,
+        quote_literal(k.conrelid::regclass) AS child_name, quote_literal(k.confrelid::regclass) AS parent_name,
         k.confrelid::regclass AS parent, cleave.key_table(k.confrelid) AS parent_rows,
         (SELECT relkind = 'p' FROM pg_class WHERE oid = k.confrelid) AS partitioned,
         count(*) AS width,

@@ -18,7 +18,7 @@ BEGIN
         RETURN NULL;
     ELSIF cleave.key_setting('cleave.catalog') < {since} THEN
         PERFORM cleave.refuse_key_writer(TG_RELID, {name});
-    ELSIF locks < current_setting('max_locks_per_transaction')::int THEN
+    ELSIF cleave.require_router({child_name}, {name}) AND locks < cleave.max_locks() THEN
         LOCK cleave.key_{id}_lock IN ROW SHARE MODE;
         unused := pg_advisory_xact_lock_shared(hash_record_extended(ROW({child_hashed}), {id}));
         unused := set_config('cleave.key_locks', (locks + 1)::text, true);
@@ -56,7 +56,7 @@ BEGIN
         RETURN NEW;
     ELSIF cleave.key_setting('cleave.catalog') < {since} THEN
         PERFORM cleave.refuse_key_writer(TG_RELID, {name});
-    ELSIF {partitioned} THEN
+    ELSIF cleave.require_router({parent_name}, {name}) AND {partitioned} THEN
         WITH begun AS (
             DELETE FROM cleave.key_changes
             WHERE moving AND xact = pg_current_xact_id() AND hashtext(old_key) = hashtext(was) AND old_key = was AND stand_in = {id}
@@ -67,10 +67,15 @@ BEGIN
     END IF;
     INSERT INTO cleave.key_changes (stand_in, relation, old_key, new_key, moving)
     VALUES ({id}, source, was, is_now, TG_WHEN = 'BEFORE');
-    RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'changed {id} ';
+    RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'changed {id} ' || CASE TG_WHEN
+        WHEN 'AFTER' THEN was || ' ' || cleave.key_token(current_setting('cleave.key_remover', true)) ELSE '' END;
     RETURN NEW;
 END $body$;
 $template$;
+
+-- A stand-in runs as cleave's superuser, so it learns who fired it from its condition.
+CREATE FUNCTION cleave.note_remover() RETURNS boolean LANGUAGE sql
+RETURN set_config('cleave.key_remover', current_user, true) IS NOT NULL;
 
 CREATE FUNCTION cleave.key_attach_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
 CREATE TRIGGER cleave_key_{rank}_child_insert AFTER INSERT ON {child}
@@ -80,9 +85,10 @@ FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_child}), ROW({new_child}))) EXEC
 CREATE TRIGGER cleave_key_{rank}_parent_insert AFTER INSERT ON {parent}
 FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_parent_added();
 CREATE TRIGGER cleave_key_{rank}_parent_update AFTER UPDATE ON {parent}
-FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_parent}), ROW({new_parent}))) EXECUTE FUNCTION cleave.key_{id}_parent_changed();
+FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_parent}), ROW({new_parent})) AND cleave.note_remover())
+EXECUTE FUNCTION cleave.key_{id}_parent_changed();
 CREATE TRIGGER cleave_key_{rank}_parent_delete AFTER DELETE ON {parent}
-FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_parent_changed();
+FOR EACH ROW WHEN (cleave.note_remover()) EXECUTE FUNCTION cleave.key_{id}_parent_changed();
 $template$;
 
 -- Its name puts it after the application's triggers, which may change the new key.
@@ -172,7 +178,7 @@ DECLARE
     locks bigint := cleave.key_setting('cleave.key_exclusions') + cardinality($2);
 BEGIN
     PERFORM cleave.require_token($1), set_config('cleave.key_exclusions', locks::text, true);
-    IF locks <= 16 * current_setting('max_locks_per_transaction')::int THEN
+    IF locks <= 16 * cleave.max_locks() THEN
         LOCK cleave.key_{id}_lock IN ROW EXCLUSIVE MODE;
         PERFORM pg_advisory_xact_lock(hash_record_extended(ROW({parent_hashed}), {id})) FROM cleave.key_{id}_parents($2) k;
     ELSE
@@ -216,4 +222,14 @@ BEGIN
     END IF;
 END $body$;
 REVOKE ALL ON FUNCTION cleave.key_{id}_act FROM PUBLIC;
+
+CREATE FUNCTION cleave.key_{id}_act_as_caller(text[], text[]) RETURNS void LANGUAGE plpgsql AS $body$
+#variable_conflict use_column
+BEGIN
+    IF $2 IS NULL THEN
+        {on_delete};
+    ELSE
+        {on_update};
+    END IF;
+END $body$;
 $template$;

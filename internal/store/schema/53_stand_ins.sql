@@ -96,6 +96,12 @@ BEGIN
     ON CONFLICT (id) DO UPDATE SET installed = true WHERE NOT here.installed;
     IF FOUND THEN
         EXECUTE format('LOCK %s, %s IN SHARE ROW EXCLUSIVE MODE', tables[1], tables[2]);
+        IF EXISTS (SELECT FROM pg_constraint k JOIN pg_trigger t ON t.tgconstraint = k.oid
+            WHERE (k.conrelid, k.conname) = (s.child, s.name) AND t.tgenabled <> 'O')
+        THEN
+            RAISE feature_not_supported USING MESSAGE = format(
+                'foreign key "%s" of %s is switched off; drop it, or run ALTER TABLE ... ENABLE TRIGGER ALL on its tables', s.name, s.child);
+        END IF;
         PERFORM cleave.build_stand_in(s);
     END IF;
     RETURN true;
@@ -146,17 +152,5 @@ BEGIN
     ORDER BY oid;
     IF FOUND THEN
         UPDATE cleave.catalog SET version = next;
-    END IF;
-END $$;
-
--- Everyone may execute a stand-in's trigger functions, because a new partition gets its parent's triggers in the name of
--- whoever adds it. They run as cleave's superuser and cast the row's columns, so nobody else may put them on a table.
-CREATE FUNCTION cleave.protect_stand_ins() RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    IF NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) AND EXISTS (
-        SELECT FROM pg_event_trigger_ddl_commands() c JOIN pg_trigger t ON t.oid = c.objid JOIN pg_proc f ON f.oid = t.tgfoid
-        WHERE c.classid = 'pg_trigger'::regclass AND f.pronamespace = 'cleave'::regnamespace AND f.prosecdef)
-    THEN
-        RAISE insufficient_privilege USING MESSAGE = 'only cleave may make a trigger of its own functions';
     END IF;
 END $$;

@@ -34,10 +34,13 @@ BEGIN
 END $$;
 
 -- What the catalog that routers load takes from cleave's own tables. A router that has changed the schema on an
--- application's connection must load it there, so any role may read this, as it may pg_catalog.
-CREATE FUNCTION cleave.grouping() RETURNS json LANGUAGE plpgsql STABLE SECURITY DEFINER
+-- application's connection must load it there, and gives the token.
+CREATE FUNCTION cleave.grouping(token text) RETURNS json LANGUAGE plpgsql STABLE SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    IF NOT pg_has_role(session_user, current_user, 'MEMBER') THEN
+        PERFORM cleave.require_token(token);
+    END IF;
     RETURN json_build_object(
         'Version', (SELECT version FROM cleave.catalog),
         'Groups', (SELECT json_object_agg(id, name) FROM cleave.groups),

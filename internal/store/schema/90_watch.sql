@@ -7,20 +7,31 @@ RETURN (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user);
 CREATE FUNCTION cleave.is_watched() RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtname = 'cleave_ddl');
 
--- Creates the event triggers, unless they exist.
+-- Creates the event triggers and pg_dump's seal, unless they exist.
 CREATE FUNCTION cleave.watch_ddl() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
 BEGIN
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave watch', 0));
     IF cleave.is_watched() THEN
         RETURN;
     END IF;
+    PERFORM cleave.undo_default_privileges();
+    SET LOCAL allow_system_table_mods = on;
+    CREATE STATISTICS cleave.dump_seal ON (cleave.refuse_partial_dump()) FROM pg_catalog.pg_transform;
+    ALTER STATISTICS cleave.dump_seal SET STATISTICS 0;
+    SET LOCAL allow_system_table_mods = off;
     CREATE EVENT TRIGGER cleave_ddl ON ddl_command_end EXECUTE FUNCTION cleave.notice_ddl();
     CREATE EVENT TRIGGER cleave_drop ON sql_drop EXECUTE FUNCTION cleave.notice_ddl();
-    CREATE EVENT TRIGGER cleave_stand_ins ON ddl_command_end WHEN TAG IN ('CREATE TRIGGER', 'CREATE SCHEMA', 'CREATE EXTENSION')
-    EXECUTE FUNCTION cleave.protect_stand_ins();
     ALTER EVENT TRIGGER cleave_ddl ENABLE ALWAYS;
     ALTER EVENT TRIGGER cleave_drop ENABLE ALWAYS;
-    ALTER EVENT TRIGGER cleave_stand_ins ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_triggers ON ddl_command_end
+    WHEN TAG IN ('CREATE TRIGGER', 'ALTER TRIGGER', 'ALTER TABLE', 'CREATE SCHEMA', 'CREATE EXTENSION') EXECUTE FUNCTION cleave.protect_triggers();
+    CREATE EVENT TRIGGER cleave_triggers_drop ON sql_drop WHEN TAG IN ('DROP TRIGGER') EXECUTE FUNCTION cleave.protect_triggers();
+    ALTER EVENT TRIGGER cleave_triggers ENABLE ALWAYS;
+    ALTER EVENT TRIGGER cleave_triggers_drop ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_private ON ddl_command_end
+    WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'CREATE VIEW', 'CREATE SEQUENCE', 'CREATE FUNCTION', 'CREATE PROCEDURE')
+    EXECUTE FUNCTION cleave.keep_private();
+    ALTER EVENT TRIGGER cleave_private ENABLE ALWAYS;
     UPDATE cleave.catalog SET version = version + 1 WHERE polled IS NOT NULL; -- for DDL since the last poll
 END $$;
 
@@ -66,4 +77,5 @@ END $$;
 
 REVOKE ALL ON FUNCTION cleave.watch_ddl, cleave.schema_digest, cleave.poll_ddl FROM PUBLIC;
 
+SELECT cleave.undo_default_privileges();
 SELECT CASE WHEN cleave.is_superuser() THEN cleave.watch_ddl() ELSE cleave.poll_ddl() END;

@@ -1,0 +1,45 @@
+-- Who may use this schema. Its tables are private. A function that everyone may call has only its caller's rights,
+-- demands the router's token, or tells a connection about itself. internal/fence tests that.
+
+-- Members of pg_read_all_data need no grant, and must not get the token.
+ALTER TABLE cleave.meta ENABLE ROW LEVEL SECURITY;
+
+-- Takes back what the database's default privileges have given out in this schema.
+CREATE FUNCTION cleave.undo_default_privileges() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    statement text;
+BEGIN
+    FOR statement IN
+        SELECT format('REVOKE %s ON %s FROM %s', privilege_type, oid::regclass, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+        FROM pg_class, aclexplode(relacl) WHERE relnamespace = 'cleave'::regnamespace AND grantee <> relowner
+            AND grantee IN (SELECT (aclexplode(defaclacl)).grantee FROM pg_default_acl)
+            AND NOT (relname ~ '^epoch_' AND grantee = 0 AND privilege_type = 'SELECT')
+        UNION
+        SELECT format('REVOKE ALL ON ROUTINE %s FROM %s', oid::regprocedure, grantee::regrole)
+        FROM pg_proc, aclexplode(proacl) WHERE pronamespace = 'cleave'::regnamespace AND grantee NOT IN (0, proowner)
+        UNION
+        SELECT format('REVOKE CREATE ON SCHEMA cleave FROM %s', CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
+        FROM pg_namespace, aclexplode(nspacl) WHERE nspname = 'cleave' AND grantee <> nspowner AND privilege_type = 'CREATE'
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+END $$;
+
+CREATE FUNCTION cleave.keep_private() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF EXISTS (SELECT FROM pg_default_acl) AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name = 'cleave') THEN
+        PERFORM cleave.undo_default_privileges();
+    END IF;
+END $$;
+
+-- A name that no other connection has had or will have.
+CREATE FUNCTION cleave.connection_name() RETURNS text LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT concat_ws(' ', 'connection', pid, extract(epoch FROM backend_start)) FROM pg_stat_get_activity(pg_backend_pid())
+$$;
+
+-- A router sets cleave.router to a digest of the connection's name and the token. The application can read it there,
+-- and it is of no use anywhere else.
+CREATE FUNCTION cleave.is_router() RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT coalesce(current_setting('cleave.router', true) = encode(sha256(convert_to(cleave.connection_name() || ' ' || token, 'UTF8')), 'hex'), false)
+    FROM cleave.meta
+$$;

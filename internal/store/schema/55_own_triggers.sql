@@ -1,0 +1,36 @@
+-- A table's owner has power over all of its triggers. These event triggers keep cleave's own out of it.
+
+-- Everyone may execute a stand-in's trigger functions, because a new partition gets its parent's triggers in the name of
+-- whoever adds it. They run as cleave's superuser and cast the row's columns, so nobody else may put them on a table.
+CREATE FUNCTION cleave.protect_triggers() RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
+        RETURN;
+    ELSIF TG_TAG = 'ALTER TABLE' THEN
+        PERFORM cleave.enable_own_triggers(objid) FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass;
+    ELSIF TG_EVENT = 'sql_drop' THEN
+        IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE original AND address_names[3] ~ '^~?cleave_') THEN
+            RAISE insufficient_privilege USING MESSAGE = 'only cleave may drop its triggers';
+        END IF;
+    ELSIF EXISTS (
+        SELECT FROM pg_event_trigger_ddl_commands() c JOIN pg_trigger t ON t.oid = c.objid JOIN pg_proc f ON f.oid = t.tgfoid
+        WHERE c.classid = 'pg_trigger'::regclass AND (f.pronamespace = 'cleave'::regnamespace OR t.tgname ~ '^~?cleave_'))
+    THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only cleave may make a trigger of its own functions, or one named cleave_...';
+    END IF;
+END $$;
+
+-- DISABLE TRIGGER USER means the application's triggers. cleave.follow_ddl looks after the capture.
+CREATE FUNCTION cleave.enable_own_triggers(relation oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    statement text;
+BEGIN
+    FOR statement IN
+        SELECT format('ALTER TABLE ONLY %s ENABLE %s TRIGGER %I', tgrelid::regclass, CASE WHEN tgname !~ 'cleave_key_' THEN 'ALWAYS' END, tgname)
+        FROM pg_trigger t JOIN pg_proc f ON f.oid = t.tgfoid
+        WHERE tgrelid IN (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation))
+            AND tgenabled IN ('D', 'R') AND tgname ~ 'cleave_(guard|key_)' AND f.pronamespace = 'cleave'::regnamespace
+    LOOP
+        EXECUTE statement;
+    END LOOP;
+END $$;
