@@ -5,10 +5,12 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"cleave/internal/config"
 	"cleave/internal/crashpoint"
@@ -31,12 +33,19 @@ func Store(ctx context.Context, c *config.Cluster, stores *store.Set, target *st
 	if err := Roles(ctx, stores, target); err != nil {
 		return err
 	}
-	to, err := target.Refresh(ctx)
-	if err != nil || to.State.Seeded {
+	if to, err := target.Refresh(ctx); err != nil || to.State.Seeded {
 		return err
 	}
+	waiting.Store(target, true)
+	defer waiting.Delete(target)
+	if err := turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer turn.Release(1)
+	if target.Last().State.Seeded {
+		return nil
+	}
 	return WithoutDDL(ctx, stores, func(ctx context.Context, from *store.Grant) error {
-		slog.Info("copying the schema", "to", target.Name)
 		if err := watchForStrays(ctx, from); err != nil {
 			return err
 		}
@@ -45,11 +54,29 @@ func Store(ctx context.Context, c *config.Cluster, stores *store.Set, target *st
 			return err
 		}
 		crashpoint.Hit("seed/dumped")
-		if err := restore(ctx, to.Primary, target.Name, script); err != nil {
-			return err
+		var others sync.WaitGroup
+		defer others.Wait()
+		for _, s := range stores.All() {
+			if _, waits := waiting.Load(s); waits && s != target && s.Last().Valid() {
+				others.Go(func() { _ = install(ctx, s, script) }) // after a failure it has a turn of its own
+			}
 		}
-		return target.Announce(ctx)
+		return install(ctx, target, script)
 	})
+}
+
+// DDL waits while a store is seeded, so the stores that are waiting for their turn in this process share one.
+var (
+	turn    = semaphore.NewWeighted(1)
+	waiting sync.Map // *store.Store
+)
+
+func install(ctx context.Context, target *store.Store, script string) error {
+	slog.Info("copying the schema", "to", target.Name)
+	if err := restore(ctx, target.Last().Primary, target.Name, script); err != nil {
+		return err
+	}
+	return target.Announce(ctx)
 }
 
 func watchForStrays(ctx context.Context, first *store.Grant) error {

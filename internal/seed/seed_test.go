@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -145,4 +146,24 @@ func TestSeedingWaitsForARoutersDDL(t *testing.T) {
 	exec(t, first, `COMMIT`)
 	require.NoError(t, <-seeded)
 	require.Equal(t, "late", text(t, second, `SELECT 'late'::regclass::text`))
+}
+
+func TestStoresThatWaitTogetherAreAllSeededButAnUnfitOne(t *testing.T) {
+	c := pgtest.Cluster(t, "shared", "orders", "billing", "occupied")
+	stores, err := store.Open(c, nil)
+	require.NoError(t, err)
+	t.Cleanup(stores.Close)
+	exec(t, pgtest.Connect(t, c.Stores[0].External), `CREATE TABLE wanted ()`)
+	exec(t, pgtest.Connect(t, c.Stores[3].External), `CREATE TABLE squatter ()`)
+	errs := make([]error, len(c.Stores))
+	var seeding sync.WaitGroup
+	for _, s := range stores.All()[1:] {
+		seeding.Go(func() { errs[s.Index] = seed.Store(t.Context(), c, stores, s) })
+	}
+	seeding.Wait()
+	for i := 1; i < 3; i++ {
+		require.NoError(t, errs[i])
+		require.Equal(t, "wanted", text(t, pgtest.Connect(t, c.Stores[i].External), `SELECT 'wanted'::regclass::text`))
+	}
+	require.ErrorContains(t, errs[3], "squatter")
 }
