@@ -19,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/config"
+	"cleave/internal/sleep"
 )
 
 // Lease is how long a replicated write vouches for a primary and for the state read after it, counted from before
@@ -46,6 +47,12 @@ type Set struct {
 	done   sync.WaitGroup
 }
 
+// A process first calls on the stores in waves. Hundreds of logins at once would all run out of time together.
+const (
+	storesAtOnce = 10
+	wavePause    = 50 * time.Millisecond
+)
+
 // Open starts to follow every store, and does not wait for any. Router is nil in every other role.
 func Open(c *config.Cluster, router Router) (*Set, error) {
 	ctx, stop := context.WithCancel(context.Background())
@@ -64,7 +71,10 @@ func Open(c *config.Cluster, router Router) (*Set, error) {
 	}
 	for _, s := range set.stores {
 		for _, node := range s.nodes {
-			set.done.Go(func() { s.follow(ctx, node) })
+			set.done.Go(func() {
+				sleep.For(ctx, time.Duration(s.Index/storesAtOnce)*wavePause)
+				s.follow(ctx, node)
+			})
 		}
 	}
 	return set, nil
