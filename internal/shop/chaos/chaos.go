@@ -3,6 +3,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -31,6 +32,7 @@ type Options struct {
 	Targets []string
 	Pairs   float64 // the share of rounds with two faults
 	Rate    float64 // orders a second
+	KeepIn  string  // a directory for the logs and the record; empty to keep them only after a failure
 }
 
 type harness struct {
@@ -40,9 +42,13 @@ type harness struct {
 	points  string // directory of armed crash points
 	network *network
 	disks   *disks
+	clocks  clocks
 	rig     *rig.Rig
 	traffic *traffic.Generator
 	mover   *mover
+	paired  bool // this round has two faults
+
+	longestDoubt time.Duration // that a part stayed prepared while one router or coordinator was lost
 }
 
 // Run plays the rounds and writes its progress to log. It returns the report, if it got that far, even with an error.
@@ -79,16 +85,22 @@ func Run(ctx context.Context, log io.Writer, o Options) (report *Report, err err
 		defer func() { err = errors.Join(err, placeErr, h.network.close()) }()
 		cluster.Prefix, cluster.Edit = h.network.enter, func(c *config.Cluster) { placeErr = h.network.place(c) }
 	}
+	if slices.Contains(h.Faults, "clock-jump") {
+		if h.clocks, err = newClocks(&cluster); err != nil {
+			return nil, err
+		}
+		defer os.RemoveAll(string(h.clocks))
+	}
 	h.say("seed %d: starting the cluster", o.Seed)
 	err = rig.With(ctx, cluster, func(r *rig.Rig) (records []*history.Record, err error) {
-		h.rig, h.disks.cluster = r, r.Cluster
+		h.rig, h.disks.cluster, r.KeepIn = r, r.Cluster, o.KeepIn
 		defer func() { err = errors.Join(err, h.disks.unmount()) }()
 		if err := h.prepare(ctx); err != nil {
 			return nil, err
 		}
 		record, playErr := h.play(ctx)
 		report, err = h.judge(ctx, record)
-		return []*history.Record{record}, errors.Join(playErr, err)
+		return []*history.Record{record}, errors.Join(playErr, err, checkLimits(record, r.Names(config.RoleRouter)))
 	})
 	if err != nil {
 		err = fmt.Errorf("seed %d: %w", o.Seed, err)
@@ -104,6 +116,9 @@ func (h *harness) choose() (err error) {
 		if !slices.Contains(everyone, target) {
 			return fmt.Errorf("no target is called %q: choose from %v", target, everyone)
 		}
+	}
+	if info, err := os.Stat(cmp.Or(h.KeepIn, ".")); err != nil || !info.IsDir() {
+		return fmt.Errorf("make the directory %s, or give --keep another", h.KeepIn)
 	}
 	for range plan(h.Seed, h.kinds, h.Targets, 0) {
 		return traffic.Load{Name: "flash", Rate: h.Rate}.Validate()

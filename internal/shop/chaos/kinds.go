@@ -1,15 +1,13 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"fmt"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 
 	"cleave/internal/config"
-	"cleave/internal/crashpoint"
 	"cleave/internal/shop/history"
 )
 
@@ -20,6 +18,7 @@ type kind struct {
 	event     history.EventKind
 	losesDisk bool
 	needsRoot bool
+	setsTrap  bool
 	strike    func(h *harness, victim string, choice int) error
 	undo      func(h *harness, victim string) error
 }
@@ -29,8 +28,8 @@ var kinds = []*kind{
 	{name: "kill-supervisor", targets: nodes, event: history.Loss, strike: func(h *harness, v string, _ int) error { return h.rig.Kill(v) }},
 	{name: "pause", targets: everyone, event: history.Loss, strike: func(h *harness, v string, _ int) error { return h.rig.Pause(v) }},
 	{name: "restart", targets: everyone, event: history.Loss, strike: restart},
-	{name: "crash-point", targets: stateless, event: history.Loss, strike: arm, undo: disarm},
-	{name: "crash-in-failover", targets: []string{primary}, event: history.Damage, strike: armAndKill, undo: disarm},
+	{name: "crash-point", targets: stateless, event: history.Loss, setsTrap: true, strike: arm, undo: disarm},
+	{name: "crash-in-failover", targets: []string{primary}, event: history.Damage, setsTrap: true, strike: armAndKill, undo: disarm},
 	{name: "isolate", targets: everyone, event: history.Loss, needsRoot: true, strike: cutOff(inbound, outbound), undo: reconnect},
 	{name: "deaf", targets: everyone, event: history.Loss, needsRoot: true, strike: cutOff(inbound), undo: reconnect},
 	{name: "mute", targets: everyone, event: history.Loss, needsRoot: true, strike: cutOff(outbound), undo: reconnect},
@@ -40,6 +39,8 @@ var kinds = []*kind{
 	{name: "full-disk", targets: withDisks, event: history.Damage, needsRoot: true, strike: fullDisk, undo: freeDisk},
 	{name: "power-loss", targets: withDisks, event: history.Loss, needsRoot: true, strike: powerLoss},
 	{name: "blackout", targets: []string{primary, config.RoleControl}, event: history.Damage, needsRoot: true, strike: blackout},
+	{name: "switchover", targets: []string{primary}, event: history.Loss, strike: switchover},
+	{name: "clock-jump", targets: nodes, event: history.Loss, strike: jumpClock, undo: resetClock},
 }
 
 // Kinds lists the kinds of fault. All but the unprivileged ones need namespaces, and so root.
@@ -81,6 +82,16 @@ func restart(h *harness, victim string, _ int) error {
 	return errors.Join(h.rig.Stop(victim), h.rig.Start(victim))
 }
 
+// switchover may refuse only if another fault has left too few nodes.
+func switchover(h *harness, victim string, _ int) error {
+	_, err := h.rig.Cleave(context.Background(), "switchover", victim[:strings.LastIndexByte(victim, '-')])
+	if err != nil && h.paired {
+		h.say("      %s", strings.Join(strings.Fields(err.Error()), " "))
+		return nil
+	}
+	return err
+}
+
 func oldDisk(h *harness, victim string, _ int) error {
 	return errors.Join(h.rig.KillTree(victim), h.disks.restore(victim), h.rig.Start(victim))
 }
@@ -112,45 +123,3 @@ func partition(h *harness, victim string, choice int) error {
 }
 
 func reconnect(h *harness, victim string) error { return h.network.join(victim) }
-
-var crashPoints = map[string][]string{
-	config.RoleRouter:      {"commit/preparing", "commit/prepared", "commit/decided", "commit/part-committed", "commit/committed", "cut/closed"},
-	config.RoleCoordinator: {"hot/executed", "hot/decided"},
-	config.RoleNode:        {"failover/sealed", "failover/won", "failover/promoted"},
-	config.RoleMover:       {"flip/hold", "flip/await", "flip/fence", "flip/drain", "flip/hand-over", "flip/take-over", "flip/retire"},
-}
-
-// arm sets a trap, which catches whichever process gets there first. A coordinator commits its batches as a router would.
-func arm(h *harness, victim string, choice int) error {
-	m, _ := h.rig.Config.Member("", victim)
-	points := crashPoints[m.Role]
-	point, action := points[choice%len(points)], []string{"kill", "pause"}[choice/len(points)%2]
-	h.say("      %s at %s", action, point)
-	draft := filepath.Join(h.points, "draft")
-	return errors.Join(os.WriteFile(draft, []byte(action), 0o600), os.Rename(draft, crashpoint.File(h.points, point)))
-}
-
-func armAndKill(h *harness, victim string, choice int) error {
-	return errors.Join(arm(h, victim, choice), h.rig.KillTree(victim))
-}
-
-// disarm removes the traps that are still set. One that has sprung stays, under a name that ends in its catch's process id.
-func disarm(h *harness, _ string) error {
-	for _, points := range crashPoints {
-		for _, point := range points {
-			if err := os.RemoveAll(crashpoint.File(h.points, point)); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// killedByTrap says whether a process sprang a trap that kills, in this round.
-func (h *harness) killedByTrap(pid int) bool {
-	sprung, _ := filepath.Glob(filepath.Join(h.points, fmt.Sprintf("*.%d", pid)))
-	return slices.ContainsFunc(sprung, func(file string) bool {
-		action, _ := os.ReadFile(file)
-		return string(action) == "kill"
-	})
-}

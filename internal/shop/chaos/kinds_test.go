@@ -21,3 +21,14 @@ func TestOnlyAKillingTrapExcusesADeath(t *testing.T) {
 	require.False(t, h.killedByTrap(12))
 	require.False(t, h.killedByTrap(1))
 }
+
+func TestATrapThatNeverSpringsIsNoticed(t *testing.T) {
+	t.Parallel()
+	h := &harness{points: t.TempDir()}
+	armed := crashpoint.File(h.points, "flip/fence")
+	require.NoError(t, os.WriteFile(armed, []byte("kill"), 0o600))
+	require.Zero(t, h.awaitTrap(t.Context(), "flip/fence", trapPoll))
+	require.NoFileExists(t, armed)
+	require.NoError(t, os.WriteFile(armed+".7", []byte("kill"), 0o600))
+	require.Equal(t, 7, h.awaitTrap(t.Context(), "flip/fence", recoveryTime))
+}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 
@@ -22,7 +23,8 @@ type Report struct {
 	Seed     uint64                     `json:"seed"`
 	Faults   int                        `json:"faults"`
 	Commands map[string]Tally           `json:"commands"`
-	Stalls   map[string][]time.Duration `json:"stalls_ns"` // sorted, by kind of fault and target
+	Stalls   map[string][]time.Duration `json:"stalls_ns"`        // sorted, by kind of fault and target
+	Doubt    time.Duration              `json:"longest_doubt_ns"` // that a part stayed prepared while one router or coordinator was lost
 	Summary  history.Summary            `json:"summary"`
 	Verdict  *judge.Verdict             `json:"verdict"`
 }
@@ -36,7 +38,7 @@ func (h *harness) judge(ctx context.Context, record *history.Record) (*Report, e
 	if err != nil {
 		return nil, errors.Join(leftovers, err)
 	}
-	report := &Report{Seed: h.Seed, Commands: h.mover.commands, Summary: history.Summarize(0, record), Verdict: verdict}
+	report := &Report{Seed: h.Seed, Commands: h.mover.commands, Doubt: h.longestDoubt, Summary: history.Summarize(0, record), Verdict: verdict}
 	report.addStalls(record)
 	return report, errors.Join(leftovers, verdict.Err())
 }
@@ -81,6 +83,8 @@ func (r *Report) addStalls(record *history.Record) {
 			name = "cutover without a fault"
 		case met:
 			name = "one of a pair"
+		case strings.HasSuffix(name, idleStore):
+			name = "any fault" + idleStore
 		}
 		r.Stalls[name] = append(r.Stalls[name], stall.Length())
 	}
@@ -92,7 +96,7 @@ func (r *Report) addStalls(record *history.Record) {
 // Print writes the report for people.
 func (r *Report) Print(w io.Writer) {
 	r.Summary.Print(w)
-	fmt.Fprintln(w, "\nLongest time in which no checkout was answered:")
+	fmt.Fprintln(w, "\nLongest time in which no checkout was committed:")
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	fmt.Fprintln(table, "\tcount\tmedian\tp90\tmax")
 	for _, name := range slices.Sorted(maps.Keys(r.Stalls)) {
@@ -100,6 +104,9 @@ func (r *Report) Print(w io.Writer) {
 		fmt.Fprintf(table, "%s\t%d\t%s\t%s\t%s\n", name, len(r.Stalls[name]), at(0.5), at(0.9), at(1))
 	}
 	_ = table.Flush()
+	if r.Doubt > 0 {
+		fmt.Fprintf(w, "\nLongest time in doubt with a router or coordinator lost: %s\n", history.Millis(r.Doubt))
+	}
 	fmt.Fprintf(w, "\nseed %d: %d faults", r.Seed, r.Faults)
 	for _, verb := range slices.Sorted(maps.Keys(r.Commands)) {
 		fmt.Fprintf(w, "; %s: %d done, %d failed", verb, r.Commands[verb].Done, r.Commands[verb].Failed)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cleave/internal/config"
+	"cleave/internal/shop/history"
 	"cleave/internal/sleep"
 )
 
@@ -17,6 +18,9 @@ const (
 	healthyAfter = 20 // orders
 	poll         = 50 * time.Millisecond
 )
+
+// idleStore ends the name of a fault in a store that checkouts do not need.
+const idleStore = " in a store that owns nothing"
 
 type strike struct {
 	fault
@@ -37,18 +41,18 @@ func (h *harness) round(ctx context.Context, number int, r round) error {
 	if r.midFlip {
 		h.mover.awaitFlip(ctx, flipWait)
 	}
+	h.paired = len(strikes) > 1
 	for i := range strikes {
 		s := &strikes[i]
 		sleep.For(ctx, r.delay)
 		h.say("%3d: %s %s (%s) for %s", number, s.kind.name, s.victim, s.target, r.hold)
-		name := s.kind.name + " " + s.target
-		if slices.Contains(nodes, s.target) && !h.mover.owns(h.storeOf(s.fault).Name) {
-			name = "any fault in a store that owns nothing"
-		}
-		s.end = h.traffic.Mark(s.kind.event, name, s.victim)
-		err = errors.Join(err, s.kind.strike(h, s.victim, s.choice))
+		err = errors.Join(err, h.strike(ctx, s, i == 0, r.hold, pids))
 	}
-	sleep.For(ctx, r.hold)
+	if s := strikes[0]; !h.paired && s.kind.event == history.Loss && (s.target == config.RoleRouter || s.target == config.RoleCoordinator) {
+		err = errors.Join(err, h.watchDoubt(ctx, r.hold))
+	} else {
+		sleep.For(ctx, r.hold)
+	}
 	for _, s := range strikes {
 		defer s.end()
 		if s.kind.undo != nil {
@@ -60,6 +64,44 @@ func (h *harness) round(ctx context.Context, number int, r round) error {
 	}
 	goal := h.traffic.Orders() + healthyAfter
 	return await(ctx, "orders do not flow again", func() bool { return h.traffic.Orders() >= goal })
+}
+
+// strike makes one fault, and records it. A trap counts from when it springs, against the process that it caught. The
+// round's first trap must spring; a second, which the first fault may keep every process from, is given up after hold.
+func (h *harness) strike(ctx context.Context, s *strike, first bool, hold time.Duration, pids map[string]int) error {
+	name := s.kind.name + " " + s.target
+	onNode := slices.Contains(nodes, s.target)
+	if onNode && !h.mover.owns(h.storeOf(s.fault).Name) {
+		name += idleStore
+	}
+	if s.end = func() {}; onNode || !s.kind.setsTrap {
+		s.end = h.traffic.Mark(s.kind.event, name, s.victim)
+	}
+	if err := s.kind.strike(h, s.victim, s.choice); err != nil || !s.kind.setsTrap {
+		return err
+	}
+	point, _ := h.trapFor(s.victim, s.choice)
+	if first {
+		hold = recoveryTime
+	}
+	pid := h.awaitTrap(ctx, point, hold)
+	switch {
+	case pid == 0 && first:
+		return fmt.Errorf("no process reached %s within %s", point, hold)
+	case pid == 0:
+		h.say("      no process reached %s, so that fault does not count", point)
+		return nil
+	}
+	caught := "a command"
+	for process, its := range pids {
+		if its == pid {
+			caught = process
+		}
+	}
+	if h.say("      caught %s", caught); !onNode {
+		s.victim, s.end = "", h.traffic.Mark(s.kind.event, name, caught) // a death needs the trap's excuse
+	}
+	return nil
 }
 
 // aim names each fault's victim. A second fault on the same process is dropped.

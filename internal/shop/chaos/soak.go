@@ -116,7 +116,7 @@ func (h *harness) awaitWhole(ctx context.Context) error {
 // Print writes the report for people.
 func (r *SoakReport) Print(w io.Writer) {
 	for _, stall := range r.Notable {
-		fmt.Fprintf(w, "%s: no checkout was answered for %s\n", stall.Start, history.Millis(stall.Length()))
+		fmt.Fprintf(w, "%s: no checkout was committed for %s\n", stall.Start, history.Millis(stall.Length()))
 	}
 	r.Report.Print(w)
 }

@@ -156,7 +156,7 @@ func (d *demo) report(ctx context.Context, record *history.Record) error {
 	if err != nil {
 		return err
 	}
-	fmt.Fprintln(d.out, "\nLongest time in which no checkout was answered:")
+	fmt.Fprintln(d.out, "\nLongest time in which no checkout was committed:")
 	waits := record.Waits()
 	for _, e := range record.Events {
 		fmt.Fprintf(d.out, "  %-18s %10s\n", e.Name+" "+e.Target, history.Millis(history.Stall(waits, e).Length()))

@@ -6,27 +6,38 @@ import (
 	"time"
 )
 
-// Wait is the span from a checkout's due time to the first answer to it or to any checkout that was due later.
+// Wait is the span from a checkout's due time to the first commit of it or of any checkout that was due later.
 // It is long only while no client can order, whether checkouts wait or are refused.
+//
+// "Sold out" writes nothing, so it ends that checkout's own wait and no other's. With no later commit, as once a sale
+// has sold out, a wait lasts until the last failure.
 type Wait struct{ Start, End Time }
 
 // Waits returns the wait of each checkout, in due order.
 func (r *Record) Waits() []Wait {
 	var checkouts []*Op
-	next := r.End
+	var next Time
 	for i := range r.Ops {
 		if op := &r.Ops[i]; op.Kind == Checkout {
 			checkouts = append(checkouts, op)
-			next = max(next, op.End)
+			if op.Outcome != Declined {
+				next = max(next, op.End)
+			}
 		}
 	}
 	slices.SortFunc(checkouts, func(a, b *Op) int { return cmp.Compare(a.Due, b.Due) })
+	if len(checkouts) > 0 && !checkouts[len(checkouts)-1].Answered() {
+		next = max(next, r.End)
+	}
 	waits := make([]Wait, len(checkouts))
 	for i, op := range slices.Backward(checkouts) {
-		if op.Answered() {
+		if op.Outcome == Done {
 			next = min(next, op.End)
 		}
 		waits[i] = Wait{op.Due, next}
+		if op.Outcome == Declined && (op.End < next || next < op.Due) {
+			waits[i].End = op.End
+		}
 	}
 	return waits
 }

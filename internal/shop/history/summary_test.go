@@ -52,3 +52,18 @@ func TestStallCountsHeldAndRefusedCheckoutsAlike(t *testing.T) {
 	assert.Equal(t, 305*time.Millisecond, Stall(waits, Event{Start: 600 * ms, End: 610 * ms}).Length())
 	assert.Equal(t, 15*time.Millisecond, Stall(waits, Event{Start: 850 * ms, End: 1000 * ms}).Length())
 }
+
+func TestSoldOutEndsNoOtherCheckoutsWait(t *testing.T) {
+	t.Parallel()
+	r := steady()
+	for i := 10; i < 50; i++ {
+		r.Ops[i].Outcome = []Outcome{Failed, Declined}[i%2]
+	}
+	for i := 70; i < 100; i++ {
+		r.Ops[i].Outcome = Declined
+	}
+	r.Ops[80].Outcome = Failed
+	waits := r.Waits()
+	assert.Equal(t, 405*time.Millisecond, Stall(waits, Event{Start: 200 * ms, End: 210 * ms}).Length())
+	assert.Equal(t, 5*time.Millisecond, Stall(waits, Event{Start: 700 * ms, End: 1000 * ms}).Length(), "a sale that has sold out is no stall")
+}

@@ -139,8 +139,8 @@ var plants = []struct {
 	{"false sold out", judge.P4, "none ever was", func(s scene) {
 		s.add(history.Op{Kind: history.Checkout, Outcome: history.Declined, Lines: []history.Line{{Product: 1, Quantity: 1}}})
 	}},
-	{"checkouts refused for 3 s", judge.P5, "no checkout was answered", func(s scene) { s.outage(history.Failed, 0) }},
-	{"the same with one node lost", judge.P5, "no checkout was answered", func(s scene) { s.outage(history.Failed, 1) }},
+	{"checkouts refused for 3 s", judge.P5, "no checkout was committed", func(s scene) { s.outage(history.Failed, 0) }},
+	{"the same with one node lost", judge.P5, "no checkout was committed", func(s scene) { s.outage(history.Failed, 1) }},
 	{"one write held for 3 s", judge.P5, "took", func(s scene) { s.find(history.Pay).End += history.Time(3 * time.Second) }},
 	{"order seen before its invoice", judge.P6, "was seen as placed", func(s scene) {
 		op := s.openOrder()

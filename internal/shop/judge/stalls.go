@@ -18,7 +18,7 @@ func (j *judge) checkStalls(r *history.Record) {
 	}
 	for _, w := range r.Waits() {
 		if covered(w.Start, w.End, 1) {
-			j.require(P5, w.Length() <= StallLimit, "no checkout was answered for %s from %s", history.Millis(w.Length()), w.Start)
+			j.require(P5, w.Length() <= StallLimit, "no checkout was committed for %s from %s", history.Millis(w.Length()), w.Start)
 		}
 	}
 	for i := range r.Ops {

@@ -26,6 +26,8 @@ const CommandTime = 3 * time.Minute
 type Rig struct {
 	*dev.Cluster
 	Size schema.Size
+	// KeepIn, if set, is a directory for the logs and records, which With then keeps even after a success.
+	KeepIn string
 }
 
 // With starts a cluster in a temporary directory, on free ports, calls use, and then removes all of it.
@@ -39,8 +41,9 @@ func With(ctx context.Context, o dev.Options, use func(*Rig) ([]*history.Record,
 	o.BasePort, o.Attached = dev.AnyPort, true
 	var records []*history.Record
 	cluster, err := dev.Up(ctx, dir, o)
+	r := &Rig{Cluster: cluster}
 	if err == nil {
-		records, err = use(&Rig{Cluster: cluster})
+		records, err = use(r)
 	} else if cluster, _ = dev.Open(dir); cluster == nil {
 		return err
 	}
@@ -48,14 +51,16 @@ func With(ctx context.Context, o dev.Options, use func(*Rig) ([]*history.Record,
 	case ctx.Err() != nil:
 		err = errors.New("interrupted")
 	case err != nil:
-		kept, keepErr := keep(dir, records)
+		kept, keepErr := keep(dir, r.KeepIn, records)
 		err = errors.Join(fmt.Errorf("%w\nlogs and records are kept in %s", err, kept), keepErr)
+	case r.KeepIn != "":
+		_, err = keep(dir, r.KeepIn, records)
 	}
 	return errors.Join(err, cluster.Destroy())
 }
 
-func keep(clusterDir string, records []*history.Record) (string, error) {
-	dir, err := os.MkdirTemp("", "cleave-shop-failed-")
+func keep(clusterDir, parent string, records []*history.Record) (string, error) {
+	dir, err := os.MkdirTemp(parent, "cleave-shop-kept-")
 	if err != nil {
 		return "", err
 	}
@@ -68,7 +73,7 @@ func keep(clusterDir string, records []*history.Record) (string, error) {
 			return dir, err
 		}
 	}
-	return dir, os.Rename(filepath.Join(clusterDir, "logs"), filepath.Join(dir, "logs"))
+	return dir, os.CopyFS(filepath.Join(dir, "logs"), os.DirFS(filepath.Join(clusterDir, "logs")))
 }
 
 // DSNs is where the shop connects: the routers, or the first store if the cluster has none.

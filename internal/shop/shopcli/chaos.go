@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -24,6 +25,7 @@ func chaosCommand() *cobra.Command {
 	flags.StringSliceVar(&o.Targets, "targets", chaos.Targets(), "what the faults strike")
 	flags.Float64Var(&o.Pairs, "pairs", 0.3, "the share of rounds with two faults")
 	flags.Float64Var(&o.Rate, "rate", 150, "orders a second")
+	flags.StringVar(&o.KeepIn, "keep", "", "keep the logs and the record in this directory, even if the run passes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if o.Rounds < 1 || o.Pairs < 0 || o.Pairs > 1 {
 			return errors.New("--rounds must be positive, and --pairs from 0 to 1")
@@ -34,6 +36,10 @@ func chaosCommand() *cobra.Command {
 		if !flags.Changed("faults") && os.Geteuid() != 0 {
 			o.Faults = unprivileged
 			fmt.Fprintf(cmd.ErrOrStderr(), "Partitions and full disks need root, so the faults are: %s\n", strings.Join(o.Faults, ", "))
+		}
+		if !flags.Changed("faults") && chaos.FakeTime() == "" {
+			o.Faults = slices.DeleteFunc(o.Faults, func(name string) bool { return name == "clock-jump" })
+			fmt.Fprintln(cmd.ErrOrStderr(), "Clock jumps need libfaketime, so there are none.")
 		}
 		report, err := chaos.Run(cmd.Context(), cmd.ErrOrStderr(), o)
 		if report != nil {
