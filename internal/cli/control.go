@@ -12,41 +12,23 @@ import (
 	"cleave/internal/config"
 	"cleave/internal/control/member"
 	"cleave/internal/dashboard"
-	"cleave/internal/serve"
 )
 
 func init() { commands = append(commands, controlCommand, dashboardCommand) }
 
 func controlCommand(a *app) *cobra.Command {
-	var name string
-	cmd := &cobra.Command{
-		Use:   "control --name NAME",
-		Short: "Run a control member, which keeps jobs and the audit log and serves the dashboard",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := a.cluster()
-			if err != nil {
-				return err
+	const short = "Run a control member, which keeps jobs and the audit log and serves the dashboard"
+	return a.roleCommand(config.RoleControl, short, func(ctx context.Context, r role) error {
+		r.Handle("GET /", dashboard.Start(ctx, r.cluster, r.Control))
+		var m member.Member
+		r.Ready(func(ctx context.Context) error {
+			if !m.Voting() {
+				return errors.New("it has no vote yet, or no leader")
 			}
-			p, err := serve.Start(c, config.RoleControl, name)
-			if err != nil {
-				return err
-			}
-			defer p.Close()
-			p.Handle("GET /", dashboard.Start(cmd.Context(), c, p.Control))
-			var m member.Member
-			p.Ready(func(ctx context.Context) error {
-				if !m.Voting() {
-					return errors.New("it has no vote yet, or no leader")
-				}
-				return p.Control.Ping(ctx)
-			})
-			return m.Run(cmd.Context(), c, name)
-		},
-	}
-	cmd.Flags().StringVar(&name, "name", "", "this member's name in the cluster file")
-	_ = cmd.MarkFlagRequired("name")
-	return cmd
+			return r.Control.Ping(ctx)
+		})
+		return m.Run(ctx, r.cluster, r.name)
+	})
 }
 
 func dashboardCommand(a *app) *cobra.Command {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"context"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -8,45 +9,22 @@ import (
 	"cleave/internal/config"
 	"cleave/internal/coordinator"
 	"cleave/internal/router"
-	"cleave/internal/serve"
-	"cleave/internal/store"
 )
 
 func init() { commands = append(commands, coordinatorCommand) }
 
 func coordinatorCommand(a *app) *cobra.Command {
-	var name string
-	cmd := &cobra.Command{
-		Use:   "coordinator --name COORDINATOR",
-		Short: "Run a coordinator, which settles in-doubt transactions and breaks deadlocks across stores",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := a.cluster()
-			if err != nil {
-				return err
-			}
-			p, err := serve.Start(c, config.RoleCoordinator, name)
-			if err != nil {
-				return err
-			}
-			defer p.Close()
-			stores, err := store.Open(c, nil)
-			if err != nil {
-				return err
-			}
-			defer stores.Close()
-			p.Ready(nil)
-			self := slices.IndexFunc(c.Coordinators, func(p config.Process) bool { return p.Name == name })
-			co := coordinator.New(c, stores)
-			stop, err := router.ServeBatches(c, name, co.RPC)
-			if err != nil {
-				return err
-			}
-			defer stop()
-			return co.Run(cmd.Context(), c.Coordinators[self].Addr)
-		},
-	}
-	cmd.Flags().StringVar(&name, "name", "", "the coordinator's name in the cluster file")
-	_ = cmd.MarkFlagRequired("name")
-	return cmd
+	const short = "Run a coordinator, which settles in-doubt transactions and breaks deadlocks across stores"
+	return a.roleCommand(config.RoleCoordinator, short, func(ctx context.Context, r role) error {
+		batches, err := router.New(r.cluster, config.Router{Name: r.name})
+		if err != nil {
+			return err
+		}
+		defer batches.Close()
+		co := coordinator.New(r.cluster, batches.Stores())
+		batches.ServeBatches(co.RPC)
+		r.Ready(nil)
+		self := slices.IndexFunc(r.cluster.Coordinators, func(p config.Process) bool { return p.Name == r.name })
+		return co.Run(ctx, r.cluster.Coordinators[self].Addr)
+	})
 }

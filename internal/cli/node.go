@@ -9,35 +9,17 @@ import (
 
 	"cleave/internal/config"
 	"cleave/internal/node"
-	"cleave/internal/serve"
 )
 
 func init() { commands = append(commands, nodeCommand, switchoverCommand) }
 
 func nodeCommand(a *app) *cobra.Command {
-	var name string
 	var options node.Options
-	cmd := &cobra.Command{
-		Use:   "node --name NODE",
-		Short: "Run and supervise one PostgreSQL of a store",
-		Args:  cobra.NoArgs,
-		RunE: func(cmd *cobra.Command, _ []string) error {
-			c, err := a.cluster()
-			if err != nil {
-				return err
-			}
-			p, err := serve.Start(c, config.RoleNode, name)
-			if err != nil {
-				return err
-			}
-			defer p.Close()
-			p.Ready(func(ctx context.Context) error { return node.Ready(ctx, c, name) })
-			return node.Run(cmd.Context(), c, name, options)
-		},
-	}
-	cmd.Flags().StringVar(&name, "name", "", "the node's name in the cluster file")
+	cmd := a.roleCommand(config.RoleNode, "Run and supervise one PostgreSQL of a store", func(ctx context.Context, r role) error {
+		r.Ready(func(ctx context.Context) error { return node.Ready(ctx, r.cluster, r.name) })
+		return node.Run(ctx, r.cluster, r.name, options)
+	})
 	cmd.Flags().BoolVar(&options.TrustDisk, "trust-disk", false, "lead with this node's data although most nodes are empty; writes that only they held are lost")
-	_ = cmd.MarkFlagRequired("name")
 	return cmd
 }
 

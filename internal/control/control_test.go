@@ -67,22 +67,42 @@ func TestConcurrentUpdatesAllCountAndAreWatched(t *testing.T) {
 
 func TestLockHasOneHolder(t *testing.T) {
 	_, client := start(t)
-	held, release, err := client.Lock(t.Context(), "orders")
+	held, release, err := client.Lock(t.Context(), "orders", 0)
 	require.NoError(t, err)
 	_, _, err = client.TryLock(t.Context(), "orders")
 	require.ErrorIs(t, err, control.ErrLocked)
 
 	longerThanALease, cancel := context.WithTimeout(t.Context(), 4*time.Second)
 	defer cancel()
-	_, _, err = client.Lock(longerThanALease, "orders")
+	_, _, err = client.Lock(longerThanALease, "orders", 0)
 	require.ErrorIs(t, err, context.DeadlineExceeded)
 	require.NoError(t, held.Err())
 
 	release()
 	require.Error(t, held.Err())
-	_, release, err = client.Lock(t.Context(), "orders")
+	_, release, err = client.Lock(t.Context(), "orders", 0)
 	require.NoError(t, err)
 	release()
+}
+
+func TestAPatientRivalLeavesALapsedLockToItsHolder(t *testing.T) {
+	_, client := start(t)
+	_, release, err := client.Lock(t.Context(), "orders", 0)
+	require.NoError(t, err)
+	taken := make(chan error, 1)
+	go func() {
+		_, _, err := client.Lock(t.Context(), "orders", 5*time.Second)
+		taken <- err
+	}()
+	for range 6 { // together longer than the rival's patience
+		release()
+		time.Sleep(500 * time.Millisecond)
+		_, release, err = client.TryLock(t.Context(), "orders")
+		require.NoError(t, err)
+		time.Sleep(500 * time.Millisecond)
+	}
+	release()
+	require.NoError(t, <-taken)
 }
 
 func TestAuditLogKeepsItsOrder(t *testing.T) {

@@ -76,20 +76,30 @@ func (c *Client) keepAlive(ctx context.Context, id clientv3.LeaseID, renewed tim
 	}
 }
 
+func (c *Client) locks() Table[int] { return NewTable[int](c, "locks", 1) }
+
+func (c *Client) requireFree(ctx context.Context, key string) error {
+	_, err := c.locks().Get(ctx, key)
+	switch {
+	case err == nil:
+		return ErrLocked
+	case errors.Is(err, ErrNotFound):
+		return nil
+	}
+	return err
+}
+
 // TryLock takes the lock on key, or returns ErrLocked. Held ends when ctx does or the lock is lost, and the caller must
 // then still call release. A paused holder can run on after its lock is lost, so a lock only spares duplicate work.
 func (c *Client) TryLock(ctx context.Context, key string) (held context.Context, release func(), err error) {
-	locks := NewTable[int](c, "locks", 1)
-	if _, err := locks.Get(ctx, key); err == nil {
-		return nil, nil, ErrLocked
-	} else if !errors.Is(err, ErrNotFound) {
+	if err := c.requireFree(ctx, key); err != nil {
 		return nil, nil, err
 	}
 	l, err := c.newLease(ctx)
 	if err != nil {
 		return nil, nil, err
 	}
-	if _, err := locks.swap(l.ctx, key, 0, os.Getpid(), clientv3.WithLease(l.id)); err != nil {
+	if _, err := c.locks().swap(l.ctx, key, 0, os.Getpid(), clientv3.WithLease(l.id)); err != nil {
 		l.release()
 		if errors.Is(err, ErrConflict) {
 			err = ErrLocked
@@ -99,11 +109,17 @@ func (c *Client) TryLock(ctx context.Context, key string) (held context.Context,
 	return l.ctx, l.release, nil
 }
 
-// Lock is TryLock that waits, through outages too, until it has the lock or ctx ends.
-func (c *Client) Lock(ctx context.Context, key string) (held context.Context, release func(), err error) {
-	for {
-		if held, release, err = c.TryLock(ctx, key); err == nil {
-			return held, release, nil
+// Lock is TryLock that waits, through outages too, until it has the lock or ctx ends. It first waits to see the lock
+// stay free for as long as patience, which leaves a holder whose lease has lapsed time to take it again.
+func (c *Client) Lock(ctx context.Context, key string, patience time.Duration) (held context.Context, release func(), err error) {
+	for freeSince := time.Now(); ; {
+		if err = c.requireFree(ctx, key); err == nil && time.Since(freeSince) >= patience {
+			if held, release, err = c.TryLock(ctx, key); err == nil {
+				return held, release, nil
+			}
+		}
+		if err != nil {
+			freeSince = time.Now()
 		}
 		if !sleep.For(ctx, 2*retryEvery) {
 			return nil, nil, errors.Join(context.Cause(ctx), err)

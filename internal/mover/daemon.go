@@ -5,36 +5,30 @@ import (
 	"errors"
 	"log/slog"
 	"sync"
+	"time"
 
 	"cleave/internal/config"
 	"cleave/internal/control"
-	"cleave/internal/serve"
 	"cleave/internal/sleep"
 	"cleave/internal/store"
 )
 
 // Run is the mover process. It returns when ctx ends.
-func Run(ctx context.Context, c *config.Cluster, name string) error {
-	p, err := serve.Start(c, config.RoleMover, name)
-	if err != nil {
-		return err
-	}
-	defer p.Close()
+func Run(ctx context.Context, c *config.Cluster, name string, jobs *control.Client) error {
 	stores, err := store.Open(c, nil)
 	if err != nil {
 		return err
 	}
 	defer stores.Close()
-	p.Ready(nil)
 
 	var running sync.WaitGroup
 	defer running.Wait()
 	workers := map[string]*worker{}
-	for records := range jobTable(p.Control).Watch(ctx) {
+	for records := range jobTable(jobs).Watch(ctx) {
 		for _, r := range records {
 			w := workers[r.Key]
 			if w == nil {
-				w = &worker{cluster: c, stores: stores, control: p.Control, mover: name, name: r.Key, changed: make(chan struct{})}
+				w = &worker{cluster: c, stores: stores, control: jobs, mover: name, name: r.Key, changed: make(chan struct{})}
 				workers[r.Key] = w
 				running.Go(func() { w.serve(ctx) })
 			}
@@ -44,6 +38,10 @@ func Run(ctx context.Context, c *config.Cluster, name string) error {
 	return nil
 }
 
+// A mover that has lost a job, and lives to see it, was slow and not dead. On overloaded machines its successor is too,
+// and each takeover throws work away. So the loser gives its successor this long to get a lapsed lock back.
+const losersPatience = 20 * time.Second
+
 // serve competes for the group's job whenever it is active.
 func (w *worker) serve(ctx context.Context) {
 	for ctx.Err() == nil {
@@ -51,16 +49,18 @@ func (w *worker) serve(ctx context.Context) {
 			return
 		}
 		active, stop := w.while(ctx, Job.Active)
-		w.withLock(active, w.work)
+		for patience := time.Duration(0); active.Err() == nil; patience = losersPatience {
+			w.withLock(active, patience)
+		}
 		stop()
 	}
 }
 
-// withLock runs work until ctx ends or another mover has the job's lock. The work goes on while the control members
+// withLock works until ctx ends or another mover has the job's lock. The work goes on while the control members
 // are down, since the outbox would otherwise grow, and the stores keep two movers from harming each other.
-func (w *worker) withLock(ctx context.Context, work func(context.Context)) {
+func (w *worker) withLock(ctx context.Context, patience time.Duration) {
 	key := "move/" + w.name
-	held, release, err := w.control.Lock(ctx, key)
+	held, release, err := w.control.Lock(ctx, key, patience)
 	if err != nil {
 		return
 	}
@@ -75,7 +75,7 @@ func (w *worker) withLock(ctx context.Context, work func(context.Context)) {
 		}
 	})
 	slog.Info("taking up a job", "group", w.name)
-	work(ctx)
+	w.work(ctx)
 	stop()
 	keeper.Wait()
 }

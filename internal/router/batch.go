@@ -7,7 +7,6 @@ import (
 	"sync"
 	"time"
 
-	"cleave/internal/config"
 	"cleave/internal/hot"
 	"cleave/internal/pool"
 	"cleave/internal/rpc"
@@ -18,14 +17,7 @@ import (
 
 // ServeBatches has a coordinator's server commit the routers' hot-row batches. A batch is a cross-store transaction
 // like any other, so it takes a router, with leases of its own, to run it.
-func ServeBatches(c *config.Cluster, name string, server *rpc.Server) (stop func(), err error) {
-	r, err := New(c, config.Router{Name: name})
-	if err != nil {
-		return nil, err
-	}
-	r.batcher.Serve(server)
-	return r.close, nil
-}
+func (r *Router) ServeBatches(server *rpc.Server) { r.batcher.Serve(server) }
 
 // participants implements hot.Participants with a session that has no client.
 type participants struct{ *Router }

@@ -80,12 +80,7 @@ type Router struct {
 }
 
 // Run serves the router of that name until ctx ends. Orders carries out the commands of teams.
-func Run(ctx context.Context, c *config.Cluster, name string, orders order.Handler) error {
-	process, err := serve.Start(c, config.RoleRouter, name)
-	if err != nil {
-		return err
-	}
-	defer process.Close()
+func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Process, orders order.Handler) error {
 	self := c.Routers[slices.IndexFunc(c.Routers, func(r config.Router) bool { return r.Name == name })]
 	listener, err := net.Listen("tcp", self.Addr)
 	if err != nil {
@@ -147,7 +142,11 @@ func (r *Router) ready(context.Context) error {
 	return nil
 }
 
-func (r *Router) close() {
+// Stores are those that the router follows, until it is closed.
+func (r *Router) Stores() *store.Set { return r.stores }
+
+// Close ends a router that Serve has not been called on.
+func (r *Router) Close() {
 	r.stop()
 	r.coordinators.Close()
 	r.stores.Close()
@@ -155,7 +154,7 @@ func (r *Router) close() {
 
 // Serve takes clients until ctx ends. It then lets open transactions finish, and closes the router.
 func (r *Router) Serve(ctx context.Context, listener net.Listener) {
-	defer r.close()
+	defer r.Close()
 	r.taking = ctx
 	context.AfterFunc(ctx, func() { _ = listener.Close() })
 	var clients sync.WaitGroup

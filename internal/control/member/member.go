@@ -23,6 +23,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	clientv3 "go.etcd.io/etcd/client/v3"
@@ -37,6 +38,7 @@ import (
 const (
 	pollEvery    = 100 * time.Millisecond
 	probeTimeout = time.Second
+	mostSetbacks = 3               // each doubles the time that a join is allowed
 	patience     = 2 * time.Second // with a cluster that has no majority; longer than an election
 	catchUpLimit = 15 * time.Second
 )
@@ -50,6 +52,14 @@ type Member struct {
 	tls     transport.TLSInfo
 	disk    disk
 	voting  atomic.Bool
+
+	setbacks int  // joins that have run out of time since the last vote
+	unused   bool // any identity that the cluster has for this member was made for it, and has never run
+}
+
+// allowing stretches a limit after each setback, so that a join gets through on machines that are too slow for it.
+func (m *Member) allowing(limit time.Duration) time.Duration {
+	return limit << min(m.setbacks, mostSetbacks)
 }
 
 // Voting says whether the member has caught up and has a leader.
@@ -105,6 +115,9 @@ func (m *Member) serveOnce(ctx context.Context) error {
 	if err = m.enrol(ctx, live, cfg); err == nil {
 		err = m.serve(ctx, cfg, true)
 	}
+	if errors.Is(err, context.DeadlineExceeded) {
+		m.setbacks++
+	}
 	if err != nil && ctx.Err() == nil {
 		slog.Warn("could not join the control cluster; trying again", "error", err)
 		sleep.For(ctx, pollEvery)
@@ -112,33 +125,52 @@ func (m *Member) serveOnce(ctx context.Context) error {
 	return nil
 }
 
-// enrol replaces this member's old identity with a learner's.
+// enrol readies etcd to start as a learner.
 func (m *Member) enrol(ctx context.Context, live *clientv3.Client, cfg *embed.Config) error {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout) // Raft silently drops a change while another is under way
+	ctx, cancel := context.WithTimeout(ctx, m.allowing(probeTimeout)) // Raft silently drops a change while another is under way
 	defer cancel()
-	list, err := live.MemberList(ctx)
+	members, err := m.becomeLearner(ctx, live)
 	if err != nil {
 		return err
 	}
-	for _, old := range list.Members {
-		if old.Name == m.self.Name || slices.Contains(old.PeerURLs, peerURL(m.self)) {
-			if _, err := live.MemberRemove(ctx, old.ID); err != nil {
-				return err
-			}
-		}
-	}
-	added, err := live.MemberAddAsLearner(ctx, []string{peerURL(m.self)})
-	if err != nil {
-		return err
-	}
-	for _, other := range added.Members {
-		if other.ID != added.Member.ID {
+	for _, other := range members {
+		if !m.is(other) {
 			cfg.InitialCluster += fmt.Sprintf(",%x=%s", other.ID, other.PeerURLs[0])
 		}
 	}
 	cfg.ClusterState = embed.ClusterStateFlagExisting
 	// The others committed those changes among themselves, so they hold all that this disk does.
 	return m.disk.erase()
+}
+
+func (m *Member) is(listed *etcdserverpb.Member) bool {
+	return listed.Name == m.self.Name || slices.Contains(listed.PeerURLs, peerURL(m.self))
+}
+
+// becomeLearner replaces this member's old identity, and returns the cluster's members. It keeps an identity that an
+// earlier try made: etcd will not start if the list changes under it, so two joiners could undo each other for ever.
+func (m *Member) becomeLearner(ctx context.Context, live *clientv3.Client) ([]*etcdserverpb.Member, error) {
+	list, err := live.MemberList(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, old := range list.Members {
+		if !m.is(old) {
+			continue
+		}
+		if m.unused && old.IsLearner && old.Name == "" {
+			return list.Members, nil
+		}
+		if _, err := live.MemberRemove(ctx, old.ID); err != nil {
+			return nil, err
+		}
+	}
+	m.unused = true
+	added, err := live.MemberAddAsLearner(ctx, []string{peerURL(m.self)})
+	if err != nil {
+		return nil, err
+	}
+	return added.Members, nil
 }
 
 // serve runs etcd until ctx ends or the cluster needs founding anew.
@@ -150,6 +182,7 @@ func (m *Member) serve(ctx context.Context, cfg *embed.Config, learner bool) err
 		return fmt.Errorf("start etcd: %w", err)
 	}
 	running.Store(etcd)
+	m.unused = false
 	defer func() {
 		m.voting.Store(false)
 		etcd.Server.HardStop() // a gentle stop waits for members that may be down
@@ -178,10 +211,11 @@ func (m *Member) supervise(ctx context.Context, etcd *embed.Etcd, learner bool) 
 		m.voting.Store(!learner && etcd.Server.Leader() != 0)
 		switch idle := time.Since(worked); {
 		case m.Voting():
-			worked = time.Now()
+			worked, m.setbacks = time.Now(), 0
 		case idle < patience:
 		case m.findLive(ctx) != nil:
-			if idle > catchUpLimit {
+			if idle > m.allowing(catchUpLimit) {
+				m.setbacks++
 				slog.Warn("the others work, and this member does not catch up; joining them afresh", "error", refusal)
 				return nil
 			}
@@ -199,7 +233,7 @@ func (m *Member) promote(ctx context.Context, id uint64) error {
 	if live == nil {
 		return errors.New("no other member has a majority")
 	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.allowing(probeTimeout))
 	defer cancel()
 	if _, err := live.MemberPromote(ctx, id); !errors.Is(err, rpctypes.ErrMemberNotLearner) {
 		return err
