@@ -57,7 +57,7 @@ type listing struct {
 
 type drain struct {
 	*round[parts]
-	decider string
+	decider *store.Store
 	wrote   xact.Mask
 }
 
@@ -126,15 +126,15 @@ func (t Ticket) wait(ctx context.Context, wanted xact.Mask) error {
 	start := time.Now()
 	defer func() { waitSeconds.Observe(time.Since(start).Seconds()) }()
 	t.lane.hurry(t.round)
-	if err := t.round.wait(ctx); err != nil {
+	if err := t.round.wait(ctx, t.store.Down(), nil); err != nil {
 		return fmt.Errorf("list the commits under way on store %s: %w", t.store.Name, err)
 	}
 	for _, d := range t.round.job.drains {
 		if d.wrote&wanted == 0 {
 			continue
 		}
-		if err := d.wait(ctx); err != nil {
-			return fmt.Errorf("wait on store %s for commits that store %s decides: %w", t.store.Name, d.decider, err)
+		if err := d.wait(ctx, t.store.Down(), d.decider.Down()); err != nil {
+			return fmt.Errorf("wait on store %s for commits that store %s decides: %w", t.store.Name, d.decider.Name, err)
 		}
 	}
 	return nil
@@ -162,13 +162,13 @@ func (b *Barrier) list(s *store.Store, l *listing) (pace, error) {
 			byDecider[part.Decider] = append(byDecider[part.Decider], part)
 		}
 	}
-	for decider, found := range byDecider {
-		drains, ok := b.drains[s.Index][decider]
-		if !ok {
+	for name, found := range byDecider {
+		decider, err := b.stores.Get(name)
+		if err != nil {
 			return pace{}, fmt.Errorf("transaction %s is decided by a store that is not in the cluster file", found[0].ID)
 		}
 		d := drain{decider: decider}
-		d.round = drains.join(func(all *parts) {
+		d.round = b.drains[s.Index][name].join(func(all *parts) {
 			if *all == nil {
 				*all = make(parts, len(found))
 			}

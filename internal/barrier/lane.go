@@ -2,12 +2,15 @@ package barrier
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"time"
 )
 
 // roundsAtOnce lets a round begin while earlier ones are still on the network.
 const roundsAtOnce = 3
+
+var errDown = errors.New("a store has no primary")
 
 // A round does one job for all who joined it before it began.
 type round[Job any] struct {
@@ -16,12 +19,21 @@ type round[Job any] struct {
 	err  error
 }
 
-func (r *round[Job]) wait(ctx context.Context) error {
+// wait gives up with errDown once either channel is closed.
+func (r *round[Job]) wait(ctx context.Context, down, alsoDown <-chan struct{}) error {
 	select {
 	case <-r.done:
 		return r.err
+	case <-down:
+	case <-alsoDown:
 	case <-ctx.Done():
 		return context.Cause(ctx)
+	}
+	select {
+	case <-r.done:
+		return r.err
+	default:
+		return errDown
 	}
 }
 

@@ -23,7 +23,7 @@ func TestJoinersShareOnlyRoundsThatHaveNotBegun(t *testing.T) {
 		require.False(t, begun[queued])
 		require.Same(t, queued, join())
 		close(finish)
-		require.NoError(t, queued.wait(t.Context()))
+		require.NoError(t, queued.wait(t.Context(), nil, nil))
 		require.Equal(t, 2, queued.job)
 	})
 }
@@ -38,7 +38,7 @@ func TestBlockedWaiterBringsTheNextRoundForward(t *testing.T) {
 			if hurry {
 				l.hurry(r)
 			}
-			require.NoError(t, r.wait(t.Context()))
+			require.NoError(t, r.wait(t.Context(), nil, nil))
 			return time.Since(start)
 		}
 		require.Zero(t, took(false))

@@ -4,12 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/sleep"
 	"cleave/internal/store"
 	"cleave/internal/xact"
 )
@@ -42,6 +44,22 @@ func (c *eraClock) step(ctx context.Context, g *store.Grant) error {
 		return err
 	}
 	return Drop(ctx, c.stores, c.store)
+}
+
+// KeepEras advances the eras and drops old decisions whenever absent says that no coordinator does, until ctx ends. It is
+// for routers, whose commits would otherwise pile decisions up. It leaves alone a store on which the router has no lease.
+func KeepEras(ctx context.Context, stores *store.Set, absent func() bool) {
+	for _, s := range stores.All() {
+		go func() {
+			for clock := (eraClock{stores: stores, store: s}); sleep.For(ctx, eraLength/2); {
+				if g := s.Last(); g.Valid() && absent() {
+					if err := clock.step(ctx, g); err != nil {
+						slog.Debug("cannot advance the era", "store", s.Name, "error", err)
+					}
+				}
+			}
+		}()
+	}
 }
 
 func oldestEra(ctx context.Context, db xact.Querier) (era int64, err error) {

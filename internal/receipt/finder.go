@@ -50,7 +50,7 @@ func (f *Finder) Committed(ctx context.Context, r Receipt, sentTo *store.Primary
 		return false, errors.New("its outcome cannot be looked up")
 	}
 	err = r.store.Retry(ctx, func(g *store.Grant) error {
-		if g.Primary == sentTo {
+		if g.SameServer(sentTo) {
 			if err := endBackend(ctx, g.Primary, backend); err != nil {
 				return err
 			}

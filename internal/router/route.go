@@ -18,6 +18,12 @@ func (s *session) owner(rel *catalog.Relation, writer bool) (*store.Store, error
 			return e.store, nil
 		}
 	}
+	// Work that waited out an outage with connections to other stores would leave none for work that needs only those.
+	if at := s.tracker.Latest().Place(rel.Group).Store; at != nil && !at.Last().Valid() && tx.connected() {
+		if err := at.AwaitUnlessDown(s.ctx); err != nil {
+			return nil, err
+		}
+	}
 	place, err := s.tracker.Locate(s.ctx, rel.Group, writer)
 	if err != nil {
 		return nil, err

@@ -24,6 +24,7 @@ import (
 
 	"cleave/internal/barrier"
 	"cleave/internal/config"
+	"cleave/internal/coordinator"
 	"cleave/internal/cut"
 	"cleave/internal/foreignkey"
 	"cleave/internal/hot"
@@ -93,6 +94,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 	// A router's heap is small and turns over quickly. These untouched pages space its collections out.
 	defer runtime.KeepAlive(make([]byte, 64<<20))
 	r.orders = orders
+	coordinator.KeepEras(r.life, r.stores, func() bool { return !r.coordinators.Reaches(rpc.AnyStore) })
 	process.Handle("GET "+hot.RowsPage, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, r.heat.Rows()) }))
 	process.Ready(r.ready)
 	r.Serve(ctx, listener)

@@ -98,6 +98,10 @@ func (tx *txn) part(at *store.Store) *part {
 	return p
 }
 
+func (tx *txn) connected() bool {
+	return slices.ContainsFunc(tx.parts, func(p *part) bool { return p.conn != nil })
+}
+
 // begun returns the parts that have a transaction open in their store.
 func (tx *txn) begun() []*part {
 	return slices.DeleteFunc(slices.Clone(tx.parts), func(p *part) bool { return !p.begun })

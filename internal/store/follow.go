@@ -225,9 +225,11 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 	if last != nil && last.sent.After(sent) {
 		return ErrDeposed // a late answer from before the failover
 	}
-	next := &Grant{State: state, sent: sent}
-	if last != nil && last.node == node && last.started.Equal(started) {
-		next.Primary = last.Primary
+	next := &Grant{State: state, Since: time.Now(), sent: sent}
+	if last != nil && last.node == node && last.started.Equal(started) && last.ctx.Err() == nil {
+		if next.Primary = last.Primary; last.Valid() {
+			next.Since = last.Since
+		}
 	} else {
 		var err error
 		if next.Primary, err = newPrimary(ctx, node, started); err != nil {
@@ -245,6 +247,7 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 		}
 	}
 	s.failure = nil
+	s.endOutage()
 	s.setGrant(next)
 	return nil
 }

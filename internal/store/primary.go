@@ -45,6 +45,11 @@ func newPrimary(ctx context.Context, node *pgxpool.Config, started time.Time) (*
 	return p, nil
 }
 
+// SameServer says whether both are one run of one PostgreSQL. A router can lose a primary and find it again.
+func (p *Primary) SameServer(other *Primary) bool {
+	return p.node == other.node && p.started.Equal(other.started)
+}
+
 // Context ends when the node is known to be the primary no longer.
 func (p *Primary) Context() context.Context { return p.ctx }
 

@@ -70,6 +70,8 @@ func Open(c *config.Cluster, router Router) (*Set, error) {
 		})
 	}
 	for _, s := range set.stores {
+		s.endOutage()
+		set.done.Go(func() { s.watchOutages(ctx) })
 		for _, node := range s.nodes {
 			set.done.Go(func() {
 				sleep.For(ctx, time.Duration(s.Index/storesAtOnce)*wavePause)
@@ -125,10 +127,12 @@ type Store struct {
 	kick   chan struct{}
 	grant  atomic.Pointer[Grant]
 	wanted atomic.Bool // since the last renewal
+	down   atomic.Pointer[chan struct{}]
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced by each renewal
 	failure error         // why the last attempt to renew failed
+	outage  time.Duration // since the last renewal, as far as this process has run
 
 	lastWanted time.Time
 	woke       time.Time // when the last rest ended; zero during it
@@ -138,6 +142,9 @@ type Store struct {
 type Grant struct {
 	*Primary
 	State *State
+
+	// Since is when the present run of leases began. None has lapsed since.
+	Since time.Time
 
 	sent    time.Time
 	givenUp bool

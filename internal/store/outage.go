@@ -1,0 +1,67 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"cleave/internal/sleep"
+)
+
+const (
+	// downAfter is a silence longer than any failover.
+	downAfter   = 3 * time.Second
+	outageCheck = 250 * time.Millisecond
+)
+
+var errSilent = errors.New("the store's primary has stopped answering")
+
+// Down returns a channel that is closed once the store has been without a primary for longer than a failover takes.
+func (s *Store) Down() <-chan struct{} { return *s.down.Load() }
+
+// AwaitUnlessDown waits out a failover, but not an outage. It is for work that holds what others need meanwhile.
+func (s *Store) AwaitUnlessDown(ctx context.Context) error {
+	for {
+		s.mu.Lock()
+		g, changed := s.Want(), s.changed
+		s.mu.Unlock()
+		if g.Valid() {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-s.Down():
+			return fmt.Errorf("store %s has no primary", s.Name)
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// watchOutages counts its own checks and not the time, so that a process that was paused blames no store.
+//
+// A primary that is paused, or has lost its majority, closes no connection and may have no successor. So after HoldLimit
+// a router closes them itself, and the work in flight there lets go of its locks in other stores.
+func (s *Store) watchOutages(ctx context.Context) {
+	for sleep.For(ctx, outageCheck) {
+		s.mu.Lock()
+		s.outage += outageCheck
+		if g := s.Last(); g != nil && g.givenUp && s.woke.IsZero() {
+			s.endOutage() // the router is resting
+		} else if s.outage == HoldLimit && g != nil && s.router != nil {
+			g.end(errSilent)
+		} else if s.outage == downAfter {
+			close(*s.down.Load())
+		}
+		s.mu.Unlock()
+	}
+}
+
+// endOutage follows each renewal. The caller holds the lock.
+func (s *Store) endOutage() {
+	if s.outage >= downAfter || s.down.Load() == nil {
+		s.down.Store(new(make(chan struct{})))
+	}
+	s.outage = 0
+}
