@@ -26,23 +26,24 @@ type reaper struct {
 func (r *reaper) step(ctx context.Context, g *store.Grant) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	// Read before the leases: a router takes its lease before it connects.
-	var origins []uint32
-	sweep := time.Now()
-	if sweep.After(r.nextSweep) {
-		err := g.Pool.QueryRow(ctx, `SELECT array_agg(DISTINCT objid) FROM pg_locks WHERE `+originLock, xact.OriginLockClass).Scan(&origins)
-		if err != nil {
-			return err
-		}
-		r.nextSweep = sweep.Add(sweepEvery)
-	}
-	if err := r.callRoll(ctx, g); err != nil {
+	if err := r.callRoll(ctx, g); err != nil || time.Now().Before(r.nextSweep) {
 		return err
 	}
+	var origins []uint32
+	sweep := time.Now()
+	err := g.Pool.QueryRow(ctx, `SELECT array_agg(DISTINCT objid) FROM pg_locks WHERE `+originLock, xact.OriginLockClass).Scan(&origins)
+	if err != nil {
+		return err
+	}
+	// The leases are read again: a router takes its lease before it connects.
+	if err := r.callRoll(ctx, g); err != nil || !g.Valid() {
+		return err
+	}
+	r.nextSweep = sweep.Add(sweepEvery)
 	for _, origin := range origins {
 		if r.roster.gone(xact.Origin(origin), sweep) {
 			r.nextSweep = time.Time{}
-			if err := r.endBlockers(ctx, g, origin); err != nil {
+			if err := r.endTransactions(ctx, g, origin); err != nil {
 				return err
 			}
 		}
@@ -57,10 +58,10 @@ const originLock = `locktype = 'advisory' AND classid = $1 AND objsubid = 2 AND 
 func (r *reaper) callRoll(ctx context.Context, g *store.Grant) error {
 	start := time.Now()
 	leases, err := g.Leases(ctx)
-	if err != nil || !g.Valid() {
+	if now := r.store.Last(); err != nil || !now.Valid() || !now.Since.Equal(g.Since) {
 		return err
 	}
-	for _, l := range r.roster.observe(g.Primary, leases, start, time.Now()) {
+	for _, l := range r.roster.observe(g.Since, leases, start, time.Now()) {
 		r.nextSweep = time.Time{}
 		if err := g.Revoke(ctx, l); err != nil {
 			return err
@@ -71,14 +72,17 @@ func (r *reaper) callRoll(ctx context.Context, g *store.Grant) error {
 	return nil
 }
 
-func (r *reaper) endBlockers(ctx context.Context, g *store.Grant, origin uint32) error {
+// endTransactions ends all of a router's transactions once one holds someone up. Those that queue for the same rows
+// would otherwise be found only one after another.
+func (r *reaper) endTransactions(ctx context.Context, g *store.Grant, origin uint32) error {
 	rows, _ := g.Pool.Query(ctx, `
 		WITH locks AS MATERIALIZED (SELECT * FROM pg_locks),
-		blockers AS MATERIALIZED (
+		open AS MATERIALIZED (
 			SELECT pid FROM locks WHERE `+originLock+` AND objid = $2
-			INTERSECT SELECT pid FROM pg_stat_activity WHERE xact_start IS NOT NULL
-			INTERSECT SELECT unnest(pg_blocking_pids(pid)) FROM locks WHERE NOT granted)
-		SELECT pid FROM blockers WHERE pg_terminate_backend(pid)`, xact.OriginLockClass, origin)
+			INTERSECT SELECT pid FROM pg_stat_activity WHERE xact_start IS NOT NULL),
+		doomed AS MATERIALIZED (
+			SELECT pid FROM open WHERE EXISTS (SELECT FROM locks WHERE NOT granted AND pg_blocking_pids(pid) && ARRAY(TABLE open)))
+		SELECT pid FROM doomed WHERE pg_terminate_backend(pid)`, xact.OriginLockClass, origin)
 	pids, err := pgx.CollectRows(rows, pgx.RowTo[int32])
 	if len(pids) > 0 {
 		reapedTotal.WithLabelValues(r.store.Name).Add(float64(len(pids)))

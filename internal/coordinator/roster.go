@@ -8,16 +8,17 @@ import (
 	"cleave/internal/xact"
 )
 
-// silenceLimit is how long a router's lease may stand still before its transactions are ended for it.
-const silenceLimit = time.Second
+// silenceLimit is how long a router's lease may stand still before its transactions are ended for it. Its lease has
+// run out by then, so it can send no more statements. The rest allows for a store that stalled, and is just back.
+const silenceLimit = store.LeaseWait + 140*time.Millisecond
 
-// A roster tells which routers one store still hears from. Silence counts only while this process watches a working
-// primary, so a store that stalls or fails over condemns no router.
+// A roster tells which routers one store still hears from. Silence counts only while this process's own leases there
+// follow without a break, so a store that stalls or fails over condemns no router.
 type roster struct {
-	mu      sync.Mutex
-	primary *store.Primary
-	at      time.Time // when the last reading began
-	heard   map[xact.Origin]sighting
+	mu    sync.Mutex
+	since time.Time // of that run of leases
+	at    time.Time // when the last reading began
+	heard map[xact.Origin]sighting
 }
 
 type sighting struct {
@@ -25,13 +26,14 @@ type sighting struct {
 	at time.Time // when this beat was first seen
 }
 
-// observe takes the leases that a primary showed between start and end, and returns those that have gone silent.
-func (r *roster) observe(p *store.Primary, leases []store.RouterLease, start, end time.Time) (silent []store.RouterLease) {
+// observe takes the leases that a primary showed, under an unbroken run of leases, between start and end,
+// and returns those that have gone silent.
+func (r *roster) observe(since time.Time, leases []store.RouterLease, start, end time.Time) (silent []store.RouterLease) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if p != r.primary || end.Sub(r.at) > store.Lease/2 {
+	if !since.Equal(r.since) {
 		old := r.heard
-		r.primary, r.heard = p, map[xact.Origin]sighting{}
+		r.since, r.heard = since, map[xact.Origin]sighting{}
 		for origin, s := range old {
 			r.heard[origin] = sighting{s.RouterLease, end}
 		}

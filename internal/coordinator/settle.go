@@ -90,7 +90,9 @@ func (s *settler) settle(ctx context.Context, p *store.Primary, decider *store.S
 	var all errgroup.Group
 	all.SetLimit(settleAtOnce)
 	for i, part := range parts {
-		if !due(outcomes[i], s.rosters[decider.Name].gone(part.Origin, firstSeen[part]), part.Era < oldest) {
+		// A router that is cut from this store alone may be waiting to hear that the part is prepared.
+		gone := s.rosters[decider.Name].gone(part.Origin, firstSeen[part]) || s.rosters[s.store.Name].gone(part.Origin, firstSeen[part])
+		if !due(outcomes[i], gone, part.Era < oldest) {
 			continue
 		}
 		all.Go(func() error {
