@@ -1,9 +1,7 @@
 package replicate
 
 import (
-	"context"
 	"fmt"
-	"sync"
 	"testing"
 	"time"
 
@@ -27,11 +25,28 @@ func eachEngine(b *testing.B, rows int, run func(b *testing.B, m *move, e engine
 
 func BenchmarkBackfill(b *testing.B) {
 	eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
-		b.ReportMetric(float64(*benchRows)/seconds(func() { e.copy(m) }), "rows/s")
+		b.ReportMetric(float64(*benchRows)/seconds(func() { e.copy(m, false) }), "rows/s")
 		if m.running != nil {
 			b.ReportMetric(float64(*benchRows)/seconds(func() { require.Zero(b, m.verify(false).Differing) }), "verified/s")
 			b.ReportMetric(processMB(), "MB")
 		}
+	})
+}
+
+// BenchmarkBackfillUnderWrites copies and verifies while hot rows are updated, deleted and put back.
+func BenchmarkBackfillUnderWrites(b *testing.B) {
+	eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
+		stopLoad := writeLoad{rate: *benchRate, pick: broadlySkewed, churn: true}.start(b, m)
+		defer m.watchMost(b, "longest-snapshot-s", `SELECT coalesce(max(extract(epoch FROM now() - coalesce(xact_start, query_start))), 0)
+			FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND backend_type IN ('client backend', 'walsender')`)()
+		watch := m.stopwatch()
+		b.ReportMetric(seconds(func() { e.copy(m, true); watch.mark()() }), "s-to-copy")
+		if m.running != nil {
+			b.ReportMetric(seconds(func() { require.Zero(b, m.verify(false).Differing) }), "s-to-verify")
+			b.ReportMetric(processMB(), "MB")
+		}
+		stopLoad()
+		watch.mark()()
 	})
 }
 
@@ -46,44 +61,70 @@ func BenchmarkCatchUp(b *testing.B) {
 	} {
 		b.Run(name, func(b *testing.B) {
 			eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
-				e.copy(m)
+				e.copy(m, false)
 				e.pause(m, true)
 				for i := 0; i < *benchRows; i += each {
 					m.write(write(i))
 				}
-				watch := m.stopwatch()
-				watch.mark()
-				b.ReportMetric(float64(*benchRows)/seconds(func() { e.pause(m, false); watch.await() }), "writes/s")
+				await := m.stopwatch().mark()
+				b.ReportMetric(float64(*benchRows)/seconds(func() { e.pause(m, false); await() }), "writes/s")
 			})
 		})
 	}
 }
 
-// BenchmarkLag runs skewed updates at a fixed rate, while a transaction that has written to the table stays open.
+const outboxMB = `SELECT coalesce(sum(pg_relation_size(oid)), 0) / 2^20 FROM pg_class WHERE relname LIKE 'outbox%'`
+
+// BenchmarkLag runs skewed updates at a fixed rate, with and without an open transaction that has written to the table.
 func BenchmarkLag(b *testing.B) {
-	eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
-		e.copy(m)
-		m.exec(pgtest.Connect(b, m.owner.dsn), `BEGIN; INSERT INTO items (id) VALUES (0)`)
-		ctx, cancel := context.WithTimeout(b.Context(), *benchTime)
-		defer cancel()
-		var load sync.WaitGroup
-		load.Go(func() {
-			_, rate := writeLoad{*benchRate, broadlySkewed}.run(ctx, m)
-			b.ReportMetric(rate, "writes/s")
+	for _, beside := range []string{"alone", "long-transaction"} {
+		b.Run(beside, func(b *testing.B) {
+			eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
+				e.copy(m, false)
+				if beside != "alone" {
+					m.exec(pgtest.Connect(b, m.owner.dsn), `BEGIN; INSERT INTO items (id) VALUES (0)`)
+				}
+				defer m.watchMost(b, "most-outbox-MB", outboxMB)()
+				stopLoad := writeLoad{rate: *benchRate, pick: broadlySkewed}.start(b, m)
+				watch, marks := m.stopwatch(), make(chan func() time.Duration, 1<<16)
+				go func() {
+					defer close(marks)
+					for end := time.Now().Add(*benchTime); time.Now().Before(end); time.Sleep(17 * time.Millisecond) {
+						marks <- watch.mark()
+					}
+					stopLoad()
+					marks <- watch.mark()
+				}()
+				lags := newHistogram()
+				for await := range marks {
+					_ = lags.RecordValue(await().Microseconds())
+				}
+				for name, p := range map[string]float64{"p50": 50, "p99": 99, "most": 100} {
+					b.ReportMetric(percentileMS(lags, p), name+"-lag-ms")
+				}
+				b.ReportMetric(processMB(), "MB")
+			})
 		})
-		var lags []time.Duration
-		var outbox float64
+	}
+}
+
+// BenchmarkBacklog stops the follower for the load's time, and then times its return to a lag of 250 ms under that load.
+func BenchmarkBacklog(b *testing.B) {
+	eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
+		e.copy(m, false)
+		e.pause(m, true)
+		defer m.watchMost(b, "most-outbox-MB", outboxMB)()
+		stopLoad := writeLoad{rate: *benchRate, pick: broadlySkewed}.start(b, m)
+		time.Sleep(*benchTime)
 		watch := m.stopwatch()
-		for ; ctx.Err() == nil; time.Sleep(7 * time.Millisecond) {
-			watch.mark()
-			lags = append(lags, time.Duration(seconds(watch.await)*float64(time.Second)))
-			outbox = max(outbox, m.number(watch.owner, `SELECT coalesce(sum(pg_relation_size(oid)), 0) FROM pg_class WHERE relname LIKE 'outbox%'`))
+		e.pause(m, false)
+		giveUp := time.AfterFunc(2**benchTime, stopLoad)
+		b.ReportMetric(seconds(func() { poll(func() bool { return watch.mark()() < 250*time.Millisecond }) }), "s-to-catch-up")
+		if !giveUp.Stop() {
+			b.Log("it caught up only after the load was stopped")
 		}
-		load.Wait()
-		watch.mark()
-		watch.await()
-		b.ReportMetric(p99ms(lags), "p99-lag-ms")
-		b.ReportMetric(outbox/(1<<20), "most-outbox-MB")
+		stopLoad()
+		watch.mark()()
 		b.ReportMetric(processMB(), "MB")
 	})
 }
@@ -92,19 +133,13 @@ func BenchmarkLag(b *testing.B) {
 func BenchmarkBesideACopy(b *testing.B) {
 	m := benchMove(b, *benchRows)
 	m.install()
-	load := writeLoad{5000, skewed}
+	load := writeLoad{rate: 5000, pick: broadlySkewed}
 	quiet, _ := load.runFor(m, *benchTime)
-	ctx, copied := context.WithCancel(b.Context())
-	var copying sync.WaitGroup
-	copying.Go(func() {
-		beside, _ := load.run(ctx, m)
-		b.ReportMetric(p99ms(quiet), "p99-quiet-ms")
-		b.ReportMetric(p99ms(beside), "p99-beside-ms")
-	})
-	b.ReportMetric(float64(*benchRows)/seconds(func() { engines["cleave"].copy(m) }), "rows/s")
+	b.ReportMetric(percentileMS(quiet, 99), "p99-quiet-ms")
+	stopLoad := load.start(b, m)
+	b.ReportMetric(float64(*benchRows)/seconds(func() { engines["cleave"].copy(m, false) }), "rows/s")
 	require.Zero(b, m.verify(false).Differing)
-	copied()
-	copying.Wait()
+	stopLoad()
 	m.drain()
 	m.requireSameSum()
 	b.ReportMetric(0, "ns/op")

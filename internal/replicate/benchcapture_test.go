@@ -45,9 +45,9 @@ func BenchmarkCapture(b *testing.B) {
 			m.write(restore, d[1], `VACUUM items`)
 			const position = `pg_current_wal_insert_lsn() - '0/0'`
 			before := m.number(m.owner.app, position)
-			done, rate := writeLoad{0, uniform}.runFor(m, *benchTime/rounds)
-			rates[d[0]], wal[d[0]] = append(rates[d[0]], rate), (m.number(m.owner.app, position)-before)/float64(5*len(done))
-			writes += 5 * len(done)
+			done, rate := writeLoad{pick: uniform}.runFor(m, *benchTime/rounds)
+			rates[d[0]], wal[d[0]] = append(rates[d[0]], rate), (m.number(m.owner.app, position)-before)/float64(5*done.TotalCount())
+			writes += 5 * int(done.TotalCount())
 		}
 	}
 	require.Equal(b, writes, int(m.number(m.owner.app, `SELECT sum(qty) FROM items`)))

@@ -9,14 +9,18 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/HdrHistogram/hdrhistogram-go"
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/pgtest"
+	"cleave/internal/sleep"
 )
 
 var (
@@ -24,24 +28,52 @@ var (
 	benchTime    = flag.Duration("load-time", 10*time.Second, "how long each of the benchmarks' loads runs")
 	benchRate    = flag.Int("rate", 55_000, "row writes a second in the lag benchmark")
 	benchClients = flag.Int("clients", 16, "connections of the benchmarks' loads")
+	benchNote    = flag.Int("note", 96, "bytes of text in each row, which has 60 more")
+	benchServers = [2]*string{
+		flag.String("owner", "", "a superuser's URL, with a query, for the benchmarks' source; by default they start a server"),
+		flag.String("follower", "", "likewise, for their target"),
+	}
 )
 
-// Rows of about 150 bytes, with a key and two more indexes.
+// A key and two more indexes.
 const (
 	itemsTable   = `CREATE TABLE items (id bigint NOT NULL, owner int, qty int, at timestamptz, note text);`
-	itemsIndexes = `ALTER TABLE items ADD PRIMARY KEY (id); CREATE INDEX ON items (owner); CREATE INDEX ON items (at);`
-	itemsSchema  = itemsTable + itemsIndexes
+	itemsKey     = `ALTER TABLE items ADD PRIMARY KEY (id);`
+	itemsOthers  = `CREATE INDEX ON items (owner); CREATE INDEX ON items (at);`
+	itemsIndexes = itemsKey + itemsOthers
 )
 
 func insertItems(from, to int) string {
-	return fmt.Sprintf(`INSERT INTO items SELECT i, random() * 100000, 0, clock_timestamp(), repeat(md5(random()::text), 3)
-		FROM generate_series(%d, %d) i;`, from, to)
+	return fmt.Sprintf(`INSERT INTO items SELECT i, random() * 100000, 0, clock_timestamp(), rpad('', %d, md5(i::text))
+		FROM generate_series(%d, %d) i;`, *benchNote, from, to)
 }
 
-// benchMove is a move between two servers that flush their commits, with the product's own options.
+// benchDatabase is an empty database on a server that flushes its commits.
+func benchDatabase(b *testing.B, server string, settings ...string) string {
+	if server == "" {
+		return pgtest.Start(b, append(settings, "shared_buffers=2GB", "max_wal_size=8GB", "maintenance_work_mem=256MB")...).DSN
+	}
+	dsn, admin := newDatabase(b, server), pgtest.Connect(b, server)
+	b.Cleanup(func() {
+		_, name, _ := strings.Cut(dsn, "&dbname=")
+		_, err := admin.Exec(context.Background(), `DROP DATABASE `+name+` WITH (FORCE)`)
+		require.NoError(b, err)
+	})
+	return dsn
+}
+
+// benchMove is a move with the product's own options.
 func benchMove(b *testing.B, rows int, sourceSettings ...string) *move {
-	settings := []string{"shared_buffers=2GB", "max_wal_size=8GB", "maintenance_work_mem=256MB"}
-	m := newMoveOn(b, pgtest.Start(b, append(sourceSettings, settings...)...).DSN, pgtest.Start(b, settings...).DSN, itemsTable, insertItems(1, rows))
+	m := newMoveOn(b, benchDatabase(b, *benchServers[0], sourceSettings...), benchDatabase(b, *benchServers[1]), itemsTable, `SELECT`)
+	var fill errgroup.Group
+	fill.SetLimit(4)
+	for from := 1; from <= rows; from += 1_000_000 {
+		fill.Go(func() error {
+			_, err := m.owner.app.Exec(b.Context(), insertItems(from, min(from+999_999, rows)))
+			return err
+		})
+	}
+	require.NoError(b, fill.Wait())
 	m.options = Options{}
 	m.exec(m.inside(m.follower), itemsIndexes)
 	m.write(itemsIndexes, `VACUUM ANALYZE items`, `CHECKPOINT`)
@@ -57,11 +89,27 @@ func skewed(n int) int { return int(math.Pow(float64(n), rand.Float64()))*7919%n
 // writeLoad sends transactions of five single-row updates, each in one flight. With a rate of row writes it is open loop,
 // and latency counts from the intended time; with 0 it goes as fast as it can.
 type writeLoad struct {
-	rate int
-	pick func(n int) int
+	rate  int
+	pick  func(n int) int
+	churn bool // every other write deletes its row, or puts it back
 }
 
-func (l writeLoad) run(ctx context.Context, m *move) (latencies []time.Duration, writesPerSecond float64) {
+func (l writeLoad) transaction() *pgx.Batch {
+	ids := []int{l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows)}
+	slices.Sort(ids)
+	var batch pgx.Batch
+	for _, id := range ids {
+		sql := `UPDATE items SET qty = qty + 1 WHERE id = $1`
+		if l.churn {
+			sql = []string{sql, sql, `DELETE FROM items WHERE id = $1`, `INSERT INTO items VALUES ($1, 1, 0, now()) ON CONFLICT DO NOTHING`}[rand.IntN(4)]
+		}
+		batch.Queue(sql, id)
+	}
+	return &batch
+}
+
+func (l writeLoad) run(ctx context.Context, m *move) (latencies *hdrhistogram.Histogram, writesPerSecond float64) {
+	latencies = newHistogram()
 	var mu sync.Mutex
 	var clients sync.WaitGroup
 	conns := make([]*pgx.Conn, *benchClients)
@@ -72,35 +120,40 @@ func (l writeLoad) run(ctx context.Context, m *move) (latencies []time.Duration,
 	began := time.Now()
 	for _, conn := range conns {
 		clients.Go(func() {
-			var mine []time.Duration
-			for due := time.Now(); ctx.Err() == nil; mine = append(mine, time.Since(due)) {
+			for due := time.Now(); ctx.Err() == nil; {
 				if l.rate == 0 {
 					due = time.Now()
 				} else {
 					due = due.Add(time.Duration(rand.ExpFloat64() * float64(5*len(conns)) / float64(l.rate) * float64(time.Second)))
 					time.Sleep(time.Until(due))
 				}
-				ids := []int{l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows)}
-				slices.Sort(ids)
-				var batch pgx.Batch
-				for _, id := range ids {
-					batch.Queue(`UPDATE items SET qty = qty + 1 WHERE id = $1`, id)
-				}
-				if err := conn.SendBatch(m.t.Context(), &batch).Close(); err != nil {
+				if err := conn.SendBatch(m.t.Context(), l.transaction()).Close(); err != nil {
 					m.t.Error(err)
 					return
 				}
+				mu.Lock()
+				_ = latencies.RecordValue(time.Since(due).Microseconds())
+				mu.Unlock()
 			}
-			mu.Lock()
-			defer mu.Unlock()
-			latencies = append(latencies, mine...)
 		})
 	}
 	clients.Wait()
-	return latencies, float64(5*len(latencies)) / time.Since(began).Seconds()
+	return latencies, float64(5*latencies.TotalCount()) / time.Since(began).Seconds()
 }
 
-func (l writeLoad) runFor(m *move, d time.Duration) ([]time.Duration, float64) {
+// start runs the load until the function that it returns is called, which reports its figures.
+func (l writeLoad) start(b *testing.B, m *move) (stop func()) {
+	ctx, cancel := context.WithCancel(b.Context())
+	var running sync.WaitGroup
+	running.Go(func() {
+		latencies, rate := l.run(ctx, m)
+		b.ReportMetric(rate, "writes/s")
+		b.ReportMetric(percentileMS(latencies, 99), "p99-write-ms")
+	})
+	return func() { cancel(); running.Wait() }
+}
+
+func (l writeLoad) runFor(m *move, d time.Duration) (*hdrhistogram.Histogram, float64) {
 	ctx, cancel := context.WithTimeout(m.t.Context(), d)
 	defer cancel()
 	return l.run(ctx, m)
@@ -111,9 +164,24 @@ func broadlySkewed(n int) int { return int(100*math.Pow(float64(n)/100, rand.Flo
 
 func uniform(n int) int { return rand.IntN(n) + 1 }
 
-func p99ms(times []time.Duration) float64 {
-	slices.Sort(times)
-	return float64(times[len(times)*99/100]) / float64(time.Millisecond)
+func newHistogram() *hdrhistogram.Histogram { return hdrhistogram.New(1, time.Hour.Microseconds(), 2) }
+
+func percentileMS(h *hdrhistogram.Histogram, p float64) float64 {
+	return float64(h.ValueAtPercentile(p)) / 1000
+}
+
+// watchMost reports the largest value that a query of the owner gives, until the function that it returns is called.
+func (m *move) watchMost(b *testing.B, unit, sql string) (stop func()) {
+	ctx, cancel := context.WithCancel(b.Context())
+	var watching sync.WaitGroup
+	watching.Go(func() {
+		most := 0.0
+		for sleep.For(ctx, 100*time.Millisecond) {
+			most = max(most, m.number(m.owner.app, sql))
+		}
+		b.ReportMetric(most, unit)
+	})
+	return func() { cancel(); watching.Wait() }
 }
 
 func seconds(f func()) float64 {
@@ -149,14 +217,14 @@ func (m *move) requireSameSum() {
 
 // engine is one way to keep the follower's items table in step.
 type engine struct {
-	settings []string      // of the source
-	copy     func(m *move) // returns once the follower has all rows and indexes, and follows
+	settings []string                        // of the source
+	copy     func(m *move, underWrites bool) // returns once the follower has all rows and indexes, and follows
 	pause    func(m *move, paused bool)
 }
 
 var engines = map[string]engine{
 	"cleave": {
-		copy: func(m *move) {
+		copy: func(m *move, _ bool) {
 			m.install()
 			m.run()
 			poll(func() bool { return m.stream.Progress().Copied })
@@ -166,17 +234,25 @@ var engines = map[string]engine{
 	// PostgreSQL's logical replication at its best: binary, with the indexes built after the rows are in.
 	"native": {
 		settings: []string{"wal_level=logical"},
-		copy: func(m *move) {
+		copy: func(m *move, underWrites bool) {
 			target := m.inside(m.follower)
+			before, after := "", itemsIndexes
+			if underWrites { // it cannot apply an update without the key
+				before, after = itemsKey, itemsOthers
+			}
 			m.write(`DROP TRIGGER cleave_guard ON items; CREATE PUBLICATION items FOR TABLE items`)
-			m.exec(target, `DROP TABLE items;`+itemsTable)
+			m.exec(target, `DROP TABLE items;`+itemsTable+before)
 			m.exec(target, `ALTER SYSTEM SET wal_retrieve_retry_interval = '10ms'`)
 			m.exec(target, `SELECT pg_reload_conf()`)
 			m.exec(target, `CREATE SUBSCRIPTION items CONNECTION `+literal(m.owner.dsn)+` PUBLICATION items WITH (binary)`)
+			m.t.Cleanup(func() {
+				_, err := target.Exec(context.Background(), `DROP SUBSCRIPTION items`)
+				require.NoError(m.t, err)
+			})
 			poll(func() bool {
 				return m.number(target, `SELECT count(*) FROM pg_subscription_rel WHERE srsubstate NOT IN ('s', 'r')`) == 0
 			})
-			m.exec(target, itemsIndexes+`ANALYZE items`)
+			m.exec(target, after+`ANALYZE items`)
 		},
 		pause: func(m *move, paused bool) {
 			m.exec(m.inside(m.follower), `ALTER SUBSCRIPTION items `+map[bool]string{true: "DISABLE", false: "ENABLE"}[paused])
@@ -195,18 +271,20 @@ func (m *move) stopwatch() *stopwatch {
 	return &stopwatch{m: m, owner: pgtest.Connect(m.t, m.owner.dsn), follower: m.inside(m.follower)}
 }
 
-func (s *stopwatch) mark() {
+// mark returns a function that waits for the mark, and for the end of cleave's batch, whose workers could have the mark
+// ready before the rest. One goroutine may mark while another waits.
+func (s *stopwatch) mark() (await func() time.Duration) {
 	s.marks++
-	s.m.exec(s.owner, fmt.Sprintf(`INSERT INTO items (id) VALUES (%d)`, -s.marks))
-}
-
-// await also waits for the end of cleave's batch, whose workers could have the mark ready before the rest.
-func (s *stopwatch) await() {
+	id := -s.marks
+	s.m.exec(s.owner, fmt.Sprintf(`INSERT INTO items (id) VALUES (%d)`, id))
 	written := time.Now()
-	poll(func() bool {
-		return s.m.number(s.follower, fmt.Sprintf(`SELECT count(*) FROM items WHERE id = %d`, -s.marks)) == 1
-	})
-	if s.m.running != nil {
-		poll(func() bool { return s.m.stream.Progress().Lag < time.Since(written) })
+	return func() time.Duration {
+		if s.m.running != nil {
+			poll(func() bool { return s.m.stream.Progress().Lag < time.Since(written) })
+		}
+		poll(func() bool {
+			return s.m.number(s.follower, fmt.Sprintf(`SELECT count(*) FROM items WHERE id = %d`, id)) == 1
+		})
+		return time.Since(written)
 	}
 }
