@@ -113,7 +113,7 @@ func (s *session) copyTable(relation uint32) error {
 		step := map[string]func(*table, *load) error{phaseNew: s.plan, phaseRows: s.copyRows, phaseIndexes: s.finishTable}
 		err = s.check(step[loads[i].Phase](t, loads[i]))
 		if passing(err) {
-			err = s.catchUp() // which learns of the DDL
+			err = s.inTurn(func() error { s.outdated = true; return s.relay(nil) }) // which learns of the DDL
 		}
 		if passing(err) {
 			sleep.For(s.ctx, batchEvery)
@@ -133,21 +133,26 @@ func (s *session) catchUp() error {
 // plan empties the table and divides the source's pages into chunks of about the same size, TOAST included.
 func (s *session) plan(t *table, l *load) error {
 	var filenode uint32
-	var pages, bytes int64
+	var pages, bytes, rows int64
 	if err := s.from.pool.QueryRow(s.ctx, `
-		SELECT pg_relation_filenode(oid), pg_relation_size(oid) / current_setting('block_size')::int, pg_table_size(oid)
-		FROM pg_class WHERE oid = $1`, t.source.OID).Scan(&filenode, &pages, &bytes); err != nil {
+		SELECT pg_relation_filenode(oid), pg_relation_size(oid) / current_setting('block_size')::int, pg_table_size(oid),
+			greatest(reltuples::bigint, pg_stat_get_live_tuples(oid))
+		FROM pg_class WHERE oid = $1`, t.source.OID).Scan(&filenode, &pages, &bytes, &rows); err != nil {
 		return err
 	}
-	chunkPages := max(pages/(bytes/s.options.chunkBytes+1), 1)
-	return s.write(t.target.open("EXCLUSIVE") +
+	chunks := bytes/s.options.chunkBytes + 1
+	if limit := s.throttle.rowLimit(); limit > 0 { // a chunk goes at full speed, so it must be no more than a second's worth
+		chunks = max(chunks, rows/int64(limit)+1)
+	}
+	chunkPages := max(pages/chunks, 1)
+	return s.write(t.open(t.target, "EXCLUSIVE") +
 		fmt.Sprintf(`SELECT cleave.empty_table(%d), cleave.forget_progress(%[1]d); `, l.Relation) +
 		l.set(fmt.Sprintf(`phase = '%s', filenode = %d, chunk_pages = %d, chunks = %d`, phaseRows, filenode, chunkPages, max(pages/chunkPages, 1))))
 }
 
 // copyRows copies the chunks that are left, and then deletes the rows that changed meanwhile.
 func (s *session) copyRows(t *table, l *load) error {
-	if err := s.write(t.target.open("EXCLUSIVE") + fmt.Sprintf(`SELECT cleave.suspend_indexes(%d); `, l.Relation)); err != nil {
+	if err := s.write(t.open(t.target, "EXCLUSIVE") + fmt.Sprintf(`SELECT cleave.suspend_indexes(%d); `, l.Relation)); err != nil {
 		return err
 	}
 	// The last chunk goes first, before the table has grown.
@@ -182,7 +187,7 @@ func (s *session) copyRows(t *table, l *load) error {
 
 func (s *session) copyChunk(t *table, l *load, n int) (rows int64, err error) {
 	err = s.withPair(func(source, target *pgx.Conn) error {
-		seen, err := lastRow(s.ctx, source, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL enable_seqscan = off; `+
+		seen, err := lastRow(s.ctx, source, beginReading+byIndex+
 			t.openSource()+fmt.Sprintf(`SELECT pg_current_snapshot(), pg_relation_filenode(%d)`, t.source.OID))
 		if err != nil {
 			return err
@@ -227,7 +232,7 @@ func (s *session) finishTable(t *table, l *load) error {
 		}
 		builds.Go(func() error {
 			defer done(0)
-			return s.check(s.writeYielding(t.target.open("SHARE") + `REINDEX INDEX ` + index + `; `))
+			return s.check(s.writeYielding(t.open(t.target, "SHARE") + `REINDEX INDEX ` + index + `; `))
 		})
 	}
 	if err := builds.Wait(); err != nil {

@@ -52,3 +52,13 @@ func TestACopyEndsWithStatistics(t *testing.T) {
 		return m.number(conn, `SELECT count(DISTINCT tablename) FROM pg_stats WHERE tablename IN ('day1', 'days', 'history', 'stock')`) == 4
 	})
 }
+
+func TestALimitOnRowsShrinksTheChunks(t *testing.T) {
+	m := newMove(t, `CREATE TABLE t (id int PRIMARY KEY)`, `INSERT INTO t SELECT generate_series(1, 20000); ANALYZE t`)
+	m.options.chunkBytes, m.limit = 0, 2000
+	reach, _ := m.stallAt("backfill/chunk-read")
+	m.install()
+	m.run()
+	reach()
+	require.GreaterOrEqual(t, m.number(m.follower.app, `SELECT chunks FROM cleave.loads`), 10.0)
+}

@@ -117,7 +117,7 @@ func (b *batch) route(p piece) error {
 		// Two rows that swap a unique value may be in different pieces, so all the old rows go first.
 		b.cleared[t.source.OID] = t
 		b.start(func(_, target *pgx.Conn) error {
-			return exec(b.ctx, target, beginPiece+t.openTarget()+t.delete(t.keyAmong(p.keys))+b.commit())
+			return exec(b.ctx, target, beginPiece+t.openTarget()+t.deleteAmong(p.keys)+b.commit())
 		})
 	default:
 		return b.replace(p)
@@ -134,7 +134,7 @@ func (b *batch) replace(p piece) error {
 		b.options.at("relay/piece")
 		t, among := p.table, p.table.keyAmong(p.keys)
 		_, err := b.pipe(source, beginAt(b.exported)+byIndex+t.openSource()+t.copyOut(among)+`COMMIT`,
-			target, beginPiece+t.openTarget()+t.delete(among)+b.inserting(t, t.copyIn())+b.commit())
+			target, beginPiece+t.openTarget()+t.asOwner(t.target, t.delete(among))+b.inserting(t, t.copyIn())+b.commit())
 		return err
 	})
 	return nil

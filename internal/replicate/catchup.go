@@ -43,9 +43,12 @@ func CatchUp(ctx context.Context, group int, tables []string, owner, follower *s
 		}
 	}
 	return pgx.BeginFunc(ctx, to, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, `SET LOCAL session_replication_role = replica; SET LOCAL cleave.relay = on; SET LOCAL lock_timeout = '100ms'; `+byScan)
+		_, err := tx.Exec(ctx, asRelay+`SET LOCAL lock_timeout = '100ms'; `+byScan)
 		if err == nil {
 			_, err = tx.Exec(ctx, `SELECT cleave.drop_stale_rows($1::text[]::regclass[])`, tables)
+		}
+		if err == nil {
+			_, err = tx.Exec(ctx, discardTemporary)
 		}
 		return err
 	})

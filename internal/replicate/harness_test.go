@@ -34,6 +34,7 @@ type move struct {
 	owner, follower *place
 	tables          []string
 	options         Options
+	limit           int
 	*running
 
 	mu    sync.Mutex
@@ -184,6 +185,7 @@ func (m *move) install() {
 func (m *move) run() *running {
 	ctx, cancel := context.WithCancel(m.t.Context())
 	r := &running{stream: New(1, m.owner.Store, m.follower.Store, m.options)}
+	r.stream.SetLimit(m.limit)
 	ended := make(chan error, 1)
 	go func() { ended <- r.stream.Run(ctx) }()
 	r.stop = sync.OnceValue(func() error { cancel(); return <-ended })

@@ -94,6 +94,13 @@ func Empty(ctx context.Context, group int, tables []string, s *store.Store) erro
 	return nil
 }
 
+// These begin and end a transaction on a shared connection. The second removes the stage, and whatever a table's code
+// may have left beside it.
+const (
+	asRelay          = `SET LOCAL session_replication_role = replica; SET LOCAL cleave.relay = on; SET LOCAL search_path = pg_catalog, pg_temp; `
+	discardTemporary = `DISCARD TEMP`
+)
+
 // setup alters a group's capture in one store, provided that the store is paired with another, or is not.
 type setup struct {
 	store  *store.Store
@@ -110,12 +117,12 @@ func (c setup) run(ctx context.Context, sql string, args ...any) error {
 	}
 	return fence.Gently(ctx, pool, "change capture", func(tx pgx.Tx) error {
 		guard := fmt.Sprintf(`SELECT cleave.require_paired(%d, %t)`, c.group, c.paired)
-		_, err := tx.Exec(ctx, `SET LOCAL session_replication_role = replica; SET LOCAL cleave.relay = on; `+guard)
+		_, err := tx.Exec(ctx, asRelay+guard)
 		if err == nil {
 			_, err = tx.Exec(ctx, sql, args...)
 		}
 		if err == nil {
-			_, err = tx.Exec(ctx, guard)
+			_, err = tx.Exec(ctx, guard+`; `+discardTemporary)
 		}
 		return err
 	})

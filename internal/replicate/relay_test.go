@@ -84,7 +84,9 @@ func TestABackupThatPinsTheOutboxGetsItSummarized(t *testing.T) {
 	m.follow()
 	m.exec(pgtest.Connect(t, m.owner.dsn), `BEGIN; LOCK cleave.outbox_1 IN ACCESS SHARE MODE`)
 	m.exec(m.owner.app, `CREATE EXTENSION pageinspect`)
+	_ = m.stop() // or it could move the writer on while the slot is still small
 	m.write(`UPDATE stock SET qty = 1; UPDATE stock SET qty = 2`)
+	m.run()
 	m.await("the pinned slot's summaries", func() bool {
 		return m.number(m.owner.app, `SELECT count(*) FROM brin_revmap_data(get_raw_page('cleave.outbox_1_0_xid_idx', 1)) WHERE pages <> '(0,0)'`) > 1
 	})

@@ -35,15 +35,18 @@ func arrayLiteral(items []string) string {
 	return b.String()
 }
 
-func (e end) open(mode string) string {
-	return fmt.Sprintf(`SELECT cleave.open_table(%d, %d, '%s'); `, e.OID, e.Version, mode)
+func (t *table) open(in end, mode string) string {
+	return fmt.Sprintf(`SELECT cleave.open_table(%d, %d, '%s', %t); `, in.OID, in.Version, mode, t.Confined)
 }
 
-func (t *table) openSource() string { return t.source.open("ACCESS SHARE") }
-func (t *table) openTarget() string { return t.target.open("ROW EXCLUSIVE") }
+func (t *table) openSource() string { return t.open(t.source, "ACCESS SHARE") }
+func (t *table) openTarget() string { return t.open(t.target, "ROW EXCLUSIVE") }
+
+// A transaction that reads a confined table creates temporary ones, so it cannot be READ ONLY from its start.
+const beginReading = `BEGIN ISOLATION LEVEL REPEATABLE READ; `
 
 func beginAt(exported string) string {
-	return `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT ` + literal(exported) + `; `
+	return beginReading + `SET TRANSACTION SNAPSHOT ` + literal(exported) + `; `
 }
 
 func (t *table) copyFormat() string {
@@ -54,15 +57,40 @@ func (t *table) copyFormat() string {
 }
 
 func (t *table) copyOut(where string) string {
+	if t.Confined {
+		return t.staging(t.source, fmt.Sprintf(`SELECT concat(%s), NULL FROM ONLY %s t WHERE %s`, t.image(), t.relation(), where)) +
+			`COPY (` + unstage + `) TO STDOUT (FORMAT binary); `
+	}
 	return fmt.Sprintf(`COPY (SELECT %s FROM ONLY %s t WHERE %s) TO STDOUT %s; `, names("t.", t.stored()), t.Name, where, t.copyFormat())
 }
 
 func (t *table) copyIn() string {
+	if t.Confined {
+		return openStage + `COPY ` + stage + ` FROM STDIN (FORMAT binary); ` + t.asOwner(t.target,
+			`WITH staged AS (`+unstage+`) `+t.insertImages(`(SELECT key::text[] AS image FROM staged OFFSET 0)`))
+	}
 	return fmt.Sprintf(`COPY %s (%s) FROM STDIN %s; `, t.Name, names("", t.stored()), t.copyFormat())
 }
 
 func (t *table) delete(where string) string {
-	return fmt.Sprintf(`DELETE FROM ONLY %s t WHERE %s; `, t.Name, where)
+	return fmt.Sprintf(`DELETE FROM ONLY %s t WHERE %s; `, t.relation(), where)
+}
+
+func (t *table) deleteAmong(keys []string) string {
+	return t.asOwner(t.target, t.delete(t.keyAmong(keys)))
+}
+
+// image is the row's stored values, as an array of texts.
+func (t *table) image() string {
+	return `ARRAY[` + list(t.stored(), ", ", func(_ int, c column) string {
+		return fmt.Sprintf(`CASE WHEN num_nulls(t.%s) = 0 THEN concat(t.%[1]s) COLLATE "C" END`, c.Name)
+	}) + `]`
+}
+
+// insertImages inserts a row for each one of a relation that has a column named image.
+func (t *table) insertImages(images string) string {
+	return fmt.Sprintf(`INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s came `, t.relation(), names("", t.stored()),
+		list(t.stored(), ", ", func(i int, c column) string { return fmt.Sprintf(`image[%d]::%s`, i+1, c.Type) }), images)
 }
 
 // keyPart is the value of the key's ith column in an outbox key.
@@ -83,7 +111,7 @@ func (t *table) keyIn(keys string) string {
 		match += ` AND c.key = ` + t.source.KeyText
 	}
 	return fmt.Sprintf(`t.ctid = ANY (ARRAY(SELECT found.ctid FROM %s c, LATERAL (SELECT t.ctid FROM ONLY %s t WHERE %s OFFSET 0) found))`,
-		keys, t.Name, match)
+		keys, t.relation(), match)
 }
 
 // keyInByScan is keyIn for a table whose indexes are suspended.
@@ -100,7 +128,6 @@ func (t *table) keyAmong(keys []string) string {
 
 // tally applies the net effect of a keyless table's changes. It continues a WITH list that defines changes (key, n).
 func (t *table) tally() string {
-	stored := t.stored()
 	return fmt.Sprintf(`,
 		net AS MATERIALIZED (
 			SELECT ARRAY[%[2]s] COLLATE "C" AS image, sum(n) AS n FROM (SELECT key::text[] AS f, n FROM changes OFFSET 0) c
@@ -109,25 +136,19 @@ func (t *table) tally() string {
 			DELETE FROM ONLY %[1]s WHERE ctid = ANY (ARRAY(
 				SELECT place FROM (
 					SELECT t.ctid AS place, net.n, row_number() OVER (PARTITION BY net.image) AS nth
-					FROM ONLY %[1]s t JOIN net ON net.image = ARRAY[%[3]s] AND net.n < 0
+					FROM ONLY %[1]s t JOIN net ON net.image = %[3]s AND net.n < 0
 					WHERE EXISTS (SELECT FROM net WHERE n < 0)) alike
 				WHERE nth <= -n))
 			RETURNING 1)
-		INSERT INTO %[1]s (%[4]s) OVERRIDING SYSTEM VALUE
-		SELECT %[5]s FROM (SELECT image, generate_series(1, n) FROM net WHERE n > 0) came
-		WHERE (SELECT count(*) FROM gone) >= 0; `, // so that the deletes come first
-		t.Name,
-		list(stored, ", ", func(_ int, c column) string {
+		%[4]s WHERE (SELECT count(*) FROM gone) >= 0; `, // so that the deletes come first
+		t.relation(),
+		list(t.stored(), ", ", func(_ int, c column) string {
 			if c.Fill == nil {
 				return fmt.Sprintf(`f[%d]`, c.Num)
 			}
 			return fmt.Sprintf(`CASE WHEN cardinality(f) < %d THEN %s ELSE f[%[1]d] END`, c.Num, literal(*c.Fill))
 		}),
-		list(stored, ", ", func(_ int, c column) string {
-			return fmt.Sprintf(`CASE WHEN num_nulls(t.%s) = 0 THEN concat(t.%[1]s) COLLATE "C" END`, c.Name)
-		}),
-		names("", stored),
-		list(stored, ", ", func(i int, c column) string { return fmt.Sprintf(`image[%d]::%s`, i+1, c.Type) }))
+		t.image(), t.insertImages(`(SELECT image, generate_series(1, n) FROM net WHERE n > 0)`))
 }
 
 func (t *table) tallyPiece(p piece) string {
@@ -135,8 +156,8 @@ func (t *table) tallyPiece(p piece) string {
 	for i, n := range p.counts {
 		counts[i] = fmt.Sprint(n)
 	}
-	return byScan + fmt.Sprintf(`WITH changes (key, n) AS (SELECT * FROM unnest(%s::text[], %s::int[]))`,
-		arrayLiteral(p.keys), arrayLiteral(counts)) + t.tally()
+	return byScan + t.asOwner(t.target, fmt.Sprintf(`WITH changes (key, n) AS (SELECT * FROM unnest(%s::text[], %s::int[]))`,
+		arrayLiteral(p.keys), arrayLiteral(counts))+t.tally())
 }
 
 // settle uses up a table's parked changes. With a key, their rows are deleted, to be read again. With none, they are
@@ -144,17 +165,17 @@ func (t *table) tallyPiece(p piece) string {
 func (t *table) settle(indexed bool) string {
 	taken := fmt.Sprintf(`WITH taken AS (DELETE FROM cleave.parked WHERE relation = %d RETURNING *), `, t.target.OID)
 	if t.keyless() {
-		return byScan + taken + fmt.Sprintf(`changes AS (
+		return byScan + t.usingKeys(taken+fmt.Sprintf(`changes AS (
 			SELECT p.key, p.n FROM taken p
 			LEFT JOIN cleave.loads l ON l.relation = %d
 			LEFT JOIN cleave.chunks c ON c.relation = %[1]d AND c.n = least(p.page / l.chunk_pages, l.chunks - 1)
-			WHERE pg_visible_in_snapshot(p.xid, c.snapshot) IS NOT TRUE)`, t.target.OID) + t.tally()
+			WHERE pg_visible_in_snapshot(p.xid, c.snapshot) IS NOT TRUE)`, t.target.OID), "changes", t.tally())
 	}
 	plan, stale := byScan, t.keyInByScan("stale")
 	if indexed {
 		plan, stale = byIndex, t.keyIn("stale")
 	}
-	return plan + taken + fmt.Sprintf(`stale AS MATERIALIZED (SELECT DISTINCT key FROM taken),
-		noted AS (INSERT INTO cleave.missing (relation, key) SELECT %d, key FROM stale ORDER BY length(key), key) `, t.target.OID) +
-		t.delete(stale)
+	return plan + t.usingKeys(taken+fmt.Sprintf(`stale AS MATERIALIZED (SELECT DISTINCT key, 0 AS n FROM taken),
+		noted AS (INSERT INTO cleave.missing (relation, key) SELECT %d, key FROM stale ORDER BY length(key), key) `, t.target.OID),
+		"stale", t.delete(stale))
 }

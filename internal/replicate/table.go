@@ -31,6 +31,8 @@ type layout struct {
 	Columns     []column
 	Key         []column
 	Constrained bool // rows with different keys can conflict
+	Confined    bool // it may run the application's code
+	Shielded    bool // its owner is kept from some of its rows
 }
 
 // end is a table as one store has it.
@@ -67,7 +69,8 @@ func readEnds(ctx context.Context, db querier, group int) (ends []end, stamp str
 	if err := db.QueryRow(ctx, `SELECT `+stampSQL(group)).Scan(&stamp); err != nil {
 		return nil, "", err
 	}
-	rows, _ := db.Query(ctx, `SELECT relation, version, layout, cleave.outbox_key(layout, 't')
+	rows, _ := db.Query(ctx, `SELECT relation, version,
+			CASE WHEN cleave.runs_code(relation) THEN layout || '{"confined": true}' ELSE layout END, cleave.outbox_key(layout, 't')
 		FROM cleave.captured WHERE group_id = $1`, group)
 	ends, err = pgx.CollectRows(rows, pgx.RowToStructByPos[end])
 	return ends, stamp, err
@@ -99,6 +102,7 @@ func readSchema(ctx context.Context, source, target querier, group int) (*schema
 		delete(unpaired, from.Layout.Name)
 		t := &table{from.Layout, from, to}
 		t.Constrained = t.Constrained || to.Layout.Constrained
+		t.Confined, t.Shielded = t.Confined || to.Layout.Confined, t.Shielded || to.Layout.Shielded
 		s.bySource[from.OID], s.byTarget[to.OID] = t, t
 	}
 	for name := range unpaired {

@@ -205,14 +205,19 @@ func (m *move) exercise(c tableCase) {
 
 func TestAnyTableArrivesByteForByte(t *testing.T) {
 	t.Parallel()
-	exerciseAll(t, startServer(t), startServer(t))
+	exerciseAll(t, startServer(t), startServer(t), "")
 }
 
-func exerciseAll(t *testing.T, owner, follower string) {
+func TestAnyTableArrivesByteForByteWhenConfined(t *testing.T) {
+	t.Parallel()
+	exerciseAll(t, startServer(t), startServer(t), `CREATE OR REPLACE FUNCTION cleave.runs_code(rel oid) RETURNS boolean RETURN true;`)
+}
+
+func exerciseAll(t *testing.T, owner, follower, prelude string) {
 	for name, c := range tableCases {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			newMoveOn(t, newDatabase(t, owner), newDatabase(t, follower), c.schema, c.rows).exercise(c)
+			newMoveOn(t, newDatabase(t, owner), newDatabase(t, follower), prelude+c.schema, c.rows).exercise(c)
 		})
 	}
 }
@@ -223,5 +228,5 @@ func TestStoresOfDifferentMajorVersions(t *testing.T) {
 	follower, owner := pgtest.StartFrom(t, pgtest.NewerBin(t), serverSettings...).DSN, startServer(t)
 	version := func(dsn string) string { return pgtest.Connect(t, dsn).PgConn().ParameterStatus("server_version") }
 	require.NotEqual(t, version(owner), version(follower))
-	exerciseAll(t, owner, follower)
+	exerciseAll(t, owner, follower, "")
 }

@@ -42,6 +42,12 @@ func (t *throttle) isPaused() bool {
 	return t.paused
 }
 
+func (t *throttle) rowLimit() int {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.limit
+}
+
 func (t *throttle) idle() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()

@@ -140,6 +140,9 @@ func (t *table) keyFormat() string {
 
 // planSpans cuts large tables at sampled keys. A table stays whole if the stores might order its keys differently.
 func (s *session) planSpans() ([]span, error) {
+	if err := s.catchUp(); err != nil { // for the latest schema
+		return nil, err
+	}
 	const collation = `SELECT concat_ws(' ', datlocprovider, datcollate, datcollversion, to_jsonb(d)->>'datlocale', to_jsonb(d)->>'daticulocale')
 		FROM pg_database d WHERE datname = current_database()`
 	var ours, theirs string
@@ -166,7 +169,7 @@ func (s *session) planSpans() ([]span, error) {
 	return spans, nil
 }
 
-func (s *session) sampleKeys(t *table) ([]string, error) {
+func (s *session) sampleKeys(t *table) (bounds []string, err error) {
 	var heap, all int64
 	if err := s.from.pool.QueryRow(s.ctx, `SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_table_size($1::oid), 0)`,
 		t.source.OID).Scan(&heap, &all); err != nil {
@@ -178,12 +181,23 @@ func (s *session) sampleKeys(t *table) ([]string, error) {
 	}
 	const pagesPerPart = 16
 	percent := min(100*float64(parts*pagesPerPart*8192)/float64(heap), 100)
-	rows, _ := s.from.pool.Query(s.ctx, fmt.Sprintf(`
-		SELECT key FROM (
-			SELECT %s AS key, row_number() OVER (ORDER BY %s) AS nth, count(*) OVER () AS sampled
-			FROM ONLY %s t TABLESAMPLE SYSTEM (%f)) s
-		WHERE nth %% (sampled / %d + 1) = 0 ORDER BY nth`, t.source.KeyText, names("t.", t.Key), t.Name, percent, parts), pgx.QueryExecModeExec)
-	return pgx.CollectRows(rows, pgx.RowTo[string])
+	sample := fmt.Sprintf(`TABLESAMPLE SYSTEM (%f)`, percent)
+	if t.relation() != t.Name { // a view has no pages to sample
+		sample = fmt.Sprintf(`WHERE random() * 100 < %f`, percent)
+	}
+	err = s.withPair(func(source, _ *pgx.Conn) error {
+		if err := exec(s.ctx, source, beginReading+t.openSource()); err != nil {
+			return err
+		}
+		cursor := s.cursor(source, t, t.source, fmt.Sprintf(`
+			SELECT key, nth FROM (SELECT %s AS key, row_number() OVER (ORDER BY %s) AS nth, count(*) OVER () AS sampled FROM ONLY %s t %s) s
+			WHERE nth %% (sampled / %d + 1) = 0`, t.source.KeyText, names("t.", t.Key), t.relation(), sample, parts))
+		for ; cursor.more; cursor.next() {
+			bounds = append(bounds, cursor.key)
+		}
+		return cursor.close()
+	})
+	return bounds, err
 }
 
 // within is the condition for a span's rows. If the key has changed since, the first span covers the whole table.
@@ -215,27 +229,27 @@ func (s *session) compare(sp span) (*finding, error) {
 					return nil
 				}
 				return cmp.Or(s.requireCopied(b), exec(s.ctx, source, beginAt(b.exported)+f.table.openSource()),
-					exec(s.ctx, target, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; `+f.table.target.open("ACCESS SHARE")))
+					exec(s.ctx, target, beginReading+f.table.open(f.table.target, "ACCESS SHARE")))
 			})
 		})
 		if err != nil || f.table == nil {
 			return err
 		}
 		s.options.at("verify/snapshots-taken")
-		rows := fmt.Sprintf(`FROM ONLY %s t WHERE %s`, f.table.Name, f.table.within(sp))
-		var sums [2][]string
+		rows := fmt.Sprintf(`FROM ONLY %s t WHERE %s`, f.table.relation(), f.table.within(sp))
+		var sums [2]*cursor
 		var both errgroup.Group
 		for i, conn := range []*pgx.Conn{source, target} {
-			both.Go(func() (err error) {
-				sums[i], err = lastRow(s.ctx, conn, `SET LOCAL random_page_cost = 1; SELECT count(*), sum(`+f.table.rowHash()+`) `+rows)
-				return s.check(err)
+			both.Go(func() error {
+				sums[i] = s.cursor(conn, f.table, []end{f.table.source, f.table.target}[i], `SELECT concat(sum(`+f.table.rowHash()+`)), count(*) `+rows)
+				return s.check(sums[i].close())
 			})
 		}
 		if err := both.Wait(); err != nil {
 			return err
 		}
-		if _, err := fmt.Sscan(sums[0][0], &f.rows); err != nil || slices.Equal(sums[0], sums[1]) {
-			return err
+		if f.rows = sums[0].n; f.rows == sums[1].n && sums[0].key == sums[1].key {
+			return nil
 		}
 		return s.nameDifferences(f, source, target, rows)
 	})
@@ -244,17 +258,15 @@ func (s *session) compare(sp span) (*finding, error) {
 
 // nameDifferences walks both stores' rows in the order of their hashes.
 func (s *session) nameDifferences(f *finding, source, target *pgx.Conn, rows string) error {
-	sql := fmt.Sprintf(`SELECT %s, %s %s ORDER BY 1`, f.table.rowHash(), f.table.source.KeyText, rows)
-	ours, theirs := s.hashes(source, sql), s.hashes(target, sql)
-	defer ours.rows.Close()
-	defer theirs.rows.Close()
+	sql := fmt.Sprintf(`SELECT %s, %s %s`, f.table.source.KeyText, f.table.rowHash(), rows)
+	ours, theirs := s.cursor(source, f.table, f.table.source, sql), s.cursor(target, f.table, f.table.target, sql)
 	f.kinds = map[string]string{}
 	for ours.more || theirs.more {
 		switch {
-		case !theirs.more || ours.more && ours.hash < theirs.hash:
+		case !theirs.more || ours.more && ours.n < theirs.n:
 			f.note(ours.key, Missing)
 			ours.next()
-		case !ours.more || theirs.hash < ours.hash:
+		case !ours.more || theirs.n < ours.n:
 			f.note(theirs.key, Extra)
 			theirs.next()
 		default:
@@ -262,7 +274,7 @@ func (s *session) nameDifferences(f *finding, source, target *pgx.Conn, rows str
 			theirs.next()
 		}
 	}
-	return cmp.Or(ours.rows.Err(), theirs.rows.Err())
+	return cmp.Or(ours.close(), theirs.close())
 }
 
 func (f *finding) note(key, kind string) {
@@ -276,28 +288,12 @@ func (f *finding) note(key, kind string) {
 	}
 }
 
-type hashCursor struct {
-	rows pgx.Rows
-	more bool
-	hash int64
-	key  string
-}
-
-func (s *session) hashes(conn *pgx.Conn, sql string) *hashCursor {
-	c := &hashCursor{}
-	c.rows, _ = conn.Query(s.ctx, sql, pgx.QueryExecModeExec)
-	c.next()
-	return c
-}
-
-func (c *hashCursor) next() { c.more = c.rows.Next() && c.rows.Scan(&c.hash, &c.key) == nil }
-
 // byKey says whether the finding names every row that must be read again.
 func (f *finding) byKey() bool { return !f.table.keyless() && f.overflow == 0 }
 
 // repairKeys notes the differing keys in the source's outbox, so that the relay stays the target's only writer.
 func (s *session) repairKeys(f *finding) error {
-	_, err := s.from.pool.Exec(s.ctx, `SELECT cleave.open_table($2, $3, 'ROW EXCLUSIVE'), cleave.note_change($1, $2, $4)`,
+	_, err := s.from.pool.Exec(s.ctx, `SELECT cleave.open_table($2, $3, 'ROW EXCLUSIVE', true), cleave.note_change($1, $2, $4)`,
 		s.group, f.table.source.OID, f.table.source.Version, slices.Collect(maps.Keys(f.kinds)))
 	if sqlstate.Of(err) == tableChanged { // the keys may mean something else now
 		return s.reloadTables([]uint32{f.table.source.OID})

@@ -59,6 +59,10 @@ func Warm(ctx context.Context, group int, owner, follower *store.Store) error {
 		return err
 	}
 	defer func() { _ = conn.Close(ctx) }()
+	// ANALYZE runs the tables' code, which must not be able to put a temporary type ahead of a built-in one.
+	if _, err := conn.Exec(ctx, `SET search_path = pg_catalog, pg_temp`); err != nil {
+		return err
+	}
 	if err := analyzeStale(ctx, conn, group); err != nil {
 		return err
 	}

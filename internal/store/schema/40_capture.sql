@@ -16,6 +16,19 @@ CREATE TABLE cleave.captured (
 -- Gives versions, terms and generations, none of which may repeat.
 CREATE SEQUENCE cleave.stamps;
 
+-- Its row is written whenever a table is first captured.
+CREATE TABLE cleave.last_captured (at timestamptz NOT NULL);
+INSERT INTO cleave.last_captured VALUES (now());
+
+-- Says whether a row that the snapshot shows has not been updated since.
+CREATE FUNCTION cleave.is_latest(tbl text, place tid) RETURNS boolean LANGUAGE sql
+RETURN currtid2(tbl, place) = place;
+
+-- Keeps cleave's own DDL from starting cleave.follow_ddl. The application cannot work out the value.
+CREATE FUNCTION cleave.hush_capture(hush boolean) RETURNS text LANGUAGE sql
+RETURN set_config('cleave.changing_capture', CASE WHEN hush THEN md5(cleave.broadcast_proof(true)) ELSE '' END, true);
+REVOKE ALL ON FUNCTION cleave.hush_capture FROM PUBLIC;
+
 -- A group's outbox is a ring of tables, cleave.outbox_<group>_<slot>, read through the view cleave.outbox_<group>.
 -- Writers fill one slot while the relay truncates the others. A long transaction pins only the slots that it wrote.
 CREATE FUNCTION cleave.outbox_slots() RETURNS SETOF int LANGUAGE sql IMMUTABLE
@@ -30,11 +43,11 @@ CREATE VIEW cleave.print_settings (name, value, types) AS VALUES
     ('bytea_output', 'hex', '{bytea}'),
     ('lc_monetary', 'C', '{money}'),
     ('quote_all_identifiers', 'off', '{}'),
-    ('search_path', 'pg_catalog', '{}');
+    ('search_path', 'pg_catalog, pg_temp', '{}');
 
 -- The SET clauses for a function that prints these types. Each costs time on every call, so common types get few.
-CREATE FUNCTION cleave.pin_settings(printed regtype[]) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
-    SELECT coalesce(string_agg(format('SET %I = %L', s.name, s.value), ' '), '')
+CREATE FUNCTION cleave.pin_settings(printed regtype[]) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT coalesce(string_agg(format(CASE s.name WHEN 'search_path' THEN 'SET %I = %s' ELSE 'SET %I = %L' END, s.name, s.value), ' '), '')
     FROM cleave.print_settings s
     WHERE s.types && printed OR EXISTS (
         SELECT FROM pg_type t
@@ -52,6 +65,7 @@ CREATE FUNCTION cleave.base_type(given oid) RETURNS oid LANGUAGE sql STABLE SET 
 $$;
 
 -- What the relay must know about a table. The prior layout keeps the key stable and remembers added columns' values.
+-- A table stays confined once it is. An enum in a key confines it, because anyone who owns one can give it a cast from text.
 CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE sql STABLE AS $$
     WITH key_index AS (
         SELECT i.indexrelid, i.indclass, k.nums
@@ -63,7 +77,7 @@ CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE sql S
         ORDER BY to_jsonb(k.nums) = jsonb_path_query_array(prior, '$.key[*].num') DESC NULLS LAST, i.indisprimary DESC, c.relname
         LIMIT 1
     ), columns AS (
-        SELECT a.attnum, a.attname, a.attcollation, t.oid AS base, t.typtype, t.typnamespace, jsonb_build_object(
+        SELECT a.attnum, a.attname, a.attcollation, t.oid AS base, t.typtype, t.typnamespace, e.typtype = 'e' AS is_enum, jsonb_build_object(
             'num', a.attnum,
             'name', quote_ident(a.attname),
             'declared', format_type(a.atttypid, a.atttypmod),
@@ -95,6 +109,9 @@ CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE sql S
             JOIN pg_opclass oc ON oc.oid = i.indclass[k.n - 1]
             JOIN pg_amop m ON (m.amopfamily, m.amoplefttype, m.amoprighttype, m.amopstrategy) = (oc.opcfamily, oc.opcintype, oc.opcintype, 3)
             JOIN pg_operator o ON o.oid = m.amopopr),
+        'confined', coalesce(prior->'confined' = 'true', false) OR cleave.runs_code(rel) OR EXISTS (
+            SELECT FROM columns WHERE is_enum AND coalesce(attnum = ANY ((SELECT nums FROM key_index)::int2[]), true)),
+        'shielded', cleave.shielded(rel),
         'constrained', EXISTS (
             SELECT FROM pg_index
             WHERE indrelid = rel AND (indisunique OR indisexclusion) AND indexrelid NOT IN (SELECT indexrelid FROM key_index)))
@@ -103,7 +120,7 @@ $$;
 DO $$ BEGIN EXECUTE 'ALTER FUNCTION cleave.layout ' || cleave.pin_settings('{record}'); END $$;
 
 -- Notes keys in a group's outbox, off the fast path. A null key says that the whole table must be read again.
-CREATE FUNCTION cleave.note_change(group_id int, rel oid, keys text[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.note_change(group_id int, rel oid, keys text[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     EXECUTE format('INSERT INTO cleave.outbox_%s_%s (xid, relation, key) SELECT pg_current_xact_id()::text::bigint, $1, unnest($2)',
         group_id, pg_sequence_last_value(format('cleave.outbox_%s_slot', group_id))) USING rel, keys;
@@ -121,7 +138,7 @@ REVOKE ALL ON FUNCTION cleave.capture_truncate FROM PUBLIC;
 
 -- The expression for a row's outbox key: one column's text, or an array of several. A table with no key has the whole
 -- row, each value at its column's number. concat prints by the type's own function, where a cast could run a user's.
-CREATE FUNCTION cleave.outbox_key(layout jsonb, of_row text) RETURNS text LANGUAGE sql IMMUTABLE SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.outbox_key(layout jsonb, of_row text) RETURNS text LANGUAGE sql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT CASE WHEN layout->'key' = 'null' THEN (
         SELECT format('pg_catalog.concat(ARRAY[%s]::pg_catalog.text[])', string_agg(CASE WHEN c IS NULL THEN 'NULL' ELSE format(
             'CASE WHEN pg_catalog.num_nulls(%1$s.%2$s) OPERATOR(pg_catalog.=) 0 THEN pg_catalog.concat(%1$s.%2$s) COLLATE pg_catalog."C" END',
@@ -137,7 +154,7 @@ $$;
 
 -- The statements that note one row in whichever slot is current. If none is, CASE fails the write.
 CREATE FUNCTION cleave.capture_statement(group_id int, rel oid, layout jsonb, of_row text) RETURNS text
-LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT 'CASE ' || string_agg(format(
         'WHEN slot OPERATOR(pg_catalog.=) %s THEN INSERT INTO cleave.outbox_%s_%1$s '
         'VALUES (pg_catalog.pg_current_xact_id()::pg_catalog.text::pg_catalog.int8, ''%3$s'', %4$s%5$s);',
@@ -149,7 +166,7 @@ $$;
 
 -- Each table has a function of its own, so that its plans are cached. Setting search_path on each call would cost more
 -- than naming every schema. The second trigger serves sessions in the replica role, which spares the rest its WHEN.
-CREATE FUNCTION cleave.create_capture(group_id int, rel oid, layout jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.create_capture(group_id int, rel oid, layout jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     keyless boolean := layout->'key' = 'null';
     printed regtype[] := ARRAY(
@@ -188,7 +205,7 @@ CREATE FUNCTION cleave.outbox_format(layout jsonb) RETURNS jsonb LANGUAGE sql IM
 RETURN jsonb_path_query_array(layout, '$.key[*].num') || jsonb_path_query_array(layout, '$.key[*].type');
 
 -- Says whether the rows got a new column's value from something that differs between stores, such as now().
-CREATE FUNCTION cleave.filled_locally(rel oid, prior jsonb) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.filled_locally(rel oid, prior jsonb) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT EXISTS (
         SELECT FROM pg_attribute a
         JOIN pg_type t ON t.oid = a.atttypid
@@ -199,10 +216,11 @@ CREATE FUNCTION cleave.filled_locally(rel oid, prior jsonb) RETURNS boolean LANG
 $$;
 
 -- Brings one table's capture up to date with its definition. It takes no lock if there is nothing to do.
-CREATE FUNCTION cleave.capture_table(group_id int, rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.capture_table(group_id int, rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     prior  jsonb := (SELECT c.layout FROM cleave.captured c WHERE c.relation = rel);
     latest jsonb := cleave.layout(rel, prior);
+    for_relay text[] := '{confined,shielded,constrained}'; -- and not for the triggers
     armed  boolean := (
         SELECT count(*) = 3 FROM pg_trigger
         WHERE tgrelid = rel AND (tgname, tgenabled) IN
@@ -215,44 +233,55 @@ BEGIN
         RAISE feature_not_supported USING
             MESSAGE = format('trigger %I on %s fires in the replica role, so it would fire again for each row copied', eager, rel::regclass),
             HINT = 'Use plain ENABLE TRIGGER until the move is finished.';
+    ELSIF (SELECT relpersistence FROM pg_class WHERE oid = rel) = 'u' THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('table %s is unlogged, so a crash would empty one of its two copies unseen', rel::regclass),
+            HINT = 'Make it logged first.';
     ELSIF armed AND latest = prior THEN
         RETURN;
     END IF;
-    PERFORM set_config('cleave.changing_capture', md5(cleave.broadcast_proof(true)), true);
-    IF NOT armed OR latest - 'constrained' IS DISTINCT FROM prior - 'constrained' THEN
+    PERFORM cleave.hush_capture(true);
+    IF NOT armed OR latest - for_relay IS DISTINCT FROM prior - for_relay THEN
         PERFORM cleave.create_capture(group_id, rel, latest);
+    END IF;
+    IF prior IS NULL THEN
+        UPDATE cleave.last_captured SET at = now();
+    ELSIF latest->'confined' <> prior->'confined' THEN
+        PERFORM cleave.await_unconfined(rel);
     END IF;
     INSERT INTO cleave.captured VALUES (rel, group_id, nextval('cleave.stamps'), latest)
     ON CONFLICT (relation) DO UPDATE SET version = excluded.version, layout = excluded.layout;
     IF cleave.outbox_format(latest) IS DISTINCT FROM cleave.outbox_format(prior) OR cleave.filled_locally(rel, prior) THEN
         PERFORM cleave.note_reload(rel);
     END IF;
-    PERFORM set_config('cleave.changing_capture', '', true);
+    PERFORM cleave.hush_capture(false);
 END $$;
 
 -- Has the follower read a table again, after a change to its rows that fired no trigger. A follower's own changes
 -- mirror its owner's, and need no way back. An owner's are writes, which a flip must wait for.
-CREATE FUNCTION cleave.note_reload(rel oid) RETURNS void LANGUAGE sql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.note_reload(rel oid) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     SELECT cleave.enter(c.group_id), cleave.note_change(c.group_id, rel, '{NULL}') FROM cleave.captured c
     WHERE c.relation = rel AND NOT EXISTS (SELECT FROM cleave.authority a WHERE a.group_id = c.group_id AND a.state = 'follower')
 $$;
 
-CREATE FUNCTION cleave.release_table(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog SET client_min_messages = warning AS $$
+CREATE FUNCTION cleave.release_table(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 BEGIN
-    PERFORM set_config('cleave.changing_capture', md5(cleave.broadcast_proof(true)), true);
+    PERFORM cleave.hush_capture(true);
     DELETE FROM cleave.captured WHERE relation = rel;
     IF EXISTS (SELECT FROM pg_class WHERE oid = rel) THEN
         EXECUTE format('DROP TRIGGER IF EXISTS cleave_capture_truncate ON %s', rel::regclass);
     END IF;
     EXECUTE format('DROP FUNCTION IF EXISTS cleave.capture_%s CASCADE', rel);
     PERFORM cleave.forget_load(rel);
-    PERFORM set_config('cleave.changing_capture', '', true);
+    PERFORM cleave.hush_capture(false);
 END $$;
 
--- The tables that should be captured. Unlike pg_partition_tree, this takes no locks.
+-- The tables that should be captured. A detached partition stays among them. Unlike pg_partition_tree, this takes no locks.
 CREATE VIEW cleave.to_capture AS
 WITH RECURSIVE tree (group_id, relation) AS (
     SELECT group_id, unnest(roots) FROM cleave.captures
+    UNION SELECT group_id, relation FROM cleave.captured
+    UNION SELECT group_id, relation FROM cleave.members JOIN cleave.captures USING (group_id)
     UNION
     SELECT t.group_id, i.inhrelid FROM tree t JOIN pg_inherits i ON i.inhparent = t.relation
 )
@@ -265,8 +294,16 @@ BEGIN
         IF pg_event_trigger_table_rewrite_reason() & 6 <> 0 THEN -- a volatile default or a column's new type
             PERFORM cleave.note_reload(pg_event_trigger_table_rewrite_oid());
         END IF;
+    ELSIF TG_EVENT = 'ddl_command_start' THEN
+        IF current_query() ~* 'concurrently' THEN
+            PERFORM cleave.await_unconfined(0);
+        END IF;
     ELSIF TG_TAG <> 'REINDEX' AND current_setting('cleave.changing_capture', true) IS DISTINCT FROM md5(cleave.broadcast_proof(true))
         AND (SELECT bool_and(schema_name IN ('pg_temp', 'cleave')) FROM pg_event_trigger_ddl_commands()) IS NOT TRUE THEN
+        IF current_setting('transaction_isolation') <> 'read committed'
+            AND NOT (SELECT cleave.is_latest('cleave.last_captured', ctid) FROM cleave.last_captured) THEN
+            RAISE serialization_failure USING MESSAGE = 'a table has begun to move since this transaction took its snapshot';
+        END IF;
         PERFORM cleave.release_table(relation) FROM cleave.captured WHERE relation NOT IN (SELECT relation FROM cleave.to_capture);
         PERFORM cleave.capture_table(t.group_id, t.relation) FROM cleave.to_capture t
         WHERE EXISTS (SELECT FROM cleave.streams s WHERE s.group_id = t.group_id) OR t.relation IN (SELECT relation FROM cleave.captured);
@@ -274,7 +311,7 @@ BEGIN
 END $$;
 
 -- Keeps a mover that wakes late from setting up a move that has ended, or from stripping the next one.
-CREATE FUNCTION cleave.require_paired(group_id int, paired boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.require_paired(group_id int, paired boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF EXISTS (SELECT FROM cleave.authority a WHERE a.group_id = $1 AND a.peer <> '') <> paired THEN
         RAISE object_not_in_prerequisite_state USING
@@ -283,7 +320,7 @@ BEGIN
 END $$;
 
 -- Creates a group's outbox. The tables then get their triggers one at a time, each under its own short lock.
-CREATE FUNCTION cleave.begin_capture(group_id int, roots regclass[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.begin_capture(group_id int, roots regclass[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     outbox text := format('cleave.outbox_%s', group_id);
     slot   int;
@@ -305,13 +342,15 @@ BEGIN
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cleave_capture') THEN
         CREATE EVENT TRIGGER cleave_capture ON ddl_command_end EXECUTE FUNCTION cleave.follow_ddl();
         CREATE EVENT TRIGGER cleave_capture_rewrite ON table_rewrite EXECUTE FUNCTION cleave.follow_ddl();
+        CREATE EVENT TRIGGER cleave_capture_index ON ddl_command_start WHEN TAG IN ('CREATE INDEX') EXECUTE FUNCTION cleave.follow_ddl();
+        ALTER EVENT TRIGGER cleave_capture_index ENABLE ALWAYS;
         ALTER EVENT TRIGGER cleave_capture ENABLE ALWAYS;
         ALTER EVENT TRIGGER cleave_capture_rewrite ENABLE ALWAYS;
     END IF;
 END $$;
 
 -- Drops a group's outbox, once every table has been released.
-CREATE FUNCTION cleave.end_capture(group_id int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog SET client_min_messages = warning AS $$
+CREATE FUNCTION cleave.end_capture(group_id int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 DECLARE
     outbox text := format('cleave.outbox_%s', group_id);
 BEGIN
@@ -321,7 +360,7 @@ BEGIN
     IF NOT FOUND THEN
         RETURN;
     ELSIF NOT EXISTS (SELECT FROM cleave.captures) THEN
-        DROP EVENT TRIGGER cleave_capture, cleave_capture_rewrite;
+        DROP EVENT TRIGGER cleave_capture, cleave_capture_rewrite, cleave_capture_index;
     END IF;
     EXECUTE format('DROP VIEW %1$s; DROP SEQUENCE %1$s_slot; DROP TABLE %2$s', outbox,
         (SELECT string_agg(format('%s_%s', outbox, s), ', ') FROM cleave.outbox_slots() s));
@@ -333,7 +372,7 @@ RETURN format('(xid >= %L OR xid = ANY (%L))', pg_snapshot_xmax(s), ARRAY(SELECT
 
 -- Truncates the slots that the follower has applied, and moves the writers on to an empty one. It waits for nobody.
 CREATE FUNCTION cleave.trim_outbox(group_id int, applied pg_snapshot, rotate_at bigint) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog SET enable_seqscan = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
 DECLARE
     outbox  text := format('cleave.outbox_%s_', group_id);
     current int := pg_sequence_last_value(outbox || 'slot');

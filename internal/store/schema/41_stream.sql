@@ -49,11 +49,11 @@ CREATE FUNCTION cleave.act_as_relay() RETURNS void LANGUAGE sql AS $$
         UNION ALL VALUES
             ('cleave.relay', 'on'), ('session_replication_role', 'replica'), ('lock_timeout', '0'), ('row_security', 'off'),
             ('array_nulls', 'on'), ('xmloption', 'content'), ('standard_conforming_strings', 'on'), ('client_encoding', 'UTF8'),
-            ('default_transaction_read_only', 'off'), ('work_mem', '64MB'), ('maintenance_work_mem', '256MB')) s
+            ('default_transaction_read_only', 'off'), ('random_page_cost', '1'), ('work_mem', '64MB'), ('maintenance_work_mem', '256MB')) s
 $$;
 
 -- Returns the store's epoch, which stays until the transaction ends.
-CREATE FUNCTION cleave.require_follower(group_id int) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.require_follower(group_id int) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     epoch bigint;
 BEGIN
@@ -66,7 +66,7 @@ END $$;
 
 -- Starts a new term. A mover that has had one, and so knows an epoch, may only succeed itself.
 CREATE FUNCTION cleave.claim_stream(group_id int, source text, mover text, known_epoch bigint) RETURNS cleave.streams
-LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     present bigint := cleave.require_follower(group_id);
     stream  cleave.streams;
@@ -105,13 +105,19 @@ END $$;
 
 -- Locks a table, and checks that it is as the mover knows it. The mover holds a lock in the other store meanwhile, and
 -- so may DDL, in the opposite order. Neither store could see that deadlock, so the mover always gives way.
-CREATE FUNCTION cleave.open_table(rel oid, version bigint, mode text) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+CREATE FUNCTION cleave.open_table(rel oid, version bigint, mode text, confined boolean) RETURNS void
+LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+DECLARE
+    safe boolean;
 BEGIN
-    EXECUTE format('LOCK ONLY %s IN %s MODE', rel::regclass, mode);
+    IF pg_relation_filenode(rel) IS NOT NULL THEN -- else it has been dropped
+        EXECUTE format('LOCK ONLY %s IN %s MODE', rel::regclass, mode);
+    END IF;
+    safe := confined OR mode NOT IN ('ACCESS SHARE', 'ROW EXCLUSIVE') OR cleave.enter_unconfined(rel, mode = 'ROW EXCLUSIVE');
     -- A table that was truncated or rewritten after the snapshot would look empty.
     PERFORM FROM cleave.captured c JOIN pg_class r ON r.oid = c.relation
-    WHERE c.relation = rel AND c.version = $2 AND r.relfilenode = pg_relation_filenode(rel);
-    IF NOT FOUND THEN
+    WHERE c.relation = rel AND c.version = $2 AND r.relfilenode = pg_relation_filenode(rel) AND cleave.is_latest('cleave.captured', c.ctid);
+    IF NOT (FOUND AND safe) THEN
         RAISE SQLSTATE 'CL013' USING MESSAGE = format('table %s has changed', rel::regclass);
     END IF;
 END $$;
@@ -122,7 +128,7 @@ BEGIN
     IF pg_relation_size(rel) = 0 THEN
         RETURN;
     ELSIF EXISTS (SELECT FROM pg_constraint WHERE confrelid = rel AND conrelid <> rel) THEN
-        EXECUTE format('DELETE FROM ONLY %s', rel::regclass);
+        PERFORM cleave.as_owner(rel, true, 'DELETE FROM pg_temp.cleave_table');
     ELSE
         EXECUTE format('TRUNCATE ONLY %s', rel::regclass);
     END IF;
@@ -141,7 +147,7 @@ $$;
 
 -- A check that is NOT VALID can have older rows that fail it, and those must arrive too. A transaction lifts the checks
 -- of such a table for itself alone, and applies them again before it commits.
-CREATE FUNCTION cleave.apply_checks(rel oid, apply boolean) RETURNS void LANGUAGE sql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.apply_checks(rel oid, apply boolean) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     UPDATE pg_class SET relchecks = (SELECT count(*) FROM pg_constraint WHERE conrelid = rel AND contype = 'c' AND apply)
     WHERE oid = rel AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = rel AND contype = 'c' AND NOT convalidated)
 $$;
@@ -175,7 +181,7 @@ BEGIN
 END $$;
 
 -- Deletes a copy that follows no longer: in one TRUNCATE, unless a table outside it references one inside.
-CREATE FUNCTION cleave.empty_copy(group_id int, roots regclass[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.empty_copy(group_id int, roots regclass[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.require_follower(group_id);
     IF EXISTS (SELECT FROM cleave.streams s WHERE s.group_id = $1) THEN
@@ -193,7 +199,7 @@ END $$;
 CREATE FUNCTION cleave.yield_to_ddl(backend int) RETURNS boolean LANGUAGE sql AS $$
     SELECT CASE WHEN EXISTS (
         SELECT FROM pg_catalog.pg_stat_activity
-        WHERE CASE WHEN wait_event = 'relation' AND backend_type = 'client backend' AND application_name NOT LIKE 'cleave stream %'
+        WHERE CASE WHEN wait_event IN ('relation', 'advisory') AND backend_type = 'client backend' AND application_name NOT LIKE 'cleave stream %'
             THEN backend = ANY (pg_catalog.pg_blocking_pids(pid)) END)
     THEN pg_catalog.pg_cancel_backend(backend) ELSE false END
 $$;
@@ -207,8 +213,10 @@ BEGIN
         SELECT k.* FROM cleave.captured k JOIN cleave.loads USING (relation)
         WHERE k.layout->'key' <> 'null' AND (relation = ANY (tables::oid[]) OR pg_partition_root(relation) = ANY (tables))
     LOOP
-        EXECUTE format('DELETE FROM ONLY %s t WHERE EXISTS (SELECT FROM cleave.parked p WHERE p.relation = %s AND p.key = %s)',
-            c.relation::regclass, c.relation, cleave.outbox_key(c.layout, 't'));
+        PERFORM cleave.open_stage();
+        INSERT INTO pg_temp.cleave_stage SELECT key FROM cleave.parked WHERE relation = c.relation;
+        PERFORM cleave.as_owner(c.relation, true, format('WITH stale AS (DELETE FROM pg_temp.cleave_stage RETURNING key)
+            DELETE FROM pg_temp.cleave_table t WHERE EXISTS (SELECT FROM stale WHERE stale.key = %s)', cleave.outbox_key(c.layout, 't')));
     END LOOP;
 END $$;
 

@@ -1,0 +1,120 @@
+-- Runs the application's code with no more than its table's owner's rights.
+--
+-- The mover is a superuser, and a table can bring code with it: in checks, indexes, generated columns, statistics,
+-- partition keys, domains and casts. Even a SELECT runs some of it, when the planner folds constants. SET ROLE is no
+-- protection, since that code can undo it. So such a table is confined: rows reach and leave it through a temporary
+-- table, and each statement on it runs inside an ANALYZE of another temporary table, the cell, which its owner owns.
+-- There PostgreSQL switches to the owner, forbids what would outlast the statement, and restores the settings.
+
+-- Says whether the table may run anything but immutable functions that are built in or written in C.
+CREATE FUNCTION cleave.runs_code(rel oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    trees text := concat(
+        (SELECT string_agg(conbin, ' ') FROM pg_constraint WHERE conrelid = rel),
+        (SELECT string_agg(concat(indexprs, indpred), ' ') FROM pg_index WHERE indrelid = rel),
+        (SELECT string_agg(stxexprs, ' ') FROM pg_statistic_ext WHERE stxrelid = rel AND stxnamespace <> 'cleave'::regnamespace),
+        (SELECT string_agg(partexprs, ' ') FROM pg_partitioned_table WHERE partrelid IN (SELECT relid FROM pg_partition_ancestors(rel))),
+        (SELECT string_agg(adbin, ' ') FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+            WHERE adrelid = rel AND attgenerated <> ''));
+BEGIN
+    RETURN trees ~ ('\{(?!(VAR|CONST|FUNCEXPR|OPEXPR|SCALARARRAYOPEXPR|DISTINCTEXPR|NULLIFEXPR|BOOLEXPR|NULLTEST|BOOLEANTEST|RELABELTYPE'
+            '|COLLATE(EXPR)?|ARRAY(EXPR)?|ARRAYCOERCEEXPR|CASE(EXPR|WHEN|TESTEXPR)?|WHEN|COALESCE(EXPR)?|MINMAX(EXPR)?) )')
+        OR EXISTS (
+            SELECT FROM regexp_matches(trees, ':(?:op)?funcid (\d+)', 'g') call LEFT JOIN pg_proc p ON p.oid = call[1]::oid
+            WHERE (p.provolatile = 'i' AND (p.oid < 16384 OR p.prolang = (SELECT oid FROM pg_language WHERE lanname = 'c'))) IS NOT TRUE)
+        OR EXISTS (SELECT FROM regexp_matches(trees, ':opno (\d+)', 'g') op WHERE op[1]::oid >= 16384) -- it may name a negator
+        OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = rel AND ev_enabled IN ('A', 'R'))
+        OR EXISTS (
+            SELECT FROM pg_attribute a
+            JOIN pg_type t ON t.oid = a.atttypid
+            JOIN pg_type e ON e.oid = CASE WHEN t.typtype = 'b' AND t.typelem <> 0 THEN t.typelem ELSE t.oid END
+            WHERE a.attrelid = rel AND e.oid >= 16384 AND e.typtype NOT IN ('b', 'e'));
+END $$;
+
+-- Says whether the table's owner is kept from some of its rows, by a policy or by a privilege that it gave up.
+CREATE FUNCTION cleave.shielded(rel oid) RETURNS boolean LANGUAGE sql STABLE
+RETURN (
+    SELECT relrowsecurity AND relforcerowsecurity OR NOT has_schema_privilege(relowner, relnamespace, 'USAGE')
+        OR NOT (SELECT bool_and(has_table_privilege(relowner, rel, p)) FROM unnest('{SELECT,INSERT,DELETE}'::text[]) p)
+    FROM pg_class WHERE oid = rel);
+
+-- A statement on a table that is not confined holds (1668050483, table) shared, and a write holds (1668050483, 0) too.
+-- DDL that gives the table code takes the first. CREATE INDEX CONCURRENTLY commits its index before any trigger can see
+-- which table that is for, so it takes the second.
+CREATE FUNCTION cleave.await_unconfined(rel oid) RETURNS void LANGUAGE sql
+RETURN pg_advisory_xact_lock(1668050483, rel::int);
+
+CREATE FUNCTION cleave.enter_unconfined(rel oid, writing boolean) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock_shared(1668050483, rel::int), CASE WHEN writing THEN pg_advisory_xact_lock_shared(1668050483, 0) END;
+    IF writing AND EXISTS (SELECT FROM pg_index WHERE indrelid = rel AND NOT indisvalid AND num_nonnulls(indexprs, indpred) > 0) THEN
+        RETURN NOT cleave.runs_code(rel);
+    END IF;
+    RETURN true;
+END $$;
+
+-- The cell's index calls this, once for the cell's one row.
+CREATE FUNCTION cleave.enter_cell(ignored int) RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$
+BEGIN
+    RETURN cleave.run_statement();
+END $$;
+
+CREATE FUNCTION cleave.run_statement() RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE coalesce(pg_catalog.current_setting('cleave.statement', true), '');
+    PERFORM pg_catalog.nextval('pg_temp.cleave_runs');
+    RETURN false;
+END $$;
+
+-- Runs DDL on the session's temporary objects, which is of no concern to capture.
+CREATE FUNCTION cleave.temporary_ddl(ddl text) RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    PERFORM cleave.hush_capture(true);
+    EXECUTE ddl;
+    PERFORM cleave.hush_capture(false);
+END $$;
+
+-- Gives the session its table for rows in transit, unless it has it.
+CREATE FUNCTION cleave.open_stage() RETURNS void LANGUAGE sql AS $$
+    SELECT cleave.temporary_ddl('
+        CREATE TEMP TABLE cleave_stage (key text COLLATE "C", n bigint) ON COMMIT DELETE ROWS;
+        ALTER TABLE pg_temp.cleave_stage ALTER key SET STORAGE EXTERNAL;
+        CREATE TEMP SEQUENCE cleave_runs;
+        GRANT SELECT, INSERT, DELETE ON pg_temp.cleave_stage TO PUBLIC;
+        GRANT USAGE ON pg_temp.cleave_runs TO PUBLIC')
+    WHERE to_regclass('pg_temp.cleave_stage') IS NULL
+$$;
+
+-- Runs statements as a table's owner. With a view, they find every row of it in pg_temp.cleave_table.
+CREATE FUNCTION cleave.as_owner(rel oid, with_view boolean, statements text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    owner regrole := (SELECT relowner FROM pg_class WHERE oid = rel);
+    cell  text := 'pg_temp.cleave_cell_' || owner::oid;
+    runs  bigint;
+    was   regclass;
+BEGIN
+    PERFORM cleave.open_stage();
+    IF to_regclass(cell) IS NULL THEN
+        PERFORM cleave.temporary_ddl(format('
+            CREATE TABLE %1$s (n int); CREATE INDEX ON %1$s (n) WHERE cleave.enter_cell(n); INSERT INTO %1$s VALUES (0);
+            ALTER TABLE %1$s ALTER n SET STATISTICS 0, OWNER TO %2$s', cell, owner));
+    END IF;
+    IF with_view THEN
+        PERFORM cleave.temporary_ddl(format('CREATE TEMP VIEW cleave_table AS SELECT ctid, * FROM ONLY %s;
+            GRANT SELECT, INSERT, DELETE ON pg_temp.cleave_table TO %s', rel::regclass, owner));
+    END IF;
+    was := cell;
+    runs := nextval('pg_temp.cleave_runs');
+    PERFORM set_config('cleave.statement', statements, true);
+    EXECUTE 'ANALYZE ' || cell;
+    PERFORM set_config('cleave.statement', '', true);
+    IF currval('pg_temp.cleave_runs') <> runs + 1 OR to_regclass(cell) IS DISTINCT FROM was THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = format('the code of table %s has tampered with the mover''s session', rel::regclass);
+    END IF;
+    IF with_view THEN
+        PERFORM cleave.temporary_ddl('DROP VIEW pg_temp.cleave_table');
+    END IF;
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.await_unconfined, cleave.enter_unconfined, cleave.temporary_ddl, cleave.open_stage, cleave.as_owner FROM PUBLIC;

@@ -1,0 +1,48 @@
+# Running a table's code as its owner
+
+## The problem
+
+The mover is a superuser, and a team that owns a table can put any function in its checks, indexes, generated columns and
+domains. The first version ran those as the mover, and the manual said to move only tables whose owners you trust. That made
+every team an administrator.
+
+It was thought to concern only inserts in the follower. It also concerns a plain `SELECT` in the owner: the planner folds
+constants in index predicates and statistics, which is how cleave's own seals work. A cast from text to an enum runs on each key.
+
+## Options
+
+Only the last was built.
+
+| Design | Why not |
+| --- | --- |
+| `SET ROLE` or `SET SESSION AUTHORIZATION` | The code can reset either. The test's spy does. |
+| A `SECURITY DEFINER` wrapper | The code can leave a setting, a temporary table, a held cursor or a deferred trigger for the superuser to run. |
+| A login role for each owner | It keeps `COPY`. But an external store's `pg_hba.conf` need not admit it, a forced policy needs `BYPASSRLS`, which is more than the owner has, and a keyless table must commit with the position, in a transaction that all owners share. |
+| Refuse such tables | A domain is enough to be refused. |
+| **A security-restricted operation** | `COPY` cannot run inside one, so rows go through a temporary table as text. |
+
+PostgreSQL's own logical replication uses a restricted operation from version 16 on, but SQL cannot ask for one. `ANALYZE`
+enters one, as the table's owner, to evaluate an index's predicate. So the mover keeps a temporary table of one row for each
+owner, with a predicate that runs the pending statement. It writes no statistics and no log. A sequence proves that the
+statement ran exactly once, since a skipped one would lose rows in silence.
+
+## Which tables
+
+Only those that may run code, so that the rest keep `COPY`. The test is a list of what is allowed: a few kinds of
+expression, and immutable functions that are built in or written in C. "Built in" alone is not enough, because a check may call
+`query_to_xml`.
+
+A table can gain code between the mover's look and its statement. `CREATE STATISTICS` and `CREATE INDEX CONCURRENTLY` take no
+lock that conflicts with the mover's, and the mover's snapshot in the owner is older than its statement. So the mover holds an
+advisory lock that such DDL waits for, and checks that the layout it sees is still the latest version of that row.
+
+## What else it found
+
+- A restricted operation may create temporary *types*, and those come first in a path that does not name `pg_temp`. The
+  mover's paths now name it last.
+- DDL in a `REPEATABLE READ` transaction whose snapshot was older than the move saw no captured table, and left the layout
+  stale. It now fails with `40001`.
+- The check that an attached table is empty was a query, run as a superuser on that transaction's snapshot. It now looks at the
+  file's size.
+
+The code still runs in the replica role, with the mover as `session_user`, as it would under native replication.
