@@ -28,7 +28,8 @@ func ChecksRows(statement *pg_query.Node) bool {
 			switch cmd := n.GetAlterTableCmd(); cmd.GetSubtype() {
 			case pg_query.AlterTableType_AT_AddConstraint:
 				return !cmd.GetDef().GetConstraint().GetSkipValidation()
-			case pg_query.AlterTableType_AT_ValidateConstraint, pg_query.AlterTableType_AT_SetNotNull, pg_query.AlterTableType_AT_AlterColumnType:
+			case pg_query.AlterTableType_AT_ValidateConstraint, pg_query.AlterTableType_AT_SetNotNull, pg_query.AlterTableType_AT_AlterColumnType,
+				pg_query.AlterTableType_AT_AttachPartition, pg_query.AlterTableType_AT_DetachPartition:
 				return true
 			}
 			return false
@@ -78,9 +79,9 @@ func unsafeAlteration(cmd *pg_query.AlterTableCmd) (what, instead string) {
 	case pg_query.AlterTableType_AT_AddInherit, pg_query.AlterTableType_AT_DropInherit:
 		return "change a table's inheritance", moveRows
 	case pg_query.AlterTableType_AT_DetachPartition, pg_query.AlterTableType_AT_DetachPartitionFinalize:
-		return "detach a partition", "Drop the partition, after copying out any rows that you need."
-	case pg_query.AlterTableType_AT_AttachPartition:
-		return "attach a partition", "Use CREATE TABLE ... PARTITION OF, and insert the rows."
+		if cmd.GetSubtype() != pg_query.AlterTableType_AT_DetachPartition || cmd.GetDef().GetPartitionCmd().GetConcurrent() {
+			return "detach a partition concurrently", "Leave out CONCURRENTLY."
+		}
 	}
 	return "", ""
 }

@@ -47,6 +47,10 @@ var expandAndContract = [][2]string{
 	{`ALTER TABLE stock RENAME note TO remark`, `UPDATE stock SET remark = NULL WHERE id < 50`},
 	{`ALTER TABLE days RENAME id TO code`, `UPDATE days SET code = code + 1000`},
 	{`CREATE TABLE day2 PARTITION OF days FOR VALUES IN (2)`, `UPDATE days SET day = 2 WHERE code % 2 = 0`},
+	{`CREATE TABLE day3 (LIKE days); ALTER TABLE days ATTACH PARTITION day3 FOR VALUES IN (3)`, `UPDATE days SET day = 3 WHERE code % 5 = 0`},
+	{`ALTER TABLE days DETACH PARTITION day3`, `UPDATE day3 SET code = code + 1000 WHERE code % 2 = 0`},
+	{`ALTER TABLE days ATTACH PARTITION day3 FOR VALUES IN (3)`, `DELETE FROM days WHERE code % 25 = 0`},
+	{`ALTER TABLE days DETACH PARTITION day3`, `UPDATE day3 SET day = 4`},
 	{`ALTER TABLE day1 RENAME TO "Day 1"`, `DELETE FROM days WHERE code % 7 = 0`},
 	{`ALTER TABLE days DROP CONSTRAINT days_pkey`, `INSERT INTO days TABLE days`},
 	{`DROP TABLE "Day 1"`, `DELETE FROM days a USING days b WHERE a.code = b.code AND a.ctid > b.ctid`},
@@ -195,8 +199,8 @@ func TestAllowsDDL(t *testing.T) {
 		`ALTER TABLE t ADD a int, ADD b uuid DEFAULT gen_random_uuid()`, `ALTER TABLE t ADD a timestamptz DEFAULT now()`,
 		`ALTER TABLE t ADD a date DEFAULT CURRENT_DATE`, `ALTER TABLE t ADD a timestamp DEFAULT 'now'`, `ALTER TABLE t ADD a bigserial`,
 		`ALTER TABLE t ADD a int GENERATED ALWAYS AS IDENTITY`, `ALTER TABLE t ALTER a TYPE int USING random()`,
-		`ALTER TABLE t ENABLE ALWAYS TRIGGER x`, `ALTER TABLE t SET UNLOGGED`, `ALTER TABLE t DETACH PARTITION p`,
-		`ALTER TABLE t ATTACH PARTITION p DEFAULT`, `CREATE TABLE u () INHERITS (t)`, `ALTER TYPE e RENAME VALUE 'a' TO 'b'`,
+		`ALTER TABLE t ENABLE ALWAYS TRIGGER x`, `ALTER TABLE t SET UNLOGGED`, `ALTER TABLE t DETACH PARTITION p CONCURRENTLY`,
+		`CREATE TABLE u () INHERITS (t)`, `ALTER TYPE e RENAME VALUE 'a' TO 'b'`,
 		`ALTER TYPE c ADD ATTRIBUTE a int`,
 	} {
 		require.Equal(t, sqlstate.Unsupported, sqlstate.Of(check(ddl)), ddl)

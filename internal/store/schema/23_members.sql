@@ -20,21 +20,18 @@ CREATE FUNCTION cleave.owns(grp int) RETURNS boolean LANGUAGE sql
 RETURN coalesce(cleave.epoch(grp) <> 0, cleave.is_ungrouped_here(grp));
 
 CREATE FUNCTION cleave.regroup_table(tbl regclass, was int, now int) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog AS $$
-DECLARE
-    relay    text := current_setting('cleave.relay', true); -- only a superuser could name it in a SET clause
-    has_rows boolean;
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF cleave.owns(was) AND cleave.owns(now) AND NOT EXISTS (SELECT FROM cleave.authority WHERE group_id IN (was, now) AND peer <> '') THEN
-        RETURN;
-    END IF;
-    PERFORM set_config('cleave.relay', 'on', true);
-    EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %s)', tbl) INTO has_rows;
-    PERFORM set_config('cleave.relay', coalesce(relay, ''), true);
-    IF has_rows THEN
+    IF EXISTS (SELECT FROM cleave.authority WHERE group_id = was AND peer <> '') THEN
         RAISE feature_not_supported USING
-            MESSAGE = format('table %s has rows, and its new parent is moving or lives in another store', tbl),
-            HINT = 'Attach an empty table, and then insert the rows.';
+            MESSAGE = format('table %s is moving, so it cannot be given a parent in another group', tbl),
+            HINT = 'Wait until the move is finished.';
+    ELSIF cleave.owns(was) AND cleave.owns(now) AND NOT EXISTS (SELECT FROM cleave.authority WHERE group_id = now AND peer <> '') THEN
+        RETURN;
+    ELSIF pg_relation_size(tbl) > 0 THEN -- a query would miss the rows that are newer than the snapshot
+        RAISE feature_not_supported USING
+            MESSAGE = format('table %s has or had rows, and its new parent is moving or lives in another store', tbl),
+            HINT = 'Attach a new or truncated table, and then insert the rows.';
     END IF;
 END $$;
 

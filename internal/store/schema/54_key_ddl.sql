@@ -27,6 +27,7 @@ DECLARE
     known int[];
 BEGIN
     PERFORM cleave.require_token(token);
+    PERFORM cleave.refresh_members(); -- a detached partition must be in its group by now
     UPDATE cleave.stand_ins s SET name = k.conname FROM pg_constraint k
     WHERE k.oid = s.key AND k.conrelid = s.child AND k.conname <> s.name AND cleave.is_recent(k.xmin);
     PERFORM cleave.remove_stand_in(s) FROM cleave.stand_ins s WHERE NOT EXISTS (
