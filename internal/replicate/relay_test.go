@@ -258,9 +258,10 @@ func TestAnApplicationCannotEscapeOrForgeCapture(t *testing.T) {
 	m.write(
 		`SET LOCAL ROLE app; CREATE FUNCTION public.concat(int) RETURNS text RETURN '0'; SET LOCAL search_path = public, pg_catalog;
 			UPDATE stock SET qty = 1 WHERE id = 1`,
-		`SET LOCAL ROLE app; ALTER TABLE stock DISABLE TRIGGER USER; UPDATE stock SET qty = 2 WHERE id = 2; ALTER TABLE stock ENABLE TRIGGER USER`,
-		`SET LOCAL ROLE app; DROP TRIGGER cleave_capture ON stock; UPDATE stock SET qty = 3 WHERE id = 3`)
+		`SET LOCAL ROLE app; ALTER TABLE stock DISABLE TRIGGER USER; UPDATE stock SET qty = 2 WHERE id = 2; ALTER TABLE stock ENABLE TRIGGER USER`)
+	_, err := m.owner.app.Exec(t.Context(), `SET LOCAL ROLE app; DROP TRIGGER cleave_capture ON stock`)
+	require.ErrorContains(t, err, "only cleave may drop")
 	m.requireSame()
-	_, err := m.owner.app.Exec(t.Context(), `SET LOCAL ROLE app; SELECT cleave.note_change(1, 'stock'::regclass, '{x}')`)
+	_, err = m.owner.app.Exec(t.Context(), `SET LOCAL ROLE app; SELECT cleave.note_change(1, 'stock'::regclass, '{x}')`)
 	require.ErrorContains(t, err, "permission denied")
 }
