@@ -17,6 +17,7 @@ trigger_cost() {
     local cpu="SELECT split_part(pg_read_file('/proc/self/schedstat'), ' ', 1) AS"
     psql "$store_b" -qAt 2>/dev/null <<SQL
 SET cleave.catalog = 1000000;
+SELECT FROM cleave.meta, set_config('cleave.router', encode(sha256((cleave.connection_name() || ' ' || token)::bytea), 'hex'), false) \gset
 $cpu before \gset
 DO \$\$ BEGIN FOR i IN 1..50000 LOOP INSERT INTO $1 VALUES (i); ROLLBACK; END LOOP; END \$\$;
 $cpu after \gset

@@ -58,8 +58,9 @@ type Challenge struct {
 var verifierFormat = regexp.MustCompile(`^SCRAM-SHA-256\$(\d+):([^$]+)\$([^:]+):(.+)$`)
 
 // NewChallenge checks a login against a verifier from pg_authid. Given anything else it goes through the same motions
-// and fails, so that a client cannot tell which users exist. The pepper keeps such a user's salt stable.
-func NewChallenge(user, verifier, pepper string) *Challenge {
+// and fails, so that a client cannot tell which users exist. The pepper keeps such a user's salt stable. Binding is
+// that of the server's certificate, or empty.
+func NewChallenge(user, verifier, pepper string, binding scram.ChannelBinding) *Challenge {
 	c := &Challenge{user: user}
 	c.stored.Salt, c.stored.Iters = string(sign([]byte(pepper), user)[:16]), 4096
 	c.stored.StoredKey, c.stored.ServerKey = sign(nil, rand.Text()), sign(nil, rand.Text())
@@ -71,7 +72,7 @@ func NewChallenge(user, verifier, pepper string) *Challenge {
 		c.stored.ServerKey, _ = encoding.DecodeString(m[4])
 	}
 	server, _ := scram.SHA256.NewServer(func(string) (scram.StoredCredentials, error) { return c.stored, nil })
-	c.conversation = server.NewConversation()
+	c.conversation = server.NewConversationWithChannelBinding(binding)
 	return c
 }
 

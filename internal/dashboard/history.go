@@ -40,7 +40,7 @@ func (h *history) record(ctx context.Context, c *config.Cluster) {
 	defer ticker.Stop()
 	for {
 		var total change
-		for i, now := range scrape(ctx, members) {
+		for i, now := range scrape(ctx, c, members) {
 			if now.values != nil {
 				total.add(last[i], now)
 				last[i] = now
@@ -58,14 +58,14 @@ func (h *history) record(ctx context.Context, c *config.Cluster) {
 }
 
 // scrape leaves the reading of a member that does not answer empty.
-func scrape(ctx context.Context, members []config.Member) []reading {
+func scrape(ctx context.Context, c *config.Cluster, members []config.Member) []reading {
 	ctx, cancel := context.WithTimeout(ctx, sampleEvery/2)
 	defer cancel()
 	readings := make([]reading, len(members))
 	var asking sync.WaitGroup
 	for i, m := range members {
 		asking.Go(func() {
-			if page, err := serve.Get(ctx, m, metricsPage); err == nil {
+			if page, err := serve.Get(ctx, c, m, metricsPage); err == nil {
 				readings[i] = parseReading(page, time.Now())
 			}
 		})

@@ -26,7 +26,7 @@ func hottestKeys(ctx context.Context, c *config.Cluster) map[string]int {
 	var asking sync.WaitGroup
 	for i, m := range routers {
 		asking.Go(func() {
-			if page, err := serve.GetPrivate(ctx, m, hot.RowsPage, c.Secret.HTTPPassword()); err == nil {
+			if page, err := serve.Get(ctx, c, m, hot.RowsPage); err == nil {
 				_ = json.Unmarshal(page, &counts[i])
 			}
 		})

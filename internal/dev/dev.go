@@ -13,8 +13,11 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
+	"strings"
 
 	"cleave/internal/config"
+	"cleave/internal/store"
 )
 
 // The superuser that applications log in as, and their database.
@@ -120,6 +123,10 @@ func (c *Cluster) DataDir(name string) string { return filepath.Join(c.state.Dat
 // DSN is the application user's connection URL for a router's or a node's address.
 func (c *Cluster) DSN(addr string) string {
 	u := url.URL{Scheme: "postgres", User: url.UserPassword(c.user, c.state.Password), Host: addr, Path: c.Config.Database, RawQuery: "sslmode=disable"}
+	isRouter := slices.ContainsFunc(c.Config.Routers, func(r config.Router) bool { return r.Addr == addr })
+	if first, _, _ := strings.Cut(addr, ","); !isRouter && !store.IsLoopback(first) {
+		u.RawQuery = "sslmode=prefer" // a node demands TLS
+	}
 	return u.String()
 }
 
@@ -137,7 +144,7 @@ func (c *Cluster) Env() []string {
 	env := []string{"CLEAVE_CONFIG=" + c.ConfigPath()}
 	if len(c.Config.Routers) > 0 {
 		host, port, _ := net.SplitHostPort(c.Config.Routers[0].Addr)
-		env = append(env, "PGHOST="+host, "PGPORT="+port)
+		env = append(env, "PGHOST="+host, "PGPORT="+port, "PGSSLMODE=disable")
 	}
 	return append(env, "PGUSER="+c.user, "PGPASSWORD="+c.state.Password, "PGDATABASE="+c.Config.Database)
 }

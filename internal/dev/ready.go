@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -28,7 +29,7 @@ func (c *Cluster) AwaitReady(ctx context.Context) error {
 			if m.Role == config.RoleNode || m.HTTP == "" {
 				continue
 			}
-			if err := serve.CheckReady(ctx, m); err != nil {
+			if err := serve.CheckReady(ctx, c.Config, m); err != nil {
 				return fmt.Errorf("%s: %w", m.Name, err)
 			}
 		}
@@ -43,7 +44,7 @@ func (c *Cluster) AwaitRunning(ctx context.Context, name string) error {
 		return err
 	}
 	return c.await(ctx, []string{name}, func(ctx context.Context) error {
-		_, err := serve.Identify(ctx, m)
+		_, err := serve.Identify(ctx, c.Config, m)
 		return err
 	})
 }
@@ -127,6 +128,9 @@ func (c *Cluster) createUser(ctx context.Context) error {
 	}
 	defer stores.Close()
 	create := fmt.Sprintf(`CREATE ROLE %s LOGIN SUPERUSER PASSWORD '%s'`, pgx.Identifier{c.user}.Sanitize(), c.state.Verifier)
+	if slices.ContainsFunc(c.Config.Stores, func(s config.Store) bool { return len(s.Nodes) > 0 && !store.IsLoopback(s.Nodes[0].Postgres) }) {
+		create += fmt.Sprintf(`; CREATE ROLE %s ROLE %s`, store.DirectRole, pgx.Identifier{c.user}.Sanitize())
+	}
 	for _, s := range stores.All() {
 		err := s.Retry(ctx, func(g *store.Grant) error {
 			err := g.Pool.QueryRow(ctx, `SELECT FROM pg_roles WHERE rolname = $1`, c.user).Scan()

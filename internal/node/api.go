@@ -4,7 +4,6 @@ import (
 	"crypto/tls"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"slices"
@@ -13,7 +12,6 @@ import (
 	"cleave/internal/config"
 	"cleave/internal/node/election"
 	"cleave/internal/serve"
-	"cleave/internal/store"
 )
 
 // The roles that a node reports.
@@ -59,11 +57,7 @@ func members(sc config.Store) []string {
 // listen serves the node's peers and the command line, which must know the cluster secret.
 func (s *supervisor) listen() (*http.Server, error) {
 	addr := s.store.Nodes[s.self].Addr
-	if !store.IsLoopback(addr) {
-		_, port, _ := net.SplitHostPort(addr)
-		addr = ":" + port
-	}
-	l, err := tls.Listen("tcp", addr, s.cluster.Secret.TLS())
+	l, err := tls.Listen("tcp", config.Listen(addr), s.cluster.Secret.TLS())
 	if err != nil {
 		return nil, err
 	}

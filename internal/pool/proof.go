@@ -21,3 +21,6 @@ func (ps *Pools) greet(ctx context.Context, conn *wire.Conn) (wire.Query, error)
 
 // QueueProof tells the store that the connection is a router's. It must follow any RESET ALL.
 func (c *Conn) QueueProof() { c.QueueSilent(&c.proof) }
+
+// HideParameters keeps the token out of the store's log. It follows the proof, and takes a snapshot.
+var HideParameters = wire.Query{SQL: `SELECT cleave.hide_parameters()`}

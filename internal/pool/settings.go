@@ -66,6 +66,7 @@ func (c *Conn) Use(s *Settings) error {
 	c.QueueSilent(&wire.Query{SQL: `RESET ROLE`})
 	c.QueueSilent(&wire.Query{SQL: `RESET ALL`})
 	c.QueueProof()
+	c.QueueSilent(&HideParameters)
 	for _, q := range Assignments(s.values, false) {
 		c.QueueSilent(&q)
 	}

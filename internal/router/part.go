@@ -123,6 +123,9 @@ func (s *session) queueEpochs(p *part) error {
 	}
 	// SET, unlike set_config, takes no snapshot.
 	p.conn.QueueProof()
+	if s.tx.resetAll && p.begun {
+		p.conn.QueueSilent(&pool.HideParameters)
+	}
 	p.conn.QueueSilent(&wire.Query{SQL: "SET cleave.epochs = '" + s.view.Epochs + "'", Once: true})
 	p.conn.QueueSilent(&wire.Query{SQL: "SET cleave.catalog = " + strconv.FormatInt(s.view.Catalog.Version, 10), Once: true})
 	if own := s.tx.keys.catalog; own != nil {

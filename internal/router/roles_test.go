@@ -2,7 +2,6 @@ package router_test
 
 import (
 	"net/url"
-	"strings"
 	"testing"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -63,27 +62,6 @@ func TestOnlyTheOwningTeamChangesAGroupsSchema(t *testing.T) {
 		_, err := bob.Exec(t.Context(), sql).ReadAll()
 		require.Equal(t, "42501", sqlstate.Of(err), sql)
 		mustRun(t, ann, sql)
-	}
-}
-
-func TestNoSecretReachesALog(t *testing.T) {
-	t.Parallel()
-	c := clustertest.Start(t, clustertest.Options{Settings: map[string]string{"log_statement": "all"}})
-	conn := c.Connect(0).PgConn()
-	mustRun(t, conn, `CREATE TABLE a (id int PRIMARY KEY); CREATE TABLE b (id int REFERENCES a)`)
-	c.Run("group", "create", "b", "--owner", "team", "--tables", "b")
-	c.Run("move", "b", "--to", "orders")
-	c.Run("flip", "b")
-	mustRun(t, conn, `INSERT INTO a VALUES (1); INSERT INTO b VALUES (1); ALTER TABLE a ADD n int`)
-	require.Contains(t, transcript(t.Context(), conn, `DELETE FROM a`), "23503")
-
-	var logs string
-	for _, name := range c.Dev.Names("") {
-		logs += c.Dev.LogTail(name, 1_000_000)
-	}
-	require.Positive(t, strings.Count(logs, "cleave.decide("), "the stores log the router's statements")
-	for _, secret := range []string{string(c.Config.Secret), c.Config.Secret.Token(), c.Config.Secret.Password()} {
-		require.Zero(t, strings.Count(logs, secret))
 	}
 }
 

@@ -20,6 +20,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/xdg-go/scram"
 	"golang.org/x/sync/semaphore"
 
 	"cleave/internal/barrier"
@@ -48,7 +49,8 @@ const drainLimit = 10 * time.Second
 type Router struct {
 	cluster   *config.Cluster
 	token     string
-	tls       *tls.Config // nil if clients cannot have TLS
+	tls       *tls.Config
+	binding   scram.ChannelBinding
 	tracker   *view.Tracker
 	stores    *store.Set
 	pools     *pool.Pools
@@ -104,15 +106,11 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 // New starts to follow the cluster's stores.
 func New(c *config.Cluster, self config.Router) (*Router, error) {
 	r := &Router{cluster: c, token: c.Secret.Token(), lookUps: semaphore.NewWeighted(2)}
-	if self.TLSCert != "" {
-		cert, err := tls.LoadX509KeyPair(self.TLSCert, self.TLSKey)
-		if err != nil {
-			return nil, fmt.Errorf("router %s: %w", self.Name, err)
-		}
-		r.tls = &tls.Config{Certificates: []tls.Certificate{cert}, MinVersion: tls.VersionTLS12}
+	var err error
+	if r.tls, r.binding, err = clientTLS(self); err != nil {
+		return nil, fmt.Errorf("router %s: %w", self.Name, err)
 	}
 	r.life, r.stop = context.WithCancel(context.Background())
-	var err error
 	if r.tracker, err = view.Follow(r.life, c, self.Name); err != nil {
 		r.stop()
 		return nil, err

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/xdg-go/scram"
 
 	"cleave/internal/auth"
 	"cleave/internal/order"
@@ -122,7 +123,7 @@ func (s *session) answerEncryption(wantsTLS bool) error {
 	if _, encrypted := s.client.(*tls.Conn); encrypted || s.in.Buffered() > 0 {
 		return wire.ErrMalformed
 	}
-	if !wantsTLS || s.tls == nil {
+	if !wantsTLS {
 		s.out = append(s.out, 'N')
 		return s.flush()
 	}
@@ -187,11 +188,15 @@ func (s *session) authenticate(user string) error {
 	if err != nil {
 		return err
 	}
-	challenge := auth.NewChallenge(user, role.verifier, s.token)
+	mechanisms, binding := []string{auth.Mechanism}, scram.ChannelBinding{}
+	if _, encrypted := s.client.(*tls.Conn); encrypted && s.binding.IsSupported() {
+		mechanisms, binding = []string{auth.BoundMechanism, auth.Mechanism}, s.binding
+	}
+	challenge := auth.NewChallenge(user, role.verifier, s.token, binding)
 	refused := sqlstate.Errorf("28P01", "password authentication failed for user %q", user)
 	refused.Hint = "A router needs a role that can log in and has a " + auth.Mechanism + " password."
 
-	body, err := s.ask(&pgproto3.AuthenticationSASL{AuthMechanisms: []string{auth.Mechanism}})
+	body, err := s.ask(&pgproto3.AuthenticationSASL{AuthMechanisms: mechanisms})
 	if err != nil {
 		return err
 	}

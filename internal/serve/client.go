@@ -8,31 +8,28 @@ import (
 	"io"
 	"net/http"
 	"strings"
+	"sync"
 
 	"cleave/internal/config"
 	"cleave/internal/control"
 )
 
-var client = &http.Client{Transport: &http.Transport{}} // with no proxy
+var clients sync.Map // secret.Secret -> *http.Client, with no proxy
 
-// Get fetches a public page from a member's HTTP address.
-func Get(ctx context.Context, m config.Member, path string) ([]byte, error) {
-	return GetPrivate(ctx, m, path, "")
-}
-
-// GetPrivate fetches a page with the cluster's HTTP password.
-func GetPrivate(ctx context.Context, m config.Member, path, password string) ([]byte, error) {
+// Get fetches a page from a member's HTTP address, as one of the cluster.
+func Get(ctx context.Context, c *config.Cluster, m config.Member, path string) ([]byte, error) {
 	if m.HTTP == "" {
 		return nil, errors.New("it has no http address in the cluster file")
 	}
-	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "http://"+m.HTTP+path, nil)
+	req, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+m.HTTP+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	if password != "" {
-		req.SetBasicAuth("cleave", password)
+	client, ok := clients.Load(c.Secret)
+	if !ok {
+		client, _ = clients.LoadOrStore(c.Secret, &http.Client{Transport: &http.Transport{TLSClientConfig: c.Secret.TLS()}})
 	}
-	resp, err := client.Do(req)
+	resp, err := client.(*http.Client).Do(req) //nolint:forcetypeassert // the map holds nothing else
 	if err != nil {
 		return nil, errors.Unwrap(err) // without the URL
 	}
@@ -45,15 +42,15 @@ func GetPrivate(ctx context.Context, m config.Member, path, password string) ([]
 }
 
 // CheckReady returns why a member is not ready, or nil.
-func CheckReady(ctx context.Context, m config.Member) error {
-	_, err := Get(ctx, m, "/readyz")
+func CheckReady(ctx context.Context, c *config.Cluster, m config.Member) error {
+	_, err := Get(ctx, c, m, "/readyz")
 	return err
 }
 
 // Identify asks a member which process it is.
-func Identify(ctx context.Context, m config.Member) (control.Process, error) {
+func Identify(ctx context.Context, c *config.Cluster, m config.Member) (control.Process, error) {
 	var p control.Process
-	body, err := Get(ctx, m, "/healthz")
+	body, err := Get(ctx, c, m, "/healthz")
 	if err == nil {
 		err = json.Unmarshal(body, &p)
 	}

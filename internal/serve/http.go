@@ -2,11 +2,15 @@ package serve
 
 import (
 	"crypto/subtle"
+	"crypto/tls"
 	"encoding/json"
 	"net"
 	"net/http"
 	"net/url"
 
+	"github.com/soheilhy/cmux"
+
+	"cleave/internal/secret"
 	"cleave/internal/store"
 )
 
@@ -25,18 +29,46 @@ func (g guard) admits(r *http.Request) bool {
 		return true
 	}
 	_, password, _ := r.BasicAuth()
-	return subtle.ConstantTimeCompare([]byte(password), []byte(g.password)) == 1
+	return r.TLS != nil && len(r.TLS.VerifiedChains) > 0 ||
+		(g.loopback || r.TLS != nil) && subtle.ConstantTimeCompare([]byte(password), []byte(g.password)) == 1
 }
 
 func (g guard) wrap(h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if !g.admits(r) {
+		switch {
+		case g.admits(r):
+			h.ServeHTTP(w, r)
+		case !g.loopback && r.TLS == nil: // so that no browser sends the password in the clear
+			http.Redirect(w, r, "https://"+r.Host+r.URL.RequestURI(), http.StatusTemporaryRedirect) //nolint:gosec // to the host that the client named
+		default:
 			w.Header().Set("WWW-Authenticate", `Basic realm="cleave"`)
 			http.Error(w, "give any user name, and the password that `cleave dashboard` prints", http.StatusUnauthorized)
-			return
 		}
-		h.ServeHTTP(w, r)
 	})
+}
+
+// serveHTTP takes both HTTP and HTTPS on one port. The cluster's own members get its certificate and must show it too.
+// Others get one that browsers can read.
+func (p *Process) serveHTTP(listener net.Listener, s secret.Secret, name string) error {
+	own, err := secret.SelfSigned(name)
+	if err != nil {
+		return err
+	}
+	mutual := s.TLS()
+	security := &tls.Config{Certificates: []tls.Certificate{own}, MinVersion: tls.VersionTLS12}
+	security.GetConfigForClient = func(hello *tls.ClientHelloInfo) (config *tls.Config, _ error) {
+		if hello.ServerName == secret.ServerName {
+			config = mutual
+		}
+		return config, nil
+	}
+	both := cmux.New(listener)
+	both.SetReadTimeout(p.server.ReadHeaderTimeout)
+	for _, l := range []net.Listener{tls.NewListener(both.Match(cmux.TLS()), security), both.Match(cmux.Any())} {
+		go func() { _ = p.server.Serve(l) }()
+	}
+	go func() { _ = both.Serve() }()
+	return nil
 }
 
 // WriteJSON answers a request with value.

@@ -65,7 +65,11 @@ func Start(c *config.Cluster, role, name string) (*Process, error) {
 			p.Close()
 			return nil, fmt.Errorf("serve HTTP for %s (is it running already?): %w", name, err)
 		}
-		p.running.Go(func() { _ = p.server.Serve(listener) })
+		p.running.Go(func() { <-ctx.Done(); _ = listener.Close() })
+		if err := p.serveHTTP(listener, c.Secret, name); err != nil {
+			p.Close()
+			return nil, err
+		}
 	}
 	p.running.Go(func() { p.Control.Register(ctx, self) })
 	slog.Info("starting", "version", Version, "pid", self.PID)
@@ -75,7 +79,7 @@ func Start(c *config.Cluster, role, name string) (*Process, error) {
 // Ready sets what /readyz asks. Check must be quick; nil means always ready.
 func (p *Process) Ready(check func(context.Context) error) { p.ready.Store(&check) }
 
-// Handle adds a private page, which takes the cluster's HTTP password unless the address is loopback.
+// Handle adds a private page, which takes TLS and the cluster's HTTP password unless the address is loopback.
 func (p *Process) Handle(pattern string, h http.Handler) { p.mux.Handle(pattern, p.guard.wrap(h)) }
 
 // Close withdraws the registration and stops serving.
@@ -87,8 +91,12 @@ func (p *Process) Close() {
 }
 
 func (p *Process) route(self control.Process) {
-	p.mux.Handle("GET /metrics", promhttp.Handler())
-	p.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { WriteJSON(w, self) })
+	p.Handle("GET /metrics", promhttp.Handler())
+	p.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, r *http.Request) {
+		if p.guard.admits(r) {
+			WriteJSON(w, self)
+		}
+	})
 	p.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		if err := p.checkReady(r.Context()); err != nil {
 			reason := "not ready"

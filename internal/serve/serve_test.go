@@ -31,14 +31,14 @@ func TestAProcessServesWithoutTheControlMembers(t *testing.T) {
 	require.NoError(t, err)
 	defer p.Close()
 
-	self, err := serve.Identify(t.Context(), m)
+	self, err := serve.Identify(t.Context(), c, m)
 	require.NoError(t, err)
 	require.Equal(t, os.Getpid(), self.PID)
-	require.EqualError(t, serve.CheckReady(t.Context(), m), "starting")
+	require.EqualError(t, serve.CheckReady(t.Context(), c, m), "starting")
 	p.Ready(func(context.Context) error { return errors.New("draining") })
-	require.EqualError(t, serve.CheckReady(t.Context(), m), "draining")
+	require.EqualError(t, serve.CheckReady(t.Context(), c, m), "draining")
 	p.Ready(nil)
-	require.NoError(t, serve.CheckReady(t.Context(), m))
+	require.NoError(t, serve.CheckReady(t.Context(), c, m))
 
 	_, err = serve.Start(c, m.Role, m.Name)
 	require.ErrorContains(t, err, "running already")
@@ -71,7 +71,7 @@ func TestPrivatePagesTakeThePasswordOutsideLoopback(t *testing.T) {
 		{"wrong password", "a.example:7400", "a.example:7400", "wrong", http.StatusUnauthorized},
 		{"right password", "a.example:7400", "a.example:7400", "right", http.StatusOK},
 	} {
-		request := httptest.NewRequest(http.MethodGet, "http://"+tc.host+"/", nil)
+		request := httptest.NewRequest(http.MethodGet, "https://"+tc.host+"/", nil)
 		request.SetBasicAuth("anyone", tc.password)
 		answer := httptest.NewRecorder()
 		serve.Guarded(tc.listen, "right", http.HandlerFunc(func(http.ResponseWriter, *http.Request) {})).ServeHTTP(answer, request)

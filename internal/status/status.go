@@ -122,11 +122,13 @@ func (src Source) processes(ctx context.Context, role string) []Process {
 func (src Source) process(ctx context.Context, m config.Member) Process {
 	identify := src.registered
 	if m.HTTP != "" {
-		identify = serve.Identify
+		identify = func(ctx context.Context, m config.Member) (control.Process, error) {
+			return serve.Identify(ctx, src.Cluster, m)
+		}
 	}
 	self, err := identify(ctx, m)
 	if err == nil && m.HTTP != "" {
-		err = serve.CheckReady(ctx, m)
+		err = serve.CheckReady(ctx, src.Cluster, m)
 	}
 	p := Process{Name: m.Name, HTTP: m.HTTP, PID: self.PID, Version: self.Version, Ready: err == nil}
 	if err != nil {

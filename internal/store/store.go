@@ -282,6 +282,11 @@ func nodeConfigs(c *config.Cluster, sc config.Store) ([]*pgxpool.Config, error) 
 			"statement_timeout": "0", "idle_in_transaction_session_timeout": "0", "jit": "off",
 		})
 		parsed.ConnConfig.OnNotice = noteUnreplicated
+		if sc.External != "" {
+			parsed.ConnConfig.AfterConnect = hideParameters
+		} else if security := parsed.ConnConfig.TLSConfig; security != nil {
+			security.Certificates = c.Secret.TLS().Certificates
+		}
 		nodes = append(nodes, splitHosts(parsed)...)
 	}
 	return nodes, nil

@@ -2,8 +2,6 @@ package member
 
 import (
 	"context"
-	"crypto/x509"
-	"encoding/pem"
 	"errors"
 	"log/slog"
 	"net/url"
@@ -47,8 +45,7 @@ func writeTLS(s secret.Secret, dir string) (transport.TLSInfo, error) {
 		CertFile: path, KeyFile: path, TrustedCAFile: filepath.Join(dir, "ca.pem"), ClientCertAuth: true,
 		ServerName: secret.ServerName, SkipClientSANVerify: true, // the certificate names the cluster, not a host
 	}
-	cert := s.TLS().Certificates[0]
-	key, err := x509.MarshalPKCS8PrivateKey(cert.PrivateKey)
+	certPEM, keyPEM, err := secret.PEM(s.TLS().Certificates[0])
 	if err != nil {
 		return info, err
 	}
@@ -56,7 +53,5 @@ func writeTLS(s secret.Secret, dir string) (transport.TLSInfo, error) {
 	if err := errors.Join(os.MkdirAll(filepath.Dir(dir), 0o755), os.MkdirAll(dir, 0o700)); err != nil {
 		return info, err
 	}
-	certPEM := pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: cert.Certificate[0]})
-	keyPEM := pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})
 	return info, errors.Join(os.WriteFile(info.TrustedCAFile, certPEM, 0o600), os.WriteFile(path, slices.Concat(certPEM, keyPEM), 0o600))
 }

@@ -1,26 +1,28 @@
 package postgres
 
 import (
-	"crypto/ecdsa"
-	"crypto/elliptic"
-	"crypto/rand"
-	"crypto/x509"
-	"crypto/x509/pkix"
-	"encoding/pem"
+	"errors"
 	"fmt"
 	"strings"
-	"time"
 
 	"cleave/internal/config"
+	"cleave/internal/secret"
+	"cleave/internal/store"
 )
 
-// writeAccess admits the system user, and other users too if open is set.
+// writeAccess admits the system user, and other users too if open is set. Outside loopback they must come through a
+// router, which shows the cluster's certificate, or have been given store.DirectRole: nothing can keep a client of its
+// own from lowering synchronous_commit or reading a deposed primary.
 func (s *Server) writeAccess(open bool) error {
-	users := config.SystemUser
-	if open {
-		users = "all"
+	kind, others := "hostssl", "hostssl all +"+store.DirectRole+" all scram-sha-256\nhostssl all all all scram-sha-256 clientcert=verify-ca\n"
+	if store.IsLoopback(s.node.Postgres) {
+		kind, others = "host", "host all all all scram-sha-256\n"
 	}
-	return writeFile(s.path("pg_hba.conf"), fmt.Sprintf("host all %s all scram-sha-256\nhost replication %[1]s all scram-sha-256\n", users))
+	rules := fmt.Sprintf("%s all,replication %s all scram-sha-256\n", kind, config.SystemUser)
+	if open {
+		rules += others
+	}
+	return writeFile(s.path("pg_hba.conf"), rules)
 }
 
 func (s *Server) writePassFile(path string) error {
@@ -37,34 +39,14 @@ func (s *Server) revokeStreaming() error {
 	return removeMatching(s.dir, func(name string) bool { return strings.HasPrefix(name, "stream-") })
 }
 
-func (s *Server) writeCertificate() error {
-	certificate, err := selfSigned(s.node.Name)
+// writeCertificates writes the server's own, and the cluster's, by which it knows routers.
+func (s *Server) writeCertificates() error {
+	own, err := secret.SelfSigned(s.node.Name)
 	if err != nil {
 		return err
 	}
-	return writeFile(s.path("server.pem"), certificate)
-}
-
-// selfSigned returns a certificate and its key. Clients authenticate the server by SCRAM with channel binding, which
-// needs a signature algorithm that names a hash, so the cluster's Ed25519 certificate will not do.
-func selfSigned(name string) (string, error) {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
-	if err != nil {
-		return "", err
-	}
-	template := &x509.Certificate{
-		Subject:   pkix.Name{CommonName: name},
-		NotBefore: time.Unix(0, 0),
-		NotAfter:  time.Date(9999, 12, 31, 0, 0, 0, 0, time.UTC),
-	}
-	certificate, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return "", err
-	}
-	private, err := x509.MarshalPKCS8PrivateKey(key)
-	if err != nil {
-		return "", err
-	}
-	return string(pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: certificate})) +
-		string(pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: private})), nil
+	certificate, key, errOwn := secret.PEM(own)
+	cluster, _, errCluster := secret.PEM(s.cluster.Secret.TLS().Certificates[0])
+	return errors.Join(errOwn, errCluster,
+		writeFile(s.path("cluster.pem"), string(cluster)), writeFile(s.path("server.pem"), string(certificate)+string(key)))
 }

@@ -12,12 +12,8 @@ import (
 
 // prepareStart readies a stopped server, whose log ends on the given timeline, to recover as a standby.
 func (s *Server) prepareStart(c control, timeline uint32, upstream *Upstream) error {
-	if !exists(s.path("server.pem")) {
-		if err := s.writeCertificate(); err != nil {
-			return err
-		}
-	}
 	return errors.Join(
+		s.writeCertificates(),
 		s.log.DropAfter(timeline),
 		s.prepareTimelines(timeline, timeline+1),
 		s.dropLaterPrepared(c, timeline),

@@ -76,7 +76,10 @@ func (s *Server) fixed() map[string]string {
 		"ssl":                         "off",
 	}
 	if !store.IsLoopback(s.node.Postgres) {
-		fixed["listen_addresses"], fixed["ssl"] = "*", "on"
+		if net.ParseIP(host) == nil { // a name may resolve differently on its own machine
+			fixed["listen_addresses"] = "*"
+		}
+		fixed["ssl"], fixed["ssl_ca_file"] = "on", s.path("cluster.pem")
 		fixed["ssl_cert_file"], fixed["ssl_key_file"] = s.path("server.pem"), s.path("server.pem")
 	}
 	return fixed

@@ -43,3 +43,11 @@ CREATE FUNCTION cleave.is_router() RETURNS boolean LANGUAGE sql STABLE SECURITY 
     SELECT coalesce(current_setting('cleave.router', true) = encode(sha256(convert_to(cleave.connection_name() || ' ' || token, 'UTF8')), 'hex'), false)
     FROM cleave.meta
 $$;
+
+-- Routers pass the token as a parameter, which a server that logs statements would log too.
+CREATE FUNCTION cleave.hide_parameters() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('log_parameter_max_length') <> '0' AND has_parameter_privilege('log_parameter_max_length', 'SET') THEN
+        PERFORM set_config('log_parameter_max_length', '0', false) WHERE cleave.is_router();
+    END IF;
+END $$;

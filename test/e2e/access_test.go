@@ -1,0 +1,158 @@
+package e2e
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/base64"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/clustertest"
+	"cleave/internal/config"
+	"cleave/internal/pgtest"
+	"cleave/internal/secret"
+	"cleave/internal/serve"
+	"cleave/internal/store"
+)
+
+// elsewhere names this machine in a way that cleave does not take for loopback.
+const elsewhere = "LOCALHOST"
+
+func outsideLoopback(c *config.Cluster) {
+	rename := func(addrs ...*string) {
+		for _, addr := range addrs {
+			*addr = elsewhere + (*addr)[strings.LastIndex(*addr, ":"):]
+		}
+	}
+	for i := range c.Routers {
+		rename(&c.Routers[i].Addr, &c.Routers[i].HTTP)
+	}
+	for _, s := range c.Stores {
+		for i := range s.Nodes {
+			rename(&s.Nodes[i].Addr, &s.Nodes[i].Postgres, &s.Nodes[i].HTTP)
+		}
+	}
+}
+
+func TestOutsideLoopbackNothingIsOpen(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Nodes: 3, Edit: outsideLoopback})
+	admin, router, node := c.Connect(0), c.Config.Routers[0], c.Primary("shared")
+	mustExec(t, admin, `CREATE ROLE clerk LOGIN PASSWORD 'pw'`)
+	logIn := func(addr, password, options string) error {
+		conn, err := pgx.Connect(t.Context(), "postgres://clerk:"+password+"@"+addr+"/"+c.Config.Database+"?"+options)
+		if err != nil {
+			return err
+		}
+		defer conn.Close(context.Background())
+		return conn.Ping(t.Context())
+	}
+	assert.NoError(t, logIn(router.Addr, "pw", "sslmode=require&channel_binding=require"))
+	assert.NoError(t, logIn(router.Addr, "pw", "sslmode=require&channel_binding=disable"))
+	assert.ErrorContains(t, logIn(router.Addr, "guess", "sslmode=require&channel_binding=require"), "28P01")
+
+	assert.ErrorContains(t, logIn(node.Postgres, "pw", "sslmode=require"), "certificate")
+	mustExec(t, admin, `GRANT `+store.DirectRole+` TO clerk`)
+	assert.NoError(t, logIn(node.Postgres, "pw", "sslmode=require"))
+	assert.ErrorContains(t, logIn(node.Postgres, "pw", "sslmode=disable"), "no encryption")
+
+	// Each of these demands the cluster's certificate, and takes no other.
+	stranger := secret.New().TLS()
+	stranger.InsecureSkipVerify = true
+	for _, addr := range []string{node.Addr, c.Config.Coordinators[0].Addr, c.Config.Control[0].Addr, c.Config.Control[0].Peer, router.HTTP} {
+		conn, err := (&tls.Dialer{Config: stranger}).DialContext(t.Context(), "tcp", addr)
+		if err == nil {
+			_, err = conn.Read(make([]byte, 1))
+			_ = conn.Close()
+		}
+		assert.ErrorContains(t, err, "remote error: tls", addr)
+	}
+
+	browser := &http.Client{
+		Transport:     &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}}, //nolint:gosec // it is self-signed
+		CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+	}
+	get := func(url, password string) (int, string) {
+		request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, url, nil)
+		require.NoError(t, err)
+		request.SetBasicAuth("anyone", password)
+		answer, err := browser.Do(request)
+		require.NoError(t, err)
+		defer answer.Body.Close()
+		body, _ := io.ReadAll(answer.Body)
+		return answer.StatusCode, string(body)
+	}
+	for _, addr := range []string{router.HTTP, node.HTTP} {
+		for _, page := range []string{"/metrics", "/debug/pprof/"} {
+			plain, _ := get("http://"+addr+page, c.Config.Secret.HTTPPassword())
+			wrong, _ := get("https://"+addr+page, "guess")
+			right, _ := get("https://"+addr+page, c.Config.Secret.HTTPPassword())
+			assert.Equal(t, []int{http.StatusTemporaryRedirect, http.StatusUnauthorized, http.StatusOK}, []int{plain, wrong, right}, page)
+		}
+		status, body := get("http://"+addr+"/healthz", "")
+		assert.Equal(t, http.StatusOK, status)
+		assert.Empty(t, body)
+	}
+	c.Run("status", "--check")
+}
+
+// Both stores log every statement, the first is an external one, and cleave's processes log all that they can.
+func TestNoSecretReachesALog(t *testing.T) {
+	t.Setenv(serve.LogLevelEnv, "debug")
+	logs := pgtest.Dir(t)
+	server := pgtest.Start(t, "logging_collector=on", "log_directory="+logs, "log_statement=all", "log_min_duration_statement=0")
+	mustExec(t, pgtest.Connect(t, server.DSN), `CREATE DATABASE shop TEMPLATE template0 LOCALE 'C.UTF-8'`)
+	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Settings: map[string]string{"log_statement": "all"}, Edit: func(c *config.Cluster) {
+		c.Database, c.Stores[0] = "shop", config.Store{Name: "shared", External: strings.Replace(server.DSN, "/"+pgtest.Database+"?", "/shop?", 1)}
+	}})
+	conn := c.Connect(0)
+	mustExec(t, conn, `CREATE TABLE customers (id int PRIMARY KEY); CREATE TABLE orders (customer int REFERENCES customers ON DELETE CASCADE)`)
+	var printed strings.Builder
+	for _, line := range []string{"group create orders --owner team --tables orders", "move orders --to orders", "flip orders", "status", "audit"} {
+		printed.WriteString(c.Run(strings.Fields(line)...))
+	}
+	const work = `INSERT INTO customers VALUES (1); INSERT INTO orders VALUES (1); DELETE FROM customers; ALTER TABLE customers ADD IF NOT EXISTS n int`
+	mustExec(t, conn, work)
+	mustExec(t, conn, `BEGIN; RESET ALL; `+work+`; COMMIT`)
+	_, err := conn.Exec(t.Context(), `INSERT INTO orders VALUES (2)`)
+	require.ErrorContains(t, err, "23503")
+	primary := c.Primary("orders").Name
+	require.NoError(t, c.Dev.KillTree(primary))
+	c.Primary("orders")
+	require.NoError(t, c.Dev.Start(primary))
+	require.NoError(t, c.Dev.AwaitReady(t.Context()))
+
+	texts := map[string]string{"the commands' output": printed.String()}
+	files, err := filepath.Glob(filepath.Join(logs, "*"))
+	require.NoError(t, err)
+	require.NotEmpty(t, files)
+	for _, name := range c.Dev.Names("") {
+		files = append(files, c.Dev.LogPath(name))
+	}
+	for _, file := range files {
+		text, err := os.ReadFile(file)
+		require.NoError(t, err)
+		texts[file] = string(text)
+	}
+	require.Contains(t, texts[files[0]], "cleave.take_key_changes($1", "which has the token for a parameter")
+	s := c.Config.Secret
+	for what, secret := range map[string]string{
+		"secret": string(s), "system password": s.Password(), "token": s.Token(), "HTTP password": s.HTTPPassword(),
+		"external password": ":" + pgtest.Password + "@", "application's password": conn.Config().Password, "private key": "PRIVATE KEY",
+		"HTTP credentials": base64.StdEncoding.EncodeToString([]byte("cleave:" + s.HTTPPassword())),
+	} {
+		for file, text := range texts {
+			if at := strings.Index(text, secret); at >= 0 {
+				t.Errorf("%s has the %s after: %s", file, what, text[max(at-300, 0):at])
+			}
+		}
+	}
+}
