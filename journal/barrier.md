@@ -50,3 +50,19 @@ pass the barrier only if it finds nothing. That is not built.
 The router renewed a barrier after each statement that succeeded on another store. But an error shows data too: a
 duplicate key on the decider, a rollback to a savepoint, and then a read that missed the rest of that transaction.
 `TestErrorThatShowsATransactionRenewsTheBarrier` failed until errors counted as well.
+
+## An effect without its cause
+
+Writers of uncrossed tables passed no barrier. So a statement could pass its own barrier, and then see such a write by a
+client who had just seen a transaction on its decider, and miss that transaction. When both tables are busy there is never
+a moment without an open window, so somebody has to wait. These were weighed on paper, and only the last was built:
+
+| Who waits | Why not |
+| --- | --- |
+| Every writer of a store that has a crossed table | Tables that have nothing to do with it pay |
+| Whoever sees a transaction, until it is whole | Every read of the decider's tables waits for other stores |
+| The reader, which checks a counter of writes and else takes a cut | A join inside one store costs a cut and holds orders up; a long function, with a snapshot for each query, can only fail |
+| Writers of tables that are read together with crossed ones (*watched*) | Chosen. It misses the letter of "none on tables that no cross-store transaction writes" for those tables |
+
+The first draft forgot that a table can become crossed while a statement runs. `models/watch.pml` has that as
+`BROKEN_UNCONFIRMED`. The statement now confirms the marks when it ends, in the store if it commits in the same flight.

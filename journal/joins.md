@@ -49,6 +49,37 @@ deletes that order when the condition is taken out. Two simpler conditions lose 
 - The row's `ctid` was seen on the cut. An update in between changes it, and the write would silently miss the row.
 - Fail if any column in a cross-table condition changed. `SET n = n - q ... WHERE n >= q` would fail under any contention.
 
+That condition went by the primary key, and so had a hole: PostgreSQL follows a row to its newest version, and if that
+had a new key the row was silently skipped. `TestWriteThatWaitsForItsRow` showed it in all ten pairs of statement and key
+change, against plain PostgreSQL. The statement now fails with `40001` when it meets a version that its own snapshot lacks
+under a key that did not qualify. Locking the qualified rows first would have been simpler, but two deletes would then
+deadlock and `SKIP LOCKED` would lock too much. Reading the code for this found two more: a row that took over a key which
+another had given up, and `MERGE`, which had no such condition and matched new rows with an old source.
+
+## Views and their owners
+
+PostgreSQL checks a view's tables against the view's owner, picks the owner's policies, and evaluates them with the caller
+as `current_user`. None of the plain ways gives that:
+
+| Way | Why not |
+| --- | --- |
+| `SET ROLE` on the client's connection | The login must be a member of the owner |
+| Another connection, as the owner | It does not see the transaction's writes |
+| A `SECURITY DEFINER` function that returns the rows | `current_user` in a policy is the owner |
+| A hidden view for each table and owner | Its dependencies block the application's DDL |
+
+A cursor does. Privileges and policies are settled when it is opened, which a function of the owner's does, and its rows
+are computed when the caller fetches. The harder half is that the fetched rows hold more than the view shows. They could
+come out through `EXPLAIN`, the settings that carry keys, an operator earlier on the `search_path`, or a function that
+reads an open cursor. So the view is evaluated alone and the client's statement gets only its result.
+`TestViewsAreReadAsTheirOwners` tries each of those.
+
+## Memory
+
+A fetch is one row, so its size is known only when it arrives. Reserving the whole 128 MiB for each statement would let
+four run at once. So each fetch is given the room that it needed last time, and returns its true size but no more rows
+than fit. One that did not fit is run again. That costs a second scan when a statement grows past 64 KiB and a quarter.
+
 ## ORDER BY with LIMIT
 
 "The newest 20 orders with their invoices" has no filter, and an inner join may drop any of the 20. The router fetches
@@ -72,6 +103,3 @@ foreign key to vouch for the join.
 
 - A correlated subquery over fetched rows is quadratic.
 - Grouped subqueries and joins of two tables in one store are not pushed to that store whole.
-- The 128 MiB limit is for one statement. Nothing bounds their sum in a router but its pools.
-- A view that spans stores is read with the caller's privileges. Reading as its owner would run the caller's filters
-  under the owner's role.

@@ -73,7 +73,7 @@ func TestSchemaFindings(t *testing.T) {
 	assert.ElementsMatch(t, []string{
 		"sequence of public.t_payments.id", "trigger charge on public.t_payments", "trigger eager on public.t_payments",
 		"function public.paid()", "function public.try_refund()", "row security on public.t_payments",
-		"view public.masked", "view public.secured", "materialized view public.refund_count", "unlogged table public.t_scratch",
+		"materialized view public.refund_count", "unlogged table public.t_scratch",
 		"foreign key t_payments_at_fkey, from public.t_payments to public.accounts",
 	}, subjects(&tangled, check.BlocksMove))
 

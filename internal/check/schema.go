@@ -40,55 +40,16 @@ func (m *move) checkForeignKeys(ctx context.Context) error {
 	return nil
 }
 
-// A router reads the tables behind a view that spans stores as the client, where PostgreSQL would as the view's owner.
-const unprivilegedSQL = `
-	SELECT coalesce(string_agg(DISTINCT role, ', '), '')
-	FROM pg_class v, aclexplode(v.relacl) a, unnest($2::oid[]) t,
-		LATERAL (SELECT CASE a.grantee WHEN 0 THEN 'public' ELSE pg_get_userbyid(a.grantee) END) r (role)
-	WHERE v.oid = $1 AND a.privilege_type = 'SELECT' AND NOT has_any_column_privilege(role, t, 'SELECT')`
-
-func (m *move) checkViews(ctx context.Context) error {
-	db, err := m.stores.First().Pool(ctx)
-	if err != nil {
-		return err
-	}
+func (m *move) checkViews() {
 	for _, view := range m.Relations {
-		if view.Kind != catalog.View {
-			continue
+		if tables := m.rowsOf(view); view.Kind == catalog.View && m.cuts(tables) {
+			m.add(Finding{
+				Verdict: Costs, Kind: "view", Subject: view.Qualified,
+				Detail: fmt.Sprintf("It reads %s, so a query of it is a join between stores.", m.where(tables)),
+				Action: "Query it by a key or a small filter, so that few rows travel.",
+			})
 		}
-		tables := m.rowsOf(view)
-		if !m.cuts(tables) {
-			continue
-		}
-		var oids []uint32
-		for _, t := range tables {
-			oids = append(oids, t.OID)
-		}
-		var roles string
-		if err := db.QueryRow(ctx, unprivilegedSQL, view.OID, oids).Scan(&roles); err != nil {
-			return err
-		}
-		m.add(m.judgeView(view, tables, roles))
 	}
-	return nil
-}
-
-func (m *move) judgeView(view *catalog.Relation, tables []*catalog.Relation, unprivileged string) Finding {
-	f := Finding{
-		Verdict: Costs, Kind: "view", Subject: view.Qualified,
-		Detail: fmt.Sprintf("It reads %s, so a query of it is a join between stores.", m.where(tables)),
-		Action: "Query it by a key or a small filter, so that few rows travel.",
-	}
-	switch {
-	case view.SecurityInvoker:
-	case slices.ContainsFunc(tables, func(t *catalog.Relation) bool { return t.RowSecurity }):
-		f.Verdict, f.Action = BlocksMove, "Make it a security_invoker view, or put its tables in one group."
-		f.Detail += " That is refused, because row security would apply as the client and not as the view's owner."
-	case unprivileged != "":
-		f.Verdict, f.Action = BlocksMove, "Put the tables in one group. Or grant them SELECT on the columns that the view uses, if they may see every row."
-		f.Detail += " That would fail for the roles that may read the view and not its tables: " + unprivileged + "."
-	}
-	return f
 }
 
 var (

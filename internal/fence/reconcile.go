@@ -10,7 +10,7 @@ import (
 
 // Reconcile does what cleave.reconcile does, but a table at a time, so that it is safe on a busy store.
 func Reconcile(ctx context.Context, db *pgxpool.Pool) error {
-	if _, err := db.Exec(ctx, `SELECT cleave.refresh_members(), cleave.exhaust_sequences()`); err != nil {
+	if _, err := db.Exec(ctx, `SELECT cleave.refresh_members(), cleave.exhaust_sequences(), cleave.provide_readers()`); err != nil {
 		return err
 	}
 	rows, _ := db.Query(ctx, `SELECT relation::oid, relation::text FROM cleave.repairs()`)

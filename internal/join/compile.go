@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -25,6 +26,7 @@ type plan struct {
 	enough    *statement  // tells whether a guessed top was enough
 	setters   []statement // of the settings that the final statement reads
 	final     statement
+	sizes     atomic.Pointer[[]int64] // of the fetches in its last run
 }
 
 // compiler makes one plan.
@@ -36,11 +38,13 @@ type compiler struct {
 	paramTypes []string // empty for a parameter that cannot go to another store
 	paramOIDs  []uint32 // that the home is told
 	viewQuery  func(*catalog.Relation) (*pg.Node, error)
+	readsAlike func(*catalog.Relation) bool // both the caller and the view's owner may read all that it names
 
 	scans     []*scan
 	views     []inlined
 	rechecks  []recheck
 	groupings []grouping
+	within    *scan    // the sealed view whose query is being read
 	assigned  *pg.Node // the source of the latest SET (a, b) = ...
 	err       error    // the first
 }
@@ -68,11 +72,16 @@ func (c *compiler) tables() []*catalog.Relation {
 func compile(ctx context.Context, r *Request) (*plan, error) {
 	c := &compiler{Request: r, catalog: r.Cache.Catalog(), path: r.Statement.Path}
 	c.viewQuery = func(view *catalog.Relation) (*pg.Node, error) {
-		results, err := r.Stores.Exec(ctx, r.anyStore(), wire.Text(`SELECT cleave.view_text($1)`, view.Qualified))
+		results, err := r.Stores.Exec(ctx, r.anyStore(), wire.Text(`SELECT cleave.view_text(cleave.relation($1, $2))`, view.Schema, view.Name))
 		if err != nil {
 			return nil, err
 		}
 		return parseStatement(string(results[0].Rows[0][0]))
+	}
+	c.readsAlike = func(view *catalog.Relation) bool {
+		results, err := r.Stores.Exec(ctx, r.anyStore(), wire.Text(`SELECT cleave.reads_alike(cleave.relation($1, $2))`, view.Schema, view.Name))
+		c.fail(err)
+		return err != nil || isTrue(results[0])
 	}
 	var err error
 	if c.tree, err = parseStatement(r.Query.SQL); err != nil {
@@ -93,6 +102,7 @@ func compile(ctx context.Context, r *Request) (*plan, error) {
 		return nil, err
 	}
 	p := &plan{made: time.Now(), home: c.schedule(home)}
+	p.sizes.Store(new(make([]int64, len(c.scans))))
 	c.writeFetches(p)
 	c.writeFinal(p)
 	return p, c.err
@@ -110,7 +120,8 @@ func Refusal(cache *analyze.Cache, s analyze.Statement, owner func(*catalog.Rela
 	c := &compiler{
 		Request: &Request{Cache: cache, Statement: s, Owner: owner, Home: Anywhere},
 		catalog: cache.Catalog(), path: s.Path, tree: tree, paramTypes: make([]string, s.Params),
-		viewQuery: func(*catalog.Relation) (*pg.Node, error) { return selectOf(nil, nil), nil },
+		viewQuery:  func(*catalog.Relation) (*pg.Node, error) { return selectOf(nil, nil), nil },
+		readsAlike: func(*catalog.Relation) bool { return true },
 	}
 	c.query(&scope{}, innerQuery(tree), nil)
 	c.requiredHome()
@@ -137,7 +148,8 @@ const firstUserOID = 16384
 // A value in binary holds OIDs if it is an array or row of a type that is not built in.
 const paramTypesSQL = `
 	SELECT CASE WHEN t.typtype = 'e' OR t.typtype IN ('b', 'r', 'm') AND t.typname NOT LIKE '%reg%'
-		AND (t.oid < 16384 OR t.typcategory <> 'A' AND t.typtype = 'b') THEN pg_catalog.format_type(t.oid, -1) END
+		AND (t.oid < 16384 OR t.typcategory <> 'A' AND t.typtype = 'b') THEN
+		CASE WHEN t.oid < 16384 THEN pg_catalog.format_type(t.oid, -1) ELSE pg_catalog.format('%s.%I', t.typnamespace::regnamespace, t.typname) END END
 	FROM pg_catalog.unnest($1::oid[]) WITH ORDINALITY p (oid, n) JOIN pg_catalog.pg_type t USING (oid) ORDER BY n`
 
 func (c *compiler) loadParamTypes(ctx context.Context) error {

@@ -8,6 +8,8 @@ import (
 	"cleave/internal/sqlstate"
 )
 
+const noPrivilege = "42501"
+
 const (
 	hintOneStore   = "Keep these tables in one store, or use a statement for each store in one transaction."
 	hintRepeatable = "Run it in a REPEATABLE READ transaction."

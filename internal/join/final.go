@@ -2,7 +2,6 @@ package join
 
 import (
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 
@@ -23,11 +22,25 @@ func (c *compiler) writeFinal(p *plan) {
 	for _, g := range c.groupings {
 		c.spellOut(g)
 	}
+	slotsOf := map[*scan]*[]slot{} // by sealed view
 	for _, s := range c.scans {
-		if s.shipped && !s.live {
-			c.replace(s, source)
-			s.dropSettled()
+		if s.definition != nil {
+			slotsOf[s] = new([]slot)
 		}
+	}
+	for _, s := range c.scans {
+		if s.definition != nil { // it comes after the scans within it
+			c.addFetch(p, s, c.viewFetch(s, *slotsOf[s]))
+		}
+		switch {
+		case !s.shipped || s.live:
+			continue
+		case s.within != nil:
+			c.replace(s, c.asParams(slotsOf[s.within]))
+		default:
+			c.replace(s, source)
+		}
+		s.dropSettled()
 	}
 	for _, r := range c.rechecks {
 		if c.Cut != nil {
@@ -48,11 +61,13 @@ func (c *compiler) writeFinal(p *plan) {
 	c.writeEnough(p, source, &slots)
 	for _, v := range c.views {
 		var columns []string
-		for _, name := range slices.Sorted(maps.Keys(v.used)) {
-			columns = append(columns, quoteText(name))
+		for _, col := range v.view.Columns {
+			if v.used[col] {
+				columns = append(columns, quoteText(col.Name))
+			}
 		}
-		sql := "SELECT cleave.admit_to_view($1, ARRAY[" + strings.Join(columns, ", ") + "]::text[], $2)"
-		p.admit = append(p.admit, wire.Text(sql, v.view.Qualified, v.runsAs))
+		sql := "SELECT cleave.admit_to_view(cleave.relation($1, $2), ARRAY[" + strings.Join(columns, ", ") + "]::pg_catalog.text[], $3, $4)"
+		p.admit = append(p.admit, wire.Text(sql, v.view.Schema, v.view.Name, v.reader, v.runsAs))
 	}
 }
 

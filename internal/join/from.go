@@ -33,6 +33,9 @@ type scan struct {
 	repeated bool // is in a subquery that may run for each outer row
 	summary  bool // table is a made-up one, with one row of totals
 
+	within     *scan    // the sealed view whose owner reads it
+	definition *pg.Node // its query, if it is a sealed view itself
+
 	// Set when the fetches are planned.
 	rows    float64 // an estimate
 	drivers []*scan
@@ -45,8 +48,9 @@ type scan struct {
 // inlined is a view whose query has taken its place.
 type inlined struct {
 	view   *catalog.Relation
-	used   map[string]bool
-	runsAs string // the role that row security would apply to, if that matters
+	used   map[*catalog.Column]bool
+	reader string // the role that needs the privilege to read it; empty for the caller
+	runsAs string // the role that the caller must be, as row security applies to it
 }
 
 func (c *compiler) fromList(outer *scope, nodes []*pg.Node, all from) from {
@@ -109,13 +113,19 @@ func (c *compiler) relation(s *scope, node *pg.Node) *item {
 	return c.newScan(node, table, stores[0])
 }
 
-func (c *compiler) newScan(node *pg.Node, table *catalog.Relation, store int) *item {
+func (c *compiler) scanOf(node *pg.Node, table *catalog.Relation, store int) *scan {
 	n := node.GetRangeVar()
-	s := &scan{
-		index: len(c.scans), table: table, store: store, only: !n.Inh, name: nameOf(n), node: node,
+	return &scan{
+		table: table, store: store, only: !n.Inh, name: nameOf(n), node: node, within: c.within,
 		used: map[*catalog.Column]bool{}, keys: map[*catalog.Column]bool{},
 	}
-	c.scans = append(c.scans, s)
+}
+
+func (c *compiler) add(s *scan) { s.index, c.scans = len(c.scans), append(c.scans, s) }
+
+func (c *compiler) newScan(node *pg.Node, table *catalog.Relation, store int) *item {
+	n, s := node.GetRangeVar(), c.scanOf(node, table, store)
+	c.add(s)
 	var columns []column
 	for _, col := range table.Columns {
 		o := origin{s, col}
@@ -140,22 +150,34 @@ func (c *compiler) inline(s *scope, node *pg.Node, view *catalog.Relation, reads
 		c.fail(err)
 		return newItem(nameOf(n), unknownColumns)
 	}
-	use := inlined{view: view, used: map[string]bool{}}
-	if !view.SecurityInvoker && slices.ContainsFunc(reads, func(r *catalog.Relation) bool { return r.RowSecurity }) {
-		use.runsAs = view.Owner
-	}
-	c.views = append(c.views, use)
-
 	aliases := slices.Clone(n.Alias.GetColnames())
 	for _, col := range view.Columns[len(aliases):] {
 		aliases = append(aliases, pg.MakeStrNode(col.Name))
 	}
+	use := inlined{view: view, used: map[*catalog.Column]bool{}}
+	if c.within != nil {
+		use.reader = c.within.table.Owner
+	}
+	secured := slices.ContainsFunc(reads, func(r *catalog.Relation) bool { return r.RowSecurity })
+	switch {
+	case view.SecurityInvoker:
+	case c.within != nil || view.Owner != c.Role && (secured || !c.readsAlike(view)):
+		sealed, done := c.sealView(node, view, query)
+		defer done()
+		sealed.aliases, use.used = stringsOf(aliases), sealed.used
+	case secured:
+		use.runsAs = view.Owner
+	}
+	c.views = append(c.views, use)
+
 	columns := renamed(c.query(&scope{views: append(slices.Clip(s.views), view)}, query, nil), aliases)[:len(aliases)]
 	for i, col := range view.Columns {
-		columns[i].onUse = func() { use.used[col.Name] = true }
+		columns[i].onUse = func() { use.used[col] = true }
 	}
 	node.Node = subquery(query, &pg.Alias{Aliasname: nameOf(n), Colnames: aliases})
-	return newItem(nameOf(n), columns)
+	it := newItem(nameOf(n), columns)
+	it.view = view
+	return it
 }
 
 func (c *compiler) join(outer *scope, lateral from, n *pg.JoinExpr) from {

@@ -48,6 +48,8 @@ type Request struct {
 	Owner     func(*catalog.Relation) int
 	Home      int // the store that the session needs it to run in, or Anywhere
 	Limit     int // in bytes
+	Memory    *Reservation
+	Token     string
 
 	// Cut is nil if the transactions hold snapshots of one cut. Otherwise they are READ COMMITTED, and Cut calls
 	// snapshot, perhaps more than once, while the statement's tables stand still.

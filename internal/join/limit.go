@@ -33,7 +33,8 @@ func (c *compiler) limit(s *scope, n *pg.SelectStmt, columns []column, filtered 
 	if n.SortClause == nil && !grouped && !c.aggregates(n.TargetList) {
 		driver = c.leftmost(n.FromClause)
 	}
-	if driver == nil {
+	if driver == nil || driver.definition != nil ||
+		driver.within != c.within && (!c.plainValue(n.LimitCount, "") || !c.plainValue(n.LimitOffset, "")) {
 		return
 	}
 	t.ties = grouped || len(t.order) < len(n.SortClause)
@@ -51,7 +52,7 @@ func (c *compiler) limit(s *scope, n *pg.SelectStmt, columns []column, filtered 
 	}
 	factor := "1"
 	if t.guess {
-		factor = fmt.Sprintf("$%d::int8", c.factorParam())
+		factor = c.param(factorParam, "int8")
 	}
 	t.wanted = wanted
 	t.count = fmt.Sprintf("(least((%s::numeric + coalesce(%s, 0)) * %s, 1e15)::int8)", wanted, skipped, factor)

@@ -95,7 +95,7 @@ func (c *compiler) export(expr *pg.Node, row string, columnOf func(*pg.ColumnRef
 			number := int(n.GetParamRef().Number)
 			cast(n, number, c.paramTypes[number-1])
 		case clockOf(n) != "":
-			cast(n, c.clockParam(), "timestamptz::"+clockOf(n))
+			cast(n, c.number(clockParam), "timestamptz::"+clockOf(n))
 		default:
 			return true
 		}

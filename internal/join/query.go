@@ -1,6 +1,7 @@
 package join
 
 import (
+	"fmt"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -231,6 +232,7 @@ func (c *compiler) targetList(s *scope, list []*pg.Node) (columns []column) {
 			} else {
 				_, col.name = analyze.SplitName(ref.Fields)
 			}
+			c.keepRowType(s, target, col.name)
 		default:
 			col.many = steps != nil && steps[len(steps)-1].GetAStar() != nil
 			c.expression(s, target.Val)
@@ -238,6 +240,23 @@ func (c *compiler) targetList(s *scope, list []*pg.Node) (columns []column) {
 		columns = append(columns, col)
 	}
 	return columns
+}
+
+// keepRowType gives a result that is a whole row of a view the view's type, which its query's rows do not have.
+func (c *compiler) keepRowType(s *scope, target *pg.ResTarget, as string) {
+	name := bareName(target.Val)
+	it := s.item(name)
+	if name == "" || it == nil || it.view == nil {
+		return
+	}
+	for level := s; level != nil; level = level.outer {
+		if indexOf(level.columns, name) >= 0 || isOpen(level.columns) {
+			return // it is a column, or may be
+		}
+	}
+	row, err := analyze.ParseExpression(fmt.Sprintf("CASE WHEN pg_catalog.num_nulls(%s) = 0 THEN %[1]s::%s END", quote(name), it.view.Qualified))
+	c.fail(err)
+	target.Val, target.Name = row, as
 }
 
 // shorten drops the schema from a reference, as the table may become a subquery.

@@ -95,6 +95,9 @@ func (c *compiler) filter(s *scope, condition *pg.Node, r reach) *scan {
 		return nil
 	}
 	for _, target := range first.targets {
+		if !c.mayFilter(target, condition) {
+			return nil
+		}
 		sql, ok := c.export(condition, "t", func(ref *pg.ColumnRef) *catalog.Column {
 			if direct {
 				return s.resolve(ref).source.column
@@ -128,7 +131,7 @@ func (c *compiler) equate(left, right operand, r reach) {
 			if reversed {
 				t, k = k, t
 			}
-			if okT && okK && target.scan != source.source.scan {
+			if okT && okK && target.scan != source.source.scan && c.mayLink(source, target, to.expr) {
 				target.scan.links = append(target.scan.links, link{*source.source, target.column, t + " = " + k})
 			}
 		}

@@ -1,7 +1,10 @@
 package join
 
 import (
+	"cmp"
 	"context"
+	"crypto/rand"
+	"encoding/binary"
 	"slices"
 	"strconv"
 
@@ -35,32 +38,45 @@ type runner struct {
 	*Request
 	clock    []byte
 	factor   int
-	spent    int
-	results  [][][]byte // by scan
+	sizes    []int64    // by scan: what its fetch is expected to take
+	spent    int64      // by the fetches so far
+	fetched  []fetching // by scan
 	declared bool       // the cursors are open
 }
 
+// fetching is one run of one fetch.
+type fetching struct {
+	allowance   int64
+	turn, proof string
+	row         [][]byte
+	size        int64
+}
+
 func (p *plan) run(ctx context.Context, req *Request) (wire.Query, error) {
-	r := &runner{Request: req, factor: firstFactor}
+	r := &runner{Request: req, factor: firstFactor, sizes: slices.Clone(*p.sizes.Load())}
 	if err := r.begin(ctx, p); err != nil {
 		return wire.Query{}, err
 	}
-	for ; ; r.factor *= nextFactor {
-		if err := r.fetchAll(ctx, p); err != nil {
+	for {
+		if fits, err := r.fetchAll(ctx, p); err != nil {
 			return wire.Query{}, err
+		} else if !fits {
+			continue
 		}
 		if enough, err := r.enough(ctx, p); err != nil {
 			return wire.Query{}, err
 		} else if enough {
 			break
 		}
+		r.factor *= nextFactor
 	}
+	p.sizes.Store(&r.sizes)
 	fetchedBytes.Observe(float64(r.spent))
 	flights := map[int]*flight{}
 	for _, set := range p.setters {
-		flightTo(flights, p.home).add(r.bind(set), nil)
+		flightTo(flights, p.home).add(r.bind(set, nil), nil)
 	}
-	final := r.bind(p.final)
+	final := r.bind(p.final, nil)
 	if final.ResultFormats = req.Query.ResultFormats; p.setters != nil {
 		final = wire.Query{SQL: final.SQL, Once: true}
 	}
@@ -82,92 +98,128 @@ func (r *runner) begin(ctx context.Context, p *plan) error {
 	return r.fly(ctx, flights)
 }
 
-func (r *runner) fetchAll(ctx context.Context, p *plan) error {
-	r.results, r.spent = make([][][]byte, len(p.fetches)), 0
+// fetchAll runs the fetches, and says whether they fitted the room that it had made.
+func (r *runner) fetchAll(ctx context.Context, p *plan) (fits bool, _ error) {
+	r.fetched, r.spent, r.declared = make([]fetching, len(p.fetches)), 0, false
+	for scan, f := range p.fetches {
+		if r.fetched[scan].allowance = allowance(r.sizes[scan]); f != nil && f.sealed {
+			r.fetched[scan].turn, r.fetched[scan].proof = rand.Text(), rand.Text()
+		}
+	}
+	if err := r.Memory.cover(ctx, r.sizes); err != nil {
+		return false, err
+	}
 	if r.Cut != nil {
-		r.declared = false
 		if err := r.Cut(ctx, func(ctx context.Context) error { return r.declare(ctx, p) }); err != nil {
-			_ = r.fly(ctx, r.closings(p)) // if this fails so has the transaction, and its cursors go with it
-			return err
+			_ = r.fly(ctx, r.closings(p, 0)) // if this fails so has the transaction, and its cursors go with it
+			return false, err
 		}
 	}
 	for step := range p.steps {
 		flights := map[int]*flight{}
 		for scan, f := range p.fetches {
 			if f != nil && f.step == step {
-				r.queueFetch(flightTo(flights, f.store), scan, f)
+				r.queueFetch(flightTo(flights, f.store), f, &r.fetched[scan])
 			}
 		}
 		if err := r.fly(ctx, flights); err != nil {
-			return err
+			return false, err
 		}
-		r.spent = 0
-		for _, array := range slices.Concat(r.results...) {
-			r.spent += len(array)
-		}
-		if r.spent > r.Limit {
-			err := sqlstate.Errorf(sqlstate.TooLarge, "the statement spans stores and needs more than %d bytes of %s",
-				r.Limit, names(r.Statement.Reads))
-			err.Hint = hintNarrow
-			return err
+		if fits, err := r.account(p, step); !fits {
+			return false, cmp.Or(err, r.fly(ctx, r.closings(p, step+1)))
 		}
 	}
-	return nil
+	return true, nil
+}
+
+// account takes note of the sizes of one step's fetches, and says whether they fitted.
+func (r *runner) account(p *plan, step int) (fits bool, _ error) {
+	fits = true
+	for scan, f := range p.fetches {
+		if got := r.fetched[scan]; f != nil && f.step == step {
+			r.spent, r.sizes[scan], fits = r.spent+got.size, got.size, fits && got.size <= got.allowance
+		}
+	}
+	if r.spent > int64(r.Limit) {
+		err := sqlstate.Errorf(sqlstate.TooLarge, "the statement spans stores and needs more than %d bytes of %s",
+			r.Limit, names(r.Statement.Reads))
+		err.Hint = hintNarrow
+		return false, err
+	}
+	return fits, nil
 }
 
 // declare takes each fetch's snapshot, by opening its cursor.
 func (r *runner) declare(ctx context.Context, p *plan) error {
-	flights := r.closings(p)
-	for _, f := range p.fetches {
-		flightTo(flights, f.store).add(r.bind(f.query), nil)
+	flights := r.closings(p, 0)
+	for scan, f := range p.fetches {
+		if f.onCut {
+			flightTo(flights, f.store).add(r.bind(f.query, &r.fetched[scan]), nil)
+		}
 	}
 	err := r.fly(ctx, flights)
 	r.declared = err == nil
 	return err
 }
 
-// closings returns the flights that close the cursors of a cut that is of no use.
-func (r *runner) closings(p *plan) map[int]*flight {
+// closings returns the flights that close the cursors of a cut that is of no use, from one step on.
+func (r *runner) closings(p *plan, step int) map[int]*flight {
 	flights := map[int]*flight{}
 	for _, f := range p.fetches {
-		if r.declared {
+		if r.declared && f.onCut && f.step >= step {
 			flightTo(flights, f.store).add(wire.Text("CLOSE "+f.cursor), nil)
 		}
 	}
 	return flights
 }
 
-func (r *runner) queueFetch(to *flight, scan int, f *fetch) {
-	keep := func(result wire.Result) error {
-		r.results[scan] = result.Rows[0]
-		return nil
+func (r *runner) queueFetch(to *flight, f *fetch, run *fetching) {
+	keep := func(result wire.Result) error { return run.keep(f, result) }
+	queue := func(statements ...statement) {
+		for _, s := range statements {
+			to.add(r.bind(s, run), nil)
+		}
 	}
 	binary := []int16{binaryFormat}
 	if f.cursor == "" {
-		q := r.bind(f.query)
+		q := r.bind(f.query, run)
 		q.ResultFormats = binary
 		to.add(q, keep)
 		return
 	}
-	for _, set := range f.setters {
-		to.add(r.bind(set), nil)
+	if !f.onCut {
+		queue(f.query)
 	}
+	queue(f.before...)
 	to.add(wire.Query{SQL: "FETCH " + f.cursor, ResultFormats: binary, Once: true}, keep)
 	to.add(wire.Text("CLOSE "+f.cursor), nil)
+	queue(f.after...)
+}
+
+// keep takes a fetch's row apart. A function that the statement calls can have read its cursor, or replaced it.
+func (run *fetching) keep(f *fetch, result wire.Result) error {
+	if len(result.Rows) == 1 && len(result.Rows[0]) >= f.width {
+		row := result.Rows[0]
+		if size := row[f.width-1]; len(size) == 8 && (!f.sealed || string(row[len(row)-1]) == run.proof) {
+			run.row, run.size = row, int64(binary.BigEndian.Uint64(size)) //nolint:gosec // it is an int8
+			return nil
+		}
+	}
+	return sqlstate.Errorf(noPrivilege, "cursor %s is cleave's own, and the statement has used it", f.cursor)
 }
 
 func (r *runner) enough(ctx context.Context, p *plan) (bool, error) {
 	if p.enough == nil {
 		return true, nil
 	}
-	results, err := r.Stores.Exec(ctx, p.home, r.bind(*p.enough))
+	results, err := r.Stores.Exec(ctx, p.home, r.bind(*p.enough, nil))
 	return err == nil && isTrue(results[0]), err
 }
 
 func isTrue(result wire.Result) bool { return string(result.Rows[0][0]) == "t" }
 
-// bind gives a statement its parameters. Those that it does not use are NULL.
-func (r *runner) bind(s statement) wire.Query {
+// bind gives a statement its parameters. Those that it does not use are NULL. Run is the fetch that it is part of, if any.
+func (r *runner) bind(s statement, run *fetching) wire.Query {
 	q := wire.Query{SQL: s.sql}
 	add := func(format int16, value []byte) {
 		if s.uses[len(q.Params)+1] {
@@ -183,11 +235,16 @@ func (r *runner) bind(s statement) wire.Query {
 			add(r.Query.ParamFormats[i], value)
 		}
 	}
-	add(textFormat, r.clock)
-	add(textFormat, strconv.AppendInt(nil, int64(r.factor), 10))
-	add(textFormat, strconv.AppendInt(nil, int64(r.Limit-r.spent), 10))
+	number := func(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
+	run = cmp.Or(run, &fetching{})
+	for _, value := range [extras][]byte{
+		clockParam: r.clock, factorParam: number(int64(r.factor)), budgetParam: number(int64(r.Limit) - r.spent),
+		allowanceParam: number(run.allowance), tokenParam: []byte(r.Token), turnParam: []byte(run.turn), proofParam: []byte(run.proof),
+	} {
+		add(textFormat, value)
+	}
 	for _, slot := range s.slots {
-		array := r.results[slot.scan][slot.result]
+		array := r.fetched[slot.scan].row[slot.result]
 		add(binaryFormat, array)
 		q.Once = q.Once || len(array) > planAfresh
 	}

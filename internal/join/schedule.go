@@ -23,9 +23,13 @@ const (
 func (c *compiler) estimate(ctx context.Context) error {
 	r := &runner{Request: c.Request, factor: firstFactor, clock: []byte(time.Now().Format(time.RFC3339))}
 	flights := map[int]*flight{}
-	for _, s := range c.scans {
-		explain := c.statement("EXPLAIN (FORMAT JSON) SELECT" + s.selection(nil) + s.top.clause())
-		flightTo(flights, s.store).add(r.bind(explain), func(result wire.Result) error {
+	for _, s := range c.tableScans() {
+		sql := "EXPLAIN (FORMAT JSON) SELECT" + s.selection(nil) + s.top.clause()
+		explain := c.statement(sql)
+		if s.within != nil {
+			explain = c.asOwner(s, "", sql, nil)
+		}
+		flightTo(flights, s.store).add(r.bind(explain, nil), func(result wire.Result) error {
 			var explained []struct{ Plan planNode }
 			if err := json.Unmarshal(result.Rows[0][0], &explained); err != nil {
 				return fmt.Errorf("read the estimate for %s: %w", s.table, err)
@@ -42,6 +46,11 @@ func (c *compiler) estimate(ctx context.Context) error {
 	return r.fly(ctx, flights)
 }
 
+// tableScans leaves out the sealed views.
+func (c *compiler) tableScans() []*scan {
+	return slices.DeleteFunc(slices.Clone(c.scans), func(s *scan) bool { return s.definition != nil })
+}
+
 type planNode struct {
 	Rows  float64 `json:"Plan Rows"`
 	Plans []planNode
@@ -49,14 +58,14 @@ type planNode struct {
 
 // schedule decides which scans are fetched, in what order and by whose keys, and returns the home.
 func (c *compiler) schedule(home int) int {
-	order := smallestFirst(c.scans)
+	order := smallestFirst(c.tableScans())
 	if home == Anywhere {
 		home = c.largestStore()
 	}
 	// Under READ COMMITTED the final statement has a later snapshot than the cut, so it reads the home's rows as
 	// fetched too.
 	for _, s := range slices.Backward(order) {
-		s.shipped = s.store != home || c.Cut != nil || s.top != nil || s.summary
+		s.shipped = s.store != home || c.Cut != nil || s.top != nil || s.summary || s.within != nil
 		s.fetched = s.fetched || s.shipped
 		if s.fetched && s.table.Kind == catalog.View && !s.live {
 			s.shipped = true // it may give other rows when read again
@@ -65,6 +74,14 @@ func (c *compiler) schedule(home int) int {
 			if s.fetched && slices.Contains(s.drivers, l.from.scan) {
 				l.from.scan.fetched, l.from.scan.keys[l.from.column] = true, true
 			}
+		}
+	}
+	for _, s := range c.scans { // a sealed view comes after the scans within it
+		if s.definition != nil {
+			s.store, s.fetched, s.shipped = home, true, true
+		}
+		if s.within != nil {
+			s.within.step = max(s.within.step, s.step+1)
 		}
 	}
 	return home
@@ -122,7 +139,7 @@ func containsAll(set, columns []*catalog.Column) bool {
 // largestStore returns the store whose rows would cost the most to fetch.
 func (c *compiler) largestStore() int {
 	best, cells := c.anyStore(), map[int]float64{}
-	for _, s := range c.scans {
+	for _, s := range c.tableScans() {
 		if s.top == nil {
 			cells[s.store] += s.rows * float64(1+len(s.used))
 		}

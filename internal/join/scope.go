@@ -74,7 +74,8 @@ func renamed(columns []column, aliases []*pg.Node) []column {
 type item struct {
 	name    string
 	columns []column
-	scan    *scan // if it is one
+	scan    *scan             // if it is one
+	view    *catalog.Relation // if its query has taken its place
 }
 
 func newItem(name string, columns []column) *item {

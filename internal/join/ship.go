@@ -2,6 +2,7 @@ package join
 
 import (
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
@@ -27,6 +28,10 @@ var carriers = map[uint32]carrier{
 	pgtype.TimestampOID: {"timestamp", 8}, pgtype.TimestamptzOID: {"timestamptz", 8}, pgtype.UUIDOID: {"uuid", 16},
 	pgtype.TextOID: {"text", 0}, pgtype.VarcharOID: {"varchar", 0}, pgtype.BPCharOID: {"bpchar", 0},
 	pgtype.ByteaOID: {"bytea", 0},
+}
+
+func isCarrier(name string) bool {
+	return slices.ContainsFunc(slices.Collect(maps.Values(carriers)), func(c carrier) bool { return c.name == name })
 }
 
 func arrayType(c *catalog.Column) string {
@@ -148,31 +153,32 @@ func (s *scan) where(source arraySource) string {
 	return " WHERE " + strings.Join(conditions, " AND ")
 }
 
-// fetchSQL returns a query for one row: the count of the scan's rows, and then an array for each column. The store
-// fails as soon as the rows exceed the budget, before it has gathered them.
-func (s *scan) fetchSQL(source arraySource, budget string) string {
+// fetchSQL returns a query for one row: the count of the scan's rows, an array for each column, their size, and any
+// more results. The store fails as soon as the rows exceed the budget, and gathers only those within the allowance.
+func (c *compiler) fetchSQL(s *scan, selection string, more ...string) string {
 	const rowBytes = "8"
 	var elements []string
 	sizes, results := []string{rowBytes}, []string{"count(*)"}
 	distinct := "DISTINCT "
-	for i, c := range s.carried() {
+	for i, col := range s.carried() {
 		name := fmt.Sprint("c", i)
-		elements = append(elements, packed(c)+" AS "+name)
-		sizes = append(sizes, sizeOf(c, name))
-		results = append(results, "array_agg("+name+")")
-		if s.shipped || !slices.Contains(exactKeys, c.TypeOID) {
+		elements = append(elements, packed(col)+" AS "+name)
+		sizes = append(sizes, sizeOf(col, name))
+		results = append(results, "array_agg("+name+") FILTER (WHERE size <= "+c.param(allowanceParam, "int8")+")")
+		if s.shipped || !slices.Contains(exactKeys, col.TypeOID) {
 			distinct = ""
 		}
 	}
 	if elements == nil {
 		distinct = ""
 	}
+	results = append(append(results, "coalesce(max(size), 0)::int8"), more...)
 	tooLarge := failSQL(sqlstate.TooLarge, "the statement spans stores and needs too much of "+s.table.Qualified,
 		hintNarrow)
 	return fmt.Sprintf(`SELECT %s FROM (SELECT *, sum(%s) OVER (ROWS UNBOUNDED PRECEDING) AS size FROM (SELECT %s OFFSET 0) r) r
 		WHERE CASE WHEN size <= %s THEN true ELSE %s END`,
 		strings.Join(results, ", "), strings.Join(sizes, " + "),
-		distinct+strings.Join(elements, ", ")+s.selection(source)+s.top.clause(), budget, tooLarge)
+		distinct+strings.Join(elements, ", ")+selection, c.param(budgetParam, "int8"), tooLarge)
 }
 
 // exactKeys are types whose equal values are identical.

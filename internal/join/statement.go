@@ -12,8 +12,21 @@ type slot struct{ scan, result int }
 
 func (s slot) setting() string { return fmt.Sprintf("cleave.join_%d_%d", s.scan, s.result) }
 
-// statement is SQL whose parameters are, in order: the client's; the transaction's start; the factor of a guessed
-// top; the bytes left to fetch; and its slots.
+// extra is a parameter that the router adds after the client's.
+type extra int
+
+const (
+	clockParam     extra = iota // the transaction's start
+	factorParam                 // of a guessed top
+	budgetParam                 // the bytes that the statement may still fetch
+	allowanceParam              // the bytes that the router has room for in this fetch
+	tokenParam
+	turnParam  // see sealed
+	proofParam // likewise
+	extras
+)
+
+// statement is SQL whose parameters are, in order: the client's, the extras, and its slots.
 type statement struct {
 	sql   string
 	uses  map[int]bool // by number
@@ -21,9 +34,9 @@ type statement struct {
 	types []uint32 // of the client's parameters, if it uses them without a cast
 }
 
-func (c *compiler) clockParam() int  { return len(c.Query.Params) + 1 }
-func (c *compiler) factorParam() int { return len(c.Query.Params) + 2 }
-func (c *compiler) budgetParam() int { return len(c.Query.Params) + 3 }
+func (c *compiler) number(e extra) int { return len(c.Query.Params) + 1 + int(e) }
+
+func (c *compiler) param(e extra, typ string) string { return fmt.Sprintf("$%d::%s", c.number(e), typ) }
 
 func (c *compiler) statement(sql string, slots ...slot) statement {
 	tree, err := parseStatement(sql)
@@ -41,7 +54,7 @@ func (c *compiler) asParams(slots *[]slot) arraySource {
 		if !slices.Contains(*slots, s) {
 			*slots = append(*slots, s)
 		}
-		return fmt.Sprintf("$%d::%s", c.budgetParam()+1+slices.Index(*slots, s), typ)
+		return c.param(extras+extra(slices.Index(*slots, s)), typ)
 	}
 }
 
@@ -50,21 +63,27 @@ func (c *compiler) asSettings(setters *[]statement) arraySource {
 	return func(s slot, typ string) string {
 		var slots []slot
 		value := c.asParams(&slots)(s, typ)
-		set := fmt.Sprintf("SELECT WHERE pg_catalog.set_config('%s', cleave.exact_text(%s), true) IS NULL", s.setting(), value)
-		*setters = append(*setters, c.statement(set, slots...))
+		*setters = append(*setters, c.statement(setSQL(s.setting(), "cleave.exact_text("+value+")"), slots...))
 		// The subquery keeps the planner from reading the setting before it is set.
 		return fmt.Sprintf("(SELECT nullif(pg_catalog.current_setting('%s'), '')::%s)", s.setting(), typ)
 	}
 }
 
+// setSQL changes a setting until the transaction ends, and returns nothing.
+func setSQL(name, value string) string {
+	return fmt.Sprintf("SELECT WHERE pg_catalog.set_config('%s', %s, true) IS NULL", name, value)
+}
+
 // fetch gets one scan's rows.
 type fetch struct {
 	store, step int
-	query       statement
-
-	// Under READ COMMITTED the query declares a cursor during the cut, before the keys are known.
-	cursor  string
-	setters []statement
+	width       int       // of its row, up to the size
+	query       statement // returns them, unless it opens a cursor that does
+	cursor      string
+	onCut       bool        // the cursor is opened during the cut, before the keys are known
+	sealed      bool        // its row ends with its proof
+	before      []statement // the cursor is read
+	after       []statement
 }
 
 func (c *compiler) writeFetches(p *plan) {
@@ -74,21 +93,40 @@ func (c *compiler) writeFetches(p *plan) {
 			s.useIdentity()
 		}
 	}
-	budget := fmt.Sprintf("$%d::int8", c.budgetParam())
 	for _, s := range c.scans {
-		if !s.fetched {
-			continue
+		if s.fetched && s.definition == nil {
+			c.addFetch(p, s, c.tableFetch(s))
 		}
-		f := &fetch{store: s.store, step: s.step}
-		if c.Cut == nil {
-			var slots []slot
-			sql := s.fetchSQL(c.asParams(&slots), budget)
-			f.query = c.statement(sql, slots...)
-		} else {
-			f.cursor = fmt.Sprint("cleave_join_", s.index)
-			f.query = c.statement("DECLARE " + f.cursor + " NO SCROLL CURSOR FOR " + s.fetchSQL(c.asSettings(&f.setters), budget))
-		}
-		p.fetches[s.index], p.steps = f, max(p.steps, s.step+1)
-		p.usesClock = p.usesClock || f.query.uses[c.clockParam()]
 	}
+}
+
+func (c *compiler) addFetch(p *plan, s *scan, f *fetch) {
+	f.store, f.step, f.width = s.store, s.step, len(s.carried())+2
+	p.fetches[s.index], p.steps = f, max(p.steps, s.step+1)
+	p.usesClock = p.usesClock || f.query.uses[c.number(clockParam)]
+}
+
+func (s *scan) cursor() string { return fmt.Sprint("cleave_join_", s.index) }
+
+func (s *scan) declare(query string) string {
+	return "DECLARE " + s.cursor() + " NO SCROLL CURSOR FOR " + query
+}
+
+func (c *compiler) tableFetch(s *scan) *fetch {
+	f := &fetch{onCut: c.Cut != nil}
+	var slots []slot
+	source := c.asParams(&slots)
+	if f.onCut {
+		source = c.asSettings(&f.before)
+	}
+	selection := s.selection(source) + s.top.clause()
+	switch {
+	case s.within != nil:
+		c.seal(f, s, selection, slots)
+	case f.onCut:
+		f.cursor, f.query = s.cursor(), c.statement(s.declare(c.fetchSQL(s, selection)))
+	default:
+		f.query = c.statement(c.fetchSQL(s, selection), slots...)
+	}
+	return f
 }

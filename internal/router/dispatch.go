@@ -24,6 +24,7 @@ type request struct {
 	rewritten bool // its query is no longer the client's text
 
 	// These are set by running it.
+	watch                 watch
 	ranAt                 *part
 	readsTime, readsDrawn bool // its flight ends with nowQuery, and then with drawnQuery
 }

@@ -59,6 +59,9 @@ func (s *session) beforeSnapshot(p *part) error {
 	switch tx := &s.tx; {
 	case tx.isolation == serializable:
 		tx.queried, tx.frozen = true, cmp.Or(tx.frozen, s.view)
+		if err := s.watchStore(p); err != nil {
+			return err
+		}
 		return s.passBarrier(p) // its one snapshot must serve every table
 	case tx.isolation == repeatableRead && tx.frozen == nil && !tx.alone:
 		tx.queried = true
@@ -163,7 +166,7 @@ func (s *session) awaitWindows(p *part, r *request) error {
 		}
 		return p.ticket.WaitFor(s.ctx, read)
 	}
-	if slices.ContainsFunc(r.Writes, func(rel *catalog.Relation) bool { return xact.Crossed(state, rel.Qualified) }) {
+	if slices.ContainsFunc(r.Writes, func(rel *catalog.Relation) bool { return xact.Ordered(state, rel.Qualified) }) {
 		s.startBarrier(p)
 	}
 	return nil
@@ -210,7 +213,7 @@ func (s *session) passBarrier(p *part) error {
 // writesCrossed says whether the part's writes could become visible ahead of a transaction that they follow.
 func (s *session) writesCrossed(p *part) bool {
 	state := p.store.Last().State
-	return !s.env.noBarrier && slices.ContainsFunc(p.wrote, func(table string) bool { return xact.Crossed(state, table) })
+	return !s.env.noBarrier && slices.ContainsFunc(p.wrote, func(table string) bool { return xact.Ordered(state, table) })
 }
 
 func (s *session) awaitWindowsToCommit(p *part) error {

@@ -31,8 +31,10 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 	if err != nil {
 		return "", err
 	}
+	defer a.memory.Release()
 	home, query, err := a.rewrite(cache, r)
 	if errors.Is(err, errMoved) {
+		a.memory.Release()
 		return s.run(r)
 	} else if err != nil {
 		return "", err
@@ -40,15 +42,23 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 
 	crashpoint.Hit("join/fetched")
 	p := a.parts[home]
-	if len(r.Writes) > 0 { // for what its constraints read
-		if err := s.awaitWindows(p, r); err != nil {
-			return "", err
-		}
-	}
-	s.noteUse(p, r)
 	rewritten := *r
 	rewritten.query, r.ranAt = query, p
-	tag, err := s.runInside(p, &rewritten)
+	evaluate := func() (string, error) {
+		s.noteUse(p, r)
+		return s.runInside(p, &rewritten)
+	}
+	var tag string
+	if len(r.Writes) == 0 {
+		tag, err = evaluate()
+	} else { // its triggers and constraints read after the cut
+		tag, err = s.watching(p, r, func() (string, error) {
+			if err := s.awaitWindows(p, r); err != nil {
+				return "", err
+			}
+			return evaluate()
+		})
+	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		e.Position = 0 // is not in the client's text
 	}
@@ -64,10 +74,12 @@ type across struct {
 	epochs map[int]int64
 	tables []xact.Table // that it reads
 	reads  []*catalog.Relation
+	memory join.Reservation
 }
 
 func (s *session) newAcross(homes []*store.Store, r *request) (*across, error) {
 	a := &across{s: s, parts: map[int]*part{}, owners: map[int]int{}, epochs: map[int]int64{}, reads: r.Reads}
+	a.memory.Memory = s.joinMemory
 	for i, rel := range slices.Concat(r.Reads, r.Writes, r.Locks, r.Sequences) {
 		at, err := s.owner(rel, false)
 		if err != nil {
@@ -106,7 +118,7 @@ func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire
 	s, tx := a.s, &a.s.tx
 	request := join.Request{
 		Cache: cache, Statement: r.Statement, Query: r.query, Role: s.env.role,
-		Stores: a, Owner: a.owner, Home: join.Anywhere, Limit: join.DefaultLimit,
+		Stores: a, Owner: a.owner, Home: join.Anywhere, Limit: join.DefaultLimit, Memory: &a.memory, Token: s.token,
 	}
 	if runsInFirst(r.Plan) {
 		request.Home = s.stores.First().Index

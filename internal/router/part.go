@@ -26,6 +26,8 @@ type part struct {
 
 	ticket        *barrier.Ticket // nil if it needs a new barrier
 	onlyForWrites bool            // the next read needs a new barrier all the same
+	snapshotted   bool            // its SERIALIZABLE transaction has taken its snapshot
+	unwatched     bool            // and did so when no table was crossed, which is yet to be confirmed
 	settings      changes
 }
 

@@ -29,6 +29,7 @@ import (
 	"cleave/internal/cut"
 	"cleave/internal/foreignkey"
 	"cleave/internal/hot"
+	"cleave/internal/join"
 	"cleave/internal/notify"
 	"cleave/internal/oidmap"
 	"cleave/internal/order"
@@ -57,6 +58,7 @@ type Router struct {
 	committer *xact.Committer
 	receipts  *receipt.Finder
 	barrier   *barrier.Barrier
+	marker    *xact.Marker
 	cutter    *cut.Cutter
 	prober    *foreignkey.Prober
 	traffic   *traffic.Recorder
@@ -66,6 +68,7 @@ type Router struct {
 	heat         *hot.Heat
 	hub          *notify.Hub
 	oids         *oidmap.Maps
+	joinMemory   *join.Memory
 	batcher      *hot.Batcher
 
 	orders order.Handler
@@ -120,8 +123,8 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 	r.pools = pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()), r.token)
 	r.committer = xact.NewCommitter(r.stores, r.token)
 	r.receipts = receipt.NewFinder(r.stores)
-	r.barrier = barrier.New(r.stores)
-	r.cutter = cut.New(r.stores, r.barrier)
+	r.barrier, r.marker = barrier.New(r.stores), xact.NewMarker(r.stores)
+	r.cutter, r.joinMemory = cut.New(r.stores, r.barrier), join.NewMemory()
 	r.coordinators = rpc.Open(c)
 	go r.watchDeadlocks()
 	r.prober = foreignkey.NewProber(r.token)

@@ -35,7 +35,8 @@ func (s *session) run(r *request) (string, error) {
 		untouched := s.untouched(homes)
 		switch {
 		case len(homes) == 1:
-			tag, err = s.runAt(s.tx.part(homes[0]), r)
+			p := s.tx.part(homes[0])
+			tag, err = s.watching(p, r, func() (string, error) { return s.runAt(p, r) })
 		case r.Kind == analyze.Truncate:
 			tag, err = s.truncateAcross(homes, r)
 		default:
@@ -198,6 +199,7 @@ func (s *session) runAlone(p *part, r *request) (string, error) {
 		return "", err
 	}
 	s.queueStatement(p, r)
+	s.queueMarksCheck(p, r)
 	var issued receipt.Receipt
 	if (p.writer || p.drew) && !r.NoTransaction {
 		var last wire.Query

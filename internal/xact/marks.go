@@ -17,8 +17,13 @@ type Table struct {
 	Name  string // qualified, or store.AllTables
 }
 
-// JoinedMark stands in a joined mark where a crossed mark has its decider.
-const JoinedMark = ""
+// These stand where a crossed mark has its decider. Neither can be a store's name.
+const (
+	JoinedMark  = ""  // cuts read the table
+	WatchedMark = "+" // statements read the table together with a crossed one
+)
+
+func isDecider(mark string) bool { return mark != JoinedMark && mark != WatchedMark }
 
 // Joined says whether a commit that wrote the table must take the gate.
 func Joined(state *store.State, table string) bool {
@@ -27,6 +32,29 @@ func Joined(state *store.State, table string) bool {
 
 // Crossed says whether a prepared transaction that wrote the table may have been decided.
 func Crossed(state *store.State, table string) bool {
+	return marked(state, table, isDecider)
+}
+
+// CrossedByName is Crossed without the marks that are on all tables.
+func CrossedByName(state *store.State, table string) bool {
+	if table != store.AllTables {
+		return slices.ContainsFunc(state.Marks[table], isDecider)
+	}
+	for name := range state.Marks {
+		if name != store.AllTables && CrossedByName(state, name) {
+			return true
+		}
+	}
+	return false
+}
+
+// Watched says whether the table has a WatchedMark.
+func Watched(state *store.State, table string) bool {
+	return marked(state, table, func(decider string) bool { return decider == WatchedMark })
+}
+
+// Ordered says whether a commit that wrote the table must first pass a barrier.
+func Ordered(state *store.State, table string) bool {
 	return marked(state, table, func(decider string) bool { return decider != JoinedMark })
 }
 
@@ -34,7 +62,7 @@ func Crossed(state *store.State, table string) bool {
 func Deciders(state *store.State, table string) []string {
 	var deciders []string
 	marked(state, table, func(decider string) bool {
-		if decider != JoinedMark {
+		if isDecider(decider) {
 			deciders = append(deciders, decider)
 		}
 		return false
@@ -90,7 +118,7 @@ func NewMarker(stores *store.Set) *Marker {
 }
 
 // Ensure returns once every router knows marks on the tables that cover the era. The era is the decider's or, for
-// JoinedMark, the store's own. A mark in steady use is extended in the background.
+// the other marks, the store's own. A mark in steady use is extended in the background.
 func (m *Marker) Ensure(ctx context.Context, s *store.Store, tables []string, decider string, era int64) error {
 	covered, ageing := m.check(s, tables, decider, era)
 	turn := m.turns[s.Index]

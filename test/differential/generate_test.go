@@ -48,12 +48,8 @@ func (g *generator) schema() string {
 		key := g.pick(", PRIMARY KEY (id)", ", PRIMARY KEY (id)", ", UNIQUE (id)", "")
 		fmt.Fprintf(&script, "CREATE TABLE %s (id %s, a %s, s %s, b %s%s)", name, g.pick("int", "bigint"),
 			g.pick("int", "smallint", "bigint"), g.pick("text", "varchar(9)"), g.pick("int", "bigint", "numeric(9)"), key)
-		if g.IntN(4) == 0 {
-			fmt.Fprintf(&script, ` PARTITION BY RANGE (id); CREATE TABLE %[1]s_low PARTITION OF %[1]s FOR VALUES FROM (0) TO (5);
-				CREATE TABLE %[1]s_rest PARTITION OF %[1]s DEFAULT`, name)
-		}
+		g.endTable(&script, name)
 		fmt.Fprintf(&script, "; %s; ANALYZE %s;\n", g.fill(name), name)
-		g.relations = append(g.relations, name)
 	}
 	g.literal = true
 	for i := range viewCount {
@@ -62,6 +58,28 @@ func (g *generator) schema() string {
 	}
 	g.literal = false
 	return script.String()
+}
+
+// endTable may partition the table that the script is creating.
+func (g *generator) endTable(script *strings.Builder, name string) {
+	if g.IntN(4) == 0 {
+		fmt.Fprintf(script, ` PARTITION BY RANGE (id); CREATE TABLE %[1]s_low PARTITION OF %[1]s FOR VALUES FROM (0) TO (5);
+			CREATE TABLE %[1]s_rest PARTITION OF %[1]s DEFAULT`, name)
+	}
+	g.relations = append(g.relations, name)
+}
+
+// roles gives the views to owners from whom row security hides some rows, and leaves the session as a third role.
+func (g *generator) roles() string {
+	script := "CREATE ROLE ann; CREATE ROLE bob; CREATE ROLE caller; GRANT ALL ON ALL TABLES IN SCHEMA public TO ann, bob, caller;"
+	for _, table := range g.relations[:tableCount] {
+		script += fmt.Sprintf(`ALTER TABLE %s ENABLE ROW LEVEL SECURITY; CREATE POLICY caller ON %[1]s TO caller USING (true);
+			CREATE POLICY ann ON %[1]s TO ann USING (id <> 3); CREATE POLICY bob ON %[1]s TO bob USING (id <> length(current_user));`, table)
+	}
+	for _, view := range g.relations[tableCount:] {
+		script += fmt.Sprintf("ALTER VIEW %s OWNER TO %s, SET (security_barrier = %s);", view, g.pick("ann", "bob"), g.pick("on", "off"))
+	}
+	return script + "SET ROLE caller"
 }
 
 func (g *generator) fill(table string) string {

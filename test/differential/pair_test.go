@@ -3,6 +3,7 @@
 package differential_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"strings"
@@ -28,6 +29,7 @@ type pair struct {
 	cluster       *clustertest.Cluster
 	plainDSN      string
 	routed, plain *pgconn.PgConn
+	notices       *[]string // that routed has had
 }
 
 func newPair(t *testing.T, schema string) *pair {
@@ -53,7 +55,14 @@ func start(t testing.TB, schema string) *pair {
 func (p *pair) session() *pair {
 	const options = "&timezone=UTC"
 	other := *p
-	other.routed = pgtest.Connect(p.t, p.cluster.DSN(0)+options).PgConn()
+	config, err := pgconn.ParseConfig(p.cluster.DSN(0) + options)
+	require.NoError(p.t, err)
+	notices := new([]string)
+	config.OnNotice = func(_ *pgconn.PgConn, n *pgconn.Notice) { *notices = append(*notices, n.Message) }
+	routed, err := pgconn.ConnectConfig(p.t.Context(), config)
+	require.NoError(p.t, err)
+	p.t.Cleanup(func() { _ = routed.Close(context.Background()) })
+	other.routed, other.notices = routed, notices
 	other.plain = pgtest.Connect(p.t, p.plainDSN+options).PgConn()
 	return &other
 }

@@ -23,26 +23,34 @@ func TestRandomStatements(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			g := &generator{Rand: rand.New(rand.NewPCG(seed, 0))}
 			p := newPair(t, g.schema())
-			tables := g.relations[:tableCount]
-			var groups []string
-			for i, first := range []int{1, 3, 5} {
-				groups = append(groups, fmt.Sprint("g", i))
-				p.move(groups[i], strings.Join(tables[first:min(first+2, tableCount)], ","), stores[1+(i+int(seed))%2])
+			if seed%2 == 0 {
+				p.must(g.roles())
 			}
 			var tally tally
-			reversed := map[string]bool{}
-			for range 4 {
-				for range *transactions {
-					p.transaction(g, &tally)
-				}
-				group := g.pick(groups...)
-				p.cluster.Run(map[bool]string{false: "reverse", true: "flip"}[reversed[group]], group)
-				reversed[group] = !reversed[group]
-			}
+			p.betweenFlips(g, seed, func() { p.transaction(g, &tally) })
 			t.Logf("%+v", tally)
 			require.Greater(t, tally.withRows, tally.statements/4, "too few statements have rows to compare")
 			require.Less(t, tally.failed, tally.statements/10, "too many statements fail on both sides")
 		})
+	}
+}
+
+// betweenFlips spreads the tables over the stores, and then alternates rounds of transactions with flips.
+func (p *pair) betweenFlips(g *generator, seed uint64, transaction func()) {
+	tables := g.relations[:tableCount]
+	var groups []string
+	for i, first := range []int{1, 3, 5} {
+		groups = append(groups, fmt.Sprint("g", i))
+		p.move(groups[i], strings.Join(tables[first:min(first+2, tableCount)], ","), stores[1+(i+int(seed))%2])
+	}
+	reversed := map[string]bool{}
+	for range 4 {
+		for range *transactions {
+			transaction()
+		}
+		group := g.pick(groups...)
+		p.cluster.Run(map[bool]string{false: "reverse", true: "flip"}[reversed[group]], group)
+		reversed[group] = !reversed[group]
 	}
 }
 

@@ -2,6 +2,7 @@ package differential_test
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -30,4 +31,36 @@ func TestLargeTablesAreNarrowedOrRefused(t *testing.T) {
 	assert.Equal(t, sqlstate.TooLarge, sqlstate.Of(err))
 	require.ErrorContains(t, err, "public.ledger")
 	p.same("ROLLBACK TO s", "TABLE billed", "COMMIT")
+
+	t.Run("the router's room is shared", func(t *testing.T) { testSharedRoom(t, p) })
+}
+
+// Each statement fetches 90 MB and then waits for a lock, so only four of them fit at once.
+func testSharedRoom(t *testing.T, p *pair) {
+	const large = `SELECT count(filler) FROM ledger, customers c WHERE ledger.id <= 3000 AND c.id = 1 AND pg_advisory_xact_lock_shared(c.id) IS NOT NULL`
+	want, err := p.ask(p.plain, statement{sql: large})
+	require.NoError(t, err)
+	p.must(`SELECT pg_advisory_lock(1)`)
+	answers := make(chan answer)
+	for range 6 {
+		client := p.session()
+		go func() {
+			got, _ := client.ask(client.routed, statement{sql: large})
+			answers <- got
+		}()
+	}
+	for range 2 {
+		select {
+		case got := <-answers:
+			assert.Equal(t, answer{Error: "53200"}, got)
+		case <-time.After(patience):
+			require.Fail(t, "every statement has fetched its rows")
+		}
+		p.same("TABLE billed")
+	}
+	p.must(`SELECT pg_advisory_unlock(1)`)
+	for range 4 {
+		assert.Equal(t, want, <-answers)
+	}
+	p.same(large)
 }

@@ -29,6 +29,3 @@ BEGIN INSERT INTO t_refunds VALUES (1); EXCEPTION WHEN foreign_key_violation THE
 CREATE POLICY own ON t_payments USING (account IN (SELECT id FROM accounts));
 ALTER TABLE t_payments ENABLE ROW LEVEL SECURITY;
 CREATE MATERIALIZED VIEW refund_count AS SELECT count(*) FROM t_refunds;
-CREATE VIEW secured AS SELECT balance FROM t_payments, accounts;
-CREATE VIEW masked AS SELECT account FROM t_refunds, accounts;
-GRANT SELECT ON masked TO PUBLIC;

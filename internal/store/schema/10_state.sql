@@ -50,9 +50,9 @@ CREATE TABLE cleave.authority (
 
 CREATE TABLE cleave.marks (
     relation text NOT NULL,              -- a qualified table name, or * for all
-    decider  text NOT NULL,              -- crossed by transactions decided there; empty for joined
+    decider  text NOT NULL,              -- crossed by transactions decided there; empty for joined, + for watched
     since    bigint NOT NULL,            -- the version that first shows it
-    until    bigint NOT NULL,            -- the last era that it covers: the decider's, or this store's for joined
+    until    bigint NOT NULL,            -- the last era that it covers: the decider's, or else this store's
     PRIMARY KEY (relation, decider)
 );
 

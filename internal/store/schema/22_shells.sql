@@ -98,6 +98,7 @@ BEGIN
     PERFORM cleave.repair(relation) FROM cleave.repairs();
     PERFORM cleave.require_no_cycle(), cleave.exhaust_sequences();
     PERFORM cleave.share_time();
+    PERFORM cleave.provide_readers();
     DISCARD PLANS; -- those made during the DDL have passed the seals
 END $$;
 

@@ -103,6 +103,19 @@ BEGIN
     RETURN (SELECT max(since) FROM cleave.marks WHERE decider = whose AND relation = ANY (relations));
 END $$;
 
+-- Fails if one of the tables, named one a line, has been crossed or watched since a version. No names stand for all.
+CREATE FUNCTION cleave.require_marks(known bigint, tables text) RETURNS void LANGUAGE plpgsql
+    SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF (SELECT version FROM cleave.meta) = known THEN
+        RETURN;
+    ELSIF EXISTS (SELECT FROM cleave.marks WHERE since > known AND decider <> '' AND relation <> '*'
+        AND (tables = '' OR relation = ANY (string_to_array(tables, E'\n'))))
+    THEN
+        RAISE SQLSTATE 'CL009' USING MESSAGE = 'the tables'' marks changed while the statement ran';
+    END IF;
+END $$;
+
 -- Drops the marks that cover only eras before the given one.
 CREATE FUNCTION cleave.unmark(whose text, era bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
 BEGIN

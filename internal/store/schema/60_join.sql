@@ -5,10 +5,15 @@ CREATE FUNCTION cleave.exact_text(value anyelement) RETURNS text LANGUAGE sql ST
 SET search_path = pg_catalog SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres'
 AS $$ SELECT format('%s', value) $$;
 
+-- Finds a relation whatever schemas the caller may use.
+CREATE FUNCTION cleave.relation(schema name, relation name) RETURNS regclass LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE (n.nspname, c.relname) = (schema, relation)
+$$;
+
 -- Prints a view's query so that it means the same in any session.
-CREATE FUNCTION cleave.view_text(view text) RETURNS text LANGUAGE sql STABLE
+CREATE FUNCTION cleave.view_text(view regclass) RETURNS text LANGUAGE sql STABLE
 SET search_path = pg_catalog SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres'
-AS $$ SELECT cleave.unshared(pg_get_viewdef(view::regclass)) $$;
+AS $$ SELECT cleave.unshared(pg_get_viewdef(view)) $$;
 
 CREATE FUNCTION cleave.fail(code text, message text, hint text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
@@ -16,21 +21,76 @@ BEGIN
 END $$;
 
 -- Makes the checks that PostgreSQL would make on a view, for a statement in which its query has taken its place.
--- That query runs as the caller, so where row security applies, the caller must be the role that it would run as.
-CREATE FUNCTION cleave.admit_to_view(view text, columns text[], runs_as text) RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog AS $$
+-- The reader is the caller if it is empty. Runs_as is a role that the router has taken the caller to be.
+CREATE FUNCTION cleave.admit_to_view(view regclass, columns text[], reader name, runs_as name) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NOT has_any_column_privilege(view, 'SELECT')
-        OR EXISTS (SELECT FROM unnest(columns) c WHERE NOT has_column_privilege(view, c, 'SELECT'))
+    reader := coalesce(nullif(reader, ''), current_user);
+    IF has_any_column_privilege(reader, view, 'SELECT') IS NOT TRUE
+        OR EXISTS (SELECT FROM unnest(columns) c WHERE NOT has_column_privilege(reader, view, c, 'SELECT'))
     THEN
         RAISE insufficient_privilege USING
-            MESSAGE = format('permission denied for view %s', (SELECT relname FROM pg_class WHERE oid = view::regclass));
+            MESSAGE = format('permission denied for view %s', (SELECT relname FROM pg_class WHERE oid = view));
     END IF;
     IF runs_as <> '' AND runs_as <> current_user THEN
         RAISE feature_not_supported USING
-            MESSAGE = format('view %s spans stores and reads a table with row security as role "%s"', view, runs_as),
-            HINT = 'Set security_invoker on the view, or keep its tables in one store.';
+            MESSAGE = format('view %s spans stores, and the role has changed out of the router''s sight', view),
+            HINT = 'Change it with SET ROLE.';
     END IF;
+END $$;
+
+-- Says whether both the caller and a view's owner may read all of every relation that the view names.
+CREATE FUNCTION cleave.reads_alike(view regclass) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT NOT EXISTS (
+        SELECT FROM pg_class v
+        JOIN pg_rewrite r ON r.ev_class = v.oid AND r.ev_type = '1'
+        JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = ('pg_rewrite'::regclass, r.oid, 'pg_class'::regclass)
+        JOIN pg_class t ON t.oid = d.refobjid AND t.oid <> v.oid AND t.relkind NOT IN ('S', 'c')
+        WHERE v.oid = view AND NOT (has_table_privilege(v.relowner, t.oid, 'SELECT')
+            AND has_table_privilege(t.oid, 'SELECT') AND has_schema_privilege(t.relnamespace, 'USAGE')))
+$$;
+
+-- Gives each role that owns a view a function that opens cursors as that role, and takes it from the others.
+-- The role owns the function too, and could make it run as its caller or under another path, so the body checks.
+CREATE FUNCTION cleave.provide_readers() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    r record;
+BEGIN
+    FOR r IN
+        WITH wanted AS (
+            SELECT DISTINCT relowner AS owner, pg_get_userbyid(relowner) AS role, 'read_as_' || md5(pg_get_userbyid(relowner)) AS name
+            FROM pg_class WHERE relkind = 'v' AND relpersistence <> 't' AND oid >= 16384 AND relnamespace <> 'cleave'::regnamespace
+        ), present AS (
+            SELECT proowner AS owner, proname::text AS name FROM pg_proc
+            WHERE pronamespace = 'cleave'::regnamespace AND starts_with(proname, 'read_as_')
+        )
+        SELECT name, role FROM wanted w FULL JOIN present p USING (owner, name) WHERE w.name IS NULL OR p.name IS NULL
+        ORDER BY role NULLS FIRST
+    LOOP
+        EXECUTE CASE WHEN r.role IS NULL THEN format('DROP FUNCTION cleave.%I', r.name) ELSE format(
+            'CREATE FUNCTION cleave.%1$I(c refcursor, query text, arguments text[], OUT value text) LANGUAGE plpgsql SECURITY DEFINER '
+            'SET search_path = pg_catalog, pg_temp AS %2$L; REVOKE ALL ON FUNCTION cleave.%1$I FROM PUBLIC; '
+            'ALTER FUNCTION cleave.%1$I OWNER TO %3$I', r.name, format($body$
+            BEGIN
+                IF current_user OPERATOR(pg_catalog.<>) %L THEN
+                    RAISE object_not_in_prerequisite_state USING MESSAGE = 'a function of cleave''s no longer runs as its owner';
+                ELSIF c IS NULL THEN
+                    EXECUTE query INTO value USING arguments;
+                ELSE
+                    OPEN c NO SCROLL FOR EXECUTE query USING arguments;
+                END IF;
+            END $body$, r.role), r.role) END;
+    END LOOP;
+END $$;
+REVOKE ALL ON FUNCTION cleave.provide_readers FROM PUBLIC;
+
+-- Opens a cursor with the privileges and row security of a view's owner. With no cursor, it returns the query's value.
+-- Partitions are not pruned, as that would evaluate a policy's current_user before the cursor is read.
+CREATE FUNCTION cleave.read_as(given text, role name, cursor_name text, query text, arguments text[], OUT value text)
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_partition_pruning = off AS $$
+BEGIN
+    PERFORM cleave.require_token(given);
+    EXECUTE format('SELECT cleave.%I($1, $2, $3)', 'read_as_' || md5(role)) INTO value USING nullif(cursor_name, '')::refcursor, query, arguments;
 END $$;
 
 -- What the catalog that routers load takes from cleave's own tables. A router that has changed the schema on an
