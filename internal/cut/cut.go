@@ -27,8 +27,9 @@ import (
 
 const (
 	// A gate stays closed for shortestLimit at most. Readers that have been too slow for it get up to longestLimit.
+	// If their router is lost, every commit waits that long, perhaps just after a flip's own stall.
 	shortestLimit = 250 * time.Millisecond
-	longestLimit  = time.Second
+	longestLimit  = 500 * time.Millisecond
 	// patience is how long a reader goes on trying.
 	patience = 10 * time.Second
 )
@@ -194,7 +195,7 @@ func (c *Cutter) take(readers []*reader) (inTime []bool, err error) {
 	if err = gs.freeze(closed, c.barrier, limit); err == nil {
 		inTime = awaitSnapshots(closed, readers)
 	}
-	opening, cancel := context.WithTimeout(c.stores.Context(), longestLimit)
+	opening, cancel := context.WithTimeout(c.stores.Context(), 2*longestLimit)
 	defer cancel()
 	err = cmp.Or(err, gs.open(opening, c.marker))
 	c.rest(gs, time.Since(start))
@@ -230,7 +231,7 @@ func (c *Cutter) rest(gs gates, took time.Duration) {
 // that is two to four times the cut's length. Busy routers therefore close the gates together, and not in turn.
 // Clocks that disagree cost only that overlap.
 func restAfter(took time.Duration, now time.Time) time.Duration {
-	took = min(took, longestLimit/2)
+	took = min(took, longestLimit)
 	period := time.Millisecond
 	for period < 2*took {
 		period *= 2

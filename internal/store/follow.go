@@ -229,6 +229,8 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 	if last != nil && last.node == node && last.started.Equal(started) && last.ctx.Err() == nil {
 		if next.Primary = last.Primary; last.Valid() {
 			next.Since = last.Since
+		} else if !last.givenUp {
+			last.resetStuck(time.Since(last.sent))
 		}
 	} else {
 		var err error

@@ -3,7 +3,7 @@ package store
 import (
 	"context"
 	"errors"
-	"net"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -24,6 +24,7 @@ type Primary struct {
 	node    *pgxpool.Config
 	started time.Time    // when its postmaster started; a restart makes a new Primary
 	conns   atomic.Int64 // open through it
+	open    sync.Map     // its keys are those connections
 	ctx     context.Context
 	end     context.CancelCauseFunc
 }
@@ -71,32 +72,6 @@ func (p *Primary) Connect(ctx context.Context) (*pgx.Conn, error) {
 		return nil, err
 	}
 	return conn, nil
-}
-
-func (p *Primary) dial(ctx context.Context, network, addr string) (net.Conn, error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(p.ctx, cancel)()
-	dialer := net.Dialer{KeepAliveConfig: net.KeepAliveConfig{Enable: true, Idle: 5 * time.Second, Interval: 2 * time.Second, Count: 5}}
-	conn, err := dialer.DialContext(ctx, network, addr)
-	if err != nil {
-		return nil, err
-	}
-	p.conns.Add(1)
-	return &boundConn{conn, p, context.AfterFunc(p.ctx, func() { _ = conn.Close() })}, nil
-}
-
-type boundConn struct {
-	net.Conn
-	primary *Primary
-	unbind  func() bool
-}
-
-func (c *boundConn) Close() error {
-	if c.unbind() {
-		c.primary.conns.Add(-1)
-	}
-	return c.Conn.Close()
 }
 
 // Execer is a pool, a connection or a transaction.

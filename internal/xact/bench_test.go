@@ -7,6 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/receipt"
 	"cleave/internal/wire"
 	"cleave/internal/xact"
 	"cleave/internal/xact/xacttest"
@@ -41,6 +42,10 @@ func BenchmarkStoreCPU(b *testing.B) {
 	}{
 		{"select-1", func() wire.Query { return wire.Query{SQL: "SELECT 1"} }},
 		{"no-gate", func() wire.Query { return r.BeforeCommit(false) }},
+		{"receipt", func() wire.Query {
+			last, _ := receipt.Issue(r.Store("a"), r.BeforeCommit(false), false)
+			return last
+		}},
 		{"gate", func() wire.Query { return r.BeforeCommit(true) }},
 		{"decide-1", func() wire.Query { return decide(1) }},
 		{"decide-100", func() wire.Query { return decide(100) }},
