@@ -40,13 +40,35 @@ func TestChaos(t *testing.T) {
 	if os.Geteuid() == 0 {
 		faults = append(faults, "isolate", "partition", "full-disk")
 	}
-	var report chaos.Report
-	out := runShop(t, "chaos", "--json", "--seed=1", "--rate=50", "--pairs=0", "--targets=primary",
-		"--faults="+strings.Join(faults, ","), "--rounds="+strconv.Itoa(len(faults)))
-	require.NoError(t, json.Unmarshal([]byte(out), &report))
-	assert.Equal(t, len(faults), report.Faults)
+	report := runRounds(t, "primary", faults)
 	assert.Positive(t, report.Commands["flip"].Done)
 	for _, f := range report.Verdict {
 		assert.Positive(t, f.Checks, f.Promise)
 	}
+}
+
+// The harness also checks here that the traps spring, and that a lost router's locks go in time.
+func TestChaosOnRouters(t *testing.T) {
+	faults := []string{"crash-point", "pause"}
+	if os.Geteuid() == 0 {
+		faults = append(faults, "mute", "deaf")
+	}
+	runRounds(t, "router", faults)
+}
+
+func TestChaosWithSwitchoverAndClockJump(t *testing.T) {
+	if chaos.FakeTime() == "" {
+		t.Skip("libfaketime is not installed")
+	}
+	runRounds(t, "primary", []string{"switchover", "clock-jump"})
+}
+
+// runRounds strikes a target once with each fault.
+func runRounds(t *testing.T, target string, faults []string) (report chaos.Report) {
+	t.Helper()
+	out := runShop(t, "chaos", "--json", "--seed=1", "--rate=50", "--pairs=0", "--targets="+target,
+		"--faults="+strings.Join(faults, ","), "--rounds="+strconv.Itoa(len(faults)))
+	require.NoError(t, json.Unmarshal([]byte(out), &report))
+	assert.Equal(t, len(faults), report.Faults)
+	return report
 }
