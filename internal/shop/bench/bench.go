@@ -35,9 +35,10 @@ const (
 
 // Options say what to measure.
 type Options struct {
-	Cleave   string // the program
+	Cleave   string   // the program
+	Existing *rig.Rig // a new and empty cluster to use for all sides, or nil
 	Sides    []string
-	Load     traffic.Load   // its rate is searched for; so is its number of connections, if zero
+	Load     traffic.Load   // the search starts at its rate, and chooses its number of connections if that is zero
 	Beside   []traffic.Load // run at fixed rates in every trial
 	Literals bool
 	Routers  int
@@ -53,17 +54,24 @@ type Result struct {
 	Conns   int           `json:"connections"`
 }
 
-// Run measures each side on a fresh cluster of its own, and writes its progress to log.
+// Run measures each side, on a fresh cluster of its own unless one is given, and writes its progress to log.
 func Run(ctx context.Context, log io.Writer, o Options) ([]Result, error) {
 	var results []Result
+	var records []*history.Record // of the existing cluster
 	for _, name := range o.Sides {
-		s := &side{Options: o, log: log, best: Result{Side: name, Conns: firstConns}}
+		s := &side{Options: o, log: log, records: records, best: Result{Side: name, Conns: firstConns}}
 		fmt.Fprintf(log, "%s: starting\n", name)
-		err := rig.With(ctx, s.cluster(), func(r *rig.Rig) ([]*history.Record, error) {
+		measure := func(r *rig.Rig) ([]*history.Record, error) {
 			s.rig = r
 			err := s.measure(ctx)
 			return s.records, err
-		})
+		}
+		var err error
+		if o.Existing != nil {
+			records, err = measure(o.Existing)
+		} else {
+			err = rig.With(ctx, s.cluster(), measure)
+		}
 		if err != nil {
 			return nil, fmt.Errorf("%s: %w", name, err)
 		}
@@ -92,15 +100,17 @@ func (s *side) cluster() dev.Options {
 }
 
 func (s *side) measure(ctx context.Context) error {
-	if err := s.rig.Load(ctx, schema.Default); err != nil {
-		return err
+	if len(s.records) == 0 {
+		if err := s.rig.Load(ctx, schema.Default); err != nil {
+			return err
+		}
 	}
 	if s.best.Side == Split {
 		if err := s.rig.Split(ctx); err != nil {
 			return err
 		}
 	}
-	rate := search(
+	rate := search(s.Load.Rate,
 		func(rate float64) bool { return s.passes(ctx, rate, s.Trial) },
 		func(rate float64) bool { return s.passes(ctx, rate, 3*s.Trial) })
 	if s.err != nil {
@@ -115,6 +125,13 @@ func (s *side) measure(ctx context.Context) error {
 		return errors.Join(verdict.Err(), fmt.Errorf("no rate kept a p99 of %s", s.P99))
 	}
 	return verdict.Err()
+}
+
+func (s *side) dsns() []string {
+	if s.best.Side == Unsplit {
+		return s.rig.StoreDSNs()[:1]
+	}
+	return s.rig.DSNs()
 }
 
 // passes tries a rate with the number of connections that last did well, then with others near it.
@@ -136,7 +153,7 @@ func (s *side) trial(ctx context.Context, rate float64, conns int, length time.D
 	running, giveUp := context.WithCancel(ctx)
 	defer giveUp()
 	record, err := traffic.Run(running, traffic.Config{
-		Routers: s.rig.DSNs(), Loads: append([]traffic.Load{load}, s.Beside...), Conns: 32, Literals: s.Literals,
+		Routers: s.dsns(), Loads: append([]traffic.Load{load}, s.Beside...), Conns: 32, Literals: s.Literals,
 		Patience: patience, Seed: uint64(len(s.records)), Watch: s.whenHopeless(load, length, giveUp),
 	}, warmUp+length)
 	if s.err = errors.Join(err, ctx.Err()); s.err != nil {

@@ -1,7 +1,6 @@
 package bench
 
 const (
-	firstRate  = 100.0
 	lowestRate = 10.0
 	precision  = 1.06 // the search ends when a rate that fails is this close to one that passes
 	backOff    = 0.94
@@ -9,8 +8,8 @@ const (
 
 // search finds the highest rate that passes a long trial. It doubles and then bisects with short trials, and steps
 // down from there. It returns 0 if nothing passes.
-func search(short, long func(rate float64) bool) float64 {
-	low, high := 0.0, firstRate
+func search(first float64, short, long func(rate float64) bool) float64 {
+	low, high := 0.0, first
 	for short(high) {
 		low, high = high, 2*high
 	}

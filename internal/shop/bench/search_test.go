@@ -11,7 +11,7 @@ func upTo(limit float64) func(float64) bool { return func(rate float64) bool { r
 func TestSearchEndsJustBelowTheLimit(t *testing.T) {
 	t.Parallel()
 	for _, limit := range []float64{35, 199, 200, 1234, 20_000} {
-		found := search(upTo(limit), upTo(limit))
+		found := search(100, upTo(limit), upTo(limit))
 		assert.LessOrEqual(t, found, limit)
 		assert.Greater(t, found*precision, limit)
 	}
@@ -19,9 +19,9 @@ func TestSearchEndsJustBelowTheLimit(t *testing.T) {
 
 func TestSearchReportsOnlyWhatALongTrialPassed(t *testing.T) {
 	t.Parallel()
-	found := search(upTo(5000), upTo(3000))
+	found := search(100, upTo(5000), upTo(3000))
 	assert.LessOrEqual(t, found, 3000.0)
 	assert.Positive(t, found)
-	assert.Zero(t, search(upTo(5000), upTo(0)))
-	assert.Zero(t, search(upTo(0), upTo(0)))
+	assert.Zero(t, search(100, upTo(5000), upTo(0)))
+	assert.Zero(t, search(100, upTo(0), upTo(0)))
 }

@@ -66,6 +66,8 @@ func benchCommand() *cobra.Command {
 	show, flags := output(cmd), cmd.Flags()
 	cleaveFlag(cmd, &o.Cleave)
 	only := flags.String("only", "", "measure one side: unsplit or split")
+	config := flags.String("config", "", "the cluster file of a new and empty cluster to use, in place of one on this machine")
+	flags.Float64Var(&o.Load.Rate, "from", 100, "the rate at which the search starts")
 	flags.StringVar(&o.Load.Name, "load", "flash", strings.Join(traffic.CheckoutLoads, ", "))
 	flags.StringVar(&o.Load.Style, "style", traffic.Statements, strings.Join(traffic.StyleNames(), ", "))
 	flags.IntVar(&o.Load.Conns, "conns", 0, "connections (default: whichever number does best)")
@@ -75,7 +77,7 @@ func benchCommand() *cobra.Command {
 	flags.DurationVar(&o.P99, "p99", 100*time.Millisecond, "the latency that 99% of orders must keep")
 	flags.DurationVar(&o.Trial, "trial", 3*time.Second, "length of a trial in the search; the reported one is three times as long")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) (err error) {
-		o.Sides, o.Load.Rate = []string{bench.Unsplit, bench.Split}, 1
+		o.Sides = []string{bench.Unsplit, bench.Split}
 		if o.Beside, err = parseLoads(*beside); err != nil {
 			return err
 		}
@@ -91,6 +93,11 @@ func benchCommand() *cobra.Command {
 		}
 		if err := o.Load.Validate(); err != nil {
 			return err
+		}
+		if *config != "" {
+			if o.Existing, err = attach(cmd.Context(), *config, o.Cleave); err != nil {
+				return err
+			}
 		}
 		results, err := bench.Run(cmd.Context(), cmd.ErrOrStderr(), o)
 		if err != nil {

@@ -2,6 +2,7 @@ package shopcli
 
 import (
 	"cmp"
+	"context"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -38,15 +39,11 @@ func soakCommand() *cobra.Command {
 		if err := validateSoak(*config, o, args[0]); err != nil {
 			return err
 		}
-		cluster, err := dev.Attach(cmd.Context(), *config, soakUser, cmp.Or(os.Getenv("PGPASSWORD"), rand.Text()))
+		existing, err := attach(cmd.Context(), *config, cleave)
 		if err != nil {
 			return err
 		}
-		if len(cluster.Config.Stores) < 2 {
-			return errors.New("groups need somewhere to move: add a second store to the cluster")
-		}
-		cluster.Binary = cleave
-		report, err := chaos.Soak(cmd.Context(), cmd.ErrOrStderr(), &rig.Rig{Cluster: cluster}, o, func(r *history.Record) error {
+		report, err := chaos.Soak(cmd.Context(), cmd.ErrOrStderr(), existing, o, func(r *history.Record) error {
 			file, err := history.Create(args[0])
 			if err != nil {
 				return err
@@ -59,6 +56,18 @@ func soakCommand() *cobra.Command {
 		return err
 	}
 	return cmd
+}
+
+func attach(ctx context.Context, config, cleave string) (*rig.Rig, error) {
+	cluster, err := dev.Attach(ctx, config, soakUser, cmp.Or(os.Getenv("PGPASSWORD"), rand.Text()))
+	if err != nil {
+		return nil, err
+	}
+	if len(cluster.Config.Stores) < 2 {
+		return nil, errors.New("groups need somewhere to move: add a second store to the cluster")
+	}
+	cluster.Binary = cleave
+	return &rig.Rig{Cluster: cluster}, nil
 }
 
 // validateSoak finds the mistakes that would otherwise come to light only after the run.
