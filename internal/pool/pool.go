@@ -5,7 +5,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"slices"
 	"sync"
 	"time"
 
@@ -25,7 +24,6 @@ func Size(c *config.Cluster) int {
 const (
 	maxIdle     = time.Minute
 	dialTimeout = 5 * time.Second
-	searchDepth = 16 // idle connections looked at for one with the right settings
 )
 
 // Claim says why a transaction wants a connection. Each claim has a limit of its own, so transactions that are waiting
@@ -74,8 +72,7 @@ type key struct {
 
 type pool struct {
 	slots [claims]slots // by Claim
-	mu    sync.Mutex
-	idle  []*Conn // the most recently used last
+	supply
 }
 
 // New returns pools that close idle connections until ctx ends. Each new connection runs greeting.
@@ -93,15 +90,6 @@ func New(ctx context.Context, size int, greeting wire.Query, token string) *Pool
 		}
 	}()
 	return ps
-}
-
-func (p *pool) closeIdle(all bool) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	for len(p.idle) > 0 && (all || time.Since(p.idle[0].idleSince) > maxIdle) {
-		p.idle[0].Close()
-		p.idle = slices.Delete(p.idle, 0, 1)
-	}
 }
 
 func (ps *Pools) pool(k key) *pool {
@@ -144,19 +132,23 @@ func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, sett
 }
 
 func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login auth.Login, settings *Settings) (*Conn, error) {
-	g, err := s.AwaitBriefly(ctx)
-	if err != nil {
-		return nil, err
-	}
-	noted, _ := ps.defaults.Load(login.User)
-	defaults, _ := noted.(string)
-	for c := p.pop(settings); c != nil; c = p.pop(settings) {
-		if c.Primary == g.Primary && c.defaults == defaults {
-			return c, nil
+	for {
+		g, err := s.AwaitBriefly(ctx)
+		if err != nil {
+			return nil, err
+		}
+		noted, _ := ps.defaults.Load(login.User)
+		defaults, _ := noted.(string)
+		c, err := p.get(ctx, settings, func() (*Conn, error) { return ps.dial(p, s, g, login, defaults) })
+		if err != nil || c.Primary == g.Primary && c.defaults == defaults {
+			return c, err
 		}
 		c.Close()
 	}
-	ctx, cancel := context.WithTimeout(ctx, dialTimeout)
+}
+
+func (ps *Pools) dial(p *pool, s *store.Store, g *store.Grant, login auth.Login, defaults string) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
 	conn, err := wire.Dial(ctx, &g.ConnConfig().Config, login)
 	if err != nil {
@@ -176,24 +168,6 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 		return nil, err
 	}
 	return &Conn{Conn: conn, Primary: g.Primary, proof: proof, home: p, defaults: defaults}, nil
-}
-
-func (p *pool) pop(settings *Settings) *Conn {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	best := len(p.idle) - 1
-	if best < 0 {
-		return nil
-	}
-	for i := best; i >= max(0, len(p.idle)-searchDepth); i-- {
-		if settings.equal(p.idle[i].settings) {
-			best = i
-			break
-		}
-	}
-	c := p.idle[best]
-	p.idle = slices.Delete(p.idle, best, best+1)
-	return c
 }
 
 // Pin takes the connection out of its pool, because it holds state of one session.
@@ -216,10 +190,8 @@ func (c *Conn) Release() {
 	if slot == nil && !c.unpinned || c.Lost() != nil || c.TxStatus != 'I' {
 		c.Close()
 	} else {
-		c.idleSince, c.unpinned = time.Now(), false
-		c.home.mu.Lock()
-		c.home.idle = append(c.home.idle, c)
-		c.home.mu.Unlock()
+		c.unpinned = false
+		c.home.put(c)
 	}
 	if slot != nil {
 		slot.give()
