@@ -54,7 +54,6 @@ func (e *Enforcer) checkChildren(ctx context.Context, key *catalog.ForeignKey, t
 			return false, err
 		}
 		if len(rows) > 0 {
-			e.orphan = KeyName(key, nil) + string(rows[0][0])
 			return false, e.orphanError(ctx, key, string(rows[0][0]), string(rows[0][1]))
 		}
 	}
@@ -148,25 +147,51 @@ func KeyName(key *catalog.ForeignKey, values []string) string {
 	return strconv.Itoa(key.StandInID) + ":" + tokenOf(values)
 }
 
-// Orphan returns the KeyName of the parent whose absence has failed a check, if one has.
-func (e *Enforcer) Orphan() string { return e.orphan }
-
-// Peek looks for the parent of a child that will be inserted, and checked, by another transaction. It secures nothing,
-// and returns ErrCannotPin unless the parent is there.
-func (e *Enforcer) Peek(ctx context.Context, key *catalog.ForeignKey, values []string) error {
-	if d, err := e.sharedProbe(ctx, key, []string{tokenOf(values)}); err != nil || len(d.where(false)) > 0 {
-		return ErrCannotPin
+// Missing returns those of these KeyNames that have no parent. The transaction has written their children, and so holds
+// their locks.
+func (e *Enforcer) Missing(ctx context.Context, names []string) (missing []string, err error) {
+	tokens := map[string][]string{}
+	for _, name := range names {
+		id, token, _ := strings.Cut(name, ":")
+		tokens[id] = append(tokens[id], token)
 	}
-	return nil
+	for id, all := range tokens {
+		number, _ := strconv.Atoi(id)
+		key := e.key(number)
+		if key == nil {
+			return nil, errKeyChanged()
+		}
+		absent, err := e.missingParents(ctx, key, all)
+		if err != nil {
+			return nil, err
+		}
+		for _, token := range absent {
+			missing = append(missing, id+":"+token)
+		}
+	}
+	return missing, nil
+}
+
+// Peek starts to look for the parent of a child that will be inserted, and checked, by another transaction. It secures
+// nothing. The function that it returns waits, and says whether the parent is there.
+func (e *Enforcer) Peek(ctx context.Context, key *catalog.ForeignKey, values []string) (present func() bool) {
+	owner, err := e.tx.Owner(ctx, key.Parent)
+	if err != nil || !storeAsWritten(key, values) {
+		return func() bool { return false }
+	}
+	tokens := []string{tokenOf(values)}
+	shared := e.prober.join(owner, key, tokens)
+	return func() bool {
+		d, err := shared.await(ctx, tokens)
+		return err == nil && len(d.where(false)) == 0
+	}
 }
 
 // Pin secures the parent of a child that will be inserted only as the transaction is decided, too late for its note.
 // Values has the text of each of the key's columns, none of them NULL.
 func (e *Enforcer) Pin(ctx context.Context, key *catalog.ForeignKey, values []string) error {
-	for i, c := range key.ChildColumns {
-		if !storesAsWritten(c, values[i]) {
-			return ErrCannotPin
-		}
+	if !storeAsWritten(key, values) {
+		return ErrCannotPin
 	}
 	token := tokenOf(values)
 	if e.known[parent{key.StandInID, token}] == inserted {
@@ -188,6 +213,10 @@ func (e *Enforcer) Pin(ctx context.Context, key *catalog.ForeignKey, values []st
 		return ErrCannotPin
 	}
 	return err
+}
+
+func storeAsWritten(key *catalog.ForeignKey, values []string) bool {
+	return slices.EqualFunc(key.ChildColumns, values, storesAsWritten)
 }
 
 // storesAsWritten says whether the value that the column will hold follows from the text alone.

@@ -65,7 +65,6 @@ const (
 
 // Enforcer keeps the foreign keys of one transaction. Any error that it returns must fail the transaction.
 type Enforcer struct {
-	orphan string
 	tx     Tx
 	prober *Prober
 

@@ -75,19 +75,22 @@ type round struct {
 func NewProber(token string) *Prober { return &Prober{token: token, lanes: map[route]*lane{}} }
 
 func (p *Prober) probe(ctx context.Context, s *store.Store, key *catalog.ForeignKey, tokens []string) (doubts, error) {
-	shared := p.join(s, key, tokens)
+	return p.join(s, key, tokens).await(ctx, tokens)
+}
+
+func (r *round) await(ctx context.Context, tokens []string) (doubts, error) {
 	select {
-	case <-shared.done:
+	case <-r.done:
 	case <-ctx.Done():
 		return doubts{}, context.Cause(ctx)
 	}
-	mine := doubts{settled: shared.settled}
+	mine := doubts{settled: r.settled}
 	for _, token := range tokens {
-		if present, doubtful := shared.doubtful[token]; doubtful {
+		if present, doubtful := r.doubtful[token]; doubtful {
 			mine.keys = append(mine.keys, doubt{token, present})
 		}
 	}
-	return mine, shared.err
+	return mine, r.err
 }
 
 func (p *Prober) join(s *store.Store, key *catalog.ForeignKey, tokens []string) *round {

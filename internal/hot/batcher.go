@@ -4,7 +4,9 @@ import (
 	"encoding/json"
 	"slices"
 	"sync"
+	"time"
 
+	"cleave/internal/combine"
 	"cleave/internal/pool"
 	"cleave/internal/store"
 	"cleave/internal/wire"
@@ -12,20 +14,26 @@ import (
 )
 
 const (
-	maxBatch = 512
+	maxBatch = 128
 	maxHops  = 4 // from lane to lane, before a part is left to wait by itself
+
+	// A main lane starts a batch every pace, while fewer than width are under way.
+	pace  = 3 * time.Millisecond
+	width = 8
 )
 
 // Batcher commits parts in batches.
 //
-// Parts of one origin queue in a main lane, which never waits long for a row. When it meets a row that some other
-// transaction holds, the parts that need the row go to a lane of that row's own. That lane waits for its row first,
-// holding nothing, and closes once the row is free again. So a client that locks one product delays only its orders.
+// Parts of one origin queue in a main lane. Its batches prepare their other stores side by side, and those that are
+// ready share one transaction in the decider, which never waits long for a row. When some other transaction holds a
+// row, the parts that need it go to a lane of that row's own. That lane waits for its row first, holding nothing, and
+// closes once the row is free again. So a client that locks one product delays only its orders.
 type Batcher struct {
 	stores       *store.Set
 	pools        *pool.Pools
 	committer    *xact.Committer
 	participants Participants
+	token        string
 
 	mu    sync.Mutex
 	lanes map[laneKey]*lane // those with work
@@ -38,13 +46,15 @@ type laneKey struct {
 
 type lane struct {
 	laneKey
-	queue []*waiter
-	turn  sync.Mutex // held by the batch that is at the decider
+	queue     []*waiter
+	running   int
+	changed   sync.Cond
+	decisions combine.Queue[*trial]
 }
 
 type waiter struct {
 	*Part
-	apart   bool // its inserts are not merged, so that a failure names its step
+	apart   bool // its statements are not merged with others
 	hops    int
 	steps   []Step // of its latest trial
 	results []wire.Result
@@ -52,8 +62,8 @@ type waiter struct {
 }
 
 // NewBatcher returns a Batcher that works until stores is closed.
-func NewBatcher(stores *store.Set, committer *xact.Committer, pools *pool.Pools, participants Participants) *Batcher {
-	return &Batcher{stores: stores, pools: pools, committer: committer, participants: participants, lanes: map[laneKey]*lane{}}
+func NewBatcher(stores *store.Set, committer *xact.Committer, pools *pool.Pools, participants Participants, token string) *Batcher {
+	return &Batcher{stores: stores, pools: pools, committer: committer, participants: participants, token: token, lanes: map[laneKey]*lane{}}
 }
 
 // Commit applies the part together with its decision, and returns the results of the statements that were not
@@ -70,53 +80,79 @@ func (b *Batcher) enqueue(w *waiter, held string) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	key := laneKey{w.Origin, held}
-	for i := 0; key.row == "" && len(b.lanes) > 0 && i < len(w.Statements); i++ {
-		if row := w.Statements[i].Row; b.lanes[laneKey{w.Origin, row}] != nil {
+	for i := 0; key.row == "" && i < len(w.Statements); i++ {
+		if row := w.Statements[i].Row; row != "" && b.lanes[laneKey{w.Origin, row}] != nil {
 			key.row = row
 		}
 	}
 	l := b.lanes[key]
 	if l == nil {
-		l = &lane{laneKey: key}
+		l = &lane{laneKey: key, changed: sync.Cond{L: &b.mu}, decisions: combine.Queue[*trial]{Width: 1}}
 		b.lanes[key] = l
 		go b.work(l)
 	}
 	l.queue = append(l.queue, w)
+	l.changed.Signal()
 }
 
-// take returns the lane's next batch. It closes the lane if that is empty, or if asked to.
-func (b *Batcher) take(l *lane, closing bool) []*waiter {
+// divert sends a part to the lane of a row that is held.
+func (b *Batcher) divert(w *waiter, row string) {
+	if w.hops++; w.hops > maxHops {
+		w.done <- ErrAlone
+	} else {
+		b.enqueue(w, row)
+	}
+}
+
+// take waits until the lane can start a batch, and returns it. It closes a lane that has nothing left to do.
+func (b *Batcher) take(l *lane) []*waiter {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	for l.running >= width || l.running > 0 && len(l.queue) == 0 {
+		l.changed.Wait()
+	}
 	n := min(len(l.queue), maxBatch)
-	if n == 0 || closing {
-		n = len(l.queue)
+	if n == 0 {
 		delete(b.lanes, l.laneKey)
 	}
 	batch := slices.Clip(l.queue[:n])
-	l.queue = l.queue[n:]
+	l.queue, l.running = l.queue[n:], l.running+1
 	return batch
+}
+
+func (b *Batcher) ended(l *lane) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l.running--
+	l.changed.Signal()
+}
+
+// close ends a row's lane, and sends its parts back to the main one.
+func (b *Batcher) close(l *lane) {
+	b.mu.Lock()
+	delete(b.lanes, l.laneKey)
+	b.mu.Unlock()
+	for _, w := range l.queue {
+		b.enqueue(w, "")
+	}
 }
 
 func (b *Batcher) work(l *lane) {
 	r, err := b.newRunner(l)
-	for batch := b.take(l, false); len(batch) > 0; batch = b.take(l, false) {
+	commit := func(batch []*waiter) {
+		defer b.ended(l)
 		if err != nil {
 			finish(batch, ErrAlone)
-			continue
+		} else {
+			r.commit(b.stores.Context(), batch)
 		}
-		if l.row == "" { // one batch prepares while the one before it is at the decider
-			ready := make(chan struct{})
-			next := sync.OnceFunc(func() { close(ready) })
-			go func() {
-				defer next()
-				r.commit(b.stores.Context(), batch, next)
-			}()
-			<-ready
-		} else if r.commit(b.stores.Context(), batch, func() {}); !r.waited {
-			for _, w := range b.take(l, true) {
-				b.enqueue(w, "")
-			}
+	}
+	for batch := b.take(l); len(batch) > 0; batch = b.take(l) {
+		if l.row == "" {
+			go commit(batch)
+			time.Sleep(pace)
+		} else if commit(batch); !r.waited {
+			b.close(l)
 			return
 		}
 	}
@@ -126,25 +162,11 @@ func (b *Batcher) newRunner(l *lane) (*runner, error) {
 	r := &runner{Batcher: b, lane: l}
 	err := json.Unmarshal([]byte(l.origin), &r.origin)
 	if err == nil {
+		r.origin.token = b.token
 		r.settings = pool.NewSettings(r.origin.Settings)
 		r.decider, err = b.stores.Get(r.origin.Store)
 	}
 	return r, err
-}
-
-// divert sends the parts that need a held row to its lane, and returns the others.
-func (b *Batcher) divert(batch []*waiter, row string) []*waiter {
-	return slices.DeleteFunc(batch, func(w *waiter) bool {
-		if !slices.ContainsFunc(w.Statements, func(s Statement) bool { return s.Row == row }) {
-			return false
-		}
-		if w.hops++; w.hops > maxHops {
-			w.done <- ErrAlone
-		} else {
-			b.enqueue(w, row)
-		}
-		return true
-	})
 }
 
 func finish(batch []*waiter, err error) {

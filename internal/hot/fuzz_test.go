@@ -13,7 +13,7 @@ func FuzzDecodePart(f *testing.F) {
 	seed := (&Part{
 		Origin: Origin{Store: "inventory"}.Encode(), ID: xact.ID{Decider: "inventory", Era: 3, Serial: 1 << 62, Parts: "orders"},
 		Statements: []Statement{{Query: wire.Text("UPDATE stock SET n = n - $1", "1"), Row: "stock/7", Answered: "UPDATE 1"}},
-	}).encode()
+	}).encode(true)
 	f.Add(seed)
 	f.Add(seed[:len(seed)-3])
 	f.Fuzz(func(t *testing.T, request []byte) {
@@ -21,7 +21,7 @@ func FuzzDecodePart(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again, err := decodePart(p.encode())
+		again, err := decodePart(p.encode(true))
 		require.NoError(t, err)
 		require.Equal(t, p, again)
 	})

@@ -5,9 +5,11 @@ import (
 	"time"
 )
 
-// A table is hot for coolAfter once a router's transactions have met on its rows hotAt times within a second.
+// A table is hot for coolAfter once a router's transactions have met on its rows hotAt times within a second, or once
+// crowdAt of them that write other stores too are on their way to it.
 const (
 	hotAt     = 8
+	crowdAt   = 16
 	coolAfter = 5 * time.Second
 )
 
@@ -33,13 +35,7 @@ func (h *Heat) Claim(table, row string) (others int, hot bool) {
 	now := time.Now()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	others = h.rows[row]
-	h.rows[row] = others + 1
-	t := h.tables[table]
-	if t == nil {
-		t = &tableHeat{}
-		h.tables[table] = t
-	}
+	others, t := h.count(table, row)
 	if others > 0 {
 		h.met.count(row, now)
 		if now.Sub(t.countFrom) > time.Second {
@@ -50,6 +46,25 @@ func (h *Heat) Claim(table, row string) (others int, hot bool) {
 		}
 	}
 	return others, now.Before(t.hotUntil)
+}
+
+// Approach counts in, until Release of the table's name, a transaction that writes another store ahead of the table.
+// These gain from a batch even if they never meet, and in a rush they pile up long before they do.
+func (h *Heat) Approach(table string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if others, t := h.count(table, table); others >= crowdAt {
+		t.hotUntil = time.Now().Add(coolAfter)
+	}
+}
+
+func (h *Heat) count(table, row string) (others int, t *tableHeat) {
+	others = h.rows[row]
+	h.rows[row] = others + 1
+	if h.tables[table] == nil {
+		h.tables[table] = &tableHeat{}
+	}
+	return others, h.tables[table]
 }
 
 // Release undoes a Claim.

@@ -5,7 +5,6 @@ import (
 	"math/bits"
 	"slices"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
@@ -21,13 +20,8 @@ const (
 	maxParams = 1<<16 - 1
 )
 
-// call is one statement as it is sent, and the steps that it stands for.
-type call struct {
-	query *wire.Query
-	steps []*Step
-}
-
-// merge turns steps, whose updates come first, into calls. Each part's inserts keep their order.
+// merge turns steps into calls. The updates come first, and each part's inserts keep their order. A part's updates are
+// of different rows, and neither they nor its inserts read what another of its statements writes.
 func merge(steps []*Step) (calls []call) {
 	type ranked struct {
 		*Step
@@ -37,7 +31,7 @@ func merge(steps []*Step) (calls []call) {
 	count := map[*waiter]int{}
 	for i, s := range steps {
 		if s.Row != "" {
-			calls = append(calls, call{&s.Query, steps[i : i+1]})
+			calls = append(calls, call{query: &s.Query, steps: steps[i : i+1]})
 			continue
 		}
 		inserts = append(inserts, ranked{s, count[s.owner]})
@@ -63,7 +57,7 @@ func callFor(steps []*Step) call {
 	first := steps[0]
 	sql, ok := repeated(first.SQL, len(first.Params), len(steps))
 	if !ok {
-		return call{&first.Query, steps[:1]}
+		return call{query: &first.Query, steps: steps[:1]}
 	}
 	q := (&wire.Query{SQL: sql}).Extensible(len(steps) * len(first.Params))
 	for _, s := range steps {
@@ -71,30 +65,21 @@ func callFor(steps []*Step) call {
 			q.Append(value, s.ParamOIDs[i], s.ParamFormat(i))
 		}
 	}
-	return call{&q, steps}
+	return call{query: &q, steps: steps}
 }
-
-type repetition struct {
-	sql           string
-	params, times int
-}
-
-var repetitions, _ = lru.New[repetition, string](1024)
 
 // repeated returns an insert with its rows repeated, each time with parameters of their own.
 func repeated(sql string, params, times int) (string, bool) {
 	if times == 1 {
 		return "", false
 	}
-	key := repetition{sql, params, times}
-	text, known := repetitions.Get(key)
-	if !known {
+	text := remembered(form{sql, "repeat", times}, func() (text string) {
 		if tree, err := (analyze.Statement{SQL: sql}).Tree(); err == nil {
 			repeatRows(tree.GetInsertStmt().GetSelectStmt().GetSelectStmt(), params, times)
 			text, _ = analyze.Print(tree) // the inserts go one by one if it fails
 		}
-		repetitions.Add(key, text)
-	}
+		return text
+	})
 	return text, text != ""
 }
 

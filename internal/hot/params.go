@@ -39,14 +39,29 @@ func (t *Template) Text(q *wire.Query, i int) (string, bool) {
 		return string(value), true
 	case oid == pgtype.UUIDOID && len(value) == 16:
 		return pgtype.UUID{Bytes: [16]byte(value), Valid: true}.String(), true
-	case oid == pgtype.Int2OID && len(value) == 2, oid == pgtype.Int4OID && len(value) == 4, oid == pgtype.Int8OID && len(value) == 8:
-		n := int64(int8(value[0]))
-		for _, b := range value[1:] {
-			n = n<<8 | int64(b)
-		}
-		return strconv.FormatInt(n, 10), true
 	}
-	return "", false
+	n, ok := wholeNumberOf(q, i, t.ParamOIDs[i])
+	return strconv.FormatInt(n, 10), ok
+}
+
+func wholeNumberOf(q *wire.Query, i int, oid uint32) (n int64, ok bool) {
+	kind := slices.Index(integerTypes, oid)
+	if kind < 0 {
+		return 0, false
+	}
+	size, value := 2<<kind, q.Params[i]
+	if q.ParamFormat(i) == pgtype.TextFormatCode {
+		n, err := strconv.ParseInt(string(value), 10, 8*size)
+		return n, err == nil
+	}
+	if len(value) != size {
+		return 0, false
+	}
+	n = int64(int8(value[0]))
+	for _, b := range value[1:] {
+		n = n<<8 | int64(b)
+	}
+	return n, true
 }
 
 // Values returns several parameters in text format, if Text can give them all.

@@ -25,13 +25,14 @@ const (
 	Plenty
 )
 
-// WriteProbe makes an update's probe. The probe takes the update's parameters and
+// WriteProbe makes an update's recipe and its probe. The probe takes the update's parameters and
 // then a number of rivals. It returns a row if the update would match, saying whether the new row would pass the
 // checks, and whether all would still be well after that many like updates.
 func (t *Template) WriteProbe(ctx context.Context, db catalog.Querier) error {
-	var checks []string
-	err := db.QueryRow(ctx, `SELECT array_agg(pg_get_expr(conbin, conrelid)) FROM pg_constraint
-		WHERE conrelid = $1::text::regclass AND contype = 'c'`, t.Table.Qualified).Scan(&checks)
+	var checks, types []string
+	err := db.QueryRow(ctx, `SELECT array_agg(pg_get_expr(conbin, conrelid)),
+			ARRAY(SELECT quote_ident(typname) FROM unnest($2::oid[]) WITH ORDINALITY p (oid, n) JOIN pg_type USING (oid) ORDER BY n)
+		FROM pg_constraint WHERE conrelid = $1::text::regclass AND contype = 'c'`, t.Table.Qualified, t.ParamOIDs).Scan(&checks, &types)
 	if err != nil {
 		return fmt.Errorf("read the constraints of %s: %w", t.Table, err)
 	}
@@ -55,17 +56,22 @@ func (t *Template) WriteProbe(ctx context.Context, db catalog.Querier) error {
 			passes = and(passes, changed)
 		}
 	}
-	probe := &pg.SelectStmt{
-		TargetList: []*pg.Node{
-			pg.MakeResTargetNodeWithVal(passes, 0),
-			pg.MakeResTargetNodeWithVal(substitute(and(t.update.GetWhereClause(), passes), afterRivals), 0),
-		},
-		Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
-		FromClause:  []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: t.update.GetRelation()}}},
-		WhereClause: t.update.GetWhereClause(),
+	where := t.update.GetWhereClause()
+	if err = t.writeRecipe(types, passes); err == nil {
+		t.Probe, err = printSelect([]*pg.Node{passes, substitute(and(where, passes), afterRivals)}, t.update.GetRelation(), where)
 	}
-	t.Probe, err = analyze.Print(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: probe}})
 	return err
+}
+
+func printSelect(values []*pg.Node, from *pg.RangeVar, where *pg.Node) (string, error) {
+	query := &pg.SelectStmt{
+		Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
+		FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: from}}}, WhereClause: where,
+	}
+	for _, value := range values {
+		query.TargetList = append(query.TargetList, pg.MakeResTargetNodeWithVal(value, 0))
+	}
+	return analyze.Print(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: query}})
 }
 
 // ProbeQuery returns the probe for one execution of the update.

@@ -1,57 +1,72 @@
 package hot
 
 import (
+	"errors"
 	"strconv"
 	"time"
 
 	"cleave/internal/pool"
+	"cleave/internal/sqlstate"
 	"cleave/internal/store"
 	"cleave/internal/wire"
 	"cleave/internal/xact"
 )
 
 const (
-	// briefWait is the longest that a batch waits for a row while it holds others. It is far below PostgreSQL's
-	// deadlock_timeout, so the batch, and not a client's transaction, is the one that gives way.
+	// briefWait is the longest that a main lane waits for a lock of a client's.
 	briefWait = 20 * time.Millisecond
-	// longWait is for a batch that holds no row.
+	// longWait is for a wait that holds up nobody who could go on.
 	longWait = 2 * time.Second
 	// idleLimit frees the rows of a batch whose process has paused.
 	idleLimit = 500 * time.Millisecond
-
-	lockNotAvailable = "55P03"
 )
 
 // Begin starts a batch's transaction in a store.
 const Begin = "BEGIN ISOLATION LEVEL READ COMMITTED"
 
+var (
+	checkBatch = wire.Query{SQL: `SELECT cleave.check_batch()`}
+	errHeld    = errors.New("another transaction holds the row")
+)
+
 // Step is one statement of a batch.
 type Step struct {
 	*Statement
 	Result wire.Result
-	owner  *waiter
+	// Fault is why its part must leave the batch. A store's error may come from what other parts did, so it is not the
+	// client's answer, and counts as ErrAlone.
+	Fault error
+	owner *waiter
 }
 
 // Participants runs a batch's inserts in the stores other than its decider, as one transaction.
 type Participants interface {
-	// Commit runs the steps with Origin.Run, checks their foreign keys, prepares them, calls decide and finishes them,
-	// as xact.Committer does. If a step fails, it returns that one.
-	Commit(o *Origin, settings *pool.Settings, steps []*Step, decider *store.Store, decide func(xact.ID) error) (*Step, error)
+	// Commit runs the steps with Origin.Run, prepares them, checks their foreign keys, calls decide and finishes them,
+	// as xact.Committer does.
+	Commit(o *Origin, settings *pool.Settings, steps []*Step, decider *store.Store, decide func(xact.ID) error) error
 }
 
-// Run runs steps in a transaction that has just begun. If one fails, it returns that one.
-func (o *Origin) Run(conn *pool.Conn, steps []*Step) (*Step, error) {
-	o.queueSetUp(conn, briefWait)
-	return run(conn, steps)
+// Run runs steps in a transaction that has just begun. If they turn out as answered, the same flight goes on with last,
+// whose results it returns.
+func (o *Origin) Run(conn *pool.Conn, steps []*Step, last []wire.Query) ([]wire.Result, error) {
+	f := &flight{conn: conn}
+	f.add(o.setUp(false, briefWait))
+	f.run(steps)
+	for i := range last {
+		f.add(&last[i])
+	}
+	results, err := f.fly()
+	if err != nil {
+		return nil, err
+	}
+	return results[len(results)-len(last):], nil
 }
 
-func (o *Origin) queueSetUp(conn *pool.Conn, lockWait time.Duration) {
-	// A batch writes many children, but must not pass for a bulk load, which holds off every delete of a parent.
-	setUp := wire.Text(`SELECT pg_catalog.set_config('cleave.epochs', $1, true), pg_catalog.set_config('cleave.catalog', $2, true),
+func (o *Origin) setUp(decider bool, lockWait time.Duration) *wire.Query {
+	return new(wire.Text(`SELECT pg_catalog.set_config('cleave.epochs', $1, true), pg_catalog.set_config('cleave.catalog', $2, true),
 		pg_catalog.set_config('idle_in_transaction_session_timeout', $3, true), pg_catalog.set_config('lock_timeout', $4, true),
-		pg_catalog.set_config('cleave.key_locks', '-2000', true), pg_catalog.set_config('cleave.key_parents', '1000000', true)`,
-		o.Epochs, strconv.FormatInt(o.Catalog, 10), milliseconds(idleLimit), milliseconds(lockWait))
-	conn.QueueSilent(&setUp)
+		cleave.begin_batch($5, $6)`,
+		o.Epochs, strconv.FormatInt(o.Catalog, 10), milliseconds(idleLimit), milliseconds(lockWait), o.token, strconv.FormatBool(decider)))
 }
 
 func milliseconds(d time.Duration) string { return strconv.FormatInt(d.Milliseconds(), 10) }
@@ -60,27 +75,97 @@ func lockTimeout(d time.Duration) *wire.Query {
 	return &wire.Query{SQL: "SET LOCAL lock_timeout = " + milliseconds(d)}
 }
 
-// run returns the step that failed, unless it was merged with others.
-func run(conn *pool.Conn, steps []*Step) (*Step, error) {
-	calls := merge(steps)
-	for _, c := range calls {
-		if setTime := c.steps[0].SetTime; setTime != nil {
-			conn.QueueSilent(setTime)
-		}
-		conn.Queue(c.query)
+// flight is what a batch sends to a store at once.
+type flight struct {
+	conn  *pool.Conn
+	calls []call
+}
+
+// call is one statement as it is sent, and the steps that it stands for.
+type call struct {
+	query *wire.Query
+	steps []*Step
+	rows  []row // that it locks
+	kind  callKind
+}
+
+type callKind int
+
+const (
+	asWritten callKind = iota
+	asserting          // returns a row with the real count, if that is not the one that was answered
+	awaiting           // locks its steps' row
+	locking            // locks its rows, and returns the positions of those that are held
+)
+
+func (f *flight) add(queries ...*wire.Query) {
+	for _, q := range queries {
+		f.calls = append(f.calls, call{query: q})
 	}
-	conn.QueueSync()
-	results, err := conn.Receive(nil, make([]wire.Result, 0, len(calls)))
+}
+
+// run adds steps, and stops the flight unless they all turn out as answered.
+func (f *flight) run(steps []*Step) {
+	for _, c := range merge(f.sum(steps)) {
+		s := c.steps[0]
+		if s.SetTime != nil {
+			f.add(s.SetTime)
+		}
+		if s.Answered != "" && s.MergedTag == "" {
+			q := s.Query
+			q.SQL, q.ResultFormats = assertion(s.SQL, s.Answered), nil
+			c.query, c.kind = &q, asserting
+		}
+		f.calls = append(f.calls, c)
+	}
+	f.add(&checkBatch)
+}
+
+// fly sends the flight, and gives each step its result or its fault.
+func (f *flight) fly() ([]wire.Result, error) {
+	for _, c := range f.calls {
+		f.conn.Queue(c.query)
+	}
+	f.conn.QueueSync()
+	results, err := f.conn.Receive(nil, make([]wire.Result, 0, len(f.calls)))
 	for i, result := range results {
-		merged := calls[i].steps
-		if merged[0].Result = result; len(merged) > 1 {
-			for _, s := range merged {
-				s.Result.Tag = s.MergedTag
+		f.calls[i].take(result)
+	}
+	if code := sqlstate.Of(err); code != "" && len(results) < len(f.calls) {
+		f.calls[len(results)].fail(code)
+	}
+	return results, err
+}
+
+func (c *call) take(result wire.Result) {
+	switch {
+	case c.kind == locking:
+		for _, held := range result.Rows {
+			position, _ := strconv.Atoi(string(held[0]))
+			for _, s := range c.rows[position-1] {
+				s.Fault = errHeld
 			}
 		}
+	case c.kind == asserting && len(result.Rows) > 0:
+		s := c.steps[0]
+		command, _ := splitTag(s.Answered)
+		s.Fault = s.Check(wire.Result{Tag: command + string(result.Rows[0][0])})
+	case c.kind == asWritten && len(c.steps) == 1:
+		c.steps[0].Result = result
+	case c.kind == asWritten:
+		for _, s := range c.steps {
+			s.Result.Tag = s.MergedTag
+		}
 	}
-	if err != nil && len(results) < len(calls) && len(calls[len(results)].steps) == 1 {
-		return calls[len(results)].steps[0], err
+}
+
+func (c *call) fail(code string) {
+	const lockNotAvailable = "55P03"
+	for _, s := range c.steps {
+		if c.kind == awaiting && (code == lockNotAvailable || code == sqlstate.Deadlock) {
+			s.Fault = errHeld
+		} else if len(c.steps) == 1 {
+			s.Fault = ErrAlone
+		}
 	}
-	return nil, err
 }

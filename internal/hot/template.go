@@ -32,8 +32,9 @@ type Template struct {
 	Returns   bool
 	Obstacle  string // why it cannot be deferred, if it cannot
 
-	Key   []int  // of an update: the parameters that pick its row, counted from 0
-	Probe string // of an update: see WriteProbe
+	Key    []int  // of an update: the parameters that pick its row, counted from 0
+	Probe  string // of an update: see WriteProbe
+	Recipe string // of an update: an encoded recipe
 
 	Tag     string   // of an insert
 	Draw    *Draw    // of an insert: see WriteDraw
@@ -44,6 +45,7 @@ type Template struct {
 
 	plan       *analyze.Plan
 	key        *catalog.UniqueKey
+	keyTerms   []*pg.Node
 	insert     *pg.InsertStmt
 	provides   []Parent // the keys of parents that it inserts
 	update     *pg.UpdateStmt
@@ -102,12 +104,12 @@ func (t *Template) readUpdate(u *pg.UpdateStmt) bool {
 			t.counters = append(t.counters, column.Name)
 		}
 	}
-	equal := map[string]int{}
+	equal, terms := map[string]int{}, map[string]*pg.Node{}
 	for _, term := range conjuncts(u.GetWhereClause()) {
-		if left, right, ok := binary(term, "="); ok {
+		if left, right, ok := operands(term, "="); ok {
 			for _, sides := range [][2]*pg.Node{{left, right}, {right, left}} {
 				if n, ok := parameter(sides[1]); ok {
-					equal[columnName(sides[0])] = n
+					equal[columnName(sides[0])], terms[columnName(sides[0])] = n, term
 				}
 			}
 		}
@@ -116,7 +118,7 @@ func (t *Template) readUpdate(u *pg.UpdateStmt) bool {
 		if key.Plain && t.Key == nil && !slices.ContainsFunc(key.Columns, func(c *catalog.Column) bool { _, ok := equal[c.Name]; return !ok }) {
 			t.key = key
 			for _, c := range key.Columns {
-				t.Key = append(t.Key, equal[c.Name])
+				t.Key, t.keyTerms = append(t.Key, equal[c.Name]), append(t.keyTerms, terms[c.Name])
 			}
 		}
 	}
@@ -127,6 +129,7 @@ func (t *Template) checkUpdate(plan *analyze.Plan) {
 	u := t.update
 	t.Block(u.GetWithClause() != nil || len(u.GetFromClause()) > 0 || !isPlain(u.GetWhereClause()), "it has more than plain expressions")
 	t.Block(len(plan.Reads) != 1 || len(plan.Locks) > 0, "it reads another table, perhaps in a trigger")
+	t.Block(slices.ContainsFunc(t.key.Columns, func(c *catalog.Column) bool { return c.Category == "A" }), "its key is an array")
 	t.Block(len(plan.Sequences) > 0 || plan.Notes, "it uses a sequence or a foreign key between stores")
 	for _, item := range u.GetTargetList() {
 		set := item.GetResTarget()
@@ -177,9 +180,11 @@ func (t *Template) readInsert(in *pg.InsertStmt) bool {
 
 // hidesKeys says whether an insert can need a parent that the statement's values and the root's keys do not name.
 func hidesKeys(r *catalog.Relation) bool {
-	return slices.ContainsFunc(r.Triggers, func(t *catalog.Trigger) bool { return t.Events&catalog.Insert != 0 }) ||
-		r != r.Root && slices.ContainsFunc(r.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.StandIn }) ||
-		slices.ContainsFunc(r.Children, hidesKeys)
+	return hasInsertTriggers(r) || slices.ContainsFunc(r.Children, hasStandIns)
+}
+
+func hasStandIns(r *catalog.Relation) bool {
+	return slices.ContainsFunc(r.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.StandIn }) || slices.ContainsFunc(r.Children, hasStandIns)
 }
 
 // paramsOf returns the parameters that a row of values gives to columns, or nil unless each column has one.
@@ -239,7 +244,7 @@ func conjuncts(n *pg.Node) []*pg.Node {
 	return all
 }
 
-func binary(n *pg.Node, operators ...string) (left, right *pg.Node, ok bool) {
+func operands(n *pg.Node, operators ...string) (left, right *pg.Node, ok bool) {
 	e := n.GetAExpr()
 	_, name := analyze.SplitName(e.GetName())
 	return e.GetLexpr(), e.GetRexpr(), e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && e.GetLexpr() != nil && slices.Contains(operators, name)
@@ -257,16 +262,18 @@ func parameter(n *pg.Node) (index int, ok bool) {
 	return int(n.GetParamRef().GetNumber()) - 1, n.GetParamRef() != nil
 }
 
-// addsTo says whether n is the column plus or minus something. ORMs wrap the column in COALESCE.
+// addsTo says whether n is the column plus or minus something.
 func addsTo(n *pg.Node, column string) bool {
-	is := func(n *pg.Node) bool {
-		if args := n.GetCoalesceExpr().GetArgs(); len(args) > 0 {
-			n = args[0]
-		}
-		return columnName(n) == column
+	left, right, ok := operands(n, "+", "-")
+	return ok && (isColumn(left, column) || isColumn(right, column))
+}
+
+// isColumn allows for ORMs, which wrap a counter in COALESCE.
+func isColumn(n *pg.Node, column string) bool {
+	if args := n.GetCoalesceExpr().GetArgs(); len(args) > 0 {
+		n = args[0]
 	}
-	left, right, ok := binary(n, "+", "-")
-	return ok && (is(left) || is(right))
+	return columnName(n) == column
 }
 
 // isPlain says whether an expression depends only on its row, its parameters and the time.

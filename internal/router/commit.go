@@ -186,7 +186,7 @@ func (s *session) commitWith(prepared []*part, decider *part, decide func(contex
 	}
 	parts := make([]xact.Part, len(prepared))
 	for i, p := range prepared {
-		parts[i] = xact.Part{Store: p.store, Conn: p.conn.Conn, Wrote: p.wrote, Release: func() {
+		parts[i] = xact.Part{Store: p.store, Conn: cmp.Or[wire.Execer](p.preparer, p.conn.Conn), Wrote: p.wrote, Release: func() {
 			if !s.tx.changedSettings && p.conn.TxStatus == 'I' {
 				s.release(p)
 			}

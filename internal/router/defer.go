@@ -65,7 +65,7 @@ func (s *session) tryDefer(r *request) (tag string, err error) {
 		return "", nil
 	}
 	q.ParamOIDs, q.Once = t.ParamOIDs, false
-	item := deferred{Statement: hot.Statement{Query: q, Table: t.Table.Root.Qualified, Group: t.Table.Group}, template: t, runs: t.Template}
+	item := deferred{Statement: hot.Statement{Query: q, Table: t.Table.Root.Qualified, Group: t.Table.Group, Recipe: t.Recipe}, template: t, runs: t.Template}
 	rivals := 0
 	if t.IsUpdate() {
 		if item.Row = t.Row(&q); slices.Contains(d.rows, item.Row) {
@@ -74,6 +74,9 @@ func (s *session) tryDefer(r *request) (tag string, err error) {
 		var isHot bool
 		rivals, isHot = s.heat.Claim(t.Table.Root.Qualified, item.Row)
 		d.rows = append(d.rows, item.Row)
+		if t.Obstacle == "" && (!t.Returns || s.canWait(r, t)) {
+			s.noteCompanions(t)
+		}
 		if !isHot {
 			return "", nil
 		}
@@ -103,8 +106,15 @@ func (s *session) wantsDeferred(t *template) bool {
 	if d.at != nil && len(d.items) > 0 {
 		return d.at.store == at || s.defersEverything()
 	}
-	if table := t.Companion.Load(); table != nil && s.heat.Hot(table.Qualified) {
-		return s.view.Place(table.Group).Store == at || s.defersEverything()
+	if table := t.Companion.Load(); table != nil {
+		isHot, together := s.heat.Hot(table.Qualified), s.view.Place(table.Group).Store == at
+		if !together && len(d.rows) == 0 {
+			s.heat.Approach(table.Qualified)
+			d.rows = append(d.rows, table.Qualified)
+		}
+		if isHot {
+			return together || s.defersEverything()
+		}
 	}
 	if len(s.tx.inserts) < maxDeferred {
 		s.tx.inserts = append(s.tx.inserts, t)
@@ -228,14 +238,17 @@ func (s *session) mayDefer(r *request) bool {
 	return t != nil && t.Companion.Load() != nil && s.heat.Hot(t.Companion.Load().Qualified)
 }
 
-// noteDeferred also learns which inserts come ahead of a hot update, so that the next transaction can defer them too.
+// noteCompanions learns which inserts come ahead of a counter update, so that later transactions can defer them too.
+func (s *session) noteCompanions(update *template) {
+	for _, insert := range s.tx.inserts {
+		insert.Companion.Store(update.Table.Root)
+	}
+}
+
 func (s *session) noteDeferred(p *part, t *template) {
 	s.tx.queried = true
 	deferredTotal.WithLabelValues(t.Table.Qualified).Inc()
 	if t.IsUpdate() {
-		for _, insert := range s.tx.inserts {
-			insert.Companion.Store(t.Table.Root)
-		}
 		s.tx.deferral.at, s.tx.inserts = p, nil
 	}
 }

@@ -54,12 +54,15 @@ func (s *session) foreseeUpdate(r *request, item *deferred, rivals int, realResu
 // foreseeInsert checks an insert's foreign keys between stores, and draws the id that it returns.
 func (s *session) foreseeInsert(item *deferred, realResult bool) (row [][]byte, ok bool, err error) {
 	t := item.template
-	if ok, err := s.secureParents(item); !ok {
-		return nil, false, err
+	peeks, ok, err := s.secureParents(item)
+	if item.Answered = t.Tag; ok && t.Returns && !realResult {
+		row, ok, err = s.drawID(item)
 	}
-	if item.Answered = t.Tag; realResult || !t.Returns {
-		return nil, true, nil
-	}
+	return row, ok && !slices.ContainsFunc(peeks, func(present func() bool) bool { return !present() }), err
+}
+
+func (s *session) drawID(item *deferred) (row [][]byte, ok bool, err error) {
+	t := item.template
 	draw, format := t.Draw.Query, int16(0)
 	if len(item.ResultFormats) > 0 {
 		format = item.ResultFormats[0]
@@ -79,25 +82,25 @@ func (s *session) foreseeInsert(item *deferred, realResult bool) (row [][]byte, 
 
 // secureParents finds an insert's parents in other stores now, where PostgreSQL would miss them. Each is deferred by
 // the same transaction, or locked until it ends, or else seen here and checked again by the batch.
-func (s *session) secureParents(item *deferred) (ok bool, err error) {
+func (s *session) secureParents(item *deferred) (peeks []func() bool, ok bool, err error) {
 	for _, parent := range item.template.Parents {
 		key, ok := item.template.Values(&item.Query, parent.Params)
 		switch {
 		case !ok:
-			return false, nil
+			return nil, false, nil
 		case slices.ContainsFunc(s.tx.deferral.items, func(other deferred) bool { return other.runs.Inserts(&other.Query, parent.Key, key) }):
 			continue
 		case s.defersEverything() && s.tx.deferral.at != item.at:
 			item.Unchecked = append(item.Unchecked, foreignkey.KeyName(parent.Key, key))
-			err = s.enforcer().Peek(s.ctx, parent.Key, key)
+			peeks = append(peeks, s.enforcer().Peek(s.ctx, parent.Key, key))
 		default:
 			err = s.enforcer().Pin(s.ctx, parent.Key, key)
 		}
 		if errors.Is(err, foreignkey.ErrCannotPin) {
-			return false, nil
+			return nil, false, nil
 		} else if err != nil {
-			return false, err
+			return nil, false, err
 		}
 	}
-	return true, nil
+	return peeks, true, nil
 }

@@ -255,9 +255,7 @@ func TestLockedRowDelaysOnlyItsOwnOrders(t *testing.T) {
 		_, err := buy(ctx, conn, 1, 1, 0)
 		waiting <- err
 	}()
-	require.Eventually(t, func() bool {
-		return h.count(`SELECT count(*) FROM pg_prepared_xacts WHERE prepared < now() - interval '0.2 s'`) > 0
-	}, time.Minute, 20*time.Millisecond)
+	h.awaitWaiter()
 	sold, err := buy(ctx, h.Connect(0), 2, 1, 0)
 	require.NoError(t, err)
 	require.True(t, sold)
@@ -268,6 +266,50 @@ func TestLockedRowDelaysOnlyItsOwnOrders(t *testing.T) {
 	require.NoError(t, locker.Commit(ctx))
 	require.NoError(t, <-waiting)
 	require.Equal(t, 99, h.count(`SELECT available FROM stock WHERE id = 1`))
+}
+
+// awaitWaiter waits until something has waited for a lock in the inventory store for longer than a main lane does.
+func (h hotShop) awaitWaiter() {
+	inventory, err := pgx.Connect(h.t.Context(), h.StoreDSN("inventory"))
+	require.NoError(h.t, err)
+	defer func() { _ = inventory.Close(h.t.Context()) }()
+	require.Eventually(h.t, func() bool {
+		return inventory.QueryRow(h.t.Context(), `SELECT FROM pg_locks WHERE waitstart < now() - interval '0.2 s'`).Scan() == nil
+	}, time.Minute, 20*time.Millisecond)
+}
+
+// Each order takes one row, so on one PostgreSQL nobody could deadlock with it. A batch takes both.
+func TestBatchCannotDeadlockAClient(t *testing.T) {
+	h := startHotShop(t)
+	h.exec(`UPDATE stock SET available = 1e9`)
+	ctx, stop := context.WithCancel(t.Context())
+	var buyers sync.WaitGroup
+	defer buyers.Wait()
+	defer stop()
+	for i := range 8 {
+		conn := h.Connect(0)
+		buyers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = buy(context.Background(), conn, 1+i%2, 1, 0)
+			}
+		})
+	}
+	conn := h.Connect(0)
+	runAll(t, conn, `SET deadlock_timeout = 1`)
+	for i := range 40 {
+		runAll(t, conn, `BEGIN`, fmt.Sprintf(`SELECT FROM stock WHERE id = %d FOR UPDATE`, 1+i%2), `SELECT pg_sleep(0.005)`,
+			fmt.Sprintf(`SELECT FROM stock WHERE id = %d FOR UPDATE`, 2-i%2), `COMMIT`, `SELECT pg_sleep(0.03)`)
+	}
+}
+
+// Only a router's batch is spared the stand-ins' notes.
+func TestAnApplicationCannotPassForABatch(t *testing.T) {
+	h := startHotShop(t)
+	h.stopHeating()
+	_, err := h.Connect(0).Exec(t.Context(), `INSERT INTO reservations
+		SELECT -1, 1, 1 WHERE query_to_xml('SELECT set_' || 'config(''cle' || 'ave.batch'', ''decider'', true)', true, true, '') IS NOT NULL`)
+	require.Error(t, err)
+	require.Zero(t, h.count(`SELECT count(*) FROM reservations WHERE order_id = -1`))
 }
 
 func TestBatchSurvivesItsCoordinator(t *testing.T) {

@@ -29,6 +29,7 @@ type part struct {
 	snapshotted   bool            // its SERIALIZABLE transaction has taken its snapshot
 	unwatched     bool            // and did so when no table was crossed, which is yet to be confirmed
 	settings      changes
+	preparer      wire.Execer // sends its PREPARE, if more must go in that flight
 }
 
 // progress is what a part has done on its present connection.

@@ -131,7 +131,7 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 	r.traffic = traffic.NewRecorder()
 	go r.traffic.Run(r.life, r.stores.First())
 	r.hub, r.oids = notify.NewHub(r.stores), oidmap.New(r.stores)
-	r.heat, r.batcher = hot.NewHeat(), hot.NewBatcher(r.stores, r.committer, r.pools, participants{r})
+	r.heat, r.batcher = hot.NewHeat(), hot.NewBatcher(r.stores, r.committer, r.pools, participants{r}, r.token)
 	return r, nil
 }
 

@@ -3,20 +3,19 @@ package router
 import (
 	"slices"
 	"strconv"
-	"sync"
 
+	"cleave/internal/combine"
 	"cleave/internal/pool"
 	"cleave/internal/store"
 	"cleave/internal/wire"
 )
 
 // A shuttle carries the probes and draws of many sessions to a store in one flight, since waking a backend costs far
-// more than such a query does. Whoever finds it idle flies it, and hands it on to the next in line.
-type shuttle struct {
-	mu     sync.Mutex
-	flying bool
-	queue  []*passenger
-}
+// more than such a query does.
+type shuttle = combine.Queue[*passenger]
+
+// flightsAtOnce spares a passenger the wait for a whole round trip before its own.
+const flightsAtOnce = 3
 
 type shuttleKey struct {
 	store          *store.Store
@@ -30,7 +29,6 @@ type passenger struct {
 	query  wire.Query
 	result wire.Result
 	err    error
-	done   chan bool // true hands it the shuttle
 }
 
 // ride runs a query that changes no table, outside the transaction, in a flight that begins after the call.
@@ -38,33 +36,13 @@ func (s *session) ride(at *store.Store, draws int, q wire.Query) (wire.Result, e
 	key := shuttleKey{at, s.login.User, s.settings.Key(), draws}
 	found, ok := s.shuttles.Load(key)
 	if !ok {
-		found, _ = s.shuttles.LoadOrStore(key, &shuttle{})
+		found, _ = s.shuttles.LoadOrStore(key, &shuttle{Width: flightsAtOnce})
 	}
 	sh := found.(*shuttle) //nolint:forcetypeassert // the map holds nothing else
-	me := &passenger{query: q, done: make(chan bool, 1)}
-	sh.mu.Lock()
-	sh.queue = append(sh.queue, me)
-	pilot := !sh.flying
-	sh.flying = true
-	sh.mu.Unlock()
-	if !pilot && !<-me.done {
-		return me.result, me.err
-	}
-
-	sh.mu.Lock()
-	aboard := sh.queue
-	sh.queue = nil
-	sh.mu.Unlock()
-	s.flyShuttle(key, slices.Clone(aboard))
-	sh.mu.Lock()
-	if sh.flying = len(sh.queue) > 0; sh.flying {
-		sh.queue[0].done <- true
-	} else {
+	me := &passenger{query: q}
+	sh.Do(me, func(aboard []*passenger) { s.flyShuttle(key, aboard) })
+	if sh.Idle() {
 		s.shuttles.CompareAndDelete(key, sh)
-	}
-	sh.mu.Unlock()
-	for _, p := range aboard[1:] {
-		p.done <- false
 	}
 	return me.result, me.err
 }

@@ -11,21 +11,29 @@ CREATE OR REPLACE FUNCTION cleave.key_{id}_child_written() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp {settings} AS $body$
 DECLARE
     nulls  int := num_nulls({new_child});
-    locks  bigint := cleave.key_setting('cleave.key_locks');
+    batch  text := CASE WHEN current_setting('cleave.batch', true) <> '' THEN
+        CASE currval('cleave.batch') WHEN txid_current() THEN current_setting('cleave.batch') END END;
+    locks  bigint;
     unused text; -- an assignment is much cheaper than PERFORM
 BEGIN
     IF nulls = {width} OR nulls > 0 AND NOT {match_full} THEN
         RETURN NULL;
     ELSIF cleave.key_setting('cleave.catalog') < {since} THEN
         PERFORM cleave.refuse_key_writer(TG_RELID, {name});
-    ELSIF cleave.require_router({child_name}, {name}) AND locks < cleave.max_locks() THEN
+    ELSIF cleave.require_router({child_name}, {name}) AND batch = 'decider' THEN
+        RETURN NULL;
+    END IF;
+    locks := cleave.key_setting('cleave.key_locks');
+    IF locks < cleave.max_locks() THEN
         LOCK cleave.key_{id}_lock IN ROW SHARE MODE;
         unused := pg_advisory_xact_lock_shared(hash_record_extended(ROW({child_hashed}), {id}));
         unused := set_config('cleave.key_locks', (locks + 1)::text, true);
     ELSE
         LOCK cleave.key_{id}_lock IN SHARE MODE;
     END IF;
-    RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'child {id} ' || CASE nulls WHEN 0 THEN {child_token} ELSE '' END;
+    IF batch IS NULL THEN
+        RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'child {id} ' || CASE nulls WHEN 0 THEN {child_token} ELSE '' END;
+    END IF;
     RETURN NULL;
 END $body$;
 

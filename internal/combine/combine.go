@@ -1,0 +1,56 @@
+// Package combine lets concurrent callers share one run of some work, as a group commit does.
+package combine
+
+import "sync"
+
+// Queue gathers items while earlier runs are under way. It starts no goroutine: whoever finds room runs all that have
+// gathered, and then hands its place to the next in line.
+type Queue[T any] struct {
+	Width int // how many runs may be under way at once
+
+	mu      sync.Mutex
+	running int
+	waiting []T
+	done    []chan bool // of the waiting; true hands over a place
+	handed  bool        // the first of the waiting has been handed one
+}
+
+// Do returns once item has been in a run that began after the call. That is a call of this run or of another caller's.
+func (q *Queue[T]) Do(item T, run func([]T)) {
+	me := make(chan bool, 1)
+	q.mu.Lock()
+	q.waiting, q.done = append(q.waiting, item), append(q.done, me)
+	q.handOn()
+	q.mu.Unlock()
+	if leads := <-me; !leads {
+		return
+	}
+
+	q.mu.Lock()
+	items, others := q.waiting, q.done[1:]
+	q.waiting, q.done, q.handed = nil, nil, false
+	q.mu.Unlock()
+	run(items)
+	q.mu.Lock()
+	q.running--
+	q.handOn()
+	q.mu.Unlock()
+	for _, other := range others {
+		other <- false
+	}
+}
+
+func (q *Queue[T]) handOn() {
+	if len(q.waiting) > 0 && !q.handed && q.running < q.Width {
+		q.running++
+		q.handed = true
+		q.done[0] <- true
+	}
+}
+
+// Idle says whether nothing is running or waiting.
+func (q *Queue[T]) Idle() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return q.running == 0
+}

@@ -1,0 +1,128 @@
+package hot
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"cleave/internal/crashpoint"
+	"cleave/internal/pool"
+	"cleave/internal/sqlstate"
+	"cleave/internal/wire"
+	"cleave/internal/xact"
+)
+
+// A batch takes its rows in another order than its clients would. So it waits for a row only while it holds none, and
+// then takes the rest only if they are free. No client can meet it in a deadlock over them.
+
+// Main lanes take turns, so that none mistakes another for a client that holds a row.
+var takeTurn = wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock(pg_catalog.hashtextextended('cleave hot', 0))`}
+
+// decide commits the trials of a main lane in one transaction, and leaves out those that are at fault.
+func (r *runner) decide(ctx context.Context, trials []*trial) {
+	var awaited string
+	for patience := time.Now().Add(briefWait); len(trials) > 0; {
+		if r.tryTogether(ctx, trials, awaited); trials[0].err == nil || trials[0].sent {
+			return
+		}
+		steps := ownSteps(trials)
+		held := slices.IndexFunc(steps, func(s *Step) bool { return errors.Is(s.Fault, errHeld) })
+		if held >= 0 && time.Now().Before(patience) { // most holders are about to commit
+			awaited = steps[held].Row
+			for _, s := range steps {
+				s.Fault = nil
+			}
+			continue
+		}
+		innocent := slices.DeleteFunc(slices.Clone(trials), (*trial).atFault)
+		if len(innocent) == len(trials) && sqlstate.Of(trials[0].err) != "" && setApart(trials...) {
+			continue
+		} else if len(innocent) == len(trials) {
+			for i := 0; len(trials) > 1 && i < len(trials); i++ {
+				r.decide(ctx, trials[i:i+1])
+			}
+			return
+		}
+		trials, awaited = innocent, ""
+	}
+}
+
+func (r *runner) tryTogether(ctx context.Context, trials []*trial, awaited string) {
+	conn, err := r.pools.Get(ctx, r.decider, r.origin.Login, r.settings, pool.Batch)
+	if err != nil {
+		for _, t := range trials {
+			t.err = err
+		}
+		return
+	}
+	defer release(conn)
+	f := r.begin(conn)
+	f.add(&takeTurn, lockTimeout(briefWait))
+	f.lock(ownSteps(trials), awaited)
+	f.add(&checkBatch)
+	r.conclude(f, trials)
+}
+
+// seize waits for a lane's own row, and then takes those of the trial's other rows that are free.
+func (r *runner) seize(conn *pool.Conn, t *trial) error {
+	f := r.begin(conn)
+	f.lock(t.own, r.lane.row)
+	f.add(lockTimeout(briefWait), &wire.Query{SQL: "SET LOCAL cleave.batch_spoilt = off"})
+	start := time.Now()
+	_, err := f.fly()
+	r.waited = time.Since(start) > briefWait
+	return err
+}
+
+func (r *runner) begin(conn *pool.Conn) *flight {
+	if schema := uint64(r.origin.Catalog); conn.Schema != schema {
+		conn.ForgetPrepared()
+		conn.Schema = schema
+	}
+	f := &flight{conn: conn}
+	f.add(&wire.Query{SQL: Begin}, r.origin.setUp(true, longWait))
+	return f
+}
+
+// conclude ends a flight with the trials' steps and their decision, and gives each trial the outcome.
+func (r *runner) conclude(f *flight, trials []*trial) {
+	var ids []xact.ID
+	for _, t := range trials {
+		ids = append(ids, t.ids...)
+	}
+	f.run(ownSteps(trials))
+	f.add(lockTimeout(longWait), new(r.committer.Decide(ids...)), &wire.Query{SQL: "COMMIT"}) // it may wait for a cut
+	results, err := f.fly()
+	if err == nil {
+		crashpoint.Hit("hot/decided")
+		err = xact.CheckCommit(results[len(results)-1])
+	}
+	for _, t := range trials {
+		t.err, t.sent = err, sqlstate.Of(err) == ""
+	}
+}
+
+// setApart has each statement run by itself from now on, so that a failure names it. It says whether that is new.
+func setApart(trials ...*trial) (changed bool) {
+	for _, t := range trials {
+		for _, w := range t.batch {
+			changed, w.apart = changed || !w.apart, true
+		}
+	}
+	return changed
+}
+
+func ownSteps(trials []*trial) (steps []*Step) {
+	for _, t := range trials {
+		steps = append(steps, t.own...)
+	}
+	return steps
+}
+
+func release(conn *pool.Conn) {
+	if conn.TxStatus != 'I' && conn.Lost() == nil {
+		_, _ = conn.Exec(context.Background(), wire.Query{SQL: "ROLLBACK"}) // Release closes it otherwise
+	}
+	conn.Release()
+}

@@ -1,0 +1,137 @@
+package hot
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/json"
+	"errors"
+	"strconv"
+	"strings"
+
+	"cleave/internal/rpc"
+	"cleave/internal/sqlstate"
+	"cleave/internal/wire"
+	"cleave/internal/xact"
+)
+
+// method carries the version of the encodings below.
+const method = "hot/1"
+
+// Most of a part is texts that the coordinator has seen before. They go as digests, and in full only when it asks.
+var errUnknownText = sqlstate.Errorf("CL005", "the coordinator does not know the part's texts")
+
+type digest [sha256.Size]byte
+
+// Send has the coordinator that all routers use commit the part, so that they share its batches. If there is none,
+// the batcher does it itself. It returns the results of the statements that were not answered.
+func (b *Batcher) Send(ctx context.Context, coordinators *rpc.Client, store int, p *Part) ([]wire.Result, error) {
+	reply, err := coordinators.Call(ctx, store, method, p.encode(false))
+	if sqlstate.Of(err) == errUnknownText.Code {
+		reply, err = coordinators.Call(ctx, store, method, p.encode(true))
+	}
+	if errors.Is(err, rpc.ErrNotSent) {
+		return b.Commit(p)
+	}
+	if sqlstate.Of(err) == ErrAlone.Code {
+		return nil, ErrAlone
+	}
+	var results []wire.Result
+	if err == nil && len(reply) > 0 {
+		err = json.Unmarshal(reply, &results)
+	}
+	return results, err
+}
+
+// Serve takes the parts that routers send.
+func (b *Batcher) Serve(server *rpc.Server) {
+	server.Handle(method, func(_ context.Context, request []byte) ([]byte, error) {
+		p, err := decodePart(request)
+		if err != nil {
+			return nil, err
+		}
+		results, err := b.Commit(p)
+		if err != nil || results == nil {
+			return nil, err
+		}
+		return json.Marshal(results)
+	})
+}
+
+func (p *Part) encode(full bool) []byte {
+	b := make(wire.Buffer, 0, 2048)
+	long := func(text string) {
+		if full || text == "" {
+			b.CStrings("=" + text)
+		} else {
+			sum := sha256.Sum256([]byte(text))
+			b = append(append(b, 0), sum[:]...)
+		}
+	}
+	query := func(q wire.Query) {
+		long(q.SQL)
+		q.SQL = ""
+		b.Query(&q)
+	}
+	long(p.Origin)
+	b.CStrings(p.ID.Decider, p.ID.Parts, strconv.FormatInt(p.ID.Era, 10), strconv.FormatInt(p.ID.Serial, 10))
+	for i := range p.Statements {
+		s := &p.Statements[i]
+		b.CStrings(s.Store, s.Table, strconv.Itoa(s.Group), strings.Join(s.Unchecked, " "), s.Row, s.Answered, s.MergedTag)
+		long(s.Recipe)
+		query(s.Query)
+		if b.CStrings(strconv.FormatBool(s.SetTime != nil)); s.SetTime != nil {
+			query(*s.SetTime)
+		}
+	}
+	return b
+}
+
+var texts = newMemo[digest, string]()
+
+type decoder struct {
+	wire.Fields
+	unknown bool
+}
+
+func (d *decoder) text() string { return string(d.CString()) }
+
+func (d *decoder) long() string {
+	if text, full := strings.CutPrefix(d.text(), "="); full {
+		if text != "" {
+			texts.Add(sha256.Sum256([]byte(text)), text)
+		}
+		return text
+	}
+	var sum digest
+	d.Rest = d.Rest[copy(sum[:], d.Rest):]
+	text, known := texts.Get(sum)
+	d.unknown = d.unknown || !known
+	return text
+}
+
+func (d *decoder) query() wire.Query {
+	sql, q := d.long(), d.Query()
+	q.SQL = sql
+	return q
+}
+
+func decodePart(request []byte) (*Part, error) {
+	d := decoder{Fields: wire.Fields{Rest: request}}
+	p := &Part{Origin: d.long(), ID: xact.ID{Decider: d.text(), Parts: d.text()}, Statements: make([]Statement, 0, 8)}
+	var eraErr, serialErr error
+	p.ID.Era, eraErr = strconv.ParseInt(d.text(), 10, 64)
+	p.ID.Serial, serialErr = strconv.ParseInt(d.text(), 10, 64)
+	for len(d.Rest) > 0 {
+		s := Statement{Store: d.text(), Table: d.text()}
+		s.Group, _ = strconv.Atoi(d.text())
+		s.Unchecked, s.Row, s.Answered, s.MergedTag = strings.Fields(d.text()), d.text(), d.text(), d.text()
+		if s.Recipe, s.Query = d.long(), d.query(); d.text() == "true" {
+			s.SetTime = new(d.query())
+		}
+		p.Statements = append(p.Statements, s)
+	}
+	if d.unknown {
+		return nil, errUnknownText
+	}
+	return p, errors.Join(eraErr, serialErr, d.Err())
+}
