@@ -18,7 +18,7 @@ import (
 const (
 	usualRound   = 4 * time.Second
 	watchEvery   = 500 * time.Millisecond
-	notableStall = 500 * time.Millisecond
+	notableStall = time.Second
 )
 
 // SoakOptions describe a run on a cluster that exists already, and whose faults someone else makes.

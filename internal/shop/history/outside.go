@@ -43,12 +43,16 @@ func parseSeconds(word string) Time {
 	return Time(d)
 }
 
-// Stalls returns the waits that are at least so long, leaving out those that lie inside another.
+// Stalls returns the waits that are at least so long. Of two that overlap it keeps the longer.
 func Stalls(waits []Wait, least time.Duration) []Wait {
 	var stalls []Wait
 	for _, w := range waits {
-		if w.Length() >= least && (len(stalls) == 0 || w.End > stalls[len(stalls)-1].End) {
+		switch last := len(stalls) - 1; {
+		case w.Length() < least:
+		case last < 0 || w.Start > stalls[last].End:
 			stalls = append(stalls, w)
+		case w.Length() > stalls[last].Length():
+			stalls[last] = w
 		}
 	}
 	return stalls

@@ -25,8 +25,8 @@ func TestReadFaults(t *testing.T) {
 	}
 }
 
-func TestStallsLeaveOutShortAndInnerWaits(t *testing.T) {
+func TestStallsLeaveOutShortAndOverlappingWaits(t *testing.T) {
 	t.Parallel()
-	waits := []Wait{{0, 5}, {10, 50}, {20, 50}, {45, 55}, {60, 90}}
+	waits := []Wait{{0, 5}, {5, 30}, {10, 50}, {20, 55}, {45, 55}, {60, 90}}
 	assert.Equal(t, []Wait{{10, 50}, {60, 90}}, Stalls(waits, 20))
 }
