@@ -17,7 +17,7 @@ import (
 
 const (
 	usualRound   = 4 * time.Second
-	watchEvery   = 500 * time.Millisecond
+	watchEvery   = time.Second
 	notableStall = time.Second
 )
 
