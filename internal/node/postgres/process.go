@@ -211,6 +211,8 @@ func (s *Server) killAll() {
 			}
 		}
 	}
+	// PostgreSQL would not start if the id in there had passed to another of its user's processes, as after a reboot.
+	_ = os.Remove(filepath.Join(s.data, "postmaster.pid"))
 }
 
 func (s *Server) owns(pid string) bool {
