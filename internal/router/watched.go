@@ -138,7 +138,8 @@ func (s *session) queueMarksCheck(p *part, r *request) {
 		}
 	}
 	if len(slices.Compact(tables)) != 1 { // one table can only fail a foreign key, and then nothing is committed
-		check := wire.Text(`SELECT cleave.require_marks($1, $2)`, strconv.FormatInt(r.watch.state.Version, 10), strings.Join(tables, "\n"))
+		check := wire.Text(`SELECT cleave.require_marks($1, $2, $3)`,
+			s.token, strconv.FormatInt(r.watch.state.Version, 10), strings.Join(tables, "\n"))
 		p.conn.QueueSilent(&check)
 	}
 }

@@ -104,12 +104,14 @@ BEGIN
 END $$;
 
 -- Fails if one of the tables, named one a line, has been crossed or watched since a version. No names stand for all.
-CREATE FUNCTION cleave.require_marks(known bigint, tables text) RETURNS void LANGUAGE plpgsql
+CREATE FUNCTION cleave.require_marks(given text, known bigint, tables text) RETURNS void LANGUAGE plpgsql
     SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF (SELECT version FROM cleave.meta) = known THEN
+    IF (SELECT version = known AND token = given FROM cleave.meta) THEN
         RETURN;
-    ELSIF EXISTS (SELECT FROM cleave.marks WHERE since > known AND decider <> '' AND relation <> '*'
+    END IF;
+    PERFORM cleave.require_token(given);
+    IF EXISTS (SELECT FROM cleave.marks WHERE since > known AND decider <> '' AND relation <> '*'
         AND (tables = '' OR relation = ANY (string_to_array(tables, E'\n'))))
     THEN
         RAISE SQLSTATE 'CL009' USING MESSAGE = 'the tables'' marks changed while the statement ran';
