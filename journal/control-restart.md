@@ -53,6 +53,15 @@ After killing all three, all were ready again in 0.9-4.5 s over 56 rounds, on a 
 - Once, in another test, a member stayed without a vote for three minutes while the other two worked. The rounds above
   did not reproduce it and the cause is unknown. A member in that state used to wait for ever; it now joins afresh after
   15 s and logs why it was refused.
+- That slow join was probably a livelock. A join had one second for three calls, and each retry began by removing the last one's
+  work. Two joiners also undid each other, since etcd refuses to start if the member list changes under it. Three members at
+  the lowest priority, on one core beside a busy loop, failed 0, 0, 2 and 19 joins in four starts, which took 55-70 s. Now a retry
+  keeps its identity, and each timeout doubles the next: 1, 1, 1 and 3 failures, in 56-59 s. Three minutes were not reproduced.
+
+## Movers that took turns
+
+Under heavy load a mover's three-second lock kept lapsing, the other took the job, and then its own lock lapsed. A longer lease
+would slow every takeover. Instead, a mover that has lost a job and lived takes it back only after the lock has stayed free for 20 s.
 
 ## Clients
 

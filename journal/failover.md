@@ -66,7 +66,7 @@ checkout took 0.5-0.8 s before the fault, and 1.2 s on the new primary.
 
 **Wrong guess.** At first 0.6 s applied to every silence, as in both of those runs. `BenchmarkOverload` then saw an election
 after two minutes, on two cores that it shared with that same load. So a primary whose supervisor still answers keeps its whole
-second. The benchmark has not been run since.
+second. With that, it passed on a machine of its own (below).
 
 ## Overload
 
@@ -80,8 +80,15 @@ has answered. Time in which the standby's own supervisor did not run counts for 
   SIGKILL took 5 s to act. Now only a postmaster that the kernel shows as stopped is killed.
 - After that change, twelve minutes (`-benchtime 600x`) passed with no election. The clients, as starved as the store,
   got 14 writes/s, with one gap of 15.7 s.
+- With the quicker failover, on an idle virtual machine with 8 cores and 400 busy queries, twelve minutes passed with no
+  election: 17 writes/s, and one gap of 8.7 s.
 
 ## What the tests found
+
+**A promotion blanked new unlogged sequences.** A standby replays a sequence's init fork into its buffers only, and the promotion
+copies the file. No SQL can rewrite a sequence without reading it. A restartpoint beforehand does nothing unless the primary has
+checkpointed since. Making such sequences logged would change what the catalog shows. So the new primary checkpoints and copies
+the page itself. The failover waits only 250 ms for that, since one scratch table should not keep a large store down.
 
 **PostgreSQL 18.6 lost prepared transactions.** Five fault tests that passed on 15 lost two or three of about 25 on 18. After
 `pg_rewind`, `pg_twophase` holds files that are newer than the checkpoint where recovery starts. PostgreSQL logs "removing

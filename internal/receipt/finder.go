@@ -46,9 +46,6 @@ func NewFinder(stores *store.Set) *Finder {
 func (f *Finder) Committed(ctx context.Context, r Receipt, sentTo *store.Primary, backend uint32) (committed bool, err error) {
 	outcome := "unknown"
 	defer func() { lookups.WithLabelValues(outcome).Inc() }()
-	if r.store == nil {
-		return false, errors.New("its outcome cannot be looked up")
-	}
 	err = r.store.Retry(ctx, func(g *store.Grant) error {
 		if g.SameServer(sentTo) {
 			if err := endBackend(ctx, g.Primary, backend); err != nil {

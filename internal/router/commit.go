@@ -134,6 +134,9 @@ func (s *session) withReceipt(p *part) (wire.Query, receipt.Receipt) {
 // findOutcome follows a single-store commit that was not confirmed. It returns nil if the transaction is committed
 // after all, and doubt if it never will be.
 func (s *session) findOutcome(p *part, r receipt.Receipt, doubt error) error {
+	if r == (receipt.Receipt{}) {
+		return outcomeUnknown(p.store, doubt)
+	}
 	ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
 	defer cancel()
 	p.conn.Close()

@@ -128,7 +128,7 @@ func insertOnce(t *testing.T, conn *pgx.Conn, n int64, alone bool) bool {
 	case err == nil:
 		return true
 	case alone && sqlstate.Of(err) == sqlstate.OutcomeUnknown:
-		return assert.ErrorContains(t, err, "was committed")
+		return assert.Contains(t, err.Error(), "was committed")
 	}
 	assert.Equal(t, sqlstate.Retry, sqlstate.Of(err), "%v", err)
 	_, _ = conn.Exec(t.Context(), `ROLLBACK`)
