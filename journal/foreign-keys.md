@@ -83,7 +83,9 @@ connection of its own; a test made orphans that way.
 | The same with the backend's start time, checked when the trigger is planned | Chosen. |
 
 Reading the start time copies every backend's status, which is too slow for each row. But the answer cannot change, so the check
-is declared immutable and raises its error in the planner. A plan that exists has passed it, and a row pays nothing.
+is declared immutable and raises its error in the planner. A plan that exists has passed it, and a row pays nothing:
+`track_functions` counted one check for 1,000 inserts. Twelve alternated runs took 37-83 µs a row (median 62) against 40-75 (66)
+before, at a load average near 200, so no difference shows.
 
 ## Functions that could notice
 

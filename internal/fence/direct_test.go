@@ -33,7 +33,7 @@ func TestPgDumpRefusesTablesThatTheStoreDoesNotOwn(t *testing.T) {
 	flip(source, target)
 	for _, options := range [][]string{{}, {"--data-only"}, {"--table=orders"}, {"--table=events_1"}, {"--exclude-schema=cleave", "--inserts"}} {
 		out, err := source.dump(options...)
-		assert.Error(t, err, "%v", options)
+		require.Error(t, err, "%v", options)
 		assert.Regexp(t, `^pg_dump: error: .*use cleave backup`, out)
 	}
 	out, err = source.dump("--table=customers")
@@ -51,7 +51,7 @@ func TestAnOpenTransactionCannotReadAnOldCopy(t *testing.T) {
 	flip(source, target)
 	for conn, sql := range map[*pgx.Conn]string{cached: `EXECUTE cached`, cursor: `FETCH c`} {
 		_, err := conn.Exec(t.Context(), sql)
-		assert.Error(t, err, sql)
+		require.Error(t, err, sql)
 	}
 	exec(t, bystander, `TABLE customers; COMMIT`)
 }
@@ -63,7 +63,7 @@ func TestACyclingSequenceGivesNoValueInAShell(t *testing.T) {
 	exec(t, target.db, create)
 	require.EqualValues(t, 1, number(t, source.db, `SELECT nextval('ticket')`))
 	_, err := target.db.Exec(t.Context(), `SELECT nextval('ticket')`)
-	assert.ErrorContains(t, err, "maximum value")
+	require.ErrorContains(t, err, "maximum value")
 
 	_, err = source.db.Exec(t.Context(), `ALTER SEQUENCE orders_id_seq CYCLE; SELECT cleave.reconcile()`)
 	assert.Equal(t, sqlstate.Unsupported, sqlstate.Of(err))

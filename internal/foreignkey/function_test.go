@@ -30,7 +30,7 @@ func TestADirectConnectionCannotPassForARouter(t *testing.T) {
 	} {
 		for range 2 { // the second finds the trigger's plans made
 			_, err := direct.Exec(t.Context(), sql)
-			assert.ErrorContains(t, err, "must go through a cleave router", sql)
+			require.ErrorContains(t, err, "must go through a cleave router", sql)
 		}
 	}
 	exec(t, routed, `BEGIN; INSERT INTO b_no_action VALUES (4, 1); RESET ALL; DISCARD PLANS; INSERT INTO b_no_action VALUES (5, 1); COMMIT`)
@@ -116,6 +116,6 @@ func TestTheTriggersOfACascadeRunAsInPostgreSQL(t *testing.T) {
 	if count(t, reference, `SELECT current_setting('server_version_num')::int`) < 180000 {
 		assert.Equal(t, sqlstate.Unsupported, sqlstate.Of(err))
 	} else {
-		assert.NoError(t, err)
+		require.NoError(t, err)
 	}
 }

@@ -55,14 +55,14 @@ func TestOutsideLoopbackNothingIsOpen(t *testing.T) {
 		defer conn.Close(context.Background())
 		return conn.Ping(t.Context())
 	}
-	assert.NoError(t, logIn(router.Addr, "pw", "sslmode=require&channel_binding=require"))
-	assert.NoError(t, logIn(router.Addr, "pw", "sslmode=require&channel_binding=disable"))
-	assert.ErrorContains(t, logIn(router.Addr, "guess", "sslmode=require&channel_binding=require"), "28P01")
+	require.NoError(t, logIn(router.Addr, "pw", "sslmode=require&channel_binding=require"))
+	require.NoError(t, logIn(router.Addr, "pw", "sslmode=require&channel_binding=disable"))
+	require.ErrorContains(t, logIn(router.Addr, "guess", "sslmode=require&channel_binding=require"), "28P01")
 
-	assert.ErrorContains(t, logIn(node.Postgres, "pw", "sslmode=require"), "certificate")
+	require.ErrorContains(t, logIn(node.Postgres, "pw", "sslmode=require"), "certificate")
 	mustExec(t, admin, `GRANT `+store.DirectRole+` TO clerk`)
-	assert.NoError(t, logIn(node.Postgres, "pw", "sslmode=require"))
-	assert.ErrorContains(t, logIn(node.Postgres, "pw", "sslmode=disable"), "no encryption")
+	require.NoError(t, logIn(node.Postgres, "pw", "sslmode=require"))
+	require.ErrorContains(t, logIn(node.Postgres, "pw", "sslmode=disable"), "no encryption")
 
 	// Each of these demands the cluster's certificate, and takes no other.
 	stranger := secret.New().TLS()
@@ -73,7 +73,7 @@ func TestOutsideLoopbackNothingIsOpen(t *testing.T) {
 			_, err = conn.Read(make([]byte, 1))
 			_ = conn.Close()
 		}
-		assert.ErrorContains(t, err, "remote error: tls", addr)
+		require.ErrorContains(t, err, "remote error: tls", addr)
 	}
 
 	browser := &http.Client{
