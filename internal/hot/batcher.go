@@ -29,6 +29,8 @@ const (
 // row, the parts that need it go to a lane of that row's own. That lane waits for its row first, holding nothing, and
 // closes once the row is free again. So a client that locks one product delays only its orders.
 type Batcher struct {
+	Door // for the transactions that this router sends
+
 	stores       *store.Set
 	pools        *pool.Pools
 	committer    *xact.Committer
@@ -56,6 +58,7 @@ type waiter struct {
 	*Part
 	apart   bool // its statements are not merged with others
 	hops    int
+	backlog bool   // it found more than a full batch ahead of it in the main lane
 	steps   []Step // of its latest trial
 	results []wire.Result
 	done    chan error
@@ -66,13 +69,11 @@ func NewBatcher(stores *store.Set, committer *xact.Committer, pools *pool.Pools,
 	return &Batcher{stores: stores, pools: pools, committer: committer, participants: participants, token: token, lanes: map[laneKey]*lane{}}
 }
 
-// Commit applies the part together with its decision, and returns the results of the statements that were not
-// answered. After a *pgconn.PgError, such as ErrAlone, nothing was applied. After any other error that is unknown.
-func (b *Batcher) Commit(p *Part) ([]wire.Result, error) {
+func (b *Batcher) commit(p *Part) (reply, error) {
 	w := &waiter{Part: p, done: make(chan error, 1)}
 	b.enqueue(w, "")
 	err := <-w.done
-	return w.results, err
+	return reply{w.backlog, w.results}, err
 }
 
 // enqueue puts a part in the lane of a row that is known to be held, or else in the main lane.
@@ -91,7 +92,7 @@ func (b *Batcher) enqueue(w *waiter, held string) {
 		b.lanes[key] = l
 		go b.work(l)
 	}
-	l.queue = append(l.queue, w)
+	l.queue, w.backlog = append(l.queue, w), key.row == "" && len(l.queue) > maxBatch
 	l.changed.Signal()
 }
 

@@ -22,24 +22,34 @@ var errUnknownText = sqlstate.Errorf("CL005", "the coordinator does not know the
 
 type digest [sha256.Size]byte
 
-// Send has the coordinator that all routers use commit the part, so that they share its batches. If there is none,
-// the batcher does it itself. It returns the results of the statements that were not answered.
+// reply is a committed part's. An empty one is sent as no bytes.
+type reply struct {
+	Backlog bool          `json:",omitempty"`
+	Results []wire.Result `json:",omitempty"`
+}
+
+// Send applies the part together with its decision, and returns the results of the statements that were not answered.
+// After a *pgconn.PgError, such as ErrAlone, nothing was applied. After any other error that is unknown.
+//
+// It uses the coordinator that all routers use, so that they share its batches. If there is none, it batches by itself.
 func (b *Batcher) Send(ctx context.Context, coordinators *rpc.Client, store int, p *Part) ([]wire.Result, error) {
-	reply, err := coordinators.Call(ctx, store, method, p.encode(false))
+	text, err := coordinators.Call(ctx, store, method, p.encode(false))
 	if sqlstate.Of(err) == errUnknownText.Code {
-		reply, err = coordinators.Call(ctx, store, method, p.encode(true))
+		text, err = coordinators.Call(ctx, store, method, p.encode(true))
 	}
-	if errors.Is(err, rpc.ErrNotSent) {
-		return b.Commit(p)
+	var r reply
+	switch {
+	case errors.Is(err, rpc.ErrNotSent):
+		r, err = b.commit(p)
+	case sqlstate.Of(err) == ErrAlone.Code:
+		err = ErrAlone
+	case err == nil && len(text) > 0:
+		err = json.Unmarshal(text, &r)
 	}
-	if sqlstate.Of(err) == ErrAlone.Code {
-		return nil, ErrAlone
+	if err == nil {
+		b.note(r.Backlog)
 	}
-	var results []wire.Result
-	if err == nil && len(reply) > 0 {
-		err = json.Unmarshal(reply, &results)
-	}
-	return results, err
+	return r.Results, err
 }
 
 // Serve takes the parts that routers send.
@@ -49,11 +59,11 @@ func (b *Batcher) Serve(server *rpc.Server) {
 		if err != nil {
 			return nil, err
 		}
-		results, err := b.Commit(p)
-		if err != nil || results == nil {
+		r, err := b.commit(p)
+		if err != nil || !r.Backlog && r.Results == nil {
 			return nil, err
 		}
-		return json.Marshal(results)
+		return json.Marshal(r)
 	})
 }
 

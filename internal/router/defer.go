@@ -8,6 +8,7 @@ import (
 	"cleave/internal/analyze"
 	"cleave/internal/catalog"
 	"cleave/internal/hot"
+	"cleave/internal/sqlstate"
 	"cleave/internal/store"
 )
 
@@ -22,6 +23,7 @@ type deferral struct {
 	at       *part // where its deferred updates are; that store decides
 	items    []deferred
 	rows     []string // those that it is counted on
+	admitted bool     // by the batcher's door
 	counters string   // the table of its last counter update, deferred or not
 }
 
@@ -88,6 +90,9 @@ func (s *session) tryDefer(r *request) (tag string, err error) {
 	homes, err := s.route(r.Plan, nil)
 	if err != nil || len(homes) > 1 {
 		return "", err
+	}
+	if d.admitted = d.admitted || s.batcher.Enter(); !d.admitted {
+		return "", sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
 	}
 	item.at, item.Store = s.tx.part(homes[0]), homes[0].Name
 	return s.putOff(r, item, rivals)

@@ -240,6 +240,9 @@ func (s *session) batchPart(id xact.ID) *hot.Part {
 func (s *session) dropDeferred() {
 	d := &s.tx.deferral
 	s.fill(d.items, nil)
+	if d.admitted {
+		s.batcher.Leave()
+	}
 	for _, row := range d.rows {
 		s.heat.Release(row)
 	}

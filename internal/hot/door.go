@@ -1,0 +1,61 @@
+package hot
+
+import (
+	"sync"
+	"time"
+)
+
+const (
+	standingFor = 3 * time.Second // longer than any flip or failover
+	calmFor     = time.Second
+	minLimit    = 16
+	limitStep   = 0.1
+)
+
+// Door limits how many transactions a router defers at a time, once the batches have had a backlog for long. More
+// would only make every answer late. The limit settles where the batches are just full, and goes when nobody meets it.
+type Door struct {
+	mu           sync.Mutex
+	inside       int
+	limit        float64 // 0 for none
+	backlogSince time.Time
+	refusedAt    time.Time
+}
+
+// Enter counts a transaction in until Leave, or returns false.
+func (d *Door) Enter() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.limit > 0 && float64(d.inside) >= d.limit {
+		d.refusedAt = time.Now()
+		return false
+	}
+	d.inside++
+	return true
+}
+
+// Leave undoes Enter.
+func (d *Door) Leave() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.inside--
+}
+
+// note takes whether a part found more than a full batch ahead of it.
+func (d *Door) note(backlog bool) {
+	now := time.Now()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	switch {
+	case !backlog && d.limit > 0 && now.Sub(d.refusedAt) < calmFor:
+		d.limit += limitStep
+	case !backlog:
+		d.limit, d.backlogSince = 0, time.Time{}
+	case d.limit > 0:
+		d.limit = max(d.limit-limitStep, minLimit)
+	case d.backlogSince.IsZero():
+		d.backlogSince = now
+	case now.Sub(d.backlogSince) > standingFor:
+		d.limit, d.refusedAt = float64(max(d.inside, minLimit)), now
+	}
+}

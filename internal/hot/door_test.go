@@ -1,0 +1,40 @@
+package hot
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestDoorClosesOnlyOnAStandingBacklog(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d Door
+		backlogFor := func(length time.Duration) {
+			for start := time.Now(); time.Since(start) < length; time.Sleep(10 * time.Millisecond) {
+				d.note(true)
+			}
+		}
+		for range 100 {
+			require.True(t, d.Enter())
+		}
+		backlogFor(2 * time.Second)
+		d.note(false)
+		backlogFor(2 * time.Second)
+		require.True(t, d.Enter(), "a failover leaves a backlog too")
+
+		backlogFor(2 * time.Second)
+		require.False(t, d.Enter())
+		for range 20 {
+			d.Leave()
+		}
+		require.True(t, d.Enter())
+
+		time.Sleep(2 * calmFor)
+		d.note(false)
+		for range 1000 {
+			require.True(t, d.Enter())
+		}
+	})
+}
