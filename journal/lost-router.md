@@ -2,7 +2,7 @@
 
 ## Problem
 
-One mute router in a cutover once stalled checkouts for 1.88 s, against a promise of 2 s. Its logs were not kept. To find
+One mute router in a cutover once stalled checkouts for 1.88 s, against a promise of 2 s. To find
 the cause, the harness got stricter first: only a commit ends a stall, no part may stay prepared for 2 s, and no write through
 another router may take that long. The stores logged lock waits over 150 ms.
 

@@ -206,8 +206,9 @@ func (s *session) awaitBatch() error {
 	ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
 	defer cancel()
 	for _, item := range s.tx.deferral.items {
-		if err := s.barrier.Wait(ctx, item.at.store, wholeStore); err != nil {
-			return outcomeUnknown(item.at.store, err)
+		at := item.at.store // a barrier gives up sooner than a commit should
+		if err := at.Retry(ctx, func(*store.Grant) error { return s.barrier.Wait(ctx, at, wholeStore) }); err != nil {
+			return outcomeUnknown(at, err)
 		}
 	}
 	return nil
