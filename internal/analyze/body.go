@@ -18,8 +18,9 @@ type body struct {
 	statements []*pg.Node
 	opaque     bool // it has dynamic SQL, or a part that could not be parsed
 	commits    bool
-	quotesTime bool
-	catches    bool // it has a handler for the violation of a foreign key
+	catches    bool     // it has a handler for the violation of a foreign key
+	freeSQL    bool     // some of its dynamic SQL starts with no constant
+	strings    []string // its string constants, with their quotes
 }
 
 func (c *Cache) body(f *catalog.Function) body {
@@ -54,7 +55,7 @@ func parseBody(f *catalog.Function) (b body) {
 		return body{opaque: true, catches: b.catches}
 	}
 	b.collect(tree)
-	b.quotesTime = quotesTime(f.Source, b.opaque)
+	b.strings = stringsOf(f.Source)
 	return b
 }
 
@@ -125,6 +126,7 @@ func (b *body) collect(node any) {
 		}
 		for _, key := range slices.Sorted(maps.Keys(n)) {
 			b.opaque = b.opaque || key == "dynquery" || strings.HasPrefix(key, "PLpgSQL_stmt_dyn")
+			b.freeSQL = b.freeSQL || key == "dynquery" && isFree(n[key]) || strings.HasPrefix(key, "PLpgSQL_stmt_dyn") && isFree(field(n[key], "query"))
 			b.commits = b.commits || key == "PLpgSQL_stmt_commit"
 			b.collect(n[key])
 		}

@@ -89,16 +89,6 @@ func (a *analysis) timeInCascade(s scope, k *catalog.ForeignKey, action catalog.
 
 var timeWords = regexp.MustCompile(`(?i)\bnow\s*\(|\b(transaction_timestamp|current_(timestamp|date|time)|localtime(stamp)?)\b`)
 
-// quotesTime says whether a function's strings read the time: as dynamic SQL, or as the value 'now'.
-func quotesTime(source string, dynamic bool) bool {
-	for t := next(source, 0); t.kind != endToken; t = next(source, t.end) {
-		if text := source[t.start:t.end]; t.kind == stringToken && (text == "'now'" || dynamic && timeWords.MatchString(text)) {
-			return true
-		}
-	}
-	return false
-}
-
 // StoresTime says whether any function, view, policy or constraint of the schema reads the time.
 func (c *Cache) StoresTime() bool { return c.storesTime() }
 

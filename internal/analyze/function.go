@@ -31,6 +31,9 @@ func (a *analysis) call(s scope, n *pg.FuncCall) {
 		a.function(s, f)
 		if f.Builtin && n.Args != nil {
 			a.argument(s, name, n.Args[0])
+			a.stateInCall(s, name, n.Args[0])
+		} else if f.Builtin {
+			a.stateInCall(s, name, nil)
 		}
 	}
 }
@@ -88,10 +91,7 @@ func (a *analysis) named(s scope, arg *pg.Node) *catalog.Relation {
 
 // constant returns the value of a string constant, and records that the plan depends on it.
 func (a *analysis) constant(s scope, n *pg.Node) (string, bool) {
-	for n.GetTypeCast() != nil {
-		n = n.GetTypeCast().Arg
-	}
-	c := n.GetAConst()
+	c := uncast(n).GetAConst()
 	if c.GetSval() == nil {
 		return "", false
 	}
@@ -125,6 +125,7 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 		a.body(s, a.cache.body(f))
 	case f.Aggregate || f.Immutable || slices.Contains(harmless, f.Extension):
 	case f.Volatile:
+		a.plan.State.FreeSQL = a.plan.State.FreeSQL || f.Language != "c" && f.Language != "internal"
 		a.opaque()
 	case f.Language != "c" && f.Language != "internal" || f.Extension == "tablefunc":
 		a.plan.Opaque = true
@@ -161,7 +162,7 @@ func (a *analysis) body(s scope, b body) {
 	if b.opaque {
 		a.opaque()
 	}
-	a.plan.Time.Own = a.plan.Time.Own || b.quotesTime
+	a.dynamicSQL(b)
 	a.plan.Commits = a.plan.Commits || b.commits
 	a.plan.Catches = a.plan.Catches || b.catches
 	for _, tree := range b.statements {

@@ -97,7 +97,8 @@ type Plan struct {
 	Commits       bool // a procedure or DO block of it may end the transaction
 	BackendPID    bool // calls pg_backend_pid
 
-	Time Time
+	Time  Time
+	State State
 
 	Settings []string   // those that it names, in lower case
 	Missing  []string   // the names behind Unknown that may be those of temporary relations

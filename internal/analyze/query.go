@@ -28,6 +28,7 @@ type analysis struct {
 	spelled   *catalog.Relation     // the table whose defaults can be written into the statement
 	cascading []*catalog.ForeignKey // the actions that have led here
 
+	readsClass     bool // its own text reads pg_class
 	listsSequences bool // it reads pg_sequences
 }
 
@@ -39,11 +40,12 @@ type visit struct {
 
 // scope is where a piece of SQL stands.
 type scope struct {
-	path  []string
-	ctes  []string
-	own   bool // in the client's text, not in a function
-	fixed bool // in code that no store rewrites
-	lock  bool // under FOR UPDATE or the like
+	path   []string
+	ctes   []string
+	own    bool // in the client's text, not in a function
+	stored bool // in a view, default or the like
+	fixed  bool // in code that no store rewrites
+	lock   bool // under FOR UPDATE or the like
 }
 
 func newAnalysis(c *Cache, path []string) *analysis {
@@ -140,6 +142,7 @@ func (a *analysis) rest(s scope, m message, target *pg.RangeVar) {
 }
 
 func (a *analysis) expression(s scope, m message) {
+	a.stateInExpression(s, m)
 	if readsTime(m) {
 		a.noteTime(s)
 	}

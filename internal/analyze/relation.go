@@ -11,13 +11,14 @@ import (
 
 // read adds a read of r, which may be nil, with or without row locks.
 func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
-	if r == nil || !a.first(r, fmt.Sprint("read ", lock, s.path)) {
+	if r == nil || !a.first(r, fmt.Sprint("read ", lock, s.own && !s.stored, s.path)) {
 		return
 	}
 	p := a.plan
 	switch {
 	case r.System:
 		p.SystemCatalog = true
+		a.stateInRelation(s, r)
 		a.listsSequences = a.listsSequences || r.Name == "pg_sequences"
 	case r.Kind == catalog.Sequence:
 		add(&p.Sequences, r)
@@ -45,7 +46,11 @@ func (a *analysis) policies(s scope, r *catalog.Relation) {
 
 // depend adds what a stored expression or query does.
 func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
+	s.stored = true
 	a.noteClock(d.Clock)
+	if d.ClassStatistics {
+		a.plan.State.HiddenFact = "pg_class"
+	}
 	for _, r := range d.Reads {
 		a.read(s, r, lock)
 	}
@@ -63,6 +68,9 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	for _, f := range d.Functions {
 		if f.Builtin && takesSequence(f.Name) && d.Sequences == nil {
 			a.plan.Opaque = true
+		}
+		if f.Builtin {
+			a.stateInCall(s, f.Name, nil)
 		}
 		a.function(s, f)
 	}

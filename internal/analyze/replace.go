@@ -1,6 +1,7 @@
 package analyze
 
 import (
+	"slices"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -42,14 +43,8 @@ func Replace(tree proto.Message, with func(*pg.Node) *pg.Node) {
 // ReplaceCalls puts expressions in place of calls, and reports whether there were any. With returns the name that a
 // call gives its result column, which the column keeps, and the expression; or "" to leave a node alone.
 func ReplaceCalls(tree *pg.Node, with func(*pg.Node) (name, sql string)) (changed bool) {
+	NameResults(tree, func(n *pg.Node) string { name, _ := with(n); return name })
 	Replace(tree, func(n *pg.Node) *pg.Node {
-		if target := n.GetResTarget(); target != nil && target.GetName() == "" && target.GetVal() != nil {
-			value := target.GetVal()
-			for value.GetTypeCast() != nil {
-				value = value.GetTypeCast().GetArg()
-			}
-			target.Name, _ = with(value)
-		}
 		name, sql := with(n)
 		if name == "" {
 			return nil
@@ -68,4 +63,31 @@ func PrintExpression(expression *pg.Node) (string, error) {
 		Op:         pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT,
 	}}})
 	return strings.TrimPrefix(sql, "SELECT "), err
+}
+
+// Find returns the messages of one type in a tree, each ahead of those inside it.
+func Find[T proto.Message](tree proto.Message) (found []T) {
+	Walk(tree, func(m proto.Message) bool {
+		if wanted, ok := m.(T); ok {
+			found = append(found, wanted)
+		}
+		return true
+	})
+	return found
+}
+
+// NameResults writes out the name that a result column has from its expression, so that it outlasts a rewrite.
+// NameOf is given the expression without its casts, and returns "" to leave the column alone.
+func NameResults(tree *pg.Node, nameOf func(*pg.Node) string) {
+	for _, target := range Find[*pg.ResTarget](tree) {
+		if target.Name == "" && target.Val != nil {
+			target.Name = nameOf(uncast(target.Val))
+		}
+	}
+}
+
+// Results returns the columns that a statement gives its client.
+func Results(tree *pg.Node) []*pg.Node {
+	return slices.Concat(tree.GetSelectStmt().GetTargetList(), tree.GetInsertStmt().GetReturningList(),
+		tree.GetUpdateStmt().GetReturningList(), tree.GetDeleteStmt().GetReturningList())
 }

@@ -31,6 +31,7 @@ func (a *analysis) top(tree *pg.Node) {
 		}
 	}
 	p.SequenceList = p.SequenceList || a.listsSequences && mayRead(tree, "last_value")
+	p.State.Facts = p.State.Facts || a.readsClass && slices.ContainsFunc(ClassStatistics, func(name string) bool { return mayRead(tree, name) })
 	plain := p.Kind == CopyIn || p.Kind == Insert && isPlainInsert(tree.GetInsertStmt())
 	p.Blind = plain && len(p.Reads)+len(p.Locks) == 0 &&
 		!p.Opaque && !p.Unknown && !p.SystemCatalog && !p.Advisory && !p.LastValue
@@ -173,6 +174,7 @@ func (a *analysis) describe(tree *pg.Node) {
 			p.Name = strings.ToLower(n.Name)
 		}
 		a.setting(n.Name)
+		a.readsSetting(n.Name)
 	case *pg.DiscardStmt:
 		p.Name = discardNames[n.Target]
 	case *pg.PrepareStmt:
@@ -276,6 +278,7 @@ func (a *analysis) statement(s scope, tree *pg.Node) {
 		}
 	case *pg.VariableSetStmt:
 		a.setting(n.Name)
+		p.State.Seeds = p.State.Seeds || strings.EqualFold(n.Name, "seed")
 		p.SessionState = p.SessionState || !s.own
 	case *pg.RefreshMatViewStmt:
 		if r := a.resolve(s, n.Relation); r != nil {

@@ -13,6 +13,7 @@ type Catalog struct {
 	Groups      map[int]string // names by id, without group 0
 	Relations   []*Relation    // by schema and name, without those of PostgreSQL and cleave
 	ForeignKeys []*ForeignKey  // as declared, without the copies on partitions
+	Settings    []string       // the custom settings that stored code names; one that ends in a dot begins a computed name
 
 	relations map[qualified]*Relation
 	byOID     map[uint32]*Relation
@@ -176,6 +177,7 @@ type Dependencies struct {
 	Sequences            []*Relation
 	Functions            []*Function
 	Clock                Clock
+	ClassStatistics      bool // it reads pg_class.reltuples or its like
 }
 
 // Clock says whether a stored expression reads the transaction's time, and whether a store can give it another's.

@@ -16,6 +16,8 @@ const (
 var (
 	readsTime  = regexp.MustCompile(`:funcid (1299|2647) |SQLVALUEFUNCTION :op [0-8] `)
 	roundsTime = regexp.MustCompile(`SQLVALUEFUNCTION :op [2468] `)
+	// Columns 10 to 12 of pg_class, in a set whose members are offset by 7.
+	classStatistics = regexp.MustCompile(`:relid 1259 [^{}]*:selectedCols \(b[ \d]* 1[789]\b`)
 )
 
 // keepOwnClock marks an expression that cleave.share_time leaves alone.
@@ -48,6 +50,8 @@ func (l linker) depend(d *Dependencies, p part) {
 		}
 		field = word
 	}
+	l.noteSettings(p.Tree)
+	d.ClassStatistics = d.ClassStatistics || classStatistics.MatchString(p.Tree)
 	if readsTime.MatchString(p.Tree) {
 		d.Clock = max(d.Clock, SharedClock)
 	}

@@ -176,6 +176,7 @@ func (l linker) linkFunctions() {
 	}
 	for _, row := range l.dump.Functions {
 		l.depend(&row.Uses, row.part)
+		l.noteSettings(row.Source)
 	}
 	for _, row := range l.dump.Operators {
 		if f := l.functionByOID[row.Function]; f != nil {

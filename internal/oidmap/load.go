@@ -113,7 +113,7 @@ func objects(ctx context.Context, s *store.Store) (map[string]object, error) {
 		FROM pg_type t JOIN schemas n ON n.oid = t.typnamespace LEFT JOIN pg_type e ON e.typarray = t.oid WHERE t.oid >= $1
 		UNION ALL
 		SELECT format('table %I.%I', nspname, relname), c.oid, true, '', 0
-		FROM pg_class c JOIN schemas n ON n.oid = c.relnamespace WHERE c.oid >= $1 AND relkind IN ('r', 'p', 'v', 'm', 'f')`,
+		FROM pg_class c JOIN schemas n ON n.oid = c.relnamespace WHERE c.oid >= $1 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'i', 'I', 'S')`,
 		uint32(FirstUser), array, composite)
 	list, err := pgx.CollectRows(rows, pgx.RowToStructByPos[object])
 	byName := make(map[string]object, len(list))

@@ -51,9 +51,7 @@ func (m *Map) RowDescription(body []byte) (nested []uint32) {
 			break
 		}
 		field := body[at : at+afterName]
-		if first, ok := m.tables[binary.BigEndian.Uint32(field)]; ok {
-			binary.BigEndian.PutUint32(field, first)
-		}
+		m.translateTable(field)
 		if oid := m.translateType(field[6:]); field[afterName-1] == pgtype.BinaryFormatCode && m.kindOf(oid) != "" {
 			nested = append(nested, make([]uint32, column+1-len(nested))...)
 			nested[column] = oid
@@ -61,6 +59,12 @@ func (m *Map) RowDescription(body []byte) (nested []uint32) {
 		at += afterName
 	}
 	return nested
+}
+
+func (m *Map) translateTable(b []byte) {
+	if first, ok := m.tables[binary.BigEndian.Uint32(b)]; ok {
+		binary.BigEndian.PutUint32(b, first)
+	}
 }
 
 // translateType rewrites the OID at the start of b, and returns the store's.
@@ -77,6 +81,10 @@ func (m *Map) translateType(b []byte) uint32 {
 const (
 	array     = "array"
 	composite = "composite"
+	regclass  = "regclass"
+	regtype   = "regtype"
+
+	regclassOID, regtypeOID = 2205, 2206
 )
 
 func (m *Map) kindOf(oid uint32) string {
@@ -85,6 +93,10 @@ func (m *Map) kindOf(oid uint32) string {
 		return composite
 	case oid == pgtype.RecordArrayOID:
 		return array
+	case oid == regclassOID:
+		return regclass
+	case oid == regtypeOID:
+		return regtype
 	case t.inner != 0:
 		return m.kindOf(t.inner)
 	default:
@@ -104,6 +116,10 @@ func (m *Map) Value(oid uint32, value []byte) {
 		for rest := value[12+8*dimensions:]; len(rest) >= 4; {
 			rest = m.item(element, rest)
 		}
+	case kind == regtype && len(value) == 4:
+		m.translateType(value)
+	case kind == regclass && len(value) == 4:
+		m.translateTable(value)
 	case kind == composite && len(value) >= 4:
 		for rest := value[4:]; len(rest) >= 8; {
 			rest = m.item(m.translateType(rest), rest[4:])

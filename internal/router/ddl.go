@@ -97,6 +97,9 @@ func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.
 	if err := s.shareVerifiers(stores, r); err != nil {
 		return "", err
 	}
+	if err := s.noteRoleWrites(stores); err != nil {
+		return "", err
+	}
 	return tag, s.finishKeyChange(keys)
 }
 

@@ -5,7 +5,6 @@ import (
 
 	"cleave/internal/analyze"
 	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
 )
 
 // runHiddenDDL runs a DO block or a call that has DDL in it. If that is all it has, every store runs it. Otherwise it
@@ -76,21 +75,16 @@ func changesRoles(tree *pg.Node) bool {
 	return false
 }
 
-// refuseDynamicRoles follows a statement whose dynamic SQL may have changed roles. It leaves out those that write
-// tables by name, because reading pg_locks costs too much to ask of every trigger.
-func (s *session) refuseDynamicRoles(r *request) error {
-	if !r.Opaque || !r.MayWrite || len(r.Writes) > 0 || len(s.view.Seeded) < 2 {
-		return nil
-	}
-	results, err := s.exec(r.ranAt, wire.Query{SQL: `SELECT cleave.changed_roles()`})
-	if err == nil && string(results[0].Rows[0][0]) == "t" {
+// refuseCommittedRoles comes before a procedure that could commit a change to roles before the router can look for one.
+func (s *session) refuseCommittedRoles(r *request) error {
+	if r.Commits && r.alone && r.State.QuotesRoles && len(s.view.Seeded) > 1 {
 		return errHiddenRoles()
 	}
-	return err
+	return nil
 }
 
 func errHiddenRoles() error {
 	e := sqlstate.Errorf(sqlstate.Unsupported, "a change to roles would reach one store only")
-	e.Hint = "Make it in a transaction that has no dynamic SQL: as a statement of its own, or in a DO block that uses no rows of any table."
+	e.Hint = "Make it a statement of its own, or a DO block that has no dynamic SQL and uses no rows of any table."
 	return e
 }

@@ -162,7 +162,7 @@ func (s *session) discard(r *request) (string, error) {
 	s.rollback()
 	s.unpinAll()
 	s.unlistenAll()
-	s.sequences = nil
+	s.sequences, s.triedNames = nil, 0
 	s.forgetStatements()
 	return "DISCARD ALL", s.adoptSettings(maps.Clone(s.startup))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"slices"
 	"strings"
+	"time"
 
 	"cleave/internal/analyze"
 	"cleave/internal/sqlstate"
@@ -25,7 +26,10 @@ type statement struct {
 	oids     []uint32
 	types    []string       // of its parameters, if PREPARE made it
 	analyzer *analyze.Cache // that made its plan
-	accepted bool           // a store has parsed it
+	source   string         // the PREPARE that made it, if one did
+	made     time.Time
+	runs     int
+	accepted bool // a store has parsed it
 
 	description *description // what the client has been told, if anything
 }
@@ -62,7 +66,9 @@ func (s *session) parse(f *wire.Fields) error {
 			return err
 		}
 	}
-	s.statements[st.name] = st
+	if s.statements[st.name] = st; st.name != "" {
+		st.made = time.Now()
+	}
 	s.out.Message('1', nil)
 	return nil
 }
@@ -206,6 +212,7 @@ func (s *session) execute(f *wire.Fields) error {
 		return err
 	}
 	st.accepted = true
+	st.runs++
 	s.sendTag(tag)
 	return nil
 }

@@ -89,7 +89,7 @@ func (s *session) shareTime(r *request) error {
 	if !t.Any() && !s.usesTemporary(r.Plan) {
 		return nil
 	}
-	home, err := s.timeHome(r)
+	home, err := s.mainHome(r)
 	if err == nil {
 		err = s.takeOwnTime(r, home)
 	}
@@ -171,8 +171,8 @@ func (s *session) startClock(p *part, r *request) bool {
 	return takesSnapshot(r.Kind) && c.habit.askedFor.Load()
 }
 
-// timeHome returns the store that runs a statement's functions. For a read of several it is the first, if that is one.
-func (s *session) timeHome(r *request) (*store.Store, error) {
+// mainHome returns the store that runs a statement's functions. For a read of several it is the first, if that is one.
+func (s *session) mainHome(r *request) (*store.Store, error) {
 	if r.Kind == analyze.DDL {
 		return s.stores.First(), nil
 	}

@@ -41,9 +41,10 @@ type progress struct {
 	unguarded []int        // those of them for which the call is still to come
 	ranAhead  int          // inserts that did not wait for the barrier
 
-	toldTime      bool // its stored code has the transaction's time
-	ownsSequences bool // its connection has no currval from another transaction
-	readBack      bool // the session has that connection's lastval
+	roleWrites    string // what cleave.role_writes gave after its last DDL
+	toldTime      bool   // its stored code has the transaction's time
+	ownsSequences bool   // its connection has no currval from another transaction
+	readBack      bool   // the session has that connection's lastval
 }
 
 func (p *part) lost() bool { return p.conn != nil && p.conn.Lost() != nil }

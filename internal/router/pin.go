@@ -19,7 +19,8 @@ import (
 type pinState struct {
 	temporary []string // the names of its temporary relations, and of those that its transaction has dropped
 	changed   bool     // a statement may have changed what the connections hold
-	toldPID   bool     // the client knows the process id of its connection to the first store
+	seed      seed
+	toldPID   bool // the client knows the process id of its connection to the first store
 }
 
 // pin keeps the part's connection while it holds something of the session.
@@ -42,7 +43,7 @@ func (s *session) unpinAll() {
 // PostgreSQL would.
 func (s *session) checkPinned() error {
 	for at, conn := range s.pinned {
-		if conn.Lost() != nil || conn.Primary.Context().Err() != nil {
+		if s.doomed == nil && (conn.Lost() != nil || conn.Primary.Context().Err() != nil) {
 			return errSessionLost(at)
 		}
 	}
@@ -53,6 +54,9 @@ func (s *session) checkPinned() error {
 func (s *session) pinFor(p *part, r *request) {
 	asksPID := r.BackendPID && len(r.Reads)+len(r.Writes)+len(r.Locks) == 0 && !r.SystemCatalog
 	s.pins.toldPID = s.pins.toldPID || asksPID
+	if r.State.Seeds {
+		s.noteSeed(p, r)
+	}
 	if r.Temp || r.SessionLock || r.Hold || asksPID {
 		s.pin(p)
 	}
@@ -95,8 +99,8 @@ func (s *session) reviewPins() {
 		if at.Index == 0 && (json.Unmarshal(row[0], &s.pins.temporary) != nil || s.pins.toldPID) {
 			continue
 		}
-		if needed, clean := string(row[1]) == "t", string(row[2]) == "t"; !needed {
-			s.unpin(conn, clean)
+		if needed, clean := string(row[1]) == "t", string(row[2]) == "t"; !needed && at != s.pins.seed.at {
+			s.unpin(conn, clean && !slices.Contains(s.pins.seed.used, at))
 			delete(s.pinned, at)
 		}
 	}

@@ -3,6 +3,7 @@ package router
 import (
 	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -22,7 +23,7 @@ func (s *session) prepare(r *request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	st := &statement{name: r.Name, accepted: true}
+	st := &statement{name: r.Name, accepted: true, source: r.SQL, made: time.Now()}
 	if st.text, err = analyze.Print(tree.GetPrepareStmt().GetQuery()); err != nil {
 		return "", err
 	}
@@ -72,6 +73,7 @@ func (s *session) expandExecute(r *request) error {
 	if err != nil {
 		return err
 	}
+	st.runs++
 	sql := st.text
 	if call != tree {
 		inner, err := st.Tree()

@@ -57,6 +57,10 @@ func (rl *relay) Notice(n *pgconn.Notice) {
 		s.noteKey(n)
 		return
 	}
+	if n.Code == signalNote {
+		s.tx.signals = append(s.tx.signals, n.Message)
+		return
+	}
 	if store.Unreplicated(n) {
 		rl.unreplicated = true
 		return

@@ -1,6 +1,10 @@
 package router
 
 import (
+	"cmp"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
 	"cleave/internal/analyze"
 	"cleave/internal/sqlstate"
 	"cleave/internal/wire"
@@ -21,7 +25,41 @@ func (s *session) adapt(r *request) error {
 	if err := s.replan(r); err != nil {
 		return err
 	}
-	return s.shareTime(r)
+	if err := cmp.Or(s.refuseMissedSettings(r), s.refuseHiddenLocks(r), s.refuseCommittedRoles(r)); err != nil {
+		return err
+	}
+	if r.State.ComputesSetting && runsQuery(r) && r.Kind != analyze.DDL {
+		if err := s.rewriteTree(r, noteComputedNames); err != nil {
+			return err
+		}
+	}
+	if err := s.shareTime(r); err != nil {
+		return err
+	}
+	if err := s.translateOIDs(r); err != nil {
+		return err
+	}
+	if err := s.supplyFacts(r); err != nil {
+		return err
+	}
+	return s.followSeed(r)
+}
+
+// rewriteTree makes a request run what edit makes of its statement, if that reports a change.
+func (s *session) rewriteTree(r *request, edit func(*pg.Node) (bool, error)) error {
+	tree, err := r.Tree()
+	if err != nil {
+		return err
+	}
+	if changed, err := edit(tree); !changed || err != nil {
+		return err
+	}
+	q := r.query
+	if q.SQL, err = analyze.Print(tree); err != nil {
+		return err
+	}
+	q.Once = true
+	return s.rewrite(r, q)
 }
 
 // rewrite makes a request run another query.
@@ -41,11 +79,8 @@ func (s *session) rewrite(r *request, q wire.Query) error {
 // every time. It fails if the client's parameters do not fit the statement, which a store will then say.
 func parameterized(r *request) (q wire.Query, ok bool) {
 	q = r.query
-	if len(q.Params) < r.Params || len(q.ParamOIDs) > len(q.Params) || len(q.ParamFormats) > 1 && len(q.ParamFormats) != len(q.Params) {
-		return q, false
-	}
-	if len(q.Params) > r.Params { // the literals' numbers are taken
-		return q, len(q.Params) == len(q.ParamOIDs)
+	if ok = paramsFit(r); !ok || len(q.Params) > r.Params { // the literals' numbers are taken
+		return q, ok
 	}
 	sql, literals := r.Parameterized()
 	if len(literals) > 0 {
@@ -56,4 +91,10 @@ func parameterized(r *request) (q wire.Query, ok bool) {
 		}
 	}
 	return q, true
+}
+
+func paramsFit(r *request) bool {
+	q := &r.query
+	return len(q.Params) >= r.Params && len(q.ParamOIDs) <= len(q.Params) && (len(q.ParamFormats) <= 1 || len(q.ParamFormats) == len(q.Params)) &&
+		(len(q.Params) == r.Params || len(q.Params) == len(q.ParamOIDs))
 }

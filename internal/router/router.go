@@ -73,16 +73,18 @@ type Router struct {
 
 	orders order.Handler
 
-	taking        context.Context // ends when the router takes no more clients
-	life          context.Context
-	stop          context.CancelFunc
-	draining      atomic.Bool
-	schemaChanges atomic.Uint64              // made through this router, which its catalog may not show yet
-	sequenceUsers sync.Map                   // the users who have called currval or lastval
-	shuttles      sync.Map                   // shuttleKey -> *shuttle
-	habits        *lru.Cache[string, *habit] // by the shape of a transaction's first statement
-	lastPID       atomic.Uint32
-	sessions      sync.Map // pid -> *session
+	taking          context.Context // ends when the router takes no more clients
+	life            context.Context
+	stop            context.CancelFunc
+	draining        atomic.Bool
+	schemaChanges   atomic.Uint64              // made through this router, which its catalog may not show yet
+	sequenceUsers   sync.Map                   // the users who have called currval or lastval
+	shuttles        sync.Map                   // shuttleKey -> *shuttle
+	habits          *lru.Cache[string, *habit] // by the shape of a transaction's first statement
+	readSettings    *lru.Cache[string, uint64] // the custom settings that clients read, numbered as they were first seen
+	lastSettingName atomic.Uint64
+	lastPID         atomic.Uint32
+	sessions        sync.Map // pid -> *session
 }
 
 // Run serves the router of that name until ctx ends. Orders carries out the commands of teams.
@@ -119,6 +121,7 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 		return nil, err
 	}
 	r.stores = r.tracker.Stores
+	r.readSettings, _ = lru.New[string, uint64](maxSettingNames)
 	r.habits, _ = lru.New[string, *habit](maxHabits)
 	r.pools = pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()), r.token)
 	r.committer = xact.NewCommitter(r.stores, r.token)

@@ -34,6 +34,9 @@ func (s *session) run(r *request) (string, error) {
 		var tag string
 		untouched := s.untouched(homes)
 		switch {
+		case len(homes) == 1 && homes[0].Index != 0 && s.signalled() != nil:
+			at := s.tx.part(homes[0])
+			tag, err = s.hearingSignals(s.signalled(), func() (string, error) { return s.runAt(at, r) })
 		case len(homes) == 1:
 			p := s.tx.part(homes[0])
 			tag, err = s.watching(p, r, func() (string, error) { return s.runAt(p, r) })
@@ -237,7 +240,7 @@ func (s *session) afterStatement(r *request) error {
 			return err
 		}
 	}
-	if err := s.refuseDynamicRoles(r); err != nil {
+	if err := s.sendSignals(); err != nil {
 		return err
 	}
 	if err := s.noteTemporary(r); err != nil {

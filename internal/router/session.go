@@ -52,6 +52,7 @@ type session struct {
 	cursors      map[string]cursor
 	relay        relay
 	sequences    sequenceValues
+	triedNames   uint64 // a function has computed a setting's name, and those in readSettings below this were tried
 	listening    bool
 	avoidedFirst bool // its last transaction block had no use for the first store
 	origin       originCache

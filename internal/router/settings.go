@@ -113,6 +113,9 @@ func (s *session) set(r *request) (string, error) {
 		queries = append(queries, pool.Assignments(back, r.Local)...)
 	}
 	p := tx.part(s.nearestStore())
+	if r.Name == "seed" {
+		return s.runInside(p, r)
+	}
 	if len(queries) > 1 { // unlike SET, the assignments take a snapshot
 		if err := s.beforeSnapshot(p); err != nil {
 			return "", err
@@ -151,35 +154,20 @@ func (s *session) set(r *request) (string, error) {
 	return results[0].Tag, nil
 }
 
-var customSetting = regexp.MustCompile(`\b[A-Za-z_][\w$]*(?:\.[A-Za-z_][\w$]*)+`)
-
 // learnSettings follows a statement that may have changed settings out of the router's sight.
 func (s *session) learnSettings(r *request) error {
 	tx, p := &s.tx, r.ranAt
 	tx.changedSettings, p.settings.unknown, p.stamp = true, true, 0
-	// PostgreSQL does not list an application's own settings, so their names must come from the statement and its functions.
-	texts := append([]string{r.SQL}, r.Settings...)
-	for _, param := range r.query.Params {
-		if len(param) < 128 {
-			texts = append(texts, string(param))
-		}
-	}
-	for _, name := range customSetting.FindAllString(strings.Join(texts, " "), -1) {
-		if name = strings.ToLower(name); !isPrivateSetting(name) && !slices.Contains(p.settings.names, name) {
-			p.settings.names = append(p.settings.names, name)
-		}
-	}
-	hasTemp := wire.Query{SQL: `SELECT pg_catalog.pg_my_temp_schema() <> 0`}
-	if r.Opaque && len(r.Writes) == 0 { // dynamic SQL can take a lock too, which costs too much to ask of every trigger
-		hasTemp = wire.Text(`SELECT pg_catalog.pg_my_temp_schema() <> 0, needed FROM cleave.holdings($1)`, routersLock)
-	}
-	results, err := s.exec(p, append([]wire.Query{s.settingsQuery(p), hasTemp}, envQueries...)...)
+	p.noteSettings(s.settingNames(r)...)
+	results, err := s.exec(p, append([]wire.Query{s.settingsQuery(p), s.leftoversQuery(r)}, envQueries...)...)
 	if err != nil {
 		return err
 	}
-	if held := results[1].Rows[0]; string(held[0]) == "t" || string(held[len(held)-1]) == "t" || s.pinned[p.store] != nil {
-		s.pin(p)
-		p.mustDecide = p.mustDecide || string(held[0]) == "t"
+	if err := s.takeLeftovers(r, results[1].Rows[0]); err != nil {
+		return err
+	}
+	if r.State.ComputesSetting {
+		p.noteSettings(slices.Collect(maps.Keys(settingsIn(results[0])))...)
 	}
 	for _, q := range pool.Assignments(settingsIn(results[0]), true) {
 		tx.record(logged{query: q}, p)
@@ -194,11 +182,11 @@ func (s *session) learnSettings(r *request) error {
 // settingsQuery reads the settings that the session had, or that the part may have changed.
 func (s *session) settingsQuery(p *part) wire.Query {
 	names := slices.Concat(p.settings.names, slices.Collect(maps.Keys(s.settings.Values())), []string{"role", "session_authorization"})
-	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array($1, ',')) AS name`
+	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name`
 	if p.settings.unknown {
 		sql += ` UNION SELECT lower(name) FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction\_%'`
 	}
-	return wire.Text(`SELECT name, value FROM (`+sql+`) n, pg_catalog.current_setting(name, true) value WHERE value IS NOT NULL`, strings.Join(names, ","))
+	return wire.Text(`SELECT name, value FROM (`+sql+`) n, pg_catalog.current_setting(name, true) value WHERE value IS NOT NULL AND name <> 'seed'`, strings.Join(names, ","))
 }
 
 func settingsIn(r wire.Result) map[string]string {

@@ -71,10 +71,23 @@ func (s *session) idle() error {
 		return s.awaitClient()
 	}
 	s.awaitFirstQuery()
-	if limit := s.env.timeouts.idleInTransaction; limit > 0 && s.tx.state == explicit && !s.clientSpeaks(limit) {
-		return errIdleTransaction
+	limit, conn := s.env.timeouts.idleInTransaction, s.signalled()
+	if s.tx.state != explicit || limit == 0 && conn == nil {
+		return nil
 	}
-	return nil
+	for start := time.Now(); limit == 0 || time.Since(start) < limit; {
+		wait := limit - time.Since(start)
+		if conn != nil && (limit == 0 || wait > probeEvery) {
+			wait = probeEvery
+		}
+		if s.clientSpeaks(wait) {
+			return nil
+		}
+		if conn != nil && s.probe(conn) != nil {
+			return s.doomed
+		}
+	}
+	return errIdleTransaction
 }
 
 // clientSpeaks says whether anything arrives within limit. An error of the connection is left for the next read.

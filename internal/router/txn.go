@@ -58,6 +58,7 @@ type txn struct {
 	deferral        deferral
 	clock           clock
 	draws           []draw
+	signals         []string    // that a statement has left to the router
 	inserts         []*template // that ran at once, and may belong with a hot update
 }
 

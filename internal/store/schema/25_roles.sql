@@ -19,8 +19,17 @@ BEGIN
     END LOOP;
 END $$;
 
--- Says whether the transaction has changed roles, which fires no event trigger.
-CREATE FUNCTION cleave.changed_roles() RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    SELECT EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'
-        AND relation IN ('pg_authid'::regclass, 'pg_auth_members'::regclass, 'pg_db_role_setting'::regclass))
-$$;
+-- Changes to roles fire no event trigger. This is 0 if the transaction has made none, and grows with each. The counters
+-- are cheap to read but can include earlier transactions', which is why the locks confirm them.
+CREATE FUNCTION cleave.role_writes() RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    catalogs oid[] := '{pg_authid,pg_auth_members,pg_db_role_setting,pg_database}'::regclass[];
+    writes  bigint := (SELECT sum(pg_stat_get_xact_tuples_inserted(c) + pg_stat_get_xact_tuples_updated(c) + pg_stat_get_xact_tuples_deleted(c))
+        FROM unnest(catalogs) c);
+BEGIN
+    IF writes = 0 AND current_setting('track_counts')::boolean THEN
+        RETURN 0;
+    END IF;
+    RETURN (SELECT CASE WHEN count(*) > 0 THEN writes + 1 ELSE 0 END FROM pg_locks
+        WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation = ANY (catalogs));
+END $$;

@@ -29,3 +29,21 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
         count(*) FILTER (WHERE classid = ours) > 0 AND pg_my_temp_schema() = 0
     FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
 $$;
+
+-- Says whether the connection has an advisory lock that cannot be cleave's. Those have a first key in a range of their
+-- own, or one key that is a 64-bit hash.
+CREATE FUNCTION cleave.holds_foreign_lock(ours oid) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid() AND CASE objsubid
+        WHEN 1 THEN classid IN (0, 4294967295)
+        ELSE classid <> ours AND classid::bigint NOT BETWEEN 1668050400 AND 1668050499 END)
+$$;
+
+-- Stands around a setting's name that a statement computes, so that the router can learn it.
+CREATE FUNCTION cleave.note_setting(name text) RETURNS text LANGUAGE plpgsql STRICT SET search_path = pg_catalog AS $$
+BEGIN
+    IF name ILIKE 'cleave.%' THEN
+        RAISE insufficient_privilege USING MESSAGE = 'schema cleave and the cleave.* settings are cleave''s own';
+    END IF;
+    PERFORM set_config('cleave.named', concat_ws(',', nullif(current_setting('cleave.named', true), ''), lower(name)), true);
+    RETURN name;
+END $$;

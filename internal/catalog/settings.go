@@ -1,0 +1,32 @@
+package catalog
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+)
+
+var (
+	usesSettings  = regexp.MustCompile(`(?i)current_setting|set_config|\b(show|set)\s+((local|session)\s+)?\w+\.|:funcid (2077|3294) `)
+	settingName   = regexp.MustCompile(`(?i)(?:'|\b(?:show|set|local|session)\s+)((?:[a-z_]\w*\.)+\w*)`)
+	constantBytes = regexp.MustCompile(`:constvalue \d+ \[ (?:-?\d+ ){4}((?:\d+ ){3,127})\]`)
+)
+
+// noteSettings adds the names of custom settings in a function's source or a stored tree, and some that only look so.
+func (l linker) noteSettings(text string) {
+	if !usesSettings.MatchString(text) {
+		return
+	}
+	for _, constant := range constantBytes.FindAllStringSubmatch(text, -1) {
+		value := []byte(" '")
+		for word := range strings.FieldsSeq(constant[1]) {
+			value = append(value, byte(number(word)))
+		}
+		text += string(value)
+	}
+	for _, match := range settingName.FindAllStringSubmatch(text, -1) {
+		if name := strings.ToLower(match[1]); !slices.Contains(l.Settings, name) {
+			l.Settings = append(l.Settings, name)
+		}
+	}
+}

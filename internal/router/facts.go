@@ -1,0 +1,188 @@
+package router
+
+import (
+	"encoding/json"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/analyze"
+	"cleave/internal/catalog"
+	"cleave/internal/oidmap"
+	"cleave/internal/overlay"
+	"cleave/internal/sqlstate"
+	"cleave/internal/store"
+	"cleave/internal/wire"
+)
+
+// supplyFacts gives a statement the sizes, statistics and processes that its own store does not know.
+func (s *session) supplyFacts(r *request) error {
+	if !r.State.Facts && r.State.HiddenFact == "" || !runsQuery(r) {
+		return nil
+	}
+	s.surveyOwners()
+	if len(s.view.Owners) > 1 && (r.State.HiddenFact != "" || r.Kind == analyze.DDL) {
+		e := sqlstate.Errorf(sqlstate.Unsupported, "a function, view or CREATE ... AS would get sizes or statistics from one store only")
+		e.Detail = r.State.HiddenFact
+		e.Hint = "Send its query by itself, or as INSERT ... SELECT. A function may ask for the size of a table that it names."
+		return e
+	}
+	if !r.State.Facts || r.Kind == analyze.DDL {
+		return nil
+	}
+	homes, err := s.route(r.Plan, nil)
+	if err != nil {
+		return err
+	}
+	from := &factSources{s: s, r: r}
+	if len(homes) == 1 {
+		from.home = homes[0]
+	}
+	return s.rewriteTree(r, func(tree *pg.Node) (bool, error) { return overlay.Rewrite(tree, r.Path, s.view.Catalog, from) })
+}
+
+// factSources implements overlay.Sources, on the transaction's own connections.
+type factSources struct {
+	s    *session
+	r    *request
+	home *store.Store // nil if the statement spans stores
+}
+
+func (f *factSources) Owners(sql string, table *catalog.Relation) (answers []string, err error) {
+	tables := f.s.view.Catalog.Relations
+	if table != nil {
+		tables = slices.DeleteFunc(slices.Clone(tables), func(rel *catalog.Relation) bool { return rel.Root != table.Root })
+	}
+	names := map[*store.Store][]string{}
+	for _, rel := range tables {
+		at, err := f.s.owner(rel.Root, false)
+		if err != nil {
+			return nil, err
+		}
+		names[at] = append(names[at], rel.Qualified)
+	}
+	for _, at := range f.s.stores.All() {
+		if at == f.home || names[at] == nil {
+			continue
+		}
+		list, _ := json.Marshal(names[at]) //nolint:errchkjson // strings cannot fail
+		if answers, err = f.ask(answers, at, sql, string(list)); err != nil {
+			return nil, err
+		}
+	}
+	return answers, nil
+}
+
+func (f *factSources) Running(sql string) (answers []string, err error) {
+	for _, at := range f.s.view.Owners {
+		if at.Index == 0 {
+			continue
+		}
+		if _, down := at.AwaitBriefly(f.s.ctx); down != nil {
+			continue
+		}
+		if answers, err = f.ask(answers, at, sql, strconv.Itoa(at.Index)); err != nil {
+			return nil, err
+		}
+	}
+	return answers, nil
+}
+
+func (f *factSources) Home(sql, relation string) (string, error) {
+	at := f.home
+	if at == nil {
+		at = f.s.stores.First()
+	}
+	answers, err := f.ask(nil, at, sql, relation)
+	return strings.Join(answers, ""), err
+}
+
+// ask appends a store's answer, unless that is null.
+func (f *factSources) ask(answers []string, at *store.Store, sql, param string) ([]string, error) {
+	p := f.s.tx.part(at)
+	if err := f.s.beforeSnapshot(p); err != nil {
+		return nil, err
+	}
+	results, err := f.s.exec(p, wire.Text(sql, param))
+	if err != nil || results[0].Rows[0][0] == nil {
+		return answers, err
+	}
+	return append(answers, string(results[0].Rows[0][0])), nil
+}
+
+// Value adds a parameter if it can. The text of a statement on pg_stat_activity shows in its own row, where it must
+// not match a search for what other processes run.
+func (f *factSources) Value(json string) string {
+	q := &f.r.query
+	if f.r.Kind == analyze.CopyOut || !paramsFit(f.r) {
+		return "'" + strings.ReplaceAll(json, "'", "''") + "'::jsonb"
+	}
+	*q = q.Extensible(1)
+	q.Append([]byte(json), pgtype.JSONBOID, pgtype.TextFormatCode)
+	return "$" + strconv.Itoa(len(q.Params))
+}
+
+func (f *factSources) Prepared() string {
+	rows := []map[string]any{}
+	for name, st := range f.s.statements {
+		if name == "" {
+			continue
+		}
+		row := map[string]any{"name": name, "statement": st.text, "prepare_time": st.made, "from_sql": st.source != "", "generic_plans": 0, "custom_plans": 0}
+		if st.source != "" {
+			row["statement"] = st.source
+		}
+		params, results := st.oids, []uint32(nil)
+		if f.s.describeStatement(st) == nil { // it fails if a table has been dropped since
+			params = (&wire.Fields{Rest: st.description.params}).OIDs()
+			for _, field := range st.description.fields() {
+				results = append(results, field.DataTypeOID)
+			}
+		}
+		row["parameter_types"], row["result_types"] = append([]uint32{}, params...), results
+		if len(params) == 0 {
+			row["generic_plans"] = st.runs
+		} else {
+			row["custom_plans"] = st.runs
+		}
+		rows = append(rows, row)
+	}
+	text, _ := json.Marshal(rows) //nolint:errchkjson // nothing in it can fail
+	return string(text)
+}
+
+// translateOIDs makes a statement that runs outside the first store speak of that store's OIDs.
+func (s *session) translateOIDs(r *request) error {
+	l := r.State
+	if !l.OIDs && !l.TableOID && !l.ReadsCatalog || !runsQuery(r) || len(r.Reads)+len(r.Writes)+len(r.Locks) == 0 {
+		return nil
+	}
+	home, err := s.mainHome(r)
+	if err != nil || home.Index == 0 {
+		return err
+	}
+	m, err := s.oids.Get(s.ctx, home, s.schemaStamp())
+	if err != nil {
+		return err
+	}
+	if !l.ReadsCatalog {
+		return s.rewriteTree(r, m.Rewrite)
+	}
+	// It joins the store's own catalog, which is right for all but the numbers.
+	tree, err := r.Tree()
+	if err != nil {
+		return err
+	}
+	for _, target := range analyze.Results(tree) {
+		if _, name := analyze.SplitName(target.GetResTarget().GetVal().GetColumnRef().GetFields()); slices.Contains(oidColumns, name) {
+			return oidmap.Refusal(fmt.Sprintf("column %s", name))
+		}
+	}
+	return nil
+}
+
+var oidColumns = []string{"oid", "tableoid", "relid", "attrelid", "atttypid", "reltype", "relnamespace", "relowner", "inhrelid", "inhparent"}

@@ -1,0 +1,66 @@
+package router
+
+import (
+	"slices"
+
+	"cleave/internal/analyze"
+	"cleave/internal/sqlstate"
+	"cleave/internal/store"
+	"cleave/internal/wire"
+)
+
+// The state behind random() cannot be read, so after setseed the session keeps the connection that has it. Until the
+// first draw, the seed can still move to the store that needs it.
+
+// seed is where a session's generator is.
+type seed struct {
+	at     *store.Store
+	replay *wire.Query // seeds another store; nil once a number is drawn
+	used   []*store.Store
+}
+
+// noteSeed follows a statement that has set the seed.
+func (s *session) noteSeed(p *part, r *request) {
+	s.seedAt(p)
+	onlySeeds := len(r.Reads)+len(r.Sequences)+len(r.Settings) == 0 && !r.MayWrite && !r.State.Random && !r.Advisory && !r.Notifies
+	if r.Kind == analyze.Set || r.Kind == analyze.Select && onlySeeds {
+		s.pins.seed.replay = new(r.query.Clone())
+	}
+}
+
+func (s *session) seedAt(p *part) {
+	s.pin(p)
+	seed := &s.pins.seed
+	seed.at, seed.replay = p.store, nil
+	if !slices.Contains(seed.used, p.store) {
+		seed.used = append(seed.used, p.store)
+	}
+}
+
+// followSeed comes before a statement that draws random numbers.
+func (s *session) followSeed(r *request) error {
+	seed := &s.pins.seed
+	if seed.at == nil || !r.State.Random || r.State.Seeds || !runsQuery(r) {
+		return nil
+	}
+	homes, err := s.route(r.Plan, nil)
+	switch {
+	case err != nil:
+		return err
+	case len(homes) == 1 && homes[0] == seed.at:
+		seed.replay = nil
+		return nil
+	case len(homes) > 1 || seed.replay == nil:
+		e := sqlstate.Errorf(sqlstate.Unsupported, "the sequence of random() that setseed began is in store %s, and cannot go on in another", seed.at.Name)
+		e.Hint = "Call setseed again before a statement on one store's tables, or drop the seed with DISCARD ALL."
+		return e
+	}
+	p := s.tx.part(homes[0])
+	if err := s.beforeSnapshot(p); err != nil {
+		return err
+	}
+	if _, err = s.exec(p, *seed.replay); err == nil {
+		s.seedAt(p)
+	}
+	return err
+}

@@ -1,0 +1,121 @@
+package router
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"time"
+
+	"cleave/internal/overlay"
+	"cleave/internal/pool"
+	"cleave/internal/sqlstate"
+	"cleave/internal/wire"
+)
+
+// A session's process id is that of its pinned connection to the first store, and that is where pg_cancel_backend and
+// pg_terminate_backend send their signal. While the session works in another store, that connection sleeps, so that
+// the signal has something to hit. PostgreSQL then judges who may send it, whichever router they use.
+
+const (
+	signalDelay = 20 * time.Millisecond  // a statement runs this long before the sleep begins
+	probeEvery  = 250 * time.Millisecond // for a transaction that is idle
+
+	signalNote = "CL020" // see cleave.signal
+)
+
+var errTerminated = sqlstate.Errorf("57P01", "terminating connection due to administrator command")
+
+// signalled returns the connection whose process id the client knows, if it knows one.
+func (s *session) signalled() *pool.Conn {
+	if !s.pins.toldPID {
+		return nil
+	}
+	return s.pinned[s.stores.First()]
+}
+
+// probe finds out whether the session's process has been ended.
+func (s *session) probe(conn *pool.Conn) error {
+	if _, err := conn.Exec(context.Background()); err != nil {
+		return s.terminated(conn)
+	}
+	s.keepAwake(conn)
+	return nil
+}
+
+func (s *session) terminated(conn *pool.Conn) error {
+	if s.doomed = errTerminated; conn.Primary.Context().Err() != nil {
+		s.doomed = errSessionLost(s.stores.First())
+	}
+	return s.doomed
+}
+
+// hearingSignals runs work, which must not use conn, and interrupts it if a signal reaches conn.
+func (s *session) hearingSignals(conn *pool.Conn, work func() (string, error)) (string, error) {
+	if err := s.probe(conn); err != nil {
+		return "", err
+	}
+	finished, awake := make(chan struct{}), make(chan struct{})
+	inside := conn.TxStatus == 'T'
+	timer := time.AfterFunc(signalDelay, func() {
+		defer close(awake)
+		if inside {
+			conn.QueueSilent(&wire.Query{SQL: `SAVEPOINT cleave_signal`})
+		}
+		_, _ = conn.Exec(context.Background(), wire.Query{SQL: `SELECT pg_catalog.pg_sleep('infinity')`})
+		select {
+		case <-finished:
+		default:
+			s.interrupt(errCanceled)
+		}
+	})
+	tag, err := work()
+	if close(finished); timer.Stop() {
+		return tag, err
+	}
+	wake(conn, awake)
+	if inside {
+		_, lost := conn.Exec(context.Background(), wire.Query{SQL: `ROLLBACK TO cleave_signal`}, wire.Query{SQL: `RELEASE cleave_signal`})
+		if lost != nil {
+			conn.Close()
+		}
+	}
+	if s.keepAwake(conn); conn.Lost() != nil {
+		ended := s.terminated(conn)
+		if sqlstate.Of(err) == sqlstate.Canceled {
+			err = ended
+		}
+	}
+	return tag, err
+}
+
+// wake cancels the sleep, again and again in case it has not yet begun.
+func wake(conn *pool.Conn, awake <-chan struct{}) {
+	for pause := time.Duration(0); ; pause += signalDelay {
+		select {
+		case <-awake:
+			return
+		case <-time.After(pause):
+			conn.Cancel()
+		}
+	}
+}
+
+// sendSignals makes the calls that a statement has left to the router, as their processes are in other stores.
+func (s *session) sendSignals() error {
+	notes := s.tx.signals
+	s.tx.signals = nil
+	for _, note := range notes {
+		var terminate bool
+		var pid, timeout int
+		stores := s.stores.All()
+		if _, err := fmt.Sscan(note, &terminate, &pid, &timeout); err != nil || pid < 0 || pid>>overlay.PIDBits >= len(stores) {
+			continue
+		}
+		_, err := s.exec(s.tx.part(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
+			strconv.FormatBool(terminate), strconv.Itoa(pid%(1<<overlay.PIDBits)), strconv.Itoa(timeout)))
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,29 @@
+-- Helpers for statements that ask one store's catalog what only another store knows.
+
+-- A name for a relation that is the same in every store.
+CREATE FUNCTION cleave.relation_key(relation oid) RETURNS text LANGUAGE sql STABLE STRICT PARALLEL SAFE
+RETURN (SELECT CASE WHEN c.relkind = 't'
+        THEN (SELECT 'toast of ' || identity FROM pg_depend, pg_identify_object(refclassid, refobjid, 0)
+            WHERE (classid, objid, deptype) = ('pg_class'::regclass, c.oid, 'i'))
+        ELSE format('%s.%I', c.relnamespace::regnamespace, c.relname) END
+    FROM pg_class c WHERE c.oid = relation);
+
+-- The relations whose names are in a JSON array, with their indexes and TOAST tables.
+CREATE FUNCTION cleave.relations_of(names jsonb) RETURNS SETOF oid LANGUAGE sql STABLE
+BEGIN ATOMIC
+    SELECT relation FROM pg_class c,
+        unnest(ARRAY[c.oid, nullif(reltoastrelid, 0)] || ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = c.oid)) relation
+    WHERE format('%s.%I', relnamespace::regnamespace, relname) IN (SELECT jsonb_array_elements_text(names)) AND relation IS NOT NULL;
+END;
+
+-- Stands for pg_cancel_backend and pg_terminate_backend. A process id of 2^22 or more is in another store, where the
+-- router makes the call, as the same user.
+CREATE FUNCTION cleave.signal(terminate boolean, pid int, timeout bigint DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STRICT
+SET search_path = pg_catalog AS $$
+BEGIN
+    IF pid < 1 << 22 THEN
+        RETURN CASE WHEN terminate THEN pg_terminate_backend(pid, timeout) ELSE pg_cancel_backend(pid) END;
+    END IF;
+    RAISE INFO USING ERRCODE = 'CL020', MESSAGE = format('%s %s %s', terminate, pid, timeout);
+    RETURN true;
+END $$;
