@@ -57,6 +57,31 @@ PostgreSQL fails the later waiter of such a pair at once, whatever its `deadlock
 Two million nested comment openers kept a session busy for over two minutes, as PostgreSQL's scanner rereads the whole
 run of operator characters at each one. The guard on depth did not count comments.
 
+## Sizes and statistics
+
+Applications estimate counts from `reltuples`, and the first store answered for an empty shell.
+
+| Option | Outcome |
+| --- | --- |
+| Copy the numbers into the first store's `pg_class` | Covers functions and views, but no size, and is always a little old. |
+| Send the query to the owner | Wrong for `\dt+`, which lists every store's tables. |
+| Fetch the owners' numbers, and put a subquery over them in place of the relation or the call | Chosen. Stored code that asks is refused. |
+
+The numbers first went in as constants. A statement that cancelled processes by their query text then cancelled itself,
+because its own text now held theirs. They are parameters.
+
+## Signals
+
+`pg_cancel_backend` hit an idle connection in the first store while the statement ran elsewhere. Passing signals between
+routers would need a channel, and a copy of PostgreSQL's rule on who may signal whom. Instead the idle connection runs
+`pg_sleep` meanwhile, and the router passes on whatever wakes it.
+
+## Idle parts
+
+A store ended a transaction's part for idleness while the transaction worked in another. Setting the timeout to zero there
+would show in `SHOW`. PostgreSQL starts that timer when it reports that it is ready, and stops it at any message. So the
+router sends a lone Flush, which has no reply, and keeps the time itself.
+
 ## Still open
 
 A role that connects straight to a store can set `cleave.catalog` as a router would. The stand-ins then trust it to check

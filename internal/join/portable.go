@@ -30,6 +30,8 @@ func clockOf(n *pg.Node) string {
 	if call := n.GetFuncCall(); call != nil && call.Args == nil {
 		if schema, name := analyze.SplitName(call.Funcname); name == "now" && (schema == "" || schema == "pg_catalog") {
 			return "timestamptz"
+		} else if schema == "cleave" { // from a view's text
+			return map[string]string{"now": "timestamptz", "current_timestamp": "timestamptz", "localtimestamp": "timestamp", "current_date": "date"}[name]
 		}
 	}
 	return ""

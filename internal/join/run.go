@@ -90,7 +90,7 @@ func (r *runner) begin(ctx context.Context, p *plan) error {
 		flightTo(flights, p.home).add(q, nil)
 	}
 	if p.usesClock {
-		flightTo(flights, p.home).add(wire.Text(`SELECT cleave.exact_text(pg_catalog.now())`), func(result wire.Result) error {
+		flightTo(flights, p.home).add(wire.Text(`SELECT cleave.exact_text(cleave.now())`), func(result wire.Result) error {
 			r.clock = result.Rows[0][0]
 			return nil
 		})

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/pgbin"
 	"cleave/internal/pgtest"
 	"cleave/internal/sqlstate"
 )
@@ -80,6 +81,15 @@ func TestSizesAndStatisticsAreTheOwners(t *testing.T) {
 	require.NoError(t, c.routed.QueryRow(t.Context(), `SELECT pg_relation_size($1)`, "c").Scan(&routed))
 	require.NoError(t, c.plain.QueryRow(t.Context(), `SELECT pg_relation_size($1)`, "c").Scan(&plain))
 	require.Equal(t, plain, routed)
+	bin, err := pgbin.Find("")
+	require.NoError(t, err)
+	for _, command := range []string{`\dt+`, `\di+`, `\d+ b`, `\l+`} {
+		out, err := bin.Command(t.Context(), "psql", c.DSN(0), "-XAt", "-c", command).CombinedOutput()
+		require.NoError(t, err, "%s", out)
+		if command == `\di+` {
+			require.Regexp(t, `c_pkey.*\|1\d\d kB`, string(out))
+		}
+	}
 	require.Equal(t, sqlstate.Unsupported, c.routedCode(`SELECT estimate('b')`))
 	require.Equal(t, sqlstate.Unsupported, c.routedCode(`TABLE estimates`))
 

@@ -102,7 +102,7 @@ func ddlElsewhere(r *request) (wire.Query, error) {
 
 // queueTime goes ahead of a part's statements.
 func (s *session) queueTime(p *part) {
-	if c := &s.tx.clock; c.told && !p.toldTime && c.from != p && p.store.Index != 0 {
+	if c := &s.tx.clock; c.told && !p.toldTime && c.from != p {
 		p.toldTime = true
 		p.conn.QueueSilent(s.setTime())
 	}

@@ -142,6 +142,9 @@ func TestOneNowInEveryStore(t *testing.T) {
 	oneTime(`BEGIN`, `CREATE FUNCTION later() RETURNS timestamptz LANGUAGE sql RETURN now()`, `INSERT INTO b (id) VALUES (#)`,
 		`INSERT INTO c (id, at) VALUES (#, later()), (#, now())`, `INSERT INTO a (id) VALUES (#)`, `COMMIT`)
 	oneTime(`BEGIN`, `SELECT b_dynamic(#)`, `INSERT INTO parents (id) VALUES (#)`, `SELECT c_add(#)`, `COMMIT`)
+	c.ok(`CREATE VIEW spanning AS SELECT b.id, now() FROM b JOIN c USING (id) WHERE b.at = now() AND c.at = CURRENT_TIMESTAMP`,
+		`BEGIN`, `INSERT INTO a (id) VALUES (-5)`, `INSERT INTO b (id) VALUES (-5)`, `INSERT INTO c (id) VALUES (-5)`,
+		`SELECT id, now = now() FROM spanning`, `COMMIT`)
 	c.Run("finish", "b")
 	c.ok(`BEGIN`, `ALTER TABLE b ADD since timestamptz DEFAULT CURRENT_TIMESTAMP`, `SELECT bool_and(since = now()) FROM b`, `COMMIT`,
 		`SELECT prosrc FROM pg_proc WHERE oid = 'touch'::regproc`, `SELECT pg_get_viewdef('b_fresh')`)

@@ -10,10 +10,10 @@ CREATE FUNCTION cleave.relation(schema name, relation name) RETURNS regclass LAN
     SELECT c.oid FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace WHERE (n.nspname, c.relname) = (schema, relation)
 $$;
 
--- Prints a view's query so that it means the same in any session.
+-- Prints a view's query so that it means the same in any session and any store.
 CREATE FUNCTION cleave.view_text(view regclass) RETURNS text LANGUAGE sql STABLE
 SET search_path = pg_catalog SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres'
-AS $$ SELECT cleave.unshared(pg_get_viewdef(view)) $$;
+AS $$ SELECT cleave.shared(cleave.unshared(pg_get_viewdef(view))) $$;
 
 CREATE FUNCTION cleave.fail(code text, message text, hint text) RETURNS boolean LANGUAGE plpgsql AS $$
 BEGIN
