@@ -43,14 +43,25 @@ func Start(t testing.TB, settings ...string) *Server {
 // StartFrom is Start with the programs in binDir.
 func StartFrom(t testing.TB, binDir string, settings ...string) *Server {
 	t.Helper()
+	return start(t, binDir, nil, settings)
+}
+
+// StartWithSegments is Start with log segments of the given size, in bytes.
+func StartWithSegments(t testing.TB, size int, settings ...string) *Server {
+	t.Helper()
+	return start(t, "", []string{fmt.Sprintf("--wal-segsize=%d", size>>20)}, settings)
+}
+
+func start(t testing.TB, binDir string, initOptions, settings []string) *Server {
+	t.Helper()
 	bin, err := pgbin.Find(binDir)
 	require.NoError(t, err)
 	dir := Dir(t)
 	passwordFile := filepath.Join(dir, "password")
 	require.NoError(t, os.WriteFile(passwordFile, []byte(Password), 0o644))
 	data := filepath.Join(dir, "data")
-	out, err := bin.Command(t.Context(), "initdb", "-D", data, "-U", User, "-A", "scram-sha-256",
-		"--pwfile", passwordFile, "-E", "UTF8", "--locale=C", "--no-sync").CombinedOutput()
+	out, err := bin.Command(t.Context(), "initdb", append(initOptions, "-D", data, "-U", User, "-A", "scram-sha-256",
+		"--pwfile", passwordFile, "-E", "UTF8", "--locale=C", "--no-sync")...).CombinedOutput()
 	require.NoError(t, err, "%s", out)
 
 	addr := FreeAddr(t)

@@ -58,6 +58,9 @@ func (s *Server) Inspect(ctx context.Context) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
+	if size := c["Bytes per WAL segment"]; size != strconv.Itoa(wal.SegmentSize) {
+		return Contents{}, fmt.Errorf("%s has log segments of %s bytes, so this cleave did not make it; move it away to have the node cloned", s.data, size)
+	}
 	start, err := s.recoveryStart(c)
 	if err != nil {
 		return Contents{}, err
@@ -100,7 +103,8 @@ func (s *Server) Init(ctx context.Context) error {
 		}
 		defer os.Remove(s.path("password"))
 		_, err := run(s.command(ctx, "initdb", "-D", dir, "-U", config.SystemUser, "-A", "scram-sha-256", "--pwfile", s.path("password"),
-			"--encoding", cmp.Or(s.store.Encoding, "UTF8"), "--locale", cmp.Or(s.store.Locale, "C.UTF-8"), "--data-checksums", "--no-sync"))
+			"--encoding", cmp.Or(s.store.Encoding, "UTF8"), "--locale", cmp.Or(s.store.Locale, "C.UTF-8"), "--data-checksums", "--no-sync",
+			"--wal-segsize", strconv.Itoa(wal.SegmentSize>>20)))
 		if err != nil || s.cluster.Database == "postgres" {
 			return err
 		}

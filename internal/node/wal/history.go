@@ -61,11 +61,11 @@ func (h History) index(timeline uint32) int {
 func (h History) segmentFile(at LSN) string {
 	timeline := h[0].Timeline
 	for _, start := range h {
-		if start.LSN/segmentSize <= at/segmentSize {
+		if start.LSN/SegmentSize <= at/SegmentSize {
 			timeline = start.Timeline
 		}
 	}
-	return fmt.Sprintf("%08X%08X%08X", timeline, uint64(at)>>32, uint32(at)/segmentSize)
+	return fmt.Sprintf("%08X%08X%08X", timeline, uint64(at)>>32, uint32(at)/SegmentSize)
 }
 
 // SegmentStart returns the first byte of the segment file with the given name.
@@ -74,5 +74,5 @@ func SegmentStart(name string) (LSN, error) {
 	if _, err := fmt.Sscanf(name, "%8X%8X%8X", &timeline, &high, &low); err != nil {
 		return 0, fmt.Errorf("log segment %q: %w", name, err)
 	}
-	return LSN(high)<<32 + LSN(low)*segmentSize, nil
+	return LSN(high)<<32 + LSN(low)*SegmentSize, nil
 }

@@ -9,10 +9,13 @@ import (
 	"io/fs"
 )
 
+// SegmentSize is that of every managed store. It is small because no commit completes after a failover until a standby
+// has streamed the current segment from its start, once on the old timeline and once on the new.
+const SegmentSize = 4 << 20
+
 // The log's layout, from xlog_internal.h and xlogrecord.h. It is the same in PostgreSQL 15 to 18.
 const (
-	segmentSize = 16 << 20
-	pageSize    = 8192
+	pageSize = 8192
 
 	pageHeaderSize      = 24
 	firstPageHeaderSize = 40
@@ -140,7 +143,7 @@ func (s *scanner) record(at, previous LSN) (start, end LSN, err error) {
 		previous != 0 && LSN(native.Uint64(head[recordPreviousAt:])) != previous:
 		return 0, 0, errInvalid
 	case head[recordManagerAt] == 0 && head[recordInfoAt]&0xF0 == infoSwitch:
-		return start, (at + segmentSize - 1) / segmentSize * segmentSize, nil
+		return start, (at + SegmentSize - 1) / SegmentSize * SegmentSize, nil
 	}
 	return start, align(at), nil
 }
@@ -153,7 +156,7 @@ func (s *scanner) load(page LSN) error {
 	if err := s.open(s.history.segmentFile(page)); err != nil {
 		return err
 	}
-	_, err := s.file.ReadAt(s.page[:], int64(page%segmentSize))
+	_, err := s.file.ReadAt(s.page[:], int64(page%SegmentSize))
 	switch {
 	case err != nil && !errors.Is(err, io.EOF):
 		return err
@@ -195,7 +198,7 @@ func (s *scanner) remainder() uint32 {
 }
 
 func headerSize(page LSN) LSN {
-	if page%segmentSize == 0 {
+	if page%SegmentSize == 0 {
 		return firstPageHeaderSize
 	}
 	return pageHeaderSize

@@ -17,7 +17,8 @@ import (
 // quietServer writes no log of its own accord, apart from a rare note of the running transactions.
 func quietServer(t *testing.T) (Dir, *pgx.Conn) {
 	// As on a node, a checkpoint must leave the segment that is about to be read.
-	s := pgtest.Start(t, "autovacuum=off", "fsync=off", "min_wal_size=32MB", "max_wal_size=64MB", "bgwriter_delay=10s", "wal_keep_size=16MB")
+	s := pgtest.StartWithSegments(t, SegmentSize,
+		"autovacuum=off", "fsync=off", "min_wal_size=32MB", "max_wal_size=64MB", "bgwriter_delay=10s", "wal_keep_size=16MB")
 	return Dir(filepath.Join(s.Dir, "data", "pg_wal")), pgtest.Connect(t, s.DSN)
 }
 
@@ -63,13 +64,13 @@ func TestEndStopsAtATornRecord(t *testing.T) {
 	segment, err := os.OpenFile(filepath.Join(string(dir), History{{1, 0}}.segmentFile(torn-20_000)), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer segment.Close()
-	_, err = segment.WriteAt(make([]byte, 512), int64((torn-20_000)%segmentSize))
+	_, err = segment.WriteAt(make([]byte, 512), int64((torn-20_000)%SegmentSize))
 	require.NoError(t, err)
 
 	end, err := dir.End(known)
 	require.NoError(t, err)
 	assert.InDelta(t, uint64(whole), uint64(end.LSN), 100)
-	_, err = dir.End(last + segmentSize)
+	_, err = dir.End(last + SegmentSize)
 	require.ErrorIs(t, err, ErrDamaged)
 }
 
@@ -127,7 +128,7 @@ func TestEndAfterASwitchRecordThatSpansTwoPages(t *testing.T) {
 		}
 		ask(t, conn, fmt.Sprintf(`pg_logical_emit_message(false, '', repeat('x', %d))`, room-overhead-(recordHeaderSize-spill)))
 		if switched := ask(t, conn, `pg_switch_wal()`); switched%pageSize == pageHeaderSize+spill {
-			known := switched - switched%segmentSize + segmentSize
+			known := switched - switched%SegmentSize + SegmentSize
 			end, err := dir.End(known)
 			require.NoError(t, err)
 			require.GreaterOrEqual(t, end.LSN, known)

@@ -4,9 +4,12 @@ import (
 	"os"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cleave/internal/pgbin"
 )
 
 // A machine that boots gives out process ids afresh, so the id in a lock file may now be another store's PostgreSQL.
@@ -28,4 +31,17 @@ func TestStartAfterARebootHasReusedTheProcessID(t *testing.T) {
 	g.start(0)
 	g.healthy()
 	l.flowing()
+}
+
+// A log in segments of another size would read as damaged, and the data would count as lost.
+func TestDataWithOtherLogSegmentsIsRefused(t *testing.T) {
+	t.Parallel()
+	g, _ := startGroup(t, 1, nil)
+	require.NoError(t, g.end(0, syscall.SIGTERM))
+	bin, err := pgbin.Find("")
+	require.NoError(t, err)
+	out, err := bin.Command(t.Context(), "pg_resetwal", "--force", "--wal-segsize=16", filepath.Join(g.nodes[0].Dir, "data")).CombinedOutput()
+	require.NoError(t, err, "%s", out)
+	g.start(0)
+	g.await("the node to refuse its data", func() bool { return strings.Contains(g.status(0).Detail, "log segments of 16777216 bytes") })
 }
