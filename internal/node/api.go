@@ -96,6 +96,8 @@ func (s *supervisor) report() peerReport {
 		r.PostgresPID = p.PID()
 	}
 	switch {
+	case r.Detail != "" && !e.Sealed && s.agent.trouble != nil:
+		r.Detail += "; " + s.agent.trouble.Error() // which may be why there is no election
 	case r.Detail != "":
 	case e.Full:
 		r.Detail = "the disk is full; free some space"

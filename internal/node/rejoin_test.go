@@ -12,6 +12,7 @@ import (
 
 	"cleave/internal/crashpoint"
 	"cleave/internal/node"
+	"cleave/internal/node/wal"
 	"cleave/internal/pgtest"
 )
 
@@ -133,13 +134,13 @@ func TestRetainedLogIsBounded(t *testing.T) {
 	primary := g.healthy()
 	standby := g.except(primary)[0]
 	g.kill(standby)
-	for range 10 {
+	for range 160 << 20 / wal.SegmentSize {
 		l.flowing()
 		l.exec(`SELECT pg_switch_wal()`)
 		l.exec(`CHECKPOINT`)
 	}
 	segments, _ := filepath.Glob(filepath.Join(g.nodes[primary].Dir, "data", "pg_wal", strings.Repeat("?", 24)))
-	assert.Less(t, len(segments), 7)
+	assert.LessOrEqual(t, len(segments)*wal.SegmentSize, 96<<20)
 	g.start(standby)
 	g.healthy()
 	assert.Contains(t, g.log(standby), "no longer has the log")
