@@ -36,7 +36,9 @@ func TestStartAfterARebootHasReusedTheProcessID(t *testing.T) {
 // A log in segments of another size would read as damaged, and the data would count as lost.
 func TestDataWithOtherLogSegmentsIsRefused(t *testing.T) {
 	t.Parallel()
-	g, _ := startGroup(t, 1, nil)
+	g := newGroup(t, 1, nil)
+	g.start(0)
+	g.healthy()
 	require.NoError(t, g.end(0, syscall.SIGTERM))
 	bin, err := pgbin.Find("")
 	require.NoError(t, err)
