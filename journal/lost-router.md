@@ -39,6 +39,9 @@ make about 1.7 s, so it is the likeliest cause of the first stall, which was not
 
 The run at `--rate 400` also broke P5, with three writes of 2.0 s just after a mute router's return. It was not repeated on this machine.
 
+A standby's stream does the same. One deaf standby stalled checkouts for 1.66 s, because the other had been healed 0.8 s before and
+called itself ready. It now says that it is not. Restarting the stream was not built: an overloaded primary would look the same.
+
 ## A store that stays down
 
 Asking what else could wait for ever found four things, each now with a test in `internal/router/outage_test.go`.

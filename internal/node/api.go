@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"crypto/tls"
 	"fmt"
 	"log/slog"
@@ -20,6 +21,9 @@ const (
 	Standby = "standby"
 	Joining = "joining" // it neither leads nor streams
 )
+
+// quietLimit is many of the primary's heartbeats.
+const quietLimit = time.Second
 
 // The paths carry the protocol's version.
 const (
@@ -94,6 +98,10 @@ func (s *supervisor) report() peerReport {
 	defer s.agent.mu.Unlock()
 	if p := s.agent.process; p != nil {
 		r.PostgresPID = p.PID()
+		// After a network fault, TCP can keep an open stream waiting for as long again. The store cannot count on it yet.
+		if r.Role == Standby && p.State().Quiet() > quietLimit {
+			r.Role, r.Detail = Joining, cmp.Or(r.Detail, "no log is arriving from the primary")
+		}
 	}
 	switch {
 	case r.Detail != "" && !e.Sealed && s.agent.trouble != nil:

@@ -14,6 +14,8 @@ import (
 
 	"cleave/internal/crashpoint"
 	"cleave/internal/node"
+	"cleave/internal/pgtest"
+	"cleave/internal/store"
 )
 
 // A fault takes a primary away, and returns what brings it back.
@@ -233,4 +235,19 @@ func TestNewUnloggedSequencesSurviveAPromotion(t *testing.T) {
 	})
 	l.exec(`INSERT INTO scratch DEFAULT VALUES;
 		DO $$ BEGIN ASSERT (nextval('tickets'), nextval('late'), (TABLE scratch)) = (70, 5, 1); END $$`)
+}
+
+func TestStandbyWhoseStreamStandsStillIsNotReady(t *testing.T) {
+	t.Parallel()
+	g, _ := startGroup(t, 3, map[string]string{"wal_receiver_timeout": "0"})
+	primary := g.healthy()
+	standby := g.except(primary)[0]
+	var sender int
+	require.NoError(t, pgtest.Connect(t, store.NodeURL(g.cluster, g.nodes[primary].Postgres)).QueryRow(t.Context(),
+		`SELECT pid FROM pg_stat_replication WHERE application_name = $1`, g.nodes[standby].Name).Scan(&sender))
+	later := send(syscall.SIGSTOP, []int{sender})
+	g.await("the standby to say so", func() bool { return g.status(standby).Detail == "no log is arriving from the primary" })
+	require.Error(t, node.Ready(t.Context(), g.cluster, g.nodes[standby].Name))
+	later(syscall.SIGCONT)
+	g.healthy()
 }

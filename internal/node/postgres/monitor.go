@@ -40,6 +40,9 @@ type State struct {
 	moved              time.Time // received has not changed since
 }
 
+// Quiet is how long a standby has received no log.
+func (s State) Quiet() time.Duration { return time.Since(s.moved) }
+
 // monitor watches a PostgreSQL from outside, until it ends.
 type monitor struct {
 	ctx     context.Context
