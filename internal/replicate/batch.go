@@ -26,9 +26,11 @@ type batch struct {
 	tables   *schema
 	reloads  []uint32 // the source's OIDs of the tables that must be read again whole
 	keys     int
+	durable func() error // waits until no failover can change what the snapshot shows
 
 	workers    *errgroup.Group
 	failed     atomic.Bool
+	small []piece // to be replaced together
 	cleared    map[uint32]*table // the tables whose rows are deleted and not yet inserted
 	spilled    []*table          // the keyless tables whose changes wait in cleave.parked
 	ending     strings.Builder   // statements for the end of the lead transaction
@@ -61,10 +63,11 @@ func (b *batch) apply() error {
 	for _, t := range b.spilled {
 		b.ending.WriteString(t.openTarget() + b.inserting(t, t.settle(true)))
 	}
-	if err := b.beginLead(); err != nil {
-		return err
+	begin := ""
+	if b.to.lead.PgConn().TxStatus() == 'I' {
+		begin = `BEGIN; `
 	}
-	err := exec(b.ctx, b.to.lead, b.ending.String()+
+	err := exec(b.ctx, b.to.lead, begin+b.ending.String()+
 		fmt.Sprintf(`UPDATE cleave.streams SET applied = '%s' WHERE group_id = %d; `, b.snapshot, b.group)+b.commit())
 	if b.loadsMoved {
 		b.loads = nil
@@ -81,9 +84,18 @@ func (b *batch) beginLead() error {
 
 // inParallel waits for all the work that hand starts. None is cancelled, so that each transaction's outcome is known.
 func (b *batch) inParallel(hand func() error) error {
+	if err := b.durable(); err != nil {
+		return err
+	}
 	b.workers = &errgroup.Group{}
 	b.workers.SetLimit(b.options.Workers)
+	b.small = nil
 	err := b.check(hand())
+	if err == nil {
+		for _, pieces := range bundle(b.small, b.options.Workers) {
+			b.replaceTogether(pieces)
+		}
+	}
 	return cmp.Or(b.workers.Wait(), err)
 }
 
@@ -128,16 +140,29 @@ func (b *batch) route(p piece) error {
 // The lead transaction's commit, which comes later in the same log, is the one that waits for the standbys.
 const beginPiece = `BEGIN; SET LOCAL synchronous_commit = off; ` + byIndex
 
-// replace makes the target's rows for a piece's keys equal to the source's, in one message to each.
+// replace makes the target's rows for a piece's keys equal to the source's. A small piece waits for others.
 func (b *batch) replace(p piece) error {
+	if len(p.keys) < minPieceKeys {
+		b.small = append(b.small, p)
+	} else {
+		b.replaceTogether([]piece{p})
+	}
+	return nil
+}
+
+// replaceTogether starts one transaction, in one message to each store.
+func (b *batch) replaceTogether(pieces []piece) {
 	b.start(func(source, target *pgx.Conn) error {
 		b.options.at("relay/piece")
-		t, among := p.table, p.table.keyAmong(p.keys)
-		_, err := b.pipe(source, beginAt(b.exported)+byIndex+t.openSource()+t.copyOut(among)+`COMMIT`,
-			target, beginPiece+t.openTarget()+t.asOwner(t.target, t.delete(among))+b.inserting(t, t.copyIn())+b.commit())
+		var out, in strings.Builder
+		for _, p := range pieces {
+			t, among := p.table, p.table.keyAmong(p.keys)
+			out.WriteString(t.openSource() + t.copyOut(among))
+			in.WriteString(t.openTarget() + t.asOwner(t.target, t.delete(among)) + b.inserting(t, t.copyIn()))
+		}
+		_, err := b.pipe(source, beginAt(b.exported)+byIndex+out.String()+`COMMIT`, target, beginPiece+in.String()+b.commit())
 		return err
 	})
-	return nil
 }
 
 func (b *batch) park(p piece) error {
@@ -156,7 +181,7 @@ func (b *batch) park(p piece) error {
 
 // reload reads a whole table again, after a TRUNCATE or a change that fired no trigger.
 func (b *batch) reload(t *table) error {
-	if err := b.beginLead(); err != nil {
+	if err := cmp.Or(b.durable(), b.beginLead()); err != nil {
 		return err
 	}
 	var size int64

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/sleep"
 	"cleave/internal/store"
@@ -65,14 +66,17 @@ func (s *session) relay(then func(*batch) error) (err error) {
 		return err
 	}
 	if work := changes || s.replaying(); work || then != nil {
-		// A failover could otherwise drop commits that the snapshot shows, and give their ids to others.
-		if err := store.Sync(s.ctx, s.from.pool); err != nil {
+		// A failover could otherwise drop commits that the snapshot shows, and give their ids to others. The outbox is
+		// read meanwhile.
+		var syncing errgroup.Group
+		syncing.Go(func() error { return store.Sync(s.ctx, s.from.pool) })
+		if b.durable = syncing.Wait; work {
+			err = b.apply()
+		}
+		if err := cmp.Or(s.check(b.durable()), err); err != nil {
 			return err
 		}
 		if work {
-			if err := b.apply(); err != nil {
-				return err
-			}
 			s.applied = b.snapshot
 		}
 	}
@@ -91,10 +95,15 @@ func (s *session) relay(then func(*batch) error) (err error) {
 
 // beginBatch takes a snapshot of the source, and says whether it shows any change.
 func (s *session) beginBatch(checkTarget bool) (b *batch, changes bool, err error) {
+	var checking errgroup.Group
+	var targetStamp string
+	if checkTarget {
+		checking.Go(func() (err error) { targetStamp, err = s.targetStamp(); return err })
+	}
 	row, err := lastRow(s.ctx, s.from.lead, fmt.Sprintf(`BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL enable_seqscan = off;
 		SELECT pg_current_snapshot(), pg_export_snapshot(), %s, entries > 0, reloads FROM (%s) outbox`,
 		stampSQL(s.group), summarySQL(s.group, s.applied)))
-	if err != nil {
+	if err := cmp.Or(s.check(checking.Wait()), err); err != nil {
 		return nil, false, err
 	}
 	b = &batch{session: s, snapshot: snapshot(row[0]), exported: row[1]}
@@ -104,14 +113,7 @@ func (s *session) beginBatch(checkTarget bool) (b *batch, changes bool, err erro
 	if b.snapshot.precedes(s.applied) {
 		return nil, false, errSourceRewound
 	}
-	if checkTarget {
-		stamp, err := s.targetStamp()
-		if err != nil {
-			return nil, false, err
-		}
-		s.outdated = s.outdated || stamp != s.schema.Load().targetStamp
-	}
-	if s.outdated || row[2] != s.schema.Load().sourceStamp {
+	if known := s.schema.Load(); s.outdated || row[2] != known.sourceStamp || checkTarget && targetStamp != known.targetStamp {
 		tables, err := readSchema(s.ctx, s.from.lead, s.to.lead, s.group)
 		if err != nil {
 			return nil, false, err

@@ -1,11 +1,9 @@
 package replicate
 
 import (
-	"bufio"
 	"cmp"
 	"context"
 	"fmt"
-	"io"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -216,30 +214,3 @@ func lastRow(ctx context.Context, conn *pgx.Conn, sql string) ([]string, error) 
 	return values, nil
 }
 
-// pipe feeds a COPY in the target from one in the source. If the source fails, so does the target. It returns the count
-// in the source's last command tag.
-func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string) (rows int64, err error) {
-	r, w := io.Pipe()
-	var readErr error
-	var reading sync.WaitGroup
-	reading.Go(func() {
-		buffered := bufio.NewWriterSize(discardOnClose{w}, 60<<10)
-		tag, err := source.PgConn().CopyTo(s.ctx, buffered, out)
-		if rows, readErr = tag.RowsAffected(), err; err == nil {
-			_ = buffered.Flush()
-		}
-		w.CloseWithError(err)
-	})
-	_, err = target.PgConn().CopyFrom(s.ctx, r, in)
-	_ = r.Close()
-	reading.Wait()
-	return rows, cmp.Or(readErr, s.check(err))
-}
-
-// discardOnClose lets the source finish its COPY after the target has failed, which saves the connection.
-type discardOnClose struct{ w *io.PipeWriter }
-
-func (d discardOnClose) Write(p []byte) (int, error) {
-	_, _ = d.w.Write(p)
-	return len(p), nil
-}

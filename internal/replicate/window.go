@@ -11,7 +11,8 @@ import (
 // transaction, and is small enough to give way to DDL soon.
 const (
 	windowBytes  = 32 << 20
-	minPieceKeys = 500
+	minPieceKeys = 250
+	tableKeys = 25 // what it costs to open a table and plan its statements, in keys
 	maxPieceKeys = 10_000
 	pieceBytes   = 4 << 20
 )
@@ -37,6 +38,22 @@ type piece struct {
 	// For a table with no key, whose keys are whole rows:
 	counts  []int64 // how many more such rows there are
 	origins []origin
+}
+
+// bundle shares small pieces out among the workers, so that each needs one round trip and they end at about the same time.
+func bundle(pieces []piece, workers int) [][]piece {
+	total := 0
+	for _, p := range pieces {
+		total += tableKeys + len(p.keys)
+	}
+	n := min(len(pieces), max(min(total/(4*tableKeys)+1, workers), total/maxPieceKeys+1))
+	bundles, costs := make([][]piece, n), make([]int, n)
+	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(len(b.keys), len(a.keys)) })
+	for _, p := range pieces {
+		i := slices.Index(costs, slices.Min(costs))
+		bundles[i], costs[i] = append(bundles[i], p), costs[i]+tableKeys+len(p.keys)
+	}
+	return bundles
 }
 
 // window merges outbox entries, so that a hot row costs one write.

@@ -31,7 +31,8 @@ BEGIN
 END $$;
 
 -- holding -> fenced, once the open and prepared writers have ended. Raises lock_not_available if they take too long.
--- Routers treat both states alike, so they are not told.
+-- Routers treat both states alike, so they are not told. The commit waits for neither disk nor standbys: if it is lost, the
+-- hand-over finds no fence, and a hand-over that is durable comes after it in the same log.
 CREATE FUNCTION cleave.fence(grp int, of_attempt bigint, wait_ms int) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog AS $$
 DECLARE
     at_epoch bigint;
@@ -39,7 +40,7 @@ BEGIN
     IF NOT EXISTS (SELECT FROM cleave.authority WHERE group_id = grp AND state = 'holding' AND attempt = of_attempt) THEN
         RETURN false;
     END IF;
-    PERFORM set_config('lock_timeout', greatest(wait_ms, 1)::text, true);
+    PERFORM set_config('lock_timeout', greatest(wait_ms, 1)::text, true), set_config('synchronous_commit', 'off', true);
     PERFORM pg_advisory_xact_lock(1668050481, grp);
     UPDATE cleave.authority SET state = 'fenced'
     WHERE group_id = grp AND state = 'holding' AND attempt = of_attempt RETURNING epoch INTO at_epoch;
@@ -49,22 +50,18 @@ BEGIN
     RETURN cleave.set_epoch(grp, -at_epoch) < 0;
 END $$;
 
-CREATE FUNCTION cleave.sequence_values(grp int) RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog AS $$
-DECLARE
-    seq    regclass;
-    value  jsonb;
-    result jsonb := '{}';
+CREATE FUNCTION cleave.uncalled_value(seq regclass, OUT value jsonb) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    FOR seq IN SELECT c.oid FROM cleave.members m JOIN pg_class c ON c.oid = m.relation WHERE m.group_id = grp AND c.relkind = 'S' LOOP
-        value := to_jsonb(pg_sequence_last_value(seq));
-        IF value IS NULL THEN
-            EXECUTE format('SELECT jsonb_build_array(last_value, is_called) FROM %s', seq) INTO value;
-        ELSE
-            value := jsonb_build_array(value, true);
-        END IF;
-        result := result || jsonb_build_object(seq::text, value);
-    END LOOP;
-    RETURN result;
+    EXECUTE format('SELECT jsonb_build_array(last_value, is_called) FROM %s', seq) INTO value;
+END $$;
+
+CREATE FUNCTION cleave.sequence_values(grp int) RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (
+        SELECT coalesce(jsonb_object_agg(relation::text,
+            CASE WHEN last IS NULL THEN cleave.uncalled_value(relation) ELSE jsonb_build_array(last, true) END), '{}')
+        FROM (SELECT m.relation, pg_sequence_last_value(q.seqrelid) AS last
+            FROM cleave.members m JOIN pg_sequence q ON q.seqrelid = m.relation WHERE m.group_id = grp OFFSET 0) s);
 END $$;
 
 -- fenced -> handed: the point of no return. Returns the values of the group's sequences, or null if it lost.
@@ -162,5 +159,5 @@ BEGIN
     PERFORM cleave.evict_readers(grp);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.set_epoch, cleave.enrol, cleave.hold, cleave.fence, cleave.sequence_values, cleave.hand_over,
+REVOKE ALL ON FUNCTION cleave.set_epoch, cleave.enrol, cleave.hold, cleave.fence, cleave.uncalled_value, cleave.sequence_values, cleave.hand_over,
     cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy FROM PUBLIC;

@@ -1,0 +1,87 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"net"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	"golang.org/x/sync/errgroup"
+)
+
+const pipeBytes = 60 << 10
+
+// pipe sends one message to each store, and feeds each COPY in the target's from the matching one in the source's. It
+// waits for no reply in between, so many tables cost one round trip. If the source fails, so does the target, which
+// drops whatever follows an error. It returns the count in the source's last command tag.
+func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string) (rows int64, err error) {
+	from, to := &sender{conn: source.PgConn().Conn()}, &sender{conn: target.PgConn().Conn()}
+	defer context.AfterFunc(s.ctx, func() { _, _ = from.conn.Close(), to.conn.Close() })()
+	var applying errgroup.Group
+	applying.Go(func() error { return receive(target.PgConn(), func(pgproto3.BackendMessage) {}) })
+	from.send(&pgproto3.Query{String: out})
+	to.send(&pgproto3.Query{String: in})
+	readErr := receive(source.PgConn(), func(m pgproto3.BackendMessage) {
+		switch m := m.(type) {
+		case *pgproto3.CopyData:
+			if to.data = append(to.data, m.Data...); len(to.data) >= pipeBytes {
+				to.send()
+			}
+		case *pgproto3.CopyDone:
+			to.send(m)
+		case *pgproto3.CommandComplete:
+			rows = pgconn.NewCommandTag(string(m.CommandTag)).RowsAffected()
+		}
+	})
+	if readErr != nil {
+		to.send(&pgproto3.CopyFail{Message: "the source failed"})
+	}
+	return rows, cmp.Or(readErr, s.check(applying.Wait()), s.ctx.Err())
+}
+
+// sender writes to a connection that another goroutine may be reading. After a failure it hangs up, which that one sees.
+type sender struct {
+	conn   net.Conn
+	data   []byte // of a COPY, not yet sent
+	buffer []byte
+}
+
+// send writes the pending data, and then the messages.
+func (w *sender) send(messages ...pgproto3.FrontendMessage) {
+	if len(w.data) > 0 {
+		messages = append([]pgproto3.FrontendMessage{&pgproto3.CopyData{Data: w.data}}, messages...)
+	}
+	var err error
+	w.buffer, w.data = w.buffer[:0], w.data[:0]
+	for _, m := range messages {
+		if err == nil {
+			w.buffer, err = m.Encode(w.buffer)
+		}
+	}
+	if err == nil {
+		_, err = w.conn.Write(w.buffer)
+	}
+	if err != nil {
+		_ = w.conn.Close()
+	}
+}
+
+// receive passes on the replies to one message, and returns the error among them.
+func receive(conn *pgconn.PgConn, each func(pgproto3.BackendMessage)) (failure error) {
+	for {
+		m, err := conn.ReceiveMessage(context.Background()) // watching a context would cost more than a row does
+		if err != nil {
+			return err
+		}
+		switch m := m.(type) {
+		case *pgproto3.ReadyForQuery:
+			return failure
+		case *pgproto3.ErrorResponse:
+			failure = pgconn.ErrorResponseToPgError(m)
+		default:
+			each(m)
+		}
+	}
+}
