@@ -9,7 +9,8 @@ import (
 )
 
 // BenchmarkCapture measures what capture costs the peak rate of writes, beside the designs that were not chosen. It goes
-// through them in turn, several times, on one server. No relay runs. The fence's trigger is there in all but "nothing".
+// through them in turn, several times, on one server. No relay runs, but the designs that use the log have it decoded. The
+// fence's trigger is there in all but "nothing" and "native".
 func BenchmarkCapture(b *testing.B) {
 	const (
 		rounds  = 3
@@ -32,10 +33,13 @@ func BenchmarkCapture(b *testing.B) {
 		{"statement", trial(`REFERENCING OLD TABLE AS o NEW TABLE AS n`,
 			`INSERT INTO cleave.outbox_1_0 SELECT txid_current(), TG_RELID, concat(id) FROM (SELECT id FROM o UNION SELECT id FROM n) k`)},
 		{"wal-message", trial(`FOR EACH ROW`, `PERFORM pg_logical_emit_message(true, 'k', concat(NEW.id))`)},
+		{"wal-rows", off},
+		{"native", off + `ALTER TABLE items DISABLE TRIGGER cleave_guard`},
 		// The least that one row a transaction could cost: the keys are gathered, and never written.
 		{"gather-only", trial(`FOR EACH ROW`, `PERFORM set_config('trial.keys', concat(current_setting('trial.keys', true), ',', NEW.id), true)`)},
 	}
-	m := benchMove(b, *benchRows)
+	published := map[string]string{"wal-message": ``, "wal-rows": `FOR TABLE items (id)`, "native": `FOR TABLE items`}
+	m := benchMove(b, *benchRows, "wal_level=logical")
 	m.install()
 	m.write(`ALTER EVENT TRIGGER cleave_capture DISABLE`)
 	rates, wal := map[string][]float64{}, map[string]float64{}
@@ -44,9 +48,14 @@ func BenchmarkCapture(b *testing.B) {
 		for _, d := range designs {
 			m.write(restore, d[1], `VACUUM items`)
 			const position = `pg_current_wal_insert_lsn() - '0/0'`
+			awaitDecoding := func(int64) {}
+			if publish, ok := published[d[0]]; ok {
+				awaitDecoding = m.decode(publish)
+			}
 			before := m.number(m.owner.app, position)
 			done, rate := writeLoad{pick: uniform}.runFor(m, *benchTime/rounds)
 			rates[d[0]], wal[d[0]] = append(rates[d[0]], rate), (m.number(m.owner.app, position)-before)/float64(5*done.TotalCount())
+			awaitDecoding(5 * done.TotalCount())
 			writes += 5 * int(done.TotalCount())
 		}
 	}
