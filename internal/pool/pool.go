@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cleave/internal/auth"
@@ -71,7 +72,8 @@ type key struct {
 }
 
 type pool struct {
-	slots [claims]slots // by Claim
+	slots    [claims]slots             // by Claim
+	reserved atomic.Pointer[time.Time] // when Reserve last began a round
 	supply
 }
 

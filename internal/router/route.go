@@ -29,6 +29,9 @@ func (s *session) owner(rel *catalog.Relation, writer bool) (*store.Store, error
 		return nil, err
 	}
 	s.view = s.tracker.Latest()
+	if place.Peer != "" {
+		s.readyForFlip(place)
+	}
 	if writer {
 		tx.entered = append(tx.entered, entry{group: rel.Group, store: place.Store})
 	}
