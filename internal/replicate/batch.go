@@ -26,11 +26,11 @@ type batch struct {
 	tables   *schema
 	reloads  []uint32 // the source's OIDs of the tables that must be read again whole
 	keys     int
-	durable func() error // waits until no failover can change what the snapshot shows
+	durable  func() error // waits until no failover can change what the snapshot shows
 
 	workers    *errgroup.Group
 	failed     atomic.Bool
-	small []piece // to be replaced together
+	small      []piece           // to be replaced together
 	cleared    map[uint32]*table // the tables whose rows are deleted and not yet inserted
 	spilled    []*table          // the keyless tables whose changes wait in cleave.parked
 	ending     strings.Builder   // statements for the end of the lead transaction

@@ -116,6 +116,7 @@ func (l writeLoad) run(ctx context.Context, m *move) (latencies *hdrhistogram.Hi
 	for i := range conns {
 		conns[i] = pgtest.Connect(m.t, m.owner.dsn)
 		defer hangUp(conns[i])
+		m.exec(conns[i], `SET cleave.epochs = '1'`) // as a router does, which takes the fence's short path
 	}
 	began := time.Now()
 	for _, conn := range conns {

@@ -9,23 +9,34 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// eachWindow reads the batch's outbox entries for some tables, and hands them on in merged pieces. It reads the next
-// window meanwhile, but hands on none of it until the workers are done, since two windows can have the same key.
+// portion is some of a window's pieces.
+type portion struct {
+	pieces []piece
+	last   bool
+}
+
+// eachWindow reads the batch's outbox entries for some tables, and hands them on in merged pieces. It reads ahead, but
+// hands on none of a window until the workers are done with the last, since two windows can have the same key.
 func (b *batch) eachWindow(tables map[uint32]*table, hand func(piece) error) (err error) {
-	windows := make(chan []piece)
+	portions := make(chan portion, 2)
 	var readErr error
 	go func() {
-		defer close(windows)
-		readErr = b.readOutbox(tables, func(w *window) { windows <- w.pieces(b.options.Workers) })
+		defer close(portions)
+		readErr = b.readOutbox(tables, portions)
 	}()
-	for pieces := range windows {
+	for next := range portions {
 		if err != nil {
 			continue
 		}
 		err = b.inParallel(func() error {
-			for _, p := range pieces {
-				if err := hand(p); err != nil {
-					return err
+			for more := true; more; next, more = <-portions {
+				for _, p := range next.pieces {
+					if err := hand(p); err != nil {
+						return err
+					}
+				}
+				if next.last {
+					break
 				}
 			}
 			return nil
@@ -36,7 +47,7 @@ func (b *batch) eachWindow(tables map[uint32]*table, hand func(piece) error) (er
 }
 
 // readOutbox merges the entries itself. The source would take ten times as long, on one core and before any work began.
-func (b *batch) readOutbox(tables map[uint32]*table, emit func(*window)) error {
+func (b *batch) readOutbox(tables map[uint32]*table, out chan<- portion) error {
 	rows := b.from.lead.PgConn().ExecParams(b.ctx,
 		fmt.Sprintf(`SELECT relation, key, n, xid, place FROM cleave.outbox_%d WHERE %s`, b.group, b.applied.unseen()),
 		nil, nil, nil, []int16{pgx.BinaryFormatCode})
@@ -48,11 +59,13 @@ func (b *batch) readOutbox(tables map[uint32]*table, emit func(*window)) error {
 			continue
 		}
 		if w.full(b.options.windowKeys) {
-			emit(w)
+			out <- portion{w.pieces(b.options.Workers), true}
 			w, first = newWindow(), false
 		}
 		if !t.keyless() {
-			w.addKey(t, v[1])
+			if pieces := w.addKey(t, v[1], b.options.Workers); pieces != nil {
+				out <- portion{pieces: pieces}
+			}
 			continue
 		}
 		row := tallied{image: string(v[1])}
@@ -65,7 +78,7 @@ func (b *batch) readOutbox(tables map[uint32]*table, emit func(*window)) error {
 		return err
 	}
 	w.only = first
-	emit(w)
+	out <- portion{w.pieces(b.options.Workers), true}
 	return nil
 }
 

@@ -265,3 +265,12 @@ func TestAnApplicationCannotEscapeOrForgeCapture(t *testing.T) {
 	_, err = m.owner.app.Exec(t.Context(), `SET LOCAL ROLE app; SELECT cleave.note_change(1, 'stock'::regclass, '{x}')`)
 	require.ErrorContains(t, err, "permission denied")
 }
+
+func TestABacklogIsAppliedWhileItIsBeingRead(t *testing.T) {
+	m := newMove(t, `CREATE TABLE t (id int PRIMARY KEY, v int)`, `SELECT`)
+	m.options.windowKeys = earlyKeys + 5000
+	m.follow()
+	m.write(fmt.Sprintf(`INSERT INTO t SELECT generate_series(1, %d), 0; DELETE FROM t WHERE id %% 7 = 0;
+		INSERT INTO t SELECT generate_series(-9000, -1), 0; UPDATE t SET v = id WHERE id %% 9 > 0`, earlyKeys+1000))
+	m.requireSame()
+}

@@ -213,4 +213,3 @@ func lastRow(ctx context.Context, conn *pgx.Conn, sql string) ([]string, error) 
 	}
 	return values, nil
 }
-

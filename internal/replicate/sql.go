@@ -121,7 +121,8 @@ func (t *table) keyInByScan(keys string) string {
 
 func (t *table) keyAmong(keys []string) string {
 	if c := t.Key[0]; len(t.Key) == 1 && c.Exact {
-		return fmt.Sprintf(`t.%s::%s = ANY (%s::%[2]s[])`, c.Name, c.Type, arrayLiteral(keys))
+		// The subquery keeps the planner from estimating each key.
+		return fmt.Sprintf(`t.%s::%s = ANY ((SELECT %s::%[2]s[])::%[2]s[])`, c.Name, c.Type, arrayLiteral(keys))
 	}
 	return t.keyIn(fmt.Sprintf(`(SELECT unnest(%s::text[]) AS key)`, arrayLiteral(keys)))
 }

@@ -2,7 +2,6 @@ package replicate
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"strings"
 )
@@ -12,8 +11,9 @@ import (
 const (
 	windowBytes  = 32 << 20
 	minPieceKeys = 250
-	tableKeys = 25 // what it costs to open a table and plan its statements, in keys
+	tableKeys    = 25 // what it costs to open a table and plan its statements, in keys
 	maxPieceKeys = 10_000
+	earlyKeys    = 32_000 // of one table, handed on before their window is full
 	pieceBytes   = 4 << 20
 )
 
@@ -58,27 +58,62 @@ func bundle(pieces []piece, workers int) [][]piece {
 
 // window merges outbox entries, so that a hot row costs one write.
 type window struct {
-	keys    map[*table]map[string]struct{}
+	keys    map[*table]*keySet
 	tallies map[*table]map[tallied]int64
 	size    int
 	bytes   int
 	only    bool // the batch has no other window
 }
 
+// keySet is one table's keys in a window. A row is read as of the batch's snapshot, so once its key has been handed on,
+// the key's later entries ask for nothing more.
+type keySet struct {
+	known map[string]struct{}
+	fresh []string // not yet handed on
+}
+
 func newWindow() *window {
-	return &window{keys: map[*table]map[string]struct{}{}, tallies: map[*table]map[tallied]int64{}}
+	return &window{keys: map[*table]*keySet{}, tallies: map[*table]map[tallied]int64{}}
 }
 
 func (w *window) full(keys int) bool { return w.size >= keys || w.bytes >= windowBytes }
 
-func (w *window) addKey(t *table, key []byte) {
-	if w.keys[t] == nil {
-		w.keys[t] = map[string]struct{}{}
+// addKey returns pieces as soon as there are enough for the workers to start on.
+func (w *window) addKey(t *table, key []byte, workers int) []piece {
+	set := w.keys[t]
+	if set == nil {
+		set = &keySet{known: map[string]struct{}{}}
+		w.keys[t] = set
 	}
-	if _, known := w.keys[t][string(key)]; !known {
-		w.keys[t][string(key)] = struct{}{}
-		w.size, w.bytes = w.size+1, w.bytes+len(key)
+	if _, known := set.known[string(key)]; known {
+		return nil
 	}
+	text := string(key)
+	set.known[text], set.fresh = struct{}{}, append(set.fresh, text)
+	w.size, w.bytes = w.size+1, w.bytes+len(key)
+	if len(set.fresh) < earlyKeys || t.collides() {
+		return nil
+	}
+	return set.take(t, workers, false)
+}
+
+// take cuts the fresh keys so that there is work for each worker, unless splitting the table costs extra.
+func (set *keySet) take(t *table, workers int, onlyWindow bool) (pieces []piece) {
+	keys := set.fresh
+	if set.fresh = nil; len(keys) == 0 {
+		return nil
+	}
+	// This is the numeric order of integers, so that a piece touches few pages.
+	slices.SortFunc(keys, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) })
+	size := maxPieceKeys
+	if !t.collides() {
+		size = min(max(len(keys)/workers+1, minPieceKeys), maxPieceKeys)
+	}
+	size = min(size, pieceBytes/(len(keys[len(keys)-1])+1)+1)
+	for some := range slices.Chunk(keys, size) {
+		pieces = append(pieces, piece{table: t, whole: onlyWindow && len(set.known) <= size, keys: some})
+	}
+	return pieces
 }
 
 func (w *window) addRow(t *table, row tallied, n int64) {
@@ -89,24 +124,10 @@ func (w *window) addRow(t *table, row tallied, n int64) {
 	w.size, w.bytes = w.size+1, w.bytes+len(row.image)
 }
 
-// pieces cuts the window so that there is work for each worker, unless splitting a table costs extra.
+// pieces returns what is left of the window.
 func (w *window) pieces(workers int) (pieces []piece) {
 	for t, set := range w.keys {
-		// This is the numeric order of integers, so that a piece touches few pages.
-		keys := slices.SortedFunc(maps.Keys(set), func(a, b string) int {
-			if len(a) != len(b) {
-				return cmp.Compare(len(a), len(b))
-			}
-			return strings.Compare(a, b)
-		})
-		size := maxPieceKeys
-		if !t.collides() {
-			size = min(max(len(keys)/workers+1, minPieceKeys), maxPieceKeys)
-		}
-		size = min(size, pieceBytes/(len(keys[len(keys)-1])+1)+1)
-		for some := range slices.Chunk(keys, size) {
-			pieces = append(pieces, piece{table: t, whole: w.only && len(keys) <= size, keys: some})
-		}
+		pieces = append(pieces, set.take(t, workers, w.only)...)
 	}
 	for t, tally := range w.tallies {
 		p := piece{table: t, whole: w.only && w.bytes <= pieceBytes}
