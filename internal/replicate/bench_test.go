@@ -27,7 +27,7 @@ func BenchmarkBackfill(b *testing.B) {
 	eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
 		b.ReportMetric(float64(*benchRows)/seconds(func() { e.copy(m, false) }), "rows/s")
 		if m.running != nil {
-			b.ReportMetric(float64(*benchRows)/seconds(func() { require.Zero(b, m.verify(false).Differing) }), "verified/s")
+			b.ReportMetric(float64(*benchRows)/seconds(m.requireVerified), "verified/s")
 			b.ReportMetric(processMB(), "MB")
 		}
 	})
@@ -42,7 +42,7 @@ func BenchmarkBackfillUnderWrites(b *testing.B) {
 		watch := m.stopwatch()
 		b.ReportMetric(seconds(func() { e.copy(m, true); watch.mark()() }), "s-to-copy")
 		if m.running != nil {
-			b.ReportMetric(seconds(func() { require.Zero(b, m.verify(false).Differing) }), "s-to-verify")
+			b.ReportMetric(seconds(m.requireVerified), "s-to-verify")
 			b.ReportMetric(processMB(), "MB")
 		}
 		stopLoad()
@@ -138,7 +138,7 @@ func BenchmarkBesideACopy(b *testing.B) {
 	b.ReportMetric(percentileMS(quiet, 99), "p99-quiet-ms")
 	stopLoad := load.start(b, m)
 	b.ReportMetric(float64(*benchRows)/seconds(func() { engines["cleave"].copy(m, false) }), "rows/s")
-	require.Zero(b, m.verify(false).Differing)
+	m.requireVerified()
 	stopLoad()
 	m.drain()
 	m.requireSameSum()

@@ -210,6 +210,13 @@ func processMB() float64 {
 	return float64(stats.Sys) / (1 << 20)
 }
 
+// requireVerified has no deadline, unlike verify.
+func (m *move) requireVerified() {
+	report, err := m.stream.Verify(m.t.Context(), false)
+	require.NoError(m.t, err)
+	require.Zero(m.t, report.Differing)
+}
+
 // requireSameSum checks a benchmark's result, without Verify.
 func (m *move) requireSameSum() {
 	const sum = `SELECT count(*) || '/' || sum(hashtextextended(concat(id, owner, qty, extract(epoch FROM at), note), 0)) FROM items`
