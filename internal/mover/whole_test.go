@@ -3,10 +3,12 @@ package mover_test
 import (
 	"regexp"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/clustertest"
+	"cleave/internal/dev"
 	"cleave/internal/pgbin"
 )
 
@@ -61,4 +63,16 @@ func TestAbortInMidCopyRestoresEveryDefinition(t *testing.T) {
 	require.Equal(t, before, c.definitions("shared", "public.*"))
 	follower := c.relay("orders")
 	require.Zero(t, c.number(follower, `SELECT (SELECT count(*) FROM orders) + count(*) FROM pg_index WHERE NOT (indisready AND indisvalid)`))
+}
+
+func TestRoutersConnectToTheFollowerBeforeTheFlip(t *testing.T) {
+	c := start(t, clustertest.Options{})
+	l := c.load()
+	c.Run("move", "orders", "--to", "orders")
+	follower := c.relay("orders")
+	require.Eventually(t, func() bool {
+		return c.number(follower, `SELECT count(*) FROM pg_stat_activity WHERE usename = '`+dev.User+`'`) >= 2
+	}, clustertest.Timeout, 10*time.Millisecond)
+	c.Run("flip", "orders")
+	require.NoError(t, l.end())
 }
