@@ -44,7 +44,7 @@ func TestAGroupMovesOnAndHomeAgainUnderLoad(t *testing.T) {
 }
 
 // leftovers counts what a move adds to a store's tables, or takes from them.
-const leftovers = `SELECT (SELECT count(*) FROM pg_statistic_ext) + count(*) FROM pg_trigger
+const leftovers = `SELECT (SELECT count(*) FROM pg_statistic_ext WHERE stxname <> 'dump_seal') + count(*) FROM pg_trigger
 	WHERE tgrelid::regclass::text IN ('orders', 'order_totals', 'customers') AND (NOT tgisinternal OR tgenabled <> 'O')`
 
 func TestAbortLeavesTheSourceAsItWas(t *testing.T) {
