@@ -173,15 +173,25 @@ func (r *runner) evict(batch []*waiter) []*waiter {
 // deliver gives each part the results that its client waits for.
 func (t *trial) deliver() {
 	for _, w := range t.batch {
-		for _, s := range w.steps {
-			if s.Answered == "" {
-				w.results = append(w.results, wire.Result{Rows: s.Result.Rows, Tag: s.Result.Tag})
-			}
-		}
+		w.results = awaitedResults(w.steps)
 	}
 	finish(t.batch, nil)
 	batchParts.Observe(float64(len(t.batch)))
 	batchSeconds.WithLabelValues("prepare").Observe(t.prepared.Sub(t.began).Seconds())
 	batchSeconds.WithLabelValues("decide").Observe(t.decided.Sub(t.prepared).Seconds())
 	batchSeconds.WithLabelValues("finish").Observe(time.Since(t.decided).Seconds())
+}
+
+// awaitedResults returns nil if any is missing, as when the decider committed and its answer was lost.
+func awaitedResults(steps []Step) (results []wire.Result) {
+	for _, s := range steps {
+		switch {
+		case s.Answered != "":
+		case s.Result.Tag == "":
+			return nil
+		default:
+			results = append(results, wire.Result{Rows: s.Result.Rows, Tag: s.Result.Tag})
+		}
+	}
+	return results
 }

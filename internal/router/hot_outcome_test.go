@@ -1,0 +1,78 @@
+package router_test
+
+import (
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/clustertest"
+	"cleave/internal/pgtest"
+	"cleave/internal/sqlstate"
+)
+
+// A store sends a batch's results only after its commit, so a crash in between keeps the commit and loses the results.
+func TestBatchThatCommitsAndLosesItsResultsSaysSo(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "inventory"}, Nodes: 3})
+	runAll(t, c.Connect(0), `CREATE TABLE orders (product int)`, `CREATE TABLE stock (id int PRIMARY KEY, available int)`, `INSERT INTO stock VALUES (0, 1e9)`)
+	c.Run("group", "create", "inventory", "--owner", "stock", "--tables", "stock")
+	c.Run("move", "inventory", "--to", "inventory")
+	c.Run("flip", "inventory")
+	c.Run("finish", "inventory", "--yes")
+
+	var sold, rowless, unknown atomic.Int64
+	var buyers sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	defer buyers.Wait()
+	defer stop()
+	for range 16 {
+		conn := c.Connect(0)
+		buyers.Go(func() {
+			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
+				switch err := buyInOneFlight(t.Context(), conn); {
+				case err == nil:
+					sold.Add(1)
+				case errors.Is(err, pgx.ErrNoRows):
+					rowless.Add(1)
+				case sqlstate.Of(err) == sqlstate.OutcomeUnknown:
+					unknown.Add(1)
+				}
+			}
+		})
+	}
+	eventually := func(ok func() bool) { require.Eventually(t, ok, clustertest.Timeout, 10*time.Millisecond) }
+	eventually(func() bool {
+		return metricOf(t, c.Config.Routers[0], `cleave_hot_deferred_total\{table="public.stock"\}`) > 100
+	})
+	primary, direct := c.Primary("inventory"), pgtest.Connect(t, c.StoreDSN("inventory"))
+	for _, n := range c.Config.Stores[1].Nodes {
+		if n.Name != primary.Name {
+			c.Pause(n.Name)
+		}
+	}
+	awaitBackend(t, direct, `wait_event = 'SyncRep' AND query = 'COMMIT' AND usename = 'app' AND query_start < now() - interval '0.2 s'`)
+	c.Kill(primary.Name)
+	for _, n := range c.Config.Stores[1].Nodes {
+		c.Kill(n.Name) // so that the election needs every node, and the furthest log wins
+	}
+	c.Heal()
+	goal := sold.Load() + 100
+	eventually(func() bool { return sold.Load() > goal })
+	stop()
+	buyers.Wait()
+	require.Zero(t, rowless.Load(), "updates that changed a row and returned none")
+	require.Positive(t, unknown.Load())
+}
+
+func buyInOneFlight(ctx context.Context, conn *pgx.Conn) error {
+	var flight pgx.Batch
+	flight.Queue(`INSERT INTO orders VALUES ($1)`, 0)
+	flight.Queue(take+` RETURNING available`, 1, 0).QueryRow(func(row pgx.Row) error { return row.Scan(new(int)) })
+	return conn.SendBatch(ctx, &flight).Close()
+}
