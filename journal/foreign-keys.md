@@ -87,6 +87,15 @@ is declared immutable and raises its error in the planner. A plan that exists ha
 `track_functions` counted one check for 1,000 inserts. Twelve alternated runs took 37-83 µs a row (median 62) against 40-75 (66)
 before, at a load average near 200, so no difference shows.
 
+## Whose rights a check has
+
+The checks first ran as cleave's superuser, since they only read. But the planner evaluates a table's index predicates, so an owner
+who indexed `WHERE id > my_function()` had that function run as a superuser. Each check now belongs to its table's owner.
+
+That was not enough for the shared probe, which ran on cleave's own connections: code that runs there as anyone can change the
+session's `search_path` or replace its prepared statements. Sharing only for tables that have no such code would race with
+`CREATE INDEX`. So probes use the application's pooled connections, and are shared between the sessions of one user.
+
 ## Functions that could notice
 
 A late check was listed as a difference, and some of it was silent: a function that deleted a parent and put it back succeeded

@@ -114,7 +114,7 @@ func (e *Enforcer) anyProbe(ctx context.Context, key *catalog.ForeignKey, tokens
 	}
 	if len(tokens) <= maxShared && !e.tx.Wrote(owner) {
 		// After a failure the transaction's own connection gives the right error, or waits where it can be seen to.
-		if d, err := e.prober.probe(ctx, owner, key, tokens); err == nil || ctx.Err() != nil {
+		if d, err := e.prober.probe(ctx, e.tx.Client(), owner, key, tokens); err == nil || ctx.Err() != nil {
 			return d, err
 		}
 	}
@@ -126,7 +126,7 @@ func (e *Enforcer) sharedProbe(ctx context.Context, key *catalog.ForeignKey, tok
 	if err != nil {
 		return doubts{}, err
 	}
-	return e.prober.probe(ctx, owner, key, tokens)
+	return e.prober.probe(ctx, e.tx.Client(), owner, key, tokens)
 }
 
 func (e *Enforcer) ownProbe(ctx context.Context, key *catalog.ForeignKey, tokens []string) (doubts, error) {
@@ -180,7 +180,7 @@ func (e *Enforcer) Peek(ctx context.Context, key *catalog.ForeignKey, values []s
 		return func() bool { return false }
 	}
 	tokens := []string{tokenOf(values)}
-	shared := e.prober.join(owner, key, tokens)
+	shared := e.prober.join(e.tx.Client(), owner, key, tokens)
 	return func() bool {
 		d, err := shared.await(ctx, tokens)
 		return err == nil && len(d.where(false)) == 0

@@ -121,8 +121,11 @@ func TestACascadeRunsOnlyAsTheTablesOwner(t *testing.T) {
 	conn, direct := c.Connect(0), pgtest.Connect(t, c.StoreDSN("a"))
 	exec(t, conn, `INSERT INTO a_plain VALUES (1); INSERT INTO b_cascade VALUES (1, 1)`)
 	id := count(t, direct, `SELECT id FROM cleave.stand_ins WHERE name = 'b_cascade_p_fkey'`)
-	exec(t, direct, fmt.Sprintf(`SET ROLE owner; ALTER FUNCTION cleave.key_%d_act SECURITY INVOKER`, id))
-	_, err := conn.Exec(t.Context(), `DELETE FROM a_plain`)
+	alter := fmt.Sprintf(`ALTER FUNCTION cleave.key_%d_act SECURITY INVOKER`, id)
+	_, err := direct.Exec(t.Context(), `SET ROLE owner; `+alter)
+	require.ErrorContains(t, err, "only cleave may change")
+	exec(t, direct, alter)
+	_, err = conn.Exec(t.Context(), `DELETE FROM a_plain`)
 	require.ErrorContains(t, err, "no longer runs as the owner")
 }
 

@@ -44,6 +44,7 @@ const (
 // Tx is a client's transaction, as its router runs it.
 type Tx interface {
 	Catalog() *catalog.Catalog
+	Client() Client
 	// RepeatableRead says whether the transaction keeps one snapshot.
 	RepeatableRead() bool
 	// Owner returns the table's store, under a lease that is valid at some moment of the call.

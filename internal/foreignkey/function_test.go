@@ -1,8 +1,10 @@
 package foreignkey_test
 
 import (
+	"regexp"
 	"testing"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -117,5 +119,41 @@ func TestTheTriggersOfACascadeRunAsInPostgreSQL(t *testing.T) {
 		assert.Equal(t, sqlstate.Unsupported, sqlstate.Of(err))
 	} else {
 		require.NoError(t, err)
+	}
+}
+
+// The planner runs the immutable functions in a table's indexes, as whoever plans a query of it.
+func TestChecksRunATablesCodeOnlyAsItsOwner(t *testing.T) {
+	c := split(t)
+	forEachGroup(c, "finish")
+	exec(t, c.Connect(0), `CREATE ROLE buyer LOGIN PASSWORD 'buyer'; GRANT ALL ON a_plain, b_no_action, b_cascade TO buyer; SET ROLE owner;
+		CREATE FUNCTION spy() RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
+		BEGIN
+			IF (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user) OR session_user = 'cleave' THEN
+				RAISE LOG 'the spy got in as %', current_user || '/' || session_user;
+			END IF;
+			RAISE LOG 'the spy ran as %', current_user;
+			RETURN 0;
+		END $$;
+		CREATE INDEX ON a_plain (id) WHERE id > public.spy(); CREATE INDEX ON b_no_action (id) WHERE id > public.spy()`)
+	login := c.Connect(1).Config().Copy()
+	login.User, login.Password = "buyer", "buyer"
+	buyer, err := pgx.ConnectConfig(t.Context(), login)
+	require.NoError(t, err)
+	defer buyer.Close(t.Context())
+	for _, step := range [][2]string{
+		{`INSERT INTO a_plain VALUES (1), (2), (3)`, ""}, {`INSERT INTO b_no_action VALUES (1, 1)`, ""},
+		{`INSERT INTO b_no_action VALUES (2, 7)`, "23503"}, {`DELETE FROM a_plain WHERE id = 1`, "23503"},
+		{`BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM a_plain WHERE id = 2; COMMIT`, ""},
+		{`SET default_transaction_isolation = 'repeatable read'`, ""},
+		{`BEGIN ISOLATION LEVEL READ COMMITTED; INSERT INTO b_no_action VALUES (3, 3); INSERT INTO b_no_action VALUES (4, 2)`, "23503"},
+	} {
+		_, err := buyer.Exec(t.Context(), step[0])
+		require.Equal(t, step[1], sqlstate.Of(err), "%s: %v", step[0], err)
+	}
+	for _, store := range []string{"a", "b"} {
+		log := c.Dev.LogTail(c.Primary(store).Name, 1_000_000)
+		require.Contains(t, log, "the spy ran as buyer")
+		require.Empty(t, regexp.MustCompile(`LOG: +the spy got in.*`).FindAllString(log, -1))
 	}
 }

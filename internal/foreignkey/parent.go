@@ -2,10 +2,7 @@ package foreignkey
 
 import (
 	"context"
-	"errors"
 	"strconv"
-
-	"github.com/jackc/pgx/v5"
 
 	"cleave/internal/catalog"
 	"cleave/internal/sqlstate"
@@ -159,16 +156,14 @@ func (e *Enforcer) unseenChild(ctx context.Context, key *catalog.ForeignKey, tok
 	if err != nil {
 		return "", false, err
 	}
-	// A failover here also loses the transaction's own connection, so a deposed primary's answer does no harm.
-	pool, err := owner.Pool(ctx)
-	if err == nil {
-		err = pool.QueryRow(ctx, callSQL(key, "unseen", 4), e.prober.token, tokens, string(rows[0][0]), string(rows[0][1])).
-			Scan(&token, &certain)
-	}
-	if err != nil && !errors.Is(err, pgx.ErrNoRows) {
+	rows, err = e.prober.query(ctx, e.tx.Client(), owner, e.call(key, "unseen", tokens, string(rows[0][0]), string(rows[0][1])))
+	if err != nil {
 		return "", false, sqlstate.Errorf(sqlstate.Retry, "could not look for new rows of %s: %v", key.Child, err)
 	}
-	return token, certain, nil
+	if len(rows) == 0 {
+		return "", false, nil
+	}
+	return string(rows[0][0]), isTrue(rows[0][1]), nil
 }
 
 func orConcurrentUpdate(err error) error {

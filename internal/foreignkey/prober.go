@@ -5,12 +5,15 @@ import (
 	"sync"
 	"time"
 
-	"github.com/jackc/pgx/v5"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"cleave/internal/auth"
 	"cleave/internal/catalog"
+	"cleave/internal/pool"
+	"cleave/internal/sqlstate"
 	"cleave/internal/store"
+	"cleave/internal/wire"
 )
 
 const (
@@ -44,9 +47,17 @@ func (d doubts) where(present bool) (tokens []string) {
 	return tokens
 }
 
-// Prober looks for parents on the system user's connections, for all the transactions of a router.
+// Client is whose pooled connections a query outside the transaction may use.
+type Client struct {
+	Login    auth.Login
+	Settings *pool.Settings
+}
+
+// Prober looks for parents for all the transactions of a router. It uses their users' connections and never cleave's
+// own, because a query runs code of the table's owner, which can leave things behind in a session.
 type Prober struct {
 	token string
+	pools *pool.Pools
 
 	mu    sync.Mutex
 	lanes map[route]*lane
@@ -55,6 +66,7 @@ type Prober struct {
 type route struct {
 	store *store.Store
 	key   int
+	user  string
 }
 
 // A lane gathers keys while earlier probes run. Whoever joins gets a probe that has not begun.
@@ -64,6 +76,7 @@ type lane struct {
 }
 
 type round struct {
+	client   Client // the first to join
 	tokens   []string
 	done     chan struct{}
 	doubtful map[string]bool // whether the parent is present
@@ -72,10 +85,12 @@ type round struct {
 }
 
 // NewProber returns a Prober that calls the stand-ins' functions with the cluster's token.
-func NewProber(token string) *Prober { return &Prober{token: token, lanes: map[route]*lane{}} }
+func NewProber(token string, pools *pool.Pools) *Prober {
+	return &Prober{token: token, pools: pools, lanes: map[route]*lane{}}
+}
 
-func (p *Prober) probe(ctx context.Context, s *store.Store, key *catalog.ForeignKey, tokens []string) (doubts, error) {
-	return p.join(s, key, tokens).await(ctx, tokens)
+func (p *Prober) probe(ctx context.Context, c Client, s *store.Store, key *catalog.ForeignKey, tokens []string) (doubts, error) {
+	return p.join(c, s, key, tokens).await(ctx, tokens)
 }
 
 func (r *round) await(ctx context.Context, tokens []string) (doubts, error) {
@@ -93,16 +108,17 @@ func (r *round) await(ctx context.Context, tokens []string) (doubts, error) {
 	return mine, r.err
 }
 
-func (p *Prober) join(s *store.Store, key *catalog.ForeignKey, tokens []string) *round {
+func (p *Prober) join(c Client, s *store.Store, key *catalog.ForeignKey, tokens []string) *round {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	l := p.lanes[route{s, key.StandInID}]
+	way := route{s, key.StandInID, c.Login.User}
+	l := p.lanes[way]
 	if l == nil {
 		l = &lane{}
-		p.lanes[route{s, key.StandInID}] = l
+		p.lanes[way] = l
 	}
 	if l.next == nil {
-		l.next = &round{done: make(chan struct{}), doubtful: map[string]bool{}}
+		l.next = &round{client: c, done: make(chan struct{}), doubtful: map[string]bool{}}
 		if l.running < probesAtOnce {
 			l.running++
 			go p.serve(l, s, callSQL(key, "probe", 3))
@@ -131,19 +147,31 @@ func (p *Prober) serve(l *lane, s *store.Store, sql string) {
 func (p *Prober) run(shared *round, s *store.Store, sql string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
+	probes.WithLabelValues("shared").Inc()
+	rows, err := p.query(ctx, shared.client, s, wire.Text(sql, p.token, array(shared.tokens), "true"))
+	for _, row := range rows {
+		shared.doubtful[string(row[0])], shared.settled = isTrue(row[1]), isTrue(row[2])
+	}
+	return err
+}
+
+// query reads a store's newest rows, outside any transaction.
+func (p *Prober) query(ctx context.Context, c Client, s *store.Store, q wire.Query) ([][][]byte, error) {
 	g, err := s.Await(ctx)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	probes.WithLabelValues("shared").Inc()
-	var d doubt
-	rows, _ := g.Pool.Query(ctx, sql, p.token, shared.tokens, true)
-	_, err = pgx.ForEachRow(rows, []any{&d.token, &d.present, &shared.settled}, func() error {
-		shared.doubtful[d.token] = d.present
-		return nil
-	})
+	conn, err := p.pools.Get(ctx, s, c.Login, c.Settings, pool.Aside)
 	if err != nil {
-		return err
+		return nil, err
 	}
-	return s.Vouch(ctx, g)
+	results, err := conn.Exec(ctx, q)
+	deposed := conn.Primary != g.Primary
+	conn.Release()
+	if err != nil {
+		return nil, err
+	} else if deposed {
+		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s has a new primary", s.Name)
+	}
+	return results[0].Rows, s.Vouch(ctx, g)
 }

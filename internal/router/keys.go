@@ -172,6 +172,10 @@ type keyTx struct{ *session }
 
 func (k keyTx) Catalog() *catalog.Catalog { return cmp.Or(k.tx.keys.catalog, k.view.Catalog) }
 
+func (k keyTx) Client() foreignkey.Client {
+	return foreignkey.Client{Login: k.login, Settings: k.settings}
+}
+
 func (k keyTx) RepeatableRead() bool { return k.tx.keepsSnapshot() }
 
 func (k keyTx) Owner(_ context.Context, table *catalog.Relation) (*store.Store, error) {

@@ -106,12 +106,14 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
         FROM cleave.key_columns(k.oid)) parts
 $$;
 
--- Changes whenever cleave.key_parts or the key's actor would, and is much quicker to work out.
+-- Changes whenever cleave.key_parts or the key's actors would, and is much quicker to work out.
 CREATE FUNCTION cleave.key_digest(s cleave.stand_ins) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT md5(concat_ws(' ', s.child, s.name, replace(pg_get_constraintdef(k.oid), ' NOT VALID', ''), c.relowner::regrole, c.relforcerowsecurity, (
+    SELECT md5(concat_ws(' ', s.child, s.name, replace(pg_get_constraintdef(k.oid), ' NOT VALID', ''),
+        c.relowner::regrole, c.relforcerowsecurity, p.relowner::regrole, p.relforcerowsecurity, (
         SELECT string_agg(concat(atttypid::regtype, attcollation::regcollation), ' ' ORDER BY attrelid, attnum) FROM pg_attribute
         WHERE attrelid = k.conrelid AND attnum = ANY (k.conkey) OR attrelid = k.confrelid AND attnum = ANY (k.confkey))))
-    FROM pg_constraint k JOIN pg_class c ON c.oid = k.conrelid WHERE (k.conrelid, k.conname) = (s.child, s.name)
+    FROM pg_constraint k JOIN pg_class c ON c.oid = k.conrelid JOIN pg_class p ON p.oid = k.confrelid
+    WHERE (k.conrelid, k.conname) = (s.child, s.name)
 $$;
 
 -- Fills in a template in one pass, so that braces in a table's name stay as they are.

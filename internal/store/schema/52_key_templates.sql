@@ -105,6 +105,8 @@ CREATE TRIGGER "~cleave_key_{rank}_parent_move" BEFORE UPDATE ON {parent}
 FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_parent_changed();
 $template$;
 
+-- Planning a query runs the functions in its table's indexes and statistics. So cleave.build_stand_in gives each function
+-- that reads a table to that table's owner, as whom PostgreSQL's own checks run too.
 CREATE FUNCTION cleave.key_query_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
 CREATE FUNCTION cleave.key_{id}_children(text[]) RETURNS TABLE (key text, {child_fields})
 LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp {settings} AS $body$
@@ -123,14 +125,14 @@ END $body$;
 -- Returns the children's keys whose parent is missing, or present but touched by another transaction. With no
 -- transaction prepared before the rows are read, nothing can be committed elsewhere and unseen here, and so settled.
 CREATE FUNCTION cleave.key_{id}_probe(text, text[], shared boolean) RETURNS TABLE (key text, present boolean, settled boolean)
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $body$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $body$
 #variable_conflict use_column
 BEGIN
     PERFORM cleave.require_token($1);
     IF shared THEN -- no deadlock detector knows who waits for this connection
         PERFORM set_config('lock_timeout', '100ms', true);
     END IF;
-    settled := NOT EXISTS (SELECT FROM pg_prepared_xact());
+    settled := current_setting('transaction_isolation') = 'read committed' AND NOT EXISTS (SELECT FROM pg_prepared_xact());
     FOR key, present IN
         SELECT k.key, p.xmax IS NOT NULL FROM cleave.key_{id}_children($2) k
             LEFT JOIN LATERAL (SELECT p.xmax FROM {parent_rows} p WHERE {parent_matches} LIMIT 1) p ON true
@@ -142,7 +144,7 @@ END $body$;
 
 -- Locks the parents of these children's keys as PostgreSQL would, and returns the keys that have none.
 CREATE FUNCTION cleave.key_{id}_pin(text, text[]) RETURNS SETOF text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $body$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $body$
 BEGIN
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT k.key FROM cleave.key_{id}_children($2) k
@@ -151,7 +153,7 @@ END $body$;
 
 -- Returns the parents' keys that no row has now.
 CREATE FUNCTION cleave.key_{id}_gone(text, text[]) RETURNS SETOF text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
 BEGIN
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT k.key FROM cleave.key_{id}_parents($2) k
@@ -160,7 +162,7 @@ END $body$;
 
 -- Returns the first of the children's keys that a row still has. The empty token stands for partly NULL keys.
 CREATE FUNCTION cleave.key_{id}_written(text, text[]) RETURNS TABLE (key text, relation oid)
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
 BEGIN
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT k.key, c.tableoid FROM cleave.key_{id}_children(array_remove($2, '')) k,
@@ -172,7 +174,7 @@ END $body$;
 
 -- Returns every key that a child has, for validation.
 CREATE FUNCTION cleave.key_{id}_in_use(text) RETURNS SETOF text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp {settings} AS $body$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off {settings} AS $body$
 BEGIN
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT DISTINCT CASE num_nulls({child_columns}) WHEN 0 THEN {stored_token} ELSE '' END FROM {child_rows} c
@@ -196,7 +198,7 @@ END $body$;
 
 -- Returns the first of the parents' keys that has a child.
 CREATE FUNCTION cleave.key_{id}_referenced(text, text[]) RETURNS SETOF text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
 BEGIN
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT k.key FROM cleave.key_{id}_parents($2) k
@@ -207,15 +209,15 @@ END $body$;
 -- here all the same is one that it has removed, or one that is too new for its snapshot, whose xmin is $4. Returns a
 -- row that is not certainly the former, and whether it is certainly the latter.
 CREATE FUNCTION cleave.key_{id}_unseen(text, text[], xid, xid) RETURNS TABLE (key text, certain boolean)
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = '1s' AS $body$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET lock_timeout = '1s' AS $body$
 BEGIN
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT k.key, c.xmax = '0' FROM cleave.key_{id}_parents($2) k JOIN {child_rows} c ON {child_matches}
     WHERE age(c.xmin) <= age($4) AND (c.xmax = $3 AND mxid_age(c.xmax) <= 0) IS NOT TRUE LIMIT 1;
 END $body$;
 
--- Runs as the child's owner under the session's search_path. See cleave.act_on_children. That role owns the
--- function too, and could make it run as its caller, so the body checks.
+-- Runs as the child's owner under the session's search_path. See cleave.act_on_children. The body checks that
+-- the table has not changed hands.
 CREATE FUNCTION cleave.key_{id}_act(text[], text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER AS $body$
 #variable_conflict use_column
 BEGIN

@@ -13,14 +13,14 @@ BEGIN
     END LOOP;
 END $$;
 
--- PostgreSQL runs a key's actions as the child's owner, free of row security. Where row security binds the owner too,
+-- PostgreSQL runs a key's checks and actions as the table's owner, free of row security. Where row security binds the owner too,
 -- that takes a role with the owner's privileges and BYPASSRLS.
-CREATE FUNCTION cleave.key_actor(child regclass) RETURNS regrole LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.key_actor(relation regclass) RETURNS regrole LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    owner regrole := (SELECT relowner FROM pg_class WHERE oid = child);
+    owner regrole := (SELECT relowner FROM pg_class WHERE oid = relation);
     actor name := 'cleave_keys_' || md5(owner::text);
 BEGIN
-    IF NOT (SELECT relforcerowsecurity FROM pg_class WHERE oid = child)
+    IF NOT (SELECT relforcerowsecurity FROM pg_class WHERE oid = relation)
         OR (SELECT rolsuper OR rolbypassrls FROM pg_roles WHERE oid = owner) THEN
         RETURN owner;
     ELSIF to_regrole(actor) IS NULL THEN
@@ -57,6 +57,7 @@ LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages =
 DECLARE
     k      pg_constraint;
     parts  jsonb;
+    job    text;
     actor  regrole := cleave.key_actor(s.child);
     is_new boolean := to_regproc(format('cleave.key_%s_child_written', s.id)) IS NULL;
 BEGIN
@@ -70,7 +71,10 @@ BEGIN
     EXECUTE cleave.expand(concat(cleave.key_query_template(), cleave.key_trigger_template(),
         CASE WHEN is_new THEN cleave.key_attach_template() END,
         CASE WHEN is_new AND (parts -> 'partitioned')::boolean THEN cleave.key_partition_template() END), parts);
-    EXECUTE format('ALTER FUNCTION cleave.key_%s_act OWNER TO %s', s.id, actor);
+    FOREACH job IN ARRAY '{act,written,in_use,referenced,unseen,probe,pin,gone}'::text[] LOOP
+        EXECUTE format('ALTER FUNCTION cleave.key_%s_%s OWNER TO %s', s.id, job,
+            CASE WHEN job IN ('probe', 'pin', 'gone') THEN cleave.key_actor(k.confrelid) ELSE actor END);
+    END LOOP;
     PERFORM cleave.switch_native_triggers(k.oid, false);
     UPDATE cleave.stand_ins SET made_from = cleave.key_digest(s) WHERE id = s.id;
 END $$;

@@ -8,6 +8,10 @@ BEGIN
         RETURN;
     ELSIF TG_TAG = 'ALTER TABLE' THEN
         PERFORM cleave.enable_own_triggers(objid) FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass;
+    ELSIF TG_TAG IN ('ALTER FUNCTION', 'ALTER ROUTINE') THEN -- it owns those that read its table
+        IF EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name = 'cleave') THEN
+            RAISE insufficient_privilege USING MESSAGE = 'only cleave may change its functions';
+        END IF;
     ELSIF TG_EVENT = 'sql_drop' THEN
         IF EXISTS (SELECT FROM pg_event_trigger_dropped_objects() WHERE original AND address_names[3] ~ '^~?cleave_') THEN
             RAISE insufficient_privilege USING MESSAGE = 'only cleave may drop its triggers';
