@@ -48,12 +48,13 @@ func Gently(ctx context.Context, db *pgxpool.Pool, what string, ddl func(pgx.Tx)
 		if code := sqlstate.Of(err); code != lockNotAvailable && code != sqlstate.Deadlock {
 			return err
 		}
-		if in.began.Equal(last.began) || last.began.IsZero() {
-			timeout = LockTimeout // a longer wait will not outlast one long transaction
-		} else {
-			timeout = min(2*timeout, longestLockTimeout)
+		switch {
+		case in.began.IsZero(): // the look came too late to tell
+		case in.began.Equal(last.began) || last.began.IsZero():
+			timeout, last = LockTimeout, in // a longer wait will not outlast one long transaction
+		default:
+			timeout, last = min(2*timeout, longestLockTimeout), in
 		}
-		last = in
 		slog.Info("waiting for a lock", "to", what, "behind", in.who)
 		if report, ok := ctx.Value(onWaitKey{}).(func(string)); ok {
 			report(fmt.Sprintf("waiting to %s, behind %s", what, in.who))
