@@ -178,7 +178,9 @@ func (n *Node) suspects() bool {
 		return false
 	case r.leader != Nobody:
 		leader := n.peers[r.leader]
-		return r.silence >= patience || min(r.silence, r.unheard) >= absence || leader.gone || !leader.Leading
+		// A full disk needs no patience, once this node has the log that the leader won with.
+		full := leader.Full && n.unfit(leader.Report) && n.local.Reading.Position.Timeline == n.term
+		return full || r.silence >= patience || min(r.silence, r.unheard) >= absence || leader.gone || !leader.Leading
 	case r.vote == abstain:
 		return true
 	default:

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cleave/internal/config"
+	"cleave/internal/shop/history"
 )
 
 // Targets are what a fault can aim at. Which node is the primary is found out when the fault strikes.
@@ -28,6 +29,15 @@ type fault struct {
 	target string
 	store  int // which store, if the target is a node
 	choice int // decides whatever else is open, such as which standby
+}
+
+// event says whether P5 covers the fault. A process that is cut from one store only is not lost: its transactions wait
+// for that store, with their locks in the others.
+func (f fault) event() history.EventKind {
+	if f.kind.name == "partition" && slices.Contains(stateless, f.target) {
+		return history.Damage
+	}
+	return f.kind.event
 }
 
 // round is one fault or two, which strike together and are healed together.

@@ -48,7 +48,7 @@ func (h *harness) round(ctx context.Context, number int, r round) error {
 		h.say("%3d: %s %s (%s) for %s", number, s.kind.name, s.victim, s.target, r.hold)
 		err = errors.Join(err, h.strike(ctx, s, i == 0, r.hold, pids))
 	}
-	if s := strikes[0]; !h.paired && s.kind.event == history.Loss && (s.target == config.RoleRouter || s.target == config.RoleCoordinator) {
+	if s := strikes[0]; !h.paired && s.event() == history.Loss && (s.target == config.RoleRouter || s.target == config.RoleCoordinator) {
 		err = errors.Join(err, h.watchDoubt(ctx, r.hold))
 	} else {
 		sleep.For(ctx, r.hold)
@@ -75,7 +75,7 @@ func (h *harness) strike(ctx context.Context, s *strike, first bool, hold time.D
 		name += idleStore
 	}
 	if s.end = func() {}; onNode || !s.kind.setsTrap {
-		s.end = h.traffic.Mark(s.kind.event, name, s.victim)
+		s.end = h.traffic.Mark(s.event(), name, s.victim)
 	}
 	if err := s.kind.strike(h, s.victim, s.choice); err != nil || !s.kind.setsTrap {
 		return err
@@ -99,7 +99,7 @@ func (h *harness) strike(ctx context.Context, s *strike, first bool, hold time.D
 		}
 	}
 	if h.say("      caught %s", caught); !onNode {
-		s.victim, s.end = "", h.traffic.Mark(s.kind.event, name, caught) // a death needs the trap's excuse
+		s.victim, s.end = "", h.traffic.Mark(s.event(), name, caught) // a death needs the trap's excuse
 	}
 	return nil
 }
