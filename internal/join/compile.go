@@ -26,6 +26,7 @@ type plan struct {
 	enough    *statement  // tells whether a guessed top was enough
 	setters   []statement // of the settings that the final statement reads
 	final     statement
+	misses    atomic.Int32            // runs in a row whose looks have ended in a cut
 	sizes     atomic.Pointer[[]int64] // of the fetches in its last run
 }
 
@@ -40,13 +41,14 @@ type compiler struct {
 	viewQuery  func(*catalog.Relation) (*pg.Node, error)
 	readsAlike func(*catalog.Relation) bool // both the caller and the view's owner may read all that it names
 
-	scans     []*scan
-	views     []inlined
-	rechecks  []recheck
-	groupings []grouping
-	within    *scan    // the sealed view whose query is being read
-	assigned  *pg.Node // the source of the latest SET (a, b) = ...
-	err       error    // the first
+	scans                []*scan
+	views                []inlined
+	rechecks             []recheck
+	groupings            []grouping
+	readsBehindFunctions bool
+	within               *scan    // the sealed view whose query is being read
+	assigned             *pg.Node // the source of the latest SET (a, b) = ...
+	err                  error    // the first
 }
 
 func (c *compiler) fail(err error) {
@@ -95,16 +97,25 @@ func compile(ctx context.Context, r *Request) (*plan, error) {
 	if c.err != nil {
 		return nil, c.err
 	}
+	p := &plan{made: time.Now()}
+	if c.Looks != nil && !c.mayLook() {
+		p.misses.Store(maxMisses)
+		return p, nil
+	}
 	if err := c.findAnonymous(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.estimate(ctx); err != nil {
 		return nil, err
 	}
-	p := &plan{made: time.Now(), home: c.schedule(home)}
+	p.home = c.schedule(home)
 	p.sizes.Store(new(make([]int64, len(c.scans))))
 	c.writeFetches(p)
 	c.writeFinal(p)
+	if c.Looks != nil && (c.err != nil || !c.suitsLooks(p)) { // with a cut, less may be fetched and so less refused
+		p.misses.Store(maxMisses)
+		return p, nil
+	}
 	return p, c.err
 }
 
@@ -182,7 +193,7 @@ func (c *compiler) requiredHome() int {
 	for _, call := range find[*pg.FuncCall](c.tree) {
 		for _, f := range c.overloads(call) {
 			reads := c.Cache.Routine(f, c.path).Reads
-			fixed = append(fixed, reads...)
+			fixed, c.readsBehindFunctions = append(fixed, reads...), c.readsBehindFunctions || reads != nil
 			if reads != nil && !f.Volatile && c.Cut != nil {
 				c.fail(refusal(hintRepeatable,
 					"function %s reads %s, and under READ COMMITTED would not see the same moment as the other stores",

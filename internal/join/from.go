@@ -24,14 +24,16 @@ type scan struct {
 	whole        bool // the row is used as a value
 	systemColumn string
 	live         bool // its rows are written or locked, so the statement needs the table itself
-	anonymous    bool // it is live, and its rows are told apart by their values alone
+	anonymous    bool // its rows are told apart by their values alone
 
-	filters  []string   // conditions on its row, t, that every row that matters meets
-	settled  []*pg.Node // parts of the statement that every fetched row meets
-	links    []link
-	top      *top
-	repeated bool // is in a subquery that may run for each outer row
-	summary  bool // table is a made-up one, with one row of totals
+	filters    []string                   // conditions on its row, t, that every row that matters meets
+	settled    []*pg.Node                 // parts of the statement that every fetched row meets
+	values     map[*catalog.Column]string // the one value that a filter leaves a column
+	links      []link
+	top        *top
+	repeated   bool              // is in a subquery that may run for each outer row
+	summary    bool              // table is a made-up one, with one row of totals
+	summarized *catalog.Relation // the table of those totals
 
 	within     *scan    // the sealed view whose owner reads it
 	definition *pg.Node // its query, if it is a sealed view itself
@@ -39,7 +41,8 @@ type scan struct {
 	// Set when the fetches are planned.
 	rows    float64 // an estimate
 	drivers []*scan
-	shipped bool // the statement reads its fetched rows
+	parents []*scan // its drivers, and those that a filter has replaced
+	shipped bool    // the statement reads its fetched rows
 	fetched bool
 	keys    map[*catalog.Column]bool // that other fetches are narrowed by
 	step    int
@@ -117,7 +120,7 @@ func (c *compiler) scanOf(node *pg.Node, table *catalog.Relation, store int) *sc
 	n := node.GetRangeVar()
 	return &scan{
 		table: table, store: store, only: !n.Inh, name: nameOf(n), node: node, within: c.within,
-		used: map[*catalog.Column]bool{}, keys: map[*catalog.Column]bool{},
+		used: map[*catalog.Column]bool{}, keys: map[*catalog.Column]bool{}, values: map[*catalog.Column]string{},
 	}
 }
 

@@ -54,6 +54,8 @@ type Request struct {
 	// Cut is nil if the transactions hold snapshots of one cut. Otherwise they are READ COMMITTED, and Cut calls
 	// snapshot, perhaps more than once, while the statement's tables stand still.
 	Cut func(ctx context.Context, snapshot func(context.Context) error) error
+	// Looks is set in place of Cut for a first try at a statement that only reads.
+	Looks Looks
 }
 
 // Rewrite fetches the rows that a statement needs. It returns the store that must now run it, and the query to run
@@ -77,6 +79,9 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 			return 0, q, withoutPosition(err)
 		}
 		plans.Add(key, p)
+	}
+	if p.misses.Load() >= maxMisses {
+		return 0, q, ErrNeedsCut
 	}
 	if q, err = p.run(ctx, &general); sqlstate.Of(err) == sqlstate.TooLarge {
 		plans.Remove(key) // another order of fetches may suit these parameters
@@ -113,6 +118,9 @@ func (r *Request) key() string {
 	key := append([]byte(r.Query.SQL+"\x00"+r.Role), 0, byte(r.Home))
 	if r.Cut != nil {
 		key = append(key, 'c')
+	}
+	if r.Looks != nil {
+		key = append(key, 'l')
 	}
 	for _, oid := range r.Query.ParamOIDs {
 		key = binary.BigEndian.AppendUint32(key, oid)

@@ -152,7 +152,11 @@ func (c *compiler) mayLink(keys operand, target origin, targetExpr *pg.Node) boo
 	from, to := keys.source.column, target.column
 	return keys.expr.GetColumnRef() != nil && targetExpr.GetColumnRef() != nil && plainType(to) &&
 		(from.TypeOID == to.TypeOID || max(from.TypeOID, to.TypeOID) < firstUserOID) &&
-		c.plainOperator([]*pg.Node{pg.MakeStrNode("=")}, plainOperators)
+		c.plainEquals()
+}
+
+func (c *compiler) plainEquals() bool {
+	return c.plainOperator([]*pg.Node{pg.MakeStrNode("=")}, plainOperators)
 }
 
 // asOwner returns the statement that opens a cursor for a query as the owner of the view that the scan is within.

@@ -45,11 +45,11 @@ func (s *scan) useIdentity() {
 	}
 }
 
-// findAnonymous notes the live scans whose ctid the caller may not read, as it has privileges on some columns only.
+// findAnonymous notes the scans whose ctid is wanted and that the caller may not read, as it has privileges on some columns only.
 func (c *compiler) findAnonymous(ctx context.Context) error {
 	r, flights := &runner{Request: c.Request}, map[int]*flight{}
 	for _, s := range c.scans {
-		if c.Cut != nil && s.live && s.identity() != nil {
+		if c.Cut != nil && s.live && s.identity() != nil || c.Looks != nil && !s.summary {
 			q := wire.Text(`SELECT pg_catalog.has_table_privilege($1, 'SELECT')`, s.table.Qualified)
 			flightTo(flights, s.store).add(q, func(result wire.Result) error {
 				s.anonymous = !isTrue(result)

@@ -14,6 +14,7 @@ type link struct {
 	from      origin
 	to        *catalog.Column
 	condition string
+	exact     bool // the condition is the equality of a unique index
 }
 
 // operand is an expression of one column, which is NULL if the column is.
@@ -108,6 +109,7 @@ func (c *compiler) filter(s *scope, condition *pg.Node, r reach) *scan {
 			return nil
 		}
 		target.scan.filters = append(target.scan.filters, sql)
+		c.noteValue(target, condition)
 	}
 	if direct && !nullable {
 		first.item.scan.settled = append(first.item.scan.settled, condition)
@@ -132,7 +134,8 @@ func (c *compiler) equate(left, right operand, r reach) {
 				t, k = k, t
 			}
 			if okT && okK && target.scan != source.source.scan && c.mayLink(source, target, to.expr) {
-				target.scan.links = append(target.scan.links, link{*source.source, target.column, t + " = " + k})
+				exact := c.exactlyEqual(source.source.column, target.column, source.expr, to.expr)
+				target.scan.links = append(target.scan.links, link{*source.source, target.column, t + " = " + k, exact})
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"math"
 	"slices"
 	"strconv"
 
@@ -57,21 +58,18 @@ func (p *plan) run(ctx context.Context, req *Request) (wire.Query, error) {
 	if err := r.begin(ctx, p); err != nil {
 		return wire.Query{}, err
 	}
-	for {
-		if fits, err := r.fetchAll(ctx, p); err != nil {
-			return wire.Query{}, err
-		} else if !fits {
-			continue
-		}
-		if enough, err := r.enough(ctx, p); err != nil {
-			return wire.Query{}, err
-		} else if enough {
-			break
-		}
-		r.factor *= nextFactor
+	fetch := r.fetchEnough
+	if r.Looks != nil {
+		fetch, r.Limit = r.lookUntilStill, math.MaxInt // it stops at fewRows
 	}
-	p.sizes.Store(&r.sizes)
-	fetchedBytes.Observe(float64(r.spent))
+	if err := fetch(ctx, p); err != nil {
+		return wire.Query{}, err
+	}
+	var size int64
+	for _, f := range r.fetched {
+		size += f.size
+	}
+	fetchedBytes.Observe(float64(size))
 	flights := map[int]*flight{}
 	for _, set := range p.setters {
 		flightTo(flights, p.home).add(r.bind(set, nil), nil)
@@ -96,6 +94,22 @@ func (r *runner) begin(ctx context.Context, p *plan) error {
 		})
 	}
 	return r.fly(ctx, flights)
+}
+
+// fetchEnough runs the fetches until they have had room, and a guessed top has had enough rows.
+func (r *runner) fetchEnough(ctx context.Context, p *plan) error {
+	for {
+		if fits, err := r.fetchAll(ctx, p); err != nil {
+			return err
+		} else if !fits {
+			continue
+		}
+		if enough, err := r.enough(ctx, p); err != nil || enough {
+			p.sizes.Store(&r.sizes)
+			return err
+		}
+		r.factor *= nextFactor
+	}
 }
 
 // fetchAll runs the fetches, and says whether they fitted the room that it had made.
@@ -270,9 +284,11 @@ func (f *flight) add(q wire.Query, take func(wire.Result) error) {
 
 // fly sends the flights at once, and waits for them all.
 func (r *runner) fly(ctx context.Context, flights map[int]*flight) error {
-	var group errgroup.Group
+	var others errgroup.Group
+	var own error
+	left := len(flights)
 	for store, f := range flights {
-		group.Go(func() error {
+		send := func() error {
 			results, err := r.Stores.Exec(ctx, store, f.queries...)
 			for i, take := range f.takers {
 				if err == nil && take != nil {
@@ -280,7 +296,12 @@ func (r *runner) fly(ctx context.Context, flights map[int]*flight) error {
 				}
 			}
 			return err
-		})
+		}
+		if left--; left > 0 {
+			others.Go(send)
+		} else {
+			own = send()
+		}
 	}
-	return group.Wait()
+	return cmp.Or(others.Wait(), own)
 }

@@ -59,13 +59,18 @@ type planNode struct {
 // schedule decides which scans are fetched, in what order and by whose keys, and returns the home.
 func (c *compiler) schedule(home int) int {
 	order := smallestFirst(c.tableScans())
+	for _, s := range order {
+		if c.Looks != nil {
+			s.passValues()
+		}
+	}
 	if home == Anywhere {
 		home = c.largestStore()
 	}
 	// Under READ COMMITTED the final statement has a later snapshot than the cut, so it reads the home's rows as
 	// fetched too.
 	for _, s := range slices.Backward(order) {
-		s.shipped = s.store != home || c.Cut != nil || s.top != nil || s.summary || s.within != nil
+		s.shipped = s.store != home || c.Cut != nil || c.Looks != nil || s.top != nil || s.summary || s.within != nil
 		s.fetched = s.fetched || s.shipped
 		if s.fetched && s.table.Kind == catalog.View && !s.live {
 			s.shipped = true // it may give other rows when read again

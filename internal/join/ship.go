@@ -173,12 +173,16 @@ func (c *compiler) fetchSQL(s *scan, selection string, more ...string) string {
 		distinct = ""
 	}
 	results = append(append(results, "coalesce(max(size), 0)::int8"), more...)
+	limit := ""
+	if c.Looks != nil {
+		limit = fmt.Sprint(" LIMIT ", fewRows)
+	}
 	tooLarge := failSQL(sqlstate.TooLarge, "the statement spans stores and needs too much of "+s.table.Qualified,
 		hintNarrow)
-	return fmt.Sprintf(`SELECT %s FROM (SELECT *, sum(%s) OVER (ROWS UNBOUNDED PRECEDING) AS size FROM (SELECT %s OFFSET 0) r) r
+	return fmt.Sprintf(`SELECT %s FROM (SELECT *, sum(%s) OVER (ROWS UNBOUNDED PRECEDING) AS size FROM (SELECT %s OFFSET 0) r%s) r
 		WHERE CASE WHEN size <= %s THEN true ELSE %s END`,
 		strings.Join(results, ", "), strings.Join(sizes, " + "),
-		distinct+strings.Join(elements, ", ")+selection, c.param(budgetParam, "int8"), tooLarge)
+		distinct+strings.Join(elements, ", ")+selection, limit, c.param(budgetParam, "int8"), tooLarge)
 }
 
 // exactKeys are types whose equal values are identical.

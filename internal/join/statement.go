@@ -84,6 +84,7 @@ type fetch struct {
 	sealed      bool        // its row ends with its proof
 	before      []statement // the cursor is read
 	after       []statement
+	look        *look
 }
 
 func (c *compiler) writeFetches(p *plan) {
@@ -121,6 +122,8 @@ func (c *compiler) tableFetch(s *scan) *fetch {
 	}
 	selection := s.selection(source) + s.top.clause()
 	switch {
+	case c.Looks != nil:
+		c.writeLook(f, s, selection, source, &slots)
 	case s.within != nil:
 		c.seal(f, s, selection, slots)
 	case f.onCut:

@@ -57,6 +57,7 @@ func (c *compiler) summarize(s *scope, n *pg.SelectStmt, filtered []*scan) {
 
 	summary.Qualified = "(SELECT " + strings.Join(results, ", ") + source.selection(nil) + ")"
 	n.WhereClause = nil
+	source.summarized = source.table
 	source.table, source.summary, source.filters, source.only, source.aliases = summary, true, nil, false, nil
 	for i, col := range summary.Columns {
 		source.used[col], source.aliases = true, append(source.aliases, col.Name)

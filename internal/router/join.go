@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cleave/internal/analyze"
+	"cleave/internal/barrier"
 	"cleave/internal/catalog"
 	"cleave/internal/crashpoint"
 	"cleave/internal/join"
@@ -123,6 +124,14 @@ func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire
 	if runsInFirst(r.Plan) {
 		request.Home = s.stores.First().Index
 	}
+	if tx.frozen == nil && !tx.keepsSnapshot() && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 {
+		first := request
+		first.Looks = a
+		if home, query, err = join.Rewrite(s.ctx, first); !errors.Is(err, join.ErrNeedsCut) {
+			return home, query, err
+		}
+		err = nil
+	}
 	switch {
 	case tx.frozen != nil:
 	case r.alone && (tx.isolation == repeatableRead || !r.MayWrite && !r.Advisory && len(r.Locks) == 0):
@@ -159,6 +168,33 @@ func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) 
 	if err := a.s.cutter.Do(ctx, a.tables, snapshot); err != nil {
 		return err
 	}
+	return a.confirmOwners()
+}
+
+// Barrier and Confirm implement join.Looks.
+func (a *across) Barrier(ctx context.Context, tables []*catalog.Relation) error {
+	tickets := make([]barrier.Ticket, len(tables))
+	for i, rel := range tables {
+		tickets[i] = a.s.barrier.Start(a.parts[a.owner(rel)].store, []string{rel.Qualified})
+	}
+	for _, t := range tickets {
+		if err := t.Wait(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (a *across) Confirm(context.Context) error {
+	for _, p := range a.parts {
+		if err := a.s.connect(p); err != nil { // a lease that runs now shows that its primary was the true one
+			return err
+		}
+	}
+	return a.confirmOwners()
+}
+
+func (a *across) confirmOwners() error {
 	for _, rel := range a.reads {
 		at, err := a.s.owner(rel, false)
 		if err != nil {

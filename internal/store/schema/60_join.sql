@@ -20,6 +20,18 @@ BEGIN
     RAISE USING ERRCODE = code, MESSAGE = message, HINT = hint;
 END $$;
 
+-- Says whether a row's xmax is surely no transaction that is under way. It cannot tell for one that may be a multixact.
+CREATE FUNCTION cleave.has_ended(locker xid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    next xid8 := pg_snapshot_xmax(pg_current_snapshot());
+    back bigint := age(locker)::bigint - age(next::xid);
+BEGIN
+    IF mxid_age(locker) > 0 OR back <= 0 OR back > next::text::bigint - 3 THEN
+        RETURN false;
+    END IF;
+    RETURN pg_xact_status((next::text::bigint - back)::text::xid8) IS DISTINCT FROM 'in progress';
+END $$;
+
 -- Makes the checks that PostgreSQL would make on a view, for a statement in which its query has taken its place.
 -- The reader is the caller if it is empty. Runs_as is a role that the router has taken the caller to be.
 CREATE FUNCTION cleave.admit_to_view(view regclass, columns text[], reader name, runs_as name) RETURNS void LANGUAGE plpgsql

@@ -1,0 +1,186 @@
+package join
+
+import (
+	"bytes"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"cleave/internal/catalog"
+	"cleave/internal/crashpoint"
+)
+
+// A small statement need not hold anyone's commits. It looks at its rows twice, and proves that they stood still.
+//
+// A fetch is pinned if it asks for rows by a unique key and finds them all. If a second look finds the same versions,
+// then at every moment between there were those rows and no others. Any other fetch is open: a row could come and go
+// between two looks. So there may be one open fetch, and it is read between the pinned fetches' looks. Its moment is
+// the statement's.
+//
+// A cross-store transaction shows in its stores at different times. The open fetch follows a barrier, so it lacks none
+// that a first look has shown. And one that it shows is at least prepared everywhere by then. So if that has changed a
+// pinned row, the second look finds a new version or a new xmax. Only if the first found an xmax that was under way
+// does the second need a barrier too. models/look.pml checks this.
+
+// ErrNeedsCut says that a statement with Looks must be run again without. Its transactions are unharmed.
+var ErrNeedsCut = errors.New("the statement needs a cut")
+
+const (
+	lookAttempts = 3
+	// maxMisses is how many runs in a row may end in a cut before the rest of the plan's go straight to one.
+	maxMisses = 16
+)
+
+var looksTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "cleave_join_looks_total", Help: "Tries at a statement that spans stores without a cut, by outcome: held, changed, open or large.",
+}, []string{"outcome"})
+
+type outcome string
+
+const (
+	held    outcome = "held"
+	changed outcome = "changed"
+	open    outcome = "open" // more than one fetch is
+	large   outcome = "large"
+)
+
+// Looks is what a statement needs to do without a cut. Its transactions are READ COMMITTED.
+type Looks interface {
+	// Barrier returns once the tables show every transaction that was visible anywhere before the call.
+	Barrier(ctx context.Context, tables []*catalog.Relation) error
+	// Confirm returns nil if all that has been read so far came from the tables' owners.
+	Confirm(ctx context.Context) error
+}
+
+func (r *runner) lookUntilStill(ctx context.Context, p *plan) error {
+	var last outcome
+	for range lookAttempts {
+		result, err := r.look(ctx, p)
+		if err != nil {
+			return err
+		}
+		if looksTotal.WithLabelValues(string(result)).Inc(); result == held {
+			p.misses.Store(0)
+			return r.Looks.Confirm(ctx)
+		}
+		if result == large || result == open && last == open {
+			break
+		}
+		// Most likely a transaction that wrote the rows is part of the way through its commit.
+		if err := r.Looks.Barrier(ctx, r.Statement.Reads); err != nil {
+			return err
+		}
+		last = result
+	}
+	p.misses.Add(1)
+	return ErrNeedsCut
+}
+
+func (r *runner) look(ctx context.Context, p *plan) (outcome, error) {
+	if fits, err := r.firstLook(ctx, p); !fits {
+		return large, err
+	}
+	crashpoint.Hit("join/looked")
+	pinned, others := p.classify(r.fetched)
+	if len(others) > 1 {
+		return open, nil
+	}
+	first := slices.Clone(r.fetched)
+	if len(others) == 1 {
+		if err := r.lookAgain(ctx, p, others, others); err != nil {
+			return "", err
+		}
+		crashpoint.Hit("join/read")
+		switch scan, f := others[0], p.fetches[others[0]]; {
+		case !r.fetched[scan].isSmall():
+			return large, nil
+		case f.look.drives && !slices.EqualFunc(first[scan].row[:f.width], r.fetched[scan].row[:f.width], bytes.Equal):
+			return changed, nil
+		}
+	}
+	busy := slices.DeleteFunc(slices.Clone(pinned), func(scan int) bool { return first[scan].says(p.fetches[scan], quietResult) })
+	if err := r.lookAgain(ctx, p, pinned, busy); err != nil {
+		return "", err
+	}
+	for _, scan := range pinned {
+		same := func(result int) bool {
+			i := p.fetches[scan].width + result
+			return bytes.Equal(first[scan].row[i], r.fetched[scan].row[i])
+		}
+		if !same(versionsResult) || !slices.Contains(busy, scan) && !same(lockersResult) {
+			return changed, nil
+		}
+	}
+	return held, nil
+}
+
+// firstLook leaves out a fetch that is sure to be open and that no other depends on.
+func (r *runner) firstLook(ctx context.Context, p *plan) (fits bool, _ error) {
+	r.fetched = make([]fetching, len(p.fetches))
+	for step := range p.steps {
+		var scans []int
+		for scan, f := range p.fetches {
+			if f.step != step {
+				continue
+			}
+			run := &r.fetched[scan]
+			run.allowance, run.row = smallFetch, make([][]byte, f.width)
+			if run.row[0] = make([]byte, 8); f.look.keyed || f.look.drives {
+				scans = append(scans, scan)
+			}
+		}
+		err := r.lookAgain(ctx, p, scans, nil)
+		if err != nil || slices.ContainsFunc(r.fetched, func(run fetching) bool { return run.row != nil && !run.isSmall() }) {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// lookAgain runs some fetches at once, after a barrier for the tables of those behind it.
+func (r *runner) lookAgain(ctx context.Context, p *plan, scans, behind []int) error {
+	var tables []*catalog.Relation
+	for _, scan := range behind {
+		tables = append(tables, p.fetches[scan].look.table)
+	}
+	if err := r.Looks.Barrier(ctx, tables); err != nil {
+		return err
+	}
+	flights := map[int]*flight{}
+	for _, scan := range scans {
+		f := p.fetches[scan]
+		r.queueFetch(flightTo(flights, f.store), f, &r.fetched[scan])
+	}
+	return r.fly(ctx, flights)
+}
+
+// classify sorts the fetches after a first look. It leaves out those that do not matter, as a parent has no rows.
+func (p *plan) classify(fetched []fetching) (pinned, others []int) {
+	var idle func(scan int) bool
+	idle = func(scan int) bool {
+		return slices.ContainsFunc(p.fetches[scan].look.parents, func(parent int) bool { return fetched[parent].count() == 0 || idle(parent) })
+	}
+	for scan, f := range p.fetches {
+		switch {
+		case idle(scan):
+		case f.look.keyed && fetched[scan].says(f, completeResult):
+			pinned = append(pinned, scan)
+		default:
+			others = append(others, scan)
+		}
+	}
+	return pinned, others
+}
+
+func (run *fetching) count() uint64 { return binary.BigEndian.Uint64(run.row[0]) }
+
+func (run *fetching) isSmall() bool { return run.size <= run.allowance && run.count() < fewRows }
+
+// says returns one of a keyed fetch's boolean results. NULL, for no rows, is true.
+func (run *fetching) says(f *fetch, result int) bool {
+	return !bytes.Equal(run.row[f.width+result], []byte{0})
+}
