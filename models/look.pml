@@ -4,12 +4,16 @@
  * each decided elsewhere and changing both; the values go back and forth. The next may be prepared in a store as soon as
  * the last has shown there. The answer is right if both stores show the same number of transactions.
  *
+ * A second reader takes that row alone, and passes no barrier if a probe finds it quiet (internal/join/probe.go). It must
+ * see all that was decided when it began.
+ *
  * Left out: failovers and flips, after which the looks do not count; and more pinned rows, which behave alike.
  *
  * BROKEN                the open fetch does not follow a barrier
  * BROKEN_IGNORES_BUSY   a row that was locked at the first look gets no barrier
  * BROKEN_IGNORES_XMAX   a new xmax at the second look is not noticed
  * BROKEN_VALUES         the second look compares values and not versions, as it would have to for an open fetch
+ * BROKEN_PROBES_LAST    the probe follows the read
  */
 #define TXNS 3
 byte prepared[2], decided, shown[2]; /* how many transactions have come that far */
@@ -53,4 +57,18 @@ active proctype reader() {
     good = good && (was_busy || !is_busy);
 #endif
     assert(!good || open == first)
+}
+
+active proctype prober() {
+    byte wanted, version, ignored;
+    bool busy;
+    wanted = decided;
+#ifdef BROKEN_PROBES_LAST
+    version = shown[1];
+    look(ignored, busy);
+#else
+    look(ignored, busy);
+    version = shown[1];
+#endif
+    assert(busy || version >= wanted)
 }

@@ -102,7 +102,8 @@ func compile(ctx context.Context, r *Request) (*plan, error) {
 		p.misses.Store(maxMisses)
 		return p, nil
 	}
-	if err := c.findAnonymous(ctx); err != nil {
+	identified := slices.DeleteFunc(slices.Clone(c.scans), func(s *scan) bool { return c.Looks == nil && (c.Cut == nil || !s.live) })
+	if err := c.findAnonymous(ctx, identified...); err != nil {
 		return nil, err
 	}
 	if err := c.estimate(ctx); err != nil {

@@ -6,12 +6,15 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
+	"strings"
+	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"cleave/internal/catalog"
 	"cleave/internal/crashpoint"
+	"cleave/internal/wire"
 )
 
 // A small statement need not hold anyone's commits. It looks at its rows twice, and proves that they stood still.
@@ -50,6 +53,8 @@ const (
 
 // Looks is what a statement needs to do without a cut. Its transactions are READ COMMITTED.
 type Looks interface {
+	// Loosen says that the queries from now on need not share a transaction.
+	Loosen()
 	// Barrier returns once the tables show every transaction that was visible anywhere before the call.
 	Barrier(ctx context.Context, tables []*catalog.Relation) error
 	// Confirm returns nil if all that has been read so far came from the tables' owners.
@@ -57,6 +62,9 @@ type Looks interface {
 }
 
 func (r *runner) lookUntilStill(ctx context.Context, p *plan) error {
+	if !p.usesClock {
+		r.Looks.Loosen()
+	}
 	var last outcome
 	for range lookAttempts {
 		result, err := r.look(ctx, p)
@@ -89,33 +97,61 @@ func (r *runner) look(ctx context.Context, p *plan) (outcome, error) {
 	if len(others) > 1 {
 		return open, nil
 	}
-	first := slices.Clone(r.fetched)
 	if len(others) == 1 {
-		if err := r.lookAgain(ctx, p, others, others); err != nil {
+		f, run := p.fetches[others[0]], &r.fetched[others[0]]
+		first := run.row
+		if err := r.barrier(ctx, p, others); err != nil {
 			return "", err
 		}
+		if err := r.fetchSome(ctx, p, others); err != nil || !run.isSmall() {
+			return large, err
+		}
 		crashpoint.Hit("join/read")
-		switch scan, f := others[0], p.fetches[others[0]]; {
-		case !r.fetched[scan].isSmall():
-			return large, nil
-		case f.look.drives && !slices.EqualFunc(first[scan].row[:f.width], r.fetched[scan].row[:f.width], bytes.Equal):
+		if f.look.drives && !slices.EqualFunc(first[:f.width], run.row[:f.width], bytes.Equal) {
 			return changed, nil
 		}
 	}
-	busy := slices.DeleteFunc(slices.Clone(pinned), func(scan int) bool { return first[scan].says(p.fetches[scan], quietResult) })
-	if err := r.lookAgain(ctx, p, pinned, busy); err != nil {
+	return r.secondLook(ctx, p, pinned)
+}
+
+// secondLook says whether the pinned fetches would still find the same versions.
+func (r *runner) secondLook(ctx context.Context, p *plan, pinned []int) (outcome, error) {
+	var busy []int
+	var differs atomic.Bool
+	flights := map[int]*flight{}
+	for _, scan := range pinned {
+		f, first := p.fetches[scan], &r.fetched[scan]
+		quiet := first.says(f, quietResult)
+		if !quiet {
+			busy = append(busy, scan)
+		}
+		flightTo(flights, f.store).add(r.bind(f.look.versions, nil), func(result wire.Result) error {
+			if !sameVersions(string(first.row[f.width+versionsResult]), result.Rows, quiet) {
+				differs.Store(true)
+			}
+			return nil
+		})
+	}
+	if err := r.barrier(ctx, p, busy); err != nil {
 		return "", err
 	}
-	for _, scan := range pinned {
-		same := func(result int) bool {
-			i := p.fetches[scan].width + result
-			return bytes.Equal(first[scan].row[i], r.fetched[scan].row[i])
-		}
-		if !same(versionsResult) || !slices.Contains(busy, scan) && !same(lockersResult) {
-			return changed, nil
-		}
+	if err := r.fly(ctx, flights); err != nil || differs.Load() {
+		return changed, err
 	}
 	return held, nil
+}
+
+func sameVersions(first string, second [][][]byte, lockersToo bool) bool {
+	lockers := map[string]string{}
+	for row := range strings.SplitSeq(first, ";") {
+		if version, locker, ok := strings.Cut(row, " "); ok {
+			lockers[version] = locker
+		}
+	}
+	return len(second) == len(lockers) && !slices.ContainsFunc(second, func(row [][]byte) bool {
+		locker, ok := lockers[string(row[0])]
+		return !ok || lockersToo && locker != string(row[1])
+	})
 }
 
 // firstLook leaves out a fetch that is sure to be open and that no other depends on.
@@ -128,12 +164,12 @@ func (r *runner) firstLook(ctx context.Context, p *plan) (fits bool, _ error) {
 				continue
 			}
 			run := &r.fetched[scan]
-			run.allowance, run.row = smallFetch, make([][]byte, f.width)
+			run.row = make([][]byte, f.width)
 			if run.row[0] = make([]byte, 8); f.look.keyed || f.look.drives {
 				scans = append(scans, scan)
 			}
 		}
-		err := r.lookAgain(ctx, p, scans, nil)
+		err := r.fetchSome(ctx, p, scans)
 		if err != nil || slices.ContainsFunc(r.fetched, func(run fetching) bool { return run.row != nil && !run.isSmall() }) {
 			return false, err
 		}
@@ -141,15 +177,15 @@ func (r *runner) firstLook(ctx context.Context, p *plan) (fits bool, _ error) {
 	return true, nil
 }
 
-// lookAgain runs some fetches at once, after a barrier for the tables of those behind it.
-func (r *runner) lookAgain(ctx context.Context, p *plan, scans, behind []int) error {
+func (r *runner) barrier(ctx context.Context, p *plan, scans []int) error {
 	var tables []*catalog.Relation
-	for _, scan := range behind {
+	for _, scan := range scans {
 		tables = append(tables, p.fetches[scan].look.table)
 	}
-	if err := r.Looks.Barrier(ctx, tables); err != nil {
-		return err
-	}
+	return r.Looks.Barrier(ctx, tables)
+}
+
+func (r *runner) fetchSome(ctx context.Context, p *plan, scans []int) error {
 	flights := map[int]*flight{}
 	for _, scan := range scans {
 		f := p.fetches[scan]
@@ -178,7 +214,7 @@ func (p *plan) classify(fetched []fetching) (pinned, others []int) {
 
 func (run *fetching) count() uint64 { return binary.BigEndian.Uint64(run.row[0]) }
 
-func (run *fetching) isSmall() bool { return run.size <= run.allowance && run.count() < fewRows }
+func (run *fetching) isSmall() bool { return run.size <= smallFetch && run.count() < fewRows }
 
 // says returns one of a keyed fetch's boolean results. NULL, for no rows, is true.
 func (run *fetching) says(f *fetch, result int) bool {

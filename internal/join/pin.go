@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -132,10 +133,7 @@ func (s *scan) keysFrom(driver *scan, columns []*catalog.Column) (keys []*catalo
 // mayLook says whether all that the statement reads is in its scans, and each of those is one table.
 func (c *compiler) mayLook() bool {
 	return !c.readsBehindFunctions && !slices.ContainsFunc(c.scans, func(s *scan) bool {
-		table := s.table
-		if s.summary {
-			table = s.summarized
-		}
+		table := cmp.Or(s.summarized, s.table)
 		return s.live || s.within != nil || s.top != nil && s.top.guess || table.RowSecurity ||
 			table.Kind != catalog.Table && table.Kind != catalog.PartitionedTable || table.Kind == catalog.Table && table.Children != nil
 	})
@@ -143,50 +141,46 @@ func (c *compiler) mayLook() bool {
 
 // look is what a fetch needs for doing without a cut.
 type look struct {
-	table   *catalog.Relation
-	parents []int // scans without whose rows it does not matter
-	keyed   bool  // its row ends with the results below
-	drives  bool  // it is a parent of another
+	table    *catalog.Relation
+	parents  []int     // scans without whose rows it does not matter
+	drives   bool      // it is a parent of another
+	keyed    bool      // its row ends with the results below
+	versions statement // returns the version and xmax of each row, if it is keyed
 }
 
 // The last results of a keyed fetch, counted from its width.
 const (
 	completeResult = iota // every key was found
 	quietResult           // no transaction that is under way has locked or changed one of the rows
-	versionsResult
-	lockersResult
+	versionsResult        // the version and xmax of each row, with a space between them and a semicolon between rows
 )
 
-// writeLook makes f a fetch that may be run twice.
+// versionSQL tells a version of row t from every other.
+const versionSQL = "pg_catalog.concat(t.tableoid, t.ctid, t.xmin)"
+
+// writeLook makes f a fetch of a few rows, with a row like fetchSQL's. It has no arrays if they are too large.
 func (c *compiler) writeLook(f *fetch, s *scan, selection string, source arraySource, slots *[]slot) {
-	f.look = &look{table: s.table.Root}
-	if s.summary {
-		f.look.table = s.summarized.Root
-	}
+	f.look = &look{table: cmp.Or(s.summarized, s.table).Root}
 	for _, parent := range s.parents {
 		f.look.parents = append(f.look.parents, parent.index)
 	}
 	f.look.drives = slices.ContainsFunc(c.scans, func(other *scan) bool { return slices.Contains(other.parents, s) })
-	var more []string
+	elements, size := s.elements()
+	results := []string{"count(*)"}
+	for i := range elements {
+		results = append(results, fmt.Sprintf("CASE WHEN sum(%s) <= %d THEN array_agg(c%d) FILTER (WHERE %[1]s <= %[2]d) END", size, smallFetch, i))
+	}
+	results = append(results, "coalesce(sum("+size+"), 0)::int8")
 	if keys := s.keyCount(source); keys != "" {
-		f.look.keyed = true
-		selection = fmt.Sprintf("%s pg_catalog.concat(t.tableoid, t.ctid, t.xmin) AS version, t.xmax AS locker%s", s.comma(), selection)
-		more = []string{
-			completeResult: "count(*) = " + keys,
-			quietResult:    "bool_and(CASE WHEN locker = 0 THEN true ELSE cleave.has_ended(locker) END)",
-			versionsResult: "array_agg(version)",
-			lockersResult:  "array_agg(locker)",
-		}
+		elements = append(elements, versionSQL+" AS version", "t.xmax AS locker")
+		results = append(results, "count(*) = "+keys, "bool_and("+quietSQL("locker")+")", "string_agg(version || ' ' || locker::text, ';')")
+		f.look.keyed, f.look.versions = true, c.statement("SELECT "+versionSQL+", t.xmax"+selection, *slots...)
 	}
-	f.query = c.statement(c.fetchSQL(s, selection, more...), *slots...)
-}
-
-// comma goes between the columns that a fetch carries and any more.
-func (s *scan) comma() string {
-	if len(s.carried()) == 0 {
-		return ""
+	rows := "SELECT " + strings.Join(elements, ", ") + selection
+	if s.top != nil {
+		rows = "SELECT * FROM (" + rows + ") r"
 	}
-	return ","
+	f.query = c.statement(fmt.Sprintf("SELECT %s FROM (%s LIMIT %d) r", strings.Join(results, ", "), rows, fewRows), *slots...)
 }
 
 // suitsLooks says whether the fetches are small, and at most one of them is not by a unique key.

@@ -45,11 +45,11 @@ func (s *scan) useIdentity() {
 	}
 }
 
-// findAnonymous notes the scans whose ctid is wanted and that the caller may not read, as it has privileges on some columns only.
-func (c *compiler) findAnonymous(ctx context.Context) error {
+// findAnonymous notes the scans whose system columns the caller may not read, as it has privileges on some columns only.
+func (c *compiler) findAnonymous(ctx context.Context, scans ...*scan) error {
 	r, flights := &runner{Request: c.Request}, map[int]*flight{}
-	for _, s := range c.scans {
-		if c.Cut != nil && s.live && s.identity() != nil || c.Looks != nil && !s.summary {
+	for _, s := range scans {
+		if s.table.UniqueKeys != nil && !s.anonymous {
 			q := wire.Text(`SELECT pg_catalog.has_table_privilege($1, 'SELECT')`, s.table.Qualified)
 			flightTo(flights, s.store).add(q, func(result wire.Result) error {
 				s.anonymous = !isTrue(result)

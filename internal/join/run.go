@@ -5,7 +5,6 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
-	"math"
 	"slices"
 	"strconv"
 
@@ -60,7 +59,7 @@ func (p *plan) run(ctx context.Context, req *Request) (wire.Query, error) {
 	}
 	fetch := r.fetchEnough
 	if r.Looks != nil {
-		fetch, r.Limit = r.lookUntilStill, math.MaxInt // it stops at fewRows
+		fetch = r.lookUntilStill
 	}
 	if err := fetch(ctx, p); err != nil {
 		return wire.Query{}, err
@@ -234,7 +233,7 @@ func isTrue(result wire.Result) bool { return string(result.Rows[0][0]) == "t" }
 
 // bind gives a statement its parameters. Those that it does not use are NULL. Run is the fetch that it is part of, if any.
 func (r *runner) bind(s statement, run *fetching) wire.Query {
-	q := wire.Query{SQL: s.sql}
+	q := (&wire.Query{SQL: s.sql}).Extensible(len(r.Query.Params) + int(extras) + len(s.slots))
 	add := func(format int16, value []byte) {
 		if s.uses[len(q.Params)+1] {
 			q.Append(value, 0, format)

@@ -153,18 +153,24 @@ func (s *scan) where(source arraySource) string {
 	return " WHERE " + strings.Join(conditions, " AND ")
 }
 
+// elements returns the select list of what a fetch carries, as c0, c1 and so on, and the size of one row of those.
+func (s *scan) elements() (list []string, size string) {
+	size = "8"
+	for i, col := range s.carried() {
+		name := fmt.Sprint("c", i)
+		list, size = append(list, packed(col)+" AS "+name), size+" + "+sizeOf(col, name)
+	}
+	return list, size
+}
+
 // fetchSQL returns a query for one row: the count of the scan's rows, an array for each column, their size, and any
 // more results. The store fails as soon as the rows exceed the budget, and gathers only those within the allowance.
 func (c *compiler) fetchSQL(s *scan, selection string, more ...string) string {
-	const rowBytes = "8"
-	var elements []string
-	sizes, results := []string{rowBytes}, []string{"count(*)"}
+	elements, size := s.elements()
+	results := []string{"count(*)"}
 	distinct := "DISTINCT "
 	for i, col := range s.carried() {
-		name := fmt.Sprint("c", i)
-		elements = append(elements, packed(col)+" AS "+name)
-		sizes = append(sizes, sizeOf(col, name))
-		results = append(results, "array_agg("+name+") FILTER (WHERE size <= "+c.param(allowanceParam, "int8")+")")
+		results = append(results, fmt.Sprintf("array_agg(c%d) FILTER (WHERE size <= %s)", i, c.param(allowanceParam, "int8")))
 		if s.shipped || !slices.Contains(exactKeys, col.TypeOID) {
 			distinct = ""
 		}
@@ -173,16 +179,12 @@ func (c *compiler) fetchSQL(s *scan, selection string, more ...string) string {
 		distinct = ""
 	}
 	results = append(append(results, "coalesce(max(size), 0)::int8"), more...)
-	limit := ""
-	if c.Looks != nil {
-		limit = fmt.Sprint(" LIMIT ", fewRows)
-	}
 	tooLarge := failSQL(sqlstate.TooLarge, "the statement spans stores and needs too much of "+s.table.Qualified,
 		hintNarrow)
-	return fmt.Sprintf(`SELECT %s FROM (SELECT *, sum(%s) OVER (ROWS UNBOUNDED PRECEDING) AS size FROM (SELECT %s OFFSET 0) r%s) r
+	return fmt.Sprintf(`SELECT %s FROM (SELECT *, sum(%s) OVER (ROWS UNBOUNDED PRECEDING) AS size FROM (SELECT %s OFFSET 0) r) r
 		WHERE CASE WHEN size <= %s THEN true ELSE %s END`,
-		strings.Join(results, ", "), strings.Join(sizes, " + "),
-		distinct+strings.Join(elements, ", ")+selection, limit, c.param(budgetParam, "int8"), tooLarge)
+		strings.Join(results, ", "), size,
+		distinct+strings.Join(elements, ", ")+selection, c.param(budgetParam, "int8"), tooLarge)
 }
 
 // exactKeys are types whose equal values are identical.

@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/analyze"
+	"cleave/internal/join"
 	"cleave/internal/sqlstate"
 	"cleave/internal/wire"
 )
@@ -24,6 +25,8 @@ type request struct {
 	rewritten bool // its query is no longer the client's text
 
 	// These are set by running it.
+	probe                 *join.Probe // goes ahead of it
+	probeHolds            bool
 	watch                 watch
 	ranAt                 *part
 	readsTime, readsDrawn bool // its flight ends with nowQuery, and then with drawnQuery

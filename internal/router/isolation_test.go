@@ -155,3 +155,43 @@ func TestDeferredKeyFindsAParentThatIsStillCommitting(t *testing.T) {
 			`INSERT INTO children VALUES (`+strconv.Itoa(n)+`)`, `COMMIT`)
 	})
 }
+
+func TestReadByKeyNeedsNoBarrierUnlessItsRowIsBusy(t *testing.T) {
+	w := startWindows(t, 1, 8)
+	runAll(t, w.writer, `CREATE TABLE keyed (id int PRIMARY KEY, n int);
+		INSERT INTO keyed SELECT i, 0 FROM generate_series(1, 3) i; CREATE ROLE clerk; GRANT SELECT (id, n) ON keyed TO clerk`)
+	waits := func() any { return metricOf(t, w.Config.Routers[1], `cleave_barrier_wait_seconds_count`) }
+	reader := w.Connect(1)
+	for i, test := range []struct {
+		before, change string
+		id             int
+		want           []int
+	}{
+		{``, `UPDATE keyed SET n = 1 WHERE id = 1`, 1, []int{1}},
+		{`BEGIN`, `SAVEPOINT s; UPDATE keyed SET n = 2 WHERE id = 1`, 1, []int{2}},
+		{``, `INSERT INTO keyed VALUES (4, 4)`, 4, []int{4}},
+		{`BEGIN`, `DELETE FROM keyed WHERE id = 2`, 2, []int{}},
+		{`SET ROLE clerk`, `UPDATE keyed SET n = 3 WHERE id = 1`, 1, []int{3}},
+	} {
+		read := func(id int) []int {
+			rows, _ := reader.Query(t.Context(), `SELECT n FROM keyed WHERE id = $1`, id)
+			found, err := pgx.CollectRows(rows, pgx.RowTo[int])
+			require.NoError(t, err)
+			return found
+		}
+		runAll(t, w.writer, `BEGIN`, test.change, `INSERT INTO seen SELECT `+strconv.Itoa(-1-i)+` FROM pg_notify('decider', '')`)
+		trap := w.Arm("commit/decided", clustertest.Pause)
+		done := start(w.writer, `COMMIT`)
+		require.Equal(t, "router-1", trap.Wait())
+		runAll(t, reader, test.before)
+		before := waits()
+		if test.before != `SET ROLE clerk` {
+			require.Equal(t, []int{0}, read(3))
+			require.Equal(t, before, waits(), "a quiet row has waited for a barrier")
+		}
+		require.Equal(t, test.want, read(test.id), test.change)
+		runAll(t, reader, `ROLLBACK`)
+		w.Resume("router-1")
+		require.NoError(t, <-done)
+	}
+}

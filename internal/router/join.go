@@ -46,7 +46,9 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 	rewritten := *r
 	rewritten.query, r.ranAt = query, p
 	evaluate := func() (string, error) {
-		s.noteUse(p, r)
+		if s.noteUse(p, r); a.loose && !p.begun {
+			return s.runAlone(p, &rewritten)
+		}
 		return s.runInside(p, &rewritten)
 	}
 	var tag string
@@ -76,6 +78,8 @@ type across struct {
 	tables []xact.Table // that it reads
 	reads  []*catalog.Relation
 	memory join.Reservation
+
+	mayLoosen, loose bool // each flight is a transaction of its own, in the stores where none has begun
 }
 
 func (s *session) newAcross(homes []*store.Store, r *request) (*across, error) {
@@ -115,22 +119,25 @@ func runsInFirst(p *analyze.Plan) bool {
 	return p.Advisory || p.Temp || p.Unknown || free && (p.SystemCatalog || len(p.Reads) == 0)
 }
 
-func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire.Query, err error) {
-	s, tx := a.s, &a.s.tx
-	request := join.Request{
-		Cache: cache, Statement: r.Statement, Query: r.query, Role: s.env.role,
-		Stores: a, Owner: a.owner, Home: join.Anywhere, Limit: join.DefaultLimit, Memory: &a.memory, Token: s.token,
+func (a *across) request(cache *analyze.Cache, r *request) join.Request {
+	return join.Request{
+		Cache: cache, Statement: r.Statement, Query: r.query, Role: a.s.env.role, Token: a.s.token,
+		Stores: a, Owner: a.owner, Home: join.Anywhere, Limit: join.DefaultLimit, Memory: &a.memory,
 	}
+}
+
+func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire.Query, err error) {
+	s, tx, request := a.s, &a.s.tx, a.request(cache, r)
 	if runsInFirst(r.Plan) {
 		request.Home = s.stores.First().Index
 	}
 	if tx.frozen == nil && !tx.keepsSnapshot() && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 {
 		first := request
-		first.Looks = a
+		first.Looks, a.mayLoosen = a, r.alone && r.Kind == analyze.Select && !r.Advisory && !r.Notifies && !s.needsFollowUp(r)
 		if home, query, err = join.Rewrite(s.ctx, first); !errors.Is(err, join.ErrNeedsCut) {
 			return home, query, err
 		}
-		err = nil
+		err, a.loose = nil, false
 	}
 	switch {
 	case tx.frozen != nil:
@@ -171,7 +178,9 @@ func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) 
 	return a.confirmOwners()
 }
 
-// Barrier and Confirm implement join.Looks.
+// Loosen, Barrier and Confirm implement join.Looks.
+func (a *across) Loosen() { a.loose = a.mayLoosen }
+
 func (a *across) Barrier(ctx context.Context, tables []*catalog.Relation) error {
 	tickets := make([]barrier.Ticket, len(tables))
 	for i, rel := range tables {
@@ -210,7 +219,20 @@ func (a *across) confirmOwners() error {
 func (a *across) owner(rel *catalog.Relation) int { return a.owners[rel.Group] }
 
 func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.Result, error) {
-	return a.s.exec(a.parts[at], queries...)
+	s, p := a.s, a.parts[at]
+	if !a.loose || p.begun {
+		return s.exec(p, queries...)
+	}
+	if err := s.connect(p); err != nil {
+		return nil, err
+	}
+	if err := s.queueEpochs(p); err != nil {
+		return nil, err
+	}
+	for i := range queries {
+		p.conn.Queue(&queries[i])
+	}
+	return s.fly(p, nil)
 }
 
 func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, error) {

@@ -14,6 +14,7 @@ type relay struct {
 	simple  bool
 	copying chan error // set while a goroutine reads the client's COPY data
 
+	holding      bool // the output may yet be taken back
 	unreplicated bool // someone cancelled the last flight's wait for the standbys
 }
 
@@ -29,6 +30,9 @@ func (rl *relay) receive(p *part, r *request) (string, error) {
 	}
 	if err != nil {
 		return "", err
+	}
+	if r.probe != nil {
+		r.probeHolds, results = r.probe.Holds(results[0]), results[1:]
 	}
 	if r.readsTime {
 		rl.session.tx.clock.now = results[1].Rows[0][0]

@@ -104,9 +104,16 @@ func (s *session) runAt(p *part, r *request) (string, error) {
 	if s.mayRunAhead(p, r) {
 		return s.runAhead(p, r)
 	}
+	if tag, done, err := s.runProbed(p, r); done {
+		return tag, err
+	}
 	if err := s.awaitWindows(p, r); err != nil {
 		return "", err
 	}
+	return s.runWithoutBarrier(p, r)
+}
+
+func (s *session) runWithoutBarrier(p *part, r *request) (string, error) {
 	s.noteUse(p, r)
 	if r.alone && !p.begun && !s.mayNote(r) && !s.needsFollowUp(r) && r.Kind != analyze.CopyIn {
 		return s.runAlone(p, r)
@@ -160,6 +167,9 @@ func (s *session) queueStatement(p *part, r *request) {
 		}
 	}
 	s.queueSequenceReset(p, r)
+	if r.probe != nil {
+		p.conn.Queue(&r.probe.Query)
+	}
 	p.conn.QueueRelay(&r.query, r.portal)
 	if r.readsTime = r.Kind != analyze.CopyIn && s.startClock(p, r); r.readsTime {
 		p.conn.Queue(&nowQuery)
