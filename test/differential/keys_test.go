@@ -78,7 +78,7 @@ func TestRandomForeignKeys(t *testing.T) {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			g := &generator{Rand: rand.New(rand.NewPCG(seed, 1))}
 			schema := g.keyedSchema()
-			t.Log(schema[strings.Index(schema, "ALTER"):])
+			t.Log(schema)
 			p := newPair(t, schema)
 			var tally tally
 			p.betweenFlips(g, seed, func() { p.keyedTransaction(g, &tally) })
