@@ -95,6 +95,8 @@ who indexed `WHERE id > my_function()` had that function run as a superuser. Eac
 That was not enough for the shared probe, which ran on cleave's own connections: code that runs there as anyone can change the
 session's `search_path` or replace its prepared statements. Sharing only for tables that have no such code would race with
 `CREATE INDEX`. So probes use the application's pooled connections, and are shared between the sessions of one user.
+In six alternated runs of 6,400 child inserts from 16 clients, the router and the parent's store spent 452-570 µs of CPU on each,
+against 437-611 before, on a shared machine at a load average near 50.
 
 ## Functions that could notice
 
