@@ -29,6 +29,7 @@ var (
 	benchRate    = flag.Int("rate", 55_000, "row writes a second in the lag benchmark")
 	benchClients = flag.Int("clients", 16, "connections of the benchmarks' loads")
 	benchNote    = flag.Int("note", 96, "bytes of text in each row, which has 60 more")
+	benchConfine = flag.Bool("confined", false, "give the benchmarks' table a check of the application's own, which confines it")
 	benchServers = [2]*string{
 		flag.String("owner", "", "a superuser's URL, with a query, for the benchmarks' source; by default they start a server"),
 		flag.String("follower", "", "likewise, for their target"),
@@ -75,6 +76,11 @@ func benchMove(b *testing.B, rows int, sourceSettings ...string) *move {
 	}
 	require.NoError(b, fill.Wait())
 	m.options = Options{}
+	if *benchConfine {
+		const check = `CREATE FUNCTION sound(int) RETURNS boolean IMMUTABLE RETURN $1 >= 0; ALTER TABLE items ADD CHECK (sound(qty))`
+		m.exec(m.inside(m.follower), check)
+		m.exec(m.inside(m.owner), check)
+	}
 	m.exec(m.inside(m.follower), itemsIndexes)
 	m.write(itemsIndexes, `VACUUM ANALYZE items`, `CHECKPOINT`)
 	poll(func() bool {
