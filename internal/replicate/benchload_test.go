@@ -89,9 +89,6 @@ func benchMove(b *testing.B, rows int, sourceSettings ...string) *move {
 	return m
 }
 
-// skewed draws from 1 to n with a probability close to 1/rank, and scatters the ranks over the table.
-func skewed(n int) int { return int(math.Pow(float64(n), rand.Float64()))*7919%n + 1 }
-
 // writeLoad sends transactions of five single-row updates, each in one flight. With a rate of row writes it is open loop,
 // and latency counts from the intended time; with 0 it goes as fast as it can.
 type writeLoad struct {
@@ -166,7 +163,8 @@ func (l writeLoad) runFor(m *move, d time.Duration) (*hdrhistogram.Histogram, fl
 	return l.run(ctx, m)
 }
 
-// broadlySkewed is skewed without its first hundred ranks, whose row locks would otherwise cap the rate of commits.
+// broadlySkewed draws from 1 to n with a probability close to 1/rank, and scatters the ranks over the table. It leaves out
+// the first hundred, whose row locks would otherwise cap the rate of commits.
 func broadlySkewed(n int) int { return int(100*math.Pow(float64(n)/100, rand.Float64()))*7919%n + 1 }
 
 func uniform(n int) int { return rand.IntN(n) + 1 }
