@@ -16,6 +16,8 @@ import (
 const (
 	batchEvery = 20 * time.Millisecond // the shortest time from one batch's start to the next
 	trimEvery  = 500 * time.Millisecond
+	// A flip's second drain follows its first by about this much. A batch that began just before it would double its time.
+	restAfterDrain = 80 * time.Millisecond
 )
 
 var errSourceRewound = errors.New("the source has lost transactions that the target has applied; abort the move and start it again")
@@ -36,8 +38,9 @@ func (s *session) relayLoop() {
 			s.report(err)
 			pause = retry.NextBackOff()
 		}
-		if !sleep.For(s.ctx, pause) {
-			return
+		sleep.For(s.ctx, pause)
+		if drained := s.drained.Load(); drained != nil {
+			sleep.For(s.ctx, restAfterDrain-time.Since(*drained))
 		}
 	}
 }

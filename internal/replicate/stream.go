@@ -130,6 +130,7 @@ func (st *Stream) during(ctx context.Context, f func(*session) error) error {
 // stream is paused.
 func (st *Stream) Drain(ctx context.Context) error {
 	return st.during(ctx, func(s *session) error {
+		defer func() { s.drained.Store(new(time.Now())) }()
 		return s.inTurn(func() error { return s.relay(s.requireCopied) })
 	})
 }
