@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -114,6 +115,9 @@ var plants = []struct {
 	{"part seen after the acknowledgment", judge.P3, "part of an acknowledged", func(s scene) {
 		op := s.openOrder()
 		s.read(history.ReadBack, op.End+1, noInvoice(op), row(op, "orders", "placed"))
+	}},
+	{"result lost without an error", judge.P4, "did not return its row", func(s scene) {
+		s.add(history.Op{Kind: history.Checkout, Outcome: history.Unknown, Error: pgx.ErrNoRows.Error()})
 	}},
 	{"stale read-back", judge.P4, "was acknowledged as cancelled", func(s scene) {
 		op := s.find(history.Cancel)

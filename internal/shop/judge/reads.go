@@ -4,6 +4,8 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/jackc/pgx/v5"
+
 	"cleave/internal/shop/history"
 )
 
@@ -41,6 +43,9 @@ func (j *judge) checkReads(record *history.Record) {
 	r.learn(record)
 	for i := range record.Ops {
 		op := &record.Ops[i]
+		if op.Error != "" { // a client that can do without the row records another error
+			j.require(P4, op.Error != pgx.ErrNoRows.Error(), "a statement of %s succeeded, and did not return its row", described{op})
+		}
 		for _, s := range op.Seen {
 			r.checkSight(op, s)
 		}
