@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cleave/internal/combine"
@@ -15,7 +16,8 @@ import (
 
 const (
 	maxBatch = 128
-	maxHops  = 4 // from lane to lane, before a part is left to wait by itself
+	maxHeld  = 1024 // for a batch of a row's lane, which may wait long for its next turn
+	maxHops  = 4    // from lane to lane, before a part is left to wait by itself
 
 	// A main lane starts a batch every pace, while fewer than width are under way.
 	pace  = 3 * time.Millisecond
@@ -28,6 +30,8 @@ const (
 // ready share one transaction in the decider, which never waits long for a row. When some other transaction holds a
 // row, the parts that need it go to a lane of that row's own. That lane waits for its row first, holding nothing, and
 // closes once the row is free again. So a client that locks one product delays only its orders.
+//
+// The lanes of a decider take turns at its other rows, so that none mistakes another for a client.
 type Batcher struct {
 	Door // for the transactions that this router sends
 
@@ -39,6 +43,7 @@ type Batcher struct {
 
 	mu    sync.Mutex
 	lanes map[laneKey]*lane // those with work
+	turns map[*store.Store]*sync.Mutex
 }
 
 type laneKey struct {
@@ -52,6 +57,7 @@ type lane struct {
 	running   int
 	changed   sync.Cond
 	decisions combine.Queue[*trial]
+	crossed   atomic.Bool // another lane has taken its row
 }
 
 type waiter struct {
@@ -66,7 +72,14 @@ type waiter struct {
 
 // NewBatcher returns a Batcher that works until stores is closed.
 func NewBatcher(stores *store.Set, committer *xact.Committer, pools *pool.Pools, participants Participants, token string) *Batcher {
-	return &Batcher{stores: stores, pools: pools, committer: committer, participants: participants, token: token, lanes: map[laneKey]*lane{}}
+	b := &Batcher{
+		stores: stores, pools: pools, committer: committer, participants: participants, token: token,
+		lanes: map[laneKey]*lane{}, turns: map[*store.Store]*sync.Mutex{},
+	}
+	for _, s := range stores.All() {
+		b.turns[s] = &sync.Mutex{}
+	}
+	return b
 }
 
 func (b *Batcher) commit(p *Part) (reply, error) {
@@ -113,12 +126,26 @@ func (b *Batcher) take(l *lane) []*waiter {
 		l.changed.Wait()
 	}
 	n := min(len(l.queue), maxBatch)
+	if l.row != "" {
+		n = min(len(l.queue), maxHeld)
+	}
 	if n == 0 {
 		delete(b.lanes, l.laneKey)
 	}
 	batch := slices.Clip(l.queue[:n])
 	l.queue, l.running = l.queue[n:], l.running+1
 	return batch
+}
+
+// cross tells the lanes of the steps' rows that a wait for those is not for a client.
+func (b *Batcher) cross(from *lane, steps []*Step) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i := 0; len(b.lanes) > 1 && i < len(steps); i++ {
+		if l := b.lanes[laneKey{from.origin, steps[i].Row}]; l != nil && l != from {
+			l.crossed.Store(true)
+		}
+	}
 }
 
 func (b *Batcher) ended(l *lane) {

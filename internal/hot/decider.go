@@ -16,7 +16,7 @@ import (
 // A batch takes its rows in another order than its clients would. So it waits for a row only while it holds none, and
 // then takes the rest only if they are free. No client can meet it in a deadlock over them.
 
-// Main lanes take turns, so that none mistakes another for a client that holds a row.
+// The main lanes of different processes take turns too.
 var takeTurn = wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock(pg_catalog.hashtextextended('cleave hot', 0))`}
 
 // decide commits the trials of a main lane in one transaction, and leaves out those that are at fault.
@@ -59,19 +59,31 @@ func (r *runner) tryTogether(ctx context.Context, trials []*trial, awaited strin
 	defer release(conn)
 	f := r.begin(conn)
 	f.add(&takeTurn, lockTimeout(briefWait))
-	f.lock(ownSteps(trials), awaited)
+	f.await(ownSteps(trials), awaited)
+	f.lock(ownSteps(trials))
 	f.add(&checkBatch)
+	r.turns[r.decider].Lock()
+	defer r.turns[r.decider].Unlock()
 	r.conclude(f, trials)
 }
 
-// seize waits for a lane's own row, and then takes those of the trial's other rows that are free.
-func (r *runner) seize(conn *pool.Conn, t *trial) error {
+// awaitRow begins a transaction, and waits in it for the lane's own row.
+func (r *runner) awaitRow(conn *pool.Conn, t *trial) error {
 	f := r.begin(conn)
-	f.lock(t.own, r.lane.row)
-	f.add(lockTimeout(briefWait), &wire.Query{SQL: "SET LOCAL cleave.batch_spoilt = off"})
+	f.await(t.own, r.lane.row)
+	r.lane.crossed.Store(false)
 	start := time.Now()
 	_, err := f.fly()
-	r.waited = time.Since(start) > briefWait
+	r.waited = time.Since(start) > briefWait && !r.lane.crossed.Load()
+	return err
+}
+
+// seize takes those of the trial's rows that are free.
+func seize(conn *pool.Conn, t *trial) error {
+	f := &flight{conn: conn}
+	f.lock(t.own)
+	f.add(lockTimeout(briefWait), &wire.Query{SQL: "SET LOCAL cleave.batch_spoilt = off"})
+	_, err := f.fly()
 	return err
 }
 

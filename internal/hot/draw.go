@@ -23,8 +23,24 @@ type Draw struct {
 
 var integerTypes = []uint32{pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID}
 
-// WriteDraw sets Draw, if the insert is of one row and returns only a serial or identity column that it leaves out.
-func (t *Template) WriteDraw(ctx context.Context, cat *catalog.Catalog, db catalog.Querier) error {
+// PrepareInsert makes an insert's draw and its recipe, as far as it can have them.
+func (t *Template) PrepareInsert(ctx context.Context, cat *catalog.Catalog, db catalog.Querier) error {
+	if err := t.writeDraw(ctx, cat, db); err != nil {
+		return err
+	}
+	runs := t
+	if t.Draw != nil {
+		runs = t.Draw.Insert
+	}
+	types, err := runs.itemTypes(ctx, db)
+	if err != nil {
+		return err
+	}
+	return runs.writeInsertRecipe(types)
+}
+
+// writeDraw sets Draw, if the insert is of one row and returns only a serial or identity column that it leaves out.
+func (t *Template) writeDraw(ctx context.Context, cat *catalog.Catalog, db catalog.Querier) error {
 	column := t.returnedSerial()
 	if column == nil {
 		return nil

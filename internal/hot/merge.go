@@ -2,8 +2,10 @@ package hot
 
 import (
 	"cmp"
-	"math/bits"
+	"encoding/json"
+	"fmt"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -13,97 +15,139 @@ import (
 	"cleave/internal/wire"
 )
 
-// Starting a statement costs PostgreSQL more than inserting a row does, so a batch sends like inserts as one. Their
-// number is a power of two, which keeps the statements few enough to stay prepared.
-const (
-	maxMerged = 32
-	maxParams = 1<<16 - 1
-)
+// Starting a statement costs PostgreSQL more than inserting a row does, so a batch sends like inserts as one.
 
 // merge turns steps into calls. The updates come first, and each part's inserts keep their order. A part's updates are
 // of different rows, and neither they nor its inserts read what another of its statements writes.
 func merge(steps []*Step) (calls []call) {
+	type place struct {
+		rank int    // rises whenever a part goes on to another kind of insert
+		sql  string // that inserts many of this kind; empty if it must run alone
+	}
 	type ranked struct {
 		*Step
-		rank int
+		place
 	}
 	var inserts []ranked
-	count := map[*waiter]int{}
+	last := map[*waiter]place{}
 	for i, s := range steps {
 		if s.Row != "" {
 			calls = append(calls, call{query: &s.Query, steps: steps[i : i+1]})
 			continue
 		}
-		inserts = append(inserts, ranked{s, count[s.owner]})
-		count[s.owner]++
+		now := place{rank: last[s.owner].rank}
+		if s.Recipe != "" && s.SetTime == nil && !s.owner.apart {
+			now.sql = readRecipe(s.Recipe).Insert
+		}
+		if now.sql == "" || now != last[s.owner] {
+			now.rank++
+		}
+		inserts, last[s.owner] = append(inserts, ranked{s, now}), now
 	}
-	slices.SortStableFunc(inserts, func(a, b ranked) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.SQL, b.SQL)) })
+	slices.SortStableFunc(inserts, func(a, b ranked) int { return cmp.Or(a.rank-b.rank, cmp.Compare(a.sql, b.sql)) })
 	for len(inserts) > 0 {
-		first := inserts[0].Step
-		alike := []*Step{first}
-		for _, s := range inserts[1:min(len(inserts), maxMerged, max(maxParams/(len(first.Params)+1), 1))] {
-			if first.MergedTag == "" || s.MergedTag == "" || s.SQL != first.SQL || len(s.Unchecked) != len(first.Unchecked) || s.owner.apart || !slices.Equal(s.ParamOIDs, first.ParamOIDs) {
+		var many columns
+		for _, s := range inserts {
+			if s.sql == "" || s.place != inserts[0].place || !many.add(s.Step) {
 				break
 			}
-			alike = append(alike, s.Step)
 		}
-		c := callFor(alike[:1<<(bits.Len(uint(len(alike)))-1)])
+		c := call{query: &inserts[0].Query, steps: []*Step{inserts[0].Step}}
+		if len(many.steps) > 0 {
+			c = call{query: many.query(inserts[0].sql), steps: many.steps, kind: merged}
+		}
 		calls, inserts = append(calls, c), inserts[len(c.steps):]
 	}
 	return calls
 }
 
-func callFor(steps []*Step) call {
-	first := steps[0]
-	sql, ok := repeated(first.SQL, len(first.Params), len(steps))
-	if !ok {
-		return call{query: &first.Query, steps: steps[:1]}
-	}
-	q := (&wire.Query{SQL: sql}).Extensible(len(steps) * len(first.Params))
-	for _, s := range steps {
-		for i, value := range s.Params {
-			q.Append(value, s.ParamOIDs[i], s.ParamFormat(i))
-		}
-	}
-	return call{query: &q, steps: steps}
+// columns gathers the arrays that a recipe's Insert takes.
+type columns struct {
+	steps  []*Step
+	arrays []array
 }
 
-// repeated returns an insert with its rows repeated, each time with parameters of their own.
-func repeated(sql string, params, times int) (string, bool) {
-	if times == 1 {
-		return "", false
+// add takes a step's rows, unless their values come in other formats than those so far.
+func (c *columns) add(s *Step) bool {
+	rows := readRecipe(s.Recipe).Rows
+	for i := len(c.arrays); i < len(rows[0]); i++ {
+		c.arrays = append(c.arrays, s.arrayFor(rows[0][i]))
 	}
-	text := remembered(form{sql, "repeat", times}, func() (text string) {
-		if tree, err := (analyze.Statement{SQL: sql}).Tree(); err == nil {
-			repeatRows(tree.GetInsertStmt().GetSelectStmt().GetSelectStmt(), params, times)
-			text, _ = analyze.Print(tree) // the inserts go one by one if it fails
+	for _, params := range rows {
+		if !slices.EqualFunc(params, c.arrays, func(param int, a array) bool { return s.ParamFormat(param) == a.format }) {
+			return false
 		}
-		return text
-	})
-	return text, text != ""
+	}
+	for _, params := range rows {
+		for i, param := range params {
+			c.arrays[i].add(s.Params[param])
+		}
+	}
+	c.steps = append(c.steps, s)
+	return true
 }
 
-func repeatRows(values *pg.SelectStmt, params, times int) {
-	rows := values.GetValuesLists()
-	for i := 1; i < times; i++ {
-		for _, row := range rows {
-			row = proto.CloneOf(row)
-			analyze.Replace(row, func(n *pg.Node) *pg.Node {
-				if ref := n.GetParamRef(); ref != nil {
-					ref.Number += int32(i * params)
-				}
+func (c *columns) query(sql string) *wire.Query {
+	q := &wire.Query{SQL: sql}
+	for _, a := range c.arrays {
+		a.appendTo(q)
+	}
+	return q
+}
+
+// writeInsertRecipe sets Recipe, if nothing could tell that the insert's rows went in with other transactions', and
+// they differ only in their parameters.
+func (t *Template) writeInsertRecipe(types []string) error {
+	root := t.Table.Root
+	if t.Returns || hasInsertTriggers(root) || slices.Contains(types, "") ||
+		slices.ContainsFunc(root.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Parent.Root == root }) {
+		return nil
+	}
+	c, r := &cook{Template: t, types: types}, &recipe{}
+	for _, row := range t.insert.GetSelectStmt().GetSelectStmt().GetValuesLists() {
+		sql, params := c.insertOf(row.GetList().GetItems())
+		if len(params) == 0 || r.Insert != "" && sql != r.Insert {
+			return c.err
+		}
+		r.Insert, r.Rows = sql, append(r.Rows, params)
+	}
+	text, _ := json.Marshal(r) //nolint:errchkjson // nothing in it can fail
+	t.Recipe = string(text)
+	return c.err
+}
+
+// insertOf returns an insert of any number of rows like this one, and the row's parameters in the order of its arrays.
+func (c *cook) insertOf(row []*pg.Node) (sql string, params []int) {
+	var columns, values, arrays []string
+	c.params = 0
+	for i, value := range row {
+		if value.GetSetToDefault() != nil {
+			continue
+		}
+		value = proto.CloneOf(value)
+		analyze.Replace(value, func(n *pg.Node) *pg.Node {
+			if n.GetParamRef() == nil {
 				return nil
-			})
-			values.ValuesLists = append(values.ValuesLists, row)
+			}
+			params = append(params, int(n.GetParamRef().GetNumber())-1)
+			arrays = append(arrays, c.unnest(params[len(params)-1:])...)
+			return c.parse(fmt.Sprintf("cleave_row.cleave_p%d", len(params)-1))
+		})
+		column := c.Table.Columns[i]
+		if named := c.insert.GetCols(); len(named) > 0 {
+			if column = c.Table.Column(named[i].GetResTarget().GetName()); len(named[i].GetResTarget().GetIndirection()) > 0 {
+				return "", nil
+			}
 		}
+		columns, values = append(columns, column.Quoted), append(values, c.print(value))
 	}
-}
-
-// MergedTag returns an insert's tag if nothing could tell that its rows went in with other transactions', or else "".
-func (t *Template) MergedTag() string {
-	if t.IsUpdate() || t.Returns || hasInsertTriggers(t.Table.Root) ||
-		slices.ContainsFunc(t.Table.Root.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Parent.Root == t.Table.Root }) {
-		return ""
+	positions := make([]int, len(params))
+	for i := range positions {
+		positions[i] = i
 	}
-	return t.Tag
+	overriding := map[pg.OverridingKind]string{
+		pg.OverridingKind_OVERRIDING_SYSTEM_VALUE: "OVERRIDING SYSTEM VALUE", pg.OverridingKind_OVERRIDING_USER_VALUE: "OVERRIDING USER VALUE",
+	}[c.insert.GetOverride()]
+	return fmt.Sprintf("INSERT INTO %s (%s) %s SELECT %s FROM ROWS FROM (%s) cleave_row (%s)", c.Table.Qualified, strings.Join(columns, ", "),
+		overriding, strings.Join(values, ", "), strings.Join(arrays, ", "), strings.Join(names(positions), ", ")), params
 }

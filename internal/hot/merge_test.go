@@ -1,39 +1,53 @@
 package hot
 
 import (
-	"strconv"
 	"testing"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/analyze"
+	"cleave/internal/catalog/catalogtest"
 	"cleave/internal/wire"
 )
 
-func TestMergeKeepsEachPartsOrder(t *testing.T) {
-	const parent, child = "INSERT INTO parents (a, b) VALUES ($1, $1 + $2)", "INSERT INTO children VALUES ($1), ($2)"
+func TestMergedInsertsLeaveTheSameRows(t *testing.T) {
+	t.Parallel()
+	cat, db := catalogtest.Load(t, `CREATE TABLE parents (id int PRIMARY KEY, note varchar(8), day date DEFAULT '2027-01-01');
+		CREATE TABLE children (parent int REFERENCES parents, n numeric(4, 1), tags text[])`)
+	const number, text, texts = pgtype.Int4OID, pgtype.TextOID, pgtype.TextArrayOID
 	var steps []*Step
-	for i := range 3 {
-		owner, n := &waiter{}, strconv.Itoa(i)
-		for _, sql := range []string{parent, child} {
-			s := &Statement{Query: wire.Text(sql, n, n+n), MergedTag: "INSERT"}
-			if s.ParamOIDs = make([]uint32, 2); i == 0 && sql == child {
-				s.MergedTag = ""
-			}
-			steps = append(steps, &Step{Statement: s, owner: owner})
-		}
+	insert := func(owner *waiter, sql string, types []uint32, values ...string) *Step {
+		found, err := analyze.NewCache(cat).Get(sql, []string{"public"})
+		require.NoError(t, err)
+		template := Recognize(sql, found[0].Plan, cat)
+		template.ParamOIDs = types
+		require.NoError(t, template.PrepareInsert(t.Context(), cat, db))
+		s := &Step{Statement: &Statement{Query: wire.Text(sql, values...), Recipe: template.Recipe}, owner: owner}
+		s.ParamOIDs, steps = types, append(steps, s)
+		return s
 	}
-	var sent []string
-	for _, c := range merge(steps) {
-		text := c.query.SQL
-		for _, value := range c.query.Params {
-			text += " " + string(value)
+	const parent = `INSERT INTO parents (note, id, day) VALUES ($2, $1, DEFAULT)`
+	for _, id := range []string{"1", "2", "3"} {
+		owner := &waiter{}
+		if s := insert(owner, parent, []uint32{number, text}, id, `a"\,{ `); id == "2" {
+			s.Params[1] = nil
 		}
-		sent = append(sent, text)
+		insert(owner, `INSERT INTO children VALUES ($1, $2 / 3.0, '{x}')`, []uint32{number, number}, id, "1")
+		insert(owner, `INSERT INTO children VALUES ($1, $2 / 3.0, '{x}'), ($1, $3 / 3.0, '{x}')`, []uint32{number, number, number}, id, "2", "4")
 	}
-	require.Equal(t, []string{
-		"INSERT INTO parents (a, b) VALUES ($1, $1 + $2), ($3, $3 + $4) 0 00 1 11",
-		parent + " 2 22",
-		child + " 0 00",
-		"INSERT INTO children VALUES ($1), ($2), ($3), ($4) 1 11 2 22",
-	}, sent)
+	binary := insert(&waiter{}, parent, []uint32{number, text}, "\x00\x00\x00\x04", "NULL")
+	binary.ParamFormats = []int16{pgtype.BinaryFormatCode}
+	insert(&waiter{}, `INSERT INTO children VALUES (NULL, $1), (NULL, 7)`, []uint32{number}, "5")
+	insert(&waiter{}, `INSERT INTO children (tags) VALUES ($1)`, []uint32{texts}, "{y,z}")
+
+	const tables = `SELECT string_agg(row, ' ' ORDER BY row) FROM (SELECT parents::text FROM parents UNION ALL SELECT children::text FROM children) r (row)`
+	oneByOne, together := &flight{}, &flight{calls: merge(steps)}
+	for _, s := range steps {
+		oneByOne.add(&s.Query)
+	}
+	require.Len(t, together.calls, 5, "parents in each format, the like children, and two others")
+	want := stateAfter(t, db, oneByOne, tables)
+	require.NotEmpty(t, want)
+	require.Equal(t, want, stateAfter(t, db, together, tables))
 }

@@ -44,7 +44,6 @@ type Statement struct {
 	SetTime   *wire.Query // goes ahead of it in a batch, if its triggers or functions read the time
 	Recipe    string      // see Template.Recipe
 	Row       string      // that an update locks; empty for an insert
-	MergedTag string      // see Template.MergedTag
 	Answered  string      // the tag that the client was given; empty if the client waits for the real result
 }
 

@@ -3,6 +3,7 @@ package hot
 import (
 	"context"
 	"fmt"
+	"slices"
 	"strconv"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -25,17 +26,21 @@ const (
 	Plenty
 )
 
-// WriteProbe makes an update's recipe and its probe. The probe takes the update's parameters and
+// PrepareUpdate makes an update's recipe and its probe. The probe takes the update's parameters and
 // then a number of rivals. It returns a row if the update would match, saying whether the new row would pass the
 // checks, and whether all would still be well after that many like updates.
-func (t *Template) WriteProbe(ctx context.Context, db catalog.Querier) error {
-	var checks, types []string
-	err := db.QueryRow(ctx, `SELECT array_agg(pg_get_expr(conbin, conrelid)),
-			ARRAY(SELECT quote_ident(typname) FROM unnest($2::oid[]) WITH ORDINALITY p (oid, n) JOIN pg_type USING (oid) ORDER BY n)
-		FROM pg_constraint WHERE conrelid = $1::text::regclass AND contype = 'c'`, t.Table.Qualified, t.ParamOIDs).Scan(&checks, &types)
+func (t *Template) PrepareUpdate(ctx context.Context, db catalog.Querier) error {
+	var checks []string
+	err := db.QueryRow(ctx, `SELECT array_agg(pg_get_expr(conbin, conrelid)) FROM pg_constraint
+		WHERE conrelid = $1::text::regclass AND contype = 'c'`, t.Table.Qualified).Scan(&checks)
 	if err != nil {
 		return fmt.Errorf("read the constraints of %s: %w", t.Table, err)
 	}
+	types, err := t.itemTypes(ctx, db)
+	if err != nil {
+		return err
+	}
+	t.Block(slices.ContainsFunc(t.Key, func(param int) bool { return types[param] == "" }), "its key is an array")
 	sets := map[string]*pg.Node{}
 	for _, item := range t.update.GetTargetList() {
 		sets[item.GetResTarget().GetName()] = item.GetResTarget().GetVal()

@@ -15,8 +15,13 @@ import (
 	"cleave/internal/catalog"
 )
 
-// recipe has the statements by which a batch handles many executions of one update at once. Their parameters are arrays.
+// recipe has the statements by which a batch handles many executions of one statement at once. Their parameters are arrays.
 type recipe struct {
+	// Insert takes arrays with an item for each row. For each of the client's rows, Rows has the parameter that goes
+	// into each array. The rest is for an update.
+	Insert string
+	Rows   [][]int
+
 	Key []int // the update's parameters that pick its row
 
 	// These take each of Key, with an item for each row. Await waits for them. Lock takes those that are free, and

@@ -1,12 +1,7 @@
 package hot
 
 import (
-	"bytes"
-	"encoding/binary"
 	"slices"
-	"strconv"
-
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"cleave/internal/wire"
 )
@@ -41,17 +36,20 @@ func alike(a, b *Step) bool {
 	return a.Recipe == b.Recipe && slices.Equal(a.ParamFormats, b.ParamFormats)
 }
 
-// lock adds the calls that lock the steps' rows. It waits for the awaited row, if there is one, and for no other.
-func (f *flight) lock(steps []*Step, awaited string) {
-	var locks []call
+// await adds the call that waits for one of the steps' rows, if they have that row.
+func (f *flight) await(steps []*Step, name string) {
+	if same := row(slices.DeleteFunc(slices.Clone(steps), func(s *Step) bool { return s.Row != name })); name != "" && len(same) > 0 {
+		r := readRecipe(same.last().Recipe)
+		f.calls = append(f.calls, call{query: byRow(r.Await, []row{same}, r.Key), steps: same, kind: awaiting})
+	}
+}
+
+// lock adds the calls that lock those of the steps' rows that are free.
+func (f *flight) lock(steps []*Step) {
 	for _, rows := range rowsOf(steps) {
 		r := readRecipe(rows[0].last().Recipe)
-		if i := slices.IndexFunc(rows, func(r row) bool { return r[0].Row == awaited }); i >= 0 {
-			f.calls = append(f.calls, call{query: byRow(r.Await, rows[i:i+1], r.Key), steps: rows[i], kind: awaiting})
-		}
-		locks = append(locks, call{query: byRow(r.Lock, rows, r.Key), rows: rows, kind: locking})
+		f.calls = append(f.calls, call{query: byRow(r.Lock, rows, r.Key), rows: rows, kind: locking})
 	}
-	f.calls = append(f.calls, locks...)
 }
 
 // sum adds the calls that update rows by the sums of their steps, and returns the steps that are left.
@@ -65,7 +63,7 @@ func (f *flight) sum(steps []*Step) []*Step {
 		}
 		q := byRow(r.Sum, rows, r.Last)
 		for _, numbers := range slices.Concat(s.totals, [][]int64{s.firsts, s.lasts}, s.steps) {
-			q.Append(wholeNumbers(numbers), 0, pgtype.TextFormatCode)
+			appendWholeNumbers(q, numbers)
 		}
 		f.add(q)
 		for _, steps := range rows {
@@ -127,58 +125,15 @@ func (s *Step) number(param int) (n int64, ok bool) {
 	return wholeNumberOf(&s.Query, param, s.ParamOIDs[param])
 }
 
-func wholeNumbers(numbers []int64) []byte {
-	b := append(make([]byte, 0, 4*len(numbers)), '{')
-	for _, n := range numbers {
-		b = append(strconv.AppendInt(b, n, 10), ',')
-	}
-	b[len(b)-1] = '}'
-	return b
-}
-
 // byRow returns a query that takes each of params as an array, of its values in the rows' last steps.
 func byRow(sql string, rows []row, params []int) *wire.Query {
 	q := &wire.Query{SQL: sql}
-	first := rows[0].last()
 	for _, param := range params {
-		values := make([][]byte, len(rows))
-		for i, r := range rows {
-			values[i] = r.last().Params[param]
+		a := rows[0].last().arrayFor(param)
+		for _, r := range rows {
+			a.add(r.last().Params[param])
 		}
-		if format := first.ParamFormat(param); format == pgtype.TextFormatCode {
-			q.Append(textArray(values), 0, format)
-		} else {
-			q.Append(binaryArray(values, first.ParamOIDs[param]), 0, format)
-		}
+		a.appendTo(q)
 	}
 	return q
-}
-
-func textArray(values [][]byte) []byte {
-	b := []byte{'{'}
-	for _, value := range values {
-		if value == nil {
-			b = append(b, "NULL,"...)
-			continue
-		}
-		value = bytes.ReplaceAll(bytes.ReplaceAll(value, []byte(`\`), []byte(`\\`)), []byte(`"`), []byte(`\"`))
-		b = append(append(append(b, '"'), value...), '"', ',')
-	}
-	b[len(b)-1] = '}'
-	return b
-}
-
-func binaryArray(values [][]byte, itemType uint32) (b []byte) {
-	const dimensions, mayHaveNulls, firstIndex, null = 1, 1, 1, 1<<32 - 1
-	for _, field := range []uint32{dimensions, mayHaveNulls, itemType, uint32(len(values)), firstIndex} {
-		b = binary.BigEndian.AppendUint32(b, field)
-	}
-	for _, value := range values {
-		if value == nil {
-			b = binary.BigEndian.AppendUint32(b, null)
-		} else {
-			b = append(binary.BigEndian.AppendUint32(b, uint32(len(value))), value...)
-		}
-	}
-	return b
 }

@@ -24,6 +24,7 @@ INSERT INTO stock VALUES ('a"\', 1, 20, 0), ('a"\', 2, 32760, 0), ('a"\', 3, 9, 
 func TestSumIsItsStepsRunOneByOne(t *testing.T) {
 	t.Parallel()
 	cat, db := catalogtest.Load(t, counters)
+	const table = `SELECT string_agg(stock::text, ' ' ORDER BY shop, sku) FROM stock`
 	const key = ` WHERE shop = $1 AND $2 = sku`
 	for sql, adds := range map[string]bool{
 		`UPDATE stock SET available = available - $3, reserved = reserved + $3` + key + ` AND available >= $3`:        true,
@@ -39,7 +40,7 @@ func TestSumIsItsStepsRunOneByOne(t *testing.T) {
 		require.NoError(t, err)
 		template := Recognize(sql, found[0].Plan, cat)
 		template.ParamOIDs = []uint32{pgtype.TextOID, pgtype.Int4OID, pgtype.Int4OID, pgtype.TimestamptzOID}
-		require.NoError(t, template.WriteProbe(t.Context(), db))
+		require.NoError(t, template.PrepareUpdate(t.Context(), db))
 		require.Equal(t, adds, readRecipe(template.Recipe).Sum != "", sql)
 		if !adds {
 			continue
@@ -50,10 +51,10 @@ func TestSumIsItsStepsRunOneByOne(t *testing.T) {
 			for _, s := range steps {
 				oneByOne.add(&wire.Query{SQL: assertion(s.SQL, s.Answered), ParamOIDs: s.ParamOIDs, Params: s.Params})
 			}
-			f.lock(steps, steps[0].Row)
-			f.calls = f.calls[1:] // the wait returns a row
+			f.await(steps, steps[0].Row)
+			f.lock(steps)
 			f.run(steps)
-			want, got := stateAfter(t, db, oneByOne), stateAfter(t, db, f)
+			want, got := stateAfter(t, db, oneByOne, table), stateAfter(t, db, f, table)
 			if outcomes[got != ""]++; got != "" || steps[0].Row != `public.stock a"\ 3` && len(steps) == 1 {
 				require.Equal(t, want, got, sql)
 			}
@@ -73,8 +74,8 @@ func randomSteps(random *rand.Rand, t *Template) (steps []*Step) {
 	return steps
 }
 
-// stateAfter returns the table as a flight would leave it, or "" if the flight fails.
-func stateAfter(t *testing.T, db *pgx.Conn, f *flight) (state string) {
+// stateAfter returns what a query finds after a flight, or "" if the flight fails.
+func stateAfter(t *testing.T, db *pgx.Conn, f *flight, query string) (state string) {
 	tx, err := db.Begin(t.Context())
 	require.NoError(t, err)
 	defer func() { require.NoError(t, tx.Rollback(t.Context())) }()
@@ -85,6 +86,6 @@ func stateAfter(t *testing.T, db *pgx.Conn, f *flight) (state string) {
 			return ""
 		}
 	}
-	require.NoError(t, tx.QueryRow(t.Context(), `SELECT string_agg(stock::text, ' ' ORDER BY shop, sku) FROM stock`).Scan(&state))
+	require.NoError(t, tx.QueryRow(t.Context(), query).Scan(&state))
 	return state
 }

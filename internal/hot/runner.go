@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -115,13 +116,24 @@ func (r *runner) attempt(ctx context.Context, t *trial) error {
 		return err
 	}
 	defer release(conn)
-	if err := r.seize(conn, t); err != nil {
+	if err := r.awaitRow(conn, t); err != nil {
+		return err
+	}
+	r.turns[r.decider].Lock()
+	endTurn := sync.OnceFunc(r.turns[r.decider].Unlock)
+	defer endTurn()
+	defer time.AfterFunc(idleLimit, endTurn).Stop() // by then the store has freed the rows of a batch that is held up
+	if err := seize(conn, t); err != nil {
 		return err
 	}
 	if *t = *r.plan(r.evict(t.batch)); len(t.batch) == 0 {
 		return errUndecided
 	}
-	return r.across(t, func() { r.conclude(&flight{conn: conn}, []*trial{t}) })
+	r.cross(r.lane, t.own)
+	return r.across(t, func() {
+		defer endTurn()
+		r.conclude(&flight{conn: conn}, []*trial{t})
+	})
 }
 
 // across prepares the trial's other stores, calls decide, and finishes them.

@@ -86,7 +86,7 @@ func (p *Part) encode(full bool) []byte {
 	b.CStrings(p.ID.Decider, p.ID.Parts, strconv.FormatInt(p.ID.Era, 10), strconv.FormatInt(p.ID.Serial, 10))
 	for i := range p.Statements {
 		s := &p.Statements[i]
-		b.CStrings(s.Store, s.Table, strconv.Itoa(s.Group), strings.Join(s.Unchecked, " "), s.Row, s.Answered, s.MergedTag)
+		b.CStrings(s.Store, s.Table, strconv.Itoa(s.Group), strings.Join(s.Unchecked, " "), s.Row, s.Answered)
 		long(s.Recipe)
 		query(s.Query)
 		if b.CStrings(strconv.FormatBool(s.SetTime != nil)); s.SetTime != nil {
@@ -134,7 +134,7 @@ func decodePart(request []byte) (*Part, error) {
 	for len(d.Rest) > 0 {
 		s := Statement{Store: d.text(), Table: d.text()}
 		s.Group, _ = strconv.Atoi(d.text())
-		s.Unchecked, s.Row, s.Answered, s.MergedTag = strings.Fields(d.text()), d.text(), d.text(), d.text()
+		s.Unchecked, s.Row, s.Answered = strings.Fields(d.text()), d.text(), d.text()
 		if s.Recipe, s.Query = d.long(), d.query(); d.text() == "true" {
 			s.SetTime = new(d.query())
 		}

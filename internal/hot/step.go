@@ -93,6 +93,7 @@ type callKind int
 
 const (
 	asWritten callKind = iota
+	merged             // inserts the rows of all its steps
 	asserting          // returns a row with the real count, if that is not the one that was answered
 	awaiting           // locks its steps' row
 	locking            // locks its rows, and returns the positions of those that are held
@@ -111,7 +112,7 @@ func (f *flight) run(steps []*Step) {
 		if s.SetTime != nil {
 			f.add(s.SetTime)
 		}
-		if s.Answered != "" && s.MergedTag == "" {
+		if s.Answered != "" && c.kind != merged {
 			q := s.Query
 			q.SQL, q.ResultFormats = assertion(s.SQL, s.Answered), nil
 			c.query, c.kind = &q, asserting
@@ -152,9 +153,11 @@ func (c *call) take(result wire.Result) {
 		s.Fault = s.Check(wire.Result{Tag: command + string(result.Rows[0][0])})
 	case c.kind == asWritten && len(c.steps) == 1:
 		c.steps[0].Result = result
-	case c.kind == asWritten:
+	case c.kind == merged:
 		for _, s := range c.steps {
-			s.Result.Tag = s.MergedTag
+			if s.Answered == "" {
+				s.Result.Tag = "INSERT 0 " + strconv.Itoa(len(readRecipe(s.Recipe).Rows))
+			}
 		}
 	}
 }
@@ -164,7 +167,7 @@ func (c *call) fail(code string) {
 	for _, s := range c.steps {
 		if c.kind == awaiting && (code == lockNotAvailable || code == sqlstate.Deadlock) {
 			s.Fault = errHeld
-		} else if len(c.steps) == 1 {
+		} else if c.kind != merged && len(c.steps) == 1 {
 			s.Fault = ErrAlone
 		}
 	}

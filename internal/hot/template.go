@@ -31,13 +31,13 @@ type Template struct {
 	Table     *catalog.Relation
 	Returns   bool
 	Obstacle  string // why it cannot be deferred, if it cannot
+	Recipe    string // encoded; empty for an insert that cannot be merged with others
 
-	Key    []int  // of an update: the parameters that pick its row, counted from 0
-	Probe  string // of an update: see WriteProbe
-	Recipe string // of an update: an encoded recipe
+	Key   []int  // of an update: the parameters that pick its row, counted from 0
+	Probe string // of an update: see PrepareUpdate
 
 	Tag     string   // of an insert
-	Draw    *Draw    // of an insert: see WriteDraw
+	Draw    *Draw    // of an insert: see writeDraw
 	Parents []Parent // of an insert: those that stand-ins guard
 
 	// Companion is the hot table whose update the insert has been seen ahead of.
@@ -129,7 +129,6 @@ func (t *Template) checkUpdate(plan *analyze.Plan) {
 	u := t.update
 	t.Block(u.GetWithClause() != nil || len(u.GetFromClause()) > 0 || !isPlain(u.GetWhereClause()), "it has more than plain expressions")
 	t.Block(len(plan.Reads) != 1 || len(plan.Locks) > 0, "it reads another table, perhaps in a trigger")
-	t.Block(slices.ContainsFunc(t.key.Columns, func(c *catalog.Column) bool { return c.Category == "A" }), "its key is an array")
 	t.Block(len(plan.Sequences) > 0 || plan.Notes, "it uses a sequence or a foreign key between stores")
 	for _, item := range u.GetTargetList() {
 		set := item.GetResTarget()

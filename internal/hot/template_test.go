@@ -83,7 +83,7 @@ func TestProbeForeseesGuardsChecksAndRivals(t *testing.T) {
 	} {
 		template := recognize(c.sql)
 		template.ParamOIDs = []uint32{pgtype.Int4OID, pgtype.Int4OID, pgtype.Int4OID}
-		require.NoError(t, template.WriteProbe(t.Context(), db))
+		require.NoError(t, template.PrepareUpdate(t.Context(), db))
 		update := wire.Text(c.sql, c.amount, "1", c.sku)
 		probe := template.ProbeQuery(&update, c.rivals)
 		result := db.PgConn().ExecParams(t.Context(), probe.SQL, probe.Params, probe.ParamOIDs, probe.ParamFormats, nil).Read()
@@ -104,7 +104,7 @@ func TestDrawAnswersOnlyAPlainSerial(t *testing.T) {
 	} {
 		template := recognize(sql)
 		template.ParamOIDs = []uint32{pgtype.Int4OID}
-		require.NoError(t, template.WriteDraw(t.Context(), cat, db), sql)
+		require.NoError(t, template.PrepareInsert(t.Context(), cat, db), sql)
 		require.Equal(t, drawn, template.Draw != nil, sql)
 		if !drawn {
 			continue

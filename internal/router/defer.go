@@ -32,6 +32,7 @@ type deferred struct {
 	at       *part
 	template *template     // of the client's statement
 	runs     *hot.Template // of Query
+	drawn    *durability   // of the id that it was answered with
 	hole     int           // if it is not answered: where its results belong in the session's output
 }
 
@@ -67,7 +68,7 @@ func (s *session) tryDefer(r *request) (tag string, err error) {
 		return "", nil
 	}
 	q.ParamOIDs, q.Once = t.ParamOIDs, false
-	item := deferred{Statement: hot.Statement{Query: q, Table: t.Table.Root.Qualified, Group: t.Table.Group, Recipe: t.Recipe}, template: t, runs: t.Template}
+	item := deferred{Statement: hot.Statement{Query: q, Table: t.Table.Root.Qualified, Group: t.Table.Group}, template: t, runs: t.Template}
 	rivals := 0
 	if t.IsUpdate() {
 		if item.Row = t.Row(&q); slices.Contains(d.rows, item.Row) {
@@ -204,9 +205,9 @@ func (s *session) putOff(r *request, item deferred, rivals int) (tag string, err
 	} else if t.IsUpdate() {
 		s.revealed(p)
 	}
-	item.Query, item.MergedTag = item.Clone(), item.runs.MergedTag()
+	item.Query, item.Recipe = item.Clone(), item.runs.Recipe
 	if r.Time.Stored {
-		item.SetTime, item.MergedTag = s.setTime(), ""
+		item.SetTime = s.setTime()
 	}
 	d.items = append(d.items, item)
 	s.noteUse(p, r)

@@ -96,6 +96,7 @@ func (s *session) runDeferred(pick func(*deferred) bool) (err error) {
 	}
 	d.items = kept
 	var awaited []wire.Result
+	err = awaitDraws(chosen)
 	for rest := chosen; len(rest) > 0 && err == nil; {
 		n := 1
 		for n < len(rest) && rest[n].at == rest[0].at {
@@ -165,6 +166,9 @@ func (s *session) readyDeferred() error {
 // must all run by themselves after all.
 func (s *session) commitDeferred(voters []*part) error {
 	d := &s.tx.deferral
+	if err := awaitDraws(d.items); err != nil {
+		return err
+	}
 	s.notePaid(true)
 	var results []wire.Result
 	batched, confirmed := false, false

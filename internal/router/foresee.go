@@ -24,11 +24,11 @@ func (s *session) foreseeUpdate(r *request, item *deferred, rivals int, realResu
 		return true, nil
 	}
 	for start, barred := time.Now(), false; ; {
-		result, err := s.ride(p.store, noDraw, t.ProbeQuery(&item.Query, rivals*len(s.cluster.Routers)))
-		if err != nil {
+		probe := s.ride(p.store, noDraw, t.ProbeQuery(&item.Query, rivals*len(s.cluster.Routers)))
+		if probe.err != nil {
 			return false, s.interruption()
 		}
-		switch outlook := hot.ReadProbe(result); {
+		switch outlook := hot.ReadProbe(probe.result); {
 		case outlook <= hot.Violation && !barred && len(crossedReads(p.store.Last().State, r)) > 0:
 			// A client that is told no may give up, and then no commit checks the answer.
 			if barred = true; s.awaitWindows(p, r) != nil {
@@ -68,12 +68,13 @@ func (s *session) drawID(item *deferred) (row [][]byte, ok bool, err error) {
 		format = item.ResultFormats[0]
 	}
 	draw.ResultFormats = []int16{format}
-	result, err := s.ride(item.at.store, t.Table.Group, draw)
-	if err != nil || len(result.Rows) == 0 {
+	flown := s.ride(item.at.store, t.Table.Group, draw)
+	result := flown.result
+	if flown.err != nil || len(result.Rows) == 0 {
 		t.Paid(false)
 		return nil, false, s.interruption()
 	}
-	item.runs = t.Draw.Insert
+	item.runs, item.drawn = t.Draw.Insert, flown.drawn
 	q := item.Extensible(1)
 	q.Append(result.Rows[0][0], 0, format)
 	item.Query = wire.Query{SQL: item.runs.SQL, ParamOIDs: item.runs.ParamOIDs, Params: q.Params, ParamFormats: q.ParamFormats}

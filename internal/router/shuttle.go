@@ -1,11 +1,13 @@
 package router
 
 import (
+	"context"
 	"slices"
 	"strconv"
 
 	"cleave/internal/combine"
 	"cleave/internal/pool"
+	"cleave/internal/sqlstate"
 	"cleave/internal/store"
 	"cleave/internal/wire"
 )
@@ -29,10 +31,43 @@ type passenger struct {
 	query  wire.Query
 	result wire.Result
 	err    error
+	drawn  *durability // if it draws
+}
+
+// durability tells whether a failover can no longer take some draws back. Clients go on with their ids meanwhile, as
+// they do in PostgreSQL, but nothing may be stored under one before that.
+type durability struct {
+	known chan struct{}
+	err   error
+}
+
+// awaitDurability starts to wait for a lease renewal, which is a replicated write, on the primary that drew.
+func (r *Router) awaitDurability(at *store.Store, drew *store.Primary) *durability {
+	d := &durability{known: make(chan struct{})}
+	go func() {
+		defer close(d.known)
+		ctx, cancel := context.WithTimeout(r.life, store.HoldLimit)
+		defer cancel()
+		if now, err := at.Refresh(ctx); err != nil || now.Primary != drew {
+			d.err = sqlstate.Errorf(sqlstate.Retry, "store %s has lost the primary that gave the transaction an id", at.Name)
+		}
+	}()
+	return d
+}
+
+func awaitDraws(items []deferred) error {
+	for _, item := range items {
+		if d := item.drawn; d != nil {
+			if <-d.known; d.err != nil {
+				return d.err
+			}
+		}
+	}
+	return nil
 }
 
 // ride runs a query that changes no table, outside the transaction, in a flight that begins after the call.
-func (s *session) ride(at *store.Store, draws int, q wire.Query) (wire.Result, error) {
+func (s *session) ride(at *store.Store, draws int, q wire.Query) *passenger {
 	key := shuttleKey{at, s.login.User, s.settings.Key(), draws}
 	found, ok := s.shuttles.Load(key)
 	if !ok {
@@ -44,15 +79,17 @@ func (s *session) ride(at *store.Store, draws int, q wire.Query) (wire.Result, e
 	if sh.Idle() {
 		s.shuttles.CompareAndDelete(key, sh)
 	}
-	return me.result, me.err
+	return me
 }
 
 // flyShuttle gives each passenger a result or an error. One that fails is left behind, and the rest fly again.
 func (s *session) flyShuttle(key shuttleKey, aboard []*passenger) {
 	// A flight that waited behind DDL could be waiting for its own passengers' transactions.
-	setUp := wire.Text(`SELECT pg_catalog.set_config('lock_timeout', '50', true), pg_catalog.set_config('cleave.epochs', $1, true)`, s.view.Epochs)
+	setUp := wire.Text(`SELECT pg_catalog.set_config('lock_timeout', '50', true), pg_catalog.set_config('cleave.epochs', $1, true),
+		pg_catalog.set_config('synchronous_commit', 'off', true)`, s.view.Epochs)
 	for len(aboard) > 0 {
 		var results []wire.Result
+		var drawn *durability
 		err := s.withRetries(func() error {
 			conn, err := s.pools.Get(s.life, key.store, s.login, s.settings, pool.Aside)
 			if err != nil {
@@ -60,25 +97,23 @@ func (s *session) flyShuttle(key shuttleKey, aboard []*passenger) {
 			}
 			defer conn.Release()
 			conn.QueueSilent(&setUp)
-			if key.draws != noDraw { // no flip may read the sequence meanwhile, and no failover may take a value back
-				enter, durable := enterQuery(key.draws), s.committer.BeforeCommit(false)
-				conn.QueueSilent(&enter)
-				conn.QueueSilent(&durable)
+			if key.draws != noDraw { // no flip may read the sequence meanwhile
+				conn.QueueSilent(new(enterQuery(key.draws)))
 			}
 			for _, p := range aboard {
 				conn.Queue(&p.query)
 			}
-			if key.draws != noDraw {
-				conn.QueueSilent(&wire.Query{SQL: store.SyncSQL})
-			}
 			conn.QueueSync()
 			results, err = conn.Receive(nil, make([]wire.Result, 0, len(aboard)))
+			if err == nil && key.draws != noDraw {
+				drawn = s.awaitDurability(key.store, conn.Primary)
+			}
 			return err
 		})
 		if err == nil || len(results) == len(aboard) || !isFaultOfValues(err) {
 			for i, p := range aboard {
 				if p.err = err; err == nil {
-					p.result = results[i]
+					p.result, p.drawn = results[i], drawn
 				}
 			}
 			return

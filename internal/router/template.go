@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
@@ -17,7 +16,7 @@ import (
 const maxPlanVariants = 32
 
 // constraintsWait bounds the reading of a table's constraints, which queues behind a schema change.
-const constraintsWait = 250 * time.Millisecond
+const constraintsWait = 500 * time.Millisecond
 
 var errUnprepared = errors.New("another session must prepare it")
 
@@ -26,7 +25,7 @@ type template struct {
 	*hot.Template
 	declared    []uint32 // the parameter types that it came with
 	prepared    atomic.Bool
-	preparing   sync.Mutex
+	preparing   chan struct{} // a mutex
 	description *description
 }
 
@@ -59,7 +58,7 @@ func (s *session) recognize(r *request) (*template, wire.Query) {
 	}
 	v := variant{sql: q.SQL, declared: q.ParamOIDs}
 	if t := hot.Recognize(q.SQL, r.Plan, s.view.Catalog); t != nil {
-		v.template = &template{Template: t, declared: q.ParamOIDs}
+		v.template = &template{Template: t, declared: q.ParamOIDs, preparing: make(chan struct{}, 1)}
 	}
 	r.HotMemo.Store(append(slices.Clip(known), v))
 	return v.template, q
@@ -70,10 +69,13 @@ func (s *session) prepareTemplate(t *template) error {
 	if t.prepared.Load() {
 		return nil
 	}
-	if !t.preparing.TryLock() { // the other session may be waiting for a schema change that waits for this one
+	// In a rush, all who gave up here would queue for the hot row itself.
+	select {
+	case t.preparing <- struct{}{}:
+		defer func() { <-t.preparing }()
+	case <-time.After(constraintsWait): // the other session may be waiting for a schema change that waits for this one
 		return errUnprepared
 	}
-	defer t.preparing.Unlock()
 	if t.prepared.Load() {
 		return nil
 	}
@@ -99,9 +101,9 @@ func (s *session) prepareTemplate(t *template) error {
 			return err
 		}
 		if t.IsUpdate() {
-			err = t.WriteProbe(ctx, db)
+			err = t.PrepareUpdate(ctx, db)
 		} else {
-			err = t.WriteDraw(ctx, s.view.Catalog, db)
+			err = t.PrepareInsert(ctx, s.view.Catalog, db)
 		}
 		if err != nil {
 			return err
