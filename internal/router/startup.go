@@ -273,7 +273,7 @@ func (s *session) lookUp(user string) (role account, err error) {
 func (s *session) adoptSettings(values map[string]string) error {
 	settings := pool.NewSettings(values)
 	return s.withRetries(func() error {
-		conn, err := s.pools.Get(s.ctx, s.anyStore(), s.login, settings, pool.Starting)
+		conn, err := s.pools.Get(s.ctx, s.anyStore(), s.login, settings, pool.Alone)
 		if err != nil {
 			return err
 		}
