@@ -17,7 +17,10 @@ import (
 const (
 	maxBatch = 128
 	maxHeld  = 1024 // for a batch of a row's lane, which may wait long for its next turn
-	maxHops  = 4    // from lane to lane, before a part is left to wait by itself
+	maxHops  = 4    // from lane to lane, before a part may be left to wait by itself
+
+	// A part that waits by itself holds rows for long, which makes others hop. So they leave one at a time.
+	leaveEvery = 40 * time.Millisecond
 
 	// A main lane starts a batch every pace, while fewer than width are under way.
 	pace  = 3 * time.Millisecond
@@ -41,9 +44,10 @@ type Batcher struct {
 	participants Participants
 	token        string
 
-	mu    sync.Mutex
-	lanes map[laneKey]*lane // those with work
-	turns map[*store.Store]*sync.Mutex
+	mu       sync.Mutex
+	lanes    map[laneKey]*lane // those with work
+	turns    map[*store.Store]*sync.Mutex
+	lastLeft time.Time
 }
 
 type laneKey struct {
@@ -109,13 +113,27 @@ func (b *Batcher) enqueue(w *waiter, held string) {
 	l.changed.Signal()
 }
 
-// divert sends a part to the lane of a row that is held.
+// divert sends a part to the lane of a row that is held. One that met another kind of lock, such as a schema change's,
+// tries the main lane again later.
 func (b *Batcher) divert(w *waiter, row string) {
-	if w.hops++; w.hops > maxHops {
+	switch w.hops++; {
+	case w.hops > maxHops && b.mayLeave():
 		w.done <- ErrAlone
-	} else {
+	case row == "":
+		time.AfterFunc(briefWait<<min(w.hops, maxHops), func() { b.enqueue(w, "") })
+	default:
 		b.enqueue(w, row)
 	}
+}
+
+func (b *Batcher) mayLeave() bool {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if time.Since(b.lastLeft) < leaveEvery {
+		return false
+	}
+	b.lastLeft = time.Now()
+	return true
 }
 
 // take waits until the lane can start a batch, and returns it. It closes a lane that has nothing left to do.

@@ -125,6 +125,9 @@ func (t *tally) count(row string, now time.Time) {
 // gains nothing, and rests for a while.
 func (t *Template) Paid(lasted bool) {
 	const patience = 32
+	if lasted && t.debt.Load() > 0 {
+		t.debt.Add(-1)
+	}
 	switch {
 	case lasted && t.waste.Load() > 0:
 		t.waste.Add(-1)
@@ -136,6 +139,16 @@ func (t *Template) Paid(lasted bool) {
 
 // Resting says whether deferring the statement has lately been in vain.
 func (t *Template) Resting() bool { return int64(time.Since(processStart)) < t.restUntil.Load() }
+
+// Failed notes an error of a deferred statement. It doubts one that keeps failing, more than once in a hundred times.
+// A rare error must not take a whole sale off the batches, without which it does not fit.
+func (t *Template) Failed() {
+	const cost, allowed = 100, 4
+	if t.debt.Add(cost) > allowed*cost {
+		t.debt.Store(allowed * cost)
+		t.Doubt()
+	}
+}
 
 // Doubt notes that the statement has raised an error, which is costly to find out in a batch.
 func (t *Template) Doubt() { t.doubtUntil.Store(int64(time.Since(processStart) + coolAfter)) }

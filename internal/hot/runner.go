@@ -78,6 +78,11 @@ func (r *runner) commit(ctx context.Context, batch []*waiter) {
 		case code == "": // a connection was lost before the decision
 			time.Sleep(briefWait / 4)
 		case setApart(t):
+		case len(batch) <= 1 && isWait(code):
+			for _, w := range batch {
+				r.divert(w, "")
+			}
+			return
 		case len(batch) <= 1:
 			finish(batch, ErrAlone)
 			return
@@ -170,13 +175,17 @@ func hasFault(s *Step) bool { return s.Fault != nil }
 func (r *runner) evict(batch []*waiter) []*waiter {
 	return slices.DeleteFunc(batch, func(w *waiter) bool {
 		for _, s := range w.steps {
-			if errors.Is(s.Fault, errHeld) {
+			switch {
+			case s.Fault == nil:
+				continue
+			case errors.Is(s.Fault, errHeld):
 				r.divert(w, s.Row)
-				return true
-			} else if s.Fault != nil {
+			case errors.Is(s.Fault, errBlocked):
+				r.divert(w, "")
+			default:
 				w.done <- s.Fault
-				return true
 			}
+			return true
 		}
 		return false
 	})

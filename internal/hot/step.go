@@ -2,6 +2,7 @@ package hot
 
 import (
 	"errors"
+	"slices"
 	"strconv"
 	"time"
 
@@ -27,6 +28,7 @@ const Begin = "BEGIN ISOLATION LEVEL READ COMMITTED"
 var (
 	checkBatch = wire.Query{SQL: `SELECT cleave.check_batch()`}
 	errHeld    = errors.New("another transaction holds the row")
+	errBlocked = errors.New("another transaction holds a lock that is not on the row")
 )
 
 // Step is one statement of a batch.
@@ -162,12 +164,22 @@ func (c *call) take(result wire.Result) {
 	}
 }
 
+// isWait says whether a statement gave up waiting for a lock.
+func isWait(code string) bool { return code == "55P03" || code == sqlstate.Deadlock }
+
 func (c *call) fail(code string) {
-	const lockNotAvailable = "55P03"
-	for _, s := range c.steps {
-		if c.kind == awaiting && (code == lockNotAvailable || code == sqlstate.Deadlock) {
+	steps, waited := c.steps, isWait(code)
+	alone := c.kind != merged && len(steps) == 1
+	if c.kind == locking && waited { // it waits for no row, so it met a lock on the table
+		steps = slices.Concat(c.rows...)
+	}
+	for _, s := range steps {
+		switch {
+		case waited && c.kind == awaiting:
 			s.Fault = errHeld
-		} else if c.kind != merged && len(c.steps) == 1 {
+		case waited && (c.kind == locking || alone):
+			s.Fault = errBlocked
+		case alone:
 			s.Fault = ErrAlone
 		}
 	}

@@ -51,6 +51,7 @@ type Template struct {
 	update     *pg.UpdateStmt
 	counters   []string
 	waste      atomic.Int32
+	debt       atomic.Int32 // raised by each failure, and lowered by each commit
 	restUntil  atomic.Int64
 	doubtUntil atomic.Int64
 }
@@ -83,10 +84,24 @@ func Recognize(sql string, plan *analyze.Plan, cat *catalog.Catalog) *Template {
 	case insert != nil && plan.Blind && target(insert.GetRelation()) && t.readInsert(insert):
 		t.checkTable(plan, catalog.Insert)
 		t.Block(plan.Notes && hidesKeys(t.Table.Root), "a trigger or a partition can make a write that a foreign key between stores must check")
+		if table, known := companions.Get(sql); known {
+			t.Companion.Store(cat.Lookup(plan.Path, table[0], table[1]))
+		}
 	default:
 		return nil
 	}
 	return t
+}
+
+// companions outlives the templates, which a schema change discards. The orders that have piled up behind that change
+// must not each find out anew that their inserts belong in a batch.
+var companions = newMemo[string, [2]string]()
+
+// Precedes notes that the insert has been seen ahead of an update of the table.
+func (t *Template) Precedes(table *catalog.Relation) {
+	if t.Companion.Swap(table) != table {
+		companions.Add(t.SQL, [2]string{table.Schema, table.Name})
+	}
 }
 
 // Block notes an obstacle, unless there is one already.

@@ -23,6 +23,7 @@ type deferral struct {
 	at       *part // where its deferred updates are; that store decides
 	items    []deferred
 	rows     []string // those that it is counted on
+	leave    func()   // ends its turn at the turnstile, if it has had one
 	admitted bool     // by the batcher's door
 	counters string   // the table of its last counter update, deferred or not
 }
@@ -247,7 +248,7 @@ func (s *session) mayDefer(r *request) bool {
 // noteCompanions learns which inserts come ahead of a counter update, so that later transactions can defer them too.
 func (s *session) noteCompanions(update *template) {
 	for _, insert := range s.tx.inserts {
-		insert.Companion.Store(update.Table.Root)
+		insert.Precedes(update.Table.Root)
 	}
 }
 

@@ -95,6 +95,9 @@ func (s *session) runDeferred(pick func(*deferred) bool) (err error) {
 		}
 	}
 	d.items = kept
+	if i := slices.IndexFunc(chosen, func(item deferred) bool { return item.Row != "" }); i >= 0 && d.leave == nil {
+		d.leave = s.turnstile.Pass(s.ctx, chosen[i].Row)
+	}
 	var awaited []wire.Result
 	err = awaitDraws(chosen)
 	for rest := chosen; len(rest) > 0 && err == nil; {
@@ -128,7 +131,7 @@ func (s *session) runDeferredAt(p *part, items []deferred, awaited []wire.Result
 		}
 	}
 	if len(results) < len(items) && strings.HasPrefix(sqlstate.Of(err), "23") {
-		items[len(results)].template.Doubt()
+		items[len(results)].template.Failed()
 	}
 	return awaited, err
 }
@@ -245,6 +248,9 @@ func (s *session) batchPart(id xact.ID) *hot.Part {
 func (s *session) dropDeferred() {
 	d := &s.tx.deferral
 	s.fill(d.items, nil)
+	if d.leave != nil {
+		d.leave()
+	}
 	if d.admitted {
 		s.batcher.Leave()
 	}

@@ -66,6 +66,7 @@ type Router struct {
 
 	coordinators *rpc.Client
 	heat         *hot.Heat
+	turnstile    hot.Turnstile
 	hub          *notify.Hub
 	oids         *oidmap.Maps
 	joinMemory   *join.Memory
