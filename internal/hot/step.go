@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cleave/internal/pool"
 	"cleave/internal/sqlstate"
 	"cleave/internal/store"
@@ -48,12 +50,13 @@ type Participants interface {
 	Commit(o *Origin, settings *pool.Settings, steps []*Step, decider *store.Store, decide func(xact.ID) error) error
 }
 
-// Run runs steps in a transaction that has just begun. If they turn out as answered, the same flight goes on with last,
-// whose results it returns.
-func (o *Origin) Run(conn *pool.Conn, steps []*Step, last []wire.Query) ([]wire.Result, error) {
+// Run runs steps in a transaction that has just begun. If they turn out as answered, it calls written, while the same
+// flight goes on with last. It returns the results of those.
+func (o *Origin) Run(conn *pool.Conn, steps []*Step, written func(), last []wire.Query) ([]wire.Result, error) {
 	f := &flight{conn: conn}
 	f.add(o.setUp(false, briefWait))
 	f.run(steps)
+	f.calls[len(f.calls)-1].kind, f.signal = signalling, written
 	for i := range last {
 		f.add(&last[i])
 	}
@@ -81,7 +84,15 @@ func lockTimeout(d time.Duration) *wire.Query {
 type flight struct {
 	conn  *pool.Conn
 	calls []call
+	signal
 }
+
+// signal is a wire.Sink that is called for each row.
+type signal func()
+
+func (s signal) Message(byte, []byte) error      { s(); return nil }
+func (signal) Notice(*pgconn.Notice)             {}
+func (signal) CopyIn([]byte, func([]byte) error) {}
 
 // call is one statement as it is sent, and the steps that it stands for.
 type call struct {
@@ -94,11 +105,12 @@ type call struct {
 type callKind int
 
 const (
-	asWritten callKind = iota
-	merged             // inserts the rows of all its steps
-	asserting          // returns a row with the real count, if that is not the one that was answered
-	awaiting           // locks its steps' row
-	locking            // locks its rows, and returns the positions of those that are held
+	asWritten  callKind = iota
+	signalling          // returns a row, which the store sends at once
+	merged              // inserts the rows of all its steps
+	asserting           // returns a row with the real count, if that is not the one that was answered
+	awaiting            // locks its steps' row
+	locking             // locks its rows, and returns the positions of those that are held
 )
 
 func (f *flight) add(queries ...*wire.Query) {
@@ -127,10 +139,15 @@ func (f *flight) run(steps []*Step) {
 // fly sends the flight, and gives each step its result or its fault.
 func (f *flight) fly() ([]wire.Result, error) {
 	for _, c := range f.calls {
-		f.conn.Queue(c.query)
+		if c.kind == signalling {
+			f.conn.QueueRelay(c.query, wire.Portal{})
+			f.conn.QueueSync()
+		} else {
+			f.conn.Queue(c.query)
+		}
 	}
 	f.conn.QueueSync()
-	results, err := f.conn.Receive(nil, make([]wire.Result, 0, len(f.calls)))
+	results, err := f.conn.Receive(f.signal, make([]wire.Result, 0, len(f.calls)))
 	for i, result := range results {
 		f.calls[i].take(result)
 	}

@@ -4,7 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/hot"
 	"cleave/internal/pool"
@@ -22,22 +25,38 @@ func (r *Router) ServeBatches(server *rpc.Server) { r.batcher.Serve(server) }
 type participants struct{ *Router }
 
 func (r participants) Commit(o *hot.Origin, settings *pool.Settings, steps []*hot.Step, decider *store.Store, decide func(xact.ID) error) error {
-	s := &session{Router: r.Router, login: o.Login, settings: settings, env: &env{}}
-	s.rearm(r.life)
-	defer s.interrupt(context.Canceled)
-	var err error
-	if s.view, err = r.tracker.AwaitCatalog(s.ctx, o.Catalog); err != nil {
+	s, err := r.batchSession(o, settings)
+	if err != nil {
 		return err
 	}
-	s.tx = txn{state: implicit, started: time.Now(), begin: hot.Begin, env: s.env, batch: true}
-	defer s.rollback()
+	defer s.endBatch()
 	shares, err := s.shareOut(o, steps)
 	if err != nil {
 		return err
 	}
+	// The parents are looked for once every store holds their keys' locks, while the stores prepare.
+	var missing []string
+	var checking errgroup.Group
+	var written atomic.Int32
+	for _, sh := range shares {
+		sh.written = func() {
+			if int(written.Add(1)) == len(shares) {
+				checking.Go(func() (err error) {
+					missing, err = r.missingParents(o, settings, steps)
+					return err
+				})
+			}
+		}
+	}
 	var cause error
 	err = s.commitWith(slices.Clone(s.tx.parts), &part{store: decider}, func(_ context.Context, id xact.ID) error {
-		if cause = s.checkParents(steps); cause != nil {
+		cause = checking.Wait()
+		for _, step := range steps {
+			if slices.ContainsFunc(step.Unchecked, func(name string) bool { return slices.Contains(missing, name) }) {
+				step.Fault, cause = hot.ErrAlone, hot.ErrAlone
+			}
+		}
+		if cause != nil {
 			return hot.ErrAlone
 		}
 		return decide(id)
@@ -48,17 +67,34 @@ func (r participants) Commit(o *hot.Origin, settings *pool.Settings, steps []*ho
 	return cmp.Or(cause, err)
 }
 
+func (r *Router) batchSession(o *hot.Origin, settings *pool.Settings) (*session, error) {
+	v, err := r.tracker.AwaitCatalog(r.life, o.Catalog)
+	if err != nil {
+		return nil, err
+	}
+	s := &session{Router: r, login: o.Login, settings: settings, env: &env{}, view: v}
+	s.rearm(r.life)
+	s.tx = txn{state: implicit, started: time.Now(), begin: hot.Begin, env: s.env, batch: true}
+	return s, nil
+}
+
+func (s *session) endBatch() {
+	s.rollback()
+	s.interrupt(context.Canceled)
+}
+
 // share is a batch's steps in one store. They run in the flight that prepares them.
 type share struct {
 	execer
-	origin *hot.Origin
-	steps  []*hot.Step
-	err    error
+	origin  *hot.Origin
+	steps   []*hot.Step
+	written func()
+	err     error
 }
 
 func (sh *share) Exec(_ context.Context, prepare ...wire.Query) (results []wire.Result, err error) {
 	if sh.err = sh.s.open(sh.p); sh.err == nil {
-		results, sh.err = sh.origin.Run(sh.p.conn, sh.steps, prepare)
+		results, sh.err = sh.origin.Run(sh.p.conn, sh.steps, sh.written, prepare)
 	}
 	return results, sh.err
 }
@@ -87,18 +123,16 @@ func (s *session) shareOut(o *hot.Origin, steps []*hot.Step) (map[*part]*share, 
 	return shares, nil
 }
 
-// checkParents looks for the parents that the steps' routers have only seen. The prepared parts hold their keys' locks.
-func (s *session) checkParents(steps []*hot.Step) error {
+// missingParents looks for the parents that the steps' routers have only seen.
+func (r *Router) missingParents(o *hot.Origin, settings *pool.Settings, steps []*hot.Step) ([]string, error) {
 	var names []string
 	for _, step := range steps {
 		names = append(names, step.Unchecked...)
 	}
-	s.tx.parts = nil // they are the committer's now, and a check may need a connection of its own
-	missing, err := s.enforcer().Missing(s.ctx, names)
-	for _, step := range steps {
-		if slices.ContainsFunc(step.Unchecked, func(name string) bool { return slices.Contains(missing, name) }) {
-			step.Fault, err = hot.ErrAlone, hot.ErrAlone
-		}
+	s, err := r.batchSession(o, settings)
+	if err != nil {
+		return nil, err
 	}
-	return err
+	defer s.endBatch()
+	return s.enforcer().Missing(s.ctx, names)
 }

@@ -57,6 +57,7 @@ func TestBatchThatCommitsAndLosesItsResultsSaysSo(t *testing.T) {
 		}
 	}
 	awaitBackend(t, direct, `wait_event = 'SyncRep' AND query = 'COMMIT' AND usename = 'app' AND query_start < now() - interval '0.2 s'`)
+	c.Pause(primary.Name) // or the backend could hear of another's death, and send its results with its farewell
 	c.Kill(primary.Name)
 	for _, n := range c.Config.Stores[1].Nodes {
 		c.Kill(n.Name) // so that the election needs every node, and the furthest log wins
@@ -68,6 +69,7 @@ func TestBatchThatCommitsAndLosesItsResultsSaysSo(t *testing.T) {
 	buyers.Wait()
 	require.Zero(t, rowless.Load(), "updates that changed a row and returned none")
 	require.Positive(t, unknown.Load())
+	require.EqualValues(t, sold.Load()+unknown.Load(), number(t, c.Connect(0), `SELECT count(*) FROM orders`))
 }
 
 func buyInOneFlight(ctx context.Context, conn *pgx.Conn) error {

@@ -13,7 +13,6 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
-	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -48,6 +47,7 @@ const drainLimit = 10 * time.Second
 
 // Router is what the sessions of one process share.
 type Router struct {
+	ballast   []byte // its heap is small and turns over quickly; these untouched pages space the collections out
 	cluster   *config.Cluster
 	token     string
 	tls       *tls.Config
@@ -99,8 +99,6 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 	if err != nil {
 		return errors.Join(err, listener.Close())
 	}
-	// A router's heap is small and turns over quickly. These untouched pages space its collections out.
-	defer runtime.KeepAlive(make([]byte, 64<<20))
 	r.orders = orders
 	coordinator.KeepEras(r.life, r.stores, func() bool { return !r.coordinators.Reaches(rpc.AnyStore) })
 	process.Handle("GET "+hot.RowsPage, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, r.heat.Rows()) }))
@@ -111,7 +109,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 
 // New starts to follow the cluster's stores.
 func New(c *config.Cluster, self config.Router) (*Router, error) {
-	r := &Router{cluster: c, token: c.Secret.Token(), lookUps: semaphore.NewWeighted(2)}
+	r := &Router{ballast: make([]byte, 64<<20), cluster: c, token: c.Secret.Token(), lookUps: semaphore.NewWeighted(2)}
 	var err error
 	if r.tls, r.binding, err = clientTLS(self); err != nil {
 		return nil, fmt.Errorf("router %s: %w", self.Name, err)

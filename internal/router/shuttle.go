@@ -17,7 +17,7 @@ import (
 type shuttle = combine.Queue[*passenger]
 
 // flightsAtOnce spares a passenger the wait for a whole round trip before its own.
-const flightsAtOnce = 3
+const flightsAtOnce = 4
 
 type shuttleKey struct {
 	store          *store.Store

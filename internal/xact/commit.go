@@ -39,6 +39,8 @@ const (
 	patience = 10 * time.Second
 	// rollbackPatience is how long a client waits for the locks of an aborted transaction to go.
 	rollbackPatience = time.Second
+
+	outOfMemory = "53200" // also for too many prepared transactions
 )
 
 var commitSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
@@ -150,7 +152,9 @@ func (c *Committer) begin(ctx context.Context, parts []Part, decider *store.Stor
 }
 
 func notApplied(cause error) error {
-	if pgErr, ok := refusal(cause); ok {
+	if pgErr, ok := refusal(cause); ok && pgErr.Routine == "MarkAsPreparing" && pgErr.Code == outOfMemory {
+		return sqlstate.Errorf(sqlstate.Retry, "the transaction was rolled back because a store is overloaded: %s", pgErr.Message)
+	} else if ok {
 		return pgErr
 	}
 	err := sqlstate.Errorf(sqlstate.Retry, "the transaction was rolled back because a store could not be reached")
