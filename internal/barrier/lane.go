@@ -8,7 +8,7 @@ import (
 )
 
 // roundsAtOnce lets a round begin while earlier ones are still on the network.
-const roundsAtOnce = 3
+const roundsAtOnce = 5
 
 var errDown = errors.New("a store has no primary")
 

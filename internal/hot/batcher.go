@@ -23,8 +23,8 @@ const (
 	leaveEvery = 40 * time.Millisecond
 
 	// A main lane starts a batch every pace, while fewer than width are under way.
-	pace  = 2 * time.Millisecond
-	width = 12
+	pace  = 3 * time.Millisecond
+	width = 10
 )
 
 // Batcher commits parts in batches.
