@@ -13,17 +13,18 @@ import (
 	"cleave/internal/wire"
 )
 
-// Row names the row that one execution of an update picks.
+// Row names the row that one execution of an update picks. A batch sums like updates by it, so other values of the key
+// never give the same name.
 func (t *Template) Row(q *wire.Query) string {
 	var row strings.Builder
 	row.WriteString(t.Table.Root.Qualified)
 	for _, i := range t.Key {
-		text, ok := t.Text(q, i)
-		if !ok || strings.ContainsRune(text, 0) {
-			text = hex.EncodeToString(q.Params[i])
-		}
 		row.WriteByte(' ')
-		row.WriteString(text)
+		if text, ok := t.Text(q, i); ok {
+			row.WriteString(strconv.Quote(text))
+		} else {
+			row.WriteString(hex.EncodeToString(q.Params[i]))
+		}
 	}
 	return row.String()
 }
