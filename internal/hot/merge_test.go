@@ -51,3 +51,15 @@ func TestMergedInsertsLeaveTheSameRows(t *testing.T) {
 	require.NotEmpty(t, want)
 	require.Equal(t, want, stateAfter(t, db, together, tables))
 }
+
+// The decider may run a step again, commit, and be lost before it answers.
+func TestResultOfAnAttemptThatWasRolledBackIsNotDelivered(t *testing.T) {
+	t.Parallel()
+	steps := []Step{{Statement: &Statement{Query: wire.Query{SQL: `INSERT INTO t VALUES (1) RETURNING id`}}, owner: &waiter{}}}
+	first, second := &flight{}, &flight{}
+	first.run([]*Step{&steps[0]})
+	first.calls[0].take(wire.Result{Tag: "INSERT 0 1", Rows: [][][]byte{{[]byte("7")}}})
+	require.Len(t, awaitedResults(steps), 1)
+	second.run([]*Step{&steps[0]})
+	require.Nil(t, awaitedResults(steps))
+}

@@ -121,6 +121,9 @@ func (f *flight) add(queries ...*wire.Query) {
 
 // run adds steps, and stops the flight unless they all turn out as answered.
 func (f *flight) run(steps []*Step) {
+	for _, s := range steps {
+		s.Result = wire.Result{} // of an attempt that was rolled back
+	}
 	for _, c := range merge(f.sum(steps)) {
 		s := c.steps[0]
 		if s.SetTime != nil {

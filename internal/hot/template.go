@@ -156,8 +156,9 @@ func (t *Template) checkUpdate(plan *analyze.Plan) {
 }
 
 func (t *Template) readInsert(in *pg.InsertStmt) bool {
-	rows := in.GetSelectStmt().GetSelectStmt().GetValuesLists()
-	if len(rows) == 0 || in.GetOnConflictClause() != nil || in.GetWithClause() != nil {
+	source := in.GetSelectStmt().GetSelectStmt()
+	rows := source.GetValuesLists()
+	if len(rows) == 0 || in.GetOnConflictClause() != nil || in.GetWithClause() != nil || source.GetLimitCount() != nil || source.GetLimitOffset() != nil {
 		return false
 	}
 	t.insert = in
