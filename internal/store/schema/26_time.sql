@@ -43,7 +43,7 @@ BEGIN
 END $$;
 
 -- Returns SQL that calls the functions above. Strings and comments stay as they are, but for a routine's own body.
-CREATE FUNCTION cleave.shared(rest text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog AS $f$
+CREATE FUNCTION cleave.shared(rest text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $f$
 DECLARE
     calls    text := '(?:pg_catalog\.)?"?(?:now|transaction_timestamp)"?\s*\(\s*\)';
     keywords text := '(?:current_(?:timestamp|date|time)|localtime(?:stamp)?)';
@@ -75,7 +75,7 @@ BEGIN
 END $f$;
 
 -- Undoes cleave.shared, in a function's source or in what PostgreSQL prints.
-CREATE FUNCTION cleave.unshared(sql text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.unshared(sql text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     keyword text;
 BEGIN
@@ -93,46 +93,73 @@ END $$;
 CREATE FUNCTION cleave.reads_time(tree text) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN tree ~ ':funcid (1299|2647) |SQLVALUEFUNCTION :op [0-8] ';
 
--- The statements that would define again each of the application's objects that may read the store's own time.
--- The catalog package's Clock must agree with this list.
-CREATE FUNCTION cleave.time_readers() RETURNS SETOF text LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
+-- The statements that would define again each of the application's objects that may read the store's own time, and the
+-- expressions that they parse. The catalog package's Clock must agree with this list.
+--
+-- A superuser runs them, so they must evaluate nothing. Validating a check would, even on an empty table.
+CREATE FUNCTION cleave.time_readers() RETURNS TABLE (original text, trees text) LANGUAGE sql STABLE
+SET search_path = pg_catalog, pg_temp AS $$
     WITH schemas AS (
         SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cleave')
     ), rels AS (
         SELECT oid, oid::regclass AS name, relkind, reloptions, relhassubclass FROM pg_class WHERE relnamespace IN (TABLE schemas)
     )
-    SELECT pg_get_functiondef(p.oid) FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+    SELECT pg_get_functiondef(p.oid), concat(prosqlbody, proargdefaults) FROM pg_proc p JOIN pg_language l ON l.oid = prolang
     WHERE pronamespace IN (TABLE schemas) AND lanname IN ('sql', 'plpgsql')
         AND (prosrc ~* '(?<!cleave\.)\m(now|transaction_timestamp|current_(date|time)|localtime)' OR cleave.reads_time(concat(prosqlbody, proargdefaults)))
         AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_proc'::regclass, p.oid, 'e'))
     UNION ALL
-    SELECT format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', name, attname, pg_get_expr(adbin, adrelid))
+    SELECT format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', name, attname, pg_get_expr(adbin, adrelid)), adbin::text
     FROM rels r JOIN pg_attrdef ON adrelid = r.oid JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE cleave.reads_time(adbin)
     UNION ALL
-    SELECT format('ALTER DOMAIN %s SET DEFAULT %s', oid::regtype, pg_get_expr(typdefaultbin, 0))
+    SELECT format('ALTER DOMAIN %s SET DEFAULT %s', oid::regtype, pg_get_expr(typdefaultbin, 0)), typdefaultbin::text
     FROM pg_type WHERE typnamespace IN (TABLE schemas) AND cleave.reads_time(typdefaultbin)
     UNION ALL
-    SELECT format('ALTER TABLE %s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s', name, conname, pg_get_constraintdef(k.oid))
+    SELECT format('ALTER TABLE %s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s NOT VALID; '
+        'UPDATE pg_constraint SET convalidated = %4$L WHERE conrelid = %5$s AND conname = %2$L',
+        name, conname, pg_get_constraintdef(k.oid), convalidated, r.oid), conbin::text
     FROM rels r JOIN pg_constraint k ON conrelid = r.oid WHERE cleave.reads_time(conbin) AND coninhcount = 0 AND NOT relhassubclass AND relkind = 'r'
     UNION ALL
     SELECT concat(format('ALTER POLICY %I ON %s', polname, name),
-        ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
+        ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')'), concat(polqual, polwithcheck)
     FROM rels r JOIN pg_policy ON polrelid = r.oid WHERE cleave.reads_time(concat(polqual, polwithcheck))
     UNION ALL
-    SELECT concat('CREATE OR REPLACE VIEW ', name, ' WITH (' || array_to_string(reloptions, ', ') || ')', ' AS ', pg_get_viewdef(r.oid))
+    SELECT concat('CREATE OR REPLACE VIEW ', name, ' WITH (' || array_to_string(reloptions, ', ') || ')', ' AS ', pg_get_viewdef(r.oid)),
+        ev_action::text
     FROM rels r JOIN pg_rewrite ON ev_class = r.oid AND ev_type = '1'
     WHERE relkind = 'v' AND cleave.reads_time(ev_action) AND ev_action !~ 'SQLVALUEFUNCTION :op [2468] ' -- its column would lose the precision
 $$;
 
-CREATE FUNCTION cleave.share_time() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog SET check_function_bodies = off
+-- Returns the type of a constant that holds values of a domain with checks, if there is one. Parsing it runs those.
+CREATE FUNCTION cleave.checked_constant(trees text) RETURNS regtype LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    WITH RECURSIVE parts (whole, part) AS (
+        SELECT m[1]::oid, m[1]::oid FROM regexp_matches(trees, ':consttype (\d+) [^{}]*:constisnull false', 'g') m
+        UNION
+        SELECT whole, within FROM parts JOIN pg_type t ON t.oid = part, LATERAL (
+            VALUES (typelem), (typbasetype)
+            UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid
+            UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)) w (within)
+        WHERE within >= 16384)
+    SELECT min(whole) FROM parts JOIN pg_constraint ON contypid = part AND contype = 'c'
+$$;
+
+CREATE FUNCTION cleave.share_time() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET check_function_bodies = off
 SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' AS $$
 DECLARE
     definition text;
+    checked    regtype;
 BEGIN
     IF (SELECT first FROM cleave.meta) THEN
         RETURN;
     END IF;
-    FOR definition IN SELECT shared FROM cleave.time_readers() original, cleave.shared(original) shared WHERE shared <> original LOOP
+    FOR definition, checked IN
+        SELECT shared, cleave.checked_constant(trees) FROM cleave.time_readers(), cleave.shared(original) shared WHERE shared <> original
+    LOOP
+        IF checked IS NOT NULL THEN
+            RAISE feature_not_supported USING
+                MESSAGE = format('a definition that reads the time cannot have a constant of type %s, which holds a domain with checks', checked),
+                DETAIL = left(cleave.unshared(definition), 200), HINT = 'Write the value with ARRAY[...] or ROW(...), and not as a string.';
+        END IF;
         EXECUTE definition;
     END LOOP;
     -- The extension moddatetime is an updated_at trigger written in C.
