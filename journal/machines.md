@@ -3,7 +3,7 @@
 [Guarantees](../docs/guarantees.md#on-separate-machines) has the method and the figures. Until these runs, every fault had
 been made on one machine, where the network is free and a kill keeps the page cache.
 
-I expected a missing `fsync`. There was none to be seen: 67 power losses on the machines, and 53 on ext4 images on one
+I expected a missing `fsync`. There was none to be seen: 62 power losses on the machines, and 53 on ext4 images on one
 machine, lost no acknowledged write and left no node unable to start. Four other things went wrong.
 
 ## A batch lost its results and did not say so
