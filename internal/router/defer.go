@@ -64,7 +64,7 @@ func (s *session) tryDefer(r *request) (tag string, err error) {
 	if s.tx.changedSchema {
 		return "", nil
 	}
-	if err := s.prepareTemplate(t); err != nil { // running the statement finds any fault that matters
+	if err := s.awaitTemplate(t); err != nil { // running the statement finds any fault that matters
 		slog.Debug("cannot prepare a hot-row statement", "shape", r.Shape, "error", err)
 		return "", nil
 	}
@@ -97,7 +97,17 @@ func (s *session) tryDefer(r *request) (tag string, err error) {
 		return "", sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
 	}
 	item.at, item.Store = s.tx.part(homes[0]), homes[0].Name
-	return s.putOff(r, item, rivals)
+	if tag, err = s.putOff(r, item, rivals); tag == "" && err == nil {
+		s.awaitTurn(item.Row)
+	}
+	return tag, err
+}
+
+// awaitTurn comes before a transaction locks its first hot row by itself, though the update was fit for a batch.
+func (s *session) awaitTurn(row string) {
+	if d := &s.tx.deferral; row != "" && d.leave == nil {
+		d.leave = s.turnstile.Pass(s.ctx, row)
+	}
 }
 
 func (s *session) hotOff(r *request) bool {

@@ -95,8 +95,8 @@ func (s *session) runDeferred(pick func(*deferred) bool) (err error) {
 		}
 	}
 	d.items = kept
-	if i := slices.IndexFunc(chosen, func(item deferred) bool { return item.Row != "" }); i >= 0 && d.leave == nil {
-		d.leave = s.turnstile.Pass(s.ctx, chosen[i].Row)
+	for _, item := range chosen {
+		s.awaitTurn(item.Row)
 	}
 	var awaited []wire.Result
 	err = awaitDraws(chosen)

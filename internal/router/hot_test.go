@@ -18,6 +18,7 @@ import (
 
 	"cleave/internal/clustertest"
 	"cleave/internal/config"
+	"cleave/internal/pgtest"
 	"cleave/internal/sqlstate"
 )
 
@@ -266,6 +267,35 @@ func TestLockedRowDelaysOnlyItsOwnOrders(t *testing.T) {
 	require.NoError(t, locker.Commit(ctx))
 	require.NoError(t, <-waiting)
 	require.Equal(t, 99, h.count(`SELECT available FROM stock WHERE id = 1`))
+}
+
+// Orders that gave up their batches together would queue for the rows, and in a sale that queue never ends.
+func TestOrdersStayInBatchesBehindASchemaChange(t *testing.T) {
+	const buyers = 40
+	h := startHotShop(t)
+	h.awaitWholeDeferring()
+	var conns []*pgx.Conn
+	for range buyers {
+		conn := h.Connect(0)
+		_, err := buy(t.Context(), conn, 2, 1, 0)
+		require.NoError(t, err)
+		conns = append(conns, conn)
+	}
+	locker := pgtest.Connect(t, h.StoreDSN("inventory"))
+	_, err := locker.Exec(t.Context(), `BEGIN; LOCK stock`)
+	require.NoError(t, err)
+	var buying errgroup.Group
+	for _, conn := range conns {
+		buying.Go(func() error {
+			_, err := buy(t.Context(), conn, 1, 1, 0)
+			return err
+		})
+	}
+	_, err = locker.Exec(t.Context(), `SELECT pg_sleep(0.5); COMMIT`)
+	require.NoError(t, err)
+	require.NoError(t, buying.Wait())
+	require.Equal(t, 100-buyers, h.count(`SELECT available FROM stock WHERE id = 1`))
+	require.Less(t, h.count(`SELECT count(DISTINCT xmin::text) FROM reservations WHERE product = 1`), buyers)
 }
 
 // awaitWaiter waits until something has waited for a lock in the inventory store for longer than a main lane does.

@@ -18,11 +18,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/xdg-go/scram"
-	"golang.org/x/sync/semaphore"
-
 	"cleave/internal/barrier"
+	"cleave/internal/combine"
 	"cleave/internal/config"
 	"cleave/internal/coordinator"
 	"cleave/internal/cut"
@@ -40,6 +37,8 @@ import (
 	"cleave/internal/traffic"
 	"cleave/internal/view"
 	"cleave/internal/xact"
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/xdg-go/scram"
 )
 
 // drainLimit is how long a stopping router lets open transactions go on.
@@ -62,7 +61,7 @@ type Router struct {
 	cutter    *cut.Cutter
 	prober    *foreignkey.Prober
 	traffic   *traffic.Recorder
-	lookUps   *semaphore.Weighted // of accounts; a crowd of logins must not open a connection each
+	inquiries combine.Queue[*inquiry]
 
 	coordinators *rpc.Client
 	heat         *hot.Heat
@@ -109,7 +108,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 
 // New starts to follow the cluster's stores.
 func New(c *config.Cluster, self config.Router) (*Router, error) {
-	r := &Router{ballast: make([]byte, 64<<20), cluster: c, token: c.Secret.Token(), lookUps: semaphore.NewWeighted(2)}
+	r := &Router{ballast: make([]byte, 64<<20), cluster: c, token: c.Secret.Token(), inquiries: combine.Queue[*inquiry]{Width: 2}}
 	var err error
 	if r.tls, r.binding, err = clientTLS(self); err != nil {
 		return nil, fmt.Errorf("router %s: %w", self.Name, err)

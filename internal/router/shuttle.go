@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"cleave/internal/combine"
 	"cleave/internal/pool"
@@ -67,7 +68,21 @@ func awaitDraws(items []deferred) error {
 }
 
 // ride runs a query that changes no table, outside the transaction, in a flight that begins after the call.
+//
+// Flights do not wait for a schema change. A session that the change cannot be waiting for flies again, because all who
+// gave up would then queue for the hot rows themselves.
 func (s *session) ride(at *store.Store, draws int, q wire.Query) *passenger {
+	for start := time.Now(); ; {
+		p := s.rideOnce(at, draws, q)
+		if sqlstate.Of(p.err) != "55P03" || !s.holdsNothing() || !s.pauseSince(start) {
+			return p
+		}
+	}
+}
+
+func (s *session) holdsNothing() bool { return len(s.pinned) == 0 && len(s.tx.begun()) == 0 }
+
+func (s *session) rideOnce(at *store.Store, draws int, q wire.Query) *passenger {
 	key := shuttleKey{at, s.login.User, s.settings.Key(), draws}
 	found, ok := s.shuttles.Load(key)
 	if !ok {

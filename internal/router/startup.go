@@ -240,17 +240,36 @@ type account struct {
 	superuser bool
 }
 
-// lookUp makes the checks that PostgreSQL would, because a pooled connection outlives the login that opened it.
-func (s *session) lookUp(user string) (role account, err error) {
+// inquiry is one login's question about its user.
+type inquiry struct {
+	user string
+	role account
+	err  error
+}
+
+// lookUp shares its query with the logins that wait beside it, so a crowd of them takes neither long nor many connections.
+func (s *session) lookUp(user string) (account, error) {
 	if _, err := s.tracker.Current(s.ctx); err != nil {
-		return role, err
+		return account{}, err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, startupTimeout/4)
-	defer cancel()
-	if err := s.lookUps.Acquire(ctx, 1); err != nil {
-		return role, err
-	}
-	defer s.lookUps.Release(1)
+	mine := &inquiry{user: user}
+	s.inquiries.Do(mine, func(all []*inquiry) {
+		ctx, cancel := context.WithTimeout(s.life, startupTimeout/4)
+		defer cancel()
+		answered := map[string]*inquiry{}
+		for _, q := range all {
+			if answered[q.user] == nil {
+				answered[q.user] = q
+				q.role, q.err = s.readAccount(ctx, q.user)
+			}
+			*q = *answered[q.user]
+		}
+	})
+	return mine.role, mine.err
+}
+
+// readAccount makes the checks that PostgreSQL would, because a pooled connection outlives the login that opened it.
+func (s *session) readAccount(ctx context.Context, user string) (role account, err error) {
 	err = s.withRetries(func() error {
 		db, err := s.anyStore().Pool(ctx)
 		if err != nil {

@@ -64,17 +64,26 @@ func (s *session) recognize(r *request) (*template, wire.Query) {
 	return v.template, q
 }
 
-// prepareTemplate has a store describe the template, and writes its probe. Nothing in it changes afterwards.
-func (s *session) prepareTemplate(t *template) error {
+// awaitTemplate is prepareTemplate, and outwaits a schema change if that cannot be waiting for this session.
+func (s *session) awaitTemplate(t *template) error {
 	if t.prepared.Load() {
 		return nil
 	}
+	err := s.prepareTemplate(t)
+	for start := time.Now(); errors.Is(err, context.DeadlineExceeded) && s.holdsNothing() && s.pauseSince(start); {
+		err = s.prepareTemplate(t)
+	}
+	return err
+}
+
+// prepareTemplate has a store describe the template, and writes its probe. Nothing in it changes afterwards.
+func (s *session) prepareTemplate(t *template) error {
 	// In a rush, all who gave up here would queue for the hot row itself.
 	select {
 	case t.preparing <- struct{}{}:
 		defer func() { <-t.preparing }()
 	case <-time.After(constraintsWait): // the other session may be waiting for a schema change that waits for this one
-		return errUnprepared
+		return context.DeadlineExceeded
 	}
 	if t.prepared.Load() {
 		return nil
