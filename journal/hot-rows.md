@@ -75,8 +75,7 @@ The price is that more inserts report their own errors at `COMMIT`. One that has
   halved itself to find it: 328 repeats for 353 commits under 20 racing deletes a second. The check now names the key.
   With 10 a second there were still 63 for 160, most of them lock waits on an overloaded machine.
 
-## What is left
+## What came next
 
-The batch's two stages are each serial: about 160 µs an order in the orders store, and 200 µs in the decider, before
-inserts were merged. Merging identical updates, skipping the stand-in's trigger for parents that are already secured, and
-preparing two batches at once are untried. So is any bolder design for clients that lock the hot row themselves.
+The batch's two stages were each serial: about 160 µs an order in the orders store, and 200 µs in the decider.
+[Batches](batches.md) goes on from there, and [lockers](lockers.md) covers clients that lock the hot row themselves.
