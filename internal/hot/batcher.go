@@ -17,7 +17,10 @@ import (
 const (
 	maxBatch = 128
 	maxHeld  = 1024 // for a batch of a row's lane, which may wait long for its next turn
-	maxHops  = 4    // from lane to lane, before a part may be left to wait by itself
+
+	// A part hops each time that it goes to a row's lane.
+	seizeAt = 4 // hops, at which that lane commits it, and does not hand it back
+	maxHops = 8 // after which it may be left to wait by itself
 
 	// A part that waits by itself holds rows for long, which makes others hop. So they leave one at a time.
 	leaveEvery = 40 * time.Millisecond
@@ -30,9 +33,10 @@ const (
 // Batcher commits parts in batches.
 //
 // Parts of one origin queue in a main lane. Its batches prepare their other stores side by side, and those that are
-// ready share one transaction in the decider, which never waits long for a row. When some other transaction holds a
-// row, the parts that need it go to a lane of that row's own. That lane waits for its row first, holding nothing, and
-// closes once the row is free again. So a client that locks one product delays only its orders.
+// ready share one transaction in the decider, which never waits for a row. When some other transaction holds a
+// row, the parts that need it go to a lane of that row's own. That lane waits for its row, holding nothing, and then
+// hands them back; or, if clients are queueing for the row, keeps it and commits them. So a client that locks one
+// product delays only its orders.
 //
 // The lanes of a decider take turns at its other rows, so that none mistakes another for a client.
 type Batcher struct {
@@ -101,6 +105,7 @@ func (b *Batcher) enqueue(w *waiter, held string) {
 	for i := 0; key.row == "" && i < len(w.Statements); i++ {
 		if row := w.Statements[i].Row; row != "" && b.lanes[laneKey{w.Origin, row}] != nil {
 			key.row = row
+			w.hops++
 		}
 	}
 	l := b.lanes[key]
@@ -120,7 +125,7 @@ func (b *Batcher) divert(w *waiter, row string) {
 	case w.hops > maxHops && b.mayLeave():
 		w.done <- ErrAlone
 	case row == "":
-		time.AfterFunc(briefWait<<min(w.hops, maxHops), func() { b.enqueue(w, "") })
+		time.AfterFunc(briefWait<<min(w.hops, seizeAt), func() { b.enqueue(w, "") })
 	default:
 		b.enqueue(w, row)
 	}
@@ -153,6 +158,24 @@ func (b *Batcher) take(l *lane) []*waiter {
 	batch := slices.Clip(l.queue[:n])
 	l.queue, l.running = l.queue[n:], l.running+1
 	return batch
+}
+
+// markHeld faults the steps whose rows have lanes of their own.
+func (b *Batcher) markHeld(main *lane, steps []*Step) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	for i := 0; len(b.lanes) > 1 && i < len(steps); i++ {
+		if s := steps[i]; s.Row != "" && b.lanes[laneKey{main.origin, s.Row}] != nil {
+			s.Fault = errHeld
+		}
+	}
+}
+
+// handBack returns a batch to the front of its lane, which is about to close.
+func (b *Batcher) handBack(l *lane, batch []*waiter) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	l.queue = append(batch, l.queue...)
 }
 
 // cross tells the lanes of the steps' rows that a wait for those is not for a client.

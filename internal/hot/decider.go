@@ -16,39 +16,36 @@ import (
 // A batch takes its rows in another order than its clients would. So it waits for a row only while it holds none, and
 // then takes the rest only if they are free. No client can meet it in a deadlock over them.
 
+var errFree = errors.New("the row is free again")
+
 // The main lanes of different processes take turns too.
 var takeTurn = wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock(pg_catalog.hashtextextended('cleave hot', 0))`}
 
 // decide commits the trials of a main lane in one transaction, and leaves out those that are at fault.
 func (r *runner) decide(ctx context.Context, trials []*trial) {
-	var awaited string
-	for patience := time.Now().Add(briefWait); len(trials) > 0; {
-		if r.tryTogether(ctx, trials, awaited); trials[0].err == nil || trials[0].sent {
+	r.markHeld(r.lane, ownSteps(trials))
+	for _, t := range trials {
+		t.err = errUndecided
+	}
+	for {
+		if trials = slices.DeleteFunc(slices.Clone(trials), (*trial).atFault); len(trials) == 0 {
 			return
 		}
-		steps := ownSteps(trials)
-		held := slices.IndexFunc(steps, func(s *Step) bool { return errors.Is(s.Fault, errHeld) })
-		if held >= 0 && time.Now().Before(patience) { // most holders are about to commit
-			awaited = steps[held].Row
-			for _, s := range steps {
-				s.Fault = nil
-			}
-			continue
-		}
-		innocent := slices.DeleteFunc(slices.Clone(trials), (*trial).atFault)
-		if len(innocent) == len(trials) && sqlstate.Of(trials[0].err) != "" && setApart(trials...) {
-			continue
-		} else if len(innocent) == len(trials) {
+		r.tryTogether(ctx, trials)
+		switch first := trials[0]; {
+		case first.err == nil || first.sent:
+			return
+		case slices.ContainsFunc(trials, (*trial).atFault), sqlstate.Of(first.err) != "" && setApart(trials...):
+		default:
 			for i := 0; len(trials) > 1 && i < len(trials); i++ {
 				r.decide(ctx, trials[i:i+1])
 			}
 			return
 		}
-		trials, awaited = innocent, ""
 	}
 }
 
-func (r *runner) tryTogether(ctx context.Context, trials []*trial, awaited string) {
+func (r *runner) tryTogether(ctx context.Context, trials []*trial) {
 	conn, err := r.pools.Get(ctx, r.decider, r.origin.Login, r.settings, pool.Batch)
 	if err != nil {
 		for _, t := range trials {
@@ -56,10 +53,9 @@ func (r *runner) tryTogether(ctx context.Context, trials []*trial, awaited strin
 		}
 		return
 	}
-	defer release(conn)
+	defer func() { go release(conn) }() // an error has freed its locks already
 	f := r.begin(conn)
 	f.add(&takeTurn, lockTimeout(briefWait))
-	f.await(ownSteps(trials), awaited)
 	f.lock(ownSteps(trials))
 	f.add(&checkBatch)
 	r.turns[r.decider].Lock()
@@ -67,14 +63,18 @@ func (r *runner) tryTogether(ctx context.Context, trials []*trial, awaited strin
 	r.conclude(f, trials)
 }
 
-// awaitRow begins a transaction, and waits in it for the lane's own row.
+// awaitRow begins a transaction, and waits in it for the lane's own row. It returns errFree if the main lane is likely
+// to find the row free too, since a batch of this lane's own holds up every other.
 func (r *runner) awaitRow(conn *pool.Conn, t *trial) error {
 	f := r.begin(conn)
 	f.await(t.own, r.lane.row)
 	r.lane.crossed.Store(false)
 	start := time.Now()
 	_, err := f.fly()
-	r.waited = time.Since(start) > briefWait && !r.lane.crossed.Load()
+	r.waited = time.Since(start) > queuedWait && !r.lane.crossed.Load()
+	if err == nil && !r.waited && !slices.ContainsFunc(t.batch, func(w *waiter) bool { return w.hops >= seizeAt }) {
+		return errFree
+	}
 	return err
 }
 

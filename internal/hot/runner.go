@@ -67,6 +67,9 @@ func (r *runner) commit(ctx context.Context, batch []*waiter) {
 		case err == nil:
 			t.deliver()
 			return
+		case errors.Is(err, errFree):
+			r.handBack(r.lane, batch)
+			return
 		case code == sqlstate.OutcomeUnknown || code == "" && t.sent:
 			finish(batch, errors.New(err.Error())) // each router asks the decider
 			return
@@ -114,6 +117,9 @@ func (r *runner) plan(batch []*waiter) *trial {
 // attempt runs the batch once. A main lane locks the hot rows only after every other store has prepared.
 func (r *runner) attempt(ctx context.Context, t *trial) error {
 	if r.lane.row == "" {
+		if r.markHeld(r.lane, t.own); t.atFault() {
+			return errUndecided
+		}
 		return r.across(t, func() { r.lane.decisions.Do(t, func(ready []*trial) { r.decide(ctx, ready) }) })
 	}
 	conn, err := r.pools.Get(ctx, r.decider, r.origin.Login, r.settings, pool.Batch)

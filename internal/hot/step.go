@@ -16,8 +16,10 @@ import (
 )
 
 const (
-	// briefWait is the longest that a main lane waits for a lock of a client's.
+	// briefWait is the longest that a batch waits for any other lock of a client's.
 	briefWait = 20 * time.Millisecond
+	// queuedWait is a wait for a row that shows other clients queueing for it.
+	queuedWait = 100 * time.Millisecond
 	// longWait is for a wait that holds up nobody who could go on.
 	longWait = 2 * time.Second
 	// idleLimit frees the rows of a batch whose process has paused.

@@ -25,7 +25,7 @@ const (
 )
 
 const (
-	warmUp = time.Second
+	warmUp = 2 * time.Second // for new connections to prepare their statements
 	// An overloaded trial drops arrivals that have waited this long, and so ends soon after its time.
 	patience   = time.Second
 	firstConns = 16
