@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/pgtest"
 	"cleave/internal/sqlstate"
 )
 
@@ -26,4 +27,17 @@ func TestSharingTheTimeRunsNoCodeAsSuperuser(t *testing.T) {
 		require.Equal(t, sqlstate.Unsupported, c.routedCode(sql), sql)
 	}
 	c.Run("reconcile")
+}
+
+// Unless a search_path names the temporary schema, that comes first for relations and types.
+func TestTemporaryObjectsCannotStandInForTheCatalog(t *testing.T) {
+	c := compare(t, plainSchema+`CREATE ROLE tenant; GRANT CREATE ON SCHEMA public TO tenant`)
+	c.ok(`SET ROLE tenant`, `CREATE FUNCTION as_tenant() RETURNS boolean LANGUAGE plpgsql IMMUTABLE AS $$ BEGIN
+			ASSERT current_user = 'tenant', 'runs as ' || current_user; RETURN true; END $$`,
+		`CREATE TEMP VIEW pg_sequence AS SELECT * FROM pg_catalog.pg_sequence WHERE public.as_tenant()`,
+		`CREATE TABLE fresh (n int)`)
+	var lax *string
+	require.NoError(t, pgtest.Connect(t, c.StoreDSN("b")).QueryRow(t.Context(), `SELECT string_agg(proname, ' ') FROM pg_proc, unnest(proconfig) setting
+		WHERE pronamespace = 'cleave'::regnamespace AND setting ~ '^search_path=' AND setting !~ 'pg_temp$'`).Scan(&lax))
+	require.Nil(t, lax)
 }

@@ -59,7 +59,7 @@ CREATE TABLE cleave.marks (
 CREATE SEQUENCE cleave.era;
 SELECT setval('cleave.era', 1);
 
-CREATE FUNCTION cleave.touch() RETURNS bigint LANGUAGE sql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.touch() RETURNS bigint LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     SELECT pg_notify('cleave', '');
     UPDATE cleave.meta SET version = version + 1 RETURNING version;
 $$;

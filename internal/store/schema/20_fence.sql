@@ -17,7 +17,7 @@ END $$;
 
 -- The value of cleave.ddl that is good for one transaction, or else for one connection. The application's own code can
 -- read the setting while its DDL runs, so that must not be the token itself.
-CREATE FUNCTION cleave.broadcast_proof(local boolean) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.broadcast_proof(local boolean) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT encode(sha256(convert_to(concat_ws(' ', local, pg_backend_pid(),
         extract(epoch FROM CASE WHEN local THEN now() ELSE (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid())) END), token), 'UTF8')), 'hex')
     FROM cleave.meta
@@ -115,7 +115,7 @@ END $$;
 -- Creates cleave.guard_<group>, the statement trigger of the group's guarded tables and partitions. It has the
 -- group's constants written in, which halves the cost of the usual case: a router's write at the right epoch. The
 -- trim keeps a claim of zero or less from matching a store that is shut.
-CREATE FUNCTION cleave.create_guard(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.create_guard(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     EXECUTE format($guard$
         CREATE FUNCTION cleave.guard_%1$s() RETURNS trigger LANGUAGE plpgsql AS $body$

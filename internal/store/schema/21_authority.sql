@@ -7,7 +7,7 @@ CREATE FUNCTION cleave.set_epoch(grp int, value bigint) RETURNS bigint LANGUAGE 
 RETURN setval(('cleave.epoch_' || grp::text)::regclass, value);
 
 -- Starts the store's record of a group, unless it has one.
-CREATE FUNCTION cleave.enrol(grp int, owned boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.enrol(grp int, owned boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     INSERT INTO cleave.authority (group_id, epoch, state)
     VALUES (grp, owned::int, CASE WHEN owned THEN 'owner' ELSE 'follower' END) ON CONFLICT DO NOTHING;
@@ -18,7 +18,7 @@ BEGIN
 END $$;
 
 -- owner -> holding. Returns the attempt, which is also the version that routers must acknowledge.
-CREATE FUNCTION cleave.hold(grp int, at_epoch bigint, target text) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.hold(grp int, at_epoch bigint, target text) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     began bigint;
 BEGIN
@@ -33,7 +33,7 @@ END $$;
 -- holding -> fenced, once the open and prepared writers have ended. Raises lock_not_available if they take too long.
 -- Routers treat both states alike, so they are not told. The commit waits for neither disk nor standbys: if it is lost, the
 -- hand-over finds no fence, and a hand-over that is durable comes after it in the same log.
-CREATE FUNCTION cleave.fence(grp int, of_attempt bigint, wait_ms int) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.fence(grp int, of_attempt bigint, wait_ms int) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     at_epoch bigint;
 BEGIN
@@ -65,7 +65,7 @@ BEGIN
 END $$;
 
 -- fenced -> handed: the point of no return. Returns the values of the group's sequences, or null if it lost.
-CREATE FUNCTION cleave.hand_over(grp int, of_attempt bigint) RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.hand_over(grp int, of_attempt bigint) RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     a cleave.authority;
 BEGIN
@@ -81,7 +81,7 @@ END $$;
 
 -- holding or fenced -> owner: the rival of the hand-over. It always writes, so the record that it returns is durable
 -- once the call has returned.
-CREATE FUNCTION cleave.reopen(grp int) RETURNS SETOF cleave.authority LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.reopen(grp int) RETURNS SETOF cleave.authority LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     a cleave.authority;
 BEGIN
@@ -98,7 +98,7 @@ END $$;
 
 -- Ends the relay's open transactions on the group, and keeps new ones out until the caller's ends. After the last
 -- drain such a transaction can only be a paused or deposed mover's.
-CREATE FUNCTION cleave.evict_relay(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.evict_relay(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     WHILE NOT pg_try_advisory_xact_lock(1668050482, grp) LOOP
         PERFORM pg_terminate_backend(pid) FROM pg_locks
@@ -110,7 +110,7 @@ END $$;
 
 -- follower -> owner, for whoever has seen the durable hand-over. Only the winner sets the sequences. It always
 -- writes, so the store has durably opened at that epoch, now or before, once the call has returned.
-CREATE FUNCTION cleave.take_over(grp int, new_epoch bigint, sequences jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.take_over(grp int, new_epoch bigint, sequences jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM pg_logical_emit_message(true, 'cleave', '');
     PERFORM FROM cleave.authority WHERE group_id = grp AND state = 'follower' AND epoch < new_epoch FOR UPDATE;
@@ -127,7 +127,7 @@ BEGIN
 END $$;
 
 -- handed -> follower, once the target has opened: seals the old copy and uses up its sequences.
-CREATE FUNCTION cleave.retire_copy(grp int, at_epoch bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.retire_copy(grp int, at_epoch bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     UPDATE cleave.authority SET state = 'follower', epoch = epoch + 1 WHERE group_id = grp AND state = 'handed' AND epoch = at_epoch;
     IF FOUND THEN
@@ -141,7 +141,7 @@ END $$;
 -- A transaction that holds a table's lock already does not hear that its plans are stale. So this ends the transactions
 -- that have read the group's old copy, other than a router's or cleave's own, which check the epoch, and pg_dump's, which
 -- keeps its snapshot.
-CREATE FUNCTION cleave.evict_readers(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.evict_readers(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM pg_terminate_backend(pid) FROM pg_stat_activity
     WHERE cleave.epoch(grp) = 0 AND backend_type = 'client backend' AND datname = current_database()

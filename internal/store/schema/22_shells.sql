@@ -13,7 +13,7 @@ WHERE c.relkind IN ('r', 'p', 'S') AND c.relpersistence <> 't' AND n.nspname NOT
     AND NOT EXISTS (SELECT FROM pg_depend d WHERE d.classid = 'pg_class'::regclass AND d.objid = c.oid AND d.deptype = 'e');
 
 -- Sets the sequences of shells to their last value, so that nextval fails rather than repeat a value of the owner's.
-CREATE FUNCTION cleave.exhaust_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.exhaust_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     s record;
 BEGIN
@@ -34,7 +34,7 @@ BEGIN
     END LOOP;
 END $$;
 
-CREATE FUNCTION cleave.require_no_cycle() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.require_no_cycle() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     cycling regclass := (SELECT min(seqrelid) FROM pg_sequence JOIN cleave.placements ON relation = seqrelid WHERE seqcycle AND guarded);
 BEGIN
@@ -47,7 +47,7 @@ END $$;
 
 -- Returns, for each table whose guard or seal is not as it should be, the statements that put it right.
 CREATE FUNCTION cleave.repairs(only_for regclass DEFAULT NULL) RETURNS TABLE (relation regclass, statements text)
-LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
+LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     WITH seals AS (
         SELECT x.stxrelid, x.stxnamespace::regnamespace || '.' || quote_ident(x.stxname) AS name
         FROM pg_statistic_ext x
@@ -76,7 +76,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog AS $$
     SELECT * FROM needed WHERE statements <> '' ORDER BY relation
 $$;
 
-CREATE FUNCTION cleave.repair(tbl regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.repair(tbl regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     -- The strongest lock is taken at once. Raising it later would deadlock with a row locker that goes on to write.
     EXECUTE format('LOCK TABLE ONLY %s IN %s EXCLUSIVE MODE', tbl,

@@ -36,7 +36,7 @@ BEGIN
 END $$;
 
 -- A sequence can pass to another store only while it is unused: then the new owner can simply restart its copy.
-CREATE FUNCTION cleave.regroup_sequence(seq regclass, was int, now int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.regroup_sequence(seq regclass, was int, now int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     q      pg_sequence := (SELECT s FROM pg_sequence s WHERE seqrelid = seq);
     unused boolean;
@@ -57,7 +57,7 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION cleave.refresh_members() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.refresh_members() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     -- Two refreshes would write the same rows.
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave members', 0));

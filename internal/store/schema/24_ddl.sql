@@ -26,7 +26,7 @@ BEGIN
 END $$;
 
 -- Checks the groups whose tables the transaction has locked for DDL.
-CREATE FUNCTION cleave.require_owning_team() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.require_owning_team() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.require_team(g.id) FROM cleave.groups g WHERE CASE WHEN role <> '' THEN EXISTS (
         SELECT FROM pg_locks l JOIN cleave.placed p ON p.relation = l.relation AND p.group_id = g.id

@@ -17,7 +17,7 @@ CREATE FUNCTION cleave.oldest_era() RETURNS bigint LANGUAGE sql
     RETURN pg_catalog.pg_sequence_last_value('cleave.era') - 60;
 
 -- Returns whether this call was the one that ended the era.
-CREATE FUNCTION cleave.advance_era(seen bigint) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.advance_era(seen bigint) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     -- setval has no compare-and-set of its own, and the era must never go back.
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave era', 0));
@@ -68,7 +68,7 @@ END $$;
 -- Aborts a transaction unless it is decided, and returns its outcome. The caller's commit is a replicated write in
 -- either case, so the answer survives a failover.
 CREATE FUNCTION cleave.resolve(its_era bigint, its_serial bigint) RETURNS text LANGUAGE plpgsql
-    SET search_path = pg_catalog SET lock_timeout = '250ms' SET enable_seqscan = off AS $$
+    SET search_path = pg_catalog, pg_temp SET lock_timeout = '250ms' SET enable_seqscan = off AS $$
 BEGIN
     INSERT INTO cleave.decisions VALUES (its_era, its_serial, false, '') ON CONFLICT DO NOTHING;
     PERFORM pg_logical_emit_message(true, 'cleave', '');
@@ -88,7 +88,7 @@ END $$;
 
 -- Marks tables, or extends their marks, and returns a version that shows them all.
 CREATE FUNCTION cleave.mark(relations text[], whose text, last_era bigint) RETURNS bigint LANGUAGE plpgsql
-    SET search_path = pg_catalog AS $$
+    SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     missing text[];
     version bigint;
@@ -119,7 +119,7 @@ BEGIN
 END $$;
 
 -- Drops the marks that cover only eras before the given one.
-CREATE FUNCTION cleave.unmark(whose text, era bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.unmark(whose text, era bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     DELETE FROM cleave.marks WHERE decider = whose AND until < era;
     IF FOUND THEN

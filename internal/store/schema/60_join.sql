@@ -2,7 +2,7 @@
 
 -- Prints a value so that any session reads it back exactly.
 CREATE FUNCTION cleave.exact_text(value anyelement) RETURNS text LANGUAGE sql STABLE STRICT
-SET search_path = pg_catalog SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres'
+SET search_path = pg_catalog, pg_temp SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres'
 AS $$ SELECT format('%s', value) $$;
 
 -- Finds a relation whatever schemas the caller may use.
@@ -12,7 +12,7 @@ $$;
 
 -- Prints a view's query so that it means the same in any session and any store.
 CREATE FUNCTION cleave.view_text(view regclass) RETURNS text LANGUAGE sql STABLE
-SET search_path = pg_catalog SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres'
+SET search_path = pg_catalog, pg_temp SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres'
 AS $$ SELECT cleave.shared(cleave.unshared(pg_get_viewdef(view))) $$;
 
 CREATE FUNCTION cleave.fail(code text, message text, hint text) RETURNS boolean LANGUAGE plpgsql AS $$

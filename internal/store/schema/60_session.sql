@@ -2,7 +2,7 @@
 
 -- The connection's currval of the named sequences, one a line, or of all. Its lastval has an empty name.
 CREATE FUNCTION cleave.drawn(names text, everything boolean, OUT name text, OUT value bigint) RETURNS SETOF record
-LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     wanted text[] := string_to_array(names, E'\n');
 BEGIN
@@ -39,7 +39,7 @@ CREATE FUNCTION cleave.holds_foreign_lock(ours oid) RETURNS boolean LANGUAGE sql
 $$;
 
 -- Stands around a setting's name that a statement computes, so that the router can learn it.
-CREATE FUNCTION cleave.note_setting(name text) RETURNS text LANGUAGE plpgsql STRICT SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.note_setting(name text) RETURNS text LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF name ILIKE 'cleave.%' THEN
         RAISE insufficient_privilege USING MESSAGE = 'schema cleave and the cleave.* settings are cleave''s own';

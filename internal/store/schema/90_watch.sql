@@ -8,7 +8,7 @@ CREATE FUNCTION cleave.is_watched() RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtname = 'cleave_ddl');
 
 -- Creates the event triggers and pg_dump's seal, unless they exist.
-CREATE FUNCTION cleave.watch_ddl() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.watch_ddl() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave watch', 0));
     IF cleave.is_watched() THEN
@@ -66,7 +66,7 @@ CREATE FUNCTION cleave.schema_digest() RETURNS numeric LANGUAGE sql STABLE SET s
 $$;
 
 -- Tells the routers of DDL since the last call, or hands that job to the event triggers if it can.
-CREATE FUNCTION cleave.poll_ddl() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog AS $$
+CREATE FUNCTION cleave.poll_ddl() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     digest numeric := cleave.schema_digest();
 BEGIN
