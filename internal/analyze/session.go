@@ -1,6 +1,7 @@
 package analyze
 
 import (
+	"reflect"
 	"regexp"
 	"slices"
 	"strings"
@@ -27,6 +28,9 @@ type State struct {
 	Facts        bool   // its own text may ask for sizes, statistics, processes or prepared statements
 	HiddenFact   string // a size or statistic that a function or view asks for, of tables that are not known
 }
+
+// Any says whether the statement has to do with any of it.
+func (s *State) Any() bool { return !reflect.ValueOf(s).Elem().IsZero() }
 
 // ClassStatistics are the columns of pg_class that only a table's owner keeps.
 var ClassStatistics = []string{"reltuples", "relpages", "relallvisible", "relallfrozen"}

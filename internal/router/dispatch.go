@@ -27,6 +27,7 @@ type request struct {
 	// These are set by running it.
 	probe                 *join.Probe // goes ahead of it
 	probeHolds            bool
+	convoy                *convoy
 	watch                 watch
 	ranAt                 *part
 	readsTime, readsDrawn bool // its flight ends with nowQuery, and then with drawnQuery

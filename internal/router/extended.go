@@ -45,8 +45,12 @@ type portal struct {
 	tag       string // once it has run to its end
 }
 
+func readParse(f *wire.Fields) *statement {
+	return &statement{name: string(f.CString()), text: string(f.CString()), oids: f.OIDs()}
+}
+
 func (s *session) parse(f *wire.Fields) error {
-	st := &statement{name: string(f.CString()), text: string(f.CString()), oids: f.OIDs()}
+	st := readParse(f)
 	if err := f.Err(); err != nil {
 		return err
 	}
@@ -80,19 +84,26 @@ func (s *session) plan(st *statement) error {
 		return err
 	}
 	if st.analyzer != s.view.Analyzer || st.Plan != nil && !slices.Equal(st.Path, s.env.path) {
-		found, err := s.view.Analyzer.Get(st.text, s.env.path) // the statement outlasts the transaction's own schema
-		if err != nil {
+		if err := st.analyze(s.view.Analyzer, s.env.path); err != nil { // it outlasts the transaction's own schema
 			return err
-		}
-		if len(found) > 1 {
-			return sqlstate.Errorf("42601", "cannot insert multiple commands into a prepared statement")
-		}
-		if st.analyzer = s.view.Analyzer; len(found) == 1 {
-			st.Statement = found[0]
 		}
 	}
 	if s.tx.failed && st.Plan != nil && !endsFailure(st.Kind) {
 		return errAborted
+	}
+	return nil
+}
+
+func (st *statement) analyze(by *analyze.Cache, path []string) error {
+	found, err := by.Get(st.text, path)
+	if err != nil {
+		return err
+	}
+	if len(found) > 1 {
+		return sqlstate.Errorf("42601", "cannot insert multiple commands into a prepared statement")
+	}
+	if st.analyzer = by; len(found) == 1 {
+		st.Statement = found[0]
 	}
 	return nil
 }
@@ -117,11 +128,7 @@ func (s *session) bind(f *wire.Fields) error {
 		p = &portal{name: name}
 	}
 	s.closePortal(p)
-	p.message = append(p.message[:0], f.Rest...)
-	f.Rest = p.message
-	name := f.CString()
-	q := &p.query
-	q.ParamFormats, q.Params, q.ResultFormats = f.Formats(q.ParamFormats[:0]), f.Values(q.Params[:0]), f.Formats(q.ResultFormats[:0])
+	name := p.readArguments(f)
 	if err := f.Err(); err != nil {
 		return err
 	}
@@ -132,8 +139,7 @@ func (s *session) bind(f *wire.Fields) error {
 	if err != nil {
 		return err
 	}
-	p.statement, q.SQL, q.ParamOIDs = st, st.text, st.oids
-	q.Once = st.name == "" && len(q.Params) == 0
+	p.use(st)
 	if p.name != "" {
 		if s.portals == nil {
 			s.portals = map[string]*portal{}
@@ -142,6 +148,21 @@ func (s *session) bind(f *wire.Fields) error {
 	}
 	s.out.Message('2', nil)
 	return nil
+}
+
+// readArguments reads a Bind from after the portal's name, and returns the statement's name.
+func (p *portal) readArguments(f *wire.Fields) (name []byte) {
+	p.message = append(p.message[:0], f.Rest...)
+	f.Rest = p.message
+	name = f.CString()
+	q := &p.query
+	q.ParamFormats, q.Params, q.ResultFormats = f.Formats(q.ParamFormats[:0]), f.Values(q.Params[:0]), f.Formats(q.ResultFormats[:0])
+	return name
+}
+
+func (p *portal) use(st *statement) {
+	p.statement, p.query.SQL, p.query.ParamOIDs = st, st.text, st.oids
+	p.query.Once = st.name == "" && len(p.query.Params) == 0
 }
 
 func (s *session) portal(name []byte) *portal {
@@ -205,16 +226,24 @@ func (s *session) execute(f *wire.Fields) error {
 		r.portal.Name = p.storeName()
 	}
 	tag, err := s.runPortal(p, &r)
-	if err != nil {
-		if !st.accepted && isFaultOfText(err) && s.statements[st.name] == st {
-			delete(s.statements, st.name)
-		}
+	if c := r.convoy; c != nil && c.begun > 0 {
+		s.noteRun(st, nil)
+		c.settle(err)
 		return err
 	}
-	st.accepted = true
-	st.runs++
-	s.sendTag(tag)
-	return nil
+	if s.noteRun(st, err); err == nil {
+		s.sendTag(tag)
+	}
+	return err
+}
+
+func (s *session) noteRun(st *statement, err error) {
+	if err == nil {
+		st.accepted = true
+		st.runs++
+	} else if !st.accepted && isFaultOfText(err) && s.statements[st.name] == st {
+		delete(s.statements, st.name)
+	}
 }
 
 // isFaultOfText says whether PostgreSQL would have raised err at Parse.
@@ -229,9 +258,12 @@ func isFaultOfValues(err error) bool {
 	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "42")
 }
 
+// sentTag stands for a tag that the client has been sent already.
+const sentTag = "\x00sent"
+
 func (s *session) sendTag(tag string) {
 	switch tag {
-	case holeTag:
+	case holeTag, sentTag:
 	case wire.Suspended:
 		s.out.Message('s', nil)
 	default:

@@ -12,6 +12,7 @@ import (
 type relay struct {
 	session *session
 	simple  bool
+	convoy  *convoy    // set while a flight has followers
 	copying chan error // set while a goroutine reads the client's COPY data
 
 	holding      bool // the output may yet be taken back
@@ -45,7 +46,7 @@ func (rl *relay) receive(p *part, r *request) (string, error) {
 
 func (rl *relay) Message(kind byte, body []byte) error {
 	s := rl.session
-	if kind == 'n' && rl.simple {
+	if kind == 'n' && rl.simple || rl.convoy != nil && !rl.convoy.admit(kind) {
 		return nil
 	}
 	s.out.Message(kind, body)

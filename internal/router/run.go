@@ -63,7 +63,7 @@ func (s *session) run(r *request) (string, error) {
 		}
 		s.leaveGroups(entered)
 		s.forgetParents()
-		s.out = s.out[:sent]
+		s.out, r.convoy = s.out[:sent], nil
 		if r.Statement, err = s.analyzeAgain(r.Statement); err != nil {
 			return "", err
 		}
@@ -103,6 +103,9 @@ func (s *session) diagnose(err error, homes []*store.Store) (passing bool, _ err
 func (s *session) runAt(p *part, r *request) (string, error) {
 	if s.mayRunAhead(p, r) {
 		return s.runAhead(p, r)
+	}
+	if c := s.convoyFor(p, r); c != nil {
+		return s.runConvoy(p, r, c)
 	}
 	if tag, done, err := s.runProbed(p, r); done {
 		return tag, err
@@ -177,6 +180,9 @@ func (s *session) queueStatement(p *part, r *request) {
 	if r.readsDrawn = s.readsBackAtOnce(r); r.readsDrawn {
 		drawn := drawnQuery(r.Plan)
 		p.conn.Queue(&drawn)
+	}
+	if c := s.relay.convoy; c != nil {
+		c.queue(p.conn.Conn)
 	}
 }
 

@@ -25,6 +25,7 @@ type Portal struct {
 	Name     string
 	Describe bool
 	MaxRows  uint32
+	Tagged   bool // its CommandComplete goes to the sink too
 }
 
 // Suspended is the tag of a step that stopped at its row limit.
@@ -44,6 +45,7 @@ type step struct {
 	kind        stepKind
 	statement   statementKey
 	parsing     bool // its Parse is unconfirmed
+	tagged      bool
 	undescribed bool // any description is for the Translator alone
 }
 
@@ -54,7 +56,7 @@ func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
 }
 
 func (c *Conn) execute(s step, p Portal, binary bool) {
-	s.undescribed = !p.Describe
+	s.undescribed, s.tagged = !p.Describe, p.Tagged
 	if p.Describe || binary && c.Translator != nil {
 		c.out.named('D', 'P', p.Name)
 	}

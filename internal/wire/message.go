@@ -189,6 +189,15 @@ func (f *Fields) Uint(size int) (n uint32) {
 	return n
 }
 
+// Message reads a whole message. Its kind is 0 if there is none.
+func (f *Fields) Message() (kind byte, body Fields) {
+	kind = byte(f.Uint(1))
+	if body.Rest = f.take(int(f.Uint(4)) - 4); f.broken {
+		return 0, Fields{}
+	}
+	return kind, body
+}
+
 // Query reads what Buffer.Query wrote.
 func (f *Fields) Query() Query {
 	return Query{SQL: string(f.CString()), ParamOIDs: f.OIDs(), ParamFormats: f.Formats(nil), Params: f.Values(nil), ResultFormats: f.Formats(nil)}

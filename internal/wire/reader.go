@@ -32,6 +32,12 @@ func NewReader(src io.Reader, limit int) *Reader {
 // Buffered is the number of bytes that have arrived and are unread.
 func (r *Reader) Buffered() int { return r.end - r.start }
 
+// Unread returns those bytes. They are overwritten by the following read.
+func (r *Reader) Unread() []byte { return r.buf[r.start:r.end] }
+
+// Skip drops the first n of them.
+func (r *Reader) Skip(n int) { r.start += n }
+
 // Next returns the next message. Its body is overwritten by the following call of any method.
 func (r *Reader) Next() (kind byte, body []byte, err error) {
 	kind, body, err = r.Peek()

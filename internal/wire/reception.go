@@ -106,7 +106,12 @@ func (r *reception) complete(kind byte, body []byte) error {
 		r.results = append(r.results, r.current)
 	case silent:
 	}
-	r.current, r.todo = Result{}, r.todo[1:]
+	if r.todo[0].tagged {
+		if err := r.sink.Message(kind, body); err != nil {
+			return err
+		}
+	}
+	r.current, r.nested, r.todo = Result{}, nil, r.todo[1:]
 	if len(r.todo) == 1 {
 		return r.syncIfDue()
 	}

@@ -1,0 +1,187 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+
+	"cleave/internal/analyze"
+	"cleave/internal/store"
+	"cleave/internal/wire"
+	"cleave/internal/xact"
+)
+
+// When a client has pipelined plain reads of one group, the first takes the rest along in its flight. Their messages
+// stay unread until they have been answered, so any of them can still run the usual way.
+//
+// The first read's barrier covers later reads of its table. A read that follows one of another table would need a
+// barrier of its own if its table were crossed. So it goes along only if it is not, and its answer counts only if the
+// store's marks have not changed by the time that it arrives.
+
+// convoy is a read's flight with its followers.
+type convoy struct {
+	s         *session
+	at        *store.Store
+	marks     *store.State // by which the followers were chosen
+	followers []follower
+	closed    bool // a Sync follows the last
+
+	begun    int  // followers whose answers have begun
+	complete bool // the last answer has ended
+	cut      bool // the remaining answers do not count
+}
+
+// follower is a client's Bind and Execute of the unnamed portal, with any Parse and Describe between.
+type follower struct {
+	portal
+	parsed     bool // its statement is the unnamed one, and came with it
+	needsMarks bool
+	end        int // of its messages, in the client's unread bytes
+}
+
+// isPlainRead says whether a statement reads one table, and needs nothing from the router but a connection.
+func isPlainRead(p *analyze.Plan) bool {
+	return p != nil && p.Kind == analyze.Select && len(p.Reads) == 1 && len(p.Locks)+len(p.Sequences)+len(p.Settings) == 0 &&
+		!cmp.Or(p.Opaque, p.MayWrite, p.SessionState, p.Temp, p.HiddenDDL, p.HiddenListen, p.HiddenTiming, p.Advisory, p.Notifies,
+			p.LastValue, p.SystemCatalog, p.SequenceList, p.Unknown, p.Private, p.BackendPID, p.Time.Any(), p.State.Any())
+}
+
+// convoyFor returns nil if no read can go along with r.
+func (s *session) convoyFor(p *part, r *request) *convoy {
+	if r.next != 'B' && r.next != 'P' || r.portal.MaxRows > 0 || r.rewritten || !isPlainRead(r.Plan) ||
+		s.tx.keepsSnapshot() || s.tx.changedSchema || len(s.pinned) > 0 || s.env.timeouts.statement > 0 {
+		return nil
+	}
+	c := &convoy{s: s, at: p.store, marks: p.store.Last().State}
+	unread, unnamed, mixed := wire.Fields{Rest: s.in.Unread()}, s.statements[""], false
+	for {
+		f, ok := s.readFollower(&unread, unnamed)
+		if !ok {
+			break
+		}
+		table := f.statement.Reads[0]
+		mixed = mixed || table != r.Reads[0]
+		if table.Group != r.Reads[0].Group || mixed && xact.Crossed(c.marks, table.Qualified) {
+			break
+		}
+		if f.parsed {
+			unnamed = f.statement
+		}
+		f.needsMarks, f.end = mixed, s.in.Buffered()-len(unread.Rest)
+		c.followers, c.closed = append(c.followers, f), len(unread.Rest) > 0 && unread.Rest[0] == 'S'
+	}
+	if len(c.followers) == 0 {
+		return nil
+	}
+	return c
+}
+
+// readFollower takes the next execution, if that is a whole plain read and nothing about it is in doubt.
+func (s *session) readFollower(unread *wire.Fields, unnamed *statement) (f follower, ok bool) {
+	kind, body := unread.Message()
+	if f.parsed = kind == 'P'; f.parsed {
+		if unnamed = readParse(&body); body.Err() != nil || unnamed.name != "" || unnamed.analyze(s.view.Analyzer, s.env.path) != nil {
+			return f, false
+		}
+		kind, body = unread.Message()
+	}
+	if kind != 'B' || len(body.CString()) > 0 {
+		return f, false
+	}
+	st := unnamed
+	if name := f.readArguments(&body); len(name) > 0 {
+		st = s.statements[string(name)]
+	}
+	if body.Err() != nil || st == nil || f.parsed && st != unnamed || !s.mayFollow(st) {
+		return f, false
+	}
+	f.use(st)
+	if kind, body = unread.Message(); kind == 'D' && string(body.Rest) == "P\x00" {
+		f.describe = true
+		kind, body = unread.Message()
+	}
+	return f, kind == 'E' && string(body.Rest) == "\x00\x00\x00\x00\x00"
+}
+
+func (s *session) mayFollow(st *statement) bool {
+	return st.analyzer == s.view.Analyzer && isPlainRead(st.Plan) && slices.Equal(st.Path, s.env.path) &&
+		(st.accepted || st.name == "") && (st.description == nil || st.description.schema == s.schemaStamp())
+}
+
+// runConvoy sends the client the answers of r and of its followers, tags included.
+func (s *session) runConvoy(p *part, r *request, c *convoy) (_ string, err error) {
+	if err := s.awaitWindows(p, r); err != nil {
+		return "", err
+	}
+	s.relay.convoy, r.portal.Tagged = c, true
+	if tx := &s.tx; c.closed && tx.state == implicit && !p.begun && len(tx.parts) == 1 && len(tx.log) == 0 {
+		_, err = s.runAlone(p, r)
+	} else {
+		_, err = s.runInside(p, r)
+	}
+	s.relay.convoy, r.portal.Tagged = nil, false
+	r.convoy = c
+	switch {
+	case err == nil:
+		return sentTag, nil
+	case c.complete && c.begun < len(c.followers):
+		c.begin()
+	}
+	if c.cut && !isLost(err) { // the fault was in an answer that does not count, and has ended the transaction all the same
+		err = errMarksChanged
+	}
+	return "", err
+}
+
+func (c *convoy) queue(conn *wire.Conn) {
+	for i := range c.followers {
+		f := &c.followers[i]
+		conn.QueueRelay(&f.query, wire.Portal{Describe: f.describe, Tagged: true})
+	}
+}
+
+// admit says whether a message from the store goes to the client.
+func (c *convoy) admit(kind byte) bool {
+	if c.complete && !c.cut {
+		if c.followers[c.begun].needsMarks { // it has taken its snapshot by now
+			g, err := c.at.AwaitBriefly(c.s.ctx)
+			c.cut = err != nil || g.State.Version != c.marks.Version
+		}
+		if !c.cut {
+			c.begin()
+		}
+	}
+	c.complete = c.cut || kind == 'C'
+	return !c.cut
+}
+
+// begin answers the next follower's Parse and Bind.
+func (c *convoy) begin() {
+	if c.followers[c.begun].parsed {
+		c.s.out.Message('1', nil)
+	}
+	c.s.out.Message('2', nil)
+	c.begun++
+}
+
+// settle leaves the session as if the followers whose answers have begun had run one by one. The last ended with err.
+func (c *convoy) settle(err error) {
+	s := c.s
+	for i := range c.begun {
+		f := &c.followers[i]
+		if f.parsed {
+			s.statements[""] = f.statement
+		}
+		if i < c.begun-1 || err == nil {
+			r := request{Statement: f.statement.Statement, ranAt: s.tx.last}
+			s.recordStatement(&r)
+			s.noteLearnt(&r)
+			s.noteRun(f.statement, nil)
+		} else {
+			s.noteRun(f.statement, err)
+		}
+	}
+	last := &c.followers[c.begun-1]
+	s.in.Skip(last.end)
+	s.closePortal(&s.unnamed)
+	s.unnamed, s.unnamed.describe, s.unnamed.tag = last.portal, false, sentTag
+}
