@@ -1,6 +1,7 @@
 package differential_test
 
 import (
+	"errors"
 	"fmt"
 	"sync/atomic"
 	"testing"
@@ -72,6 +73,31 @@ func TestChangesBetweenLooks(t *testing.T) {
 			p.cluster.Resume(router)
 		}
 		assert.Equal(t, []string{fmt.Sprintf(`"%d" "%[1]d" "%[1]d" `, c.want)}, (<-done).Rows, c.name)
+	}
+}
+
+// A transaction shows on its decider alone, as its router has stopped. The join must show all of it.
+func TestJoinByKeyInAnOpenWindow(t *testing.T) {
+	p := splitInThree(t)
+	writer := p.cluster.Connect(1)
+	for i, c := range []struct{ decider, change, want string }{
+		{"payments", `UPDATE orders SET total = 2 WHERE id = 1; UPDATE bills SET amount = 2 WHERE order_id = 1; INSERT INTO payments VALUES (1, 1)`, `"2" "2" "2" `},
+		{"orders", `UPDATE orders SET total = 3 WHERE id = 1; INSERT INTO payments VALUES (1, 1)`, `"3" "2" "3" `},
+		{"orders", `UPDATE orders SET total = 4 WHERE id = 1; DELETE FROM bills WHERE order_id = 1`, `"4" NULL "3" `},
+		{"orders", `UPDATE orders SET total = 5 WHERE id = 1; INSERT INTO bills VALUES (1, 5)`, `"5" "5" "3" `},
+	} {
+		p.same(fmt.Sprintf(amounts, 2))
+		trap := p.cluster.Arm("commit/decided", clustertest.Pause)
+		done := make(chan error)
+		go func() {
+			_, err := writer.Exec(t.Context(), c.change+`; SELECT pg_notify('decider', '') FROM `+c.decider+` LIMIT 1`)
+			done <- err
+		}()
+		router := trap.Wait()
+		got, err := p.ask(p.routed, statement{sql: fmt.Sprintf(amounts, 1)})
+		p.cluster.Resume(router)
+		require.NoError(t, errors.Join(err, <-done))
+		assert.Equal(t, []string{c.want}, got.Rows, "case %d", i)
 	}
 }
 
