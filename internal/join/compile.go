@@ -23,6 +23,7 @@ type plan struct {
 	fetches   []*fetch     // by scan; nil for one that is not fetched
 	steps     int
 	usesClock bool
+	harmless  bool        // see isHarmless
 	enough    *statement  // tells whether a guessed top was enough
 	setters   []statement // of the settings that the final statement reads
 	final     statement
@@ -97,7 +98,7 @@ func compile(ctx context.Context, r *Request) (*plan, error) {
 	if c.err != nil {
 		return nil, c.err
 	}
-	p := &plan{made: time.Now()}
+	p := &plan{made: time.Now(), harmless: c.isHarmless()}
 	if c.Looks != nil && !c.mayLook() {
 		p.misses.Store(maxMisses)
 		return p, nil

@@ -49,6 +49,7 @@ const (
 	changed outcome = "changed"
 	open    outcome = "open" // more than one fetch is
 	large   outcome = "large"
+	pending outcome = "pending"
 )
 
 // Looks is what a statement needs to do without a cut. Its transactions are READ COMMITTED.
@@ -59,6 +60,9 @@ type Looks interface {
 	Barrier(ctx context.Context, tables []*catalog.Relation) error
 	// Confirm returns nil if all that has been read so far came from the tables' owners.
 	Confirm(ctx context.Context) error
+	// Overlap offers the rest of the proof, to be run beside the final query. That query has no effects, and the proof
+	// does not use its store. If Overlap takes it, the answer counts only once it has held and Confirm has followed.
+	Overlap(proof func() (held bool, err error)) bool
 }
 
 func (r *runner) lookUntilStill(ctx context.Context, p *plan) error {
@@ -68,11 +72,10 @@ func (r *runner) lookUntilStill(ctx context.Context, p *plan) error {
 	var last outcome
 	for range lookAttempts {
 		result, err := r.look(ctx, p)
-		if err != nil {
+		switch {
+		case err != nil || result == pending:
 			return err
-		}
-		if looksTotal.WithLabelValues(string(result)).Inc(); result == held {
-			p.misses.Store(0)
+		case p.count(result):
 			return r.Looks.Confirm(ctx)
 		}
 		if result == large || result == open && last == open {
@@ -88,6 +91,14 @@ func (r *runner) lookUntilStill(ctx context.Context, p *plan) error {
 	return ErrNeedsCut
 }
 
+// count records an outcome, and says whether the looks held.
+func (p *plan) count(result outcome) bool {
+	if looksTotal.WithLabelValues(string(result)).Inc(); result == held && p.misses.Load() != 0 {
+		p.misses.Store(0)
+	}
+	return result == held
+}
+
 func (r *runner) look(ctx context.Context, p *plan) (outcome, error) {
 	if fits, err := r.firstLook(ctx, p); !fits {
 		return large, err
@@ -97,21 +108,40 @@ func (r *runner) look(ctx context.Context, p *plan) (outcome, error) {
 	if len(others) > 1 {
 		return open, nil
 	}
-	if len(others) == 1 {
-		f, run := p.fetches[others[0]], &r.fetched[others[0]]
-		first := run.row
-		if err := r.barrier(ctx, p, others); err != nil {
-			return "", err
-		}
-		if err := r.fetchSome(ctx, p, others); err != nil || !run.isSmall() {
+	if len(others) == 1 && p.fetches[others[0]].look.isLate() {
+		if err := r.readOpen(ctx, p, others); err != nil || !r.fetched[others[0]].isSmall() {
 			return large, err
 		}
-		crashpoint.Hit("join/read")
-		if f.look.drives && !slices.EqualFunc(first[:f.width], run.row[:f.width], bytes.Equal) {
-			return changed, nil
+		others = nil
+	}
+	atHome := slices.ContainsFunc(slices.Concat(pinned, others), func(scan int) bool { return p.fetches[scan].store == p.home })
+	if p.harmless && !atHome && r.Looks.Overlap(func() (bool, error) {
+		result, err := r.prove(ctx, p, pinned, others)
+		return err == nil && p.count(result), err
+	}) {
+		return pending, nil
+	}
+	return r.prove(ctx, p, pinned, others)
+}
+
+// prove checks what has been fetched: first any open fetch that the first look took too early, and then the pinned ones.
+func (r *runner) prove(ctx context.Context, p *plan, pinned, early []int) (outcome, error) {
+	if len(early) > 0 {
+		width, run := p.fetches[early[0]].width, &r.fetched[early[0]]
+		first := run.row
+		if err := r.readOpen(ctx, p, early); err != nil || !slices.EqualFunc(first[:width], run.row[:width], bytes.Equal) {
+			return changed, err
 		}
 	}
 	return r.secondLook(ctx, p, pinned)
+}
+
+func (r *runner) readOpen(ctx context.Context, p *plan, scans []int) error {
+	if err := r.barrier(ctx, p, scans); err != nil {
+		return err
+	}
+	defer crashpoint.Hit("join/read")
+	return r.fetchSome(ctx, p, scans)
 }
 
 // secondLook says whether the pinned fetches would still find the same versions.
@@ -154,7 +184,6 @@ func sameVersions(first string, second [][][]byte, lockersToo bool) bool {
 	})
 }
 
-// firstLook leaves out a fetch that is sure to be open and that no other depends on.
 func (r *runner) firstLook(ctx context.Context, p *plan) (fits bool, _ error) {
 	r.fetched = make([]fetching, len(p.fetches))
 	for step := range p.steps {
@@ -165,7 +194,7 @@ func (r *runner) firstLook(ctx context.Context, p *plan) (fits bool, _ error) {
 			}
 			run := &r.fetched[scan]
 			run.row = make([][]byte, f.width)
-			if run.row[0] = make([]byte, 8); f.look.keyed || f.look.drives {
+			if run.row[0] = make([]byte, 8); !f.look.isLate() {
 				scans = append(scans, scan)
 			}
 		}

@@ -148,6 +148,9 @@ type look struct {
 	versions statement // returns the version and xmax of each row, if it is keyed
 }
 
+// isLate says that the first look leaves the fetch out, as it is sure to be open and no other depends on it.
+func (l *look) isLate() bool { return !l.keyed && !l.drives }
+
 // The last results of a keyed fetch, counted from its width.
 const (
 	completeResult = iota // every key was found
@@ -195,4 +198,21 @@ func (c *compiler) suitsLooks(p *plan) bool {
 		}
 	}
 	return open <= 1
+}
+
+// openStore returns the store of a scan that no unique key bounds, or else the given one. No second look goes there,
+// so it can evaluate the statement meanwhile.
+func (c *compiler) openStore(otherwise int) int {
+	for _, s := range c.scans {
+		if s.keyCount(func(slot, string) string { return "" }) == "" {
+			return s.store
+		}
+	}
+	return otherwise
+}
+
+// isHarmless says whether the statement may be evaluated over rows that never stood together: it has no effect, and ends.
+func (c *compiler) isHarmless() bool {
+	return !c.calls(func(f *catalog.Function) bool { return f.Volatile || f.ReturnsSet || !f.Builtin }, c.tree) &&
+		!contains(func(with *pg.WithClause) bool { return with.Recursive }, c.tree)
 }

@@ -65,7 +65,9 @@ func (c *compiler) schedule(home int) int {
 		}
 	}
 	if home == Anywhere {
-		home = c.largestStore()
+		if home = c.largestStore(); c.Looks != nil {
+			home = c.openStore(home)
+		}
 	}
 	// Under READ COMMITTED the final statement has a later snapshot than the cut, so it reads the home's rows as
 	// fetched too.

@@ -10,7 +10,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cleave/internal/analyze"
-	"cleave/internal/barrier"
 	"cleave/internal/catalog"
 	"cleave/internal/crashpoint"
 	"cleave/internal/join"
@@ -27,20 +26,30 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 	if r.Kind == analyze.Lock {
 		return s.lockAcross(r)
 	}
-	cache := cmp.Or(s.tx.analyzer, s.view.Analyzer)
 	a, err := s.newAcross(homes, r)
 	if err != nil {
 		return "", err
 	}
-	defer a.memory.Release()
-	home, query, err := a.rewrite(cache, r)
+	a.mayOverlap = r.portal.Name == "" && r.portal.MaxRows == 0
+	tag, err := a.run(r)
+	if errors.Is(err, errDisproved) {
+		a.mayOverlap = false
+		tag, err = a.run(r)
+	}
 	if errors.Is(err, errMoved) {
-		a.memory.Release()
 		return s.run(r)
-	} else if err != nil {
+	}
+	s.revealed(nil)
+	return tag, err
+}
+
+func (a *across) run(r *request) (tag string, err error) {
+	s := a.s
+	defer a.memory.Release()
+	home, query, err := a.rewrite(cmp.Or(s.tx.analyzer, s.view.Analyzer), r)
+	if err != nil {
 		return "", err
 	}
-
 	crashpoint.Hit("join/fetched")
 	p := a.parts[home]
 	rewritten := *r
@@ -51,10 +60,12 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 		}
 		return s.runInside(p, &rewritten)
 	}
-	var tag string
-	if len(r.Writes) == 0 {
+	switch {
+	case a.proof != nil:
+		tag, err = a.besideProof(evaluate)
+	case len(r.Writes) == 0:
 		tag, err = evaluate()
-	} else { // its triggers and constraints read after the cut
+	default: // its triggers and constraints read after the cut
 		tag, err = s.watching(p, r, func() (string, error) {
 			if err := s.awaitWindows(p, r); err != nil {
 				return "", err
@@ -65,7 +76,6 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		e.Position = 0 // is not in the client's text
 	}
-	s.revealed(nil)
 	return tag, err
 }
 
@@ -80,6 +90,8 @@ type across struct {
 	memory join.Reservation
 
 	mayLoosen, loose bool // each flight is a transaction of its own, in the stores where none has begun
+	mayOverlap       bool
+	proof            func() (bool, error) // that is still to be run
 }
 
 func (s *session) newAcross(homes []*store.Store, r *request) (*across, error) {
@@ -174,31 +186,6 @@ func (a *across) takeSnapshots() error {
 func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) error {
 	if err := a.s.cutter.Do(ctx, a.tables, snapshot); err != nil {
 		return err
-	}
-	return a.confirmOwners()
-}
-
-// Loosen, Barrier and Confirm implement join.Looks.
-func (a *across) Loosen() { a.loose = a.mayLoosen }
-
-func (a *across) Barrier(ctx context.Context, tables []*catalog.Relation) error {
-	tickets := make([]barrier.Ticket, len(tables))
-	for i, rel := range tables {
-		tickets[i] = a.s.barrier.Start(a.parts[a.owner(rel)].store, []string{rel.Qualified})
-	}
-	for _, t := range tickets {
-		if err := t.Wait(ctx); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (a *across) Confirm(context.Context) error {
-	for _, p := range a.parts {
-		if err := a.s.connect(p); err != nil { // a lease that runs now shows that its primary was the true one
-			return err
-		}
 	}
 	return a.confirmOwners()
 }

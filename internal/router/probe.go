@@ -20,9 +20,9 @@ func (s *session) runProbed(p *part, r *request) (tag string, done bool, err err
 		return "", err != nil, err
 	}
 	sent := len(s.out)
-	s.relay.holding = true
+	s.relay.stands = func() bool { return false }
 	tag, err = s.runWithoutBarrier(p, r)
-	s.relay.holding, r.probe = false, nil
+	s.relay.stands, r.probe = nil, nil
 	if done = err != nil || r.probeHolds; !done {
 		s.out = s.out[:sent]
 	}

@@ -15,8 +15,8 @@ type relay struct {
 	convoy  *convoy    // set while a flight has followers
 	copying chan error // set while a goroutine reads the client's COPY data
 
-	holding      bool // the output may yet be taken back
-	unreplicated bool // someone cancelled the last flight's wait for the standbys
+	stands       func() bool // set while the output may yet be taken back; it is sent only if this is true
+	unreplicated bool        // someone cancelled the last flight's wait for the standbys
 }
 
 // receive sends the part's flight, in which one step is relayed, and returns that step's tag.

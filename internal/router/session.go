@@ -234,7 +234,7 @@ func (s *session) ready() error {
 }
 
 func (s *session) flush() error {
-	if len(s.out) == 0 || s.relay.holding || s.hasHoles() {
+	if len(s.out) == 0 || s.hasHoles() || s.relay.stands != nil && !s.relay.stands() {
 		return nil
 	}
 	s.flushes++

@@ -58,6 +58,7 @@ func TestChangesBetweenLooks(t *testing.T) {
 		{"a price that comes and goes", fmt.Sprintf(reprice, 1, 2), fmt.Sprintf(reprice, 1, 1), 1},
 		{"a price after the open fetch", "", fmt.Sprintf(reprice, 1, 3), 3},
 	} {
+		p.same(fmt.Sprintf(amounts, 2)) // once it is planned, it is evaluated beside its second look
 		_, err := other.Exec(t.Context(), fmt.Sprintf(reprice, 1, 1))
 		require.NoError(t, err)
 		looked, read := p.cluster.Arm("join/looked", clustertest.Pause), p.cluster.Arm("join/read", clustertest.Pause)
