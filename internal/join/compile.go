@@ -27,7 +27,8 @@ type plan struct {
 	enough    *statement  // tells whether a guessed top was enough
 	setters   []statement // of the settings that the final statement reads
 	final     statement
-	misses    atomic.Int32            // runs in a row whose looks have ended in a cut
+	misses    atomic.Int32 // runs in a row whose looks have ended in a cut
+	lone      atomic.Pointer[lone]
 	sizes     atomic.Pointer[[]int64] // of the fetches in its last run
 }
 

@@ -56,8 +56,8 @@ const (
 type Looks interface {
 	// Loosen says that the queries from now on need not share a transaction.
 	Loosen()
-	// Barrier returns once the tables show every transaction that was visible anywhere before the call.
-	Barrier(ctx context.Context, tables []*catalog.Relation) error
+	// Barrier begins one. It is passed once the tables show every transaction that was visible anywhere before the call.
+	Barrier(tables []*catalog.Relation) (wait func(context.Context) error)
 	// Confirm returns nil if all that has been read so far came from the tables' owners.
 	Confirm(ctx context.Context) error
 	// Overlap offers the rest of the proof, to be run beside the final query. That query has no effects, and the proof
@@ -82,7 +82,7 @@ func (r *runner) lookUntilStill(ctx context.Context, p *plan) error {
 			break
 		}
 		// Most likely a transaction that wrote the rows is part of the way through its commit.
-		if err := r.Looks.Barrier(ctx, r.Statement.Reads); err != nil {
+		if err := r.Looks.Barrier(r.Statement.Reads)(ctx); err != nil {
 			return err
 		}
 		last = result
@@ -100,6 +100,7 @@ func (p *plan) count(result outcome) bool {
 }
 
 func (r *runner) look(ctx context.Context, p *plan) (outcome, error) {
+	barrierFor := r.openBarrier(p)
 	if fits, err := r.firstLook(ctx, p); !fits {
 		return large, err
 	}
@@ -108,36 +109,62 @@ func (r *runner) look(ctx context.Context, p *plan) (outcome, error) {
 	if len(others) > 1 {
 		return open, nil
 	}
+	barrier := barrierFor(pinned, others)
 	if len(others) == 1 && p.fetches[others[0]].look.isLate() {
-		if err := r.readOpen(ctx, p, others); err != nil || !r.fetched[others[0]].isSmall() {
+		if err := r.readOpen(ctx, p, others, barrier); err != nil || !r.fetched[others[0]].isSmall() {
 			return large, err
 		}
 		others = nil
 	}
+	prove := func() (outcome, error) {
+		if len(others) == 1 { // the first look took it too early
+			width, run := p.fetches[others[0]].width, &r.fetched[others[0]]
+			first := run.row
+			if err := r.readOpen(ctx, p, others, barrier); err != nil || !slices.EqualFunc(first[:width], run.row[:width], bytes.Equal) {
+				return changed, err
+			}
+		}
+		return r.secondLook(ctx, p, pinned)
+	}
 	atHome := slices.ContainsFunc(slices.Concat(pinned, others), func(scan int) bool { return p.fetches[scan].store == p.home })
 	if p.harmless && !atHome && r.Looks.Overlap(func() (bool, error) {
-		result, err := r.prove(ctx, p, pinned, others)
+		result, err := prove()
 		return err == nil && p.count(result), err
 	}) {
 		return pending, nil
 	}
-	return r.prove(ctx, p, pinned, others)
+	return prove()
 }
 
-// prove checks what has been fetched: first any open fetch that the first look took too early, and then the pinned ones.
-func (r *runner) prove(ctx context.Context, p *plan, pinned, early []int) (outcome, error) {
-	if len(early) > 0 {
-		width, run := p.fetches[early[0]].width, &r.fetched[early[0]]
-		first := run.row
-		if err := r.readOpen(ctx, p, early); err != nil || !slices.EqualFunc(first[:width], run.row[:width], bytes.Equal) {
-			return changed, err
-		}
+// lone is an open fetch that was lately all that mattered, as when a key has no row. Its barrier then need not follow a
+// first look, so for some runs it begins ahead of one.
+type lone struct {
+	scan int
+	left atomic.Int32
+}
+
+// openBarrier comes before a first look. What it returns gives the open fetch its barrier, once that look is classified.
+func (r *runner) openBarrier(p *plan) func(pinned, others []int) func(context.Context) error {
+	const runs = 8
+	var early func(context.Context) error
+	last := p.lone.Load()
+	if last != nil && last.left.Add(-1) >= 0 {
+		early = r.barrier(p, []int{last.scan})
 	}
-	return r.secondLook(ctx, p, pinned)
+	return func(pinned, others []int) func(context.Context) error {
+		if len(pinned) == 0 && len(others) == 1 {
+			next := &lone{scan: others[0]}
+			next.left.Store(runs)
+			if p.lone.Store(next); early != nil && last.scan == next.scan {
+				return early
+			}
+		}
+		return r.barrier(p, others)
+	}
 }
 
-func (r *runner) readOpen(ctx context.Context, p *plan, scans []int) error {
-	if err := r.barrier(ctx, p, scans); err != nil {
+func (r *runner) readOpen(ctx context.Context, p *plan, scans []int, barrier func(context.Context) error) error {
+	if err := barrier(ctx); err != nil {
 		return err
 	}
 	defer crashpoint.Hit("join/read")
@@ -162,7 +189,7 @@ func (r *runner) secondLook(ctx context.Context, p *plan, pinned []int) (outcome
 			return nil
 		})
 	}
-	if err := r.barrier(ctx, p, busy); err != nil {
+	if err := r.barrier(p, busy)(ctx); err != nil {
 		return "", err
 	}
 	if err := r.fly(ctx, flights); err != nil || differs.Load() {
@@ -206,12 +233,12 @@ func (r *runner) firstLook(ctx context.Context, p *plan) (fits bool, _ error) {
 	return true, nil
 }
 
-func (r *runner) barrier(ctx context.Context, p *plan, scans []int) error {
+func (r *runner) barrier(p *plan, scans []int) (wait func(context.Context) error) {
 	var tables []*catalog.Relation
 	for _, scan := range scans {
 		tables = append(tables, p.fetches[scan].look.table)
 	}
-	return r.Looks.Barrier(ctx, tables)
+	return r.Looks.Barrier(tables)
 }
 
 func (r *runner) fetchSome(ctx context.Context, p *plan, scans []int) error {

@@ -19,17 +19,19 @@ var errDisproved = errors.New("the statement's rows did not stand still")
 
 func (a *across) Loosen() { a.loose = a.mayLoosen }
 
-func (a *across) Barrier(ctx context.Context, tables []*catalog.Relation) error {
+func (a *across) Barrier(tables []*catalog.Relation) (wait func(context.Context) error) {
 	tickets := make([]barrier.Ticket, len(tables))
 	for i, rel := range tables {
 		tickets[i] = a.s.barrier.Start(a.parts[a.owner(rel)].store, []string{rel.Qualified})
 	}
-	for _, t := range tickets {
-		if err := t.Wait(ctx); err != nil {
-			return err
+	return func(ctx context.Context) error {
+		for _, t := range tickets {
+			if err := t.Wait(ctx); err != nil {
+				return err
+			}
 		}
+		return nil
 	}
-	return nil
 }
 
 // Confirm goes by the leases: one that runs now shows that its primary has been the true one.

@@ -86,3 +86,19 @@ func TestStatementNeverSeesAnEffectWithoutItsCause(t *testing.T) {
 		})
 	}
 }
+
+// A SERIALIZABLE transaction has one snapshot for whichever tables it goes on to read.
+func TestSerializableWatchesTheWholeStore(t *testing.T) {
+	w := startWindows(t, 1, 8)
+	reader, witness, direct := w.Connect(1), w.Connect(1), pgtest.Connect(t, w.StoreDSN("shared"))
+	for _, level := range []struct {
+		name     string
+		prepared int
+	}{{"READ COMMITTED", 1}, {"SERIALIZABLE", 0}} {
+		runAll(t, reader, `BEGIN ISOLATION LEVEL `+level.name, `TABLE plain`, `COMMIT`)
+		w.during(t, func(int) {
+			runAll(t, witness, `INSERT INTO plain VALUES (1)`)
+			require.Equal(t, level.prepared, number(t, direct, `SELECT count(*) FROM pg_prepared_xacts`), level.name)
+		})
+	}
+}

@@ -3,6 +3,7 @@ package differential_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -82,6 +83,8 @@ func TestJoinByKeyInAnOpenWindow(t *testing.T) {
 	p := splitInThree(t)
 	writer := p.cluster.Connect(1)
 	for i, c := range []struct{ decider, change, want string }{
+		{"payments", `DELETE FROM orders WHERE id = 1; INSERT INTO payments VALUES (1, 0)`, ""},
+		{"payments", `INSERT INTO orders VALUES (1, 1, 1); INSERT INTO payments VALUES (1, 0)`, `"1" "1" "1" `},
 		{"payments", `UPDATE orders SET total = 2 WHERE id = 1; UPDATE bills SET amount = 2 WHERE order_id = 1; INSERT INTO payments VALUES (1, 1)`, `"2" "2" "2" `},
 		{"orders", `UPDATE orders SET total = 3 WHERE id = 1; INSERT INTO payments VALUES (1, 1)`, `"3" "2" "3" `},
 		{"orders", `UPDATE orders SET total = 4 WHERE id = 1; DELETE FROM bills WHERE order_id = 1`, `"4" NULL "3" `},
@@ -98,7 +101,7 @@ func TestJoinByKeyInAnOpenWindow(t *testing.T) {
 		got, err := p.ask(p.routed, statement{sql: fmt.Sprintf(amounts, 1)})
 		p.cluster.Resume(router)
 		require.NoError(t, errors.Join(err, <-done))
-		assert.Equal(t, []string{c.want}, got.Rows, "case %d", i)
+		assert.Equal(t, c.want, strings.Join(got.Rows, "; "), "case %d", i)
 	}
 }
 
