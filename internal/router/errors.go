@@ -3,6 +3,7 @@ package router
 import (
 	"errors"
 	"regexp"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -31,7 +32,8 @@ func (s *session) clientError(err error) *pgconn.PgError {
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		told := *e
 		told.Severity, told.SeverityUnlocalized = "ERROR", "ERROR"
-		if e.Code == sqlstate.StaleEpoch {
+		stopping := e.Severity == "FATAL" && strings.HasPrefix(e.Code, "57P0") // a store, to one of the router's own connections
+		if e.Code == sqlstate.StaleEpoch || stopping {
 			told.Code = sqlstate.Retry
 		}
 		if e.ConstraintName == "cleave_hidden_ddl" {
