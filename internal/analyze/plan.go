@@ -75,6 +75,9 @@ type Plan struct {
 	Reads, Writes, Locks []*catalog.Relation
 	Sequences            []*catalog.Relation
 
+	Changes       []Change  // its deletes and updates, and those of its functions, but not what foreign keys make of them
+	AfterTriggers []Trigger // that it may fire and that cannot be deferred
+
 	Opaque        bool // may touch tables that are not listed
 	MayWrite      bool // may change data or schema; using a sequence or taking a lock does not count
 	Blind         bool // a plain INSERT ... VALUES or COPY FROM that reads nothing
@@ -110,6 +113,19 @@ type Plan struct {
 	Path []string // the search_path that names were resolved by
 
 	values []int // which of the statement's literals a parameter can replace
+}
+
+// Change is a delete from a table, or an update of some of its columns.
+type Change struct {
+	Table   *catalog.Relation
+	Deleted bool
+	Columns []*catalog.Column
+}
+
+// Trigger is a trigger with its table.
+type Trigger struct {
+	Table *catalog.Relation
+	*catalog.Trigger
 }
 
 // Statement is one statement of a query string.

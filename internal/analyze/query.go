@@ -40,6 +40,7 @@ type visit struct {
 
 // scope is where a piece of SQL stands.
 type scope struct {
+	acting bool // in a foreign key's action
 	path   []string
 	ctes   []string
 	own    bool // in the client's text, not in a function

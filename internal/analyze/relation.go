@@ -79,7 +79,7 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 // write adds a write to r, which may be nil. Columns are those that an insert gives or an update sets; nil stands
 // for an insert that may give none, and for an update that may set all.
 func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, columns []string) {
-	if r == nil || !a.first(r, fmt.Sprintf("write %d %q %q", events, columns, s.path)) {
+	if r == nil || !a.first(r, fmt.Sprintf("write %d %q %q %t", events, columns, s.path, s.acting)) {
 		return
 	}
 	if r.System {
@@ -111,6 +111,9 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 	for _, check := range r.Checks {
 		a.depend(s, check.Uses, false)
 	}
+	if !s.acting {
+		a.noteChanges(r, events, columns)
+	}
 	a.foreignKeys(s, r, events, columns)
 	if r.Root != r {
 		a.foreignKeys(s, r.Root, events, columns)
@@ -119,6 +122,16 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 		for _, child := range r.Children {
 			a.write(s, child, events, columns)
 		}
+	}
+}
+
+func (a *analysis) noteChanges(r *catalog.Relation, events catalog.Event, columns []string) {
+	if events&catalog.Delete != 0 {
+		a.plan.Changes = append(a.plan.Changes, Change{Table: r, Deleted: true})
+	}
+	if events&catalog.Update != 0 {
+		set := slices.DeleteFunc(slices.Clone(r.Columns), func(c *catalog.Column) bool { return columns != nil && !slices.Contains(columns, c.Name) })
+		a.plan.Changes = append(a.plan.Changes, Change{Table: r, Columns: set})
 	}
 }
 
@@ -164,6 +177,9 @@ func (a *analysis) triggers(s scope, r *catalog.Relation, events catalog.Event, 
 		}
 		a.depend(s, t.When, false)
 		a.function(s, t.Function)
+		if !t.Before && !t.Instead && !t.Deferrable {
+			a.plan.AfterTriggers = append(a.plan.AfterTriggers, Trigger{r, t})
+		}
 		rewrites = rewrites || t.Row && t.Before
 	}
 	return rewrites
@@ -204,6 +220,7 @@ func (a *analysis) act(s scope, k *catalog.ForeignKey, action catalog.Action, ev
 }
 
 func (a *analysis) actNatively(s scope, k *catalog.ForeignKey, action catalog.Action, event catalog.Event) {
+	s.acting = true
 	switch {
 	case action == catalog.NoAction || action == catalog.Restrict:
 	case action == catalog.Cascade && event == catalog.Delete:

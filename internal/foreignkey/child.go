@@ -17,21 +17,28 @@ func (e *Enforcer) checkNoted(ctx context.Context) error {
 	noted := e.noted
 	e.noted, e.count = nil, 0
 	for _, w := range noted {
-		if e.isDeferred(w.key) {
-			e.postpone(check{id: w.key.StandInID, tokens: w.tokens})
-			continue
-		}
-		allFound, err := e.checkChildren(ctx, w.key, w.tokens)
-		if err != nil {
+		if err := e.checkWritten(ctx, w); err != nil {
 			return err
 		}
-		if !allFound && w.early {
-			return errInFunction(w.key, "writes a row of %s that has no parent, and takes it back", w.key.Child)
-		}
-		if allFound && !w.nested && len(w.tokens) <= maxKnown {
-			for _, token := range w.tokens {
-				e.remember(parent{w.key.StandInID, token}, found)
-			}
+	}
+	return nil
+}
+
+func (e *Enforcer) checkWritten(ctx context.Context, w *written) error {
+	if e.isDeferred(w.key) {
+		e.postpone(check{id: w.key.StandInID, tokens: w.tokens})
+		return nil
+	}
+	allFound, err := e.checkChildren(ctx, w.key, w.tokens)
+	if err != nil {
+		return err
+	}
+	if !allFound && w.early {
+		return errInFunction(w.key, "writes a row of %s that has no parent, and takes it back", w.key.Child)
+	}
+	if allFound && !w.nested && len(w.tokens) <= maxKnown {
+		for _, token := range w.tokens {
+			e.remember(parent{w.key.StandInID, token}, found)
 		}
 	}
 	return nil

@@ -21,6 +21,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/analyze"
 	"cleave/internal/catalog"
 	"cleave/internal/sqlstate"
 	"cleave/internal/store"
@@ -54,6 +55,8 @@ type Tx interface {
 	// Exec runs queries in the transaction's own connection to the table's owner, and passes their notes to Note.
 	// For Update and Delete it returns no results.
 	Exec(ctx context.Context, table *catalog.Relation, access Access, queries ...wire.Query) ([]wire.Result, error)
+	// Routine returns what a call of the function can do.
+	Routine(f *catalog.Function) *analyze.Plan
 	// Barrier returns once the table shows every transaction that was visible anywhere before the call.
 	Barrier(ctx context.Context, s *store.Store, table *catalog.Relation) error
 }
@@ -79,6 +82,7 @@ type Enforcer struct {
 	known     map[parent]provenance
 	forgetful bool // it has removed a parent, so it remembers none
 
+	queue        queue
 	functions    functions
 	parentNotes  int
 	hiddenTiming bool                // a function may have run SET CONSTRAINTS
@@ -131,6 +135,10 @@ func (e *Enforcer) Note(n *pgconn.Notice) {
 		if kind != "parent" {
 			e.failure = errKeyChanged()
 		}
+		return
+	}
+	if kind == "acted" {
+		e.queue.acted = true
 		return
 	}
 	calls := depth(n)
@@ -239,12 +247,12 @@ func (e *Enforcer) AfterStatement(ctx context.Context) error {
 	if err == nil {
 		err = e.checkUndone(ctx)
 	}
-	e.functions, e.count = functions{}, 0
+	e.functions, e.queue, e.count = functions{}, queue{}, 0
 	return err
 }
 
 func (e *Enforcer) serveNotes(ctx context.Context) error {
-	for e.Pending() {
+	for e.Pending() || e.queue.waiting() {
 		var err error
 		switch {
 		case e.failure != nil:
@@ -253,6 +261,8 @@ func (e *Enforcer) serveNotes(ctx context.Context) error {
 			table := e.changed[0]
 			e.changed = e.changed[1:]
 			err = e.takeChanges(ctx, table)
+		case e.queue.waiting() || e.queue.schedule != nil && e.queue.schedule.Tangled():
+			err = e.runNext(ctx)
 		default:
 			err = e.checkNoted(ctx)
 		}

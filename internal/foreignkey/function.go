@@ -75,6 +75,9 @@ func (e *Enforcer) noteRemoved(key *catalog.ForeignKey, token, role string) {
 
 // Ran follows each statement that can have sent notes, before AfterStatement.
 func (e *Enforcer) Ran(ctx context.Context, plan *analyze.Plan) error {
+	if len(e.changed) > 0 || e.queue.schedule != nil {
+		e.queue.ran(plan)
+	}
 	f := &e.functions
 	f.catches = f.catches || f.wrote && (plan.Catches || plan.Opaque && f.deep)
 	if e.hiddenTiming = e.hiddenTiming || plan.HiddenTiming; e.hiddenTiming && e.deferrable != nil {

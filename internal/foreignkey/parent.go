@@ -2,17 +2,19 @@ package foreignkey
 
 import (
 	"context"
+	"slices"
 	"strconv"
 
 	"cleave/internal/catalog"
+	"cleave/internal/foreignkey/order"
 	"cleave/internal/sqlstate"
 	"cleave/internal/wire"
 )
 
-// removal is a run of parents, of one table or partition, that were all deleted or all given another key.
+// removal is a run of parents that were all deleted or all given another key.
 type removal struct {
-	id       int
-	relation string // its OID in the parent's store
+	order.Event
+	relation string // the OID, in the parent's store, of the first one's table or partition
 	old      []string
 	new      []string            // nil for deletes
 	involved map[string]struct{} // both lists, for updates
@@ -22,7 +24,15 @@ type removal struct {
 func (r *removal) accepts(relation, old string, updated []byte) bool {
 	_, oldInvolved := r.involved[old]
 	_, newInvolved := r.involved[string(updated)]
-	return r.relation == relation && (r.new == nil) == (updated == nil) && !oldInvolved && !newInvolved
+	switch action := r.Action(); {
+	case oldInvolved || newInvolved:
+		return false
+	case action == catalog.Cascade || action == catalog.SetNull:
+		return true
+	case action == catalog.SetDefault && r.new == nil && len(r.Key.DeleteSets)%len(r.Key.ChildColumns) != 0:
+		return false // each child has a default key of its own
+	}
+	return r.relation == relation // which a violation names
 }
 
 func (r *removal) add(old string, updated []byte) {
@@ -33,86 +43,137 @@ func (r *removal) add(old string, updated []byte) {
 	}
 }
 
-// removals groups rows of cleave.key_changes into runs, keeping the order within each foreign key.
-func removals(rows [][][]byte) (runs []*removal) {
-	last := map[int]*removal{}
-	for _, row := range rows {
-		id, _ := strconv.Atoi(string(row[1]))
-		relation, old, updated := string(row[2]), string(row[3]), row[4]
-		if isTrue(row[5]) { // an update that a trigger skipped
-			continue
-		}
-		if r := last[id]; r == nil || !r.accepts(relation, old, updated) {
-			last[id] = &removal{id: id, relation: relation, involved: map[string]struct{}{}}
-			runs = append(runs, last[id])
-		}
-		last[id].add(old, updated)
-	}
-	return runs
+// removals groups rows of cleave.key_changes into runs, keeping the order within each key and between keys that meet.
+type removals struct {
+	runs []*removal
+	open []*removal // those that may yet grow
 }
 
-// takeChanges serves the parents that the transaction has removed in a table's store.
+func (rs *removals) add(key *catalog.ForeignKey, relation, old string, updated []byte) {
+	event := order.Event{Key: key, Cause: order.ParentUpdated}
+	if updated == nil {
+		event.Cause = order.ParentDeleted
+	}
+	i := slices.IndexFunc(rs.open, func(r *removal) bool { return r.Event == event })
+	if i < 0 || !rs.open[i].accepts(relation, old, updated) {
+		rs.open = slices.DeleteFunc(rs.open, func(r *removal) bool { return r.Key == key || order.Meet(r.Event, event) })
+		r := &removal{Event: event, relation: relation, involved: map[string]struct{}{}}
+		i, rs.open, rs.runs = len(rs.open), append(rs.open, r), append(rs.runs, r)
+	}
+	rs.open[i].add(old, updated)
+}
+
+// takeChanges queues the parents that the transaction has removed in a table's store. If there are many, and their order
+// does not matter, it serves them a batch at a time.
 func (e *Enforcer) takeChanges(ctx context.Context, table *catalog.Relation) error {
+	var taken removals
 	for after := "0"; ; {
 		rows, err := e.exec(ctx, table, Lock, wire.Text(
 			`SELECT seq, stand_in, relation, old_key, new_key, moving FROM cleave.take_key_changes($1, $2, $3)`,
 			e.prober.token, after, strconv.Itoa(batch)))
+		if err == nil {
+			err = e.addRemovals(&taken, rows)
+		}
 		if err != nil {
 			return err
 		}
-		for _, r := range removals(rows) {
+		if len(rows) < batch {
+			e.enqueue(taken.runs)
+			return nil
+		}
+		if after = string(rows[batch-1][0]); e.orderMatters(ctx, table) {
+			if e.count += batch; !e.hasRoom(table) {
+				return e.failure
+			}
+			continue
+		}
+		for _, r := range taken.runs {
 			if err := e.serve(ctx, r); err != nil {
 				return err
 			}
 		}
-		if len(rows) < batch {
-			return nil
+		taken = removals{}
+	}
+}
+
+func (e *Enforcer) addRemovals(to *removals, rows [][][]byte) error {
+	for _, row := range rows {
+		id, _ := strconv.Atoi(string(row[1]))
+		key := e.key(id)
+		if key == nil {
+			return errKeyChanged()
 		}
-		after = string(rows[batch-1][0])
+		if skipped := isTrue(row[5]); !skipped { // by a trigger
+			to.add(key, string(row[2]), string(row[3]), row[4])
+		}
+	}
+	return nil
+}
+
+func (e *Enforcer) enqueue(runs []*removal) {
+	for _, r := range runs {
+		scattered := len(e.functions.removed[r.Key.StandInID]) > 1
+		e.schedule().Add(r.Event, func(ctx context.Context) error { return e.serve(ctx, r) }, len(r.old), scattered)
 	}
 }
 
 func (e *Enforcer) serve(ctx context.Context, r *removal) error {
-	key := e.key(r.id)
-	if key == nil {
-		return errKeyChanged()
-	}
-	action, access := key.OnUpdate, Update
-	if r.new == nil {
-		action = key.OnDelete
-	}
-	if r.new == nil && action == catalog.Cascade {
-		access = Delete
-	}
-	exclude := e.call(key, "exclude", r.old)
-	switch {
+	key := r.Key
+	e.queue.key = key
+	switch action := r.Action(); {
 	case action == catalog.Restrict:
 		return e.refuseIfReferenced(ctx, key, r.relation, r.old, action)
 	case action == catalog.NoAction && e.isDeferred(key):
-		e.postpone(check{id: r.id, tokens: r.old, relation: r.relation})
-		_, err := e.exec(ctx, key.Child, Lock, exclude)
+		e.postpone(check{id: key.StandInID, tokens: r.old, relation: r.relation})
+		_, err := e.exec(ctx, key.Child, Lock, e.call(key, "exclude", r.old))
 		return err
 	case action == catalog.NoAction:
 		return e.checkParents(ctx, key, r.relation, r.old)
+	case action == catalog.SetDefault:
+		return e.setDefault(ctx, r)
 	}
+	return e.act(ctx, r)
+}
+
+func (e *Enforcer) act(ctx context.Context, r *removal) error {
+	key, access := r.Key, Update
 	act := wire.Text(`SELECT cleave.act_on_children($1, $2, $3, $4, $5)`,
-		e.prober.token, strconv.Itoa(r.id), array(r.old), array(r.new), e.functions.remover)
+		e.prober.token, strconv.Itoa(key.StandInID), array(r.old), array(r.new), e.functions.remover)
 	if r.new == nil {
 		act.Params[3] = nil
 	}
-	for _, token := range r.old {
-		delete(e.functions.removed[r.id], token)
+	if r.new == nil && r.Action() == catalog.Cascade {
+		access = Delete
 	}
-	if _, err := e.exec(ctx, key.Child, access, exclude, act); err != nil {
+	for _, token := range r.old {
+		delete(e.functions.removed[key.StandInID], token)
+	}
+	if _, err := e.exec(ctx, key.Child, access, e.call(key, "exclude", r.old), act); err != nil {
 		return err
 	}
 	if unseen, _, err := e.unseenChild(ctx, key, r.old); err != nil || unseen != "" {
 		return orConcurrentUpdate(err)
 	}
-	if action == catalog.SetDefault { // the default may be the key that has gone
-		return e.checkParents(ctx, key, r.relation, r.old)
-	}
 	return nil
+}
+
+// setDefault also checks that the default is not a key that has gone. PostgreSQL does so after each parent, so a parent
+// passes if it comes before the first that has children. Their own check, which may be deferred, catches that case.
+func (e *Enforcer) setDefault(ctx context.Context, r *removal) error {
+	suspects := r.old
+	if len(r.old) > 1 {
+		first, err := e.exec(ctx, r.Key.Child, Lock, e.call(r.Key, "exclude", r.old), e.call(r.Key, "referenced", r.old))
+		if err != nil {
+			return err
+		}
+		if len(first) > 0 {
+			suspects = r.old[max(slices.Index(r.old, string(first[0][0])), 0):]
+		}
+	}
+	if err := e.act(ctx, r); err != nil {
+		return err
+	}
+	return e.checkParents(ctx, r.Key, r.relation, suspects)
 }
 
 // checkParents fails if one of these keys has a child and no parent.

@@ -13,9 +13,9 @@ import (
 // timing is the deferred checks and what SET CONSTRAINTS has said. Savepoints share it, so only its ends ever change.
 type timing struct {
 	deferred []check
-	waiting  int          // keys in deferred
-	all      *bool        // whether all keys are deferred; nil until SET CONSTRAINTS ALL
-	named    map[int]bool // the same for the keys that have been named since
+	waiting  int             // keys in deferred
+	all      *bool           // whether all keys are deferred; nil until SET CONSTRAINTS ALL
+	named    map[uint32]bool // the same for the keys that have been named since
 }
 
 // check is a deferred check: of new children, or of parents removed from a relation.
@@ -31,7 +31,7 @@ type savepoint struct {
 }
 
 func (t *timing) isDeferred(key *catalog.ForeignKey) bool {
-	deferred, named := t.named[key.StandInID]
+	deferred, named := t.named[key.OID]
 	switch {
 	case !key.Deferrable:
 		return false
@@ -96,7 +96,7 @@ func (e *Enforcer) SetConstraints(ctx context.Context, stmt *pg.ConstraintsSetSt
 	if err := e.AfterStatement(ctx); err != nil {
 		return err
 	}
-	named := map[int]bool{}
+	named := map[uint32]bool{}
 	if len(stmt.Constraints) == 0 {
 		e.all = &stmt.Deferred
 	} else {
@@ -104,7 +104,7 @@ func (e *Enforcer) SetConstraints(ctx context.Context, stmt *pg.ConstraintsSetSt
 	}
 	for _, node := range stmt.Constraints {
 		for _, key := range e.keysNamed(node.GetRangeVar(), path) {
-			named[key.StandInID] = stmt.Deferred
+			named[key.OID] = stmt.Deferred
 		}
 	}
 	e.named = named
@@ -145,7 +145,7 @@ func (e *Enforcer) Release(name string) {
 func (e *Enforcer) RollbackTo(name string) {
 	if i := e.findSavepoint(name); i >= 0 {
 		e.timing, e.savepoints = e.savepoints[i].timing, e.savepoints[:i+1]
-		e.noted, e.changed, e.count, e.failure, e.functions = nil, nil, 0, nil, functions{}
+		e.noted, e.changed, e.count, e.failure, e.functions, e.queue = nil, nil, 0, nil, functions{}, queue{}
 		clear(e.known)
 	}
 }

@@ -76,6 +76,14 @@ func (s *session) checkKeysAfter(r *request) error {
 	return s.checkKeys()
 }
 
+// explainViolation follows a statement that has failed, perhaps only because a cascade to another store had yet to run.
+func (s *session) explainViolation(r *request, err error) error {
+	if !r.Notes || len(r.Changes) == 0 {
+		return err
+	}
+	return s.enforcer().Failed(r.Plan, err)
+}
+
 func (s *session) watchLateWrites(plan *analyze.Plan) {
 	tables := plan.Writes
 	if plan.Opaque {
@@ -185,6 +193,10 @@ func (k keyTx) Owner(_ context.Context, table *catalog.Relation) (*store.Store, 
 
 func (k keyTx) Wrote(at *store.Store) bool {
 	return slices.ContainsFunc(k.tx.parts, func(p *part) bool { return p.store == at && p.writer })
+}
+
+func (k keyTx) Routine(f *catalog.Function) *analyze.Plan {
+	return k.view.Analyzer.Routine(f, k.env.path)
 }
 
 func (k keyTx) Barrier(ctx context.Context, at *store.Store, table *catalog.Relation) error {

@@ -56,7 +56,7 @@ func (s *session) run(r *request) (string, error) {
 			return "", outcomeUnknown(homes[0], err)
 		}
 		if !passing || !untouched || s.flushes != flushes || !s.pauseSince(failedAt) {
-			return "", err
+			return "", s.explainViolation(r, err)
 		}
 		for _, at := range homes {
 			s.drop(s.tx.part(at))

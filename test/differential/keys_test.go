@@ -1,6 +1,7 @@
 package differential_test
 
 import (
+	"flag"
 	"fmt"
 	"math/rand/v2"
 	"strings"
@@ -72,9 +73,22 @@ func (g *generator) keyedWrite() statement {
 	return bound("UPDATE " + table + " SET " + g.pick("a", "b") + " = " + value() + some())
 }
 
+// keySeeds adds, unless seeds are chosen, those whose keys meet on the same rows in ways that few others show.
+func keySeeds() (list []uint64) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		list = append(list, seed)
+	}
+	chosen := false
+	flag.Visit(func(f *flag.Flag) { chosen = chosen || f.Name == "seed" || f.Name == "seeds" })
+	if !chosen {
+		list = append(list, 10, 11, 12, 16, 29)
+	}
+	return list
+}
+
 func TestRandomForeignKeys(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	for _, seed := range keySeeds() {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			g := &generator{Rand: rand.New(rand.NewPCG(seed, 1))}
 			schema := g.keyedSchema()
@@ -83,6 +97,7 @@ func TestRandomForeignKeys(t *testing.T) {
 			var tally tally
 			p.betweenFlips(g, seed, func() { p.keyedTransaction(g, &tally) })
 			t.Logf("%+v", tally)
+			require.Less(t, tally.refused, tally.statements/10, "too many statements are refused")
 			require.Positive(t, tally.failed, "no key was ever violated")
 			require.Less(t, tally.failed, tally.statements*2/3, "too many statements fail on both sides")
 		})
@@ -93,8 +108,9 @@ func (p *pair) keyedTransaction(g *generator, tally *tally) {
 	var story []string
 	run := func(s statement) bool {
 		story = append(story, fmt.Sprint(s.sql, "; ", s.params))
-		want, same := p.compare(p.t, s)
-		require.True(p.t, same, strings.Join(story, "\n"))
+		got, gotErr := p.ask(p.routed, s)
+		want, wantErr := p.expect(s, gotErr, tally)
+		require.Equal(p.t, want, got, "plain: %v\nrouted: %v\n%s", wantErr, gotErr, strings.Join(story, "\n"))
 		return want.Error == ""
 	}
 	say := func(sql string) bool { return run(statement{sql: sql}) }

@@ -54,7 +54,7 @@ func (p *pair) betweenFlips(g *generator, seed uint64, transaction func()) {
 	}
 }
 
-type tally struct{ statements, withRows, failed int }
+type tally struct{ statements, withRows, failed, refused, otherViolation int }
 
 func (p *pair) transaction(g *generator, tally *tally) {
 	begin := g.pick(modes...)

@@ -79,11 +79,16 @@ BEGIN
         WHEN 'AFTER' THEN was || ' ' || cleave.key_token(current_setting('cleave.key_remover', true)) ELSE '' END;
     RETURN NEW;
 END $body$;
-$template$;
 
--- A stand-in runs as cleave's superuser, so it learns who fired it from its condition.
-CREATE FUNCTION cleave.note_remover() RETURNS boolean LANGUAGE sql
-RETURN set_config('cleave.key_remover', current_user, true) IS NOT NULL;
+-- The function above runs as cleave's superuser, so this one fires just before it, and notes the role that fires both.
+-- A trigger's condition cannot tell: within a cascade it is evaluated as the table's owner.
+CREATE OR REPLACE FUNCTION cleave.key_{id}_note_remover() RETURNS trigger LANGUAGE plpgsql AS $body$
+DECLARE
+    unused pg_catalog.text := pg_catalog.set_config('cleave.key_remover', current_user, true);
+BEGIN
+    RETURN NULL;
+END $body$;
+$template$;
 
 CREATE FUNCTION cleave.key_attach_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
 CREATE TRIGGER cleave_key_{rank}_child_insert AFTER INSERT ON {child}
@@ -92,11 +97,14 @@ CREATE TRIGGER cleave_key_{rank}_child_update AFTER UPDATE ON {child}
 FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_child}), ROW({new_child}))) EXECUTE FUNCTION cleave.key_{id}_child_written();
 CREATE TRIGGER cleave_key_{rank}_parent_insert AFTER INSERT ON {parent}
 FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_parent_added();
+CREATE TRIGGER cleave_key_{rank}_by_update AFTER UPDATE ON {parent}
+FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_parent}), ROW({new_parent}))) EXECUTE FUNCTION cleave.key_{id}_note_remover();
 CREATE TRIGGER cleave_key_{rank}_parent_update AFTER UPDATE ON {parent}
-FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_parent}), ROW({new_parent})) AND cleave.note_remover())
-EXECUTE FUNCTION cleave.key_{id}_parent_changed();
+FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_parent}), ROW({new_parent}))) EXECUTE FUNCTION cleave.key_{id}_parent_changed();
+CREATE TRIGGER cleave_key_{rank}_by_delete AFTER DELETE ON {parent}
+FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_note_remover();
 CREATE TRIGGER cleave_key_{rank}_parent_delete AFTER DELETE ON {parent}
-FOR EACH ROW WHEN (cleave.note_remover()) EXECUTE FUNCTION cleave.key_{id}_parent_changed();
+FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_parent_changed();
 $template$;
 
 -- Its name puts it after the application's triggers, which may change the new key.
@@ -230,6 +238,9 @@ BEGIN
     ELSE
         {on_update};
     END IF;
+    IF FOUND THEN
+        RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'acted {id}';
+    END IF;
 END $body$;
 REVOKE ALL ON FUNCTION cleave.key_{id}_act FROM PUBLIC;
 
@@ -240,6 +251,9 @@ BEGIN
         {on_delete};
     ELSE
         {on_update};
+    END IF;
+    IF FOUND THEN
+        RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'acted {id}';
     END IF;
 END $body$;
 $template$;
