@@ -53,10 +53,10 @@ func (g *generator) keyedWrite() statement {
 	value := func() string { return g.pick("NULL", "1", g.constant(), g.constant(), g.constant()) }
 	row := func() string { return fmt.Sprintf("(%s, %s, 'q', %s)", g.constant(), value(), value()) }
 	one := func() string { return " WHERE id = " + g.constant() }
-	some := func() string { return g.pick(one(), one(), " WHERE id % 4 = "+g.pick("0", "1", "2", "3")) }
+	some := func() string { return g.pick(one(), one(), " WHERE id > -99 AND id % 4 = "+g.pick("0", "1", "2", "3")) }
 	switch g.IntN(12) {
 	case 0:
-		return g.write(table)
+		return inIDOrder(g.write(table))
 	case 1:
 		return bound("INSERT INTO " + table + " VALUES " + row() + ", " + row() + " ON CONFLICT DO NOTHING")
 	case 2:
@@ -71,6 +71,20 @@ func (g *generator) keyedWrite() statement {
 		return bound("UPDATE " + table + " SET a = " + value() + ", b = " + value() + some())
 	}
 	return bound("UPDATE " + table + " SET " + g.pick("a", "b") + " = " + value() + some())
+}
+
+// byIndex makes a write that has a condition on id take its rows in that order. Where keys meet, PostgreSQL's own answer
+// depends on the order of the rows, and two servers do not keep them alike on disk.
+const byIndex = "SET enable_seqscan = off; SET enable_bitmapscan = off; SET jit = off"
+
+func inIDOrder(s statement) statement {
+	if strings.HasPrefix(s.sql, "UPDATE") || strings.HasPrefix(s.sql, "DELETE") {
+		sql, returns := strings.CutSuffix(s.sql, " RETURNING w.*")
+		if s.sql = sql + " AND w.id > -99"; returns {
+			s.sql += " RETURNING w.*"
+		}
+	}
+	return s
 }
 
 // keySeeds adds, unless seeds are chosen, those whose keys meet on the same rows in ways that few others show.
@@ -94,6 +108,7 @@ func TestRandomForeignKeys(t *testing.T) {
 			schema := g.keyedSchema()
 			t.Log(schema)
 			p := newPair(t, schema)
+			p.must(byIndex)
 			var tally tally
 			p.betweenFlips(g, seed, func() { p.keyedTransaction(g, &tally) })
 			t.Logf("%+v", tally)
