@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
+	"sync/atomic"
 	"testing"
+	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/clustertest"
 	"cleave/internal/pgtest"
@@ -118,5 +122,72 @@ func TestPipelinedReadNeverMissesTheCauseOfWhatWasRead(t *testing.T) {
 			runAll(t, door, `ROLLBACK`)
 			require.Equal(t, fmt.Sprintf("SELECT 1 1 [[\"0\"]]\nSELECT 1 1 [[\"%d\"]]\nSELECT 1 1 [[\"%[1]d\"]]\nerror , status I", i+1), <-read)
 		})
+	}
+}
+
+// Each reader pipelines reads of a counter that a writer keeps raising. None may be behind what was acknowledged before,
+// or behind the read ahead of it, and each must have its own key's row.
+func TestPipelinedReadsStayRightThroughFlipsAndFailovers(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "other"}, Nodes: 3})
+	writer := c.Connect(0)
+	runAll(t, writer, `CREATE TABLE counters AS SELECT generate_series(0, 9) AS id, 0 AS n; ALTER TABLE counters ADD PRIMARY KEY (id)`)
+	c.Run("group", "create", "counters", "--owner", "team", "--tables", "counters")
+	c.Run("move", "counters", "--to", "other")
+
+	var acknowledged, answered atomic.Int64
+	var stopped atomic.Bool
+	var clients errgroup.Group
+	defer func() {
+		stopped.Store(true)
+		require.NoError(t, clients.Wait())
+	}()
+	repeat := func(work func() error) {
+		clients.Go(func() error {
+			for !stopped.Load() {
+				if err := work(); err != nil && sqlstate.Of(err) != sqlstate.Retry {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	repeat(func() error {
+		err := pgx.BeginFunc(t.Context(), writer, func(tx pgx.Tx) error { // a lone write can lose its results in a failover
+			_, err := tx.Exec(t.Context(), `UPDATE counters SET n = n + 1`)
+			return err
+		})
+		if err == nil {
+			acknowledged.Add(1)
+		}
+		return err
+	})
+	for range 4 {
+		reader := c.Connect(0)
+		repeat(func() error {
+			least := acknowledged.Load()
+			var batch pgx.Batch
+			for key := range 10 {
+				batch.Queue(`SELECT id, n FROM counters WHERE id = $1`, key).QueryRow(func(row pgx.Row) error {
+					id, was := 0, least
+					if err := row.Scan(&id, &least); err != nil || id == key && least >= was {
+						return err
+					}
+					return fmt.Errorf("key %d gave row %d with %d, after %d", key, id, least, was)
+				})
+			}
+			err := reader.SendBatch(t.Context(), &batch).Close()
+			if err == nil {
+				answered.Add(1)
+			}
+			return err
+		})
+	}
+	for _, owner := range []struct{ command, store string }{{"flip", "other"}, {"reverse", "shared"}} {
+		c.Run(owner.command, "counters")
+		c.Kill(c.Primary(owner.store).Name)
+		reads, writes := answered.Load(), acknowledged.Load()
+		require.Eventually(t, func() bool { return answered.Load() > reads+100 && acknowledged.Load() > writes+10 }, time.Minute, 10*time.Millisecond)
+		c.Heal()
 	}
 }
