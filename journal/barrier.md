@@ -43,7 +43,7 @@ fixed rate and bounds the stores' work when hundreds of parts are prepared, whic
 The barrier costs this checkout 23% of its throughput. We have not profiled that. The likely cause is one wait that
 cannot be overlapped: `INSERT ... RETURNING` on the orders store is followed by an `UPDATE` of crossed stock. An update
 by unique key that finds its row would have waited for any prepared writer of that row anyway, so it could run first and
-pass the barrier only if it finds nothing. That is not built.
+pass the barrier only if it finds nothing. That is not built. [Looks](looks.md) has the same idea for reads, and later figures.
 
 ## A wrong answer that review found
 

@@ -53,3 +53,4 @@ lasts until the slowest reader of any router is done.
   under way and then for their prepared parts, which is two replicated commits, while the unsplit join waits for none.
   No design that holds commits can meet it. One that reads without a cut and then proves that nothing changed might,
   but a row that is inserted and deleted between the two looks leaves no trace to compare.
+  [Looks](looks.md) found a way round that for joins by key.
