@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
@@ -19,6 +20,10 @@ import (
 // This file checks what the docs say of faults beyond P1-P7.
 
 const mostComplaints = 10
+
+// noAnswer matches a connection that was missing, lost or silent. Any other error without a SQLSTATE is the driver's
+// complaint about an answer.
+var noAnswer = regexp.MustCompile(`no connection was free|failed to connect|(read|write) tcp|conn closed|unexpected EOF`)
 
 // watchDoubt waits, and fails if any transaction stays prepared for longer than the limit meanwhile.
 func (h *harness) watchDoubt(ctx context.Context, hold time.Duration) error {
@@ -102,7 +107,9 @@ func soleLoss(r *history.Record, start, end history.Time) (history.Event, bool) 
 
 func listed(op *history.Op, faults []history.Event) bool {
 	switch op.Code {
-	case "", sqlstate.Retry, sqlstate.Deadlock, "57P01": // no answer at all, or a router that is stopping
+	case "":
+		return noAnswer.MatchString(op.Error)
+	case sqlstate.Retry, sqlstate.Deadlock, "57P01": // the last is a router that is stopping
 		return true
 	case sqlstate.OutcomeUnknown:
 		return len(faults) > 0

@@ -22,6 +22,9 @@ func TestPlantedBreachesOfTheLimitsAreCaught(t *testing.T) {
 	failed := func(code string) history.Op {
 		return history.Op{Kind: history.Pay, Outcome: history.Failed, Code: code}
 	}
+	complaint := func(text string) history.Op {
+		return history.Op{Kind: history.Pay, Outcome: history.Unknown, Error: text}
+	}
 	for name, c := range map[string]struct {
 		op     history.Op
 		faults []history.Event
@@ -34,6 +37,8 @@ func TestPlantedBreachesOfTheLimitsAreCaught(t *testing.T) {
 		"an internal error":               {failed("XX000"), []history.Event{lost}, "not listed"},
 		"a full disk":                     {failed("53100"), []history.Event{full}, ""},
 		"a full disk that is not":         {failed("53100"), []history.Event{lost}, "not listed"},
+		"a lost connection":               {complaint("conn closed"), []history.Event{lost}, ""},
+		"an answer that makes no sense":   {complaint("COMMIT answered ROLLBACK"), []history.Event{lost}, "not listed"},
 		"doubt without a fault":           {failed("08007"), nil, "not listed"},
 	} {
 		err := checkLimits(&history.Record{Ops: []history.Op{c.op}, Events: c.faults}, []string{"a", "b"})

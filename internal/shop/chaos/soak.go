@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"cleave/internal/config"
 	"cleave/internal/shop/history"
 	"cleave/internal/shop/rig"
 	"cleave/internal/sleep"
@@ -58,7 +59,7 @@ func Soak(ctx context.Context, log io.Writer, r *rig.Rig, o SoakOptions, keep fu
 		record.Events = append(record.Events, faults...)
 	}
 	ctx = context.WithoutCancel(ctx)
-	err = errors.Join(err, keep(record), h.awaitWhole(ctx))
+	err = errors.Join(err, keep(record), h.awaitWhole(ctx), checkLimits(record, r.Names(config.RoleRouter)))
 	report, judgeErr := h.judge(ctx, record)
 	if report == nil {
 		return nil, errors.Join(err, judgeErr)

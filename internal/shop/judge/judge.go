@@ -130,6 +130,9 @@ func (j *judge) require(p Promise, ok bool, format string, args ...any) bool {
 	return ok
 }
 
+// saysCommitted is in the one form of 08007 that acknowledges a write.
+const saysCommitted = "the transaction was committed"
+
 // requireOutcome checks a write's outcome against whether its effect is in the final data.
 func (j *judge) requireOutcome(op *history.Op, applied bool, lost, spurious Promise) {
 	switch op.Outcome {
@@ -138,6 +141,9 @@ func (j *judge) requireOutcome(op *history.Op, applied bool, lost, spurious Prom
 	case history.Declined, history.Failed:
 		j.require(spurious, !applied, "%s is in the final data, though the client was told: %s", described{op}, op.Error)
 	case history.Unknown:
+		if strings.Contains(op.Error, saysCommitted) {
+			j.require(lost, applied, "%s is not in the final data, though the client was told: %s", described{op}, op.Error)
+		}
 	}
 }
 

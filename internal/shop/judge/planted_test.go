@@ -116,6 +116,9 @@ var plants = []struct {
 		op := s.openOrder()
 		s.read(history.ReadBack, op.End+1, noInvoice(op), row(op, "orders", "placed"))
 	}},
+	{"lost order that was said to be committed", judge.P1, "though the client was told", func(s scene) {
+		s.add(history.Op{Kind: history.Checkout, Outcome: history.Unknown, Error: "the transaction was committed, but its results were lost"})
+	}},
 	{"result lost without an error", judge.P4, "did not return its row", func(s scene) {
 		s.add(history.Op{Kind: history.Checkout, Outcome: history.Unknown, Error: pgx.ErrNoRows.Error()})
 	}},
