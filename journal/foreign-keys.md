@@ -105,6 +105,36 @@ where PostgreSQL fails. A trigger cannot wait for another store, so these cases 
 writes a key, or has a handler, would have been simplest, and would have broken calls that violate nothing. The router refuses on
 evidence instead: the order of the notes, a note whose row has gone, or a removed parent that still has children at the end.
 
+## The order of keys
+
+Random schemas gave a different answer from PostgreSQL in 5 seeds of 24, two of them a 23503 for a delete that PostgreSQL
+accepts. The design had taken a cascade for a nested statement. It is not: `ri_PerformCheck` runs it with triggers left to the
+outer statement, and `AfterTriggerEndQuery` drains that one queue, so PostgreSQL goes breadth first. A cascade that a router
+sends is a statement of its own, whose checks fire as it ends. That breaks an everyday schema: customers cascade to orders and
+invoices, and invoices refer to orders. The reverse was silent, and no seed had shown it: a deep cascade ran first, and a check
+passed that PostgreSQL fails.
+
+| Option | Verdict |
+| --- | --- |
+| Stand-ins for every key that is connected to a crossing one | Exact, but children inside one store would pay for a probe. Not built. |
+| All of a round's cascades in one statement | They run as different owners, and may change one row twice. Not built. |
+| Retry a failed cascade after the others | Accepts deletes that PostgreSQL rejects. Not built. |
+| Work out each key's rounds from the catalog, order the work by them, and refuse what is left in doubt | Chosen. Only a statement that removes a parent pays. |
+
+Three more causes turned up on the way:
+
+- **`SET DEFAULT` rechecks after each parent.** If the default goes first, PostgreSQL passes it and leaves the rest to the
+  children's check. I read this seed as a missing cascade; it was the batch. The recheck now starts at the first parent with children.
+- **`pg_dump` lists keys by name,** and PostgreSQL fires them by age, so seeding changed the order of keys inside a moved group.
+- **A trigger's `WHEN` is evaluated as the table's owner inside a cascade,** so it could not say who had removed the parent.
+
+The same seed had plain PostgreSQL accept a `DELETE` in one run and reject it in the next, since its answer follows the order of
+rows on disk. The test now takes rows by index on both sides.
+
+Which of two violations is reported cannot be matched: a stand-in cannot wait for another store while the store's own keys go
+on firing. The test accepts another SQLSTATE only if plain PostgreSQL comes to that very constraint once those that it reports first
+are switched off.
+
 ## A wrong guess
 
 Under `REPEATABLE READ` I first locked a parent that another transaction had touched, to get PostgreSQL's 40001, and thought

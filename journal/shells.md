@@ -64,7 +64,8 @@ and brackets. Since it can miss things, it only *clears* the doubt; an event tri
 | A seal on `pg_transform`, which `pg_dump` reads after it has locked its tables | Chosen. It looks at the transaction's locks, so a dump of only owned tables works. |
 
 The first version read a view of cleave's, and failed every dump: `pg_dump` forbids views that are not the system's. It cannot
-tell `--schema-only`, which takes the same locks. A bare `COPY t TO` still reads a shell.
+tell `--schema-only`, which takes the same locks. A bare `COPY t TO` still reads a shell. `DoCopy` consults only privileges and row
+security, neither of which binds a superuser, and both are part of the schema that clients and backups read from the first store.
 
 **A cached plan** survived the `GRANT`, in a transaction that already held the table's lock: a backend reads invalidations only
 when it starts a transaction or takes a new lock. Nothing makes it look, so a flip now ends such transactions, after the seal

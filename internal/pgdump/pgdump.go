@@ -3,6 +3,7 @@ package pgdump
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +12,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"cleave/internal/config"
@@ -26,6 +28,8 @@ var (
 
 	// ownEntry matches cleave's triggers in the table of contents of a dump.
 	ownEntry = regexp.MustCompile(`(?m)^\d+; \d+ \d+ (TRIGGER .* |EVENT TRIGGER - )~?cleave_.*$`)
+	// keyEntry matches a foreign key there, with its OID.
+	keyEntry = regexp.MustCompile(`(?m)^\d+; \d+ (\d+) FK CONSTRAINT .*\n`)
 )
 
 // Archive is a dump in a temporary directory.
@@ -75,7 +79,22 @@ func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Prim
 	if err := run(a.command(ctx, &contents, "pg_restore", "--list", a.path("archive"))); err != nil {
 		return err
 	}
-	return os.WriteFile(a.path("list"), ownEntry.ReplaceAll(contents.Bytes(), nil), 0o600)
+	return os.WriteFile(a.path("list"), keysByAge(ownEntry.ReplaceAll(contents.Bytes(), nil)), 0o600)
+}
+
+// keysByAge lists the foreign keys oldest first, where pg_dump goes by name. PostgreSQL fires a row's keys in the order
+// in which they were made, and whether a delete succeeds can depend on it.
+func keysByAge(list []byte) []byte {
+	keys := keyEntry.FindAllSubmatch(list, -1)
+	slices.SortFunc(keys, func(a, b [][]byte) int { return cmp.Or(len(a[1])-len(b[1]), bytes.Compare(a[1], b[1])) })
+	var sorted []byte
+	for _, key := range keys {
+		sorted = append(sorted, key[0]...)
+	}
+	return keyEntry.ReplaceAllFunc(list, func([]byte) (all []byte) { // in the first one's place, ahead of their comments
+		all, sorted = sorted, nil
+		return all
+	})
 }
 
 // Script writes the archive as a script for psql, with further options for pg_restore.

@@ -7,7 +7,6 @@
 package order
 
 import (
-	"math"
 	"slices"
 
 	"cleave/internal/catalog"
@@ -155,49 +154,3 @@ func spoils(a, b Event) bool { return repairs(a, b) || clash(a, b) || breaks(b, 
 
 // Meet says whether the order of two events can matter.
 func Meet(a, b Event) bool { return spoils(a, b) || spoils(b, a) }
-
-// rounds is the range of PostgreSQL's rounds in which an event can run.
-type rounds struct{ first, last int }
-
-const endless = math.MaxInt32
-
-// firing is an event at its place in PostgreSQL's queue.
-type firing struct {
-	Event
-	rounds
-	among int // nonzero for an event that a store has reported: those of one report are in PostgreSQL's order
-}
-
-func (f firing) precedes(other firing) bool { return f.last < other.first }
-
-// inTurn says whether PostgreSQL certainly runs a before b, given that the router does.
-func inTurn(a, b firing) bool { return a.precedes(b) || a.among != 0 && a.among == b.among }
-
-// spread returns the events of a round and all that follows from them. It goes past an event only if follow says so.
-func spread(events []Event, start rounds, follow func(Event) bool) (all []firing) {
-	place := map[Event]int{}
-	// No path without a cycle is longer than the number of events, and by twice that every cycle has come round.
-	for depth := 0; len(events) > 0 && depth <= 2*len(all); depth++ {
-		var next []Event
-		for _, e := range events {
-			i, seen := place[e]
-			if !seen {
-				i, place[e] = len(all), len(all)
-				all = append(all, firing{Event: e, rounds: rounds{first: start.first + depth}})
-			}
-			if all[i].last = min(start.last+depth, endless); depth >= len(all) {
-				all[i].last = endless
-			}
-			if !follow(e) {
-				continue
-			}
-			for _, n := range e.next() {
-				if !slices.Contains(next, n) {
-					next = append(next, n)
-				}
-			}
-		}
-		events = next
-	}
-	return all
-}

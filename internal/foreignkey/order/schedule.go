@@ -62,14 +62,18 @@ func (s *Schedule[Job]) waits(f firing) bool {
 }
 
 func (s *Schedule[Job]) explore(st *step[Job], events []Event, start rounds) {
-	for _, f := range spread(events, start, func(e Event) bool { return !e.Key.StandIn }) {
-		if !f.Key.StandIn {
-			st.own = append(st.own, f)
-			continue
-		}
-		st.frontier = append(st.frontier, f)
-		st.beyond = append(st.beyond, spread([]Event{f.Event}, f.rounds, func(Event) bool { return true })...)
+	var starts []firing
+	for _, e := range events {
+		starts = append(starts, firing{Event: e, rounds: start})
 	}
+	for _, f := range spread(starts, func(e Event) bool { return !e.Key.StandIn }) {
+		if f.Key.StandIn {
+			st.frontier = append(st.frontier, f)
+		} else {
+			st.own = append(st.own, f)
+		}
+	}
+	st.beyond = spread(st.frontier, func(Event) bool { return true })
 	st.own, st.beyond = slices.DeleteFunc(st.own, s.waits), slices.DeleteFunc(st.beyond, s.waits)
 }
 

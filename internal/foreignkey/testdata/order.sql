@@ -19,6 +19,10 @@ CREATE TABLE b_item (kind int DEFAULT 1 REFERENCES a_kind ON DELETE SET DEFAULT 
 CREATE TABLE a_user (id int PRIMARY KEY);
 CREATE TABLE b_message (sender int REFERENCES a_user, reader int REFERENCES a_user ON DELETE CASCADE);
 
+CREATE TABLE b_person (id int PRIMARY KEY);
+CREATE TABLE b_letter (sender int REFERENCES b_person, reader int REFERENCES b_person ON DELETE CASCADE);
+COMMENT ON CONSTRAINT b_letter_reader_fkey ON b_letter IS 'first by name';
+
 CREATE TABLE a_shop (id int PRIMARY KEY);
 CREATE TABLE b_shelf (id int PRIMARY KEY, shop int REFERENCES a_shop ON DELETE CASCADE);
 CREATE TABLE b_stock (shelf int REFERENCES b_shelf ON DELETE CASCADE, shop int REFERENCES a_shop);
@@ -96,6 +100,11 @@ DELETE FROM a_user
 INSERT INTO a_user VALUES (1), (2)
 INSERT INTO b_message VALUES (1, 2)
 DELETE FROM a_user
+
+-- case: a store's own keys keep their order when they move
+INSERT INTO b_person VALUES (1)
+INSERT INTO b_letter VALUES (1, 1)
+DELETE FROM b_person
 
 -- case: a check comes before a deeper cascade
 INSERT INTO a_shop VALUES (1)
