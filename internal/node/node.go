@@ -42,6 +42,7 @@ type supervisor struct {
 	agent   *agent
 	client  *client
 	news    chan struct{}
+	hurry   []chan struct{} // by peer: ask it again soon
 
 	mu       sync.Mutex
 	election *election.Node
@@ -77,8 +78,9 @@ func Run(ctx context.Context, c *config.Cluster, name string, options Options) e
 	}
 	defer api.Close()
 	for peer := range sc.Nodes {
+		s.hurry = append(s.hurry, make(chan struct{}, 1))
 		if peer != self {
-			go s.ask(running, peer)
+			go s.ask(running, peer, s.hurry[peer])
 		}
 	}
 	defer context.AfterFunc(ctx, func() {
@@ -106,9 +108,11 @@ func find(c *config.Cluster, name string) (config.Store, int, error) {
 
 func (s *supervisor) clock() time.Duration { return time.Since(s.agent.started) }
 
-func (s *supervisor) wake() {
+func (s *supervisor) wake() { nudge(s.news) }
+
+func nudge(c chan<- struct{}) {
 	select {
-	case s.news <- struct{}{}:
+	case c <- struct{}{}:
 	default:
 	}
 }
@@ -152,6 +156,10 @@ func (s *supervisor) step() election.Goal {
 	report := s.election.Report()
 	if goal.Task != election.Seal && !report.Suspects {
 		s.calmAt = time.Now()
+	} else if time.Since(s.calmAt) < urgentFor {
+		for _, hurry := range s.hurry {
+			nudge(hurry)
+		}
 	}
 	s.agent.voter.Store(report.Voter)
 	publishMetrics(report)
@@ -159,7 +167,7 @@ func (s *supervisor) step() election.Goal {
 }
 
 // ask keeps asking one peer for its report.
-func (s *supervisor) ask(ctx context.Context, peer int) {
+func (s *supervisor) ask(ctx context.Context, peer int, hurry <-chan struct{}) {
 	var lastMismatch string
 	for ctx.Err() == nil {
 		asked := s.clock()
@@ -172,17 +180,18 @@ func (s *supervisor) ask(ctx context.Context, peer int) {
 		} else if errors.Is(err, syscall.ECONNREFUSED) {
 			s.election.Refused(peer)
 		}
-		pause := askCalmly
-		if unsettled := time.Since(s.calmAt); unsettled > 2*stepEvery && unsettled < urgentFor {
-			pause = askUrgently
-		}
 		s.mu.Unlock()
 		if errors.Is(err, errMismatch) && err.Error() != lastMismatch {
 			lastMismatch = err.Error()
 			slog.Error("ignoring a peer", "error", err)
 		}
 		s.wake()
-		sleep.For(ctx, pause)
+		sleep.For(ctx, askUrgently)
+		select {
+		case <-ctx.Done():
+		case <-hurry:
+		case <-time.After(askCalmly - askUrgently):
+		}
 	}
 }
 

@@ -18,7 +18,12 @@ import (
 	"cleave/internal/sleep"
 )
 
-const pausedSeconds = 5
+const (
+	pauseCheck  = 100 * time.Millisecond
+	pausedLimit = 5 * time.Second
+	// frozenLimit is for a primary whose backends are paused too. The failover then ends when the leases do.
+	frozenLimit = 400 * time.Millisecond
+)
 
 // ErrExited reports that PostgreSQL has ended.
 var ErrExited = errors.New("PostgreSQL has ended")
@@ -66,12 +71,18 @@ func (s *Server) Start(ctx context.Context, has Contents, upstream *Upstream) (*
 // killIfPaused ends a postmaster that stays paused while the supervisor runs. It takes no new connections, which the
 // open ones never show. Timing a new connection instead would also end a postmaster that is only short of CPU.
 func (p *Process) killIfPaused() {
-	for seconds := 0; sleep.For(p.exited, time.Second); {
+	var paused, frozen time.Duration // counted in checks, in case the supervisor was paused too
+	for before := p.State(); sleep.For(p.exited, pauseCheck); {
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
-		if seconds++; !bytes.Contains(status, []byte("State:\tT")) {
-			seconds = 0
+		if paused += pauseCheck; !bytes.Contains(status, []byte("State:\tT")) {
+			paused = 0
 		}
-		if seconds == pausedSeconds {
+		now := p.State()
+		if frozen += pauseCheck; paused == 0 || now.Answers != before.Answers {
+			frozen = 0
+		}
+		before = now
+		if paused == pausedLimit || frozen == frozenLimit && now.Primary && len(p.server.store.Nodes) > 1 {
 			slog.Warn("killing PostgreSQL, whose postmaster is paused")
 			p.signal(syscall.SIGKILL)
 		}
