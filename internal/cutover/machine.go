@@ -27,9 +27,9 @@ const (
 const (
 	// A flip first asks for a short stall, and settles for a longer one as it waits or backs off.
 	firstDrainBudget = 60 * time.Millisecond
-	lastDrainBudget  = 400 * time.Millisecond
-	firstPatience    = 250 * time.Millisecond // for open writers
-	lastPatience     = 600 * time.Millisecond
+	lastDrainBudget  = 300 * time.Millisecond
+	firstPatience    = 200 * time.Millisecond // for open writers
+	lastPatience     = 400 * time.Millisecond
 
 	stallLimit   = Deadline - 50*time.Millisecond // so that the mover gives up before a router steps in
 	checkLasts   = 2 * time.Second

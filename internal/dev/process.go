@@ -152,6 +152,9 @@ func (c *Cluster) Pause(name string) error {
 	return fmt.Errorf("%s does not pause", name)
 }
 
+// Aim finds a process and its present PostgreSQL, which takes a while, so that they can later be signalled on time.
+func (c *Cluster) Aim(name string) func(syscall.Signal) { return c.tree(name).signal }
+
 // Resume undoes Pause, or a pause at a crash point.
 func (c *Cluster) Resume(name string) error {
 	_, err := c.Config.Member("", name)

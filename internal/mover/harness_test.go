@@ -33,7 +33,7 @@ const schema = `
 // cluster has the group "orders", declared and not yet moved.
 type cluster struct {
 	*clustertest.Cluster
-	t       *testing.T
+	t       testing.TB
 	stores  *store.Set
 	control *control.Client
 }
@@ -41,6 +41,11 @@ type cluster struct {
 func start(t *testing.T, o clustertest.Options) *cluster {
 	t.Helper()
 	t.Parallel()
+	return newCluster(t, o)
+}
+
+func newCluster(t testing.TB, o clustertest.Options) *cluster {
+	t.Helper()
 	o.Routers = 2
 	c := &cluster{Cluster: clustertest.Start(t, o), t: t}
 	var err error
@@ -127,6 +132,9 @@ type load struct {
 	errs    []error
 	wrong   []error
 	slowest time.Duration
+
+	lastPlaced [4]time.Time  // by each client
+	longestGap time.Duration // between one client's orders
 }
 
 func (c *cluster) load() *load {
@@ -166,6 +174,10 @@ func (l *load) order(conn, other *pgx.Conn, writer int) {
 	l.slowest = max(l.slowest, took)
 	if placed {
 		l.acked = append(l.acked, id)
+		if last := l.lastPlaced[writer]; !last.IsZero() {
+			l.longestGap = max(l.longestGap, began.Add(took).Sub(last))
+		}
+		l.lastPlaced[writer] = began.Add(took)
 	}
 	if err != nil {
 		l.errs = append(l.errs, err)
@@ -173,6 +185,15 @@ func (l *load) order(conn, other *pgx.Conn, writer int) {
 	if !found {
 		l.wrong = append(l.wrong, fmt.Errorf("order %d was not found after its commit", id))
 	}
+}
+
+// takeLongestGap returns the longest gap since the last call, also if it has not ended.
+func (l *load) takeLongestGap() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	gap := max(l.longestGap, time.Since(slices.MinFunc(l.lastPlaced[:], time.Time.Compare)))
+	l.longestGap = 0
+	return gap
 }
 
 // flows returns once more orders have been placed.
