@@ -25,18 +25,22 @@ const mostComplaints = 10
 // complaint about an answer.
 var noAnswer = regexp.MustCompile(`no connection was free|failed to connect|(read|write) tcp|conn closed|unexpected EOF`)
 
-// watchDoubt waits, and fails if any transaction stays prepared for longer than the limit meanwhile.
-func (h *harness) watchDoubt(ctx context.Context, hold time.Duration) error {
-	deadline := time.Now().Add(hold)
-	var conns []*pgx.Conn
+// connectToStores returns the connections that it has made, also after an error.
+func (h *harness) connectToStores(ctx context.Context) (conns []*pgx.Conn, err error) {
 	for _, dsn := range h.rig.StoreDSNs() {
 		conn, err := pgx.Connect(ctx, dsn)
 		if err != nil {
-			return fmt.Errorf("a store that was not struck does not answer: %w", err)
+			return conns, fmt.Errorf("a store that was not struck does not answer: %w", err)
 		}
-		defer conn.Close(ctx)
 		conns = append(conns, conn)
 	}
+	return conns, nil
+}
+
+// watchDoubt waits, and fails if any transaction stays prepared for longer than the limit meanwhile. The connections
+// must be older than the fault, or a slow login would count as the age of all that the first look finds.
+func (h *harness) watchDoubt(ctx context.Context, conns []*pgx.Conn, hold time.Duration) error {
+	deadline := time.Now().Add(hold)
 	// Ages are by this process's clock. What is prepared at the first look counts from the fault.
 	firstSeen, looked := map[string]time.Time{}, deadline.Add(-hold)
 	for ; looked.Before(deadline) && sleep.For(ctx, poll); looked = time.Now() {

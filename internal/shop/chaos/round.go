@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"cleave/internal/config"
 	"cleave/internal/shop/history"
 	"cleave/internal/sleep"
@@ -38,6 +40,16 @@ func (h *harness) round(ctx context.Context, number int, r round) error {
 	for _, name := range h.rig.Names("") {
 		pids[name] = h.rig.PID(name)
 	}
+	var watched []*pgx.Conn
+	if s := strikes[0]; len(strikes) == 1 && s.event() == history.Loss && (s.target == config.RoleRouter || s.target == config.RoleCoordinator) {
+		watched, err = h.connectToStores(ctx)
+		for _, conn := range watched {
+			defer conn.Close(ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	if r.midFlip {
 		h.mover.awaitFlip(ctx, flipWait)
 	}
@@ -48,8 +60,8 @@ func (h *harness) round(ctx context.Context, number int, r round) error {
 		h.say("%3d: %s %s (%s) for %s", number, s.kind.name, s.victim, s.target, r.hold)
 		err = errors.Join(err, h.strike(ctx, s, i == 0, r.hold, pids))
 	}
-	if s := strikes[0]; !h.paired && s.event() == history.Loss && (s.target == config.RoleRouter || s.target == config.RoleCoordinator) {
-		err = errors.Join(err, h.watchDoubt(ctx, r.hold))
+	if watched != nil {
+		err = errors.Join(err, h.watchDoubt(ctx, watched, r.hold))
 	} else {
 		sleep.For(ctx, r.hold)
 	}
