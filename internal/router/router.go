@@ -18,6 +18,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/xdg-go/scram"
+
 	"cleave/internal/barrier"
 	"cleave/internal/combine"
 	"cleave/internal/config"
@@ -37,8 +40,6 @@ import (
 	"cleave/internal/traffic"
 	"cleave/internal/view"
 	"cleave/internal/xact"
-	lru "github.com/hashicorp/golang-lru/v2"
-	"github.com/xdg-go/scram"
 )
 
 // drainLimit is how long a stopping router lets open transactions go on.
