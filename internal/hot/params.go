@@ -20,10 +20,13 @@ func (t *Template) Row(q *wire.Query) string {
 	row.WriteString(t.Table.Root.Qualified)
 	for _, i := range t.Key {
 		row.WriteByte(' ')
-		if text, ok := t.Text(q, i); ok {
+		switch text, ok := t.Text(q, i); {
+		case !ok:
+			row.WriteString("x" + hex.EncodeToString(q.Params[i]))
+		case text != "" && strings.Trim(text, "-0123456789") == "":
+			row.WriteString(text)
+		default:
 			row.WriteString(strconv.Quote(text))
-		} else {
-			row.WriteString(hex.EncodeToString(q.Params[i]))
 		}
 	}
 	return row.String()

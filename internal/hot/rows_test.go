@@ -55,7 +55,7 @@ func TestSumIsItsStepsRunOneByOne(t *testing.T) {
 			f.lock(steps)
 			f.run(steps)
 			want, got := stateAfter(t, db, oneByOne, table), stateAfter(t, db, f, table)
-			if outcomes[got != ""]++; got != "" || steps[0].Row != `public.stock "a\"\\" "3"` && len(steps) == 1 {
+			if outcomes[got != ""]++; got != "" || steps[0].Row != `public.stock "a\"\\" 3` && len(steps) == 1 {
 				require.Equal(t, want, got, sql)
 			}
 		}

@@ -1,0 +1,60 @@
+package pool
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func TestWaiterTakesAConnectionThatComesFreeBeforeItsOwnOpens(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s supply
+		freed, opened := &Conn{}, &Conn{}
+		time.AfterFunc(time.Millisecond, func() { s.put(freed) })
+		got, err := s.get(t.Context(), NewSettings(nil), func() (*Conn, error) {
+			time.Sleep(time.Second)
+			return opened, nil
+		})
+		require.NoError(t, err)
+		require.Same(t, freed, got)
+		time.Sleep(2 * time.Second)
+		require.Same(t, opened, s.pop(NewSettings(nil)))
+	})
+}
+
+func TestRushOpensFewAtATimeAndEveryWaiterGetsAnAnswer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s supply
+		var opening, dials, failures atomic.Int32
+		var clients sync.WaitGroup
+		var held sync.Map
+		for range 100 {
+			clients.Go(func() {
+				c, err := s.get(t.Context(), NewSettings(nil), func() (*Conn, error) {
+					assert.LessOrEqual(t, opening.Add(1), int32(maxDials))
+					defer opening.Add(-1)
+					if time.Sleep(50 * time.Millisecond); dials.Add(1)%5 == 0 {
+						return nil, errors.New("refused")
+					}
+					return &Conn{}, nil
+				})
+				if err != nil {
+					failures.Add(1)
+					return
+				}
+				_, twice := held.LoadOrStore(c, true)
+				assert.False(t, twice)
+			})
+		}
+		clients.Wait()
+		time.Sleep(time.Second)
+		require.Positive(t, failures.Load())
+		require.Empty(t, s.waiting)
+	})
+}
