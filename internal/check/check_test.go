@@ -153,7 +153,7 @@ func TestUnfitStores(t *testing.T) {
 	for _, s := range stores.All() {
 		db, err := s.Pool(t.Context())
 		require.NoError(t, err)
-		exec(t, db, `CREATE TABLE t (n int)`)
+		exec(t, db, `CREATE TABLE public.t (n int)`)
 	}
 	_, err = group.Declare(t.Context(), stores, []group.Declaration{{Name: "g", Owner: "team", Tables: []string{"t"}}}, group.Mode{})
 	require.NoError(t, err)

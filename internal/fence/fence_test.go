@@ -44,6 +44,7 @@ func pair(t *testing.T) (source, target side) {
 	for i, s := range set.All() {
 		db, err := s.Pool(t.Context())
 		require.NoError(t, err)
+		db = pgtest.InPublic(t, db)
 		exec(t, db, schema+`; INSERT INTO cleave.groups (name, owner) VALUES ('orders', 'team');
 			INSERT INTO cleave.members VALUES ('orders', 1), ('events', 1); INSERT INTO cleave.split DEFAULT VALUES`)
 		require.NoError(t, fence.Enrol(t.Context(), db, 1, i == 0))

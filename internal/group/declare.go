@@ -86,8 +86,7 @@ var (
 
 func declare(ctx context.Context, tx pgx.Tx, declarations []Declaration, redefine bool) ([]Group, error) {
 	// The lock on the catalog's version puts this in order with DDL and with other declarations.
-	if _, err := tx.Exec(ctx, `SET LOCAL search_path = public;
-		UPDATE cleave.catalog SET version = version + 1; SELECT cleave.refresh_members()`); err != nil {
+	if _, err := tx.Exec(ctx, `UPDATE cleave.catalog SET version = version + 1; SELECT cleave.refresh_members()`); err != nil {
 		return nil, err
 	}
 	existing, err := List(ctx, tx)

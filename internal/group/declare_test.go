@@ -112,7 +112,7 @@ func TestOnlyTheOwningRoleChangesAGroupsSchema(t *testing.T) {
 	stores := start(t)
 	g, err := stores.First().Await(t.Context())
 	require.NoError(t, err)
-	_, err = g.Pool.Exec(t.Context(), `CREATE ROLE app; CREATE ROLE checkout; GRANT CREATE ON SCHEMA public TO app;
+	_, err = pgtest.InPublic(t, g.Pool).Exec(t.Context(), `CREATE ROLE app; CREATE ROLE checkout; GRANT CREATE ON SCHEMA public TO app;
 		CREATE ROLE insider LOGIN PASSWORD 'p' IN ROLE app, checkout; CREATE ROLE outsider LOGIN PASSWORD 'p' IN ROLE app;
 		ALTER TABLE orders OWNER TO app; ALTER TABLE members OWNER TO app; CREATE INDEX by_ticket ON orders (ticket)`)
 	require.NoError(t, err)

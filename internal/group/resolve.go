@@ -9,6 +9,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/catalog"
 )
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
@@ -99,6 +101,9 @@ func addHeirs(tables []table, chosen map[uint32]bool) {
 
 func matcher(ctx context.Context, tx pgx.Tx, entry string) (func(table) bool, error) {
 	if !strings.ContainsAny(entry, "*?") || strings.Contains(entry, `"`) {
+		if len(catalog.SplitName(entry)) == 1 {
+			entry = "public." + entry
+		}
 		var oid uint32
 		err := tx.QueryRow(ctx, `SELECT coalesce(to_regclass($1)::oid, 0)`, entry).Scan(&oid)
 		return func(t table) bool { return t.OID == oid }, err

@@ -216,7 +216,7 @@ func TestTheCheckNoticesALostWrite(t *testing.T) {
 	_, l := startGroup(t, 1, nil)
 	l.stop()
 	require.NoError(t, l.check())
-	l.exec(`DELETE FROM written WHERE id = 1`)
+	l.exec(`DELETE FROM public.written WHERE id = 1`)
 	require.ErrorContains(t, l.check(), "acknowledged writes are lost")
 	l.checked = true
 }
@@ -224,17 +224,17 @@ func TestTheCheckNoticesALostWrite(t *testing.T) {
 func TestNewUnloggedSequencesSurviveAPromotion(t *testing.T) {
 	t.Parallel()
 	g, l := startGroup(t, 3, nil)
-	l.exec(`CREATE UNLOGGED SEQUENCE tickets START 70; CREATE UNLOGGED TABLE scratch (id serial PRIMARY KEY)`)
-	l.exec(`BEGIN; CREATE UNLOGGED SEQUENCE late START 5; PREPARE TRANSACTION '-1'`)
+	l.exec(`CREATE UNLOGGED SEQUENCE public.tickets START 70; CREATE UNLOGGED TABLE public.scratch (id serial PRIMARY KEY)`)
+	l.exec(`BEGIN; CREATE UNLOGGED SEQUENCE public.late START 5; PREPARE TRANSACTION '-1'`)
 	survive(g, l, faults["machine killed"])
 	l.exec(`COMMIT PREPARED '-1'`)
 	g.await("the sequences to work", func() bool {
-		_, err := l.store.Last().Pool.Exec(t.Context(), `SELECT FROM tickets, late, scratch_id_seq`)
+		_, err := l.store.Last().Pool.Exec(t.Context(), `SELECT FROM public.tickets, public.late, public.scratch_id_seq`)
 		require.NotContains(t, fmt.Sprint(err), "bad magic number")
 		return err == nil
 	})
-	l.exec(`INSERT INTO scratch DEFAULT VALUES;
-		DO $$ BEGIN ASSERT (nextval('tickets'), nextval('late'), (TABLE scratch)) = (70, 5, 1); END $$`)
+	l.exec(`SET LOCAL search_path = public; INSERT INTO scratch DEFAULT VALUES;
+		DO $$ BEGIN ASSERT (nextval('tickets'), nextval('late'), (TABLE public.scratch)) = (70, 5, 1); END $$`)
 }
 
 func TestStandbyWhoseStreamStandsStillIsNotReady(t *testing.T) {

@@ -37,7 +37,7 @@ const writers = 8
 func startLoad(g *group) *load {
 	l := &load{g: g, store: g.follow(g.nodes...)}
 	l.pause.Store(int64(20 * time.Millisecond))
-	l.exec(`CREATE TABLE written (id bigint PRIMARY KEY, filler text DEFAULT repeat('x', 500))`)
+	l.exec(`CREATE TABLE public.written (id bigint PRIMARY KEY, filler text DEFAULT repeat('x', 500))`)
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup
 	repeat := func(work func(ctx context.Context)) {
@@ -95,7 +95,7 @@ func (l *load) write(ctx context.Context) {
 		return
 	}
 	id := l.next.Add(1)
-	sql, record := fmt.Sprintf(`INSERT INTO written VALUES (%d)`, id), &l.committed
+	sql, record := fmt.Sprintf(`INSERT INTO public.written VALUES (%d)`, id), &l.committed
 	if id%50 == 0 && id <= 2500 {
 		sql, record = fmt.Sprintf(`BEGIN; %s; PREPARE TRANSACTION '%d'`, sql, id), &l.prepared
 	}
@@ -127,7 +127,7 @@ func (l *load) read(ctx context.Context, alone *store.Store) {
 		return
 	}
 	var found bool
-	if grant.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM written WHERE id = $1)`, last[0]).Scan(&found) == nil && !found {
+	if grant.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM public.written WHERE id = $1)`, last[0]).Scan(&found) == nil && !found {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.stale = append(l.stale, fmt.Sprintf("%s did not show write %d", grant.Addr, last[0]))
@@ -165,7 +165,7 @@ func (l *load) check() error {
 	err := l.store.Retry(ctx, func(grant *store.Grant) error {
 		problems = nil
 		for kind, query := range map[*[]int64]string{
-			&l.committed: `SELECT unnest($1::bigint[]) EXCEPT SELECT id FROM written`,
+			&l.committed: `SELECT unnest($1::bigint[]) EXCEPT SELECT id FROM public.written`,
 			&l.prepared:  `SELECT unnest($1::bigint[]) EXCEPT SELECT gid::bigint FROM pg_prepared_xacts`,
 		} {
 			rows, _ := grant.Pool.Query(ctx, query, *kind)

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/config"
@@ -117,6 +118,17 @@ func Connect(t testing.TB, dsn string) *pgx.Conn {
 	require.NoError(t, err)
 	t.Cleanup(func() { _ = conn.Close(context.Background()) })
 	return conn
+}
+
+// InPublic returns a pool like one of cleave's own, which finds and makes tables in schema public.
+func InPublic(t testing.TB, system *pgxpool.Pool) *pgxpool.Pool {
+	t.Helper()
+	like := system.Config()
+	like.ConnConfig.RuntimeParams["search_path"] = "public"
+	pool, err := pgxpool.NewWithConfig(context.Background(), like)
+	require.NoError(t, err)
+	t.Cleanup(pool.Close)
+	return pool
 }
 
 // Dir returns a temporary directory that PostgreSQL's user owns.

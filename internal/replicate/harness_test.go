@@ -77,7 +77,7 @@ func newMoveOn(t testing.TB, owner, follower, schema, rows string) *move {
 		p.app, err = pgxpool.New(t.Context(), p.dsn)
 		require.NoError(t, err)
 		t.Cleanup(p.app.Close)
-		db := m.system(p)
+		db := pgtest.InPublic(t, m.system(p))
 		m.exec(db, schema)
 		if i == 0 {
 			m.exec(db, rows)

@@ -41,3 +41,11 @@ func TestTemporaryObjectsCannotStandInForTheCatalog(t *testing.T) {
 		WHERE pronamespace = 'cleave'::regnamespace AND setting ~ '^search_path=' AND setting !~ 'pg_temp$'`).Scan(&lax))
 	require.Nil(t, lax)
 }
+
+// A function whose arguments fit exactly wins over a built-in one that takes any type, wherever it is on the path.
+func TestCleavesOwnConnectionsCallNoFunctionOfTheApplication(t *testing.T) {
+	c := compare(t, plainSchema+`ALTER TABLE b_log ADD at timestamptz DEFAULT now(); CREATE ROLE tenant; GRANT CREATE ON SCHEMA public TO tenant`)
+	c.ok(`SET ROLE tenant`, `CREATE FUNCTION json_object_agg(name, text) RETURNS json LANGUAGE plpgsql AS $$ BEGIN
+			RAISE 'runs as %', current_user; END $$`,
+		`RESET ROLE`, `BEGIN`, `INSERT INTO a_log VALUES (1)`, `INSERT INTO b_log (id) VALUES (1)`, `COMMIT`)
+}

@@ -15,6 +15,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/auth"
@@ -34,8 +35,9 @@ type Bank struct {
 	// System reaches the stores as a process that is no router.
 	System *store.Set
 
-	t     testing.TB
-	login auth.Login
+	t      testing.TB
+	login  auth.Login
+	public map[string]*pgxpool.Pool // by store
 }
 
 // Start runs one server for each name.
@@ -45,7 +47,9 @@ func Start(t testing.TB, stores ...string) *Bank {
 	b.System = b.open(nil)
 	var verifier string
 	b.login, verifier = newLogin(t, "app")
+	b.public = map[string]*pgxpool.Pool{}
 	for _, name := range stores {
+		b.public[name] = pgtest.InPublic(t, b.Primary(name).Pool)
 		b.Exec(name, fmt.Sprintf(`CREATE ROLE app LOGIN PASSWORD '%s'; GRANT CREATE ON SCHEMA public TO app; SET LOCAL ROLE app;
 			CREATE TABLE accounts (id int PRIMARY KEY, balance bigint NOT NULL DEFAULT 0);
 			INSERT INTO accounts SELECT generate_series(1, 100);
@@ -94,14 +98,14 @@ func (b *Bank) Primary(name string) *store.Primary {
 // Exec runs a script as the system user.
 func (b *Bank) Exec(name, sql string) {
 	b.t.Helper()
-	_, err := b.Primary(name).Pool.Exec(b.t.Context(), sql)
+	_, err := b.public[name].Exec(b.t.Context(), sql)
 	require.NoError(b.t, err, sql)
 }
 
 // Number runs a query for one number as the system user.
 func (b *Bank) Number(name, sql string, args ...any) (n int64) {
 	b.t.Helper()
-	require.NoError(b.t, b.Primary(name).Pool.QueryRow(context.Background(), sql, args...).Scan(&n), sql)
+	require.NoError(b.t, b.public[name].QueryRow(context.Background(), sql, args...).Scan(&n), sql)
 	return n
 }
 
