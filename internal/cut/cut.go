@@ -228,12 +228,12 @@ func (c *Cutter) rest(gs gates, took time.Duration) {
 }
 
 // restAfter says how long to leave commits alone after a cut. The rest ends on a multiple of a period, a power of two
-// that is two to four times the cut's length. Busy routers therefore close the gates together, and not in turn.
-// Clocks that disagree cost only that overlap.
+// that is two to four times the cut's length, up to half a second. Busy routers therefore close the gates together, and
+// not in turn. Clocks that disagree cost only that overlap.
 func restAfter(took time.Duration, now time.Time) time.Duration {
 	took = min(took, longestLimit)
 	period := time.Millisecond
-	for period < 2*took {
+	for period < min(2*took, longestLimit) {
 		period *= 2
 	}
 	earliest := now.Add(took / 2)

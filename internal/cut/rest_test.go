@@ -13,5 +13,7 @@ func TestRoutersWithSimilarCutsRestUntilTheSameMoment(t *testing.T) {
 		end := start.Add(took)
 		require.Equal(t, start.Add(32*time.Millisecond), end.Add(restAfter(took, end)))
 	}
-	require.Less(t, restAfter(time.Hour, start), 2*longestLimit, "a router that was paused does not rest as long")
+	for later := time.Duration(0); later < 2*time.Second; later += time.Millisecond {
+		require.Less(t, restAfter(time.Hour, start.Add(later)), 2*longestLimit, "a router that was paused does not rest as long")
+	}
 }
