@@ -93,6 +93,7 @@ func (s *session) connectTo(at *store.Store) (*side, error) {
 			s.fail(store.ErrUnreplicated)
 		}
 	}
+	store.ForBulk(config.ConnConfig)
 	config.MaxConns = int32(4*s.options.Workers + 4) // so that the backfill and a verification never starve the relay
 	config.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error {
 		return exec(ctx, conn, `SELECT cleave.act_as_relay()`)
