@@ -288,7 +288,8 @@ WITH RECURSIVE tree (group_id, relation) AS (
 SELECT t.group_id, t.relation FROM tree t JOIN pg_class c ON c.oid = t.relation AND c.relkind = 'r';
 
 -- Keeps capture in step with DDL, whether or not it came through a router.
-CREATE FUNCTION cleave.follow_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.follow_ddl() RETURNS event_trigger
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     IF TG_EVENT = 'table_rewrite' THEN
         IF pg_event_trigger_table_rewrite_reason() & 6 <> 0 THEN -- a volatile default or a column's new type
