@@ -25,6 +25,7 @@ type batch struct {
 	exported string
 	tables   *schema
 	reloads  []uint32 // the source's OIDs of the tables that must be read again whole
+	entries  int64    // in the outbox
 	keys     int
 	durable  func() error // waits until no failover can change what the snapshot shows
 

@@ -52,7 +52,10 @@ func (b *batch) readOutbox(tables map[uint32]*table, out chan<- portion) error {
 		fmt.Sprintf(`SELECT relation, key, n, xid, place FROM cleave.outbox_%d WHERE %s`, b.group, b.applied.unseen()),
 		nil, nil, nil, []int16{pgx.BinaryFormatCode})
 	w, first := newWindow(), true
-	for rows.NextRow() {
+	for read := 1; rows.NextRow(); read++ {
+		if read%earlyKeys == 0 {
+			b.meter.advance(float64(read) / float64(b.entries))
+		}
 		v := rows.Values()
 		t := tables[binary.BigEndian.Uint32(v[0])]
 		if t == nil || b.failed.Load() {

@@ -21,7 +21,7 @@ type Progress struct {
 	// Lag is the age of the last snapshot that the target has in full. It grows whenever the relay does not finish a
 	// batch, whatever the reason.
 	Lag time.Duration
-	// DrainEstimate is how long a Drain would take: a batch under way, and then its own.
+	// DrainEstimate is how long the relay would take to catch up.
 	DrainEstimate time.Duration
 	// MeasuredAt is when the last batch ended. Zero means that none has, so the estimate is unknown.
 	MeasuredAt time.Time
@@ -57,7 +57,8 @@ type meter struct {
 	rows, total   int64
 	history       []rowCount // the values of rows within the rate's window, and one before
 	caughtUp      time.Time  // when the last whole batch took its snapshot, or else the first batch began
-	ended         time.Time
+	began, ended  time.Time  // of the latest batches to do so
+	done          float64    // of the one under way
 	took          time.Duration
 	relayProblem  string
 	copierProblem string
@@ -79,15 +80,34 @@ func (m *meter) read() Progress {
 		p.Lag = time.Since(m.caughtUp)
 	}
 	if !m.ended.IsZero() {
-		p.DrainEstimate = 2 * max(m.took, time.Since(m.ended)-batchEvery)
+		p.DrainEstimate = 2 * m.took
+	}
+	if m.began.After(m.ended) && m.done > 0 {
+		p.DrainEstimate = timeToCatchUp(m.began.Sub(m.caughtUp), time.Since(m.began), m.done)
 	}
 	return p
+}
+
+// timeToCatchUp extends the pace of a batch that covers the changes of some span of time, and has done a part of them.
+// What is written meanwhile makes further batches, each shorter by the same ratio if the relay is the faster.
+func timeToCatchUp(span, elapsed time.Duration, done float64) time.Duration {
+	const slowest = 0.9
+	whole := float64(elapsed) / done
+	return time.Duration(whole/(1-min(whole/float64(span+1), slowest))) - elapsed
+}
+
+// advance says what part of its entries the batch has read.
+func (m *meter) advance(done float64) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.done = done
 }
 
 func (m *meter) beginBatch() time.Time {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
+	m.began, m.done = now, 0
 	if m.caughtUp.IsZero() {
 		m.caughtUp = now
 	}

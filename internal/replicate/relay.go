@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -104,12 +105,15 @@ func (s *session) beginBatch(checkTarget bool) (b *batch, changes bool, err erro
 		checking.Go(func() (err error) { targetStamp, err = s.targetStamp(); return err })
 	}
 	row, err := lastRow(s.ctx, s.from.lead, fmt.Sprintf(`BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL enable_seqscan = off;
-		SELECT pg_current_snapshot(), pg_export_snapshot(), %s, entries > 0, reloads FROM (%s) outbox`,
+		SELECT pg_current_snapshot(), pg_export_snapshot(), %s, entries, reloads FROM (%s) outbox`,
 		stampSQL(s.group), summarySQL(s.group, s.applied)))
 	if err := cmp.Or(s.check(checking.Wait()), err); err != nil {
 		return nil, false, err
 	}
 	b = &batch{session: s, snapshot: snapshot(row[0]), exported: row[1]}
+	if b.entries, err = strconv.ParseInt(row[3], 10, 64); err != nil {
+		return nil, false, err
+	}
 	if b.reloads, err = parseOIDs(row[4]); err != nil {
 		return nil, false, err
 	}
@@ -125,7 +129,7 @@ func (s *session) beginBatch(checkTarget bool) (b *batch, changes bool, err erro
 		s.outdated, s.loads = false, nil
 	}
 	b.tables = s.schema.Load()
-	return b, row[3] == "t", s.readLoads()
+	return b, b.entries > 0, s.readLoads()
 }
 
 // targetStamp reads the version of the target's tables, provided that the term still runs.
