@@ -87,6 +87,9 @@ func (s *session) tryDefer(r *request) (tag string, err error) {
 	}
 	if obstacle := s.obstacle(r, t); obstacle != "" {
 		slowTotal.WithLabelValues(t.Table.Qualified, obstacle).Inc()
+		if at := s.view.Place(t.Table.Group).Store; t.IsUpdate() && len(d.items) == 0 && !s.tx.begunAt(at) { // it cannot hold the row yet
+			s.awaitTurn(item.Row)
+		}
 		return "", nil
 	}
 	homes, err := s.route(r.Plan, nil)

@@ -85,7 +85,9 @@ BEGIN
 END $$;
 
 -- Functions that an application's role may reach, but only a router may call, start with this.
-CREATE FUNCTION cleave.require_token(given text) RETURNS void LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Under a caller's enable_seqscan = off its plan would look so dear that PostgreSQL compiled it at every call.
+CREATE FUNCTION cleave.require_token(given text) RETURNS void LANGUAGE plpgsql STABLE SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     IF given IS DISTINCT FROM (SELECT token FROM cleave.meta) THEN
         RAISE insufficient_privilege USING MESSAGE = 'only a cleave router may call this function';

@@ -68,7 +68,7 @@ END $$;
 -- Aborts a transaction unless it is decided, and returns its outcome. The caller's commit is a replicated write in
 -- either case, so the answer survives a failover.
 CREATE FUNCTION cleave.resolve(its_era bigint, its_serial bigint) RETURNS text LANGUAGE plpgsql
-    SET search_path = pg_catalog, pg_temp SET lock_timeout = '250ms' SET enable_seqscan = off AS $$
+    SET search_path = pg_catalog, pg_temp SET lock_timeout = '250ms' SET enable_seqscan = off SET jit = off AS $$
 BEGIN
     INSERT INTO cleave.decisions VALUES (its_era, its_serial, false, '') ON CONFLICT DO NOTHING;
     PERFORM pg_logical_emit_message(true, 'cleave', '');
@@ -80,7 +80,7 @@ END $$;
 
 -- The decision on each transaction, or null where there is none.
 CREATE FUNCTION cleave.decided(eras bigint[], serials bigint[]) RETURNS boolean[] LANGUAGE plpgsql STABLE
-    SET plan_cache_mode = force_generic_plan SET enable_seqscan = off AS $$
+    SET plan_cache_mode = force_generic_plan SET enable_seqscan = off SET jit = off AS $$
 BEGIN
     RETURN ARRAY(SELECT (SELECT committed FROM cleave.decisions d WHERE d.era = i.era AND d.serial = i.serial)
                  FROM unnest(eras, serials) AS i (era, serial));

@@ -373,7 +373,7 @@ RETURN format('(xid >= %L OR xid = ANY (%L))', pg_snapshot_xmax(s), ARRAY(SELECT
 
 -- Truncates the slots that the follower has applied, and moves the writers on to an empty one. It waits for nobody.
 CREATE FUNCTION cleave.trim_outbox(group_id int, applied pg_snapshot, rotate_at bigint) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
     outbox  text := format('cleave.outbox_%s_', group_id);
     current int := pg_sequence_last_value(outbox || 'slot');

@@ -68,7 +68,7 @@ END $$;
 CREATE FUNCTION cleave.max_locks() RETURNS int LANGUAGE sql IMMUTABLE RETURN current_setting('max_locks_per_transaction')::int;
 
 CREATE FUNCTION cleave.take_key_changes(token text, after bigint, most int) RETURNS SETOF cleave.key_changes
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off AS $$
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
     mine xid8 := pg_current_xact_id();
 BEGIN
