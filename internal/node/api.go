@@ -12,7 +12,9 @@ import (
 
 	"cleave/internal/config"
 	"cleave/internal/node/election"
+	"cleave/internal/node/postgres"
 	"cleave/internal/serve"
+	"cleave/internal/sleep"
 )
 
 // The roles that a node reports.
@@ -134,6 +136,19 @@ func (s *supervisor) handOver(r *http.Request) error {
 	s.election.HandOver(to)
 	s.mu.Unlock()
 	slog.Info("handing over", "to", r.FormValue("to"))
+	go s.hurryHandOver(p, r.FormValue("to"))
 	p.Stop(r.Context())
 	return nil
+}
+
+// hurryHandOver ends a slow shutdown as soon as the successor would win without the rest of it.
+func (s *supervisor) hurryHandOver(p *postgres.Process, to string) {
+	for wait := resignLimit; sleep.For(p.Context(), wait); wait = stepEvery {
+		_, standbys := s.client.survey(p.Context(), s.store)
+		i := slices.IndexFunc(standbys, func(r *peerReport) bool { return r.Name == to })
+		if i >= 0 && !slices.ContainsFunc(standbys, func(r *peerReport) bool { return r.Position > standbys[i].Position }) {
+			s.agent.note(func(l *election.Local) { l.Failed = l.Reached })
+			return
+		}
+	}
 }

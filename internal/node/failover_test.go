@@ -62,11 +62,25 @@ var faults = map[string]fault{
 		g.network.block(g.except(primary), []int{primary})
 		return g.network.heal
 	},
-	"switchover": func(g *group, _ int) func() {
-		_, err := node.Switchover(g.Context(), g.cluster, "s", "")
-		require.NoError(g, err)
-		return func() {}
-	},
+	"switchover":                switchingOver,
+	"slow switchover":           slowToShutDown(switchingOver),
+	"supervisor stopped slowly": slowToShutDown(ending(syscall.SIGTERM)),
+}
+
+func switchingOver(g *group, _ int) func() {
+	_, err := node.Switchover(g.Context(), g.cluster, "s", "")
+	require.NoError(g, err)
+	return func() {}
+}
+
+// slowToShutDown pauses an idle backend for a while, which delays the shutdown's checkpoint as a busy disk would.
+func slowToShutDown(inflict fault) fault {
+	return func(g *group, primary int) func() {
+		conn := pgtest.Connect(g, store.NodeURL(g.cluster, g.nodes[primary].Postgres))
+		later := send(syscall.SIGSTOP, []int{int(conn.PgConn().PID())})
+		time.AfterFunc(800*time.Millisecond, func() { later(syscall.SIGCONT) })
+		return inflict(g, primary)
+	}
 }
 
 // groupFor connects the nodes directly, unless a fault needs links to cut.

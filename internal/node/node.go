@@ -27,6 +27,8 @@ const (
 	askLimit     = time.Second
 	stopLimit    = 5 * time.Second // for a clean shutdown
 	prepareLimit = 5 * time.Second // for the checkpoint before a primary's shutdown
+	// resignLimit cuts a primary's clean shutdown short. That ends with a record in the log, which restarts the wait for leases.
+	resignLimit = 200 * time.Millisecond
 )
 
 // Options are an operator's choices for one run of a node.
@@ -76,7 +78,6 @@ func Run(ctx context.Context, c *config.Cluster, name string, options Options) e
 	if err != nil {
 		return err
 	}
-	defer api.Close()
 	for peer := range sc.Nodes {
 		s.hurry = append(s.hurry, make(chan struct{}, 1))
 		if peer != self {
@@ -89,6 +90,8 @@ func Run(ctx context.Context, c *config.Cluster, name string, options Options) e
 	})()
 	s.steer(running)
 	s.shutDown(context.Cause(running))
+	_ = api.Close() // which tells the others to elect
+	s.agent.kill()
 	if err := context.Cause(running); !errors.Is(err, context.Canceled) {
 		return err
 	}
@@ -208,9 +211,12 @@ func (s *supervisor) prepareToStop(ctx context.Context) {
 
 func (s *supervisor) shutDown(cause error) {
 	if p := s.agent.running(); p != nil && errors.Is(cause, context.Canceled) {
-		ctx, cancel := context.WithTimeout(context.Background(), stopLimit)
+		limit := stopLimit
+		if p.State().Primary && len(s.store.Nodes) > 1 {
+			limit = resignLimit
+		}
+		ctx, cancel := context.WithTimeout(context.Background(), limit)
 		defer cancel()
 		p.Stop(ctx)
 	}
-	s.agent.kill()
 }
