@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"strconv"
@@ -44,6 +45,18 @@ func (s *session) relayLoop() {
 			sleep.For(s.ctx, restAfterDrain-time.Since(*drained))
 		}
 	}
+}
+
+// drain runs a batch, unless its caller has given up by its turn. Such batches would pile up behind a backlog, and keep
+// out the trimming that makes batches quick again.
+func (s *session) drain(caller context.Context) error {
+	return s.inTurn(func() error {
+		if caller.Err() != nil {
+			return errAbandoned
+		}
+		defer func() { s.drained.Store(new(time.Now())) }()
+		return s.relay(s.requireCopied)
+	})
 }
 
 // trim drops the outbox entries that the target has. It is also how an idle or failing relay learns that its term is over.

@@ -274,3 +274,21 @@ func TestABacklogIsAppliedWhileItIsBeingRead(t *testing.T) {
 		INSERT INTO t SELECT generate_series(-9000, -1), 0; UPDATE t SET v = id WHERE id %% 9 > 0`, earlyKeys+1000))
 	m.requireSame()
 }
+
+// A flip asks for a drain every second while it waits for a backlog. If those all ran, the outbox would never be trimmed.
+func TestADrainThatNobodyWaitsForDoesNotRun(t *testing.T) {
+	m := newMove(t, stockSchema, stockRows)
+	m.follow()
+	_ = m.stop()
+	m.write(`INSERT INTO stock VALUES (0, 0)`)
+	s, err := New(1, m.owner.Store, m.follower.Store, m.options).connect(t.Context())
+	require.NoError(t, err)
+	defer s.close(nil)
+	applied := s.applied
+	abandoned, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, s.drain(abandoned), errAbandoned)
+	require.Equal(t, applied, s.applied)
+	require.NoError(t, s.drain(t.Context()))
+	require.NotEqual(t, applied, s.applied)
+}

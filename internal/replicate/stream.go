@@ -116,6 +116,9 @@ func (st *Stream) during(ctx context.Context, f func(*session) error) error {
 			if !endsSession(err) && !passing(err) {
 				return err
 			}
+			if ctx.Err() != nil {
+				return context.Cause(ctx)
+			}
 		case <-changed:
 		case <-ctx.Done():
 			if problem := st.meter.read().Problem; problem != "" {
@@ -129,10 +132,7 @@ func (st *Stream) during(ctx context.Context, f func(*session) error) error {
 // Drain returns once the target durably has every change that the source committed before the call. It works while the
 // stream is paused.
 func (st *Stream) Drain(ctx context.Context) error {
-	return st.during(ctx, func(s *session) error {
-		defer func() { s.drained.Store(new(time.Now())) }()
-		return s.inTurn(func() error { return s.relay(s.requireCopied) })
-	})
+	return st.during(ctx, func(s *session) error { return s.drain(ctx) })
 }
 
 // SetPaused stops or resumes the copy and the relay. The outbox grows meanwhile.
