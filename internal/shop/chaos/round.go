@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -95,6 +96,9 @@ func (h *harness) strike(ctx context.Context, s *strike, first bool, hold time.D
 	point, _ := h.trapFor(s.victim, s.choice)
 	if first {
 		hold = recoveryTime
+	}
+	if strings.HasPrefix(point, "hot/") {
+		defer h.heatRows(ctx)()
 	}
 	pid := h.awaitTrap(ctx, point, hold)
 	switch {

@@ -16,7 +16,11 @@ import (
 	"cleave/internal/sleep"
 )
 
-const trapPoll = 2 * time.Millisecond
+const (
+	trapPoll   = 2 * time.Millisecond
+	crowdSize  = 32
+	crowdEvery = 250 * time.Millisecond
+)
 
 var crashPoints = map[string][]string{
 	config.RoleRouter:      {"commit/preparing", "commit/prepared", "commit/decided", "commit/part-committed", "commit/committed", "cut/closed"},
@@ -52,6 +56,17 @@ func (h *harness) awaitTrap(ctx context.Context, point string, limit time.Durati
 		}
 	}
 	return pid
+}
+
+// heatRows sends crowds to the sale until it is stopped. Where the rate alone makes no row hot, no batch would run.
+func (h *harness) heatRows(ctx context.Context) (stop func()) {
+	ctx, stop = context.WithCancel(ctx)
+	go func() {
+		for sleep.For(ctx, crowdEvery) {
+			h.traffic.Crowd(crowdSize)
+		}
+	}()
+	return stop
 }
 
 // arm sets a trap, which catches whichever process gets there first. A coordinator commits its batches as a router would.

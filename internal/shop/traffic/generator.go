@@ -58,6 +58,7 @@ type Generator struct {
 	clients []*client
 	lastRef atomic.Int64
 	orders  atomic.Int64
+	crowd   crowd
 
 	directGate sync.RWMutex // direct writers hold it shared
 
@@ -191,6 +192,11 @@ func (g *Generator) schedule(ctx context.Context, stream int, rate float64, queu
 			return
 		}
 		queue <- due
+		if g.config.Loads[stream].Name == "flash" {
+			for range g.crowd.coming.Swap(0) {
+				queue <- due
+			}
+		}
 	}
 }
 

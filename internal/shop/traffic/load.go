@@ -18,7 +18,7 @@ type Load struct {
 
 // loads maps each load's name to what a client does for one arrival.
 var loads = map[string]func(*client){
-	"flash":       func(c *client) { c.checkout(c.flashProduct, 1+c.rand.IntN(maxLines)) },
+	"flash":       (*client).flash,
 	"uniform":     func(c *client) { c.checkout(c.anyProduct, 1+c.rand.IntN(maxLines)) },
 	"one-product": func(c *client) { c.checkout(func() int64 { return 1 }, 1) },
 	"cancel":      (*client).cancel,
