@@ -162,9 +162,16 @@ func (c *cook) sum(r *recipe, holds *pg.Node) string {
 		steps = append(steps, fmt.Sprintf("%s AS cleave_b%d", c.next("int8", own), i))
 	}
 	return asserted(fmt.Sprintf(`UPDATE %s SET %s FROM ROWS FROM (%s) cleave_row (%s)
-		WHERE %s AND NOT EXISTS (SELECT FROM (SELECT %s) cleave_step WHERE (%s) IS NOT TRUE OFFSET 0)`,
+		WHERE %s AND NOT EXISTS (SELECT FROM (SELECT %s) cleave_step WHERE (%s) IS NOT TRUE OFFSET 0) AND %s`,
 		c.table(), strings.Join(sets, ", "), strings.Join(rows, ", "), strings.Join(columns, ", "),
-		c.print(c.keyTerms...), strings.Join(steps, ", "), c.print(substitute(holds, before))), "pg_catalog.cardinality($1)")
+		c.print(c.keyTerms...), strings.Join(steps, ", "), c.print(substitute(holds, before)), c.untriggered()), "pg_catalog.cardinality($1)")
+}
+
+// untriggered is false once the table has a trigger of the application's, which may be newer than the recipe.
+func (c *cook) untriggered() string {
+	return fmt.Sprintf(`NOT EXISTS (SELECT FROM pg_catalog.pg_trigger WHERE tgrelid = '%s'::pg_catalog.regclass
+		AND NOT tgisinternal AND tgenabled <> 'D' AND NOT pg_catalog.starts_with(pg_catalog.ltrim(tgname, '~'), 'cleave_'))`,
+		strings.ReplaceAll(c.Table.Qualified, "'", "''"))
 }
 
 // next returns the items of the statement's next parameter, or of a slice of it.

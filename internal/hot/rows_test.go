@@ -89,3 +89,30 @@ func stateAfter(t *testing.T, db *pgx.Conn, f *flight, query string) (state stri
 	require.NoError(t, tx.QueryRow(t.Context(), query).Scan(&state))
 	return state
 }
+
+// Parts that have waited behind CREATE TRIGGER still carry the recipe from before it.
+func TestSumGivesWayToANewTrigger(t *testing.T) {
+	t.Parallel()
+	cat, db := catalogtest.Load(t, counters+`; CREATE TABLE audit (n int);
+		CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO audit VALUES (1); RETURN NULL; END'`)
+	const sql, audited = `UPDATE stock SET available = available - 1 WHERE shop = $1 AND sku = $2`, `SELECT count(*)::text FROM audit`
+	found, err := analyze.NewCache(cat).Get(sql, []string{"public"})
+	require.NoError(t, err)
+	template := Recognize(sql, found[0].Plan, cat)
+	template.ParamOIDs = []uint32{pgtype.TextOID, pgtype.Int4OID}
+	require.NoError(t, template.PrepareUpdate(t.Context(), db))
+	q := wire.Text(sql, "b", "1")
+	q.ParamOIDs = template.ParamOIDs
+	step := &Step{Statement: &Statement{Query: q, Row: template.Row(&q), Recipe: template.Recipe, Answered: "UPDATE 1"}, owner: &waiter{}}
+	twiceAfter := func(ddl string) string {
+		_, err := db.Exec(t.Context(), ddl)
+		require.NoError(t, err)
+		f := &flight{}
+		f.run([]*Step{step, step})
+		return stateAfter(t, db, f, audited)
+	}
+	require.Equal(t, "0", twiceAfter(`CREATE TRIGGER "~cleave_own" AFTER DELETE ON stock EXECUTE FUNCTION audit()`))
+	require.Empty(t, twiceAfter(`CREATE TRIGGER audit AFTER UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION audit()`))
+	step.owner.apart = true
+	require.Equal(t, "2", twiceAfter(``))
+}
