@@ -237,7 +237,7 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 		if next.Primary, err = newPrimary(ctx, node, started); err != nil {
 			return err
 		}
-		if last != nil {
+		if last != nil && ctx.Err() == nil { // closing the set has ended the last one too
 			last.end(ErrDeposed)
 			slog.Info("following a new primary", "store", s.Name, "addr", next.Addr)
 		}
