@@ -18,7 +18,7 @@ type Schedule[Job any] struct {
 
 	waiting []*step[Job]
 	running *step[Job] // at first the client's statement
-	report  int        // numbers what the running job has set off
+	reports int
 	added   int
 	done    []firing
 	idle    []firing // actions that found no row
@@ -27,7 +27,9 @@ type Schedule[Job any] struct {
 // step is the jobs of one event that one earlier job set off.
 type step[Job any] struct {
 	head   firing
-	report int
+	cause  int // the report that it came in
+	report int // numbers what its latest job has set off
+	served int
 	jobs   []queued[Job]
 	mixed  bool // its rows may belong to different rounds
 
@@ -36,6 +38,10 @@ type step[Job any] struct {
 	beyond   []firing // those, and all that follows from them
 }
 
+// keptApart is how many of a step's jobs have reports of their own. The rest share one, whose order is not relied on, so
+// that the number of steps does not grow with the rows.
+const keptApart = 4
+
 type queued[Job any] struct {
 	job   Job
 	place int
@@ -43,7 +49,7 @@ type queued[Job any] struct {
 
 // New returns the schedule of a statement that has made these changes.
 func New[Job any](changes []analyze.Change, deferred func(*catalog.ForeignKey) bool) *Schedule[Job] {
-	s := &Schedule[Job]{deferred: deferred, running: &step[Job]{}, report: 1}
+	s := &Schedule[Job]{deferred: deferred, running: &step[Job]{report: 1}, reports: 1}
 	var events []Event
 	for _, c := range changes {
 		events = append(events, causedBy(c.Table, c.Deleted, c.Columns, false)...)
@@ -80,7 +86,7 @@ func (s *Schedule[Job]) explore(st *step[Job], events []Event, start rounds) {
 // Add queues a job that the running one has set off. Jobs for parents must come in the order of the store's report.
 // Scattered says that the rows may come from several of a function's statements, each of which has its own queue.
 func (s *Schedule[Job]) Add(e Event, job Job, rows int, scattered bool) {
-	i := slices.IndexFunc(s.waiting, func(st *step[Job]) bool { return st.report == s.report && st.head.is(e) })
+	i := slices.IndexFunc(s.waiting, func(st *step[Job]) bool { return st.cause == s.running.report && st.head.is(e) })
 	if i < 0 {
 		i, s.waiting = len(s.waiting), append(s.waiting, s.newStep(e, scattered))
 	}
@@ -95,10 +101,10 @@ func (s *Schedule[Job]) newStep(e Event, scattered bool) *step[Job] {
 	if i := slices.IndexFunc(s.running.frontier, func(f firing) bool { return f.is(e) }); i >= 0 && !scattered {
 		head.rounds = s.running.frontier[i].rounds
 	}
-	if e.Cause != ChildWritten {
-		head.among = s.report
+	if e.Cause != ChildWritten && s.running.served <= keptApart {
+		head.among = s.running.report
 	}
-	st := &step[Job]{head: head, report: s.report, own: []firing{head}}
+	st := &step[Job]{head: head, cause: s.running.report, own: []firing{head}}
 	s.explore(st, e.next(), rounds{head.first + 1, head.last + 1})
 	return st
 }
@@ -118,7 +124,10 @@ func (s *Schedule[Job]) Next() Job {
 	st.jobs = st.jobs[1:]
 	s.waiting = slices.DeleteFunc(s.waiting, func(st *step[Job]) bool { return len(st.jobs) == 0 })
 	s.running = st
-	s.report++
+	if st.served++; st.served <= keptApart+1 {
+		s.reports++
+		st.report = s.reports
+	}
 	return job
 }
 
