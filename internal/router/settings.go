@@ -184,7 +184,8 @@ func (s *session) settingsQuery(p *part) wire.Query {
 	names := slices.Concat(p.settings.names, slices.Collect(maps.Keys(s.settings.Values())), []string{"role", "session_authorization"})
 	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name`
 	if p.settings.unknown {
-		sql += ` UNION SELECT lower(name) FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction\_%'`
+		sql += ` UNION SELECT lower(name) FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction\_%'
+			AND (name, setting) <> ('log_parameter_max_length', '0')` // pool.HideParameters set that, and the role may not
 	}
 	return wire.Text(`SELECT name, value FROM (`+sql+`) n, pg_catalog.current_setting(name, true) value WHERE value IS NOT NULL AND name <> 'seed'`, strings.Join(names, ","))
 }

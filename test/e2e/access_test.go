@@ -104,15 +104,44 @@ func TestOutsideLoopbackNothingIsOpen(t *testing.T) {
 	c.Run("status", "--check")
 }
 
+// adopting makes a new database on the server the cluster's first store.
+func adopting(t *testing.T, dsn string) func(*config.Cluster) {
+	mustExec(t, pgtest.Connect(t, dsn), `CREATE DATABASE shop TEMPLATE template0 LOCALE 'C.UTF-8'`)
+	return func(c *config.Cluster) {
+		c.Database, c.Stores[0] = "shop", config.Store{Name: "shared", External: strings.Replace(dsn, "/"+pgtest.Database+"?", "/shop?", 1)}
+	}
+}
+
+// To keep its token out of an external store's log, a router changes a setting that an ordinary role may not.
+func TestHidingParametersLeavesASessionsSettingsAlone(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Edit: adopting(t, pgtest.Start(t).DSN)})
+	admin := c.Connect(0)
+	mustExec(t, admin, `CREATE ROLE clerk LOGIN PASSWORD 'secret'`)
+	login := admin.Config()
+	login.User, login.Password = "clerk", "secret"
+	for _, change := range []string{
+		`SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL REPEATABLE READ`,
+		`SELECT set_config(name, 'repeatable read', false) FROM pg_settings WHERE name = 'default_transaction_isolation'`,
+	} {
+		conn, err := pgx.ConnectConfig(t.Context(), login)
+		require.NoError(t, err)
+		mustExec(t, conn, change)
+		var isolation, logged string
+		require.NoError(t, conn.QueryRow(t.Context(),
+			`SELECT current_setting('transaction_isolation'), current_setting('log_parameter_max_length')`).Scan(&isolation, &logged), change)
+		assert.Equal(t, "repeatable read", isolation, change)
+		assert.Equal(t, "0", logged, change)
+		require.NoError(t, conn.Close(t.Context()))
+	}
+}
+
 // Both stores log every statement, the first is an external one, and cleave's processes log all that they can.
 func TestNoSecretReachesALog(t *testing.T) {
 	t.Setenv(serve.LogLevelEnv, "debug")
 	logs := pgtest.Dir(t)
 	server := pgtest.Start(t, "logging_collector=on", "log_directory="+logs, "log_statement=all", "log_min_duration_statement=0")
-	mustExec(t, pgtest.Connect(t, server.DSN), `CREATE DATABASE shop TEMPLATE template0 LOCALE 'C.UTF-8'`)
-	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Settings: map[string]string{"log_statement": "all"}, Edit: func(c *config.Cluster) {
-		c.Database, c.Stores[0] = "shop", config.Store{Name: "shared", External: strings.Replace(server.DSN, "/"+pgtest.Database+"?", "/shop?", 1)}
-	}})
+	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Settings: map[string]string{"log_statement": "all"}, Edit: adopting(t, server.DSN)})
 	conn := c.Connect(0)
 	mustExec(t, conn, `CREATE TABLE customers (id int PRIMARY KEY); CREATE TABLE orders (customer int REFERENCES customers ON DELETE CASCADE)`)
 	var printed strings.Builder
