@@ -18,8 +18,6 @@ import (
 const (
 	batchEvery = 20 * time.Millisecond // the shortest time from one batch's start to the next
 	trimEvery  = 500 * time.Millisecond
-	// A flip's second drain follows its first by about this much. A batch that began just before it would double its time.
-	restAfterDrain = 80 * time.Millisecond
 )
 
 var errSourceRewound = errors.New("the source has lost transactions that the target has applied; abort the move and start it again")
@@ -41,9 +39,6 @@ func (s *session) relayLoop() {
 			pause = retry.NextBackOff()
 		}
 		sleep.For(s.ctx, pause)
-		if drained := s.drained.Load(); drained != nil {
-			sleep.For(s.ctx, restAfterDrain-time.Since(*drained))
-		}
 	}
 }
 
@@ -54,7 +49,6 @@ func (s *session) drain(caller context.Context) error {
 		if caller.Err() != nil {
 			return errAbandoned
 		}
-		defer func() { s.drained.Store(new(time.Now())) }()
 		return s.relay(s.requireCopied)
 	})
 }

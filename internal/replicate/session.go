@@ -24,9 +24,8 @@ type session struct {
 	from, to *side
 	term     int64
 	schema   atomic.Pointer[schema]
-	lenient  atomic.Bool               // a row has failed a check, which may be one that is NOT VALID
-	drained  atomic.Pointer[time.Time] // when the last Drain ended
-	wake     chan struct{}             // tells the backfill that there is a new load
+	lenient  atomic.Bool   // a row has failed a check, which may be one that is NOT VALID
+	wake     chan struct{} // tells the backfill that there is a new load
 
 	// Whoever holds the turn runs a batch, or changes what batches do. It guards the lead connections and the rest.
 	turn     chan struct{}
