@@ -53,9 +53,9 @@ unexplained. The process, which held the mover and the benchmark, took at most 3
 One run of 8 million rows, with the machine shared, gave 1,025,000 rows/s against native's 372,000, in the same 31 MB. So fixed
 costs probably weigh on the smaller table.
 
-Nothing near 100 million rows was run, so linear time is not shown. At the median rate 900 million such rows would take 22
-minutes, and 3 TB, which is 20 billion of them, 8 hours. Both are lower bounds: the data here fit in memory, there was no
-network and no standby, and sorts for larger indexes spill to disk.
+On separate machines, under 10,000 hot updates, deletes and re-inserts a second, 10 million rows of 92 bytes took 15.4 s and
+100 million took 198 s. That is 1.3 times as long a row, probably because the larger table no longer fits in the buffers.
+An earlier run of the larger one was lost to the test harness's one-minute limit on `verify`.
 
 ## The throttle
 
@@ -71,3 +71,19 @@ a second behind, it halves the number of chunks in flight, down to one for a ten
 
 The goal of 1.5 is missed. These copies lasted about 3 s. The throttle can delay an index build but not slow it, which may be
 why. No run was made without the throttle, so its own effect is not known.
+
+## Dropped packets
+
+On separate machines the same benchmark, with 10 million rows, was far worse: a p99 of 594 ms against 18 ms. A trace showed
+that the throttle did its job, and held the copy near one chunk at a time, while single commits took 211-229 ms. That is TCP's
+shortest wait before it sends a lost packet again. Even one chunk goes in a burst of several megabytes, which overflowed the
+tunnels' queues. The probes were too few to be hit, so no setting of the throttle could have helped.
+
+The mover's connections to a store less than 5 ms away now have socket buffers of 128 kB.
+
+| | p99 before, ms | p99 beside, ms | Rows/s copied |
+| --- | --- | --- | --- |
+| The kernel's buffers | 17.9; 6.9; 9.9 | 594; 164; 38 | 368,000; 582,000; 499,000 |
+| 128 kB | 7.9; 7.6 | 14.3; 11.0 | 634,000; 698,000 |
+
+The last run of the first row came between the two of the second. The load shared the mover's machine, so its packets met both of the copy's streams.

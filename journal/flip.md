@@ -66,3 +66,39 @@ Under faults, in `internal/mover`'s tests and with the limit still at a second, 
 Those runs had up to eight clusters going at once. With all 21 at once and a load average of 200, every answer was still
 right, but the slowest writes took up to 3.3 s with a fault and 3.4 s without one, and one lost primary cost six client
 errors. The two-second bound needs processes that get the CPU.
+
+## On quiet machines
+
+The same benchmark now offers 55,000 rows a second from 48 clients. The separate machines were four virtual ones, about 2 ms
+apart through tunnels. One run each, on a new cluster. Times are median / worst, in ms.
+
+| Setting | Build | Flips | Mover's stall | Clients' stall |
+| --- | --- | --- | --- | --- |
+| Separate, 140 tables | Before | 10, cut off | 194 / 219 | |
+| | After | 50 | 96 / 121 | 153 / 227 |
+| Separate, flash sale at 300 orders/s | Before | 12 | 116 / 137 | 175 / 314 |
+| | After | 12 | 89 / 107 | 145 / 200 |
+| One 32-core machine, 140 tables | Before | 12 | 70 / 94 | 146 / 157 (125 with no flip) |
+| | After | 50 | 62 / 107 | 108 / 158 (39 with no flip) |
+
+The builds differ by four changes, which were not timed one by one:
+
+- A batch cost a round trip for each table, eight at a time. Each worker now sends all its tables in one message to each store.
+- The write that vouches for the snapshot runs beside the read of the outbox, and the check of the target beside the snapshot.
+- The fence commits without waiting. If it is lost the hand-over finds no fence, and the hand-over's commit covers it.
+- Routers open connections to the follower in advance. The 314 ms was the first flip, to a store that they had never used.
+
+On one machine, where a round trip is nearly free, the mover's stall hardly changed. The drain there is 45-70 ms for a few
+thousand rows. The guess is that each flip starts a new stream, whose backends have not yet opened most of the 140 tables.
+
+Starting no batch between a flip's two drains was tried again (afd141a), now that a batch costs about the same whatever its
+size. The median drain was 44 ms against 43 ms, so it was taken out. The "After" rows with 140 tables had it.
+
+## A backlog that never ended
+
+The first run with three minutes of backlog never flipped. A waiting flip asks for a drain every second, and gives up on it
+after a second, but the drain stayed in the queue. Each then scanned an outbox of ten million entries, which took longer than
+a second, and the trim that would have emptied it stood behind them all. A drain whose caller has gone is now skipped.
+
+The estimate was wrong too. It was twice the time since the last batch, so it said over six minutes for what took a minute and
+a half. It now extends the pace of the running batch.

@@ -33,8 +33,7 @@ at the right edge of that index, so the likely cause is the queue for its last p
 **The goal of 15% is missed, and no design here met it.** The fence and an almost empty trigger already spend that much.
 
 - One row a transaction can be no cheaper than the last line, and needs a deferred trigger, which `SET CONSTRAINTS` disturbs.
-- A WAL message is the cheapest real design, by about ten points. That figure leaves out `wal_level=logical` and the decoding.
-  Its slot is lost in a failover on 15 and 16, and a lost slot means copying again. Rejected for that.
+- A WAL message looks cheaper by about ten points, but that figure leaves out `wal_level=logical` and the decoding. See below.
 - No index is slightly cheaper than BRIN, and reads as fast while slots are small. But a `pg_dump` locks every slot for hours,
   and each batch would then read all of them. BRIN is summarized only when a slot grows, so it is insurance at 3-8%.
 - Statement triggers gain nothing on single-row statements, and a parent's miss writes made directly to a partition.
@@ -45,6 +44,38 @@ for no index and 85,000 for a statement trigger with BRIN. Its rounds differed b
 
 Smaller savings: each table has its own trigger function, with no `SET search_path`, and only the settings that its key's types
 need. Sessions in the replica role have a second trigger, so the others evaluate no `WHEN`.
+
+## An outbox in the log
+
+The table above was unfair twice. Nothing decoded the log, and its load did not set `cleave.epochs`, so it took the fence's
+long path, which routers never do. `BenchmarkCapture` now streams a `pgoutput` slot and counts every entry. It also tries no
+trigger at all, with the keys decoded from the rows' own records. The applying half was not built, as it would be the same.
+Medians of three alternated rounds, with `wal_level=logical` throughout:
+
+| Design | Quiet 32 cores: writes/s (range) | Loss | 8 saturated cores, long path: loss |
+| --- | --- | --- | --- |
+| Nothing | 106,400 (105,600-108,700) | | of 54,500 |
+| Native replication's decoding, no fence | 103,900 (99,000-104,500) | 2% | 16% |
+| The fence alone | 100,400 (99,400-102,700) | 6% | 18% |
+| Keys decoded from the rows, no trigger | 95,500 (91,700-95,900) | 10% | 35% |
+| A trigger that only gathers keys | 92,500 (90,500-96,800) | 13% | 29% |
+| A trigger and a WAL message, decoded | 84,700 (76,300-87,500) | 20% | 34% |
+| Table, no index | 82,500 (78,800-83,200) | 22% | 33% |
+| **Table, BRIN** | 81,200 (81,100-86,200) | 24% | 31% |
+| Statement trigger | 78,500 (72,000-80,700) | 26% | 37% |
+| Table, B-tree | 39,000 (39,000-41,500) | 63% | 45% |
+
+So one design does meet 15%, where there is a core to spare for decoding. `experiments/wal-outbox/failover.sh` shows its price
+in a store of three nodes:
+
+| | One standby is down | After a failover |
+| --- | --- | --- |
+| PostgreSQL 15 | Decoding goes on | The slot is gone, so the copy starts again |
+| PostgreSQL 18, with a failover slot | Decoding stops, though commits go on | Every entry is there |
+
+A failover slot is safe only if decoding waits for every standby that might be promoted, so losing any one node would stop the
+relay and every flip. A slot also holds the log: native replication's filled an 8 GB disk 94 s into the copy of 100 million
+rows, and stopped the source. The table stays, and the goal stays missed.
 
 ## Keeping it flat
 
@@ -75,10 +106,20 @@ Native replication did not finish inside that limit. Beside it, 300,000 writes b
 
 Both goals are missed there. A busy machine hurts eight workers more than it hurts native's one.
 
+On quiet machines the workers stood idle while a window was read. But rows are read as of the batch's snapshot, so a key can be
+handed on when it is first seen, and its later entries dropped. The mover now does that for each 32,000 new keys of a table, and
+hides the list from the planner, which estimated every key. One run each, a million writes behind:
+
+| Writes/s | Before | After | Native |
+| --- | --- | --- | --- |
+| Inserts, one quiet machine | 376,000 | 447,000 | 103,000 |
+| Inserts, separate machines | 284,000 | 433,000 | 126,000 |
+| Skewed updates, separate machines | 587,000 | 747,000 | 91,000 |
+
 ## Lag
 
 `BenchmarkLag` commits a mark in the owner and waits to see it in the follower, beside skewed updates and an open transaction
-that has written to the table. **The goal, 250 ms at 55,000 writes/s for ten minutes, is missed, and no run was that long.**
+that has written to the table. These are the early runs, which waited for each mark before the next.
 
 | Machine, length | Engine | Writes/s reached | p99 lag, ms | Largest outbox, MB |
 | --- | --- | --- | --- | --- |
@@ -91,6 +132,13 @@ that has written to the table. **The goal, 250 ms at 55,000 writes/s for ten min
 
 The quiet runs drew keys with a probability of 1/rank, and the lock on the hottest row, held across each flush, capped the load
 itself. The load now leaves out the first hundred ranks. At low rates the lag is mostly the 20 ms between batches.
+
+The first run of ten minutes, on a quiet machine, found what runs of 20 s could not. With the transaction open, 26 cores
+were busy and the load itself averaged 18,700 writes/s, at a p99 lag of 1,335 ms. Without it, two minutes at 54,900 gave 92 ms.
+The outbox and the mover's memory stayed flat in both. The likely cause is that no old version of a hot row can be pruned.
+Native replication was run for only 30 s, so how much of the fall is PostgreSQL's own is not known. Some is the relay's, which
+reads those rows by index in every batch: at 15,000 writes/s on separate machines the load's p99 was 1,663 ms, and 40 ms beside
+native replication.
 
 An idle `Drain` took 4 ms with one table and 3 ms with 140 (`BenchmarkDrain`, one run, load average near 70).
 

@@ -26,6 +26,9 @@ enters one, as the table's owner, to evaluate an index's predicate. So the mover
 owner, with a predicate that runs the pending statement. It writes no statistics and no log. A sequence proves that the
 statement ran exactly once, since a skipped one would lose rows in silence.
 
+Two million rows were copied at 258,000-304,000 a second that way, against 395,000-563,000 with `COPY` (`BenchmarkBackfill
+-confined`, three alternated runs on one quiet 8-core machine).
+
 ## Which tables
 
 Only those that may run code, so that the rest keep `COPY`. The test is a list of what is allowed: a few kinds of

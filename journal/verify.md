@@ -23,6 +23,9 @@ key, if its key has a type from outside `pg_catalog`, or if the key is text and 
 `BenchmarkBackfill`, 2 million idle rows, a quiet 32-core virtual machine, six runs: 2.1 to 3.1 million rows a second, median
 2.8 million. That is four times the copy's rate. A key in random order will be slower, and was not timed.
 
+On separate machines, under 10,000 writes a second, 10 million rows took 8.6 s and 100 million took 95 s, about half as long as
+the copy, with no false alarm.
+
 ## What went wrong
 
 Repair first reloaded a table as soon as one of its spans asked for that. The other spans then found the group still being
