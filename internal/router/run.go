@@ -156,7 +156,8 @@ func (s *session) runInside(p *part, r *request) (string, error) {
 	return s.relay.receive(p, r)
 }
 
-func (s *session) queueStatement(p *part, r *request) {
+// queueAhead queues what must precede a statement, unless that has been done.
+func (s *session) queueAhead(p *part, r *request) {
 	r.ranAt, s.tx.last = p, p
 	s.pinFor(p, r)
 	for _, rel := range unfenced(r.Plan) {
@@ -170,6 +171,10 @@ func (s *session) queueStatement(p *part, r *request) {
 		}
 	}
 	s.queueSequenceReset(p, r)
+}
+
+func (s *session) queueStatement(p *part, r *request) {
+	s.queueAhead(p, r)
 	if r.probe != nil {
 		p.conn.Queue(&r.probe.Query)
 	}
@@ -216,6 +221,12 @@ func (s *session) runAlone(p *part, r *request) (string, error) {
 	}
 	if err := s.queueEpochs(p); err != nil {
 		return "", err
+	}
+	if r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its flight
+		s.queueAhead(p, r)
+		if _, err := s.fly(p, nil); err != nil {
+			return "", err
+		}
 	}
 	s.queueStatement(p, r)
 	s.queueMarksCheck(p, r)
