@@ -134,32 +134,22 @@ func (s *session) supplySequences(r *request) error {
 	if err := s.readBackDraws(); err != nil {
 		return err
 	}
-	tree, err := r.Tree()
-	if err != nil {
-		return err
-	}
-	drawn, err := s.drawnBy(tree)
-	if err != nil {
-		return err
-	}
-	changed := analyze.ReplaceCalls(tree, func(n *pg.Node) (name, sql string) {
-		if name = valueCall(n); name != "" && err == nil {
-			sql, err = s.sequenceValue(r, n.GetFuncCall(), drawn)
+	return s.rewriteTree(r, func(tree *pg.Node) (bool, error) {
+		drawn, err := s.drawnBy(tree)
+		if err != nil {
+			return false, err
 		}
-		if sql == "" {
-			return "", ""
-		}
-		return name, "'" + sql + "'::int8"
+		changed := analyze.ReplaceCalls(tree, func(n *pg.Node) (name, sql string) {
+			if name = valueCall(n); name != "" && err == nil {
+				sql, err = s.sequenceValue(r, n.GetFuncCall(), drawn)
+			}
+			if sql == "" {
+				return "", ""
+			}
+			return name, "'" + sql + "'::int8"
+		})
+		return changed, err
 	})
-	if !changed || err != nil {
-		return err
-	}
-	q := r.query
-	if q.SQL, err = analyze.Print(tree); err != nil {
-		return err
-	}
-	q.Once = true
-	return s.rewrite(r, q)
 }
 
 func valueCall(n *pg.Node) string {
