@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strings"
@@ -69,7 +70,11 @@ func groupApplyCommand(a *app) *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return &answer{groups, groupTable(groups)}, nil
+		text := groupTable(groups)
+		if mode.DryRun {
+			text += "\nThis was a dry run, and changed nothing."
+		}
+		return &answer{groups, text}, nil
 	})
 }
 
@@ -102,9 +107,9 @@ func groupTable(groups []group.Group) string {
 	}
 	var text strings.Builder
 	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
-	fmt.Fprint(w, "GROUP\tOWNER\tTABLES")
+	fmt.Fprint(w, "GROUP\tOWNER\tROLE\tTABLES")
 	for _, g := range groups {
-		fmt.Fprintf(w, "\n%s\t%s\t%s", g.Name, g.Owner, strings.Join(g.Tables, ", "))
+		fmt.Fprintf(w, "\n%s\t%s\t%s\t%s", g.Name, g.Owner, cmp.Or(g.Role, "-"), strings.Join(g.Tables, ", "))
 	}
 	_ = w.Flush()
 	return text.String()

@@ -34,7 +34,7 @@ var commands []func(*app) *cobra.Command
 func Main(args []string) int {
 	a := &app{}
 	root := a.root()
-	root.PersistentFlags().StringVar(&a.configPath, "config", os.Getenv("CLEAVE_CONFIG"), "the cluster file (default $CLEAVE_CONFIG)")
+	root.PersistentFlags().StringVar(&a.configPath, "config", os.Getenv("CLEAVE_CONFIG"), "the cluster file; $CLEAVE_CONFIG sets the default")
 	for _, command := range commands {
 		root.AddCommand(command(a))
 	}
