@@ -118,7 +118,7 @@ BEGIN
     IF shell IS NOT NULL AND NOT (cleave.is_relay() OR cleave.is_router() OR cleave.is_maintaining()) THEN
         RAISE object_not_in_prerequisite_state USING
             MESSAGE = format('store "%s" does not own table %s, so a dump of it would lack rows; use cleave backup', (SELECT store FROM cleave.meta), shell),
-            HINT = 'To dump one store, name only the tables that it owns. To dump the schema, connect to a router.';
+            HINT = 'To dump one store, name only the tables that it owns. To dump the schema, connect to a router and pass --exclude-schema=cleave.';
     END IF;
     RETURN 0;
 END $$;
