@@ -83,6 +83,27 @@ func TestSchemaFindings(t *testing.T) {
 	}
 }
 
+func TestTableWithNoColumnsIsRefusedBeforeItIsCopied(t *testing.T) {
+	c, conn := start(t)
+	exec(t, conn, `CREATE TABLE bare (gone int)`, `INSERT INTO bare VALUES (1), (2)`, `ALTER TABLE bare DROP gone`)
+	c.Run("group", "create", "bare", "--owner", "team", "--tables", "bare")
+	report, passed := run(t, c, "bare")
+	assert.False(t, passed)
+	assert.Equal(t, []string{"table public.bare"}, subjects(&report, check.BlocksMove))
+	out, err := c.Try("move", "bare", "--to", "orders")
+	require.Error(t, err)
+	assert.Contains(t, out+err.Error(), "It has no columns")
+
+	exec(t, conn, `ALTER TABLE bare ADD n int`)
+	c.Run("move", "bare", "--to", "orders")
+	_, err = conn.Exec(t.Context(), `ALTER TABLE bare DROP n`)
+	require.ErrorContains(t, err, "would have no columns")
+	c.Run("flip", "bare")
+	var rows int
+	require.NoError(t, conn.QueryRow(t.Context(), `SELECT count(*) FROM bare WHERE n IS NULL`).Scan(&rows))
+	assert.Equal(t, 2, rows)
+}
+
 func TestTrafficThatWouldBeRefusedBlocksTheFlip(t *testing.T) {
 	c, conn := start(t)
 	c.Run("group", "create", "clean", "--owner", "team", "--tables", "orders,lines")

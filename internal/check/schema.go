@@ -106,6 +106,9 @@ const tablesSQL = `
 		'Detach it, or leave its parent out of the group.'
 	FROM tables WHERE relkind = 'f'
 	UNION ALL
+	SELECT true, 'table', name, 'It has no columns, so its rows cannot be copied.', 'Add a column, or leave it out of the group.'
+	FROM tables t WHERE relkind = 'r' AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = t.oid AND attnum > 0 AND NOT attisdropped)
+	UNION ALL
 	SELECT true, 'trigger', format('%I on %s', tgname, name), 'It fires in the replica role, so it would fire again for each row copied.',
 		'Use plain ENABLE TRIGGER until the move is finished.'
 	FROM tables t JOIN pg_trigger ON tgrelid = t.oid JOIN pg_proc p ON p.oid = tgfoid

@@ -237,6 +237,10 @@ BEGIN
         RAISE feature_not_supported USING
             MESSAGE = format('table %s is unlogged, so a crash would empty one of its two copies unseen', rel::regclass),
             HINT = 'Make it logged first.';
+    ELSIF latest->'columns' = 'null' THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('table %s would have no columns while it is moved, so its rows could not be copied', rel::regclass),
+            HINT = 'Keep one column until the move is finished.';
     ELSIF armed AND latest = prior THEN
         RETURN;
     END IF;
