@@ -9,7 +9,8 @@ whatever dies. A dead mover's lock in etcd lasts three seconds, so no successor 
 
 Each step is one SQL function call, a compare-and-set in one store. The routers, which are the ones waiting, finish or undo
 a flip after 750 ms. The mover gives up at 700 ms so that the two rarely race, though a race is safe. The limit was first a
-second, but a primary can fall silent at the very end of a stall, and the failover then adds a second of its own.
+second, but a primary can fall silent at the very end of a stall, and the failover then adds a second of its own. It is now
+[500 ms](slack.md), and the 600 ms below is 400.
 
 A pure state machine (`internal/cutover/machine.go`) decides when to start and when to give up. It times a real drain just
 before the stall instead of trusting a lag figure, which may be old. It looks for old writers first, so a long transaction
