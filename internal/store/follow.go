@@ -6,6 +6,7 @@ import (
 	"errors"
 	"log/slog"
 	"math"
+	"net"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,7 +21,11 @@ const (
 	searchAfter    = 2 * renewEvery        // of silence, when the other nodes are tried
 	searchEvery    = 25 * time.Millisecond // between tries at a node, while the store seems to have no primary
 	connectTimeout = time.Second
+	loginTimeout   = 10 * time.Second // a server that is slow to log a crowd in only gets slower if they start again
 	renewTimeout   = 2 * time.Second
+
+	// crowd is how many routers a node can have searching at full pace. More of them search that much less often.
+	crowd = 32
 )
 
 var errStandby = errors.New("the node is a standby")
@@ -44,8 +49,16 @@ func (s *Store) follow(ctx context.Context, node *pgxpool.Config) {
 		} else {
 			pause = min(pause+searchEvery/5, 10*searchEvery)
 		}
-		sleep.For(ctx, pause)
+		sleep.For(ctx, s.amongOthers(pause))
 	}
+}
+
+// amongOthers stretches a pause that all routers make at once, so that together they do not swamp a node.
+func (s *Store) amongOthers(pause time.Duration) time.Duration {
+	if s.router == nil {
+		return pause
+	}
+	return max(pause, pause*time.Duration(s.routers)/crowd)
 }
 
 // awaitTurn says whether the node is worth a try now. If not, it first waits until that may have changed.
@@ -156,9 +169,10 @@ func (s *Store) awaitCause(ctx context.Context, conn *pgx.Conn, due time.Time) {
 
 // connectIfPrimary waits on a standby while the store has no primary, since that node may be the next.
 func (s *Store) connectIfPrimary(ctx context.Context, node *pgxpool.Config) (conn *pgx.Conn, started time.Time, err error) {
-	dialing, cancel := context.WithTimeout(ctx, connectTimeout)
+	dialing, cancel := context.WithTimeout(ctx, loginTimeout)
 	defer cancel()
 	c := node.ConnConfig.Copy()
+	c.DialFunc = (&net.Dialer{Timeout: connectTimeout}).DialContext
 	c.OnNotification = func(*pgconn.PgConn, *pgconn.Notification) { s.Kick() }
 	if conn, err = pgx.ConnectConfig(dialing, c); err != nil {
 		return nil, started, err
@@ -171,7 +185,7 @@ func (s *Store) connectIfPrimary(ctx context.Context, node *pgxpool.Config) (con
 			if s.silence() < searchAfter {
 				err = errStandby
 			}
-			time.Sleep(searchEvery)
+			sleep.For(ctx, s.amongOthers(searchEvery))
 		}
 	}
 	if err == nil {

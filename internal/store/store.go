@@ -65,7 +65,7 @@ func Open(c *config.Cluster, router Router) (*Set, error) {
 		}
 		set.stores = append(set.stores, &Store{
 			Name: sc.Name, Index: i, External: sc.External != "",
-			token: c.Secret.Token(), router: router, nodes: nodes, changed: make(chan struct{}),
+			token: c.Secret.Token(), router: router, routers: len(c.Routers), nodes: nodes, changed: make(chan struct{}),
 			kick: make(chan struct{}, 1),
 		})
 	}
@@ -74,7 +74,7 @@ func Open(c *config.Cluster, router Router) (*Set, error) {
 		set.done.Go(func() { s.watchOutages(ctx) })
 		for _, node := range s.nodes {
 			set.done.Go(func() {
-				sleep.For(ctx, time.Duration(s.Index/storesAtOnce)*wavePause)
+				sleep.For(ctx, s.amongOthers(time.Duration(s.Index/storesAtOnce)*wavePause))
 				s.follow(ctx, node)
 			})
 		}
@@ -121,13 +121,14 @@ type Store struct {
 	Index    int // its place in the cluster file
 	External bool
 
-	token  string
-	router Router
-	nodes  []*pgxpool.Config
-	kick   chan struct{}
-	grant  atomic.Pointer[Grant]
-	wanted atomic.Bool // since the last renewal
-	down   atomic.Pointer[chan struct{}]
+	token   string
+	router  Router
+	routers int // in the cluster
+	nodes   []*pgxpool.Config
+	kick    chan struct{}
+	grant   atomic.Pointer[Grant]
+	wanted  atomic.Bool // since the last renewal
+	down    atomic.Pointer[chan struct{}]
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced by each renewal
