@@ -6,14 +6,14 @@ import (
 	"strconv"
 
 	"cleave/internal/catalog"
-	"cleave/internal/foreignkey/order"
+	"cleave/internal/foreignkey/keyorder"
 	"cleave/internal/sqlstate"
 	"cleave/internal/wire"
 )
 
 // removal is a run of parents that were all deleted or all given another key.
 type removal struct {
-	order.Event
+	keyorder.Event
 	relation string // the OID, in the parent's store, of the first one's table or partition
 	old      []string
 	new      []string            // nil for deletes
@@ -50,13 +50,13 @@ type removals struct {
 }
 
 func (rs *removals) add(key *catalog.ForeignKey, relation, old string, updated []byte) {
-	event := order.Event{Key: key, Cause: order.ParentUpdated}
+	event := keyorder.Event{Key: key, Cause: keyorder.ParentUpdated}
 	if updated == nil {
-		event.Cause = order.ParentDeleted
+		event.Cause = keyorder.ParentDeleted
 	}
 	i := slices.IndexFunc(rs.open, func(r *removal) bool { return r.Event == event })
 	if i < 0 || !rs.open[i].accepts(relation, old, updated) {
-		rs.open = slices.DeleteFunc(rs.open, func(r *removal) bool { return r.Key == key || order.Meet(r.Event, event) })
+		rs.open = slices.DeleteFunc(rs.open, func(r *removal) bool { return r.Key == key || keyorder.Meet(r.Event, event) })
 		r := &removal{Event: event, relation: relation, involved: map[string]struct{}{}}
 		i, rs.open, rs.runs = len(rs.open), append(rs.open, r), append(rs.runs, r)
 	}

@@ -10,7 +10,7 @@ import (
 
 	"cleave/internal/analyze"
 	"cleave/internal/catalog"
-	"cleave/internal/foreignkey/order"
+	"cleave/internal/foreignkey/keyorder"
 )
 
 type job = func(context.Context) error
@@ -18,9 +18,9 @@ type job = func(context.Context) error
 // queue is the work of a statement that has removed parents.
 type queue struct {
 	changes  []analyze.Change
-	schedule *order.Schedule[job] // nil until a store reports a removed parent
-	key      *catalog.ForeignKey  // of the running job
-	acted    bool                 // its action has changed a row
+	schedule *keyorder.Schedule[job] // nil until a store reports a removed parent
+	key      *catalog.ForeignKey     // of the running job
+	acted    bool                    // its action has changed a row
 	watchers []watcher
 }
 
@@ -44,9 +44,9 @@ func (q *queue) ran(plan *analyze.Plan) {
 
 func (q *queue) waiting() bool { return q.schedule != nil && q.schedule.Waiting() }
 
-func (e *Enforcer) schedule() *order.Schedule[job] {
+func (e *Enforcer) schedule() *keyorder.Schedule[job] {
 	if e.queue.schedule == nil {
-		e.queue.schedule = order.New[job](e.queue.changes, e.isDeferred)
+		e.queue.schedule = keyorder.New[job](e.queue.changes, e.isDeferred)
 		e.queue.schedule.Succeeded(true)
 	}
 	return e.queue.schedule
@@ -65,7 +65,7 @@ func (e *Enforcer) runNext(ctx context.Context) error {
 	if schedule.Tangled() {
 		for _, w := range e.noted {
 			check := func(ctx context.Context) error { return e.checkWritten(ctx, w) }
-			schedule.Add(order.Event{Key: w.key, Cause: order.ChildWritten}, check, len(w.tokens), false)
+			schedule.Add(keyorder.Event{Key: w.key, Cause: keyorder.ChildWritten}, check, len(w.tokens), false)
 		}
 		e.noted = nil
 	}
@@ -84,9 +84,9 @@ func (e *Enforcer) runNext(ctx context.Context) error {
 }
 
 // checkWatchers refuses a job if an earlier AFTER trigger, which PostgreSQL fires later, could have told.
-func (e *Enforcer) checkWatchers(ctx context.Context, reach []order.Event) error {
+func (e *Enforcer) checkWatchers(ctx context.Context, reach []keyorder.Event) error {
 	for i, event := range reach {
-		if event.Cause == order.ChildWritten || i > 0 && !e.queue.acted {
+		if event.Cause == keyorder.ChildWritten || i > 0 && !e.queue.acted {
 			continue
 		}
 		if w := e.watcherOf(ctx, event.Key.Child, e.queue.acted && event.Acts()); w != nil {
@@ -120,7 +120,7 @@ func (e *Enforcer) Failed(plan *analyze.Plan, err error) error {
 	if violation(err) == nil {
 		return err
 	}
-	return e.doubtViolation(order.New[job](plan.Changes, e.isDeferred), err)
+	return e.doubtViolation(keyorder.New[job](plan.Changes, e.isDeferred), err)
 }
 
 func violation(err error) *pgconn.PgError {
@@ -131,7 +131,7 @@ func violation(err error) *pgconn.PgError {
 }
 
 // doubtViolation replaces a violation that PostgreSQL might have repaired in time.
-func (e *Enforcer) doubtViolation(schedule *order.Schedule[job], err error) error {
+func (e *Enforcer) doubtViolation(schedule *keyorder.Schedule[job], err error) error {
 	v := violation(err)
 	if v == nil {
 		return err
@@ -139,7 +139,7 @@ func (e *Enforcer) doubtViolation(schedule *order.Schedule[job], err error) erro
 	ofKey := v.Code == foreignKeyViolation || v.Code == restrictViolation
 	table := e.tx.Catalog().Lookup(nil, v.SchemaName, v.TableName)
 	named := table != nil && slices.ContainsFunc(table.Root.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.Name == v.ConstraintName })
-	doubt := schedule.Failed(func(event order.Event) bool {
+	doubt := schedule.Failed(func(event keyorder.Event) bool {
 		return (table == nil || table.Root.OID == event.Key.Child.Root.OID) && (!named || event.Key.Name == v.ConstraintName) &&
 			(ofKey != event.Acts() || event.Action() == catalog.SetDefault)
 	})
@@ -149,7 +149,7 @@ func (e *Enforcer) doubtViolation(schedule *order.Schedule[job], err error) erro
 	return errOrder(doubt)
 }
 
-func errOrder(d *order.Doubt) error {
+func errOrder(d *keyorder.Doubt) error {
 	if d == nil {
 		return nil
 	}

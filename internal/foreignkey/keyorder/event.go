@@ -1,10 +1,10 @@
-// Package order decides in which order a router serves the foreign keys that one statement sets off, and whether
+// Package keyorder decides in which order a router serves the foreign keys that one statement sets off, and whether
 // PostgreSQL's order could have had another outcome.
 //
 // PostgreSQL keeps one queue for the statement. The keys of the statement's own rows make the first round, row by row.
 // The rows that their actions change join the end of the queue, and make the next round. But a store runs all the rounds of
 // its own keys before a router hears of any other. That is harmless unless two keys meet on the same rows.
-package order
+package keyorder
 
 import (
 	"slices"
