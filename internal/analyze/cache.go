@@ -182,5 +182,5 @@ func shapeOf(sql string) string {
 			shape[i] = '?'
 		}
 	}
-	return string(shape)
+	return strings.ReplaceAll(string(shape), timeWordMark, "")
 }

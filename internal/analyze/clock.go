@@ -3,6 +3,7 @@ package analyze
 import (
 	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -30,6 +31,30 @@ func readsTime(m message) bool {
 		return n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
 	}
 	return false
+}
+
+// relativeTimes are the strings that a time type reads as its transaction's time or day.
+var relativeTimes = []string{"now", "today", "tomorrow", "yesterday"}
+
+// timeWordMark follows such a string in a shape key, so that it shares no plan with a fixed time.
+const timeWordMark = "\x04"
+
+func mayBeTimeWord(literal string) bool {
+	word := strings.Trim(literal, "eE'$ ")
+	return slices.ContainsFunc(relativeTimes, func(w string) bool { return len(w) == len(word) && strings.EqualFold(w, word) })
+}
+
+// TimeWord returns the word of a cast such as 'now'::timestamp or date 'today', in lower case, or else "".
+func TimeWord(n *pg.TypeCast) string {
+	word := strings.ToLower(strings.Trim(n.GetArg().GetAConst().GetSval().GetSval(), " "))
+	schema, name := SplitName(n.GetTypeName().GetNames())
+	if !slices.Contains(relativeTimes, word) || schema != "" && schema != "pg_catalog" || n.GetTypeName().GetArrayBounds() != nil {
+		return ""
+	}
+	if name == "date" || name == "timestamp" || name == "timestamptz" || word == "now" && (name == "time" || name == "timetz") {
+		return word
+	}
+	return ""
 }
 
 func (a *analysis) noteTime(s scope) {

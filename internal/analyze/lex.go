@@ -267,6 +267,9 @@ func appendShape(key []byte, sql string) []byte {
 		switch {
 		case t.isLiteral():
 			key = append(key, byte(t.kind))
+			if t.kind == stringToken && mayBeTimeWord(sql[t.start:t.end]) {
+				key = append(key, timeWordMark...)
+			}
 		case t.kind == badToken:
 			key = append(key, byte(badToken))
 		default:

@@ -155,6 +155,11 @@ func (a *analysis) expression(s scope, m message) {
 		for _, f := range a.catalog.Operators(name) {
 			a.function(s, f)
 		}
+	case *pg.TypeCast:
+		if TimeWord(n) != "" && s.own && !s.stored {
+			a.constant(s, n.Arg)
+			a.noteTime(s)
+		}
 	case *pg.CurrentOfExpr:
 		if s.own {
 			a.plan.Name = n.CursorName

@@ -170,6 +170,29 @@ func TestOneNowInEveryStore(t *testing.T) {
 	})
 }
 
+func TestTimeWordsGiveTheTransactionsTime(t *testing.T) {
+	c := compare(t, timedSchema)
+	c.ok(forEach(`INSERT INTO @ (id) VALUES (0);`), `SET timezone = 'Asia/Kathmandu'`)
+	const query = `SELECT %s FROM @ WHERE id = 0`
+	for _, order := range []string{"abc", "cba", "bc"} {
+		c.ok(`BEGIN`)
+		for _, table := range order {
+			at := func(sql string) string { return strings.ReplaceAll(sql, "@", string(table)) }
+			c.ok(at(fmt.Sprintf(query, `'2001-01-01'::timestamptz < '2002-01-01'`)), // no plan of a fixed time is reused
+				at(`INSERT INTO @_log (id, at) VALUES (1, '2001-01-01'::timestamptz)`), at(`INSERT INTO @_log (id, at) VALUES (2, 'now'::timestamptz)`),
+				at(`SELECT id, at = now() FROM @_log ORDER BY id, 2`))
+			for _, columns := range []string{
+				`'now'::timestamptz = now(), timestamp ' NOW' = localtimestamp, CAST(E'now' AS time(2)) = localtime(2), $$now$$::timetz = current_time`,
+				`date 'now', 'today'::timestamptz, 'tomorrow'::date, timestamp(0) 'Yesterday', 'now'::text, 'today'`,
+			} {
+				c.ok(at(fmt.Sprintf(query, columns)))
+			}
+		}
+		c.ok(`SELECT count(*) FROM b_log, c_log WHERE b_log.at = 'now'::timestamptz AND c_log.at = 'now'::timestamptz`, `COMMIT`)
+	}
+	c.same(`BEGIN`, `SELECT now() = now() FROM c`, `SELECT 'today'::time, now() FROM b`, `ROLLBACK`)
+}
+
 func TestNowIsTheTimeOfBegin(t *testing.T) {
 	c := compare(t, timedSchema)
 	clock := c.Connect(1)

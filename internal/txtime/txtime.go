@@ -51,10 +51,27 @@ func RewriteWithDefaults(ctx context.Context, sql, now string, path []string, ca
 }
 
 func printReplaced(tree *pg.Node, now string) (string, error) {
-	if !replace(tree, now) {
-		return "", nil
+	words, err := replaceWords(tree, now)
+	if err != nil || !replace(tree, now) && !words {
+		return "", err
 	}
 	return analyze.Print(tree)
+}
+
+// fromNow turns the time into what each word means.
+var fromNow = map[string]string{"now": "", "today": "::date", "tomorrow": "::date + 1", "yesterday": "::date - 1"}
+
+// replaceWords puts the time into casts such as 'now'::timestamp, and reports whether there were any.
+func replaceWords(tree *pg.Node, now string) (changed bool, err error) {
+	for _, cast := range analyze.Find[*pg.TypeCast](tree) {
+		if word := analyze.TimeWord(cast); word != "" {
+			if cast.Arg, err = analyze.ParseExpression(now + "::timestamptz" + fromNow[word]); err != nil {
+				return false, err
+			}
+			changed = true
+		}
+	}
+	return changed, nil
 }
 
 // Share changes DDL as cleave.share_time would change what it defines, and reports whether it reads the time.
