@@ -35,11 +35,10 @@ func (s *session) run(r *request) (string, error) {
 		untouched := s.untouched(homes)
 		switch {
 		case len(homes) == 1 && homes[0].Index != 0 && s.signalled() != nil:
-			at := s.tx.part(homes[0])
-			tag, err = s.hearingSignals(s.signalled(), func() (string, error) { return s.runAt(at, r) })
-		case len(homes) == 1:
 			p := s.tx.part(homes[0])
-			tag, err = s.watching(p, r, func() (string, error) { return s.runAt(p, r) })
+			tag, err = s.hearingSignals(s.signalled(), func() (string, error) { return s.runWatched(p, r) })
+		case len(homes) == 1:
+			tag, err = s.runWatched(s.tx.part(homes[0]), r)
 		case r.Kind == analyze.Truncate:
 			tag, err = s.truncateAcross(homes, r)
 		default:
@@ -97,6 +96,11 @@ func (s *session) diagnose(err error, homes []*store.Store) (passing bool, _ err
 	e.Code = sqlstate.Unsupported
 	e.Hint = "The router could not see that the statement uses this table. Name it in the statement, or keep it in the group of the tables that it is used with."
 	return false, &e
+}
+
+// runWatched is runAt under the marks that the statement needs.
+func (s *session) runWatched(p *part, r *request) (string, error) {
+	return s.watching(p, r, func() (string, error) { return s.runAt(p, r) })
 }
 
 // runAt runs a statement whose tables are all in one store.

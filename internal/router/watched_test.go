@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -85,6 +86,41 @@ func TestStatementNeverSeesAnEffectWithoutItsCause(t *testing.T) {
 			}
 		})
 	}
+}
+
+// A session that knows its process id takes another way to every store but the first, to hear signals.
+func TestSessionThatHearsSignalsWatchesItsTables(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "other"}, Routers: 2, Edit: func(c *config.Cluster) {
+		c.Coordinators = nil
+	}})
+	writer, witness, reader := c.Connect(0), c.Connect(1), c.Connect(1)
+	runAll(t, writer, `CREATE TABLE seen AS SELECT 0 AS n; CREATE TABLE cause AS TABLE seen; CREATE TABLE effect AS TABLE seen; CREATE TABLE door AS SELECT 1`)
+	c.Run("group", "create", "rest", "--owner", "team", "--tables", "cause,effect,door")
+	c.Run("move", "rest", "--to", "other")
+	c.Run("flip", "rest")
+	const cross = `UPDATE cause SET n = (SELECT %d); UPDATE seen SET n = %[1]d WHERE pg_notify('decider', '') IS NOT NULL`
+	runAll(t, writer, fmt.Sprintf(cross, 0))
+	runAll(t, reader, `SELECT pg_backend_pid()`)
+
+	door, direct := pgtest.Connect(t, c.StoreDSN("other")), pgtest.Connect(t, c.StoreDSN("other"))
+	runAll(t, door, `BEGIN`, `LOCK door`)
+	var ahead int
+	read := make(chan error, 1)
+	go func() {
+		read <- reader.QueryRow(t.Context(), `SELECT (SELECT max(n) FROM effect) - (TABLE cause) FROM door`, pgx.QueryExecModeSimpleProtocol).Scan(&ahead)
+	}()
+	awaitBackend(t, direct, `wait_event = 'relation'`)
+	trap := c.Arm("commit/decided", clustertest.Pause)
+	done := start(writer, fmt.Sprintf(cross, 1))
+	require.Equal(t, "router-1", trap.Wait())
+	require.Equal(t, 1, number(t, witness, `TABLE seen`))
+	runAll(t, witness, `INSERT INTO effect VALUES (1)`)
+	runAll(t, door, `ROLLBACK`)
+	err := <-read
+	c.Resume("router-1")
+	require.NoError(t, errors.Join(err, <-done))
+	require.Zero(t, ahead)
 }
 
 // A SERIALIZABLE transaction has one snapshot for whichever tables it goes on to read.
