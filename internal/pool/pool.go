@@ -72,7 +72,8 @@ type key struct {
 }
 
 type pool struct {
-	slots    [claims]slots             // by Claim
+	slots    [claims]slots // by Claim
+	user     atomic.Pointer[user]
 	reserved atomic.Pointer[time.Time] // when Reserve last began a round
 	supply
 }
@@ -80,6 +81,7 @@ type pool struct {
 // New returns pools that close idle connections until ctx ends. Each new connection runs greeting.
 func New(ctx context.Context, size int, greeting wire.Query, token string) *Pools {
 	ps := &Pools{size: size, greeting: greeting, token: token}
+	go ps.followPrimaries(ctx)
 	go func() {
 		for ctx.Err() == nil {
 			select {
@@ -111,6 +113,12 @@ func (ps *Pools) pool(k key) *pool {
 // connections that were opened under others are not lent again.
 func (ps *Pools) NoteDefaults(user, defaults string) { ps.defaults.Store(user, defaults) }
 
+func (ps *Pools) defaultsOf(login auth.Login) string {
+	noted, _ := ps.defaults.Load(login.User)
+	defaults, _ := noted.(string)
+	return defaults
+}
+
 // Get lends a connection to the store's primary with the given settings. Waiters are served in order.
 func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, claim Claim) (*Conn, error) {
 	p := ps.pool(key{s, login.User})
@@ -139,8 +147,7 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 		if err != nil {
 			return nil, err
 		}
-		noted, _ := ps.defaults.Load(login.User)
-		defaults, _ := noted.(string)
+		defaults := ps.defaultsOf(login)
 		c, err := p.get(ctx, settings, func() (*Conn, error) { return ps.dial(p, s, g, login, defaults) })
 		if err != nil || c.Primary == g.Primary && c.defaults == defaults {
 			return c, err
@@ -169,6 +176,7 @@ func (ps *Pools) dial(p *pool, s *store.Store, g *store.Grant, login auth.Login,
 		conn.Close()
 		return nil, err
 	}
+	p.user.Store(&user{login, g.Primary})
 	return &Conn{Conn: conn, Primary: g.Primary, proof: proof, home: p, defaults: defaults}, nil
 }
 

@@ -22,8 +22,7 @@ func (ps *Pools) Reserve(owner, follower *store.Store, login auth.Login) bool {
 		return false
 	}
 	wanted := min(ps.pool(key{owner, login.User}).count(), ps.size, maxReserve)
-	noted, _ := ps.defaults.Load(login.User)
-	defaults, _ := noted.(string)
+	defaults := ps.defaultsOf(login)
 	p.keep(wanted, func(c *Conn) bool { return c.Primary == g.Primary && c.defaults == defaults })
 	go func() {
 		for began := time.Now(); p.count() < wanted && time.Since(began) < reserveEvery; {
