@@ -97,9 +97,9 @@ size. The median drain was 44 ms against 43 ms, so it was taken out. The "After"
 
 ## A backlog that never ended
 
-The first run with three minutes of backlog never flipped. A waiting flip asks for a drain every second, and gives up on it
+The first two runs with three minutes of backlog had not flipped when they were cut off, about 90 s later. A waiting flip asks for a drain every second, and gives up on it
 after a second, but the drain stayed in the queue. Each then scanned an outbox of ten million entries, which took longer than
 a second, and the trim that would have emptied it stood behind them all. A drain whose caller has gone is now skipped.
 
-The estimate was wrong too. It was twice the time since the last batch, so it said over six minutes for what took a minute and
-a half. It now extends the pace of the running batch.
+The estimate was wrong too. It was twice the time since the last batch, so after that pause it said over six minutes,
+and grew. It now extends the pace of the running batch. With both changes it first said 69 s, and the flip came after 34 s.
