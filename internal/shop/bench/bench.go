@@ -2,6 +2,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -110,6 +111,7 @@ func (s *side) measure(ctx context.Context) error {
 			return err
 		}
 	}
+	s.trial(ctx, s.Load.Rate, cmp.Or(s.Load.Conns, firstConns), s.Trial) // a failure on a cold cluster would cap the search
 	rate := search(s.Load.Rate,
 		func(rate float64) bool { return s.passes(ctx, rate, s.Trial) },
 		func(rate float64) bool { return s.passes(ctx, rate, 3*s.Trial) })
