@@ -49,3 +49,18 @@ advisory lock that such DDL waits for, and checks that the layout it sees is sti
   file's size.
 
 The code still runs in the replica role, with the mover as `session_user`, as it would under native replication.
+
+## Seeding is still open
+
+Seeding was thought to run only domain checks, which `cleave.checked_constant` could have refused. A function that reports its
+caller was put in eight places, and a store seeded from each, on PostgreSQL 15:
+
+| Where | Seeding ran it as a superuser |
+| --- | --- |
+| A domain's check, for an array constant in a view or for a partition bound | Yes |
+| A generated column, a partition key, a partitioned table's check | Yes |
+| A plain table's check; an index's predicate, with or without a foreign key | No |
+
+Refusing the domains would stop nobody, since the same owner can write a generated column. Refusing all five would turn away
+ordinary schemas, for tables that are not even moving. The fix is to create each object in a restricted operation as its owner.
+That is not built.
