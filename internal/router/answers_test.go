@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/pgbin"
+	"cleave/internal/clustertest"
 	"cleave/internal/pgtest"
 	"cleave/internal/sqlstate"
 )
@@ -163,4 +164,27 @@ func TestSignalsReachEveryStore(t *testing.T) {
 		require.ErrorContains(t, err, "57P01")
 	}
 	c.ok(`SELECT v FROM a`, `SELECT v FROM b`)
+}
+
+func TestSignalReachesAJoinOfOtherStores(t *testing.T) {
+	c := compare(t, plainSchema)
+	victim, admin := c.Connect(0), c.Connect(1)
+	cancel := fmt.Sprintf(`SELECT pg_cancel_backend(%d)`, number(t, victim, `SELECT pg_backend_pid()`))
+	const join = `SELECT count(*) FROM b JOIN c USING (id) WHERE pg_sleep(%v) IS NOT NULL`
+	for _, begin := range []string{`SELECT`, `BEGIN; UPDATE a SET v = 'kept'; SAVEPOINT s`, `BEGIN ISOLATION LEVEL REPEATABLE READ; SAVEPOINT s`} {
+		runAll(t, victim, begin)
+		require.Equal(t, 3, number(t, victim, fmt.Sprintf(join, 0.05)))
+		done := start(victim, fmt.Sprintf(join, 600))
+		require.Eventually(t, func() bool {
+			_, _ = admin.Exec(t.Context(), cancel)
+			return len(done) > 0
+		}, clustertest.Timeout, 200*time.Millisecond, begin)
+		require.Equal(t, sqlstate.Canceled, sqlstate.Of(<-done))
+		if begin != `SELECT` {
+			runAll(t, victim, `ROLLBACK TO s`)
+		}
+		require.Equal(t, 3, number(t, victim, `SELECT count(*) FROM a JOIN b USING (id) JOIN c USING (id)`))
+		runAll(t, victim, `COMMIT`)
+	}
+	require.Equal(t, 3, number(t, admin, `SELECT count(*) FROM a WHERE v = 'kept'`))
 }

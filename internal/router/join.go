@@ -31,10 +31,19 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 		return "", err
 	}
 	a.mayOverlap = r.portal.Name == "" && r.portal.MaxRows == 0
-	tag, err := a.run(r)
-	if errors.Is(err, errDisproved) {
-		a.mayOverlap = false
-		tag, err = a.run(r)
+	work := func() (string, error) {
+		tag, err := a.run(r)
+		if errors.Is(err, errDisproved) {
+			a.mayOverlap = false
+			return a.run(r)
+		}
+		return tag, err
+	}
+	var tag string
+	if conn := s.signalled(); conn != nil && a.parts[s.stores.First().Index] == nil && !r.MayWrite && len(r.Writes) == 0 {
+		tag, err = s.hearingSignals(conn, work)
+	} else {
+		tag, err = work()
 	}
 	if errors.Is(err, errMoved) {
 		return s.run(r)
