@@ -8,8 +8,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/pgbin"
 	"cleave/internal/clustertest"
+	"cleave/internal/pgbin"
 	"cleave/internal/pgtest"
 	"cleave/internal/sqlstate"
 )
