@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -81,12 +82,22 @@ func (d *disks) dropUnsynced(name string) error {
 	}
 	err = errors.Join(unix.IoctlSetPointerInt(int(dir.Fd()), shutDownRequest, flushNothing), dir.Close())
 	if err == nil {
-		err = syscall.Unmount(dir.Name(), 0)
+		err = unmountWhenFree(dir.Name())
 	}
 	if err != nil {
 		return fmt.Errorf("cut the power of %s: %w", name, err)
 	}
 	return d.mountImage(name)
+}
+
+// unmountWhenFree waits out a command that the harness is starting, which holds the harness's open files for a moment.
+func unmountWhenFree(dir string) (err error) {
+	free := func() bool {
+		err = syscall.Unmount(dir, 0)
+		return !errors.Is(err, syscall.EBUSY)
+	}
+	busy := await(context.Background(), "the disk does not become free", free)
+	return errors.Join(busy, err)
 }
 
 func (d *disks) filler(name string) string { return filepath.Join(d.cluster.DataDir(name), "filler") }
