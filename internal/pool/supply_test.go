@@ -31,7 +31,7 @@ func TestWaiterTakesAConnectionThatComesFreeBeforeItsOwnOpens(t *testing.T) {
 func TestRushOpensFewAtATimeAndEveryWaiterGetsAnAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s supply
-		var opening, dials, failures atomic.Int32
+		var opening, dials atomic.Int32
 		var clients sync.WaitGroup
 		var held sync.Map
 		for range 100 {
@@ -44,17 +44,34 @@ func TestRushOpensFewAtATimeAndEveryWaiterGetsAnAnswer(t *testing.T) {
 					}
 					return &Conn{}, nil
 				})
-				if err != nil {
-					failures.Add(1)
-					return
+				if err == nil {
+					_, twice := held.LoadOrStore(c, true)
+					assert.False(t, twice)
 				}
-				_, twice := held.LoadOrStore(c, true)
-				assert.False(t, twice)
 			})
 		}
 		clients.Wait()
 		time.Sleep(time.Second)
-		require.Positive(t, failures.Load())
 		require.Empty(t, s.waiting)
+	})
+}
+
+func TestEveryWaiterHearsThatTheStoreRefuses(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var s supply
+		var clients sync.WaitGroup
+		refused := errors.New("refused")
+		for range 30 {
+			clients.Go(func() {
+				_, err := s.get(t.Context(), NewSettings(nil), func() (*Conn, error) {
+					time.Sleep(time.Millisecond)
+					return nil, refused
+				})
+				assert.ErrorIs(t, err, refused)
+			})
+		}
+		clients.Wait()
+		time.Sleep(time.Second)
+		require.Zero(t, s.dials)
 	})
 }

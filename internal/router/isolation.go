@@ -149,7 +149,7 @@ func (s *session) snapshotAnew(parts []*part) error {
 	return s.snapshot(parts)
 }
 
-// awaitWindows is the barrier before a statement: it waits until the cross-store transactions that the client may have
+// awaitWindows is the barrier before a statement: it waits until the cross-store transactions that any client may have
 // seen part of are whole in this store. A blind write only starts the wait, for its commit to finish.
 func (s *session) awaitWindows(p *part, r *request) error {
 	g, err := p.store.AwaitBriefly(s.ctx) // only a lease vouches for the absence of a mark
@@ -158,9 +158,7 @@ func (s *session) awaitWindows(p *part, r *request) error {
 	}
 	state := g.State
 	if read := crossedReads(state, r); len(read) > 0 || r.Opaque {
-		if p.onlyForWrites {
-			p.ticket = nil
-		}
+		p.ticket = nil // another client may have seen a transaction since the last one began
 		if s.startBarrier(p); r.Opaque {
 			return p.ticket.Wait(s.ctx)
 		}
@@ -201,7 +199,7 @@ func crossedReads(state *store.State, r *request) (tables []string) {
 func (s *session) startBarrier(p *part) {
 	if p.ticket == nil {
 		ticket := s.barrier.Start(p.store, wholeStore)
-		p.ticket, p.onlyForWrites = &ticket, false
+		p.ticket = &ticket
 	}
 }
 
@@ -223,13 +221,10 @@ func (s *session) awaitWindowsToCommit(p *part) error {
 	return s.passBarrier(p)
 }
 
-// noteLearnt follows a statement, and retires the barriers that what it has shown may be ahead of.
+// noteLearnt follows a statement, and retires the barriers for its writes that what it has shown may be ahead of.
 func (s *session) noteLearnt(r *request) {
 	switch {
-	case r.Blind: // it has shown only that its keys were free, which may be how the client waits for its turn
-		for _, p := range s.tx.parts {
-			p.onlyForWrites = p.onlyForWrites || p != r.ranAt
-		}
+	case r.Blind:
 	case r.ranAt == nil || r.Opaque || !allCrossed(r.ranAt.store.Last().State, slices.Concat(r.Reads, r.Locks)):
 		s.revealed(nil) // a write to any other table has passed no barrier, so it can be ahead of its own store
 	default:

@@ -97,6 +97,9 @@ func TestReaderNeverMissesWhatItHasLearntOf(t *testing.T) {
 		{"serializable after SET", []string{`BEGIN ISOLATION LEVEL SERIALIZABLE`, `SET LOCAL work_mem = '8MB'`}, func(t *testing.T, _ *pgx.Conn, n int) {
 			require.Equal(t, n, number(t, w.Connect(1), `SELECT max(n) FROM seen`))
 		}},
+		{"from another client", []string{`BEGIN`, read}, func(t *testing.T, _ *pgx.Conn, n int) {
+			require.Equal(t, n, number(t, w.Connect(1), `SELECT max(n) FROM seen`))
+		}},
 		{"from a key that is free", []string{`BEGIN`, read}, func(t *testing.T, reader *pgx.Conn, n int) {
 			_, err := reader.Exec(t.Context(), `INSERT INTO seen VALUES ($1)`, n-1)
 			require.NoError(t, err)

@@ -24,12 +24,11 @@ type part struct {
 	locker     bool     // it holds locks that others rely on
 	mustDecide bool     // it has done something that PREPARE TRANSACTION refuses
 
-	ticket        *barrier.Ticket // nil if it needs a new barrier
-	onlyForWrites bool            // the next read needs a new barrier all the same
-	snapshotted   bool            // its SERIALIZABLE transaction has taken its snapshot
-	unwatched     bool            // and did so when no table was crossed, which is yet to be confirmed
-	settings      changes
-	preparer      wire.Execer // sends its PREPARE, if more must go in that flight
+	ticket      *barrier.Ticket // nil if it needs a new barrier
+	snapshotted bool            // its SERIALIZABLE transaction has taken its snapshot
+	unwatched   bool            // and did so when no table was crossed, which is yet to be confirmed
+	settings    changes
+	preparer    wire.Execer // sends its PREPARE, if more must go in that flight
 }
 
 // progress is what a part has done on its present connection.

@@ -31,6 +31,6 @@ func (s *session) runProbed(p *part, r *request) (tag string, done bool, err err
 
 func (s *session) mayProbe(p *part, r *request) bool {
 	return r.Kind == analyze.Select && len(r.Reads) == 1 && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 &&
-		(p.ticket == nil || p.onlyForWrites) && !s.tx.keepsSnapshot() && !s.env.noBarrier &&
+		!s.tx.keepsSnapshot() && !s.env.noBarrier &&
 		r.portal.Name == "" && r.portal.MaxRows == 0 && xact.Crossed(p.store.Last().State, r.Reads[0].Qualified)
 }
