@@ -69,7 +69,7 @@ func TestUpInAPrivateDirectoryGivesEveryStoreOneVerifier(t *testing.T) {
 
 func TestUpRefusesATakenPort(t *testing.T) {
 	t.Parallel()
-	l, err := net.Listen("tcp", pgtest.FreeAddr(t))
+	l, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer l.Close()
 	dir := t.TempDir()
