@@ -1,0 +1,96 @@
+# What gave way at scale
+
+[Scale](../docs/scale.md) has the present figures and the machines. This is the order in which things broke. Figures
+marked *shared* are from one 32-core machine that other work kept at a load average of 100-500, and are rough.
+
+## Leases cost routers times stores
+
+100 idle routers on four stores took 1.1 cores of each store, and held 200 connections to it (*shared*). Every router
+renewed a lease on every store eight times a second, in two round trips, with a second connection for notifications. At
+300 routers and 150 stores that would be 375,000 replicated writes a second, to do nothing.
+
+| Option | For | Against |
+| --- | --- | --- |
+| A coordinator gathers the renewals into one write a store | One write a store | A router that is cut from a store but not from the coordinator looks alive, and keeps its locks. Not built. |
+| The primary's supervisor gathers them | Saves a connection a router | An external store has no supervisor, so there would be two paths. Not built. |
+| A longer lease | One constant | A failover waits the lease out, and P5 has no room. |
+| No lease on an unused store, but a connection that listens | The router's picture stays fresh | Still a connection for each pair, and each step of a flip wakes them all. Not built. |
+| One connection and one round trip | Halves the connections | Built. CPU did not measurably fall (1.4 cores a store under heavier noise): the replicated write is the cost. |
+| **No lease and no connection on an unused store** | Cost follows use | Built. Such a store fell to 0.33 cores and 39 processes, from 1.1 and 240 (*shared*). |
+
+Resting needs no new argument, because it is a lease that has run out. `models/lease.pml` checks the one new order: stop
+relying on the lease, then delete the row. The work was in what a router knew without asking. It must know which stores
+are seeded, so it never rests on one that is not. It must know every owner for a `REPEATABLE READ` snapshot and for
+`VACUUM`, so those wake all stores. A router that uses a moving group keeps a lease on the target too, or its login there
+would fall inside the stall.
+
+Writing the one round trip showed that a renewal whose wait for the standbys had been cancelled still counted. It no
+longer does.
+
+## Every router read the catalog for itself
+
+Creating 420 tables through one of 100 routers took 259 s, since each change ran the catalog query 100 times. One router
+now runs it and leaves a compressed copy in an unlogged table. The same load took 28 s (*shared*, one run each). The claim
+on the copy is a row with a time, not a lock, so a paused router delays the others by a second at most.
+
+## Work that grew with the square, or in turn
+
+- Dropping old decisions listed every store for every decider. It now lists those named in a decision or a mark.
+- Stores were seeded one after another under the lock that keeps DDL out, 3.5 s each for 420 tables. Those that wait now
+  share one dump: 40 groups moved to 40 new stores in 22 s (158 tables, *shared*).
+- Each control member parsed 57 KB of metrics from each router every 2 s, a third of a core at 100 routers. It now asks
+  for six metrics.
+
+## One hitch ended a flash sale
+
+The first four rehearsals never left the unsplit store. A sale of 2,000 orders/s that ran at a p99 of 85 ms fell to about
+90 and stayed there until the load stopped. Over 200 sessions were queued for stock rows inside PostgreSQL, which serves
+such a crowd slowly and out of order: one had waited 114 s. The crowd kept the batches from their rows, and the
+mover from its table lock.
+
+| Guess | Change | Outcome |
+| --- | --- | --- |
+| The mover's lock throws parts out of their batches, and they feed the crowd | Parts retry behind a table lock, and leave one at a time | Wrong: in the next run the collapse came 18 s before the move. Kept, though no test shows a gain. |
+| One foreign key error makes the order's insert run at once for 5 s | A statement is doubted only above 1% of failures | Right. The sale now lived until the move. |
+| A new catalog makes routers forget which inserts belong in a batch | They remember; updates that run alone queue in the router | Still collapsed. |
+| A probe gives up after 50 ms behind the mover's lock, and its whole flight then locks rows at once | A session that holds nothing flies again | Real, and has a test. Still collapsed. |
+
+Three of those four rounds went on reading code. One goroutine dump and the counters of deferred statements said more.
+What is left, by reading and by those counters: no insert is deferred between a stand-in's listing and its installation,
+and afterwards an insert with an unchecked parent cannot go in the decider's own store. So `orders` cannot start to leave
+the store that has `stock` while a large sale runs. A batch could lock those parents in one call ahead of its inserts; that
+is not built. The rehearsal moves the groups at 100 orders/s.
+
+A first fix for logins made things worse. Two look-ups at a time spared the store 64 connections a router, but on
+a slow store 5,748 logins queued in one router, most of them abandoned. Logins that wait together now share one query.
+
+## Logins that start again never finish
+
+300 routers that started together on 40 stores made 36,000 logins, gave each up after a second and began another. The
+stores' machines had 95,000 sockets open, and three minutes later a command still could not reach a store. Only reaching a
+node is now limited to a second, and a login gets ten. Routers beyond 32 also search more slowly, so that a standby is
+polled at most 1,280 times a second. The same start then settled in about 85 s, on five machines with 24 nodes each.
+
+## A sale spread over many routers
+
+On that cluster 1,000 orders/s failed through 300 routers (at most 50/s were placed) and through 30. The cause was not
+established. The stores' machines had 4.5 of 8 cores busy with no load at all, and `pool.size` had fallen to 8. One suspect
+is in the design: each router decides for itself that a table is hot, from its own transactions meeting on a row, and with
+four connections a router they hardly meet. A signal that needs no meeting, such as a counter update that took long, is not
+built.
+
+## A coordinator that comes back
+
+Both rehearsals ended with most orders failing. In the first this was put down to two promoted standbys sharing a machine.
+That was wrong, or not all: the second had room, rode out the coordinator's pause in 2 s, and collapsed when it woke. The
+decider logged 2,324 refusals in 10 s for transactions that were already aborted. The coordinator had read the parts that
+were waiting in its sockets, and found each dead one by halving its batches, while routers sent it new work. Dropping a
+part whose connection is gone, or asking the decider which ids are settled, should end that. Neither is built.
+
+## Measurements that were wrong
+
+- The first curve against stores used 1,600 rows a store. Its updates met often enough to count as hot, so all went through
+  one coordinator. Its routers also shared machines with the stores. It was discarded.
+- Routers pinned to one core of an eight-core machine did 22,000 reads/s each up to four, and 105,000 with eight. The three
+  machines of the stores behind them may have been the limit, so that curve was run again on one-core machines.
+- The first check of the rehearsal reported a million unexplained orders. It had been given five of the nine records.
