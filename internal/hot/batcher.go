@@ -1,6 +1,7 @@
 package hot
 
 import (
+	"context"
 	"encoding/json"
 	"slices"
 	"sync"
@@ -70,12 +71,13 @@ type lane struct {
 
 type waiter struct {
 	*Part
-	apart   bool // its statements are not merged with others
-	hops    int
-	backlog bool   // it found more than a full batch ahead of it in the main lane
-	steps   []Step // of its latest trial
-	results []wire.Result
-	done    chan error
+	apart     bool // its statements are not merged with others
+	hops      int
+	backlog   bool   // it found more than a full batch ahead of it in the main lane
+	steps     []Step // of its latest trial
+	results   []wire.Result
+	done      chan error
+	abandoned <-chan struct{} // closed once its router has gone
 }
 
 // NewBatcher returns a Batcher that works until stores is closed.
@@ -90,8 +92,8 @@ func NewBatcher(stores *store.Set, committer *xact.Committer, pools *pool.Pools,
 	return b
 }
 
-func (b *Batcher) commit(p *Part) (reply, error) {
-	w := &waiter{Part: p, done: make(chan error, 1)}
+func (b *Batcher) commit(ctx context.Context, p *Part) (reply, error) {
+	w := &waiter{Part: p, abandoned: ctx.Done(), done: make(chan error, 1)}
 	b.enqueue(w, "")
 	err := <-w.done
 	return reply{w.backlog, w.results}, err
@@ -236,6 +238,20 @@ func (b *Batcher) newRunner(l *lane) (*runner, error) {
 		r.decider, err = b.stores.Get(r.origin.Store)
 	}
 	return r, err
+}
+
+// dropAbandoned leaves out the parts whose routers have gone. Those have most likely aborted them, and the decider
+// refuses a batch with such a part without naming it.
+func dropAbandoned(batch []*waiter) []*waiter {
+	return slices.DeleteFunc(batch, func(w *waiter) bool {
+		select {
+		case <-w.abandoned:
+			w.done <- ErrAlone
+			return true
+		default:
+			return false
+		}
+	})
 }
 
 func finish(batch []*waiter, err error) {

@@ -60,6 +60,9 @@ type trial struct {
 // commit settles every part of a batch: each is committed, refused or sent to another lane.
 func (r *runner) commit(ctx context.Context, batch []*waiter) {
 	for start := time.Now(); len(batch) > 0; batchesRedone.Inc() {
+		if batch = dropAbandoned(batch); len(batch) == 0 {
+			return
+		}
 		t := r.plan(batch)
 		err := r.attempt(ctx, t)
 		batch = t.batch

@@ -40,7 +40,7 @@ func (b *Batcher) Send(ctx context.Context, coordinators *rpc.Client, store int,
 	var r reply
 	switch {
 	case errors.Is(err, rpc.ErrNotSent):
-		r, err = b.commit(p)
+		r, err = b.commit(ctx, p)
 	case sqlstate.Of(err) == ErrAlone.Code:
 		err = ErrAlone
 	case err == nil && len(text) > 0:
@@ -54,12 +54,12 @@ func (b *Batcher) Send(ctx context.Context, coordinators *rpc.Client, store int,
 
 // Serve takes the parts that routers send.
 func (b *Batcher) Serve(server *rpc.Server) {
-	server.Handle(method, func(_ context.Context, request []byte) ([]byte, error) {
+	server.Handle(method, func(ctx context.Context, request []byte) ([]byte, error) {
 		p, err := decodePart(request)
 		if err != nil {
 			return nil, err
 		}
-		r, err := b.commit(p)
+		r, err := b.commit(ctx, p)
 		if err != nil || !r.Backlog && r.Results == nil {
 			return nil, err
 		}

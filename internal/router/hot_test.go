@@ -459,3 +459,31 @@ func TestBatchChecksAParentThatWasOnlySeen(t *testing.T) {
 	require.Zero(t, h.count(`SELECT count(*) FROM orders WHERE product = 1`))
 	require.Equal(t, 100, h.count(`SELECT available FROM stock WHERE id = 1`))
 }
+
+// Routers abort the parts that a paused coordinator has not answered. It must not look for each of them when it wakes.
+func TestWokenCoordinatorDropsAbandonedParts(t *testing.T) {
+	h := startHotShop(t)
+	h.awaitWholeDeferring()
+	const orders = 60
+	var open []pgx.Tx
+	for range orders {
+		tx := h.begin()
+		require.NoError(t, tx.QueryRow(t.Context(), order, 0).Scan(new(int64)))
+		_, err := tx.Exec(t.Context(), guarded, 1, 0)
+		require.NoError(t, err)
+		open = append(open, tx)
+	}
+	coordinator := h.Config.Coordinators[0]
+	redone := func() int { return metricOf(t, config.Router{HTTP: coordinator.HTTP}, `cleave_hot_batches_redone_total`) }
+	batches := func() int { return metricOf(t, config.Router{HTTP: coordinator.HTTP}, `cleave_hot_batch_parts_count`) }
+	redoneBefore, batchesBefore := redone(), batches()
+	h.Pause(coordinator.Name)
+	var clients sync.WaitGroup
+	for _, tx := range open {
+		clients.Go(func() { _ = tx.Commit(t.Context()) })
+	}
+	clients.Wait()
+	h.Resume(coordinator.Name)
+	require.Eventually(t, func() bool { return batches() > batchesBefore+100 }, time.Minute, 20*time.Millisecond)
+	require.Less(t, redone()-redoneBefore, orders/2)
+}
