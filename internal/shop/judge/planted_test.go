@@ -148,7 +148,10 @@ var plants = []struct {
 	}},
 	{"checkouts refused for 3 s", judge.P5, "no checkout was committed", func(s scene) { s.outage(history.Failed, 0) }},
 	{"the same with one node lost", judge.P5, "no checkout was committed", func(s scene) { s.outage(history.Failed, 1) }},
-	{"one write held for 3 s", judge.P5, "took", func(s scene) { s.find(history.Pay).End += history.Time(3 * time.Second) }},
+	{"one write held for 3 s", judge.P5, "took", func(s scene) {
+		inCutover := func(op *history.Op) bool { return s.record.Events[0].Overlaps(op.Start, op.End) }
+		s.find(history.Pay, inCutover).End += history.Time(3 * time.Second)
+	}},
 	{"order seen before its invoice", judge.P6, "was seen as placed", func(s scene) {
 		op := s.openOrder()
 		s.read(history.Follow, op.End-10, row(op, "orders", "placed"), noInvoice(op))
