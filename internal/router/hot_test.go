@@ -474,7 +474,9 @@ func TestWokenCoordinatorDropsAbandonedParts(t *testing.T) {
 		open = append(open, tx)
 	}
 	coordinator := h.Config.Coordinators[0]
-	redone := func() int { return metricOf(t, config.Router{HTTP: coordinator.HTTP}, `cleave_hot_batches_redone_total`) }
+	redone := func() int {
+		return metricOf(t, config.Router{HTTP: coordinator.HTTP}, `cleave_hot_batches_redone_total`)
+	}
 	batches := func() int { return metricOf(t, config.Router{HTTP: coordinator.HTTP}, `cleave_hot_batch_parts_count`) }
 	redoneBefore, batchesBefore := redone(), batches()
 	h.Pause(coordinator.Name)
