@@ -86,3 +86,13 @@ An order of three lines makes eleven round trips to its router and four from the
 commit is five more, three of them replicated. At 2.8 ms a round trip that is 80 ms with no load at all, so the p99 of
 100 ms is set by the network, and throughput is not the limit. The barrier before a batch's decision is three round trips
 where its `PREPARE` is two; asking the decider about the coordinator's own batches at once would save about 3 ms.
+
+We suspected new log segments of the remaining jitter, since PostgreSQL fills each with zeros while commits wait. With
+`wal_init_zero = off` the p99 at 5,000 orders/s was 125 ms, no better. Nor did a roomier heap in the load generator help.
+
+The search itself misled us twice. Its first trial ran on a cold cluster, failed, and became the upper bound: one run reported
+982 orders/s from a cluster whose p99 at that rate was 63 ms. It now warms the cluster first, for both sides.
+
+The rehearsal found one more fault. A coordinator that woke from a pause held thousands of parts that their routers had
+aborted, and the decider refuses a batch with such a part without naming it. Halving batches to find each took over 13 s.
+A part is now dropped once its router's connection is gone. In a test with 60 such parts, 60 batches ran again before.
