@@ -1,9 +1,122 @@
 # Fault runs
 
+## The last audit
+
+[Guarantees](../docs/guarantees.md#fault-runs) has the results. These are its runs of `shop chaos --seed S --rounds N`. Seeds under
+900 ran at `ecb0d1a`, and the rest at `7d9e7ce`. Seed 931 added `--targets coordinator --rate 400`. A, B and C are virtual machines
+with 8 cores. "Shared" is 8 cores of a machine with 32, at a load average of about 80-115.
+
+| Seed | Rounds | Machine | Faults | Cutovers | Failed checkouts | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 801 | 45 | Shared | 52 | 57 | 15% | Passed |
+| 802 | 45 | Shared | 54 | 45 | 8% | Passed |
+| 803 | 45 | Shared | 60 | 54 | 11% | Passed |
+| 804 | 45 | Shared | 62 | 57 | 17% | Passed |
+| 805 | 45 | Shared | 60 | 43 | 11% | Passed |
+| 806 | 45 | Shared | 50 | 48 | 15% | Passed |
+| 811 | 60 | A | 80 | 67 | 6% | Passed |
+| 812 | 60 | A | 75 | 67 | 13% | Failed |
+| 813 | 60 | A | 80 | 77 | 21% | Passed |
+| 821 | 60 | B | 73 | 74 | 21% | Failed |
+| 822 | 60 | B | 73 | 74 | 21% | Failed |
+| 823 | 60 | B | 72 | 67 | 23% | Failed |
+| 831 | 60 | C | 75 | 106 | 6% | Passed |
+| 832 | 60 | C | 76 | 95 | 5% | Passed |
+| 833 | 60 | C | 73 | 92 | 7% | Passed |
+| 901 | 45 | Shared | 61 | 63 | 14% | Passed |
+| 902 | 45 | Shared | 58 | 60 | 14% | Passed |
+| 903 | 45 | Shared | 51 | 48 | 12% | Passed |
+| 904 | 45 | Shared | 55 | 49 | 17% | Passed |
+| 911 | 60 | A | 74 | 55 | 18% | Failed |
+| 921 | 40 | B | 46 | 36 | 20% | Passed |
+| 931 | 40 | C | 43 | 35 | 54% | Passed |
+| 932 | 60 | C | 78 | 80 | 3% | Passed |
+
+### The runs that led up to it
+
+| Run | Commit | Faults | Cutovers | Result |
+| --- | --- | --- | --- | --- |
+| `chaos --seed 701`, at a load average of up to 280 | `7fd61d4` | 42 | 22 | P5 broke: 2.6 s after a primary was killed. |
+| `soak --seed 2`, crowded onto six machines | `6100169` | 0 | 12 | P5 broke: 24 writes took up to 3.3 s. |
+| `soak --seed 2` | `3122f0f` | 20 | 63 | P5 broke: 8 writes took up to 3.3 s, and a failover 2.1 s. |
+| `soak --seed 2` | `13bdb16` | 20 | 111 | P5 held. One read broke the checker's rule for P6. |
+| `soak --seed 3` | `285da38` | 6 | 173 | Passed. |
+| `chaos --seed 702`, crash points of batches only | About `a8a95cb` | 8 | 36 | Passed. |
+| `chaos --seed 703`, `704` | `42db587` | 107 | 107 | Passed. |
+| `chaos --seed 705`, `707` | `285da38` | 84 | 112 | Passed. |
+| `chaos --seed 706` | `285da38` | 1 | 0 | The harness could not unmount a disk that was still busy. It now waits. |
+
+### Slow writes were a compiler
+
+Writes on the hottest row took seconds with no fault under way, and the guess had been that batches starved them. Twice a second I
+sampled the primaries' transactions that were older than 0.9 s. 170 samples showed `UPDATE stock` waiting for the row. But 125
+showed `cleave.take_key_changes` running for a second or more, waiting for nothing, on a table with no rows.
+
+That function turns sequential scans off, and calls the token check, which reads a table of one row and no index. PostgreSQL 15 priced that
+scan at 10^10, and so compiled it, fully optimised, at every call. On its own that took 337 ms the first time and 22-40 ms afterwards,
+against 0.3 ms with `jit = off`. The primary had no processor time left for whoever held the row.
+
+With `de44d1d`, and the other commits up to `13bdb16`, the same seed and faults left one write over 1 s outside a fault, where 30 had
+taken over 2 s. The median flash checkout took 60 ms. An earlier profile had shown LLVM, and had been explained away.
+
+### A barrier was used twice
+
+A transaction read two tables of one store, and the second read reused the first one's barrier. 0.8 ms before that read, another
+client had seen the order's invoice. The read found no order. P6's wording allows this, since the transaction began earlier and had
+itself seen nothing. The checker does not, and one PostgreSQL would have shown the row. The checker stayed as it was, and since
+`ecb0d1a` every read passes a barrier of its own.
+
+### Changes to the checker
+
+- An `08007` that says "committed" binds like an acknowledgment. It used to allow either outcome.
+- An error without a SQLSTATE must be the connection's. Any text used to pass.
+- `shop soak` has the fault harness's limits.
+- When every machine loses power, the fault now lasts for at least the clients' 10 s timeout. Their sockets get no reset, so at
+  `3122f0f` they sat on after the cluster was whole, and P5 blamed the next cutover too. This one is looser, and concerns no loss that P5 covers.
+
+## The first runs on separate machines
+
+Four runs of [`shop soak`](../docs/shop.md#on-your-own-machines) at 150 orders/s made 122 faults and 446 flips and reversals, and
+recorded 983,000 operations. 77 faults struck while a flip or reversal had been asked for and was not yet over.
+
+They used ten virtual machines of 2 or 4 cores, with PostgreSQL 15. Three held one store, three held two more, and three held
+the routers, coordinators, movers and control members. The tenth ran the load and was never struck. Traffic went through
+tunnels, and processors varied by a factor of two. A power loss killed a machine's processes and dropped its unsynced
+writes; it did not reboot the kernel.
+
+| Run | Faults | Cutovers | Orders | P1-P4, P6, P7 | P5 |
+| --- | --- | --- | --- | --- | --- |
+| 1 | 24 | 32 | 44,197 | Held | Broken: a 2-core primary was overloaded, and 392 writes took up to 10 s. |
+| 2 | 37 | 151 | 75,398 | Held | Broken: a failover stalled for 2.3 s, and 4 writes took up to 2.6 s. |
+| 3 | 32 | 130 | 68,552 | One wrong answer, which the checker then missed | Broken: 9 writes took up to 4.1 s. |
+| 4, at `018b7c6` | 29 | 133 | 81,884 | Held | Broken: 27 writes took up to 5.2 s. |
+
+Every node rejoined by itself, and no prepared transaction was left. The slow failover and the wrong answer are
+[fixed](machines.md). **The slow writes were not, as of run 4.** When the hottest row has more demand than it can
+serve, a few transactions on it wait for seconds while the others commit. In runs 3 and 4, 16-21% of checkouts failed, most
+for want of a free client connection within 250 ms.
+
+The longest time without a committed checkout in runs 3 and 4, in ms. One machine came back after 3 or 4 s, and power
+came back to several machines after 1 s.
+
+| Fault | Count | Median | Worst |
+| --- | --- | --- | --- |
+| A primary's machine loses power | 14 | 1,390 | 1,745 |
+| It is paused, isolated, deaf or mute | 11 | 1,298 | 1,977 |
+| It is destroyed, and an empty one replaces it | 1 | | 1,879 |
+| A standby's machine loses power, or is paused or isolated | 9 | 197 | 371 |
+| A router's machine, with its other roles, loses power or is isolated | 5 | 173 | 605 |
+| Wall clocks jump by an hour or a day, either way | 8 | 278 | 457 |
+| All three control members are killed | 2 | | 182 |
+| All three routers' machines lose power | 1 | | 2,796 |
+| Every node of a store loses power | 6 | 5,129 | 5,465 |
+| Every machine loses power | 4 | 5,868 | 6,268 |
+| None: a flip or a reversal | 168 | 214 | 1,144 |
+
 ## With the stricter harness
 
 Only a commit ends a stall, traps must spring, and every single loss is held to 2 s. Each run had an 8-core virtual machine to
-itself, at `--rate 100`. Runs with one seed are on successive builds. The docs give the last of each.
+itself, at `--rate 100`. Runs with one seed are on successive builds.
 
 | `shop chaos` | Faults | Cutovers | Worst single fault, ms | What it showed |
 | --- | --- | --- | --- | --- |
@@ -19,6 +132,27 @@ itself, at `--rate 100`. Runs with one seed are on successive builds. The docs g
 
 Every promise held in these. Before them, three runs on routers broke P5, and a fourth, with 45 faults and 56 cutovers, confirmed
 [the fixes](lost-router.md). The harness files a fault under "owns nothing" by the last status that it read, which can be a flip behind.
+
+The stalls in the last run of each seed. The longest time without a committed checkout, in ms. Each row is from the run that was aimed at it, and leaves out faults in
+a store that owned nothing.
+
+| Fault | Count | Worst |
+| --- | --- | --- |
+| A primary or its supervisor is killed, or it returns with an old or empty disk | 10 | 1,285 |
+| A primary is paused, isolated, deaf, mute or cut from its standbys | 9 | 1,420 |
+| A primary's disk is full | 3 | 1,416 |
+| A primary is restarted or switched over | 3 | 1,776 |
+| A primary's clock jumps | 3 | 360 |
+| Any on a standby | 32 | 792 |
+| Any on a router | 22 | 896 |
+| Any on a coordinator | 23 | 852 |
+| Any on a mover | 21 | 869 |
+| Any on a control member | 20 | 615 |
+| One of two at once | 50 | 6,657 |
+
+With a router or a coordinator lost, no transaction stayed in doubt for over 1.15 s.
+
+At `--rate 400`, which saturates such a machine, single writes took over 2 s.
 
 ## Earlier
 

@@ -1,6 +1,6 @@
 # What broke on separate machines
 
-[Guarantees](../docs/guarantees.md#on-separate-machines) has the method and the figures. Until these runs, every fault had
+[Fault runs](fault-runs.md#the-first-runs-on-separate-machines) has the method and the figures. Until these runs, every fault had
 been made on one machine, where the network is free and a kill keeps the page cache.
 
 I expected a missing `fsync`. There was none to be seen: 62 power losses on the machines, and 53 on ext4 images on one
@@ -60,7 +60,7 @@ minutes later. The supervisor now removes the file, once it holds the directory'
 Not fixed in these runs. With no fault under way, 40 writes in runs 2 to 4 took 2-5 s during a cutover, and 35 of them were
 checkouts of the hottest product. The other five were cancellations. Where I looked, the median checkout took 150 ms, and the store
 logged lock timeouts and batches that ran again. My guess is that a transaction which leaves its batch waits on the row itself,
-and keeps losing it to later batches. I did not confirm that.
+and keeps losing it to later batches. I did not confirm that. [Sampling the waits](fault-runs.md#slow-writes-were-a-compiler) later found another cause.
 
 ## Wrong turns
 
