@@ -56,10 +56,10 @@ so that one attempt finds every order that has sold out.
 - **Summing by multiplying the parameter.** `available > 0` with five steps of 1 is not `available > 0` with one of 5. So the
   statement tests the condition and the checks at each step, and a test compares it with the steps run one by one.
 
-An independent reading then found two wrong answers in this work. Rows were grouped by a name that joined a composite key's
+An independent reading then found three wrong answers in this work. Rows were grouped by a name that joined a composite key's
 values with spaces, which had been harmless while the name only ordered locks. Once sums used it, `("a b", "c")` and
-`("a", "b c")` became one row. And a step kept the `RETURNING` row of an attempt that was rolled back. A power loss on real
-machines found a third: with the commit in the same flight, a batch can be committed while its results are lost.
+`("a", "b c")` became one row. And a step kept the `RETURNING` row of an attempt that was rolled back. And a trigger created
+while parts were queued fired once for a whole sum. A power loss on real machines found a fourth: with the commit in the same flight, a batch can be committed while its results are lost.
 
 ## A batch could deadlock a client
 
