@@ -7,6 +7,7 @@ linters:
   enable:
     - bodyclose
     - copyloopvar
+    - depguard
     - dupl
     - durationcheck
     - errname
@@ -28,6 +29,51 @@ linters:
     - usetesting
     - wastedassign
   settings:
+    depguard: # each folder may import only those below it; see docs/developing.md
+      rules:
+        base:
+          list-mode: lax
+          files: ["**/internal/base/**", "!$test", "!**/*test/*.go"]
+          allow: [cleave/internal/base]
+          deny: [{pkg: cleave/, desc: "is in a higher layer"}]
+        pg:
+          list-mode: lax
+          files: ["**/internal/pg/**", "!$test", "!**/*test/*.go"]
+          allow: [cleave/internal/base, cleave/internal/pg]
+          deny: [{pkg: cleave/, desc: "is in a higher layer"}]
+        sql:
+          list-mode: lax
+          files: ["**/internal/sql/**", "!$test", "!**/*test/*.go"]
+          allow: [cleave/internal/base, cleave/internal/pg, cleave/internal/sql]
+          deny: [{pkg: cleave/, desc: "is in a higher layer"}]
+        store:
+          list-mode: lax
+          files: ["**/internal/store/**", "!$test", "!**/*test/*.go"]
+          allow: [cleave/internal/base, cleave/internal/pg, cleave/internal/sql, cleave/internal/store]
+          deny: [{pkg: cleave/, desc: "is in a higher layer"}]
+        commit:
+          list-mode: lax
+          files: ["**/internal/commit/**", "!$test", "!**/*test/*.go"]
+          allow: [cleave/internal/base, cleave/internal/pg, cleave/internal/sql, cleave/internal/store, cleave/internal/commit, cleave/internal/node/wal]
+          deny: [{pkg: cleave/, desc: "is in a higher layer"}]
+        cross:
+          list-mode: lax
+          files: ["**/internal/cross/**", "!$test", "!**/*test/*.go"]
+          allow: [cleave/internal/base, cleave/internal/pg, cleave/internal/sql, cleave/internal/store, cleave/internal/commit, cleave/internal/cross]
+          deny: [{pkg: cleave/, desc: "is in a higher layer"}]
+        hot:
+          list-mode: lax
+          files: ["**/internal/hot/**", "!$test", "!**/*test/*.go"]
+          allow: [cleave/internal/base, cleave/internal/pg, cleave/internal/sql, cleave/internal/store, cleave/internal/commit, cleave/internal/cross, cleave/internal/hot]
+          deny: [{pkg: cleave/, desc: "is in a higher layer"}]
+        roles:
+          list-mode: lax
+          files: ["**/internal/**", "!**/internal/ops/**", "!**/internal/testkit/**", "!$test", "!**/*test/*.go"]
+          deny: [{pkg: cleave/internal/ops, desc: "only commands use it"}, {pkg: cleave/internal/testkit, desc: "is for tests"}]
+        product:
+          list-mode: lax
+          files: ["**/internal/**", "!$test"]
+          deny: [{pkg: cleave/examples, desc: "is no part of the product"}]
     errcheck:
       exclude-functions: [fmt.Fprint, fmt.Fprintf, fmt.Fprintln]
     gocognit:

@@ -8,7 +8,7 @@ CORES    := $(shell nproc)
 PACKAGES ?= $(shell echo $$(( ($(CORES) + 7) / 8 )))
 PARALLEL ?= $(shell echo $$(( $(CORES) < 8 ? 2 : 4 )))
 # These packages check the 2 s promise under load, so each has the machine to itself.
-TIMED          := cleave/internal/shop/judge cleave/test/e2e
+TIMED          := cleave/examples/shop/judge cleave/test/e2e
 TIMED_PARALLEL ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) < 16 ? 2 : 4 )))
 
 # Runs a command with PostgreSQL's programs at hand, installing them if need be.

@@ -40,7 +40,7 @@ before the insert and dropping on a listing that is not replicated.
 
 ## The store's CPU
 
-`go test ./internal/xact -run - -bench StoreCPU` reads the backend's own CPU time for a one-row update and a last
+`go test ./internal/commit/xact -run - -bench StoreCPU` reads the backend's own CPU time for a one-row update and a last
 statement. The machine was shared and heavily loaded, and the baseline moved between the runs, so compare within a row.
 Medians (range) of three, in µs.
 

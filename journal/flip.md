@@ -12,7 +12,7 @@ a flip after 750 ms. The mover gives up at 700 ms so that the two rarely race, t
 second, but a primary can fall silent at the very end of a stall, and the failover then adds a second of its own. It is now
 [500 ms](slack.md), and the 600 ms below is 400.
 
-A pure state machine (`internal/cutover/machine.go`) decides when to start and when to give up. It times a real drain just
+A pure state machine (`internal/move/cutover/machine.go`) decides when to start and when to give up. It times a real drain just
 before the stall instead of trusting a lag figure, which may be old. It looks for old writers first, so a long transaction
 costs at most one short stall and is then waited for by name. Dead routers' leases are waited out beforehand too.
 
@@ -37,7 +37,7 @@ The price is that a writer stuck behind a long transaction outside the group is 
 
 ## Measurements
 
-`BenchmarkFlip` in `internal/mover`: 140 tables with a sequence each, two stores of three nodes, two routers, eight clients
+`BenchmarkFlip` in `internal/move/mover`: 140 tables with a sequence each, two stores of three nodes, two routers, eight clients
 inserting ten rows a statement into tables drawn from a Zipf distribution. Every run ends by verifying the copies and the row
 count, and no client saw an error. The 32-core machine was shared and heavily overloaded throughout. A client's stall is its
 slowest write during the command; "quiet" is the same figure for 300 ms without a flip. Times are median / worst, in ms.
@@ -56,7 +56,7 @@ The drain may first wait for a background batch, so pausing the relay from the m
 Alternating the two in one run (`experiments/flip/pause-relay.patch`, 20 flips each) gave a median of 68 ms (51-118) paused
 against 60 ms (49-85) running. The background batch seems to do useful work while the routers settle, so it stays.
 
-Under faults, in `internal/mover`'s tests and with the limit still at a second, the slowest write of four clients was:
+Under faults, in `internal/move/mover`'s tests and with the limit still at a second, the slowest write of four clients was:
 
 | Fault | Slowest write | Client errors |
 | --- | --- | --- |

@@ -145,7 +145,7 @@ seven move commands then had 3 deadlocks in 88,000 transactions and none in 41,0
 
 ## How it is tested
 
-`internal/foreignkey` runs the same statements, two-session interleavings and schema changes on a cluster and on one
+`internal/cross/foreignkey` runs the same statements, two-session interleavings and schema changes on a cluster and on one
 PostgreSQL, and compares results, errors' codes, texts and names, and who had to wait. It hunts for orphans through moves, flips, failovers and
 router crashes. With the deleter's lock removed the hunt finds one, and with the barrier removed the test of a child inside a
 delete's commit fails.

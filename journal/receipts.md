@@ -16,7 +16,7 @@ about. A single-store one must not pay a round trip for one.
 | **A message in the log, with a random number and the id** | Chosen. It joins the select list that already comes last. A log that holds it has the id in use. |
 
 The backend's CPU time for a one-row update and its last statement, in µs. Three alternated runs on an idle virtual machine
-(`go test ./internal/xact -run - -bench StoreCPU`):
+(`go test ./internal/commit/xact -run - -bench StoreCPU`):
 
 | Nothing | Receipt | Decision row |
 | --- | --- | --- |

@@ -26,7 +26,7 @@ A cached plan pays nothing. Planning a point read took 17.8 (11.1-18.1) µs of s
 PostgreSQL 15, and 16.5 (16.1-16.9) against 13.1 (12.6-13.2) on 18. That is `experiments/fence/guards.sql`, five alternated
 rounds on a shared, loaded machine. Only shells and moving groups have seals.
 
-This leans on behaviour that PostgreSQL does not promise. The tests in `internal/fence` pin it, and pass on 15 and 18.
+This leans on behaviour that PostgreSQL does not promise. The tests in `internal/store/fence` pin it, and pass on 15 and 18.
 
 ## What had to be added
 

@@ -42,7 +42,7 @@ The lease and the waits for a sign of life are unchanged, and so are the models,
 All are from 14 or 16 cores of a machine that ran other heavy work, with data in memory, in ms. Each pair is one run of four
 faults, old and new side by side.
 
-`BenchmarkPrimaryLostLateInAFlip` in `internal/mover` gives the longest time that one of four clients placed no order, as median / worst.
+`BenchmarkPrimaryLostLateInAFlip` in `internal/move/mover` gives the longest time that one of four clients placed no order, as median / worst.
 Its first form found the victim's processes only when it struck. That took long enough to miss the hold, and reported 817 ms.
 
 | Moment | Primary | Before | After |

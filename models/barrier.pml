@@ -1,4 +1,4 @@
-/* A reader that has seen a transaction on its decider must see it on the other store (internal/barrier, xact.Marker).
+/* A reader that has seen a transaction on its decider must see it on the other store (internal/commit/barrier, xact.Marker).
  *
  * Two routers commit one transaction each, on a table that nothing has crossed before. The reader is on a third
  * router, and shares that router's rounds.

@@ -1,4 +1,4 @@
-/* One cross-store transaction, with recovery and the dropping of decisions (internal/xact, internal/coordinator).
+/* One cross-store transaction, with recovery and the dropping of decisions (internal/commit/xact, internal/coordinator).
  *
  * Each store has a state that it shows and one that is replicated. A failover goes back to the second. Any write may
  * show before it is replicated, as after a restart or a cancelled wait. The router may stop for good at any step, and

@@ -1,4 +1,4 @@
-/* Snapshots of two stores, taken on a cut, show one moment (internal/cut).
+/* Snapshots of two stores, taken on a cut, show one moment (internal/commit/cut).
  *
  * The cut reads stores 0 and 1. A cross-store transaction writes both and is decided by store 2, which no mark names
  * at first. A client writes store 0 alone and, once answered, store 1 alone. Nothing is marked joined at first. Any

@@ -1,5 +1,5 @@
 /*
- * The flip of one group from a source to a target (internal/cutover, schema/21_authority.sql).
+ * The flip of one group from a source to a target (internal/move/cutover, schema/21_authority.sql).
  *
  * Each step of a store is one atomic compare-and-set, as it is one statement. Two movers may die or sleep at any step,
  * a rescuer may reopen or finish at any time, and two writers each hold the group's lock across a transaction. A

@@ -1,10 +1,10 @@
-/* A statement that looks twice, and holds no commits, shows one moment (internal/join/look.go).
+/* A statement that looks twice, and holds no commits, shows one moment (internal/cross/join/look.go).
  *
  * Store 0 has the rows of the open fetch, and store 1 one row that a unique key pins. Transactions follow one another,
  * each decided elsewhere and changing both; the values go back and forth. The next may be prepared in a store as soon as
  * the last has shown there. The answer is right if both stores show the same number of transactions.
  *
- * A second reader takes that row alone, and passes no barrier if a probe finds it quiet (internal/join/probe.go). It must
+ * A second reader takes that row alone, and passes no barrier if a probe finds it quiet (internal/cross/join/probe.go). It must
  * see all that was decided when it began.
  *
  * Left out: failovers and flips, after which the looks do not count; and more pinned rows, which behave alike.

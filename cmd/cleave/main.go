@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"cleave/internal/cli"
+	"cleave/internal/ops/cli"
 )
 
 func main() { os.Exit(cli.Main(os.Args[1:])) }

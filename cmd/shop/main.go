@@ -4,7 +4,7 @@ package main
 import (
 	"os"
 
-	"cleave/internal/shop/shopcli"
+	"cleave/examples/shop/shopcli"
 )
 
 func main() { os.Exit(shopcli.Main(os.Args[1:])) }

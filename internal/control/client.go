@@ -14,9 +14,9 @@ import (
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
 
-	"cleave/internal/config"
-	"cleave/internal/secret"
-	"cleave/internal/sleep"
+	"cleave/internal/base/config"
+	"cleave/internal/base/secret"
+	"cleave/internal/base/sleep"
 )
 
 const (

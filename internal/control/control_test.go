@@ -9,10 +9,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
+	"cleave/internal/base/secret"
 	"cleave/internal/control"
 	"cleave/internal/control/controltest"
-	"cleave/internal/secret"
 )
 
 func start(t *testing.T) (*config.Cluster, *control.Client) {

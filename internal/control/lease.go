@@ -9,7 +9,7 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"cleave/internal/sleep"
+	"cleave/internal/base/sleep"
 )
 
 // leaseTTL is about how long a dead process keeps its locks and its registration.

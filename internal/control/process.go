@@ -6,7 +6,7 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"cleave/internal/sleep"
+	"cleave/internal/base/sleep"
 )
 
 // Process is a running member of the cluster.

@@ -12,7 +12,7 @@ import (
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"cleave/internal/sleep"
+	"cleave/internal/base/sleep"
 )
 
 // Errors of a Table.

@@ -9,11 +9,11 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
+	"cleave/internal/commit/xact/xacttest"
 	"cleave/internal/coordinator"
-	"cleave/internal/pgtest"
-	"cleave/internal/sqlstate"
-	"cleave/internal/xact/xacttest"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // Each table is in the store of the same name.

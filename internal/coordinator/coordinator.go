@@ -13,9 +13,9 @@ import (
 	"sync"
 	"time"
 
-	"cleave/internal/config"
-	"cleave/internal/deadlock"
-	"cleave/internal/rpc"
+	"cleave/internal/base/config"
+	"cleave/internal/base/rpc"
+	"cleave/internal/commit/deadlock"
 	"cleave/internal/store"
 )
 

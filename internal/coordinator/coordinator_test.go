@@ -7,12 +7,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/commit/xact"
+	"cleave/internal/commit/xact/xacttest"
 	"cleave/internal/coordinator"
-	"cleave/internal/pgtest"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
-	"cleave/internal/xact"
-	"cleave/internal/xact/xacttest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // runTwo starts two coordinators, which race each other at every step.

@@ -11,9 +11,9 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"cleave/internal/sleep"
+	"cleave/internal/base/sleep"
+	"cleave/internal/commit/xact"
 	"cleave/internal/store"
-	"cleave/internal/xact"
 )
 
 const (

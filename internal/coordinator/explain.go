@@ -11,8 +11,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/store"
-	"cleave/internal/xact"
 )
 
 // Doubt is a transaction that has stayed prepared on a store.

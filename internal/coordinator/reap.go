@@ -7,8 +7,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/store"
-	"cleave/internal/xact"
 )
 
 // sweepEvery is how often a store is searched for backends whose router this process never saw. The search stops the

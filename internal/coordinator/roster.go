@@ -4,8 +4,8 @@ import (
 	"sync"
 	"time"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/store"
-	"cleave/internal/xact"
 )
 
 // silenceLimit is how long a router's lease may stand still before its transactions are ended for it. Its lease has

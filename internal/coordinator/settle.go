@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/store"
-	"cleave/internal/xact"
 )
 
 const (

@@ -8,8 +8,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"cleave/internal/catalog"
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
 )
 
 // array gathers one parameter of many statements, in the format that they came in.

@@ -6,7 +6,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"cleave/internal/analyze"
+	"cleave/internal/sql/analyze"
 )
 
 func newMemo[K comparable, V any]() *lru.Cache[K, V] {

@@ -8,11 +8,11 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cleave/internal/combine"
-	"cleave/internal/pool"
+	"cleave/internal/base/combine"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
+	"cleave/internal/store/pool"
 )
 
 const (

@@ -6,11 +6,11 @@ import (
 	"slices"
 	"time"
 
-	"cleave/internal/crashpoint"
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/store/pool"
 )
 
 // A batch takes its rows in another order than its clients would. So it waits for a row only while it holds none, and

@@ -9,9 +9,9 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // Draw answers INSERT ... RETURNING id ahead of the insert. The id comes from the column's own sequence at that

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/wire"
-	"cleave/internal/xact"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/wire"
 )
 
 func FuzzDecodePart(f *testing.F) {

@@ -10,9 +10,9 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // Starting a statement costs PostgreSQL more than inserting a row does, so a batch sends like inserts as one.

@@ -6,9 +6,9 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog/catalogtest"
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog/catalogtest"
 )
 
 func TestMergedInsertsLeaveTheSameRows(t *testing.T) {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"cleave/internal/catalog"
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
 )
 
 // Row names the row that one execution of an update picks. A batch sums like updates by it, so other values of the key

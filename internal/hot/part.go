@@ -3,10 +3,10 @@ package hot
 import (
 	"encoding/json"
 
-	"cleave/internal/auth"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/auth"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 )
 
 // Part is what a transaction has deferred: its whole part in its decider, and in any other store that it names.

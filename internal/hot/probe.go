@@ -10,9 +10,9 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // Outlook is what a probe foresees for an update.

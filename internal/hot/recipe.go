@@ -11,8 +11,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // recipe has the statements by which a batch handles many executions of one statement at once. Their parameters are arrays.

@@ -3,7 +3,7 @@ package hot
 import (
 	"slices"
 
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
 )
 
 // row is the updates of one row in a flight, in their parts' order.

@@ -10,12 +10,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"cleave/internal/crashpoint"
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
+	"cleave/internal/store/pool"
 )
 
 var (

@@ -8,10 +8,10 @@ import (
 	"strconv"
 	"strings"
 
-	"cleave/internal/rpc"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
+	"cleave/internal/base/rpc"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 )
 
 // method carries the version of the encodings below.

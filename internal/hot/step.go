@@ -8,11 +8,11 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
+	"cleave/internal/store/pool"
 )
 
 const (

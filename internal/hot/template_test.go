@@ -7,11 +7,11 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/catalog/catalogtest"
 	"cleave/internal/hot"
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/sql/catalog/catalogtest"
 )
 
 const schema = `

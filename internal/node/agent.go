@@ -8,12 +8,12 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cleave/internal/config"
-	"cleave/internal/crashpoint"
+	"cleave/internal/base/config"
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/base/sleep"
 	"cleave/internal/node/election"
 	"cleave/internal/node/postgres"
 	"cleave/internal/node/wal"
-	"cleave/internal/sleep"
 )
 
 const (

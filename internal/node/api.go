@@ -10,11 +10,11 @@ import (
 	"slices"
 	"time"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
+	"cleave/internal/base/sleep"
 	"cleave/internal/node/election"
 	"cleave/internal/node/postgres"
 	"cleave/internal/serve"
-	"cleave/internal/sleep"
 )
 
 // The roles that a node reports.

@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/pgtest"
 	"cleave/internal/store"
+	"cleave/internal/testkit/pgtest"
 )
 
 // BenchmarkFailover reports the longest time without an acknowledged write, from each fault until the lost node has

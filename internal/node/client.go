@@ -11,7 +11,7 @@ import (
 	"net/http"
 	"slices"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
 )
 
 var errMismatch = errors.New("the cluster files disagree")

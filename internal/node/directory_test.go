@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/pgbin"
+	"cleave/internal/pg/pgbin"
 )
 
 // A machine that boots gives out process ids afresh, so the id in a lock file may now be another store's PostgreSQL.

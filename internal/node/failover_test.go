@@ -12,10 +12,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/crashpoint"
+	"cleave/internal/base/crashpoint"
 	"cleave/internal/node"
-	"cleave/internal/pgtest"
 	"cleave/internal/store"
+	"cleave/internal/testkit/pgtest"
 )
 
 // A fault takes a primary away, and returns what brings it back.

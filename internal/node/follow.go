@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"time"
 
-	"cleave/internal/crashpoint"
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/base/sleep"
 	"cleave/internal/node/election"
 	"cleave/internal/node/postgres"
-	"cleave/internal/sleep"
 )
 
 const (

@@ -19,11 +19,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/config"
-	"cleave/internal/crashpoint"
+	"cleave/internal/base/config"
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/base/secret"
 	"cleave/internal/node"
-	"cleave/internal/pgtest"
-	"cleave/internal/secret"
+	"cleave/internal/testkit/pgtest"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
 	"cleave/internal/store"
 )
 

@@ -13,10 +13,10 @@ import (
 	"syscall"
 	"time"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
+	"cleave/internal/base/sleep"
 	"cleave/internal/node/election"
 	"cleave/internal/node/postgres"
-	"cleave/internal/sleep"
 )
 
 const (

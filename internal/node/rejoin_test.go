@@ -10,10 +10,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/crashpoint"
+	"cleave/internal/base/crashpoint"
 	"cleave/internal/node"
 	"cleave/internal/node/wal"
-	"cleave/internal/pgtest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // The writes are on the primary and on one standby. That standby then forgets them, and the primary is lost. The two

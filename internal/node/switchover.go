@@ -9,8 +9,8 @@ import (
 	"sync"
 	"time"
 
-	"cleave/internal/config"
-	"cleave/internal/sleep"
+	"cleave/internal/base/config"
+	"cleave/internal/base/sleep"
 )
 
 // Handover is the result of a switchover.

@@ -3,10 +3,10 @@ package router
 import (
 	"slices"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // An insert that reads nothing needs the barrier only so that its foreign keys find a parent which another transaction

@@ -9,12 +9,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/base/rpc"
+	"cleave/internal/commit/xact"
 	"cleave/internal/hot"
-	"cleave/internal/pool"
-	"cleave/internal/rpc"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
+	"cleave/internal/store/pool"
 )
 
 // ServeBatches has a coordinator's server commit the routers' hot-row batches. A batch is a cross-store transaction

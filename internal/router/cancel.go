@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync"
 
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store/pool"
 )
 
 var errCanceled = sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to user request")

@@ -11,12 +11,12 @@ import (
 	"sync"
 	"time"
 
+	"cleave/internal/commit/receipt"
+	"cleave/internal/commit/xact"
 	"cleave/internal/hot"
-	"cleave/internal/receipt"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
 )
 
 var (

@@ -7,13 +7,13 @@ import (
 	"strconv"
 	"strings"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/foreignkey"
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
-	"cleave/internal/wire"
+	"cleave/internal/store/pool"
 )
 
 // changeSchema runs a DDL statement.

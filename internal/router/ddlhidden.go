@@ -3,8 +3,8 @@ package router
 import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/analyze"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
 )
 
 // runHiddenDDL runs a DO block or a call that has DDL in it. If that is all it has, every store runs it. Otherwise it

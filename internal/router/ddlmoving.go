@@ -10,10 +10,10 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/replicate"
-	"cleave/internal/sqlstate"
+	"cleave/internal/move/replicate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 // admitWhileMoving refuses DDL that would leave a moving table with different rows in its two stores. Before a

@@ -8,10 +8,10 @@ import (
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/analyze"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 // createFromQuery runs CREATE TABLE AS, SELECT INTO or CREATE MATERIALIZED VIEW in two steps: every store creates the

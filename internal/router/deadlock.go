@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"cleave/internal/deadlock"
-	"cleave/internal/pool"
+	"cleave/internal/commit/deadlock"
+	"cleave/internal/store/pool"
 )
 
 // holdings is what the deadlock detector may know of a session. The mutex of interrupts guards it.

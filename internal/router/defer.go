@@ -5,10 +5,10 @@ import (
 	"slices"
 	"strings"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
 	"cleave/internal/hot"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 

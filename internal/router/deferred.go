@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/hot"
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
+	"cleave/internal/store/pool"
 )
 
 // This file runs the statements that defer.go has put off.

@@ -7,11 +7,11 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cleave/internal/analyze"
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
-	"cleave/internal/wire"
+	"cleave/internal/store/pool"
 )
 
 // description is a store's answer to Describe. It is a wire.Sink.

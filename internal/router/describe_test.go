@@ -9,8 +9,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/pgtest"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // alterBehind starts a schema change, and returns once it waits for a lock in the store.

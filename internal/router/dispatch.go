@@ -6,10 +6,10 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/analyze"
-	"cleave/internal/join"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
+	"cleave/internal/cross/join"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 )
 
 // request is one execution of one statement.

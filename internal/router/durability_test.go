@@ -8,9 +8,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/pgtest"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 func runAll(t *testing.T, conn *pgx.Conn, statements ...string) {

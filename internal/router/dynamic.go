@@ -4,9 +4,9 @@ import (
 	"regexp"
 	"slices"
 
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 // Dynamic SQL can leave a temporary table, an advisory lock or a change to roles in the store that ran it. The router

@@ -8,9 +8,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 var (

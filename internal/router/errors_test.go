@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/assert"
 
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
 )
 
 func TestClientIsToldToRetryWhenAStoreStops(t *testing.T) {

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
-	"cleave/internal/analyze"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 )
 
 // The router keeps a client's statements and portals itself. A store hears of one when it is executed or described.

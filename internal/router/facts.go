@@ -10,13 +10,13 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/oidmap"
-	"cleave/internal/overlay"
-	"cleave/internal/sqlstate"
+	"cleave/internal/cross/oidmap"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/sql/overlay"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 // supplyFacts gives a statement the sizes, statistics and processes that its own store does not know.

@@ -1,6 +1,6 @@
 package router
 
-import "cleave/internal/view"
+import "cleave/internal/router/view"
 
 // readyForFlip gets what the session's work would need in a moving group's other store. It does not wait.
 func (s *session) readyForFlip(place view.Place) {

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"cleave/internal/foreignkey"
+	"cleave/internal/cross/foreignkey"
 	"cleave/internal/hot"
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
 )
 
 // This file finds the answer that a deferred statement gives ahead of running. When it cannot, ok is false, and the

@@ -12,8 +12,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
+	"cleave/internal/testkit/clustertest"
 )
 
 func messages(list ...pgproto3.Message) []byte {

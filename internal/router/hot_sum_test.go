@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
 )
 
 // countUp has clients add to each of the keys' counters until 1,000 updates were deferred, and returns how often they did.

@@ -16,10 +16,10 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/config"
-	"cleave/internal/pgtest"
-	"cleave/internal/sqlstate"
+	"cleave/internal/base/config"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 const (

@@ -7,12 +7,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/sqlstate"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
 )
 
 // barrierSetting lets a session or role give up P6 for quicker reads.

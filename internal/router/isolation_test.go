@@ -8,9 +8,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/config"
-	"cleave/internal/pgtest"
+	"cleave/internal/base/config"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 func TestSnapshotComesAfterTheLockAndFromOneCut(t *testing.T) {

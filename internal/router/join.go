@@ -9,13 +9,13 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/crashpoint"
-	"cleave/internal/join"
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/commit/xact"
+	"cleave/internal/cross/join"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
 )
 
 // errMoved reports a cut that may have been taken on a store that had already handed a table over.

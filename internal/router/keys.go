@@ -8,12 +8,12 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/foreignkey"
-	"cleave/internal/sqlstate"
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 // foreignKeys is a transaction's record of what the stand-ins have asked it to check.

@@ -5,12 +5,12 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/foreignkey"
-	"cleave/internal/sqlstate"
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 // planKeyChange works out what DDL means for foreign keys between stores, and may give the request another text.

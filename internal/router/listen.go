@@ -8,8 +8,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cleave/internal/analyze"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
 

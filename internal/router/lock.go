@@ -5,8 +5,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/analyze"
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 )
 
 // lockAcross runs LOCK a relation at a time, so that the locks are taken in the client's order.

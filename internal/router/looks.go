@@ -6,10 +6,10 @@ import (
 	"errors"
 	"sync"
 
-	"cleave/internal/barrier"
-	"cleave/internal/catalog"
+	"cleave/internal/commit/barrier"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 // This file makes across implement join.Looks.

@@ -7,8 +7,8 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/analyze"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
 )
 
 // PostgreSQL does not list an application's own settings, so the router must know their names to follow them. A name

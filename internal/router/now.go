@@ -9,11 +9,11 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 // A transaction has one time. It is that of the store in which the transaction begins, so one that stays there pays

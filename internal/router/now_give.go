@@ -7,10 +7,10 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
-	"cleave/internal/analyze"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/txtime"
 	"cleave/internal/store"
-	"cleave/internal/txtime"
-	"cleave/internal/wire"
 )
 
 // giveTime brings the transaction's time to a statement that runs in another store than the time is from.

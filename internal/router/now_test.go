@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/pgtest"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // compared is a cluster whose tables b and c are in stores of their own, and one PostgreSQL with the same schema.

@@ -10,9 +10,9 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 
-	"cleave/internal/order"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/order"
 )
 
 // serveOrder runs the one command of a connection that has logged in for that. The wait ends if the client leaves or

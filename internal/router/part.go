@@ -6,10 +6,10 @@ import (
 	"slices"
 	"strconv"
 
-	"cleave/internal/barrier"
-	"cleave/internal/pool"
+	"cleave/internal/commit/barrier"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
+	"cleave/internal/store/pool"
 )
 
 // part is a transaction's share of one store.

@@ -7,12 +7,12 @@ import (
 	"strconv"
 	"strings"
 
-	"cleave/internal/analyze"
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
+	"cleave/internal/store/pool"
 )
 
 // pinState is what a session knows of its pinned connections.

@@ -4,10 +4,10 @@ import (
 	"cmp"
 	"slices"
 
-	"cleave/internal/analyze"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
 )
 
 // When a client has pipelined plain reads of one group, the first takes the rest along in its flight. Their messages

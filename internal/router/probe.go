@@ -3,9 +3,9 @@ package router
 import (
 	"cmp"
 
-	"cleave/internal/analyze"
-	"cleave/internal/join"
-	"cleave/internal/xact"
+	"cleave/internal/commit/xact"
+	"cleave/internal/cross/join"
+	"cleave/internal/sql/analyze"
 )
 
 // runProbed tries a read of one row without its barrier. If the store cannot vouch for the row, the client gets nothing

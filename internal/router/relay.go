@@ -3,9 +3,9 @@ package router
 import (
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 // relay passes a store's replies on to the client. It is a wire.Sink.

@@ -5,9 +5,9 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/analyze"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 )
 
 // adapt rewrites a statement that asks for what the session has and a pooled connection lacks.

@@ -3,9 +3,9 @@ package router
 import (
 	"slices"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 

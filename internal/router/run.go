@@ -9,12 +9,12 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/receipt"
-	"cleave/internal/sqlstate"
+	"cleave/internal/commit/receipt"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 // run runs a statement where its tables are. If a flip or a failover gets in the way before the statement's store has

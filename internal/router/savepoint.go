@@ -4,8 +4,8 @@ import (
 	"slices"
 	"strconv"
 
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 )
 
 // Every part has every open savepoint: one that begins late makes them from the log.

@@ -3,10 +3,10 @@ package router
 import (
 	"slices"
 
-	"cleave/internal/analyze"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
-	"cleave/internal/wire"
 )
 
 // The state behind random() cannot be read, so after setseed the session keeps the connection that has it. Until the

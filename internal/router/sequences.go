@@ -8,10 +8,10 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // What currval and lastval return belongs to a session, but PostgreSQL keeps it with the connection. So a part forgets

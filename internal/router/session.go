@@ -10,13 +10,13 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/analyze"
-	"cleave/internal/auth"
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/auth"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/view"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
-	"cleave/internal/view"
-	"cleave/internal/wire"
+	"cleave/internal/store/pool"
 )
 
 // flushAt is how much output a session gathers before it sends any. Until then a statement can be retried unseen.

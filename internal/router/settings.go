@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"cleave/internal/catalog"
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store/pool"
 )
 
 // A setting is changed in one store, by the client's own statement, so that PostgreSQL judges it. The transaction's

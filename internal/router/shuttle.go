@@ -6,11 +6,11 @@ import (
 	"strconv"
 	"time"
 
-	"cleave/internal/combine"
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
+	"cleave/internal/base/combine"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/wire"
+	"cleave/internal/store/pool"
 )
 
 // A shuttle carries the probes and draws of many sessions to a store in one flight, since waking a backend costs far

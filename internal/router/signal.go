@@ -6,10 +6,10 @@ import (
 	"strconv"
 	"time"
 
-	"cleave/internal/overlay"
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/overlay"
+	"cleave/internal/store/pool"
 )
 
 // A session's process id is that of its pinned connection to the first store, and that is where pg_cancel_backend and

@@ -17,11 +17,11 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
 
-	"cleave/internal/auth"
-	"cleave/internal/order"
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
-	"cleave/internal/wire"
+	"cleave/internal/pg/auth"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/order"
+	"cleave/internal/store/pool"
 )
 
 const (

@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/cross/oidmap"
 	"cleave/internal/hot"
-	"cleave/internal/oidmap"
-	"cleave/internal/wire"
+	"cleave/internal/pg/wire"
 )
 
 // maxPlanVariants bounds what is kept for the statements of one plan whose texts differ even without their literals.

@@ -7,8 +7,8 @@ import (
 	"strings"
 	"time"
 
-	"cleave/internal/pool"
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store/pool"
 )
 
 // A store sees only its share of a statement, and takes a transaction for idle while it works elsewhere. So the router

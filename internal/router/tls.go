@@ -6,8 +6,8 @@ import (
 
 	"github.com/xdg-go/scram"
 
-	"cleave/internal/config"
-	"cleave/internal/secret"
+	"cleave/internal/base/config"
+	"cleave/internal/base/secret"
 )
 
 // clientTLS returns what a router offers its clients. With channel binding a client's own password vouches for the

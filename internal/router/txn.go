@@ -5,12 +5,12 @@ import (
 	"strings"
 	"time"
 
-	"cleave/internal/analyze"
-	"cleave/internal/sqlstate"
+	"cleave/internal/move/traffic"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/view"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
-	"cleave/internal/traffic"
-	"cleave/internal/view"
-	"cleave/internal/wire"
 )
 
 type txState int

@@ -7,13 +7,13 @@ import (
 	"strings"
 	"time"
 
-	"cleave/internal/analyze"
-	"cleave/internal/catalog"
-	"cleave/internal/sleep"
-	"cleave/internal/sqlstate"
+	"cleave/internal/base/sleep"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
-	"cleave/internal/wire"
-	"cleave/internal/xact"
 )
 
 // A barrier covers what was visible before it began. Just after it, a client can see a transaction on its decider and

@@ -10,7 +10,7 @@ import (
 	"strings"
 	"sync"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
 	"cleave/internal/control"
 )
 

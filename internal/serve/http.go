@@ -10,7 +10,7 @@ import (
 
 	"github.com/soheilhy/cmux"
 
-	"cleave/internal/secret"
+	"cleave/internal/base/secret"
 	"cleave/internal/store"
 )
 

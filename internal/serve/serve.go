@@ -16,7 +16,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
 	"cleave/internal/control"
 )
 

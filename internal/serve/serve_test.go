@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
+	"cleave/internal/base/secret"
 	"cleave/internal/control/controltest"
-	"cleave/internal/pgtest"
-	"cleave/internal/secret"
 	"cleave/internal/serve"
+	"cleave/internal/testkit/pgtest"
 )
 
 func oneMover(t *testing.T) *config.Cluster {

@@ -13,7 +13,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"cleave/internal/sleep"
+	"cleave/internal/base/sleep"
 )
 
 const (

@@ -5,7 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/catalog/catalogtest"
+	"cleave/internal/sql/catalog/catalogtest"
 )
 
 // A scan that enable_seqscan cannot avoid looks so dear that PostgreSQL compiles it, for tens of milliseconds a call.

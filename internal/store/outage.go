@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"time"
 
-	"cleave/internal/sleep"
+	"cleave/internal/base/sleep"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/pgtest"
 	"cleave/internal/store"
+	"cleave/internal/testkit/pgtest"
 )
 
 func TestRouterRestsOnAStoreThatItDoesNotUse(t *testing.T) {

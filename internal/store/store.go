@@ -18,8 +18,8 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 
-	"cleave/internal/config"
-	"cleave/internal/sleep"
+	"cleave/internal/base/config"
+	"cleave/internal/base/sleep"
 )
 
 // Lease is how long a replicated write vouches for a primary and for the state read after it, counted from before

@@ -10,8 +10,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/pgtest"
 	"cleave/internal/store"
+	"cleave/internal/testkit/pgtest"
 )
 
 type router struct {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
+	"cleave/internal/testkit/clustertest"
 )
 
 // underLoad takes the groups through every stage while a program runs, and returns its output. Progress is a query

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/pgtest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // Each program in testdata keeps one connection open, and answers each line of its input with a line of results:

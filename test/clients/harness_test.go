@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/pgbin"
+	"cleave/internal/pg/pgbin"
+	"cleave/internal/testkit/clustertest"
 )
 
 var all = flag.Bool("all", false, "run every client, and not only the quick ones")

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/pgtest"
+	"cleave/internal/testkit/pgtest"
 )
 
 var (

@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
 )
 
 func read(t *testing.T, name string) string {

@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/pgtest"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // An order's total is always its bill's amount, and the sum of its payments.

@@ -7,7 +7,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
 )
 
 // The ledger is larger than a statement may fetch. Under READ COMMITTED every table is fetched, so a statement there

@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/sqlstate"
+	"cleave/internal/pg/sqlstate"
 )
 
 // expect runs a statement on the plain server, and returns what the router must have answered. A router may differ in two

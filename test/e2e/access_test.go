@@ -15,12 +15,12 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/config"
-	"cleave/internal/pgtest"
-	"cleave/internal/secret"
+	"cleave/internal/base/config"
+	"cleave/internal/base/secret"
 	"cleave/internal/serve"
 	"cleave/internal/store"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // elsewhere names this machine in a way that cleave does not take for loopback.

@@ -9,13 +9,13 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/config"
-	"cleave/internal/pgtest"
-	"cleave/internal/shop/history"
-	"cleave/internal/shop/judge"
-	"cleave/internal/shop/schema"
-	"cleave/internal/shop/traffic"
+	"cleave/examples/shop/history"
+	"cleave/examples/shop/judge"
+	"cleave/examples/shop/schema"
+	"cleave/examples/shop/traffic"
+	"cleave/internal/base/config"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 const cannotPrepare = "max_prepared_transactions=0"

@@ -14,14 +14,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/config"
-	"cleave/internal/dev"
-	"cleave/internal/pgtest"
-	"cleave/internal/shop/history"
-	"cleave/internal/shop/judge"
-	"cleave/internal/shop/schema"
-	"cleave/internal/shop/traffic"
+	"cleave/examples/shop/history"
+	"cleave/examples/shop/judge"
+	"cleave/examples/shop/schema"
+	"cleave/examples/shop/traffic"
+	"cleave/internal/base/config"
+	"cleave/internal/ops/dev"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 func TestARollingRestartLosesNothing(t *testing.T) {

@@ -13,9 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/pgbin"
-	"cleave/internal/pgtest"
+	"cleave/internal/pg/pgbin"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 var pgbenchProcessed = regexp.MustCompile(`actually processed: (\d+)`)

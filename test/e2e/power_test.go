@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/shop/chaos"
+	"cleave/examples/shop/chaos"
 )
 
 // A primary, a whole store, a control member and all control members each lose their unsynced writes once.

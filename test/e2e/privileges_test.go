@@ -9,12 +9,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/adopt"
-	"cleave/internal/check"
-	"cleave/internal/clustertest"
-	"cleave/internal/config"
-	"cleave/internal/pgtest"
-	"cleave/internal/sqlstate"
+	"cleave/internal/base/config"
+	"cleave/internal/move/check"
+	"cleave/internal/ops/adopt"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 func loginAs(dsn, role string) string {

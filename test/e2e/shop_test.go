@@ -12,8 +12,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/shop/chaos"
+	"cleave/examples/shop/chaos"
+	"cleave/internal/testkit/clustertest"
 )
 
 // runShop builds the shop and runs one of its commands that start a cluster.

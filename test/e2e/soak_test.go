@@ -11,9 +11,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/shop/chaos"
-	"cleave/internal/shop/history"
+	"cleave/examples/shop/chaos"
+	"cleave/examples/shop/history"
+	"cleave/internal/testkit/clustertest"
 )
 
 func TestSoakJudgesAnExistingCluster(t *testing.T) {

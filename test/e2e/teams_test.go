@@ -8,7 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
+	"cleave/internal/testkit/clustertest"
 )
 
 func TestATeamMovesItsOwnGroupAndNoOther(t *testing.T) {

@@ -14,10 +14,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/dev"
-	"cleave/internal/pgbin"
-	"cleave/internal/pgtest"
+	"cleave/internal/ops/dev"
+	"cleave/internal/pg/pgbin"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 var shellBlock = regexp.MustCompile("(?ms)^```sh\n(.*?)^```$")

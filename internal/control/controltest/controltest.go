@@ -7,10 +7,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
 	"cleave/internal/control"
 	"cleave/internal/control/member"
-	"cleave/internal/pgtest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // Start adds one control member to c, runs it until the test ends, and returns a client of it.

@@ -12,8 +12,8 @@ import (
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
 
-	"cleave/internal/config"
-	"cleave/internal/secret"
+	"cleave/internal/base/config"
+	"cleave/internal/base/secret"
 )
 
 func peerURL(m config.Control) string { return "https://" + m.Peer }

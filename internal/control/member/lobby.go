@@ -13,8 +13,8 @@ import (
 
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"cleave/internal/config"
-	"cleave/internal/sleep"
+	"cleave/internal/base/config"
+	"cleave/internal/base/sleep"
 )
 
 // lobbyPath is served on the peer address, where a running etcd answers "not found".

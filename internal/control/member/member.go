@@ -30,9 +30,9 @@ import (
 	"go.etcd.io/etcd/server/v3/embed"
 	"google.golang.org/grpc"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
+	"cleave/internal/base/sleep"
 	"cleave/internal/control"
-	"cleave/internal/sleep"
 )
 
 const (

@@ -12,9 +12,9 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/clustertest"
-	"cleave/internal/config"
+	"cleave/internal/base/config"
 	"cleave/internal/control"
+	"cleave/internal/testkit/clustertest"
 )
 
 // loaded is three control processes, under writers that note every write that was acknowledged.

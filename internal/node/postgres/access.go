@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
-	"cleave/internal/config"
-	"cleave/internal/secret"
+	"cleave/internal/base/config"
+	"cleave/internal/base/secret"
 	"cleave/internal/store"
 )
 

@@ -12,8 +12,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"cleave/internal/config"
-	"cleave/internal/crashpoint"
+	"cleave/internal/base/config"
+	"cleave/internal/base/crashpoint"
 	"cleave/internal/node/wal"
 )
 

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cleave/internal/pgbin"
+	"cleave/internal/pg/pgbin"
 )
 
 // writeFile replaces a file in one step, for PostgreSQL's user alone.

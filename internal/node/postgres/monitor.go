@@ -11,9 +11,9 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
+	"cleave/internal/base/sleep"
 	"cleave/internal/node/wal"
-	"cleave/internal/sleep"
 	"cleave/internal/store"
 )
 

@@ -14,8 +14,8 @@ import (
 	"syscall"
 	"time"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/node/wal"
-	"cleave/internal/sleep"
 )
 
 const (

@@ -13,9 +13,9 @@ import (
 	"strings"
 	"syscall"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
 	"cleave/internal/node/wal"
-	"cleave/internal/pgbin"
+	"cleave/internal/pg/pgbin"
 )
 
 // spareRoom is the free space below which a disk counts as full.

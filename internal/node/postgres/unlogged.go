@@ -11,7 +11,7 @@ import (
 	"strings"
 	"time"
 
-	"cleave/internal/sleep"
+	"cleave/internal/base/sleep"
 )
 
 const (

@@ -10,7 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
-	"cleave/internal/config"
+	"cleave/internal/base/config"
 	"cleave/internal/node/wal"
 	"cleave/internal/store"
 )

@@ -11,7 +11,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"cleave/internal/pgtest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // quietServer writes no log of its own accord, apart from a rare note of the running transactions.

@@ -1,5 +1,5 @@
 -- Who may use this schema. Its tables are private. A function that everyone may call has only its caller's rights,
--- demands the router's token, or tells a connection about itself. internal/fence tests that.
+-- demands the router's token, or tells a connection about itself. internal/store/fence tests that.
 
 -- Members of pg_read_all_data need no grant, and must not get the token.
 ALTER TABLE cleave.meta ENABLE ROW LEVEL SECURITY;

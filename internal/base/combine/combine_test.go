@@ -1,0 +1,42 @@
+package combine_test
+
+import (
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/base/combine"
+)
+
+func TestEveryItemRunsOnceAndRunsAreShared(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const width, callers = 2, 100
+		q := combine.Queue[*int]{Width: width}
+		var running, runs atomic.Int32
+		var all sync.WaitGroup
+		for i := range callers {
+			all.Go(func() {
+				time.Sleep(time.Duration(i) * time.Millisecond)
+				times := 0
+				q.Do(&times, func(items []*int) {
+					assert.LessOrEqual(t, running.Add(1), int32(width))
+					time.Sleep(20 * time.Millisecond)
+					for _, item := range items {
+						*item++
+					}
+					runs.Add(1)
+					running.Add(-1)
+				})
+				assert.Equal(t, 1, times)
+			})
+		}
+		all.Wait()
+		require.True(t, q.Idle())
+		require.LessOrEqual(t, runs.Load(), int32(width*(callers/20+1)))
+	})
+}

@@ -1,0 +1,82 @@
+// Package config reads the cluster file, which names every process of a cluster.
+package config
+
+import "cleave/internal/base/secret"
+
+// Version is the format of the cluster file.
+const Version = 1
+
+// SystemUser is the role that cleave's own processes use in a managed store.
+const SystemUser = "cleave"
+
+// Cluster is the content of a cluster file. Every address is host:port.
+type Cluster struct {
+	Version      int           `yaml:"version"`
+	Database     string        `yaml:"database"`
+	Secret       secret.Secret `yaml:"secret,omitempty"`
+	SecretFile   string        `yaml:"secret_file,omitempty"` // Load puts its content in Secret
+	PGBin        string        `yaml:"pg_bin,omitempty"`
+	Stores       []Store       `yaml:"stores"` // the first holds the tables that are in no group
+	Routers      []Router      `yaml:"routers"`
+	Coordinators []Process     `yaml:"coordinators"`
+	Movers       []Process     `yaml:"movers"`
+	Control      []Control     `yaml:"control"`
+	Pool         Pool          `yaml:"pool,omitempty"`
+	HotRows      HotRows       `yaml:"hot_rows,omitempty"`
+}
+
+// Store is a managed group of nodes, or an external database with its own failover.
+type Store struct {
+	Name         string            `yaml:"name"`
+	Nodes        []Node            `yaml:"nodes,omitempty"`
+	External     string            `yaml:"external,omitempty"`      // a connection URL, which may list several hosts
+	PasswordFile string            `yaml:"password_file,omitempty"` // Load adds its content to External
+	Settings     map[string]string `yaml:"settings,omitempty"`      // PostgreSQL settings for managed nodes
+	// Locale and Encoding are used once, when a managed store is created. They default to C.UTF-8 and UTF8.
+	Locale   string `yaml:"locale,omitempty"`
+	Encoding string `yaml:"encoding,omitempty"`
+}
+
+// Node is one PostgreSQL and its supervisor.
+type Node struct {
+	Name     string `yaml:"name"`
+	Postgres string `yaml:"postgres"`
+	Addr     string `yaml:"addr"` // where the supervisor's peers call it
+	HTTP     string `yaml:"http,omitempty"`
+	Dir      string `yaml:"dir"`
+}
+
+// Router is one router process.
+type Router struct {
+	Name    string `yaml:"name"`
+	Addr    string `yaml:"addr"` // where applications connect
+	HTTP    string `yaml:"http,omitempty"`
+	TLSCert string `yaml:"tls_cert,omitempty"`
+	TLSKey  string `yaml:"tls_key,omitempty"`
+}
+
+// Process is a coordinator or a mover.
+type Process struct {
+	Name string `yaml:"name"`
+	Addr string `yaml:"addr,omitempty"` // where routers call a coordinator
+	HTTP string `yaml:"http,omitempty"` // metrics and health
+}
+
+// Control is one member of the embedded etcd.
+type Control struct {
+	Name string `yaml:"name"`
+	Addr string `yaml:"addr"`
+	Peer string `yaml:"peer"`
+	HTTP string `yaml:"http,omitempty"` // the dashboard
+	Dir  string `yaml:"dir"`
+}
+
+// HotRows governs the deferring of updates to contended counter rows.
+type HotRows struct {
+	Off []string `yaml:"off,omitempty"` // tables, with or without their schema, whose statements always run at once
+}
+
+// Pool limits a router's connections to each store, for each user.
+type Pool struct {
+	Size int `yaml:"size,omitempty"`
+}

@@ -1,0 +1,204 @@
+package rpc
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/base/config"
+)
+
+// A coordinator is given up after maxUnanswered pings. Counting them, and not the time, keeps a router that was
+// itself stalled from blaming the coordinator.
+const (
+	pingEvery     = 100 * time.Millisecond
+	maxUnanswered = 4
+	dialTimeout   = time.Second
+)
+
+// AnyStore is for a call that needs no store in particular.
+const AnyStore = -1
+
+var (
+	// ErrNotSent says that the call did not run.
+	ErrNotSent = errors.New("the call was not sent")
+	// ErrLost says that the call may have run, or may yet.
+	ErrLost = errors.New("the coordinator was lost during the call")
+)
+
+// Client is a router's end. It keeps a connection to every coordinator, and calls the first live one in the cluster
+// file, so that all routers meet at the same one.
+type Client struct {
+	peers []atomic.Pointer[peer] // nil until the coordinator has answered a ping
+	stop  context.CancelFunc
+	done  sync.WaitGroup
+}
+
+// Open starts to connect, and does not wait.
+func Open(c *config.Cluster) *Client {
+	ctx, stop := context.WithCancel(context.Background())
+	client := &Client{peers: make([]atomic.Pointer[peer], len(c.Coordinators)), stop: stop}
+	dialer := &tls.Dialer{Config: tlsConfig(c.Secret)}
+	for i, coordinator := range c.Coordinators {
+		client.done.Go(func() { follow(ctx, dialer, coordinator, &client.peers[i]) })
+	}
+	return client
+}
+
+// Close ends every connection.
+func (c *Client) Close() {
+	c.stop()
+	c.done.Wait()
+}
+
+// Reaches says whether a call for the store with that index would be sent now.
+func (c *Client) Reaches(store int) bool { return c.choose(store) != nil }
+
+// Call runs a method, at most once, on a coordinator that reaches the store with that index.
+func (c *Client) Call(ctx context.Context, store int, method string, request []byte) ([]byte, error) {
+	if len(method)+1+len(request) > MaxMessage {
+		return nil, fmt.Errorf("%w: it is too large", ErrNotSent)
+	}
+	p := c.choose(store)
+	if p == nil {
+		return nil, fmt.Errorf("%w: no coordinator is available", ErrNotSent)
+	}
+	return p.call(ctx, method, request)
+}
+
+func (c *Client) choose(store int) *peer {
+	for i := range c.peers {
+		if p := c.peers[i].Load(); p != nil {
+			if reach := *p.reach.Load(); store == AnyStore || store < len(reach) && reach[store] != 0 {
+				return p
+			}
+		}
+	}
+	return nil
+}
+
+func follow(ctx context.Context, dialer *tls.Dialer, coordinator config.Process, slot *atomic.Pointer[peer]) {
+	for ctx.Err() == nil {
+		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
+		conn, err := dialer.DialContext(dialing, "tcp", coordinator.Addr)
+		cancel()
+		if err == nil {
+			p := &peer{link: newLink(conn.(*tls.Conn)), calls: map[uint64]chan frame{}}
+			err = p.run(ctx, func() { slot.Store(p) })
+			if slot.Swap(nil) != nil && ctx.Err() == nil {
+				slog.Warn("lost a coordinator", "coordinator", coordinator.Name, "error", err)
+			}
+			p.failCalls()
+		}
+		select {
+		case <-ctx.Done():
+		case <-time.After(pingEvery):
+		}
+	}
+}
+
+// A peer is one connection to a coordinator.
+type peer struct {
+	*link
+	unanswered atomic.Int32
+	reach      atomic.Pointer[[]byte]
+
+	mu       sync.Mutex
+	lastCall uint64
+	calls    map[uint64]chan frame // nil once the connection is lost
+}
+
+// run delivers replies until the connection is lost. It calls alive at each answered ping.
+func (p *peer) run(ctx context.Context, alive func()) error {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	go p.ping(ctx)
+	for {
+		f, err := p.receive()
+		if err != nil {
+			if p.unanswered.Load() > maxUnanswered {
+				return errors.New("it stopped answering")
+			}
+			return err
+		}
+		p.unanswered.Store(0)
+		if f.kind == kindPing {
+			p.reach.Store(&f.body)
+			alive()
+		} else if reply := p.forget(f.call); reply != nil {
+			reply <- f
+		}
+	}
+}
+
+func (p *peer) ping(ctx context.Context) {
+	defer p.close()
+	for p.unanswered.Add(1) <= maxUnanswered {
+		p.send(kindPing, 0)
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(pingEvery):
+		}
+	}
+}
+
+func (p *peer) call(ctx context.Context, method string, request []byte) ([]byte, error) {
+	reply := make(chan frame, 1)
+	p.mu.Lock()
+	if p.calls == nil {
+		p.mu.Unlock()
+		return nil, fmt.Errorf("%w: the coordinator has just been lost", ErrNotSent)
+	}
+	p.lastCall++
+	number := p.lastCall
+	p.calls[number] = reply
+	p.mu.Unlock()
+	p.send(kindCall, number, []byte(method), []byte{0}, request)
+	select {
+	case f := <-reply:
+		return f.result()
+	case <-ctx.Done():
+		p.forget(number)
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (p *peer) forget(call uint64) chan frame {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	reply := p.calls[call]
+	delete(p.calls, call)
+	return reply
+}
+
+func (p *peer) failCalls() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, reply := range p.calls {
+		close(reply)
+	}
+	p.calls = nil
+}
+
+func (f frame) result() ([]byte, error) {
+	switch f.kind {
+	case kindReply:
+		return f.body, nil
+	case kindError:
+		return nil, errors.New(string(f.body))
+	case kindPgError:
+		if pgErr := new(pgconn.PgError); json.Unmarshal(f.body, pgErr) == nil {
+			return nil, pgErr
+		}
+	}
+	return nil, ErrLost
+}

@@ -1,0 +1,109 @@
+package rpc
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/base/secret"
+)
+
+const handshakeTimeout = 5 * time.Second
+
+// Handler answers one call, on a goroutine of its own, and may keep the request. Its context ends when the caller's
+// connection does. A *pgconn.PgError that it returns, unwrapped, reaches the caller as such.
+type Handler func(ctx context.Context, request []byte) ([]byte, error)
+
+// Server is a coordinator's end.
+type Server struct {
+	tls      *tls.Config
+	reaches  func() []bool
+	handlers map[string]Handler
+}
+
+// NewServer returns a server with no methods. Reaches says, by store, whether this process can use it now.
+func NewServer(s secret.Secret, reaches func() []bool) *Server {
+	return &Server{tls: tlsConfig(s), reaches: reaches, handlers: map[string]Handler{}}
+}
+
+// Handle adds a method. Call it before Serve.
+func (s *Server) Handle(method string, h Handler) { s.handlers[method] = h }
+
+// Serve answers calls until ctx ends, and closes the listener.
+func (s *Server) Serve(ctx context.Context, listener net.Listener) {
+	context.AfterFunc(ctx, func() { _ = listener.Close() })
+	for ctx.Err() == nil {
+		conn, err := listener.Accept()
+		if err == nil {
+			go s.serve(ctx, tls.Server(conn, s.tls))
+		} else if ctx.Err() == nil {
+			slog.Warn("cannot accept a router's connection", "error", err)
+			time.Sleep(pingEvery)
+		}
+	}
+}
+
+func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	l := newLink(conn)
+	context.AfterFunc(ctx, l.close)
+	greeting, done := context.WithTimeout(ctx, handshakeTimeout)
+	err := conn.HandshakeContext(greeting)
+	done()
+	for err == nil {
+		var f frame
+		switch f, err = l.receive(); {
+		case err != nil:
+		case f.kind == kindPing:
+			l.send(kindPing, 0, s.reach())
+		default:
+			go s.answer(ctx, l, f)
+		}
+	}
+	slog.Debug("a connection ended", "peer", conn.RemoteAddr(), "error", err)
+}
+
+func (s *Server) reach() []byte {
+	reaches := s.reaches()
+	flags := make([]byte, len(reaches))
+	for i, ok := range reaches {
+		if ok {
+			flags[i] = 1
+		}
+	}
+	return flags
+}
+
+func (s *Server) answer(ctx context.Context, l *link, f frame) {
+	reply, err := s.dispatch(ctx, f.body)
+	if err == nil {
+		l.send(kindReply, f.call, reply)
+	} else if pgErr, ok := err.(*pgconn.PgError); ok { //nolint:errorlint // a wrapped one is about some other step
+		text, _ := json.Marshal(pgErr)
+		l.send(kindPgError, f.call, text)
+	} else {
+		l.send(kindError, f.call, []byte(err.Error()))
+	}
+}
+
+func (s *Server) dispatch(ctx context.Context, body []byte) ([]byte, error) {
+	method, request, _ := bytes.Cut(body, []byte{0})
+	handle, ok := s.handlers[string(method)]
+	if !ok {
+		return nil, fmt.Errorf("the coordinator has no method %q", method)
+	}
+	reply, err := handle(ctx, request)
+	if len(reply) > MaxMessage {
+		return nil, errors.New("the coordinator's reply is too large")
+	}
+	return reply, err
+}

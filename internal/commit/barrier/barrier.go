@@ -1,0 +1,246 @@
+// Package barrier keeps a reader from seeing one part of a cross-store transaction and then missing another.
+//
+// A transaction shows first at its decider, and by then all its other parts are prepared. So a barrier lists the
+// parts prepared on a store, asks their deciders which are committed, and waits for those. An undecided part is
+// skipped: it is visible nowhere yet, and its decision may be waiting for a lock that the reader holds.
+//
+// Each store has one lane of listings, and one lane of drains for each decider. Thus a decider that is down delays
+// only readers of the tables that its transactions wrote.
+package barrier
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/commit/xact"
+	"cleave/internal/store"
+)
+
+const (
+	// helpAfter is how long a committed part is left to its own router.
+	helpAfter = 100 * time.Millisecond
+	// attemptTimeout gives up on a connection that hangs while its store is well.
+	attemptTimeout = 5 * time.Second
+)
+
+var (
+	roundsTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "cleave_barrier_rounds_total", Help: "Listings of a store's prepared transactions, made for barriers.",
+	}, []string{"store"})
+	waitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "cleave_barrier_wait_seconds", Help: "How long statements waited for a barrier on crossed tables.",
+		Buckets: prometheus.ExponentialBuckets(0.0001, 2, 16),
+	})
+)
+
+// Barrier serves all the readers of a process.
+type Barrier struct {
+	stores   *store.Set
+	leased   bool
+	listings []*lane[listing]          // by store
+	drains   []map[string]*lane[parts] // by store and decider
+}
+
+// A listing finds the parts that wrote the wanted tables, and hands them to their deciders' lanes.
+type listing struct {
+	wanted xact.Mask
+	drains []drain
+}
+
+type drain struct {
+	*round[parts]
+	decider *store.Store
+	wrote   xact.Mask
+}
+
+type parts map[xact.GID]struct{}
+
+// New returns a Barrier that works until stores is closed.
+func New(stores *store.Set) *Barrier {
+	b := &Barrier{stores: stores, leased: stores.RouterID() != ""}
+	for _, s := range stores.All() {
+		b.listings = append(b.listings, &lane[listing]{run: func(l *listing) (pace, error) { return b.list(s, l) }})
+		drains := map[string]*lane[parts]{}
+		for _, decider := range stores.All() {
+			drains[decider.Name] = &lane[parts]{run: func(p *parts) (pace, error) {
+				return pace{}, b.drain(s, decider, slices.Collect(maps.Keys(*p)))
+			}}
+		}
+		b.drains = append(b.drains, drains)
+	}
+	return b
+}
+
+// Ticket is a barrier under way. It may be waited for any number of times, or never. The zero Ticket is complete.
+type Ticket struct {
+	store  *store.Store
+	grant  *store.Grant // the latest when it started, if any
+	lane   *lane[listing]
+	round  *round[listing]
+	wanted xact.Mask
+}
+
+// Covers says whether the barrier counts on a primary. A commit that an earlier one showed before it was replicated
+// can be prepared again on the next.
+func (t Ticket) Covers(p *store.Primary) bool {
+	return t.round == nil || t.grant != nil && t.grant.Primary == p
+}
+
+// Wait returns once the tables show every transaction that was visible anywhere before the call.
+func (b *Barrier) Wait(ctx context.Context, s *store.Store, tables []string) error {
+	return b.Start(s, tables).Wait(ctx)
+}
+
+// Start begins a barrier and does not block. Tables may include store.AllTables.
+func (b *Barrier) Start(s *store.Store, tables []string) Ticket {
+	// Only a router's lease vouches for the absence of a mark.
+	if g := s.Last(); g.Valid() && b.leased &&
+		!slices.ContainsFunc(tables, func(t string) bool { return xact.Crossed(g.State, t) }) {
+		return Ticket{}
+	}
+	t := Ticket{store: s, grant: s.Last(), lane: b.listings[s.Index], wanted: xact.MaskOf(tables)}
+	t.round = t.lane.join(func(l *listing) { l.wanted |= t.wanted })
+	return t
+}
+
+// Wait returns once the tables show every transaction that was visible anywhere before Start.
+func (t Ticket) Wait(ctx context.Context) error { return t.wait(ctx, t.wanted) }
+
+// WaitFor is Wait for some of the ticket's tables. It does not wait for a decider that has written only others.
+func (t Ticket) WaitFor(ctx context.Context, tables []string) error {
+	return t.wait(ctx, xact.MaskOf(tables))
+}
+
+func (t Ticket) wait(ctx context.Context, wanted xact.Mask) error {
+	if t.round == nil {
+		return nil
+	}
+	start := time.Now()
+	defer func() { waitSeconds.Observe(time.Since(start).Seconds()) }()
+	t.lane.hurry(t.round)
+	if err := t.round.wait(ctx, t.store.Down(), nil); err != nil {
+		return fmt.Errorf("list the commits under way on store %s: %w", t.store.Name, err)
+	}
+	for _, d := range t.round.job.drains {
+		if d.wrote&wanted == 0 {
+			continue
+		}
+		if err := d.wait(ctx, t.store.Down(), d.decider.Down()); err != nil {
+			return fmt.Errorf("wait on store %s for commits that store %s decides: %w", t.store.Name, d.decider.Name, err)
+		}
+	}
+	return nil
+}
+
+// paceFor spaces listings by their cost, which grows with the number of prepared parts.
+func paceFor(prepared int) pace {
+	gap := time.Duration(min(prepared, 250)) * 40 * time.Microsecond
+	return pace{unhurried: gap, hurried: gap / 4}
+}
+
+func (b *Barrier) list(s *store.Store, l *listing) (pace, error) {
+	roundsTotal.WithLabelValues(s.Name).Inc()
+	var prepared []xact.GID
+	err := b.ask(s, func(ctx context.Context, p *store.Primary) (err error) {
+		prepared, err = xact.Prepared(ctx, p.Pool)
+		return err
+	})
+	if err != nil {
+		return pace{}, err
+	}
+	byDecider := map[string][]xact.GID{}
+	for _, part := range prepared {
+		if part.Wrote&l.wanted != 0 {
+			byDecider[part.Decider] = append(byDecider[part.Decider], part)
+		}
+	}
+	for name, found := range byDecider {
+		decider, err := b.stores.Get(name)
+		if err != nil {
+			return pace{}, fmt.Errorf("transaction %s is decided by a store that is not in the cluster file", found[0].ID)
+		}
+		d := drain{decider: decider}
+		d.round = b.drains[s.Index][name].join(func(all *parts) {
+			if *all == nil {
+				*all = make(parts, len(found))
+			}
+			for _, part := range found {
+				(*all)[part] = struct{}{}
+				d.wrote |= part.Wrote
+			}
+		})
+		l.drains = append(l.drains, d)
+	}
+	return paceFor(len(prepared)), nil
+}
+
+// drain waits for those of the parts on s that the decider has committed.
+func (b *Barrier) drain(s, decider *store.Store, prepared []xact.GID) error {
+	var outcomes []xact.Outcome
+	err := b.ask(decider, func(ctx context.Context, p *store.Primary) (err error) {
+		outcomes, err = xact.Outcomes(ctx, p, xact.IDs(prepared))
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	var committed []xact.GID
+	var locks []int64
+	for i, part := range prepared {
+		if outcomes[i] == xact.Committed {
+			committed, locks = append(committed, part), append(locks, part.Serial)
+		}
+	}
+	if len(committed) == 0 {
+		return nil
+	}
+	return b.ask(s, func(ctx context.Context, p *store.Primary) error {
+		defer time.AfterFunc(helpAfter, func() { help(ctx, p, decider, committed) }).Stop()
+		_, err := p.Pool.Exec(ctx, `SELECT FROM unnest($1::bigint[]) k WHERE pg_advisory_xact_lock_shared(k) IS NULL`, locks)
+		return err
+	})
+}
+
+// help commits parts that their routers have left. If it fails, a coordinator or the next attempt does it.
+func help(ctx context.Context, p *store.Primary, decider *store.Store, committed []xact.GID) {
+	left, err := xact.Prepared(ctx, p.Pool)
+	if err != nil {
+		return
+	}
+	// The barrier ends as soon as the last part is visible, and must not cut short the statement that did it.
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
+	defer cancel()
+	var g errgroup.Group
+	g.SetLimit(8)
+	for _, part := range left {
+		if slices.Contains(committed, part) {
+			g.Go(func() error {
+				_, err := xact.Settle(ctx, p, decider, part)
+				return err
+			})
+		}
+	}
+	if err := g.Wait(); err != nil {
+		slog.Debug("cannot finish a committed transaction", "decider", decider.Name, "error", err)
+	}
+}
+
+// ask runs a query until the store's true primary has answered it.
+func (b *Barrier) ask(s *store.Store, query func(context.Context, *store.Primary) error) error {
+	return s.Retry(b.stores.Context(), func(g *store.Grant) error {
+		ctx, cancel := context.WithTimeout(b.stores.Context(), attemptTimeout)
+		defer cancel()
+		if err := query(ctx, g.Primary); err != nil {
+			return err
+		}
+		return s.Vouch(ctx, g)
+	})
+}

@@ -1,0 +1,241 @@
+// Package cut lets a reader take snapshots on several stores that together show one moment.
+//
+// Every commit that can change a table that cuts read passes a gate: a single-store commit the gate of its store, a
+// cross-store commit that of its decider. A cut closes those gates, and a barrier then waits for the transactions
+// already decided. From then until the first gate opens the tables stand still, so snapshots taken at any time
+// between agree. A gate opens by itself if this process stalls, so the snapshots count only once every gate has been
+// found still closed after them.
+package cut
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"cleave/internal/commit/barrier"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
+)
+
+const (
+	// A gate stays closed for shortestLimit at most. Readers that have been too slow for it get up to longestLimit.
+	// If their router is lost, every commit waits that long, perhaps just after a flip's own stall.
+	shortestLimit = 250 * time.Millisecond
+	longestLimit  = 500 * time.Millisecond
+	// patience is how long a reader goes on trying.
+	patience = 10 * time.Second
+)
+
+var errLate = errors.New("the snapshots took too long")
+
+var cutSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+	Name: "cleave_cut_seconds", Help: "How long cuts held commits back, by whether they were confirmed.",
+	Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
+}, []string{"confirmed"})
+
+// Cutter takes the cuts of one process. Readers of the same stores share them.
+type Cutter struct {
+	stores  *store.Set
+	barrier *barrier.Barrier
+	marker  *xact.Marker
+
+	mu     sync.Mutex
+	queues map[string][]*reader // by the stores read; a key is present while a goroutine serves it
+	rested []time.Time          // by store: when its next cut may begin
+}
+
+// A reader is one try of one call of Do.
+type reader struct {
+	tables  []xact.Table
+	limit   time.Duration
+	frozen  chan struct{} // closed when it may take its snapshots
+	taken   chan struct{} // closed when it has, or has left
+	verdict chan error
+}
+
+// New returns a Cutter that works until stores is closed.
+func New(stores *store.Set, b *barrier.Barrier) *Cutter {
+	return &Cutter{
+		stores: stores, barrier: b, marker: xact.NewMarker(stores),
+		queues: map[string][]*reader{}, rested: make([]time.Time, len(stores.All())),
+	}
+}
+
+// Do calls snapshot at a time after the call when the tables stand still and show whole transactions only.
+//
+// Commits wait meanwhile, so snapshot should have its connections and table locks already, and do no more than take
+// snapshots. It runs on the caller's goroutine. If the cut cannot be confirmed it is called again, and must then
+// discard what it took before. Do returns snapshot's own error as it is, and 40001 if no cut can be had.
+func (c *Cutter) Do(ctx context.Context, tables []xact.Table, snapshot func(context.Context) error) error {
+	deadline := time.NewTimer(patience)
+	defer deadline.Stop()
+	failure := errors.New("a store does not answer")
+	for limit := shortestLimit; ; {
+		r := &reader{tables, limit, make(chan struct{}), make(chan struct{}), make(chan error, 1)}
+		c.enqueue(r)
+		var err error
+		select {
+		case <-r.frozen:
+			err = snapshot(ctx)
+			close(r.taken)
+			if err != nil {
+				return err
+			}
+			failure = <-r.verdict
+		case failure = <-r.verdict:
+		case <-ctx.Done():
+			close(r.taken)
+			return context.Cause(ctx)
+		case <-deadline.C:
+			close(r.taken)
+			return noCut(failure)
+		}
+		if failure == nil {
+			return nil
+		}
+		if !errors.Is(failure, errMarksChanged) {
+			limit = min(2*limit, longestLimit)
+		}
+	}
+}
+
+func noCut(cause error) error {
+	err := sqlstate.Errorf(sqlstate.Retry, "could not get one consistent view of the stores")
+	err.Detail, err.Hint = cause.Error(), "Run the transaction again."
+	return err
+}
+
+func (c *Cutter) enqueue(r *reader) {
+	read := make([]byte, len(c.stores.All()))
+	for _, t := range r.tables {
+		read[t.Store.Index] = 1
+	}
+	key := string(read)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	queue, served := c.queues[key]
+	c.queues[key] = append(slices.DeleteFunc(queue, (*reader).hasTaken), r)
+	if !served {
+		go c.serve(key)
+	}
+}
+
+func (r *reader) hasTaken() bool {
+	select {
+	case <-r.taken:
+		return true
+	default:
+		return false
+	}
+}
+
+// serve takes cuts for as long as readers of these stores wait.
+func (c *Cutter) serve(key string) {
+	for {
+		time.Sleep(c.restLeft(key))
+		c.mu.Lock()
+		readers := slices.DeleteFunc(c.queues[key], (*reader).hasTaken)
+		if len(readers) == 0 {
+			delete(c.queues, key)
+			c.mu.Unlock()
+			return
+		}
+		c.queues[key] = nil
+		c.mu.Unlock()
+		inTime, err := c.take(readers)
+		for i, r := range readers {
+			if err == nil && !inTime[i] {
+				r.verdict <- errLate
+			} else {
+				r.verdict <- err
+			}
+		}
+		if err != nil {
+			time.Sleep(time.Millisecond)
+		}
+	}
+}
+
+func (c *Cutter) restLeft(key string) (left time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for i, until := range c.rested {
+		if key[i] != 0 {
+			left = max(left, time.Until(until))
+		}
+	}
+	return left
+}
+
+// take takes one cut, and says which readers took their snapshots within it.
+func (c *Cutter) take(readers []*reader) (inTime []bool, err error) {
+	var tables []xact.Table
+	var limit time.Duration
+	for _, r := range readers {
+		tables, limit = append(tables, r.tables...), max(limit, r.limit)
+	}
+	planning, cancel := context.WithTimeout(c.stores.Context(), patience/4)
+	defer cancel()
+	gs, err := c.plan(planning, tables)
+	if err != nil {
+		return nil, err
+	}
+
+	start := time.Now()
+	closed, cancel := context.WithTimeout(c.stores.Context(), limit*9/10)
+	defer cancel()
+	if err = gs.freeze(closed, c.barrier, limit); err == nil {
+		inTime = awaitSnapshots(closed, readers)
+	}
+	opening, cancel := context.WithTimeout(c.stores.Context(), 2*longestLimit)
+	defer cancel()
+	err = cmp.Or(err, gs.open(opening, c.marker))
+	c.rest(gs, time.Since(start))
+	cutSeconds.WithLabelValues(strconv.FormatBool(err == nil)).Observe(time.Since(start).Seconds())
+	return inTime, err
+}
+
+func awaitSnapshots(ctx context.Context, readers []*reader) (inTime []bool) {
+	for _, r := range readers {
+		close(r.frozen)
+	}
+	for _, r := range readers {
+		select {
+		case <-r.taken:
+		case <-ctx.Done():
+		}
+		inTime = append(inTime, r.hasTaken())
+	}
+	return inTime
+}
+
+func (c *Cutter) rest(gs gates, took time.Duration) {
+	now := time.Now()
+	until := now.Add(restAfter(took, now))
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, g := range gs {
+		c.rested[g.store.Index] = until
+	}
+}
+
+// restAfter says how long to leave commits alone after a cut. The rest ends on a multiple of a period, a power of two
+// that is two to four times the cut's length, up to half a second. Busy routers therefore close the gates together, and
+// not in turn. Clocks that disagree cost only that overlap.
+func restAfter(took time.Duration, now time.Time) time.Duration {
+	took = min(took, longestLimit)
+	period := time.Millisecond
+	for period < min(2*took, longestLimit) {
+		period *= 2
+	}
+	earliest := now.Add(took / 2)
+	return took/2 + period - earliest.Sub(earliest.Truncate(period))
+}

@@ -1,0 +1,144 @@
+package cut
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/commit/barrier"
+	"cleave/internal/commit/xact"
+	"cleave/internal/store"
+)
+
+var errMarksChanged = errors.New("the store's marks changed")
+
+// A gate is one store's share of a cut.
+type gate struct {
+	store  *store.Store
+	tables []string     // those that the cut reads; none on a store that only decides
+	grant  *store.Grant // its state names the deciders that the cut allows for
+	conn   *pgxpool.Conn
+}
+
+// gates are in the order of the cluster file. All cuts close them in that order, so none waits for another in a cycle.
+type gates []*gate
+
+// plan marks the tables and finds the gates to close. It holds nothing, so a store that is down delays no commit.
+func (c *Cutter) plan(ctx context.Context, tables []xact.Table) (gates, error) {
+	all := make(gates, len(c.stores.All()))
+	for i, s := range c.stores.All() {
+		all[i] = &gate{store: s}
+	}
+	for _, t := range tables {
+		if g := all[t.Store.Index]; !slices.Contains(g.tables, t.Name) {
+			g.tables = append(g.tables, t.Name)
+		}
+	}
+	var deciders []string
+	for _, g := range all {
+		if len(g.tables) == 0 {
+			continue
+		}
+		if err := g.mark(ctx, c.marker); err != nil {
+			return nil, err
+		}
+		for _, t := range g.tables {
+			deciders = append(deciders, xact.Deciders(g.grant.State, t)...)
+		}
+	}
+	all = slices.DeleteFunc(all, func(g *gate) bool { return len(g.tables) == 0 && !slices.Contains(deciders, g.store.Name) })
+	for _, g := range all {
+		if g.grant == nil {
+			var err error
+			if g.grant, err = g.store.Await(ctx); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return all, nil
+}
+
+func (g *gate) mark(ctx context.Context, marker *xact.Marker) (err error) {
+	if g.grant, err = g.store.Await(ctx); err != nil {
+		return err
+	}
+	if err := marker.Ensure(ctx, g.store, g.tables, xact.JoinedMark, g.grant.State.Era); err != nil {
+		return fmt.Errorf("mark tables on store %s: %w", g.store.Name, err)
+	}
+	g.grant, err = g.store.Await(ctx)
+	return err
+}
+
+// freeze stops the tables from changing. A gate opens by itself once it has been closed for limit.
+func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Duration) error {
+	for _, g := range gs {
+		var err error
+		if g.conn, err = g.grant.Pool.Acquire(ctx); err != nil {
+			return err
+		}
+	}
+	// One message, so that the server's timer runs whenever it waits for this process.
+	closeGate := fmt.Sprintf(`BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d;
+		LOCK TABLE cleave.gate IN SHARE MODE`, limit.Milliseconds()/2, limit.Milliseconds())
+	for _, g := range gs {
+		if err := g.conn.Conn().PgConn().Exec(ctx, closeGate).Close(); err != nil {
+			return fmt.Errorf("close the gate of store %s: %w", g.store.Name, err)
+		}
+	}
+	crashpoint.Hit("cut/closed")
+	var tickets []barrier.Ticket
+	for _, g := range gs {
+		if len(g.tables) > 0 {
+			tickets = append(tickets, b.Start(g.store, g.tables))
+		}
+	}
+	for _, t := range tickets {
+		if err := t.Wait(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// open opens every gate. It returns nil if each was still closed, on the true primary, under the marks of the plan.
+func (gs gates) open(ctx context.Context, marker *xact.Marker) error {
+	var all errgroup.Group
+	for _, g := range gs {
+		if g.conn != nil {
+			all.Go(func() error {
+				if err := g.open(ctx, marker); err != nil {
+					return fmt.Errorf("confirm the gate of store %s: %w", g.store.Name, err)
+				}
+				return nil
+			})
+		}
+	}
+	return all.Wait()
+}
+
+func (g *gate) open(ctx context.Context, marker *xact.Marker) error {
+	defer g.conn.Release()
+	conn := g.conn.Conn().PgConn()
+	if conn.TxStatus() != 'T' {
+		return errors.Join(errors.New("it was not closed"), conn.Exec(ctx, `ROLLBACK`).Close())
+	}
+	results, err := conn.Exec(ctx, `ROLLBACK; SELECT version, pg_sequence_last_value('cleave.era') FROM cleave.meta`).ReadAll()
+	if err != nil {
+		return err
+	}
+	row := results[1].Rows[0]
+	version, _ := strconv.ParseInt(string(row[0]), 10, 64)
+	era, _ := strconv.ParseInt(string(row[1]), 10, 64)
+	if len(g.tables) > 0 && (version != g.grant.State.Version || !marker.Covers(g.store, g.tables, xact.JoinedMark, era)) {
+		_, err := g.store.Refresh(ctx)
+		return errors.Join(errMarksChanged, err)
+	}
+	return g.store.Vouch(ctx, g.grant)
+}

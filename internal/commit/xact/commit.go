@@ -1,0 +1,321 @@
+// Package xact commits transactions that span stores.
+//
+// One participant, the decider, stays unprepared. The others are prepared, and then the decider commits its own part
+// together with a row in cleave.decisions. Anyone may abort, by inserting the opposite row under the same key, so
+// exactly one of the two wins. What must hold:
+//
+//   - A decision is attempted at most once, and only when every part's PREPARE is replicated and every router knows
+//     that the part's tables are crossed.
+//   - A part is committed only on a replicated commit row. It is rolled back only on a replicated abort row, or by
+//     the one process that could have decided, when that knows it has not.
+//   - A decider refuses ids of old eras. Decisions are dropped only for such eras, and only when no part of them is
+//     prepared anywhere. So a missing row means "undecided" for as long as a part is prepared.
+//
+// models/commit.pml checks these rules against crashes, recovery and dropping.
+package xact
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/store"
+)
+
+const (
+	// patience is how long a client waits for a store, before the commit and again after it.
+	patience = 10 * time.Second
+	// rollbackPatience is how long a client waits for the locks of an aborted transaction to go.
+	rollbackPatience = time.Second
+
+	outOfMemory = "53200" // also for too many prepared transactions
+)
+
+var commitSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+	Name:    "cleave_cross_store_commit_seconds",
+	Help:    "How long cross-store commits took, by what the client was told: committed, aborted or unknown.",
+	Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
+}, []string{"outcome"})
+
+var partsTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "cleave_cross_commits_total", Help: "Prepared parts that their own router has committed.",
+}, []string{"decider", "participant"})
+
+// Part is a participant to prepare.
+type Part struct {
+	Store *store.Store
+	Conn  wire.Execer // in the part's open transaction
+	Wrote []string    // the tables that it may have changed
+	// Release is called once, from any goroutine, before Commit returns. If the commit has failed, Conn may still be
+	// in a transaction or be broken.
+	Release func()
+}
+
+// Committer drives a router's commits.
+type Committer struct {
+	stores *store.Set
+	marker *Marker
+	token  []byte
+	origin Origin
+	serial atomic.Int64
+}
+
+// NewCommitter returns a Committer that works until stores is closed.
+func NewCommitter(stores *store.Set, token string) *Committer {
+	c := &Committer{
+		stores: stores, marker: NewMarker(stores), token: []byte(token), origin: OriginOf(stores.RouterID()),
+	}
+	c.serial.Store(firstSerial + rand.Int64N(1<<61)) //nolint:gosec // serials are not secret
+	return c
+}
+
+// Commit prepares the parts, calls decide, and finishes the parts.
+//
+// Decide commits the decider's transaction, with the statement from Decide, and passes the result through
+// CheckCommit. It must not try again unless the store has refused the last try. If it returns a *pgconn.PgError of
+// severity ERROR, nothing was committed. After any other error, Commit asks the decider.
+//
+// Commit returns nil when every part is committed. Otherwise it returns a *pgconn.PgError: 08007 if the transaction
+// may be applied, and any other code if it never will be. If decide was not called, the caller rolls back the
+// decider's transaction. Once decide has returned, ctx no longer counts.
+func (c *Committer) Commit(ctx context.Context, parts []Part, decider *store.Store, decide func(context.Context, ID) error) error {
+	start := time.Now()
+	err := c.commit(ctx, parts, decider, decide)
+	outcome := "aborted"
+	if err == nil {
+		outcome = "committed"
+	} else if sqlstate.Of(err) == sqlstate.OutcomeUnknown {
+		outcome = "unknown"
+	}
+	commitSeconds.WithLabelValues(outcome).Observe(time.Since(start).Seconds())
+	return err
+}
+
+func (c *Committer) commit(ctx context.Context, parts []Part, decider *store.Store, decide func(context.Context, ID) error) error {
+	t, err := c.begin(ctx, parts, decider)
+	if err != nil {
+		for _, p := range parts {
+			p.Release()
+		}
+		return notApplied(err)
+	}
+	if err := each(t.parts, func(p *part) error { return p.prepare(ctx) }); err != nil {
+		t.abandon()
+		return notApplied(err)
+	}
+	crashpoint.Hit("commit/prepared")
+	err = decide(ctx, t.id)
+	if pgErr, ok := refusal(err); ok {
+		t.abandon()
+		return pgErr
+	}
+	if err == nil {
+		crashpoint.Hit("commit/decided")
+	}
+	return t.conclude(err)
+}
+
+// begin names the transaction and marks its tables.
+func (c *Committer) begin(ctx context.Context, parts []Part, decider *store.Store) (*transaction, error) {
+	g := decider.Last()
+	if !g.Valid() {
+		waiting, cancel := context.WithTimeout(ctx, patience)
+		defer cancel()
+		var err error
+		if g, err = decider.Await(waiting); err != nil {
+			return nil, err
+		}
+	}
+	t := &transaction{life: c.stores.Context(), decider: decider, id: ID{Decider: decider.Name, Era: g.State.Era, Serial: c.serial.Add(1)}}
+	names := make([]string, 0, len(parts))
+	for _, p := range parts {
+		if err := c.marker.Ensure(ctx, p.Store, p.Wrote, decider.Name, t.id.Era); err != nil {
+			return nil, fmt.Errorf("mark tables: %w", err)
+		}
+		t.parts = append(t.parts, &part{Part: p, gid: GID{t.id, c.origin, MaskOf(p.Wrote), p.Store.Index}})
+		names = append(names, p.Store.Name)
+	}
+	t.id.Parts = strings.Join(names, ",")
+	return t, nil
+}
+
+func notApplied(cause error) error {
+	if pgErr, ok := refusal(cause); ok && pgErr.Routine == "MarkAsPreparing" && pgErr.Code == outOfMemory {
+		return sqlstate.Errorf(sqlstate.Retry, "the transaction was rolled back because a store is overloaded: %s", pgErr.Message)
+	} else if ok {
+		return pgErr
+	}
+	err := sqlstate.Errorf(sqlstate.Retry, "the transaction was rolled back because a store could not be reached")
+	err.Detail, err.Hint = cause.Error(), "Run the transaction again."
+	return err
+}
+
+type transaction struct {
+	life    context.Context // work that a client no longer waits for goes on until this ends
+	id      ID
+	decider *store.Store
+	parts   []*part
+}
+
+type part struct {
+	Part
+	gid     GID
+	xid     string // set once it is known to be prepared
+	refused bool   // it is known not to be prepared
+}
+
+func (p *part) prepare(ctx context.Context) error {
+	defer p.Release()
+	results, err := p.Conn.Exec(ctx, prepareQueries(p.gid)...)
+	if err == nil {
+		err = CheckCommit(results[1])
+	}
+	if err != nil {
+		_, p.refused = refusal(err)
+		return fmt.Errorf("prepare on store %s: %w", p.Store.Name, err)
+	}
+	p.xid = string(results[0].Rows[0][0])
+	crashpoint.Hit("commit/preparing")
+	return nil
+}
+
+// abandon rolls back a transaction that this process has not decided and never will.
+func (t *transaction) abandon() {
+	var known sync.WaitGroup
+	for _, p := range t.parts {
+		switch {
+		case p.xid != "":
+			known.Go(func() { _ = p.rollBack(t.life) })
+		case !p.refused:
+			// The PREPARE may yet arrive, after this rollback. The abort row tells a coordinator what to do then.
+			go func() { _ = p.rollBack(t.life) }()
+			go func() { _, _ = t.resolve() }()
+		}
+	}
+	_, _ = within(rollbackPatience, func() error { known.Wait(); return nil })
+}
+
+// conclude finishes the parts after a decision that succeeded, or that ended in doubt.
+func (t *transaction) conclude(doubt error) error {
+	var committed atomic.Bool
+	done, err := within(patience, func() error {
+		if doubt != nil {
+			if err := t.settleDoubt(doubt); err != nil {
+				return err
+			}
+		}
+		committed.Store(true)
+		if err := each(t.parts, func(p *part) error { return p.commit(t.life) }); err != nil {
+			return t.unknown(err)
+		}
+		crashpoint.Hit("commit/committed")
+		return nil
+	})
+	switch {
+	case done:
+		return err
+	case committed.Load():
+		return t.unknown(errors.New("it is decided, and will be complete once every store is back; do not run it again"))
+	}
+	return t.unknown(fmt.Errorf("store %s does not answer: %w", t.decider.Name, doubt))
+}
+
+// settleDoubt returns nil if the decision was committed. Otherwise it rolls back, and returns the client's error.
+func (t *transaction) settleDoubt(doubt error) error {
+	outcome, err := t.resolve()
+	switch {
+	case err != nil:
+		return t.unknown(err)
+	case outcome == Committed:
+		return nil
+	}
+	t.abandon()
+	if outcome == Forgotten {
+		return t.unknown(errors.New("its decision is too old to be on record"))
+	}
+	return notApplied(doubt)
+}
+
+func (t *transaction) resolve() (outcome Outcome, err error) {
+	err = t.decider.Retry(t.life, func(g *store.Grant) (err error) {
+		outcome, err = resolve(t.life, g.Primary, t.id)
+		return err
+	})
+	return outcome, err
+}
+
+func (t *transaction) unknown(cause error) error {
+	err := sqlstate.Errorf(sqlstate.OutcomeUnknown, "the commit of transaction %s could not be confirmed", t.id)
+	err.Detail, err.Hint = cause.Error(), "It is applied on every store or on none. Check which before you run it again."
+	return err
+}
+
+func (p *part) rollBack(ctx context.Context) error {
+	return p.Store.Retry(ctx, func(g *store.Grant) error {
+		_, err := finish(ctx, g.Primary, p.gid, Aborted)
+		return err
+	})
+}
+
+func (p *part) commit(ctx context.Context) error {
+	status := "committed"
+	err := p.Store.Retry(ctx, func(g *store.Grant) error {
+		gone, err := finish(ctx, g.Primary, p.gid, Committed)
+		if err == nil && gone {
+			// A barrier or a coordinator was quicker, unless someone has rolled the part back by hand.
+			err = g.Pool.QueryRow(ctx, `SELECT coalesce(pg_xact_status($1::text::xid8), 'committed')`, p.xid).Scan(&status)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if status != "committed" {
+		slog.Error("a part of a committed transaction was rolled back outside cleave", "store", p.Store.Name, "gid", p.gid)
+		return fmt.Errorf("its part on store %s was rolled back outside cleave", p.Store.Name)
+	}
+	partsTotal.WithLabelValues(p.gid.Decider, p.Store.Name).Inc()
+	crashpoint.Hit("commit/part-committed")
+	return nil
+}
+
+// each runs work on all parts at once, and joins the errors.
+func each(parts []*part, work func(*part) error) error {
+	if len(parts) == 0 {
+		return nil
+	}
+	errs := make([]error, len(parts))
+	var others sync.WaitGroup
+	for i := 1; i < len(parts); i++ {
+		others.Go(func() { errs[i] = work(parts[i]) })
+	}
+	errs[0] = work(parts[0])
+	others.Wait()
+	return errors.Join(errs...)
+}
+
+// within waits for work, but no longer than limit. Work that is late goes on.
+func within(limit time.Duration, work func() error) (done bool, err error) {
+	result := make(chan error, 1)
+	go func() { result <- work() }()
+	timer := time.NewTimer(limit)
+	defer timer.Stop()
+	select {
+	case err := <-result:
+		return true, err
+	case <-timer.C:
+		return false, nil
+	}
+}

@@ -1,0 +1,95 @@
+package xact
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/store"
+)
+
+// replicate is a select list that makes the coming commit wait for the standbys, and warn if that wait is cancelled,
+// whatever the client has set. It runs under the client's search_path.
+const replicate = `pg_catalog.set_config('synchronous_commit', 'on', true),
+	CASE WHEN pg_catalog.current_setting('client_min_messages') OPERATOR(pg_catalog.=) 'error'
+	THEN pg_catalog.set_config('client_min_messages', 'warning', true) END`
+
+// BeforeCommit returns the last statement of a single-store transaction that wrote. It returns one row.
+// Gate is for a transaction that wrote a joined table. Send the commit in the same flight. The statement is a select
+// list and no more, so that a receipt can join it.
+func (c *Committer) BeforeCommit(gate bool) wire.Query {
+	if gate {
+		return wire.Query{SQL: `SELECT cleave.pass_gate()`}
+	}
+	return wire.Query{SQL: `SELECT ` + replicate}
+}
+
+// Decide returns the statement that makes the decider's transaction commit the given ones with it. Send it last, in
+// the same flight as the COMMIT, because cuts wait for that. It fails with 40001 if any of them has been aborted.
+func (c *Committer) Decide(ids ...ID) wire.Query {
+	return wire.Query{
+		SQL: `SELECT cleave.decide($1, $2, $3, $4)`,
+		Params: [][]byte{
+			c.token,
+			arrayOf(ids, func(b []byte, id ID) []byte { return strconv.AppendInt(b, id.Era, 10) }),
+			arrayOf(ids, func(b []byte, id ID) []byte { return strconv.AppendInt(b, id.Serial, 10) }),
+			arrayOf(ids, func(b []byte, id ID) []byte { return append(append(append(b, '"'), id.Parts...), '"') }),
+		},
+	}
+}
+
+func arrayOf(ids []ID, appendField func([]byte, ID) []byte) []byte {
+	b := append(make([]byte, 0, 2+20*len(ids)), '{')
+	for i, id := range ids {
+		if i > 0 {
+			b = append(b, ',')
+		}
+		b = appendField(b, id)
+	}
+	return append(b, '}')
+}
+
+// OriginLockClass is the first key of the advisory lock by which a backend shows its router. The origin is the second.
+const OriginLockClass = 0x636c7672
+
+// Enlist returns the statement that a router runs once on each new connection to a store. It lets a coordinator end
+// the connection's transaction if the router goes silent while that holds others up.
+func Enlist(routerID string) wire.Query {
+	return wire.Query{Once: true, SQL: fmt.Sprintf(`SELECT pg_catalog.pg_advisory_lock_shared(%d, '%d')`,
+		OriginLockClass, int32(OriginOf(routerID)))}
+}
+
+// prepareQueries returns the flight that prepares a part. The part keeps an advisory lock for barriers to wait on.
+func prepareQueries(gid GID) []wire.Query {
+	return []wire.Query{
+		{
+			SQL:    `SELECT pg_catalog.pg_current_xact_id(), pg_catalog.pg_advisory_xact_lock($1), ` + replicate,
+			Params: [][]byte{strconv.AppendInt(nil, gid.Serial, 10)},
+		},
+		{SQL: `PREPARE TRANSACTION ` + gid.literal(), Once: true},
+	}
+}
+
+// CheckCommit finds the two failures that COMMIT and PREPARE TRANSACTION report without an error: a rollback, for
+// which it returns a refusal, and a commit that may not be replicated, whose outcome is unknown.
+func CheckCommit(r wire.Result) error {
+	switch {
+	case r.Tag == "ROLLBACK":
+		return sqlstate.Errorf("25P02", "the transaction had failed, and was rolled back")
+	case slices.ContainsFunc(r.Notices, store.Unreplicated):
+		return store.ErrUnreplicated
+	}
+	return nil
+}
+
+// refusal returns the server's error if it says that the transaction is over and was not applied.
+func refusal(err error) (*pgconn.PgError, bool) {
+	pgErr, ok := errors.AsType[*pgconn.PgError](err)
+	return pgErr, ok && cmp.Or(pgErr.SeverityUnlocalized, pgErr.Severity) == "ERROR" && pgErr.Code != sqlstate.OutcomeUnknown
+}

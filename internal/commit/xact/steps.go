@@ -1,0 +1,116 @@
+package xact
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
+)
+
+// Outcome is what a decider says of a transaction.
+type Outcome string
+
+// The outcomes.
+const (
+	Undecided Outcome = "undecided"
+	Committed Outcome = "committed"
+	Aborted   Outcome = "aborted"
+	// Forgotten says that the era is so old that a commit may have been dropped. That happens only when no part is
+	// left prepared, so any that remains must be rolled back. But a client cannot be told that nothing was applied.
+	Forgotten Outcome = "forgotten"
+)
+
+// undefinedObject is the SQLSTATE for finishing a transaction that is not prepared.
+const undefinedObject = "42704"
+
+// Querier is a pool or a connection.
+type Querier interface {
+	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
+}
+
+// Prepared lists the parts that are prepared on a node. A part that has left the list is visible, if it committed.
+func Prepared(ctx context.Context, db Querier) ([]GID, error) {
+	var names []string
+	err := db.QueryRow(ctx, `SELECT array_agg(gid) FROM pg_prepared_xact()
+		WHERE dbid = (SELECT oid FROM pg_database WHERE datname = current_database())`).Scan(&names)
+	if err != nil {
+		return nil, fmt.Errorf("list prepared transactions: %w", err)
+	}
+	parts := make([]GID, 0, len(names))
+	for _, name := range names {
+		if gid, ok := ParseGID(name); ok {
+			parts = append(parts, gid)
+		}
+	}
+	return parts, nil
+}
+
+// Outcomes reads the decisions that a decider shows now. They may not be replicated yet, so act only through Settle.
+func Outcomes(ctx context.Context, decider *store.Primary, ids []ID) ([]Outcome, error) {
+	eras, serials := make([]int64, len(ids)), make([]int64, len(ids))
+	for i, id := range ids {
+		eras[i], serials[i] = id.Era, id.Serial
+	}
+	var decided pgtype.FlatArray[pgtype.Bool]
+	if err := decider.Pool.QueryRow(ctx, `SELECT cleave.decided($1, $2)`, eras, serials).Scan(&decided); err != nil {
+		return nil, fmt.Errorf("read decisions: %w", err)
+	}
+	outcomes := make([]Outcome, len(ids))
+	for i, committed := range decided {
+		switch {
+		case !committed.Valid:
+			outcomes[i] = Undecided
+		case committed.Bool:
+			outcomes[i] = Committed
+		default:
+			outcomes[i] = Aborted
+		}
+	}
+	return outcomes, nil
+}
+
+// resolve aborts the transaction unless it is decided. The outcome that it returns survives any failover.
+func resolve(ctx context.Context, decider *store.Primary, id ID) (Outcome, error) {
+	var outcome Outcome
+	err := decider.Durably(ctx, func(conn *pgx.Conn) error {
+		return conn.QueryRow(ctx, `SELECT cleave.resolve($1, $2)`, id.Era, id.Serial).Scan(&outcome)
+	})
+	if err != nil {
+		return Undecided, fmt.Errorf("resolve transaction %s: %w", id, err)
+	}
+	return outcome, nil
+}
+
+// Settle ends a part on behalf of its router: it aborts the transaction unless it is decided, and applies the outcome.
+func Settle(ctx context.Context, p *store.Primary, decider *store.Store, part GID) (Outcome, error) {
+	g, err := decider.Await(ctx)
+	if err != nil {
+		return Undecided, err
+	}
+	outcome, err := resolve(ctx, g.Primary, part.ID)
+	if err != nil {
+		return Undecided, err
+	}
+	_, err = finish(ctx, p, part, outcome)
+	return outcome, err
+}
+
+// finish applies an outcome to one part. Gone says that the part was not prepared; whatever ended it is replicated.
+func finish(ctx context.Context, p *store.Primary, part GID, outcome Outcome) (gone bool, err error) {
+	verb := "ROLLBACK PREPARED "
+	if outcome == Committed {
+		verb = "COMMIT PREPARED "
+	}
+	err = p.Durably(ctx, func(conn *pgx.Conn) error {
+		err := conn.PgConn().Exec(ctx, verb+part.literal()).Close()
+		if gone = sqlstate.Of(err) == undefinedObject; gone {
+			return store.Sync(ctx, conn)
+		}
+		return err
+	})
+	return gone, err
+}

@@ -1,0 +1,295 @@
+package foreignkey
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// SchemaChange is one DDL statement, as a router runs it on every seeded store. PostgreSQL would validate a key
+// between stores against a shell, so the change keeps it from doing so, and validates the key itself.
+//
+// In each store, the first store first, run Before, SQL and the queries of After. Then call Validate.
+type SchemaChange struct {
+	SQL    string
+	Before []wire.Query
+
+	token    string
+	recheck  []int // stand-ins that stay as they are, and need validating
+	wanted   int   // new stand-ins that will come NOT VALID, and must end up valid
+	unwanted bool  // some other will come NOT VALID
+
+	dropped  []string // the constraints that the statement drops
+	attached []string // the keys that PostgreSQL will validate a new partition against
+
+	list    string // what the first store said
+	entries []entry
+}
+
+// entry is an item of cleave.relist_stand_ins.
+type entry struct {
+	ID          int      `json:"id"`
+	Name        string   `json:"name"`
+	Added       bool     `json:"added"`
+	Validated   bool     `json:"validated"`
+	Child       string   `json:"child"`
+	ChildSchema string   `json:"child_schema"`
+	ChildName   string   `json:"child_name"`
+	ChildGroup  int      `json:"child_group"`
+	Parent      string   `json:"parent"`
+	ParentName  string   `json:"parent_name"`
+	ParentGroup int      `json:"parent_group"`
+	Columns     []string `json:"columns"`
+}
+
+// Layout is what a SchemaChange needs to know of the cluster and the session.
+type Layout struct {
+	Catalog *catalog.Catalog
+	Path    []string
+	Settled func(group int) bool // whether it is in the first store, with no move under way
+	Token   string
+}
+
+// table resolves a name. A table that the transaction has just made is in no group.
+func (l Layout) table(name *pg.RangeVar) *catalog.Relation {
+	if r := l.Catalog.Lookup(l.Path, name.Schemaname, name.Relname); r != nil {
+		return r
+	}
+	return &catalog.Relation{}
+}
+
+func (l Layout) apart(child *catalog.Relation, c *pg.Constraint) bool {
+	if c.GetPktable() == nil {
+		return false
+	}
+	parent := l.table(c.Pktable)
+	return child.Group != parent.Group && (!l.Settled(child.Group) || !l.Settled(parent.Group))
+}
+
+// MayConcernKeys says whether PlanSchemaChange needs a catalog that has the transaction's earlier changes.
+func MayConcernKeys(tree *pg.Node) bool {
+	return slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), func(n *pg.Node) bool {
+		return slices.Contains([]pg.AlterTableType{
+			pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_AddConstraint, pg.AlterTableType_AT_ValidateConstraint,
+			pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_DropColumn,
+			pg.AlterTableType_AT_AttachPartition, pg.AlterTableType_AT_DetachPartition,
+		}, n.GetAlterTableCmd().GetSubtype())
+	})
+}
+
+// PlanSchemaChange works out what a statement needs. It may change the tree.
+func PlanSchemaChange(sql string, tree *pg.Node, l Layout) (*SchemaChange, error) {
+	c := &SchemaChange{SQL: sql, token: l.Token}
+	alter := tree.GetAlterTableStmt()
+	if alter == nil {
+		return c, nil
+	}
+	table, rewritten := l.table(alter.Relation), false
+	for _, node := range alter.Cmds {
+		if cmd := node.GetAlterTableCmd(); cmd.GetSubtype() == pg.AlterTableType_AT_DropConstraint {
+			c.dropped = append(c.dropped, cmd.GetName())
+		}
+	}
+	for _, node := range alter.Cmds {
+		cmd := node.GetAlterTableCmd()
+		if added := cmd.GetDef().GetConstraint(); l.apart(table, added) {
+			rewritten = c.expect(!added.SkipValidation) || rewritten
+			added.SkipValidation, added.InitiallyValid = true, false
+		}
+		if err := c.follow(cmd, table, l); err != nil {
+			return nil, err
+		}
+	}
+	if c.wanted > 0 && c.unwanted {
+		return nil, refusal("Use a statement for each key.", "one statement cannot make both valid and NOT VALID foreign keys between stores")
+	}
+	var err error
+	if rewritten {
+		c.SQL, err = analyze.Print(tree)
+	}
+	return c, err
+}
+
+// expect counts a key that the statement will leave NOT VALID.
+func (c *SchemaChange) expect(valid bool) bool {
+	if valid {
+		c.wanted++
+	}
+	c.unwanted = c.unwanted || !valid
+	return valid
+}
+
+func (c *SchemaChange) follow(cmd *pg.AlterTableCmd, table *catalog.Relation, l Layout) error {
+	if column := cmd.GetDef().GetColumnDef(); cmd.Subtype == pg.AlterTableType_AT_AddColumn && fillsKey(column, table, l) {
+		return refusal("Add the column first, and then the foreign key.", "a column cannot be added with both a default and a foreign key to another store")
+	}
+	if table.Root == nil {
+		return nil
+	}
+	for _, key := range slices.Concat(table.Root.ForeignKeys, table.Root.ReferencedBy) {
+		if !key.StandIn {
+			continue
+		}
+		switch cmd.Subtype { //nolint:exhaustive // the rest need only After
+		case pg.AlterTableType_AT_ValidateConstraint:
+			if key.Name == cmd.Name && key.Child == table && !key.Validated {
+				c.Before, c.recheck = append(c.Before, c.mark(key.StandInID, true)), append(c.recheck, key.StandInID)
+			}
+		case pg.AlterTableType_AT_DisableTrigAll, pg.AlterTableType_AT_DisableTrig, pg.AlterTableType_AT_EnableReplicaTrig, pg.AlterTableType_AT_EnableAlwaysTrig:
+			if cmd.Name == "" || strings.HasPrefix(cmd.Name, "RI_ConstraintTrigger") {
+				return refusal("Use DISABLE TRIGGER USER, which leaves foreign keys on, or SET session_replication_role = replica, which switches them off.",
+					"the triggers of foreign key %q cannot be switched, because %s and %s are in two stores or about to be", key.Name, key.Child, key.Parent)
+			}
+		case pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_DropColumn:
+			c.liftFor(key, table, cmd)
+		case pg.AlterTableType_AT_AttachPartition, pg.AlterTableType_AT_DetachPartition:
+			if cmd.GetDef().GetPartitionCmd().GetConcurrent() {
+				return refusal("Leave out CONCURRENTLY.", "a partition of %s cannot be detached concurrently, because routers enforce foreign key %q", table, key.Name)
+			}
+			c.attached = append(c.attached, key.Name)
+			if (cmd.Subtype == pg.AlterTableType_AT_AttachPartition) == (key.Child == table.Root) && key.Validated {
+				c.recheck = append(c.recheck, key.StandInID)
+			}
+		}
+	}
+	return nil
+}
+
+// liftFor takes a stand-in out of the way of a change to one of its columns. A retyped key comes back as a new one.
+func (c *SchemaChange) liftFor(key *catalog.ForeignKey, table *catalog.Relation, cmd *pg.AlterTableCmd) {
+	column := table.Column(cmd.Name)
+	lift := wire.Text(`SELECT cleave.lift_stand_in($1, $2)`, c.token, strconv.Itoa(key.StandInID))
+	lifted := slices.ContainsFunc(c.Before, func(q wire.Query) bool { return q.SQL == lift.SQL && string(q.Params[1]) == string(lift.Params[1]) })
+	if lifted || !slices.Contains(key.ChildColumns, column) && !slices.Contains(key.ParentColumns, column) {
+		return
+	}
+	c.Before = append(c.Before, lift)
+	if cmd.Subtype == pg.AlterTableType_AT_AlterColumnType && (key.Child != table || !slices.Contains(c.dropped, key.Name)) && c.expect(key.Validated) {
+		c.Before = append(c.Before, c.mark(key.StandInID, false))
+	}
+}
+
+func fillsKey(column *pg.ColumnDef, table *catalog.Relation, l Layout) (fills bool) {
+	refers := false
+	for _, node := range column.GetConstraints() {
+		c := node.GetConstraint()
+		refers = refers || l.apart(table, c)
+		fills = fills || c.GetRawExpr() != nil && c.Contype != pg.ConstrType_CONSTR_CHECK
+	}
+	return refers && fills
+}
+
+func refusal(hint, format string, args ...any) error {
+	e := sqlstate.Errorf(sqlstate.Unsupported, format, args...)
+	e.Hint = hint
+	return e
+}
+
+func (c *SchemaChange) mark(id int, valid bool) wire.Query {
+	return wire.Text(`SELECT cleave.mark_key_valid($1, $2, $3)`, c.token, strconv.Itoa(id), strconv.FormatBool(valid))
+}
+
+// Explain replaces the errors that only come of the tables being in two stores.
+func (c *SchemaChange) Explain(err error) error {
+	e, _ := errors.AsType[*pgconn.PgError](err)
+	switch {
+	case e == nil:
+	case e.Code == foreignKeyViolation && slices.Contains(c.attached, e.ConstraintName):
+		return refusal("Attach it empty, and then insert its rows.", "the rows of a new partition cannot be checked against foreign key %q between stores", e.ConstraintName)
+	case e.Code == wrongObjectType && c.wanted > 0:
+		return refusal("Give the key to each partition, or declare it in CREATE TABLE.", "a foreign key between stores is made NOT VALID first, which failed: %s", e.Message)
+	}
+	return err
+}
+
+// AddedKeys says whether the change gave any key a new stand-in.
+func (c *SchemaChange) AddedKeys() bool {
+	return slices.ContainsFunc(c.entries, func(k entry) bool { return k.Added })
+}
+
+// After brings a store's stand-ins up to date.
+func (c *SchemaChange) After(ctx context.Context, db wire.Execer) error {
+	if c.list == "" {
+		results, err := db.Exec(ctx, wire.Text(`SELECT cleave.relist_stand_ins($1)`, c.token))
+		if err != nil {
+			return err
+		}
+		c.list = string(results[0].Rows[0][0])
+		if err := json.Unmarshal([]byte(c.list), &c.entries); err != nil {
+			return err
+		}
+	}
+	queries := []wire.Query{wire.Text(`SELECT cleave.refresh_stand_ins($1, $2)`, c.token, c.list)}
+	for _, k := range c.entries {
+		if c.wanted > 0 && k.Added && !k.Validated {
+			queries = append(queries, c.mark(k.ID, true))
+		}
+	}
+	if c.wanted > 0 && len(queries)-1 != c.wanted {
+		return sqlstate.Errorf(sqlstate.Retry, "a group moved, or a table changed, while a foreign key between stores was being made")
+	}
+	_, err := db.Exec(ctx, queries...)
+	return err
+}
+
+// Validate checks every row against the keys that the change has made valid, or could have broken.
+func (e *Enforcer) Validate(ctx context.Context, c *SchemaChange) error {
+	e.Forget()
+	for _, k := range c.entries {
+		if k.Added && (k.Validated || c.wanted > 0) || slices.Contains(c.recheck, k.ID) {
+			if err := e.validate(ctx, k.foreignKey()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// foreignKey returns as much of the key as a check of its children needs. The router's catalog may not have it yet.
+func (k entry) foreignKey() *catalog.ForeignKey {
+	key := &catalog.ForeignKey{
+		Name: k.Name, StandIn: true, StandInID: k.ID,
+		Child:  &catalog.Relation{Qualified: k.Child, Schema: k.ChildSchema, Name: k.ChildName, Group: k.ChildGroup},
+		Parent: &catalog.Relation{Qualified: k.Parent, Name: k.ParentName, Group: k.ParentGroup},
+	}
+	key.Child.Root, key.Parent.Root = key.Child, key.Parent
+	for _, name := range k.Columns {
+		key.ChildColumns = append(key.ChildColumns, &catalog.Column{Name: name})
+	}
+	return key
+}
+
+func (e *Enforcer) validate(ctx context.Context, key *catalog.ForeignKey) error {
+	if e.tx.RepeatableRead() {
+		return refusal("Run it at READ COMMITTED.", "foreign key %q between stores cannot be validated on an old snapshot", key.Name)
+	}
+	declare := wire.Text(`DECLARE cleave_keys NO SCROLL CURSOR FOR `+callSQL(key, "in_use", 1), e.prober.token)
+	declare.Once = true
+	if _, err := e.exec(ctx, key.Child, Lock, declare); err != nil {
+		return err
+	}
+	for {
+		rows, err := e.exec(ctx, key.Child, Read, wire.Query{SQL: `FETCH ` + strconv.Itoa(batch) + ` cleave_keys`, Once: true})
+		if err == nil {
+			_, err = e.checkChildren(ctx, key, firstColumn(rows))
+		}
+		if err != nil {
+			return err
+		}
+		if len(rows) < batch {
+			_, err := e.exec(ctx, key.Child, Read, wire.Query{SQL: `CLOSE cleave_keys`, Once: true})
+			return err
+		}
+	}
+}

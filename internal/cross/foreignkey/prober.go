@@ -1,0 +1,177 @@
+package foreignkey
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"cleave/internal/pg/auth"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+const (
+	maxShared    = 256 // keys that one transaction may add to a shared probe
+	probesAtOnce = 2   // for one foreign key, so that a probe need not wait a whole round trip to begin
+	probeTimeout = 2 * time.Second
+)
+
+var probes = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "cleave_foreign_key_probes_total",
+	Help: "Queries for the parents of new children, on a transaction's own connection or shared between transactions.",
+}, []string{"connection"})
+
+// doubts is the keys of a probe whose parent is not simply there.
+type doubts struct {
+	keys    []doubt
+	settled bool // the store had no prepared transaction, so a barrier would change nothing
+}
+
+type doubt struct {
+	token   string
+	present bool // but deleted, changed or locked by a transaction that may have committed elsewhere
+}
+
+func (d doubts) where(present bool) (tokens []string) {
+	for _, k := range d.keys {
+		if k.present == present {
+			tokens = append(tokens, k.token)
+		}
+	}
+	return tokens
+}
+
+// Client is whose pooled connections a query outside the transaction may use.
+type Client struct {
+	Login    auth.Login
+	Settings *pool.Settings
+}
+
+// Prober looks for parents for all the transactions of a router. It uses their users' connections and never cleave's
+// own, because a query runs code of the table's owner, which can leave things behind in a session.
+type Prober struct {
+	token string
+	pools *pool.Pools
+
+	mu    sync.Mutex
+	lanes map[route]*lane
+}
+
+type route struct {
+	store *store.Store
+	key   int
+	user  string
+}
+
+// A lane gathers keys while earlier probes run. Whoever joins gets a probe that has not begun.
+type lane struct {
+	next    *round
+	running int
+}
+
+type round struct {
+	client   Client // the first to join
+	tokens   []string
+	done     chan struct{}
+	doubtful map[string]bool // whether the parent is present
+	settled  bool
+	err      error
+}
+
+// NewProber returns a Prober that calls the stand-ins' functions with the cluster's token.
+func NewProber(token string, pools *pool.Pools) *Prober {
+	return &Prober{token: token, pools: pools, lanes: map[route]*lane{}}
+}
+
+func (p *Prober) probe(ctx context.Context, c Client, s *store.Store, key *catalog.ForeignKey, tokens []string) (doubts, error) {
+	return p.join(c, s, key, tokens).await(ctx, tokens)
+}
+
+func (r *round) await(ctx context.Context, tokens []string) (doubts, error) {
+	select {
+	case <-r.done:
+	case <-ctx.Done():
+		return doubts{}, context.Cause(ctx)
+	}
+	mine := doubts{settled: r.settled}
+	for _, token := range tokens {
+		if present, doubtful := r.doubtful[token]; doubtful {
+			mine.keys = append(mine.keys, doubt{token, present})
+		}
+	}
+	return mine, r.err
+}
+
+func (p *Prober) join(c Client, s *store.Store, key *catalog.ForeignKey, tokens []string) *round {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	way := route{s, key.StandInID, c.Login.User}
+	l := p.lanes[way]
+	if l == nil {
+		l = &lane{}
+		p.lanes[way] = l
+	}
+	if l.next == nil {
+		l.next = &round{client: c, done: make(chan struct{}), doubtful: map[string]bool{}}
+		if l.running < probesAtOnce {
+			l.running++
+			go p.serve(l, s, callSQL(key, "probe", 3))
+		}
+	}
+	l.next.tokens = append(l.next.tokens, tokens...)
+	return l.next
+}
+
+func (p *Prober) serve(l *lane, s *store.Store, sql string) {
+	for {
+		p.mu.Lock()
+		shared := l.next
+		l.next = nil
+		if shared == nil {
+			l.running--
+			p.mu.Unlock()
+			return
+		}
+		p.mu.Unlock()
+		shared.err = p.run(shared, s, sql)
+		close(shared.done)
+	}
+}
+
+func (p *Prober) run(shared *round, s *store.Store, sql string) error {
+	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
+	defer cancel()
+	probes.WithLabelValues("shared").Inc()
+	rows, err := p.query(ctx, shared.client, s, wire.Text(sql, p.token, array(shared.tokens), "true"))
+	for _, row := range rows {
+		shared.doubtful[string(row[0])], shared.settled = isTrue(row[1]), isTrue(row[2])
+	}
+	return err
+}
+
+// query reads a store's newest rows, outside any transaction.
+func (p *Prober) query(ctx context.Context, c Client, s *store.Store, q wire.Query) ([][][]byte, error) {
+	g, err := s.Await(ctx)
+	if err != nil {
+		return nil, err
+	}
+	conn, err := p.pools.Get(ctx, s, c.Login, c.Settings, pool.Aside)
+	if err != nil {
+		return nil, err
+	}
+	results, err := conn.Exec(ctx, q)
+	deposed := conn.Primary != g.Primary
+	conn.Release()
+	if err != nil {
+		return nil, err
+	} else if deposed {
+		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s has a new primary", s.Name)
+	}
+	return results[0].Rows, s.Vouch(ctx, g)
+}

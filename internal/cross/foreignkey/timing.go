@@ -1,0 +1,160 @@
+package foreignkey
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/catalog"
+)
+
+// timing is the deferred checks and what SET CONSTRAINTS has said. Savepoints share it, so only its ends ever change.
+type timing struct {
+	deferred []check
+	waiting  int             // keys in deferred
+	all      *bool           // whether all keys are deferred; nil until SET CONSTRAINTS ALL
+	named    map[uint32]bool // the same for the keys that have been named since
+}
+
+// check is a deferred check: of new children, or of parents removed from a relation.
+type check struct {
+	id       int
+	tokens   []string
+	relation string // empty for children
+}
+
+type savepoint struct {
+	name string
+	timing
+}
+
+func (t *timing) isDeferred(key *catalog.ForeignKey) bool {
+	deferred, named := t.named[key.OID]
+	switch {
+	case !key.Deferrable:
+		return false
+	case named:
+		return deferred
+	case t.all != nil:
+		return *t.all
+	}
+	return key.Deferred
+}
+
+func (t *timing) postpone(c check) {
+	t.deferred = append(t.deferred, c)
+	t.waiting += len(c.tokens)
+}
+
+// Deferred says whether checks are waiting for the commit.
+func (e *Enforcer) Deferred() bool { return len(e.deferred) > 0 }
+
+// runDeferred runs the checks that are due, with one query for each stretch of like ones.
+func (e *Enforcer) runDeferred(ctx context.Context, due func(*catalog.ForeignKey) bool) error {
+	type kind struct {
+		id       int
+		relation string
+	}
+	var merged []*check
+	last := map[kind]*check{}
+	checks := e.deferred
+	e.deferred, e.waiting = nil, 0
+	for _, c := range checks {
+		key, k := e.key(c.id), kind{c.id, c.relation}
+		switch {
+		case key == nil:
+			return errKeyChanged()
+		case !due(key):
+			e.postpone(c)
+		case last[k] != nil && len(last[k].tokens)+len(c.tokens) <= batch:
+			last[k].tokens = append(last[k].tokens, c.tokens...)
+		default:
+			c.tokens = slices.Clip(c.tokens)
+			last[k], merged = &c, append(merged, &c)
+		}
+	}
+	for _, c := range merged {
+		if err := e.runCheck(ctx, c); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *Enforcer) runCheck(ctx context.Context, c *check) error {
+	if c.relation != "" {
+		return e.checkParents(ctx, e.key(c.id), c.relation, c.tokens)
+	}
+	_, err := e.checkChildren(ctx, e.key(c.id), c.tokens)
+	return err
+}
+
+// SetConstraints follows a SET CONSTRAINTS that the stores have accepted, and runs the checks that it makes due.
+func (e *Enforcer) SetConstraints(ctx context.Context, stmt *pg.ConstraintsSetStmt, path []string) error {
+	if err := e.AfterStatement(ctx); err != nil {
+		return err
+	}
+	named := map[uint32]bool{}
+	if len(stmt.Constraints) == 0 {
+		e.all = &stmt.Deferred
+	} else {
+		maps.Copy(named, e.named)
+	}
+	for _, node := range stmt.Constraints {
+		for _, key := range e.keysNamed(node.GetRangeVar(), path) {
+			named[key.OID] = stmt.Deferred
+		}
+	}
+	e.named = named
+	return e.runDeferred(ctx, func(key *catalog.ForeignKey) bool { return !e.isDeferred(key) })
+}
+
+// keysNamed returns the foreign keys of that name in the first schema that has any.
+func (e *Enforcer) keysNamed(name *pg.RangeVar, path []string) (keys []*catalog.ForeignKey) {
+	if name.Schemaname != "" {
+		path = []string{name.Schemaname}
+	}
+	for _, schema := range path {
+		for _, key := range e.tx.Catalog().ForeignKeys {
+			if key.Name == name.Relname && key.Child.Schema == schema {
+				keys = append(keys, key)
+			}
+		}
+		if len(keys) > 0 {
+			break
+		}
+	}
+	return keys
+}
+
+// Savepoint follows a SAVEPOINT.
+func (e *Enforcer) Savepoint(name string) {
+	e.savepoints = append(e.savepoints, savepoint{name, e.timing})
+}
+
+// Release follows a RELEASE SAVEPOINT.
+func (e *Enforcer) Release(name string) {
+	if i := e.findSavepoint(name); i >= 0 {
+		e.savepoints = e.savepoints[:i]
+	}
+}
+
+// RollbackTo follows a ROLLBACK TO SAVEPOINT, which gives up locks as well as writes.
+func (e *Enforcer) RollbackTo(name string) {
+	if i := e.findSavepoint(name); i >= 0 {
+		e.timing, e.savepoints = e.savepoints[i].timing, e.savepoints[:i+1]
+		e.noted, e.changed, e.count, e.failure, e.functions, e.queue = nil, nil, 0, nil, functions{}, queue{}
+		clear(e.known)
+	}
+}
+
+func (e *Enforcer) findSavepoint(name string) int {
+	for i, s := range slices.Backward(e.savepoints) {
+		if s.name == name {
+			return i
+		}
+	}
+	return -1
+}

@@ -1,0 +1,90 @@
+package foreignkey
+
+import (
+	"context"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
+)
+
+const (
+	foreignKeyViolation = "23503"
+	wrongObjectType     = "42809"
+	restrictViolation   = "23001" // what PostgreSQL raises for RESTRICT from version 18
+)
+
+func errKeyChanged() error {
+	return sqlstate.Errorf(sqlstate.Retry, "a foreign key changed during the transaction")
+}
+
+// description is how PostgreSQL would name a row's key to the session's user.
+type description struct {
+	schema, table, constraint string
+	key                       string // "Key (a)=(1)", or just "Key" for a user who may not read it
+	serverVersion             int
+}
+
+func (e *Enforcer) describe(ctx context.Context, key *catalog.ForeignKey, side, token, relation string) (description, error) {
+	table, columns := key.Child, key.ChildColumns
+	if side == "parents" {
+		table, columns = key.Parent, key.ParentColumns
+	}
+	var names, tokens []string
+	for _, c := range columns {
+		names, tokens = append(names, c.Name), append(tokens, tokenOf([]string{c.Name}))
+	}
+	rows, err := e.exec(ctx, table, Read, wire.Text(`SELECT * FROM cleave.describe_key($1, $2, $3, $4, $5, $6)`,
+		strconv.Itoa(key.StandInID), side, token, relation, array(tokens), tokenOf([]string{key.Child.Schema, key.Child.Name, key.Name})))
+	if err != nil {
+		return description{}, err
+	}
+	row := rows[0]
+	d := description{schema: string(row[0]), table: string(row[1]), constraint: string(row[2]), key: "Key"}
+	if row[3] != nil {
+		d.key = fmt.Sprintf("Key (%s)=(%s)", strings.Join(names, ", "), row[3])
+	}
+	d.serverVersion, err = strconv.Atoi(string(row[4]))
+	return d, err
+}
+
+// orphanError is PostgreSQL's error for a child, in the given table or partition, that has no parent.
+func (e *Enforcer) orphanError(ctx context.Context, key *catalog.ForeignKey, token, relation string) error {
+	d, err := e.describe(ctx, key, "children", token, relation)
+	if err != nil {
+		return err
+	}
+	v := sqlstate.Errorf(foreignKeyViolation, `insert or update on table "%s" violates foreign key constraint "%s"`, d.table, d.constraint)
+	v.Detail = fmt.Sprintf(`%s is not present in table "%s".`, d.key, key.Parent.Name)
+	if token == partlyNull {
+		v.Detail = "MATCH FULL does not allow mixing of null and nonnull key values."
+	}
+	return about(v, d.schema, d.table, d.constraint)
+}
+
+// referencedError is PostgreSQL's error for a parent, removed from the given table or partition, that has a child.
+func (e *Enforcer) referencedError(ctx context.Context, key *catalog.ForeignKey, token, relation string, action catalog.Action) error {
+	d, err := e.describe(ctx, key, "parents", token, relation)
+	if err != nil {
+		return err
+	}
+	code, what, still := foreignKeyViolation, "", "still "
+	if action == catalog.Restrict && d.serverVersion >= 180000 {
+		code, what, still = restrictViolation, "RESTRICT setting of ", ""
+	}
+	v := sqlstate.Errorf(code, `update or delete on table "%s" violates %sforeign key constraint "%s" on table "%s"`,
+		d.table, what, d.constraint, key.Child.Name)
+	v.Detail = fmt.Sprintf(`%s is %sreferenced from table "%s".`, d.key, still, key.Child.Name)
+	return about(v, key.Child.Schema, key.Child.Name, d.constraint)
+}
+
+func about(v *pgconn.PgError, schema, table, constraint string) error {
+	v.SchemaName, v.TableName, v.ConstraintName = schema, table, constraint
+	v.File, v.Routine = "ri_triggers.c", "ri_ReportViolation" // some drivers tell errors apart by these
+	return v
+}

@@ -1,0 +1,221 @@
+package join
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// plan is how to run one statement under one placement of its tables. Sessions share it.
+type plan struct {
+	made      time.Time
+	home      int
+	admit     []wire.Query // checks on the views that were inlined
+	fetches   []*fetch     // by scan; nil for one that is not fetched
+	steps     int
+	usesClock bool
+	harmless  bool        // see isHarmless
+	enough    *statement  // tells whether a guessed top was enough
+	setters   []statement // of the settings that the final statement reads
+	final     statement
+	misses    atomic.Int32 // runs in a row whose looks have ended in a cut
+	lone      atomic.Pointer[lone]
+	sizes     atomic.Pointer[[]int64] // of the fetches in its last run
+}
+
+// compiler makes one plan.
+type compiler struct {
+	*Request
+	catalog    *catalog.Catalog
+	path       []string
+	tree       *pg.Node
+	paramTypes []string // empty for a parameter that cannot go to another store
+	paramOIDs  []uint32 // that the home is told
+	viewQuery  func(*catalog.Relation) (*pg.Node, error)
+	readsAlike func(*catalog.Relation) bool // both the caller and the view's owner may read all that it names
+
+	scans                []*scan
+	views                []inlined
+	rechecks             []recheck
+	groupings            []grouping
+	readsBehindFunctions bool
+	within               *scan    // the sealed view whose query is being read
+	assigned             *pg.Node // the source of the latest SET (a, b) = ...
+	err                  error    // the first
+}
+
+func (c *compiler) fail(err error) {
+	if c.err == nil {
+		c.err = err
+	}
+}
+
+func (c *compiler) analyze(sql string) *analyze.Plan {
+	statements, err := c.Cache.Get(sql, c.path)
+	if err != nil {
+		c.fail(err)
+		return &analyze.Plan{}
+	}
+	return statements[0].Plan
+}
+
+func (c *compiler) tables() []*catalog.Relation {
+	p := c.Statement.Plan
+	return slices.Concat(p.Reads, p.Writes, p.Locks)
+}
+
+func compile(ctx context.Context, r *Request) (*plan, error) {
+	c := &compiler{Request: r, catalog: r.Cache.Catalog(), path: r.Statement.Path}
+	c.viewQuery = func(view *catalog.Relation) (*pg.Node, error) {
+		results, err := r.Stores.Exec(ctx, r.anyStore(), wire.Text(`SELECT cleave.view_text(cleave.relation($1, $2))`, view.Schema, view.Name))
+		if err != nil {
+			return nil, err
+		}
+		return parseStatement(string(results[0].Rows[0][0]))
+	}
+	c.readsAlike = func(view *catalog.Relation) bool {
+		results, err := r.Stores.Exec(ctx, r.anyStore(), wire.Text(`SELECT cleave.reads_alike(cleave.relation($1, $2))`, view.Schema, view.Name))
+		c.fail(err)
+		return err != nil || isTrue(results[0])
+	}
+	var err error
+	if c.tree, err = parseStatement(r.Query.SQL); err != nil {
+		return nil, err
+	}
+	if err := c.loadParamTypes(ctx); err != nil {
+		return nil, err
+	}
+	c.query(&scope{}, innerQuery(c.tree), nil)
+	home := c.requiredHome()
+	if c.err != nil {
+		return nil, c.err
+	}
+	p := &plan{made: time.Now(), harmless: c.isHarmless()}
+	if c.Looks != nil && !c.mayLook() {
+		p.misses.Store(maxMisses)
+		return p, nil
+	}
+	identified := slices.DeleteFunc(slices.Clone(c.scans), func(s *scan) bool { return c.Looks == nil && (c.Cut == nil || !s.live) })
+	if err := c.findAnonymous(ctx, identified...); err != nil {
+		return nil, err
+	}
+	if err := c.estimate(ctx); err != nil {
+		return nil, err
+	}
+	p.home = c.schedule(home)
+	p.sizes.Store(new(make([]int64, len(c.scans))))
+	c.writeFetches(p)
+	c.writeFinal(p)
+	if c.Looks != nil && (c.err != nil || !c.suitsLooks(p)) { // with a cut, less may be fetched and so less refused
+		p.misses.Store(maxMisses)
+		return p, nil
+	}
+	return p, c.err
+}
+
+// Refusal returns the error that a statement would get for spanning stores, as far as can be told without them.
+func Refusal(cache *analyze.Cache, s analyze.Statement, owner func(*catalog.Relation) int) error {
+	if s.Kind == analyze.Lock || s.Kind == analyze.Truncate {
+		return nil
+	}
+	tree, err := s.Tree()
+	if err != nil {
+		return err
+	}
+	c := &compiler{
+		Request: &Request{Cache: cache, Statement: s, Owner: owner, Home: Anywhere},
+		catalog: cache.Catalog(), path: s.Path, tree: tree, paramTypes: make([]string, s.Params),
+		viewQuery:  func(*catalog.Relation) (*pg.Node, error) { return selectOf(nil, nil), nil },
+		readsAlike: func(*catalog.Relation) bool { return true },
+	}
+	c.query(&scope{}, innerQuery(tree), nil)
+	c.requiredHome()
+	return c.err
+}
+
+func innerQuery(tree *pg.Node) *pg.Node {
+	switch n := analyze.Unwrap(tree).(type) {
+	case *pg.ExplainStmt:
+		return innerQuery(n.Query)
+	case *pg.DeclareCursorStmt:
+		return n.Query
+	case *pg.CopyStmt:
+		return n.Query
+	case *pg.CreateTableAsStmt:
+		return n.Query
+	}
+	return tree
+}
+
+// firstUserOID is where the OIDs begin that differ from store to store.
+const firstUserOID = 16384
+
+// A value in binary holds OIDs if it is an array or row of a type that is not built in.
+const paramTypesSQL = `
+	SELECT CASE WHEN t.typtype = 'e' OR t.typtype IN ('b', 'r', 'm') AND t.typname NOT LIKE '%reg%'
+		AND (t.oid < 16384 OR t.typcategory <> 'A' AND t.typtype = 'b') THEN
+		CASE WHEN t.oid < 16384 THEN pg_catalog.format_type(t.oid, -1) ELSE pg_catalog.format('%s.%I', t.typnamespace::regnamespace, t.typname) END END
+	FROM pg_catalog.unnest($1::oid[]) WITH ORDINALITY p (oid, n) JOIN pg_catalog.pg_type t USING (oid) ORDER BY n`
+
+func (c *compiler) loadParamTypes(ctx context.Context) error {
+	if len(c.Query.Params) == 0 {
+		return nil
+	}
+	oids, err := c.Stores.ParamTypes(ctx, c.anyStore(), c.Query)
+	if err != nil {
+		return err
+	}
+	list := "{" + strings.ReplaceAll(strings.Trim(fmt.Sprint(oids), "[]"), " ", ",") + "}"
+	results, err := c.Stores.Exec(ctx, c.anyStore(), wire.Text(paramTypesSQL, list))
+	if err != nil {
+		return err
+	}
+	c.paramTypes, c.paramOIDs = make([]string, len(c.Query.Params)), slices.Clone(c.Query.ParamOIDs)
+	for i, row := range results[0].Rows[:min(len(c.paramTypes), len(results[0].Rows))] {
+		c.paramTypes[i] = string(row[0])
+		if oids[i] < firstUserOID { // the rewritten statement may lack the place that gave it its type
+			c.paramOIDs[i] = oids[i]
+		}
+	}
+	return nil
+}
+
+// requiredHome returns the store of the tables that cannot be fetched, or Anywhere.
+func (c *compiler) requiredHome() int {
+	p := c.Statement.Plan
+	fixed := slices.Concat(p.Writes, p.Locks, p.Sequences)
+	for _, call := range find[*pg.FuncCall](c.tree) {
+		for _, f := range c.overloads(call) {
+			reads := c.Cache.Routine(f, c.path).Reads
+			fixed, c.readsBehindFunctions = append(fixed, reads...), c.readsBehindFunctions || reads != nil
+			if reads != nil && !f.Volatile && c.Cut != nil {
+				c.fail(refusal(hintRepeatable,
+					"function %s reads %s, and under READ COMMITTED would not see the same moment as the other stores",
+					f.Name, names(reads)))
+			}
+		}
+	}
+	switch stores := c.owners(fixed); {
+	case len(stores) > 1 && p.Writes == nil && len(c.owners(p.Locks)) > 1:
+		c.fail(refusal("Name one store's tables with FOR UPDATE OF, and lock the others in a statement of their own.",
+			"one statement cannot lock rows in several stores: %s", names(p.Locks)))
+	case len(stores) > 1:
+		c.fail(refusal(hintOneStore,
+			"what one statement writes, locks or reaches through functions must be in one store: %s", names(fixed)))
+	case len(stores) == 1 && c.Home != Anywhere && c.Home != stores[0]:
+		c.fail(refusal(hintOneStore, "a statement that uses temporary tables, system catalogs or advisory locks "+
+			"cannot also write, lock or call functions on another store's tables: %s", names(fixed)))
+	case len(stores) == 1:
+		return stores[0]
+	}
+	return c.Home
+}

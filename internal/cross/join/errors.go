@@ -1,0 +1,36 @@
+package join
+
+import (
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/pg/sqlstate"
+)
+
+const noPrivilege = "42501"
+
+const (
+	hintOneStore   = "Keep these tables in one store, or use a statement for each store in one transaction."
+	hintRepeatable = "Run it in a REPEATABLE READ transaction."
+	hintNarrow     = "Narrow it with a filter or a key, run it in parts, or keep its tables in one store."
+)
+
+func refusal(hint, format string, args ...any) error {
+	err := sqlstate.Errorf(sqlstate.Unsupported, format, args...)
+	err.Hint = hint
+	return err
+}
+
+// withoutPosition drops what an error says about places in SQL that the client did not write.
+func withoutPosition(err error) error {
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		e.Position, e.Where = 0, ""
+	}
+	return err
+}
+
+// failSQL is a boolean expression that raises an error.
+func failSQL(code, message, hint string) string {
+	return "cleave.fail(" + quoteText(code) + ", " + quoteText(message) + ", " + quoteText(hint) + ")"
+}

@@ -1,0 +1,113 @@
+package join
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// writeFinal rewrites the client's statement to run at home.
+func (c *compiler) writeFinal(p *plan) {
+	var slots []slot
+	source := c.asParams(&slots)
+	if c.tree.GetCopyStmt() != nil { // takes no parameters
+		source = c.asSettings(&p.setters)
+	}
+	for _, g := range c.groupings {
+		c.spellOut(g)
+	}
+	slotsOf := map[*scan]*[]slot{} // by sealed view
+	for _, s := range c.scans {
+		if s.definition != nil {
+			slotsOf[s] = new([]slot)
+		}
+	}
+	for _, s := range c.scans {
+		if s.definition != nil { // it comes after the scans within it
+			c.addFetch(p, s, c.viewFetch(s, *slotsOf[s]))
+		}
+		switch {
+		case !s.shipped || s.live:
+			continue
+		case s.within != nil:
+			c.replace(s, c.asParams(slotsOf[s.within]))
+		default:
+			c.replace(s, source)
+		}
+		s.dropSettled()
+	}
+	for _, r := range c.rechecks {
+		if c.Cut != nil {
+			c.recheck(r, source)
+		}
+	}
+	if c.err != nil {
+		return
+	}
+	sql, err := analyze.Print(c.tree)
+	if err != nil {
+		c.fail(refusal(hintOneStore, "this statement over %s cannot be rewritten to span stores: %v", names(c.tables()), err))
+		return
+	}
+	p.final = c.statement(sql, slots...)
+	p.final.types = c.paramOIDs
+	c.checkAtHome(sql, p.home)
+	c.writeEnough(p, source, &slots)
+	for _, v := range c.views {
+		var columns []string
+		for _, col := range v.view.Columns {
+			if v.used[col] {
+				columns = append(columns, quoteText(col.Name))
+			}
+		}
+		sql := "SELECT cleave.admit_to_view(cleave.relation($1, $2), ARRAY[" + strings.Join(columns, ", ") + "]::pg_catalog.text[], $3, $4)"
+		p.admit = append(p.admit, wire.Text(sql, v.view.Schema, v.view.Name, v.reader, v.runsAs))
+	}
+}
+
+func (c *compiler) replace(s *scan, source arraySource) {
+	if s.systemColumn != "" && !s.live {
+		c.fail(refusal("Use the table's key in its place.",
+			"system column %s of %s cannot be read in a statement that spans stores", s.systemColumn, s.table))
+	}
+	tree, err := parseStatement("SELECT FROM " + s.standIn(source))
+	if c.fail(err); err == nil {
+		s.node.Node = tree.GetSelectStmt().FromClause[0].Node
+	}
+}
+
+// dropSettled takes the scan's filters out of the statement. The planner would expect them to leave one row, and
+// choose a nested loop.
+func (s *scan) dropSettled() {
+	for _, condition := range s.settled {
+		condition.Node = &pg.Node_AConst{AConst: &pg.A_Const{Val: &pg.A_Const_Boolval{Boolval: &pg.Boolean{Boolval: true}}}}
+	}
+}
+
+// checkAtHome refuses a statement whose triggers, rules or policies still need another store.
+func (c *compiler) checkAtHome(sql string, home int) {
+	away := slices.DeleteFunc(slices.Clone(c.analyze(sql).Reads), func(r *catalog.Relation) bool { return c.Owner(r) == home })
+	if len(away) > 0 {
+		c.fail(refusal(hintOneStore, "a trigger, rule, policy or function behind this statement over %s reads another store's %s",
+			names(c.tables()), names(away)))
+	}
+}
+
+// writeEnough writes the test of a guessed top: its scan has no more rows, or the result is full.
+func (c *compiler) writeEnough(p *plan, source arraySource, slots *[]slot) {
+	for _, s := range c.scans {
+		if s.top != nil && s.top.guess {
+			sql := fmt.Sprintf("SELECT CASE WHEN (SELECT count(*) FROM (%s) r) >= %s THEN true ELSE %s < %s END",
+				p.final.sql, s.top.wanted, source(slot{scan: s.index}, "int8"), s.top.count)
+			enough := c.statement(sql, *slots...)
+			enough.types = c.paramOIDs
+			p.enough = &enough
+		}
+	}
+}

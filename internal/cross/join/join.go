@@ -1,0 +1,161 @@
+// Package join runs a statement whose tables are in several stores.
+//
+// One store, the home, evaluates the statement. Each table that the home cannot read as of the cut is replaced by
+// arrays that hold a superset of the rows that matter. Every way of narrowing a table leaves the result the same
+// whatever the other tables hold, so narrowings can be applied one after another, each using the rows of those before.
+package join
+
+import (
+	"context"
+	"encoding/binary"
+	"slices"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+const (
+	// DefaultLimit is how many bytes one statement may fetch.
+	DefaultLimit = 128 << 20
+	// Anywhere is the home of a statement that may run in any of its stores.
+	Anywhere = -1
+
+	planLifetime  = 10 * time.Second // after which tables may have other sizes
+	plansPerShape = 16
+)
+
+// Stores is one client's connections, by the index of the store. Each is inside a transaction.
+type Stores interface {
+	// Exec is wire.Execer's. It is called for different stores at once.
+	Exec(ctx context.Context, store int, queries ...wire.Query) ([]wire.Result, error)
+	// ParamTypes describes a statement, and returns the store's OIDs for the types of its parameters.
+	ParamTypes(ctx context.Context, store int, q wire.Query) ([]uint32, error)
+}
+
+// Request is a statement to run.
+type Request struct {
+	Cache     *analyze.Cache
+	Statement analyze.Statement
+	Query     wire.Query // its parameters and formats
+	Role      string     // current_user
+	Stores    Stores
+	Owner     func(*catalog.Relation) int
+	Home      int // the store that the session needs it to run in, or Anywhere
+	Limit     int // in bytes
+	Memory    *Reservation
+	Token     string
+
+	// Cut is nil if the transactions hold snapshots of one cut. Otherwise they are READ COMMITTED, and Cut calls
+	// snapshot, perhaps more than once, while the statement's tables stand still.
+	Cut func(ctx context.Context, snapshot func(context.Context) error) error
+	// Looks is set in place of Cut for a first try at a statement that only reads.
+	Looks Looks
+}
+
+// Rewrite fetches the rows that a statement needs. It returns the store that must now run it, and the query to run
+// there in its place. After an error, other than Cut's own, the transactions must roll back at least to a savepoint.
+func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error) {
+	if len(r.Query.Params) < r.Statement.Params {
+		return 0, q, sqlstate.Errorf(missingParam, "there is no parameter $%d", len(r.Query.Params)+1)
+	}
+	r.Query.SQL = r.Statement.SQL
+	general := r
+	general.Query = withLiterals(r.Statement, r.Query)
+
+	plans, key := plansOf(r.Statement.Plan), general.key()
+	p, ok := plans.Get(key)
+	if !ok || time.Since(p.made) > planLifetime {
+		// A mistake in the statement is reported from the client's own text.
+		if _, err := r.Stores.ParamTypes(ctx, r.anyStore(), r.Query); err != nil {
+			return 0, q, err
+		}
+		if p, err = compile(ctx, &general); err != nil {
+			return 0, q, withoutPosition(err)
+		}
+		plans.Add(key, p)
+	}
+	if p.misses.Load() >= maxMisses {
+		return 0, q, ErrNeedsCut
+	}
+	if q, err = p.run(ctx, &general); sqlstate.Of(err) == sqlstate.TooLarge {
+		plans.Remove(key) // another order of fetches may suit these parameters
+	}
+	return p.home, q, withoutPosition(err)
+}
+
+const missingParam = "42P02"
+
+func plansOf(p *analyze.Plan) *lru.Cache[string, *plan] {
+	if p.JoinMemo.Load() == nil {
+		plans, _ := lru.New[string, *plan](plansPerShape)
+		p.JoinMemo.CompareAndSwap(nil, plans)
+	}
+	return p.JoinMemo.Load().(*lru.Cache[string, *plan])
+}
+
+// withLiterals turns the statement's values into parameters, so that one plan serves them all. It also gives every
+// parameter its own type and format.
+func withLiterals(s analyze.Statement, q wire.Query) wire.Query {
+	q = q.Extensible(0)
+	if len(q.Params) == s.Params {
+		var literals []analyze.Literal
+		q.SQL, literals = s.Parameterized()
+		for _, l := range literals {
+			q.Append([]byte(l.Text), l.OID, textFormat)
+		}
+	}
+	return q
+}
+
+// key holds all that a plan depends on, beyond the statement's shape.
+func (r *Request) key() string {
+	key := append([]byte(r.Query.SQL+"\x00"+r.Role), 0, byte(r.Home))
+	if r.Cut != nil {
+		key = append(key, 'c')
+	}
+	if r.Looks != nil {
+		key = append(key, 'l')
+	}
+	for _, oid := range r.Query.ParamOIDs {
+		key = binary.BigEndian.AppendUint32(key, oid)
+	}
+	p := r.Statement.Plan
+	for _, table := range slices.Concat(p.Reads, p.Writes, p.Locks, p.Sequences) {
+		key = append(key, byte(r.Owner(table)))
+	}
+	return string(key)
+}
+
+// anyStore returns a store that can describe the statement.
+func (r *Request) anyStore() int {
+	if r.Home != Anywhere {
+		return r.Home
+	}
+	p := r.Statement.Plan
+	return r.Owner(slices.Concat(p.Reads, p.Writes, p.Locks, p.Sequences)[0])
+}
+
+// owners returns the distinct stores of some tables.
+func (r *Request) owners(tables []*catalog.Relation) []int {
+	var stores []int
+	for _, table := range tables {
+		stores = append(stores, r.Owner(table))
+	}
+	slices.Sort(stores)
+	return slices.Compact(stores)
+}
+
+func names(tables []*catalog.Relation) string {
+	var list []string
+	for _, table := range tables {
+		list = append(list, table.Qualified)
+	}
+	slices.Sort(list)
+	return strings.Join(slices.Compact(list), ", ")
+}

@@ -1,0 +1,111 @@
+package join
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// sessionFunctions are built in, and depend only on settings that a session has in every store.
+var sessionFunctions = []string{
+	"concat", "date", "date_part", "date_trunc", "extract", "length", "timezone", "to_char", "to_date", "to_timestamp",
+}
+
+// clockOf returns the type of an expression that is the transaction's start, or "".
+func clockOf(n *pg.Node) string {
+	switch n.GetSqlvalueFunction().GetOp() {
+	case pg.SQLValueFunctionOp_SVFOP_CURRENT_DATE:
+		return "date"
+	case pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP:
+		return "timestamp"
+	case pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP:
+		return "timestamptz"
+	}
+	if call := n.GetFuncCall(); call != nil && call.Args == nil {
+		if schema, name := analyze.SplitName(call.Funcname); name == "now" && (schema == "" || schema == "pg_catalog") {
+			return "timestamptz"
+		} else if schema == "cleave" { // from a view's text
+			return map[string]string{"now": "timestamptz", "current_timestamp": "timestamptz", "localtimestamp": "timestamp", "current_date": "date"}[name]
+		}
+	}
+	return ""
+}
+
+// portable says whether an expression gives the same result in any store, however often it is evaluated.
+func (c *compiler) portable(expr *pg.Node) bool {
+	ok := true
+	analyze.Walk(expr, func(m proto.Message) bool {
+		switch n := m.(type) {
+		case *pg.Node:
+			return clockOf(n) == ""
+		case *pg.A_Const:
+			return false
+		case *pg.ParamRef:
+			ok = ok && c.paramTypes[n.Number-1] != ""
+		case *pg.TypeName:
+			_, name := analyze.SplitName(n.Names)
+			ok = ok && !strings.HasPrefix(name, "reg")
+		case *pg.FuncCall:
+			overloads := c.overloads(n)
+			ok = ok && overloads != nil && !slices.ContainsFunc(overloads, c.local)
+		case *pg.A_Expr:
+			_, name := analyze.SplitName(n.Name)
+			ok = ok && !slices.ContainsFunc(c.catalog.Operators(name), c.local)
+		case *pg.ColumnRef, *pg.String, *pg.List, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.TypeCast,
+			*pg.CaseExpr, *pg.CaseWhen, *pg.CoalesceExpr, *pg.MinMaxExpr, *pg.A_ArrayExpr, *pg.RowExpr,
+			*pg.CollateClause, *pg.A_Indirection, *pg.A_Indices:
+		default:
+			ok = false
+		}
+		return ok
+	})
+	return ok
+}
+
+// local says whether a function's result may depend on where it runs.
+func (c *compiler) local(f *catalog.Function) bool {
+	if f.Builtin {
+		return f.Aggregate || f.ReturnsSet || !f.Immutable && !slices.Contains(sessionFunctions, f.Name)
+	}
+	plan := c.Cache.Routine(f, c.path)
+	return f.Aggregate || f.ReturnsSet || !f.Immutable || plan.Reads != nil || plan.Opaque
+}
+
+// export prints a portable expression for use in a fetch, with its columns taken from one row.
+func (c *compiler) export(expr *pg.Node, row string, columnOf func(*pg.ColumnRef) *catalog.Column) (string, bool) {
+	expr = proto.CloneOf(expr)
+	ok := true
+	cast := func(n *pg.Node, param int, typ string) {
+		typed, err := analyze.ParseExpression(fmt.Sprintf("$%d::%s", param, typ))
+		ok = ok && err == nil
+		n.Node = typed.GetNode()
+	}
+	analyze.Walk(expr, func(m proto.Message) bool {
+		n, isNode := m.(*pg.Node)
+		switch {
+		case !isNode:
+			return true
+		case n.GetColumnRef() != nil:
+			n.Node = columnRef(row, columnOf(n.GetColumnRef()).Name).Node
+		case n.GetParamRef() != nil:
+			number := int(n.GetParamRef().Number)
+			cast(n, number, c.paramTypes[number-1])
+		case clockOf(n) != "":
+			cast(n, c.number(clockParam), "timestamptz::"+clockOf(n))
+		default:
+			return true
+		}
+		return false
+	})
+	if !ok {
+		return "", false
+	}
+	sql, err := analyze.PrintExpression(expr)
+	return "(" + sql + ")", err == nil
+}

@@ -1,0 +1,116 @@
+package join
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+)
+
+// Probe lets a read of one row by a unique key do without a barrier.
+//
+// A transaction that is visible anywhere is at least prepared everywhere. So if the key has a row, and no transaction
+// that is under way has locked or changed it, then a barrier would find nothing to wait for that could change the answer.
+type Probe struct {
+	Query wire.Query // goes ahead of the statement
+	plan  *plan
+}
+
+// ProbeFor returns the probe for a statement that reads one table, or nil if it has none or they have been of no use.
+// The statement returns one row at most, and no value in that row can make it fail.
+func ProbeFor(ctx context.Context, r Request) (*Probe, error) {
+	if len(r.Query.Params) < r.Statement.Params {
+		return nil, nil
+	}
+	r.Query.SQL = r.Statement.SQL
+	own := r.Query
+	r.Query = withLiterals(r.Statement, own)
+	plans, key := plansOf(r.Statement.Plan), r.key()+"probe"
+	p, ok := plans.Get(key)
+	if !ok || time.Since(p.made) > planLifetime {
+		var err error
+		if p, err = compileProbe(ctx, &r, own); err != nil {
+			return nil, err
+		}
+		plans.Add(key, p)
+	}
+	if p.misses.Load() >= maxMisses {
+		return nil, nil
+	}
+	return &Probe{(&runner{Request: &r}).bind(p.final, nil), p}, nil
+}
+
+// Holds says whether the probe's result lets the statement's answer stand.
+func (p *Probe) Holds(result wire.Result) bool {
+	holds := len(result.Rows) == 1 && isTrue(result)
+	if !holds {
+		p.plan.misses.Add(1)
+	} else if p.plan.misses.Load() != 0 {
+		p.plan.misses.Store(0)
+	}
+	return holds
+}
+
+// compileProbe reports a mistake in the statement from the client's own text.
+func compileProbe(ctx context.Context, r *Request, own wire.Query) (*plan, error) {
+	p := &plan{made: time.Now()}
+	p.misses.Store(maxMisses)
+	c := &compiler{Request: r, catalog: r.Cache.Catalog(), path: r.Statement.Path}
+	var err error
+	if c.tree, err = parseStatement(r.Query.SQL); err != nil || !c.isPointRead() {
+		return p, err
+	}
+	if _, err := r.Stores.ParamTypes(ctx, r.anyStore(), own); err != nil {
+		return nil, err
+	}
+	if err := c.loadParamTypes(ctx); err != nil {
+		return nil, withoutPosition(err)
+	}
+	c.query(&scope{}, c.tree, nil)
+	if c.err != nil || len(c.scans) != 1 || !c.mayLook() {
+		return p, nil
+	}
+	s := c.scans[0]
+	if err := c.findAnonymous(ctx, s); err != nil {
+		return nil, err
+	}
+	if len(s.values) == len(conjuncts(c.tree.GetSelectStmt().WhereClause)) && s.keyCount(nil) != "" {
+		p.final = c.statement("SELECT " + quietSQL("t.xmax") + s.selection(nil))
+		if c.err == nil && !p.final.uses[c.number(clockParam)] {
+			p.misses.Store(0)
+		}
+	}
+	return p, nil
+}
+
+// isPointRead says whether the statement selects plain columns of one table by nothing but equalities.
+func (c *compiler) isPointRead() bool {
+	n := c.tree.GetSelectStmt()
+	if n == nil || len(n.FromClause) != 1 || n.WhereClause == nil || n.WithClause != nil || n.IntoClause != nil ||
+		find[*pg.FuncCall](c.tree) != nil || find[*pg.SubLink](c.tree) != nil || n.HavingClause != nil ||
+		len(slices.Concat(n.GroupClause, n.DistinctClause, n.LockingClause, n.WindowClause)) > 0 {
+		return false
+	}
+	from := n.FromClause[0].GetRangeVar()
+	if from == nil || c.catalog.Lookup(c.path, from.Schemaname, from.Relname) != c.Statement.Reads[0] {
+		return false
+	}
+	computed := func(node *pg.Node) bool {
+		value := node.GetSortBy().GetNode()
+		if target, ok := analyze.Unwrap(node).(*pg.ResTarget); ok {
+			value = target.Val
+		}
+		return value.GetColumnRef() == nil && value.GetAConst() == nil && value.GetParamRef() == nil
+	}
+	return !slices.ContainsFunc(slices.Concat(n.TargetList, n.SortClause), computed) &&
+		!slices.ContainsFunc(conjuncts(n.WhereClause), func(part *pg.Node) bool { return !isEquality(part.GetAExpr()) })
+}
+
+// quietSQL is true only if no transaction that is under way has locked or changed the row with this xmax.
+func quietSQL(xmax string) string {
+	return "CASE WHEN " + xmax + " = 0 THEN true ELSE cleave.has_ended(" + xmax + ") END"
+}

@@ -1,0 +1,343 @@
+package join
+
+import (
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// query reads a statement or subquery, and returns its columns. If it must have a row for the query around it to keep
+// one, then outside is what that query can discard.
+func (c *compiler) query(s *scope, node *pg.Node, outside reach) []column {
+	switch n := analyze.Unwrap(node).(type) {
+	case *pg.SelectStmt:
+		return c.selectStmt(s, n, outside)
+	case *pg.InsertStmt:
+		s = c.with(s, n.WithClause, n)
+		if n.SelectStmt != nil {
+			c.query(s, n.SelectStmt, nil)
+		}
+		s = s.enter(written(n.Relation))
+		c.expression(s, n.OnConflictClause)
+		c.targetList(s, n.ReturningList)
+	case *pg.UpdateStmt:
+		s = c.modify(c.with(s, n.WithClause, n), n.Relation, n.FromClause, &n.WhereClause, n.ReturningList)
+		c.expressions(s, n.TargetList)
+	case *pg.DeleteStmt:
+		c.modify(c.with(s, n.WithClause, n), n.Relation, n.UsingClause, &n.WhereClause, n.ReturningList)
+	case *pg.MergeStmt:
+		c.merge(c.with(s, n.WithClause, n), n)
+	default:
+		c.fail(refusal(hintOneStore, "this kind of statement cannot use tables of several stores: %s", names(c.tables())))
+	}
+	return unknownColumns
+}
+
+func (c *compiler) with(s *scope, with *pg.WithClause, owner proto.Message) *scope {
+	if with == nil {
+		return s
+	}
+	mentions := map[string]int{}
+	analyze.Walk(owner, func(m proto.Message) bool {
+		if n, ok := m.(*pg.RangeVar); ok && n.Schemaname == "" {
+			mentions[n.Relname]++
+		}
+		return true
+	})
+	s = s.enter(from{})
+	s.ctes = map[string][]column{}
+	for _, node := range with.Ctes {
+		if with.Recursive {
+			s.ctes[node.GetCommonTableExpr().Ctename] = unknownColumns
+		}
+	}
+	for _, node := range with.Ctes {
+		cte := node.GetCommonTableExpr()
+		columns := renamed(c.query(s, cte.Ctequery, nil), cte.Aliascolnames)
+		if mentions[cte.Ctename] > 1 {
+			withoutTargets(columns)
+		}
+		if !with.Recursive {
+			s.ctes[cte.Ctename] = columns
+		}
+	}
+	return s
+}
+
+func withoutTargets(columns []column) {
+	for i := range columns {
+		columns[i].targets = nil
+	}
+}
+
+// written is the target of a write, with values that no scan has seen.
+func written(n *pg.RangeVar) from {
+	return fromItem(newItem(nameOf(n), unknownColumns))
+}
+
+// target reads the table whose rows a statement changes.
+func (c *compiler) target(n *pg.RangeVar) *item {
+	node := &pg.Node{Node: &pg.Node_RangeVar{RangeVar: n}}
+	it := c.relation(&scope{}, node)
+	if node.GetRangeVar() == nil {
+		c.fail(refusal(hintOneStore, "view %s spans stores, so it cannot be written", n.Relname))
+	}
+	if it.scan != nil {
+		it.scan.live = true
+	}
+	return it
+}
+
+// modify reads an UPDATE or DELETE, and returns the scope of its old rows.
+func (c *compiler) modify(s *scope, target *pg.RangeVar, others []*pg.Node, where **pg.Node, returning []*pg.Node) *scope {
+	it := c.target(target)
+	rest := c.fromList(s, others, from{})
+	all := s.enter(fromItem(it).and(rest))
+	c.where(all, *where, all.reach)
+	c.targetList(s.enter(written(target).and(rest)), returning)
+	if it.scan != nil {
+		c.rechecks = append(c.rechecks, recheck{live: []*scan{it.scan}, from: append([]*pg.Node{it.scan.node}, others...), where: where})
+	}
+	return all
+}
+
+func (c *compiler) merge(s *scope, n *pg.MergeStmt) {
+	source := c.fromList(s, []*pg.Node{n.SourceRelation}, from{})
+	if c.Cut == nil {
+		c.expression(s.enter(written(n.Relation).and(source)), n.JoinCondition)
+	} else if it := c.target(n.Relation); it.scan != nil {
+		it.scan.anonymous = true
+		matched := s.enter(fromItem(it).and(source))
+		c.where(matched, n.JoinCondition, reach{it: false})
+		for _, when := range n.MergeWhenClauses {
+			for _, ref := range find[*pg.ColumnRef](when.GetMergeWhenClause().Condition) {
+				matched.resolve(ref)
+			}
+		}
+		c.rechecks = append(c.rechecks, recheck{live: []*scan{it.scan}, where: &n.JoinCondition, merge: true})
+	}
+	s = s.enter(written(n.Relation).and(source))
+	c.expressions(s, n.MergeWhenClauses)
+	c.targetList(s, n.ReturningList)
+	for _, when := range n.MergeWhenClauses {
+		if c.Cut != nil && when.GetMergeWhenClause().MatchKind == pg.MergeMatchKind_MERGE_WHEN_NOT_MATCHED_BY_SOURCE {
+			c.fail(refusal(hintRepeatable, "MERGE with NOT MATCHED BY SOURCE cannot span stores under READ COMMITTED"))
+		}
+	}
+}
+
+func (c *compiler) selectStmt(outer *scope, n *pg.SelectStmt, outside reach) []column {
+	outer = c.with(outer, n.WithClause, n)
+	c.expressions(outer, []*pg.Node{n.LimitCount, n.LimitOffset})
+	var columns []column
+	switch {
+	case n.Op != pg.SetOperation_SETOP_NONE:
+		columns = combined(c.selectStmt(outer, n.Larg, nil), c.selectStmt(outer, n.Rarg, nil))
+	case n.ValuesLists != nil:
+		c.expressions(outer, n.ValuesLists)
+		c.expressions(outer.enter(from{columns: unknownColumns}), n.SortClause)
+		return unknownColumns
+	default:
+		columns = c.plainSelect(outer, n, outside)
+	}
+	if n.LimitCount != nil || n.LimitOffset != nil {
+		withoutTargets(columns)
+	}
+	return columns
+}
+
+// combined returns the columns of a set operation.
+func combined(left, right []column) []column {
+	columns := make([]column, len(left))
+	aligned := !hasMany(left) && !hasMany(right)
+	for i, l := range left {
+		columns[i] = column{name: l.name, many: l.many, grouped: true}
+		if aligned && l.targets != nil && right[i].targets != nil && sameType(&l.targets[0], &right[i].targets[0]) {
+			columns[i].targets = slices.Concat(l.targets, right[i].targets)
+		}
+	}
+	return columns
+}
+
+func (c *compiler) plainSelect(outer *scope, n *pg.SelectStmt, outside reach) []column {
+	s := outer.enter(c.fromList(outer, n.FromClause, from{}))
+	results := slices.Concat(n.TargetList, n.SortClause, n.DistinctClause)
+	discards := s.reach
+	if n.GroupClause == nil && n.HavingClause == nil && !c.aggregates(results) {
+		discards = discards.with(outside, true)
+	}
+	filtered := c.where(s, n.WhereClause, discards)
+	columns := c.targetList(s, n.TargetList)
+	c.expressions(s, slices.Concat(n.GroupClause, n.WindowClause, []*pg.Node{n.HavingClause}))
+	for _, node := range slices.Concat(n.SortClause, n.DistinctClause) {
+		if node.GetSortBy() != nil {
+			node = node.GetSortBy().Node
+		}
+		if name := bareName(node); name == "" || indexOf(columns, name) < 0 {
+			c.expression(s, node)
+		}
+	}
+	c.lock(s, n)
+	c.groupings = append(c.groupings, grouping{s, n, columns})
+
+	// In these, a row's values depend on rows with other values.
+	if contains(func(f *pg.FuncCall) bool { return f.Over != nil }, results...) ||
+		contains(func(a *pg.JsonAggConstructor) bool { return a.Over != nil }, results...) ||
+		find[*pg.GroupingSet](n.GroupClause...) != nil || c.volatile(results...) ||
+		n.DistinctClause != nil && n.DistinctClause[0].GetNode() != nil {
+		columns = exported(s, n, columns)
+		withoutTargets(columns)
+		return columns
+	}
+	c.limit(s, n, columns, filtered)
+	c.summarize(s, n, filtered)
+	return exported(s, n, columns)
+}
+
+// exported returns a select's columns as the query around it sees them.
+func exported(s *scope, n *pg.SelectStmt, columns []column) []column {
+	columns = slices.Clone(columns)
+	for i := range columns {
+		col := &columns[i]
+		nullable, own := s.reach[col.item]
+		if !own {
+			col.targets = nil
+		}
+		col.nullable = col.nullable || nullable
+		col.grouped = col.grouped || n.GroupClause != nil || n.DistinctClause != nil
+		col.item, col.onUse = nil, nil
+	}
+	return columns
+}
+
+func (c *compiler) targetList(s *scope, list []*pg.Node) (columns []column) {
+	for _, node := range list {
+		target := node.GetResTarget()
+		col := column{name: target.Name}
+		ref, steps := target.Val.GetColumnRef(), target.Val.GetAIndirection().GetIndirection()
+		switch {
+		case ref != nil && ref.Fields[len(ref.Fields)-1].GetAStar() != nil:
+			shorten(ref)
+			columns = append(columns, s.expand(ref)...)
+			continue
+		case ref != nil:
+			shorten(ref)
+			if col = s.resolve(ref); target.Name != "" {
+				col.name = target.Name
+			} else {
+				_, col.name = analyze.SplitName(ref.Fields)
+			}
+			c.keepRowType(s, target, col.name)
+		default:
+			col.many = steps != nil && steps[len(steps)-1].GetAStar() != nil
+			c.expression(s, target.Val)
+		}
+		columns = append(columns, col)
+	}
+	return columns
+}
+
+// keepRowType gives a result that is a whole row of a view the view's type, which its query's rows do not have.
+func (c *compiler) keepRowType(s *scope, target *pg.ResTarget, as string) {
+	name := bareName(target.Val)
+	it := s.item(name)
+	if name == "" || it == nil || it.view == nil {
+		return
+	}
+	for level := s; level != nil; level = level.outer {
+		if indexOf(level.columns, name) >= 0 || isOpen(level.columns) {
+			return // it is a column, or may be
+		}
+	}
+	row, err := analyze.ParseExpression(fmt.Sprintf("CASE WHEN pg_catalog.num_nulls(%s) = 0 THEN %[1]s::%s END", quote(name), it.view.Qualified))
+	c.fail(err)
+	target.Val, target.Name = row, as
+}
+
+// shorten drops the schema from a reference, as the table may become a subquery.
+func shorten(ref *pg.ColumnRef) { ref.Fields = ref.Fields[max(0, len(ref.Fields)-2):] }
+
+func (c *compiler) expressions(s *scope, nodes []*pg.Node) {
+	for _, n := range nodes {
+		c.expression(s, n)
+	}
+}
+
+func (c *compiler) expression(s *scope, root proto.Message) {
+	analyze.Walk(root, func(m proto.Message) bool {
+		switch n := m.(type) {
+		case *pg.ColumnRef:
+			shorten(n)
+			s.resolve(n)
+		case *pg.SubLink:
+			c.expression(s, n.Testexpr)
+			first := len(c.scans)
+			c.query(s, n.Subselect, nil)
+			for _, inner := range c.scans[first:] {
+				inner.repeated = inner.links != nil
+			}
+		case *pg.MultiAssignRef: // each of its columns has a copy of the source, which must change as one
+			if n.Colno == 1 {
+				c.expression(s, n.Source)
+				c.assigned = n.Source
+			}
+			n.Source = c.assigned
+		case *pg.JsonArrayQueryConstructor:
+			c.query(s, n.Query, nil)
+		default:
+			return true
+		}
+		return false
+	})
+}
+
+// lock notes the tables that FOR UPDATE and its like apply to.
+func (c *compiler) lock(s *scope, n *pg.SelectStmt) {
+	var locked []*scan
+	for it := range s.reach {
+		named := slices.ContainsFunc(n.LockingClause, func(clause *pg.Node) bool {
+			rels := clause.GetLockingClause().LockedRels
+			return rels == nil || contains(func(r *pg.RangeVar) bool { return r.Relname == it.name }, rels...)
+		})
+		switch {
+		case !named:
+		case it.scan != nil:
+			it.scan.live = true
+			locked = append(locked, it.scan)
+		case contains(func(sub *pg.RangeSubselect) bool { return sub.Alias.GetAliasname() == it.name }, n.FromClause...):
+			c.fail(refusal("Lock the tables by name, with FOR UPDATE OF.",
+				"the rows of subquery or view %q cannot be locked in a statement that spans stores", it.name))
+		}
+	}
+	if locked != nil {
+		slices.SortFunc(locked, func(a, b *scan) int { return a.index - b.index })
+		c.rechecks = append(c.rechecks, recheck{live: locked, from: n.FromClause, where: &n.WhereClause})
+	}
+}
+
+func (c *compiler) overloads(call *pg.FuncCall) []*catalog.Function {
+	schema, name := analyze.SplitName(call.Funcname)
+	return c.catalog.Functions(c.path, schema, name)
+}
+
+// calls says whether the trees may call a function that passes the test.
+func (c *compiler) calls(test func(*catalog.Function) bool, trees ...*pg.Node) bool {
+	return contains(func(call *pg.FuncCall) bool {
+		overloads := c.overloads(call)
+		return overloads == nil || slices.ContainsFunc(overloads, test)
+	}, trees...)
+}
+
+func (c *compiler) volatile(trees ...*pg.Node) bool {
+	return c.calls(func(f *catalog.Function) bool { return f.Volatile }, trees...)
+}
+
+func (c *compiler) aggregates(trees []*pg.Node) bool {
+	return c.calls(func(f *catalog.Function) bool { return f.Aggregate }, trees...) ||
+		find[*pg.JsonAggConstructor](trees...) != nil
+}

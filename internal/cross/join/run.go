@@ -1,0 +1,306 @@
+package join
+
+import (
+	"cmp"
+	"context"
+	"crypto/rand"
+	"encoding/binary"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+)
+
+const (
+	textFormat   = 0
+	binaryFormat = 1
+
+	// A guessed top starts at firstFactor times the rows that the query wants, and grows by nextFactor.
+	firstFactor = 2
+	nextFactor  = 8
+	// A statement with more bytes of rows than this is planned for them, where a prepared one may assume few.
+	planAfresh = 4 << 10
+)
+
+var fetchedBytes = promauto.NewHistogram(prometheus.HistogramOpts{
+	Name: "cleave_join_fetched_bytes", Help: "How much each statement that spans stores fetched.",
+	Buckets: prometheus.ExponentialBuckets(256, 4, 11),
+})
+
+// runner holds the state of one run of a plan.
+type runner struct {
+	*Request
+	clock    []byte
+	factor   int
+	sizes    []int64    // by scan: what its fetch is expected to take
+	spent    int64      // by the fetches so far
+	fetched  []fetching // by scan
+	declared bool       // the cursors are open
+}
+
+// fetching is one run of one fetch.
+type fetching struct {
+	allowance   int64
+	turn, proof string
+	row         [][]byte
+	size        int64
+}
+
+func (p *plan) run(ctx context.Context, req *Request) (wire.Query, error) {
+	r := &runner{Request: req, factor: firstFactor, sizes: slices.Clone(*p.sizes.Load())}
+	if err := r.begin(ctx, p); err != nil {
+		return wire.Query{}, err
+	}
+	fetch := r.fetchEnough
+	if r.Looks != nil {
+		fetch = r.lookUntilStill
+	}
+	if err := fetch(ctx, p); err != nil {
+		return wire.Query{}, err
+	}
+	var size int64
+	for _, f := range r.fetched {
+		size += f.size
+	}
+	fetchedBytes.Observe(float64(size))
+	flights := map[int]*flight{}
+	for _, set := range p.setters {
+		flightTo(flights, p.home).add(r.bind(set, nil), nil)
+	}
+	final := r.bind(p.final, nil)
+	if final.ResultFormats = req.Query.ResultFormats; p.setters != nil {
+		final = wire.Query{SQL: final.SQL, Once: true}
+	}
+	return final, r.fly(ctx, flights)
+}
+
+// begin checks the privileges on views, and reads the clock that the final statement will go by.
+func (r *runner) begin(ctx context.Context, p *plan) error {
+	flights := map[int]*flight{}
+	for _, q := range p.admit {
+		flightTo(flights, p.home).add(q, nil)
+	}
+	if p.usesClock {
+		flightTo(flights, p.home).add(wire.Text(`SELECT cleave.exact_text(cleave.now())`), func(result wire.Result) error {
+			r.clock = result.Rows[0][0]
+			return nil
+		})
+	}
+	return r.fly(ctx, flights)
+}
+
+// fetchEnough runs the fetches until they have had room, and a guessed top has had enough rows.
+func (r *runner) fetchEnough(ctx context.Context, p *plan) error {
+	for {
+		if fits, err := r.fetchAll(ctx, p); err != nil {
+			return err
+		} else if !fits {
+			continue
+		}
+		if enough, err := r.enough(ctx, p); err != nil || enough {
+			p.sizes.Store(&r.sizes)
+			return err
+		}
+		r.factor *= nextFactor
+	}
+}
+
+// fetchAll runs the fetches, and says whether they fitted the room that it had made.
+func (r *runner) fetchAll(ctx context.Context, p *plan) (fits bool, _ error) {
+	r.fetched, r.spent, r.declared = make([]fetching, len(p.fetches)), 0, false
+	for scan, f := range p.fetches {
+		if r.fetched[scan].allowance = allowance(r.sizes[scan]); f != nil && f.sealed {
+			r.fetched[scan].turn, r.fetched[scan].proof = rand.Text(), rand.Text()
+		}
+	}
+	if err := r.Memory.cover(ctx, r.sizes); err != nil {
+		return false, err
+	}
+	if r.Cut != nil {
+		if err := r.Cut(ctx, func(ctx context.Context) error { return r.declare(ctx, p) }); err != nil {
+			_ = r.fly(ctx, r.closings(p, 0)) // if this fails so has the transaction, and its cursors go with it
+			return false, err
+		}
+	}
+	for step := range p.steps {
+		flights := map[int]*flight{}
+		for scan, f := range p.fetches {
+			if f != nil && f.step == step {
+				r.queueFetch(flightTo(flights, f.store), f, &r.fetched[scan])
+			}
+		}
+		if err := r.fly(ctx, flights); err != nil {
+			return false, err
+		}
+		if fits, err := r.account(p, step); !fits {
+			return false, cmp.Or(err, r.fly(ctx, r.closings(p, step+1)))
+		}
+	}
+	return true, nil
+}
+
+// account takes note of the sizes of one step's fetches, and says whether they fitted.
+func (r *runner) account(p *plan, step int) (fits bool, _ error) {
+	fits = true
+	for scan, f := range p.fetches {
+		if got := r.fetched[scan]; f != nil && f.step == step {
+			r.spent, r.sizes[scan], fits = r.spent+got.size, got.size, fits && got.size <= got.allowance
+		}
+	}
+	if r.spent > int64(r.Limit) {
+		err := sqlstate.Errorf(sqlstate.TooLarge, "the statement spans stores and needs more than %d bytes of %s",
+			r.Limit, names(r.Statement.Reads))
+		err.Hint = hintNarrow
+		return false, err
+	}
+	return fits, nil
+}
+
+// declare takes each fetch's snapshot, by opening its cursor.
+func (r *runner) declare(ctx context.Context, p *plan) error {
+	flights := r.closings(p, 0)
+	for scan, f := range p.fetches {
+		if f.onCut {
+			flightTo(flights, f.store).add(r.bind(f.query, &r.fetched[scan]), nil)
+		}
+	}
+	err := r.fly(ctx, flights)
+	r.declared = err == nil
+	return err
+}
+
+// closings returns the flights that close the cursors of a cut that is of no use, from one step on.
+func (r *runner) closings(p *plan, step int) map[int]*flight {
+	flights := map[int]*flight{}
+	for _, f := range p.fetches {
+		if r.declared && f.onCut && f.step >= step {
+			flightTo(flights, f.store).add(wire.Text("CLOSE "+f.cursor), nil)
+		}
+	}
+	return flights
+}
+
+func (r *runner) queueFetch(to *flight, f *fetch, run *fetching) {
+	keep := func(result wire.Result) error { return run.keep(f, result) }
+	queue := func(statements ...statement) {
+		for _, s := range statements {
+			to.add(r.bind(s, run), nil)
+		}
+	}
+	binary := []int16{binaryFormat}
+	if f.cursor == "" {
+		q := r.bind(f.query, run)
+		q.ResultFormats = binary
+		to.add(q, keep)
+		return
+	}
+	if !f.onCut {
+		queue(f.query)
+	}
+	queue(f.before...)
+	to.add(wire.Query{SQL: "FETCH " + f.cursor, ResultFormats: binary, Once: true}, keep)
+	to.add(wire.Text("CLOSE "+f.cursor), nil)
+	queue(f.after...)
+}
+
+// keep takes a fetch's row apart. A function that the statement calls can have read its cursor, or replaced it.
+func (run *fetching) keep(f *fetch, result wire.Result) error {
+	if len(result.Rows) == 1 && len(result.Rows[0]) >= f.width {
+		row := result.Rows[0]
+		if size := row[f.width-1]; len(size) == 8 && (!f.sealed || string(row[len(row)-1]) == run.proof) {
+			run.row, run.size = row, int64(binary.BigEndian.Uint64(size)) //nolint:gosec // it is an int8
+			return nil
+		}
+	}
+	return sqlstate.Errorf(noPrivilege, "cursor %s is cleave's own, and the statement has used it", f.cursor)
+}
+
+func (r *runner) enough(ctx context.Context, p *plan) (bool, error) {
+	if p.enough == nil {
+		return true, nil
+	}
+	results, err := r.Stores.Exec(ctx, p.home, r.bind(*p.enough, nil))
+	return err == nil && isTrue(results[0]), err
+}
+
+func isTrue(result wire.Result) bool { return string(result.Rows[0][0]) == "t" }
+
+// bind gives a statement its parameters. Those that it does not use are NULL. Run is the fetch that it is part of, if any.
+func (r *runner) bind(s statement, run *fetching) wire.Query {
+	q := (&wire.Query{SQL: s.sql}).Extensible(len(r.Query.Params) + int(extras) + len(s.slots))
+	add := func(format int16, value []byte) {
+		if s.uses[len(q.Params)+1] {
+			q.Append(value, 0, format)
+		} else {
+			q.Append(nil, pgtype.TextOID, textFormat)
+		}
+	}
+	for i, value := range r.Query.Params {
+		if s.types != nil && s.uses[i+1] {
+			q.Append(value, s.types[i], r.Query.ParamFormats[i])
+		} else {
+			add(r.Query.ParamFormats[i], value)
+		}
+	}
+	number := func(n int64) []byte { return strconv.AppendInt(nil, n, 10) }
+	run = cmp.Or(run, &fetching{})
+	for _, value := range [extras][]byte{
+		clockParam: r.clock, factorParam: number(int64(r.factor)), budgetParam: number(int64(r.Limit) - r.spent),
+		allowanceParam: number(run.allowance), tokenParam: []byte(r.Token), turnParam: []byte(run.turn), proofParam: []byte(run.proof),
+	} {
+		add(textFormat, value)
+	}
+	for _, slot := range s.slots {
+		array := r.fetched[slot.scan].row[slot.result]
+		add(binaryFormat, array)
+		q.Once = q.Once || len(array) > planAfresh
+	}
+	return q
+}
+
+// flight is the queries for one store, each with what to do with its result.
+type flight struct {
+	queries []wire.Query
+	takers  []func(wire.Result) error
+}
+
+func flightTo(flights map[int]*flight, store int) *flight {
+	if flights[store] == nil {
+		flights[store] = &flight{}
+	}
+	return flights[store]
+}
+
+func (f *flight) add(q wire.Query, take func(wire.Result) error) {
+	f.queries, f.takers = append(f.queries, q), append(f.takers, take)
+}
+
+// fly sends the flights at once, and waits for them all.
+func (r *runner) fly(ctx context.Context, flights map[int]*flight) error {
+	var others errgroup.Group
+	var own error
+	left := len(flights)
+	for store, f := range flights {
+		send := func() error {
+			results, err := r.Stores.Exec(ctx, store, f.queries...)
+			for i, take := range f.takers {
+				if err == nil && take != nil {
+					err = take(results[i])
+				}
+			}
+			return err
+		}
+		if left--; left > 0 {
+			others.Go(send)
+		} else {
+			own = send()
+		}
+	}
+	return cmp.Or(others.Wait(), own)
+}

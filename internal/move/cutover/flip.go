@@ -1,0 +1,235 @@
+package cutover
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/store"
+	"cleave/internal/store/fence"
+)
+
+var stalls = promauto.NewHistogramVec(prometheus.HistogramOpts{
+	Name:    "cleave_flip_stall_seconds",
+	Help:    "How long each attempt at a flip kept writers waiting, as the mover saw it.",
+	Buckets: prometheus.ExponentialBuckets(0.004, 2, 11),
+}, []string{"outcome"})
+
+// Relay is the stream of changes from the source to the target.
+type Relay interface {
+	// Drain returns once the target has all that the source had committed at the call.
+	Drain(ctx context.Context) error
+	// Estimate says how long a drain would take, or zero if that is unknown.
+	Estimate() time.Duration
+}
+
+// RefusalError reports a flip that must not go ahead. The source still owns the group.
+type RefusalError struct{ Err error }
+
+func (e *RefusalError) Error() string { return e.Err.Error() }
+
+func (e *RefusalError) Unwrap() error { return e.Err }
+
+// Plan is one flip to be made.
+type Plan struct {
+	Stores         *store.Set
+	Source, Target *store.Store
+	Group          int
+	Relay          Relay
+	// Check runs shortly before each stall. A RefusalError ends the flip, and any other error delays it.
+	Check func(context.Context) error
+	// Observe is told of each new state, and must not block.
+	Observe func(Flip)
+}
+
+// Run flips the group, waiting for as long as that takes. If ctx ends, Run first ends any stall that it began; the
+// stores then tell which of them owns the group.
+func Run(ctx context.Context, p Plan) (Flip, error) {
+	r := &run{Plan: p}
+	start := time.Now()
+	f, action := Start()
+	var ev Event
+	for action.Step != Done && action.Step != Refused {
+		p.Observe(f)
+		if ctx.Err() != nil {
+			return f, errors.Join(context.Cause(ctx), r.leave(ctx, action.Step))
+		}
+		before := f.Step
+		ev = r.perform(ctx, action)
+		ev.At = time.Since(start)
+		f, action = f.Next(ev)
+		r.record(before, f)
+	}
+	return f, ev.Err
+}
+
+// run is what one attempt learns from the stores and passes from step to step.
+type run struct {
+	Plan
+	source    *store.Grant // a stall never outlasts the primary that it began on
+	epoch     int64
+	attempt   int64
+	sequences json.RawMessage
+	took      []slog.Attr // each step's time, since the last measurement
+}
+
+func (r *run) leave(ctx context.Context, next Step) error {
+	if next == Check || next == Measure {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), Deadline)
+	defer cancel()
+	_, err := Conclude(ctx, r.Stores, r.Source, r.Group)
+	return err
+}
+
+func (r *run) record(before Step, f Flip) {
+	switch {
+	case f.Step == Retire && before != Retire:
+		stalls.WithLabelValues("flipped").Observe(f.Stall.Seconds())
+		slog.Info("flipped", "group", r.Group, "to", r.Target.Name, "stall", f.Stall, "attempts", f.Attempts, slog.GroupAttrs("took", r.took...))
+	case f.Step == Check && before == Settle:
+		stalls.WithLabelValues("backed_off").Observe(f.Stall.Seconds())
+		slog.Warn("the flip backed off", "group", r.Group, "stall", f.Stall, "reason", f.Waiting, slog.GroupAttrs("took", r.took...))
+	}
+}
+
+func (r *run) perform(ctx context.Context, a Action) (ev Event) {
+	if a.Pause > 0 {
+		select {
+		case <-ctx.Done():
+			return Event{Err: ctx.Err()}
+		case <-time.After(a.Pause):
+		}
+	}
+	limited := ctx
+	if a.Limit > 0 {
+		var cancel context.CancelFunc
+		limited, cancel = context.WithTimeout(ctx, a.Limit)
+		defer cancel()
+	}
+	start := time.Now()
+	ev = r.do(limited, a)
+	if a.Step == Check || a.Step == Measure {
+		r.took = nil
+	}
+	if ev.Err == nil {
+		r.took = append(r.took, slog.Duration(string(a.Step), time.Since(start).Round(100*time.Microsecond)))
+		crashpoint.Hit("flip/" + string(a.Step))
+	}
+	return ev
+}
+
+func (r *run) do(ctx context.Context, a Action) (ev Event) {
+	switch a.Step {
+	case Check:
+		ev.Err = r.check(ctx)
+		_, ev.Refusal = errors.AsType[*RefusalError](ev.Err)
+	case Measure:
+		ev = r.measure(ctx)
+	case Hold:
+		ev.Err = r.source.Durably(ctx, func(conn *pgx.Conn) (err error) {
+			r.attempt, err = fence.Hold(ctx, conn, r.Group, r.epoch, r.Target.Name)
+			return err
+		})
+	case Await:
+		ev.Err = r.awaitRouters(ctx)
+	case Fence:
+		ev.Err = fence.Raise(ctx, r.source.Pool, r.Group, r.attempt, a.Limit*9/10)
+	case Drain:
+		ev.Err = r.Relay.Drain(ctx)
+	case HandOver:
+		ev.Err = r.source.Durably(ctx, func(conn *pgx.Conn) (err error) {
+			r.sequences, err = fence.HandOver(ctx, conn, r.Group, r.attempt)
+			return err
+		})
+	case TakeOver:
+		ev.Err = takeOver(ctx, r.Target, r.Group, r.epoch, r.sequences)
+	case Settle:
+		var record fence.Record
+		record, ev.Err = Conclude(ctx, r.Stores, r.Source, r.Group)
+		ev.Moved = record.State != store.Owner
+	case Retire:
+		ev.Err = r.retire(ctx)
+	default:
+	}
+	return ev
+}
+
+func (r *run) check(ctx context.Context) (err error) {
+	if err := r.Check(ctx); err != nil {
+		return err
+	}
+	// A dead router's lease must run out before the stall, not in it.
+	if err := r.Source.Announce(ctx); err != nil {
+		return err
+	}
+	if r.source, err = r.Source.Await(ctx); err != nil {
+		return err
+	}
+	// An earlier mover, or a Hold of ours that arrived late, may have left a flip half done.
+	record, err := Conclude(ctx, r.Stores, r.Source, r.Group)
+	if err == nil && (record.State != store.Owner || record.Peer != r.Target.Name) {
+		return &RefusalError{fence.ErrLost}
+	}
+	r.epoch = record.Epoch
+	return err
+}
+
+func (r *run) measure(ctx context.Context) (ev Event) {
+	if ev.Blocker, ev.Err = r.blocker(ctx); ev.Err != nil || ev.Blocker != "" {
+		return ev
+	}
+	start := time.Now()
+	err := r.Relay.Drain(ctx)
+	if errors.Is(err, context.DeadlineExceeded) {
+		return Event{Backlog: true, Drain: r.Relay.Estimate()}
+	}
+	return Event{Err: err, Drain: time.Since(start)}
+}
+
+// blocker describes a writer that a hold would not drain, if there is one. Where writers queue for a row, the one whose
+// turn it is may be old too, but it is gone by a second look.
+func (r *run) blocker(ctx context.Context) (string, error) {
+	before, err := fence.SlowWriters(ctx, r.source.Pool, r.Group, lastPatience)
+	if err != nil || len(before) == 0 {
+		return "", err
+	}
+	time.Sleep(pollEvery)
+	after, err := fence.SlowWriters(ctx, r.source.Pool, r.Group, lastPatience)
+	for _, w := range after {
+		if slices.ContainsFunc(before, func(seen fence.Writer) bool { return seen.ID == w.ID }) {
+			return w.Description, nil
+		}
+	}
+	return "", err
+}
+
+func (r *run) awaitRouters(ctx context.Context) error {
+	return r.source.AwaitRouters(ctx, func(l store.RouterLease) bool {
+		return l.Seen >= r.attempt && slices.ContainsFunc(l.Held, func(g int32) bool { return int(g) == r.Group })
+	})
+}
+
+func (r *run) retire(ctx context.Context) error {
+	db, err := r.Source.Pool(ctx)
+	if err != nil {
+		return err
+	}
+	if err := fence.RetireCopy(ctx, db, r.Group, r.epoch); err != nil {
+		return err
+	}
+	if err := r.Source.Announce(ctx); err != nil {
+		return fmt.Errorf("tell the routers: %w", err)
+	}
+	return nil
+}

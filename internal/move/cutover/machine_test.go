@@ -1,0 +1,136 @@
+package cutover_test
+
+import (
+	"errors"
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/move/cutover"
+)
+
+var rewrite = flag.Bool("rewrite", false, "rewrite the transcripts' expected actions")
+
+// TestTranscripts replays each story in testdata. A line that starts with "->" is an action that the flip asks for.
+// The line after it gives how long that took and how it ended.
+func TestTranscripts(t *testing.T) {
+	names, err := filepath.Glob("testdata/*.txt")
+	require.NoError(t, err)
+	require.NotEmpty(t, names)
+	for _, name := range names {
+		t.Run(filepath.Base(name), func(t *testing.T) {
+			want, err := os.ReadFile(name)
+			require.NoError(t, err)
+			got := replay(t, string(want))
+			if *rewrite {
+				require.NoError(t, os.WriteFile(name, []byte(got), 0o644))
+				return
+			}
+			require.Equal(t, string(want), got)
+		})
+	}
+}
+
+func replay(t *testing.T, transcript string) string {
+	var out strings.Builder
+	var now time.Duration
+	var waiting string
+	f, action := cutover.Start()
+	printAction := func() {
+		fmt.Fprint(&out, "-> ", action.Step)
+		if action.Pause > 0 {
+			fmt.Fprint(&out, " after ", action.Pause)
+		}
+		if action.Limit > 0 {
+			fmt.Fprint(&out, " within ", action.Limit)
+		}
+		if action.Step == cutover.Done {
+			fmt.Fprintf(&out, ": stall %v, attempt %d", f.Stall, f.Attempts)
+		} else if f.Waiting != waiting {
+			fmt.Fprintf(&out, " (%s)", f.Waiting)
+		}
+		waiting = f.Waiting
+		out.WriteString("\n")
+	}
+	for line := range strings.Lines(transcript) {
+		switch {
+		case strings.HasPrefix(line, "#"):
+			out.WriteString(line)
+		case !strings.HasPrefix(line, "->"):
+			printAction()
+			out.WriteString(line)
+			ev := parseEvent(t, strings.TrimSpace(line))
+			now += action.Pause + ev.At
+			ev.At = now
+			f, action = f.Next(ev)
+		}
+	}
+	printAction()
+	return out.String()
+}
+
+func parseEvent(t *testing.T, line string) (ev cutover.Event) {
+	duration := func(text string) time.Duration {
+		d, err := time.ParseDuration(text)
+		require.NoError(t, err)
+		return d
+	}
+	took, outcome, _ := strings.Cut(line, " ")
+	kind, detail, _ := strings.Cut(outcome, " ")
+	ev.At = duration(took)
+	switch kind {
+	case "ok", "reopened":
+	case "error", "refusal":
+		ev.Err, ev.Refusal = errors.New(detail), kind == "refusal"
+	case "drained":
+		ev.Drain = ev.At
+	case "backlog":
+		ev.Backlog, ev.Drain = true, duration(detail)
+	case "blocker":
+		ev.Blocker = detail
+	case "moved":
+		ev.Moved = true
+	default:
+		t.Fatalf("unknown outcome in %q", line)
+	}
+	return ev
+}
+
+// Whatever fails and however slowly, a hand-over directly follows a fence and a drain, and its limit ends before the
+// routers' deadline.
+func TestRandomFaultsNeverSkipAStepOrStretchTheStall(t *testing.T) {
+	for seed := range uint64(2000) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		var now, held time.Duration
+		var succeeded []cutover.Step
+		f, action := cutover.Start()
+		for action.Step != cutover.Done {
+			switch action.Step {
+			case cutover.Hold:
+				held, succeeded = now, nil
+			case cutover.HandOver:
+				require.Equal(t, []cutover.Step{cutover.Hold, cutover.Await, cutover.Fence, cutover.Drain}, succeeded, "seed %d", seed)
+				fallthrough
+			case cutover.Await, cutover.Fence, cutover.Drain:
+				require.Positive(t, action.Limit, "seed %d", seed)
+				require.Less(t, now+action.Pause+action.Limit-held, cutover.Deadline, "seed %d", seed)
+			default:
+			}
+			now += action.Pause + time.Duration(random.ExpFloat64()*float64(100*time.Millisecond))
+			ev := cutover.Event{At: now, Moved: random.IntN(4) == 0}
+			if random.IntN(5) == 0 {
+				ev.Err = errors.New("fault")
+			} else {
+				succeeded = append(succeeded, action.Step)
+			}
+			f, action = f.Next(ev)
+		}
+	}
+}

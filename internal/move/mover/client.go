@@ -1,0 +1,311 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"cleave/internal/base/config"
+	"cleave/internal/control"
+	"cleave/internal/move/check"
+	"cleave/internal/move/seed"
+	"cleave/internal/store"
+	"cleave/internal/store/group"
+)
+
+// Client gives movers their orders and waits for the results. An order stands when its call is interrupted, and the
+// same call made again waits for it.
+type Client struct {
+	Stores  *store.Set
+	Control *control.Client
+	// Show is told how a job is doing while a call waits for it.
+	Show func(Job, Progress)
+}
+
+// LeftError reports a call that stopped waiting for an order that stands.
+type LeftError struct{ Err error }
+
+func (e *LeftError) Error() string {
+	return fmt.Sprintf("stopped waiting (%v). The order stands and may already be carried out: "+
+		"repeat the command to see it through, or see `cleave status`", e.Err)
+}
+
+func (e *LeftError) Unwrap() error { return e.Err }
+
+// errNothingToDo leaves a job as it is.
+var errNothingToDo = errors.New("nothing to do")
+
+// order changes a group's job, given where the group is now.
+func (c *Client) order(ctx context.Context, name string, change func(*Job, group.Group, group.Place) error) (Job, error) {
+	lookup, cancel := context.WithTimeout(ctx, 30*time.Second)
+	defer cancel()
+	g, err := group.Get(lookup, c.Stores, name)
+	if err != nil {
+		return Job{}, err
+	}
+	sent := false
+	r, err := jobTable(c.Control).Update(ctx, name, func(j *Job, _ bool) error {
+		place, err := group.Locate(ctx, c.Stores, g)
+		if err == nil {
+			err = change(j, g, place)
+		}
+		sent = err == nil
+		return err
+	})
+	switch {
+	case errors.Is(err, errNothingToDo):
+		err = nil
+	case err != nil && sent:
+		err = fmt.Errorf("the order may or may not stand; repeat the command: %w", err)
+	}
+	return r.Value, err
+}
+
+// wait returns the job once it is done, or once a later move has replaced it.
+func (c *Client) wait(ctx context.Context, name string, job Job, done func(Job) bool) (Job, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	tables := jobTable(c.Control).Watch(ctx)
+	ticks := time.NewTicker(reportEvery)
+	defer ticks.Stop()
+	for serial, lastSign := job.Serial, time.Now(); !done(job); {
+		select {
+		case <-ctx.Done():
+			return job, &LeftError{context.Cause(ctx)}
+		case records := <-tables:
+			if i := slices.IndexFunc(records, func(r control.Record[Job]) bool { return r.Key == name }); i >= 0 {
+				job = records[i].Value
+			}
+		case <-ticks.C:
+			if c.show(ctx, name, job) {
+				lastSign = time.Now()
+			}
+		}
+		if job.Serial != serial {
+			return job, errors.New("that move has ended and another has begun; see `cleave status`")
+		}
+		if time.Since(lastSign) > moverPatience {
+			return job, &LeftError{errors.New("no mover reports; start one with `cleave mover`, and see that the control members are up")}
+		}
+	}
+	return job, nil
+}
+
+// moverPatience is how long a call waits without a sign of any mover.
+const moverPatience = time.Minute
+
+func (c *Client) show(ctx context.Context, name string, job Job) (moverLives bool) {
+	ctx, cancel := context.WithTimeout(ctx, time.Second)
+	defer cancel()
+	r, err := progressTable(c.Control).Get(ctx, name)
+	if err == nil && r.Value.describes(job) {
+		c.Show(job, r.Value)
+		return true
+	}
+	c.Show(job, Progress{Detail: "waiting for a mover"})
+	processes, _ := c.Control.Processes(ctx)
+	return slices.ContainsFunc(processes, func(p control.Process) bool { return p.Role == config.RoleMover })
+}
+
+// Move starts to move a group, and returns once it is copied, verified and following. The job is not Active if the
+// group was in that store already.
+func (c *Client) Move(ctx context.Context, name, to string, limit int) (Job, error) {
+	if _, err := c.Stores.Get(to); err != nil {
+		return Job{}, err
+	}
+	job, err := c.order(ctx, name, func(j *Job, g group.Group, place group.Place) error {
+		next := Job{Serial: j.Serial + 1, Group: g.ID, From: place.Store.Name, To: to, Stage: Preparing, Limit: limit, LastStallMS: j.LastStallMS}
+		switch {
+		case j.Active() && j.To != to:
+			return fmt.Errorf("group %s is moving from %s to %s; use `cleave reverse`, or `finish` or `abort` that move first", name, j.From, j.To)
+		case j.Active():
+			return j.requireUnderWay(name)
+		case place.Peer == "" && next.From == to:
+			return errNothingToDo
+		case len(g.Tables) == 0:
+			return fmt.Errorf("the tables of group %s have been dropped; declare it again with `cleave group create --replace`", name)
+		case place.Peer == "":
+			if err := c.checkMove(ctx, name, to); err != nil {
+				return err
+			}
+		case next.From == to: // the job was lost after its flip
+			next.From, next.Stage = place.Peer, Moving
+		case place.Peer != to:
+			return fmt.Errorf("group %s is still paired with store %s; run `cleave move %[1]s --to %[2]s` and end that move first", name, place.Peer)
+		}
+		*j = next
+		return nil
+	})
+	if err != nil || !job.Active() {
+		return job, err
+	}
+	job, err = c.wait(ctx, name, job, func(j Job) bool { return j.Verdict != nil || !j.Active() })
+	switch {
+	case err != nil:
+		return job, err
+	case job.Stage == Aborted && job.Failure != "":
+		return job, fmt.Errorf("the move failed and was undone: %s", job.Failure)
+	case job.Verdict == nil:
+		return job, fmt.Errorf("the move was %s by another command", job.Stage)
+	}
+	return job, job.Verdict.Err(name)
+}
+
+func (c *Client) checkMove(ctx context.Context, name, to string) error {
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	report, err := check.Run(ctx, c.Stores, name, to)
+	if err != nil {
+		return err
+	}
+	return report.Err()
+}
+
+// Err is nil if the copies are equal.
+func (v *Verdict) Err(name string) error {
+	if v.Equal {
+		return nil
+	}
+	return fmt.Errorf("%d rows differ between the copies, which blocks any flip; run `cleave verify %s --repair`", v.Differing, name)
+}
+
+// FlipOptions say which way a flip goes and how.
+type FlipOptions struct {
+	Reverse  bool // back to the store that the move began in
+	Force    bool // although traffic was seen that would be refused afterwards
+	Withdraw bool // take back a flip that is waiting
+}
+
+// Flip gives the group to the move's target, or back, and returns the answered request.
+func (c *Client) Flip(ctx context.Context, name string, o FlipOptions) (FlipRequest, error) {
+	job, err := c.order(ctx, name, func(j *Job, _ group.Group, _ group.Place) error { return j.askFlip(name, o) })
+	if err != nil {
+		return FlipRequest{}, err
+	}
+	asked := job.Flip
+	job, err = c.wait(ctx, name, job, func(j Job) bool { return !j.Flip.Pending || j.Flip.Serial != asked.Serial || !j.Active() })
+	switch {
+	case err != nil:
+		return asked, err
+	case job.Flip.Serial != asked.Serial:
+		return asked, errors.New("the flip has ended and another was asked for; see `cleave status`")
+	case job.Flip.Pending:
+		return asked, fmt.Errorf("the move was %s before the flip. %s", job.Stage, job.Failure)
+	case o.Withdraw && job.Flip.Refusal == "":
+		return job.Flip, fmt.Errorf("too late: the group has flipped to %s", asked.To)
+	case !o.Withdraw && job.Flip.Refusal != "":
+		return job.Flip, fmt.Errorf("the group stays where it was: %s", job.Flip.Refusal)
+	}
+	return job.Flip, nil
+}
+
+func (j *Job) askFlip(name string, o FlipOptions) error {
+	if err := j.requireUnderWay(name); err != nil {
+		return err
+	}
+	to := j.To
+	if o.Reverse {
+		to = j.From
+	}
+	switch {
+	case o.Withdraw && !j.Flip.Pending:
+		return fmt.Errorf("no flip of group %s is waiting", name)
+	case o.Withdraw:
+		j.Flip.Withdraw = true
+	case j.Flip.Pending && j.Flip.To != to:
+		return fmt.Errorf("a flip to %s is waiting; let it end, or take it back with `cleave flip %s --withdraw`", j.Flip.To, name)
+	case j.Flip.Pending:
+		j.Flip.Force = j.Flip.Force || o.Force
+	default:
+		j.Flip = FlipRequest{Serial: j.Flip.Serial + 1, To: to, Force: o.Force, Pending: true}
+	}
+	return nil
+}
+
+// Verify compares the two copies afresh, under live writes, and with repair makes the follower agree.
+func (c *Client) Verify(ctx context.Context, name string, repair bool) (*Verdict, error) {
+	job, err := c.order(ctx, name, func(j *Job, _ group.Group, _ group.Place) error {
+		if j.Verdict != nil || repair && !j.Repair {
+			j.withdrawVerdict(repair)
+		}
+		return j.requireUnderWay(name)
+	})
+	if err != nil {
+		return nil, err
+	}
+	job, err = c.wait(ctx, name, job, func(j Job) bool { return j.Verdict != nil || !j.Active() })
+	if err == nil && job.Verdict == nil {
+		err = job.requireUnderWay(name)
+	}
+	return job.Verdict, err
+}
+
+// Finish empties the old copy of a flipped group, if confirm agrees. There is no way back afterwards.
+func (c *Client) Finish(ctx context.Context, name string, confirm func(Job) error) (Job, error) {
+	return c.end(ctx, name, Finishing, Finished, func(j Job, owner string) error {
+		switch {
+		case owner != j.To:
+			return fmt.Errorf("group %s is still in %s; run `cleave flip %[1]s` first, or `cleave abort %[1]s`", name, owner)
+		case j.Flip.Pending:
+			return fmt.Errorf("a flip to %s is waiting; let it end, or take it back with `cleave flip %s --withdraw`", j.Flip.To, name)
+		}
+		return confirm(j)
+	})
+}
+
+// Abort undoes a move whose group is in the store that it began in.
+func (c *Client) Abort(ctx context.Context, name string) (Job, error) {
+	return c.end(ctx, name, Aborting, Aborted, func(j Job, owner string) error {
+		if owner != j.From {
+			return fmt.Errorf("group %s has flipped to %s; run `cleave reverse %[1]s` first, or `cleave finish %[1]s`", name, owner)
+		}
+		return nil
+	})
+}
+
+func (c *Client) end(ctx context.Context, name string, during, after Stage, allow func(j Job, owner string) error) (Job, error) {
+	job, err := c.order(ctx, name, func(j *Job, _ group.Group, place group.Place) error {
+		if j.Stage == during || j.Stage == after {
+			return errNothingToDo
+		}
+		if err := j.requireUnderWay(name); err != nil {
+			return err
+		}
+		err := allow(*j, place.Store.Name)
+		j.Stage, j.Failure = during, ""
+		return err
+	})
+	if err != nil {
+		return job, err
+	}
+	job, err = c.wait(ctx, name, job, func(j Job) bool { return j.Stage != during })
+	if err == nil && job.Stage != after {
+		err = fmt.Errorf("the move goes on: %s", job.Failure)
+	}
+	return job, err
+}
+
+// Pace pauses, resumes or throttles a move, as change says.
+func (c *Client) Pace(ctx context.Context, name string, change func(*Job)) (Job, error) {
+	return c.order(ctx, name, func(j *Job, _ group.Group, _ group.Place) error {
+		change(j)
+		return j.requireUnderWay(name)
+	})
+}
+
+// Reconcile lets groups flip again after DDL that bypassed the routers, if the stores' schemas agree. Every move is
+// verified anew.
+func (c *Client) Reconcile(ctx context.Context) error {
+	jobs := jobTable(c.Control)
+	return seed.Reconcile(ctx, c.Stores, func(ctx context.Context) error {
+		records, err := jobs.List(ctx)
+		for _, r := range records {
+			if err == nil && r.Value.Active() {
+				_, err = jobs.Update(ctx, r.Key, func(j *Job, _ bool) error { j.withdrawVerdict(false); return nil })
+			}
+		}
+		return err
+	})
+}

@@ -1,0 +1,94 @@
+package mover_test
+
+import (
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/testkit/clustertest"
+)
+
+func TestTeamsKeepDeployingWhileTheirTablesMove(t *testing.T) {
+	c := start(t, clustertest.Options{})
+	l := c.load()
+	c.Run("move", "orders", "--to", "orders")
+	conn := c.Connect(0)
+	fails := func(code, sql string) {
+		t.Helper()
+		_, err := conn.Exec(t.Context(), sql)
+		require.Equal(t, code, sqlstate.Of(err), "%s: %v", sql, err)
+	}
+	for _, turn := range []string{"flip", "reverse"} {
+		for _, sql := range []string{
+			`CREATE TYPE state AS ENUM ('new')`, `ALTER TYPE state ADD VALUE 'paid'`, `ALTER TABLE orders ADD state state`,
+			`ALTER TABLE orders ALTER state SET DEFAULT 'new'`, `UPDATE orders SET state = 'paid'`, `ALTER TABLE orders ALTER state SET NOT NULL`,
+			`CREATE UNIQUE INDEX CONCURRENTLY by_state ON orders (state, id)`, `ALTER TABLE orders RENAME state TO status`,
+		} {
+			c.exec(conn, sql)
+		}
+		fails(sqlstate.Unsupported, `ALTER TABLE orders ADD token uuid DEFAULT gen_random_uuid()`)
+		fails(sqlstate.Unsupported, `ALTER TYPE state RENAME VALUE 'new' TO 'open'`)
+		fails("23514", `ALTER TABLE orders ADD CHECK (status = 'new')`)
+		// The owner's rows would pass, but the copy cannot have changes that are not committed.
+		fails(sqlstate.Unsupported, `UPDATE orders SET status = 'new'; ALTER TABLE orders ADD CHECK (status = 'new')`)
+		c.exec(conn, `ALTER TABLE customers ADD IF NOT EXISTS token uuid DEFAULT gen_random_uuid()`)
+		l.flows()
+		c.Run("verify", "orders")
+		c.Run(turn, "orders")
+		require.Positive(t, c.number(conn, `SELECT count(*) FROM orders WHERE status = 'paid'`))
+		c.exec(conn, `DROP INDEX CONCURRENTLY by_state`)
+		c.exec(conn, `ALTER TABLE orders DROP status; DROP TYPE state`)
+	}
+	c.Run("verify", "orders")
+	require.NoError(t, l.end())
+}
+
+// Tools that manage partitions create a table and then attach it, and detach one before they drop it.
+func TestPartitionsComeAndGoWhileTheirTableMoves(t *testing.T) {
+	c := start(t, clustertest.Options{})
+	conn := c.Connect(0)
+	c.exec(conn, `CREATE TABLE order_events (id bigserial, day int, customer int REFERENCES customers, PRIMARY KEY (id, day)) PARTITION BY LIST (day);
+		CREATE TABLE events_other PARTITION OF order_events DEFAULT; INSERT INTO order_events (day, customer) VALUES (0, 1)`)
+	c.Run("group", "create", "orders", "--owner", "checkout", "--tables", "order*", "--replace")
+	c.Run("move", "orders", "--to", "orders")
+	l := c.load()
+	fails := func(code, sql string) {
+		t.Helper()
+		_, err := conn.Exec(t.Context(), sql)
+		require.Equal(t, code, sqlstate.Of(err), "%s: %v", sql, err)
+	}
+	for i, turn := range []string{"flip", "reverse", "flip"} {
+		sql := strings.NewReplacer("#", strconv.Itoa(i+1)).Replace
+		attach, insert := sql(`ALTER TABLE order_events ATTACH PARTITION events_# FOR VALUES IN (#)`), sql(`INSERT INTO order_events (day, customer) VALUES (#, 1)`)
+		c.exec(conn, sql(`CREATE TABLE events_# (LIKE order_events)`))
+		c.exec(conn, sql(`INSERT INTO events_# VALUES (-1, #, 1)`))
+		fails(sqlstate.Unsupported, attach)
+		c.exec(conn, sql(`TRUNCATE events_#`))
+		c.exec(conn, attach)
+		c.exec(c.Connect(1), insert)
+		fails("23503", sql(`INSERT INTO order_events (day, customer) VALUES (#, 404)`))
+
+		c.exec(conn, sql(`BEGIN; CREATE TABLE later_# (LIKE order_events INCLUDING ALL); ALTER TABLE order_events ATTACH PARTITION later_# FOR VALUES IN (-#)`))
+		c.exec(conn, sql(`INSERT INTO order_events (day, customer) VALUES (-#, 1)`))
+		c.exec(conn, `COMMIT`)
+		c.exec(conn, sql(`ALTER TABLE order_events DETACH PARTITION later_#`))
+		c.exec(c.Connect(1), sql(`INSERT INTO later_# (day, customer) VALUES (7, 1)`))
+		fails("23503", sql(`INSERT INTO later_# (day, customer) VALUES (7, 404)`))
+		c.Run("verify", "orders")
+		c.Run(turn, "orders")
+		c.exec(conn, insert)
+		require.EqualValues(t, 2*i+3, c.number(conn, `SELECT count(*) FROM order_events`))
+		require.EqualValues(t, 2, c.number(conn, sql(`SELECT count(*) FROM later_#`)))
+	}
+	fails(sqlstate.Unsupported, `CREATE UNLOGGED TABLE brief (LIKE later_2); ALTER TABLE order_events ATTACH PARTITION brief FOR VALUES IN (9)`)
+	c.exec(conn, `DROP TABLE later_1; CREATE TABLE outside (LIKE later_2) PARTITION BY LIST (day)`)
+	fails(sqlstate.Unsupported, `ALTER TABLE outside ATTACH PARTITION later_2 DEFAULT`)
+	c.Run("verify", "orders")
+	c.Run("finish", "orders")
+	require.EqualValues(t, 2, c.number(conn, `SELECT count(*) FROM later_2`))
+	require.Zero(t, c.number(c.relay("shared"), `SELECT (SELECT count(*) FROM later_2) + (SELECT count(*) FROM order_events)`))
+	require.NoError(t, l.end())
+}

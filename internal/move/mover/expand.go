@@ -1,0 +1,111 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/base/sleep"
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/move/replicate"
+	"cleave/internal/move/seed"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
+	"cleave/internal/store/fence"
+	"cleave/internal/store/group"
+)
+
+// prepare adds all that a move needs, or aborts a move that cannot have it.
+func (w *worker) prepare(ctx context.Context, job Job, from, to *store.Store) error {
+	err := w.expand(ctx, job.Group, from, to)
+	if isFinal(err) {
+		// It may have collided with an application's DDL, or with another move's.
+		sleep.For(ctx, retryEvery)
+		err = w.expand(ctx, job.Group, from, to)
+	}
+	switch {
+	case err == nil:
+		return w.advance(ctx, job, Moving, "")
+	case isFinal(err):
+		return w.advance(ctx, job, Aborting, err.Error())
+	}
+	return err
+}
+
+// isFinal says whether trying again will not help until the operator has acted.
+func isFinal(err error) bool {
+	_, unfit := errors.AsType[*seed.UnfitError](err)
+	_, drift := errors.AsType[*seed.DriftError](err)
+	return unfit || drift || sqlstate.IsRefusal(err)
+}
+
+func (w *worker) expand(ctx context.Context, id int, from, to *store.Store) error {
+	var g group.Group
+	return w.runSteps(ctx, []step{
+		{"seeded", "copying the schema", func() error { return seed.Store(ctx, w.cluster, w.stores, to) }},
+		{"guarded", "guarding the tables in " + from.Name, func() error { return pair(ctx, id, from, store.Owner, to.Name) }},
+		{"mirrored", "declaring the group in " + to.Name, func() (err error) { g, err = w.mirror(ctx, to); return err }},
+		{"paired", "guarding the tables in " + to.Name, func() error { return pair(ctx, id, to, store.Follower, from.Name) }},
+		{"compared", "comparing the schemas", func() error { return seed.CompareGroup(ctx, w.stores, id, from, to) }},
+		{"stood-in", "standing in for foreign keys", func() error { return foreignkey.StandIn(ctx, w.stores, id) }},
+		{"captured", "starting to capture changes", func() error { return replicate.Install(ctx, id, g.Tables, from, to) }},
+	})
+}
+
+// step is one part of setting up or retiring a move.
+type step struct {
+	point string // the crash point after it
+	doing string
+	run   func() error
+}
+
+func (w *worker) runSteps(ctx context.Context, steps []step) error {
+	for _, s := range steps {
+		if ctx.Err() != nil {
+			return context.Cause(ctx)
+		}
+		w.say(s.doing)
+		if err := s.run(); err != nil {
+			return fmt.Errorf("%s: %w", s.doing, err)
+		}
+		crashpoint.Hit("move/" + s.point)
+	}
+	return nil
+}
+
+func (w *worker) mirror(ctx context.Context, to *store.Store) (g group.Group, err error) {
+	err = seed.WithoutDDL(ctx, w.stores, func(ctx context.Context, _ *store.Grant) error {
+		if g, err = group.Get(ctx, w.stores, w.name); err != nil || to == w.stores.First() {
+			return err
+		}
+		db, err := to.Pool(ctx)
+		if err != nil {
+			return err
+		}
+		return group.Mirror(ctx, db, g)
+	})
+	return g, err
+}
+
+// pair sets the group's peer in a store that has the given standing, and brings its guards and routers into line.
+func pair(ctx context.Context, id int, s *store.Store, standing store.Standing, peer string) error {
+	db, err := s.Pool(ctx)
+	if err != nil {
+		return err
+	}
+	record, err := fence.Read(ctx, db, id)
+	if err != nil {
+		return err
+	}
+	if record.State != standing || record.Peer != "" && peer != "" && record.Peer != peer {
+		return fmt.Errorf("store %s: %w", s.Name, fence.ErrLost)
+	}
+	if err := fence.Pair(ctx, db, record.Authority, peer); err != nil {
+		return err
+	}
+	if err := s.Announce(ctx); err != nil {
+		return err
+	}
+	return fence.Reconcile(ctx, db)
+}

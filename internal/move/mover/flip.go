@@ -1,0 +1,153 @@
+package mover
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/move/check"
+	"cleave/internal/move/cutover"
+	"cleave/internal/move/replicate"
+	"cleave/internal/move/seed"
+	"cleave/internal/store"
+	"cleave/internal/store/fence"
+)
+
+// serveFlips answers a request from what the stores say, so the leg that makes a flip leaves the answer to the next.
+func (l *leg) serveFlips(ctx context.Context) error {
+	for {
+		job, err := l.await(ctx, func(j Job) bool { return j.Flip.Pending })
+		if err != nil {
+			return err
+		}
+		record, err := cutover.Conclude(ctx, l.stores, l.owner, l.id)
+		switch {
+		case err != nil:
+			return err
+		case record.State != store.Owner:
+			return errTurned
+		case job.Flip.To == l.owner.Name:
+			err = l.answer(ctx, job, record.Epoch, "")
+		case job.Flip.Withdraw:
+			err = l.answer(ctx, job, record.Epoch, "the flip was withdrawn")
+		default:
+			err = l.runFlip(ctx, job)
+			if refusal, ok := errors.AsType[*cutover.RefusalError](err); ok {
+				err = l.answer(ctx, job, record.Epoch, refusal.Error())
+			}
+		}
+		if err != nil && !errors.Is(err, errOvertaken) {
+			return err
+		}
+	}
+}
+
+func (l *leg) answer(ctx context.Context, job Job, epoch int64, refusal string) error {
+	l.mu.Lock()
+	flip := l.flip
+	l.flip, l.detail = cutover.Flip{}, ""
+	l.mu.Unlock()
+	sameRequest := func(j Job) bool { return j.Serial == job.Serial && j.Flip.Serial == job.Flip.Serial && j.Flip.Pending }
+	return l.update(ctx, sameRequest, func(j *Job) {
+		j.Flip.Pending, j.Flip.Refusal, j.Flip.Epoch, j.Flip.Attempts = false, refusal, epoch, flip.Attempts
+		if flip.Attempts > 0 {
+			j.Flip.StallMS = milliseconds(flip.Stall)
+			j.LastStallMS = j.Flip.StallMS
+		}
+	})
+}
+
+func (l *leg) runFlip(ctx context.Context, job Job) error {
+	ctx, stop := l.while(ctx, func(j Job) bool { return j.Flip == job.Flip && j.Round == job.Round && j.Paused == job.Paused })
+	defer stop()
+	if err := l.readyFollower(ctx); err != nil {
+		return cmp.Or(context.Cause(ctx), err)
+	}
+	_, err := cutover.Run(ctx, cutover.Plan{
+		Stores: l.stores, Source: l.owner, Target: l.follower, Group: l.id, Relay: relay{l.stream},
+		Check: func(ctx context.Context) error { return l.preflight(ctx, job) },
+		Observe: func(f cutover.Flip) {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.flip, l.detail = f, f.Waiting
+		},
+	})
+	if err == nil || errors.Is(err, fence.ErrLost) && !l.stillOwner(ctx) {
+		return errTurned
+	}
+	return err
+}
+
+func (l *leg) stillOwner(ctx context.Context) bool {
+	record, err := cutover.Conclude(ctx, l.stores, l.owner, l.id)
+	return err == nil && record.State == store.Owner
+}
+
+type relay struct{ *replicate.Stream }
+
+func (r relay) Estimate() time.Duration { return r.Progress().DrainEstimate }
+
+// readyFollower waits for the copy to be verified, and warms it.
+func (l *leg) readyFollower(ctx context.Context) error {
+	job, err := l.await(ctx, func(j Job) bool { return j.Verdict != nil || j.Paused })
+	switch {
+	case err != nil:
+		return err
+	case job.Paused:
+		return &cutover.RefusalError{Err: fmt.Errorf("the move is paused; run `cleave resume %s` first", l.name)}
+	case !job.Verdict.Equal:
+		return &cutover.RefusalError{Err: fmt.Errorf("the two copies differ; run `cleave verify %s --repair` first", l.name)}
+	}
+	l.say("warming " + l.follower.Name)
+	return seed.Warm(ctx, l.id, l.owner, l.follower)
+}
+
+// preflight is the check before each attempt at a flip.
+func (l *leg) preflight(ctx context.Context, asked Job) error {
+	if err := l.alignStores(ctx); isFinal(err) {
+		return &cutover.RefusalError{Err: err}
+	} else if err != nil {
+		return err
+	}
+	// Reconciling withdraws the verdict before it forgives stray DDL, so read the two in the other order.
+	stored, err := jobTable(l.control).Get(ctx, l.name)
+	if err != nil {
+		return err
+	}
+	l.see(stored)
+	if stored.Value.Round != asked.Round || stored.Value.Stage != Moving {
+		return errOvertaken
+	}
+	// The way back is never blocked by what applications do.
+	if asked.Flip.Force || asked.Flip.To == asked.From {
+		return nil
+	}
+	err = check.Flip(ctx, l.stores, l.name, l.follower.Name)
+	if _, blocked := errors.AsType[*check.BlockedError](err); blocked {
+		return &cutover.RefusalError{Err: fmt.Errorf("%w\n`cleave flip %s --force` flips all the same", err, l.name)}
+	}
+	return err
+}
+
+// alignStores makes sure that the follower can stand in the owner's place.
+func (l *leg) alignStores(ctx context.Context) error {
+	if err := seed.CheckDrift(ctx, l.stores, l.id, l.owner, l.follower); err != nil {
+		return err
+	}
+	if err := seed.Roles(ctx, l.stores, l.follower); err != nil {
+		return err
+	}
+	for _, s := range []*store.Store{l.owner, l.follower} {
+		db, err := s.Pool(ctx)
+		if err != nil {
+			return err
+		}
+		if err := fence.Reconcile(ctx, db); err != nil {
+			return err
+		}
+	}
+	return foreignkey.StandIn(ctx, l.stores, l.id)
+}

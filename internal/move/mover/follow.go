@@ -1,0 +1,129 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/move/cutover"
+	"cleave/internal/move/replicate"
+	"cleave/internal/store"
+)
+
+// errTurned ends a leg, because the group may have a new owner.
+var errTurned = errors.New("the group has flipped")
+
+// leg is the time in which one store owns a moving group and the other follows.
+type leg struct {
+	*worker
+	id              int
+	owner, follower *store.Store
+	stream          *replicate.Stream
+}
+
+// follow runs one leg: it copies, relays, verifies when asked, and returns after a flip.
+func (w *worker) follow(ctx context.Context, job Job, from, to *store.Store) error {
+	l, err := w.beginLeg(ctx, job.Group, from, to)
+	if err != nil {
+		return err
+	}
+	l.stream = replicate.New(l.id, l.owner, l.follower, replicate.Options{})
+	l.obey(w.current())
+	w.watch(l.stream)
+	defer w.watch(nil)
+	tasks, ctx := errgroup.WithContext(ctx)
+	tasks.Go(func() error { return l.relay(ctx) })
+	tasks.Go(func() error { return l.serveVerifications(ctx) })
+	tasks.Go(func() error { return l.serveFlips(ctx) })
+	tasks.Go(func() error {
+		_, err := w.await(ctx, func(j Job) bool { l.obey(j); return false })
+		return err
+	})
+	if err := tasks.Wait(); !errors.Is(err, errTurned) {
+		return err
+	}
+	return nil
+}
+
+func (w *worker) watch(stream *replicate.Stream) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.stream, w.detail = stream, ""
+}
+
+// beginLeg concludes any flip that was left half done, and returns once no router reads the follower.
+func (w *worker) beginLeg(ctx context.Context, id int, a, b *store.Store) (*leg, error) {
+	for _, l := range []*leg{{owner: a, follower: b}, {owner: b, follower: a}} {
+		if _, err := cutover.Conclude(ctx, w.stores, l.follower, id); err != nil {
+			return nil, err
+		}
+		record, err := cutover.Conclude(ctx, w.stores, l.owner, id)
+		if err != nil {
+			return nil, err
+		}
+		if record.State == store.Owner {
+			l.worker, l.id = w, id
+			return l, l.follower.Announce(ctx)
+		}
+	}
+	return nil, fmt.Errorf("neither %s nor %s owns the group", a.Name, b.Name)
+}
+
+func (l *leg) obey(j Job) {
+	l.stream.SetPaused(j.Paused)
+	l.stream.SetLimit(j.Limit)
+}
+
+func (l *leg) relay(ctx context.Context) error {
+	err := l.stream.Run(ctx)
+	if errors.Is(err, replicate.ErrNotFollower) {
+		sleep.For(ctx, cutover.Deadline) // if the flip is ours, let it end the leg
+		return errTurned
+	}
+	return err
+}
+
+func (l *leg) serveVerifications(ctx context.Context) error {
+	for {
+		job, err := l.await(ctx, func(j Job) bool { return j.Verdict == nil })
+		if err != nil {
+			return err
+		}
+		if !l.stream.Progress().Copied {
+			sleep.For(ctx, 20*time.Millisecond)
+			continue
+		}
+		sameRound := func(j Job) bool { return j.Serial == job.Serial && j.Round == job.Round }
+		round, stop := l.while(ctx, sameRound)
+		l.say("verifying")
+		verdict, err := l.verify(round, job.Repair)
+		stop()
+		if err != nil {
+			l.say("verifying again after: " + err.Error())
+			sleep.For(ctx, retryEvery)
+			continue
+		}
+		l.say("")
+		if err := l.update(ctx, sameRound, func(j *Job) { j.Verdict = verdict }); err != nil {
+			return err
+		}
+	}
+}
+
+func (l *leg) verify(ctx context.Context, repair bool) (*Verdict, error) {
+	report, err := l.stream.Verify(ctx, repair)
+	if err != nil {
+		return nil, err
+	}
+	last := report
+	if repair && report.Differing > 0 {
+		if last, err = l.stream.Verify(ctx, false); err != nil {
+			return nil, err
+		}
+	}
+	return &Verdict{Report: *report, Equal: last.Differing == 0}, nil
+}

@@ -1,0 +1,213 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"cleave/internal/base/config"
+	"cleave/internal/base/sleep"
+	"cleave/internal/control"
+	"cleave/internal/move/cutover"
+	"cleave/internal/move/replicate"
+	"cleave/internal/store"
+	"cleave/internal/store/fence"
+)
+
+const retryEvery = 250 * time.Millisecond
+
+var lagSeconds = promauto.NewGaugeVec(prometheus.GaugeOpts{
+	Name: "cleave_move_lag_seconds",
+	Help: "How far the following copy of a group is behind its owner.",
+}, []string{"group"})
+
+// errOvertaken ends work that the job no longer asks for.
+var errOvertaken = errors.New("the job has changed")
+
+// worker serves one group's jobs in a mover.
+type worker struct {
+	cluster *config.Cluster
+	stores  *store.Set
+	control *control.Client
+	mover   string
+	name    string
+
+	mu      sync.Mutex
+	job     control.Record[Job]
+	changed chan struct{} // closed and replaced by each new revision of the job
+	detail  string
+	stream  *replicate.Stream
+	flip    cutover.Flip // of the pending request, as far as this mover made it
+}
+
+// work does what the job's stage calls for, again and again, until ctx ends.
+func (w *worker) work(ctx context.Context) {
+	var reporter sync.WaitGroup
+	defer reporter.Wait()
+	reporter.Go(func() { w.report(ctx) })
+	var lastFailure string
+	for ctx.Err() == nil {
+		job := w.current()
+		stage, stop := w.while(ctx, job.sameStage)
+		err := w.runStage(fence.OnWait(stage, w.say), job)
+		if err != nil && stage.Err() == nil {
+			if err.Error() != lastFailure {
+				slog.Warn("the move will try again", "group", w.name, "stage", job.Stage, "error", err)
+			}
+			lastFailure = err.Error()
+			w.say("trying again after: " + lastFailure)
+			sleep.For(stage, retryEvery)
+		}
+		stop()
+	}
+}
+
+func (j Job) sameStage(other Job) bool { return j.Serial == other.Serial && j.Stage == other.Stage }
+
+func (w *worker) runStage(ctx context.Context, job Job) error {
+	from, err := w.stores.Get(job.From)
+	if err != nil {
+		return err
+	}
+	to, err := w.stores.Get(job.To)
+	if err != nil {
+		return err
+	}
+	switch job.Stage {
+	case Preparing:
+		return w.prepare(ctx, job, from, to)
+	case Moving:
+		return w.follow(ctx, job, from, to)
+	case Finishing:
+		return w.end(ctx, job, to, from, Finished)
+	case Aborting:
+		return w.end(ctx, job, from, to, Aborted)
+	default:
+		<-ctx.Done()
+		return nil
+	}
+}
+
+func (w *worker) current() Job {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.job.Value
+}
+
+func (w *worker) see(r control.Record[Job]) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if r.Revision > w.job.Revision {
+		w.job = r
+		close(w.changed)
+		w.changed = make(chan struct{})
+	}
+}
+
+// await returns the job once it is ready.
+func (w *worker) await(ctx context.Context, ready func(Job) bool) (Job, error) {
+	for ctx.Err() == nil {
+		w.mu.Lock()
+		job, changed := w.job.Value, w.changed
+		w.mu.Unlock()
+		if ready(job) {
+			return job, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+		}
+	}
+	return Job{}, context.Cause(ctx)
+}
+
+// while returns a context that lasts for as long as the job satisfies holds.
+func (w *worker) while(ctx context.Context, holds func(Job) bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	go func() {
+		_, _ = w.await(ctx, func(j Job) bool { return !holds(j) })
+		cancel(errOvertaken)
+	}()
+	return ctx, func() { cancel(nil) }
+}
+
+// update changes the job if it still satisfies holds. It outlasts an outage of the control members.
+func (w *worker) update(ctx context.Context, holds func(Job) bool, change func(*Job)) error {
+	for {
+		r, err := jobTable(w.control).Update(ctx, w.name, func(j *Job, _ bool) error {
+			if !holds(*j) {
+				return errOvertaken
+			}
+			change(j)
+			return nil
+		})
+		switch {
+		case err == nil || errors.Is(err, errOvertaken):
+			w.see(r)
+			return nil
+		case ctx.Err() != nil || !errors.Is(err, control.ErrUnavailable):
+			return err
+		}
+	}
+}
+
+// advance moves the job from its stage to the next.
+func (w *worker) advance(ctx context.Context, job Job, next Stage, failure string) error {
+	slog.Info("the move has a new stage", "group", w.name, "stage", next, "failure", failure)
+	w.say("")
+	return w.update(ctx, job.sameStage, func(j *Job) { j.Stage, j.Failure = next, failure })
+}
+
+// say sets what commands and the status show beside the figures.
+func (w *worker) say(detail string) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.detail = detail
+}
+
+func (w *worker) report(ctx context.Context) {
+	defer lagSeconds.DeleteLabelValues(w.name)
+	for ctx.Err() == nil {
+		job := w.current()
+		p := w.progress()
+		if p.LagMS != nil {
+			lagSeconds.WithLabelValues(w.name).Set(*p.LagMS / 1000)
+		}
+		brief, cancel := context.WithTimeout(ctx, 2*time.Second)
+		_ = progressTable(w.control).Put(brief, w.name, p) // the next report makes up for a lost one
+		cancel()
+		unchanged, stop := w.while(ctx, func(j Job) bool { return j.sameStage(job) && j.Flip == job.Flip })
+		sleep.For(unchanged, reportEvery)
+		stop()
+	}
+}
+
+func (w *worker) progress() Progress {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	p := Progress{Serial: w.job.Value.Serial, At: time.Now(), Mover: w.mover, Detail: w.detail}
+	if w.stream == nil {
+		return p
+	}
+	s := w.stream.Progress()
+	p.Copied, p.RowsCopied, p.RowsTotal, p.RowsPerSecond = s.Copied, s.RowsCopied, s.RowsTotal, s.RowsPerSecond
+	if !s.MeasuredAt.IsZero() {
+		p.LagMS = new(milliseconds(s.Lag))
+	}
+	switch {
+	case s.Problem != "" && p.Detail != "":
+		p.Detail += "; " + s.Problem
+	case s.Problem != "":
+		p.Detail = s.Problem
+	case s.Paused:
+		p.Detail = "paused; `cleave resume " + w.name + "` goes on"
+	case s.Indexing && !s.Copied:
+		p.Detail = "building indexes"
+	}
+	return p
+}

@@ -1,0 +1,330 @@
+package replicate
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/store"
+)
+
+// The phases of a table's copy. The relay parks its changes in all but the last.
+const (
+	phaseNew     = "new"
+	phaseRows    = "rows"
+	phaseIndexes = "indexes"
+	phaseReplay  = "replay"
+)
+
+// load is a row of cleave.loads.
+type load struct {
+	Relation   uint32
+	Generation int64
+	Phase      string
+	Filenode   uint32
+	ChunkPages int64
+	Chunks     int
+
+	replayed int64 // the last of its missing keys that the relay has taken
+}
+
+// require fails the transaction if the table's copy has started again.
+func (l *load) require() string {
+	return fmt.Sprintf(`SELECT cleave.require_load(%d, %d); `, l.Relation, l.Generation)
+}
+
+func (l *load) set(assignments string) string {
+	return l.require() + fmt.Sprintf(`UPDATE cleave.loads SET %s WHERE relation = %d; `, assignments, l.Relation)
+}
+
+// pages is the condition for the rows of the nth chunk.
+func (l *load) pages(n int) string {
+	from := fmt.Sprintf(`t.ctid >= '(%d,0)'`, int64(n)*l.ChunkPages)
+	if n == l.Chunks-1 {
+		return from
+	}
+	return from + fmt.Sprintf(` AND t.ctid < '(%d,0)'`, int64(n+1)*l.ChunkPages)
+}
+
+// backfillLoop copies the unfinished tables whenever there are any.
+func (s *session) backfillLoop() {
+	retry := pauses(20*time.Millisecond, 5*time.Second)
+	for {
+		select {
+		case <-s.ctx.Done():
+			return
+		case <-s.wake:
+		}
+		for err := s.backfill(); s.check(err) != nil; err = s.backfill() {
+			if s.ctx.Err() != nil {
+				return
+			}
+			s.meter.noteCopyProblem(s.group, err)
+			sleep.For(s.ctx, retry.NextBackOff())
+		}
+		s.meter.noteCopyProblem(s.group, nil)
+		retry.Reset()
+	}
+}
+
+func (s *session) backfill() error {
+	loads, err := s.queryLoads(s.to.pool)
+	if loads = slices.DeleteFunc(loads, func(l *load) bool { return l.Phase == phaseReplay }); err != nil || len(loads) == 0 {
+		return err
+	}
+	if err := s.countRows(loads); err != nil {
+		return err
+	}
+	defer s.govern(s.ctx, s.throttle)()
+	var tables errgroup.Group
+	tables.SetLimit(s.options.Workers)
+	for _, l := range loads {
+		tables.Go(func() error { return s.check(s.copyTable(l.Relation)) })
+	}
+	if err := tables.Wait(); err != nil {
+		return err
+	}
+	return s.analyzeParents()
+}
+
+// copyTable takes a table through its phases, from wherever it is.
+func (s *session) copyTable(relation uint32) error {
+	for {
+		if err := s.throttle.awaitResume(s.ctx); err != nil {
+			return err
+		}
+		loads, err := s.queryLoads(s.to.pool)
+		if err != nil {
+			return err
+		}
+		i := slices.IndexFunc(loads, func(l *load) bool { return l.Relation == relation })
+		t := s.schema.Load().byTarget[relation]
+		if i < 0 || t == nil || loads[i].Phase == phaseReplay {
+			return nil
+		}
+		step := map[string]func(*table, *load) error{phaseNew: s.plan, phaseRows: s.copyRows, phaseIndexes: s.finishTable}
+		err = s.check(step[loads[i].Phase](t, loads[i]))
+		if passing(err) {
+			err = s.inTurn(func() error { s.outdated = true; return s.relay(nil) }) // which learns of the DDL
+		}
+		if passing(err) {
+			sleep.For(s.ctx, batchEvery)
+			err = errors.Join(s.ctx.Err(), context.Cause(s.ctx))
+		}
+		if err != nil {
+			return fmt.Errorf("copy %s: %w", t.Name, err)
+		}
+	}
+}
+
+// catchUp has the relay take every change up to now.
+func (s *session) catchUp() error {
+	return s.inTurn(func() error { return s.relay(func(*batch) error { return nil }) })
+}
+
+// plan empties the table and divides the source's pages into chunks of about the same size, TOAST included.
+func (s *session) plan(t *table, l *load) error {
+	var filenode uint32
+	var pages, bytes, rows int64
+	if err := s.from.pool.QueryRow(s.ctx, `
+		SELECT pg_relation_filenode(oid), pg_relation_size(oid) / current_setting('block_size')::int, pg_table_size(oid),
+			greatest(reltuples::bigint, pg_stat_get_live_tuples(oid))
+		FROM pg_class WHERE oid = $1`, t.source.OID).Scan(&filenode, &pages, &bytes, &rows); err != nil {
+		return err
+	}
+	chunks := bytes/s.options.chunkBytes + 1
+	if limit := s.throttle.rowLimit(); limit > 0 { // a chunk goes at full speed, so it must be no more than a second's worth
+		chunks = max(chunks, rows/int64(limit)+1)
+	}
+	chunkPages := max(pages/chunks, 1)
+	return s.write(t.open(t.target, "EXCLUSIVE") +
+		fmt.Sprintf(`SELECT cleave.empty_table(%d), cleave.forget_progress(%[1]d); `, l.Relation) +
+		l.set(fmt.Sprintf(`phase = '%s', filenode = %d, chunk_pages = %d, chunks = %d`, phaseRows, filenode, chunkPages, max(pages/chunkPages, 1))))
+}
+
+// copyRows copies the chunks that are left, and then deletes the rows that changed meanwhile.
+func (s *session) copyRows(t *table, l *load) error {
+	if err := s.write(t.open(t.target, "EXCLUSIVE") + fmt.Sprintf(`SELECT cleave.suspend_indexes(%d); `, l.Relation)); err != nil {
+		return err
+	}
+	// The last chunk goes first, before the table has grown.
+	rows, _ := s.to.pool.Query(s.ctx, `
+		SELECT n FROM generate_series(0, $2::int - 1) n
+		WHERE NOT EXISTS (SELECT FROM cleave.chunks c WHERE c.relation = $1 AND c.n = n.n) ORDER BY n < $2 - 1, n`, l.Relation, l.Chunks)
+	left, err := pgx.CollectRows(rows, pgx.RowTo[int])
+	if err != nil {
+		return err
+	}
+	chunks, failed := errgroup.WithContext(s.ctx)
+	for _, n := range left {
+		done, err := s.throttle.admit(failed)
+		if err != nil {
+			break
+		}
+		chunks.Go(func() error {
+			copied, err := s.copyChunk(t, l, n)
+			done(copied)
+			return err
+		})
+	}
+	if err := chunks.Wait(); err != nil {
+		return err
+	}
+	if err := s.catchUp(); err != nil {
+		return err
+	}
+	s.options.at("backfill/rows-copied")
+	return s.writeYielding(t.openTarget() + s.inserting(t, t.settle(false)) + l.set(`phase = '`+phaseIndexes+`'`))
+}
+
+func (s *session) copyChunk(t *table, l *load, n int) (rows int64, err error) {
+	err = s.withPair(func(source, target *pgx.Conn) error {
+		seen, err := lastRow(s.ctx, source, beginReading+byIndex+
+			t.openSource()+fmt.Sprintf(`SELECT pg_current_snapshot(), pg_relation_filenode(%d)`, t.source.OID))
+		if err != nil {
+			return err
+		}
+		if seen[1] != strconv.FormatUint(uint64(l.Filenode), 10) { // VACUUM FULL or the like has moved the rows
+			if err := s.write(l.set(`generation = DEFAULT, phase = DEFAULT`)); err != nil {
+				return err
+			}
+			return exec(s.ctx, target, l.require()) // fails, and so stops the other chunks
+		}
+		s.options.at("backfill/chunk-snapshot")
+		if rows, err = s.pipe(source, t.copyOut(l.pages(n)), target, `BEGIN; `+t.openTarget()+s.inserting(t, t.copyIn())); err != nil {
+			return err
+		}
+		if err := exec(s.ctx, source, `COMMIT; `+store.SyncSQL); err != nil {
+			return err
+		}
+		s.options.at("backfill/chunk-read")
+		return exec(s.ctx, target, fmt.Sprintf(`INSERT INTO cleave.chunks VALUES (%d, %d, '%s', %d); `, l.Relation, n, seen[0], rows)+
+			l.require()+s.commit())
+	})
+	if err != nil {
+		return 0, err
+	}
+	s.meter.addCopied(rows)
+	return rows, nil
+}
+
+// finishTable builds the indexes and statistics, and hands the table to the relay.
+func (s *session) finishTable(t *table, l *load) error {
+	defer s.meter.indexing()()
+	rows, _ := s.to.pool.Query(s.ctx, `SELECT i::text FROM cleave.suspended_indexes($1) i`, l.Relation)
+	indexes, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err != nil {
+		return err
+	}
+	var builds errgroup.Group
+	for _, index := range indexes {
+		done, err := s.throttle.admit(s.ctx)
+		if err != nil {
+			break
+		}
+		builds.Go(func() error {
+			defer done(0)
+			return s.check(s.writeYielding(t.open(t.target, "SHARE") + `REINDEX INDEX ` + index + `; `))
+		})
+	}
+	if err := builds.Wait(); err != nil {
+		return err
+	}
+	s.options.at("backfill/indexed")
+	// Most of what was parked during the builds is settled first, so that the relay waits only for the rest.
+	if err := s.writeYielding(t.openTarget() + s.inserting(t, t.settle(true)) + l.require()); err != nil {
+		return err
+	}
+	if err := s.writeYielding(t.openTarget() + `ANALYZE ` + t.Name + `; `); err != nil {
+		return err
+	}
+	handOver := l.set(`phase = '` + phaseReplay + `'`)
+	if t.keyless() {
+		handOver = l.require() + fmt.Sprintf(`SELECT cleave.forget_load(%d); `, l.Relation)
+	}
+	return s.inTurn(func() error {
+		s.loads = nil
+		return s.write(t.openTarget() + s.inserting(t, t.settle(true)) + handOver)
+	})
+}
+
+// writeYielding is write for long statements. DDL that waits for one holds its lock in the source meanwhile, where the
+// application queues behind it. So the statement is cancelled as soon as anything but a mover waits for it.
+func (s *session) writeYielding(sql string) error {
+	conn, err := s.to.pool.Acquire(s.ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Release()
+	done := make(chan struct{})
+	var watching sync.WaitGroup
+	yielded := false
+	watching.Go(func() {
+		for !yielded {
+			select {
+			case <-done:
+				return
+			case <-time.After(25 * time.Millisecond):
+			}
+			_ = s.check(s.to.pool.QueryRow(s.ctx, `SELECT cleave.yield_to_ddl($1)`, conn.Conn().PgConn().PID()).Scan(&yielded))
+		}
+	})
+	// The commit is not watched: cancelling its wait for the standbys would pass for success.
+	err = exec(s.ctx, conn.Conn(), `BEGIN; `+sql)
+	close(done)
+	watching.Wait()
+	if yielded {
+		hangUp(conn.Conn()) // the cancel may still be on its way
+		return errYielded
+	}
+	if err != nil {
+		return err
+	}
+	return exec(s.ctx, conn.Conn(), s.commit())
+}
+
+// countRows tells the meter how far the copy is, by the source's statistics.
+func (s *session) countRows(loads []*load) error {
+	var all, unfinished []uint32
+	tables := s.schema.Load()
+	for oid, t := range tables.bySource {
+		all = append(all, oid)
+		if slices.ContainsFunc(loads, func(l *load) bool { return l.Relation == t.target.OID }) {
+			unfinished = append(unfinished, oid)
+		}
+	}
+	var total, finished, chunked int64
+	if err := s.from.pool.QueryRow(s.ctx, `
+		SELECT coalesce(sum(rows), 0), coalesce(sum(rows) FILTER (WHERE oid <> ALL ($2)), 0)
+		FROM (SELECT oid, greatest(reltuples::bigint, pg_stat_get_live_tuples(oid)) AS rows FROM pg_class WHERE oid = ANY ($1)) t`,
+		all, unfinished).Scan(&total, &finished); err != nil {
+		return err
+	}
+	if err := s.to.pool.QueryRow(s.ctx, `SELECT coalesce(sum(rows), 0) FROM cleave.chunks JOIN cleave.loads USING (relation)
+		WHERE group_id = $1 AND phase IN ('rows', 'indexes')`, s.group).Scan(&chunked); err != nil {
+		return err
+	}
+	s.meter.setRows(finished+chunked, total)
+	return nil
+}
+
+// analyzeParents gives partitioned tables the statistics that autovacuum never gathers.
+func (s *session) analyzeParents() error {
+	rows, _ := s.to.pool.Query(s.ctx, `SELECT c.oid::regclass::text FROM cleave.captures g JOIN pg_class c ON c.oid = ANY (g.roots)
+		WHERE g.group_id = $1 AND c.relkind = 'p'`, s.group)
+	parents, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for _, parent := range parents {
+		if err == nil {
+			err = s.writeYielding(`ANALYZE ` + parent + `; `)
+		}
+	}
+	return err
+}

@@ -1,0 +1,165 @@
+package replicate
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/testkit/pgtest"
+)
+
+// Each benchmark makes one run on fresh servers and checks its result. Use -benchtime=1x, and repeat the command.
+
+func eachEngine(b *testing.B, rows int, run func(b *testing.B, m *move, e engine)) {
+	for _, name := range []string{"cleave", "native"} {
+		b.Run(name, func(b *testing.B) {
+			m := benchMove(b, rows, engines[name].settings...)
+			run(b, m, engines[name])
+			m.requireSameSum()
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}
+
+func BenchmarkBackfill(b *testing.B) {
+	eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
+		b.ReportMetric(float64(*benchRows)/seconds(func() { e.copy(m, false) }), "rows/s")
+		if m.running != nil {
+			b.ReportMetric(float64(*benchRows)/seconds(m.requireVerified), "verified/s")
+			b.ReportMetric(processMB(), "MB")
+		}
+	})
+}
+
+// BenchmarkBackfillUnderWrites copies and verifies while hot rows are updated, deleted and put back.
+func BenchmarkBackfillUnderWrites(b *testing.B) {
+	eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
+		stopLoad := writeLoad{rate: *benchRate, pick: broadlySkewed, churn: true}.start(b, m)
+		defer m.watchMost(b, "longest-snapshot-s", `SELECT coalesce(max(extract(epoch FROM now() - coalesce(xact_start, query_start))), 0)
+			FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND backend_type IN ('client backend', 'walsender')`)()
+		watch := m.stopwatch()
+		b.ReportMetric(seconds(func() { e.copy(m, true); watch.mark()() }), "s-to-copy")
+		if m.running != nil {
+			b.ReportMetric(seconds(m.requireVerified), "s-to-verify")
+			b.ReportMetric(processMB(), "MB")
+		}
+		stopLoad()
+		watch.mark()()
+	})
+}
+
+func BenchmarkCatchUp(b *testing.B) {
+	const each = 1000 // writes in a transaction
+	for name, write := range map[string]func(i int) string{
+		"inserts": func(i int) string { return insertItems(*benchRows+i+1, *benchRows+i+each) },
+		"skewed": func(int) string {
+			return fmt.Sprintf(`DO $$ DECLARE k bigint; BEGIN FOR i IN 1..%d LOOP
+				k := floor(power(%d, random()))::bigint * 7919 %% %[2]d + 1; UPDATE items SET qty = qty + 1 WHERE id = k; END LOOP; END $$`, each, *benchRows)
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
+				e.copy(m, false)
+				e.pause(m, true)
+				for i := 0; i < *benchRows; i += each {
+					m.write(write(i))
+				}
+				await := m.stopwatch().mark()
+				b.ReportMetric(float64(*benchRows)/seconds(func() { e.pause(m, false); await() }), "writes/s")
+			})
+		})
+	}
+}
+
+const outboxMB = `SELECT coalesce(sum(pg_relation_size(oid)), 0) / 2^20 FROM pg_class WHERE relname LIKE 'outbox%'`
+
+// BenchmarkLag runs skewed updates at a fixed rate, with and without an open transaction that has written to the table.
+func BenchmarkLag(b *testing.B) {
+	for _, beside := range []string{"alone", "long-transaction"} {
+		b.Run(beside, func(b *testing.B) {
+			eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
+				e.copy(m, false)
+				if beside != "alone" {
+					m.exec(pgtest.Connect(b, m.owner.dsn), `BEGIN; INSERT INTO items (id) VALUES (0)`)
+				}
+				defer m.watchMost(b, "most-outbox-MB", outboxMB)()
+				stopLoad := writeLoad{rate: *benchRate, pick: broadlySkewed}.start(b, m)
+				watch, marks := m.stopwatch(), make(chan func() time.Duration, 1<<16)
+				go func() {
+					defer close(marks)
+					for end := time.Now().Add(*benchTime); time.Now().Before(end); time.Sleep(17 * time.Millisecond) {
+						marks <- watch.mark()
+					}
+					stopLoad()
+					marks <- watch.mark()
+				}()
+				lags := newHistogram()
+				for await := range marks {
+					_ = lags.RecordValue(await().Microseconds())
+				}
+				for name, p := range map[string]float64{"p50": 50, "p99": 99, "most": 100} {
+					b.ReportMetric(percentileMS(lags, p), name+"-lag-ms")
+				}
+				b.ReportMetric(processMB(), "MB")
+			})
+		})
+	}
+}
+
+// BenchmarkBacklog stops the follower for the load's time, and then times its return to a lag of 250 ms under that load.
+func BenchmarkBacklog(b *testing.B) {
+	eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
+		e.copy(m, false)
+		e.pause(m, true)
+		defer m.watchMost(b, "most-outbox-MB", outboxMB)()
+		stopLoad := writeLoad{rate: *benchRate, pick: broadlySkewed}.start(b, m)
+		time.Sleep(*benchTime)
+		watch := m.stopwatch()
+		e.pause(m, false)
+		giveUp := time.AfterFunc(2**benchTime, stopLoad)
+		b.ReportMetric(seconds(func() { poll(func() bool { return watch.mark()() < 250*time.Millisecond }) }), "s-to-catch-up")
+		if !giveUp.Stop() {
+			b.Log("it caught up only after the load was stopped")
+		}
+		stopLoad()
+		watch.mark()()
+		b.ReportMetric(processMB(), "MB")
+	})
+}
+
+// BenchmarkBesideACopy compares a load's p99 during the copy and its verification with the p99 just before.
+func BenchmarkBesideACopy(b *testing.B) {
+	m := benchMove(b, *benchRows)
+	m.install()
+	load := writeLoad{rate: 5000, pick: broadlySkewed}
+	quiet, _ := load.runFor(m, *benchTime)
+	b.ReportMetric(percentileMS(quiet, 99), "p99-quiet-ms")
+	stopLoad := load.start(b, m)
+	b.ReportMetric(float64(*benchRows)/seconds(func() { engines["cleave"].copy(m, false) }), "rows/s")
+	m.requireVerified()
+	stopLoad()
+	m.drain()
+	m.requireSameSum()
+	b.ReportMetric(0, "ns/op")
+}
+
+// BenchmarkDrain times an idle Drain, which is most of a flip's stall.
+func BenchmarkDrain(b *testing.B) {
+	for _, tables := range []int{1, 140} {
+		b.Run(fmt.Sprint(tables, " tables"), func(b *testing.B) {
+			m := newMoveOn(b, pgtest.Start(b).DSN, pgtest.Start(b).DSN, fmt.Sprintf(`DO $$ BEGIN FOR i IN 1..%d LOOP
+				EXECUTE format('CREATE TABLE t%%s (id int PRIMARY KEY, v text)', i); END LOOP; END $$`, tables), `SELECT`)
+			m.options = Options{}
+			b.ReportMetric(seconds(m.follow), "s-to-follow")
+			b.ReportMetric(1000*seconds(func() { m.write(`COMMENT ON TABLE t1 IS ''`) }), "ms/ddl")
+			b.ReportMetric(seconds(func() {
+				for range 1000 {
+					require.NoError(b, m.stream.Drain(b.Context()))
+				}
+			}), "ms/drain")
+			b.ReportMetric(0, "ns/op")
+		})
+	}
+}

@@ -1,0 +1,198 @@
+package replicate
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/store"
+)
+
+const (
+	batchEvery = 20 * time.Millisecond // the shortest time from one batch's start to the next
+	trimEvery  = 500 * time.Millisecond
+)
+
+var errSourceRewound = errors.New("the source has lost transactions that the target has applied; abort the move and start it again")
+
+func (s *session) relayLoop() {
+	retry := pauses(10*time.Millisecond, time.Second)
+	var trimmed time.Time
+	for s.throttle.awaitResume(s.ctx) == nil {
+		began := time.Now()
+		err := s.inTurn(func() error { return s.relay(nil) })
+		if err != nil || time.Since(trimmed) > trimEvery {
+			trimmed, err = time.Now(), cmp.Or(err, s.inTurn(s.trim))
+		}
+		pause := batchEvery - time.Since(began)
+		if err == nil {
+			retry.Reset()
+		} else if s.ctx.Err() == nil {
+			s.report(err)
+			pause = retry.NextBackOff()
+		}
+		sleep.For(s.ctx, pause)
+	}
+}
+
+// drain runs a batch, unless its caller has given up by its turn. Such batches would pile up behind a backlog, and keep
+// out the trimming that makes batches quick again.
+func (s *session) drain(caller context.Context) error {
+	return s.inTurn(func() error {
+		if caller.Err() != nil {
+			return errAbandoned
+		}
+		return s.relay(s.requireCopied)
+	})
+}
+
+// trim drops the outbox entries that the target has. It is also how an idle or failing relay learns that its term is over.
+func (s *session) trim() error {
+	if _, err := s.targetStamp(); err != nil {
+		return err
+	}
+	return exec(s.ctx, s.from.lead, fmt.Sprintf(`SET LOCAL synchronous_commit = off; SELECT cleave.trim_outbox(%d, '%s', %d)`,
+		s.group, s.applied, s.options.rotateBytes))
+}
+
+// relay runs one batch, in the caller's turn. If there is a then, the batch's snapshot is made durable even if it shows
+// nothing new, and then is called while the target equals it and it can still be imported.
+func (s *session) relay(then func(*batch) error) (err error) {
+	began := s.meter.beginBatch()
+	defer func() {
+		s.rollback(s.from.lead, s.to.lead)
+		if err != nil && !errors.Is(err, ErrCopying) {
+			s.outdated, s.loads = true, nil
+		}
+	}()
+	b, changes, err := s.beginBatch(then != nil)
+	if err != nil {
+		return err
+	}
+	if work := changes || s.replaying(); work || then != nil {
+		// A failover could otherwise drop commits that the snapshot shows, and give their ids to others. The outbox is
+		// read meanwhile.
+		var syncing errgroup.Group
+		syncing.Go(func() error { return store.Sync(s.ctx, s.from.pool) })
+		if b.durable = syncing.Wait; work {
+			err = b.apply()
+		}
+		if err := cmp.Or(s.check(b.durable()), err); err != nil {
+			return err
+		}
+		if work {
+			s.applied = b.snapshot
+		}
+	}
+	if err := s.readLoads(); err != nil {
+		return err
+	}
+	if len(s.loads) == 0 {
+		s.lenient.Store(false)
+	}
+	s.meter.endBatch(began, b.keys, len(s.loads) == 0)
+	if then != nil {
+		return then(b)
+	}
+	return nil
+}
+
+// beginBatch takes a snapshot of the source, and says whether it shows any change.
+func (s *session) beginBatch(checkTarget bool) (b *batch, changes bool, err error) {
+	var checking errgroup.Group
+	var targetStamp string
+	if checkTarget {
+		checking.Go(func() (err error) { targetStamp, err = s.targetStamp(); return err })
+	}
+	row, err := lastRow(s.ctx, s.from.lead, fmt.Sprintf(`BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL enable_seqscan = off;
+		SELECT pg_current_snapshot(), pg_export_snapshot(), %s, entries, reloads FROM (%s) outbox`,
+		stampSQL(s.group), summarySQL(s.group, s.applied)))
+	if err := cmp.Or(s.check(checking.Wait()), err); err != nil {
+		return nil, false, err
+	}
+	b = &batch{session: s, snapshot: snapshot(row[0]), exported: row[1]}
+	if b.entries, err = strconv.ParseInt(row[3], 10, 64); err != nil {
+		return nil, false, err
+	}
+	if b.reloads, err = parseOIDs(row[4]); err != nil {
+		return nil, false, err
+	}
+	if b.snapshot.precedes(s.applied) {
+		return nil, false, errSourceRewound
+	}
+	if known := s.schema.Load(); s.outdated || row[2] != known.sourceStamp || checkTarget && targetStamp != known.targetStamp {
+		tables, err := readSchema(s.ctx, s.from.lead, s.to.lead, s.group)
+		if err != nil {
+			return nil, false, err
+		}
+		s.schema.Store(tables)
+		s.outdated, s.loads = false, nil
+	}
+	b.tables = s.schema.Load()
+	return b, b.entries > 0, s.readLoads()
+}
+
+// targetStamp reads the version of the target's tables, provided that the term still runs.
+func (s *session) targetStamp() (string, error) {
+	row, err := lastRow(s.ctx, s.to.lead, fmt.Sprintf(`SET LOCAL synchronous_commit = off; SELECT %s, cleave.require_term(%d, %d)`,
+		stampSQL(s.group), s.group, s.term))
+	if err != nil {
+		return "", err
+	}
+	return row[0], nil
+}
+
+func (s *session) requireCopied(*batch) error {
+	if len(s.loads) > 0 {
+		return ErrCopying
+	}
+	return nil
+}
+
+// readLoads refreshes the list of unfinished tables, if it is out of date.
+func (s *session) readLoads() error {
+	if s.loads != nil {
+		return nil
+	}
+	loads, err := s.queryLoads(s.to.lead)
+	if err != nil {
+		return err
+	}
+	s.loads = map[uint32]*load{}
+	for _, l := range loads {
+		s.loads[l.Relation] = l
+	}
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (s *session) queryLoads(db querier) ([]*load, error) {
+	rows, _ := db.Query(s.ctx, `SELECT relation, generation, phase, filenode, chunk_pages, chunks
+		FROM cleave.loads WHERE group_id = $1`, s.group)
+	return pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[load])
+}
+
+// parking says that a table cannot take changes yet.
+func (s *session) parking(t *table) bool {
+	l := s.loads[t.target.OID]
+	return l != nil && l.Phase != phaseReplay
+}
+
+func (s *session) replaying() bool {
+	for _, l := range s.loads {
+		if l.Phase == phaseReplay {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,42 @@
+package seed
+
+import (
+	"context"
+	"errors"
+	"regexp"
+	"strings"
+
+	"cleave/internal/base/config"
+	"cleave/internal/store"
+	"cleave/internal/store/pgdump"
+)
+
+// restrictKey finds the key of the two psql commands that frame a script.
+var restrictKey = regexp.MustCompile(`(?m)^\\restrict (\w+)$`)
+
+// dump returns the application's schema as a script of plain SQL.
+func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target string) (string, error) {
+	archive, err := pgdump.Take(ctx, c, from, "--schema-only", "--no-publications")
+	if errors.Is(err, pgdump.ErrSetup) {
+		return "", &UnfitError{target, err}
+	} else if err != nil {
+		return "", err
+	}
+	defer archive.Remove()
+	var script strings.Builder
+	err = archive.Script(ctx, &script)
+	return plainSQL(script.String()), err
+}
+
+// plainSQL drops what only psql understands, a setting that servers before 17 lack, and one that would let a paused
+// mover keep its transaction open.
+func plainSQL(script string) string {
+	drop := []string{"\nSET transaction_timeout = 0;", "\nSET idle_in_transaction_session_timeout = 0;"}
+	if m := restrictKey.FindStringSubmatch(script); m != nil {
+		drop = append(drop, m[0], `\unrestrict `+m[1])
+	}
+	for _, line := range drop {
+		script = strings.Replace(script, line, "", 1)
+	}
+	return script
+}

@@ -1,0 +1,150 @@
+// Package seed gives a store the application's roles and whole schema, and keeps watch that the stores agree on them.
+package seed
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
+
+	"cleave/internal/base/config"
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
+)
+
+// UnfitError reports a store that trying again will not seed.
+type UnfitError struct {
+	Store string
+	Err   error
+}
+
+func (e *UnfitError) Error() string { return fmt.Sprintf("cannot seed store %s: %v", e.Store, e.Err) }
+
+func (e *UnfitError) Unwrap() error { return e.Err }
+
+// Store gives the target the first store's schema, with every table a shell, unless it has it already.
+func Store(ctx context.Context, c *config.Cluster, stores *store.Set, target *store.Store) error {
+	if err := Roles(ctx, stores, target); err != nil {
+		return err
+	}
+	if to, err := target.Refresh(ctx); err != nil || to.State.Seeded {
+		return err
+	}
+	waiting.Store(target, true)
+	defer waiting.Delete(target)
+	if err := turn.Acquire(ctx, 1); err != nil {
+		return err
+	}
+	defer turn.Release(1)
+	if target.Last().State.Seeded {
+		return nil
+	}
+	return WithoutDDL(ctx, stores, func(ctx context.Context, from *store.Grant) error {
+		if err := watchForStrays(ctx, from); err != nil {
+			return err
+		}
+		script, err := dump(ctx, c, from.Primary, target.Name)
+		if err != nil {
+			return err
+		}
+		crashpoint.Hit("seed/dumped")
+		var others sync.WaitGroup
+		defer others.Wait()
+		for _, s := range stores.All() {
+			if _, waits := waiting.Load(s); waits && s != target && s.Last().Valid() {
+				others.Go(func() { _ = install(ctx, s, script) }) // after a failure it has a turn of its own
+			}
+		}
+		return install(ctx, target, script)
+	})
+}
+
+// DDL waits while a store is seeded, so the stores that are waiting for their turn in this process share one.
+var (
+	turn    = semaphore.NewWeighted(1)
+	waiting sync.Map // *store.Store
+)
+
+func install(ctx context.Context, target *store.Store, script string) error {
+	slog.Info("copying the schema", "to", target.Name)
+	if err := restore(ctx, target.Last().Primary, target.Name, script); err != nil {
+		return err
+	}
+	return target.Announce(ctx)
+}
+
+func watchForStrays(ctx context.Context, first *store.Grant) error {
+	_, err := first.Pool.Exec(ctx, `SELECT cleave.watch_ddl(); INSERT INTO cleave.split SELECT WHERE NOT EXISTS (SELECT FROM cleave.split)`)
+	return err
+}
+
+// restore runs the script and marks the store seeded, in one transaction.
+func restore(ctx context.Context, to *store.Primary, name, script string) error {
+	conn, err := to.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		var seeded bool
+		var occupant *string
+		if _, err := tx.Exec(ctx, `SET idle_in_transaction_session_timeout = '10s'`); err != nil {
+			return err
+		}
+		err := tx.QueryRow(ctx, `SELECT seeded, (SELECT min(relation::text) FROM cleave.placements) FROM cleave.meta FOR UPDATE`).
+			Scan(&seeded, &occupant)
+		switch {
+		case err != nil || seeded:
+			return err
+		case occupant != nil:
+			return &UnfitError{name, fmt.Errorf("its database is not empty (it has %s); give it an empty one", *occupant)}
+		}
+		if _, err := tx.Exec(ctx, script); sqlstate.IsRefusal(err) {
+			return &UnfitError{name, fmt.Errorf("it refused the first store's schema: %w", err)}
+		} else if err != nil {
+			return err
+		}
+		_, err = tx.Exec(ctx, `RESET ALL; SELECT cleave.watch_ddl(); SELECT cleave.reconcile(); INSERT INTO cleave.split DEFAULT VALUES;
+			UPDATE cleave.meta SET seeded = true; SELECT cleave.touch()`)
+		return err
+	})
+}
+
+// WithoutDDL runs work while no router can run DDL. The work's context ends if that stops being so. A paused caller
+// loses the lock after a few seconds.
+func WithoutDDL(ctx context.Context, stores *store.Set, work func(context.Context, *store.Grant) error) error {
+	first, err := stores.First().Await(ctx)
+	if err != nil {
+		return err
+	}
+	conn, err := first.Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	if _, err := conn.Exec(ctx, `SET idle_session_timeout = '5s'; SELECT pg_advisory_lock(hashtextextended('cleave ddl', 0))`); err != nil {
+		return fmt.Errorf("wait for running DDL: %w", err)
+	}
+	locked, ctx := errgroup.WithContext(ctx)
+	done := make(chan struct{})
+	locked.Go(func() error { defer close(done); return work(ctx, first) })
+	locked.Go(func() error {
+		for {
+			select {
+			case <-done:
+				return nil
+			case <-time.After(store.Lease / 4):
+			}
+			if err := conn.Ping(context.WithoutCancel(ctx)); err != nil {
+				return fmt.Errorf("lost the lock that keeps DDL out: %w", err)
+			}
+		}
+	})
+	return locked.Wait()
+}

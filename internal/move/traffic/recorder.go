@@ -1,0 +1,238 @@
+package traffic
+
+import (
+	"cmp"
+	"context"
+	"hash/maphash"
+	"log/slog"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+const (
+	maxPatterns   = 10_000  // in a router, in one period
+	maxStored     = 100_000 // in the store
+	maxShape      = 8 << 10 // bytes; a longer statement is recorded by its beginning and its tables
+	maxPerTick    = 100     // patterns whose counts are saved although they are neither new nor quiet
+	tickEvery     = time.Second
+	ticksInPeriod = 30
+)
+
+// Recorder counts a router's traffic.
+type Recorder struct {
+	counts atomic.Pointer[counts]
+	seed   maphash.Seed
+}
+
+// counts is the traffic of one period. A count that races with its end may be lost, but never a pattern.
+type counts struct {
+	byKey  sync.Map // key -> *counter
+	mu     sync.Mutex
+	all    []*counter
+	closed bool
+}
+
+type key struct {
+	application string
+	plan        *analyze.Plan // of a statement
+	digest      uint64        // of a transaction
+}
+
+type counter struct {
+	Pattern
+	began             time.Time
+	n                 atomic.Int64
+	saved, atLastTick int64 // values of n
+}
+
+// Transaction gathers what one transaction uses. Its zero value is ready.
+type Transaction struct {
+	uses      []use
+	temporary bool
+}
+
+type use struct {
+	table            *catalog.Relation
+	writes, notifies bool
+}
+
+// NewRecorder returns a Recorder that keeps its counts until Run saves them.
+func NewRecorder() *Recorder {
+	r := &Recorder{seed: maphash.MakeSeed()}
+	r.counts.Store(&counts{})
+	return r
+}
+
+// Statement counts a statement that has run, unless it could run in any store.
+func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.Plan) {
+	var only *catalog.Relation
+	several := false
+	for i, tables := range [...][]*catalog.Relation{plan.Writes, plan.Locks, plan.Reads, plan.Sequences} {
+		for _, t := range tables {
+			several, only = several || only != nil && only != t && (i < 3 || t.Group != only.Group), t
+			if u := (use{t, i < 2, plan.Notifies}); i < 3 && !slices.Contains(tx.uses, u) {
+				tx.uses = append(tx.uses, u)
+			}
+		}
+	}
+	tx.temporary = tx.temporary || plan.Temp || plan.Unknown
+	if several || only != nil && (plan.Advisory || plan.Temp || plan.Unknown) {
+		r.count(key{application: application, plan: plan}, func() Pattern {
+			return Pattern{
+				Shape: strings.ToValidUTF8(plan.Shape[:min(len(plan.Shape), maxShape)], "?"), Path: plan.Path,
+				Reads: names(plan.Reads), Writes: names(slices.Concat(plan.Writes, plan.Locks)),
+			}
+		})
+	}
+}
+
+// Committed counts a transaction, unless it used one table.
+func (r *Recorder) Committed(tx *Transaction, application string, serializable bool) {
+	if !slices.ContainsFunc(tx.uses, func(u use) bool { return u.table != tx.uses[0].table || tx.temporary && u.notifies }) {
+		return
+	}
+	digest := maphash.Comparable(r.seed, [...]bool{serializable, tx.temporary})
+	for _, u := range tx.uses {
+		digest += maphash.Comparable(r.seed, u)
+	}
+	r.count(key{application: application, digest: digest}, func() Pattern {
+		return Pattern{
+			Reads:        tx.tables(func(u use) bool { return !u.writes }),
+			Writes:       tx.tables(func(u use) bool { return u.writes }),
+			Notifying:    tx.tables(func(u use) bool { return u.notifies }),
+			Serializable: serializable, Temporary: tx.temporary,
+		}
+	})
+}
+
+func (tx *Transaction) tables(where func(use) bool) []string {
+	var tables []*catalog.Relation
+	for _, u := range tx.uses {
+		if where(u) {
+			tables = append(tables, u.table)
+		}
+	}
+	return names(tables)
+}
+
+func names(tables []*catalog.Relation) (list []string) {
+	for _, t := range tables {
+		list = append(list, t.Qualified)
+	}
+	slices.Sort(list)
+	return slices.Compact(list)
+}
+
+func (r *Recorder) count(k key, describe func() Pattern) {
+	for {
+		c := r.counts.Load()
+		if known, ok := c.byKey.Load(k); ok {
+			known.(*counter).n.Add(1) //nolint:forcetypeassert // the map holds nothing else
+			return
+		}
+		if c.add(k, describe) {
+			return
+		}
+	}
+}
+
+func (c *counts) add(k key, describe func() Pattern) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.closed {
+		return false
+	}
+	if len(c.all) >= maxPatterns {
+		k, describe = key{}, func() Pattern { return Pattern{Dropped: true} }
+	}
+	fresh := &counter{Pattern: describe(), began: time.Now()}
+	fresh.Application = strings.ToValidUTF8(k.application, "?")
+	known, loaded := c.byKey.LoadOrStore(k, fresh)
+	if !loaded {
+		c.all = append(c.all, fresh)
+	}
+	known.(*counter).n.Add(1) //nolint:forcetypeassert // the map holds nothing else
+	return true
+}
+
+// Run saves the counts until ctx ends.
+func (r *Recorder) Run(ctx context.Context, first *store.Store) {
+	for tick := 1; ; tick++ {
+		select {
+		case <-ctx.Done():
+			return
+		case <-time.After(tickEvery):
+		}
+		c, last := r.counts.Load(), tick%ticksInPeriod == 0
+		if last {
+			r.counts.Store(&counts{})
+		}
+		due := c.due(last)
+		if len(due) == 0 {
+			continue
+		}
+		attempt, cancel := context.WithTimeout(ctx, time.Minute)
+		err := first.Retry(attempt, func(g *store.Grant) error { return save(attempt, g, due, last) })
+		cancel()
+		if err != nil && ctx.Err() == nil {
+			slog.Warn("cannot save the traffic counts", "error", err)
+		}
+	}
+}
+
+// tally is a pattern's count since it was last saved.
+type tally struct {
+	*counter
+	count int64
+}
+
+// due takes the counts of patterns that are new or have gone quiet, and of the busiest. The rest wait for the end of
+// the period.
+func (c *counts) due(last bool) (due []tally) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.closed = last
+	var busy []tally
+	for _, k := range c.all {
+		n := k.n.Load()
+		switch {
+		case n == k.saved:
+		case last || k.saved == 0 || n == k.atLastTick:
+			due = append(due, tally{k, n - k.saved})
+		default:
+			busy = append(busy, tally{k, n - k.saved})
+		}
+		k.atLastTick = n
+	}
+	slices.SortFunc(busy, func(a, b tally) int { return cmp.Compare(b.count, a.count) })
+	due = append(due, busy[:min(len(busy), maxPerTick)]...)
+	for _, t := range due {
+		t.saved += t.count
+	}
+	return due
+}
+
+func save(ctx context.Context, g *store.Grant, due []tally, prune bool) error {
+	patterns, numbers, ages := make([]Pattern, len(due)), make([]int64, len(due)), make([]time.Duration, len(due))
+	for i, t := range due {
+		patterns[i], numbers[i], ages[i] = t.Pattern, t.count, time.Since(t.began)
+	}
+	_, err := g.Pool.Exec(ctx, `
+		INSERT INTO cleave.traffic AS t (id, pattern, count, first_seen)
+		SELECT encode(sha256(convert_to(p::text, 'UTF8')), 'hex'), p, sum(n), now() - max(age)
+		FROM unnest($1::jsonb[], $2::bigint[], $3::interval[]) u(p, n, age) GROUP BY p ORDER BY 1
+		ON CONFLICT (id) DO UPDATE SET count = t.count + excluded.count, last_seen = now()`, patterns, numbers, ages)
+	if err == nil && prune {
+		// A failure here must not count the traffic twice, and the next attempt makes up for it.
+		_, _ = g.Pool.Exec(ctx, `DELETE FROM cleave.traffic WHERE last_seen < now() - $1::interval
+			OR id IN (SELECT id FROM cleave.traffic ORDER BY last_seen DESC OFFSET $2)`, Keep, maxStored)
+	}
+	return err
+}

@@ -1,0 +1,191 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/commit/barrier"
+	"cleave/internal/commit/cut"
+	"cleave/internal/commit/xact"
+	"cleave/internal/store"
+)
+
+var errFlipped = errors.New("a group flipped at the moment of the backup; run it again")
+
+// relationsSQL lists the tables and sequences, with the epoch at which the store has each one's latest content.
+const relationsSQL = `
+	SELECT relation::text, kind::text,
+		CASE WHEN p.group_id = 0 AND NOT guarded THEN 0 WHEN state <> 'follower' THEN epoch ELSE -1 END,
+		(SELECT coalesce('(' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')', '')
+			FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '')
+	FROM cleave.placements p LEFT JOIN cleave.authority USING (group_id) ORDER BY 1`
+
+// settingsSQL makes names qualified, and values read back the same under any settings.
+const settingsSQL = `SET search_path = ''; SET client_encoding = UTF8; SET DateStyle = ISO; SET IntervalStyle = postgres;
+	SET extra_float_digits = 3; SET row_security = off; SET cleave.relay = on`
+
+// The kinds of relation that have content, as pg_class names them.
+const (
+	table    = "r"
+	sequence = "S"
+)
+
+type relation struct {
+	Name    string
+	Kind    string
+	Epoch   int64 // negative in a shell
+	Columns string
+
+	owner *source
+	value string // a sequence's, as the arguments of setval
+}
+
+// A source is one store's transaction.
+type source struct {
+	store    *store.Store
+	grant    *store.Grant
+	conn     *pgx.Conn
+	begin    string // its locks keep out TRUNCATE, which an older snapshot would not survive
+	snapshot string // exported
+}
+
+// A moment is a snapshot of every seeded store, on one cut. The first store comes first.
+type moment []*source
+
+func connect(ctx context.Context, stores *store.Set) (m moment, err error) {
+	for _, s := range stores.All() {
+		if _, err := s.AwaitBriefly(ctx); err != nil {
+			return m, err
+		}
+		src := &source{store: s}
+		if src.grant, err = s.Refresh(ctx); err != nil {
+			return m, err
+		}
+		if !src.grant.State.Seeded {
+			continue
+		}
+		if src.conn, err = src.grant.Connect(ctx); err != nil {
+			return m, err
+		}
+		m = append(m, src)
+		if _, err := src.conn.Exec(ctx, settingsSQL); err != nil {
+			return m, err
+		}
+		err = src.conn.QueryRow(ctx, `SELECT concat('BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; ',
+			'LOCK ' || string_agg('ONLY ' || relation::text, ', ') || ' IN ACCESS SHARE MODE') FROM cleave.placements WHERE kind = 'r'`).Scan(&src.begin)
+		if err != nil {
+			return m, err
+		}
+	}
+	return m, nil
+}
+
+func (m moment) close(ctx context.Context) {
+	for _, src := range m {
+		_ = src.conn.Close(ctx)
+	}
+}
+
+func (m moment) each(work func(*source) error) error {
+	var all errgroup.Group
+	for _, src := range m {
+		all.Go(func() error {
+			if err := work(src); err != nil {
+				return fmt.Errorf("store %s: %w", src.store.Name, err)
+			}
+			return nil
+		})
+	}
+	return all.Wait()
+}
+
+// take takes the snapshots. The tables are locked first, so that the cut does not wait for that.
+func (m moment) take(ctx context.Context, stores *store.Set) error {
+	var everything []xact.Table
+	for _, src := range m {
+		everything = append(everything, xact.Table{Store: src.store, Name: store.AllTables})
+	}
+	if err := m.each(func(src *source) error { return src.beginAnew(ctx) }); err != nil {
+		return err
+	}
+	err := cut.New(stores, barrier.New(stores)).Do(ctx, everything, func(ctx context.Context) error {
+		return m.each(func(src *source) error { return src.takeSnapshot(ctx) })
+	})
+	if err != nil {
+		return err
+	}
+	crashpoint.Hit("backup/cut")
+	return m.each(func(src *source) error { return src.store.Vouch(ctx, src.grant) })
+}
+
+func (src *source) beginAnew(ctx context.Context) error {
+	_, err := src.conn.Exec(ctx, "BEGIN; ROLLBACK; "+src.begin)
+	return err
+}
+
+func (src *source) takeSnapshot(ctx context.Context) error {
+	if src.snapshot != "" { // of a cut that failed
+		if err := src.beginAnew(ctx); err != nil {
+			return err
+		}
+	}
+	return src.conn.QueryRow(ctx, `SELECT pg_export_snapshot()`).Scan(&src.snapshot)
+}
+
+// relations returns each table and sequence with its owner. In mid-flip two stores have it, and the later epoch counts.
+func (m moment) relations(ctx context.Context) ([]*relation, error) {
+	var all []*relation
+	byName := map[string]*relation{}
+	for _, src := range m {
+		rows, _ := src.conn.Query(ctx, relationsSQL)
+		here, err := pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[relation])
+		if err != nil {
+			return nil, err
+		}
+		for _, r := range here {
+			r.owner = src
+			if known := byName[r.Name]; src == m[0] {
+				all, byName[r.Name] = append(all, r), r
+			} else if known != nil && r.Epoch > known.Epoch {
+				*known = *r
+			}
+		}
+	}
+	for _, r := range all {
+		if r.Epoch < 0 {
+			return nil, errFlipped
+		}
+		if r.Kind == sequence {
+			if err := r.readValue(ctx); err != nil {
+				return nil, err
+			}
+		}
+	}
+	return all, nil
+}
+
+// readValue reads a sequence. No snapshot covers one, and a flip uses up the old store's, so the store must have held
+// it from the snapshot until after the read.
+func (r *relation) readValue(ctx context.Context) error {
+	if err := r.owner.conn.QueryRow(ctx, `SELECT format('%s, %L', last_value, is_called) FROM `+r.Name).Scan(&r.value); err != nil {
+		return err
+	}
+	var held bool
+	err := r.owner.grant.Pool.QueryRow(ctx, `
+		SELECT coalesce(state <> 'follower' AND epoch = $2 AND cleave.epoch(group_id) <> 0, $2 = 0)
+		FROM cleave.placements LEFT JOIN cleave.authority USING (group_id) WHERE relation = $1::text::regclass`, r.Name, r.Epoch).Scan(&held)
+	if err == nil && !held {
+		err = errFlipped
+	}
+	return err
+}
+
+func (r *relation) setval() string {
+	return fmt.Sprintf("SELECT pg_catalog.setval('%s', %s);\n", strings.ReplaceAll(r.Name, "'", "''"), r.value)
+}

@@ -1,0 +1,116 @@
+package cli
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"cleave/internal/move/mover"
+	"cleave/internal/store/group"
+)
+
+// groupTimeout ends the wait for a first store that is down.
+const groupTimeout = 30 * time.Second
+
+func init() { commands = append(commands, groupCommand) }
+
+func groupCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{Use: "group", Short: "Declare and list groups of tables"}
+	cmd.AddCommand(groupCreateCommand(a), groupApplyCommand(a), groupListCommand(a))
+	return cmd
+}
+
+func groupCreateCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{
+		Use:     "create GROUP --owner TEAM --tables TABLE,...",
+		Short:   "Declare a group of tables that move together",
+		Example: "  cleave group create orders --owner checkout --tables 'orders,order_*,sales.refunds'",
+		Args:    cobra.ExactArgs(1),
+	}
+	var mode group.Mode
+	owner := cmd.Flags().String("owner", "", "the team that owns the group")
+	role := cmd.Flags().String("role", "", "a PostgreSQL role; its members may move the group, and only they may change its schema")
+	tables := cmd.Flags().StringArray("tables", nil, "table names or patterns, separated by commas")
+	cmd.Flags().BoolVar(&mode.Redefine, "replace", false, "change the group if it exists")
+	_, _ = cmd.MarkFlagRequired("owner"), cmd.MarkFlagRequired("tables")
+	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
+		d := group.Declaration{Name: args[0], Owner: *owner, Role: *role, Tables: splitNames(strings.Join(*tables, ","))}
+		groups, err := declare(ctx, c, []group.Declaration{d}, mode)
+		if err != nil {
+			return nil, err
+		}
+		return &answer{groups[0], groupTable(groups)}, nil
+	})
+}
+
+// splitNames splits at the commas that are outside SQL's double quotes.
+func splitNames(list string) []string {
+	quoted := false
+	return strings.FieldsFunc(list, func(r rune) bool {
+		quoted = quoted != (r == '"')
+		return r == ',' && !quoted
+	})
+}
+
+func groupApplyCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{Use: "apply FILE", Short: "Create or change all the groups in a file, or none", Args: cobra.ExactArgs(1)}
+	mode := group.Mode{Redefine: true}
+	cmd.Flags().BoolVar(&mode.DryRun, "dry-run", false, "show the groups that would result, and change nothing")
+	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
+		declarations, err := group.ReadFile(args[0])
+		if err != nil {
+			return nil, err
+		}
+		groups, err := declare(ctx, c, declarations, mode)
+		if err != nil {
+			return nil, err
+		}
+		text := groupTable(groups)
+		if mode.DryRun {
+			text += "\nThis was a dry run, and changed nothing."
+		}
+		return &answer{groups, text}, nil
+	})
+}
+
+func declare(ctx context.Context, c *mover.Client, declarations []group.Declaration, mode group.Mode) ([]group.Group, error) {
+	ctx, cancel := context.WithTimeout(ctx, groupTimeout)
+	defer cancel()
+	return group.Declare(ctx, c.Stores, declarations, mode)
+}
+
+func groupListCommand(a *app) *cobra.Command {
+	cmd := &cobra.Command{Use: "list", Short: "List the groups and their tables", Args: cobra.NoArgs}
+	return a.order(cmd, func(ctx context.Context, c *mover.Client, _ []string) (*answer, error) {
+		ctx, cancel := context.WithTimeout(ctx, groupTimeout)
+		defer cancel()
+		db, err := c.Stores.First().Pool(ctx)
+		if err != nil {
+			return nil, err
+		}
+		groups, err := group.List(ctx, db)
+		if err != nil {
+			return nil, err
+		}
+		return &answer{groups, groupTable(groups)}, nil
+	})
+}
+
+func groupTable(groups []group.Group) string {
+	if len(groups) == 0 {
+		return "there are no groups; declare one with `cleave group create`"
+	}
+	var text strings.Builder
+	w := tabwriter.NewWriter(&text, 0, 0, 2, ' ', 0)
+	fmt.Fprint(w, "GROUP\tOWNER\tROLE\tTABLES")
+	for _, g := range groups {
+		fmt.Fprintf(w, "\n%s\t%s\t%s\t%s", g.Name, g.Owner, cmp.Or(g.Role, "-"), strings.Join(g.Tables, ", "))
+	}
+	_ = w.Flush()
+	return text.String()
+}

@@ -1,0 +1,18 @@
+package cli
+
+import (
+	"context"
+
+	"github.com/spf13/cobra"
+
+	"cleave/internal/base/config"
+	"cleave/internal/router"
+)
+
+func init() { commands = append(commands, routerCommand) }
+
+func routerCommand(a *app) *cobra.Command {
+	return a.roleCommand(config.RoleRouter, "Serve applications over the PostgreSQL protocol", func(ctx context.Context, r role) error {
+		return router.Run(ctx, r.cluster, r.name, r.Process, takeOrders(r.cluster))
+	})
+}

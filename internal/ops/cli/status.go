@@ -1,0 +1,50 @@
+package cli
+
+import (
+	"errors"
+	"log/slog"
+	"path/filepath"
+
+	"github.com/spf13/cobra"
+
+	"cleave/internal/control"
+	"cleave/internal/ops/dev"
+	"cleave/internal/ops/status"
+	"cleave/internal/store"
+)
+
+func init() { commands = append(commands, statusCommand) }
+
+func statusCommand(a *app) *cobra.Command {
+	var check bool
+	cmd := &cobra.Command{
+		Use:   "status",
+		Short: "Show the groups, the stores and every process, and what is wrong",
+		Args:  cobra.NoArgs,
+		RunE: func(cmd *cobra.Command, _ []string) (err error) {
+			slog.SetLogLoggerLevel(slog.LevelError)
+			var src status.Source
+			if src.Cluster, err = a.cluster(); err != nil {
+				return err
+			}
+			if src.Stores, err = store.Open(src.Cluster, nil); err != nil {
+				return err
+			}
+			defer src.Stores.Close()
+			if src.Control, err = control.Open(src.Cluster); err != nil {
+				return err
+			}
+			defer src.Control.Close()
+			if d, err := dev.Open(filepath.Dir(a.configPath)); err == nil && d.Config.Secret == src.Cluster.Secret {
+				src.DSN = d.DSN
+			}
+			s := src.Collect(cmd.Context())
+			if err := a.print(cmd, s, s.Print); err != nil || !check || len(s.Problems) == 0 {
+				return err
+			}
+			return errors.New("the cluster has problems")
+		},
+	}
+	cmd.Flags().BoolVar(&check, "check", false, "fail unless every process is ready and every node has its vote")
+	return cmd
+}

@@ -1,0 +1,91 @@
+package dashboard_test
+
+import (
+	"context"
+	"os"
+	"os/exec"
+	"regexp"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/testkit/clustertest"
+)
+
+// render returns the page's document once its script has run.
+func render(t *testing.T, browser, url string) string {
+	t.Helper()
+	args := []string{
+		"--headless", "--disable-gpu", "--disable-quic", "--no-first-run", "--disable-background-networking", "--disable-component-update",
+		"--disable-sync", "--no-proxy-server", "--user-data-dir=" + t.TempDir(), "--virtual-time-budget=900", "--dump-dom",
+	}
+	if os.Geteuid() == 0 {
+		args = append(args, "--no-sandbox") // Chromium does not start as root otherwise
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), clustertest.Timeout)
+	defer cancel()
+	page, err := exec.CommandContext(ctx, browser, append(args, url)...).Output()
+	require.NoError(t, err)
+	return string(page)
+}
+
+// contend keeps several transactions on one counter row until stop is called.
+func contend(t *testing.T, c *clustertest.Cluster) (stop func()) {
+	t.Helper()
+	for _, sql := range []string{`CREATE TABLE stock (id int PRIMARY KEY, n int)`, `INSERT INTO stock VALUES (42, 0)`} {
+		_, err := c.Connect(0).Exec(t.Context(), sql)
+		require.NoError(t, err)
+	}
+	ctx, cancel := context.WithCancel(t.Context())
+	var clients sync.WaitGroup
+	for range 4 {
+		conn := c.Connect(0)
+		clients.Go(func() {
+			for ctx.Err() == nil {
+				for _, sql := range []string{`BEGIN`, `UPDATE stock SET n = n + 1 WHERE id = 42`, `COMMIT`} {
+					_, _ = conn.Exec(ctx, sql)
+					time.Sleep(5 * time.Millisecond)
+				}
+			}
+		})
+	}
+	return func() { cancel(); clients.Wait() }
+}
+
+func TestTheDashboardInABrowser(t *testing.T) {
+	browser, err := exec.LookPath("chromium")
+	if err != nil {
+		t.Skip("chromium is not installed")
+	}
+	c := clustertest.Start(t, clustertest.Options{})
+	_, err = c.Connect(0).Exec(t.Context(), `CREATE TABLE customers (id int PRIMARY KEY);
+		CREATE TABLE orders (id int PRIMARY KEY, customer int REFERENCES customers)`)
+	require.NoError(t, err)
+	c.Run("group", "create", "sales", "--owner", "<b>team</b>", "--tables", "orders")
+	c.Run("move", "sales", "--to", "orders")
+	c.Run("flip", "sales")
+	url := "http://" + c.Config.Control[0].HTTP + "/"
+
+	page := render(t, browser, url)
+	for _, want := range []string{">healthy<", ">flipped<", "orders → shared", "sales (copy)", ">1 key<", ">flip sales<", "&lt;b&gt;team"} {
+		require.Contains(t, page, want)
+	}
+	require.Equal(t, 5, strings.Count(page, `class="plot"`))
+
+	stop := contend(t, c)
+	plotted := regexp.MustCompile(`(?s)aria-label="Hot keys".*<path d="M.*>public\.stock 42: [1-9]`)
+	require.Eventually(t, func() bool {
+		return plotted.MatchString(render(t, browser, url))
+	}, clustertest.Timeout, time.Millisecond)
+	stop()
+
+	c.Kill("orders-1")
+	require.Eventually(t, func() bool { // the store has a primary until its lease runs out
+		page = render(t, browser, url)
+		return strings.Contains(page, `class="store bad"`)
+	}, clustertest.Timeout, time.Millisecond)
+	require.Contains(t, page, "<li>orders-1: not running</li>")
+}

@@ -1,0 +1,147 @@
+package dev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/base/config"
+	"cleave/internal/node"
+	"cleave/internal/serve"
+	"cleave/internal/store"
+)
+
+const (
+	readyTimeout = 3 * time.Minute
+	probeTimeout = 2 * time.Second
+	pollEvery    = 50 * time.Millisecond
+)
+
+// AwaitReady returns once every store has a primary and all its nodes vote, and every other process is ready.
+// It fails at once if a process is not running.
+func (c *Cluster) AwaitReady(ctx context.Context) error {
+	return c.await(ctx, c.Names(""), func(ctx context.Context) error {
+		for _, m := range c.Config.Members() {
+			if m.Role == config.RoleNode || m.HTTP == "" {
+				continue
+			}
+			if err := serve.CheckReady(ctx, c.Config, m); err != nil {
+				return fmt.Errorf("%s: %w", m.Name, err)
+			}
+		}
+		return c.storesReady(ctx)
+	})
+}
+
+// AwaitRunning returns once a process answers on its HTTP address, and fails if it ends first.
+func (c *Cluster) AwaitRunning(ctx context.Context, name string) error {
+	m, err := c.Config.Member("", name)
+	if err != nil || m.HTTP == "" {
+		return err
+	}
+	return c.await(ctx, []string{name}, func(ctx context.Context) error {
+		_, err := serve.Identify(ctx, c.Config, m)
+		return err
+	})
+}
+
+// await polls check, for as long as the named processes run.
+func (c *Cluster) await(ctx context.Context, names []string, check func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	for {
+		for _, name := range names {
+			if c.PID(name) == 0 {
+				return fmt.Errorf("%s is not running; the end of %s:\n%s", name, c.LogPath(name), c.LogTail(name, 10))
+			}
+		}
+		probe, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+		err := check(probe)
+		cancel()
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("the cluster is not ready (%w); see the logs in %s: %w", context.Cause(ctx), c.path("logs"), err)
+		case <-time.After(pollEvery):
+		}
+	}
+}
+
+func (c *Cluster) storesReady(ctx context.Context) error {
+	for _, s := range c.Config.Stores {
+		hasPrimary, terms := s.External != "", map[uint64]bool{}
+		for _, n := range s.Nodes {
+			report, err := node.Status(ctx, c.Config, n)
+			if err != nil {
+				return fmt.Errorf("%s: %w", n.Name, err)
+			}
+			if !report.Voting || report.Role == node.Joining {
+				return fmt.Errorf("%s has not caught up: %s", n.Name, report.Detail)
+			}
+			if terms[report.Term] = true; len(terms) > 1 { // a primary that has just woken still thinks that it has a vote
+				return fmt.Errorf("the nodes of store %s are in different terms", s.Name)
+			}
+			hasPrimary = hasPrimary || report.Role == node.Primary
+		}
+		if !hasPrimary {
+			return fmt.Errorf("store %s has no primary", s.Name)
+		}
+	}
+	return nil
+}
+
+// Primary waits until a store has a primary, and returns the one with the highest term among those that answer.
+func (c *Cluster) Primary(ctx context.Context, storeName string) (config.Node, error) {
+	var primary config.Node
+	err := c.await(ctx, nil, func(ctx context.Context) error {
+		var term uint64
+		for _, s := range c.Config.Stores {
+			for _, n := range s.Nodes {
+				if s.Name != storeName || c.Paused(n.Name) {
+					continue
+				}
+				if r, err := node.Status(ctx, c.Config, n); err == nil && r.Role == node.Primary && r.Term >= term {
+					primary, term = n, r.Term
+				}
+			}
+		}
+		if primary.Name == "" {
+			return errors.New("no node is the primary of " + storeName)
+		}
+		return nil
+	})
+	return primary, err
+}
+
+func (c *Cluster) createUser(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	stores, err := store.Open(c.Config, nil)
+	if err != nil {
+		return err
+	}
+	defer stores.Close()
+	create := fmt.Sprintf(`CREATE ROLE %s LOGIN SUPERUSER PASSWORD '%s'`, pgx.Identifier{c.user}.Sanitize(), c.state.Verifier)
+	if slices.ContainsFunc(c.Config.Stores, func(s config.Store) bool { return len(s.Nodes) > 0 && !store.IsLoopback(s.Nodes[0].Postgres) }) {
+		create += fmt.Sprintf(`; CREATE ROLE %s ROLE %s`, store.DirectRole, pgx.Identifier{c.user}.Sanitize())
+	}
+	for _, s := range stores.All() {
+		err := s.Retry(ctx, func(g *store.Grant) error {
+			err := g.Pool.QueryRow(ctx, `SELECT FROM pg_roles WHERE rolname = $1`, c.user).Scan()
+			if errors.Is(err, pgx.ErrNoRows) {
+				_, err = g.Pool.Exec(ctx, create)
+			}
+			return err
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,154 @@
+package dev
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+
+	"cleave/internal/base/config"
+)
+
+// Options describe the cluster that Up brings up.
+type Options struct {
+	Shape
+	Launch
+	Settings map[string]string     // PostgreSQL settings for every store of a new cluster
+	Edit     func(*config.Cluster) // changes a new cluster's file before it is written
+}
+
+// Up creates a cluster in dir unless there is one, starts whatever is not running, and returns once all is ready.
+// If it fails, it stops what it started.
+func Up(ctx context.Context, dir string, o Options) (*Cluster, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if o.PGBin != "" {
+		if o.PGBin, err = filepath.Abs(o.PGBin); err != nil {
+			return nil, err
+		}
+	}
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return nil, err
+	}
+	lock, err := lockDir(dir)
+	if err != nil {
+		return nil, err
+	}
+	defer lock.Close()
+	c, err := openOrCreate(dir, o)
+	if err != nil {
+		return nil, err
+	}
+	c.Launch = o.Launch
+	stopped := slices.DeleteFunc(c.Names(""), func(name string) bool { return c.PID(name) != 0 })
+	if err := c.bringUp(ctx); err != nil {
+		return nil, errors.Join(err, c.stopAll(stopped))
+	}
+	return c, nil
+}
+
+func lockDir(dir string) (*os.File, error) {
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		return nil, errors.Join(fmt.Errorf("another command is starting the cluster in %s; wait for it", dir), lock.Close())
+	}
+	return lock, nil
+}
+
+func openOrCreate(dir string, o Options) (*Cluster, error) {
+	c, err := Open(dir)
+	if errors.Is(err, ErrNoCluster) {
+		return create(dir, o)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if s := c.state.Shape; !s.accepts(o.Shape) {
+		return nil, fmt.Errorf("the cluster in %s was made with --stores %s --nodes %d --routers %d --base-port %d --pg-bin %s; "+
+			"leave those options out, or choose another directory", dir, strings.Join(s.Stores, ","), s.Nodes, s.Routers, s.BasePort, s.PGBin)
+	}
+	return c, nil
+}
+
+func (c *Cluster) bringUp(ctx context.Context) error {
+	base := slices.Concat(c.Names(config.RoleControl), c.Names(config.RoleNode))
+	if err := c.startAll(base); err != nil {
+		return err
+	}
+	if err := c.await(ctx, base, c.storesReady); err != nil {
+		return err
+	}
+	if err := c.createUser(ctx); err != nil {
+		return fmt.Errorf("create the user %s: %w", User, err)
+	}
+	if err := c.startAll(c.Names("")); err != nil {
+		return err
+	}
+	return c.AwaitReady(ctx)
+}
+
+func (c *Cluster) startAll(names []string) error {
+	for _, name := range names {
+		if err := c.Start(name); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// Down stops every process, paused ones included, and keeps the data.
+func (c *Cluster) Down() error { return c.stopAll(c.Names("")) }
+
+// stopAll stops the stores last, so that the other roles can finish their work.
+func (c *Cluster) stopAll(names []string) error {
+	var base, rest []string
+	for _, name := range names {
+		_ = c.Resume(name)
+		if m, _ := c.Config.Member("", name); m.HoldsData() {
+			base = append(base, name)
+		} else {
+			rest = append(rest, name)
+		}
+	}
+	return errors.Join(each(rest, c.Stop), each(base, c.Stop))
+}
+
+// Destroy kills every process and deletes the cluster's files. It removes the directory if nothing else is in it.
+func (c *Cluster) Destroy() error {
+	if err := each(c.Names(""), c.discard); err != nil {
+		return err
+	}
+	if c.releasePorts != nil {
+		c.releasePorts()
+	}
+	own := []string{c.state.DataDir, c.path("data"), c.ConfigPath(), c.path(stateFile)}
+	for _, name := range c.Names("") {
+		own = append(own, c.LogPath(name), c.pidPath(name))
+	}
+	err := each(own, os.RemoveAll)
+	for _, dir := range []string{c.path("logs"), c.path("pids"), c.Dir} {
+		_ = os.Remove(dir) // fails if it is not empty
+	}
+	return err
+}
+
+// each calls do for all names at once.
+func each(names []string, do func(string) error) error {
+	errs := make([]error, len(names))
+	var calls sync.WaitGroup
+	for i, name := range names {
+		calls.Go(func() { errs[i] = do(name) })
+	}
+	calls.Wait()
+	return errors.Join(errs...)
+}

@@ -1,0 +1,233 @@
+// Package status gathers a picture of a running cluster. Whatever does not answer is reported as such, and the rest
+// is still shown.
+package status
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"cleave/internal/base/config"
+	"cleave/internal/control"
+	"cleave/internal/move/mover"
+	"cleave/internal/move/seed"
+	"cleave/internal/node"
+	"cleave/internal/serve"
+	"cleave/internal/store"
+)
+
+const timeout = 2 * time.Second
+
+// Down is the role of a node that does not answer.
+const Down = "down"
+
+// Status is the state of a whole cluster.
+type Status struct {
+	Routers      []Process           `json:"routers"`
+	Stores       []Store             `json:"stores"`
+	Groups       []mover.GroupStatus `json:"groups"`
+	Coordinators []Process           `json:"coordinators"`
+	Movers       []Process           `json:"movers"`
+	Control      []Process           `json:"control"`
+	Problems     []string            `json:"problems"` // empty in a healthy cluster
+	Warnings     []string            `json:"warnings"` // what needs an operator, but is no reason to hold up a restart
+}
+
+// Process is any member but a node.
+type Process struct {
+	Name    string `json:"name"`
+	DSN     string `json:"dsn,omitempty"` // of a router
+	HTTP    string `json:"http,omitempty"`
+	PID     int    `json:"pid"` // 0 if it does not answer
+	Version string `json:"version,omitempty"`
+	Ready   bool   `json:"ready"`
+	Detail  string `json:"detail,omitempty"`
+}
+
+// Store is one store. An external one has no nodes.
+type Store struct {
+	Name     string `json:"name"`
+	External bool   `json:"external"`
+	Primary  string `json:"primary"` // the address that takes writes; empty if none does
+	Detail   string `json:"detail,omitempty"`
+	Nodes    []Node `json:"nodes"`
+
+	strays  []string
+	demoted bool // it takes part in a split, and cleave's user is no longer a superuser there
+}
+
+// Node is a node's own report. Its pid is its supervisor's.
+type Node struct {
+	node.Report
+	DSN      string `json:"dsn"`
+	LagBytes uint64 `json:"lag_bytes"` // of WAL, behind the primary
+}
+
+// Source is where a status comes from.
+type Source struct {
+	Cluster *config.Cluster
+	Stores  *store.Set
+	Control *control.Client
+	DSN     func(addr string) string // nil gives URLs without a user
+}
+
+// Collect asks everything at once, and waits a short time at most.
+func (src Source) Collect(ctx context.Context) *Status {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	s := &Status{Stores: make([]Store, len(src.Cluster.Stores))}
+	var asking sync.WaitGroup
+	for i := range s.Stores {
+		asking.Go(func() { s.Stores[i] = src.store(ctx, i) })
+	}
+	for role, list := range map[string]*[]Process{
+		config.RoleRouter: &s.Routers, config.RoleCoordinator: &s.Coordinators, config.RoleMover: &s.Movers, config.RoleControl: &s.Control,
+	} {
+		asking.Go(func() { *list = src.processes(ctx, role) })
+	}
+	groups, err := mover.Groups(ctx, src.Stores, src.Control)
+	asking.Wait()
+	s.Groups = append([]mover.GroupStatus{}, groups...)
+	for i, r := range src.Cluster.Routers {
+		s.Routers[i].DSN = src.dsn(r.Addr)
+	}
+	s.Problems, s.Warnings = s.problems(err), s.warnings()
+	return s
+}
+
+func (src Source) dsn(addr string) string {
+	if src.DSN != nil {
+		return src.DSN(addr)
+	}
+	return "postgres://" + addr + "/" + url.PathEscape(src.Cluster.Database)
+}
+
+func (src Source) processes(ctx context.Context, role string) []Process {
+	members := slices.DeleteFunc(src.Cluster.Members(), func(m config.Member) bool { return m.Role != role })
+	all := make([]Process, len(members))
+	var asking sync.WaitGroup
+	for i, m := range members {
+		asking.Go(func() { all[i] = src.process(ctx, m) })
+	}
+	asking.Wait()
+	return all
+}
+
+func (src Source) process(ctx context.Context, m config.Member) Process {
+	identify := src.registered
+	if m.HTTP != "" {
+		identify = func(ctx context.Context, m config.Member) (control.Process, error) {
+			return serve.Identify(ctx, src.Cluster, m)
+		}
+	}
+	self, err := identify(ctx, m)
+	if err == nil && m.HTTP != "" {
+		err = serve.CheckReady(ctx, src.Cluster, m)
+	}
+	p := Process{Name: m.Name, HTTP: m.HTTP, PID: self.PID, Version: self.Version, Ready: err == nil}
+	if err != nil {
+		p.Detail = brief(err)
+	}
+	return p
+}
+
+// registered finds a member that has no HTTP address to ask at.
+func (src Source) registered(ctx context.Context, m config.Member) (control.Process, error) {
+	all, err := src.Control.Processes(ctx)
+	if i := slices.IndexFunc(all, func(p control.Process) bool { return p.Name == m.Name }); i >= 0 {
+		return all[i], nil
+	}
+	return control.Process{}, cmp.Or(err, errors.New("not running"))
+}
+
+func (src Source) store(ctx context.Context, index int) Store {
+	sc := src.Cluster.Stores[index]
+	s := Store{Name: sc.Name, External: sc.External != "", Nodes: make([]Node, len(sc.Nodes))}
+	var asking sync.WaitGroup
+	for i, n := range sc.Nodes {
+		asking.Go(func() {
+			report, err := node.Status(ctx, src.Cluster, n)
+			if err != nil {
+				report = &node.Report{Name: n.Name, Role: Down, Detail: brief(err)}
+			}
+			s.Nodes[i] = Node{Report: *report, DSN: src.dsn(n.Postgres)}
+		})
+	}
+	if grant, err := src.Stores.All()[index].Await(ctx); err != nil {
+		s.Detail = err.Error()
+	} else {
+		s.Primary = grant.Addr
+		s.strays, _ = seed.Strays(ctx, src.Stores.All()[index]) // a flip asks for itself
+		_ = grant.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.split) AND NOT cleave.is_superuser()`).Scan(&s.demoted)
+	}
+	asking.Wait()
+	s.measureLag()
+	return s
+}
+
+func (s *Store) measureLag() {
+	if p := slices.IndexFunc(s.Nodes, func(n Node) bool { return n.Role == node.Primary }); p >= 0 {
+		for i, n := range s.Nodes {
+			if n.Role == node.Standby {
+				s.Nodes[i].LagBytes = max(s.Nodes[p].Position, n.Position) - n.Position
+			}
+		}
+	}
+}
+
+func (s *Status) problems(groupsErr error) []string {
+	problems := []string{}
+	for _, st := range s.Stores {
+		if st.Primary == "" {
+			problems = append(problems, st.Detail)
+		}
+		if st.demoted {
+			problems = append(problems, fmt.Sprintf("cleave's user is no longer a superuser in store %s, so moves and transactions in doubt cannot end; make it one again", st.Name))
+		}
+		for _, n := range st.Nodes {
+			if !n.Voting || n.Role == node.Joining {
+				problems = append(problems, fmt.Sprintf("%s: %s", n.Name, cmp.Or(n.Detail, "catching up")))
+			}
+		}
+	}
+	for _, p := range slices.Concat(s.Routers, s.Coordinators, s.Movers, s.Control) {
+		if !p.Ready {
+			problems = append(problems, fmt.Sprintf("%s: %s", p.Name, p.Detail))
+		}
+	}
+	if groupsErr != nil {
+		problems = append(problems, "the groups may be incomplete: "+groupsErr.Error())
+	}
+	return problems
+}
+
+func (s *Status) warnings() []string {
+	warnings := []string{}
+	for _, st := range s.Stores {
+		if len(st.strays) > 0 {
+			warnings = append(warnings, st.strays[0]+"; flips are refused until `cleave reconcile`")
+		}
+	}
+	for _, g := range s.Groups {
+		if g.Phase == mover.UnknownPhase {
+			warnings = append(warnings, "the phase of group "+g.Name+" is unknown: its store or the control members did not answer in time, or its job is lost")
+		}
+	}
+	return warnings
+}
+
+func brief(err error) string {
+	switch {
+	case errors.Is(err, syscall.ECONNREFUSED):
+		return "not running"
+	case errors.Is(err, context.DeadlineExceeded):
+		return "does not answer"
+	}
+	return err.Error()
+}

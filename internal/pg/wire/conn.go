@@ -1,0 +1,202 @@
+package wire
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"io"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cleave/internal/pg/auth"
+)
+
+// Conn is a connection to a store, logged in as an application's user. One goroutine uses it at a time.
+type Conn struct {
+	PID      uint32
+	Params   map[string]string // what the server has reported
+	TxStatus byte              // as of the last flight
+
+	// Scope is the part of the session's state that decides what a statement's text means. Statements prepared in
+	// one scope are not used in another.
+	Scope string
+
+	Translator Translator // nil if the server's OIDs are those that clients know
+
+	net       net.Conn
+	in        *Reader
+	out       Buffer
+	steps     []step
+	prepared  statementCache
+	cancelKey []byte
+	redial    func(context.Context) (net.Conn, error)
+	lost      error
+}
+
+// Translator turns the OIDs that clients know into a server's own, and back.
+type Translator interface {
+	ToStore(typeOID uint32) uint32
+	// These change a message's body in place. RowDescription returns, by column, what to pass to Value, or 0.
+	ParameterDescription(body []byte)
+	RowDescription(body []byte) []uint32
+	Value(typeOID uint32, value []byte)
+}
+
+// Dial connects to the server that target names, and logs in with login in place of target's own user.
+func Dial(ctx context.Context, target *pgconn.Config, login auth.Login) (*Conn, error) {
+	c := &Conn{Params: map[string]string{}}
+	c.redial = func(ctx context.Context) (net.Conn, error) { return open(ctx, target) }
+	if login.Superuser && login.User == target.User {
+		return c.logInAsSystemUser(ctx, target)
+	}
+	var err error
+	if c.net, err = c.redial(ctx); err != nil {
+		return nil, err
+	}
+	c.in = NewReader(c.net, MaxMessage)
+	stop := context.AfterFunc(ctx, func() { _ = c.net.Close() })
+	err = c.logIn(target, login)
+	if !stop() {
+		err = context.Cause(ctx)
+	}
+	if err != nil {
+		_ = c.net.Close()
+		return nil, err
+	}
+	return c, nil
+}
+
+// open connects, with TLS as the target's sslmode asks.
+func open(ctx context.Context, target *pgconn.Config) (net.Conn, error) {
+	conn, err := target.DialFunc(ctx, "tcp", net.JoinHostPort(target.Host, strconv.Itoa(int(target.Port))))
+	if err != nil || target.TLSConfig == nil {
+		return conn, err
+	}
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	var request Buffer
+	request.Encode(&pgproto3.SSLRequest{})
+	var answer [1]byte
+	if _, err = conn.Write(request); err == nil {
+		_, err = io.ReadFull(conn, answer[:])
+	}
+	switch optional := len(target.Fallbacks) > 0 && target.Fallbacks[0].TLSConfig == nil; {
+	case err == nil && answer[0] == 'S':
+		return tls.Client(conn, target.TLSConfig), nil
+	case err == nil && optional:
+		return conn, nil
+	case err == nil:
+		err = errors.New("the server does not offer TLS")
+	}
+	_ = conn.Close()
+	return nil, err
+}
+
+// logInAsSystemUser serves a superuser who has the name of cleave's own user in the store, as postgres often has.
+// That role keeps its own password in each store, so the client's key would not open it.
+func (c *Conn) logInAsSystemUser(ctx context.Context, target *pgconn.Config) (*Conn, error) {
+	plain := target.Copy()
+	plain.RuntimeParams = map[string]string{}
+	conn, err := pgconn.ConnectConfig(ctx, plain)
+	if err != nil {
+		return nil, err
+	}
+	if err := conn.SyncConn(ctx); err != nil { // or its background reader may take a reply
+		return nil, errors.Join(err, conn.Close(ctx))
+	}
+	taken, err := conn.Hijack()
+	if err != nil {
+		return nil, errors.Join(err, conn.Close(ctx))
+	}
+	c.net, c.in = taken.Conn, NewReader(taken.Conn, MaxMessage)
+	c.PID, c.cancelKey, c.Params, c.TxStatus = taken.PID, taken.SecretKey, taken.ParameterStatuses, taken.TxStatus
+	return c, nil
+}
+
+func (c *Conn) logIn(target *pgconn.Config, login auth.Login) error {
+	c.out.Encode(&pgproto3.StartupMessage{
+		ProtocolVersion: pgproto3.ProtocolVersion30,
+		Parameters:      map[string]string{"user": login.User, "database": target.Database},
+	})
+	a := authentication{Conn: c, login: login, binding: target.ChannelBinding}
+	for {
+		if err := c.flush(); err != nil {
+			return err
+		}
+		kind, body, err := c.in.Next()
+		if err != nil {
+			return err
+		}
+		f := Fields{Rest: body}
+		switch kind {
+		case 'R':
+			if err := a.answer(f.Uint(4), f.Rest); err != nil {
+				return err
+			}
+		case 'S':
+			c.noteParameter(body)
+		case 'K':
+			c.PID = f.Uint(4)
+			c.cancelKey = append([]byte(nil), f.Rest...)
+		case 'E':
+			return decodeError(body)
+		case 'Z':
+			c.TxStatus = 'I'
+			return a.check()
+		}
+	}
+}
+
+func (c *Conn) noteParameter(body []byte) {
+	f := Fields{Rest: body}
+	name := string(f.CString())
+	c.Params[name] = string(f.CString())
+}
+
+func (c *Conn) flush() error {
+	if len(c.out) == 0 {
+		return nil
+	}
+	_, err := c.net.Write(c.out)
+	c.out = c.out[:0]
+	return err
+}
+
+// Lost returns the reason why the connection can no longer be used, or nil.
+func (c *Conn) Lost() error { return c.lost }
+
+// Close ends the connection. The server rolls back whatever is open and not prepared.
+func (c *Conn) Close() { _ = c.lose(net.ErrClosed) }
+
+// LostError reports that a connection broke. Whatever was in flight may or may not have run.
+type LostError struct{ Cause string }
+
+func (e *LostError) Error() string { return "the connection to the store was lost: " + e.Cause }
+
+func (c *Conn) lose(cause error) error {
+	if c.lost == nil {
+		c.lost = &LostError{cause.Error()}
+		_ = c.net.Close()
+	}
+	return c.lost
+}
+
+// Cancel asks the server to cancel the running statement, and returns once the server has passed the request on.
+// Any goroutine may call it.
+func (c *Conn) Cancel() {
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	conn, err := c.redial(ctx)
+	if err != nil {
+		return
+	}
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	var request Buffer
+	request.Encode(&pgproto3.CancelRequest{ProcessID: c.PID, SecretKey: c.cancelKey})
+	if _, err := conn.Write(request); err == nil {
+		_, _ = io.Copy(io.Discard, conn)
+	}
+}

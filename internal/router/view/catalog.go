@@ -1,0 +1,68 @@
+package view
+
+import (
+	"bytes"
+	"compress/gzip"
+	"context"
+	"fmt"
+	"io"
+	"log/slog"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/sql/catalog"
+)
+
+// sharedCatalog returns a catalog of at least the wanted version. Every router asks at the same moment, and the
+// query is costly, so one runs it and leaves a copy in the store for the rest.
+func sharedCatalog(ctx context.Context, db *pgxpool.Pool, wanted int64) (*catalog.Catalog, error) {
+	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
+		var packed []byte
+		var claimed bool
+		switch err := db.QueryRow(ctx, `SELECT * FROM cleave.catalog_copy($1)`, wanted).Scan(&packed, &claimed); {
+		case err != nil:
+			return nil, fmt.Errorf("look for a copy of the catalog: %w", err)
+		case packed != nil:
+			return unpack(packed)
+		case claimed:
+			return loadAndShare(ctx, db)
+		case !sleep.For(ctx, pause):
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func loadAndShare(ctx context.Context, db *pgxpool.Pool) (*catalog.Catalog, error) {
+	var text []byte
+	if err := db.QueryRow(ctx, catalog.LoadSQL, "").Scan(&text); err != nil {
+		return nil, fmt.Errorf("load the catalog: %w", err)
+	}
+	loaded, err := catalog.Decode(text)
+	if err != nil {
+		return nil, err
+	}
+	var packed bytes.Buffer
+	zip, _ := gzip.NewWriterLevel(&packed, gzip.BestSpeed) // fails only for an invalid level
+	_, _ = zip.Write(text)                                 // a buffer takes everything
+	_ = zip.Close()
+	_, err = db.Exec(ctx, `UPDATE cleave.catalog_copy SET at = now(), version = $1, packed = $2 WHERE coalesce(version < $1, true)`,
+		loaded.Version, packed.Bytes())
+	if err != nil {
+		slog.Warn("cannot share the catalog with other routers", "error", err)
+	}
+	return loaded, nil
+}
+
+func unpack(packed []byte) (*catalog.Catalog, error) {
+	zip, err := gzip.NewReader(bytes.NewReader(packed))
+	if err != nil {
+		return nil, err
+	}
+	text, err := io.ReadAll(zip)
+	if err != nil {
+		return nil, err
+	}
+	return catalog.Decode(text)
+}

@@ -1,0 +1,164 @@
+package view
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"cleave/internal/move/cutover"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
+)
+
+// searchAfter is how long a group may have no known owner before the router looks in the stores that it does not use.
+const searchAfter = 50 * time.Millisecond
+
+// Latest returns the newest view, whose catalog is nil before the first has been loaded.
+func (t *Tracker) Latest() *View { return t.current.Load() }
+
+// ChangedSince says whether a group has moved or closed, or the schema has changed, since v.
+func (t *Tracker) ChangedSince(v *View) bool {
+	now := t.Latest()
+	closed := slices.ContainsFunc(now.places, func(p Place) bool { return p.Store != nil && !p.Open })
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return closed || now.Stamp != v.Stamp || t.catalogIsOld()
+}
+
+// Current returns the newest view, once its catalog can be trusted.
+func (t *Tracker) Current(ctx context.Context) (*View, error) {
+	if !t.blind.Load() {
+		return t.Latest(), nil
+	}
+	return t.hold(ctx, func(*View) bool { return !t.blind.Load() }, func(*View) string {
+		return "the router has not yet read the schema from store " + t.Stores.First().Name
+	})
+}
+
+// AwaitCatalog returns a view whose catalog is at least as new as the given version.
+func (t *Tracker) AwaitCatalog(ctx context.Context, version int64) (*View, error) {
+	return t.hold(ctx, func(v *View) bool { return !t.blind.Load() && v.Catalog != nil && v.Catalog.Version >= version },
+		func(*View) string { return "the schema's latest version has not been read" })
+}
+
+// Locate waits until a group is open in a store whose lease runs. A writer must later call Leave; a flip waits for that.
+func (t *Tracker) Locate(ctx context.Context, group int, writer bool) (Place, error) {
+	var place Place
+	admit := func(v *View) bool {
+		place = v.Place(group)
+		if !t.want(place) || !place.Open {
+			return false
+		}
+		if writer {
+			t.count(group).Add(1)
+		}
+		if t.Latest().Place(group) == place { // the lease may be newer than v
+			return true
+		}
+		if writer {
+			t.Leave(group)
+		}
+		return false
+	}
+	if admit(t.Latest()) {
+		return place, nil
+	}
+	start := time.Now()
+	search := func(v *View) bool {
+		if v.Place(group).Store == nil && time.Since(start) > searchAfter {
+			t.Stores.WakeAll()
+		}
+		return admit(v)
+	}
+	_, err := t.hold(ctx, search, func(v *View) string {
+		if p := v.Place(group); p.Open {
+			return fmt.Sprintf("store %s has no primary", p.Store.Name)
+		}
+		return fmt.Sprintf("no store that this router can reach owns group %s", v.Catalog.Groups[group])
+	})
+	return place, err
+}
+
+// want keeps up the leases on a group's store and on the one that it may flip to, and says whether the former runs.
+func (t *Tracker) want(p Place) bool {
+	if p.Peer != "" {
+		if peer, err := t.Stores.Get(p.Peer); err == nil {
+			peer.Want()
+		}
+	}
+	return p.Store != nil && p.Store.Want().Valid()
+}
+
+// Leave ends a writer's stay in a group.
+func (t *Tracker) Leave(group int) {
+	if t.count(group).Add(-1) == 0 {
+		if p := t.Latest().Place(group); !p.Open && p.Store != nil {
+			p.Store.Kick()
+		}
+	}
+}
+
+func (t *Tracker) count(group int) *atomic.Int64 {
+	n, ok := t.writers.Load(group)
+	if !ok {
+		n, _ = t.writers.LoadOrStore(group, new(atomic.Int64))
+	}
+	return n.(*atomic.Int64) //nolint:forcetypeassert // the map holds nothing else
+}
+
+// hold waits for a view that satisfies ready, for store.HoldLimit at most.
+func (t *Tracker) hold(ctx context.Context, ready func(*View) bool, why func(*View) string) (*View, error) {
+	limit := time.NewTimer(store.HoldLimit)
+	defer limit.Stop()
+	// A lease takes effect just after the view that came with it.
+	for recheck := time.Millisecond; ; recheck = min(2*recheck, 50*time.Millisecond) {
+		v := t.Latest()
+		if ready(v) {
+			return v, nil
+		}
+		select {
+		case <-v.replaced:
+			recheck = time.Millisecond / 2
+		case <-time.After(recheck):
+		case <-ctx.Done():
+			return nil, context.Cause(ctx)
+		case <-limit.C:
+			return nil, sqlstate.Errorf(sqlstate.Retry, "%s", why(v))
+		}
+	}
+}
+
+// rescueFlips finishes or undoes any flip that has kept a group closed past its deadline.
+func (t *Tracker) rescueFlips(ctx context.Context) {
+	type closure struct {
+		since    time.Time
+		rescuing *atomic.Bool
+	}
+	closed := map[int]closure{}
+	tick := time.NewTicker(20 * time.Millisecond)
+	defer tick.Stop()
+	for ctx.Err() == nil {
+		<-tick.C
+		for group, p := range t.Latest().places {
+			c, known := closed[group]
+			switch {
+			case p.Open || p.Store == nil:
+				delete(closed, group)
+			case !known:
+				closed[group] = closure{since: time.Now(), rescuing: new(atomic.Bool)}
+			case time.Since(c.since) > cutover.Deadline && c.rescuing.CompareAndSwap(false, true):
+				go func() {
+					defer c.rescuing.Store(false)
+					ctx, cancel := context.WithTimeout(ctx, store.HoldLimit)
+					defer cancel()
+					if err := cutover.Rescue(ctx, t.Stores, group); err != nil {
+						slog.Warn("cannot yet settle a stuck flip", "group", group, "error", err)
+					}
+				}()
+			}
+		}
+	}
+}

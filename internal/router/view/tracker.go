@@ -1,0 +1,176 @@
+package view
+
+import (
+	"context"
+	"crypto/rand"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cleave/internal/base/config"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// Tracker follows the stores and publishes views. It implements store.Router.
+type Tracker struct {
+	Stores *store.Set
+
+	id      string
+	current atomic.Pointer[View]
+	blind   atomic.Bool // the catalog may have changed unacknowledged, and is being loaded
+	reload  chan struct{}
+	writers sync.Map // group -> *atomic.Int64: transactions that have entered it
+
+	mu       sync.Mutex
+	states   []*store.State // by store index
+	seen     []int64        // likewise
+	catalog  *catalog.Catalog
+	analyzer *analyze.Cache
+}
+
+// Follow starts to track a cluster until ctx ends. The caller closes Stores.
+func Follow(ctx context.Context, c *config.Cluster, name string) (*Tracker, error) {
+	t := &Tracker{
+		id: name + "/" + rand.Text()[:8], reload: make(chan struct{}, 1),
+		states: make([]*store.State, len(c.Stores)), seen: make([]int64, len(c.Stores)),
+	}
+	t.current.Store(&View{replaced: make(chan struct{})})
+	t.blind.Store(true)
+	t.mu.Lock() // no observation before Stores is set
+	defer t.mu.Unlock()
+	var err error
+	if t.Stores, err = store.Open(c, t); err != nil {
+		return nil, err
+	}
+	go t.loadCatalogs(ctx)
+	go t.rescueFlips(ctx)
+	return t, nil
+}
+
+// ID implements store.Router.
+func (t *Tracker) ID() string { return t.id }
+
+// Observe implements store.Router.
+func (t *Tracker) Observe(s *store.Store, state *store.State, lapsed bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	previous := t.states[s.Index]
+	t.states[s.Index] = state
+	if s.Index == 0 && t.catalogIsOld() {
+		if lapsed {
+			t.blind.Store(true)
+		}
+		select {
+		case t.reload <- struct{}{}:
+		default:
+		}
+	}
+	if lapsed || previous.Version != state.Version {
+		t.publish()
+	}
+	if previous != nil && previous.Version != state.Version {
+		t.lookForOwners(state)
+	}
+}
+
+// lookForOwners visits the stores to which a store's groups may have gone while this router rested on them.
+func (t *Tracker) lookForOwners(state *store.State) {
+	for _, a := range state.Authority {
+		if t.Latest().Place(a.Group).Store != nil {
+			continue
+		}
+		for _, s := range t.Stores.All() {
+			if a.Peer == s.Name || a.Peer == "" && !s.Last().Valid() {
+				s.Kick()
+			}
+		}
+	}
+}
+
+func (t *Tracker) catalogIsOld() bool {
+	return t.catalog == nil || t.catalog.Version < t.states[0].Catalog
+}
+
+// publish makes a new view. The first store's version counts as acted on only with the catalog that goes with it.
+func (t *Tracker) publish() {
+	old := t.current.Load()
+	v := &View{Catalog: t.catalog, Analyzer: t.analyzer, Stamp: old.Stamp, replaced: make(chan struct{})}
+	v.locate(t.Stores.All(), t.states)
+	if v.Epochs != old.Epochs || v.Catalog != old.Catalog {
+		v.Stamp++
+	}
+	t.current.Store(v)
+	for i, state := range t.states {
+		switch {
+		case state == nil:
+		case i > 0:
+			t.seen[i] = state.Version
+		case !t.catalogIsOld():
+			t.seen[i] = state.Version
+			t.blind.Store(false)
+		}
+	}
+	close(old.replaced)
+}
+
+// Ack implements store.Router. A writer counts itself in before it looks at the view, and this reads the count after
+// the view was published, so no writer can be inside a group that is reported as held.
+func (t *Tracker) Ack(s *store.Store) (seen int64, held []int32) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	for group, p := range t.current.Load().places {
+		if p.Store != s {
+			continue
+		}
+		idle := t.count(group).Load() == 0
+		if idle && !p.Open {
+			held = append(held, int32(group))
+		}
+		if !idle {
+			s.Want() // a writer may have deferred all its statements, and so hold no connection
+		}
+	}
+	return t.seen[s.Index], held
+}
+
+func (t *Tracker) loadCatalogs(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-t.reload:
+		}
+		t.mu.Lock()
+		old := t.catalogIsOld()
+		t.mu.Unlock()
+		if !old {
+			continue
+		}
+		if err := t.loadCatalog(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("cannot load the catalog", "error", err) // the next renewal asks again
+		}
+	}
+}
+
+func (t *Tracker) loadCatalog(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, time.Minute)
+	defer cancel()
+	first := t.Stores.First()
+	g, err := first.Await(ctx)
+	if err != nil {
+		return err
+	}
+	loaded, err := sharedCatalog(ctx, g.Pool, g.State.Catalog)
+	if err != nil {
+		return err
+	}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.catalog, t.analyzer = loaded, analyze.NewCache(loaded)
+	t.publish()
+	first.Kick()
+	return nil
+}

@@ -1,0 +1,78 @@
+// Package view keeps a router's picture of who owns which table, and holds work at a group's door during a flip.
+package view
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// Place is where a group lives.
+type Place struct {
+	Store *store.Store // the last known owner; nil if none is known
+	Epoch int64
+	Open  bool   // new work may start
+	Peer  string // the store whose copy follows, if the group is moving or reversible
+}
+
+// View is the picture at one moment. It is never changed once published.
+type View struct {
+	Catalog  *catalog.Catalog
+	Analyzer *analyze.Cache
+	Stamp    uint64         // differs whenever Epochs or the catalog's version does
+	Epochs   string         // the value of the setting cleave.epochs
+	Owners   []*store.Store // the stores that own something, the first store first
+	Seeded   []*store.Store
+
+	places   []Place       // by group
+	replaced chan struct{} // closed when there is a newer view
+}
+
+// Place returns where a group lives.
+func (v *View) Place(group int) Place {
+	if group >= len(v.places) {
+		return Place{}
+	}
+	return v.places[group]
+}
+
+// AnyMoving says whether any group is moving or reversible.
+func (v *View) AnyMoving() bool {
+	return slices.ContainsFunc(v.places, func(p Place) bool { return p.Peer != "" })
+}
+
+// locate works out each group's place from what the stores last said. States that are out of date are harmless: a
+// higher epoch wins, and a store that wrongly seems to be the owner grants no lease without correcting that.
+func (v *View) locate(stores []*store.Store, states []*store.State) {
+	v.places = []Place{{Store: stores[0], Open: true}}
+	for i, state := range states {
+		if state == nil {
+			continue
+		}
+		if state.Seeded {
+			v.Seeded = append(v.Seeded, stores[i])
+		}
+		for _, a := range state.Authority {
+			for a.Group >= len(v.places) {
+				v.places = append(v.places, Place{})
+			}
+			if p := &v.places[a.Group]; a.State != store.Follower && (a.Epoch > p.Epoch || !p.Open && a.Epoch == p.Epoch) {
+				*p = Place{Store: stores[i], Epoch: a.Epoch, Open: a.State == store.Owner, Peer: a.Peer}
+			}
+		}
+	}
+	var epochs []string
+	for group, p := range v.places {
+		if group > 0 {
+			epochs = append(epochs, strconv.FormatInt(p.Epoch, 10))
+		}
+		if p.Store != nil && !slices.Contains(v.Owners, p.Store) {
+			v.Owners = append(v.Owners, p.Store)
+		}
+	}
+	v.Epochs = strings.Join(epochs, ",")
+}

@@ -1,0 +1,150 @@
+package analyze
+
+import (
+	"encoding/json"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/catalog"
+)
+
+// body is the SQL in a function. An expression is there as a SELECT.
+type body struct {
+	statements []*pg.Node
+	opaque     bool // it has dynamic SQL, or a part that could not be parsed
+	commits    bool
+	catches    bool     // it has a handler for the violation of a foreign key
+	freeSQL    bool     // some of its dynamic SQL starts with no constant
+	strings    []string // its string constants, with their quotes
+}
+
+func (c *Cache) body(f *catalog.Function) body {
+	if b, ok := c.bodies.Load(f); ok {
+		return b.(body)
+	}
+	b := parseBody(f)
+	c.bodies.Store(f, b)
+	return b
+}
+
+var rowType = regexp.MustCompile(`(?i)[\w."]+\s*%\s*rowtype`)
+
+func parseBody(f *catalog.Function) (b body) {
+	if f.Language == "sql" {
+		b.add(f.Source)
+		return b
+	}
+	b.catches = catchesViolation(f.Source)
+	if tooDeep(f.Source) || nesting(f.Source) > maxDepth {
+		return body{opaque: true, catches: b.catches}
+	}
+	header := fmt.Sprintf("FUNCTION f(%s) RETURNS %s", f.Arguments, f.Result)
+	if f.Result == "" {
+		header = fmt.Sprintf("PROCEDURE f(%s)", f.Arguments)
+	}
+	// The parser has no catalog, so it knows a variable to have fields only if it is a record.
+	source := strings.ReplaceAll(rowType.ReplaceAllString(f.Source, "record"), "'", "''")
+	text, err := pg.ParsePlPgSqlToJSON("CREATE " + header + " LANGUAGE plpgsql AS '" + source + "'")
+	var tree any
+	if err != nil || json.Unmarshal([]byte(text), &tree) != nil {
+		return body{opaque: true, catches: b.catches}
+	}
+	b.collect(tree)
+	b.strings = stringsOf(f.Source)
+	return b
+}
+
+var violationConditions = []string{
+	"others", "integrity_constraint_violation", "'23000'", "foreign_key_violation", "'23503'", "restrict_violation", "'23001'",
+}
+
+// catchesViolation says whether a PL/pgSQL body has a handler for the violation of a foreign key.
+func catchesViolation(source string) bool {
+	inHandlers, inCondition, previous := false, false, ""
+	for t := next(source, 0); t.kind != endToken; t = next(source, t.end) {
+		word := strings.ToLower(source[t.start:t.end])
+		switch {
+		case word == "when":
+			inHandlers = inHandlers || previous == "exception"
+			inCondition = inHandlers
+		case word == "then":
+			inCondition = false
+		case inCondition && slices.Contains(violationConditions, word):
+			return true
+		}
+		previous = word
+	}
+	return false
+}
+
+// nesting bounds how deep the blocks of a PL/pgSQL body go.
+func nesting(source string) (n int) {
+	for t := next(source, 0); t.kind != endToken; t = next(source, t.end) {
+		switch strings.ToLower(source[t.start:t.end]) {
+		case "begin", "if", "loop", "case":
+			n++
+		}
+	}
+	return n
+}
+
+func (b *body) add(sql string) {
+	trees, err := Parse(sql)
+	b.opaque = b.opaque || err != nil
+	for _, tree := range trees {
+		b.statements = append(b.statements, tree.Stmt)
+	}
+}
+
+// The values of PostgreSQL's RawParseMode. The rest are assignments.
+const (
+	parseStatement  = 0
+	parseExpression = 2
+)
+
+func (b *body) collect(node any) {
+	switch n := node.(type) {
+	case []any:
+		for _, item := range n {
+			b.collect(item)
+		}
+	case map[string]any:
+		if query, ok := n["query"].(string); ok {
+			switch mode, _ := n["parseMode"].(float64); mode {
+			case parseStatement:
+				b.add(query)
+			case parseExpression:
+				b.add("SELECT " + query)
+			default:
+				b.add("SELECT " + assignedValue(query))
+			}
+		}
+		for _, key := range slices.Sorted(maps.Keys(n)) {
+			b.opaque = b.opaque || key == "dynquery" || strings.HasPrefix(key, "PLpgSQL_stmt_dyn")
+			b.freeSQL = b.freeSQL || key == "dynquery" && isFree(n[key]) || strings.HasPrefix(key, "PLpgSQL_stmt_dyn") && isFree(field(n[key], "query"))
+			b.commits = b.commits || key == "PLpgSQL_stmt_commit"
+			b.collect(n[key])
+		}
+	}
+}
+
+// assignedValue returns the right side of "target := value".
+func assignedValue(assignment string) string {
+	brackets := 0
+	for t := next(assignment, 0); t.kind != endToken; t = next(assignment, t.end) {
+		switch c := assignment[t.start]; {
+		case c == '[':
+			brackets++
+		case c == ']':
+			brackets--
+		case c == '=' && brackets == 0:
+			return assignment[t.end:]
+		}
+	}
+	return assignment
+}

@@ -1,0 +1,186 @@
+package analyze
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"cleave/internal/sql/catalog"
+)
+
+const (
+	generationBytes = 32 << 20 // the cache holds two generations
+	entryBytes      = 2 << 10  // a guess at what an entry takes besides its key
+	maxKeyBytes     = 1 << 20
+)
+
+// Cache analyses statements against one catalog, and remembers the plans by shape. It is safe for concurrent use.
+//
+// An entry that is used moves to the young generation. When that is full, the old one is dropped.
+type Cache struct {
+	catalog *catalog.Catalog
+	bodies  sync.Map // *catalog.Function -> body
+
+	storesTime func() bool
+
+	mu         sync.RWMutex
+	young, old map[string]*entry
+	youngBytes int
+}
+
+// entry is the analysis of a query string. If it depended on some of the literals, as it does for nextval('s'), the
+// shape's entry only lists those, and the plans are under the shape followed by their text.
+type entry struct {
+	pinned []int
+	parts  []part
+}
+
+// part is one statement of a query string, which ends at the semicolon with the ordinal end, or with the string.
+type part struct {
+	begin, end int // counts of the semicolons before it starts and before it ends
+	plan       *Plan
+}
+
+// NewCache returns an empty cache.
+func NewCache(c *catalog.Catalog) *Cache {
+	return &Cache{catalog: c, young: map[string]*entry{}, storesTime: sync.OnceValue(func() bool { return storesTime(c) })}
+}
+
+// Catalog returns the catalog that the plans refer to.
+func (c *Cache) Catalog() *catalog.Catalog { return c.catalog }
+
+// Get splits a query string and analyses its statements, given the effective search_path. A string with no statement
+// gives none. Errors are *pgconn.PgError.
+func (c *Cache) Get(sql string, path []string) ([]Statement, error) {
+	var buffer [512]byte
+	key := buffer[:0]
+	for _, schema := range path {
+		key = append(append(key, schema...), 0)
+	}
+	key = appendShape(append(key, 0), sql)
+	shape := len(key)
+
+	e := c.find(key)
+	if e != nil && e.pinned != nil {
+		e = c.find(appendPinned(key, sql, e.pinned))
+	}
+	if e == nil {
+		parts, pinned, err := c.analyze(sql, slices.Clone(path))
+		if err != nil {
+			return nil, err
+		}
+		if pinned != nil {
+			c.put(string(key[:shape]), &entry{pinned: pinned})
+			key = appendPinned(key, sql, pinned)
+		}
+		e = &entry{parts: parts}
+		c.put(string(key), e)
+	}
+	return e.statements(sql), nil
+}
+
+func appendPinned(key []byte, sql string, pinned []int) []byte {
+	for n, t := range literalsOf(sql) {
+		if _, ok := slices.BinarySearch(pinned, n); ok {
+			key = append(append(key, 0), sql[t.start:t.end]...)
+		}
+	}
+	return key
+}
+
+func (c *Cache) find(key []byte) *entry {
+	c.mu.RLock()
+	e, young := c.young[string(key)]
+	if !young {
+		e = c.old[string(key)]
+	}
+	c.mu.RUnlock()
+	if e != nil && !young {
+		c.put(string(key), e)
+	}
+	return e
+}
+
+func (c *Cache) put(key string, e *entry) {
+	if len(key) > maxKeyBytes {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.youngBytes > generationBytes {
+		c.old, c.young, c.youngBytes = c.young, map[string]*entry{}, 0
+	}
+	c.young[key] = e
+	c.youngBytes += 2*len(key) + entryBytes*max(1, len(e.parts))
+}
+
+// statements cuts sql, which has the entry's shape, into the entry's parts.
+func (e *entry) statements(sql string) []Statement {
+	statements := make([]Statement, len(e.parts))
+	if len(e.parts) == 1 && strings.IndexByte(sql, ';') < 0 {
+		statements[0] = Statement{SQL: sql, Plan: e.parts[0].plan}
+		return statements
+	}
+	bounds := semicolons(make([]int, 0, 16), sql)
+	for i, p := range e.parts {
+		start := 0
+		if p.begin > 0 {
+			start = bounds[p.begin-1] + 1
+		}
+		statements[i] = Statement{SQL: sql[start:bounds[p.end]], Offset: start, Plan: p.plan}
+	}
+	return statements
+}
+
+// semicolons appends the place of each semicolon, and then the end of sql.
+func semicolons(bounds []int, sql string) []int {
+	for t := next(sql, 0); t.kind != endToken; t = next(sql, t.end) {
+		if sql[t.start] == ';' {
+			bounds = append(bounds, t.start)
+		}
+	}
+	return append(bounds, len(sql))
+}
+
+func (c *Cache) analyze(sql string, path []string) (parts []part, pinned []int, err error) {
+	trees, err := Parse(sql)
+	if err != nil {
+		return nil, nil, err
+	}
+	bounds := semicolons(nil, sql)
+	literals := 0
+	for _, tree := range trees {
+		start, end := int(tree.StmtLocation), int(tree.StmtLocation+tree.StmtLen)
+		if tree.StmtLen == 0 {
+			end = len(sql)
+		}
+		a := newAnalysis(c, path)
+		a.top(tree.Stmt)
+		p := part{plan: a.plan}
+		p.begin, _ = slices.BinarySearch(bounds, start)
+		p.end, _ = slices.BinarySearch(bounds, end)
+		parts = append(parts, p)
+
+		text := sql[start:end]
+		p.plan.Shape = shapeOf(text)
+		for n, t := range literalsOf(text) {
+			if a.pinAll || a.pinned[start+t.start] {
+				pinned = append(pinned, literals)
+			} else if a.values[start+t.start] {
+				p.plan.values = append(p.plan.values, n)
+			}
+			literals++
+		}
+	}
+	return parts, pinned, nil
+}
+
+func shapeOf(sql string) string {
+	shape := appendShape(nil, sql)
+	for i, c := range shape {
+		if tokenKind(c) <= stringToken {
+			shape[i] = '?'
+		}
+	}
+	return strings.ReplaceAll(string(shape), timeWordMark, "")
+}

@@ -1,0 +1,127 @@
+package analyze
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/catalog"
+)
+
+// Time says where a statement reads its transaction's time, which decides how it can be given another store's.
+type Time struct {
+	InText   bool                // in the statement, or in a default that can be written into it
+	Stored   bool                // in functions or stored expressions, which every store but the first can give any time
+	Own      bool                // in code that sees only the time of the store that runs it
+	Cascades []*catalog.Relation // in what a foreign key's action fires on these tables
+}
+
+// Any says whether the statement reads the time at all.
+func (t *Time) Any() bool { return t.InText || t.Stored || t.Own || t.Cascades != nil }
+
+// readsTime says whether an expression is now() or one of its like.
+func readsTime(m message) bool {
+	switch n := m.(type) {
+	case *pg.FuncCall:
+		schema, name := SplitName(n.Funcname)
+		return (name == "now" || name == "transaction_timestamp") && (schema == "" || schema == "pg_catalog") && n.Args == nil
+	case *pg.SQLValueFunction:
+		return n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
+	}
+	return false
+}
+
+// relativeTimes are the strings that a time type reads as its transaction's time or day.
+var relativeTimes = []string{"now", "today", "tomorrow", "yesterday"}
+
+// timeWordMark follows such a string in a shape key, so that it shares no plan with a fixed time.
+const timeWordMark = "\x04"
+
+func mayBeTimeWord(literal string) bool {
+	word := strings.Trim(literal, "eE'$ ")
+	return slices.ContainsFunc(relativeTimes, func(w string) bool { return len(w) == len(word) && strings.EqualFold(w, word) })
+}
+
+// TimeWord returns the word of a cast such as 'now'::timestamp or date 'today', in lower case, or else "".
+func TimeWord(n *pg.TypeCast) string {
+	word := strings.ToLower(strings.Trim(n.GetArg().GetAConst().GetSval().GetSval(), " "))
+	schema, name := SplitName(n.GetTypeName().GetNames())
+	if !slices.Contains(relativeTimes, word) || schema != "" && schema != "pg_catalog" || n.GetTypeName().GetArrayBounds() != nil {
+		return ""
+	}
+	if name == "date" || name == "timestamp" || name == "timestamptz" || word == "now" && (name == "time" || name == "timetz") {
+		return word
+	}
+	return ""
+}
+
+func (a *analysis) noteTime(s scope) {
+	switch t := &a.plan.Time; {
+	case s.own:
+		t.InText = true
+	case s.fixed:
+		t.Own = true
+	default:
+		t.Stored = true
+	}
+}
+
+func (a *analysis) noteClock(c catalog.Clock) {
+	t := &a.plan.Time
+	t.Stored, t.Own = t.Stored || c == catalog.SharedClock, t.Own || c == catalog.OwnClock
+}
+
+// timeInDDL looks for the time in the value that a new column takes in existing rows.
+func (a *analysis) timeInDDL(s scope, tree *pg.Node) {
+	for _, cmd := range tree.GetAlterTableStmt().GetCmds() {
+		if cmd.GetAlterTableCmd().GetSubtype() == pg.AlterTableType_AT_AddColumn {
+			Walk(cmd, func(m message) bool {
+				if readsTime(m) {
+					a.noteTime(s)
+				}
+				return true
+			})
+		}
+	}
+}
+
+// TakesDefaults says whether the defaults that an INSERT uses can be written into it. A constant changes nothing in
+// a query's grouping, but would be one branch's alone in a UNION.
+func TakesDefaults(n *pg.InsertStmt) bool {
+	source := n.GetSelectStmt().GetSelectStmt()
+	return n != nil && n.WithClause == nil && !usesDefault(n.OnConflictClause) &&
+		source.GetLarg() == nil && (source == nil || source.ValuesLists != nil || n.Cols != nil)
+}
+
+// timeInCascade notes a table on which a foreign key's action, which a router runs, reads the time.
+func (a *analysis) timeInCascade(s scope, k *catalog.ForeignKey, action catalog.Action, event catalog.Event) {
+	if slices.Contains(a.cascading, k) {
+		return
+	}
+	inner := newAnalysis(a.cache, s.path)
+	inner.cascading = append(slices.Clip(a.cascading), k)
+	inner.actNatively(scope{path: s.path}, k, action, event)
+	t := &inner.plan.Time
+	if t.Stored || t.Own {
+		add(&a.plan.Time.Cascades, k.Child.Root)
+	}
+	for _, table := range t.Cascades {
+		add(&a.plan.Time.Cascades, table)
+	}
+}
+
+var timeWords = regexp.MustCompile(`(?i)\bnow\s*\(|\b(transaction_timestamp|current_(timestamp|date|time)|localtime(stamp)?)\b`)
+
+// StoresTime says whether any function, view, policy or constraint of the schema reads the time.
+func (c *Cache) StoresTime() bool { return c.storesTime() }
+
+func storesTime(c *catalog.Catalog) bool {
+	return slices.ContainsFunc(c.AllFunctions(), func(f *catalog.Function) bool {
+		return f.Extension == "moddatetime" || f.Uses.Clock != catalog.NoClock || timeWords.MatchString(f.Source)
+	}) || slices.ContainsFunc(c.Relations, func(r *catalog.Relation) bool {
+		return max(r.Query.Clock, r.Policies.Clock, r.Rules.Clock) != catalog.NoClock ||
+			slices.ContainsFunc(r.Checks, func(check *catalog.Check) bool { return check.Uses.Clock != catalog.NoClock })
+	})
+}

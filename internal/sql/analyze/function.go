@@ -1,0 +1,182 @@
+package analyze
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/catalog"
+)
+
+// Routine returns what one call of a function or procedure can do, under the caller's search_path.
+func (c *Cache) Routine(f *catalog.Function, path []string) *Plan {
+	a := newAnalysis(c, path)
+	a.function(scope{path: path}, f)
+	return a.plan
+}
+
+func (a *analysis) call(s scope, n *pg.FuncCall) {
+	schema, name := SplitName(n.Funcname)
+	a.schema(schema)
+	overloads := a.catalog.Functions(s.path, schema, name)
+	if overloads == nil && schema == "" && slices.Contains(s.path, "cleave") {
+		a.plan.Private = true
+	}
+	if schema == "pg_temp" {
+		a.opaque()
+	}
+	for _, f := range overloads {
+		a.function(s, f)
+		if f.Builtin && n.Args != nil {
+			a.argument(s, name, n.Args[0])
+			a.stateInCall(s, name, n.Args[0])
+		} else if f.Builtin {
+			a.stateInCall(s, name, nil)
+		}
+	}
+}
+
+func takesSequence(function string) bool {
+	return function == "nextval" || function == "currval" || function == "setval" || peeksAtSequence(function)
+}
+
+// peeksAtSequence says whether a function reads a sequence without fail, even if it is a shell's.
+func peeksAtSequence(function string) bool {
+	return function == "pg_sequence_last_value" || function == "pg_get_sequence_data"
+}
+
+// argument looks at the first argument of the built-in functions for which it names a sequence or setting.
+func (a *analysis) argument(s scope, function string, arg *pg.Node) {
+	switch {
+	case function == "set_config":
+		if name, ok := a.constant(s, arg); ok {
+			a.setting(name)
+		}
+	case takesSequence(function):
+		if sequence := a.sequence(s, arg); sequence != nil {
+			add(&a.plan.Sequences, sequence)
+		} else if !a.plan.Unknown {
+			a.plan.Opaque, a.plan.SequenceList = true, a.plan.SequenceList || peeksAtSequence(function)
+		}
+	}
+}
+
+func (a *analysis) sequence(s scope, arg *pg.Node) *catalog.Relation {
+	call := arg.GetFuncCall()
+	if _, name := SplitName(call.GetFuncname()); name != "pg_get_serial_sequence" || len(call.Args) != 2 {
+		return a.named(s, arg)
+	}
+	table := a.named(s, call.Args[0])
+	name, _ := a.constant(s, call.Args[1])
+	if table == nil {
+		return nil
+	}
+	if c := table.Column(name); c != nil && c.Default != nil && len(c.Default.Sequences) == 1 {
+		return c.Default.Sequences[0]
+	}
+	return nil
+}
+
+// named resolves a relation's name that is given as a string constant.
+func (a *analysis) named(s scope, arg *pg.Node) *catalog.Relation {
+	text, ok := a.constant(s, arg)
+	if !ok {
+		return nil
+	}
+	parts := append([]string{"", ""}, catalog.SplitName(text)...)
+	return a.lookup(s, parts[len(parts)-2], parts[len(parts)-1])
+}
+
+// constant returns the value of a string constant, and records that the plan depends on it.
+func (a *analysis) constant(s scope, n *pg.Node) (string, bool) {
+	c := uncast(n).GetAConst()
+	if c.GetSval() == nil {
+		return "", false
+	}
+	if s.own {
+		a.pinned[int(c.Location)] = true
+	}
+	return c.GetSval().Sval, true
+}
+
+// harmless are extensions whose volatile functions touch no table.
+var harmless = []string{"pgcrypto", "uuid-ossp", "moddatetime", "pg_trgm", "pg_stat_statements", "hstore", "citext"}
+
+func (a *analysis) function(s scope, f *catalog.Function) {
+	if f.Builtin {
+		a.builtin(f.Name)
+		return
+	}
+	if f.Path != nil {
+		s.path = f.Path
+	}
+	s = scope{path: s.path, fixed: f.Extension != ""}
+	if !a.first(f, fmt.Sprintf("%q", s.path)) {
+		return
+	}
+	a.depend(s, f.Uses, false)
+	if f.Extension == "moddatetime" {
+		a.noteClock(catalog.SharedClock)
+	}
+	switch {
+	case f.Language == "sql" || f.Language == "plpgsql":
+		a.body(s, a.cache.body(f))
+	case f.Aggregate || f.Immutable || slices.Contains(harmless, f.Extension):
+	case f.Volatile:
+		a.plan.State.FreeSQL = a.plan.State.FreeSQL || f.Language != "c" && f.Language != "internal"
+		a.opaque()
+	case f.Language != "c" && f.Language != "internal" || f.Extension == "tablefunc":
+		a.plan.Opaque = true
+	}
+}
+
+func (a *analysis) builtin(name string) {
+	p := a.plan
+	has := func(prefixes ...string) bool {
+		return slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(name, prefix) })
+	}
+	switch {
+	case has("pg_advisory_", "pg_try_advisory_"):
+		p.Advisory = true
+		p.SessionLock = p.SessionLock || !strings.Contains(name, "_xact_")
+	case name == "pg_backend_pid":
+		p.BackendPID = true
+	case name == "pg_cancel_backend" || name == "pg_terminate_backend" || name == "pg_blocking_pids":
+		p.SystemCatalog = true // a process id means the first store's
+	case name == "pg_notify":
+		p.Notifies = true
+	case name == "set_config" || name == "setseed":
+		p.SessionState = true
+	case name == "currval" || name == "lastval":
+		p.LastValue = true
+	case has("lo_") || name == "loread" || name == "lowrite":
+		p.SystemCatalog, p.MayWrite = true, true // large objects are rows of the catalog
+	case has("query_to_xml", "table_to_xml", "schema_to_xml", "database_to_xml", "cursor_to_xml", "ts_stat"):
+		p.Opaque = true
+	}
+}
+
+func (a *analysis) body(s scope, b body) {
+	if b.opaque {
+		a.opaque()
+	}
+	a.dynamicSQL(b)
+	a.plan.Commits = a.plan.Commits || b.commits
+	a.plan.Catches = a.plan.Catches || b.catches
+	for _, tree := range b.statements {
+		a.statement(s, tree)
+	}
+}
+
+func (a *analysis) do(s scope, n *pg.DoStmt) {
+	a.pinAll = a.pinAll || s.own
+	a.plan.SessionState = true
+	if language := option(n.Args, "language"); language != nil && language.Arg.GetString_().GetSval() != "plpgsql" {
+		a.opaque()
+		return
+	}
+	source := option(n.Args, "as").GetArg().GetString_().GetSval()
+	a.body(scope{path: s.path, fixed: true}, parseBody(&catalog.Function{Language: "plpgsql", Result: "void", Source: source}))
+}

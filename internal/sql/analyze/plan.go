@@ -1,0 +1,142 @@
+// Package analyze tells what a SQL statement is and which tables it can touch, using PostgreSQL's own parser.
+package analyze
+
+import (
+	"sync/atomic"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/catalog"
+)
+
+// Kind is a class of statements that a router treats alike.
+type Kind int
+
+// The kinds of statement.
+const (
+	Other Kind = iota // such as CHECKPOINT and REFRESH MATERIALIZED VIEW
+	Select
+	Insert
+	Update
+	Delete
+	Merge
+	CopyIn
+	CopyOut
+	Call
+	Do
+	Explain
+	Lock
+	Truncate
+	Maintenance // VACUUM, ANALYZE, REINDEX, CLUSTER
+	DDL
+	Begin
+	Commit
+	Rollback
+	Savepoint
+	Release
+	RollbackTo
+	TwoPhase
+	Set            // SET and RESET, and SET SESSION CHARACTERISTICS
+	SetTransaction // also SET transaction_isolation and its like
+	SetConstraints
+	Show
+	Discard
+	Prepare
+	Execute
+	Deallocate
+	Declare
+	Fetch // and MOVE
+	CloseCursor
+	Listen
+	Unlisten
+	Notify
+)
+
+// Plan is what is known of every statement of one shape. It is shared, and only its memos may change.
+type Plan struct {
+	Kind  Kind
+	Shape string // the statement without comments and values
+
+	// Name is the savepoint, setting (in lower case), cursor, prepared statement or channel, and empty for ALL.
+	// For Discard it is "plans", "sequences" or "temp". EXPLAIN EXECUTE and CREATE TABLE AS EXECUTE have the
+	// prepared statement here, and a write WHERE CURRENT OF has the cursor.
+	Name      string
+	Local     bool   // SET LOCAL
+	Chain     bool   // AND CHAIN
+	Hold      bool   // WITH HOLD
+	Isolation string // of Begin and SetTransaction, in lower case; empty if not given
+	Inner     Kind   // of the statement inside Explain, Declare, Prepare, CopyOut or CREATE TABLE AS
+	Params    int    // the highest $n
+
+	// These are tables with rows, partitions standing for their root. They include what is reached through views,
+	// rules, policies, functions, triggers, defaults and the foreign keys that PostgreSQL itself acts on. A table
+	// is in Reads if its rows can affect the outcome other than by a constraint, so the target of an UPDATE is in
+	// both Reads and Writes. For DDL and Maintenance, Writes has the relations that are named, of any kind.
+	Reads, Writes, Locks []*catalog.Relation
+	Sequences            []*catalog.Relation
+
+	Changes       []Change  // its deletes and updates, and those of its functions, but not what foreign keys make of them
+	AfterTriggers []Trigger // that it may fire and that cannot be deferred
+
+	Opaque        bool // may touch tables that are not listed
+	MayWrite      bool // may change data or schema; using a sequence or taking a lock does not count
+	Blind         bool // a plain INSERT ... VALUES or COPY FROM that reads nothing
+	Notes         bool // may make a write that a foreign key's stand-in must check
+	Catches       bool // has an EXCEPTION block that would catch the violation of a foreign key
+	HiddenTiming  bool // runs SET CONSTRAINTS inside a function or DO block
+	SessionState  bool // may change settings or create temporary objects out of sight
+	Temp          bool // creates temporary objects
+	HiddenDDL     bool // runs DDL inside a function or DO block, where it would reach one store only
+	HiddenListen  bool // runs LISTEN, UNLISTEN or PREPARE there, which the router would not hear of
+	Advisory      bool // takes or releases advisory locks
+	SessionLock   bool // some of which outlast the transaction
+	Notifies      bool
+	LastValue     bool // calls currval or lastval
+	SystemCatalog bool // reads pg_catalog or information_schema
+	SequenceList  bool // may read the values of sequences that it finds in the catalog
+	Unknown       bool // names a relation that the catalog lacks, such as a temporary table
+	Private       bool // names schema cleave or a cleave.* setting
+	NoTransaction bool // cannot run in a transaction block
+	Commits       bool // a procedure or DO block of it may end the transaction
+	BackendPID    bool // calls pg_backend_pid
+
+	Time  Time
+	State State
+
+	Settings []string   // those that it names, in lower case
+	Missing  []string   // the names behind Unknown that may be those of temporary relations
+	Hidden   []*pg.Node // the statements behind HiddenDDL
+
+	// Memos let other packages keep work with the plan.
+	Memo, HotMemo, JoinMemo, TimeMemo atomic.Value
+
+	Path []string // the search_path that names were resolved by
+
+	values []int // which of the statement's literals a parameter can replace
+}
+
+// Change is a delete from a table, or an update of some of its columns.
+type Change struct {
+	Table   *catalog.Relation
+	Deleted bool
+	Columns []*catalog.Column
+}
+
+// Trigger is a trigger with its table.
+type Trigger struct {
+	Table *catalog.Relation
+	*catalog.Trigger
+}
+
+// Statement is one statement of a query string.
+type Statement struct {
+	SQL    string // without its semicolon
+	Offset int    // of SQL in the whole string, in bytes
+	*Plan
+}
+
+// Literal is a constant taken out of a statement.
+type Literal struct {
+	Text string // the value, as a parameter in text format
+	OID  uint32 // the type that PostgreSQL gives the constant; 0 for a string, whose type depends on its place
+}

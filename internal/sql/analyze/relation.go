@@ -1,0 +1,284 @@
+package analyze
+
+import (
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/catalog"
+)
+
+// read adds a read of r, which may be nil, with or without row locks.
+func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
+	if r == nil || !a.first(r, fmt.Sprint("read ", lock, s.own && !s.stored, s.path)) {
+		return
+	}
+	p := a.plan
+	switch {
+	case r.System:
+		p.SystemCatalog = true
+		a.stateInRelation(s, r)
+		a.listsSequences = a.listsSequences || r.Name == "pg_sequences"
+	case r.Kind == catalog.Sequence:
+		add(&p.Sequences, r)
+	case r.Kind == catalog.View:
+		a.depend(s, r.Query, lock)
+	case r.HasRows():
+		add(&p.Reads, r.Root)
+		if lock {
+			add(&p.Locks, r.Root)
+		}
+		a.policies(s, r)
+		if r.Kind != catalog.PartitionedTable {
+			for _, child := range r.Children {
+				a.read(s, child, lock)
+			}
+		}
+	}
+}
+
+func (a *analysis) policies(s scope, r *catalog.Relation) {
+	if r.RowSecurity {
+		a.depend(s, r.Policies, false)
+	}
+}
+
+// depend adds what a stored expression or query does.
+func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
+	s.stored = true
+	a.noteClock(d.Clock)
+	if d.ClassStatistics {
+		a.plan.State.HiddenFact = "pg_class"
+	}
+	for _, r := range d.Reads {
+		a.read(s, r, lock)
+	}
+	for _, r := range d.Locks {
+		a.read(s, r, true)
+	}
+	for _, r := range d.Writes {
+		a.plan.MayWrite = true
+		a.read(s, r, false)
+		a.write(s, r, catalog.Insert|catalog.Update|catalog.Delete, nil)
+	}
+	for _, r := range d.Sequences {
+		add(&a.plan.Sequences, r)
+	}
+	for _, f := range d.Functions {
+		if f.Builtin && takesSequence(f.Name) && d.Sequences == nil {
+			a.plan.Opaque = true
+		}
+		if f.Builtin {
+			a.stateInCall(s, f.Name, nil)
+		}
+		a.function(s, f)
+	}
+}
+
+// write adds a write to r, which may be nil. Columns are those that an insert gives or an update sets; nil stands
+// for an insert that may give none, and for an update that may set all.
+func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, columns []string) {
+	if r == nil || !a.first(r, fmt.Sprintf("write %d %q %q %t", events, columns, s.path, s.acting)) {
+		return
+	}
+	if r.System {
+		a.plan.SystemCatalog = true
+		a.plan.SessionState = a.plan.SessionState || r.Name == "pg_settings"
+		return
+	}
+	if r.HasRows() {
+		add(&a.plan.Writes, r.Root)
+	}
+	a.depend(s, r.Rules, false)
+	a.policies(s, r)
+	if events&catalog.Insert != 0 {
+		a.defaults(s, r, columns)
+	}
+	if r.Kind == catalog.View {
+		a.writeView(s, r, events, columns)
+		return
+	}
+	if r.Kind == catalog.PartitionedTable && events&catalog.Update != 0 {
+		// A row that changes partition is deleted from one and inserted into another.
+		for _, child := range r.Children {
+			a.triggers(s, child, catalog.Insert|catalog.Delete, nil)
+		}
+	}
+	if a.triggers(s, r, events, columns) && events&catalog.Update != 0 {
+		columns = nil
+	}
+	for _, check := range r.Checks {
+		a.depend(s, check.Uses, false)
+	}
+	if !s.acting {
+		a.noteChanges(r, events, columns)
+	}
+	a.foreignKeys(s, r, events, columns)
+	if r.Root != r {
+		a.foreignKeys(s, r.Root, events, columns)
+	}
+	if r.Kind == catalog.PartitionedTable || events != catalog.Insert {
+		for _, child := range r.Children {
+			a.write(s, child, events, columns)
+		}
+	}
+}
+
+func (a *analysis) noteChanges(r *catalog.Relation, events catalog.Event, columns []string) {
+	if events&catalog.Delete != 0 {
+		a.plan.Changes = append(a.plan.Changes, Change{Table: r, Deleted: true})
+	}
+	if events&catalog.Update != 0 {
+		set := slices.DeleteFunc(slices.Clone(r.Columns), func(c *catalog.Column) bool { return columns != nil && !slices.Contains(columns, c.Name) })
+		a.plan.Changes = append(a.plan.Changes, Change{Table: r, Columns: set})
+	}
+}
+
+func (a *analysis) writeView(s scope, r *catalog.Relation, events catalog.Event, columns []string) {
+	a.triggers(s, r, events, columns)
+	for _, t := range r.Triggers {
+		if t.Instead {
+			events &^= t.Events
+		}
+	}
+	if events == 0 {
+		return
+	}
+	a.depend(s, r.Query, false)
+	for _, base := range r.Query.Reads {
+		a.write(s, base, events, nil)
+	}
+}
+
+// defaults adds the defaults of the columns that are not given.
+func (a *analysis) defaults(s scope, r *catalog.Relation, given []string) {
+	if r == nil {
+		return
+	}
+	for _, c := range r.Columns {
+		if c.Default == nil || slices.Contains(given, c.Name) {
+			continue
+		}
+		d := *c.Default
+		if s.own && r.Root == a.spelled && r.HasRows() && !c.Domain && d.Clock != catalog.NoClock {
+			a.plan.Time.InText, d.Clock = true, catalog.NoClock
+		}
+		a.depend(s, d, false)
+	}
+}
+
+// triggers adds the triggers that may fire, and says whether one of them can change the new row.
+func (a *analysis) triggers(s scope, r *catalog.Relation, events catalog.Event, columns []string) (rewrites bool) {
+	for _, t := range r.Triggers {
+		fired := t.Events & events
+		if fired == 0 || fired == catalog.Update && t.Columns != nil && !sets(columns, t.Columns) {
+			continue
+		}
+		a.depend(s, t.When, false)
+		a.function(s, t.Function)
+		if !t.Before && !t.Instead && !t.Deferrable {
+			a.plan.AfterTriggers = append(a.plan.AfterTriggers, Trigger{r, t})
+		}
+		rewrites = rewrites || t.Row && t.Before
+	}
+	return rewrites
+}
+
+// sets says whether an update of the named columns can change one of these.
+func sets(names []string, columns []*catalog.Column) bool {
+	return names == nil || slices.ContainsFunc(columns, func(c *catalog.Column) bool {
+		return c.Generated || slices.Contains(names, c.Name)
+	})
+}
+
+func (a *analysis) foreignKeys(s scope, r *catalog.Relation, events catalog.Event, columns []string) {
+	updates := events&catalog.Update != 0
+	for _, k := range r.ForeignKeys {
+		if k.StandIn && (events&catalog.Insert != 0 || updates && sets(columns, k.ChildColumns)) {
+			a.plan.Notes = true
+		}
+	}
+	for _, k := range r.ReferencedBy {
+		if events&catalog.Delete != 0 {
+			a.act(s, k, k.OnDelete, catalog.Delete)
+		}
+		if updates && sets(columns, k.ParentColumns) {
+			a.act(s, k, k.OnUpdate, catalog.Update)
+		}
+	}
+}
+
+// act adds what a foreign key does to its children when their parent is deleted or changes its key.
+func (a *analysis) act(s scope, k *catalog.ForeignKey, action catalog.Action, event catalog.Event) {
+	if k.StandIn {
+		a.plan.Notes = true
+		a.timeInCascade(s, k, action, event)
+	} else {
+		a.actNatively(s, k, action, event)
+	}
+}
+
+func (a *analysis) actNatively(s scope, k *catalog.ForeignKey, action catalog.Action, event catalog.Event) {
+	s.acting = true
+	switch {
+	case action == catalog.NoAction || action == catalog.Restrict:
+	case action == catalog.Cascade && event == catalog.Delete:
+		a.write(s, k.Child, catalog.Delete, nil)
+	default:
+		var columns []string
+		for _, c := range k.ChildColumns {
+			columns = append(columns, c.Name)
+		}
+		a.write(s, k.Child, catalog.Update, columns)
+	}
+}
+
+// truncate follows foreign keys with stand-ins too, because TRUNCATE goes by the constraint and not its triggers.
+func (a *analysis) truncate(s scope, r *catalog.Relation, n *pg.TruncateStmt) {
+	if r == nil || !r.HasRows() || !a.first(r, "truncate") {
+		return
+	}
+	if r.System {
+		a.plan.SystemCatalog = true
+		return
+	}
+	add(&a.plan.Writes, r.Root)
+	a.triggers(s, r, catalog.Truncate, nil)
+	if n.RestartSeqs {
+		for _, c := range r.Columns {
+			if c.Default != nil {
+				a.depend(s, catalog.Dependencies{Sequences: c.Default.Sequences}, false)
+			}
+		}
+	}
+	for _, child := range r.Children {
+		a.truncate(s, child, n)
+	}
+	if n.Behavior == pg.DropBehavior_DROP_CASCADE {
+		for _, k := range slices.Concat(r.ReferencedBy, r.Root.ReferencedBy) {
+			a.truncate(s, k.Child, n)
+		}
+	}
+}
+
+func (a *analysis) lockTable(r *catalog.Relation) {
+	if r == nil || !a.first(r, "lock") {
+		return
+	}
+	if r.System {
+		a.plan.SystemCatalog = true
+		return
+	}
+	if r.HasRows() {
+		add(&a.plan.Locks, r.Root)
+	}
+	if r.Kind == catalog.View {
+		for _, base := range slices.Concat(r.Query.Reads, r.Query.Locks) {
+			a.lockTable(base)
+		}
+	}
+	for _, child := range r.Children {
+		a.lockTable(child)
+	}
+}

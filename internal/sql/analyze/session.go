@@ -1,0 +1,187 @@
+package analyze
+
+import (
+	"reflect"
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/catalog"
+)
+
+// State is a statement's use of what PostgreSQL keeps with one connection or one server, and a router must bring together.
+type State struct {
+	Seeds, Random bool // it calls setseed; it calls random or its like
+
+	ComputesSetting bool     // its own text calls set_config with a computed name
+	HidesSetting    bool     // a function does so, or may change a custom setting in dynamic SQL
+	ReadsSettings   []string // the custom settings that its own text reads
+
+	FreeSQL     bool // it runs dynamic SQL that starts with no constant, and so could be anything
+	QuotesRoles bool // its dynamic SQL speaks of changing a role
+
+	ReadsCatalog bool   // its own text reads a system relation
+	TableOID     bool   // its own text names the column tableoid
+	OIDs         bool   // its own text may turn an object into its OID, or back
+	Facts        bool   // its own text may ask for sizes, statistics, processes or prepared statements
+	HiddenFact   string // a size or statistic that a function or view asks for, of tables that are not known
+}
+
+// Any says whether the statement has to do with any of it.
+func (s *State) Any() bool { return !reflect.ValueOf(s).Elem().IsZero() }
+
+// ClassStatistics are the columns of pg_class that only a table's owner keeps.
+var ClassStatistics = []string{"reltuples", "relpages", "relallvisible", "relallfrozen"}
+
+var (
+	relationFact = regexp.MustCompile(`^pg_((total_)?relation|table|indexes)_size$|^pg_stat_get_(xact_)?(numscans|lastscan|tuples_\w+|` +
+		`(live|dead)_tuples|blocks_\w+|(mod|ins)_since_\w+|(auto)?(vacuum|analyze)_count|last_(auto)?(vacuum|analyze)_time)$`)
+	statisticsView = regexp.MustCompile(`^pg_stat(io|_xact)?_(user|all)_(tables|indexes)$|^pg_stats$`)
+
+	quotedSetting = regexp.MustCompile(`(?i)set_config|\bset\s+((local|session)\s+)?([\w%"]+\.|%|'$)`)
+	quotedRoles   = regexp.MustCompile(`(?i)\b(create|alter|drop)\s+(role|user|group)\b`)
+	constantStart = regexp.MustCompile(`(?i)^[\s(]*((pg_catalog\.)?format\s*\(\s*)?(e?'|\$\w*\$)\s*\w`)
+)
+
+// IsRelationFact says whether a built-in function gives a size or a statistic of the relation that is its first argument.
+func IsRelationFact(function string) bool { return relationFact.MatchString(function) }
+
+// IsStatisticsView says whether a system view has rows of statistics about tables or indexes.
+func IsStatisticsView(name string) bool { return statisticsView.MatchString(name) }
+
+// IsObject says whether an expression is sure to be of a type such as regclass, and returns that type.
+func IsObject(n *pg.Node) (string, bool) {
+	_, name := SplitName(n.GetTypeCast().GetTypeName().GetNames())
+	if _, function := SplitName(n.GetFuncCall().GetFuncname()); function == "pg_typeof" {
+		name = "regtype"
+	} else if made, ok := strings.CutPrefix(function, "to_"); ok {
+		name = made
+	}
+	return name, slices.Contains(objectTypes, name)
+}
+
+// MayBeOID says whether what is cast to a type such as regclass may be a number, and not a name.
+func MayBeOID(n *pg.Node) bool {
+	_, typ := SplitName(n.GetTypeCast().GetTypeName().GetNames())
+	_, function := SplitName(n.GetFuncCall().GetFuncname())
+	return n.GetAConst().GetSval() == nil && n.GetParamRef() == nil && typ != "text" && typ != "varchar" && function != "pg_get_serial_sequence"
+}
+
+func (a *analysis) stateInExpression(s scope, m message) {
+	l := &a.plan.State
+	switch n := m.(type) {
+	case *pg.ColumnRef:
+		_, name := SplitName(n.Fields)
+		l.TableOID = l.TableOID || s.own && name == "tableoid"
+		if slices.Contains(ClassStatistics, name) && !s.own {
+			l.HiddenFact = name
+		}
+	case *pg.TypeCast:
+		_, fromObject := IsObject(n.Arg)
+		_, to := SplitName(n.TypeName.Names)
+		if s.own && (fromObject && to != "text" || slices.Contains(objectTypes, to) && MayBeOID(n.Arg)) {
+			l.OIDs, a.plan.SystemCatalog = true, true
+		}
+	}
+}
+
+// stateInRelation notes a read of a system relation.
+func (a *analysis) stateInRelation(s scope, r *catalog.Relation) {
+	l := &a.plan.State
+	switch {
+	case s.own && !s.stored:
+		l.ReadsCatalog = true
+		a.readsClass = a.readsClass || r.Name == "pg_class"
+		l.Facts = l.Facts || IsStatisticsView(r.Name) || r.Name == "pg_stat_activity" || r.Name == "pg_prepared_statements"
+	case IsStatisticsView(r.Name):
+		l.HiddenFact = r.Name
+	}
+}
+
+// stateInCall notes a call of a built-in function. Its first argument is nil if it is not known.
+func (a *analysis) stateInCall(s scope, function string, first *pg.Node) {
+	l, own := &a.plan.State, s.own && !s.stored
+	switch function {
+	case "setseed":
+		l.Seeds = true
+	case "random", "random_normal", "array_shuffle", "array_sample":
+		l.Random = true
+	case "set_config":
+		if _, ok := a.constant(s, first); !ok && (!own || uncast(first).GetParamRef() == nil) {
+			l.ComputesSetting, l.HidesSetting = l.ComputesSetting || own, l.HidesSetting || !own
+		}
+	case "current_setting":
+		if name, ok := a.constant(s, first); ok && own {
+			a.readsSetting(name)
+		}
+	case "pg_database_size", "pg_cancel_backend", "pg_terminate_backend":
+		l.Facts = l.Facts || own
+	default:
+		if IsRelationFact(function) {
+			a.relationFact(s, function, first)
+		}
+	}
+}
+
+func (a *analysis) relationFact(s scope, function string, of *pg.Node) {
+	l := &a.plan.State
+	if _, name := SplitName(of.GetColumnRef().GetFields()); s.own && !s.stored {
+		l.Facts, a.plan.SystemCatalog = true, true
+	} else if r := a.named(s, of); r != nil {
+		a.read(s, r.Root, false) // which takes the function to its owner
+	} else if name != "tg_relid" {
+		l.HiddenFact = function
+	}
+}
+
+func (a *analysis) readsSetting(name string) {
+	if strings.Contains(name, ".") {
+		a.plan.State.ReadsSettings = append(a.plan.State.ReadsSettings, strings.ToLower(name))
+	}
+}
+
+// dynamicSQL takes the strings of a function that has dynamic SQL for parts of it.
+func (a *analysis) dynamicSQL(b body) {
+	p := a.plan
+	p.State.FreeSQL = p.State.FreeSQL || b.freeSQL
+	for _, text := range b.strings {
+		p.Time.Own = p.Time.Own || text == "'now'" || b.opaque && timeWords.MatchString(text)
+		if !b.opaque {
+			continue
+		}
+		p.State.HidesSetting = p.State.HidesSetting || quotedSetting.MatchString(text)
+		p.State.QuotesRoles = p.State.QuotesRoles || quotedRoles.MatchString(text)
+		if strings.Contains(strings.ToLower(text), "_advisory_") {
+			p.Advisory, p.SessionLock = true, true
+		}
+	}
+}
+
+func stringsOf(source string) (all []string) {
+	for t := next(source, 0); t.kind != endToken; t = next(source, t.end) {
+		if t.kind == stringToken {
+			all = append(all, source[t.start:t.end])
+		}
+	}
+	return all
+}
+
+// isFree says whether an expression of a PL/pgSQL tree, which gives a dynamic statement, starts with no constant.
+func isFree(expression any) bool {
+	text, ok := field(field(expression, "PLpgSQL_expr"), "query").(string)
+	return ok && !constantStart.MatchString(text)
+}
+
+func field(node any, name string) any {
+	fields, _ := node.(map[string]any)
+	return fields[name]
+}
+
+func uncast(n *pg.Node) *pg.Node {
+	for n.GetTypeCast() != nil {
+		n = n.GetTypeCast().Arg
+	}
+	return n
+}

@@ -1,0 +1,125 @@
+package fence_test
+
+import (
+	osexec "os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/pg/pgbin"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
+	"cleave/internal/store/fence"
+	"cleave/internal/testkit/pgtest"
+)
+
+func (s side) dump(options ...string) (string, error) {
+	bin, err := pgbin.Find("")
+	require.NoError(s.t, err)
+	out, err := osexec.CommandContext(s.t.Context(), filepath.Join(string(bin), "pg_dump"), append(options, s.dsn)...).CombinedOutput()
+	return string(out), err
+}
+
+func TestPgDumpRefusesTablesThatTheStoreDoesNotOwn(t *testing.T) {
+	source, target := pair(t)
+	exec(t, source.db, `INSERT INTO customers VALUES (4242)`)
+	out, err := source.dump()
+	require.NoError(t, err, out)
+	require.NotContains(t, out, "FROM pg_transform", "the dump must restore")
+
+	flip(source, target)
+	for _, options := range [][]string{{}, {"--data-only"}, {"--table=orders"}, {"--table=events_1"}, {"--exclude-schema=cleave", "--inserts"}} {
+		out, err := source.dump(options...)
+		require.Error(t, err, "%v", options)
+		assert.Regexp(t, `^pg_dump: error: .*use cleave backup`, out)
+	}
+	out, err = source.dump("--table=customers")
+	require.NoError(t, err, out)
+	require.Contains(t, out, "4242")
+	_, err = target.dump("--table=customers")
+	require.Error(t, err)
+}
+
+func TestAnOpenTransactionCannotReadAnOldCopy(t *testing.T) {
+	source, target := pair(t)
+	cached := source.app(`PREPARE cached AS TABLE orders`, `BEGIN`, `EXECUTE cached`)
+	cursor := source.app(`BEGIN`, `DECLARE c CURSOR FOR TABLE events`)
+	bystander := source.app(`BEGIN`, `TABLE customers`)
+	flip(source, target)
+	for conn, sql := range map[*pgx.Conn]string{cached: `EXECUTE cached`, cursor: `FETCH c`} {
+		_, err := conn.Exec(t.Context(), sql)
+		require.Error(t, err, sql)
+	}
+	exec(t, bystander, `TABLE customers; COMMIT`)
+}
+
+func TestACyclingSequenceGivesNoValueInAShell(t *testing.T) {
+	source, target := pair(t)
+	const create = `SELECT cleave.broadcast(token, true) FROM cleave.meta; CREATE SEQUENCE ticket MAXVALUE 9 CYCLE; SELECT cleave.reconcile()`
+	exec(t, source.db, create)
+	exec(t, target.db, create)
+	require.EqualValues(t, 1, number(t, source.db, `SELECT nextval('ticket')`))
+	_, err := target.db.Exec(t.Context(), `SELECT nextval('ticket')`)
+	require.ErrorContains(t, err, "maximum value")
+
+	_, err = source.db.Exec(t.Context(), `ALTER SEQUENCE orders_id_seq CYCLE; SELECT cleave.reconcile()`)
+	assert.Equal(t, sqlstate.Unsupported, sqlstate.Of(err))
+}
+
+func TestAnOwnerCannotTakeTheGuardOff(t *testing.T) {
+	_, target := pair(t)
+	app := target.app(`CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'`)
+	for _, sql := range []string{
+		`DROP TRIGGER cleave_guard ON orders`, `ALTER TRIGGER cleave_guard ON orders RENAME TO mine`,
+		`CREATE OR REPLACE TRIGGER cleave_guard BEFORE INSERT ON orders EXECUTE FUNCTION pass()`,
+	} {
+		_, err := app.Exec(t.Context(), sql)
+		assert.Equal(t, "42501", sqlstate.Of(err), sql)
+		require.NoError(t, fence.Reconcile(t.Context(), target.db))
+	}
+	for _, change := range []string{`DISABLE TRIGGER USER`, `DISABLE TRIGGER cleave_guard`, `ENABLE REPLICA TRIGGER cleave_guard`} {
+		exec(t, app, `ALTER TABLE orders `+change)
+		refused(t, app, `INSERT INTO orders VALUES (1)`)
+	}
+	exec(t, app, `DROP TABLE orders CASCADE`)
+}
+
+func TestTheSchemaIsPrivateWhateverTheDefaultPrivileges(t *testing.T) {
+	t.Parallel()
+	c := pgtest.Cluster(t, "shared")
+	exec(t, pgtest.Connect(t, c.Stores[0].External), `CREATE ROLE app LOGIN PASSWORD 'app' IN ROLE pg_read_all_data; CREATE ROLE other;
+		ALTER DEFAULT PRIVILEGES GRANT ALL ON TABLES TO other, PUBLIC; ALTER DEFAULT PRIVILEGES GRANT ALL ON SEQUENCES TO other, PUBLIC;
+		ALTER DEFAULT PRIVILEGES GRANT ALL ON FUNCTIONS TO other; ALTER DEFAULT PRIVILEGES GRANT ALL ON SCHEMAS TO other, PUBLIC`)
+	set, err := store.Open(c, nil)
+	require.NoError(t, err)
+	t.Cleanup(set.Close)
+	db, err := set.First().Pool(t.Context())
+	require.NoError(t, err)
+	require.NoError(t, fence.Enrol(t.Context(), db, 1, true))
+	names := func(sql string) []string {
+		rows, _ := db.Query(t.Context(), sql)
+		names, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		require.NoError(t, err)
+		return names
+	}
+
+	assert.Equal(t, []string{"epoch_1 SELECT"}, names(`SELECT DISTINCT relname || ' ' || privilege_type FROM pg_class, aclexplode(relacl)
+		WHERE relnamespace = 'cleave'::regnamespace AND grantee <> relowner`))
+	assert.Empty(t, names(`SELECT 'create' WHERE has_schema_privilege('other', 'cleave', 'CREATE')`))
+	// Any other function has only its caller's rights, is a trigger, or demands the router's token.
+	assert.Equal(t, []string{
+		"admit_to_shell", "connection_name", "enable_own_triggers", "hide_parameters",
+		"is_broadcast", "is_maintaining", "is_relay", "is_router",
+		"is_ungrouped_here", "pass_gate", "refuse", "refuse_partial_dump", "require_team", "sees_opening", "signed_time",
+	}, names(`SELECT proname::text FROM pg_proc WHERE pronamespace = 'cleave'::regnamespace AND prosecdef
+		AND has_function_privilege('other', oid, 'EXECUTE') AND prorettype <> 'event_trigger'::regtype
+		AND pg_get_functiondef(oid) !~ 'require_token|key_action_call' ORDER BY proname`))
+
+	app := side{t, db, c.Stores[0].External}.app()
+	assert.Zero(t, number(t, app, `SELECT count(token) FROM cleave.meta`))
+	_, err = app.Exec(t.Context(), `SELECT cleave.grouping('guess')`)
+	assert.Equal(t, "42501", sqlstate.Of(err))
+}

@@ -1,0 +1,152 @@
+// Package fence takes the steps by which a store gains and loses a group. Each is one compare-and-set in that store,
+// written in internal/store/schema, so any process may try any step at any time.
+package fence
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
+)
+
+const lockNotAvailable = "55P03"
+
+var (
+	// ErrLost reports a step that found the group in another state than it expected. It changed nothing.
+	ErrLost = errors.New("another process changed the group's state first")
+	// ErrWriters reports that the group's writers did not end in time. The fence is not up.
+	ErrWriters = errors.New("a transaction that wrote to the group is still open")
+	// ErrUnknown reports a group that the store has no record of.
+	ErrUnknown = errors.New("the store has no record of the group")
+)
+
+// DB is a system user's pool, connection or transaction.
+type DB interface {
+	store.Execer
+	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
+	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
+	Begin(ctx context.Context) (pgx.Tx, error)
+}
+
+// Record is one store's record of one group.
+type Record struct {
+	store.Authority
+	Sequences json.RawMessage // set by a hand-over
+}
+
+// Read returns the store's record of a group.
+func Read(ctx context.Context, db DB, group int) (Record, error) {
+	return scanRecord(db.QueryRow(ctx, `SELECT group_id, epoch, state, peer, sequences FROM cleave.authority WHERE group_id = $1`, group))
+}
+
+func scanRecord(row pgx.Row) (r Record, err error) {
+	err = row.Scan(&r.Group, &r.Epoch, &r.State, &r.Peer, &r.Sequences)
+	if errors.Is(err, pgx.ErrNoRows) {
+		err = ErrUnknown
+	}
+	return r, err
+}
+
+// Enrol starts the store's record of a group, unless it has one.
+func Enrol(ctx context.Context, db DB, group int, owned bool) error {
+	_, err := db.Exec(ctx, `SELECT cleave.enrol($1, $2)`, group, owned)
+	return err
+}
+
+// Pair names the other store of a move, or with an empty name ends the pairing. The record must still be as given.
+func Pair(ctx context.Context, db DB, was store.Authority, peer string) error {
+	tag, err := db.Exec(ctx, `UPDATE cleave.authority SET peer = $5
+		WHERE group_id = $1 AND epoch = $2 AND state = $3 AND peer IN ($4, $5) RETURNING cleave.touch()`,
+		was.Group, was.Epoch, was.State, was.Peer, peer)
+	if err == nil && tag.RowsAffected() == 0 {
+		err = ErrLost
+	}
+	return err
+}
+
+// Hold asks the routers to hold the group. It returns the attempt, which is the version that they must acknowledge.
+func Hold(ctx context.Context, source DB, group int, epoch int64, target string) (int64, error) {
+	var attempt *int64
+	if err := source.QueryRow(ctx, `SELECT cleave.hold($1, $2, $3)`, group, epoch, target).Scan(&attempt); err != nil {
+		return 0, err
+	}
+	if attempt == nil {
+		return 0, ErrLost
+	}
+	return *attempt, nil
+}
+
+// Raise waits for the group's open and prepared writers, for no longer than wait, and shuts out any more.
+func Raise(ctx context.Context, source DB, group int, attempt int64, wait time.Duration) error {
+	var raised bool
+	err := source.QueryRow(ctx, `SELECT cleave.fence($1, $2, $3)`, group, attempt, wait.Milliseconds()).Scan(&raised)
+	switch {
+	case sqlstate.Of(err) == lockNotAvailable:
+		return ErrWriters
+	case err == nil && !raised:
+		return ErrLost
+	}
+	return err
+}
+
+// HandOver passes the point of no return, and returns the values of the group's sequences.
+func HandOver(ctx context.Context, source DB, group int, attempt int64) (sequences json.RawMessage, err error) {
+	err = source.QueryRow(ctx, `SELECT cleave.hand_over($1, $2)`, group, attempt).Scan(&sequences)
+	if err == nil && sequences == nil {
+		err = ErrLost
+	}
+	return sequences, err
+}
+
+// Reopen undoes a flip that has not passed the point of no return. Either way it returns a durable record.
+func Reopen(ctx context.Context, source DB, group int) (Record, error) {
+	return scanRecord(source.QueryRow(ctx, `SELECT group_id, epoch, state, peer, sequences FROM cleave.reopen($1)`, group))
+}
+
+// TakeOver opens the target after a durable hand-over at the given epoch. It is safe to repeat at any later time.
+func TakeOver(ctx context.Context, target DB, group int, handedAt int64, sequences json.RawMessage) error {
+	if _, err := target.Exec(ctx, `SELECT cleave.take_over($1, $2, $3)`, group, handedAt+1, sequences); err != nil {
+		return fmt.Errorf("open the target: %w", err)
+	}
+	return nil
+}
+
+// RetireCopy seals the source's copy, once the target has opened. It is safe to repeat at any later time.
+func RetireCopy(ctx context.Context, source DB, group int, handedAt int64) error {
+	if _, err := source.Exec(ctx, `CALL cleave.retire($1, $2)`, group, handedAt); err != nil {
+		return fmt.Errorf("seal the old copy: %w", err)
+	}
+	return nil
+}
+
+// A Writer is a transaction that has written or locked a group.
+type Writer struct {
+	ID          string
+	Description string
+}
+
+// SlowWriters returns the group's writers that are older than the given age, oldest first. It leaves out those that wait
+// for a lock: they are slow because others keep coming, which a hold stops.
+func SlowWriters(ctx context.Context, db DB, group int, age time.Duration) (writers []Writer, err error) {
+	err = db.QueryRow(ctx, `
+		WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
+		SELECT json_agg(json_build_object('ID', l.virtualtransaction,
+			'Description', format('%s, open for %s s', who, round(extract(epoch FROM now() - since), 1))) ORDER BY since)
+		FROM locks l, LATERAL (
+			SELECT `+backendSQL+`, xact_start
+			FROM pg_stat_activity WHERE pid = l.pid
+			UNION ALL
+			SELECT format('prepared transaction %L', gid), prepared FROM pg_prepared_xacts p
+			JOIN locks x ON x.transactionid = p.transaction AND x.pid IS NULL AND x.virtualtransaction = l.virtualtransaction
+		) w (who, since)
+		WHERE l.locktype = 'advisory' AND l.classid = 1668050481 AND l.objid = $1::int::oid AND l.objsubid = 2 AND l.granted
+			AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND since < now() - $2::interval
+			AND l.virtualtransaction NOT IN (SELECT virtualtransaction FROM locks WHERE NOT granted)`, group, age).Scan(&writers)
+	return writers, err
+}

@@ -1,0 +1,62 @@
+package fence_test
+
+import (
+	"context"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/store/fence"
+)
+
+func lockCustomers(ctx context.Context, s side, timeouts *[]string) error {
+	return fence.Gently(ctx, s.db, "lock customers", func(tx pgx.Tx) error {
+		var timeout string
+		require.NoError(s.t, tx.QueryRow(ctx, `SHOW lock_timeout`).Scan(&timeout))
+		*timeouts = append(*timeouts, timeout)
+		_, err := tx.Exec(ctx, `LOCK customers`)
+		return err
+	})
+}
+
+func TestGentlyNamesALongTransactionAndKeepsItsWaitsShort(t *testing.T) {
+	source, _ := pair(t)
+	slow := source.app(`SET application_name = nightly`, `BEGIN`, `TABLE customers`)
+	var timeouts []string
+	ctx := fence.OnWait(t.Context(), func(waiting string) {
+		if len(timeouts) >= 4 && strings.Contains(waiting, `"nightly"`) {
+			exec(t, slow, `COMMIT`)
+		}
+	})
+	require.NoError(t, lockCustomers(ctx, source, &timeouts))
+	for _, timeout := range timeouts {
+		require.Equal(t, "100ms", timeout)
+	}
+}
+
+func TestGentlyGetsTheLockOfATableThatIsNeverIdle(t *testing.T) {
+	source, _ := pair(t)
+	ctx, stop := context.WithTimeout(t.Context(), time.Minute)
+	var writers sync.WaitGroup
+	defer writers.Wait()
+	defer stop()
+	exec(t, source.db, `INSERT INTO customers VALUES (1)`)
+	for range 10 { // they queue for one row, each with the table's lock
+		conn := source.app()
+		writers.Go(func() {
+			for ctx.Err() == nil {
+				_, _ = conn.Exec(ctx, `UPDATE customers SET id = 1; SELECT pg_sleep(0.03)`)
+			}
+		})
+	}
+	require.Eventually(t, func() bool {
+		return number(t, source.db, `SELECT count(*) FROM pg_locks WHERE NOT granted`) >= 8
+	}, time.Minute, time.Millisecond)
+	var timeouts []string
+	require.NoError(t, lockCustomers(ctx, source, &timeouts))
+	require.NotEqual(t, "100ms", timeouts[len(timeouts)-1])
+}

@@ -1,0 +1,116 @@
+package group
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/sql/catalog"
+)
+
+var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
+
+func resolveAll(ctx context.Context, tx pgx.Tx, declarations []Declaration) ([]Group, error) {
+	rows, _ := tx.Query(ctx, `
+		SELECT c.oid, n.nspname || '.' || c.relname, format('%I.%I', n.nspname, c.relname), c.relispartition, p.kind = 'S',
+			coalesce((SELECT array_agg(inhparent) FROM pg_inherits WHERE inhrelid = c.oid), '{}')
+		FROM cleave.placements p JOIN pg_class c ON c.oid = p.relation JOIN pg_namespace n ON n.oid = c.relnamespace`)
+	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[table])
+	if err != nil {
+		return nil, err
+	}
+	var groups []Group
+	for _, d := range declarations {
+		g := Group{Name: d.Name, Owner: d.Owner, Role: d.Role}
+		switch {
+		case !validName.MatchString(d.Name):
+			return nil, fmt.Errorf("%q cannot name a group; use up to 63 letters, digits, _ and -", d.Name)
+		case slices.ContainsFunc(groups, g.sameName):
+			return nil, fmt.Errorf("group %s is declared twice", d.Name)
+		case d.Owner == "" || len(d.Tables) == 0:
+			return nil, fmt.Errorf("group %s needs an owner and at least one table", d.Name)
+		}
+		if err := g.resolve(ctx, tx, tables, d.Tables); err != nil {
+			return nil, fmt.Errorf("group %s: %w", d.Name, err)
+		}
+		groups = append(groups, g)
+	}
+	return groups, nil
+}
+
+type table struct {
+	OID       uint32
+	Plain     string // what patterns match
+	Quoted    string
+	Partition bool
+	Sequence  bool
+	Parents   []uint32
+}
+
+// resolve gives the group the tables, sorted, and the sequences that the entries stand for.
+func (g *Group) resolve(ctx context.Context, tx pgx.Tx, tables []table, entries []string) error {
+	chosen := map[uint32]bool{}
+	for _, entry := range entries {
+		matches, err := matcher(ctx, tx, strings.TrimSpace(entry))
+		if err != nil {
+			return fmt.Errorf("%s: %w", entry, err)
+		}
+		found := false
+		for _, t := range tables {
+			if matches(t) {
+				chosen[t.OID], found = true, true
+			}
+		}
+		if !found {
+			return fmt.Errorf("%s matches no table; a name without a schema is looked up in public", entry)
+		}
+	}
+	addHeirs(tables, chosen)
+	for _, t := range tables {
+		if !chosen[t.OID] {
+			continue
+		}
+		if slices.ContainsFunc(t.Parents, func(parent uint32) bool { return !chosen[parent] }) {
+			return fmt.Errorf("%s is a partition or heir of a table outside the group; name the parent, which brings it along", t.Quoted)
+		}
+		if t.Sequence {
+			g.Sequences = append(g.Sequences, t.Quoted)
+		} else if !t.Partition {
+			g.Tables = append(g.Tables, t.Quoted)
+		}
+	}
+	slices.Sort(g.Tables)
+	return nil
+}
+
+func addHeirs(tables []table, chosen map[uint32]bool) {
+	for before := -1; before != len(chosen); {
+		before = len(chosen)
+		for _, t := range tables {
+			if slices.ContainsFunc(t.Parents, func(parent uint32) bool { return chosen[parent] }) {
+				chosen[t.OID] = true
+			}
+		}
+	}
+}
+
+func matcher(ctx context.Context, tx pgx.Tx, entry string) (func(table) bool, error) {
+	if !strings.ContainsAny(entry, "*?") || strings.Contains(entry, `"`) {
+		if len(catalog.SplitName(entry)) == 1 {
+			entry = "public." + entry
+		}
+		var oid uint32
+		err := tx.QueryRow(ctx, `SELECT coalesce(to_regclass($1)::oid, 0)`, entry).Scan(&oid)
+		return func(t table) bool { return t.OID == oid }, err
+	}
+	if !strings.Contains(entry, ".") {
+		entry = "public." + entry
+	}
+	_, err := path.Match(entry, "")
+	return func(t table) bool { ok, _ := path.Match(entry, t.Plain); return ok && !t.Partition && !t.Sequence }, err
+}

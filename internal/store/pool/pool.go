@@ -1,0 +1,209 @@
+// Package pool lends a router's connections to the stores, one transaction at a time.
+package pool
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cleave/internal/base/config"
+	"cleave/internal/pg/auth"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/store"
+)
+
+// Size is how many transactions of one user may start on one store at a time, through one router. By default the
+// routers share out what a store with cleave's own settings can take.
+func Size(c *config.Cluster) int {
+	return cmp.Or(c.Pool.Size, min(max(512/max(len(c.Routers), 1), 8), 192))
+}
+
+const (
+	maxIdle     = time.Minute
+	dialTimeout = 5 * time.Second
+)
+
+// Claim says why a transaction wants a connection. Each claim has a limit of its own, so transactions that are waiting
+// to start can never keep one that holds locks elsewhere from finishing.
+type Claim int
+
+// The claims.
+const (
+	Starting Claim = iota
+	Joining
+	Alone // a transaction of one statement
+	Aside // for a single flight outside the transaction
+	Batch // for the transactions of many
+	claims
+)
+
+// Conn is a lent connection.
+type Conn struct {
+	*wire.Conn
+	Primary *store.Primary
+	Stamp   uint64 // the router's mark for the epochs that it has set there; 0 for none
+	Schema  uint64 // the router's mark for the schema that its statements were prepared under
+
+	proof     wire.Query // tells the store that the connection is a router's
+	settings  *Settings  // nil if unknown
+	home      *pool
+	slot      *slots // nil while it is pinned
+	unpinned  bool
+	defaults  string // the pool's, when it was opened
+	idleSince time.Time
+}
+
+// Pools holds one pool for each user and store.
+type Pools struct {
+	size     int
+	greeting wire.Query
+	token    string
+	pools    sync.Map // key -> *pool
+	defaults sync.Map // user -> string
+}
+
+type key struct {
+	store *store.Store
+	user  string
+}
+
+type pool struct {
+	slots    [claims]slots // by Claim
+	user     atomic.Pointer[user]
+	reserved atomic.Pointer[time.Time] // when Reserve last began a round
+	supply
+}
+
+// New returns pools that close idle connections until ctx ends. Each new connection runs greeting.
+func New(ctx context.Context, size int, greeting wire.Query, token string) *Pools {
+	ps := &Pools{size: size, greeting: greeting, token: token}
+	go ps.followPrimaries(ctx)
+	go func() {
+		for ctx.Err() == nil {
+			select {
+			case <-ctx.Done():
+			case <-time.After(maxIdle / 4):
+			}
+			for _, p := range ps.pools.Range {
+				p.(*pool).closeIdle(ctx.Err() != nil) //nolint:forcetypeassert // the map holds nothing else
+			}
+		}
+	}()
+	return ps
+}
+
+func (ps *Pools) pool(k key) *pool {
+	p, ok := ps.pools.Load(k)
+	if !ok {
+		fresh := &pool{}
+		for claim, size := range [claims]int{ps.size, ps.size, 1 + ps.size/2, 1 + ps.size/4, ps.size} {
+			fresh.slots[claim].taken = make(chan struct{}, size)
+			fresh.slots[claim].sheds = Claim(claim) == Starting || Claim(claim) == Alone
+		}
+		p, _ = ps.pools.LoadOrStore(k, fresh)
+	}
+	return p.(*pool) //nolint:forcetypeassert // the map holds nothing else
+}
+
+// NoteDefaults takes a description of a user's default settings. A server reads them only when a connection starts, so
+// connections that were opened under others are not lent again.
+func (ps *Pools) NoteDefaults(user, defaults string) { ps.defaults.Store(user, defaults) }
+
+func (ps *Pools) defaultsOf(login auth.Login) string {
+	noted, _ := ps.defaults.Load(login.User)
+	defaults, _ := noted.(string)
+	return defaults
+}
+
+// Get lends a connection to the store's primary with the given settings. Waiters are served in order.
+func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, claim Claim) (*Conn, error) {
+	p := ps.pool(key{s, login.User})
+	slot := &p.slots[claim]
+	if err := slot.take(ctx); errors.Is(err, errBusy) {
+		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s is overloaded: all of this router's connections to it are busy", s.Name)
+	} else if err != nil {
+		return nil, err
+	}
+	c, err := ps.connection(ctx, p, s, login, settings)
+	if err != nil {
+		slot.give()
+		return nil, err
+	}
+	c.slot = slot
+	if err := c.Use(settings); err != nil {
+		c.Release()
+		return nil, err
+	}
+	return c, nil
+}
+
+func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login auth.Login, settings *Settings) (*Conn, error) {
+	for {
+		g, err := s.AwaitBriefly(ctx)
+		if err != nil {
+			return nil, err
+		}
+		defaults := ps.defaultsOf(login)
+		c, err := p.get(ctx, settings, func() (*Conn, error) { return ps.dial(p, s, g, login, defaults) })
+		if err != nil || c.Primary == g.Primary && c.defaults == defaults {
+			return c, err
+		}
+		c.Close()
+	}
+}
+
+func (ps *Pools) dial(p *pool, s *store.Store, g *store.Grant, login auth.Login, defaults string) (*Conn, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	defer cancel()
+	conn, err := wire.Dial(ctx, &g.ConnConfig().Config, login)
+	if err != nil {
+		if code := sqlstate.Of(err); code == "" || code == "57P03" || code == "53300" { // starting up, or full
+			err = &wire.LostError{Cause: err.Error()}
+		}
+		return nil, err
+	}
+	// The node may have restarted since the lease was granted, and then shows commits that are not replicated.
+	if err := s.Confirm(ctx, g); err != nil {
+		conn.Close()
+		return nil, &wire.LostError{Cause: err.Error()}
+	}
+	proof, err := ps.greet(ctx, conn)
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	p.user.Store(&user{login, g.Primary})
+	return &Conn{Conn: conn, Primary: g.Primary, proof: proof, home: p, defaults: defaults}, nil
+}
+
+// Pin takes the connection out of its pool, because it holds state of one session.
+func (c *Conn) Pin() {
+	if c.slot != nil {
+		c.slot.give()
+		c.slot = nil
+	}
+}
+
+// Unpin says that a pinned connection has nothing left of its session, so that Release can keep it.
+func (c *Conn) Unpin() { c.unpinned = true }
+
+// Pinned says whether Pin has been called.
+func (c *Conn) Pinned() bool { return c.slot == nil }
+
+// Release gives the connection back. One that is pinned, broken or in a transaction is closed.
+func (c *Conn) Release() {
+	slot := c.slot
+	if slot == nil && !c.unpinned || c.Lost() != nil || c.TxStatus != 'I' {
+		c.Close()
+	} else {
+		c.unpinned = false
+		c.home.put(c)
+	}
+	if slot != nil {
+		slot.give()
+	}
+}

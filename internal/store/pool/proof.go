@@ -1,0 +1,26 @@
+package pool
+
+import (
+	"context"
+	"crypto/sha256"
+	"fmt"
+
+	"cleave/internal/pg/wire"
+)
+
+// greet opens a new connection's session, and returns the statement that satisfies cleave.is_router there. The token is
+// not sent, since the user's default settings could have the server log it.
+func (ps *Pools) greet(ctx context.Context, conn *wire.Conn) (wire.Query, error) {
+	results, err := conn.Exec(ctx, ps.greeting, wire.Query{SQL: `SELECT cleave.connection_name()`, Once: true})
+	if err != nil {
+		return wire.Query{}, err
+	}
+	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s", results[1].Rows[0][0], ps.token))
+	return wire.Query{SQL: fmt.Sprintf("SET cleave.router = '%x'", digest), Once: true}, nil
+}
+
+// QueueProof tells the store that the connection is a router's. It must follow any RESET ALL.
+func (c *Conn) QueueProof() { c.QueueSilent(&c.proof) }
+
+// HideParameters keeps the token out of the store's log. It follows the proof, and takes a snapshot.
+var HideParameters = wire.Query{SQL: `SELECT cleave.hide_parameters()`}

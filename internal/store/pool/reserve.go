@@ -1,0 +1,63 @@
+package pool
+
+import (
+	"slices"
+	"time"
+
+	"cleave/internal/pg/auth"
+	"cleave/internal/store"
+)
+
+const (
+	reserveEvery = time.Second
+	maxReserve   = 32
+)
+
+// Reserve keeps about as many of a user's connections open to a follower as to the owner, so that the work that a flip
+// has held does not wait for new ones as well. It returns at once, and says whether it has begun a round.
+func (ps *Pools) Reserve(owner, follower *store.Store, login auth.Login) bool {
+	p := ps.pool(key{follower, login.User})
+	last, g := p.reserved.Load(), follower.Last()
+	if last != nil && time.Since(*last) < reserveEvery || !g.Valid() || !p.reserved.CompareAndSwap(last, new(time.Now())) {
+		return false
+	}
+	wanted := min(ps.pool(key{owner, login.User}).count(), ps.size, maxReserve)
+	defaults := ps.defaultsOf(login)
+	p.keep(wanted, func(c *Conn) bool { return c.Primary == g.Primary && c.defaults == defaults })
+	go func() {
+		for began := time.Now(); p.count() < wanted && time.Since(began) < reserveEvery; {
+			c, err := ps.dial(p, follower, g, login, defaults)
+			if err != nil {
+				return // whoever needs the store will be told
+			}
+			p.put(c)
+		}
+	}()
+	return true
+}
+
+// count is how many connections the pool has, lent or free.
+func (p *pool) count() int {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	n := len(p.idle) + p.dials
+	for i := range p.slots {
+		n += len(p.slots[i].taken)
+	}
+	return n
+}
+
+// keep closes the free connections that are of no more use, and spares n of the rest from their timeout.
+func (s *supply) keep(n int, usable func(*Conn) bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.idle = slices.DeleteFunc(s.idle, func(c *Conn) bool {
+		if !usable(c) {
+			c.Close()
+		}
+		return !usable(c)
+	})
+	for _, c := range s.idle[max(len(s.idle)-n, 0):] {
+		c.idleSince = time.Now()
+	}
+}

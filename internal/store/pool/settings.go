@@ -1,0 +1,82 @@
+package pool
+
+import (
+	"maps"
+	"slices"
+	"strings"
+
+	"cleave/internal/pg/wire"
+)
+
+// Settings is a session's departures from its user's defaults. It is never changed once made.
+type Settings struct {
+	values map[string]string
+	key    string // equal for equal settings
+	scope  string // the same, without what cannot change a statement's meaning
+}
+
+// NewSettings takes values by their names in lower case.
+func NewSettings(values map[string]string) *Settings {
+	var scope strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if name != "application_name" && !strings.Contains(name, ".") {
+			scope.WriteString(name + "\x00" + values[name] + "\x00")
+		}
+	}
+	var key strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(values)) {
+		key.WriteString(name + "\x00" + values[name] + "\x00")
+	}
+	return &Settings{values: values, key: key.String(), scope: scope.String()}
+}
+
+// Values returns a copy of the settings.
+func (s *Settings) Values() map[string]string { return maps.Clone(s.values) }
+
+// Key is equal for equal settings.
+func (s *Settings) Key() string { return s.key }
+
+func (s *Settings) equal(other *Settings) bool {
+	return s == other || other != nil && s.key == other.key
+}
+
+// Assignments returns the queries that set values, for the session or for the transaction. Roles go last, since the
+// user may have rights that they lack.
+func Assignments(values map[string]string, local bool) []wire.Query {
+	sql := `SELECT pg_catalog.set_config($1, $2, false)`
+	if local {
+		sql = `SELECT pg_catalog.set_config($1, $2, true)`
+	}
+	rank := func(name string) int { return slices.Index([]string{"session_authorization", "role"}, name) }
+	var queries []wire.Query
+	for _, name := range slices.SortedFunc(maps.Keys(values), func(a, b string) int { return rank(a) - rank(b) }) {
+		queries = append(queries, wire.Text(sql, name, values[name]))
+	}
+	return queries
+}
+
+// Use gives a connection that is in no transaction exactly these settings.
+func (c *Conn) Use(s *Settings) error {
+	if s.equal(c.settings) {
+		return nil
+	}
+	c.Unsettle()
+	c.Scope = ""
+	c.QueueSilent(&wire.Query{SQL: `SET SESSION AUTHORIZATION DEFAULT`})
+	c.QueueSilent(&wire.Query{SQL: `RESET ROLE`})
+	c.QueueSilent(&wire.Query{SQL: `RESET ALL`})
+	c.QueueProof()
+	c.QueueSilent(&HideParameters)
+	for _, q := range Assignments(s.values, false) {
+		c.QueueSilent(&q)
+	}
+	c.QueueSync()
+	if _, err := c.Receive(nil, nil); err != nil {
+		return err
+	}
+	c.settings, c.Scope = s, s.scope
+	return nil
+}
+
+// Unsettle notes that the connection's settings are no longer known.
+func (c *Conn) Unsettle() { c.settings, c.Stamp = nil, 0 }
