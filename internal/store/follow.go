@@ -220,7 +220,7 @@ func (s *Store) renew(ctx context.Context, conn *pgx.Conn, node *pgxpool.Config,
 		known = g.State
 	}
 	state := &State{}
-	if err := conn.QueryRow(ctx, `CALL cleave.renew($1, $2, $3, $4, NULL)`, router, seen, held, known.Version).Scan(state); err != nil {
+	if err := conn.QueryRow(ctx, `CALL cleave.renew($1, $2, $3, $4, $5, NULL)`, Format, router, seen, held, known.Version).Scan(state); err != nil {
 		return nil, err
 	}
 	if conn.PgConn().CustomData()[unreplicatedKey] != nil {

@@ -10,10 +10,33 @@ import (
 )
 
 // Format is the version of the cleave schema in a store.
-const Format = 1
+const Format = 2
 
-//go:embed schema/*.sql
-var schemaFiles embed.FS
+//go:embed schema/*.sql migrations
+var sqlFiles embed.FS
+
+const schemaPattern = "schema/*.sql"
+
+type script struct{ name, sql string }
+
+// readScripts returns the files that match, in the order of their names.
+func readScripts(pattern string) (scripts []script) {
+	names, _ := fs.Glob(sqlFiles, pattern)
+	for _, name := range names {
+		text, _ := sqlFiles.ReadFile(name)
+		scripts = append(scripts, script{name, string(text)})
+	}
+	return scripts
+}
+
+func run(ctx context.Context, tx pgx.Tx, scripts []script) error {
+	for _, s := range scripts {
+		if _, err := tx.Exec(ctx, s.sql); err != nil {
+			return fmt.Errorf("%s: %w", s.name, err)
+		}
+	}
+	return nil
+}
 
 // MismatchError reports a database that is not the store that the cluster file says it is.
 type MismatchError struct{ Store, Reason string }
@@ -63,12 +86,8 @@ func (s *Store) createSchema(ctx context.Context, tx pgx.Tx) error {
 	if err := CheckUnpublished(ctx, tx.Conn()); err != nil {
 		return err
 	}
-	names, _ := fs.Glob(schemaFiles, "schema/*.sql")
-	for _, name := range names {
-		script, _ := schemaFiles.ReadFile(name)
-		if _, err := tx.Exec(ctx, string(script)); err != nil {
-			return fmt.Errorf("install %s: %w", name, err)
-		}
+	if err := run(ctx, tx, readScripts(schemaPattern)); err != nil {
+		return err
 	}
 	_, err := tx.Exec(ctx, `INSERT INTO cleave.meta (format, store, token, first, seeded) VALUES ($1, $2, $3, $4, $4)`,
 		Format, s.Name, s.token, s.Index == 0)

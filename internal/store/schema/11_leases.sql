@@ -1,12 +1,15 @@
 -- Makes a replicated write, which is a router's lease if it is named, and reads the state once that has committed.
 -- Whoever changes the state reads the leases afterwards, so one of the two sees the other.
-CREATE PROCEDURE cleave.renew(who text, acted_on bigint, holds int[], known bigint, OUT state json) LANGUAGE plpgsql AS $$
+CREATE PROCEDURE cleave.renew(reads int, who text, acted_on bigint, holds int[], known bigint, OUT state json) LANGUAGE plpgsql AS $$
 BEGIN
     IF who IS NULL THEN
         PERFORM pg_catalog.pg_logical_emit_message(true, 'cleave', '');
     ELSE
         INSERT INTO cleave.leases (router, seen, held) VALUES (who, acted_on, coalesce(holds, '{}'))
         ON CONFLICT (router) DO UPDATE SET beat = excluded.beat, seen = excluded.seen, held = excluded.held;
+    END IF;
+    IF reads <> (SELECT format FROM cleave.meta) THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = 'the store has been upgraded to another format';
     END IF;
     COMMIT;
     state := cleave.state(known);

@@ -118,7 +118,7 @@ END $$;
 CREATE FUNCTION cleave.create_guard(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     EXECUTE format($guard$
-        CREATE FUNCTION cleave.guard_%1$s() RETURNS trigger LANGUAGE plpgsql AS $body$
+        CREATE OR REPLACE FUNCTION cleave.guard_%1$s() RETURNS trigger LANGUAGE plpgsql AS $body$
         BEGIN
             IF %2$s THEN
                 RETURN NULL;

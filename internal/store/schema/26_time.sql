@@ -28,7 +28,7 @@ RETURN CASE WHEN current_setting('cleave.now', true) <> '' THEN cleave.signed_ti
 -- Each has the name of the form that it replaces, so that result columns keep theirs.
 DO $$
 DECLARE
-    create_function text := 'CREATE FUNCTION cleave.%I(%s) RETURNS %s LANGUAGE sql STABLE PARALLEL SAFE RETURN %s';
+    create_function text := 'CREATE OR REPLACE FUNCTION cleave.%I(%s) RETURNS %s LANGUAGE sql STABLE PARALLEL SAFE RETURN %s';
     f record;
 BEGIN
     FOR f IN SELECT * FROM (VALUES

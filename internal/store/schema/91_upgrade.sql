@@ -1,0 +1,21 @@
+-- An upgrade re-creates the functions of these files. This one then re-creates what they generate for groups, tables,
+-- keys and roles, so whatever else generates code needs a line here.
+CREATE FUNCTION cleave.regenerate() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    reader regprocedure;
+BEGIN
+    PERFORM cleave.create_guard(group_id) FROM (SELECT 0 UNION SELECT group_id FROM cleave.authority) g (group_id);
+    PERFORM cleave.capture_table(group_id, relation) FROM cleave.captured;
+    PERFORM cleave.create_capture(group_id, relation, layout) FROM cleave.captured;
+    PERFORM cleave.drop_key_functions(id, true), cleave.build_stand_in(s) FROM cleave.stand_ins s WHERE installed;
+    FOR reader IN SELECT oid FROM pg_proc WHERE pronamespace = 'cleave'::regnamespace AND starts_with(proname, 'read_as_') LOOP
+        EXECUTE format('DROP FUNCTION %s', reader);
+    END LOOP;
+    IF reader IS NOT NULL OR EXISTS (SELECT FROM cleave.split) THEN
+        PERFORM cleave.reconcile();
+    END IF;
+    DELETE FROM cleave.catalog_copy;
+    UPDATE cleave.catalog SET version = version + 1;
+    PERFORM cleave.undo_default_privileges(), cleave.touch();
+END $$;
+REVOKE ALL ON FUNCTION cleave.regenerate FROM PUBLIC;
