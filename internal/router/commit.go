@@ -145,8 +145,10 @@ func (s *session) findOutcome(p *part, r receipt.Receipt, doubt error) error {
 	case err != nil:
 		return outcomeUnknown(p.store, fmt.Errorf("%w; %w", doubt, err))
 	case committed:
+		s.attempt.commit = commitDone
 		return nil
 	}
+	s.attempt.commit = commitUnsent
 	return doubt
 }
 
@@ -158,10 +160,10 @@ func (s *session) sendCommit(p *part, queries ...wire.Query) error {
 	p.conn.Queue(&commitQuery)
 	p.conn.QueueSync()
 	results, err := p.conn.Receive(&s.relay, nil)
-	if err != nil {
-		return err
+	if err == nil {
+		err = xact.CheckCommit(results[0])
 	}
-	if err := xact.CheckCommit(results[0]); err != nil {
+	if s.noteCommitReply(p, err); err != nil {
 		return err
 	}
 	for _, n := range results[0].Notices { // from deferred triggers

@@ -39,6 +39,7 @@ func endsFailure(k analyze.Kind) bool {
 
 // dispatch runs a statement, sends its description and rows to the client, and returns its tag.
 func (s *session) dispatch(r *request) (tag string, err error) {
+	s.attempt = attempt{plan: r.Plan, before: s.tx.uses}
 	if s.tx.failed && !endsFailure(r.Kind) {
 		return "", errAborted
 	}

@@ -23,36 +23,74 @@ var (
 	boundValues = regexp.MustCompile(`(?s)\n?[^\n]*portal [^\n]*(with parameters: |parameter )\$\d+ = '.*`)
 )
 
-// clientError turns any failure into what a client is told. Code that cannot rule out a commit says so with
-// outcomeUnknown, so every other failure of the router's own means that nothing was applied.
+// clientError turns any failure into what a client is told. Its SQLSTATE says that nothing was applied only if the
+// session has sent no commit, or has learnt that it failed.
 func (s *session) clientError(err error) *pgconn.PgError {
 	if cause := s.interruption(); cause != nil && sqlstate.Of(err) == sqlstate.Canceled {
 		err = cause
 	}
-	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
-		told := *e
-		told.Severity, told.SeverityUnlocalized = "ERROR", "ERROR"
-		stopping := e.Severity == "FATAL" && strings.HasPrefix(e.Code, "57P0") // a store, to one of the router's own connections
-		if e.Code == sqlstate.StaleEpoch || stopping {
-			told.Code = sqlstate.Retry
+	e, answered := errors.AsType[*pgconn.PgError](err)
+	if answered {
+		if e = translate(e); e.Code != sqlstate.Retry || s.attempt.commit != commitDone {
+			return e
 		}
-		if e.ConstraintName == "cleave_hidden_ddl" {
-			told.Code, told.ConstraintName = sqlstate.Unsupported, ""
-		}
-		told.Where = boundValues.ReplaceAllString(e.Where, "")
-		return &told
 	}
-	if errors.Is(err, wire.ErrMalformed) {
-		return sqlstate.Errorf("08P01", "%v", err)
+	switch {
+	case s.attempt.commit == commitDone:
+		e = sqlstate.Errorf(sqlstate.OutcomeUnknown, "%s", errResultsLost.Message)
+		e.Detail = err.Error()
+	case s.attempt.commit == commitSent:
+		e = sqlstate.Errorf(sqlstate.OutcomeUnknown, "the commit was not confirmed: %v", err)
+		e.Hint = checkFirst
+	case errors.Is(err, wire.ErrMalformed):
+		e = sqlstate.Errorf(sqlstate.ProtocolViolation, "%v", err)
+	default:
+		e = sqlstate.Errorf(sqlstate.Retry, "%v", err)
+		e.Hint = "Nothing was applied. Run the transaction again."
 	}
-	e := sqlstate.Errorf(sqlstate.Retry, "%v", err)
-	e.Hint = "Nothing was applied. Run the transaction again."
 	return e
 }
 
+// translate gives a store's error the form that clients know.
+func translate(e *pgconn.PgError) *pgconn.PgError {
+	told := *e
+	told.Severity, told.SeverityUnlocalized = "ERROR", "ERROR"
+	stopping := e.Severity == "FATAL" && strings.HasPrefix(e.Code, "57P0") // a store, to one of the router's own connections
+	if e.Code == sqlstate.StaleEpoch || stopping {
+		told.Code = sqlstate.Retry
+	}
+	if e.ConstraintName == "cleave_hidden_ddl" {
+		told.Code, told.ConstraintName = sqlstate.Unsupported, ""
+	}
+	told.Where = boundValues.ReplaceAllString(e.Where, "")
+	return &told
+}
+
+// commitState is how far the current statement has come with committing writes.
+type commitState int
+
+const (
+	commitUnsent commitState = iota // or known to have failed
+	commitSent
+	commitDone
+)
+
+// noteCommitReply follows a pipeline that ends in a commit of the part. Only the store's own error rules that out.
+func (s *session) noteCommitReply(p *part, err error) {
+	switch {
+	case !p.writer:
+	case err == nil:
+		s.attempt.commit = commitDone
+	case sqlstate.Of(err) == "":
+		s.attempt.commit = max(s.attempt.commit, commitSent)
+	}
+}
+
+const checkFirst = "The transaction may or may not have been committed. Check before you run it again."
+
 func outcomeUnknown(at *store.Store, cause error) error {
 	e := sqlstate.Errorf(sqlstate.OutcomeUnknown, "store %s did not confirm the commit: %v", at.Name, cause)
-	e.Hint = "The transaction may or may not have been committed. Check before you run it again."
+	e.Hint = checkFirst
 	return e
 }
 
@@ -82,5 +120,5 @@ func (s *session) pauseSince(start time.Time) bool {
 }
 
 func errSessionLost(at *store.Store) error {
-	return sqlstate.Errorf("57P02", "terminating connection because its settings, temporary tables, locks or cursors in store %s were lost", at.Name)
+	return sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because its settings, temporary tables, locks or cursors in store %s were lost", at.Name)
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 
@@ -18,4 +19,27 @@ func TestClientIsToldToRetryWhenAStoreStops(t *testing.T) {
 		assert.Equal(t, sqlstate.Retry, s.clientError(err).Code)
 	}
 	assert.Equal(t, "57P01", s.clientError(errShutdown).Code, "the router itself is stopping")
+}
+
+func TestClientIsToldThatNothingWasAppliedOnlyIfNoCommitCanHaveBeen(t *testing.T) {
+	strange, overloaded := errors.New("strange"), sqlstate.Errorf(sqlstate.Retry, "overloaded")
+	for _, c := range []struct {
+		reply, later error
+		want         string
+	}{
+		{reply: strange, later: strange, want: sqlstate.OutcomeUnknown},
+		{reply: nil, later: strange, want: sqlstate.OutcomeUnknown},
+		{reply: nil, later: overloaded, want: sqlstate.OutcomeUnknown},
+		{reply: overloaded, later: overloaded, want: sqlstate.Retry},
+		{reply: overloaded, later: strange, want: sqlstate.Retry},
+	} {
+		s := &session{}
+		s.rearm(t.Context())
+		s.noteCommitReply(&part{writer: true}, c.reply)
+		told := s.clientError(c.later)
+		assert.Equal(t, c.want, told.Code, "%v, then %v", c.reply, c.later)
+		if c.want != sqlstate.Retry {
+			assert.NotContains(t, told.Hint, "Nothing was applied")
+		}
+	}
 }

@@ -34,6 +34,7 @@ import (
 	"cleave/internal/cross/oidmap"
 	"cleave/internal/hot"
 	"cleave/internal/move/traffic"
+	"cleave/internal/router/failures"
 	"cleave/internal/router/notify"
 	"cleave/internal/router/order"
 	"cleave/internal/router/view"
@@ -62,6 +63,7 @@ type Router struct {
 	cutter    *cut.Cutter
 	prober    *foreignkey.Prober
 	traffic   *traffic.Recorder
+	failures  failures.Log
 	inquiries combine.Queue[*inquiry]
 
 	coordinators *rpc.Client
@@ -102,6 +104,8 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 	r.orders = orders
 	coordinator.KeepEras(r.life, r.stores, func() bool { return !r.coordinators.Reaches(rpc.AnyStore) })
 	process.Handle("GET "+hot.RowsPage, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, r.heat.Rows()) }))
+	process.Handle("GET "+failures.Page, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, r.failures.Report()) }))
+	go r.failures.Run(r.life)
 	process.Ready(r.ready)
 	r.Serve(ctx, listener)
 	return nil

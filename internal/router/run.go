@@ -242,6 +242,9 @@ func (s *session) runAlone(p *part, r *request) (string, error) {
 	}
 	p.conn.QueueSync()
 	tag, err := s.relay.receive(p, r)
+	if !r.NoTransaction {
+		s.noteCommitReply(p, err)
+	}
 	switch {
 	case p.writer && isLost(err) && r.Commits:
 		err = outcomeUnknown(p.store, err)

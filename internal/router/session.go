@@ -47,6 +47,7 @@ type session struct {
 
 	view         *view.View // as of the current statement
 	tx           txn
+	attempt      attempt
 	pinned       map[*store.Store]*pool.Conn // connections that hold this session's temporary objects, locks or cursors
 	pins         pinState
 	cursors      map[string]cursor
@@ -137,6 +138,7 @@ func (s *session) handle(kind byte, body []byte) error {
 	if handler == nil {
 		return sqlstate.Errorf("08P01", "invalid frontend message type %d", kind)
 	}
+	s.attempt = attempt{}
 	if err := handler(s, &f); err != nil {
 		s.fail(err)
 		s.skipping = true
@@ -214,8 +216,9 @@ func shiftPosition(err error, by int) error {
 
 // fail reports an error, which ends an implicit transaction and dooms an explicit one.
 func (s *session) fail(err error) {
-	e := s.clientError(cmp.Or(s.fillHoles(), err)) // a statement that left a hole came earlier
-	errorsSent.WithLabelValues(e.Code).Inc()
+	err = cmp.Or(s.fillHoles(), err) // a statement that left a hole came earlier
+	e := s.clientError(err)
+	s.countError(err, e)
 	if e.Code == "28P01" && e.Routine == "auth_failed" { // the key from the client's login opens no more connections
 		s.doomed = sqlstate.Errorf(e.Code, "terminating connection because the password of user %q has changed", s.login.User)
 	}
@@ -229,6 +232,7 @@ func (s *session) warn(code, message string) {
 
 func (s *session) ready() error {
 	s.out.Message('Z', []byte{s.tx.status()})
+	s.attempt = attempt{}
 	s.reviewPins()
 	return s.flush()
 }

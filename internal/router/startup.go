@@ -49,6 +49,9 @@ func (r *Router) serveClient(conn net.Conn) {
 	}
 	if !errors.Is(err, io.EOF) {
 		fatal := *s.clientError(err)
+		if fatal.Code == sqlstate.SessionLost {
+			s.countError(err, &fatal)
+		}
 		fatal.Severity, fatal.SeverityUnlocalized = "FATAL", "FATAL"
 		s.out.Error(&fatal)
 		_ = s.flush()

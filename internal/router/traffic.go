@@ -7,6 +7,7 @@ func (s *session) recordStatement(r *request) {
 }
 
 func (s *session) recordCommit() {
+	s.failures.Committed()
 	s.traffic.Committed(&s.tx.uses, s.application(), s.tx.isolation == serializable)
 }
 

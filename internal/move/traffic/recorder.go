@@ -19,7 +19,7 @@ import (
 const (
 	maxPatterns   = 10_000  // in a router, in one period
 	maxStored     = 100_000 // in the store
-	maxShape      = 8 << 10 // bytes; a longer statement is recorded by its beginning and its tables
+	maxShape      = 8 << 10 // characters; a longer statement is recorded abridged, with its tables
 	maxPerTick    = 100     // patterns whose counts are saved although they are neither new nor quiet
 	tickEvery     = time.Second
 	ticksInPeriod = 30
@@ -86,7 +86,7 @@ func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.
 	if several || only != nil && (plan.Advisory || plan.Temp || plan.Unknown) {
 		r.count(key{application: application, plan: plan}, func() Pattern {
 			return Pattern{
-				Shape: strings.ToValidUTF8(plan.Shape[:min(len(plan.Shape), maxShape)], "?"), Path: plan.Path,
+				Shape: strings.ToValidUTF8(analyze.Abridge(plan.Shape, maxShape), "?"), Path: plan.Path,
 				Reads: names(plan.Reads), Writes: names(slices.Concat(plan.Writes, plan.Locks)),
 			}
 		})
@@ -120,6 +120,19 @@ func (tx *Transaction) tables(where func(use) bool) []string {
 		}
 	}
 	return names(tables)
+}
+
+// Uses says whether the transaction has used a table of the group.
+func (tx *Transaction) Uses(group int) bool {
+	return slices.ContainsFunc(tx.uses, func(u use) bool { return u.table.Group == group })
+}
+
+// Describe says, as a comment to follow its COMMIT, which tables the transaction has written.
+func (tx *Transaction) Describe() string {
+	if written := tx.tables(func(u use) bool { return u.writes }); written != nil {
+		return " -- of " + strings.Join(written, " + ")
+	}
+	return ""
 }
 
 func names(tables []*catalog.Relation) (list []string) {

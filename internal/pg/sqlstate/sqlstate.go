@@ -16,6 +16,10 @@ const (
 	Unsupported    = "0A000"
 	TooLarge       = "54000"
 	Canceled       = "57014"
+	SessionLost    = "57P02" // with what a store held of the session
+	NotInState     = "55000"
+
+	ProtocolViolation = "08P01"
 )
 
 // Codes that pass only between stores and cleave's processes.

@@ -1,0 +1,66 @@
+package router
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/move/traffic"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/failures"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// attempt is what an error is judged by. It lasts from a statement's start until the next one's or the client's turn,
+// and so outlives a transaction that fails to commit.
+type attempt struct {
+	plan   *analyze.Plan       // nil outside a statement
+	before traffic.Transaction // what its transaction had used
+	commit commitState
+}
+
+// countError records an error that the client is about to be told, as told.
+func (s *session) countError(cause error, told *pgconn.PgError) {
+	errorsSent.WithLabelValues(told.Code).Inc()
+	if !causedByCleave(cause, told) {
+		return
+	}
+	f := failures.Failure{Kind: failures.Kind{SQLState: told.Code}, Message: told.Message, Application: s.application(), Epochs: map[string]int64{}}
+	plan, v := s.attempt.plan, s.tracker.Latest()
+	if plan != nil && v.Catalog != nil {
+		f.Statement = plan.Shape
+		if plan.Kind == analyze.Commit {
+			f.Statement += s.attempt.before.Describe()
+		}
+		tables := slices.Concat(plan.Reads, plan.Writes, plan.Locks, plan.Sequences)
+		for id, name := range v.Catalog.Groups {
+			inGroup := func(r *catalog.Relation) bool { return r.Group == id }
+			if plan.Opaque || s.attempt.before.Uses(id) || slices.ContainsFunc(tables, inGroup) {
+				f.Epochs[name] = v.Place(id).Epoch
+			}
+		}
+	}
+	s.failures.Add(f)
+}
+
+// causedByCleave says whether one PostgreSQL would have spared the client this error. Cleave also raises errors in
+// PostgreSQL's stead, such as a foreign key's violation, a deadlock or a timeout, and those are the application's.
+func causedByCleave(cause error, told *pgconn.PgError) bool {
+	raisedBy, _, _ := strings.Cut(told.Where, "\n")
+	byStore := told.Routine != "" && sqlstate.Of(cause) == told.Code
+	switch {
+	case strings.HasPrefix(told.Code, "CL"):
+		return true
+	case byStore && !strings.Contains(raisedBy, " cleave."):
+		return false
+	case told.Code == sqlstate.NotInState:
+		return byStore // a router's own are PostgreSQL's, about portals and currval
+	}
+	switch told.Code {
+	case sqlstate.Retry, sqlstate.OutcomeUnknown, sqlstate.Unsupported, sqlstate.TooLarge, sqlstate.SessionLost:
+		return true
+	}
+	return false
+}
