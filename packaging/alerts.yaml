@@ -56,6 +56,44 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "Clients are getting SQLSTATE {{ $labels.sqlstate }}."
+      - alert: CleaveCausesErrors
+        # Refusals, unknown outcomes and lost sessions. The second term catches a series' first errors, which increase() misses.
+        expr: >-
+          sum by (sqlstate, statement) (
+            (cleave_router_own_errors_total{sqlstate!="40001"} unless cleave_router_own_errors_total offset 5m)
+            or increase(cleave_router_own_errors_total{sqlstate!="40001"}[5m])
+          ) / 300 > 0
+        labels: {severity: critical}
+        annotations:
+          summary: 'cleave fails {{ $value | printf "%.3g" }} statements a second with SQLSTATE {{ $labels.sqlstate }}: {{ $labels.statement }}'
+      - alert: CleaveCausesRetries
+        expr: >-
+          topk(3, sum by (sqlstate, statement) (rate(cleave_router_own_errors_total{sqlstate="40001"}[1m])) > 0)
+          and on () sum(rate(cleave_router_own_errors_total{sqlstate="40001"}[1m]))
+            > 0.01 * (sum(rate(cleave_router_transaction_seconds_count[1m])) or vector(0))
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: 'cleave fails {{ $value | printf "%.3g" }} statements a second with SQLSTATE 40001: {{ $labels.statement }}'
+      - alert: CleaveErrorsAfterFlip
+        expr: >-
+          count(ALERTS{alertname=~"CleaveCauses.*", alertstate="firing"} unless ALERTS{alertstate="firing"} offset 15m)
+          and on () (
+            increase(cleave_flip_stall_seconds_count{outcome="flipped"}[15m]) > 0
+            or cleave_flip_stall_seconds_count{outcome="flipped"} unless cleave_flip_stall_seconds_count offset 15m)
+        labels: {severity: critical}
+        annotations:
+          summary: cleave has begun to fail statements around a flip. cleave status names the group, and cleave reverse puts it back.
+      - alert: CleaveHotRowQueue
+        # At least 16 wait, and for 100 ms or more at the rate at which updates get through.
+        expr: >-
+          sum by (table) (cleave_hot_waiting) >= 16
+          unless sum by (table) (cleave_hot_waiting) < 0.1 * sum by (table) (
+            rate(cleave_hot_slow_total[1m]) or rate(cleave_hot_deferred_total[1m]))
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value }} transactions queue for hot rows of {{ $labels.table }}. cleave status says why."
       - alert: CleaveSlowCrossStoreTransactions
         expr: histogram_quantile(0.99, sum by (le) (rate(cleave_router_transaction_seconds_bucket{kind="cross_store"}[5m]))) > 0.5
         for: 10m

@@ -16,7 +16,7 @@ import (
 func init() { commands = append(commands, statusCommand) }
 
 func statusCommand(a *app) *cobra.Command {
-	var check bool
+	var check, members bool
 	cmd := &cobra.Command{
 		Use:   "status",
 		Short: "Show the groups, the stores and every process, and what is wrong",
@@ -39,12 +39,16 @@ func statusCommand(a *app) *cobra.Command {
 				src.DSN = d.DSN
 			}
 			s := src.Collect(cmd.Context())
-			if err := a.print(cmd, s, s.Print); err != nil || !check || len(s.Problems) == 0 {
+			if err := a.print(cmd, s, s.Print); err != nil {
 				return err
 			}
-			return errors.New("the cluster has problems")
+			if check && len(s.Problems) > 0 || members && !s.MembersAreWell() {
+				return errors.New("the cluster has problems")
+			}
+			return nil
 		},
 	}
-	cmd.Flags().BoolVar(&check, "check", false, "fail unless every process is ready and every node has its vote")
+	cmd.Flags().BoolVar(&check, "check", false, "fail if there is any problem")
+	cmd.Flags().BoolVar(&members, "check-members", false, "fail unless every process is ready and every node has its vote, whatever the clients meet")
 	return cmd
 }

@@ -82,6 +82,16 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	}, clustertest.Timeout, time.Millisecond)
 	stop()
 
+	refused := c.Connect(0)
+	require.Eventually(t, func() bool {
+		_, _ = refused.Exec(t.Context(), `WITH c AS (DELETE FROM customers RETURNING id) DELETE FROM orders`)
+		page = render(t, browser, url)
+		return strings.Contains(page, "clients get SQLSTATE 0A000")
+	}, clustertest.Timeout, time.Millisecond)
+	require.Contains(t, page, "DELETE FROM orders</li>")
+	require.Contains(t, page, "cleave reverse sales")
+	require.NotContains(t, page, ">healthy<")
+
 	c.Kill("orders-1")
 	require.Eventually(t, func() bool { // the store has a primary until its lease runs out
 		page = render(t, browser, url)

@@ -18,13 +18,14 @@ import (
 const (
 	transactionsMetric = "cleave_router_transaction_seconds"
 	errorsMetric       = "cleave_router_errors_total"
+	ownErrorsMetric    = "cleave_router_own_errors_total"
 	crossingsMetric    = "cleave_cross_commits_total"
 	hotMetric          = "cleave_hot_deferred_total"
 	stallsMetric       = "cleave_flip_stall_seconds"
 	startMetric        = "process_start_time_seconds"
 )
 
-var plotted = []string{transactionsMetric, errorsMetric, crossingsMetric, hotMetric, stallsMetric}
+var plotted = []string{transactionsMetric, errorsMetric, ownErrorsMetric, crossingsMetric, hotMetric, stallsMetric}
 
 // metricsPage leaves out the rest, which with hundreds of routers would keep a control member busy.
 var metricsPage = "/metrics?" + url.Values{"name[]": append([]string{startMetric}, plotted...)}.Encode()
@@ -34,7 +35,8 @@ type sample struct {
 	Time         int64              `json:"time"`         // Unix milliseconds
 	Transactions map[string]float64 `json:"transactions"` // by kind
 	Errors       float64            `json:"errors"`
-	P50          *float64           `json:"p50_ms"` // null without transactions
+	OwnErrors    float64            `json:"own_errors"` // those that cleave caused
+	P50          *float64           `json:"p50_ms"`     // null without transactions
 	P99          *float64           `json:"p99_ms"`
 	Stall        float64            `json:"stall_ms"`  // the mean of the stalls that ended in the interval
 	Hot          map[string]float64 `json:"hot"`       // deferred updates, by table
@@ -128,6 +130,8 @@ func (c *change) sample(at time.Time) sample {
 			stalls[s.part] += rate
 		case s.metric == errorsMetric:
 			out.Errors += rate
+		case s.metric == ownErrorsMetric:
+			out.OwnErrors += rate
 		case s.part == bucket:
 			latency[s.bound] += rate
 		case s.part == count && rate > 0:

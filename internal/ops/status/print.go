@@ -37,17 +37,21 @@ func (s *Status) Print(out io.Writer) {
 		}
 		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", p.Name, state, unlessZero("%d", p.PID), cmp.Or(p.Version, "-"))
 	}
-	if len(s.Problems)+len(s.Warnings) == 0 {
-		fmt.Fprintln(w, "\nAll is well.")
-		return
-	}
 	printList(w, "Problems", s.Problems)
 	printList(w, "Warnings", s.Warnings)
+	if i := slices.IndexFunc(s.Routers, func(p Process) bool { return p.HTTP == "" }); i >= 0 {
+		fmt.Fprintf(w, "\n%s has no http address in the cluster file, so its clients' errors and queues are not known.\n", s.Routers[i].Name)
+	} else if len(s.Problems)+len(s.Warnings) == 0 {
+		fmt.Fprintln(w, "\nAll is well.")
+	}
 }
 
 func printList(w io.Writer, heading string, items []string) {
 	if len(items) > 0 {
-		fmt.Fprintf(w, "\n%s:\n  %s\n", heading, strings.Join(items, "\n  "))
+		fmt.Fprintf(w, "\n%s:\n", heading)
+	}
+	for _, item := range items {
+		fmt.Fprintf(w, "  %s\n", strings.ReplaceAll(item, "\n", "\n    "))
 	}
 }
 

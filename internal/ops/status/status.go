@@ -18,6 +18,7 @@ import (
 	"cleave/internal/move/mover"
 	"cleave/internal/move/seed"
 	"cleave/internal/node"
+	"cleave/internal/router/failures"
 	"cleave/internal/serve"
 	"cleave/internal/store"
 )
@@ -35,9 +36,17 @@ type Status struct {
 	Coordinators []Process           `json:"coordinators"`
 	Movers       []Process           `json:"movers"`
 	Control      []Process           `json:"control"`
+	Errors       []ClientError       `json:"errors"`
+	Queues       []Queue             `json:"queues"`
 	Problems     []string            `json:"problems"` // empty in a healthy cluster
 	Warnings     []string            `json:"warnings"` // what needs an operator, but is no reason to hold up a restart
+
+	commitsPerSecond float64
+	memberProblems   int // the first so many Problems
 }
+
+// MembersAreWell says whether every process is ready and every node has its vote, whatever the clients meet.
+func (s *Status) MembersAreWell() bool { return s.memberProblems == 0 }
 
 // Process is any member but a node.
 type Process struct {
@@ -91,6 +100,9 @@ func (src Source) Collect(ctx context.Context) *Status {
 	} {
 		asking.Go(func() { *list = src.processes(ctx, role) })
 	}
+	var reports []failures.Report
+	asking.Go(func() { reports = src.failures(ctx) })
+	asking.Go(func() { s.Queues = src.queues(ctx) })
 	groups, err := mover.Groups(ctx, src.Stores, src.Control)
 	asking.Wait()
 	s.Groups = append([]mover.GroupStatus{}, groups...)
@@ -98,6 +110,13 @@ func (src Source) Collect(ctx context.Context) *Status {
 		s.Routers[i].DSN = src.dsn(r.Addr)
 	}
 	s.Problems, s.Warnings = s.problems(err), s.warnings()
+	s.memberProblems = len(s.Problems)
+	s.addErrors(reports)
+	problems, warnings := s.judgeErrors()
+	s.Problems, s.Warnings = append(s.Problems, problems...), append(s.Warnings, warnings...)
+	for _, q := range s.Queues {
+		s.Problems = append(s.Problems, q.String())
+	}
 	return s
 }
 

@@ -22,14 +22,10 @@ import (
 const Page = "/failures"
 
 const (
-	// Window is the time that rates are taken over.
-	Window = windowSeconds * time.Second
-	// Shown is how long a failure is reported after it last happened.
-	Shown = 5 * time.Minute
-
-	windowSeconds = 10
-	maxKinds      = 200 // which also bounds the metric's series
-	maxStatement  = 200 // characters
+	windowSeconds = 10              // that rates are taken over
+	shown         = 5 * time.Minute // after a failure last happened
+	maxKinds      = 200             // which also bounds the metric's series
+	maxStatement  = 200             // characters
 )
 
 var total = promauto.NewCounterVec(prometheus.CounterOpts{
@@ -47,11 +43,31 @@ type Failure struct {
 	Kind
 	Message     string  `json:"message"`     // of the latest
 	Application string  `json:"application"` // likewise
-	PerSecond   float64 `json:"per_second"`  // over the Window
+	PerSecond   float64 `json:"per_second"`  // over the last ten seconds
 	Count       int64   `json:"count"`
 	AgoSeconds  float64 `json:"ago_seconds"`
 	// Epochs has, for each group that the failed transactions used, its epoch when they first failed so.
 	Epochs map[string]int64 `json:"epochs,omitempty"`
+}
+
+// Merge adds another router's count of the same kind.
+func (f *Failure) Merge(other Failure) {
+	f.PerSecond, f.Count = f.PerSecond+other.PerSecond, f.Count+other.Count
+	if other.AgoSeconds < f.AgoSeconds {
+		f.AgoSeconds, f.Message, f.Application = other.AgoSeconds, other.Message, other.Application
+	}
+	f.keepEarliest(other.Epochs)
+}
+
+func (f *Failure) keepEarliest(epochs map[string]int64) {
+	if f.Epochs == nil {
+		f.Epochs = map[string]int64{}
+	}
+	for group, epoch := range epochs {
+		if known, ok := f.Epochs[group]; !ok || epoch < known {
+			f.Epochs[group] = epoch
+		}
+	}
 }
 
 // Report is a router's recent failures.
@@ -98,16 +114,12 @@ func (l *Log) Add(f Failure) {
 	}
 	e, known := l.kinds.Get(f.Kind)
 	if !known {
-		e = &entry{Failure: Failure{Kind: f.Kind, Epochs: map[string]int64{}}}
+		e = &entry{Failure: Failure{Kind: f.Kind}}
 		l.kinds.Add(f.Kind, e)
 	}
 	e.Message, e.Application, e.last = f.Message, f.Application, time.Now()
 	e.Count++
-	for group, epoch := range f.Epochs {
-		if _, seen := e.Epochs[group]; !seen {
-			e.Epochs[group] = epoch
-		}
-	}
+	e.keepEarliest(f.Epochs)
 	total.WithLabelValues(f.SQLState, f.Statement).Inc()
 }
 
@@ -141,7 +153,7 @@ func (l *Log) Report() Report {
 	defer l.mu.Unlock()
 	r := Report{CommitsPerSecond: l.commitRate.perSecond(l.seconds, l.commits.Load())}
 	for _, e := range l.entries() {
-		if ago := time.Since(e.last); ago < Shown {
+		if ago := time.Since(e.last); ago < shown {
 			f := e.Failure
 			f.PerSecond, f.AgoSeconds, f.Epochs = e.rate.perSecond(l.seconds, e.Count), ago.Seconds(), maps.Clone(e.Epochs)
 			r.Failures = append(r.Failures, f)

@@ -7,6 +7,8 @@ import { byId, html, number, svg } from "./dom.js";
 
 const box = { left: 36, right: 278, top: 8, bottom: 108 };
 const hottestShown = 4;
+// Four characters at most, which is what fits left of the box.
+const axisLabel = new Intl.NumberFormat("en", { notation: "compact", maximumSignificantDigits: 2 });
 
 /** @type {(samples: Sample[]) => void} */
 export function drawPlots(samples) {
@@ -14,7 +16,8 @@ export function drawPlots(samples) {
     plot("Throughput", "transactions/s", samples, [
       { name: "cross-store", value: (s) => s.transactions.cross_store ?? 0 },
       { name: "one store", value: (s) => s.transactions.single_store ?? 0 },
-      { name: "errors", value: (s) => s.errors },
+      { name: "cleave's errors", value: (s) => s.own_errors },
+      { name: "other errors", value: (s) => Math.max(0, s.errors - s.own_errors) },
     ]),
     plot("Latency", "ms", samples, [{ name: "median", value: (s) => s.p50_ms }, { name: "p99", value: (s) => s.p99_ms }]),
     plot("Flip stalls", "ms", samples, [{ name: "latest", value: (s) => s.stall_ms || null, bars: true }]),
@@ -51,7 +54,7 @@ function plot(title, unit, samples, series) {
 
   const grid = [0, top / 2, top].flatMap((value) => [
     svg("line", { x1: box.left, x2: box.right, y1: y(value), y2: y(value) }),
-    svg("text", { x: box.left - 5, y: y(value) + 3, "text-anchor": "end" }, number(value)),
+    svg("text", { x: box.left - 5, y: y(value) + 3, "text-anchor": "end" }, axisLabel.format(value)),
   ]);
   const lines = series.map(({ value, bars }, i) => {
     const steps = samples.map((sample, n) => {

@@ -9,7 +9,7 @@
  *   lag_ms: ?number, last_stall_ms: number, progress: number, paused: boolean, detail: string}} Group
  * @typedef {{routers: Process[], coordinators: Process[], movers: Process[], control: Process[], stores: Store[],
  *   groups: Group[], problems: string[], warnings: string[]}} Status
- * @typedef {{time: number, transactions: Record<string, number>, errors: number, p50_ms: ?number, p99_ms: ?number,
+ * @typedef {{time: number, transactions: Record<string, number>, errors: number, own_errors: number, p50_ms: ?number, p99_ms: ?number,
  *   stall_ms: number, hot: Record<string, number>, keys: Record<string, number>, crossings: Record<string, number>}} Sample
  * @typedef {{time: string, actor: string, action: string, outcome: string}} AuditEntry
  * @typedef {{database: string, status: Status, foreign_keys: ?{child: string, parent: string, count: number}[],

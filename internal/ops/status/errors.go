@@ -1,0 +1,151 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"cleave/internal/base/config"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/failures"
+	"cleave/internal/serve"
+)
+
+const (
+	// tolerableRetries is the share of transactions that may be told to run again before that is a problem.
+	tolerableRetries = 0.01
+	errorsShown      = 5 // as problems, and again as warnings
+	flippedPhase     = "flipped"
+)
+
+// ClientError is a kind of error that cleave has lately caused, over all routers.
+type ClientError struct {
+	failures.Failure
+	SinceFlipOf []string `json:"since_flip_of,omitempty"` // the flipped groups that it uses, if it was not seen before their flips
+}
+
+// askRouters reads a page of every router that answers.
+func askRouters(ctx context.Context, c *config.Cluster, page string) map[string][]byte {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	pages := map[string][]byte{}
+	for _, m := range c.Members() {
+		if m.Role != config.RoleRouter {
+			continue
+		}
+		asking.Go(func() {
+			if body, err := serve.Get(ctx, c, m, page); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				pages[m.Name] = body
+			}
+		})
+	}
+	asking.Wait()
+	return pages
+}
+
+func (src Source) failures(ctx context.Context) (reports []failures.Report) {
+	for _, page := range askRouters(ctx, src.Cluster, failures.Page) {
+		var r failures.Report
+		if json.Unmarshal(page, &r) == nil {
+			reports = append(reports, r)
+		}
+	}
+	return reports
+}
+
+// addErrors sums the routers' reports, the most frequent first.
+func (s *Status) addErrors(reports []failures.Report) {
+	s.Errors = []ClientError{}
+	index := map[failures.Kind]int{}
+	for _, r := range reports {
+		s.commitsPerSecond += r.CommitsPerSecond
+		for _, f := range r.Failures {
+			if i, ok := index[f.Kind]; ok {
+				s.Errors[i].Merge(f)
+			} else {
+				index[f.Kind], s.Errors = len(s.Errors), append(s.Errors, ClientError{Failure: f})
+			}
+		}
+	}
+	for i, e := range s.Errors {
+		for _, g := range s.Groups {
+			if g.Phase == flippedPhase && e.Epochs[g.Name] == g.Epoch {
+				s.Errors[i].SinceFlipOf = append(s.Errors[i].SinceFlipOf, g.Name)
+			}
+		}
+	}
+	slices.SortFunc(s.Errors, func(a, b ClientError) int {
+		return cmp.Or(cmp.Compare(b.PerSecond, a.PerSecond), cmp.Compare(b.Count, a.Count), cmp.Compare(a.Statement, b.Statement))
+	})
+}
+
+// judgeErrors makes problems of the errors that go on, and warnings of those that have stopped. A few retries are
+// neither: applications are built for them.
+func (s *Status) judgeErrors() (problems, warnings []string) {
+	var retries float64
+	for _, e := range s.Errors {
+		if e.SQLState == sqlstate.Retry {
+			retries += e.PerSecond
+		}
+	}
+	manyRetries := retries > tolerableRetries*(retries+s.commitsPerSecond)
+	var reversible []string
+	for _, e := range s.Errors {
+		switch retry := e.SQLState == sqlstate.Retry; {
+		case e.PerSecond > 0 && (!retry || manyRetries):
+			problems = append(problems, e.describe(fmt.Sprintf("clients get SQLSTATE %s, %s a second", e.SQLState, rate(e.PerSecond))))
+		case !retry:
+			ago := time.Duration(e.AgoSeconds) * time.Second
+			warnings = append(warnings, e.describe(fmt.Sprintf("a client last got SQLSTATE %s %v ago, %d in all", e.SQLState, ago, e.Count)))
+		default:
+			continue
+		}
+		reversible = append(reversible, e.SinceFlipOf...)
+	}
+	problems, warnings = foremost(problems), foremost(warnings)
+	if len(problems) > 0 {
+		return append(problems, s.wayBack(reversible)...), warnings
+	}
+	return nil, append(warnings, s.wayBack(reversible)...)
+}
+
+func (e ClientError) describe(lead string) string {
+	text := fmt.Sprintf("%s, caused by cleave: %s", lead, e.Message)
+	if e.Statement != "" {
+		text += fmt.Sprintf("\n%s sends: %s", e.Application, e.Statement)
+	}
+	return text
+}
+
+// wayBack blames the groups' flips, unless a store that is down explains the errors.
+func (s *Status) wayBack(groups []string) (advice []string) {
+	if slices.ContainsFunc(s.Stores, func(st Store) bool { return st.Primary == "" }) {
+		return nil
+	}
+	for _, g := range s.Groups {
+		if slices.Contains(groups, g.Name) {
+			advice = append(advice, fmt.Sprintf("errors on group %s have begun since its flip to store %s; `cleave reverse %[1]s` puts it back in %[3]s", g.Name, g.Store, g.Peer))
+		}
+	}
+	return advice
+}
+
+func foremost(sentences []string) []string {
+	if more := len(sentences) - errorsShown; more > 0 {
+		return append(sentences[:errorsShown], fmt.Sprintf("%d more kinds of error are in `cleave status --json`", more))
+	}
+	return sentences
+}
+
+func rate(perSecond float64) string {
+	if perSecond < 10 {
+		return fmt.Sprintf("%.1f", perSecond)
+	}
+	return fmt.Sprintf("%.0f", perSecond)
+}

@@ -1,0 +1,58 @@
+# Run with: promtool test rules packaging/alerts_test.yaml
+rule_files: [alerts.yaml]
+evaluation_interval: 15s
+tests:
+  - name: one refusal after a flip
+    interval: 15s
+    input_series:
+      - series: cleave_flip_stall_seconds_count{outcome="flipped"}
+        values: _x79 1x120
+      - series: cleave_router_own_errors_total{sqlstate="0A000", statement="DO ?"}
+        values: _x83 3x116
+    alert_rule_test:
+      - {eval_time: 20m, alertname: CleaveCausesErrors}
+      - eval_time: 22m
+        alertname: CleaveCausesErrors
+        exp_alerts:
+          - exp_labels: {severity: critical, sqlstate: 0A000, statement: "DO ?"}
+            exp_annotations: {summary: "cleave fails 0.01 statements a second with SQLSTATE 0A000: DO ?"}
+      - eval_time: 22m
+        alertname: CleaveErrorsAfterFlip
+        exp_alerts:
+          - exp_labels: {severity: critical}
+            exp_annotations:
+              summary: cleave has begun to fail statements around a flip. cleave status names the group, and cleave reverse puts it back.
+      - {eval_time: 30m, alertname: CleaveCausesErrors}
+
+  - name: retries count by their share, and no flip is blamed
+    interval: 15s
+    input_series:
+      - series: cleave_router_transaction_seconds_count{kind="cross_store"}
+        values: 0+15000x40 600000x40
+      - series: cleave_router_own_errors_total{sqlstate="40001", statement="COMMIT"}
+        values: 0+75x81
+    alert_rule_test:
+      - {eval_time: 9m, alertname: CleaveCausesRetries}
+      - eval_time: 15m
+        alertname: CleaveCausesRetries
+        exp_alerts:
+          - exp_labels: {severity: critical, sqlstate: "40001", statement: COMMIT}
+            exp_annotations: {summary: "cleave fails 5 statements a second with SQLSTATE 40001: COMMIT"}
+      - {eval_time: 15m, alertname: CleaveErrorsAfterFlip}
+
+  - name: a queue counts if it is slow
+    interval: 15s
+    input_series:
+      - {series: 'cleave_hot_waiting{table="quick"}', values: 50x20}
+      - {series: 'cleave_hot_deferred_total{table="quick"}', values: 0+75000x20}
+      - {series: 'cleave_hot_waiting{table="slow"}', values: 50x20}
+      - {series: 'cleave_hot_slow_total{table="slow", reason="savepoint"}', values: 0+1500x20}
+      - {series: 'cleave_hot_waiting{table="held"}', values: 20x20}
+    alert_rule_test:
+      - eval_time: 4m
+        alertname: CleaveHotRowQueue
+        exp_alerts:
+          - exp_labels: {severity: warning, table: slow}
+            exp_annotations: {summary: 50 transactions queue for hot rows of slow. cleave status says why.}
+          - exp_labels: {severity: warning, table: held}
+            exp_annotations: {summary: 20 transactions queue for hot rows of held. cleave status says why.}
