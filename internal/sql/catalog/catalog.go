@@ -77,7 +77,8 @@ type Column struct {
 	TypeOID   uint32
 	Category  string // pg_type.typcategory
 	Domain    bool
-	Collation string // as SQL; empty unless it differs from the type's
+	Base      *Column // of a domain: the Type, TypeOID, Category and Collation that it would have without one
+	Collation string  // as SQL; empty unless it differs from the type's
 	NotNull   bool
 	Identity  bool
 	Generated bool

@@ -1,6 +1,6 @@
 -- One statement, so one snapshot. It prints no expression or view, because that would wait for a lock on the table.
 -- What they refer to is read from their stored trees instead.
-WITH rel AS (
+WITH RECURSIVE rel AS (
     SELECT c.*, n.nspname, n.nspname IN ('pg_catalog', 'information_schema') AS system
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE c.relkind IN ('r', 'p', 'v', 'm', 'S', 'f', 'i', 'I') AND c.relpersistence <> 't'
@@ -11,6 +11,10 @@ WITH rel AS (
     SELECT classid, objid, array_agg(refobjid::int8) AS oids
     FROM pg_depend JOIN pg_sequence ON seqrelid = refobjid AND refclassid = 'pg_class'::regclass
     GROUP BY 1, 2
+), under AS ( -- each domain, with each type below it
+    SELECT oid AS domain, typbasetype AS base, typtypmod AS modifier FROM pg_type WHERE typtype = 'd'
+    UNION ALL
+    SELECT domain, typbasetype, typtypmod FROM under JOIN pg_type ON oid = base AND typtype = 'd'
 ), trig AS (
     SELECT t.*, p.pronamespace = 'cleave'::regnamespace AS ours FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid
 )
@@ -33,6 +37,13 @@ SELECT json_build_object(
             THEN t.typnamespace::regnamespace || '.' ELSE '' END || format_type(atttypid, atttypmod) AS type,
         atttypid::int8 AS typeoid, t.typcategory AS category, t.typtype = 'd' AS domain,
         l.collnamespace::regnamespace || '.' || quote_ident(l.collname) AS collation,
+        CASE WHEN t.typtype = 'd' THEN (
+            SELECT json_build_object('TypeOID', b.oid::int8, 'Category', b.typcategory,
+                'Type', CASE WHEN b.typnamespace <> 'pg_catalog'::regnamespace AND pg_type_is_visible(b.oid)
+                    THEN b.typnamespace::regnamespace || '.' ELSE '' END || format_type(b.oid, modifier),
+                'Collation', (SELECT collnamespace::regnamespace || '.' || quote_ident(collname) FROM pg_collation
+                    WHERE oid = attcollation AND oid <> b.typcollation))
+            FROM under JOIN pg_type b ON b.oid = base AND b.typtype <> 'd' WHERE domain = atttypid) END AS base,
         attnotnull AS notnull, attidentity <> '' AS identity, attgenerated <> '' AS generated,
         coalesce(d.adbin, t.typdefaultbin)::text AS tree,
         coalesce(seq.oids, CASE WHEN own.objid IS NOT NULL THEN ARRAY[own.objid::int8] END) AS sequences
