@@ -66,7 +66,7 @@ func TestChaosWithSwitchoverAndClockJump(t *testing.T) {
 // runRounds strikes a target once with each fault.
 func runRounds(t *testing.T, target string, faults []string) (report chaos.Report) {
 	t.Helper()
-	out := runShop(t, "chaos", "--json", "--seed=1", "--rate=50", "--pairs=0", "--targets="+target,
+	out := runShop(t, "chaos", "--json", "--plain", "--seed=1", "--rate=50", "--pairs=0", "--targets="+target,
 		"--faults="+strings.Join(faults, ","), "--rounds="+strconv.Itoa(len(faults)))
 	require.NoError(t, json.Unmarshal([]byte(out), &report))
 	assert.Equal(t, len(faults), report.Faults)

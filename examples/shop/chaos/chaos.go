@@ -32,6 +32,7 @@ type Options struct {
 	Targets []string
 	Pairs   float64 // the share of rounds with two faults
 	Rate    float64 // orders a second
+	Plain   bool    // load the plain shop
 	KeepIn  string  // a directory for the logs and the record; empty to keep them only after a failure
 }
 
@@ -144,6 +145,7 @@ func (h *harness) prepare(ctx context.Context) error {
 func (h *harness) load(ctx context.Context) error {
 	size := schema.Default
 	size.Customers, size.Products, size.Orders, size.Tables = 2000, 2000, 2000, 11
+	size.Plain = h.Plain
 	size.Stock = int64(h.Rate) * int64(h.Rounds) / 2 // the hottest products sell out during the run
 	return h.rig.Load(ctx, size)
 }

@@ -26,6 +26,7 @@ const (
 type SoakOptions struct {
 	Seed     uint64
 	Rate     float64 // orders a second
+	Plain    bool    // load the plain shop
 	Duration time.Duration
 	FaultLog string // a file that history.ReadFaults reads once the traffic has ended; empty if there are no faults
 }
@@ -39,7 +40,7 @@ type SoakReport struct {
 // Soak loads the shop, and trades and moves its groups until the time is up or ctx ends. Either way it then judges the run.
 // It passes the record to keep first, and returns the report, if it got that far, even with an error.
 func Soak(ctx context.Context, log io.Writer, r *rig.Rig, o SoakOptions, keep func(*history.Record) error) (*SoakReport, error) {
-	h := &harness{Options: Options{Seed: o.Seed, Rate: o.Rate, Rounds: 1 + int(o.Duration/usualRound)}, log: log, rig: r}
+	h := &harness{Options: Options{Seed: o.Seed, Rate: o.Rate, Plain: o.Plain, Rounds: 1 + int(o.Duration/usualRound)}, log: log, rig: r}
 	if err := h.awaitWhole(ctx); err != nil {
 		return nil, err
 	}

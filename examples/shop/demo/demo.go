@@ -28,6 +28,7 @@ type Options struct {
 	Cleave string        // the program
 	Rate   float64       // flash-sale orders a second
 	Pause  time.Duration // traffic between two steps
+	Plain  bool          // load the plain shop
 }
 
 type demo struct {
@@ -65,7 +66,9 @@ func (d *demo) say(format string, args ...any) {
 func (d *demo) open(ctx context.Context) (err error) {
 	d.say("Dashboard: http://%s", d.rig.Config.Control[0].HTTP)
 	d.say("Loading the shop into the store \"shared\"")
-	if err := d.rig.Load(ctx, schema.Default); err != nil {
+	size := schema.Default
+	size.Plain = d.Plain
+	if err := d.rig.Load(ctx, size); err != nil {
 		return err
 	}
 	d.say("Starting a flash sale at %.0f orders/s, with cancellations, read-backs, joins and racing deletes", d.Rate)

@@ -116,6 +116,11 @@ func (s Summary) Print(w io.Writer) {
 			Millis(f.P50), Millis(f.P99), Millis(f.Max))
 	}
 	_ = table.Flush()
+	s.PrintErrors(w)
+}
+
+// PrintErrors writes a line for each SQLSTATE.
+func (s Summary) PrintErrors(w io.Writer) {
 	for _, e := range s.Errors {
 		fmt.Fprintf(w, "%d errors with %s, such as %s\n", e.Count, cmp.Or(e.Code, "no SQLSTATE"), e.Example)
 	}

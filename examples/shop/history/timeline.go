@@ -5,6 +5,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"strings"
 	"text/tabwriter"
 	"time"
 )
@@ -14,6 +15,7 @@ type Moment struct {
 	Start     Time     `json:"start"`
 	All       *Figures `json:"all"`
 	Checkouts *Figures `json:"checkouts"`
+	Events    []string `json:"events,omitempty"` // those that were under way
 }
 
 // Timeline shows how a run went, interval by interval. It merges records by their machines' clocks.
@@ -31,7 +33,7 @@ func NewTimeline(every time.Duration, records ...*Record) Timeline {
 			start := op.Due - op.Due%Time(every)
 			m, ok := moments[start]
 			if !ok {
-				m = Moment{start, &Figures{Outcomes: map[Outcome]int{}}, &Figures{Kind: Checkout, Outcomes: map[Outcome]int{}}}
+				m = Moment{Start: start, All: &Figures{Outcomes: map[Outcome]int{}}, Checkouts: &Figures{Kind: Checkout, Outcomes: map[Outcome]int{}}}
 				moments[start] = m
 			}
 			if m.All.add(op, every); op.Kind == Checkout {
@@ -44,9 +46,22 @@ func NewTimeline(every time.Duration, records ...*Record) Timeline {
 		m := moments[start]
 		m.All.finish()
 		m.Checkouts.finish()
+		m.Events = underWay(records, start, start+Time(every)-1)
 		timeline = append(timeline, m)
 	}
 	return timeline
+}
+
+func underWay(records []*Record, start, end Time) []string {
+	var names []string
+	for _, r := range records {
+		for _, e := range r.Events {
+			if e.Target != "" && e.Overlaps(start, end) {
+				names = append(names, e.Name+" "+e.Target)
+			}
+		}
+	}
+	return names
 }
 
 // Print writes a line for each interval.
@@ -57,6 +72,9 @@ func (t Timeline) Print(w io.Writer) {
 		fmt.Fprintf(table, "%s\t", time.Unix(0, int64(m.Start)).Format("15:04:05.0"))
 		for _, f := range []*Figures{m.All, m.Checkouts} {
 			fmt.Fprintf(table, "%.0f\t%d\t%s\t%s\t%s\t", f.Goodput, f.Outcomes[Failed]+f.Outcomes[Unknown], Millis(f.P50), Millis(f.P99), Millis(f.Max))
+		}
+		if len(m.Events) > 0 {
+			fmt.Fprint(table, "  ", strings.Join(m.Events, ", "))
 		}
 		fmt.Fprintln(table)
 	}

@@ -7,6 +7,7 @@ import (
 	"reflect"
 	"slices"
 
+	"github.com/google/uuid"
 	"github.com/jackc/pgx/v5"
 
 	"cleave/examples/shop/history"
@@ -23,6 +24,10 @@ type Data struct {
 	Invoices     map[int64]Invoice        // by order
 	Stock        map[int64]Stock
 	Revisions    map[PaddingRow]int64
+
+	// The plain shop has none of these.
+	Keys    map[int64]uuid.UUID // by order
+	Audited map[int64]int64     // by order: the audit_ref of a reservation
 }
 
 // Order is a row of orders.
@@ -78,7 +83,7 @@ func readOnce(ctx context.Context, conn *pgx.Conn) (*Data, error) {
 	d := &Data{
 		Size: size, Customers: map[int64]bool{}, Orders: map[int64]Order{}, Lines: map[int64][]history.Line{},
 		Reservations: map[int64][]history.Line{}, Invoices: map[int64]Invoice{}, Stock: map[int64]Stock{},
-		Revisions: map[PaddingRow]int64{},
+		Revisions: map[PaddingRow]int64{}, Keys: map[int64]uuid.UUID{}, Audited: map[int64]int64{},
 	}
 	scan := func(sql string, keep func(), columns ...any) {
 		if err != nil {
@@ -106,6 +111,12 @@ func readOnce(ctx context.Context, conn *pgx.Conn) (*Data, error) {
 	scan("SELECT order_id, amount_cents, audit_ref, status FROM invoices",
 		func() { d.Invoices[id] = i }, &id, &i.Amount, &i.Audit, &i.Status)
 	scan("SELECT product_id, available, reserved FROM stock", func() { d.Stock[id] = s }, &id, &s.Available, &s.Reserved)
+	if !size.Plain {
+		var key uuid.UUID
+		var audit int64
+		scan("SELECT id, idempotency_key FROM orders", func() { d.Keys[id] = key }, &id, (*[16]byte)(&key))
+		scan("SELECT order_id, audit_ref FROM reservations WHERE audit_ref <> 0", func() { d.Audited[id] = audit }, &id, &audit)
+	}
 	for _, table := range size.Padding() {
 		scan("SELECT id, revision FROM "+table, func() { d.Revisions[PaddingRow{table, id}] = revision }, &id, &revision)
 	}

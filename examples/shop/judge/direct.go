@@ -49,6 +49,8 @@ func (j *judge) directApplied(op *history.Op) bool {
 		return j.data.Orders[op.Order].Audit == op.Ref
 	case "invoices":
 		return j.data.Invoices[op.Order].Audit == op.Ref
+	case "reservations":
+		return j.data.Audited[op.Order] == op.Ref
 	}
 	_, found := j.data.Stock[op.Ref]
 	return found

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"cleave/examples/shop/history"
+	"cleave/examples/shop/schema"
 )
 
 // life is what became of an order.
@@ -61,7 +62,8 @@ func (j *judge) checkParts(id int64, op *history.Op) stages {
 	total := history.Total(op.Lines)
 	asSent := (op.Order == 0 || op.Order == id) && order.Customer == op.Customer && order.Total == total &&
 		invoice.Amount == total && sameLines(lines, op.Lines) && (len(reservations) == 0 || sameLines(reservations, op.Lines))
-	j.require(P1, asSent, "order %d does not hold what %s sent", id, described{op})
+	keyed := j.data.Size.Plain || op.Ref < 0 || j.data.Keys[id] == schema.Key(op.Ref)
+	j.require(P1, asSent && keyed, "order %d does not hold what %s sent", id, described{op})
 	return pathTo(agreed.first())
 }
 

@@ -99,7 +99,7 @@ var plants = []struct {
 		s.read(history.Follow, s.record.End, row(s.openOrder(), "invoices", "void"))
 	}},
 	{"old owner accepts a write", judge.P2, "is not in the final data", func(s scene) {
-		delete(s.data.Stock, s.find(history.Direct, func(op *history.Op) bool { return op.Table == "stock" }).Ref)
+		delete(s.data.Audited, s.find(history.Direct, func(op *history.Op) bool { return op.Table == "reservations" }).Order)
 	}},
 	{"rejected write applied", judge.P2, "the client was told", func(s scene) { s.find(history.Direct).Outcome = history.Failed }},
 	{"two writers at once", judge.P2, "two stores accepted", func(s scene) {

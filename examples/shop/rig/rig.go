@@ -127,18 +127,28 @@ func Declare(g schema.Group) []string {
 	return []string{"group", "create", g.Name, "--owner", g.Name + "-team", "--tables", strings.Join(g.Tables, ",")}
 }
 
-// Split moves every group for good. The nth group goes to the nth store after the first, going round if need be.
-func (r *Rig) Split(ctx context.Context) error {
-	stores := r.Config.Stores[1:]
-	for i, g := range r.Size.Groups() {
-		move := []string{"move", g.Name, "--to", stores[i%len(stores)].Name}
-		for _, args := range [][]string{Declare(g), move, {"flip", g.Name}, {"finish", g.Name}} {
-			if _, err := r.Cleave(ctx, args...); err != nil {
-				return err
-			}
+// Wipe drops the shop, if there is one, after ending any move that is under way. Its groups cannot be dropped, and are left with no tables.
+func (r *Rig) Wipe(ctx context.Context) error {
+	if exists, err := schema.Exists(ctx, r.DSNs()[0]); err != nil || !exists {
+		return err
+	}
+	status, err := r.Status(ctx)
+	if err != nil {
+		return err
+	}
+	for _, g := range status.Groups {
+		switch g.Phase {
+		case "declared", "finished":
+		case "flipped", "finishing":
+			_, err = r.Cleave(ctx, "finish", g.Name)
+		default:
+			_, err = r.Cleave(ctx, "abort", g.Name)
+		}
+		if err != nil {
+			return err
 		}
 	}
-	return nil
+	return schema.Drop(ctx, r.DSNs()[0])
 }
 
 // GroupStatus is what `cleave status` says of a group.

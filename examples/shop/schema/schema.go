@@ -6,13 +6,17 @@ import (
 	_ "embed"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
+	"github.com/google/uuid"
 	"github.com/jackc/pgx/v5"
 )
 
 const (
-	version    = 2
-	coreTables = 8
+	plainVersion = 2
+	usualVersion = 3
+	coreTables   = 8
 
 	// FlashProducts is how many products, numbered from 1, take part in the flash sale.
 	FlashProducts = 300
@@ -21,6 +25,8 @@ const (
 var (
 	//go:embed schema.sql
 	tablesSQL string
+	//go:embed usual.sql
+	usualSQL string
 	//go:embed rows.sql
 	rowsSQL string
 )
@@ -33,6 +39,7 @@ type Size struct {
 	Orders    int   // shipped orders from before any run
 	Tables    int   // padding tables make up the number
 	Teams     int   // the groups that the padding is spread over
+	Plain     bool  // leave out what usual.sql adds
 }
 
 // Default is a shop that loads in about a second and does not sell out.
@@ -46,6 +53,9 @@ func (s Size) PastOrder(n int) (customer, product int64) {
 	return int64(1 + n%s.Customers), int64(1 + n%s.Products)
 }
 
+// Key is the idempotency key of the checkout with this ref. Keys are as scattered as random ones.
+func Key(ref int64) uuid.UUID { return uuid.NewSHA1(uuid.Nil, strconv.AppendInt(nil, ref, 10)) }
+
 // Load creates the shop in an empty database.
 func Load(ctx context.Context, dsn string, size Size) error {
 	if size.Customers < 1 || size.Products < FlashProducts || size.Stock < 0 || size.Orders < 0 || size.Tables < coreTables || size.Teams < 0 {
@@ -56,11 +66,13 @@ func Load(ctx context.Context, dsn string, size Size) error {
 		return err
 	}
 	defer conn.Close(ctx)
-	steps := []string{
-		tablesSQL,
-		fmt.Sprintf("INSERT INTO shop_size VALUES (%d, %d, %d, %d, %d, %d, %d)",
-			version, size.Customers, size.Products, size.Stock, size.Orders, size.Tables, size.Teams),
-		rowsSQL,
+	describe := func(version int) string {
+		return fmt.Sprintf("INSERT INTO shop_size VALUES (%d, %d, %d, %d, %d, %d, %d)",
+			version, size.Customers, size.Products, size.Stock, size.Orders, size.Tables, size.Teams)
+	}
+	steps := []string{tablesSQL, usualSQL, describe(usualVersion), rowsSQL, "ALTER TABLE orders ALTER idempotency_key DROP DEFAULT"}
+	if size.Plain {
+		steps = []string{tablesSQL, describe(plainVersion), rowsSQL}
 	}
 	for _, table := range size.Padding() {
 		steps = append(steps, fmt.Sprintf(paddingSQL, table, PaddingRows))
@@ -73,11 +85,47 @@ func Load(ctx context.Context, dsn string, size Size) error {
 	return nil
 }
 
+// Drop removes the shop.
+func Drop(ctx context.Context, dsn string) error {
+	conn, err := pgx.Connect(ctx, dsn)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(ctx)
+	size, err := ReadSize(ctx, conn)
+	if err != nil {
+		return err
+	}
+	tables := []string{"shop_size", "customers", "products"}
+	for _, g := range size.Groups() {
+		tables = append(tables, g.Tables...)
+	}
+	sql := "DROP TABLE " + strings.Join(tables, ", ")
+	if !size.Plain {
+		sql += "; DROP FUNCTION touch(); DROP DOMAIN cents"
+	}
+	if _, err := conn.Exec(ctx, sql); err != nil {
+		return fmt.Errorf("drop the shop: %w", err)
+	}
+	return nil
+}
+
+// Exists says whether the database holds a shop.
+func Exists(ctx context.Context, dsn string) (exists bool, err error) {
+	conn, err := pgx.Connect(ctx, dsn)
+	if err != nil {
+		return false, err
+	}
+	defer conn.Close(ctx)
+	err = conn.QueryRow(ctx, "SELECT to_regclass('shop_size') IS NOT NULL").Scan(&exists)
+	return exists, err
+}
+
 // ReadSize returns the size that the shop was loaded with.
 func ReadSize(ctx context.Context, conn *pgx.Conn) (Size, error) {
 	var s Size
-	err := conn.QueryRow(ctx, "SELECT customers, products, stock, orders, tables, teams FROM shop_size WHERE version = $1", version).
-		Scan(&s.Customers, &s.Products, &s.Stock, &s.Orders, &s.Tables, &s.Teams)
+	const sql = "SELECT customers, products, stock, orders, tables, teams, version = $1 FROM shop_size WHERE version IN ($1, $2)"
+	err := conn.QueryRow(ctx, sql, plainVersion, usualVersion).Scan(&s.Customers, &s.Products, &s.Stock, &s.Orders, &s.Tables, &s.Teams, &s.Plain)
 	if errors.Is(err, pgx.ErrNoRows) {
 		return s, errors.New("another version of this program loaded the shop: load it again into an empty database")
 	}

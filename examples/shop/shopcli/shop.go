@@ -28,6 +28,7 @@ func loadCommand() *cobra.Command {
 	flags.IntVar(&size.Orders, "orders", size.Orders, "orders from before any run")
 	flags.IntVar(&size.Tables, "tables", size.Tables, "pad the schema to this many tables, such as 420")
 	flags.IntVar(&size.Teams, "groups", size.Teams, "spread the padding over this many groups")
+	plainFlag(cmd, &size.Plain)
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {
 		if err := schema.Load(cmd.Context(), *dsn, size); err != nil {
 			return err
@@ -143,6 +144,10 @@ func reportCommand() *cobra.Command {
 		return show(summary, summary.Print)
 	}
 	return cmd
+}
+
+func plainFlag(cmd *cobra.Command, plain *bool) {
+	cmd.Flags().BoolVar(plain, "plain", false, "leave the domain, the touch triggers, the idempotency key and stock's foreign key out of the schema")
 }
 
 func warmUpFlag(cmd *cobra.Command) *time.Duration {

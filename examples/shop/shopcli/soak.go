@@ -1,9 +1,7 @@
 package shopcli
 
 import (
-	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"os"
@@ -35,6 +33,7 @@ func soakCommand() *cobra.Command {
 	flags.StringVar(&o.FaultLog, "fault-log", "", "a file to which you add a line for each fault: START END loss|damage NAME")
 	flags.Uint64Var(&o.Seed, "seed", 1, "seed of the moves and the traffic")
 	flags.Float64Var(&o.Rate, "rate", 150, "orders a second")
+	plainFlag(cmd, &o.Plain)
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
 		if err := validateSoak(*config, o, args[0]); err != nil {
 			return err
@@ -59,7 +58,7 @@ func soakCommand() *cobra.Command {
 }
 
 func attach(ctx context.Context, config, cleave string) (*rig.Rig, error) {
-	cluster, err := dev.Attach(ctx, config, soakUser, cmp.Or(os.Getenv("PGPASSWORD"), rand.Text()))
+	cluster, err := dev.Attach(ctx, config, soakUser, os.Getenv("PGPASSWORD"))
 	if err != nil {
 		return nil, err
 	}

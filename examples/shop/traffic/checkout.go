@@ -22,6 +22,8 @@ const (
 
 	insertOrder       = "INSERT INTO orders (ref, customer_id, total_cents) VALUES ($1, $2, $3) RETURNING id"
 	insertOrderWithID = "INSERT INTO orders (id, ref, customer_id, total_cents) VALUES ($1, $1, $2, $3) RETURNING id"
+	insertKeyed       = "INSERT INTO orders (ref, customer_id, total_cents, idempotency_key) VALUES ($1, $2, $3, $4) RETURNING id"
+	insertKeyedWithID = "INSERT INTO orders (id, ref, customer_id, total_cents, idempotency_key) VALUES ($1, $1, $2, $3, $4) RETURNING id"
 	takeStock         = "UPDATE stock SET available = available - $1, reserved = reserved + $1 WHERE product_id = $2"
 	insertReservation = "INSERT INTO reservations (order_id, product_id, quantity) VALUES ($1, $2, $3)"
 	insertInvoice     = "INSERT INTO invoices (order_id, amount_cents) VALUES ($1, $2)"
@@ -86,7 +88,8 @@ func (c *client) place(op *history.Op) {
 func (c *client) stepwise(s *session, op *history.Op, take func(*session, *history.Line) error) error {
 	return s.transaction(func() error {
 		total := history.Total(op.Lines)
-		if err := s.row(insertOrder, op.Ref, op.Customer, total).Scan(&op.Order); err != nil {
+		sql, args := c.orderInsert(op, insertOrder, insertKeyed)
+		if err := s.row(sql, args...).Scan(&op.Order); err != nil {
 			return err
 		}
 		for i, l := range op.Lines {
@@ -168,8 +171,16 @@ func (c *client) hotLast(s *session, op *history.Op) error {
 func (c *client) queueOrder(b *pgx.Batch, op *history.Op) {
 	op.Order = op.Ref
 	c.recent.writing.Store(op.Order)
-	b.Queue(insertOrderWithID, op.Ref, op.Customer, history.Total(op.Lines)).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&op.Order) })
+	sql, args := c.orderInsert(op, insertOrderWithID, insertKeyedWithID)
+	b.Queue(sql, args...).QueryRow(func(row pgx.Row) error { return row.Scan(&op.Order) })
+}
+
+// orderInsert picks the statement that suits the schema.
+func (c *client) orderInsert(op *history.Op, plain, keyed string) (sql string, args []any) {
+	if c.size.Plain {
+		return plain, []any{op.Ref, op.Customer, history.Total(op.Lines)}
+	}
+	return keyed, []any{op.Ref, op.Customer, history.Total(op.Lines), schema.Key(op.Ref).String()}
 }
 
 // insertLines[n] inserts n order lines.

@@ -108,12 +108,21 @@ func (c *client) direct() {
 	}
 	defer c.directGate.RUnlock()
 	op := &history.Op{Kind: history.Direct, Ref: c.newRef(), Table: [...]string{"stock", "orders", "invoices"}[c.rand.IntN(3)]}
-	if op.Table == "stock" {
+	if op.Table == "stock" && c.size.Plain {
 		c.do(op, oneRow("INSERT INTO stock (product_id, available) VALUES ($1, 0)", op.Ref))
-	} else if o, ok := c.recent.take(); ok {
-		op.Order = o.id
-		c.do(op, oneRow(fmt.Sprintf("UPDATE %s SET audit_ref = $1 WHERE %s = $2", op.Table, orderColumn(op.Table)), op.Ref, o.id))
+		return
 	}
+	o, ok := c.recent.take()
+	if !ok {
+		return
+	}
+	op.Order = o.id
+	if op.Table == "stock" { // its key to products allows no new row, so write to the other table of its group
+		op.Table = "reservations"
+		c.do(op, oneRow("UPDATE reservations SET audit_ref = $1 WHERE order_id = $2 AND product_id = $3", op.Ref, o.id, o.lines[0].Product))
+		return
+	}
+	c.do(op, oneRow(fmt.Sprintf("UPDATE %s SET audit_ref = $1 WHERE %s = $2", op.Table, orderColumn(op.Table)), op.Ref, o.id))
 }
 
 func (c *client) revise() {

@@ -44,6 +44,12 @@ func (s Secret) Token() string { return hex.EncodeToString(s.derive("token")[:16
 // HTTPPassword opens the dashboard and the other private pages. It reveals nothing of the secret.
 func (s Secret) HTTPPassword() string { return hex.EncodeToString(s.derive("http")[:16]) }
 
+// DevPassword is that of the superuser which trials and benchmarks create.
+func (s Secret) DevPassword() string { return hex.EncodeToString(s.derive("dev password")[:16]) }
+
+// DevSalt gives that superuser the same verifier in every store, whichever machine creates it there.
+func (s Secret) DevSalt() string { return hex.EncodeToString(s.derive("dev salt")[:16]) }
+
 // TLS returns the configuration for both ends of a connection between cleave's processes.
 // Each end proves that it knows the secret. The certificate never expires, so no clock decides.
 func (s Secret) TLS() *tls.Config {

@@ -14,8 +14,8 @@ func init() { commands = append(commands, devCommand) }
 
 func devCommand(a *app) *cobra.Command {
 	var dir string
-	cmd := &cobra.Command{Use: "dev", Short: "Run a whole cluster on this machine", Args: cobra.NoArgs, RunE: needsSubcommand}
-	cmd.AddCommand(devUpCommand(a, &dir), devEnvCommand(a, &dir), devDownCommand(a, &dir),
+	cmd := &cobra.Command{Use: "dev", Short: "Run a trial cluster, on this machine or on several", Args: cobra.NoArgs, RunE: needsSubcommand}
+	cmd.AddCommand(devUpCommand(a, &dir), devJoinCommand(a, &dir), devEnvCommand(a, &dir), devDownCommand(a, &dir),
 		devProcessCommand(a, &dir, "start", "Start one process", "running", func(cmd *cobra.Command, c *dev.Cluster, name string) error {
 			if err := c.Start(name); err != nil {
 				return err
@@ -30,6 +30,7 @@ func devCommand(a *app) *cobra.Command {
 		_ = sub.MarkFlagRequired("dir")
 		_ = sub.MarkFlagDirname("dir")
 	}
+	cmd.AddCommand(devLayoutCommand(a))
 	return cmd
 }
 
@@ -45,10 +46,8 @@ func devUpCommand(a *app, dir *string) *cobra.Command {
 		Short: "Create an empty cluster, or start what is not running of an existing one; return when it is ready",
 		Args:  cobra.NoArgs,
 		RunE: func(cmd *cobra.Command, _ []string) error {
-			for _, name := range []string{"nodes", "routers", "base-port"} {
-				if n, _ := cmd.Flags().GetInt(name); n < 1 && cmd.Flags().Changed(name) {
-					return fmt.Errorf("--%s must be at least 1", name)
-				}
+			if err := checkShapeFlags(cmd); err != nil {
+				return err
 			}
 			c, err := dev.Up(cmd.Context(), *dir, dev.Options{Shape: shape})
 			if err != nil {
@@ -65,13 +64,26 @@ func devUpCommand(a *app, dir *string) *cobra.Command {
 			})
 		},
 	}
+	shapeFlags(cmd, &shape)
+	return cmd
+}
+
+func shapeFlags(cmd *cobra.Command, shape *dev.Shape) {
 	d, flags := dev.Defaults, cmd.Flags()
 	flags.StringSliceVar(&shape.Stores, "stores", nil, fmt.Sprintf("the stores; the first holds the tables in no group (default %s)", strings.Join(d.Stores, ",")))
 	flags.IntVar(&shape.Nodes, "nodes", 0, fmt.Sprintf("nodes in each store: 1, 3 or 5 (default %d)", d.Nodes))
 	flags.IntVar(&shape.Routers, "routers", 0, fmt.Sprintf("routers (default %d)", d.Routers))
 	flags.IntVar(&shape.BasePort, "base-port", 0, fmt.Sprintf("the first router's port; all other ports follow it (default %d)", d.BasePort))
 	flags.StringVar(&shape.PGBin, "pg-bin", "", "the directory of PostgreSQL's programs (default $CLEAVE_PG_BIN, or the installed ones)")
-	return cmd
+}
+
+func checkShapeFlags(cmd *cobra.Command) error {
+	for _, name := range []string{"nodes", "routers", "base-port"} {
+		if n, _ := cmd.Flags().GetInt(name); n < 1 && cmd.Flags().Changed(name) {
+			return fmt.Errorf("--%s must be at least 1", name)
+		}
+	}
+	return nil
 }
 
 func devEnvCommand(a *app, dir *string) *cobra.Command {

@@ -57,11 +57,18 @@ func (s Shape) layout(dataDir string) config.Layout {
 	return config.Layout{Hosts: []string{loopbackHost}, BasePort: s.BasePort, DataDir: dataDir, Stores: s.Stores, Nodes: s.Nodes, Routers: s.Routers}
 }
 
+func (s Shape) validate() error {
+	if s.Nodes < 1 || s.Routers < 1 || s.BasePort < AnyPort || s.BasePort+s.layout("").Ports() > 65536 {
+		return errors.New("a cluster needs at least one router, one node a store, and ports between 1 and 65535")
+	}
+	return nil
+}
+
 func create(dir string, o Options) (c *Cluster, err error) {
 	shape := o.or(Defaults)
 	ports := shape.layout("").Ports()
-	if shape.Nodes < 1 || shape.Routers < 1 || shape.BasePort < AnyPort || shape.BasePort+ports > 65536 {
-		return nil, errors.New("a cluster needs at least one router, one node a store, and ports between 1 and 65535")
+	if err := shape.validate(); err != nil {
+		return nil, err
 	}
 	bin, err := pgbin.Find(shape.PGBin)
 	if err != nil {
@@ -82,7 +89,7 @@ func create(dir string, o Options) (c *Cluster, err error) {
 		return nil, err
 	}
 	c.state.Shape, c.state.DataDir = shape, c.chooseDataDir()
-	if c.state.Verifier, err = verifier(c.state.Password); err != nil {
+	if c.state.Verifier, err = verifier(c.state.Password, rand.Text()); err != nil {
 		return nil, err
 	}
 	c.Config = shape.layout(c.state.DataDir).Cluster()
@@ -155,12 +162,12 @@ func letThrough(dir string) error {
 }
 
 // verifier returns a password's stored form. A router's logins need the same one, salt included, in every store.
-func verifier(password string) (string, error) {
+func verifier(password, salt string) (string, error) {
 	client, err := scram.SHA256.NewClient(User, password, "")
 	if err != nil {
 		return "", err
 	}
-	stored, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: rand.Text(), Iters: 4096})
+	stored, err := client.GetStoredCredentialsWithError(scram.KeyFactors{Salt: salt, Iters: 4096})
 	encode := base64.StdEncoding.EncodeToString
 	return fmt.Sprintf("SCRAM-SHA-256$%d:%s$%s:%s", stored.Iters, encode([]byte(stored.Salt)), encode(stored.StoredKey), encode(stored.ServerKey)), err
 }

@@ -1,4 +1,4 @@
-// Package dev runs a whole cluster on this machine, with every role as its own process.
+// Package dev runs a whole cluster on this machine, or this machine's part of one, with every role as its own process.
 //
 // A cluster's directory holds cluster.yaml, dev.json, logs/NAME.log, pids/NAME and data/NAME.
 package dev
@@ -53,6 +53,9 @@ type Launch struct {
 	Environ  []string // added to each process's environment
 	Attached bool     // the processes are killed if the caller ends
 
+	// AnyRelease has Up ask the program itself whether the cluster is ready, so that it may be an earlier release.
+	AnyRelease bool
+
 	// Prefix, if set, returns a command that runs the named process in its own place, as nsenter does.
 	Prefix func(name string) []string
 }
@@ -64,6 +67,9 @@ type state struct {
 	Password string `json:"password"`
 	Verifier string `json:"verifier"`
 	DataDir  string `json:"data_dir"`
+
+	Joined    bool     `json:"joined,omitempty"`    // it was made from a cluster file, not from a shape
+	Elsewhere []string `json:"elsewhere,omitempty"` // the processes that run on other machines
 }
 
 // Open reads the cluster in dir, and starts nothing.
@@ -97,13 +103,13 @@ func in(dir string) *Cluster {
 }
 
 // Attach is for a cluster that runs elsewhere, so its processes cannot be started, stopped or awaited.
-// It creates the given superuser in every store, unless that role exists.
+// It creates the given superuser in every store, unless that role exists. An empty password is derived from the secret.
 func Attach(ctx context.Context, configPath, user, password string) (c *Cluster, err error) {
-	c = &Cluster{user: user, configPath: configPath, state: state{Password: password}}
+	c = &Cluster{user: user, configPath: configPath}
 	if c.Config, err = config.Load(configPath); err != nil {
 		return nil, err
 	}
-	if c.state.Verifier, err = verifier(password); err != nil {
+	if err := c.shareLogin(password); err != nil {
 		return nil, err
 	}
 	return c, c.createUser(ctx)

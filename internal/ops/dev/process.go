@@ -24,6 +24,9 @@ func (c *Cluster) Start(name string) error {
 	if err != nil || c.PID(name) != 0 {
 		return err
 	}
+	if slices.Contains(c.state.Elsewhere, name) {
+		return fmt.Errorf("%s runs on another machine", name)
+	}
 	log, err := os.OpenFile(c.LogPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return err

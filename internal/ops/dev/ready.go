@@ -2,12 +2,15 @@ package dev
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/base/config"
 	"cleave/internal/node"
@@ -16,9 +19,10 @@ import (
 )
 
 const (
-	readyTimeout = 3 * time.Minute
-	probeTimeout = 2 * time.Second
-	pollEvery    = 50 * time.Millisecond
+	readyTimeout  = 3 * time.Minute
+	probeTimeout  = 2 * time.Second
+	statusTimeout = 10 * time.Second
+	pollEvery     = 50 * time.Millisecond
 )
 
 // AwaitReady returns once every store has a primary and all its nodes vote, and every other process is ready.
@@ -119,23 +123,46 @@ func (c *Cluster) Primary(ctx context.Context, storeName string) (config.Node, e
 	return primary, err
 }
 
-func (c *Cluster) createUser(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+// whole asks the program, and not this package's own clients, what is wrong with the cluster.
+func (c *Cluster) whole(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusTimeout)
 	defer cancel()
-	stores, err := store.Open(c.Config, nil)
+	cmd, err := c.Command(ctx, "status", "--json")
 	if err != nil {
 		return err
 	}
-	defer stores.Close()
+	out, err := cmd.Output()
+	if err != nil {
+		return fmt.Errorf("cleave status: %w", err)
+	}
+	var status struct {
+		Problems []string `json:"problems"`
+	}
+	if err := json.Unmarshal(out, &status); err != nil || len(status.Problems) == 0 {
+		return err
+	}
+	return errors.New(strings.Join(status.Problems, "; "))
+}
+
+// AwaitWhole returns once `cleave status` reports no problem.
+func (c *Cluster) AwaitWhole(ctx context.Context) error { return c.await(ctx, nil, c.whole) }
+
+// createUser uses nothing that cleave installs in a store, so it suits every release. Several machines may run it at once.
+func (c *Cluster) createUser(ctx context.Context) error {
 	create := fmt.Sprintf(`CREATE ROLE %s LOGIN SUPERUSER PASSWORD '%s'`, pgx.Identifier{c.user}.Sanitize(), c.state.Verifier)
 	if slices.ContainsFunc(c.Config.Stores, func(s config.Store) bool { return len(s.Nodes) > 0 && !store.IsLoopback(s.Nodes[0].Postgres) }) {
-		create += fmt.Sprintf(`; CREATE ROLE %s ROLE %s`, store.DirectRole, pgx.Identifier{c.user}.Sanitize())
+		create += fmt.Sprintf(`; DO $$ BEGIN CREATE ROLE %s; EXCEPTION WHEN duplicate_object THEN END $$; GRANT %[1]s TO %s`,
+			store.DirectRole, pgx.Identifier{c.user}.Sanitize())
 	}
-	for _, s := range stores.All() {
-		err := s.Retry(ctx, func(g *store.Grant) error {
-			err := g.Pool.QueryRow(ctx, `SELECT FROM pg_roles WHERE rolname = $1`, c.user).Scan()
-			if errors.Is(err, pgx.ErrNoRows) {
-				_, err = g.Pool.Exec(ctx, create)
+	for _, s := range c.Config.Stores {
+		err := c.await(ctx, nil, func(ctx context.Context) error {
+			conn, err := c.connectToPrimary(ctx, s)
+			if err != nil {
+				return err
+			}
+			defer conn.Close(ctx)
+			if err = conn.QueryRow(ctx, `SELECT FROM pg_roles WHERE rolname = $1`, c.user).Scan(); errors.Is(err, pgx.ErrNoRows) {
+				_, err = conn.Exec(ctx, create)
 			}
 			return err
 		})
@@ -144,4 +171,21 @@ func (c *Cluster) createUser(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (c *Cluster) connectToPrimary(ctx context.Context, s config.Store) (*pgx.Conn, error) {
+	dsn := s.External
+	if dsn == "" {
+		var addrs []string
+		for _, n := range s.Nodes {
+			addrs = append(addrs, n.Postgres)
+		}
+		dsn = strings.Replace(store.NodeURL(c.Config, addrs[0]), addrs[0], strings.Join(addrs, ","), 1)
+	}
+	target, err := pgx.ParseConfig(dsn)
+	if err != nil {
+		return nil, err
+	}
+	target.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
+	return pgx.ConnectConfig(ctx, target)
 }

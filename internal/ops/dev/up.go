@@ -12,6 +12,7 @@ import (
 	"syscall"
 
 	"cleave/internal/base/config"
+	"cleave/internal/store"
 )
 
 // Options describe the cluster that Up brings up.
@@ -25,23 +26,16 @@ type Options struct {
 // Up creates a cluster in dir unless there is one, starts whatever is not running, and returns once all is ready.
 // If it fails, it stops what it started.
 func Up(ctx context.Context, dir string, o Options) (*Cluster, error) {
-	dir, err := filepath.Abs(dir)
+	dir, lock, err := claimDir(dir)
 	if err != nil {
 		return nil, err
 	}
+	defer lock.Close()
 	if o.PGBin != "" {
 		if o.PGBin, err = filepath.Abs(o.PGBin); err != nil {
 			return nil, err
 		}
 	}
-	if err := os.MkdirAll(dir, 0o755); err != nil {
-		return nil, err
-	}
-	lock, err := lockDir(dir)
-	if err != nil {
-		return nil, err
-	}
-	defer lock.Close()
 	c, err := openOrCreate(dir, o)
 	if err != nil {
 		return nil, err
@@ -73,6 +67,9 @@ func openOrCreate(dir string, o Options) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.state.Joined {
+		return nil, fmt.Errorf("the cluster in %s was made by `cleave dev join`; start it with that", dir)
+	}
 	if s := c.state.Shape; !s.accepts(o.Shape) {
 		return nil, fmt.Errorf("the cluster in %s was made with --stores %s --nodes %d --routers %d --base-port %d --pg-bin %s; "+
 			"leave those options out, or choose another directory", dir, strings.Join(s.Stores, ","), s.Nodes, s.Routers, s.BasePort, s.PGBin)
@@ -81,11 +78,20 @@ func openOrCreate(dir string, o Options) (*Cluster, error) {
 }
 
 func (c *Cluster) bringUp(ctx context.Context) error {
+	if c.AnyRelease {
+		if err := c.startAll(c.Here()); err != nil {
+			return err
+		}
+		return c.AwaitJoined(ctx)
+	}
 	base := slices.Concat(c.Names(config.RoleControl), c.Names(config.RoleNode))
 	if err := c.startAll(base); err != nil {
 		return err
 	}
 	if err := c.await(ctx, base, c.storesReady); err != nil {
+		return err
+	}
+	if err := c.install(ctx); err != nil {
 		return err
 	}
 	if err := c.createUser(ctx); err != nil {
@@ -95,6 +101,23 @@ func (c *Cluster) bringUp(ctx context.Context) error {
 		return err
 	}
 	return c.AwaitReady(ctx)
+}
+
+// install has every store take cleave's SQL, which in a cluster of stores alone no process would give it.
+func (c *Cluster) install(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
+	defer cancel()
+	stores, err := store.Open(c.Config, nil)
+	if err != nil {
+		return err
+	}
+	defer stores.Close()
+	for _, s := range stores.All() {
+		if err := s.Retry(ctx, func(*store.Grant) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (c *Cluster) startAll(names []string) error {
