@@ -45,7 +45,7 @@ func TestMovesBetweenMajorVersions(t *testing.T) {
 func splitShopBetween(t *testing.T, first, target *pgtest.Server, pgBin string) {
 	t.Helper()
 	size := schema.Default
-	size.Customers, size.Orders = 1000, 1000
+	size.Customers, size.Orders, size.Plain = 1000, 1000, true
 	require.NoError(t, schema.Load(t.Context(), first.DSN, size))
 	c := clustertest.Start(t, clustertest.Options{Edit: func(c *config.Cluster) {
 		c.Database, c.PGBin = pgtest.Database, pgBin

@@ -28,7 +28,7 @@ func TestARollingRestartLosesNothing(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Nodes: 3, Routers: 2})
 	size := schema.Default
-	size.Customers, size.Orders = 1000, 1000
+	size.Customers, size.Orders, size.Plain = 1000, 1000, true
 	require.NoError(t, schema.Load(t.Context(), c.DSN(0), size))
 	orders := size.Groups()[0]
 	c.Run("group", "create", orders.Name, "--owner", "checkout", "--tables", strings.Join(orders.Tables, ","))

@@ -31,7 +31,7 @@ func runShop(t *testing.T, args ...string) string {
 }
 
 func TestDemo(t *testing.T) {
-	assert.Contains(t, runShop(t, "demo", "--rate=50", "--pause=1s"), "Every promise held.")
+	assert.Contains(t, runShop(t, "demo", "--plain", "--rate=50", "--pause=1s"), "Every promise held.")
 }
 
 // Each kind of fault that can take a primary away does so once. Partitions and full disks need root.

@@ -23,7 +23,7 @@ func TestSoakJudgesAnExistingCluster(t *testing.T) {
 	require.NoError(t, os.WriteFile(faults, fmt.Appendf(nil, "%d %[1]d loss an earlier fault\n", earlier), 0o600))
 
 	var report chaos.SoakReport
-	out := runShop(t, "soak", record, "--json", "--config", c.Dev.ConfigPath(), "--rate=50", "--duration=20s", "--fault-log", faults)
+	out := runShop(t, "soak", record, "--json", "--plain", "--config", c.Dev.ConfigPath(), "--rate=50", "--duration=20s", "--fault-log", faults)
 	require.NoError(t, json.Unmarshal([]byte(out), &report))
 	assert.Contains(t, report.Stalls, "an earlier fault")
 	assert.Positive(t, report.Commands["flip"].Done)

@@ -54,7 +54,7 @@ type step struct {
 }
 
 // steps sends the nth of Groups to the nth store after the first, going round if need be.
-// A group outlives its tables, so on a cluster that has had a shop before, the new groups' names end in a number.
+// A group outlives its tables, so each name ends in a number that no earlier shop on the cluster has used.
 func (p Plan) steps(ctx context.Context, r *rig.Rig) ([]step, error) {
 	earlier, err := r.Groups(ctx)
 	if err != nil {
@@ -65,9 +65,7 @@ func (p Plan) steps(ctx context.Context, r *rig.Rig) ([]step, error) {
 	for _, name := range p.Order {
 		i := slices.Index(Groups(), name)
 		g := r.Size.Groups()[i]
-		if len(earlier) > 0 {
-			g.Name += "_" + strconv.Itoa(len(earlier))
-		}
+		g.Name += "_" + strconv.Itoa(len(earlier))
 		commands := [][]string{rig.Declare(g), {"move", g.Name, "--to", stores[i%len(stores)].Name}, {"flip", g.Name}}
 		if name == p.Reverse {
 			commands = append(commands, []string{"reverse", g.Name}, []string{"flip", g.Name})

@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -127,7 +128,7 @@ func Declare(g schema.Group) []string {
 	return []string{"group", "create", g.Name, "--owner", g.Name + "-team", "--tables", strings.Join(g.Tables, ",")}
 }
 
-// Wipe drops the shop, if there is one, after ending any move that is under way. Its groups cannot be dropped, and are left with no tables.
+// Wipe drops the shop, if there is one, after ending any move of its tables that is under way. Its groups cannot be dropped, and are left with no tables.
 func (r *Rig) Wipe(ctx context.Context) error {
 	if exists, err := schema.Exists(ctx, r.DSNs()[0]); err != nil || !exists {
 		return err
@@ -137,6 +138,9 @@ func (r *Rig) Wipe(ctx context.Context) error {
 		return err
 	}
 	for _, g := range status.Groups {
+		if !slices.ContainsFunc(schema.Default.Groups(), func(own schema.Group) bool { return slices.Contains(g.Tables, "public."+own.Tables[0]) }) {
+			continue
+		}
 		switch g.Phase {
 		case "declared", "finished":
 		case "flipped", "finishing":
@@ -153,10 +157,11 @@ func (r *Rig) Wipe(ctx context.Context) error {
 
 // GroupStatus is what `cleave status` says of a group.
 type GroupStatus struct {
-	Name  string `json:"name"`
-	Store string `json:"store"`
-	Epoch int64  `json:"epoch"`
-	Phase string `json:"phase"`
+	Name   string   `json:"name"`
+	Store  string   `json:"store"`
+	Epoch  int64    `json:"epoch"`
+	Phase  string   `json:"phase"`
+	Tables []string `json:"tables"`
 }
 
 // Status is what the shop needs of `cleave status`.
