@@ -3,7 +3,7 @@ package router
 // recordStatement and recordCommit tell `cleave check` what a split would cut through.
 
 func (s *session) recordStatement(r *request) {
-	s.traffic.Statement(&s.tx.uses, s.application(), r.Plan)
+	s.traffic.Statement(&s.tx.uses, s.application(), r.Plan, s.pins.temporary)
 }
 
 func (s *session) recordCommit() {

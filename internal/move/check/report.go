@@ -3,10 +3,8 @@ package check
 import (
 	"cmp"
 	"fmt"
-	"io"
 	"slices"
 	"strings"
-	"time"
 )
 
 // Verdict says what a move does to something that applications rely on.
@@ -32,10 +30,13 @@ type Finding struct {
 
 	Application string  `json:"application,omitempty"`
 	PerSecond   float64 `json:"per_second,omitempty"`
+
+	headline string // a shorter Subject
+	uses     int64  // that the routers have counted, which ranks what has no rate yet
 }
 
 func (f Finding) String() string {
-	s := fmt.Sprintf("%s %s", f.Kind, f.Subject)
+	s := fmt.Sprintf("%s %s", f.Kind, cmp.Or(f.headline, f.Subject))
 	if f.Application != "" {
 		s += " from " + f.Application
 	}
@@ -63,13 +64,14 @@ type Report struct {
 	Group    string    `json:"group"`
 	From     string    `json:"from"`
 	To       string    `json:"to"`
-	Findings []Finding `json:"findings"` // the worst first
+	Findings []Finding `json:"findings"` // the worst first, and of those the most frequent
 	Estimate Estimate  `json:"estimate"`
 }
 
 func (r *Report) sort() {
 	slices.SortStableFunc(r.Findings, func(a, b Finding) int {
-		return cmp.Compare(slices.Index(verdicts, a.Verdict), slices.Index(verdicts, b.Verdict))
+		return cmp.Or(cmp.Compare(slices.Index(verdicts, a.Verdict), slices.Index(verdicts, b.Verdict)),
+			cmp.Compare(b.PerSecond, a.PerSecond), cmp.Compare(b.uses, a.uses))
 	})
 }
 
@@ -109,31 +111,3 @@ func (r *Report) blocked(by ...Verdict) error {
 	}
 	return nil
 }
-
-// Print writes the report for people.
-func (r *Report) Print(w io.Writer) {
-	e := r.Estimate
-	fmt.Fprintf(w, "Group %s, from store %s to store %s: %d tables, about %d rows.\n", r.Group, r.From, r.To, e.Tables, e.Rows)
-	fmt.Fprintf(w, "The copy needs %s on each node of %s, and about %s to %s.\n", size(e.DiskBytes), r.To, duration(e.MinSeconds), duration(e.MaxSeconds))
-	if len(r.Findings) == 0 {
-		fmt.Fprintln(w, "\nNothing crosses the border.")
-	}
-	for _, v := range verdicts {
-		findings := r.With(v)
-		if len(findings) > 0 {
-			fmt.Fprintf(w, "\n%s (%d)\n", strings.ToUpper(string(v)), len(findings))
-		}
-		for _, f := range findings {
-			fmt.Fprintf(w, "  %s\n", f)
-		}
-	}
-}
-
-func size(bytes int64) string {
-	if bytes >= 10<<30 {
-		return fmt.Sprintf("%d GiB", bytes>>30)
-	}
-	return fmt.Sprintf("%d MiB", max(bytes>>20, 1))
-}
-
-func duration(seconds float64) time.Duration { return time.Duration(seconds) * time.Second }

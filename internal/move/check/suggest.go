@@ -23,8 +23,8 @@ type Suggestion struct {
 	Crossed int      `json:"keys_crossing"`
 }
 
-// Suggest proposes groups for the tables that are in none. It never parts tables that must share a store, and otherwise
-// keeps together those that foreign keys and traffic join more closely than chance would.
+// Suggest proposes groups for the tables that are in none. It never parts tables that must share a store or are always
+// written together, and otherwise keeps together those that foreign keys and traffic join more closely than chance.
 func Suggest(ctx context.Context, stores *store.Set) ([]Suggestion, error) {
 	c, err := loadCatalog(ctx, stores)
 	if err != nil {
@@ -71,9 +71,12 @@ func (s *schema) graph(seen []traffic.Seen) *graph {
 	for _, b := range s.bonds() {
 		g.bind(b.tables...)
 	}
+	for _, pair := range s.writers(seen).together(g.tables) {
+		g.bind(pair...)
+	}
 	for _, k := range s.ForeignKeys {
 		weight := 1.0
-		if k.OnDelete == catalog.Cascade { // the child is a part of its parent
+		if k.OnDelete == catalog.Cascade || namedAfter(k.Child.Root, k.Parent.Root) { // the child is a part of its parent
 			weight = 3
 		}
 		g.link(weight, k.Child.Root, k.Parent.Root)

@@ -16,11 +16,14 @@ import (
 	"cleave/internal/store"
 )
 
+const longestHeadline = 160 // characters
+
 func (m *move) checkTraffic(ctx context.Context) error {
 	seen, err := traffic.Load(ctx, m.stores)
 	if err != nil {
 		return err
 	}
+	index := map[[4]string]int{}
 	for _, s := range seen {
 		var f Finding
 		switch {
@@ -35,14 +38,24 @@ func (m *move) checkTraffic(ctx context.Context) error {
 			f.Detail += fmt.Sprintf(" It was last seen at %s.", s.Last.Format("2006-01-02 15:04 MST"))
 			f.Action += fmt.Sprintf(" Then run `cleave check --forget-traffic --application %q`.", s.Application)
 		}
-		if s.HasRate() {
-			f.PerSecond = s.PerSecond()
+		if f.Application = s.Application; f.Verdict == "" {
+			continue
 		}
-		if f.Application = s.Application; f.Verdict != "" {
+		// Transactions that differ only in what they read are one finding.
+		same := [...]string{string(f.Verdict), f.Application, f.Subject, f.Detail}
+		if _, ok := index[same]; !ok {
+			index[same] = len(m.report.Findings)
 			m.add(f)
 		}
+		m.report.Findings[index[same]].count(s)
 	}
 	return nil
+}
+
+func (f *Finding) count(s traffic.Seen) {
+	if f.uses += s.Count; s.HasRate() {
+		f.PerSecond += s.PerSecond()
+	}
 }
 
 // revive analyses a recorded shape against today's schema. It fails for a shape that needs its values to be read.
@@ -62,13 +75,20 @@ func (m *move) judgeStatement(p traffic.Pattern) Finding {
 	if revived {
 		tables = tablesOf(statement.Plan)
 	}
+	if len(m.named(p.Writes, p.Reads)) < len(p.Writes)+len(p.Reads) && (!revived || statement.Unknown) {
+		return Finding{} // one of its tables has been dropped or renamed, so it no longer runs
+	}
 	if revived && statement.Unknown {
-		tables = append(tables, firstStore)
+		if p.Permanent && !needsMissingTableInCode(p, statement) {
+			return Finding{} // likewise, and so soon that no catalog had it
+		}
+		tables = append(tables, unknownTable(p, statement))
 	}
 	if !m.cuts(tables) {
 		return Finding{}
 	}
-	f := Finding{Verdict: Costs, Kind: "statement", Subject: shorten(p.Shape), Detail: fmt.Sprintf("It uses %s.", m.where(tables))}
+	f := Finding{Verdict: Costs, Kind: "statement", Subject: p.Shape, Detail: fmt.Sprintf("It uses %s.", m.where(tables))}
+	f.headline = analyze.Abridge(p.Shape, longestHeadline)
 	var refusal string
 	if revived {
 		refusal = m.refusal(statement)
@@ -84,11 +104,26 @@ func (m *move) judgeStatement(p traffic.Pattern) Finding {
 	return f
 }
 
+// needsMissingTableInCode says whether it is a function, and not the statement itself, that names a table which is not there.
+func needsMissingTableInCode(p traffic.Pattern, s analyze.Statement) bool {
+	shape := strings.ToLower(p.Shape)
+	return slices.ContainsFunc(s.Missing, func(name string) bool { return !strings.Contains(shape, strings.ToLower(name)) })
+}
+
+// unknownTable stands for a table that is not in the catalog, which routers look for in the first store.
+func unknownTable(p traffic.Pattern, s analyze.Statement) *catalog.Relation {
+	names := strings.Join(slices.Compact(slices.Sorted(slices.Values(s.Missing))), ", ")
+	if p.Permanent {
+		return &catalog.Relation{Qualified: names + " (which a function names, and which does not exist)"}
+	}
+	return &catalog.Relation{Qualified: strings.TrimSpace("temporary table " + names)}
+}
+
 // refusal returns why the router would not run a statement that uses several stores.
 func (m *move) refusal(s analyze.Statement) string {
 	if s.Advisory || s.Temp || s.Unknown {
 		if slices.ContainsFunc(m.storesOf(slices.Concat(s.Writes, s.Locks)), func(at *store.Store) bool { return at != m.stores.First() }) {
-			return "advisory locks and temporary tables are in the first store, and it writes another"
+			return "it must run in the first store, and it writes another"
 		}
 	}
 	err := join.Refusal(m.analyzer, s, func(r *catalog.Relation) int { return m.storeOf(r).Index })
@@ -124,6 +159,7 @@ func (m *move) judgeTransaction(p traffic.Pattern) Finding {
 		f.Action = "Keep those to one store of the transaction."
 	case len(writers) > 1:
 		f.Verdict, f.Detail = Costs, fmt.Sprintf("It commits in %d stores, all or nothing, which takes three replicated writes in a row instead of one.", len(writers))
+		f.Subject = "on " + m.where(m.named(p.Writes))
 	default:
 		f.Verdict, f.Detail = Kept, "It writes one store at most, and commits there alone."
 	}
@@ -137,12 +173,4 @@ func (m *move) storesOf(tables []*catalog.Relation) (stores []*store.Store) {
 		}
 	}
 	return stores
-}
-
-func shorten(shape string) string {
-	const most = 300
-	if letters := []rune(shape); len(letters) > most {
-		return string(letters[:most]) + " ..."
-	}
-	return shape
 }

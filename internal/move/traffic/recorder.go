@@ -42,6 +42,7 @@ type counts struct {
 type key struct {
 	application string
 	plan        *analyze.Plan // of a statement
+	temporary   bool          // it used a temporary table
 	digest      uint64        // of a transaction
 }
 
@@ -70,8 +71,10 @@ func NewRecorder() *Recorder {
 	return r
 }
 
-// Statement counts a statement that has run, unless it could run in any store.
-func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.Plan) {
+// Statement counts a statement that has run, unless it could run in any store. Temporary names the session's temporary
+// relations.
+func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.Plan, temporary []string) {
+	usesTemporary := slices.ContainsFunc(plan.Missing, func(name string) bool { return slices.Contains(temporary, name) })
 	var only *catalog.Relation
 	several := false
 	for i, tables := range [...][]*catalog.Relation{plan.Writes, plan.Locks, plan.Reads, plan.Sequences} {
@@ -82,20 +85,21 @@ func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.
 			}
 		}
 	}
-	tx.temporary = tx.temporary || plan.Temp || plan.Unknown
+	tx.temporary = tx.temporary || plan.Temp || usesTemporary
 	if several || only != nil && (plan.Advisory || plan.Temp || plan.Unknown) {
-		r.count(key{application: application, plan: plan}, func() Pattern {
+		r.count(key{application: application, plan: plan, temporary: usesTemporary}, func() Pattern {
 			return Pattern{
 				Shape: strings.ToValidUTF8(analyze.Abridge(plan.Shape, maxShape), "?"), Path: plan.Path,
 				Reads: names(plan.Reads), Writes: names(slices.Concat(plan.Writes, plan.Locks)),
+				Permanent: plan.Unknown && !usesTemporary,
 			}
 		})
 	}
 }
 
-// Committed counts a transaction, unless it used one table.
+// Committed counts a transaction, unless it only read one table.
 func (r *Recorder) Committed(tx *Transaction, application string, serializable bool) {
-	if !slices.ContainsFunc(tx.uses, func(u use) bool { return u.table != tx.uses[0].table || tx.temporary && u.notifies }) {
+	if !slices.ContainsFunc(tx.uses, func(u use) bool { return u.writes || u.table != tx.uses[0].table || tx.temporary && u.notifies }) {
 		return
 	}
 	digest := maphash.Comparable(r.seed, [...]bool{serializable, tx.temporary})

@@ -25,6 +25,7 @@ type Pattern struct {
 
 	Serializable bool `json:"serializable,omitempty"`
 	Temporary    bool `json:"temporary,omitempty"` // the transaction uses temporary objects
+	Permanent    bool `json:"permanent,omitempty"` // the statement names tables that the catalog lacked, and no temporary one
 	Dropped      bool `json:"dropped,omitempty"`   // stands for all that a full router could not record
 }
 

@@ -41,7 +41,7 @@ func (a *app) withFirstStore(cmd *cobra.Command, work func(*store.Set) error) er
 
 func checkCommand(a *app) *cobra.Command {
 	var target, application string
-	var forget bool
+	var forget, all bool
 	cmd := &cobra.Command{
 		Use:   "check GROUP --to STORE",
 		Short: "Report what crosses a group's border, and what blocks its move",
@@ -63,21 +63,26 @@ func checkCommand(a *app) *cobra.Command {
 			if len(args) == 0 {
 				return a.print(cmd, map[string]bool{"forgotten": true}, func(w io.Writer) { fmt.Fprintln(w, "The recorded traffic is forgotten.") })
 			}
-			return a.printCheck(cmd, stores, args[0], target)
+			return a.printCheck(cmd, stores, args[0], target, all)
 		})
 	}
 	cmd.Flags().StringVar(&target, "to", "", "the store that the group would move to")
+	cmd.Flags().BoolVar(&all, "all", false, "print every finding in full, and not only what blocks and what costs most")
 	cmd.Flags().BoolVar(&forget, "forget-traffic", false, "first drop the recorded traffic, after an application has been fixed")
 	cmd.Flags().StringVar(&application, "application", "", "forget only this application's traffic")
 	return cmd
 }
 
-func (a *app) printCheck(cmd *cobra.Command, stores *store.Set, name, target string) error {
+func (a *app) printCheck(cmd *cobra.Command, stores *store.Set, name, target string, all bool) error {
 	report, err := check.Run(cmd.Context(), stores, name, target)
 	if err != nil {
 		return err
 	}
-	if err := a.print(cmd, report, report.Print); err != nil {
+	show := report.Print
+	if all {
+		show = report.PrintAll
+	}
+	if err := a.print(cmd, report, show); err != nil {
 		return err
 	}
 	if n := len(report.With(check.BlocksMove, check.BlocksFlip)); n > 0 {

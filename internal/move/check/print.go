@@ -1,0 +1,127 @@
+package check
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+// A summary fits a screen of this size, of which blockers may take most.
+const (
+	screenWidth, screenRows = 120, 40
+	rowsForCosts            = 8 // at least
+	frameRows               = 12
+	costliestShown          = 3 // before other kinds get their turn
+)
+
+// Print writes what blocks and what costs most, in a screen.
+func (r *Report) Print(w io.Writer) {
+	r.printHead(w)
+	rows := screenRows - frameRows - rowsForCosts
+	rows -= printSome(w, "BLOCKS", r.With(BlocksMove, BlocksFlip), rows)
+	printSome(w, "COSTS MOST", r.With(Costs), rows+rowsForCosts)
+	if len(r.Findings) > 0 {
+		fmt.Fprintln(w, "\n--all prints every finding in full.")
+	}
+}
+
+// PrintAll writes every finding in full.
+func (r *Report) PrintAll(w io.Writer) {
+	r.printHead(w)
+	for _, v := range verdicts {
+		findings := r.With(v)
+		if len(findings) > 0 {
+			fmt.Fprintf(w, "\n%s (%d)\n", strings.ToUpper(string(v)), len(findings))
+		}
+		for _, f := range findings {
+			f.headline = ""
+			fmt.Fprintf(w, "  %s\n", f)
+		}
+	}
+}
+
+func (r *Report) printHead(w io.Writer) {
+	move, flip := len(r.With(BlocksMove)), len(r.With(BlocksFlip))
+	switch {
+	case move > 0:
+		fmt.Fprintf(w, "Group %s cannot move from store %s to store %s yet.\n", r.Group, r.From, r.To)
+	case flip > 0:
+		fmt.Fprintf(w, "Group %s can be copied from store %s to store %s, but cannot flip yet.\n", r.Group, r.From, r.To)
+	default:
+		fmt.Fprintf(w, "Group %s can move from store %s to store %s.\n", r.Group, r.From, r.To)
+	}
+	if len(r.Findings) == 0 {
+		fmt.Fprintln(w, "Nothing crosses the border.")
+	} else {
+		fmt.Fprintf(w, "Findings: %d block the move, %d block the flip, %d are kept at a cost, %d are kept.\n", move, flip, len(r.With(Costs)), len(r.With(Kept)))
+	}
+	e := r.Estimate
+	fmt.Fprintf(w, "Its %d tables have about %d rows. The copy needs %s on each node of %s, and about %s to %s.\n",
+		e.Tables, e.Rows, size(e.DiskBytes), r.To, duration(e.MinSeconds), duration(e.MaxSeconds))
+}
+
+// printSome writes the first findings and then one of each other kind, as far as the rows allow, and counts the rest.
+// It returns the rows that it has used.
+func printSome(w io.Writer, heading string, findings []Finding, rows int) (used int) {
+	if len(findings) == 0 {
+		return 0
+	}
+	turns, ofKind := make([]int, len(findings)), map[string]int{}
+	order := make([]int, len(findings))
+	for i, f := range findings {
+		if order[i] = i; i >= costliestShown {
+			turns[i] = ofKind[f.Kind]
+		}
+		ofKind[f.Kind]++
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(turns[a], turns[b]) })
+	texts := make([]string, len(findings))
+	for _, i := range order {
+		text := findings[i].summary()
+		if used > 0 && used+height(text) > rows {
+			break
+		}
+		texts[i], used = text, used+height(text)
+		ofKind[findings[i].Kind]--
+	}
+	fmt.Fprintf(w, "\n%s\n%s", heading, strings.Join(texts, ""))
+	var rest []string
+	for _, kind := range slices.Sorted(maps.Keys(ofKind)) {
+		if ofKind[kind] > 0 {
+			rest = append(rest, fmt.Sprintf("%s %d", kind, ofKind[kind]))
+		}
+	}
+	if rest != nil {
+		fmt.Fprintf(w, "  Not shown: %s.\n", strings.Join(rest, ", "))
+	}
+	return used
+}
+
+func (f Finding) summary() string {
+	if f.Verdict == Costs {
+		return fmt.Sprintf("  %s\n", f)
+	}
+	return fmt.Sprintf("  %s: %s\n", strings.TrimPrefix(string(f.Verdict), "blocks "), f)
+}
+
+// height is how many rows of the screen a text takes.
+func height(text string) (rows int) {
+	for line := range strings.Lines(text) {
+		rows += 1 + (utf8.RuneCountInString(line)-1)/screenWidth
+	}
+	return rows
+}
+
+func size(bytes int64) string {
+	if bytes >= 10<<30 {
+		return fmt.Sprintf("%d GiB", bytes>>30)
+	}
+	return fmt.Sprintf("%d MiB", max(bytes>>20, 1))
+}
+
+func duration(seconds float64) time.Duration { return time.Duration(seconds) * time.Second }

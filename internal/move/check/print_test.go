@@ -1,0 +1,30 @@
+package check
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+func TestASummaryFitsAScreenAndLeadsWithWhatMatters(t *testing.T) {
+	r := &Report{Group: "g", From: "a", To: "b"}
+	detail := strings.Repeat("detail ", 20)
+	for i := range 300 {
+		r.Findings = append(r.Findings,
+			Finding{Verdict: Costs, Kind: "statement", Subject: fmt.Sprint("number ", i), Detail: detail, PerSecond: float64(i)},
+			Finding{Verdict: Kept, Kind: "transaction", Subject: "harmless"},
+			Finding{Verdict: BlocksMove, Kind: "trigger", Subject: "one of many", Detail: detail, Action: "Act."})
+	}
+	r.Findings = append(r.Findings, Finding{Verdict: BlocksFlip, Kind: "direct client", Subject: "cron", Detail: detail})
+	r.sort()
+
+	var summary, all strings.Builder
+	r.Print(&summary)
+	assert.LessOrEqual(t, height(summary.String()), screenRows)
+	assert.Regexp(t, `(?s)^Group g cannot move.*the move: trigger.*the flip: direct client cron.*Not shown: trigger 296.*number 299 .*number 298 `, summary.String())
+	assert.NotContains(t, summary.String(), "harmless")
+	r.PrintAll(&all)
+	assert.Equal(t, 300, strings.Count(all.String(), "harmless"))
+}
