@@ -125,3 +125,21 @@ func TestAnotherSecretIsRefused(t *testing.T) {
 	defer cancel()
 	require.ErrorIs(t, stranger.Ping(ctx), control.ErrUnavailable)
 }
+
+func TestAnUnreadableRecordHidesNoOther(t *testing.T) {
+	_, client := start(t)
+	table := control.NewTable[int](client, "jobs", 1)
+	require.NoError(t, control.NewTable[int](client, "jobs", 2).Put(t.Context(), "a", 1))
+	require.NoError(t, control.NewTable[string](client, "jobs", 1).Put(t.Context(), "b", "no number"))
+	tables := table.Watch(t.Context())
+	require.Empty(t, <-tables)
+	require.NoError(t, table.Put(t.Context(), "c", 3))
+	watched := <-tables
+	require.Len(t, watched, 1)
+	require.Equal(t, 3, watched[0].Value)
+
+	listed, err := table.List(t.Context())
+	require.Equal(t, watched, listed)
+	require.ErrorContains(t, err, "jobs/a has format 2")
+	require.ErrorContains(t, err, "jobs/b: json")
+}

@@ -79,12 +79,9 @@ func (c *Client) keepAlive(ctx context.Context, id clientv3.LeaseID, renewed tim
 func (c *Client) locks() Table[int] { return NewTable[int](c, "locks", 1) }
 
 func (c *Client) requireFree(ctx context.Context, key string) error {
-	_, err := c.locks().Get(ctx, key)
-	switch {
-	case err == nil:
+	resp, err := c.get(ctx, c.locks().prefix+key, clientv3.WithCountOnly())
+	if err == nil && resp.Count > 0 {
 		return ErrLocked
-	case errors.Is(err, ErrNotFound):
-		return nil
 	}
 	return err
 }

@@ -23,13 +23,15 @@ func (c *Client) processes() Table[Process] { return NewTable[Process](c, "proce
 
 // Register keeps p among the live processes whenever the members answer, and returns when ctx ends.
 func (c *Client) Register(ctx context.Context, p Process) {
-	for {
-		if l, err := c.newLease(ctx); err == nil {
-			if c.processes().put(l.ctx, p.Name, p, clientv3.WithLease(l.id)) == nil {
+	for log := (errorLog{what: "cannot register this process"}); ; {
+		l, err := c.newLease(ctx)
+		if err == nil {
+			if err = c.processes().put(l.ctx, p.Name, p, clientv3.WithLease(l.id)); err == nil {
 				<-l.ctx.Done()
 			}
 			l.release()
 		}
+		log.note(ctx, err)
 		if !sleep.For(ctx, 4*retryEvery) {
 			return
 		}

@@ -59,7 +59,7 @@ func (t Table[T]) Get(ctx context.Context, key string) (Record[T], error) {
 	return t.decode(resp.Kvs[0])
 }
 
-// List reads every record, in key order.
+// List reads every record, in key order. If some cannot be decoded, it returns the others with an error.
 func (t Table[T]) List(ctx context.Context) ([]Record[T], error) {
 	records, _, err := t.list(ctx)
 	return records, err
@@ -70,13 +70,15 @@ func (t Table[T]) list(ctx context.Context, opts ...clientv3.OpOption) (records 
 	if err != nil {
 		return nil, 0, err
 	}
-	records = make([]Record[T], len(resp.Kvs))
-	for i, kv := range resp.Kvs {
-		if records[i], err = t.decode(kv); err != nil {
-			return nil, 0, err
+	records = make([]Record[T], 0, len(resp.Kvs))
+	for _, kv := range resp.Kvs {
+		if r, unreadable := t.decode(kv); unreadable != nil {
+			err = errors.Join(err, unreadable)
+		} else {
+			records = append(records, r)
 		}
 	}
-	return records, resp.Header.Revision, nil
+	return records, resp.Header.Revision, err
 }
 
 // Put writes a record, whatever was there. An attempt that timed out at a slow member can still land after a later
@@ -163,16 +165,16 @@ func (t Table[T]) Delete(ctx context.Context, key string) error {
 }
 
 // Watch sends the whole table at once and again after changes, some of which it may merge. It outlasts outages, and
-// closes the channel when ctx ends.
+// closes the channel when ctx ends. A record that cannot be decoded is logged and left out.
 func (t Table[T]) Watch(ctx context.Context) <-chan []Record[T] {
 	tables := make(chan []Record[T])
 	go func() {
 		defer close(tables)
 		var sent []Record[T]
 		same := func(a, b Record[T]) bool { return a.Key == b.Key && a.Revision == b.Revision }
-		for ctx.Err() == nil {
+		for log := (errorLog{what: "cannot read all of " + t.prefix}); ctx.Err() == nil; {
 			records, revision, err := t.list(ctx)
-			if err != nil {
+			if log.note(ctx, err); records == nil {
 				sleep.For(ctx, attemptTimeout)
 				continue
 			}
@@ -215,7 +217,10 @@ func (t Table[T]) decode(kv *mvccpb.KeyValue) (Record[T], error) {
 	if e.Format != t.format {
 		return r, fmt.Errorf("%s has format %d and this cleave reads format %d; use the cleave that wrote it", kv.Key, e.Format, t.format)
 	}
-	return r, json.Unmarshal(e.Value, &r.Value)
+	if err := json.Unmarshal(e.Value, &r.Value); err != nil {
+		return r, fmt.Errorf("%s: %w", kv.Key, err)
+	}
+	return r, nil
 }
 
 func values[T any](records []Record[T]) []T {

@@ -124,6 +124,7 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 		return nil, err
 	}
 	r.stores = r.tracker.Stores
+	xact.UpgradeStores(r.stores)
 	r.readSettings, _ = lru.New[string, uint64](maxSettingNames)
 	r.habits, _ = lru.New[string, *habit](maxHabits)
 	r.pools = pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()), r.token)
@@ -145,6 +146,8 @@ func (r *Router) ready(context.Context) error {
 	switch {
 	case r.draining.Load():
 		return errors.New("the router is stopping")
+	case r.stores.Refusal() != nil:
+		return r.stores.Refusal()
 	case r.tracker.Latest().Catalog == nil:
 		return errors.New("the router has not yet read the schema")
 	}

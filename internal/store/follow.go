@@ -100,10 +100,12 @@ func (s *Store) noteFailure(ctx context.Context, err error) {
 		return
 	}
 	s.mu.Lock()
-	first := s.failure == nil
+	last := s.failure
 	s.failure = err
 	s.mu.Unlock()
-	if first && s.router != nil {
+	if _, refused := errors.AsType[*MismatchError](err); refused && (last == nil || last.Error() != err.Error()) {
+		slog.Warn("cannot use a store", "error", err)
+	} else if last == nil && s.router != nil {
 		slog.Warn("cannot renew the lease", "store", s.Name, "error", err)
 	}
 }

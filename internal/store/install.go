@@ -38,8 +38,11 @@ func run(ctx context.Context, tx pgx.Tx, scripts []script) error {
 	return nil
 }
 
-// MismatchError reports a database that is not the store that the cluster file says it is.
-type MismatchError struct{ Store, Reason string }
+// MismatchError reports a database that is not the store that the cluster file says it is, or is in another format.
+type MismatchError struct {
+	Store, Reason string
+	Format        int // the store's, if that is what is wrong
+}
 
 func (e *MismatchError) Error() string { return fmt.Sprintf("store %s: %s", e.Store, e.Reason) }
 
@@ -65,7 +68,7 @@ func (s *Store) install(ctx context.Context, conn *pgx.Conn) error {
 		case err != nil:
 			return err
 		case ok:
-			return s.checkIdentity(ctx, tx)
+			return s.admit(ctx, conn)
 		}
 		return s.createSchema(ctx, tx)
 	})
@@ -94,24 +97,37 @@ func (s *Store) createSchema(ctx context.Context, tx pgx.Tx) error {
 	return err
 }
 
-func (s *Store) checkIdentity(ctx context.Context, tx pgx.Tx) error {
-	var format int
-	var name, token string
-	var first bool
-	if err := tx.QueryRow(ctx, `SELECT format, store, token, first FROM cleave.meta`).Scan(&format, &name, &token, &first); err != nil {
+// admit checks that the database is this store, in this format.
+func (s *Store) admit(ctx context.Context, conn *pgx.Conn) error {
+	format, err := s.identify(ctx, conn)
+	if err != nil || format == Format {
 		return err
 	}
-	switch {
-	case format != Format:
-		return &MismatchError{s.Name, fmt.Sprintf("its state has format %d and this cleave reads format %d", format, Format)}
-	case name != s.Name:
-		return &MismatchError{s.Name, fmt.Sprintf("the database at its address is store %q", name)}
-	case token != s.token:
-		return &MismatchError{s.Name, "it was set up with another cluster secret"}
-	case first && s.Index != 0:
-		return &MismatchError{s.Name, "it was set up as the first store, and must stay first in the cluster file"}
-	case !first && s.Index == 0:
-		return &MismatchError{s.Name, "it is first in the cluster file, but another store was set up as the first"}
+	advice := "use the cleave that upgraded it"
+	if format < Format {
+		advice = "a router or coordinator of this version upgrades it, once no older one runs"
+		select {
+		case s.outdated <- struct{}{}:
+		default:
+		}
 	}
-	return nil
+	return &MismatchError{s.Name, fmt.Sprintf("its state has format %d and this cleave reads format %d; %s", format, Format, advice), format}
+}
+
+// identify checks that the database is this store, and returns its format.
+func (s *Store) identify(ctx context.Context, conn *pgx.Conn) (format int, err error) {
+	var name, token string
+	var first bool
+	switch err = conn.QueryRow(ctx, `SELECT format, store, token, first FROM cleave.meta`).Scan(&format, &name, &token, &first); {
+	case err != nil:
+	case name != s.Name:
+		err = &MismatchError{Store: s.Name, Reason: fmt.Sprintf("the database at its address is store %q", name)}
+	case token != s.token:
+		err = &MismatchError{Store: s.Name, Reason: "it was set up with another cluster secret"}
+	case first && s.Index != 0:
+		err = &MismatchError{Store: s.Name, Reason: "it was set up as the first store, and must stay first in the cluster file"}
+	case !first && s.Index == 0:
+		err = &MismatchError{Store: s.Name, Reason: "it is first in the cluster file, but another store was set up as the first"}
+	}
+	return format, err
 }

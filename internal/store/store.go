@@ -5,6 +5,7 @@ package store
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"maps"
 	"net"
@@ -66,7 +67,7 @@ func Open(c *config.Cluster, router Router) (*Set, error) {
 		set.stores = append(set.stores, &Store{
 			Name: sc.Name, Index: i, External: sc.External != "",
 			token: c.Secret.Token(), router: router, routers: len(c.Routers), nodes: nodes, changed: make(chan struct{}),
-			kick: make(chan struct{}, 1),
+			kick: make(chan struct{}, 1), outdated: make(chan struct{}, 1),
 		})
 	}
 	for _, s := range set.stores {
@@ -121,14 +122,15 @@ type Store struct {
 	Index    int // its place in the cluster file
 	External bool
 
-	token   string
-	router  Router
-	routers int // in the cluster
-	nodes   []*pgxpool.Config
-	kick    chan struct{}
-	grant   atomic.Pointer[Grant]
-	wanted  atomic.Bool // since the last renewal
-	down    atomic.Pointer[chan struct{}]
+	token    string
+	router   Router
+	routers  int // in the cluster
+	nodes    []*pgxpool.Config
+	kick     chan struct{}
+	outdated chan struct{}
+	grant    atomic.Pointer[Grant]
+	wanted   atomic.Bool // since the last renewal
+	down     atomic.Pointer[chan struct{}]
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced by each renewal
@@ -202,7 +204,9 @@ func (s *Store) await(ctx context.Context, good func(*Grant) bool) (*Grant, erro
 			s.mu.Lock()
 			failure := s.failure
 			s.mu.Unlock()
-			if failure != nil {
+			if _, ok := errors.AsType[*MismatchError](failure); ok {
+				return nil, fmt.Errorf("%w: %w", failure, context.Cause(ctx))
+			} else if failure != nil {
 				return nil, fmt.Errorf("store %s has no primary (%v): %w", s.Name, failure, context.Cause(ctx)) //nolint:errorlint // a node's error is not the caller's
 			}
 			return nil, fmt.Errorf("store %s has no primary: %w", s.Name, context.Cause(ctx))

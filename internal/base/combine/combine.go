@@ -11,40 +11,56 @@ type Queue[T any] struct {
 	mu      sync.Mutex
 	running int
 	waiting []T
-	done    []chan bool // of the waiting; true hands over a place
-	handed  bool        // the first of the waiting has been handed one
+	done    []chan signal // of the waiting
+	handed  bool          // the first of the waiting has been handed one
 }
 
+type signal int
+
+const (
+	lead signal = iota // it hands over a place
+	finished
+	failed
+)
+
 // Do returns once item has been in a run that began after the call. That is a call of this run or of another caller's.
+// If that call panics, so do all who shared it, since their items may be half done.
 func (q *Queue[T]) Do(item T, run func([]T)) {
-	me := make(chan bool, 1)
+	me := make(chan signal, 1)
 	q.mu.Lock()
 	q.waiting, q.done = append(q.waiting, item), append(q.done, me)
 	q.handOn()
 	q.mu.Unlock()
-	if leads := <-me; !leads {
+	switch <-me {
+	case finished:
 		return
+	case failed:
+		panic("combine: a shared run has panicked")
 	}
 
 	q.mu.Lock()
 	items, others := q.waiting, q.done[1:]
 	q.waiting, q.done, q.handed = nil, nil, false
 	q.mu.Unlock()
+	outcome := failed
+	defer func() {
+		q.mu.Lock()
+		q.running--
+		q.handOn()
+		q.mu.Unlock()
+		for _, other := range others {
+			other <- outcome
+		}
+	}()
 	run(items)
-	q.mu.Lock()
-	q.running--
-	q.handOn()
-	q.mu.Unlock()
-	for _, other := range others {
-		other <- false
-	}
+	outcome = finished
 }
 
 func (q *Queue[T]) handOn() {
 	if len(q.waiting) > 0 && !q.handed && q.running < q.Width {
 		q.running++
 		q.handed = true
-		q.done[0] <- true
+		q.done[0] <- lead
 	}
 }
 

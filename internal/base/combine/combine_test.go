@@ -40,3 +40,18 @@ func TestEveryItemRunsOnceAndRunsAreShared(t *testing.T) {
 		require.LessOrEqual(t, runs.Load(), int32(width*(callers/20+1)))
 	})
 }
+
+func TestAPanicReachesAllWhoSharedTheRunAndFreesItsPlace(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := combine.Queue[int]{Width: 1}
+		var all sync.WaitGroup
+		all.Go(func() { q.Do(0, func([]int) { time.Sleep(time.Second) }) })
+		synctest.Wait()
+		for range 3 {
+			all.Go(func() { assert.Panics(t, func() { q.Do(0, func([]int) { panic("a bug") }) }) })
+		}
+		all.Wait()
+		require.True(t, q.Idle())
+		q.Do(7, func(items []int) { require.Equal(t, []int{7}, items) })
+	})
+}

@@ -91,14 +91,14 @@ func (c *Cluster) bringUp(ctx context.Context) error {
 	if err := c.await(ctx, base, c.storesReady); err != nil {
 		return err
 	}
+	if err := c.startAll(c.Names("")); err != nil { // first, because routers upgrade the stores
+		return err
+	}
 	if err := c.install(ctx); err != nil {
 		return err
 	}
 	if err := c.createUser(ctx); err != nil {
 		return fmt.Errorf("create the user %s: %w", User, err)
-	}
-	if err := c.startAll(c.Names("")); err != nil {
-		return err
 	}
 	return c.AwaitReady(ctx)
 }

@@ -60,6 +60,13 @@ func Start(t testing.TB, o Options) *Cluster {
 		Settings: settings, Edit: o.Edit,
 	})
 	require.NoError(t, err)
+	c.own()
+	return c
+}
+
+// own ends the cluster with its test.
+func (c *Cluster) own() {
+	t := c.t
 	c.Config = c.Dev.Config
 	t.Cleanup(func() {
 		if t.Failed() {
@@ -69,7 +76,6 @@ func Start(t testing.TB, o Options) *Cluster {
 		}
 		require.NoError(t, c.Dev.Destroy())
 	})
-	return c
 }
 
 // Try runs a cleave command, which can hit crash points too, and returns its standard output.

@@ -1,0 +1,68 @@
+package xact
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/store"
+)
+
+// UpgradeStores upgrades each store that turns out to have an older format, until the set is closed. Such a store gives no
+// lease, so no coordinator would settle its prepared parts. That is done here first, on the older format's own SQL.
+func UpgradeStores(stores *store.Set) {
+	ctx := stores.Context()
+	for _, s := range stores.All() {
+		go func() {
+			for told := ""; ; sleep.For(ctx, 250*time.Millisecond) {
+				select {
+				case <-ctx.Done():
+					return
+				case <-s.Outdated():
+				}
+				err := stores.Upgrade(ctx, s, func(p *store.Primary) error { return settleAll(ctx, stores, p) })
+				if err != nil && err.Error() != told && ctx.Err() == nil {
+					told = err.Error()
+					slog.Warn("cannot upgrade a store yet", "store", s.Name, "error", err)
+				}
+			}
+		}()
+	}
+}
+
+func settleAll(ctx context.Context, stores *store.Set, p *store.Primary) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	parts, err := Prepared(ctx, p.Pool)
+	if err != nil {
+		return err
+	}
+	byDecider := map[string][]GID{}
+	for _, part := range parts {
+		byDecider[part.Decider] = append(byDecider[part.Decider], part)
+	}
+	for name, parts := range byDecider {
+		decider, err := stores.Get(name)
+		if err == nil {
+			err = decider.Visit(ctx, func(at *store.Primary, _ int) error { return settleEach(ctx, p, at, parts) })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func settleEach(ctx context.Context, p, decider *store.Primary, parts []GID) error {
+	for _, part := range parts {
+		outcome, err := resolve(ctx, decider, part.ID)
+		if err == nil {
+			_, err = finish(ctx, p, part, outcome)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,189 @@
+// Package upgrade_test upgrades a cluster that the last release wrote. That release is built from its source in testdata,
+// so the test needs no git history.
+package upgrade_test
+
+import (
+	"context"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/base/config"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
+)
+
+const schema = `
+	CREATE TABLE customers (id int PRIMARY KEY, spent int NOT NULL DEFAULT 0);
+	CREATE TABLE orders (id serial PRIMARY KEY, customer int NOT NULL REFERENCES customers ON DELETE CASCADE, at timestamptz DEFAULT now());
+	CREATE TABLE notes (order_id int, body text);
+	CREATE TABLE invoices (order_id int PRIMARY KEY REFERENCES orders ON DELETE CASCADE, amount int NOT NULL);
+	CREATE VIEW billed AS SELECT customer, amount FROM orders JOIN invoices ON order_id = id;
+	INSERT INTO customers SELECT generate_series(1, 9)`
+
+func buildRelease(t *testing.T) string {
+	dir := t.TempDir()
+	for _, args := range [][]string{{"tar", "-C", dir, "-xzf", "testdata/9a54f80.tar.gz"}, {"go", "-C", dir, "build", "-buildvcs=false", "./cmd/cleave"}} {
+		out, err := exec.CommandContext(t.Context(), args[0], args[1:]...).CombinedOutput()
+		require.NoError(t, err, "%s", out)
+	}
+	return filepath.Join(dir, "cleave")
+}
+
+// buy writes in every group.
+func buy(ctx context.Context, conn *pgx.Conn, customer int) error {
+	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+		var id int
+		err := tx.QueryRow(ctx, `INSERT INTO orders (customer) VALUES ($1) RETURNING id`, customer).Scan(&id)
+		for _, sql := range []string{`INSERT INTO notes VALUES (%[1]d, 'for %[2]d')`, `INSERT INTO invoices VALUES (%[1]d, %[2]d)`,
+			`UPDATE customers SET spent = spent + %[2]d WHERE id = %[2]d RETURNING %[1]d`} {
+			if err == nil {
+				_, err = tx.Exec(ctx, fmt.Sprintf(sql, id, customer))
+			}
+		}
+		return err
+	})
+}
+
+// requireBuyers checks every table against the customers who have bought, once each.
+func requireBuyers(t *testing.T, conn *pgx.Conn, buyers ...int) {
+	t.Helper()
+	for _, sql := range []string{
+		`SELECT spent FROM customers WHERE spent > 0`, `SELECT customer FROM orders`, `SELECT substr(body, 5)::int FROM notes`,
+		`SELECT amount FROM invoices`, `SELECT amount FROM billed WHERE amount = customer`,
+	} {
+		rows, _ := conn.Query(t.Context(), sql)
+		found, err := pgx.CollectRows(rows, pgx.RowTo[int])
+		require.NoError(t, err, sql)
+		require.ElementsMatch(t, buyers, found, sql)
+	}
+}
+
+// beginMoves leaves orders reversible and billing following.
+func beginMoves(t *testing.T, c *clustertest.Cluster) {
+	conn := c.Connect(0)
+	_, err := conn.Exec(t.Context(), schema)
+	require.NoError(t, err)
+	require.NoError(t, buy(t.Context(), conn, 1))
+	c.Run("group", "create", "orders", "--owner", "team", "--tables", "orders,notes")
+	c.Run("group", "create", "billing", "--owner", "team", "--tables", "invoices")
+	c.Run("move", "orders", "--to", "orders")
+	c.Run("flip", "orders")
+	c.Run("move", "billing", "--to", "billing")
+	require.NoError(t, buy(t.Context(), conn, 2))
+}
+
+func awaitLog(t *testing.T, c *clustertest.Cluster, name, text string) {
+	t.Helper()
+	require.Eventually(t, func() bool { return strings.Contains(c.Dev.LogTail(name, 1000), text) }, clustertest.Timeout, 50*time.Millisecond,
+		"%s did not log %q", name, text)
+}
+
+func count(t *testing.T, c *clustertest.Cluster, sql string) (sum int) {
+	for _, s := range c.Config.Stores {
+		var n int
+		require.NoError(t, pgtest.Connect(t, c.StoreDSN(s.Name)).QueryRow(t.Context(), sql).Scan(&n))
+		sum += n
+	}
+	return sum
+}
+
+var oid = regexp.MustCompile(`(_|')[0-9]{5,}`)
+
+// ownObjects lists what cleave has made in a store, with the application's OIDs blanked.
+func ownObjects(t *testing.T, c *clustertest.Cluster, store string) (all []string) {
+	for name, definition := range pgtest.OwnObjects(t, pgtest.Connect(t, c.StoreDSN(store))) {
+		all = append(all, oid.ReplaceAllString(name+": "+definition, "${1}OID"))
+	}
+	return all
+}
+
+func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
+	ctx, options := t.Context(), clustertest.Options{Stores: []string{"shared", "orders", "billing"}, Routers: 3}
+	fresh := clustertest.Start(t, options)
+	beginMoves(t, fresh)
+	wanted := map[string][]string{}
+	for _, store := range options.Stores {
+		wanted[store] = ownObjects(t, fresh, store)
+	}
+	require.NoError(t, fresh.Dev.Down())
+
+	c := clustertest.StartWith(t, buildRelease(t), options.Stores, options.Routers)
+	beginMoves(t, c)
+
+	t.Log("nodes and control members roll, and new processes wait for the old")
+	c.Dev.Binary = clustertest.Binary(t)
+	for _, name := range slices.Concat(c.Dev.Names(config.RoleControl), c.Dev.Names(config.RoleNode)) {
+		c.Stop(name)
+		require.NoError(t, c.Dev.Start(name))
+	}
+	for _, store := range options.Stores {
+		c.Primary(store)
+	}
+	c.Restart("router-3")
+	awaitLog(t, c, "router-3", "an older cleave still runs as")
+	status, err := c.Try("status", "--check")
+	require.Error(t, err)
+	require.Contains(t, status, "has format 1")
+	require.NoError(t, buy(ctx, c.Connect(0), 3))
+	requireBuyers(t, c.Connect(1), 1, 2, 3)
+	require.Equal(t, 3, count(t, c, `SELECT format FROM cleave.meta`))
+	c.Kill("router-3")
+
+	t.Log("two transactions are left in doubt, one of them decided")
+	for _, name := range c.Dev.Names(config.RoleCoordinator) {
+		c.Kill(name)
+	}
+	told := make(chan error, 2)
+	for router, point := range []string{"commit/decided", "commit/prepared"} {
+		trap, conn := c.Arm(point, clustertest.Pause), c.Connect(router)
+		go func() { told <- buy(ctx, conn, 4+router) }()
+		trap.Wait()
+	}
+	c.Kill("router-1")
+	require.Error(t, <-told)
+	require.Equal(t, 2, count(t, c, `SELECT count(*) FROM pg_prepared_xacts`))
+
+	t.Log("a coordinator upgrades the stores, and the old processes that are left refuse them")
+	require.NoError(t, c.Dev.Start("coordinator-1"))
+	require.Eventually(t, func() bool { return count(t, c, `SELECT count(*) FROM cleave.meta WHERE format = 1`) == 0 }, clustertest.Timeout, time.Second)
+	require.Zero(t, count(t, c, `SELECT count(*) FROM pg_prepared_xacts`))
+	c.Resume("router-2")
+	require.Error(t, <-told)
+	_, err = pgx.Connect(ctx, c.DSN(1))
+	require.ErrorContains(t, err, "this cleave reads format 1")
+	require.Zero(t, count(t, c, `SELECT count(*) FROM cleave.leases WHERE router ^@ 'router-2'`))
+	for _, store := range options.Stores {
+		assert.ElementsMatch(t, wanted[store], ownObjects(t, c, store), "store %s", store)
+	}
+
+	t.Log("both moves go on")
+	for _, name := range append(c.Dev.Names(config.RoleMover), "router-2") {
+		c.Kill(name)
+	}
+	c.Heal()
+	conn := c.Connect(1)
+	buyers := []int{1, 2, 3, 4}
+	for _, command := range [][]string{{"verify", "orders"}, {"flip", "billing"}, {"reverse", "orders"}, {"flip", "orders"}, {"finish", "billing"}} {
+		requireBuyers(t, conn, buyers...)
+		require.Equal(t, "23503", sqlstate.Of(buy(ctx, conn, 99)))
+		buyers = append(buyers, len(buyers)+1)
+		require.NoError(t, buy(ctx, conn, len(buyers)))
+		c.Run(command...)
+	}
+	c.Run("finish", "orders")
+	_, err = conn.Exec(ctx, `DELETE FROM customers WHERE id = 1; DELETE FROM notes WHERE body = 'for 1'`)
+	require.NoError(t, err)
+	requireBuyers(t, conn, buyers[1:]...)
+	c.Run("status", "--check")
+}
