@@ -1,0 +1,64 @@
+# The journal
+
+One entry for each design decision: the problem, the options with their numbers, and what failed. Entries are history, and
+[the docs](../docs/architecture.md) describe the present. [The glossary](../docs/glossary.md) has the older words that they use.
+
+## Moving a group
+
+| Entry | Question |
+| --- | --- |
+| [outbox](outbox.md) | How do changes reach the follower, through failovers and without a replication slot? |
+| [backfill](backfill.md) | How are rows copied while they change? |
+| [verify](verify.md) | How are two copies compared that are never equal at one moment? |
+| [fence](fence.md) | How does a store refuse a write under an old epoch? |
+| [flip](flip.md) | How does a group change hands quickly, whatever dies? |
+| [slack](slack.md) | What if a failover falls in a flip? |
+| [shells](shells.md) | How does a read of a placeholder fail, when PostgreSQL has no trigger on `SELECT`? |
+| [owners-code](owners-code.md) | How does the mover run a table's code without lending it a superuser's rights? |
+
+## One database from several stores
+
+| Entry | Question |
+| --- | --- |
+| [commit](commit.md) | How does a transaction commit in several stores? |
+| [receipts](receipts.md) | How does a router learn the outcome of a commit whose reply was lost? |
+| [barrier](barrier.md) | How is a reader kept from seeing half of a commit? |
+| [cut](cut.md) | How do several stores show one moment? |
+| [joins](joins.md) | How does a statement run whose tables live apart? |
+| [looks](looks.md) | When can a read do without the barrier or a cut? |
+| [foreign-keys](foreign-keys.md) | How is a foreign key enforced between stores? |
+| [sessions](sessions.md) | What do migration tools and roles need after a split? |
+| [time](time.md) | How does a transaction get one `now()`? |
+
+## Speed
+
+| Entry | Question |
+| --- | --- |
+| [baseline](baseline.md) | What is later work compared with? |
+| [proxy](proxy.md) | What does a router cost a small query? |
+| [hot-rows](hot-rows.md) | How do thousands of orders a second share one stock row? |
+| [batches](batches.md) | Where did a batch's time go on separate machines? |
+| [lockers](lockers.md) | What can be done for clients that lock the hot row? |
+| [scale](scale.md) | What gave way at scale, and in what order? |
+
+## Faults
+
+| Entry | Question |
+| --- | --- |
+| [failover](failover.md) | How does a store replace its primary and lose nothing? |
+| [leases](leases.md) | How do routers know the primaries and the owners? |
+| [lost-router](lost-router.md) | What does a lost router cost the others? |
+| [control-restart](control-restart.md) | How does a control member return with an old or empty disk? |
+| [checker](checker.md) | How are the promises checked from outside? |
+| [fault-runs](fault-runs.md) | Which fault runs were made, and with what result? |
+| [machines](machines.md) | What broke first on separate machines? |
+
+## Operations
+
+| Entry | Question |
+| --- | --- |
+| [operators](operators.md) | What do `status`, `check` and `suggest` tell, and how do they know? |
+| [backup](backup.md) | How are all stores backed up at one moment? |
+| [privileges](privileges.md) | How much privilege does cleave need? |
+| [teams](teams.md) | How does a team move its own group without the cluster's secret? |
+| [systemd](systemd.md) | Do the units work under a real systemd? |
