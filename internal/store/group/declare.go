@@ -1,23 +1,18 @@
 package group
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
-	"go.yaml.in/yaml/v4"
 
+	"cleave/internal/base/yamlfile"
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
 )
-
-// FileVersion is the format of a groups file.
-const FileVersion = 1
 
 // Declaration is what a team says about its group.
 type Declaration struct {
@@ -27,27 +22,8 @@ type Declaration struct {
 	// Tables holds names as SQL writes them, or patterns with * and ?. Without a schema, either is in public. It may
 	// also name sequences that the tables use other than in a default.
 	Tables []string `yaml:"tables"`
-}
 
-// ReadFile reads a groups file.
-func ReadFile(name string) ([]Declaration, error) {
-	text, err := os.ReadFile(name)
-	if err != nil {
-		return nil, fmt.Errorf("read the groups file: %w", err)
-	}
-	var file struct {
-		Version int           `yaml:"version"`
-		Groups  []Declaration `yaml:"groups"`
-	}
-	dec := yaml.NewDecoder(bytes.NewReader(text))
-	dec.KnownFields(true)
-	if err := dec.Decode(&file); err != nil {
-		return nil, fmt.Errorf("%s: %w", name, err)
-	}
-	if file.Version != FileVersion {
-		return nil, fmt.Errorf("%s: the file must start with `version: %d`", name, FileVersion)
-	}
-	return file.Groups, nil
+	at yamlfile.Place // zero unless it is from a file
 }
 
 // Mode says what Declare may do.
@@ -97,12 +73,12 @@ func declare(ctx context.Context, tx pgx.Tx, declarations []Declaration, redefin
 	if err != nil {
 		return nil, err
 	}
-	if err := checkDisjoint(wanted, existing); err != nil {
-		return nil, err
+	if i, err := checkDisjoint(wanted, existing); err != nil {
+		return nil, declarations[i].at.Key("tables").Blame(err)
 	}
-	for _, g := range wanted {
+	for i, g := range wanted {
 		if err := define(ctx, tx, g, existing, redefine); err != nil {
-			return nil, fmt.Errorf("group %s: %w", g.Name, err)
+			return nil, declarations[i].at.Blame(fmt.Errorf("group %s: %w", g.Name, err))
 		}
 	}
 	if _, err := tx.Exec(ctx, `SELECT cleave.refresh_members()`); err != nil {
@@ -114,18 +90,19 @@ func declare(ctx context.Context, tx pgx.Tx, declarations []Declaration, redefin
 
 func (g Group) sameName(other Group) bool { return g.Name == other.Name }
 
-func checkDisjoint(wanted, existing []Group) error {
+// checkDisjoint also says which of the wanted groups is at fault.
+func checkDisjoint(wanted, existing []Group) (int, error) {
 	kept := slices.DeleteFunc(slices.Clone(existing), func(g Group) bool { return slices.ContainsFunc(wanted, g.sameName) })
 	home := map[string]string{}
-	for _, g := range slices.Concat(kept, wanted) {
+	for i, g := range slices.Concat(kept, wanted) {
 		for _, member := range g.members() {
 			if other, taken := home[member]; taken {
-				return fmt.Errorf("%s cannot be in both group %s and group %s", member, other, g.Name)
+				return max(i-len(kept), 0), fmt.Errorf("%s cannot be in both group %s and group %s", member, other, g.Name)
 			}
 			home[member] = g.Name
 		}
 	}
-	return nil
+	return 0, nil
 }
 
 func define(ctx context.Context, tx pgx.Tx, g Group, existing []Group, redefine bool) error {

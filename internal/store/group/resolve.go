@@ -2,6 +2,7 @@ package group
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"path"
 	"regexp"
@@ -10,6 +11,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/catalog"
 )
 
@@ -29,14 +31,14 @@ func resolveAll(ctx context.Context, tx pgx.Tx, declarations []Declaration) ([]G
 		g := Group{Name: d.Name, Owner: d.Owner, Role: d.Role}
 		switch {
 		case !validName.MatchString(d.Name):
-			return nil, fmt.Errorf("%q cannot name a group; use up to 63 letters, digits, _ and -", d.Name)
+			return nil, d.at.Key("name").Blame(fmt.Errorf("%q cannot name a group; use up to 63 letters, digits, _ and -", d.Name))
 		case slices.ContainsFunc(groups, g.sameName):
-			return nil, fmt.Errorf("group %s is declared twice", d.Name)
+			return nil, d.at.Key("name").Blame(fmt.Errorf("group %s is declared twice", d.Name))
 		case d.Owner == "" || len(d.Tables) == 0:
 			return nil, fmt.Errorf("group %s needs an owner and at least one table", d.Name)
 		}
-		if err := g.resolve(ctx, tx, tables, d.Tables); err != nil {
-			return nil, fmt.Errorf("group %s: %w", d.Name, err)
+		if entry, err := g.resolve(ctx, tx, tables, d.Tables); err != nil {
+			return nil, d.at.Key("tables").Item(entry).Blame(fmt.Errorf("group %s: %w", d.Name, err))
 		}
 		groups = append(groups, g)
 	}
@@ -53,21 +55,24 @@ type table struct {
 }
 
 // resolve gives the group the tables, sorted, and the sequences that the entries stand for.
-func (g *Group) resolve(ctx context.Context, tx pgx.Tx, tables []table, entries []string) error {
-	chosen := map[uint32]bool{}
-	for _, entry := range entries {
+// With an error it returns the index of the entry at fault.
+func (g *Group) resolve(ctx context.Context, tx pgx.Tx, tables []table, entries []string) (int, error) {
+	chosen, chosenBy := map[uint32]bool{}, map[uint32]int{}
+	for i, entry := range entries {
 		matches, err := matcher(ctx, tx, strings.TrimSpace(entry))
-		if err != nil {
-			return fmt.Errorf("%s: %w", entry, err)
+		if err != nil && !sqlstate.IsRefusal(err) && !errors.Is(err, path.ErrBadPattern) {
+			return i, err
+		} else if err != nil {
+			return i, fmt.Errorf("%q is neither a table's name nor a pattern; give each table an item of its own", entry)
 		}
 		found := false
 		for _, t := range tables {
 			if matches(t) {
-				chosen[t.OID], found = true, true
+				chosen[t.OID], chosenBy[t.OID], found = true, i, true
 			}
 		}
 		if !found {
-			return fmt.Errorf("%s matches no table; a name without a schema is looked up in public", entry)
+			return i, fmt.Errorf("%s matches no table; a name without a schema is looked up in public", entry)
 		}
 	}
 	addHeirs(tables, chosen)
@@ -76,7 +81,7 @@ func (g *Group) resolve(ctx context.Context, tx pgx.Tx, tables []table, entries 
 			continue
 		}
 		if slices.ContainsFunc(t.Parents, func(parent uint32) bool { return !chosen[parent] }) {
-			return fmt.Errorf("%s is a partition or heir of a table outside the group; name the parent, which brings it along", t.Quoted)
+			return chosenBy[t.OID], fmt.Errorf("%s is a partition or heir of a table outside the group; name the parent, which brings it along", t.Quoted)
 		}
 		if t.Sequence {
 			g.Sequences = append(g.Sequences, t.Quoted)
@@ -85,7 +90,7 @@ func (g *Group) resolve(ctx context.Context, tx pgx.Tx, tables []table, entries 
 		}
 	}
 	slices.Sort(g.Tables)
-	return nil
+	return 0, nil
 }
 
 func addHeirs(tables []table, chosen map[uint32]bool) {
