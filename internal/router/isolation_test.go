@@ -132,14 +132,14 @@ func TestBarrierIsPassedAgainOnANewPrimary(t *testing.T) {
 	w := startWindows(t, 3, 1)
 	holder, reader, other := w.Connect(1), w.Connect(1), w.Connect(1)
 	runAll(t, holder, `BEGIN`, `TABLE plain`) // has the pool's one connection
-	rounds := metricOf(t, w.Config.Routers[1], `cleave_barrier_wait_seconds_count`)
+	rounds := w.Metric("router-2", `cleave_barrier_wait_seconds_count`)
 	var got int
 	read := make(chan error, 1)
 	runAll(t, reader, `BEGIN`)
 	go func() {
 		read <- reader.QueryRow(t.Context(), `SELECT n FROM crossed`, pgx.QueryExecModeSimpleProtocol).Scan(&got)
 	}()
-	require.Eventually(t, func() bool { return metricOf(t, w.Config.Routers[1], `cleave_barrier_wait_seconds_count`) > rounds }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return w.Metric("router-2", `cleave_barrier_wait_seconds_count`) > rounds }, time.Minute, time.Millisecond)
 	w.during(t, func(n int) {
 		w.Kill(w.Primary("shared").Name)
 		runAll(t, other, `TABLE plain`)
@@ -163,7 +163,7 @@ func TestReadByKeyNeedsNoBarrierUnlessItsRowIsBusy(t *testing.T) {
 	w := startWindows(t, 1, 8)
 	runAll(t, w.writer, `CREATE TABLE keyed (id int PRIMARY KEY, n int);
 		INSERT INTO keyed SELECT i, 0 FROM generate_series(1, 3) i; CREATE ROLE clerk; GRANT SELECT (id, n) ON keyed TO clerk`)
-	waits := func() any { return metricOf(t, w.Config.Routers[1], `cleave_barrier_wait_seconds_count`) }
+	waits := func() any { return w.Metric("router-2", `cleave_barrier_wait_seconds_count`) }
 	reader := w.Connect(1)
 	for i, test := range []struct {
 		before, change string

@@ -219,7 +219,7 @@ func TestOneNowInAHotBatch(t *testing.T) {
 	for range 16 {
 		conn := c.Connect(0)
 		clients.Go(func() error {
-			for metricOf(t, c.Config.Routers[0], `cleave_hot_deferred_total\{table="public.b"\}`) < 300 {
+			for c.Metric("router-1", `cleave_hot_deferred_total\{table="public.b"\}`) < 300 {
 				err := pgx.BeginFunc(t.Context(), conn, func(tx pgx.Tx) error {
 					_, inserting := tx.Exec(t.Context(), `INSERT INTO c_log (id) VALUES ($1)`, 1)
 					_, updating := tx.Exec(t.Context(), `UPDATE b SET n = n + 1 WHERE id = $1`, 1)
