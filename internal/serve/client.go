@@ -41,6 +41,30 @@ func Get(ctx context.Context, c *config.Cluster, m config.Member, path string) (
 	return body, err
 }
 
+// HotRowsPage is where a router serves its most contended rows, as a JSON object of counts.
+const HotRowsPage = "/hot-rows"
+
+// AskRouters reads a page of every router that answers, by its name.
+func AskRouters(ctx context.Context, c *config.Cluster, page string) map[string][]byte {
+	var mu sync.Mutex
+	var asking sync.WaitGroup
+	pages := map[string][]byte{}
+	for _, m := range c.Members() {
+		if m.Role != config.RoleRouter {
+			continue
+		}
+		asking.Go(func() {
+			if body, err := Get(ctx, c, m, page); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				pages[m.Name] = body
+			}
+		})
+	}
+	asking.Wait()
+	return pages
+}
+
 // CheckReady returns why a member is not ready, or nil.
 func CheckReady(ctx context.Context, c *config.Cluster, m config.Member) error {
 	_, err := Get(ctx, c, m, "/readyz")

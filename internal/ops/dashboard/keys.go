@@ -6,10 +6,8 @@ import (
 	"encoding/json"
 	"maps"
 	"slices"
-	"sync"
 
 	"cleave/internal/base/config"
-	"cleave/internal/hot"
 	"cleave/internal/serve"
 )
 
@@ -21,19 +19,10 @@ const keysKept = 16
 func hottestKeys(ctx context.Context, c *config.Cluster) map[string]int {
 	ctx, cancel := context.WithTimeout(ctx, sampleEvery/2)
 	defer cancel()
-	routers := slices.DeleteFunc(c.Members(), func(m config.Member) bool { return m.Role != config.RoleRouter })
-	counts := make([]map[string]int, len(routers))
-	var asking sync.WaitGroup
-	for i, m := range routers {
-		asking.Go(func() {
-			if page, err := serve.Get(ctx, c, m, hot.RowsPage); err == nil {
-				_ = json.Unmarshal(page, &counts[i])
-			}
-		})
-	}
-	asking.Wait()
 	totals := map[string]int{}
-	for _, rows := range counts {
+	for _, page := range serve.AskRouters(ctx, c, serve.HotRowsPage) {
+		var rows map[string]int
+		_ = json.Unmarshal(page, &rows)
 		for row, n := range rows {
 			totals[row] += n
 		}

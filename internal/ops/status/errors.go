@@ -6,10 +6,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
-	"sync"
 	"time"
 
-	"cleave/internal/base/config"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/failures"
 	"cleave/internal/serve"
@@ -28,29 +26,8 @@ type ClientError struct {
 	SinceFlipOf []string `json:"since_flip_of,omitempty"` // the flipped groups that it uses, if it was not seen before their flips
 }
 
-// askRouters reads a page of every router that answers.
-func askRouters(ctx context.Context, c *config.Cluster, page string) map[string][]byte {
-	var mu sync.Mutex
-	var asking sync.WaitGroup
-	pages := map[string][]byte{}
-	for _, m := range c.Members() {
-		if m.Role != config.RoleRouter {
-			continue
-		}
-		asking.Go(func() {
-			if body, err := serve.Get(ctx, c, m, page); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				pages[m.Name] = body
-			}
-		})
-	}
-	asking.Wait()
-	return pages
-}
-
 func (src Source) failures(ctx context.Context) (reports []failures.Report) {
-	for _, page := range askRouters(ctx, src.Cluster, failures.Page) {
+	for _, page := range serve.AskRouters(ctx, src.Cluster, failures.Page) {
 		var r failures.Report
 		if json.Unmarshal(page, &r) == nil {
 			reports = append(reports, r)

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/common/model"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/serve"
 )
 
 // A queue is a problem if it is this long at two readings, and a transaction spends this long in it.
@@ -77,13 +78,13 @@ func (r hotReading) long() map[string]int {
 
 func (src Source) queues(ctx context.Context) []Queue {
 	start := time.Now()
-	before := parseHotReading(askRouters(ctx, src.Cluster, queuesPage))
+	before := parseHotReading(serve.AskRouters(ctx, src.Cluster, queuesPage))
 	if len(before.long()) == 0 {
 		return []Queue{}
 	}
 	sleep.For(ctx, readingsPart)
 	elapsed := time.Since(start)
-	return queuesBetween(before, parseHotReading(askRouters(ctx, src.Cluster, queuesPage)), elapsed)
+	return queuesBetween(before, parseHotReading(serve.AskRouters(ctx, src.Cluster, queuesPage)), elapsed)
 }
 
 func queuesBetween(before, now hotReading, elapsed time.Duration) []Queue {
