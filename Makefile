@@ -11,16 +11,26 @@ PARALLEL ?= $(shell echo $$(( $(CORES) < 8 ? 2 : 4 )))
 TIMED          := cleave/examples/shop/judge cleave/test/e2e
 TIMED_PARALLEL ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) < 16 ? 2 : 4 )))
 
+# The packages whose tests start no cluster run under the race detector, and so does one sale through a cluster.
+CLUSTERED = $(TIMED) cleave/internal/node $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
+	awk '/testkit.clustertest|ops.dev/ {print $$1}')
+RACED_SALE := TestHotRowSellsOutExactly
+
 # Runs a command with PostgreSQL's programs at hand, installing them if need be.
 WITH_POSTGRES := scripts/with-postgres
 
-.PHONY: build test clients lint demo bench chaos dist clean
+.PHONY: build race test clients lint demo bench chaos dist clean
 
 build:
 	go build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
 
-test:
-	$(WITH_POSTGRES) go test -p $(PACKAGES) -parallel $(PARALLEL) -timeout 30m $(TESTFLAGS) $(filter-out $(TIMED),$(shell go list ./...))
+race:
+	$(WITH_POSTGRES) go test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 30m $(TESTFLAGS) $(filter-out $(CLUSTERED),$(shell go list ./...))
+	go test -race ./internal/router -list '^$(RACED_SALE)$$' | grep $(RACED_SALE)
+	$(WITH_POSTGRES) go test -race $(TESTFLAGS) ./internal/router -run '^$(RACED_SALE)$$'
+
+test: race
+	$(WITH_POSTGRES) go test -p $(PACKAGES) -parallel $(PARALLEL) -timeout 30m $(TESTFLAGS) $(filter-out $(TIMED),$(sort $(CLUSTERED)))
 	$(WITH_POSTGRES) go test -p 1 -parallel $(TIMED_PARALLEL) -timeout 30m $(TESTFLAGS) $(TIMED)
 
 clients:

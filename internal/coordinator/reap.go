@@ -3,6 +3,7 @@ package coordinator
 import (
 	"context"
 	"log/slog"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -12,8 +13,12 @@ import (
 )
 
 // sweepEvery is how often a store is searched for backends whose router this process never saw. The search stops the
-// store's lock manager for a moment.
-const sweepEvery = 5 * time.Second
+// store's lock manager for a moment. While routers without a lease have connections, a late BEGIN may arrive on one, and
+// the search is made more often.
+const (
+	sweepEvery     = 5 * time.Second
+	sweepWhileIdle = 500 * time.Millisecond
+)
 
 // A reaper keeps a store's roster, and ends the open transactions of silent routers when others wait for them. A router
 // that is paused or cut off closes no connection, so the store would keep its locks for good.
@@ -29,9 +34,10 @@ func (r *reaper) step(ctx context.Context, g *store.Grant) error {
 	if err := r.callRoll(ctx, g); err != nil || time.Now().Before(r.nextSweep) {
 		return err
 	}
-	var origins []uint32
+	var origins, active []uint32
 	sweep := time.Now()
-	err := g.Pool.QueryRow(ctx, `SELECT array_agg(DISTINCT objid) FROM pg_locks WHERE `+originLock, xact.OriginLockClass).Scan(&origins)
+	err := g.Pool.QueryRow(ctx, `SELECT array_agg(DISTINCT objid), array_agg(DISTINCT objid) FILTER (WHERE virtualtransaction NOT LIKE '%/0')
+		FROM pg_locks WHERE `+originLock, xact.OriginLockClass).Scan(&origins, &active)
 	if err != nil {
 		return err
 	}
@@ -40,8 +46,12 @@ func (r *reaper) step(ctx context.Context, g *store.Grant) error {
 		return err
 	}
 	r.nextSweep = sweep.Add(sweepEvery)
-	for _, origin := range origins {
-		if r.roster.gone(xact.Origin(origin), sweep) {
+	gone := func(origin uint32) bool { return r.roster.gone(xact.Origin(origin), sweep) }
+	if slices.ContainsFunc(origins, gone) {
+		r.nextSweep = sweep.Add(sweepWhileIdle)
+	}
+	for _, origin := range active {
+		if gone(origin) {
 			r.nextSweep = time.Time{}
 			if err := r.endTransactions(ctx, g, origin); err != nil {
 				return err
@@ -61,13 +71,15 @@ func (r *reaper) callRoll(ctx context.Context, g *store.Grant) error {
 	if now := r.store.Last(); err != nil || !now.Valid() || !now.Since.Equal(g.Since) {
 		return err
 	}
-	for _, l := range r.roster.observe(g.Since, leases, start, time.Now()) {
+	for _, l := range r.roster.observe(g, leases, start, time.Now()) {
 		r.nextSweep = time.Time{}
 		if err := g.Revoke(ctx, l); err != nil {
 			return err
 		}
 		r.roster.forget(l)
-		slog.Info("a router has gone", "router", l.Router, "store", r.store.Name)
+		if slices.ContainsFunc(leases, func(kept store.RouterLease) bool { return kept.Router == l.Router }) { // or it gave the lease up
+			slog.Info("a router has gone", "router", l.Router, "store", r.store.Name)
+		}
 	}
 	return nil
 }

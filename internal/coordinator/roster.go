@@ -4,38 +4,43 @@ import (
 	"sync"
 	"time"
 
+	"cleave/internal/base/timing"
 	"cleave/internal/commit/xact"
 	"cleave/internal/store"
 )
 
-// silenceLimit is how long a router's lease may stand still before its transactions are ended for it. Its lease has
-// run out by then, so it can send no more statements. The rest allows for a store that stalled, and is just back.
-const silenceLimit = store.LeaseWait + 140*time.Millisecond
-
-// A roster tells which routers one store still hears from. Silence counts only while this process's own leases there
-// follow without a break, so a store that stalls or fails over condemns no router.
+// A roster tells which routers one store still hears from. A store that stalls or fails over must condemn no router. So the
+// count of silence starts again under a new primary, and a break in this process's own leases leaves each router some grace.
+// It must not start again then too, or a busy store would keep a lost router's locks for as long as it is busy.
 type roster struct {
-	mu    sync.Mutex
-	since time.Time // of that run of leases
-	at    time.Time // when the last reading began
-	heard map[xact.Origin]sighting
+	mu      sync.Mutex
+	primary *store.Primary
+	since   time.Time // of the present run of leases
+	at      time.Time // when the last reading began
+	heard   map[xact.Origin]sighting
 }
 
 type sighting struct {
 	store.RouterLease
-	at time.Time // when this beat was first seen
+	at time.Time // when this beat was first seen, or later
 }
 
 // observe takes the leases that a primary showed, under an unbroken run of leases, between start and end,
 // and returns those that have gone silent.
-func (r *roster) observe(since time.Time, leases []store.RouterLease, start, end time.Time) (silent []store.RouterLease) {
+func (r *roster) observe(g *store.Grant, leases []store.RouterLease, start, end time.Time) (silent []store.RouterLease) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if !since.Equal(r.since) {
-		old := r.heard
-		r.since, r.heard = since, map[xact.Origin]sighting{}
+	if !g.Since.Equal(r.since) {
+		old, earliest := r.heard, end
+		if g.Primary == r.primary {
+			earliest = end.Add(timing.StallGrace - timing.SilenceLimit)
+		}
+		r.primary, r.since, r.heard = g.Primary, g.Since, map[xact.Origin]sighting{}
 		for origin, s := range old {
-			r.heard[origin] = sighting{s.RouterLease, end}
+			if s.at.Before(earliest) {
+				s.at = earliest
+			}
+			r.heard[origin] = s
 		}
 	}
 	r.at = start
@@ -46,7 +51,7 @@ func (r *roster) observe(since time.Time, leases []store.RouterLease, start, end
 		}
 	}
 	for _, s := range r.heard {
-		if start.Sub(s.at) > silenceLimit {
+		if start.Sub(s.at) > timing.SilenceLimit {
 			silent = append(silent, s.RouterLease)
 		}
 	}
@@ -65,5 +70,5 @@ func (r *roster) gone(origin xact.Origin, active time.Time) bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	s, ok := r.heard[origin]
-	return r.at.After(active) && (!ok || r.at.Sub(s.at) > silenceLimit)
+	return r.at.After(active) && (!ok || r.at.Sub(s.at) > timing.SilenceLimit)
 }

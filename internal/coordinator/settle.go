@@ -8,13 +8,12 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/base/timing"
 	"cleave/internal/commit/xact"
 	"cleave/internal/store"
 )
 
 const (
-	// doubtAfter is how long a prepared part is left wholly to its router.
-	doubtAfter = 500 * time.Millisecond
 	// settleAtOnce bounds the connections that settling takes, for each store and decider.
 	settleAtOnce = 16
 )
@@ -48,7 +47,7 @@ func (s *settler) step(ctx context.Context, g *store.Grant) error {
 		if at, ok := s.firstSeen[part]; ok {
 			firstSeen[part] = at
 		}
-		if now.Sub(firstSeen[part]) > doubtAfter {
+		if now.Sub(firstSeen[part]) > timing.DoubtAfter {
 			byDecider[part.Decider] = append(byDecider[part.Decider], part)
 			doubtful++
 		}

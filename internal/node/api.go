@@ -12,6 +12,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 	"cleave/internal/node/election"
 	"cleave/internal/node/postgres"
 	"cleave/internal/serve"
@@ -143,7 +144,7 @@ func (s *supervisor) handOver(r *http.Request) error {
 
 // hurryHandOver ends a slow shutdown as soon as the successor would win without the rest of it.
 func (s *supervisor) hurryHandOver(p *postgres.Process, to string) {
-	for wait := resignLimit; sleep.For(p.Context(), wait); wait = stepEvery {
+	for wait := timing.ResignLimit; sleep.For(p.Context(), wait); wait = timing.StepEvery {
 		_, standbys := s.client.survey(p.Context(), s.store)
 		i := slices.IndexFunc(standbys, func(r *peerReport) bool { return r.Name == to })
 		if i >= 0 && !slices.ContainsFunc(standbys, func(r *peerReport) bool { return r.Position > standbys[i].Position }) {

@@ -15,20 +15,17 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 	"cleave/internal/node/election"
 	"cleave/internal/node/postgres"
 )
 
 const (
-	stepEvery    = 20 * time.Millisecond
 	askCalmly    = 100 * time.Millisecond
-	askUrgently  = 10 * time.Millisecond // while the store has no primary
 	urgentFor    = 5 * time.Second
 	askLimit     = time.Second
 	stopLimit    = 5 * time.Second // for a clean shutdown
 	prepareLimit = 5 * time.Second // for the checkpoint before a primary's shutdown
-	// resignLimit cuts a primary's clean shutdown short. That ends with a record in the log, which restarts the wait for leases.
-	resignLimit = 200 * time.Millisecond
 )
 
 // Options are an operator's choices for one run of a node.
@@ -125,7 +122,7 @@ func (s *supervisor) steer(ctx context.Context) {
 	var current election.Goal
 	abandon, ended := func() {}, make(chan struct{})
 	close(ended)
-	tick := time.NewTicker(stepEvery)
+	tick := time.NewTicker(timing.StepEvery)
 	defer tick.Stop()
 	for {
 		if goal := s.step(); goal != current {
@@ -189,11 +186,11 @@ func (s *supervisor) ask(ctx context.Context, peer int, hurry <-chan struct{}) {
 			slog.Error("ignoring a peer", "error", err)
 		}
 		s.wake()
-		sleep.For(ctx, askUrgently)
+		sleep.For(ctx, timing.AskUrgently)
 		select {
 		case <-ctx.Done():
 		case <-hurry:
-		case <-time.After(askCalmly - askUrgently):
+		case <-time.After(askCalmly - timing.AskUrgently):
 		}
 	}
 }
@@ -213,7 +210,7 @@ func (s *supervisor) shutDown(cause error) {
 	if p := s.agent.running(); p != nil && errors.Is(cause, context.Canceled) {
 		limit := stopLimit
 		if p.State().Primary && len(s.store.Nodes) > 1 {
-			limit = resignLimit
+			limit = timing.ResignLimit
 		}
 		ctx, cancel := context.WithTimeout(context.Background(), limit)
 		defer cancel()

@@ -11,6 +11,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 )
 
 // Handover is the result of a switchover.
@@ -92,7 +93,7 @@ func (c *client) survey(ctx context.Context, sc config.Store) (primary *peerRepo
 func (c *client) awaitSuccessor(ctx context.Context, sc config.Store, term uint64) (*peerReport, error) {
 	ctx, cancel := context.WithTimeout(ctx, time.Minute)
 	defer cancel()
-	for ; ctx.Err() == nil; sleep.For(ctx, stepEvery) {
+	for ; ctx.Err() == nil; sleep.For(ctx, timing.StepEvery) {
 		if primary, standbys := c.survey(ctx, sc); primary != nil && primary.Term > term && len(standbys) >= len(sc.Nodes)/2 {
 			return primary, nil
 		}

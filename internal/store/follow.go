@@ -14,12 +14,10 @@ import (
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 )
 
 const (
-	renewEvery     = Lease / 5
-	searchAfter    = 2 * renewEvery        // of silence, when the other nodes are tried
-	searchEvery    = 25 * time.Millisecond // between tries at a node, while the store seems to have no primary
 	connectTimeout = time.Second
 	loginTimeout   = 10 * time.Second // a server that is slow to log a crowd in only gets slower if they start again
 	renewTimeout   = 2 * time.Second
@@ -33,7 +31,7 @@ var errStandby = errors.New("the node is a standby")
 // follow tries one node whenever the store's lease is getting old, and renews there for as long as that works.
 // Only the true primary can complete a replicated write, so no other source of truth is needed.
 func (s *Store) follow(ctx context.Context, node *pgxpool.Config) {
-	for pause := searchEvery; ctx.Err() == nil; {
+	for pause := timing.SearchEvery; ctx.Err() == nil; {
 		if !s.awaitTurn(ctx, node) {
 			continue
 		}
@@ -45,9 +43,9 @@ func (s *Store) follow(ctx context.Context, node *pgxpool.Config) {
 		s.noteFailure(ctx, err)
 		// A store that stays down is tried less often.
 		if s.silence() < 10*time.Second {
-			pause = searchEvery
+			pause = timing.SearchEvery
 		} else {
-			pause = min(pause+searchEvery/5, 10*searchEvery)
+			pause = min(pause+timing.SearchEvery/5, 10*timing.SearchEvery)
 		}
 		sleep.For(ctx, s.amongOthers(pause))
 	}
@@ -72,10 +70,10 @@ func (s *Store) awaitTurn(ctx context.Context, node *pgxpool.Config) bool {
 		case <-ctx.Done():
 		case <-changed:
 		}
-	case g == nil || g.node == node || silence >= searchAfter:
+	case g == nil || g.node == node || silence >= timing.SearchAfter:
 		return true
 	default:
-		sleep.For(ctx, searchAfter-silence)
+		sleep.For(ctx, timing.SearchAfter-silence)
 	}
 	return false
 }
@@ -133,7 +131,7 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 		}
 		resting := s.mayRest(s.Last())
 		if !resting {
-			s.awaitCause(ctx, conn, sent.Add(renewEvery))
+			s.awaitCause(ctx, conn, sent.Add(timing.RenewEvery))
 		}
 		if resting || ctx.Err() != nil {
 			s.giveUpLease(conn)
@@ -184,10 +182,10 @@ func (s *Store) connectIfPrimary(ctx context.Context, node *pgxpool.Config) (con
 	for standby := true; standby && err == nil; {
 		err = conn.QueryRow(ctx, `SELECT pg_is_in_recovery(), pg_postmaster_start_time()`).Scan(&standby, &started)
 		if err == nil && standby {
-			if s.silence() < searchAfter {
+			if s.silence() < timing.SearchAfter {
 				err = errStandby
 			}
-			sleep.For(ctx, s.amongOthers(searchEvery))
+			sleep.For(ctx, s.amongOthers(timing.SearchEvery))
 		}
 	}
 	if err == nil {

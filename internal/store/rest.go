@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/base/timing"
 )
 
 // A router holds leases only on the stores that it uses, so that their cost does not grow as routers times stores. On
@@ -77,7 +79,7 @@ func (s *Store) giveUpLease(conn *pgx.Conn) {
 	ended.givenUp, s.woke = true, time.Time{}
 	s.setGrant(&ended)
 	s.mu.Unlock()
-	ctx, cancel := context.WithTimeout(context.Background(), renewEvery)
+	ctx, cancel := context.WithTimeout(context.Background(), timing.RenewEvery)
 	defer cancel()
 	_, _ = conn.Exec(ctx, `DELETE FROM cleave.leases WHERE router = $1`, s.router.ID())
 }

@@ -6,18 +6,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"cleave/internal/base/crashpoint"
+	"cleave/internal/base/timing"
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
 )
 
 // Deadline is how long a group may be without an open owner before anyone may finish or undo its flip. A
 // failover can begin at the end of it, and the two together must stay well under two seconds.
-const Deadline = 500 * time.Millisecond
+const Deadline = timing.FlipDeadline
 
 // Rescue finishes or undoes a flip of the group, and does nothing if none is under way. Any process may call it at any
 // time. It waits only for the flip's two stores; after an error, call it again.

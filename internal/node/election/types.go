@@ -3,22 +3,19 @@ package election
 import (
 	"time"
 
+	"cleave/internal/base/timing"
 	"cleave/internal/node/wal"
-	"cleave/internal/store"
 )
 
 // Timing. Safety rests on LeaseWait and on fresh, both measured on monotonic clocks. The rest decides only when an
 // election is held.
 const (
 	// leaseWait is how long the routers may go on trusting a primary after its last replicated write.
-	leaseWait = store.LeaseWait
+	leaseWait = timing.LeaseWait
 	// fresh is how long a report may be acted on, counted from before it was asked for.
 	fresh = 500 * time.Millisecond
-	// patience is how long a node waits for a sign of life from the primary.
-	patience = time.Second
-	// absence takes its place when the primary's supervisor does not answer either, as it does under mere overload. The
-	// election then ends about when the leases do, so less would gain nothing.
-	absence = store.Lease
+	// patience and absence are how long a node waits for a sign of life from the primary.
+	patience, absence = timing.Patience, timing.Absence
 	// longestStep caps what one step adds to that wait, so that a node that was not running blames nobody for it.
 	longestStep = 100 * time.Millisecond
 	// unsupervised is how long a primary that still sends its log may go without a word from its supervisor.

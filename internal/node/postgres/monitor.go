@@ -13,15 +13,13 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 	"cleave/internal/node/wal"
 	"cleave/internal/store"
 )
 
 const (
-	readEvery = 50 * time.Millisecond
-	// A primary that can send but not hear seems alive until its next heartbeat has gone out.
-	heartbeatEvery = 100 * time.Millisecond
-	stallLimit     = 5 * time.Second // for one heartbeat to commit
+	stallLimit = 5 * time.Second // for one heartbeat to commit
 )
 
 const tooManyConnections = "53300"
@@ -58,7 +56,7 @@ func startMonitor(ctx context.Context, c *config.Cluster, addr string) *monitor 
 	m := &monitor{ctx: ctx, cluster: c, addr: addr, conn: make(chan *pgx.Conn, 1), state: State{moved: time.Now()}}
 	m.conn <- nil
 	go func() {
-		for ok := true; ok; ok = sleep.For(ctx, readEvery) {
+		for ok := true; ok; ok = sleep.For(ctx, timing.ReadEvery) {
 			_, _ = m.read(ctx) // a failure shows as a lack of answers
 		}
 		_ = m.use(context.Background(), func(conn *pgx.Conn) error { return conn.Close(ctx) })
@@ -137,7 +135,7 @@ func (m *monitor) await(ctx context.Context, good func(State) bool) error {
 	for !good(m.State()) {
 		pause := 5 * time.Millisecond
 		if _, err := m.read(ctx); err != nil {
-			pause = readEvery
+			pause = timing.ReadEvery
 		}
 		if !sleep.For(m.ctx, pause) || ctx.Err() != nil {
 			return errors.Join(context.Cause(m.ctx), ctx.Err())
@@ -170,7 +168,7 @@ func (m *monitor) startHeartbeat() {
 			return err
 		}
 		defer conn.Close(m.ctx)
-		for ; store.Sync(m.ctx, conn) == nil; sleep.For(m.ctx, heartbeatEvery) {
+		for ; store.Sync(m.ctx, conn) == nil; sleep.For(m.ctx, timing.Heartbeat) {
 			overdue.Reset(stallLimit)
 			m.update(func(s *State) { s.Committed, s.Stalled = true, false })
 		}
@@ -178,7 +176,7 @@ func (m *monitor) startHeartbeat() {
 	}
 	go func() {
 		defer overdue.Stop()
-		for ok := true; ok; ok = sleep.For(m.ctx, heartbeatEvery) {
+		for ok := true; ok; ok = sleep.For(m.ctx, timing.Heartbeat) {
 			if err := beat(); err != nil {
 				slog.Debug("no connection for the heartbeat", "error", err)
 			}

@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/base/timing"
 	"cleave/internal/move/cutover"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
@@ -138,7 +139,7 @@ func (t *Tracker) rescueFlips(ctx context.Context) {
 		rescuing *atomic.Bool
 	}
 	closed := map[int]closure{}
-	tick := time.NewTicker(20 * time.Millisecond)
+	tick := time.NewTicker(timing.RescueEvery)
 	defer tick.Stop()
 	for ctx.Err() == nil {
 		<-tick.C

@@ -6,6 +6,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime/debug"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -13,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// Binary returns the path of a cleave built from this checkout.
+// Binary returns the path of a cleave built from this checkout, with the race detector if the test has it.
 func Binary(t testing.TB) string {
 	t.Helper()
 	path, err := build()
@@ -48,6 +50,9 @@ func goCommand(args ...string) (string, error) {
 	var stderr strings.Builder
 	cmd := exec.Command("go", args...)
 	cmd.Stderr = &stderr
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		cmd.Env = append(os.Environ(), "GOFLAGS=-race "+os.Getenv("GOFLAGS"))
+	}
 	out, err := cmd.Output()
 	if err != nil {
 		return "", fmt.Errorf("go %s: %w\n%s", strings.Join(args, " "), err, &stderr)

@@ -69,6 +69,11 @@ func (c *Cluster) own() {
 	t := c.t
 	c.Config = c.Dev.Config
 	t.Cleanup(func() {
+		for _, name := range c.Dev.Names("") {
+			if log, _ := os.ReadFile(c.Dev.LogPath(name)); bytes.Contains(log, []byte("WARNING: DATA RACE")) {
+				t.Errorf("%s has a data race:\n%s", name, log)
+			}
+		}
 		if t.Failed() {
 			for _, name := range c.Dev.Names("") {
 				t.Logf("the end of %s's log:\n%s", name, c.Dev.LogTail(name, 25))
