@@ -3,7 +3,6 @@
 package bench
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -113,7 +112,7 @@ func Run(ctx context.Context, log io.Writer, o Options) ([]Result, error) {
 			return results, fmt.Errorf("%s: %w", side, err)
 		}
 		if side == Split && !o.Fixed {
-			first = cmp.Or(result.Offered/2, first)
+			first = max(result.Offered/2, first)
 		}
 		results = append(results, result)
 	}

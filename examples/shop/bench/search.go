@@ -34,7 +34,7 @@ func search(first float64, short, long func(rate float64) bool) float64 {
 // narrow is search for trials that take a minute each. It stops after a few, once one has passed.
 func narrow(first float64, passes func(rate float64) bool) float64 {
 	var low, high float64
-	for rate, runs := first, 1; rate >= lowestRate; runs++ {
+	for rate, runs := first, 1; runs == 1 || low > 0 || rate >= lowestRate; runs++ {
 		if passes(rate) {
 			low = rate
 		} else {

@@ -1,0 +1,174 @@
+// Package checkouts_test generates the many ways in which applications write a checkout. Under contention each must get
+// the answers of one PostgreSQL, and one that does not depend on the hot row must never hold it while its client thinks.
+package checkouts_test
+
+import (
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+)
+
+// trait is one way in which checkouts differ. Its first choice is the plainest.
+type trait struct {
+	name    string
+	choices []string
+}
+
+// places are where a set of tables can be. A following set is still in the first store, and a flipped one is not finished.
+var places = []string{"east", "west", "first", "following", "flipped"}
+
+var traits = []trait{
+	// The schema.
+	{"stock-key", []string{"id", "composite", "text"}},
+	{"counter", []string{"bigint", "numeric", "domain"}},
+	{"stock-extra", []string{"none", "product-key", "generated", "partial-index", "no-check"}},
+	{"trigger", []string{"none", "touch", "version", "ledger", "raise", "on-insert"}},
+	{"keys", []string{"immediate", "none", "cascade", "deferred"}},
+	{"unique", []string{"text", "uuid", "partial", "expression"}},
+	{"types", []string{"plain", "domain", "enum"}},
+	{"ids", []string{"identity", "serial", "client", "uuid", "currval"}},
+	{"defaults", []string{"now", "token", "setting", "user", "zone"}},
+	// The statements.
+	{"kind", []string{"blind", "for-update", "returning", "read-back", "peek", "mutex-near", "mutex-far"}},
+	{"update", []string{"guarded", "unguarded", "in-list", "quoted", "alias", "stamp", "twice", "basket", "case"}},
+	{"inserts", []string{"single", "multi-row", "select", "on-conflict"}},
+	{"returning", []string{"id", "defaults", "star"}},
+	{"order", []string{"interleaved", "stock-first", "stock-middle", "stock-last", "reservation-first"}},
+	{"reads", []string{"none", "catalogue-before", "catalogue-after", "own-purchase", "own-rows", "join", "revise", "clock"}},
+	{"second-counter", []string{"none", "product"}},
+	{"savepoints", []string{"none", "released", "retake", "undone-insert", "caught-error"}},
+	{"settings", []string{"none", "lock-timeout", "tenant", "changed", "zone", "session"}},
+	// The client.
+	{"protocol", []string{"unnamed", "prepared", "binary", "literals", "pipeline", "script"}},
+	{"role", []string{"superuser", "clerk", "many", "set-role", "policy"}},
+	// The placement.
+	{"catalogue-in", []string{"first", "east", "west", "following", "flipped"}},
+	{"sales-in", places},
+	{"inventory-in", []string{"west", "east", "first", "following", "flipped"}},
+	{"billing-in", []string{"first", "east", "west", "following", "flipped"}},
+}
+
+// checkout is a schema, a transaction and a placement. Its tables' names begin with its own.
+type checkout struct {
+	name   string
+	chosen map[string]string // by trait
+}
+
+// generate leaves about half of the traits at their plainest, and most checkouts blind.
+func generate(seed uint64, forced map[string]string) *checkout {
+	random := rand.New(rand.NewPCG(seed, 0))
+	chosen := map[string]string{}
+	for _, t := range traits {
+		chosen[t.name] = t.choices[random.IntN(len(t.choices))]
+		if plain := random.Float64(); plain < 0.35 || t.name == "kind" && plain < 0.6 {
+			chosen[t.name] = t.choices[0]
+		}
+	}
+	maps.Copy(chosen, forced)
+	return newCheckout(fmt.Sprint("seed", seed), chosen)
+}
+
+// sweep returns the plainest checkout, and each that differs from it in one choice.
+func sweep(forced map[string]string) []*checkout {
+	all := []*checkout{newCheckout("only0", forced)}
+	for _, t := range traits {
+		for _, choice := range t.choices[1:] {
+			if forced[t.name] == "" {
+				chosen := map[string]string{t.name: choice}
+				maps.Copy(chosen, forced)
+				all = append(all, newCheckout(fmt.Sprint("only", len(all)), chosen))
+			}
+		}
+	}
+	return all
+}
+
+// parseChoices reads TRAIT=CHOICE,...
+func parseChoices(list string) (map[string]string, error) {
+	chosen := map[string]string{}
+	for pair := range strings.FieldsFuncSeq(list, func(r rune) bool { return r == ',' }) {
+		name, choice, _ := strings.Cut(pair, "=")
+		if !slices.ContainsFunc(traits, func(t trait) bool { return t.name == name && slices.Contains(t.choices, choice) }) {
+			return nil, fmt.Errorf("%q is not among %v", pair, traits)
+		}
+		chosen[name] = choice
+	}
+	return chosen, nil
+}
+
+// newCheckout fills in the plainest choices, and changes those that would not work together on one PostgreSQL.
+func newCheckout(name string, chosen map[string]string) *checkout {
+	c := &checkout{name, map[string]string{}}
+	for _, t := range traits {
+		c.chosen[t.name] = t.choices[0]
+	}
+	maps.Copy(c.chosen, chosen)
+	instead := func(name, choice string, unfit ...string) {
+		if c.is(name, unfit...) {
+			c.chosen[name] = choice
+		}
+	}
+	if c.flight() { // the client can act on no answer
+		instead("ids", "client", "identity", "serial", "uuid")
+		instead("kind", "returning", "for-update")
+		instead("update", "unguarded", "guarded", "alias", "basket")
+		instead("savepoints", "released", "caught-error")
+	}
+	if !c.is("kind", "blind", "peek") { // it takes its rows one by one, and must not share a lock on them first
+		instead("update", "unguarded", "basket", "case")
+		instead("order", "stock-middle", "reservation-first", "stock-last")
+		instead("savepoints", "released", "retake")
+	}
+	if !c.is("update", "guarded", "alias", "basket") {
+		instead("stock-extra", "none", "no-check")
+	}
+	return c
+}
+
+func (c *checkout) is(trait string, choices ...string) bool {
+	chosen, known := c.chosen[trait]
+	if !known {
+		panic("no trait is called " + trait)
+	}
+	return slices.Contains(choices, chosen)
+}
+
+// when returns text if the trait has the choice, and otherwise nothing.
+func (c *checkout) when(trait, choice, text string) string {
+	if c.is(trait, choice) {
+		return text
+	}
+	return ""
+}
+
+// pick returns the text for the trait's choice, or else the usual one.
+func (c *checkout) pick(trait, usual string, texts map[string]string) string {
+	if text, ok := texts[c.chosen[trait]]; ok {
+		return text
+	}
+	return usual
+}
+
+// flight says whether the whole transaction is sent before any answer is read.
+func (c *checkout) flight() bool { return c.is("protocol", "pipeline", "script") }
+
+// mustNotHold says whether the checkout has round trips, and neither reads the hot row nor uses it as a mutex.
+func (c *checkout) mustNotHold() bool { return c.is("kind", "blind") && !c.flight() }
+
+// own puts the checkout's name in place of each @.
+func (c *checkout) own(sql string) string { return strings.ReplaceAll(sql, "@", c.name+"_") }
+
+// features lists the choices that are not the plainest.
+func (c *checkout) features() []string {
+	var features []string
+	for _, t := range traits {
+		if choice := c.chosen[t.name]; choice != t.choices[0] {
+			features = append(features, t.name+"="+choice)
+		}
+	}
+	return features
+}
+
+func (c *checkout) String() string { return c.name + " (" + strings.Join(c.features(), ",") + ")" }
