@@ -14,17 +14,19 @@ import (
 // A summary fits a screen of this size, of which blockers may take most.
 const (
 	screenWidth, screenRows = 120, 40
-	rowsForCosts            = 8 // at least
-	frameRows               = 12
-	costliestShown          = 3 // before other kinds get their turn
+	fewestRows              = 6  // for each verdict
+	frameRows               = 14 // for all but the findings
+	costliestShown          = 3  // before other kinds get their turn
 )
 
 // Print writes what blocks and what costs most, in a screen.
 func (r *Report) Print(w io.Writer) {
 	r.printHead(w)
-	rows := screenRows - frameRows - rowsForCosts
-	rows -= printSome(w, "BLOCKS", r.With(BlocksMove, BlocksFlip), rows)
-	printSome(w, "COSTS MOST", r.With(Costs), rows+rowsForCosts)
+	shown := slices.DeleteFunc([]Verdict{BlocksMove, BlocksFlip, Costs}, func(v Verdict) bool { return len(r.With(v)) == 0 })
+	rows := screenRows - frameRows
+	for i, v := range shown {
+		rows -= printSome(w, r.With(v), rows-fewestRows*(len(shown)-1-i))
+	}
 	if len(r.Findings) > 0 {
 		fmt.Fprintln(w, "\n--all prints every finding in full.")
 	}
@@ -36,7 +38,7 @@ func (r *Report) PrintAll(w io.Writer) {
 	for _, v := range verdicts {
 		findings := r.With(v)
 		if len(findings) > 0 {
-			fmt.Fprintf(w, "\n%s (%d)\n", strings.ToUpper(string(v)), len(findings))
+			fmt.Fprint(w, heading(findings))
 		}
 		for _, f := range findings {
 			f.headline = ""
@@ -67,10 +69,7 @@ func (r *Report) printHead(w io.Writer) {
 
 // printSome writes the first findings and then one of each other kind, as far as the rows allow, and counts the rest.
 // It returns the rows that it has used.
-func printSome(w io.Writer, heading string, findings []Finding, rows int) (used int) {
-	if len(findings) == 0 {
-		return 0
-	}
+func printSome(w io.Writer, findings []Finding, rows int) (used int) {
 	turns, ofKind := make([]int, len(findings)), map[string]int{}
 	order := make([]int, len(findings))
 	for i, f := range findings {
@@ -82,14 +81,14 @@ func printSome(w io.Writer, heading string, findings []Finding, rows int) (used 
 	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(turns[a], turns[b]) })
 	texts := make([]string, len(findings))
 	for _, i := range order {
-		text := findings[i].summary()
+		text := fmt.Sprintf("  %s\n", findings[i])
 		if used > 0 && used+height(text) > rows {
 			break
 		}
 		texts[i], used = text, used+height(text)
 		ofKind[findings[i].Kind]--
 	}
-	fmt.Fprintf(w, "\n%s\n%s", heading, strings.Join(texts, ""))
+	fmt.Fprint(w, heading(findings), strings.Join(texts, ""))
 	var rest []string
 	for _, kind := range slices.Sorted(maps.Keys(ofKind)) {
 		if ofKind[kind] > 0 {
@@ -102,11 +101,8 @@ func printSome(w io.Writer, heading string, findings []Finding, rows int) (used 
 	return used
 }
 
-func (f Finding) summary() string {
-	if f.Verdict == Costs {
-		return fmt.Sprintf("  %s\n", f)
-	}
-	return fmt.Sprintf("  %s: %s\n", strings.TrimPrefix(string(f.Verdict), "blocks "), f)
+func heading(alike []Finding) string {
+	return fmt.Sprintf("\n%s (%d)\n", strings.ToUpper(string(alike[0].Verdict)), len(alike))
 }
 
 // height is how many rows of the screen a text takes.

@@ -23,7 +23,7 @@ func TestASummaryFitsAScreenAndLeadsWithWhatMatters(t *testing.T) {
 	var summary, all strings.Builder
 	r.Print(&summary)
 	assert.LessOrEqual(t, height(summary.String()), screenRows)
-	assert.Regexp(t, `(?s)^Group g cannot move.*the move: trigger.*the flip: direct client cron.*Not shown: trigger 296.*number 299 .*number 298 `, summary.String())
+	assert.Regexp(t, `(?s)^Group g cannot move.*MOVE \(300\)\n  trigger.*Not shown: trigger 297.*direct client cron.*number 299 .*number 298 `, summary.String())
 	assert.NotContains(t, summary.String(), "harmless")
 	r.PrintAll(&all)
 	assert.Equal(t, 300, strings.Count(all.String(), "harmless"))

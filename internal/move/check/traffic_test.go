@@ -69,6 +69,6 @@ func ignoresDroppedTables(t *testing.T, c *clustertest.Cluster) {
 	}, clustertest.Timeout, 100*time.Millisecond)
 	require.Len(t, report.With(check.BlocksMove, check.BlocksFlip), 1, "%v", report.Findings)
 	out, _ := c.Try("check", "tasks", "--to", "orders")
-	assert.Contains(t, out, "the flip: statement INSERT INTO tasks SELECT ... FROM scratch")
+	assert.Contains(t, out, "BLOCKS THE FLIP (1)\n  statement INSERT INTO tasks SELECT ... FROM scratch")
 	assert.Contains(t, out, "temporary table scratch in store shared")
 }
