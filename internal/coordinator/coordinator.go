@@ -61,6 +61,7 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 		jobs.Go(func() { repeat(ctx, s, "advance the era", clock.step) })
 	}
 	jobs.Go(func() { repeat(ctx, c.stores.First(), "poll for DDL", new(ddlPoller).step) })
+	jobs.Go(func() { repeat(ctx, c.stores.First(), "share its settings", (&settingsSharer{stores: c.stores}).step) })
 	jobs.Wait()
 	return nil
 }

@@ -85,8 +85,14 @@ func CheckUnpublished(ctx context.Context, conn *pgx.Conn) error {
 	return err
 }
 
+// spareEventTriggers keeps the application's event triggers from firing in a transaction, if the user may.
+const spareEventTriggers = `SELECT set_config('session_replication_role', 'replica', true) WHERE current_setting('is_superuser')::bool`
+
 func (s *Store) createSchema(ctx context.Context, tx pgx.Tx) error {
 	if err := CheckUnpublished(ctx, tx.Conn()); err != nil {
+		return err
+	}
+	if _, err := tx.Exec(ctx, spareEventTriggers); err != nil {
 		return err
 	}
 	if err := run(ctx, tx, readScripts(schemaPattern)); err != nil {

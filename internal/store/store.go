@@ -284,7 +284,7 @@ func nodeConfigs(c *config.Cluster, sc config.Store) ([]*pgxpool.Config, error) 
 		parsed.MaxConnIdleTime = time.Minute
 		maps.Copy(parsed.ConnConfig.RuntimeParams, map[string]string{
 			"application_name": "cleave", "synchronous_commit": "on", "default_transaction_isolation": "read committed",
-			"statement_timeout": "0", "idle_in_transaction_session_timeout": "0", "jit": "off",
+			"statement_timeout": "0", "idle_in_transaction_session_timeout": "0", "jit": "off", "client_encoding": "UTF8",
 			"search_path": "pg_catalog, pg_temp", // or a function in public could take a built-in one's place, and run as a superuser
 		})
 		parsed.ConnConfig.OnNotice = noteUnreplicated

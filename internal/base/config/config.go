@@ -32,9 +32,17 @@ type Store struct {
 	External     string            `yaml:"external,omitempty"`      // a connection URL, which may list several hosts
 	PasswordFile string            `yaml:"password_file,omitempty"` // Load adds its content to External
 	Settings     map[string]string `yaml:"settings,omitempty"`      // PostgreSQL settings for managed nodes
-	// Locale and Encoding are used once, when a managed store is created. They default to C.UTF-8 and UTF8.
-	Locale   string `yaml:"locale,omitempty"`
-	Encoding string `yaml:"encoding,omitempty"`
+	Text         `yaml:",inline"`
+}
+
+// Text says how a managed store encodes, sorts and classifies text. It is used once, when the store is created.
+type Text struct {
+	Locale        string `yaml:"locale,omitempty"`   // C.UTF-8 by default
+	Encoding      string `yaml:"encoding,omitempty"` // UTF8 by default
+	CType         string `yaml:"ctype,omitempty"`    // Locale by default
+	ICULocale     string `yaml:"icu_locale,omitempty"`
+	ICURules      string `yaml:"icu_rules,omitempty"`
+	BuiltinLocale string `yaml:"builtin_locale,omitempty"`
 }
 
 // Node is one PostgreSQL and its supervisor.

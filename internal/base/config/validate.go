@@ -72,11 +72,13 @@ func (v *validator) store(at place, s Store) {
 		at.errorf("a store needs either nodes, for cleave to run, or the external URL of an existing database")
 	case s.External != "":
 		v.external(at.key("external"), s.External)
-		if len(s.Settings) > 0 || s.Locale != "" || s.Encoding != "" {
+		if len(s.Settings) > 0 || s.Text != (Text{}) {
 			at.errorf("cleave cannot change an external store's settings, locale or encoding; remove them here")
 		}
 	case s.PasswordFile != "":
 		at.key("password_file").errorf("only an external store takes a password_file")
+	case s.ICULocale != "" && s.BuiltinLocale != "":
+		at.key("builtin_locale").errorf("a store takes either icu_locale or builtin_locale")
 	}
 	odd(at.key("nodes"), len(s.Nodes), "nodes")
 	for i, n := range s.Nodes {

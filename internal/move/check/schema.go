@@ -118,14 +118,7 @@ const tablesSQL = `
 		'Use plain ENABLE RULE until the move is finished.'
 	FROM tables t JOIN pg_rewrite ON ev_class = t.oid WHERE ev_enabled IN ('A', 'R')
 	UNION ALL
-	SELECT true, 'large objects', format('in %s.%I', name, attname), 'The column can refer to large objects, which stay in the first store.',
-		'Store the data as bytea.'
-	FROM tables t JOIN pg_attribute ON attrelid = t.oid AND attnum > 0 AND NOT attisdropped
-	WHERE cleave.base_type(atttypid) = 'oid'::regtype AND EXISTS (SELECT FROM pg_largeobject_metadata)
-	UNION ALL
-	SELECT false, 'publication', pubname, 'It includes tables of the group. After cleave finish, its subscribers get none of their changes.',
-		'Publish those tables from the target too, and subscribe there.'
-	FROM pg_publication_tables p JOIN tables t ON t.name = format('%I.%I', schemaname, tablename) GROUP BY pubname
+	` + meaningSQL + `
 	ORDER BY 2, 3`
 
 func (m *move) checkTables(ctx context.Context) error {

@@ -3,11 +3,11 @@ package check
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"cleave/internal/base/config"
 	"cleave/internal/store"
 )
 
@@ -15,8 +15,8 @@ import (
 type facts struct {
 	*store.Store
 	Major                 int
-	Encoding, Locale      string
-	Settings              map[string]string // that change answers
+	Text                  config.Text
+	Sorted                string // a digest of how a sample of text sorts
 	Extensions, Available []string
 	User                  string // cleave's own, quoted
 	Superuser, Seeded     bool
@@ -28,11 +28,8 @@ type facts struct {
 const factsSQL = `
 	SELECT json_build_object(
 		'Major', current_setting('server_version_num')::int / 10000,
-		'Encoding', pg_encoding_to_char(encoding),
-		'Locale', replace(lower(concat_ws(' ', 'LC_COLLATE=' || datcollate, 'LC_CTYPE=' || datctype,
-			'locale=' || coalesce(to_jsonb(d) ->> 'datlocale', to_jsonb(d) ->> 'daticulocale'))), 'utf-8', 'utf8'),
-		'Settings', (SELECT json_object_agg(name, regexp_replace(reset_val, '^(Etc/)?(UTC|GMT)$', 'UTC')) FROM pg_settings
-			WHERE name IN ('TimeZone', 'DateStyle', 'IntervalStyle', 'default_text_search_config', 'bytea_output')),
+		'Text', (` + store.TextSQL + `),
+		'Sorted', (` + sortedSQL + `),
 		'Extensions', (SELECT json_agg(extname) FROM pg_extension),
 		'Available', (SELECT json_agg(name) FROM pg_available_extensions),
 		'User', quote_ident(current_user),
@@ -42,8 +39,7 @@ const factsSQL = `
 		'Synchronous', current_setting('synchronous_standby_names') <> '',
 		'Standbys', (SELECT count(*) FROM standbys),
 		'Lagging', (SELECT count(*) FROM standbys WHERE sync_state IN ('async', 'potential')),
-		'Occupant', (SELECT min(relation::text) FROM cleave.placements))
-	FROM pg_database d WHERE datname = current_database()`
+		'Occupant', (SELECT min(relation::text) FROM cleave.placements))`
 
 // standbysSQL leaves out logical subscribers, which are connected to a database, and backups.
 const standbysSQL = `WITH standbys AS (
@@ -112,28 +108,16 @@ func (m *move) checkPrivileges(f *facts) {
 }
 
 func (m *move) checkTarget(first, target *facts) {
-	const recreate = "Create its database with the first store's encoding and locale."
 	switch {
 	case m.source == m.target:
 		m.addForStore(BlocksMove, target, "Name another store.", "It owns the group already.")
 	case !target.Seeded && target.Occupant != "":
 		m.addForStore(BlocksMove, target, "Give it an empty database.", "Its database is not empty: it has %s.", target.Occupant)
 	}
-	if first.Encoding != target.Encoding {
-		m.addForStore(BlocksMove, target, recreate, "Its encoding is %s, and store %s has %s.", target.Encoding, first.Name, first.Encoding)
-	}
-	if first.Locale != target.Locale {
-		m.addForStore(BlocksMove, target, recreate, "Text would sort and compare differently: it has %s, and store %s has %s.", target.Locale, first.Name, first.Locale)
-	}
+	m.checkText(first, target)
 	for _, name := range first.Extensions {
 		if !slices.Contains(target.Available, name) {
 			m.addForStore(BlocksMove, target, "Install it on each of the store's machines.", "It lacks extension %s.", name)
-		}
-	}
-	for _, name := range slices.Sorted(maps.Keys(first.Settings)) {
-		if first.Settings[name] != target.Settings[name] {
-			m.addForStore(Costs, target, "Give both stores the same value.",
-				"Its default %s is %s, and store %s has %s.", name, target.Settings[name], first.Name, first.Settings[name])
 		}
 	}
 	if first.Major != target.Major {

@@ -216,6 +216,10 @@ func (s *session) copyChunk(t *table, l *load, n int) (rows int64, err error) {
 	return rows, nil
 }
 
+func analyze(table string) string {
+	return fmt.Sprintf(`SELECT cleave.maintain(%s::regclass, %s); `, literal(table), literal(`ANALYZE `+table))
+}
+
 // finishTable builds the indexes and statistics, and hands the table to the relay.
 func (s *session) finishTable(t *table, l *load) error {
 	defer s.meter.indexing()()
@@ -232,7 +236,7 @@ func (s *session) finishTable(t *table, l *load) error {
 		}
 		builds.Go(func() error {
 			defer done(0)
-			return s.check(s.writeYielding(t.open(t.target, "SHARE") + `REINDEX INDEX ` + index + `; `))
+			return s.check(s.writeYielding(t.open(t.target, "SHARE") + `SELECT cleave.rebuild_index(` + literal(index) + `); `))
 		})
 	}
 	if err := builds.Wait(); err != nil {
@@ -243,7 +247,7 @@ func (s *session) finishTable(t *table, l *load) error {
 	if err := s.writeYielding(t.openTarget() + s.inserting(t, t.settle(true)) + l.require()); err != nil {
 		return err
 	}
-	if err := s.writeYielding(t.openTarget() + `ANALYZE ` + t.Name + `; `); err != nil {
+	if err := s.writeYielding(t.openTarget() + analyze(t.Name)); err != nil {
 		return err
 	}
 	handOver := l.set(`phase = '` + phaseReplay + `'`)
@@ -323,7 +327,7 @@ func (s *session) analyzeParents() error {
 	parents, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	for _, parent := range parents {
 		if err == nil {
-			err = s.writeYielding(`ANALYZE ` + parent + `; `)
+			err = s.writeYielding(analyze(parent))
 		}
 	}
 	return err

@@ -22,6 +22,7 @@ const describeSQL = `
 		SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cleave')
 	), extras AS (
 		SELECT objid FROM pg_depend WHERE deptype = 'e'
+		UNION ALL SELECT typrelid FROM pg_depend JOIN pg_type ON oid = objid WHERE deptype = 'e' AND classid = 'pg_type'::regclass
 	), rels AS (
 		SELECT c.*, c.oid::regclass::text AS name FROM pg_class c
 		WHERE relnamespace IN (TABLE schemas) AND relkind IN ('r', 'p', 'v', 'S', 'c', 'f') AND oid NOT IN (TABLE extras)
@@ -42,7 +43,8 @@ const describeSQL = `
 	FROM rels r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped
 	LEFT JOIN pg_attrdef ON adrelid = r.oid AND adnum = attnum
 	UNION ALL
-	SELECT 'index ' || indexrelid::regclass, concat_ws(' ', name, indisunique, indnatts), pg_get_indexdef(indexrelid)
+	SELECT 'index ' || indexrelid::regclass, concat_ws(' ', name, indisunique, indnatts, indexrelid IN (SELECT indexrelid FROM cleave.failed_indexes)),
+		pg_get_indexdef(indexrelid)
 	FROM rels JOIN pg_index ON indrelid = oid
 	UNION ALL
 	SELECT format('constraint %I on %s', conname, name), concat_ws(' ', contype, condeferrable), pg_get_constraintdef(k.oid)
@@ -59,11 +61,12 @@ const describeSQL = `
 		coalesce(pg_get_function_sqlbody(oid), '')
 	FROM pg_proc WHERE $1 IS NULL AND pronamespace IN (TABLE schemas) AND oid NOT IN (TABLE extras)
 	UNION ALL
-	SELECT 'enum ' || enumtypid::regtype, string_agg(enumlabel, ',' ORDER BY enumsortorder), '' FROM pg_enum WHERE $1 IS NULL GROUP BY enumtypid
+	SELECT 'enum ' || enumtypid::regtype, string_agg(enumlabel, ',' ORDER BY enumsortorder), '' FROM pg_enum
+	WHERE $1 IS NULL AND enumtypid NOT IN (TABLE extras) GROUP BY enumtypid
 	UNION ALL
 	SELECT 'domain ' || t.oid::regtype, concat_ws(' ', format_type(typbasetype, typtypmod), typnotnull),
 		concat((SELECT string_agg(pg_get_constraintdef(k.oid), ',' ORDER BY conname) FROM pg_constraint k WHERE contypid = t.oid))
-	FROM pg_type t WHERE $1 IS NULL AND typtype = 'd' AND typnamespace IN (TABLE schemas)
+	FROM pg_type t WHERE $1 IS NULL AND typtype = 'd' AND typnamespace IN (TABLE schemas) AND t.oid NOT IN (TABLE extras)
 	UNION ALL
 	SELECT 'extension ' || extname, '', '' FROM pg_extension WHERE $1 IS NULL AND extname <> 'pg_prewarm'`
 

@@ -24,9 +24,27 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 	}
 	defer archive.Remove()
 	var script strings.Builder
-	err = archive.Script(ctx, &script)
-	return plainSQL(script.String()), err
+	if err := archive.Script(ctx, &script); err != nil {
+		return "", err
+	}
+	var building bool
+	var rest string
+	if err := from.Pool.QueryRow(ctx, undumpedSQL).Scan(&building, &rest); err != nil {
+		return "", err
+	} else if building {
+		return "", errors.New("an index is being built concurrently, which must end first")
+	}
+	return plainSQL(script.String()) + rest, nil
 }
+
+// undumpedSQL gives the statements for what pg_dump leaves out: the indexes whose concurrent build failed, and who owns
+// each extension.
+const undumpedSQL = `
+	SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE datname = current_database() AND command ~ 'CONCURRENTLY'), concat(
+		(SELECT string_agg(format('%s; SELECT cleave.invalidate_index(%L);', pg_get_indexdef(indexrelid), indexrelid::regclass), '')
+			FROM cleave.failed_indexes),
+		(SELECT string_agg(format('UPDATE pg_catalog.pg_extension SET extowner = %L::regrole WHERE extname = %L;', extowner::regrole, extname), '')
+			FROM pg_extension WHERE oid >= 16384))`
 
 // plainSQL drops what only psql understands, a setting that servers before 17 lack, and one that would let a paused
 // mover keep its transaction open.

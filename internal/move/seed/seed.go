@@ -79,6 +79,9 @@ func install(ctx context.Context, target *store.Store, script string) error {
 	return target.Announce(ctx)
 }
 
+// asReplica keeps the application's event triggers from firing.
+const asReplica = `SET LOCAL session_replication_role = replica; `
+
 func watchForStrays(ctx context.Context, first *store.Grant) error {
 	_, err := first.Pool.Exec(ctx, `SELECT cleave.watch_ddl(); INSERT INTO cleave.split SELECT WHERE NOT EXISTS (SELECT FROM cleave.split)`)
 	return err
@@ -105,12 +108,15 @@ func restore(ctx context.Context, to *store.Primary, name, script string) error 
 		case occupant != nil:
 			return &UnfitError{name, fmt.Errorf("its database is not empty (it has %s); give it an empty one", *occupant)}
 		}
+		if _, err := tx.Exec(ctx, asReplica+makeInertSQL); err != nil {
+			return err
+		}
 		if _, err := tx.Exec(ctx, script); sqlstate.IsRefusal(err) {
 			return &UnfitError{name, fmt.Errorf("it refused the first store's schema: %w", err)}
 		} else if err != nil {
 			return err
 		}
-		_, err = tx.Exec(ctx, `RESET ALL; SELECT cleave.watch_ddl(); SELECT cleave.reconcile(); INSERT INTO cleave.split DEFAULT VALUES;
+		_, err = tx.Exec(ctx, `RESET ALL; `+asReplica+reviveSQL+`; SELECT cleave.watch_ddl(); SELECT cleave.reconcile(); INSERT INTO cleave.split DEFAULT VALUES;
 			UPDATE cleave.meta SET seeded = true; SELECT cleave.touch()`)
 		return err
 	})

@@ -60,7 +60,7 @@ func Warm(ctx context.Context, group int, owner, follower *store.Store) error {
 	}
 	defer func() { _ = conn.Close(ctx) }()
 	// ANALYZE runs the tables' code, which must not be able to put a temporary type ahead of a built-in one.
-	if _, err := conn.Exec(ctx, `SET search_path = pg_catalog, pg_temp`); err != nil {
+	if _, err := conn.Exec(ctx, `SET search_path = pg_catalog, pg_temp; SET session_replication_role = replica`); err != nil {
 		return err
 	}
 	if err := analyzeStale(ctx, conn, group); err != nil {
@@ -83,7 +83,7 @@ func analyzeStale(ctx context.Context, conn *pgx.Conn, group int) error {
 		return err
 	}
 	for _, table := range stale {
-		if _, err := conn.Exec(ctx, `ANALYZE (SKIP_LOCKED) `+table); err != nil {
+		if _, err := conn.Exec(ctx, `SELECT cleave.maintain($1::text::regclass, 'ANALYZE (SKIP_LOCKED) ' || $1)`, table); err != nil {
 			return fmt.Errorf("analyze %s: %w", table, err)
 		}
 	}

@@ -102,14 +102,28 @@ func (s *Server) Init(ctx context.Context) error {
 			return err
 		}
 		defer os.Remove(s.path("password"))
-		_, err := run(s.command(ctx, "initdb", "-D", dir, "-U", config.SystemUser, "-A", "scram-sha-256", "--pwfile", s.path("password"),
-			"--encoding", cmp.Or(s.store.Encoding, "UTF8"), "--locale", cmp.Or(s.store.Locale, "C.UTF-8"), "--data-checksums", "--no-sync",
-			"--wal-segsize", strconv.Itoa(wal.SegmentSize>>20)))
+		_, err := run(s.command(ctx, "initdb", append(textOptions(s.store.Text), "-D", dir, "-U", config.SystemUser, "-A", "scram-sha-256",
+			"--pwfile", s.path("password"), "--data-checksums", "--no-sync", "--wal-segsize", strconv.Itoa(wal.SegmentSize>>20))...))
 		if err != nil || s.cluster.Database == "postgres" {
 			return err
 		}
 		return s.single(ctx, dir, "CREATE DATABASE "+pgx.Identifier{s.cluster.Database}.Sanitize()+" STRATEGY file_copy\n")
 	})
+}
+
+func textOptions(t config.Text) []string {
+	locale := cmp.Or(t.Locale, "C.UTF-8")
+	options := []string{"--encoding", cmp.Or(t.Encoding, "UTF8"), "--locale", locale, "--lc-ctype", cmp.Or(t.CType, locale)}
+	if t.ICULocale != "" {
+		options = append(options, "--locale-provider", "icu", "--icu-locale", t.ICULocale)
+	}
+	if t.ICURules != "" {
+		options = append(options, "--icu-rules", t.ICURules)
+	}
+	if t.BuiltinLocale != "" {
+		options = append(options, "--locale-provider", "builtin", "--builtin-locale", t.BuiltinLocale)
+	}
+	return options
 }
 
 // single runs the server without connections. It keeps the whole log, which pg_rewind reads.

@@ -47,6 +47,9 @@ func (s *Server) Start(ctx context.Context, has Contents, upstream *Upstream) (*
 	if err := s.prepareStart(c, has.End.Timeline, upstream); err != nil {
 		return nil, err
 	}
+	if err := s.keepUnlogged(upstream == nil && c["Database cluster state"] == "shut down"); err != nil {
+		return nil, err
+	}
 	settings := s.standbyLimits(c)
 	if upstream == nil { // without hot standby the limits may be lower than they were
 		settings = map[string]string{"hot_standby": "off", "recovery_target_timeline": fmt.Sprint(has.End.Timeline)}
@@ -159,6 +162,9 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 	}
 	p.signal(syscall.SIGUSR1)
 	if err := p.await(ctx, func(s State) bool { return s.Primary }); err != nil {
+		return err
+	}
+	if err := p.server.keepUnlogged(false); err != nil {
 		return err
 	}
 	history, err := p.server.log.History(term)

@@ -16,9 +16,33 @@ import (
 
 const (
 	blockSize = 8192
+
+	initFork, hiddenFork = "_init", "_init.hidden"
+
 	// mendWait is how long a promotion waits for its sequences. A checkpoint can take much longer than a failover may.
 	mendWait = 250 * time.Millisecond
 )
+
+// keepUnlogged hides the "init" forks of unlogged relations, or brings them back.
+//
+// Every start is a recovery, which empties each relation that has such a fork. But a primary that shut down cleanly has
+// written them all out, and has no log to replay if it is promoted again, so they are hidden until then. Any other start
+// brings them back first.
+func (s *Server) keepUnlogged(keep bool) error {
+	from, to := hiddenFork, initFork
+	if keep {
+		from, to = to, from
+	}
+	dirs := map[string]bool{}
+	var err error
+	for _, file := range s.withFork(from) {
+		err, dirs[filepath.Dir(file)] = errors.Join(err, os.Rename(file+from, file+to)), true
+	}
+	for dir := range dirs {
+		err = errors.Join(err, syncPath(dir))
+	}
+	return err
+}
 
 // mendSequences repairs the unlogged sequences that a promotion has left blank.
 //
@@ -50,19 +74,27 @@ func (p *Process) mendSequences(ctx context.Context) {
 
 // emptyBlankSequences returns their files.
 func (s *Server) emptyBlankSequences() (blank []string) {
-	for _, pattern := range []string{"base/*/*_init", "pg_tblspc/*/*/*/*_init"} {
-		forks, _ := fs.Glob(os.DirFS(s.data), pattern)
-		for _, fork := range forks {
-			if file := filepath.Join(s.data, strings.TrimSuffix(fork, "_init")); isBlankBlock(file) && os.Truncate(file, 0) == nil {
-				blank = append(blank, file)
-			}
+	for _, file := range s.withFork(initFork) {
+		if isBlankBlock(file) && os.Truncate(file, 0) == nil {
+			blank = append(blank, file)
 		}
 	}
 	return blank
 }
 
+// withFork returns the main files of the relations that have a file with the suffix.
+func (s *Server) withFork(suffix string) (files []string) {
+	for _, pattern := range []string{"base/*/*", "pg_tblspc/*/*/*/*"} {
+		forks, _ := fs.Glob(os.DirFS(s.data), pattern+suffix)
+		for _, fork := range forks {
+			files = append(files, filepath.Join(s.data, strings.TrimSuffix(fork, suffix)))
+		}
+	}
+	return files
+}
+
 func isBlankBlock(file string) bool {
-	for _, fork := range []string{file + "_init", file} { // a table's init fork is empty
+	for _, fork := range []string{file + initFork, file} { // a table's init fork is empty
 		if info, err := os.Stat(fork); err != nil || info.Size() != blockSize {
 			return false
 		}
@@ -81,7 +113,7 @@ func copyInitForks(files []string) error {
 }
 
 func copyInitFork(file string) error {
-	block, err := os.ReadFile(file + "_init")
+	block, err := os.ReadFile(file + initFork)
 	if err != nil {
 		return err
 	}

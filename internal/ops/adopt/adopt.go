@@ -49,6 +49,7 @@ func Init(ctx context.Context, databaseURL, path string, layout config.Layout) (
 	if err != nil {
 		return nil, err
 	}
+	login.RuntimeParams["client_encoding"] = "UTF8"
 	db, err := inspect(ctx, login)
 	if err != nil {
 		return nil, err
@@ -59,7 +60,7 @@ func Init(ctx context.Context, databaseURL, path string, layout config.Layout) (
 	c := layout.Cluster()
 	c.Database, c.SecretFile = db.name, secretFile
 	for i := range c.Stores {
-		c.Stores[i].Locale, c.Stores[i].Encoding = db.locale, db.encoding // or text would sort differently after a move
+		c.Stores[i].Text = db.text // or text would sort differently after a move
 	}
 	warnings := db.warnings()
 	if size := db.poolSize(len(c.Routers)); size < pool.Size(c) {
@@ -139,8 +140,7 @@ func privateMode(dir string) os.FileMode {
 // database is what Init needs to know of the existing database.
 type database struct {
 	name      string
-	locale    string
-	encoding  string
+	text      config.Text
 	version   int
 	standby   bool
 	superuser bool
@@ -159,9 +159,11 @@ func inspect(ctx context.Context, login *pgx.ConnConfig) (database, error) {
 	}
 	defer conn.Close(ctx)
 	err = conn.QueryRow(ctx, `SELECT current_database(), current_setting('server_version_num')::int / 10000, pg_is_in_recovery(),
-		current_setting('is_superuser')::bool, current_setting('max_prepared_transactions')::int, current_setting('max_connections')::int,
-		datcollate, pg_encoding_to_char(encoding) FROM pg_database WHERE datname = current_database()`).
-		Scan(&db.name, &db.version, &db.standby, &db.superuser, &db.prepared, &db.slots, &db.locale, &db.encoding)
+		current_setting('is_superuser')::bool, current_setting('max_prepared_transactions')::int, current_setting('max_connections')::int`).
+		Scan(&db.name, &db.version, &db.standby, &db.superuser, &db.prepared, &db.slots)
+	if err == nil {
+		err = conn.QueryRow(ctx, store.TextSQL).Scan(&db.text)
+	}
 	if err == nil {
 		err = store.CheckUnpublished(ctx, conn)
 	}

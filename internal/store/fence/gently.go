@@ -20,9 +20,10 @@ const (
 )
 
 // gentleSQL also ends the transaction of a caller that is paused while it holds locks. The early check for deadlocks
-// makes the caller their victim, and makes autovacuum give way. Only a superuser may ask for it.
+// makes the caller their victim, and makes autovacuum give way. The replica role keeps the application's event triggers
+// from firing. Only a superuser may ask for those two.
 const gentleSQL = `SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = '1s';
-	SELECT set_config('deadlock_timeout', '20ms', true) WHERE cleave.is_superuser()`
+	SELECT set_config('deadlock_timeout', '20ms', true), set_config('session_replication_role', 'replica', true) WHERE cleave.is_superuser()`
 
 // backendSQL describes a row of pg_stat_activity.
 const backendSQL = `format('the transaction of backend %s (user %s, application "%s", %s)', pid, usename, application_name, state)`

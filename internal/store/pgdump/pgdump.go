@@ -62,8 +62,7 @@ func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Prim
 		return fmt.Errorf("%w: %w", ErrSetup, err)
 	}
 	var copying bool
-	err = first.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_index i JOIN cleave.placements p ON p.relation = i.indrelid
-		WHERE NOT i.indisready AND cleave.epoch(p.group_id) = 0)`).Scan(&copying)
+	err = first.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.suspended JOIN pg_index USING (indexrelid, indrelid) WHERE NOT indisready)`).Scan(&copying)
 	if err != nil {
 		return err
 	} else if copying {

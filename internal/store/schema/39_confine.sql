@@ -6,16 +6,21 @@
 -- table, and each statement on it runs inside an ANALYZE of another temporary table, the cell, which its owner owns.
 -- There PostgreSQL switches to the owner, forbids what would outlast the statement, and restores the settings.
 
--- Says whether the table may run anything but immutable functions that are built in or written in C.
-CREATE FUNCTION cleave.runs_code(rel oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    trees text := concat(
+-- The expressions that reading, writing or analyzing a table's rows may evaluate, but for those of its domains.
+CREATE FUNCTION cleave.trees_of(rel oid) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT concat(
         (SELECT string_agg(conbin, ' ') FROM pg_constraint WHERE conrelid = rel),
         (SELECT string_agg(concat(indexprs, indpred), ' ') FROM pg_index WHERE indrelid = rel),
         (SELECT string_agg(stxexprs, ' ') FROM pg_statistic_ext WHERE stxrelid = rel AND stxnamespace <> 'cleave'::regnamespace),
         (SELECT string_agg(partexprs, ' ') FROM pg_partitioned_table WHERE partrelid IN (SELECT relid FROM pg_partition_ancestors(rel))),
         (SELECT string_agg(adbin, ' ') FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
-            WHERE adrelid = rel AND attgenerated <> ''));
+            WHERE adrelid = rel AND attgenerated <> ''))
+$$;
+
+-- Says whether the table may run anything but immutable functions that are built in or written in C.
+CREATE FUNCTION cleave.runs_code(rel oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    trees text := cleave.trees_of(rel);
 BEGIN
     RETURN trees ~ ('\{(?!(VAR|CONST|FUNCEXPR|OPEXPR|SCALARARRAYOPEXPR|DISTINCTEXPR|NULLIFEXPR|BOOLEXPR|NULLTEST|BOOLEANTEST|RELABELTYPE'
             '|COLLATE(EXPR)?|ARRAY(EXPR)?|ARRAYCOERCEEXPR|CASE(EXPR|WHEN|TESTEXPR)?|WHEN|COALESCE(EXPR)?|MINMAX(EXPR)?) )')
@@ -85,6 +90,40 @@ CREATE FUNCTION cleave.open_stage() RETURNS void LANGUAGE sql AS $$
     WHERE to_regclass('pg_temp.cleave_stage') IS NULL
 $$;
 
+-- The functions in some expressions that look names up on their caller's search_path.
+CREATE FUNCTION cleave.pathless(trees text) RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT p.oid FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+    WHERE p.oid = ANY (ARRAY(SELECT call[1]::oid FROM regexp_matches(trees, ':(?:op)?funcid (\d+)', 'g') call)) AND p.oid >= 16384
+        AND lanname NOT IN ('c', 'internal') AND pronamespace <> 'cleave'::regnamespace
+        AND NOT EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting LIKE 'search\_path=%')
+$$;
+
+-- The search_path with which the table's owner logs in, and then the table's schema.
+CREATE FUNCTION cleave.owners_path(rel oid) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT concat_ws(', ', 'pg_catalog', nullif(coalesce(
+        (SELECT substr(setting, length('search_path=') + 1) FROM pg_db_role_setting, unnest(setconfig) setting
+            WHERE setting LIKE 'search\_path=%' AND setrole IN (0, relowner)
+                AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+            ORDER BY setrole DESC, setdatabase DESC LIMIT 1),
+        (SELECT setting FROM pg_file_settings WHERE lower(name) = 'search_path' AND applied),
+        '"$user", public'), ''), relnamespace::regnamespace, 'pg_temp')
+    FROM pg_class WHERE oid = rel
+$$;
+
+-- Runs a command that PostgreSQL itself confines to the table's owner, such as REINDEX or ANALYZE. From version 17 that
+-- ignores the search_path, so the table's functions get the owner's as their own, which no other transaction sees.
+CREATE FUNCTION cleave.maintain(rel oid, command text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    pathless oid[] := ARRAY(
+        SELECT oid FROM pg_proc WHERE oid IN (SELECT cleave.pathless(string_agg(cleave.trees_of(relid), ' '))
+            FROM (SELECT rel UNION SELECT relid FROM pg_partition_tree(rel)) t (relid))
+        ORDER BY oid FOR NO KEY UPDATE);
+BEGIN
+    UPDATE pg_proc SET proconfig = proconfig || ('search_path=' || cleave.owners_path(rel)) WHERE oid = ANY (pathless);
+    EXECUTE command;
+    UPDATE pg_proc SET proconfig = nullif(trim_array(proconfig, 1), '{}') WHERE oid = ANY (pathless);
+END $$;
+
 -- Runs statements as a table's owner. With a view, they find every row of it in pg_temp.cleave_table.
 CREATE FUNCTION cleave.as_owner(rel oid, with_view boolean, statements text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -106,6 +145,9 @@ BEGIN
     END IF;
     was := cell;
     runs := nextval('pg_temp.cleave_runs');
+    IF EXISTS (SELECT FROM cleave.pathless(concat(cleave.trees_of(rel), (SELECT string_agg(conbin, ' ') FROM pg_constraint WHERE contypid > 0)))) THEN
+        statements := format('SELECT set_config(''search_path'', %L, true); ', cleave.owners_path(rel)) || statements;
+    END IF;
     PERFORM set_config('cleave.statement', statements, true);
     EXECUTE 'ANALYZE ' || cell;
     PERFORM set_config('cleave.statement', '', true);
@@ -117,4 +159,5 @@ BEGIN
     END IF;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.await_unconfined, cleave.enter_unconfined, cleave.temporary_ddl, cleave.open_stage, cleave.as_owner FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.await_unconfined, cleave.enter_unconfined, cleave.temporary_ddl, cleave.open_stage, cleave.owners_path,
+    cleave.maintain, cleave.as_owner FROM PUBLIC;

@@ -130,20 +130,9 @@ BEGIN
     ELSIF EXISTS (SELECT FROM pg_constraint WHERE confrelid = rel AND conrelid <> rel) THEN
         PERFORM cleave.as_owner(rel, true, 'DELETE FROM pg_temp.cleave_table');
     ELSE
-        EXECUTE format('TRUNCATE ONLY %s', rel::regclass);
+        PERFORM cleave.maintain(rel, format('TRUNCATE ONLY %s', rel::regclass));
     END IF;
 END $$;
-
--- Stops the upkeep of a table's indexes until each is reindexed. Unlike a dropped index, a suspended one keeps its
--- place in the schema, so DDL means the same here as in the other stores. A unique one stays valid, or no foreign key
--- could be declared against it; queries on the table must turn index scans off.
-CREATE FUNCTION cleave.suspend_indexes(rel oid) RETURNS void LANGUAGE sql AS $$
-    UPDATE pg_catalog.pg_index SET indisready = false, indisvalid = indisunique WHERE indrelid = rel AND indisready AND indisvalid
-$$;
-
-CREATE FUNCTION cleave.suspended_indexes(rel oid) RETURNS SETOF regclass LANGUAGE sql STABLE AS $$
-    SELECT indexrelid::regclass FROM pg_catalog.pg_index WHERE indrelid = rel AND NOT indisready AND indislive
-$$;
 
 -- A check that is NOT VALID can have older rows that fail it, and those must arrive too. A transaction lifts the checks
 -- of such a table for itself alone, and applies them again before it commits.
@@ -176,7 +165,7 @@ BEGIN
     EXECUTE format('LOCK ONLY %s', rel::regclass);
     PERFORM cleave.empty_table(rel), cleave.forget_load(rel);
     FOR index IN SELECT cleave.suspended_indexes(rel) LOOP
-        EXECUTE format('REINDEX INDEX %s', index);
+        PERFORM cleave.rebuild_index(index);
     END LOOP;
 END $$;
 
@@ -199,7 +188,7 @@ END $$;
 CREATE FUNCTION cleave.yield_to_ddl(backend int) RETURNS boolean LANGUAGE sql AS $$
     SELECT CASE WHEN EXISTS (
         SELECT FROM pg_catalog.pg_stat_activity
-        WHERE CASE WHEN wait_event IN ('relation', 'advisory') AND backend_type = 'client backend' AND application_name NOT LIKE 'cleave stream %'
+        WHERE CASE WHEN wait_event IN ('relation', 'advisory', 'transactionid') AND backend_type = 'client backend' AND application_name NOT LIKE 'cleave stream %'
             THEN backend = ANY (pg_catalog.pg_blocking_pids(pid)) END)
     THEN pg_catalog.pg_cancel_backend(backend) ELSE false END
 $$;

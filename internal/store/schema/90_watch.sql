@@ -14,7 +14,8 @@ BEGIN
     IF cleave.is_watched() THEN
         RETURN;
     END IF;
-    PERFORM cleave.undo_default_privileges();
+    SET LOCAL session_replication_role = replica;
+    PERFORM cleave.undo_default_privileges(), cleave.spare_event_triggers();
     SET LOCAL allow_system_table_mods = on;
     CREATE STATISTICS cleave.dump_seal ON (cleave.refuse_partial_dump()) FROM pg_catalog.pg_transform;
     ALTER STATISTICS cleave.dump_seal SET STATISTICS 0;

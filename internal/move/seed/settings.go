@@ -1,0 +1,118 @@
+package seed
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+
+	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
+)
+
+// meaningSQL lists the built-in settings that decide what a statement means or answers. Those that only tune a server
+// are each store's own. The second list is of settings that some versions lack.
+const meaningSQL = `meaning (name, everywhere) AS (
+	SELECT unnest('{DateStyle,IntervalStyle,TimeZone,timezone_abbreviations,extra_float_digits,bytea_output,xmlbinary,xmloption,
+		lc_messages,lc_monetary,lc_numeric,lc_time,default_text_search_config,search_path,row_security,check_function_bodies,
+		default_transaction_isolation,default_transaction_read_only,default_transaction_deferrable,statement_timeout,lock_timeout,
+		idle_in_transaction_session_timeout,idle_session_timeout,client_min_messages,array_nulls,backslash_quote,escape_string_warning,
+		quote_all_identifiers,standard_conforming_strings,transform_null_equals,lo_compat_privileges,gin_fuzzy_search_limit}'::text[]), true
+	UNION ALL SELECT unnest('{transaction_timeout,createrole_self_grant,icu_validation_level}'::text[]), false)`
+
+// defaultsSQL gives the value of each such setting, and of each custom one, for a role and database that have none of
+// their own. This session shows that value unless it has been given another; then it comes from the server's files.
+// Custom settings are in no view, so their names come from there too.
+const defaultsSQL = `
+	WITH ` + meaningSQL + `, assigned AS (
+		SELECT setrole, setdatabase, lower(name) AS name, substr(setting, length(name) + 2) AS value
+		FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) name
+		WHERE setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+			AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+	), configured AS (
+		SELECT DISTINCT ON (name) * FROM (
+			SELECT lower(name), setting, 0, seqno FROM pg_file_settings WHERE error IS NULL
+			UNION ALL
+			SELECT lower(replace(m[1], '-', '_')), m[2], 1, n
+			FROM regexp_matches(pg_read_file('postmaster.opts', 0, 1000000, true), '"(?:-c" "|-c|--)([\w.-]+)=((?:[^"]|"(?! "|\n))*)"', 'g')
+				WITH ORDINALITY o (m, n)
+			UNION ALL
+			SELECT name, value, 2, 0 FROM assigned WHERE (setrole, setdatabase) = (0, 0)
+		) c (name, value, rank, n) ORDER BY name, rank DESC, n DESC
+	), defaults AS (
+		SELECT name, c.rank, everywhere, s.boot_val, CASE
+			WHEN s.source IN ('default', 'environment variable', 'configuration file', 'command line') THEN s.reset_val
+			WHEN s.source IS NULL AND name NOT IN (SELECT name FROM assigned) THEN current_setting(name, true)
+			ELSE coalesce(c.value, s.boot_val) END AS value
+		FROM (SELECT lower(name), everywhere FROM meaning) m (name, everywhere)
+		FULL JOIN configured c USING (name)
+		LEFT JOIN (SELECT lower(name), source, context, reset_val, boot_val FROM pg_settings) s (name) USING (name)
+		WHERE everywhere IS NOT NULL OR name ~ '\.' AND name !~ '^cleave\.' AND (coalesce(s.context = 'user', true) OR name ~ '^plpgsql\.')
+	)
+	SELECT name, value, coalesce(rank = 2, false) FROM defaults
+	WHERE value IS NOT NULL AND (everywhere OR rank = 2 OR value IS DISTINCT FROM boot_val)`
+
+// Defaults are the settings that a store's sessions start with, by name.
+type Defaults map[string]setting
+
+type setting struct {
+	value    string
+	assigned bool // by ALTER ROLE ALL, and not by the server's configuration
+}
+
+// ReadDefaults needs a superuser.
+func ReadDefaults(ctx context.Context, g *store.Grant) (Defaults, error) {
+	d := Defaults{}
+	var name string
+	var s setting
+	rows, _ := g.Pool.Query(ctx, defaultsSQL)
+	if _, err := pgx.ForEachRow(rows, []any{&name, &s.value, &s.assigned}, func() error { d[name] = s; return nil }); err != nil {
+		return nil, fmt.Errorf("read the server's settings: %w", err)
+	}
+	return d, nil
+}
+
+// GiveTo makes another store's sessions start with these settings. It uses ALTER ROLE ALL, which reaches the standbys,
+// outranks the server's configuration, and yields to the settings of roles and databases just as that does.
+func (d Defaults) GiveTo(ctx context.Context, name string, to *store.Grant) error {
+	present, err := ReadDefaults(ctx, to)
+	if err != nil {
+		return err
+	}
+	changes := map[string]*string{}
+	for name, s := range present {
+		if _, wanted := d[name]; s.assigned && !wanted {
+			changes[name] = nil
+		}
+	}
+	for name, s := range d {
+		if has, ok := present[name]; !ok || has.value != s.value {
+			changes[name] = &s.value
+		}
+	}
+	for setting, value := range changes {
+		err := pgx.BeginFunc(ctx, to.Pool, func(tx pgx.Tx) error { return assign(ctx, tx, setting, value) })
+		if sqlstate.IsRefusal(err) {
+			return &UnfitError{name, fmt.Errorf("it cannot take the first store's %s: %w", setting, err)}
+		} else if err != nil {
+			return err
+		}
+		slog.Info("gave a store the first store's setting", "store", name, "setting", setting)
+	}
+	return nil
+}
+
+// assign resets the setting if the value is nil. A list has its own quoting, which only FROM CURRENT keeps.
+func assign(ctx context.Context, tx pgx.Tx, name string, value *string) error {
+	var sql string
+	err := tx.QueryRow(ctx, `SELECT CASE
+		WHEN $2::text IS NULL THEN format('ALTER ROLE ALL RESET %I', $1::text)
+		WHEN $1 = 'search_path' THEN format('SELECT pg_catalog.set_config(%L, %L, true); ALTER ROLE ALL SET %1$I FROM CURRENT', $1, $2)
+		ELSE format('ALTER ROLE ALL SET %I TO %L', $1, $2) END FROM pg_advisory_xact_lock(hashtextextended('cleave defaults', 0))`,
+		name, value).Scan(&sql)
+	if err == nil {
+		_, err = tx.Exec(ctx, sql)
+	}
+	return err
+}

@@ -1,0 +1,33 @@
+-- Each store numbers its catalog entries for itself, and clients know the first store's numbers. So a column that holds
+-- such numbers stays there. Those of text search are allowed, since they are given and shown by name alone.
+
+-- Returns the type of OID, if any, that a type's values hold.
+CREATE FUNCTION cleave.numbering_type(given oid) RETURNS regtype LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    WITH RECURSIVE parts (part) AS (
+        SELECT given
+        UNION
+        SELECT within FROM parts JOIN pg_type t ON t.oid = part, LATERAL (
+            VALUES (typelem), (typbasetype)
+            UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+            UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)) w (within))
+    SELECT min(part) FROM parts
+    WHERE part = ANY ('{oid,regclass,regcollation,regnamespace,regoper,regoperator,regproc,regprocedure,regrole,regtype}'::regtype[])
+$$;
+
+-- Refuses DDL that has given such a column to a table that is moving or has moved.
+CREATE FUNCTION cleave.require_no_numbers() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    c record;
+BEGIN
+    FOR c IN
+        SELECT relation, attname, cleave.numbering_type(atttypid) AS type FROM cleave.placements
+        JOIN pg_attribute ON attrelid = relation AND attnum > 0 AND NOT attisdropped AND cleave.is_recent(xmin)
+        WHERE guarded AND (SELECT first FROM cleave.meta)
+    LOOP
+        IF c.type IS NOT NULL THEN
+            RAISE feature_not_supported USING
+                MESSAGE = format('column %I of %s cannot hold values of type %s, because its group is moving or lives in another store', c.attname, c.relation, c.type),
+                HINT = 'Store names as text, and data as bytea.';
+        END IF;
+    END LOOP;
+END $$;
