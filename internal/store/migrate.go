@@ -42,7 +42,7 @@ func migrate(ctx context.Context, tx pgx.Tx) error {
 	if err := tx.QueryRow(ctx, `SELECT format, cleave.is_watched() FROM cleave.meta`).Scan(&from, &watched); err != nil || from >= Format {
 		return err
 	}
-	var steps, after []script
+	steps, after := []script{{"keep the application's event triggers quiet", spareEventTriggers}}, []script(nil)
 	if watched {
 		steps = append(steps, script{"set the event triggers aside", unwatchSQL})
 	}
