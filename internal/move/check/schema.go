@@ -8,11 +8,16 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/move/traffic"
 	"cleave/internal/sql/catalog"
 )
 
 func (m *move) checkForeignKeys(ctx context.Context) error {
 	db, err := m.stores.First().Pool(ctx)
+	if err != nil {
+		return err
+	}
+	seen, err := traffic.Load(ctx, m.stores)
 	if err != nil {
 		return err
 	}
@@ -34,6 +39,11 @@ func (m *move) checkForeignKeys(ctx context.Context) error {
 		default:
 			f.Detail = fmt.Sprintf("Routers enforce it. A new row of %s costs a round trip to store %s, unless its transaction inserted the parent. "+
 				"A delete from %s commits in both stores.", k.Child.Name, m.storeOf(k.Parent).Name, k.Parent.Name)
+			for _, s := range seen { // its rate is at most that of the child's writers
+				if s.Shape == "" && slices.Contains(s.Writes, k.Child.Root.Qualified) {
+					f.count(s)
+				}
+			}
 		}
 		m.add(f)
 	}
