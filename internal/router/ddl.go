@@ -196,13 +196,23 @@ func (s *session) changeSchemaInSteps(r *request) (string, error) {
 		}
 	}
 	s.tx.changedSchema = true
+	if len(s.view.Seeded) > 1 && len(r.Writes) > 0 {
+		return s.changeIndexes(r, false)
+	}
 	return s.runOnEach(s.view.Seeded, r)
 }
 
 // maintain runs VACUUM, ANALYZE and their like where the named tables are, or everywhere if none is named.
 func (s *session) maintain(r *request) (string, error) {
+	rebuilds := len(s.view.Seeded) > 1 && strings.HasPrefix(strings.ToLower(r.Shape), "reindex")
+	if rebuilds && len(r.Writes) > 0 {
+		return s.changeIndexes(r, true)
+	}
 	if len(r.Writes) == 0 && !r.Unknown {
 		s.surveyOwners()
+		if rebuilds { // the first store goes last, or it could show an index as valid that its owner cannot build
+			return s.runOnEach(slices.Concat(s.view.Owners[1:], s.view.Owners[:1]), r)
+		}
 		return s.runOnEach(s.view.Owners, r)
 	}
 	var homes []*store.Store

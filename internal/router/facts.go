@@ -2,7 +2,6 @@ package router
 
 import (
 	"encoding/json"
-	"fmt"
 	"slices"
 	"strconv"
 	"strings"
@@ -10,7 +9,6 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/cross/oidmap"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
@@ -154,35 +152,3 @@ func (f *factSources) Prepared() string {
 	text, _ := json.Marshal(rows) //nolint:errchkjson // nothing in it can fail
 	return string(text)
 }
-
-// translateOIDs makes a statement that runs outside the first store speak of that store's OIDs.
-func (s *session) translateOIDs(r *request) error {
-	l := r.State
-	if !l.OIDs && !l.TableOID && !l.ReadsCatalog || !runsQuery(r) || len(r.Reads)+len(r.Writes)+len(r.Locks) == 0 {
-		return nil
-	}
-	home, err := s.mainHome(r)
-	if err != nil || home.Index == 0 {
-		return err
-	}
-	m, err := s.oids.Get(s.ctx, home, s.schemaStamp())
-	if err != nil {
-		return err
-	}
-	if !l.ReadsCatalog {
-		return s.rewriteTree(r, m.Rewrite)
-	}
-	// It joins the store's own catalog, which is right for all but the numbers.
-	tree, err := r.Tree()
-	if err != nil {
-		return err
-	}
-	for _, target := range analyze.Results(tree) {
-		if _, name := analyze.SplitName(target.GetResTarget().GetVal().GetColumnRef().GetFields()); slices.Contains(oidColumns, name) {
-			return oidmap.Refusal(fmt.Sprintf("column %s", name))
-		}
-	}
-	return nil
-}
-
-var oidColumns = []string{"oid", "tableoid", "relid", "attrelid", "atttypid", "reltype", "relnamespace", "relowner", "inhrelid", "inhparent"}

@@ -1,14 +1,18 @@
 package oidmap
 
 import (
+	"encoding/binary"
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 )
 
@@ -27,18 +31,19 @@ func (m *Map) Rewrite(tree *pg.Node) (changed bool, err error) {
 	outward, inward := m.constants()
 	for _, n := range slices.Backward(analyze.Find[*pg.Node](tree)) { // inner nodes first
 		cast := n.GetTypeCast()
-		from, fromObject := analyze.IsObject(cast.GetArg())
+		from, toNumber := analyze.NumberOf(n)
+		_, fromObject := analyze.IsObject(cast.GetArg())
 		to, toObject := analyze.IsObject(n)
 		switch {
 		case isTableOID(n) && !local[n]:
 			err = lookUp(n, outward, "oid", "%s::oid")
-		case fromObject && slices.Contains([]string{"oid", "int4", "int8"}, to):
+		case toNumber:
 			if !isMapped(from) {
 				return false, Refusal("the OID of a " + from)
 			}
 			err = lookUp(cast.Arg, outward, "oid", "%s::oid")
-		case cast != nil && toObject && isMapped(to) && !fromObject && !local[cast.Arg] && analyze.MayBeOID(cast.Arg):
-			err = lookUp(cast.Arg, inward, "text", "pg_catalog."+to+"in(%s::cstring)")
+		case cast != nil && toObject && !fromObject && !local[cast.Arg] && analyze.MayBeOID(cast.Arg):
+			err = lookUp(cast.Arg, inward, "text", input(to))
 		default:
 			continue
 		}
@@ -50,6 +55,48 @@ func (m *Map) Rewrite(tree *pg.Node) (changed bool, err error) {
 	return changed, nil
 }
 
+// Parameters translates the OIDs among the parameters that a statement casts to a type such as regclass. It replaces the
+// query's list, and leaves the old one as it was.
+func (m *Map) Parameters(tree *pg.Node, q *wire.Query) error {
+	given := q.Params
+	q.Params = slices.Clone(given)
+	for _, n := range analyze.Find[*pg.Node](tree) {
+		to, toObject := analyze.IsObject(n)
+		i := int(n.GetTypeCast().GetArg().GetParamRef().GetNumber()) - 1
+		if !toObject || i < 0 || i >= len(given) {
+			continue
+		}
+		isText := q.ParamFormat(i) == pgtype.TextFormatCode
+		var oid uint64
+		switch {
+		case isText && analyze.IsNumber(given[i]):
+			oid, _ = strconv.ParseUint(strings.TrimSpace(string(given[i])), 10, 32)
+		case !isText && len(given[i]) == 4 && (i >= len(q.ParamOIDs) || q.ParamOIDs[i] != pgtype.TextOID && q.ParamOIDs[i] != pgtype.VarcharOID):
+			oid = uint64(binary.BigEndian.Uint32(given[i]))
+		}
+		switch {
+		case oid < FirstUser:
+		case !isMapped(to):
+			return Refusal("the OID of a " + to)
+		case isText:
+			q.Params[i] = strconv.AppendUint(nil, uint64(m.inward(uint32(oid))), 10)
+		default:
+			q.Params[i] = binary.BigEndian.AppendUint32(nil, m.inward(uint32(oid)))
+		}
+	}
+	return nil
+}
+
+// inward returns the store's OID of a type or a table.
+func (m *Map) inward(oid uint32) uint32 {
+	for there, first := range m.tables {
+		if first == oid {
+			return there
+		}
+	}
+	return m.ToStore(oid)
+}
+
 // Refusal is the error for an OID that cannot be translated.
 func Refusal(what string) error {
 	e := sqlstate.Errorf(sqlstate.Unsupported, "%s would be that of another store than the catalog's", what)
@@ -59,10 +106,15 @@ func Refusal(what string) error {
 
 func isMapped(objectType string) bool { return objectType == "regclass" || objectType == "regtype" }
 
-func isTableOID(n *pg.Node) bool {
-	_, name := analyze.SplitName(n.GetColumnRef().GetFields())
-	return name == "tableoid"
+// input is the format that turns a text into a value of the type. If that has no map, the text must be a name.
+func input(objectType string) string {
+	if isMapped(objectType) {
+		return "pg_catalog." + objectType + "in(%s::cstring)"
+	}
+	return "pg_catalog." + objectType + "in(cleave.require_name(%s)::cstring)"
 }
+
+func isTableOID(n *pg.Node) bool { return analyze.ColumnName(n) == "tableoid" }
 
 // staysLocal returns the uses of tableoid whose value only the store sees.
 func staysLocal(tree *pg.Node) map[*pg.Node]bool {
@@ -72,20 +124,10 @@ func staysLocal(tree *pg.Node) map[*pg.Node]bool {
 			local[n] = isTableOID(n)
 		}
 	}
-	isObject := func(n *pg.Node) bool { _, ok := analyze.IsObject(n); return ok }
 	all := analyze.Find[*pg.Node](tree)
 	var arranging []*pg.Node
 	for _, n := range all {
-		_, function := analyze.SplitName(n.GetFuncCall().GetFuncname())
-		operands := append([]*pg.Node{n.GetAExpr().GetLexpr(), n.GetAExpr().GetRexpr()}, n.GetAExpr().GetRexpr().GetList().GetItems()...)
-		switch {
-		case n.GetTypeCast() != nil && isObject(n):
-			keep(n.GetTypeCast().Arg)
-		case strings.HasPrefix(function, "pg_") || strings.HasSuffix(function, "_description") || strings.HasSuffix(function, "_privilege"):
-			keep(n.GetFuncCall().Args...)
-		case slices.ContainsFunc(operands, isObject):
-			keep(operands...)
-		}
+		keep(analyze.LocalOperands(analyze.Unwrap(n))...)
 		arranging = append(append(arranging, n.GetSortBy().GetNode()), n.GetSelectStmt().GetGroupClause()...)
 	}
 	// GROUP BY and ORDER BY must have the form that the results have.

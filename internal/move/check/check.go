@@ -33,6 +33,7 @@ func Run(ctx context.Context, stores *store.Set, groupName, target string) (*Rep
 	}
 	m.checkBonds()
 	m.checkFunctions()
+	m.checkNumbers()
 	m.checkViews()
 	for _, step := range []func(context.Context) error{
 		m.checkForeignKeys, m.checkTables, m.checkReplication, m.checkStores, m.checkTraffic, m.checkDirectClients, m.estimate,

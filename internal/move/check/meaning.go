@@ -2,9 +2,71 @@ package check
 
 import (
 	"context"
+	"fmt"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/move/traffic"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
+
+const numbersDiffer = "It uses %s, and each store has its own, so it would be refused outside the first store."
+
+// checkNumbers finds the stored code that uses transaction ids or OIDs beside the group's tables.
+func (m *move) checkNumbers() {
+	if m.target == m.stores.First() {
+		return
+	}
+	judge := func(kind, subject string, p *analyze.Plan) bool {
+		found := p.State.FirstOnly != "" && slices.ContainsFunc(tablesOf(p), m.moves)
+		if found {
+			m.add(Finding{
+				Verdict: BlocksMove, Kind: kind, Subject: subject, Detail: fmt.Sprintf(numbersDiffer, p.State.FirstOnly),
+				Action: "Have the application pass the number, use a sequence or a name in its place, or leave the table out of the group.",
+			})
+		}
+		return found
+	}
+	for _, r := range m.Relations {
+		if !r.HasRows() && r.Kind != catalog.View || r.Root != r || r.Columns == nil {
+			continue
+		}
+		kind, uses := "view", "TABLE "+r.Qualified
+		if r.HasRows() {
+			kind, uses = "a default, trigger or policy of table", everyUse(r)
+		}
+		statements, _ := m.analyzer.Get(uses, m.path) // it is well formed
+		_ = slices.ContainsFunc(statements, func(s analyze.Statement) bool { return judge(kind, r.Qualified, s.Plan) })
+	}
+	for _, f := range m.routines() {
+		judge("function", signature(f), m.analyzer.Routine(f, m.path))
+	}
+}
+
+// everyUse returns statements that set off all of a table's stored code.
+func everyUse(r *catalog.Relation) string {
+	var update string
+	for _, c := range r.Columns {
+		update += ", " + c.Quoted + " = DEFAULT"
+	}
+	return fmt.Sprintf("INSERT INTO %[1]s DEFAULT VALUES; UPDATE %[1]s SET %s; DELETE FROM %[1]s; TRUNCATE %[1]s", r.Qualified, update[1:])
+}
+
+// judgeNumbers does the same for a recorded statement, which may have failed to revive.
+func (m *move) judgeNumbers(p traffic.Pattern, s analyze.Statement, tables []*catalog.Relation) (Finding, bool) {
+	f := Finding{Verdict: BlocksFlip, Kind: "statement", Subject: p.Shape, headline: analyze.Abridge(p.Shape, longestHeadline)}
+	switch {
+	case s.Plan == nil || !slices.ContainsFunc(tables, m.moves):
+	case s.State.FirstOnly != "" && m.target != m.stores.First():
+		f.Detail, f.Action = fmt.Sprintf(numbersDiffer, s.State.FirstOnly), "Get the number in a statement of its own, and pass it as a value."
+	case s.State.RowVersion:
+		f.Detail = "It uses xmin, which a flip changes in every row, so a version that was read before it would not match after it."
+		f.Action = "Keep the version in a column. If a mismatch only makes the application try again, flip with --force."
+	}
+	return f, f.Detail != ""
+}
 
 // meaningSQL adds to tablesSQL what would mean something else in another store.
 const meaningSQL = `

@@ -84,6 +84,9 @@ func (m *move) judgeStatement(p traffic.Pattern) Finding {
 		}
 		tables = append(tables, unknownTable(p, statement))
 	}
+	if f, found := m.judgeNumbers(p, statement, tables); found {
+		return f
+	}
 	if !m.cuts(tables) {
 		return Finding{}
 	}

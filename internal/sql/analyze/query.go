@@ -172,7 +172,7 @@ func (a *analysis) expression(s scope, m message) {
 }
 
 // objectTypes have values that are OIDs, which differ from store to store.
-var objectTypes = []string{"regclass", "regtype", "regproc", "regprocedure", "regnamespace", "regrole"}
+var objectTypes = []string{"regclass", "regtype", "regproc", "regprocedure", "regnamespace", "regrole", "regoper", "regoperator", "regcollation"}
 
 // with adds the queries of a WITH clause, and returns the scope that sees them.
 func (a *analysis) with(s scope, with *pg.WithClause) scope {

@@ -25,6 +25,10 @@ type State struct {
 	ReadsCatalog bool   // its own text reads a system relation
 	TableOID     bool   // its own text names the column tableoid
 	OIDs         bool   // its own text may turn an object into its OID, or back
+	GivesOID     bool   // its own text gives a number to a function that looks it up in the catalog
+	RowVersion   bool   // its own text names the column xmin
+	FirstOnly    string // a number that it uses and that only the first store can give, such as a transaction id
+	AsksIfWrote  bool   // it asks for its transaction's id only if that has one
 	Facts        bool   // its own text may ask for sizes, statistics, processes or prepared statements
 	HiddenFact   string // a size or statistic that a function or view asks for, of tables that are not known
 }
@@ -51,38 +55,11 @@ func IsRelationFact(function string) bool { return relationFact.MatchString(func
 // IsStatisticsView says whether a system view has rows of statistics about tables or indexes.
 func IsStatisticsView(name string) bool { return statisticsView.MatchString(name) }
 
-// IsObject says whether an expression is sure to be of a type such as regclass, and returns that type.
-func IsObject(n *pg.Node) (string, bool) {
-	_, name := SplitName(n.GetTypeCast().GetTypeName().GetNames())
-	if _, function := SplitName(n.GetFuncCall().GetFuncname()); function == "pg_typeof" {
-		name = "regtype"
-	} else if made, ok := strings.CutPrefix(function, "to_"); ok {
-		name = made
-	}
-	return name, slices.Contains(objectTypes, name)
-}
-
-// MayBeOID says whether what is cast to a type such as regclass may be a number, and not a name.
-func MayBeOID(n *pg.Node) bool {
-	_, typ := SplitName(n.GetTypeCast().GetTypeName().GetNames())
-	_, function := SplitName(n.GetFuncCall().GetFuncname())
-	return n.GetAConst().GetSval() == nil && n.GetParamRef() == nil && typ != "text" && typ != "varchar" && function != "pg_get_serial_sequence"
-}
-
 func (a *analysis) stateInExpression(s scope, m message) {
-	l := &a.plan.State
-	switch n := m.(type) {
-	case *pg.ColumnRef:
-		_, name := SplitName(n.Fields)
-		l.TableOID = l.TableOID || s.own && name == "tableoid"
-		if slices.Contains(ClassStatistics, name) && !s.own {
-			l.HiddenFact = name
-		}
-	case *pg.TypeCast:
-		_, fromObject := IsObject(n.Arg)
-		_, to := SplitName(n.TypeName.Names)
-		if s.own && (fromObject && to != "text" || slices.Contains(objectTypes, to) && MayBeOID(n.Arg)) {
-			l.OIDs, a.plan.SystemCatalog = true, true
+	a.numbersInExpression(s, m)
+	if n, ok := m.(*pg.ColumnRef); ok && !s.own {
+		if _, name := SplitName(n.Fields); slices.Contains(ClassStatistics, name) {
+			a.plan.State.HiddenFact = name
 		}
 	}
 }
@@ -103,6 +80,7 @@ func (a *analysis) stateInRelation(s scope, r *catalog.Relation) {
 // stateInCall notes a call of a built-in function. Its first argument is nil if it is not known.
 func (a *analysis) stateInCall(s scope, function string, first *pg.Node) {
 	l, own := &a.plan.State, s.own && !s.stored
+	a.numbersInCall(s, function, first)
 	switch function {
 	case "setseed":
 		l.Seeds = true

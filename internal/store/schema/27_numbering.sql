@@ -31,3 +31,13 @@ BEGIN
         END IF;
     END LOOP;
 END $$;
+
+-- Stands around what a statement casts to a type such as regrole, whose numbers routers do not translate.
+CREATE FUNCTION cleave.require_name(given text) RETURNS text LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF given ~ '^\s*\d+\s*$' THEN
+        RAISE feature_not_supported USING MESSAGE = 'an OID would be looked up in another store than the catalog''s',
+            HINT = 'Give the object''s name, or ask the catalog in a statement of its own.';
+    END IF;
+    RETURN given;
+END $$;

@@ -1,0 +1,22 @@
+CREATE TABLE notes (id int, n bigint); CREATE ROLE clerk; INSERT INTO there (id, here_id) VALUES (1, 7), (2, 7)
+-- Transaction ids are the first store's.
+BEGIN; INSERT INTO there (id) VALUES (3); INSERT INTO notes SELECT 1, txid_current(); COMMIT
+SELECT txid_status(n), n < txid_current() FROM notes
+BEGIN; INSERT INTO there (id) VALUES (4); SELECT txid_current() = pg_current_xact_id()::text::bigint; ROLLBACK
+0A000 UPDATE there SET here_id = txid_current() % 1000
+0A000 SELECT id FROM there WHERE id < pg_snapshot_xmin(pg_current_snapshot())::text::bigint
+0A000 INSERT INTO there (id) VALUES (4); SELECT pg_current_xact_id_if_assigned()
+-- So are OIDs.
+SELECT format_type(23, NULL), pg_get_userbyid(0), count(*) FROM there
+SELECT obj_description(tableoid, 'pg_class'), (CASE WHEN id = 1 THEN 'clerk' END)::regrole FROM there ORDER BY id
+0A000 SELECT (id + 20000)::regrole FROM there
+0A000 UPDATE there SET here_id = length(format_type(20000, NULL))
+0A000 INSERT INTO there (id, here_id) SELECT 9, oid::int FROM pg_class WHERE relname = 'notes'
+CREATE FUNCTION named() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.here_id := length(TG_RELID::regclass::text) + (SELECT count(*) FROM pg_attribute WHERE attrelid = TG_RELID); RETURN NEW; END $$
+CREATE TRIGGER named BEFORE INSERT ON there FOR EACH ROW EXECUTE FUNCTION named()
+INSERT INTO there (id) VALUES (5) RETURNING here_id
+CREATE OR REPLACE FUNCTION named() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.here_id := TG_RELID; RETURN NEW; END $$
+0A000 INSERT INTO there (id) VALUES (6)
+CREATE OR REPLACE FUNCTION named() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.here_id := 'notes'::regclass::oid; RETURN NEW; END $$
+0A000 INSERT INTO there (id) VALUES (6)
+DROP TRIGGER named ON there

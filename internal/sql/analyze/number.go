@@ -1,0 +1,141 @@
+package analyze
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+)
+
+// Each store numbers its transactions and its catalog's entries for itself, and clients know the first store's numbers.
+// A router translates the OIDs that a statement's own text gives or takes. Every other use belongs in the first store.
+
+var (
+	transactionID = regexp.MustCompile(`^(txid_(current|status)|pg_(current_xact_id|current_snapshot|xact_status|xact_commit_timestamp|last_committed_xact))`)
+	takesOID      = regexp.MustCompile(`^(format_type|(obj|col|shobj)_description|pg_\w+_is_visible|pg_(describe|identify)_object\w*|` +
+		`pg_get_(userbyid|function_\w+|(index|constraint|view|function|trigger|rule|partkey|statisticsobj)def))$`)
+	catalogColumn = regexp.MustCompile(`^(oid|\w*(relid|typid|objid|classid)|objoid|classoid|inhparent|ev_class|rel(type|namespace|owner)|(con|pro|typ)namespace)$`)
+	digits        = regexp.MustCompile(`^\s*\d+\s*$`)
+)
+
+// IsObject says whether an expression is sure to be of a type such as regclass, and returns that type.
+func IsObject(n *pg.Node) (string, bool) {
+	_, name := SplitName(n.GetTypeCast().GetTypeName().GetNames())
+	if _, function := SplitName(n.GetFuncCall().GetFuncname()); function == "pg_typeof" {
+		name = "regtype"
+	} else if made, ok := strings.CutPrefix(function, "to_"); ok {
+		name = made
+	}
+	return name, slices.Contains(objectTypes, name)
+}
+
+// MayBeOID says whether what is cast to a type such as regclass may be a number, and not a name. It leaves out parameters.
+func MayBeOID(n *pg.Node) bool {
+	if text := n.GetAConst().GetSval(); text != nil {
+		return IsNumber([]byte(text.Sval))
+	}
+	_, typ := SplitName(n.GetTypeCast().GetTypeName().GetNames())
+	_, function := SplitName(n.GetFuncCall().GetFuncname())
+	return n.GetParamRef() == nil && typ != "text" && typ != "varchar" && function != "pg_get_serial_sequence"
+}
+
+// IsNumber says whether a type such as regclass takes a text for an OID, and not for a name.
+func IsNumber(text []byte) bool { return digits.Match(text) }
+
+// NumberOf returns the type of object, such as regclass, that an expression casts to a number.
+func NumberOf(n *pg.Node) (string, bool) {
+	from, ok := IsObject(n.GetTypeCast().GetArg())
+	_, to := SplitName(n.GetTypeCast().GetTypeName().GetNames())
+	return from, ok && slices.Contains([]string{"oid", "int4", "int8"}, to)
+}
+
+// ColumnName returns the last part of a column reference, and is empty for any other expression.
+func ColumnName(n *pg.Node) string {
+	_, name := SplitName(n.GetColumnRef().GetFields())
+	return name
+}
+
+// IsCatalogOID says whether an expression is a column with the name of one of the catalog's that hold OIDs.
+func IsCatalogOID(n *pg.Node) bool {
+	return catalogColumn.MatchString(ColumnName(n)) && ColumnName(n) != "tg_relid"
+}
+
+// LocalOperands returns the operands of an expression that it takes for OIDs of its own store, and does not pass on.
+func LocalOperands(m message) []*pg.Node {
+	switch n := m.(type) {
+	case *pg.TypeCast:
+		if _, to := SplitName(n.TypeName.Names); slices.Contains(objectTypes, to) {
+			return []*pg.Node{n.Arg}
+		}
+	case *pg.FuncCall:
+		_, function := SplitName(n.Funcname)
+		if takesOID.MatchString(function) || strings.HasSuffix(function, "_privilege") || strings.HasPrefix(function, "pg_") && function != "pg_notify" {
+			return n.Args
+		}
+	case *pg.A_Expr:
+		operands := append([]*pg.Node{n.Lexpr, n.Rexpr}, n.Rexpr.GetList().GetItems()...)
+		if slices.ContainsFunc(operands, func(n *pg.Node) bool { _, ok := IsObject(n); return ok }) {
+			return operands
+		}
+	}
+	return nil
+}
+
+func (a *analysis) needsFirstStore(what string) {
+	a.plan.State.FirstOnly, a.plan.SystemCatalog = what, true
+}
+
+func (a *analysis) numbersInExpression(s scope, m message) {
+	if !s.own {
+		a.numbersInCode(m)
+		return
+	}
+	l := &a.plan.State
+	switch n := m.(type) {
+	case *pg.ColumnRef:
+		_, name := SplitName(n.Fields)
+		l.TableOID, l.RowVersion = l.TableOID || name == "tableoid", l.RowVersion || name == "xmin"
+	case *pg.TypeCast:
+		_, fromObject := IsObject(n.Arg)
+		_, to := SplitName(n.TypeName.Names)
+		toObject := slices.Contains(objectTypes, to)
+		if toObject && n.Arg.GetAConst() != nil {
+			a.constant(s, n.Arg)
+		}
+		if fromObject && to != "text" || toObject && (MayBeOID(n.Arg) || n.Arg.GetParamRef() != nil) {
+			l.OIDs, a.plan.SystemCatalog = true, true
+		}
+	}
+}
+
+// numbersInCode looks for an OID that a function's expression passes on as a number.
+func (a *analysis) numbersInCode(m message) {
+	if _, wrapper := m.(*pg.Node); wrapper {
+		return
+	}
+	if n, ok := m.(*pg.A_Expr); ok && (IsCatalogOID(n.Lexpr) || IsCatalogOID(n.Rexpr)) {
+		return
+	}
+	Children(m, func(child message) {
+		n, _ := child.(*pg.Node)
+		_, number := NumberOf(n)
+		if (number || ColumnName(n) == "tg_relid" || ColumnName(n) == "tableoid") && !slices.Contains(LocalOperands(m), n) {
+			a.needsFirstStore("an OID that a function computes")
+		}
+	})
+}
+
+// numbersInCall notes a call of a built-in function. Its first argument is nil if it is not known.
+func (a *analysis) numbersInCall(s scope, function string, first *pg.Node) {
+	_, isObject := IsObject(first)
+	_, isNumber := NumberOf(first)
+	switch l := &a.plan.State; {
+	case transactionID.MatchString(function):
+		a.needsFirstStore("a transaction id")
+		a.plan.MayWrite = true // so that the id's transaction has the outcome of the whole
+		l.AsksIfWrote = l.AsksIfWrote || strings.HasSuffix(function, "_if_assigned")
+	case s.own && !s.stored && takesOID.MatchString(function) && !isObject && ColumnName(first) != "tableoid":
+		l.ReadsCatalog, l.GivesOID, a.plan.SystemCatalog = true, l.GivesOID || !isNumber && !IsCatalogOID(first), true
+	}
+}
