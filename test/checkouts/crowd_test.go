@@ -124,7 +124,10 @@ func (t *trial) troubledCrowd() {
 		}
 		return nil
 	}})
-	t.checkIDOrder(glimpses)
+	if t.reservesUnderLock() {
+		t.checkIDOrder(glimpses)
+		t.checkSequencesAgree()
+	}
 }
 
 // watcherRuns reports any error but one that asks for a retry.
@@ -165,7 +168,7 @@ func (t *trial) lockAndRewrite(on *session) (committed bool) {
 func (t *trial) checkIDOrder(glimpses []*statement) {
 	ids := t.must("SELECT id FROM @reservation WHERE product = 1 ORDER BY id").rows
 	for _, g := range glimpses {
-		if g.code != "" || !t.reservesUnderLock() {
+		if g.code != "" {
 			continue
 		}
 		highest := g.rows[0][1]
@@ -173,5 +176,15 @@ func (t *trial) checkIDOrder(glimpses []*statement) {
 		if g.number() > 0 && (!found || at+1 != int(g.number())) {
 			t.report(idOrder, "a client saw %s reservations up to id %s, and in the end there were %d", g.value(), highest, at+1)
 		}
+	}
+}
+
+// checkSequencesAgree checks that two sequences, both drawn from under the first product's lock, put the orders in one order.
+func (t *trial) checkSequencesAgree() {
+	purchases := func(from string) []string {
+		return slices.Concat(t.must("SELECT purchase FROM " + from + " ORDER BY id").rows...)
+	}
+	if !slices.Equal(purchases("@invoice"), purchases("@reservation WHERE product = 1")) {
+		t.report(idOrder, "invoices and reservations have their ids in different orders")
 	}
 }

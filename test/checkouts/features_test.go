@@ -31,12 +31,12 @@ var traits = []trait{
 	{"ids", []string{"identity", "serial", "client", "uuid", "currval"}},
 	{"defaults", []string{"now", "token", "setting", "user", "zone"}},
 	// The statements.
-	{"kind", []string{"blind", "for-update", "returning", "read-back", "peek", "mutex-near", "mutex-far"}},
+	{"kind", []string{"blind", "for-update", "returning", "read-back", "peek", "mutex-near", "mutex-far", "mutex-by-key"}},
 	{"update", []string{"guarded", "unguarded", "in-list", "quoted", "alias", "stamp", "twice", "basket", "case"}},
 	{"inserts", []string{"single", "multi-row", "select", "on-conflict"}},
 	{"returning", []string{"id", "defaults", "star"}},
 	{"order", []string{"interleaved", "stock-first", "stock-middle", "stock-last", "reservation-first"}},
-	{"reads", []string{"none", "catalogue-before", "catalogue-after", "own-purchase", "own-rows", "join", "revise", "clock"}},
+	{"reads", []string{"none", "catalogue-before", "catalogue-after", "own-purchase", "own-rows", "join", "revise", "clock", "absence"}},
 	{"second-counter", []string{"none", "product"}},
 	{"savepoints", []string{"none", "released", "retake", "undone-insert", "caught-error"}},
 	{"settings", []string{"none", "lock-timeout", "tenant", "changed", "zone", "session"}},
@@ -113,6 +113,7 @@ func newCheckout(name string, chosen map[string]string) *checkout {
 	if c.flight() { // the client can act on no answer
 		instead("ids", "client", "identity", "serial", "uuid")
 		instead("kind", "returning", "for-update")
+		instead("kind", "mutex-far", "mutex-by-key")
 		instead("update", "unguarded", "guarded", "alias", "basket")
 		instead("savepoints", "released", "caught-error")
 	}

@@ -77,18 +77,29 @@ func (t *trial) interfere(overtake bool) {
 		o.customer = customers + 1
 		t.interfereWith(o, literals("DELETE FROM @customer WHERE id = $1", []any{o.customer}))
 	}
+	// A checkout that read the old value came before this client, which must then see its update.
+	const lock = "SELECT reserved FROM @stock WHERE product = 1 FOR NO KEY UPDATE"
+	if t.is("reads", "catalogue-after", "join") {
+		t.interfereWith(t.newOrder(), lock, "UPDATE @product SET price = price + 1 WHERE id = 1")
+	}
+	if t.is("reads", "absence") {
+		t.interfereWith(t.newOrder(), lock, literals("INSERT INTO @customer VALUES ($1)", []any{stranger}))
+	}
 	t.interfereWith(t.newOrder(), "UPDATE @stock SET available = 0 WHERE product = 1 RETURNING available")
 }
 
-func (t *trial) interfereWith(o order, sql string) {
+func (t *trial) interfereWith(o order, statements ...string) {
+	sql := t.own(strings.Join(statements, "; "))
 	t.keepHot()
 	var rival *statement
 	a := t.place(t.client(0), o, beforeCommit(func() {
 		t.must("BEGIN")
 		t.must("SET LOCAL lock_timeout = '100ms'")
-		rival = t.client(admin).run(t.own(sql))
-		if end := t.client(admin).run("COMMIT"); end.code != "" {
-			rival = end
+		for _, next := range append(statements, "COMMIT") {
+			if rival = t.client(admin).run(t.own(next)); rival.code != "" {
+				t.must("ROLLBACK")
+				break
+			}
 		}
 	}))
 	switch kept := t.must("SELECT FROM @purchase WHERE attempt = $1", o.attempt).affected() == 1; {

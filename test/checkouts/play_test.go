@@ -15,6 +15,7 @@ type order struct {
 	items    []item // by product
 	amount   int
 	abandon  bool   // it ends with ROLLBACK
+	scarce   bool   // stock may run out between two tries at it, so it makes only one
 	prelude  string // sent just before it first goes for the hot row
 }
 
@@ -211,7 +212,7 @@ func (a *attempt) takeAll(items []item) {
 		a.do("SAVEPOINT stock")
 		defer a.do("RELEASE stock")
 	}
-	if a.is("savepoints", "retake") {
+	if a.is("savepoints", "retake") && !a.scarce {
 		a.take(items)
 		a.do("ROLLBACK TO stock")
 	}
@@ -270,6 +271,11 @@ func (a *attempt) takeOne(it item) {
 	case "mutex-near", "mutex-far":
 		a.update(it, "")
 		a.do("SELECT count(*) FROM "+a.pick("kind", "@line", map[string]string{"mutex-near": "@reservation"})+" WHERE product = ?", it.product).sees = it.product
+	case "mutex-by-key":
+		a.update(it, "")
+		st := a.do("SELECT sold FROM @product WHERE id = ?", it.product)
+		st.sees = it.product
+		a.do("UPDATE @product SET sold = ? WHERE id = ?", int(st.number())+it.quantity, it.product)
 	default:
 		a.update(it, "")
 	}
@@ -319,6 +325,8 @@ func (a *attempt) read() {
 		a.do("UPDATE @purchase SET state = ?, amount = amount + 1 WHERE id = ?", "placed", id)
 	case "clock":
 		a.do("SELECT now()")
+	case "absence":
+		a.do("SELECT id FROM @customer WHERE id = ?", stranger)
 	}
 }
 

@@ -5,6 +5,7 @@ import "strings"
 const (
 	hotProducts = 3
 	customers   = 20
+	stranger    = 900 // is no customer
 	plenty      = 1_000_000
 	// Every generated id has ten digits, and no two sequences meet, so that an id can be told from any other value.
 	firstClientID = 5_000_000_000

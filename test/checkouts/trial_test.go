@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -27,6 +28,7 @@ const (
 const (
 	crowdSize   = 8
 	staysHot    = time.Second // after a crowd, for sure
+	shortWait   = 300 * time.Millisecond
 	mostRetried = 0.1
 )
 
@@ -241,23 +243,34 @@ func (t *trial) mishapsAlone() {
 	}
 }
 
-// behindAHolder has a checkout run out of time while another client has updated the row and not committed.
+// behindAHolder has a checkout run out of time, or be cancelled, while another client has updated the row and not committed.
 func (t *trial) behindAHolder() {
-	for _, limit := range []string{"lock_timeout", "statement_timeout"} {
+	for _, limit := range []string{"lock_timeout", "statement_timeout", "cancel"} {
 		o := t.newOrder()
-		o.prelude = "SET LOCAL " + limit + " = '300ms'"
+		if limit != "cancel" {
+			o.prelude = fmt.Sprintf("SET LOCAL %s = %d", limit, shortWait.Milliseconds())
+		} else if t.flight() {
+			continue
+		}
 		t.alone(limit+" behind a holder", func(s *site) *attempt {
 			s.must("BEGIN")
 			defer s.must("ROLLBACK")
 			s.must("UPDATE @stock SET available = available WHERE product = 1 RETURNING available")
-			return s.placeDespiteHolder(o)
+			return s.placeBehindHolder(o, limit == "cancel")
 		})
 	}
 }
 
-// placeDespiteHolder lets the holder go if the checkout gets as far as its COMMIT, which would otherwise wait for good.
-func (s *site) placeDespiteHolder(o order) *attempt {
-	return s.place(s.client(0), o, func(next *statement) {
+// placeBehindHolder lets the holder go if the checkout gets as far as its COMMIT, which would otherwise wait for good.
+func (s *site) placeBehindHolder(o order, cancel bool) *attempt {
+	on := s.open(0, "") // its own, so that a late cancel can hit nothing else
+	defer on.close()
+	canceller := time.AfterFunc(patience, func() { _ = on.conn.CancelRequest(context.Background()) })
+	defer canceller.Stop()
+	return s.place(on, o, func(next *statement) {
+		if canceller.Stop(); cancel && strings.Contains(next.sql, "UPDATE") {
+			canceller.Reset(shortWait)
+		}
 		if next.sql == "COMMIT" {
 			s.must("ROLLBACK")
 		}
@@ -276,7 +289,7 @@ func (t *trial) sellOut() {
 	orders := make([]order, 3*crowdSize)
 	for i := range orders {
 		orders[i] = t.newOrder()
-		orders[i].items = []item{{1, 1}}
+		orders[i].items, orders[i].scarce = []item{{1, 1}}, true
 	}
 	t.crowd("selling out", orders)
 	t.alone("a restock", restock(plenty))
