@@ -2,7 +2,6 @@ package dev
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -19,10 +18,9 @@ import (
 )
 
 const (
-	readyTimeout  = 3 * time.Minute
-	probeTimeout  = 2 * time.Second
-	statusTimeout = 10 * time.Second
-	pollEvery     = 50 * time.Millisecond
+	readyTimeout = 3 * time.Minute
+	probeTimeout = 2 * time.Second
+	pollEvery    = 50 * time.Millisecond
 )
 
 // AwaitReady returns once every store has a primary and all its nodes vote, and every other process is ready.
@@ -122,30 +120,6 @@ func (c *Cluster) Primary(ctx context.Context, storeName string) (config.Node, e
 	})
 	return primary, err
 }
-
-// whole asks the program, and not this package's own clients, what is wrong with the cluster.
-func (c *Cluster) whole(ctx context.Context) error {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), statusTimeout)
-	defer cancel()
-	cmd, err := c.Command(ctx, "status", "--json")
-	if err != nil {
-		return err
-	}
-	out, err := cmd.Output()
-	if err != nil {
-		return fmt.Errorf("cleave status: %w", err)
-	}
-	var status struct {
-		Problems []string `json:"problems"`
-	}
-	if err := json.Unmarshal(out, &status); err != nil || len(status.Problems) == 0 {
-		return err
-	}
-	return errors.New(strings.Join(status.Problems, "; "))
-}
-
-// AwaitWhole returns once `cleave status` reports no problem.
-func (c *Cluster) AwaitWhole(ctx context.Context) error { return c.await(ctx, nil, c.whole) }
 
 // createUser uses nothing that cleave installs in a store, so it suits every release. Several machines may run it at once.
 func (c *Cluster) createUser(ctx context.Context) error {
