@@ -27,6 +27,9 @@ var (
 	atOnce    = flag.Int("at-once", 3, "checkouts under test at a time")
 )
 
+// perCluster keeps the groups small, since a move takes longer for each table and key.
+const perCluster = 12
+
 func chosenCheckouts(t *testing.T) []*checkout {
 	t.Helper()
 	forced, err := parseChoices(*with)
@@ -121,16 +124,21 @@ func TestCheckoutsThroughACluster(t *testing.T) {
 	if !*onCluster {
 		t.Skip("needs -cluster")
 	}
-	checkouts := chosenCheckouts(t)
-	reference := newPlain(t, 1, checkouts)[0]
+	var tried []*checkout
 	var findings [][]finding
-	t.Run("cluster", func(t *testing.T) { findings = tryAll(checkouts, newCluster(t, checkouts), reference) }) // shows its logs only if it breaks
-	for i, found := range findings {
-		for _, f := range found {
-			t.Errorf("%s: %s: %s", checkouts[i], strings.ToUpper(f.property), f.text)
+	for some := range slices.Chunk(chosenCheckouts(t), perCluster) {
+		var found [][]finding
+		t.Run("from "+some[0].name, func(t *testing.T) { // it shows the cluster's logs only if that breaks
+			found = tryAll(some, newCluster(t, some), newPlain(t, 1, some)[0])
+		})
+		for i := range found {
+			for _, f := range found[i] {
+				t.Errorf("%s: %s: %s", some[i], strings.ToUpper(f.property), f.text)
+			}
 		}
+		tried, findings = append(tried, some[:len(found)]...), append(findings, found...)
 	}
-	t.Log("\n" + tally(checkouts, findings))
+	t.Log("\n" + tally(tried, findings))
 }
 
 // One PostgreSQL must pass everything, except that it does hold the row. Otherwise the checker asks too much.

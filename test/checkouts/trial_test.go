@@ -197,15 +197,14 @@ var mishaps = []mishap{
 }
 
 // alone plays a scene while the rows are hot.
-func (t *trial) alone(name string, play scene) *attempt {
+func (t *trial) alone(name string, play scene) {
 	t.keepHot()
 	got := play(t.site)
 	if got != nil && got.retryable() {
 		t.report(retries, "%s, with no other client at work:\n%s", name, transcript(got))
-		return got
+		return
 	}
 	t.events = append(t.events, event{name, play, got})
-	return got
 }
 
 func (t *trial) keepHot() {
