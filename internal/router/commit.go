@@ -47,6 +47,9 @@ func (s *session) commit() error {
 // commitWrites commits the parts that wrote, atomically with those whose locks protect the writes.
 func (s *session) commitWrites() error {
 	tx := &s.tx
+	if err := s.requireNotEvicted(tx.entered...); err != nil && tx.state == explicit { // any other may have committed by now
+		return err
+	}
 	if err := s.readyDeferred(); err != nil {
 		return err
 	}

@@ -1,6 +1,9 @@
 package router
 
-import "cleave/internal/router/view"
+import (
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/view"
+)
 
 // readyForFlip gets what the session's work would need in a moving group's other store. It does not wait.
 func (s *session) readyForFlip(place view.Place) {
@@ -8,4 +11,16 @@ func (s *session) readyForFlip(place view.Place) {
 	if err == nil && s.pools.Reserve(place.Store, follower, s.login) && follower.Index > 0 {
 		go s.oids.Get(s.life, follower, s.schemaStamp()) //nolint:errcheck // the first use would try again
 	}
+}
+
+// requireNotEvicted fails a transaction that a flip has stopped waiting for.
+func (s *session) requireNotEvicted(entered ...entry) error {
+	for _, e := range entered {
+		if v := s.tracker.Latest(); !e.borrowed && v.Place(e.group).Evictions != e.evictions {
+			err := sqlstate.Errorf(sqlstate.Retry, "the transaction was rolled back because it kept group %s from changing stores", v.Catalog.Groups[e.group])
+			err.Hint = "Nothing was applied. Run the transaction again."
+			return err
+		}
+	}
+	return nil
 }

@@ -15,7 +15,7 @@ func (s *session) owner(rel *catalog.Relation, writer bool) (*store.Store, error
 	tx := &s.tx
 	for _, e := range tx.entered {
 		if e.group == rel.Group {
-			return e.store, nil
+			return e.store, s.requireNotEvicted(e)
 		}
 	}
 	// Work that waited out an outage with connections to other stores would leave none for work that needs only those.
@@ -33,7 +33,7 @@ func (s *session) owner(rel *catalog.Relation, writer bool) (*store.Store, error
 		s.readyForFlip(place)
 	}
 	if writer {
-		tx.entered = append(tx.entered, entry{group: rel.Group, store: place.Store})
+		tx.entered = append(tx.entered, entry{group: rel.Group, store: place.Store, evictions: place.Evictions})
 	}
 	if tx.frozen != nil {
 		if then := tx.frozen.Place(rel.Group); then.Store != place.Store || then.Epoch != place.Epoch {

@@ -72,9 +72,10 @@ type logged struct {
 }
 
 type entry struct {
-	group    int
-	store    *store.Store
-	borrowed bool // the transactions of a batch have entered the group, and it has not
+	group     int
+	store     *store.Store
+	evictions int  // the group's, when it was entered
+	borrowed  bool // the transactions of a batch have entered the group, and it has not
 }
 
 func (tx *txn) status() byte {

@@ -20,6 +20,8 @@ type Authority struct {
 	Epoch int64    `json:"epoch"`
 	State Standing `json:"state"`
 	Peer  string   `json:"peer"`
+
+	Evicting bool `json:"evicting"` // the flip under way fails the writers that are still open
 }
 
 // AllTables is the relation of a mark that covers the whole store.

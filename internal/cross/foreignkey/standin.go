@@ -5,53 +5,70 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
-	"sync"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/crashpoint"
+	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
 	"cleave/internal/store/group"
 )
 
+// The first and last of the stages in schema/53_stand_ins.sql.
+const (
+	native  = 0
+	stoodIn = 4
+)
+
+// catalogLinger is how long work that a router planned under its last catalog is given to end. Any later is run again.
+const catalogLinger = 300 * time.Millisecond
+
 // listed is a row of the first store's list of stand-ins.
 type listed struct {
 	ID                      int
-	Name, Child, Parent     string
-	Since, Claim            int64
+	Name, Child             string
+	Since                   *int64 // nil while routers do not know it
+	Claim                   int64
 	ChildGroup, ParentGroup int
 }
 
 func (k listed) String() string { return fmt.Sprintf("foreign key %q of %s", k.Name, k.Child) }
 
-// StandIn hands to the routers every foreign key that has exactly one end in the group, and gives the two stores of
-// its move all the stand-ins that they lack. Any other store has them, or has only shells of their tables.
-// It is safe to repeat, and to interrupt.
+func (k listed) groups() []int { return []int{k.ChildGroup, k.ParentGroup} }
+
+// StandIn hands to the routers every foreign key that has exactly one end in the group, and gives the two stores of its move
+// their stand-ins. Any other store has them, or has only shells of their tables. It holds no writer, and is safe to repeat and
+// to interrupt.
 func StandIn(ctx context.Context, stores *store.Set, id int) error {
-	first, err := stores.First().Pool(ctx)
-	if err != nil {
-		return err
-	}
-	err = fence.Gently(ctx, first, "list foreign keys", func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, `SELECT cleave.list_stand_ins($1)`, id)
-		return err
-	})
-	if err != nil {
-		return fmt.Errorf("list foreign keys: %w", err)
-	}
-	crashpoint.Hit("keys/listed")
-	keys, err := list(ctx, first)
-	if err != nil || len(keys) == 0 {
-		return err
-	}
 	pair, err := pairOf(ctx, stores, id)
 	if err != nil {
 		return err
 	}
-	announce := sync.OnceValue(func() error { return stores.First().Announce(ctx) })
-	return eachSeeded(ctx, pair, func(s *store.Store, db *pgxpool.Pool) error { return install(ctx, s, db, keys, id, announce) })
+	elsewhere := func(k listed) bool { return !slices.Contains(k.groups(), id) }
+	keys, err := changeList(ctx, stores, `SELECT cleave.claim_stand_ins($1)`, id)
+	if keys = slices.DeleteFunc(keys, elsewhere); err != nil || len(keys) == 0 {
+		return err
+	}
+	if err := eachSeeded(ctx, pair, func(db *pgxpool.Pool) error { return begin(ctx, db, keys) }); err != nil {
+		return err
+	}
+	all, err := publish(ctx, stores, keys, true)
+	if err != nil {
+		return err
+	}
+	crashpoint.Hit("keys/listed")
+	keys = slices.DeleteFunc(all, elsewhere)
+	return eachSeeded(ctx, pair, func(db *pgxpool.Pool) error {
+		missed, err := climb(ctx, db, keys, stoodIn)
+		if err == nil && len(missed) > 0 {
+			err = fmt.Errorf("%s changed while it got its stand-in, or the move has ended", missed[0])
+		}
+		return err
+	})
 }
 
 // pairOf returns the two stores of a group's move.
@@ -67,112 +84,193 @@ func pairOf(ctx context.Context, stores *store.Set, id int) ([]*store.Store, err
 	return []*store.Store{place.Store, peer}, err
 }
 
-func install(ctx context.Context, s *store.Store, db *pgxpool.Pool, keys []listed, id int, announce func() error) error {
-	// The lock waits for a restore that is under way.
-	rows, _ := db.Query(ctx, `SELECT id FROM cleave.stand_ins WHERE installed FOR SHARE`)
-	installed, err := pgx.CollectRows(rows, pgx.RowTo[int])
-	if err != nil {
+// begin gives a store the functions that routers call for each key.
+func begin(ctx context.Context, db *pgxpool.Pool, keys []listed) error {
+	var made []int
+	if err := db.QueryRow(ctx, `SELECT array_agg(id) FROM cleave.stand_ins WHERE made_from IS NOT NULL`).Scan(&made); err != nil {
 		return err
 	}
-	for _, k := range keys {
-		if slices.Contains(installed, k.ID) {
-			continue
-		}
-		if err := announce(); err != nil {
-			return err
-		}
-		done, err := swap(ctx, db, "stand_in", k)
-		if err != nil {
-			return err
-		}
-		if !done && (k.ChildGroup == id || k.ParentGroup == id) {
-			return fmt.Errorf("%s needs no stand-in, because store %s has no move under way for it", k, s.Name)
-		}
-		crashpoint.Hit("keys/installed")
+	keys = slices.DeleteFunc(slices.Clone(keys), func(k listed) bool { return slices.Contains(made, k.ID) })
+	return fence.Each(ctx, db, "stand in for foreign keys", keys, func(tx pgx.Tx, k listed) error {
+		_, err := tx.Exec(ctx, `SELECT cleave.begin_stand_in($1, $2, $3, $4)`, k.ID, k.Child, k.Name, k.groups())
+		return k.blame(err)
+	})
+}
+
+func (k listed) blame(err error) error {
+	if err != nil {
+		return fmt.Errorf("%s: %w", k, err)
 	}
 	return nil
 }
 
-// Restore gives back to PostgreSQL the foreign keys whose ends are in one store, with no move under way.
-// It is safe to repeat, and to interrupt.
-func Restore(ctx context.Context, stores *store.Set) error {
-	first, err := stores.First().Pool(ctx)
-	if err != nil {
-		return err
+// publish has every router know the keys, or forget them, and returns the whole list.
+func publish(ctx context.Context, stores *store.Set, keys []listed, known bool) ([]listed, error) {
+	ids, claims := make([]int, len(keys)), make([]int64, len(keys))
+	for i, k := range keys {
+		ids[i], claims[i] = k.ID, k.Claim
 	}
-	keys, err := list(ctx, first)
+	all, err := changeList(ctx, stores, `SELECT cleave.list_stand_ins($1, $2, $3)`, ids, claims, known)
+	if err == nil {
+		err = stores.First().Announce(ctx)
+	}
+	if err == nil && slices.ContainsFunc(keys, func(k listed) bool { return known == (k.Since == nil) }) {
+		sleep.For(ctx, catalogLinger)
+	}
+	return all, err
+}
+
+// Restore gives back to PostgreSQL the foreign keys whose ends are in one store, with no move under way. It holds no writer,
+// and is safe to repeat and to interrupt.
+func Restore(ctx context.Context, stores *store.Set) error {
+	keys, err := together(ctx, stores)
 	if err != nil || len(keys) == 0 {
 		return err
 	}
-	places := group.Places(ctx, stores)
-	places[0] = group.Place{Store: stores.First()}
-	for _, k := range keys {
-		// A key that plainly stays apart must not make this wait for every store.
-		child, parent := places[k.ChildGroup], places[k.ParentGroup]
-		if child.Store != parent.Store || child.Peer != "" || parent.Peer != "" {
-			continue
-		}
-		if err := restore(ctx, stores, k); err != nil {
-			return err
-		}
+	missed := make(chan []listed, len(stores.All()))
+	err = eachSeeded(ctx, stores.All(), func(db *pgxpool.Pool) error {
+		here, err := climb(ctx, db, keys, native)
+		missed <- here
+		return err
+	})
+	close(missed)
+	for some := range missed {
+		keys = slices.DeleteFunc(keys, func(k listed) bool { return slices.Contains(some, k) })
 	}
-	return nil
+	if err != nil || len(keys) == 0 {
+		return err
+	}
+	if _, err := publish(ctx, stores, keys, false); err != nil {
+		return err
+	}
+	crashpoint.Hit("keys/restored")
+	end := func(db *pgxpool.Pool) error {
+		return fence.Each(ctx, db, "restore foreign keys", keys, func(tx pgx.Tx, k listed) error {
+			_, err := tx.Exec(ctx, `SELECT cleave.end_stand_in($1, $2, $3)`, k.ID, k.Claim, k.groups())
+			return k.blame(err)
+		})
+	}
+	if err := eachSeeded(ctx, stores.All()[1:], end); err != nil {
+		return err
+	}
+	return eachSeeded(ctx, stores.All()[:1], end) // last, so that its list outlives every stand-in
 }
 
-func restore(ctx context.Context, stores *store.Set, k listed) error {
-	together := true
-	err := eachSeeded(ctx, stores.All(), func(_ *store.Store, db *pgxpool.Pool) error {
-		var ends *int
-		err := db.QueryRow(ctx, `SELECT cleave.key_ends_at_rest($1)`, []int{k.ChildGroup, k.ParentGroup}).Scan(&ends)
-		together = together && ends != nil && *ends != 1
+// together returns the keys that need no stand-in. It reads the claims first, so a move that it does not see raises them later.
+func together(ctx context.Context, stores *store.Set) ([]listed, error) {
+	first, err := stores.First().Pool(ctx)
+	if err != nil {
+		return nil, err
+	}
+	keys, err := list(ctx, first)
+	if err != nil || len(keys) == 0 {
+		return nil, err
+	}
+	places := group.Places(ctx, stores)
+	places[0] = group.Place{Store: stores.First()}
+	return slices.DeleteFunc(keys, func(k listed) bool {
+		child, parent := places[k.ChildGroup], places[k.ParentGroup]
+		return child.Store == nil || child.Store != parent.Store || child.Peer != "" || parent.Peer != ""
+	}), nil
+}
+
+// standing is how far a store has come with a key.
+type standing struct {
+	ID, Stage int
+	Changed   *int64
+	Tables    []uint32
+}
+
+// climb takes keys to the first or the last stage in one store, side by side. It returns those that the store would not take there.
+func climb(ctx context.Context, db *pgxpool.Pool, keys []listed, goal int) (missed []listed, err error) {
+	const what = "change the triggers of foreign keys"
+	for keys = slices.Clone(keys); ; {
+		now, err := standings(ctx, db)
+		if err != nil {
+			return nil, err
+		}
+		keys = slices.DeleteFunc(keys, func(k listed) bool {
+			return now[k.ID].Stage == goal && now[k.ID].Changed == nil || slices.Contains(missed, k)
+		})
+		if len(keys) == 0 {
+			return missed, nil
+		}
+		var unsettled []uint32
+		for _, k := range keys {
+			if now[k.ID].Changed != nil {
+				unsettled = append(unsettled, now[k.ID].Tables...)
+			}
+		}
+		if err := fence.AwaitWriters(ctx, db, what, unsettled); err != nil {
+			return nil, err
+		}
+		err = fence.Each(ctx, db, what, keys, func(tx pgx.Tx, k listed) error {
+			var taken bool
+			err := tx.QueryRow(ctx, `SELECT cleave.step_stand_in($1, $2, $3, $4, $5)`, k.ID, goal, now[k.ID].Changed, k.Since, k.groups()).Scan(&taken)
+			if err == nil && !taken {
+				missed = append(missed, k)
+			}
+			return k.blame(err)
+		})
+		if err != nil {
+			return nil, err
+		}
+		crashpoint.Hit("keys/installed")
+	}
+}
+
+func standings(ctx context.Context, db *pgxpool.Pool) (map[int]standing, error) {
+	rows, _ := db.Query(ctx, `SELECT id, stage, changed, ARRAY[conrelid, confrelid]
+		FROM cleave.stand_ins JOIN pg_constraint ON (conrelid, conname) = (child, name)`)
+	all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[standing])
+	byID := map[int]standing{}
+	for _, s := range all {
+		byID[s.ID] = s
+	}
+	return byID, err
+}
+
+// changeList runs a statement on the first store's list, and returns the list.
+func changeList(ctx context.Context, stores *store.Set, sql string, args ...any) (keys []listed, err error) {
+	first, err := stores.First().Pool(ctx)
+	if err != nil {
+		return nil, err
+	}
+	err = fence.Gently(ctx, first, "list foreign keys", func(tx pgx.Tx) error {
+		if _, err = tx.Exec(ctx, sql, args...); err == nil {
+			keys, err = list(ctx, tx)
+		}
 		return err
 	})
 	if err != nil {
-		return err
+		return nil, fmt.Errorf("list foreign keys: %w", err)
 	}
-	return eachSeeded(ctx, stores.All(), func(_ *store.Store, db *pgxpool.Pool) (err error) {
-		if together {
-			together, err = swap(ctx, db, "restore_key", k)
-			crashpoint.Hit("keys/restored")
-		}
-		return err
-	})
+	return keys, nil
 }
 
 func list(ctx context.Context, first fence.DB) ([]listed, error) {
 	rows, _ := first.Query(ctx, `
-		SELECT id, name, (pg_identify_object('pg_class'::regclass, child, 0)).identity,
-			(pg_identify_object('pg_class'::regclass, parent, 0)).identity, since, claim, child_group, parent_group
+		SELECT id, name, (pg_identify_object('pg_class'::regclass, child, 0)).identity, since, claim, child_group, parent_group
 		FROM cleave.stand_ins JOIN cleave.foreign_keys USING (child, name) ORDER BY id`)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[listed])
 }
 
-// eachSeeded goes backwards, so that the first store's list outlives every stand-in.
-func eachSeeded(ctx context.Context, stores []*store.Store, visit func(*store.Store, *pgxpool.Pool) error) error {
-	for _, s := range slices.Backward(stores) {
-		g, err := s.Refresh(ctx)
-		if err == nil && g.State.Seeded {
-			if err = visit(s, g.Pool); err == nil {
-				err = g.Durably(ctx, func(conn *pgx.Conn) error { return store.Sync(ctx, conn) })
+// eachSeeded visits stores side by side, and returns once what it did there survives a failover.
+func eachSeeded(ctx context.Context, stores []*store.Store, visit func(*pgxpool.Pool) error) error {
+	var visits errgroup.Group
+	for _, s := range stores {
+		visits.Go(func() error {
+			g, err := s.Refresh(ctx)
+			if err == nil && g.State.Seeded {
+				if err = visit(g.Pool); err == nil {
+					err = g.Durably(ctx, func(conn *pgx.Conn) error { return store.Sync(ctx, conn) })
+				}
 			}
-		}
-		if err != nil {
-			return fmt.Errorf("foreign keys in store %s: %w", s.Name, err)
-		}
+			if err != nil {
+				return fmt.Errorf("foreign keys in store %s: %w", s.Name, err)
+			}
+			return nil
+		})
 	}
-	return nil
-}
-
-// swap calls cleave.stand_in or cleave.restore_key. Busy writers may take the two tables in either order, so it tries both.
-func swap(ctx context.Context, db *pgxpool.Pool, function string, k listed) (done bool, err error) {
-	tables := []string{k.Child, k.Parent}
-	err = fence.Gently(ctx, db, "change "+k.String(), func(tx pgx.Tx) error {
-		slices.Reverse(tables)
-		return tx.QueryRow(ctx, `SELECT cleave.`+function+`(($1, $2::text, $3, $4, $5, true, NULL, NULL), $6::text[]::regclass[], $7)`,
-			k.ID, k.Child, k.Name, k.Since, k.Claim, tables, []int{k.ChildGroup, k.ParentGroup}).Scan(&done)
-	})
-	if err != nil {
-		return false, fmt.Errorf("%s: %w", k, err)
-	}
-	return done, nil
+	return visits.Wait()
 }

@@ -79,7 +79,8 @@ type run struct {
 	epoch     int64
 	attempt   int64
 	sequences json.RawMessage
-	took      []slog.Attr // each step's time, since the last measurement
+	awaited   []fence.Writer // the slow writers that the flip is waiting for
+	took      []slog.Attr    // each step's time, since the last measurement
 }
 
 func (r *run) leave(ctx context.Context, next Step) error {
@@ -142,7 +143,9 @@ func (r *run) do(ctx context.Context, a Action) (ev Event) {
 			return err
 		})
 	case Await:
-		ev.Err = r.awaitRouters(ctx)
+		ev.Err = r.awaitRouters(ctx, r.attempt)
+	case Evict:
+		ev.Err = r.evict(ctx)
 	case Fence:
 		ev.Err = fence.Raise(ctx, r.source.Pool, r.Group, r.attempt, a.Limit*9/10)
 	case Drain:
@@ -186,38 +189,56 @@ func (r *run) check(ctx context.Context) (err error) {
 }
 
 func (r *run) measure(ctx context.Context) (ev Event) {
-	if ev.Blocker, ev.Err = r.blocker(ctx); ev.Err != nil || ev.Blocker != "" {
-		return ev
+	blockers, err := r.blockers(ctx)
+	if err != nil {
+		return Event{Err: err}
+	}
+	if len(blockers) > 0 {
+		ev.Blocker = blockers[0].Description
+		if len(stillOpen(r.awaited, blockers)) == 0 {
+			ev.Relayed, r.awaited = len(r.awaited) > 0, blockers
+		}
 	}
 	start := time.Now()
-	err := r.Relay.Drain(ctx)
-	if errors.Is(err, context.DeadlineExceeded) {
-		return Event{Backlog: true, Drain: r.Relay.Estimate()}
+	if err := r.Relay.Drain(ctx); errors.Is(err, context.DeadlineExceeded) {
+		ev.Backlog, ev.Drain = true, r.Relay.Estimate()
+	} else {
+		ev.Err, ev.Drain = err, time.Since(start)
 	}
-	return Event{Err: err, Drain: time.Since(start)}
+	return ev
 }
 
-// blocker describes a writer that a hold would not drain, if there is one. Where writers queue for a row, the one whose
-// turn it is may be old too, but it is gone by a second look.
-func (r *run) blocker(ctx context.Context) (string, error) {
+// blockers returns the writers that a hold would not drain. Where writers queue for a row, the one whose turn it is may be
+// old too, but it is gone by a second look.
+func (r *run) blockers(ctx context.Context) ([]fence.Writer, error) {
 	before, err := fence.SlowWriters(ctx, r.source.Pool, r.Group, lastPatience)
 	if err != nil || len(before) == 0 {
-		return "", err
+		return nil, err
 	}
 	time.Sleep(pollEvery)
 	after, err := fence.SlowWriters(ctx, r.source.Pool, r.Group, lastPatience)
-	for _, w := range after {
-		if slices.ContainsFunc(before, func(seen fence.Writer) bool { return seen.ID == w.ID }) {
-			return w.Description, nil
-		}
-	}
-	return "", err
+	return stillOpen(before, after), err
 }
 
-func (r *run) awaitRouters(ctx context.Context) error {
-	return r.source.AwaitRouters(ctx, func(l store.RouterLease) bool {
-		return l.Seen >= r.attempt && slices.ContainsFunc(l.Held, func(g int32) bool { return int(g) == r.Group })
+func stillOpen(before, now []fence.Writer) []fence.Writer {
+	return slices.DeleteFunc(slices.Clone(now), func(w fence.Writer) bool {
+		return !slices.ContainsFunc(before, func(seen fence.Writer) bool { return seen.ID == w.ID })
 	})
+}
+
+func (r *run) awaitRouters(ctx context.Context, version int64) error {
+	return r.source.AwaitRouters(ctx, func(l store.RouterLease) bool {
+		return l.Seen >= version && slices.ContainsFunc(l.Held, func(g int32) bool { return int(g) == r.Group })
+	})
+}
+
+func (r *run) evict(ctx context.Context) error {
+	version, err := fence.Evict(ctx, r.source.Pool, r.Group, r.attempt)
+	if err != nil {
+		return err
+	}
+	slog.Warn("the flip fails the writers that are still open", "group", r.Group)
+	return r.awaitRouters(ctx, version)
 }
 
 func (r *run) retire(ctx context.Context) error {

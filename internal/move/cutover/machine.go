@@ -14,6 +14,7 @@ const (
 	Measure  Step = "measure"   // look for slow writers, and time a drain
 	Hold     Step = "hold"      // owner -> holding
 	Await    Step = "await"     // until every router holds the group
+	Evict    Step = "evict"     // only as a last resort: fail the writers that are still open
 	Fence    Step = "fence"     // holding -> fenced
 	Drain    Step = "drain"     // until the target has every row
 	HandOver Step = "hand-over" // fenced -> handed
@@ -30,6 +31,13 @@ const (
 	lastDrainBudget  = 300 * time.Millisecond
 	firstPatience    = 200 * time.Millisecond // for open writers
 	lastPatience     = 400 * time.Millisecond
+
+	// A flip waits for the slow writers that it finds. But if others keep taking their place, or it keeps backing off for writers,
+	// it gives them a short grace and then fails them.
+	evictAfterRelays   = 2
+	evictAfterWaiting  = 5 * time.Second
+	evictAfterBackOffs = 4
+	evictionGrace      = 100 * time.Millisecond
 
 	stallLimit   = Deadline - 50*time.Millisecond // so that the mover gives up before a router steps in
 	checkLasts   = 2 * time.Second
@@ -51,6 +59,7 @@ type Event struct {
 	Err     error
 	Refusal bool          // Check: waiting will not help
 	Blocker string        // Measure: a writer that has been open for longer than any stall may last
+	Relayed bool          // Measure: the blockers that were last waited for have all ended
 	Drain   time.Duration // Measure: how long the drain took, or would take if Backlog
 	Backlog bool          // Measure: the drain did not end within the limit
 	Moved   bool          // Settle: the hand-over had won
@@ -65,10 +74,14 @@ type Flip struct {
 	Step     Step
 	Attempts int           // stalls begun
 	Stall    time.Duration // of the last attempt
+	Longest  time.Duration // of any attempt
 	Waiting  string        // why the flip has not gone through, for the operator
 
 	checked time.Duration // when Check last passed
 	began   time.Duration // when the current stall began
+
+	relays, backOffs int  // for slow writers
+	evicts           bool // in this attempt
 }
 
 // Start returns a new flip and its first action.
@@ -81,7 +94,7 @@ func (f Flip) Next(ev Event) (Flip, Action) {
 		return f.afterCheck(ev)
 	case Measure:
 		return f.afterMeasure(ev)
-	case Hold, Await, Fence, Drain, HandOver, TakeOver:
+	case Hold, Await, Evict, Fence, Drain, HandOver, TakeOver:
 		return f.inStall(ev)
 	case Settle:
 		return f.afterSettle(ev)
@@ -119,11 +132,15 @@ func (f Flip) afterCheck(ev Event) (Flip, Action) {
 
 func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 	budget := min(firstDrainBudget+ev.At/20, lastDrainBudget)
+	if ev.Relayed {
+		f.relays++
+	}
+	crowded := f.relays >= evictAfterRelays && ev.At >= evictAfterWaiting
 	switch {
 	case ev.Err != nil:
 		f.Waiting = ev.Err.Error()
 		return f.ask(Action{Step: Check, Pause: pollEvery})
-	case ev.Blocker != "":
+	case ev.Blocker != "" && !crowded:
 		f.Waiting = "waiting for " + ev.Blocker
 	case ev.Backlog:
 		f.Waiting = "waiting for the relay to catch up"
@@ -136,21 +153,36 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 		return f.ask(Action{Step: Check})
 	default:
 		f.Attempts++
-		f.began = ev.At
+		f.began, f.evicts = ev.At, crowded || f.backOffs >= evictAfterBackOffs
 		return f.ask(Action{Step: Hold, Limit: f.patience()})
 	}
 	return f.ask(Action{Step: Measure, Pause: pollEvery, Limit: measureLimit})
 }
 
 func (f Flip) patience() time.Duration {
+	if f.evicts {
+		return lastPatience
+	}
 	return min(time.Duration(f.Attempts)*firstPatience, lastPatience)
 }
 
-var successor = map[Step]Step{Hold: Await, Await: Fence, Fence: Drain, Drain: HandOver, HandOver: TakeOver}
+var successor = map[Step]Step{Hold: Await, Await: Fence, Evict: Fence, Fence: Drain, Drain: HandOver, HandOver: TakeOver}
+
+func (f Flip) stalledUntil(at time.Duration) Flip {
+	f.Stall = at - f.began
+	f.Longest = max(f.Longest, f.Stall)
+	return f
+}
 
 func (f Flip) inStall(ev Event) (Flip, Action) {
-	f.Stall = ev.At - f.began
+	f = f.stalledUntil(ev.At)
+	if f.evicts && f.Step == Await && f.Stall < f.patience() {
+		return f.ask(Action{Step: Evict, Limit: f.patience() - f.Stall})
+	}
 	if ev.Err != nil {
+		if f.Step == Await || f.Step == Fence {
+			f.backOffs++
+		}
 		f.Waiting = fmt.Sprintf("backed off at %s: %v", f.Step, ev.Err)
 		return f.ask(Action{Step: Settle})
 	}
@@ -162,7 +194,9 @@ func (f Flip) inStall(ev Event) (Flip, Action) {
 	case TakeOver:
 		return f.ask(Action{Step: TakeOver})
 	case Await, Fence:
-		limit = f.patience() - f.Stall
+		if limit = f.patience() - f.Stall; f.evicts && next == Await {
+			limit = min(limit, evictionGrace)
+		}
 	default:
 	}
 	if limit <= 0 {
@@ -176,8 +210,7 @@ func (f Flip) afterSettle(ev Event) (Flip, Action) {
 	if ev.Err != nil {
 		return f.retry(ev)
 	}
-	f.Stall = ev.At - f.began
-	if ev.Moved {
+	if f = f.stalledUntil(ev.At); ev.Moved {
 		return f.ask(Action{Step: Retire})
 	}
 	// Writers get several times as long to run as they were held.

@@ -52,7 +52,7 @@ func replay(t *testing.T, transcript string) string {
 			fmt.Fprint(&out, " within ", action.Limit)
 		}
 		if action.Step == cutover.Done {
-			fmt.Fprintf(&out, ": stall %v, attempt %d", f.Stall, f.Attempts)
+			fmt.Fprintf(&out, ": stall %v, attempt %d", f.Longest, f.Attempts)
 		} else if f.Waiting != waiting {
 			fmt.Fprintf(&out, " (%s)", f.Waiting)
 		}
@@ -93,8 +93,8 @@ func parseEvent(t *testing.T, line string) (ev cutover.Event) {
 		ev.Drain = ev.At
 	case "backlog":
 		ev.Backlog, ev.Drain = true, duration(detail)
-	case "blocker":
-		ev.Blocker = detail
+	case "blocker", "relayed":
+		ev.Blocker, ev.Relayed = detail, kind == "relayed"
 	case "moved":
 		ev.Moved = true
 	default:
@@ -116,9 +116,13 @@ func TestRandomFaultsNeverSkipAStepOrStretchTheStall(t *testing.T) {
 			case cutover.Hold:
 				held, succeeded = now, nil
 			case cutover.HandOver:
-				require.Equal(t, []cutover.Step{cutover.Hold, cutover.Await, cutover.Fence, cutover.Drain}, succeeded, "seed %d", seed)
+				require.Contains(t, [][]cutover.Step{
+					{cutover.Hold, cutover.Await, cutover.Fence, cutover.Drain},
+					{cutover.Hold, cutover.Await, cutover.Evict, cutover.Fence, cutover.Drain},
+					{cutover.Hold, cutover.Evict, cutover.Fence, cutover.Drain}, // which waits for the routers too
+				}, succeeded, "seed %d", seed)
 				fallthrough
-			case cutover.Await, cutover.Fence, cutover.Drain:
+			case cutover.Await, cutover.Evict, cutover.Fence, cutover.Drain:
 				require.Positive(t, action.Limit, "seed %d", seed)
 				require.Less(t, now+action.Pause+action.Limit-held, cutover.Deadline, "seed %d", seed)
 			default:

@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -141,16 +142,22 @@ func (c *Client) Move(ctx context.Context, name, to string, limit int) (Job, err
 	if err != nil || !job.Active() {
 		return job, err
 	}
-	job, err = c.wait(ctx, name, job, func(j Job) bool { return j.Verdict != nil || !j.Active() })
+	job, err = c.wait(ctx, name, job, Job.isJudged)
 	switch {
 	case err != nil:
 		return job, err
+	case job.Stage == Moving && job.Fault != "":
+		return job, job.stopped(name)
 	case job.Stage == Aborted && job.Failure != "":
 		return job, fmt.Errorf("the move failed and was undone: %s", job.Failure)
 	case job.Verdict == nil:
 		return job, fmt.Errorf("the move was %s by another command", job.Stage)
 	}
 	return job, job.Verdict.Err(name)
+}
+
+func (j Job) isJudged() bool {
+	return j.Verdict != nil || !j.Active() || j.Stage == Moving && j.Fault != ""
 }
 
 func (c *Client) checkMove(ctx context.Context, name, to string) error {
@@ -235,9 +242,9 @@ func (c *Client) Verify(ctx context.Context, name string, repair bool) (*Verdict
 	if err != nil {
 		return nil, err
 	}
-	job, err = c.wait(ctx, name, job, func(j Job) bool { return j.Verdict != nil || !j.Active() })
+	job, err = c.wait(ctx, name, job, Job.isJudged)
 	if err == nil && job.Verdict == nil {
-		err = job.requireUnderWay(name)
+		err = cmp.Or(job.requireUnderWay(name), job.stopped(name))
 	}
 	return job.Verdict, err
 }
@@ -274,14 +281,18 @@ func (c *Client) end(ctx context.Context, name string, during, after Stage, allo
 			return err
 		}
 		err := allow(*j, place.Store.Name)
-		j.Stage, j.Failure = during, ""
+		j.Stage, j.Failure, j.Fault = during, "", ""
 		return err
 	})
 	if err != nil {
 		return job, err
 	}
-	job, err = c.wait(ctx, name, job, func(j Job) bool { return j.Stage != during })
-	if err == nil && job.Stage != after {
+	job, err = c.wait(ctx, name, job, func(j Job) bool { return j.Stage != during || during == Finishing && j.Fault != "" })
+	switch {
+	case err != nil || job.Stage == after:
+	case job.Stage == during:
+		err = fmt.Errorf("the move is still %s: %s. It goes on by itself once that is put right", during, job.Fault)
+	default:
 		err = fmt.Errorf("the move goes on: %s", job.Failure)
 	}
 	return job, err

@@ -4,17 +4,19 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/move/cutover"
 	"cleave/internal/move/replicate"
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
-	"cleave/internal/store/group"
 )
 
-// end leaves the group in keeper and empties the other store's copy. The keeper is done with first, so that it stops
-// paying for the move even if the other store is gone.
+// abortPatience is how long an abort waits for an open transaction or a store, before it ends and leaves the rest for later.
+const abortPatience = 20 * time.Second
+
+// end leaves the group in keeper and empties the other store's copy.
 func (w *worker) end(ctx context.Context, job Job, keeper, other *store.Store, outcome Stage) error {
 	record, err := cutover.Conclude(ctx, w.stores, keeper, job.Group)
 	if err != nil {
@@ -23,38 +25,66 @@ func (w *worker) end(ctx context.Context, job Job, keeper, other *store.Store, o
 	if record.State != store.Owner {
 		return w.advance(ctx, job, Moving, fmt.Sprintf("a flip has taken the group to %s meanwhile", other.Name))
 	}
-	err = w.runSteps(ctx, []step{
-		// No flip can begin after this step, and it fails if one has.
-		{"unpaired", "removing the guards in " + keeper.Name, func() error { return pair(ctx, job.Group, keeper, store.Owner, "") }},
-		{"released", "ending the capture in " + keeper.Name, func() error { return replicate.Remove(ctx, job.Group, keeper) }},
-		{"emptied", "emptying the copy in " + other.Name, func() error { return w.discard(ctx, job.Group, other) }},
-		{"restored", "restoring foreign keys", func() error { return foreignkey.Restore(ctx, w.stores) }},
-	})
-	if err != nil {
+	tidying := ctx
+	if outcome == Aborted {
+		var cancel context.CancelFunc
+		tidying, cancel = context.WithTimeout(ctx, abortPatience)
+		defer cancel()
+	}
+	err = w.contract(tidying, job.Group, keeper, other)
+	if err == nil {
+		return w.advance(ctx, job, outcome, job.Failure)
+	}
+	if outcome != Aborted || tidying.Err() == nil && job.Fault == "" || requireAtRest(ctx, job.Group, keeper) != nil {
 		return err
 	}
-	return w.advance(ctx, job, outcome, job.Failure)
+	return w.update(ctx, job.sameStage, func(j *Job) { j.Stage, j.Leftover, j.Fault = outcome, err.Error(), "" })
 }
 
-func (w *worker) discard(ctx context.Context, id int, s *store.Store) error {
+// tidy does what an abort has left.
+func (w *worker) tidy(ctx context.Context, job Job, keeper, other *store.Store) error {
+	if err := w.contract(ctx, job.Group, keeper, other); err != nil {
+		return err
+	}
+	return w.update(ctx, job.sameStage, func(j *Job) { j.Leftover = "" })
+}
+
+// contract is done with the keeper first, so that it stops paying for the move even if the other store is gone.
+func (w *worker) contract(ctx context.Context, id int, keeper, other *store.Store) error {
+	return w.runSteps(ctx, []step{
+		// No flip can begin after this step, and it fails if one has.
+		{"unpaired", "removing the guards in " + keeper.Name, func() error { return pair(ctx, id, keeper, store.Owner, "", nil) }},
+		{"released", "ending the capture in " + keeper.Name, func() error { return replicate.Remove(ctx, id, keeper) }},
+		{"emptied", "emptying the copy in " + other.Name, func() error { return w.discard(ctx, id, keeper, other) }},
+		{"restored", "restoring foreign keys", func() error { return foreignkey.Restore(ctx, w.stores) }},
+	})
+}
+
+// discard empties a store's copy. A new move pairs the keeper before that store, so a mover that wakes late leaves its copy alone.
+func (w *worker) discard(ctx context.Context, id int, keeper, s *store.Store) error {
 	if _, err := cutover.Conclude(ctx, w.stores, s, id); errors.Is(err, fence.ErrUnknown) {
-		return nil // the move never got that far
+		return nil // no move ever got that far
 	} else if err != nil {
 		return err
 	}
-	if err := pair(ctx, id, s, store.Follower, ""); err != nil {
+	if err := pair(ctx, id, s, store.Follower, "", func() error { return requireAtRest(ctx, id, keeper) }); err != nil {
 		return err
 	}
 	if err := replicate.Remove(ctx, id, s); err != nil {
 		return err
 	}
+	return replicate.Empty(ctx, id, s)
+}
+
+// requireAtRest returns fence.ErrLost unless the store owns the group, with no move under way.
+func requireAtRest(ctx context.Context, id int, s *store.Store) error {
 	db, err := s.Pool(ctx)
 	if err != nil {
 		return err
 	}
-	g, err := group.GetFrom(ctx, db, w.name)
-	if err != nil {
-		return err
+	record, err := fence.Read(ctx, db, id)
+	if err == nil && (record.State != store.Owner || record.Peer != "") {
+		return fmt.Errorf("store %s: %w", s.Name, fence.ErrLost)
 	}
-	return replicate.Empty(ctx, id, g.Tables, s)
+	return err
 }

@@ -42,13 +42,13 @@ func Run(ctx context.Context, c *config.Cluster, name string, jobs *control.Clie
 // and each takeover throws work away. So the loser gives its successor this long to get a lapsed lock back.
 const losersPatience = 20 * time.Second
 
-// serve competes for the group's job whenever it is active.
+// serve competes for the group's job whenever there is work to do.
 func (w *worker) serve(ctx context.Context) {
 	for ctx.Err() == nil {
-		if _, err := w.await(ctx, Job.Active); err != nil {
+		if _, err := w.await(ctx, Job.needsMover); err != nil {
 			return
 		}
-		active, stop := w.while(ctx, Job.Active)
+		active, stop := w.while(ctx, Job.needsMover)
 		for patience := time.Duration(0); active.Err() == nil; patience = losersPatience {
 			w.withLock(active, patience)
 		}

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"golang.org/x/sync/errgroup"
+
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/base/sleep"
 	"cleave/internal/cross/foreignkey"
@@ -44,12 +46,17 @@ func (w *worker) expand(ctx context.Context, id int, from, to *store.Store) erro
 	var g group.Group
 	return w.runSteps(ctx, []step{
 		{"seeded", "copying the schema", func() error { return seed.Store(ctx, w.cluster, w.stores, to) }},
-		{"guarded", "guarding the tables in " + from.Name, func() error { return pair(ctx, id, from, store.Owner, to.Name) }},
+		{"cleared", "removing what an earlier move left", func() error { return w.clear(ctx, id, from, to) }},
+		{"guarded", "guarding the tables in " + from.Name, func() error { return pair(ctx, id, from, store.Owner, to.Name, nil) }},
 		{"mirrored", "declaring the group in " + to.Name, func() (err error) { g, err = w.mirror(ctx, to); return err }},
-		{"paired", "guarding the tables in " + to.Name, func() error { return pair(ctx, id, to, store.Follower, from.Name) }},
+		{"paired", "guarding the tables in " + to.Name, func() error { return pair(ctx, id, to, store.Follower, from.Name, nil) }},
 		{"compared", "comparing the schemas", func() error { return seed.CompareGroup(ctx, w.stores, id, from, to) }},
-		{"stood-in", "standing in for foreign keys", func() error { return foreignkey.StandIn(ctx, w.stores, id) }},
-		{"captured", "starting to capture changes", func() error { return replicate.Install(ctx, id, g.Tables, from, to) }},
+		{"captured", "capturing changes, and standing in for foreign keys", func() error {
+			both, ctx := errgroup.WithContext(ctx) // each spends its time waiting out writers
+			both.Go(func() error { return foreignkey.StandIn(ctx, w.stores, id) })
+			both.Go(func() error { return replicate.Install(ctx, id, g.Tables, from, to) })
+			return both.Wait()
+		}},
 	})
 }
 
@@ -88,8 +95,22 @@ func (w *worker) mirror(ctx context.Context, to *store.Store) (g group.Group, er
 	return g, err
 }
 
-// pair sets the group's peer in a store that has the given standing, and brings its guards and routers into line.
-func pair(ctx context.Context, id int, s *store.Store, standing store.Standing, peer string) error {
+// clear does what is left of the last move's end, unless this move has begun.
+func (w *worker) clear(ctx context.Context, id int, from, to *store.Store) error {
+	if err := requireAtRest(ctx, id, from); errors.Is(err, fence.ErrLost) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	if err := replicate.Remove(ctx, id, from); err != nil {
+		return err
+	}
+	return w.discard(ctx, id, from, to)
+}
+
+// pair sets the group's peer in a store that has the given standing, and brings its guards and routers into line. If there is
+// a check, the store's record must not change from before it passes.
+func pair(ctx context.Context, id int, s *store.Store, standing store.Standing, peer string, check func() error) error {
 	db, err := s.Pool(ctx)
 	if err != nil {
 		return err
@@ -101,11 +122,17 @@ func pair(ctx context.Context, id int, s *store.Store, standing store.Standing, 
 	if record.State != standing || record.Peer != "" && peer != "" && record.Peer != peer {
 		return fmt.Errorf("store %s: %w", s.Name, fence.ErrLost)
 	}
-	if err := fence.Pair(ctx, db, record.Authority, peer); err != nil {
+	if check != nil {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	if err := fence.Pair(ctx, db, record, peer); err != nil {
 		return err
 	}
 	if err := s.Announce(ctx); err != nil {
 		return err
 	}
-	return fence.Reconcile(ctx, db)
+	_, err = fence.Guard(ctx, db) // installing the capture waits out the writers
+	return err
 }

@@ -54,24 +54,30 @@ func (l *leg) answer(ctx context.Context, job Job, epoch int64, refusal string) 
 	return l.update(ctx, sameRequest, func(j *Job) {
 		j.Flip.Pending, j.Flip.Refusal, j.Flip.Epoch, j.Flip.Attempts = false, refusal, epoch, flip.Attempts
 		if flip.Attempts > 0 {
-			j.Flip.StallMS = milliseconds(flip.Stall)
+			j.Flip.StallMS = milliseconds(flip.Longest)
 			j.LastStallMS = j.Flip.StallMS
 		}
 	})
 }
 
 func (l *leg) runFlip(ctx context.Context, job Job) error {
-	ctx, stop := l.while(ctx, func(j Job) bool { return j.Flip == job.Flip && j.Round == job.Round && j.Paused == job.Paused })
+	ctx, stop := l.while(ctx, func(j Job) bool {
+		return j.Flip == job.Flip && j.Round == job.Round && j.Paused == job.Paused && j.Fault == job.Fault
+	})
 	defer stop()
 	if err := l.readyFollower(ctx); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	l.mu.Lock()
+	earlier := l.flip // an error may have ended a run for the same request
+	l.mu.Unlock()
 	_, err := cutover.Run(ctx, cutover.Plan{
 		Stores: l.stores, Source: l.owner, Target: l.follower, Group: l.id, Relay: relay{l.stream},
 		Check: func(ctx context.Context) error { return l.preflight(ctx, job) },
 		Observe: func(f cutover.Flip) {
 			l.mu.Lock()
 			defer l.mu.Unlock()
+			f.Attempts, f.Longest = earlier.Attempts+f.Attempts, max(earlier.Longest, f.Longest)
 			l.flip, l.detail = f, f.Waiting
 		},
 	})
@@ -92,10 +98,12 @@ func (r relay) Estimate() time.Duration { return r.Progress().DrainEstimate }
 
 // readyFollower waits for the copy to be verified, and warms it.
 func (l *leg) readyFollower(ctx context.Context) error {
-	job, err := l.await(ctx, func(j Job) bool { return j.Verdict != nil || j.Paused })
+	job, err := l.await(ctx, func(j Job) bool { return j.Verdict != nil || j.Paused || j.Fault != "" })
 	switch {
 	case err != nil:
 		return err
+	case job.Fault != "":
+		return &cutover.RefusalError{Err: job.stopped(l.name)}
 	case job.Paused:
 		return &cutover.RefusalError{Err: fmt.Errorf("the move is paused; run `cleave resume %s` first", l.name)}
 	case !job.Verdict.Equal:

@@ -1,6 +1,7 @@
 package mover
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ type leg struct {
 	id              int
 	owner, follower *store.Store
 	stream          *replicate.Stream
+	verifying       replicate.Streak // guarded by mu
 }
 
 // follow runs one leg: it copies, relays, verifies when asked, and returns after a flip.
@@ -39,6 +41,7 @@ func (w *worker) follow(ctx context.Context, job Job, from, to *store.Store) err
 	tasks.Go(func() error { return l.relay(ctx) })
 	tasks.Go(func() error { return l.serveVerifications(ctx) })
 	tasks.Go(func() error { return l.serveFlips(ctx) })
+	tasks.Go(func() error { return l.reportFaults(ctx, job) })
 	tasks.Go(func() error {
 		_, err := w.await(ctx, func(j Job) bool { l.obey(j); return false })
 		return err
@@ -87,6 +90,27 @@ func (l *leg) relay(ctx context.Context) error {
 	return err
 }
 
+// reportFaults undoes a move whose first copy cannot succeed. A later fault stops the commands that wait, and the stream keeps trying.
+func (l *leg) reportFaults(ctx context.Context, began Job) error {
+	for sleep.For(ctx, retryEvery) {
+		l.mu.Lock()
+		job, fault := l.job.Value, cmp.Or(l.stream.Progress().Fault, l.verifying.Fault())
+		l.mu.Unlock()
+		var err error
+		switch {
+		case fault == job.Fault:
+		case fault != "" && job.Verdict == nil && job.Round == 0 && l.owner.Name == job.From:
+			err = l.advance(ctx, began, Aborting, fault)
+		default:
+			err = l.update(ctx, began.sameStage, func(j *Job) { j.Fault = fault })
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return context.Cause(ctx)
+}
+
 func (l *leg) serveVerifications(ctx context.Context) error {
 	for {
 		job, err := l.await(ctx, func(j Job) bool { return j.Verdict == nil })
@@ -102,6 +126,9 @@ func (l *leg) serveVerifications(ctx context.Context) error {
 		l.say("verifying")
 		verdict, err := l.verify(round, job.Repair)
 		stop()
+		l.mu.Lock()
+		l.verifying.Note(err)
+		l.mu.Unlock()
 		if err != nil {
 			l.say("verifying again after: " + err.Error())
 			sleep.For(ctx, retryEvery)

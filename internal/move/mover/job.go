@@ -34,6 +34,10 @@ type Job struct {
 	To      string `json:"to"`
 	Stage   Stage  `json:"stage"`
 	Failure string `json:"failure,omitempty"` // why the mover itself changed the stage
+	// Leftover says what an abort could not wait for. The mover goes on tidying up until it is empty.
+	Leftover string `json:"leftover,omitempty"`
+
+	Fault string `json:"fault,omitempty"` // what keeps a move from going on, and is not cured by trying again
 
 	Paused bool `json:"paused"`
 	Limit  int  `json:"limit"` // rows a second for the copy; 0 for no limit
@@ -65,12 +69,19 @@ type FlipRequest struct {
 	Attempts int     `json:"attempts"`
 }
 
-// Active says whether a mover has work to do.
+func (j Job) needsMover() bool { return j.Active() || j.Leftover != "" }
+
+// Active says whether the move has not ended.
 func (j Job) Active() bool { return j.Stage != "" && j.Stage != Finished && j.Stage != Aborted }
 
 func (j *Job) withdrawVerdict(repair bool) {
 	j.Round++
 	j.Repair, j.Verdict = repair, nil
+}
+
+// stopped is the error for a job that has a Fault.
+func (j Job) stopped(name string) error {
+	return fmt.Errorf("the move has stopped: %s. It goes on by itself once that is put right; or end it with `cleave abort %s` or `finish`", j.Fault, name)
 }
 
 // requireUnderWay fails unless the job can still flip.

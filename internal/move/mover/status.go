@@ -28,6 +28,7 @@ type GroupStatus struct {
 	Progress    float64  `json:"progress"` // of the copy, from 0 to 1
 	Paused      bool     `json:"paused"`
 	Detail      string   `json:"detail"`
+	Fault       string   `json:"fault,omitempty"` // why the move has stopped
 }
 
 // UnknownPhase is the phase of a group that no process could describe.
@@ -80,7 +81,7 @@ func describe(g group.Group, place group.Place, job Job, p Progress) GroupStatus
 	switch {
 	case job.Active():
 		s.RowsCopied, s.RowsTotal, s.Progress, s.Paused = p.RowsCopied, p.RowsTotal, p.Fraction(), job.Paused
-		s.LagMS, s.Detail = p.LagMS, p.Detail
+		s.LagMS, s.Detail, s.Fault = p.LagMS, p.Detail, job.Fault
 		if !p.describes(job) {
 			s.LagMS, s.Detail = nil, "waiting for a mover"
 		}
@@ -89,6 +90,9 @@ func describe(g group.Group, place group.Place, job Job, p Progress) GroupStatus
 		}
 	case place.Peer == "" && place.Store != nil:
 		s.LagMS, s.Detail = new(0.0), job.Failure
+		if job.Leftover != "" {
+			s.Detail = "still tidying up after the abort: " + job.Leftover
+		}
 	}
 	return s
 }

@@ -50,20 +50,34 @@ func (w *worker) work(ctx context.Context) {
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
 	reporter.Go(func() { w.report(ctx) })
-	var lastFailure string
+	var failures replicate.Streak
 	for ctx.Err() == nil {
 		job := w.current()
 		stage, stop := w.while(ctx, job.sameStage)
 		err := w.runStage(fence.OnWait(stage, w.say), job)
-		if err != nil && stage.Err() == nil {
-			if err.Error() != lastFailure {
-				slog.Warn("the move will try again", "group", w.name, "stage", job.Stage, "error", err)
-			}
-			lastFailure = err.Error()
-			w.say("trying again after: " + lastFailure)
+		if stage.Err() != nil {
+			err = nil
+		}
+		if failures.Note(err) {
+			slog.Warn("the move will try again", "group", w.name, "stage", job.Stage, "error", err)
+		}
+		if fault := failures.Fault(); fault != "" {
+			w.giveUp(stage, job, fault)
+		}
+		if err != nil {
+			w.say("trying again after: " + failures.Problem())
 			sleep.For(stage, retryEvery)
 		}
 		stop()
+	}
+}
+
+// giveUp undoes a move that cannot be set up. At any other stage the commands that wait are told, and the work is tried again.
+func (w *worker) giveUp(ctx context.Context, job Job, fault string) {
+	if job.Stage == Preparing {
+		_ = w.advance(ctx, job, Aborting, fault) // or else after the next try
+	} else if job.Fault != fault {
+		_ = w.update(ctx, job.sameStage, func(j *Job) { j.Fault = fault })
 	}
 }
 
@@ -88,9 +102,12 @@ func (w *worker) runStage(ctx context.Context, job Job) error {
 	case Aborting:
 		return w.end(ctx, job, from, to, Aborted)
 	default:
-		<-ctx.Done()
-		return nil
 	}
+	if job.Leftover != "" {
+		return w.tidy(ctx, job, from, to)
+	}
+	<-ctx.Done()
+	return nil
 }
 
 func (w *worker) current() Job {
@@ -160,7 +177,7 @@ func (w *worker) update(ctx context.Context, holds func(Job) bool, change func(*
 func (w *worker) advance(ctx context.Context, job Job, next Stage, failure string) error {
 	slog.Info("the move has a new stage", "group", w.name, "stage", next, "failure", failure)
 	w.say("")
-	return w.update(ctx, job.sameStage, func(j *Job) { j.Stage, j.Failure = next, failure })
+	return w.update(ctx, job.sameStage, func(j *Job) { j.Stage, j.Failure, j.Fault = next, failure, "" })
 }
 
 // say sets what commands and the status show beside the figures.

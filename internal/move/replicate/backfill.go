@@ -1,9 +1,11 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"sync"
@@ -45,13 +47,32 @@ func (l *load) set(assignments string) string {
 	return l.require() + fmt.Sprintf(`UPDATE cleave.loads SET %s WHERE relation = %d; `, assignments, l.Relation)
 }
 
-// pages is the condition for the rows of the nth chunk.
-func (l *load) pages(n int) string {
-	from := fmt.Sprintf(`t.ctid >= '(%d,0)'`, int64(n)*l.ChunkPages)
-	if n == l.Chunks-1 {
+// chunk is a run of a load's units.
+type chunk struct{ First, Units int }
+
+// pages is the condition for a chunk's rows.
+func (l *load) pages(c chunk) string {
+	from := fmt.Sprintf(`t.ctid >= '(%d,0)'`, int64(c.First)*l.ChunkPages)
+	if c.First+c.Units == l.Chunks {
 		return from
 	}
-	return from + fmt.Sprintf(` AND t.ctid < '(%d,0)'`, int64(n+1)*l.ChunkPages)
+	return from + fmt.Sprintf(` AND t.ctid < '(%d,0)'`, int64(c.First+c.Units)*l.ChunkPages)
+}
+
+// left returns the runs that no chunk has covered. The last unit, which has no end, goes first, before the table has grown.
+func (l *load) left(copied []chunk) (left []chunk) {
+	last := chunk{l.Chunks - 1, 1}
+	if !slices.Contains(copied, last) {
+		left, copied = append(left, last), append(copied, last)
+	}
+	next := 0
+	for _, c := range copied {
+		if c.First > next {
+			left = append(left, chunk{next, c.First - next})
+		}
+		next = c.First + c.Units
+	}
+	return left
 }
 
 // backfillLoop copies the unfinished tables whenever there are any.
@@ -130,24 +151,18 @@ func (s *session) catchUp() error {
 	return s.inTurn(func() error { return s.relay(func(*batch) error { return nil }) })
 }
 
-// plan empties the table and divides the source's pages into chunks of about the same size, TOAST included.
+// plan empties the table and divides the source's pages into units.
 func (s *session) plan(t *table, l *load) error {
 	var filenode uint32
-	var pages, bytes, rows int64
-	if err := s.from.pool.QueryRow(s.ctx, `
-		SELECT pg_relation_filenode(oid), pg_relation_size(oid) / current_setting('block_size')::int, pg_table_size(oid),
-			greatest(reltuples::bigint, pg_stat_get_live_tuples(oid))
-		FROM pg_class WHERE oid = $1`, t.source.OID).Scan(&filenode, &pages, &bytes, &rows); err != nil {
+	var pages int64
+	if err := s.from.pool.QueryRow(s.ctx, `SELECT pg_relation_filenode(oid), pg_relation_size(oid) / current_setting('block_size')::int
+		FROM pg_class WHERE oid = $1`, t.source.OID).Scan(&filenode, &pages); err != nil {
 		return err
 	}
-	chunks := bytes/s.options.chunkBytes + 1
-	if limit := s.throttle.rowLimit(); limit > 0 { // a chunk goes at full speed, so it must be no more than a second's worth
-		chunks = max(chunks, rows/int64(limit)+1)
-	}
-	chunkPages := max(pages/chunks, 1)
+	unit := pages/math.MaxInt32 + 1
 	return s.write(t.open(t.target, "EXCLUSIVE") +
 		fmt.Sprintf(`SELECT cleave.empty_table(%d), cleave.forget_progress(%[1]d); `, l.Relation) +
-		l.set(fmt.Sprintf(`phase = '%s', filenode = %d, chunk_pages = %d, chunks = %d`, phaseRows, filenode, chunkPages, max(pages/chunkPages, 1))))
+		l.set(fmt.Sprintf(`phase = '%s', filenode = %d, chunk_pages = %d, chunks = %d`, phaseRows, filenode, unit, max(pages/unit, 1))))
 }
 
 // copyRows copies the chunks that are left, and then deletes the rows that changed meanwhile.
@@ -155,27 +170,7 @@ func (s *session) copyRows(t *table, l *load) error {
 	if err := s.write(t.open(t.target, "EXCLUSIVE") + fmt.Sprintf(`SELECT cleave.suspend_indexes(%d); `, l.Relation)); err != nil {
 		return err
 	}
-	// The last chunk goes first, before the table has grown.
-	rows, _ := s.to.pool.Query(s.ctx, `
-		SELECT n FROM generate_series(0, $2::int - 1) n
-		WHERE NOT EXISTS (SELECT FROM cleave.chunks c WHERE c.relation = $1 AND c.n = n.n) ORDER BY n < $2 - 1, n`, l.Relation, l.Chunks)
-	left, err := pgx.CollectRows(rows, pgx.RowTo[int])
-	if err != nil {
-		return err
-	}
-	chunks, failed := errgroup.WithContext(s.ctx)
-	for _, n := range left {
-		done, err := s.throttle.admit(failed)
-		if err != nil {
-			break
-		}
-		chunks.Go(func() error {
-			copied, err := s.copyChunk(t, l, n)
-			done(copied)
-			return err
-		})
-	}
-	if err := chunks.Wait(); err != nil {
+	if err := s.copyChunks(t, l); err != nil {
 		return err
 	}
 	if err := s.catchUp(); err != nil {
@@ -185,7 +180,39 @@ func (s *session) copyRows(t *table, l *load) error {
 	return s.writeYielding(t.openTarget() + s.inserting(t, t.settle(false)) + l.set(`phase = '`+phaseIndexes+`'`))
 }
 
-func (s *session) copyChunk(t *table, l *load, n int) (rows int64, err error) {
+// copyChunks cuts each chunk when its turn comes, to the size that the throttle then allows.
+func (s *session) copyChunks(t *table, l *load) error {
+	var pageBytes int64 // TOAST included
+	if err := s.from.pool.QueryRow(s.ctx, `
+		SELECT greatest(page, pg_table_size($1::oid) / greatest(pg_relation_size($1::oid) / page, 1))
+		FROM CAST(current_setting('block_size') AS int) page`, t.source.OID).Scan(&pageBytes); err != nil {
+		return err
+	}
+	rows, _ := s.to.pool.Query(s.ctx, `SELECT n, units FROM cleave.chunks WHERE relation = $1 ORDER BY n`, l.Relation)
+	copied, err := pgx.CollectRows(rows, pgx.RowToStructByPos[chunk])
+	if err != nil {
+		return err
+	}
+	chunks, failed := errgroup.WithContext(s.ctx)
+	for _, run := range l.left(copied) {
+		for run.Units > 0 {
+			done, err := s.throttle.admit(failed)
+			if err != nil {
+				return cmp.Or(chunks.Wait(), err)
+			}
+			c := chunk{run.First, min(run.Units, int(max(s.throttle.chunkPages(s.options.chunkBytes, pageBytes)/l.ChunkPages, 1)))}
+			run = chunk{run.First + c.Units, run.Units - c.Units}
+			chunks.Go(func() error {
+				copied, err := s.copyChunk(t, l, c)
+				done(copied)
+				return err
+			})
+		}
+	}
+	return chunks.Wait()
+}
+
+func (s *session) copyChunk(t *table, l *load, c chunk) (rows int64, err error) {
 	err = s.withPair(func(source, target *pgx.Conn) error {
 		seen, err := lastRow(s.ctx, source, beginReading+byIndex+
 			t.openSource()+fmt.Sprintf(`SELECT pg_current_snapshot(), pg_relation_filenode(%d)`, t.source.OID))
@@ -199,15 +226,15 @@ func (s *session) copyChunk(t *table, l *load, n int) (rows int64, err error) {
 			return exec(s.ctx, target, l.require()) // fails, and so stops the other chunks
 		}
 		s.options.at("backfill/chunk-snapshot")
-		if rows, err = s.pipe(source, t.copyOut(l.pages(n)), target, `BEGIN; `+t.openTarget()+s.inserting(t, t.copyIn())); err != nil {
+		if rows, err = s.pipe(source, t.copyOut(l.pages(c)), target, `BEGIN; `+t.openTarget()+s.inserting(t, t.copyIn())); err != nil {
 			return err
 		}
 		if err := exec(s.ctx, source, `COMMIT; `+store.SyncSQL); err != nil {
 			return err
 		}
 		s.options.at("backfill/chunk-read")
-		return exec(s.ctx, target, fmt.Sprintf(`INSERT INTO cleave.chunks VALUES (%d, %d, '%s', %d); `, l.Relation, n, seen[0], rows)+
-			l.require()+s.commit())
+		return exec(s.ctx, target, fmt.Sprintf(`INSERT INTO cleave.chunks (relation, n, units, snapshot, rows) VALUES (%d, %d, %d, '%s', %d); `,
+			l.Relation, c.First, c.Units, seen[0], rows)+l.require()+s.commit())
 	})
 	if err != nil {
 		return 0, err
@@ -228,6 +255,10 @@ func (s *session) finishTable(t *table, l *load) error {
 	if err != nil {
 		return err
 	}
+	var alone string
+	if hasClients(s.ctx, s.target.Last()) {
+		alone = `SET LOCAL max_parallel_maintenance_workers = 0; `
+	}
 	var builds errgroup.Group
 	for _, index := range indexes {
 		done, err := s.throttle.admit(s.ctx)
@@ -236,7 +267,7 @@ func (s *session) finishTable(t *table, l *load) error {
 		}
 		builds.Go(func() error {
 			defer done(0)
-			return s.check(s.writeYielding(t.open(t.target, "SHARE") + `SELECT cleave.rebuild_index(` + literal(index) + `); `))
+			return s.check(s.writeYielding(alone + t.open(t.target, "SHARE") + `SELECT cleave.rebuild_index(` + literal(index) + `); `))
 		})
 	}
 	if err := builds.Wait(); err != nil {

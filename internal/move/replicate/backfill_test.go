@@ -2,6 +2,7 @@ package replicate
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -53,12 +54,27 @@ func TestACopyEndsWithStatistics(t *testing.T) {
 	})
 }
 
-func TestALimitOnRowsShrinksTheChunks(t *testing.T) {
-	m := newMove(t, `CREATE TABLE t (id int PRIMARY KEY)`, `INSERT INTO t SELECT generate_series(1, 20000); ANALYZE t`)
-	m.options.chunkBytes, m.limit = 0, 2000
-	reach, _ := m.stallAt("backfill/chunk-read")
+// The table has no statistics, and the limit changes in mid-copy. The copy may be ahead by a second's worth, and no more.
+func TestALimitOnRowsHoldsFromTheFirstChunk(t *testing.T) {
+	m := newMove(t, `CREATE TABLE t (id int PRIMARY KEY) WITH (autovacuum_enabled = off)`,
+		`SET LOCAL track_counts = off; INSERT INTO t SELECT generate_series(1, 200000)`)
+	m.options.chunkBytes, m.limit = 0, 20000
 	m.install()
-	m.run()
-	reach()
-	require.GreaterOrEqual(t, m.number(m.follower.app, `SELECT chunks FROM cleave.loads`), 10.0)
+	copied := func() float64 { return m.number(m.follower.app, `SELECT coalesce(sum(rows), 0) FROM cleave.chunks`) }
+	holds := func(limit, ahead, rows float64, begin func()) {
+		start := time.Now()
+		begin()
+		from := copied()
+		m.await("some rows", func() bool {
+			done := copied() - from
+			require.LessOrEqual(t, done, ahead+limit*time.Since(start).Seconds())
+			return done > ahead+rows
+		})
+	}
+	holds(20000, 20000, 10000, func() { m.run() })
+	m.stream.SetPaused(true)
+	m.await("the chunks under way", m.stream.throttle.idle)
+	holds(500, 500, 500, func() { m.stream.SetLimit(500); m.stream.SetPaused(false) })
+	m.stream.SetLimit(0)
+	m.requireSame()
 }

@@ -15,6 +15,10 @@ import (
 const (
 	replayKeys   = 20_000 // missing keys that one batch reads again
 	reloadChunks = 4      // a larger table is reloaded by the backfill, and a smaller one within the batch
+
+	// Each worker's transaction costs both stores about as much as a few hundred rows, so a small batch that nobody waits for has few.
+	smallBatch   = 1000 // outbox entries
+	smallWorkers = 2
 )
 
 // batch applies what one snapshot of the source shows beyond the last. Workers replace rows by key, each piece in its
@@ -27,6 +31,7 @@ type batch struct {
 	reloads  []uint32 // the source's OIDs of the tables that must be read again whole
 	entries  int64    // in the outbox
 	keys     int
+	width    int          // how many workers it may have
 	durable  func() error // waits until no failover can change what the snapshot shows
 
 	workers    *errgroup.Group
@@ -89,11 +94,11 @@ func (b *batch) inParallel(hand func() error) error {
 		return err
 	}
 	b.workers = &errgroup.Group{}
-	b.workers.SetLimit(b.options.Workers)
+	b.workers.SetLimit(b.width)
 	b.small = nil
 	err := b.check(hand())
 	if err == nil {
-		for _, pieces := range bundle(b.small, b.options.Workers) {
+		for _, pieces := range bundle(b.small, b.width) {
 			b.replaceTogether(pieces)
 		}
 	}
@@ -205,6 +210,9 @@ func (b *batch) reload(t *table) error {
 // replay reads again some of the keys that changed while their tables were being copied.
 func (b *batch) replay() error {
 	budget := replayKeys
+	if b.throttle.isGentle() {
+		budget /= 4
+	}
 	for _, l := range b.loads {
 		t := b.tables.byTarget[l.Relation]
 		if l.Phase != phaseReplay || t == nil || budget == 0 {
@@ -225,7 +233,7 @@ func (b *batch) replay() error {
 			fmt.Fprintf(&b.ending, `DELETE FROM cleave.missing WHERE relation = %d AND n <= %d; `, l.Relation, l.replayed)
 		}
 		budget -= taken
-		for some := range slices.Chunk(keys, replayKeys/b.options.Workers+1) {
+		for some := range slices.Chunk(keys, replayKeys/b.width+1) {
 			if err := b.replace(piece{table: t, keys: some}); err != nil {
 				return err
 			}

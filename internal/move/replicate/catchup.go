@@ -12,6 +12,13 @@ import (
 
 const catchUpLimit = 5 * time.Second
 
+// These begin and end a transaction on a shared connection. The second removes the stage, and whatever a table's code
+// may have left beside it.
+const (
+	asRelay          = `SET LOCAL session_replication_role = replica; SET LOCAL cleave.relay = on; SET LOCAL search_path = pg_catalog, pg_temp; `
+	discardTemporary = `DISCARD TEMP`
+)
+
 // CatchUp readies the follower for DDL that checks rows, such as a new constraint. It waits until the follower has what
 // the owner committed before the call, and deletes the stale rows of the given tables if they are being copied. So a
 // check that the owner's rows pass does not fail on older ones. Any process may call it. If the relay is stopped

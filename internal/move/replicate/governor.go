@@ -23,6 +23,7 @@ const (
 	noise       = 300 * time.Microsecond // on top of that
 	lagLimit    = time.Second            // the relay comes first
 	leastShare  = 0.1                    // so that the work always ends
+	mostShare   = 2                      // a commit is slow only once the CPUs are full, and by then clients have queued
 )
 
 // reading is what the governor saw in one window.
@@ -49,12 +50,12 @@ func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 		for share := 1.0; ctx.Err() == nil; {
 			pools := st.storesWithClients(ctx)
 			if len(pools) == 0 {
-				t.setShare(float64(st.options.Workers))
+				t.setShare(float64(st.options.Workers), false)
 				sleep.For(ctx, probeWindow)
 				continue
 			}
 			if time.Since(quietAt) > quietEvery {
-				t.setShare(0)
+				t.setShare(0, true)
 				for start := time.Now(); !t.idle() && time.Since(start) < time.Second; {
 					time.Sleep(probeEvery)
 				}
@@ -63,11 +64,11 @@ func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 				}
 				quietAt = time.Now()
 			}
-			t.setShare(share)
+			t.setShare(share, true)
 			if r.loaded, r.lag = probe(ctx, pools), st.meter.read().Lag; t.isPaused() {
 				continue
 			}
-			share = nextShare(share, st.options.Workers, r)
+			share = nextShare(share, min(st.options.Workers, mostShare), r)
 		}
 	})
 	return func() { cancel(); governing.Wait() }
@@ -76,17 +77,20 @@ func (st *Stream) govern(ctx context.Context, t *throttle) (stop func()) {
 // storesWithClients finds the stores that serve an application. A target that owns nothing serves none.
 func (st *Stream) storesWithClients(ctx context.Context) (pools []*pgxpool.Pool) {
 	for _, s := range []*store.Store{st.source, st.target} {
-		var busy bool
-		if g := s.Last(); g.Valid() && g.Pool.QueryRow(ctx, `
-			SELECT EXISTS (
-				SELECT FROM pg_stat_activity
-				WHERE backend_type = 'client backend' AND application_name <> 'cleave' AND application_name NOT LIKE 'cleave %'
-					AND (state = 'active' OR state_change > now() - interval '1 second'))
-			AND (EXISTS (SELECT FROM cleave.authority WHERE state <> 'follower') OR (SELECT first FROM cleave.meta))`).Scan(&busy) == nil && busy {
+		if g := s.Last(); hasClients(ctx, g) {
 			pools = append(pools, g.Pool)
 		}
 	}
 	return pools
+}
+
+func hasClients(ctx context.Context, g *store.Grant) (busy bool) {
+	return g.Valid() && g.Pool.QueryRow(ctx, `
+		SELECT EXISTS (
+			SELECT FROM pg_stat_activity
+			WHERE backend_type = 'client backend' AND application_name <> 'cleave' AND application_name NOT LIKE 'cleave %'
+				AND (state = 'active' OR state_change > now() - interval '1 second'))
+		AND (EXISTS (SELECT FROM cleave.authority WHERE state <> 'follower') OR (SELECT first FROM cleave.meta))`).Scan(&busy) == nil && busy
 }
 
 // probe returns the 90th percentile of the time to commit in each store in turn.

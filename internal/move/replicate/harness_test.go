@@ -105,7 +105,7 @@ func (m *move) system(p *place) *pgxpool.Pool {
 func (m *move) pair(p *place, peer string) {
 	record, err := fence.Read(m.t.Context(), m.system(p), 1)
 	require.NoError(m.t, err)
-	require.NoError(m.t, fence.Pair(m.t.Context(), m.system(p), record.Authority, peer))
+	require.NoError(m.t, fence.Pair(m.t.Context(), m.system(p), record, peer))
 	require.NoError(m.t, fence.Reconcile(m.t.Context(), m.system(p)))
 }
 

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
@@ -21,22 +22,22 @@ func Install(ctx context.Context, group int, tables []string, source, target *st
 	if err := openStream(ctx, group, target, source, false); err != nil {
 		return fmt.Errorf("ready the way back to store %s: %w", source.Name, err)
 	}
-	// A partition made before the source had its stream was not captured by its DDL.
-	if err := installCapture(ctx, group, tables, source); err != nil {
-		return fmt.Errorf("install capture in store %s: %w", source.Name, err)
-	}
 	if err := openStream(ctx, group, source, target, true); err != nil {
 		return fmt.Errorf("plan the copy to store %s: %w", target.Name, err)
 	}
-	return installCapture(ctx, group, tables, target)
+	return nil
 }
 
+// installCapture returns once every write to the tables is captured, and passes any guard that was up before the call.
 func installCapture(ctx context.Context, group int, tables []string, s *store.Store) error {
 	c := setup{s, group, true}
 	if err := c.run(ctx, `SELECT cleave.begin_capture($1, $2::text[]::regclass[])`, group, tables); err != nil {
 		return err
 	}
-	return c.runForEach(ctx, "cleave.to_capture", fmt.Sprintf(`SELECT cleave.capture_table(%d, $1)`, group))
+	if err := c.runForEach(ctx, "cleave.to_capture", `cleave.capture_table(group_id, relation)`); err != nil {
+		return err
+	}
+	return c.awaitWriters(ctx)
 }
 
 // openStream records in one store that it has everything up to now from the other, or is to copy it.
@@ -65,41 +66,39 @@ func openStream(ctx context.Context, group int, from, to *store.Store, load bool
 		FROM opened JOIN cleave.to_capture USING (group_id) WHERE $4`, group, from.Name, now, load)
 }
 
-// Remove takes a group's capture and stream out of one store, which must be unpaired. It empties the tables that were only partly copied, and
-// can be repeated.
+// Remove takes a group's capture and stream out of one store, which must be unpaired. It empties the tables that were only partly
+// copied, and can be repeated.
 func Remove(ctx context.Context, group int, s *store.Store) error {
 	c := setup{s, group, false}
-	err := c.run(ctx, `DELETE FROM cleave.streams WHERE group_id = $1`, group)
-	if err == nil {
-		err = c.runForEach(ctx, "cleave.loads",
-			fmt.Sprintf(`SELECT cleave.require_follower(%d), cleave.abandon_load($1)`, group))
-	}
-	if err == nil {
-		err = c.runForEach(ctx, "cleave.captured", `SELECT cleave.release_table($1)`)
-	}
-	if err == nil {
-		err = c.run(ctx, `SELECT cleave.end_capture($1)`, group)
-	}
-	if err != nil {
-		return fmt.Errorf("remove capture from store %s: %w", s.Name, err)
+	for _, step := range []func() error{
+		func() error { return c.run(ctx, `DELETE FROM cleave.streams WHERE group_id = $1`, group) },
+		func() error { return c.runForEach(ctx, "cleave.captured", `cleave.disarm_capture(relation)`) },
+		func() error { return c.runForEach(ctx, "cleave.loads", `cleave.empty_copy(group_id, relation)`) },
+		func() error { return c.awaitWriters(ctx) },
+		func() error { return c.runForEach(ctx, disarmed, `cleave.release_table(relation)`) },
+		func() error { return c.run(ctx, `SELECT cleave.end_capture($1)`, group) },
+	} {
+		if err := step(); err != nil {
+			return fmt.Errorf("remove capture from store %s: %w", s.Name, err)
+		}
 	}
 	return nil
 }
 
-// Empty deletes a follower's copy of the tables. It refuses a store that is not a follower, or that still has its stream.
-func Empty(ctx context.Context, group int, tables []string, s *store.Store) error {
-	if err := (setup{s, group, false}).run(ctx, `SELECT cleave.empty_copy($1, $2::text[]::regclass[])`, group, tables); err != nil {
+// Lists of a group's tables.
+const (
+	disarmed = `(SELECT * FROM cleave.captured
+		WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE oid = ANY (cleave.capture_triggers(relation)) AND tgenabled <> 'D')) t`
+	withRows = `(SELECT group_id, relation::oid FROM cleave.placements WHERE kind = 'r') t`
+)
+
+// Empty discards a follower's copy of the tables. It refuses a store that is not a follower, or that still has its stream.
+func Empty(ctx context.Context, group int, s *store.Store) error {
+	if err := (setup{s, group, false}).runForEach(ctx, withRows, `cleave.empty_copy(group_id, relation)`); err != nil {
 		return fmt.Errorf("empty the copy in store %s: %w", s.Name, named(err))
 	}
 	return nil
 }
-
-// These begin and end a transaction on a shared connection. The second removes the stage, and whatever a table's code
-// may have left beside it.
-const (
-	asRelay          = `SET LOCAL session_replication_role = replica; SET LOCAL cleave.relay = on; SET LOCAL search_path = pg_catalog, pg_temp; `
-	discardTemporary = `DISCARD TEMP`
-)
 
 // setup alters a group's capture in one store, provided that the store is paired with another, or is not.
 type setup struct {
@@ -108,38 +107,43 @@ type setup struct {
 	paired bool
 }
 
-// run runs a statement that needs strong locks, giving way to the application until it can have them. The check comes
-// again last, so that nothing that was done before a pause commits after the move has changed.
+// run runs a statement as one step.
 func (c setup) run(ctx context.Context, sql string, args ...any) error {
 	pool, err := c.store.Pool(ctx)
 	if err != nil {
 		return err
 	}
-	return fence.Gently(ctx, pool, "change capture", func(tx pgx.Tx) error {
-		guard := fmt.Sprintf(`SELECT cleave.require_paired(%d, %t)`, c.group, c.paired)
-		_, err := tx.Exec(ctx, asRelay+guard)
-		if err == nil {
-			_, err = tx.Exec(ctx, sql, args...)
-		}
-		if err == nil {
-			_, err = tx.Exec(ctx, guard+`; `+discardTemporary)
-		}
-		return err
-	})
+	return fence.Gently(ctx, pool, "change capture", func(tx pgx.Tx) error { return c.exec(ctx, tx, sql, args...) })
 }
 
-// runForEach runs a statement for each of the group's tables in a list, so that no two of them are locked at once.
-func (c setup) runForEach(ctx context.Context, list, sql string) error {
-	pool, err := c.store.Pool(ctx)
+// exec checks the pairing again last, so that nothing that was done before a pause commits after the move has changed.
+func (c setup) exec(ctx context.Context, tx pgx.Tx, sql string, args ...any) error {
+	guard := &pgx.QueuedQuery{SQL: `SELECT cleave.require_paired($1, $2), set_config('cleave.relay', 'on', true)`, Arguments: []any{c.group, c.paired}}
+	return tx.SendBatch(ctx, &pgx.Batch{QueuedQueries: []*pgx.QueuedQuery{guard, {SQL: sql, Arguments: args}, guard}}).Close()
+}
+
+func (c setup) list(ctx context.Context, list string) (pool *pgxpool.Pool, tables []uint32, err error) {
+	if pool, err = c.store.Pool(ctx); err == nil {
+		err = pool.QueryRow(ctx, `SELECT array_agg(relation) FROM `+list+` WHERE group_id = $1`, c.group).Scan(&tables)
+	}
+	return pool, tables, err
+}
+
+// runForEach makes a call for each of the group's tables in a list, unless DDL has taken it off the list by then.
+func (c setup) runForEach(ctx context.Context, list, call string) error {
+	pool, tables, err := c.list(ctx, list)
 	if err != nil {
 		return err
 	}
-	rows, _ := pool.Query(ctx, `SELECT relation FROM `+list+` WHERE group_id = $1`, c.group)
-	tables, err := pgx.CollectRows(rows, pgx.RowTo[uint32])
-	for _, table := range tables {
-		if err == nil {
-			err = c.run(ctx, sql, table)
-		}
+	return fence.Each(ctx, pool, "change capture", tables, func(tx pgx.Tx, table uint32) error {
+		return c.exec(ctx, tx, `SELECT `+call+` FROM `+list+` WHERE group_id = $1 AND relation = $2`, c.group, table)
+	})
+}
+
+func (c setup) awaitWriters(ctx context.Context) error {
+	pool, tables, err := c.list(ctx, "cleave.captured")
+	if err != nil {
+		return err
 	}
-	return err
+	return fence.AwaitWriters(ctx, pool, "change capture", tables)
 }

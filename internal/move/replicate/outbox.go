@@ -62,11 +62,11 @@ func (b *batch) readOutbox(tables map[uint32]*table, out chan<- portion) error {
 			continue
 		}
 		if w.full(b.options.windowKeys) {
-			out <- portion{w.pieces(b.options.Workers), true}
+			out <- portion{w.pieces(b.width), true}
 			w, first = newWindow(), false
 		}
 		if !t.keyless() {
-			if pieces := w.addKey(t, v[1], b.options.Workers); pieces != nil {
+			if pieces := w.addKey(t, v[1], b.width); pieces != nil {
 				out <- portion{pieces: pieces}
 			}
 			continue
@@ -81,7 +81,7 @@ func (b *batch) readOutbox(tables map[uint32]*table, out chan<- portion) error {
 		return err
 	}
 	w.only = first
-	out <- portion{w.pieces(b.options.Workers), true}
+	out <- portion{w.pieces(b.width), true}
 	return nil
 }
 

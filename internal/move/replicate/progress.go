@@ -28,6 +28,7 @@ type Progress struct {
 
 	Paused  bool
 	Problem string // what is holding the stream up, if anything
+	Fault   string // the same, if trying again does not help
 }
 
 var (
@@ -60,8 +61,7 @@ type meter struct {
 	began, ended  time.Time  // of the latest batches to do so
 	done          float64    // of the one under way
 	took          time.Duration
-	relayProblem  string
-	copierProblem string
+	relay, copier Streak
 }
 
 func (m *meter) read() Progress {
@@ -69,7 +69,7 @@ func (m *meter) read() Progress {
 	defer m.mu.Unlock()
 	p := Progress{
 		Copied: m.copied, Indexing: m.building > 0, RowsCopied: m.rows, RowsTotal: max(m.rows, m.total),
-		MeasuredAt: m.ended, Problem: cmp.Or(m.relayProblem, m.copierProblem),
+		MeasuredAt: m.ended, Problem: cmp.Or(m.relay.Problem(), m.copier.Problem()), Fault: cmp.Or(m.relay.Fault(), m.copier.Fault()),
 	}
 	if m.copied {
 		p.RowsTotal = m.rows
@@ -117,7 +117,8 @@ func (m *meter) beginBatch() time.Time {
 func (m *meter) endBatch(began time.Time, keys int, copied bool) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.caughtUp, m.ended, m.took, m.copied, m.relayProblem = began, time.Now(), time.Since(began), copied, ""
+	m.caughtUp, m.ended, m.took, m.copied = began, time.Now(), time.Since(began), copied
+	m.relay.Note(nil)
 	if keys > 0 {
 		relayedKeys.WithLabelValues(m.group).Add(float64(keys))
 		batchSeconds.WithLabelValues(m.group).Observe(m.took.Seconds())
@@ -128,18 +129,13 @@ func (m *meter) endBatch(began time.Time, keys int, copied bool) {
 func (m *meter) noteProblem(err error) bool {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	known := m.relayProblem
-	m.relayProblem = err.Error()
-	return known != m.relayProblem
+	return m.relay.Note(err)
 }
 
 func (m *meter) noteCopyProblem(group int, err error) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if err == nil {
-		m.copierProblem = ""
-	} else if m.copierProblem != err.Error() {
-		m.copierProblem = err.Error()
+	if m.copier.Note(err) {
 		slog.Warn("the copy is held up", "group", group, "error", err)
 	}
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store/fence"
 	"cleave/internal/testkit/pgtest"
 )
 
@@ -223,8 +224,8 @@ func TestRemoveLeavesTheStoresAsTheyWere(t *testing.T) {
 	resume()
 	m.await("the mover to stop", func() bool { return errors.Is(m.stream.Drain(t.Context()), ErrNotInstalled) })
 	require.ErrorContains(t, Install(t.Context(), 1, m.tables, m.owner.Store, m.follower.Store), "not being moved")
-	require.ErrorIs(t, Empty(t.Context(), 1, m.tables, m.owner.Store), ErrNotFollower)
-	require.NoError(t, Empty(t.Context(), 1, m.tables, m.follower.Store))
+	require.ErrorIs(t, Empty(t.Context(), 1, m.owner.Store), ErrNotFollower)
+	require.NoError(t, Empty(t.Context(), 1, m.follower.Store))
 	require.Equal(t, before, m.strings(m.owner.app, objects))
 	require.Equal(t, before, m.strings(m.follower.app, objects))
 	require.Equal(t, rows, m.dump(m.owner))
@@ -236,20 +237,90 @@ func TestRemoveLeavesTheStoresAsTheyWere(t *testing.T) {
 	m.requireSame()
 }
 
-func TestInstallGivesWayToTheApplication(t *testing.T) {
+// impatient runs statements that fail if they must wait for any lock.
+func (m *move) impatient(sql string) { m.write(`SET LOCAL lock_timeout = '1ms'; ` + sql) }
+
+// behind runs a step until it says that it waits for a writer, and returns a function that waits for its end.
+func (m *move) behind(step func(context.Context) error) (end func()) {
+	waiting, done := make(chan string, 1), make(chan error, 1)
+	go func() { done <- step(fence.OnWait(m.t.Context(), func(what string) { waiting <- what })) }()
+	select {
+	case what := <-waiting:
+		require.Contains(m.t, what, "idle in transaction")
+	case err := <-done:
+		require.FailNow(m.t, "the step did not wait", "%v", err)
+	}
+	return func() { require.NoError(m.t, <-done) }
+}
+
+func TestCaptureComesAndGoesBesideAnOpenWriterAndHoldsNobody(t *testing.T) {
 	m := newMove(t, stockSchema, stockRows)
 	long := pgtest.Connect(t, m.owner.dsn)
 	m.exec(long, `BEGIN; UPDATE stock SET qty = 0 WHERE id = 1`)
-	installed := make(chan error, 1)
-	go func() { installed <- Install(t.Context(), 1, m.tables, m.owner.Store, m.follower.Store) }()
-	require.Eventually(t, func() bool {
-		return len(m.strings(m.owner.app, `SELECT mode FROM pg_locks WHERE relation = 'stock'::regclass AND NOT granted`)) > 0
-	}, patience, time.Millisecond)
-	m.write(`UPDATE stock SET qty = 0 WHERE id = 2`)
-	m.exec(long, `COMMIT`)
-	require.NoError(t, <-installed)
+	installed := m.behind(func(ctx context.Context) error { return Install(ctx, 1, m.tables, m.owner.Store, m.follower.Store) })
+	m.impatient(`UPDATE stock SET qty = 0 WHERE id = 2`)
+	m.exec(long, `UPDATE stock SET qty = 0 WHERE id = 3; COMMIT`)
+	installed()
 	m.run()
 	m.requireSame()
+
+	m.exec(long, `BEGIN; UPDATE stock SET qty = 1 WHERE id = 1`)
+	m.pair(m.follower, "")
+	m.exec(m.system(m.owner), `UPDATE cleave.authority SET peer = ''`)
+	removed := m.behind(func(ctx context.Context) error { return Remove(ctx, 1, m.owner.Store) })
+	m.impatient(`UPDATE stock SET qty = 1 WHERE id = 2`)
+	m.exec(long, `INSERT INTO stock VALUES (-1, 1); COMMIT`)
+	removed()
+	require.Empty(t, m.strings(m.owner.app, `SELECT tgname::text FROM pg_trigger WHERE tgname ~ 'capture'`))
+}
+
+func TestEveryWayToInsertManyRowsIsCapturedOnce(t *testing.T) {
+	m := newMove(t, stockSchema, stockRows)
+	m.install()
+	const merge = `MERGE INTO stock USING generate_series(6003, 6004) i ON id = i WHEN NOT MATCHED THEN INSERT VALUES (i, 1)`
+	for sql, keys := range map[string]float64{
+		`INSERT INTO stock SELECT generate_series(5001, 5100), 1`:                                                                                  100,
+		`INSERT INTO stock VALUES (1, 1), (6000, 1) ON CONFLICT (id) DO UPDATE SET qty = 7`:                                                        2,
+		`WITH beside AS (INSERT INTO stock VALUES (6001, 1), (6002, 1)) ` + merge:                                                                  4,
+		`SET LOCAL session_replication_role = replica; SET LOCAL cleave.epochs = 1; COPY stock (id, qty) FROM PROGRAM 'seq -f %g,1 7001 7009' CSV`: 9,
+	} {
+		before := m.number(m.owner.app, `SELECT count(*) FROM cleave.outbox_1`)
+		m.write(sql)
+		require.InDelta(t, before+keys, m.number(m.owner.app, `SELECT count(*) FROM cleave.outbox_1`), 0, sql)
+	}
+}
+
+// Nothing of it may reach a subscriber, and a foreign key to the table makes no difference.
+func TestEmptyingACopyFreesItsDiskAndPublishesNothing(t *testing.T) {
+	t.Parallel()
+	m := newMoveOn(t, startServer(t), pgtest.Start(t, "fsync=off", "wal_level=logical").DSN, `
+		CREATE FUNCTION zero(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 0; END';
+		CREATE TABLE orders (id int PRIMARY KEY, note text); ALTER TABLE orders ALTER note SET STORAGE EXTERNAL;
+		CREATE INDEX fragile ON orders ((id + public.zero(1)))`,
+		`INSERT INTO orders SELECT i, repeat('x', CASE WHEN i < 500 THEN 9000 ELSE 90 END) FROM generate_series(1, 30000) i`)
+	m.follow()
+	_ = m.stop()
+	m.pair(m.follower, "")
+	require.NoError(t, Remove(t.Context(), 1, m.follower.Store))
+	old := m.inside(m.follower)
+	m.exec(old, `CREATE TABLE invoices (order_id int REFERENCES orders); CREATE PUBLICATION feed FOR TABLE orders;
+		CREATE OR REPLACE FUNCTION zero(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 1 / 0; END'`)
+	m.exec(old, `SELECT pg_create_logical_replication_slot('feed', 'pgoutput')`)
+	const published = `SELECT count(*) FROM pg_logical_slot_peek_binary_changes('feed', NULL, NULL, 'proto_version', '1', 'publication_names', 'feed')`
+	const logged = `SELECT pg_current_wal_insert_lsn() - '0/0'`
+	file, before := m.strings(old, `SELECT pg_relation_filepath('orders')`)[0], m.number(old, logged)
+
+	require.NoError(t, Empty(t.Context(), 1, m.follower.Store))
+	require.Less(t, m.number(old, logged)-before, 500e3, "bytes of log, for 8 MB of rows")
+	require.Less(t, m.number(old, `SELECT pg_total_relation_size('orders') - pg_relation_size('fragile')`), 50e3)
+	require.Zero(t, m.number(old, `SELECT coalesce((pg_stat_file('`+file+`', true)).size, 0)`))
+	require.Zero(t, m.number(old, published))
+
+	m.exec(old, `CREATE OR REPLACE FUNCTION zero(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 0; END'; DROP TABLE invoices`)
+	m.pair(m.follower, "old")
+	m.follow()
+	m.requireSame()
+	require.Positive(t, m.number(old, published), "the subscription is alive")
 }
 
 func TestAnApplicationCannotEscapeOrForgeCapture(t *testing.T) {

@@ -166,10 +166,10 @@ func (t *table) tallyPiece(p piece) string {
 func (t *table) settle(indexed bool) string {
 	taken := fmt.Sprintf(`WITH taken AS (DELETE FROM cleave.parked WHERE relation = %d RETURNING *), `, t.target.OID)
 	if t.keyless() {
-		return byScan + t.usingKeys(taken+fmt.Sprintf(`changes AS (
+		return byScan + t.usingKeys(taken+fmt.Sprintf(`firsts AS (SELECT array_agg(n ORDER BY n) FROM cleave.chunks WHERE relation = %[1]d), changes AS (
 			SELECT p.key, p.n FROM taken p
-			LEFT JOIN cleave.loads l ON l.relation = %d
-			LEFT JOIN cleave.chunks c ON c.relation = %[1]d AND c.n = least(p.page / l.chunk_pages, l.chunks - 1)
+			LEFT JOIN cleave.loads l ON l.relation = %[1]d
+			LEFT JOIN cleave.chunks c ON c.relation = %[1]d AND c.n = (TABLE firsts)[width_bucket(least(p.page / l.chunk_pages, l.chunks)::int, (TABLE firsts))]
 			WHERE pg_visible_in_snapshot(p.xid, c.snapshot) IS NOT TRUE)`, t.target.OID), "changes", t.tally())
 	}
 	plan, stale := byScan, t.keyInByScan("stale")

@@ -7,6 +7,11 @@ import (
 	"time"
 )
 
+const (
+	mostRowsInPage = 291     // PostgreSQL's limit
+	gentleBytes    = 4 << 20 // of one chunk, while a store has clients
+)
+
 // throttle admits chunks of bulk work.
 type throttle struct {
 	mu        sync.Mutex
@@ -14,12 +19,13 @@ type throttle struct {
 	paused    bool
 	limit     int     // rows a second, or 0
 	share     float64 // how many chunks may run at once; below 1, the part of the time that one may
+	gentle    bool    // a store has clients
 	running   int
 	notBefore time.Time
 }
 
 func newThrottle() *throttle {
-	return &throttle{changed: make(chan struct{}), share: 1}
+	return &throttle{changed: make(chan struct{}), share: 1, gentle: true}
 }
 
 func (t *throttle) update(f func()) {
@@ -30,10 +36,22 @@ func (t *throttle) update(f func()) {
 	t.changed = make(chan struct{})
 }
 
-func (t *throttle) setPaused(paused bool)  { t.update(func() { t.paused = paused }) }
-func (t *throttle) setShare(share float64) { t.update(func() { t.share = share }) }
+func (t *throttle) setPaused(paused bool) { t.update(func() { t.paused = paused }) }
+
+func (t *throttle) setShare(share float64, gentle bool) {
+	t.update(func() { t.share, t.gentle = share, gentle })
+}
+
+// setLimit charges what is still owed under the old limit at the new one.
 func (t *throttle) setLimit(limit int) {
-	t.update(func() { t.limit, t.notBefore = limit, time.Time{} })
+	t.update(func() {
+		if owed := time.Until(t.notBefore); owed > 0 && limit != t.limit {
+			if t.notBefore = time.Now(); limit > 0 {
+				t.notBefore = t.notBefore.Add(time.Duration(float64(owed) * float64(t.limit) / float64(limit)))
+			}
+		}
+		t.limit = limit
+	})
 }
 
 func (t *throttle) isPaused() bool {
@@ -42,10 +60,34 @@ func (t *throttle) isPaused() bool {
 	return t.paused
 }
 
-func (t *throttle) rowLimit() int {
+func (t *throttle) isGentle() bool {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return t.limit
+	return t.gentle
+}
+
+// chunkPages says how many of a table's pages one chunk may have. A chunk goes at full speed, and no statistic is to be trusted
+// with a limit, so all the chunks that run at once can hold no more than a second's worth of rows.
+func (t *throttle) chunkPages(chunkBytes, pageBytes int64) int64 {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	if t.gentle {
+		chunkBytes = min(chunkBytes, gentleBytes)
+	}
+	pages := chunkBytes / pageBytes
+	if t.limit > 0 {
+		pages = min(pages, int64(t.limit/mostRowsInPage/max(t.most(), 1)))
+	}
+	return max(pages, 1)
+}
+
+// most is how many chunks may run at once.
+func (t *throttle) most() int {
+	most := int(math.Ceil(t.share))
+	if t.limit > 0 {
+		most = min(most, max(t.limit/mostRowsInPage, 1))
+	}
+	return most
 }
 
 func (t *throttle) idle() bool {
@@ -63,10 +105,13 @@ func (t *throttle) await(ctx context.Context, ready func() bool) error {
 		if ok {
 			return nil
 		}
+		if rest <= 0 {
+			rest = batchEvery
+		}
 		select {
 		case <-ctx.Done():
 		case <-changed:
-		case <-time.After(max(rest, batchEvery)):
+		case <-time.After(rest):
 		}
 	}
 	return ctx.Err()
@@ -79,11 +124,7 @@ func (t *throttle) awaitResume(ctx context.Context) error {
 // admit waits until a chunk may start. The caller reports its end, and its rows, to done.
 func (t *throttle) admit(ctx context.Context) (done func(rows int64), err error) {
 	err = t.await(ctx, func() bool {
-		most := int(math.Ceil(t.share))
-		if t.limit > 0 && t.notBefore.IsZero() {
-			most = 1 // until one chunk has shown what a chunk costs
-		}
-		ok := !t.paused && t.running < most && !time.Now().Before(t.notBefore)
+		ok := !t.paused && t.running < t.most() && !time.Now().Before(t.notBefore)
 		if ok {
 			t.running++
 		}

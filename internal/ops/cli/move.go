@@ -189,7 +189,11 @@ func abortCommand(a *app) *cobra.Command {
 		if err != nil {
 			return nil, err
 		}
-		return answerf(map[string]any{"group": args[0], "store": job.From}, "%s stays in %s, and its copy in %s is gone", args[0], job.From, job.To), nil
+		result := map[string]any{"group": args[0], "store": job.From}
+		if job.Leftover != "" {
+			return answerf(result, "%s stays in %s. The mover will tidy up when it can (%s)", args[0], job.From, job.Leftover), nil
+		}
+		return answerf(result, "%s stays in %s, and its copy in %s is gone", args[0], job.From, job.To), nil
 	})
 }
 

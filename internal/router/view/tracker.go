@@ -98,7 +98,7 @@ func (t *Tracker) catalogIsOld() bool {
 func (t *Tracker) publish() {
 	old := t.current.Load()
 	v := &View{Catalog: t.catalog, Analyzer: t.analyzer, Stamp: old.Stamp, replaced: make(chan struct{})}
-	v.locate(t.Stores.All(), t.states)
+	v.locate(t.Stores.All(), t.states, old)
 	if v.Epochs != old.Epochs || v.Catalog != old.Catalog {
 		v.Stamp++
 	}
@@ -117,7 +117,7 @@ func (t *Tracker) publish() {
 }
 
 // Ack implements store.Router. A writer counts itself in before it looks at the view, and this reads the count after
-// the view was published, so no writer can be inside a group that is reported as held.
+// the view was published, so no writer can be inside a group that is reported as held, but for one that is bound to fail.
 func (t *Tracker) Ack(s *store.Store) (seen int64, held []int32) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -126,7 +126,7 @@ func (t *Tracker) Ack(s *store.Store) (seen int64, held []int32) {
 			continue
 		}
 		idle := t.count(group).Load() == 0
-		if idle && !p.Open {
+		if idle && !p.Open || p.Evicting {
 			held = append(held, int32(group))
 		}
 		if !idle {

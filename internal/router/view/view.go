@@ -17,6 +17,9 @@ type Place struct {
 	Epoch int64
 	Open  bool   // new work may start
 	Peer  string // the store whose copy follows, if the group is moving or reversible
+
+	Evicting  bool // a flip fails the transactions that are still in the group
+	Evictions int  // grows whenever this router learns so
 }
 
 // View is the picture at one moment. It is never changed once published.
@@ -47,7 +50,7 @@ func (v *View) AnyMoving() bool {
 
 // locate works out each group's place from what the stores last said. States that are out of date are harmless: a
 // higher epoch wins, and a store that wrongly seems to be the owner grants no lease without correcting that.
-func (v *View) locate(stores []*store.Store, states []*store.State) {
+func (v *View) locate(stores []*store.Store, states []*store.State, old *View) {
 	v.places = []Place{{Store: stores[0], Open: true}}
 	for i, state := range states {
 		if state == nil {
@@ -61,12 +64,15 @@ func (v *View) locate(stores []*store.Store, states []*store.State) {
 				v.places = append(v.places, Place{})
 			}
 			if p := &v.places[a.Group]; a.State != store.Follower && (a.Epoch > p.Epoch || !p.Open && a.Epoch == p.Epoch) {
-				*p = Place{Store: stores[i], Epoch: a.Epoch, Open: a.State == store.Owner, Peer: a.Peer}
+				*p = Place{Store: stores[i], Epoch: a.Epoch, Open: a.State == store.Owner, Peer: a.Peer, Evicting: a.Evicting}
 			}
 		}
 	}
 	var epochs []string
 	for group, p := range v.places {
+		if v.places[group].Evictions = old.Place(group).Evictions; p.Evicting {
+			v.places[group].Evictions++
+		}
 		if group > 0 {
 			epochs = append(epochs, strconv.FormatInt(p.Epoch, 10))
 		}

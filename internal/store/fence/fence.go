@@ -38,15 +38,16 @@ type DB interface {
 type Record struct {
 	store.Authority
 	Sequences json.RawMessage // set by a hand-over
+	version   string          // of its row
 }
 
 // Read returns the store's record of a group.
 func Read(ctx context.Context, db DB, group int) (Record, error) {
-	return scanRecord(db.QueryRow(ctx, `SELECT group_id, epoch, state, peer, sequences FROM cleave.authority WHERE group_id = $1`, group))
+	return scanRecord(db.QueryRow(ctx, `SELECT group_id, epoch, state, peer, sequences, xmin::text FROM cleave.authority WHERE group_id = $1`, group))
 }
 
 func scanRecord(row pgx.Row) (r Record, err error) {
-	err = row.Scan(&r.Group, &r.Epoch, &r.State, &r.Peer, &r.Sequences)
+	err = row.Scan(&r.Group, &r.Epoch, &r.State, &r.Peer, &r.Sequences, &r.version)
 	if errors.Is(err, pgx.ErrNoRows) {
 		err = ErrUnknown
 	}
@@ -59,11 +60,10 @@ func Enrol(ctx context.Context, db DB, group int, owned bool) error {
 	return err
 }
 
-// Pair names the other store of a move, or with an empty name ends the pairing. The record must still be as given.
-func Pair(ctx context.Context, db DB, was store.Authority, peer string) error {
-	tag, err := db.Exec(ctx, `UPDATE cleave.authority SET peer = $5
-		WHERE group_id = $1 AND epoch = $2 AND state = $3 AND peer IN ($4, $5) RETURNING cleave.touch()`,
-		was.Group, was.Epoch, was.State, was.Peer, peer)
+// Pair names the other store of a move, or with an empty name ends the pairing. The record must not have been written since Read.
+func Pair(ctx context.Context, db DB, was Record, peer string) error {
+	tag, err := db.Exec(ctx, `UPDATE cleave.authority SET peer = $3 WHERE group_id = $1 AND xmin::text = $2 RETURNING cleave.touch()`,
+		was.Group, was.version, peer)
 	if err == nil && tag.RowsAffected() == 0 {
 		err = ErrLost
 	}
@@ -72,14 +72,24 @@ func Pair(ctx context.Context, db DB, was store.Authority, peer string) error {
 
 // Hold asks the routers to hold the group. It returns the attempt, which is the version that they must acknowledge.
 func Hold(ctx context.Context, source DB, group int, epoch int64, target string) (int64, error) {
-	var attempt *int64
-	if err := source.QueryRow(ctx, `SELECT cleave.hold($1, $2, $3)`, group, epoch, target).Scan(&attempt); err != nil {
+	return stepVersion(source.QueryRow(ctx, `SELECT cleave.hold($1, $2, $3)`, group, epoch, target))
+}
+
+// Evict has the routers fail the transactions that are still in the group, and Raise end their backends. It returns the version
+// that routers must acknowledge.
+func Evict(ctx context.Context, source DB, group int, attempt int64) (int64, error) {
+	return stepVersion(source.QueryRow(ctx, `SELECT cleave.evict_writers($1, $2)`, group, attempt))
+}
+
+func stepVersion(row pgx.Row) (int64, error) {
+	var version *int64
+	if err := row.Scan(&version); err != nil {
 		return 0, err
 	}
-	if attempt == nil {
+	if version == nil {
 		return 0, ErrLost
 	}
-	return *attempt, nil
+	return *version, nil
 }
 
 // Raise waits for the group's open and prepared writers, for no longer than wait, and shuts out any more.
@@ -106,7 +116,7 @@ func HandOver(ctx context.Context, source DB, group int, attempt int64) (sequenc
 
 // Reopen undoes a flip that has not passed the point of no return. Either way it returns a durable record.
 func Reopen(ctx context.Context, source DB, group int) (Record, error) {
-	return scanRecord(source.QueryRow(ctx, `SELECT group_id, epoch, state, peer, sequences FROM cleave.reopen($1)`, group))
+	return scanRecord(source.QueryRow(ctx, `SELECT group_id, epoch, state, peer, sequences, '' FROM cleave.reopen($1)`, group))
 }
 
 // TakeOver opens the target after a durable hand-over at the given epoch. It is safe to repeat at any later time.

@@ -50,7 +50,7 @@ func pair(t *testing.T) (source, target side) {
 		require.NoError(t, fence.Enrol(t.Context(), db, 1, i == 0))
 		record, err := fence.Read(t.Context(), db, 1)
 		require.NoError(t, err)
-		require.NoError(t, fence.Pair(t.Context(), db, record.Authority, c.Stores[1-i].Name))
+		require.NoError(t, fence.Pair(t.Context(), db, record, c.Stores[1-i].Name))
 		require.NoError(t, fence.Reconcile(t.Context(), db))
 		sides = append(sides, side{t, db, c.Stores[i].External})
 	}
@@ -260,15 +260,7 @@ func TestAutovacuumAnalyzesAShell(t *testing.T) {
 func TestRemovingAGuardLetsARowLockerGoOn(t *testing.T) {
 	source, _ := pair(t)
 	locker := source.app(`BEGIN; SELECT FROM orders FOR UPDATE`)
-	exec(t, source.db, `UPDATE cleave.authority SET peer = ''`)
-	removed := make(chan error, 1)
-	go func() {
-		_, err := source.db.Exec(t.Context(), `SELECT cleave.repair('orders')`)
-		removed <- err
-	}()
-	require.Eventually(t, func() bool {
-		return number(t, source.db, `SELECT count(*) FROM pg_locks WHERE NOT granted`) > 0
-	}, time.Minute, time.Millisecond)
+	exec(t, source.db, `UPDATE cleave.authority SET peer = ''; SET LOCAL lock_timeout = '1ms'; SELECT cleave.repair('orders')`)
 	exec(t, locker, `UPDATE orders SET note = 'x'; COMMIT`)
-	require.NoError(t, <-removed)
+	require.Zero(t, number(t, source.db, `SELECT count(*) FROM pg_trigger WHERE tgrelid = 'orders'::regclass`))
 }

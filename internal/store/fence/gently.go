@@ -12,25 +12,29 @@ import (
 	"cleave/internal/pg/sqlstate"
 )
 
-// An application's statements queue behind cleave's wait for a table's lock, so the wait starts at LockTimeout. It
-// grows only on a table so busy that its writers, each brief, are never all gone that soon.
+// An application's DDL queues behind a step's wait for a lock, and its other statements behind that DDL. So the wait starts at
+// LockTimeout, and grows only where the lock's holders, each brief, are never all gone that soon.
 const (
 	LockTimeout        = 100 * time.Millisecond
 	longestLockTimeout = time.Second
+	longestPause       = time.Second
+	stepLength         = 25 * time.Millisecond // after which Each commits, to let DDL have its turn
 )
 
-// gentleSQL also ends the transaction of a caller that is paused while it holds locks. The early check for deadlocks
-// makes the caller their victim, and makes autovacuum give way. The replica role keeps the application's event triggers
-// from firing. Only a superuser may ask for those two.
-const gentleSQL = `SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = '1s';
-	SELECT set_config('deadlock_timeout', '20ms', true), set_config('session_replication_role', 'replica', true) WHERE cleave.is_superuser()`
+// gentleSQL begins a step. Steps take turns first, so that DDL never queues behind more than one. The early check for deadlocks
+// makes the step their victim, and makes autovacuum give way. The replica role keeps the application's event triggers out of it.
+const gentleSQL = `SET LOCAL idle_in_transaction_session_timeout = '1s';
+	SELECT set_config('deadlock_timeout', '20ms', true), set_config('session_replication_role', 'replica', true) WHERE cleave.is_superuser();
+	SELECT cleave.hush_capture(true), pg_advisory_xact_lock(hashtextextended('cleave turn', 0)); SET LOCAL lock_timeout = %d`
+
+const excludeDDLSQL = `SELECT pg_advisory_xact_lock(hashtextextended('cleave steps', 0))`
 
 // backendSQL describes a row of pg_stat_activity.
 const backendSQL = `format('the transaction of backend %s (user %s, application "%s", %s)', pid, usename, application_name, state)`
 
 type onWaitKey struct{}
 
-// OnWait returns a context under which Gently tells report what it is waiting for.
+// OnWait returns a context under which Gently and AwaitWriters tell report what they are waiting for.
 func OnWait(ctx context.Context, report func(string)) context.Context {
 	return context.WithValue(ctx, onWaitKey{}, report)
 }
@@ -41,10 +45,11 @@ type blocker struct {
 	began time.Time
 }
 
-// Gently runs DDL in a transaction that gives way when it cannot have its locks soon, and tries again until it can.
+// Gently runs a step that changes definitions, while no other step and no router's DDL is open in the store. It gives way when it
+// cannot have its locks soon, and tries again until it can.
 func Gently(ctx context.Context, db *pgxpool.Pool, what string, ddl func(pgx.Tx) error) error {
 	var last blocker
-	for timeout, pause := LockTimeout, LockTimeout; ; pause = min(2*pause, 2*time.Second) {
+	for timeout, pause := LockTimeout, LockTimeout; ; pause = min(2*pause, longestPause) {
 		in, err := attemptDDL(ctx, db, timeout, ddl)
 		if code := sqlstate.Of(err); code != lockNotAvailable && code != sqlstate.Deadlock {
 			return err
@@ -56,16 +61,42 @@ func Gently(ctx context.Context, db *pgxpool.Pool, what string, ddl func(pgx.Tx)
 		default:
 			timeout, last = min(2*timeout, longestLockTimeout), in
 		}
-		slog.Info("waiting for a lock", "to", what, "behind", in.who)
-		if report, ok := ctx.Value(onWaitKey{}).(func(string)); ok {
-			report(fmt.Sprintf("waiting to %s, behind %s", what, in.who))
-		}
+		reportWait(ctx, what, in.who)
 		select {
 		case <-ctx.Done():
 			return fmt.Errorf("%s: waiting for %s: %w", what, in.who, context.Cause(ctx))
 		case <-time.After(pause):
 		}
 	}
+}
+
+func reportWait(ctx context.Context, what, who string) {
+	slog.Info("waiting", "to", what, "behind", who)
+	if report, ok := ctx.Value(onWaitKey{}).(func(string)); ok {
+		report(fmt.Sprintf("waiting to %s, behind %s", what, who))
+	}
+}
+
+// Each runs ddl for each item Gently, in as few short steps as it takes. An item is run again if its step gives way.
+func Each[T any](ctx context.Context, db *pgxpool.Pool, what string, items []T, ddl func(pgx.Tx, T) error) error {
+	for len(items) > 0 {
+		done, most := 0, len(items)
+		err := Gently(ctx, db, what, func(tx pgx.Tx) error {
+			start := time.Now()
+			for done = 0; done < most && (done == 0 || time.Since(start) < stepLength); done++ {
+				if err := ddl(tx, items[done]); err != nil {
+					most = max(done, 1) // those before it need not wait with it
+					return err
+				}
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+		items = items[done:]
+	}
+	return nil
 }
 
 func attemptDDL(ctx context.Context, db *pgxpool.Pool, timeout time.Duration, ddl func(pgx.Tx) error) (blocker, error) {
@@ -83,6 +114,9 @@ func attemptDDL(ctx context.Context, db *pgxpool.Pool, timeout time.Duration, dd
 			_ = db.QueryRow(ctx, `SELECT `+backendSQL+`, xact_start FROM pg_stat_activity
 				WHERE pid = ANY (pg_blocking_pids($1)) AND xact_start IS NOT NULL ORDER BY xact_start LIMIT 1`, pid).Scan(&in.who, &in.began)
 		})
+		if _, err := tx.Exec(ctx, excludeDDLSQL); err != nil {
+			return err
+		}
 		return ddl(tx)
 	})
 	if look != nil && !look.Stop() {

@@ -2,33 +2,33 @@ package fence
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
 )
 
-// Reconcile does what cleave.reconcile does, but a table at a time, so that it is safe on a busy store.
+// Reconcile does what cleave.reconcile does, in short steps, and returns once every writer passes the guards that it has put up.
 func Reconcile(ctx context.Context, db *pgxpool.Pool) error {
-	if _, err := db.Exec(ctx, `SELECT cleave.refresh_members(), cleave.exhaust_sequences(), cleave.provide_readers()`); err != nil {
-		return err
-	}
-	rows, _ := db.Query(ctx, `SELECT relation::oid, relation::text FROM cleave.repairs()`)
-	tables, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
-		OID  uint32
-		Name string
-	}])
+	changed, err := Guard(ctx, db)
 	if err != nil {
 		return err
 	}
-	for _, t := range tables {
-		err := Gently(ctx, db, "guard "+t.Name, func(tx pgx.Tx) error {
-			_, err := tx.Exec(ctx, `SELECT cleave.repair($1::oid)`, t.OID)
+	return AwaitWriters(ctx, db, "guard the tables", changed)
+}
+
+// Guard is Reconcile without that wait. It returns the tables that it has changed.
+func Guard(ctx context.Context, db *pgxpool.Pool) (tables []uint32, err error) {
+	err = Gently(ctx, db, "look at the guards", func(tx pgx.Tx) error {
+		if _, err := tx.Exec(ctx, `SELECT cleave.refresh_members(), cleave.exhaust_sequences(), cleave.provide_readers()`); err != nil {
 			return err
-		})
-		if err != nil {
-			return fmt.Errorf("guard %s: %w", t.Name, err)
 		}
+		return tx.QueryRow(ctx, `SELECT array_agg(relation::oid) FROM cleave.repairs()`).Scan(&tables)
+	})
+	if err != nil {
+		return nil, err
 	}
-	return nil
+	return tables, Each(ctx, db, "guard the tables", tables, func(tx pgx.Tx, table uint32) error {
+		_, err := tx.Exec(ctx, `SELECT cleave.repair(oid) FROM pg_class WHERE oid = $1`, table)
+		return err
+	})
 }

@@ -45,6 +45,7 @@ CREATE TABLE cleave.authority (
     state     text   NOT NULL CHECK (state IN ('owner', 'holding', 'fenced', 'handed', 'follower')),
     peer      text   NOT NULL DEFAULT '', -- the other store, while the group is moving or reversible
     attempt   bigint NOT NULL DEFAULT 0,  -- the version at which the last flip began here
+    evicting  boolean NOT NULL DEFAULT false, -- that flip fails the writers that it has waited for in vain
     sequences jsonb                       -- the values that go with a hand-over
 );
 
@@ -76,7 +77,8 @@ BEGIN
         'watched', cleave.is_watched(),
         'can_prepare', current_setting('max_prepared_transactions') <> '0',
         'authority', CASE WHEN m.version <> known THEN (
-            SELECT json_agg(json_build_object('group', group_id, 'epoch', epoch, 'state', state, 'peer', peer))
+            SELECT json_agg(json_build_object('group', group_id, 'epoch', epoch, 'state', state, 'peer', peer,
+                'evicting', evicting AND state <> 'owner' AND state <> 'follower'))
             FROM cleave.authority) END,
         'marks', CASE WHEN m.version <> known THEN (
             SELECT json_object_agg(relation, deciders)

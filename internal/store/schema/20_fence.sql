@@ -28,7 +28,7 @@ REVOKE ALL ON FUNCTION cleave.broadcast_proof FROM PUBLIC;
 CREATE FUNCTION cleave.broadcast(given text, local boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.require_token(given);
-    PERFORM set_config('cleave.ddl', cleave.broadcast_proof(local), local);
+    PERFORM cleave.keep_steps_out(), set_config('cleave.ddl', cleave.broadcast_proof(local), local);
 END $$;
 
 CREATE FUNCTION cleave.is_broadcast() RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

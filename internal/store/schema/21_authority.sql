@@ -25,9 +25,23 @@ BEGIN
     PERFORM FROM cleave.authority WHERE group_id = grp AND state = 'owner' AND epoch = at_epoch AND peer = target FOR UPDATE;
     IF FOUND THEN
         began := cleave.touch();
-        UPDATE cleave.authority SET state = 'holding', attempt = began WHERE group_id = grp;
+        UPDATE cleave.authority SET state = 'holding', attempt = began, evicting = false WHERE group_id = grp;
     END IF;
     RETURN began;
+END $$;
+
+-- Has the routers fail the transactions that are still in the group. Returns the version that they must acknowledge.
+CREATE FUNCTION cleave.evict_writers(grp int, of_attempt bigint) RETURNS bigint LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    UPDATE cleave.authority SET evicting = true WHERE group_id = grp AND state = 'holding' AND attempt = of_attempt RETURNING cleave.touch()
+$$;
+
+-- Ends the backends that hold one of a group's two locks shared, unless they only wait for their commit to be replicated.
+CREATE FUNCTION cleave.end_holders(class oid, grp int, even_committed boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM pg_terminate_backend(pid) FROM pg_locks
+    WHERE locktype = 'advisory' AND classid = class AND objid = grp::oid AND objsubid = 2 AND mode = 'ShareLock'
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND (even_committed OR (SELECT wait_event FROM pg_stat_get_activity(pg_locks.pid) LIMIT 1) IS DISTINCT FROM 'SyncRep');
 END $$;
 
 -- holding -> fenced, once the open and prepared writers have ended. Raises lock_not_available if they take too long.
@@ -41,6 +55,7 @@ BEGIN
         RETURN false;
     END IF;
     PERFORM set_config('lock_timeout', greatest(wait_ms, 1)::text, true), set_config('synchronous_commit', 'off', true);
+    PERFORM cleave.end_holders(1668050481, grp, false) FROM cleave.authority WHERE group_id = grp AND attempt = of_attempt AND evicting;
     PERFORM pg_advisory_xact_lock(1668050481, grp);
     UPDATE cleave.authority SET state = 'fenced'
     WHERE group_id = grp AND state = 'holding' AND attempt = of_attempt RETURNING epoch INTO at_epoch;
@@ -101,10 +116,7 @@ END $$;
 CREATE FUNCTION cleave.evict_relay(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     WHILE NOT pg_try_advisory_xact_lock(1668050482, grp) LOOP
-        PERFORM pg_terminate_backend(pid) FROM pg_locks
-        WHERE locktype = 'advisory' AND classid = 1668050482 AND objid = grp::oid AND objsubid = 2 AND mode = 'ShareLock'
-            AND database = (SELECT oid FROM pg_database WHERE datname = current_database());
-        PERFORM pg_sleep(0.001);
+        PERFORM cleave.end_holders(1668050482, grp, true), pg_sleep(0.001);
     END LOOP;
 END $$;
 
@@ -159,5 +171,5 @@ BEGIN
     PERFORM cleave.evict_readers(grp);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.set_epoch, cleave.enrol, cleave.hold, cleave.fence, cleave.uncalled_value, cleave.sequence_values, cleave.hand_over,
+REVOKE ALL ON FUNCTION cleave.set_epoch, cleave.enrol, cleave.hold, cleave.evict_writers, cleave.end_holders, cleave.fence, cleave.uncalled_value, cleave.sequence_values, cleave.hand_over,
     cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy FROM PUBLIC;

@@ -58,11 +58,10 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     ), needed AS (
         SELECT w.relation, concat(
             CASE
-                WHEN NOT w.guarded AND t.oid IS NOT NULL THEN format('DROP TRIGGER cleave_guard ON %s;', w.relation)
+                WHEN NOT w.guarded AND t.oid IS NOT NULL THEN format('SELECT cleave.remove_triggers(''{%s}'');', t.oid)
                 WHEN w.guarded AND (t.tgenabled = 'A' AND t.tgfoid = to_regproc('cleave.guard_' || w.group_id)) IS NOT TRUE THEN format(
-                    'CREATE OR REPLACE TRIGGER cleave_guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s '
-                    'FOR EACH STATEMENT EXECUTE FUNCTION cleave.guard_%2$s(); '
-                    'ALTER TABLE ONLY %1$s ENABLE ALWAYS TRIGGER cleave_guard;', w.relation, w.group_id)
+                    'SELECT cleave.switch_triggers(cleave.add_triggers(%s::oid, ''CREATE TRIGGER cleave_guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE '
+                    'ON cleave.mould FOR EACH STATEMENT EXECUTE FUNCTION cleave.guard_%s()''), ''A'');', w.relation::oid, w.group_id)
             END,
             (SELECT 'DROP STATISTICS ' || string_agg(name, ', ') || ';' FROM unnest(s.names) name WHERE name IS DISTINCT FROM w.seal),
             CASE WHEN w.guarded AND (w.seal = ANY (s.names)) IS NOT TRUE THEN format(
@@ -78,14 +77,12 @@ $$;
 
 CREATE FUNCTION cleave.repair(tbl regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    -- The strongest lock is taken at once. Raising it later would deadlock with a row locker that goes on to write.
-    EXECUTE format('LOCK TABLE ONLY %s IN %s EXCLUSIVE MODE', tbl,
-        CASE WHEN (SELECT guarded FROM cleave.placements WHERE relation = tbl) THEN 'SHARE ROW' ELSE 'ACCESS' END);
+    PERFORM cleave.lock_definition(tbl);
     EXECUTE coalesce((SELECT statements FROM cleave.repairs(tbl)), '');
 END $$;
 
 -- Gives every table the guard and seal that the store's standing calls for. A router calls it last in each DDL
--- transaction, after cleave.broadcast. It locks only the tables that it changes.
+-- transaction, after cleave.broadcast. There it leaves the tables that the transaction has not used to the mover.
 CREATE FUNCTION cleave.reconcile() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off AS $$
 BEGIN
@@ -95,7 +92,8 @@ BEGIN
         PERFORM cleave.require_owning_team();
     END IF;
     PERFORM cleave.refresh_members();
-    PERFORM cleave.repair(relation) FROM cleave.repairs();
+    PERFORM cleave.repair(relation) FROM cleave.repairs()
+    WHERE NOT (SELECT cleave.is_broadcast()) OR relation = ANY ((SELECT cleave.locked_relations(false))::oid[]);
     PERFORM cleave.require_no_cycle(), cleave.exhaust_sequences();
     PERFORM cleave.share_time();
     PERFORM cleave.provide_readers();

@@ -16,7 +16,7 @@ CREATE TABLE cleave.captured (
 -- Gives versions, terms and generations, none of which may repeat.
 CREATE SEQUENCE cleave.stamps;
 
--- Its row is written whenever a table is first captured.
+-- Its row is written whenever a table's capture begins or ends.
 CREATE TABLE cleave.last_captured (at timestamptz NOT NULL);
 INSERT INTO cleave.last_captured VALUES (now());
 
@@ -24,9 +24,10 @@ INSERT INTO cleave.last_captured VALUES (now());
 CREATE FUNCTION cleave.is_latest(tbl text, place tid) RETURNS boolean LANGUAGE sql
 RETURN currtid2(tbl, place) = place;
 
--- Keeps cleave's own DDL from starting cleave.follow_ddl. The application cannot work out the value.
+-- Keeps cleave's own DDL from starting cleave.follow_ddl. The application cannot work out the value. Calls nest.
 CREATE FUNCTION cleave.hush_capture(hush boolean) RETURNS text LANGUAGE sql
-RETURN set_config('cleave.changing_capture', CASE WHEN hush THEN md5(cleave.broadcast_proof(true)) ELSE '' END, true);
+RETURN set_config('cleave.changing_capture', CASE WHEN hush THEN concat(md5(cleave.broadcast_proof(true)), current_setting('cleave.changing_capture', true))
+    ELSE substr(current_setting('cleave.changing_capture'), 33) END, true);
 REVOKE ALL ON FUNCTION cleave.hush_capture FROM PUBLIC;
 
 -- A group's outbox is a ring of tables, cleave.outbox_<group>_<slot>, read through the view cleave.outbox_<group>.
@@ -152,53 +153,89 @@ CREATE FUNCTION cleave.outbox_key(layout jsonb, of_row text) RETURNS text LANGUA
     ) END
 $$;
 
--- The statements that note one row in whichever slot is current. If none is, CASE fails the write.
+-- The statements that note one row, or all that a statement has inserted, in whichever slot is current. If none is, CASE fails the write.
 CREATE FUNCTION cleave.capture_statement(group_id int, rel oid, layout jsonb, of_row text) RETURNS text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT 'CASE ' || string_agg(format(
-        'WHEN slot OPERATOR(pg_catalog.=) %s THEN INSERT INTO cleave.outbox_%s_%1$s '
-        'VALUES (pg_catalog.pg_current_xact_id()::pg_catalog.text::pg_catalog.int8, ''%3$s'', %4$s%5$s);',
-        slot, group_id, rel, cleave.outbox_key(layout, of_row),
-        CASE WHEN layout->'key' = 'null' THEN format(', %s, %s.ctid', CASE of_row WHEN 'NEW' THEN 1 ELSE -1 END, of_row) END),
+        'WHEN capture.slot OPERATOR(pg_catalog.=) %s THEN INSERT INTO cleave.outbox_%s_%1$s '
+        'SELECT pg_catalog.pg_current_xact_id()::pg_catalog.text::pg_catalog.int8, ''%3$s'', %4$s%5$s;',
+        slot, group_id, rel, cleave.outbox_key(layout, of_row), CASE
+            WHEN of_row = 'cleave_inserted' THEN ' FROM cleave_inserted'
+            WHEN layout->'key' = 'null' THEN format(', %s, %s.ctid', CASE of_row WHEN 'NEW' THEN 1 ELSE -1 END, of_row) END),
         E'\n') || ' END CASE;'
     FROM cleave.outbox_slots() slot
 $$;
 
 -- Each table has a function of its own, so that its plans are cached. Setting search_path on each call would cost more
--- than naming every schema. The second trigger serves sessions in the replica role, which spares the rest its WHEN.
+-- than naming every schema.
 CREATE FUNCTION cleave.create_capture(group_id int, rel oid, layout jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     keyless boolean := layout->'key' = 'null';
     printed regtype[] := ARRAY(
         SELECT c->>'type' FROM jsonb_array_elements(layout->CASE WHEN keyless THEN 'columns' ELSE 'key' END) c);
 BEGIN
-    EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', rel::regclass);
-    EXECUTE format('CREATE OR REPLACE FUNCTION cleave.capture_%s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L',
-        rel, cleave.pin_settings(printed), format($body$
-        DECLARE
+    EXECUTE format('CREATE OR REPLACE FUNCTION cleave.capture_%s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L; '
+        'REVOKE ALL ON FUNCTION cleave.capture_%1$s FROM PUBLIC', rel, cleave.pin_settings(printed), format($body$
+        <<capture>> DECLARE
             slot pg_catalog.int8 := pg_catalog.pg_sequence_last_value('cleave.outbox_%s_slot');
         BEGIN
-            IF TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN
+            IF TG_LEVEL OPERATOR(pg_catalog.=) 'STATEMENT' THEN
+                %s
+                RETURN NULL;
+            ELSIF TG_OP OPERATOR(pg_catalog.<>) 'DELETE' THEN
                 %s
                 IF TG_OP OPERATOR(pg_catalog.=) 'INSERT' OR %s THEN RETURN NULL; END IF;
             END IF;
             %s
             RETURN NULL;
         END $body$,
-        group_id, cleave.capture_statement(group_id, rel, layout, 'NEW'),
+        group_id, CASE WHEN NOT keyless THEN cleave.capture_statement(group_id, rel, layout, 'cleave_inserted') END,
+        cleave.capture_statement(group_id, rel, layout, 'NEW'),
         CASE WHEN keyless THEN 'false' ELSE
             format('%s OPERATOR(pg_catalog.=) %s', cleave.outbox_key(layout, 'OLD'), cleave.outbox_key(layout, 'NEW')) END,
         cleave.capture_statement(group_id, rel, layout, 'OLD')));
-    EXECUTE format($ddl$
-        REVOKE ALL ON FUNCTION cleave.capture_%1$s FROM PUBLIC;
-        CREATE OR REPLACE TRIGGER cleave_capture AFTER INSERT OR UPDATE OR DELETE ON %2$s
-            FOR EACH ROW EXECUTE FUNCTION cleave.capture_%1$s();
-        CREATE OR REPLACE TRIGGER cleave_capture_replica AFTER INSERT OR UPDATE OR DELETE ON %2$s
-            FOR EACH ROW WHEN (NOT coalesce(current_setting('cleave.relay', true) = 'on', false)) EXECUTE FUNCTION cleave.capture_%1$s();
-        CREATE OR REPLACE TRIGGER cleave_capture_truncate AFTER TRUNCATE ON %2$s EXECUTE FUNCTION cleave.capture_truncate(%3$s);
-        ALTER TABLE %2$s ENABLE REPLICA TRIGGER cleave_capture_replica, ENABLE ALWAYS TRIGGER cleave_capture_truncate
-        $ddl$, rel, rel::regclass, group_id);
 END $$;
+
+-- Says whether one call can note all the rows of an INSERT. A partition's statement triggers miss the rows that come through its
+-- parent, a table with no key needs each row's place, and servers from before 2026 leave out the rows of a MERGE beside an INSERT.
+CREATE FUNCTION cleave.captures_in_bulk(rel oid, layout jsonb) RETURNS boolean LANGUAGE sql STABLE
+RETURN layout->'key' <> 'null' AND NOT (SELECT relispartition FROM pg_class WHERE oid = rel)
+    AND NOT current_setting('server_version_num')::int <@ '{[150000,150018),[160000,160014),[170000,170010),[180000,180004)}'::int4multirange;
+
+CREATE FUNCTION cleave.capture_triggers(rel oid) RETURNS oid[] LANGUAGE sql STABLE
+RETURN ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = rel AND starts_with(tgname, 'cleave_capture'));
+
+-- A table's triggers, in bulk or not. Sessions in the replica role have their own, which spares the rest a WHEN. Among those, a
+-- subscription's worker fires no statement trigger, so only a router's inserts are left to one.
+CREATE FUNCTION cleave.capture_design(bulk boolean) RETURNS TABLE (name name, state "char", definition text) LANGUAGE sql IMMUTABLE AS $$
+    SELECT name::name, state::"char", format('CREATE TRIGGER %s AFTER %s ON cleave.mould %s %s EXECUTE FUNCTION cleave.%s', name, events, level,
+        'WHEN (' || condition || ')', CASE events WHEN 'TRUNCATE' THEN 'capture_truncate(%2$s)' ELSE 'capture_%1$s()' END)
+    FROM (VALUES (CASE WHEN bulk THEN 'UPDATE OR DELETE' ELSE 'INSERT OR UPDATE OR DELETE' END, 'REFERENCING NEW TABLE AS cleave_inserted',
+        'NOT coalesce(current_setting(''cleave.relay'', true) = ''on'', false)')) v (by_row, in_bulk, not_relay), LATERAL (VALUES
+        ('cleave_capture', 'O', by_row, 'FOR EACH ROW', NULL),
+        ('cleave_capture_replica', 'R', by_row, 'FOR EACH ROW', not_relay),
+        ('cleave_capture_truncate', 'A', 'TRUNCATE', '', NULL),
+        ('cleave_capture_insert', 'O', 'INSERT', in_bulk, NULL),
+        ('cleave_capture_replica_insert', 'R', 'INSERT', in_bulk, not_relay),
+        ('cleave_capture_subscribed', 'R', 'INSERT', 'FOR EACH ROW', 'coalesce(current_setting(''cleave.epochs'', true), '''') = '''' AND ' || not_relay)
+    ) t (name, state, events, level, condition) WHERE bulk OR events <> 'INSERT'
+$$;
+
+CREATE FUNCTION cleave.is_armed(rel oid, layout jsonb) RETURNS boolean LANGUAGE sql STABLE AS $$
+    SELECT ARRAY(SELECT tgname || tgenabled::text FROM pg_catalog.pg_trigger WHERE oid = ANY (cleave.capture_triggers(rel)) ORDER BY 1)
+        IN (SELECT ARRAY(SELECT name || state::text FROM cleave.capture_design(bulk) ORDER BY 1)
+            FROM unnest(ARRAY[false, cleave.captures_in_bulk(rel, layout)]) bulk)
+$$;
+
+CREATE FUNCTION cleave.arm_capture(group_id int, rel oid, layout jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.remove_triggers(cleave.capture_triggers(rel));
+    PERFORM cleave.switch_triggers(cleave.add_triggers(rel, format(string_agg(definition, '; '), rel, group_id)), state)
+    FROM cleave.capture_design(cleave.captures_in_bulk(rel, layout)) GROUP BY state;
+END $$;
+
+CREATE FUNCTION cleave.disarm_capture(rel oid) RETURNS void LANGUAGE sql
+RETURN cleave.switch_triggers(cleave.capture_triggers(rel), 'D');
 
 -- What gives an outbox key its meaning. When this changes, the entries so far are useless.
 CREATE FUNCTION cleave.outbox_format(layout jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE
@@ -215,21 +252,23 @@ CREATE FUNCTION cleave.filled_locally(rel oid, prior jsonb) RETURNS boolean LANG
           AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = call[1]::oid AND provolatile = 'i'))
 $$;
 
--- Brings one table's capture up to date with its definition. It takes no lock if there is nothing to do.
+-- Brings one table's capture up to date with its definition. Until the group has a stream, the caller waits out the table's
+-- writers. After that they are shut out, but only for a change that comes of DDL on this very table.
 CREATE FUNCTION cleave.capture_table(group_id int, rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     prior  jsonb := (SELECT c.layout FROM cleave.captured c WHERE c.relation = rel);
     latest jsonb := cleave.layout(rel, prior);
     for_relay text[] := '{confined,shielded,constrained}'; -- and not for the triggers
-    armed  boolean := (
-        SELECT count(*) = 3 FROM pg_trigger
-        WHERE tgrelid = rel AND (tgname, tgenabled) IN
-            (('cleave_capture', 'O'), ('cleave_capture_replica', 'R'), ('cleave_capture_truncate', 'A')));
+    armed  boolean := cleave.is_armed(rel, latest);
+    rekeyed boolean := cleave.outbox_key(latest, 't') IS DISTINCT FROM cleave.outbox_key(prior, 't');
     eager  name := (
         SELECT tgname FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid
         WHERE tgrelid = rel AND tgenabled IN ('A', 'R') AND p.pronamespace <> 'cleave'::regnamespace LIMIT 1);
 BEGIN
-    IF eager IS NOT NULL THEN
+    IF NOT cleave.is_paired(group_id) THEN -- the move is ending, and the triggers need only do no harm
+        PERFORM cleave.disarm_capture(rel) WHERE rekeyed;
+        RETURN;
+    ELSIF eager IS NOT NULL THEN
         RAISE feature_not_supported USING
             MESSAGE = format('trigger %I on %s fires in the replica role, so it would fire again for each row copied', eager, rel::regclass),
             HINT = 'Use plain ENABLE TRIGGER until the move is finished.';
@@ -245,9 +284,13 @@ BEGIN
         RETURN;
     END IF;
     PERFORM cleave.hush_capture(true);
-    IF NOT armed OR latest - for_relay IS DISTINCT FROM prior - for_relay THEN
+    IF (rekeyed OR NOT armed) AND (prior IS NOT NULL OR EXISTS (SELECT FROM cleave.streams s WHERE s.group_id = $1)) THEN
+        EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', rel::regclass);
+    END IF;
+    IF latest - for_relay IS DISTINCT FROM prior - for_relay OR to_regproc('cleave.capture_' || rel) IS NULL THEN
         PERFORM cleave.create_capture(group_id, rel, latest);
     END IF;
+    PERFORM cleave.arm_capture(group_id, rel, latest) WHERE NOT armed;
     IF prior IS NULL THEN
         UPDATE cleave.last_captured SET at = now();
     ELSIF latest->'confined' <> prior->'confined' THEN
@@ -268,14 +311,14 @@ CREATE FUNCTION cleave.note_reload(rel oid) RETURNS void LANGUAGE sql SET search
     WHERE c.relation = rel AND NOT EXISTS (SELECT FROM cleave.authority a WHERE a.group_id = c.group_id AND a.state = 'follower')
 $$;
 
+-- Forgets a table that is gone, or whose triggers have been off for every writer.
 CREATE FUNCTION cleave.release_table(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 BEGIN
     PERFORM cleave.hush_capture(true);
     DELETE FROM cleave.captured WHERE relation = rel;
-    IF EXISTS (SELECT FROM pg_class WHERE oid = rel) THEN
-        EXECUTE format('DROP TRIGGER IF EXISTS cleave_capture_truncate ON %s', rel::regclass);
-    END IF;
-    EXECUTE format('DROP FUNCTION IF EXISTS cleave.capture_%s CASCADE', rel);
+    UPDATE cleave.last_captured SET at = now();
+    PERFORM cleave.remove_triggers(cleave.capture_triggers(rel));
+    EXECUTE format('DROP FUNCTION IF EXISTS cleave.capture_%s', rel);
     PERFORM cleave.forget_load(rel);
     PERFORM cleave.hush_capture(false);
 END $$;
@@ -291,6 +334,26 @@ WITH RECURSIVE tree (group_id, relation) AS (
 )
 SELECT t.group_id, t.relation FROM tree t JOIN pg_class c ON c.oid = t.relation AND c.relkind = 'r';
 
+-- Looks again at the tables that a DDL statement may have changed. One on a table changes only those that it has locked, unless
+-- their row types are in use. It leaves the others to the mover, which may be busy with them.
+CREATE FUNCTION cleave.recapture(tag text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    locked oid[] := cleave.locked_relations();
+    narrow boolean := tag IN ('CREATE TABLE', 'ALTER TABLE', 'DROP TABLE', 'CREATE INDEX', 'CREATE TRIGGER', 'COMMENT')
+        AND current_query() !~* 'concurrently' AND NOT EXISTS (
+            SELECT FROM pg_class c JOIN pg_type t ON t.oid = c.reltype
+            JOIN pg_depend d ON d.refclassid = 'pg_type'::regclass AND d.refobjid IN (t.oid, t.typarray) AND d.deptype = 'n'
+            WHERE c.oid = ANY (locked));
+BEGIN
+    IF narrow AND NOT locked && ARRAY(SELECT relation FROM cleave.to_capture UNION ALL SELECT relation FROM cleave.captured) THEN
+        RETURN;
+    END IF;
+    PERFORM cleave.keep_steps_out();
+    PERFORM cleave.release_table(relation) FROM cleave.captured WHERE relation NOT IN (SELECT relation FROM cleave.to_capture);
+    PERFORM cleave.capture_table(t.group_id, t.relation) FROM cleave.to_capture t
+    WHERE t.relation = ANY (locked) OR NOT narrow AND t.relation IN (SELECT relation FROM cleave.captured);
+END $$;
+
 -- Keeps capture in step with DDL, whether or not it came through a router.
 CREATE FUNCTION cleave.follow_ddl() RETURNS event_trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -303,28 +366,29 @@ BEGIN
         IF current_query() ~* 'concurrently' THEN
             PERFORM cleave.await_unconfined(0);
         END IF;
-    ELSIF TG_TAG <> 'REINDEX' AND current_setting('cleave.changing_capture', true) IS DISTINCT FROM md5(cleave.broadcast_proof(true))
+    ELSIF TG_TAG <> 'REINDEX' AND starts_with(current_setting('cleave.changing_capture', true), md5(cleave.broadcast_proof(true))) IS NOT TRUE
         AND (SELECT bool_and(schema_name IN ('pg_temp', 'cleave')) FROM pg_event_trigger_ddl_commands()) IS NOT TRUE THEN
         IF current_setting('transaction_isolation') <> 'read committed'
             AND NOT (SELECT cleave.is_latest('cleave.last_captured', ctid) FROM cleave.last_captured) THEN
-            RAISE serialization_failure USING MESSAGE = 'a table has begun to move since this transaction took its snapshot';
+            RAISE serialization_failure USING MESSAGE = 'a table has begun or ceased to move since this transaction took its snapshot';
         END IF;
-        PERFORM cleave.release_table(relation) FROM cleave.captured WHERE relation NOT IN (SELECT relation FROM cleave.to_capture);
-        PERFORM cleave.capture_table(t.group_id, t.relation) FROM cleave.to_capture t
-        WHERE EXISTS (SELECT FROM cleave.streams s WHERE s.group_id = t.group_id) OR t.relation IN (SELECT relation FROM cleave.captured);
+        PERFORM cleave.recapture(TG_TAG);
     END IF;
 END $$;
+
+CREATE FUNCTION cleave.is_paired(grp int) RETURNS boolean LANGUAGE sql STABLE
+RETURN EXISTS (SELECT FROM cleave.authority WHERE group_id = grp AND peer <> '');
 
 -- Keeps a mover that wakes late from setting up a move that has ended, or from stripping the next one.
 CREATE FUNCTION cleave.require_paired(group_id int, paired boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF EXISTS (SELECT FROM cleave.authority a WHERE a.group_id = $1 AND a.peer <> '') <> paired THEN
+    IF cleave.is_paired(group_id) <> paired THEN
         RAISE object_not_in_prerequisite_state USING
             MESSAGE = format(CASE WHEN paired THEN 'group %s is not being moved' ELSE 'group %s is being moved' END, group_id);
     END IF;
 END $$;
 
--- Creates a group's outbox. The tables then get their triggers one at a time, each under its own short lock.
+-- Creates a group's outbox. The mover then gives the tables their triggers, and DDL those that it makes.
 CREATE FUNCTION cleave.begin_capture(group_id int, roots regclass[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     outbox text := format('cleave.outbox_%s', group_id);
@@ -335,6 +399,7 @@ BEGIN
     IF NOT FOUND THEN
         RETURN;
     END IF;
+    UPDATE cleave.last_captured SET at = now();
     EXECUTE format('CREATE SEQUENCE %1$s_slot MINVALUE 0; SELECT setval(''%1$s_slot'', 0)', outbox);
     FOR slot IN SELECT cleave.outbox_slots() LOOP
         -- Only a table with no key fills n (1 for a row that came, -1 for one that went) and place. A B-tree would make all
@@ -360,7 +425,9 @@ DECLARE
     outbox text := format('cleave.outbox_%s', group_id);
 BEGIN
     LOCK cleave.captures IN SHARE ROW EXCLUSIVE MODE;
-    PERFORM cleave.release_table(c.relation) FROM cleave.captured c WHERE c.group_id = end_capture.group_id;
+    IF EXISTS (SELECT FROM cleave.captured c WHERE c.group_id = end_capture.group_id) THEN
+        RAISE object_in_use USING MESSAGE = 'a table''s triggers have been switched on again';
+    END IF;
     DELETE FROM cleave.captures c WHERE c.group_id = end_capture.group_id;
     IF NOT FOUND THEN
         RETURN;

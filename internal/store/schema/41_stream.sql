@@ -19,13 +19,15 @@ CREATE TABLE cleave.loads (
     generation  bigint NOT NULL DEFAULT nextval('cleave.stamps'), -- changes when the table must start again
     phase       text   NOT NULL DEFAULT 'new' CHECK (phase IN ('new', 'rows', 'indexes', 'replay')),
     filenode    oid    NOT NULL DEFAULT 0, -- the source's file, whose pages the chunks divide
-    chunk_pages bigint NOT NULL DEFAULT 1,
-    chunks      int    NOT NULL DEFAULT 1  -- the last one has no end
+    chunk_pages bigint NOT NULL DEFAULT 1, -- in one unit
+    chunks      int    NOT NULL DEFAULT 1  -- how many units there are; the last one has no end
 );
 
+-- What has been copied, in runs of units.
 CREATE TABLE cleave.chunks (
     relation oid,
-    n        int,
+    n        int,                         -- the first unit
+    units    int         NOT NULL DEFAULT 1,
     snapshot pg_snapshot NOT NULL,
     rows     bigint      NOT NULL,
     PRIMARY KEY (relation, n)
@@ -49,7 +51,8 @@ CREATE FUNCTION cleave.act_as_relay() RETURNS void LANGUAGE sql AS $$
         UNION ALL VALUES
             ('cleave.relay', 'on'), ('session_replication_role', 'replica'), ('lock_timeout', '0'), ('row_security', 'off'),
             ('array_nulls', 'on'), ('xmloption', 'content'), ('standard_conforming_strings', 'on'), ('client_encoding', 'UTF8'),
-            ('default_transaction_read_only', 'off'), ('random_page_cost', '1'), ('work_mem', '64MB'), ('maintenance_work_mem', '256MB')) s
+            ('default_transaction_read_only', 'off'), ('random_page_cost', '1'), ('work_mem', '64MB'), ('maintenance_work_mem', '256MB'),
+            ('max_parallel_workers_per_gather', '0')) s
 $$;
 
 -- Returns the store's epoch, which stays until the transaction ends.
@@ -122,7 +125,8 @@ BEGIN
     END IF;
 END $$;
 
--- TRUNCATE refuses a table that a foreign key references, even in the replica role.
+-- Comes before a table is read again, so its subscribers must empty theirs too. TRUNCATE refuses a table that a foreign key
+-- references, even in the replica role.
 CREATE FUNCTION cleave.empty_table(rel oid) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 BEGIN
     IF pg_relation_size(rel) = 0 THEN
@@ -157,31 +161,48 @@ CREATE FUNCTION cleave.forget_load(rel oid) RETURNS void LANGUAGE sql AS $$
     SELECT cleave.forget_progress(rel);
 $$;
 
--- Leaves a half-copied table empty, with working indexes.
-CREATE FUNCTION cleave.abandon_load(rel oid) RETURNS void LANGUAGE plpgsql AS $$
+-- Gives a table, or a TOAST table, a new and empty file, by trading files with a table that is then dropped.
+CREATE FUNCTION cleave.discard_file(heap pg_class) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET default_tablespace = '' AS $$
 DECLARE
-    index regclass;
+    spare pg_class;
 BEGIN
-    EXECUTE format('LOCK ONLY %s', rel::regclass);
-    PERFORM cleave.empty_table(rel), cleave.forget_load(rel);
-    FOR index IN SELECT cleave.suspended_indexes(rel) LOOP
-        PERFORM cleave.rebuild_index(index);
-    END LOOP;
+    EXECUTE format('CREATE TABLE cleave.discarded () USING %I %s', (SELECT amname FROM pg_am WHERE oid = heap.relam),
+        (SELECT 'TABLESPACE ' || quote_ident(spcname) FROM pg_tablespace WHERE oid = heap.reltablespace));
+    SELECT * INTO spare FROM pg_class WHERE oid = to_regclass('cleave.discarded');
+    UPDATE pg_class SET relfilenode = CASE oid WHEN heap.oid THEN spare.relfilenode ELSE heap.relfilenode END,
+        relpages = 0, reltuples = -1, relallvisible = 0
+    WHERE oid IN (heap.oid, spare.oid);
+    DROP TABLE cleave.discarded;
 END $$;
 
--- Deletes a copy that follows no longer: in one TRUNCATE, unless a table outside it references one inside.
-CREATE FUNCTION cleave.empty_copy(group_id int, roots regclass[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- Empties a copy that follows no longer, in constant time and log, and frees its disk. TRUNCATE would refuse a table that a foreign
+-- key references, and logical subscribers would repeat it.
+CREATE FUNCTION cleave.empty_copy(group_id int, rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    heaps oid[];
+    i     record;
 BEGIN
     PERFORM cleave.require_follower(group_id);
     IF EXISTS (SELECT FROM cleave.streams s WHERE s.group_id = $1) THEN
         RAISE object_in_use USING MESSAGE = format('this store still follows group %s', group_id);
+    ELSIF coalesce(pg_relation_size(rel), 0) > 0 OR EXISTS (SELECT FROM cleave.suspended_indexes(rel)) THEN
+        -- This changes nothing, but locks the TOAST table too, which LOCK cannot and autovacuum may be working on.
+        EXECUTE format('ALTER TABLE ONLY %s RESET (toast.user_catalog_table)', rel::regclass);
+        heaps := (SELECT ARRAY[oid, reltoastrelid] FROM pg_class WHERE oid = rel);
+        PERFORM cleave.discard_file(c) FROM pg_class c WHERE oid = ANY (heaps);
+        FOR i IN SELECT *, indexrelid IN (SELECT indexrelid FROM cleave.failed_indexes) AS failed FROM pg_index WHERE indrelid = ANY (heaps) AND indislive LOOP
+            BEGIN
+                PERFORM cleave.rebuild_index(i.indexrelid);
+                PERFORM cleave.invalidate_index(i.indexrelid) WHERE i.failed;
+            EXCEPTION WHEN lock_not_available OR deadlock_detected OR insufficient_resources THEN
+                RAISE;
+            WHEN OTHERS THEN -- its own code fails even with no row, so it stays suspended until the table is next copied
+                UPDATE pg_index SET indisready = false, indisvalid = indisvalid AND indisunique WHERE indexrelid = i.indexrelid;
+                INSERT INTO cleave.suspended SELECT i.indexrelid, rel WHERE NOT i.failed ON CONFLICT DO NOTHING;
+            END;
+        END LOOP;
     END IF;
-    BEGIN
-        EXECUTE 'TRUNCATE ' || array_to_string(roots, ', ');
-    EXCEPTION WHEN feature_not_supported THEN
-        PERFORM cleave.empty_table(coalesce(t.relid, root)) FROM unnest(roots) root
-        LEFT JOIN LATERAL pg_partition_tree(root) t ON t.isleaf;
-    END;
+    PERFORM cleave.forget_load(rel);
 END $$;
 
 -- Cancels a mover's long statement if someone else waits for one of its table locks, and says whether it did.

@@ -5,8 +5,6 @@
 -- that has locked many keys takes that table in SHARE or EXCLUSIVE mode instead, which bounds its use of the lock table.
 
 CREATE FUNCTION cleave.key_trigger_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
-CREATE TABLE IF NOT EXISTS cleave.key_{id}_lock ();
-
 CREATE OR REPLACE FUNCTION cleave.key_{id}_child_written() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp {settings} AS $body$
 DECLARE
@@ -90,32 +88,38 @@ BEGIN
 END $body$;
 $template$;
 
-CREATE FUNCTION cleave.key_attach_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
-CREATE TRIGGER cleave_key_{rank}_child_insert AFTER INSERT ON {child}
+-- The triggers, for cleave.add_triggers.
+CREATE FUNCTION cleave.key_child_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
+CREATE TRIGGER cleave_key_{rank}_child_insert AFTER INSERT ON cleave.shaped_mould
 FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_child_written();
-CREATE TRIGGER cleave_key_{rank}_child_update AFTER UPDATE ON {child}
+CREATE TRIGGER cleave_key_{rank}_child_update AFTER UPDATE ON cleave.shaped_mould
 FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_child}), ROW({new_child}))) EXECUTE FUNCTION cleave.key_{id}_child_written();
-CREATE TRIGGER cleave_key_{rank}_parent_insert AFTER INSERT ON {parent}
+$template$;
+
+CREATE FUNCTION cleave.key_parent_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
+CREATE TRIGGER cleave_key_{rank}_parent_insert AFTER INSERT ON cleave.shaped_mould
 FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_parent_added();
-CREATE TRIGGER cleave_key_{rank}_by_update AFTER UPDATE ON {parent}
+CREATE TRIGGER cleave_key_{rank}_by_update AFTER UPDATE ON cleave.shaped_mould
 FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_parent}), ROW({new_parent}))) EXECUTE FUNCTION cleave.key_{id}_note_remover();
-CREATE TRIGGER cleave_key_{rank}_parent_update AFTER UPDATE ON {parent}
+CREATE TRIGGER cleave_key_{rank}_parent_update AFTER UPDATE ON cleave.shaped_mould
 FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_parent}), ROW({new_parent}))) EXECUTE FUNCTION cleave.key_{id}_parent_changed();
-CREATE TRIGGER cleave_key_{rank}_by_delete AFTER DELETE ON {parent}
+CREATE TRIGGER cleave_key_{rank}_by_delete AFTER DELETE ON cleave.shaped_mould
 FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_note_remover();
-CREATE TRIGGER cleave_key_{rank}_parent_delete AFTER DELETE ON {parent}
+CREATE TRIGGER cleave_key_{rank}_parent_delete AFTER DELETE ON cleave.shaped_mould
 FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_parent_changed();
 $template$;
 
 -- Its name puts it after the application's triggers, which may change the new key.
 CREATE FUNCTION cleave.key_partition_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
-CREATE TRIGGER "~cleave_key_{rank}_parent_move" BEFORE UPDATE ON {parent}
+CREATE TRIGGER "~cleave_key_{rank}_parent_move" BEFORE UPDATE ON cleave.shaped_mould
 FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_parent_changed();
 $template$;
 
--- Planning a query runs the functions in its table's indexes and statistics. So cleave.build_stand_in gives each function
+-- Planning a query runs the functions in its table's indexes and statistics. So cleave.build_key_queries gives each function
 -- that reads a table to that table's owner, as whom PostgreSQL's own checks run too.
 CREATE FUNCTION cleave.key_query_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
+CREATE TABLE IF NOT EXISTS cleave.key_{id}_lock ();
+
 CREATE FUNCTION cleave.key_{id}_children(text[]) RETURNS TABLE (key text, {child_fields})
 LANGUAGE plpgsql STABLE ROWS 1 SET search_path = pg_catalog, pg_temp {settings} AS $body$
 #variable_conflict use_column

@@ -53,22 +53,19 @@ END $$;
 -- In every store, after DDL: makes the stand-ins match the first store's list and their keys' definitions.
 CREATE FUNCTION cleave.refresh_stand_ins(token text, list json) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    t record;
 BEGIN
     PERFORM cleave.require_token(token);
     PERFORM cleave.remove_stand_in(s) FROM cleave.stand_ins s WHERE id NOT IN (SELECT id FROM json_to_recordset(list) AS l(id int));
     UPDATE cleave.stand_ins s SET name = l.name FROM json_to_recordset(list) AS l(id int, name name) WHERE s.id = l.id AND s.name <> l.name;
-    INSERT INTO cleave.stand_ins (id, child, name, since, installed)
-    SELECT id, child::regclass, name, since, true FROM json_to_recordset(list) AS l(id int, child text, name name, since bigint, added boolean)
-    WHERE added ON CONFLICT (id) DO UPDATE SET installed = true;
+    INSERT INTO cleave.stand_ins (id, child, name, since, stage)
+    SELECT id, child::regclass, name, since, 4 FROM json_to_recordset(list) AS l(id int, child text, name name, since bigint, added boolean)
+    WHERE added ON CONFLICT (id) DO UPDATE SET stage = excluded.stage;
 
-    PERFORM cleave.build_stand_in(s) FROM cleave.stand_ins s WHERE installed AND made_from IS DISTINCT FROM cleave.key_digest(s);
+    PERFORM cleave.build_stand_in(s) FROM cleave.stand_ins s
+    WHERE CASE WHEN stage > 0 OR made_from IS NOT NULL THEN made_from IS DISTINCT FROM cleave.key_digest(s) END;
     -- A new partition, or ENABLE TRIGGER ALL, brings native triggers. A detached one may take disabled ones away.
-    PERFORM cleave.switch_native_triggers(k.oid, s.installed IS NOT TRUE)
-    FROM pg_constraint k LEFT JOIN cleave.stand_ins s ON (s.child, s.name) = (k.conrelid, k.conname)
-    WHERE k.contype = 'f' AND k.conparentid = 0 AND (s.installed OR cleave.is_recent(k.xmin) AND json_array_length(list) > 0);
-    FOR t IN SELECT tgrelid::regclass, tgname FROM pg_trigger WHERE tgname ~ '^~?cleave_key_' AND tgenabled <> 'O' LOOP
-        EXECUTE format('ALTER TABLE ONLY %s ENABLE TRIGGER %I', t.tgrelid, t.tgname);
-    END LOOP;
+    PERFORM cleave.align_keys_of(cleave.locked_relations());
+    PERFORM cleave.enable_native_triggers(k.oid) FROM pg_constraint k
+    WHERE k.contype = 'f' AND k.conparentid = 0 AND cleave.is_recent(k.xmin) AND json_array_length(list) > 0
+        AND NOT EXISTS (SELECT FROM cleave.stand_ins s WHERE (s.child, s.name) = (k.conrelid, k.conname) AND s.stage > 0);
 END $$;

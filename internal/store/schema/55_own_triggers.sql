@@ -27,14 +27,8 @@ END $$;
 -- DISABLE TRIGGER USER means the application's triggers. cleave.follow_ddl looks after the capture.
 CREATE FUNCTION cleave.enable_own_triggers(relation oid) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    statement text;
+    tables oid[] := ARRAY(SELECT relation UNION SELECT relid FROM pg_partition_tree(relation));
 BEGIN
-    FOR statement IN
-        SELECT format('ALTER TABLE ONLY %s ENABLE %s TRIGGER %I', tgrelid::regclass, CASE WHEN tgname !~ 'cleave_key_' THEN 'ALWAYS' END, tgname)
-        FROM pg_trigger t JOIN pg_proc f ON f.oid = t.tgfoid
-        WHERE tgrelid IN (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation))
-            AND tgenabled IN ('D', 'R') AND tgname ~ 'cleave_(guard|key_)' AND f.pronamespace = 'cleave'::regnamespace
-    LOOP
-        EXECUTE statement;
-    END LOOP;
+    PERFORM cleave.switch_triggers(ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = ANY (tables) AND tgname = 'cleave_guard'), 'A');
+    PERFORM cleave.align_keys_of(tables);
 END $$;

@@ -118,5 +118,5 @@ BEGIN
         'Groups', (SELECT json_object_agg(id, name) FROM cleave.groups),
         'Members', (SELECT json_object_agg(relation::oid, group_id) FROM cleave.members),
         'StandIns', (SELECT json_object_agg(k.oid, s.id) FROM cleave.stand_ins s
-            JOIN pg_constraint k ON (k.conrelid, k.conname) = (s.child, s.name)));
+            JOIN pg_constraint k ON (k.conrelid, k.conname) = (s.child, s.name) WHERE s.since IS NOT NULL));
 END $$;

@@ -7,7 +7,7 @@ BEGIN
     PERFORM cleave.create_guard(group_id) FROM (SELECT 0 UNION SELECT group_id FROM cleave.authority) g (group_id);
     PERFORM cleave.capture_table(group_id, relation) FROM cleave.captured;
     PERFORM cleave.create_capture(group_id, relation, layout) FROM cleave.captured;
-    PERFORM cleave.drop_key_functions(id, true), cleave.build_stand_in(s) FROM cleave.stand_ins s WHERE installed;
+    PERFORM cleave.drop_key_functions(id, true), cleave.build_stand_in(s) FROM cleave.stand_ins s WHERE stage > 0 OR made_from IS NOT NULL;
     FOR reader IN SELECT oid FROM pg_proc WHERE pronamespace = 'cleave'::regnamespace AND starts_with(proname, 'read_as_') LOOP
         EXECUTE format('DROP FUNCTION %s', reader);
     END LOOP;

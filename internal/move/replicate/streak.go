@@ -1,0 +1,70 @@
+package replicate
+
+import (
+	"errors"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/pg/sqlstate"
+)
+
+// DDL and other moves can cause any error for a moment, so one counts as a fault only if it keeps coming.
+const (
+	faultAfterTries = 3
+	faultAfter      = 5 * time.Second
+)
+
+// Streak tells an error that trying again will not cure from one that passes. The zero value has seen none.
+type Streak struct {
+	last  error
+	since time.Time
+	tries int
+}
+
+// Note records how an attempt ended, and says whether that is news.
+func (s *Streak) Note(err error) (news bool) {
+	switch {
+	case err == nil:
+		*s = Streak{}
+		return false
+	case s.last == nil || hopeless(err) != hopeless(s.last) || !hopeless(err) && err.Error() != s.last.Error():
+		*s = Streak{since: time.Now()}
+	}
+	news = s.last == nil || err.Error() != s.last.Error()
+	s.last = err
+	s.tries++
+	return news
+}
+
+// Problem describes the last error, if the last attempt had one.
+func (s *Streak) Problem() string {
+	if s.last == nil {
+		return ""
+	}
+	text := s.last.Error()
+	if e, ok := errors.AsType[*pgconn.PgError](s.last); ok && e.Where != "" {
+		// The innermost context names the function or the table. What it goes on to quote may be a row.
+		where, _, _ := strings.Cut(e.Where, "\n")
+		if where, _, _ = strings.Cut(where, `: "`); !strings.Contains(where, "cleave") && !strings.HasPrefix(where, "SQL statement") {
+			text += ", in " + where
+		}
+	}
+	return text
+}
+
+// Fault is Problem, once it is plain that only the operator can cure it.
+func (s *Streak) Fault() string {
+	if s.tries < faultAfterTries || time.Since(s.since) < faultAfter || !hopeless(s.last) {
+		return ""
+	}
+	return s.Problem()
+}
+
+// hopeless says whether an error is of a kind that neither waiting nor a failover cures.
+func hopeless(err error) bool {
+	code := sqlstate.Of(err)
+	return sqlstate.IsRefusal(err) || errors.Is(err, errSourceRewound) ||
+		strings.HasPrefix(code, "XX") || code == sqlstate.NotInState || code == sqlstate.StaleEpoch
+}
