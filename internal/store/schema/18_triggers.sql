@@ -63,6 +63,7 @@ BEGIN
     LOOP
         copies := cleave.add_triggers(part, definitions, columns);
         UPDATE pg_trigger copy SET tgparentid = t.oid FROM pg_trigger t WHERE copy.oid = ANY (copies) AND t.oid = ANY (added) AND t.tgname = copy.tgname;
+        DELETE FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = ANY (copies) AND refobjsubid > 0;
         INSERT INTO pg_depend (classid, objid, objsubid, refclassid, refobjid, refobjsubid, deptype)
         SELECT 'pg_trigger'::regclass, oid, 0, class, object, 0, kind FROM pg_trigger,
             LATERAL (VALUES ('pg_trigger'::regclass, tgparentid, 'P'::"char"), ('pg_class', tgrelid, 'S')) d (class, object, kind)
