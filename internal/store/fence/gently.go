@@ -25,9 +25,10 @@ const (
 // makes the step their victim, and makes autovacuum give way. The replica role keeps the application's event triggers out of it.
 const gentleSQL = `SET LOCAL idle_in_transaction_session_timeout = '1s';
 	SELECT set_config('deadlock_timeout', '20ms', true), set_config('session_replication_role', 'replica', true) WHERE cleave.is_superuser();
-	SELECT cleave.hush_capture(true), pg_advisory_xact_lock(hashtextextended('cleave turn', 0)); SET LOCAL lock_timeout = %d`
+	SELECT cleave.hush_capture(true), pg_advisory_xact_lock(hashtextextended('cleave turn', 0))`
 
-const excludeDDLSQL = `SELECT pg_advisory_xact_lock(hashtextextended('cleave steps', 0))`
+// excludeDDLSQL may wait longer than for a table, since only DDL queues behind it, which mostly would behind the same DDL anyway.
+const excludeDDLSQL = `SET LOCAL lock_timeout = '1s'; SELECT pg_advisory_xact_lock(hashtextextended('cleave steps', 0)); SET LOCAL lock_timeout = %d`
 
 // backendSQL describes a row of pg_stat_activity.
 const backendSQL = `format('the transaction of backend %s (user %s, application "%s", %s)', pid, usename, application_name, state)`
@@ -104,7 +105,7 @@ func attemptDDL(ctx context.Context, db *pgxpool.Pool, timeout time.Duration, dd
 	looked := make(chan struct{})
 	var look *time.Timer
 	err := pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, fmt.Sprintf(gentleSQL, timeout.Milliseconds())); err != nil {
+		if _, err := tx.Exec(ctx, gentleSQL); err != nil {
 			return err
 		}
 		pid := int32(tx.Conn().PgConn().PID())
@@ -114,7 +115,7 @@ func attemptDDL(ctx context.Context, db *pgxpool.Pool, timeout time.Duration, dd
 			_ = db.QueryRow(ctx, `SELECT `+backendSQL+`, xact_start FROM pg_stat_activity
 				WHERE pid = ANY (pg_blocking_pids($1)) AND xact_start IS NOT NULL ORDER BY xact_start LIMIT 1`, pid).Scan(&in.who, &in.began)
 		})
-		if _, err := tx.Exec(ctx, excludeDDLSQL); err != nil {
+		if _, err := tx.Exec(ctx, fmt.Sprintf(excludeDDLSQL, timeout.Milliseconds())); err != nil {
 			return err
 		}
 		return ddl(tx)
