@@ -59,7 +59,7 @@ func (s *session) parse(f *wire.Fields) error {
 	} else if err := s.fillHoles(); err != nil { // an earlier failure would have skipped this
 		return err
 	} else if s.statements[st.name] != nil {
-		return sqlstate.Errorf("42P05", "prepared statement %q already exists", st.name)
+		return sqlstate.Errorf(sqlstate.DuplicateStatement, "prepared statement %q already exists", st.name)
 	}
 	if err := s.plan(st); err != nil {
 		return err
@@ -100,7 +100,7 @@ func (st *statement) analyze(by *analyze.Cache, path []string) error {
 		return err
 	}
 	if len(found) > 1 {
-		return sqlstate.Errorf("42601", "cannot insert multiple commands into a prepared statement")
+		return sqlstate.Errorf(sqlstate.SyntaxError, "cannot insert multiple commands into a prepared statement")
 	}
 	if st.analyzer = by; len(found) == 1 {
 		st.Statement = found[0]
@@ -114,16 +114,16 @@ func (s *session) statement(name []byte) (*statement, error) {
 	case st != nil:
 		return st, s.plan(st)
 	case len(name) == 0:
-		return nil, sqlstate.Errorf("26000", "unnamed prepared statement does not exist")
+		return nil, sqlstate.Errorf(sqlstate.UndefinedStatement, "unnamed prepared statement does not exist")
 	}
-	return nil, sqlstate.Errorf("26000", "prepared statement %q does not exist", name)
+	return nil, sqlstate.Errorf(sqlstate.UndefinedStatement, "prepared statement %q does not exist", name)
 }
 
 func (s *session) bind(f *wire.Fields) error {
 	p := &s.unnamed
 	if name := string(f.CString()); name != "" {
 		if s.portals[name] != nil {
-			return sqlstate.Errorf("42P03", "cursor %q already exists", name)
+			return sqlstate.Errorf(sqlstate.DuplicateCursor, "cursor %q already exists", name)
 		}
 		p = &portal{name: name}
 	}
@@ -249,7 +249,7 @@ func (s *session) noteRun(st *statement, err error) {
 // isFaultOfText says whether PostgreSQL would have raised err at Parse.
 func isFaultOfText(err error) bool {
 	code := sqlstate.Of(err)
-	return code != "" && code[:2] == "42" && code != "42501"
+	return code != "" && code[:2] == "42" && code != sqlstate.InsufficientPrivilege
 }
 
 // isFaultOfValues says whether one statement's data or privileges caused err.
@@ -276,7 +276,7 @@ func (s *session) runPortal(p *portal, r *request) (tag string, err error) {
 	case p.tag != "" && r.Kind == analyze.Select:
 		return "SELECT 0", nil
 	case p.tag != "":
-		return "", sqlstate.Errorf("55000", "portal %q cannot be run", p.name)
+		return "", sqlstate.Errorf(sqlstate.NotInState, "portal %q cannot be run", p.name)
 	case p.part != nil:
 		tag, err = s.resume(p.part, wire.Portal{Name: p.storeName(), MaxRows: r.portal.MaxRows})
 	default:

@@ -147,7 +147,7 @@ func (s *session) createFailed(ctx context.Context, at *store.Store, name string
 	return pgx.BeginFunc(ctx, at.Last().Pool, func(tx pgx.Tx) error {
 		_, err := tx.Exec(ctx, `LOCK ONLY `+i.table+` IN ROW EXCLUSIVE MODE`)
 		for made := false; err == nil && !made; {
-			if _, err = conn.Exec(ctx, build); sqlstate.Of(err) == "55P03" {
+			if _, err = conn.Exec(ctx, build); sqlstate.Of(err) == sqlstate.LockNotAvailable {
 				err = tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_index WHERE indexrelid::regclass::text = $1)`, name).Scan(&made)
 			}
 		}

@@ -40,7 +40,7 @@ func (m *mailbox) Notify(n *pgconn.Notification) {
 }
 
 func (m *mailbox) Missed(at *store.Store) {
-	m.end(sqlstate.Errorf("57P02", "terminating connection because notifications from store %s may have been lost", at.Name))
+	m.end(sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because notifications from store %s may have been lost", at.Name))
 }
 
 // end closes the session as soon as it is outside a transaction.
@@ -122,7 +122,7 @@ func (s *session) subscribe() {
 		case sub.listen:
 			ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
 			if s.listening = true; s.hub.Listen(ctx, sub.channel, &s.mail) != nil {
-				s.mail.end(sqlstate.Errorf("57P02", "terminating connection because a store is down, and LISTEN cannot take effect"))
+				s.mail.end(sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because a store is down, and LISTEN cannot take effect"))
 			}
 			cancel()
 		default:

@@ -17,7 +17,7 @@ import (
 
 func (s *session) prepare(r *request) (string, error) {
 	if s.statements[r.Name] != nil {
-		return "", sqlstate.Errorf("42P05", "prepared statement %q already exists", r.Name)
+		return "", sqlstate.Errorf(sqlstate.DuplicateStatement, "prepared statement %q already exists", r.Name)
 	}
 	tree, err := r.Tree()
 	if err != nil {
@@ -96,7 +96,7 @@ func (s *session) evaluateArguments(r *request, st *statement, arguments []*pg.N
 		return nil, nil
 	}
 	if len(arguments) != len(st.types) {
-		return nil, sqlstate.Errorf("42601", "wrong number of parameters for prepared statement %q", st.name)
+		return nil, sqlstate.Errorf(sqlstate.SyntaxError, "wrong number of parameters for prepared statement %q", st.name)
 	}
 	var columns []string
 	for i, argument := range arguments {

@@ -196,7 +196,7 @@ func (s *session) sequenceValue(r *request, call *pg.FuncCall, drawn *analyze.Pl
 	}
 	switch value, ok := s.sequences[name]; {
 	case !ok:
-		return "", sqlstate.Errorf("55000", "%s is not yet defined in this session", what)
+		return "", sqlstate.Errorf(sqlstate.NotInState, "%s is not yet defined in this session", what)
 	case value == "":
 		e := sqlstate.Errorf(sqlstate.Unsupported, "the router did not keep %s from an earlier transaction", what)
 		e.Hint = "It keeps this user's values from now on. RETURNING needs no such care."

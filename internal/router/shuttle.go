@@ -74,7 +74,7 @@ func awaitDraws(items []deferred) error {
 func (s *session) ride(at *store.Store, draws int, q wire.Query) *passenger {
 	for start := time.Now(); ; {
 		p := s.rideOnce(at, draws, q)
-		if sqlstate.Of(p.err) != "55P03" || !s.holdsNothing() || !s.pauseSince(start) {
+		if sqlstate.Of(p.err) != sqlstate.LockNotAvailable || !s.holdsNothing() || !s.pauseSince(start) {
 			return p
 		}
 	}

@@ -23,7 +23,7 @@ const (
 	signalNote = "CL020" // see cleave.signal
 )
 
-var errTerminated = sqlstate.Errorf("57P01", "terminating connection due to administrator command")
+var errTerminated = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connection due to administrator command")
 
 // signalled returns the connection whose process id the client knows, if it knows one.
 func (s *session) signalled() *pool.Conn {

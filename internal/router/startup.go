@@ -72,7 +72,7 @@ func (s *session) start() error {
 		return err
 	}
 	if database != s.cluster.Database {
-		return sqlstate.Errorf("3D000", "database %q does not exist; this router serves %q", database, s.cluster.Database)
+		return sqlstate.Errorf(sqlstate.UndefinedDatabase, "database %q does not exist; this router serves %q", database, s.cluster.Database)
 	}
 	if format, ok := params[order.Parameter]; ok {
 		return s.serveOrder(user, format)
@@ -167,7 +167,7 @@ func startupSettings(params map[string]string) (map[string]string, error) {
 		}
 		name, value, ok := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(word, "-c"), "--"), "=")
 		if !ok {
-			return nil, sqlstate.Errorf("42601", "invalid command-line argument for server process: %s", word)
+			return nil, sqlstate.Errorf(sqlstate.SyntaxError, "invalid command-line argument for server process: %s", word)
 		}
 		settings[strings.ToLower(strings.ReplaceAll(name, "-", "_"))] = escaped.ReplaceAllString(value, "$1")
 	}
@@ -196,7 +196,7 @@ func (s *session) authenticate(user string) error {
 		mechanisms, binding = []string{auth.BoundMechanism, auth.Mechanism}, s.binding
 	}
 	challenge := auth.NewChallenge(user, role.verifier, s.token, binding)
-	refused := sqlstate.Errorf("28P01", "password authentication failed for user %q", user)
+	refused := sqlstate.Errorf(sqlstate.InvalidPassword, "password authentication failed for user %q", user)
 	refused.Hint = "A router needs a role that can log in and has a " + auth.Mechanism + " password."
 
 	body, err := s.ask(&pgproto3.AuthenticationSASL{AuthMechanisms: mechanisms})

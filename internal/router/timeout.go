@@ -19,8 +19,8 @@ type timeouts struct{ statement, idleInTransaction, idle time.Duration }
 
 var (
 	errStatementTimeout = sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout")
-	errIdleTransaction  = sqlstate.Errorf("25P03", "terminating connection due to idle-in-transaction timeout")
-	errIdleSession      = sqlstate.Errorf("57P05", "terminating connection due to idle-session timeout")
+	errIdleTransaction  = sqlstate.Errorf(sqlstate.IdleTransactionTimeout, "terminating connection due to idle-in-transaction timeout")
+	errIdleSession      = sqlstate.Errorf(sqlstate.IdleSessionTimeout, "terminating connection due to idle-session timeout")
 
 	timeUnits = map[string]time.Duration{"ms": time.Millisecond, "s": time.Second, "min": time.Minute, "h": time.Hour, "d": 24 * time.Hour}
 )

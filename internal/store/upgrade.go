@@ -104,7 +104,7 @@ func (set *Set) Upgrade(ctx context.Context, s *Store, settle func(*Primary) err
 			return fmt.Errorf("settle the transactions in doubt: %w", err)
 		}
 		err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error { return shutOutAndMigrate(ctx, tx) })
-		if sqlstate.Of(err) == "55P03" {
+		if sqlstate.Of(err) == sqlstate.LockNotAvailable {
 			err = fmt.Errorf("a long transaction, such as pg_dump's, is in the way; end it or wait for it: %w", err)
 		}
 		return err

@@ -81,7 +81,7 @@ func prepareQueries(gid GID) []wire.Query {
 func CheckCommit(r wire.Result) error {
 	switch {
 	case r.Tag == "ROLLBACK":
-		return sqlstate.Errorf("25P02", "the transaction had failed, and was rolled back")
+		return sqlstate.Errorf(sqlstate.FailedTransaction, "the transaction had failed, and was rolled back")
 	case slices.ContainsFunc(r.Notices, store.Unreplicated):
 		return store.ErrUnreplicated
 	}

@@ -22,7 +22,23 @@ const (
 	ProtocolViolation = "08P01"
 )
 
-// Codes that pass only between stores and cleave's processes.
+// Codes that mean just what they do in PostgreSQL.
+const (
+	FailedTransaction      = "25P02"
+	IdleTransactionTimeout = "25P03"
+	UndefinedStatement     = "26000"
+	InvalidPassword        = "28P01"
+	UndefinedDatabase      = "3D000"
+	InsufficientPrivilege  = "42501"
+	SyntaxError            = "42601"
+	DuplicateCursor        = "42P03"
+	DuplicateStatement     = "42P05"
+	LockNotAvailable       = "55P03"
+	AdminShutdown          = "57P01"
+	IdleSessionTimeout     = "57P05"
+)
+
+// Codes that pass only between stores and cleave's processes. One that a single package handles is named there.
 const (
 	StaleEpoch   = "CL001" // the store does not own the group at the caller's epoch; nothing was applied
 	MarksChanged = "CL009" // a table was crossed while the statement ran; nothing was applied
