@@ -35,7 +35,10 @@ func (s *session) useCursor(r *request) (string, error) {
 	s.pins.changed = s.pins.changed || r.Kind == analyze.CloseCursor
 	if r.Name != "" {
 		defer s.revealed(nil) // see resume
-		return s.runInside(s.cursorPart(r.Name), r)
+		p := s.cursorPart(r.Name)
+		tag, err := s.runInside(p, r)
+		_, err = s.diagnose(s.explainShell(p.store, r, err), []*store.Store{p.store})
+		return tag, err
 	}
 	for at := range s.pinned {
 		s.tx.part(at)

@@ -1,11 +1,14 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
 	"strconv"
 	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
@@ -20,6 +23,9 @@ import (
 func (s *session) changeSchema(r *request) (string, error) {
 	if r.Temp || s.usesTemporary(r.Plan) && r.Inner == 0 {
 		return s.changeTemporary(r)
+	}
+	if r.LargeObjects && r.Inner == 0 { // which the first store alone has
+		return s.broadcast([]*store.Store{s.stores.First()}, r, foreignkey.NoSchemaChange(s.token))
 	}
 	if err := s.admitWhileMoving(r); err != nil {
 		return "", err
@@ -64,35 +70,23 @@ func (s *session) changeTemporary(r *request) (string, error) {
 // so that two schema changes cannot wait for each other, and its replies are the ones that the client gets.
 func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
 	s.tx.changedSchema, s.tx.analyzer = true, nil
-	elsewhere, err := ddlElsewhere(r)
-	if err != nil {
-		return "", err
-	}
+	var nested []hiddenDDL
 	for _, at := range stores {
 		p := s.tx.part(at)
 		p.writer = true
-		if _, err := s.exec(p, append([]wire.Query{s.broadcasting()}, keys.Before...)...); err != nil {
-			return "", err
-		}
+		told, err := s.changeStore(p, r, keys)
 		if at.Index == 0 {
-			tag, err = s.runInside(p, r)
-		} else {
-			_, err = s.exec(p, elsewhere)
+			tag = told
 		}
-		if err == nil && len(s.view.Catalog.Groups) > 0 {
-			err = keys.After(s.ctx, execer{s, p})
+		if err == nil && len(stores) > 1 {
+			err = s.followNested(p, r, keys, &nested)
+		}
+		if err == nil {
+			err = s.reconcile(p, stores, keys)
 		}
 		if err != nil {
-			return "", s.blameFollower(r, at, keys.Explain(err))
+			return "", s.blameFollower(r, at, keys.Explain(s.explainShell(at, r, err)))
 		}
-		after := []wire.Query{{SQL: `SELECT cleave.reconcile()`}, {SQL: `SET LOCAL cleave.ddl = ''`}}
-		if len(stores) == 1 && len(s.view.Catalog.Groups) == 0 {
-			after = after[1:]
-		}
-		if _, err := s.exec(p, after...); err != nil {
-			return "", err
-		}
-		p.conn.ForgetPrepared()
 	}
 	if err := s.shareVerifiers(stores, r); err != nil {
 		return "", err
@@ -101,6 +95,69 @@ func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.
 		return "", err
 	}
 	return tag, s.finishKeyChange(keys)
+}
+
+// changeStore runs one store's share of a broadcast.
+func (s *session) changeStore(p *part, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
+	before, after, err := s.aroundEvaluation(p.store, r)
+	if err != nil {
+		return "", err
+	}
+	before = slices.Concat([]wire.Query{s.broadcasting()}, keys.Before, before)
+	if p.store.Index != 0 {
+		elsewhere, err := ddlElsewhere(r)
+		if err == nil {
+			_, err = s.exec(p, slices.Concat(before, []wire.Query{elsewhere}, after)...)
+		}
+		return "", err
+	}
+	if _, err := s.exec(p, before...); err != nil {
+		return "", err
+	}
+	if tag, err = s.runInside(p, r); err == nil && len(after) > 0 {
+		_, err = s.exec(p, after...)
+	}
+	return tag, err
+}
+
+// aroundEvaluation returns what goes before and after DDL that may evaluate functions, which must not take a shell for its table.
+func (s *session) aroundEvaluation(at *store.Store, r *request) (before, after []wire.Query, _ error) {
+	tree, err := r.Tree()
+	if err != nil || len(s.view.Seeded) < 2 {
+		return nil, nil, err
+	}
+	attaches := len(analyze.Find[*pg.PartitionBoundSpec](tree)) > 0 // every store keeps a bound's value
+	owns := func(rel *catalog.Relation) bool { return s.view.Place(rel.Root.Group).Store == at }
+	switch alter := tree.GetAlterTableStmt(); {
+	case alter.GetObjtype() == pg.ObjectType_OBJECT_TABLE && !attaches && !owns(s.altered(r, alter.Relation)):
+		return []wire.Query{{SQL: `SET LOCAL cleave.alters_shell = on`}}, []wire.Query{{SQL: `SET LOCAL cleave.alters_shell = off`}}, nil
+	case (alter != nil || attaches || tree.GetAlterDomainStmt() != nil) && len(analyze.Find[*pg.FuncCall](tree)) > 0:
+		return []wire.Query{s.countUses()}, []wire.Query{s.confirmUses()}, nil
+	}
+	return nil, nil, nil
+}
+
+// altered returns the table that ALTER TABLE names. One that the catalog lacks is new, and so the first store's.
+func (s *session) altered(r *request, name *pg.RangeVar) *catalog.Relation {
+	current := cmp.Or(s.tx.analyzer, s.view.Analyzer).Catalog()
+	return cmp.Or(current.Lookup(r.Path, name.Schemaname, name.Relname), &catalog.Relation{Root: &catalog.Relation{}})
+}
+
+// reconcile ends a store's share of a broadcast.
+func (s *session) reconcile(p *part, stores []*store.Store, keys *foreignkey.SchemaChange) error {
+	grouped := len(s.view.Catalog.Groups) > 0
+	if grouped {
+		if err := keys.After(s.ctx, execer{s, p}); err != nil {
+			return err
+		}
+	}
+	var after []wire.Query
+	if grouped || len(stores) > 1 {
+		after = append(after, wire.Query{SQL: `SELECT cleave.reconcile()`})
+	}
+	_, err := s.exec(p, append(after, wire.Text(`SELECT cleave.end_broadcast($1)`, s.token))...)
+	p.conn.ForgetPrepared()
+	return err
 }
 
 // shareVerifiers gives the other stores the first one's form of the passwords that a statement has set.
@@ -126,7 +183,7 @@ func (s *session) shareVerifiers(stores []*store.Store, r *request) error {
 func (s *session) replan(r *request) error {
 	tx := &s.tx
 	usesRows := r.Kind <= analyze.Truncate || r.Kind == analyze.Declare || r.Kind == analyze.DDL && r.Temp && r.Inner != 0
-	if !tx.changedSchema || !usesRows || len(s.view.Seeded) < 2 {
+	if !tx.changedSchema || !usesRows {
 		return nil
 	}
 	_, err := s.catalogInTransaction()
@@ -251,10 +308,6 @@ func (s *session) runOnEach(stores []*store.Store, r *request) (tag string, err 
 // announceSchema returns once every router knows of a committed schema change.
 func (s *session) announceSchema() {
 	s.schemaChanges.Add(1)
-	if len(s.view.Seeded) == 1 {
-		s.stores.First().Kick() // whatever a statement names, it goes to this store
-		return
-	}
 	ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
 	defer cancel()
 	if err := s.stores.First().Announce(ctx); err != nil {

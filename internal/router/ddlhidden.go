@@ -1,32 +1,34 @@
 package router
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 )
 
-// runHiddenDDL runs a DO block or a call that has DDL in it. If that is all it has, every store runs it. Otherwise it
-// runs like any statement, and its store refuses the DDL if it comes to that.
+// runHiddenDDL runs a DO block or a call that has DDL in it. As a rule one store runs it, and the others replay its DDL.
+// A store records neither a change to roles nor maintenance, nor the text of a SQL function's statement. So every store
+// runs such a statement, if DDL is all that it has.
 func (s *session) runHiddenDDL(r *request) (string, error) {
 	if r.Kind == analyze.Explain && !r.Temp && !r.HiddenDDL {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "EXPLAIN cannot create a relation once the database is split; explain its query")
 	}
 	onlyDDL := len(r.Reads)+len(r.Writes)+len(r.Locks)+len(r.Sequences) == 0 && r.Kind != analyze.Explain && r.Kind != analyze.Declare &&
-		!r.Opaque && !r.Unknown && !r.Temp && !r.Advisory && !r.Notifies && !r.Commits && r.portal.MaxRows == 0
-	for _, tree := range r.Hidden {
-		if !onlyDDL && changesRoles(tree) {
-			return "", errHiddenRoles()
-		}
-	}
+		!r.Opaque && !r.Unknown && !r.Temp && !r.Advisory && !r.Notifies && !r.Commits && !r.LargeObjects && r.portal.MaxRows == 0
+	roles := slices.ContainsFunc(r.Hidden, changesRoles)
 	for i := 0; onlyDDL && i < len(r.Hidden); i++ {
 		var err error
 		if onlyDDL, err = s.runsAsItIs(r.Hidden[i]); err != nil {
 			return "", err
 		}
 	}
-	if !onlyDDL {
+	switch {
+	case roles && !onlyDDL:
+		return "", errHiddenRoles()
+	case !onlyDDL, r.Kind == analyze.Do && !roles && !slices.ContainsFunc(r.Hidden, analyze.IsMaintenance):
 		return s.run(r)
 	}
 	stores, err := s.schemaHolders()
@@ -58,7 +60,7 @@ func (s *session) runsAsItIs(tree *pg.Node) (bool, error) {
 		return false, err
 	}
 	keys, err := s.planKeyChange(r)
-	return err == nil && keys.SQL == r.SQL && len(keys.Before) == 0 && r.Inner == 0 && !s.usesTemporary(r.Plan), err
+	return err == nil && keys.LeavesAsItIs(r.SQL) && r.Inner == 0 && !s.usesTemporary(r.Plan), err
 }
 
 // changesRoles says whether DDL is of a kind that fires no event trigger, so that a store cannot refuse it.

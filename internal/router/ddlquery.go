@@ -92,8 +92,7 @@ func (s *session) fillNew(r *request, create *pg.CreateTableAsStmt) (rows string
 	if rows, inserted := strings.CutPrefix(tag, "INSERT 0 "); inserted || err != nil {
 		return rows, err
 	}
-	name := pgx.Identifier(slices.DeleteFunc([]string{rel.Schemaname, rel.Relname}, func(part string) bool { return part == "" }))
-	results, err := s.exec(filling.ranAt, wire.Query{SQL: `SELECT pg_catalog.count(*) FROM ` + name.Sanitize(), Once: true})
+	results, err := s.exec(filling.ranAt, wire.Query{SQL: `SELECT pg_catalog.count(*) FROM ` + quotedName(rel), Once: true})
 	if err != nil {
 		return "", err
 	}

@@ -9,7 +9,7 @@ import (
 	"cleave/internal/store"
 )
 
-// Dynamic SQL can leave a temporary table, an advisory lock or a change to roles in the store that ran it. The router
+// Dynamic SQL can leave a temporary table, an advisory lock, DDL or a change to roles in the store that ran it. The router
 // looks for them in the flight that reads back the settings.
 
 var advisoryCall = regexp.MustCompile(`(?i)_advisory_`)
@@ -39,7 +39,7 @@ func errHiddenLock(at *store.Store) error {
 
 // leftoversQuery follows a statement. Reading pg_locks costs too much to ask of every trigger that fills in a template.
 func (s *session) leftoversQuery(r *request) wire.Query {
-	const temporary, roles = `SELECT pg_catalog.pg_my_temp_schema() <> 0, `, `cleave.role_writes(), `
+	const temporary, roles = `SELECT pg_catalog.pg_my_temp_schema() <> 0, pg_catalog.current_setting('cleave.ran_ddl', true), `, `cleave.role_writes(), `
 	switch {
 	case !r.Opaque:
 		return wire.Query{SQL: temporary + `0, false`}
@@ -54,7 +54,7 @@ func (s *session) leftoversQuery(r *request) wire.Query {
 // takeLeftovers takes the row of leftoversQuery.
 func (s *session) takeLeftovers(r *request, row [][]byte) error {
 	p := r.ranAt
-	temporary, locks := string(row[0]) == "t", string(row[2]) == "t"
+	temporary, locks := string(row[0]) == "t", string(row[3]) == "t"
 	if locks && p.store.Index != 0 {
 		p.conn.Close() // which lets go of a lock that would outlast the transaction
 		return errHiddenLock(p.store)
@@ -63,8 +63,11 @@ func (s *session) takeLeftovers(r *request, row [][]byte) error {
 		s.pin(p)
 		p.mustDecide, p.locker = p.mustDecide || temporary, p.locker || locks
 	}
-	if writes := string(row[1]); len(s.view.Seeded) > 1 && writes != "0" && writes != p.roleWrites {
+	if writes := string(row[2]); len(s.view.Seeded) > 1 && writes != "0" && writes != p.roleWrites {
 		return errHiddenRoles()
+	}
+	if string(row[1]) == "on" {
+		return s.replayHidden(p)
 	}
 	return nil
 }

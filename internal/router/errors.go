@@ -19,6 +19,9 @@ var (
 
 	errResultsLost = sqlstate.Errorf(sqlstate.OutcomeUnknown, "the transaction was committed, but its results were lost; do not run it again")
 
+	// ownFrames matches the calls inside cleave's functions that have led to a refusal.
+	ownFrames = regexp.MustCompile(`(?s)^PL/pgSQL function cleave\.doom\(.*PL/pgSQL function cleave\.[^\n]*\n?`)
+
 	// boundValues matches the end of an error's context if that lists parameters, of which one may be the token.
 	boundValues = regexp.MustCompile(`(?s)\n?[^\n]*portal [^\n]*(with parameters: |parameter )\$\d+ = '.*`)
 )
@@ -59,10 +62,7 @@ func translate(e *pgconn.PgError) *pgconn.PgError {
 	if e.Code == sqlstate.StaleEpoch || stopping {
 		told.Code = sqlstate.Retry
 	}
-	if e.ConstraintName == "cleave_hidden_ddl" {
-		told.Code, told.ConstraintName = sqlstate.Unsupported, ""
-	}
-	told.Where = boundValues.ReplaceAllString(e.Where, "")
+	told.Where = boundValues.ReplaceAllString(ownFrames.ReplaceAllString(e.Where, ""), "")
 	return &told
 }
 

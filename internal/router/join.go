@@ -137,7 +137,7 @@ func (s *session) newAcross(homes []*store.Store, r *request) (*across, error) {
 // tables, or the catalog whose OIDs clients know.
 func runsInFirst(p *analyze.Plan) bool {
 	free := len(p.Writes)+len(p.Locks)+len(p.Sequences) == 0
-	return p.Advisory || p.Temp || p.Unknown || free && (p.SystemCatalog || len(p.Reads) == 0)
+	return p.Advisory || p.Temp || p.LargeObjects || p.Unknown || free && (p.SystemCatalog || len(p.Reads) == 0)
 }
 
 func (a *across) request(cache *analyze.Cache, r *request) join.Request {

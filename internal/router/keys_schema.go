@@ -66,10 +66,13 @@ func (s *session) truncateAcross(homes []*store.Store, r *request) (tag string, 
 				p.noteWrite(rel.Qualified)
 			}
 		}
+		if r.Opaque {
+			p.noteWrite(store.AllTables)
+		}
 		if _, err := s.exec(p, s.broadcasting()); err != nil {
 			return "", err
 		}
-		if tag, err = s.runInside(p, &share); sqlstate.Of(err) == sqlstate.StaleEpoch {
+		if tag, err = s.runInside(p, &share); sqlstate.Of(err) == sqlstate.StaleEpoch && s.keepsCopy(at, r) {
 			e := sqlstate.Errorf(sqlstate.Unsupported, "store %s cannot truncate these tables while it keeps a copy of one for a move", at.Name)
 			e.Hint = "Use DELETE, or finish the move first."
 			return "", e
@@ -80,8 +83,18 @@ func (s *session) truncateAcross(homes []*store.Store, r *request) (tag string, 
 		if _, err := s.exec(p, wire.Query{SQL: `SELECT cleave.reconcile()`}, wire.Query{SQL: `SET LOCAL cleave.ddl = ''`}); err != nil {
 			return "", err
 		}
+		if r.ranAt = p; r.SessionState && i < len(homes)-1 { // what its triggers have left; afterStatement looks in the last store
+			if err := s.learnSettings(r); err != nil {
+				return "", err
+			}
+		}
 	}
 	return tag, nil
+}
+
+// keepsCopy says whether a store follows the owner of a table that the statement writes.
+func (s *session) keepsCopy(at *store.Store, r *request) bool {
+	return slices.ContainsFunc(r.Writes, func(rel *catalog.Relation) bool { return s.view.Place(rel.Group).Peer == at.Name })
 }
 
 // truncateShare returns the statement without the tables that a store neither owns nor needs.

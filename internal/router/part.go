@@ -41,6 +41,7 @@ type progress struct {
 	ranAhead  int          // inserts that did not wait for the barrier
 
 	roleWrites    string // what cleave.role_writes gave after its last DDL
+	ranOpaque     bool   // it has run a statement whose tables are not all known
 	toldTime      bool   // its stored code has the transaction's time
 	ownsSequences bool   // its connection has no currval from another transaction
 	readBack      bool   // the session has that connection's lastval

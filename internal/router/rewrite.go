@@ -17,6 +17,9 @@ func (s *session) adapt(r *request) error {
 			return err
 		}
 	}
+	if err := s.nameSequences(r); err != nil {
+		return err
+	}
 	if r.LastValue && r.Kind != analyze.DDL && r.Kind != analyze.Prepare {
 		if err := s.supplySequences(r); err != nil {
 			return err

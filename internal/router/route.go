@@ -75,7 +75,7 @@ func (s *session) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Stor
 		return nil, e
 	}
 	first := s.stores.First()
-	needsFirst := plan.Advisory || plan.Temp || plan.Unknown && (s.pinned[first] != nil || s.tx.changedSchema)
+	needsFirst := plan.Advisory || plan.Temp || plan.LargeObjects || plan.Unknown && (s.pinned[first] != nil || s.tx.changedSchema)
 	if c, ok := s.cursors[plan.Name]; ok && len(homes) == 0 {
 		homes = append(homes, c.store)
 	}

@@ -55,7 +55,7 @@ func (s *session) run(r *request) (string, error) {
 			return "", outcomeUnknown(homes[0], err)
 		}
 		if !passing || !untouched || s.flushes != flushes || !s.pauseSince(failedAt) {
-			return "", s.explainViolation(r, err)
+			return "", s.explainViolation(r, s.explainShell(homes[0], r, err))
 		}
 		for _, at := range homes {
 			s.drop(s.tx.part(at))
@@ -122,6 +122,9 @@ func (s *session) runAt(p *part, r *request) (string, error) {
 
 func (s *session) runWithoutBarrier(p *part, r *request) (string, error) {
 	s.noteUse(p, r)
+	if hasRuleRows(r) {
+		return s.runSimple(p, r)
+	}
 	if r.alone && !p.begun && !s.mayNote(r) && !s.needsFollowUp(r) && r.Kind != analyze.CopyIn {
 		return s.runAlone(p, r)
 	}
@@ -175,6 +178,7 @@ func (s *session) queueAhead(p *part, r *request) {
 		}
 	}
 	s.queueSequenceReset(p, r)
+	s.queueBeforeUses(p, r)
 }
 
 func (s *session) queueStatement(p *part, r *request) {
@@ -183,6 +187,7 @@ func (s *session) queueStatement(p *part, r *request) {
 		p.conn.Queue(&r.probe.Query)
 	}
 	p.conn.QueueRelay(&r.query, r.portal)
+	s.queueAfterUses(p, r)
 	if r.readsTime = r.Kind != analyze.CopyIn && s.startClock(p, r); r.readsTime {
 		p.conn.Queue(&nowQuery)
 	}
@@ -269,6 +274,9 @@ func (s *session) awaitStandbys(p *part) error {
 func (s *session) afterStatement(r *request) error {
 	s.recordStatement(r)
 	s.noteLearnt(r)
+	if err := s.confirmCopy(r); err != nil {
+		return err
+	}
 	if r.SessionState {
 		if err := s.learnSettings(r); err != nil {
 			return err
@@ -291,7 +299,10 @@ func (s *session) resume(p *part, portal wire.Portal) (string, error) {
 	if err := s.open(p); err != nil {
 		return "", err
 	}
+	fetch := &request{Statement: analyze.Statement{Plan: &analyze.Plan{Kind: analyze.Fetch}}}
+	s.queueBeforeUses(p, fetch)
 	p.conn.QueueResume(portal)
+	s.queueAfterUses(p, fetch)
 	p.conn.QueueSync()
 	tag, err := s.relay.receive(p, &request{})
 	if err != nil {

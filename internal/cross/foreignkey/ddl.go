@@ -88,6 +88,9 @@ func MayConcernKeys(tree *pg.Node) bool {
 	})
 }
 
+// NoSchemaChange returns a change that has no statement of its own.
+func NoSchemaChange(token string) *SchemaChange { return &SchemaChange{token: token} }
+
 // PlanSchemaChange works out what a statement needs. It may change the tree.
 func PlanSchemaChange(sql string, tree *pg.Node, l Layout) (*SchemaChange, error) {
 	c := &SchemaChange{SQL: sql, token: l.Token}
@@ -198,6 +201,16 @@ func refusal(hint, format string, args ...any) error {
 
 func (c *SchemaChange) mark(id int, valid bool) wire.Query {
 	return wire.Text(`SELECT cleave.mark_key_valid($1, $2, $3)`, c.token, strconv.Itoa(id), strconv.FormatBool(valid))
+}
+
+// LeavesAsItIs says whether the statement needs nothing done before it runs.
+func (c *SchemaChange) LeavesAsItIs(sql string) bool {
+	return c.SQL == sql && len(c.Before) == 0 && c.wanted == 0
+}
+
+// Include makes the change finish another as well, which has run as it was.
+func (c *SchemaChange) Include(other *SchemaChange) {
+	c.recheck, c.attached = append(c.recheck, other.recheck...), append(c.attached, other.attached...)
 }
 
 // Explain replaces the errors that only come of the tables being in two stores.

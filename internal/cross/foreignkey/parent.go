@@ -137,6 +137,9 @@ func (e *Enforcer) serve(ctx context.Context, r *removal) error {
 
 func (e *Enforcer) act(ctx context.Context, r *removal) error {
 	key, access := r.Key, Update
+	if err := e.refuseIfDepthShows(ctx, r); err != nil {
+		return err
+	}
 	act := wire.Text(`SELECT cleave.act_on_children($1, $2, $3, $4, $5)`,
 		e.prober.token, strconv.Itoa(key.StandInID), array(r.old), array(r.new), e.functions.remover)
 	if r.new == nil {

@@ -16,7 +16,7 @@ type bond struct {
 }
 
 // firstStore stands in a bond for what never leaves the first store.
-var firstStore = &catalog.Relation{Qualified: "an advisory lock or temporary table"}
+var firstStore = &catalog.Relation{Qualified: "an advisory lock, temporary table or large object"}
 
 func (m *move) checkBonds() {
 	for _, b := range m.bonds() {
@@ -107,7 +107,7 @@ func (s *schema) reach(d catalog.Dependencies) []*catalog.Relation {
 
 func tablesOf(p *analyze.Plan) []*catalog.Relation {
 	tables := slices.Concat(p.Writes, p.Locks, p.Reads, p.Sequences)
-	if p.Advisory || p.Temp {
+	if p.Advisory || p.Temp || p.LargeObjects {
 		tables = append(tables, firstStore)
 	}
 	return tables

@@ -132,6 +132,9 @@ const tablesSQL = `
 	ORDER BY 2, 3`
 
 func (m *move) checkTables(ctx context.Context) error {
+	if err := m.checkHidden(ctx); err != nil {
+		return err
+	}
 	db, err := m.source.Pool(ctx)
 	if err != nil {
 		return err

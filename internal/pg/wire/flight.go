@@ -73,6 +73,12 @@ func (c *Conn) QueueSilent(q *Query) { c.queue(silent, q, Portal{}) }
 // QueueRelay adds a query whose rows go to the sink.
 func (c *Conn) QueueRelay(q *Query, p Portal) { c.queue(relay, q, p) }
 
+// QueueSimple makes a whole flight of one statement in the simple protocol, whose rows go to the sink.
+func (c *Conn) QueueSimple(sql string) {
+	c.out.Strings('Q', sql)
+	c.steps = append(c.steps, step{kind: relay}, step{kind: sync})
+}
+
 // QueueResume asks an open portal for more rows.
 func (c *Conn) QueueResume(p Portal) { c.execute(step{kind: relay}, p, true) }
 
@@ -138,6 +144,10 @@ func (c *Conn) Receive(sink Sink, results []Result) ([]Result, error) {
 		if kind, body, err = c.in.Next(); err == nil {
 			err = r.take(kind, body)
 		}
+	}
+	if err != nil && r.doom != nil {
+		_ = c.lose(err)
+		return r.results, r.doom
 	}
 	if err != nil {
 		return r.results, c.lose(err)

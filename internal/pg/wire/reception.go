@@ -15,8 +15,9 @@ type reception struct {
 	current    Result
 	results    []Result
 	refusal    *pgconn.PgError
-	nested     []uint32 // from the Translator
-	awaitsCopy bool     // no Sync has been sent
+	doom       *pgconn.PgError // for which the server is about to end the connection
+	nested     []uint32        // from the Translator
+	awaitsCopy bool            // no Sync has been sent
 }
 
 func (r *reception) take(kind byte, body []byte) error {
@@ -28,11 +29,7 @@ func (r *reception) take(kind byte, body []byte) error {
 	case 'S':
 		r.noteParameter(body)
 	case 'N':
-		if notice := (*pgconn.Notice)(decodeError(body)); r.sink != nil && s.kind != collect {
-			r.sink.Notice(notice)
-		} else {
-			r.current.Notices = append(r.current.Notices, notice)
-		}
+		r.notice(s.kind, decodeError(body))
 	case 'C', 'I', 's':
 		return r.complete(kind, body)
 	case 'E':
@@ -62,6 +59,17 @@ func (r *reception) take(kind byte, body []byte) error {
 		return r.data(s.kind, kind, body)
 	}
 	return nil
+}
+
+func (r *reception) notice(to stepKind, e *pgconn.PgError) {
+	switch {
+	case unmask(e):
+		r.doom = e
+	case r.sink != nil && to != collect:
+		r.sink.Notice((*pgconn.Notice)(e))
+	default:
+		r.current.Notices = append(r.current.Notices, (*pgconn.Notice)(e))
+	}
 }
 
 func (r *reception) translate(kind byte, body []byte) {
@@ -122,7 +130,7 @@ func (r *reception) fail(e *pgconn.PgError) error {
 	if e.SeverityUnlocalized != "ERROR" {
 		return errors.New(e.Message)
 	}
-	if r.refusal == nil {
+	if unmask(e); r.refusal == nil {
 		r.refusal = e
 	}
 	r.todo[0].parsing = r.todo[0].parsing || IsStalePlan(e)

@@ -25,9 +25,9 @@ DO $$ BEGIN IF NOT EXISTS (SELECT FROM information_schema.columns WHERE column_n
 UPDATE there SET size = 'm' RETURNING size
 CREATE PROCEDURE widen() LANGUAGE plpgsql AS $$ BEGIN ALTER TABLE there ADD width int; END $$
 CALL widen(); SELECT width FROM there
-0A000 DO $$ BEGIN EXECUTE 'ALTER TABLE here ADD lost int'; EXCEPTION WHEN OTHERS THEN NULL; END $$
-0A000 DO $$ BEGIN ALTER TABLE here ADD lost int; UPDATE here SET lost = 1; END $$
-0A000 DO $$ BEGIN CREATE TABLE lost AS SELECT 1; END $$
+DO $$ BEGIN EXECUTE 'ALTER TABLE here ADD found int'; EXCEPTION WHEN OTHERS THEN NULL; END $$
+DO $$ BEGIN ALTER TABLE here ADD filled int; UPDATE here SET filled = 1; END $$
+DO $$ BEGIN CREATE TABLE made AS SELECT found, filled FROM here; END $$; TABLE made
 0A000 DO $$ BEGIN DELETE FROM here; CREATE ROLE lost; END $$
 0A000 DO $$ BEGIN EXECUTE 'CREATE ROLE lost'; END $$
 0A000 DO $$ BEGIN EXECUTE 'GRANT pg_monitor TO app'; END $$

@@ -16,10 +16,11 @@ func (a *analysis) ddl(s scope, tree *pg.Node) {
 	case createsTemp(tree):
 		p.SessionState = true
 	default:
-		p.HiddenDDL, p.Hidden = true, append(p.Hidden, tree)
+		p.HiddenDDL, p.SessionState, p.Hidden = true, true, append(p.Hidden, tree)
 		p.Opaque = p.Opaque || !slices.Equal(s.path, p.Path) // its names mean something else to the caller
 	}
 	p.Temp = p.Temp || createsTemp(tree)
+	p.LargeObjects = p.LargeObjects || ofLargeObject(tree)
 	a.timeInDDL(s, tree)
 
 	switch n := Unwrap(tree).(type) {
@@ -29,6 +30,14 @@ func (a *analysis) ddl(s scope, tree *pg.Node) {
 		a.statement(s, n.Query)
 	}
 }
+
+func ofLargeObject(tree *pg.Node) bool {
+	kinds := []pg.ObjectType{tree.GetGrantStmt().GetObjtype(), tree.GetCommentStmt().GetObjtype(), tree.GetAlterOwnerStmt().GetObjectType()}
+	return slices.Contains(kinds, pg.ObjectType_OBJECT_LARGEOBJECT)
+}
+
+// IsMaintenance says whether a statement is of the kind Maintenance.
+func IsMaintenance(tree *pg.Node) bool { return kindOf(tree) == Maintenance }
 
 // Created returns the name of the relation that a statement creates, or nil.
 func Created(tree *pg.Node) *pg.RangeVar {

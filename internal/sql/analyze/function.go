@@ -24,7 +24,7 @@ func (a *analysis) call(s scope, n *pg.FuncCall) {
 	if overloads == nil && schema == "" && slices.Contains(s.path, "cleave") {
 		a.plan.Private = true
 	}
-	if schema == "pg_temp" {
+	if schema == "pg_temp" || overloads == nil && schema != "cleave" { // or else it is newer than the catalog
 		a.opaque()
 	}
 	for _, f := range overloads {
@@ -152,7 +152,10 @@ func (a *analysis) builtin(name string) {
 	case name == "currval" || name == "lastval":
 		p.LastValue = true
 	case has("lo_") || name == "loread" || name == "lowrite":
-		p.SystemCatalog, p.MayWrite = true, true // large objects are rows of the catalog
+		p.SystemCatalog, p.LargeObjects = true, true // they are rows of the catalog
+		p.MayWrite = p.MayWrite || name != "lo_get"
+	case name == "pg_trigger_depth":
+		p.TriggerDepth = true
 	case has("query_to_xml", "table_to_xml", "schema_to_xml", "database_to_xml", "cursor_to_xml", "ts_stat"):
 		p.Opaque = true
 	}

@@ -90,6 +90,7 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 	if r.HasRows() {
 		add(&a.plan.Writes, r.Root)
 	}
+	a.plan.Rules = a.plan.Rules || r.HasRules
 	a.depend(s, r.Rules, false)
 	a.policies(s, r)
 	if events&catalog.Insert != 0 {

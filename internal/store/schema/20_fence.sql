@@ -31,6 +31,13 @@ BEGIN
     PERFORM cleave.keep_steps_out(), set_config('cleave.ddl', cleave.broadcast_proof(local), local);
 END $$;
 
+-- Without event triggers, this is also what makes routers load the catalog.
+CREATE FUNCTION cleave.end_broadcast(given text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(given), set_config('cleave.ddl', '', true), set_config('cleave.ran_ddl', '', true);
+    UPDATE cleave.catalog SET version = version + 1 WHERE NOT cleave.is_watched() AND (SELECT first FROM cleave.meta);
+END $$;
+
 CREATE FUNCTION cleave.is_broadcast() RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     proof text := coalesce(current_setting('cleave.ddl', true), '');
@@ -42,18 +49,22 @@ END $$;
 CREATE FUNCTION cleave.epoch(grp int) RETURNS bigint LANGUAGE sql
 RETURN pg_sequence_last_value(to_regclass('cleave.epoch_' || grp::text));
 
-CREATE FUNCTION cleave.refuse(grp int) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.refuse_use(grp int, what text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     store text := (SELECT store FROM cleave.meta);
-    what  text := coalesce((SELECT format('group "%s"', name) FROM cleave.groups WHERE id = grp), 'this table');
     epoch bigint := coalesce(cleave.epoch(grp), 0);
+    message text := CASE
+        WHEN epoch > 0 THEN format('stale epoch: store "%s" owns %s at epoch %s', store, what, epoch)
+        WHEN epoch < 0 THEN format('store "%s" is handing over %s', store, what)
+        ELSE format('store "%s" does not own %s', store, what) END;
+    hint text := 'Nothing was applied. Run the transaction again, through a cleave router.';
 BEGIN
-    RAISE SQLSTATE 'CL001' USING
-        MESSAGE = CASE
-            WHEN epoch > 0 THEN format('stale epoch: store "%s" owns %s at epoch %s', store, what, epoch)
-            WHEN epoch < 0 THEN format('store "%s" is handing over %s', store, what)
-            ELSE format('store "%s" does not own %s', store, what) END,
-        HINT = 'Nothing was applied. Run the transaction again, through a cleave router.';
+    PERFORM cleave.doom('CL001', message, hint);
+END $$;
+
+CREATE FUNCTION cleave.refuse(grp int) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.refuse_use(grp, coalesce((SELECT format('group "%s"', name) FROM cleave.groups WHERE id = grp), 'this table'));
 END $$;
 
 -- Admits the transaction as a writer of the group until it ends, and returns the epoch. A session without
@@ -97,7 +108,7 @@ BEGIN
         END IF;
         RETURN true;
     END IF;
-    RETURN operation = 'TRUNCATE' AND cleave.is_broadcast()
+    RETURN operation = 'TRUNCATE' AND cleave.is_broadcast() AND cleave.call_stack() ~ 'function cleave\.guard_[^\n]*$' -- and no trigger's
         AND NOT EXISTS (SELECT FROM cleave.authority WHERE group_id = grp AND (state <> 'follower' OR peer <> ''));
 END $$;
 
@@ -149,6 +160,33 @@ BEGIN
         WHERE p.pid = pg_backend_pid());
 END $$;
 
+-- Says whether it is PostgreSQL that plans a scan of a shell, to build an index or to validate a foreign key, and not code
+-- that would take the shell for the table. The stack's first frame is the statement that is being planned, if the client's is not.
+-- A volatile function would show DETACH PARTITION its own half-made change.
+CREATE FUNCTION cleave.plans_for_ddl(stack text) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    child     text := substring(stack FROM '^SQL statement "SELECT fk\.[^\n]* FROM (?:ONLY )?("[^\n]*") fk (?:LEFT OUTER )?JOIN ');
+    statement text := substring(split_part(stack, E'"\nPL/pgSQL function ', 1) FROM '^SQL statement "(.*)');
+BEGIN
+    IF stack = '' THEN
+        RETURN cleave.is_broadcast() OR cleave.is_maintaining();
+    ELSIF child IS NOT NULL THEN -- a router validates a key between stores, and the child's owner any other
+        RETURN cleave.is_broadcast() OR NOT (SELECT cleave.owns(group_id) FROM cleave.placements WHERE relation = to_regclass(child));
+    END IF;
+    RETURN statement !~* '(^|;)(?!\s*($|;|(alter|create|drop|comment|grant|revoke|reindex|truncate|cluster|analy[sz]e)\M))|\mselect\M|\mas\W+(table|execute|values|with)\M';
+END $$;
+
+-- Says whether a router runs DDL on a table whose rows are another store's. PostgreSQL evaluates a new column's default
+-- all the same, and what that reads here is of no account. No such plan may be used again.
+CREATE FUNCTION cleave.alters_shell() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('cleave.alters_shell', true) = 'on' AND cleave.is_broadcast() THEN
+        DISCARD PLANS;
+        RETURN true;
+    END IF;
+    RETURN false;
+END $$;
+
 -- The seal. Each guarded table has a statistics object on this call, and the planner folds it whenever it plans a
 -- scan of the table, because it is declared immutable. It is not: cleave.retire_copy drops the cached plans.
 CREATE FUNCTION cleave.seal(grp int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
@@ -158,7 +196,7 @@ BEGIN
     THEN
         RETURN grp;
     END IF;
-    IF NOT (cleave.is_relay() OR cleave.is_broadcast() OR cleave.is_maintaining()) THEN
+    IF (cleave.is_relay() OR cleave.plans_for_ddl(cleave.call_stack()) OR cleave.alters_shell()) IS NOT TRUE THEN
         PERFORM cleave.refuse(grp);
     END IF;
     RETURN grp;

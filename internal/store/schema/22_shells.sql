@@ -45,6 +45,62 @@ BEGIN
     END IF;
 END $$;
 
+-- The defaults that the transaction has made, with the sequences that they draw from.
+CREATE VIEW cleave.new_draws AS
+SELECT t.relation, t.group_id, t.guarded, s.relation AS sequence, s.group_id AS sequence_group, s.guarded AS sequence_guarded
+FROM (SELECT oid, adrelid FROM pg_attrdef WHERE age(xmin) <= 0 OFFSET 0) a
+    JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = ('pg_attrdef'::regclass, a.oid, 'pg_class'::regclass),
+    LATERAL (SELECT * FROM cleave.placements WHERE relation = d.refobjid AND kind = 'S' OFFSET 0) s,
+    LATERAL (SELECT * FROM cleave.placements WHERE relation = a.adrelid OFFSET 0) t;
+
+-- An empty table of no group joins that of its sequence, if that has left the first store for good. So a moved table can
+-- be rebuilt by LIKE.
+CREATE FUNCTION cleave.follow_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    INSERT INTO cleave.members
+    SELECT relation, min(sequence_group) FROM cleave.new_draws JOIN pg_class c ON c.oid = relation
+        JOIN cleave.authority a ON a.group_id = sequence_group AND a.peer = '' AND (a.state <> 'owner' OR NOT (SELECT first FROM cleave.meta))
+    WHERE new_draws.group_id = 0 AND pg_relation_size(relation) = 0 AND NOT relispartition AND NOT relhassubclass
+    GROUP BY relation;
+END $$;
+
+-- A default must draw from a sequence in its table's store.
+CREATE FUNCTION cleave.require_own_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    apart record;
+BEGIN
+    SELECT * INTO apart FROM cleave.new_draws WHERE group_id <> sequence_group AND cleave.owns(group_id) AND (guarded OR sequence_guarded);
+    IF FOUND THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('table %s cannot draw from sequence %s, because they are in two stores or one of them is moving', apart.relation, apart.sequence),
+            HINT = 'Give the table a sequence of its own, created with START WITH, or finish the move.';
+    END IF;
+END $$;
+
+-- A materialized view is filled in the first store only. Elsewhere a read of it fails in any case, but could be caught.
+CREATE FUNCTION cleave.seal_materialized_views() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    view regclass;
+BEGIN
+    FOR view IN SELECT oid FROM pg_class c WHERE relkind = 'm' AND NOT (SELECT first FROM cleave.meta)
+        AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = c.oid AND stxnamespace = 'cleave'::regnamespace)
+    LOOP
+        EXECUTE format('CREATE STATISTICS cleave.seal_%1$s_0 ON (cleave.seal(0)) FROM %2$s; ALTER STATISTICS cleave.seal_%1$s_0 SET STATISTICS 0', view::oid, view);
+    END LOOP;
+END $$;
+
+-- A temporary table's rows are its session's, in one store, and must show in its parent.
+CREATE FUNCTION cleave.require_no_temporary_heir(of_parents oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    parent regclass := (SELECT min(inhparent) FROM pg_inherits JOIN pg_class heir ON heir.oid = inhrelid
+        WHERE inhparent = ANY (of_parents) AND heir.relpersistence = 't' AND (SELECT guarded FROM cleave.placements WHERE relation = inhparent));
+BEGIN
+    IF parent IS NOT NULL THEN
+        PERFORM cleave.doom('0A000', format('a temporary table cannot inherit from %s, which is moving or lives in another store', parent),
+            'Use LIKE, and read both tables with UNION ALL.');
+    END IF;
+END $$;
+
 -- Returns, for each table whose guard or seal is not as it should be, the statements that put it right.
 CREATE FUNCTION cleave.repairs(only_for regclass DEFAULT NULL) RETURNS TABLE (relation regclass, statements text)
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -77,7 +133,7 @@ $$;
 
 CREATE FUNCTION cleave.repair(tbl regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.lock_definition(tbl);
+    PERFORM cleave.lock_definition(tbl), cleave.require_no_temporary_heir(ARRAY[tbl]);
     EXECUTE coalesce((SELECT statements FROM cleave.repairs(tbl)), '');
 END $$;
 
@@ -91,13 +147,12 @@ BEGIN
     ELSIF cleave.is_broadcast() AND NOT cleave.is_watched() THEN
         PERFORM cleave.require_owning_team();
     END IF;
-    PERFORM cleave.refresh_members();
+    PERFORM cleave.silence_event_triggers(), cleave.refresh_members();
     PERFORM cleave.repair(relation) FROM cleave.repairs()
     WHERE NOT (SELECT cleave.is_broadcast()) OR relation = ANY ((SELECT cleave.locked_relations(false))::oid[]);
-    PERFORM cleave.require_no_cycle(), cleave.exhaust_sequences();
+    PERFORM cleave.require_no_cycle(), cleave.require_own_sequences(), cleave.exhaust_sequences(), cleave.seal_materialized_views();
     PERFORM cleave.share_time();
     PERFORM cleave.provide_readers();
-    DISCARD PLANS; -- those made during the DDL have passed the seals
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.exhaust_sequences, cleave.repairs, cleave.repair FROM PUBLIC;

@@ -26,7 +26,9 @@ BEGIN
         RAISE feature_not_supported USING
             MESSAGE = format('table %s is moving, so it cannot be given a parent in another group', tbl),
             HINT = 'Wait until the move is finished.';
-    ELSIF cleave.owns(was) AND cleave.owns(now) AND NOT EXISTS (SELECT FROM cleave.authority WHERE group_id = now AND peer <> '') THEN
+    ELSIF cleave.owns(now) AND NOT EXISTS (SELECT FROM cleave.authority WHERE group_id = now AND peer <> '')
+        AND (cleave.owns(was) OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tbl AND tgname = 'cleave_guard')) -- or it is new
+    THEN
         RETURN;
     ELSIF pg_relation_size(tbl) > 0 THEN -- a query would miss the rows that are newer than the snapshot
         RAISE feature_not_supported USING
@@ -73,6 +75,7 @@ BEGIN
         ON CONFLICT DO NOTHING;
         EXIT WHEN NOT FOUND;
     END LOOP;
+    PERFORM cleave.follow_sequences();
     INSERT INTO cleave.members
     SELECT s.sequence, min(m.group_id) FROM cleave.table_sequences s LEFT JOIN cleave.members m USING (relation)
     GROUP BY s.sequence HAVING count(DISTINCT m.group_id) = 1 AND every(m.group_id IS NOT NULL)

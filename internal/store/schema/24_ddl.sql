@@ -36,6 +36,7 @@ END $$;
 CREATE FUNCTION cleave.notice_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     object text;
+    stack  text;
 BEGIN
     IF TG_TAG IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') OR cleave.is_relay()
         OR current_setting('application_name') = 'cleave' AND pg_has_role(session_user, current_user, 'MEMBER') AND NOT cleave.is_broadcast()
@@ -49,19 +50,22 @@ BEGIN
         WHERE schema_name IS DISTINCT FROM 'pg_temp' AND coalesce(object_identity, '') NOT LIKE '% on pg\_temp%';
     END IF;
     IF object IS NULL THEN
+        IF TG_EVENT <> 'sql_drop' AND TG_TAG IN ('CREATE TABLE', 'ALTER TABLE') THEN
+            PERFORM cleave.require_no_temporary_heir(ARRAY(SELECT inhparent FROM pg_event_trigger_ddl_commands() JOIN pg_inherits ON inhrelid = objid));
+        END IF;
         RETURN;
     END IF;
     PERFORM cleave.require_owning_team();
     -- Once for a transaction.
     UPDATE cleave.catalog SET version = version + 1
     WHERE (SELECT first FROM cleave.meta) AND NOT xmin = pg_current_xact_id()::xid;
-    IF EXISTS (SELECT FROM cleave.split) AND NOT cleave.is_broadcast() THEN
-        IF current_setting('cleave.catalog', true) <> '' THEN -- a router's connection
-            -- WHEN OTHERS does not catch this class. The router tells it by its constraint.
-            RAISE assert_failure USING CONSTRAINT = 'cleave_hidden_ddl',
-                MESSAGE = format('%s of %s would reach one store only', TG_TAG, object),
-                HINT = 'Send it as a statement of its own, or in a DO block that has no dynamic SQL and uses no rows of any table.';
-        END IF;
+    PERFORM set_config('cleave.ran_ddl', 'on', true);
+    IF NOT EXISTS (SELECT FROM cleave.split) THEN
+        RETURN;
+    ELSIF current_setting('cleave.catalog', true) <> '' THEN -- a router's connection
+        stack := cleave.call_stack();
+        PERFORM cleave.record_ddl(TG_EVENT, TG_TAG, object, stack);
+    ELSIF NOT cleave.is_broadcast() THEN
         INSERT INTO cleave.strays (command, object) VALUES (TG_TAG, object);
         DELETE FROM cleave.strays WHERE ctid IN (SELECT ctid FROM cleave.strays ORDER BY at DESC OFFSET 100 FOR UPDATE SKIP LOCKED);
     END IF;

@@ -46,12 +46,11 @@ CREATE FUNCTION cleave.refuse_key_writer(relation regclass, key name) RETURNS vo
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF cleave.is_router() AND cleave.key_setting('cleave.catalog') > 0 THEN
-        RAISE SQLSTATE 'CL001' USING MESSAGE = format('the router does not know yet that it enforces foreign key "%s"', key);
+        PERFORM cleave.doom('CL001', format('the router does not know yet that it enforces foreign key "%s"', key), 'Run the transaction again.');
     END IF;
-    RAISE object_not_in_prerequisite_state USING
-        MESSAGE = format('this write to %s must go through a cleave router', relation),
-        DETAIL = format('Routers enforce foreign key "%s", whose tables are in two stores or about to be.', key),
-        HINT = 'Connect the application to a router, or run cleave abort for the group that is moving.';
+    PERFORM cleave.doom('55000', format('this write to %s must go through a cleave router', relation), format(
+        'Routers enforce foreign key "%s", whose tables are in two stores or about to be. '
+        'Connect the application to a router, or run cleave abort for the group that is moving.', key));
 END $$;
 
 -- Returns true on a router's connection, and fails on any other. It is declared immutable so that it runs only when a

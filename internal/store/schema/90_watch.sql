@@ -20,6 +20,11 @@ BEGIN
     CREATE STATISTICS cleave.dump_seal ON (cleave.refuse_partial_dump()) FROM pg_catalog.pg_transform;
     ALTER STATISTICS cleave.dump_seal SET STATISTICS 0;
     SET LOCAL allow_system_table_mods = off;
+    -- They fire by name, and none may come between cleave.note_actor and cleave.notice_ddl.
+    CREATE EVENT TRIGGER cleave_command ON ddl_command_end EXECUTE FUNCTION cleave.note_actor();
+    CREATE EVENT TRIGGER cleave_command_drop ON sql_drop EXECUTE FUNCTION cleave.note_actor();
+    ALTER EVENT TRIGGER cleave_command ENABLE ALWAYS;
+    ALTER EVENT TRIGGER cleave_command_drop ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_ddl ON ddl_command_end EXECUTE FUNCTION cleave.notice_ddl();
     CREATE EVENT TRIGGER cleave_drop ON sql_drop EXECUTE FUNCTION cleave.notice_ddl();
     ALTER EVENT TRIGGER cleave_ddl ENABLE ALWAYS;

@@ -1,0 +1,51 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+var quotesDDL = regexp.MustCompile(`(?i)('|\$\w*\$)\s*(create|alter|drop)\s+(?:[^t\s]|t[^e]|text)`) // but not TEMP
+
+// checkHidden finds what a store does by itself, and a router would have to refuse after the move.
+func (m *move) checkHidden(ctx context.Context) error {
+	routine := func(f *catalog.Function) *analyze.Plan { return m.analyzer.Routine(f, m.path) }
+	block := func(kind, subject, detail, action string) {
+		m.add(Finding{Verdict: BlocksMove, Kind: kind, Subject: subject, Detail: detail, Action: action})
+	}
+	for _, k := range m.ForeignKeys {
+		if t := foreignkey.TellsDepth(k, false, routine); t != nil && m.moves(k.Child) != m.moves(k.Parent) {
+			block("trigger", t.Name, fmt.Sprintf("It asks for pg_trigger_depth(), which is lower when foreign key %s acts between stores.", k.Name),
+				"Put the key's tables in one group, or let the trigger look for the parent instead.")
+		}
+	}
+	for _, f := range m.ownFunctions() {
+		switch plan := routine(f); {
+		case f.Result == "event_trigger" && m.target.Index != 0 && slices.ContainsFunc(tablesOf(plan), m.moves):
+			block("event trigger", signature(f), "It fires in the first store, and would need "+m.where(tablesOf(plan))+".",
+				"Leave its tables out of the group.")
+		case plan.Commits && (plan.HiddenDDL || plan.Opaque && quotesDDL.MatchString(f.Source)):
+			block("procedure", signature(f), "It changes the schema and then commits, before a router could repeat that in the other stores.",
+				"Take the COMMIT out, and commit from the client.")
+		}
+	}
+	db, err := m.source.Pool(ctx)
+	if err != nil {
+		return err
+	}
+	rows, _ := db.Query(ctx, `SELECT DISTINCT p.relation::text FROM cleave.placements p JOIN pg_inherits ON inhparent = p.relation
+		JOIN pg_class heir ON heir.oid = inhrelid WHERE p.group_id = $1 AND heir.relpersistence = 't'`, m.group)
+	parents, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	for _, parent := range parents {
+		block("inheritance", "from "+parent, "A session's temporary table inherits from it, and would stay behind.", "End that session, and use LIKE.")
+	}
+	return err
+}

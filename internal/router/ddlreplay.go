@@ -1,0 +1,229 @@
+package router
+
+import (
+	"encoding/json"
+	"errors"
+	"regexp"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// hiddenDDL is a row of cleave.hidden_ddl: a command that a function or an event trigger has run in one store.
+type hiddenDDL struct{ command, object, stack, actor string }
+
+var endOfStatement = regexp.MustCompile(`"(\n(PL/|SQL (function|statement|expression) )|$)`)
+
+// statements returns those of the string that the command was in, which the call stack quotes as it stands.
+func (h hiddenDDL) statements() (texts []string) {
+	quoted, ok := strings.CutPrefix(h.stack, `SQL statement "`)
+	if !ok {
+		return nil
+	}
+	for _, end := range endOfStatement.FindAllStringIndex(quoted, -1) {
+		sql := quoted[:end[0]]
+		trees, err := analyze.Parse(sql)
+		if err != nil {
+			continue
+		}
+		for _, t := range trees {
+			text := sql[t.StmtLocation:]
+			if t.StmtLen > 0 {
+				text = text[:t.StmtLen]
+			}
+			texts = append(texts, text)
+		}
+		break
+	}
+	return texts
+}
+
+// path returns the search_path that the command ran under.
+func (h hiddenDDL) path() []string {
+	var actor struct {
+		Role     string
+		Settings map[string]string
+	}
+	_ = json.Unmarshal([]byte(h.actor), &actor) // it was of type jsonb
+	path := catalog.SplitPath(actor.Settings["search_path"])
+	if i := slices.Index(path, "$user"); i >= 0 {
+		path[i] = actor.Role
+	}
+	return path
+}
+
+func (h hiddenDDL) refuse(why string) *pgconn.PgError {
+	e := sqlstate.Errorf(sqlstate.Unsupported, "a function's %s of %s cannot be repeated in the other stores: %s", h.command, h.object, why)
+	e.Hint = "Send it as a statement of its own."
+	return e
+}
+
+// replayHidden follows a statement whose functions have run DDL in its store.
+func (s *session) replayHidden(origin *part) error {
+	s.tx.changedSchema, s.tx.analyzer = true, nil
+	stores, err := s.schemaHolders()
+	if err != nil {
+		return err
+	}
+	keys := foreignkey.NoSchemaChange(s.token)
+	for _, at := range stores {
+		p := s.tx.part(at)
+		p.writer = true
+		if _, err := s.exec(p, s.broadcasting()); err != nil {
+			return err
+		}
+	}
+	// What the first store's event triggers make of it goes the same way.
+	for _, from := range slices.Compact([]*part{origin, s.tx.part(stores[0])}) {
+		if err := s.replayFrom(from, stores, keys); err != nil {
+			return err
+		}
+	}
+	if len(stores) > 1 {
+		if _, err := s.exec(origin, wire.Text(`SELECT cleave.require_nothing_stranded($1)`, s.token)); err != nil {
+			return err
+		}
+	}
+	for _, at := range stores {
+		if err := s.reconcile(s.tx.part(at), stores, keys); err != nil {
+			return keys.Explain(err)
+		}
+	}
+	s.tx.analyzer = nil
+	return s.finishKeyChange(keys)
+}
+
+func (s *session) replayFrom(from *part, stores []*store.Store, keys *foreignkey.SchemaChange) error {
+	commands, err := s.takeHidden(from)
+	for _, at := range stores {
+		if err == nil && at != from.store {
+			err = s.replay(from.store, s.tx.part(at), commands, keys)
+		}
+	}
+	return err
+}
+
+// followNested follows a store's share of a broadcast. Nested is what the first store's functions and event triggers have run.
+func (s *session) followNested(p *part, r *request, keys *foreignkey.SchemaChange, nested *[]hiddenDDL) (err error) {
+	if p.store.Index == 0 {
+		*nested, err = s.takeHidden(p)
+		return err
+	}
+	if !r.HiddenDDL {
+		return s.replay(s.stores.First(), p, *nested, keys)
+	}
+	own, err := s.takeHidden(p)
+	if err == nil && !slices.EqualFunc(own, *nested, func(a, b hiddenDDL) bool { return a.command == b.command && a.object == b.object }) {
+		e := sqlstate.Errorf(sqlstate.Unsupported, "the statement ran other DDL in store %s than in the first", p.store.Name)
+		e.Hint = "Send its DDL as statements of their own."
+		return e
+	}
+	return err
+}
+
+func (s *session) takeHidden(p *part) (commands []hiddenDDL, _ error) {
+	results, err := s.exec(p, wire.Text(`SELECT * FROM cleave.take_hidden_ddl($1)`, s.token), wire.Query{SQL: `
+		SELECT FROM pg_catalog.pg_event_trigger WHERE evtenabled <> 'D' AND NOT pg_catalog.starts_with(evtname, 'cleave_')`})
+	if err != nil {
+		return nil, err
+	}
+	if len(results[1].Rows) > 0 && !slices.ContainsFunc(s.tx.parts, (*part).cannotPrepare) {
+		p.mustDecide = true // an event trigger may have sent a notification
+	}
+	for _, row := range results[0].Rows {
+		commands = append(commands, hiddenDDL{string(row[0]), string(row[1]), string(row[2]), string(row[3])})
+	}
+	return commands, nil
+}
+
+// replay repeats in one store the commands that another has run.
+func (s *session) replay(from *store.Store, to *part, commands []hiddenDDL, keys *foreignkey.SchemaChange) error {
+	for len(commands) > 0 {
+		h, texts := commands[0], commands[0].statements()
+		if texts == nil {
+			return h.refuse("only PL/pgSQL tells its text")
+		}
+		// A string is repeated whole, and has left a row for each of its commands that changed something.
+		n := 1
+		for len(texts) > 1 && n < len(commands) && commands[n].stack == h.stack {
+			n++
+		}
+		if n > len(texts) {
+			return h.refuse("its string of statements ran several times")
+		}
+		commands = commands[n:]
+		for _, text := range texts {
+			if err := s.replayStatement(from, to, h, text, keys); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (s *session) replayStatement(from *store.Store, to *part, h hiddenDDL, text string, keys *foreignkey.SchemaChange) error {
+	r, err := s.replayable(from, h, text, keys)
+	if r == nil || err != nil {
+		return err
+	}
+	before, after, err := s.aroundEvaluation(to.store, r)
+	if err != nil {
+		return err
+	}
+	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, s.token, r.SQL, h.actor)
+	_, err = s.exec(to, slices.Concat(before, []wire.Query{call}, after)...)
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (sqlstate.IsRefusal(err) || e.Code == sqlstate.StaleEpoch) {
+		return h.refuse("store " + to.store.Name + " says: " + e.Message) // and the function might have caught that
+	}
+	return err
+}
+
+// replayable returns a statement as the other stores must run it, or nil if it changes no schema.
+func (s *session) replayable(from *store.Store, h hiddenDDL, text string, keys *foreignkey.SchemaChange) (*request, error) {
+	found, err := s.view.Analyzer.Get(text, h.path())
+	if err != nil {
+		return nil, err
+	}
+	r := &request{Statement: found[0], query: wire.Query{SQL: text, Once: true}}
+	elsewhere := func(rel *catalog.Relation) bool { return s.view.Place(rel.Root.Group).Store != from }
+	switch {
+	case r.Kind == analyze.Set || r.Temp:
+		return nil, h.refuse("it is in one string with a setting or a temporary object")
+	case r.Kind != analyze.DDL:
+		return nil, nil
+	case r.Inner != 0 && from.Index != 0:
+		return nil, h.refuse("the new relation's rows belong in the first store")
+	case r.Time.InText && r.Inner == 0 && slices.ContainsFunc(r.Writes, elsewhere):
+		return nil, h.refuse("it reads the time")
+	}
+	tree, err := r.Tree()
+	if err != nil {
+		return nil, err
+	}
+	if r.Inner != 0 {
+		create := analyze.AsCreateTableAs(tree)
+		create.Into.SkipData = true
+		return s.derive(r, &pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: create}})
+	}
+	if err := s.admitWhileMoving(r); err != nil {
+		return nil, err
+	}
+	own, err := s.planKeyChange(r)
+	if err != nil {
+		return nil, err
+	}
+	if !own.LeavesAsItIs(r.SQL) {
+		return nil, h.refuse("it makes or changes a foreign key between stores")
+	}
+	keys.Include(own)
+	return r, nil
+}

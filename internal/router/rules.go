@@ -1,0 +1,26 @@
+package router
+
+import "cleave/internal/sql/analyze"
+
+// PostgreSQL sends the rows of a rule's SELECT only to a client of the simple protocol, so the router must use that too.
+
+func hasRuleRows(r *request) bool {
+	return r.simple && r.Rules && r.Kind >= analyze.Insert && r.Kind <= analyze.Delete
+}
+
+// runSimple runs a statement in the part's transaction, as a query of the simple protocol.
+func (s *session) runSimple(p *part, r *request) (string, error) {
+	if err := s.open(p); err != nil {
+		return "", err
+	}
+	s.queueAhead(p, r)
+	if _, err := s.fly(p, nil); err != nil {
+		return "", err
+	}
+	p.conn.QueueSimple(r.query.SQL)
+	tag, err := s.relay.receive(p, &request{simple: true})
+	if err == nil && s.hidesUses(p, r) {
+		_, err = s.exec(p, s.confirmUses())
+	}
+	return tag, err
+}

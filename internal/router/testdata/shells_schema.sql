@@ -1,0 +1,23 @@
+CREATE TABLE far (id serial PRIMARY KEY, code text, n int);
+CREATE TABLE far_log (id int, what text);
+CREATE TABLE far_jobs (lane int, id int) PARTITION BY LIST (lane);
+CREATE TABLE roaming (id serial PRIMARY KEY, code text);
+CREATE TABLE near (id serial PRIMARY KEY, code text);
+CREATE TABLE near_log (id int, what text);
+CREATE TABLE near_jobs (lane int, id int) PARTITION BY LIST (lane);
+CREATE MATERIALIZED VIEW near_total AS SELECT count(*) FROM near;
+INSERT INTO far (code, n) VALUES ('NO', 47), ('SE', 46), ('SE', 46);
+INSERT INTO roaming (code) VALUES ('NO');
+INSERT INTO near (code) VALUES ('NO'), ('SE');
+SELECT lo_from_bytea(7000, 'old');
+CREATE ROLE maker;
+GRANT CREATE ON SCHEMA public TO maker;
+
+CREATE FUNCTION pass() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN OLD; END $$;
+CREATE FUNCTION far_n(text) RETURNS int LANGUAGE sql STABLE AS 'SELECT n FROM far WHERE code = $1';
+CREATE FUNCTION near_id(text) RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN (SELECT id FROM near WHERE code = $1); END';
+CREATE FUNCTION far_fixed(text) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN (SELECT n FROM far WHERE code = $1 LIMIT 1); END';
+CREATE FUNCTION far_last() RETURNS bigint LANGUAGE sql STABLE AS 'SELECT last_value FROM far_id_seq';
+CREATE FUNCTION ask(query text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE answer text; BEGIN EXECUTE query INTO answer; RETURN answer; END $$;
+CREATE FUNCTION try(query text) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN ask(query); EXCEPTION WHEN OTHERS THEN RETURN 'failed'; END $$;
+CREATE FUNCTION run(command text) RETURNS int LANGUAGE plpgsql AS $$ BEGIN EXECUTE command; RETURN 1; END $$;

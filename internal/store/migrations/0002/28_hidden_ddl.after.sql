@@ -1,0 +1,2 @@
+CREATE CONSTRAINT TRIGGER replayed AFTER INSERT ON cleave.hidden_ddl INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION cleave.require_replayed();
+ALTER TABLE cleave.hidden_ddl ENABLE ALWAYS TRIGGER replayed;

@@ -1,0 +1,127 @@
+-- DDL that a function, DO block or event trigger runs reaches one store. That store records it, and the router repeats it
+-- in the others before it answers. The text is in the call stack, which the router has a parser for.
+
+-- A row goes with its subtransaction, and none is ever committed.
+CREATE TABLE cleave.hidden_ddl (
+    seq     int   NOT NULL,
+    command text  NOT NULL,
+    object  text  NOT NULL,
+    stack   text  NOT NULL,
+    actor   jsonb NOT NULL                -- its role, and the settings that bear on its meaning
+);
+
+CREATE FUNCTION cleave.refuse_hidden_ddl(command text, object text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.doom('0A000', format('%s of %s would reach one store only', command, object),
+        'Send it as a statement of its own, or run it in a function that is called before the transaction commits.');
+END $$;
+
+CREATE FUNCTION cleave.require_replayed() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.refuse_hidden_ddl(command, object) FROM cleave.hidden_ddl;
+    RETURN NULL;
+END $$;
+
+CREATE CONSTRAINT TRIGGER replayed AFTER INSERT ON cleave.hidden_ddl INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION cleave.require_replayed();
+ALTER TABLE cleave.hidden_ddl ENABLE ALWAYS TRIGGER replayed;
+
+-- Fires just before cleave.notice_ddl, which runs as cleave's user and under its own search_path.
+CREATE FUNCTION cleave.note_actor() RETURNS event_trigger LANGUAGE plpgsql AS $$
+DECLARE
+    stack pg_catalog.text := cleave.call_stack();
+BEGIN
+    PERFORM pg_catalog.set_config('cleave.actor', pg_catalog.jsonb_build_object('of', pg_catalog.md5(stack),
+        'role', current_user, 'settings', pg_catalog.jsonb_object_agg(name, pg_catalog.current_setting(name)))::pg_catalog.text, true)
+    FROM pg_catalog.unnest(ARRAY['search_path', 'TimeZone', 'DateStyle', 'IntervalStyle', 'check_function_bodies', 'array_nulls', 'xmloption',
+        'transform_null_equals', 'lc_monetary', 'default_table_access_method', 'default_toast_compression', 'session_replication_role']) name;
+END $$;
+
+-- Takes lasting DDL on a router's connection. Of the client's own statement the stack is empty.
+CREATE FUNCTION cleave.record_ddl(event text, command text, object text, stack text) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF command IN ('CREATE EXTENSION', 'ALTER EXTENSION') THEN -- each store runs its script
+        DELETE FROM cleave.hidden_ddl h WHERE h.command NOT LIKE '% EXTENSION' AND right(h.stack, length(record_ddl.stack)) = record_ddl.stack;
+    END IF;
+    IF stack = '' THEN
+        PERFORM cleave.refuse_hidden_ddl(command, object) WHERE NOT cleave.is_broadcast();
+    ELSIF (event = 'sql_drop') <> starts_with(command, 'DROP ') -- so that a command has one row
+        OR starts_with(substring(stack FROM '"\nPL/pgSQL function (\S+)'), 'cleave.')
+        OR stack ~ '\nPL/pgSQL function cleave\.(?!replay)' AND cleave.is_broadcast()
+    THEN
+        NULL; -- cleave looks after each store's own objects
+    ELSIF current_setting('cleave.actor')::jsonb ->> 'of' <> md5(stack) THEN -- another event trigger's DDL has come between
+        PERFORM cleave.refuse_hidden_ddl(command, object);
+    ELSIF (SELECT first FROM cleave.meta) AND NOT pg_try_advisory_xact_lock_shared(hashtextextended('cleave ddl', 0)) THEN
+        PERFORM cleave.doom('40001', 'a store is being given the schema', 'Nothing was applied. Run the transaction again.');
+    ELSE
+        SET CONSTRAINTS cleave.replayed DEFERRED;
+        INSERT INTO cleave.hidden_ddl
+        SELECT coalesce(max(seq), 0) + 1, record_ddl.command, record_ddl.object, record_ddl.stack, current_setting('cleave.actor')::jsonb FROM cleave.hidden_ddl;
+    END IF;
+END $$;
+
+CREATE FUNCTION cleave.take_hidden_ddl(token text) RETURNS TABLE (command text, object text, stack text, actor jsonb)
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cleave.require_token(token), set_config('cleave.ran_ddl', '', true);
+    WITH taken AS (DELETE FROM cleave.hidden_ddl RETURNING *) SELECT command, object, stack, actor FROM taken ORDER BY seq;
+$$;
+
+-- Runs DDL as its actor, in a function that the role owns, since SET ROLE could be undone by code that the DDL runs.
+CREATE FUNCTION cleave.replay_ddl(token text, statement text, actor jsonb) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    runner text := 'cleave.replay_' || pg_backend_pid();
+    call   text := format('SELECT %s($1, $2)', runner);
+    firing text := current_setting('session_replication_role');
+BEGIN
+    PERFORM cleave.require_token(token);
+    SET LOCAL session_replication_role = replica; -- the application's event triggers are not to see the function
+    EXECUTE format($f$
+        CREATE FUNCTION %1$s(text, jsonb) RETURNS void LANGUAGE plpgsql SECURITY DEFINER %3$s AS $body$
+        BEGIN
+            PERFORM set_config(key, value, true) FROM jsonb_each_text($2);
+            EXECUTE $1;
+        END $body$;
+        ALTER FUNCTION %1$s OWNER TO %2$I$f$, runner, actor ->> 'role',
+        (SELECT string_agg(format('SET %I FROM CURRENT', name), ' ') FROM jsonb_object_keys((actor -> 'settings') - 'session_replication_role') name));
+    PERFORM set_config('session_replication_role', actor #>> '{settings,session_replication_role}', true);
+    EXECUTE call USING statement, (actor -> 'settings') - 'session_replication_role';
+    SET LOCAL session_replication_role = replica;
+    EXECUTE 'DROP FUNCTION ' || runner;
+    PERFORM set_config('session_replication_role', firing, true);
+END $$;
+
+-- A new table or sequence becomes a shell only when the router reconciles the store. Until then nothing keeps rows out of it.
+CREATE FUNCTION cleave.require_nothing_stranded(token text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    stranded regclass;
+BEGIN
+    PERFORM cleave.require_token(token), cleave.refresh_members();
+    SELECT min(p.relation) INTO stranded FROM pg_class c, LATERAL (SELECT * FROM cleave.placements WHERE relation = c.oid OFFSET 0) p
+    WHERE cleave.is_recent(c.xmin) AND CASE
+        WHEN cleave.owns(p.group_id) THEN false
+        WHEN p.kind = 'S' THEN (SELECT pg_sequence_last_value(seqrelid) NOT IN (seqmax, CASE WHEN seqincrement < 0 THEN seqmin ELSE seqmax END)
+            FROM pg_sequence WHERE seqrelid = c.oid)
+        ELSE pg_relation_size(c.oid) > 0 AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'cleave_guard') END;
+    IF stranded IS NOT NULL THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('a function in store "%s" cannot both make and use %s, which belongs in another', (SELECT store FROM cleave.meta), stranded),
+            HINT = 'Use it in a later statement.';
+    END IF;
+END $$;
+
+-- The application's event triggers fire once, in the first store. Those in C may be a server's own audit, and stay.
+CREATE FUNCTION cleave.silence_event_triggers() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    name name;
+BEGIN
+    FOR name IN SELECT evtname FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid JOIN pg_language l ON l.oid = prolang
+        WHERE evtenabled <> 'D' AND evtevent <> 'login' AND lanispl AND pronamespace <> 'cleave'::regnamespace AND NOT (SELECT first FROM cleave.meta)
+    LOOP
+        EXECUTE format('ALTER EVENT TRIGGER %I DISABLE', name);
+    END LOOP;
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.record_ddl, cleave.silence_event_triggers FROM PUBLIC;
