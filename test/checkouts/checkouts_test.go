@@ -160,17 +160,18 @@ func tally(checkouts []*checkout, findings [][]finding) string {
 	columns := []string{"tried", "passed", answers, stored, serial, sums, idOrder, promises, retries, holds, "blind"}
 	counts := map[string]map[string]int{}
 	for i, found := range findings {
+		marks := map[string]bool{"tried": true, "passed": len(found) == 0, "blind": checkouts[i].mustNotHold()}
+		for _, f := range found {
+			marks[f.property] = true
+		}
 		for _, feature := range append(checkouts[i].features(), "(all)") {
 			if counts[feature] == nil {
 				counts[feature] = map[string]int{}
 			}
-			for column, is := range map[string]bool{"tried": true, "passed": len(found) == 0, "blind": checkouts[i].mustNotHold()} {
+			for column, is := range marks {
 				if is {
 					counts[feature][column]++
 				}
-			}
-			for _, f := range found {
-				counts[feature][f.property]++
 			}
 		}
 	}

@@ -19,7 +19,7 @@ func (t *trial) compare(plain *site) {
 			continue
 		}
 		if difference := differ(e.got.answers(), expected.answers()); difference != "" {
-			t.report(answers, "in %s, %s\n%s", e.name, difference, transcript(e.got))
+			t.reportIn(e.name, answers, "in %s, %s\n%s", e.name, difference, transcript(e.got))
 		}
 		if e.got.committed != expected.committed {
 			return // the two no longer have the same rows

@@ -104,12 +104,12 @@ func (t *trial) interfereWith(o order, statements ...string) {
 	}))
 	switch kept := t.must("SELECT FROM @purchase WHERE attempt = $1", o.attempt).affected() == 1; {
 	case !a.committed && !a.retryable() || kept != a.committed:
-		t.report(promises, "a checkout that met %s ended like this, and was stored: %t\n%s", sql, kept, transcript(a))
+		t.reportIn(sql, promises, "a checkout that met %s ended like this, and was stored: %t\n%s", sql, kept, transcript(a))
 	case rival == nil:
 	case rival.code == "" && a.committed:
-		t.report(promises, "%s did not wait for a checkout that had sent all but its COMMIT, which then succeeded", sql)
+		t.reportIn(sql, promises, "%s did not wait for a checkout that had sent all but its COMMIT, which then succeeded", sql)
 	case !slices.Contains([]string{"", "55P03", "40001", "40P01"}, rival.code):
-		t.report(promises, "%s got %s %s from a checkout that had not committed", sql, rival.code, rival.detail)
+		t.reportIn(sql, promises, "%s got %s %s from a checkout that had not committed", sql, rival.code, rival.detail)
 	}
 }
 

@@ -40,7 +40,7 @@ type target struct {
 }
 
 // finding is a property that did not hold.
-type finding struct{ property, text string }
+type finding struct{ property, scene, text string }
 
 // site is a checkout on a target.
 type site struct {
@@ -162,12 +162,16 @@ func try(c *checkout, subject, reference target) (findings []finding) {
 	return nil
 }
 
-// report keeps the first finding for each property, since later ones tend to follow from it.
 func (t *trial) report(property, format string, args ...any) {
+	t.reportIn("", property, format, args...)
+}
+
+// reportIn keeps a scene's first finding for each property, since later ones tend to follow from it.
+func (t *trial) reportIn(scene, property, format string, args ...any) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if !slices.ContainsFunc(t.findings, func(f finding) bool { return f.property == property }) {
-		t.findings = append(t.findings, finding{property, fmt.Sprintf(format, args...)})
+	if !slices.ContainsFunc(t.findings, func(f finding) bool { return f.property == property && f.scene == scene }) {
+		t.findings = append(t.findings, finding{property, scene, fmt.Sprintf(format, args...)})
 	}
 }
 
@@ -201,7 +205,7 @@ func (t *trial) alone(name string, play scene) {
 	t.keepHot()
 	got := play(t.site)
 	if got != nil && got.retryable() {
-		t.report(retries, "%s, with no other client at work:\n%s", name, transcript(got))
+		t.reportIn(name, retries, "%s, with no other client at work:\n%s", name, transcript(got))
 		return
 	}
 	t.events = append(t.events, event{name, play, got})
