@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/base/config"
@@ -282,15 +283,10 @@ func nodeConfigs(c *config.Cluster, sc config.Store) ([]*pgxpool.Config, error) 
 		}
 		parsed.MaxConns = 64
 		parsed.MaxConnIdleTime = time.Minute
-		maps.Copy(parsed.ConnConfig.RuntimeParams, map[string]string{
-			"application_name": "cleave", "synchronous_commit": "on", "default_transaction_isolation": "read committed",
-			"statement_timeout": "0", "idle_in_transaction_session_timeout": "0", "jit": "off", "client_encoding": "UTF8",
-			"search_path": "pg_catalog, pg_temp", // or a function in public could take a built-in one's place, and run as a superuser
-		})
+		maps.Copy(parsed.ConnConfig.RuntimeParams, ownSettings())
 		parsed.ConnConfig.OnNotice = noteUnreplicated
-		if sc.External != "" {
-			parsed.ConnConfig.AfterConnect = hideParameters
-		} else if security := parsed.ConnConfig.TLSConfig; security != nil {
+		parsed.ConnConfig.AfterConnect = func(ctx context.Context, conn *pgconn.PgConn) error { return greet(ctx, conn, sc.External != "") }
+		if security := parsed.ConnConfig.TLSConfig; security != nil && sc.External == "" {
 			security.Certificates = c.Secret.TLS().Certificates
 		}
 		nodes = append(nodes, splitHosts(parsed)...)
