@@ -82,6 +82,70 @@ A store ended a transaction's part for idleness while the transaction worked in 
 would show in `SHOW`. PostgreSQL starts that timer when it reports that it is ready, and stops it at any message. So the
 router sends a lone Flush, which has no reply, and keeps the time itself.
 
+## What a pooled connection remembers
+
+An outside review ran one client's statement between two of another's, and found a dozen things that crossed over or
+went missing. All had one cause: the router assumed that a connection was as it had last left it, unless it had seen a
+reason to doubt that. These choices were made on correctness and on counted round trips. None was timed.
+
+### Custom settings stay defined
+
+`RESET ALL` and `DISCARD ALL` leave a custom setting as an empty string, where a new backend gives `NULL`. Policies
+tell the two apart, and SQL has no way to undefine a setting or to list them.
+
+| Option | Outcome |
+| --- | --- |
+| Close a connection that has defined one | A new backend for each checkout that calls `set_config`. |
+| Rewrite `current_setting` | Misses the first store's functions and policies, which are never rewritten. |
+| Lend a connection only to sessions that have defined all that it has | Right, but each new session spoils a clean connection even if nobody reads the setting. |
+| The same, for the names that stored code or some client reads | Chosen. The first read of a name in mid-transaction can get `40001`. |
+
+The pool then settles into a kind of connection for each kind of session. A name that is only defined is left out of the
+comparison that decides whether a connection needs a reset.
+
+### Local settings
+
+A transaction with `SET LOCAL` and `set_config(..., true)` paid six flights more than its own statements: one to read
+`pg_settings`, one replicated write, two to read back what had lasted, and two to reset the connection for its next user.
+Nothing can last from a statement that is seen to be only local, so it now pays none. The statement itself goes into the
+log that later parts replay. A test counts backends and resets over 25 alternating transactions.
+
+### Sequences with a CACHE
+
+`DISCARD SEQUENCES` before each transaction used up `CACHE` values for each one drawn.
+
+| Option | Outcome |
+| --- | --- |
+| Pin the connection | Exactly PostgreSQL, and a connection for every client of a schema that has `CACHE 20` everywhere. |
+| Discard only when the session has seen a later block | Each discard fetches a later block, which makes the other connections stale in turn. |
+| Note `currval` before the statement, and read back what changed | Chosen, on connections that hold a cache. A session's values can come out of order, which PostgreSQL's manual allows for. |
+
+A new session, or one that has called `setval`, still discards, because it must not get a value cached before that.
+
+### A session's advisory lock
+
+A write that was running in another store committed after a failover had given its lock to someone else.
+
+| Option | Outcome |
+| --- | --- |
+| Check the lease before the commit | A router that pauses after the check still commits late. |
+| Take the lock in every store | The next holder would have to reach every store. |
+| Let the lock's connection decide the commit | Chosen. It costs such sessions a two-phase commit. |
+
+A part that has run `NOTIFY` must decide, and job queues use both. The lock's part is then prepared with a guard, and a
+connection waits for guards before its first advisory lock. That covers a failover, after which every connection is new.
+It does not cover `pg_terminate_backend` of the holder between the prepare and the decision.
+
+### Words for the time
+
+Treating every `'now'` or `'today'` as a read of the store's own time would give `40001` to an order whose note says
+"today". So the router asks a store for the type, by describing the statement with a parameter in that place.
+
+### Notifications from different stores
+
+They can still arrive out of commit order. A notification carries no time, and a second one that did would make every
+transaction with a conditional `NOTIFY` take PostgreSQL's global notification lock, and be unable to prepare.
+
 ## Still open
 
 A role that connects straight to a store can set `cleave.catalog` as a router would. The stand-ins then trust it to check

@@ -8,6 +8,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -54,6 +55,9 @@ func (s *session) commitWrites() error {
 		return err
 	}
 	if err := s.checkKeysToCommit(); err != nil {
+		return err
+	}
+	if err := s.guardLocks(); err != nil {
 		return err
 	}
 	var buf [4]*part
@@ -127,11 +131,18 @@ func (s *session) commitOne(p *part) error {
 }
 
 // withReceipt is beforeCommit, with a receipt if the store's log can be read and the session can outlive its connection.
+//
+// A draw from a sequence may rest on log records of a transaction that never waited for the standbys, and write nothing
+// itself. So its commit is made to write.
 func (s *session) withReceipt(p *part) (wire.Query, receipt.Receipt) {
-	if p.store.External || p.conn.Pinned() {
-		return s.beforeCommit(p), receipt.Receipt{}
+	last := s.beforeCommit(p)
+	if !p.store.External && !p.conn.Pinned() {
+		return receipt.Issue(p.store, last, p.mustDecide || p.drew)
 	}
-	return receipt.Issue(p.store, s.beforeCommit(p), p.mustDecide)
+	if p.drew {
+		last.SQL += ", " + strings.TrimPrefix(store.SyncSQL, "SELECT ")
+	}
+	return last, receipt.Receipt{}
 }
 
 // findOutcome follows a single-store commit that was not confirmed. It returns nil if the transaction is committed
@@ -195,7 +206,7 @@ func (s *session) commitWith(prepared []*part, decider *part, decide func(contex
 	parts := make([]xact.Part, len(prepared))
 	for i, p := range prepared {
 		parts[i] = xact.Part{Store: p.store, Conn: cmp.Or[wire.Execer](p.preparer, p.conn.Conn), Wrote: p.wrote, Release: func() {
-			if !s.tx.changedSettings && p.conn.TxStatus == 'I' {
+			if !s.tx.settingsLast && p.conn.TxStatus == 'I' {
 				s.release(p)
 			}
 		}}

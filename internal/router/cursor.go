@@ -1,6 +1,10 @@
 package router
 
 import (
+	"bytes"
+	"cmp"
+	"slices"
+	"strings"
 	"time"
 
 	"cleave/internal/pg/sqlstate"
@@ -9,80 +13,220 @@ import (
 	"cleave/internal/store"
 )
 
-// cursor is where a DECLARE ran.
+// The router sees where a DECLARE runs. Once a function may have opened a cursor, it asks the stores for theirs, but only
+// when a statement needs one and more than one store could have it.
+
+// cursor is where an open cursor is.
 type cursor struct {
 	store    *store.Store
 	held     bool
-	declared time.Time // when its transaction started
+	twice    bool              // functions have opened one of this name in another store too
+	declared time.Time         // when its transaction started
+	source   analyze.Statement // its DECLARE, if the client sent that
 }
+
+var cursorsQuery = wire.Query{SQL: `SELECT name, is_holdable FROM pg_catalog.pg_cursors WHERE name OPERATOR(pg_catalog.<>) ''`}
 
 func (s *session) declare(r *request) (string, error) {
 	if r.alone && !r.Hold {
 		return "", outsideBlock("DECLARE CURSOR")
+	}
+	if _, known := s.cursors[r.Name]; known || s.unseenCursors { // a rollback to a savepoint may have closed it
+		if err := s.surveyCursors(); err != nil {
+			return "", err
+		}
+	}
+	if _, known := s.cursors[r.Name]; known || s.portals[r.Name] != nil {
+		return "", errCursorExists(r.Name)
 	}
 	tag, err := s.run(r)
 	if err == nil {
 		if s.cursors == nil {
 			s.cursors = map[string]cursor{}
 		}
-		s.cursors[r.Name] = cursor{r.ranAt.store, r.Hold, s.tx.started}
+		s.cursors[r.Name] = cursor{store: r.ranAt.store, held: r.Hold, declared: s.tx.started, source: r.Statement}
 	}
 	return tag, err
 }
 
-// useCursor handles FETCH, MOVE and CLOSE. A cursor that a function opened is looked for in the part used last.
-func (s *session) useCursor(r *request) (string, error) {
-	s.pins.changed = s.pins.changed || r.Kind == analyze.CloseCursor
-	if r.Name != "" {
-		defer s.revealed(nil) // see resume
-		p := s.cursorPart(r.Name)
-		tag, err := s.runInside(p, r)
-		_, err = s.diagnose(s.explainShell(p.store, r, err), []*store.Store{p.store})
-		return tag, err
-	}
+func errCursorExists(name string) error {
+	return sqlstate.Errorf(sqlstate.DuplicateCursor, "cursor %q already exists", name)
+}
+
+// cursorHolders returns the parts that could have a cursor.
+func (s *session) cursorHolders() []*part {
 	for at := range s.pinned {
 		s.tx.part(at)
 	}
-	for _, p := range s.tx.parts {
+	return slices.DeleteFunc(slices.Clone(s.tx.parts), func(p *part) bool { return !p.begun && s.pinned[p.store] == nil })
+}
+
+// surveyCursors brings the session's cursors up to date.
+func (s *session) surveyCursors() error {
+	found := map[string]cursor{}
+	for _, p := range s.cursorHolders() {
+		if err := s.beforeSnapshot(p); err != nil {
+			return err
+		}
+		results, err := s.exec(p, cursorsQuery)
+		if err != nil {
+			return err
+		}
+		for _, row := range results[0].Rows {
+			name := string(row[0])
+			c := s.cursors[name]
+			if c.store != p.store {
+				c = cursor{store: p.store}
+			}
+			_, c.twice = found[name]
+			if c.held = isTrue(row[1]); s.portals[name] == nil || s.portals[name].part != p {
+				found[name] = c
+			}
+		}
+	}
+	s.cursors, s.unseenCursors = found, false
+	return nil
+}
+
+// useCursor handles FETCH, MOVE and CLOSE.
+func (s *session) useCursor(r *request) (string, error) {
+	closes := r.Kind == analyze.CloseCursor
+	s.pins.changed = s.pins.changed || closes
+	if r.Name == "" {
+		return s.closeCursors(r)
+	}
+	bound := s.portals[r.Name]
+	if bound != nil && closes {
+		s.closePortal(bound)
+		s.noRows(r)
+		return "CLOSE CURSOR", nil
+	}
+	p, source, err := s.findCursor(r.Name)
+	if err != nil {
+		return "", err
+	}
+	defer s.revealed(nil) // see resume
+	tag, err := s.goOn(p, source, func() (string, error) { return s.runInside(p, r) })
+	if err == nil && closes {
+		delete(s.cursors, r.Name)
+	}
+	_, err = s.diagnose(s.explainShell(p.store, r, err), []*store.Store{p.store})
+	return tag, err
+}
+
+func (s *session) closeCursors(r *request) (string, error) {
+	for _, p := range s.cursorHolders() {
 		if _, err := s.exec(p, r.plain()); err != nil {
 			return "", err
 		}
 	}
 	clear(s.cursors)
+	clear(s.portals)
 	s.noRows(r)
 	return "CLOSE CURSOR ALL", nil
 }
 
-func (s *session) cursorPart(name string) *part {
+// findCursor returns the part that has a cursor or portal, or else one that can say that there is none.
+func (s *session) findCursor(name string) (p *part, source analyze.Statement, err error) {
+	if name == "" {
+		return nil, source, sqlstate.Errorf("34000", `portal "" does not exist`)
+	}
 	s.beginImplicit()
-	if c, ok := s.cursors[name]; ok {
-		return s.tx.part(c.store)
+	if bound := s.portals[name]; bound != nil {
+		if bound.part == nil {
+			return nil, source, sqlstate.Errorf(sqlstate.Unsupported, "a router cannot use portal %q as a cursor; send Execute for it", name)
+		}
+		return bound.part, bound.statement.Statement, nil
 	}
-	if s.tx.last != nil {
-		return s.tx.last
+	holders := s.cursorHolders()
+	if s.unseenCursors && len(holders) > 1 {
+		if err := s.surveyCursors(); err != nil {
+			return nil, source, err
+		}
 	}
-	return s.tx.part(s.anyStore())
+	switch c, known := s.cursors[name]; {
+	case c.twice:
+		return nil, source, errCursorTwice(name)
+	case known:
+		return s.tx.part(c.store), c.source, nil
+	case len(holders) > 0:
+		return holders[0], source, nil
+	}
+	return s.tx.part(s.anyStore()), source, nil
+}
+
+func errCursorTwice(name string) error {
+	e := sqlstate.Errorf(sqlstate.Unsupported, "functions in two stores have each opened a cursor named %q", name)
+	e.Hint = "Give the refcursor variables names of their own before OPEN, or close one cursor before the next is opened."
+	return e
+}
+
+// goOn has more run a query that has begun earlier, and follows what that may do to the session.
+func (s *session) goOn(p *part, source analyze.Statement, more func() (string, error)) (string, error) {
+	if source.Plan == nil || source.State.SetsLocally || s.tx.failed {
+		return more()
+	}
+	if s.noteDraw(p, source.Plan); !source.SessionState {
+		return more()
+	}
+	r := &request{Statement: source, ranAt: p}
+	s.riskSettings(p, r)
+	tag, err := more()
+	if err != nil {
+		return "", err
+	}
+	return tag, s.learnSettings(r)
+}
+
+// followCursors comes before a statement whose functions may use a cursor that they are given, or that lists cursors.
+func (s *session) followCursors(r *request) error {
+	if !r.State.TakesCursor && !r.State.ListsCursors || !runsQuery(r) {
+		return nil
+	}
+	if err := s.surveyCursors(); err != nil {
+		return err
+	}
+	s.tx.cursorAt = nil
+	for name, c := range s.cursors {
+		given := strings.Contains(r.SQL, name) || slices.ContainsFunc(r.query.Params, func(p []byte) bool { return bytes.Equal(p, []byte(name)) })
+		if !given && !r.State.ListsCursors {
+			continue
+		}
+		if c.twice {
+			return errCursorTwice(name)
+		}
+		s.tx.cursorAt = cmp.Or(s.tx.cursorAt, c.store)
+		if homes, err := s.route(r.Plan, nil); err != nil {
+			return err
+		} else if len(homes) > 1 || homes[0] != c.store {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "cursor %q is in store %s, and the statement that needs it runs in another", name, c.store.Name)
+			e.Hint = "FETCH from the client, or keep the statement's tables with the cursor's."
+			return e
+		}
+	}
+	return nil
 }
 
 func (s *session) describeCursor(name string) error {
-	if name == "" {
-		return sqlstate.Errorf("34000", `portal "" does not exist`)
+	p, _, err := s.findCursor(name)
+	if err == nil {
+		err = s.open(p)
 	}
-	p := s.cursorPart(name)
-	if err := s.open(p); err != nil {
+	if err != nil {
 		return err
 	}
 	p.conn.QueueDescribePortal(name)
 	s.relay.simple = false
-	_, err := s.fly(p, &s.relay)
+	_, err = s.fly(p, &s.relay)
 	return err
 }
 
 func (s *session) fetchCursor(name string, maxRows uint32) error {
-	if name == "" {
-		return sqlstate.Errorf("34000", `portal "" does not exist`)
+	p, source, err := s.findCursor(name)
+	if err != nil {
+		return err
 	}
-	tag, err := s.resume(s.cursorPart(name), wire.Portal{Name: name, MaxRows: maxRows})
+	tag, err := s.goOn(p, source, func() (string, error) { return s.resume(p, wire.Portal{Name: name, MaxRows: maxRows}) })
 	if err == nil {
 		s.sendTag(tag)
 	}

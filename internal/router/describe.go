@@ -107,17 +107,21 @@ func (s *session) askDescription(st *statement) (*description, error) {
 		return s.describeExecute(st, d)
 	}
 	q := wire.Query{SQL: st.text, ParamOIDs: st.oids, Once: true}
+	if st.Kind == analyze.Fetch {
+		p, _, err := s.findCursor(st.Name)
+		if err != nil {
+			return nil, err
+		}
+		return d, s.describeInside(p, st, &q, d)
+	}
 	at := s.describer(st)
-	if s.pinned[at] != nil || s.tx.changedSchema || s.tx.changedSettings || st.Kind == analyze.Fetch || s.tx.begunAt(at) {
+	if s.pinned[at] != nil || s.tx.changedSchema || s.tx.changedSettings || s.tx.begunAt(at) {
 		return d, s.describeInside(s.tx.part(at), st, &q, d)
 	}
 	return d, s.describeAside(at, &q, d)
 }
 
 func (s *session) describer(st *statement) *store.Store {
-	if c, ok := s.cursors[st.Name]; ok && st.Kind == analyze.Fetch {
-		return c.store
-	}
 	if st.Unknown || len(s.pinned) > 0 || s.tx.changedSchema {
 		return s.stores.First()
 	}

@@ -46,8 +46,13 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 	if r.Private && (r.Name != barrierSetting || r.Kind != analyze.Set && r.Kind != analyze.Show) {
 		return "", errPrivate
 	}
-	if limit := s.env.timeouts.statement; limit > 0 && r.Kind != analyze.Commit {
+	if limit := s.statementLimit(); limit > 0 && r.Kind != analyze.Commit {
 		defer s.interruptAfter(limit, &err)()
+	}
+	if s.tx.state == noTransaction {
+		if err := s.followRoles(); err != nil {
+			return "", err
+		}
 	}
 	r.alone = r.alone && s.tx.state == noTransaction
 	s.beginImplicit()
@@ -66,6 +71,9 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 	tag, err = s.perform(r)
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && r.rewritten && e.Position != 0 {
 		e.Position = 0
+	}
+	if err != nil {
+		err = s.explainSequences(err)
 	}
 	return tag, err
 }
@@ -151,7 +159,11 @@ func (s *session) forgetStatements() {
 
 func (s *session) discard(r *request) (string, error) {
 	if r.Name == "sequences" {
-		s.tx.draws, s.sequences = nil, nil
+		s.tx.draws = nil
+		s.sequences.forget()
+		for _, p := range s.tx.parts {
+			p.ownsSequences = false
+		}
 	}
 	if r.Name != "" {
 		s.pins.changed = true
@@ -167,7 +179,8 @@ func (s *session) discard(r *request) (string, error) {
 	s.rollback()
 	s.unpinAll()
 	s.unlistenAll()
-	s.sequences, s.triedNames = nil, 0
+	s.sequences.forget()
+	s.custom.tried, s.custom.obscure = 0, false
 	s.forgetStatements()
 	return "DISCARD ALL", s.adoptSettings(maps.Clone(s.startup))
 }

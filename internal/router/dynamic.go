@@ -1,28 +1,46 @@
 package router
 
 import (
+	"context"
 	"regexp"
 	"slices"
+	"strconv"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 )
 
-// Dynamic SQL can leave a temporary table, an advisory lock, DDL or a change to roles in the store that ran it. The router
-// looks for them in the flight that reads back the settings.
+// Dynamic SQL can leave a temporary table, an advisory lock, a cursor, a prepared statement, DDL or a change to roles in
+// the store that ran it. The router looks for them in the flight that reads back the settings. It looks again once the
+// transaction has ended, for what a failed statement or the commit has left, before it lends the connection to anyone.
 
-var advisoryCall = regexp.MustCompile(`(?i)_advisory_`)
+var (
+	advisoryCall = regexp.MustCompile(`(?i)_advisory_`)
+	deallocation = regexp.MustCompile(`(?i)\bdeallocate\b`)
+)
+
+// mentions says whether a statement's text or parameters have something that it may hand to dynamic SQL.
+func mentions(r *request, what *regexp.Regexp) bool {
+	return what.MatchString(r.SQL) || slices.ContainsFunc(r.query.Params, what.Match)
+}
+
+// forgetDeallocated comes before and after a statement, whose dynamic SQL may drop the router's prepared statements.
+func forgetDeallocated(p *part, r *request) {
+	if r.State.Deallocates || r.State.FreeSQL && mentions(r, deallocation) {
+		p.conn.ForgetPrepared()
+	}
+}
 
 // passesLock says whether a statement may hand a function the text of a call that takes an advisory lock.
 func passesLock(r *request) bool {
-	return r.Opaque && !r.Advisory && (advisoryCall.MatchString(r.SQL) || slices.ContainsFunc(r.query.Params, advisoryCall.Match))
+	return r.Opaque && !r.Advisory && mentions(r, advisoryCall)
 }
 
 // refuseHiddenLocks comes before a statement.
 func (s *session) refuseHiddenLocks(r *request) error {
 	if !r.State.FreeSQL || !runsQuery(r) || !passesLock(r) {
-		return nil
+		return s.refuseUnguarded(r)
 	}
 	home, err := s.mainHome(r)
 	if err == nil && home.Index != 0 {
@@ -39,14 +57,15 @@ func errHiddenLock(at *store.Store) error {
 
 // leftoversQuery follows a statement. Reading pg_locks costs too much to ask of every trigger that fills in a template.
 func (s *session) leftoversQuery(r *request) wire.Query {
-	const temporary, roles = `SELECT pg_catalog.pg_my_temp_schema() <> 0, pg_catalog.current_setting('cleave.ran_ddl', true), `, `cleave.role_writes(), `
+	const temporary = `SELECT pg_catalog.pg_my_temp_schema() <> 0, pg_catalog.current_setting('cleave.ran_ddl', true), `
+	const roles = `cleave.holds_cursor(), cleave.holds_statement(), cleave.role_writes(), `
 	switch {
 	case !r.Opaque:
-		return wire.Query{SQL: temporary + `0, false`}
+		return wire.Query{SQL: temporary + `cleave.holds_cursor(), false, 0, false`}
 	case len(r.Writes) > 0 && !r.State.FreeSQL && !passesLock(r):
 		return wire.Query{SQL: temporary + roles + `false`}
 	case r.ranAt.store.Index == 0:
-		return wire.Text(temporary+roles+`needed FROM cleave.holdings($1)`, routersLock)
+		return wire.Text(temporary+roles+`cleave.holds_lock($1)`, routersLock)
 	}
 	return wire.Text(temporary+roles+`cleave.holds_foreign_lock($1)`, routersLock)
 }
@@ -54,26 +73,72 @@ func (s *session) leftoversQuery(r *request) wire.Query {
 // takeLeftovers takes the row of leftoversQuery.
 func (s *session) takeLeftovers(r *request, row [][]byte) error {
 	p := r.ranAt
-	temporary, locks := string(row[0]) == "t", string(row[3]) == "t"
-	if locks && p.store.Index != 0 {
-		p.conn.Close() // which lets go of a lock that would outlast the transaction
+	temporary, cursor, statement, locks := isTrue(row[0]), isTrue(row[2]), isTrue(row[3]), isTrue(row[5])
+	switch { // closing the connection lets go of what would outlast the transaction
+	case locks && p.store.Index != 0:
+		p.conn.Close()
 		return errHiddenLock(p.store)
+	case statement:
+		p.conn.Close()
+		return sqlstate.Errorf(sqlstate.Unsupported, "a router does not take PREPARE in dynamic SQL without its DEALLOCATE; send it by itself")
 	}
-	if temporary || locks || s.pinned[p.store] != nil {
+	if temporary || cursor || locks || s.pinned[p.store] != nil {
 		s.pin(p)
-		p.mustDecide, p.locker = p.mustDecide || temporary, p.locker || locks
+		p.mustDecide, p.locker = p.mustDecide || temporary || cursor, p.locker || locks
+		s.pins.locked = s.pins.locked || locks
 	}
-	if writes := string(row[2]); len(s.view.Seeded) > 1 && writes != "0" && writes != p.roleWrites {
+	if err := s.takeRoleWrites(p, string(row[4])); err != nil || string(row[1]) != "on" {
+		return err
+	}
+	return s.replayHidden(p)
+}
+
+func (s *session) takeRoleWrites(p *part, writes string) error {
+	switch {
+	case writes == "0" || writes == p.roleWrites:
+		return nil
+	case len(s.view.Seeded) > 1:
 		return errHiddenRoles()
 	}
-	if string(row[1]) == "on" {
-		return s.replayHidden(p)
+	_, err := s.exec(p, s.noteRoles())
+	return err
+}
+
+func isTrue(value []byte) bool { return string(value) == "t" }
+
+// residueQueries are for a part whose transaction has ended.
+func residueQueries(p *part) []wire.Query {
+	if !p.settings.opaque {
+		return nil
 	}
-	return nil
+	return []wire.Query{
+		wire.Text(`SELECT cleave.holds_statement() OR cleave.holds_cursor() OR pg_catalog.pg_my_temp_schema() <> 0
+			OR CASE WHEN $1 THEN cleave.holds_lock($2) ELSE false END`, strconv.FormatBool(p.settings.unread), routersLock),
+		{SQL: `SELECT pg_catalog.pg_listening_channels()`},
+	}
+}
+
+// takeResidue takes the results of residueQueries. The router listens for the session, in place of the connection.
+func (s *session) takeResidue(p *part, results []wire.Result) {
+	if p.settings.opaque = false; len(results) == 0 {
+		return
+	}
+	for _, row := range results[1].Rows {
+		s.tx.log = append(s.tx.log, logged{subscription: &subscription{string(row[0]), true}})
+	}
+	p.settings.spoilt = isTrue(results[0].Rows[0][0]) && !p.conn.Pinned()
+	if results[1].Rows != nil {
+		if _, err := p.conn.Exec(context.Background(), wire.Query{SQL: `UNLISTEN *`}); err != nil {
+			p.settings.spoilt = true
+		}
+	}
 }
 
 // noteRoleWrites follows DDL, whose changes to roles have reached every store.
 func (s *session) noteRoleWrites(stores []*store.Store) error {
+	if _, err := s.exec(s.tx.part(stores[0]), s.noteRoles()); err != nil {
+		return err
+	}
 	for i := 0; i < len(stores) && len(stores) > 1; i++ {
 		p := s.tx.part(stores[i])
 		results, err := s.exec(p, wire.Query{SQL: `SELECT cleave.role_writes()`})

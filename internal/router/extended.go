@@ -1,7 +1,7 @@
 package router
 
 import (
-	"bytes"
+	"cmp"
 	"slices"
 	"strings"
 	"time"
@@ -11,7 +11,8 @@ import (
 	"cleave/internal/sql/analyze"
 )
 
-// The router keeps a client's statements and portals itself. A store hears of one when it is executed or described.
+// The router keeps a client's statements and portals itself. A store hears of one when it is executed or described. But a
+// query takes its snapshot at Bind, so one whose Execute does not follow at once is bound in its store.
 
 var extendedHandlers = map[byte]func(*session, *wire.Fields) error{
 	'P': (*session).parse, 'B': (*session).bind, 'D': (*session).describe, 'E': (*session).execute, 'C': (*session).closeObject,
@@ -43,6 +44,7 @@ type portal struct {
 	describe  bool   // a Describe waits to go with the Execute
 	part      *part  // where it has run
 	tag       string // once it has run to its end
+	savepoint int    // the number of the transaction's last one, when it was bound
 }
 
 func readParse(f *wire.Fields) *statement {
@@ -51,8 +53,9 @@ func readParse(f *wire.Fields) *statement {
 
 func (s *session) parse(f *wire.Fields) error {
 	st := readParse(f)
-	if err := f.Err(); err != nil {
-		return err
+	var err error
+	if st.text, err = wire.Decode(st.text, s.env.encoding); f.Err() != nil || err != nil {
+		return cmp.Or(f.Err(), err)
 	}
 	if st.name == "" {
 		delete(s.statements, "")
@@ -88,6 +91,7 @@ func (s *session) plan(st *statement) error {
 			return err
 		}
 	}
+	st.Converted = wire.NeedsConverting(st.text, s.env.encoding)
 	if s.tx.failed && st.Plan != nil && !endsFailure(st.Kind) {
 		return errAborted
 	}
@@ -122,8 +126,13 @@ func (s *session) statement(name []byte) (*statement, error) {
 func (s *session) bind(f *wire.Fields) error {
 	p := &s.unnamed
 	if name := string(f.CString()); name != "" {
-		if s.portals[name] != nil {
-			return sqlstate.Errorf(sqlstate.DuplicateCursor, "cursor %q already exists", name)
+		if _, declared := s.cursors[name]; declared {
+			if err := s.surveyCursors(); err != nil {
+				return err
+			}
+		}
+		if _, declared := s.cursors[name]; declared || s.portals[name] != nil {
+			return errCursorExists(name)
 		}
 		p = &portal{name: name}
 	}
@@ -140,6 +149,11 @@ func (s *session) bind(f *wire.Fields) error {
 		return err
 	}
 	p.use(st)
+	if p.savepoint = s.tx.lastSavepoint; !s.comesNext('E', "", p) && !s.comesNext('D', "P", p) {
+		if err := s.bindInStore(p); err != nil {
+			return err
+		}
+	}
 	if p.name != "" {
 		if s.portals == nil {
 			s.portals = map[string]*portal{}
@@ -148,6 +162,30 @@ func (s *session) bind(f *wire.Fields) error {
 	}
 	s.out.Message('2', nil)
 	return nil
+}
+
+// comesNext says whether the client's next message is of a kind, and names a portal after a prefix.
+func (s *session) comesNext(kind byte, prefix string, p *portal) bool {
+	next, body, err := s.in.Peek()
+	end := len(prefix) + len(p.name)
+	return err == nil && next == kind && len(body) > end && body[end] == 0 &&
+		string(body[:len(prefix)]) == prefix && string(body[len(prefix):end]) == p.name
+}
+
+// bindInStore opens a query's portal without running it. Other statements take their snapshots when they run.
+func (s *session) bindInStore(p *portal) error {
+	st := p.statement
+	if p.part != nil || p.tag != "" || st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally {
+		return nil
+	}
+	r := request{Statement: st.Statement, query: p.query, portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
+	_, err := s.dispatch(&r)
+	if err == nil {
+		st.accepted, p.part = true, r.ranAt
+	} else {
+		s.noteRun(st, err)
+	}
+	return err
 }
 
 // readArguments reads a Bind from after the portal's name, and returns the statement's name.
@@ -162,7 +200,7 @@ func (p *portal) readArguments(f *wire.Fields) (name []byte) {
 
 func (p *portal) use(st *statement) {
 	p.statement, p.query.SQL, p.query.ParamOIDs = st, st.text, st.oids
-	p.query.Once = st.name == "" && len(p.query.Params) == 0
+	p.query.Once = st.name == "" && len(p.query.Params) == 0 || st.Plan != nil && st.Time.Words // which a plan would keep
 }
 
 func (s *session) portal(name []byte) *portal {
@@ -192,9 +230,12 @@ func (s *session) describe(f *wire.Fields) error {
 	if p == nil {
 		return s.describeCursor(string(name))
 	}
-	if next, body, err := s.in.Peek(); err == nil && next == 'E' && p.part == nil && bytes.HasPrefix(body, append([]byte(p.name), 0)) {
+	if p.part == nil && s.comesNext('E', "", p) {
 		p.describe = true
 		return nil
+	}
+	if err := s.bindInStore(p); err != nil {
+		return err
 	}
 	if err := s.describeStatement(p.statement); err != nil {
 		return err
@@ -273,12 +314,20 @@ func (s *session) sendTag(tag string) {
 
 func (s *session) runPortal(p *portal, r *request) (tag string, err error) {
 	switch {
-	case p.tag != "" && r.Kind == analyze.Select:
+	case p.tag != "" && r.Kind == analyze.Select && p.part == nil: // in a store, MOVE may have taken it back
 		return "SELECT 0", nil
-	case p.tag != "":
+	case p.tag != "" && r.Kind != analyze.Select:
 		return "", sqlstate.Errorf(sqlstate.NotInState, "portal %q cannot be run", p.name)
 	case p.part != nil:
-		tag, err = s.resume(p.part, wire.Portal{Name: p.storeName(), MaxRows: r.portal.MaxRows})
+		more := func() (string, error) {
+			return s.resume(p.part, wire.Portal{Name: p.storeName(), MaxRows: r.portal.MaxRows})
+		}
+		if limit := s.statementLimit(); limit > 0 {
+			defer s.interruptAfter(limit, &err)()
+		}
+		if err = s.makeWay(r); err == nil {
+			tag, err = s.goOn(p.part, r.Statement, more)
+		}
 	default:
 		tag, err = s.dispatch(r)
 		if r.portal.Name != "" && p.statement != nil {
@@ -321,6 +370,18 @@ func (s *session) closePortal(p *portal) {
 	p.statement, p.part, p.tag, p.describe = nil, nil, "", false
 	if cap(p.message) > flushAt {
 		p.message = nil
+	}
+}
+
+// dropPortalsSince follows a rollback to a savepoint.
+func (s *session) dropPortalsSince(savepoint int) {
+	for _, p := range s.portals {
+		if p.savepoint >= savepoint {
+			s.closePortal(p)
+		}
+	}
+	if s.unnamed.savepoint >= savepoint {
+		s.closePortal(&s.unnamed)
 	}
 }
 

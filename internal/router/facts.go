@@ -19,6 +19,9 @@ import (
 
 // supplyFacts gives a statement the sizes, statistics and processes that its own store does not know.
 func (s *session) supplyFacts(r *request) error {
+	if err := s.supplyChannels(r); err != nil {
+		return err
+	}
 	if !r.State.Facts && r.State.HiddenFact == "" || !runsQuery(r) {
 		return nil
 	}

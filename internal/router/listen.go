@@ -2,13 +2,16 @@ package router
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
@@ -83,7 +86,12 @@ func (s *session) awaitClient() error {
 	for {
 		pending, err := s.mail.collect()
 		for _, n := range pending {
-			s.out.Encode(&pgproto3.NotificationResponse{PID: n.PID, Channel: n.Channel, Payload: n.Payload})
+			channel, _ := wire.Encode(n.Channel, s.env.encoding) // the client named it
+			payload, ok := wire.Encode(n.Payload, s.env.encoding)
+			if !ok {
+				return sqlstate.Errorf("22P05", "a notification has a character with no equivalent in encoding %q", s.env.encoding)
+			}
+			s.out.Encode(&pgproto3.NotificationResponse{PID: n.PID, Channel: channel, Payload: payload})
 		}
 		if err != nil {
 			return err
@@ -121,18 +129,47 @@ func (s *session) subscribe() {
 		case sub == nil:
 		case sub.listen:
 			ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
-			if s.listening = true; s.hub.Listen(ctx, sub.channel, &s.mail) != nil {
+			if !slices.Contains(s.channels, sub.channel) {
+				s.channels = append(s.channels, sub.channel)
+			}
+			if s.hub.Listen(ctx, sub.channel, &s.mail) != nil {
 				s.mail.end(sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because a store is down, and LISTEN cannot take effect"))
 			}
 			cancel()
 		default:
-			s.hub.Unlisten(sub.channel, &s.mail)
+			s.unlisten(sub.channel)
 		}
 	}
 }
 
-func (s *session) unlistenAll() {
-	if s.listening {
-		s.hub.Unlisten("", &s.mail)
+// unlisten takes the session off a channel, or off all if that is empty.
+func (s *session) unlisten(channel string) {
+	if s.channels != nil {
+		s.channels = slices.DeleteFunc(s.channels, func(other string) bool { return channel == "" || other == channel })
+		s.hub.Unlisten(channel, &s.mail)
 	}
+}
+
+func (s *session) unlistenAll() { s.unlisten("") }
+
+// supplyChannels answers pg_listening_channels, since the router listens in place of the connection.
+func (s *session) supplyChannels(r *request) error {
+	if !r.State.ListsChannels || len(s.channels) == 0 || !runsQuery(r) {
+		return nil
+	}
+	err := s.rewriteTree(r, func(tree *pg.Node) (bool, error) {
+		for _, call := range analyze.Find[*pg.FuncCall](tree) {
+			if _, name := analyze.SplitName(call.Funcname); name == "pg_listening_channels" && r.Kind != analyze.DDL {
+				call.Funcname = []*pg.Node{pg.MakeStrNode("cleave"), pg.MakeStrNode(name)}
+				for _, channel := range s.channels {
+					call.Args = append(call.Args, pg.MakeAConstStrNode(channel, 0))
+				}
+			}
+		}
+		return true, nil
+	})
+	if err == nil && r.State.ListsChannels {
+		return sqlstate.Errorf(sqlstate.Unsupported, "a router answers pg_listening_channels only in a query's own text")
+	}
+	return err
 }

@@ -1,14 +1,18 @@
 package router
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store/pool"
 )
 
 // PostgreSQL does not list an application's own settings, so the router must know their names to follow them. A name
@@ -16,6 +20,78 @@ import (
 // the schema or any client is known to read, and refuses to read a name that it did not try.
 
 const maxSettingNames = 1024
+
+// obscureMark stands for the unknown names that a connection may have defined. The number of the first name that was not
+// tried there follows it.
+const obscureMark = "*"
+
+// customState is what a session knows of its custom settings, besides their values.
+type customState struct {
+	tried   uint64   // a function has computed a name, and those in readSettings below this were tried
+	obscure bool     // an earlier transaction may have left a setting under a name that the router does not know
+	late    []string // have had a default since after the login, so they cannot be undefined as they should be
+}
+
+func isCustom(name string) bool { return strings.Contains(name, ".") }
+
+// define notes that the session has set a setting, which no rollback undoes.
+func (s *session) define(name string) {
+	if _, given := s.defaults.Value(name); isCustom(name) && !given {
+		s.settings = s.settings.Adding(name, pool.Defined)
+	}
+	s.custom.late = slices.DeleteFunc(s.custom.late, func(late string) bool { return late == name })
+}
+
+// noteObscure comes before a statement that may change settings.
+func (s *session) noteObscure(p *part, r *request) {
+	if l := &r.State; l.HidesSetting && (l.ObscuresSetting || len(r.Reads)+len(r.Writes) > 0) {
+		p.settings.obscure = true
+	}
+}
+
+// noteCustom tells a part's connection which custom settings the transaction may have defined there.
+func (s *session) noteCustom(p *part) {
+	for _, name := range s.settings.Custom() {
+		p.conn.MayDefine(name)
+	}
+	for _, name := range p.settings.names {
+		if p.settings.unread && isCustom(name) {
+			p.conn.MayDefine(name)
+		}
+	}
+	if p.settings.obscure {
+		p.conn.MayDefine(obscureMark + strconv.FormatUint(s.custom.tried, 10))
+	}
+}
+
+// isRead says whether stored code or any client is known to read a custom setting.
+func (r *Router) isRead(name string) bool {
+	if untried, ok := strings.CutPrefix(name, obscureMark); ok {
+		n, _ := strconv.ParseUint(untried, 10, 64)
+		return r.lastSettingName.Load() >= n
+	}
+	return !strings.HasPrefix(name, roleID) &&
+		(r.readsAnySetting.Load() || r.readSettings.Contains(name) || namedIn(r.tracker.Latest().Catalog, name))
+}
+
+func namedIn(c *catalog.Catalog, name string) bool {
+	return c == nil || slices.ContainsFunc(c.Settings, func(named string) bool {
+		return named == name || strings.HasSuffix(named, ".") && strings.HasPrefix(name, named)
+	})
+}
+
+// reads says whether a statement may read a custom setting.
+func (s *session) reads(r *request, name string) bool {
+	l := &r.State
+	return readsUnnamed(r) || slices.Contains(l.ReadsSettings, name) || l.AsksSetting && namedIn(s.view.Catalog, name)
+}
+
+var settingRead = regexp.MustCompile(`(?i)current_setting|\bshow\b`)
+
+// readsUnnamed says whether a statement may read settings whose names the router cannot tell.
+func readsUnnamed(r *request) bool {
+	return r.State.ComputesRead || r.State.FreeSQL && mentions(r, settingRead)
+}
 
 var (
 	customSetting = regexp.MustCompile(`\b[A-Za-z_][\w$]*(?:\.[A-Za-z_][\w$]*)+`)
@@ -45,7 +121,7 @@ func (s *session) settingNames(r *request) []string {
 	if !r.State.HidesSetting {
 		return names
 	}
-	s.triedNames = s.lastSettingName.Load() + 1
+	s.custom.tried = s.lastSettingName.Load() + 1
 	for _, name := range s.view.Catalog.Settings {
 		if !strings.HasSuffix(name, ".") {
 			names = append(names, name)
@@ -66,15 +142,31 @@ func (p *part) noteSettings(names ...string) {
 	}
 }
 
-// refuseMissedSettings comes before a statement that reads custom settings.
+// refuseMissedSettings comes before a statement, and makes sure that it reads the session's custom settings and no others.
 func (s *session) refuseMissedSettings(r *request) error {
+	if l := &r.State; !l.AsksSetting && !l.FreeSQL && !l.ComputesRead && l.ReadsSettings == nil {
+		return nil
+	}
+	if err := cmp.Or(s.refuseUntried(r), s.refuseObscure(r)); err != nil {
+		return err
+	}
+	for _, name := range s.custom.late {
+		if s.reads(r, name) {
+			s.doomed = sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because %s has been given a default since the login", name)
+			return s.doomed
+		}
+	}
+	return s.refuseStrays(r)
+}
+
+func (s *session) refuseUntried(r *request) error {
 	for _, name := range r.State.ReadsSettings {
 		number, known := s.readSettings.Get(name)
 		if !known {
 			number = s.lastSettingName.Add(1)
 			s.readSettings.Add(name, number)
 		}
-		if s.triedNames == 0 || number < s.triedNames || s.follows(name) {
+		if s.custom.tried == 0 || number < s.custom.tried || s.follows(name) {
 			continue
 		}
 		e := sqlstate.Errorf(sqlstate.Unsupported, "a function may have set %s under a computed name, which the router did not follow", name)
@@ -84,8 +176,51 @@ func (s *session) refuseMissedSettings(r *request) error {
 	return nil
 }
 
+// refuseObscure refuses to read a computed name where a setting with an unknown name may be missing. A statement that
+// sets such names itself, as a trigger does to guard against recursion, reads its own.
+func (s *session) refuseObscure(r *request) error {
+	if !readsUnnamed(r) {
+		return nil
+	}
+	if s.readsAnySetting.Store(true); r.State.HidesSetting {
+		return nil
+	}
+	s.lastSettingName.Add(1) // it may read a name that no connection has been asked for
+	homes, err := s.route(r.Plan, nil)
+	elsewhere := func(p *part) bool { return p.settings.obscure && (len(homes) > 1 || p.store != homes[0]) }
+	if err != nil || !s.custom.obscure && !slices.ContainsFunc(s.tx.parts, elsewhere) {
+		return err
+	}
+	e := sqlstate.Errorf(sqlstate.Unsupported, "a function has set a setting under a name that the router cannot tell, and this statement computes a name to read")
+	e.Hint = "Write the name out where it is read, or pass it to the function that sets it."
+	return e
+}
+
+// refuseStrays covers the connections that the session was lent before anyone was known to read a setting.
+func (s *session) refuseStrays(r *request) error {
+	isRead := func(name string) bool {
+		if strings.HasPrefix(name, obscureMark) {
+			return s.custom.tried == 0 && s.isRead(name)
+		}
+		return s.isRead(name) && s.reads(r, name)
+	}
+	for at, conn := range s.pinned {
+		if name := conn.Stray(s.settings, isRead); name != "" {
+			s.doomed = sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because another session had set %s on its connection to store %s", name, at.Name)
+			return s.doomed
+		}
+	}
+	for _, p := range s.tx.parts {
+		if p.conn != nil && p.conn.Stray(s.settings, isRead) != "" {
+			e := sqlstate.Errorf(sqlstate.Retry, "the statement reads a setting that another session had set on the connection to store %s", p.store.Name)
+			e.Hint = "Nothing was applied. Run the transaction again, and it will get another connection."
+			return e
+		}
+	}
+	return nil
+}
+
 func (s *session) follows(name string) bool {
-	_, kept := s.settings.Values()[name]
-	return kept || isPrivateSetting(name) || name == barrierSetting || slices.Contains(s.view.Catalog.Settings, name) ||
+	return s.settings.Has(name) || isPrivateSetting(name) || name == barrierSetting || slices.Contains(s.view.Catalog.Settings, name) ||
 		slices.ContainsFunc(s.tx.parts, func(p *part) bool { return slices.Contains(p.settings.names, name) })
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -27,6 +28,9 @@ const (
 	// clockSlack is how long after BEGIN a store's time still counts as BEGIN's.
 	clockSlack = 5 * time.Millisecond
 
+	// lateLimit is the same for a transaction that finds out only later that it needs a store's time.
+	lateLimit = 100 * time.Millisecond
+
 	firstGuesses = 32   // transactions of a new kind that take the first store's time, in case they need it
 	habitLength  = 4096 // transactions that take a store's time after the last one that needed it
 	maxHabits    = 4096
@@ -41,6 +45,8 @@ type clock struct {
 	own   bool   // a statement could see no other store's
 	told  bool   // the other parts need it for their stored code
 	habit *habit // nil before the first statement
+
+	asked time.Duration // after BEGIN, when the present statement came
 }
 
 // habit is what the transactions that begin with one statement go on to need.
@@ -77,15 +83,19 @@ func (s *session) timeMemoOf(plan *analyze.Plan) *timeMemo {
 
 // shareTime makes a statement see its transaction's time.
 func (s *session) shareTime(r *request) error {
-	c, t := &s.tx.clock, r.Time
-	if !runsQuery(r) || r.alone && t.Cascades == nil && r.Kind != analyze.DDL {
+	c := &s.tx.clock
+	if !runsQuery(r) || r.alone && r.Time.Cascades == nil && r.Kind != analyze.DDL && !s.spreadsWords(r) {
 		return nil
 	}
-	if c.habit == nil {
+	if c.asked = time.Since(s.tx.started); c.habit == nil {
 		if err := s.chooseClock(r); err != nil {
 			return err
 		}
 	}
+	if err := s.spellTimeWords(r); err != nil {
+		return err
+	}
+	t := r.Time
 	if !t.Any() && !s.usesTemporary(r.Plan) {
 		return nil
 	}
@@ -104,6 +114,15 @@ func (s *session) shareTime(r *request) error {
 		return nil
 	}
 	return s.giveTime(r)
+}
+
+// spreadsWords says whether a lone statement's words for the time could be parsed in several stores, or in a batch.
+func (s *session) spreadsWords(r *request) bool {
+	if !r.Time.Words && wordParams(&r.query) == nil {
+		return false
+	}
+	homes, _ := s.route(r.Plan, nil) // running it reports any error
+	return len(homes) > 1 || s.mayDefer(r)
 }
 
 func runsQuery(r *request) bool {
@@ -135,17 +154,19 @@ func (s *session) chooseClock(r *request) error {
 }
 
 // awaitFirstQuery notices a client that is slow to follow BEGIN. Its transaction then starts in the first store
-// meanwhile, if it may need that store's time.
+// meanwhile, if it may need that store's time, or in the store for whose time the session's last try came too late.
 func (s *session) awaitFirstQuery() {
 	tx, c := &s.tx, &s.tx.clock
 	if tx.state != explicit || tx.failed || c.habit != nil || c.late || s.clientSpeaks(clockSlack) {
 		return
 	}
 	c.late = true
-	if len(tx.parts) > 0 || s.avoidedFirst || !s.view.Analyzer.StoresTime() || !s.stores.First().Last().Valid() {
+	at := cmp.Or(s.lateFor, s.stores.First())
+	if len(tx.parts) > 0 || s.avoidedFirst && s.lateFor == nil || !at.Last().Valid() ||
+		s.lateFor == nil && !s.view.Analyzer.StoresTime() && s.clientSpeaks(lateLimit/2) {
 		return
 	}
-	p := s.tx.part(s.stores.First())
+	p := s.tx.part(at)
 	if _, err := s.exec(p); err != nil {
 		s.drop(p)
 		return
@@ -154,6 +175,9 @@ func (s *session) awaitFirstQuery() {
 }
 
 func (s *session) noteUseOfFirst() {
+	if c := &s.tx.clock; c.habit != nil && c.habit.left.Load() <= 0 {
+		s.lateFor = nil
+	}
 	if tx := &s.tx; tx.state == explicit && tx.last != nil && tx.clock.habit != nil {
 		s.avoidedFirst = tx.last.store.Index != 0 && tx.clock.habit.left.Load() <= 0
 	} else if tx.deferral.at != nil {
@@ -219,8 +243,9 @@ func (s *session) takeTimeOf(at *store.Store) error {
 	c.habit.left.Store(habitLength)
 	switch {
 	case c.from == p:
-	case c.read:
-		e := sqlstate.Errorf(sqlstate.Retry, "the transaction needs the now() of store %s, and has already used another", at.Name)
+	case c.read, c.asked > lateLimit && (!p.begun || p.began.Sub(s.tx.started) > lateLimit):
+		s.lateFor = at
+		e := sqlstate.Errorf(sqlstate.Retry, "the transaction needs the now() of store %s, and began without it", at.Name)
 		e.Hint = "Nothing was applied. Run the transaction again, and it will take its time from that store."
 		return e
 	default:

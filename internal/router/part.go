@@ -5,6 +5,7 @@ import (
 	"context"
 	"slices"
 	"strconv"
+	"time"
 
 	"cleave/internal/commit/barrier"
 	"cleave/internal/pg/wire"
@@ -34,6 +35,7 @@ type part struct {
 // progress is what a part has done on its present connection.
 type progress struct {
 	begun     bool
+	began     time.Time
 	owed      []wire.Query // to run before its next statement
 	stamp     uint64       // of the view whose epochs are in force there
 	guarded   []int        // the groups for which it calls cleave.enter
@@ -44,6 +46,7 @@ type progress struct {
 	ranOpaque     bool   // it has run a statement whose tables are not all known
 	toldTime      bool   // its stored code has the transaction's time
 	ownsSequences bool   // its connection has no currval from another transaction
+	noted         bool   // it may have one, and has noted it before its last draw
 	readBack      bool   // the session has that connection's lastval
 }
 
@@ -111,8 +114,11 @@ func (s *session) borrow(p *part) (err error) {
 	if err != nil {
 		return err
 	}
-	p.stamp = p.conn.Stamp
 	s.noteHeld(p)
+	if err := s.keepDefaults(p.conn); err != nil {
+		return err
+	}
+	p.stamp = p.conn.Stamp
 	if p.ticket != nil && !p.ticket.Covers(p.conn.Primary) {
 		p.ticket = nil
 		return s.passBarrier(p)
@@ -158,7 +164,7 @@ func (s *session) open(p *part) error {
 	}
 	replays := len(p.owed) > 0 || !p.begun
 	if !p.begun {
-		p.begun = true
+		p.begun, p.began = true, time.Now()
 		p.conn.QueueSilent(&wire.Query{SQL: s.tx.begin})
 		for _, l := range s.tx.log {
 			if l.subscription == nil {
@@ -178,7 +184,7 @@ func (s *session) open(p *part) error {
 	}
 	s.queueTime(p)
 	if s.tx.changedSettings {
-		p.conn.Scope = s.env.scope
+		p.conn.Scope, p.conn.Encoding = s.env.scope, s.env.encoding
 	}
 	return nil
 }
@@ -278,7 +284,7 @@ func (s *session) release(p *part) {
 		return
 	}
 	if s.tx.changedSettings {
-		p.conn.Unsettle()
+		s.settle(p)
 	}
 	if !p.conn.Pinned() {
 		s.giveBack(p.conn)

@@ -20,6 +20,8 @@ type pinState struct {
 	temporary []string // the names of its temporary relations, and of those that its transaction has dropped
 	changed   bool     // a statement may have changed what the connections hold
 	seed      seed
+	locked    bool // the connection to the first store may hold an advisory lock
+	forGood   bool // it holds something that the router cannot see the end of
 	toldPID   bool // the client knows the process id of its connection to the first store
 }
 
@@ -57,19 +59,28 @@ func (s *session) pinFor(p *part, r *request) {
 	if r.State.Seeds {
 		s.noteSeed(p, r)
 	}
-	if r.Temp || r.SessionLock || r.Hold || asksPID {
+	if r.SessionState {
+		s.riskSettings(p, r)
+	}
+	s.queueGuardWait(p, r)
+	s.unseenCursors = s.unseenCursors || r.Opaque || r.State.Cursors
+	s.pins.locked, s.pins.forGood = s.pins.locked || r.SessionLock, s.pins.forGood || r.State.Stays
+	if r.Temp || r.SessionLock || r.Hold || asksPID || r.State.Stays {
 		s.pin(p)
 	}
 }
 
 var (
 	routersLock   = strconv.Itoa(xact.OriginLockClass)
-	holdingsQuery = wire.Text(`SELECT * FROM cleave.holdings($1)`, routersLock)
+	holdingsQuery = wire.Text(`SELECT *, needed AND cleave.holds_lock($1) FROM cleave.holdings($1)`, routersLock)
 )
 
 // noteTemporary learns the names of the temporary relations that a statement has made.
 func (s *session) noteTemporary(r *request) error {
 	first := s.stores.First()
+	if r.Advisory && r.ranAt != nil && r.ranAt.conn != nil {
+		r.ranAt.conn.PastGuards = true
+	}
 	if s.pinned[first] == nil || r.ranAt == nil || r.ranAt.store != first || !r.Temp && !r.Opaque && r.Kind != analyze.DDL {
 		return nil
 	}
@@ -96,10 +107,13 @@ func (s *session) reviewPins() {
 			continue // checkPinned notices a connection that is lost
 		}
 		row := results[0].Rows[0]
-		if at.Index == 0 && (json.Unmarshal(row[0], &s.pins.temporary) != nil || s.pins.toldPID) {
+		if at.Index == 0 {
+			s.pins.locked = isTrue(row[3])
+		}
+		if at.Index == 0 && (json.Unmarshal(row[0], &s.pins.temporary) != nil || s.pins.toldPID) || s.pins.forGood {
 			continue
 		}
-		if needed, clean := string(row[1]) == "t", string(row[2]) == "t"; !needed && at != s.pins.seed.at {
+		if needed, clean := isTrue(row[1]), isTrue(row[2]); !needed && at != s.pins.seed.at {
 			s.unpin(conn, clean && !slices.Contains(s.pins.seed.used, at))
 			delete(s.pinned, at)
 		}

@@ -79,7 +79,8 @@ func (s *session) convoyFor(p *part, r *request) *convoy {
 func (s *session) readFollower(unread *wire.Fields, unnamed *statement) (f follower, ok bool) {
 	kind, body := unread.Message()
 	if f.parsed = kind == 'P'; f.parsed {
-		if unnamed = readParse(&body); body.Err() != nil || unnamed.name != "" || unnamed.analyze(s.view.Analyzer, s.env.path) != nil {
+		if unnamed = readParse(&body); body.Err() != nil || unnamed.name != "" || wire.NeedsConverting(unnamed.text, s.env.encoding) ||
+			unnamed.analyze(s.view.Analyzer, s.env.path) != nil {
 			return f, false
 		}
 		kind, body = unread.Message()

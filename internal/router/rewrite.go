@@ -28,7 +28,7 @@ func (s *session) adapt(r *request) error {
 	if err := s.replan(r); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.refuseMissedSettings(r), s.refuseHiddenLocks(r), s.refuseCommittedRoles(r)); err != nil {
+	if err := cmp.Or(s.followCursors(r), s.refuseMissedSettings(r), s.refuseHiddenLocks(r), s.refuseCommittedRoles(r)); err != nil {
 		return err
 	}
 	if r.State.ComputesSetting && runsQuery(r) && r.Kind != analyze.DDL {

@@ -79,8 +79,11 @@ func (s *session) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Stor
 	if c, ok := s.cursors[plan.Name]; ok && len(homes) == 0 {
 		homes = append(homes, c.store)
 	}
+	if at := s.tx.cursorAt; at != nil && (plan.State.TakesCursor || plan.State.ListsCursors) && len(homes) == 0 {
+		homes = append(homes, at)
+	}
 	// A query that reads the catalog beside a table must see the first store's, unless it joins the two by tableoid.
-	needsFirst = needsFirst || plan.State.ReadsCatalog && plan.Kind == analyze.Select && !plan.MayWrite && !plan.State.TableOID &&
+	needsFirst = needsFirst || plan.State.ReadsCatalog && !plan.State.ListsCursors && plan.Kind == analyze.Select && !plan.MayWrite && !plan.State.TableOID &&
 		len(plan.Locks)+len(plan.Sequences) == 0
 	if at := s.pins.seed.at; at != nil && plan.State.Random && len(homes) == 0 {
 		homes = append(homes, at)

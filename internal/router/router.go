@@ -81,11 +81,13 @@ type Router struct {
 	stop            context.CancelFunc
 	draining        atomic.Bool
 	schemaChanges   atomic.Uint64              // made through this router, which its catalog may not show yet
-	sequenceUsers   sync.Map                   // the users who have called currval or lastval
+	sequenceUsers   sync.Map                   // user -> asksRouter or asksStore
 	shuttles        sync.Map                   // shuttleKey -> *shuttle
 	habits          *lru.Cache[string, *habit] // by the shape of a transaction's first statement
 	readSettings    *lru.Cache[string, uint64] // the custom settings that clients read, numbered as they were first seen
 	lastSettingName atomic.Uint64
+	readsAnySetting atomic.Bool // a client has read a setting by a computed name
+	roles           roleList
 	lastPID         atomic.Uint32
 	sessions        sync.Map // pid -> *session
 }
@@ -128,6 +130,7 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 	r.readSettings, _ = lru.New[string, uint64](maxSettingNames)
 	r.habits, _ = lru.New[string, *habit](maxHabits)
 	r.pools = pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()), r.token)
+	r.pools.AvoidStrays(r.isRead)
 	r.committer = xact.NewCommitter(r.stores, r.token)
 	r.receipts = receipt.NewFinder(r.stores)
 	r.barrier, r.marker = barrier.New(r.stores), xact.NewMarker(r.stores)

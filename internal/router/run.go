@@ -125,7 +125,7 @@ func (s *session) runWithoutBarrier(p *part, r *request) (string, error) {
 	if hasRuleRows(r) {
 		return s.runSimple(p, r)
 	}
-	if r.alone && !p.begun && !s.mayNote(r) && !s.needsFollowUp(r) && r.Kind != analyze.CopyIn {
+	if r.alone && !p.begun && !s.mayNote(r) && !s.needsFollowUp(r) && (r.NoTransaction || !s.outlivesLocks(p)) && r.Kind != analyze.CopyIn {
 		return s.runAlone(p, r)
 	}
 	return s.runInside(p, r)
@@ -145,8 +145,9 @@ func (s *session) noteUse(p *part, r *request) {
 		p.noteWrite(store.AllTables)
 	}
 	p.writer = p.writer || r.MayWrite || r.Notifies
-	p.drew = p.drew || len(r.Sequences) > 0
+	p.drew = p.drew || len(r.Sequences) > 0 || r.State.Nextval
 	s.tx.changedSettings = s.tx.changedSettings || r.SessionState
+	s.tx.settingsLast = s.tx.settingsLast || r.SessionState && !r.State.SetsLocally
 	p.locker = p.locker || len(r.Locks) > 0 || r.Advisory && !r.SessionLock
 	p.mustDecide = p.mustDecide || r.Notifies || r.Temp || r.Hold || s.usesTemporary(r.Plan)
 }

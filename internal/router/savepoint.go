@@ -84,6 +84,7 @@ func (s *session) rollbackToSavepoint(r *request) (string, error) {
 		p.stamp, p.guarded = 0, nil
 	}
 	s.setEnv(tx.log[at].env)
+	s.dropPortalsSince(tx.log[at].number)
 	tx.log, tx.failed, tx.analyzer = tx.log[:at+1], false, nil
 	s.enforcer().RollbackTo(r.Name)
 	return "ROLLBACK", nil

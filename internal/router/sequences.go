@@ -1,140 +1,27 @@
 package router
 
 import (
+	"errors"
 	"slices"
 	"strconv"
-	"strings"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
-// What currval and lastval return belongs to a session, but PostgreSQL keeps it with the connection. So a part forgets
-// it before it first uses a sequence, and the router reads it back and puts it into the statements that ask.
-//
-// Reading it back costs a statement. It is done at once after a lone statement without RETURNING, which is how such
-// clients work, and always for a user who has been seen to ask. Otherwise it waits until it is asked for in the same
-// transaction. A value that was missed gives an error, never an older one or another session's.
-
-// lastValue is the key of lastval among the sequences' names.
-const lastValue = ""
-
-// sequenceValues holds a session's values by the sequence's qualified name. A value that was missed is empty.
-type sequenceValues map[string]string
-
-// draw is a statement that may have drawn from sequences, whose values are not yet read back.
-type draw struct {
-	at   *part // nil if the statement was deferred
-	plan *analyze.Plan
-}
-
-func draws(plan *analyze.Plan) bool { return len(plan.Sequences) > 0 || plan.Opaque }
-
-// queueSequenceReset goes ahead of a statement.
-func (s *session) queueSequenceReset(p *part, r *request) {
-	// A lastval that has been read back must not be read again, after another store has drawn a later one.
-	if (draws(r.Plan) || r.LastValue) && (!p.ownsSequences || p.readBack && !r.LastValue) && !r.NoTransaction {
-		p.ownsSequences, p.readBack = true, false
-		p.conn.QueueSilent(&wire.Query{SQL: "DISCARD SEQUENCES"})
-	}
-	s.noteDraw(p, r.Plan)
-}
-
-func (s *session) noteDraw(p *part, plan *analyze.Plan) {
-	if d := (draw{p, plan}); draws(plan) {
-		s.tx.draws = append(slices.DeleteFunc(s.tx.draws, func(other draw) bool { return other == d }), d)
-	}
-}
-
-func (s *session) asksForSequences() bool {
-	_, asks := s.sequenceUsers.Load(s.login.User)
-	return asks
-}
-
-// readsBackAtOnce says whether a statement's flight should end with drawnQuery.
-func (s *session) readsBackAtOnce(r *request) bool {
-	return draws(r.Plan) && r.Kind != analyze.CopyIn && !r.NoTransaction &&
-		(r.alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || s.asksForSequences())
-}
-
-func drawnQuery(plan *analyze.Plan) wire.Query {
-	var names []string
-	for _, sequence := range plan.Sequences {
-		names = append(names, sequence.Qualified)
-	}
-	return wire.Text(`SELECT * FROM cleave.drawn($1, $2)`, strings.Join(names, "\n"), strconv.FormatBool(plan.Opaque))
-}
-
-// keepDrawn takes the result of the latest draw's drawnQuery.
-func (s *session) keepDrawn(p *part, r wire.Result) {
-	s.tx.draws = s.tx.draws[:len(s.tx.draws)-1]
-	s.missDraws()
-	s.storeDrawn(p, r)
-}
-
-func (s *session) storeDrawn(p *part, r wire.Result) {
-	p.readBack = true
-	for _, row := range r.Rows {
-		s.setSequence(string(row[0]), string(row[1]))
-	}
-}
-
-func (s *session) setSequence(name, value string) {
-	if s.sequences == nil {
-		s.sequences = sequenceValues{}
-	}
-	s.sequences[name] = value
-}
-
-// missDraws gives up on the values that have not been read back.
-func (s *session) missDraws() {
-	for _, d := range s.tx.draws {
-		s.miss(d.plan)
-	}
-	s.tx.draws = s.tx.draws[:0]
-}
-
-func (s *session) miss(plan *analyze.Plan) {
-	for name := range s.sequences {
-		if plan.Opaque {
-			s.sequences[name] = ""
-		}
-	}
-	s.setSequence(lastValue, "")
-	for _, sequence := range plan.Sequences {
-		s.setSequence(sequence.Qualified, "")
-	}
-}
-
-func (s *session) readBackDraws() error {
-	for ; len(s.tx.draws) > 0; s.tx.draws = s.tx.draws[1:] {
-		d := s.tx.draws[0]
-		if d.at == nil || !d.at.ownsSequences {
-			s.miss(d.plan)
-			continue
-		}
-		results, err := s.exec(d.at, drawnQuery(d.plan))
-		if err != nil {
-			return err
-		}
-		s.storeDrawn(d.at, results[0])
-	}
-	return nil
-}
-
 // supplySequences puts the session's values in place of a statement's calls of currval and lastval. A call that may
 // follow a draw in the same statement is left for the store to answer, as is any inside a function.
 func (s *session) supplySequences(r *request) error {
-	s.sequenceUsers.Store(s.login.User, true)
+	s.sequenceUsers.LoadOrStore(s.login.User, asksRouter)
 	if err := s.readBackDraws(); err != nil {
 		return err
 	}
-	return s.rewriteTree(r, func(tree *pg.Node) (bool, error) {
+	err := s.rewriteTree(r, func(tree *pg.Node) (bool, error) {
 		drawn, err := s.drawnBy(tree)
 		if err != nil {
 			return false, err
@@ -150,6 +37,50 @@ func (s *session) supplySequences(r *request) error {
 		})
 		return changed, err
 	})
+	if err != nil || !r.LastValue {
+		return err
+	}
+	return s.refuseForgotten(r)
+}
+
+// refuseForgotten comes before a statement whose calls a store must answer, from what the part has drawn.
+func (s *session) refuseForgotten(r *request) error {
+	home, err := s.mainHome(r)
+	if err != nil {
+		return err
+	}
+	p := s.tx.part(home)
+	if p.noted {
+		s.sequenceUsers.Store(s.login.User, asksStore)
+		e := sqlstate.Errorf(sqlstate.Retry, "a function asks for a value that its transaction drew beside a sequence with a CACHE")
+		e.Hint = "Nothing was applied. Run the transaction again, and the store will keep its values apart."
+		return e
+	}
+	_, missing := s.sequences.values[lastValue]
+	missing = missing && r.State.Lastval && s.tx.lastDrew != p
+	for _, sequence := range r.Sequences {
+		_, has := s.sequences.values[keyOf(sequence)]
+		missing = missing || has && !p.ownsSequences
+	}
+	if mayDraw := r.Opaque || r.State.Nextval || r.MayWrite && len(r.Sequences) > 0; missing && !mayDraw {
+		return errForgotten() // the store's own error could be caught
+	}
+	return nil
+}
+
+// explainSequences corrects a store that takes a value for undefined, when the session has drawn it elsewhere.
+func (s *session) explainSequences(err error) error {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	if ok && e.Code == sqlstate.NotInState && (e.Routine == "lastval" || e.Routine == "currval_oid") && len(s.sequences.values) > 0 {
+		return errForgotten()
+	}
+	return err
+}
+
+func errForgotten() error {
+	e := sqlstate.Errorf(sqlstate.Unsupported, "currval and lastval in stored code see only what their own transaction has drawn in their own store")
+	e.Hint = "Pass the value in from the statement, or take it from RETURNING."
+	return e
 }
 
 func valueCall(n *pg.Node) string {
@@ -177,31 +108,70 @@ func (s *session) drawnBy(tree *pg.Node) (*analyze.Plan, error) {
 
 // sequenceValue answers one call, or returns "" to leave it to the store.
 func (s *session) sequenceValue(r *request, call *pg.FuncCall, drawn *analyze.Plan) (string, error) {
-	name, what := lastValue, "lastval"
-	if len(call.GetArgs()) > 0 {
-		argument, err := analyze.PrintExpression(call.GetArgs()[0])
+	if drawn.Unknown && drawn.State.Nextval {
+		return "", nil
+	}
+	if len(call.GetArgs()) == 0 {
+		return s.lastval(r, drawn)
+	}
+	argument, err := analyze.PrintExpression(call.GetArgs()[0])
+	if err != nil {
+		return "", err
+	}
+	oid, name, err := s.readableSequence(r, argument)
+	if name == "" || slices.ContainsFunc(drawn.Sequences, func(rel *catalog.Relation) bool { return rel.Qualified == name }) {
+		return "", err
+	}
+	if _, known := s.sequences.values[oid]; !known {
+		oid = name
+	}
+	return s.sequences.get(oid, "currval of sequence "+name)
+}
+
+func (s *session) lastval(r *request, drawn *analyze.Plan) (string, error) {
+	v := &s.sequences
+	if len(drawn.Sequences) > 0 {
+		return "", nil
+	}
+	if _, err := strconv.Atoi(v.last); err == nil && (v.role != s.env.role || v.schema != s.schemaStamp() || s.tx.changedSchema) {
+		_, name, err := s.readableSequence(r, v.last+"::pg_catalog.oid")
 		if err != nil {
 			return "", err
 		}
-		row, err := s.evaluate(r, `SELECT (SELECT pg_catalog.format('%s.%I', relnamespace::regnamespace, relname) FROM pg_catalog.pg_class
-			WHERE oid = (`+argument+`)::regclass AND relpersistence <> 't')`)
-		if err != nil || row[0] == nil {
-			return "", err
+		if name == "" {
+			return "", errUndefined("lastval")
 		}
-		name = string(row[0])
-		what = "currval of sequence " + name
 	}
-	if slices.ContainsFunc(drawn.Sequences, func(rel *catalog.Relation) bool { return name == lastValue || rel.Qualified == name }) {
-		return "", nil
+	return v.get(lastValue, "lastval")
+}
+
+// readableSequence finds the sequence that an expression names, if there is one, and checks the right to its value.
+func (s *session) readableSequence(r *request, expression string) (oid, name string, _ error) {
+	row, err := s.evaluate(r, `SELECT oid, pg_catalog.format('%s.%I', relnamespace::regnamespace, relname), relname,
+			pg_catalog.has_sequence_privilege(oid, 'USAGE, SELECT')
+		FROM pg_catalog.pg_class WHERE oid = (`+expression+`)::regclass AND relkind = 'S' UNION ALL SELECT NULL, NULL, NULL, true LIMIT 1`)
+	if err != nil {
+		return "", "", err
 	}
-	switch value, ok := s.sequences[name]; {
+	if !isTrue(row[3]) {
+		return "", "", sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied for sequence %s", row[2])
+	}
+	return string(row[0]), string(row[1]), nil
+}
+
+func (v *sequenceValues) get(key, what string) (string, error) {
+	switch value, ok := v.values[key]; {
 	case !ok:
-		return "", sqlstate.Errorf(sqlstate.NotInState, "%s is not yet defined in this session", what)
+		return "", errUndefined(what)
 	case value == "":
-		e := sqlstate.Errorf(sqlstate.Unsupported, "the router did not keep %s from an earlier transaction", what)
-		e.Hint = "It keeps this user's values from now on. RETURNING needs no such care."
+		e := sqlstate.Errorf(sqlstate.Unsupported, "the router did not keep %s from an earlier statement", what)
+		e.Hint = "It keeps this user's values from now on, if the role that draws them may read them. RETURNING needs no such care."
 		return "", e
 	default:
 		return value, nil
 	}
+}
+
+func errUndefined(what string) error {
+	return sqlstate.Errorf(sqlstate.NotInState, "%s is not yet defined in this session", what)
 }

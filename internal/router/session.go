@@ -38,26 +38,31 @@ type session struct {
 	login    auth.Login
 	startup  map[string]string // the settings that RESET goes back to
 	settings *pool.Settings    // as of the last commit
+	defaults *pool.Defaults    // as of its login
 	env      *env
+	custom   customState
+
+	rolesAsOf uint64 // the schema's stamp when it last looked its roles up
 
 	statements map[string]*statement
 	portals    map[string]*portal
 	unnamed    portal
 	skipping   bool // after an error in the extended protocol, until Sync
 
-	view         *view.View // as of the current statement
-	tx           txn
-	attempt      attempt
-	pinned       map[*store.Store]*pool.Conn // connections that hold this session's temporary objects, locks or cursors
-	pins         pinState
-	cursors      map[string]cursor
-	relay        relay
-	sequences    sequenceValues
-	triedNames   uint64 // a function has computed a setting's name, and those in readSettings below this were tried
-	listening    bool
-	avoidedFirst bool // its last transaction block had no use for the first store
-	origin       originCache
-	doomed       error // ends the session at its next message
+	view          *view.View // as of the current statement
+	tx            txn
+	attempt       attempt
+	pinned        map[*store.Store]*pool.Conn // connections that hold this session's temporary objects, locks or cursors
+	pins          pinState
+	cursors       map[string]cursor
+	relay         relay
+	sequences     sequenceValues
+	unseenCursors bool         // a function may have opened or closed a cursor
+	channels      []string     // that it listens on
+	avoidedFirst  bool         // its last transaction block had no use for the first store
+	lateFor       *store.Store // a transaction of its own has begun too late for this store's time
+	origin        originCache
+	doomed        error // ends the session at its next message
 }
 
 func newSession(r *Router, conn net.Conn) *session {
@@ -155,11 +160,12 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 	if kind == 'F' {
 		return sqlstate.Errorf(sqlstate.Unsupported, "a router takes no fast-path function calls; call the function in SQL")
 	}
-	sql := string(f.CString())
-	if err := f.Err(); err != nil {
+	sql, err := wire.Decode(string(f.CString()), s.env.encoding)
+	if err = cmp.Or(f.Err(), err); err != nil {
 		return err
 	}
 	delete(s.statements, "")
+	s.closePortal(&s.unnamed)
 	statements, err := s.analyze(sql)
 	if err != nil {
 		return err
@@ -194,7 +200,11 @@ func (s *session) analyze(sql string) ([]analyze.Statement, error) {
 	if s.view, err = s.tracker.Current(s.ctx); err != nil {
 		return nil, err
 	}
-	return cmp.Or(s.tx.analyzer, s.view.Analyzer).Get(sql, s.env.path)
+	found, err := cmp.Or(s.tx.analyzer, s.view.Analyzer).Get(sql, s.env.path)
+	for i := range found {
+		found[i].Converted = wire.NeedsConverting(found[i].SQL, s.env.encoding)
+	}
+	return found, err
 }
 
 func (s *session) analyzeAgain(st analyze.Statement) (analyze.Statement, error) {

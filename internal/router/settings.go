@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"maps"
 	"regexp"
@@ -15,7 +16,7 @@ import (
 
 // A setting is changed in one store, by the client's own statement, so that PostgreSQL judges it. The transaction's
 // other parts follow through its log. After a commit the router reads back what has lasted, and from then on gives
-// that to every connection that the session borrows.
+// that to every connection that the session borrows. If it has seen that all the changes were local, nothing has lasted.
 
 // env is what the router must know of the settings in force. It is never changed once made.
 type env struct {
@@ -23,6 +24,7 @@ type env struct {
 	path       []string // its schemas
 	role       string
 	isolation  string
+	encoding   string
 	noBarrier  bool
 	timeouts   timeouts
 	reported   map[string]string // what PostgreSQL tells clients of
@@ -33,6 +35,10 @@ type env struct {
 type changes struct {
 	names   []string
 	unknown bool // any built-in one too
+	unread  bool // its last such statement has failed, so nobody knows which of the names it defined
+	opaque  bool // it has run code that could leave anything on the connection
+	obscure bool // a name may have escaped the router
+	spoilt  bool // the connection has something that no other session may find
 }
 
 var unsafeEncodings = []string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB"}
@@ -46,23 +52,35 @@ var envQueries = []wire.Query{
 	{SQL: "SHOW search_path"}, {SQL: "SHOW role"}, {SQL: "SHOW default_transaction_isolation"},
 	{SQL: "SHOW log_parameter_max_length_on_error"}, {SQL: "SHOW debug_print_plan"},
 	{SQL: "SHOW statement_timeout"}, {SQL: "SHOW idle_in_transaction_session_timeout"}, {SQL: "SHOW idle_session_timeout"},
+	{SQL: "SHOW lock_timeout"},
+}
+
+// envQueries adds transaction_timeout once the session has named it, or has it by default, since older servers lack it.
+func (s *session) envQueries() []wire.Query {
+	const name = "transaction_timeout"
+	if value, _ := s.defaults.Value(name); value != "" && value != "0" || s.settings.Has(name) || s.tx.timed {
+		return append(slices.Clip(envQueries), wire.Query{SQL: "SHOW " + name})
+	}
+	return envQueries
 }
 
 var barrierQuery = wire.Text(`SELECT coalesce(nullif(pg_catalog.current_setting($1, true), '')::bool, true)`, barrierSetting)
 
-// readEnv reads the settings of a connection that is in no transaction.
-func readEnv(conn *pool.Conn) (*env, error) {
-	results, err := conn.Exec(context.Background(), append([]wire.Query{barrierQuery}, envQueries...)...)
+// readEnv reads the settings of a connection that is in no transaction, after other queries, whose results it returns.
+func (s *session) readEnv(conn *pool.Conn, first ...wire.Query) (*env, []wire.Result, error) {
+	results, err := conn.Exec(context.Background(), slices.Concat(first, []wire.Query{barrierQuery}, s.envQueries())...)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	return makeEnv(conn, results[1:], string(results[0].Rows[0][0]) == "f")
+	n := len(first)
+	e, err := makeEnv(conn, results[n+1:], string(results[n].Rows[0][0]) == "f")
+	return e, results[:n], err
 }
 
 func makeEnv(conn *pool.Conn, shown []wire.Result, noBarrier bool) (*env, error) {
 	value := func(i int) string { return string(shown[i].Rows[0][0]) }
 	e := &env{searchPath: value(0), isolation: value(2), noBarrier: noBarrier, reported: maps.Clone(conn.Params)}
-	if e.reported["standard_conforming_strings"] != "on" || slices.Contains(unsafeEncodings, e.reported["client_encoding"]) {
+	if e.encoding = e.reported["client_encoding"]; e.reported["standard_conforming_strings"] != "on" || slices.Contains(unsafeEncodings, e.encoding) {
 		return nil, sqlstate.Errorf(sqlstate.Unsupported,
 			"a router needs standard_conforming_strings = on, and a client_encoding that a server could use, such as UTF8")
 	}
@@ -73,9 +91,17 @@ func makeEnv(conn *pool.Conn, shown []wire.Result, noBarrier bool) (*env, error)
 	if role == "none" {
 		role = e.reported["session_authorization"]
 	}
+	role, badRole := wire.Decode(role, e.encoding)
+	path, badPath := wire.Decode(value(0), e.encoding)
+	if err := cmp.Or(badRole, badPath); err != nil {
+		return nil, err
+	}
 	e.role = role
-	e.timeouts = timeouts{parseTimeout(value(5)), parseTimeout(value(6)), parseTimeout(value(7))}
-	for _, item := range catalog.SplitPath(value(0)) {
+	e.timeouts = timeouts{parseTimeout(value(5)), parseTimeout(value(6)), parseTimeout(value(7)), parseTimeout(value(8)), 0}
+	if len(shown) > len(envQueries) {
+		e.timeouts.transaction = parseTimeout(value(len(envQueries)))
+	}
+	for _, item := range catalog.SplitPath(path) {
 		if item == "$user" {
 			item = role
 		}
@@ -121,19 +147,15 @@ func (s *session) set(r *request) (string, error) {
 			return "", err
 		}
 	}
-	tx.changedSettings = true
-	results, err := s.exec(p, slices.Concat(queries, envQueries)...)
+	tx.changedSettings, tx.settingsLast = true, tx.settingsLast || !r.Local
+	if _, exists := s.defaults.Value(r.Name); exists && r.Name == "transaction_timeout" {
+		tx.timed = true
+	}
+	results, err := s.exec(p, slices.Concat(queries, s.envQueries())...)
 	if err != nil {
 		return "", err
 	}
-	if r.Name == "" || strings.Contains(strings.ToLower(r.Shape), "characteristics") {
-		p.settings.unknown, tx.resetAll = true, tx.resetAll || r.Name == ""
-		for _, other := range tx.parts { // RESET ALL takes the epochs too
-			other.stamp = 0
-		}
-	} else {
-		p.settings.names = append(p.settings.names, r.Name)
-	}
+	s.noteSet(p, r)
 	for _, q := range queries {
 		tx.record(logged{query: q}, p)
 	}
@@ -154,25 +176,88 @@ func (s *session) set(r *request) (string, error) {
 	return results[0].Tag, nil
 }
 
-// learnSettings follows a statement that may have changed settings out of the router's sight.
-func (s *session) learnSettings(r *request) error {
-	tx, p := &s.tx, r.ranAt
-	tx.changedSettings, p.settings.unknown, p.stamp = true, true, 0
+// noteSet notes which settings a SET or RESET has changed.
+func (s *session) noteSet(p *part, r *request) {
+	tx := &s.tx
+	switch {
+	case r.Name == "" || strings.Contains(strings.ToLower(r.Shape), "characteristics"):
+		p.settings.unknown, tx.settingsLast, tx.resetAll = true, true, tx.resetAll || r.Name == ""
+		for _, other := range tx.parts { // RESET ALL takes the epochs too
+			other.stamp = 0
+		}
+	case !r.Local:
+		p.settings.names = append(p.settings.names, r.Name)
+	}
+	s.define(r.Name)
+}
+
+// riskSettings comes before a statement that may change settings, which leaves its traces even if it fails.
+func (s *session) riskSettings(p *part, r *request) {
+	if r.State.SetsLocally {
+		for _, name := range r.Settings {
+			if isCustom(name) {
+				p.conn.MayDefine(name)
+			}
+		}
+		return
+	}
+	s.tx.changedSettings, s.tx.settingsLast = true, true
+	c := &p.settings
+	c.unknown, c.unread, c.opaque = true, true, c.opaque || r.Opaque
 	p.noteSettings(s.settingNames(r)...)
-	results, err := s.exec(p, append([]wire.Query{s.settingsQuery(p), s.leftoversQuery(r)}, envQueries...)...)
+	s.noteObscure(p, r)
+	forgetDeallocated(p, r)
+}
+
+// logLocalSettings follows a statement that only gives settings values for the transaction. Other parts can repeat it.
+func (s *session) logLocalSettings(r *request) error {
+	s.tx.record(logged{query: r.query.Clone()}, r.ranAt)
+	builtIn := false
+	for _, name := range r.Settings {
+		s.define(name)
+		builtIn = builtIn || !isCustom(name)
+	}
+	if !builtIn {
+		return nil
+	}
+	results, err := s.exec(r.ranAt, s.envQueries()...)
 	if err != nil {
 		return err
 	}
+	return s.takeEnv(r.ranAt, results)
+}
+
+// learnSettings follows a statement that may have changed settings out of the router's sight.
+func (s *session) learnSettings(r *request) error {
+	if r.State.SetsLocally {
+		return s.logLocalSettings(r)
+	}
+	tx, p := &s.tx, r.ranAt
+	p.stamp = 0
+	forgetDeallocated(p, r)
+	results, err := s.exec(p, append([]wire.Query{s.settingsQuery(p), s.leftoversQuery(r)}, s.envQueries()...)...)
+	if err != nil {
+		return err
+	}
+	found := s.settingsIn(p, results[0])
+	for name := range found {
+		if s.define(name); r.State.ComputesSetting {
+			p.noteSettings(name)
+		}
+	}
+	p.settings.unread = false
 	if err := s.takeLeftovers(r, results[1].Rows[0]); err != nil {
 		return err
 	}
-	if r.State.ComputesSetting {
-		p.noteSettings(slices.Collect(maps.Keys(settingsIn(results[0])))...)
-	}
-	for _, q := range pool.Assignments(settingsIn(results[0]), true) {
+	for _, q := range pool.Assignments(found, true) {
 		tx.record(logged{query: q}, p)
 	}
-	e, err := makeEnv(p.conn, results[2:], s.env.noBarrier)
+	return s.takeEnv(p, results[2:])
+}
+
+// takeEnv takes the results of envQueries.
+func (s *session) takeEnv(p *part, shown []wire.Result) error {
+	e, err := makeEnv(p.conn, shown, s.env.noBarrier)
 	if err == nil {
 		s.setEnv(e)
 	}
@@ -181,7 +266,7 @@ func (s *session) learnSettings(r *request) error {
 
 // settingsQuery reads the settings that the session had, or that the part may have changed.
 func (s *session) settingsQuery(p *part) wire.Query {
-	names := slices.Concat(p.settings.names, slices.Collect(maps.Keys(s.settings.Values())), []string{"role", "session_authorization"})
+	names := slices.Concat(p.settings.names, slices.Collect(maps.Keys(s.settings.Values())), roleSettings)
 	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name`
 	if p.settings.unknown {
 		sql += ` UNION SELECT lower(name) FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction\_%'
@@ -190,10 +275,14 @@ func (s *session) settingsQuery(p *part) wire.Query {
 	return wire.Text(`SELECT name, value FROM (`+sql+`) n, pg_catalog.current_setting(name, true) value WHERE value IS NOT NULL AND name <> 'seed'`, strings.Join(names, ","))
 }
 
-func settingsIn(r wire.Result) map[string]string {
+// settingsIn takes the result of settingsQuery, without the settings that only another session has defined.
+func (s *session) settingsIn(p *part, r wire.Result) map[string]string {
 	values := map[string]string{}
 	for _, row := range r.Rows {
-		values[string(row[0])] = string(row[1])
+		name, value := string(row[0]), string(row[1])
+		if !strings.HasPrefix(name, roleID) && (value != "" || s.settings.Has(name) || !p.conn.Knows(name)) {
+			values[name] = value
+		}
 	}
 	return values
 }
@@ -201,33 +290,87 @@ func settingsIn(r wire.Result) map[string]string {
 // keepSettings makes what a committed transaction changed the session's own. A session that cannot find that out
 // is closed, because its later statements would run under the wrong settings.
 func (s *session) keepSettings() {
-	if !s.tx.changedSettings {
+	e := s.tx.env
+	defer func() { s.setEnv(e) }()
+	if !s.tx.settingsLast {
 		return
 	}
-	before, after := s.settings.Values(), s.settings.Values()
+	after, parts := s.settings.Values(), 0
+	var last *part
 	for _, p := range s.tx.parts {
 		// Code that runs inside COMMIT, such as a deferred trigger, has the last word on synchronous_commit.
 		if p.begun && p.writer && p.settings.unknown && s.awaitStandbys(p) != nil {
 			_ = s.client.Close() // which tells the client that the outcome is unknown
 		}
-		if p.settings.names == nil && !p.settings.unknown {
+		s.custom.obscure = s.custom.obscure || p.settings.obscure
+		if p.conn == nil || p.settings.names == nil && !p.settings.unknown {
 			continue
 		}
-		results, err := p.conn.Exec(context.Background(), s.settingsQuery(p))
-		var e *env
-		if err == nil {
-			e, err = readEnv(p.conn)
-		}
+		read, results, err := s.readEnv(p.conn, append([]wire.Query{s.settingsQuery(p)}, residueQueries(p)...)...)
 		if err != nil {
 			s.doomed = errSessionLost(p.store)
 			return
 		}
-		for name, value := range settingsIn(results[0]) {
-			if old, had := before[name]; !had || old != value {
-				after[name] = value
-			}
-		}
-		s.setEnv(e)
+		s.noteLasting(p, s.settingsIn(p, results[0]), after)
+		s.takeResidue(p, results[1:])
+		e, last, parts = read, p, parts+1
 	}
-	s.settings = pool.NewSettings(after)
+	s.identifyRoles(after)
+	if s.settings = pool.NewSettings(after); parts > 1 { // no one connection has all the changes
+		if merged, err := s.envOn(last.conn); err != nil {
+			s.doomed = errSessionLost(last.store)
+		} else {
+			e = merged
+		}
+	}
+}
+
+// envOn gives a connection the session's settings, and reads them.
+func (s *session) envOn(conn *pool.Conn) (*env, error) {
+	conn.Unsettle()
+	if err := conn.Use(s.settings); err != nil {
+		return nil, err
+	}
+	e, _, err := s.readEnv(conn)
+	return e, err
+}
+
+// noteLasting adds to after those of a part's settings that the session did not have before the transaction.
+func (s *session) noteLasting(p *part, found, after map[string]string) {
+	before := s.settings.Values()
+	role, _ := s.defaults.Value("role")
+	unset := map[string]string{"role": role, "session_authorization": s.login.User}
+	for name, value := range found {
+		old, had := before[name]
+		plain, namesRole := unset[name]
+		_, atStart := s.startup[name]
+		switch {
+		case had && old == value, !had && namesRole && value == plain:
+		case old == pool.Defined && value == "" && !slices.Contains(p.settings.names, name):
+		case namesRole && value == plain && !atStart: // so that it shares connections with sessions that never left it
+			delete(after, name)
+		default:
+			after[name] = value
+		}
+	}
+}
+
+// settle notes on a part's connection what the transaction has done to its settings, before it goes back.
+func (s *session) settle(p *part) {
+	if s.tx.settingsLast {
+		p.conn.Unsettle()
+	}
+	s.noteCustom(p)
+	p.conn.Encoding = p.conn.Params["client_encoding"]
+	if queries := residueQueries(p); queries != nil && p.conn.Lost() == nil && p.conn.TxStatus == 'I' { // it has rolled back
+		results, err := p.conn.Exec(context.Background(), queries...)
+		if err != nil {
+			p.conn.Close()
+			return
+		}
+		s.takeResidue(p, results)
+	}
+	if p.settings.spoilt {
+		p.conn.Close()
+	}
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"crypto/tls"
@@ -11,6 +12,7 @@ import (
 	"net"
 	"regexp"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
@@ -81,12 +83,15 @@ func (s *session) start() error {
 		return err
 	}
 	s.out.Encode(&pgproto3.AuthenticationOk{})
+	ids, _ := s.knownRoles(user)
+	s.login.ID = ids[user]
 	if err := s.adoptSettings(maps.Clone(s.startup)); err != nil {
 		return err
 	}
 	// The router acts on these, so they must not change under it when the user's defaults do.
 	s.startup["search_path"], s.startup["default_transaction_isolation"] = s.env.searchPath, s.env.isolation
-	s.settings = pool.NewSettings(maps.Clone(s.startup))
+	s.settings = s.settings.Adding("search_path", s.env.searchPath).Adding("default_transaction_isolation", s.env.isolation)
+	s.sequences.forget()
 	s.in.Limit = wire.MaxMessage
 	s.pid = s.lastPID.Add(1)
 	_, _ = rand.Read(s.cancelKey[:])
@@ -252,7 +257,8 @@ type inquiry struct {
 
 // lookUp shares its query with the logins that wait beside it, so a crowd of them takes neither long nor many connections.
 func (s *session) lookUp(user string) (account, error) {
-	if _, err := s.tracker.Current(s.ctx); err != nil {
+	var err error
+	if s.view, err = s.tracker.Current(s.ctx); err != nil {
 		return account{}, err
 	}
 	mine := &inquiry{user: user}
@@ -278,7 +284,7 @@ func (s *session) readAccount(ctx context.Context, user string) (role account, e
 		if err != nil {
 			return err
 		}
-		err = db.QueryRow(ctx, `SELECT coalesce(max(rolpassword), ''), concat(max(r.oid), array_agg(d::text ORDER BY setrole, setdatabase)),
+		err = db.QueryRow(ctx, `SELECT coalesce(max(rolpassword), ''), concat(max(r.oid), bool_and(rolsuper), array_agg(d::text ORDER BY setrole, setdatabase)),
 				coalesce(bool_and(rolsuper), false)
 			FROM pg_authid r LEFT JOIN pg_db_role_setting d ON setrole IN (0, r.oid) WHERE rolname = $1 AND rolcanlogin
 			AND coalesce(rolvaliduntil > now(), true) AND has_database_privilege(r.oid, current_database(), 'CONNECT')`, user).
@@ -291,8 +297,17 @@ func (s *session) readAccount(ctx context.Context, user string) (role account, e
 	return role, err
 }
 
-// adoptSettings makes values the session's settings, outside a transaction.
+// adoptSettings makes values the session's settings, outside a transaction. The store judges them even if the connection
+// has them already, as it may have taken them under rights that have been revoked.
 func (s *session) adoptSettings(values map[string]string) error {
+	if s.settings != nil { // DISCARD ALL leaves them defined
+		for _, name := range s.settings.Custom() {
+			if _, kept := values[name]; !kept {
+				values[name] = pool.Defined
+			}
+		}
+	}
+	s.identifyRoles(values)
 	settings := pool.NewSettings(values)
 	return s.withRetries(func() error {
 		conn, err := s.pools.Get(s.ctx, s.anyStore(), s.login, settings, pool.Alone)
@@ -300,10 +315,18 @@ func (s *session) adoptSettings(values map[string]string) error {
 			return err
 		}
 		defer conn.Release()
-		env, err := readEnv(conn)
+		s.defaults, s.settings = cmp.Or(s.defaults, conn.Defaults), settings
+		if err := s.keepDefaults(conn); err != nil {
+			return err
+		}
+		var e *env
+		if slices.ContainsFunc(roleSettings, s.settings.Has) { // under which the others could not be set
+			e, err = s.envOn(conn)
+		} else {
+			e, _, err = s.readEnv(conn, pool.Assignments(values, true)...)
+		}
 		if err == nil {
-			s.settings = settings
-			s.setEnv(env)
+			s.setEnv(e)
 		}
 		return err
 	})

@@ -15,12 +15,13 @@ import (
 // keeps the session's timeouts.
 
 // timeouts are a session's settings. Zero is no limit.
-type timeouts struct{ statement, idleInTransaction, idle time.Duration }
+type timeouts struct{ statement, idleInTransaction, idle, lock, transaction time.Duration }
 
 var (
 	errStatementTimeout = sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout")
 	errIdleTransaction  = sqlstate.Errorf(sqlstate.IdleTransactionTimeout, "terminating connection due to idle-in-transaction timeout")
 	errIdleSession      = sqlstate.Errorf(sqlstate.IdleSessionTimeout, "terminating connection due to idle-session timeout")
+	errLongTransaction  = sqlstate.Errorf("25P04", "terminating connection due to transaction timeout")
 
 	timeUnits = map[string]time.Duration{"ms": time.Millisecond, "s": time.Second, "min": time.Minute, "h": time.Hour, "d": 24 * time.Hour}
 )
@@ -32,20 +33,46 @@ func parseTimeout(shown string) time.Duration {
 	return time.Duration(n) * timeUnits[unit]
 }
 
+// timeLeft returns how long the transaction may still take, or 0 if there is no limit.
+func (s *session) timeLeft() time.Duration {
+	limit := s.env.timeouts.transaction
+	if limit == 0 || s.tx.started.IsZero() {
+		return limit
+	}
+	return max(limit-time.Since(s.tx.started), 1)
+}
+
+// soonest returns the shorter of two limits.
+func soonest(a, b time.Duration) time.Duration {
+	if a == 0 || b == 0 {
+		return a + b
+	}
+	return min(a, b)
+}
+
+func (s *session) statementLimit() time.Duration {
+	return soonest(s.env.timeouts.statement, s.timeLeft())
+}
+
 // interruptAfter times a statement, until the function that it returns is called. That names the timeout in *err.
 func (s *session) interruptAfter(limit time.Duration, err *error) (stop func()) {
-	done := make(chan struct{})
+	done, cause := make(chan struct{}), errStatementTimeout
+	if limit != s.env.timeouts.statement {
+		cause = errLongTransaction
+	}
 	timer := time.AfterFunc(limit, func() {
 		defer close(done)
-		s.interrupt(errStatementTimeout)
+		s.interrupt(cause)
 	})
 	return func() {
 		if timer.Stop() {
 			return
 		}
-		<-done
+		if <-done; cause == errLongTransaction {
+			s.doomed = cause
+		}
 		if *err != nil && sqlstate.Of(s.clientError(*err)) == sqlstate.Retry {
-			*err = errStatementTimeout // a wait of the router's own was cut short
+			*err = cause // a wait of the router's own was cut short
 		} else if *err == nil {
 			s.rearm(s.life)
 		}
@@ -71,7 +98,7 @@ func (s *session) idle() error {
 		return s.awaitClient()
 	}
 	s.awaitFirstQuery()
-	limit, conn := s.env.timeouts.idleInTransaction, s.signalled()
+	limit, conn := soonest(s.env.timeouts.idleInTransaction, s.timeLeft()), s.signalled()
 	if s.tx.state != explicit || limit == 0 && conn == nil {
 		return nil
 	}
@@ -86,6 +113,9 @@ func (s *session) idle() error {
 		if conn != nil && s.probe(conn) != nil {
 			return s.doomed
 		}
+	}
+	if limit != s.env.timeouts.idleInTransaction {
+		return errLongTransaction
 	}
 	return errIdleTransaction
 }

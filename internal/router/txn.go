@@ -50,6 +50,8 @@ type txn struct {
 
 	lastSavepoint   int
 	changedSettings bool
+	timed           bool // it has set transaction_timeout
+	settingsLast    bool // some of those changes may outlast it
 	resetAll        bool // which takes the router's own settings too, in each part that replays it
 	changedSchema   bool
 	analyzer        *analyze.Cache // of the schema as it has changed it, once a statement has needed that
@@ -58,8 +60,10 @@ type txn struct {
 	deferral        deferral
 	clock           clock
 	draws           []draw
-	signals         []string    // that a statement has left to the router
-	inserts         []*template // that ran at once, and may belong with a hot update
+	lastDrew        *part        // of the last of them
+	cursorAt        *store.Store // has the cursor that a statement passes to a function
+	signals         []string     // that a statement has left to the router
+	inserts         []*template  // that ran at once, and may belong with a hot update
 }
 
 type logged struct {

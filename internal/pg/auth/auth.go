@@ -27,6 +27,7 @@ var encoding = base64.StdEncoding
 // Login is what it takes to log in as a user to any store that has the same verifier.
 type Login struct {
 	User      string
+	ID        uint32 // the role's OID in the first store; 0 if that is not known
 	ClientKey []byte
 	ServerKey []byte
 	Superuser bool

@@ -24,6 +24,8 @@ type Conn struct {
 	// Scope is the part of the session's state that decides what a statement's text means. Statements prepared in
 	// one scope are not used in another.
 	Scope string
+	// Encoding is the client_encoding in which the server will read the next statement.
+	Encoding string
 
 	Translator Translator // nil if the server's OIDs are those that clients know
 
@@ -113,6 +115,7 @@ func (c *Conn) logInAsSystemUser(ctx context.Context, target *pgconn.Config) (*C
 	}
 	c.net, c.in = taken.Conn, NewReader(taken.Conn, MaxMessage)
 	c.PID, c.cancelKey, c.Params, c.TxStatus = taken.PID, taken.SecretKey, taken.ParameterStatuses, taken.TxStatus
+	c.Encoding = c.Params["client_encoding"]
 	return c, nil
 }
 
@@ -153,7 +156,9 @@ func (c *Conn) logIn(target *pgconn.Config, login auth.Login) error {
 func (c *Conn) noteParameter(body []byte) {
 	f := Fields{Rest: body}
 	name := string(f.CString())
-	c.Params[name] = string(f.CString())
+	if c.Params[name] = string(f.CString()); name == "client_encoding" {
+		c.Encoding = c.Params[name]
+	}
 }
 
 func (c *Conn) flush() error {

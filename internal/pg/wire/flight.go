@@ -25,6 +25,7 @@ type Portal struct {
 	Name     string
 	Describe bool
 	MaxRows  uint32
+	BindOnly bool // it does not run yet, and its tag is Suspended
 	Tagged   bool // its CommandComplete goes to the sink too
 }
 
@@ -38,6 +39,7 @@ const (
 	relay                    // its rows go to the sink, and its tag into a Result
 	describe                 // ends with a row description, which goes to the sink
 	silent                   // leaves no Result
+	bound                    // ends with its Bind, and leaves a Result
 	sync
 )
 
@@ -52,6 +54,11 @@ type step struct {
 func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
 	s := step{kind: kind}
 	c.out.bind(p.Name, c.prepare(q, &s), q)
+	if p.BindOnly {
+		s.kind = bound
+		c.steps = append(c.steps, s)
+		return
+	}
 	c.execute(s, p, kind == relay && slices.Contains(q.ResultFormats, 1))
 }
 

@@ -7,7 +7,10 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 )
 
-const maxPrepared = 512
+const (
+	maxPrepared     = 512
+	statementPrefix = "cleave."
+)
 
 // statementCache names the statements that are prepared on one connection.
 type statementCache struct {
@@ -44,7 +47,7 @@ func (c *Conn) prepare(q *Query, s *step) (name string) {
 	name, ok := cache.names.Get(s.statement)
 	if !ok {
 		cache.serial++
-		name = "cleave." + strconv.Itoa(cache.serial)
+		name = statementPrefix + strconv.Itoa(cache.serial)
 		cache.names.Add(s.statement, name)
 		c.parse(name, q)
 		s.parsing = true
@@ -59,6 +62,13 @@ func (c *Conn) parse(name string, q *Query) {
 			translated.ParamOIDs = append(translated.ParamOIDs, c.Translator.ToStore(oid))
 		}
 		q = &translated
+	}
+	if NeedsConverting(q.SQL, c.Encoding) {
+		encoded, ok := Encode(q.SQL, c.Encoding)
+		if !ok { // it names something that the client could not
+			encoded = `DO 'BEGIN RAISE untranslatable_character; END'`
+		}
+		q = &Query{SQL: encoded, ParamOIDs: q.ParamOIDs}
 	}
 	c.out.parse(name, q)
 }

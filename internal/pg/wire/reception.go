@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"errors"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -25,7 +26,11 @@ func (r *reception) take(kind byte, body []byte) error {
 	switch kind {
 	case '1':
 		s.parsing = false
-	case '2', '3', 'A':
+	case '2':
+		if s.kind == bound {
+			return r.complete('s', nil)
+		}
+	case '3', 'A':
 	case 'S':
 		r.noteParameter(body)
 	case 'N':
@@ -106,7 +111,7 @@ func (r *reception) complete(kind byte, body []byte) error {
 	switch r.todo[0].kind {
 	case sync, describe:
 		return ErrMalformed
-	case collect, relay:
+	case collect, relay, bound:
 		r.current.Tag = string(bytes.TrimSuffix(body, []byte{0}))
 		if kind == 's' {
 			r.current.Tag = Suspended
@@ -133,6 +138,9 @@ func (r *reception) fail(e *pgconn.PgError) error {
 	if unmask(e); r.refusal == nil {
 		r.refusal = e
 	}
+	if isDeallocated(e) {
+		r.ForgetPrepared()
+	}
 	r.todo[0].parsing = r.todo[0].parsing || IsStalePlan(e)
 	for ; r.todo[0].kind != sync; r.todo = r.todo[1:] {
 		if r.todo[0].parsing && r.prepared.names != nil {
@@ -153,8 +161,13 @@ func (r *reception) syncIfDue() error {
 	return r.flush()
 }
 
-// IsStalePlan says whether a prepared statement failed because its result columns have changed.
+// IsStalePlan says whether a prepared statement failed because its result columns have changed, or it is gone.
 func IsStalePlan(err error) bool {
 	e, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && e.Code == "0A000" && e.Routine == "RevalidateCachedQuery"
+	return ok && (e.Code == "0A000" && e.Routine == "RevalidateCachedQuery" || isDeallocated(e))
+}
+
+// isDeallocated says whether dynamic SQL has run DEALLOCATE ALL on the connection.
+func isDeallocated(e *pgconn.PgError) bool {
+	return e.Code == "26000" && e.Where == "" && strings.Contains(e.Message, statementPrefix)
 }

@@ -161,7 +161,7 @@ func TestStatementsOfOneShapeSharePlans(t *testing.T) {
 	require.NoError(t, err)
 	second, err := cache.Get("SELECT 2345;;\nSELECT ';' -- ;\n;", public)
 	require.NoError(t, err)
-	assert.Equal(t, []Statement{{"SELECT 2345", 0, first[0].Plan}, {"\nSELECT ';' -- ;\n", 13, first[1].Plan}}, second)
+	assert.Equal(t, []Statement{{SQL: "SELECT 2345", Plan: first[0].Plan}, {SQL: "\nSELECT ';' -- ;\n", Offset: 13, Plan: first[1].Plan}}, second)
 	assert.Same(t, first[1].Plan, second[1].Plan)
 	assert.Equal(t, "SELECT ?", first[1].Shape)
 

@@ -15,6 +15,7 @@ type Time struct {
 	InText   bool                // in the statement, or in a default that can be written into it
 	Stored   bool                // in functions or stored expressions, which every store but the first can give any time
 	Own      bool                // in code that sees only the time of the store that runs it
+	Words    bool                // a constant of the statement has one of TimeWords, which may be only text
 	Cascades []*catalog.Relation // in what a foreign key's action fires on these tables
 }
 
@@ -33,22 +34,44 @@ func readsTime(m message) bool {
 	return false
 }
 
-// relativeTimes are the strings that a time type reads as its transaction's time or day.
-var relativeTimes = []string{"now", "today", "tomorrow", "yesterday"}
+// TimeWords are the words that a time type reads as its transaction's time or day.
+var TimeWords = []string{"now", "today", "tomorrow", "yesterday"}
 
-// timeWordMark follows such a string in a shape key, so that it shares no plan with a fixed time.
+// timeWordMark follows a string with such a word in a shape key, so that it shares no plan with a fixed time.
 const timeWordMark = "\x04"
 
+// longestTime is more than any time or range takes. An array of times can be longer.
+const longestTime = 128
+
 func mayBeTimeWord(literal string) bool {
-	word := strings.Trim(literal, "eE'$ ")
-	return slices.ContainsFunc(relativeTimes, func(w string) bool { return len(w) == len(word) && strings.EqualFold(w, word) })
+	literal = strings.TrimLeft(literal, "eE'$")
+	return HasTimeWord(strings.TrimRight(literal, "'$"))
+}
+
+// HasTimeWord says whether a value has one of TimeWords, and is short enough for a time or looks like an array.
+func HasTimeWord[T string | []byte](value T) bool {
+	if len(value) > longestTime && (value[0] != '{' || value[len(value)-1] != '}' || value[1] == '"' && isLetter(value[2])) {
+		return false
+	}
+	for start, i := 0, 0; i <= len(value); i++ {
+		if i < len(value) && value[i]|0x20 >= 'a' && value[i]|0x20 <= 'z' {
+			continue
+		}
+		for _, word := range TimeWords {
+			if i-start == len(word) && value[start]|0x20 == word[0] && strings.EqualFold(string(value[start:i]), word) {
+				return true
+			}
+		}
+		start = i + 1
+	}
+	return false
 }
 
 // TimeWord returns the word of a cast such as 'now'::timestamp or date 'today', in lower case, or else "".
 func TimeWord(n *pg.TypeCast) string {
 	word := strings.ToLower(strings.Trim(n.GetArg().GetAConst().GetSval().GetSval(), " "))
 	schema, name := SplitName(n.GetTypeName().GetNames())
-	if !slices.Contains(relativeTimes, word) || schema != "" && schema != "pg_catalog" || n.GetTypeName().GetArrayBounds() != nil {
+	if !slices.Contains(TimeWords, word) || schema != "" && schema != "pg_catalog" || n.GetTypeName().GetArrayBounds() != nil {
 		return ""
 	}
 	if name == "date" || name == "timestamp" || name == "timestamptz" || word == "now" && (name == "time" || name == "timetz") {

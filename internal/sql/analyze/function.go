@@ -105,7 +105,7 @@ func (a *analysis) constant(s scope, n *pg.Node) (string, bool) {
 var harmless = []string{"pgcrypto", "uuid-ossp", "moddatetime", "pg_trgm", "pg_stat_statements", "hstore", "citext"}
 
 func (a *analysis) function(s scope, f *catalog.Function) {
-	if f.Builtin {
+	if a.stateInFunction(f); f.Builtin {
 		a.builtin(f.Name)
 		return
 	}
@@ -181,5 +181,7 @@ func (a *analysis) do(s scope, n *pg.DoStmt) {
 		return
 	}
 	source := option(n.Args, "as").GetArg().GetString_().GetSval()
-	a.body(scope{path: s.path, fixed: true}, parseBody(&catalog.Function{Language: "plpgsql", Result: "void", Source: source}))
+	f := &catalog.Function{Language: "plpgsql", Result: "void", Source: source}
+	a.stateInFunction(f)
+	a.body(scope{path: s.path, fixed: true}, parseBody(f))
 }

@@ -28,7 +28,7 @@ func (s Statement) Tree() (*pg.Node, error) {
 // on from the statement's own. With the literals bound to them, it means the same. Constants that cannot safely be
 // parameters stay in the text, so two statements of one plan can give different texts.
 func (s Statement) Parameterized() (sql string, literals []Literal) {
-	if len(s.values) == 0 {
+	if len(s.values) == 0 || s.Converted {
 		return s.SQL, nil
 	}
 	text := make([]byte, 0, len(s.SQL)+2*len(s.values))

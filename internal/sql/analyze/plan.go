@@ -136,6 +136,8 @@ type Statement struct {
 	SQL    string // without its semicolon
 	Offset int    // of SQL in the whole string, in bytes
 	*Plan
+
+	Converted bool // from another encoding, which parameters have, so its constants cannot become those
 }
 
 // Literal is a constant taken out of a statement.

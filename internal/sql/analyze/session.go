@@ -17,9 +17,23 @@ type State struct {
 
 	ComputesSetting bool     // its own text calls set_config with a computed name
 	HidesSetting    bool     // a function does so, or may change a custom setting in dynamic SQL
-	ReadsSettings   []string // the custom settings that its own text reads
+	ObscuresSetting bool     // and that name may be in none of the statement's values
+	SetsLocally     bool     // it does nothing but give the Settings plain values until the transaction ends
+	ReadsSettings   []string // the custom settings that it or its functions read by name
+	ComputesRead    bool     // it or a function reads a setting by a computed name
+	AsksSetting     bool     // it reads some setting, perhaps in a view, default or policy
+
+	Stays         bool // it leaves something on the connection that nothing shows, such as a loaded library
+	Cursors       bool // a function may leave a cursor open
+	TakesCursor   bool // a function may use a cursor that it has not opened
+	ListsCursors  bool // it reads pg_cursors
+	ListsChannels bool // it calls pg_listening_channels
+	Lastval       bool // it calls lastval, or may do so in dynamic SQL
+	Nextval       bool // it calls nextval, other than for an identity column
+	SetsSequences bool // it calls setval
 
 	FreeSQL     bool // it runs dynamic SQL that starts with no constant, and so could be anything
+	Deallocates bool // its dynamic SQL speaks of DEALLOCATE
 	QuotesRoles bool // its dynamic SQL speaks of changing a role
 
 	ReadsCatalog bool   // its own text reads a system relation
@@ -57,16 +71,63 @@ func IsStatisticsView(name string) bool { return statisticsView.MatchString(name
 
 func (a *analysis) stateInExpression(s scope, m message) {
 	a.numbersInExpression(s, m)
-	if n, ok := m.(*pg.ColumnRef); ok && !s.own {
-		if _, name := SplitName(n.Fields); slices.Contains(ClassStatistics, name) {
+	switch n := m.(type) {
+	case *pg.ColumnRef:
+		_, name := SplitName(n.Fields)
+		if slices.Contains(ClassStatistics, name) && !s.own {
 			a.plan.State.HiddenFact = name
 		}
+		if len(n.Fields) > 1 {
+			a.fieldCall(s, name, nil)
+		}
+	case *pg.A_Const:
+		a.plan.Time.Words = a.plan.Time.Words || s.own && HasTimeWord(n.GetSval().GetSval())
+	case *pg.A_Indirection:
+		for _, step := range n.Indirection {
+			a.fieldCall(s, step.GetString_().GetSval(), n.Arg)
+		}
 	}
+}
+
+// stateInFunction notes any use of a function, in a stored expression too.
+func (a *analysis) stateInFunction(f *catalog.Function) {
+	l := &a.plan.State
+	switch {
+	case f.Builtin:
+		l.AsksSetting, l.Nextval = l.AsksSetting || f.Name == "current_setting", l.Nextval || f.Name == "nextval"
+		l.Lastval, l.SetsSequences = l.Lastval || f.Name == "lastval", l.SetsSequences || f.Name == "setval"
+		l.ListsChannels = l.ListsChannels || f.Name == "pg_listening_channels"
+	case f.Extension == "pg_trgm" && f.Name == "set_limit":
+		a.plan.SessionState = true
+	case f.Extension == "dblink" && strings.HasPrefix(f.Name, "dblink_connect"):
+		l.Stays = true
+	case f.Language == "plpgsql":
+		opens, uses := opensCursor.MatchString(f.Source), usesCursor.MatchString(f.Source)
+		l.Cursors = l.Cursors || opens
+		l.TakesCursor = l.TakesCursor || uses && (!opens || takesCursor.MatchString(f.Arguments))
+	}
+}
+
+var (
+	opensCursor = regexp.MustCompile(`(?is)\bopen\s+\S+?\s*(\(|;|\b(no\s+scroll|scroll|for)\b)`)
+	usesCursor  = regexp.MustCompile(`(?is)\bfetch\s[^;]*\binto\b|(^|;|\b(begin|then|else|loop))\s*(move|close)\s|\bcurrent\s+of\b`)
+	takesCursor = regexp.MustCompile(`(^|, )(INOUT |IN )?(\S+ )?refcursor`)
+)
+
+// stateInStatement looks at the client's own statement, once the rest is known.
+func (a *analysis) stateInStatement(tree *pg.Node) {
+	l := &a.plan.State
+	l.Stays = l.Stays || tree.GetLoadStmt() != nil
+	if a.plan.Kind == DDL {
+		a.plan.Time.Words = slices.ContainsFunc(Find[*pg.A_Const](tree), func(n *pg.A_Const) bool { return HasTimeWord(n.GetSval().GetSval()) })
+	}
+	l.SetsLocally = a.onlySetsLocally(tree.GetSelectStmt())
 }
 
 // stateInRelation notes a read of a system relation.
 func (a *analysis) stateInRelation(s scope, r *catalog.Relation) {
 	l := &a.plan.State
+	l.ListsCursors = l.ListsCursors || r.Name == "pg_cursors"
 	switch {
 	case s.own && !s.stored:
 		l.ReadsCatalog = true
@@ -89,11 +150,12 @@ func (a *analysis) stateInCall(s scope, function string, first *pg.Node) {
 	case "set_config":
 		if _, ok := a.constant(s, first); !ok && (!own || uncast(first).GetParamRef() == nil) {
 			l.ComputesSetting, l.HidesSetting = l.ComputesSetting || own, l.HidesSetting || !own
+			l.ObscuresSetting = l.ObscuresSetting || !own && !isPlainName(first)
 		}
 	case "current_setting":
-		if name, ok := a.constant(s, first); ok && own {
-			a.readsSetting(name)
-		}
+		name, ok := a.constant(s, first)
+		a.readsSetting(name)
+		l.ComputesRead = l.ComputesRead || !ok && first != nil
 	case "pg_database_size", "pg_cancel_backend", "pg_terminate_backend":
 		l.Facts = l.Facts || own
 	default:
@@ -129,9 +191,15 @@ func (a *analysis) dynamicSQL(b body) {
 		if !b.opaque {
 			continue
 		}
-		p.State.HidesSetting = p.State.HidesSetting || quotedSetting.MatchString(text)
+		sets, lower := quotedSetting.MatchString(text), strings.ToLower(text)
+		p.State.HidesSetting, p.State.ObscuresSetting = p.State.HidesSetting || sets, p.State.ObscuresSetting || sets
+		p.State.ComputesRead = p.State.ComputesRead || strings.Contains(lower, "current_setting")
+		p.State.Deallocates = p.State.Deallocates || strings.Contains(lower, "deallocate")
+		p.State.Seeds = p.State.Seeds || strings.Contains(lower, "setseed")
+		p.State.Lastval = p.State.Lastval || strings.Contains(lower, "lastval")
+		p.State.SetsSequences = p.State.SetsSequences || strings.Contains(lower, "setval")
 		p.State.QuotesRoles = p.State.QuotesRoles || quotedRoles.MatchString(text)
-		if strings.Contains(strings.ToLower(text), "_advisory_") {
+		if strings.Contains(lower, "_advisory_") {
 			p.Advisory, p.SessionLock = true, true
 		}
 	}

@@ -32,6 +32,7 @@ func (a *analysis) top(tree *pg.Node) {
 	}
 	p.SequenceList = p.SequenceList || a.listsSequences && mayRead(tree, "last_value")
 	p.State.Facts = p.State.Facts || a.readsClass && slices.ContainsFunc(ClassStatistics, func(name string) bool { return mayRead(tree, name) })
+	a.stateInStatement(tree)
 	plain := p.Kind == CopyIn || p.Kind == Insert && isPlainInsert(tree.GetInsertStmt())
 	p.Blind = plain && len(p.Reads)+len(p.Locks) == 0 &&
 		!p.Opaque && !p.Unknown && !p.SystemCatalog && !p.Advisory && !p.LastValue
@@ -255,6 +256,7 @@ func (a *analysis) statement(s scope, tree *pg.Node) {
 		p.HiddenListen = p.HiddenListen || !s.own
 	case *pg.DeclareCursorStmt:
 		a.statement(s, n.Query)
+		p.State.Cursors, p.SessionState = p.State.Cursors || !s.own, p.SessionState || !s.own
 	case *pg.CopyStmt:
 		if n.Query != nil {
 			a.statement(s, n.Query)

@@ -50,6 +50,7 @@ type Relation struct {
 	Children     []*Relation // partitions, or tables that inherit from it
 	System       bool        // in pg_catalog or information_schema; nothing but its name is loaded
 	Unlogged     bool
+	Cached       bool // a sequence that gives each connection several values at a time
 
 	Columns      []*Column
 	PrimaryKey   []*Column

@@ -24,6 +24,7 @@ SELECT json_build_object(
 'Relations', (SELECT json_agg(x ORDER BY x.schema, x.name) FROM (
     SELECT r.oid::int8, nspname AS schema, relname AS name, format('%I.%I', nspname, relname) AS qualified,
         replace(relkind::text, 'I', 'i') AS kind, pg_get_userbyid(relowner) AS owner, system,
+        r.oid IN (SELECT seqrelid FROM pg_sequence WHERE seqcache > 1) AS cached,
         relpersistence = 'u' AS unlogged, relrowsecurity AS rowsecurity, relispartition AS partition,
         i.indrelid::int8 AS indexof, reloptions AS options
     FROM rel r LEFT JOIN pg_index i ON i.indexrelid = r.oid) x),

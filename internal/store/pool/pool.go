@@ -48,8 +48,14 @@ type Conn struct {
 	Stamp   uint64 // the router's mark for the epochs that it has set there; 0 for none
 	Schema  uint64 // the router's mark for the schema that its statements were prepared under
 
-	proof     wire.Query // tells the store that the connection is a router's
-	settings  *Settings  // nil if unknown
+	Defaults *Defaults
+	// CachedSince is when it last forgot its sequences, if it may hold values that one with a CACHE has given it.
+	CachedSince time.Time
+	PastGuards  bool // it has waited for the commits that an earlier primary's advisory locks protected
+
+	custom    map[string]bool // the custom settings that it may have defined; true if that is sure
+	proof     wire.Query      // tells the store that the connection is a router's
+	settings  *Settings       // nil if unknown
 	home      *pool
 	slot      *slots // nil while it is pinned
 	unpinned  bool
@@ -62,6 +68,7 @@ type Pools struct {
 	size     int
 	greeting wire.Query
 	token    string
+	isRead   func(setting string) bool
 	pools    sync.Map // key -> *pool
 	defaults sync.Map // user -> string
 }
@@ -69,18 +76,20 @@ type Pools struct {
 type key struct {
 	store *store.Store
 	user  string
+	id    uint32 // a role can take the name of another
 }
 
 type pool struct {
 	slots    [claims]slots // by Claim
 	user     atomic.Pointer[user]
+	isRead   func(setting string) bool
 	reserved atomic.Pointer[time.Time] // when Reserve last began a round
 	supply
 }
 
 // New returns pools that close idle connections until ctx ends. Each new connection runs greeting.
 func New(ctx context.Context, size int, greeting wire.Query, token string) *Pools {
-	ps := &Pools{size: size, greeting: greeting, token: token}
+	ps := &Pools{size: size, greeting: greeting, token: token, isRead: func(string) bool { return true }}
 	go ps.followPrimaries(ctx)
 	go func() {
 		for ctx.Err() == nil {
@@ -99,7 +108,7 @@ func New(ctx context.Context, size int, greeting wire.Query, token string) *Pool
 func (ps *Pools) pool(k key) *pool {
 	p, ok := ps.pools.Load(k)
 	if !ok {
-		fresh := &pool{}
+		fresh := &pool{isRead: ps.isRead}
 		for claim, size := range [claims]int{ps.size, ps.size, 1 + ps.size/2, 1 + ps.size/4, ps.size} {
 			fresh.slots[claim].taken = make(chan struct{}, size)
 			fresh.slots[claim].sheds = Claim(claim) == Starting || Claim(claim) == Alone
@@ -121,7 +130,7 @@ func (ps *Pools) defaultsOf(login auth.Login) string {
 
 // Get lends a connection to the store's primary with the given settings. Waiters are served in order.
 func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, claim Claim) (*Conn, error) {
-	p := ps.pool(key{s, login.User})
+	p := ps.pool(key{s, login.User, login.ID})
 	slot := &p.slots[claim]
 	if err := slot.take(ctx); errors.Is(err, errBusy) {
 		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s is overloaded: all of this router's connections to it are busy", s.Name)
@@ -148,7 +157,12 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 			return nil, err
 		}
 		defaults := ps.defaultsOf(login)
-		c, err := p.get(ctx, settings, func() (*Conn, error) { return ps.dial(p, s, g, login, defaults) })
+		c, err := p.get(ctx, func(c *Conn) int { return c.suits(settings) }, func() (*Conn, error) {
+			if p.count() > 2*ps.size { // the free ones suit nobody who is waiting
+				p.closeOldest()
+			}
+			return ps.dial(p, s, g, login, defaults)
+		})
 		if err != nil || c.Primary == g.Primary && c.defaults == defaults {
 			return c, err
 		}
@@ -171,13 +185,13 @@ func (ps *Pools) dial(p *pool, s *store.Store, g *store.Grant, login auth.Login,
 		conn.Close()
 		return nil, &wire.LostError{Cause: err.Error()}
 	}
-	proof, err := ps.greet(ctx, conn)
-	if err != nil {
+	c := &Conn{Conn: conn, Primary: g.Primary, home: p, defaults: defaults, custom: map[string]bool{}}
+	if err := ps.greet(ctx, c); err != nil {
 		conn.Close()
 		return nil, err
 	}
 	p.user.Store(&user{login, g.Primary})
-	return &Conn{Conn: conn, Primary: g.Primary, proof: proof, home: p, defaults: defaults}, nil
+	return c, nil
 }
 
 // Pin takes the connection out of its pool, because it holds state of one session.

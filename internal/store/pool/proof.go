@@ -8,15 +8,17 @@ import (
 	"cleave/internal/pg/wire"
 )
 
-// greet opens a new connection's session, and returns the statement that satisfies cleave.is_router there. The token is
+// greet opens a new connection's session, and makes the statement that satisfies cleave.is_router there. The token is
 // not sent, since the user's default settings could have the server log it.
-func (ps *Pools) greet(ctx context.Context, conn *wire.Conn) (wire.Query, error) {
-	results, err := conn.Exec(ctx, ps.greeting, wire.Query{SQL: `SELECT cleave.connection_name()`, Once: true})
+func (ps *Pools) greet(ctx context.Context, c *Conn) error {
+	results, err := c.Exec(ctx, ps.greeting, wire.Query{SQL: `SELECT cleave.connection_name()`, Once: true}, defaultsQuery)
 	if err != nil {
-		return wire.Query{}, err
+		return err
 	}
 	digest := sha256.Sum256(fmt.Appendf(nil, "%s %s", results[1].Rows[0][0], ps.token))
-	return wire.Query{SQL: fmt.Sprintf("SET cleave.router = '%x'", digest), Once: true}, nil
+	c.proof = wire.Query{SQL: fmt.Sprintf("SET cleave.router = '%x'", digest), Once: true}
+	c.Defaults = readDefaults(results[2])
+	return nil
 }
 
 // QueueProof tells the store that the connection is a router's. It must follow any RESET ALL.

@@ -16,12 +16,12 @@ const (
 // Reserve keeps about as many of a user's connections open to a follower as to the owner, so that the work that a flip
 // has held does not wait for new ones as well. It returns at once, and says whether it has begun a round.
 func (ps *Pools) Reserve(owner, follower *store.Store, login auth.Login) bool {
-	p := ps.pool(key{follower, login.User})
+	p := ps.pool(key{follower, login.User, login.ID})
 	last, g := p.reserved.Load(), follower.Last()
 	if last != nil && time.Since(*last) < reserveEvery || !g.Valid() || !p.reserved.CompareAndSwap(last, new(time.Now())) {
 		return false
 	}
-	wanted := min(ps.pool(key{owner, login.User}).count(), ps.size, maxReserve)
+	wanted := min(ps.pool(key{owner, login.User, login.ID}).count(), ps.size, maxReserve)
 	defaults := ps.defaultsOf(login)
 	p.keep(wanted, func(c *Conn) bool { return c.Primary == g.Primary && c.defaults == defaults })
 	go func() {

@@ -11,30 +11,53 @@ import (
 // Settings is a session's departures from its user's defaults. It is never changed once made.
 type Settings struct {
 	values map[string]string
-	key    string // equal for equal settings
-	scope  string // the same, without what cannot change a statement's meaning
+	custom []string // the names with a dot
+	all    string   // equal for equal settings
+	key    string   // the same, without those that are only Defined
+	scope  string   // the same, without what cannot change a statement's meaning
 }
 
 // NewSettings takes values by their names in lower case.
 func NewSettings(values map[string]string) *Settings {
-	var scope strings.Builder
+	s := &Settings{values: values}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
-		if name != "application_name" && !strings.Contains(name, ".") {
-			scope.WriteString(name + "\x00" + values[name] + "\x00")
+		item := name + "\x00" + values[name] + "\x00"
+		if s.all += item; values[name] != Defined {
+			s.key += item
+		}
+		if strings.Contains(name, ".") {
+			s.custom = append(s.custom, name)
+		} else if name != "application_name" {
+			s.scope += item
 		}
 	}
-	var key strings.Builder
-	for _, name := range slices.Sorted(maps.Keys(values)) {
-		key.WriteString(name + "\x00" + values[name] + "\x00")
-	}
-	return &Settings{values: values, key: key.String(), scope: scope.String()}
+	return s
 }
 
 // Values returns a copy of the settings.
 func (s *Settings) Values() map[string]string { return maps.Clone(s.values) }
 
+// Custom lists the names that have a dot.
+func (s *Settings) Custom() []string { return s.custom }
+
+// Has says whether a setting is among them.
+func (s *Settings) Has(name string) bool {
+	_, ok := s.values[name]
+	return ok
+}
+
+// Adding returns the settings with one more, unless they have that name.
+func (s *Settings) Adding(name, value string) *Settings {
+	if s.Has(name) {
+		return s
+	}
+	values := map[string]string{name: value}
+	maps.Copy(values, s.values)
+	return NewSettings(values)
+}
+
 // Key is equal for equal settings.
-func (s *Settings) Key() string { return s.key }
+func (s *Settings) Key() string { return s.all }
 
 func (s *Settings) equal(other *Settings) bool {
 	return s == other || other != nil && s.key == other.key
@@ -50,29 +73,39 @@ func Assignments(values map[string]string, local bool) []wire.Query {
 	rank := func(name string) int { return slices.Index([]string{"session_authorization", "role"}, name) }
 	var queries []wire.Query
 	for _, name := range slices.SortedFunc(maps.Keys(values), func(a, b string) int { return rank(a) - rank(b) }) {
-		queries = append(queries, wire.Text(sql, name, values[name]))
+		if values[name] != Defined {
+			queries = append(queries, wire.Text(sql, name, values[name]))
+		}
 	}
 	return queries
 }
 
 // Use gives a connection that is in no transaction exactly these settings.
 func (c *Conn) Use(s *Settings) error {
-	if s.equal(c.settings) {
+	settled := s.equal(c.settings)
+	if settled && c.hasCustom(s) {
+		c.Scope = s.scope
 		return nil
 	}
-	c.Unsettle()
-	c.Scope = ""
-	c.QueueSilent(&wire.Query{SQL: `SET SESSION AUTHORIZATION DEFAULT`})
-	c.QueueSilent(&wire.Query{SQL: `RESET ROLE`})
-	c.QueueSilent(&wire.Query{SQL: `RESET ALL`})
-	c.QueueProof()
-	c.QueueSilent(&HideParameters)
-	for _, q := range Assignments(s.values, false) {
-		c.QueueSilent(&q)
+	if !settled {
+		c.Unsettle()
+		c.Scope = ""
+		c.QueueSilent(&wire.Query{SQL: `SET SESSION AUTHORIZATION DEFAULT`})
+		c.QueueSilent(&wire.Query{SQL: `RESET ROLE`})
+		c.QueueSilent(&wire.Query{SQL: `RESET ALL`})
+		c.QueueProof()
+		c.QueueSilent(&HideParameters)
+		for _, q := range Assignments(s.values, false) {
+			c.QueueSilent(&q)
+		}
 	}
+	c.queueDefinitions(s)
 	c.QueueSync()
 	if _, err := c.Receive(nil, nil); err != nil {
 		return err
+	}
+	for _, name := range s.custom {
+		c.custom[name] = true
 	}
 	c.settings, c.Scope = s, s.scope
 	return nil

@@ -7,30 +7,32 @@ import (
 	"time"
 )
 
-const (
-	searchDepth = 16 // idle connections looked at for one with the right settings
-	// maxDials keeps a rush of clients from burying a store in new backends, each slow until its caches are warm.
-	maxDials = 8
-)
+// maxDials keeps a rush of clients from burying a store in new backends, each slow until its caches are warm.
+const maxDials = 8
 
-// supply has a pool's free connections. Whoever finds none has one opened, and takes the first that comes: that one,
-// or one that is given back meanwhile.
+// supply has a pool's free connections. Whoever finds none has one opened, and takes the first that comes and suits
+// it: that one, or one that is given back meanwhile.
 type supply struct {
 	mu      sync.Mutex
-	idle    []*Conn      // the most recently used last
-	waiting []chan *Conn // nil asks a waiter to try again
+	idle    []*Conn // the most recently used last
+	waiting []waiter
 	dials   int
 }
 
-func (s *supply) get(ctx context.Context, settings *Settings, dial func() (*Conn, error)) (c *Conn, err error) {
+type waiter struct {
+	given chan *Conn      // nil asks it to try again
+	suits func(*Conn) int // see Conn.suits
+}
+
+func (s *supply) get(ctx context.Context, suits func(*Conn) int, dial func() (*Conn, error)) (c *Conn, err error) {
 	for c == nil && err == nil {
 		s.mu.Lock()
-		if c = s.pop(settings); c != nil {
+		if c = s.pop(suits); c != nil {
 			s.mu.Unlock()
 			break
 		}
 		mine, failed := make(chan *Conn, 1), make(chan error, 1)
-		if s.waiting = append(s.waiting, mine); s.dials < min(len(s.waiting), maxDials) {
+		if s.waiting = append(s.waiting, waiter{mine, suits}); s.dials < min(len(s.waiting), maxDials) {
 			s.dials++
 			go s.open(dial, failed)
 		}
@@ -65,14 +67,14 @@ func (s *supply) open(dial func() (*Conn, error), failed chan<- error) {
 // rouse has the last waiter open a connection, if too few are on their way.
 func (s *supply) rouse() {
 	if last := len(s.waiting) - 1; s.dials <= last && s.dials < maxDials {
-		s.waiting[last] <- nil
+		s.waiting[last].given <- nil
 		s.waiting = s.waiting[:last]
 	}
 }
 
 func (s *supply) leave(mine chan *Conn) {
 	s.mu.Lock()
-	s.waiting = slices.DeleteFunc(s.waiting, func(other chan *Conn) bool { return other == mine })
+	s.waiting = slices.DeleteFunc(s.waiting, func(other waiter) bool { return other.given == mine })
 	s.rouse()
 	s.mu.Unlock()
 	if len(mine) > 0 {
@@ -85,29 +87,37 @@ func (s *supply) leave(mine chan *Conn) {
 func (s *supply) put(c *Conn) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.waiting) > 0 {
-		s.waiting[0] <- c
-		s.waiting = s.waiting[1:]
+	if i := slices.IndexFunc(s.waiting, func(w waiter) bool { return w.suits(c) > 0 }); i >= 0 {
+		s.waiting[i].given <- c
+		s.waiting = slices.Delete(s.waiting, i, i+1)
 		return
 	}
 	c.idleSince = time.Now()
 	s.idle = append(s.idle, c)
 }
 
-func (s *supply) pop(settings *Settings) *Conn {
-	best := len(s.idle) - 1
+func (s *supply) pop(suits func(*Conn) int) *Conn {
+	best, bestScore := -1, 0
+	for i := len(s.idle) - 1; i >= 0 && bestScore < perfect; i-- {
+		if score := suits(s.idle[i]); score > bestScore {
+			best, bestScore = i, score
+		}
+	}
 	if best < 0 {
 		return nil
-	}
-	for i := best; i >= max(0, len(s.idle)-searchDepth); i-- {
-		if settings.equal(s.idle[i].settings) {
-			best = i
-			break
-		}
 	}
 	c := s.idle[best]
 	s.idle = slices.Delete(s.idle, best, best+1)
 	return c
+}
+
+func (s *supply) closeOldest() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.idle) > 0 {
+		s.idle[0].Close()
+		s.idle = slices.Delete(s.idle, 0, 1)
+	}
 }
 
 func (s *supply) closeIdle(all bool) {

@@ -12,19 +12,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func anyConn(*Conn) int { return perfect }
+
 func TestWaiterTakesAConnectionThatComesFreeBeforeItsOwnOpens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var s supply
 		freed, opened := &Conn{}, &Conn{}
 		time.AfterFunc(time.Millisecond, func() { s.put(freed) })
-		got, err := s.get(t.Context(), NewSettings(nil), func() (*Conn, error) {
+		got, err := s.get(t.Context(), anyConn, func() (*Conn, error) {
 			time.Sleep(time.Second)
 			return opened, nil
 		})
 		require.NoError(t, err)
 		require.Same(t, freed, got)
 		time.Sleep(2 * time.Second)
-		require.Same(t, opened, s.pop(NewSettings(nil)))
+		require.Same(t, opened, s.pop(anyConn))
 	})
 }
 
@@ -36,7 +38,7 @@ func TestRushOpensFewAtATimeAndEveryWaiterGetsAnAnswer(t *testing.T) {
 		var held sync.Map
 		for range 100 {
 			clients.Go(func() {
-				c, err := s.get(t.Context(), NewSettings(nil), func() (*Conn, error) {
+				c, err := s.get(t.Context(), anyConn, func() (*Conn, error) {
 					assert.LessOrEqual(t, opening.Add(1), int32(maxDials))
 					defer opening.Add(-1)
 					if time.Sleep(50 * time.Millisecond); dials.Add(1)%5 == 0 {
@@ -63,7 +65,7 @@ func TestEveryWaiterHearsThatTheStoreRefuses(t *testing.T) {
 		refused := errors.New("refused")
 		for range 30 {
 			clients.Go(func() {
-				_, err := s.get(t.Context(), NewSettings(nil), func() (*Conn, error) {
+				_, err := s.get(t.Context(), anyConn, func() (*Conn, error) {
 					time.Sleep(time.Millisecond)
 					return nil, refused
 				})

@@ -33,3 +33,14 @@ BEGIN
     RETURN (SELECT CASE WHEN count(*) > 0 THEN writes + 1 ELSE 0 END FROM pg_locks
         WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock' AND relation = ANY (catalogs));
 END $$;
+
+-- Routers look roles up by OID, and do so again for each new catalog. So a role that is renamed or dropped makes one.
+CREATE FUNCTION cleave.note_roles(given text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(given);
+    IF pg_stat_get_xact_tuples_updated('pg_authid'::regclass) + pg_stat_get_xact_tuples_deleted('pg_authid'::regclass) > 0
+        OR NOT current_setting('track_counts')::boolean
+    THEN
+        UPDATE cleave.catalog SET version = version + 1 WHERE NOT xmin = pg_current_xact_id()::xid;
+    END IF;
+END $$;

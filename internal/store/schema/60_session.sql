@@ -1,22 +1,49 @@
 -- What a router reads back from a pooled connection, to keep it with the client's session.
 
--- The connection's currval of the named sequences, one a line, or of all. Its lastval has an empty name.
-CREATE FUNCTION cleave.drawn(names text, everything boolean, OUT name text, OUT value bigint) RETURNS SETOF record
+-- The connection's currval of the named sequences, one a line, or of all. Its lastval comes first, and has an empty name.
+-- A value is NULL if the role may not read it.
+CREATE FUNCTION cleave.sequence_values(names text, everything boolean, OUT name text, OUT value bigint) RETURNS SETOF record
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     wanted text[] := string_to_array(names, E'\n');
 BEGIN
     IF everything THEN
-        wanted := ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid);
+        wanted := ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
+            WHERE NOT pg_is_other_temp_schema(relnamespace) AND relnamespace <> 'cleave'::regnamespace
+                AND CASE WHEN relkind = 'S' THEN has_sequence_privilege(c.oid, 'USAGE, SELECT') END);
     END IF;
     FOREACH name IN ARRAY ''::text || wanted LOOP
         BEGIN
             value := CASE WHEN name = '' THEN lastval() ELSE currval(name) END;
             RETURN NEXT;
-        EXCEPTION WHEN object_not_in_prerequisite_state OR insufficient_privilege THEN
-            NULL; -- it has no value for this role
+        EXCEPTION
+            WHEN object_not_in_prerequisite_state THEN NULL;
+            WHEN insufficient_privilege THEN
+                value := NULL;
+                RETURN NEXT;
         END;
     END LOOP;
+END $$;
+
+-- Comes before a statement on a connection that has values from other sessions.
+CREATE FUNCTION cleave.note_drawn(names text, everything boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM set_config('cleave.drawn', coalesce(jsonb_object_agg(name, value), '{}')::text, true) FROM cleave.sequence_values(names, everything);
+END $$;
+
+-- The values that differ from those noted. Two sequences can give lastval the same one in turn.
+CREATE FUNCTION cleave.drawn(names text, everything boolean, OUT name text, OUT value bigint) RETURNS SETOF record
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    noted jsonb := nullif(current_setting('cleave.drawn', true), '');
+BEGIN
+    IF noted IS NULL THEN
+        RETURN QUERY SELECT * FROM cleave.sequence_values(names, everything);
+        RETURN;
+    END IF;
+    RETURN QUERY
+        WITH now AS (SELECT *, coalesce(v.value <> (noted ->> v.name)::bigint, true) AS changed FROM cleave.sequence_values(names, everything) v)
+        SELECT n.name, n.value FROM now n WHERE changed OR n.name = '' AND n.value IN (SELECT o.value FROM now o WHERE o.changed) ORDER BY 1;
 END $$;
 
 -- What the connection holds for one session: the names of its temporary relations, and whether anything else keeps it
@@ -30,6 +57,15 @@ LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
 $$;
 
+CREATE FUNCTION cleave.holds_cursor() RETURNS boolean LANGUAGE sql
+RETURN EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable);
+
+CREATE FUNCTION cleave.holds_statement() RETURNS boolean LANGUAGE sql
+RETURN EXISTS (SELECT FROM pg_catalog.pg_prepared_statements WHERE from_sql);
+
+CREATE FUNCTION cleave.holds_lock(ours oid) RETURNS boolean LANGUAGE sql
+RETURN EXISTS (SELECT FROM pg_catalog.pg_locks WHERE locktype = 'advisory' AND pid = pg_catalog.pg_backend_pid() AND classid <> ours);
+
 -- Says whether the connection has an advisory lock that cannot be cleave's. Those have a first key in a range of their
 -- own, or one key that is a 64-bit hash.
 CREATE FUNCTION cleave.holds_foreign_lock(ours oid) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
@@ -37,6 +73,24 @@ CREATE FUNCTION cleave.holds_foreign_lock(ours oid) RETURNS boolean LANGUAGE sql
         WHEN 1 THEN classid IN (0, 4294967295)
         ELSE classid <> ours AND classid::bigint NOT BETWEEN 1668050400 AND 1668050499 END)
 $$;
+
+-- A prepared transaction holds a guard for its session's advisory locks, which a failover would not keep.
+CREATE FUNCTION cleave.guard_locks() RETURNS void LANGUAGE sql
+RETURN pg_catalog.pg_advisory_xact_lock_shared(pg_catalog.hashtextextended('cleave session locks', 0));
+
+CREATE FUNCTION cleave.await_guards() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(hashtextextended('cleave session locks', 0));
+    RAISE SQLSTATE 'CL021'; -- which lets go of the lock
+EXCEPTION WHEN SQLSTATE 'CL021' THEN
+    NULL;
+END $$;
+
+-- Takes the place of the built-in function, and gives its result the same name.
+CREATE FUNCTION cleave.pg_listening_channels(VARIADIC channels text[]) RETURNS SETOF text LANGUAGE sql
+BEGIN ATOMIC
+    SELECT pg_catalog.unnest(channels);
+END;
 
 -- Stands around a setting's name that a statement computes, so that the router can learn it.
 CREATE FUNCTION cleave.note_setting(name text) RETURNS text LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $$
@@ -47,3 +101,20 @@ BEGIN
     PERFORM set_config('cleave.named', concat_ws(',', nullif(current_setting('cleave.named', true), ''), lower(name)), true);
     RETURN name;
 END $$;
+
+-- A new connection's settings that can change an answer, and whether ALTER ROLE or ALTER DATABASE gave them. PostgreSQL
+-- lists neither the role nor custom settings.
+CREATE FUNCTION cleave.defaults() RETURNS TABLE (name text, value text, given boolean) LANGUAGE sql
+BEGIN ATOMIC
+    SELECT lower(name), setting, source IN ('global', 'database', 'user', 'database user') FROM pg_catalog.pg_settings
+    WHERE (context = 'user' OR name = 'session_replication_role') AND name !~ '^transaction_(isolation|read_only|deferrable)$|\.'
+    UNION ALL
+    SELECT 'role', current_setting('role'), current_setting('role') <> 'none'
+    UNION ALL
+    (SELECT DISTINCT ON (1) lower(split_part(item, '=', 1)), substr(item, strpos(item, '=') + 1), true
+    FROM pg_catalog.pg_db_role_setting, unnest(setconfig) item
+    WHERE setrole IN (0, (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = session_user))
+        AND setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
+        AND split_part(item, '=', 1) LIKE '%.%' AND split_part(item, '=', 1) !~* '^(pg_stat_statements|auto_explain|pgaudit)\.'
+    ORDER BY 1, setrole DESC, setdatabase DESC);
+END;

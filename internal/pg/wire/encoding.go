@@ -1,0 +1,67 @@
+package wire
+
+import (
+	"strings"
+	"unicode/utf8"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/charmap"
+	"golang.org/x/text/encoding/japanese"
+	"golang.org/x/text/encoding/korean"
+	"golang.org/x/text/encoding/simplifiedchinese"
+
+	"cleave/internal/pg/sqlstate"
+)
+
+// SQL is UTF-8 inside cleave, because the parser takes nothing else. It is decoded when a client sends it, and encoded
+// again for a connection that has the client's encoding. Values are never converted.
+
+// encodings are by PostgreSQL's names.
+var encodings = map[string]encoding.Encoding{
+	"LATIN1": charmap.ISO8859_1, "LATIN2": charmap.ISO8859_2, "LATIN3": charmap.ISO8859_3, "LATIN4": charmap.ISO8859_4,
+	"LATIN5": charmap.ISO8859_9, "LATIN6": charmap.ISO8859_10, "LATIN7": charmap.ISO8859_13, "LATIN8": charmap.ISO8859_14,
+	"LATIN9": charmap.ISO8859_15, "LATIN10": charmap.ISO8859_16,
+	"ISO_8859_5": charmap.ISO8859_5, "ISO_8859_6": charmap.ISO8859_6, "ISO_8859_7": charmap.ISO8859_7, "ISO_8859_8": charmap.ISO8859_8,
+	"KOI8R": charmap.KOI8R, "KOI8U": charmap.KOI8U, "WIN866": charmap.CodePage866, "WIN874": charmap.Windows874,
+	"WIN1250": charmap.Windows1250, "WIN1251": charmap.Windows1251, "WIN1252": charmap.Windows1252, "WIN1253": charmap.Windows1253,
+	"WIN1254": charmap.Windows1254, "WIN1255": charmap.Windows1255, "WIN1256": charmap.Windows1256, "WIN1257": charmap.Windows1257,
+	"WIN1258": charmap.Windows1258,
+	"EUC_JP":  japanese.EUCJP, "EUC_KR": korean.EUCKR, "EUC_CN": simplifiedchinese.GBK,
+}
+
+// NeedsConverting says whether text is written otherwise in a client encoding than in UTF-8.
+func NeedsConverting(text, name string) bool {
+	return name != "UTF8" && name != "SQL_ASCII" && name != "" && strings.ContainsFunc(text, func(r rune) bool { return r >= utf8.RuneSelf })
+}
+
+// Decode turns text in a client encoding into UTF-8, from which Encode gives the same bytes again.
+func Decode(text, name string) (string, error) {
+	if !NeedsConverting(text, name) {
+		if !utf8.ValidString(text) {
+			return "", sqlstate.Errorf("22021", `invalid byte sequence for encoding "UTF8"`)
+		}
+		return text, nil
+	}
+	if encodings[name] == nil {
+		e := sqlstate.Errorf(sqlstate.Unsupported, "a router reads only ASCII statements in encoding %s", name)
+		e.Hint = "Send other text as a parameter, or set client_encoding to UTF8."
+		return "", e
+	}
+	decoded, err := encodings[name].NewDecoder().String(text)
+	if again, ok := Encode(decoded, name); err != nil || !ok || again != text {
+		return "", sqlstate.Errorf("22P05", `a character in encoding %q has no equivalent in encoding "UTF8"`, name)
+	}
+	return decoded, nil
+}
+
+// Encode turns UTF-8 into a client encoding, if that has all its characters.
+func Encode(text, name string) (_ string, ok bool) {
+	if !NeedsConverting(text, name) {
+		return text, true
+	}
+	if encodings[name] == nil {
+		return "", false
+	}
+	encoded, err := encodings[name].NewEncoder().String(text)
+	return encoded, err == nil
+}

@@ -1,0 +1,62 @@
+package router
+
+import (
+	"slices"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+)
+
+// A session's advisory lock is on its connection to the first store, and goes with that store's primary. Work in another
+// store would outlive it, and could commit after the lock's next holder has begun. So that connection takes part in the
+// commit. As the decider, it commits only if it still has the lock. If another part must decide, it is prepared with a
+// guard, which a failover keeps, and no connection takes its first advisory lock while there is a guard.
+
+var (
+	readOnlyQuery    = wire.Query{SQL: `SHOW transaction_read_only`}
+	guardQuery       = wire.Query{SQL: `SELECT cleave.guard_locks()`}
+	awaitGuardsQuery = wire.Query{SQL: `SELECT cleave.await_guards()`}
+)
+
+// outlivesLocks says whether a part could commit after the session has lost its advisory locks.
+func (s *session) outlivesLocks(p *part) bool { return s.pins.locked && p.writer && p.store.Index != 0 }
+
+// guardLocks comes before a commit.
+func (s *session) guardLocks() error {
+	tx := &s.tx
+	if !slices.ContainsFunc(tx.parts, func(p *part) bool { return p.begun && s.outlivesLocks(p) }) {
+		return nil
+	}
+	p := tx.part(s.stores.First())
+	queries := []wire.Query{readOnlyQuery}
+	decides := !slices.ContainsFunc(tx.parts, func(other *part) bool { return other != p && other.cannotPrepare() })
+	if !decides {
+		queries = append(queries, guardQuery)
+	}
+	results, err := s.exec(p, queries...)
+	if err == nil && string(results[0].Rows[0][0]) == "off" {
+		p.locker, p.mustDecide = true, p.mustDecide || decides
+	}
+	return err
+}
+
+// queueGuardWait goes ahead of a statement.
+func (s *session) queueGuardWait(p *part, r *request) {
+	if r.Advisory && !p.conn.PastGuards {
+		p.conn.QueueSilent(&awaitGuardsQuery)
+	}
+}
+
+// refuseUnguarded comes before a statement that commits by itself.
+func (s *session) refuseUnguarded(r *request) error {
+	if !s.pins.locked || !r.Commits || !r.alone || !r.MayWrite {
+		return nil
+	}
+	home, err := s.mainHome(r)
+	if err != nil || home.Index == 0 {
+		return err
+	}
+	e := sqlstate.Errorf(sqlstate.Unsupported, "a procedure would commit in store %s, where the session's advisory lock cannot protect it", home.Name)
+	e.Hint = "Send each COMMIT from the client, or release the lock first."
+	return e
+}

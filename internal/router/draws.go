@@ -1,0 +1,226 @@
+package router
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// What currval and lastval return belongs to a session, but PostgreSQL keeps it with the connection. So a part forgets
+// it before it first uses a sequence, and the router reads it back for the statements that ask (sequences.go).
+//
+// Reading it back costs a statement. It is done at once after a lone statement without RETURNING, which is how such
+// clients work, and always for a user who has been seen to ask. Otherwise it waits until it is asked for in the same
+// transaction. A value that was missed gives an error, never an older one or another session's.
+//
+// Forgetting also throws away the values that a sequence with a CACHE has given the connection. One that has such values
+// notes what it has before the statement instead, and reads back at once what has changed.
+
+// lastValue is the key of lastval among those of the sequences.
+const lastValue = ""
+
+// sequenceValues is what currval and lastval would give a session.
+type sequenceValues struct {
+	values map[string]string // by sequenceKey; a value that was missed is empty
+	last   string            // the key of lastval's sequence
+	role   string            // that could read lastval,
+	schema uint64            // under this schema
+	since  time.Time         // it must not be given values that were cached before this
+	set    bool              // its transaction may have called setval
+}
+
+// draw is a statement that may have drawn from sequences, whose values are not yet read back.
+type draw struct {
+	at       *part // nil if the statement was deferred
+	plan     *analyze.Plan
+	doubtful bool // if it drew nothing, the part's lastval is older than another's
+}
+
+// askers are what a user has been seen to do.
+const (
+	asksRouter = iota + 1 // call currval or lastval
+	asksStore             // where the router cannot answer
+)
+
+func draws(plan *analyze.Plan) bool { return len(plan.Sequences) > 0 || drawsUnseen(plan) }
+
+// drawsUnseen says whether a statement may use sequences that the catalog does not show, such as temporary ones.
+func drawsUnseen(plan *analyze.Plan) bool {
+	return plan.Opaque || plan.Unknown && (plan.MayWrite || plan.State.Nextval || plan.State.SetsSequences) && plan.Kind != analyze.DDL
+}
+
+// queueSequenceReset goes ahead of a statement.
+func (s *session) queueSequenceReset(p *part, r *request) {
+	if !draws(r.Plan) && !r.LastValue || r.NoTransaction {
+		return
+	}
+	// A lastval that has been read back must not be read again, after another store has drawn a later one.
+	overtaken := (r.State.Lastval || r.State.FreeSQL) && s.tx.lastDrew != p
+	if p.noted = false; !p.ownsSequences || p.readBack && !r.LastValue || overtaken {
+		if p.ownsSequences && slices.ContainsFunc(s.tx.draws, func(d draw) bool { return d.at == p }) {
+			s.missPending()
+		}
+		if p.noted = s.keepsCache(p, r); p.noted {
+			p.conn.QueueSilent(new(aboutSequences(`SELECT cleave.note_drawn($1, $2)`, r.Plan)))
+		} else {
+			p.conn.QueueSilent(&wire.Query{SQL: "DISCARD SEQUENCES"})
+			p.conn.CachedSince = time.Time{}
+		}
+		p.ownsSequences, p.readBack = !p.noted, false
+	}
+	if p.conn.CachedSince.IsZero() && s.drawsCached(r.Plan) {
+		p.conn.CachedSince = time.Now()
+	}
+	s.sequences.set = s.sequences.set || r.State.SetsSequences
+	s.noteDraw(p, r.Plan)
+}
+
+// keepsCache says whether a statement can run on what the part's connection remembers of sequences.
+func (s *session) keepsCache(p *part, r *request) bool {
+	l := &r.State
+	if !p.conn.CachedSince.After(s.sequences.since) || s.sequences.set || r.LastValue || l.Lastval || l.SetsSequences || l.FreeSQL ||
+		r.Commits || r.Kind == analyze.CopyIn || r.Kind == analyze.Declare || r.portal.MaxRows > 0 {
+		return false
+	}
+	asks, _ := s.sequenceUsers.Load(s.login.User)
+	return asks != asksStore
+}
+
+func (s *session) drawsCached(plan *analyze.Plan) bool {
+	cached := func(rel *catalog.Relation) bool { return rel.Cached }
+	return slices.ContainsFunc(plan.Sequences, cached) || plan.Opaque && slices.ContainsFunc(s.view.Catalog.Relations, cached)
+}
+
+func (s *session) noteDraw(p *part, plan *analyze.Plan) {
+	if !draws(plan) {
+		return
+	}
+	tx := &s.tx
+	d := draw{p, plan, slices.ContainsFunc(tx.draws, func(other draw) bool { return other.at == p && (other.doubtful || tx.lastDrew != p) })}
+	tx.draws = append(slices.DeleteFunc(tx.draws, func(other draw) bool { return other.at == p && other.plan == plan }), d)
+	tx.lastDrew = p
+}
+
+func (s *session) asksForSequences() bool {
+	_, asks := s.sequenceUsers.Load(s.login.User)
+	return asks
+}
+
+// readsBackAtOnce says whether a statement's flight should end with drawnQuery.
+func (s *session) readsBackAtOnce(r *request) bool {
+	return draws(r.Plan) && r.Kind != analyze.CopyIn && !r.NoTransaction &&
+		(r.ranAt.noted || r.alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || s.asksForSequences())
+}
+
+func drawnQuery(plan *analyze.Plan) wire.Query {
+	return aboutSequences(`SELECT * FROM cleave.drawn($1, $2)`, plan)
+}
+
+func aboutSequences(sql string, plan *analyze.Plan) wire.Query {
+	var names []string
+	for _, sequence := range plan.Sequences {
+		names = append(names, sequence.Qualified)
+	}
+	return wire.Text(sql, strings.Join(names, "\n"), strconv.FormatBool(drawsUnseen(plan)))
+}
+
+// keepDrawn takes the result of the latest draw's drawnQuery.
+func (s *session) keepDrawn(_ *part, r wire.Result) {
+	last := len(s.tx.draws) - 1
+	d := s.tx.draws[last]
+	s.tx.draws = s.tx.draws[:last]
+	s.missPending()
+	s.storeDrawn(d, r)
+}
+
+func (s *session) storeDrawn(d draw, r wire.Result) {
+	d.at.readBack = true
+	v, last := &s.sequences, []byte(nil)
+	for _, row := range r.Rows { // lastval comes first
+		if len(row[0]) == 0 {
+			last, v.last, v.role, v.schema = row[1], "", s.env.role, s.schemaStamp()
+			v.put(lastValue, string(last))
+			continue
+		}
+		key := s.sequenceKey(d.plan, string(row[0]))
+		if v.put(key, string(row[1])); v.last == "" && last != nil && string(row[1]) == string(last) {
+			v.last = key
+		} else if v.last == key { // setval has changed it
+			v.put(lastValue, string(row[1]))
+		}
+	}
+	if d.doubtful {
+		v.put(lastValue, "")
+	}
+}
+
+// sequenceKey is a sequence's OID in the first store, or its name if the catalog lacks it.
+func (s *session) sequenceKey(plan *analyze.Plan, name string) string {
+	for _, known := range [][]*catalog.Relation{plan.Sequences, s.view.Catalog.Relations} {
+		if i := slices.IndexFunc(known, func(rel *catalog.Relation) bool { return rel.Qualified == name }); i >= 0 {
+			return keyOf(known[i])
+		}
+	}
+	return name
+}
+
+func keyOf(sequence *catalog.Relation) string { return strconv.FormatUint(uint64(sequence.OID), 10) }
+
+func (v *sequenceValues) put(key, value string) {
+	if v.values == nil {
+		v.values = map[string]string{}
+	}
+	v.values[key] = value
+}
+
+// forget is DISCARD SEQUENCES.
+func (v *sequenceValues) forget() { *v = sequenceValues{since: time.Now()} }
+
+// missDraws gives up on the values that have not been read back.
+func (s *session) missDraws() {
+	if s.missPending(); s.sequences.set {
+		s.sequences.set, s.sequences.since = false, time.Now()
+	}
+}
+
+func (s *session) missPending() {
+	for _, d := range s.tx.draws {
+		s.miss(d.plan)
+	}
+	s.tx.draws = s.tx.draws[:0]
+}
+
+func (s *session) miss(plan *analyze.Plan) {
+	v := &s.sequences
+	if drawsUnseen(plan) {
+		for key := range v.values {
+			v.values[key] = ""
+		}
+	}
+	v.put(lastValue, "")
+	for _, sequence := range plan.Sequences {
+		v.put(keyOf(sequence), "")
+	}
+	v.last = ""
+}
+
+func (s *session) readBackDraws() error {
+	for ; len(s.tx.draws) > 0; s.tx.draws = s.tx.draws[1:] {
+		d := s.tx.draws[0]
+		if d.at == nil || !d.at.ownsSequences {
+			s.miss(d.plan)
+			continue
+		}
+		results, err := s.exec(d.at, drawnQuery(d.plan))
+		if err != nil {
+			return err
+		}
+		s.storeDrawn(d, results[0])
+	}
+	return nil
+}

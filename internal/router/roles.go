@@ -1,0 +1,114 @@
+package router
+
+import (
+	"context"
+	"maps"
+	"strconv"
+	"sync"
+	"time"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+)
+
+// PostgreSQL ties a session to its roles by OID, but a connection takes a role by name, and names can change hands. So a
+// session keeps its roles' OIDs in the first store, and looks their names up again after each schema change. The OIDs are
+// among its settings, which tells a connection that has another role of the same name from one that needs no change.
+
+const rolesTimeout = 2 * time.Second
+
+// roleSettings are those that name a role. Each has its OID under roleID and its name.
+var roleSettings = []string{"session_authorization", "role"}
+
+const roleID = "cleave.id_of_"
+
+// roleList is the first store's roles.
+type roleList struct {
+	mu     sync.Mutex
+	schema uint64 // the stamp that it is true of
+	ids    map[string]uint32
+	names  map[uint32]string
+}
+
+// knownRoles returns the roles as of the session's schema, or afresh if one of wanted is not among those. It returns
+// nothing while the first store is down, when no role can change either.
+func (s *session) knownRoles(wanted ...string) (ids map[string]uint32, names map[uint32]string) {
+	l, schema := &s.roles, s.schemaStamp()
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	current := l.ids != nil && l.schema >= schema
+	for _, name := range wanted {
+		current = current && l.ids[name] != 0
+	}
+	if current {
+		return l.ids, l.names
+	}
+	g := s.stores.First().Last()
+	if !g.Valid() {
+		return nil, nil
+	}
+	ctx, cancel := context.WithTimeout(s.life, rolesTimeout)
+	defer cancel()
+	if g.Pool.QueryRow(ctx, `SELECT json_object_agg(rolname, oid::int8), json_object_agg(oid, rolname) FROM pg_roles`).Scan(&ids, &names) != nil {
+		return nil, nil
+	}
+	l.schema, l.ids, l.names = schema, ids, names
+	return ids, names
+}
+
+// identifyRoles puts the OIDs of the roles that values name among them.
+func (s *session) identifyRoles(values map[string]string) {
+	for _, setting := range roleSettings {
+		delete(values, roleID+setting)
+		if name, ok := values[setting]; ok && name != "none" {
+			ids, _ := s.knownRoles(name)
+			values[roleID+setting] = strconv.FormatUint(uint64(ids[name]), 10)
+		}
+	}
+}
+
+// followRoles comes before a transaction. It ends a session whose role is gone, which could do nothing more.
+func (s *session) followRoles() error {
+	if s.rolesAsOf == s.schemaStamp() {
+		return nil
+	}
+	schema := s.schemaStamp()
+	_, names := s.knownRoles()
+	if names == nil {
+		return nil
+	}
+	user, values := s.login.User, s.settings.Values()
+	follow := func(id uint32, name string) string {
+		if id == 0 {
+			return name
+		}
+		if names[id] == "" {
+			s.doomed = sqlstate.Errorf("28000", "terminating connection because role %q has been dropped", name)
+		}
+		return names[id]
+	}
+	renamed := follow(s.login.ID, user)
+	for _, setting := range roleSettings {
+		if id, err := strconv.ParseUint(values[roleID+setting], 10, 32); err == nil {
+			name := follow(uint32(id), values[setting])
+			if s.startup[setting] == values[setting] {
+				s.startup[setting] = name
+			}
+			values[setting] = name
+		}
+	}
+	if s.doomed != nil {
+		return s.doomed
+	}
+	if s.rolesAsOf = schema; renamed == user && maps.Equal(values, s.settings.Values()) {
+		return nil
+	}
+	s.login.User = renamed
+	if err := s.adoptSettings(values); err != nil {
+		s.doomed = err // or it would go on under the old names
+	}
+	return s.doomed
+}
+
+// noteRoles follows a change to roles, and has every router look their names up again if need be.
+func (s *session) noteRoles() wire.Query { return wire.Text(`SELECT cleave.note_roles($1)`, s.token) }

@@ -1,0 +1,172 @@
+package router
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/sql/txtime"
+)
+
+// A time type reads 'now', 'today' and their like as the time of the store that parses them, in a constant or a parameter,
+// alone or in a longer string. Most such words are only text, so a store is asked for their types. The router then writes
+// the transaction's time in their place.
+
+var timeTypes = []uint32{
+	pgtype.DateOID, pgtype.TimeOID, pgtype.TimetzOID, pgtype.TimestampOID, pgtype.TimestamptzOID,
+	pgtype.DateArrayOID, pgtype.TimeArrayOID, pgtype.TimetzArrayOID, pgtype.TimestampArrayOID, pgtype.TimestamptzArrayOID,
+	pgtype.DaterangeOID, pgtype.TsrangeOID, pgtype.TstzrangeOID, pgtype.DaterangeArrayOID, pgtype.TsrangeArrayOID, pgtype.TstzrangeArrayOID,
+	pgtype.DatemultirangeOID, pgtype.TsmultirangeOID, pgtype.TstzmultirangeOID,
+}
+
+// wordParams lists a statement's parameters that have such a word.
+func wordParams(q *wire.Query) (numbers []int) {
+	for i, value := range q.Params {
+		if q.ParamFormat(i) == pgtype.TextFormatCode && analyze.HasTimeWord(value) {
+			numbers = append(numbers, i)
+		}
+	}
+	return numbers
+}
+
+// spellTimeWords comes before a statement that shares its transaction with others.
+func (s *session) spellTimeWords(r *request) error {
+	params := wordParams(&r.query)
+	if params == nil && !r.Time.Words || !paramsFit(r) {
+		return nil
+	}
+	tree, err := r.Tree()
+	if err != nil {
+		return err
+	}
+	constants, params, err := s.timesAmong(r, tree, params)
+	if err != nil || len(constants)+len(params) == 0 {
+		return err
+	}
+	spell, err := s.timeSpeller(r)
+	if err != nil {
+		return err
+	}
+	r.query.Params = slices.Clone(r.query.Params)
+	for _, i := range params {
+		r.query.Params[i] = []byte(spell(string(r.query.Params[i])))
+	}
+	if len(constants) == 0 {
+		return nil
+	}
+	for _, n := range constants {
+		text := n.GetAConst().GetSval()
+		text.Sval = spell(text.Sval)
+	}
+	q := r.query
+	if q.SQL, err = analyze.Print(tree); err != nil {
+		return err
+	}
+	q.Once = true
+	return s.rewrite(r, q)
+}
+
+// timesAmong returns the statement's constants with such a word that are of a time type, and those of params that are.
+func (s *session) timesAmong(r *request, tree *pg.Node, params []int) (constants []*pg.Node, _ []int, err error) {
+	if r.Kind == analyze.DDL || r.Kind == analyze.CopyIn || r.Kind == analyze.CopyOut { // which take no parameters
+		constants, unsure := txtime.WordsByDeclaration(tree)
+		if unsure != "" && len(s.view.Seeded) > 1 {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "'%s' may be a time here, of which each store has its own", unsure)
+			e.Hint = "Cast it to its type."
+			return nil, nil, e
+		}
+		return constants, nil, nil
+	}
+	if params != nil {
+		types, err := s.parameterTypes(r, r.query.SQL)
+		if err != nil {
+			return nil, nil, err
+		}
+		params = slices.DeleteFunc(params, func(i int) bool { return i >= len(types) || !isTimeType(r, types[i]) })
+	}
+	next := len(r.query.Params)
+	for _, n := range txtime.UncastWords(tree) {
+		constant := n.Node
+		n.Node = pg.MakeParamRefNode(int32(next+1), 0).Node
+		sql, err := analyze.Print(tree)
+		if n.Node = constant; err != nil {
+			return nil, nil, err
+		}
+		types, err := s.parameterTypes(r, sql)
+		if err != nil {
+			return nil, nil, err
+		}
+		if next < len(types) && isTimeType(r, types[next]) {
+			constants = append(constants, n)
+		}
+	}
+	return constants, params, nil
+}
+
+func isTimeType(r *request, oid uint32) bool {
+	domain := func(c *catalog.Column) bool { return c.TypeOID == oid && c.Category == "D" }
+	return slices.Contains(timeTypes, oid) ||
+		slices.ContainsFunc(slices.Concat(r.Writes, r.Reads), func(rel *catalog.Relation) bool { return slices.ContainsFunc(rel.Columns, domain) })
+}
+
+// parameterTypes describes a variant of a statement. It returns no types if the store finds fault with it, and leaves the
+// transaction as it was.
+func (s *session) parameterTypes(r *request, sql string) ([]uint32, error) {
+	home, err := s.mainHome(r)
+	if err != nil {
+		return nil, err
+	}
+	d, q := &description{}, &wire.Query{SQL: sql, ParamOIDs: r.query.ParamOIDs, Once: true}
+	if p := s.tx.part(home); !p.begun && len(s.pinned) == 0 && s.env.scope == s.tx.env.scope {
+		err = s.describeAside(home, q, d)
+	} else if err = s.beforeSnapshot(p); err == nil {
+		err = s.describeHarmlessly(p, q, d)
+	}
+	if isFaultOfValues(err) {
+		return nil, nil
+	}
+	return (&wire.Fields{Rest: d.params}).OIDs(), err
+}
+
+func (s *session) describeHarmlessly(p *part, q *wire.Query, d *description) error {
+	if _, err := s.exec(p, wire.Query{SQL: `SAVEPOINT cleave_describe`}); err != nil {
+		return err
+	}
+	p.conn.QueueDescribe(q)
+	_, fault := s.fly(p, d)
+	if _, err := s.exec(p, wire.Query{SQL: `ROLLBACK TO cleave_describe`}, wire.Query{SQL: `RELEASE cleave_describe`}); err != nil {
+		return err
+	}
+	return fault
+}
+
+// timeSpeller fixes the transaction's time, and returns what writes it into a string, in the session's time zone.
+func (s *session) timeSpeller(r *request) (func(string) string, error) {
+	home, err := s.mainHome(r)
+	if err != nil {
+		return nil, err
+	}
+	c, p := &s.tx.clock, s.tx.part(home)
+	if c.from == nil && c.now == nil {
+		c.from = p
+	}
+	c.read = true
+	if err := s.readClock(); err != nil {
+		return nil, err
+	}
+	if err := s.beforeSnapshot(p); err != nil {
+		return nil, err
+	}
+	results, err := s.exec(p, wire.Query{
+		SQL: txtime.MeaningsSQL, Params: [][]byte{c.now}, ParamOIDs: []uint32{pgtype.TimestamptzOID}, ParamFormats: []int16{pgtype.BinaryFormatCode},
+	})
+	if err != nil {
+		return nil, err
+	}
+	return func(text string) string { return txtime.Spell(text, results[0].Rows[0]) }, nil
+}
