@@ -162,9 +162,10 @@ func (c *Cache) analyze(sql string, path []string) (parts []part, pinned []int, 
 		parts = append(parts, p)
 
 		text := sql[start:end]
-		p.plan.Shape = shapeOf(text)
+		fixed := truisms(text)
+		p.plan.Shape = shapeOf(text, fixed)
 		for n, t := range literalsOf(text) {
-			if a.pinAll || a.pinned[start+t.start] {
+			if a.pinAll || a.pinned[start+t.start] || slices.Contains(fixed, t.start) {
 				pinned = append(pinned, literals)
 			} else if a.values[start+t.start] {
 				p.plan.values = append(p.plan.values, n)
@@ -175,11 +176,20 @@ func (c *Cache) analyze(sql string, path []string) (parts []part, pinned []int, 
 	return parts, pinned, nil
 }
 
-func shapeOf(sql string) string {
+// shapeOf keeps only the digits at these places.
+func shapeOf(sql string, kept []int) string {
 	shape := appendShape(nil, sql)
+	var marks []byte
+	for _, t := range literalsOf(sql) {
+		if marks = append(marks, '?'); slices.Contains(kept, t.start) {
+			marks[len(marks)-1] = sql[t.start]
+		}
+	}
 	for i, c := range shape {
 		if tokenKind(c) <= stringToken {
-			shape[i] = '?'
+			if shape[i] = '?'; len(marks) > 0 {
+				shape[i], marks = marks[0], marks[1:]
+			}
 		}
 	}
 	return strings.ReplaceAll(string(shape), timeWordMark, "")
