@@ -30,7 +30,7 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	a.mayOverlap = r.portal.Name == "" && r.portal.MaxRows == 0
+	a.mayOverlap = r.portal.Name == "" && r.portal.MaxRows == 0 && s.onlyAnswers(r)
 	work := func() (string, error) {
 		tag, err := a.run(r)
 		if errors.Is(err, errDisproved) {
@@ -49,7 +49,17 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 		return s.run(r)
 	}
 	s.revealed(nil)
+	for _, p := range a.parts {
+		if !p.begun && !r.alone && err == nil {
+			s.release(p)
+		}
+	}
 	return tag, err
+}
+
+// onlyAnswers says whether a read has no effect but its answer.
+func (s *session) onlyAnswers(r *request) bool {
+	return r.Kind == analyze.Select && !r.Advisory && !r.Notifies && !s.needsFollowUp(r)
 }
 
 func (a *across) run(r *request) (tag string, err error) {
@@ -71,7 +81,7 @@ func (a *across) run(r *request) (tag string, err error) {
 	}
 	switch {
 	case a.proof != nil:
-		tag, err = a.besideProof(evaluate)
+		tag, err = a.besideProof(p, &rewritten, evaluate)
 	case len(r.Writes) == 0:
 		tag, err = evaluate()
 	default: // its triggers and constraints read after the cut
@@ -100,7 +110,7 @@ type across struct {
 
 	mayLoosen, loose bool // each flight is a transaction of its own, in the stores where none has begun
 	mayOverlap       bool
-	proof            func() (bool, error) // that is still to be run
+	proof            *join.Proof // that is still to be run
 }
 
 func (s *session) newAcross(homes []*store.Store, r *request) (*across, error) {
@@ -154,7 +164,7 @@ func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire
 	}
 	if tx.frozen == nil && !tx.keepsSnapshot() && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 {
 		first := request
-		first.Looks, a.mayLoosen = a, r.alone && r.Kind == analyze.Select && !r.Advisory && !r.Notifies && !s.needsFollowUp(r)
+		first.Looks, a.mayLoosen = a, r.alone && s.onlyAnswers(r)
 		if home, query, err = join.Rewrite(s.ctx, first); !errors.Is(err, join.ErrNeedsCut) {
 			return home, query, err
 		}
@@ -216,7 +226,7 @@ func (a *across) owner(rel *catalog.Relation) int { return a.owners[rel.Group] }
 
 func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.Result, error) {
 	s, p := a.s, a.parts[at]
-	if !a.loose || p.begun {
+	if a.proof == nil && (!a.loose || p.begun) { // a proof only follows up, and leaves the session to the statement beside it
 		return s.exec(p, queries...)
 	}
 	if err := s.connect(p); err != nil {
@@ -244,5 +254,8 @@ func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, 
 	}
 	var types pgproto3.ParameterDescription
 	err := types.Decode(d.params)
+	for i := 0; i < len(types.ParameterOIDs) && p.conn.Translator != nil; i++ {
+		types.ParameterOIDs[i] = p.conn.Translator.ToStore(types.ParameterOIDs[i])
+	}
 	return types.ParameterOIDs, err
 }

@@ -1,12 +1,13 @@
 package router
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"sync"
 
 	"cleave/internal/commit/barrier"
+	"cleave/internal/cross/join"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -16,6 +17,9 @@ import (
 
 // errDisproved reports rows that changed while a statement was evaluated over them. The client has had none of it.
 var errDisproved = errors.New("the statement's rows did not stand still")
+
+// errSpoilt is errDisproved for a statement that has failed over those rows, and so taken its transaction with it.
+var errSpoilt = sqlstate.Errorf(sqlstate.Retry, "could not serialize access: the statement failed over rows that changed while it read several stores")
 
 func (a *across) Loosen() { a.loose = a.mayLoosen }
 
@@ -48,43 +52,59 @@ func (a *across) Confirm(ctx context.Context) error {
 	return a.confirmOwners()
 }
 
-// Overlap needs a final query whose error would abort nothing.
-func (a *across) Overlap(proof func() (bool, error)) bool {
-	if !a.mayOverlap || !a.loose || len(a.s.tx.begun()) > 0 {
+func (a *across) Nearest() int {
+	nearest := -1
+	for index, p := range a.parts {
+		if nearest < 0 || p.begun {
+			nearest = index
+		}
+	}
+	return nearest
+}
+
+// Overlap leaves out a statement that is a whole transaction and has begun one, as it could not be run again after an error.
+func (a *across) Overlap(proof join.Proof) bool {
+	if !a.mayOverlap || a.mayLoosen && (!a.loose || len(a.s.tx.begun()) > 0) {
 		return false
 	}
-	a.proof = proof
+	a.proof = &proof
 	return true
 }
 
 // besideProof evaluates the statement while the proof runs, and lets the client have the answer only if that holds.
-func (a *across) besideProof(evaluate func() (string, error)) (string, error) {
+func (a *across) besideProof(home *part, r *request, evaluate func() (string, error)) (string, error) {
 	s, proof, proved := a.s, a.proof, make(chan error, 1)
-	a.proof = nil
-	go func() {
-		held, err := proof()
-		if !held {
-			err = cmp.Or(err, errDisproved)
-		}
-		proved <- err
-	}()
+	defer func() { a.proof = nil }()
+	go func() { proved <- proof.Beside() }()
 	verdict := sync.OnceValue(func() error {
 		if err := <-proved; err != nil {
 			return err
 		}
+		if r.probe != nil && !r.probeHolds {
+			return nil // its flight has failed before it
+		}
+		if !proof.Held() {
+			return errDisproved
+		}
 		return a.Confirm(s.ctx)
 	})
 	sent := len(s.out)
-	stands := func() bool {
+	r.probe, s.relay.stands = proof.Ahead, func() bool {
+		if proof.Ahead != nil {
+			return false // its result comes with the flight's end
+		}
 		if verdict() != nil {
 			s.out = s.out[:sent]
 		}
 		return verdict() == nil
 	}
-	s.relay.stands = stands
 	tag, err := evaluate()
-	if s.relay.stands = nil; !stands() {
-		return "", verdict()
+	if s.relay.stands = nil; verdict() == nil {
+		return tag, err
 	}
-	return tag, err
+	s.out = s.out[:sent]
+	if err != nil && home.begun && errors.Is(verdict(), errDisproved) {
+		return "", errSpoilt
+	}
+	return "", verdict()
 }

@@ -29,11 +29,11 @@ func (rl *relay) receive(p *part, r *request) (string, error) {
 		}
 		rl.copying = nil
 	}
+	if r.probe != nil && len(results) > 0 {
+		r.probeHolds, results = r.probe.Holds(results[0]), results[1:]
+	}
 	if err != nil {
 		return "", err
-	}
-	if r.probe != nil {
-		r.probeHolds, results = r.probe.Holds(results[0]), results[1:]
 	}
 	if r.readsTime {
 		rl.session.tx.clock.now = results[1].Rows[0][0]

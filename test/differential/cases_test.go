@@ -131,6 +131,8 @@ func TestChosenStatements(t *testing.T) {
 			[]int64{1, 2, 3, 4}, "paid", 1e9).Scan(&n))
 		assert.Equal(t, 3, n)
 	})
+	t.Run("long lists", func(t *testing.T) { testLongLists(t, p) })
+	t.Run("values that their domains would not take", func(t *testing.T) { testDomains(t, p) })
 	t.Run("a difference is noticed", func(t *testing.T) {
 		_, err := p.plain.Exec(t.Context(), `UPDATE invoices SET amount = 0 WHERE id = 1`).ReadAll()
 		require.NoError(t, err)

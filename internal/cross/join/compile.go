@@ -22,12 +22,21 @@ type plan struct {
 	admit     []wire.Query // checks on the views that were inlined
 	fetches   []*fetch     // by scan; nil for one that is not fetched
 	steps     int
+	rows      float64 // that they are expected to have
+	values    uint64  // a digest of the parameters that it was made for
+	listTypes []uint32
+	factor    int // that its guessed tops start at
 	usesClock bool
 	harmless  bool        // see isHarmless
 	enough    *statement  // tells whether a guessed top was enough
 	setters   []statement // of the settings that the final statement reads
 	final     statement
-	misses    atomic.Int32 // runs in a row whose looks have ended in a cut
+	misses    atomic.Int32      // runs in a row whose looks have ended in a cut
+	restless  atomic.Int32      // runs that are yet to do without a glance
+	glances   bool              // the versions of all its rows can be read
+	listsRows bool              // it makes up rows of its own
+	seconds   map[int]statement // the second look, by store
+	mayRead   *wire.Query       // see writeVoid
 	lone      atomic.Pointer[lone]
 	sizes     atomic.Pointer[[]int64] // of the fetches in its last run
 }
@@ -40,10 +49,15 @@ type compiler struct {
 	tree       *pg.Node
 	paramTypes []string // empty for a parameter that cannot go to another store
 	paramOIDs  []uint32 // that the home is told
+	listTypes  []uint32 // of the values of each long list
 	viewQuery  func(*catalog.Relation) (*pg.Node, error)
 	readsAlike func(*catalog.Relation) bool // both the caller and the view's owner may read all that it names
 
+	lessons lessons
+
 	scans                []*scan
+	items                int
+	tested               map[*pg.SelectStmt]pg.SubLinkType // how each subquery in an expression is used
 	views                []inlined
 	rechecks             []recheck
 	groupings            []grouping
@@ -73,8 +87,9 @@ func (c *compiler) tables() []*catalog.Relation {
 	return slices.Concat(p.Reads, p.Writes, p.Locks)
 }
 
-func compile(ctx context.Context, r *Request) (*plan, error) {
-	c := &compiler{Request: r, catalog: r.Cache.Catalog(), path: r.Statement.Path}
+// read returns a compiler that has read the statement and narrowed its scans, and the home that the statement needs.
+func read(ctx context.Context, r *Request) (c *compiler, home int, err error) {
+	c = &compiler{Request: r, catalog: r.Cache.Catalog(), path: r.Statement.Path}
 	c.viewQuery = func(view *catalog.Relation) (*pg.Node, error) {
 		results, err := r.Stores.Exec(ctx, r.anyStore(), wire.Text(`SELECT cleave.view_text(cleave.relation($1, $2))`, view.Schema, view.Name))
 		if err != nil {
@@ -87,19 +102,29 @@ func compile(ctx context.Context, r *Request) (*plan, error) {
 		c.fail(err)
 		return err != nil || isTrue(results[0])
 	}
-	var err error
 	if c.tree, err = parseStatement(r.Query.SQL); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	if err := c.loadParamTypes(ctx); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	c.query(&scope{}, innerQuery(c.tree), nil)
-	home := c.requiredHome()
-	if c.err != nil {
-		return nil, c.err
+	c.passEqualities()
+	domains := c.tellsDomains()
+	for _, s := range c.scans {
+		s.domains = domains
 	}
-	p := &plan{made: time.Now(), harmless: c.isHarmless()}
+	home = c.requiredHome()
+	return c, home, c.err
+}
+
+func compile(ctx context.Context, r *Request, learnt lessons) (*plan, error) {
+	c, home, err := read(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	c.lessons = learnt
+	p := &plan{made: time.Now(), harmless: c.isHarmless(), values: r.digest(), factor: learnt.factor(), listTypes: c.listTypes}
 	if c.Looks != nil && !c.mayLook() {
 		p.misses.Store(maxMisses)
 		return p, nil
@@ -115,6 +140,12 @@ func compile(ctx context.Context, r *Request) (*plan, error) {
 	p.sizes.Store(new(make([]int64, len(c.scans))))
 	c.writeFetches(p)
 	c.writeFinal(p)
+	if c.Looks != nil && c.err == nil {
+		p.glances = every(c.scans, func(s *scan) bool { return !s.anonymous })
+		p.listsRows = contains(func(n *pg.SelectStmt) bool { return n.ValuesLists != nil || n.Larg != nil || n.WithClause != nil }, c.tree)
+		c.writeSeconds(p)
+		c.writeVoid(p, home)
+	}
 	if c.Looks != nil && (c.err != nil || !c.suitsLooks(p)) { // with a cut, less may be fetched and so less refused
 		p.misses.Store(maxMisses)
 		return p, nil
@@ -186,7 +217,8 @@ func (c *compiler) loadParamTypes(ctx context.Context) error {
 			c.paramOIDs[i] = oids[i]
 		}
 	}
-	return nil
+	c.compareWithArrays(oids)
+	return c.err
 }
 
 // requiredHome returns the store of the tables that cannot be fetched, or Anywhere.

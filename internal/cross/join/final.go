@@ -1,7 +1,6 @@
 package join
 
 import (
-	"fmt"
 	"slices"
 	"strings"
 
@@ -96,18 +95,5 @@ func (c *compiler) checkAtHome(sql string, home int) {
 	if len(away) > 0 {
 		c.fail(refusal(hintOneStore, "a trigger, rule, policy or function behind this statement over %s reads another store's %s",
 			names(c.tables()), names(away)))
-	}
-}
-
-// writeEnough writes the test of a guessed top: its scan has no more rows, or the result is full.
-func (c *compiler) writeEnough(p *plan, source arraySource, slots *[]slot) {
-	for _, s := range c.scans {
-		if s.top != nil && s.top.guess {
-			sql := fmt.Sprintf("SELECT CASE WHEN (SELECT count(*) FROM (%s) r) >= %s THEN true ELSE %s < %s END",
-				p.final.sql, s.top.wanted, source(slot{scan: s.index}, "int8"), s.top.count)
-			enough := c.statement(sql, *slots...)
-			enough.types = c.paramOIDs
-			p.enough = &enough
-		}
 	}
 }

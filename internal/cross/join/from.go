@@ -19,16 +19,19 @@ type scan struct {
 	name    string   // that the statement knows it by
 	aliases []string // of its columns
 	node    *pg.Node // its place in FROM
+	item    *item
 
 	used         map[*catalog.Column]bool
 	whole        bool // the row is used as a value
 	systemColumn string
 	live         bool // its rows are written or locked, so the statement needs the table itself
+	domains      bool // the statement could tell a domain from its base type
 	anonymous    bool // its rows are told apart by their values alone
 
 	filters    []string                   // conditions on its row, t, that every row that matters meets
 	settled    []*pg.Node                 // parts of the statement that every fetched row meets
 	values     map[*catalog.Column]string // the one value that a filter leaves a column
+	void       bool                       // a filter is false
 	links      []link
 	top        *top
 	repeated   bool              // is in a subquery that may run for each outer row
@@ -39,14 +42,18 @@ type scan struct {
 	definition *pg.Node // its query, if it is a sealed view itself
 
 	// Set when the fetches are planned.
-	rows    float64 // an estimate
-	drivers []*scan
-	parents []*scan // its drivers, and those that a filter has replaced
-	shipped bool    // the statement reads its fetched rows
-	fetched bool
-	keys    map[*catalog.Column]bool // that other fetches are narrowed by
-	step    int
+	rows, cost float64 // estimates
+	fanOuts    map[*scan]*fanOut
+	drivers    []*scan
+	parents    []*scan // the earlier scans that it is linked to
+	shipped    bool    // the statement reads its fetched rows
+	fetched    bool
+	keys       map[*catalog.Column]bool // that other fetches are narrowed by
+	step       int
 }
+
+// real returns the table whose rows, or their totals, are fetched.
+func (s *scan) real() *catalog.Relation { return cmp.Or(s.summarized, s.table) }
 
 // inlined is a view whose query has taken its place.
 type inlined struct {
@@ -65,29 +72,66 @@ func (c *compiler) fromList(outer *scope, nodes []*pg.Node, all from) from {
 
 // fromNode reads one element of FROM. What is lateral in it can see left.
 func (c *compiler) fromNode(outer *scope, left from, node *pg.Node) from {
+	if n := node.GetJoinExpr(); n != nil {
+		return c.join(outer, left, n)
+	}
+	first := len(c.scans)
+	it := c.fromItem(outer, left, node)
+	c.items++
+	it.scans, it.place = slices.Clone(c.scans[first:]), c.items
+	return fromItem(it)
+}
+
+func (c *compiler) fromItem(outer *scope, left from, node *pg.Node) *item {
 	switch n := analyze.Unwrap(node).(type) {
 	case *pg.RangeVar:
-		return fromItem(c.relation(outer, node))
-	case *pg.JoinExpr:
-		return c.join(outer, left, n)
+		return c.relation(outer, node)
 	case *pg.RangeSubselect:
 		if n.Lateral {
 			outer = outer.enter(left)
 		}
-		return fromItem(newItem(n.Alias.GetAliasname(), renamed(c.query(outer, n.Subquery, nil), n.Alias.GetColnames())))
+		return newItem(n.Alias.GetAliasname(), renamed(c.query(outer, n.Subquery, nil), n.Alias.GetColnames()))
 	case *pg.RangeTableSample:
 		c.fail(refusal(hintOneStore, "TABLESAMPLE cannot be used in a statement that spans stores"))
-		return from{}
+		return newItem("", nil)
 	case interface{ GetAlias() *pg.Alias }:
 		c.expression(outer.enter(left), node)
 		name := n.GetAlias().GetAliasname()
 		if calls := find[*pg.FuncCall](node); name == "" && calls != nil {
 			_, name = analyze.SplitName(calls[0].Funcname)
 		}
-		return fromItem(newItem(name, renamed(unknownColumns, n.GetAlias().GetColnames())))
+		return newItem(name, c.functionColumns(node, n.GetAlias()))
 	}
 	c.fail(refusal(hintOneStore, "this kind of FROM item cannot be used in a statement that spans stores"))
-	return from{}
+	return newItem("", nil)
+}
+
+// functionColumns returns the columns of a function in FROM, as far as they are known.
+func (c *compiler) functionColumns(node *pg.Node, alias *pg.Alias) []column {
+	var calls []*pg.Node
+	for _, f := range node.GetRangeFunction().GetFunctions() {
+		calls = append(calls, f.GetList().Items[0])
+	}
+	names := alias.GetColnames()
+	if len(calls) != 1 || calls[0].GetFuncCall() == nil {
+		return renamed(unknownColumns, names)
+	}
+	call := calls[0].GetFuncCall()
+	if _, name := analyze.SplitName(call.Funcname); names == nil && alias != nil && name == "unnest" && len(call.Args) == 1 && isPlainArray(call.Args[0]) {
+		names = []*pg.Node{pg.MakeStrNode(alias.Aliasname)} // it has one column, which the alias names
+	}
+	all := selectOf([]*pg.Node{node}, nil).GetSelectStmt()
+	all.TargetList = []*pg.Node{pg.MakeResTargetNodeWithVal(pg.MakeColumnRefNode([]*pg.Node{pg.MakeAStarNode()}, 0), 0)}
+	return c.listed(all, calls, renamed(unknownColumns, names))
+}
+
+// isPlainArray says whether an array surely has no rows in it.
+func isPlainArray(n *pg.Node) bool {
+	if cast := n.GetTypeCast(); cast != nil {
+		_, name := analyze.SplitName(cast.TypeName.Names)
+		return isCarrier(name)
+	}
+	return n.GetAArrayExpr() != nil && every(n.GetAArrayExpr().Elements, func(e *pg.Node) bool { return e.GetAConst() != nil })
 }
 
 func nameOf(n *pg.RangeVar) string { return cmp.Or(n.Alias.GetAliasname(), n.Relname) }
@@ -135,7 +179,7 @@ func (c *compiler) newScan(node *pg.Node, table *catalog.Relation, store int) *i
 		columns = append(columns, column{name: col.Name, source: &o, targets: []origin{o}, onUse: func() { s.used[col] = true }})
 	}
 	it := newItem(s.name, renamed(columns, n.Alias.GetColnames()))
-	it.scan = s
+	it.scan, it.scans, s.item = s, []*scan{s}, it
 	for _, col := range it.columns {
 		s.aliases = append(s.aliases, col.name)
 	}
@@ -196,7 +240,8 @@ func (c *compiler) join(outer *scope, lateral from, n *pg.JoinExpr) from {
 	case pg.JoinType_JOIN_FULL:
 		on, joined.reach = nil, reach{}.with(joined.reach, true)
 	}
-	c.where(outer.enter(joined), n.Quals, on)
+	s := outer.enter(left.and(right))
+	c.where(s, n.Quals, on)
 
 	using := stringsOf(n.UsingClause)
 	for _, col := range left.columns {
@@ -204,11 +249,23 @@ func (c *compiler) join(outer *scope, lateral from, n *pg.JoinExpr) from {
 			using = append(using, col.name)
 		}
 	}
+	var pairs [][2]column
 	if n.IsNatural && isOpen(joined.columns) {
 		useAll(joined.columns)
 		joined.columns = unknownColumns
 	} else if using != nil {
-		joined.columns = c.using(n.Jointype, using, left.columns, right.columns, on)
+		joined.columns, pairs = merged(n.Jointype, using, left.columns, right.columns)
+	}
+	c.equateAll(pairs, on)
+	made := &outerJoin{narrow: func(side reach) {
+		c.narrow(s, conjuncts(n.Quals), side)
+		c.equateAll(pairs, side)
+	}}
+	if n.Jointype == pg.JoinType_JOIN_LEFT || n.Jointype == pg.JoinType_JOIN_FULL {
+		made.await(right.reach, left.reach)
+	}
+	if n.Jointype == pg.JoinType_JOIN_RIGHT || n.Jointype == pg.JoinType_JOIN_FULL {
+		made.await(left.reach, right.reach)
 	}
 	if n.JoinUsingAlias != nil {
 		joined.items = append(joined.items, &item{name: n.JoinUsingAlias.Aliasname, columns: joined.columns[:len(using)]})
@@ -223,24 +280,34 @@ func (c *compiler) join(outer *scope, lateral from, n *pg.JoinExpr) from {
 	return joined
 }
 
-// using equates the named columns of a join's two sides, and returns the join's columns.
-func (c *compiler) using(kind pg.JoinType, names []string, left, right []column, on reach) []column {
-	var merged []column
+// equateAll applies the equalities of USING.
+func (c *compiler) equateAll(pairs [][2]column, r reach) {
+	for _, pair := range pairs {
+		c.equate(operandOf(pair[0]), operandOf(pair[1]), r)
+		for _, col := range pair {
+			if _, reached := r[col.item]; reached {
+				col.item.require()
+			}
+		}
+	}
+}
+
+// merged returns the columns of a join with USING, and the pairs that it equates.
+func merged(kind pg.JoinType, names []string, left, right []column) (columns []column, pairs [][2]column) {
 	for _, name := range names {
 		var l, r column
 		l, left = take(left, name)
 		r, right = take(right, name)
-		c.equate(operandOf(l), operandOf(r), on)
-		switch {
+		switch pairs = append(pairs, [2]column{l, r}); {
 		case kind == pg.JoinType_JOIN_FULL || !sameType(l.source, r.source):
-			merged = append(merged, column{name: name})
+			columns = append(columns, column{name: name})
 		case kind == pg.JoinType_JOIN_RIGHT:
-			merged = append(merged, r)
+			columns = append(columns, r)
 		default:
-			merged = append(merged, l)
+			columns = append(columns, l)
 		}
 	}
-	return slices.Concat(merged, left, right)
+	return slices.Concat(columns, left, right), pairs
 }
 
 // take removes the named column from a list.

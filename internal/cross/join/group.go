@@ -31,7 +31,7 @@ func (c *compiler) spellOut(g grouping) {
 			if !s.used[col] || slices.Contains(keys[s], col) || !named[s.alias(col)] && !named[""] {
 				continue
 			}
-			if col.TypeOID == pgtype.JSONOID || col.TypeOID == pgtype.XMLOID || col.Category == geometric {
+			if base(col).TypeOID == pgtype.JSONOID || base(col).TypeOID == pgtype.XMLOID || col.Category == geometric {
 				c.fail(refusal("Take the column from a join on the grouped result.",
 					"column %s of %s has no equality, so it cannot be selected by a GROUP BY that spans stores", col.Quoted, s.table))
 			}

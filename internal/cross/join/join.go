@@ -8,6 +8,8 @@ package join
 import (
 	"context"
 	"encoding/binary"
+	"errors"
+	"hash/maphash"
 	"slices"
 	"strings"
 	"time"
@@ -56,6 +58,9 @@ type Request struct {
 	Cut func(ctx context.Context, snapshot func(context.Context) error) error
 	// Looks is set in place of Cut for a first try at a statement that only reads.
 	Looks Looks
+
+	blind bool  // the values are unknown
+	lists []int // the parameters, from 0, that stand for a long list
 }
 
 // Rewrite fetches the rows that a statement needs. It returns the store that must now run it, and the query to run
@@ -66,27 +71,64 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 	}
 	r.Query.SQL = r.Statement.SQL
 	general := r
-	general.Query = withLiterals(r.Statement, r.Query)
+	general.generalize()
 
 	plans, key := plansOf(r.Statement.Plan), general.key()
-	p, ok := plans.Get(key)
-	if !ok || time.Since(p.made) > planLifetime {
+	p, known := plans.Get(key)
+	if !known {
 		// A mistake in the statement is reported from the client's own text.
 		if _, err := r.Stores.ParamTypes(ctx, r.anyStore(), r.Query); err != nil {
 			return 0, q, err
 		}
-		if p, err = compile(ctx, &general); err != nil {
-			return 0, q, withoutPosition(err)
+	}
+	var learnt lessons
+	for {
+		if p == nil || learnt != nil || !p.suits(&general) {
+			last := p
+			if p, err = compile(ctx, &general, learnt); err != nil {
+				return 0, q, withoutPosition(err)
+			}
+			p.expectSizesOf(last)
+			plans.Add(key, p)
 		}
-		plans.Add(key, p)
+		if p.misses.Load() >= maxMisses {
+			return 0, q, ErrNeedsCut
+		}
+		general.labelLists(p.listTypes)
+		home, q, err = p.run(ctx, &general)
+		if l, ok := errors.AsType[*lesson](err); ok {
+			learnt = append(learnt, l)
+			continue
+		}
+		if sqlstate.Of(err) == sqlstate.TooLarge {
+			plans.Remove(key) // another order of fetches may suit these parameters
+		}
+		return home, q, withoutPosition(err)
 	}
-	if p.misses.Load() >= maxMisses {
-		return 0, q, ErrNeedsCut
+}
+
+// suits says whether a plan may be used again. One that fetches much is worth making for the values at hand.
+func (p *plan) suits(r *Request) bool {
+	return time.Since(p.made) <= planLifetime && (r.Looks != nil || p.rows <= selective || p.values == r.digest())
+}
+
+// expectSizesOf spares a new plan a first try that has too little room.
+func (p *plan) expectSizesOf(last *plan) {
+	if last != nil && last.rows > selective && p.rows > selective && p.fetches != nil && len(last.fetches) == len(p.fetches) {
+		p.sizes.Store(last.sizes.Load())
 	}
-	if q, err = p.run(ctx, &general); sqlstate.Of(err) == sqlstate.TooLarge {
-		plans.Remove(key) // another order of fetches may suit these parameters
+}
+
+var digestSeed = maphash.MakeSeed()
+
+func (r *Request) digest() (sum uint64) {
+	for i, value := range r.Query.Params {
+		if slices.Contains(r.lists, i) && r.Query.ParamFormats[i] == binaryFormat {
+			value = value[elementTypeAt+4:] // it may not be labelled yet
+		}
+		sum = 31*sum + maphash.Bytes(digestSeed, value)
 	}
-	return p.home, q, withoutPosition(err)
+	return sum
 }
 
 const missingParam = "42P02"
@@ -97,20 +139,6 @@ func plansOf(p *analyze.Plan) *lru.Cache[string, *plan] {
 		p.JoinMemo.CompareAndSwap(nil, plans)
 	}
 	return p.JoinMemo.Load().(*lru.Cache[string, *plan])
-}
-
-// withLiterals turns the statement's values into parameters, so that one plan serves them all. It also gives every
-// parameter its own type and format.
-func withLiterals(s analyze.Statement, q wire.Query) wire.Query {
-	q = q.Extensible(0)
-	if len(q.Params) == s.Params {
-		var literals []analyze.Literal
-		q.SQL, literals = s.Parameterized()
-		for _, l := range literals {
-			q.Append([]byte(l.Text), l.OID, textFormat)
-		}
-	}
-	return q
 }
 
 // key holds all that a plan depends on, beyond the statement's shape.

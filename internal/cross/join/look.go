@@ -6,28 +6,31 @@ import (
 	"encoding/binary"
 	"errors"
 	"slices"
-	"strings"
 	"sync/atomic"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"cleave/internal/base/crashpoint"
-	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 )
 
 // A small statement need not hold anyone's commits. It looks at its rows twice, and proves that they stood still.
 //
 // A fetch is pinned if it asks for rows by a unique key and finds them all. If a second look finds the same versions,
-// then at every moment between there were those rows and no others. Any other fetch is open: a row could come and go
-// between two looks. So there may be one open fetch, and it is read between the pinned fetches' looks. Its moment is
-// the statement's.
+// then at every moment between there were those rows and no others. Rows that the transaction has written itself need no
+// second look. Any other fetch is open: a row could come and go between two looks.
 //
-// A cross-store transaction shows in its stores at different times. The open fetch follows a barrier, so it lacks none
-// that a first look has shown. And one that it shows is at least prepared everywhere by then. So if that has changed a
-// pinned row, the second look finds a new version or a new xmax. Only if the first found an xmax that was under way
-// does the second need a barrier too. models/look.pml checks this.
+// That takes two transactions. So a glance, which looks at everything and then at everything again, stands if no more
+// than one has ended meanwhile in each store with an open fetch.
+//
+// Where stores are too busy for that, there may be one open fetch, and it is read between the pinned fetches' looks. Its
+// moment is the statement's.
+//
+// A cross-store transaction shows in its stores at different times, but one that a look has shown is at least prepared
+// everywhere. So if it has changed a pinned row, the second look finds a new version or a new xmax. An open fetch, or a
+// row whose xmax was under way at the first look, follows a barrier, or in a glance a listing that has no part which
+// wrote its table. models/look.pml and models/glance.pml check this.
 
 // ErrNeedsCut says that a statement with Looks must be run again without. Its transactions are unharmed.
 var ErrNeedsCut = errors.New("the statement needs a cut")
@@ -36,10 +39,13 @@ const (
 	lookAttempts = 3
 	// maxMisses is how many runs in a row may end in a cut before the rest of the plan's go straight to one.
 	maxMisses = 16
+	// restlessRuns is how many runs do without a glance after one that found a store too busy.
+	restlessRuns = 32
 )
 
 var looksTotal = promauto.NewCounterVec(prometheus.CounterOpts{
-	Name: "cleave_join_looks_total", Help: "Tries at a statement that spans stores without a cut, by outcome: held, changed, open or large.",
+	Name: "cleave_join_looks_total",
+	Help: "Tries at a statement that spans stores without a cut, by outcome: held, changed, busy, open, short or large.",
 }, []string{"outcome"})
 
 type outcome string
@@ -47,7 +53,9 @@ type outcome string
 const (
 	held    outcome = "held"
 	changed outcome = "changed"
-	open    outcome = "open" // more than one fetch is
+	busy    outcome = "busy"  // for a glance
+	open    outcome = "open"  // more than one fetch is
+	short   outcome = "short" // a guessed top was
 	large   outcome = "large"
 	pending outcome = "pending"
 )
@@ -56,13 +64,22 @@ const (
 type Looks interface {
 	// Loosen says that the queries from now on need not share a transaction.
 	Loosen()
+	// Nearest returns the one of the statement's stores that costs the least to use.
+	Nearest() int
 	// Barrier begins one. It is passed once the tables show every transaction that was visible anywhere before the call.
 	Barrier(tables []*catalog.Relation) (wait func(context.Context) error)
 	// Confirm returns nil if all that has been read so far came from the tables' owners.
 	Confirm(ctx context.Context) error
-	// Overlap offers the rest of the proof, to be run beside the final query. That query has no effects, and the proof
-	// does not use its store. If Overlap takes it, the answer counts only once it has held and Confirm has followed.
-	Overlap(proof func() (held bool, err error)) bool
+	// Overlap offers the rest of the proof, to be run with the final query, which has no effects. If Overlap takes it,
+	// the answer counts only once it has held and Confirm has followed.
+	Overlap(Proof) bool
+}
+
+// Proof is what is left to do once a statement's rows have been fetched.
+type Proof struct {
+	Ahead  *Probe       // goes in the final query's flight, and always holds; nil if there is nothing to do in its store
+	Beside func() error // uses the other stores
+	Held   func() bool  // is called once, after both
 }
 
 func (r *runner) lookUntilStill(ctx context.Context, p *plan) error {
@@ -71,7 +88,11 @@ func (r *runner) lookUntilStill(ctx context.Context, p *plan) error {
 	}
 	var last outcome
 	for range lookAttempts {
-		result, err := r.look(ctx, p)
+		look := r.glance
+		if !p.glances || last != open && p.restless.Load() > 0 && p.restless.Add(-1) >= 0 {
+			look = r.lookAround
+		}
+		result, err := look(ctx, p)
 		switch {
 		case err != nil || result == pending:
 			return err
@@ -81,11 +102,11 @@ func (r *runner) lookUntilStill(ctx context.Context, p *plan) error {
 		if result == large || result == open && last == open {
 			break
 		}
-		// Most likely a transaction that wrote the rows is part of the way through its commit.
-		if err := r.Looks.Barrier(r.Statement.Reads)(ctx); err != nil {
+		if last = result; result == short {
+			r.factor *= nextFactor
+		} else if err := r.Looks.Barrier(r.Statement.Reads)(ctx); err != nil { // most likely a commit is part of the way through
 			return err
 		}
-		last = result
 	}
 	p.misses.Add(1)
 	return ErrNeedsCut
@@ -99,9 +120,40 @@ func (p *plan) count(result outcome) bool {
 	return result == held
 }
 
-func (r *runner) look(ctx context.Context, p *plan) (outcome, error) {
+func (r *runner) glance(ctx context.Context, p *plan) (outcome, error) {
+	if fits, err := r.firstLook(ctx, p, true); !fits {
+		return large, err
+	}
+	crashpoint.Hit("join/looked")
+	pinned, others := p.classify(r.fetched)
+	second := r.newSecondLook(p, pinned, others)
+	second.lists = true
+	if len(second.stores) == 0 {
+		return held, nil
+	}
+	if ahead, beside := second.split(ctx); p.harmless && (ahead == nil || r.hasSmallAnswer(p)) &&
+		r.Looks.Overlap(Proof{ahead, beside, func() bool { return p.count(second.outcome()) }}) {
+		return pending, nil
+	}
+	err := second.run(ctx)
+	return second.outcome(), err
+}
+
+// hasSmallAnswer says whether the router can hold back all of the final query's answer, however it joins the rows.
+func (r *runner) hasSmallAnswer(p *plan) bool {
+	const most = 1 << 20
+	rows, width := 1.0, 0.0
+	for _, run := range r.fetched {
+		n := max(1, float64(run.count()))
+		rows, width = rows*n, width+float64(run.size)/n
+	}
+	return !p.listsRows && rows*width <= most
+}
+
+// lookAround reads the one open fetch between two looks at the others.
+func (r *runner) lookAround(ctx context.Context, p *plan) (outcome, error) {
 	barrierFor := r.openBarrier(p)
-	if fits, err := r.firstLook(ctx, p); !fits {
+	if fits, err := r.firstLook(ctx, p, false); !fits {
 		return large, err
 	}
 	crashpoint.Hit("join/looked")
@@ -116,24 +168,27 @@ func (r *runner) look(ctx context.Context, p *plan) (outcome, error) {
 		}
 		others = nil
 	}
-	prove := func() (outcome, error) {
+	second := r.newSecondLook(p, pinned, nil)
+	prove := func() error {
 		if len(others) == 1 { // the first look took it too early
 			width, run := p.fetches[others[0]].width, &r.fetched[others[0]]
 			first := run.row
 			if err := r.readOpen(ctx, p, others, barrier); err != nil || !slices.EqualFunc(first[:width], run.row[:width], bytes.Equal) {
-				return changed, err
+				second.note(changed)
+				return err
 			}
 		}
-		return r.secondLook(ctx, p, pinned)
+		if err := r.barrier(p, second.unsettled())(ctx); err != nil {
+			return err
+		}
+		return second.run(ctx)
 	}
 	atHome := slices.ContainsFunc(slices.Concat(pinned, others), func(scan int) bool { return p.fetches[scan].store == p.home })
-	if p.harmless && !atHome && r.Looks.Overlap(func() (bool, error) {
-		result, err := prove()
-		return err == nil && p.count(result), err
-	}) {
+	if p.harmless && !atHome && r.Looks.Overlap(Proof{Beside: prove, Held: func() bool { return p.count(second.outcome()) }}) {
 		return pending, nil
 	}
-	return prove()
+	err := prove()
+	return second.outcome(), err
 }
 
 // lone is an open fetch that was lately all that mattered, as when a key has no row. Its barrier then need not follow a
@@ -171,66 +226,30 @@ func (r *runner) readOpen(ctx context.Context, p *plan, scans []int, barrier fun
 	return r.fetchSome(ctx, p, scans)
 }
 
-// secondLook says whether the pinned fetches would still find the same versions.
-func (r *runner) secondLook(ctx context.Context, p *plan, pinned []int) (outcome, error) {
-	var busy []int
-	var differs atomic.Bool
-	flights := map[int]*flight{}
-	for _, scan := range pinned {
-		f, first := p.fetches[scan], &r.fetched[scan]
-		quiet := first.says(f, quietResult)
-		if !quiet {
-			busy = append(busy, scan)
-		}
-		flightTo(flights, f.store).add(r.bind(f.look.versions, nil), func(result wire.Result) error {
-			if !sameVersions(string(first.row[f.width+versionsResult]), result.Rows, quiet) {
-				differs.Store(true)
-			}
-			return nil
-		})
-	}
-	if err := r.barrier(p, busy)(ctx); err != nil {
-		return "", err
-	}
-	if err := r.fly(ctx, flights); err != nil || differs.Load() {
-		return changed, err
-	}
-	return held, nil
-}
-
-func sameVersions(first string, second [][][]byte, lockersToo bool) bool {
-	lockers := map[string]string{}
-	for row := range strings.SplitSeq(first, ";") {
-		if version, locker, ok := strings.Cut(row, " "); ok {
-			lockers[version] = locker
-		}
-	}
-	return len(second) == len(lockers) && !slices.ContainsFunc(second, func(row [][]byte) bool {
-		locker, ok := lockers[string(row[0])]
-		return !ok || lockersToo && locker != string(row[1])
-	})
-}
-
-func (r *runner) firstLook(ctx context.Context, p *plan) (fits bool, _ error) {
-	r.fetched = make([]fetching, len(p.fetches))
+func (r *runner) firstLook(ctx context.Context, p *plan, lateToo bool) (fits bool, _ error) {
+	r.fetchNothing(p)
 	for step := range p.steps {
 		var scans []int
 		for scan, f := range p.fetches {
-			if f.step != step {
-				continue
-			}
-			run := &r.fetched[scan]
-			run.row = make([][]byte, f.width)
-			if run.row[0] = make([]byte, 8); !f.look.isLate() {
+			if f.step == step && (lateToo || !f.look.isLate()) {
 				scans = append(scans, scan)
 			}
 		}
 		err := r.fetchSome(ctx, p, scans)
-		if err != nil || slices.ContainsFunc(r.fetched, func(run fetching) bool { return run.row != nil && !run.isSmall() }) {
+		if err != nil || slices.ContainsFunc(r.fetched, func(run fetching) bool { return !run.isSmall() }) {
 			return false, err
 		}
 	}
 	return true, nil
+}
+
+// fetchNothing gives every fetch no rows.
+func (r *runner) fetchNothing(p *plan) {
+	r.fetched = make([]fetching, len(p.fetches))
+	for scan, f := range p.fetches {
+		r.fetched[scan].row = make([][]byte, f.width)
+		r.fetched[scan].row[0] = make([]byte, 8)
+	}
 }
 
 func (r *runner) barrier(p *plan, scans []int) (wait func(context.Context) error) {
@@ -250,22 +269,24 @@ func (r *runner) fetchSome(ctx context.Context, p *plan, scans []int) error {
 	return r.fly(ctx, flights)
 }
 
-// classify sorts the fetches after a first look. It leaves out those that do not matter, as a parent has no rows.
+// classify sorts the fetches after a first look. It leaves out those that need no proof.
 func (p *plan) classify(fetched []fetching) (pinned, others []int) {
-	var idle func(scan int) bool
-	idle = func(scan int) bool {
-		return slices.ContainsFunc(p.fetches[scan].look.parents, func(parent int) bool { return fetched[parent].count() == 0 || idle(parent) })
-	}
 	for scan, f := range p.fetches {
-		switch {
-		case idle(scan):
-		case f.look.keyed && fetched[scan].says(f, completeResult):
-			pinned = append(pinned, scan)
-		default:
+		switch run := &fetched[scan]; {
+		case p.isIdle(scan, fetched):
+		case !f.look.keyed || !run.says(f, completeResult):
 			others = append(others, scan)
+		case !run.says(f, ownResult):
+			pinned = append(pinned, scan)
 		}
 	}
 	return pinned, others
+}
+
+// isIdle says that a fetch does not matter, as a filter is false or a parent has no rows.
+func (p *plan) isIdle(scan int, fetched []fetching) bool {
+	f := p.fetches[scan]
+	return f.look.void || slices.ContainsFunc(f.parents, func(parent int) bool { return fetched[parent].count() == 0 || p.isIdle(parent, fetched) })
 }
 
 func (run *fetching) count() uint64 { return binary.BigEndian.Uint64(run.row[0]) }

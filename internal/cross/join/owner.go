@@ -182,12 +182,13 @@ func (c *compiler) asOwner(s *scan, cursor, sql string, slots []slot) statement 
 }
 
 // seal makes f the fetch of a table within a sealed view.
-func (c *compiler) seal(f *fetch, s *scan, selection string, slots []slot) {
+func (c *compiler) seal(f *fetch, s *scan, query func(list string) string, slots *[]slot) {
 	turn := c.param(turnParam, "pg_catalog.text")
 	proof := fmt.Sprintf("CASE WHEN %s = current_setting('%s', true) THEN %s ELSE %s::text END", turn, turnSetting,
 		c.param(proofParam, "pg_catalog.text"), failSQL(noPrivilege, "this cursor is cleave's own", ""))
 	f.cursor, f.sealed = s.cursor(), true
-	f.query = c.asOwner(s, f.cursor, c.fetchSQL(s, selection, proof), slots)
+	sql := c.fetchSQL(s, query, proof)
+	f.query = c.asOwner(s, f.cursor, sql, *slots)
 	for _, set := range f.before {
 		f.after = append(f.after, c.statement(setSQL(set.slots[0].setting(), "''")))
 	}
@@ -215,7 +216,7 @@ func (c *compiler) viewFetch(s *scan, slots []slot) *fetch {
 		query: c.statement(setSQL(pathSetting, "pg_catalog.current_setting('search_path')")), cursor: s.cursor(),
 		before: []statement{
 			c.statement(setSQL("search_path", "'pg_catalog, pg_temp'")),
-			c.statement(s.declare(c.fetchSQL(s, selection)), slots...),
+			c.statement(s.declare(c.fetchSQL(s, func(list string) string { return "SELECT " + list + selection })), slots...),
 			c.statement(setSQL("search_path", "pg_catalog.current_setting('"+pathSetting+"')")),
 		},
 	}

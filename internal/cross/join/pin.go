@@ -1,7 +1,6 @@
 package join
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -32,7 +31,7 @@ func family(typ string) string {
 }
 
 func familyOf(col *catalog.Column) string {
-	if col.Collation != "" || col.TypeOID == pgtype.BPCharOID {
+	if col = base(col); col.Collation != "" || col.TypeOID == pgtype.BPCharOID {
 		return ""
 	}
 	return family(carriers[col.TypeOID].name)
@@ -47,10 +46,12 @@ func (c *compiler) exactlyEqual(a, b *catalog.Column, exprs ...*pg.Node) bool {
 // noteValue records a filter that leaves a column one value.
 func (c *compiler) noteValue(target origin, condition *pg.Node) {
 	e := condition.GetAExpr()
-	if !isEquality(e) || !c.plainEquals() {
+	ref, value := e.GetLexpr(), e.GetRexpr()
+	if list := value.GetList().GetItems(); e.GetKind() == pg.A_Expr_Kind_AEXPR_IN && len(list) == 1 && stringsOf(e.Name)[0] == "=" {
+		value = list[0]
+	} else if !isEquality(e) {
 		return
 	}
-	ref, value := e.Lexpr, e.Rexpr
 	if ref.GetColumnRef() == nil {
 		ref, value = value, ref
 	}
@@ -63,34 +64,14 @@ func (c *compiler) noteValue(target origin, condition *pg.Node) {
 			its = want
 		}
 	case *pg.TypeCast:
-		if _, name := analyze.SplitName(n.TypeName.Names); find[*pg.ColumnRef](value) == nil {
+		if _, name := analyze.SplitName(n.TypeName.Names); n.TypeName.ArrayBounds == nil && find[*pg.ColumnRef](value) == nil {
 			its = family(name)
 		}
 	}
-	if ref.GetColumnRef() != nil && want != "" && its == want {
+	if ref.GetColumnRef() != nil && want != "" && its == want && c.plainEquals() {
 		if sql, ok := c.export(value, "", nil); ok {
 			target.scan.values[target.column] = sql
 		}
-	}
-}
-
-// passValues replaces a driver whose keys can only be one value by a filter, so that the two are fetched at once.
-func (s *scan) passValues() {
-	s.parents = slices.Clone(s.drivers)
-	s.drivers = slices.DeleteFunc(s.drivers, func(driver *scan) bool {
-		links := slices.DeleteFunc(slices.Clone(s.links), func(l link) bool { return l.from.scan != driver })
-		if slices.ContainsFunc(links, func(l link) bool { return !l.exact || driver.values[l.from.column] == "" }) {
-			return false
-		}
-		for _, l := range links {
-			s.values[l.to] = driver.values[l.from.column]
-			s.filters = append(s.filters, "t."+l.to.Quoted+" = "+s.values[l.to])
-		}
-		return true
-	})
-	s.step = 0
-	for _, driver := range s.drivers {
-		s.step = max(s.step, driver.step+1)
 	}
 }
 
@@ -121,11 +102,11 @@ func (s *scan) keyCount(source arraySource) string {
 // keysFrom returns the driver's columns that are exactly equal to these of the scan, or nil if one has none.
 func (s *scan) keysFrom(driver *scan, columns []*catalog.Column) (keys []*catalog.Column) {
 	for _, col := range columns {
-		i := slices.IndexFunc(s.links, func(l link) bool { return l.from.scan == driver && l.to == col && l.exact })
+		i := slices.IndexFunc(s.links, func(l link) bool { return l.from == driver && l.to == col && l.exact })
 		if i < 0 {
 			return nil
 		}
-		keys = append(keys, s.links[i].from.column)
+		keys = append(keys, s.links[i].keys[0])
 	}
 	return keys
 }
@@ -133,40 +114,55 @@ func (s *scan) keysFrom(driver *scan, columns []*catalog.Column) (keys []*catalo
 // mayLook says whether all that the statement reads is in its scans, and each of those is one table.
 func (c *compiler) mayLook() bool {
 	return !c.readsBehindFunctions && !slices.ContainsFunc(c.scans, func(s *scan) bool {
-		table := cmp.Or(s.summarized, s.table)
-		return s.live || s.within != nil || s.top != nil && s.top.guess || table.RowSecurity ||
+		table := s.real()
+		return s.live || s.within != nil || table.RowSecurity ||
 			table.Kind != catalog.Table && table.Kind != catalog.PartitionedTable || table.Kind == catalog.Table && table.Children != nil
 	})
 }
 
 // look is what a fetch needs for doing without a cut.
 type look struct {
-	table    *catalog.Relation
-	parents  []int     // scans without whose rows it does not matter
-	drives   bool      // it is a parent of another
-	keyed    bool      // its row ends with the results below
-	versions statement // returns the version and xmax of each row, if it is keyed
+	table  *catalog.Relation
+	void   bool // see scan
+	drives bool // it is a parent of another
+	keyed  bool
 }
 
 // isLate says that the first look leaves the fetch out, as it is sure to be open and no other depends on it.
 func (l *look) isLate() bool { return !l.keyed && !l.drives }
 
-// The last results of a keyed fetch, counted from its width.
+// The last results of a fetch, counted from its width.
 const (
-	completeResult = iota // every key was found
-	quietResult           // no transaction that is under way has locked or changed one of the rows
-	versionsResult        // the version and xmax of each row, with a space between them and a semicolon between rows
+	versionsResult = iota // the version and xmax of each row, with a space between them and a semicolon between rows
+	snapshotResult
+	// If it is keyed:
+	completeResult // every key was found
+	ownResult      // this transaction has written every row
+	quietResult    // no transaction that is under way has locked or changed one of the rows, unless it is this one's
 )
 
-// versionSQL tells a version of row t from every other.
-const versionSQL = "pg_catalog.concat(t.tableoid, t.ctid, t.xmin)"
+const (
+	snapshotSQL = "pg_catalog.pg_current_snapshot()::pg_catalog.text"
+	versionsSQL = "pg_catalog.string_agg(pg_catalog.concat(version, ' ', locker), ';')"
+	ownSQL      = "coalesce(maker = pg_catalog.pg_current_xact_id_if_assigned()::pg_catalog.xid, false)"
+)
+
+// version returns a select list that tells a version of row t from every other, and gives its xmax.
+func (s *scan) version() string {
+	if s.summary {
+		return "pg_catalog.encode(pg_catalog.record_send(t), 'hex') AS version, 0 AS locker"
+	}
+	return "pg_catalog.concat(t.tableoid, t.ctid, t.xmin) AS version, t.xmax AS locker"
+}
+
+// few returns a FROM clause for a select list over no more than fewRows of the scan.
+func (s *scan) few(list string, source arraySource) string {
+	return fmt.Sprintf(" FROM (SELECT * FROM (%s) r LIMIT %d) r", s.query(list, source), fewRows)
+}
 
 // writeLook makes f a fetch of a few rows, with a row like fetchSQL's. It has no arrays if they are too large.
-func (c *compiler) writeLook(f *fetch, s *scan, selection string, source arraySource, slots *[]slot) {
-	f.look = &look{table: cmp.Or(s.summarized, s.table).Root}
-	for _, parent := range s.parents {
-		f.look.parents = append(f.look.parents, parent.index)
-	}
+func (c *compiler) writeLook(f *fetch, s *scan, source arraySource, slots *[]slot) {
+	f.look = &look{table: s.real().Root, void: s.void}
 	f.look.drives = slices.ContainsFunc(c.scans, func(other *scan) bool { return slices.Contains(other.parents, s) })
 	elements, size := s.elements()
 	results := []string{"count(*)"}
@@ -174,19 +170,40 @@ func (c *compiler) writeLook(f *fetch, s *scan, selection string, source arraySo
 		results = append(results, fmt.Sprintf("CASE WHEN sum(%s) <= %d THEN array_agg(c%d) FILTER (WHERE %[1]s <= %[2]d) END", size, smallFetch, i))
 	}
 	results = append(results, "coalesce(sum("+size+"), 0)::int8")
+	if !s.anonymous {
+		elements, results = append(elements, s.version()), append(results, versionsSQL, snapshotSQL)
+	}
 	if keys := s.keyCount(source); keys != "" {
-		elements = append(elements, versionSQL+" AS version", "t.xmax AS locker")
-		results = append(results, "count(*) = "+keys, "bool_and("+quietSQL("locker")+")", "string_agg(version || ' ' || locker::text, ';')")
-		f.look.keyed, f.look.versions = true, c.statement("SELECT "+versionSQL+", t.xmax"+selection, *slots...)
+		f.look.keyed, elements = true, append(elements, "t.xmin AS maker")
+		results = append(results, "count(*) = "+keys, "bool_and("+ownSQL+")", "bool_and("+ownSQL+" OR "+quietSQL("locker")+")")
 	}
-	rows := "SELECT " + strings.Join(elements, ", ") + selection
-	if s.top != nil {
-		rows = "SELECT * FROM (" + rows + ") r"
-	}
-	f.query = c.statement(fmt.Sprintf("SELECT %s FROM (%s LIMIT %d) r", strings.Join(results, ", "), rows, fewRows), *slots...)
+	sql := "SELECT " + strings.Join(results, ", ") + s.few(strings.Join(elements, ", "), source)
+	f.query = c.statement(sql, *slots...)
 }
 
-// suitsLooks says whether the fetches are small, and at most one of them is not by a unique key.
+// writeSeconds writes each store's second look.
+func (c *compiler) writeSeconds(p *plan) {
+	p.seconds = map[int]statement{}
+	for _, store := range append(c.owners(c.Statement.Reads), p.home) {
+		var slots []slot
+		results := []string{snapshotSQL, "CASE WHEN " + c.param(listParam, "bool") + " THEN cleave.list_prepared() END", "NULL"}
+		if p.enough != nil && store == p.home {
+			results[enoughColumn], slots = "("+p.enough.sql+")", slices.Clone(p.enough.slots)
+		}
+		for _, s := range c.scans {
+			if results = append(results, "NULL"); s.store == store && !s.anonymous {
+				results[versionsColumn+s.index] = "(SELECT " + versionsSQL + s.few(s.version(), c.asParams(&slots)) + ")"
+			}
+		}
+		second := c.statement("SELECT "+strings.Join(results, ", "), slots...)
+		if p.enough != nil && store == p.home {
+			second.types = c.paramOIDs
+		}
+		p.seconds[store] = second
+	}
+}
+
+// suitsLooks says whether the fetches are small, and can be proved one way or the other.
 func (c *compiler) suitsLooks(p *plan) bool {
 	open := 0
 	for i, f := range p.fetches {
@@ -197,7 +214,10 @@ func (c *compiler) suitsLooks(p *plan) bool {
 			open++
 		}
 	}
-	return open <= 1
+	if p.enough != nil {
+		return p.glances && p.harmless
+	}
+	return p.glances || open <= 1
 }
 
 // openStore returns the store of a scan that no unique key bounds, or else the given one. No second look goes there,

@@ -57,7 +57,7 @@ func (c *compiler) portable(expr *pg.Node) bool {
 		case *pg.A_Expr:
 			_, name := analyze.SplitName(n.Name)
 			ok = ok && !slices.ContainsFunc(c.catalog.Operators(name), c.local)
-		case *pg.ColumnRef, *pg.String, *pg.List, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.TypeCast,
+		case *pg.ColumnRef, *pg.String, *pg.Integer, *pg.List, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.TypeCast,
 			*pg.CaseExpr, *pg.CaseWhen, *pg.CoalesceExpr, *pg.MinMaxExpr, *pg.A_ArrayExpr, *pg.RowExpr,
 			*pg.CollateClause, *pg.A_Indirection, *pg.A_Indices:
 		default:
@@ -79,20 +79,45 @@ func (c *compiler) local(f *catalog.Function) bool {
 
 // export prints a portable expression for use in a fetch, with its columns taken from one row.
 func (c *compiler) export(expr *pg.Node, row string, columnOf func(*pg.ColumnRef) *catalog.Column) (string, bool) {
+	return c.exportWith(expr, func(ref *pg.ColumnRef) *pg.Node { return columnRef(row, columnOf(ref).Name) })
+}
+
+func (c *compiler) exportWith(expr *pg.Node, replace func(*pg.ColumnRef) *pg.Node) (string, bool) {
 	expr = proto.CloneOf(expr)
-	ok := true
-	cast := func(n *pg.Node, param int, typ string) {
-		typed, err := analyze.ParseExpression(fmt.Sprintf("$%d::%s", param, typ))
-		ok = ok && err == nil
-		n.Node = typed.GetNode()
+	if !c.typeValues(expr, replace) {
+		return "", false
 	}
-	analyze.Walk(expr, func(m proto.Message) bool {
+	sql, err := analyze.PrintExpression(expr)
+	return "(" + sql + ")", err == nil
+}
+
+// typeValues gives each parameter in a tree a cast, makes the clock one, and replaces the columns.
+func (c *compiler) typeValues(tree *pg.Node, replace func(*pg.ColumnRef) *pg.Node) bool {
+	ok := true
+	form := "$1::%s"
+	if c.blind {
+		form = "coalesce((SELECT NULL::%s))" // which the planner cannot look into
+	}
+	casts := map[string]*pg.Node{} // by type, as a statement can have thousands of values
+	cast := func(n *pg.Node, param int, typ string) {
+		if casts[typ] == nil {
+			typed, err := analyze.ParseExpression(fmt.Sprintf(form, typ))
+			if casts[typ], ok = typed, ok && err == nil; err != nil {
+				return
+			}
+		}
+		n.Node = proto.CloneOf(casts[typ]).Node
+		for _, ref := range find[*pg.ParamRef](n) {
+			ref.Number = int32(param) //nolint:gosec // the protocol has fewer
+		}
+	}
+	analyze.Walk(tree, func(m proto.Message) bool {
 		n, isNode := m.(*pg.Node)
 		switch {
 		case !isNode:
 			return true
 		case n.GetColumnRef() != nil:
-			n.Node = columnRef(row, columnOf(n.GetColumnRef()).Name).Node
+			n.Node = replace(n.GetColumnRef()).Node
 		case n.GetParamRef() != nil:
 			number := int(n.GetParamRef().Number)
 			cast(n, number, c.paramTypes[number-1])
@@ -103,9 +128,5 @@ func (c *compiler) export(expr *pg.Node, row string, columnOf func(*pg.ColumnRef
 		}
 		return false
 	})
-	if !ok {
-		return "", false
-	}
-	sql, err := analyze.PrintExpression(expr)
-	return "(" + sql + ")", err == nil
+	return ok
 }

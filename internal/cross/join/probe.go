@@ -17,7 +17,8 @@ import (
 // that is under way has locked or changed it, then a barrier would find nothing to wait for that could change the answer.
 type Probe struct {
 	Query wire.Query // goes ahead of the statement
-	plan  *plan
+	// Holds says whether its result lets the statement's answer stand.
+	Holds func(wire.Result) bool
 }
 
 // ProbeFor returns the probe for a statement that reads one table, or nil if it has none or they have been of no use.
@@ -28,7 +29,9 @@ func ProbeFor(ctx context.Context, r Request) (*Probe, error) {
 	}
 	r.Query.SQL = r.Statement.SQL
 	own := r.Query
-	r.Query = withLiterals(r.Statement, own)
+	if r.generalize(); r.lists != nil {
+		return nil, nil
+	}
 	plans, key := plansOf(r.Statement.Plan), r.key()+"probe"
 	p, ok := plans.Get(key)
 	if !ok || time.Since(p.made) > planLifetime {
@@ -41,16 +44,15 @@ func ProbeFor(ctx context.Context, r Request) (*Probe, error) {
 	if p.misses.Load() >= maxMisses {
 		return nil, nil
 	}
-	return &Probe{(&runner{Request: &r}).bind(p.final, nil), p}, nil
+	return &Probe{(&runner{Request: &r}).bind(p.final, nil), p.probeHolds}, nil
 }
 
-// Holds says whether the probe's result lets the statement's answer stand.
-func (p *Probe) Holds(result wire.Result) bool {
+func (p *plan) probeHolds(result wire.Result) bool {
 	holds := len(result.Rows) == 1 && isTrue(result)
 	if !holds {
-		p.plan.misses.Add(1)
-	} else if p.plan.misses.Load() != 0 {
-		p.plan.misses.Store(0)
+		p.misses.Add(1)
+	} else if p.misses.Load() != 0 {
+		p.misses.Store(0)
 	}
 	return holds
 }

@@ -132,7 +132,8 @@ func (c *compiler) merge(s *scope, n *pg.MergeStmt) {
 }
 
 func (c *compiler) selectStmt(outer *scope, n *pg.SelectStmt, outside reach) []column {
-	outer = c.with(outer, n.WithClause, n)
+	border := outer.enter(from{})
+	outer = c.with(border, n.WithClause, n)
 	c.expressions(outer, []*pg.Node{n.LimitCount, n.LimitOffset})
 	var columns []column
 	switch {
@@ -141,14 +142,29 @@ func (c *compiler) selectStmt(outer *scope, n *pg.SelectStmt, outside reach) []c
 	case n.ValuesLists != nil:
 		c.expressions(outer, n.ValuesLists)
 		c.expressions(outer.enter(from{columns: unknownColumns}), n.SortClause)
-		return unknownColumns
+		return c.valuesColumns(n)
 	default:
-		columns = c.plainSelect(outer, n, outside)
+		columns = c.plainSelect(border, outer, n, outside)
 	}
 	if n.LimitCount != nil || n.LimitOffset != nil {
 		withoutTargets(columns)
 	}
 	return columns
+}
+
+func (c *compiler) valuesColumns(n *pg.SelectStmt) []column {
+	var values []*pg.Node
+	for _, row := range n.ValuesLists {
+		values = append(values, row.GetList().Items...)
+	}
+	if find[*pg.A_Star](values...) != nil {
+		return unknownColumns
+	}
+	columns := make([]column, len(n.ValuesLists[0].GetList().Items))
+	for i := range columns {
+		columns[i].name = fmt.Sprint("column", i+1)
+	}
+	return c.listed(&pg.SelectStmt{ValuesLists: n.ValuesLists, Op: n.Op, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT}, values, columns)
 }
 
 // combined returns the columns of a set operation.
@@ -164,7 +180,8 @@ func combined(left, right []column) []column {
 	return columns
 }
 
-func (c *compiler) plainSelect(outer *scope, n *pg.SelectStmt, outside reach) []column {
+// plainSelect reads a select without set operations. Border is the scope between it and the query around it.
+func (c *compiler) plainSelect(border, outer *scope, n *pg.SelectStmt, outside reach) []column {
 	s := outer.enter(c.fromList(outer, n.FromClause, from{}))
 	results := slices.Concat(n.TargetList, n.SortClause, n.DistinctClause)
 	discards := s.reach
@@ -194,9 +211,23 @@ func (c *compiler) plainSelect(outer *scope, n *pg.SelectStmt, outside reach) []
 		withoutTargets(columns)
 		return columns
 	}
-	c.limit(s, n, columns, filtered)
+	if n.FromClause == nil {
+		return c.listedTargets(n, exported(s, n, columns))
+	}
+	c.limit(page{scope: s, filtering: filtered, stmt: n, columns: columns, correlated: border.correlated})
 	c.summarize(s, n, filtered)
 	return exported(s, n, columns)
+}
+
+// listedTargets is listed for a select without FROM.
+func (c *compiler) listedTargets(n *pg.SelectStmt, columns []column) []column {
+	var values []*pg.Node
+	for _, target := range n.TargetList {
+		values = append(values, target.GetResTarget().Val)
+	}
+	plain := selectOf(nil, nil).GetSelectStmt()
+	plain.TargetList = n.TargetList
+	return c.listed(plain, values, columns)
 }
 
 // exported returns a select's columns as the query around it sees them.
@@ -277,7 +308,7 @@ func (c *compiler) expression(s *scope, root proto.Message) {
 		case *pg.SubLink:
 			c.expression(s, n.Testexpr)
 			first := len(c.scans)
-			c.query(s, n.Subselect, nil)
+			c.subLink(s, n, nil)
 			for _, inner := range c.scans[first:] {
 				inner.repeated = inner.links != nil
 			}
@@ -294,6 +325,14 @@ func (c *compiler) expression(s *scope, root proto.Message) {
 		}
 		return false
 	})
+}
+
+func (c *compiler) subLink(s *scope, n *pg.SubLink, outside reach) []column {
+	if c.tested == nil {
+		c.tested = map[*pg.SelectStmt]pg.SubLinkType{}
+	}
+	c.tested[n.Subselect.GetSelectStmt()] = n.SubLinkType
+	return c.query(s, n.Subselect, outside)
 }
 
 // lock notes the tables that FOR UPDATE and its like apply to.

@@ -49,7 +49,7 @@ func (s *scan) useIdentity() {
 func (c *compiler) findAnonymous(ctx context.Context, scans ...*scan) error {
 	r, flights := &runner{Request: c.Request}, map[int]*flight{}
 	for _, s := range scans {
-		if s.table.UniqueKeys != nil && !s.anonymous {
+		if !s.summary && !s.anonymous {
 			q := wire.Text(`SELECT pg_catalog.has_table_privilege($1, 'SELECT')`, s.table.Qualified)
 			flightTo(flights, s.store).add(q, func(result wire.Result) error {
 				s.anonymous = !isTrue(result)

@@ -9,37 +9,90 @@ import (
 	"cleave/internal/sql/catalog"
 )
 
-// link says that a scan's row, t, matters only if some row of another scan, k, meets a condition with it.
-type link struct {
-	from      origin
-	to        *catalog.Column
-	condition string
-	exact     bool // the condition is the equality of a unique index
-}
-
-// operand is an expression of one column, which is NULL if the column is.
-type operand struct {
-	column
-	expr *pg.Node
-}
-
-func operandOf(c column) operand { return operand{c, columnRef("c")} }
-
-// where reads a condition and narrows the scans by it. It returns, for each of its ANDed parts, the scan that the
-// part has become a filter of, or nil.
-func (c *compiler) where(s *scope, condition *pg.Node, r reach) (filtered []*scan) {
-	for _, part := range conjuncts(condition) {
-		var target *scan
+// where reads a condition and narrows the scans by it.
+func (c *compiler) where(s *scope, condition *pg.Node, r reach) filtering {
+	parts := conjuncts(condition)
+	for _, part := range parts {
 		if !c.subqueryTest(s, part, r) {
 			c.expression(s, part)
-			target = c.filter(s, part, r)
-			if e := part.GetAExpr(); isEquality(e) {
-				c.equate(c.operand(s, e.Lexpr), c.operand(s, e.Rexpr), r)
-			}
 		}
-		filtered = append(filtered, target)
 	}
-	return filtered
+	return c.narrow(s, parts, r)
+}
+
+// filtering is what has become of the ANDed parts of a condition.
+type filtering struct {
+	parts    []*pg.Node
+	filtered [][]*scan // by part: the scans whose fetches test all of it
+	required map[*item]bool
+}
+
+// beside returns the parts that a scan's fetch does not test.
+func (f filtering) beside(s *scan) (parts []*pg.Node) {
+	for i, part := range f.parts {
+		if !slices.Contains(f.filtered[i], s) {
+			parts = append(parts, part)
+		}
+	}
+	return parts
+}
+
+// narrow applies conditions that have been read.
+func (c *compiler) narrow(s *scope, parts []*pg.Node, r reach) filtering {
+	f := filtering{parts: parts, required: c.required(s, parts, r)}
+	for _, part := range parts {
+		var filtered []*scan
+		switch items := c.itemsOf(s, part); {
+		case c.portable(part) && len(items) == 0:
+			filtered = c.constant(part, r)
+		case c.portable(part) && len(items) == 1:
+			if c.filter(s, part, r, f.required) {
+				filtered = []*scan{items[0].scan}
+			}
+		default:
+			for _, it := range items {
+				if weaker := c.implied(s, part, it); weaker != nil {
+					c.filter(s, weaker, r, f.required)
+				}
+			}
+			c.relate(s, part, r)
+		}
+		f.filtered = append(f.filtered, filtered)
+	}
+	return f
+}
+
+// itemsOf returns the items whose columns a condition uses outside its subqueries, with nil for any that is unknown.
+func (c *compiler) itemsOf(s *scope, condition *pg.Node) (items []*item) {
+	for _, ref := range ownRefs(condition) {
+		if it := s.resolve(ref).item; !slices.Contains(items, it) {
+			items = append(items, it)
+		}
+	}
+	return items
+}
+
+// implied returns a condition on one item that follows from a condition on several, or nil.
+func (c *compiler) implied(s *scope, condition *pg.Node, it *item) *pg.Node {
+	if c.portable(condition) && every(c.itemsOf(s, condition), func(other *item) bool { return other == it }) {
+		return condition
+	}
+	b := condition.GetBoolExpr()
+	if b == nil || b.Boolop == pg.BoolExprType_NOT_EXPR {
+		return nil
+	}
+	var args []*pg.Node
+	for _, arg := range b.Args {
+		if weaker := c.implied(s, arg, it); weaker != nil {
+			args = append(args, weaker)
+		}
+	}
+	if b.Boolop == pg.BoolExprType_AND_EXPR {
+		return and(args...)
+	} else if len(args) < len(b.Args) {
+		return nil
+	}
+	return pg.MakeBoolExprNode(pg.BoolExprType_OR_EXPR, args, 0)
 }
 
 func isEquality(e *pg.A_Expr) bool {
@@ -60,7 +113,7 @@ func (c *compiler) subqueryTest(s *scope, condition *pg.Node, r reach) bool {
 		return false
 	}
 	c.expression(s, sub.Testexpr)
-	inner := newItem("", c.query(s, sub.Subselect, r))
+	inner := newItem("", c.subLink(s, sub, r))
 	tested := []*pg.Node{sub.Testexpr}
 	if row := sub.Testexpr.GetRowExpr(); row != nil {
 		tested = row.Args
@@ -74,129 +127,92 @@ func (c *compiler) subqueryTest(s *scope, condition *pg.Node, r reach) bool {
 	return true
 }
 
-// filter makes a condition on one table a filter of its scans. It returns the scan if there is just the one.
-func (c *compiler) filter(s *scope, condition *pg.Node, r reach) *scan {
-	refs := find[*pg.ColumnRef](condition)
-	if refs == nil || !c.portable(condition) {
+// constant makes a condition without columns a filter of all that it can discard: if it fails, no row of those matters.
+func (c *compiler) constant(condition *pg.Node, r reach) (filtered []*scan) {
+	sql, ok := c.export(condition, "", nil)
+	if !ok {
 		return nil
 	}
-	first := s.resolve(refs[0])
-	nullable, reached := r[first.item]
-	if !reached {
-		return nil
-	}
-	direct := first.item.scan != nil
-	for _, ref := range refs[1:] {
-		col := s.resolve(ref)
-		if col.item != first.item || !direct && !slices.Equal(col.targets, first.targets) {
-			return nil
-		}
-	}
-	if (nullable || !direct) && !c.rejectsNull(s, condition) {
-		return nil
-	}
-	for _, target := range first.targets {
-		if !c.mayFilter(target, condition) {
-			return nil
-		}
-		sql, ok := c.export(condition, "t", func(ref *pg.ColumnRef) *catalog.Column {
-			if direct {
-				return s.resolve(ref).source.column
+	truth, known := c.truthOf(condition)
+	for _, it := range r.items() {
+		for _, s := range slices.Concat(it.scans, it.targetScans()) {
+			if slices.Contains(filtered, s) || !known && s.within != c.within {
+				continue
 			}
-			return target.column
-		})
-		if !ok {
-			return nil
+			if filtered = append(filtered, s); !known {
+				s.filters = append(s.filters, sql)
+			} else if !truth {
+				s.filters, s.void = append(s.filters, "false"), true
+			}
+		}
+	}
+	return filtered
+}
+
+// truthOf evaluates what query builders write for a condition that always or never holds.
+func (c *compiler) truthOf(condition *pg.Node) (truth, known bool) {
+	if b := condition.GetAConst().GetBoolval(); b != nil {
+		return b.Boolval, true
+	}
+	e := condition.GetAExpr()
+	left, right := e.GetLexpr().GetAConst().GetIval(), e.GetRexpr().GetAConst().GetIval()
+	if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || left == nil || right == nil || !c.plainOperator(e.Name, []string{"=", "<>"}) {
+		return false, false
+	}
+	return (left.Ival == right.Ival) == isEquality(e), true
+}
+
+// filter makes a portable condition on one item a filter of its scans. It says whether the item is itself a scan, whose
+// rows in the statement then all meet the condition.
+func (c *compiler) filter(s *scope, condition *pg.Node, r reach, required map[*item]bool) bool {
+	var columns []column
+	for _, ref := range find[*pg.ColumnRef](condition) {
+		columns = append(columns, s.resolve(ref))
+	}
+	if columns == nil {
+		return false
+	}
+	it := columns[0].item
+	nullable, reached := r[it]
+	if !reached || !c.passesTo(columns, condition, nullable && !required[it]) {
+		return false
+	}
+	for i, target := range columns[0].targets {
+		sql, ok := c.export(condition, "t", func(ref *pg.ColumnRef) *catalog.Column { return s.resolve(ref).targets[i].column })
+		if !ok || !every(columns, func(col column) bool { return c.mayFilter(col.targets[i], condition) }) {
+			return false
 		}
 		target.scan.filters = append(target.scan.filters, sql)
 		c.noteValue(target, condition)
 	}
-	if direct && !nullable {
-		first.item.scan.settled = append(first.item.scan.settled, condition)
+	if it.scan != nil && !nullable {
+		it.scan.settled = append(it.scan.settled, condition)
 	}
-	return first.item.scan
+	return it.scan != nil
 }
 
-// equate links the scans on the two sides of an equality, in each direction that may discard rows.
-func (c *compiler) equate(left, right operand, r reach) {
-	for _, reversed := range []bool{false, true} {
-		to, source := left, right
-		if reversed {
-			to, source = right, left
+// passesTo says whether a condition on some columns of one item may be tested on their targets in its place.
+func (c *compiler) passesTo(columns []column, condition *pg.Node, nullable bool) bool {
+	for _, col := range columns {
+		if !slices.EqualFunc(col.targets, columns[0].targets, func(a, b origin) bool { return a.scan == b.scan }) ||
+			col.grouped && !comparesPlainly(condition) {
+			return false
 		}
-		if _, reached := r[to.item]; !reached || source.source == nil {
-			continue
-		}
-		for _, target := range to.targets {
-			t, okT := c.export(to.expr, "t", func(*pg.ColumnRef) *catalog.Column { return target.column })
-			k, okK := c.export(source.expr, "k", func(*pg.ColumnRef) *catalog.Column { return source.source.column })
-			if reversed {
-				t, k = k, t
-			}
-			if okT && okK && target.scan != source.source.scan && c.mayLink(source, target, to.expr) {
-				exact := c.exactlyEqual(source.source.column, target.column, source.expr, to.expr)
-				target.scan.links = append(target.scan.links, link{*source.source, target.column, t + " = " + k, exact})
-			}
-		}
+		nullable = nullable || col.nullable || col.grouped
 	}
+	return !nullable || c.rejectsNull(condition, allNull)
 }
 
-// operand returns the zero operand if expr is none.
-func (c *compiler) operand(s *scope, expr *pg.Node) operand {
-	refs := find[*pg.ColumnRef](expr)
-	if len(refs) != 1 || !c.portable(expr) || !c.passesNull(expr) {
-		return operand{}
-	}
-	col := s.resolve(refs[0])
-	if col.grouped && expr.GetColumnRef() == nil {
-		col.targets = nil // the expression might tell equal values apart
-	}
-	return operand{col, expr}
-}
-
-var (
-	strictOperators = []string{"+", "-", "*", "/", "%", "->", "->>", "#>>"}
-	comparisons     = []string{"=", "<>", "<", "<=", ">", ">=", "~", "~*", "@>", "<@", "&&"}
-)
-
-// passesNull says whether an expression is NULL when the columns in it are.
-func (c *compiler) passesNull(expr *pg.Node) bool {
-	switch n := analyze.Unwrap(expr).(type) {
-	case *pg.ColumnRef:
-		return true
-	case *pg.TypeCast:
-		return c.passesNull(n.Arg)
-	case *pg.A_Expr:
-		_, op := analyze.SplitName(n.Name)
-		return n.Kind == pg.A_Expr_Kind_AEXPR_OP && slices.Contains(strictOperators, op) &&
-			(c.passesNull(n.Lexpr) || c.passesNull(n.Rexpr))
-	case *pg.FuncCall:
-		return !c.calls(func(f *catalog.Function) bool { return !f.Strict }, expr) &&
-			slices.ContainsFunc(n.Args, c.passesNull)
-	}
-	return false
-}
-
-// rejectsNull says whether a condition fails when the columns in it are NULL.
-func (c *compiler) rejectsNull(s *scope, condition *pg.Node) bool {
-	strict := func(expr *pg.Node) bool { return c.operand(s, expr).targets != nil }
+// comparesPlainly says whether a condition cannot tell equal values apart.
+func comparesPlainly(condition *pg.Node) bool {
+	bare := func(n *pg.Node) bool { return n.GetColumnRef() != nil || find[*pg.ColumnRef](n) == nil }
 	switch n := analyze.Unwrap(condition).(type) {
-	case *pg.ColumnRef:
-		return true
-	case *pg.NullTest:
-		return n.Nulltesttype == pg.NullTestType_IS_NOT_NULL && strict(n.Arg)
 	case *pg.BoolExpr:
-		accepts := func(arg *pg.Node) bool { return !c.rejectsNull(s, arg) }
-		return n.Boolop != pg.BoolExprType_NOT_EXPR && !slices.ContainsFunc(n.Args, accepts)
+		return every(n.Args, comparesPlainly)
+	case *pg.NullTest:
+		return bare(n.Arg)
 	case *pg.A_Expr:
-		switch _, op := analyze.SplitName(n.Name); n.Kind {
-		case pg.A_Expr_Kind_AEXPR_OP:
-			return slices.Contains(comparisons, op) && (strict(n.Lexpr) || strict(n.Rexpr))
-		case pg.A_Expr_Kind_AEXPR_OP_ANY:
-			return slices.Contains(comparisons, op) && strict(n.Lexpr)
-		case pg.A_Expr_Kind_AEXPR_IN, pg.A_Expr_Kind_AEXPR_LIKE, pg.A_Expr_Kind_AEXPR_ILIKE, pg.A_Expr_Kind_AEXPR_BETWEEN:
-			return strict(n.Lexpr)
-		}
+		return bare(n.Lexpr) && bare(n.Rexpr)
 	}
-	return false
+	return bare(condition)
 }

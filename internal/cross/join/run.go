@@ -33,6 +33,10 @@ var fetchedBytes = promauto.NewHistogram(prometheus.HistogramOpts{
 	Buckets: prometheus.ExponentialBuckets(256, 4, 11),
 })
 
+var fetchedRows = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "cleave_join_fetched_rows_total", Help: "The rows that statements which span stores have fetched, in all their tries.",
+})
+
 // runner holds the state of one run of a plan.
 type runner struct {
 	*Request
@@ -48,21 +52,26 @@ type runner struct {
 type fetching struct {
 	allowance   int64
 	turn, proof string
+	lists       bool
 	row         [][]byte
 	size        int64
 }
 
-func (p *plan) run(ctx context.Context, req *Request) (wire.Query, error) {
-	r := &runner{Request: req, factor: firstFactor, sizes: slices.Clone(*p.sizes.Load())}
+// run fetches the rows, and returns the final query and its store.
+func (p *plan) run(ctx context.Context, req *Request) (home int, _ wire.Query, _ error) {
+	r := &runner{Request: req, factor: p.factor, sizes: slices.Clone(*p.sizes.Load())}
+	if p.mayRead != nil && r.answerVoid(p) {
+		return r.Looks.Nearest(), r.final(p), nil
+	}
 	if err := r.begin(ctx, p); err != nil {
-		return wire.Query{}, err
+		return 0, wire.Query{}, err
 	}
 	fetch := r.fetchEnough
 	if r.Looks != nil {
 		fetch = r.lookUntilStill
 	}
 	if err := fetch(ctx, p); err != nil {
-		return wire.Query{}, err
+		return 0, wire.Query{}, err
 	}
 	var size int64
 	for _, f := range r.fetched {
@@ -73,11 +82,15 @@ func (p *plan) run(ctx context.Context, req *Request) (wire.Query, error) {
 	for _, set := range p.setters {
 		flightTo(flights, p.home).add(r.bind(set, nil), nil)
 	}
+	return p.home, r.final(p), r.fly(ctx, flights)
+}
+
+func (r *runner) final(p *plan) wire.Query {
 	final := r.bind(p.final, nil)
-	if final.ResultFormats = req.Query.ResultFormats; p.setters != nil {
+	if final.ResultFormats = r.Query.ResultFormats; p.setters != nil {
 		final = wire.Query{SQL: final.SQL, Once: true}
 	}
-	return final, r.fly(ctx, flights)
+	return final
 }
 
 // begin checks the privileges on views, and reads the clock that the final statement will go by.
@@ -138,11 +151,27 @@ func (r *runner) fetchAll(ctx context.Context, p *plan) (fits bool, _ error) {
 		if err := r.fly(ctx, flights); err != nil {
 			return false, err
 		}
+		if l := r.surprised(p, step); l != nil {
+			return false, cmp.Or[error](r.fly(ctx, r.closings(p, step+1)), l)
+		}
 		if fits, err := r.account(p, step); !fits {
 			return false, cmp.Or(err, r.fly(ctx, r.closings(p, step+1)))
 		}
 	}
 	return true, nil
+}
+
+// surprised returns the lesson of a fetch of this step that has given up, or nil.
+func (r *runner) surprised(p *plan, step int) *lesson {
+	for scan, f := range p.fetches {
+		if f == nil || f.step != step || f.patience == 0 {
+			continue
+		}
+		if rows := float64(r.fetched[scan].count()); rows >= float64(f.patience*int64(r.factor)/int64(p.factor)) {
+			return &lesson{scan: scan, drivers: f.drivers, rows: 2 * rows, factor: r.factor}
+		}
+	}
+	return nil
 }
 
 // account takes note of the sizes of one step's fetches, and says whether they fitted.
@@ -213,8 +242,9 @@ func (r *runner) queueFetch(to *flight, f *fetch, run *fetching) {
 func (run *fetching) keep(f *fetch, result wire.Result) error {
 	if len(result.Rows) == 1 && len(result.Rows[0]) >= f.width {
 		row := result.Rows[0]
-		if size := row[f.width-1]; len(size) == 8 && (!f.sealed || string(row[len(row)-1]) == run.proof) {
+		if size := row[f.width-1]; len(size) == 8 && len(row[0]) == 8 && (!f.sealed || string(row[len(row)-1]) == run.proof) {
 			run.row, run.size = row, int64(binary.BigEndian.Uint64(size)) //nolint:gosec // it is an int8
+			fetchedRows.Add(float64(run.count()))
 			return nil
 		}
 	}
@@ -252,7 +282,7 @@ func (r *runner) bind(s statement, run *fetching) wire.Query {
 	run = cmp.Or(run, &fetching{})
 	for _, value := range [extras][]byte{
 		clockParam: r.clock, factorParam: number(int64(r.factor)), budgetParam: number(int64(r.Limit) - r.spent),
-		allowanceParam: number(run.allowance), tokenParam: []byte(r.Token), turnParam: []byte(run.turn), proofParam: []byte(run.proof),
+		listParam: strconv.AppendBool(nil, run.lists), allowanceParam: number(run.allowance), tokenParam: []byte(r.Token), turnParam: []byte(run.turn), proofParam: []byte(run.proof),
 	} {
 		add(textFormat, value)
 	}

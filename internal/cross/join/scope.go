@@ -24,6 +24,7 @@ type column struct {
 
 	// source holds every value that the column can have, other than NULL.
 	source *origin
+	list   string // or else a FROM item, k, whose column "listed" does
 	// targets can lose the rows that fail a test that NULL also fails. The column then loses or changes only rows
 	// that fail that test too.
 	targets  []origin
@@ -76,6 +77,10 @@ type item struct {
 	columns []column
 	scan    *scan             // if it is one
 	view    *catalog.Relation // if its query has taken its place
+	scans   []*scan           // that nothing else reads
+
+	place      int      // in the statement
+	onRequired []func() // see outerJoin
 }
 
 func newItem(name string, columns []column) *item {
@@ -106,6 +111,10 @@ func (r reach) with(other reach, nullable bool) reach {
 	return all
 }
 
+func (r reach) items() []*item {
+	return slices.SortedFunc(maps.Keys(r), func(a, b *item) int { return a.place - b.place })
+}
+
 // from is a FROM clause, or a part of one.
 type from struct {
 	items   []*item  // that a qualified name can mean
@@ -125,13 +134,23 @@ type scope struct {
 	outer *scope
 	ctes  map[string][]column
 	views []*catalog.Relation // whose queries this level is part of
+
+	correlated bool // a name within it means something outside
+}
+
+// reachOut notes that a name means something at an outer level.
+func (s *scope) reachOut(to *scope) {
+	for ; s != to; s = s.outer {
+		s.correlated = true
+	}
 }
 
 func (s *scope) enter(f from) *scope { return &scope{from: f, outer: s, views: s.views} }
 
 func (s *scope) cte(name string) ([]column, bool) {
-	for ; s != nil; s = s.outer {
-		if columns, ok := s.ctes[name]; ok {
+	for level := s; level != nil; level = level.outer {
+		if columns, ok := level.ctes[name]; ok {
+			s.reachOut(level)
 			return columns, true
 		}
 	}
@@ -139,9 +158,10 @@ func (s *scope) cte(name string) ([]column, bool) {
 }
 
 func (s *scope) item(name string) *item {
-	for ; s != nil; s = s.outer {
-		for _, it := range s.items {
+	for level := s; level != nil; level = level.outer {
+		for _, it := range level.items {
 			if it.name == name {
+				s.reachOut(level)
 				return it
 			}
 		}
@@ -159,7 +179,11 @@ func (s *scope) resolve(ref *pg.ColumnRef) column {
 	}
 	sure := true
 	for level := s; level != nil && name != ""; level = level.outer {
+		if isOpen(level.columns) || slices.Contains(systemColumns, name) {
+			s.reachOut(level)
+		}
 		if i := indexOf(level.columns, name); i >= 0 {
+			s.reachOut(level)
 			if level.columns[i].use(); sure {
 				return level.columns[i]
 			}

@@ -1,14 +1,17 @@
 package join
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
@@ -34,8 +37,11 @@ func isCarrier(name string) bool {
 	return slices.ContainsFunc(slices.Collect(maps.Values(carriers)), func(c carrier) bool { return c.name == name })
 }
 
+// base returns a column as it would be without its domain.
+func base(c *catalog.Column) *catalog.Column { return cmp.Or(c.Base, c) }
+
 func arrayType(c *catalog.Column) string {
-	if carrier, ok := carriers[c.TypeOID]; ok {
+	if carrier, ok := carriers[base(c).TypeOID]; ok {
 		return carrier.name + "[]"
 	}
 	return "pg_catalog.text[]"
@@ -43,25 +49,54 @@ func arrayType(c *catalog.Column) string {
 
 // packed returns the element for a column of row t.
 func packed(c *catalog.Column) string {
-	if _, ok := carriers[c.TypeOID]; ok {
+	b := base(c)
+	switch carrier, ok := carriers[b.TypeOID]; {
+	case ok && c.Domain:
+		return "t." + c.Quoted + "::" + carrier.name
+	case ok:
 		return "t." + c.Quoted
-	}
-	if c.Category == "E" || c.TypeOID == pgtype.JSONOID || c.TypeOID == pgtype.JSONBOID {
+	case b.Category == "E" || b.TypeOID == pgtype.JSONOID || b.TypeOID == pgtype.JSONBOID:
 		return "t." + c.Quoted + "::pg_catalog.text"
 	}
 	return "cleave.exact_text(t." + c.Quoted + ")"
 }
 
-// unpacked returns an element as the column's own type.
-func unpacked(c *catalog.Column, element string) string {
-	if c.Collation != "" {
-		return element + "::" + c.Type + " COLLATE " + c.Collation
+// unpacked returns an element as the column's own type. A cast to a domain would check the value again, and a stored one
+// need not pass, so that is left out wherever the statement cannot tell.
+func (s *scan) unpacked(c *catalog.Column, element string) string {
+	if !s.domains && !s.whole {
+		c = base(c)
 	}
-	return element + "::" + c.Type
+	value := element + "::" + c.Type
+	if c.Domain {
+		value = fmt.Sprintf("CASE WHEN %s IS NULL THEN (NULL::%s).%s ELSE %s END", element, s.table.Qualified, c.Quoted, value)
+	}
+	if c.Collation != "" {
+		return value + " COLLATE " + c.Collation
+	}
+	return value
 }
 
+// tellsDomains says whether a statement's answer can depend on a value's domain. Clients are told only base types.
+func (c *compiler) tellsDomains() bool {
+	return find[*pg.IntoClause](c.tree) != nil ||
+		contains(func(n *pg.A_ArrayExpr) bool { return find[*pg.ColumnRef](n.Elements...) != nil }, c.tree) ||
+		contains(func(n *pg.SubLink) bool { return n.SubLinkType == pg.SubLinkType_ARRAY_SUBLINK }, c.tree) ||
+		contains(func(n *pg.ResTarget) bool { return find[*pg.RowExpr](n.Val) != nil }, c.tree) ||
+		contains(func(n *pg.A_Expr) bool {
+			_, op := analyze.SplitName(n.Name)
+			return slices.ContainsFunc(c.catalog.Operators(op), func(f *catalog.Function) bool { return f.Extension == "" })
+		}, c.tree) ||
+		c.calls(func(f *catalog.Function) bool {
+			return !f.Builtin || strings.HasPrefix(f.Name, "pg_") || strings.HasPrefix(f.Name, "array_")
+		}, c.tree)
+}
+
+// lengthWord comes before each element of an array.
+const lengthWord = 4
+
 func sizeOf(c *catalog.Column, element string) string {
-	const lengthWord = 4
+	c = base(c)
 	switch bytes := carriers[c.TypeOID].bytes; {
 	case bytes > 0:
 		return fmt.Sprint(lengthWord + bytes)
@@ -92,7 +127,7 @@ func (s *scan) arrays(columns []*catalog.Column, source arraySource) (item strin
 		array := source(slot{s.index, 1 + slices.Index(carried, c)}, arrayType(c))
 		calls = append(calls, "pg_catalog.unnest("+array+")")
 		names = append(names, fmt.Sprint("c", i))
-		values = append(values, unpacked(c, "u."+names[i]))
+		values = append(values, s.unpacked(c, "u."+names[i]))
 	}
 	return "ROWS FROM (" + strings.Join(calls, ", ") + ") u (" + strings.Join(names, ", ") + ")", values
 }
@@ -123,34 +158,51 @@ func (s *scan) standIn(source arraySource) string {
 		strings.Join(values, ", "), s.table.Qualified, item, quote(s.name), strings.Join(aliases, ", "))
 }
 
-// selection returns the FROM and WHERE that find the scan's rows. The source is needed once it has drivers.
-func (s *scan) selection(source arraySource) string {
-	if s.only {
-		return " FROM ONLY " + s.table.Qualified + " t" + s.where(source)
+// query returns a query for a select list over the scan's rows. The source is needed once it has drivers.
+func (s *scan) query(list string, source arraySource) string {
+	if s.top == nil || s.top.driver == nil {
+		return "SELECT " + list + s.selection(source) + s.top.clause()
 	}
-	return " FROM " + s.table.Qualified + " t" + s.where(source)
+	condition, keys := s.keysOf(s.top.driver, source)
+	return fmt.Sprintf("SELECT r.* FROM (SELECT DISTINCT * FROM %s k) k, LATERAL (SELECT %s%s%s%s) r",
+		keys, list, s.from(), whereOf(append(s.conditions(source, s.top.driver), condition)), s.top.clause())
 }
 
-func (s *scan) where(source arraySource) string {
-	conditions := slices.Clone(s.filters)
-	for _, driver := range s.drivers {
-		var columns []*catalog.Column
-		var matches []string
-		for _, l := range s.links {
-			if l.from.scan == driver {
-				matches = append(matches, l.condition)
-				if !slices.Contains(columns, l.from.column) {
-					columns = append(columns, l.from.column)
-				}
-			}
-		}
-		keys := driver.rowsSQL(columns, func(c *catalog.Column) string { return c.Name }, source)
-		conditions = append(conditions, "EXISTS (SELECT FROM "+keys+" k WHERE "+strings.Join(matches, " AND ")+")")
+// selection returns the FROM and WHERE that find the scan's rows.
+func (s *scan) selection(source arraySource) string { return s.from() + s.where(source) }
+
+func (s *scan) from() string {
+	if s.only {
+		return " FROM ONLY " + s.table.Qualified + " t"
 	}
-	if conditions == nil {
+	return " FROM " + s.table.Qualified + " t"
+}
+
+func (s *scan) where(source arraySource) string { return whereOf(s.conditions(source, nil)) }
+
+func whereOf(conditions []string) string {
+	if len(conditions) == 0 {
 		return ""
 	}
 	return " WHERE " + strings.Join(conditions, " AND ")
+}
+
+// conditions returns the filters, and a test for each driver but one.
+func (s *scan) conditions(source arraySource, except *scan) []string {
+	conditions := slices.Clone(s.filters)
+	for _, driver := range s.drivers {
+		if driver != except {
+			condition, keys := s.keysOf(driver, source)
+			conditions = append(conditions, "EXISTS (SELECT FROM "+keys+" k WHERE "+condition+")")
+		}
+	}
+	return conditions
+}
+
+// keysOf returns the condition on a driver's rows, and a query for those.
+func (s *scan) keysOf(driver *scan, source arraySource) (condition, rows string) {
+	condition, keys := matching(s.linksFrom(driver))
+	return condition, driver.rowsSQL(keys, func(c *catalog.Column) string { return c.Name }, source)
 }
 
 // elements returns the select list of what a fetch carries, as c0, c1 and so on, and the size of one row of those.
@@ -165,13 +217,13 @@ func (s *scan) elements() (list []string, size string) {
 
 // fetchSQL returns a query for one row: the count of the scan's rows, an array for each column, their size, and any
 // more results. The store fails as soon as the rows exceed the budget, and gathers only those within the allowance.
-func (c *compiler) fetchSQL(s *scan, selection string, more ...string) string {
+func (c *compiler) fetchSQL(s *scan, query func(list string) string, more ...string) string {
 	elements, size := s.elements()
 	results := []string{"count(*)"}
 	distinct := "DISTINCT "
 	for i, col := range s.carried() {
 		results = append(results, fmt.Sprintf("array_agg(c%d) FILTER (WHERE size <= %s)", i, c.param(allowanceParam, "int8")))
-		if s.shipped || !slices.Contains(exactKeys, col.TypeOID) {
+		if s.shipped || !slices.Contains(exactKeys, base(col).TypeOID) {
 			distinct = ""
 		}
 	}
@@ -179,12 +231,15 @@ func (c *compiler) fetchSQL(s *scan, selection string, more ...string) string {
 		distinct = ""
 	}
 	results = append(append(results, "coalesce(max(size), 0)::int8"), more...)
+	rows := query(distinct + strings.Join(elements, ", "))
+	if most := s.patience(); most > 0 {
+		rows = fmt.Sprintf("SELECT * FROM (%s) r LIMIT %d * %s / %d", rows, most, c.param(factorParam, "int8"), c.lessons.factor())
+	}
 	tooLarge := failSQL(sqlstate.TooLarge, "the statement spans stores and needs too much of "+s.table.Qualified,
 		hintNarrow)
-	return fmt.Sprintf(`SELECT %s FROM (SELECT *, sum(%s) OVER (ROWS UNBOUNDED PRECEDING) AS size FROM (SELECT %s OFFSET 0) r) r
+	return fmt.Sprintf(`SELECT %s FROM (SELECT *, sum(%s) OVER (ROWS UNBOUNDED PRECEDING) AS size FROM (%s OFFSET 0) r) r
 		WHERE CASE WHEN size <= %s THEN true ELSE %s END`,
-		strings.Join(results, ", "), size,
-		distinct+strings.Join(elements, ", ")+selection, c.param(budgetParam, "int8"), tooLarge)
+		strings.Join(results, ", "), size, rows, c.param(budgetParam, "int8"), tooLarge)
 }
 
 // exactKeys are types whose equal values are identical.

@@ -2,9 +2,12 @@ package join
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/sqlstate"
 )
 
 // slot is one result of one fetch: its count of rows, or from 1 on an array.
@@ -20,6 +23,7 @@ const (
 	factorParam                 // of a guessed top
 	budgetParam                 // the bytes that the statement may still fetch
 	allowanceParam              // the bytes that the router has room for in this fetch
+	listParam                   // a second look lists the prepared parts
 	tokenParam
 	turnParam  // see sealed
 	proofParam // likewise
@@ -36,11 +40,20 @@ type statement struct {
 
 func (c *compiler) number(e extra) int { return len(c.Query.Params) + 1 + int(e) }
 
-func (c *compiler) param(e extra, typ string) string { return fmt.Sprintf("$%d::%s", c.number(e), typ) }
+func (c *compiler) param(e extra, typ string) string {
+	if c.blind && e == factorParam {
+		return fmt.Sprint(firstFactor)
+	}
+	return fmt.Sprintf("$%d::%s", c.number(e), typ)
+}
 
 func (c *compiler) statement(sql string, slots ...slot) statement {
 	tree, err := parseStatement(sql)
-	c.fail(err)
+	if c.fail(err); c.number(extras)+len(slots) > math.MaxUint16 {
+		tooMany := sqlstate.Errorf(sqlstate.TooLarge, "the statement spans stores, and has too many parameters for that")
+		tooMany.Hint = "Pass the values in arrays."
+		c.fail(tooMany)
+	}
 	s := statement{sql: sql, uses: map[int]bool{}, slots: slots}
 	for _, param := range find[*pg.ParamRef](tree) {
 		s.uses[int(param.Number)] = true
@@ -85,6 +98,9 @@ type fetch struct {
 	before      []statement // the cursor is read
 	after       []statement
 	look        *look
+	patience    int64 // see scan.patience
+	drivers     []int
+	parents     []int // scans without whose rows it does not matter
 }
 
 func (c *compiler) writeFetches(p *plan) {
@@ -103,8 +119,17 @@ func (c *compiler) writeFetches(p *plan) {
 
 func (c *compiler) addFetch(p *plan, s *scan, f *fetch) {
 	f.store, f.step, f.width = s.store, s.step, len(s.carried())+2
+	f.patience, p.rows = s.patience(), p.rows+s.rows
+	f.drivers, f.parents = indexes(s.drivers), indexes(s.parents)
 	p.fetches[s.index], p.steps = f, max(p.steps, s.step+1)
 	p.usesClock = p.usesClock || f.query.uses[c.number(clockParam)]
+}
+
+func indexes(scans []*scan) (list []int) {
+	for _, s := range scans {
+		list = append(list, s.index)
+	}
+	return list
 }
 
 func (s *scan) cursor() string { return fmt.Sprint("cleave_join_", s.index) }
@@ -120,16 +145,17 @@ func (c *compiler) tableFetch(s *scan) *fetch {
 	if f.onCut {
 		source = c.asSettings(&f.before)
 	}
-	selection := s.selection(source) + s.top.clause()
+	query := func(list string) string { return s.query(list, source) }
 	switch {
 	case c.Looks != nil:
-		c.writeLook(f, s, selection, source, &slots)
+		c.writeLook(f, s, source, &slots)
 	case s.within != nil:
-		c.seal(f, s, selection, slots)
+		c.seal(f, s, query, &slots)
 	case f.onCut:
-		f.cursor, f.query = s.cursor(), c.statement(s.declare(c.fetchSQL(s, selection)))
+		f.cursor, f.query = s.cursor(), c.statement(s.declare(c.fetchSQL(s, query)))
 	default:
-		f.query = c.statement(c.fetchSQL(s, selection), slots...)
+		sql := c.fetchSQL(s, query)
+		f.query = c.statement(sql, slots...)
 	}
 	return f
 }

@@ -22,14 +22,14 @@ var sums = map[uint32]uint32{
 var times = []uint32{pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID}
 
 // summarize has a table's own store compute a select that only totals its rows, so that one row is fetched. The scan
-// becomes a scan of that row. Filtered is what where returned for the select.
-func (c *compiler) summarize(s *scope, n *pg.SelectStmt, filtered []*scan) {
+// becomes a scan of that row.
+func (c *compiler) summarize(s *scope, n *pg.SelectStmt, f filtering) {
 	if len(n.FromClause) != 1 || len(s.items) != 1 || s.items[0].scan == nil || n.HavingClause != nil ||
 		len(slices.Concat(n.GroupClause, n.SortClause, n.DistinctClause, n.LockingClause, n.WindowClause)) > 0 {
 		return
 	}
 	source := s.items[0].scan
-	if slices.ContainsFunc(filtered, func(f *scan) bool { return f != source }) {
+	if f.beside(source) != nil {
 		return
 	}
 	summary := &catalog.Relation{Kind: catalog.View}
@@ -57,6 +57,7 @@ func (c *compiler) summarize(s *scope, n *pg.SelectStmt, filtered []*scan) {
 
 	summary.Qualified = "(SELECT " + strings.Join(results, ", ") + source.selection(nil) + ")"
 	n.WhereClause = nil
+	source.links, source.values, source.top = nil, nil, nil
 	source.summarized = source.table
 	source.table, source.summary, source.filters, source.only, source.aliases = summary, true, nil, false, nil
 	for i, col := range summary.Columns {

@@ -37,6 +37,10 @@ func columnRef(names ...string) *pg.Node {
 	return pg.MakeColumnRefNode(fields, 0)
 }
 
+func sameColumn(ref *pg.ColumnRef) *pg.Node {
+	return &pg.Node{Node: &pg.Node_ColumnRef{ColumnRef: ref}}
+}
+
 // bareName returns the name of an unqualified column reference, or "".
 func bareName(n *pg.Node) string {
 	if fields := n.GetColumnRef().GetFields(); len(fields) == 1 {
@@ -81,4 +85,26 @@ func find[T proto.Message](trees ...*pg.Node) (found []T) {
 // contains says whether some trees have a message of one type that passes a test.
 func contains[T proto.Message](test func(T) bool, trees ...*pg.Node) bool {
 	return slices.ContainsFunc(find[T](trees...), test)
+}
+
+func every[T any](list []T, test func(T) bool) bool {
+	return !slices.ContainsFunc(list, func(t T) bool { return !test(t) })
+}
+
+func containsAll[T comparable](set, list []T) bool {
+	return every(list, func(t T) bool { return slices.Contains(set, t) })
+}
+
+// ownRefs returns the column references of an expression that are not in its subqueries.
+func ownRefs(expr *pg.Node) (refs []*pg.ColumnRef) {
+	analyze.Walk(expr, func(m proto.Message) bool {
+		switch n := m.(type) {
+		case *pg.ColumnRef:
+			refs = append(refs, n)
+		case *pg.SelectStmt:
+			return false
+		}
+		return true
+	})
+	return refs
 }

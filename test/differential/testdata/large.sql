@@ -1,0 +1,31 @@
+-- Tables so large that a fetch of all of one shows. Every key has an index.
+CREATE DOMAIN buyer_id AS int CHECK (VALUE > 0);
+CREATE TABLE channel (id int PRIMARY KEY, name text);
+CREATE TABLE buyer (id buyer_id PRIMARY KEY, email text UNIQUE, channel int, deleted date);
+CREATE TABLE article (id int PRIMARY KEY, title text);
+CREATE TABLE sale (id bigint PRIMARY KEY, buyer buyer_id, payer int, channel int, code text UNIQUE, at int, note text);
+CREATE TABLE sale_channel (sale bigint, channel int, PRIMARY KEY (sale, channel));
+CREATE TABLE line (id int PRIMARY KEY, sale bigint, article int, n int);
+CREATE TABLE bill (id int PRIMARY KEY, sale bigint UNIQUE, buyer int, state text, amount int);
+CREATE TABLE refund (id int PRIMARY KEY, bill int, sales bigint[]);
+
+INSERT INTO channel VALUES (1, 'web'), (2, 'shop');
+INSERT INTO buyer SELECT n, n || '@example.com', 1, CASE WHEN n % 10 = 0 THEN date '2020-01-01' END FROM generate_series(1, 20000) n;
+INSERT INTO article SELECT n, 'article ' || n FROM generate_series(1, 5) n;
+INSERT INTO sale SELECT n, 1 + n % 20000, 1 + n * 7 % 20000, 1, 'S' || n, n * 10, md5(n::text) FROM generate_series(1, 60000) n;
+INSERT INTO sale_channel SELECT id, 1 FROM sale;
+INSERT INTO line SELECT n, 1 + n / 2, 1 + n % 4, n % 3 FROM generate_series(1, 100000) n;
+INSERT INTO bill SELECT id, id, buyer, CASE WHEN id % 10000 = 0 THEN 'open' ELSE 'paid' END, id % 100 FROM sale WHERE id % 9 <> 0;
+INSERT INTO refund SELECT n, n * 2, ARRAY[n, n + 1] FROM generate_series(1, 20000) n;
+CREATE INDEX ON sale (buyer);
+CREATE INDEX ON sale (payer);
+CREATE INDEX ON sale (at);
+CREATE INDEX ON sale (lower(note));
+CREATE INDEX ON sale_channel (channel);
+CREATE INDEX ON line (sale);
+CREATE INDEX ON line (article, id);
+CREATE INDEX ON bill (buyer);
+CREATE INDEX ON bill (state);
+CREATE INDEX ON refund (bill);
+CREATE VIEW billed AS SELECT b.id, b.amount, s.id AS sale, s.code, s.at FROM bill b LEFT JOIN sale s ON s.id = b.sale;
+ANALYZE;
