@@ -71,6 +71,7 @@ func (s *session) changeTemporary(r *request) (string, error) {
 func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
 	s.tx.changedSchema, s.tx.analyzer = true, nil
 	var nested []hiddenDDL
+	var born births
 	for _, at := range stores {
 		p := s.tx.part(at)
 		p.writer = true
@@ -80,6 +81,9 @@ func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.
 		}
 		if err == nil && len(stores) > 1 {
 			err = s.followNested(p, r, keys, &nested)
+		}
+		if err == nil && len(s.view.Catalog.Groups) > 0 {
+			err = born.place(s, p)
 		}
 		if err == nil {
 			err = s.reconcile(p, stores, keys)

@@ -3,12 +3,14 @@ package oidmap
 import (
 	"context"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 )
 
@@ -17,8 +19,9 @@ type Maps struct {
 	first  *store.Store
 	latest []atomic.Pointer[loaded] // by store index
 
-	mu         sync.Mutex
-	firstNames map[string]object // the last that could be read, for use while the first store is down
+	mu           sync.Mutex
+	firstNames   map[string]object
+	firstVersion int64 // of the catalog when they were read
 }
 
 type loaded struct {
@@ -36,9 +39,37 @@ type object struct {
 	Inner   uint32
 }
 
-// New returns maps that are loaded when they are first needed.
+// New returns maps that are loaded when they are first needed. What they need of the first store is read ahead, so that
+// work in the others goes on while that is down.
 func New(stores *store.Set) *Maps {
-	return &Maps{first: stores.First(), latest: make([]atomic.Pointer[loaded], len(stores.All()))}
+	ms := &Maps{first: stores.First(), latest: make([]atomic.Pointer[loaded], len(stores.All()))}
+	seeded := func(s *store.Store) bool { g := s.Last(); return g != nil && g.State.Seeded }
+	go func() {
+		for ctx := stores.Context(); sleep.For(ctx, readAheadEvery); {
+			if ms.first.Last().Valid() && slices.ContainsFunc(stores.All()[1:], seeded) {
+				ms.mu.Lock()
+				_ = ms.readFirst(ctx) // Get reports a failure that lasts
+				ms.mu.Unlock()
+			}
+		}
+	}()
+	return ms
+}
+
+const readAheadEvery = 250 * time.Millisecond
+
+func (ms *Maps) readFirst(ctx context.Context) error {
+	g := ms.first.Last()
+	if ms.firstNames != nil && ms.firstVersion == g.State.Catalog {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, store.HoldLimit)
+	defer cancel()
+	names, err := objects(ctx, ms.first)
+	if err == nil {
+		ms.firstNames, ms.firstVersion = names, g.State.Catalog
+	}
+	return err
 }
 
 // Get returns a store's map. Schema must grow with every schema change.
@@ -68,13 +99,8 @@ func (l *loaded) serves(schema uint64) bool {
 }
 
 func (ms *Maps) load(ctx context.Context, s *store.Store) (*loaded, error) {
-	if ms.firstNames == nil || ms.first.Last().Valid() {
-		names, err := objects(ctx, ms.first)
-		if err == nil {
-			ms.firstNames = names
-		} else if ms.firstNames == nil {
-			return nil, err
-		}
+	if err := ms.readFirst(ctx); err != nil {
+		return nil, err
 	}
 	names, err := objects(ctx, s)
 	if err != nil {

@@ -115,5 +115,17 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 			sum.Tables, sum.Rows = sum.Tables+1, sum.Rows+tag.RowsAffected()
 		}
 	}
-	return archive.Script(ctx, out, "--section=post-data")
+	if err := archive.Script(ctx, out, "--section=post-data"); err != nil {
+		return err
+	}
+	for _, src := range m[1:] { // pg_dump has seen to the first store's
+		var refreshes string
+		err := src.conn.QueryRow(ctx, `SELECT concat(string_agg(format(E'REFRESH MATERIALIZED VIEW %s;\n', oid::regclass), '' ORDER BY oid))
+			FROM pg_class WHERE relkind = 'm' AND relispopulated`).Scan(&refreshes)
+		if err != nil {
+			return err
+		}
+		fmt.Fprint(out, refreshes)
+	}
+	return nil
 }

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"text/tabwriter"
@@ -37,10 +38,11 @@ func groupCreateCommand(a *app) *cobra.Command {
 	role := cmd.Flags().String("role", "", "a PostgreSQL role; its members may move the group, and only they may change its schema")
 	tables := cmd.Flags().StringArray("tables", nil, "table names or patterns, separated by commas")
 	cmd.Flags().BoolVar(&mode.Redefine, "replace", false, "change the group if it exists")
+	move := moveFlag(cmd)
 	_, _ = cmd.MarkFlagRequired("owner"), cmd.MarkFlagRequired("tables")
 	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
 		d := group.Declaration{Name: args[0], Owner: *owner, Role: *role, Tables: splitNames(strings.Join(*tables, ","))}
-		groups, err := declare(ctx, c, []group.Declaration{d}, mode)
+		groups, err := declare(ctx, c, []group.Declaration{d}, mode, *move)
 		if err != nil {
 			return nil, err
 		}
@@ -61,12 +63,14 @@ func groupApplyCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "apply FILE", Short: "Create or change all the groups in a file, or none", Args: cobra.ExactArgs(1)}
 	mode := group.Mode{Redefine: true}
 	cmd.Flags().BoolVar(&mode.DryRun, "dry-run", false, "show the groups that would result, and change nothing")
+	move := moveFlag(cmd)
+	cmd.MarkFlagsMutuallyExclusive("dry-run", "move")
 	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
 		declarations, err := group.ReadFile(args[0])
 		if err != nil {
 			return nil, err
 		}
-		groups, err := declare(ctx, c, declarations, mode)
+		groups, err := declare(ctx, c, declarations, mode, *move)
 		if err != nil {
 			return nil, err
 		}
@@ -78,10 +82,41 @@ func groupApplyCommand(a *app) *cobra.Command {
 	})
 }
 
-func declare(ctx context.Context, c *mover.Client, declarations []group.Declaration, mode group.Mode) ([]group.Group, error) {
-	ctx, cancel := context.WithTimeout(ctx, groupTimeout)
-	defer cancel()
-	return group.Declare(ctx, c.Stores, declarations, mode)
+func moveFlag(cmd *cobra.Command) *bool {
+	return cmd.Flags().Bool("move", false, "move, flip and finish the tables that are not in the store of the group that they join")
+}
+
+func declare(ctx context.Context, c *mover.Client, declarations []group.Declaration, mode group.Mode, move bool) ([]group.Group, error) {
+	for {
+		limited, cancel := context.WithTimeout(ctx, groupTimeout)
+		groups, err := group.Declare(limited, c.Stores, declarations, mode)
+		cancel()
+		elsewhere, ok := errors.AsType[*group.ElsewhereError](err)
+		if !ok || !move {
+			return groups, err
+		}
+		if err := carry(ctx, c, elsewhere); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// carry takes tables to another store, in a group of their own.
+func carry(ctx context.Context, c *mover.Client, trip *group.ElsewhereError) error {
+	name, err := group.Transit(ctx, c.Stores, trip.Members)
+	if err != nil {
+		return err
+	}
+	if _, err = c.Move(ctx, name, trip.To, 0); err == nil {
+		_, err = c.Flip(ctx, name, mover.FlipOptions{})
+	}
+	if err == nil {
+		_, err = c.Finish(ctx, name, func(mover.Job) error { return nil })
+	}
+	if err != nil {
+		return fmt.Errorf("%w\nthe tables are in group %s; finish or abort its move if it has begun, and then declare the groups again", err, name)
+	}
+	return nil
 }
 
 func groupListCommand(a *app) *cobra.Command {

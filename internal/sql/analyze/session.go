@@ -132,7 +132,7 @@ func (a *analysis) stateInRelation(s scope, r *catalog.Relation) {
 	case s.own && !s.stored:
 		l.ReadsCatalog = true
 		a.readsClass = a.readsClass || r.Name == "pg_class"
-		l.Facts = l.Facts || IsStatisticsView(r.Name) || r.Name == "pg_stat_activity" || r.Name == "pg_prepared_statements"
+		l.Facts = l.Facts || IsStatisticsView(r.Name) || r.Name == "pg_stat_activity" || r.Name == "pg_matviews" || r.Name == "pg_prepared_statements"
 	case IsStatisticsView(r.Name):
 		l.HiddenFact = r.Name
 	}

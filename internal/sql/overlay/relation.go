@@ -36,10 +36,13 @@ func (w *rewriter) relation(n *pg.Node) {
 func (w *rewriter) query(relation string) string {
 	switch {
 	case relation == "pg_class":
-		if !w.mentions[""] && !slices.ContainsFunc(analyze.ClassStatistics, func(name string) bool { return w.mentions[name] }) {
+		facts := append([]string{"relispopulated"}, analyze.ClassStatistics...)
+		if !w.mentions[""] && !slices.ContainsFunc(facts, func(name string) bool { return w.mentions[name] }) {
 			return ""
 		}
-		return w.amended(relation, "oid", func(name string) bool { return slices.Contains(analyze.ClassStatistics, name) })
+		return w.amended(relation, "oid", func(name string) bool { return slices.Contains(facts, name) })
+	case relation == "pg_matviews":
+		return w.materializedViews()
 	case relation == "pg_stats":
 		return w.columnStatistics()
 	case relation == "pg_stat_activity":
@@ -74,6 +77,17 @@ func (w *rewriter) amended(relation, key string, isFact func(column string) bool
 	}
 	return fmt.Sprintf(`SELECT %s FROM pg_catalog.%s r, LATERAL (SELECT %s -> cleave.relation_key(r.%s)) f (facts)`,
 		strings.Join(results, ", "), relation, facts, key)
+}
+
+// materializedViews gives pg_matviews. Only a view's owner fills it.
+func (w *rewriter) materializedViews() string {
+	const name = `pg_catalog.format('%I.%I', schemaname, matviewname)`
+	filled := w.gather(w.Owners(`SELECT pg_catalog.jsonb_agg(`+name+`) FROM pg_catalog.pg_matviews WHERE ispopulated AND $1::jsonb ? `+name, nil))
+	if filled == "" {
+		return ""
+	}
+	return `SELECT schemaname, matviewname, matviewowner, tablespace, hasindexes, ispopulated OR ` + filled + ` ? ` + name + ` AS ispopulated, definition
+		FROM pg_catalog.pg_matviews`
 }
 
 // columnStatistics gives pg_stats. No constant can have type anyarray, so those columns are text.

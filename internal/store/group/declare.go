@@ -4,14 +4,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 
 	"cleave/internal/base/yamlfile"
 	"cleave/internal/store"
-	"cleave/internal/store/fence"
 )
 
 // Declaration is what a team says about its group.
@@ -33,59 +32,75 @@ type Mode struct {
 }
 
 // Declare creates groups, all or none, and returns them once every router knows. A group that already matches its
-// declaration is left alone.
+// declaration is left alone. It returns an ElsewhereError if a table would have to change stores.
 func Declare(ctx context.Context, stores *store.Set, declarations []Declaration, mode Mode) ([]Group, error) {
-	db, err := stores.First().Pool(ctx)
-	if err != nil {
-		return nil, err
-	}
-	var groups []Group
-	err = fence.Gently(ctx, db, "declare groups", func(tx pgx.Tx) (err error) {
-		if groups, err = declare(ctx, tx, declarations, mode.Redefine); err == nil && mode.DryRun {
-			return errDryRun
-		}
-		return err
+	groups, err := regroup(ctx, stores, mode.DryRun, func(ctx context.Context, r *regrouping) error {
+		return r.declare(ctx, declarations, mode.Redefine)
 	})
-	switch {
-	case errors.Is(err, errDryRun):
-		return groups, nil
-	case err != nil:
-		return nil, err
-	}
-	return groups, stores.First().Announce(ctx)
+	return slices.DeleteFunc(groups, Group.isTransit), err
 }
 
-var (
-	errDryRun    = errors.New("dry run")
-	errNotAtRest = errors.New("its tables can change only while it is in the first store and not moving")
-)
-
-func declare(ctx context.Context, tx pgx.Tx, declarations []Declaration, redefine bool) ([]Group, error) {
-	// The lock on the catalog's version puts this in order with DDL and with other declarations.
-	if _, err := tx.Exec(ctx, `UPDATE cleave.catalog SET version = version + 1; SELECT cleave.refresh_members()`); err != nil {
-		return nil, err
+func (r *regrouping) declare(ctx context.Context, declarations []Declaration, redefine bool) (err error) {
+	if r.wanted, err = resolveAll(ctx, r.tx, declarations); err != nil {
+		return err
 	}
-	existing, err := List(ctx, tx)
+	listed := slices.Collect(maps.Keys(groupsOf(r.wanted)))
+	rows, _ := r.tx.Query(ctx, `
+		WITH dropped AS (DELETE FROM cleave.unlisted WHERE relation = ANY ($1::text[]::regclass[]) OR relation NOT IN (SELECT relation FROM cleave.members))
+		SELECT relation::text FROM cleave.unlisted WHERE relation <> ALL ($1::text[]::regclass[])`, listed)
+	unlisted, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	if err != nil {
-		return nil, err
+		return err
 	}
-	wanted, err := resolveAll(ctx, tx, declarations)
-	if err != nil {
-		return nil, err
-	}
-	if i, err := checkDisjoint(wanted, existing); err != nil {
-		return nil, declarations[i].at.Key("tables").Blame(err)
-	}
-	for i, g := range wanted {
-		if err := define(ctx, tx, g, existing, redefine); err != nil {
-			return nil, declarations[i].at.Blame(fmt.Errorf("group %s: %w", g.Name, err))
+	for i := range r.wanted {
+		if err := r.succeed(ctx, &r.wanted[i], unlisted, redefine); err != nil {
+			return declarations[i].at.Blame(fmt.Errorf("group %s: %w", r.wanted[i].Name, err))
 		}
 	}
-	if _, err := tx.Exec(ctx, `SELECT cleave.refresh_members()`); err != nil {
-		return nil, err
+	for _, g := range r.existing {
+		if g.isTransit() {
+			r.wanted = append(r.wanted, r.unload(g, listed))
+		}
 	}
-	groups, err := List(ctx, tx)
-	return slices.DeleteFunc(groups, func(g Group) bool { return !slices.ContainsFunc(wanted, g.sameName) }), err
+	if i, err := checkDisjoint(r.wanted, r.existing); err != nil {
+		return declarations[i].at.Key("tables").Blame(err)
+	}
+	if err := r.define(ctx); err != nil {
+		return err
+	}
+	for i, d := range declarations {
+		_, err := r.tx.Exec(ctx, `WITH old AS (DELETE FROM cleave.patterns WHERE group_id = $1)
+			INSERT INTO cleave.patterns SELECT $1, pattern FROM unnest($2::text[]) pattern WHERE '' ~ pattern IS NOT NULL`, r.wanted[i].ID, d.patterns())
+		if err != nil {
+			return d.at.Key("tables").Blame(err)
+		}
+	}
+	return nil
+}
+
+// succeed makes a wanted group take the place of the one with its name, if there is one.
+func (r *regrouping) succeed(ctx context.Context, g *Group, unlisted []string, redefine bool) error {
+	var roleExists bool
+	if err := r.tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_roles WHERE rolname = $1)`, g.Role).Scan(&roleExists); err != nil {
+		return err
+	} else if g.Role != "" && !roleExists {
+		return fmt.Errorf("there is no role %q; create it first", g.Role)
+	}
+	i := slices.IndexFunc(r.existing, g.sameName)
+	if i < 0 {
+		return nil
+	}
+	old := r.existing[i]
+	g.ID = old.ID
+	g.Tables = slices.Sorted(slices.Values(append(g.Tables, old.without(old.without(unlisted).Tables).Tables...)))
+	sameMembers := slices.Equal(slices.Sorted(slices.Values(old.Tables)), g.Tables) && len(g.without(old.Sequences).Sequences) == 0
+	if sameMembers {
+		g.Sequences = old.Sequences
+	}
+	if !redefine && (!sameMembers || old.Owner != g.Owner || old.Role != g.Role) {
+		return errors.New("it exists with another owner or other tables; add --replace to change it")
+	}
+	return nil
 }
 
 func (g Group) sameName(other Group) bool { return g.Name == other.Name }
@@ -103,47 +118,4 @@ func checkDisjoint(wanted, existing []Group) (int, error) {
 		}
 	}
 	return 0, nil
-}
-
-func define(ctx context.Context, tx pgx.Tx, g Group, existing []Group, redefine bool) error {
-	var old Group
-	if i := slices.IndexFunc(existing, g.sameName); i >= 0 {
-		old = existing[i]
-	}
-	sameMembers := slices.Equal(slices.Sorted(slices.Values(old.Tables)), g.Tables) &&
-		!slices.ContainsFunc(g.Sequences, func(name string) bool { return !slices.Contains(old.Sequences, name) })
-	if old.ID != 0 && !redefine && (!sameMembers || old.Owner != g.Owner || old.Role != g.Role) {
-		return errors.New("it exists with another owner or other tables; add --replace to change it")
-	}
-	// An id is a place in cleave.epochs, so failed declarations must not use any up.
-	var roleExists bool
-	err := tx.QueryRow(ctx, `SELECT coalesce(nullif($1, 0), max(id) + 1, 1), EXISTS (SELECT FROM pg_roles WHERE rolname = $2)
-		FROM cleave.groups`, old.ID, g.Role).Scan(&g.ID, &roleExists)
-	if err != nil {
-		return err
-	}
-	if g.Role != "" && !roleExists {
-		return fmt.Errorf("there is no role %q; create it first", g.Role)
-	}
-	if err := g.save(ctx, tx); err != nil || sameMembers {
-		return err
-	}
-	if err := requireAtRest(ctx, tx, g.ID); errors.Is(err, errNotAtRest) {
-		return fmt.Errorf("%w; list exactly what it has now: %s", err, strings.Join(old.Tables, ", "))
-	} else if err != nil {
-		return err
-	}
-	return g.setMembers(ctx, tx)
-}
-
-func requireAtRest(ctx context.Context, tx pgx.Tx, id int) error {
-	if err := fence.Enrol(ctx, tx, id, true); err != nil {
-		return err
-	}
-	var atRest bool
-	err := tx.QueryRow(ctx, `SELECT state = 'owner' AND peer = '' FROM cleave.authority WHERE group_id = $1 FOR UPDATE`, id).Scan(&atRest)
-	if err == nil && !atRest {
-		err = errNotAtRest
-	}
-	return err
 }

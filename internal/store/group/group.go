@@ -34,7 +34,7 @@ var ErrNotFound = errors.New("no such group; `cleave group list` shows them")
 func List(ctx context.Context, db fence.DB) ([]Group, error) {
 	rows, _ := db.Query(ctx, `
 		SELECT g.id, g.name, g.owner, g.role,
-			coalesce(array_agg(r.name ORDER BY r.name) FILTER (WHERE c.relkind <> 'S'), '{}'),
+			coalesce(array_agg(r.name ORDER BY r.name) FILTER (WHERE c.relkind NOT IN ('S', 'm')), '{}'),
 			coalesce(array_agg(r.name ORDER BY r.name) FILTER (WHERE c.relkind = 'S'), '{}')
 		FROM cleave.groups g
 		LEFT JOIN cleave.members m ON m.group_id = g.id
@@ -89,17 +89,24 @@ func Admit(ctx context.Context, stores *store.Set, name, role string) error {
 
 // Mirror copies a group's definition into a seeded store, which gets an empty shell of it if it had no record.
 func Mirror(ctx context.Context, db *pgxpool.Pool, g Group) error {
-	return fence.Gently(ctx, db, "declare "+g.Name, func(tx pgx.Tx) error {
-		if err := g.save(ctx, tx); err != nil {
-			return err
-		}
-		if err := g.setMembers(ctx, tx); sqlstate.Of(err) == undefinedTable {
-			return fmt.Errorf("%w; it was made without a router, so make it in every store and run `cleave reconcile`", err)
-		} else if err != nil {
-			return err
-		}
-		return fence.Enrol(ctx, tx, g.ID, false)
-	})
+	return fence.Gently(ctx, db, "declare "+g.Name, func(tx pgx.Tx) error { return g.define(ctx, tx, false) })
+}
+
+// define gives a store other than the first a group's definition. If it has no record of the group, it starts one.
+func (g Group) define(ctx context.Context, tx pgx.Tx, owned bool) error {
+	// A declaration that was cut short may have left the name with an id that the first store never used.
+	if _, err := tx.Exec(ctx, `UPDATE cleave.groups SET name = concat(name, ' ', id) WHERE name = $1 AND id <> $2`, g.Name, g.ID); err != nil {
+		return err
+	}
+	if err := g.save(ctx, tx); err != nil {
+		return err
+	}
+	if err := g.setMembers(ctx, tx); sqlstate.Of(err) == undefinedTable {
+		return fmt.Errorf("%w; it was made without a router, so make it in every store and run `cleave reconcile`", err)
+	} else if err != nil {
+		return err
+	}
+	return fence.Enrol(ctx, tx, g.ID, owned)
 }
 
 const undefinedTable = "42P01"
@@ -110,8 +117,10 @@ func (g Group) save(ctx context.Context, tx pgx.Tx) error {
 	return err
 }
 
+// setMembers leaves the group its materialized views, whose rows are in its store.
 func (g Group) setMembers(ctx context.Context, tx pgx.Tx) error {
-	_, err := tx.Exec(ctx, `SELECT cleave.set_members($1, $2::text[]::regclass[])`, g.ID, g.members())
+	_, err := tx.Exec(ctx, `SELECT cleave.set_members($1, $2::text[]::regclass[] || ARRAY(
+		SELECT relation FROM cleave.members JOIN pg_class ON oid = relation WHERE group_id = $1 AND relkind = 'm'))`, g.ID, g.members())
 	return err
 }
 

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"path"
 	"regexp"
 	"slices"
 	"strings"
@@ -30,7 +29,7 @@ func resolveAll(ctx context.Context, tx pgx.Tx, declarations []Declaration) ([]G
 	for _, d := range declarations {
 		g := Group{Name: d.Name, Owner: d.Owner, Role: d.Role}
 		switch {
-		case !validName.MatchString(d.Name):
+		case !validName.MatchString(d.Name) || g.isTransit():
 			return nil, d.at.Key("name").Blame(fmt.Errorf("%q cannot name a group; use up to 63 letters, digits, _ and -", d.Name))
 		case slices.ContainsFunc(groups, g.sameName):
 			return nil, d.at.Key("name").Blame(fmt.Errorf("group %s is declared twice", d.Name))
@@ -60,7 +59,7 @@ func (g *Group) resolve(ctx context.Context, tx pgx.Tx, tables []table, entries 
 	chosen, chosenBy := map[uint32]bool{}, map[uint32]int{}
 	for i, entry := range entries {
 		matches, err := matcher(ctx, tx, strings.TrimSpace(entry))
-		if err != nil && !sqlstate.IsRefusal(err) && !errors.Is(err, path.ErrBadPattern) {
+		if err != nil && !sqlstate.IsRefusal(err) && !errors.Is(err, errBadPattern) {
 			return i, err
 		} else if err != nil {
 			return i, fmt.Errorf("%q is neither a table's name nor a pattern; give each table an item of its own", entry)
@@ -105,17 +104,39 @@ func addHeirs(tables []table, chosen map[uint32]bool) {
 }
 
 func matcher(ctx context.Context, tx pgx.Tx, entry string) (func(table) bool, error) {
-	if !strings.ContainsAny(entry, "*?") || strings.Contains(entry, `"`) {
-		if len(catalog.SplitName(entry)) == 1 {
-			entry = "public." + entry
+	if pattern, ok := patternOf(entry); ok {
+		re, err := regexp.Compile(pattern)
+		if err != nil {
+			return nil, errBadPattern
 		}
-		var oid uint32
-		err := tx.QueryRow(ctx, `SELECT coalesce(to_regclass($1)::oid, 0)`, entry).Scan(&oid)
-		return func(t table) bool { return t.OID == oid }, err
+		return func(t table) bool { return re.MatchString(t.Plain) && !t.Partition && !t.Sequence }, nil
 	}
+	if len(catalog.SplitName(entry)) == 1 {
+		entry = "public." + entry
+	}
+	var oid uint32
+	err := tx.QueryRow(ctx, `SELECT coalesce(to_regclass($1)::oid, 0)`, entry).Scan(&oid)
+	return func(t table) bool { return t.OID == oid }, err
+}
+
+var (
+	errBadPattern = errors.New("bad pattern")
+	wildcards     = strings.NewReplacer(`\*`, `.*`, `\?`, `.`, `\[\^`, `[^`, `\[`, `[`, `\]`, `]`)
+)
+
+// patternOf returns the regular expression, for Go and PostgreSQL alike, of an entry that is a pattern.
+func patternOf(entry string) (string, bool) {
 	if !strings.Contains(entry, ".") {
 		entry = "public." + entry
 	}
-	_, err := path.Match(entry, "")
-	return func(t table) bool { ok, _ := path.Match(entry, t.Plain); return ok && !t.Partition && !t.Sequence }, err
+	return "^" + wildcards.Replace(regexp.QuoteMeta(entry)) + "$", strings.ContainsAny(entry, "*?") && !strings.Contains(entry, `"`)
+}
+
+func (d Declaration) patterns() (patterns []string) {
+	for _, entry := range d.Tables {
+		if pattern, ok := patternOf(strings.TrimSpace(entry)); ok {
+			patterns = append(patterns, pattern)
+		}
+	}
+	return patterns
 }
