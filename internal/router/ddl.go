@@ -277,7 +277,10 @@ func (s *session) maintain(r *request) (string, error) {
 		return s.runOnEach(s.view.Owners, r)
 	}
 	var homes []*store.Store
-	for _, rel := range append([]*catalog.Relation{{}}, r.Writes...) {
+	if r.Unknown || strings.HasPrefix(strings.ToLower(r.Shape), "cluster") { // which the catalog shows
+		homes = append(homes, s.stores.First())
+	}
+	for _, rel := range r.Writes {
 		at, err := s.owner(rel, false)
 		if err != nil {
 			return "", err

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/cross/oidmap"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
@@ -29,19 +30,29 @@ func (s *session) prepare(r *request) (string, error) {
 	}
 	// A store checks the client's own statement, and says which types its parameters have.
 	name := pgx.Identifier{r.Name}.Sanitize()
-	results, err := s.exec(s.tx.part(s.stores.First()), r.plain(),
+	p := s.tx.part(s.stores.First())
+	if !r.Unknown && !p.begun && !s.tx.keepsSnapshot() {
+		p = s.tx.part(s.anyStore())
+	}
+	results, err := s.exec(p, r.plain(),
 		wire.Text(`SELECT t::oid, pg_catalog.format_type(t, -1) FROM pg_catalog.pg_prepared_statements,
 			pg_catalog.unnest(parameter_types) t WHERE name = $1`, r.Name),
 		wire.Query{SQL: "DEALLOCATE " + name, Once: true})
 	if err != nil {
-		if p := s.tx.part(s.stores.First()); len(results) > 0 {
+		if len(results) > 0 {
 			p.conn.Close() // it has the statement still
 		}
 		return "", err
 	}
+	known := new(oidmap.Map)
+	if p.store.Index != 0 {
+		if known, err = s.oids.Get(s.ctx, p.store, s.schemaStamp()); err != nil {
+			return "", err
+		}
+	}
 	for _, row := range results[1].Rows {
 		oid, _ := strconv.ParseUint(string(row[0]), 10, 32)
-		st.oids, st.types = append(st.oids, uint32(oid)), append(st.types, string(row[1]))
+		st.oids, st.types = append(st.oids, known.ToFirst(uint32(oid))), append(st.types, string(row[1]))
 	}
 	s.statements[r.Name] = st
 	return "PREPARE", nil

@@ -2,6 +2,7 @@
 package oidmap
 
 import (
+	"cmp"
 	"encoding/binary"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -31,6 +32,9 @@ func (m *Map) ToStore(oid uint32) uint32 {
 	}
 	return oid
 }
+
+// ToFirst is the reverse.
+func (m *Map) ToFirst(oid uint32) uint32 { return cmp.Or(m.types[oid].first, oid) }
 
 // ParameterDescription translates a message in place.
 func (m *Map) ParameterDescription(body []byte) {

@@ -76,6 +76,7 @@ BEGIN
         'seeded', m.seeded,
         'watched', cleave.is_watched(),
         'can_prepare', current_setting('max_prepared_transactions') <> '0',
+        'defaults', (SELECT md5(setconfig::text) FROM pg_db_role_setting WHERE (setdatabase, setrole) = (0, 0) AND NOT m.first),
         'authority', CASE WHEN m.version <> known THEN (
             SELECT json_agg(json_build_object('group', group_id, 'epoch', epoch, 'state', state, 'peer', peer,
                 'evicting', evicting AND state <> 'owner' AND state <> 'follower'))
