@@ -86,10 +86,9 @@ const meaningSQL = `
 		'Finish it with REINDEX INDEX CONCURRENTLY, or drop it.'
 	FROM tables t JOIN cleave.failed_indexes ON indrelid = t.oid WHERE enforced
 	UNION ALL
-	SELECT true, 'materialized view', oid::regclass::text, 'It was filled in this store, and its rows cannot be copied.',
+	SELECT true, 'materialized view', oid::regclass::text, 'It lives in the group''s store, and its rows cannot be copied.',
 		'Drop it, and create it again after cleave finish.'
-	FROM pg_class c WHERE relkind = 'm' AND relispopulated AND CASE WHEN (SELECT first FROM cleave.meta)
-		THEN (oid, $1) IN (SELECT relation, group_id FROM cleave.members) ELSE cleave.group_read_by(oid) = $1 END
+	FROM pg_class JOIN cleave.members ON relation = oid WHERE relkind = 'm' AND group_id = $1
 	UNION ALL
 	SELECT true, 'event trigger', quote_ident(evtname), 'It fires in the replica role, so it would fire for the DDL with which cleave moves the group.',
 		'Use plain ALTER EVENT TRIGGER ... ENABLE.'

@@ -38,7 +38,7 @@ func (ps *Pools) follow(ctx context.Context, s *store.Store, p *pool) {
 		return
 	}
 	p.user.Store(&user{last.login, g.Primary})
-	defaults := ps.defaultsOf(last.login)
+	defaults := ps.defaultsOf(last.login, g)
 	for range min(p.count(), reopened) {
 		go func() { _ = g.Pool.Ping(ctx) }() // for barriers and COMMIT PREPARED
 		go func() {

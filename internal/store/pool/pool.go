@@ -122,10 +122,10 @@ func (ps *Pools) pool(k key) *pool {
 // connections that were opened under others are not lent again.
 func (ps *Pools) NoteDefaults(user, defaults string) { ps.defaults.Store(user, defaults) }
 
-func (ps *Pools) defaultsOf(login auth.Login) string {
+func (ps *Pools) defaultsOf(login auth.Login, at *store.Grant) string {
 	noted, _ := ps.defaults.Load(login.User)
 	defaults, _ := noted.(string)
-	return defaults
+	return defaults + at.State.Defaults
 }
 
 // Get lends a connection to the store's primary with the given settings. Waiters are served in order.
@@ -156,7 +156,7 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 		if err != nil {
 			return nil, err
 		}
-		defaults := ps.defaultsOf(login)
+		defaults := ps.defaultsOf(login, g)
 		c, err := p.get(ctx, func(c *Conn) int { return c.suits(settings) }, func() (*Conn, error) {
 			if p.count() > 2*ps.size { // the free ones suit nobody who is waiting
 				p.closeOldest()

@@ -22,7 +22,7 @@ func (ps *Pools) Reserve(owner, follower *store.Store, login auth.Login) bool {
 		return false
 	}
 	wanted := min(ps.pool(key{owner, login.User, login.ID}).count(), ps.size, maxReserve)
-	defaults := ps.defaultsOf(login)
+	defaults := ps.defaultsOf(login, g)
 	p.keep(wanted, func(c *Conn) bool { return c.Primary == g.Primary && c.defaults == defaults })
 	go func() {
 		for began := time.Now(); p.count() < wanted && time.Since(began) < reserveEvery; {

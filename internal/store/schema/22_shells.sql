@@ -77,15 +77,18 @@ BEGIN
     END IF;
 END $$;
 
--- A materialized view is filled in the first store only. Elsewhere a read of it fails in any case, but could be caught.
+-- A materialized view is filled in one store only. Elsewhere a read of it fails in any case, but could be caught.
 CREATE FUNCTION cleave.seal_materialized_views() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     view regclass;
+    grp  int;
 BEGIN
-    FOR view IN SELECT oid FROM pg_class c WHERE relkind = 'm' AND NOT (SELECT first FROM cleave.meta)
+    FOR view, grp IN SELECT oid, coalesce(group_id, 0) FROM pg_class c LEFT JOIN cleave.members ON relation = oid
+        WHERE relkind = 'm' AND NOT cleave.owns(coalesce(group_id, 0))
         AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = c.oid AND stxnamespace = 'cleave'::regnamespace)
     LOOP
-        EXECUTE format('CREATE STATISTICS cleave.seal_%1$s_0 ON (cleave.seal(0)) FROM %2$s; ALTER STATISTICS cleave.seal_%1$s_0 SET STATISTICS 0', view::oid, view);
+        EXECUTE format('CREATE STATISTICS %1$s ON (cleave.seal(%2$s)) FROM %3$s; ALTER STATISTICS %1$s SET STATISTICS 0',
+            format('cleave.seal_%s_%s', view::oid, grp), grp, view);
     END LOOP;
 END $$;
 

@@ -71,13 +71,14 @@ BEGIN
         JOIN pg_depend row_type ON (classid, objid, deptype) = ('pg_type'::regclass, c.reltype, 'i') AND cleave.is_recent(row_type.xmin)
         JOIN cleave.authority a ON a.group_id = CASE relkind WHEN 'm' THEN cleave.group_read_by(c.oid) ELSE cleave.group_meant_for(c.oid) END
         WHERE pg_relation_size(c.oid) = 0 AND c.oid NOT IN (SELECT relation FROM cleave.members)
-            AND (relkind = 'm' OR c.oid IN (SELECT relation FROM cleave.placements) AND c.oid NOT IN (SELECT relation FROM cleave.placed))
+            AND CASE relkind WHEN 'm' THEN NOT relispopulated
+                ELSE c.oid IN (SELECT relation FROM cleave.placements) AND c.oid NOT IN (SELECT relation FROM cleave.placed) END
             AND NOT EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent))
         ORDER BY c.oid
     LOOP
-        IF born.relkind = 'm' THEN
-            INSERT INTO cleave.members SELECT born.relation, born.group_id WHERE born.state = 'follower' AND born.peer = '';
-        ELSIF born.state = 'owner' AND born.peer = '' OR NOT cleave.is_tied_here(born.relation, born.group_id) THEN
+        IF (CASE born.relkind WHEN 'm' THEN born.state = 'follower' AND born.peer = ''
+            ELSE born.state = 'owner' AND born.peer = '' OR NOT cleave.is_tied_here(born.relation, born.group_id) END)
+        THEN
             PERFORM cleave.join_group(born.relation, born.group_id);
             INSERT INTO cleave.unlisted VALUES (born.relation) ON CONFLICT DO NOTHING;
             joined := coalesce(joined, '{}') || jsonb_build_object(born.relation::text, born.group_id);
