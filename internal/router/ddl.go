@@ -21,6 +21,9 @@ import (
 
 // changeSchema runs a DDL statement.
 func (s *session) changeSchema(r *request) (string, error) {
+	if tag, done, err := s.changeTempFunction(r); done {
+		return tag, err
+	}
 	if r.Temp || s.usesTemporary(r.Plan) && r.Inner == 0 {
 		return s.changeTemporary(r)
 	}
@@ -143,8 +146,7 @@ func (s *session) aroundEvaluation(at *store.Store, r *request) (before, after [
 
 // altered returns the table that ALTER TABLE names. One that the catalog lacks is new, and so the first store's.
 func (s *session) altered(r *request, name *pg.RangeVar) *catalog.Relation {
-	current := cmp.Or(s.tx.analyzer, s.view.Analyzer).Catalog()
-	return cmp.Or(current.Lookup(r.Path, name.Schemaname, name.Relname), &catalog.Relation{Root: &catalog.Relation{}})
+	return cmp.Or(s.currentCatalog().Lookup(r.Path, name.Schemaname, name.Relname), &catalog.Relation{Root: &catalog.Relation{}})
 }
 
 // reconcile ends a store's share of a broadcast.
@@ -187,14 +189,21 @@ func (s *session) shareVerifiers(stores []*store.Store, r *request) error {
 func (s *session) replan(r *request) error {
 	tx := &s.tx
 	usesRows := r.Kind <= analyze.Truncate || r.Kind == analyze.Declare || r.Kind == analyze.DDL && r.Temp && r.Inner != 0
-	if !tx.changedSchema || !usesRows {
-		return nil
+	if tx.changedSchema && usesRows {
+		_, err := s.catalogInTransaction()
+		if err == nil {
+			r.Statement, err = s.analyzeAgain(r.Statement)
+		}
+		if err != nil {
+			return err
+		}
 	}
-	_, err := s.catalogInTransaction()
-	if err == nil {
-		r.Statement, err = s.analyzeAgain(r.Statement)
-	}
-	return err
+	return s.planTempCalls(r)
+}
+
+// currentCatalog is the latest that the transaction has loaded.
+func (s *session) currentCatalog() *catalog.Catalog {
+	return cmp.Or(s.tx.analyzer, s.view.Analyzer).Catalog()
 }
 
 // catalogInTransaction returns the schema as the transaction has changed it.

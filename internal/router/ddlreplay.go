@@ -21,6 +21,9 @@ import (
 // hiddenDDL is a row of cleave.hidden_ddl: a command that a function or an event trigger has run in one store.
 type hiddenDDL struct{ command, object, stack, actor string }
 
+// referenceWrite is the command of a write to the table whose rows every store has.
+const referenceWrite = "WRITE"
+
 var endOfStatement = regexp.MustCompile(`"(\n(PL/|SQL (function|statement|expression) )|$)`)
 
 // statements returns those of the string that the command was in, which the call stack quotes as it stands.
@@ -149,6 +152,13 @@ func (s *session) takeHidden(p *part) (commands []hiddenDDL, _ error) {
 func (s *session) replay(from *store.Store, to *part, commands []hiddenDDL, keys *foreignkey.SchemaChange) error {
 	for len(commands) > 0 {
 		h, texts := commands[0], commands[0].statements()
+		if h.command == referenceWrite {
+			if err := s.copyReferenceRows(to); err != nil {
+				return err
+			}
+			commands = slices.DeleteFunc(slices.Clone(commands), func(h hiddenDDL) bool { return h.command == referenceWrite })
+			continue
+		}
 		if texts == nil {
 			return h.refuse("only PL/pgSQL tells its text")
 		}
@@ -168,6 +178,14 @@ func (s *session) replay(from *store.Store, to *part, commands []hiddenDDL, keys
 		}
 	}
 	return nil
+}
+
+func (s *session) copyReferenceRows(to *part) error {
+	results, err := s.exec(s.tx.part(s.stores.First()), wire.Text(`SELECT cleave.reference_rows($1)`, s.token))
+	if err == nil {
+		_, err = s.exec(to, wire.Text(`SELECT cleave.adopt_reference_rows($1, $2)`, s.token, string(results[0].Rows[0][0])))
+	}
+	return err
 }
 
 func (s *session) replayStatement(from *store.Store, to *part, h hiddenDDL, text string, keys *foreignkey.SchemaChange) error {

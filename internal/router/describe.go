@@ -122,6 +122,9 @@ func (s *session) askDescription(st *statement) (*description, error) {
 }
 
 func (s *session) describer(st *statement) *store.Store {
+	if named, _ := s.tempFunctionsIn(st.Statement); len(named) > 0 {
+		return named[0].store
+	}
 	if st.Unknown || len(s.pinned) > 0 || s.tx.changedSchema {
 		return s.stores.First()
 	}

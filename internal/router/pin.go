@@ -22,6 +22,7 @@ type pinState struct {
 	seed      seed
 	locked    bool // the connection to the first store may hold an advisory lock
 	forGood   bool // it holds something that the router cannot see the end of
+	functions map[string]tempFunction
 	toldPID   bool // the client knows the process id of its connection to the first store
 }
 

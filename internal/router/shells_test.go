@@ -34,7 +34,7 @@ func TestNoShellIsTakenForItsTable(t *testing.T) {
 		c.Run("flip", group)
 	}
 	c.Run("finish", "far", "--yes")
-	for _, script := range []string{"shells.sql", "hidden_ddl.sql"} {
+	for _, script := range []string{"shells.sql", "hidden_ddl.sql", "temp_functions.sql"} {
 		t.Run(script, func(t *testing.T) { play(t, routed, plain, script) })
 	}
 	c.Run("reconcile") // the stores' schemas agree
@@ -72,4 +72,24 @@ func TestNoShellIsTakenForItsTable(t *testing.T) {
 			assert.True(t, strings.Contains(out, cause), cause)
 		}
 	})
+}
+
+func TestPostGISWorksInEveryStore(t *testing.T) {
+	t.Parallel()
+	plain := pgtest.Connect(t, pgtest.Start(t).DSN+"&timezone=UTC").PgConn()
+	if len(mustRun(t, plain, `SELECT FROM pg_available_extensions WHERE name = 'postgis'`)) == 0 {
+		t.Skip("PostGIS is not installed")
+	}
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "other"}})
+	routed := c.Connect(0).PgConn()
+	const schema = `CREATE EXTENSION postgis; CREATE TABLE stops (id int PRIMARY KEY, at geometry(Point, 4326));
+		INSERT INTO spatial_ref_sys (srid, proj4text) VALUES (900001, '+proj=utm +zone=32 +datum=WGS84')`
+	mustRun(t, routed, schema)
+	mustRun(t, plain, schema)
+	c.Run("group", "create", "stops", "--owner", "team", "--tables", "stops")
+	c.Run("move", "stops", "--to", "other")
+	c.Run("flip", "stops")
+	play(t, routed, plain, "postgis.sql")
+	_, err := pgtest.Connect(t, c.StoreDSN("other")).Exec(t.Context(), `DELETE FROM spatial_ref_sys`)
+	assert.Equal(t, sqlstate.Unsupported, sqlstate.Of(err))
 }

@@ -132,9 +132,6 @@ const tablesSQL = `
 	ORDER BY 2, 3`
 
 func (m *move) checkTables(ctx context.Context) error {
-	if err := m.checkHidden(ctx); err != nil {
-		return err
-	}
 	db, err := m.source.Pool(ctx)
 	if err != nil {
 		return err

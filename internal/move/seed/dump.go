@@ -37,14 +37,16 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 	return plainSQL(script.String()) + rest, nil
 }
 
-// undumpedSQL gives the statements for what pg_dump leaves out: the indexes whose concurrent build failed, and who owns
-// each extension.
+// undumpedSQL gives the statements for what pg_dump leaves out: the indexes whose concurrent build failed, who owns
+// each extension, and PostGIS's coordinate systems.
 const undumpedSQL = `
 	SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE datname = current_database() AND command ~ 'CONCURRENTLY'), concat(
 		(SELECT string_agg(format('%s; SELECT cleave.invalidate_index(%L);', pg_get_indexdef(indexrelid), indexrelid::regclass), '')
 			FROM cleave.failed_indexes),
 		(SELECT string_agg(format('UPDATE pg_catalog.pg_extension SET extowner = %L::regrole WHERE extname = %L;', extowner::regrole, extname), '')
-			FROM pg_extension WHERE oid >= 16384))`
+			FROM pg_extension WHERE oid >= 16384),
+		(SELECT format('SELECT cleave.adopt_reference_rows(token, %L) FROM cleave.meta;', cleave.reference_rows(token))
+			FROM cleave.meta WHERE cleave.reference_table() IS NOT NULL))`
 
 // plainSQL drops what only psql understands, a setting that servers before 17 lack, and one that would let a paused
 // mover keep its transaction open.

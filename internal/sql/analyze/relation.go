@@ -24,6 +24,7 @@ func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
 		add(&p.Sequences, r)
 	case r.Kind == catalog.View:
 		a.depend(s, r.Query, lock)
+	case !s.own && !lock && a.isReference(r):
 	case r.HasRows():
 		add(&p.Reads, r.Root)
 		if lock {
@@ -90,6 +91,7 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 	if r.HasRows() {
 		add(&a.plan.Writes, r.Root)
 	}
+	a.plan.SessionState = a.plan.SessionState || a.isReference(r) // which makes a router look for what it must repeat
 	a.plan.Rules = a.plan.Rules || r.HasRules
 	a.depend(s, r.Rules, false)
 	a.policies(s, r)
@@ -245,6 +247,7 @@ func (a *analysis) truncate(s scope, r *catalog.Relation, n *pg.TruncateStmt) {
 		return
 	}
 	add(&a.plan.Writes, r.Root)
+	a.plan.SessionState = a.plan.SessionState || a.isReference(r)
 	a.triggers(s, r, catalog.Truncate, nil)
 	if n.RestartSeqs {
 		for _, c := range r.Columns {

@@ -154,7 +154,7 @@ BEGIN
     PERFORM cleave.repair(relation) FROM cleave.repairs()
     WHERE NOT (SELECT cleave.is_broadcast()) OR relation = ANY ((SELECT cleave.locked_relations(false))::oid[]);
     PERFORM cleave.require_no_cycle(), cleave.require_own_sequences(), cleave.exhaust_sequences(), cleave.seal_materialized_views();
-    PERFORM cleave.share_time();
+    PERFORM cleave.watch_reference_table(), cleave.share_time();
     PERFORM cleave.provide_readers();
 END $$;
 

@@ -36,6 +36,18 @@ BEGIN
         'transform_null_equals', 'lc_monetary', 'default_table_access_method', 'default_toast_compression', 'session_replication_role']) name;
 END $$;
 
+CREATE FUNCTION cleave.keep_for_replay(command text, object text, stack text, actor jsonb) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    -- To wait for this lock, with a table's in hand, would keep pg_dump waiting too.
+    IF (SELECT first FROM cleave.meta) AND NOT pg_try_advisory_xact_lock_shared(hashtextextended('cleave ddl', 0)) THEN
+        PERFORM cleave.doom('40001', 'a store is being given the schema', 'Nothing was applied. Run the transaction again.');
+    END IF;
+    SET CONSTRAINTS cleave.replayed DEFERRED;
+    INSERT INTO cleave.hidden_ddl SELECT coalesce(max(seq), 0) + 1, $1, $2, $3, $4 FROM cleave.hidden_ddl;
+    PERFORM set_config('cleave.ran_ddl', 'on', true);
+END $$;
+
 -- Takes lasting DDL on a router's connection. Of the client's own statement the stack is empty.
 CREATE FUNCTION cleave.record_ddl(event text, command text, object text, stack text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -52,12 +64,8 @@ BEGIN
         NULL; -- cleave looks after each store's own objects
     ELSIF current_setting('cleave.actor')::jsonb ->> 'of' <> md5(stack) THEN -- another event trigger's DDL has come between
         PERFORM cleave.refuse_hidden_ddl(command, object);
-    ELSIF (SELECT first FROM cleave.meta) AND NOT pg_try_advisory_xact_lock_shared(hashtextextended('cleave ddl', 0)) THEN
-        PERFORM cleave.doom('40001', 'a store is being given the schema', 'Nothing was applied. Run the transaction again.');
     ELSE
-        SET CONSTRAINTS cleave.replayed DEFERRED;
-        INSERT INTO cleave.hidden_ddl
-        SELECT coalesce(max(seq), 0) + 1, record_ddl.command, record_ddl.object, record_ddl.stack, current_setting('cleave.actor')::jsonb FROM cleave.hidden_ddl;
+        PERFORM cleave.keep_for_replay(command, object, stack, current_setting('cleave.actor')::jsonb);
     END IF;
 END $$;
 
@@ -124,4 +132,4 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.record_ddl, cleave.silence_event_triggers FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.keep_for_replay, cleave.record_ddl, cleave.silence_event_triggers FROM PUBLIC;

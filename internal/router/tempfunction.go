@@ -1,0 +1,120 @@
+package router
+
+import (
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// A function in pg_temp is created in the store that has its tables, and is in no catalog but the session's.
+
+// tempFunction is the last that the session has created by its name. It may since have been dropped or rolled back.
+type tempFunction struct {
+	*catalog.Function
+	store *store.Store
+}
+
+// tempFunctionsIn returns those that a statement names.
+func (s *session) tempFunctionsIn(st analyze.Statement) (named []tempFunction, tree *pg.Node) {
+	if len(s.pins.functions) == 0 || !strings.Contains(strings.ToLower(st.SQL), "pg_temp") {
+		return nil, nil
+	}
+	tree, _ = st.Tree() // it has been parsed before
+	for _, name := range analyze.TemporaryNames(tree) {
+		if f, ok := s.pins.functions[name]; ok {
+			named = append(named, f)
+		}
+	}
+	return named, tree
+}
+
+// planTempCalls gives a statement the tables of the temporary functions that it calls.
+func (s *session) planTempCalls(r *request) error {
+	named, tree := s.tempFunctionsIn(r.Statement)
+	if len(named) == 0 || r.Kind == analyze.DDL && r.Inner == 0 {
+		return nil
+	}
+	var functions []*catalog.Function
+	for _, f := range named {
+		functions = append(functions, f.Function)
+	}
+	r.Plan = analyze.Calling(s.currentCatalog(), r.Statement, tree, functions)
+	r.Temp = r.Temp || slices.ContainsFunc(named, func(f tempFunction) bool { return f.store.Index == 0 }) // which makes that store the home
+	homes, err := s.route(r.Plan, nil)
+	if err != nil {
+		return err
+	}
+	for _, f := range named {
+		if f.store != homes[0] && f.store.Index != 0 {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "function pg_temp.%s is in store %s, and the statement must run in store %s", f.Name, f.store.Name, homes[0].Name)
+			e.Hint = "If its table has moved, drop the function and create it again. Otherwise make it permanent."
+			return e
+		}
+	}
+	return nil
+}
+
+// changeTempFunction runs DDL on a temporary function, if that is what the statement is.
+func (s *session) changeTempFunction(r *request) (tag string, done bool, err error) {
+	if r.Inner != 0 || !strings.Contains(strings.ToLower(r.SQL), "pg_temp") {
+		return "", false, nil
+	}
+	tree, err := r.Tree()
+	if err != nil {
+		return "", true, err
+	}
+	at, created := s.stores.First(), analyze.TemporaryFunction(tree)
+	switch named, _ := s.tempFunctionsIn(r.Statement); {
+	case created != nil:
+		if at, err = s.homeOfTemp(r, tree, created); err != nil {
+			return "", true, err
+		}
+	case tree.GetDropStmt() == nil && tree.GetAlterFunctionStmt() == nil || len(analyze.TemporaryNames(tree)) == 0:
+		return "", false, nil
+	case len(named) > 0:
+		at = named[0].store
+	}
+	p := s.tx.part(at)
+	p.mustDecide, s.pins.changed = true, true
+	if tag, err = s.runAt(p, r); err == nil && created != nil {
+		if s.pins.functions == nil {
+			s.pins.functions = map[string]tempFunction{}
+		}
+		s.pins.functions[created.Name] = tempFunction{created, at}
+	}
+	return tag, true, err
+}
+
+func (s *session) homeOfTemp(r *request, tree *pg.Node, f *catalog.Function) (*store.Store, error) {
+	first := s.stores.First()
+	plan := analyze.Calling(s.currentCatalog(), r.Statement, &pg.Node{}, []*catalog.Function{f})
+	if f.Result == "trigger" || plan.Unknown || tree.GetCreateFunctionStmt().GetSqlBody() != nil {
+		return first, nil
+	}
+	homes, err := s.route(plan, nil)
+	if err != nil {
+		return nil, err
+	}
+	at := first
+	if len(homes) == 1 && len(slices.Concat(plan.Reads, plan.Writes, plan.Locks, plan.Sequences)) > 0 {
+		at = homes[0]
+	}
+	earlier, ok := s.pins.functions[f.Name]
+	if !ok || earlier.store == at || s.pinned[earlier.store] == nil {
+		return at, nil
+	}
+	// Functions of one name stay together, so that PostgreSQL can replace one or choose among them.
+	results, err := s.exec(s.tx.part(earlier.store), wire.Text(
+		`SELECT FROM pg_catalog.pg_proc WHERE pronamespace = pg_catalog.pg_my_temp_schema() AND proname = $1`, f.Name))
+	if err == nil && len(results[0].Rows) > 0 {
+		at = earlier.store
+	}
+	return at, err
+}
