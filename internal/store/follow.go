@@ -40,6 +40,9 @@ func (s *Store) follow(ctx context.Context, node *pgxpool.Config) {
 			s.rest(ctx)
 			continue
 		}
+		if g := s.Last(); g != nil && g.node == node {
+			s.endRest() // so that the other nodes are tried
+		}
 		s.noteFailure(ctx, err)
 		// A store that stays down is tried less often.
 		if s.silence() < 10*time.Second {
@@ -62,7 +65,7 @@ func (s *Store) amongOthers(pause time.Duration) time.Duration {
 // awaitTurn says whether the node is worth a try now. If not, it first waits until that may have changed.
 func (s *Store) awaitTurn(ctx context.Context, node *pgxpool.Config) bool {
 	s.mu.Lock()
-	g, changed, asleep := s.Last(), s.changed, s.woke.IsZero()
+	g, changed, asleep := s.Last(), s.changed, s.woke.Load() == nil
 	s.mu.Unlock()
 	switch silence := s.silence(); {
 	case g != nil && g.givenUp && asleep:
@@ -80,17 +83,16 @@ func (s *Store) awaitTurn(ctx context.Context, node *pgxpool.Config) bool {
 
 // silence is how long the store has kept this process waiting for a newer grant.
 func (s *Store) silence() time.Duration {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	switch g := s.Last(); {
+	g, woke := s.Last(), s.woke.Load()
+	switch {
 	case g == nil:
 		return math.MaxInt64
 	case !g.givenUp:
 		return time.Since(g.sent)
-	case s.woke.IsZero():
+	case woke == nil:
 		return 0
 	}
-	return time.Since(s.woke)
+	return time.Since(*woke)
 }
 
 func (s *Store) noteFailure(ctx context.Context, err error) {
@@ -121,17 +123,27 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 		}
 	}
 	for {
-		sent := time.Now()
-		state, err := s.renew(ctx, conn, node, started)
-		if err != nil {
+		idle, pause := s.activity.idle(), timing.RenewEvery
+		if last := s.Last(); idle && last != nil && !last.givenUp {
+			s.giveUpLease(conn)
+			continue // work that came meanwhile may have seen the lease still run
+		}
+		next := &Grant{sent: time.Now(), givenUp: idle}
+		if next.State, err = s.renew(ctx, conn, node, started, !idle); err != nil {
 			return err
 		}
-		if err := s.publish(ctx, node, started, state, sent); err != nil {
+		if err := s.publish(ctx, node, started, next); err != nil {
 			return err
 		}
-		resting := s.mayRest(s.Last())
+		if idle {
+			if pause = idleEvery; !s.activity.idle() {
+				s.endRest()
+				continue
+			}
+		}
+		resting := s.mayRest(next)
 		if !resting {
-			s.awaitCause(ctx, conn, sent.Add(timing.RenewEvery))
+			s.awaitCause(ctx, conn, next.sent.Add(pause))
 		}
 		if resting || ctx.Err() != nil {
 			s.giveUpLease(conn)
@@ -177,14 +189,19 @@ func (s *Store) connectIfPrimary(ctx context.Context, node *pgxpool.Config) (con
 	if conn, err = pgx.ConnectConfig(dialing, c); err != nil {
 		return nil, started, err
 	}
+	life := ctx
 	ctx, cancel = context.WithTimeout(ctx, 5*renewTimeout)
 	defer cancel()
-	for standby := true; standby && err == nil; {
-		err = conn.QueryRow(ctx, `SELECT pg_is_in_recovery(), pg_postmaster_start_time()`).Scan(&standby, &started)
-		if err == nil && standby {
-			if s.silence() < timing.SearchAfter {
-				err = errStandby
-			}
+	for seen := (sighting{standby: true}); seen.standby && err == nil; started = seen.started {
+		if err = conn.QueryRow(ctx, sightingSQL).Scan(&seen.standby, &seen.started, &seen.defaults); err != nil {
+			break
+		}
+		if seen.standby && s.silence() < timing.SearchAfter {
+			err = errStandby
+		} else {
+			s.noteHeir(life, node, seen)
+		}
+		if seen.standby {
 			sleep.For(ctx, s.amongOthers(timing.SearchEvery))
 		}
 	}
@@ -204,14 +221,14 @@ func hangUp(conn *pgx.Conn) {
 	_ = conn.Close(ctx)
 }
 
-// renew writes the lease and then reads the state, in one round trip.
-func (s *Store) renew(ctx context.Context, conn *pgx.Conn, node *pgxpool.Config, started time.Time) (*State, error) {
+// renew writes the lease and then reads the state, in one round trip. An idle router asks for none.
+func (s *Store) renew(ctx context.Context, conn *pgx.Conn, node *pgxpool.Config, started time.Time, lease bool) (*State, error) {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), renewTimeout)
 	defer cancel()
 	var router *string
 	var seen int64
 	var held []int32
-	if s.router != nil {
+	if s.router != nil && lease {
 		router = new(s.router.ID())
 		seen, held = s.router.Ack(s)
 	}
@@ -232,14 +249,14 @@ func (s *Store) renew(ctx context.Context, conn *pgx.Conn, node *pgxpool.Config,
 	return state, nil
 }
 
-func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.Time, state *State, sent time.Time) error {
+func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.Time, next *Grant) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	last := s.Last()
-	if last != nil && last.sent.After(sent) {
+	if last != nil && last.sent.After(next.sent) {
 		return ErrDeposed // a late answer from before the failover
 	}
-	next := &Grant{State: state, Since: time.Now(), sent: sent}
+	next.Since = time.Now()
 	if last != nil && last.node == node && last.started.Equal(started) && last.ctx.Err() == nil {
 		if next.Primary = last.Primary; last.Valid() {
 			next.Since = last.Since
@@ -248,7 +265,7 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 		}
 	} else {
 		var err error
-		if next.Primary, err = newPrimary(ctx, node, started); err != nil {
+		if next.Primary, err = s.succeed(ctx, last, node, started); err != nil {
 			return err
 		}
 		if last != nil && ctx.Err() == nil { // closing the set has ended the last one too
@@ -257,20 +274,24 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 		}
 	}
 	if s.router != nil {
-		s.router.Observe(s, state, !last.Valid())
-		if last == nil || last.State.Version != state.Version {
+		s.router.Observe(s, next.State, !last.Valid())
+		if !next.givenUp && (last == nil || last.State.Version != next.State.Version) {
 			s.Kick() // acknowledge at once
 		}
 	}
 	s.failure = nil
 	s.endOutage()
+	if next.givenUp {
+		s.woke.Store(nil)
+	}
 	s.setGrant(next)
 	return nil
 }
 
 // setGrant wakes all who wait for a grant. The caller holds the lock.
 func (s *Store) setGrant(g *Grant) {
-	s.grant.Store(g)
+	s.countAsleep(g, 1)
+	s.countAsleep(s.grant.Swap(g), -1)
 	close(s.changed)
 	s.changed = make(chan struct{})
 }

@@ -47,7 +47,7 @@ func (s *Store) watchOutages(ctx context.Context) {
 	for sleep.For(ctx, outageCheck) {
 		s.mu.Lock()
 		s.outage += outageCheck
-		if g := s.Last(); g != nil && g.givenUp && s.woke.IsZero() {
+		if g := s.Last(); g != nil && g.givenUp && s.woke.Load() == nil {
 			s.endOutage() // the router is resting
 		} else if s.outage == HoldLimit && g != nil && s.router != nil {
 			g.end(errSilent)

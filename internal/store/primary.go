@@ -22,20 +22,20 @@ type Primary struct {
 	Pool *pgxpool.Pool
 
 	node    *pgxpool.Config
-	started time.Time    // when its postmaster started; a restart makes a new Primary
-	conns   atomic.Int64 // open through it
-	open    sync.Map     // its keys are those connections
+	started time.Time     // when its postmaster started; a restart makes a new Primary
+	conns   atomic.Int64  // open through it
+	open    sync.Map      // its keys are those connections
+	elected chan struct{} // closed by its first grant; until then it is an heir
 	ctx     context.Context
 	end     context.CancelCauseFunc
 }
 
 func newPrimary(ctx context.Context, node *pgxpool.Config, started time.Time) (*Primary, error) {
-	p := &Primary{Addr: addrOf(node.ConnConfig), node: node, started: started}
+	p := &Primary{Addr: addrOf(node.ConnConfig), node: node, started: started, elected: make(chan struct{})}
 	p.ctx, p.end = context.WithCancelCause(ctx)
 	poolConfig := node.Copy()
 	poolConfig.ConnConfig = p.ConnConfig()
-	// A restarted primary shows commits that no standby has confirmed.
-	poolConfig.AfterConnect = func(ctx context.Context, conn *pgx.Conn) error { return Sync(ctx, conn) }
+	poolConfig.AfterConnect = p.confirm
 	pool, err := pgxpool.NewWithConfig(p.ctx, poolConfig)
 	if err != nil {
 		p.end(err)
@@ -44,6 +44,20 @@ func newPrimary(ctx context.Context, node *pgxpool.Config, started time.Time) (*
 	p.Pool = pool
 	context.AfterFunc(p.ctx, pool.Close)
 	return p, nil
+}
+
+// confirm follows a login. A restarted primary shows commits that no standby has confirmed. An heir shows none by the time that it
+// is used, since its first grant takes a replicated write.
+func (p *Primary) confirm(ctx context.Context, conn *pgx.Conn) error {
+	if conn.PgConn().ParameterStatus("in_hot_standby") != "on" {
+		return Sync(ctx, conn)
+	}
+	var started time.Time
+	err := conn.QueryRow(ctx, `SELECT pg_postmaster_start_time()`).Scan(&started)
+	if err == nil && !started.Equal(p.started) {
+		return ErrDeposed
+	}
+	return err
 }
 
 // SameServer says whether both are one run of one PostgreSQL. A router can lose a primary and find it again.

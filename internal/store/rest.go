@@ -14,7 +14,7 @@ import (
 // the others it rests: it has no lease and no connection there, and nobody waits for it. To safety that is the same as
 // a lease that has run out, since the next use begins with a renewal.
 //
-// A router never rests on the first store, whose lease covers the catalog, nor on one that is not seeded. So it always
+// A router that has work never rests on the first store, whose lease covers the catalog, nor on one that is not seeded. So it always
 // knows which stores have the schema.
 
 // restAfter is how long a store must have gone unused. Tests shorten it.
@@ -27,11 +27,24 @@ func (s *Store) Want() *Grant {
 	if !s.wanted.Load() {
 		s.wanted.Store(true)
 	}
+	s.activity.note()
 	g := s.Last()
 	if g != nil && g.givenUp {
+		s.endRest()
 		s.Kick()
 	}
 	return g
+}
+
+// endRest starts the count of the store's silence. The caller may hold any lock.
+func (s *Store) endRest() {
+	if s.woke.Load() == nil && s.woke.CompareAndSwap(nil, new(time.Now())) {
+		go func() {
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.setGrant(s.Last())
+		}()
+	}
 }
 
 // Resting says whether the store has no lease only because this router gave it up. A store that does not answer soon
@@ -40,18 +53,21 @@ func (s *Store) Resting() bool {
 	if g := s.Last(); g == nil || !g.givenUp {
 		return false
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.woke.IsZero() || time.Since(s.woke) < connectTimeout
+	woke := s.woke.Load()
+	return woke == nil || time.Since(*woke) < connectTimeout
 }
 
 // WakeAll returns once no store rests, so that the router knows all that it can of where the groups are.
-func (set *Set) WakeAll() {
+func (set *Set) WakeAll() { set.wake(set.ctx, func(*Store) bool { return true }) }
+
+func (set *Set) wake(ctx context.Context, which func(*Store) bool) {
 	for _, s := range set.stores {
-		s.Want()
+		if which(s) {
+			s.Want()
+		}
 	}
 	for _, s := range set.stores {
-		for s.Resting() && set.ctx.Err() == nil {
+		for which(s) && s.Resting() && ctx.Err() == nil && set.ctx.Err() == nil {
 			s.Want()
 			time.Sleep(time.Millisecond)
 		}
@@ -76,7 +92,8 @@ func (s *Store) giveUpLease(conn *pgx.Conn) {
 	}
 	s.mu.Lock()
 	ended := *s.Last()
-	ended.givenUp, s.woke = true, time.Time{}
+	ended.givenUp = true
+	s.woke.Store(nil)
 	s.setGrant(&ended)
 	s.mu.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), timing.RenewEvery)
@@ -90,8 +107,5 @@ func (s *Store) rest(ctx context.Context) {
 	case <-ctx.Done():
 	case <-s.kick:
 	}
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.woke = time.Now()
-	s.setGrant(s.Last())
+	s.endRest()
 }

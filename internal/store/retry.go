@@ -52,16 +52,6 @@ func (s *Store) Vouch(ctx context.Context, g *Grant) error {
 	return err
 }
 
-// Confirm returns nil if g's server has made a replicated write since the call, with no restart since g. It waits for a
-// renewal, so the many callers that follow a failover share one write and need no connection.
-func (s *Store) Confirm(ctx context.Context, g *Grant) error {
-	now, err := s.Refresh(ctx)
-	if err == nil && now.Primary != g.Primary {
-		return ErrDeposed
-	}
-	return err
-}
-
 // Retry runs attempt on whichever node is the primary, until it succeeds or ctx ends.
 func (s *Store) Retry(ctx context.Context, attempt func(*Grant) error) error {
 	for pause := time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {

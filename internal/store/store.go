@@ -22,14 +22,11 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 )
 
-// Lease is how long a replicated write vouches for a primary and for the state read after it, counted from before
-// the write was sent. Whoever waits a lease out waits for LeaseWait, which allows for clocks that run unevenly.
-const (
-	Lease     = 600 * time.Millisecond
-	LeaseWait = Lease + Lease/10
-)
+// Lease is how long a grant lasts, and LeaseWait how long others wait one out.
+const Lease, LeaseWait = timing.Lease, timing.LeaseWait
 
 // Router is told of each state before the lease that came with it takes effect.
 type Router interface {
@@ -47,6 +44,8 @@ type Set struct {
 	ctx    context.Context
 	stop   context.CancelFunc
 	done   sync.WaitGroup
+
+	activity activity
 }
 
 // A process first calls on the stores in waves. Hundreds of logins at once would all run out of time together.
@@ -68,7 +67,7 @@ func Open(c *config.Cluster, router Router) (*Set, error) {
 		set.stores = append(set.stores, &Store{
 			Name: sc.Name, Index: i, External: sc.External != "",
 			token: c.Secret.Token(), router: router, routers: len(c.Routers), nodes: nodes, changed: make(chan struct{}),
-			kick: make(chan struct{}, 1), outdated: make(chan struct{}, 1),
+			kick: make(chan struct{}, 1), outdated: make(chan struct{}, 1), activity: &set.activity, heirs: map[*pgxpool.Config]*heir{},
 		})
 	}
 	for _, s := range set.stores {
@@ -138,8 +137,12 @@ type Store struct {
 	failure error         // why the last attempt to renew failed
 	outage  time.Duration // since the last renewal, as far as this process has run
 
+	heirs     map[*pgxpool.Config]*heir // by node
+	preparers []func(*Primary)
+
+	activity   *activity
 	lastWanted time.Time
-	woke       time.Time // when the last rest ended; zero during it
+	woke       atomic.Pointer[time.Time] // when the last rest ended; nil during it
 }
 
 // Grant is the result of one renewal.
@@ -185,10 +188,15 @@ func (s *Store) AwaitBriefly(ctx context.Context) (*Grant, error) {
 
 // Refresh returns a valid grant whose renewal began after the call.
 func (s *Store) Refresh(ctx context.Context) (*Grant, error) {
-	asked := time.Now()
-	s.Want()
-	s.Kick()
-	return s.await(ctx, func(g *Grant) bool { return g.Valid() && g.sent.After(asked) })
+	return s.renewedSince(ctx, time.Now())
+}
+
+func (s *Store) renewedSince(ctx context.Context, moment time.Time) (*Grant, error) {
+	good := func(g *Grant) bool { return g.Valid() && g.sent.After(moment) }
+	if !good(s.Want()) {
+		s.Kick()
+	}
+	return s.await(ctx, good)
 }
 
 func (s *Store) await(ctx context.Context, good func(*Grant) bool) (*Grant, error) {

@@ -31,7 +31,7 @@ func (t *Tracker) ChangedSince(v *View) bool {
 
 // Current returns the newest view, once its catalog can be trusted.
 func (t *Tracker) Current(ctx context.Context) (*View, error) {
-	if !t.blind.Load() {
+	if t.Stores.Rouse(ctx); !t.blind.Load() {
 		return t.Latest(), nil
 	}
 	return t.hold(ctx, func(*View) bool { return !t.blind.Load() }, func(*View) string {

@@ -45,6 +45,7 @@ func Follow(ctx context.Context, c *config.Cluster, name string) (*Tracker, erro
 	if t.Stores, err = store.Open(c, t); err != nil {
 		return nil, err
 	}
+	t.Stores.AllowIdling()
 	go t.loadCatalogs(ctx)
 	go t.rescueFlips(ctx)
 	return t, nil

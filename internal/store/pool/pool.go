@@ -57,7 +57,8 @@ type Conn struct {
 	proof     wire.Query      // tells the store that the connection is a router's
 	settings  *Settings       // nil if unknown
 	home      *pool
-	slot      *slots // nil while it is pinned
+	lentBy    *store.Store // nil while it is free
+	slot      *slots       // nil while it is pinned
 	unpinned  bool
 	defaults  string // the pool's, when it was opened
 	idleSince time.Time
@@ -80,9 +81,10 @@ type key struct {
 }
 
 type pool struct {
-	slots    [claims]slots // by Claim
-	user     atomic.Pointer[user]
+	slots    [claims]slots              // by Claim
+	user     atomic.Pointer[auth.Login] // whoever last opened a connection
 	isRead   func(setting string) bool
+	usual    atomic.Int64              // how many it has had lately; those that a failover breaks are gone from count
 	reserved atomic.Pointer[time.Time] // when Reserve last began a round
 	supply
 }
@@ -90,7 +92,6 @@ type pool struct {
 // New returns pools that close idle connections until ctx ends. Each new connection runs greeting.
 func New(ctx context.Context, size int, greeting wire.Query, token string) *Pools {
 	ps := &Pools{size: size, greeting: greeting, token: token, isRead: func(string) bool { return true }}
-	go ps.followPrimaries(ctx)
 	go func() {
 		for ctx.Err() == nil {
 			select {
@@ -98,7 +99,7 @@ func New(ctx context.Context, size int, greeting wire.Query, token string) *Pool
 			case <-time.After(maxIdle / 4):
 			}
 			for _, p := range ps.pools.Range {
-				p.(*pool).closeIdle(ctx.Err() != nil) //nolint:forcetypeassert // the map holds nothing else
+				p.(*pool).shrink(ctx.Err() != nil) //nolint:forcetypeassert // the map holds nothing else
 			}
 		}
 	}()
@@ -113,7 +114,9 @@ func (ps *Pools) pool(k key) *pool {
 			fresh.slots[claim].taken = make(chan struct{}, size)
 			fresh.slots[claim].sheds = Claim(claim) == Starting || Claim(claim) == Alone
 		}
-		p, _ = ps.pools.LoadOrStore(k, fresh)
+		if p, ok = ps.pools.LoadOrStore(k, fresh); !ok {
+			k.store.OnSuccessor(func(next *store.Primary) { go ps.openSpares(fresh, k.store, next) })
+		}
 	}
 	return p.(*pool) //nolint:forcetypeassert // the map holds nothing else
 }
@@ -142,7 +145,8 @@ func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, sett
 		slot.give()
 		return nil, err
 	}
-	c.slot = slot
+	c.slot, c.lentBy = slot, s
+	s.Lend(1)
 	if err := c.Use(settings); err != nil {
 		c.Release()
 		return nil, err
@@ -161,7 +165,7 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 			if p.count() > 2*ps.size { // the free ones suit nobody who is waiting
 				p.closeOldest()
 			}
-			return ps.dial(p, s, g, login, defaults)
+			return ps.dial(p, s, g.Primary, login, defaults)
 		})
 		if err != nil || c.Primary == g.Primary && c.defaults == defaults {
 			return c, err
@@ -170,27 +174,29 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 	}
 }
 
-func (ps *Pools) dial(p *pool, s *store.Store, g *store.Grant, login auth.Login, defaults string) (*Conn, error) {
+func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Login, defaults string) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
-	conn, err := wire.Dial(ctx, &g.ConnConfig().Config, login)
+	conn, err := wire.Dial(ctx, &at.ConnConfig().Config, login)
 	if err != nil {
 		if code := sqlstate.Of(err); code == "" || code == "57P03" || code == "53300" { // starting up, or full
 			err = &wire.LostError{Cause: err.Error()}
 		}
 		return nil, err
 	}
-	// The node may have restarted since the lease was granted, and then shows commits that are not replicated.
-	if err := s.Confirm(ctx, g); err != nil {
+	if err := s.Admit(at); err != nil {
 		conn.Close()
 		return nil, &wire.LostError{Cause: err.Error()}
 	}
-	c := &Conn{Conn: conn, Primary: g.Primary, home: p, defaults: defaults, custom: map[string]bool{}}
+	ctx, cancel = context.WithTimeout(context.Background(), dialTimeout) // an heir may have kept it waiting
+	defer cancel()
+	c := &Conn{Conn: conn, Primary: at, home: p, defaults: defaults, custom: map[string]bool{}}
 	if err := ps.greet(ctx, c); err != nil {
 		conn.Close()
 		return nil, err
 	}
-	p.user.Store(&user{login, g.Primary})
+	p.user.Store(&login)
+	p.usual.Store(int64(p.count()))
 	return c, nil
 }
 
@@ -210,6 +216,10 @@ func (c *Conn) Pinned() bool { return c.slot == nil }
 
 // Release gives the connection back. One that is pinned, broken or in a transaction is closed.
 func (c *Conn) Release() {
+	if c.lentBy != nil {
+		c.lentBy.Lend(-1)
+		c.lentBy = nil
+	}
 	slot := c.slot
 	if slot == nil && !c.unpinned || c.Lost() != nil || c.TxStatus != 'I' {
 		c.Close()

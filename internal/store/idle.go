@@ -1,0 +1,68 @@
+package store
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+// A router with no work at all gives up every lease, the first store's too. It keeps its connections and reads the state now
+// and then, so that its picture stays fresh and its next statement waits for one renewal only.
+
+// idleAfter is how long the router must have had no work, and idleEvery how often it then reads each store's state.
+const idleAfter, idleEvery = 2 * time.Second, 3 * time.Second
+
+type activity struct {
+	mayIdle atomic.Bool
+	used    atomic.Bool  // since the last look
+	lent    atomic.Int64 // connections, any of which may be in a transaction
+	asleep  atomic.Int32 // stores that Rouse must wait for
+
+	mu       sync.Mutex
+	lastUsed time.Time
+}
+
+func (a *activity) note() {
+	if !a.used.Load() {
+		a.used.Store(true)
+	}
+}
+
+func (a *activity) idle() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if a.used.Swap(false) || a.lent.Load() > 0 || !a.mayIdle.Load() {
+		a.lastUsed = time.Now()
+	}
+	return time.Since(a.lastUsed) > idleAfter
+}
+
+// AllowIdling lets the router give up its leases when it has no work. It must then call Rouse before each statement, and
+// report its connections to Lend.
+func (set *Set) AllowIdling() {
+	set.activity.note()
+	set.activity.mayIdle.Store(true)
+}
+
+// Lend counts the connections that may be in a transaction, up or down.
+func (s *Store) Lend(n int64) {
+	s.activity.note()
+	s.activity.lent.Add(n)
+}
+
+// Rouse returns once the router holds the leases that it always does while it has work, or cannot get them.
+func (set *Set) Rouse(ctx context.Context) {
+	if set.activity.note(); set.activity.asleep.Load() > 0 {
+		set.wake(ctx, func(s *Store) bool { return s.essential(s.Last()) })
+	}
+}
+
+// essential says whether a router at work keeps its lease here even if it does not use the store.
+func (s *Store) essential(g *Grant) bool { return g != nil && (s.Index == 0 || !g.State.Seeded) }
+
+func (s *Store) countAsleep(g *Grant, n int32) {
+	if s.essential(g) && g.givenUp {
+		s.activity.asleep.Add(n)
+	}
+}
