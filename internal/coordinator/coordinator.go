@@ -15,14 +15,12 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/rpc"
+	"cleave/internal/base/timing"
 	"cleave/internal/commit/deadlock"
 	"cleave/internal/store"
 )
 
-const (
-	watchEvery  = 100 * time.Millisecond
-	stepTimeout = 2 * time.Second
-)
+const stepTimeout = 2 * time.Second
 
 // Coordinator is one coordinator process.
 type Coordinator struct {
@@ -87,7 +85,7 @@ func repeat(ctx context.Context, s *store.Store, what string, step func(context.
 		failing = err != nil
 		select {
 		case <-ctx.Done():
-		case <-time.After(watchEvery):
+		case <-time.After(timing.WatchEvery):
 		}
 	}
 }

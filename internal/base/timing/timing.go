@@ -35,7 +35,7 @@ const (
 	Absence = Lease
 	// Patience takes its place while the primary's supervisor still answers, as it does under mere overload.
 	Patience = time.Second
-	// FrozenLimit is how long a supervisor leaves a primary that the kernel shows as stopped.
+	// FrozenLimit is how long a supervisor leaves a primary that the kernel shows as stopped. It is a multiple of 100 ms.
 	FrozenLimit = 400 * time.Millisecond
 	// ResignLimit cuts a primary's clean shutdown short. That ends with a record in the log, which restarts the wait for leases.
 	ResignLimit = 200 * time.Millisecond

@@ -15,14 +15,13 @@ import (
 	"time"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 	"cleave/internal/node/wal"
 )
 
 const (
 	pauseCheck  = 100 * time.Millisecond
 	pausedLimit = 5 * time.Second
-	// frozenLimit is for a primary whose backends are paused too. The failover then ends when the leases do.
-	frozenLimit = 400 * time.Millisecond
 )
 
 // ErrExited reports that PostgreSQL has ended.
@@ -85,7 +84,7 @@ func (p *Process) killIfPaused() {
 			frozen = 0
 		}
 		before = now
-		if paused == pausedLimit || frozen == frozenLimit && now.Primary && len(p.server.store.Nodes) > 1 {
+		if paused == pausedLimit || frozen == timing.FrozenLimit && now.Primary && len(p.server.store.Nodes) > 1 {
 			slog.Warn("killing PostgreSQL, whose postmaster is paused")
 			p.signal(syscall.SIGKILL)
 		}
