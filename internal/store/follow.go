@@ -125,10 +125,10 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 	for {
 		idle, pause := s.activity.idle(), timing.RenewEvery
 		if last := s.Last(); idle && last != nil && !last.givenUp {
-			s.giveUpLease(conn)
+			s.giveUpLease(conn, true)
 			continue // work that came meanwhile may have seen the lease still run
 		}
-		next := &Grant{sent: time.Now(), givenUp: idle}
+		next := &Grant{sent: time.Now(), givenUp: idle, idle: idle}
 		if next.State, err = s.renew(ctx, conn, node, started, !idle); err != nil {
 			return err
 		}
@@ -146,7 +146,7 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 			s.awaitCause(ctx, conn, next.sent.Add(pause))
 		}
 		if resting || ctx.Err() != nil {
-			s.giveUpLease(conn)
+			s.giveUpLease(conn, false)
 			return cmp.Or(ctx.Err(), errResting)
 		}
 	}

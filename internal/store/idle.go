@@ -5,6 +5,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"cleave/internal/base/timing"
 )
 
 // A router with no work at all gives up every lease, the first store's too. It keeps its connections and reads the state now
@@ -51,18 +53,33 @@ func (s *Store) Lend(n int64) {
 	s.activity.lent.Add(n)
 }
 
-// Rouse returns once the router holds the leases that it always does while it has work, or cannot get them.
+// Rouse returns once the router has the leases back that it gave up for want of work, or cannot get them. A store that the
+// work may not need gets less time than the first, whose lease covers the catalog, or one that may have been seeded.
 func (set *Set) Rouse(ctx context.Context) {
-	if set.activity.note(); set.activity.asleep.Load() > 0 {
-		set.wake(ctx, func(s *Store) bool { return s.essential(s.Last()) })
+	if set.activity.note(); set.activity.asleep.Load() == 0 {
+		return
+	}
+	for ; ctx.Err() == nil; time.Sleep(time.Millisecond / 2) {
+		waiting := false
+		for _, s := range set.stores {
+			if g := s.Last(); g != nil && g.idle {
+				limit := timing.SearchAfter
+				if s.Index == 0 || !g.State.Seeded {
+					limit = connectTimeout
+				}
+				s.endRest()
+				s.Kick()
+				waiting = waiting || s.wokeWithin(limit)
+			}
+		}
+		if !waiting {
+			return
+		}
 	}
 }
 
-// essential says whether a router at work keeps its lease here even if it does not use the store.
-func (s *Store) essential(g *Grant) bool { return g != nil && (s.Index == 0 || !g.State.Seeded) }
-
 func (s *Store) countAsleep(g *Grant, n int32) {
-	if s.essential(g) && g.givenUp {
+	if g != nil && g.idle {
 		s.activity.asleep.Add(n)
 	}
 }

@@ -53,21 +53,21 @@ func (s *Store) Resting() bool {
 	if g := s.Last(); g == nil || !g.givenUp {
 		return false
 	}
+	return s.wokeWithin(connectTimeout)
+}
+
+func (s *Store) wokeWithin(limit time.Duration) bool {
 	woke := s.woke.Load()
-	return woke == nil || time.Since(*woke) < connectTimeout
+	return woke == nil || time.Since(*woke) < limit
 }
 
 // WakeAll returns once no store rests, so that the router knows all that it can of where the groups are.
-func (set *Set) WakeAll() { set.wake(set.ctx, func(*Store) bool { return true }) }
-
-func (set *Set) wake(ctx context.Context, which func(*Store) bool) {
+func (set *Set) WakeAll() {
 	for _, s := range set.stores {
-		if which(s) {
-			s.Want()
-		}
+		s.Want()
 	}
 	for _, s := range set.stores {
-		for which(s) && s.Resting() && ctx.Err() == nil && set.ctx.Err() == nil {
+		for s.Resting() && set.ctx.Err() == nil {
 			s.Want()
 			time.Sleep(time.Millisecond)
 		}
@@ -86,13 +86,13 @@ func (s *Store) mayRest(g *Grant) bool {
 }
 
 // giveUpLease stops relying on the lease, and only then spares others the wait for it.
-func (s *Store) giveUpLease(conn *pgx.Conn) {
+func (s *Store) giveUpLease(conn *pgx.Conn, idle bool) {
 	if s.router == nil {
 		return
 	}
 	s.mu.Lock()
 	ended := *s.Last()
-	ended.givenUp = true
+	ended.givenUp, ended.idle = true, idle
 	s.woke.Store(nil)
 	s.setGrant(&ended)
 	s.mu.Unlock()

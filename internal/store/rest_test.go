@@ -54,3 +54,37 @@ func TestRouterRestsOnAStoreThatItDoesNotUse(t *testing.T) {
 	require.False(t, orders.Resting())
 	require.Eventually(t, leases(1), time.Minute, time.Millisecond)
 }
+
+func TestIdleRouterHoldsNoLeaseUntilItIsRoused(t *testing.T) {
+	t.Parallel()
+	ctx := t.Context()
+	set, err := store.Open(pgtest.Cluster(t, "shared", "orders"), &router{})
+	require.NoError(t, err)
+	defer set.Close()
+	var grants []*store.Grant
+	for _, s := range set.All() {
+		g, err := s.Await(ctx)
+		require.NoError(t, err)
+		grants = append(grants, g)
+	}
+	leases := func() (n int) {
+		for _, g := range grants {
+			all, err := g.Leases(ctx)
+			require.NoError(t, err)
+			n += len(all)
+		}
+		return n
+	}
+	set.AllowIdling()
+	set.First().Lend(1)
+	require.Never(t, func() bool { return leases() < 2 }, 3*time.Second, 10*time.Millisecond, "a lent connection may be in a transaction")
+	set.First().Lend(-1)
+	require.Eventually(t, func() bool { return leases() == 0 }, time.Minute, 10*time.Millisecond)
+	require.False(t, set.First().Last().Valid())
+
+	var version int64
+	require.NoError(t, grants[0].Pool.QueryRow(ctx, `UPDATE cleave.meta SET version = version + 1 RETURNING version`).Scan(&version))
+	set.Rouse(ctx)
+	require.Equal(t, version, set.First().Last().State.Version)
+	require.Equal(t, 2, leases())
+}

@@ -155,6 +155,7 @@ type Grant struct {
 
 	sent    time.Time
 	givenUp bool
+	idle    bool // it was given up because the router has no work, and not because it does not use the store
 }
 
 // Valid says whether the lease still runs.
