@@ -219,10 +219,15 @@ func climb(ctx context.Context, db *pgxpool.Pool, keys []listed, goal int) (miss
 	}
 }
 
+// standings reads in a step of its own, so every backend has been told of the stages that it sees.
 func standings(ctx context.Context, db *pgxpool.Pool) (map[int]standing, error) {
-	rows, _ := db.Query(ctx, `SELECT id, stage, changed, ARRAY[conrelid, confrelid]
-		FROM cleave.stand_ins JOIN pg_constraint ON (conrelid, conname) = (child, name)`)
-	all, err := pgx.CollectRows(rows, pgx.RowToStructByPos[standing])
+	var all []standing
+	err := fence.Gently(ctx, db, "look at foreign keys", func(tx pgx.Tx) (err error) {
+		rows, _ := tx.Query(ctx, `SELECT id, stage, changed, ARRAY[conrelid, confrelid]
+			FROM cleave.stand_ins JOIN pg_constraint ON (conrelid, conname) = (child, name)`)
+		all, err = pgx.CollectRows(rows, pgx.RowToStructByPos[standing])
+		return err
+	})
 	byID := map[int]standing{}
 	for _, s := range all {
 		byID[s.ID] = s

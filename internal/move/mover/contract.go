@@ -35,7 +35,7 @@ func (w *worker) end(ctx context.Context, job Job, keeper, other *store.Store, o
 	if err == nil {
 		return w.advance(ctx, job, outcome, job.Failure)
 	}
-	if outcome != Aborted || tidying.Err() == nil && job.Fault == "" || requireAtRest(ctx, job.Group, keeper) != nil {
+	if outcome != Aborted || time.Since(w.stageBegan) < abortPatience || requireAtRest(ctx, job.Group, keeper) != nil {
 		return err
 	}
 	return w.update(ctx, job.sameStage, func(j *Job) { j.Stage, j.Leftover, j.Fault = outcome, err.Error(), "" })

@@ -255,6 +255,7 @@ func TestAMoveThatCannotSucceedSaysWhyAndAnAbortEnds(t *testing.T) {
 	limit(1)
 	c.Run("resume", "orders")
 	c.refuses(`"modest"`, "flip", "orders")
+	require.Contains(t, c.Run("status"), "the move of group orders has stopped")
 	limit(10)
 	c.await("the cure", func(s mover.GroupStatus) bool { return s.Fault == "" })
 	c.Run("verify", "orders")

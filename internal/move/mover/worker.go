@@ -37,6 +37,8 @@ type worker struct {
 	mover   string
 	name    string
 
+	stageBegan time.Time // as far as this mover has seen; only work's goroutine uses it
+
 	mu      sync.Mutex
 	job     control.Record[Job]
 	changed chan struct{} // closed and replaced by each new revision of the job
@@ -51,8 +53,11 @@ func (w *worker) work(ctx context.Context) {
 	defer reporter.Wait()
 	reporter.Go(func() { w.report(ctx) })
 	var failures replicate.Streak
-	for ctx.Err() == nil {
+	for last := (Job{}); ctx.Err() == nil; {
 		job := w.current()
+		if !job.sameStage(last) {
+			last, w.stageBegan, failures = job, time.Now(), replicate.Streak{}
+		}
 		stage, stop := w.while(ctx, job.sameStage)
 		err := w.runStage(fence.OnWait(stage, w.say), job)
 		if stage.Err() != nil {

@@ -18,23 +18,23 @@ const (
 
 // Streak tells an error that trying again will not cure from one that passes. The zero value has seen none.
 type Streak struct {
-	last  error
-	since time.Time
-	tries int
+	last error
+	seen map[string][]time.Time // when each hopeless error first came, since the last success
 }
 
 // Note records how an attempt ended, and says whether that is news.
 func (s *Streak) Note(err error) (news bool) {
-	switch {
-	case err == nil:
+	if err == nil {
 		*s = Streak{}
 		return false
-	case s.last == nil || hopeless(err) != hopeless(s.last) || !hopeless(err) && err.Error() != s.last.Error():
-		*s = Streak{since: time.Now()}
 	}
 	news = s.last == nil || err.Error() != s.last.Error()
-	s.last = err
-	s.tries++
+	if s.last = err; s.seen == nil {
+		s.seen = map[string][]time.Time{}
+	}
+	if times := s.seen[err.Error()]; hopeless(err) && len(times) < faultAfterTries {
+		s.seen[err.Error()] = append(times, time.Now())
+	}
 	return news
 }
 
@@ -56,7 +56,10 @@ func (s *Streak) Problem() string {
 
 // Fault is Problem, once it is plain that only the operator can cure it.
 func (s *Streak) Fault() string {
-	if s.tries < faultAfterTries || time.Since(s.since) < faultAfter || !hopeless(s.last) {
+	if s.last == nil {
+		return ""
+	}
+	if times := s.seen[s.last.Error()]; len(times) < faultAfterTries || time.Since(times[0]) < faultAfter {
 		return ""
 	}
 	return s.Problem()

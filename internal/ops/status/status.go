@@ -220,6 +220,11 @@ func (s *Status) problems(groupsErr error) []string {
 			problems = append(problems, fmt.Sprintf("%s: %s", p.Name, p.Detail))
 		}
 	}
+	for _, g := range s.Groups {
+		if g.Fault != "" {
+			problems = append(problems, fmt.Sprintf("the move of group %s has stopped: %s", g.Name, g.Fault))
+		}
+	}
 	if groupsErr != nil {
 		problems = append(problems, "the groups may be incomplete: "+groupsErr.Error())
 	}

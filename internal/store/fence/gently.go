@@ -49,9 +49,14 @@ type blocker struct {
 // Gently runs a step that changes definitions, while no other step and no router's DDL is open in the store. It gives way when it
 // cannot have its locks soon, and tries again until it can.
 func Gently(ctx context.Context, db *pgxpool.Pool, what string, ddl func(pgx.Tx) error) error {
+	return gentlyOn(ctx, db, db, what, ddl)
+}
+
+// gentlyOn is Gently on a connection of the pool, or on any.
+func gentlyOn(ctx context.Context, db *pgxpool.Pool, conn DB, what string, ddl func(pgx.Tx) error) error {
 	var last blocker
 	for timeout, pause := LockTimeout, LockTimeout; ; pause = min(2*pause, longestPause) {
-		in, err := attemptDDL(ctx, db, timeout, ddl)
+		in, err := attemptDDL(ctx, db, conn, timeout, ddl)
 		if code := sqlstate.Of(err); code != lockNotAvailable && code != sqlstate.Deadlock {
 			return err
 		}
@@ -80,9 +85,22 @@ func reportWait(ctx context.Context, what, who string) {
 
 // Each runs ddl for each item Gently, in as few short steps as it takes. An item is run again if its step gives way.
 func Each[T any](ctx context.Context, db *pgxpool.Pool, what string, items []T, ddl func(pgx.Tx, T) error) error {
+	if len(items) == 0 {
+		return nil
+	}
+	// Each change of the replica role drops a connection's plans, which cost more than the work. So one connection keeps the role.
+	lent, err := db.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	conn := lent.Hijack()
+	defer func() { _ = conn.Close(ctx) }()
+	if _, err := conn.Exec(ctx, `SET session_replication_role = replica`); err != nil {
+		return err
+	}
 	for len(items) > 0 {
 		done, most := 0, len(items)
-		err := Gently(ctx, db, what, func(tx pgx.Tx) error {
+		err := gentlyOn(ctx, db, conn, what, func(tx pgx.Tx) error {
 			start := time.Now()
 			for done = 0; done < most && (done == 0 || time.Since(start) < stepLength); done++ {
 				if err := ddl(tx, items[done]); err != nil {
@@ -100,11 +118,11 @@ func Each[T any](ctx context.Context, db *pgxpool.Pool, what string, items []T, 
 	return nil
 }
 
-func attemptDDL(ctx context.Context, db *pgxpool.Pool, timeout time.Duration, ddl func(pgx.Tx) error) (blocker, error) {
+func attemptDDL(ctx context.Context, db *pgxpool.Pool, conn DB, timeout time.Duration, ddl func(pgx.Tx) error) (blocker, error) {
 	in := blocker{who: "another transaction"}
 	looked := make(chan struct{})
 	var look *time.Timer
-	err := pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error {
+	err := pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, gentleSQL); err != nil {
 			return err
 		}

@@ -4,6 +4,8 @@
 -- that for its own safety, since each statement works from its own copy of the table's triggers. So these functions write
 -- the catalog's rows, under the lock that CREATE INDEX CONCURRENTLY takes, and leave the caller the same duty that it has:
 -- a transaction that already writes the table may go on with the old triggers, so wait it out before relying on the new.
+--
+-- The catalog's statistics lag while hundreds of triggers are added, so these functions insist on its indexes.
 
 -- Keeps a move's steps out until the transaction ends. Each step takes this lock exclusively, before any other.
 CREATE FUNCTION cleave.keep_steps_out() RETURNS void LANGUAGE sql
@@ -39,7 +41,7 @@ END $$;
 -- Gives a table triggers, switched off, in place of any with the same names, and returns them. They are defined on cleave.mould,
 -- or on cleave.shaped_mould if their conditions use columns. Partitions get their copies of row triggers.
 CREATE FUNCTION cleave.add_triggers(rel regclass, definitions text, columns name[] DEFAULT '{}') RETURNS oid[]
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
     mould  regclass;
     added  oid[];
@@ -73,7 +75,8 @@ BEGIN
 END $$;
 
 -- Sets pg_trigger.tgenabled. It is the write to pg_class that makes every backend read the table's triggers again.
-CREATE FUNCTION cleave.switch_triggers(triggers oid[], state "char") RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.switch_triggers(triggers oid[], state "char") RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 BEGIN
     PERFORM cleave.lock_definition(tgrelid) FROM pg_trigger WHERE oid = ANY (triggers) AND tgenabled <> state GROUP BY tgrelid;
     IF FOUND THEN
@@ -84,7 +87,8 @@ END $$;
 
 -- An AFTER trigger must have been off for every writer, or the caller must shut them out: one that a cascade has queued is
 -- looked up again when it fires.
-CREATE FUNCTION cleave.remove_triggers(triggers oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.remove_triggers(triggers oid[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 BEGIN
     PERFORM cleave.lock_definition(tgrelid) FROM pg_trigger WHERE oid = ANY (triggers) GROUP BY tgrelid;
     IF FOUND THEN

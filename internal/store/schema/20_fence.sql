@@ -17,11 +17,13 @@ END $$;
 
 -- The value of cleave.ddl that is good for one transaction, or else for one connection. The application's own code can
 -- read the setting while its DDL runs, so that must not be the token itself.
-CREATE FUNCTION cleave.broadcast_proof(local boolean) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT encode(sha256(convert_to(concat_ws(' ', local, pg_backend_pid(),
+CREATE FUNCTION cleave.broadcast_proof(local boolean) RETURNS text LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+BEGIN
+    RETURN (SELECT encode(sha256(convert_to(concat_ws(' ', local, pg_backend_pid(),
         extract(epoch FROM CASE WHEN local THEN now() ELSE (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid())) END), token), 'UTF8')), 'hex')
-    FROM cleave.meta
-$$;
+    FROM cleave.meta);
+END $$;
 REVOKE ALL ON FUNCTION cleave.broadcast_proof FROM PUBLIC;
 
 -- Marks what follows, until cleave.ddl is cleared, as DDL that a router runs on every seeded store.

@@ -11,12 +11,15 @@ RETURN format(CASE WHEN given < 16384 THEN 'cleave.key_part(%s, %s)::%s'
     ELSE '(SELECT v FROM json_to_record(json_build_object(''v'', cleave.key_part(%s, %s))) AS r(v %s))' END,
     token, n, cleave.type_name(given));
 
--- One row for each pair of columns. As in PostgreSQL, both sides are cast to the types that the key's operator takes.
+-- One row for each pair of columns. As in PostgreSQL, both sides are cast to the types that the key's operator takes. Planning
+-- the query takes far longer than running it, so the plan is kept.
 CREATE FUNCTION cleave.key_columns(key oid) RETURNS TABLE (
     n bigint, child text, parent text, child_type oid, parent_type oid, child_cast text, parent_cast text,
     equals text, collates text, loose boolean, hashed boolean, cleared boolean, obstacle text)
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT u.n, quote_ident(c.attname), quote_ident(p.attname), ct.oid, pt.oid,
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+#variable_conflict use_column
+BEGIN
+    RETURN QUERY SELECT u.n, quote_ident(c.attname), quote_ident(p.attname), ct.oid, pt.oid,
         '::' || cleave.type_name(rt), '::' || cleave.type_name(lt),
         format('OPERATOR(%s.%s)', o.oprnamespace::regnamespace, o.oprname),
         CASE WHEN l.oid IS NULL THEN '' ELSE format(' COLLATE %s.%I', l.collnamespace::regnamespace, l.collname) END,
@@ -44,8 +47,8 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
             SELECT CASE typtype WHEN 'p' THEN pt.oid ELSE o.oprleft END, CASE typtype WHEN 'p' THEN ct.oid ELSE o.oprright END
             FROM pg_type WHERE oid = o.oprleft) operand(lt, rt)
     WHERE k.oid = key
-    ORDER BY u.n
-$$;
+    ORDER BY u.n;
+END $$;
 
 -- Why a key cannot be enforced between stores, or NULL.
 CREATE FUNCTION cleave.key_obstacle(key oid) RETURNS text LANGUAGE sql STABLE

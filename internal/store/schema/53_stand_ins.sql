@@ -9,7 +9,7 @@
 
 -- The triggers of a key and of its stand-in, on its tables and their partitions.
 CREATE FUNCTION cleave.key_triggers(s cleave.stand_ins) RETURNS TABLE (trigger oid, native boolean, on_child boolean)
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     RETURN QUERY SELECT oid, true, tgfoid IN ('"RI_FKey_check_ins"'::regproc, '"RI_FKey_check_upd"'::regproc) FROM pg_trigger
     WHERE tgconstraint = ANY (ARRAY(SELECT cleave.key_constraints(k.oid) FROM pg_constraint k WHERE conrelid = s.child AND conname = s.name));
