@@ -110,7 +110,7 @@ func (s *session) useCursor(r *request) (string, error) {
 	if err == nil && closes {
 		delete(s.cursors, r.Name)
 	}
-	_, err = s.diagnose(s.explainShell(p.store, r, err), []*store.Store{p.store})
+	_, err = s.diagnose(s.explainShell(p.store, r, err), []*store.Store{p.store}, s.view)
 	return tag, err
 }
 

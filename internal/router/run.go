@@ -12,6 +12,7 @@ import (
 	"cleave/internal/commit/receipt"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/view"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -24,6 +25,7 @@ func (s *session) run(r *request) (string, error) {
 	var failedAt time.Time
 	for {
 		var buf [4]*store.Store
+		planned := s.view // routing and running may each move on to a later one
 		homes, err := s.route(r.Plan, buf[:0])
 		if err == nil {
 			err = s.isolate(r, homes)
@@ -50,7 +52,7 @@ func (s *session) run(r *request) (string, error) {
 		if failedAt.IsZero() {
 			failedAt = time.Now()
 		}
-		passing, err := s.diagnose(err, homes)
+		passing, err := s.diagnose(err, homes, planned)
 		if passing && r.Commits && r.alone {
 			return "", outcomeUnknown(homes[0], err)
 		}
@@ -75,7 +77,7 @@ func (s *session) untouched(homes []*store.Store) bool {
 }
 
 // diagnose says whether an error comes from a change that the router has since caught up with, or soon will.
-func (s *session) diagnose(err error, homes []*store.Store) (passing bool, _ error) {
+func (s *session) diagnose(err error, homes []*store.Store, planned *view.View) (passing bool, _ error) {
 	if sqlstate.Of(err) != sqlstate.StaleEpoch {
 		return isLost(err) || wire.IsStalePlan(err), err
 	}
@@ -88,7 +90,7 @@ func (s *session) diagnose(err error, homes []*store.Store) (passing bool, _ err
 	}
 	// A flip does not wait for a router that has lost its lease, so a group can move from under an open transaction.
 	left := func(e entry) bool { return s.tracker.Latest().Place(e.group).Store != e.store }
-	if s.tracker.ChangedSince(s.view) || slices.ContainsFunc(s.tx.entered, left) {
+	if s.tracker.ChangedSince(planned) || slices.ContainsFunc(s.tx.entered, left) {
 		return true, err
 	}
 	refusal, _ := errors.AsType[*pgconn.PgError](err)
