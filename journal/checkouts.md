@@ -28,3 +28,14 @@ key's share lock, which holds up no other checkout. A queue outside the store is
 One PostgreSQL must pass everything but the hold, and ten planted faults must each be caught. The first of those tests found a wrong guess: that a sold-out
 checkout always fails at its first update. One that takes stock, rolls back to a savepoint and takes it again can fail at the second.
 Such checkouts now try once while stock runs out.
+
+## What it found in the first hot-row design
+
+Of the 97 checkouts that are the plainest or differ from it in one feature, 2 passed. None stored a wrong row or broke a mutex.
+
+| Checkouts | Finding |
+| --- | --- |
+| 84 | A duplicate key, a failed check or a missing privilege came at a later statement than on one PostgreSQL. |
+| 64 | Ids drawn after the update became visible out of order, or two sequences disagreed. |
+| 61 | A paused checkout committed although `LOCK TABLE` had not waited for it. |
+| 34 of the 88 blind ones | The row stayed locked while the client thought. |
