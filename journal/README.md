@@ -13,6 +13,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [fence](fence.md) | How does a store refuse a write under an old epoch? |
 | [flip](flip.md) | How does a group change hands quickly, whatever dies? |
 | [slack](slack.md) | What if a failover falls in a flip? |
+| [hidden-work](hidden-work.md) | How does a refusal get past a function's handlers, and its DDL to the other stores? |
 | [shells](shells.md) | How does a read of a placeholder fail, when PostgreSQL has no trigger on `SELECT`? |
 | [owners-code](owners-code.md) | How does the mover run a table's code without lending it a superuser's rights? |
 

@@ -8,6 +8,7 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/foreignkey"
@@ -106,7 +107,7 @@ func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.
 
 // changeStore runs one store's share of a broadcast.
 func (s *session) changeStore(p *part, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
-	before, after, err := s.aroundEvaluation(p.store, r)
+	before, after, err := s.aroundEvaluation(r)
 	if err != nil {
 		return "", err
 	}
@@ -128,25 +129,29 @@ func (s *session) changeStore(p *part, r *request, keys *foreignkey.SchemaChange
 }
 
 // aroundEvaluation returns what goes before and after DDL that may evaluate functions, which must not take a shell for its table.
-func (s *session) aroundEvaluation(at *store.Store, r *request) (before, after []wire.Query, _ error) {
+func (s *session) aroundEvaluation(r *request) (before, after []wire.Query, _ error) {
 	tree, err := r.Tree()
 	if err != nil || len(s.view.Seeded) < 2 {
 		return nil, nil, err
 	}
+	alter := tree.GetAlterTableStmt()
 	attaches := len(analyze.Find[*pg.PartitionBoundSpec](tree)) > 0 // every store keeps a bound's value
-	owns := func(rel *catalog.Relation) bool { return s.view.Place(rel.Root.Group).Store == at }
-	switch alter := tree.GetAlterTableStmt(); {
-	case alter.GetObjtype() == pg.ObjectType_OBJECT_TABLE && !attaches && !owns(s.altered(r, alter.Relation)):
-		return []wire.Query{{SQL: `SET LOCAL cleave.alters_shell = on`}}, []wire.Query{{SQL: `SET LOCAL cleave.alters_shell = off`}}, nil
-	case (alter != nil || attaches || tree.GetAlterDomainStmt() != nil) && len(analyze.Find[*pg.FuncCall](tree)) > 0:
-		return []wire.Query{s.countUses()}, []wire.Query{s.confirmUses()}, nil
+	if (alter != nil || attaches || tree.GetAlterDomainStmt() != nil) && len(analyze.Find[*pg.FuncCall](tree)) > 0 {
+		before, after = []wire.Query{s.countUses(false)}, []wire.Query{s.confirmUses()}
 	}
-	return nil, nil, nil
-}
-
-// altered returns the table that ALTER TABLE names. One that the catalog lacks is new, and so the first store's.
-func (s *session) altered(r *request, name *pg.RangeVar) *catalog.Relation {
-	return cmp.Or(s.currentCatalog().Lookup(r.Path, name.Schemaname, name.Relname), &catalog.Relation{Root: &catalog.Relation{}})
+	if alter == nil || attaches {
+		return before, after, nil
+	}
+	schemas := r.Path
+	if alter.Relation.Schemaname != "" {
+		schemas = []string{alter.Relation.Schemaname}
+	}
+	var names []string
+	for _, schema := range schemas {
+		names = append(names, pgx.Identifier{schema, alter.Relation.Relname}.Sanitize())
+	}
+	begin := wire.Text(`SELECT cleave.begin_alter($1, pg_catalog.string_to_array($2, pg_catalog.chr(1)))`, s.token, strings.Join(names, "\x01"))
+	return append(before, begin), append(after, wire.Query{SQL: `SET LOCAL cleave.alters_shell = off`}), nil
 }
 
 // reconcile ends a store's share of a broadcast.

@@ -91,6 +91,12 @@ func (s *session) replayHidden(origin *part) error {
 			return err
 		}
 	}
+	var born births
+	for i := 0; i < len(stores) && len(s.view.Catalog.Groups) > 0; i++ {
+		if err := born.place(s, s.tx.part(stores[i])); err != nil {
+			return err
+		}
+	}
 	if len(stores) > 1 {
 		if _, err := s.exec(origin, wire.Text(`SELECT cleave.require_nothing_stranded($1)`, s.token)); err != nil {
 			return err
@@ -193,7 +199,7 @@ func (s *session) replayStatement(from *store.Store, to *part, h hiddenDDL, text
 	if r == nil || err != nil {
 		return err
 	}
-	before, after, err := s.aroundEvaluation(to.store, r)
+	before, after, err := s.aroundEvaluation(r)
 	if err != nil {
 		return err
 	}

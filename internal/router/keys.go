@@ -107,6 +107,9 @@ func (s *session) checkKeys() error {
 
 // checkKeysToCommit comes before any part is prepared or committed.
 func (s *session) checkKeysToCommit() error {
+	if err := s.confirmLateUses(); err != nil {
+		return err
+	}
 	if err := s.checkDeferredKeys(); err != nil {
 		return err
 	}
@@ -252,9 +255,11 @@ func (s *session) cascade(p *part, table *catalog.Relation, access foreignkey.Ac
 	if err := s.open(p); err != nil {
 		return err
 	}
+	s.queueBeforeUses(p, r)
 	for i := range queries {
 		p.conn.QueueSilent(&queries[i])
 	}
+	s.queueAfterUses(p, r)
 	if _, err = s.fly(p, &s.relay); err != nil {
 		return err
 	}

@@ -58,6 +58,28 @@ func TestNoShellIsTakenForItsTable(t *testing.T) {
 		assert.Empty(t, mustRun(t, routed, `SELECT FROM near WHERE code = 'caught'`))
 	})
 
+	t.Run("a table's owner cannot get round a key without a router", func(t *testing.T) {
+		mustRun(t, routed, `
+			CREATE TABLE bin (id int PRIMARY KEY) PARTITION BY LIST (id); CREATE TABLE bin_1 PARTITION OF bin FOR VALUES IN (1);
+			CREATE TABLE box (far int REFERENCES far) PARTITION BY LIST (far); CREATE TABLE box_0 (far int);
+			INSERT INTO bin VALUES (1); INSERT INTO box_0 VALUES (0);
+			ALTER TABLE far ADD bin int; UPDATE far SET bin = 1; ALTER TABLE far ADD FOREIGN KEY (bin) REFERENCES bin;
+			ALTER TABLE bin OWNER TO maker; ALTER TABLE bin_1 OWNER TO maker; ALTER TABLE box OWNER TO maker; ALTER TABLE box_0 OWNER TO maker`)
+		direct := pgtest.Connect(t, c.StoreDSN("shared")).PgConn()
+		for sql, code := range map[string]string{
+			`DELETE FROM bin`: "55000",
+			`SET cleave.catalog = 999999; DELETE FROM bin`:                         "55000",
+			`ALTER TABLE bin DISABLE TRIGGER USER; DELETE FROM bin`:                "55000",
+			`DO $$ BEGIN DELETE FROM bin; EXCEPTION WHEN OTHERS THEN NULL; END $$`: "P0004",
+			`ALTER TABLE bin DETACH PARTITION bin_1`:                               sqlstate.StaleEpoch,
+			`ALTER TABLE box ATTACH PARTITION box_0 FOR VALUES IN (0)`:             sqlstate.StaleEpoch,
+			`TRUNCATE bin_1`:   sqlstate.Unsupported,
+			`DROP TABLE bin_1`: "2BP01",
+		} {
+			assert.Contains(t, transcript(t.Context(), direct, `SET LOCAL ROLE maker; `+sql), "error "+code, sql)
+		}
+	})
+
 	t.Run("check names what would be refused", func(t *testing.T) {
 		mustRun(t, routed, `
 			CREATE TABLE crate (id int PRIMARY KEY); CREATE TABLE label (crate int REFERENCES crate ON DELETE CASCADE);

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
@@ -18,10 +19,12 @@ import (
 	"cleave/internal/store"
 )
 
-// No seal or guard sees a sequence, a large object or COPY TO. So where a statement may use what it does not name, its
+// No seal or guard sees a sequence, a large object, LOCK or COPY TO. So where a statement may use what it does not name, its
 // store counts those uses before and after it, in the same flight, and refuses any of what is another store's.
 
-func (s *session) countUses() wire.Query { return wire.Text(`SELECT cleave.count_uses($1)`, s.token) }
+func (s *session) countUses(locks bool) wire.Query {
+	return wire.Text(`SELECT cleave.count_uses($1, $2)`, s.token, strconv.FormatBool(locks))
+}
 
 func (s *session) confirmUses() wire.Query {
 	return wire.Text(`SELECT cleave.confirm_uses($1)`, s.token)
@@ -32,13 +35,19 @@ func (s *session) hidesUses(p *part, r *request) bool {
 	return len(s.view.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.Kind == analyze.Fetch && p.ranOpaque)
 }
 
+// passes says whether a statement may hand a function the text of some command.
+func passes(r *request, quotes func(string) bool) bool {
+	return r.State.FreeSQL && (quotes(r.SQL) || slices.ContainsFunc(r.query.Params, func(param []byte) bool { return quotes(string(param)) }))
+}
+
 // queueBeforeUses goes ahead of a statement.
 func (s *session) queueBeforeUses(p *part, r *request) {
+	p.mustDecide = p.mustDecide || passes(r, analyze.QuotesNotify) // or its commit would leave no receipt, and might be repeated
 	switch {
 	case s.hidesUses(p, r) && r.Commits && r.alone: // the counts must outlast a commit, so they start from nothing
 		p.conn.QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.pg_stat_force_next_flush()`})
 	case s.hidesUses(p, r):
-		count := s.countUses()
+		count := s.countUses(r.HiddenLock || passes(r, analyze.QuotesLock))
 		p.conn.QueueSilent(&count)
 		p.ranOpaque = true
 	}
@@ -56,10 +65,36 @@ func quotedName(rel *pg.RangeVar) string {
 
 // queueAfterUses follows it.
 func (s *session) queueAfterUses(p *part, r *request) {
-	if r.Kind != analyze.CopyIn && s.hidesUses(p, r) {
-		confirm := s.confirmUses()
-		p.conn.QueueSilent(&confirm)
+	if r.Kind == analyze.CopyIn || !s.hidesUses(p, r) {
+		return
 	}
+	if !p.begun && len(r.Writes) > 0 { // it commits in this flight
+		p.conn.QueueSilent(&fireDeferred)
+	}
+	confirm := s.confirmUses()
+	p.conn.QueueSilent(&confirm)
+}
+
+var fireDeferred = wire.Query{SQL: `SELECT cleave.fire_deferred_triggers()`}
+
+// confirmLateUses comes before a commit, and fires the deferred triggers that the router cannot see into.
+func (s *session) confirmLateUses() error {
+	for _, p := range s.tx.parts {
+		if !p.ranOpaque || !p.writer || !slices.ContainsFunc(s.view.Catalog.Relations, s.defersOpaque) {
+			continue
+		}
+		if _, err := s.exec(p, s.countUses(true), fireDeferred, s.confirmUses()); err != nil {
+			_, err = s.diagnose(s.explainShell(p.store, &request{Statement: analyze.Statement{Plan: &analyze.Plan{}}}, err), []*store.Store{p.store}, s.view)
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *session) defersOpaque(rel *catalog.Relation) bool {
+	return slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool {
+		return t.Deferrable && s.view.Analyzer.Routine(t.Function, s.env.path).Opaque
+	})
 }
 
 // confirmCopy does the same for COPY FROM, which ends its flight.

@@ -6,12 +6,14 @@
 0A000 ALTER TABLE near ADD home int GENERATED ALWAYS AS (far_fixed(code)) STORED
 0A000 ALTER TABLE near ADD CHECK (far_n(code) IS NULL)
 0A000 ALTER TABLE far ADD home int DEFAULT near_id('SE')
+0A000 ALTER TABLE far RENAME TO renamed; ALTER TABLE renamed ALTER code TYPE int USING near_id(code)
 0A000 CREATE INDEX ON near (far_fixed(code))
 0A000 CREATE TABLE near_47 PARTITION OF near_jobs FOR VALUES IN (far_n('NO'))
 0A000 DO $$ BEGIN ALTER TABLE near ADD home int DEFAULT far_n('NO'); EXCEPTION WHEN OTHERS THEN NULL; END $$
 0A000 BEGIN; CREATE DOMAIN known AS text; ALTER TABLE near ALTER code TYPE known; ALTER DOMAIN known ADD CHECK (far_n(VALUE) IS NULL)
 ROLLBACK
 ALTER TABLE near ADD home int DEFAULT near_id('SE'); ALTER TABLE far ADD home int DEFAULT far_n('NO')
+ALTER TABLE far ADD last bigint DEFAULT far_last(); SELECT last FROM far; ALTER TABLE far DROP last
 TABLE near ORDER BY 1; TABLE far ORDER BY 1
 0A000 SELECT ask('SELECT far_n(''NO'')')
 ALTER TABLE far ADD CHECK (far_n(code) IS NULL)
@@ -38,6 +40,14 @@ TRUNCATE near_log, far_log; DROP TRIGGER t ON near_log
 0A000 BEGIN; DECLARE c CURSOR FOR SELECT ask('SELECT last_value FROM far_id_seq'); FETCH c
 ROLLBACK
 0A000 SELECT run('COPY far TO ''/dev/null''')
+0A000 SELECT run('LOCK far')
+SELECT run('LOCK near')
+BEGIN; LOCK far, near; SELECT run('LOCK near_log'); COMMIT
+CREATE FUNCTION rewind() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM setval(TG_ARGV[0], 1); RETURN NULL; END $$
+CREATE CONSTRAINT TRIGGER rewind AFTER INSERT ON near_log INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION rewind('far_id_seq')
+0A000 INSERT INTO near_log VALUES (1)
+0A000 BEGIN; INSERT INTO near_log VALUES (1); COMMIT
+DROP TRIGGER rewind ON near_log
 0A000 SELECT try('TABLE near_total') FROM far
 SELECT nextval(name) FROM (VALUES ('near_id_seq')) t (name)
 SELECT ask('SELECT nextval(''far_id_seq'')'), ask('SELECT nextval(''roaming_id_seq'')') FROM far WHERE id = 1

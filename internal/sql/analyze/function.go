@@ -166,6 +166,7 @@ func (a *analysis) body(s scope, b body) {
 		a.opaque()
 	}
 	a.dynamicSQL(b)
+	a.quoted(b)
 	a.plan.Commits = a.plan.Commits || b.commits
 	a.plan.Catches = a.plan.Catches || b.catches
 	for _, tree := range b.statements {

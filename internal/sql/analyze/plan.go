@@ -87,6 +87,7 @@ type Plan struct {
 	SessionState  bool // may change settings or create temporary objects out of sight
 	Temp          bool // creates temporary objects
 	HiddenDDL     bool // runs DDL inside a function or DO block, where it would reach one store only
+	HiddenLock    bool // may run LOCK in dynamic SQL
 	HiddenListen  bool // runs LISTEN, UNLISTEN or PREPARE there, which the router would not hear of
 	Advisory      bool // takes or releases advisory locks
 	SessionLock   bool // some of which outlast the transaction

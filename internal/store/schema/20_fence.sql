@@ -172,10 +172,19 @@ DECLARE
 BEGIN
     IF stack = '' THEN
         RETURN cleave.is_broadcast() OR cleave.is_maintaining();
+    ELSIF child IS NULL AND NOT cleave.is_router() AND pg_has_role(session_user, current_user, 'MEMBER') AND cleave.is_maintaining() THEN
+        RETURN true; -- a copy's index may call a function that reads another copy
     ELSIF child IS NOT NULL THEN -- a router validates a key between stores, and the child's owner any other
-        RETURN cleave.is_broadcast() OR NOT (SELECT cleave.owns(group_id) FROM cleave.placements WHERE relation = to_regclass(child));
+        RETURN cleave.is_broadcast() OR cleave.is_router() AND NOT (SELECT cleave.owns(group_id) FROM cleave.placements WHERE relation = to_regclass(child));
     END IF;
     RETURN statement !~* '(^|;)(?!\s*($|;|(alter|create|drop|comment|grant|revoke|reindex|truncate|cluster|analy[sz]e)\M))|\mselect\M|\mas\W+(table|execute|values|with)\M';
+END $$;
+
+-- Comes before ALTER TABLE, with each table that its name may mean.
+CREATE FUNCTION cleave.begin_alter(given text, names text[]) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(given), set_config('cleave.alters_shell', CASE WHEN bool_and(NOT cleave.owns(group_id)) THEN 'on' ELSE 'off' END, true)
+    FROM unnest(names) name, LATERAL (SELECT group_id FROM cleave.placements WHERE relation = to_regclass(name) OFFSET 0) p;
 END $$;
 
 -- Says whether a router runs DDL on a table whose rows are another store's. PostgreSQL evaluates a new column's default

@@ -1,11 +1,13 @@
--- Sequences, large objects and COPY TO need neither a plan nor a trigger, so no seal or guard sees them. But PostgreSQL counts
+-- Sequences, large objects, LOCK and COPY TO need neither a plan nor a trigger, so no seal or guard sees them. But PostgreSQL counts
 -- each use, even one that fails or is rolled back. A router compares the counts around a statement that it cannot see into.
 
 CREATE VIEW cleave.unsealed_uses AS
 SELECT * FROM (
     SELECT seqrelid, pg_stat_get_xact_blocks_fetched(seqrelid) FROM pg_sequence
     UNION ALL
-    SELECT stxrelid, pg_stat_get_xact_numscans(stxrelid) FROM pg_statistic_ext WHERE stxnamespace = 'cleave'::regnamespace
+    SELECT stxrelid, pg_stat_get_xact_numscans(stxrelid) + CASE WHEN current_setting('cleave.counts_locks', true) = 'true'
+        THEN cardinality(array_positions(ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()), stxrelid)) ELSE 0 END
+    FROM pg_statistic_ext WHERE stxnamespace = 'cleave'::regnamespace
     UNION ALL
     SELECT 'pg_largeobject'::regclass, pg_stat_get_xact_numscans('pg_largeobject_metadata_oid_index'::regclass)
     UNION ALL -- the tables in which extensions keep the application's data
@@ -14,10 +16,12 @@ SELECT * FROM (
     FROM pg_extension, unnest(extconfig) t WHERE extname <> 'postgis'
 ) u (relation, uses) WHERE uses > 0;
 
-CREATE FUNCTION cleave.count_uses(token text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+-- Locks cost far more to count than the rest.
+CREATE FUNCTION cleave.count_uses(token text, locks boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-    PERFORM cleave.require_token(token), set_config('track_counts', 'on', true),
-        set_config('cleave.uses', (SELECT coalesce(jsonb_object_agg(relation, uses), '{}')::text FROM cleave.unsealed_uses), true);
+    PERFORM cleave.require_token(token), set_config('track_counts', 'on', true), set_config('cleave.counts_locks', locks::text, true);
+    PERFORM set_config('cleave.uses', (SELECT coalesce(jsonb_object_agg(relation, uses), '{}')::text FROM cleave.unsealed_uses), true);
 END $$;
 
 -- Says whether the running statement has itself changed a relation's definition, for which PostgreSQL reads it.
@@ -42,11 +46,17 @@ BEGIN
     LOOP
         IF cleave.owns(used.grp) THEN
             PERFORM cleave.enter(used.grp) WHERE used.relkind = 'S' AND used.grp <> 0;
-        ELSIF NOT cleave.is_being_altered(used.oid) THEN
+        ELSIF NOT (cleave.is_being_altered(used.oid) OR cleave.alters_shell()) THEN
             PERFORM cleave.exhaust_sequences() WHERE NOT current_setting('transaction_read_only')::boolean; -- after a setval
             PERFORM cleave.refuse_use(used.grp, CASE used.oid WHEN 'pg_largeobject'::regclass THEN 'large objects' ELSE used.oid::regclass::text END);
         END IF;
     END LOOP;
+END $$;
+
+-- A commit would fire them unwatched. They run as the caller.
+CREATE FUNCTION cleave.fire_deferred_triggers() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    SET CONSTRAINTS ALL IMMEDIATE;
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.is_being_altered FROM PUBLIC;

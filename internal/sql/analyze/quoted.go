@@ -1,0 +1,22 @@
+package analyze
+
+import "regexp"
+
+var (
+	quotedLock   = regexp.MustCompile(`(?i)\block\s`)
+	quotedNotify = regexp.MustCompile(`(?i)\b(pg_)?notify\b`)
+)
+
+// QuotesLock says whether a text that may become dynamic SQL speaks of LOCK.
+func QuotesLock(text string) bool { return quotedLock.MatchString(text) }
+
+// QuotesNotify does the same for NOTIFY.
+func QuotesNotify(text string) bool { return quotedNotify.MatchString(text) }
+
+// quoted adds what a function's dynamic SQL may do that leaves no row and passes no seal.
+func (a *analysis) quoted(b body) {
+	for _, text := range b.strings {
+		a.plan.HiddenLock = a.plan.HiddenLock || b.opaque && QuotesLock(text)
+		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
+	}
+}
