@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"log/slog"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -20,6 +21,9 @@ import (
 	"cleave/internal/store/pool"
 )
 
+// replication matches DDL on publications and subscriptions, which are each store's own.
+var replication = regexp.MustCompile(`(?i)^(create|alter|drop|comment\s+on)\s+(publication|subscription)\b`)
+
 // changeSchema runs a DDL statement.
 func (s *session) changeSchema(r *request) (string, error) {
 	if tag, done, err := s.changeTempFunction(r); done {
@@ -30,6 +34,9 @@ func (s *session) changeSchema(r *request) (string, error) {
 	}
 	if r.LargeObjects && r.Inner == 0 { // which the first store alone has
 		return s.broadcast([]*store.Store{s.stores.First()}, r, foreignkey.NoSchemaChange(s.token))
+	}
+	if replication.MatchString(r.Shape) {
+		return s.runOnEach([]*store.Store{s.stores.First()}, r)
 	}
 	if err := s.admitWhileMoving(r); err != nil {
 		return "", err

@@ -1,24 +1,29 @@
 package router
 
 import (
-	"slices"
-
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/oidmap"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
-	"cleave/internal/store"
 )
 
 // translateOIDs makes a statement that runs outside the first store speak of that store's numbers, or refuses it.
 func (s *session) translateOIDs(r *request) error {
-	l := r.State
-	if l.FirstOnly != "" && runsQuery(r) {
-		return s.keepToFirstStore(r)
-	}
-	if !l.OIDs && !l.TableOID && !l.ReadsCatalog || !runsQuery(r) || len(r.Reads)+len(r.Writes)+len(r.Locks) == 0 {
+	l := &r.State
+	translates := (l.OIDs || l.TableOID || l.ReadsCatalog) && len(r.Reads)+len(r.Writes)+len(r.Locks) > 0
+	if !translates && l.Unlike(false) == "" || !runsQuery(r) || r.Kind == analyze.DDL {
 		return nil
+	}
+	if l.FirstOnly != "" || l.TableOID || l.OIDs && !l.ReadsCatalog {
+		for _, rel := range r.Reads { // what follows is true only until a flip, which must therefore wait
+			if _, err := s.owner(rel, true); err != nil {
+				return err
+			}
+		}
+	}
+	if err := s.keepToFirstStore(r); err != nil || !translates {
+		return err
 	}
 	home, err := s.mainHome(r)
 	if err != nil || home.Index == 0 {
@@ -64,9 +69,9 @@ func refuseCatalogOIDs(r *request) error {
 	return nil
 }
 
-// keepToFirstStore refuses a statement that uses numbers which only the first store has, beside another store's tables.
+// keepToFirstStore refuses a statement that uses what only the first store has, beside another store's tables.
 func (s *session) keepToFirstStore(r *request) error {
-	if r.Kind == analyze.DDL {
+	if r.State.Unlike(false) == "" {
 		return nil
 	}
 	homes, err := s.route(r.Plan, nil)
@@ -78,11 +83,12 @@ func (s *session) keepToFirstStore(r *request) error {
 			homes = append(homes, p.store)
 		}
 	}
-	i := slices.IndexFunc(homes, func(at *store.Store) bool { return at.Index != 0 })
-	if i < 0 {
-		return nil
+	for _, at := range homes {
+		if what := r.State.Unlike(at.Database() == s.stores.First().Database()); what != "" && at.Index != 0 {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "%s would be that of store %s, and clients know only the first store's", what, at.Name)
+			e.Hint = "Get it in a statement of its own and pass it as a value. For an object, use its name."
+			return e
+		}
 	}
-	e := sqlstate.Errorf(sqlstate.Unsupported, "%s would be that of store %s, and clients know only the first store's", r.State.FirstOnly, homes[i].Name)
-	e.Hint = "Get the number in a statement of its own and pass it as a value, or use the object's name."
-	return e
+	return nil
 }

@@ -6,3 +6,6 @@ const TextSQL = `
 		CASE datlocprovider WHEN 'b' THEN 'BuiltinLocale' ELSE 'ICULocale' END, coalesce(j ->> 'datlocale', j ->> 'daticulocale'),
 		'ICURules', j ->> 'daticurules')
 	FROM pg_database d, to_jsonb(d) j WHERE datname = current_database()`
+
+// Database is the name of the store's database.
+func (s *Store) Database() string { return s.nodes[0].ConnConfig.Database }

@@ -14,17 +14,22 @@ import (
 
 const numbersDiffer = "It uses %s, and each store has its own, so it would be refused outside the first store."
 
+// unlike returns what a plan uses that the target has differently from the first store.
+func (m *move) unlike(p *analyze.Plan) string {
+	if m.target == m.stores.First() {
+		return ""
+	}
+	return p.State.Unlike(m.target.Database() == m.stores.First().Database())
+}
+
 // checkNumbers finds the stored code that uses transaction ids or OIDs beside the group's tables.
 func (m *move) checkNumbers() {
-	if m.target == m.stores.First() {
-		return
-	}
 	judge := func(kind, subject string, p *analyze.Plan) bool {
-		found := p.State.FirstOnly != "" && slices.ContainsFunc(tablesOf(p), m.moves)
+		found := m.unlike(p) != "" && slices.ContainsFunc(tablesOf(p), m.moves)
 		if found {
 			m.add(Finding{
-				Verdict: BlocksMove, Kind: kind, Subject: subject, Detail: fmt.Sprintf(numbersDiffer, p.State.FirstOnly),
-				Action: "Have the application pass the number, use a sequence or a name in its place, or leave the table out of the group.",
+				Verdict: BlocksMove, Kind: kind, Subject: subject, Detail: fmt.Sprintf(numbersDiffer, m.unlike(p)),
+				Action: "Have the application pass the value, use a sequence or a name in its place, or leave the table out of the group.",
 			})
 		}
 		return found
@@ -59,8 +64,8 @@ func (m *move) judgeNumbers(p traffic.Pattern, s analyze.Statement, tables []*ca
 	f := Finding{Verdict: BlocksFlip, Kind: "statement", Subject: p.Shape, headline: analyze.Abridge(p.Shape, longestHeadline)}
 	switch {
 	case s.Plan == nil || !slices.ContainsFunc(tables, m.moves):
-	case s.State.FirstOnly != "" && m.target != m.stores.First():
-		f.Detail, f.Action = fmt.Sprintf(numbersDiffer, s.State.FirstOnly), "Get the number in a statement of its own, and pass it as a value."
+	case m.unlike(s.Plan) != "":
+		f.Detail, f.Action = fmt.Sprintf(numbersDiffer, m.unlike(s.Plan)), "Get it in a statement of its own, and pass it as a value."
 	case s.State.RowVersion:
 		f.Detail = "It uses xmin, which a flip changes in every row, so a version that was read before it would not match after it."
 		f.Action = "Keep the version in a column. If a mismatch only makes the application try again, flip with --force."

@@ -20,7 +20,7 @@ import (
 const rolesSQL = `
 	WITH ` + meaningSQL + `, roles AS (SELECT * FROM pg_authid WHERE rolname !~ '^pg_'),
 	db AS (SELECT * FROM pg_database WHERE datname = current_database())
-	SELECT role, statement, undo FROM (
+	SELECT role, step = 2, statement, undo FROM (
 		SELECT 1, '', format('CREATE ROLE %I', rolname), '' FROM roles
 		UNION ALL
 		SELECT 2, rolname, format('ALTER ROLE %I %sSUPERUSER %sINHERIT %sCREATEROLE %sCREATEDB %sLOGIN %sREPLICATION %sBYPASSRLS '
@@ -34,7 +34,8 @@ const rolesSQL = `
 		SELECT 3, r.rolname, format('GRANT %s TO %I', m.roleid::regrole, r.rolname) || coalesce(' WITH ' || nullif(concat_ws(', ',
 			CASE WHEN m.admin_option THEN 'ADMIN OPTION' END,
 			CASE WHEN (j ->> 'inherit_option')::boolean <> r.rolinherit THEN 'INHERIT ' || (j ->> 'inherit_option') END,
-			CASE WHEN NOT (j ->> 'set_option')::boolean THEN 'SET false' END), ''), ''), format('REVOKE %s FROM %I', m.roleid::regrole, r.rolname)
+			CASE WHEN NOT (j ->> 'set_option')::boolean THEN 'SET false' END), ''), ''),
+			CASE WHEN m.roleid::regrole::text !~ '^cleave_' THEN format('REVOKE %s FROM %I', m.roleid::regrole, r.rolname) ELSE '' END
 		FROM pg_auth_members m JOIN roles r ON r.oid = m.member, to_jsonb(m) j
 		UNION ALL
 		SELECT 4, '', format('ALTER DATABASE %I OWNER TO %s', $1::text, datdba::regrole), '' FROM db
@@ -45,6 +46,10 @@ const rolesSQL = `
 		SELECT 6, '', format('GRANT %s ON DATABASE %I TO %s%s', privilege_type, $1::text,
 			CASE WHEN grantee = 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), ''
 		FROM db, aclexplode(coalesce(datacl, acldefault('d', datdba)))
+		UNION ALL
+		SELECT 6, '', format('GRANT %s ON PARAMETER %I TO %s%s', privilege_type, parname,
+			CASE WHEN grantee = 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), ''
+		FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee <> 10
 		UNION ALL
 		SELECT 7, coalesce(pg_get_userbyid(nullif(setrole, 0)), ''), CASE
 			WHEN name ~ '^(search_path|temp_tablespaces|.*_preload_libraries)$'
@@ -59,13 +64,14 @@ const rolesSQL = `
 	) s (step, role, statement, undo) ORDER BY step, statement`
 
 type roleStatement struct {
-	Role string // the role that it alters, if any
-	SQL  string // may hold a verifier, so it is never logged
-	Undo string
+	Role  string // the role that it alters, if any
+	Login bool   // it sets that role's password and powers
+	SQL   string // may hold a verifier, so it is never logged
+	Undo  string
 }
 
 // Roles gives the target the first store's roles, with the same password verifiers, memberships and settings, and the
-// settings of its server. It removes no role, and leaves alone the one that cleave itself uses there.
+// settings of its server. It removes no role, and takes nothing from the one that cleave itself uses there.
 func Roles(ctx context.Context, stores *store.Set, target *store.Store) error {
 	if target == stores.First() {
 		return nil
@@ -122,7 +128,7 @@ func roleChanges(ctx context.Context, from, to *store.Grant) (changes []string, 
 		}
 	}
 	for _, s := range wanted {
-		if !isPresent[s.SQL] && s.Role != self.User {
+		if !isPresent[s.SQL] && (!s.Login || s.Role != self.User) {
 			changes = append(changes, s.SQL)
 		}
 	}
@@ -135,7 +141,7 @@ func RoleScript(ctx context.Context, first *store.Grant) (string, error) {
 	script := []string{"BEGIN"}
 	for _, s := range statements {
 		switch {
-		case s.Role == first.ConnConfig().User:
+		case s.Role == first.ConnConfig().User && !strings.HasPrefix(s.SQL, "GRANT"):
 		case strings.HasPrefix(s.SQL, "CREATE ROLE"):
 			script = append(script, "DO $create_role$ BEGIN "+s.SQL+"; EXCEPTION WHEN duplicate_object THEN END $create_role$")
 		default:

@@ -167,3 +167,14 @@ func TestStoresThatWaitTogetherAreAllSeededButAnUnfitOne(t *testing.T) {
 	}
 	require.ErrorContains(t, errs[3], "squatter")
 }
+
+func TestWhatTheFirstStoreHasTakenBackIsTakenBack(t *testing.T) {
+	c, stores, first, second := start(t)
+	exec(t, first, `GRANT SET ON PARAMETER session_replication_role TO team`)
+	require.NoError(t, seed.Store(t.Context(), c, stores, stores.All()[1]))
+	exec(t, second, `ALTER DATABASE postgres SET work_mem = '9MB'`)
+	exec(t, first, `REVOKE pg_monitor FROM "Shop App"; ALTER ROLE "Shop App" RESET search_path; ALTER DATABASE postgres RESET app.motto`)
+	require.NoError(t, seed.Roles(t.Context(), stores, stores.All()[1]))
+	require.Equal(t, "f|t|work_mem=7MB work_mem=9MB", text(t, second, `SELECT concat_ws('|', pg_has_role('Shop App', 'pg_monitor', 'MEMBER'),
+		has_parameter_privilege('team', 'session_replication_role', 'SET'), string_agg(s, ' ' ORDER BY s)) FROM pg_db_role_setting, unnest(setconfig) s`))
+}

@@ -86,7 +86,7 @@ func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.
 		}
 	}
 	tx.temporary = tx.temporary || plan.Temp || usesTemporary
-	if several || only != nil && (plan.Advisory || plan.Temp || plan.Unknown || plan.State.FirstOnly != "" || plan.State.RowVersion) {
+	if several || only != nil && (plan.Advisory || plan.Temp || plan.Unknown || plan.State.Unlike(false) != "" || plan.State.RowVersion) {
 		r.count(key{application: application, plan: plan, temporary: usesTemporary}, func() Pattern {
 			return Pattern{
 				Shape: strings.ToValidUTF8(analyze.Abridge(plan.Shape, maxShape), "?"), Path: plan.Path,

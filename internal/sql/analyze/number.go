@@ -82,11 +82,22 @@ func LocalOperands(m message) []*pg.Node {
 	return nil
 }
 
+// Unlike returns what a statement uses that another store has differently from the first, or is empty.
+func (s *State) Unlike(sameDatabaseName bool) string {
+	if s.FirstOnly == "" && s.NamesDatabase && !sameDatabaseName {
+		return "the database's name"
+	}
+	return s.FirstOnly
+}
+
 func (a *analysis) needsFirstStore(what string) {
 	a.plan.State.FirstOnly, a.plan.SystemCatalog = what, true
 }
 
 func (a *analysis) numbersInExpression(s scope, m message) {
+	if n, ok := m.(*pg.SQLValueFunction); ok && n.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_CATALOG {
+		a.plan.State.NamesDatabase = true
+	}
 	if !s.own {
 		a.numbersInCode(m)
 		return
@@ -135,6 +146,8 @@ func (a *analysis) numbersInCall(s scope, function string, first *pg.Node) {
 		a.needsFirstStore("a transaction id")
 		a.plan.MayWrite = true // so that the id's transaction has the outcome of the whole
 		l.AsksIfWrote = l.AsksIfWrote || strings.HasSuffix(function, "_if_assigned")
+	case function == "current_database":
+		l.NamesDatabase = true
 	case s.own && !s.stored && takesOID.MatchString(function) && !isObject && ColumnName(first) != "tableoid":
 		l.ReadsCatalog, l.GivesOID, a.plan.SystemCatalog = true, l.GivesOID || !isNumber && !IsCatalogOID(first), true
 	}

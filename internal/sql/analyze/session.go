@@ -36,15 +36,16 @@ type State struct {
 	Deallocates bool // its dynamic SQL speaks of DEALLOCATE
 	QuotesRoles bool // its dynamic SQL speaks of changing a role
 
-	ReadsCatalog bool   // its own text reads a system relation
-	TableOID     bool   // its own text names the column tableoid
-	OIDs         bool   // its own text may turn an object into its OID, or back
-	GivesOID     bool   // its own text gives a number to a function that looks it up in the catalog
-	RowVersion   bool   // its own text names the column xmin
-	FirstOnly    string // a number that it uses and that only the first store can give, such as a transaction id
-	AsksIfWrote  bool   // it asks for its transaction's id only if that has one
-	Facts        bool   // its own text may ask for sizes, statistics, processes or prepared statements
-	HiddenFact   string // a size or statistic that a function or view asks for, of tables that are not known
+	ReadsCatalog  bool   // its own text reads a system relation
+	TableOID      bool   // its own text names the column tableoid
+	OIDs          bool   // its own text may turn an object into its OID, or back
+	GivesOID      bool   // its own text gives a number to a function that looks it up in the catalog
+	RowVersion    bool   // its own text names the column xmin
+	FirstOnly     string // a number that it uses and that only the first store can give, such as a transaction id
+	NamesDatabase bool   // it asks for the database's name, which an external store may not share
+	AsksIfWrote   bool   // it asks for its transaction's id only if that has one
+	Facts         bool   // its own text may ask for sizes, statistics, processes or prepared statements
+	HiddenFact    string // a size or statistic that a function or view asks for, of tables that are not known
 }
 
 // Any says whether the statement has to do with any of it.

@@ -179,6 +179,7 @@ type Dependencies struct {
 	Functions            []*Function
 	Clock                Clock
 	ClassStatistics      bool // it reads pg_class.reltuples or its like
+	TableOID             bool // it returns the column tableoid
 }
 
 // Clock says whether a stored expression reads the transaction's time, and whether a store can give it another's.

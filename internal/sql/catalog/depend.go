@@ -16,6 +16,8 @@ const (
 var (
 	readsTime  = regexp.MustCompile(`:funcid (1299|2647) |SQLVALUEFUNCTION :op [0-8] `)
 	roundsTime = regexp.MustCompile(`SQLVALUEFUNCTION :op [2468] `)
+	// A result column that is a bare tableoid.
+	givesTableOID = regexp.MustCompile(`TARGETENTRY :expr \{VAR :varno \d+ :varattno -6 [^{}]*\} [^{}]*:resjunk false`)
 	// Columns 10 to 12 of pg_class, in a set whose members are offset by 7.
 	classStatistics = regexp.MustCompile(`:relid 1259 [^{}]*:selectedCols \(b[ \d]* 1[789]\b`)
 )
@@ -52,6 +54,7 @@ func (l linker) depend(d *Dependencies, p part) {
 	}
 	l.noteSettings(p.Tree)
 	d.ClassStatistics = d.ClassStatistics || classStatistics.MatchString(p.Tree)
+	d.TableOID = d.TableOID || givesTableOID.MatchString(p.Tree)
 	if readsTime.MatchString(p.Tree) {
 		d.Clock = max(d.Clock, SharedClock)
 	}

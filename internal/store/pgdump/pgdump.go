@@ -30,6 +30,8 @@ var (
 	ownEntry = regexp.MustCompile(`(?m)^\d+; \d+ \d+ (TRIGGER .* |EVENT TRIGGER - )~?cleave_.*$`)
 	// keyEntry matches a foreign key there, with its OID.
 	keyEntry = regexp.MustCompile(`(?m)^\d+; \d+ (\d+) FK CONSTRAINT .*\n`)
+	// indexEntry matches an index or the constraint that it is for, likewise.
+	indexEntry = regexp.MustCompile(`(?m)^\d+; (?:1259|2606) (\d+) (?:INDEX|CONSTRAINT) .*\n`)
 )
 
 // Archive is a dump in a temporary directory.
@@ -78,19 +80,19 @@ func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Prim
 	if err := run(a.command(ctx, &contents, "pg_restore", "--list", a.path("archive"))); err != nil {
 		return err
 	}
-	return os.WriteFile(a.path("list"), keysByAge(ownEntry.ReplaceAll(contents.Bytes(), nil)), 0o600)
+	return os.WriteFile(a.path("list"), byAge(indexEntry, byAge(keyEntry, ownEntry.ReplaceAll(contents.Bytes(), nil))), 0o600)
 }
 
-// keysByAge lists the foreign keys oldest first, where pg_dump goes by name. PostgreSQL fires a row's keys in the order
-// in which they were made, and whether a delete succeeds can depend on it.
-func keysByAge(list []byte) []byte {
-	keys := keyEntry.FindAllSubmatch(list, -1)
+// byAge lists entries oldest first, where pg_dump goes by name. PostgreSQL checks a row's keys in the order in which they
+// were made. Which error a write gets depends on that, and even whether a delete succeeds.
+func byAge(entry *regexp.Regexp, list []byte) []byte {
+	keys := entry.FindAllSubmatch(list, -1)
 	slices.SortFunc(keys, func(a, b [][]byte) int { return cmp.Or(len(a[1])-len(b[1]), bytes.Compare(a[1], b[1])) })
 	var sorted []byte
 	for _, key := range keys {
 		sorted = append(sorted, key[0]...)
 	}
-	return keyEntry.ReplaceAllFunc(list, func([]byte) (all []byte) { // in the first one's place, ahead of their comments
+	return entry.ReplaceAllFunc(list, func([]byte) (all []byte) { // in the first one's place, ahead of their comments
 		all, sorted = sorted, nil
 		return all
 	})

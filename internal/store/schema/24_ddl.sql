@@ -38,7 +38,7 @@ DECLARE
     object text;
     stack  text;
 BEGIN
-    IF TG_TAG IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') OR cleave.is_relay()
+    IF TG_TAG IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') OR TG_TAG ~ ' (PUBLICATION|SUBSCRIPTION)$' OR cleave.is_relay()
         OR current_setting('application_name') = 'cleave' AND pg_has_role(session_user, current_user, 'MEMBER') AND NOT cleave.is_broadcast()
     THEN
         RETURN;

@@ -39,6 +39,9 @@ BEGIN
     WHEN TAG IN ('CREATE TABLE', 'CREATE TABLE AS', 'CREATE VIEW', 'CREATE SEQUENCE', 'CREATE FUNCTION', 'CREATE PROCEDURE')
     EXECUTE FUNCTION cleave.keep_private();
     ALTER EVENT TRIGGER cleave_private ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_publications ON ddl_command_end WHEN TAG IN ('CREATE PUBLICATION', 'ALTER PUBLICATION')
+    EXECUTE FUNCTION cleave.guard_publications();
+    ALTER EVENT TRIGGER cleave_publications ENABLE ALWAYS;
     UPDATE cleave.catalog SET version = version + 1 WHERE polled IS NOT NULL; -- for DDL since the last poll
 END $$;
 

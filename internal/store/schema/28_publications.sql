@@ -1,0 +1,30 @@
+-- Publications and subscriptions are each store's own, since their other ends connect to one store. Those of a router's
+-- clients are the first store's.
+
+-- Refuses a publication whose subscribers would get cleave's own tables, or silently none of a table's rows.
+CREATE FUNCTION cleave.guard_publications() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    added record;
+BEGIN
+    FOR added IN
+        SELECT pubname, c.oid::regclass AS relation, c.relnamespace = 'cleave'::regnamespace AS own FROM pg_class c JOIN (
+            SELECT oid, 'cleave.meta'::regclass::oid FROM pg_publication WHERE puballtables AND cleave.is_recent(xmin)
+            UNION ALL
+            SELECT prpubid, prrelid FROM pg_publication_rel WHERE cleave.is_recent(xmin)
+            UNION ALL
+            SELECT pnpubid, t.oid FROM pg_publication_namespace n JOIN pg_class t ON relnamespace = pnnspid WHERE cleave.is_recent(n.xmin)
+        ) a (publication, relation) ON c.oid = a.relation AND relkind IN ('r', 'p')
+        JOIN pg_publication p ON p.oid = publication
+    LOOP
+        IF added.own THEN
+            RAISE feature_not_supported USING MESSAGE = format('publication %I would publish cleave''s own tables, and stop its subscribers', added.pubname),
+                HINT = 'Use FOR TABLES IN SCHEMA with your own schemas, or a list of tables.';
+        ELSIF EXISTS (SELECT FROM cleave.placements p LEFT JOIN cleave.authority a USING (group_id)
+            WHERE relation = added.relation AND NOT cleave.owns(group_id) AND coalesce(a.peer, '') = '')
+        THEN
+            RAISE feature_not_supported USING
+                MESSAGE = format('store "%s" does not own table %s, so it cannot publish it', (SELECT store FROM cleave.meta), added.relation),
+                HINT = 'Connect to the store that owns it with cleave psql STORE, publish it there, and subscribe there.';
+        END IF;
+    END LOOP;
+END $$;
