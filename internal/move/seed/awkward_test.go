@@ -85,6 +85,7 @@ func TestAnAwkwardDatabaseMovesWithItsMeaning(t *testing.T) {
 	c.Run("flip", "fit")
 	exec(t, routed, `SET ROLE intern; INSERT INTO s.t_keyed VALUES (1); INSERT INTO s.t_bounded VALUES (2); RESET ROLE`)
 	exec(t, routed, `INSERT INTO "t_städer" VALUES (4, 'Åre', 4, 7, '03/04/2031', '2031-07-01 12:00')`)
+	exec(t, routed, `INSERT INTO t_unchecked VALUES (99)`)
 	for _, command := range []string{"verify fit", "reverse fit", "flip fit", "finish fit --yes", "reconcile"} {
 		c.Run(strings.Fields(command)...)
 	}

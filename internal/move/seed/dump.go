@@ -37,12 +37,17 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 	return plainSQL(script.String()) + rest, nil
 }
 
-// undumpedSQL gives the statements for what pg_dump leaves out: the indexes whose concurrent build failed, who owns
-// each extension, and PostGIS's coordinate systems.
+// undumpedSQL gives the statements for what pg_dump leaves out: the indexes whose concurrent build failed, the foreign
+// keys that are switched off, who owns each extension, and PostGIS's coordinate systems.
 const undumpedSQL = `
 	SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE datname = current_database() AND command ~ 'CONCURRENTLY'), concat(
 		(SELECT string_agg(format('%s; SELECT cleave.invalidate_index(%L);', pg_get_indexdef(indexrelid), indexrelid::regclass), '')
 			FROM cleave.failed_indexes),
+		(SELECT string_agg(format('UPDATE pg_catalog.pg_trigger t SET tgenabled = %L FROM pg_catalog.pg_constraint k '
+				'WHERE k.oid = tgconstraint AND (tgrelid, tgfoid, conrelid, conname) = (%L::regclass, %s, %L::regclass, %L);',
+				tgenabled, tgrelid::regclass, tgfoid::oid, conrelid::regclass, conname), '')
+			FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint WHERE tgisinternal AND tgenabled <> 'O' AND k.oid NOT IN (
+				SELECT cleave.key_constraints(c.oid) FROM cleave.stand_ins s JOIN pg_constraint c ON (c.conrelid, c.conname) = (s.child, s.name))),
 		(SELECT string_agg(format('UPDATE pg_catalog.pg_extension SET extowner = %L::regrole WHERE extname = %L;', extowner::regrole, extname), '')
 			FROM pg_extension WHERE oid >= 16384),
 		(SELECT format('SELECT cleave.adopt_reference_rows(token, %L) FROM cleave.meta;', cleave.reference_rows(token))

@@ -49,6 +49,9 @@ func (a *analysis) policies(s scope, r *catalog.Relation) {
 func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	s.stored = true
 	a.noteClock(d.Clock)
+	if d.TableOID {
+		a.needsFirstStore("an OID that a view gives")
+	}
 	if d.ClassStatistics {
 		a.plan.State.HiddenFact = "pg_class"
 	}

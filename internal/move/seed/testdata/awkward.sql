@@ -40,6 +40,9 @@ CREATE UNIQUE INDEX z_older ON "t_städer" (doubled(size));
 CREATE UNIQUE INDEX a_newer ON "t_städer" (name);
 INSERT INTO "t_städer" VALUES (1, 'Örebro', 1, 7, '03/04/2031', '2031-07-01 12:00'), (2, 'Ystad', 2, 7, NULL, NULL), (3, 'abisko', 3, 7, NULL, NULL);
 
+CREATE TABLE t_unchecked (town int REFERENCES "t_städer");
+ALTER TABLE t_unchecked DISABLE TRIGGER ALL;
+
 -- What cannot move.
 CREATE TYPE colour AS ENUM ('red', 'green');
 CREATE TABLE x_outbox (tx xid8 DEFAULT pg_current_xact_id());
