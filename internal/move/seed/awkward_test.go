@@ -15,13 +15,14 @@ import (
 	"cleave/internal/base/config"
 	"cleave/internal/move/check"
 	"cleave/internal/ops/adopt"
+	"cleave/internal/store"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
 )
 
 // adoptAwkward returns a cluster whose first store is a server with settings of its own, and a LATIN1 database that ICU sorts.
 func adoptAwkward(t *testing.T) (c *clustertest.Cluster, server *pgtest.Server, routed, direct *pgx.Conn) {
-	server = pgtest.Start(t, "timezone=Europe/Lisbon", "wal_level=logical")
+	server = pgtest.Start(t, "timezone=Europe/Lisbon", "search_path=public, s", "wal_level=logical")
 	admin := pgtest.Connect(t, server.DSN)
 	exec(t, admin, `CREATE DATABASE shop TEMPLATE template0 ENCODING LATIN1 LOCALE_PROVIDER icu ICU_LOCALE sv`)
 	configure(t, server, admin, "datestyle = 'ISO, DMY'\ndepot.region = 'north'\n")
@@ -91,6 +92,7 @@ func TestAnAwkwardDatabaseMovesWithItsMeaning(t *testing.T) {
 	}
 
 	require.Equal(t, "1", text(t, routed, `SELECT count(DISTINCT (due, sent, region))::text FROM "t_städer" WHERE id IN (1, 4)`))
+	require.Equal(t, "public, s", text(t, pgtest.Connect(t, store.NodeURL(c.Config, c.Primary("side").Postgres)), `SHOW search_path`))
 	require.Equal(t, "abisko Ystad Åre Örebro", text(t, routed, `SELECT string_agg(name, ' ' ORDER BY name) FROM "t_städer"`))
 	require.Equal(t, "0", text(t, routed, `SELECT count(*)::text FROM ddl_history`), "cleave's DDL fires no event trigger")
 	for sql, reason := range map[string]string{

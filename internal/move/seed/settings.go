@@ -4,6 +4,9 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"maps"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -48,7 +51,7 @@ const defaultsSQL = `
 		FROM (SELECT lower(name), everywhere FROM meaning) m (name, everywhere)
 		FULL JOIN configured c USING (name)
 		LEFT JOIN (SELECT lower(name), source, context, reset_val, boot_val FROM pg_settings) s (name) USING (name)
-		WHERE everywhere IS NOT NULL OR name ~ '\.' AND name !~ '^cleave\.' AND (coalesce(s.context = 'user', true) OR name ~ '^plpgsql\.')
+		WHERE everywhere IS NOT NULL OR name ~ '\.' AND name !~ '^cleave\.(?!configured$)' AND (coalesce(s.context = 'user', true) OR name ~ '^plpgsql\.')
 	)
 	SELECT name, value, coalesce(rank = 2, false) FROM defaults
 	WHERE value IS NOT NULL AND (everywhere OR rank = 2 OR value IS DISTINCT FROM boot_val)`
@@ -80,27 +83,47 @@ func (d Defaults) GiveTo(ctx context.Context, name string, to *store.Grant) erro
 	if err != nil {
 		return err
 	}
+	changes := d.changesFrom(present)
+	if len(changes) == 0 {
+		return nil
+	}
+	err = pgx.BeginFunc(ctx, to.Pool, func(tx pgx.Tx) error {
+		for setting, value := range changes {
+			if err := assign(ctx, tx, setting, value); err != nil {
+				return fmt.Errorf("it cannot take the first store's %s: %w", setting, err)
+			}
+		}
+		slog.Info("giving a store the first store's settings", "store", name, "settings", slices.Sorted(maps.Keys(changes)))
+		return nil
+	})
+	if sqlstate.IsRefusal(err) {
+		return &UnfitError{name, err}
+	}
+	return err
+}
+
+// configuredList names the custom settings that come from the first store's configuration. See cleave.defaults.
+const configuredList = "cleave.configured"
+
+// changesFrom returns the values to assign, and nil for each setting to reset.
+func (d Defaults) changesFrom(present Defaults) map[string]*string {
+	wanted := maps.Clone(d)
+	configured := slices.DeleteFunc(slices.Sorted(maps.Keys(d)), func(name string) bool { return d[name].assigned || !strings.Contains(name, ".") })
+	if len(configured) > 0 {
+		wanted[configuredList] = setting{value: strings.Join(configured, ",")}
+	}
 	changes := map[string]*string{}
 	for name, s := range present {
-		if _, wanted := d[name]; s.assigned && !wanted {
+		if _, ok := wanted[name]; s.assigned && !ok {
 			changes[name] = nil
 		}
 	}
-	for name, s := range d {
+	for name, s := range wanted {
 		if has, ok := present[name]; !ok || has.value != s.value {
 			changes[name] = &s.value
 		}
 	}
-	for setting, value := range changes {
-		err := pgx.BeginFunc(ctx, to.Pool, func(tx pgx.Tx) error { return assign(ctx, tx, setting, value) })
-		if sqlstate.IsRefusal(err) {
-			return &UnfitError{name, fmt.Errorf("it cannot take the first store's %s: %w", setting, err)}
-		} else if err != nil {
-			return err
-		}
-		slog.Info("gave a store the first store's setting", "store", name, "setting", setting)
-	}
-	return nil
+	return changes
 }
 
 // assign resets the setting if the value is nil. A list has its own quoting, which only FROM CURRENT keeps.
@@ -108,7 +131,7 @@ func assign(ctx context.Context, tx pgx.Tx, name string, value *string) error {
 	var sql string
 	err := tx.QueryRow(ctx, `SELECT CASE
 		WHEN $2::text IS NULL THEN format('ALTER ROLE ALL RESET %I', $1::text)
-		WHEN $1 = 'search_path' THEN format('SELECT pg_catalog.set_config(%L, %L, true); ALTER ROLE ALL SET %1$I FROM CURRENT', $1, $2)
+		WHEN $1 = 'search_path' THEN format('SELECT pg_catalog.set_config(%L, %L, true); ALTER ROLE ALL SET %1$I FROM CURRENT; RESET %1$I', $1, $2)
 		ELSE format('ALTER ROLE ALL SET %I TO %L', $1, $2) END FROM pg_advisory_xact_lock(hashtextextended('cleave defaults', 0))`,
 		name, value).Scan(&sql)
 	if err == nil {

@@ -115,6 +115,8 @@ BEGIN ATOMIC
     FROM pg_catalog.pg_db_role_setting, unnest(setconfig) item
     WHERE setrole IN (0, (SELECT oid FROM pg_catalog.pg_roles WHERE rolname = session_user))
         AND setdatabase IN (0, (SELECT oid FROM pg_catalog.pg_database WHERE datname = current_database()))
-        AND split_part(item, '=', 1) LIKE '%.%' AND split_part(item, '=', 1) !~* '^(pg_stat_statements|auto_explain|pgaudit)\.'
+        AND split_part(item, '=', 1) LIKE '%.%' AND split_part(item, '=', 1) !~* '^(pg_stat_statements|auto_explain|pgaudit|cleave)\.'
+        -- These stand for the first store's configuration, whose custom settings are not listed there either.
+        AND ((setrole, setdatabase) = (0, 0) AND lower(split_part(item, '=', 1)) = ANY (string_to_array(current_setting('cleave.configured', true), ','))) IS NOT TRUE
     ORDER BY 1, setrole DESC, setdatabase DESC);
 END;
