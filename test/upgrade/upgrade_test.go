@@ -5,9 +5,11 @@ package upgrade_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -107,6 +109,10 @@ func ownObjects(t *testing.T, c *clustertest.Cluster, store string) (all []strin
 	return all
 }
 
+func without(all, others []string) []string {
+	return slices.DeleteFunc(slices.Clone(all), func(s string) bool { return slices.Contains(others, s) })
+}
+
 func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 	ctx, options := t.Context(), clustertest.Options{Stores: []string{"shared", "orders", "billing"}, Routers: 3}
 	fresh := clustertest.Start(t, options)
@@ -163,7 +169,10 @@ func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 	require.ErrorContains(t, err, "this cleave reads format 1")
 	require.Zero(t, count(t, c, `SELECT count(*) FROM cleave.leases WHERE router ^@ 'router-2'`))
 	for _, store := range options.Stores {
-		assert.ElementsMatch(t, wanted[store], ownObjects(t, c, store), "store %s", store)
+		found := ownObjects(t, c, store)
+		assert.Empty(t, without(wanted[store], found), "missing in store %s", store)
+		// The release gave a key's stand-in to every store, and not only to those of its move.
+		assert.Empty(t, without(found, slices.Concat(slices.Collect(maps.Values(wanted))...)), "left over in store %s", store)
 	}
 
 	t.Log("both moves go on")

@@ -3,10 +3,15 @@
 CREATE FUNCTION cleave.regenerate() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     reader regprocedure;
+    c      cleave.captured;
 BEGIN
     PERFORM cleave.create_guard(group_id) FROM (SELECT 0 UNION SELECT group_id FROM cleave.authority) g (group_id);
     PERFORM cleave.capture_table(group_id, relation) FROM cleave.captured;
-    PERFORM cleave.create_capture(group_id, relation, layout) FROM cleave.captured;
+    FOR c IN TABLE cleave.captured LOOP
+        EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', c.relation::regclass); -- no writer may see the triggers change
+        PERFORM cleave.create_capture(c.group_id, c.relation, c.layout);
+        PERFORM cleave.arm_capture(c.group_id, c.relation, c.layout);
+    END LOOP;
     PERFORM cleave.drop_key_functions(id, true), cleave.build_stand_in(s) FROM cleave.stand_ins s WHERE stage > 0 OR made_from IS NOT NULL;
     FOR reader IN SELECT oid FROM pg_proc WHERE pronamespace = 'cleave'::regnamespace AND starts_with(proname, 'read_as_') LOOP
         EXECUTE format('DROP FUNCTION %s', reader);
