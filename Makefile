@@ -12,7 +12,7 @@ TIMED          := cleave/examples/shop/judge cleave/test/e2e
 TIMED_PARALLEL ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) < 16 ? 2 : 4 )))
 
 # The packages whose tests start no cluster run under the race detector, and so does one sale through a cluster.
-# Those of node and replicate start their own.
+# node starts whole stores, and replicate is slow enough without it.
 CLUSTERED = $(TIMED) cleave/internal/node cleave/internal/move/replicate $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
 	awk '/testkit.clustertest|ops.dev/ {print $$1}')
 RACED_SALE := TestHotRowSellsOutExactly

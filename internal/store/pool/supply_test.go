@@ -26,6 +26,7 @@ func TestWaiterTakesAConnectionThatComesFreeBeforeItsOwnOpens(t *testing.T) {
 		require.NoError(t, err)
 		require.Same(t, freed, got)
 		time.Sleep(2 * time.Second)
+		synctest.Wait()
 		require.Same(t, opened, s.pop(anyConn))
 	})
 }
@@ -54,6 +55,7 @@ func TestRushOpensFewAtATimeAndEveryWaiterGetsAnAnswer(t *testing.T) {
 		}
 		clients.Wait()
 		time.Sleep(time.Second)
+		synctest.Wait()
 		require.Empty(t, s.waiting)
 	})
 }

@@ -39,6 +39,11 @@ var build = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
+	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+		path := filepath.Join(root, "bin", "race", "cleave") // `go tool` ignores -race
+		_, err := goCommand("build", "-race", "-o", path, "cleave/cmd/cleave")
+		return path, err
+	}
 	// The first run names a temporary copy, and fills the cache for the second.
 	if _, err := goCommand("tool", "-n", "cleave/cmd/cleave"); err != nil {
 		return "", err
@@ -50,9 +55,6 @@ func goCommand(args ...string) (string, error) {
 	var stderr strings.Builder
 	cmd := exec.Command("go", args...)
 	cmd.Stderr = &stderr
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
-		cmd.Env = append(os.Environ(), "GOFLAGS=-race "+os.Getenv("GOFLAGS"))
-	}
 	out, err := cmd.Output()
 	if err != nil {
 		return "", fmt.Errorf("go %s: %w\n%s", strings.Join(args, " "), err, &stderr)
