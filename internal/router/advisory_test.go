@@ -60,7 +60,7 @@ func TestDrawsAreReplicatedAndDefaultsStopNothing(t *testing.T) {
 	awaitBackend(t, direct, `wait_event = 'SyncRep' AND usename = 'app'`)
 	require.Empty(t, done)
 	c.Heal()
-	<-done
+	require.Contains(t, []string{"", sqlstate.Retry, sqlstate.OutcomeUnknown}, sqlstate.Of(<-done))
 
 	alter := `ALTER DATABASE ` + c.Config.Database
 	runAll(t, c.Connect(0), alter+` SET default_transaction_read_only = on;`+alter+` SET role = pg_monitor;`+alter+` SET quote_all_identifiers = on`)

@@ -255,7 +255,9 @@ func (s *session) rollback() {
 		return
 	}
 	s.endParts(rollbackQuery)
-	s.setEnv(s.tx.env)
+	if s.setEnv(s.tx.env); s.tx.commitsWithin {
+		s.keepSettings()
+	}
 	s.forget(false)
 }
 

@@ -66,7 +66,7 @@ func (s *session) queueSequenceReset(p *part, r *request) {
 			s.missPending()
 		}
 		if p.noted = s.keepsCache(p, r); p.noted {
-			p.conn.QueueSilent(new(aboutSequences(`SELECT cleave.note_drawn($1, $2)`, r.Plan)))
+			p.conn.QueueSilent(new(s.aboutSequences(`SELECT cleave.note_drawn($1, $2)`, r.Plan)))
 		} else {
 			p.conn.QueueSilent(&wire.Query{SQL: "DISCARD SEQUENCES"})
 			p.conn.CachedSince = time.Time{}
@@ -117,20 +117,22 @@ func (s *session) readsBackAtOnce(r *request) bool {
 		(r.ranAt.noted || r.alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || s.asksForSequences())
 }
 
-func drawnQuery(plan *analyze.Plan) wire.Query {
-	return aboutSequences(`SELECT * FROM cleave.drawn($1, $2)`, plan)
+func (s *session) drawnQuery(plan *analyze.Plan) wire.Query {
+	return s.aboutSequences(`SELECT * FROM cleave.drawn($1, $2)`, plan)
 }
 
-func aboutSequences(sql string, plan *analyze.Plan) wire.Query {
+func (s *session) aboutSequences(sql string, plan *analyze.Plan) wire.Query {
 	var names []string
 	for _, sequence := range plan.Sequences {
-		names = append(names, sequence.Qualified)
+		if name, ok := wire.Encode(sequence.Qualified, s.env.encoding); ok {
+			names = append(names, name)
+		}
 	}
 	return wire.Text(sql, strings.Join(names, "\n"), strconv.FormatBool(drawsUnseen(plan)))
 }
 
 // keepDrawn takes the result of the latest draw's drawnQuery.
-func (s *session) keepDrawn(_ *part, r wire.Result) {
+func (s *session) keepDrawn(r wire.Result) {
 	last := len(s.tx.draws) - 1
 	d := s.tx.draws[last]
 	s.tx.draws = s.tx.draws[:last]
@@ -161,8 +163,9 @@ func (s *session) storeDrawn(d draw, r wire.Result) {
 
 // sequenceKey is a sequence's OID in the first store, or its name if the catalog lacks it.
 func (s *session) sequenceKey(plan *analyze.Plan, name string) string {
+	decoded, _ := wire.Decode(name, s.env.encoding)
 	for _, known := range [][]*catalog.Relation{plan.Sequences, s.view.Catalog.Relations} {
-		if i := slices.IndexFunc(known, func(rel *catalog.Relation) bool { return rel.Qualified == name }); i >= 0 {
+		if i := slices.IndexFunc(known, func(rel *catalog.Relation) bool { return rel.Qualified == decoded }); i >= 0 {
 			return keyOf(known[i])
 		}
 	}
@@ -216,7 +219,7 @@ func (s *session) readBackDraws() error {
 			s.miss(d.plan)
 			continue
 		}
-		results, err := s.exec(d.at, drawnQuery(d.plan))
+		results, err := s.exec(d.at, s.drawnQuery(d.plan))
 		if err != nil {
 			return err
 		}

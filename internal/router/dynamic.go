@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"regexp"
 	"slices"
@@ -40,7 +41,7 @@ func passesLock(r *request) bool {
 // refuseHiddenLocks comes before a statement.
 func (s *session) refuseHiddenLocks(r *request) error {
 	if !r.State.FreeSQL || !runsQuery(r) || !passesLock(r) {
-		return s.refuseUnguarded(r)
+		return cmp.Or(s.refuseUnguarded(r), s.refuseCascadedLocks(r))
 	}
 	home, err := s.mainHome(r)
 	if err == nil && home.Index != 0 {

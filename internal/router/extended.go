@@ -200,7 +200,7 @@ func (p *portal) readArguments(f *wire.Fields) (name []byte) {
 
 func (p *portal) use(st *statement) {
 	p.statement, p.query.SQL, p.query.ParamOIDs = st, st.text, st.oids
-	p.query.Once = st.name == "" && len(p.query.Params) == 0 || st.Plan != nil && st.Time.Words // which a plan would keep
+	p.query.Once = st.name == "" && len(p.query.Params) == 0 || st.Plan != nil && (st.Time.Words || st.State.Folds) // which a plan would keep
 }
 
 func (s *session) portal(name []byte) *portal {

@@ -118,6 +118,9 @@ func (s *session) settingNames(r *request) []string {
 	}
 	text := strings.Join(texts, " ")
 	names := customSetting.FindAllString(text, -1)
+	if r.Kind == analyze.DDL {
+		return append(names, s.view.Catalog.Settings...)
+	}
 	if !r.State.HidesSetting {
 		return names
 	}
@@ -136,7 +139,7 @@ func (s *session) settingNames(r *request) []string {
 
 func (p *part) noteSettings(names ...string) {
 	for _, name := range names {
-		if name = strings.ToLower(name); !isPrivateSetting(name) && !slices.Contains(p.settings.names, name) {
+		if name = strings.ToLower(name); !isPrivateSetting(name) && !strings.HasSuffix(name, ".") && !slices.Contains(p.settings.names, name) {
 			p.settings.names = append(p.settings.names, name)
 		}
 	}

@@ -60,9 +60,10 @@ func (s *session) pinFor(p *part, r *request) {
 	if r.State.Seeds {
 		s.noteSeed(p, r)
 	}
-	if r.SessionState {
+	if r.SessionState || r.Kind == analyze.DDL && !r.NoTransaction { // which event triggers and defaults may be behind
 		s.riskSettings(p, r)
 	}
+	s.queueUnseen(p, r)
 	s.queueGuardWait(p, r)
 	s.unseenCursors = s.unseenCursors || r.Opaque || r.State.Cursors
 	s.pins.locked, s.pins.forGood = s.pins.locked || r.SessionLock, s.pins.forGood || r.State.Stays

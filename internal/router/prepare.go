@@ -135,7 +135,7 @@ func (s *session) evaluate(r *request, sql string) ([][]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if len(homes) > 1 || piece.MayWrite || len(piece.Reads) > 0 || piece.LastValue {
+	if len(homes) > 1 || piece.MayWrite || len(piece.Reads) > 0 || piece.LastValue || piece.SessionState || piece.Advisory {
 		return nil, sqlstate.Errorf(sqlstate.Unsupported, "a router cannot evaluate this argument; select its value first")
 	}
 	if err := s.isolate(piece, homes); err != nil {
@@ -143,6 +143,10 @@ func (s *session) evaluate(r *request, sql string) ([][]byte, error) {
 	}
 	p := s.tx.part(homes[0])
 	s.noteUse(p, piece)
+	if draws(piece.Plan) {
+		s.missPending()
+		s.miss(piece.Plan)
+	}
 	results, err := s.exec(p, piece.query)
 	if err != nil {
 		return nil, err

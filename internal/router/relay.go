@@ -39,7 +39,7 @@ func (rl *relay) receive(p *part, r *request) (string, error) {
 		rl.session.tx.clock.now = results[1].Rows[0][0]
 	}
 	if r.readsDrawn {
-		rl.session.keepDrawn(p, results[len(results)-1])
+		rl.session.keepDrawn(results[len(results)-1])
 	}
 	return results[0].Tag, nil
 }

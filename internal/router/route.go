@@ -76,18 +76,12 @@ func (s *session) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Stor
 	}
 	first := s.stores.First()
 	needsFirst := plan.Advisory || plan.Temp || plan.LargeObjects || plan.Unknown && (s.pinned[first] != nil || s.tx.changedSchema)
-	if c, ok := s.cursors[plan.Name]; ok && len(homes) == 0 {
-		homes = append(homes, c.store)
-	}
-	if at := s.tx.cursorAt; at != nil && (plan.State.TakesCursor || plan.State.ListsCursors) && len(homes) == 0 {
+	if at := s.stateHome(plan); at != nil && len(homes) == 0 {
 		homes = append(homes, at)
 	}
 	// A query that reads the catalog beside a table must see the first store's, unless it joins the two by tableoid.
 	needsFirst = needsFirst || plan.State.ReadsCatalog && !plan.State.ListsCursors && plan.Kind == analyze.Select && !plan.MayWrite && !plan.State.TableOID &&
 		len(plan.Locks)+len(plan.Sequences) == 0
-	if at := s.pins.seed.at; at != nil && plan.State.Random && len(homes) == 0 {
-		homes = append(homes, at)
-	}
 	if len(homes) == 0 {
 		needsFirst = needsFirst || plan.SystemCatalog || plan.Unknown || plan.MayWrite || plan.Opaque || plan.SessionState || plan.BackendPID
 		if !needsFirst {
@@ -98,6 +92,19 @@ func (s *session) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Stor
 		homes = append(homes, first)
 	}
 	return homes, nil
+}
+
+// stateHome returns the store that has the cursor or the seed which a statement needs, or nil.
+func (s *session) stateHome(plan *analyze.Plan) *store.Store {
+	switch c, declared := s.cursors[plan.Name]; {
+	case declared:
+		return c.store
+	case s.tx.cursorAt != nil && (plan.State.TakesCursor || plan.State.ListsCursors):
+		return s.tx.cursorAt
+	case plan.State.Random:
+		return s.pins.seed.at
+	}
+	return nil
 }
 
 // nearestStore is where a statement that needs no particular store is cheapest. Listeners hear every store, so

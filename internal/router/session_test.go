@@ -54,6 +54,7 @@ func TestSessionsKeepTheirOwnState(t *testing.T) {
 		{"local settings", localSettingsCostNothing},
 		{"custom settings", customSettingsAreDefinedOnlyWhereSet},
 		{"hidden settings", hiddenSettingsFollowTheirSession},
+		{"code that no statement shows", unseenCodeLeavesNoMark},
 		{"dynamic SQL", dynamicSQLLeavesNothingBehind},
 		{"cursors", cursorsAreFound},
 		{"portals", portalsAreBoundAtBind},
@@ -128,6 +129,43 @@ func hiddenSettingsFollowTheirSession(t *testing.T, c *compared) {
 		c.ok(change...)
 		c.ok(forEach(show + ";"))
 		other.ok(forEach(show + ";"))
+	}
+}
+
+func unseenCodeLeavesNoMark(t *testing.T, c *compared) {
+	other := c.session(t, "")
+	c.ok(`CREATE FUNCTION mark(what text) RETURNS bool LANGUAGE sql AS $$ SELECT set_config('unseen.mark', what, false) <> '' $$;
+		CREATE FUNCTION marking() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM mark('cascade'); RETURN NULL; END $$;
+		CREATE FUNCTION on_ddl() RETURNS event_trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM public.mark(TG_TAG); END $$;
+		CREATE FUNCTION clause() RETURNS int LANGUAGE sql SET unseen.clause = 1 AS 'SELECT min(id) FROM b';
+		CREATE FUNCTION folded() RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT current_setting('unseen.mark', true) $$;
+		CREATE FUNCTION frozen() RETURNS timestamptz LANGUAGE plpgsql AS $$ BEGIN RETURN 'now'::timestamptz; END $$;
+		CREATE PROCEDURE halfway() LANGUAGE plpgsql AS $$ BEGIN PERFORM mark('kept') FROM b; COMMIT; RAISE 'late'; END $$;
+		ALTER TABLE c_log ADD parent int REFERENCES a ON DELETE CASCADE; INSERT INTO a VALUES (9); INSERT INTO c_log (parent) VALUES (9);
+		CREATE TRIGGER marking AFTER DELETE ON c_log FOR EACH ROW EXECUTE FUNCTION marking()`)
+	for _, change := range []string{
+		`SELECT clause()`, `DELETE FROM a WHERE id = 9`, `CALL halfway()`,
+		`CREATE DOMAIN marked AS text CHECK (mark(VALUE))`, `SELECT 'domain'::marked FROM b`, `DROP DOMAIN marked`,
+		`CREATE EVENT TRIGGER on_ddl ON ddl_command_start WHEN TAG IN ('COMMENT') EXECUTE FUNCTION on_ddl()`, `COMMENT ON TABLE a IS 'x'`,
+		`DROP EVENT TRIGGER on_ddl`, `ALTER TABLE c_log DROP parent`,
+	} {
+		c.same(change)
+		for _, session := range []*compared{other, c} {
+			session.ok(forEach(`SELECT quote_nullable(current_setting('unseen.mark', true)), current_setting('unseen.clause', true) IS NULL FROM @;`))
+		}
+	}
+	for _, session := range []*compared{c, other, c, other} {
+		session.ok(`SELECT mark('` + fmt.Sprint(session == c) + `') FROM b`)
+		var got string
+		for range 8 { // by when a prepared statement has a generic plan
+			result := session.routed.PgConn().ExecParams(t.Context(), `SELECT folded() FROM b WHERE id = $1`, [][]byte{{'1'}}, nil, nil, nil).Read()
+			require.NoError(t, result.Err)
+			got = string(result.Rows[0][0])
+		}
+		require.Contains(t, got, fmt.Sprint(session == c))
+	}
+	for range 3 {
+		c.session(t, "").ok(`SELECT frozen() = now()`)
 	}
 }
 
@@ -296,7 +334,8 @@ func clientsMayUseOtherEncodings(t *testing.T, c *compared) {
 		other.ok(in(`SELECT length('#') AS "#" -- #`), `BEGIN`, `SELECT now() IS NULL FROM a`,
 			in(`UPDATE b SET v = '#' WHERE now() IS NOT NULL`), in(`UPDATE c SET v = '#' WHERE id = 2`),
 			in(`SELECT b.id, convert_to(b.v, 'UTF8'), c.v FROM b JOIN c USING (v) WHERE b.v = '#' AND c.id = 2 ORDER BY 1`),
-			in(`CREATE VIEW "#" AS SELECT v FROM b`), `COMMIT`, in(`TABLE "#"`), in(`DROP VIEW "#"`))
+			in(`CREATE TABLE "#" (id serial)`), `COMMIT`, in(`INSERT INTO "#" DEFAULT VALUES`), in(`SELECT currval('"#_id_seq"')`), in(`DROP TABLE "#"`),
+			in(`SET my.word = '#'`), forEach(`SELECT convert_to(current_setting('my.word'), 'UTF8') FROM @;`))
 	}
 	c.ok(`BEGIN`, `SET LOCAL client_encoding = LATIN1`, "SELECT convert_to('\xe9', 'UTF8') FROM b", `COMMIT`, `SELECT convert_to('é', 'UTF8') FROM b`)
 }

@@ -202,6 +202,7 @@ func (s *session) riskSettings(p *part, r *request) {
 		return
 	}
 	s.tx.changedSettings, s.tx.settingsLast = true, true
+	s.tx.commitsWithin = s.tx.commitsWithin || r.Commits && r.alone
 	c := &p.settings
 	c.unknown, c.unread, c.opaque = true, true, c.opaque || r.Opaque
 	p.noteSettings(s.settingNames(r)...)

@@ -51,6 +51,7 @@ type txn struct {
 	lastSavepoint   int
 	changedSettings bool
 	timed           bool // it has set transaction_timeout
+	commitsWithin   bool // a procedure may have committed some of them
 	settingsLast    bool // some of those changes may outlast it
 	resetAll        bool // which takes the router's own settings too, in each part that replays it
 	changedSchema   bool

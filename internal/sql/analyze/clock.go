@@ -126,6 +126,7 @@ func (a *analysis) timeInCascade(s scope, k *catalog.ForeignKey, action catalog.
 	inner := newAnalysis(a.cache, s.path)
 	inner.cascading = append(slices.Clip(a.cascading), k)
 	inner.actNatively(scope{path: s.path}, k, action, event)
+	a.stateInCascade(k.Child.Root, inner.plan)
 	t := &inner.plan.Time
 	if t.Stored || t.Own {
 		add(&a.plan.Time.Cascades, k.Child.Root)

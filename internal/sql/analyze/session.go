@@ -15,6 +15,7 @@ import (
 type State struct {
 	Seeds, Random bool // it calls setseed; it calls random or its like
 
+	SetsSetting     bool     // it calls set_config, perhaps in a stored expression
 	ComputesSetting bool     // its own text calls set_config with a computed name
 	HidesSetting    bool     // a function does so, or may change a custom setting in dynamic SQL
 	ObscuresSetting bool     // and that name may be in none of the statement's values
@@ -23,6 +24,9 @@ type State struct {
 	ComputesRead    bool     // it or a function reads a setting by a computed name
 	AsksSetting     bool     // it reads some setting, perhaps in a view, default or policy
 
+	Defines       []string // the custom settings in its functions' SET clauses
+	Cascades      []Cascade
+	Folds         bool // a plan for it, or for a function's statement, may keep a value of one session or time
 	Stays         bool // it leaves something on the connection that nothing shows, such as a loaded library
 	Cursors       bool // a function may leave a cursor open
 	TakesCursor   bool // a function may use a cursor that it has not opened
@@ -48,8 +52,11 @@ type State struct {
 	HiddenFact    string // a size or statistic that a function or view asks for, of tables that are not known
 }
 
-// Any says whether the statement has to do with any of it.
-func (s *State) Any() bool { return !reflect.ValueOf(s).Elem().IsZero() }
+// Any says whether the statement has to do with any of it, other than by a policy's or view's read of a setting.
+func (s State) Any() bool {
+	s.AsksSetting = false
+	return !reflect.ValueOf(&s).Elem().IsZero()
+}
 
 // ClassStatistics are the columns of pg_class that only a table's owner keeps.
 var ClassStatistics = []string{"reltuples", "relpages", "relallvisible", "relallfrozen"}
@@ -93,8 +100,10 @@ func (a *analysis) stateInExpression(s scope, m message) {
 // stateInFunction notes any use of a function, in a stored expression too.
 func (a *analysis) stateInFunction(f *catalog.Function) {
 	l := &a.plan.State
+	a.stateInDefinition(f)
 	switch {
 	case f.Builtin:
+		l.SetsSetting = l.SetsSetting || f.Name == "set_config"
 		l.AsksSetting, l.Nextval = l.AsksSetting || f.Name == "current_setting", l.Nextval || f.Name == "nextval"
 		l.Lastval, l.SetsSequences = l.Lastval || f.Name == "lastval", l.SetsSequences || f.Name == "setval"
 		l.ListsChannels = l.ListsChannels || f.Name == "pg_listening_channels"
@@ -123,6 +132,8 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 		a.plan.Time.Words = slices.ContainsFunc(Find[*pg.A_Const](tree), func(n *pg.A_Const) bool { return HasTimeWord(n.GetSval().GetSval()) })
 	}
 	l.SetsLocally = a.onlySetsLocally(tree.GetSelectStmt())
+	l.Folds = l.Folds || a.folds()
+	a.stateInConversions()
 }
 
 // stateInRelation notes a read of a system relation.
@@ -188,6 +199,8 @@ func (a *analysis) dynamicSQL(b body) {
 	p := a.plan
 	p.State.FreeSQL = p.State.FreeSQL || b.freeSQL
 	for _, text := range b.strings {
+		word := slices.Contains(TimeWords, strings.ToLower(strings.Trim(text, "'")))
+		p.State.Folds = p.State.Folds || word
 		p.Time.Own = p.Time.Own || text == "'now'" || b.opaque && timeWords.MatchString(text)
 		if !b.opaque {
 			continue

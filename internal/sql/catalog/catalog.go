@@ -169,6 +169,7 @@ type Function struct {
 	Result       string // likewise; empty for a procedure
 	Source       string
 	Path         []string     // its own search_path; nil if it runs under the caller's
+	Sets         []string     // the names in its SET clauses
 	Uses         Dependencies // of a SQL-standard body, of its arguments' defaults, or an aggregate's steps
 }
 
@@ -234,6 +235,9 @@ func (c *Catalog) AllFunctions() []*Function {
 	})
 	return all
 }
+
+// Conversions stands for an operator whose functions are those of the application's casts and domains' checks.
+const Conversions = "::"
 
 // Operators returns the functions behind the operators of this name that are not built in.
 func (c *Catalog) Operators(name string) []*Function { return c.operators[name] }

@@ -169,8 +169,9 @@ func (l linker) linkFunctions() {
 		l.functionByOID[f.OID] = f
 		l.functions[f.Name] = append(l.functions[f.Name], f)
 		for _, s := range row.Settings {
-			if list, ok := strings.CutPrefix(s, "search_path="); ok {
-				f.Path = SplitPath(list)
+			name, value, _ := strings.Cut(s, "=")
+			if f.Sets = append(f.Sets, name); name == "search_path" {
+				f.Path = SplitPath(value)
 			}
 		}
 	}

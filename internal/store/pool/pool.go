@@ -51,7 +51,8 @@ type Conn struct {
 	Defaults *Defaults
 	// CachedSince is when it last forgot its sequences, if it may hold values that one with a CACHE has given it.
 	CachedSince time.Time
-	PastGuards  bool // it has waited for the commits that an earlier primary's advisory locks protected
+	PlannedFor  uint32 // the session whose values its plans may hold
+	PastGuards  bool   // it has waited for the commits that an earlier primary's advisory locks protected
 
 	custom    map[string]bool // the custom settings that it may have defined; true if that is sure
 	proof     wire.Query      // tells the store that the connection is a router's

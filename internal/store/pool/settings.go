@@ -63,14 +63,16 @@ func (s *Settings) equal(other *Settings) bool {
 	return s == other || other != nil && s.key == other.key
 }
 
-// Assignments returns the queries that set values, for the session or for the transaction. Roles go last, since the
-// user may have rights that they lack.
+// ranks order assignments. The encoding is that of the other values, and the user may have rights that its roles lack.
+var ranks = map[string]int{"client_encoding": -1, "session_authorization": 1, "role": 2}
+
+// Assignments returns the queries that set values, for the session or for the transaction.
 func Assignments(values map[string]string, local bool) []wire.Query {
 	sql := `SELECT pg_catalog.set_config($1, $2, false)`
 	if local {
 		sql = `SELECT pg_catalog.set_config($1, $2, true)`
 	}
-	rank := func(name string) int { return slices.Index([]string{"session_authorization", "role"}, name) }
+	rank := func(name string) int { return ranks[name] }
 	var queries []wire.Query
 	for _, name := range slices.SortedFunc(maps.Keys(values), func(a, b string) int { return rank(a) - rank(b) }) {
 		if values[name] != Defined {

@@ -1,0 +1,69 @@
+package analyze
+
+import (
+	"regexp"
+	"slices"
+	"strings"
+
+	"cleave/internal/sql/catalog"
+)
+
+// Some code runs, or leaves its mark on a connection, with no call that a statement shows.
+
+// Cascade is what a foreign key's action, which a router runs in the child's store, does there to the session.
+type Cascade struct {
+	Table *catalog.Relation
+	*Plan
+}
+
+// stateInCascade takes the plan of a foreign key's action on a table.
+func (a *analysis) stateInCascade(table *catalog.Relation, action *Plan) {
+	l := &a.plan.State
+	if action.SessionState || action.Advisory || len(action.Sequences) > 0 {
+		l.Cascades = append(l.Cascades, Cascade{table, action})
+	}
+	l.Cascades = append(l.Cascades, action.State.Cascades...)
+}
+
+// stateInConversions makes any query one that may change settings, if a cast or a domain's check can. Nothing in its text
+// says which of those it uses.
+func (a *analysis) stateInConversions() {
+	p := a.plan
+	functions := a.catalog.Operators(catalog.Conversions)
+	if functions == nil || p.State.SetsLocally || (p.Kind < Select || p.Kind > Explain) && p.Kind != Declare {
+		return
+	}
+	inner := newAnalysis(a.cache, p.Path)
+	for _, f := range functions {
+		if f.Builtin || f.Extension == "" {
+			inner.function(scope{path: p.Path}, f)
+		}
+	}
+	if in := inner.plan; in.State.SetsSetting || in.State.HidesSetting {
+		p.SessionState, p.State.HidesSetting = true, true
+	}
+}
+
+var (
+	usesRows      = regexp.MustCompile(`(?i)\bfrom\s+[\w."]+\s*(;|$|\b(as|where|join|limit|order)\b|\w+\s+(where|join)\b)`)
+	immutableCall = new(int) // marks an analysis that has met an immutable function of the application's
+)
+
+// stateInDefinition notes what any call of one of the application's functions leaves.
+func (a *analysis) stateInDefinition(f *catalog.Function) {
+	l := &a.plan.State
+	for _, name := range f.Sets {
+		if name = strings.ToLower(name); strings.Contains(name, ".") && !slices.Contains(l.Defines, name) {
+			l.Defines = append(l.Defines, name)
+		}
+	}
+	if f.Immutable && !f.Builtin && f.Extension == "" {
+		a.first(immutableCall, "")
+		l.Folds = l.Folds || usesRows.MatchString(f.Source)
+	}
+}
+
+// folds says whether a plan could keep what an immutable function has wrongly made of the session or the time.
+func (a *analysis) folds() bool {
+	return !a.first(immutableCall, "") && (a.plan.State.AsksSetting || a.plan.Time.Stored)
+}
