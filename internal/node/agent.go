@@ -150,7 +150,9 @@ func (a *agent) holdSeal(ctx context.Context, goal election.Goal) error {
 	if !warm {
 		backOff(ctx, a.setbacks.leads, longestAbsence) // or a node that cannot start would run through the terms
 	}
-	disk := election.Disk{End: a.has.End, System: a.has.System, Spared: a.has.Spared, Trusted: a.trusted || a.server.Founding(), Warm: warm}
+	disk := election.Disk{
+		End: a.has.End, System: a.has.System, Spared: a.has.Spared, Trusted: a.trusted || a.server.Founding(), Warm: warm, Resting: a.has.Resting,
+	}
 	a.note(func(l *election.Local) { l.Reached, l.Disk, l.QuietSince = goal, disk, quietSince.Sub(a.started) })
 	<-ctx.Done()
 	return nil

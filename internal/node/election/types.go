@@ -58,6 +58,7 @@ type Disk struct {
 	Spared  bool         `json:"spared"`  // it was emptied on purpose, when a majority without it held every acknowledged write
 	Trusted bool         `json:"trusted"` // it may lead even though most disks are empty
 	Warm    bool         `json:"warm"`    // its PostgreSQL is running, so a promotion is quick
+	Resting bool         `json:"resting"` // it shut down cleanly as the primary, and alone has the rows of unlogged tables
 }
 
 // Reading is a position that a running PostgreSQL reported: what a primary has flushed, or a standby has received.

@@ -71,6 +71,7 @@ func (n *Node) castVote() {
 			prefer(a.index == successor, b.index == successor),
 			prefer(!a.Full, !b.Full),
 			prefer(a.Disk.Warm, b.Disk.Warm),
+			prefer(a.Disk.Resting, b.Disk.Resting),
 			cmp.Compare(b.index, a.index))
 	})
 	n.round.vote, n.round.silence = best.index, 0

@@ -19,13 +19,16 @@ import (
 
 // Contents describes a data directory. The zero Contents is an empty one.
 type Contents struct {
-	System uint64
-	End    wal.Position
-	Spared bool // it is empty because of a rebuild that Spare allowed
+	System  uint64
+	End     wal.Position
+	Spared  bool // it is empty because of a rebuild that Spare allowed
+	Resting bool // it is a primary's, after a clean shutdown
 }
 
 // control is the output of pg_controldata, by label.
 type control map[string]string
+
+func (c control) resting() bool { return c["Database cluster state"] == "shut down" }
 
 func labelled(text string) map[string]string {
 	values := map[string]string{}
@@ -70,7 +73,7 @@ func (s *Server) Inspect(ctx context.Context) (Contents, error) {
 		return Contents{}, err
 	}
 	end, err := s.log.End(start + 1)
-	return Contents{System: system, End: end}, err
+	return Contents{System: system, End: end, Resting: c.resting()}, err
 }
 
 // recoveryStart returns the checkpoint from which PostgreSQL would recover.

@@ -46,7 +46,7 @@ func (s *Server) Start(ctx context.Context, has Contents, upstream *Upstream) (*
 	if err := s.prepareStart(c, has.End.Timeline, upstream); err != nil {
 		return nil, err
 	}
-	if err := s.keepUnlogged(upstream == nil && c["Database cluster state"] == "shut down"); err != nil {
+	if err := s.keepUnlogged(upstream == nil && c.resting()); err != nil {
 		return nil, err
 	}
 	settings := s.standbyLimits(c)
