@@ -47,12 +47,17 @@ func TestAnOpenTransactionCannotReadAnOldCopy(t *testing.T) {
 	source, target := pair(t)
 	cached := source.app(`PREPARE cached AS TABLE orders`, `BEGIN`, `EXECUTE cached`)
 	cursor := source.app(`BEGIN`, `DECLARE c CURSOR FOR TABLE events`)
+	idle := source.app(`PREPARE cached AS TABLE orders`, `EXECUTE cached`)
 	bystander := source.app(`BEGIN`, `TABLE customers`)
-	flip(source, target)
+	attempt, record := source.raise()
+	sequences, err := fence.HandOver(t.Context(), source.db, 1, attempt)
+	require.NoError(t, err)
+	require.NoError(t, fence.TakeOver(t.Context(), target.db, 1, record.Epoch, sequences)) // and the old copy is not yet retired
 	for conn, sql := range map[*pgx.Conn]string{cached: `EXECUTE cached`, cursor: `FETCH c`} {
 		_, err := conn.Exec(t.Context(), sql)
 		require.Error(t, err, sql)
 	}
+	refused(t, idle, `EXECUTE cached`, `TABLE orders`)
 	exec(t, bystander, `TABLE customers; COMMIT`)
 }
 

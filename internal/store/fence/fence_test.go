@@ -182,7 +182,11 @@ func TestFenceWaitsForOpenAndPreparedWriters(t *testing.T) {
 	refused(t, writer, writes...)
 	refused(t, source.app(`SET cleave.epochs = '1'`), writes...)
 	refused(t, source.app(`SET cleave.epochs = '-1'`), writes...)
-	exec(t, writer, `TABLE orders`)
+	refused(t, writer, `TABLE orders`)
+	var proof string
+	require.NoError(t, source.db.QueryRow(t.Context(), `SELECT token FROM cleave.meta`).Scan(&proof))
+	exec(t, writer, `SELECT set_config('cleave.router', encode(sha256(convert_to(cleave.connection_name() || ' `+proof+`', 'UTF8')), 'hex'), false)`)
+	exec(t, writer, `TABLE orders`) // as a router, which finds out for itself whether the target has opened
 }
 
 func TestReopeningBeatsALateHandOver(t *testing.T) {

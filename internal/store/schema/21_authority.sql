@@ -44,6 +44,21 @@ BEGIN
         AND (even_committed OR (SELECT wait_event FROM pg_stat_get_activity(pg_locks.pid) LIMIT 1) IS DISTINCT FROM 'SyncRep');
 END $$;
 
+-- Any change to a schema's row makes every backend plan its statements anew, and takes no table's lock.
+CREATE FUNCTION cleave.drop_plans() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(hashtextextended('cleave plans', 0));
+    GRANT USAGE ON SCHEMA cleave TO PUBLIC;
+END $$;
+
+-- The backends that are neither a router's nor cleave's own, which check the epoch, nor pg_dump's, which keeps its snapshot.
+CREATE FUNCTION cleave.direct_clients() RETURNS SETOF int LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT pid FROM pg_stat_get_activity(NULL)
+    WHERE backend_type = 'client backend' AND datid = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND application_name !~ '^(cleave( |$)|pg_dump$)'
+    EXCEPT SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668052594 -- every router's connection holds this
+$$;
+
 -- holding -> fenced, once the open and prepared writers have ended. Raises lock_not_available if they take too long.
 -- Routers treat both states alike, so they are not told. The commit waits for neither disk nor standbys: if it is lost, the
 -- hand-over finds no fence, and a hand-over that is durable comes after it in the same log.
@@ -62,7 +77,9 @@ BEGIN
     IF at_epoch IS NULL OR cleave.epoch(grp) <> at_epoch THEN
         RETURN false;
     END IF;
-    RETURN cleave.set_epoch(grp, -at_epoch) < 0;
+    PERFORM cleave.set_epoch(grp, -at_epoch);
+    PERFORM cleave.drop_plans() WHERE EXISTS (SELECT FROM cleave.direct_clients());
+    RETURN true;
 END $$;
 
 CREATE FUNCTION cleave.uncalled_value(seq regclass, OUT value jsonb) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -90,7 +107,7 @@ BEGIN
     END IF;
     UPDATE cleave.authority SET state = 'handed', sequences = cleave.sequence_values(grp)
     WHERE group_id = grp RETURNING sequences INTO a.sequences;
-    PERFORM cleave.touch();
+    PERFORM cleave.evict_readers(grp), cleave.touch();
     RETURN a.sequences;
 END $$;
 
@@ -145,31 +162,22 @@ BEGIN
     IF FOUND THEN
         PERFORM cleave.set_epoch(grp, 0), cleave.touch();
         PERFORM cleave.exhaust_sequences();
-        -- Any change to a schema's row makes every backend plan its statements anew, and takes no table's lock.
-        GRANT USAGE ON SCHEMA cleave TO PUBLIC;
+        PERFORM cleave.drop_plans();
     END IF;
 END $$;
 
--- A transaction that holds a table's lock already does not hear that its plans are stale. So this ends the transactions
--- that have read the group's old copy, other than a router's or cleave's own, which check the epoch, and pg_dump's, which
--- keeps its snapshot.
+-- A transaction that holds a table's lock already does not hear that its plans are stale. So this ends the direct clients'
+-- transactions that have read the group's old copy. It comes after the fence is committed, so no new one can begin.
 CREATE FUNCTION cleave.evict_readers(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    direct int[] := ARRAY(SELECT cleave.direct_clients());
 BEGIN
-    PERFORM pg_terminate_backend(pid) FROM pg_stat_activity
-    WHERE cleave.epoch(grp) = 0 AND backend_type = 'client backend' AND datname = current_database()
-        AND application_name NOT IN ('cleave', 'pg_dump') AND pid IN (
-            SELECT l.pid FROM pg_locks l LEFT JOIN cleave.placements p USING (relation) WHERE l.granted GROUP BY l.pid
-            HAVING bool_or(p.group_id = grp AND p.kind <> 'S' AND l.mode = 'AccessShareLock')
-                AND NOT bool_or(l.locktype = 'advisory' AND l.classid = 1668052594)); -- every router's connection holds this
-END $$;
-
--- Readers are looked for only once the seal is committed, so that none can come in between.
-CREATE PROCEDURE cleave.retire(grp int, at_epoch bigint) LANGUAGE plpgsql AS $$
-BEGIN
-    PERFORM cleave.retire_copy(grp, at_epoch);
-    COMMIT;
-    PERFORM cleave.evict_readers(grp);
+    IF direct <> '{}' THEN
+        PERFORM pg_terminate_backend(pid) FROM (
+            SELECT DISTINCT pid FROM pg_locks JOIN cleave.placements USING (relation)
+            WHERE pid = ANY (direct) AND granted AND mode = 'AccessShareLock' AND group_id = grp AND kind <> 'S') readers;
+    END IF;
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.set_epoch, cleave.enrol, cleave.hold, cleave.evict_writers, cleave.end_holders, cleave.fence, cleave.uncalled_value, cleave.sequence_values, cleave.hand_over,
-    cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy FROM PUBLIC;
+    cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy, cleave.drop_plans, cleave.evict_readers FROM PUBLIC;
