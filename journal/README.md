@@ -16,6 +16,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [hidden-work](hidden-work.md) | How does a refusal get past a function's handlers, and its DDL to the other stores? |
 | [shells](shells.md) | How does a read of a placeholder fail, when PostgreSQL has no trigger on `SELECT`? |
 | [owners-code](owners-code.md) | How does the mover run a table's code without lending it a superuser's rights? |
+| [meaning](meaning.md) | What besides rows must a move carry, or refuse, for answers to stay the same? |
+| [regrouping](regrouping.md) | How does a group gain and lose tables once it has left the first store? |
 
 ## One database from several stores
 

@@ -50,7 +50,7 @@ advisory lock that such DDL waits for, and checks that the layout it sees is sti
 
 The code still runs in the replica role, with the mover as `session_user`, as it would under native replication.
 
-## Seeding is still open
+## Seeding
 
 Seeding was thought to run only domain checks, which `cleave.checked_constant` could have refused. A function that reports its
 caller was put in eight places, and a store seeded from each, on PostgreSQL 15:
@@ -62,5 +62,20 @@ caller was put in eight places, and a store seeded from each, on PostgreSQL 15:
 | A plain table's check; an index's predicate, with or without a foreign key | No |
 
 Refusing the domains would stop nobody, since the same owner can write a generated column. Refusing all five would turn away
-ordinary schemas, for tables that are not even moving. The fix is to create each object in a restricted operation as its owner.
-That is not built.
+ordinary schemas, for tables that are not even moving. The plan was to create each object in a restricted operation as its owner.
+
+That fails on privileges: an owner need not have `CREATE` on its schema or own the parent, and a grant for the occasion is one that
+its code could use too. But PostgreSQL keeps no result of that code. It stores expressions unfolded, and the first store has already
+accepted the constants. So an event trigger makes each immutable function return a constant, and hides each domain's checks, from
+its creation until the restore's transaction ends. The spy, now in nine places, reports no superuser through a move, two
+flips, a reversal and the finish.
+
+The constant was first always null. That folded the partition key `n + f()` to a constant, which PostgreSQL refuses, so a number is now 7.
+A key that joins a text function's constant result to a column still fails to seed, with that error.
+
+## The search_path
+
+The mover's path names no application schema, so a function in an index that called another without a schema failed for ever. The
+statement now runs with the owner's default path, if the table has such a function. That is not enough from PostgreSQL 17, where
+`REINDEX` and `ANALYZE` set a path of their own. There the function gets the path as its own setting, by a change to
+`pg_proc` that the same transaction takes back.
