@@ -17,28 +17,32 @@ import (
 
 // plan is how to run one statement under one placement of its tables. Sessions share it.
 type plan struct {
-	made      time.Time
+	made     time.Time
+	renewing atomic.Bool
+	values   uint64 // a digest of the parameters that it was made for
+
 	home      int
+	listTypes []uint32
+	usesClock bool
 	admit     []wire.Query // checks on the views that were inlined
 	fetches   []*fetch     // by scan; nil for one that is not fetched
 	steps     int
-	rows      float64 // that they are expected to have
-	values    uint64  // a digest of the parameters that it was made for
-	listTypes []uint32
-	factor    int // that its guessed tops start at
-	usesClock bool
-	harmless  bool        // see isHarmless
-	enough    *statement  // tells whether a guessed top was enough
-	setters   []statement // of the settings that the final statement reads
+	rows      float64                 // that the fetches are expected to have
+	sizes     atomic.Pointer[[]int64] // of the fetches in its last run
+	factor    int                     // that its guessed tops start at
+	enough    *statement              // tells whether they were enough
+	setters   []statement             // of the settings that the final statement reads
 	final     statement
-	misses    atomic.Int32      // runs in a row whose looks have ended in a cut
-	restless  atomic.Int32      // runs that are yet to do without a glance
+
+	// For doing without a cut.
+	harmless  bool              // see isHarmless
 	glances   bool              // the versions of all its rows can be read
-	listsRows bool              // it makes up rows of its own
+	listsRows bool              // it has rows that are not fetched, or uses some twice
 	seconds   map[int]statement // the second look, by store
 	mayRead   *wire.Query       // see writeVoid
+	misses    atomic.Int32      // runs in a row whose looks have ended in a cut
+	restless  atomic.Int32      // runs that are yet to do without a glance
 	lone      atomic.Pointer[lone]
-	sizes     atomic.Pointer[[]int64] // of the fetches in its last run
 }
 
 // compiler makes one plan.

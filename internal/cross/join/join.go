@@ -88,7 +88,7 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 			if p, err = compile(ctx, &general, learnt); err != nil {
 				return 0, q, withoutPosition(err)
 			}
-			p.expectSizesOf(last)
+			p.follow(last)
 			plans.Add(key, p)
 		}
 		if p.misses.Load() >= maxMisses {
@@ -107,14 +107,23 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 	}
 }
 
-// suits says whether a plan may be used again. One that fetches much is worth making for the values at hand.
+// suits says whether a plan may be used again. One that fetches much is worth making for the values at hand. Only one of
+// the statements that find it too old makes the next, unless that takes as long again.
 func (p *plan) suits(r *Request) bool {
-	return time.Since(p.made) <= planLifetime && (r.Looks != nil || p.rows <= selective || p.values == r.digest())
+	age := time.Since(p.made)
+	return (r.Looks != nil || p.rows <= selective || p.values == r.digest()) &&
+		(age <= planLifetime || age <= 2*planLifetime && p.renewing.Swap(true))
 }
 
-// expectSizesOf spares a new plan a first try that has too little room.
-func (p *plan) expectSizesOf(last *plan) {
-	if last != nil && last.rows > selective && p.rows > selective && p.fetches != nil && len(last.fetches) == len(p.fetches) {
+// follow spares a new plan the tries that its forerunner has learnt to avoid.
+func (p *plan) follow(last *plan) {
+	if last == nil {
+		return
+	}
+	if p.enough == nil {
+		p.restless.Store(last.restless.Load())
+	}
+	if last.rows > selective && p.rows > selective && len(last.fetches) == len(p.fetches) {
 		p.sizes.Store(last.sizes.Load())
 	}
 }
