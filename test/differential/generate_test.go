@@ -147,7 +147,8 @@ func (g *generator) condition(depth int, from, outer []string) string {
 		func() string {
 			return "(" + g.condition(0, from, outer) + g.pick(" OR ", " AND ") + g.condition(depth, from, outer) + ")"
 		},
-		func() string { return "(" + g.condition(depth, from, outer) + ")" + g.pick(" IS NOT TRUE", " = false") },
+		func() string { return "(" + g.condition(depth, from, outer) + ")" + g.pick(" IS NOT TRUE", " = false", " IS TRUE") },
+		func() string { return g.either(func() string { return g.rare(from, all) }, compare) },
 	}
 	if depth > 0 {
 		choices = append(choices,
@@ -164,6 +165,15 @@ func (g *generator) condition(depth int, from, outer []string) string {
 			func() string { return g.number(from) + " = (" + g.subquery(depth-1, all, "max(%s.a)") + ")" })
 	}
 	return g.either(choices...)
+}
+
+// rare returns one of the less usual conditions that can narrow a table.
+func (g *generator) rare(from, all []string) string {
+	a, b, c := g.column(from), g.column(all), g.column(all)
+	return g.pick("1 = 1", "0 = 1", g.constant()+" < 7", "NOT ("+a+" IS NULL)", "NOT ("+a+" > 3)",
+		"("+a+", "+b+") "+g.pick("> (2, 3)", "<> (2, 3)", "= ("+c+", 3)", "IN ((1, 1), (2, 2), (3, 4))"),
+		a+" IN ("+b+", "+c+")", a+" BETWEEN "+b+" AND "+c+" + 2", a+" = coalesce("+b+", "+c+", 1)",
+		a+" IN (VALUES (1), (2), (NULL), ("+g.constant()+"))", a+" IN (SELECT unnest(ARRAY[0, 3, 4]))")
 }
 
 // subquery is mostly correlated. In results, %s stands for one of its tables.

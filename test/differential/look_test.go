@@ -23,6 +23,9 @@ const (
 		INSERT INTO bills SELECT id, total FROM orders; INSERT INTO payments SELECT id, total FROM orders; ANALYZE`
 	amounts = `SELECT o.total, b.amount, (SELECT sum(amount) FROM payments WHERE order_id = o.id)
 		FROM orders o LEFT JOIN bills b ON b.order_id = o.payer WHERE o.id = %d`
+	// No unique key finds the rows of this one.
+	openAmounts = `SELECT o.total, b.amount, (SELECT sum(amount) FROM payments WHERE order_id = o.id)
+		FROM orders o LEFT JOIN bills b ON b.order_id + 0 = o.id WHERE o.id + 0 = %d`
 	reprice = `UPDATE orders SET total = %[2]d WHERE id = %[1]d; UPDATE bills SET amount = %[2]d WHERE order_id = %[1]d;
 		DELETE FROM payments WHERE order_id = %[1]d; INSERT INTO payments VALUES (%[1]d, %[2]d);`
 )
@@ -45,12 +48,48 @@ func TestJoinByKeyHoldsNoCommits(t *testing.T) {
 			`SELECT * FROM payments p JOIN orders o ON o.id = p.order_id JOIN bills b USING (order_id) WHERE p.order_id IN (1, 2)`,
 			`SELECT * FROM orders o LEFT JOIN bills b ON b.order_id = o.id WHERE o.id = 4`, "COMMIT")
 	}
+	const outer = `SELECT * FROM bills b LEFT JOIN orders o ON o.id = b.order_id WHERE `
+	p.same("BEGIN", `INSERT INTO orders VALUES (7, 1, 7)`, `INSERT INTO bills VALUES (7, 7)`, `INSERT INTO payments VALUES (7, 7)`,
+		outer+"o.id = 7", outer+"0 = 1", `SELECT 1 / (amount - 7) FROM payments JOIN orders ON id = order_id WHERE id = 7`, "ROLLBACK")
+	p.must(`CREATE ROLE stranger; GRANT SELECT ON orders TO stranger; SET ROLE stranger`)
+	for _, begin := range modes[:2] {
+		p.same(begin, outer+"0 = 1", "ROLLBACK")
+	}
 }
 
 // Other transactions commit between a statement's looks. Its answer must be that of one moment all the same.
 func TestChangesBetweenLooks(t *testing.T) {
 	p := splitInThree(t)
 	other := p.cluster.Connect(1)
+	// pausing runs a statement, and commits one change at each of its points. It returns the statement's rows.
+	pausing := func(sql string, points []string, changes ...string) []string {
+		var traps []*clustertest.Trap
+		for _, point := range points {
+			traps = append(traps, p.cluster.Arm(point, clustertest.Pause))
+		}
+		done := make(chan answer)
+		go func() {
+			got, _ := p.ask(p.routed, statement{sql: fmt.Sprintf(sql, 1)})
+			done <- got
+		}()
+		for i, trap := range traps {
+			router := trap.Wait()
+			_, err := other.Exec(t.Context(), changes[i])
+			require.NoError(t, err)
+			p.cluster.Resume(router)
+		}
+		return (<-done).Rows
+	}
+	priced := func(price int) []string { return []string{fmt.Sprintf(`"%d" "%[1]d" "%[1]d" `, price)} }
+	looked := []string{"join/looked"}
+	for i, begin := range modes[:2] {
+		p.same(begin, fmt.Sprintf(openAmounts, 2))
+		assert.Equal(t, priced(5+i), pausing(openAmounts, looked, fmt.Sprintf(reprice, 1, 5+i)), "a glance after %q", begin)
+		p.same("COMMIT")
+	}
+
+	// The store of the open fetch is too busy for a glance.
+	pausing(amounts, looked, strings.Repeat(`BEGIN; UPDATE payments SET amount = amount; COMMIT;`, 2))
 	for _, c := range []struct {
 		name, afterFirst, afterOpen string
 		want                        int
@@ -62,19 +101,7 @@ func TestChangesBetweenLooks(t *testing.T) {
 		p.same(fmt.Sprintf(amounts, 2)) // once it is planned, it is evaluated beside its second look
 		_, err := other.Exec(t.Context(), fmt.Sprintf(reprice, 1, 1))
 		require.NoError(t, err)
-		looked, read := p.cluster.Arm("join/looked", clustertest.Pause), p.cluster.Arm("join/read", clustertest.Pause)
-		done := make(chan answer)
-		go func() {
-			got, _ := p.ask(p.routed, statement{sql: fmt.Sprintf(amounts, 1)})
-			done <- got
-		}()
-		for i, trap := range []*clustertest.Trap{looked, read} {
-			router := trap.Wait()
-			_, err := other.Exec(t.Context(), []string{c.afterFirst, c.afterOpen}[i])
-			require.NoError(t, err, c.name)
-			p.cluster.Resume(router)
-		}
-		assert.Equal(t, []string{fmt.Sprintf(`"%d" "%[1]d" "%[1]d" `, c.want)}, (<-done).Rows, c.name)
+		assert.Equal(t, priced(c.want), pausing(amounts, append(looked, "join/read"), c.afterFirst, c.afterOpen), c.name)
 	}
 }
 
@@ -126,9 +153,9 @@ func TestJoinsByKeySeeWholeTransactionsThroughFlips(t *testing.T) {
 			_, err := conn.Exec(ctx, fmt.Sprintf(reprice+`SELECT pg_notify('decider', '') FROM %[3]s LIMIT 1`, order, n%2, decider))
 			return err
 		})
-		repeat(1-order%2, func(conn *pgx.Conn, _ int) error {
+		repeat(1-order%2, func(conn *pgx.Conn, n int) error {
 			var total, billed, paid int
-			err := conn.QueryRow(ctx, fmt.Sprintf(amounts, order)).Scan(&total, &billed, &paid)
+			err := conn.QueryRow(ctx, fmt.Sprintf([]string{amounts, openAmounts}[n%2], order)).Scan(&total, &billed, &paid)
 			if checked.Add(1); err == nil && (total != billed || total != paid) {
 				return fmt.Errorf("order %d has a total of %d, a bill of %d and payments of %d", order, total, billed, paid)
 			}

@@ -130,6 +130,8 @@ func TestTrafficThatWouldBeRefusedBlocksTheFlip(t *testing.T) {
 	assert.Equal(t, "web", report.With(check.BlocksFlip)[0].Application)
 	require.NoError(t, report.Err())
 
+	t.Run("joins", func(t *testing.T) { testJoinsThatWouldFetchTooMuch(t, c) })
+
 	direct := pgtest.Connect(t, c.StoreDSN("shared")+"&application_name=cron")
 	var values int
 	require.NoError(t, direct.QueryRow(t.Context(), `SELECT count(*) FROM cleave.traffic WHERE pattern::text LIKE '%424242%'`).Scan(&values))

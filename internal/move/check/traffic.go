@@ -23,6 +23,8 @@ func (m *move) checkTraffic(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	ask := newPlanners(m.stores)
+	defer ask.close(ctx)
 	index := map[[4]string]int{}
 	for _, s := range seen {
 		var f Finding
@@ -32,7 +34,7 @@ func (m *move) checkTraffic(ctx context.Context) error {
 		case s.Shape == "":
 			f = m.judgeTransaction(s.Pattern)
 		default:
-			f = m.judgeStatement(s.Pattern)
+			f = m.judgeStatement(ctx, ask, s)
 		}
 		if f.Verdict == BlocksFlip {
 			f.Detail += fmt.Sprintf(" It was last seen at %s.", s.Last.Format("2006-01-02 15:04 MST"))
@@ -69,7 +71,8 @@ func (s *schema) revive(p traffic.Pattern) (analyze.Statement, bool) {
 
 func isDoBlock(p traffic.Pattern) bool { return strings.HasPrefix(strings.ToLower(p.Shape), "do ") }
 
-func (m *move) judgeStatement(p traffic.Pattern) Finding {
+func (m *move) judgeStatement(ctx context.Context, ask *planners, seen traffic.Seen) Finding {
+	p := seen.Pattern
 	tables := m.named(p.Writes, p.Reads)
 	statement, revived := m.revive(p)
 	if revived {
@@ -99,7 +102,7 @@ func (m *move) judgeStatement(p traffic.Pattern) Finding {
 		refusal = "a DO block runs in one store"
 	}
 	if refusal == "" {
-		f.Detail += " The router fetches the rows that it needs from the other stores, at one moment."
+		m.judgeFetch(ctx, ask, &f, seen, statement)
 		return f
 	}
 	f.Verdict, f.Action = BlocksFlip, "Split it into a statement for each store, in one transaction, or put its tables in one group."

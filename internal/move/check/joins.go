@@ -1,0 +1,143 @@
+package check
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"cleave/internal/cross/join"
+	"cleave/internal/move/traffic"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+const (
+	// largeTable is the fewest rows of a table that no statement of an application should fetch whole.
+	largeTable = 20_000
+	// habitual is how often a statement must have run to be more than a one-off, such as the one that filled a table.
+	habitual = 5
+	// pageSize stands for a LIMIT.
+	pageSize = 100
+)
+
+// judgeFetch completes the finding for a statement that would span stores, by what it would fetch.
+func (m *move) judgeFetch(ctx context.Context, ask *planners, f *Finding, seen traffic.Seen, s analyze.Statement) {
+	forecast, err := m.foresee(ctx, ask, s)
+	if err != nil { // its text may hold what the application's code has read
+		f.Detail += " The router fetches the rows that it needs from the other stores, and how many cannot be told without its values."
+		return
+	}
+	var rows, bytes, inTransaction float64
+	var whole []string
+	needless := false
+	for _, fetch := range forecast.Fetches {
+		if rows, inTransaction = rows+fetch.Rows, inTransaction+fetch.Bytes; !fetch.AtHome {
+			bytes += fetch.Bytes
+		}
+		if fetch.Whole && fetch.Rows >= largeTable {
+			whole = append(whole, fetch.Table.Qualified)
+			needless = needless || forecast.PlainRows > 0 && forecast.PlainRows < fetch.Rows
+		}
+	}
+	slices.Sort(whole)
+	all := strings.Join(slices.Compact(whole), ", ")
+	const mebibyte = 1 << 20
+	switch {
+	case bytes > join.DefaultLimit || inTransaction > join.DefaultLimit && seen.Count >= habitual:
+		f.Verdict = BlocksFlip
+		f.Detail += fmt.Sprintf(" It would fetch about %.0f MiB, and fail past %d MiB.", inTransaction/mebibyte, join.DefaultLimit/mebibyte)
+	case whole != nil && (needless || seen.Count >= habitual && !m.spansNow(tablesOf(s.Plan))):
+		f.Verdict = BlocksFlip
+		f.Detail += fmt.Sprintf(" Each run would fetch all of %s, about %.0f rows.", all, rows)
+	case whole != nil:
+		f.Detail += fmt.Sprintf(" The router fetches all of %s for it, about %.0f rows.", all, rows)
+	default:
+		f.Detail += fmt.Sprintf(" The router fetches the rows that it needs from the other stores, about %.0f or more.", rows)
+	}
+	if f.Verdict == BlocksFlip {
+		f.Action = "Narrow it with a filter or a key, or put its tables in one group."
+	}
+}
+
+func (m *move) storeNow(r *catalog.Relation) *store.Store {
+	if m.moves(r) {
+		return m.source
+	}
+	return m.storeOf(r)
+}
+
+func (m *move) spansNow(tables []*catalog.Relation) bool {
+	return slices.ContainsFunc(tables, func(r *catalog.Relation) bool { return m.storeNow(r) != m.storeNow(tables[0]) })
+}
+
+func (m *move) foresee(ctx context.Context, ask *planners, s analyze.Statement) (join.Forecast, error) {
+	sql, params, err := withUnknownValues(s)
+	if err != nil {
+		return join.Forecast{}, err
+	}
+	statements, err := m.analyzer.Get(sql, s.Path)
+	if err != nil {
+		return join.Forecast{}, err
+	}
+	ask.path = s.Path
+	return join.Foresee(ctx, join.Request{
+		Cache: m.analyzer, Statement: statements[0], Stores: ask,
+		Query: (&wire.Query{SQL: sql, Params: make([][]byte, params)}).Extensible(0),
+		Owner: func(r *catalog.Relation) int { return m.storeOf(r).Index },
+	}, func(r *catalog.Relation) int { return m.storeNow(r).Index })
+}
+
+// withUnknownValues puts parameters in place of the strings that stand for a revived statement's values.
+func withUnknownValues(s analyze.Statement) (sql string, params int, err error) {
+	tree, err := s.Tree()
+	if err != nil {
+		return "", 0, err
+	}
+	number := func(n *pg.Node, value int64) {
+		if n.GetAConst().GetSval() != nil || n.GetParamRef() != nil {
+			n.Node = pg.MakeAConstIntNode(value, 0).Node
+		}
+	}
+	analyze.Walk(tree, func(m proto.Message) bool {
+		switch n := m.(type) {
+		case *pg.SelectStmt:
+			number(n.LimitCount, pageSize)
+			number(n.LimitOffset, 0)
+			for _, key := range n.GroupClause {
+				number(key, 1)
+			}
+		case *pg.SortBy:
+			number(n.Node, 1)
+		case *pg.TypeName:
+			n.Typmods = nil
+		case *pg.Node:
+			if operand := n.GetAExpr().GetRexpr(); n.GetAExpr().GetLexpr() == nil && operand.GetAConst() != nil {
+				n.Node = operand.Node // a negative number
+			}
+			if n.GetAConst().GetSval() != nil {
+				n.Node = pg.MakeParamRefNode(0, 0).Node
+			}
+		}
+		return true
+	})
+	// A parameter that is no longer used would have no type.
+	numbers := map[int32]int32{}
+	analyze.Walk(tree, func(m proto.Message) bool {
+		if ref, ok := m.(*pg.ParamRef); ok {
+			if ref.Number == 0 || numbers[ref.Number] == 0 {
+				params++
+				numbers[ref.Number] = int32(params) //nolint:gosec // a shape is short
+			}
+			ref.Number = numbers[ref.Number]
+		}
+		return true
+	})
+	sql, err = analyze.Print(tree)
+	return sql, params, err
+}
