@@ -221,11 +221,11 @@ func (s *session) currentCatalog() *catalog.Catalog {
 // catalogInTransaction returns the schema as the transaction has changed it.
 func (s *session) catalogInTransaction() (*catalog.Catalog, error) {
 	if s.tx.analyzer == nil {
-		results, err := s.exec(s.tx.part(s.stores.First()), wire.Text(catalog.LoadSQL, s.token))
+		results, err := s.exec(s.tx.part(s.stores.First()), wire.Text(catalog.LoadSQL, s.token, s.view.Catalog.Stamps()))
 		if err != nil {
 			return nil, err
 		}
-		changed, err := catalog.Decode(results[0].Rows[0][0])
+		changed, err := catalog.Decode(results[0].Rows[0][0], s.view.Catalog)
 		if err != nil {
 			return nil, err
 		}

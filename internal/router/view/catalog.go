@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"compress/gzip"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"log/slog"
@@ -16,8 +17,9 @@ import (
 )
 
 // sharedCatalog returns a catalog of at least the wanted version. Every router asks at the same moment, and the
-// query is costly, so one runs it and leaves a copy in the store for the rest.
-func sharedCatalog(ctx context.Context, db *pgxpool.Pool, wanted int64) (*catalog.Catalog, error) {
+// query is costly, so one runs it and leaves a copy in the store for the rest. It has only what has changed since
+// that router's earlier catalog, so one that is further behind runs the query too.
+func sharedCatalog(ctx context.Context, db *pgxpool.Pool, wanted int64, earlier *catalog.Catalog) (*catalog.Catalog, error) {
 	for pause := 5 * time.Millisecond; ; pause = min(2*pause, 50*time.Millisecond) {
 		var packed []byte
 		var claimed bool
@@ -25,21 +27,24 @@ func sharedCatalog(ctx context.Context, db *pgxpool.Pool, wanted int64) (*catalo
 		case err != nil:
 			return nil, fmt.Errorf("look for a copy of the catalog: %w", err)
 		case packed != nil:
-			return unpack(packed)
+			if shared, err := unpack(packed, earlier); !errors.Is(err, catalog.ErrIncomplete) {
+				return shared, err
+			}
+			return loadAndShare(ctx, db, earlier)
 		case claimed:
-			return loadAndShare(ctx, db)
+			return loadAndShare(ctx, db, earlier)
 		case !sleep.For(ctx, pause):
 			return nil, context.Cause(ctx)
 		}
 	}
 }
 
-func loadAndShare(ctx context.Context, db *pgxpool.Pool) (*catalog.Catalog, error) {
+func loadAndShare(ctx context.Context, db *pgxpool.Pool, earlier *catalog.Catalog) (*catalog.Catalog, error) {
 	var text []byte
-	if err := db.QueryRow(ctx, catalog.LoadSQL, "").Scan(&text); err != nil {
+	if err := db.QueryRow(ctx, catalog.LoadSQL, "", earlier.Stamps()).Scan(&text); err != nil {
 		return nil, fmt.Errorf("load the catalog: %w", err)
 	}
-	loaded, err := catalog.Decode(text)
+	loaded, err := catalog.Decode(text, earlier)
 	if err != nil {
 		return nil, err
 	}
@@ -55,7 +60,7 @@ func loadAndShare(ctx context.Context, db *pgxpool.Pool) (*catalog.Catalog, erro
 	return loaded, nil
 }
 
-func unpack(packed []byte) (*catalog.Catalog, error) {
+func unpack(packed []byte, earlier *catalog.Catalog) (*catalog.Catalog, error) {
 	zip, err := gzip.NewReader(bytes.NewReader(packed))
 	if err != nil {
 		return nil, err
@@ -64,5 +69,5 @@ func unpack(packed []byte) (*catalog.Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	return catalog.Decode(text)
+	return catalog.Decode(text, earlier)
 }

@@ -164,7 +164,7 @@ func (t *Tracker) loadCatalog(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	loaded, err := sharedCatalog(ctx, g.Pool, g.State.Catalog)
+	loaded, err := sharedCatalog(ctx, g.Pool, g.State.Catalog, t.Latest().Catalog)
 	if err != nil {
 		return err
 	}

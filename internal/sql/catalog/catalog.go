@@ -19,6 +19,7 @@ type Catalog struct {
 	byOID     map[uint32]*Relation
 	functions map[string][]*Function
 	operators map[string][]*Function
+	source    *dump // as it was before linking
 	standIns  map[int]*ForeignKey
 }
 

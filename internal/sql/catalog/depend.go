@@ -52,7 +52,7 @@ func (l linker) depend(d *Dependencies, p part) {
 		}
 		field = word
 	}
-	l.noteSettings(p.Tree)
+	l.noteSettings(p.Tree, readsSetting)
 	d.ClassStatistics = d.ClassStatistics || classStatistics.MatchString(p.Tree)
 	d.TableOID = d.TableOID || givesTableOID.MatchString(p.Tree)
 	if readsTime.MatchString(p.Tree) {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"context"
 	_ "embed"
 	"encoding/json"
@@ -11,7 +12,8 @@ import (
 	"github.com/jackc/pgx/v5"
 )
 
-// LoadSQL returns the catalog as one value. Its parameter is the router's token, which a superuser does not need.
+// LoadSQL returns the catalog as one value. Its parameters are the router's token, which a superuser does not need, and
+// the Stamps of a catalog that the caller has.
 //
 //go:embed load.sql
 var LoadSQL string
@@ -24,19 +26,23 @@ type Querier interface {
 // Load reads a store's catalog in one snapshot. It takes no lock on the application's tables.
 func Load(ctx context.Context, q Querier) (*Catalog, error) {
 	var text []byte
-	if err := q.QueryRow(ctx, LoadSQL, "").Scan(&text); err != nil {
+	if err := q.QueryRow(ctx, LoadSQL, "", "{}").Scan(&text); err != nil {
 		return nil, fmt.Errorf("load the catalog: %w", err)
 	}
-	return Decode(text)
+	return Decode(text, nil)
 }
 
-// Decode makes a catalog of what LoadSQL returned.
-func Decode(text []byte) (*Catalog, error) {
+// Decode makes a catalog of what LoadSQL returned, and of what has not changed in an earlier one, which may be nil.
+func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 	var d dump
 	if err := json.Unmarshal(text, &d); err != nil {
 		return nil, fmt.Errorf("decode the catalog: %w", err)
 	}
+	if err := d.complete(cmp.Or(earlier, &Catalog{source: &dump{}}).source); err != nil {
+		return nil, err
+	}
 	c := &Catalog{
+		source:    &d,
 		Version:   d.Grouping.Version,
 		Groups:    d.Grouping.Groups,
 		relations: map[qualified]*Relation{},
@@ -44,7 +50,7 @@ func Decode(text []byte) (*Catalog, error) {
 		functions: map[string][]*Function{},
 		operators: map[string][]*Function{},
 	}
-	l := linker{Catalog: c, dump: &d, functionByOID: map[uint32]*Function{}}
+	l := linker{Catalog: c, dump: d.forLinking(), functionByOID: map[uint32]*Function{}}
 	l.linkRelations()
 	l.linkFunctions()
 	l.linkColumns()
@@ -61,51 +67,67 @@ type dump struct {
 		Groups            map[int]string
 		Members, StandIns map[uint32]int
 	}
-	Relations []*struct {
+	Pieces []piece
+	Stamps []int64
+	Loaded []bool // by piece
+
+	Relations   []relationRow
+	Inherits    []inheritsRow
+	Columns     []columnRow
+	Keys        []keyRow
+	Checks      []checkRow
+	Triggers    []triggerRow
+	ForeignKeys []foreignKeyRow
+	Rules       []ruleRow
+	Policies    []part
+	Functions   []functionRow
+	Operators   []struct {
+		Name     string
+		Function uint32
+	}
+}
+
+type (
+	relationRow struct {
 		Relation
 		Partition bool
 		IndexOf   uint32
 		Options   []string
 	}
-	Inherits []struct{ Child, Parent uint32 }
-	Columns  []*struct {
+	inheritsRow struct{ Child, Parent uint32 }
+	columnRow   struct {
 		Column
 		part
 	}
-	Keys []*struct {
+	keyRow struct {
 		UniqueKey
 		part
 	}
-	Checks []*struct {
+	checkRow struct {
 		Check
 		part
 	}
-	Triggers []*struct {
+	triggerRow struct {
 		Trigger
 		part
 		Type        int
 		FunctionOID uint32
 	}
-	ForeignKeys []*struct {
+	foreignKeyRow struct {
 		ForeignKey
 		ChildOID, ParentOID                     uint32
 		ChildNumbers, ParentNumbers, SetNumbers []int
 	}
-	Rules []struct {
+	ruleRow struct {
 		part
 		Query bool
 	}
-	Policies  []part
-	Functions []*struct {
+	functionRow struct {
 		Function
 		part
 		Settings []string
 	}
-	Operators []struct {
-		Name     string
-		Function uint32
-	}
-}
+)
 
 // part holds the references of a dumped object, before they become pointers.
 type part struct {
@@ -124,7 +146,8 @@ type linker struct {
 func (l linker) linkRelations() {
 	up := map[uint32]uint32{}
 	partition := map[uint32]bool{}
-	for _, row := range l.dump.Relations {
+	for i := range l.dump.Relations {
+		row := &l.dump.Relations[i]
 		r := &row.Relation
 		r.SecurityInvoker = optionIsOn(row.Options, "security_invoker")
 		r.SecurityBarrier = optionIsOn(row.Options, "security_barrier")
@@ -164,7 +187,8 @@ func optionIsOn(options []string, name string) bool {
 }
 
 func (l linker) linkFunctions() {
-	for _, row := range l.dump.Functions {
+	for i := range l.dump.Functions {
+		row := &l.dump.Functions[i]
 		f := &row.Function
 		l.functionByOID[f.OID] = f
 		l.functions[f.Name] = append(l.functions[f.Name], f)
@@ -175,9 +199,10 @@ func (l linker) linkFunctions() {
 			}
 		}
 	}
-	for _, row := range l.dump.Functions {
+	for i := range l.dump.Functions {
+		row := &l.dump.Functions[i]
 		l.depend(&row.Uses, row.part)
-		l.noteSettings(row.Source)
+		l.noteSettings(row.Source, usesSettings)
 	}
 	for _, row := range l.dump.Operators {
 		if f := l.functionByOID[row.Function]; f != nil {
@@ -187,7 +212,8 @@ func (l linker) linkFunctions() {
 }
 
 func (l linker) linkColumns() {
-	for _, row := range l.dump.Columns {
+	for i := range l.dump.Columns {
+		row := &l.dump.Columns[i]
 		r := l.byOID[row.Relation]
 		r.Columns = append(r.Columns, &row.Column)
 		if row.Tree != "" || row.Identity {
@@ -198,7 +224,8 @@ func (l linker) linkColumns() {
 }
 
 func (l linker) linkConstraints() {
-	for _, row := range l.dump.Keys {
+	for i := range l.dump.Keys {
+		row := &l.dump.Keys[i]
 		r := l.byOID[row.Relation]
 		row.Columns = r.numbered(row.Numbers)
 		r.UniqueKeys = append(r.UniqueKeys, &row.UniqueKey)
@@ -206,7 +233,8 @@ func (l linker) linkConstraints() {
 			r.PrimaryKey = row.Columns
 		}
 	}
-	for _, row := range l.dump.Checks {
+	for i := range l.dump.Checks {
+		row := &l.dump.Checks[i]
 		r := l.byOID[row.Relation]
 		row.Columns = r.numbered(row.Numbers)
 		l.depend(&row.Uses, row.part)
@@ -216,7 +244,8 @@ func (l linker) linkConstraints() {
 		r.Checks = append(r.Checks, &row.Check)
 	}
 	l.standIns = map[int]*ForeignKey{}
-	for _, row := range l.dump.ForeignKeys {
+	for i := range l.dump.ForeignKeys {
+		row := &l.dump.ForeignKeys[i]
 		k := &row.ForeignKey
 		k.Child, k.Parent = l.byOID[row.ChildOID], l.byOID[row.ParentOID]
 		if k.Parent == nil {
@@ -236,19 +265,20 @@ func (l linker) linkConstraints() {
 
 // The other bits of pg_trigger.tgtype.
 const (
-	triggerRow     = 1
+	triggerOfRow   = 1
 	triggerBefore  = 2
 	triggerInstead = 64
 )
 
 func (l linker) linkTriggers() {
-	for _, row := range l.dump.Triggers {
+	for i := range l.dump.Triggers {
+		row := &l.dump.Triggers[i]
 		r, t := l.byOID[row.Relation], &row.Trigger
 		if t.Function = l.functionByOID[row.FunctionOID]; t.Function == nil {
 			t.Function = &Function{OID: row.FunctionOID, Volatile: true} // in a temporary schema
 		}
 		t.Events = Event(row.Type) & (Insert | Delete | Update | Truncate)
-		t.Row, t.Before, t.Instead = row.Type&triggerRow != 0, row.Type&triggerBefore != 0, row.Type&triggerInstead != 0
+		t.Row, t.Before, t.Instead = row.Type&triggerOfRow != 0, row.Type&triggerBefore != 0, row.Type&triggerInstead != 0
 		t.Columns = r.numbered(row.Numbers)
 		l.depend(&t.When, row.part)
 		t.When.keepOwnClock()

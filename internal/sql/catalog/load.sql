@@ -1,10 +1,45 @@
 -- One statement, so one snapshot. It prints no expression or view, because that would wait for a lock on the table.
 -- What they refer to is read from their stored trees instead.
-WITH RECURSIVE rel AS (
+--
+-- It leaves out the pieces whose stamps are in $2: see pieces.go. Whatever it says of a piece must go into that stamp.
+WITH RECURSIVE shared (stamp) AS ( -- of what many pieces name
+    SELECT bit_xor(hash) FROM (
+        SELECT hash_record_extended(ROW(xmin, ctid), 1) FROM pg_namespace WHERE nspname <> 'cleave' AND nspname !~ '^pg_'
+        UNION ALL SELECT hash_record_extended(ROW(xmin, ctid), 2) FROM pg_collation WHERE oid >= 16384
+        UNION ALL SELECT hash_record_extended(ROW(oid, rolname), 3) FROM pg_roles
+        UNION ALL SELECT hash_record_extended(ROW(xmin, ctid), 4) FROM pg_type WHERE oid = ANY (ARRAY(
+            SELECT DISTINCT refobjid FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid >= 16384 AND deptype = 'n'))
+        UNION ALL SELECT hash_record_extended(ROW(pg_postmaster_start_time()), 5) -- after a failover, other rows can have those places
+    ) h (hash)
+), pieces AS (
+    SELECT piece, hash_record_extended(ROW(piece, bit_xor(hash)), (TABLE shared)) AS stamp FROM (
+        SELECT relation::int8 * 2, hash FROM (
+            SELECT coalesce(indrelid, c.oid), hash_record_extended(ROW(c.xmin, c.ctid, i.xmin, i.ctid), 1)
+            FROM pg_class c LEFT JOIN pg_index i ON indexrelid = c.oid WHERE relkind NOT IN ('t', 'c') AND relpersistence <> 't'
+            UNION ALL SELECT attrelid, hash_record_extended(ROW(xmin, ctid), 2) FROM pg_attribute WHERE attrelid >= 16384 AND attnum > 0
+            UNION ALL SELECT adrelid, hash_record_extended(ROW(xmin, ctid), 3) FROM pg_attrdef
+            UNION ALL SELECT conrelid, hash_record_extended(ROW(xmin, ctid), 4) FROM pg_constraint
+            UNION ALL SELECT tgrelid, hash_record_extended(ROW(xmin, ctid), 5) FROM pg_trigger WHERE NOT tgisinternal
+            UNION ALL SELECT ev_class, hash_record_extended(ROW(xmin, ctid), 6) FROM pg_rewrite
+            UNION ALL SELECT polrelid, hash_record_extended(ROW(xmin, ctid), 7) FROM pg_policy
+            UNION ALL SELECT inhrelid, hash_record_extended(ROW(xmin, ctid), 8) FROM pg_inherits
+            UNION ALL SELECT seqrelid, hash_record_extended(ROW(xmin, ctid), 9) FROM pg_sequence) r (relation, hash)
+        UNION ALL
+        SELECT CASE WHEN oid < 16384 THEN 1 ELSE oid::int8 * 2 + 1 END, hash_record_extended(ROW(xmin, ctid), 1) FROM pg_proc
+        WHERE pronamespace <> 'cleave'::regnamespace
+        UNION ALL
+        SELECT objid::int8 * 2 + 1, refobjid::int8 FROM pg_depend WHERE classid = 'pg_proc'::regclass AND objid >= 16384 AND deptype = 'e'
+    ) r (piece, hash) GROUP BY piece
+), wanted AS MATERIALIZED (
+    SELECT piece, stamp, known IS NULL AS loaded FROM pieces LEFT JOIN unnest($2::int8[]) known ON known = stamp
+), changed (oid) AS (
+    SELECT (piece / 2)::oid FROM wanted WHERE loaded AND piece % 2 = 0
+), rel AS (
     SELECT c.*, n.nspname, n.nspname IN ('pg_catalog', 'information_schema') AS system
     FROM pg_class c JOIN pg_namespace n ON n.oid = c.relnamespace
     WHERE c.relkind IN ('r', 'p', 'v', 'm', 'S', 'f', 'i', 'I') AND c.relpersistence <> 't'
-      AND n.nspname NOT IN ('cleave', 'pg_toast')
+      AND n.nspname NOT IN ('cleave', 'pg_toast') AND c.oid IN (
+        SELECT oid FROM changed UNION ALL SELECT indexrelid FROM pg_index WHERE indrelid IN (TABLE changed))
 ), app AS (
     SELECT oid FROM rel WHERE NOT system AND relkind NOT IN ('i', 'I')
 ), seq AS (
@@ -20,8 +55,9 @@ WITH RECURSIVE rel AS (
 )
 SELECT json_build_object(
 'Grouping', cleave.grouping($1),
+'Pieces', (SELECT json_agg(piece) FROM wanted), 'Stamps', (SELECT json_agg(stamp) FROM wanted), 'Loaded', (SELECT json_agg(loaded) FROM wanted),
 
-'Relations', (SELECT json_agg(x ORDER BY x.schema, x.name) FROM (
+'Relations', (SELECT json_agg(x) FROM (
     SELECT r.oid::int8, nspname AS schema, relname AS name, format('%I.%I', nspname, relname) AS qualified,
         replace(relkind::text, 'I', 'i') AS kind, pg_get_userbyid(relowner) AS owner, system,
         r.oid IN (SELECT seqrelid FROM pg_sequence WHERE seqcache > 1) AS cached,
@@ -73,7 +109,7 @@ SELECT json_build_object(
         tgdeferrable AS deferrable, tgfoid::int8 AS functionoid, tgqual::text AS tree
     FROM trig JOIN app ON app.oid = tgrelid WHERE NOT tgisinternal AND NOT ours AND tgenabled <> 'D') x),
 
-'ForeignKeys', (SELECT json_agg(x ORDER BY x.oid) FROM (
+'ForeignKeys', (SELECT json_agg(x) FROM (
     SELECT k.oid::int8, conname AS name, conrelid::int8 AS childoid, confrelid::int8 AS parentoid,
         conkey AS childnumbers, confkey AS parentnumbers, coalesce(confdelsetcols, conkey) AS setnumbers,
         confdeltype AS ondelete, confupdtype AS onupdate, confmatchtype = 'f' AS matchfull,
@@ -106,7 +142,8 @@ SELECT json_build_object(
     LEFT JOIN seq ON (seq.classid, seq.objid) = ('pg_proc'::regclass, p.oid)
     LEFT JOIN pg_depend d ON (d.classid, d.objid, d.deptype) = ('pg_proc'::regclass, p.oid, 'e')
     LEFT JOIN pg_extension e ON e.oid = d.refobjid
-    WHERE nspname <> 'cleave' AND nspname NOT LIKE 'pg\_temp\_%') x),
+    WHERE nspname <> 'cleave' AND nspname NOT LIKE 'pg\_temp\_%'
+        AND CASE WHEN builtin THEN 1 ELSE p.oid::int8 * 2 + 1 END IN (SELECT piece FROM wanted WHERE loaded)) x),
 
 'Operators', (SELECT json_agg(x) FROM (
     SELECT oprname AS name, oprcode::oid::int8 AS function FROM pg_operator WHERE oid >= 16384

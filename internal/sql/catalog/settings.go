@@ -7,14 +7,15 @@ import (
 )
 
 var (
-	usesSettings  = regexp.MustCompile(`(?i)current_setting|set_config|\b(show|set)\s+((local|session)\s+)?\w+\.|:funcid (2077|3294) `)
+	usesSettings  = regexp.MustCompile(`(?i)current_setting|set_config|\b(show|set)\s+((local|session)\s+)?\w+\.`)
+	readsSetting  = regexp.MustCompile(`:funcid (2077|3294) `) // its constant start makes it far quicker than the above
 	settingName   = regexp.MustCompile(`(?i)(?:'|\b(?:show|set|local|session)\s+)((?:[a-z_]\w*\.)+\w*)`)
 	constantBytes = regexp.MustCompile(`:constvalue \d+ \[ (?:-?\d+ ){4}((?:\d+ ){3,127})\]`)
 )
 
 // noteSettings adds the names of custom settings in a function's source or a stored tree, and some that only look so.
-func (l linker) noteSettings(text string) {
-	if !usesSettings.MatchString(text) {
+func (l linker) noteSettings(text string, uses *regexp.Regexp) {
+	if !uses.MatchString(text) {
 		return
 	}
 	for _, constant := range constantBytes.FindAllStringSubmatch(text, -1) {
