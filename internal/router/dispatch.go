@@ -167,6 +167,9 @@ func (s *session) discard(r *request) (string, error) {
 	}
 	if r.Name != "" {
 		s.pins.changed = true
+		if err := s.discardTempElsewhere(r); err != nil {
+			return "", err
+		}
 		results, err := s.exec(s.tx.part(s.stores.First()), r.query)
 		if err != nil {
 			return "", err

@@ -118,3 +118,16 @@ func (s *session) homeOfTemp(r *request, tree *pg.Node, f *catalog.Function) (*s
 	}
 	return at, err
 }
+
+// discardTempElsewhere runs DISCARD TEMP in the stores other than the first that may hold something of the session.
+func (s *session) discardTempElsewhere(r *request) error {
+	for at := range s.pinned {
+		if at.Index == 0 || r.Name != "temp" {
+			continue
+		}
+		if _, err := s.exec(s.tx.part(at), r.query); err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -9,7 +9,8 @@ SELECT pg_temp.code_of(800)
 SELECT pg_temp.code_of(id) FROM far WHERE id = 1
 0A000 UPDATE near SET code = pg_temp.code_of(800)
 0A000 CREATE FUNCTION pg_temp.code_of(text) RETURNS text LANGUAGE sql AS 'SELECT code FROM near'; SELECT pg_temp.code_of('')
-DROP FUNCTION pg_temp.code_of(int)
+DISCARD TEMP
+CREATE FUNCTION pg_temp.code_of(wanted int) RETURNS text LANGUAGE sql AS 'SELECT code FROM far'; DROP FUNCTION pg_temp.code_of(int)
 CREATE FUNCTION pg_temp.twice(int) RETURNS int LANGUAGE sql AS 'SELECT $1 * 2'; SELECT pg_temp.twice(id) FROM near WHERE id = 1
 SELECT pg_temp.twice(id) FROM far ORDER BY 1
 0A000 UPDATE far SET n = pg_temp.twice(id)

@@ -177,7 +177,7 @@ BEGIN
     ELSIF child IS NOT NULL THEN -- a router validates a key between stores, and the child's owner any other
         RETURN cleave.is_broadcast() OR cleave.is_router() AND NOT (SELECT cleave.owns(group_id) FROM cleave.placements WHERE relation = to_regclass(child));
     END IF;
-    RETURN statement !~* '(^|;)(?!\s*($|;|(alter|create|drop|comment|grant|revoke|reindex|truncate|cluster|analy[sz]e)\M))|\mselect\M|\mas\W+(table|execute|values|with)\M';
+    RETURN statement !~* '(^|;)(?!\s*($|;|(alter|create|drop|comment|grant|revoke|reindex|truncate|cluster|analy[sz]e)\M))|\mselect\M|\mas\M.*\m(table|execute|with)\M';
 END $$;
 
 -- Comes before ALTER TABLE, with each table that its name may mean.

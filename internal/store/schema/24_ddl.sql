@@ -61,7 +61,7 @@ BEGIN
     WHERE (SELECT first FROM cleave.meta) AND NOT xmin = pg_current_xact_id()::xid;
     PERFORM set_config('cleave.ran_ddl', 'on', true);
     IF NOT EXISTS (SELECT FROM cleave.split) THEN
-        RETURN;
+        PERFORM cleave.keep_seeding_out() WHERE current_setting('cleave.catalog', true) <> '';
     ELSIF current_setting('cleave.catalog', true) <> '' THEN -- a router's connection
         stack := cleave.call_stack();
         PERFORM cleave.record_ddl(TG_EVENT, TG_TAG, object, stack);

@@ -36,13 +36,18 @@ BEGIN
         'transform_null_equals', 'lc_monetary', 'default_table_access_method', 'default_toast_compression', 'session_replication_role']) name;
 END $$;
 
-CREATE FUNCTION cleave.keep_for_replay(command text, object text, stack text, actor jsonb) RETURNS void
-LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- To wait for this lock, with a table's in hand, would keep pg_dump waiting too.
+CREATE FUNCTION cleave.keep_seeding_out() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    -- To wait for this lock, with a table's in hand, would keep pg_dump waiting too.
     IF (SELECT first FROM cleave.meta) AND NOT pg_try_advisory_xact_lock_shared(hashtextextended('cleave ddl', 0)) THEN
         PERFORM cleave.doom('40001', 'a store is being given the schema', 'Nothing was applied. Run the transaction again.');
     END IF;
+END $$;
+
+CREATE FUNCTION cleave.keep_for_replay(command text, object text, stack text, actor jsonb) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.keep_seeding_out();
     SET CONSTRAINTS cleave.replayed DEFERRED;
     INSERT INTO cleave.hidden_ddl SELECT coalesce(max(seq), 0) + 1, $1, $2, $3, $4 FROM cleave.hidden_ddl;
     PERFORM set_config('cleave.ran_ddl', 'on', true);
