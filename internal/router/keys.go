@@ -78,6 +78,9 @@ func (s *session) checkKeysAfter(r *request) error {
 
 // explainViolation follows a statement that has failed, perhaps only because a cascade to another store had yet to run.
 func (s *session) explainViolation(r *request, err error) error {
+	if e := s.tx.keys.enforcer; e != nil && r.Notes {
+		err = e.OrphanBefore(s.ctx, err)
+	}
 	if !r.Notes || len(r.Changes) == 0 {
 		return err
 	}

@@ -35,17 +35,33 @@ func (e *Enforcer) describe(ctx context.Context, key *catalog.ForeignKey, side, 
 	if side == "parents" {
 		table, columns = key.Parent, key.ParentColumns
 	}
-	var names, tokens []string
-	for _, c := range columns {
-		names, tokens = append(names, c.Name), append(tokens, tokenOf([]string{c.Name}))
-	}
 	rows, err := e.exec(ctx, table, Read, wire.Text(`SELECT * FROM cleave.describe_key($1, $2, $3, $4, $5, $6)`,
-		strconv.Itoa(key.StandInID), side, token, relation, array(tokens), tokenOf([]string{key.Child.Schema, key.Child.Name, key.Name})))
+		strconv.Itoa(key.StandInID), side, token, relation, columnTokens(columns), declaredToken(key)))
 	if err != nil {
 		return description{}, err
 	}
-	row := rows[0]
-	d := description{schema: string(row[0]), table: string(row[1]), constraint: string(row[2]), key: "Key"}
+	return descriptionOf(rows[0], columns)
+}
+
+func columnTokens(columns []*catalog.Column) string {
+	var tokens []string
+	for _, c := range columns {
+		tokens = append(tokens, tokenOf([]string{c.Name}))
+	}
+	return array(tokens)
+}
+
+func declaredToken(key *catalog.ForeignKey) string {
+	return tokenOf([]string{key.Child.Schema, key.Child.Name, key.Name})
+}
+
+// descriptionOf takes the row of cleave.describe_key.
+func descriptionOf(row [][]byte, columns []*catalog.Column) (d description, err error) {
+	var names []string
+	for _, c := range columns {
+		names = append(names, c.Name)
+	}
+	d = description{schema: string(row[0]), table: string(row[1]), constraint: string(row[2]), key: "Key"}
 	if row[3] != nil {
 		d.key = fmt.Sprintf("Key (%s)=(%s)", strings.Join(names, ", "), row[3])
 	}
@@ -59,6 +75,10 @@ func (e *Enforcer) orphanError(ctx context.Context, key *catalog.ForeignKey, tok
 	if err != nil {
 		return err
 	}
+	return d.orphan(key, token)
+}
+
+func (d description) orphan(key *catalog.ForeignKey, token string) error {
 	v := sqlstate.Errorf(foreignKeyViolation, `insert or update on table "%s" violates foreign key constraint "%s"`, d.table, d.constraint)
 	v.Detail = fmt.Sprintf(`%s is not present in table "%s".`, d.key, key.Parent.Name)
 	if token == partlyNull {

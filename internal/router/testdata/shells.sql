@@ -84,6 +84,14 @@ CREATE TRIGGER direct BEFORE DELETE ON tag FOR EACH ROW WHEN (pg_trigger_depth()
 0A000 DELETE FROM far WHERE id = 3
 DELETE FROM far WHERE code = 'DK'; DROP TABLE tag
 
+-- A missing parent is found before a trigger's error, or a later row's.
+CREATE TABLE tag (far int REFERENCES far, near int REFERENCES near)
+CREATE FUNCTION object() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'no'; END $$; CREATE TRIGGER object AFTER INSERT ON tag FOR EACH ROW EXECUTE FUNCTION object()
+INSERT INTO tag VALUES (-1, 1)
+INSERT INTO tag VALUES (1, 1), (-1, 1)
+BEGIN; INSERT INTO far (id) VALUES (-1); INSERT INTO tag VALUES (-1, 1)
+ROLLBACK; DROP TABLE tag
+
 -- Defaults that draw from another store's sequence.
 CREATE SEQUENCE tickets
 0A000 ALTER TABLE far ADD ticket int DEFAULT nextval('tickets')
