@@ -26,6 +26,9 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 	if r.Kind == analyze.Lock {
 		return s.lockAcross(r)
 	}
+	if hasRuleRows(r) {
+		return "", errRuleRows()
+	}
 	a, err := s.newAcross(homes, r)
 	if err != nil {
 		return "", err

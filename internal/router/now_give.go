@@ -31,7 +31,7 @@ func (s *session) giveTime(r *request) error {
 	switch {
 	case !t.InText || r.Kind == analyze.DDL:
 		return nil
-	case r.Kind < analyze.Select || r.Kind > analyze.Merge:
+	case r.Kind < analyze.Select || r.Kind > analyze.Merge || hasRuleRows(r):
 		return s.writeTimeIn(r)
 	}
 	return s.passTime(r)

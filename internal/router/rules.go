@@ -1,15 +1,26 @@
 package router
 
-import "cleave/internal/sql/analyze"
+import (
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
+)
 
 // PostgreSQL sends the rows of a rule's SELECT only to a client of the simple protocol, so the router must use that too.
 
 func hasRuleRows(r *request) bool {
-	return r.simple && r.Rules && r.Kind >= analyze.Insert && r.Kind <= analyze.Delete
+	return r.simple && r.RuleSelects && r.Kind >= analyze.Insert && r.Kind <= analyze.Delete
+}
+
+// errRuleRows is for a statement that has been given parameters, which the simple protocol lacks.
+func errRuleRows() error {
+	return sqlstate.Errorf(sqlstate.Unsupported, "a rule cannot return rows from EXECUTE, or from a statement that reads another store")
 }
 
 // runSimple runs a statement in the part's transaction, as a query of the simple protocol.
 func (s *session) runSimple(p *part, r *request) (string, error) {
+	if len(r.query.Params) > 0 {
+		return "", errRuleRows()
+	}
 	if err := s.open(p); err != nil {
 		return "", err
 	}

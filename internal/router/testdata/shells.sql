@@ -76,6 +76,8 @@ GRANT SELECT ON LARGE OBJECT 7000 TO maker
 -- Rules.
 CREATE RULE echo AS ON INSERT TO far_log DO ALSO SELECT new.id * 2
 INSERT INTO far_log VALUES (21)
+BEGIN; SELECT FROM near WHERE id = 1 AND now() IS NOT NULL; INSERT INTO far_log VALUES (22, now() IS NULL); COMMIT
+0A000 INSERT INTO far_log SELECT id FROM near
 DROP RULE echo ON far_log
 
 -- Cascades run outside any trigger.

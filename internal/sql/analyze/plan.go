@@ -101,7 +101,7 @@ type Plan struct {
 	Commits       bool // a procedure or DO block of it may end the transaction
 	LargeObjects  bool // uses large objects, which are all in the first store
 	TriggerDepth  bool // calls pg_trigger_depth
-	Rules         bool // writes a relation that has rules
+	RuleSelects   bool // writes a relation that has a rule which returns rows
 	BackendPID    bool // calls pg_backend_pid
 
 	Time  Time

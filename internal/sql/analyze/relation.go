@@ -95,7 +95,7 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 		add(&a.plan.Writes, r.Root)
 	}
 	a.plan.SessionState = a.plan.SessionState || a.isReference(r) // which makes a router look for what it must repeat
-	a.plan.Rules = a.plan.Rules || r.HasRules
+	a.plan.RuleSelects = a.plan.RuleSelects || r.RuleSelects && s.own
 	a.depend(s, r.Rules, false)
 	a.policies(s, r)
 	if events&catalog.Insert != 0 {

@@ -66,6 +66,7 @@ type Relation struct {
 	Rules           Dependencies // of the rules on writes
 	Policies        Dependencies
 	HasRules        bool
+	RuleSelects     bool // an action of one is a query
 	SecurityInvoker bool
 	SecurityBarrier bool
 }

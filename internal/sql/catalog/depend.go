@@ -18,6 +18,8 @@ var (
 	roundsTime = regexp.MustCompile(`SQLVALUEFUNCTION :op [2468] `)
 	// A result column that is a bare tableoid.
 	givesTableOID = regexp.MustCompile(`TARGETENTRY :expr \{VAR :varno \d+ :varattno -6 [^{}]*\} [^{}]*:resjunk false`)
+	// A query in a rule's list of actions, and not a subquery.
+	actionSelects = regexp.MustCompile(`(\(|\} )\{QUERY :commandType 1 `)
 	// Columns 10 to 12 of pg_class, in a set whose members are offset by 7.
 	classStatistics = regexp.MustCompile(`:relid 1259 [^{}]*:selectedCols \(b[ \d]* 1[789]\b`)
 )

@@ -296,7 +296,7 @@ func (l linker) linkRules() {
 			}
 			r.Query.Reads = slices.DeleteFunc(r.Query.Reads, func(read *Relation) bool { return read == r })
 		} else {
-			r.HasRules = true
+			r.HasRules, r.RuleSelects = true, r.RuleSelects || actionSelects.MatchString(row.Tree)
 			l.depend(&r.Rules, row.part)
 			r.Rules.keepOwnClock()
 		}
