@@ -184,8 +184,14 @@ func (r *run) check(ctx context.Context) (err error) {
 	if err == nil && (record.State != store.Owner || record.Peer != r.Target.Name) {
 		return &RefusalError{fence.ErrLost}
 	}
-	r.epoch = record.Epoch
-	return err
+	if r.epoch = record.Epoch; err != nil {
+		return err
+	}
+	target, err := r.Target.Pool(ctx)
+	if err != nil {
+		return err
+	}
+	return errors.Join(fence.Rehearse(ctx, r.source.Pool, r.Group), fence.Rehearse(ctx, target, r.Group))
 }
 
 func (r *run) measure(ctx context.Context) (ev Event) {

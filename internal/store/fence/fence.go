@@ -105,6 +105,12 @@ func Raise(ctx context.Context, source DB, group int, attempt int64, wait time.D
 	return err
 }
 
+// Rehearse opens the group's sequences, which HandOver and TakeOver would otherwise be the first to do on the connection.
+func Rehearse(ctx context.Context, db DB, group int) error {
+	_, err := db.Exec(ctx, `SELECT FROM cleave.sequence_values($1)`, group)
+	return err
+}
+
 // HandOver passes the point of no return, and returns the values of the group's sequences.
 func HandOver(ctx context.Context, source DB, group int, attempt int64) (sequences json.RawMessage, err error) {
 	err = source.QueryRow(ctx, `SELECT cleave.hand_over($1, $2)`, group, attempt).Scan(&sequences)

@@ -54,8 +54,9 @@ BEGIN
     added := ARRAY(SELECT oid FROM pg_trigger WHERE tgrelid = mould);
     PERFORM cleave.remove_triggers(ARRAY(SELECT old.oid FROM pg_trigger new JOIN pg_trigger old USING (tgname) WHERE new.tgrelid = mould AND old.tgrelid = rel));
     UPDATE pg_trigger SET tgrelid = rel, tgenabled = 'D' WHERE oid = ANY (added);
-    UPDATE pg_depend SET refobjid = rel
-    WHERE classid = 'pg_trigger'::regclass AND objid = ANY (added) AND refclassid = 'pg_class'::regclass AND refobjid = mould;
+    UPDATE pg_depend SET refobjid = rel WHERE ctid = ANY (ARRAY(
+        SELECT d.ctid FROM unnest(added) t, LATERAL (SELECT ctid, * FROM pg_depend WHERE classid = 'pg_trigger'::regclass AND objid = t OFFSET 0) d
+        WHERE refclassid = 'pg_class'::regclass AND refobjid = mould));
     IF columns <> '{}' THEN
         DROP TABLE cleave.shaped_mould;
     END IF;

@@ -47,8 +47,9 @@ END $$;
 -- Any change to a schema's row makes every backend plan its statements anew, and takes no table's lock.
 CREATE FUNCTION cleave.drop_plans() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM pg_advisory_xact_lock(hashtextextended('cleave plans', 0));
+    PERFORM pg_advisory_xact_lock(hashtextextended('cleave plans', 0)), cleave.hush_capture(true);
     GRANT USAGE ON SCHEMA cleave TO PUBLIC;
+    PERFORM cleave.hush_capture(false);
 END $$;
 
 -- The backends that are neither a router's nor cleave's own, which check the epoch, nor pg_dump's, which keeps its snapshot.

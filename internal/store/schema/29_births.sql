@@ -50,8 +50,7 @@ $$;
 CREATE FUNCTION cleave.join_group(rel regclass, grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     INSERT INTO cleave.members SELECT rel, id FROM cleave.groups WHERE id = grp;
-    PERFORM cleave.capture_table(grp, relation) FROM cleave.to_capture
-    WHERE relation = rel AND EXISTS (SELECT FROM cleave.streams WHERE group_id = grp);
+    PERFORM cleave.capture_table(grp, relation) FROM cleave.to_capture WHERE relation = rel;
 END $$;
 
 -- In the first store, after DDL. Returns the groups of the new tables by name, for cleave.admit_newborns, or null.

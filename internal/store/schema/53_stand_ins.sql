@@ -14,8 +14,8 @@ BEGIN
     RETURN QUERY SELECT oid, true, tgfoid IN ('"RI_FKey_check_ins"'::regproc, '"RI_FKey_check_upd"'::regproc) FROM pg_trigger
     WHERE tgconstraint = ANY (ARRAY(SELECT cleave.key_constraints(k.oid) FROM pg_constraint k WHERE conrelid = s.child AND conname = s.name));
     RETURN QUERY SELECT objid, false, job = 'child_written' FROM unnest('{child_written,parent_added,parent_changed,note_remover}'::text[]) job,
-        LATERAL (SELECT objid FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = to_regproc(format('cleave.key_%s_%s', s.id, job))
-            AND classid = 'pg_trigger'::regclass OFFSET 0) d;
+        LATERAL (SELECT * FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = to_regproc(format('cleave.key_%s_%s', s.id, job)) OFFSET 0) d
+    WHERE classid = 'pg_trigger'::regclass;
 END $$;
 
 -- Switches the triggers as the stage calls for. Below stage 2, PostgreSQL's are the application's affair.
