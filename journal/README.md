@@ -12,6 +12,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [verify](verify.md) | How are two copies compared that are never equal at one moment? |
 | [fence](fence.md) | How does a store refuse a write under an old epoch? |
 | [flip](flip.md) | How does a group change hands quickly, whatever dies? |
+| [unfelt-steps](unfelt-steps.md) | How is a move set up and retired while its tables are never idle? |
 | [slack](slack.md) | What if a failover falls in a flip? |
 | [hidden-work](hidden-work.md) | How does a refusal get past a function's handlers, and its DDL to the other stores? |
 | [shells](shells.md) | How does a read of a placeholder fail, when PostgreSQL has no trigger on `SELECT`? |
