@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -12,7 +13,9 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/base/config"
 	"cleave/internal/move/mover"
+	"cleave/internal/store/fence"
 	"cleave/internal/testkit/clustertest"
 )
 
@@ -269,4 +272,30 @@ func TestAMoveThatCannotSucceedSaysWhyAndAnAbortEnds(t *testing.T) {
 	require.NoError(t, moved())
 	c.Run("flip", "orders")
 	require.EqualValues(t, 29, c.number(conn, `SELECT sum(n)::bigint FROM order_totals`))
+}
+
+// A statement has found one group's store, and waits at another's door while the first flips away.
+func TestAFlipBehindAWaitingStatementIsNoError(t *testing.T) {
+	c := start(t, clustertest.Options{Edit: func(c *config.Cluster) { c.Movers = c.Movers[:1] }})
+	c.Run("group", "create", "people", "--owner", "accounts", "--tables", "customers")
+	c.Run("move", "orders", "--to", "orders")
+	c.Run("move", "people", "--to", "orders")
+	source, conns := c.relay("shared"), []*pgx.Conn{c.Connect(0), c.Connect(0)}
+	trap := c.Arm("flip/measure", clustertest.Pause)
+	flipped := c.background("flip", "people")
+	resume := c.Dev.Aim(trap.Wait())
+	_, err := fence.Hold(t.Context(), source, 1, 1, "orders") // routers undo it after half a second
+	require.NoError(t, err)
+	time.Sleep(50 * time.Millisecond)
+	read := func(conn *pgx.Conn, a, b string) func() error {
+		return func() error {
+			_, err := conn.Exec(t.Context(), `SELECT (SELECT count(*) FROM `+a+`), (SELECT count(*) FROM `+b+`)`)
+			return err
+		}
+	}
+	errs := together(3, read(conns[0], "customers", "orders"), read(conns[1], "orders", "customers"), func() error {
+		resume(syscall.SIGCONT)
+		return flipped()
+	})
+	require.Equal(t, []error{nil, nil, nil}, errs)
 }
