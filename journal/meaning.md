@@ -38,9 +38,12 @@ for one, so it closed the session. The target now lists which of its defaults st
 | --- | --- |
 | Raise the target's counter | Only `pg_resetwal` can, with the server down, or burning up to billions of ids. A reversal needs it again. |
 | An offset for each store and epoch, in rewritten defaults | One transaction would still have two ids, and `pg_snapshot_xmin` would not bound the other store's. |
-| **Refuse outside the first store** | Chosen. `check` finds the stored code and the recorded statements beforehand. |
+| Refuse outside the first store | Built first. It kept every table with `DEFAULT txid_current()` or an audit trigger from moving, which is too many. |
+| **The first store's id, passed as `now()` is** | Chosen. It costs such a transaction a round trip and a prepared part in the first store. |
 
-OIDs that a function computes go the same way. A use that stays inside the store, such as `TG_RELID::regclass` or a comparison with a
+Snapshots and the status of other transactions are still refused beside another store's table, and `check` finds them beforehand.
+
+OIDs that a function computes are refused too. A use that stays inside the store, such as `TG_RELID::regclass` or a comparison with a
 catalog's column, is allowed. One that passes through a variable is refused even if it is harmless. An OID that a function reads from
 a catalog's column and then stores is not seen.
 

@@ -1,18 +1,23 @@
 package router
 
 import (
+	"slices"
+
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/oidmap"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
 
 // translateOIDs makes a statement that runs outside the first store speak of that store's numbers, or refuses it.
 func (s *session) translateOIDs(r *request) error {
 	l := &r.State
 	translates := (l.OIDs || l.TableOID || l.ReadsCatalog) && len(r.Reads)+len(r.Writes)+len(r.Locks) > 0
-	if !translates && l.Unlike(false) == "" || !runsQuery(r) || r.Kind == analyze.DDL {
+	if !translates && l.FirstOnly == "" && !l.NamesDatabase || !runsQuery(r) || r.Kind == analyze.DDL {
 		return nil
 	}
 	if l.FirstOnly != "" || l.TableOID || l.OIDs && !l.ReadsCatalog {
@@ -22,7 +27,14 @@ func (s *session) translateOIDs(r *request) error {
 			}
 		}
 	}
-	if err := s.keepToFirstStore(r); err != nil || !translates {
+	homes, err := s.route(r.Plan, nil)
+	if err == nil {
+		err = s.keepToFirstStore(r, homes)
+	}
+	if err == nil && l.UsesOwnID() {
+		err = s.shareID(r, homes)
+	}
+	if err != nil || !translates || len(homes) > 1 && runsInFirst(r.Plan) && !l.TableOID {
 		return err
 	}
 	home, err := s.mainHome(r)
@@ -70,14 +82,7 @@ func refuseCatalogOIDs(r *request) error {
 }
 
 // keepToFirstStore refuses a statement that uses what only the first store has, beside another store's tables.
-func (s *session) keepToFirstStore(r *request) error {
-	if r.State.Unlike(false) == "" {
-		return nil
-	}
-	homes, err := s.route(r.Plan, nil)
-	if err != nil {
-		return err
-	}
+func (s *session) keepToFirstStore(r *request, homes []*store.Store) error {
 	for _, p := range s.tx.parts {
 		if r.State.AsksIfWrote && p.writer {
 			homes = append(homes, p.store)
@@ -91,4 +96,36 @@ func (s *session) keepToFirstStore(r *request) error {
 		}
 	}
 	return nil
+}
+
+// shareID gives a statement's stores the id that its transaction has in the first, which thereby takes part in the commit.
+func (s *session) shareID(r *request, homes []*store.Store) error {
+	if len(homes) == 1 && homes[0].Index == 0 {
+		return nil
+	}
+	if r.Commits || slices.ContainsFunc(r.Writes, func(table *catalog.Relation) bool { return table.HasRules }) {
+		return sqlstate.Errorf(sqlstate.Unsupported, "a rule, or a procedure that commits, cannot be given the transaction's id outside the first store")
+	}
+	const tell = `SELECT cleave.set_transaction_id($1, $2)`
+	r.alone = false
+	if !slices.ContainsFunc(s.tx.log, func(l logged) bool { return l.query.SQL == tell }) {
+		first := s.tx.part(s.stores.First())
+		if err := s.beforeSnapshot(first); err != nil {
+			return err
+		}
+		id, err := s.exec(first, wire.Query{SQL: `SELECT pg_catalog.pg_current_xact_id()`})
+		if err != nil {
+			return err
+		}
+		first.writer = true
+		s.tx.record(logged{query: wire.Text(tell, s.token, string(id[0].Rows[0][0]))}, first)
+	}
+	return s.rewriteTree(r, func(tree *pg.Node) (changed bool, _ error) {
+		for _, call := range analyze.Find[*pg.FuncCall](tree) {
+			if schema, name := analyze.SplitName(call.Funcname); analyze.IsOwnID(name) && (schema == "" || schema == "pg_catalog") {
+				call.Funcname, changed = []*pg.Node{pg.MakeStrNode("cleave"), pg.MakeStrNode(name)}, true
+			}
+		}
+		return changed, nil
+	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -52,11 +53,11 @@ func (m *move) checkNumbers() {
 
 // everyUse returns statements that set off all of a table's stored code.
 func everyUse(r *catalog.Relation) string {
-	var update string
+	var update []string
 	for _, c := range r.Columns {
-		update += ", " + c.Quoted + " = DEFAULT"
+		update = append(update, c.Quoted+" = DEFAULT")
 	}
-	return fmt.Sprintf("INSERT INTO %[1]s DEFAULT VALUES; UPDATE %[1]s SET %s; DELETE FROM %[1]s; TRUNCATE %[1]s", r.Qualified, update[1:])
+	return fmt.Sprintf("INSERT INTO %[1]s DEFAULT VALUES; UPDATE %[1]s SET %s; DELETE FROM %[1]s; TRUNCATE %[1]s", r.Qualified, strings.Join(update, ", "))
 }
 
 // judgeNumbers does the same for a recorded statement, which may have failed to revive.

@@ -93,6 +93,7 @@ func TestAnAwkwardDatabaseMovesWithItsMeaning(t *testing.T) {
 
 	require.Equal(t, "1", text(t, routed, `SELECT count(DISTINCT (due, sent, region))::text FROM "t_städer" WHERE id IN (1, 4)`))
 	require.Equal(t, "public, s", text(t, pgtest.Connect(t, store.NodeURL(c.Config, c.Primary("side").Postgres)), `SHOW search_path`))
+	require.Equal(t, "4", text(t, routed, `SELECT id::text FROM "t_städer" ORDER BY tx DESC LIMIT 1`))
 	require.Equal(t, "abisko Ystad Åre Örebro", text(t, routed, `SELECT string_agg(name, ' ' ORDER BY name) FROM "t_städer"`))
 	require.Equal(t, "0", text(t, routed, `SELECT count(*)::text FROM ddl_history`), "cleave's DDL fires no event trigger")
 	for sql, reason := range map[string]string{

@@ -3,7 +3,14 @@ CREATE TABLE notes (id int, n bigint); CREATE ROLE clerk; INSERT INTO there (id,
 BEGIN; INSERT INTO there (id) VALUES (3); INSERT INTO notes SELECT 1, txid_current(); COMMIT
 SELECT txid_status(n), n < txid_current() FROM notes
 BEGIN; INSERT INTO there (id) VALUES (4); SELECT txid_current() = pg_current_xact_id()::text::bigint; ROLLBACK
-0A000 UPDATE there SET here_id = txid_current() % 1000
+ALTER TABLE there ADD tx xid8, ADD by_trigger bigint, ALTER tx SET DEFAULT pg_current_xact_id()
+CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.by_trigger := txid_current(); RETURN NEW; END $$
+CREATE TRIGGER stamp BEFORE INSERT ON there FOR EACH ROW WHEN (NEW.id > 10) EXECUTE FUNCTION stamp()
+INSERT INTO there (id) VALUES (11) RETURNING tx = pg_current_xact_id(), by_trigger = txid_current()
+BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO notes SELECT 2, txid_current(); SAVEPOINT a; INSERT INTO there (id) VALUES (12); ROLLBACK TO a
+INSERT INTO there (id) VALUES (12); COMMIT
+SELECT t.id, n.id, sign(by_trigger - n), tx::text = by_trigger::text FROM there t, notes n WHERE t.id > 10 ORDER BY 1, 2
+DROP TRIGGER stamp ON there
 0A000 SELECT id FROM there WHERE id < pg_snapshot_xmin(pg_current_snapshot())::text::bigint
 0A000 INSERT INTO there (id) VALUES (4); SELECT pg_current_xact_id_if_assigned()
 -- So are OIDs.

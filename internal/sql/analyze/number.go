@@ -1,6 +1,7 @@
 package analyze
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
 	"strings"
@@ -9,7 +10,8 @@ import (
 )
 
 // Each store numbers its transactions and its catalog's entries for itself, and clients know the first store's numbers.
-// A router translates the OIDs that a statement's own text gives or takes. Every other use belongs in the first store.
+// A router translates the OIDs that a statement's own text gives or takes, and tells the other stores a transaction's id.
+// Every other use belongs in the first store.
 
 var (
 	transactionID = regexp.MustCompile(`^(txid_(current|status)|pg_(current_xact_id|current_snapshot|xact_status|xact_commit_timestamp|last_committed_xact))`)
@@ -84,10 +86,23 @@ func LocalOperands(m message) []*pg.Node {
 
 // Unlike returns what a statement uses that another store has differently from the first, or is empty.
 func (s *State) Unlike(sameDatabaseName bool) string {
-	if s.FirstOnly == "" && s.NamesDatabase && !sameDatabaseName {
+	switch {
+	case s.FirstOnly != "" && !s.UsesOwnID():
+		return s.FirstOnly
+	case s.NamesDatabase && !sameDatabaseName:
 		return "the database's name"
 	}
-	return s.FirstOnly
+	return ""
+}
+
+const ownID = "the transaction's id"
+
+// UsesOwnID says whether all that a statement needs of the first store is its transaction's id.
+func (s *State) UsesOwnID() bool { return s.FirstOnly == ownID }
+
+// IsOwnID says whether a built-in function gives the transaction's id.
+func IsOwnID(function string) bool {
+	return function == "txid_current" || function == "pg_current_xact_id"
 }
 
 func (a *analysis) needsFirstStore(what string) {
@@ -142,9 +157,12 @@ func (a *analysis) numbersInCall(s scope, function string, first *pg.Node) {
 	_, isObject := IsObject(first)
 	_, isNumber := NumberOf(first)
 	switch l := &a.plan.State; {
-	case transactionID.MatchString(function):
-		a.needsFirstStore("a transaction id")
+	case IsOwnID(function) && !s.fixed:
+		a.needsFirstStore(cmp.Or(l.FirstOnly, ownID))
 		a.plan.MayWrite = true // so that the id's transaction has the outcome of the whole
+	case transactionID.MatchString(function):
+		a.needsFirstStore("a transaction id or snapshot")
+		a.plan.MayWrite = true
 		l.AsksIfWrote = l.AsksIfWrote || strings.HasSuffix(function, "_if_assigned")
 	case function == "current_database":
 		l.NamesDatabase = true

@@ -45,7 +45,7 @@ END $$;
 -- Returns SQL that calls the functions above. Strings and comments stay as they are, but for a routine's own body.
 CREATE FUNCTION cleave.shared(rest text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $f$
 DECLARE
-    calls    text := '(?:pg_catalog\.)?"?(?:now|transaction_timestamp)"?\s*\(\s*\)';
+    calls    text := '(?:pg_catalog\.)?"?(?:now|transaction_timestamp|txid_current|pg_current_xact_id)"?\s*\(\s*\)';
     keywords text := '(?:current_(?:timestamp|date|time)|localtime(?:stamp)?)';
     pattern  text := $$--[^\n]*|/\*|\me'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|(?<![\w$])\$(?:[a-z_]\w*)?\$|\mas\s+$$ || keywords || '\M'
         || '|(?<![\w$.]|cleave\. )(?:' || calls || '|' || keywords || '(?![\w$])(?:\s*\()?)';
@@ -86,12 +86,13 @@ BEGIN
         sql := regexp_replace(sql, format('cleave\."%s"(\(\))?', keyword), upper(keyword), 'g');
         sql := regexp_replace(sql, format('cleave\.(%s)\M(\(\))?', keyword), '\1', 'gi');
     END LOOP;
-    sql := regexp_replace(sql, 'cleave\. (?="?(now|transaction_timestamp)\M)', 'pg_catalog.', 'gi');
-    RETURN regexp_replace(sql, 'cleave\.(?="?(now|transaction_timestamp)\M)', '', 'gi');
+    sql := regexp_replace(sql, 'cleave\. (?="?(now|transaction_timestamp|txid_current|pg_current_xact_id)\M)', 'pg_catalog.', 'gi');
+    RETURN regexp_replace(sql, 'cleave\.(?="?(now|transaction_timestamp|txid_current|pg_current_xact_id)\M)', '', 'gi');
 END $$;
 
+-- The transaction's id goes the same way; see 26_transaction_id.sql.
 CREATE FUNCTION cleave.reads_time(tree text) RETURNS boolean LANGUAGE sql IMMUTABLE
-RETURN tree ~ ':funcid (1299|2647) |SQLVALUEFUNCTION :op [0-8] ';
+RETURN tree ~ ':funcid (1299|2647|2943|5059) |SQLVALUEFUNCTION :op [0-8] ';
 
 -- The statements that would define again each of the application's objects that may read the store's own time, and the
 -- expressions that they parse. The catalog package's Clock must agree with this list.
@@ -106,7 +107,7 @@ SET search_path = pg_catalog, pg_temp AS $$
     )
     SELECT pg_get_functiondef(p.oid), concat(prosqlbody, proargdefaults) FROM pg_proc p JOIN pg_language l ON l.oid = prolang
     WHERE pronamespace IN (TABLE schemas) AND lanname IN ('sql', 'plpgsql')
-        AND (prosrc ~* '(?<!cleave\.)\m(now|transaction_timestamp|current_(date|time)|localtime)' OR cleave.reads_time(concat(prosqlbody, proargdefaults)))
+        AND (prosrc ~* '(?<!cleave\.)\m(now|transaction_timestamp|txid_current|pg_current_xact_id|current_(date|time)|localtime)' OR cleave.reads_time(concat(prosqlbody, proargdefaults)))
         AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_proc'::regclass, p.oid, 'e'))
     UNION ALL
     SELECT format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', name, attname, pg_get_expr(adbin, adrelid)), adbin::text

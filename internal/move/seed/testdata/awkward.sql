@@ -35,7 +35,7 @@ CREATE FUNCTION doubled(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RE
 CREATE DOMAIN positive AS int CHECK (doubled(VALUE) > 0);
 CREATE TABLE "t_städer" (
     id int PRIMARY KEY CHECK (doubled(id) > 0), name text, size positive, code int, due date, sent timestamptz,
-    region text DEFAULT current_setting('depot.region'));
+    region text DEFAULT current_setting('depot.region'), tx bigint DEFAULT txid_current());
 CREATE UNIQUE INDEX z_older ON "t_städer" (doubled(size));
 CREATE UNIQUE INDEX a_newer ON "t_städer" (name);
 INSERT INTO "t_städer" VALUES (1, 'Örebro', 1, 7, '03/04/2031', '2031-07-01 12:00'), (2, 'Ystad', 2, 7, NULL, NULL), (3, 'abisko', 3, 7, NULL, NULL);
@@ -45,7 +45,7 @@ ALTER TABLE t_unchecked DISABLE TRIGGER ALL;
 
 -- What cannot move.
 CREATE TYPE colour AS ENUM ('red', 'green');
-CREATE TABLE x_outbox (tx xid8 DEFAULT pg_current_xact_id());
+CREATE TABLE x_outbox (horizon xid8 DEFAULT pg_snapshot_xmin(pg_current_snapshot()));
 CREATE TABLE x_watched (relations regclass[]);
 CREATE TABLE x_hashed (c colour) PARTITION BY HASH (c);
 CREATE TABLE x_audited (relation bigint);
