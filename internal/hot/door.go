@@ -41,8 +41,8 @@ func (d *Door) Leave() {
 	d.inside--
 }
 
-// note takes whether a part found more than a full batch ahead of it.
-func (d *Door) note(backlog bool) {
+// Note takes whether a commit has had to queue for want of room in the batches.
+func (d *Door) Note(backlog bool) {
 	now := time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()

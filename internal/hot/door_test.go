@@ -13,14 +13,14 @@ func TestDoorClosesOnlyOnAStandingBacklog(t *testing.T) {
 		var d Door
 		backlogFor := func(length time.Duration) {
 			for start := time.Now(); time.Since(start) < length; time.Sleep(10 * time.Millisecond) {
-				d.note(true)
+				d.Note(true)
 			}
 		}
 		for range 100 {
 			require.True(t, d.Enter())
 		}
 		backlogFor(2 * time.Second)
-		d.note(false)
+		d.Note(false)
 		backlogFor(2 * time.Second)
 		require.True(t, d.Enter(), "a failover leaves a backlog too")
 
@@ -32,7 +32,7 @@ func TestDoorClosesOnlyOnAStandingBacklog(t *testing.T) {
 		require.True(t, d.Enter())
 
 		time.Sleep(2 * calmFor)
-		d.note(false)
+		d.Note(false)
 		for range 1000 {
 			require.True(t, d.Enter())
 		}

@@ -1,87 +1,118 @@
+// Package hot takes the locks on much-updated rows out of the clients' hands.
+//
+// A row that every order updates stays locked from the UPDATE to the commit, across all the client's round trips. So a
+// router answers such an update from a rehearsal (package shape) and defers it, with the statements that go with it.
+// At the commit they join the row's queue (package queue), and run in a batch with other transactions' (package batch).
+//
+// This package knows when that is worthwhile: which tables are hot, and what their transactions are in the habit of doing.
 package hot
 
 import (
+	"slices"
 	"sync"
 	"time"
 )
 
-// A table is hot for coolAfter once a router's transactions have met on its rows hotAt times within a second, or once
-// crowdAt of them that write other stores too are on their way to it.
+// A table is hot for coolAfter once one router's transactions have met on its rows hotAt times within a second, or
+// crowdAt of them are on one row.
 const (
 	hotAt     = 8
-	crowdAt   = 16
-	coolAfter = 5 * time.Second
+	crowdAt   = 3
+	coolAfter = 10 * time.Second
 )
 
-// Heat counts the transactions of one router that are updating each counter row.
+// Heat counts the transactions of one process that are updating each row, and knows what the others have found.
 type Heat struct {
-	mu     sync.Mutex
+	mu     sync.RWMutex
 	rows   map[string]int
 	tables map[string]*tableHeat
 	met    tally
+	news   chan struct{}
 }
 
 type tableHeat struct {
 	meetings  int
 	countFrom time.Time
-	hotUntil  time.Time
+	ownUntil  time.Time // by this process's own transactions
+	until     time.Time
+	writes    []string // what the transactions that update it write; it is replaced, and never changed
 }
 
 // NewHeat returns a Heat in which nothing is hot.
-func NewHeat() *Heat { return &Heat{rows: map[string]int{}, tables: map[string]*tableHeat{}} }
-
-// Claim counts a transaction in on a row until Release. It returns how many others are there, and whether the table is hot.
-func (h *Heat) Claim(table, row string) (others int, hot bool) {
-	now := time.Now()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	others, t := h.count(table, row)
-	if others > 0 {
-		h.met.count(row, now)
-		if now.Sub(t.countFrom) > time.Second {
-			t.meetings, t.countFrom = 0, now
-		}
-		if t.meetings++; t.meetings >= hotAt {
-			t.hotUntil = now.Add(coolAfter)
-		}
-	}
-	return others, now.Before(t.hotUntil)
+func NewHeat() *Heat {
+	return &Heat{rows: map[string]int{}, tables: map[string]*tableHeat{}, news: make(chan struct{}, 1)}
 }
 
-// Approach counts in, until Release of the table's name, a transaction that writes another store ahead of the table.
-// These gain from a batch even if they never meet, and in a rush they pile up long before they do.
-func (h *Heat) Approach(table string) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	if others, t := h.count(table, table); others >= crowdAt {
-		t.hotUntil = time.Now().Add(coolAfter)
+func (h *Heat) table(name string) *tableHeat {
+	if h.tables[name] == nil {
+		h.tables[name] = &tableHeat{}
 	}
+	return h.tables[name]
 }
 
-func (h *Heat) count(table, row string) (others int, t *tableHeat) {
+// Claim counts a transaction in on a row until Release, and returns how many others are there. A row that cannot be
+// named goes by its table's name, and takes a larger crowd.
+func (h *Heat) Claim(table, row string) (others int) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
 	others = h.rows[row]
-	h.rows[row] = others + 1
-	if h.tables[table] == nil {
-		h.tables[table] = &tableHeat{}
+	if h.rows[row]++; others == 0 || row == table && others < hotAt {
+		return others
 	}
-	return others, h.tables[table]
+	now, t := time.Now(), h.table(table)
+	h.met.count(row, now)
+	if now.Sub(t.countFrom) > time.Second {
+		t.meetings, t.countFrom = 0, now
+	}
+	if t.meetings++; t.meetings >= hotAt || others >= crowdAt {
+		if !now.Before(t.until) {
+			select {
+			case h.news <- struct{}{}:
+			default:
+			}
+		}
+		t.ownUntil, t.until = now.Add(coolAfter), now.Add(coolAfter)
+	}
+	return others
 }
 
-// Release undoes a Claim.
-func (h *Heat) Release(row string) {
+// Release undoes Claims.
+func (h *Heat) Release(rows ...string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.rows[row]--; h.rows[row] == 0 {
-		delete(h.rows, row)
+	for _, row := range rows {
+		if h.rows[row]--; h.rows[row] == 0 {
+			delete(h.rows, row)
+		}
 	}
 }
 
 // Hot says whether a table is hot.
 func (h *Heat) Hot(table string) bool {
-	h.mu.Lock()
-	defer h.mu.Unlock()
+	h.mu.RLock()
+	defer h.mu.RUnlock()
 	t := h.tables[table]
-	return t != nil && time.Now().Before(t.hotUntil)
+	return t != nil && time.Now().Before(t.until)
+}
+
+// Writes returns the tables that the transactions which update a table are known to write.
+func (h *Heat) Writes(table string) []string {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	if t := h.tables[table]; t != nil {
+		return t.writes
+	}
+	return nil
+}
+
+// Wrote adds to Writes.
+func (h *Heat) Wrote(table string, written []string) {
+	if known := h.Writes(table); slices.ContainsFunc(written, func(name string) bool { return !slices.Contains(known, name) }) {
+		h.mu.Lock()
+		defer h.mu.Unlock()
+		t := h.table(table)
+		t.writes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.writes, written))))
+	}
 }
 
 // Rows returns how often transactions met on each row in the last whole second.
@@ -91,9 +122,6 @@ func (h *Heat) Rows() map[string]int {
 	h.met.advance(time.Now())
 	return h.met.last
 }
-
-// RowsPage is where a router serves its Rows, as JSON. Keys are the application's data, so the page is private.
-const RowsPage = "/hot-rows"
 
 // tally counts meetings by row, a second at a time.
 type tally struct {
@@ -120,40 +148,3 @@ func (t *tally) count(row string, now time.Time) {
 		t.current[row]++
 	}
 }
-
-// Paid records whether deferring the statement lasted until the commit. One whose transactions mostly go on to read
-// gains nothing, and rests for a while.
-func (t *Template) Paid(lasted bool) {
-	const patience = 32
-	if lasted && t.debt.Load() > 0 {
-		t.debt.Add(-1)
-	}
-	switch {
-	case lasted && t.waste.Load() > 0:
-		t.waste.Add(-1)
-	case !lasted && t.waste.Add(1) >= patience:
-		t.waste.Store(patience / 2)
-		t.restUntil.Store(int64(time.Since(processStart) + coolAfter))
-	}
-}
-
-// Resting says whether deferring the statement has lately been in vain.
-func (t *Template) Resting() bool { return int64(time.Since(processStart)) < t.restUntil.Load() }
-
-// Failed notes an error of a deferred statement. It doubts one that keeps failing, more than once in a hundred times.
-// A rare error must not take a whole sale off the batches, without which it does not fit.
-func (t *Template) Failed() {
-	const cost, allowed = 100, 4
-	if t.debt.Add(cost) > allowed*cost {
-		t.debt.Store(allowed * cost)
-		t.Doubt()
-	}
-}
-
-// Doubt notes that the statement has raised an error, which is costly to find out in a batch.
-func (t *Template) Doubt() { t.doubtUntil.Store(int64(time.Since(processStart) + coolAfter)) }
-
-// Doubted says whether the statement is worth a probe even when the client can wait for its real result.
-func (t *Template) Doubted() bool { return int64(time.Since(processStart)) < t.doubtUntil.Load() }
-
-var processStart = time.Now()

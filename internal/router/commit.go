@@ -14,7 +14,6 @@ import (
 
 	"cleave/internal/commit/receipt"
 	"cleave/internal/commit/xact"
-	"cleave/internal/hot"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
@@ -29,12 +28,15 @@ var (
 // commit ends the transaction, one way or the other.
 func (s *session) commit() error {
 	tx := &s.tx
+	s.teachHabits()
+	s.reportSkipped()
 	if err := s.commitWrites(); err != nil {
 		s.rollback()
 		return err
 	}
 	s.recordCommit()
 	s.endParts(commitQuery)
+	s.endLocals()
 	s.keepSettings()
 	s.subscribe()
 	changedSchema := tx.changedSchema
@@ -71,13 +73,13 @@ func (s *session) commitWrites() error {
 			return err
 		}
 	}
-	if putOff := len(tx.deferral.items) > 0; putOff || len(voters) > 1 && wrote {
+	if putOff := tx.deferral.any(); putOff || len(voters) > 1 && wrote {
 		defer func() { crossStoreSeconds.Observe(time.Since(tx.started).Seconds()) }()
 		if putOff {
-			if err := s.commitDeferred(voters); !errors.Is(err, hot.ErrAlone) {
+			if err := s.commitDeferred(voters); !errors.Is(err, errAlone) {
 				return err
 			}
-			if err := s.leaveBatch(); err != nil {
+			if err := s.turnHolder("its batch has handed it back"); err != nil {
 				return err
 			}
 			return s.commitWrites()
@@ -98,7 +100,7 @@ func (s *session) commitWrites() error {
 // readyToCommit does what a part must before any write is committed.
 func (s *session) readyToCommit(p *part, votes bool) (err error) {
 	switch {
-	case votes && (len(p.unguarded) > 0 || len(p.owed) > 0 && s.tx.changedSettings): // deferred triggers need the settings
+	case votes && (len(p.unguarded) > 0 || len(p.owed) > 0 && (s.tx.changedSettings || s.tx.setLocally)): // deferred triggers need the settings
 		_, err = s.exec(p, p.takeGuards()...)
 	case !votes && p.begun && p.drew: // or a failover could hand out again a value that another store has kept
 		err = s.sendCommit(p, syncQuery, s.beforeCommit(p))
@@ -187,9 +189,10 @@ func (s *session) sendCommit(p *part, queries ...wire.Query) error {
 }
 
 func (s *session) commitAcross(voters []*part) error {
-	decider := chooseDecider(voters, s.tx.deferral.counters)
+	decider := chooseDecider(voters, s.tx.deferral.study.tables)
 	prepared := slices.DeleteFunc(slices.Clone(voters), func(p *part) bool { return p == decider })
 	return s.commitWith(prepared, decider, func(_ context.Context, id xact.ID) error {
+		defer s.tx.deferral.queue.End() // the decider's rows are free
 		return s.sendCommit(decider, s.committer.Decide(id))
 	})
 }
@@ -205,7 +208,7 @@ func (s *session) commitWith(prepared []*part, decider *part, decide func(contex
 	}
 	parts := make([]xact.Part, len(prepared))
 	for i, p := range prepared {
-		parts[i] = xact.Part{Store: p.store, Conn: cmp.Or[wire.Execer](p.preparer, p.conn.Conn), Wrote: p.wrote, Release: func() {
+		parts[i] = xact.Part{Store: p.store, Conn: p.conn.Conn, Wrote: p.wrote, Release: func() {
 			if !s.tx.settingsLast && p.conn.TxStatus == 'I' {
 				s.release(p)
 			}
@@ -226,9 +229,9 @@ func (s *session) commitWith(prepared []*part, decider *part, decide func(contex
 
 // chooseDecider picks the part that goes unprepared: one that may not be able to prepare, if there is one. If there are
 // two, PostgreSQL says whether the other really cannot. The decider's tables need no barrier for this transaction, so
-// otherwise it is best if the same store decides every time: the one with a counter, which will decide once it is hot,
+// otherwise it is best if the same store decides every time: the one whose row it has first updated by key, which will decide once it is hot,
 // or else the one whose tables are not yet crossed.
-func chooseDecider(voters []*part, counters string) *part {
+func chooseDecider(voters []*part, updated []string) *part {
 	score := func(p *part) (n int) {
 		state := p.store.Last().State
 		switch {
@@ -236,7 +239,7 @@ func chooseDecider(voters []*part, counters string) *part {
 			return math.MaxInt
 		case p.mustDecide:
 			return math.MaxInt - 1
-		case slices.Contains(p.wrote, counters):
+		case len(updated) > 0 && slices.Contains(p.wrote, updated[0]):
 			return math.MaxInt - 2
 		}
 		for _, table := range p.wrote {
@@ -290,7 +293,7 @@ func (s *session) forget(committed bool) {
 		s.release(p)
 	}
 	s.noteUseOfFirst()
-	s.dropDeferred()
+	s.endDeferral()
 	s.missDraws()
 	s.leaveGroups(0)
 	s.forgetPortals()

@@ -6,167 +6,182 @@ import (
 	"strings"
 
 	"cleave/internal/hot"
+	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
-	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
-// Deferring a statement moves it to the end of its transaction. That is sound while nothing in between could tell, so
-// only these may follow it: more deferred statements, whose answers are checked at the commit, and inserts that read
-// nothing. Anything else runs the deferred statements first, since the update may be serving as a mutex.
+const (
+	maxDeferred     = 256 // statements
+	maxDeferredSize = 64 << 10
+)
 
-const maxDeferred = 64
-
-// deferral is what a transaction has put off.
-type deferral struct {
-	at       *part // where its deferred updates are; that store decides
-	items    []deferred
-	rows     []string // those that it is counted on
-	leave    func()   // ends its turn at the turnstile, if it has had one
-	admitted bool     // by the batcher's door
-	counters string   // the table of its last counter update, deferred or not
+// hotUse is what the hot-row path has found out about a request.
+type hotUse struct {
+	*template
+	query    wire.Query // with parameters in place of its literals
+	rows     []string   // that its key picks, if its parameters tell
+	exact    bool       // those are the names that the queue knows
+	rivals   int        // the router's other transactions on them
+	obstacle shape.Obstacle
 }
 
-type deferred struct {
-	hot.Statement
-	at       *part
-	template *template     // of the client's statement
-	runs     *hot.Template // of Query
-	drawn    *durability   // of the id that it was answered with
-	hole     int           // if it is not answered: where its results belong in the session's output
+// answer is the outcome of an attempt to answer a statement without running it. With no tag it runs after all.
+type answer struct {
+	tag      string
+	obstacle shape.Obstacle
+	doomed   bool // it is sure to fail, so nothing need run ahead of it
 }
 
-// defersEverything says whether the transaction has yet to write or lock anything. Such a one can defer its inserts in
-// every store. Any other can only in its decider.
-func (s *session) defersEverything() bool {
-	return !slices.ContainsFunc(s.tx.parts, func(p *part) bool { return p.begun && (p.writer || p.locker) })
-}
-
-// fitsDecider says whether an item can run at the decider after the transaction's other parts are prepared.
-func (d *deferral) fitsDecider(item *deferred) bool {
-	return item.at == d.at && len(item.Unchecked) == 0
-}
-
-// tryDefer defers a statement if it can and that is worthwhile, and returns the answer. It returns "" otherwise.
+// tryDefer answers a statement without running it, if it can and that is worthwhile. It returns "" otherwise.
 func (s *session) tryDefer(r *request) (tag string, err error) {
-	d := &s.tx.deferral
-	if r.Kind != analyze.Update && (r.Kind != analyze.Insert || !r.Blind) || s.hotOff(r) {
+	if r.Kind == analyze.Set || r.State.SetsLocally {
+		return s.trySetLocally(r)
+	}
+	if !s.studyHotUse(r) {
 		return "", nil
 	}
-	t, q := s.recognize(r)
-	if t == nil || !t.IsUpdate() && !s.wantsDeferred(t) {
-		return "", nil
-	}
-	if t.IsUpdate() {
-		d.counters = t.Table.Root.Qualified
-	}
-	if s.tx.changedSchema {
-		return "", nil
-	}
-	if err := s.awaitTemplate(t); err != nil { // running the statement finds any fault that matters
-		slog.Debug("cannot prepare a hot-row statement", "shape", r.Shape, "error", err)
-		return "", nil
-	}
-	q.ParamOIDs, q.Once = t.ParamOIDs, false
-	item := deferred{Statement: hot.Statement{Query: q, Table: t.Table.Root.Qualified, Group: t.Table.Group}, template: t, runs: t.Template}
-	rivals := 0
-	if t.IsUpdate() {
-		if item.Row = t.Row(&q); slices.Contains(d.rows, item.Row) {
-			return "", nil
-		}
-		var isHot bool
-		rivals, isHot = s.heat.Claim(t.Table.Root.Qualified, item.Row)
-		d.rows = append(d.rows, item.Row)
-		if t.Obstacle == "" && (!t.Returns || s.canWait(r, t)) {
-			s.noteCompanions(t)
-		}
-		if !isHot {
-			return "", nil
-		}
-	}
-	if obstacle := s.obstacle(r, t); obstacle != "" {
-		slowTotal.WithLabelValues(t.Table.Qualified, obstacle).Inc()
-		if at := s.view.Place(t.Table.Group).Store; t.IsUpdate() && len(d.items) == 0 && !s.tx.begunAt(at) { // it cannot hold the row yet
-			s.awaitTurn(item.Row)
-		}
-		return "", nil
-	}
-	homes, err := s.route(r.Plan, nil)
-	if err != nil || len(homes) > 1 {
+	a, err := s.rehearse(r)
+	switch {
+	case err != nil:
 		return "", err
+	case a.doomed:
+		return "", s.runDoomed(r)
+	case a.tag != "":
+		s.tx.queried = true
+		s.recordStatement(r)
 	}
-	if d.admitted = d.admitted || s.batcher.Enter(); !d.admitted {
-		return "", sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
+	if r.hot.obstacle = a.obstacle; a.obstacle != "" {
+		slog.Debug("a statement runs at once", "statement", r.Shape, "why", a.obstacle)
 	}
-	item.at, item.Store = s.tx.part(homes[0]), homes[0].Name
-	if tag, err = s.putOff(r, item, rivals); tag == "" && err == nil {
-		s.awaitTurn(item.Row)
-	}
-	return tag, err
+	return a.tag, nil
 }
 
-// awaitTurn comes before a transaction locks its first hot row by itself, though the update was fit for a batch.
-func (s *session) awaitTurn(row string) {
-	if d := &s.tx.deferral; row != "" && d.leave == nil {
-		d.leave = s.turnstile.Pass(s.ctx, row)
-	}
-}
-
-func (s *session) hotOff(r *request) bool {
-	return len(r.Writes) == 0 || slices.Contains(s.cluster.HotRows.Off, r.Writes[0].Name) || slices.Contains(s.cluster.HotRows.Off, r.Writes[0].Qualified)
-}
-
-// wantsDeferred says whether an insert belongs with a hot update, which may be yet to come.
-func (s *session) wantsDeferred(t *template) bool {
-	d, at := &s.tx.deferral, s.view.Place(t.Table.Group).Store
-	if at == nil || s.tx.part(at).begun {
+// studyHotUse fills in r.hot, and says whether the statement is worth a rehearsal.
+func (s *session) studyHotUse(r *request) bool {
+	d := &s.tx.deferral
+	if r.Kind < analyze.Select || r.Kind > analyze.Delete || r.Kind == analyze.Select && len(r.Locks) == 0 && len(d.items) == 0 || s.tx.changedSchema {
 		return false
 	}
-	if d.at != nil && len(d.items) > 0 {
-		return d.at.store == at || s.defersEverything()
+	u := &r.hot
+	if u.template, u.query = s.recognize(r); u.template == nil {
+		return false
 	}
-	if table := t.Companion.Load(); table != nil {
-		isHot, together := s.heat.Hot(table.Qualified), s.view.Place(table.Group).Store == at
-		if !together && len(d.rows) == 0 {
-			s.heat.Approach(table.Qualified)
-			d.rows = append(d.rows, table.Qualified)
-		}
-		if isHot {
-			return together || s.defersEverything()
-		}
+	if u.Kind == shape.Read {
+		return u.reading != nil && slices.ContainsFunc(u.reading.Tables, s.tx.deferral.concerns)
 	}
-	if len(s.tx.inserts) < maxDeferred {
-		s.tx.inserts = append(s.tx.inserts, t)
+	table := u.Table.Qualified
+	if slices.Contains(s.cluster.HotRows.Off, u.Table.Name) || slices.Contains(s.cluster.HotRows.Off, table) {
+		u.template = nil
+		return false
 	}
-	return false
+	if u.Kind == shape.Insert {
+		d.study.inserted(u, r.Plan)
+	} else if at := s.view.Place(u.Table.Group).Store; at != nil {
+		s.countOnRows(u, at)
+		d.study.updated(u, r.alone)
+	}
+	if u.Kind == shape.Lock {
+		return false
+	}
+	return d.any() || u.Kind == shape.Update && s.hot.heat.Hot(table) || !r.alone && !d.study.isHot(s.hot.heat) && u.habit.Leads(s.hot.heat)
 }
 
-// obstacle says why a statement on a hot table must run at once, if it must.
-func (s *session) obstacle(r *request, t *template) string {
+func (s *session) countOnRows(u *hotUse, at *store.Store) {
+	d := &s.tx.deferral
+	u.rows, u.exact = u.Rows(at.Name, &u.query)
+	names := u.rows
+	if names == nil {
+		names = []string{u.Table.Qualified}
+	}
+	for _, name := range names {
+		if !slices.Contains(d.counted, name) && len(d.counted) < maxDeferred {
+			u.rivals, d.counted = max(u.rivals, s.hot.heat.Claim(u.Table.Qualified, name)), append(d.counted, name)
+		}
+	}
+}
+
+func (st *study) inserted(u *hotUse, plan *analyze.Plan) {
+	if st.lead(u.habit); st.first == nil {
+		return
+	}
+	for _, sequence := range plan.Sequences {
+		if st.sequel.Draws == nil {
+			st.sequel.Draws = map[hot.Sequence]int{}
+		}
+		st.sequel.Draws[hot.Sequence{Name: sequence.Qualified, Group: sequence.Group}] += u.RowCount()
+	}
+}
+
+func (st *study) updated(u *hotUse, alone bool) {
+	if !slices.Contains(st.tables, u.Table.Qualified) {
+		st.tables = append(st.tables, u.Table.Qualified)
+	}
+	for _, habit := range st.leading {
+		if habit != u.habit && u.Kind == shape.Update {
+			habit.Precedes(u.Table.Qualified)
+		}
+	}
+	if st.sequel.More = st.sequel.Draws != nil; st.first == nil {
+		st.first = u.habit
+	}
+	if !alone && u.Kind == shape.Update {
+		st.lead(u.habit)
+	}
+}
+
+func (st *study) lead(habit *hot.Habit) {
+	if len(st.leading) < maxDeferred && !slices.Contains(st.leading, habit) {
+		st.leading = append(st.leading, habit)
+		habit.Enter()
+	}
+}
+
+// isHot says whether the transaction has already updated or locked a row of a hot table.
+func (st *study) isHot(heat *hot.Heat) bool { return slices.ContainsFunc(st.tables, heat.Hot) }
+
+// teachHabits comes before a commit.
+func (s *session) teachHabits() {
+	st := &s.tx.deferral.study
+	if st.first == nil {
+		return
+	}
+	written := s.writtenTables()
+	for _, table := range st.tables {
+		s.hot.heat.Wrote(table, written)
+	}
+	st.first.Learn(st.sequel)
+}
+
+func (s *session) writtenTables() (tables []string) {
+	for _, p := range s.tx.parts {
+		tables = append(tables, p.wrote...)
+	}
+	for _, item := range s.tx.deferral.items {
+		if !slices.Contains(tables, item.table.Table) {
+			tables = append(tables, item.table.Table)
+		}
+	}
+	return tables
+}
+
+// obstacle says why a transaction cannot defer a statement, whatever that does.
+func (s *session) obstacle(r *request) shape.Obstacle {
 	tx := &s.tx
 	switch {
-	case t.Obstacle != "":
-		return t.Obstacle
 	case !s.stores.First().Last().State.Watched:
 		return "cleave's user is not a superuser"
-	case tx.isolation == repeatableRead || tx.isolation == serializable:
+	case tx.keepsSnapshot():
 		return "its transaction is not READ COMMITTED"
-	case len(tx.log) > 0 || tx.changedSettings || len(s.pinned) > 0 || strings.Contains(strings.ToLower(tx.begin), "only"):
-		return "its transaction has savepoints, settings, temporary tables or session locks"
-	case t.Returns && (r.portal.MaxRows > 0 || t.Draw == nil && !s.canWait(r, t)):
-		return "the client waits for what it returns"
-	case r.simple && r.alone:
-		return "it is a whole transaction in the simple protocol"
-	case draws(r.Plan) && s.asksForSequences():
-		return "its user calls currval or lastval"
-	case !t.IsUpdate() && t.Doubted() && !s.canWait(r, t):
-		return "it has lately failed"
-	case r.ownTime && !tx.begunAt(s.view.Place(t.Table.Group).Store), r.Time.Stored && hasDeferrableTrigger(t.Table.Root):
-		return "it reads its store's own time"
-	case t.Resting():
-		return "its transactions go on to read"
-	case len(tx.deferral.items) >= maxDeferred || len(r.query.SQL)+size(r.query.Params) > flushAt:
+	case len(s.pinned) > 0 || r.Unknown:
+		return "its session has temporary tables, held cursors or advisory locks"
+	case !s.hasPlainSettings() || strings.Contains(strings.ToLower(tx.begin), "only") || s.env.reported["client_encoding"] != "UTF8":
+		return "its transaction has modes or settings that cannot be carried"
+	case r.portal.MaxRows > 0 && r.hot.Returns:
+		return "its client fetches a few rows at a time"
+	case len(tx.deferral.items) >= maxDeferred || size(r.hot.query.Params) > maxDeferredSize:
 		return "its transaction is too large"
 	}
 	return ""
@@ -179,126 +194,163 @@ func size(values [][]byte) (n int) {
 	return n
 }
 
-// canWait says whether the client has sent enough of its transaction to be given the statement's real results.
-func (s *session) canWait(r *request, t *template) bool {
-	if r.simple || r.portal.MaxRows > 0 || r.next == 'H' {
-		return false
+func (s *session) rehearse(r *request) (answer, error) {
+	u, d := &r.hot, &s.tx.deferral
+	if obstacle := s.obstacle(r); obstacle != "" {
+		return answer{obstacle: obstacle}, nil
 	}
-	return s.tx.state == implicit || r.next != 'S' && (t.Returns || s.hasHoles())
-}
-
-func (s *session) putOff(r *request, item deferred, rivals int) (tag string, err error) {
-	d, t, p := &s.tx.deferral, item.template, item.at
-	if t.IsUpdate() && d.at != p && slices.ContainsFunc(d.items, func(other deferred) bool { return other.Row != "" }) {
-		if err := s.runDeferredEarly(); err != nil {
-			return "", err
+	if err := s.refuseMissedSettings(r); err != nil {
+		return answer{}, err
+	}
+	if u.Kind == shape.Read {
+		return s.rehearseRead(r)
+	}
+	if d.inside = d.inside || s.hot.door.Enter(); !d.inside {
+		return answer{}, sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
+	}
+	at, err := s.owner(u.Table, true)
+	if err != nil {
+		return answer{}, err
+	}
+	if u.Kind == shape.Insert {
+		return s.rehearseInsert(r, at)
+	}
+	if rows, def := d.ownRows(u.Table.Qualified); rows != nil {
+		if i := slices.IndexFunc(rows, func(row *ownRow) bool { return u.Picks(&u.query, def, row.values) }); i >= 0 {
+			return s.rehearseAmendment(r, at, def, rows[i])
 		}
 	}
-	if s.touches(&item) {
-		return "", nil
-	}
-	var row [][]byte
-	var ok bool
-	wait := s.canWait(r, t)
-	if t.IsUpdate() {
-		ok, err = s.foreseeUpdate(r, &item, rivals, wait)
-	} else {
-		row, ok, err = s.foreseeInsert(&item, wait)
-	}
-	if !ok {
-		return "", err
-	}
-	if r.portal.Describe && (!r.simple || t.Returns) {
-		t.description.sendRows(&s.out, r.query.ResultFormats)
-	}
-	if row != nil {
-		s.out.Row(row)
-	}
-	if tag = item.Answered; wait {
-		item.Answered, item.hole, tag = "", len(s.out), holeTag
-	} else if t.IsUpdate() {
-		s.revealed(p)
-	}
-	item.Query, item.Recipe = item.Clone(), item.runs.Recipe
-	if r.Time.Stored {
-		item.SetTime = s.setTime()
-	}
-	d.items = append(d.items, item)
-	s.noteUse(p, r)
-	s.noteDraw(nil, r.Plan)
-	s.noteDeferred(p, t)
-	return tag, nil
+	return s.rehearseUpdate(r, at)
 }
 
-// touches says whether the transaction has written the statement's table in a way that a batch, which runs updates
-// before inserts, or a probe, which runs outside the transaction, would miss.
-func (s *session) touches(item *deferred) bool {
-	t, wrote, deferredAlike := item.template, item.at.wrote, false
-	for _, other := range s.tx.deferral.items {
-		if other.Table != item.Table {
-			continue
+// bindRehearsal returns one execution of a rehearsal. More supplies the needs that are not the session's.
+// Loosely says that the statement can later be given another time.
+func (s *session) bindRehearsal(r *request, rehearsal *shape.Query, loosely bool, more func(shape.Need) []byte) (q wire.Query, obstacle shape.Obstacle, err error) {
+	if rehearsal.SpellsTime(&r.hot.query) {
+		return q, "it may spell a time as a word", nil
+	}
+	if err := s.startDeferredClock(r, rehearsal.ReadsTime(), loosely); err != nil {
+		return q, "", err
+	}
+	locals, err := s.localSettings()
+	return rehearsal.Bind(&r.hot.query, func(need shape.Need) []byte {
+		switch need.Kind { //nolint:exhaustive // the rest are the statement's
+		case shape.Time:
+			return s.tx.clock.now
+		case shape.Token:
+			return []byte(s.token)
+		case shape.Setting:
+			if value, ok := locals[need.Name]; ok {
+				return append([]byte{}, value...)
+			}
+			return nil
 		}
-		if deferredAlike = true; other.template.IsUpdate() != t.IsUpdate() ||
-			t.IsUpdate() && !hot.Distinct(t.Template, &item.Query, other.runs, &other.Query) {
-			return true
-		}
-	}
-	return t.IsUpdate() && (!deferredAlike && slices.Contains(wrote, item.Table) || slices.Contains(wrote, store.AllTables))
+		return more(need)
+	}), "", err
 }
 
-// mayDefer says whether a statement could be among the first that its transaction defers.
-func (s *session) mayDefer(r *request) bool {
-	if len(r.Writes) == 0 || len(s.tx.deferral.items) > 0 || s.heat.Hot(r.Writes[0].Qualified) {
-		return len(r.Writes) > 0
-	}
-	if r.Kind != analyze.Insert || !r.Blind {
-		return false
-	}
-	t, _ := s.recognize(r)
-	return t != nil && t.Companion.Load() != nil && s.heat.Hot(t.Companion.Load().Qualified)
-}
-
-// noteCompanions learns which inserts come ahead of a counter update, so that later transactions can defer them too.
-func (s *session) noteCompanions(update *template) {
-	for _, insert := range s.tx.inserts {
-		insert.Precedes(update.Table.Root)
-	}
-}
-
-func (s *session) noteDeferred(p *part, t *template) {
-	s.tx.queried = true
-	deferredTotal.WithLabelValues(t.Table.Qualified).Inc()
-	if t.IsUpdate() {
-		s.tx.deferral.at, s.tx.inserts = p, nil
-	}
-}
-
-// makeWay runs as many of the deferred statements as must come before r.
-func (s *session) makeWay(r *request) error {
-	d := &s.tx.deferral
-	switch {
-	case len(d.items) == 0, r.Kind == analyze.Commit, r.Kind == analyze.Rollback && !s.hasHoles():
-		return nil
-	case r.Kind != analyze.Insert || !r.Blind || r.Opaque || r.LastValue || r.Advisory || r.SessionState:
-		return s.runDeferredEarly()
-	}
-	needsInserts := false
-	for _, rel := range r.Writes {
-		at, err := s.owner(rel, true)
-		if err != nil {
+// startDeferredClock is shareTime for a statement that is rehearsed.
+func (s *session) startDeferredClock(r *request, reads, loosely bool) error {
+	c := &s.tx.clock
+	if c.habit == nil && r.alone {
+		c.habit = s.timeMemoOf(r.Plan).habit
+	} else if c.habit == nil {
+		if err := s.chooseDeferredClock(r); err != nil {
 			return err
 		}
-		for _, item := range d.items {
-			table := item.template.Table.Root
-			if item.template.IsUpdate() && table == rel {
-				return s.runDeferredEarly()
-			}
-			isParent := slices.ContainsFunc(rel.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Parent.Root == table })
-			needsInserts = needsInserts || !item.template.IsUpdate() && (at == item.at.store || isParent || !d.fitsDecider(&item))
-		}
 	}
-	if needsInserts {
-		return s.runDeferredInserts()
+	if !reads {
+		return nil
 	}
-	return nil
+	c.read, c.loose = c.read || !r.alone, loosely && (c.loose || !c.read)
+	return s.readClock()
+}
+
+// rehearseIn runs a rehearsal where it sees the transaction's own writes. An error that it meets is left for the statement itself.
+func (s *session) rehearseIn(at *store.Store, sc *script, q wire.Query, drew bool) (result wire.Result, obstacle shape.Obstacle, err error) {
+	var p *passenger
+	if s.tx.hasWritten(at) {
+		p, err = s.rehearseInside(s.tx.part(at), q)
+	} else {
+		p = s.ride(at, q)
+	}
+	switch {
+	case err != nil:
+		return result, "", err
+	case p.err == nil:
+		s.tx.deferral.noteSeen(p.seen, drew)
+		return p.results[0], "", nil
+	case sqlstate.Of(p.err) == "42501":
+		sc.denied.Store(s.env.role, true)
+	}
+	logRehearsal(q, p.err)
+	return result, errUnrehearsed, s.interruption()
+}
+
+func (s *session) rehearseInside(p *part, q wire.Query) (*passenger, error) {
+	release := wire.Query{SQL: "RELEASE cleave_rehearsal"}
+	results, err := s.exec(p, wire.Query{SQL: "SAVEPOINT cleave_rehearsal"}, q, release, wire.Query{SQL: `SELECT cleave.last_disturbance()`})
+	if err == nil {
+		p.drew = true
+		return &passenger{results: results[1:2], seen: seenBy(p.store, p.conn, results[3])}, nil
+	}
+	if len(results) != 1 || !isFaultOfValues(err) && !strings.HasPrefix(sqlstate.Of(err), "23") {
+		return nil, err
+	}
+	_, undone := s.exec(p, wire.Query{SQL: "ROLLBACK TO cleave_rehearsal"}, release)
+	return &passenger{err: err}, undone
+}
+
+// putOff adds a statement whose description, and nothing else of its answer, is to go to the client.
+func (s *session) putOff(r *request, item *deferred) {
+	d := &s.tx.deferral
+	s.describeRehearsed(r, item.script)
+	item.level, item.mark, item.flushes = s.tx.lastSavepoint, len(s.out), s.flushes
+	d.items = append(d.items, item)
+	deferredTotal.WithLabelValues(item.table.Table).Inc()
+}
+
+func (s *session) describeRehearsed(r *request, sc *script) {
+	if r.portal.Describe && (!r.simple || sc.rows != nil) {
+		sc.sendRows(&s.out, r.query.ResultFormats)
+	}
+}
+
+// withResults has a rehearsal return its last n columns as the client asks.
+func withResults(q *wire.Query, r *request, width, n int) {
+	if n == 0 {
+		return
+	}
+	q.ResultFormats = slices.Repeat([]int16{1}, width)
+	for i := range n {
+		q.ResultFormats[width-n+i] = resultFormat(r, i)
+	}
+}
+
+func resultFormat(r *request, column int) int16 {
+	if formats := r.query.ResultFormats; len(formats) > 0 {
+		return formats[min(column, len(formats)-1)]
+	}
+	return 0
+}
+
+// runDoomed runs a statement whose rehearsal has found a duplicate or a failed check, for the sake of PostgreSQL's own error.
+func (s *session) runDoomed(r *request) error {
+	sent, alone := len(s.out), r.alone
+	if err := s.fillHoles(); err != nil {
+		return err
+	}
+	r.alone = false
+	_, err := s.run(r)
+	if r.alone = alone; err != nil {
+		return err
+	}
+	s.out = s.out[:min(sent, len(s.out))]
+	return errOtherwise("A statement that was found to fail has succeeded.")
+}
+
+func errOtherwise(detail string) error {
+	e := sqlstate.Errorf(sqlstate.Retry, "could not serialize access due to concurrent update")
+	e.Detail, e.Hint = detail, "Nothing was applied. Run the transaction again."
+	return e
 }

@@ -3,217 +3,214 @@ package router
 import (
 	"context"
 	"errors"
-	"maps"
 	"slices"
-	"strings"
+	"strconv"
+	"sync"
+	"time"
 
+	"cleave/internal/base/rpc"
 	"cleave/internal/commit/xact"
-	"cleave/internal/hot"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/queue"
+	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/store"
-	"cleave/internal/store/pool"
 )
 
-// This file runs the statements that defer.go has put off.
-//
-// A statement whose client can wait for the real result leaves a hole in the session's output, and nothing is sent
-// while there is one. If the statement then fails, the output is cut at its hole, so the client sees what PostgreSQL
-// would have sent: the error there, and nothing of the later statements.
+// This file commits a transaction that has deferred statements. They go in a batch, which carries its decision, once its
+// other writes are prepared. No store may have both: one statement there could see the one part without the other.
 
-// holeTag stands for the tag of a statement that has left a hole.
-const holeTag = "\x00hole"
+const errSharedStore shape.Obstacle = "its transaction has other writes in the same store"
 
-func (s *session) hasHoles() bool {
-	return slices.ContainsFunc(s.tx.deferral.items, func(item deferred) bool { return item.Answered == "" })
-}
-
-// fillHoles makes the session's output whole, for a client that is about to wait for it.
-func (s *session) fillHoles() error {
-	if !s.hasHoles() {
-		return nil
-	}
-	return s.runDeferredEarly()
-}
-
-// fill puts results into the holes, in order, and cuts the output at the first hole that is left.
-func (s *session) fill(items []deferred, results []wire.Result) {
-	shift := 0
-	for _, item := range items {
-		if item.Answered != "" {
-			continue
-		}
-		if len(results) == 0 {
-			s.out, s.outputCut = s.out[:item.hole+shift], true
-			return
-		}
-		var messages wire.Buffer
-		for _, row := range results[0].Rows {
-			messages.Row(row)
-		}
-		messages.Strings('C', results[0].Tag)
-		s.out = slices.Insert(s.out, item.hole+shift, messages...)
-		shift, results = shift+len(messages), results[1:]
-	}
-}
-
-func (s *session) runDeferredEarly() error {
-	s.notePaid(false)
-	return s.runDeferredNow(func(*deferred) bool { return true })
-}
-
-// runDeferredInserts leaves the updates for last.
-func (s *session) runDeferredInserts() error {
-	if s.hasHoles() {
-		return s.runDeferredEarly()
-	}
-	return s.runDeferredNow(func(item *deferred) bool {
-		if item.Row == "" {
-			item.template.Paid(false)
-		}
-		return item.Row == ""
-	})
-}
-
-func (s *session) runDeferredNow(pick func(*deferred) bool) error {
-	if err := s.runDeferred(pick); err != nil {
-		return err
-	}
-	s.revealed(nil)
-	return s.checkKeys()
-}
-
-// runDeferred runs the statements that pick chooses on the transaction's own connections, in their order.
-func (s *session) runDeferred(pick func(*deferred) bool) (err error) {
-	d := &s.tx.deferral
-	var chosen, kept []deferred
-	for _, item := range d.items {
-		if pick(&item) {
-			chosen = append(chosen, item)
-		} else {
-			kept = append(kept, item)
-		}
-	}
-	d.items = kept
-	for _, item := range chosen {
-		s.awaitTurn(item.Row)
-	}
-	var awaited []wire.Result
-	err = awaitDraws(chosen)
-	for rest := chosen; len(rest) > 0 && err == nil; {
-		n := 1
-		for n < len(rest) && rest[n].at == rest[0].at {
-			n++
-		}
-		awaited, err = s.runDeferredAt(rest[0].at, rest[:n], awaited)
-		rest = rest[n:]
-	}
-	s.fill(chosen, awaited)
-	return err
-}
-
-// runDeferredAt runs items in one flight, and appends the results that the client waits for.
-func (s *session) runDeferredAt(p *part, items []deferred, awaited []wire.Result) ([]wire.Result, error) {
-	if err := s.passBarrier(p); err != nil {
-		return awaited, err
-	}
-	queries := make([]wire.Query, len(items))
-	for i := range items {
-		queries[i] = items[i].Query
-	}
-	results, err := s.exec(p, queries...)
-	for i, result := range results {
-		if wrong := items[i].Check(result); wrong != nil {
-			return awaited, wrong
-		}
-		if items[i].Answered == "" {
-			awaited = append(awaited, result)
-		}
-	}
-	if len(results) < len(items) && strings.HasPrefix(sqlstate.Of(err), "23") {
-		items[len(results)].template.Failed()
-	}
-	return awaited, err
-}
-
-func (s *session) notePaid(lasted bool) {
-	for _, item := range s.tx.deferral.items {
-		item.template.Paid(lasted)
-	}
-}
-
-// readyDeferred runs, ahead of a commit, whatever cannot wait for the decision.
+// readyDeferred runs, ahead of a commit, whatever cannot go in a batch.
 func (s *session) readyDeferred() error {
 	tx, d := &s.tx, &s.tx.deferral
-	if len(d.items) == 0 {
-		return nil
-	}
-	if d.at == nil {
-		d.at = d.items[0].at
-	}
-	anotherDecides := slices.ContainsFunc(d.items, func(item deferred) bool { return item.at != d.at && !item.at.store.Last().State.CanPrepare })
-	if tx.keys.late || anotherDecides || slices.ContainsFunc(tx.parts, (*part).cannotPrepare) {
-		return s.runDeferredEarly()
-	}
-	whole := s.defersEverything()
-	if slices.ContainsFunc(d.items, func(item deferred) bool {
-		return !d.fitsDecider(&item) && (!whole || item.at == d.at || item.at.begun || d.at.begun)
-	}) {
-		return s.runDeferredInserts()
+	for d.committing = true; d.any(); {
+		decider := s.deciderOfDeferred()
+		switch {
+		case tx.keys.late || tx.keys.enforcer != nil && tx.keys.enforcer.Deferred() || len(s.pinned) > 0 || !s.hasPlainSettings() ||
+			slices.ContainsFunc(tx.parts, (*part).cannotPrepare) ||
+			d.has(func(item *deferred) bool { return item.at != decider && !item.at.Last().State.CanPrepare }):
+			return s.turnHolder("its transaction has work that cannot be prepared")
+		case d.has(func(item *deferred) bool { return tx.hasWritten(item.at) && (item.isUpdate() || s.hasHoles()) }):
+			return s.turnHolder(errSharedStore)
+		case !d.has(func(item *deferred) bool { return tx.hasWritten(item.at) }):
+			return nil
+		}
+		if err := s.runDeferredInserts(func(item *deferred) bool { return tx.hasWritten(item.at) }); err != nil {
+			return err
+		}
 	}
 	return nil
 }
 
-// commitDeferred commits a transaction that has deferred statements. They run last, once the other voters are
-// prepared, and in a batch if they are their stores' whole parts. It returns hot.ErrAlone, with nothing done, if they
-// must all run by themselves after all.
-func (s *session) commitDeferred(voters []*part) error {
+// deciderOfDeferred is the store of the first update of a hot table, since the decider's rows are locked for the least time.
+func (s *session) deciderOfDeferred() *store.Store {
+	var best *deferred
+	rank := func(item *deferred) int {
+		if !item.isUpdate() {
+			return 0
+		} else if s.hot.heat.Hot(item.table.Table) {
+			return 2
+		}
+		return 1
+	}
+	for item := range s.tx.deferral.pending {
+		if best == nil || rank(item) > rank(best) {
+			best = item
+		}
+	}
+	return best.at
+}
+
+// errAlone says that a batch has applied nothing, and that the statements must run by themselves for their answers.
+var errAlone = sqlstate.Errorf("CL003", "the transaction cannot run in a batch")
+
+// commitDeferred prepares the voters, and has a batch commit the rest.
+func (s *session) commitDeferred(voters []*part) (err error) {
 	d := &s.tx.deferral
-	if err := awaitDraws(d.items); err != nil {
+	if limit := s.statementLimit(); limit > 0 && s.hasHoles() {
+		defer s.interruptAfter(limit, &err)()
+	}
+	r, stores, specs := s.deferredPart()
+	if err := s.confirmDraws(stores); err != nil {
 		return err
 	}
-	s.notePaid(true)
-	var results []wire.Result
-	batched, confirmed := false, false
-	others := slices.DeleteFunc(slices.Clone(voters), func(p *part) bool { return p == d.at })
-	err := s.commitWith(others, d.at, func(ctx context.Context, id xact.ID) (err error) {
-		if !d.at.begun {
-			results, err = s.batcher.Send(ctx, s.coordinators, d.at.store.Index, s.batchPart(id))
-			if batched, confirmed = !errors.Is(err, hot.ErrAlone), err == nil; batched || len(others) == 0 {
-				return err
+	defer s.endReaders(voters)()
+	decider := &part{store: s.deciderOfDeferred()}
+	r.Lane = decider.store.Name
+	var reply batch.Reply
+	for start := time.Now(); ; r.Again = true {
+		lost := false
+		err = s.commitWith(voters, decider, func(_ context.Context, id xact.ID) (err error) {
+			r.Part.ID = id
+			if reply, err = s.askQueue(stores, r, specs...); sqlstate.Of(err) == "" && err != nil {
+				if lost = true; !errors.Is(err, rpc.ErrNotSent) {
+					return err
+				}
+			}
+			return s.refusalOf(reply, err, len(voters) == 0)
+		})
+		if lost && err == nil {
+			err = s.awaitBatch(stores)
+		}
+		// A transaction that has nothing else can wait on, or go to the next coordinator.
+		again := lost && sqlstate.Of(err) == sqlstate.Retry && !d.ticket.taken && s.pauseSince(start) ||
+			err != nil && reply.Verdict == queue.Impatient && !slices.ContainsFunc(stores, func(at *store.Store) bool { return !at.Last().Valid() })
+		if !again || len(voters) > 0 {
+			break
+		}
+	}
+	if err != nil {
+		return err
+	}
+	s.attempt.commit = commitDone
+	s.hot.door.Note(reply.Backlog)
+	return s.takeOutcomes(reply.Outcomes)
+}
+
+// refusalOf returns the error for a commit that the queue has not granted.
+func (s *session) refusalOf(reply batch.Reply, err error, whole bool) error {
+	d := &s.tx.deferral
+	switch {
+	case errors.Is(err, errLockTimeout) && !s.hasHoles():
+		return errOtherwise("A hot row was held for longer than lock_timeout.")
+	case err != nil:
+		return s.clientError(err)
+	case reply.Verdict == queue.Passed:
+		return errPassed
+	case reply.Verdict != queue.Granted:
+		return errOtherwise("A hot row or a table was held for too long.")
+	case reply.Refusal == "":
+		return nil
+	case whole && !d.ticket.taken && s.mayRunAlone():
+		return errAlone
+	}
+	return errOtherwise(reply.Refusal)
+}
+
+// deferredPart returns the request for a commit, with the stores and specs that it involves.
+func (s *session) deferredPart() (r *batch.Request, stores []*store.Store, specs []*batch.Interned) {
+	d := &s.tx.deferral
+	part := &batch.Part{Stores: d.seen}
+	r = &batch.Request{Part: part, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Writes: s.writtenTables(), Ticketed: d.ticket.taken}}
+	for item := range d.pending {
+		if !slices.Contains(stores, item.at) {
+			stores = append(stores, item.at)
+		}
+		if !slices.Contains(specs, item.script.spec) {
+			specs = append(specs, item.script.spec)
+		}
+		for _, row := range item.rows {
+			part.Inserts = append(part.Inserts, s.batchRow(item, row))
+			r.IDs = r.IDs || len(row.hidden) > 0
+		}
+		for _, step := range item.steps {
+			told := batch.Missed
+			if item.hole {
+				told = batch.Nothing
+			} else if step.Matches {
+				told = batch.Matched
+			}
+			part.Steps = append(part.Steps, batch.Step{Spec: item.script.spec.Ref, Row: step.Row, Inputs: step.Inputs, Told: told})
+		}
+	}
+	return r, stores, specs
+}
+
+func (s *session) batchRow(item *deferred, row *ownRow) batch.Insert {
+	t := item.table
+	insert := batch.Insert{Spec: item.script.spec.Ref, Values: t.Stored(row.values), Parents: row.parents}
+	for _, slot := range row.hidden {
+		insert.Hidden = append(insert.Hidden, batch.Hidden{Value: t.StoredIndex(slot.Column), Sequence: slot.Sequence.Qualified, Type: t.Columns[slot.Column].BaseOID})
+	}
+	for i, parent := range row.parents {
+		key := t.Relation.ForeignKeys[parent.Reference]
+		if at := s.view.Place(key.Parent.Group).Store; !parent.Secured && at != nil {
+			row.parents[i].Secured = s.tx.deferral.updates(at, key, parent.Values)
+		}
+	}
+	return insert
+}
+
+// confirmDraws makes durable the ids of rows that were rolled back to a savepoint, which the client may have stored elsewhere.
+func (s *session) confirmDraws(written []*store.Store) error {
+	for _, seen := range s.tx.deferral.seen {
+		if at, err := s.stores.Get(seen.Store); err == nil && seen.Run != 0 && !slices.Contains(written, at) && !s.tx.hasWritten(at) {
+			if g, err := at.Refresh(s.ctx); err != nil || g.Run() != seen.Run {
+				return errOtherwise("Store " + at.Name + " has lost the primary that gave the transaction an id.")
 			}
 		}
-		if err := s.runDeferred(func(*deferred) bool { return true }); err != nil {
-			return s.clientError(err)
-		}
-		return s.sendCommit(d.at, s.committer.Decide(id))
-	})
-	if err == nil && batched && !confirmed {
-		err = s.awaitBatch()
 	}
-	if err != nil || !batched {
-		return err
-	}
-	if s.hasHoles() && results == nil {
-		return sqlstate.Errorf(sqlstate.OutcomeUnknown, "the transaction was committed, but its results were lost; do not run it again")
-	}
-	s.fill(d.items, results)
-	d.items = nil
 	return nil
 }
 
-// leaveBatch runs what a batch has handed back. The updates still wait for the decision, if there is anything else.
-func (s *session) leaveBatch() error {
-	insertsOnly := !s.hasHoles() && slices.ContainsFunc(s.tx.deferral.items, func(item deferred) bool { return item.Row == "" })
-	return s.runDeferredNow(func(item *deferred) bool { return !insertsOnly || item.Row == "" })
+// endReaders starts to end the parts that have only read, since a schema change that waited for one would keep the batch
+// waiting. It returns a function that waits for that.
+func (s *session) endReaders(voters []*part) (wait func()) {
+	var ending sync.WaitGroup
+	for _, p := range s.tx.parts {
+		if p.conn != nil && p.conn.TxStatus == 'T' && !slices.Contains(voters, p) && !s.tx.changedSettings && len(s.cursors) == 0 && !s.mayRunAlone() {
+			ending.Go(func() {
+				if _, err := p.conn.Exec(context.Background(), commitQuery); err == nil {
+					s.release(p)
+				}
+			})
+		}
+	}
+	return ending.Wait
+}
+
+// mayRunAlone says whether the client has yet to be sent any answer to a deferred statement.
+func (s *session) mayRunAlone() bool {
+	return !s.tx.deferral.has(func(item *deferred) bool { return item.flushes != s.flushes })
 }
 
 // awaitBatch waits for the prepared parts of a batch whose decision the router has had to look up.
-func (s *session) awaitBatch() error {
+func (s *session) awaitBatch(stores []*store.Store) error {
 	ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
 	defer cancel()
-	for _, item := range s.tx.deferral.items {
-		at := item.at.store // a barrier gives up sooner than a commit should
+	for _, at := range stores { // a barrier gives up sooner than a commit should
 		if err := at.Retry(ctx, func(*store.Grant) error { return s.barrier.Wait(ctx, at, wholeStore) }); err != nil {
 			return outcomeUnknown(at, err)
 		}
@@ -221,40 +218,39 @@ func (s *session) awaitBatch() error {
 	return nil
 }
 
-// originCache keeps the encoded hot.Origin of a session's last batch.
-type originCache struct {
-	store    string
-	stamp    uint64
-	settings *pool.Settings
-	encoded  string
+// takeOutcomes fills the holes of a transaction that is committed.
+func (s *session) takeOutcomes(outcomes []batch.Result) error {
+	d := &s.tx.deferral
+	for item := range d.pending {
+		if !item.hole {
+			continue
+		}
+		if len(outcomes) < len(item.steps) {
+			return errResultsLost
+		}
+		var rows [][][]byte
+		matched := 0
+		for _, outcome := range outcomes[:len(item.steps)] {
+			if !outcome.Matched {
+				continue
+			}
+			if matched++; outcome.Values != nil {
+				rows = append(rows, item.returned(outcome.Values))
+			}
+		}
+		outcomes = outcomes[len(item.steps):]
+		s.fillHole(item, rows, "UPDATE "+strconv.Itoa(matched))
+	}
+	d.items = nil
+	return nil
 }
 
-func (s *session) batchPart(id xact.ID) *hot.Part {
-	d := &s.tx.deferral
-	if c := &s.origin; c.store != d.at.store.Name || c.stamp != s.view.Stamp || c.settings != s.settings {
-		settings := s.settings.Values()
-		maps.DeleteFunc(settings, func(name, _ string) bool { return name == "application_name" })
-		origin := hot.Origin{Store: d.at.store.Name, Login: s.login, Settings: settings, Epochs: s.view.Epochs, Catalog: s.view.Catalog.Version}
-		*c = originCache{origin.Store, s.view.Stamp, s.settings, origin.Encode()}
+// returned gives an update's results the formats that the client has asked for.
+func (item *deferred) returned(values [][]byte) [][]byte {
+	for i, field := range item.script.fields() {
+		if text, ok := shape.Text(field.DataTypeOID, values[i]); ok && resultFormat(&item.request, i) == 0 {
+			values[i] = append([]byte{}, text...)
+		}
 	}
-	p := &hot.Part{Origin: s.origin.encoded, ID: id, Statements: make([]hot.Statement, len(d.items))}
-	for i, item := range d.items {
-		p.Statements[i] = item.Statement
-	}
-	return p
-}
-
-// dropDeferred ends a transaction's deferral, whatever became of it.
-func (s *session) dropDeferred() {
-	d := &s.tx.deferral
-	s.fill(d.items, nil)
-	if d.leave != nil {
-		d.leave()
-	}
-	if d.admitted {
-		s.batcher.Leave()
-	}
-	for _, row := range d.rows {
-		s.heat.Release(row)
-	}
+	return values
 }

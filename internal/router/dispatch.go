@@ -21,7 +21,8 @@ type request struct {
 	alone  bool // nothing follows it before the client's Sync
 	next   byte // the type of the message after its Execute
 
-	ownTime   bool // it reads the time of the store that runs it, so it cannot run in a batch
+	hot       hotUse
+	ownTime   bool // it reads the time of the store that runs it
 	rewritten bool // its query is no longer the client's text
 
 	// These are set by running it.
@@ -57,10 +58,14 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 	r.alone = r.alone && s.tx.state == noTransaction
 	s.beginImplicit()
 	s.tx.alone = r.alone
-	if executes(r.Plan) || r.LastValue {
-		if err := s.makeWay(r); err != nil {
-			return "", err
-		}
+	if tag, err := s.tryDefer(r); tag != "" || err != nil {
+		return tag, err
+	}
+	if err := s.makeWay(r); err != nil {
+		return "", err
+	}
+	if err := s.takeTurn(r); err != nil {
+		return "", err
 	}
 	if err := s.adapt(r); err != nil {
 		return "", err
@@ -74,17 +79,13 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 	}
 	if err != nil {
 		err = s.explainSequences(err)
+	} else {
+		s.disturb(r)
 	}
 	return tag, err
 }
 
 func (s *session) perform(r *request) (string, error) {
-	if tag, err := s.tryDefer(r); tag != "" || err != nil {
-		return tag, err
-	}
-	if err := s.makeWay(r); err != nil {
-		return "", err
-	}
 	if r.Kind == analyze.DDL || r.Kind == analyze.Prepare || r.Kind == analyze.Discard && r.Name != "" || r.Kind == analyze.Maintenance {
 		if err := s.beforeSnapshot(s.tx.part(s.stores.First())); err != nil {
 			return "", err

@@ -16,7 +16,7 @@ func (s *session) readyForFlip(place view.Place) {
 // requireNotEvicted fails a transaction that a flip has stopped waiting for.
 func (s *session) requireNotEvicted(entered ...entry) error {
 	for _, e := range entered {
-		if v := s.tracker.Latest(); !e.borrowed && v.Place(e.group).Evictions != e.evictions {
+		if v := s.tracker.Latest(); v.Place(e.group).Evictions != e.evictions {
 			err := sqlstate.Errorf(sqlstate.Retry, "the transaction was rolled back because it kept group %s from changing stores", v.Catalog.Groups[e.group])
 			err.Hint = "Nothing was applied. Run the transaction again."
 			return err

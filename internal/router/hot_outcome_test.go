@@ -48,7 +48,7 @@ func TestBatchThatCommitsAndLosesItsResultsSaysSo(t *testing.T) {
 	}
 	eventually := func(ok func() bool) { require.Eventually(t, ok, clustertest.Timeout, 10*time.Millisecond) }
 	eventually(func() bool {
-		return metricOf(t, c.Config.Routers[0], `cleave_hot_deferred_total\{table="public.stock"\}`) > 100
+		return c.Metric("router-1", `cleave_hot_deferred_total\{table="public.stock"\}`) > 100
 	})
 	primary, direct := c.Primary("inventory"), pgtest.Connect(t, c.StoreDSN("inventory"))
 	for _, n := range c.Config.Stores[1].Nodes {

@@ -19,7 +19,7 @@ func countUp(t *testing.T, c *compared, keys ...[2]string) []atomic.Int64 {
 	for i := range 12 {
 		conn, key := c.Connect(0), keys[i%len(keys)]
 		clients.Go(func() error {
-			for metricOf(t, c.Config.Routers[0], `cleave_hot_deferred_total\{table="public.b"\}`) < 1000 {
+			for c.Metric("router-1", `cleave_hot_deferred_total\{table="public.b"\}`) < 1000 {
 				err := pgx.BeginFunc(t.Context(), conn, func(tx pgx.Tx) error {
 					_, err := tx.Exec(t.Context(), `UPDATE b SET n = n + 1 WHERE shop = $1 AND item = $2`, key[0], key[1])
 					return err

@@ -3,10 +3,6 @@ package router_test
 import (
 	"context"
 	"fmt"
-	"io"
-	"net/http"
-	"regexp"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -16,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
-	"cleave/internal/base/config"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
@@ -88,22 +83,7 @@ func (h hotShop) count(sql string) (n int) {
 	return n
 }
 
-func (h hotShop) metric(pattern string) int { return metricOf(h.t, h.Config.Routers[0], pattern) }
-
-func metricOf(t *testing.T, router config.Router, pattern string) int {
-	request, _ := http.NewRequestWithContext(t.Context(), http.MethodGet, "http://"+router.HTTP+"/metrics", nil)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0
-	}
-	defer func() { _ = response.Body.Close() }()
-	page, _ := io.ReadAll(response.Body)
-	if m := regexp.MustCompile(`(?m)^` + pattern + ` (\d+)`).FindSubmatch(page); m != nil {
-		n, _ := strconv.Atoi(string(m[1]))
-		return n
-	}
-	return 0
-}
+func (h hotShop) metric(pattern string) int { return h.Metric("router-1", pattern) }
 
 func buy(ctx context.Context, conn *pgx.Conn, product, n int, think time.Duration) (sold bool, err error) {
 	tx, err := conn.Begin(ctx)
@@ -201,8 +181,10 @@ func TestDeferredUpdateCannotBeToldFromARealOne(t *testing.T) {
 	h.exec(`UPDATE stock SET available = 50 WHERE id = 1`)
 	require.Equal(t, sqlstate.Retry, sqlstate.Of(tx.Commit(ctx)), "nor does an answer of no rows")
 
-	tx = h.begin(`INSERT INTO orders VALUES (4000000, 1)`, takeFive, `INSERT INTO reservations VALUES (4000000, 1, 5)`, `INSERT INTO reservations VALUES (4000000, 1, 5)`)
-	require.Equal(t, "23505", sqlstate.Of(tx.Commit(ctx)))
+	tx = h.begin(`INSERT INTO orders VALUES (4000000, 1)`, takeFive, `INSERT INTO reservations VALUES (4000000, 1, 5)`)
+	_, err = tx.Exec(ctx, `INSERT INTO reservations VALUES (4000000, 1, 5)`)
+	require.Equal(t, "23505", sqlstate.Of(err), "a duplicate is found at the statement")
+	require.NoError(t, tx.Rollback(ctx))
 	require.Equal(t, 150, h.count(`SELECT sum(available) FROM stock WHERE id > 0`))
 }
 
@@ -243,7 +225,8 @@ func TestOneFlightGetsRealResults(t *testing.T) {
 	require.NoError(t, buyers.Wait())
 	require.Equal(t, 100, h.count(`SELECT count(*) FROM orders WHERE product = 1`))
 	require.Equal(t, 100, h.count(`SELECT count(*) FROM reservations WHERE product = 1`))
-	require.Zero(t, h.metric(`cleave_hot_slow_total\{.*\}`))
+	require.Equal(t, h.metric(`cleave_hot_slow_total\{reason="its batch has handed it back".*\}`), h.metric(`cleave_hot_slow_total`),
+		"only an order that has lost the race for the last units runs by itself")
 }
 
 func TestLockedRowDelaysOnlyItsOwnOrders(t *testing.T) {
@@ -298,13 +281,13 @@ func TestOrdersStayInBatchesBehindASchemaChange(t *testing.T) {
 	require.Less(t, h.count(`SELECT count(DISTINCT xmin::text) FROM reservations WHERE product = 1`), buyers)
 }
 
-// awaitWaiter waits until something has waited for a lock in the inventory store for longer than a main lane does.
+// awaitWaiter waits until an order has been in the queue for a while, with nobody else there.
 func (h hotShop) awaitWaiter() {
-	inventory, err := pgx.Connect(h.t.Context(), h.StoreDSN("inventory"))
-	require.NoError(h.t, err)
-	defer func() { _ = inventory.Close(h.t.Context()) }()
+	h.stopHeating()
+	seen := 0
 	require.Eventually(h.t, func() bool {
-		return inventory.QueryRow(h.t.Context(), `SELECT FROM pg_locks WHERE waitstart < now() - interval '0.2 s'`).Scan() == nil
+		seen = (seen + 1) * h.metric(`cleave_hot_waiting`)
+		return seen > 10
 	}, time.Minute, 20*time.Millisecond)
 }
 
@@ -332,14 +315,12 @@ func TestBatchCannotDeadlockAClient(t *testing.T) {
 	}
 }
 
-// Only a router's batch is spared the stand-ins' notes.
+// Only a router's batch is spared the triggers.
 func TestAnApplicationCannotPassForABatch(t *testing.T) {
 	h := startHotShop(t)
 	h.stopHeating()
-	_, err := h.Connect(0).Exec(t.Context(), `INSERT INTO reservations
-		SELECT -1, 1, 1 WHERE query_to_xml('SELECT set_' || 'config(''cle' || 'ave.batch'', ''decider'', true)', true, true, '') IS NOT NULL`)
-	require.Error(t, err)
-	require.Zero(t, h.count(`SELECT count(*) FROM reservations WHERE order_id = -1`))
+	_, err := pgtest.Connect(t, h.StoreDSN("inventory")).Exec(t.Context(), `SELECT cleave.begin_batch('guess', '', '', '{}')`)
+	require.Equal(t, "42501", sqlstate.Of(err))
 }
 
 func TestBatchSurvivesItsCoordinator(t *testing.T) {
@@ -427,7 +408,7 @@ func TestWholeTransactionIsDeferredUntilItReads(t *testing.T) {
 
 	tx, id = start(2)
 	h.exec(fmt.Sprintf(`INSERT INTO orders VALUES (%d, 7)`, id))
-	require.Equal(t, "23505", sqlstate.Of(tx.Commit(ctx)), "it leaves its batch, and gets its own error")
+	require.Equal(t, sqlstate.Retry, sqlstate.Of(tx.Commit(ctx)), "its insert was answered, so the duplicate is no longer its own error")
 	require.Equal(t, 100, h.count(`SELECT available FROM stock WHERE id = 2`))
 	require.Zero(t, h.count(`SELECT count(*) FROM reservations WHERE product = 2`))
 }
@@ -455,7 +436,7 @@ func TestBatchChecksAParentThatWasOnlySeen(t *testing.T) {
 	_, err = tx.Exec(ctx, guarded, 1, 1)
 	require.NoError(t, err)
 	h.exec(`DELETE FROM products WHERE id = 1`)
-	require.Equal(t, "23503", sqlstate.Of(tx.Commit(ctx)))
+	require.Equal(t, sqlstate.Retry, sqlstate.Of(tx.Commit(ctx)))
 	require.Zero(t, h.count(`SELECT count(*) FROM orders WHERE product = 1`))
 	require.Equal(t, 100, h.count(`SELECT available FROM stock WHERE id = 1`))
 }
@@ -474,10 +455,8 @@ func TestWokenCoordinatorDropsAbandonedParts(t *testing.T) {
 		open = append(open, tx)
 	}
 	coordinator := h.Config.Coordinators[0]
-	redone := func() int {
-		return metricOf(t, config.Router{HTTP: coordinator.HTTP}, `cleave_hot_batches_redone_total`)
-	}
-	batches := func() int { return metricOf(t, config.Router{HTTP: coordinator.HTTP}, `cleave_hot_batch_parts_count`) }
+	redone := func() int { return h.Metric(coordinator.Name, `cleave_hot_batches_redone_total`) }
+	batches := func() int { return h.Metric(coordinator.Name, `cleave_hot_batch_parts_count`) }
 	redoneBefore, batchesBefore := redone(), batches()
 	h.Pause(coordinator.Name)
 	var clients sync.WaitGroup

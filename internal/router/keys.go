@@ -108,38 +108,18 @@ func (s *session) checkKeys() error {
 	return nil
 }
 
-// checkKeysToCommit comes before any part is prepared or committed.
-func (s *session) checkKeysToCommit() error {
-	if err := s.confirmLateUses(); err != nil {
-		return err
-	}
-	if err := s.checkDeferredKeys(); err != nil {
-		return err
-	}
-	// A deferred insert has pinned the parents of the keys that it knew. Any other key needs its note, and so needs the
-	// insert now. The checks can bring a newer catalog, which is why this comes last.
-	if slices.ContainsFunc(s.tx.deferral.items, func(item deferred) bool { return s.isStale(item.template.Table) }) {
-		if err := s.runDeferredEarly(); err != nil {
-			return err
-		}
-		return s.checkDeferredKeys()
-	}
-	return nil
-}
-
 // isStale says whether a table comes from an older catalog than the one that the stores are told of.
 func (s *session) isStale(table *catalog.Relation) bool {
 	return s.view.Catalog.Relation(table.OID) != table
 }
 
-func (s *session) checkDeferredKeys() error {
-	if err := s.checkKeys(); err != nil {
+// checkKeysToCommit comes before any part is prepared or committed.
+func (s *session) checkKeysToCommit() error {
+	if err := s.confirmLateUses(); err != nil {
 		return err
 	}
-	if e := s.tx.keys.enforcer; e != nil && e.Deferred() && len(s.tx.deferral.items) > 0 { // one may insert the parent
-		if err := s.runDeferredEarly(); err != nil {
-			return err
-		}
+	if err := s.checkKeys(); err != nil {
+		return err
 	}
 	if s.tx.keys.late {
 		if err := s.runEverywhere(logged{query: wire.Query{SQL: "SET CONSTRAINTS ALL IMMEDIATE"}}); err != nil {

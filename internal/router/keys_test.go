@@ -45,5 +45,6 @@ func TestDeferredStatementsKeepForeignKeys(t *testing.T) {
 
 	keyAddedSince := h.reserveDeferred(conn, 7, "")
 	h.exec(`ALTER TABLE reservations ADD FOREIGN KEY (n) REFERENCES sizes`)
-	require.Equal(t, "23503", sqlstate.Of(keyAddedSince.Commit(t.Context())))
+	require.Equal(t, sqlstate.Retry, sqlstate.Of(keyAddedSince.Commit(t.Context())))
+	require.Zero(t, h.count(`SELECT count(*) FROM reservations WHERE n = 7`))
 }

@@ -46,14 +46,19 @@ type clock struct {
 	told  bool   // the other parts need it for their stored code
 	habit *habit // nil before the first statement
 
+	deferring bool // that statement was rehearsed
+	loose     bool // only deferred statements have read it, and they can still be given another
+	retimed   bool
+
 	asked time.Duration // after BEGIN, when the present statement came
 }
 
 // habit is what the transactions that begin with one statement go on to need.
 type habit struct {
-	askedFor atomic.Bool // their time, in another store
-	ownTime  atomic.Pointer[store.Store]
-	left     atomic.Int32 // transactions that will take their time from ownTime
+	askedFor  atomic.Bool // their time, in another store
+	ownTime   atomic.Pointer[store.Store]
+	left      atomic.Int32 // transactions that will take their time from ownTime
+	deferring atomic.Int32 // and those that will although they begin by deferring
 }
 
 // timeMemo is kept with a plan.
@@ -106,23 +111,23 @@ func (s *session) shareTime(r *request) error {
 	if err != nil {
 		return err
 	}
-	if c.from == nil && c.now == nil && !s.mayDefer(r) {
+	if c.from == nil && c.now == nil {
 		c.from = s.tx.part(home)
 	}
-	c.read = true
+	c.read, c.loose = true, false
 	if r.ownTime = c.from != nil && c.from.store == home; r.ownTime && t.Cascades == nil && r.Kind != analyze.DDL && s.runsOnlyAt(r.Plan, home) {
 		return nil
 	}
 	return s.giveTime(r)
 }
 
-// spreadsWords says whether a lone statement's words for the time could be parsed in several stores, or in a batch.
+// spreadsWords says whether a lone statement's words for the time could be parsed in several stores.
 func (s *session) spreadsWords(r *request) bool {
 	if !r.Time.Words && wordParams(&r.query) == nil {
 		return false
 	}
 	homes, _ := s.route(r.Plan, nil) // running it reports any error
-	return len(homes) > 1 || s.mayDefer(r)
+	return len(homes) > 1
 }
 
 func runsQuery(r *request) bool {
@@ -133,7 +138,7 @@ func runsQuery(r *request) bool {
 func (s *session) chooseClock(r *request) error {
 	tx, c := &s.tx, &s.tx.clock
 	c.habit = s.timeMemoOf(r.Plan).habit
-	if c.from != nil && (c.from.lost() || s.mayDefer(r)) && len(tx.log) == 0 { // see awaitFirstQuery
+	if c.from != nil && c.from.lost() && len(tx.log) == 0 { // see awaitFirstQuery
 		s.drop(c.from)
 	}
 	if c.from != nil {
@@ -149,6 +154,48 @@ func (s *session) chooseClock(r *request) error {
 	}
 	if c.late {
 		c.now = binaryTime(tx.started)
+	}
+	return nil
+}
+
+// chooseDeferredClock is chooseClock for a first statement that is rehearsed. Its transaction needs no store's time unless
+// its statements run after all. So what its kind needed before it was deferred counts for only a few guesses.
+func (s *session) chooseDeferredClock(r *request) error {
+	const guess = habitLength / firstGuesses
+	tx, c := &s.tx, &s.tx.clock
+	c.habit, c.deferring = s.timeMemoOf(r.Plan).habit, true
+	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || c.habit.left.Load() > 0 && c.habit.left.Add(-guess) > -guess
+	if c.from != nil && (c.from.lost() || !needs && len(tx.log) == 0) { // see awaitFirstQuery
+		s.drop(c.from)
+	}
+	if at := c.habit.ownTime.Load(); c.from == nil && needs && at.Last().Valid() {
+		c.from = tx.part(at)
+	}
+	return s.readClock()
+}
+
+// retime comes before a deferring transaction locks a hot row of the first store, whose triggers see no other time than
+// that store's. It takes that time, if nobody can tell.
+func (s *session) retime(at *store.Store) error {
+	c, p := &s.tx.clock, s.tx.part(at)
+	if c.habit == nil || at.Index != 0 || c.read && !c.loose || !s.view.Analyzer.StoresTime() {
+		return nil
+	}
+	if c.retimed = true; c.from == p {
+		return nil
+	}
+	if time.Since(s.tx.started) > lateLimit && !p.begun {
+		c.retimed = false
+		return nil
+	}
+	c.from, c.now = p, nil
+	if err := s.readClock(); err != nil {
+		return err
+	}
+	for item := range s.tx.deferral.pending {
+		for n, row := range item.rows {
+			item.script.insertion.SetTime(n, row.values, c.now)
+		}
 	}
 	return nil
 }
@@ -178,10 +225,10 @@ func (s *session) noteUseOfFirst() {
 	if c := &s.tx.clock; c.habit != nil && c.habit.left.Load() <= 0 {
 		s.lateFor = nil
 	}
-	if tx := &s.tx; tx.state == explicit && tx.last != nil && tx.clock.habit != nil {
+	if tx := &s.tx; tx.clock.deferring {
+		s.avoidedFirst = tx.clock.habit.deferring.Load() <= 0
+	} else if tx.state == explicit && tx.last != nil && tx.clock.habit != nil {
 		s.avoidedFirst = tx.last.store.Index != 0 && tx.clock.habit.left.Load() <= 0
-	} else if tx.deferral.at != nil {
-		s.avoidedFirst = true
 	}
 }
 
@@ -240,7 +287,9 @@ func (s *session) takeTimeOf(at *store.Store) error {
 		return e
 	}
 	c.habit.ownTime.Store(at)
-	c.habit.left.Store(habitLength)
+	if c.habit.left.Store(habitLength); c.deferring && !c.retimed {
+		c.habit.deferring.Store(habitLength)
+	}
 	switch {
 	case c.from == p:
 	case c.read, c.asked > lateLimit && (!p.begun || p.began.Sub(s.tx.started) > lateLimit):

@@ -29,7 +29,6 @@ type part struct {
 	snapshotted bool            // its SERIALIZABLE transaction has taken its snapshot
 	unwatched   bool            // and did so when no table was crossed, which is yet to be confirmed
 	settings    changes
-	preparer    wire.Execer // sends its PREPARE, if more must go in that flight
 }
 
 // progress is what a part has done on its present connection.
@@ -105,9 +104,6 @@ func (s *session) borrow(p *part) (err error) {
 			claim = pool.Joining
 		} else if s.tx.alone {
 			claim = pool.Alone
-		}
-		if s.tx.batch {
-			claim = pool.Batch
 		}
 		p.conn, err = s.pools.Get(s.ctx, p.store, s.login, s.settings, claim)
 	}

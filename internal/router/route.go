@@ -46,9 +46,7 @@ func (s *session) owner(rel *catalog.Relation, writer bool) (*store.Store, error
 // leaveGroups undoes the entries that the transaction made after its first keep.
 func (s *session) leaveGroups(keep int) {
 	for _, e := range s.tx.entered[keep:] {
-		if !e.borrowed {
-			s.tracker.Leave(e.group)
-		}
+		s.tracker.Leave(e.group)
 	}
 	s.tx.entered = s.tx.entered[:keep]
 }

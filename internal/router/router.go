@@ -32,7 +32,6 @@ import (
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/cross/join"
 	"cleave/internal/cross/oidmap"
-	"cleave/internal/hot"
 	"cleave/internal/move/traffic"
 	"cleave/internal/router/failures"
 	"cleave/internal/router/notify"
@@ -67,12 +66,10 @@ type Router struct {
 	inquiries combine.Queue[*inquiry]
 
 	coordinators *rpc.Client
-	heat         *hot.Heat
-	turnstile    hot.Turnstile
+	hot          hotRows
 	hub          *notify.Hub
 	oids         *oidmap.Maps
 	joinMemory   *join.Memory
-	batcher      *hot.Batcher
 
 	orders order.Handler
 
@@ -82,7 +79,6 @@ type Router struct {
 	draining        atomic.Bool
 	schemaChanges   atomic.Uint64              // made through this router, which its catalog may not show yet
 	sequenceUsers   sync.Map                   // user -> asksRouter or asksStore
-	shuttles        sync.Map                   // shuttleKey -> *shuttle
 	habits          *lru.Cache[string, *habit] // by the shape of a transaction's first statement
 	readSettings    *lru.Cache[string, uint64] // the custom settings that clients read, numbered as they were first seen
 	lastSettingName atomic.Uint64
@@ -105,7 +101,8 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 	}
 	r.orders = orders
 	coordinator.KeepEras(r.life, r.stores, func() bool { return !r.coordinators.Reaches(rpc.AnyStore) })
-	process.Handle("GET "+hot.RowsPage, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, r.heat.Rows()) }))
+	process.Handle("GET "+serve.HotRowsPage, http.HandlerFunc(r.showHotRows))
+	go r.hot.heat.Share(r.life, r.coordinators)
 	process.Handle("GET "+failures.Page, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, r.failures.Report()) }))
 	go r.failures.Run(r.life)
 	process.Ready(r.ready)
@@ -141,7 +138,7 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 	r.traffic = traffic.NewRecorder()
 	go r.traffic.Run(r.life, r.stores.First())
 	r.hub, r.oids = notify.NewHub(r.stores), oidmap.New(r.stores)
-	r.heat, r.batcher = hot.NewHeat(), hot.NewBatcher(r.stores, r.committer, r.pools, participants{r}, r.token)
+	r.startHotRows(pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()), r.token))
 	return r, nil
 }
 

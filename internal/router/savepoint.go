@@ -87,5 +87,6 @@ func (s *session) rollbackToSavepoint(r *request) (string, error) {
 	s.dropPortalsSince(tx.log[at].number)
 	tx.log, tx.failed, tx.analyzer = tx.log[:at+1], false, nil
 	s.enforcer().RollbackTo(r.Name)
-	return "ROLLBACK", nil
+	tx.shown = nil
+	return "ROLLBACK", s.rollBackDeferred(tx.log[at].number)
 }

@@ -61,7 +61,7 @@ type session struct {
 	channels      []string     // that it listens on
 	avoidedFirst  bool         // its last transaction block had no use for the first store
 	lateFor       *store.Store // a transaction of its own has begun too late for this store's time
-	origin        originCache
+	origin        origin
 	doomed        error // ends the session at its next message
 }
 
@@ -190,7 +190,7 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 		if err != nil {
 			return shiftPosition(err, utf8.RuneCountInString(sql[:st.Offset]))
 		}
-		s.out.Strings('C', tag)
+		s.sendTag(tag)
 	}
 	return nil
 }

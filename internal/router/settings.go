@@ -157,7 +157,7 @@ func (s *session) set(r *request) (string, error) {
 	}
 	s.noteSet(p, r)
 	for _, q := range queries {
-		tx.record(logged{query: q}, p)
+		tx.record(logged{query: q, locals: []string{r.Name}}, p)
 	}
 	noBarrier := s.env.noBarrier && r.Name != ""
 	if r.Name == barrierSetting {
@@ -212,7 +212,7 @@ func (s *session) riskSettings(p *part, r *request) {
 
 // logLocalSettings follows a statement that only gives settings values for the transaction. Other parts can repeat it.
 func (s *session) logLocalSettings(r *request) error {
-	s.tx.record(logged{query: r.query.Clone()}, r.ranAt)
+	s.tx.record(logged{query: r.query.Clone(), locals: r.Settings}, r.ranAt)
 	builtIn := false
 	for _, name := range r.Settings {
 		s.define(name)

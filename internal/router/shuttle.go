@@ -1,141 +1,148 @@
 package router
 
 import (
-	"context"
 	"slices"
 	"strconv"
 	"time"
 
 	"cleave/internal/base/combine"
+	"cleave/internal/hot/batch"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
 
-// A shuttle carries the probes and draws of many sessions to a store in one flight, since waking a backend costs far
-// more than such a query does.
+// A shuttle carries the rehearsals of many sessions to a store in one flight, since waking a backend costs far more than
+// such a query does.
 type shuttle = combine.Queue[*passenger]
 
 // flightsAtOnce spares a passenger the wait for a whole round trip before its own.
-const flightsAtOnce = 4
+const flightsAtOnce = 3
+
+const beginRehearsals = `SELECT cleave.begin_rehearsals($1)`
 
 type shuttleKey struct {
 	store          *store.Store
 	user, settings string
-	draws          int // the group whose sequences its queries draw from, or noDraw
 }
-
-const noDraw = -1
 
 type passenger struct {
-	query  wire.Query
-	result wire.Result
-	err    error
-	drawn  *durability // if it draws
+	queries  []wire.Query
+	results  []wire.Result
+	seen     batch.Seen
+	defaults *pool.Defaults // of the connection
+	err      error
 }
 
-// durability tells whether a failover can no longer take some draws back. Clients go on with their ids meanwhile, as
-// they do in PostgreSQL, but nothing may be stored under one before that.
-type durability struct {
-	known chan struct{}
-	err   error
-}
-
-// awaitDurability starts to wait for a lease renewal, which is a replicated write, on the primary that drew.
-func (r *Router) awaitDurability(at *store.Store, drew *store.Primary) *durability {
-	d := &durability{known: make(chan struct{})}
-	go func() {
-		defer close(d.known)
-		ctx, cancel := context.WithTimeout(r.life, store.HoldLimit)
-		defer cancel()
-		if now, err := at.Refresh(ctx); err != nil || now.Primary != drew {
-			d.err = sqlstate.Errorf(sqlstate.Retry, "store %s has lost the primary that gave the transaction an id", at.Name)
-		}
-	}()
-	return d
-}
-
-func awaitDraws(items []deferred) error {
-	for _, item := range items {
-		if d := item.drawn; d != nil {
-			if <-d.known; d.err != nil {
-				return d.err
-			}
-		}
-	}
-	return nil
-}
-
-// ride runs a query that changes no table, outside the transaction, in a flight that begins after the call.
+// ride runs queries that change no table, outside the transaction, in a flight that begins after the call.
 //
-// Flights do not wait for a schema change. A session that the change cannot be waiting for flies again, because all who
-// gave up would then queue for the hot rows themselves.
-func (s *session) ride(at *store.Store, draws int, q wire.Query) *passenger {
+// Flights do not wait for a schema change. A session flies again, because all who gave up would then queue for the hot
+// rows themselves.
+func (s *session) ride(at *store.Store, queries ...wire.Query) *passenger {
 	for start := time.Now(); ; {
-		p := s.rideOnce(at, draws, q)
-		if sqlstate.Of(p.err) != sqlstate.LockNotAvailable || !s.holdsNothing() || !s.pauseSince(start) {
-			return p
+		settings, err := s.rehearsalSettings()
+		if err != nil {
+			return &passenger{err: err}
+		}
+		key := shuttleKey{at, s.login.User, settings.Key()}
+		found, ok := s.hot.shuttles.Load(key)
+		if !ok {
+			found, _ = s.hot.shuttles.LoadOrStore(key, &shuttle{Width: flightsAtOnce})
+		}
+		sh, me := found.(*shuttle), &passenger{queries: queries} //nolint:forcetypeassert // the map holds nothing else
+		if sh.Do(me, func(aboard []*passenger) { s.flyShuttle(at, settings, aboard) }); sh.Idle() {
+			s.hot.shuttles.CompareAndDelete(key, sh)
+		}
+		if me.err == nil && s.noteDefaults(me.defaults) {
+			continue
+		}
+		if sqlstate.Of(me.err) != sqlstate.LockNotAvailable && !wire.IsStalePlan(me.err) || !s.mayOutwait(start) {
+			return me
 		}
 	}
 }
 
-func (s *session) holdsNothing() bool { return len(s.pinned) == 0 && len(s.tx.begun()) == 0 }
+// outwaitLimit is how long a transaction that a schema change may be waiting for waits for that change, unseen by any store.
+const outwaitLimit = 200 * time.Millisecond
 
-func (s *session) rideOnce(at *store.Store, draws int, q wire.Query) *passenger {
-	key := shuttleKey{at, s.login.User, s.settings.Key(), draws}
-	found, ok := s.shuttles.Load(key)
-	if !ok {
-		found, _ = s.shuttles.LoadOrStore(key, &shuttle{Width: flightsAtOnce})
-	}
-	sh := found.(*shuttle) //nolint:forcetypeassert // the map holds nothing else
-	me := &passenger{query: q}
-	sh.Do(me, func(aboard []*passenger) { s.flyShuttle(key, aboard) })
-	if sh.Idle() {
-		s.shuttles.CompareAndDelete(key, sh)
-	}
-	return me
+func (s *session) mayOutwait(start time.Time) bool {
+	waited, limit := time.Since(start), s.env.timeouts.lock
+	return (limit == 0 || waited < limit) && (waited < outwaitLimit || !s.holdsLocks()) && s.pauseSince(start)
 }
 
-// flyShuttle gives each passenger a result or an error. One that fails is left behind, and the rest fly again.
-func (s *session) flyShuttle(key shuttleKey, aboard []*passenger) {
-	// A flight that waited behind DDL could be waiting for its own passengers' transactions.
-	setUp := wire.Text(`SELECT pg_catalog.set_config('lock_timeout', '50', true), pg_catalog.set_config('cleave.epochs', $1, true),
-		pg_catalog.set_config('synchronous_commit', 'off', true)`, s.view.Epochs)
+// holdsLocks says whether the transaction may hold any in a store.
+func (s *session) holdsLocks() bool {
+	return len(s.pinned) > 0 || s.tx.last != nil || s.tx.isLate()
+}
+
+// outside lends a connection for one flight that may serve other sessions too, so no cancel request reaches it.
+func (s *session) outside(at *store.Store, settings *pool.Settings, fly func(*pool.Conn) error) error {
+	return s.withRetries(func() error {
+		conn, err := s.pools.Get(s.life, at, s.login, settings, pool.Aside)
+		if err != nil {
+			return err
+		}
+		defer conn.Release()
+		if schema := s.schemaStamp(); conn.Schema != schema {
+			conn.ForgetPrepared()
+			conn.Schema = schema
+		}
+		if err := s.translate(conn, at); err != nil {
+			return err
+		}
+		return fly(conn)
+	})
+}
+
+// flyShuttle gives each passenger its results or an error. One that fails is left behind, and those after it fly again.
+func (s *session) flyShuttle(at *store.Store, settings *pool.Settings, aboard []*passenger) {
+	setUp := wire.Text(beginRehearsals, s.view.Epochs)
 	for len(aboard) > 0 {
 		var results []wire.Result
-		var drawn *durability
-		err := s.withRetries(func() error {
-			conn, err := s.pools.Get(s.life, key.store, s.login, s.settings, pool.Aside)
-			if err != nil {
-				return err
-			}
-			defer conn.Release()
-			conn.QueueSilent(&setUp)
-			if key.draws != noDraw { // no flip may read the sequence meanwhile
-				conn.QueueSilent(new(enterQuery(key.draws)))
-			}
+		var seen batch.Seen
+		err := s.outside(at, settings, func(conn *pool.Conn) (err error) {
+			conn.Queue(&setUp)
 			for _, p := range aboard {
-				conn.Queue(&p.query)
+				p.defaults = conn.Defaults
+				for i := range p.queries {
+					conn.Queue(&p.queries[i])
+				}
 			}
 			conn.QueueSync()
-			results, err = conn.Receive(nil, make([]wire.Result, 0, len(aboard)))
-			if err == nil && key.draws != noDraw {
-				drawn = s.awaitDurability(key.store, conn.Primary)
+			if results, err = conn.Receive(nil, make([]wire.Result, 0, 1+len(aboard))); len(results) > 0 {
+				seen, results = seenBy(at, conn, results[0]), results[1:]
 			}
 			return err
 		})
-		if err == nil || len(results) == len(aboard) || !isFaultOfValues(err) {
-			for i, p := range aboard {
-				if p.err = err; err == nil {
-					p.result, p.drawn = results[i], drawn
-				}
+		code := sqlstate.Of(err)
+		if err != nil && (seen.Store == "" || code == "") {
+			for _, p := range aboard {
+				p.err = err
 			}
 			return
 		}
-		aboard[len(results)].err = err
-		aboard = slices.Delete(aboard, len(results), len(results)+1)
+		for ; len(aboard) > 0 && len(results) >= len(aboard[0].queries); aboard = aboard[1:] { // a rollback takes no draw back
+			p := aboard[0]
+			p.seen, p.results, results = seen, results[:len(p.queries)], results[len(p.queries):]
+		}
+		if len(aboard) == 0 {
+			return
+		}
+		failed := aboard[0]
+		aboard = slices.DeleteFunc(slices.Clone(aboard), func(p *passenger) bool {
+			if p == failed || code == sqlstate.LockNotAvailable && p.queries[0].SQL == failed.queries[0].SQL {
+				p.err = err
+			}
+			return p.err != nil
+		})
 	}
+}
+
+// seenBy takes the number of a store's last disturbance.
+func seenBy(at *store.Store, conn *pool.Conn, last wire.Result) batch.Seen {
+	number, _ := strconv.ParseInt(string(last.Rows[0][0]), 10, 64)
+	return batch.Seen{Store: at.Name, Disturbance: number, Run: conn.Primary.Run()}
 }
 
 func enterQuery(group int) wire.Query {

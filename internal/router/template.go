@@ -3,121 +3,256 @@ package router
 import (
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
-	"cleave/internal/cross/oidmap"
 	"cleave/internal/hot"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
 )
 
 // maxPlanVariants bounds what is kept for the statements of one plan whose texts differ even without their literals.
-const maxPlanVariants = 32
+const maxPlanVariants = 64
 
-// constraintsWait bounds the reading of a table's constraints, which queues behind a schema change.
-const constraintsWait = 500 * time.Millisecond
-
-var errUnprepared = errors.New("another session must prepare it")
+// definitionWait bounds the reading of a table's definition, which queues behind a schema change.
+const definitionWait = 500 * time.Millisecond
 
 // template is a statement that the hot-row path knows.
 type template struct {
-	*hot.Template
-	declared    []uint32 // the parameter types that it came with
-	prepared    atomic.Bool
-	preparing   chan struct{} // a mutex
-	description *description
+	*shape.Statement
+	declared []uint32 // the parameter types that it came with
+	habit    *hot.Habit
+	reading  *shape.Reading // of a Read
+
+	described lazy[*described]
+	scripts   sync.Map // scriptKey -> *lazy[*script]
+}
+
+// described is what a store says of a statement.
+type described struct {
+	*description
+	paramOIDs []uint32
+}
+
+// script is how a statement is rehearsed. One of its parts is set, or else the obstacle.
+type script struct {
+	*described
+	obstacle  shape.Obstacle
+	spec      *batch.Interned
+	insertion *shape.Insertion
+	probe     *shape.Probe
+	amendment *shape.Amendment
+	reading   *shape.Query
+	denied    sync.Map // its keys are the roles that may not read what the rehearsal does
+}
+
+// scriptKey has what a script depends on, besides the catalog.
+type scriptKey struct {
+	epochs string
+	own    string // if it works on the transaction's own rows: how many each table has
+}
+
+// lazy is a value that one session works out while the others wait. In a rush, all who did not would queue for the hot row.
+type lazy[T any] struct {
+	value atomic.Pointer[T]
+	once  sync.Once
+	turn  chan struct{}
+}
+
+func (l *lazy[T]) get(work func() (T, error)) (value T, err error) {
+	if known := l.value.Load(); known != nil {
+		return *known, nil
+	}
+	l.once.Do(func() { l.turn = make(chan struct{}, 1) })
+	select {
+	case l.turn <- struct{}{}:
+		defer func() { <-l.turn }()
+	case <-time.After(definitionWait): // the other session may be waiting for a schema change that waits for this one
+		return value, context.DeadlineExceeded
+	}
+	if known := l.value.Load(); known != nil {
+		return *known, nil
+	}
+	if value, err = work(); err == nil {
+		l.value.Store(&value)
+	}
+	return value, err
 }
 
 // variants are the templates of one plan. Each new one makes a new list.
-type variants []variant
-
-type variant struct {
-	sql      string
-	declared []uint32
-	*template
-}
+type variants []*template
 
 // recognize returns a statement's template, or nil, and the statement with its literals turned into parameters.
 func (s *session) recognize(r *request) (*template, wire.Query) {
 	known, _ := r.HotMemo.Load().(variants)
-	if len(known) > 0 && known[0].template == nil {
+	if len(known) > 0 && known[0] == nil {
 		return nil, r.query
 	}
 	q, ok := parameterized(r)
 	if !ok {
 		return nil, q
 	}
-	for _, v := range known {
-		if v.sql == q.SQL && slices.Equal(v.declared, q.ParamOIDs) {
-			return v.template, q
+	for _, t := range known {
+		if t.SQL == q.SQL && slices.Equal(t.declared, q.ParamOIDs) {
+			return t, q
 		}
 	}
 	if len(known) >= maxPlanVariants {
 		return nil, q
 	}
-	v := variant{sql: q.SQL, declared: q.ParamOIDs}
-	if t := hot.Recognize(q.SQL, r.Plan, s.view.Catalog); t != nil {
-		v.template = &template{Template: t, declared: q.ParamOIDs, preparing: make(chan struct{}, 1)}
+	var t *template
+	if st := shape.Recognize(q.SQL, r.Plan, s.view.Catalog); st != nil {
+		t = &template{Statement: st, declared: slices.Clone(q.ParamOIDs), habit: &hot.Habit{}}
+		if earlier, found, _ := s.hot.habits.PeekOrAdd(r.Shape, t.habit); found {
+			t.habit = earlier
+		}
+		if st.Kind == shape.Read {
+			t.reading = st.Reading()
+		}
+	} else if known != nil {
+		return nil, q
 	}
-	r.HotMemo.Store(append(slices.Clip(known), v))
-	return v.template, q
+	if now, _ := r.HotMemo.Load().(variants); len(now) != len(known) { // another session was quicker, and may be preparing it
+		return s.recognize(r)
+	}
+	r.HotMemo.Store(append(slices.Clip(known), t))
+	return t, q
 }
 
-// awaitTemplate is prepareTemplate, and outwaits a schema change if that cannot be waiting for this session.
-func (s *session) awaitTemplate(t *template) error {
-	if t.prepared.Load() {
-		return nil
+// script returns a template's script for the present owners. It outwaits a schema change that cannot be waiting for this session.
+func (s *session) script(t *template, at *store.Store, own string, write func(*script) error) (sc *script, obstacle shape.Obstacle) {
+	key := scriptKey{s.view.Epochs, own}
+	found, ok := t.scripts.Load(key)
+	if !ok {
+		found, _ = t.scripts.LoadOrStore(key, &lazy[*script]{})
 	}
-	err := s.prepareTemplate(t)
-	for start := time.Now(); errors.Is(err, context.DeadlineExceeded) && s.holdsNothing() && s.pauseSince(start); {
-		err = s.prepareTemplate(t)
+	for start := time.Now(); ; {
+		sc, err := found.(*lazy[*script]).get(func() (*script, error) { return s.writeScript(t, at, write) }) //nolint:forcetypeassert // the map holds nothing else
+		if err == nil {
+			if _, denied := sc.denied.Load(s.env.role); denied {
+				return nil, errDenied
+			}
+			return sc, sc.obstacle
+		}
+		if isFaultOfValues(err) || !s.mayOutwait(start) {
+			slog.Debug("cannot prepare a rehearsal", "statement", t.SQL, "error", err) // running it finds any fault that matters
+			return nil, errUnrehearsed
+		}
 	}
-	return err
 }
 
-// prepareTemplate has a store describe the template, and writes its probe. Nothing in it changes afterwards.
-func (s *session) prepareTemplate(t *template) error {
-	// In a rush, all who gave up here would queue for the hot row itself.
-	select {
-	case t.preparing <- struct{}{}:
-		defer func() { <-t.preparing }()
-	case <-time.After(constraintsWait): // the other session may be waiting for a schema change that waits for this one
-		return context.DeadlineExceeded
+const (
+	errDenied      shape.Obstacle = "its role may not read or lock all that it refers to"
+	errUnrehearsed shape.Obstacle = "its rehearsal has failed"
+)
+
+func (s *session) writeScript(t *template, at *store.Store, write func(*script) error) (sc *script, err error) {
+	sc = &script{}
+	sc.described, err = t.described.get(func() (*described, error) { return s.describeElsewhere(at, t.SQL, t.declared) })
+	if err != nil {
+		return nil, err
 	}
-	if t.prepared.Load() {
-		return nil
+	err = write(sc)
+	if code := sqlstate.Of(err); isFaultOfValues(err) && code != "42501" {
+		slog.Debug("a store refuses a rehearsal", "statement", t.SQL, "error", err)
+		err = errUnrehearsed
 	}
-	at := s.view.Place(t.Table.Root.Group).Store
-	if at == nil || s.tx.changedSettings || len(s.pinned) > 0 { // names may mean something else on another connection
-		return errUnprepared
+	if errors.As(err, &sc.obstacle) {
+		return sc, nil
 	}
+	return sc, err
+}
+
+// describeElsewhere describes a statement on a connection like those of rehearsals.
+func (s *session) describeElsewhere(at *store.Store, sql string, oids []uint32) (*described, error) {
 	d := &description{params: []byte{0, 0}}
-	if err := s.describeAside(at, &wire.Query{SQL: t.SQL, ParamOIDs: t.declared, Once: true}, d); err != nil {
+	settings, err := s.rehearsalSettings()
+	if err != nil {
+		return nil, err
+	}
+	err = s.outside(at, settings, func(conn *pool.Conn) error {
+		conn.QueueSilent(new(wire.Text(beginRehearsals, s.view.Epochs)))
+		conn.QueueDescribe(&wire.Query{SQL: sql, ParamOIDs: oids, Once: true})
+		conn.QueueSync()
+		_, err := conn.Receive(d, nil)
 		return err
+	})
+	return &described{d, (&wire.Fields{Rest: d.params}).OIDs()}, err
+}
+
+type tableKey struct {
+	table *catalog.Relation
+	store *store.Store
+}
+
+type definition = lazy[*shape.Table]
+
+func (s *session) definition(rel *catalog.Relation, at *store.Store) (*shape.Table, error) {
+	def := &definition{}
+	if earlier, found, _ := s.hot.tables.PeekOrAdd(tableKey{rel, at}, def); found {
+		def = earlier
 	}
-	t.description, t.ParamOIDs = d, (&wire.Fields{Rest: d.params}).OIDs()
-	types := slices.Clone(t.ParamOIDs)
-	for _, field := range d.fields() {
-		types = append(types, field.DataTypeOID)
-	}
-	t.Block(slices.ContainsFunc(types, func(oid uint32) bool { return oid >= oidmap.FirstUser }), "a parameter or result is not of a built-in type")
-	if t.Obstacle == "" {
-		ctx, cancel := context.WithTimeout(s.ctx, constraintsWait)
+	return def.get(func() (*shape.Table, error) {
+		ctx, cancel := context.WithTimeout(s.ctx, definitionWait)
 		defer cancel()
 		db, err := at.Pool(ctx)
 		if err != nil {
-			return err
+			return nil, err
 		}
-		if t.IsUpdate() {
-			err = t.PrepareUpdate(ctx, db)
-		} else {
-			err = t.PrepareInsert(ctx, s.view.Catalog, db)
-		}
+		return shape.LoadTable(ctx, db, rel, at.Name)
+	})
+}
+
+// scriptOfWrite returns the script of an insert or an update.
+func (s *session) scriptOfWrite(t *template, at *store.Store) (*script, shape.Obstacle) {
+	return s.script(t, at, "", func(sc *script) error {
+		table, err := s.definition(t.Table, at)
 		if err != nil {
 			return err
 		}
+		if t.Kind == shape.Insert {
+			together := func(rel *catalog.Relation) bool { return s.view.Place(rel.Group).Store == at }
+			if sc.insertion, err = t.RehearseInsert(table, sc.paramOIDs, together); err == nil {
+				sc.spec = batch.Intern(sc.insertion.Spec)
+			}
+			return err
+		}
+		sc.probe, err = t.RehearseUpdate(table, sc.paramOIDs, func(sql string, oids []uint32) (types []uint32, err error) {
+			d, err := s.describeElsewhere(at, sql, oids)
+			for _, field := range d.fields() {
+				types = append(types, field.DataTypeOID)
+			}
+			return types, err
+		})
+		if err != nil {
+			return err
+		}
+		sc.spec = batch.Intern(sc.probe.Spec)
+		return s.checkFold(at, sc.probe.Spec)
+	})
+}
+
+// checkFold has a store parse what a batch would run, with nothing but PostgreSQL's own operators in sight.
+func (s *session) checkFold(at *store.Store, spec *shape.Spec) error {
+	ctx, cancel := context.WithTimeout(s.ctx, definitionWait)
+	defer cancel()
+	db, err := at.Pool(ctx)
+	if err != nil {
+		return err
 	}
-	t.prepared.Store(true)
-	return nil
+	conn, err := db.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Release()
+	_, err = conn.Conn().PgConn().Prepare(ctx, "", batch.FoldSQL(spec), nil)
+	return err
 }

@@ -31,7 +31,6 @@ const (
 type txn struct {
 	state     txState
 	alone     bool // it is one statement
-	batch     bool // it is a hot-row batch, and has no client
 	failed    bool
 	started   time.Time
 	isolation string
@@ -50,10 +49,12 @@ type txn struct {
 
 	lastSavepoint   int
 	changedSettings bool
-	timed           bool // it has set transaction_timeout
-	commitsWithin   bool // a procedure may have committed some of them
-	settingsLast    bool // some of those changes may outlast it
-	resetAll        bool // which takes the router's own settings too, in each part that replays it
+	commitsWithin   bool              // a procedure may have committed some of them
+	timed           bool              // it has set transaction_timeout
+	settingsLast    bool              // some of those changes may outlast it
+	setLocally      bool              // the router has answered some by itself
+	shown           map[string]string // the values of those that a store has answered, as far as they are known
+	resetAll        bool              // which takes the router's own settings too, in each part that replays it
 	changedSchema   bool
 	analyzer        *analyze.Cache // of the schema as it has changed it, once a statement has needed that
 	keys            foreignKeys
@@ -64,7 +65,6 @@ type txn struct {
 	lastDrew        *part        // of the last of them
 	cursorAt        *store.Store // has the cursor that a statement passes to a function
 	signals         []string     // that a statement has left to the router
-	inserts         []*template  // that ran at once, and may belong with a hot update
 }
 
 type logged struct {
@@ -73,14 +73,15 @@ type logged struct {
 	number       int           // of that savepoint
 	env          *env          // the session's, at that savepoint
 	subscription *subscription // in place of a query
+	locals       []string      // the settings that it gives values until the transaction ends, if it does no more
+	value        *string       // of the one, if the router has answered it
 	mode         bool          // it is a SET TRANSACTION, which AND CHAIN carries over
 }
 
 type entry struct {
 	group     int
 	store     *store.Store
-	evictions int  // the group's, when it was entered
-	borrowed  bool // the transactions of a batch have entered the group, and it has not
+	evictions int // the group's, when it was entered
 }
 
 func (tx *txn) status() byte {
@@ -116,7 +117,7 @@ func (tx *txn) begun() []*part {
 
 // record logs a statement, and has the parts other than ranAt run it before their next one.
 func (tx *txn) record(l logged, ranAt *part) {
-	tx.log = append(tx.log, l)
+	tx.log, tx.shown = append(tx.log, l), nil
 	tx.owe(l.query, ranAt)
 }
 

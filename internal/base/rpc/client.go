@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -37,7 +38,7 @@ var (
 // Client is a router's end. It keeps a connection to every coordinator, and calls the first live one in the cluster
 // file, so that all routers meet at the same one.
 type Client struct {
-	peers []atomic.Pointer[peer] // nil until the coordinator has answered a ping
+	peers []atomic.Pointer[Peer] // nil until the coordinator has answered a ping
 	stop  context.CancelFunc
 	done  sync.WaitGroup
 }
@@ -45,7 +46,7 @@ type Client struct {
 // Open starts to connect, and does not wait.
 func Open(c *config.Cluster) *Client {
 	ctx, stop := context.WithCancel(context.Background())
-	client := &Client{peers: make([]atomic.Pointer[peer], len(c.Coordinators)), stop: stop}
+	client := &Client{peers: make([]atomic.Pointer[Peer], len(c.Coordinators)), stop: stop}
 	dialer := &tls.Dialer{Config: tlsConfig(c.Secret)}
 	for i, coordinator := range c.Coordinators {
 		client.done.Go(func() { follow(ctx, dialer, coordinator, &client.peers[i]) })
@@ -60,38 +61,40 @@ func (c *Client) Close() {
 }
 
 // Reaches says whether a call for the store with that index would be sent now.
-func (c *Client) Reaches(store int) bool { return c.choose(store) != nil }
+func (c *Client) Reaches(store int) bool { return c.Choose(store) != nil }
 
 // Call runs a method, at most once, on a coordinator that reaches the store with that index.
 func (c *Client) Call(ctx context.Context, store int, method string, request []byte) ([]byte, error) {
-	if len(method)+1+len(request) > MaxMessage {
-		return nil, fmt.Errorf("%w: it is too large", ErrNotSent)
-	}
-	p := c.choose(store)
+	p := c.Choose(store)
 	if p == nil {
 		return nil, fmt.Errorf("%w: no coordinator is available", ErrNotSent)
 	}
-	return p.call(ctx, method, request)
+	return p.Call(ctx, method, request)
 }
 
-func (c *Client) choose(store int) *peer {
+// Choose returns the first coordinator that reaches all the stores with those indexes, or nil.
+func (c *Client) Choose(stores ...int) *Peer {
 	for i := range c.peers {
-		if p := c.peers[i].Load(); p != nil {
-			if reach := *p.reach.Load(); store == AnyStore || store < len(reach) && reach[store] != 0 {
-				return p
-			}
+		if p := c.peers[i].Load(); p != nil && p.Reaches(stores...) {
+			return p
 		}
 	}
 	return nil
 }
 
-func follow(ctx context.Context, dialer *tls.Dialer, coordinator config.Process, slot *atomic.Pointer[peer]) {
+// Reaches says whether the coordinator has lately said that it reaches all the stores.
+func (p *Peer) Reaches(stores ...int) bool {
+	reach := *p.reach.Load()
+	return !slices.ContainsFunc(stores, func(store int) bool { return store != AnyStore && (store >= len(reach) || reach[store] == 0) })
+}
+
+func follow(ctx context.Context, dialer *tls.Dialer, coordinator config.Process, slot *atomic.Pointer[Peer]) {
 	for ctx.Err() == nil {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 		conn, err := dialer.DialContext(dialing, "tcp", coordinator.Addr)
 		cancel()
 		if err == nil {
-			p := &peer{link: newLink(conn.(*tls.Conn)), calls: map[uint64]chan frame{}}
+			p := &Peer{link: newLink(conn.(*tls.Conn)), calls: map[uint64]chan frame{}}
 			err = p.run(ctx, func() { slot.Store(p) })
 			if slot.Swap(nil) != nil && ctx.Err() == nil {
 				slog.Warn("lost a coordinator", "coordinator", coordinator.Name, "error", err)
@@ -105,8 +108,8 @@ func follow(ctx context.Context, dialer *tls.Dialer, coordinator config.Process,
 	}
 }
 
-// A peer is one connection to a coordinator.
-type peer struct {
+// Peer is one connection to a coordinator. Calls that rely on each other's state stay with one.
+type Peer struct {
 	*link
 	unanswered atomic.Int32
 	reach      atomic.Pointer[[]byte]
@@ -117,7 +120,7 @@ type peer struct {
 }
 
 // run delivers replies until the connection is lost. It calls alive at each answered ping.
-func (p *peer) run(ctx context.Context, alive func()) error {
+func (p *Peer) run(ctx context.Context, alive func()) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	go p.ping(ctx)
@@ -139,7 +142,7 @@ func (p *peer) run(ctx context.Context, alive func()) error {
 	}
 }
 
-func (p *peer) ping(ctx context.Context) {
+func (p *Peer) ping(ctx context.Context) {
 	defer p.close()
 	for p.unanswered.Add(1) <= maxUnanswered {
 		p.send(kindPing, 0)
@@ -151,7 +154,11 @@ func (p *peer) ping(ctx context.Context) {
 	}
 }
 
-func (p *peer) call(ctx context.Context, method string, request []byte) ([]byte, error) {
+// Call runs a method, at most once.
+func (p *Peer) Call(ctx context.Context, method string, request []byte) ([]byte, error) {
+	if len(method)+1+len(request) > MaxMessage {
+		return nil, fmt.Errorf("%w: it is too large", ErrNotSent)
+	}
 	reply := make(chan frame, 1)
 	p.mu.Lock()
 	if p.calls == nil {
@@ -172,7 +179,12 @@ func (p *peer) call(ctx context.Context, method string, request []byte) ([]byte,
 	}
 }
 
-func (p *peer) forget(call uint64) chan frame {
+// Tell is Call for a method whose outcome does not matter. It does not wait.
+func (p *Peer) Tell(method string, request []byte) {
+	p.send(kindCall, 0, []byte(method), []byte{0}, request)
+}
+
+func (p *Peer) forget(call uint64) chan frame {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	reply := p.calls[call]
@@ -180,7 +192,7 @@ func (p *peer) forget(call uint64) chan frame {
 	return reply
 }
 
-func (p *peer) failCalls() {
+func (p *Peer) failCalls() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for _, reply := range p.calls {
@@ -193,6 +205,8 @@ func (f frame) result() ([]byte, error) {
 	switch f.kind {
 	case kindReply:
 		return f.body, nil
+	case kindUnknown:
+		return nil, fmt.Errorf("%w: the coordinator has no method %q, so it is of another version", ErrNotSent, f.body)
 	case kindError:
 		return nil, errors.New(string(f.body))
 	case kindPgError:

@@ -27,6 +27,7 @@ const (
 	kindReply   = 'R'
 	kindPgError = 'G' // as JSON
 	kindError   = 'E'
+	kindUnknown = 'U' // there is no such method, so the call has not run
 )
 
 func tlsConfig(s secret.Secret) *tls.Config {

@@ -6,17 +6,23 @@ import (
 	"crypto/tls"
 	"encoding/json"
 	"errors"
-	"fmt"
 	"log/slog"
 	"net"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/base/secret"
+	"cleave/internal/base/sleep"
 )
 
-const handshakeTimeout = 5 * time.Second
+const (
+	handshakeTimeout = 5 * time.Second
+	// maxSilent ends the connection of a router that has stopped, and with it all that its calls hold. It counts
+	// periods of pingEvery, and not the time, so that a coordinator that was itself stalled blames nobody.
+	maxSilent = 6
+)
 
 // Handler answers one call, on a goroutine of its own, and may keep the request. Its context ends when the caller's
 // connection does. A *pgconn.PgError that it returns, unwrapped, reaches the caller as such.
@@ -59,9 +65,16 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 	greeting, done := context.WithTimeout(ctx, handshakeTimeout)
 	err := conn.HandshakeContext(greeting)
 	done()
+	var silent atomic.Int32
+	go func() {
+		for silent.Add(1) <= maxSilent && sleep.For(ctx, pingEvery) {
+		}
+		cancel()
+	}()
 	for err == nil {
 		var f frame
-		switch f, err = l.receive(); {
+		f, err = l.receive()
+		switch silent.Store(0); {
 		case err != nil:
 		case f.kind == kindPing:
 			l.send(kindPing, 0, s.reach())
@@ -84,7 +97,19 @@ func (s *Server) reach() []byte {
 }
 
 func (s *Server) answer(ctx context.Context, l *link, f frame) {
-	reply, err := s.dispatch(ctx, f.body)
+	method, request, _ := bytes.Cut(f.body, []byte{0})
+	handle, known := s.handlers[string(method)]
+	if !known {
+		l.send(kindUnknown, f.call, method)
+		return
+	}
+	reply, err := handle(ctx, request)
+	if len(reply) > MaxMessage {
+		err = errors.New("the coordinator's reply is too large")
+	}
+	if f.call == 0 {
+		return // it was told, and not called
+	}
 	if err == nil {
 		l.send(kindReply, f.call, reply)
 	} else if pgErr, ok := err.(*pgconn.PgError); ok { //nolint:errorlint // a wrapped one is about some other step
@@ -93,17 +118,4 @@ func (s *Server) answer(ctx context.Context, l *link, f frame) {
 	} else {
 		l.send(kindError, f.call, []byte(err.Error()))
 	}
-}
-
-func (s *Server) dispatch(ctx context.Context, body []byte) ([]byte, error) {
-	method, request, _ := bytes.Cut(body, []byte{0})
-	handle, ok := s.handlers[string(method)]
-	if !ok {
-		return nil, fmt.Errorf("the coordinator has no method %q", method)
-	}
-	reply, err := handle(ctx, request)
-	if len(reply) > MaxMessage {
-		return nil, errors.New("the coordinator's reply is too large")
-	}
-	return reply, err
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -148,51 +147,6 @@ func (e *Enforcer) ownProbe(ctx context.Context, key *catalog.ForeignKey, tokens
 
 // ErrCannotPin says that the insert must run now. Unlike any other error, it leaves the transaction usable.
 var ErrCannotPin = errors.New("the parent cannot be secured ahead of the child's insert")
-
-// KeyName names the parent that a child with these values refers to.
-func KeyName(key *catalog.ForeignKey, values []string) string {
-	return strconv.Itoa(key.StandInID) + ":" + tokenOf(values)
-}
-
-// Missing returns those of these KeyNames that have no parent. The transaction has written their children, and so holds
-// their locks.
-func (e *Enforcer) Missing(ctx context.Context, names []string) (missing []string, err error) {
-	tokens := map[string][]string{}
-	for _, name := range names {
-		id, token, _ := strings.Cut(name, ":")
-		tokens[id] = append(tokens[id], token)
-	}
-	for id, all := range tokens {
-		number, _ := strconv.Atoi(id)
-		key := e.key(number)
-		if key == nil {
-			return nil, errKeyChanged()
-		}
-		absent, err := e.missingParents(ctx, key, all)
-		if err != nil {
-			return nil, err
-		}
-		for _, token := range absent {
-			missing = append(missing, id+":"+token)
-		}
-	}
-	return missing, nil
-}
-
-// Peek starts to look for the parent of a child that will be inserted, and checked, by another transaction. It secures
-// nothing. The function that it returns waits, and says whether the parent is there.
-func (e *Enforcer) Peek(ctx context.Context, key *catalog.ForeignKey, values []string) (present func() bool) {
-	owner, err := e.tx.Owner(ctx, key.Parent)
-	if err != nil || !storeAsWritten(key, values) {
-		return func() bool { return false }
-	}
-	tokens := []string{tokenOf(values)}
-	shared := e.prober.join(e.tx.Client(), owner, key, tokens)
-	return func() bool {
-		d, err := shared.await(ctx, tokens)
-		return err == nil && len(d.where(false)) == 0
-	}
-}
 
 // Pin secures the parent of a child that will be inserted only as the transaction is decided, too late for its note.
 // Values has the text of each of the key's columns, none of them NULL.

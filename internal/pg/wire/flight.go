@@ -48,6 +48,7 @@ type step struct {
 	statement   statementKey
 	parsing     bool // its Parse is unconfirmed
 	tagged      bool
+	fed         bool // a COPY whose rows have been sent with it
 	undescribed bool // any description is for the Translator alone
 }
 

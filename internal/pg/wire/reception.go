@@ -45,6 +45,9 @@ func (r *reception) take(kind byte, body []byte) error {
 		}
 		r.TxStatus, r.todo = body[0], r.todo[1:]
 	case 'G':
+		if s.fed {
+			return nil
+		}
 		if !r.awaitsCopy {
 			return errors.New("COPY FROM began unexpectedly")
 		}

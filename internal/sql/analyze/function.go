@@ -56,7 +56,9 @@ func (a *analysis) argument(s scope, function string, arg *pg.Node) {
 		}
 	case takesSequence(function):
 		if sequence := a.sequence(s, arg); sequence != nil {
-			add(&a.plan.Sequences, sequence)
+			if add(&a.plan.Sequences, sequence); function == "setval" {
+				add(&a.plan.Disturbs, sequence)
+			}
 		} else if !a.plan.Unknown {
 			a.plan.Opaque, a.plan.SequenceList = true, a.plan.SequenceList || peeksAtSequence(function)
 		}

@@ -87,6 +87,9 @@ const maxParams = 1<<16 - 1
 func (a *analysis) findValues(tree *pg.Node) {
 	value := func(nodes ...*pg.Node) {
 		for _, n := range nodes {
+			if cast := n.GetTypeCast(); cast != nil && castsAlike(cast) {
+				n = cast.Arg
+			}
 			if c := n.GetAConst(); c != nil && len(a.values) < maxParams-a.plan.Params {
 				a.values[int(c.Location)] = true
 			}
@@ -118,8 +121,19 @@ func (a *analysis) findValues(tree *pg.Node) {
 		case *pg.InferClause, *pg.TypeName, *pg.SortBy:
 			return false
 		case *pg.FuncCall:
+			if _, name := SplitName(n.Funcname); name == "set_config" && len(n.Args) == 3 {
+				value(n.Args[1])
+			}
 			return !n.AggDistinct
 		}
 		return true
 	})
+}
+
+// castsAlike says whether a cast makes the same of a parameter as of a constant. It must have been written after its
+// value: date '2020-01-01' takes no parameter.
+func castsAlike(cast *pg.TypeCast) bool {
+	_, name := SplitName(cast.TypeName.GetNames())
+	return cast.Arg.GetAConst() != nil && cast.Arg.GetAConst().Location < cast.TypeName.GetLocation() && TimeWord(cast) == "" &&
+		name != "interval" && name != "unknown" && name != "record" && name != "oid" && !strings.HasPrefix(name, "reg")
 }

@@ -75,6 +75,9 @@ type Plan struct {
 	Reads, Writes, Locks []*catalog.Relation
 	Sequences            []*catalog.Relation
 
+	// Disturbs has the tables that it shuts to writers or empties, and the sequences that it sets.
+	Disturbs []*catalog.Relation
+
 	Changes       []Change  // its deletes and updates, and those of its functions, but not what foreign keys make of them
 	AfterTriggers []Trigger // that it may fire and that cannot be deferred
 
@@ -112,7 +115,7 @@ type Plan struct {
 	Hidden   []*pg.Node // the statements behind HiddenDDL
 
 	// Memos let other packages keep work with the plan.
-	Memo, HotMemo, JoinMemo, TimeMemo atomic.Value
+	Memo, HotMemo, LocalMemo, JoinMemo, TimeMemo atomic.Value
 
 	Path []string // the search_path that names were resolved by
 

@@ -273,11 +273,16 @@ func (a *analysis) statement(s scope, tree *pg.Node) {
 		for _, name := range n.Relations {
 			a.lockTable(a.resolve(s, name.GetRangeVar()))
 		}
+		const shareMode = 5
+		if n.Mode >= shareMode {
+			p.Disturbs = slices.Concat(p.Disturbs, p.Locks)
+		}
 	case *pg.TruncateStmt:
 		p.MayWrite = true
 		for _, name := range n.Relations {
 			a.truncate(s, a.resolve(s, name.GetRangeVar()), n)
 		}
+		p.Disturbs = slices.Concat(p.Disturbs, p.Writes)
 	case *pg.VariableSetStmt:
 		a.setting(n.Name)
 		p.State.Seeds = p.State.Seeds || strings.EqualFold(n.Name, "seed")

@@ -1,26 +1,109 @@
 -- Batches of deferred statements. Package hot has the argument.
 
--- A session's currval of this is the transaction in which a router last began a batch there. No application can set it.
-CREATE SEQUENCE cleave.batch;
+-- A deferred statement holds no lock, so whatever would have waited for one makes it fail instead. LOCK TABLE, TRUNCATE,
+-- setval and a change of a hot row's key are noted here, under the name of their table, sequence or row.
+CREATE SEQUENCE cleave.disturbance;
+CREATE TABLE cleave.disturbances (
+    name   bytea PRIMARY KEY,
+    number bigint NOT NULL,
+    made   timestamptz NOT NULL DEFAULT now()
+);
 
--- A batch knows its children's keys, so stand-ins send it no notes. In its decider they take no locks either: what is
--- written there is visible before any new parent is, and the other parents are pinned.
-CREATE FUNCTION cleave.begin_batch(token text, decider boolean) RETURNS void LANGUAGE plpgsql
-SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.disturb(names bytea[]) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    DELETE FROM cleave.disturbances WHERE name IN (
+        SELECT name FROM cleave.disturbances WHERE made < now() - interval '1 day' FOR UPDATE SKIP LOCKED);
+    INSERT INTO cleave.disturbances SELECT name, nextval('cleave.disturbance') FROM (SELECT DISTINCT unnest(names) ORDER BY 1) n (name)
+    ON CONFLICT (name) DO UPDATE SET number = greatest(disturbances.number, excluded.number), made = excluded.made;
+$$;
+REVOKE ALL ON FUNCTION cleave.disturb FROM PUBLIC;
+
+CREATE FUNCTION cleave.last_disturbance() RETURNS bigint LANGUAGE sql SECURITY DEFINER
+RETURN coalesce(pg_catalog.pg_sequence_last_value('cleave.disturbance'), 0);
+
+-- Goes ahead of the rehearsals that share a transaction, and returns the number of the last disturbance. They do not
+-- wait behind DDL, which could be waiting for their own clients. A draw is made durable by the batch that stores it.
+CREATE FUNCTION cleave.begin_rehearsals(epochs text) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
+DECLARE
+    unused pg_catalog.text := pg_catalog.concat(pg_catalog.set_config('lock_timeout', '50', true),
+        pg_catalog.set_config('cleave.epochs', epochs, true), pg_catalog.set_config('synchronous_commit', 'off', true));
 BEGIN
-    PERFORM cleave.require_token(token), setval('cleave.batch', txid_current()),
-        set_config('cleave.batch', CASE WHEN decider THEN 'decider' ELSE 'participant' END, true),
-        set_config('cleave.key_parents', '1000000', true), -- as if it had been told of all the new parents that it can keep
-        set_config('cleave.key_locks', '-2000', true); -- it must not pass for a bulk load, which holds off every delete of a parent
+    RETURN coalesce(pg_catalog.pg_sequence_last_value('cleave.disturbance'), 0);
 END $$;
 
--- A batch goes to a store in one flight, with its commit. A statement that finds something amiss calls this and lets
--- the flight go on, so that one attempt finds every such statement.
+CREATE FUNCTION cleave.disturbed_since(token text, seen bigint) RETURNS TABLE (name bytea, number bigint) LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF pg_sequence_last_value('cleave.disturbance') > seen THEN
+        PERFORM cleave.require_token(token);
+        RETURN QUERY SELECT d.name, d.number FROM cleave.disturbances d WHERE d.number > seen;
+    END IF;
+END $$;
+
+-- Draws for an identity column, which takes no privilege on its sequence.
+CREATE FUNCTION cleave.draw(token text, sequence regclass) RETURNS bigint LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token);
+    RETURN nextval(sequence);
+END $$;
+
+-- Changes with whatever could give a rehearsed statement another outcome. A later column than width does not, if it
+-- gets no more than a constant; nor does an ordinary index, nor anything of cleave's.
+CREATE FUNCTION cleave.table_digest(rel oid, width int) RETURNS text LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+DECLARE
+    family oid[] := ARRAY[rel];
+    facts  text;
+    kind   "char";
+BEGIN
+    SELECT concat_ws(' ', oid, relkind, relrowsecurity, relhasrules, relispartition, relkind = 'r' AND relhassubclass), relkind
+    INTO facts, kind FROM pg_class WHERE oid = rel;
+    IF kind = 'p' THEN
+        family := ARRAY(SELECT relid FROM pg_partition_tree(rel));
+    END IF;
+    RETURN md5(concat_ws('/', facts,
+        ARRAY(SELECT concat_ws(' ', attname, atttypid, atttypmod, attgenerated) FROM pg_attribute
+            WHERE attrelid = rel AND attnum > 0 AND (attnum <= width OR attidentity <> '' OR atthasdef AND EXISTS (
+                SELECT FROM pg_attrdef WHERE (adrelid, adnum) = (rel, attnum) AND NOT starts_with(adbin::text, '{CONST ')))
+            ORDER BY attnum),
+        ARRAY(SELECT concat_ws(' ', conname, conkey, confrelid, confkey) FROM pg_constraint
+            WHERE conrelid = ANY (family) AND contype IN ('c', 'f') AND conislocal ORDER BY 1),
+        ARRAY(SELECT concat_ws(' ', t.oid, tgenabled, tgattr, p.oid, md5(cleave.unshared(prosrc))) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
+            WHERE tgrelid = ANY (family) AND NOT tgisinternal AND tgparentid = 0 AND pronamespace <> 'cleave'::regnamespace ORDER BY 1),
+        ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = rel AND num_nonnulls(indexprs, indpred) > 0 AND EXISTS (
+            SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, indexrelid, 'pg_proc'::regclass)) ORDER BY 1)));
+END $$;
+
+-- Begins a batch's transaction, on a connection that serves only batches. Its rows have been through their triggers and
+-- it checks their foreign keys itself, so the session is a replica's. That setting lasts, as a change of it drops all plans.
+CREATE FUNCTION cleave.begin_batch(token text, epochs text, catalog text, groups int[]) RETURNS void LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token), set_config('cleave.epochs', epochs, true), set_config('cleave.catalog', catalog, true);
+    IF current_setting('session_replication_role') <> 'replica' THEN
+        PERFORM set_config('session_replication_role', 'replica', false);
+    END IF;
+    PERFORM cleave.enter(g) FROM unnest(groups) g;
+END $$;
+
+-- A batch's last step goes to a store in one pipeline, with its commit. A statement that finds something amiss calls
+-- this and lets the others go on, so that one attempt finds all that is amiss.
 CREATE FUNCTION cleave.spoil_batch() RETURNS text LANGUAGE sql RETURN pg_catalog.set_config('cleave.batch_spoilt', 'on', true);
 
 CREATE FUNCTION cleave.check_batch() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
     IF pg_catalog.current_setting('cleave.batch_spoilt', true) OPERATOR(pg_catalog.=) 'on' THEN
         RAISE SQLSTATE 'CL004' USING MESSAGE = 'the batch must run again';
+    END IF;
+END $$;
+
+-- Follows deferred statements that have run in their own transaction after all.
+CREATE FUNCTION cleave.require_undisturbed(token text, relation regclass, width int, digest text, seen bigint, names bytea[])
+RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF cleave.table_digest(relation, width) <> digest OR EXISTS (SELECT FROM cleave.disturbed_since(token, seen) WHERE name = ANY (names)) THEN
+        RAISE serialization_failure USING MESSAGE = 'could not serialize access due to concurrent update',
+            DETAIL = format('Another transaction has changed, locked or emptied %s, or set one of its sequences.', relation),
+            HINT = 'Nothing was applied. Run the transaction again.';
     END IF;
 END $$;

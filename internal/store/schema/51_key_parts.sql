@@ -97,6 +97,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
         string_agg(format('cleave.key_token(OLD.%s)', parent), ' || ''.'' || ') AS old_token,
         string_agg(format('cleave.key_token(NEW.%s)', parent), ' || ''.'' || ') AS new_token,
         coalesce(string_agg(format('NEW.%s%s%s', child, child_cast, collates), ', ') FILTER (WHERE hashed), '0') AS child_hashed,
+        coalesce(string_agg(format('k.k%s%s%s', n, child_cast, collates), ', ') FILTER (WHERE hashed), '0') AS key_hashed,
         coalesce(string_agg(format('k.k%s%s%s', n, parent_cast, collates), ', ') FILTER (WHERE hashed), '0') AS parent_hashed,
         string_agg(format('k%s %s', n, cleave.type_name(child_type)), ', ') AS child_fields,
         string_agg(format('k%1$s %2$s, new%1$s %2$s', n, cleave.type_name(parent_type)), ', ') AS parent_fields,

@@ -9,8 +9,6 @@ CREATE OR REPLACE FUNCTION cleave.key_{id}_child_written() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp {settings} AS $body$
 DECLARE
     nulls  int := num_nulls({new_child});
-    batch  text := CASE WHEN current_setting('cleave.batch', true) <> '' THEN
-        CASE currval('cleave.batch') WHEN txid_current() THEN current_setting('cleave.batch') END END;
     locks  bigint;
     unused text; -- an assignment is much cheaper than PERFORM
 BEGIN
@@ -18,7 +16,7 @@ BEGIN
         RETURN NULL;
     ELSIF cleave.key_setting('cleave.catalog') < {since} THEN
         PERFORM cleave.refuse_key_writer(TG_RELID, {name});
-    ELSIF cleave.require_router({child_name}, {name}) AND batch = 'decider' THEN
+    ELSIF NOT cleave.require_router({child_name}, {name}) THEN
         RETURN NULL;
     END IF;
     locks := cleave.key_setting('cleave.key_locks');
@@ -29,9 +27,7 @@ BEGIN
     ELSE
         LOCK cleave.key_{id}_lock IN SHARE MODE;
     END IF;
-    IF batch IS NULL THEN
-        RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'child {id} ' || CASE nulls WHEN 0 THEN {child_token} ELSE '' END;
-    END IF;
+    RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'child {id} ' || CASE nulls WHEN 0 THEN {child_token} ELSE '' END;
     RETURN NULL;
 END $body$;
 
@@ -191,6 +187,16 @@ BEGIN
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT DISTINCT CASE num_nulls({child_columns}) WHEN 0 THEN {stored_token} ELSE '' END FROM {child_rows} c
     WHERE num_nulls({child_columns}) = 0 OR {match_full} AND num_nulls({child_columns}) < {width};
+END $body$;
+
+-- Takes the locks of a batch's children, which fire no trigger, and returns the keys whose locks are not free.
+CREATE FUNCTION cleave.key_{id}_share(text, text[]) RETURNS SETOF text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+BEGIN
+    PERFORM cleave.require_token($1);
+    LOCK cleave.key_{id}_lock IN ROW SHARE MODE;
+    RETURN QUERY SELECT k.key FROM cleave.key_{id}_children($2) k
+    WHERE NOT pg_try_advisory_xact_lock_shared(hash_record_extended(ROW({key_hashed}), {id}));
 END $body$;
 
 -- Waits for those who have written children of these parents, and keeps others from doing so.

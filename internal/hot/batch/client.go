@@ -1,0 +1,148 @@
+package batch
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"cleave/internal/base/rpc"
+	"cleave/internal/base/sleep"
+	"cleave/internal/hot/queue"
+)
+
+// Client is a router's way to the queue. All routers use the same coordinator's. While none answers, each uses its own.
+type Client struct {
+	coordinators *rpc.Client
+	own          *Service
+	last         atomic.Uint64
+	unreached    atomic.Pointer[time.Time] // since when no coordinator has reached the stores that were wanted
+}
+
+// NewClient returns a Client.
+func NewClient(coordinators *rpc.Client, own *Service) *Client {
+	c := &Client{coordinators: coordinators, own: own}
+	c.last.Store(rand.Uint64()) //nolint:gosec // it need only differ from other routers'
+	return c
+}
+
+// endpoint is a Service, near or far.
+type endpoint interface {
+	Call(ctx context.Context, method string, request []byte) ([]byte, error)
+	Tell(method string, request []byte)
+	Reaches(stores ...int) bool
+}
+
+// Txn is one transaction's dealings with the queue. The zero Txn has had none.
+type Txn struct {
+	id queue.ID
+	at endpoint
+}
+
+const (
+	withdrawEvery = 20 * time.Millisecond // an End may overtake the request that it is meant for
+	// A coordinator learns of a new primary at about the same time as a router. One that has not after cutOffAfter is cut off.
+	cutOffAfter = 300 * time.Millisecond
+	reachEvery  = 20 * time.Millisecond
+)
+
+var errCutOff = errors.New("the coordinator no longer reaches a store")
+
+// Ask makes a request that concerns the stores with these indexes. Known has all that the request refers to.
+//
+// If ctx ends, the request is withdrawn with all that the transaction has, unless it is answered first. After an error
+// that is not rpc.ErrNotSent, a commit may have been applied.
+func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, known []*Interned) (reply Reply, err error) {
+	for tries := 1; ; tries++ {
+		if t.at == nil {
+			t.id, t.at = queue.ID(c.last.Add(1)), c.own
+			if tries < 3 {
+				t.at = c.choose(stores)
+			}
+		}
+		if reply, err = c.ask(ctx, *t, stores, r, known); err == nil {
+			if r.Want == queue.Commit && reply.Verdict == queue.Granted {
+				*t = Txn{}
+			}
+			return reply, nil
+		}
+		if t.End(); tries == 3 || r.Want == queue.Commit && !errors.Is(err, rpc.ErrNotSent) {
+			return reply, err
+		}
+	}
+}
+
+// choose does not give up on the coordinators at once, since routers that batch by themselves are in each other's way.
+func (c *Client) choose(stores []int) endpoint {
+	for {
+		if peer := c.coordinators.Choose(stores...); peer != nil {
+			if c.unreached.Load() != nil {
+				c.unreached.Store(nil)
+			}
+			return peer
+		}
+		c.unreached.CompareAndSwap(nil, new(time.Now()))
+		if since := c.unreached.Load(); !c.coordinators.Reaches(rpc.AnyStore) || since != nil && time.Since(*since) > cutOffAfter {
+			return c.own
+		}
+		time.Sleep(reachEvery)
+	}
+}
+
+func (c *Client) ask(ctx context.Context, t Txn, stores []int, r *Request, known []*Interned) (reply Reply, err error) {
+	calling, stop := context.WithCancelCause(context.Background())
+	defer stop(nil)
+	defer context.AfterFunc(ctx, func() {
+		for t.at.Tell(method, encode(&Request{Txn: t.id, End: true})); sleep.For(calling, withdrawEvery); {
+			t.at.Tell(method, encode(&Request{Txn: t.id, End: true}))
+		}
+	})()
+	defer time.AfterFunc(reachEvery*5, func() { c.watchReach(calling, t.at, stores, stop) }).Stop()
+	for r.Txn, r.Bodies = t.id, nil; ; {
+		text, err := t.at.Call(calling, method, encode(r))
+		if reply = (Reply{}); err == nil {
+			err = decoding.Unmarshal(text, &reply)
+		}
+		if err != nil || !reply.Unknown {
+			return reply, err
+		}
+		if r.Bodies != nil {
+			return reply, rpc.ErrNotSent
+		}
+		r.Bodies = map[Ref][]byte{}
+		for _, k := range known {
+			r.Bodies[k.Ref] = k.body
+		}
+	}
+}
+
+// watchReach gives up on a coordinator that has lost a store which this router has not.
+func (c *Client) watchReach(ctx context.Context, at endpoint, stores []int, stop context.CancelCauseFunc) {
+	all := c.own.Stores.All()
+	for fine := time.Now(); sleep.For(ctx, cutOffAfter/4); {
+		if !slices.ContainsFunc(stores, func(i int) bool { return !at.Reaches(i) && all[i].Last().Valid() }) {
+			fine = time.Now()
+		} else if time.Since(fine) > cutOffAfter {
+			stop(errCutOff)
+		}
+	}
+}
+
+// End gives up all that the transaction has in the queue. It does not wait.
+func (t *Txn) End() {
+	if t.at != nil {
+		t.at.Tell(method, encode(&Request{Txn: t.id, End: true}))
+	}
+	*t = Txn{}
+}
+
+// Overtook tells the queue that a transaction is about to commit which has locked rows of a table without asking.
+func (c *Client) Overtook(ctx context.Context, store int, table string) {
+	var at endpoint = c.own
+	if peer := c.coordinators.Choose(store); peer != nil {
+		at = peer
+	}
+	_, _ = at.Call(ctx, method, encode(&Request{Overtook: table})) // a queue that is lost has no tickets left
+}

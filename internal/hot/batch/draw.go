@@ -1,0 +1,119 @@
+package batch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"time"
+
+	"cleave/internal/store"
+)
+
+const drawTimeout = time.Second
+
+// drawer draws from one store's sequences, in the order in which it is asked.
+type drawer struct {
+	at *store.Store
+
+	mu      sync.Mutex
+	next    *drawing
+	running bool
+}
+
+// drawing is one query for many draws.
+type drawing struct {
+	sequences      []string
+	groups, counts []int32
+	done           chan struct{}
+	values         [][]int64
+	run            int64
+	err            error
+}
+
+// draw asks for values that are later than those of every earlier call. It returns a function that waits for them.
+func (s *Service) draw(draws []Draw) func() ([]Drawn, error) {
+	waits := make([]func() (Drawn, error), len(draws))
+	for i, d := range draws {
+		at, err := s.Stores.Get(d.Store)
+		if err != nil {
+			return func() ([]Drawn, error) { return nil, err }
+		}
+		waits[i] = s.drawers[at.Index].join(d)
+	}
+	return func() (all []Drawn, err error) {
+		for _, wait := range waits {
+			drawn, err := wait()
+			if err != nil {
+				return nil, err
+			}
+			all = append(all, drawn)
+		}
+		return all, nil
+	}
+}
+
+func (d *drawer) join(want Draw) func() (Drawn, error) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.next == nil {
+		d.next = &drawing{done: make(chan struct{})}
+	}
+	shared := d.next
+	i := slices.Index(shared.sequences, want.Sequence)
+	if i < 0 {
+		i = len(shared.sequences)
+		shared.sequences, shared.groups, shared.counts = append(shared.sequences, want.Sequence), append(shared.groups, int32(want.Group)), append(shared.counts, 0)
+	}
+	first := int(shared.counts[i])
+	if shared.counts[i] += int32(want.Count); !d.running {
+		d.running = true
+		go d.work()
+	}
+	return func() (Drawn, error) {
+		if <-shared.done; shared.err != nil {
+			return Drawn{}, fmt.Errorf("draw ids in store %s: %w", d.at.Name, shared.err)
+		}
+		return Drawn{Values: shared.values[i][first:][:want.Count], Run: shared.run}, nil
+	}
+}
+
+func (d *drawer) work() {
+	for {
+		d.mu.Lock()
+		shared := d.next
+		d.next, d.running = nil, shared != nil
+		d.mu.Unlock()
+		if shared == nil {
+			return
+		}
+		shared.err = d.query(shared)
+		close(shared.done)
+	}
+}
+
+var errNoPrimary = errors.New("it has no primary")
+
+// query does not wait for the standbys. Whoever stores a value does so, on the same server.
+func (d *drawer) query(shared *drawing) error {
+	g := d.at.Want()
+	if !g.Valid() {
+		return errNoPrimary
+	}
+	ctx, cancel := context.WithTimeout(g.Context(), drawTimeout)
+	defer cancel()
+	rows, _ := g.Pool.Query(ctx, `SELECT ARRAY(SELECT nextval(name::regclass) FROM generate_series(1, count))
+		FROM cleave.begin_rehearsals(''), unnest($1::text[], $2::int[], $3::int[]) d (name, grp, count) WHERE cleave.enter(grp) >= 0`,
+		shared.sequences, shared.groups, shared.counts)
+	defer rows.Close()
+	for rows.Next() {
+		var values []int64
+		if err := rows.Scan(&values); err != nil {
+			return err
+		}
+		shared.values = append(shared.values, values)
+	}
+	shared.run = g.Run()
+	return rows.Err()
+}

@@ -1,0 +1,159 @@
+package batch
+
+import (
+	"crypto/sha256"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"cleave/internal/commit/xact"
+	"cleave/internal/hot/queue"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/auth"
+)
+
+// method carries the version of these messages.
+const method = "hot/2"
+
+// Request is what a router asks of the queue for one transaction.
+type Request struct {
+	_ struct{} `cbor:",toarray"`
+	queue.Request
+	Txn      queue.ID
+	End      bool   // in place of a request
+	Overtook string // likewise: a table whose rows the transaction has locked without asking
+	Origin   Ref
+	Tables   []Ref  // Specs by which the rows can be looked at
+	Draws    []Draw // of a ticket
+	Part     *Part  // of a commit
+	Bodies   map[Ref][]byte
+}
+
+// Origin is who a transaction's statements were rehearsed as.
+type Origin struct {
+	Login    auth.Login
+	Settings map[string]string // its role and session authorization
+}
+
+// Draw asks for values of a sequence.
+type Draw struct {
+	_               struct{} `cbor:",toarray"`
+	Store, Sequence string
+	Group, Count    int
+}
+
+// Part is all that a transaction has deferred.
+type Part struct {
+	_       struct{} `cbor:",toarray"`
+	ID      xact.ID
+	Inserts []Insert
+	Steps   []Step
+	Stores  []Seen
+}
+
+// Seen is what a transaction knows of a store that it writes.
+type Seen struct {
+	_           struct{} `cbor:",toarray"`
+	Store       string
+	Disturbance int64 // the last one before its first rehearsal there
+	Run         int64 // of the server that drew its ids; 0 if it has none
+}
+
+// Insert is one row.
+type Insert struct {
+	_       struct{} `cbor:",toarray"`
+	Spec    Ref
+	Values  [][]byte
+	Hidden  []Hidden
+	Parents []Parent
+}
+
+// Hidden is a value that the batch draws.
+type Hidden struct {
+	_        struct{} `cbor:",toarray"`
+	Value    int
+	Sequence string
+	Type     uint32
+}
+
+// Parent is a row that an inserted one refers to.
+type Parent struct {
+	_         struct{} `cbor:",toarray"`
+	Reference int
+	Values    []string
+	Secured   bool // the transaction inserts, updates or has locked it
+}
+
+// Step is the update of one row.
+type Step struct {
+	_      struct{} `cbor:",toarray"`
+	Spec   Ref
+	Row    string
+	Inputs [][]byte
+	Told   Told
+}
+
+// Told is what a client knows of a step.
+type Told int
+
+// What it can know.
+const (
+	Missed  Told = iota // the row does not meet the condition
+	Matched             // it does
+	Nothing             // it waits for the outcome
+)
+
+// Reply answers a Request.
+type Reply struct {
+	_        struct{} `cbor:",toarray"`
+	Unknown  bool     // the request must come again with its Bodies
+	Verdict  queue.Verdict
+	Versions []uint32
+	Drawn    []Drawn  // by Draw
+	Refusal  string   // why a commit has applied nothing
+	Outcomes []Result // of the steps whose client was told Nothing
+	Backlog  bool
+}
+
+// Drawn is the values of a Draw.
+type Drawn struct {
+	_      struct{} `cbor:",toarray"`
+	Values []int64
+	Run    int64
+}
+
+// Result is the outcome of a step.
+type Result struct {
+	_       struct{} `cbor:",toarray"`
+	Matched bool
+	Values  [][]byte
+}
+
+// Ref stands for a Spec or an Origin, which is sent only if the other end does not know it.
+type Ref [16]byte
+
+// Interned is a value with its Ref.
+type Interned struct {
+	Ref  Ref
+	body []byte
+}
+
+// Intern takes a *shape.Spec or an *Origin.
+func Intern[T *shape.Spec | *Origin](v T) *Interned {
+	body := encode(v)
+	sum := sha256.Sum256(body)
+	return &Interned{Ref(sum[:]), body}
+}
+
+var (
+	// Names of rows and claims are strings that are not text.
+	encoding, _ = cbor.EncOptions{Sort: cbor.SortCanonical, String: cbor.StringToByteString}.EncMode()
+	decoding, _ = cbor.DecOptions{ByteStringToString: cbor.ByteStringToStringAllowed, FieldNameByteString: cbor.FieldNameByteStringAllowed}.DecMode()
+)
+
+func encode(v any) []byte {
+	b, err := encoding.Marshal(v)
+	if err != nil {
+		panic(err) // only a type can be at fault
+	}
+	return b
+}

@@ -1,0 +1,271 @@
+package batch
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
+)
+
+// This file writes the statements that lock and update a batch's rows. They take arrays in binary format.
+//
+// PostgreSQL spends most of an update on the statement and on the row's new version. So each row is read once, taken
+// through its steps in order by a recursive query, and written once. Each step's condition and checks see the row as
+// the steps before it have left it.
+
+var binaryFormat = []int16{pgtype.BinaryFormatCode}
+
+// array is a parameter in binary format.
+type array struct {
+	itemType, count uint32
+	items           []byte
+}
+
+func (a *array) add(value []byte) {
+	if a.count++; value == nil {
+		a.items = append(a.items, 0xff, 0xff, 0xff, 0xff)
+	} else {
+		a.items = append(binary.BigEndian.AppendUint32(a.items, uint32(len(value))), value...)
+	}
+}
+
+func (a *array) addInt(n int) { a.add(binary.BigEndian.AppendUint32(make([]byte, 0, 4), uint32(n))) }
+
+func (a *array) bytes() []byte {
+	const dimensions, mayHaveNulls, firstIndex = 1, 1, 1
+	value := make([]byte, 0, 20+len(a.items))
+	for _, field := range []uint32{dimensions, mayHaveNulls, a.itemType, a.count, firstIndex} {
+		value = binary.BigEndian.AppendUint32(value, field)
+	}
+	return append(value, a.items...)
+}
+
+func arrayQuery(sql string, arrays []array) wire.Query {
+	q := wire.Query{SQL: sql, ParamFormats: binaryFormat, ResultFormats: binaryFormat}
+	for i := range arrays {
+		q.Params = append(q.Params, arrays[i].bytes())
+	}
+	return q
+}
+
+// arrayOf returns parameter n as an array of a field's values.
+func arrayOf(n int, f shape.Field) string {
+	if f.Carrier == pgtype.TextOID {
+		return fmt.Sprintf("$%d::text[]", n)
+	}
+	return fmt.Sprintf("$%d::%s[]", n, f.Type)
+}
+
+// keyArrays returns the keys of rows, with an array for each column.
+func keyArrays(key []shape.Field, rows []string) []array {
+	arrays := make([]array, len(key))
+	for i, f := range key {
+		arrays[i].itemType = f.Carrier
+	}
+	for _, row := range rows {
+		_, values := shape.SplitRowName(row)
+		for i := range arrays {
+			arrays[i].add(append(values, make([][]byte, len(arrays))...)[i])
+		}
+	}
+	return arrays
+}
+
+// byKey returns a relation r of the keys and more arrays, and the condition that row t has the key of alias.
+func byKey(key []shape.Field, alias string, more ...string) (from, where string) {
+	var calls, names, terms []string
+	for i, f := range key {
+		calls, names = append(calls, "unnest("+arrayOf(i+1, f)+")"), append(names, fmt.Sprintf("k%d", i))
+		terms = append(terms, fmt.Sprintf("t.%s = %s.k%d::%s", f.Quoted, alias, i, f.Type))
+	}
+	for i, name := range more {
+		calls, names = append(calls, fmt.Sprintf("unnest($%d::int4[])", len(key)+i+1)), append(names, name)
+	}
+	return fmt.Sprintf("ROWS FROM (%s) r (%s)", strings.Join(calls, ", "), strings.Join(names, ", ")), strings.Join(terms, " AND ")
+}
+
+// lockQuery locks those of the rows that are free, and returns a row for each. It spoils the batch if any is not, or is
+// missing, or is not in the version that is expected of it.
+func lockQuery(spec *shape.Spec, rows []string, expected map[string]uint32) wire.Query {
+	from, where := byKey(spec.Update.Key, "r", "expected")
+	versions := array{itemType: pgtype.Int4OID}
+	for _, row := range rows {
+		if version, ok := expected[row]; ok {
+			versions.addInt(int(version))
+		} else {
+			versions.add(nil)
+		}
+	}
+	return arrayQuery(fmt.Sprintf(`SELECT l.xmin, CASE WHEN l.xmin IS NULL THEN (SELECT xmin FROM %[1]s t WHERE %[3]s) END,
+		CASE WHEN l.xmin IS NULL OR xidsend(l.xmin) <> int4send(r.expected) THEN cleave.spoil_batch() END
+		FROM %[2]s LEFT JOIN LATERAL (SELECT xmin FROM %[1]s t WHERE %[3]s FOR NO KEY UPDATE SKIP LOCKED) l ON true`, spec.Table, from, where),
+		append(keyArrays(spec.Update.Key, rows), versions))
+}
+
+// awaitQuery waits for a row's lock.
+func awaitQuery(spec *shape.Spec, row string) wire.Query {
+	from, where := byKey(spec.Update.Key, "r")
+	return arrayQuery(fmt.Sprintf(`SELECT FROM %s, LATERAL (SELECT FROM %s t WHERE %s FOR NO KEY UPDATE) l`, from, spec.Table, where),
+		keyArrays(spec.Update.Key, []string{row}))
+}
+
+// sighting is what a lockQuery has found of a row. One that is missing has version 0.
+type sighting struct {
+	version uint32
+	held    bool
+}
+
+func readSightings(rows []string, result wire.Result) map[string]sighting {
+	found := make(map[string]sighting, len(rows))
+	for i, fields := range result.Rows {
+		if fields[0] != nil {
+			found[rows[i]] = sighting{version: binary.BigEndian.Uint32(fields[0])}
+		} else if fields[1] != nil {
+			found[rows[i]] = sighting{binary.BigEndian.Uint32(fields[1]), true}
+		}
+	}
+	return found
+}
+
+// VersionQuery locks rows of one table, and returns the version of each as 4 bytes, or NULL.
+func VersionQuery(spec *shape.Spec, rows []string) wire.Query {
+	from, where := byKey(spec.Update.Key, "r")
+	return arrayQuery(fmt.Sprintf(`SELECT (SELECT xmin FROM %s t WHERE %s FOR NO KEY UPDATE) FROM %s`, spec.Table, where, from), keyArrays(spec.Update.Key, rows))
+}
+
+// fold is a batch's updates of one table.
+type fold struct {
+	refs  []Ref // of the specs, in order
+	specs []*shape.Spec
+	rows  []string
+	steps map[string][]foldStep // by row
+}
+
+type foldStep struct {
+	*Step
+	owner *member
+}
+
+func (f *fold) add(m *member, step *Step) {
+	if at, known := slices.BinarySearchFunc(f.refs, step.Spec, func(a, b Ref) int { return slices.Compare(a[:], b[:]) }); !known {
+		f.refs, f.specs = slices.Insert(f.refs, at, step.Spec), slices.Insert(f.specs, at, m.specs[step.Spec])
+	}
+	if f.steps[step.Row] == nil {
+		f.rows = append(f.rows, step.Row)
+	}
+	f.steps[step.Row] = append(f.steps[step.Row], foldStep{step, m})
+}
+
+var foldTexts, _ = lru.New[string, string](1024)
+
+// query returns the statement, and the steps in the order of the numbers that it returns.
+func (f *fold) query() (q wire.Query, steps []foldStep) {
+	numbers := slices.Repeat([]array{{itemType: pgtype.Int4OID}}, 5)
+	first, last, kind, place, told := &numbers[0], &numbers[1], &numbers[2], &numbers[3], &numbers[4]
+	inputs, counts := make([][]array, len(f.specs)), make([]int, len(f.specs))
+	var name strings.Builder
+	for i, spec := range f.specs {
+		for _, input := range spec.Update.Inputs {
+			inputs[i] = append(inputs[i], array{itemType: input.Carrier})
+		}
+		name.Write(f.refs[i][:])
+	}
+	for _, row := range f.rows {
+		first.addInt(len(steps) + 1)
+		for _, step := range f.steps[row] {
+			i := slices.Index(f.refs, step.Spec)
+			counts[i]++
+			kind.addInt(i)
+			place.addInt(counts[i])
+			told.addInt(int(step.Told))
+			for j, value := range step.Inputs {
+				inputs[i][j].add(value)
+			}
+			steps = append(steps, step)
+		}
+		last.addInt(len(steps))
+	}
+	sql, known := foldTexts.Get(name.String())
+	if !known {
+		sql = FoldSQL(f.specs...)
+		foldTexts.Add(name.String(), sql)
+	}
+	return arrayQuery(sql, slices.Concat(keyArrays(f.specs[0].Update.Key, f.rows), numbers, slices.Concat(inputs...))), steps
+}
+
+// image returns the columns that any of the specs uses.
+func image(specs []*shape.Spec) (fields []shape.Field) {
+	for _, spec := range specs {
+		for _, f := range spec.Update.Image {
+			if !slices.Contains(fields, f) {
+				fields = append(fields, f)
+			}
+		}
+	}
+	return fields
+}
+
+// FoldSQL returns the statement that applies updates of these kinds. It returns a row for each step that is amiss, or
+// whose client waits: its number, whether it has matched, whether it is amiss, and the row after it.
+func FoldSQL(specs ...*shape.Spec) string {
+	key, fields := specs[0].Update.Key, image(specs)
+	kinds, places, tolds := len(key)+3, len(key)+4, len(key)+5
+	param := tolds
+	inputs := make([]*strings.Replacer, len(specs))
+	typed := "true" // an input that no expression uses must still have a type
+	for i, spec := range specs {
+		var pairs []string
+		for j, f := range spec.Update.Inputs {
+			param++
+			typed += " AND " + arrayOf(param, f) + " IS NOT NULL"
+			pairs = append(pairs, shape.InputName(j), fmt.Sprintf("((%s)[place]::%s)", arrayOf(param, f), f.Type))
+		}
+		inputs[i] = strings.NewReplacer(pairs...)
+	}
+	byKind := func(of func(*shape.Change) string, otherwise string) string {
+		text := "CASE kind"
+		for i, spec := range specs {
+			if expression := of(spec.Update); expression != "" {
+				text += fmt.Sprintf(" WHEN %d THEN %s", i, inputs[i].Replace(expression))
+			}
+		}
+		return text + " ELSE " + otherwise + " END"
+	}
+	var keys, names, stored, next, sets []string
+	for i := range key {
+		keys = append(keys, fmt.Sprintf("k%d", i))
+	}
+	for _, f := range fields {
+		name := shape.ColumnName(f.Number)
+		names, stored, next = append(names, name), append(stored, fmt.Sprintf("t.%s::%s", f.Quoted, f.Type)), append(next, name)
+		if slices.ContainsFunc(specs, func(spec *shape.Spec) bool { return spec.Update.Sets[f.Number] != "" }) {
+			value := byKind(func(c *shape.Change) string { return c.Sets[f.Number] }, name)
+			if next[len(next)-1] = fmt.Sprintf("(CASE WHEN g.matched AND g.fits THEN %s ELSE %s END)::%s", value, name, f.Type); !f.Derived {
+				sets = append(sets, f.Quoted+" = f."+name)
+			}
+		}
+	}
+	from, found := byKey(key, "r", "first", "last")
+	_, same := byKey(key, "f")
+	list := func(items []string) string { return strings.Join(items, ", ") }
+	return fmt.Sprintf(`WITH RECURSIVE fold (%[1]s, step, last, changed, matched, amiss, %[2]s) AS (
+		SELECT %[1]s, first - 1, last, false, NULL::bool, false, t.* FROM %[3]s, LATERAL (SELECT %[4]s FROM %[5]s t WHERE %[6]s OFFSET 0) t WHERE %[17]s
+		UNION ALL
+		SELECT %[1]s, step + 1, last, changed OR g.matched, g.matched, NOT g.fits OR told <> %[15]d AND (told = %[16]d) <> g.matched, %[7]s
+		FROM fold,
+			LATERAL (SELECT ($%[8]d::int4[])[step + 1] AS kind, ($%[9]d::int4[])[step + 1] AS place, ($%[10]d::int4[])[step + 1] AS told) s,
+			LATERAL (SELECT m.matched, CASE WHEN m.matched THEN %[12]s ELSE true END AS fits FROM (SELECT %[11]s IS TRUE AS matched) m OFFSET 0) g
+		WHERE step < last
+	), done AS (UPDATE %[5]s t SET %[13]s FROM fold f WHERE step = last AND changed AND %[14]s)
+	SELECT step, matched, amiss, %[2]s, CASE WHEN amiss THEN cleave.spoil_batch() END FROM fold
+	WHERE amiss OR matched IS NOT NULL AND ($%[10]d::int4[])[step] = %[15]d`,
+		list(keys), list(names), from, list(stored), specs[0].Table, found, list(next), kinds, places, tolds,
+		byKind(func(c *shape.Change) string { return c.Guard }, "false"), byKind(func(c *shape.Change) string { return c.Passes }, "false"),
+		list(sets), same, Nothing, Matched, typed)
+}

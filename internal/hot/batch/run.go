@@ -1,0 +1,492 @@
+package batch
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/commit/xact"
+	"cleave/internal/hot/queue"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+const (
+	connectWait = 200 * time.Millisecond // for a connection; one that is still being opened serves the next attempt
+	checkWait   = 2 * time.Second        // for a barrier or a parent
+	finishWait  = 50 * time.Millisecond  // for the lane's previous batch to commit everywhere
+	postponeBy  = 5 * time.Millisecond
+)
+
+var (
+	batchParts = promauto.NewHistogram(prometheus.HistogramOpts{
+		Name: "cleave_hot_batch_parts", Help: "Transactions in each committed batch.", Buckets: prometheus.ExponentialBuckets(1, 2, 10),
+	})
+	batchSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
+		Name: "cleave_hot_batch_seconds", Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),
+		Help: "How long each committed batch's first member queued, and the batch took to open, prepare, get its turn, decide and finish.",
+	}, []string{"stage"})
+	batchesRedone = promauto.NewCounterVec(prometheus.CounterOpts{
+		Name: "cleave_hot_batches_redone_total", Help: "Batches that were rolled back, by the SQLSTATE that stopped them.",
+	}, []string{"sqlstate"})
+)
+
+// errSpoilt says that a batch must run again, and that any member at fault is known. cleave.check_batch raises it too.
+var errSpoilt = sqlstate.Errorf("CL004", "the batch must run again")
+
+// run is one attempt at a batch.
+type run struct {
+	*Service
+	batch   *queue.Batch
+	picture Picture
+	origin  *origin
+	all     []*member
+	members []*member // those that are still in it
+	decider *share
+	shares  []*share
+	ids     func() error // waits for the hidden ids, and puts them in
+
+	turns     chan queue.Turn
+	awaitTurn func() error
+	expected  map[string]uint32
+	finished  chan struct{}
+	reported  bool
+	cause     error // why it was not decided
+	last      time.Time
+	stages    map[string]time.Duration
+
+	mu      sync.Mutex // guards the members' fates and the outcome
+	outcome queue.Outcome
+}
+
+// newRun is called by the queue's goroutine, so that ids are drawn in the queue's order.
+func (s *Service) newRun(b *queue.Batch) *run {
+	r := &run{
+		Service: s, batch: b, picture: s.Picture(), turns: make(chan queue.Turn, 1), finished: make(chan struct{}), last: time.Now(),
+		outcome: queue.Outcome{Found: map[string]uint32{}, Left: map[string]uint32{}}, stages: map[string]time.Duration{},
+	}
+	for _, id := range b.Members {
+		r.all = append(r.all, &member{call: s.calls[id]})
+	}
+	r.members, r.origin, r.awaitTurn = r.all, s.calls[b.Leader].origin, sync.OnceValue(r.askForTurn)
+	r.stages["queue"] = r.last.Sub(s.calls[b.Leader].arrived)
+	if !b.Careful {
+		r.ids = r.drawHidden()
+	}
+	return r
+}
+
+func (r *run) lap(stage string) {
+	now := time.Now()
+	r.stages[stage], r.last = now.Sub(r.last), now
+}
+
+// drawHidden draws the ids that no client has seen, in the members' order.
+func (r *run) drawHidden() func() error {
+	var draws []Draw
+	members := r.members
+	each := func(visit func(row *Insert, h Hidden, draw int)) {
+		for _, m := range members {
+			for i := range m.Part.Inserts {
+				row := &m.Part.Inserts[i]
+				for _, h := range row.Hidden {
+					at := slices.IndexFunc(draws, func(d Draw) bool { return d.Sequence == h.Sequence })
+					if spec := m.specs[row.Spec]; at < 0 {
+						at, draws = len(draws), append(draws, Draw{Store: spec.Store, Sequence: h.Sequence, Group: spec.Group})
+					}
+					visit(row, h, at)
+				}
+			}
+		}
+	}
+	each(func(_ *Insert, _ Hidden, draw int) { draws[draw].Count++ })
+	wait := r.draw(draws)
+	return func() error {
+		drawn, err := wait()
+		if err != nil {
+			return err
+		}
+		for i, d := range draws {
+			if slices.ContainsFunc(r.shares, func(sh *share) bool { return sh.at.Name == d.Store && sh.conn.Primary.Run() != drawn[i].Run }) {
+				return errSpoilt
+			}
+		}
+		each(func(row *Insert, h Hidden, draw int) {
+			var fits bool
+			if row.Values[h.Value], fits = shape.Binary(h.Type, strconv.FormatInt(drawn[draw].Values[0], 10)); !fits {
+				err = sqlstate.Errorf("22003", "sequence %s has outgrown its column", h.Sequence)
+			}
+			drawn[draw].Values = drawn[draw].Values[1:]
+		})
+		return err
+	}
+}
+
+func (r *run) commit() {
+	err := r.attempt()
+	for _, sh := range r.shares {
+		sh.release()
+	}
+	close(r.finished)
+	r.report(err)
+	for _, m := range r.all {
+		switch {
+		case m.fate == refused:
+			m.reply.Refusal = m.refusal
+		case m.fate != pending || !r.outcome.Decided:
+			continue
+		case err != nil:
+			m.err = errors.New(err.Error()) // not a refusal, so its router asks the decider
+		default:
+			m.reply.Outcomes, m.reply.Backlog = m.awaited(), r.stages["queue"] > backlogAfter && len(r.members) > 64
+		}
+		close(m.done)
+	}
+	if err == nil {
+		r.lap("finish")
+		batchParts.Observe(float64(len(r.members)))
+		for stage, took := range r.stages {
+			batchSeconds.WithLabelValues(stage).Observe(took.Seconds())
+		}
+	}
+}
+
+func (r *run) attempt() error {
+	if err := r.plan(); err != nil {
+		return err
+	}
+	if err := r.eachShare(func(sh *share) (err error) {
+		sh.conn, err = r.connect(sh.at, r.origin, pool.Batch)
+		return err
+	}); err != nil {
+		return err
+	}
+	var barriers []func(context.Context) error
+	for _, sh := range r.shares { // its writes must not show ahead of a transaction that they follow
+		if state := sh.at.Last().State; slices.ContainsFunc(sh.wrote, func(table string) bool { return xact.Ordered(state, table) }) {
+			barriers = append(barriers, r.Barrier.Start(sh.at, []string{store.AllTables}).Wait)
+		}
+	}
+	if err := r.eachShare((*share).open); err != nil {
+		return err
+	}
+	if r.batch.Careful {
+		if err := r.seize(); err != nil {
+			return err
+		}
+		r.ids = r.drawHidden()
+	}
+	if err := r.ids(); err != nil {
+		return err
+	}
+	if !r.leaveOut() {
+		return errSpoilt
+	}
+	r.lap("open")
+	return r.prepareAndDecide(barriers)
+}
+
+// leaveOut drops the members whose fate is settled, and says whether any remain.
+func (r *run) leaveOut() bool {
+	r.members = slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return m.fate != pending })
+	for _, sh := range r.shares {
+		sh.planFolds()
+	}
+	return len(r.members) > 0
+}
+
+// plan shares the work out among the stores.
+func (r *run) plan() error {
+	for _, m := range r.members {
+		for _, spec := range m.specs {
+			r.checkPlace(m, spec)
+		}
+	}
+	if !r.leaveOut() {
+		return errSpoilt
+	}
+	var err error
+	if r.decider, err = r.shareOf(r.members[0].Part.ID.Decider); err != nil {
+		return err
+	}
+	for _, m := range r.members {
+		for _, spec := range m.specs {
+			sh, _ := r.shareOf(spec.Store) // checkPlace has found it
+			if !slices.Contains(sh.targets, spec.Target) {
+				sh.targets, sh.wrote = append(sh.targets, spec.Target), append(sh.wrote, spec.Table)
+			}
+		}
+		for _, row := range m.Part.Inserts {
+			sh, _ := r.shareOf(m.specs[row.Spec].Store)
+			for _, parent := range row.Parents {
+				if err := sh.addParent(m, m.specs[row.Spec], parent); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// checkPlace keeps a member out while a store of its has no primary, or is not known to own its table.
+func (r *run) checkPlace(m *member, spec *shape.Spec) {
+	at, _ := r.picture.Owner(spec.Group)
+	switch waited := r.last.Sub(m.arrived); {
+	case at != nil && at.Name == spec.Store && at.Want().Valid():
+	case at != nil && at.Name != spec.Store && waited > time.Second:
+		m.refuse(fmt.Sprintf("Table %s has moved.", spec.Table))
+	case waited > store.HoldLimit/2:
+		m.refuse(fmt.Sprintf("Store %s has no primary.", spec.Store))
+	default:
+		m.spare()
+		r.outcome.Postpone = postponeBy
+		r.kick()
+	}
+}
+
+func (r *run) kick() {
+	for _, at := range r.Stores.All() {
+		if at.Last().Valid() {
+			at.Kick()
+		}
+	}
+}
+
+func (r *run) shareOf(name string) (*share, error) {
+	if i := slices.IndexFunc(r.shares, func(sh *share) bool { return sh.at.Name == name }); i >= 0 {
+		return r.shares[i], nil
+	}
+	at, err := r.Stores.Get(name)
+	if err != nil {
+		return nil, err
+	}
+	r.shares = append(r.shares, &share{run: r, at: at})
+	return r.shares[len(r.shares)-1], nil
+}
+
+func (r *run) eachShare(work func(*share) error) error {
+	var others errgroup.Group
+	for _, sh := range r.shares[1:] {
+		others.Go(func() error { return work(sh) })
+	}
+	return cmp.Or(work(r.shares[0]), others.Wait())
+}
+
+func (s *Service) connect(at *store.Store, o *origin, claim pool.Claim) (*pool.Conn, error) {
+	ctx, cancel := context.WithTimeout(s.Stores.Context(), connectWait)
+	defer cancel()
+	return s.Pools.Get(ctx, at, o.login, o.settings, claim)
+}
+
+func (r *run) askForTurn() error {
+	r.post(func(now time.Time) { r.queue.Ready(now, r.batch) })
+	select {
+	case turn := <-r.turns:
+		if r.expected = turn.Versions; turn.Go {
+			return nil
+		}
+		return errSpoilt
+	case <-r.Stores.Context().Done():
+		return errStopped
+	}
+}
+
+// seize takes a careful batch's turn and its rows before it draws. It waits in the store for one row, holding no other.
+// The careful batches of different processes take turns, so that none is a foreigner to another.
+func (r *run) seize() error {
+	if err := r.awaitTurn(); err != nil {
+		return err
+	}
+	r.leaveOut()
+	r.decider.add(wire.Query{SQL: "SET LOCAL lock_timeout = 400"}, nil)
+	if _, err := r.decider.fly(wire.Query{SQL: `SELECT pg_advisory_xact_lock(hashtextextended('cleave hot', 0))`}); err != nil {
+		return err
+	}
+	return r.eachShare(func(sh *share) error {
+		sh.add(wire.Query{SQL: "SET LOCAL lock_timeout = 100"}, nil)
+		if i := slices.IndexFunc(sh.folds, func(f *fold) bool { return f.steps[r.batch.Seize] != nil }); i >= 0 {
+			sh.add(awaitQuery(sh.folds[i].specs[0], r.batch.Seize), nil)
+			sh.calls[len(sh.calls)-1].fail = func(*pgconn.PgError) { r.outcome.Held = append(r.outcome.Held, r.batch.Seize) }
+		}
+		sh.lockRows(r.expected)
+		_, err := sh.fly(wire.Query{SQL: "SET LOCAL cleave.batch_spoilt = off"})
+		return err
+	})
+}
+
+// prepareAndDecide is the batch's commit.
+func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(r.Stores.Context(), checkWait)
+	defer cancel()
+	var checks errgroup.Group
+	defer func() { cancel(); _ = checks.Wait() }()
+	checks.Go(func() error {
+		if r.decider.copyRows(); len(r.decider.calls) == 0 {
+			return nil
+		}
+		_, err := r.decider.fly()
+		return err
+	})
+	for _, wait := range barriers {
+		checks.Go(func() error { return wait(ctx) })
+	}
+	var parts []xact.Part
+	for _, sh := range r.shares {
+		for _, k := range sh.keys {
+			if k.key != nil && len(k.sought.Tokens()) > 0 {
+				checks.Go(func() error { return k.look(ctx, r) })
+			}
+		}
+		if sh != r.decider {
+			parts = append(parts, xact.Part{Store: sh.at, Conn: sh, Wrote: sh.wrote, Release: sh.release})
+		}
+	}
+	err := r.Committer.Commit(r.Stores.Context(), parts, r.decider.at, func(_ context.Context, id xact.ID) error {
+		r.cause = checks.Wait()
+		if r.lap("prepare"); r.cause == nil {
+			r.cause = r.awaitTurn()
+		}
+		if r.cause != nil {
+			return errSpoilt
+		}
+		return r.decide(id)
+	})
+	for _, sh := range r.shares {
+		r.cause = cmp.Or(r.cause, sh.err)
+	}
+	if err != nil && sqlstate.Of(err) != sqlstate.OutcomeUnknown {
+		return cmp.Or(r.cause, err)
+	}
+	return err
+}
+
+// decide is the serial step.
+func (r *run) decide(id xact.ID) error {
+	crashpoint.Hit("hot/executed")
+	r.lap("turn")
+	ids := []xact.ID{id}
+	for _, m := range r.members {
+		ids = append(ids, m.Part.ID)
+	}
+	r.decider.updateRows(r.expected)
+	results, err := r.decider.fly(wire.Query{SQL: "SET LOCAL lock_timeout = 2000"}, r.Committer.Decide(ids...), wire.Query{SQL: "COMMIT"}) // it may wait for a cut
+	if err == nil {
+		crashpoint.Hit("hot/decided")
+		err = xact.CheckCommit(results[2])
+	}
+	if r.lap("decide"); err != nil {
+		r.cause, r.outcome.Doubt = err, sqlstate.Of(err) == ""
+		return err
+	}
+	r.decider.release()
+	// The next batch may go, unless rows of its are locked in a store that is still prepared.
+	previous := r.announce(!slices.ContainsFunc(r.shares, func(sh *share) bool { return sh != r.decider && len(sh.folds) > 0 }))
+	select { // so that a later id does not show first
+	case <-previous:
+	case <-time.After(finishWait):
+	}
+	return nil
+}
+
+// announce follows the decision. It returns a channel that is closed once the lane's previous batch has finished.
+func (r *run) announce(done bool) <-chan struct{} {
+	previous := make(chan chan struct{}, 1)
+	r.post(func(time.Time) {
+		lane := r.decider.at.Name
+		previous <- r.Service.finished[lane]
+		r.Service.finished[lane] = r.finished
+	})
+	if done {
+		r.report(nil)
+	}
+	select {
+	case finished := <-previous:
+		if finished != nil {
+			return finished
+		}
+	case <-r.Stores.Context().Done():
+	}
+	none := make(chan struct{})
+	close(none)
+	return none
+}
+
+// report tells the queue how the batch has ended, once.
+func (r *run) report(err error) {
+	if r.reported {
+		return
+	}
+	r.reported = true
+	if r.outcome.Decided = err == nil || sqlstate.Of(err) == sqlstate.OutcomeUnknown; !r.outcome.Decided {
+		r.diagnose(err)
+	}
+	for _, m := range r.all {
+		switch o := &r.outcome; m.fate {
+		case spared:
+			o.Spared = append(o.Spared, m.Txn)
+		case delayed:
+			o.Delayed = append(o.Delayed, m.Txn)
+		case refused:
+			o.Refused = append(o.Refused, m.Txn)
+		case pending:
+		}
+	}
+	if r.outcome.Doubt {
+		clear(r.outcome.Left)
+	}
+	r.post(func(now time.Time) {
+		if sqlstate.Of(err) == "42501" {
+			clear(r.origin.rights)
+		}
+		for _, m := range r.all {
+			if m.fate == refused || m.fate == pending && r.outcome.Decided {
+				delete(r.calls, m.Txn)
+				delete(r.callers[m.caller], m.Txn)
+			}
+		}
+		delete(r.runs, r.batch)
+		r.queue.Done(now, r.batch, r.outcome)
+	})
+}
+
+// diagnose says what is to become of the members of a batch that has failed.
+func (r *run) diagnose(err error) {
+	code := sqlstate.Of(err)
+	batchesRedone.WithLabelValues(code).Inc()
+	slog.Debug("a batch has failed", "members", len(r.members), "error", err)
+	r.outcome.Doubt = false
+	blamed := slices.ContainsFunc(r.members, func(m *member) bool { return m.fate >= delayed })
+	switch e, _ := errors.AsType[*pgconn.PgError](err); {
+	case code == errSpoilt.Code || blamed:
+	case isWait(code):
+		r.outcome.Locked = true
+	case code == "" || isPassing(code) || code == sqlstate.Retry && e.Routine == "":
+		if r.outcome.Postpone = postponeBy; code == sqlstate.StaleEpoch {
+			r.kick()
+		}
+		for _, m := range r.members {
+			if time.Since(m.arrived) > store.HoldLimit/2 {
+				m.refuse("Its batch keeps failing: " + err.Error())
+			}
+		}
+	case len(r.members) == 1:
+		r.members[0].blame(e)
+	default:
+		r.outcome.Halve = true
+	}
+}

@@ -1,0 +1,328 @@
+// Package batch runs the queue of hot rows, and commits its batches.
+//
+// A batch is one cross-store transaction that holds the deferred statements of many, and their decisions. It has three
+// stages. It opens each store, and checks that the tables are still as they were rehearsed. It copies its rows in, and
+// prepares every store but the decider. Only then, in its turn, it locks the hot rows, applies each update in order,
+// and commits, all in one pipeline. The store checks each answer that a client was given, so nothing rests on a
+// rehearsal; a transaction that turns out otherwise is refused, and the others run again.
+package batch
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"cleave/internal/base/rpc"
+	"cleave/internal/commit/barrier"
+	"cleave/internal/commit/xact"
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/hot/queue"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/auth"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+const (
+	tickEvery = time.Millisecond
+	maxKnown  = 16 << 10 // Specs, and Origins
+	// backlogAfter is a wait for a batch that shows more members coming than batches can take.
+	backlogAfter = 60 * time.Millisecond
+)
+
+// Picture is who owns what, as of one moment.
+type Picture struct {
+	Catalog *catalog.Catalog
+	Epochs  string
+	Owner   func(group int) (at *store.Store, open bool)
+}
+
+// Cluster is what a Service works on.
+type Cluster struct {
+	Stores    *store.Set
+	Picture   func() Picture
+	Committer *xact.Committer
+	Barrier   *barrier.Barrier
+	Pools     *pool.Pools // that lend to nobody else
+	Token     string
+}
+
+// Service is a queue with all that carries out its actions. One goroutine owns the queue, and runs events.
+type Service struct {
+	Cluster
+	prober  *foreignkey.Prober
+	drawers []*drawer // by store
+	specs   *lru.Cache[Ref, *shape.Spec]
+	origins *lru.Cache[Ref, *origin]
+	events  chan func(now time.Time)
+
+	queue    *queue.Queue
+	calls    map[queue.ID]*call
+	callers  map[context.Context]map[queue.ID]bool // each connection's transactions
+	tables   map[string]*scout                     // by store and table
+	runs     map[*queue.Batch]*run
+	finished map[string]chan struct{} // by lane: closed once its last decided batch has committed everywhere
+}
+
+// origin is an Origin as a batch uses it.
+type origin struct {
+	login    auth.Login
+	settings *pool.Settings
+	rights   map[right]bool // that its rehearsals have shown it to have; only the queue's goroutine uses it
+}
+
+// call is a request that waits for its answer.
+type call struct {
+	Request
+	origin  *origin
+	specs   map[Ref]*shape.Spec
+	rights  []right
+	caller  context.Context
+	arrived time.Time
+	done    chan struct{}
+	reply   Reply
+	err     error
+}
+
+// NewService returns a Service that works until the stores are closed.
+func NewService(c Cluster) *Service {
+	s := &Service{
+		Cluster: c, prober: foreignkey.NewProber(c.Token, c.Pools), events: make(chan func(time.Time), 4096), queue: queue.New(),
+		calls: map[queue.ID]*call{}, callers: map[context.Context]map[queue.ID]bool{}, tables: map[string]*scout{},
+		runs: map[*queue.Batch]*run{}, finished: map[string]chan struct{}{},
+	}
+	s.specs, _ = lru.New[Ref, *shape.Spec](maxKnown)
+	s.origins, _ = lru.New[Ref, *origin](maxKnown)
+	for _, at := range c.Stores.All() {
+		s.drawers = append(s.drawers, &drawer{at: at})
+	}
+	s.queue.Fits = func(leader, other queue.ID) bool {
+		o, c := s.calls[leader].origin, s.calls[other]
+		return o == c.origin || !slices.ContainsFunc(c.rights, func(r right) bool { return !o.rights[r] })
+	}
+	go s.loop()
+	return s
+}
+
+// Serve takes the routers' requests.
+func (s *Service) Serve(server *rpc.Server) { server.Handle(method, s.handle) }
+
+// Call is for the Service's own process.
+func (s *Service) Call(_ context.Context, _ string, request []byte) ([]byte, error) {
+	return s.handle(s.Stores.Context(), request)
+}
+
+// Tell is Call without its outcome.
+func (s *Service) Tell(_ string, request []byte) { _, _ = s.handle(s.Stores.Context(), request) }
+
+// Reaches is true, since the Service's own process has no better choice.
+func (*Service) Reaches(...int) bool { return true }
+
+var errStopped = errors.New("the queue of hot rows has stopped")
+
+// handle answers a request. Ctx is the same for all of one connection's.
+func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
+	c := &call{caller: ctx, done: make(chan struct{})}
+	if err := decoding.Unmarshal(request, &c.Request); err != nil {
+		return nil, err
+	}
+	switch {
+	case c.End:
+		s.post(func(now time.Time) { s.end(now, ctx, c.Txn) })
+		return nil, nil
+	case c.Overtook != "":
+		s.post(func(time.Time) {
+			s.queue.Overtaken(func(row string) bool { table, _ := shape.SplitRowName(row); return table == c.Overtook })
+			close(c.done)
+		})
+	case !s.resolve(c):
+		return encode(&Reply{Unknown: true}), nil
+	default:
+		s.post(func(now time.Time) { s.ask(now, c) })
+	}
+	select {
+	case <-c.done:
+		return encode(&c.reply), c.err
+	case <-s.Stores.Context().Done():
+		return nil, errStopped
+	}
+}
+
+// resolve finds all that a request refers to.
+func (s *Service) resolve(c *call) (ok bool) {
+	if c.origin, ok = s.origins.Get(c.Origin); !ok {
+		var o Origin
+		if decoding.Unmarshal(c.Bodies[c.Origin], &o) != nil {
+			return false
+		}
+		settings := maps.Clone(batchSettings)
+		maps.Copy(settings, o.Settings)
+		c.origin = &origin{o.Login, pool.NewSettings(settings), map[right]bool{}}
+		if earlier, known, _ := s.origins.PeekOrAdd(c.Origin, c.origin); known {
+			c.origin = earlier
+		}
+	}
+	refs := c.Tables
+	if c.Part != nil {
+		for _, row := range c.Part.Inserts {
+			refs = append(refs, row.Spec)
+		}
+		for _, step := range c.Part.Steps {
+			refs = append(refs, step.Spec)
+		}
+	}
+	c.specs = make(map[Ref]*shape.Spec, 8)
+	for _, ref := range refs {
+		if c.specs[ref] != nil {
+			continue
+		}
+		if c.specs[ref], ok = s.specs.Get(ref); !ok {
+			c.specs[ref] = &shape.Spec{}
+			if decoding.Unmarshal(c.Bodies[ref], c.specs[ref]) != nil {
+				return false
+			}
+			s.specs.Add(ref, c.specs[ref])
+		}
+	}
+	if c.Part != nil {
+		c.rights = s.rightsOf(c)
+	}
+	return true
+}
+
+func (s *Service) post(event func(now time.Time)) {
+	select {
+	case s.events <- event:
+	case <-s.Stores.Context().Done():
+	}
+}
+
+func (s *Service) loop() {
+	tick := time.NewTimer(time.Hour)
+	for {
+		select {
+		case event := <-s.events:
+			event(time.Now())
+		case <-tick.C:
+		case <-s.Stores.Context().Done():
+			return
+		}
+		now := time.Now()
+		for range len(s.events) {
+			(<-s.events)(now)
+		}
+		actions, waiting := s.queue.Advance(now)
+		for _, action := range actions {
+			s.perform(action)
+		}
+		if waiting {
+			tick.Reset(max(tickEvery, 4*time.Since(now)))
+		}
+	}
+}
+
+func (s *Service) ask(now time.Time, c *call) {
+	if c.caller.Err() != nil || s.calls[c.Txn] != nil {
+		c.reply.Verdict = queue.Withdrawn
+		close(c.done)
+		return
+	}
+	if s.callers[c.caller] == nil {
+		s.callers[c.caller] = map[queue.ID]bool{}
+		context.AfterFunc(c.caller, func() { s.post(func(now time.Time) { s.hangUp(now, c.caller) }) })
+	}
+	s.callers[c.caller][c.Txn], s.calls[c.Txn], c.arrived = true, c, now
+	for _, r := range c.rights {
+		c.origin.rights[r] = true
+	}
+	for _, spec := range c.specs {
+		if spec.Update != nil {
+			s.scoutFor(spec.Store+"\x00"+spec.Table).learn(spec, c.origin)
+		}
+	}
+	s.queue.Ask(now, c.Txn, c.Request.Request)
+}
+
+func (s *Service) end(now time.Time, caller context.Context, id queue.ID) {
+	delete(s.callers[caller], id)
+	s.queue.End(now, id)
+}
+
+// hangUp ends the transactions of a router that has gone. It has most likely aborted those that were to commit.
+func (s *Service) hangUp(now time.Time, caller context.Context) {
+	for id := range s.callers[caller] {
+		s.queue.End(now, id)
+	}
+	delete(s.callers, caller)
+}
+
+func (s *Service) perform(action queue.Action) {
+	switch a := action.(type) {
+	case queue.Answer:
+		c := s.calls[a.ID]
+		delete(s.calls, a.ID)
+		if c.reply.Verdict, c.reply.Versions = a.Verdict, a.Versions; a.Verdict != queue.Granted || len(c.Draws) == 0 {
+			close(c.done)
+			return
+		}
+		drawn := s.draw(c.Draws)
+		go func() {
+			defer close(c.done)
+			var err error
+			if c.reply.Drawn, err = drawn(); err != nil {
+				c.reply.Verdict = queue.Denied
+			}
+		}()
+	case queue.Scout:
+		byTable := map[*scout][]string{}
+		for _, row := range a.Rows {
+			table, _ := shape.SplitRowName(row)
+			at, _, _ := strings.Cut(row, "\x00")
+			sc := s.scoutFor(at + "\x00" + table)
+			byTable[sc] = append(byTable[sc], row)
+		}
+		for sc, rows := range byTable {
+			go sc.look(rows)
+		}
+	case queue.Start:
+		s.runs[a.Batch] = s.newRun(a.Batch)
+		go s.runs[a.Batch].commit()
+	case queue.Turn:
+		s.runs[a.Batch].turns <- a
+	}
+}
+
+// right is a privilege that a batch needs. A batch runs as its first member, and takes others that need no more than that one has.
+type right struct {
+	verb  byte
+	table string
+}
+
+func (s *Service) rightsOf(c *call) (rights []right) {
+	need := func(r right) {
+		if !slices.Contains(rights, r) {
+			rights = append(rights, r)
+		}
+	}
+	picture := s.Picture()
+	for _, row := range c.Part.Inserts {
+		spec := c.specs[row.Spec]
+		need(right{'I', spec.Table})
+		for _, parent := range row.Parents {
+			ref := spec.References[parent.Reference]
+			if at, _ := picture.Owner(ref.Group); !parent.Secured && at != nil && at.Name == spec.Store {
+				need(right{'L', ref.Parent})
+			}
+		}
+	}
+	for _, step := range c.Part.Steps {
+		need(right{'U', c.specs[step.Spec].Table})
+	}
+	return rights
+}

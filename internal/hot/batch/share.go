@@ -1,0 +1,330 @@
+package batch
+
+import (
+	"context"
+	"encoding/binary"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+// batchSettings are those of a batch's connections. Its values are in binary form and its expressions depend on no
+// setting, so only the timeouts matter: it waits briefly for a lock, and a paused process keeps none for long.
+var batchSettings = map[string]string{
+	"application_name": "cleave batch", "search_path": "pg_catalog", "client_encoding": "UTF8", "default_transaction_read_only": "off",
+	"default_transaction_isolation": "read committed", "statement_timeout": "0", "idle_session_timeout": "0",
+	"lock_timeout": "50ms", "idle_in_transaction_session_timeout": "500ms",
+	"plan_cache_mode": "force_generic_plan", "jit": "off", "enable_seqscan": "off", "enable_hashjoin": "off", "enable_mergejoin": "off",
+}
+
+var checkBatch = wire.Query{SQL: `SELECT cleave.check_batch()`}
+
+// share is a batch's work in one store.
+type share struct {
+	*run
+	at      *store.Store
+	conn    *pool.Conn
+	targets []shape.Target
+	keys    []*keyCheck
+	calls   []statement // of the pipeline that is being made
+	xid     uint32
+	folds   []*fold
+	wrote   []string
+	err     error // why it could not be prepared
+}
+
+// statement is one of a pipeline's, with what to do about its outcome.
+type statement struct {
+	take func(wire.Result)
+	fail func(*pgconn.PgError)
+}
+
+func (sh *share) add(q wire.Query, take func(wire.Result)) {
+	sh.conn.Queue(&q)
+	sh.calls = append(sh.calls, statement{take: take})
+}
+
+// fly sends the pipeline with some last queries, and returns the results of those.
+func (sh *share) fly(last ...wire.Query) ([]wire.Result, error) {
+	calls := sh.calls
+	sh.calls = nil
+	results, err := sh.conn.Exec(context.Background(), last...)
+	sh.mu.Lock()
+	defer sh.mu.Unlock()
+	for i, result := range results[:min(len(results), len(calls))] {
+		if calls[i].take != nil {
+			calls[i].take(result)
+		}
+	}
+	if e, ok := err.(*pgconn.PgError); ok && len(results) < len(calls) && calls[len(results)].fail != nil { //nolint:errorlint // wire wraps none
+		calls[len(results)].fail(e)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return results[len(calls):], nil
+}
+
+// open begins the transaction, takes the locks on tables and keys, and leaves out the members that can no longer commit.
+func (sh *share) open() error {
+	var tables, widths, groups []string
+	for _, t := range sh.targets {
+		tables, widths, groups = append(tables, t.Table), append(widths, strconv.Itoa(t.Width)), append(groups, strconv.Itoa(t.Group))
+	}
+	for _, k := range sh.keys {
+		if k.owner == sh.at { // or a flip could take a parent from under its lock
+			groups = append(groups, strconv.Itoa(k.Group))
+		}
+	}
+	groups = slices.DeleteFunc(sorted(groups), func(group string) bool { return group == "0" })
+	sh.add(wire.Query{SQL: "BEGIN"}, nil)
+	sh.add(wire.Text(`SELECT pg_current_xact_id()::xid::text, cleave.begin_batch($1, $2, $3, $4)`,
+		sh.Token, sh.picture.Epochs, strconv.FormatInt(sh.picture.Catalog.Version, 10), "{"+strings.Join(groups, ",")+"}"),
+		func(r wire.Result) {
+			xid, _ := strconv.ParseUint(string(r.Rows[0][0]), 10, 32)
+			sh.xid = uint32(xid)
+		})
+	if len(tables) > 0 {
+		sh.add(wire.Query{SQL: "LOCK " + strings.Join(sorted(tables), ", ") + " IN ROW EXCLUSIVE MODE"}, nil)
+	}
+	digests := wire.Query{SQL: `SELECT cleave.table_digest(name::regclass, width) FROM unnest($1::text[], $2::int[]) t (name, width)`,
+		Params: [][]byte{textArray(tables), []byte("{" + strings.Join(widths, ",") + "}")}, ParamFormats: []int16{pgtype.BinaryFormatCode, 0}}
+	sh.add(digests, sh.checkDigests)
+	disturbed := wire.Text(`SELECT * FROM cleave.disturbed_since($1, $2)`, sh.Token, strconv.FormatInt(sh.oldestSeen(), 10))
+	disturbed.ResultFormats = binaryFormat
+	sh.add(disturbed, sh.checkDisturbances)
+	for _, k := range sh.keys {
+		k.secure(sh)
+	}
+	_, err := sh.fly()
+	return err
+}
+
+func sorted(list []string) []string { return slices.Compact(slices.Sorted(slices.Values(list))) }
+
+func textArray(values []string) []byte { return arrayOfStrings(pgtype.TextOID, values) }
+
+// ByteArrays returns a parameter of type bytea[] in binary format.
+func ByteArrays(values []string) []byte { return arrayOfStrings(pgtype.ByteaOID, values) }
+
+func arrayOfStrings(itemType uint32, values []string) []byte {
+	a := array{itemType: itemType}
+	for _, v := range values {
+		a.add(append([]byte{}, v...))
+	}
+	return a.bytes()
+}
+
+func (sh *share) seenBy(m *member) Seen {
+	if i := slices.IndexFunc(m.Part.Stores, func(s Seen) bool { return s.Store == sh.at.Name }); i >= 0 {
+		return m.Part.Stores[i]
+	}
+	return Seen{Disturbance: 1 << 62}
+}
+
+func (sh *share) oldestSeen() int64 {
+	oldest := int64(1 << 62)
+	for _, m := range sh.members {
+		oldest = min(oldest, sh.seenBy(m).Disturbance)
+	}
+	return oldest
+}
+
+func (sh *share) checkDigests(r wire.Result) {
+	var changed []shape.Target
+	for i, fields := range r.Rows {
+		if string(fields[0]) != sh.targets[i].Digest {
+			changed = append(changed, sh.targets[i])
+		}
+	}
+	for _, m := range sh.members {
+		if run := sh.seenBy(m).Run; run != 0 && run != sh.conn.Primary.Run() {
+			m.refuse(fmt.Sprintf("Store %s has lost the primary that gave the transaction an id.", sh.at.Name))
+		}
+		for _, t := range changed {
+			if m.uses(func(spec *shape.Spec) bool { return spec.Target == t }) {
+				m.refuse(fmt.Sprintf("The definition of %s has changed.", t.Table))
+			}
+		}
+	}
+}
+
+func (sh *share) checkDisturbances(r wire.Result) {
+	for _, fields := range r.Rows {
+		name, number := string(fields[0]), int64(binary.BigEndian.Uint64(fields[1]))
+		for _, m := range sh.members {
+			if number > sh.seenBy(m).Disturbance && (slices.Contains(m.Rows, name) ||
+				m.uses(func(spec *shape.Spec) bool { return spec.Table == name || slices.Contains(spec.Sequences, name) })) {
+				m.refuse("Another transaction has locked or emptied one of its tables, set one of their sequences, or changed the key of its row.")
+			}
+		}
+	}
+}
+
+var copyLine = regexp.MustCompile(`^COPY .*?, line (\d+)`)
+
+// copyRows adds the inserts to the pipeline. A replica checks no foreign key, so their order does not matter.
+func (sh *share) copyRows() {
+	type load struct {
+		data   wire.CopyData
+		owners []*member
+	}
+	loads, bySpec := map[string]*load{}, map[*shape.Spec]*load{}
+	for _, m := range sh.members {
+		for _, row := range m.Part.Inserts {
+			spec := m.specs[row.Spec]
+			if spec.Store != sh.at.Name {
+				continue
+			}
+			if bySpec[spec] == nil {
+				sql := fmt.Sprintf("COPY %s (%s) FROM STDIN (FORMAT binary)", spec.Table, strings.Join(spec.Columns, ", "))
+				if loads[sql] == nil {
+					loads[sql] = &load{}
+				}
+				bySpec[spec] = loads[sql]
+			}
+			l := bySpec[spec]
+			l.data.Add(row.Values)
+			l.owners = append(l.owners, m)
+		}
+	}
+	for _, sql := range slices.Sorted(maps.Keys(loads)) {
+		l := loads[sql]
+		sh.conn.QueueCopy(&wire.Query{SQL: sql}, &l.data)
+		sh.calls = append(sh.calls, statement{fail: func(e *pgconn.PgError) {
+			if m := copyLine.FindStringSubmatch(e.Where); m != nil {
+				line, _ := strconv.Atoi(m[1])
+				l.owners[min(max(line, 1), len(l.owners))-1].blame(e)
+			}
+		}})
+	}
+}
+
+// planFolds sorts the members' updates by table.
+func (sh *share) planFolds() {
+	sh.folds = nil
+	for _, m := range sh.members {
+		for i := range m.Part.Steps {
+			step := &m.Part.Steps[i]
+			spec := m.specs[step.Spec]
+			if spec.Store != sh.at.Name {
+				continue
+			}
+			at := slices.IndexFunc(sh.folds, func(f *fold) bool { return f.specs[0].Table == spec.Table })
+			if at < 0 {
+				at, sh.folds = len(sh.folds), append(sh.folds, &fold{steps: map[string][]foldStep{}})
+			}
+			sh.folds[at].add(m, step)
+		}
+	}
+}
+
+// lockRows adds the statements that lock the rows, and that note what stands in the way.
+func (sh *share) lockRows(expected map[string]uint32) {
+	for _, f := range sh.folds {
+		sh.add(lockQuery(f.specs[0], f.rows, expected), func(r wire.Result) {
+			found := readSightings(f.rows, r)
+			for _, row := range f.rows {
+				sh.sight(row, found[row], expected, f.steps[row])
+			}
+		})
+	}
+}
+
+func (sh *share) sight(row string, found sighting, expected map[string]uint32, steps []foldStep) {
+	version, fixed := expected[row]
+	if found.held {
+		sh.outcome.Held = append(sh.outcome.Held, row)
+	} else {
+		sh.outcome.Found[row] = found.version
+	}
+	for _, step := range steps {
+		switch {
+		case found.version == 0:
+			step.owner.refuse("A row that it updates has gone.")
+		case found.held || fixed && version != found.version && step.owner.Ticketed:
+			step.owner.spare()
+		}
+	}
+}
+
+// updateRows adds the statements that lock and update the rows, and stops the pipeline unless all is as answered.
+func (sh *share) updateRows(expected map[string]uint32) {
+	if len(sh.folds) == 0 {
+		return
+	}
+	sh.lockRows(expected)
+	sh.add(checkBatch, nil)
+	for _, f := range sh.folds {
+		q, steps := f.query()
+		fields := image(f.specs)
+		sh.add(q, func(r wire.Result) {
+			matched := map[*Step]bool{}
+			for _, row := range r.Rows {
+				step := steps[binary.BigEndian.Uint32(row[0])-1]
+				result := Result{Matched: shape.IsTrue(row[1])}
+				if matched[step.Step] = result.Matched; shape.IsTrue(row[2]) {
+					step.owner.refuse("An update has turned out otherwise than it was answered.")
+				}
+				for _, number := range step.owner.specs[step.Spec].Update.Returns {
+					result.Values = append(result.Values, row[3+slices.IndexFunc(fields, func(f shape.Field) bool { return f.Number == number })])
+				}
+				step.owner.keep(step.Step, result)
+			}
+			for _, step := range steps {
+				if step.Told == Matched || matched[step.Step] {
+					sh.outcome.Left[step.Row] = sh.xid
+				}
+			}
+		})
+	}
+	sh.add(checkBatch, nil)
+}
+
+// Exec implements wire.Execer for a store that is prepared: the batch's work goes ahead of the PREPARE.
+func (sh *share) Exec(_ context.Context, prepare ...wire.Query) ([]wire.Result, error) {
+	sh.copyRows()
+	if len(sh.folds) > 0 {
+		if _, sh.err = sh.fly(); sh.err == nil {
+			sh.err = sh.awaitTurn()
+		}
+		if sh.err != nil {
+			return nil, sh.err
+		}
+		sh.updateRows(sh.expected)
+	}
+	results, err := sh.fly(prepare...)
+	sh.err = err
+	return results, err
+}
+
+func (sh *share) release() {
+	if sh.conn == nil {
+		return
+	}
+	if sh.conn.TxStatus != 'I' && sh.conn.Lost() == nil {
+		_, _ = sh.conn.Exec(context.Background(), wire.Query{SQL: "ROLLBACK"}) // Release closes it otherwise
+	}
+	sh.conn.Release()
+	sh.conn = nil
+}
+
+// isWait says whether a statement gave up waiting for a lock.
+func isWait(code string) bool { return code == "55P03" || code == sqlstate.Deadlock }
+
+// isPassing says whether an error is a store's own, and no member's.
+func isPassing(code string) bool {
+	return code == sqlstate.StaleEpoch || strings.HasPrefix(code, "53") || strings.HasPrefix(code, "57") || strings.HasPrefix(code, "08")
+}

@@ -1,0 +1,122 @@
+package hot
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+)
+
+const (
+	rushAt      = 8    // transactions at once that have run a statement which nobody has yet seen to the end
+	habitPeriod = 1024 // transactions, after two of which a large basket is forgotten
+	maxReserved = 64
+	pioneerWait = 100 * time.Millisecond
+)
+
+// Habit is what the transactions that run one statement go on to do. It only guides guesses.
+type Habit struct {
+	precedes atomic.Pointer[[]string] // the tables whose rows they update next; nil until one has got that far, or ended
+	underWay atomic.Int32
+
+	mu    sync.Mutex
+	after [2]Sequel // the most of this period, and of the last
+	count int
+	known chan struct{} // made for the first transaction that needs a Sequel, and closed once there is one
+}
+
+// Sequel is what a transaction does after its first update.
+type Sequel struct {
+	Draws map[Sequence]int
+	More  bool // it updates a further row after it has drawn
+}
+
+// Sequence is a sequence with its group.
+type Sequence struct {
+	Name  string
+	Group int
+}
+
+// Precedes notes that a transaction has gone on to update a table by key. An empty name says that it has ended.
+func (h *Habit) Precedes(table string) {
+	for {
+		was, tables := h.precedes.Load(), []string{}
+		if was != nil {
+			if tables = *was; table == "" || slices.Contains(tables, table) {
+				return
+			}
+		}
+		if tables = slices.Clip(tables); table != "" {
+			tables = append(tables, table)
+		}
+		if h.precedes.CompareAndSwap(was, &tables) {
+			return
+		}
+	}
+}
+
+// Leads says whether the statement is likely to be followed by an update of a hot table. When a sale opens on a cold
+// router, hundreds of orders have begun before the first gets that far. Each would commit by itself, so a rush counts too.
+func (h *Habit) Leads(heat *Heat) bool {
+	tables := h.precedes.Load()
+	return tables != nil && slices.ContainsFunc(*tables, heat.Hot) || h.underWay.Load() >= rushAt && (tables == nil || len(*tables) > 0)
+}
+
+// Enter counts in, until Leave, a transaction that has run the statement and has yet to update a row or to end.
+func (h *Habit) Enter() { h.underWay.Add(1) }
+
+// Leave undoes Enter.
+func (h *Habit) Leave() { h.underWay.Add(-1) }
+
+// Learn takes the Sequel of a transaction whose first update was this statement.
+func (h *Habit) Learn(s Sequel) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.count++; h.count%habitPeriod == 0 {
+		h.after = [2]Sequel{{}, h.after[0]}
+	}
+	if h.after[0].take(s); h.count == 1 && h.known != nil {
+		close(h.known)
+	}
+}
+
+// Await lets one transaction go on to find out what its kind does, and keeps the others waiting a while for that.
+// They would all guess wrong together.
+func (h *Habit) Await(ctx context.Context) {
+	h.mu.Lock()
+	known := h.known
+	if h.count > 0 {
+		known = nil
+	} else if known == nil {
+		h.known = make(chan struct{})
+	}
+	h.mu.Unlock()
+	if known != nil {
+		select {
+		case <-known:
+		case <-ctx.Done():
+		case <-time.After(pioneerWait):
+		}
+	}
+}
+
+// Expect returns the most that such a transaction has lately done.
+func (h *Habit) Expect() Sequel {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	most := Sequel{maps.Clone(h.after[0].Draws), h.after[0].More}
+	most.take(h.after[1])
+	return most
+}
+
+func (s *Sequel) take(other Sequel) {
+	s.More = s.More || other.More
+	for sequence, n := range other.Draws {
+		if s.Draws == nil {
+			s.Draws = map[Sequence]int{}
+		}
+		s.Draws[sequence] = max(s.Draws[sequence], min(n, maxReserved))
+	}
+}

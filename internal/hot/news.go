@@ -1,0 +1,77 @@
+package hot
+
+import (
+	"context"
+	"encoding/json"
+	"time"
+
+	"cleave/internal/base/rpc"
+)
+
+// Hotness is the cluster's. Each router tells a coordinator what it has found, and hears what all have. Nothing is
+// stored: whoever restarts has it all again within newsEvery.
+
+const (
+	newsMethod = "heat/1"
+	newsEvery  = 100 * time.Millisecond
+)
+
+// news has an item for each hot table.
+type news map[string]newsItem
+
+type newsItem struct {
+	For    time.Duration
+	Writes []string
+}
+
+// report leaves out what the process has only heard, unless it is to pass that on. Otherwise no table would ever cool.
+func (h *Heat) report(heard bool) []byte {
+	h.mu.RLock()
+	defer h.mu.RUnlock()
+	n, now := news{}, time.Now()
+	for name, t := range h.tables {
+		if now.Before(t.until) && heard {
+			n[name] = newsItem{t.until.Sub(now), t.writes}
+		} else if now.Before(t.until) {
+			n[name] = newsItem{t.ownUntil.Sub(now), t.writes}
+		}
+	}
+	text, _ := json.Marshal(n) //nolint:errchkjson // nothing in it can fail
+	return text
+}
+
+func (h *Heat) hear(text []byte) error {
+	var n news
+	err := json.Unmarshal(text, &n)
+	for name, item := range n {
+		h.Wrote(name, item.Writes)
+		h.mu.Lock()
+		if t, until := h.table(name), time.Now().Add(min(item.For, coolAfter)); until.After(t.until) {
+			t.until = until
+		}
+		h.mu.Unlock()
+	}
+	return err
+}
+
+// Serve has a coordinator gather the routers' news.
+func (h *Heat) Serve(server *rpc.Server) {
+	server.Handle(newsMethod, func(_ context.Context, request []byte) ([]byte, error) {
+		err := h.hear(request)
+		return h.report(true), err
+	})
+}
+
+// Share exchanges a router's news until ctx ends.
+func (h *Heat) Share(ctx context.Context, coordinators *rpc.Client) {
+	for ctx.Err() == nil {
+		if reply, err := coordinators.Call(ctx, rpc.AnyStore, newsMethod, h.report(false)); err == nil {
+			_ = h.hear(reply) // the next may be better
+		}
+		select {
+		case <-ctx.Done():
+		case <-h.news:
+		case <-time.After(newsEvery):
+		}
+	}
+}

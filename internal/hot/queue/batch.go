@@ -1,0 +1,318 @@
+package queue
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// A batch prepares beside earlier ones, and then waits for its turn: the one serial step, in which it locks and updates
+// its rows and commits the decision. A lane starts batches at the pace of that step, so that they seldom wait for it.
+
+// Batch is members that commit together.
+type Batch struct {
+	Leader  ID   // the first to join
+	Members []ID // in the order in which their updates apply
+	// A careful batch has met too many foreigners. It takes its turn, locks its rows, and only then draws and prepares.
+	// It may wait in the store for the row that Seize names.
+	Careful bool
+	Seize   string
+
+	members []*txn
+	rows    []*row
+	lane    *lane
+	stamp   uint64
+	stale   bool // a foreigner has had one of its rows since it drew
+	ready   bool
+	turned  time.Time
+}
+
+// Start is the Action that begins a batch. Its ids are to be drawn after those of all earlier actions.
+type Start struct{ *Batch }
+
+// Turn answers Ready.
+type Turn struct {
+	*Batch
+	Go bool // if not, the batch must fail
+	// Versions has those rows that no foreigner may have changed. A change of any other is only to be reported.
+	Versions map[string]uint32
+}
+
+// Outcome is how a batch has ended.
+type Outcome struct {
+	Decided  bool              // it is committed, or may be: its members are done
+	Found    map[string]uint32 // the versions in which it found the rows that it has locked
+	Left     map[string]uint32 // the versions that it gave to rows
+	Doubt    bool              // those are unknown
+	Held     []string          // rows that others had locked
+	Refused  []ID              // members that are done all the same
+	Delayed  []ID              // members that met some other lock
+	Spared   []ID              // members that it has left out, for no fault of theirs
+	Locked   bool              // it met a lock on a table
+	Halve    bool              // one of its members is at fault, and it is not known which
+	Postpone time.Duration
+}
+
+func (o *Outcome) commits(t *txn) bool {
+	return o.Decided && !slices.Contains(o.Spared, t.id) && !slices.Contains(o.Delayed, t.id)
+}
+
+type lane struct {
+	undecided int
+	next      time.Time
+	pace      time.Duration
+}
+
+func (a *advance) admit(t *txn) {
+	if waited := a.now.Sub(t.since); waited > memberPatience || waited > latePatience && t.mayBlockOthers() && a.isBlocked(t) {
+		a.answer(t, Impatient)
+		return
+	}
+	if a.now.Before(t.resume) || !a.allClear(t) {
+		return
+	}
+	if b := a.batchFor(t); b != nil && !a.followsTicket(t) {
+		t.batch, b.members = b, append(b.members, t)
+		a.forming[t.Lane] = b
+		for _, r := range t.rows {
+			if r.batch == nil {
+				r.batch, b.rows = b, append(b.rows, r)
+			}
+			if r.strikes >= contestedAt && t.ticket == nil && (b.Seize == "" || r.strikes > a.rows[b.Seize].strikes) {
+				b.Careful, b.Seize = true, r.name
+			}
+		}
+		return
+	}
+	for _, r := range t.rows {
+		r.drawAhead = r.drawAhead || t.IDs
+	}
+}
+
+func (a *advance) isBlocked(t *txn) bool {
+	return t.delays > 0 || slices.ContainsFunc(t.rows, func(r *row) bool { return r.state == foreign || a.heldByOthers(t, r) })
+}
+
+// batchFor returns the batch that a member can join now, or nil.
+func (a *advance) batchFor(t *txn) *Batch {
+	b := a.forming[t.Lane]
+	if slices.ContainsFunc(t.rows, func(r *row) bool { return r.batch != nil && r.batch != b }) {
+		return nil
+	}
+	if b != nil {
+		if leader := b.members[0]; len(b.members) >= maxBatch || leader.cell != t.cell || !a.Fits(leader.id, t.id) {
+			return nil
+		}
+		return b
+	}
+	l := a.lanes[t.Lane]
+	if l == nil {
+		l = &lane{pace: minPace}
+		a.lanes[t.Lane] = l
+	}
+	if l.undecided >= maxDepth || l.undecided > 0 && a.now.Before(l.next) {
+		return nil
+	}
+	if a.forming == nil {
+		a.forming = map[string]*Batch{}
+	}
+	return &Batch{lane: l}
+}
+
+// drawn is the stamp of a member's first id, or 0.
+func (t *txn) drawn() uint64 {
+	switch {
+	case t.ticket != nil && t.ticket.first != 0:
+		return t.ticket.first
+	case !t.IDs || t.Want != Commit:
+		return 0
+	case t.batch != nil && t.batch.stamp != 0:
+		return t.batch.stamp
+	}
+	return ^uint64(0)
+}
+
+// followsTicket says whether a member would pass a ticket that is worth waiting for.
+func (a *advance) followsTicket(t *txn) bool {
+	mine := t.drawn()
+	return a.more != 0 && a.more < mine && t.ticket != nil || slices.ContainsFunc(t.rows, func(r *row) bool {
+		return slices.ContainsFunc(r.tickets, func(other *txn) bool {
+			k := other.ticket
+			return other != t && a.inForce(other) && (k.first != 0 && k.first < mine ||
+				overlap(k.reads, t.Writes) && (t.ticket == nil || k.issued.Before(t.ticket.issued)))
+		})
+	})
+}
+
+func (a *advance) startBatches() {
+	var formed []*Batch
+	for _, b := range a.forming {
+		formed = append(formed, b)
+	}
+	slices.SortFunc(formed, func(x, y *Batch) int { return cmp.Compare(x.members[0].id, y.members[0].id) })
+	for _, b := range formed {
+		a.stamp++
+		b.stamp, b.lane.next = a.stamp, a.now.Add(b.lane.pace)
+		b.lane.undecided++
+		b.Leader = b.members[0].id
+		slices.SortStableFunc(b.members, func(x, y *txn) int { return cmp.Compare(x.drawn(), y.drawn()) })
+		for _, t := range b.members {
+			b.Members = append(b.Members, t.id)
+		}
+		for _, r := range b.rows {
+			r.batches, r.batch = append(r.batches, b), nil
+		}
+		a.actions = append(a.actions, Start{b})
+	}
+}
+
+func (b *Batch) draws() bool {
+	return slices.ContainsFunc(b.members, func(t *txn) bool { return t.drawn() != 0 })
+}
+
+func (b *Batch) drawsAfter(stamp uint64, r *row) bool {
+	return slices.ContainsFunc(b.members, func(t *txn) bool { return t.drawn() > stamp && slices.Contains(t.rows, r) })
+}
+
+// writesUnderWay returns the tables that the batch's members on a row write, once nothing but the store can stop them.
+func (b *Batch) writesUnderWay(r *row) (tables []string) {
+	for _, t := range b.members {
+		if !b.turned.IsZero() && slices.Contains(t.rows, r) {
+			tables = union(tables, t.Writes)
+		}
+	}
+	return tables
+}
+
+// Ready says that a batch waits for its Turn.
+func (q *Queue) Ready(now time.Time, b *Batch) {
+	b.ready = true
+	q.offerTurn(now, b)
+}
+
+func (q *Queue) offerTurn(now time.Time, b *Batch) {
+	if !b.ready || slices.ContainsFunc(b.rows, func(r *row) bool { return r.batches[0] != b }) {
+		return
+	}
+	b.ready = false
+	turn := Turn{Batch: b, Go: (b.Careful || !b.stale) && !slices.ContainsFunc(b.members, func(t *txn) bool { return !q.inOrder(now, t) })}
+	for i := 0; turn.Go && i < len(b.members); i++ {
+		turn.Go = q.turn(b.members[i])
+	}
+	if turn.Go {
+		b.turned, turn.Versions = now, map[string]uint32{}
+		for _, t := range b.members {
+			for _, r := range t.rows {
+				if t.ticket != nil && slices.Contains(t.ticket.rows, r) || t.IDs && !b.Careful {
+					turn.Versions[r.name] = r.version
+				}
+			}
+		}
+	}
+	q.actions = append(q.actions, turn)
+}
+
+// inOrder is false if a member is to wait for a ticket after all, because that one's batch has failed.
+func (q *Queue) inOrder(now time.Time, t *txn) bool {
+	return !slices.ContainsFunc(t.rows, func(r *row) bool {
+		return slices.ContainsFunc(r.tickets, func(other *txn) bool {
+			k := other.ticket
+			return other.batch != t.batch && other.Want == Commit && k.first != 0 && k.first < t.drawn() && !k.passed && !k.turned &&
+				now.Sub(k.issued) < ticketPatience
+		})
+	})
+}
+
+// turn gives a member its rows, ahead of every ticket that has yet to have them. It is false if its own does not hold.
+func (q *Queue) turn(t *txn) bool {
+	first, last := t.drawn(), t.drawn()
+	if k := t.ticket; k != nil {
+		last = max(last, k.last)
+		// Someone else may have drawn between two of its draws.
+		k.passed = k.passed || slices.ContainsFunc(k.rows, func(r *row) bool {
+			return slices.ContainsFunc(r.tickets, func(other *txn) bool {
+				return other.ticket.first > first && other.ticket.first < last && !other.ticket.passed
+			}) || slices.ContainsFunc(r.batches, func(b *Batch) bool { return b.stamp > first && b.stamp < last && b.drawsAfter(first, r) })
+		})
+		if k.passed || overlap(k.reads, k.overtaken) {
+			return false
+		}
+		k.turned = true
+	}
+	for _, r := range t.rows {
+		r.drawn = max(r.drawn, last)
+		for _, other := range r.tickets {
+			if k := other.ticket; !k.turned {
+				k.passed, k.overtaken = k.passed || k.first != 0 && k.first < last, union(k.overtaken, t.Writes)
+			}
+		}
+	}
+	return true
+}
+
+// Done ends a batch. Members that are neither decided nor refused wait for another.
+func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
+	b.lane.undecided--
+	if o.Decided && !b.turned.IsZero() {
+		b.lane.pace = min(max(b.lane.pace+(now.Sub(b.turned)-b.lane.pace)/8, minPace), maxPace)
+	}
+	for _, t := range b.members {
+		if k := t.ticket; k != nil && !o.commits(t) {
+			k.turned, k.passed = false, k.passed || o.Decided
+		}
+	}
+	for _, r := range b.rows {
+		r.batches = without(r.batches, b)
+		q.learn(now, b, r, o)
+	}
+	for i, t := range b.members {
+		switch t.batch = nil; {
+		case o.commits(t) || slices.Contains(o.Refused, t.id):
+			t.Want = nothing
+			q.End(now, t.id)
+		case t.ended:
+			q.End(now, t.id)
+		case slices.Contains(o.Delayed, t.id):
+			t.delays++
+			t.cell, t.resume = -1, now.Add(10*time.Millisecond<<min(t.delays, 4))
+		case o.Halve:
+			t.cell = q.cells + 1 + 2*i/len(b.members)
+		case o.Locked:
+			t.delays++
+		default:
+			t.resume = now.Add(o.Postpone)
+		}
+	}
+	q.cells += 2
+	for _, r := range b.rows {
+		if len(r.batches) > 0 {
+			q.offerTurn(now, r.batches[0])
+		}
+	}
+}
+
+// learn takes what a batch has found of a row.
+func (q *Queue) learn(now time.Time, b *Batch, r *row, o Outcome) {
+	found, locked := o.Found[r.name]
+	left, known := o.Left[r.name]
+	switch {
+	case slices.Contains(o.Held, r.name):
+		if r.state, r.seen = foreign, now; r.name == b.Seize {
+			r.strikes = 0 // its holder is slow, and others would wait with the batch
+		} else {
+			r.strikes++
+		}
+	case locked:
+		if r.known && r.version == found {
+			r.strikes = max(r.strikes-1, 0)
+		}
+		q.observe(r, found)
+		r.state, r.seen = free, now
+	}
+	if o.Decided && known {
+		r.version, r.known = left, true
+	} else if o.Doubt {
+		q.overtake(r, nil)
+		r.state, r.known = unsure, false
+	}
+}

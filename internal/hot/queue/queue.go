@@ -1,0 +1,343 @@
+// Package queue decides in which order transactions get the hot rows. It does no I/O and reads no clock: its methods
+// take events, and Advance returns what to do about them.
+//
+// A transaction has one of two parts to play at a row. A member has deferred its update, and commits in a batch with
+// others. A holder needs the row's true value, and locks it in the store once the queue has granted it the row. So
+// nobody waits for a hot row inside PostgreSQL, which serves a crowd slowly and not in order, and the two take turns.
+//
+// The queue is no lock. A batch still locks its rows in the store and checks every answer, and whoever does not ask
+// the queue, a foreigner, only delays it. But an update is also a mutex, and one that is deferred takes effect later
+// than its client believes. So what a member learns after it, an id or the result of a query, is under a ticket:
+//
+//   - Ids are drawn in the order of tickets, and members that share a row are decided in that order. Ids that no client
+//     has seen are drawn as their batch starts, which is when it is given its place in that order.
+//   - A ticket is passed, and its transaction refused, if a later id, a write to a table that it has read, a holder or
+//     a foreigner gets to one of its rows first. Others wait for it in order to spare it that, within bounds.
+//
+// A foreigner shows in the row's version, which the queue knows before it grants a ticket, and which each batch
+// compares under the row's lock. models/queue.pml checks these rules.
+package queue
+
+import (
+	"slices"
+	"time"
+)
+
+// The bounds of waits. None of them is needed for a right answer.
+const (
+	ticketPatience = time.Second           // others wait this long for a ticket's client to commit
+	morePatience   = 50 * time.Millisecond // and this long for it to name further rows
+	holderPatience = 500 * time.Millisecond
+	// A wait here is no edge for a deadlock detector. So a transaction that others may be waiting for gives up.
+	latePatience   = time.Second
+	memberPatience = 10 * time.Second // well within the life of a transaction's id
+	agedAfter      = 50 * time.Millisecond
+	longHold       = 250 * time.Millisecond
+
+	rescoutEvery = 5 * time.Millisecond
+	freshFor     = 25 * time.Millisecond // is the news that a row is free, for a client with a lock_timeout
+	keptFor      = time.Second           // is what is known of a row that nobody wants, and a claim that has ended
+	contestedAt  = 3                     // foreigners in a row, after which batches lock first and draw afterwards
+
+	maxBatch = 512
+	maxDepth = 4 // undecided batches of one lane
+	minPace  = time.Millisecond
+	maxPace  = 20 * time.Millisecond
+)
+
+// ID names a transaction.
+type ID uint64
+
+// Want is what a request asks for.
+type Want int
+
+// The requests. A transaction has at most one under way.
+const (
+	nothing Want = iota
+	Free         // an answer once no client holds the rows
+	Ticket       // a ticket that covers the rows
+	Hold         // the rows, until End
+	Claim        // values of unique keys, until End
+	Commit       // a place in a batch
+)
+
+// Request is an event from a transaction.
+type Request struct {
+	Want Want
+	Rows []string // or the values of a Claim
+	Late bool     // it holds locks in a store
+
+	Last bool // of Hold: it is about to commit, has all its ids, and writes no more than Writes
+	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
+
+	IDs   bool     // of Ticket and Commit: it draws ids now
+	More  bool     // of Ticket: it is likely to update further rows
+	Reads []string // of Ticket: the tables that it is about to read
+
+	Lane     string   // of Commit: its decider
+	Writes   []string // of Commit: tables
+	Ticketed bool     // of Commit and Hold: it relies on a ticket
+	Again    bool     // of Commit: an earlier attempt may still hold locks
+}
+
+// Verdict is the answer to a request.
+type Verdict int
+
+// The verdicts.
+const (
+	Granted   Verdict = iota
+	Recheck           // granted, but another transaction has had the claim
+	Denied            // no ticket or claim can be had: run the statement
+	Passed            // the ticket no longer holds
+	Impatient         // a commit has waited as long as it may; nothing was applied
+	Withdrawn         // by End
+)
+
+// Action is something for the queue's owner to do. It is one of Answer, Scout, Start and Turn.
+type Action any
+
+// Answer ends a request. A Commit that gets into a batch has its answer from there.
+type Answer struct {
+	ID       ID
+	Verdict  Verdict
+	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show
+}
+
+// Scout asks for a look at rows, to be reported to Seen.
+type Scout struct{ Rows []string }
+
+type txn struct {
+	id ID
+	Request
+	since     time.Time // of its request
+	rows      []*row    // of its request
+	held      []*row
+	heldSince time.Time
+	sole      bool
+	claims    []string
+	waited    bool // for a claim
+
+	ticket *ticket
+	batch  *Batch
+	ended  bool      // while it was in a batch
+	cell   int       // it shares a batch only with members of the same one
+	resume time.Time // it starts no batch before
+	delays int
+}
+
+type ticket struct {
+	rows         []*row
+	issued       time.Time
+	first, last  uint64 // the stamps of its first and last draw; 0 if it has none
+	more, passed bool
+	reads        []string
+	overtaken    []string // tables written by those who have got to its rows first
+	turned       bool
+}
+
+type rowState int
+
+const (
+	unsure rowState = iota
+	scouting
+	free
+	foreign // someone who has not asked the queue holds it
+)
+
+type row struct {
+	name    string
+	state   rowState
+	version uint32 // its xmin, if known
+	known   bool
+	seen    time.Time // when state last changed, or it last changed hands
+	strikes int       // foreigners since a batch last found it as expected
+	drawn   uint64    // the latest stamp whose ids have had their turn here
+
+	holders []*txn
+	tickets []*txn
+	batches []*Batch // that have yet to release it, in order
+
+	pass // what the present Advance has met so far
+}
+
+// Queue is the state of all rows that one process orders. The zero value is not usable.
+type Queue struct {
+	// Fits says whether two members can share a batch that the first one leads.
+	Fits func(leader, other ID) bool
+
+	txns     map[ID]*txn
+	line     []*txn // those that want or have anything, in order of arrival
+	rows     map[string]*row
+	lanes    map[string]*lane
+	claims   map[string]*txn
+	released [2]map[string]bool // claims that have lately ended: the newer and the older
+	swept    time.Time
+	stamp    uint64 // orders draws
+	passes   uint64
+	cells    int
+	actions  []Action
+}
+
+// New returns an empty queue.
+func New() *Queue {
+	return &Queue{
+		Fits: func(ID, ID) bool { return true }, txns: map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
+		claims: map[string]*txn{}, released: [2]map[string]bool{{}, {}},
+	}
+}
+
+// Ask takes a request.
+func (q *Queue) Ask(now time.Time, id ID, r Request) {
+	t := q.txns[id]
+	if t == nil {
+		t = &txn{id: id}
+		q.txns[id] = t
+	}
+	if t.ticket == nil && t.held == nil { // which would keep its place
+		place := *t
+		t.Want, t.claims, t.ended = nothing, nil, true
+		t = &place
+		q.txns[id], q.line = t, append(q.line, t)
+		for _, name := range t.claims {
+			q.claims[name] = t
+		}
+	}
+	t.Request, t.since, t.rows, t.waited = r, now, nil, false
+	if r.Want == Claim {
+		return
+	}
+	for _, name := range r.Rows {
+		if q.rows[name] == nil {
+			q.rows[name] = &row{name: name}
+		}
+		if !slices.Contains(t.rows, q.rows[name]) {
+			t.rows = append(t.rows, q.rows[name])
+		}
+	}
+	if r.Want == Commit && r.Again {
+		t.cell = -1
+	}
+	if r.Ticketed && t.ticket == nil {
+		q.answer(t, Passed)
+	}
+}
+
+// End gives up all that a transaction has or wants. One that is in a batch shares that batch's fate.
+func (q *Queue) End(now time.Time, id ID) {
+	t := q.txns[id]
+	if t == nil {
+		return
+	}
+	if t.ended = true; t.batch != nil {
+		return
+	}
+	if t.Want != nothing {
+		q.answer(t, Withdrawn)
+	}
+	delete(q.txns, id)
+	q.dropTicket(t)
+	for _, r := range t.held {
+		r.holders, r.seen = without(r.holders, t), now
+		if !t.sole && r.state != scouting {
+			r.state, r.known = unsure, false
+		}
+	}
+	for _, name := range t.claims {
+		delete(q.claims, name)
+		q.released[0][name] = true
+	}
+	t.held = nil
+}
+
+// Seen takes what a Scout has found of one row. A row that does not exist has version 0.
+func (q *Queue) Seen(now time.Time, name string, version uint32, held bool) {
+	r := q.rows[name]
+	if r == nil || r.state != scouting {
+		return
+	}
+	q.observe(r, version)
+	if r.state, r.seen = free, now; held {
+		r.state = foreign
+	}
+}
+
+// Unseen reports a Scout that has failed.
+func (q *Queue) Unseen(now time.Time, name string) {
+	if r := q.rows[name]; r != nil && r.state == scouting {
+		r.state, r.seen = foreign, now
+	}
+}
+
+// observe notes a row's version. Any other than the known one is a foreigner's.
+func (q *Queue) observe(r *row, version uint32) {
+	if r.known && r.version != version {
+		r.strikes++
+		q.overtake(r, nil)
+	}
+	r.version, r.known = version, true
+}
+
+// Overtaken reports a foreigner who has locked some of the rows that match, without changing them.
+func (q *Queue) Overtaken(matches func(row string) bool) {
+	for _, r := range q.rows {
+		if matches(r.name) {
+			q.overtake(r, nil)
+		}
+	}
+}
+
+// overtake passes all that is ordered on a row, but for one transaction's.
+func (q *Queue) overtake(r *row, but *txn) {
+	for _, t := range r.tickets {
+		t.ticket.passed = t.ticket.passed || t != but && !t.ticket.turned
+	}
+	for _, b := range r.batches {
+		b.stale = b.stale || slices.ContainsFunc(b.members, func(t *txn) bool { return t.IDs && slices.Contains(t.rows, r) })
+	}
+}
+
+func (q *Queue) dropTicket(t *txn) {
+	if t.ticket != nil {
+		for _, r := range t.ticket.rows {
+			r.tickets = without(r.tickets, t)
+		}
+		t.ticket = nil
+	}
+}
+
+func (q *Queue) answer(t *txn, v Verdict) {
+	t.Want = nothing
+	q.actions = append(q.actions, Answer{ID: t.id, Verdict: v})
+}
+
+// Waiting counts, by row, the transactions that have asked for it and are in no batch.
+func (q *Queue) Waiting(count func(row string)) {
+	for _, t := range q.line {
+		if t.Want != nothing && t.batch == nil {
+			for _, r := range t.rows {
+				count(r.name)
+			}
+		}
+	}
+}
+
+func without[T comparable](list []T, item T) []T {
+	if i := slices.Index(list, item); i >= 0 {
+		return slices.Delete(list, i, i+1)
+	}
+	return list
+}
+
+// overlap says whether any of the tables that were read is among those written. A star stands for all.
+func overlap(read, written []string) bool {
+	return slices.ContainsFunc(read, func(s string) bool { return slices.Contains(written, s) || slices.Contains(written, "*") })
+}
+
+func union(a, b []string) []string {
+	for _, s := range b {
+		if !slices.Contains(a, s) {
+			a = append(a, s)
+		}
+	}
+	return a
+}

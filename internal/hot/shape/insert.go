@@ -1,0 +1,330 @@
+package shape
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// maxRows bounds the rows of one deferred statement.
+const maxRows = 64
+
+// Insertion is the rehearsal of an insert. It returns a row for each of the statement's.
+type Insertion struct {
+	Query
+	Table *Table
+	Spec  *Spec
+	Slots []Slot
+	Skips bool // it leaves out a duplicate
+	// Timed is whether the time goes nowhere but into columns as it is, so that another time can still take its place.
+	Timed   bool
+	Width   int // how many columns it returns
+	Returns int // how many of the last ones are the statement's RETURNING list
+
+	timed   [][2]int // the rows and columns that take the time
+	uniques []uniqueProbe
+	local   []bool // by Reference: whether the rehearsal looks for the parent
+}
+
+// Slot is a value that an insert draws from a sequence.
+type Slot struct {
+	Sequence *catalog.Relation
+	Row      int
+	Column   int  // that takes it as it is, or -1
+	Hidden   bool // nothing depends on its value before the row is stored
+}
+
+type uniqueProbe struct {
+	name    string
+	columns []int // those of its terms that are plain
+}
+
+// Row is an inserted row, as its rehearsal found it.
+type Row struct {
+	Values    [][]byte // of every column, in binary form
+	Allowed   bool     // the role may insert it
+	Passes    bool     // its checks
+	Duplicate bool
+	Claims    []Claim
+	Parents   []Parent
+	Returning [][]byte
+}
+
+// Claim is a value of a unique key that the row takes.
+type Claim struct {
+	Name    string
+	Columns []int
+}
+
+// Parent is a row that an inserted one refers to.
+type Parent struct {
+	Reference int // in the Spec, and among the relation's foreign keys
+	Values    []string
+	Sought    bool // it is in the same store, so the rehearsal has looked for it
+	Present   bool
+	Lockable  bool // the role may lock it
+}
+
+// RehearseInsert writes the rehearsal. Together says whether a table is in the same store.
+func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*catalog.Relation) bool) (*Insertion, error) {
+	w, in := newWriter(s, t, paramOIDs), s.tree.GetInsertStmt()
+	if w.err != nil {
+		return nil, w.err
+	}
+	r := &Insertion{Table: t, Spec: &Spec{Target: t.Target}, Skips: in.GetOnConflictClause() != nil}
+	for _, c := range t.Columns {
+		if !c.Generated {
+			r.Spec.Columns = append(r.Spec.Columns, c.Quoted)
+		}
+	}
+	lists := in.GetSelectStmt().GetSelectStmt().GetValuesLists()
+	if lists == nil {
+		lists = []*pg.Node{nil} // DEFAULT VALUES
+	}
+	w.block(len(lists) > maxRows, "it has too many rows")
+	w.block(in.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE, "it overrides its own values")
+	var rows []string
+	random := slices.Repeat([]bool{true}, len(t.Columns))
+	for n, list := range lists[:min(len(lists), maxRows)] {
+		rows = append(rows, "SELECT "+w.selectList(w.insertedRow(r, n, list.GetList().GetItems(), random)))
+	}
+	source, stamped := "("+strings.Join(rows, " UNION ALL ")+" OFFSET 0) cleave_given", t.image()
+	w.stamp(stamped, w.stamps(catalog.Insert, nil), "INSERT", w.evaluateNow)
+	w.generate(stamped)
+	derived := ""
+	for i, c := range t.Columns {
+		if stamped[i] != ColumnName(c.Number) {
+			derived, random[i] = derived+stamped[i], false
+		}
+	}
+	if derived != "" {
+		source = fmt.Sprintf("(SELECT %s FROM %s OFFSET 0) cleave_stamped", w.selectList(stamped), source)
+	}
+	// A statement that must run after all fires its stamps again, on the row that they have stamped.
+	w.block(slices.ContainsFunc(t.Columns, func(c *Column) bool {
+		return !c.Generated && stamped[t.index(c.Name)] != ColumnName(c.Number) && strings.Contains(derived, ColumnName(c.Number))
+	}) && !onlyFillsNulls(w.stamps(catalog.Insert, nil)), errTrigger)
+
+	uniques, parents := w.uniqueProbes(r, random), w.parentProbes(r, together)
+	returning := w.returning(aliasOf(in.GetRelation()))
+	dependent := derived + strings.Join(returning, "") + strings.Join(parents, "") + w.checks(func(int) bool { return false })
+	for i := range r.Slots {
+		slot := &r.Slots[i]
+		slot.Hidden = slot.Column >= 0 && random[slot.Column] && !strings.Contains(dependent, ColumnName(t.Columns[slot.Column].Number)) &&
+			slices.Contains(integers, t.Columns[slot.Column].BaseOID) && t.Columns[slot.Column].Type == t.Columns[slot.Column].Base &&
+			!slices.ContainsFunc(s.Table.ForeignKeys, func(k *catalog.ForeignKey) bool { return slices.Contains(t.indexes(k.ChildColumns), slot.Column) })
+	}
+	r.Timed = w.timeUses == len(r.timed) && !slices.ContainsFunc(r.timed, func(at [2]int) bool {
+		return strings.Contains(dependent+strings.Join(uniques, ""), ColumnName(t.Columns[at[1]].Number))
+	})
+	passes := w.checks(func(column int) bool {
+		return !slices.ContainsFunc(r.Slots, func(slot Slot) bool { return slot.Column == column && slot.Hidden })
+	})
+	fits := []string{mayWrite, may("INSERT", t.Table)}
+	if s.Returns || in.GetOnConflictClause() != nil {
+		fits = append(fits, may("SELECT", t.Table))
+	}
+	for _, slot := range r.Slots {
+		if slot.Column < 0 || !t.Columns[slot.Column].Identity {
+			fits = append(fits, fmt.Sprintf("pg_catalog.has_sequence_privilege(%s::pg_catalog.regclass, 'USAGE, UPDATE')", literal(slot.Sequence.Qualified)))
+		}
+	}
+	list := slices.Concat(w.values(), []string{strings.Join(slices.Compact(fits), " AND "), passes}, uniques, parents, returning)
+	r.Returns, w.query.SQL = len(returning), fmt.Sprintf("SELECT %s FROM %s", strings.Join(list, ", "), source)
+	r.Query, r.Width = w.query, len(list)
+	return r, w.err
+}
+
+// onlyFillsNulls says whether every assignment is of the kind IF NEW.c IS NULL, or reads no column.
+func onlyFillsNulls(assignments []assignment) bool {
+	return !slices.ContainsFunc(assignments, func(a assignment) bool {
+		return len(analyze.Find[*pg.ColumnRef](a.value)) > 0 && a.value.GetCoalesceExpr() == nil ||
+			slices.ContainsFunc(a.when, func(n *pg.Node) bool { return n.GetNullTest().GetNulltesttype() != pg.NullTestType_IS_NULL })
+	})
+}
+
+// insertedRow returns the values of the statement's nth row. It clears fresh for each column that is not a new id.
+func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool) image {
+	given := make([]*pg.Node, len(w.table.Columns))
+	named := w.tree.GetInsertStmt().GetCols()
+	for i, item := range items {
+		if i < len(named) {
+			w.block(named[i].GetResTarget().GetIndirection() != nil, "it sets a part of a column")
+			i = w.table.index(named[i].GetResTarget().GetName())
+		}
+		if w.block(i < 0 || i >= len(given), "its table is being changed"); w.err == nil && item.GetSetToDefault() == nil {
+			given[i] = item
+		}
+	}
+	row := make(image, len(given))
+	for i, c := range w.table.Columns {
+		value := given[i]
+		if value == nil && c.Default != "" && !c.Generated {
+			value = w.parse(c.Default)
+		}
+		w.block(!c.Portable && (c.Generated || value != nil && !value.GetAConst().GetIsnull()), errType)
+		if value == nil {
+			row[i], fresh[i] = "NULL::"+c.Base, false
+			continue
+		}
+		_, function := analyze.SplitName(value.GetFuncCall().GetFuncname())
+		fresh[i] = fresh[i] && slices.Contains([]string{"nextval", "gen_random_uuid", "uuid_generate_v4", "uuidv4", "uuidv7"}, function)
+		w.draw = func(sequence *catalog.Relation) string {
+			w.block(sequence.Cached, "it draws from a sequence with a CACHE")
+			slot := Slot{Sequence: sequence, Row: n, Column: -1}
+			if function == "nextval" {
+				slot.Column = i
+			}
+			if r.Slots = append(r.Slots, slot); !slices.Contains(r.Spec.Sequences, sequence.Qualified) {
+				r.Spec.Sequences = append(r.Spec.Sequences, sequence.Qualified)
+			}
+			name := literal(sequence.Qualified) + "::pg_catalog.regclass"
+			next := "pg_catalog.nextval(" + name + ")"
+			if c.Identity && given[i] == nil { // which takes no privilege on the sequence
+				next = fmt.Sprintf("CASE WHEN pg_catalog.has_sequence_privilege(%s, 'USAGE') THEN %s ELSE cleave.draw(%s, %[1]s) END", name, next, w.need(Need{Kind: Token}))
+			}
+			return fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", w.need(Need{Kind: Draws}), next, w.need(Need{Kind: ID, Index: len(r.Slots) - 1}))
+		}
+		if c.Type == "timestamp with time zone" && (function == "now" || value.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP) {
+			r.timed = append(r.timed, [2]int{n, i})
+		}
+		row[i] = c.assign(w.now(value, w.noColumns), c.Base)
+	}
+	w.draw = nil
+	return row
+}
+
+// uniqueProbes returns two columns for each unique index that the row could break: whether it does, and a hash of its key.
+func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
+	for _, u := range w.table.Uniques {
+		probe := uniqueProbe{name: u.Name}
+		var values, equal []string
+		applies := "true"
+		for _, term := range u.Terms {
+			if i := slices.IndexFunc(w.table.Columns, func(c *Column) bool { return c.Quoted == term }); i >= 0 {
+				probe.columns = append(probe.columns, i)
+			}
+			value := w.stored(term, w.columnsOf(""))
+			values, equal = append(values, value), append(equal, fmt.Sprintf("(%s) = %s", term, value))
+			if u.NullsEqual {
+				equal[len(equal)-1] = fmt.Sprintf("((%s) = %s OR (%[1]s) IS NULL AND %[2]s IS NULL)", term, value)
+			} else {
+				applies += fmt.Sprintf(" AND %s IS NOT NULL", value)
+			}
+		}
+		if slices.ContainsFunc(probe.columns, func(i int) bool { return fresh[i] }) {
+			continue
+		}
+		if u.Predicate != "" {
+			applies, equal = applies+" AND "+w.stored(u.Predicate, w.columnsOf("")), append(equal, "("+u.Predicate+")")
+		}
+		r.uniques = append(r.uniques, probe)
+		list = append(list,
+			fmt.Sprintf("CASE WHEN %s THEN EXISTS (SELECT FROM %s WHERE %s OFFSET 0) END", applies, w.table.Table, strings.Join(equal, " AND ")),
+			fmt.Sprintf("CASE WHEN %s THEN pg_catalog.hash_record_extended(ROW(%s), 0) END", applies, strings.Join(values, ", ")))
+	}
+	return list
+}
+
+// parentProbes returns two columns for each foreign key in the same store: whether the parent is there, and may be locked.
+func (w *writer) parentProbes(r *Insertion, together func(*catalog.Relation) bool) (list []string) {
+	for _, key := range w.Table.ForeignKeys {
+		ref := Reference{OID: key.OID, Parent: key.Parent.Qualified, Group: key.Parent.Group}
+		var equal []string
+		for i, at := range w.table.indexes(key.ChildColumns) {
+			c, parent := w.table.Columns[at], key.ParentColumns[i]
+			w.block(family(c.BaseOID) == 0 || family(c.BaseOID) != family(baseOID(parent)) || c.Collation != "" || parent.Collation != "",
+				"a foreign key is not of whole numbers, uuids or texts")
+			ref.ParentColumns, ref.Types = append(ref.ParentColumns, parent.Quoted), append(ref.Types, c.Base)
+			equal = append(equal, parent.Quoted+" = "+ColumnName(c.Number))
+		}
+		w.block(key.MatchFull && len(equal) > 1, "a foreign key is MATCH FULL")
+		w.block(key.Parent.RowSecurity || key.Parent.Kind == catalog.Table && key.Parent.Children != nil, "a parent has row security or heirs")
+		r.Spec.References, r.local = append(r.Spec.References, ref), append(r.local, together(key.Parent))
+		if together(key.Parent) {
+			list = append(list, fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s OFFSET 0)", ref.Parent, strings.Join(equal, " AND ")),
+				fmt.Sprintf("pg_catalog.has_any_column_privilege(%s::pg_catalog.regclass, 'UPDATE')", literal(ref.Parent)))
+		}
+	}
+	return list
+}
+
+// Read interprets the rehearsal's result.
+func (r *Insertion) Read(result wire.Result) []Row {
+	rows := make([]Row, len(result.Rows))
+	for n, fields := range result.Rows {
+		row, width := &rows[n], len(r.Table.Columns)
+		row.Values, row.Allowed, row.Passes, fields = fields[:width:width], IsTrue(fields[width]), IsTrue(fields[width+1]), fields[width+2:]
+		for _, u := range r.uniques {
+			if row.Duplicate = row.Duplicate || IsTrue(fields[0]); fields[1] != nil {
+				row.Claims = append(row.Claims, Claim{u.name + string(fields[1]), u.columns})
+			}
+			fields = fields[2:]
+		}
+		for i, key := range r.Table.Relation.ForeignKeys {
+			parent := Parent{Reference: i, Values: r.Table.Texts(row.Values, key.ChildColumns), Sought: r.local[i]}
+			if parent.Sought {
+				parent.Present, parent.Lockable, fields = IsTrue(fields[0]), IsTrue(fields[1]), fields[2:]
+			}
+			if parent.Values != nil {
+				row.Parents = append(row.Parents, parent)
+			}
+		}
+		row.Returning = fields
+	}
+	return rows
+}
+
+// SetTime gives the nth row of a Timed insert another time, in binary form.
+func (r *Insertion) SetTime(n int, row [][]byte, now []byte) {
+	for _, at := range r.timed {
+		if at[0] == n {
+			row[at[1]] = now
+		}
+	}
+}
+
+// Texts returns some of a row's values as text, or nil if one is null. The columns may be of a later catalog.
+func (t *Table) Texts(row [][]byte, columns []*catalog.Column) []string {
+	texts := make([]string, len(columns))
+	for i, c := range columns {
+		at, ok := t.index(c.Name), false
+		if at >= 0 {
+			texts[i], ok = Text(t.Columns[at].BaseOID, row[at])
+		}
+		if !ok {
+			return nil
+		}
+	}
+	return texts
+}
+
+// StoredIndex returns a column's place in a row that Stored returns.
+func (t *Table) StoredIndex(column int) int {
+	return len(slices.DeleteFunc(slices.Clone(t.Columns[:column]), func(c *Column) bool { return c.Generated }))
+}
+
+// Covers says whether a claim's columns include all of a foreign key's.
+func (t *Table) Covers(c Claim, key *catalog.ForeignKey) bool {
+	return !slices.ContainsFunc(t.indexes(key.ChildColumns), func(column int) bool { return !slices.Contains(c.Columns, column) })
+}
+
+// Stored returns a row without its generated columns, as Spec.Columns lists it.
+func (t *Table) Stored(row [][]byte) [][]byte {
+	if !slices.ContainsFunc(t.Columns, func(c *Column) bool { return c.Generated }) {
+		return row
+	}
+	var kept [][]byte
+	for i, c := range t.Columns {
+		if !c.Generated {
+			kept = append(kept, row[i])
+		}
+	}
+	return kept
+}

@@ -1,0 +1,229 @@
+package shape
+
+import (
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// Kind is what a recognized statement does.
+type Kind int
+
+// The kinds.
+const (
+	Insert Kind = iota + 1 // of a list of values
+	Update                 // of rows that a unique key picks
+	Lock                   // SELECT ... FOR UPDATE or DELETE of such rows
+	Read                   // a SELECT from tables and their joins
+)
+
+// Statement is what the catalog alone tells of a statement whose values are parameters.
+type Statement struct {
+	SQL        string
+	Kind       Kind
+	Table      *catalog.Relation // nil for a Read
+	Returns    bool
+	ChangesKey bool // it deletes its rows, or sets a column that names them
+
+	plan     *analyze.Plan
+	catalog  *catalog.Catalog
+	tree     *pg.Node
+	key      []*catalog.Column // that picks the rows
+	keyTerms []*pg.Node
+	picks    [][]int // for each row, the parameters that hold its key; nil if the text does not tell
+}
+
+// Recognize returns nil if the statement is of no Kind.
+func Recognize(sql string, plan *analyze.Plan, cat *catalog.Catalog) *Statement {
+	tree, err := analyze.Statement{SQL: sql}.Tree()
+	if err != nil {
+		return nil
+	}
+	s := &Statement{SQL: sql, plan: plan, catalog: cat, tree: tree, Returns: len(analyze.Results(tree)) > 0}
+	insert, update, remove, query := tree.GetInsertStmt(), tree.GetUpdateStmt(), tree.GetDeleteStmt(), tree.GetSelectStmt()
+	switch {
+	case insert != nil && listsValues(insert):
+		s.Kind, s.Table = Insert, target(insert.GetRelation(), plan, cat)
+	case update != nil && update.GetWithClause() == nil && s.findKey(update.GetRelation(), update.GetWhereClause(), update.GetFromClause()):
+		s.Kind = Update
+		s.ChangesKey = slices.ContainsFunc(update.GetTargetList(), func(set *pg.Node) bool {
+			return slices.Contains(RowKey(s.Table), s.Table.Column(set.GetResTarget().GetName()))
+		})
+	case remove != nil && s.findKey(remove.GetRelation(), remove.GetWhereClause(), remove.GetUsingClause()):
+		s.Kind, s.ChangesKey = Lock, true
+	case waitsForRows(query) && s.findKey(query.GetFromClause()[0].GetRangeVar(), query.GetWhereClause(), nil):
+		s.Kind = Lock
+	case query != nil && len(query.GetLockingClause()) == 0 && len(query.GetFromClause()) > 0:
+		s.Kind, s.Table = Read, nil
+		return s
+	}
+	if s.Kind == 0 || s.Table == nil {
+		return nil
+	}
+	return s
+}
+
+func listsValues(in *pg.InsertStmt) bool {
+	source, conflict := in.GetSelectStmt().GetSelectStmt(), in.GetOnConflictClause()
+	return (source == nil || len(source.GetValuesLists()) > 0) && in.GetWithClause() == nil && source.GetWithClause() == nil &&
+		source.GetLimitCount() == nil && source.GetLimitOffset() == nil && source.GetSortClause() == nil &&
+		(conflict == nil || conflict.GetAction() == pg.OnConflictAction_ONCONFLICT_NOTHING)
+}
+
+func waitsForRows(query *pg.SelectStmt) bool {
+	if len(query.GetLockingClause()) != 1 || len(query.GetFromClause()) != 1 {
+		return false
+	}
+	lock := query.GetLockingClause()[0].GetLockingClause()
+	return lock.GetStrength() >= pg.LockClauseStrength_LCS_FORNOKEYUPDATE && lock.GetWaitPolicy() == pg.LockWaitPolicy_LockWaitBlock
+}
+
+// findKey looks for conditions that give every column of a unique key its values.
+func (s *Statement) findKey(name *pg.RangeVar, where *pg.Node, from []*pg.Node) bool {
+	if name == nil {
+		return false
+	}
+	if s.Table = target(name, s.plan, s.catalog); s.Table == nil || RowKey(s.Table) == nil {
+		return false
+	}
+	terms, values := map[*catalog.Column]*pg.Node{}, map[*catalog.Column]*pg.Node{}
+	for _, term := range analyze.Operands(pg.BoolExprType_AND_EXPR, where) {
+		e := term.GetAExpr()
+		if _, operator := analyze.SplitName(e.GetName()); operator != "=" || e.GetKind() > pg.A_Expr_Kind_AEXPR_OP_ANY && e.GetKind() != pg.A_Expr_Kind_AEXPR_IN {
+			continue
+		}
+		for _, sides := range [][2]*pg.Node{{e.GetLexpr(), e.GetRexpr()}, {e.GetRexpr(), e.GetLexpr()}} {
+			if c := s.columnOf(sides[0].GetColumnRef(), name); c != nil && !s.readsRow(sides[1], name) {
+				terms[c], values[c] = term, sides[1]
+			}
+		}
+	}
+	for _, key := range s.Table.UniqueKeys {
+		if key.Plain && (s.key == nil || slices.Equal(key.Columns, RowKey(s.Table))) &&
+			!slices.ContainsFunc(key.Columns, func(c *catalog.Column) bool { return terms[c] == nil }) {
+			s.key = key.Columns
+		}
+	}
+	var lists [][]int
+	for _, c := range s.key {
+		s.keyTerms, lists = append(s.keyTerms, terms[c]), append(lists, paramsBehind(terms[c].GetAExpr().GetKind(), values[c], from))
+	}
+	s.picks = zip(lists)
+	return s.key != nil
+}
+
+// columnOf returns the column of the statement's table that a reference means, or nil.
+func (s *Statement) columnOf(ref *pg.ColumnRef, table *pg.RangeVar) *catalog.Column {
+	if qualifier, name := analyze.SplitName(ref.GetFields()); qualifier == "" || qualifier == aliasOf(table) {
+		return s.Table.Column(name)
+	}
+	return nil
+}
+
+func (s *Statement) readsRow(n *pg.Node, table *pg.RangeVar) bool {
+	return slices.ContainsFunc(analyze.Find[*pg.ColumnRef](n), func(ref *pg.ColumnRef) bool { return s.columnOf(ref, table) != nil })
+}
+
+// paramsBehind returns the parameters that a column is compared with: one, a list, or a column of a list of values.
+func paramsBehind(how pg.A_Expr_Kind, value *pg.Node, from []*pg.Node) (params []int) {
+	values := []*pg.Node{value}
+	switch {
+	case how == pg.A_Expr_Kind_AEXPR_OP_ANY:
+		values = value.GetAArrayExpr().GetElements()
+	case how == pg.A_Expr_Kind_AEXPR_IN:
+		values = value.GetList().GetItems()
+	case value.GetColumnRef() != nil && len(from) == 1:
+		_, name := analyze.SplitName(value.GetColumnRef().GetFields())
+		source := from[0].GetRangeSubselect()
+		at := slices.IndexFunc(source.GetAlias().GetColnames(), func(n *pg.Node) bool { return n.GetString_().GetSval() == name })
+		values = nil
+		for _, row := range source.GetSubquery().GetSelectStmt().GetValuesLists() {
+			if items := row.GetList().GetItems(); at >= 0 && at < len(items) {
+				values = append(values, items[at])
+			}
+		}
+	}
+	for _, v := range values {
+		if params = append(params, parameter(v)); parameter(v) < 0 {
+			return nil
+		}
+	}
+	return params
+}
+
+// parameter returns the number of a parameter, from 0, or -1. It may have a cast that changes no key.
+func parameter(n *pg.Node) int {
+	if cast := n.GetTypeCast(); cast != nil {
+		_, name := analyze.SplitName(cast.GetTypeName().GetNames())
+		if cast.GetTypeName().GetTypmods() != nil || !slices.Contains([]string{"int2", "int4", "int8", "uuid", "text", "varchar"}, name) {
+			return -1
+		}
+		n = cast.GetArg()
+	}
+	return int(n.GetParamRef().GetNumber()) - 1
+}
+
+// zip turns the values of each column into the keys of each row. A single value goes with every row.
+func zip(lists [][]int) (rows [][]int) {
+	n := 0
+	for _, list := range lists {
+		if len(list) == 0 || len(list) > 1 && n > 1 {
+			return nil
+		}
+		n = max(n, len(list))
+	}
+	for i := range n {
+		var row []int
+		for _, list := range lists {
+			row = append(row, list[min(i, len(list)-1)])
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+// RowCount is how many rows an insert has.
+func (s *Statement) RowCount() int {
+	return max(len(s.tree.GetInsertStmt().GetSelectStmt().GetSelectStmt().GetValuesLists()), 1)
+}
+
+// Rows names the rows that one execution picks, if its parameters tell. Exact says that these are their RowNames.
+func (s *Statement) Rows(store string, q *wire.Query) (names []string, exact bool) {
+	exact = slices.Equal(s.key, RowKey(s.Table))
+	for _, params := range s.picks {
+		key := make([][]byte, len(params))
+		for i, param := range params {
+			text, ok := paramText(q, param, baseOID(s.key[i]))
+			if key[i] = q.Params[param]; ok {
+				key[i], ok = Binary(baseOID(s.key[i]), text)
+			}
+			exact = exact && ok
+		}
+		names = append(names, RowName(store, s.Table.Qualified, key))
+	}
+	return names, exact && names != nil
+}
+
+// paramText returns a parameter that is compared with a column, spelt as Text spells the column's values.
+func paramText(q *wire.Query, i int, column uint32) (string, bool) {
+	value, declared := q.Params[i], uint32(0)
+	if i < len(q.ParamOIDs) {
+		declared = q.ParamOIDs[i]
+	}
+	switch size := slices.Index([]int{2, 4, 8}, len(value)); {
+	case value == nil || family(column) == 0 || declared != 0 && family(declared) != family(column):
+		return "", false
+	case q.ParamFormat(i) == pgtype.TextFormatCode:
+		value, ok := Binary(family(column), string(value))
+		text, _ := Text(family(column), value)
+		return text, ok
+	case family(column) == pgtype.Int8OID && size >= 0:
+		return Text(integers[size], value)
+	}
+	return Text(column, value)
+}

@@ -1,0 +1,136 @@
+// Package shape says which statements can be answered before they run, and writes the queries that answer them.
+//
+// Such a statement is rehearsed: one query, which locks and changes nothing, works out on the client's own login all
+// that the statement would store or return, and whether PostgreSQL would refuse it. What is deferred is then values,
+// which mean the same later and on any connection. Whatever is not on a list of things known to allow that is an
+// Obstacle, and runs at once.
+package shape
+
+import (
+	"context"
+	_ "embed"
+	"encoding/json"
+	"fmt"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+//go:embed table.sql
+var tableSQL string
+
+// Obstacle is why a statement cannot be deferred. It is a metric's label, so it names nothing of the application's.
+type Obstacle string
+
+func (o Obstacle) Error() string { return string(o) }
+
+// Table is a table as one store defines it.
+type Table struct {
+	Target
+	Relation *catalog.Relation
+	Obstacle Obstacle
+	Columns  []*Column
+	Checks   []string
+	Uniques  []Unique
+	Triggers []Trigger
+}
+
+// Column is a column of a Table.
+type Column struct {
+	Name, Quoted string
+	Number       int
+	Type         string // as declared
+	Base         string // under any domains
+	BaseOID      uint32
+	Typmod       int
+	Category     string
+	Portable     bool // its binary form means the same in every store, and an explicit cast can stand for an assignment
+	Collation    string
+	NotNull      bool
+	Generated    bool
+	Identity     bool
+	Default      string // or its generation expression
+	DomainChecks []string
+}
+
+// Unique is a unique index.
+type Unique struct {
+	Name, Predicate string
+	NullsEqual      bool
+	Terms           []string
+}
+
+// Trigger is one of the application's. Language is empty if its function has settings of its own.
+type Trigger struct{ Name, Definition, Source, Language string }
+
+// LoadTable reads a table's definition from the store that owns it.
+func LoadTable(ctx context.Context, db catalog.Querier, rel *catalog.Relation, store string) (*Table, error) {
+	var text []byte
+	if err := db.QueryRow(ctx, tableSQL, rel.Qualified).Scan(&text); err != nil {
+		return nil, fmt.Errorf("read the definition of %s: %w", rel, err)
+	}
+	t := &Table{Target: Target{Store: store, Table: rel.Qualified, Group: rel.Group}, Relation: rel}
+	if err := json.Unmarshal(text, t); err != nil {
+		return nil, err
+	}
+	if !slices.EqualFunc(t.Columns, rel.Columns, func(a *Column, b *catalog.Column) bool { return a.Name == b.Name }) {
+		t.Obstacle = "its table is being changed"
+	}
+	return t, nil
+}
+
+// index returns a column's place, or -1.
+func (t *Table) index(name string) int {
+	return slices.IndexFunc(t.Columns, func(c *Column) bool { return c.Name == name })
+}
+
+func (t *Table) indexes(columns []*catalog.Column) (places []int) {
+	for _, c := range columns {
+		places = append(places, t.index(c.Name))
+	}
+	return places
+}
+
+// RowKey returns the columns that name a table's rows: its primary key, or a key that can stand for one.
+func RowKey(rel *catalog.Relation) []*catalog.Column {
+	var found []*catalog.Column
+	for _, key := range rel.UniqueKeys {
+		if key.Plain && (key.Primary || found == nil && !slices.ContainsFunc(key.Columns, func(c *catalog.Column) bool { return !c.NotNull })) {
+			found = key.Columns
+		}
+	}
+	return found
+}
+
+// assign returns a value as an assignment to the column would store it.
+func (c *Column) assign(value, as string) string {
+	switch {
+	case c.Typmod >= 0 && c.BaseOID == varcharOID: // an explicit cast would cut it short
+		value = fmt.Sprintf(`pg_catalog."varchar"((%s)::pg_catalog.varchar, %d, false)`, value, c.Typmod)
+	case c.Typmod >= 0 && c.BaseOID == bpcharOID:
+		value = fmt.Sprintf(`pg_catalog.bpchar((%s)::pg_catalog.bpchar, %d, false)`, value, c.Typmod)
+	}
+	if c.Collation != "" {
+		return fmt.Sprintf("((%s)::%s COLLATE %s)", value, as, c.Collation)
+	}
+	return fmt.Sprintf("(%s)::%s", value, as)
+}
+
+// target finds the table that a statement writes or locks.
+func target(name *pg.RangeVar, plan *analyze.Plan, cat *catalog.Catalog) *catalog.Relation {
+	rel := cat.Lookup(plan.Path, name.GetSchemaname(), name.GetRelname())
+	if rel == nil || rel.Kind != catalog.Table && rel.Kind != catalog.PartitionedTable {
+		return nil
+	}
+	return rel
+}
+
+func aliasOf(name *pg.RangeVar) string {
+	if alias := name.GetAlias().GetAliasname(); alias != "" {
+		return alias
+	}
+	return name.GetRelname()
+}

@@ -1,0 +1,79 @@
+-- What deferring needs to know of table $1, in one snapshot with its digest.
+WITH RECURSIVE types (number, oid, typmod) AS (
+    SELECT attnum, atttypid, atttypmod FROM pg_attribute WHERE attrelid = $1::text::regclass AND attnum > 0 AND NOT attisdropped
+    UNION ALL
+    SELECT number, typbasetype, typtypmod FROM types JOIN pg_type USING (oid) WHERE typtype = 'd'
+), family AS (
+    SELECT relid AS oid, isleaf FROM pg_partition_tree($1::text::regclass) UNION SELECT $1::text::regclass, false
+), code (class, oid) AS ( -- what PostgreSQL evaluates by itself when a row is written
+    SELECT 'pg_constraint'::regclass, oid FROM pg_constraint
+        WHERE contype = 'c' AND (conrelid IN (SELECT oid FROM family) OR contypid IN (SELECT oid FROM types))
+    UNION ALL SELECT 'pg_class'::regclass, indexrelid FROM pg_index WHERE indrelid IN (SELECT oid FROM family)
+    UNION ALL SELECT 'pg_class'::regclass, oid FROM family
+    UNION ALL SELECT 'pg_statistic_ext'::regclass, oid FROM pg_statistic_ext
+        WHERE stxrelid IN (SELECT oid FROM family) AND stxnamespace <> 'cleave'::regnamespace
+    UNION ALL SELECT 'pg_attrdef'::regclass, d.oid FROM pg_attrdef d JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+        WHERE adrelid = $1::text::regclass AND attgenerated <> ''
+), triggers AS (
+    SELECT t.*, prosrc, prolang, proconfig FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
+    WHERE tgrelid IN (SELECT oid FROM family) AND NOT tgisinternal AND tgenabled <> 'D' AND pronamespace <> 'cleave'::regnamespace
+)
+SELECT json_build_object(
+'Width', relnatts,
+'Digest', cleave.table_digest(c.oid, relnatts),
+
+'Obstacle', CASE
+    WHEN relkind NOT IN ('r', 'p') OR relpersistence <> 'p' OR relispartition
+        OR relkind = 'r' AND EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent))
+        OR EXISTS (SELECT FROM family JOIN pg_class p USING (oid) WHERE p.relkind = 'f') THEN 'its table is unlogged, foreign, a partition or inherited'
+    WHEN relrowsecurity OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'its table has row security or rules'
+    WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND (contype = 'x' OR condeferrable AND contype IN ('p', 'u')))
+        THEN 'its table has an exclusion constraint or a deferrable unique key'
+    WHEN EXISTS (SELECT FROM triggers WHERE tgenabled <> 'O' OR tgrelid <> c.oid AND tgparentid = 0)
+        OR EXISTS (SELECT FROM pg_constraint WHERE conrelid IN (SELECT oid FROM family) AND conrelid <> c.oid AND conislocal)
+        OR EXISTS (SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid
+            WHERE indrelid IN (SELECT oid FROM family) AND indrelid <> c.oid AND indisunique AND NOT i.relispartition)
+        THEN 'its table has a replica trigger, or a partition with rules of its own'
+    WHEN EXISTS (
+        SELECT FROM code JOIN pg_depend ON (classid, objid) = (class, code.oid)
+            LEFT JOIN pg_operator o ON (refclassid, refobjid) = ('pg_operator'::regclass, o.oid)
+            JOIN pg_proc p ON p.oid = coalesce(o.oprcode, CASE refclassid WHEN 'pg_proc'::regclass THEN refobjid END)
+        WHERE p.provolatile <> 'i' OR p.prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal')))
+        THEN 'a check, index or generated column calls a function of the application'
+    END,
+
+'Columns', (SELECT json_agg(x ORDER BY x.number) FROM (
+    SELECT attname AS name, quote_ident(attname) AS quoted, attnum AS number, format_type(atttypid, atttypmod) AS type,
+        format_type(b.oid, types.typmod) AS base, b.oid::int8 AS baseoid, types.typmod, b.typcategory AS category,
+        b.typsend::oid <> 0 AND b.typreceive::oid <> 0 AND b.typtype NOT IN ('c', 'p')
+            AND (b.oid < 16384 OR b.typtype IN ('b', 'e') AND b.typcategory <> 'A')
+            AND b.typname !~ '^_?(reg|oid|bit|varbit|xid|xml)' AND (types.typmod < 0 OR b.typname NOT IN ('_varchar', '_bpchar')) AS portable,
+        CASE WHEN attcollation <> b.typcollation THEN attcollation::regcollation::text END AS collation,
+        attnotnull OR EXISTS (SELECT FROM types d JOIN pg_type USING (oid) WHERE d.number = attnum AND typnotnull) AS notnull,
+        attgenerated <> '' AS generated, attidentity <> '' AS identity,
+        CASE WHEN attidentity <> '' THEN format('nextval(%L::regclass)', pg_get_serial_sequence($1::text, attname))
+            ELSE cleave.unshared(coalesce(pg_get_expr(adbin, adrelid), pg_get_expr(t.typdefaultbin, 0))) END AS default,
+        ARRAY(SELECT pg_get_expr(conbin, 0) FROM types d JOIN pg_constraint ON contypid = d.oid
+            WHERE d.number = attnum AND contype = 'c') AS domainchecks
+    FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
+        JOIN types ON number = attnum JOIN pg_type b ON b.oid = types.oid AND b.typtype <> 'd'
+        LEFT JOIN pg_attrdef ON (adrelid, adnum) = (attrelid, attnum)
+    WHERE attrelid = c.oid) x),
+
+'Checks', ARRAY(
+    SELECT cleave.unshared(pg_get_expr(conbin, conrelid)) FROM pg_constraint k
+    WHERE conrelid = c.oid AND contype = 'c' AND to_jsonb(k) ->> 'conenforced' IS DISTINCT FROM 'false'
+    UNION ALL
+    SELECT coalesce(string_agg('(' || coalesce(pg_get_partition_constraintdef(oid), 'true') || ')', ' OR '), 'false')
+    FROM family WHERE isleaf HAVING relkind = 'p'),
+
+'Uniques', (SELECT json_agg(x ORDER BY x.name) FROM (
+    SELECT indexrelid::regclass::text AS name, pg_get_expr(indpred, indrelid) AS predicate, indnullsnotdistinct AS nullsequal,
+        ARRAY(SELECT pg_get_indexdef(indexrelid, n, false) FROM generate_series(1, indnkeyatts) n) AS terms
+    FROM pg_index WHERE indrelid = c.oid AND indisunique AND indisready) x),
+
+'Triggers', (SELECT json_agg(x ORDER BY x.name) FROM (
+    SELECT tgname COLLATE "C" AS name, cleave.unshared(pg_get_triggerdef(t.oid)) AS definition, cleave.unshared(prosrc) AS source,
+        CASE WHEN NOT EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting !~ '^search_path=') THEN lanname END AS language
+    FROM triggers t JOIN pg_language l ON l.oid = prolang WHERE tgrelid = c.oid) x))
+FROM pg_class c WHERE c.oid = $1::text::regclass

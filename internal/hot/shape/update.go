@@ -1,0 +1,353 @@
+package shape
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// An update is split in two. Whatever does not read the row is an input, which the rehearsal evaluates. The rest is a
+// Change, which the batch applies to the row as it is by then.
+
+// Probe is the rehearsal of an update. It returns a row for each that the statement's key picks.
+type Probe struct {
+	Query
+	Table *Table
+	Spec  *Spec
+	Sets  []int // the numbers of the columns that it changes
+	Reads []int // and of those that its condition and checks read
+
+	picks int // how many rows the key must find; 0 if the text does not tell
+}
+
+// Step is one row of an update, as its rehearsal found it.
+type Step struct {
+	Row     string
+	Inputs  [][]byte
+	Matches bool
+	Allowed bool // the role may make the update
+	Passes  bool // the checks
+	Repeats bool // and would do so again
+	Plenty  bool // even after the rivals
+}
+
+// splitter is a writer that sets an update's inputs apart.
+type splitter struct {
+	*writer
+	inputs  []string
+	targets []*Column // by input: the column that takes it whole, or nil
+	quoted  bool      // the change has a string constant
+	read    []*Column // by the change's operators
+}
+
+// RehearseUpdate writes the rehearsal. Describe returns the types of a query's columns, by the first store's OIDs.
+func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(sql string, oids []uint32) ([]uint32, error)) (*Probe, error) {
+	w, u := &splitter{writer: newWriter(s, t, paramOIDs)}, s.tree.GetUpdateStmt()
+	if w.err != nil {
+		return nil, w.err
+	}
+	from, resolve := w.sources(u)
+	guard := []string{"true"}
+	for _, term := range analyze.Operands(pg.BoolExprType_AND_EXPR, u.GetWhereClause()) {
+		if !slices.Contains(s.keyTerms, term) || !slices.Equal(s.key, RowKey(s.Table)) {
+			guard = append(guard, w.split(term, resolve, nil))
+		}
+	}
+	row, passes := w.updated(resolve, w.split)
+	change := &Change{Guard: "(" + strings.Join(guard, " AND ") + ")", Passes: passes, Sets: map[int]string{}}
+	p := &Probe{Table: t, Spec: &Spec{Target: t.Target, Update: change}, picks: len(s.picks)}
+	w.describeImage(p, row)
+
+	var keys, inner, keyTerms []string
+	for _, c := range change.Key {
+		keys = append(keys, ColumnName(c.Number))
+	}
+	alias := w.print(pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(aliasOf(u.GetRelation()))}, 0))
+	for _, c := range t.Columns {
+		inner = append(inner, fmt.Sprintf("%s.%s AS %s", strings.Trim(alias, "()"), c.Quoted, ColumnName(c.Number)))
+	}
+	inner = slices.DeleteFunc(inner, func(item string) bool {
+		return !slices.ContainsFunc(slices.Concat(change.Key, change.Image), func(f Field) bool { return strings.HasSuffix(item, " "+ColumnName(f.Number)) })
+	})
+	for i, input := range w.inputs {
+		inner, keys = append(inner, input+" AS "+InputName(i)), append(keys, InputName(i))
+	}
+	for _, term := range s.keyTerms {
+		keyTerms = append(keyTerms, w.now(term, func(ref *pg.ColumnRef) string { resolve(ref); return "" }))
+	}
+	holds := change.Guard + " AND " + passes
+	w.query.SQL = fmt.Sprintf(`SELECT %s, %s IS TRUE, %s AND %s AND %s, CASE WHEN %[2]s THEN %[6]s ELSE true END,
+		CASE WHEN %[2]s THEN %[7]s END, CASE WHEN %[2]s THEN %[8]s END FROM (SELECT %s FROM %s WHERE %s LIMIT %d) cleave_row`,
+		strings.Join(keys, ", "), change.Guard, mayWrite, may("UPDATE", t.Table), may("SELECT", t.Table), passes,
+		w.of(holds, row), w.of(holds, w.afterRivals(row)), strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
+	if p.Query = w.query; w.err != nil {
+		return nil, w.err
+	}
+	types, err := describe(p.SQL, p.oids)
+	if err != nil {
+		return nil, err
+	}
+	w.describeInputs(change, types[len(change.Key):])
+	return p, w.err
+}
+
+// sources returns an update's table and FROM list as SQL, and how to read its references to columns.
+func (w *splitter) sources(u *pg.UpdateStmt) (from string, resolve columns) {
+	alias := aliasOf(u.GetRelation())
+	items, given := []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: u.GetRelation()}}}, map[[2]string]bool{}
+	for _, item := range u.GetFromClause() {
+		item = proto.CloneOf(item)
+		names, values := item.GetRangeSubselect().GetAlias(), item.GetRangeSubselect().GetSubquery().GetSelectStmt().GetValuesLists()
+		if functions := item.GetRangeFunction().GetFunctions(); len(functions) == 1 {
+			call := functions[0].GetList().GetItems()[0].GetFuncCall()
+			if _, name := analyze.SplitName(call.GetFuncname()); name == "unnest" {
+				names, values = item.GetRangeFunction().GetAlias(), call.GetArgs()
+			}
+		}
+		w.block(values == nil || len(analyze.Find[*pg.SubLink](item)) > 0 || len(analyze.Find[*pg.SQLValueFunction](item)) > 0, "it reads another table")
+		for _, value := range values {
+			w.adapt(value, w.noColumns)
+		}
+		for _, name := range names.GetColnames() {
+			given[[2]string{"", name.GetString_().GetSval()}], given[[2]string{names.GetAliasname(), name.GetString_().GetSval()}] = true, true
+		}
+		items = append(items, item)
+	}
+	text, err := analyze.Print(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
+		Op: pg.SetOperation_SETOP_NONE, LimitOption: pg.LimitOption_LIMIT_OPTION_DEFAULT, FromClause: items,
+	}}})
+	w.note(err)
+	_, from, _ = strings.Cut(text, "FROM ")
+	return from, func(ref *pg.ColumnRef) string {
+		if qualifier, name := analyze.SplitName(ref.GetFields()); given[[2]string{qualifier, name}] {
+			return ""
+		}
+		return w.columnsOf(alias)(ref)
+	}
+}
+
+// updated returns the image that an update and its triggers make of a row, and the condition that this passes its checks.
+func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Column) string) (row image, passes string) {
+	row = w.table.image()
+	var set []int
+	for _, item := range w.tree.GetUpdateStmt().GetTargetList() {
+		i, value := w.table.index(item.GetResTarget().GetName()), item.GetResTarget().GetVal()
+		w.block(item.GetResTarget().GetIndirection() != nil, "it sets a part of a column")
+		if w.block(i < 0, "its table is being changed"); w.err != nil {
+			return row, "false"
+		}
+		c := w.table.Columns[i]
+		if w.block(!c.Portable || c.Generated, errType); value.GetSetToDefault() != nil && c.Default != "" {
+			value = w.parse(c.Default)
+		}
+		row[i], set = evaluate(value, resolve, c), append(set, i)
+	}
+	w.stamp(row, w.stamps(catalog.Update, set), "UPDATE", evaluate)
+	w.generate(row)
+	old := w.table.image()
+	passes = w.of(w.checks(func(i int) bool { return row[i] != old[i] }), row)
+	for i := range row { // an ORM may write a key's present value back
+		if row[i] != old[i] && w.isKey(i) {
+			passes, row[i] = fmt.Sprintf("(%s AND %s IS NOT DISTINCT FROM %s)", passes, row[i], old[i]), old[i]
+		}
+	}
+	return row, passes
+}
+
+// isKey says whether a column is part of a unique index or of a foreign key.
+func (w *writer) isKey(column int) bool {
+	name := ColumnName(w.table.Columns[column].Number)
+	for _, u := range w.table.Uniques {
+		for _, term := range append(slices.Clip(u.Terms), u.Predicate) {
+			if term != "" && strings.Contains(w.stored(term, w.columnsOf("")), name) {
+				return true
+			}
+		}
+	}
+	return slices.ContainsFunc(w.Table.ForeignKeys, func(k *catalog.ForeignKey) bool { return slices.Contains(w.table.indexes(k.ChildColumns), column) })
+}
+
+var (
+	plainOperators = []string{"+", "-", "*", "/", "%", "=", "<>", "<", "<=", ">", ">=", "BETWEEN", "NOT BETWEEN"}
+	plainCasts     = []string{"int2", "int4", "int8", "numeric", "float4", "float8"}
+)
+
+// split returns an expression with inputs in place of whatever does not read the row. Target takes its value, unless it is nil.
+func (w *splitter) split(n *pg.Node, resolve columns, target *Column) string {
+	readsRow := func(n *pg.Node) bool {
+		return slices.ContainsFunc(analyze.Find[*pg.ColumnRef](n), func(ref *pg.ColumnRef) bool { return strings.Contains(resolve(ref), "cleave_") })
+	}
+	input := func(value string, target *Column) string {
+		w.inputs, w.targets = append(w.inputs, value), append(w.targets, target)
+		return InputName(len(w.inputs) - 1)
+	}
+	if !readsRow(n) {
+		return input(w.evaluateNow(n, resolve, target), target)
+	}
+	n = proto.CloneOf(n)
+	analyze.Replace(n, func(n *pg.Node) *pg.Node {
+		plain := true
+		switch m := analyze.Unwrap(n).(type) {
+		case nil, *pg.List, *pg.String, *pg.CaseWhen:
+			return nil
+		case *pg.A_Const:
+			w.quoted = w.quoted || m.GetSval() != nil
+			return nil
+		case *pg.A_Expr:
+			_, name := analyze.SplitName(m.GetName())
+			_, left := analyze.SplitName(m.GetLexpr().GetColumnRef().GetFields())
+			appends := name == "||" && target != nil && target.Category == "A" && left == target.Name
+			plain = (appends || slices.Contains(plainOperators, name)) && m.GetKind() != pg.A_Expr_Kind_AEXPR_OP_ANY && m.GetKind() != pg.A_Expr_Kind_AEXPR_OP_ALL
+		case *pg.FuncCall:
+			schema, name := analyze.SplitName(m.GetFuncname())
+			plain = (name == "abs" || name == "round") &&
+				!slices.ContainsFunc(w.catalog.Functions(w.plan.Path, schema, name), func(f *catalog.Function) bool { return !f.Builtin })
+		case *pg.TypeCast:
+			_, name := analyze.SplitName(m.GetTypeName().GetNames())
+			plain = slices.Contains(plainCasts, name)
+		case *pg.ColumnRef, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.CaseExpr, *pg.CoalesceExpr, *pg.MinMaxExpr:
+		default:
+			plain = false
+		}
+		if !readsRow(n) {
+			return w.parse(input(w.now(n, resolve), nil))
+		}
+		w.block(!plain, errNotPlain)
+		if ref := n.GetColumnRef(); ref != nil {
+			_, name := analyze.SplitName(ref.GetFields())
+			w.read = append(w.read, w.table.Columns[w.table.index(name)])
+			return w.parse(resolve(ref))
+		}
+		return nil
+	})
+	if target == nil {
+		return w.print(n)
+	}
+	w.read = append(w.read, target)
+	// A number or a time that is cast to text follows the session's settings.
+	w.block(target.Category == "S" && n.GetCaseExpr() == nil && n.GetCoalesceExpr() == nil, errNotPlain)
+	return target.assign(w.print(n), target.Base)
+}
+
+const errNotPlain Obstacle = "it does more with its row than arithmetic and comparisons"
+
+// afterRivals is the row after some like updates: each number moves as far again, and the rest is set.
+func (w *splitter) afterRivals(row image) image {
+	after := slices.Clone(row)
+	for i, c := range w.table.Columns {
+		if name := ColumnName(c.Number); c.Category == "N" && row[i] != name && (c.Generated || strings.Contains(row[i], name)) {
+			after[i] = fmt.Sprintf("(%s + (%s::pg_catalog.numeric - %[1]s) * %[3]s)", name, row[i], w.need(Need{Kind: Rivals}))
+		}
+	}
+	return after
+}
+
+// describeImage fills in the columns that a change reads, sets and returns.
+func (w *splitter) describeImage(p *Probe, row image) {
+	change, old := p.Spec.Update, w.table.image()
+	returned := w.returning(aliasOf(w.tree.GetUpdateStmt().GetRelation()))
+	used := change.Guard + change.Passes + strings.Join(returned, "")
+	for i, c := range w.table.Columns {
+		if row[i] != old[i] {
+			change.Sets[c.Number], p.Sets, used = row[i], append(p.Sets, c.Number), used+row[i]+old[i]
+		}
+	}
+	read := change.Guard + strings.Join(slices.Collect(maps.Values(change.Sets)), "")
+	for _, check := range w.table.Checks {
+		if check = w.stored(check, w.columnsOf("")); w.of(check, row) != check {
+			read += check
+		}
+	}
+	for i, c := range w.table.Columns {
+		if strings.Contains(read, old[i]) {
+			p.Reads = append(p.Reads, c.Number)
+		}
+		if strings.Contains(used, old[i]) {
+			w.block(c.Collation != "", errType)
+			change.Image = append(change.Image, w.field(c))
+		}
+	}
+	for _, i := range w.table.indexes(RowKey(w.Table)) {
+		change.Key = append(change.Key, w.field(w.table.Columns[i]))
+		w.block(change.Key[len(change.Key)-1].Carrier == 0, errType)
+	}
+	for _, item := range returned {
+		i := slices.Index(old, strings.Trim(item, "()"))
+		if w.block(i < 0 || family(w.table.Columns[max(i, 0)].BaseOID) == 0, "it returns more than whole numbers and texts of its row"); i >= 0 {
+			change.Returns = append(change.Returns, w.table.Columns[i].Number)
+		}
+	}
+	w.block(len(p.Sets) == 0, "it changes nothing")
+}
+
+// firstUserOID is PostgreSQL's FirstNormalObjectId.
+const firstUserOID = 16384
+
+func (w *splitter) field(c *Column) Field {
+	f := Field{Number: c.Number, Quoted: c.Quoted, Type: c.Base, Derived: c.Generated}
+	if c.Category == "E" {
+		f.Carrier = pgtype.TextOID
+	} else if c.Portable && c.BaseOID < firstUserOID && c.Category != "A" {
+		f.Carrier = c.BaseOID
+	}
+	return f
+}
+
+var operandTypes = map[uint32]string{
+	pgtype.Int2OID: "int2", pgtype.Int4OID: "int4", pgtype.Int8OID: "int8", pgtype.NumericOID: "numeric", pgtype.Float4OID: "float4",
+	pgtype.Float8OID: "float8", pgtype.BoolOID: "bool", pgtype.TextOID: "text", pgtype.VarcharOID: "varchar", pgtype.BPCharOID: "bpchar",
+	pgtype.UUIDOID: "uuid", pgtype.DateOID: "date", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz",
+}
+
+// describeInputs fills in the inputs' types, and looks for operators whose result follows the session's time zone.
+func (w *splitter) describeInputs(change *Change, types []uint32) {
+	var operands []uint32
+	for i, target := range w.targets {
+		enum := slices.IndexFunc(w.Table.Columns, func(c *catalog.Column) bool { return c.Category == "E" && baseOID(c) == types[i] })
+		f := Field{Type: operandTypes[types[i]], Carrier: types[i]}
+		switch {
+		case target != nil:
+			f = w.field(target)
+		case enum >= 0:
+			f = w.field(w.table.Columns[enum])
+		default:
+			operands = append(operands, types[i])
+		}
+		w.block(f.Type == "" || f.Carrier == 0, errType)
+		change.Inputs = append(change.Inputs, f)
+	}
+	for _, c := range w.read {
+		if c.Category != "E" && c.Category != "A" {
+			w.block(operandTypes[c.BaseOID] == "", errNotPlain)
+			operands = append(operands, c.BaseOID)
+		}
+	}
+	operands = slices.DeleteFunc(operands, func(oid uint32) bool { return !slices.Contains(timeTypes, oid) })
+	w.block(len(slices.Compact(operands)) > 1 || len(operands) > 0 && w.quoted, errNotPlain)
+}
+
+// Read interprets the rehearsal's result. It returns nil unless the key has found each of its rows, once.
+func (p *Probe) Read(result wire.Result) []Step {
+	change := p.Spec.Update
+	if len(result.Rows) < max(p.picks, 1) || len(result.Rows) > maxRows {
+		return nil
+	}
+	steps := make([]Step, len(result.Rows))
+	for i, fields := range result.Rows {
+		key, inputs, flags := fields[:len(change.Key)], fields[len(change.Key):][:len(change.Inputs)], fields[len(change.Key)+len(change.Inputs):]
+		steps[i] = Step{RowName(p.Table.Store, p.Table.Table, key), inputs, IsTrue(flags[0]), IsTrue(flags[1]), IsTrue(flags[2]), IsTrue(flags[3]), IsTrue(flags[4])}
+		if slices.ContainsFunc(steps[:i], func(other Step) bool { return other.Row == steps[i].Row }) {
+			return nil
+		}
+	}
+	return steps
+}

@@ -1,0 +1,364 @@
+package shape
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/sql/txtime"
+)
+
+// Query is a rehearsal's text. It takes the statement's own parameters, and then one for each Need.
+type Query struct {
+	SQL   string
+	Needs []Need
+	oids  []uint32
+	times []int // the statement's parameters of a date or time type
+}
+
+// Need is a value that the router supplies.
+type Need struct {
+	Kind  NeedKind
+	Name  string // of a setting
+	Index int    // of a Slot, or of a value of the transaction's own rows
+}
+
+// NeedKind says what a Need is.
+type NeedKind int
+
+// The kinds of Need. Time and Own are in binary format, and the others in text.
+const (
+	Time    NeedKind = iota // the transaction's
+	Token                   // the cluster's
+	Draws                   // whether the rehearsal draws from sequences itself
+	ID                      // if it does not, the value of a Slot, or NULL
+	Setting                 // the value that the transaction has given it, or NULL
+	Rivals                  // how many like updates may come first
+	Own
+)
+
+var needTypes = [...]uint32{Time: pgtype.TimestamptzOID, Token: pgtype.TextOID, Draws: pgtype.BoolOID, ID: pgtype.Int8OID,
+	Setting: pgtype.TextOID, Rivals: pgtype.Int8OID, Own: 0}
+
+// Bind returns the rehearsal of one execution.
+func (q *Query) Bind(statement *wire.Query, supply func(Need) []byte) wire.Query {
+	bound := statement.Extensible(len(q.Needs))
+	bound.SQL, bound.Once, bound.ResultFormats = q.SQL, false, []int16{pgtype.BinaryFormatCode}
+	for _, need := range q.Needs {
+		format := int16(pgtype.TextFormatCode)
+		if need.Kind == Time || need.Kind == Own {
+			format = pgtype.BinaryFormatCode
+		}
+		bound.Append(supply(need), 0, format)
+	}
+	bound.ParamOIDs = q.oids
+	return bound
+}
+
+// ReadsTime says whether the rehearsal needs the transaction's time.
+func (q *Query) ReadsTime() bool { return slices.Contains(q.Needs, Need{Kind: Time}) }
+
+// SpellsTime says whether a parameter is a word such as 'now', which a rehearsal would read as its own time.
+func (q *Query) SpellsTime(statement *wire.Query) bool {
+	return slices.ContainsFunc(q.times, func(i int) bool {
+		return statement.ParamFormat(i) == pgtype.TextFormatCode && spellsTime(string(statement.Params[i]))
+	})
+}
+
+func spellsTime(text string) bool {
+	text = strings.ToLower(text)
+	return slices.ContainsFunc([]string{"now", "today", "tomorrow", "yesterday"}, func(word string) bool { return strings.Contains(text, word) })
+}
+
+var timeTypes = []uint32{pgtype.DateOID, pgtype.TimeOID, pgtype.TimetzOID, pgtype.TimestampOID, pgtype.TimestamptzOID,
+	pgtype.TsrangeOID, pgtype.TstzrangeOID, pgtype.DaterangeOID}
+
+// writer writes a rehearsal. It keeps the first obstacle or error, and goes on.
+type writer struct {
+	*Statement
+	table    *Table
+	query    Query
+	own      int // parameters of the statement itself
+	err      error
+	timeUses int                                     // expressions that read the time
+	draw     func(sequence *catalog.Relation) string // nil where nextval is an obstacle
+}
+
+func newWriter(s *Statement, t *Table, paramOIDs []uint32) *writer {
+	w := &writer{Statement: s, table: t, own: len(paramOIDs), query: Query{oids: slices.Clone(paramOIDs)}}
+	for i, oid := range paramOIDs {
+		if slices.Contains(timeTypes, oid) {
+			w.query.times = append(w.query.times, i)
+		}
+	}
+	w.block(strings.Contains(s.SQL, "cleave_"), "it has a name that begins with cleave_")
+	if t != nil {
+		w.block(t.Obstacle != "", t.Obstacle)
+	}
+	return w
+}
+
+func (w *writer) block(when bool, obstacle Obstacle) {
+	if when && w.err == nil {
+		w.err = obstacle
+	}
+}
+
+func (w *writer) note(err error) {
+	if w.err == nil {
+		w.err = err
+	}
+}
+
+// need returns the parameter that holds a value.
+func (w *writer) need(n Need) string {
+	at := slices.Index(w.query.Needs, n)
+	if at < 0 {
+		at, w.query.Needs, w.query.oids = len(w.query.Needs), append(w.query.Needs, n), append(w.query.oids, needTypes[n.Kind])
+	}
+	return fmt.Sprintf("$%d", w.own+at+1)
+}
+
+func (w *writer) parse(expression string) *pg.Node {
+	n, err := analyze.ParseExpression(expression)
+	if w.note(err); err != nil {
+		return pg.MakeAConstIntNode(0, 0)
+	}
+	return n
+}
+
+func (w *writer) print(n *pg.Node) string {
+	text, err := analyze.PrintExpression(n)
+	w.note(err)
+	return "(" + text + ")"
+}
+
+// columns gives the SQL that stands for a reference to a column, or "" to leave it as it is.
+type columns func(*pg.ColumnRef) string
+
+func (w *writer) noColumns(*pg.ColumnRef) string {
+	w.block(true, "it uses a whole row or a system column")
+	return "NULL"
+}
+
+// columnsOf names the table's columns by ColumnName. A reference has no qualifier, or the given one.
+func (w *writer) columnsOf(alias string) columns {
+	return func(ref *pg.ColumnRef) string {
+		qualifier, name := analyze.SplitName(ref.GetFields())
+		if i := w.table.index(name); i >= 0 && (qualifier == "" || qualifier == alias) {
+			return ColumnName(w.table.Columns[i].Number)
+		}
+		return w.noColumns(ref)
+	}
+}
+
+// now returns an expression as the rehearsal evaluates it.
+func (w *writer) now(n *pg.Node, resolve columns) string {
+	n = proto.CloneOf(n)
+	if reads, _ := txtime.Replace(proto.CloneOf(n), "$1"); reads {
+		_, err := txtime.Replace(n, w.need(Need{Kind: Time}))
+		w.note(err)
+		w.timeUses++
+	}
+	w.adapt(n, resolve)
+	return w.print(n)
+}
+
+// adapt changes a tree in place for the rehearsal, and looks for whatever would mean something else there.
+func (w *writer) adapt(tree proto.Message, resolve columns) {
+	analyze.Replace(tree, func(n *pg.Node) *pg.Node {
+		text := ""
+		switch m := analyze.Unwrap(n).(type) {
+		case *pg.ColumnRef:
+			if text = resolve(m); text == "" {
+				return n
+			}
+		case *pg.FuncCall:
+			text = w.call(m)
+		case *pg.A_Expr:
+			_, name := analyze.SplitName(m.GetName())
+			w.block(slices.ContainsFunc(w.catalog.Operators(name), func(f *catalog.Function) bool { return !f.Immutable }), errUnknownCode)
+		case *pg.TypeCast:
+			_, name := analyze.SplitName(m.GetTypeName().GetNames())
+			w.block(strings.HasPrefix(name, "reg") || name == "oid", "it uses an OID")
+		case *pg.A_Const:
+			w.block(spellsTime(m.GetSval().GetSval()) && w.mayBeTime(), "it may spell a time as a word")
+		case *pg.ParamRef, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.CaseExpr, *pg.CaseWhen, *pg.CoalesceExpr, *pg.MinMaxExpr,
+			*pg.A_ArrayExpr, *pg.List, *pg.String, *pg.CollateClause, *pg.SQLValueFunction, *pg.RowExpr, *pg.NamedArgExpr, *pg.Integer, nil:
+		default:
+			w.block(true, "it has a subquery or another expression that is not plain")
+		}
+		if text == "" {
+			return nil
+		}
+		return w.parse(text)
+	})
+}
+
+// mayBeTime says whether the statement itself has a word such as 'now'. PostgreSQL has long since read one in a default.
+func (w *writer) mayBeTime() bool {
+	return slices.ContainsFunc(analyze.Find[*pg.A_Const](w.tree), func(c *pg.A_Const) bool { return spellsTime(c.GetSval().GetSval()) })
+}
+
+const errUnknownCode Obstacle = "it calls a function that may give another result elsewhere"
+
+// portable are the functions that are not immutable, and yet depend on nothing but the session's settings and the clock.
+var portable = strings.Fields(`to_char to_date to_number to_timestamp date_part date_trunc extract timezone make_timestamptz
+	date "time" timestamp timestamptz numeric text length concat concat_ws format quote_literal array_to_string convert_to convert_from
+	to_json to_jsonb json_build_object json_build_array jsonb_build_object jsonb_build_array to_tsvector
+	current_database current_schema statement_timestamp clock_timestamp random gen_random_uuid uuidv4 uuidv7
+	uuid_generate_v4 gen_random_bytes`)
+
+// call returns what stands for a call, or "" if that stays.
+func (w *writer) call(call *pg.FuncCall) string {
+	schema, name := analyze.SplitName(call.GetFuncname())
+	overloads := w.catalog.Functions(w.plan.Path, schema, name)
+	builtin := len(overloads) > 0 && !slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return !f.Builtin && f.Language != "c" })
+	argument, constant := "", false
+	if len(call.GetArgs()) > 0 {
+		argument, constant = stringConstant(call.GetArgs()[0])
+	}
+	switch {
+	case builtin && name == "nextval" && constant && w.draw != nil:
+		parts := append([]string{""}, catalog.SplitName(argument)...)
+		if sequence := w.catalog.Lookup(w.plan.Path, parts[len(parts)-2], parts[len(parts)-1]); sequence != nil && sequence.Group == w.Table.Group {
+			return w.draw(sequence)
+		}
+	case builtin && name == "current_setting" && constant && !strings.HasPrefix(strings.ToLower(argument), "transaction"):
+		return fmt.Sprintf("coalesce(%s, %s)", w.need(Need{Kind: Setting, Name: strings.ToLower(argument)}), w.print(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}}))
+	case builtin && slices.Contains(portable, name):
+		return ""
+	case len(overloads) > 0 && !slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return !w.isPure(f) }):
+		return ""
+	}
+	w.block(true, errUnknownCode)
+	return "NULL"
+}
+
+func (w *writer) isPure(f *catalog.Function) bool {
+	return f.Immutable && (f.Builtin || f.Language == "c") && (w.Kind == Read || !f.Aggregate && !f.ReturnsSet)
+}
+
+func stringConstant(n *pg.Node) (string, bool) {
+	for n.GetTypeCast() != nil {
+		n = n.GetTypeCast().GetArg()
+	}
+	return n.GetAConst().GetSval().GetSval(), n.GetAConst().GetSval() != nil
+}
+
+// stored returns an expression of the table's definition, which PostgreSQL evaluates again when the batch writes the row.
+func (w *writer) stored(expression string, resolve columns) string {
+	n := w.parse(expression)
+	for _, call := range analyze.Find[*pg.FuncCall](n) {
+		schema, name := analyze.SplitName(call.GetFuncname())
+		w.block(!slices.ContainsFunc(w.catalog.Functions(nil, schema, name), w.isPure), errUnknownCode)
+	}
+	w.block(len(analyze.Find[*pg.SQLValueFunction](n)) > 0, errUnknownCode)
+	analyze.Replace(n, func(n *pg.Node) *pg.Node {
+		if n.GetColumnRef() == nil {
+			return nil
+		}
+		return w.parse(resolve(n.GetColumnRef()))
+	})
+	return w.print(n)
+}
+
+// checks returns the condition that a row passes the table's checks, and those of some columns.
+func (w *writer) checks(of func(column int) bool) string {
+	terms := []string{"true"}
+	for _, check := range w.table.Checks {
+		terms = append(terms, w.stored(check, w.columnsOf(""))+" IS NOT FALSE")
+	}
+	for i, c := range w.table.Columns {
+		if !of(i) {
+			continue
+		}
+		if c.NotNull {
+			terms = append(terms, fmt.Sprintf("pg_catalog.num_nulls(%s) = 0", ColumnName(c.Number)))
+		}
+		for _, check := range c.DomainChecks {
+			terms = append(terms, w.stored(check, func(*pg.ColumnRef) string { return ColumnName(c.Number) })+" IS NOT FALSE")
+		}
+	}
+	return "(" + strings.Join(terms, " AND ") + ")"
+}
+
+// returning returns the expressions of a RETURNING list.
+func (w *writer) returning(alias string) (list []string) {
+	for _, item := range analyze.Results(w.tree) {
+		value := item.GetResTarget().GetVal()
+		if fields := value.GetColumnRef().GetFields(); len(fields) == 0 || fields[len(fields)-1].GetAStar() == nil {
+			list = append(list, w.now(value, w.columnsOf(alias)))
+			continue
+		}
+		for _, c := range w.table.Columns {
+			list = append(list, ColumnName(c.Number))
+		}
+	}
+	return list
+}
+
+// image is a row as an expression for each column.
+type image []string
+
+func (t *Table) image() image {
+	row := make(image, len(t.Columns))
+	for i, c := range t.Columns {
+		row[i] = ColumnName(c.Number)
+	}
+	return row
+}
+
+// of returns an expression as it reads of another image of the row.
+func (w *writer) of(expression string, row image) string {
+	var pairs []string
+	for i, c := range w.table.Columns {
+		pairs = append(pairs, ColumnName(c.Number), row[i])
+	}
+	return strings.NewReplacer(pairs...).Replace(expression)
+}
+
+// generate gives an image its generated columns.
+func (w *writer) generate(row image) {
+	for i, c := range w.table.Columns {
+		if c.Generated {
+			if value := w.stored(c.Default, w.columnsOf("")); w.Kind == Insert || w.of(value, row) != value {
+				row[i] = c.assign(w.of(value, row), c.Base)
+			}
+		}
+	}
+}
+
+// selectList names each column of an image.
+func (w *writer) selectList(row image) string {
+	items := make([]string, len(row))
+	for i, c := range w.table.Columns {
+		items[i] = row[i] + " AS " + ColumnName(c.Number)
+	}
+	return strings.Join(items, ", ")
+}
+
+// values returns the image's columns for the router to keep. One that is not portable is always null.
+func (w *writer) values() (list []string) {
+	for _, c := range w.table.Columns {
+		if list = append(list, ColumnName(c.Number)); !c.Portable {
+			list[len(list)-1] = "NULL::pg_catalog.bytea"
+		}
+	}
+	return list
+}
+
+func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
+
+func may(privilege, table string) string {
+	return fmt.Sprintf("pg_catalog.has_table_privilege(%s::pg_catalog.regclass, '%s')", literal(table), privilege)
+}
+
+const mayWrite = "NOT pg_catalog.current_setting('transaction_read_only')::pg_catalog.bool"

@@ -1,0 +1,220 @@
+package router
+
+import (
+	"slices"
+
+	"cleave/internal/hot"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/shape"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+// A transaction that updates a hot row defers that update, and as many of its other writes as it can:
+//
+//	defer.go    chooses the statements, and answers them from rehearsals (rehearse_*.go)
+//	ticket.go   keeps what the client learns after a deferred update in the order of the row's queue
+//	undefer.go  runs deferred statements after all, ahead of one that depends on them
+//	hold.go     queues a statement that locks a hot row for itself
+//	deferred.go commits: in a batch, if no store has both deferred and other writes of the transaction
+
+// deferral is what a transaction has put off, and its dealings with the queue.
+type deferral struct {
+	items      []*deferred
+	amended    []amendment
+	seen       []batch.Seen
+	queue      batch.Txn
+	ticket     ticket
+	held       []string // rows that the queue has granted it
+	sole       bool     // it has locked none of them
+	committing bool
+	inside     bool // the router's door
+
+	counted []string // rows on which the router's Heat counts it
+	study   study
+	skipped []*catalog.Relation // hot tables whose rows it has locked without asking the queue
+}
+
+// deferred is one statement.
+type deferred struct {
+	at     *store.Store
+	table  *shape.Table
+	script *script
+	level  int // the number of the last savepoint before it
+
+	mark    int  // where its results begin in the session's output,
+	flushes int  // as long as there has been no further flush
+	hole    bool // the client waits for them
+
+	// Once it has run, it is kept only while a rollback to a savepoint could undo that.
+	ran      bool
+	ranLevel int
+
+	rows []*ownRow // of an insert
+
+	request request // of an update
+	steps   []shape.Step
+	tag     string
+}
+
+// ownRow is a row whose insert is deferred.
+type ownRow struct {
+	values  [][]byte
+	hidden  []shape.Slot // whose values are still to be drawn
+	parents []batch.Parent
+	claims  []string // the values that it has of unique keys
+}
+
+// amendment is what an update of an ownRow has replaced.
+type amendment struct {
+	row    *ownRow
+	values [][]byte
+	level  int
+}
+
+// study is what a transaction teaches the habits of its statements.
+type study struct {
+	leading []*hot.Habit // of the statements that may yet be followed by an update
+	first   *hot.Habit   // of its first update by key
+	tables  []string     // that it has updated by key
+	sequel  hot.Sequel
+}
+
+func (item *deferred) isUpdate() bool { return item.rows == nil }
+
+// pending yields the statements that have not run.
+func (d *deferral) pending(yield func(*deferred) bool) {
+	for _, item := range d.items {
+		if !item.ran && !yield(item) {
+			return
+		}
+	}
+}
+
+func (d *deferral) has(matches func(*deferred) bool) bool {
+	return slices.ContainsFunc(d.items, func(item *deferred) bool { return !item.ran && matches(item) })
+}
+
+func (d *deferral) any() bool { return d.has(func(*deferred) bool { return true }) }
+
+// ordered says whether the client believes that it holds a row which it does not.
+func (d *deferral) ordered() bool { return d.has((*deferred).isUpdate) }
+
+// updatedRows returns the rows of the pending updates.
+func (d *deferral) updatedRows() (rows []string) {
+	for item := range d.pending {
+		for _, step := range item.steps {
+			if !slices.Contains(rows, step.Row) {
+				rows = append(rows, step.Row)
+			}
+		}
+	}
+	return rows
+}
+
+// ownRows returns the pending rows of a table, with the definition that they have.
+func (d *deferral) ownRows(table string) (rows []*ownRow, def *shape.Table) {
+	for item := range d.pending {
+		if item.table.Table == table && item.rows != nil {
+			rows, def = append(rows, item.rows...), item.table
+		}
+	}
+	return rows, def
+}
+
+// owns says whether a pending row of a table has these values in these columns.
+func (d *deferral) owns(table *catalog.Relation, columns []*catalog.Column, values []string) bool {
+	return d.has(func(item *deferred) bool {
+		return item.table.Table == table.Qualified &&
+			slices.ContainsFunc(item.rows, func(row *ownRow) bool { return slices.Equal(item.table.Texts(row.values, columns), values) })
+	})
+}
+
+// noteSeen keeps what the first rehearsal in a store has seen there. Drew says that the transaction has ids from it.
+func (d *deferral) noteSeen(seen batch.Seen, drew bool) {
+	at := slices.IndexFunc(d.seen, func(s batch.Seen) bool { return s.Store == seen.Store })
+	if at < 0 {
+		at, d.seen = len(d.seen), append(d.seen, batch.Seen{Store: seen.Store, Disturbance: seen.Disturbance})
+	}
+	d.seen[at].Disturbance = min(d.seen[at].Disturbance, seen.Disturbance)
+	if drew && d.seen[at].Run == 0 {
+		d.seen[at].Run = seen.Run
+	}
+}
+
+func (d *deferral) seenIn(at *store.Store) batch.Seen {
+	if i := slices.IndexFunc(d.seen, func(s batch.Seen) bool { return s.Store == at.Name }); i >= 0 {
+		return d.seen[i]
+	}
+	return batch.Seen{}
+}
+
+// hasWritten says whether the transaction has a part in a store that must commit with it.
+func (tx *txn) hasWritten(at *store.Store) bool {
+	return slices.ContainsFunc(tx.parts, func(p *part) bool { return p.store == at && p.begun && (p.writer || p.locker) })
+}
+
+// isLate says whether another transaction could be waiting for one of this one's rows.
+func (tx *txn) isLate() bool {
+	return slices.ContainsFunc(tx.parts, func(p *part) bool { return tx.hasWritten(p.store) })
+}
+
+// rollBackDeferred follows a rollback to a savepoint. What was deferred before it, and has run since, must run again.
+func (s *session) rollBackDeferred(savepoint int) error {
+	d := &s.tx.deferral
+	for ; len(d.amended) > 0 && d.amended[len(d.amended)-1].level >= savepoint; d.amended = d.amended[:len(d.amended)-1] {
+		last := d.amended[len(d.amended)-1]
+		last.row.values = last.values
+	}
+	d.items = slices.DeleteFunc(d.items, func(item *deferred) bool { return item.level >= savepoint })
+	undone := false
+	for _, item := range d.items {
+		if item.ran && item.ranLevel >= savepoint {
+			item.ran, undone = false, undone || item.isUpdate()
+		}
+	}
+	if undone { // it still has the rows' turn in the queue
+		return s.runAllDeferred()
+	}
+	return nil
+}
+
+// endDeferral gives back all that a transaction has had for the sake of hot rows.
+func (s *session) endDeferral() {
+	d := &s.tx.deferral
+	s.cutAtHole()
+	if d.queue.End(); d.inside {
+		s.hot.door.Leave()
+	}
+	if d.counted != nil {
+		s.hot.heat.Release(d.counted...)
+	}
+	for _, habit := range d.study.leading {
+		habit.Precedes("")
+		habit.Leave()
+	}
+}
+
+// origin is a session's batch.Origin, for as long as its settings stay the same.
+type origin struct {
+	settings *pool.Settings
+	*batch.Interned
+}
+
+func (s *session) queueOrigin() (*batch.Interned, error) {
+	settings, err := s.rehearsalSettings()
+	if err != nil {
+		return nil, err
+	}
+	if s.origin.settings != settings {
+		o := batch.Origin{Login: s.login, Settings: map[string]string{}}
+		for name, value := range settings.Values() {
+			if name == "role" || name == "session_authorization" {
+				o.Settings[name] = value
+			}
+		}
+		s.origin = origin{settings, batch.Intern(&o)}
+	}
+	return s.origin.Interned, nil
+}

@@ -1,0 +1,66 @@
+package router
+
+import (
+	"net/http"
+	"sync"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"cleave/internal/base/rpc"
+	"cleave/internal/hot"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/shape"
+	"cleave/internal/serve"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+// hotRows is what a router's sessions share for the sake of hot rows.
+type hotRows struct {
+	heat     *hot.Heat
+	door     hot.Door
+	service  *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
+	queue    *batch.Client
+	habits   *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
+	tables   *lru.Cache[tableKey, *definition]
+	shuttles sync.Map // shuttleKey -> *shuttle
+	prefixes sync.Map // of custom settings -> whether no module defines it
+}
+
+func (r *Router) startHotRows(pools *pool.Pools) {
+	h := &r.hot
+	h.habits, _ = lru.New[string, *hot.Habit](maxHabits)
+	h.tables, _ = lru.New[tableKey, *definition](maxHabits)
+	h.heat = hot.NewHeat()
+	h.service = batch.NewService(batch.Cluster{
+		Stores: r.stores, Committer: r.committer, Barrier: r.barrier, Pools: pools, Token: r.token,
+		Picture: func() batch.Picture {
+			v := r.tracker.Latest()
+			return batch.Picture{Catalog: v.Catalog, Epochs: v.Epochs, Owner: func(group int) (*store.Store, bool) {
+				return v.Place(group).Store, v.Place(group).Open
+			}}
+		},
+	})
+	h.queue = batch.NewClient(r.coordinators, h.service)
+}
+
+// ServeHotRows has a coordinator's server keep the routers' queue. Its batches are cross-store transactions like any
+// other, so it takes a router, with leases of its own, to run them.
+func (r *Router) ServeHotRows(server *rpc.Server) {
+	r.hot.service.Serve(server)
+	r.hot.heat.Serve(server)
+}
+
+// showHotRows serves how often transactions met on each row in the last second.
+func (r *Router) showHotRows(w http.ResponseWriter, _ *http.Request) {
+	shown, cat := map[string]int{}, r.tracker.Latest().Catalog
+	for row, n := range r.hot.heat.Rows() {
+		table, _ := shape.SplitRowName(row)
+		for _, rel := range cat.Relations {
+			if rel.Qualified == table {
+				shown[shape.ShowRow(row, rel)] += n
+			}
+		}
+	}
+	serve.WriteJSON(w, shown)
+}

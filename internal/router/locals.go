@@ -1,0 +1,256 @@
+package router
+
+import (
+	"cmp"
+	"maps"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store/pool"
+)
+
+// Middleware often sets a time limit or a tenant in every transaction. Such a setting is inert: it changes nothing of what
+// a statement means, unless that asks for it by name. The router answers it by itself, and only logs it for the parts
+// that may begin. A store judges any other, and rehearsals then run under its value.
+
+var (
+	customName = regexp.MustCompile(`^[a-z_][a-z0-9_]*(\.[a-z_][a-z0-9_]*)+$`)
+	timeLimit  = regexp.MustCompile(`^([0-9]{1,6})(ms|s|min)?$`)
+	timeLimits = []string{"lock_timeout", "statement_timeout", "idle_in_transaction_session_timeout"}
+)
+
+func isInert(name string) bool {
+	return slices.Contains(timeLimits, name) || name == "application_name" || customName.MatchString(name) && !strings.HasPrefix(name, "cleave.")
+}
+
+// trySetLocally answers SET LOCAL or set_config of inert settings. It returns "" if a store must.
+func (s *session) trySetLocally(r *request) (string, error) {
+	if r.Kind == analyze.Set && !r.Local || r.alone || s.tx.state != explicit || r.portal.MaxRows > 0 || s.tx.keepsSnapshot() ||
+		s.env.reported["client_encoding"] != "UTF8" || len(s.pinned) > 0 {
+		return "", nil
+	}
+	names, values, ok := s.localValues(r)
+	if !ok {
+		return "", nil
+	}
+	e := *s.env
+	for i, name := range names {
+		if values[i], ok = s.applyLocal(&e, name, values[i]); !ok {
+			return "", nil
+		}
+	}
+	row, fields := make([][]byte, len(names)), make([]pgproto3.FieldDescription, len(names))
+	for i, name := range names {
+		s.define(name)
+		for _, p := range s.tx.parts {
+			if p.conn != nil && isCustom(name) {
+				p.conn.MayDefine(name)
+			}
+		}
+		// Unlike set_config, SET takes no snapshot, so SET TRANSACTION may still follow it.
+		set := "SET LOCAL " + `"` + strings.ReplaceAll(name, ".", `"."`) + `" = '` + strings.ReplaceAll(values[i], "'", "''") + "'"
+		s.tx.record(logged{query: wire.Query{SQL: set, Once: true}, locals: []string{name}, value: &values[i]}, nil)
+		row[i] = append([]byte{}, values[i]...)
+	}
+	s.tx.setLocally = true
+	s.setEnv(&e)
+	if r.Kind == analyze.Set {
+		s.noRows(r)
+		return "SET", nil
+	}
+	for i, column := range r.LocalMemo.Load().(*localCalls).columns { //nolint:forcetypeassert // localValues has stored it
+		fields[i] = pgproto3.FieldDescription{Name: []byte(column), DataTypeOID: pgtype.TextOID, DataTypeSize: -1, TypeModifier: -1, Format: resultFormat(r, i)}
+	}
+	if r.portal.Describe {
+		s.out.Encode(&pgproto3.RowDescription{Fields: fields})
+	}
+	s.out.Row(row)
+	s.tx.queried = true
+	return "SELECT 1", nil
+}
+
+// applyLocal changes an env, and returns the value as SHOW would print it.
+func (s *session) applyLocal(e *env, name, value string) (shown string, ok bool) {
+	switch m := timeLimit.FindStringSubmatch(value); {
+	case !isInert(name) || !utf8.ValidString(value) || strings.ContainsRune(value, 0):
+		return "", false
+	case isCustom(name):
+		return value, s.isPlaceholder(name)
+	case name == "application_name":
+		e.reported = maps.Clone(e.reported)
+		e.reported[name] = value
+		return value, len(value) < 64 && !strings.ContainsFunc(value, func(c rune) bool { return c < ' ' || c > '~' })
+	case m == nil:
+		return "", false
+	default:
+		n, _ := strconv.Atoi(m[1])
+		limit := time.Duration(n) * timeUnits[cmp.Or(m[2], "ms")]
+		*[]*time.Duration{&e.timeouts.lock, &e.timeouts.statement, &e.timeouts.idleInTransaction}[slices.Index(timeLimits, name)] = limit
+		for _, unit := range []string{"d", "h", "min", "s", "ms"} {
+			if limit > 0 && limit%timeUnits[unit] == 0 {
+				return strconv.FormatInt(int64(limit/timeUnits[unit]), 10) + unit, limit < 24*time.Hour
+			}
+		}
+		return "0", true
+	}
+}
+
+// isPlaceholder says whether a custom setting takes any value, because no module of the stores' can define it.
+func (s *session) isPlaceholder(name string) bool {
+	prefix, _, _ := strings.Cut(name, ".")
+	found, ok := s.hot.prefixes.Load(prefix)
+	if !ok {
+		found, _ = s.hot.prefixes.LoadOrStore(prefix, &lazy[bool]{})
+	}
+	free, err := found.(*lazy[bool]).get(func() (free bool, _ error) { //nolint:forcetypeassert // the map holds nothing else
+		db, err := s.anyStore().Pool(s.ctx)
+		if err == nil {
+			err = db.QueryRow(s.ctx, `SELECT NOT EXISTS (SELECT FROM pg_settings WHERE starts_with(name, $1 || '.'))
+				AND NOT EXISTS (SELECT FROM pg_available_extensions WHERE name = $1) AND $1 <> 'auto_explain'`, prefix).Scan(&free)
+		}
+		return free, err
+	})
+	return free && err == nil
+}
+
+// localCalls is what is known of one shape of SET LOCAL or of a query of set_config calls.
+type localCalls struct {
+	sql     string
+	names   []string
+	values  []*pg.Node
+	columns []string
+}
+
+// localValues returns the settings that a statement sets, if their values are plain.
+func (s *session) localValues(r *request) (names, values []string, ok bool) {
+	q, ok := parameterized(r)
+	calls, _ := r.LocalMemo.Load().(*localCalls)
+	if !ok {
+		return nil, nil, false
+	}
+	if calls == nil || calls.sql != q.SQL {
+		calls = readLocalCalls(q.SQL)
+		r.LocalMemo.Store(calls)
+	}
+	for _, value := range calls.values {
+		text, ok := plainValue(value, &q, r.Kind == analyze.Set)
+		if values = append(values, text); !ok {
+			return nil, nil, false
+		}
+	}
+	return calls.names, values, values != nil
+}
+
+func readLocalCalls(sql string) *localCalls {
+	calls := &localCalls{sql: sql}
+	tree, err := analyze.Statement{SQL: sql}.Tree()
+	if err != nil {
+		return calls
+	}
+	if set := tree.GetVariableSetStmt(); set.GetKind() == pg.VariableSetKind_VAR_SET_VALUE && len(set.GetArgs()) == 1 {
+		calls.names, calls.values = []string{strings.ToLower(set.GetName())}, set.GetArgs()
+	}
+	for _, item := range tree.GetSelectStmt().GetTargetList() {
+		args := item.GetResTarget().GetVal().GetFuncCall().GetArgs()
+		if len(args) != 3 || args[0].GetAConst().GetSval() == nil {
+			return &localCalls{sql: sql}
+		}
+		calls.names, calls.values = append(calls.names, strings.ToLower(args[0].GetAConst().GetSval().GetSval())), append(calls.values, args[1])
+		calls.columns = append(calls.columns, cmp.Or(item.GetResTarget().GetName(), "set_config"))
+	}
+	return calls
+}
+
+// plainValue returns the text of a constant or a parameter. One that is a number must be cast to text, but in SET.
+func plainValue(n *pg.Node, q *wire.Query, takesNumbers bool) (string, bool) {
+	if cast := n.GetTypeCast(); cast != nil {
+		if _, name := analyze.SplitName(cast.GetTypeName().GetNames()); name != "text" || cast.GetTypeName().GetArrayBounds() != nil {
+			return "", false
+		}
+		n, takesNumbers = cast.GetArg(), true
+	}
+	switch i := int(n.GetParamRef().GetNumber()) - 1; {
+	case n.GetAConst().GetSval() != nil:
+		return n.GetAConst().GetSval().GetSval(), true
+	case n.GetAConst().GetIval() != nil:
+		return strconv.Itoa(int(n.GetAConst().GetIval().GetIval())), takesNumbers
+	case i < 0 || i >= len(q.Params) || q.Params[i] == nil:
+		return "", false
+	case i >= len(q.ParamOIDs) || slices.Contains([]uint32{0, pgtype.TextOID, pgtype.VarcharOID}, q.ParamOIDs[i]):
+		return string(q.Params[i]), true
+	case q.ParamFormat(i) == pgtype.BinaryFormatCode:
+		text, ok := shape.Text(q.ParamOIDs[i], q.Params[i])
+		return text, ok && takesNumbers && q.ParamOIDs[i] != pgtype.BoolOID
+	default:
+		value, parses := shape.Binary(q.ParamOIDs[i], string(q.Params[i]))
+		text, _ := shape.Text(q.ParamOIDs[i], value)
+		return text, parses && takesNumbers
+	}
+}
+
+// endLocals follows a commit, ahead of keepSettings.
+func (s *session) endLocals() {
+	if s.tx.setLocally {
+		s.setEnv(s.tx.env)
+	}
+}
+
+// hasPlainSettings says whether the transaction has done nothing to its settings but give named ones values until it ends.
+func (s *session) hasPlainSettings() bool {
+	return !s.tx.settingsLast && !slices.ContainsFunc(s.tx.log, func(l logged) bool {
+		return l.savepoint == "" && (l.locals == nil || slices.ContainsFunc(l.locals, func(name string) bool {
+			return strings.HasPrefix(name, "transaction") || strings.HasPrefix(name, "cleave.") || name == "session_replication_role"
+		}))
+	})
+}
+
+// localSettings returns those values. It asks a store for the ones that it has not set itself.
+func (s *session) localSettings() (values map[string]string, err error) {
+	for i := range s.tx.log {
+		l := &s.tx.log[i]
+		for _, name := range l.locals {
+			if values == nil {
+				values = map[string]string{}
+			}
+			if l.value != nil {
+				values[name] = *l.value
+				continue
+			}
+			// A later entry has the same name if it has changed it, so its present value is all that matters.
+			if _, known := s.tx.shown[name]; !known {
+				results, err := s.exec(s.tx.part(s.nearestStore()), wire.Text(`SELECT pg_catalog.current_setting($1)`, name))
+				if err != nil {
+					return nil, err
+				}
+				if s.tx.shown == nil {
+					s.tx.shown = map[string]string{}
+				}
+				s.tx.shown[name] = string(results[0].Rows[0][0])
+			}
+			values[name] = s.tx.shown[name]
+		}
+	}
+	return values, nil
+}
+
+// rehearsalSettings are the session's, with those of the transaction's that are not inert.
+func (s *session) rehearsalSettings() (*pool.Settings, error) {
+	locals, err := s.localSettings()
+	if maps.DeleteFunc(locals, func(name, _ string) bool { return isInert(name) && (!isCustom(name) || s.isPlaceholder(name)) }); len(locals) == 0 {
+		return s.settings, err
+	}
+	values := s.settings.Values()
+	maps.Copy(values, locals)
+	return pool.NewSettings(values), err
+}

@@ -1,0 +1,212 @@
+package router
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/queue"
+	"cleave/internal/hot/shape"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// rehearseInsert defers an insert if its rows pass their checks, take no key that is taken or claimed, and have their parents.
+func (s *session) rehearseInsert(r *request, at *store.Store) (answer, error) {
+	d := &s.tx.deferral
+	if s.tx.hasWritten(at) && !d.ordered() {
+		return answer{obstacle: errWritten}, nil
+	}
+	sc, obstacle := s.scriptOfWrite(r.hot.template, at)
+	if obstacle != "" {
+		return answer{obstacle: obstacle}, nil
+	}
+	in := sc.insertion
+	hides := d.ordered() && !d.ticket.drew && !s.asksForSequences() && !slices.ContainsFunc(in.Slots, func(slot shape.Slot) bool { return !slot.Hidden })
+	var ids []int64
+	if d.ordered() && !hides && len(in.Slots) > 0 {
+		var err error
+		if ids, err = s.takeIDs(in.Slots); ids == nil {
+			return answer{obstacle: errNoTicket}, err
+		}
+	}
+	q, obstacle, err := s.bindRehearsal(r, &in.Query, in.Timed, func(need shape.Need) []byte {
+		if need.Kind == shape.Draws {
+			return strconv.AppendBool(nil, !d.ordered())
+		} else if ids != nil {
+			return strconv.AppendInt(nil, ids[need.Index], 10)
+		}
+		return nil
+	})
+	if obstacle != "" || err != nil {
+		return answer{obstacle: obstacle}, err
+	}
+	withResults(&q, r, in.Width, in.Returns)
+	for claimed := false; ; claimed = true {
+		result, obstacle, err := s.rehearseIn(at, sc, q, len(in.Slots) > 0 && !hides)
+		if obstacle != "" || err != nil {
+			return answer{obstacle: obstacle}, err
+		}
+		rows := in.Read(result)
+		item := &deferred{at: at, table: in.Table, script: sc}
+		a, again, err := s.judgeRows(item, rows, claimed)
+		if again {
+			continue
+		}
+		if a != (answer{}) || err != nil {
+			return a, err
+		}
+		s.keepInsert(r, item, rows, ids, hides)
+		return answer{tag: "INSERT 0 " + strconv.Itoa(len(rows))}, nil
+	}
+}
+
+const (
+	errWritten  shape.Obstacle = "its transaction has written to the store"
+	errNoTicket shape.Obstacle = "its row is changed too often outside the queue"
+	errNoParent shape.Obstacle = "a parent is missing"
+	errTaken    shape.Obstacle = "a unique key is taken"
+)
+
+// judgeRows gives the item its rows, and returns no answer if they may be deferred. Again says that another transaction
+// has had one of their keys, and may have committed.
+func (s *session) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a answer, again bool, err error) {
+	d, in := &s.tx.deferral, item.script.insertion
+	var claims []string
+	var peeks []func() bool
+	for _, row := range rows {
+		switch {
+		case !row.Allowed:
+			return answer{obstacle: errDenied}, false, nil
+		case !row.Passes || row.Duplicate && !in.Skips:
+			return answer{doomed: true}, false, nil
+		case row.Duplicate:
+			return answer{obstacle: errTaken}, false, nil
+		}
+		own := &ownRow{values: row.Values}
+		item.rows = append(item.rows, own)
+		var children []*catalog.ForeignKey // of parents that nobody else can see
+		for _, parent := range row.Parents {
+			key := in.Table.Relation.ForeignKeys[parent.Reference]
+			secured := d.owns(key.Parent, key.ParentColumns, parent.Values) || key.Parent == in.Table.Relation &&
+				slices.ContainsFunc(rows, func(r shape.Row) bool {
+					return slices.Equal(in.Table.Texts(r.Values, key.ParentColumns), parent.Values)
+				})
+			if secured {
+				children = append(children, key)
+			} else if secured, a.obstacle, err = s.findParent(item.at, key, parent, &peeks); a.obstacle != "" || err != nil {
+				return a, false, err
+			}
+			own.parents = append(own.parents, batch.Parent{Reference: parent.Reference, Values: parent.Values, Secured: secured})
+		}
+		for _, claim := range row.Claims {
+			if slices.Contains(own.claims, claim.Name) || slices.ContainsFunc(item.rows, func(r *ownRow) bool { return slices.Contains(r.claims, claim.Name) }) ||
+				d.has(func(other *deferred) bool {
+					return slices.ContainsFunc(other.rows, func(r *ownRow) bool { return slices.Contains(r.claims, claim.Name) })
+				}) {
+				return answer{obstacle: errTaken}, false, nil
+			}
+			if own.claims = append(own.claims, claim.Name); !slices.ContainsFunc(children, func(k *catalog.ForeignKey) bool { return in.Table.Covers(claim, k) }) {
+				claims = append(claims, claim.Name)
+			}
+		}
+	}
+	if claims != nil && !claimed {
+		if a, again, err = s.claim(item.at, claims); again || a.obstacle != "" || err != nil {
+			return a, again, err
+		}
+	}
+	if slices.ContainsFunc(peeks, func(present func() bool) bool { return !present() }) {
+		return answer{obstacle: errNoParent}, false, s.interruption()
+	}
+	return answer{}, false, nil
+}
+
+// claim waits for other deferring transactions that have one of the keys, as an insert would wait for theirs.
+func (s *session) claim(at *store.Store, names []string) (a answer, again bool, err error) {
+	reply, err := s.askQueue([]*store.Store{at}, &batch.Request{Request: queue.Request{Want: queue.Claim, Rows: names}})
+	switch {
+	case err != nil:
+		return a, false, err
+	case reply.Verdict == queue.Recheck:
+		err = s.barrier.Wait(s.ctx, at, wholeStore)
+		return a, err == nil, err
+	case reply.Verdict != queue.Granted:
+		a.obstacle = errTaken
+	}
+	return a, false, nil
+}
+
+// findParent looks for a parent that the transaction has not deferred. It may only start to, and add to peeks.
+func (s *session) findParent(child *store.Store, key *catalog.ForeignKey, parent shape.Parent, peeks *[]func() bool) (secured bool, _ shape.Obstacle, _ error) {
+	at, err := s.owner(key.Parent, false)
+	switch {
+	case err != nil:
+		return false, "", err
+	case parent.Sought != (at == child) || !parent.Sought && !key.StandIn:
+		return false, "a parent has just moved", nil
+	case parent.Sought && !parent.Present:
+		return false, errNoParent, nil
+	case s.tx.deferral.updates(at, key, parent.Values):
+		return true, "", nil
+	case parent.Sought && !parent.Lockable && !s.tx.hasWritten(at):
+		return false, errDenied, nil
+	case parent.Sought:
+		return false, "", nil
+	case s.tx.hasWritten(at): // it may be the transaction's own, which nobody else can see
+		if err = s.enforcer().Pin(s.ctx, key, parent.Values); errors.Is(err, foreignkey.ErrCannotPin) {
+			return false, errNoParent, nil
+		}
+		return true, "", err
+	}
+	*peeks = append(*peeks, s.prober.Peek(s.ctx, keyTx{s}.Client(), at, key, parent.Values))
+	return false, "", nil
+}
+
+// updates says whether a pending update is of this parent. The batch then locks it, and finds whether it is still there.
+func (d *deferral) updates(at *store.Store, key *catalog.ForeignKey, values []string) bool {
+	name := ""
+	return d.has(func(item *deferred) bool {
+		if !item.isUpdate() || item.table.Table != key.Parent.Qualified {
+			return false
+		}
+		if name == "" {
+			name = shape.NameParent(at.Name, key, values)
+		}
+		return slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Row == name })
+	})
+}
+
+// keepInsert defers the rows, and answers.
+func (s *session) keepInsert(r *request, item *deferred, rows []shape.Row, ids []int64, hides bool) {
+	in := item.script.insertion
+	s.putOff(r, item)
+	for i, slot := range in.Slots {
+		value := ""
+		switch {
+		case hides:
+			item.rows[slot.Row].hidden = append(item.rows[slot.Row].hidden, slot)
+		case ids != nil:
+			value = strconv.FormatInt(ids[i], 10)
+		case slot.Column >= 0:
+			value, _ = shape.Text(in.Table.Columns[slot.Column].BaseOID, rows[slot.Row].Values[slot.Column])
+		}
+		s.noteDeferredDraw(slot.Sequence, value)
+	}
+	for _, row := range rows {
+		if in.Returns > 0 {
+			s.out.Row(row.Returning)
+		}
+	}
+}
+
+// noteDeferredDraw keeps what currval and lastval are to give. An empty value is one that the router does not know.
+func (s *session) noteDeferredDraw(sequence *catalog.Relation, value string) {
+	s.missPending()
+	v := &s.sequences
+	v.put(keyOf(sequence), value)
+	v.put(lastValue, value)
+	v.last, v.role, v.schema, s.tx.lastDrew = keyOf(sequence), "", 0, nil
+}

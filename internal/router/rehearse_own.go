@@ -1,0 +1,143 @@
+package router
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// This file answers the statements that concern only rows whose inserts the transaction has deferred.
+
+const errNotOwn shape.Obstacle = "it may read other rows than its transaction's own"
+
+// concerns says whether a table has pending rows, or could refer to one.
+func (d *deferral) concerns(table *catalog.Relation) bool {
+	return d.has(func(item *deferred) bool {
+		return item.table.Table == table.Qualified ||
+			slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Parent.Qualified == item.table.Table })
+	})
+}
+
+func (s *session) rehearseAmendment(r *request, at *store.Store, def *shape.Table, row *ownRow) (answer, error) {
+	u, d := &r.hot, &s.tx.deferral
+	if def.Relation != u.Table {
+		return answer{obstacle: "its table is being changed"}, nil
+	}
+	sc, obstacle := s.script(u.template, at, "amendment", func(sc *script) (err error) {
+		sc.amendment, err = u.RehearseAmendment(def, sc.paramOIDs)
+		return err
+	})
+	if obstacle != "" {
+		return answer{obstacle: obstacle}, nil
+	}
+	if len(row.hidden) > 0 {
+		if ok, err := s.revealIDs(); !ok {
+			return answer{obstacle: errNoTicket}, err
+		}
+	}
+	q, obstacle, err := s.bindRehearsal(r, &sc.amendment.Query, false, func(need shape.Need) []byte { return row.values[need.Index] })
+	if obstacle != "" || err != nil {
+		return answer{obstacle: obstacle}, err
+	}
+	s.tx.clock.loose = false
+	width := len(row.values)
+	withResults(&q, r, width+1+sc.amendment.Returns, sc.amendment.Returns)
+	result, obstacle, err := s.rehearseIn(at, sc, q, false)
+	if obstacle != "" || err != nil {
+		return answer{obstacle: obstacle}, err
+	}
+	if len(result.Rows) > 0 && !shape.IsTrue(result.Rows[0][width]) {
+		return answer{obstacle: "it changes a key of its transaction's own row, or fails a check"}, nil
+	}
+	s.describeRehearsed(r, sc)
+	for _, fields := range result.Rows {
+		d.amended = append(d.amended, amendment{row, row.values, s.tx.lastSavepoint})
+		if row.values = fields[:width:width]; u.Returns {
+			s.out.Row(fields[width+1:])
+		}
+	}
+	return answer{tag: "UPDATE " + strconv.Itoa(len(result.Rows))}, nil
+}
+
+func (s *session) rehearseRead(r *request) (answer, error) {
+	u, d := &r.hot, &s.tx.deferral
+	owns := func(table *catalog.Relation, column *catalog.Column, value string) bool {
+		return d.owns(table, []*catalog.Column{column}, []string{value})
+	}
+	if r.Opaque || r.MayWrite || slices.ContainsFunc(r.Reads, func(rel *catalog.Relation) bool { return !slices.Contains(u.reading.Tables, rel) }) ||
+		slices.ContainsFunc(u.reading.Tables, s.hasReallyWritten) || !u.reading.Confined(&u.query, owns) {
+		return answer{obstacle: errNotOwn}, nil
+	}
+	var rows []*ownRow
+	var counts []int
+	for _, table := range u.reading.Tables {
+		own, def := d.ownRows(table.Qualified)
+		if def != nil && def.Relation != table {
+			return answer{obstacle: "its table is being changed"}, nil
+		}
+		rows, counts = append(rows, own...), append(counts, len(own))
+	}
+	at := s.readerOfOwn(u.reading.Tables[0])
+	sc, obstacle := s.script(u.template, at, fmt.Sprint(counts), func(sc *script) (err error) { return s.writeReading(u.template, sc, counts) })
+	if obstacle != "" {
+		return answer{obstacle: obstacle}, nil
+	}
+	if slices.ContainsFunc(rows, func(row *ownRow) bool { return len(row.hidden) > 0 }) {
+		if ok, err := s.revealIDs(); !ok {
+			return answer{obstacle: errNoTicket}, err
+		}
+	}
+	var values [][]byte
+	for _, row := range rows {
+		values = append(values, row.values...)
+	}
+	q, obstacle, err := s.bindRehearsal(r, sc.reading, false, func(need shape.Need) []byte { return values[need.Index] })
+	if obstacle != "" || err != nil {
+		return answer{obstacle: obstacle}, err
+	}
+	s.tx.clock.loose, q.ResultFormats = false, r.query.ResultFormats
+	p := s.ride(at, wire.Query{SQL: u.reading.MayReadSQL()}, q)
+	if p.err != nil || string(p.results[0].Rows[0][0]) != "t" {
+		logRehearsal(q, p.err)
+		return answer{obstacle: errUnrehearsed}, s.interruption()
+	}
+	s.describeRehearsed(r, sc)
+	for _, row := range p.results[1].Rows {
+		s.out.Row(row)
+	}
+	return answer{tag: p.results[1].Tag}, nil
+}
+
+// readerOfOwn is the store that evaluates such a query. Any could.
+func (s *session) readerOfOwn(table *catalog.Relation) *store.Store {
+	if at := s.view.Place(table.Group).Store; at != nil {
+		return at
+	}
+	return s.anyStore()
+}
+
+func (s *session) writeReading(t *template, sc *script, counts []int) (err error) {
+	defs := make([]*shape.Table, len(counts))
+	for i, table := range t.reading.Tables {
+		if defs[i], err = s.definition(table, s.readerOfOwn(table)); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(defs[i].Columns, func(c *shape.Column) bool { return !c.Portable }) {
+			return shape.Obstacle("a value is of a type that cannot be carried")
+		}
+	}
+	sc.reading, err = t.reading.Rehearse(defs, counts, sc.paramOIDs)
+	return err
+}
+
+// hasReallyWritten says whether a store may have rows of the transaction's in a table.
+func (s *session) hasReallyWritten(table *catalog.Relation) bool {
+	return slices.ContainsFunc(s.tx.parts, func(p *part) bool {
+		return slices.Contains(p.wrote, table.Qualified) || slices.Contains(p.wrote, store.AllTables)
+	})
+}

@@ -1,0 +1,188 @@
+package router
+
+import (
+	"log/slog"
+	"slices"
+	"strconv"
+	"time"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/queue"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
+	"cleave/internal/store"
+)
+
+// scarceWait is how long an update waits to learn whether the updates ahead of it leave it anything.
+const scarceWait = time.Second
+
+const (
+	errReturns shape.Obstacle = "its client waits for what it returns"
+	errScarce  shape.Obstacle = "another update could change its outcome"
+	errTwice   shape.Obstacle = "it depends on an earlier update of its transaction"
+)
+
+// canWait says whether the client has sent enough of its transaction to be given a statement's real results.
+func (s *session) canWait(r *request) bool {
+	if r.simple {
+		return r.alone
+	}
+	return r.next != 'H' && (s.tx.state == implicit || r.next != 'S' && (r.hot.Returns || s.hasHoles()))
+}
+
+// rehearseUpdate defers an update if its answer is all but certain, or if the client can wait for the real one.
+func (s *session) rehearseUpdate(r *request, at *store.Store) (answer, error) {
+	u, wait := &r.hot, s.canWait(r)
+	if u.Returns && !wait {
+		return answer{obstacle: errReturns}, nil
+	}
+	if len(s.tx.deferral.held) > 0 && !s.tx.deferral.sole && s.tx.hasWritten(at) {
+		return answer{obstacle: "its transaction holds a hot row"}, nil
+	}
+	sc, obstacle := s.scriptOfWrite(u.template, at)
+	if obstacle != "" {
+		return answer{obstacle: obstacle}, nil
+	}
+	item := &deferred{at: at, table: sc.probe.Table, script: sc, hole: wait}
+	if a, err := s.foresee(r, item); a != (answer{}) || err != nil {
+		return a, err
+	}
+	matched := 0
+	for _, step := range item.steps {
+		if step.Matches {
+			matched++
+		}
+	}
+	item.tag = "UPDATE " + strconv.Itoa(matched)
+	if matched == 0 && !wait && !s.tx.deferral.ordered() { // as in PostgreSQL, it has locked nothing
+		s.describeRehearsed(r, sc)
+		s.revealed(nil)
+		return answer{tag: item.tag}, nil
+	}
+	if err := s.awaitFree(item); err != nil {
+		return answer{}, err
+	}
+	item.request = request{Statement: r.Statement, query: r.query.Clone()}
+	if s.putOff(r, item); wait {
+		return answer{tag: holeTag}, nil
+	}
+	s.revealed(nil)
+	return answer{tag: item.tag}, nil
+}
+
+// foresee gives the item its steps. When the rivals under way might take what is left, it lets them finish first, so
+// that selling out costs a wait rather than an abort.
+func (s *session) foresee(r *request, item *deferred) (answer, error) {
+	u, d := &r.hot, &s.tx.deferral
+	for start, barred, sole := time.Now(), false, false; ; {
+		earlier, a, err := s.probeUpdate(r, item, (u.rivals+1)*len(s.cluster.Routers))
+		if a != (answer{}) || err != nil {
+			return a, err
+		}
+		every := func(holds func(shape.Step) bool) bool {
+			return !slices.ContainsFunc(item.steps, func(step shape.Step) bool { return !holds(step) })
+		}
+		refused := !every(func(step shape.Step) bool { return step.Matches && step.Passes })
+		plenty := every(func(step shape.Step) bool { return !step.Matches || step.Plenty })
+		switch {
+		case earlier && (refused || !plenty):
+			return answer{obstacle: errTwice}, nil
+		case refused && !barred: // a client that is told no may give up, and then no commit checks the answer
+			if barred = true; len(crossedReads(item.at.Last().State, r)) > 0 {
+				if err := s.barrier.Wait(s.ctx, item.at, []string{item.table.Table}); err != nil {
+					return answer{}, err
+				}
+				continue
+			}
+		}
+		switch {
+		case !every(func(step shape.Step) bool { return step.Passes }):
+			return answer{doomed: true}, nil
+		case plenty || sole:
+			return answer{}, nil
+		case u.rivals > 0 && time.Since(start) < scarceWait && every(func(step shape.Step) bool { return !step.Matches || step.Repeats }):
+			s.hot.heat.Release(d.counted...)
+			slept := sleep.For(s.ctx, 2*time.Millisecond+time.Since(start)/4)
+			u.rivals = 0
+			for _, row := range d.counted {
+				if others := s.hot.heat.Claim(item.table.Table, row); u.rows == nil || slices.Contains(u.rows, row) {
+					u.rivals = max(u.rivals, others)
+				}
+			}
+			if !slept {
+				return answer{}, s.interruption()
+			}
+		case item.hole:
+			return answer{}, nil
+		case r.Time.Stored && item.at.Index == 0 && (len(d.held) == 0 || d.sole):
+			// Its trigger could not be given the transaction's time. It has the row to itself instead, and stays deferred.
+			if sole, err = s.holdSole(item); !sole {
+				return answer{obstacle: errScarce}, err
+			}
+		default:
+			return answer{obstacle: errScarce}, nil
+		}
+	}
+}
+
+// probeUpdate rehearses once. Earlier says that a pending update of the same kind is of one of its rows, and counts as a rival.
+func (s *session) probeUpdate(r *request, item *deferred, rivals int) (earlier bool, _ answer, _ error) {
+	d, probe := &s.tx.deferral, item.script.probe
+	q, obstacle, err := s.bindRehearsal(r, &probe.Query, true, func(shape.Need) []byte { return strconv.AppendInt(nil, int64(rivals+len(d.items)), 10) })
+	if obstacle != "" || err != nil {
+		return false, answer{obstacle: obstacle}, err
+	}
+	result, obstacle, err := s.rehearseIn(item.at, item.script, q, false)
+	if obstacle != "" || err != nil {
+		return false, answer{obstacle: obstacle}, err
+	}
+	if item.steps = probe.Read(result); item.steps == nil {
+		return false, answer{obstacle: "its key finds no row, or one twice"}, nil
+	}
+	if !item.steps[0].Allowed {
+		return false, answer{obstacle: errDenied}, nil
+	}
+	for other := range d.pending {
+		if other.table.Table != item.table.Table {
+			continue
+		}
+		if !other.isUpdate() && r.hot.rows == nil {
+			return false, answer{obstacle: errTwice}, nil
+		}
+		if !slices.ContainsFunc(other.steps, func(a shape.Step) bool {
+			return slices.ContainsFunc(item.steps, func(b shape.Step) bool { return a.Row == b.Row })
+		}) || !slices.ContainsFunc(other.script.probe.Sets, func(column int) bool { return slices.Contains(probe.Reads, column) }) {
+			continue
+		}
+		if earlier = true; other.script != item.script || !sameInputs(other.steps, item.steps) {
+			return false, answer{obstacle: errTwice}, nil
+		}
+	}
+	return earlier, answer{}, nil
+}
+
+func sameInputs(a, b []shape.Step) bool {
+	return slices.EqualFunc(a, b, func(a, b shape.Step) bool { return slices.EqualFunc(a.Inputs, b.Inputs, slices.Equal) })
+}
+
+// awaitFree waits at the statement while a client holds its row, if waiting at the commit could be told from that.
+func (s *session) awaitFree(item *deferred) error {
+	if t := s.env.timeouts; item.hole || t.lock == 0 && t.statement == 0 && !s.tx.isLate() {
+		return nil
+	}
+	_, err := s.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Free, Rows: rowsOf(item)}}, item.script.spec)
+	return err
+}
+
+func rowsOf(item *deferred) []string {
+	rows := make([]string, len(item.steps))
+	for i, step := range item.steps {
+		rows[i] = step.Row
+	}
+	return rows
+}
+
+func logRehearsal(q wire.Query, err error) {
+	slog.Debug("a rehearsal has failed", "query", q.SQL, "error", err)
+}

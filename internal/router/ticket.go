@@ -1,0 +1,159 @@
+package router
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"strconv"
+
+	"cleave/internal/hot"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/queue"
+	"cleave/internal/hot/shape"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// An update is also a mutex: what follows it sees the writes of all who had the row before, and its ids are later than
+// theirs. So a transaction takes a ticket in the queue before it reads or is shown an id after a deferred update.
+// It draws all the ids that its kind is in the habit of needing at once, since two transactions that drew from two
+// sequences in opposite orders could not both commit.
+
+// ticket is what the queue has granted a transaction.
+type ticket struct {
+	taken bool
+	drew  bool
+	rows  []string
+	reads []string
+	ids   map[hot.Sequence][]int64 // that it has yet to use
+	runs  []batch.Seen             // of the servers that drew them
+}
+
+var errPassed = errOtherwise("Another transaction has had a hot row between its update of that row and its commit.")
+
+// extendTicket makes the ticket cover the pending updates, and these reads and draws. It returns false if none is to be had.
+func (s *session) extendTicket(reads []string, draws map[hot.Sequence]int, more bool) (bool, error) {
+	d := &s.tx.deferral
+	k, rows := &d.ticket, d.updatedRows()
+	news := func(all, known []string) bool {
+		return slices.ContainsFunc(all, func(item string) bool { return !slices.Contains(known, item) })
+	}
+	if k.taken && draws == nil && !news(rows, k.rows) && !news(reads, k.reads) {
+		return true, nil
+	}
+	r := &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: rows, Reads: reads, IDs: draws != nil, More: more, Ticketed: k.taken}}
+	stores, specs := d.places()
+	sequences := slices.Collect(maps.Keys(draws))
+	for _, sequence := range sequences {
+		at := s.view.Place(sequence.Group).Store
+		r.Draws = append(r.Draws, batch.Draw{Store: at.Name, Sequence: sequence.Name, Group: sequence.Group, Count: draws[sequence]})
+	}
+	reply, err := s.askQueue(stores, r, specs...)
+	if err != nil || reply.Verdict == queue.Denied {
+		return false, err
+	}
+	if reply.Verdict != queue.Granted {
+		return false, errPassed
+	}
+	k.taken, k.drew, k.rows, k.reads = true, k.drew || draws != nil, rows, append(k.reads, reads...)
+	for i, drawn := range reply.Drawn {
+		if k.ids == nil {
+			k.ids = map[hot.Sequence][]int64{}
+		}
+		k.ids[sequences[i]] = append(k.ids[sequences[i]], drawn.Values...)
+		k.runs = append(k.runs, batch.Seen{Store: r.Draws[i].Store, Run: drawn.Run})
+	}
+	return true, nil
+}
+
+// places returns the stores and the specs of the pending updates.
+func (d *deferral) places() (stores []*store.Store, specs []*batch.Interned) {
+	for item := range d.pending {
+		if item.isUpdate() && !slices.Contains(specs, item.script.spec) {
+			stores, specs = append(stores, item.at), append(specs, item.script.spec)
+		}
+	}
+	return stores, specs
+}
+
+func sequenceOf(slot shape.Slot) hot.Sequence {
+	return hot.Sequence{Name: slot.Sequence.Qualified, Group: slot.Sequence.Group}
+}
+
+// takeIDs returns an id for each slot, after it has given theirs to the rows that came earlier. It returns nil if no ticket is to be had.
+func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
+	d := &s.tx.deferral
+	k, needed := &d.ticket, map[hot.Sequence]int{}
+	hidden := func(visit func(*deferred, *ownRow, shape.Slot)) {
+		for item := range d.pending {
+			for _, row := range item.rows {
+				for _, slot := range row.hidden {
+					visit(item, row, slot)
+				}
+			}
+		}
+	}
+	hidden(func(_ *deferred, _ *ownRow, slot shape.Slot) { needed[sequenceOf(slot)]++ })
+	for _, slot := range slots {
+		needed[sequenceOf(slot)]++
+	}
+	maps.DeleteFunc(needed, func(sequence hot.Sequence, n int) bool { return n <= len(k.ids[sequence]) })
+	var draws map[hot.Sequence]int
+	if !k.taken {
+		d.study.first.Await(s.ctx)
+	}
+	expected := d.study.first.Expect()
+	if len(needed) > 0 {
+		draws = needed
+		for sequence, n := range expected.Draws {
+			if place := s.view.Place(sequence.Group); !k.drew && place.Open && place.Store.Last().Valid() && s.hasSequence(sequence.Name) {
+				draws[sequence] = max(draws[sequence], n)
+			}
+		}
+	}
+	if ok, err := s.extendTicket(nil, draws, expected.More); !ok {
+		return nil, err
+	}
+	next := func(slot shape.Slot) (id int64) {
+		sequence := sequenceOf(slot)
+		id, k.ids[sequence] = k.ids[sequence][0], k.ids[sequence][1:]
+		k.use(d, s.view.Place(sequence.Group).Store)
+		return id
+	}
+	var err error
+	hidden(func(item *deferred, row *ownRow, slot shape.Slot) {
+		id, fits := strconv.FormatInt(next(slot), 10), false
+		if row.values[slot.Column], fits = shape.Binary(item.table.Columns[slot.Column].BaseOID, id); !fits {
+			err = errOtherwise("Sequence " + slot.Sequence.Qualified + " has outgrown its column.")
+		}
+		s.noteDeferredDraw(slot.Sequence, id)
+	})
+	hidden(func(_ *deferred, row *ownRow, _ shape.Slot) { row.hidden = nil })
+	ids := make([]int64, len(slots))
+	for i, slot := range slots {
+		ids[i] = next(slot)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return ids, nil
+}
+
+// use notes that the transaction has an id from a store, which only the server that drew it may store.
+func (k *ticket) use(d *deferral, at *store.Store) {
+	if i := slices.IndexFunc(k.runs, func(run batch.Seen) bool { return run.Store == at.Name }); i >= 0 {
+		d.noteSeen(batch.Seen{Store: at.Name, Disturbance: math.MaxInt64, Run: k.runs[i].Run}, true)
+	}
+}
+
+// revealIDs gives the pending rows the ids that have been left to their batch.
+func (s *session) revealIDs() (bool, error) {
+	ids, err := s.takeIDs(nil)
+	return ids != nil, err
+}
+
+// hasSequence says whether a name that a habit has kept is still a sequence's.
+func (s *session) hasSequence(name string) bool {
+	parts := catalog.SplitName(name)
+	return s.view.Catalog.Lookup(nil, parts[0], parts[len(parts)-1]) != nil
+}
