@@ -31,6 +31,7 @@ type sequenceValues struct {
 	role   string            // that could read lastval,
 	schema uint64            // under this schema
 	since  time.Time         // it must not be given values that were cached before this
+	late   []*analyze.Plan   // of the triggers that may draw when its transaction commits
 	set    bool              // its transaction may have called setval
 }
 
@@ -101,6 +102,11 @@ func (s *session) noteDraw(p *part, plan *analyze.Plan) {
 		return
 	}
 	tx := &s.tx
+	for _, trigger := range plan.State.AtCommit {
+		if !slices.Contains(s.sequences.late, trigger) {
+			s.sequences.late = append(s.sequences.late, trigger)
+		}
+	}
 	d := draw{p, plan, slices.ContainsFunc(tx.draws, func(other draw) bool { return other.at == p && (other.doubtful || tx.lastDrew != p) })}
 	tx.draws = append(slices.DeleteFunc(tx.draws, func(other draw) bool { return other.at == p && other.plan == plan }), d)
 	tx.lastDrew = p
@@ -186,6 +192,10 @@ func (v *sequenceValues) forget() { *v = sequenceValues{since: time.Now()} }
 
 // missDraws gives up on the values that have not been read back.
 func (s *session) missDraws() {
+	for _, trigger := range s.sequences.late {
+		s.miss(trigger)
+	}
+	s.sequences.late = nil
 	if s.missPending(); s.sequences.set {
 		s.sequences.set, s.sequences.since = false, time.Now()
 	}

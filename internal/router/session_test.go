@@ -18,8 +18,7 @@ import (
 var sessionSchema = plainSchema + `CREATE EXTENSION pg_trgm;` + forEach(`
 	ALTER TABLE @_log ADD serial serial, ADD at timestamptz, ADD days daterange, ADD note text;
 	CREATE FUNCTION @_run(sql text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM @; EXECUTE sql; END $$;
-	CREATE FUNCTION @_open(name text) RETURNS refcursor LANGUAGE plpgsql AS $$
-		DECLARE c refcursor := name; BEGIN OPEN c FOR SELECT '@', id FROM @ ORDER BY id; RETURN c; END $$;`)
+	CREATE FUNCTION @_open(c refcursor) RETURNS refcursor LANGUAGE plpgsql AS $$ BEGIN OPEN c FOR SELECT '@', id FROM @ ORDER BY id; RETURN c; END $$;`)
 
 // session returns another client of both databases, with more of a connection string.
 func (c *compared) session(t *testing.T, options string) *compared {
@@ -275,6 +274,10 @@ func sequenceValuesAreTheSessions(t *testing.T, c *compared) {
 		`RESET ROLE`, `ALTER SEQUENCE plain RENAME TO simple`, `SELECT currval('simple'), lastval()`,
 		`DROP SEQUENCE simple`, `SELECT lastval()`, `CREATE SEQUENCE simple`, `SELECT currval('simple')`)
 	c.ok(`BEGIN`, `INSERT INTO b_log DEFAULT VALUES`, `INSERT INTO a_log DEFAULT VALUES`, `SELECT label_last()`, `ROLLBACK`)
+	c.ok(`CREATE FUNCTION draw() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM nextval('simple'); RETURN NULL; END $$; CREATE TABLE checked (id serial);
+		CREATE CONSTRAINT TRIGGER draw AFTER INSERT ON checked INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION draw()`,
+		`BEGIN`, `INSERT INTO checked DEFAULT VALUES`, `SELECT lastval()`, `COMMIT`, `SELECT currval('checked_id_seq')`)
+	require.Equal(t, sqlstate.Unsupported, c.routedCode(`SELECT lastval()`))
 	c.ok(`CREATE TEMP TABLE scratch (id serial)`, `INSERT INTO scratch DEFAULT VALUES`, `SELECT lastval(), currval('scratch_id_seq')`)
 	for _, ask := range []string{`SELECT label_last()`, `SELECT last_or_null()`, `SELECT a_run('SELECT last' || 'val()')`} {
 		require.Equal(t, sqlstate.Unsupported, c.routedCode(`BEGIN`, `INSERT INTO a_log DEFAULT VALUES`, `INSERT INTO b_log DEFAULT VALUES`, ask), ask)
@@ -311,6 +314,7 @@ func timeWordsAreTheTransactionsTime(t *testing.T, c *compared) {
 		for _, table := range []string{"c", "a", "b"} {
 			put(conn, `INSERT INTO `+table+`_log (id, at, days, note) VALUES (60, 'now', '[yesterday,tomorrow)', 'now')`)
 			put(conn, `INSERT INTO `+table+`_log (id, at, days, note) VALUES (60, $1, $2, $3 || format('%s', ' today'))`, " NOW", "[today,)", "not now")
+			put(conn, `INSERT INTO `+table+`_log (id, at, days, note) VALUES (60, $1::text::timestamptz, '[now,)'::text::daterange, 'cast')`, "now")
 		}
 	}
 	c.ok(forEach(`SELECT at = now(), days, note, 'today 10:30' = at::date + time '10:30' FROM @_log WHERE id = 60 ORDER BY 3;`), `COMMIT`,

@@ -82,15 +82,23 @@ func (s *session) timesAmong(r *request, tree *pg.Node, params []int) (constants
 		}
 		return constants, nil, nil
 	}
+	cast := txtime.CastToTime(tree)
 	if params != nil {
 		types, err := s.parameterTypes(r, r.query.SQL)
 		if err != nil {
 			return nil, nil, err
 		}
-		params = slices.DeleteFunc(params, func(i int) bool { return i >= len(types) || !isTimeType(r, types[i]) })
+		params = slices.DeleteFunc(params, func(i int) bool {
+			isCast := slices.ContainsFunc(cast, func(n *pg.Node) bool { return int(n.GetParamRef().GetNumber()) == i+1 })
+			return !isCast && (i >= len(types) || !isTimeType(r, types[i]))
+		})
 	}
 	next := len(r.query.Params)
 	for _, n := range txtime.UncastWords(tree) {
+		if slices.Contains(cast, n) {
+			constants = append(constants, n)
+			continue
+		}
 		constant := n.Node
 		n.Node = pg.MakeParamRefNode(int32(next+1), 0).Node
 		sql, err := analyze.Print(tree)

@@ -48,7 +48,7 @@ func parseBody(f *catalog.Function) (b body) {
 		header = fmt.Sprintf("PROCEDURE f(%s)", f.Arguments)
 	}
 	// The parser has no catalog, so it knows a variable to have fields only if it is a record.
-	source := strings.ReplaceAll(rowType.ReplaceAllString(f.Source, "record"), "'", "''")
+	source := strings.ReplaceAll(rowType.ReplaceAllString(withCursors(f), "record"), "'", "''")
 	text, err := pg.ParsePlPgSqlToJSON("CREATE " + header + " LANGUAGE plpgsql AS '" + source + "'")
 	var tree any
 	if err != nil || json.Unmarshal([]byte(text), &tree) != nil {
@@ -57,6 +57,26 @@ func parseBody(f *catalog.Function) (b body) {
 	b.collect(tree)
 	b.strings = stringsOf(f.Source)
 	return b
+}
+
+var cursorArgument = regexp.MustCompile(`(?:^|, )(?:(?:IN|OUT|INOUT) )?("[^"]+"|\w+) refcursor\b`)
+
+// withCursors declares a function's refcursor arguments again in a block around it, where the parser knows their type.
+func withCursors(f *catalog.Function) string {
+	var declarations string
+	for _, m := range cursorArgument.FindAllStringSubmatch(f.Arguments, -1) {
+		declarations += m[1] + " refcursor; "
+	}
+	if declarations == "" || strings.HasPrefix(strings.TrimSpace(f.Source), "#") {
+		return f.Source
+	}
+	end := 0
+	for t := next(f.Source, 0); t.kind != endToken; t = next(f.Source, t.end) {
+		if end = t.end; f.Source[t.start] == ';' {
+			end = t.start
+		}
+	}
+	return "DECLARE " + declarations + "BEGIN " + f.Source[:end] + "; END"
 }
 
 var violationConditions = []string{

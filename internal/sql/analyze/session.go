@@ -25,6 +25,8 @@ type State struct {
 	AsksSetting     bool     // it reads some setting, perhaps in a view, default or policy
 
 	Defines       []string // the custom settings in its functions' SET clauses
+	Resets        bool     // a function speaks of RESET
+	AtCommit      []*Plan  // of its deferrable triggers that use sequences
 	Cascades      []Cascade
 	Folds         bool // a plan for it, or for a function's statement, may keep a value of one session or time
 	Stays         bool // it leaves something on the connection that nothing shows, such as a loaded library
@@ -134,6 +136,7 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 	l.SetsLocally = a.onlySetsLocally(tree.GetSelectStmt())
 	l.Folds = l.Folds || a.folds()
 	a.stateInConversions()
+	a.stateAtCommit()
 }
 
 // stateInRelation notes a read of a system relation.

@@ -44,7 +44,22 @@ func (a *analysis) stateInConversions() {
 	}
 }
 
+// stateAtCommit finds the triggers that may draw from a sequence after the router has read its values back.
+func (a *analysis) stateAtCommit() {
+	for _, table := range a.plan.Writes {
+		for _, t := range table.Triggers {
+			if !t.Deferrable || a.plan.Kind == DDL {
+				continue
+			}
+			if p := a.cache.Routine(t.Function, a.plan.Path); len(p.Sequences) > 0 || p.Opaque {
+				a.plan.State.AtCommit = append(a.plan.State.AtCommit, p)
+			}
+		}
+	}
+}
+
 var (
+	resets        = regexp.MustCompile(`(?i)\breset\s`)
 	usesRows      = regexp.MustCompile(`(?i)\bfrom\s+[\w."]+\s*(;|$|\b(as|where|join|limit|order)\b|\w+\s+(where|join)\b)`)
 	immutableCall = new(int) // marks an analysis that has met an immutable function of the application's
 )
@@ -57,6 +72,7 @@ func (a *analysis) stateInDefinition(f *catalog.Function) {
 			l.Defines = append(l.Defines, name)
 		}
 	}
+	l.Resets = l.Resets || resets.MatchString(f.Source)
 	if f.Immutable && !f.Builtin && f.Extension == "" {
 		a.first(immutableCall, "")
 		l.Folds = l.Folds || usesRows.MatchString(f.Source)

@@ -8,7 +8,7 @@ import (
 
 var (
 	usesSettings  = regexp.MustCompile(`(?i)current_setting|set_config|\b(show|set)\s+((local|session)\s+)?\w+\.`)
-	readsSetting  = regexp.MustCompile(`:funcid (2077|3294) `) // its constant start makes it far quicker than the above
+	readsSetting  = regexp.MustCompile(`:funcid (207[78]|3294) `) // its constant start makes it far quicker than the above
 	settingName   = regexp.MustCompile(`(?i)(?:'|\b(?:show|set|local|session)\s+)((?:[a-z_]\w*\.)+\w*)`)
 	constantBytes = regexp.MustCompile(`:constvalue \d+ \[ (?:-?\d+ ){4}((?:\d+ ){3,127})\]`)
 )

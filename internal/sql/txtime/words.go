@@ -46,6 +46,20 @@ func UncastWords(tree *pg.Node) (constants []*pg.Node) {
 	return constants
 }
 
+// CastToTime returns the expressions that one cast or several make a time.
+func CastToTime(tree *pg.Node) (values []*pg.Node) {
+	for _, cast := range analyze.Find[*pg.TypeCast](tree) {
+		if _, name := analyze.SplitName(cast.GetTypeName().GetNames()); timeType.MatchString(name) {
+			value := cast.GetArg()
+			for value.GetTypeCast() != nil {
+				value = value.GetTypeCast().GetArg()
+			}
+			values = append(values, value)
+		}
+	}
+	return values
+}
+
 // WordsByDeclaration returns the constants with one of the words to which a cast or a column's definition gives a time
 // type. Unsure is another that could be a time, and whose type is not written.
 func WordsByDeclaration(tree *pg.Node) (constants []*pg.Node, unsure string) {
