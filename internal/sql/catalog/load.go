@@ -291,7 +291,7 @@ func (l linker) linkRules() {
 		r := l.byOID[row.Relation]
 		if row.Query {
 			l.depend(&r.Query, row.part)
-			if roundsTime.MatchString(row.Tree) {
+			if roundsTime.MatchString(row.Tree) || r.Kind == MaterializedView {
 				r.Query.keepOwnClock()
 			}
 			r.Query.Reads = slices.DeleteFunc(r.Query.Reads, func(read *Relation) bool { return read == r })

@@ -3,6 +3,7 @@ package group_test
 import (
 	"os"
 	"path/filepath"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -135,11 +136,19 @@ func (c *team) tablesComeAndGo() {
 	)
 	require.NoError(c.t, c.apply(billing+`invoice_*]}`), "a file need not list the tables that its role has made")
 	require.ErrorContains(c.t, c.apply(billing+`invoice_*, rates]}`), "public.rates, public.rates_id_seq from store shared to store orders")
-	require.NoError(c.t, c.apply(billing+`invoice_*, rates]}`, "--move"))
-	c.exec(c.admin, `INSERT INTO rates (invoice) VALUES (1)`)
-	c.rows("orders", "rates", "3")
+	carried, writer, rates := make(chan error, 1), c.Connect(1), 2
+	go func() { carried <- c.apply(billing+`invoice_*, rates]}`, "--move") }()
+	for ; len(carried) == 0; rates++ {
+		c.exec(writer, `INSERT INTO rates (invoice) VALUES (1)`, `SELECT pg_sleep(0.01)`)
+	}
+	require.NoError(c.t, <-carried)
+	c.rows("orders", "rates", strconv.Itoa(rates))
 
-	require.NoError(c.t, c.apply(billing+`invoice_late, rates]}, {name: early, owner: billing, tables: [invoice_early]}`))
+	const divided = billing + `invoice_late, rates]}, {name: early, owner: billing, tables: [invoice_early]}`
+	c.Arm("regroup/mirrored", clustertest.Kill)
+	require.Error(c.t, c.apply(divided), "it dies between the two stores")
+	c.rows("orders", "invoice_early", "2")
+	require.NoError(c.t, c.apply(divided))
 	c.exec(c.admin, `INSERT INTO invoice_early DEFAULT VALUES`)
 	c.rows("orders", "invoice_early", "3")
 	require.NoError(c.t, c.apply(billing+`rates]}`, "--move"))
@@ -158,7 +167,7 @@ func (c *team) tablesComeAndGo() {
 func (c *team) workGoesOnWithoutTheFirstStore() {
 	c.exec(c.member, `DROP TRIGGER remember ON invoices`)
 	state := c.text(c.admin, `'state'::regtype::oid`)
-	c.Run("status")
+	c.Run("status", "--check-members")
 	c.Kill(c.Primary("shared").Name)
 	for _, conn := range []*pgx.Conn{c.member, c.connectMember(1)} { // the second router has served no client yet
 		c.exec(conn, `BEGIN`, `SET LOCAL lock_timeout = '5s'`, `SELECT now()`, `INSERT INTO invoices (total, state) VALUES (1, 'open')`,

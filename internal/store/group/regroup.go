@@ -12,6 +12,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/base/crashpoint"
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
 )
@@ -320,6 +321,7 @@ func (r *regrouping) mirror(ctx context.Context, groups []Group) error {
 		if err != nil {
 			return fmt.Errorf("declare groups in store %s: %w", s.Name, err)
 		}
+		crashpoint.Hit("regroup/mirrored")
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ CREATE FUNCTION cleave.is_tied_here(rel oid, grp int) RETURNS boolean LANGUAGE p
 BEGIN
     RETURN (SELECT relpersistence <> 'p' OR relnatts = 0 FROM pg_class WHERE oid = rel)
         OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = rel AND attnum > 0 AND cleave.numbering_type(atttypid) IS NOT NULL)
-        OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = rel AND pg_get_expr(adbin, adrelid) ~ 'txid_current|pg_current_(xact_id|snapshot)')
+        OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = rel AND pg_get_expr(adbin, adrelid) ~ '(txid|pg)_current_snapshot|_if_assigned')
         OR EXISTS (SELECT FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid WHERE c.oid = rel)
         OR EXISTS (SELECT FROM cleave.foreign_keys k WHERE child = rel AND parent <> rel AND parent_group <> grp AND cleave.key_obstacle(k.oid) IS NOT NULL)
         OR EXISTS (
