@@ -2,7 +2,6 @@ package router_test
 
 import (
 	"os"
-	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -91,7 +90,7 @@ func TestNoShellIsTakenForItsTable(t *testing.T) {
 		out, err := c.Try("check", "label", "--to", "other", "--json")
 		require.Error(t, err)
 		for _, cause := range []string{"pg_trigger_depth", "upkeep", "count_ddl", "temporary table inherits"} {
-			assert.True(t, strings.Contains(out, cause), cause)
+			assert.Contains(t, out, cause)
 		}
 	})
 }

@@ -22,7 +22,7 @@ func TellsDepth(key *catalog.ForeignKey, nested bool, routine func(*catalog.Func
 		}
 	}
 	reach(key)
-	for i := 0; i < len(tables); i++ { //nolint:intrange // it grows
+	for i := 0; i < len(tables); i++ { // it grows
 		for _, t := range tables[i].Triggers {
 			fires := t.Events&(catalog.Update|catalog.Delete) != 0
 			if fires && (slices.ContainsFunc(t.When.Functions, isDepth) || (t.Before || nested && !t.Deferrable) && isDepth(t.Function)) {
