@@ -32,7 +32,7 @@ func (s *session) confirmUses() wire.Query {
 
 // hidesUses is also true of a later fetch from such a statement's cursor.
 func (s *session) hidesUses(p *part, r *request) bool {
-	return len(s.view.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.Kind == analyze.Fetch && p.ranOpaque)
+	return len(s.view.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && p.ranOpaque)
 }
 
 // passes says whether a statement may hand a function the text of some command.

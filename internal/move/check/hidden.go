@@ -11,6 +11,7 @@ import (
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
 
 var quotesDDL = regexp.MustCompile(`(?i)('|\$\w*\$)\s*(create|alter|drop)\s+(?:[^t\s]|t[^e]|text)`) // but not TEMP
@@ -37,6 +38,9 @@ func (m *move) checkHidden(ctx context.Context) error {
 				"Take the COMMIT out, and commit from the client.")
 		}
 	}
+	if err := m.checkCounts(ctx); err != nil {
+		return err
+	}
 	db, err := m.source.Pool(ctx)
 	if err != nil {
 		return err
@@ -48,4 +52,24 @@ func (m *move) checkHidden(ctx context.Context) error {
 		block("inheritance", "from "+parent, "A session's temporary table inherits from it, and would stay behind.", "End that session, and use LIKE.")
 	}
 	return err
+}
+
+func (m *move) checkCounts(ctx context.Context) error {
+	for _, s := range slices.Compact([]*store.Store{m.source, m.target}) {
+		db, err := s.Pool(ctx)
+		if err != nil {
+			return err
+		}
+		var counts bool
+		if err := db.QueryRow(ctx, `SELECT current_setting('track_counts')::boolean`).Scan(&counts); err != nil {
+			return err
+		}
+		if !counts {
+			m.add(Finding{
+				Verdict: BlocksMove, Kind: "setting", Subject: "track_counts in store " + s.Name,
+				Detail: "It is off, so routers could not see which sequences dynamic SQL uses.", Action: "Turn it on.",
+			})
+		}
+	}
+	return nil
 }

@@ -24,6 +24,9 @@ CREATE FUNCTION make(name text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER S
 ALTER FUNCTION make OWNER TO maker; SELECT make('made'); TABLE queue.made
 SELECT ask('SELECT schemaname || tableowner FROM pg_tables WHERE tablename = ''made''') FROM far WHERE id = 1
 
+SET ROLE maker; SELECT run('CREATE TABLE by_maker (n int)'), run('INSERT INTO by_maker VALUES (1)')
+TABLE by_maker; SHOW session_replication_role; RESET ROLE
+
 -- What the other stores cannot repeat is refused.
 0A000 DO $$ BEGIN ALTER TABLE far ADD UNIQUE (code); EXCEPTION WHEN unique_violation THEN NULL; END $$
 0A000 DO $$ BEGIN ALTER TABLE far ADD UNIQUE (code); ANALYZE far; EXCEPTION WHEN unique_violation THEN NULL; END $$

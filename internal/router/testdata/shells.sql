@@ -40,6 +40,7 @@ TRUNCATE near_log, far_log; DROP TRIGGER t ON near_log
 0A000 BEGIN; DECLARE c CURSOR FOR SELECT ask('SELECT last_value FROM far_id_seq'); FETCH c
 ROLLBACK
 0A000 SELECT run('COPY far TO ''/dev/null''')
+0A000 DO $$ BEGIN CREATE OR REPLACE FUNCTION near_id(text) RETURNS int LANGUAGE sql AS 'SELECT setval(''far_id_seq'', 1)'; PERFORM near_id(''); END $$
 0A000 SELECT run('LOCK far')
 SELECT run('LOCK near')
 BEGIN; LOCK far, near; SELECT run('LOCK near_log'); COMMIT

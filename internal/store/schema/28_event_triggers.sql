@@ -6,7 +6,7 @@ DECLARE
 BEGIN
     FOR entry IN SELECT oid FROM pg_proc WHERE pronamespace = 'cleave'::regnamespace AND proname IN (
         'reconcile', 'refresh_members', 'provide_readers', 'drop_plans', 'follow_ddl', 'relist_stand_ins', 'refresh_stand_ins', 'lift_stand_in',
-        'join_group', 'reference_rows')
+        'join_group', 'reference_rows', 'replay_ddl')
     LOOP
         EXECUTE format('ALTER FUNCTION %s SET session_replication_role = replica', entry);
     END LOOP;

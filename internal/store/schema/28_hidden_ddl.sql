@@ -81,15 +81,14 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 $$;
 
 -- Runs DDL as its actor, in a function that the role owns, since SET ROLE could be undone by code that the DDL runs.
+-- This one runs in the replica role: see cleave.spare_event_triggers.
 CREATE FUNCTION cleave.replay_ddl(token text, statement text, actor jsonb) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     runner text := 'cleave.replay_' || pg_backend_pid();
     call   text := format('SELECT %s($1, $2)', runner);
-    firing text := current_setting('session_replication_role');
 BEGIN
     PERFORM cleave.require_token(token);
-    SET LOCAL session_replication_role = replica; -- the application's event triggers are not to see the function
     EXECUTE format($f$
         CREATE FUNCTION %1$s(text, jsonb) RETURNS void LANGUAGE plpgsql SECURITY DEFINER %3$s AS $body$
         BEGIN
@@ -102,7 +101,6 @@ BEGIN
     EXECUTE call USING statement, (actor -> 'settings') - 'session_replication_role';
     SET LOCAL session_replication_role = replica;
     EXECUTE 'DROP FUNCTION ' || runner;
-    PERFORM set_config('session_replication_role', firing, true);
 END $$;
 
 -- A new table or sequence becomes a shell only when the router reconciles the store. Until then nothing keeps rows out of it.

@@ -20,7 +20,10 @@ SELECT * FROM (
 CREATE FUNCTION cleave.count_uses(token text, locks boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-    PERFORM cleave.require_token(token), set_config('track_counts', 'on', true), set_config('cleave.counts_locks', locks::text, true);
+    PERFORM cleave.require_token(token), set_config('cleave.counts_locks', locks::text, true);
+    IF NOT current_setting('track_counts')::boolean THEN
+        RAISE feature_not_supported USING MESSAGE = 'cleave cannot see which sequences dynamic SQL uses while track_counts is off';
+    END IF;
     PERFORM set_config('cleave.uses', (SELECT coalesce(jsonb_object_agg(relation, uses), '{}')::text FROM cleave.unsealed_uses), true);
 END $$;
 
