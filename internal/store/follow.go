@@ -201,8 +201,8 @@ func (s *Store) connectIfPrimary(ctx context.Context, node *pgxpool.Config) (con
 		} else {
 			s.noteHeir(life, node, seen)
 		}
-		if seen.standby {
-			sleep.For(ctx, s.amongOthers(timing.SearchEvery))
+		if seen.standby && !sleep.For(ctx, s.amongOthers(timing.SearchEvery)) {
+			err = errStandby
 		}
 	}
 	if err == nil {

@@ -26,7 +26,10 @@ import (
 )
 
 // Lease is how long a grant lasts, and LeaseWait how long others wait one out.
-const Lease, LeaseWait = timing.Lease, timing.LeaseWait
+const (
+	Lease     = timing.Lease
+	LeaseWait = timing.LeaseWait
+)
 
 // Router is told of each state before the lease that came with it takes effect.
 type Router interface {
@@ -201,6 +204,7 @@ func (s *Store) renewedSince(ctx context.Context, moment time.Time) (*Grant, err
 }
 
 func (s *Store) await(ctx context.Context, good func(*Grant) bool) (*Grant, error) {
+	var impatient <-chan time.Time
 	for {
 		s.mu.Lock()
 		g, changed := s.Want(), s.changed
@@ -208,20 +212,41 @@ func (s *Store) await(ctx context.Context, good func(*Grant) bool) (*Grant, erro
 		if good(g) {
 			return g, nil
 		}
+		if s.router == nil { // a command is told of a wrong store or format, and does not wait for it
+			impatient = time.After(mismatchPatience)
+		}
 		select {
 		case <-changed:
-		case <-ctx.Done():
-			s.mu.Lock()
-			failure := s.failure
-			s.mu.Unlock()
-			if _, ok := errors.AsType[*MismatchError](failure); ok {
-				return nil, fmt.Errorf("%w: %w", failure, context.Cause(ctx))
-			} else if failure != nil {
-				return nil, fmt.Errorf("store %s has no primary (%v): %w", s.Name, failure, context.Cause(ctx)) //nolint:errorlint // a node's error is not the caller's
+		case <-impatient:
+			if mismatch := s.mismatch(); mismatch != nil {
+				return nil, mismatch
 			}
-			return nil, fmt.Errorf("store %s has no primary: %w", s.Name, context.Cause(ctx))
+		case <-ctx.Done():
+			return nil, s.noPrimary(context.Cause(ctx))
 		}
 	}
+}
+
+const mismatchPatience = 2 * time.Second
+
+// mismatch returns why the store refused this process at the last try, if it did.
+func (s *Store) mismatch() *MismatchError {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	mismatch, _ := errors.AsType[*MismatchError](s.failure)
+	return mismatch
+}
+
+func (s *Store) noPrimary(cause error) error {
+	if mismatch := s.mismatch(); mismatch != nil {
+		return fmt.Errorf("%w: %w", mismatch, cause)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.failure != nil {
+		return fmt.Errorf("store %s has no primary (%v): %w", s.Name, s.failure, cause) //nolint:errorlint // a node's error is not the caller's
+	}
+	return fmt.Errorf("store %s has no primary: %w", s.Name, cause)
 }
 
 // Hosts is how many servers may be the store's primary.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
 	"strings"
 	"time"
@@ -21,10 +22,7 @@ func (s *Store) Outdated() <-chan struct{} { return s.outdated }
 // Refusal returns why this process cannot work with some store's format, if that is so.
 func (set *Set) Refusal() error {
 	for _, s := range set.stores {
-		s.mu.Lock()
-		mismatch, ok := errors.AsType[*MismatchError](s.failure)
-		s.mu.Unlock()
-		if ok && mismatch.Format != 0 {
+		if mismatch := s.mismatch(); mismatch != nil && mismatch.Format != 0 {
 			return mismatch
 		}
 	}
@@ -104,7 +102,9 @@ func (set *Set) Upgrade(ctx context.Context, s *Store, settle func(*Primary) err
 			return fmt.Errorf("settle the transactions in doubt: %w", err)
 		}
 		err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error { return shutOutAndMigrate(ctx, tx) })
-		if sqlstate.Of(err) == sqlstate.LockNotAvailable {
+		if err == nil {
+			slog.Info("upgraded a store", "store", s.Name, "from", format, "to", Format)
+		} else if sqlstate.Of(err) == sqlstate.LockNotAvailable {
 			err = fmt.Errorf("a long transaction, such as pg_dump's, is in the way; end it or wait for it: %w", err)
 		}
 		return err

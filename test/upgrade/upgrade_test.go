@@ -140,6 +140,8 @@ func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 	status, err := c.Try("status", "--check")
 	require.Error(t, err)
 	require.Contains(t, status, "has format 1")
+	_, err = c.Try("group", "list")
+	require.ErrorContains(t, err, "has format 1")
 	require.NoError(t, buy(ctx, c.Connect(0), 3))
 	requireBuyers(t, c.Connect(1), 1, 2, 3)
 	require.Equal(t, 3, count(t, c, `SELECT format FROM cleave.meta`))

@@ -113,11 +113,20 @@ func (c *Cluster) install(ctx context.Context) error {
 	}
 	defer stores.Close()
 	for _, s := range stores.All() {
-		if err := s.Retry(ctx, func(*store.Grant) error { return nil }); err != nil {
+		_, err := s.Await(ctx)
+		for isOutdated(err) && ctx.Err() == nil { // until a router has upgraded it
+			_, err = s.Await(ctx)
+		}
+		if err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func isOutdated(err error) bool {
+	mismatch, ok := errors.AsType[*store.MismatchError](err)
+	return ok && mismatch.Format != 0 && mismatch.Format < store.Format
 }
 
 func (c *Cluster) startAll(names []string) error {

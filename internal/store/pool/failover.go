@@ -1,6 +1,9 @@
 package pool
 
 import (
+	"context"
+
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 )
 
@@ -17,6 +20,14 @@ func (ps *Pools) openSpares(p *pool, s *store.Store, next *store.Primary) {
 				p.put(c)
 			}
 		}()
+	}
+}
+
+// warmOnStandby has a backend load PL/pgSQL and what its greeting needs while it waits for the promotion. If that breaks the
+// connection, the greeting fails.
+func warmOnStandby(ctx context.Context, conn *wire.Conn) {
+	if conn.Params["in_hot_standby"] == "on" {
+		_, _ = conn.Exec(ctx, wire.Query{SQL: `SELECT cleave.connection_name(), cleave.is_relay()`, Once: true}, defaultsQuery)
 	}
 }
 

@@ -185,6 +185,7 @@ func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Log
 		}
 		return nil, err
 	}
+	warmOnStandby(ctx, conn)
 	if err := s.Admit(at); err != nil {
 		conn.Close()
 		return nil, &wire.LostError{Cause: err.Error()}
