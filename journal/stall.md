@@ -77,4 +77,4 @@ With 100 routers and three nodes on one machine, all of the primary's processes 
 change did not become ready on those six cores. A router with any work still renews eight times a second, and each keeps one or two connections.
 
 A router that woke first took back only the first store's lease. But a transaction picks the store for its `now()` among those with a running
-lease, so it would have failed with `40001` after every pause of 2 s. It takes them all back.
+lease, so it could have failed with `40001` after any pause of 2 s. It takes them all back.
