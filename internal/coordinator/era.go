@@ -52,7 +52,11 @@ func KeepEras(ctx context.Context, stores *store.Set, absent func() bool) {
 	for _, s := range stores.All() {
 		go func() {
 			for clock := (eraClock{stores: stores, store: s}); sleep.For(ctx, eraLength/2); {
-				if g := s.Last(); g.Valid() && absent() {
+				if !absent() {
+					continue
+				}
+				stores.Rouse(ctx) // this is work too
+				if g := s.Last(); g.Valid() {
 					if err := clock.step(ctx, g); err != nil {
 						slog.Debug("cannot advance the era", "store", s.Name, "error", err)
 					}

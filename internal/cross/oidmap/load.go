@@ -46,7 +46,7 @@ func New(stores *store.Set) *Maps {
 	seeded := func(s *store.Store) bool { g := s.Last(); return g != nil && g.State.Seeded }
 	go func() {
 		for ctx := stores.Context(); sleep.For(ctx, readAheadEvery); {
-			if ms.first.Last().Valid() && slices.ContainsFunc(stores.All()[1:], seeded) {
+			if (ms.first.Last().Valid() || ms.first.Resting()) && slices.ContainsFunc(stores.All()[1:], seeded) {
 				ms.mu.Lock()
 				_ = ms.readFirst(ctx) // Get reports a failure that lasts
 				ms.mu.Unlock()
