@@ -10,6 +10,7 @@ import (
 	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/auth"
 	"cleave/internal/serve"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -34,6 +35,7 @@ func (r *Router) startHotRows(pools *pool.Pools) {
 	h.heat = hot.NewHeat()
 	h.service = batch.NewService(batch.Cluster{
 		Stores: r.stores, Committer: r.committer, Barrier: r.barrier, Pools: pools, Token: r.token,
+		Using: func(at *store.Store, login auth.Login) { r.readyForFlips(pools, at, login) },
 		Picture: func() batch.Picture {
 			v := r.tracker.Latest()
 			return batch.Picture{Catalog: v.Catalog, Epochs: v.Epochs, Owner: func(group int) (*store.Store, bool) {

@@ -290,6 +290,7 @@ func (r *run) eachShare(work func(*share) error) error {
 func (s *Service) connect(at *store.Store, o *origin, claim pool.Claim) (*pool.Conn, error) {
 	ctx, cancel := context.WithTimeout(s.Stores.Context(), connectWait)
 	defer cancel()
+	s.Using(at, o.login)
 	return s.Pools.Get(ctx, at, o.login, o.settings, claim)
 }
 

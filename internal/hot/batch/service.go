@@ -51,6 +51,8 @@ type Cluster struct {
 	Barrier   *barrier.Barrier
 	Pools     *pool.Pools // that lend to nobody else
 	Token     string
+	// Using is told of each use of a store, and must not wait.
+	Using func(*store.Store, auth.Login)
 }
 
 // Service is a queue with all that carries out its actions. One goroutine owns the queue, and runs events.

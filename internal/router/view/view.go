@@ -48,6 +48,16 @@ func (v *View) AnyMoving() bool {
 	return slices.ContainsFunc(v.places, func(p Place) bool { return p.Peer != "" })
 }
 
+// Followers names the other store of each of a store's moving or reversible groups.
+func (v *View) Followers(owner *store.Store) (names []string) {
+	for _, p := range v.places {
+		if p.Store == owner && p.Peer != "" {
+			names = append(names, p.Peer)
+		}
+	}
+	return names
+}
+
 // locate works out each group's place from what the stores last said. States that are out of date are harmless: a
 // higher epoch wins, and a store that wrongly seems to be the owner grants no lease without correcting that.
 func (v *View) locate(stores []*store.Store, states []*store.State, old *View) {
