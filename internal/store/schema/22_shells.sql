@@ -64,12 +64,15 @@ BEGIN
     GROUP BY relation;
 END $$;
 
--- A default must draw from a sequence in its table's store.
+-- A default must draw from a sequence in its table's store. An empty table that draws from a partitioned one's is let through,
+-- since that is how tools make a partition before they attach it. Until then a draw in the wrong store is refused.
 CREATE FUNCTION cleave.require_own_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     apart record;
 BEGIN
-    SELECT * INTO apart FROM cleave.new_draws WHERE group_id <> sequence_group AND cleave.owns(group_id) AND (guarded OR sequence_guarded);
+    SELECT * INTO apart FROM cleave.new_draws d WHERE group_id <> sequence_group AND cleave.owns(group_id) AND (guarded OR sequence_guarded)
+        AND NOT (pg_relation_size(relation) = 0
+            AND EXISTS (SELECT FROM cleave.table_sequences t JOIN pg_partitioned_table ON partrelid = t.relation WHERE t.sequence = d.sequence));
     IF FOUND THEN
         RAISE feature_not_supported USING
             MESSAGE = format('table %s cannot draw from sequence %s, because they are in two stores or one of them is moving', apart.relation, apart.sequence),
