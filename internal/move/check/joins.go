@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
@@ -19,7 +20,10 @@ import (
 
 const (
 	// largeTable is the fewest rows of a table that no statement of an application should fetch whole.
-	largeTable = 20_000
+	largeTable  = 20_000
+	smallestRow = 32 // bytes on disk
+	// estimating bounds what the estimates add to a flip.
+	estimating = 30 * time.Second
 	// habitual is how often a statement must have run to be more than a one-off, such as the one that filled a table.
 	habitual = 5
 	// pageSize stands for a LIMIT.
@@ -28,6 +32,15 @@ const (
 
 // judgeFetch completes the finding for a statement that would span stores, by what it would fetch.
 func (m *move) judgeFetch(ctx context.Context, ask *planners, f *Finding, seen traffic.Seen, s analyze.Statement) {
+	isLarge := func(r *catalog.Relation) bool { return ask.size(ctx, m.storeNow(r).Index, r) >= largeTable*smallestRow }
+	if !slices.ContainsFunc(m.named(seen.Reads), isLarge) {
+		f.Detail += " The router fetches the rows that it needs from the other stores. Its tables are small."
+		return
+	}
+	if time.Since(ask.began) > estimating {
+		f.Detail += " The router fetches the rows that it needs from the other stores. There are too many more frequent statements to estimate them."
+		return
+	}
 	forecast, err := m.foresee(ctx, ask, s)
 	if err != nil { // its text may hold what the application's code has read
 		f.Detail += " The router fetches the rows that it needs from the other stores, and how many cannot be told without its values."

@@ -3,12 +3,16 @@ package check
 import (
 	"context"
 	"errors"
+	"math"
+	"strconv"
 	"strings"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -18,12 +22,14 @@ import (
 // can only read, where the role cannot be changed, and all that it has done is rolled back before anything else runs.
 type planners struct {
 	stores *store.Set
+	began  time.Time
+	sizes  map[*catalog.Relation]int64
 	path   []string
 	conns  []*pgx.Conn // by store
 }
 
 func newPlanners(stores *store.Set) *planners {
-	return &planners{stores: stores, conns: make([]*pgx.Conn, len(stores.All()))}
+	return &planners{stores: stores, began: time.Now(), sizes: map[*catalog.Relation]int64{}, conns: make([]*pgx.Conn, len(stores.All()))}
 }
 
 const explainer = `BEGIN;
@@ -82,6 +88,28 @@ func (p *planners) undone(ctx context.Context, at int, work func(*pgconn.PgConn)
 		return err
 	}
 	return errors.Join(work(conn), conn.Exec(ctx, `ROLLBACK TO asked; RELEASE asked`).Close())
+}
+
+// size returns the bytes of a table and its children. One that cannot be measured is taken to be large.
+func (p *planners) size(ctx context.Context, at int, r *catalog.Relation) int64 {
+	if size, ok := p.sizes[r]; ok {
+		return size
+	}
+	var size int64
+	if p.undone(ctx, at, func(conn *pgconn.PgConn) (err error) {
+		result := conn.ExecParams(ctx, `SELECT pg_table_size($1::regclass)`, [][]byte{[]byte(r.Qualified)}, nil, nil, nil).Read()
+		if err = result.Err; err == nil {
+			size, err = strconv.ParseInt(string(result.Rows[0][0]), 10, 64)
+		}
+		return err
+	}) != nil {
+		size = math.MaxInt32
+	}
+	for _, child := range r.Children {
+		size += p.size(ctx, at, child)
+	}
+	p.sizes[r] = size
+	return size
 }
 
 func (p *planners) searchPath() []byte {
