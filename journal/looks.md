@@ -71,3 +71,41 @@ Under load, about one look in 200 found a change and was run again, and none end
 - The barrier adds at most two round trips: none for a quiet row read by key, and the checkout no longer shows its cost.
   Any other read of a crossed table waited 4.9-5.7 ms on average under load, which is three round trips and the rest of a
   commit. That is still missed.
+
+## Glances
+
+Vendure sends about 70 statements an order that span stores, and most have two or more one-to-many tables. Each took a cut.
+
+The hole that rules out a second open fetch is a row that comes and goes between two looks. That needs two transactions, and a
+snapshot says how many have ended: its `xmax` less the number still running. So a *glance* looks at everything, then at everything again, and stands if
+the versions match and at most one transaction has ended in each store with an open fetch. A listing of the prepared parts rides in the second look in place
+of the barrier. It must come before a snapshot, and a statement's comes first, so a function takes another one after the listing. `models/glance.pml` fails without
+any of the three rules.
+
+| Also considered | Why not |
+| --- | --- |
+| A child's insert leaves its `xmax` on the parent, so the parent could vouch for its children | Disabled triggers, the replica role and stand-ins leave none |
+| The final query reads the home's tables in place, as the one open read | The second look must then follow it: three round trips where a glance has two |
+
+A busy store defeats a glance. A plan then does without for 32 runs if it has one open fetch, and takes a cut if it has more.
+
+| Round trips to the stores, one after another | Floor | Before | Now |
+| --- | --- | --- | --- |
+| A condition that never holds | 1 | Whole tables, on a cut | 1 |
+| Rows by key that the transaction has written | 2 | 4, with a barrier | 2, and no second look |
+| Rows by key, inside a transaction | 2 | 3 | 2 |
+| The same with a one-to-many table, in quiet stores | 2 | 3, and a barrier | 2 |
+| The newest 20, in quiet stores | 3 | A cut, then 4 | 3 |
+
+These are counted from the code. The floor is one for each step of keys and one to evaluate. The second look goes beside the final query, or ahead
+of it in the same flight.
+
+Two Vendure shoppers on four stores made 1,725 such statements and one cut; 8% of the tries were repeated. The only timing is rough: the best of 150 runs
+on a machine at a load of 200, from one client, over 60,000 orders.
+
+| Join, ms | One PostgreSQL | Through a router |
+| --- | --- | --- |
+| By key, two stores; three | 0.35; 0.48 | 1.18; 1.46 |
+| The newest 20 | 0.53 | 2.21 |
+| 10,000 listed values, best of 12 | 99 | 223 |
+| The same with a new length each time, which the router must parse | 151 | 695 |

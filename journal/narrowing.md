@@ -38,7 +38,7 @@ A `FULL JOIN` is the trap. Its own `ON` rejects NULLs on both sides, so applying
 
 ## When the estimate is wrong
 
-A plan is kept for ten seconds, and was used for any values. One made for a rare state fetched every paid bill when asked for those.
+A plan is kept for a while, and was used for any values. One made for a rare state fetched every paid bill when asked for those.
 Planning for each run would add four round trips to the smallest join. Instead a fetch that another order could narrow stops at 5,000 rows, or eight times its
 estimate. The statement is then planned again for its own values, with that fetch taken to be larger. A plan that expects more than 5,000 rows is
 not used for other values at all. This also covers statistics that are stale or missing.

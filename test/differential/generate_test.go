@@ -162,7 +162,7 @@ func (g *generator) condition(depth int, from, outer []string) string {
 			func() string {
 				return "(" + g.column(from) + ", " + g.column(all) + ") IN (" + g.subquery(depth-1, all, "%s.a, %s.b") + ")"
 			},
-			func() string { return g.number(from) + " = (" + g.subquery(depth-1, all, "max(%s.a)") + ")" })
+			func() string { return g.number(from) + g.pick(" = (", " = (", " < (") + g.subquery(depth-1, all, "max(%s.a)") + ")" })
 	}
 	return g.either(choices...)
 }

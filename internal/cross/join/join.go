@@ -28,7 +28,8 @@ const (
 	// Anywhere is the home of a statement that may run in any of its stores.
 	Anywhere = -1
 
-	planLifetime  = 10 * time.Second // after which tables may have other sizes
+	planLifetime  = time.Minute      // after which tables may have other sizes
+	missLifetime  = 10 * time.Second // of a plan whose looks have been given up
 	plansPerShape = 16
 )
 
@@ -75,8 +76,8 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 
 	plans, key := plansOf(r.Statement.Plan), general.key()
 	p, known := plans.Get(key)
-	if !known {
-		// A mistake in the statement is reported from the client's own text.
+	if !known && general.lists == nil {
+		// A mistake in the statement is reported from the client's own text, unless that is long.
 		if _, err := r.Stores.ParamTypes(ctx, r.anyStore(), r.Query); err != nil {
 			return 0, q, err
 		}
@@ -110,9 +111,16 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 // suits says whether a plan may be used again. One that fetches much is worth making for the values at hand. Only one of
 // the statements that find it too old makes the next, unless that takes as long again.
 func (p *plan) suits(r *Request) bool {
-	age := time.Since(p.made)
+	age, lifetime := time.Since(p.made), p.lifetime()
 	return (r.Looks != nil || p.rows <= selective || p.values == r.digest()) &&
-		(age <= planLifetime || age <= 2*planLifetime && p.renewing.Swap(true))
+		(age <= lifetime || age <= 2*lifetime && p.renewing.Swap(true))
+}
+
+func (p *plan) lifetime() time.Duration {
+	if p.misses.Load() >= maxMisses {
+		return missLifetime
+	}
+	return planLifetime
 }
 
 // follow spares a new plan the tries that its forerunner has learnt to avoid.

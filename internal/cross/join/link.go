@@ -95,15 +95,15 @@ func (c *compiler) linkBy(s *scope, condition *pg.Node, to, from *item, r reach)
 // equate links the scans on the two sides of an equality, in each direction that may discard rows.
 func (c *compiler) equate(left, right operand, r reach) {
 	if _, reached := r[left.item]; reached {
-		c.narrowBy(left, right, "%[1]s = %[2]s")
+		c.narrowBy(left, right, "%[1]s = %[2]s", true)
 	}
 	if _, reached := r[right.item]; reached {
-		c.narrowBy(right, left, "%[2]s = %[1]s")
+		c.narrowBy(right, left, "%[2]s = %[1]s", true)
 	}
 }
 
-// narrowBy narrows an operand's targets to the values of another. Form is the equality of the two.
-func (c *compiler) narrowBy(to, by operand, form string) {
+// narrowBy narrows an operand's targets by the values of another. Form is the comparison of the two.
+func (c *compiler) narrowBy(to, by operand, form string, equality bool) {
 	key := &catalog.Column{Name: "listed"}
 	if by.source != nil {
 		key = by.source.column
@@ -117,11 +117,14 @@ func (c *compiler) narrowBy(to, by operand, form string) {
 		case !okT || !okK:
 		case by.source == nil && target.scan.within == nil:
 			target.scan.filters = append(target.scan.filters, "EXISTS (SELECT FROM "+by.list+" WHERE "+condition+")")
-		case by.source != nil && target.scan != by.source.scan && c.mayLink(by, target, to.expr):
+		case by.source == nil || target.scan == by.source.scan:
+		case equality && c.mayLink(by, target, to.expr):
 			target.scan.links = append(target.scan.links, link{
 				from: by.source.scan, keys: []*catalog.Column{key}, to: target.column, condition: condition,
 				exact: c.exactlyEqual(key, target.column, by.expr, to.expr),
 			})
+		case !equality && target.scan.within == nil && by.source.scan.within == nil:
+			target.scan.links = append(target.scan.links, link{from: by.source.scan, keys: []*catalog.Column{key}, condition: condition})
 		}
 	}
 }

@@ -34,7 +34,7 @@ func ProbeFor(ctx context.Context, r Request) (*Probe, error) {
 	}
 	plans, key := plansOf(r.Statement.Plan), r.key()+"probe"
 	p, ok := plans.Get(key)
-	if !ok || time.Since(p.made) > planLifetime {
+	if !ok || time.Since(p.made) > p.lifetime() {
 		var err error
 		if p, err = compileProbe(ctx, &r, own); err != nil {
 			return nil, err

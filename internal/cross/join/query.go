@@ -215,7 +215,7 @@ func (c *compiler) plainSelect(border, outer *scope, n *pg.SelectStmt, outside r
 		return c.listedTargets(n, exported(s, n, columns))
 	}
 	c.limit(page{scope: s, filtering: filtered, stmt: n, columns: columns, correlated: border.correlated})
-	c.summarize(s, n, filtered)
+	c.summarize(s, n, columns, filtered)
 	return exported(s, n, columns)
 }
 

@@ -2,6 +2,7 @@ package join
 
 import (
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -13,7 +14,7 @@ import (
 func (c *compiler) where(s *scope, condition *pg.Node, r reach) filtering {
 	parts := conjuncts(condition)
 	for _, part := range parts {
-		if !c.subqueryTest(s, part, r) {
+		if !c.scalarTest(s, part.GetAExpr(), r) && !c.subqueryTest(s, part, r) {
 			c.expression(s, part)
 		}
 	}
@@ -99,15 +100,27 @@ func isEquality(e *pg.A_Expr) bool {
 	return e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && slices.Equal(stringsOf(e.Name), []string{"="})
 }
 
-// subqueryTest reads a condition if it is EXISTS, IN, or equality with a subquery.
-func (c *compiler) subqueryTest(s *scope, condition *pg.Node, r reach) bool {
-	if e := condition.GetAExpr(); isEquality(e) && e.Rexpr.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK {
-		c.expression(s, e.Lexpr)
-		if columns := c.query(s, e.Rexpr.GetSubLink().Subselect, nil); len(columns) == 1 {
-			c.equate(c.operand(s, e.Lexpr), operandOf(columns[0]), r)
-		}
-		return true
+// scalarTest reads a condition if it compares something with a subquery's one value.
+func (c *compiler) scalarTest(s *scope, e *pg.A_Expr, r reach) bool {
+	isScalar := func(n *pg.Node) bool { return n.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK }
+	op := strings.Join(stringsOf(e.GetName()), ".")
+	tested, sub, form := e.GetLexpr(), e.GetRexpr(), "%[1]s "+op+" %[2]s"
+	if !isScalar(sub) {
+		tested, sub, form = sub, tested, "%[2]s "+op+" %[1]s"
 	}
+	if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || !isScalar(sub) || tested == nil || !slices.Contains([]string{"=", "<", "<=", ">", ">="}, op) {
+		return false
+	}
+	c.expression(s, tested)
+	columns, to := c.subLink(s, sub.GetSubLink(), nil), c.operand(s, tested)
+	if _, reached := r[to.item]; reached && len(columns) == 1 {
+		c.narrowBy(to, operandOf(columns[0]), form, op == "=")
+	}
+	return true
+}
+
+// subqueryTest reads a condition if it is EXISTS or IN.
+func (c *compiler) subqueryTest(s *scope, condition *pg.Node, r reach) bool {
 	sub := condition.GetSubLink()
 	if sub.GetSubLinkType() != pg.SubLinkType_EXISTS_SUBLINK && sub.GetSubLinkType() != pg.SubLinkType_ANY_SUBLINK {
 		return false

@@ -5,9 +5,8 @@ import (
 	"math"
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
 )
 
 // slot is one result of one fetch: its count of rows, or from 1 on an array.
@@ -48,15 +47,14 @@ func (c *compiler) param(e extra, typ string) string {
 }
 
 func (c *compiler) statement(sql string, slots ...slot) statement {
-	tree, err := parseStatement(sql)
-	if c.fail(err); c.number(extras)+len(slots) > math.MaxUint16 {
+	if c.number(extras)+len(slots) > math.MaxUint16 {
 		tooMany := sqlstate.Errorf(sqlstate.TooLarge, "the statement spans stores, and has too many parameters for that")
 		tooMany.Hint = "Pass the values in arrays."
 		c.fail(tooMany)
 	}
 	s := statement{sql: sql, uses: map[int]bool{}, slots: slots}
-	for _, param := range find[*pg.ParamRef](tree) {
-		s.uses[int(param.Number)] = true
+	for number := range analyze.ParamsIn(sql) {
+		s.uses[number] = true
 	}
 	return s
 }

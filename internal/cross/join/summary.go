@@ -23,7 +23,7 @@ var times = []uint32{pgtype.DateOID, pgtype.TimestampOID, pgtype.TimestamptzOID}
 
 // summarize has a table's own store compute a select that only totals its rows, so that one row is fetched. The scan
 // becomes a scan of that row.
-func (c *compiler) summarize(s *scope, n *pg.SelectStmt, f filtering) {
+func (c *compiler) summarize(s *scope, n *pg.SelectStmt, columns []column, f filtering) {
 	if len(n.FromClause) != 1 || len(s.items) != 1 || s.items[0].scan == nil || n.HavingClause != nil ||
 		len(slices.Concat(n.GroupClause, n.SortClause, n.DistinctClause, n.LockingClause, n.WindowClause)) > 0 {
 		return
@@ -62,6 +62,9 @@ func (c *compiler) summarize(s *scope, n *pg.SelectStmt, f filtering) {
 	source.table, source.summary, source.filters, source.only, source.aliases = summary, true, nil, false, nil
 	for i, col := range summary.Columns {
 		source.used[col], source.aliases = true, append(source.aliases, col.Name)
+		if j := slices.IndexFunc(n.TargetList, func(target *pg.Node) bool { return target.GetResTarget().Val == calls[i] }); j >= 0 {
+			columns[j].source = &origin{source, col}
+		}
 		// A subquery gives the result the name that the call would.
 		_, function := analyze.SplitName(calls[i].GetFuncCall().Funcname)
 		value, err := analyze.ParseExpression(fmt.Sprintf("(SELECT %s.%s AS %s)", quote(source.name), col.Name, function))

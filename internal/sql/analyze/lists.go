@@ -1,6 +1,7 @@
 package analyze
 
 import (
+	"iter"
 	"slices"
 	"strconv"
 	"strings"
@@ -30,11 +31,9 @@ func (s Statement) HasManyValues() bool {
 // that each stands for. A long list becomes "IN ($n, $n+1)", where the first stands for all its values and the second for none.
 // Alike says whether two of the statement's parameters can be in one array.
 func (s Statement) Condensed(alike func(a, b int) bool) (sql string, params [][]Value) {
-	c := condenser{Statement: s, alike: alike, numbers: map[string]int{}, uses: make([]int, s.Params+1)}
-	for t := next(s.SQL, 0); t.kind != endToken && s.Params > 0; t = next(s.SQL, t.end) {
-		if v, _ := valueOf(s.SQL, t); isParam(s.SQL, t) {
-			c.uses[v.Param]++
-		}
+	c := condenser{Statement: s, alike: alike, numbers: map[string]int{}, uses: map[int]int{}}
+	for number := range ParamsIn(s.SQL) {
+		c.uses[number]++
 	}
 	for t := next(s.SQL, 0); t.kind != endToken; {
 		end := t.end
@@ -61,8 +60,8 @@ type condenser struct {
 	alike    func(a, b int) bool
 	text     []byte
 	copied   int
-	literals int   // that it has passed
-	uses     []int // of each of its own parameters
+	literals int         // that it has passed
+	uses     map[int]int // of each of its own parameters
 	params   [][]Value
 	numbers  map[string]int // by the text that they replace, as GROUP BY must repeat an expression exactly
 }
@@ -144,6 +143,20 @@ func listItem(sql string, from int) (v Value, cast string, after token, ok bool)
 	}
 	end := sql[after.start:after.end]
 	return v, cast, after, ok && (end == "," || end == ")")
+}
+
+// ParamsIn yields the number of each parameter that sql mentions.
+func ParamsIn(sql string) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for t := next(sql, 0); t.kind != endToken; t = next(sql, t.end) {
+			if !isParam(sql, t) {
+				continue
+			}
+			if v, _ := valueOf(sql, t); !yield(v.Param) {
+				return
+			}
+		}
+	}
 }
 
 func isParam(sql string, t token) bool {

@@ -59,6 +59,10 @@ SELECT * FROM article a WHERE NOT EXISTS (SELECT FROM line WHERE article = a.id)
 SELECT * FROM article a WHERE id < 4 AND id IN (SELECT article FROM line)
 SELECT EXISTS (SELECT FROM line), name FROM channel
 SELECT EXISTS (SELECT FROM bill b JOIN line l ON l.sale = b.sale WHERE l.article = 2)
+-- A subquery's one value
+SELECT * FROM bill b LEFT JOIN sale s ON s.id = b.sale WHERE s.id = (SELECT max(id) FROM sale)
+SELECT * FROM billed WHERE (SELECT id FROM buyer WHERE email = '9@example.com') = sale
+SELECT * FROM bill b JOIN sale s ON s.id = b.sale WHERE s.at > (SELECT at FROM sale WHERE code = 'S59990')
 -- Joins that are no plain equality
 SELECT * FROM sale s JOIN buyer u ON u.id = s.buyer OR u.id = s.payer WHERE s.id = 7
 SELECT * FROM sale s LEFT JOIN buyer u ON u.id = coalesce(s.payer, s.buyer) WHERE s.id = 7
