@@ -15,7 +15,7 @@ import (
 
 // underLoad takes the groups through every stage while a program runs, and returns its output. Progress is a query
 // whose answer keeps changing while the program works.
-func underLoad(t *testing.T, c *clustertest.Cluster, progress string, args ...string) string {
+func underLoad(t *testing.T, c *clustertest.Cluster, stages []stage, progress string, args ...string) string {
 	var out bytes.Buffer
 	load := command(t.Context(), t, c.DSN(0), args...)
 	load.Stdout, load.Stderr = &out, &out
@@ -44,7 +44,11 @@ func underLoad(t *testing.T, c *clustertest.Cluster, progress string, args ...st
 	for _, stage := range stages {
 		for _, line := range stage.commands {
 			keepsGoing()
-			c.Run(strings.Fields(line)...)
+			step, err := c.Dev.Command(t.Context(), strings.Fields(line)...) // a large copy outlasts Run's patience
+			require.NoError(t, err)
+			said, err := step.CombinedOutput()
+			require.NoError(t, err, "%s\n%s", line, said)
+			t.Log(time.Now().UTC().Format(time.TimeOnly), line, "has ended")
 		}
 	}
 	keepsGoing()
@@ -68,7 +72,7 @@ func TestSysbench(t *testing.T) {
 	}
 	run(t, c.DSN(0), sysbench("prepare")...)
 	declare(c, "sbtest2", "sbtest3")
-	out := underLoad(t, c, `SELECT sum(k)::text FROM sbtest2`, sysbench("--threads=4", "--time=0", "run")...)
+	out := underLoad(t, c, stages, `SELECT sum(k)::text FROM sbtest2`, sysbench("--threads=4", "--time=0", "run")...)
 	require.NotContains(t, out, "FATAL")
 	// Each transaction deletes a row and inserts it again.
 	require.Equal(t, "30000\n", psql(t, c.DSN(0), "-At", "--command",
@@ -91,7 +95,7 @@ func TestTPCC(t *testing.T) {
 	run(t, c.DSN(0), tpcc("prepare", "--no-check")...)
 	psql(t, c.DSN(0), "--command", "ANALYZE")
 	declare(c, "orders,new_order,order_line", "stock,item")
-	out := underLoad(t, c, `SELECT sum(d_next_o_id)::text FROM district`, tpcc("run", "--time=1h")...)
+	out := underLoad(t, c, stages, `SELECT sum(d_next_o_id)::text FROM district`, tpcc("run", "--time=1h")...)
 	require.NotContains(t, out, "pq: ")
 
 	violations := func(args ...string) string {
