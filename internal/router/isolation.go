@@ -108,6 +108,16 @@ func (s *session) freeze() error {
 			parts, tables = append(parts, p), append(tables, xact.Table{Store: at, Name: store.AllTables})
 		}
 	}
+	if len(parts) == 1 { // the other owners are down, and a cut would wait for those that are its deciders
+		err := s.passBarrier(parts[0])
+		if err == nil {
+			err = s.snapshot(parts)
+		}
+		if err == nil {
+			tx.frozen = frozen
+		}
+		return err
+	}
 	restartable, taken := len(tx.begun()) == 0, false
 	err := s.cutter.Do(s.ctx, tables, func(context.Context) error {
 		if taken && !restartable {

@@ -10,6 +10,8 @@ INSERT INTO there (id) VALUES (11) RETURNING tx = pg_current_xact_id(), by_trigg
 BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO notes SELECT 2, txid_current(); SAVEPOINT a; INSERT INTO there (id) VALUES (12); ROLLBACK TO a
 INSERT INTO there (id) VALUES (12); COMMIT
 SELECT t.id, n.id, sign(by_trigger - n), tx::text = by_trigger::text FROM there t, notes n WHERE t.id > 10 ORDER BY 1, 2
+CREATE OR REPLACE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT txid_current()'; RETURN NEW; END $$
+0A000 INSERT INTO there (id) VALUES (13)
 DROP TRIGGER stamp ON there
 0A000 SELECT id FROM there WHERE id < pg_snapshot_xmin(pg_current_snapshot())::text::bigint
 0A000 INSERT INTO there (id) VALUES (4); SELECT pg_current_xact_id_if_assigned()

@@ -18,6 +18,7 @@ var (
 	takesOID      = regexp.MustCompile(`^(format_type|(obj|col|shobj)_description|pg_\w+_is_visible|pg_(describe|identify)_object\w*|` +
 		`pg_get_(userbyid|function_\w+|(index|constraint|view|function|trigger|rule|partkey|statisticsobj)def))$`)
 	catalogColumn = regexp.MustCompile(`^(oid|\w*(relid|typid|objid|classid)|objoid|classoid|inhparent|ev_class|rel(type|namespace|owner)|(con|pro|typ)namespace)$`)
+	words         = regexp.MustCompile(`\w+`)
 	digits        = regexp.MustCompile(`^\s*\d+\s*$`)
 )
 

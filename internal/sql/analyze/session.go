@@ -216,6 +216,9 @@ func (a *analysis) dynamicSQL(b body) {
 		p.State.Lastval = p.State.Lastval || strings.Contains(lower, "lastval")
 		p.State.SetsSequences = p.State.SetsSequences || strings.Contains(lower, "setval")
 		p.State.QuotesRoles = p.State.QuotesRoles || quotedRoles.MatchString(text)
+		if slices.ContainsFunc(words.FindAllString(lower, -1), transactionID.MatchString) {
+			a.needsFirstStore("a transaction id in dynamic SQL")
+		}
 		if strings.Contains(lower, "_advisory_") {
 			p.Advisory, p.SessionLock = true, true
 		}

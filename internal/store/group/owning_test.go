@@ -168,6 +168,8 @@ func (c *team) workGoesOnWithoutTheFirstStore() {
 	c.exec(c.member, `DROP TRIGGER remember ON invoices`)
 	state := c.text(c.admin, `'state'::regtype::oid`)
 	c.Run("status", "--check-members")
+	// The first store has lately decided a commit that wrote the group.
+	c.exec(c.admin, `BEGIN; INSERT INTO customers VALUES (9); NOTIFY decided; INSERT INTO invoices (total) VALUES (0); COMMIT`)
 	c.Kill(c.Primary("shared").Name)
 	for _, conn := range []*pgx.Conn{c.member, c.connectMember(1)} { // the second router has served no client yet
 		c.exec(conn, `BEGIN`, `SET LOCAL lock_timeout = '5s'`, `SELECT now()`, `INSERT INTO invoices (total, state) VALUES (1, 'open')`,
