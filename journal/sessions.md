@@ -141,6 +141,23 @@ It does not cover `pg_terminate_backend` of the holder between the prepare and t
 Treating every `'now'` or `'today'` as a read of the store's own time would give `40001` to an order whose note says
 "today". So the router asks a store for the type, by describing the statement with a parameter in that place.
 
+### Other encodings
+
+The parser takes only UTF-8. Converting statements alone fixed an accented constant, and left a join on an accented table
+broken, because the router's own parameters and results still had the wrong encoding. All of cleave's own text is now
+converted at the connection. Connecting in UTF-8 and converting the client's values would need every type's binary format.
+
+### A store that dies under a lease
+
+A transaction with other stores' connections should give up after 3 s, and one that came just after the crash waited 10 s.
+We first guessed at the loop that tries a statement again, and watching that changed nothing. A statement can wait in several
+places, so one goroutine now interrupts those that need a dead store, wherever they wait.
+
+### A router's CPU for a point read
+
+On six busy cores a profile showed about 80 µs a read, with 47% in the two `write` calls and 9% in `read`, as in
+[the earlier study](proxy.md). The rest is spread thinly. We changed nothing.
+
 ### Notifications from different stores
 
 They can still arrive out of commit order. A notification carries no time, and a second one that did would make every

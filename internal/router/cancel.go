@@ -7,7 +7,7 @@ import (
 	"sync"
 
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/store"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store/pool"
 )
 
@@ -20,10 +20,11 @@ var errCanceled = sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to
 type interrupts struct {
 	cancelKey [4]byte
 
-	mu      sync.Mutex
-	ctx     context.Context // ends the router's own waits; only the session's goroutine replaces it
-	cancel  context.CancelCauseFunc
-	running []*pool.Conn
+	mu       sync.Mutex
+	ctx      context.Context // ends the router's own waits; only the session's goroutine replaces it
+	cancel   context.CancelCauseFunc
+	running  []*pool.Conn
+	underWay *analyze.Plan // the present statement, if its transaction had a connection before it
 	holdings
 }
 
@@ -66,28 +67,5 @@ func (r *Router) cancelSession(pid uint32, key []byte) {
 	found, _ := r.sessions.Load(pid)
 	if s, ok := found.(*session); ok && subtle.ConstantTimeCompare(s.cancelKey[:], key) == 1 {
 		s.interrupt(errCanceled)
-	}
-}
-
-// giveUpIfDown interrupts a statement that is tried again, once a store that it needs is down for longer than a failover,
-// if its transaction holds connections to others. A lease outlasts its primary, so the statement may be past the check in
-// owner by the time that it begins to wait. It returns what ends the watch.
-func (s *session) giveUpIfDown(homes []*store.Store) (stop func()) {
-	done := make(chan struct{})
-	var watchers sync.WaitGroup
-	for _, at := range homes {
-		if slices.ContainsFunc(s.tx.parts, func(p *part) bool { return p.conn != nil && p.store != at }) {
-			watchers.Go(func() {
-				select {
-				case <-at.Down():
-					s.interrupt(sqlstate.Errorf(sqlstate.Retry, "store %s has no primary", at.Name))
-				case <-done:
-				}
-			})
-		}
-	}
-	return func() {
-		close(done)
-		watchers.Wait()
 	}
 }

@@ -25,7 +25,7 @@ type cursor struct {
 	source   analyze.Statement // its DECLARE, if the client sent that
 }
 
-var cursorsQuery = wire.Query{SQL: `SELECT name, is_holdable FROM pg_catalog.pg_cursors WHERE name OPERATOR(pg_catalog.<>) ''`}
+var cursorsQuery = wire.Text(`SELECT name, is_holdable FROM pg_catalog.pg_cursors WHERE name OPERATOR(pg_catalog.<>) ''`)
 
 func (s *session) declare(r *request) (string, error) {
 	if r.alone && !r.Hold {

@@ -56,6 +56,10 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 		}
 	}
 	r.alone = r.alone && s.tx.state == noTransaction
+	if s.tx.connected() {
+		s.noteStatement(r.Plan)
+		defer s.noteStatement(nil)
+	}
 	s.beginImplicit()
 	s.tx.alone = r.alone
 	if tag, err := s.tryDefer(r); tag != "" || err != nil {

@@ -67,7 +67,7 @@ func (s *session) queueSequenceReset(p *part, r *request) {
 			s.missPending()
 		}
 		if p.noted = s.keepsCache(p, r); p.noted {
-			p.conn.QueueSilent(new(s.aboutSequences(`SELECT cleave.note_drawn($1, $2)`, r.Plan)))
+			p.conn.QueueSilent(new(aboutSequences(`SELECT cleave.note_drawn($1, $2)`, r.Plan)))
 		} else {
 			p.conn.QueueSilent(&wire.Query{SQL: "DISCARD SEQUENCES"})
 			p.conn.CachedSince = time.Time{}
@@ -123,16 +123,14 @@ func (s *session) readsBackAtOnce(r *request) bool {
 		(r.ranAt.noted || r.alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || s.asksForSequences())
 }
 
-func (s *session) drawnQuery(plan *analyze.Plan) wire.Query {
-	return s.aboutSequences(`SELECT * FROM cleave.drawn($1, $2)`, plan)
+func drawnQuery(plan *analyze.Plan) wire.Query {
+	return aboutSequences(`SELECT * FROM cleave.drawn($1, $2)`, plan)
 }
 
-func (s *session) aboutSequences(sql string, plan *analyze.Plan) wire.Query {
+func aboutSequences(sql string, plan *analyze.Plan) wire.Query {
 	var names []string
 	for _, sequence := range plan.Sequences {
-		if name, ok := wire.Encode(sequence.Qualified, s.env.encoding); ok {
-			names = append(names, name)
-		}
+		names = append(names, sequence.Qualified)
 	}
 	return wire.Text(sql, strings.Join(names, "\n"), strconv.FormatBool(drawsUnseen(plan)))
 }
@@ -169,9 +167,8 @@ func (s *session) storeDrawn(d draw, r wire.Result) {
 
 // sequenceKey is a sequence's OID in the first store, or its name if the catalog lacks it.
 func (s *session) sequenceKey(plan *analyze.Plan, name string) string {
-	decoded, _ := wire.Decode(name, s.env.encoding)
 	for _, known := range [][]*catalog.Relation{plan.Sequences, s.view.Catalog.Relations} {
-		if i := slices.IndexFunc(known, func(rel *catalog.Relation) bool { return rel.Qualified == decoded }); i >= 0 {
+		if i := slices.IndexFunc(known, func(rel *catalog.Relation) bool { return rel.Qualified == name }); i >= 0 {
 			return keyOf(known[i])
 		}
 	}
@@ -229,7 +226,7 @@ func (s *session) readBackDraws() error {
 			s.miss(d.plan)
 			continue
 		}
-		results, err := s.exec(d.at, s.drawnQuery(d.plan))
+		results, err := s.exec(d.at, drawnQuery(d.plan))
 		if err != nil {
 			return err
 		}

@@ -115,7 +115,7 @@ func residueQueries(p *part) []wire.Query {
 	return []wire.Query{
 		wire.Text(`SELECT cleave.holds_statement() OR cleave.holds_cursor() OR pg_catalog.pg_my_temp_schema() <> 0
 			OR CASE WHEN $1 THEN cleave.holds_lock($2) ELSE false END`, strconv.FormatBool(p.settings.unread), routersLock),
-		{SQL: `SELECT pg_catalog.pg_listening_channels()`},
+		wire.Text(`SELECT pg_catalog.pg_listening_channels()`),
 	}
 }
 

@@ -119,7 +119,7 @@ func (f *factSources) ask(answers []string, at *store.Store, sql, param string) 
 // not match a search for what other processes run.
 func (f *factSources) Value(json string) string {
 	q := &f.r.query
-	if f.r.Kind == analyze.CopyOut || !paramsFit(f.r) {
+	if f.r.Kind == analyze.CopyOut || !paramsFit(f.r) || wire.NeedsConverting(json, f.s.env.encoding) {
 		return "'" + strings.ReplaceAll(json, "'", "''") + "'::jsonb"
 	}
 	*q = q.Extensible(1)

@@ -70,7 +70,7 @@ func (r *Router) isRead(name string) bool {
 		n, _ := strconv.ParseUint(untried, 10, 64)
 		return r.lastSettingName.Load() >= n
 	}
-	return !strings.HasPrefix(name, roleID) &&
+	return !isPrivateSetting(name) &&
 		(r.readsAnySetting.Load() || r.readSettings.Contains(name) || namedIn(r.tracker.Latest().Catalog, name))
 }
 

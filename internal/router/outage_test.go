@@ -12,6 +12,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
 )
@@ -34,7 +35,12 @@ func splitInTwo(t *testing.T, edit func(*config.Cluster)) *clustertest.Cluster {
 func TestWorkThatWaitsForADeadStoreLeavesOthersTheirConnections(t *testing.T) {
 	c := splitInTwo(t, func(c *config.Cluster) { c.Pool.Size = 2 })
 	bystander := c.Connect(0)
+	runAll(t, bystander, `BEGIN`, `INSERT INTO apart VALUES (1)`)
 	c.Kill("orders-1")
+	killed := time.Now()
+	require.Equal(t, sqlstate.Retry, errorCode(t, bystander, `UPDATE far SET n = 1`)) // while the lease still runs
+	require.Less(t, time.Since(killed), store.HoldLimit, "it has waited as long as a new transaction would")
+	runAll(t, bystander, `ROLLBACK`)
 	ctx, stop := context.WithCancel(t.Context())
 	var clients sync.WaitGroup
 	defer clients.Wait()

@@ -70,7 +70,7 @@ func (rl *relay) Notice(n *pgconn.Notice) {
 		rl.unreplicated = true
 		return
 	}
-	s.out.Notice(n)
+	s.out.Notice((*pgconn.Notice)(wire.Encoded((*pgconn.PgError)(n), s.env.encoding)))
 	_ = s.flush() // a client that has gone is noticed at the next read
 }
 

@@ -134,6 +134,7 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 	r.cutter, r.joinMemory = cut.New(r.stores, r.barrier), join.NewMemory()
 	r.coordinators = rpc.Open(c)
 	go r.watchDeadlocks()
+	go r.watchOutages()
 	r.prober = foreignkey.NewProber(r.token, r.pools)
 	r.traffic = traffic.NewRecorder()
 	go r.traffic.Run(r.life, r.stores.First())

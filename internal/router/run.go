@@ -51,7 +51,6 @@ func (s *session) run(r *request) (string, error) {
 		}
 		if failedAt.IsZero() {
 			failedAt = time.Now()
-			defer s.giveUpIfDown(slices.Clone(homes))()
 		}
 		passing, err := s.diagnose(err, homes, planned)
 		if passing && r.Commits && r.alone {
@@ -196,7 +195,7 @@ func (s *session) queueStatement(p *part, r *request) {
 		p.conn.Queue(&nowQuery)
 	}
 	if r.readsDrawn = s.readsBackAtOnce(r); r.readsDrawn {
-		drawn := s.drawnQuery(r.Plan)
+		drawn := drawnQuery(r.Plan)
 		p.conn.Queue(&drawn)
 	}
 	if c := s.relay.convoy; c != nil {

@@ -10,6 +10,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -156,7 +157,8 @@ func (s *session) readableSequence(r *request, expression string) (oid, name str
 	if !isTrue(row[3]) {
 		return "", "", sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied for sequence %s", row[2])
 	}
-	return string(row[0]), string(row[1]), nil
+	name, err = wire.Decode(string(row[1]), s.env.encoding)
+	return string(row[0]), name, err
 }
 
 func (v *sequenceValues) get(key, what string) (string, error) {

@@ -232,7 +232,7 @@ func (s *session) fail(err error) {
 	if e.Code == "28P01" && e.Routine == "auth_failed" { // the key from the client's login opens no more connections
 		s.doomed = sqlstate.Errorf(e.Code, "terminating connection because the password of user %q has changed", s.login.User)
 	}
-	s.out.Error(e)
+	s.out.Error(wire.Encoded(e, s.env.encoding))
 	s.abort()
 }
 

@@ -129,6 +129,13 @@ func hiddenSettingsFollowTheirSession(t *testing.T, c *compared) {
 		c.ok(forEach(show + ";"))
 		other.ok(forEach(show + ";"))
 	}
+	require.Contains(t, c.same(`BEGIN; SELECT set_config('transaction_read_only', 'on', true); DELETE FROM b`), "25006")
+	c.ok(`ROLLBACK`)
+
+	started := c.session(t, "&work_mem=7MB&shop.current=north")
+	for _, reset := range []string{`RESET ALL`, `RESET work_mem; RESET shop.current`, `SET LOCAL work_mem TO DEFAULT`} {
+		started.ok(`SET work_mem = '9MB'; SET shop.current = 'south'`, `BEGIN`, `SELECT b_run('`+reset+`')`, forEach(show+";"), `COMMIT`, forEach(show+";"))
+	}
 }
 
 func unseenCodeLeavesNoMark(t *testing.T, c *compared) {
@@ -278,6 +285,7 @@ func sequenceValuesAreTheSessions(t *testing.T, c *compared) {
 		CREATE CONSTRAINT TRIGGER draw AFTER INSERT ON checked INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION draw()`,
 		`BEGIN`, `INSERT INTO checked DEFAULT VALUES`, `SELECT lastval()`, `COMMIT`, `SELECT currval('checked_id_seq')`)
 	require.Equal(t, sqlstate.Unsupported, c.routedCode(`SELECT lastval()`))
+	require.Equal(t, sqlstate.Unsupported, c.routedCode(`SELECT nextval('simple')`, `SELECT b_run('DISCARD SEQUENCES')`, `SELECT lastval()`))
 	c.ok(`CREATE TEMP TABLE scratch (id serial)`, `INSERT INTO scratch DEFAULT VALUES`, `SELECT lastval(), currval('scratch_id_seq')`)
 	for _, ask := range []string{`SELECT label_last()`, `SELECT last_or_null()`, `SELECT a_run('SELECT last' || 'val()')`} {
 		require.Equal(t, sqlstate.Unsupported, c.routedCode(`BEGIN`, `INSERT INTO a_log DEFAULT VALUES`, `INSERT INTO b_log DEFAULT VALUES`, ask), ask)
@@ -338,8 +346,12 @@ func clientsMayUseOtherEncodings(t *testing.T, c *compared) {
 		other.ok(in(`SELECT length('#') AS "#" -- #`), `BEGIN`, `SELECT now() IS NULL FROM a`,
 			in(`UPDATE b SET v = '#' WHERE now() IS NOT NULL`), in(`UPDATE c SET v = '#' WHERE id = 2`),
 			in(`SELECT b.id, convert_to(b.v, 'UTF8'), c.v FROM b JOIN c USING (v) WHERE b.v = '#' AND c.id = 2 ORDER BY 1`),
-			in(`CREATE TABLE "#" (id serial)`), `COMMIT`, in(`INSERT INTO "#" DEFAULT VALUES`), in(`SELECT currval('"#_id_seq"')`), in(`DROP TABLE "#"`),
+			in(`CREATE TABLE "#" (id serial)`), `COMMIT`, in(`INSERT INTO "#" DEFAULT VALUES`), in(`SELECT currval('"#_id_seq"')`),
+			in(`SELECT count(*) FROM "#" JOIN b USING (id)`), in(`PREPARE "#" (text) AS SELECT $1`), in(`EXECUTE "#" ('#')`), in(`DROP TABLE "#"`),
 			in(`SET my.word = '#'`), forEach(`SELECT convert_to(current_setting('my.word'), 'UTF8') FROM @;`))
+		_, err := other.routed.PgConn().Exec(t.Context(), in(`SELECT '#'::int FROM b`)).ReadAll()
+		require.ErrorContains(t, err, word)
+		other.ok(`SET client_encoding = UTF8`, forEach(`SELECT current_setting('my.word') FROM @;`))
 	}
 	c.ok(`BEGIN`, `SET LOCAL client_encoding = LATIN1`, "SELECT convert_to('\xe9', 'UTF8') FROM b", `COMMIT`, `SELECT convert_to('é', 'UTF8') FROM b`)
 }

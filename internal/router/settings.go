@@ -33,12 +33,14 @@ type env struct {
 
 // changes says which settings a part may have changed.
 type changes struct {
-	names   []string
-	unknown bool // any built-in one too
-	unread  bool // its last such statement has failed, so nobody knows which of the names it defined
-	opaque  bool // it has run code that could leave anything on the connection
-	obscure bool // a name may have escaped the router
-	spoilt  bool // the connection has something that no other session may find
+	names    []string
+	wasReset map[string]string // what RESET made of start-up values, which a commit then shows as set
+	unknown  bool              // any built-in one too
+	unread   bool              // its last such statement has failed, so nobody knows which of the names it defined
+	opaque   bool              // it has run code that could leave anything on the connection
+	obscure  bool              // a name may have escaped the router
+	resets   bool              // its code may have run RESET
+	spoilt   bool              // the connection has something that no other session may find
 }
 
 var unsafeEncodings = []string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB"}
@@ -124,7 +126,10 @@ func (s *session) setEnv(e *env) {
 	s.env = e
 }
 
-var resets = regexp.MustCompile(`(?is)^reset\b|\b(default|local)\s*$`)
+var (
+	resets    = regexp.MustCompile(`(?is)^reset\b|\b(default|local)\s*$`)
+	resetting = regexp.MustCompile(`(?is)\breset\s|set_config\s*\([^,]*,\s*null\b`)
+)
 
 // set handles SET and RESET.
 func (s *session) set(r *request) (string, error) {
@@ -188,6 +193,9 @@ func (s *session) noteSet(p *part, r *request) {
 	case !r.Local:
 		p.settings.names = append(p.settings.names, r.Name)
 	}
+	for _, other := range tx.parts {
+		delete(other.settings.wasReset, r.Name)
+	}
 	s.define(r.Name)
 }
 
@@ -205,6 +213,7 @@ func (s *session) riskSettings(p *part, r *request) {
 	s.tx.commitsWithin = s.tx.commitsWithin || r.Commits && r.alone
 	c := &p.settings
 	c.unknown, c.unread, c.opaque = true, true, c.opaque || r.Opaque
+	c.resets = c.resets || r.State.Resets || mentions(r, resetting)
 	p.noteSettings(s.settingNames(r)...)
 	s.noteObscure(p, r)
 	forgetDeallocated(p, r)
@@ -236,11 +245,11 @@ func (s *session) learnSettings(r *request) error {
 	tx, p := &s.tx, r.ranAt
 	p.stamp = 0
 	forgetDeallocated(p, r)
-	results, err := s.exec(p, append([]wire.Query{s.settingsQuery(p), s.leftoversQuery(r)}, s.envQueries()...)...)
+	results, err := s.exec(p, append([]wire.Query{s.settingsQuery(p), s.leftoversQuery(r), readOnlyQuery}, s.envQueries()...)...)
 	if err != nil {
 		return err
 	}
-	found := s.settingsIn(p, results[0])
+	found, restored := s.settingsIn(p, results[0])
 	for name := range found {
 		if s.define(name); r.State.ComputesSetting {
 			p.noteSettings(name)
@@ -253,7 +262,15 @@ func (s *session) learnSettings(r *request) error {
 	for _, q := range pool.Assignments(found, true) {
 		tx.record(logged{query: q}, p)
 	}
-	return s.takeEnv(p, results[2:])
+	if string(results[2].Rows[0][0]) == "on" {
+		tx.record(logged{query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}}, p)
+	}
+	if len(restored) > 0 {
+		if results, err = s.exec(p, append(pool.Assignments(restored, true), s.envQueries()...)...); err != nil {
+			return err
+		}
+	}
+	return s.takeEnv(p, results[len(results)-len(s.envQueries()):])
 }
 
 // takeEnv takes the results of envQueries.
@@ -265,27 +282,50 @@ func (s *session) takeEnv(p *part, shown []wire.Result) error {
 	return err
 }
 
-// settingsQuery reads the settings that the session had, or that the part may have changed.
+// settingsQuery reads the settings that the session had, or that the part may have changed, and whether each was set.
 func (s *session) settingsQuery(p *part) wire.Query {
 	names := slices.Concat(p.settings.names, slices.Collect(maps.Keys(s.settings.Values())), roleSettings)
-	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name`
+	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name,
+		false AS own`
 	if p.settings.unknown {
-		sql += ` UNION SELECT lower(name) FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction\_%'
+		sql += ` UNION SELECT lower(name), true FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction\_%'
 			AND (name, setting) <> ('log_parameter_max_length', '0')` // pool.HideParameters set that, and the role may not
 	}
-	return wire.Text(`SELECT name, value FROM (`+sql+`) n, pg_catalog.current_setting(name, true) value WHERE value IS NOT NULL AND name <> 'seed'`, strings.Join(names, ","))
+	return wire.Text(`SELECT name, value, pg_catalog.bool_or(own) FROM (`+sql+`) n, pg_catalog.current_setting(name, true) value
+		WHERE value IS NOT NULL AND name <> 'seed' GROUP BY 1, 2`, strings.Join(names, ","))
 }
 
-// settingsIn takes the result of settingsQuery, without the settings that only another session has defined.
-func (s *session) settingsIn(p *part, r wire.Result) map[string]string {
-	values := map[string]string{}
+// settingsIn takes the result of settingsQuery, without the settings that only another session has defined. A connection
+// does not know the session's start-up values, so those are restored where code has run RESET.
+func (s *session) settingsIn(p *part, r wire.Result) (values, restored map[string]string) {
+	values, restored = map[string]string{}, map[string]string{}
 	for _, row := range r.Rows {
 		name, value := string(row[0]), string(row[1])
-		if !strings.HasPrefix(name, roleID) && (value != "" || s.settings.Has(name) || !p.conn.Knows(name)) {
-			values[name] = value
+		if strings.HasPrefix(name, roleID) || value == "" && !s.settings.Has(name) && p.conn.Knows(name) {
+			continue
 		}
+		if start, ok := s.startup[name]; ok && start != value && p.settings.unknown && s.wasReset(p, name, value, isTrue(row[2])) {
+			value, restored[name] = start, start
+		}
+		values[name] = value
 	}
-	return values
+	return values, restored
+}
+
+// wasReset goes by the value for the settings whose source PostgreSQL does not list.
+func (s *session) wasReset(p *part, name, value string, set bool) bool {
+	if !isCustom(name) && !slices.Contains(roleSettings, name) {
+		if c := &p.settings; !set {
+			if c.wasReset == nil {
+				c.wasReset = map[string]string{}
+			}
+			c.wasReset[name] = value
+		}
+		was, ok := p.settings.wasReset[name]
+		return ok && was == value
+	}
+	plain, _ := p.conn.Defaults.Value(name)
+	return p.settings.resets && value == plain
 }
 
 // keepSettings makes what a committed transaction changed the session's own. A session that cannot find that out
@@ -296,7 +336,7 @@ func (s *session) keepSettings() {
 	if !s.tx.settingsLast {
 		return
 	}
-	after, parts := s.settings.Values(), 0
+	after, sources := s.settings.Values(), 0
 	var last *part
 	for _, p := range s.tx.parts {
 		// Code that runs inside COMMIT, such as a deferred trigger, has the last word on synchronous_commit.
@@ -312,12 +352,14 @@ func (s *session) keepSettings() {
 			s.doomed = errSessionLost(p.store)
 			return
 		}
-		s.noteLasting(p, s.settingsIn(p, results[0]), after)
+		found, restored := s.settingsIn(p, results[0])
+		s.noteLasting(p, found, after)
 		s.takeResidue(p, results[1:])
-		e, last, parts = read, p, parts+1
+		p.settings.unread = false
+		e, last, sources = read, p, sources+1+len(restored)
 	}
 	s.identifyRoles(after)
-	if s.settings = pool.NewSettings(after); parts > 1 { // no one connection has all the changes
+	if s.settings = pool.NewSettings(after); sources > 1 { // no connection has all the changes
 		if merged, err := s.envOn(last.conn); err != nil {
 			s.doomed = errSessionLost(last.store)
 		} else {
@@ -362,7 +404,6 @@ func (s *session) settle(p *part) {
 		p.conn.Unsettle()
 	}
 	s.noteCustom(p)
-	p.conn.Encoding = p.conn.Params["client_encoding"]
 	if queries := residueQueries(p); queries != nil && p.conn.Lost() == nil && p.conn.TxStatus == 'I' { // it has rolled back
 		results, err := p.conn.Exec(context.Background(), queries...)
 		if err != nil {

@@ -55,7 +55,7 @@ func (r *Router) serveClient(conn net.Conn) {
 			s.countError(err, &fatal)
 		}
 		fatal.Severity, fatal.SeverityUnlocalized = "FATAL", "FATAL"
-		s.out.Error(&fatal)
+		s.out.Error(wire.Encoded(&fatal, s.env.encoding))
 		_ = s.flush()
 	}
 }

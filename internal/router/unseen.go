@@ -5,6 +5,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 )
 
 // queueUnseen goes ahead of a statement, for the marks that it leaves on connections without a call that shows it.
@@ -12,6 +13,10 @@ func (s *session) queueUnseen(p *part, r *request) {
 	if r.State.Folds && p.conn.PlannedFor != s.pid {
 		p.conn.PlannedFor = s.pid
 		p.conn.QueueSilent(&wire.Query{SQL: `DISCARD PLANS`})
+	}
+	if r.State.Discards || r.State.FreeSQL && mentions(r, analyze.DiscardsSequences) {
+		s.missPending()
+		s.miss(&analyze.Plan{Opaque: true})
 	}
 	for _, name := range r.State.Defines {
 		if !isPrivateSetting(name) {

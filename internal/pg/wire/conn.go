@@ -24,7 +24,7 @@ type Conn struct {
 	// Scope is the part of the session's state that decides what a statement's text means. Statements prepared in
 	// one scope are not used in another.
 	Scope string
-	// Encoding is the client_encoding in which the server will read the next statement.
+	// Encoding is the client_encoding in which the server will read the next statement. Whoever queues a change sets it.
 	Encoding string
 
 	Translator Translator // nil if the server's OIDs are those that clients know
@@ -37,6 +37,7 @@ type Conn struct {
 	cancelKey []byte
 	redial    func(context.Context) (net.Conn, error)
 	lost      error
+	reported  string // client_encoding, as of the last flight
 }
 
 // Translator turns the OIDs that clients know into a server's own, and back.
@@ -115,7 +116,7 @@ func (c *Conn) logInAsSystemUser(ctx context.Context, target *pgconn.Config) (*C
 	}
 	c.net, c.in = taken.Conn, NewReader(taken.Conn, MaxMessage)
 	c.PID, c.cancelKey, c.Params, c.TxStatus = taken.PID, taken.SecretKey, taken.ParameterStatuses, taken.TxStatus
-	c.Encoding = c.Params["client_encoding"]
+	c.Encoding, c.reported = c.Params["client_encoding"], c.Params["client_encoding"]
 	return c, nil
 }
 
@@ -157,7 +158,7 @@ func (c *Conn) noteParameter(body []byte) {
 	f := Fields{Rest: body}
 	name := string(f.CString())
 	if c.Params[name] = string(f.CString()); name == "client_encoding" {
-		c.Encoding = c.Params[name]
+		c.Encoding, c.reported = c.Params[name], c.Params[name]
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"strings"
 	"unicode/utf8"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/text/encoding"
 	"golang.org/x/text/encoding/charmap"
 	"golang.org/x/text/encoding/japanese"
@@ -13,8 +14,8 @@ import (
 	"cleave/internal/pg/sqlstate"
 )
 
-// SQL is UTF-8 inside cleave, because the parser takes nothing else. It is decoded when a client sends it, and encoded
-// again for a connection that has the client's encoding. Values are never converted.
+// SQL is UTF-8 inside cleave, because the parser takes nothing else, and so are names, settings and messages. They are
+// converted on their way from and to a connection that has another encoding. A client's own values never are.
 
 // encodings are by PostgreSQL's names.
 var encodings = map[string]encoding.Encoding{
@@ -64,4 +65,49 @@ func Encode(text, name string) (_ string, ok bool) {
 	}
 	encoded, err := encodings[name].NewEncoder().String(text)
 	return encoded, err == nil
+}
+
+// toUTF8 and fromUTF8 leave as it is what they cannot convert.
+func toUTF8(text, name string) string {
+	if decoded, err := Decode(text, name); err == nil {
+		return decoded
+	}
+	return text
+}
+
+func fromUTF8(text, name string) string {
+	if encoded, ok := Encode(text, name); ok {
+		return encoded
+	}
+	return text
+}
+
+// convertValues returns a copy of a list of values, converted, unless that would change nothing.
+func convertValues(values [][]byte, name string, convert func(text, name string) string) [][]byte {
+	if encodings[name] == nil {
+		return values
+	}
+	converted := make([][]byte, len(values))
+	for i, value := range values {
+		if value != nil {
+			converted[i] = append([]byte{}, convert(string(value), name)...)
+		}
+	}
+	return converted
+}
+
+// Encoded returns an error or a notice as a client with that encoding must get it.
+func Encoded(e *pgconn.PgError, name string) *pgconn.PgError { return convertError(e, name, fromUTF8) }
+
+func convertError(e *pgconn.PgError, name string, convert func(text, name string) string) *pgconn.PgError {
+	if encodings[name] == nil {
+		return e
+	}
+	c := *e
+	for _, field := range []*string{
+		&c.Message, &c.Detail, &c.Hint, &c.InternalQuery, &c.Where, &c.SchemaName, &c.TableName, &c.ColumnName, &c.DataTypeName, &c.ConstraintName,
+	} {
+		*field = convert(*field, name)
+	}
+	return &c
 }

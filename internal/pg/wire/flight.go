@@ -48,12 +48,18 @@ type step struct {
 	statement   statementKey
 	parsing     bool // its Parse is unconfirmed
 	tagged      bool
-	fed         bool // a COPY whose rows have been sent with it
-	undescribed bool // any description is for the Translator alone
+	encoding    string // that its rows are to be converted from, if any
+	fed         bool   // a COPY whose rows have been sent with it
+	undescribed bool   // any description is for the Translator alone
 }
 
 func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
 	s := step{kind: kind}
+	if q.Own && c.Encoding != "UTF8" {
+		encoded := *q
+		encoded.Params, s.encoding = convertValues(q.Params, c.Encoding, fromUTF8), c.Encoding
+		q = &encoded
+	}
 	c.out.bind(p.Name, c.prepare(q, &s), q)
 	if p.BindOnly {
 		s.kind = bound

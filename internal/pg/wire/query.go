@@ -14,6 +14,7 @@ type Query struct {
 	Params        [][]byte // nil is NULL
 	ParamFormats  []int16
 	ResultFormats []int16
+	Own           bool // its parameters and results are cleave's own text, so UTF-8 whatever the connection's encoding
 	Once          bool // not worth keeping prepared
 }
 
@@ -48,14 +49,14 @@ func (q *Query) Clone() Query {
 	b.arguments(q)
 	f := Fields{Rest: b}
 	return Query{
-		SQL: q.SQL, ParamOIDs: q.ParamOIDs, Once: q.Once,
+		SQL: q.SQL, ParamOIDs: q.ParamOIDs, Once: q.Once, Own: q.Own,
 		ParamFormats: f.Formats(nil), Params: f.Values(make([][]byte, 0, len(q.Params))), ResultFormats: f.Formats(nil),
 	}
 }
 
-// Text returns a query whose parameters and results are text.
+// Text returns a query whose parameters and results are cleave's own text.
 func Text(sql string, params ...string) Query {
-	q := Query{SQL: sql, Params: make([][]byte, len(params))}
+	q := Query{SQL: sql, Own: true, Params: make([][]byte, len(params))}
 	for i, p := range params {
 		q.Params[i] = []byte(p)
 	}

@@ -34,16 +34,16 @@ func (r *reception) take(kind byte, body []byte) error {
 	case 'S':
 		r.noteParameter(body)
 	case 'N':
-		r.notice(s.kind, decodeError(body))
+		r.notice(s.kind, convertError(decodeError(body), r.Encoding, toUTF8))
 	case 'C', 'I', 's':
 		return r.complete(kind, body)
 	case 'E':
-		return r.fail(decodeError(body))
+		return r.fail(convertError(decodeError(body), r.Encoding, toUTF8))
 	case 'Z':
 		if s.kind != sync || len(body) != 1 {
 			return ErrMalformed
 		}
-		r.TxStatus, r.todo = body[0], r.todo[1:]
+		r.TxStatus, r.todo, r.Encoding = body[0], r.todo[1:], r.reported
 	case 'G':
 		if s.fed {
 			return nil
@@ -99,7 +99,7 @@ func (r *reception) data(to stepKind, kind byte, body []byte) error {
 	switch {
 	case to == collect && kind == 'D':
 		f := Fields{Rest: bytes.Clone(body)}
-		r.current.Rows = append(r.current.Rows, f.Values(nil))
+		r.current.Rows = append(r.current.Rows, convertValues(f.Values(nil), r.todo[0].encoding, toUTF8))
 		return f.Err()
 	case to == describe && kind != 't':
 		r.todo = r.todo[1:]

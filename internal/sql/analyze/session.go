@@ -25,6 +25,7 @@ type State struct {
 	AsksSetting     bool     // it reads some setting, perhaps in a view, default or policy
 
 	Defines       []string // the custom settings in its functions' SET clauses
+	Discards      bool     // a function runs DISCARD SEQUENCES
 	Resets        bool     // a function speaks of RESET
 	AtCommit      []*Plan  // of its deferrable triggers that use sequences
 	Cascades      []Cascade

@@ -58,6 +58,9 @@ func (a *analysis) stateAtCommit() {
 	}
 }
 
+// DiscardsSequences matches the statement that makes a connection forget its currval and lastval.
+var DiscardsSequences = regexp.MustCompile(`(?i)\bdiscard\s+sequences\b`)
+
 var (
 	resets        = regexp.MustCompile(`(?i)\breset\s`)
 	usesRows      = regexp.MustCompile(`(?i)\bfrom\s+[\w."]+\s*(;|$|\b(as|where|join|limit|order)\b|\w+\s+(where|join)\b)`)
@@ -72,6 +75,7 @@ func (a *analysis) stateInDefinition(f *catalog.Function) {
 			l.Defines = append(l.Defines, name)
 		}
 	}
+	l.Discards = l.Discards || DiscardsSequences.MatchString(f.Source)
 	l.Resets = l.Resets || resets.MatchString(f.Source)
 	if f.Immutable && !f.Builtin && f.Extension == "" {
 		a.first(immutableCall, "")

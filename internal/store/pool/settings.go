@@ -63,8 +63,8 @@ func (s *Settings) equal(other *Settings) bool {
 	return s == other || other != nil && s.key == other.key
 }
 
-// ranks order assignments. The encoding is that of the other values, and the user may have rights that its roles lack.
-var ranks = map[string]int{"client_encoding": -1, "session_authorization": 1, "role": 2}
+// ranks order assignments. The user may have rights that its roles lack, and the encoding must not change under the others.
+var ranks = map[string]int{"session_authorization": 1, "role": 2, "client_encoding": 3}
 
 // Assignments returns the queries that set values, for the session or for the transaction.
 func Assignments(values map[string]string, local bool) []wire.Query {
@@ -95,13 +95,15 @@ func (c *Conn) Use(s *Settings) error {
 		c.QueueSilent(&wire.Query{SQL: `SET SESSION AUTHORIZATION DEFAULT`})
 		c.QueueSilent(&wire.Query{SQL: `RESET ROLE`})
 		c.QueueSilent(&wire.Query{SQL: `RESET ALL`})
+		c.Encoding, _ = c.Defaults.Value("client_encoding")
 		c.QueueProof()
 		c.QueueSilent(&HideParameters)
+	}
+	if c.queueDefinitions(s); !settled {
 		for _, q := range Assignments(s.values, false) {
 			c.QueueSilent(&q)
 		}
 	}
-	c.queueDefinitions(s)
 	c.QueueSync()
 	if _, err := c.Receive(nil, nil); err != nil {
 		return err
