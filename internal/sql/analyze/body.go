@@ -63,11 +63,11 @@ var cursorArgument = regexp.MustCompile(`(?:^|, )(?:(?:IN|OUT|INOUT) )?("[^"]+"|
 
 // withCursors declares a function's refcursor arguments again in a block around it, where the parser knows their type.
 func withCursors(f *catalog.Function) string {
-	var declarations string
+	var declarations strings.Builder
 	for _, m := range cursorArgument.FindAllStringSubmatch(f.Arguments, -1) {
-		declarations += m[1] + " refcursor; "
+		declarations.WriteString(m[1] + " refcursor; ")
 	}
-	if declarations == "" || strings.HasPrefix(strings.TrimSpace(f.Source), "#") {
+	if declarations.Len() == 0 || strings.HasPrefix(strings.TrimSpace(f.Source), "#") {
 		return f.Source
 	}
 	end := 0
@@ -76,7 +76,7 @@ func withCursors(f *catalog.Function) string {
 			end = t.start
 		}
 	}
-	return "DECLARE " + declarations + "BEGIN " + f.Source[:end] + "; END"
+	return "DECLARE " + declarations.String() + "BEGIN " + f.Source[:end] + "; END"
 }
 
 var violationConditions = []string{
