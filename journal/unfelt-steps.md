@@ -81,3 +81,7 @@ of its 10 s. A profile after that run found lookups that trusted stale statistic
 
 The copy's new limits (two chunks of 4 MB beside clients, and two workers for a small batch of the relay) are reasoned, not timed. So is opening
 the sequences before a flip: with 188 of them, one hand-over on a cold connection took 45 ms of a 93 ms stall.
+
+In the sample shop's sale, on the same overloaded cores, five flips stalled for 142-236 ms. In four of them the largest part, 78-136 ms, was the wait
+for orders under way. An order enters its groups at its first deferred statement, though it holds nothing in a store until its batch. Letting it
+cross the flip would take that wait out, and has not been built.

@@ -74,7 +74,9 @@ func BenchmarkHardSchema(b *testing.B) {
 	running.Go(func() {
 		for ; ctx.Err() == nil; time.Sleep(20 * time.Millisecond) {
 			var n int64
-			assert.NoError(b, watch.QueryRow(b.Context(), heldByMover).Scan(&n))
+			if err := watch.QueryRow(b.Context(), heldByMover).Scan(&n); err != nil {
+				b.Error(err)
+			}
 			held.Add(n)
 		}
 	})
@@ -93,10 +95,10 @@ func BenchmarkHardSchema(b *testing.B) {
 		require.NoError(b, moved())
 		c.Run("flip", name)
 		c.Run("finish", name)
+		require.Zero(b, held.Load())
 		b.Logf("%s: prepared in %v, finished after %v", name, preparing[g], time.Since(start).Round(time.Second))
 	}
 	b.ReportMetric(0, "ns/op")
 	b.ReportMetric(slices.Max(preparing).Seconds(), "longest-preparing-s")
 	b.ReportMetric(float64(retried.Load()), "told-to-retry")
-	require.Zero(b, held.Load())
 }

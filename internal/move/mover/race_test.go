@@ -125,8 +125,9 @@ func (c *cluster) migrate(ctx context.Context, conn *pgx.Conn) {
 			`ALTER TABLE orders ADD extra int DEFAULT %d`, `ALTER TABLE unrelated ALTER n SET DEFAULT %d`, `GRANT SELECT ON customers TO PUBLIC -- %d`,
 			`ALTER TABLE customers ALTER id SET DEFAULT %d`, `ALTER TABLE orders DROP extra -- %d`,
 		} {
-			_, err := conn.Exec(c.t.Context(), fmt.Sprintf(sql, i))
-			assert.NoError(c.t, err, sql)
+			if _, err := conn.Exec(c.t.Context(), fmt.Sprintf(sql, i)); err != nil {
+				c.t.Errorf("%s: %v", sql, err)
+			}
 			time.Sleep(100 * time.Millisecond)
 		}
 	}
