@@ -65,4 +65,4 @@ But the `INSERT ... SELECT` that filled a table last week is recorded too, and w
 ## Still open
 
 - `ORDER BY ... LIMIT ... FOR UPDATE` fetches every row that passes the filters. A guessed top cannot be tested beforehand, as rows may be skipped or change.
-- A `LIMIT` on a `UNION ALL` does not reach its arms.
+- A `LIMIT` on a `UNION ALL` does not reach its arms, and keys that come out of a set operation or a recursive CTE narrow nothing.

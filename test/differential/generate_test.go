@@ -147,7 +147,9 @@ func (g *generator) condition(depth int, from, outer []string) string {
 		func() string {
 			return "(" + g.condition(0, from, outer) + g.pick(" OR ", " AND ") + g.condition(depth, from, outer) + ")"
 		},
-		func() string { return "(" + g.condition(depth, from, outer) + ")" + g.pick(" IS NOT TRUE", " = false", " IS TRUE") },
+		func() string {
+			return "(" + g.condition(depth, from, outer) + ")" + g.pick(" IS NOT TRUE", " = false", " IS TRUE")
+		},
 		func() string { return g.either(func() string { return g.rare(from, all) }, compare) },
 	}
 	if depth > 0 {
@@ -162,7 +164,9 @@ func (g *generator) condition(depth int, from, outer []string) string {
 			func() string {
 				return "(" + g.column(from) + ", " + g.column(all) + ") IN (" + g.subquery(depth-1, all, "%s.a, %s.b") + ")"
 			},
-			func() string { return g.number(from) + g.pick(" = (", " = (", " < (") + g.subquery(depth-1, all, "max(%s.a)") + ")" })
+			func() string {
+				return g.number(from) + g.pick(" = (", " = (", " < (") + g.subquery(depth-1, all, "max(%s.a)") + ")"
+			})
 	}
 	return g.either(choices...)
 }

@@ -298,14 +298,21 @@ func merged(kind pg.JoinType, names []string, left, right []column) (columns []c
 		var l, r column
 		l, left = take(left, name)
 		r, right = take(right, name)
-		switch pairs = append(pairs, [2]column{l, r}); {
-		case kind == pg.JoinType_JOIN_FULL || !sameType(l.source, r.source):
-			columns = append(columns, column{name: name})
-		case kind == pg.JoinType_JOIN_RIGHT:
-			columns = append(columns, r)
-		default:
-			columns = append(columns, l)
+		pairs = append(pairs, [2]column{l, r})
+		col := l
+		if kind == pg.JoinType_JOIN_RIGHT {
+			col = r
 		}
+		switch {
+		case kind == pg.JoinType_JOIN_FULL || l.source == nil || r.source == nil:
+			col = column{name: name}
+		case sameType(l.source, r.source):
+		case familyOf(l.source.column) != "" && familyOf(l.source.column) == familyOf(r.source.column):
+			col.grouped = true // it compares as its target does, and may compute otherwise
+		default:
+			col = column{name: name}
+		}
+		columns = append(columns, col)
 	}
 	return slices.Concat(columns, left, right), pairs
 }

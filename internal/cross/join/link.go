@@ -36,7 +36,7 @@ func (c *compiler) operand(s *scope, expr *pg.Node) operand {
 	}
 	col := s.resolve(refs[0])
 	if col.grouped && expr.GetColumnRef() == nil {
-		col.targets = nil // the expression might tell equal values apart
+		col.targets, col.source = nil, nil // the expression might tell equal values apart
 	}
 	return operand{col, expr}
 }
@@ -74,7 +74,8 @@ func (c *compiler) linkBy(s *scope, condition *pg.Node, to, from *item, r reach)
 		return c.rejectsNull(condition, s.where(func(col column) bool { return col.item == it }))
 	}
 	fromNullable, beside := s.reach[from]
-	if toNullable && !strict(to) || (fromNullable || !beside) && !strict(from) {
+	merged := slices.ContainsFunc(ownRefs(condition), func(ref *pg.ColumnRef) bool { return s.resolve(ref).grouped })
+	if merged || toNullable && !strict(to) || (fromNullable || !beside) && !strict(from) {
 		return
 	}
 	l := link{from: from.scan}

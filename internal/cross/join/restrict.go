@@ -100,7 +100,7 @@ func isEquality(e *pg.A_Expr) bool {
 	return e.GetKind() == pg.A_Expr_Kind_AEXPR_OP && slices.Equal(stringsOf(e.Name), []string{"="})
 }
 
-// scalarTest reads a condition if it compares something with a subquery's one value.
+// scalarTest reads a condition if it compares something with a subquery's one value, or with any in its array.
 func (c *compiler) scalarTest(s *scope, e *pg.A_Expr, r reach) bool {
 	isScalar := func(n *pg.Node) bool { return n.GetSubLink().GetSubLinkType() == pg.SubLinkType_EXPR_SUBLINK }
 	op := strings.Join(stringsOf(e.GetName()), ".")
@@ -108,12 +108,16 @@ func (c *compiler) scalarTest(s *scope, e *pg.A_Expr, r reach) bool {
 	if !isScalar(sub) {
 		tested, sub, form = sub, tested, "%[2]s "+op+" %[1]s"
 	}
-	if e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || !isScalar(sub) || tested == nil || !slices.Contains([]string{"=", "<", "<=", ">", ">="}, op) {
+	inArray := e.GetKind() == pg.A_Expr_Kind_AEXPR_OP_ANY && e.Rexpr.GetSubLink().GetSubLinkType() == pg.SubLinkType_ARRAY_SUBLINK
+	if inArray {
+		tested, sub, form = e.Lexpr, e.Rexpr, "%[1]s "+op+" %[2]s"
+	}
+	if !inArray && (e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || !isScalar(sub)) || tested == nil || !slices.Contains([]string{"=", "<", "<=", ">", ">="}, op) {
 		return false
 	}
 	c.expression(s, tested)
 	columns, to := c.subLink(s, sub.GetSubLink(), nil), c.operand(s, tested)
-	if _, reached := r[to.item]; reached && len(columns) == 1 {
+	if _, reached := r[to.item]; reached && len(columns) == 1 && (!inArray || columns[0].isKey()) {
 		c.narrowBy(to, operandOf(columns[0]), form, op == "=")
 	}
 	return true

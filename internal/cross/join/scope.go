@@ -40,6 +40,9 @@ func (c column) use() {
 	}
 }
 
+// isKey says whether its values are those of a table's column whose type keys usually have.
+func (c column) isKey() bool { return c.source != nil && familyOf(c.source.column) != "" }
+
 func useAll(columns []column) {
 	for _, c := range columns {
 		c.use()

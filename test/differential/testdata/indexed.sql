@@ -21,6 +21,7 @@ SELECT * FROM sale s JOIN bill b ON (b.sale, b.buyer) = (s.id, s.buyer) WHERE s.
 SELECT * FROM bill b JOIN (SELECT sale, count(*) FROM line GROUP BY sale) l ON l.sale = b.sale WHERE b.sale = 7
 SELECT * FROM channel h JOIN sale s ON s.channel = h.id JOIN bill b ON b.sale = s.id WHERE h.name = 'web' AND b.state = 'open'
 SELECT * FROM article a JOIN line l ON l.article = a.id JOIN bill b ON b.sale = l.sale WHERE a.title = 'article 2' AND b.id BETWEEN 100 AND 200
+SELECT * FROM bill LEFT JOIN sale USING (id) WHERE id IN (7, 5000000000)
 -- Constant conditions
 SELECT * FROM bill b LEFT JOIN sale s ON s.id = b.sale WHERE 0 = 1
 SELECT * FROM bill b FULL JOIN sale s ON s.id = b.sale WHERE false
@@ -63,6 +64,7 @@ SELECT EXISTS (SELECT FROM bill b JOIN line l ON l.sale = b.sale WHERE l.article
 SELECT * FROM bill b LEFT JOIN sale s ON s.id = b.sale WHERE s.id = (SELECT max(id) FROM sale)
 SELECT * FROM billed WHERE (SELECT id FROM buyer WHERE email = '9@example.com') = sale
 SELECT * FROM bill b JOIN sale s ON s.id = b.sale WHERE s.at > (SELECT at FROM sale WHERE code = 'S59990')
+SELECT * FROM billed WHERE sale = ANY (ARRAY(SELECT sale FROM line WHERE id < 9))
 -- Joins that are no plain equality
 SELECT * FROM sale s JOIN buyer u ON u.id = s.buyer OR u.id = s.payer WHERE s.id = 7
 SELECT * FROM sale s LEFT JOIN buyer u ON u.id = coalesce(s.payer, s.buyer) WHERE s.id = 7

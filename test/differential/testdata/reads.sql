@@ -73,3 +73,7 @@ SELECT nothing FROM orders, invoices -- fails
 SELECT FROM orders, invoices, nowhere -- fails
 SELECT FROM orders o, invoices i WHERE o.id = 'x' -- fails
 SELECT (SELECT id FROM invoices WHERE order_id = o.id) FROM orders o -- fails
+SELECT id, c.name, o.total FROM customers c LEFT JOIN orders o USING (id) WHERE id * 1000000000 > 5000000000 AND id <> 7
+SELECT id, c.name, i.amount FROM orders o RIGHT JOIN customers c USING (id) LEFT JOIN invoices i USING (id) WHERE id IN (5, 6) OR id IS NULL
+SELECT c.id, i.id FROM customers c FULL JOIN invoices i ON i.id = c.id WHERE i.amount > 0
+SELECT id FROM customers WHERE id = ANY (ARRAY(SELECT grid FROM oddities WHERE id = 1))
