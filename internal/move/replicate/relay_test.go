@@ -293,17 +293,19 @@ func TestEveryWayToInsertManyRowsIsCapturedOnce(t *testing.T) {
 // Nothing of it may reach a subscriber, and a foreign key to the table makes no difference.
 func TestEmptyingACopyFreesItsDiskAndPublishesNothing(t *testing.T) {
 	t.Parallel()
-	m := newMoveOn(t, startServer(t), pgtest.Start(t, "fsync=off", "wal_level=logical").DSN, `
+	m := newMoveOn(t, pgtest.Start(t, "fsync=off", "wal_level=logical").DSN, startServer(t), `
 		CREATE FUNCTION zero(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 0; END';
 		CREATE TABLE orders (id int PRIMARY KEY, note text); ALTER TABLE orders ALTER note SET STORAGE EXTERNAL;
 		CREATE INDEX fragile ON orders ((id + public.zero(1)))`,
-		`INSERT INTO orders SELECT i, repeat('x', CASE WHEN i < 500 THEN 9000 ELSE 90 END) FROM generate_series(1, 30000) i`)
+		`INSERT INTO orders SELECT i, repeat('x', CASE WHEN i < 500 THEN 9000 ELSE 90 END) FROM generate_series(1, 30000) i;
+		CREATE PUBLICATION feed FOR TABLE orders`)
 	m.follow()
+	m.handOver()
 	_ = m.stop()
 	m.pair(m.follower, "")
 	require.NoError(t, Remove(t.Context(), 1, m.follower.Store))
 	old := m.inside(m.follower)
-	m.exec(old, `CREATE TABLE invoices (order_id int REFERENCES orders); CREATE PUBLICATION feed FOR TABLE orders;
+	m.exec(old, `CREATE TABLE invoices (order_id int REFERENCES orders);
 		CREATE OR REPLACE FUNCTION zero(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 1 / 0; END'`)
 	m.exec(old, `SELECT pg_create_logical_replication_slot('feed', 'pgoutput')`)
 	const published = `SELECT count(*) FROM pg_logical_slot_peek_binary_changes('feed', NULL, NULL, 'proto_version', '1', 'publication_names', 'feed')`
@@ -317,7 +319,7 @@ func TestEmptyingACopyFreesItsDiskAndPublishesNothing(t *testing.T) {
 	require.Zero(t, m.number(old, published))
 
 	m.exec(old, `CREATE OR REPLACE FUNCTION zero(int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN 0; END'; DROP TABLE invoices`)
-	m.pair(m.follower, "old")
+	m.pair(m.follower, "new")
 	m.follow()
 	m.requireSame()
 	require.Positive(t, m.number(old, published), "the subscription is alive")
