@@ -223,11 +223,16 @@ func (s *session) rehearse(r *request) (answer, error) {
 	return s.rehearseUpdate(r, at)
 }
 
+const errSortedIDs shape.Obstacle = "it is given an id that sorts by the clock"
+
 // bindRehearsal returns one execution of a rehearsal. More supplies the needs that are not the session's.
 // Loosely says that the statement can later be given another time.
 func (s *session) bindRehearsal(r *request, rehearsal *shape.Query, loosely bool, more func(shape.Need) []byte) (q wire.Query, obstacle shape.Obstacle, err error) {
 	if rehearsal.SpellsTime(&r.hot.query) {
 		return q, "it may spell a time as a word", nil
+	}
+	if rehearsal.SortedIDs && r.hot.Returns && s.tx.deferral.ordered() {
+		return q, errSortedIDs, nil
 	}
 	if err := s.startDeferredClock(r, rehearsal.ReadsTime(), loosely); err != nil {
 		return q, "", err

@@ -6,6 +6,7 @@ import (
 	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -16,7 +17,9 @@ import (
 //	defer.go    chooses the statements, and answers them from rehearsals (rehearse_*.go)
 //	ticket.go   keeps what the client learns after a deferred update in the order of the row's queue
 //	undefer.go  runs deferred statements after all, ahead of one that depends on them
+//	flush.go    is how they then run
 //	hold.go     queues a statement that locks a hot row for itself
+//	disturb.go  makes deferred statements fail that another has not waited for
 //	deferred.go commits: in a batch, if no store has both deferred and other writes of the transaction
 
 // deferral is what a transaction has put off, and its dealings with the queue.
@@ -29,7 +32,8 @@ type deferral struct {
 	held       []string // rows that the queue has granted it
 	sole       bool     // it has locked none of them
 	committing bool
-	inside     bool // the router's door
+	broken     error // an answer has turned out false, which no rollback to a savepoint can mend
+	inside     bool  // the router's door
 
 	counted []string // rows on which the router's Heat counts it
 	study   study
@@ -50,6 +54,7 @@ type deferred struct {
 	// Once it has run, it is kept only while a rollback to a savepoint could undo that.
 	ran      bool
 	ranLevel int
+	versions []uint32 // of an update's rows before it ran, if such a rollback would unlock them
 
 	rows []*ownRow // of an insert
 
@@ -82,6 +87,24 @@ type study struct {
 }
 
 func (item *deferred) isUpdate() bool { return item.rows == nil }
+
+// doom keeps a transaction from committing if an error tells it to run again. It returns the error.
+func (d *deferral) doom(err error) error {
+	if d.broken == nil && sqlstate.Of(err) == sqlstate.Retry {
+		d.broken = err
+	}
+	return err
+}
+
+// rereads says whether a pending statement would see a new value of a setting, should it have to run after all.
+func (d *deferral) rereads(setting string) bool {
+	return d.has(func(item *deferred) bool {
+		if item.isUpdate() {
+			return slices.Contains(item.script.probe.Rereads, setting)
+		}
+		return slices.Contains(item.script.insertion.Rereads, setting)
+	})
+}
 
 // pending yields the statements that have not run.
 func (d *deferral) pending(yield func(*deferred) bool) {
@@ -160,6 +183,11 @@ func (tx *txn) isLate() bool {
 	return slices.ContainsFunc(tx.parts, func(p *part) bool { return tx.hasWritten(p.store) })
 }
 
+// isExposed says whether a rollback to a savepoint would keep a statement, and yet undo it if it ran now.
+func (tx *txn) isExposed(item *deferred) bool {
+	return !tx.deferral.committing && slices.ContainsFunc(tx.log, func(l logged) bool { return l.savepoint != "" && l.number > item.level })
+}
+
 // rollBackDeferred follows a rollback to a savepoint. What was deferred before it, and has run since, must run again.
 func (s *session) rollBackDeferred(savepoint int) error {
 	d := &s.tx.deferral
@@ -171,7 +199,9 @@ func (s *session) rollBackDeferred(savepoint int) error {
 	undone := false
 	for _, item := range d.items {
 		if item.ran && item.ranLevel >= savepoint {
-			item.ran, undone = false, undone || item.isUpdate()
+			if item.ran, undone = false, undone || item.isUpdate(); hidesIDs(item) {
+				return d.doom(errOtherwise("A rollback to a savepoint has lost the id of an earlier row."))
+			}
 		}
 	}
 	if undone { // it still has the rows' turn in the queue

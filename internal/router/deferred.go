@@ -25,7 +25,7 @@ const errSharedStore shape.Obstacle = "its transaction has other writes in the s
 // readyDeferred runs, ahead of a commit, whatever cannot go in a batch.
 func (s *session) readyDeferred() error {
 	tx, d := &s.tx, &s.tx.deferral
-	for d.committing = true; d.any(); {
+	for d.committing = true; d.broken == nil && d.any(); {
 		decider := s.deciderOfDeferred()
 		switch {
 		case tx.keys.late || tx.keys.enforcer != nil && tx.keys.enforcer.Deferred() || len(s.pinned) > 0 || !s.hasPlainSettings() ||
@@ -41,7 +41,7 @@ func (s *session) readyDeferred() error {
 			return err
 		}
 	}
-	return nil
+	return d.broken
 }
 
 // deciderOfDeferred is the store of the first update of a hot table, since the decider's rows are locked for the least time.
@@ -105,6 +105,7 @@ func (s *session) commitDeferred(voters []*part) (err error) {
 		return err
 	}
 	s.attempt.commit = commitDone
+	s.hot.heat.Passed(d.counted...)
 	s.hot.door.Note(reply.Backlog)
 	return s.takeOutcomes(reply.Outcomes)
 }

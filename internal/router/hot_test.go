@@ -227,6 +227,7 @@ func TestOneFlightGetsRealResults(t *testing.T) {
 	require.Equal(t, 100, h.count(`SELECT count(*) FROM reservations WHERE product = 1`))
 	require.Equal(t, h.metric(`cleave_hot_slow_total\{reason="its batch has handed it back".*\}`), h.metric(`cleave_hot_slow_total`),
 		"only an order that has lost the race for the last units runs by itself")
+	require.LessOrEqual(t, h.metric(`cleave_hot_slow_total`), 10, "which each buyer does once")
 }
 
 func TestLockedRowDelaysOnlyItsOwnOrders(t *testing.T) {

@@ -26,7 +26,8 @@ import (
 
 var (
 	customName = regexp.MustCompile(`^[a-z_][a-z0-9_]*(\.[a-z_][a-z0-9_]*)+$`)
-	timeLimit  = regexp.MustCompile(`^([0-9]{1,6})(ms|s|min)?$`)
+	timeLimit  = regexp.MustCompile(`^(0|[1-9][0-9]{0,5})(ms|s|min)?$`)
+	escapes    = strings.NewReplacer(`'`, `''`, `\`, `\\`)
 	timeLimits = []string{"lock_timeout", "statement_timeout", "idle_in_transaction_session_timeout"}
 )
 
@@ -41,7 +42,7 @@ func (s *session) trySetLocally(r *request) (string, error) {
 		return "", nil
 	}
 	names, values, ok := s.localValues(r)
-	if !ok {
+	if !ok || slices.ContainsFunc(names, s.tx.deferral.rereads) {
 		return "", nil
 	}
 	e := *s.env
@@ -59,7 +60,7 @@ func (s *session) trySetLocally(r *request) (string, error) {
 			}
 		}
 		// Unlike set_config, SET takes no snapshot, so SET TRANSACTION may still follow it.
-		set := "SET LOCAL " + `"` + strings.ReplaceAll(name, ".", `"."`) + `" = '` + strings.ReplaceAll(values[i], "'", "''") + "'"
+		set := "SET LOCAL " + `"` + strings.ReplaceAll(name, ".", `"."`) + `" = E'` + escapes.Replace(values[i]) + "'"
 		s.tx.record(logged{query: wire.Query{SQL: set, Once: true}, locals: []string{name}, value: &values[i]}, nil)
 		row[i] = append([]byte{}, values[i]...)
 	}
@@ -83,7 +84,7 @@ func (s *session) trySetLocally(r *request) (string, error) {
 // applyLocal changes an env, and returns the value as SHOW would print it.
 func (s *session) applyLocal(e *env, name, value string) (shown string, ok bool) {
 	switch m := timeLimit.FindStringSubmatch(value); {
-	case !isInert(name) || !utf8.ValidString(value) || strings.ContainsRune(value, 0):
+	case !isInert(name) || len(name) >= 64 || !utf8.ValidString(value) || strings.ContainsRune(value, 0):
 		return "", false
 	case isCustom(name):
 		return value, s.isPlaceholder(name)

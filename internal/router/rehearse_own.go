@@ -3,7 +3,6 @@ package router
 import (
 	"fmt"
 	"slices"
-	"strconv"
 
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
@@ -51,17 +50,15 @@ func (s *session) rehearseAmendment(r *request, at *store.Store, def *shape.Tabl
 	if obstacle != "" || err != nil {
 		return answer{obstacle: obstacle}, err
 	}
-	if len(result.Rows) > 0 && !shape.IsTrue(result.Rows[0][width]) {
-		return answer{obstacle: "it changes a key of its transaction's own row, or fails a check"}, nil
+	if len(result.Rows) == 0 || !shape.IsTrue(result.Rows[0][width]) {
+		return answer{obstacle: "it changes a key of its transaction's own row, misses it, or fails a check"}, nil
 	}
 	s.describeRehearsed(r, sc)
-	for _, fields := range result.Rows {
-		d.amended = append(d.amended, amendment{row, row.values, s.tx.lastSavepoint})
-		if row.values = fields[:width:width]; u.Returns {
-			s.out.Row(fields[width+1:])
-		}
+	d.amended = append(d.amended, amendment{row, row.values, s.tx.lastSavepoint})
+	if row.values = result.Rows[0][:width:width]; u.Returns {
+		s.out.Row(result.Rows[0][width+1:])
 	}
-	return answer{tag: "UPDATE " + strconv.Itoa(len(result.Rows))}, nil
+	return answer{tag: "UPDATE 1"}, nil
 }
 
 func (s *session) rehearseRead(r *request) (answer, error) {

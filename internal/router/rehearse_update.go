@@ -60,7 +60,7 @@ func (s *session) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 		s.revealed(nil)
 		return answer{tag: item.tag}, nil
 	}
-	if err := s.awaitFree(item); err != nil {
+	if err := s.awaitFree(u, item); err != nil {
 		return answer{}, err
 	}
 	item.request = request{Statement: r.Statement, query: r.query.Clone()}
@@ -86,7 +86,7 @@ func (s *session) foresee(r *request, item *deferred) (answer, error) {
 		refused := !every(func(step shape.Step) bool { return step.Matches && step.Passes })
 		plenty := every(func(step shape.Step) bool { return !step.Matches || step.Plenty })
 		switch {
-		case earlier && (refused || !plenty):
+		case earlier && (refused || !plenty || !every(func(step shape.Step) bool { return step.Repeats })):
 			return answer{obstacle: errTwice}, nil
 		case refused && !barred: // a client that is told no may give up, and then no commit checks the answer
 			if barred = true; len(crossedReads(item.at.Last().State, r)) > 0 {
@@ -143,6 +143,9 @@ func (s *session) probeUpdate(r *request, item *deferred, rivals int) (earlier b
 	if !item.steps[0].Allowed {
 		return false, answer{obstacle: errDenied}, nil
 	}
+	if slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Rekeys }) {
+		return false, answer{obstacle: "it changes a key"}, nil
+	}
 	for other := range d.pending {
 		if other.table.Table != item.table.Table {
 			continue
@@ -166,9 +169,12 @@ func sameInputs(a, b []shape.Step) bool {
 	return slices.EqualFunc(a, b, func(a, b shape.Step) bool { return slices.EqualFunc(a.Inputs, b.Inputs, slices.Equal) })
 }
 
-// awaitFree waits at the statement while a client holds its row, if waiting at the commit could be told from that.
-func (s *session) awaitFree(item *deferred) error {
-	if t := s.env.timeouts; item.hole || t.lock == 0 && t.statement == 0 && !s.tx.isLate() {
+// awaitFree waits at the statement while a client holds its row, so that a timeout or a cancel finds it there. One with
+// no timeout and no lock of its own does not ask, if its rows are unlocked or in a sale's stream of batches.
+func (s *session) awaitFree(u *hotUse, item *deferred) error {
+	flows := slices.ContainsFunc(u.rows, s.hot.heat.Flows) || u.rows == nil && s.hot.heat.Flows(u.Table.Qualified)
+	taken := !flows && slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Taken && step.Matches })
+	if t := s.env.timeouts; item.hole || !taken && t.lock == 0 && t.statement == 0 && !s.tx.isLate() {
 		return nil
 	}
 	_, err := s.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Free, Rows: rowsOf(item)}}, item.script.spec)

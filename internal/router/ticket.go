@@ -53,7 +53,7 @@ func (s *session) extendTicket(reads []string, draws map[hot.Sequence]int, more 
 		return false, err
 	}
 	if reply.Verdict != queue.Granted {
-		return false, errPassed
+		return false, d.doom(errPassed)
 	}
 	k.taken, k.drew, k.rows, k.reads = true, k.drew || draws != nil, rows, append(k.reads, reads...)
 	for i, drawn := range reply.Drawn {
@@ -122,9 +122,10 @@ func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
 	}
 	var err error
 	hidden(func(item *deferred, row *ownRow, slot shape.Slot) {
-		id, fits := strconv.FormatInt(next(slot), 10), false
-		if row.values[slot.Column], fits = shape.Binary(item.table.Columns[slot.Column].BaseOID, id); !fits {
-			err = errOtherwise("Sequence " + slot.Sequence.Qualified + " has outgrown its column.")
+		id := strconv.FormatInt(next(slot), 10)
+		value, fits := shape.Binary(item.table.Columns[slot.Column].BaseOID, id)
+		if row.values[slot.Column] = value; !fits {
+			err = d.doom(errOtherwise("Sequence " + slot.Sequence.Qualified + " has outgrown its column."))
 		}
 		s.noteDeferredDraw(slot.Sequence, id)
 	})

@@ -1,18 +1,11 @@
 package router
 
 import (
-	"cmp"
 	"encoding/binary"
 	"slices"
-	"strconv"
-	"strings"
-
-	"github.com/jackc/pgx/v5/pgtype"
 
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
-	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -21,7 +14,7 @@ import (
 // makeWay comes before a statement that runs. It runs as many of the deferred ones as must come first.
 func (s *session) makeWay(r *request) error {
 	d := &s.tx.deferral
-	if !d.any() || r.Kind == analyze.Commit || !s.hasHoles() && isBookkeeping(r) {
+	if !d.any() || r.Kind == analyze.Commit || !s.hasHoles() && d.isBookkeeping(r) {
 		return nil
 	}
 	reason := s.needsTheRows(r)
@@ -43,14 +36,15 @@ func (s *session) makeWay(r *request) error {
 }
 
 // isBookkeeping says whether a statement can tell nothing of what is deferred, and changes nothing of what that means.
-func isBookkeeping(r *request) bool {
+func (d *deferral) isBookkeeping(r *request) bool {
+	matters := func(setting string) bool { return !isInert(setting) || d.rereads(setting) }
 	switch r.Kind { //nolint:exhaustive // no other is
 	case analyze.Rollback, analyze.Savepoint, analyze.Release, analyze.RollbackTo, analyze.Show, analyze.Deallocate, analyze.Prepare:
 		return true
 	case analyze.Set:
-		return isInert(r.Name)
+		return !matters(r.Name)
 	}
-	return r.State.SetsLocally && !slices.ContainsFunc(r.Settings, func(name string) bool { return !isInert(name) })
+	return r.State.SetsLocally && !slices.ContainsFunc(r.Settings, matters)
 }
 
 // needsTheRows says why a statement cannot run until the deferred updates have, or "" if it can.
@@ -66,7 +60,7 @@ func (s *session) needsTheRows(r *request) shape.Obstacle {
 		return "it is followed by a statement that the router cannot see through"
 	case !d.ordered():
 		return ""
-	case r.LastValue || len(r.Sequences) > 0:
+	case r.LastValue || len(r.Sequences) > 0 || r.hot.obstacle == errSortedIDs:
 		return "it is followed by a statement that draws an id and cannot be deferred"
 	case d.has(func(item *deferred) bool {
 		return item.isUpdate() && slices.ContainsFunc(touched, func(rel *catalog.Relation) bool { return rel.Qualified == item.table.Table })
@@ -126,10 +120,7 @@ func (s *session) runDeferredInserts(pick func(*deferred) bool) error {
 	d := &s.tx.deferral
 	var chosen []*deferred
 	for _, item := range slices.Backward(d.items) {
-		if !item.ran && !item.isUpdate() && (pick(item) || slices.ContainsFunc(chosen, func(later *deferred) bool {
-			return later.table.Table == item.table.Table ||
-				slices.ContainsFunc(later.script.insertion.Spec.References, func(ref shape.Reference) bool { return ref.Parent == item.table.Table })
-		})) {
+		if !item.ran && !item.isUpdate() && (pick(item) || slices.ContainsFunc(chosen, func(later *deferred) bool { return later.follows(item) })) {
 			chosen = append(chosen, item)
 		}
 	}
@@ -144,191 +135,92 @@ func (s *session) runDeferredInserts(pick func(*deferred) bool) error {
 	return s.runDeferred(chosen)
 }
 
-// runAllDeferred makes the transaction an ordinary one. It locks its hot rows as late as the order of its ids allows.
+// runAllDeferred makes the transaction an ordinary one. It locks its hot rows as late as it can.
 func (s *session) runAllDeferred() error {
 	d := &s.tx.deferral
-	items := slices.Collect(d.pending)
-	for _, item := range items {
+	for item := range d.pending {
 		if item.isUpdate() && item.request.Time.Stored {
 			if err := s.retime(item.at); err != nil {
 				return err
 			}
 		}
 	}
-	if !s.hasHoles() {
-		if i := slices.IndexFunc(items, hidesIDs); i < 0 {
-			slices.SortStableFunc(items, func(a, b *deferred) int { return cmp.Compare(len(a.steps), len(b.steps)) })
-		}
-	}
-	first := slices.IndexFunc(items, (*deferred).isUpdate)
-	if first < 0 {
-		return s.runDeferred(items)
-	}
-	if !s.hasHoles() {
-		if err := s.runDeferred(items[:first]); err != nil {
+	if d.has(func(item *deferred) bool { return hidesIDs(item) && s.tx.isExposed(item) }) { // it must get the same ids if it runs again
+		if _, err := s.revealIDs(); err != nil {
 			return err
 		}
-		items = items[first:]
 	}
-	if err := s.holdDeferred(); err != nil {
+	var ahead, locked []*deferred
+	for item := range d.pending {
+		if s.hasHoles() || item.isUpdate() || hidesIDs(item) || slices.ContainsFunc(locked, item.follows) {
+			locked = append(locked, item)
+		} else {
+			ahead = append(ahead, item)
+		}
+	}
+	if err := s.runDeferred(ahead); err != nil {
 		return err
 	}
-	return s.runDeferred(items)
+	if d.ordered() {
+		if err := d.doom(s.holdDeferred()); err != nil {
+			return err
+		}
+	}
+	return s.runDeferred(locked)
 }
 
-// holdDeferred gets the pending updates' rows from the queue. What a ticket has vouched for must still be so under their locks.
+// follows says whether an insert must not overtake an earlier statement. Ahead of its parent's update it would share a
+// lock that no other client could have had then, and two such transactions could deadlock.
+func (item *deferred) follows(earlier *deferred) bool {
+	return item.table.Table == earlier.table.Table ||
+		slices.ContainsFunc(item.script.insertion.Spec.References, func(ref shape.Reference) bool { return ref.Parent == earlier.table.Table })
+}
+
+// holdDeferred gets the pending updates' rows from the queue. Under their locks they must be as a ticket has vouched for,
+// and as they were before a rollback to a savepoint unlocked them.
 func (s *session) holdDeferred() error {
 	d := &s.tx.deferral
 	stores, _ := d.places()
 	rows := d.updatedRows()
-	versions, err := s.hold(stores, rows)
-	if err != nil || !d.ticket.taken {
+	vouched, err := s.hold(stores, rows)
+	if err != nil {
 		return err
 	}
 	for item := range d.pending {
-		covered := slices.DeleteFunc(rowsOf(item), func(row string) bool { return !slices.Contains(d.ticket.rows, row) })
-		if len(covered) == 0 {
+		isCovered := func(step shape.Step) bool { return slices.Contains(d.ticket.rows, step.Row) }
+		if !item.isUpdate() || !slices.ContainsFunc(item.steps, isCovered) && item.versions == nil && !s.tx.isExposed(item) {
 			continue
 		}
-		p := s.tx.part(item.at)
-		p.locker = true
-		results, err := s.exec(p, enterQuery(item.table.Group), batch.VersionQuery(item.script.probe.Spec, covered))
+		versions, err := s.lockRows(item)
 		if err != nil {
 			return err
 		}
-		for i, fields := range results[1].Rows {
-			if len(versions) != len(rows) || fields[0] == nil || binary.BigEndian.Uint32(fields[0]) != versions[slices.Index(rows, covered[i])] {
+		for i, step := range item.steps {
+			if isCovered(step) && (len(vouched) != len(rows) || versions[i] != vouched[slices.Index(rows, step.Row)]) ||
+				item.versions != nil && versions[i] != item.versions[i] {
 				return errPassed
 			}
 		}
+		item.versions = versions
 	}
 	d.ticket = ticket{}
 	return nil
 }
 
-// runDeferred runs statements on the transaction's own connections, in their order.
-func (s *session) runDeferred(items []*deferred) error {
-	if len(items) == 0 {
-		return nil
+// lockRows returns the versions of an update's rows.
+func (s *session) lockRows(item *deferred) ([]uint32, error) {
+	p := s.tx.part(item.at)
+	p.locker = true
+	results, err := s.exec(p, enterQuery(item.table.Group), batch.VersionQuery(item.script.probe.Spec, rowsOf(item)))
+	if err != nil {
+		return nil, answeredEarly(err)
 	}
-	d := &s.tx.deferral
-	for s.tx.clock.loose = false; len(items) > 0; {
-		n := 1
-		for n < len(items) && items[n].at == items[0].at {
-			n++
+	versions := make([]uint32, len(item.steps))
+	for i, fields := range results[1].Rows {
+		if fields[0] == nil {
+			return nil, errPassed
 		}
-		if err := s.runDeferredAt(s.tx.part(items[0].at), items[:n]); err != nil {
-			return err
-		}
-		items = items[n:]
+		versions[i] = binary.BigEndian.Uint32(fields[0])
 	}
-	if len(s.tx.savepoints()) == 0 {
-		d.items = slices.DeleteFunc(d.items, func(item *deferred) bool { return item.ran })
-	}
-	s.revealed(nil)
-	return answeredEarly(s.checkKeys())
-}
-
-// answeredEarly turns an error of a statement that the client has had an answer to into one that asks for a retry.
-func answeredEarly(err error) error {
-	if code := sqlstate.Of(err); strings.HasPrefix(code, "23") || isFaultOfValues(err) {
-		return errOtherwise("A statement has failed after it was answered: " + err.Error())
-	}
-	return err
-}
-
-// runDeferredAt runs statements in one flight.
-func (s *session) runDeferredAt(p *part, items []*deferred) error {
-	var queries, checks []wire.Query
-	for _, item := range items {
-		r, err := s.requestFor(item)
-		if err != nil {
-			return err
-		}
-		s.noteUse(p, r)
-		s.watchLateWrites(r.Plan)
-		queries = append(queries, r.query)
-		if check := s.undisturbed(item); !slices.ContainsFunc(checks, func(q wire.Query) bool { return slices.EqualFunc(q.Params, check.Params, slices.Equal) }) {
-			checks = append(checks, check)
-		}
-	}
-	if err := cmp.Or(s.passBarrier(p), s.connect(p)); err != nil {
-		return err
-	}
-	if run := s.tx.deferral.seenIn(p.store).Run; run != 0 && run != p.conn.Primary.Run() {
-		return errOtherwise("Store " + p.store.Name + " has lost the primary that gave the transaction an id.")
-	}
-	results, err := s.exec(p, append(queries, checks...)...)
-	for i, result := range results[:min(len(results), len(items))] {
-		if item := items[i]; item.hole {
-			s.fillHole(item, result.Rows, result.Tag)
-		} else if item.isUpdate() && result.Tag != item.tag {
-			p.conn.Close() // no savepoint may bring back a transaction that has made an update otherwise than it was told
-			return errOtherwise("An update was answered with " + item.tag + ", and its result was " + result.Tag + ".")
-		}
-	}
-	if err != nil && len(results) < len(items) && s.retract(items[len(results)]) {
-		return err
-	} else if err != nil {
-		return answeredEarly(err)
-	}
-	for _, item := range items {
-		item.ran, item.ranLevel = true, s.tx.lastSavepoint
-	}
-	return nil
-}
-
-// requestFor returns a statement that has a deferred one's effect, ready to run.
-func (s *session) requestFor(item *deferred) (*request, error) {
-	r := &request{Statement: item.request.Statement, query: item.request.query, alone: s.tx.alone}
-	if !item.isUpdate() {
-		r.query = item.insertQuery()
-		found, err := s.analyze(r.query.SQL)
-		if err != nil {
-			return nil, answeredEarly(err)
-		}
-		r.Statement = found[0]
-	}
-	if len(r.Writes) == 0 {
-		return nil, errOtherwise("Table " + item.table.Table + " has gone.")
-	}
-	return r, s.shareTime(r)
-}
-
-// insertQuery returns the insert of the item's rows. It draws the ids that are still hidden.
-func (item *deferred) insertQuery() wire.Query {
-	q := wire.Query{ParamFormats: []int16{pgtype.BinaryFormatCode}}
-	lists := make([]string, len(item.rows))
-	for i, row := range item.rows {
-		var values []string
-		for column, c := range item.table.Columns {
-			at := slices.IndexFunc(row.hidden, func(slot shape.Slot) bool { return slot.Column == column })
-			switch {
-			case c.Generated:
-			case at >= 0 && c.Identity:
-				values = append(values, "DEFAULT")
-			case at >= 0:
-				values = append(values, "pg_catalog.nextval('"+strings.ReplaceAll(row.hidden[at].Sequence.Qualified, "'", "''")+"')")
-			default:
-				q.Params = append(q.Params, row.values[column])
-				values = append(values, "$"+strconv.Itoa(len(q.Params)))
-			}
-		}
-		lists[i] = "(" + strings.Join(values, ", ") + ")"
-	}
-	q.SQL = "INSERT INTO " + item.table.Table + " (" + strings.Join(item.script.insertion.Spec.Columns, ", ") + ") OVERRIDING SYSTEM VALUE VALUES " + strings.Join(lists, ", ")
-	return q
-}
-
-// undisturbed returns the query that fails unless the item's table is as it was rehearsed. It follows a lock on that.
-func (s *session) undisturbed(item *deferred) wire.Query {
-	t := item.table
-	names := append(rowsOf(item), t.Table)
-	if !item.isUpdate() {
-		names = append(names, item.script.insertion.Spec.Sequences...)
-	}
-	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, $4, $5, $6)`,
-		s.token, t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(s.tx.deferral.seenIn(item.at).Disturbance, 10))
-	q.Params, q.ParamFormats = append(q.Params, batch.ByteArrays(names)), []int16{0, 0, 0, 0, 0, pgtype.BinaryFormatCode}
-	return q
+	return versions, nil
 }

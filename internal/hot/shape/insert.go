@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -89,13 +90,14 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 	}
 	w.block(len(lists) > maxRows, "it has too many rows")
 	w.block(in.GetOverride() == pg.OverridingKind_OVERRIDING_USER_VALUE, "it overrides its own values")
+	w.block(!w.hasArbiter(in.GetOnConflictClause().GetInfer()), "its ON CONFLICT names no plain unique key")
 	var rows []string
 	random := slices.Repeat([]bool{true}, len(t.Columns))
 	for n, list := range lists[:min(len(lists), maxRows)] {
 		rows = append(rows, "SELECT "+w.selectList(w.insertedRow(r, n, list.GetList().GetItems(), random)))
 	}
 	source, stamped := "("+strings.Join(rows, " UNION ALL ")+" OFFSET 0) cleave_given", t.image()
-	w.stamp(stamped, w.stamps(catalog.Insert, nil), "INSERT", w.evaluateNow)
+	raises := w.stampInsert(stamped)
 	w.generate(stamped)
 	derived := ""
 	for i, c := range t.Columns {
@@ -103,14 +105,9 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 			derived, random[i] = derived+stamped[i], false
 		}
 	}
-	if derived != "" {
-		source = fmt.Sprintf("(SELECT %s FROM %s OFFSET 0) cleave_stamped", w.selectList(stamped), source)
+	if derived += raises; derived != "" {
+		source = fmt.Sprintf("(SELECT %s, %s AS cleave_raises FROM %s OFFSET 0) cleave_stamped", w.selectList(stamped), cmp.Or(raises, "false"), source)
 	}
-	// A statement that must run after all fires its stamps again, on the row that they have stamped.
-	w.block(slices.ContainsFunc(t.Columns, func(c *Column) bool {
-		return !c.Generated && stamped[t.index(c.Name)] != ColumnName(c.Number) && strings.Contains(derived, ColumnName(c.Number))
-	}) && !onlyFillsNulls(w.stamps(catalog.Insert, nil)), errTrigger)
-
 	uniques, parents := w.uniqueProbes(r, random), w.parentProbes(r, together)
 	returning := w.returning(aliasOf(in.GetRelation()))
 	dependent := derived + strings.Join(returning, "") + strings.Join(parents, "") + w.checks(func(int) bool { return false })
@@ -126,6 +123,9 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 	passes := w.checks(func(column int) bool {
 		return !slices.ContainsFunc(r.Slots, func(slot Slot) bool { return slot.Column == column && slot.Hidden })
 	})
+	if raises != "" {
+		passes += " AND NOT cleave_raises"
+	}
 	fits := []string{mayWrite, may("INSERT", t.Table)}
 	if s.Returns || in.GetOnConflictClause() != nil {
 		fits = append(fits, may("SELECT", t.Table))
@@ -141,16 +141,28 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 	return r, w.err
 }
 
-// onlyFillsNulls says whether every assignment is of the kind IF NEW.c IS NULL, or reads no column.
-func onlyFillsNulls(assignments []assignment) bool {
-	return !slices.ContainsFunc(assignments, func(a assignment) bool {
-		return len(analyze.Find[*pg.ColumnRef](a.value)) > 0 && a.value.GetCoalesceExpr() == nil ||
-			slices.ContainsFunc(a.when, func(n *pg.Node) bool { return n.GetNullTest().GetNulltesttype() != pg.NullTestType_IS_NULL })
+// hasArbiter says whether the target of an ON CONFLICT clause is sure to name a unique index. Only the planner would object.
+func (w *writer) hasArbiter(target *pg.InferClause) bool {
+	var names []string
+	for _, item := range target.GetIndexElems() {
+		element := item.GetIndexElem()
+		at := w.table.index(element.GetName())
+		if at < 0 || element.GetCollation() != nil || element.GetOpclass() != nil {
+			return false
+		}
+		names = append(names, w.table.Columns[at].Quoted)
+	}
+	slices.Sort(names)
+	return target == nil || slices.ContainsFunc(w.table.Uniques, func(u Unique) bool {
+		if name := target.GetConname(); name != "" {
+			return slices.Contains(catalog.SplitName(u.Name), name)
+		}
+		return slices.Equal(slices.Sorted(slices.Values(u.Terms)), names) && (u.Predicate == "" || target.GetWhereClause() != nil)
 	})
 }
 
-// insertedRow returns the values of the statement's nth row. It clears fresh for each column that is not a new id.
-func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool) image {
+// givenValues returns what one of the statement's rows gives each column, or nil where it takes the default.
+func (w *writer) givenValues(items []*pg.Node) []*pg.Node {
 	given := make([]*pg.Node, len(w.table.Columns))
 	named := w.tree.GetInsertStmt().GetCols()
 	for i, item := range items {
@@ -162,6 +174,12 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 			given[i] = item
 		}
 	}
+	return given
+}
+
+// insertedRow returns the values of the statement's nth row. It clears fresh for each column that is not a new id.
+func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool) image {
+	given := w.givenValues(items)
 	row := make(image, len(given))
 	for i, c := range w.table.Columns {
 		value := given[i]
@@ -176,20 +194,13 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 		_, function := analyze.SplitName(value.GetFuncCall().GetFuncname())
 		fresh[i] = fresh[i] && slices.Contains([]string{"nextval", "gen_random_uuid", "uuid_generate_v4", "uuidv4", "uuidv7"}, function)
 		w.draw = func(sequence *catalog.Relation) string {
-			w.block(sequence.Cached, "it draws from a sequence with a CACHE")
+			w.block(len(analyze.Find[*pg.CaseExpr](value))+len(analyze.Find[*pg.CoalesceExpr](value)) > 0, "it may or may not draw an id")
+			w.block(c.Identity && given[i] != nil, "it draws its own id for an identity column")
 			slot := Slot{Sequence: sequence, Row: n, Column: -1}
 			if function == "nextval" {
 				slot.Column = i
 			}
-			if r.Slots = append(r.Slots, slot); !slices.Contains(r.Spec.Sequences, sequence.Qualified) {
-				r.Spec.Sequences = append(r.Spec.Sequences, sequence.Qualified)
-			}
-			name := literal(sequence.Qualified) + "::pg_catalog.regclass"
-			next := "pg_catalog.nextval(" + name + ")"
-			if c.Identity && given[i] == nil { // which takes no privilege on the sequence
-				next = fmt.Sprintf("CASE WHEN pg_catalog.has_sequence_privilege(%s, 'USAGE') THEN %s ELSE cleave.draw(%s, %[1]s) END", name, next, w.need(Need{Kind: Token}))
-			}
-			return fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", w.need(Need{Kind: Draws}), next, w.need(Need{Kind: ID, Index: len(r.Slots) - 1}))
+			return w.drawInto(r, slot, c.Identity)
 		}
 		if c.Type == "timestamp with time zone" && (function == "now" || value.GetSqlvalueFunction().GetOp() == pg.SQLValueFunctionOp_SVFOP_CURRENT_TIMESTAMP) {
 			r.timed = append(r.timed, [2]int{n, i})
@@ -200,20 +211,35 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 	return row
 }
 
+// drawInto adds a slot, and returns the expression of its value.
+func (w *writer) drawInto(r *Insertion, slot Slot, identity bool) string {
+	sequence := slot.Sequence
+	w.block(sequence.Cached, "it draws from a sequence with a CACHE")
+	if r.Slots = append(r.Slots, slot); !slices.Contains(r.Spec.Sequences, sequence.Qualified) {
+		r.Spec.Sequences = append(r.Spec.Sequences, sequence.Qualified)
+	}
+	name := literal(sequence.Qualified) + "::pg_catalog.regclass"
+	next := "pg_catalog.nextval(" + name + ")"
+	if identity { // which takes no privilege on the sequence
+		next = fmt.Sprintf("CASE WHEN pg_catalog.has_sequence_privilege(%s, 'USAGE') THEN %s ELSE cleave.draw(%s, %[1]s) END", name, next, w.need(Need{Kind: Token}))
+	}
+	return fmt.Sprintf("CASE WHEN %s THEN %s ELSE %s END", w.need(Need{Kind: Draws}), next, w.need(Need{Kind: ID, Index: len(r.Slots) - 1}))
+}
+
 // uniqueProbes returns two columns for each unique index that the row could break: whether it does, and a hash of its key.
 func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
 	for _, u := range w.table.Uniques {
 		probe := uniqueProbe{name: u.Name}
 		var values, equal []string
 		applies := "true"
-		for _, term := range u.Terms {
+		for n, term := range u.Terms {
 			if i := slices.IndexFunc(w.table.Columns, func(c *Column) bool { return c.Quoted == term }); i >= 0 {
 				probe.columns = append(probe.columns, i)
 			}
 			value := w.stored(term, w.columnsOf(""))
-			values, equal = append(values, value), append(equal, fmt.Sprintf("(%s) = %s", term, value))
+			values, equal = append(values, value), append(equal, fmt.Sprintf("(%s) %s %s", term, u.Equals[n], value))
 			if u.NullsEqual {
-				equal[len(equal)-1] = fmt.Sprintf("((%s) = %s OR (%[1]s) IS NULL AND %[2]s IS NULL)", term, value)
+				equal[len(equal)-1] = fmt.Sprintf("(%s OR (%s) IS NULL AND %s IS NULL)", equal[len(equal)-1], term, value)
 			} else {
 				applies += fmt.Sprintf(" AND %s IS NOT NULL", value)
 			}

@@ -48,16 +48,16 @@ func (s *Statement) RehearseAmendment(t *Table, paramOIDs []uint32) (*Amendment,
 		return nil, w.err
 	}
 	alias := aliasOf(u.GetRelation())
-	row, passes := w.updated(w.columnsOf(alias), w.evaluateNow)
+	row, passes, keeps := w.updated(w.columnsOf(alias), w.evaluateNow)
 	// If the insert must run after all, its stamps fire on the amended row.
 	stamped, old := t.image(), t.image()
-	w.stamp(stamped, w.stamps(catalog.Insert, nil), "INSERT", w.evaluateNow)
+	w.block(w.stampInsert(stamped) != "", errTrigger)
 	for i := range stamped {
 		w.block(stamped[i] != old[i] && (strings.Contains(stamped[i], "cleave_c") || row[i] != old[i] && row[i] != stamped[i]), errTrigger)
 	}
 	returning := w.returning(alias)
 	w.query.SQL = fmt.Sprintf("SELECT %s FROM (SELECT %s, %s AND %s AND %s AS cleave_fits FROM (SELECT %s) cleave_old WHERE %s OFFSET 0) cleave_new",
-		strings.Join(slices.Concat(w.values(), []string{"cleave_fits"}, returning), ", "), w.selectList(row), passes,
+		strings.Join(slices.Concat(w.values(), []string{"cleave_fits"}, returning), ", "), w.selectList(row), passes+" AND "+keeps,
 		may("UPDATE", t.Table), may("SELECT", t.Table), w.selectList(w.ownRow(t, 0)), w.now(u.GetWhereClause(), w.columnsOf(alias)))
 	return &Amendment{w.query, len(returning)}, w.err
 }
@@ -246,6 +246,9 @@ func (r *Reading) Rehearse(tables []*Table, counts []int, paramOIDs []uint32) (*
 	}
 	for _, call := range analyze.Find[*pg.FuncCall](tree) {
 		w.block(w.call(call) != "", errUnknownCode)
+	}
+	for _, e := range analyze.Find[*pg.A_Expr](tree) {
+		w.checkOperator(e)
 	}
 	for _, ref := range analyze.Find[*pg.ColumnRef](tree) { // a whole row would be of another type, and f in t.f could be a function
 		_, name := analyze.SplitName(ref.GetFields())

@@ -12,15 +12,16 @@ import (
 	"cleave/internal/sql/catalog"
 )
 
-// A stamp is a trigger that only assigns to columns of its row. A batch fires no trigger of the application's, so the
-// rehearsal makes those assignments, with the transaction's own time. Any other trigger is an obstacle.
+// A stamp is a trigger that only assigns to columns of its row, or raises an error. A batch fires no trigger of the
+// application's, so the rehearsal makes those assignments, with the transaction's own time, and takes the condition of an
+// error for a check. Any other trigger is an obstacle.
 
 const errTrigger Obstacle = "a trigger does more than assign to its row"
 
 // assignment is one of a stamp's, with the conditions under which it is made.
 type assignment struct {
 	column int
-	value  *pg.Node
+	value  *pg.Node // nil if it raises an error instead
 	when   []*pg.Node
 }
 
@@ -57,6 +58,7 @@ var (
 	stampBody   = regexp.MustCompile(`(?is)^\s*begin\s(.*?)\breturn\s+new\s*;\s*end\s*;?\s*$`)
 	stampIf     = regexp.MustCompile(`(?is)^if\s(.*?)\sthen\s(.*)$`)
 	stampEndIf  = regexp.MustCompile(`(?is)^end\s+if$`)
+	stampRaise  = regexp.MustCompile(`(?is)^raise\s+(exception\b|sqlstate\s|using\s|')`)
 	stampAssign = regexp.MustCompile(`(?is)^(new\s*\.\s*(?:\w+|"[^"]+"))\s*:?=(.*)$`)
 )
 
@@ -79,6 +81,8 @@ func (w *writer) readStamp(source string, when []*pg.Node) (all []assignment) {
 		case m != nil:
 			_, name := analyze.SplitName(w.stampExpression(m[1]).GetColumnRef().GetFields())
 			all = append(all, assignment{w.table.index(name), w.stampExpression(m[2]), when})
+		case stampRaise.MatchString(statement):
+			all = append(all, assignment{when: when})
 		case stampEndIf.MatchString(statement) && len(when) > outer:
 			when = when[:len(when)-1]
 		default:
@@ -105,13 +109,16 @@ func (w *writer) stampExpression(text string) *pg.Node {
 }
 
 // stamp makes the assignments in an image of the new row. Evaluate writes an expression, for a column or else for a condition.
-func (w *writer) stamp(row image, assignments []assignment, operation string, evaluate func(*pg.Node, columns, *Column) string) {
+// It returns the condition under which they raise an error, or "".
+func (w *writer) stamp(row image, assignments []assignment, operation string, evaluate func(*pg.Node, columns, *Column) string) string {
+	var raises []string
 	old := w.table.image()
 	resolve := func(ref *pg.ColumnRef) string {
 		qualifier, name := analyze.SplitName(ref.GetFields())
 		switch i := w.table.index(name); {
 		case qualifier == "" && name == "tg_op":
 			return "'" + operation + "'::text"
+		case i >= 0 && w.table.Columns[i].Generated && qualifier == "new": // it has yet to be computed
 		case i >= 0 && qualifier == "new":
 			return row[i]
 		case i >= 0 && qualifier == "old" && operation == "UPDATE":
@@ -121,8 +128,8 @@ func (w *writer) stamp(row image, assignments []assignment, operation string, ev
 	}
 	conditions := map[*pg.Node]string{} // as they were before any assignment that they govern
 	for _, a := range assignments {
-		if w.block(a.column < 0 || w.table.Columns[a.column].Generated, errTrigger); w.err != nil {
-			return
+		if w.block(a.value != nil && (a.column < 0 || w.table.Columns[a.column].Generated), errTrigger); w.err != nil {
+			return ""
 		}
 		var when []string
 		for _, n := range a.when {
@@ -133,6 +140,10 @@ func (w *writer) stamp(row image, assignments []assignment, operation string, ev
 			}
 			when = append(when, conditions[n])
 		}
+		if a.value == nil {
+			raises = append(raises, "("+strings.Join(append(when, "true"), " AND ")+") IS TRUE")
+			continue
+		}
 		c := w.table.Columns[a.column]
 		value := evaluate(a.value, resolve, c)
 		if when != nil {
@@ -141,6 +152,42 @@ func (w *writer) stamp(row image, assignments []assignment, operation string, ev
 		w.block(!c.Portable, errType)
 		row[a.column] = value
 	}
+	return strings.Join(raises, " OR ")
+}
+
+// stampInsert is stamp for an inserted row. If the insert must run after all, its stamps fire again on the row that
+// they have stamped, so they must then change nothing.
+func (w *writer) stampInsert(row image) (raises string) {
+	all := w.stamps(catalog.Insert, nil)
+	isStamped := func(ref *pg.ColumnRef) bool {
+		_, name := analyze.SplitName(ref.GetFields())
+		return slices.ContainsFunc(all, func(a assignment) bool { return a.value != nil && a.column == w.table.index(name) })
+	}
+	varies := func(n *pg.Node) bool {
+		return n != nil && (slices.ContainsFunc(analyze.Find[*pg.ColumnRef](n), isStamped) ||
+			slices.ContainsFunc(analyze.Find[*pg.FuncCall](n), func(call *pg.FuncCall) bool {
+				_, name := analyze.SplitName(call.GetFuncname())
+				return slices.Contains(volatile, name)
+			}))
+	}
+	for _, a := range all {
+		w.block(!w.fillsNull(a) && (varies(a.value) || slices.ContainsFunc(a.when, varies)), errTrigger)
+	}
+	w.repeats = true
+	defer func() { w.repeats = false }()
+	return w.stamp(row, all, "INSERT", w.evaluateNow)
+}
+
+// fillsNull says whether an assignment changes its column only if that is null.
+func (w *writer) fillsNull(a assignment) bool {
+	isOwn := func(n *pg.Node) bool {
+		_, name := analyze.SplitName(n.GetColumnRef().GetFields())
+		return w.table.index(name) == a.column
+	}
+	choices := a.value.GetCoalesceExpr().GetArgs()
+	return a.value != nil && (choices != nil && isOwn(choices[0]) || slices.ContainsFunc(a.when, func(n *pg.Node) bool {
+		return n.GetNullTest().GetNulltesttype() == pg.NullTestType_IS_NULL && isOwn(n.GetNullTest().GetArg())
+	}))
 }
 
 const errType Obstacle = "a value is of a type that cannot be carried"

@@ -23,7 +23,7 @@ import (
 var tableSQL string
 
 // Obstacle is why a statement cannot be deferred. It is a metric's label, so it names nothing of the application's.
-type Obstacle string
+type Obstacle string //nolint:errname // it is a label first
 
 func (o Obstacle) Error() string { return string(o) }
 
@@ -61,6 +61,7 @@ type Unique struct {
 	Name, Predicate string
 	NullsEqual      bool
 	Terms           []string
+	Equals          []string // the operator for each term
 }
 
 // Trigger is one of the application's. Language is empty if its function has settings of its own.

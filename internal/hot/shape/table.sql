@@ -29,6 +29,13 @@ SELECT json_build_object(
     WHEN relrowsecurity OR EXISTS (SELECT FROM pg_rewrite WHERE ev_class = c.oid) THEN 'its table has row security or rules'
     WHEN EXISTS (SELECT FROM pg_constraint WHERE conrelid = c.oid AND (contype = 'x' OR condeferrable AND contype IN ('p', 'u')))
         THEN 'its table has an exclusion constraint or a deferrable unique key'
+    WHEN EXISTS (
+        SELECT FROM pg_index, unnest(indkey::int2[], indclass::oid[], indcollation::oid[]) k (number, class, coll)
+            JOIN pg_opclass o ON o.oid = class LEFT JOIN pg_collation l ON l.oid = coll
+        WHERE indrelid = c.oid AND indisunique AND (NOT collisdeterministic OR NOT opcdefault AND opcname !~ '_pattern_ops$' OR number > 0
+            AND EXISTS (SELECT FROM pg_attribute JOIN pg_collation a ON a.oid = attcollation
+                WHERE (attrelid, attnum) = (c.oid, number) AND NOT a.collisdeterministic)))
+        THEN 'a unique key has an equality of its own'
     WHEN EXISTS (SELECT FROM triggers WHERE tgenabled <> 'O' OR tgrelid <> c.oid AND tgparentid = 0)
         OR EXISTS (SELECT FROM pg_constraint WHERE conrelid IN (SELECT oid FROM family) AND conrelid <> c.oid AND conislocal)
         OR EXISTS (SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid
@@ -47,7 +54,7 @@ SELECT json_build_object(
         format_type(b.oid, types.typmod) AS base, b.oid::int8 AS baseoid, types.typmod, b.typcategory AS category,
         b.typsend::oid <> 0 AND b.typreceive::oid <> 0 AND b.typtype NOT IN ('c', 'p')
             AND (b.oid < 16384 OR b.typtype IN ('b', 'e') AND b.typcategory <> 'A')
-            AND b.typname !~ '^_?(reg|oid|bit|varbit|xid|xml)' AND (types.typmod < 0 OR b.typname NOT IN ('_varchar', '_bpchar')) AS portable,
+            AND b.typname !~ '^_?(reg|oid|bit|varbit|xid|xml)' AND (types.typmod < 0 OR b.typname NOT IN ('_varchar', '_bpchar', 'interval', '_interval')) AS portable,
         CASE WHEN attcollation <> b.typcollation THEN attcollation::regcollation::text END AS collation,
         attnotnull OR EXISTS (SELECT FROM types d JOIN pg_type USING (oid) WHERE d.number = attnum AND typnotnull) AS notnull,
         attgenerated <> '' AS generated, attidentity <> '' AS identity,
@@ -69,7 +76,9 @@ SELECT json_build_object(
 
 'Uniques', (SELECT json_agg(x ORDER BY x.name) FROM (
     SELECT indexrelid::regclass::text AS name, pg_get_expr(indpred, indrelid) AS predicate, indnullsnotdistinct AS nullsequal,
-        ARRAY(SELECT pg_get_indexdef(indexrelid, n, false) FROM generate_series(1, indnkeyatts) n) AS terms
+        ARRAY(SELECT pg_get_indexdef(indexrelid, n, false) FROM generate_series(1, indnkeyatts) n) AS terms,
+        ARRAY(SELECT CASE WHEN opcnamespace <> 'pg_catalog'::regnamespace THEN format('OPERATOR(%s.=)', opcnamespace::regnamespace) ELSE '=' END
+            FROM unnest(indclass::oid[]) WITH ORDINALITY k (oid, n) JOIN pg_opclass USING (oid) ORDER BY n) AS equals
     FROM pg_index WHERE indrelid = c.oid AND indisunique AND indisready) x),
 
 'Triggers', (SELECT json_agg(x ORDER BY x.name) FROM (

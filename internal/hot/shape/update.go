@@ -38,6 +38,8 @@ type Step struct {
 	Passes  bool // the checks
 	Repeats bool // and would do so again
 	Plenty  bool // even after the rivals
+	Rekeys  bool // it changes a unique or a foreign key, which only the statement itself can check
+	Taken   bool // another transaction may have the row locked
 }
 
 // splitter is a writer that sets an update's inputs apart.
@@ -55,6 +57,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	if w.err != nil {
 		return nil, w.err
 	}
+	w.repeats = true
 	from, resolve := w.sources(u)
 	guard := []string{"true"}
 	for _, term := range analyze.Operands(pg.BoolExprType_AND_EXPR, u.GetWhereClause()) {
@@ -62,7 +65,8 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 			guard = append(guard, w.split(term, resolve, nil))
 		}
 	}
-	row, passes := w.updated(resolve, w.split)
+	row, passes, keeps := w.updated(resolve, w.split)
+	passes = "(" + passes + " AND " + keeps + ")"
 	change := &Change{Guard: "(" + strings.Join(guard, " AND ") + ")", Passes: passes, Sets: map[int]string{}}
 	p := &Probe{Table: t, Spec: &Spec{Target: t.Target, Update: change}, picks: len(s.picks)}
 	w.describeImage(p, row)
@@ -78,6 +82,8 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	inner = slices.DeleteFunc(inner, func(item string) bool {
 		return !slices.ContainsFunc(slices.Concat(change.Key, change.Image), func(f Field) bool { return strings.HasSuffix(item, " "+ColumnName(f.Number)) })
 	})
+	// An updater that had locked the row first leaves its own number there.
+	inner = append(inner, fmt.Sprintf("%s.xmax <> 0 AND %[1]s.xmax <> %[1]s.xmin AS cleave_taken", strings.Trim(alias, "()")))
 	for i, input := range w.inputs {
 		inner, keys = append(inner, input+" AS "+InputName(i)), append(keys, InputName(i))
 	}
@@ -86,9 +92,10 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	}
 	holds := change.Guard + " AND " + passes
 	w.query.SQL = fmt.Sprintf(`SELECT %s, %s IS TRUE, %s AND %s AND %s, CASE WHEN %[2]s THEN %[6]s ELSE true END,
-		CASE WHEN %[2]s THEN %[7]s END, CASE WHEN %[2]s THEN %[8]s END FROM (SELECT %s FROM %s WHERE %s LIMIT %d) cleave_row`,
+		CASE WHEN %[2]s THEN %[7]s END, CASE WHEN %[2]s THEN %[8]s END, CASE WHEN %[2]s THEN NOT %[9]s END, cleave_taken
+		FROM (SELECT %s FROM %s WHERE %s LIMIT %d) cleave_row`,
 		strings.Join(keys, ", "), change.Guard, mayWrite, may("UPDATE", t.Table), may("SELECT", t.Table), passes,
-		w.of(holds, row), w.of(holds, w.afterRivals(row)), strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
+		w.of(holds, row), w.of(holds, w.afterRivals(row)), keeps, strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
 	if p.Query = w.query; w.err != nil {
 		return nil, w.err
 	}
@@ -135,15 +142,16 @@ func (w *splitter) sources(u *pg.UpdateStmt) (from string, resolve columns) {
 	}
 }
 
-// updated returns the image that an update and its triggers make of a row, and the condition that this passes its checks.
-func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Column) string) (row image, passes string) {
+// updated returns the image that an update and its triggers make of a row, and the conditions that this passes its checks
+// and keeps its keys.
+func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Column) string) (row image, passes, keeps string) {
 	row = w.table.image()
 	var set []int
 	for _, item := range w.tree.GetUpdateStmt().GetTargetList() {
 		i, value := w.table.index(item.GetResTarget().GetName()), item.GetResTarget().GetVal()
 		w.block(item.GetResTarget().GetIndirection() != nil, "it sets a part of a column")
 		if w.block(i < 0, "its table is being changed"); w.err != nil {
-			return row, "false"
+			return row, "false", "false"
 		}
 		c := w.table.Columns[i]
 		if w.block(!c.Portable || c.Generated, errType); value.GetSetToDefault() != nil && c.Default != "" {
@@ -151,26 +159,42 @@ func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Colu
 		}
 		row[i], set = evaluate(value, resolve, c), append(set, i)
 	}
-	w.stamp(row, w.stamps(catalog.Update, set), "UPDATE", evaluate)
+	raises := w.stamp(row, w.stamps(catalog.Update, set), "UPDATE", evaluate)
 	w.generate(row)
 	old := w.table.image()
-	passes = w.of(w.checks(func(i int) bool { return row[i] != old[i] }), row)
-	for i := range row { // an ORM may write a key's present value back
-		if row[i] != old[i] && w.isKey(i) {
-			passes, row[i] = fmt.Sprintf("(%s AND %s IS NOT DISTINCT FROM %s)", passes, row[i], old[i]), old[i]
-		}
+	if passes = w.of(w.checks(func(i int) bool { return row[i] != old[i] }), row); raises != "" {
+		passes = fmt.Sprintf("(%s AND NOT (%s))", passes, raises)
 	}
-	return row, passes
+	return row, passes, w.keepKeys(row)
 }
 
-// isKey says whether a column is part of a unique index or of a foreign key.
+// keepKeys takes the changes of keys out of an image, since an ORM may write a key's present value back. It returns the
+// condition that they were none, and that the row neither enters nor leaves a partial unique index.
+func (w *writer) keepKeys(row image) string {
+	old, terms := w.table.image(), []string{"true"}
+	for i := range row {
+		if row[i] != old[i] && w.isKey(i) {
+			// Values that are equal may still differ, as 1.0 and 1.00 do.
+			terms, row[i] = append(terms, fmt.Sprintf("(%s)::pg_catalog.text IS NOT DISTINCT FROM %s::pg_catalog.text", row[i], old[i])), old[i]
+		}
+	}
+	for _, u := range w.table.Uniques {
+		if u.Predicate == "" {
+			continue
+		}
+		if was := w.stored(u.Predicate, w.columnsOf("")); w.of(was, row) != was {
+			terms = append(terms, fmt.Sprintf("(%s IS TRUE) = (%s IS TRUE)", w.of(was, row), was))
+		}
+	}
+	return "(" + strings.Join(terms, " AND ") + ")"
+}
+
+// isKey says whether a column is part of a unique index's key or of a foreign key.
 func (w *writer) isKey(column int) bool {
 	name := ColumnName(w.table.Columns[column].Number)
 	for _, u := range w.table.Uniques {
-		for _, term := range append(slices.Clip(u.Terms), u.Predicate) {
-			if term != "" && strings.Contains(w.stored(term, w.columnsOf("")), name) {
-				return true
-			}
+		if slices.ContainsFunc(u.Terms, func(term string) bool { return strings.Contains(w.stored(term, w.columnsOf("")), name) }) {
+			return true
 		}
 	}
 	return slices.ContainsFunc(w.Table.ForeignKeys, func(k *catalog.ForeignKey) bool { return slices.Contains(w.table.indexes(k.ChildColumns), column) })
@@ -261,10 +285,10 @@ func (w *splitter) describeImage(p *Probe, row image) {
 			change.Sets[c.Number], p.Sets, used = row[i], append(p.Sets, c.Number), used+row[i]+old[i]
 		}
 	}
-	read := change.Guard + strings.Join(slices.Collect(maps.Values(change.Sets)), "")
+	read := change.Guard + change.Passes + strings.Join(slices.Collect(maps.Values(change.Sets)), "")
 	for _, check := range w.table.Checks {
-		if check = w.stored(check, w.columnsOf("")); w.of(check, row) != check {
-			read += check
+		if check = w.stored(check, w.columnsOf("")); w.of(check, row) == check { // an earlier update has passed it
+			read = strings.Replace(read, check, "", 1)
 		}
 	}
 	for i, c := range w.table.Columns {
@@ -344,7 +368,8 @@ func (p *Probe) Read(result wire.Result) []Step {
 	steps := make([]Step, len(result.Rows))
 	for i, fields := range result.Rows {
 		key, inputs, flags := fields[:len(change.Key)], fields[len(change.Key):][:len(change.Inputs)], fields[len(change.Key)+len(change.Inputs):]
-		steps[i] = Step{RowName(p.Table.Store, p.Table.Table, key), inputs, IsTrue(flags[0]), IsTrue(flags[1]), IsTrue(flags[2]), IsTrue(flags[3]), IsTrue(flags[4])}
+		steps[i] = Step{RowName(p.Table.Store, p.Table.Table, key), inputs,
+			IsTrue(flags[0]), IsTrue(flags[1]), IsTrue(flags[2]), IsTrue(flags[3]), IsTrue(flags[4]), IsTrue(flags[5]), IsTrue(flags[6])}
 		if slices.ContainsFunc(steps[:i], func(other Step) bool { return other.Row == steps[i].Row }) {
 			return nil
 		}

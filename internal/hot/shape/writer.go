@@ -19,8 +19,13 @@ import (
 type Query struct {
 	SQL   string
 	Needs []Need
+	// Rereads has the settings that the statement reads anew if it must run after all.
+	Rereads []string
+	// SortedIDs is whether it makes ids that sort by the time of their making.
+	SortedIDs bool
+
 	oids  []uint32
-	times []int // the statement's parameters of a date or time type
+	times []int // the statement's parameters that may be read as times
 }
 
 // Need is a value that the router supplies.
@@ -68,13 +73,8 @@ func (q *Query) ReadsTime() bool { return slices.Contains(q.Needs, Need{Kind: Ti
 // SpellsTime says whether a parameter is a word such as 'now', which a rehearsal would read as its own time.
 func (q *Query) SpellsTime(statement *wire.Query) bool {
 	return slices.ContainsFunc(q.times, func(i int) bool {
-		return statement.ParamFormat(i) == pgtype.TextFormatCode && spellsTime(string(statement.Params[i]))
+		return statement.ParamFormat(i) == pgtype.TextFormatCode && analyze.HasTimeWord(statement.Params[i])
 	})
-}
-
-func spellsTime(text string) bool {
-	text = strings.ToLower(text)
-	return slices.ContainsFunc([]string{"now", "today", "tomorrow", "yesterday"}, func(word string) bool { return strings.Contains(text, word) })
 }
 
 var timeTypes = []uint32{pgtype.DateOID, pgtype.TimeOID, pgtype.TimetzOID, pgtype.TimestampOID, pgtype.TimestamptzOID,
@@ -87,6 +87,7 @@ type writer struct {
 	query    Query
 	own      int // parameters of the statement itself
 	err      error
+	repeats  bool                                    // what it writes now is evaluated again if the statement must run after all
 	timeUses int                                     // expressions that read the time
 	draw     func(sequence *catalog.Relation) string // nil where nextval is an obstacle
 }
@@ -94,7 +95,7 @@ type writer struct {
 func newWriter(s *Statement, t *Table, paramOIDs []uint32) *writer {
 	w := &writer{Statement: s, table: t, own: len(paramOIDs), query: Query{oids: slices.Clone(paramOIDs)}}
 	for i, oid := range paramOIDs {
-		if slices.Contains(timeTypes, oid) {
+		if family(oid) == 0 && oid != pgtype.JSONOID && oid != pgtype.JSONBOID { // domains, ranges and arrays too
 			w.query.times = append(w.query.times, i)
 		}
 	}
@@ -183,13 +184,12 @@ func (w *writer) adapt(tree proto.Message, resolve columns) {
 		case *pg.FuncCall:
 			text = w.call(m)
 		case *pg.A_Expr:
-			_, name := analyze.SplitName(m.GetName())
-			w.block(slices.ContainsFunc(w.catalog.Operators(name), func(f *catalog.Function) bool { return !f.Immutable }), errUnknownCode)
+			w.checkOperator(m)
 		case *pg.TypeCast:
 			_, name := analyze.SplitName(m.GetTypeName().GetNames())
 			w.block(strings.HasPrefix(name, "reg") || name == "oid", "it uses an OID")
 		case *pg.A_Const:
-			w.block(spellsTime(m.GetSval().GetSval()) && w.mayBeTime(), "it may spell a time as a word")
+			w.block(analyze.HasTimeWord(m.GetSval().GetSval()) && w.mayBeTime(), "it may spell a time as a word")
 		case *pg.ParamRef, *pg.BoolExpr, *pg.NullTest, *pg.BooleanTest, *pg.CaseExpr, *pg.CaseWhen, *pg.CoalesceExpr, *pg.MinMaxExpr,
 			*pg.A_ArrayExpr, *pg.List, *pg.String, *pg.CollateClause, *pg.SQLValueFunction, *pg.RowExpr, *pg.NamedArgExpr, *pg.Integer, nil:
 		default:
@@ -202,19 +202,32 @@ func (w *writer) adapt(tree proto.Message, resolve columns) {
 	})
 }
 
+func (w *writer) checkOperator(e *pg.A_Expr) {
+	_, name := analyze.SplitName(e.GetName())
+	w.block(slices.ContainsFunc(w.catalog.Operators(name), func(f *catalog.Function) bool { return !f.Immutable }), errUnknownCode)
+}
+
 // mayBeTime says whether the statement itself has a word such as 'now'. PostgreSQL has long since read one in a default.
 func (w *writer) mayBeTime() bool {
-	return slices.ContainsFunc(analyze.Find[*pg.A_Const](w.tree), func(c *pg.A_Const) bool { return spellsTime(c.GetSval().GetSval()) })
+	return slices.ContainsFunc(analyze.Find[*pg.A_Const](w.tree), func(c *pg.A_Const) bool { return analyze.HasTimeWord(c.GetSval().GetSval()) })
 }
 
 const errUnknownCode Obstacle = "it calls a function that may give another result elsewhere"
 
 // portable are the functions that are not immutable, and yet depend on nothing but the session's settings and the clock.
-var portable = strings.Fields(`to_char to_date to_number to_timestamp date_part date_trunc extract timezone make_timestamptz
+var portable = append(strings.Fields(`to_char to_date to_number to_timestamp date_part date_trunc extract timezone make_timestamptz
 	date "time" timestamp timestamptz numeric text length concat concat_ws format quote_literal array_to_string convert_to convert_from
 	to_json to_jsonb json_build_object json_build_array jsonb_build_object jsonb_build_array to_tsvector
-	current_database current_schema statement_timestamp clock_timestamp random gen_random_uuid uuidv4 uuidv7
-	uuid_generate_v4 gen_random_bytes`)
+	current_database current_schema`), volatile...)
+
+// volatile are those of them that give another result each time.
+var volatile = strings.Fields(`statement_timestamp clock_timestamp random gen_random_uuid uuidv4 uuidv7 uuid_generate_v4 gen_random_bytes`)
+
+// isCarried says whether a setting has the session's value on a rehearsal's connection.
+func isCarried(setting string) bool {
+	return strings.Contains(setting, ".") && !strings.HasPrefix(setting, "cleave.") ||
+		slices.Contains([]string{"application_name", "timezone", "role", "search_path"}, setting)
+}
 
 // call returns what stands for a call, or "" if that stays.
 func (w *writer) call(call *pg.FuncCall) string {
@@ -231,9 +244,13 @@ func (w *writer) call(call *pg.FuncCall) string {
 		if sequence := w.catalog.Lookup(w.plan.Path, parts[len(parts)-2], parts[len(parts)-1]); sequence != nil && sequence.Group == w.Table.Group {
 			return w.draw(sequence)
 		}
-	case builtin && name == "current_setting" && constant && !strings.HasPrefix(strings.ToLower(argument), "transaction"):
+	case builtin && name == "current_setting" && constant && isCarried(strings.ToLower(argument)):
+		if w.repeats {
+			w.query.Rereads = append(w.query.Rereads, strings.ToLower(argument))
+		}
 		return fmt.Sprintf("coalesce(%s, %s)", w.need(Need{Kind: Setting, Name: strings.ToLower(argument)}), w.print(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}}))
 	case builtin && slices.Contains(portable, name):
+		w.query.SortedIDs = w.query.SortedIDs || name == "uuidv7"
 		return ""
 	case len(overloads) > 0 && !slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return !w.isPure(f) }):
 		return ""
@@ -298,9 +315,9 @@ func (w *writer) returning(alias string) (list []string) {
 			list = append(list, w.now(value, w.columnsOf(alias)))
 			continue
 		}
-		for _, c := range w.table.Columns {
-			list = append(list, ColumnName(c.Number))
-		}
+		qualifier, _ := analyze.SplitName(value.GetColumnRef().GetFields())
+		w.block(qualifier != "" && qualifier != alias || w.tree.GetUpdateStmt().GetFromClause() != nil, "it returns more than its row")
+		list = append(list, w.table.image()...)
 	}
 	return list
 }
@@ -361,4 +378,6 @@ func may(privilege, table string) string {
 	return fmt.Sprintf("pg_catalog.has_table_privilege(%s::pg_catalog.regclass, '%s')", literal(table), privilege)
 }
 
-const mayWrite = "NOT pg_catalog.current_setting('transaction_read_only')::pg_catalog.bool"
+// mayWrite also rules out a session in which triggers and foreign keys are off.
+const mayWrite = `NOT pg_catalog.current_setting('transaction_read_only')::pg_catalog.bool
+	AND pg_catalog.current_setting('session_replication_role') <> 'replica'`

@@ -1,0 +1,76 @@
+package router
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/hot/shape"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// A deferred statement holds no lock. This file reports the statements that would have waited for one.
+
+// reportSkipped comes before a commit. A row that was only locked does not show the queue that it has been overtaken.
+func (s *session) reportSkipped() {
+	for _, table := range s.tx.deferral.skipped {
+		if at := s.view.Place(table.Group).Store; at != nil && slices.ContainsFunc(s.tx.parts, func(p *part) bool { return p.writer }) {
+			s.hot.queue.Overtook(s.ctx, at.Index, table.Qualified)
+		}
+	}
+}
+
+// disturb follows a statement that a deferred one would have kept waiting, and makes those fail instead.
+func (s *session) disturb(r *request) {
+	note := func(rel *catalog.Relation, names ...string) {
+		at := s.view.Place(rel.Group).Store
+		if at == nil || !s.stores.First().Last().State.Watched {
+			return
+		}
+		ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
+		defer cancel()
+		raw := make([][]byte, len(names))
+		for i, name := range names {
+			raw[i] = []byte(name)
+		}
+		if err := at.Retry(ctx, func(g *store.Grant) error {
+			_, err := g.Pool.Exec(ctx, `SELECT cleave.disturb($1)`, raw)
+			return err
+		}); err != nil {
+			slog.Warn("cannot tell deferred statements of a lock", "table", rel.Qualified, "error", err)
+		}
+	}
+	for _, rel := range r.Disturbs {
+		note(rel, rel.Root.Qualified)
+	}
+	for _, rel := range r.Writes {
+		if r.Kind == analyze.DDL && (rel.Kind == catalog.Sequence || changesDefaults(r)) {
+			note(rel, rel.Qualified)
+		}
+	}
+	if u := &r.hot; u.template != nil && u.ChangesKey && u.exact && s.hot.heat.Hot(u.Table.Qualified) {
+		note(u.Table, u.rows...)
+		return
+	}
+	for _, change := range r.Changes {
+		// A plan lists every column if a trigger could change any.
+		if len(change.Columns) > 0 && (len(change.Columns) < len(change.Table.Columns) || r.hot.template != nil && r.hot.ChangesKey) &&
+			s.hot.heat.Hot(change.Table.Qualified) &&
+			slices.ContainsFunc(change.Columns, func(c *catalog.Column) bool { return slices.Contains(shape.RowKey(change.Table), c) }) {
+			note(change.Table, change.Table.Qualified)
+		}
+	}
+}
+
+// changesDefaults says whether DDL gives a column another default. A table's digest does not show that, as moves rewrite defaults.
+func changesDefaults(r *request) bool {
+	tree, _ := r.Tree()
+	return slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), func(n *pg.Node) bool {
+		return slices.Contains([]pg.AlterTableType{pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_AddIdentity,
+			pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity}, n.GetAlterTableCmd().GetSubtype())
+	})
+}

@@ -1,0 +1,142 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+)
+
+// runDeferred runs statements on the transaction's own connections, in their order.
+func (s *session) runDeferred(items []*deferred) error {
+	if len(items) == 0 {
+		return nil
+	}
+	d := &s.tx.deferral
+	for s.tx.clock.loose = false; len(items) > 0; {
+		n := 1
+		for n < len(items) && items[n].at == items[0].at {
+			n++
+		}
+		if err := s.runDeferredAt(s.tx.part(items[0].at), items[:n]); err != nil {
+			return d.doom(err)
+		}
+		items = items[n:]
+	}
+	if len(s.tx.savepoints()) == 0 {
+		d.items = slices.DeleteFunc(d.items, func(item *deferred) bool { return item.ran })
+	}
+	s.revealed(nil)
+	return d.doom(answeredEarly(s.checkKeys()))
+}
+
+// answeredEarly turns an error of a statement that the client has had an answer to into one that asks for a retry.
+func answeredEarly(err error) error {
+	// A trigger may raise any code. These classes tell of waits, sessions and servers.
+	if code := sqlstate.Of(err); len(code) > 2 && !slices.Contains([]string{"08", "0A", "25", "40", "53", "54", "55", "57", "58", "CL", "XX"}, code[:2]) {
+		return errOtherwise("A statement has failed after it was answered: " + err.Error())
+	}
+	return err
+}
+
+// runDeferredAt runs statements in one flight.
+func (s *session) runDeferredAt(p *part, items []*deferred) error {
+	var queries, checks []wire.Query
+	for _, item := range items {
+		r, err := s.requestFor(item)
+		if err != nil {
+			return err
+		}
+		s.noteUse(p, r)
+		s.watchLateWrites(r.Plan)
+		queries = append(queries, r.query)
+		if check := s.undisturbed(item); !slices.ContainsFunc(checks, func(q wire.Query) bool { return slices.EqualFunc(q.Params, check.Params, slices.Equal) }) {
+			checks = append(checks, check)
+		}
+	}
+	if err := cmp.Or(s.passBarrier(p), s.connect(p)); err != nil {
+		return err
+	}
+	if run := s.tx.deferral.seenIn(p.store).Run; run != 0 && run != p.conn.Primary.Run() {
+		return errOtherwise("Store " + p.store.Name + " has lost the primary that gave the transaction an id.")
+	}
+	results, err := s.exec(p, append(queries, checks...)...)
+	for i, result := range results[:min(len(results), len(items))] {
+		if item := items[i]; item.hole {
+			s.fillHole(item, result.Rows, result.Tag)
+		} else if item.isUpdate() && result.Tag != item.tag {
+			return errOtherwise("An update was answered with " + item.tag + ", and its result was " + result.Tag + ".")
+		}
+	}
+	if err != nil && len(results) < len(items) && s.retract(items[len(results)]) {
+		return err
+	} else if err != nil {
+		return answeredEarly(err)
+	}
+	for _, item := range items {
+		item.ran, item.ranLevel = true, s.tx.lastSavepoint
+	}
+	return nil
+}
+
+// requestFor returns a statement that has a deferred one's effect, ready to run.
+func (s *session) requestFor(item *deferred) (*request, error) {
+	r := &request{Statement: item.request.Statement, query: item.request.query, alone: s.tx.alone}
+	if !item.isUpdate() {
+		r.query = item.insertQuery()
+		found, err := s.analyze(r.query.SQL)
+		if err != nil {
+			return nil, answeredEarly(err)
+		}
+		r.Statement = found[0]
+	}
+	if len(r.Writes) == 0 {
+		return nil, errOtherwise("Table " + item.table.Table + " has gone.")
+	}
+	return r, s.shareTime(r)
+}
+
+// insertQuery returns the insert of the item's rows. It draws the ids that are still hidden.
+func (item *deferred) insertQuery() wire.Query {
+	q := wire.Query{ParamFormats: []int16{pgtype.BinaryFormatCode}}
+	lists := make([]string, len(item.rows))
+	for i, row := range item.rows {
+		var values []string
+		for column, c := range item.table.Columns {
+			at := slices.IndexFunc(row.hidden, func(slot shape.Slot) bool { return slot.Column == column })
+			switch {
+			case c.Generated:
+			case at >= 0 && c.Identity:
+				values = append(values, "DEFAULT")
+			case at >= 0:
+				values = append(values, "pg_catalog.nextval('"+strings.ReplaceAll(row.hidden[at].Sequence.Qualified, "'", "''")+"')")
+			default:
+				q.Params = append(q.Params, row.values[column])
+				values = append(values, "$"+strconv.Itoa(len(q.Params)))
+			}
+		}
+		lists[i] = "(" + strings.Join(values, ", ") + ")"
+	}
+	q.SQL = "INSERT INTO " + item.table.Table + " (" + strings.Join(item.script.insertion.Spec.Columns, ", ") + ") OVERRIDING SYSTEM VALUE VALUES " + strings.Join(lists, ", ")
+	return q
+}
+
+// undisturbed returns the query that fails unless the item's table is as it was rehearsed. It follows a lock on that.
+func (s *session) undisturbed(item *deferred) wire.Query {
+	t := item.table
+	names := append(rowsOf(item), t.Table)
+	if !item.isUpdate() {
+		names = append(names, item.script.insertion.Spec.Sequences...)
+	}
+	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, $4, $5, $6)`,
+		s.token, t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(s.tx.deferral.seenIn(item.at).Disturbance, 10))
+	q.Params, q.ParamFormats = append(q.Params, batch.ByteArrays(names)), []int16{0, 0, 0, 0, 0, pgtype.BinaryFormatCode}
+	return q
+}
