@@ -11,6 +11,7 @@ import (
 	"cleave/internal/move/traffic"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
 
 const numbersDiffer = "It uses %s, and each store has its own, so it would be refused outside the first store."
@@ -94,9 +95,11 @@ const meaningSQL = `
 	UNION ALL
 	SELECT true, 'materialized view', oid::regclass::text, 'It lives in the group''s store, and its rows cannot be copied.',
 		'Drop it, and create it again after cleave finish.'
-	FROM pg_class JOIN cleave.members ON relation = oid WHERE relkind = 'm' AND group_id = $1
-	UNION ALL
-	SELECT true, 'event trigger', quote_ident(evtname), 'It fires in the replica role, so it would fire for the DDL with which cleave moves the group.',
+	FROM pg_class JOIN cleave.members ON relation = oid WHERE relkind = 'm' AND group_id = $1`
+
+// eventTriggersSQL is for the first store, where alone the application's event triggers fire.
+const eventTriggersSQL = `
+	SELECT 'event trigger', quote_ident(evtname), 'It fires in the replica role, so it would fire for the DDL with which cleave moves the group.',
 		'Use plain ALTER EVENT TRIGGER ... ENABLE.'
 	FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid WHERE evtenabled IN ('A', 'R') AND p.pronamespace <> 'cleave'::regnamespace`
 
@@ -118,12 +121,20 @@ const replicationSQL = `
 	ORDER BY 1, 2`
 
 func (m *move) checkReplication(ctx context.Context) error {
-	db, err := m.source.Pool(ctx)
+	if err := m.addRows(ctx, m.stores.First(), BlocksMove, eventTriggersSQL); err != nil {
+		return err
+	}
+	return m.addRows(ctx, m.source, BlocksFlip, replicationSQL, m.group)
+}
+
+// addRows adds a finding for each row of a query.
+func (m *move) addRows(ctx context.Context, at *store.Store, v Verdict, sql string, args ...any) error {
+	db, err := at.Pool(ctx)
 	if err != nil {
 		return err
 	}
-	f := Finding{Verdict: BlocksFlip}
-	rows, _ := db.Query(ctx, replicationSQL, m.group)
+	f := Finding{Verdict: v}
+	rows, _ := db.Query(ctx, sql, args...)
 	_, err = pgx.ForEachRow(rows, []any{&f.Kind, &f.Subject, &f.Detail, &f.Action}, func() error { m.add(f); return nil })
 	return err
 }

@@ -79,6 +79,10 @@ func TestAnAwkwardDatabaseMovesWithItsMeaning(t *testing.T) {
 		"publication feed", "replication slot decoded", "statement SELECT xmin FROM x_versioned",
 	}, blockers(t, c, "unfit"))
 
+	exec(t, direct, `ALTER EVENT TRIGGER remember ENABLE ALWAYS`)
+	require.Contains(t, blockers(t, c, "fit"), "event trigger remember")
+	exec(t, direct, `ALTER EVENT TRIGGER remember ENABLE`)
+
 	c.Run("move", "fit", "--to", "side")
 	_, err := c.Try("flip", "fit")
 	require.ErrorContains(t, err, "replication slot decoded")

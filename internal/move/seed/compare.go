@@ -140,7 +140,11 @@ func compare(ctx context.Context, group *int, one *store.Store, others ...*store
 	if findings == nil {
 		return nil
 	}
-	return &DriftError{findings, "Connect to each store with `cleave psql STORE`, make them agree, and run `cleave reconcile`."}
+	advice := "Connect to each store with `cleave psql STORE`, make them agree, and run `cleave reconcile`."
+	if group != nil {
+		advice += " But if a `cleave group` command was cut short, just repeat it."
+	}
+	return &DriftError{findings, advice}
 }
 
 func (d description) differences(other description) (findings []string) {
