@@ -78,6 +78,8 @@ Updates, partitions and tables with no key keep the row trigger. So do servers f
 No time here is from a quiet machine. `BenchmarkHardSchema` is the schema above, and fails if the mover ever holds a client. At a load average
 above 100 it took 18-35 s to prepare each of its first five groups, and over two minutes for the sixth, with each `ADD COLUMN` open for about half
 of its 10 s. A profile after that run found lookups that trusted stale statistics of the catalog, and a flip that looked at every captured table again.
+With those mended, plans kept between steps, and the load average still near 130, one run prepared each of the nine groups in 10-24 s and finished it in
+17-51 s. No client was seen to wait for the mover, and none had an error. The changes were not timed one by one.
 
 The copy's new limits (two chunks of 4 MB beside clients, and two workers for a small batch of the relay) are reasoned, not timed. So is opening
 the sequences before a flip: with 188 of them, one hand-over on a cold connection took 45 ms of a 93 ms stall.
