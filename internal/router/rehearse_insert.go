@@ -99,7 +99,7 @@ func (s *session) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a a
 			} else if secured, a.obstacle, err = s.findParent(item.at, key, parent, &peeks); a.obstacle != "" || err != nil {
 				return a, false, err
 			}
-			own.parents = append(own.parents, batch.Parent{Reference: parent.Reference, Values: parent.Values, Secured: secured})
+			own.parents = append(own.parents, batch.Parent{Reference: parent.Reference, Values: parent.Values, Secured: secured, Borrows: parent.Borrows})
 		}
 		for _, claim := range row.Claims {
 			if slices.Contains(own.claims, claim.Name) || slices.ContainsFunc(item.rows, func(r *ownRow) bool { return slices.Contains(r.claims, claim.Name) }) ||

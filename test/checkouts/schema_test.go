@@ -129,6 +129,7 @@ func (c *checkout) grants() string {
 	return `GRANT SELECT, INSERT, UPDATE ON @customer, @product, @purchase, @line, @stock, @reservation, @ledger, @invoice
 			TO clerks, no_update, no_invoice;
 		GRANT USAGE ON SEQUENCE ` + sequences + ` TO PUBLIC;
+		REVOKE UPDATE ON @customer FROM clerks;
 		REVOKE UPDATE ON @stock FROM no_update;
 		REVOKE INSERT ON @invoice FROM no_invoice;
 		` + c.when("role", "policy", `ALTER TABLE @stock ENABLE ROW LEVEL SECURITY;

@@ -69,7 +69,7 @@ func (s *statement) take(result *pgconn.Result) {
 func (s *statement) fail(err error) {
 	s.code, s.detail = "lost", err.Error()
 	if pgErr, ok := errors.AsType[*pgconn.PgError](err); ok {
-		s.code, s.detail = strings.TrimSpace(pgErr.Code+" "+pgErr.ConstraintName), pgErr.Message
+		s.code, s.detail = strings.TrimSpace(pgErr.Code+" "+pgErr.ConstraintName), strings.TrimSpace(pgErr.Message+" "+pgErr.Detail)
 	}
 }
 

@@ -29,6 +29,7 @@ type keyCheck struct {
 	shape.Reference
 	owner    *store.Store // of the parent
 	open     bool
+	borrows  bool                // a member's role may not lock it
 	key      *catalog.ForeignKey // if that is another store
 	locks    foreignkey.Keys
 	sought   foreignkey.Keys // the parents to look for
@@ -60,6 +61,7 @@ func (sh *share) addParent(m *member, spec *shape.Spec, parent Parent) error {
 	if parent.Secured && (k.key == nil || sh.at == sh.decider.at) {
 		return nil
 	}
+	k.borrows = k.borrows || parent.Borrows && !parent.Secured
 	token := foreignkey.Token(parent.Values)
 	k.locks.Add(token)
 	if k.children[token] = append(k.children[token], m); !parent.Secured && k.sought.Add(token) {
@@ -95,6 +97,10 @@ func (k *keyCheck) secure(sh *share) {
 	q.SQL = fmt.Sprintf(`SELECT n, EXISTS (SELECT FROM %[1]s p WHERE %[2]s OFFSET 0) FROM unnest(%[3]s) WITH ORDINALITY k (%[4]s, n)
 		WHERE NOT EXISTS (SELECT FROM %[1]s p WHERE %[2]s FOR KEY SHARE SKIP LOCKED)`,
 		k.Parent, strings.Join(equal, " AND "), strings.Join(arrays, ", "), strings.Join(names, ", "))
+	if k.borrows {
+		q.SQL = `SELECT * FROM cleave.lock_parents($2, $3::text, $4, $5::text, $1)`
+		q.Params = append(q.Params, []byte(sh.Token), []byte(k.Parent), []byte(k.ParentColumns[0]), []byte(k.Types[0]))
+	}
 	sh.add(q, func(r wire.Result) {
 		for _, fields := range r.Rows {
 			n, _ := strconv.Atoi(string(fields[0]))

@@ -81,6 +81,7 @@ type Parent struct {
 	Reference int
 	Values    []string
 	Secured   bool // the transaction inserts, updates or has locked it
+	Borrows   bool // its role needs cleave's right to lock it
 }
 
 // Step is the update of one row.

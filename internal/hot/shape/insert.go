@@ -69,7 +69,8 @@ type Parent struct {
 	Values    []string
 	Sought    bool // it is in the same store, so the rehearsal has looked for it
 	Present   bool
-	Lockable  bool // the role may lock it
+	Lockable  bool // a batch can lock it
+	Borrows   bool // if only with cleave's right
 }
 
 // RehearseInsert writes the rehearsal. Together says whether a table is in the same store.
@@ -296,7 +297,8 @@ func (r *Insertion) Read(result wire.Result) []Row {
 		for i, key := range r.Table.Relation.ForeignKeys {
 			parent := Parent{Reference: i, Values: r.Table.Texts(row.Values, key.ChildColumns), Sought: r.local[i]}
 			if parent.Sought {
-				parent.Present, parent.Lockable, fields = IsTrue(fields[0]), IsTrue(fields[1]), fields[2:]
+				parent.Present, parent.Borrows, fields = IsTrue(fields[0]), !IsTrue(fields[1]), fields[2:]
+				parent.Lockable = !parent.Borrows || len(key.ChildColumns) == 1 && slices.Contains(r.Table.PlainParents, key.Parent.Qualified)
 			}
 			if parent.Values != nil {
 				row.Parents = append(row.Parents, parent)

@@ -36,6 +36,8 @@ type Table struct {
 	Checks   []string
 	Uniques  []Unique
 	Triggers []Trigger
+	// PlainParents are the tables that it refers to and that run none of the application's code.
+	PlainParents []string
 }
 
 // Column is a column of a Table.

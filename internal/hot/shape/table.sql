@@ -81,6 +81,10 @@ SELECT json_build_object(
             FROM unnest(indclass::oid[]) WITH ORDINALITY k (oid, n) JOIN pg_opclass USING (oid) ORDER BY n) AS equals
     FROM pg_index WHERE indrelid = c.oid AND indisunique AND indisready) x),
 
+'PlainParents', ARRAY(
+    SELECT format('%s.%I', p.relnamespace::regnamespace, p.relname) FROM pg_constraint JOIN pg_class p ON p.oid = confrelid
+    WHERE conrelid = c.oid AND p.relkind = 'r' AND NOT cleave.runs_code(p.oid)),
+
 'Triggers', (SELECT json_agg(x ORDER BY x.name) FROM (
     SELECT tgname COLLATE "C" AS name, cleave.unshared(pg_get_triggerdef(t.oid)) AS definition, cleave.unshared(prosrc) AS source,
         CASE WHEN NOT EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting !~ '^search_path=') THEN lanname END AS language

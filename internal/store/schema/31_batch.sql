@@ -86,6 +86,23 @@ BEGIN
     PERFORM cleave.enter(g) FROM unnest(groups) g;
 END $$;
 
+-- Locks parents for a role that may not, as a foreign key's own check does. It returns the places of the keys that it
+-- has not locked, and whether each is there. Planning could run the table's code as a superuser, so it must have none.
+CREATE FUNCTION cleave.lock_parents(token text, parent text, quoted_column text, key_type text, keys text[])
+RETURNS TABLE (place bigint, present boolean) LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token);
+    EXECUTE format('LOCK ONLY %s IN ROW SHARE MODE', parent::regclass);
+    IF NOT cleave.enter_unconfined(parent::regclass, true) OR cleave.runs_code(parent::regclass)
+            OR (SELECT relkind FROM pg_class WHERE oid = parent::regclass) <> 'r' THEN
+        RAISE insufficient_privilege USING MESSAGE = format('permission denied for table %s', parent);
+    END IF;
+    RETURN QUERY EXECUTE format('SELECT n, EXISTS (SELECT FROM ONLY %1$s p WHERE p.%2$I = k.key::%3$s OFFSET 0)
+        FROM unnest($1) WITH ORDINALITY k (key, n)
+        WHERE NOT EXISTS (SELECT FROM ONLY %1$s p WHERE p.%2$I = k.key::%3$s FOR KEY SHARE SKIP LOCKED)',
+        parent::regclass, (parse_ident(quoted_column))[1], key_type::regtype) USING keys;
+END $$;
+
 -- A batch's last step goes to a store in one pipeline, with its commit. A statement that finds something amiss calls
 -- this and lets the others go on, so that one attempt finds all that is amiss.
 CREATE FUNCTION cleave.spoil_batch() RETURNS text LANGUAGE sql RETURN pg_catalog.set_config('cleave.batch_spoilt', 'on', true);

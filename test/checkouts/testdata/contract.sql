@@ -34,4 +34,5 @@ INSERT INTO @customer VALUES (0);
 INSERT INTO @stock (id, n) VALUES (0, 1);
 GRANT SELECT, UPDATE ON @stock TO clerks;
 GRANT SELECT, INSERT ON @purchase, @line, @reservation TO clerks;
+GRANT SELECT ON @customer TO clerks;
 GRANT USAGE ON @reservation_id_seq TO clerks
