@@ -1,13 +1,13 @@
 # The baseline
 
-Later speed work is compared with the tag `baseline`, commit 0e4e7fc. It is the first commit at which the demo, the
+Later speed work is compared with commit 0e4e7fc. It is the first commit at which the demo, the
 benchmark and the race tests passed. It commits every order by plain two-phase commit, so a stock row stays locked across
 the client's round trips and the whole commit.
 
 ## Figures
 
 Flash-sale orders a second at a p99 of 100 ms, a statement at a time, on the machine that
-[the benchmarks](../docs/benchmarks.md) describe.
+[the first figures](first-figures.md#one-machine) describe.
 
 | Command | Split | Unsplit |
 | --- | --- | --- |

@@ -1,8 +1,16 @@
 # Fault runs
 
-## The last audit
+## The audit of 0.1.0
 
-[Guarantees](../docs/guarantees.md#fault-runs) has the results. These are its runs of `shop chaos --seed S --rounds N`. Seeds under
+| Runs | Commit | Faults | Cutovers | Checks, in millions | Failed runs |
+| --- | --- | --- | --- | --- | --- |
+| 1 of [`shop soak`](../docs/shop.md#on-your-own-machines), on ten machines | `ecb0d1a` | 32 | 218 | 5.7 | 0 |
+| 15 of [`shop chaos`](../docs/shop.md#the-fault-harness) | `ecb0d1a` | 1,015 | 1,023 | 43.4 | 4 |
+| 8 of `shop chaos` | `7d9e7ce` | 466 | 426 | 24.8 | 1 |
+
+The later commit differs in one respect: a coordinator drops the orders of routers that have gone. No seed was run twice on them.
+
+These are its runs of `shop chaos --seed S --rounds N`. Seeds under
 900 ran at `ecb0d1a`, and the rest at `7d9e7ce`. Seed 931 added `--targets coordinator --rate 400`. A, B and C are virtual machines
 with 8 cores. "Shared" is 8 cores of a machine with 32, at a load average of about 80-115.
 
@@ -31,6 +39,76 @@ with 8 cores. "Shared" is 8 cores of a machine with 32, at a load average of abo
 | 921 | 40 | B | 46 | 36 | 20% | Passed |
 | 931 | 40 | C | 43 | 35 | 54% | Passed |
 | 932 | 60 | C | 78 | 80 | 3% | Passed |
+
+### What failed
+
+| Seed | Broke | What happened |
+| --- | --- | --- |
+| 812 | 2 s after a lost router | A write through the other router took 2.11 s. |
+| 821 | P5 | Four losses of a primary stalled checkouts for 2.05-2.47 s. The failovers took 1.0-1.3 s, and the rest passed before the held checkouts committed. |
+| 822 | P5 | Three writes took 2.05-2.31 s in a reversal, just after a router had restarted. |
+| 823 | P5 | A deaf primary stalled checkouts for 2.27 s. |
+| 911 | 2 s after a lost router | Three writes through the other router took up to 3.5 s. The lost router's open transactions were ended only after 2.5 s. |
+
+None of these was fixed in 0.1.0; [the steps of a stall](stall.md) follows them up. The three that broke P5 ran on one virtual machine, which was 95% busy and failed 21-23% of their checkouts.
+Seed 931 passed, but one `cleave abort` in it never got its lock on the busy `orders` table, and the harness gave the command up.
+
+### On one machine
+
+Each `shop chaos` run had 8 cores for the whole cluster and its clients, and kept them nearly busy. At the default 150 orders/s,
+3-23% of checkouts failed, most for want of a free client connection within 250 ms. Seed 931 struck only coordinators, at 400 orders/s.
+
+The longest time without a committed checkout, in ms:
+
+| Fault | Count | Median | p90 | Worst | Over 2 s |
+| --- | --- | --- | --- | --- | --- |
+| A primary or its supervisor is killed, loses power, or returns with an old or empty disk | 36 | 1,428 | 1,767 | 2,049 | 1 |
+| A primary is paused, isolated, deaf, mute or cut from its standbys | 42 | 1,369 | 1,681 | 2,285 | 2 |
+| A primary is restarted or switched over | 15 | 1,552 | 2,409 | 2,465 | 2 |
+| A primary's disk is full | 9 | 1,389 | 1,864 | 1,864 | 0 |
+| A primary's clock jumps | 7 | 383 | 581 | 581 | 0 |
+| Any on a standby | 112 | 337 | 516 | 669 | 0 |
+| Any on a router | 106 | 335 | 661 | 1,864 | 0 |
+| Any on a coordinator | 138 | 366 | 614 | 957 | 0 |
+| Any on a mover | 108 | 285 | 598 | 747 | 0 |
+| Any on a control member, or a blackout of all three | 169 | 282 | 491 | 719 | 0 |
+| Any in a store that owns nothing | 140 | 343 | 565 | 1,173 | 0 |
+| None: a flip or a reversal | 36 | 413 | 617 | 768 | 0 |
+| Beyond P5: one of two at once | 582 | 395 | 1,607 | 7,321 | 42 |
+| Beyond P5: a primary is killed, and then its successor is struck | 7 | 4,643 | 6,849 | 6,849 | 7 |
+| Beyond P5: a whole store loses power | 10 | 6,615 | 10,740 | 10,740 | 10 |
+
+With a router or a coordinator lost, no transaction stayed prepared for over 1.34 s.
+
+A flip adds its own stall, up to 0.5 s, to that of a primary lost at its end. With a primary killed or paused at
+[the worst moments](slack.md), four clients stalled for at most 1,527 ms in 24 faults. So P5 needs a failover of under
+1.5 s, and **under the shop's load some take longer**.
+
+    go test ./internal/move/mover -run '^$' -bench LostLate -benchtime 4x
+
+### On separate machines
+
+`shop soak --seed 2` ran at 150 orders/s on ten virtual machines, with 2 or 4 cores each for their processes. Three held one store,
+three held two more, and three held the routers, coordinators, movers and control members. The tenth ran the load and was never
+struck. Traffic went through tunnels, and processors varied. A power loss killed a machine's processes and dropped its unsynced
+writes; it did not reboot the kernel.
+
+Eleven of the faults struck in a cutover. Every node rejoined by itself, and no prepared transaction was left. With no fault
+under way, no write took over 2 s. The longest time without a committed checkout, in ms:
+
+| Fault | Count | Median | Worst |
+| --- | --- | --- | --- |
+| A primary's machine loses power | 7 | 1,234 | 1,472 |
+| It is paused, isolated, deaf or mute, for 3-15 s | 7 | 1,183 | 1,889 |
+| It is destroyed, and an empty one replaces it | 1 | | 1,488 |
+| A standby's machine loses power | 2 | | 257 |
+| A router's machine, with its other roles, loses power, or is paused or isolated | 5 | 277 | 352 |
+| A wall clock jumps back an hour or forward a day, and returns | 4 | 222 | 274 |
+| All three control members are killed | 1 | | 188 |
+| None: a flip or a reversal | 127 | 182 | 436 |
+| Beyond P5: every node of a store loses power for 1 s | 3 | 5,655 | 7,582 |
+| Beyond P5: every machine loses power for 3 s, and clients wait out their 10 s timeout | 1 | | 10,644 |
+| Beyond P5: two stores are cut off for 13 s | 1 | | 12,667 |
 
 ### The runs that led up to it
 

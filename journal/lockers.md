@@ -5,7 +5,7 @@
 `SELECT ... FOR UPDATE`, and `RETURNING` a statement at a time, must show the row's true value, so they must lock it until
 they commit. The aim was half the unsplit rate, and no harm to the orders that can be batched.
 
-All figures are from [separate machines](../docs/benchmarks.md#separate-machines).
+All figures are from [separate machines](first-figures.md#separate-machines).
 
 ## By themselves
 

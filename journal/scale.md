@@ -93,4 +93,57 @@ part whose connection is gone, or asking the decider which ids are settled, shou
   one coordinator. Its routers also shared machines with the stores. It was discarded.
 - Routers pinned to one core of an eight-core machine did 22,000 reads/s each up to four, and 105,000 with eight. The three
   machines of the stores behind them may have been the limit, so that curve was run again on one-core machines.
+- A second curve against stores, with sixteen on a core each of four larger machines, did 44,080 updates/s, 82% of linear.
 - The first check of the rehearsal reported a million unexplained orders. It had been given five of the nine records.
+
+## The targets, and how 0.1.0 met them
+
+| Target | Verdict |
+| --- | --- |
+| 55,000 transactions/s with 5,000 orders/s among them | Carried, without errors |
+| At a p99 of 100 ms | **Missed:** 122 ms for all, 168 ms for orders |
+| Groups move under that sale | **Missed** for the start of a move. Reversals, flips and finishes ran at the peak. |
+| Normal p99 within 5 s of a loss | **Missed:** 3-6 s in the better run, and a coordinator's return stalls the sale |
+| No write stalls for over 2 s (P5) | **Missed** |
+| Throughput at least 80% of linear | Met up to 8 routers or stores. At 16, met for routers and at the line for stores. |
+| Flip stall flat | Met up to 12,000 clients and 64 routers; three times as long at 300 routers |
+| At most 64 KB a router for an idle connection | Met: about 24 KB |
+
+## The two peak days
+
+Run 2 is at commit ecb0d1a. Run 1 is at 9d3b819, without the small machines, so its standbys were crowded and two promoted
+ones shared a machine. A p99 here is the median of the p99s of each second, with the worst second in brackets.
+
+| | Run 1 | Run 2 |
+| --- | --- | --- |
+| Three flips, before the peak | 54-112 ms | 75-102 ms |
+| Reversal and flip, at the peak | 175, 157 ms | 169, 163 ms |
+| Peak while reversible: p99 of all | 283 ms (783) | 248 ms (477) |
+| Peak after the finish: p99 of all | 140 ms (394) | 122 ms (196) |
+| The same, orders alone | 172 ms (609) | 168 ms (345) |
+| P1, P3, P4, P6, P7 | Held | Held, over 14.9 million operations |
+| P5 | Broken | Broken |
+
+Three more 16 s trials on run 1's cluster were worse. Two had an order p99 of 243 and 695 ms, and one refused 4% of the
+orders. Point reads kept a p99 of 14-17 ms and updates 24-32 ms. No run had direct writes, so none tested P2.
+
+The next table gives the time until the orders' p99 was within 1.5 times of what it had been. The last three faults were
+network cuts in run 1, and pauses in run 2.
+
+| Fault | Run 1 | Run 2 |
+| --- | --- | --- |
+| Inventory's primary is killed | 10 s | 6 s |
+| A router is killed | 3 s, and a 2.5 s stall when it returned | 5 s |
+| The coordinator is killed | 9 s | 3 s |
+| Orders' primary is cut off or paused | 13 s | 4 s |
+| A router is cut off or paused | Not within 25 s | Its own clients wait 8 s; the others see a p99 of 0.7 s as it wakes |
+| The coordinator is cut off or paused | Not before the run ended | 2 s; but from its return **most orders failed until the run ended, 13 s later** |
+
+A coordinator that returns now [drops the orders that routers have given up](batches.md#what-is-left). That has not been
+measured at the peak.
+
+`shop run` applies P5 to a whole run. Single writes took up to 4 s in the first seconds, when 33,000 transactions/s met idle
+pools, and orders up to 3.5 s while the moves were set up.
+
+With the first design for hot rows, one coordinator and one connection decided a sale, and they drained a backlog at about 5,500 orders/s in run 1.
+A sale of 2,000 orders/s collapsed when a move began for a group that shared a store with the hot table.
