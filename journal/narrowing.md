@@ -62,6 +62,15 @@ But the `INSERT ... SELECT` that filled a table last week is recorded too, and w
 
 `EXPLAIN` runs the application's immutable functions, and `check` is a superuser. So it explains inside a function that `pg_read_all_data` owns, and rolls back after each.
 
+The first version estimated every recorded statement, and a flip after some thousands of random ones took over two minutes. Statements over small tables are
+now passed over, and the rest share 30 s.
+
+## Vendure
+
+`TestVendure` ran twice with 1.5 million earlier orders, on six shared cores of a machine at a load of 100-200. Neither run had an error, and their 502 and 464 orders were
+all paid for and allocated. The first failed the 2 s limit with 3.4 s, and had taken 2.9 s before any move began. The second passed with 1.98 s. It has not run on an idle machine,
+so its checkout's ratio to one PostgreSQL is not known.
+
 ## Still open
 
 - `ORDER BY ... LIMIT ... FOR UPDATE` fetches every row that passes the filters. A guessed top cannot be tested beforehand, as rows may be skipped or change.
