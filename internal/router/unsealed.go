@@ -45,7 +45,10 @@ func (s *session) queueBeforeUses(p *part, r *request) {
 	p.mustDecide = p.mustDecide || passes(r, analyze.QuotesNotify) // or its commit would leave no receipt, and might be repeated
 	switch {
 	case s.hidesUses(p, r) && r.Commits && r.alone: // the counts must outlast a commit, so they start from nothing
-		p.conn.QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.pg_stat_force_next_flush()`})
+		if !p.ranOpaque { // runAlone sends this in a flight of its own, and nothing may precede the statement in the next
+			p.conn.QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.pg_stat_force_next_flush()`})
+		}
+		p.ranOpaque = true
 	case s.hidesUses(p, r):
 		count := s.countUses(r.HiddenLock || passes(r, analyze.QuotesLock))
 		p.conn.QueueSilent(&count)

@@ -41,6 +41,8 @@ TRUNCATE near_log, far_log; DROP TRIGGER t ON near_log
 ROLLBACK
 0A000 SELECT run('COPY far TO ''/dev/null''')
 0A000 DO $$ BEGIN CREATE OR REPLACE FUNCTION near_id(text) RETURNS int LANGUAGE sql AS 'SELECT setval(''far_id_seq'', 1)'; PERFORM near_id(''); END $$
+DO $$ BEGIN DELETE FROM near_log; COMMIT; PERFORM nextval(name) FROM (VALUES ('near_id_seq')) t (name); END $$
+0A000 DO $$ BEGIN DELETE FROM near_log; COMMIT; PERFORM setval(name, 1) FROM (VALUES ('far_id_seq')) t (name); END $$
 0A000 SELECT run('LOCK far')
 SELECT run('LOCK near')
 BEGIN; LOCK far, near; SELECT run('LOCK near_log'); COMMIT
