@@ -1,0 +1,68 @@
+package hot
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestWhichStatementsLeadToAHotRow(t *testing.T) {
+	heat := NewHeat()
+	meet(heat, "row", crowdAt+1)
+	for name, c := range map[string]struct {
+		precedes []string
+		underWay int
+		leads    bool
+	}{
+		"one that is new":                     {nil, rushAt - 1, false},
+		"a rush of one that is new":           {nil, rushAt, true},
+		"a rush of one that leads nowhere":    {[]string{""}, rushAt, false},
+		"one that leads to a cold table":      {[]string{"users"}, 1, false},
+		"a rush of such":                      {[]string{"users"}, rushAt, true},
+		"one that has led to a hot table too": {[]string{"", "users", "stock", ""}, 0, true},
+	} {
+		var h Habit
+		for _, table := range c.precedes {
+			h.Precedes(table)
+		}
+		for range c.underWay + 1 {
+			h.Enter()
+		}
+		h.Leave()
+		require.Equal(t, c.leads, h.Leads(heat), name)
+	}
+}
+
+func TestAHabitExpectsTheMostOfLate(t *testing.T) {
+	var h Habit
+	orders, lines := Sequence{Name: "orders"}, Sequence{Name: "lines"}
+	usual := Sequel{Draws: map[Sequence]int{orders: 1, lines: 2}}
+	h.Learn(Sequel{Draws: map[Sequence]int{lines: 10 * maxReserved}, More: true})
+	for range habitPeriod {
+		h.Learn(usual)
+	}
+	require.Equal(t, Sequel{Draws: map[Sequence]int{orders: 1, lines: maxReserved}, More: true}, h.Expect())
+	for range habitPeriod {
+		h.Learn(usual)
+	}
+	clear(h.Expect().Draws) // they are the caller's own
+	require.Equal(t, usual, h.Expect())
+}
+
+func TestOthersWaitAWhileForThePioneer(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var h Habit
+		wait := func() time.Duration {
+			start := time.Now()
+			h.Await(t.Context())
+			return time.Since(start)
+		}
+		require.Zero(t, wait())
+		require.Equal(t, pioneerWait, wait())
+		time.AfterFunc(time.Millisecond, func() { h.Learn(Sequel{}) })
+		require.Equal(t, time.Millisecond, wait())
+		require.Zero(t, wait())
+	})
+}

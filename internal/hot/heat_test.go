@@ -1,0 +1,111 @@
+package hot
+
+import (
+	"net"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/base/config"
+	"cleave/internal/base/rpc"
+	"cleave/internal/base/secret"
+)
+
+// meet has some transactions update a row of stock at once.
+func meet(h *Heat, row string, transactions int) {
+	for range transactions {
+		h.Claim("stock", row)
+		defer h.Release(row)
+	}
+}
+
+func TestWhatMakesATableHot(t *testing.T) {
+	pairs := func(n int, gap time.Duration) func(*Heat) {
+		return func(h *Heat) {
+			for range n {
+				time.Sleep(gap)
+				meet(h, "row", 2)
+			}
+		}
+	}
+	for name, c := range map[string]struct {
+		traffic func(*Heat)
+		hot     bool
+	}{
+		"a crowd":                   {func(h *Heat) { meet(h, "row", crowdAt+1) }, true},
+		"one short of a crowd":      {func(h *Heat) { meet(h, "row", crowdAt) }, false},
+		"many meetings":             {pairs(hotAt, time.Millisecond), true},
+		"too few meetings":          {pairs(hotAt-1, time.Millisecond), false},
+		"meetings far apart":        {pairs(10*hotAt, time.Second/4), false},
+		"a crowd on unnamed rows":   {func(h *Heat) { meet(h, "stock", hotAt) }, false},
+		"a larger one on such rows": {func(h *Heat) { meet(h, "stock", hotAt+1) }, true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			h := NewHeat()
+			c.traffic(h)
+			require.Empty(t, h.rows, name)
+			require.False(t, h.Hot("orders"), name)
+			time.Sleep(coolAfter - time.Millisecond)
+			require.Equal(t, c.hot, h.Hot("stock"), name)
+			time.Sleep(time.Millisecond)
+			require.False(t, h.Hot("stock"), name)
+		})
+	}
+}
+
+func TestMeetingsAreThoseOfTheLastWholeSecond(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := NewHeat()
+		meet(h, "row", 3)
+		require.Empty(t, h.Rows())
+		time.Sleep(time.Second)
+		require.Equal(t, map[string]int{"row": 2}, h.Rows())
+		time.Sleep(time.Second)
+		require.Empty(t, h.Rows())
+	})
+}
+
+func TestNewsDoesNotKeepATableHot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		finder, other, coordinator := NewHeat(), NewHeat(), NewHeat()
+		exchangeFor := func(d time.Duration) {
+			for range d / newsEvery {
+				for _, router := range []*Heat{finder, other} {
+					report := router.report(false)
+					time.Sleep(newsEvery / 2) // what is passed back and forth would gain this much each time
+					require.NoError(t, coordinator.hear(report))
+					require.NoError(t, router.hear(coordinator.report(true)))
+				}
+			}
+		}
+		meet(finder, "row", crowdAt+1)
+		finder.Wrote("stock", []string{"stock", "orders"})
+		exchangeFor(newsEvery)
+		other.Wrote("stock", []string{"invoices", "stock"})
+		exchangeFor(2 * newsEvery)
+		require.True(t, other.Hot("stock"))
+		require.Equal(t, []string{"invoices", "orders", "stock"}, finder.Writes("stock"))
+
+		exchangeFor(coolAfter)
+		require.False(t, finder.Hot("stock") || other.Hot("stock") || coordinator.Hot("stock"))
+		require.Error(t, other.hear([]byte("{")))
+	})
+}
+
+func TestRoutersShareNewsThroughACoordinator(t *testing.T) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	cluster := &config.Cluster{Secret: secret.New(), Coordinators: []config.Process{{Name: "one", Addr: listener.Addr().String()}}}
+	server := rpc.NewServer(cluster.Secret, func() []bool { return []bool{true} })
+	NewHeat().Serve(server)
+	go server.Serve(t.Context(), listener)
+	finder, other := NewHeat(), NewHeat()
+	for _, router := range []*Heat{finder, other} {
+		client := rpc.Open(cluster)
+		t.Cleanup(client.Close)
+		go router.Share(t.Context(), client)
+	}
+	require.Eventually(t, func() bool { meet(finder, "row", crowdAt+1); return other.Hot("stock") }, time.Minute, 10*time.Millisecond)
+}
