@@ -10,7 +10,7 @@ and a replicated commit of 5-7 ms) commit 48ca9da placed 5,000 orders/s only at 
 process used more than a core and a half. A batch of 114 orders took 47 ms, and a step from idle to that rate stalled for 2.5 s.
 
 The machines were shared with other tenants, and their round trip moved by a third from one minute to the next. So the
-figures below are single runs of 8-12 s that steered the work. [Benchmarks](../docs/benchmarks.md) has the careful ones.
+figures below are single runs of 8-12 s that steered the work. [The careful ones](first-figures.md) came later.
 
 ## Steps
 
@@ -56,7 +56,7 @@ so that one attempt finds every order that has sold out.
 - **Summing by multiplying the parameter.** `available > 0` with five steps of 1 is not `available > 0` with one of 5. So the
   statement tests the condition and the checks at each step, and a test compares it with the steps run one by one.
 
-An independent reading then found three wrong answers in this work. Rows were grouped by a name that joined a composite key's
+A second reading then found three wrong answers in this work. Rows were grouped by a name that joined a composite key's
 values with spaces, which had been harmless while the name only ordered locks. Once sums used it, `("a b", "c")` and
 `("a", "b c")` became one row. And a step kept the `RETURNING` row of an attempt that was rolled back. And a trigger created
 while parts were queued fired once for a whole sum. A power loss on real machines found a fourth: with the commit in the same flight, a batch can be committed while its results are lost.

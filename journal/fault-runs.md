@@ -1,6 +1,6 @@
 # Fault runs
 
-## The audit of 0.1.0
+## The runs of 0.1.0
 
 | Runs | Commit | Faults | Cutovers | Checks, in millions | Failed runs |
 | --- | --- | --- | --- | --- | --- |
@@ -10,7 +10,7 @@
 
 The later commit differs in one respect: a coordinator drops the orders of routers that have gone. No seed was run twice on them.
 
-These are its runs of `shop chaos --seed S --rounds N`. Seeds under
+These are the runs of `shop chaos --seed S --rounds N`. Seeds under
 900 ran at `ecb0d1a`, and the rest at `7d9e7ce`. Seed 931 added `--targets coordinator --rate 400`. A, B and C are virtual machines
 with 8 cores. "Shared" is 8 cores of a machine with 32, at a load average of about 80-115.
 
@@ -255,7 +255,7 @@ load average of 15-110. They made 391 faults and 433 flips and reversals, and re
 - Seed 22 failed because a coordinator died without being struck. Its batches pass the router's crash points, and it ended
   just as a kill was set at one of them. The harness now excuses only a process that a trap has killed. The second run of
   seed 22, and seeds 24 and 25, used an earlier form of that rule, which also excused one that a trap had paused.
-- One checkout got `40P01`, though all lock their rows in the same order. See [hot rows](../docs/hot-rows.md#what-a-client-can-notice).
+- One checkout got `40P01`, though all lock their rows in the same order. [A batch could deadlock a client](batches.md#a-batch-could-deadlock-a-client).
 - At `--rate` 400 and 600, 23-44% of checkouts failed, nearly all for want of a free client connection within 250 ms.
 - P5 depends on spare processor time. Seed 5 broke it with a slower failover (2.3 s), and with an early form of today's at
   a load average of 190-380 (2.7 s).

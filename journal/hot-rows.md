@@ -63,7 +63,7 @@ The price is that more inserts report their own errors at `COMMIT`. One that has
 
 - Answering "0 rows" looked safe without a later check. It is not, if an earlier deferred update serves as a mutex, so
   that answer is checked in the batch too.
-- Two deferred updates of one row, named by different keys or spellings, both answered "1 row". An independent review
+- Two deferred updates of one row, named by different keys or spellings, both answered "1 row". A review
   found it. A second update of a table is now deferred only under the same key with canonical values.
 - During the first moments of a sale, before the table counted as hot, the orders store decided some commits. That marked
   the stock as crossed, and every probe paid for a barrier for ten minutes. The store with the counter now always decides.

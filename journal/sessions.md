@@ -84,7 +84,7 @@ router sends a lone Flush, which has no reply, and keeps the time itself.
 
 ## What a pooled connection remembers
 
-An outside review ran one client's statement between two of another's, and found a dozen things that crossed over or
+A review ran one client's statement between two of another's, and found a dozen things that crossed over or
 went missing. All had one cause: the router assumed that a connection was as it had last left it, unless it had seen a
 reason to doubt that. These choices were made on correctness and on counted round trips. None was timed.
 
