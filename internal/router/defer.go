@@ -273,23 +273,33 @@ func (s *session) startDeferredClock(r *request, reads, loosely bool) error {
 
 // rehearseIn runs a rehearsal where it sees the transaction's own writes. An error that it meets is left for the statement itself.
 func (s *session) rehearseIn(at *store.Store, sc *script, q wire.Query, drew bool) (result wire.Result, obstacle shape.Obstacle, err error) {
-	var p *passenger
+	p, obstacle, err := s.flyRehearsal(at, sc, q, drew)
+	if p != nil {
+		result = p.results[0]
+	}
+	return result, obstacle, err
+}
+
+func (s *session) flyRehearsal(at *store.Store, sc *script, q wire.Query, drew bool) (p *passenger, obstacle shape.Obstacle, err error) {
 	if s.tx.hasWritten(at) {
 		p, err = s.rehearseInside(s.tx.part(at), q)
 	} else {
 		p = s.ride(at, q)
+		if table := sc.written(); table != nil {
+			s.warmFollower(table.Relation, sc, q)
+		}
 	}
 	switch {
 	case err != nil:
-		return result, "", err
+		return nil, "", err
 	case p.err == nil:
 		s.tx.deferral.noteSeen(p.seen, drew)
-		return p.results[0], "", nil
+		return p, "", nil
 	case sqlstate.Of(p.err) == "42501":
 		sc.denied.Store(s.env.role, true)
 	}
 	logRehearsal(q, p.err)
-	return result, errUnrehearsed, s.interruption()
+	return nil, errUnrehearsed, s.interruption()
 }
 
 func (s *session) rehearseInside(p *part, q wire.Query) (*passenger, error) {

@@ -2,7 +2,10 @@ package router
 
 import (
 	"bytes"
+	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -118,7 +121,34 @@ func (s *session) askDescription(st *statement) (*description, error) {
 	if s.pinned[at] != nil || s.tx.changedSchema || s.tx.changedSettings || s.tx.begunAt(at) {
 		return d, s.describeInside(s.tx.part(at), st, &q, d)
 	}
-	return d, s.describeAside(at, &q, d)
+	ask := func() (*description, error) { return d, s.describeAside(at, &q, d) }
+	if st.Unknown || len(s.pinned) > 0 || len(st.text) > maxSharedText || s.tx.last != nil {
+		return ask()
+	}
+	key := descriptionKey{d.schema, s.login.User, s.settings.Key(), st.text, fmt.Sprint(st.oids), 0}
+	if st.description == nil { // the router may not yet know of a direct client's DDL
+		key.moment = time.Now().UnixNano() / int64(sharedFor)
+	}
+	shared := &lazy[*description]{}
+	if earlier, found, _ := s.hot.descriptions.PeekOrAdd(key, shared); found {
+		shared = earlier
+	}
+	if d, err := shared.get(ask); !errors.Is(err, errNotMyTurn) {
+		return d, err
+	}
+	return ask()
+}
+
+// Sessions share descriptions. After a schema change, and when a pool of clients starts, all want the same ones at once.
+const (
+	maxSharedText = 8 << 10
+	sharedFor     = 50 * time.Millisecond // among statements that are new
+)
+
+type descriptionKey struct {
+	schema                     uint64
+	user, settings, text, oids string
+	moment                     int64
 }
 
 func (s *session) describer(st *statement) *store.Store {

@@ -2,8 +2,16 @@ package router
 
 import (
 	"cleave/internal/pg/auth"
+	"context"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/view"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
@@ -36,4 +44,32 @@ func (s *session) requireNotEvicted(entered ...entry) error {
 		}
 	}
 	return nil
+}
+
+// warmFollower has a moving table's other store parse a rehearsal, every few seconds. It does not wait.
+func (s *session) warmFollower(table *catalog.Relation, sc *script, q wire.Query) {
+	const every, connections = 3, flightsAtOnce + 2
+	now, last := time.Now().Unix(), sc.warmed.Load()
+	peer := s.view.Place(table.Group).Peer
+	if peer == "" || now < last+every || !sc.warmed.CompareAndSwap(last, now) {
+		return
+	}
+	follower, err := s.stores.Get(peer)
+	settings, unknown := s.rehearsalSettings()
+	if err != nil || unknown != nil || !follower.Last().Valid() {
+		return
+	}
+	login, setUp := s.login, wire.Text(beginRehearsals, s.view.Epochs)
+	go func() {
+		_ = s.consult(follower, func(ctx context.Context, conn *pgxpool.Conn) error { // it may yet lack indexes, so none is kept
+			_, err := shape.LoadTable(ctx, conn, table, peer)
+			return err
+		})
+		s.pools.Warm(s.life, follower, login, settings, pool.Aside, connections, func(conn *pool.Conn) {
+			conn.QueueSilent(&setUp)
+			conn.QueueDescribe(&wire.Query{SQL: q.SQL, Once: true})
+			conn.QueueSync()
+			_, _ = conn.Receive(&description{}, nil)
+		})
+	}()
 }

@@ -18,20 +18,27 @@ import (
 
 // hotRows is what a router's sessions share for the sake of hot rows.
 type hotRows struct {
-	heat     *hot.Heat
-	door     hot.Door
-	service  *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
-	queue    *batch.Client
-	habits   *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
-	tables   *lru.Cache[tableKey, *definition]
-	shuttles sync.Map // shuttleKey -> *shuttle
-	prefixes sync.Map // of custom settings -> whether no module defines it
+	heat         *hot.Heat
+	door         hot.Door
+	service      *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
+	queue        *batch.Client
+	habits       *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
+	tables       *lru.Cache[tableKey, *definition]
+	learning     sync.Mutex      // a new template
+	studying     []chan struct{} // by store; see consult
+	descriptions *lru.Cache[descriptionKey, *lazy[*description]]
+	shuttles     sync.Map // shuttleKey -> *shuttle
+	prefixes     sync.Map // of custom settings -> whether no module defines it
 }
 
 func (r *Router) startHotRows(pools *pool.Pools) {
 	h := &r.hot
 	h.habits, _ = lru.New[string, *hot.Habit](maxHabits)
 	h.tables, _ = lru.New[tableKey, *definition](maxHabits)
+	h.descriptions, _ = lru.New[descriptionKey, *lazy[*description]](maxHabits)
+	for range r.stores.All() {
+		h.studying = append(h.studying, make(chan struct{}, 1))
+	}
 	h.heat = hot.NewHeat()
 	h.service = batch.NewService(batch.Cluster{
 		Stores: r.stores, Committer: r.committer, Barrier: r.barrier, Pools: pools, Token: r.token,
@@ -40,7 +47,7 @@ func (r *Router) startHotRows(pools *pool.Pools) {
 			v := r.tracker.Latest()
 			return batch.Picture{Catalog: v.Catalog, Epochs: v.Epochs, Owner: func(group int) (*store.Store, bool) {
 				return v.Place(group).Store, v.Place(group).Open
-			}}
+			}, Follower: func(group int) string { return v.Place(group).Peer }}
 		},
 	})
 	h.queue = batch.NewClient(r.coordinators, h.service)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/hot/batch"
@@ -45,11 +46,18 @@ func (s *session) rehearseInsert(r *request, at *store.Store) (answer, error) {
 	}
 	withResults(&q, r, in.Width, in.Returns)
 	for claimed := false; ; claimed = true {
-		result, obstacle, err := s.rehearseIn(at, sc, q, len(in.Slots) > 0 && !hides)
-		if obstacle != "" || err != nil {
-			return answer{obstacle: obstacle}, err
+		var rows []shape.Row
+		if hides || ids != nil || len(in.Slots) == 0 {
+			rows = s.echo(r, at, sc, ids)
 		}
-		rows := in.Read(result)
+		if began := time.Now(); rows == nil {
+			p, obstacle, err := s.flyRehearsal(at, sc, q, len(in.Slots) > 0 && !hides)
+			if obstacle != "" || err != nil {
+				return answer{obstacle: obstacle}, err
+			}
+			rows = in.Read(p.results[0])
+			s.keepModel(r, at, sc, rows, p.seen, began)
+		}
 		item := &deferred{at: at, table: in.Table, script: sc}
 		a, again, err := s.judgeRows(item, rows, claimed)
 		if again {
@@ -102,9 +110,10 @@ func (s *session) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a a
 			own.parents = append(own.parents, batch.Parent{Reference: parent.Reference, Values: parent.Values, Secured: secured, Borrows: parent.Borrows})
 		}
 		for _, claim := range row.Claims {
-			if slices.Contains(own.claims, claim.Name) || slices.ContainsFunc(item.rows, func(r *ownRow) bool { return slices.Contains(r.claims, claim.Name) }) ||
+			takes := func(other *ownRow) bool { return other != own && other.takes(claim, row.Values) }
+			if slices.ContainsFunc(item.rows, takes) ||
 				d.has(func(other *deferred) bool {
-					return slices.ContainsFunc(other.rows, func(r *ownRow) bool { return slices.Contains(r.claims, claim.Name) })
+					return other.table.Table == in.Table.Table && slices.ContainsFunc(other.rows, takes)
 				}) {
 				return answer{obstacle: errTaken}, false, nil
 			}

@@ -18,7 +18,7 @@ import (
 type shuttle = combine.Queue[*passenger]
 
 // flightsAtOnce spares a passenger the wait for a whole round trip before its own.
-const flightsAtOnce = 3
+const flightsAtOnce = 5
 
 const beginRehearsals = `SELECT cleave.begin_rehearsals($1)`
 

@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgxpool"
+
 	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
@@ -48,10 +50,23 @@ type script struct {
 	obstacle  shape.Obstacle
 	spec      *batch.Interned
 	insertion *shape.Insertion
+	echoes    echoes
 	probe     *shape.Probe
 	amendment *shape.Amendment
 	reading   *shape.Query
-	denied    sync.Map // its keys are the roles that may not read what the rehearsal does
+	warmed    atomic.Int64 // when a follower last was, in Unix seconds
+	denied    sync.Map     // its keys are the roles that may not read what the rehearsal does
+}
+
+// written returns the table of an insert or of an update of stored rows.
+func (sc *script) written() *shape.Table {
+	switch {
+	case sc.insertion != nil:
+		return sc.insertion.Table
+	case sc.probe != nil:
+		return sc.probe.Table
+	}
+	return nil
 }
 
 // scriptKey has what a script depends on, besides the catalog.
@@ -67,6 +82,8 @@ type lazy[T any] struct {
 	turn  chan struct{}
 }
 
+var errNotMyTurn = errors.New("another session is slow to work it out")
+
 func (l *lazy[T]) get(work func() (T, error)) (value T, err error) {
 	if known := l.value.Load(); known != nil {
 		return *known, nil
@@ -76,7 +93,7 @@ func (l *lazy[T]) get(work func() (T, error)) (value T, err error) {
 	case l.turn <- struct{}{}:
 		defer func() { <-l.turn }()
 	case <-time.After(definitionWait): // the other session may be waiting for a schema change that waits for this one
-		return value, context.DeadlineExceeded
+		return value, errNotMyTurn
 	}
 	if known := l.value.Load(); known != nil {
 		return *known, nil
@@ -120,10 +137,14 @@ func (s *session) recognize(r *request) (*template, wire.Query) {
 	} else if known != nil {
 		return nil, q
 	}
-	if now, _ := r.HotMemo.Load().(variants); len(now) != len(known) { // another session was quicker, and may be preparing it
+	s.hot.learning.Lock()
+	now, _ := r.HotMemo.Load().(variants)
+	if len(now) == len(known) {
+		r.HotMemo.Store(append(slices.Clip(known), t))
+	}
+	if s.hot.learning.Unlock(); len(now) != len(known) { // another session was quicker, and may be preparing it
 		return s.recognize(r)
 	}
-	r.HotMemo.Store(append(slices.Clip(known), t))
 	return t, q
 }
 
@@ -201,14 +222,30 @@ func (s *session) definition(rel *catalog.Relation, at *store.Store) (*shape.Tab
 		def = earlier
 	}
 	return def.get(func() (*shape.Table, error) {
-		ctx, cancel := context.WithTimeout(s.ctx, definitionWait)
-		defer cancel()
-		db, err := at.Pool(ctx)
-		if err != nil {
-			return nil, err
-		}
-		return shape.LoadTable(ctx, db, rel, at.Name)
+		var table *shape.Table
+		err := s.consult(at, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
+			table, err = shape.LoadTable(ctx, conn, rel, at.Name)
+			return err
+		})
+		return table, err
 	})
+}
+
+// consult lends one of cleave's own connections for a query of the catalogs. Such queries take turns if they can, since
+// a backend that is new to them takes ten times as long.
+func (r *Router) consult(at *store.Store, query func(context.Context, *pgxpool.Conn) error) error {
+	select {
+	case r.hot.studying[at.Index] <- struct{}{}:
+		defer func() { <-r.hot.studying[at.Index] }()
+	case <-time.After(definitionWait / 8):
+	}
+	ctx, cancel := context.WithTimeout(r.life, definitionWait)
+	defer cancel()
+	db, err := at.Pool(ctx)
+	if err != nil {
+		return err
+	}
+	return db.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return query(ctx, conn) })
 }
 
 // scriptOfWrite returns the script of an insert or an update.
@@ -221,7 +258,7 @@ func (s *session) scriptOfWrite(t *template, at *store.Store) (*script, shape.Ob
 		if t.Kind == shape.Insert {
 			together := func(rel *catalog.Relation) bool { return s.view.Place(rel.Group).Store == at }
 			if sc.insertion, err = t.RehearseInsert(table, sc.paramOIDs, together); err == nil {
-				sc.spec = batch.Intern(sc.insertion.Spec)
+				sc.spec, sc.echoes.Echo = batch.Intern(sc.insertion.Spec), t.Echo(sc.insertion, sc.paramOIDs)
 			}
 			return err
 		}
@@ -242,17 +279,8 @@ func (s *session) scriptOfWrite(t *template, at *store.Store) (*script, shape.Ob
 
 // checkFold has a store parse what a batch would run, with nothing but PostgreSQL's own operators in sight.
 func (s *session) checkFold(at *store.Store, spec *shape.Spec) error {
-	ctx, cancel := context.WithTimeout(s.ctx, definitionWait)
-	defer cancel()
-	db, err := at.Pool(ctx)
-	if err != nil {
+	return s.consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
+		_, err := conn.Conn().PgConn().Prepare(ctx, "", batch.FoldSQL(spec), nil)
 		return err
-	}
-	conn, err := db.Acquire(ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Release()
-	_, err = conn.Conn().PgConn().Prepare(ctx, "", batch.FoldSQL(spec), nil)
-	return err
+	})
 }

@@ -45,6 +45,7 @@ var (
 type Barrier struct {
 	stores   *store.Set
 	leased   bool
+	ignores  func(xact.ID) bool
 	listings []*lane[listing]          // by store
 	drains   []map[string]*lane[parts] // by store and decider
 }
@@ -64,8 +65,11 @@ type drain struct {
 type parts map[xact.GID]struct{}
 
 // New returns a Barrier that works until stores is closed.
-func New(stores *store.Set) *Barrier {
-	b := &Barrier{stores: stores, leased: stores.RouterID() != ""}
+func New(stores *store.Set) *Barrier { return Ignoring(stores, func(xact.ID) bool { return false }) }
+
+// Ignoring returns a Barrier that leaves some transactions to its caller.
+func Ignoring(stores *store.Set, ignores func(xact.ID) bool) *Barrier {
+	b := &Barrier{stores: stores, leased: stores.RouterID() != "", ignores: ignores}
 	for _, s := range stores.All() {
 		b.listings = append(b.listings, &lane[listing]{run: func(l *listing) (pace, error) { return b.list(s, l) }})
 		drains := map[string]*lane[parts]{}
@@ -158,7 +162,7 @@ func (b *Barrier) list(s *store.Store, l *listing) (pace, error) {
 	}
 	byDecider := map[string][]xact.GID{}
 	for _, part := range prepared {
-		if part.Wrote&l.wanted != 0 {
+		if part.Wrote&l.wanted != 0 && !b.ignores(part.ID) {
 			byDecider[part.Decider] = append(byDecider[part.Decider], part)
 		}
 	}

@@ -61,6 +61,8 @@ type Part struct {
 	// Release is called once, from any goroutine, before Commit returns. If the commit has failed, Conn may still be
 	// in a transaction or be broken.
 	Release func()
+	// Follows, if set, is called after the decision. It returns transactions whose parts in the store must show first.
+	Follows func() []ID
 }
 
 // Committer drives a router's commits.
@@ -125,6 +127,13 @@ func (c *Committer) commit(ctx context.Context, parts []Part, decider *store.Sto
 		crashpoint.Hit("commit/decided")
 	}
 	return t.conclude(err)
+}
+
+// Mark does ahead of time what the first commit would have to wait for that prepares these tables for this decider.
+func (c *Committer) Mark(ctx context.Context, at *store.Store, tables []string, decider *store.Store) {
+	if g := decider.Last(); g.Valid() {
+		_ = c.marker.Ensure(ctx, at, tables, decider.Name, g.State.Era) // a commit would try again
+	}
 }
 
 // begin names the transaction and marks its tables.
@@ -271,8 +280,12 @@ func (p *part) rollBack(ctx context.Context) error {
 
 func (p *part) commit(ctx context.Context) error {
 	status := "committed"
+	var follows []ID
+	if p.Follows != nil {
+		follows = p.Follows()
+	}
 	err := p.Store.Retry(ctx, func(g *store.Grant) error {
-		gone, err := finish(ctx, g.Primary, p.gid, Committed)
+		gone, err := finish(ctx, g.Primary, p.gid, Committed, follows...)
 		if err == nil && gone {
 			// A barrier or a coordinator was quicker, unless someone has rolled the part back by hand.
 			err = g.Pool.QueryRow(ctx, `SELECT coalesce(pg_xact_status($1::text::xid8), 'committed')`, p.xid).Scan(&status)

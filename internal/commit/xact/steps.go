@@ -1,6 +1,7 @@
 package xact
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 
@@ -100,13 +101,20 @@ func Settle(ctx context.Context, p *store.Primary, decider *store.Store, part GI
 }
 
 // finish applies an outcome to one part. Gone says that the part was not prepared; whatever ended it is replicated.
-func finish(ctx context.Context, p *store.Primary, part GID, outcome Outcome) (gone bool, err error) {
+// It first waits, in the store, for the parts there of the transactions that it follows.
+func finish(ctx context.Context, p *store.Primary, part GID, outcome Outcome, follows ...ID) (gone bool, err error) {
 	verb := "ROLLBACK PREPARED "
 	if outcome == Committed {
 		verb = "COMMIT PREPARED "
 	}
 	err = p.Durably(ctx, func(conn *pgx.Conn) error {
-		err := conn.PgConn().Exec(ctx, verb+part.literal()).Close()
+		flight := conn.PgConn().StartPipeline(ctx)
+		for _, id := range follows {
+			flight.SendQueryParams(fmt.Sprintf(`SELECT pg_advisory_xact_lock_shared(%d)`, id.Serial), nil, nil, nil, nil)
+			flight.SendPipelineSync()
+		}
+		flight.SendQueryParams(verb+part.literal(), nil, nil, nil, nil)
+		err := cmp.Or(flight.Sync(), flight.Close())
 		if gone = sqlstate.Of(err) == undefinedObject; gone {
 			return store.Sync(ctx, conn)
 		}

@@ -29,7 +29,6 @@ import (
 const (
 	connectWait = 200 * time.Millisecond // for a connection; one that is still being opened serves the next attempt
 	checkWait   = 2 * time.Second        // for a barrier or a parent
-	finishWait  = 50 * time.Millisecond  // for the lane's previous batch to commit everywhere
 	postponeBy  = 5 * time.Millisecond
 )
 
@@ -64,7 +63,6 @@ type run struct {
 	turns     chan queue.Turn
 	awaitTurn func() error
 	expected  map[string]uint32
-	finished  chan struct{}
 	reported  bool
 	cause     error // why it was not decided
 	last      time.Time
@@ -77,7 +75,7 @@ type run struct {
 // newRun is called by the queue's goroutine, so that ids are drawn in the queue's order.
 func (s *Service) newRun(b *queue.Batch) *run {
 	r := &run{
-		Service: s, batch: b, picture: s.Picture(), turns: make(chan queue.Turn, 1), finished: make(chan struct{}), last: time.Now(),
+		Service: s, batch: b, picture: s.Picture(), turns: make(chan queue.Turn, 1), last: time.Now(),
 		outcome: queue.Outcome{Found: map[string]uint32{}, Left: map[string]uint32{}}, stages: map[string]time.Duration{},
 	}
 	for _, id := range b.Members {
@@ -142,7 +140,6 @@ func (r *run) commit() {
 	for _, sh := range r.shares {
 		sh.release()
 	}
-	close(r.finished)
 	r.report(err)
 	for _, m := range r.all {
 		switch {
@@ -179,7 +176,7 @@ func (r *run) attempt() error {
 	var barriers []func(context.Context) error
 	for _, sh := range r.shares { // its writes must not show ahead of a transaction that they follow
 		if state := sh.at.Last().State; slices.ContainsFunc(sh.wrote, func(table string) bool { return xact.Ordered(state, table) }) {
-			barriers = append(barriers, r.Barrier.Start(sh.at, []string{store.AllTables}).Wait)
+			barriers = append(barriers, r.others.Start(sh.at, []string{store.AllTables}).Wait)
 		}
 	}
 	if err := r.eachShare((*share).open); err != nil {
@@ -347,6 +344,9 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 		checks.Go(func() error { return wait(ctx) })
 	}
 	var parts []xact.Part
+	place := &place{finished: make(chan struct{})}
+	defer r.order.leave(place)
+	checks.Go(func() error { return r.order.await(ctx, r.decider.at) })
 	for _, sh := range r.shares {
 		for _, k := range sh.keys {
 			if k.key != nil && len(k.sought.Tokens()) > 0 {
@@ -354,7 +354,8 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 			}
 		}
 		if sh != r.decider {
-			parts = append(parts, xact.Part{Store: sh.at, Conn: sh, Wrote: sh.wrote, Release: sh.release})
+			parts = append(parts, xact.Part{Store: sh.at, Conn: sh, Wrote: sh.wrote, Release: sh.release, Follows: func() []xact.ID { return r.order.follows(place, sh.at) }})
+			place.prepared = append(place.prepared, sh.at)
 		}
 	}
 	err := r.Committer.Commit(r.Stores.Context(), parts, r.decider.at, func(_ context.Context, id xact.ID) error {
@@ -365,6 +366,7 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 		if r.cause != nil {
 			return errSpoilt
 		}
+		r.order.enter(place, id)
 		return r.decide(id)
 	})
 	for _, sh := range r.shares {
@@ -396,35 +398,10 @@ func (r *run) decide(id xact.ID) error {
 	}
 	r.decider.release()
 	// The next batch may go, unless rows of its are locked in a store that is still prepared.
-	previous := r.announce(!slices.ContainsFunc(r.shares, func(sh *share) bool { return sh != r.decider && len(sh.folds) > 0 }))
-	select { // so that a later id does not show first
-	case <-previous:
-	case <-time.After(finishWait):
-	}
-	return nil
-}
-
-// announce follows the decision. It returns a channel that is closed once the lane's previous batch has finished.
-func (r *run) announce(done bool) <-chan struct{} {
-	previous := make(chan chan struct{}, 1)
-	r.post(func(time.Time) {
-		lane := r.decider.at.Name
-		previous <- r.Service.finished[lane]
-		r.Service.finished[lane] = r.finished
-	})
-	if done {
+	if !slices.ContainsFunc(r.shares, func(sh *share) bool { return sh != r.decider && len(sh.folds) > 0 }) {
 		r.report(nil)
 	}
-	select {
-	case finished := <-previous:
-		if finished != nil {
-			return finished
-		}
-	case <-r.Stores.Context().Done():
-	}
-	none := make(chan struct{})
-	close(none)
-	return none
+	return nil
 }
 
 // report tells the queue how the batch has ended, once.

@@ -38,9 +38,10 @@ const (
 
 // Picture is who owns what, as of one moment.
 type Picture struct {
-	Catalog *catalog.Catalog
-	Epochs  string
-	Owner   func(group int) (at *store.Store, open bool)
+	Catalog  *catalog.Catalog
+	Epochs   string
+	Owner    func(group int) (at *store.Store, open bool)
+	Follower func(group int) string // the other store of a group that is moving
 }
 
 // Cluster is what a Service works on.
@@ -58,18 +59,20 @@ type Cluster struct {
 // Service is a queue with all that carries out its actions. One goroutine owns the queue, and runs events.
 type Service struct {
 	Cluster
+	order   order
+	others  *barrier.Barrier // for all but its own batches
 	prober  *foreignkey.Prober
 	drawers []*drawer // by store
 	specs   *lru.Cache[Ref, *shape.Spec]
 	origins *lru.Cache[Ref, *origin]
 	events  chan func(now time.Time)
 
-	queue    *queue.Queue
-	calls    map[queue.ID]*call
-	callers  map[context.Context]map[queue.ID]bool // each connection's transactions
-	tables   map[string]*scout                     // by store and table
-	runs     map[*queue.Batch]*run
-	finished map[string]chan struct{} // by lane: closed once its last decided batch has committed everywhere
+	queue   *queue.Queue
+	calls   map[queue.ID]*call
+	callers map[context.Context]map[queue.ID]bool // each connection's transactions
+	tables  map[string]*scout                     // by store and table
+	runs    map[*queue.Batch]*run
+	warmed  time.Time
 }
 
 // origin is an Origin as a batch uses it.
@@ -97,8 +100,9 @@ func NewService(c Cluster) *Service {
 	s := &Service{
 		Cluster: c, prober: foreignkey.NewProber(c.Token, c.Pools), events: make(chan func(time.Time), 4096), queue: queue.New(),
 		calls: map[queue.ID]*call{}, callers: map[context.Context]map[queue.ID]bool{}, tables: map[string]*scout{},
-		runs: map[*queue.Batch]*run{}, finished: map[string]chan struct{}{},
+		runs: map[*queue.Batch]*run{},
 	}
+	s.others = barrier.Ignoring(c.Stores, s.order.has)
 	s.specs, _ = lru.New[Ref, *shape.Spec](maxKnown)
 	s.origins, _ = lru.New[Ref, *origin](maxKnown)
 	for _, at := range c.Stores.All() {
@@ -295,6 +299,7 @@ func (s *Service) perform(action queue.Action) {
 	case queue.Start:
 		s.runs[a.Batch] = s.newRun(a.Batch)
 		go s.runs[a.Batch].commit()
+		s.readyForFlips(s.calls[a.Batch.Leader])
 	case queue.Turn:
 		s.runs[a.Batch].turns <- a
 	}

@@ -152,7 +152,7 @@ func (a *advance) startBatches() {
 	slices.SortFunc(formed, func(x, y *Batch) int { return cmp.Compare(x.members[0].id, y.members[0].id) })
 	for _, b := range formed {
 		a.stamp++
-		b.stamp, b.lane.next = a.stamp, a.now.Add(b.lane.pace)
+		b.stamp, b.lane.next = a.stamp, a.now.Add(b.lane.pace*9/8)
 		b.lane.undecided++
 		b.Leader = b.members[0].id
 		slices.SortStableFunc(b.members, func(x, y *txn) int { return cmp.Compare(x.drawn(), y.drawn()) })

@@ -73,8 +73,7 @@ func (c *Cache) Get(sql string, path []string) ([]Statement, error) {
 			c.put(string(key[:shape]), &entry{pinned: pinned})
 			key = appendPinned(key, sql, pinned)
 		}
-		e = &entry{parts: parts}
-		c.put(string(key), e)
+		e = c.put(string(key), &entry{parts: parts})
 	}
 	return e.statements(sql), nil
 }
@@ -101,17 +100,22 @@ func (c *Cache) find(key []byte) *entry {
 	return e
 }
 
-func (c *Cache) put(key string, e *entry) {
+// put returns the entry to use. Sessions that have analysed a statement at once end up with one plan, and so one set of memos.
+func (c *Cache) put(key string, e *entry) *entry {
 	if len(key) > maxKeyBytes {
-		return
+		return e
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if earlier := c.young[key]; earlier != nil && earlier.parts != nil && e.parts != nil {
+		return earlier
+	}
 	if c.youngBytes > generationBytes {
 		c.old, c.young, c.youngBytes = c.young, map[string]*entry{}, 0
 	}
 	c.young[key] = e
 	c.youngBytes += 2*len(key) + entryBytes*max(1, len(e.parts))
+	return e
 }
 
 // statements cuts sql, which has the entry's shape, into the entry's parts.

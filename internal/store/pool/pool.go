@@ -141,7 +141,7 @@ func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, sett
 	} else if err != nil {
 		return nil, err
 	}
-	c, err := ps.connection(ctx, p, s, login, settings)
+	c, err := ps.connection(ctx, p, s, login, settings, claim == Aside) // which is brief, and may serve many
 	if err != nil {
 		slot.give()
 		return nil, err
@@ -155,14 +155,14 @@ func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, sett
 	return c, nil
 }
 
-func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login auth.Login, settings *Settings) (*Conn, error) {
+func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login auth.Login, settings *Settings, urgent bool) (*Conn, error) {
 	for {
 		g, err := s.AwaitBriefly(ctx)
 		if err != nil {
 			return nil, err
 		}
 		defaults := ps.defaultsOf(login, g)
-		c, err := p.get(ctx, func(c *Conn) int { return c.suits(settings) }, func() (*Conn, error) {
+		c, err := p.get(ctx, urgent, func(c *Conn) int { return c.suits(settings) }, func() (*Conn, error) {
 			if p.count() > 2*ps.size { // the free ones suit nobody who is waiting
 				p.closeOldest()
 			}

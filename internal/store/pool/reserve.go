@@ -1,6 +1,7 @@
 package pool
 
 import (
+	"context"
 	"slices"
 	"time"
 
@@ -59,5 +60,19 @@ func (s *supply) keep(n int, usable func(*Conn) bool) {
 	})
 	for _, c := range s.idle[max(len(s.idle)-n, 0):] {
 		c.idleSince = time.Now()
+	}
+}
+
+// Warm has several connections run work, so that they are open, and their backends' caches are filled.
+func (ps *Pools) Warm(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, claim Claim, n int, work func(*Conn)) {
+	ctx, cancel := context.WithTimeout(ctx, reserveEvery)
+	defer cancel()
+	for range n { // one by one, so as not to crowd the store
+		c, err := ps.Get(ctx, s, login, settings, claim)
+		if err != nil {
+			return // whoever needs the store will be told
+		}
+		defer c.Release()
+		work(c)
 	}
 }

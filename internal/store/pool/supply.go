@@ -20,11 +20,13 @@ type supply struct {
 }
 
 type waiter struct {
-	given chan *Conn      // nil asks it to try again
-	suits func(*Conn) int // see Conn.suits
+	given  chan *Conn      // nil asks it to try again
+	suits  func(*Conn) int // see Conn.suits
+	urgent bool
 }
 
-func (s *supply) get(ctx context.Context, suits func(*Conn) int, dial func() (*Conn, error)) (c *Conn, err error) {
+// get serves an urgent waiter ahead of the others.
+func (s *supply) get(ctx context.Context, urgent bool, suits func(*Conn) int, dial func() (*Conn, error)) (c *Conn, err error) {
 	for c == nil && err == nil {
 		s.mu.Lock()
 		if c = s.pop(suits); c != nil {
@@ -32,7 +34,11 @@ func (s *supply) get(ctx context.Context, suits func(*Conn) int, dial func() (*C
 			break
 		}
 		mine, failed := make(chan *Conn, 1), make(chan error, 1)
-		if s.waiting = append(s.waiting, waiter{mine, suits}); s.dials < min(len(s.waiting), maxDials) {
+		place := len(s.waiting)
+		if first := slices.IndexFunc(s.waiting, func(w waiter) bool { return !w.urgent }); urgent && first >= 0 {
+			place = first
+		}
+		if s.waiting = slices.Insert(s.waiting, place, waiter{mine, suits, urgent}); s.dials < min(len(s.waiting), maxDials) {
 			s.dials++
 			go s.open(dial, failed)
 		}

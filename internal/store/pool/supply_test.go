@@ -19,7 +19,7 @@ func TestWaiterTakesAConnectionThatComesFreeBeforeItsOwnOpens(t *testing.T) {
 		var s supply
 		freed, opened := &Conn{}, &Conn{}
 		time.AfterFunc(time.Millisecond, func() { s.put(freed) })
-		got, err := s.get(t.Context(), anyConn, func() (*Conn, error) {
+		got, err := s.get(t.Context(), false, anyConn, func() (*Conn, error) {
 			time.Sleep(time.Second)
 			return opened, nil
 		})
@@ -39,7 +39,7 @@ func TestRushOpensFewAtATimeAndEveryWaiterGetsAnAnswer(t *testing.T) {
 		var held sync.Map
 		for range 100 {
 			clients.Go(func() {
-				c, err := s.get(t.Context(), anyConn, func() (*Conn, error) {
+				c, err := s.get(t.Context(), false, anyConn, func() (*Conn, error) {
 					assert.LessOrEqual(t, opening.Add(1), int32(maxDials))
 					defer opening.Add(-1)
 					if time.Sleep(50 * time.Millisecond); dials.Add(1)%5 == 0 {
@@ -67,7 +67,7 @@ func TestEveryWaiterHearsThatTheStoreRefuses(t *testing.T) {
 		refused := errors.New("refused")
 		for range 30 {
 			clients.Go(func() {
-				_, err := s.get(t.Context(), anyConn, func() (*Conn, error) {
+				_, err := s.get(t.Context(), false, anyConn, func() (*Conn, error) {
 					time.Sleep(time.Millisecond)
 					return nil, refused
 				})

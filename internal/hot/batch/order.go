@@ -1,0 +1,78 @@
+package batch
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"cleave/internal/commit/xact"
+	"cleave/internal/store"
+)
+
+// order makes one service's batches show in every store in the order in which they began to decide. It does for them what
+// a barrier does for other transactions, without asking any store, and lets a batch finish while the one before still does.
+type order struct {
+	mu     sync.Mutex
+	places []*place
+}
+
+// place is a batch from the start of its decision until it is finished.
+type place struct {
+	id       xact.ID
+	prepared []*store.Store
+	ahead    []*place
+	finished chan struct{}
+}
+
+func (o *order) enter(p *place, id xact.ID) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	p.id, p.ahead = id, slices.Clone(o.places)
+	o.places = append(o.places, p)
+}
+
+func (o *order) leave(p *place) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	o.places, p.ahead = slices.DeleteFunc(o.places, func(other *place) bool { return other == p }), nil
+	close(p.finished)
+}
+
+func (o *order) has(id xact.ID) bool {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	return slices.ContainsFunc(o.places, func(p *place) bool { return p.id.Serial == id.Serial })
+}
+
+// await waits for the batches that may be decided by now, and are still prepared in a store.
+func (o *order) await(ctx context.Context, at *store.Store) error {
+	o.mu.Lock()
+	ahead := preparedIn(o.places, at)
+	o.mu.Unlock()
+	for _, p := range ahead {
+		select {
+		case <-p.finished:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
+}
+
+// follows waits for all but the last of the batches ahead in a store. That one is waited for there, which saves a round trip.
+func (o *order) follows(p *place, at *store.Store) []xact.ID {
+	o.mu.Lock()
+	ahead := preparedIn(p.ahead, at)
+	o.mu.Unlock()
+	if len(ahead) == 0 {
+		return nil
+	}
+	for _, earlier := range ahead[:len(ahead)-1] {
+		<-earlier.finished
+	}
+	return []xact.ID{ahead[len(ahead)-1].id}
+}
+
+func preparedIn(places []*place, at *store.Store) []*place {
+	return slices.DeleteFunc(slices.Clone(places), func(p *place) bool { return !slices.Contains(p.prepared, at) })
+}

@@ -1,0 +1,200 @@
+package shape
+
+import (
+	"bytes"
+	"cmp"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/sql/txtime"
+)
+
+// Echo works out an insert's rows from the rehearsal of another execution, the model, without a store.
+//
+// It knows whole numbers, and checks that keep one between constants. All else must be as it was in the model.
+type Echo struct {
+	in     *Insertion
+	cells  []cell
+	fixed  []int      // the parameters that must equal the model's
+	bounds [][2]int64 // by column
+}
+
+// cell is a value that need not be the model's.
+type cell struct {
+	row, column int
+	param       int // or -1 for a Slot
+	oid         uint32
+	slot        int
+}
+
+// Echo returns nil if each execution of the insert needs a rehearsal of its own.
+func (s *Statement) Echo(in *Insertion, paramOIDs []uint32) *Echo {
+	t, w := in.Table, newWriter(s, in.Table, paramOIDs)
+	if in.Returns > 0 || in.Skips || !in.Timed || len(w.stamps(catalog.Insert, nil)) > 0 ||
+		slices.ContainsFunc(t.Columns, func(c *Column) bool { return c.Generated }) ||
+		slices.ContainsFunc(in.Slots, func(slot Slot) bool { return !slot.Hidden }) {
+		return nil
+	}
+	e := &Echo{in: in, bounds: slices.Repeat([][2]int64{{math.MinInt64, math.MaxInt64}}, len(t.Columns))}
+	tangled := make([]bool, len(t.Columns)) // in a check that only a store can evaluate
+	read := func(check string, column func(name string) int) {
+		if n := w.parse(check); !e.narrow(n, column) {
+			for _, ref := range analyze.Find[*pg.ColumnRef](n) {
+				_, name := analyze.SplitName(ref.GetFields())
+				if w.block(column(name) < 0, errUnknownCode); w.err == nil {
+					tangled[column(name)] = true
+				}
+			}
+		}
+	}
+	for _, check := range t.Checks {
+		read(check, t.index)
+	}
+	for i, c := range t.Columns {
+		for _, check := range c.DomainChecks {
+			read(check, func(string) int { return i })
+		}
+	}
+	for n, list := range s.tree.GetInsertStmt().GetSelectStmt().GetSelectStmt().GetValuesLists() {
+		for i, value := range w.tmpGiven(list.GetList().GetItems()) {
+			slot := slices.IndexFunc(in.Slots, func(slot Slot) bool { return slot.Row == n && slot.Column == i })
+			param := int(value.GetParamRef().GetNumber()) - 1
+			switch c := t.Columns[i]; {
+			case slices.Contains(in.timed, [2]int{n, i}):
+			case slot >= 0:
+				e.cells = append(e.cells, cell{row: n, column: i, param: -1, slot: slot})
+			case param < 0 || tangled[i] || !slices.Contains(integers, c.BaseOID):
+				e.fix(w, cmp.Or(value, w.parse(cmp.Or(c.Default, "NULL"))))
+			case slices.Contains(integers, paramOIDs[param]):
+				e.cells = append(e.cells, cell{row: n, column: i, param: param, oid: paramOIDs[param]})
+			case paramOIDs[param] == t.Relation.Columns[i].TypeOID: // a domain
+				e.cells = append(e.cells, cell{row: n, column: i, param: param, oid: c.BaseOID})
+			default:
+				e.fix(w, value)
+			}
+		}
+	}
+	if w.err != nil || e.cells == nil {
+		return nil
+	}
+	return e
+}
+
+// fix takes a value that is the model's if its parameters are.
+func (e *Echo) fix(w *writer, value *pg.Node) {
+	timed, _ := txtime.Replace(proto.CloneOf(value), "$1")
+	w.block(timed || len(analyze.Find[*pg.SQLValueFunction](value)) > 0, errUnknownCode)
+	for _, call := range analyze.Find[*pg.FuncCall](value) {
+		schema, name := analyze.SplitName(call.GetFuncname())
+		for _, f := range w.catalog.Functions(w.plan.Path, schema, name) {
+			w.block(!w.isPure(f), errUnknownCode)
+		}
+	}
+	for _, ref := range analyze.Find[*pg.ParamRef](value) {
+		e.fixed = append(e.fixed, int(ref.GetNumber())-1)
+	}
+}
+
+// narrow takes a check's bounds, and says whether they are all there is to it.
+func (e *Echo) narrow(check *pg.Node, column func(name string) int) bool {
+	if all := check.GetBoolExpr(); all.GetBoolop() == pg.BoolExprType_AND_EXPR {
+		return !slices.ContainsFunc(all.GetArgs(), func(term *pg.Node) bool { return !e.narrow(term, column) })
+	}
+	comparison := check.GetAExpr()
+	_, name := analyze.SplitName(comparison.GetLexpr().GetColumnRef().GetFields())
+	schema, operator := analyze.SplitName(comparison.GetName())
+	limit := comparison.GetRexpr().GetAConst().GetIval()
+	if comparison.GetKind() != pg.A_Expr_Kind_AEXPR_OP || schema != "" || limit == nil || name == "" || column(name) < 0 ||
+		!slices.Contains(integers, e.in.Table.Columns[column(name)].BaseOID) {
+		return false
+	}
+	n, b := int64(limit.GetIval()), &e.bounds[column(name)]
+	switch operator {
+	case ">":
+		b[0] = max(b[0], n+1)
+	case ">=":
+		b[0] = max(b[0], n)
+	case "<":
+		b[1] = min(b[1], n-1)
+	case "<=":
+		b[1] = min(b[1], n)
+	default:
+		return false
+	}
+	return true
+}
+
+// Rows returns an execution's rows, or nil if it needs a rehearsal. The model's rows must have passed.
+//
+// Nobody has looked for the rows' parents, nor for duplicates, so their Claims have no names.
+func (e *Echo) Rows(model []Row, modelQuery, q *wire.Query, now []byte, ids []int64) []Row {
+	if slices.ContainsFunc(e.fixed, func(i int) bool {
+		return q.ParamFormat(i) != modelQuery.ParamFormat(i) || !bytes.Equal(q.Params[i], modelQuery.Params[i]) || (q.Params[i] == nil) != (modelQuery.Params[i] == nil)
+	}) {
+		return nil
+	}
+	t, rows := e.in.Table, make([]Row, len(model))
+	for n := range rows {
+		rows[n] = Row{Values: slices.Clone(model[n].Values), Allowed: true, Passes: true}
+		e.in.SetTime(n, rows[n].Values, now)
+	}
+	for _, c := range e.cells {
+		var text string
+		switch {
+		case c.param < 0 && ids == nil:
+			rows[c.row].Values[c.column] = nil
+			continue
+		case c.param < 0:
+			text = strconv.FormatInt(ids[c.slot], 10)
+		case q.ParamFormat(c.param) == pgtype.BinaryFormatCode:
+			text, _ = Text(c.oid, q.Params[c.param])
+		default:
+			text = string(q.Params[c.param])
+			if _, fits := Binary(c.oid, text); !fits {
+				return nil
+			}
+		}
+		value, fits := Binary(t.Columns[c.column].BaseOID, text)
+		if n, _ := strconv.ParseInt(text, 10, 64); !fits || n < e.bounds[c.column][0] || n > e.bounds[c.column][1] {
+			return nil
+		}
+		rows[c.row].Values[c.column] = value
+	}
+	for n := range rows {
+		row := &rows[n]
+		for _, u := range e.in.uniques {
+			index := t.Uniques[slices.IndexFunc(t.Uniques, func(other Unique) bool { return other.Name == u.name })]
+			if index.NullsEqual || !slices.ContainsFunc(u.columns, func(i int) bool { return row.Values[i] == nil }) {
+				row.Claims = append(row.Claims, Claim{Columns: u.columns})
+			}
+		}
+		for i, key := range t.Relation.ForeignKeys {
+			if values := t.Texts(row.Values, key.ChildColumns); values != nil {
+				row.Parents = append(row.Parents, Parent{Reference: i, Values: values, Sought: e.in.local[i], Present: true})
+			}
+		}
+	}
+	return rows
+}
+
+func (w *writer) tmpGiven(items []*pg.Node) []*pg.Node {
+	given := make([]*pg.Node, len(w.table.Columns))
+	named := w.tree.GetInsertStmt().GetCols()
+	for i, item := range items {
+		if i < len(named) {
+			i = w.table.index(named[i].GetResTarget().GetName())
+		}
+		if item.GetSetToDefault() == nil {
+			given[i] = item
+		}
+	}
+	return given
+}

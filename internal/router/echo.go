@@ -1,0 +1,113 @@
+package router
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// An insert that only adds to its transaction's own rows, such as an order's lines, depends on no stored row. In a rush
+// it takes its answer from another transaction's rehearsal, and saves a round trip.
+//
+// That rehearsal must have begun after this transaction did. It has then seen every change of a privilege, a table or a
+// sequence that is not concurrent with the transaction.
+
+var echoesTotal = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "cleave_hot_echoes_total", Help: "Deferred inserts that were answered from another transaction's rehearsal.",
+})
+
+// echoes are the models of one script.
+type echoes struct {
+	*shape.Echo
+	models sync.Map // modelKey -> *model
+}
+
+type modelKey struct{ user, settings string }
+
+// model is a rehearsal whose rows have passed.
+type model struct {
+	rows    []shape.Row
+	query   wire.Query
+	seen    batch.Seen
+	began   time.Time
+	renewed atomic.Bool // a session has gone for a later one
+}
+
+// canEcho returns the key of the session's models.
+func (s *session) canEcho(at *store.Store, sc *script) (key modelKey, ok bool) {
+	if sc.echoes.Echo == nil || s.tx.hasWritten(at) || !s.tx.deferral.any() {
+		return key, false
+	}
+	settings, err := s.rehearsalSettings()
+	if err != nil {
+		return key, false
+	}
+	return modelKey{s.login.User, settings.Key()}, true
+}
+
+// echo returns the insert's rows, or nil if it must be rehearsed.
+func (s *session) echo(r *request, at *store.Store, sc *script, ids []int64) []shape.Row {
+	key, ok := s.canEcho(at, sc)
+	found, _ := sc.echoes.models.Load(key)
+	m, known := found.(*model)
+	if !ok || !known || m.began.Before(s.tx.started) {
+		return nil
+	}
+	if time.Since(m.began) > time.Since(s.tx.started)/2 && m.renewed.CompareAndSwap(false, true) { // before it is too old for anyone
+		return nil
+	}
+	rows := sc.echoes.Rows(m.rows, &m.query, &r.hot.query, s.tx.clock.now, ids)
+	if rows == nil || slices.ContainsFunc(rows, func(row shape.Row) bool { return !s.restsOnOwnRows(at, sc.insertion.Table, row) }) {
+		return nil
+	}
+	s.tx.deferral.noteSeen(m.seen, ids != nil)
+	echoesTotal.Inc()
+	return rows
+}
+
+// restsOnOwnRows says whether a row's parents in its store are the transaction's, and each of its keys includes a new one.
+func (s *session) restsOnOwnRows(at *store.Store, t *shape.Table, row shape.Row) bool {
+	d := &s.tx.deferral
+	var own []*catalog.ForeignKey
+	for _, parent := range row.Parents {
+		if key := t.Relation.ForeignKeys[parent.Reference]; d.owns(key.Parent, key.ParentColumns, parent.Values) {
+			own = append(own, key)
+		} else if parent.Sought && !d.updates(at, key, parent.Values) {
+			return false
+		}
+	}
+	return !slices.ContainsFunc(row.Claims, func(c shape.Claim) bool {
+		return !slices.ContainsFunc(own, func(key *catalog.ForeignKey) bool { return t.Covers(c, key) })
+	})
+}
+
+// keepModel follows a rehearsal.
+func (s *session) keepModel(r *request, at *store.Store, sc *script, rows []shape.Row, seen batch.Seen, began time.Time) {
+	key, ok := s.canEcho(at, sc)
+	if !ok || slices.ContainsFunc(rows, func(row shape.Row) bool { return !row.Allowed || !row.Passes }) {
+		return
+	}
+	m := &model{query: r.hot.query.Clone(), seen: seen, began: began}
+	for _, row := range rows { // the transaction may go on to change its own
+		m.rows = append(m.rows, shape.Row{Values: slices.Clone(row.Values)})
+	}
+	sc.echoes.models.Store(key, m)
+}
+
+// takes says whether one of the transaction's rows may have a claim's key. Those of an echo have no names to compare.
+func (own *ownRow) takes(c shape.Claim, values [][]byte) bool {
+	if c.Name != "" && !slices.Contains(own.claims, "") {
+		return slices.Contains(own.claims, c.Name)
+	}
+	return len(own.values) != len(values) || !slices.ContainsFunc(c.Columns, func(i int) bool { return !slices.Equal(own.values[i], values[i]) })
+}
