@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 	"time"
 
 	"cleave/internal/pg/sqlstate"
@@ -17,7 +18,9 @@ const (
 	// tolerableRetries is the share of transactions that may be told to run again before that is a problem.
 	tolerableRetries = 0.01
 	errorsShown      = 5 // as problems, and again as warnings
-	flippedPhase     = "flipped"
+	// faultShownSeconds is how long an error that has stopped stays a warning. A refusal stays, since it will come again.
+	faultShownSeconds = 30
+	flippedPhase      = "flipped"
 )
 
 // ClientError is a kind of error that cleave has lately caused, over all routers.
@@ -77,7 +80,7 @@ func (s *Status) judgeErrors() (problems, warnings []string) {
 		switch retry := e.SQLState == sqlstate.Retry; {
 		case e.PerSecond > 0 && (!retry || manyRetries):
 			problems = append(problems, e.describe(fmt.Sprintf("clients get SQLSTATE %s, %s a second", e.SQLState, rate(e.PerSecond))))
-		case !retry:
+		case !retry && (e.AgoSeconds <= faultShownSeconds || strings.HasPrefix(e.SQLState, "0A") || strings.HasPrefix(e.SQLState, "54")):
 			ago := time.Duration(e.AgoSeconds) * time.Second
 			warnings = append(warnings, e.describe(fmt.Sprintf("a client last got SQLSTATE %s %v ago, %d in all", e.SQLState, ago, e.Count)))
 		default:

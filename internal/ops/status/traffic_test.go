@@ -35,7 +35,7 @@ func TestErrorsAreJudgedOverAllRouters(t *testing.T) {
 	report := func(code string, perSecond float64, epoch int64) failures.Report {
 		return failures.Report{CommitsPerSecond: 500, Failures: []failures.Failure{{
 			Kind: failures.Kind{SQLState: code, Statement: "TABLE t"}, Message: "no", Application: "web",
-			PerSecond: perSecond, Count: 7, AgoSeconds: 30, Epochs: map[string]int64{"g": epoch},
+			PerSecond: perSecond, Count: 7, AgoSeconds: 40, Epochs: map[string]int64{"g": epoch},
 		}}}
 	}
 	const reverse = "errors on group g have begun since its flip to store new; `cleave reverse g` puts it back in old"
@@ -52,9 +52,10 @@ func TestErrorsAreJudgedOverAllRouters(t *testing.T) {
 			reports:  []failures.Report{report("0A000", 0.1, 2), report("0A000", 0, 1)},
 			problems: []string{"clients get SQLSTATE 0A000, 0.1 a second, caused by cleave: no\nweb sends: TABLE t"},
 		},
+		"a fault has passed": {reports: []failures.Report{report("57P02", 0, 2)}},
 		"it has stopped": {
 			reports:  []failures.Report{report("0A000", 0, 2)},
-			warnings: []string{"a client last got SQLSTATE 0A000 30s ago, 7 in all, caused by cleave: no\nweb sends: TABLE t", reverse},
+			warnings: []string{"a client last got SQLSTATE 0A000 40s ago, 7 in all, caused by cleave: no\nweb sends: TABLE t", reverse},
 		},
 	} {
 		s := &Status{Groups: []mover.GroupStatus{{Name: "g", Phase: flippedPhase, Epoch: 2, Store: "new", Peer: "old"}}}
