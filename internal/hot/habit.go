@@ -13,6 +13,8 @@ const (
 	rushAt      = 8    // transactions at once that have run a statement which nobody has yet seen to the end
 	habitPeriod = 1024 // transactions, after two of which a large basket is forgotten
 	maxReserved = 64
+	probeEvery  = 16 // of the transactions that are kept from tickets, one gets one, in case its kind has changed
+	mostWasted  = 0.25
 	pioneerWait = 100 * time.Millisecond
 )
 
@@ -25,6 +27,9 @@ type Habit struct {
 	after [2]Sequel // the most of this period, and of the last
 	count int
 	known chan struct{} // made for the first transaction that needs a Sequel, and closed once there is one
+
+	tickets, shunned int
+	wasted           float64 // the recent share of tickets whose transactions went on to lock their rows
 }
 
 // Sequel is what a transaction does after its first update.
@@ -100,6 +105,27 @@ func (h *Habit) Await(ctx context.Context) {
 		case <-time.After(pioneerWait):
 		}
 	}
+}
+
+// Spent notes what has become of a ticket. It is wasted if its transaction has had to lock the row before it was ready to commit.
+func (h *Habit) Spent(wasted bool) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	h.tickets = min(h.tickets+1, probeEvery)
+	if h.wasted -= h.wasted / float64(h.tickets); wasted {
+		h.wasted += 1 / float64(h.tickets)
+	}
+}
+
+// ShunsTicket says whether a transaction had better lock its row at once. A wasted ticket makes all later ones fail.
+func (h *Habit) ShunsTicket() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.wasted <= mostWasted {
+		return false
+	}
+	h.shunned++
+	return h.shunned%probeEvery != 0
 }
 
 // Expect returns the most that such a transaction has lately done.

@@ -66,3 +66,28 @@ func TestOthersWaitAWhileForThePioneer(t *testing.T) {
 		require.Zero(t, wait())
 	})
 }
+
+func TestAKindThatWastesItsTicketsGetsFew(t *testing.T) {
+	var h Habit
+	granted := func() (n int) {
+		for range 4 * probeEvery {
+			if !h.ShunsTicket() {
+				n++
+			}
+		}
+		return n
+	}
+	for range 100 {
+		h.Spent(false)
+	}
+	h.Spent(true)
+	require.Equal(t, 4*probeEvery, granted(), "one odd transaction changes nothing for the others")
+	for range 5 {
+		h.Spent(true)
+	}
+	require.Equal(t, 4, granted())
+	for range 5 {
+		h.Spent(false)
+	}
+	require.Equal(t, 4*probeEvery, granted())
+}

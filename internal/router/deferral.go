@@ -199,9 +199,7 @@ func (s *session) rollBackDeferred(savepoint int) error {
 	undone := false
 	for _, item := range d.items {
 		if item.ran && item.ranLevel >= savepoint {
-			if item.ran, undone = false, undone || item.isUpdate(); hidesIDs(item) {
-				return d.doom(errOtherwise("A rollback to a savepoint has lost the id of an earlier row."))
-			}
+			item.ran, undone = false, undone || item.isUpdate()
 		}
 	}
 	if undone { // it still has the rows' turn in the queue

@@ -105,7 +105,9 @@ func (s *session) commitDeferred(voters []*part) (err error) {
 		return err
 	}
 	s.attempt.commit = commitDone
-	s.hot.heat.Passed(d.counted...)
+	if s.hot.heat.Passed(d.counted...); d.ticket.taken {
+		d.study.first.Spent(false)
+	}
 	s.hot.door.Note(reply.Backlog)
 	return s.takeOutcomes(reply.Outcomes)
 }

@@ -103,6 +103,28 @@ func (s *session) requestFor(item *deferred) (*request, error) {
 	return r, s.shareTime(r)
 }
 
+// drawNow gives an insert its hidden ids ahead of running it, so that it has the same ones if it must run again.
+func (s *session) drawNow(item *deferred) error {
+	p, queries := s.tx.part(item.at), []wire.Query{enterQuery(item.table.Group)}
+	for _, row := range item.rows {
+		for _, slot := range row.hidden {
+			queries = append(queries, wire.Text(`SELECT cleave.draw($1, $2::pg_catalog.text::pg_catalog.regclass)`, s.token, slot.Sequence.Qualified))
+		}
+	}
+	results, err := s.exec(p, queries...)
+	if p.drew = true; err != nil {
+		return answeredEarly(err)
+	}
+	for _, row := range item.rows {
+		for _, slot := range row.hidden {
+			results = results[1:]
+			err = cmp.Or(err, s.giveID(item, row, slot, string(results[0].Rows[0][0])))
+		}
+		row.hidden = nil
+	}
+	return err
+}
+
 // insertQuery returns the insert of the item's rows. It draws the ids that are still hidden.
 func (item *deferred) insertQuery() wire.Query {
 	q := wire.Query{ParamFormats: []int16{pgtype.BinaryFormatCode}}

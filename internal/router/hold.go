@@ -59,7 +59,7 @@ func (s *session) hold(stores []*store.Store, rows []string) ([]uint32, error) {
 		return nil, nil
 	}
 	reply, err := s.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Hold, Rows: rows, Ticketed: d.ticket.taken,
-		Last: d.committing && d.ticket.drew && !d.has(hidesIDs), Writes: s.writtenTables(),
+		Last: d.isLast(), Writes: s.writtenTables(),
 	}})
 	if err == nil && reply.Verdict == queue.Passed {
 		err = errPassed

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -35,11 +36,17 @@ var errPassed = errOtherwise("Another transaction has had a hot row between its 
 func (s *session) extendTicket(reads []string, draws map[hot.Sequence]int, more bool) (bool, error) {
 	d := &s.tx.deferral
 	k, rows := &d.ticket, d.updatedRows()
+	if len(draws) == 0 {
+		draws = nil
+	}
 	news := func(all, known []string) bool {
 		return slices.ContainsFunc(all, func(item string) bool { return !slices.Contains(known, item) })
 	}
 	if k.taken && draws == nil && !news(rows, k.rows) && !news(reads, k.reads) {
 		return true, nil
+	}
+	if !k.taken && d.study.first.ShunsTicket() {
+		return false, nil
 	}
 	r := &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: rows, Reads: reads, IDs: draws != nil, More: more, Ticketed: k.taken}}
 	stores, specs := d.places()
@@ -103,7 +110,7 @@ func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
 		d.study.first.Await(s.ctx)
 	}
 	expected := d.study.first.Expect()
-	if len(needed) > 0 {
+	if len(needed) > 0 || !k.drew && len(expected.Draws) > 0 && s.commitsAlone() {
 		draws = needed
 		for sequence, n := range expected.Draws {
 			if place := s.view.Place(sequence.Group); !k.drew && place.Open && place.Store.Last().Valid() && s.hasSequence(sequence.Name) {
@@ -122,12 +129,7 @@ func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
 	}
 	var err error
 	hidden(func(item *deferred, row *ownRow, slot shape.Slot) {
-		id := strconv.FormatInt(next(slot), 10)
-		value, fits := shape.Binary(item.table.Columns[slot.Column].BaseOID, id)
-		if row.values[slot.Column] = value; !fits {
-			err = d.doom(errOtherwise("Sequence " + slot.Sequence.Qualified + " has outgrown its column."))
-		}
-		s.noteDeferredDraw(slot.Sequence, id)
+		err = cmp.Or(err, s.giveID(item, row, slot, strconv.FormatInt(next(slot), 10)))
 	})
 	hidden(func(_ *deferred, row *ownRow, _ shape.Slot) { row.hidden = nil })
 	ids := make([]int64, len(slots))
@@ -138,6 +140,16 @@ func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
 		return nil, err
 	}
 	return ids, nil
+}
+
+// giveID puts an id in a row that had left it hidden.
+func (s *session) giveID(item *deferred, row *ownRow, slot shape.Slot, id string) error {
+	s.noteDeferredDraw(slot.Sequence, id)
+	value, fits := shape.Binary(item.table.Columns[slot.Column].BaseOID, id)
+	if row.values[slot.Column] = value; !fits {
+		return s.tx.deferral.doom(errOtherwise("Sequence " + slot.Sequence.Qualified + " has outgrown its column."))
+	}
+	return nil
 }
 
 // use notes that the transaction has an id from a store, which only the server that drew it may store.
@@ -152,6 +164,29 @@ func (s *session) revealIDs() (bool, error) {
 	ids, err := s.takeIDs(nil)
 	return ids != nil, err
 }
+
+// commitsAlone says whether the transaction is sure to lock its rows at its commit. It must then come with all its ids,
+// and have drawn them in the order of its ticket.
+func (s *session) commitsAlone() bool {
+	return s.tx.deferral.has(func(item *deferred) bool { return item.isUpdate() && s.tx.hasWritten(item.at) })
+}
+
+// coverReads makes the ticket cover a statement that is about to run. It returns false if none is to be had.
+func (s *session) coverReads(r *request) (bool, error) {
+	if !s.tx.deferral.ticket.taken && s.commitsAlone() {
+		if ok, err := s.revealIDs(); !ok {
+			return false, err
+		}
+	}
+	var reads []string
+	for _, rel := range slices.Concat(r.Reads, r.Locks) {
+		reads = append(reads, rel.Qualified)
+	}
+	return s.extendTicket(reads, nil, false)
+}
+
+// isLast says whether the transaction will learn nothing more, and write nothing more, than its ticket covers.
+func (d *deferral) isLast() bool { return d.committing && d.ticket.taken && !d.has(hidesIDs) }
 
 // hasSequence says whether a name that a habit has kept is still a sequence's.
 func (s *session) hasSequence(name string) bool {

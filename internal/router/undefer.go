@@ -19,11 +19,7 @@ func (s *session) makeWay(r *request) error {
 	}
 	reason := s.needsTheRows(r)
 	if reason == "" && d.ordered() && len(r.Reads)+len(r.Locks) > 0 {
-		var reads []string
-		for _, rel := range slices.Concat(r.Reads, r.Locks) {
-			reads = append(reads, rel.Qualified)
-		}
-		if ok, err := s.extendTicket(reads, nil, false); err != nil {
+		if ok, err := s.coverReads(r); err != nil {
 			return err
 		} else if !ok {
 			reason = errNoTicket
@@ -145,11 +141,6 @@ func (s *session) runAllDeferred() error {
 			}
 		}
 	}
-	if d.has(func(item *deferred) bool { return hidesIDs(item) && s.tx.isExposed(item) }) { // it must get the same ids if it runs again
-		if _, err := s.revealIDs(); err != nil {
-			return err
-		}
-	}
 	var ahead, locked []*deferred
 	for item := range d.pending {
 		if s.hasHoles() || item.isUpdate() || hidesIDs(item) || slices.ContainsFunc(locked, item.follows) {
@@ -164,6 +155,13 @@ func (s *session) runAllDeferred() error {
 	if d.ordered() {
 		if err := d.doom(s.holdDeferred()); err != nil {
 			return err
+		}
+	}
+	for _, item := range locked {
+		if hidesIDs(item) && s.tx.isExposed(item) {
+			if err := d.doom(s.drawNow(item)); err != nil {
+				return err
+			}
 		}
 	}
 	return s.runDeferred(locked)
@@ -182,6 +180,9 @@ func (s *session) holdDeferred() error {
 	d := &s.tx.deferral
 	stores, _ := d.places()
 	rows := d.updatedRows()
+	if d.ticket.taken {
+		d.study.first.Spent(!d.isLast())
+	}
 	vouched, err := s.hold(stores, rows)
 	if err != nil {
 		return err
