@@ -47,6 +47,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [proxy](proxy.md) | What does a router cost a small query? |
 | [hot-rows](hot-rows.md) | How do thousands of orders a second share one stock row? |
 | [batches](batches.md) | Where did a batch's time go on separate machines? |
+| [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |
 | [lockers](lockers.md) | What can be done for clients that lock the hot row? |
 | [scale](scale.md) | What gave way at scale, and in what order? |
 

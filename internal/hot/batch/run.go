@@ -62,6 +62,7 @@ type run struct {
 
 	turns     chan queue.Turn
 	awaitTurn func() error
+	ended     chan struct{} // closed once it can lock no more rows
 	expected  map[string]uint32
 	reported  bool
 	cause     error // why it was not decided
@@ -75,7 +76,7 @@ type run struct {
 // newRun is called by the queue's goroutine, so that ids are drawn in the queue's order.
 func (s *Service) newRun(b *queue.Batch) *run {
 	r := &run{
-		Service: s, batch: b, picture: s.Picture(), turns: make(chan queue.Turn, 1), last: time.Now(),
+		Service: s, batch: b, picture: s.Picture(), turns: make(chan queue.Turn, 1), ended: make(chan struct{}), last: time.Now(),
 		outcome: queue.Outcome{Found: map[string]uint32{}, Left: map[string]uint32{}}, stages: map[string]time.Duration{},
 	}
 	for _, id := range b.Members {
@@ -137,6 +138,7 @@ func (r *run) drawHidden() func() error {
 
 func (r *run) commit() {
 	err := r.attempt()
+	close(r.ended)
 	for _, sh := range r.shares {
 		sh.release()
 	}

@@ -2,11 +2,13 @@ package batch
 
 import (
 	"context"
+	"encoding/binary"
 	"slices"
 	"sync/atomic"
 	"time"
 
 	"cleave/internal/base/combine"
+	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -18,6 +20,36 @@ type scout struct {
 	*Service
 	means  atomic.Pointer[means]
 	rounds combine.Queue[[]string]
+
+	horizons []horizon // oldest first; only the queue's goroutine uses them
+}
+
+// horizon is a time by which all transactions before xmin had ended.
+type horizon struct {
+	at   time.Time
+	xmin uint32
+}
+
+// Horizons are kept for longer than anyone waits for a ticket.
+const (
+	horizonEvery = 50 * time.Millisecond
+	maxHorizons  = 64
+)
+
+func (sc *scout) noteHorizon(h horizon) {
+	if n := len(sc.horizons); n == 0 || h.at.Sub(sc.horizons[n-1].at) >= horizonEvery {
+		sc.horizons = append(sc.horizons[max(n+1-maxHorizons, 0):], h)
+	}
+}
+
+// settled returns the earliest time by which a version is known to have been committed.
+func (sc *scout) settled(version uint32, now time.Time) time.Time {
+	for _, h := range sc.horizons {
+		if int32(version-h.xmin) < 0 { // ids wrap around
+			return h.at
+		}
+	}
+	return now
 }
 
 // means is how the table's last update was rehearsed.
@@ -42,38 +74,44 @@ func (sc *scout) learn(spec *shape.Spec, o *origin) {
 func (sc *scout) look(rows []string) {
 	sc.rounds.Do(rows, func(all [][]string) {
 		rows := slices.Concat(all...)
-		found, err := sc.query(rows)
+		found, xmin, err := sc.query(rows)
 		code := sqlstate.Of(err)
 		passing := err != nil && (code == "" || isWait(code) || isPassing(code))
 		sc.post(func(now time.Time) {
+			if xmin != 0 {
+				sc.noteHorizon(horizon{now, xmin})
+			}
 			for _, row := range rows {
 				if passing {
 					sc.queue.Unseen(now, row)
 				} else { // a batch meets any lasting error too, and refuses those whom it concerns
-					sc.queue.Seen(now, row, found[row].version, found[row].held)
+					s := found[row]
+					sc.queue.Seen(now, row, queue.Sighting{Version: s.version, Settled: sc.settled(s.version, now), Held: s.held})
 				}
 			}
 		})
 	})
 }
 
-func (sc *scout) query(rows []string) (map[string]sighting, error) {
+func (sc *scout) query(rows []string) (found map[string]sighting, xmin uint32, err error) {
 	m := sc.means.Load()
 	if m == nil {
-		return nil, nil
+		return nil, 0, nil
 	}
 	at, err := sc.Stores.Get(m.spec.Store)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	conn, err := sc.connect(at, m.origin, pool.Aside)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	defer conn.Release()
-	results, err := conn.Exec(context.Background(), wire.Text(`SELECT cleave.begin_rehearsals('')`), lockQuery(m.spec, rows, nil))
+	begin := wire.Text(`SELECT pg_snapshot_xmin(pg_current_snapshot())::xid, cleave.begin_rehearsals('')`)
+	begin.ResultFormats = binaryFormat
+	results, err := conn.Exec(context.Background(), begin, lockQuery(m.spec, rows, nil))
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
-	return readSightings(rows, results[1]), nil
+	return readSightings(rows, results[1]), binary.BigEndian.Uint32(results[0].Rows[0][0]), nil
 }

@@ -140,13 +140,10 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 	}
 	switch {
 	case c.End:
-		s.post(func(now time.Time) { s.end(now, ctx, c.Txn) })
+		s.post(func(now time.Time) { s.end(ctx, now, c.Txn) })
 		return nil, nil
 	case c.Overtook != "":
-		s.post(func(time.Time) {
-			s.queue.Overtaken(func(row string) bool { table, _ := shape.SplitRowName(row); return table == c.Overtook })
-			close(c.done)
-		})
+		s.post(func(now time.Time) { s.overtaken(now, c) })
 	case !s.resolve(c):
 		return encode(&Reply{Unknown: true}), nil
 	default:
@@ -241,7 +238,7 @@ func (s *Service) ask(now time.Time, c *call) {
 	}
 	if s.callers[c.caller] == nil {
 		s.callers[c.caller] = map[queue.ID]bool{}
-		context.AfterFunc(c.caller, func() { s.post(func(now time.Time) { s.hangUp(now, c.caller) }) })
+		context.AfterFunc(c.caller, func() { s.post(func(now time.Time) { s.hangUp(c.caller, now) }) })
 	}
 	s.callers[c.caller][c.Txn], s.calls[c.Txn], c.arrived = true, c, now
 	for _, r := range c.rights {
@@ -255,13 +252,27 @@ func (s *Service) ask(now time.Time, c *call) {
 	s.queue.Ask(now, c.Txn, c.Request.Request)
 }
 
-func (s *Service) end(now time.Time, caller context.Context, id queue.ID) {
+// overtaken lets a foreigner commit once no batch that has its turn could miss it.
+func (s *Service) overtaken(now time.Time, c *call) {
+	var ends []chan struct{}
+	for _, b := range s.queue.Overtaken(now, func(row string) bool { table, _ := shape.SplitRowName(row); return table == c.Overtook }) {
+		ends = append(ends, s.runs[b].ended)
+	}
+	go func() {
+		for _, end := range ends {
+			<-end
+		}
+		close(c.done)
+	}()
+}
+
+func (s *Service) end(caller context.Context, now time.Time, id queue.ID) {
 	delete(s.callers[caller], id)
 	s.queue.End(now, id)
 }
 
 // hangUp ends the transactions of a router that has gone. It has most likely aborted those that were to commit.
-func (s *Service) hangUp(now time.Time, caller context.Context) {
+func (s *Service) hangUp(caller context.Context, now time.Time) {
 	for id := range s.callers[caller] {
 		s.queue.End(now, id)
 	}

@@ -2,6 +2,7 @@ package queue
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"time"
 )
@@ -23,6 +24,7 @@ type Batch struct {
 	lane    *lane
 	stamp   uint64
 	stale   bool // a foreigner has had one of its rows since it drew
+	vouches bool // it has its turn, and relies on the versions of rows
 	ready   bool
 	turned  time.Time
 }
@@ -78,7 +80,7 @@ func (a *advance) admit(t *txn) {
 			if r.batch == nil {
 				r.batch, b.rows = b, append(b.rows, r)
 			}
-			if r.strikes >= contestedAt && t.ticket == nil && (b.Seize == "" || r.strikes > a.rows[b.Seize].strikes) {
+			if r.contested() && t.ticket == nil && (b.Seize == "" || r.strikes > a.rows[b.Seize].strikes) {
 				b.Careful, b.Seize = true, r.name
 			}
 		}
@@ -90,7 +92,7 @@ func (a *advance) admit(t *txn) {
 }
 
 func (a *advance) isBlocked(t *txn) bool {
-	return t.delays > 0 || slices.ContainsFunc(t.rows, func(r *row) bool { return r.state == foreign || a.heldByOthers(t, r) })
+	return t.delays > 0 || slices.ContainsFunc(t.rows, func(r *row) bool { return r.state == foreign || r.heldByOthers(t) })
 }
 
 // batchFor returns the batch that a member can join now, or nil.
@@ -119,31 +121,6 @@ func (a *advance) batchFor(t *txn) *Batch {
 	return &Batch{lane: l}
 }
 
-// drawn is the stamp of a member's first id, or 0.
-func (t *txn) drawn() uint64 {
-	switch {
-	case t.ticket != nil && t.ticket.first != 0:
-		return t.ticket.first
-	case !t.IDs || t.Want != Commit:
-		return 0
-	case t.batch != nil && t.batch.stamp != 0:
-		return t.batch.stamp
-	}
-	return ^uint64(0)
-}
-
-// followsTicket says whether a member would pass a ticket that is worth waiting for.
-func (a *advance) followsTicket(t *txn) bool {
-	mine := t.drawn()
-	return a.more != 0 && a.more < mine && t.ticket != nil || slices.ContainsFunc(t.rows, func(r *row) bool {
-		return slices.ContainsFunc(r.tickets, func(other *txn) bool {
-			k := other.ticket
-			return other != t && a.inForce(other) && (k.first != 0 && k.first < mine ||
-				overlap(k.reads, t.Writes) && (t.ticket == nil || k.issued.Before(t.ticket.issued)))
-		})
-	})
-}
-
 func (a *advance) startBatches() {
 	var formed []*Batch
 	for _, b := range a.forming {
@@ -155,7 +132,7 @@ func (a *advance) startBatches() {
 		b.stamp, b.lane.next = a.stamp, a.now.Add(b.lane.pace*9/8)
 		b.lane.undecided++
 		b.Leader = b.members[0].id
-		slices.SortStableFunc(b.members, func(x, y *txn) int { return cmp.Compare(x.drawn(), y.drawn()) })
+		slices.SortStableFunc(b.members, func(x, y *txn) int { return cmp.Compare(x.rank(), y.rank()) })
 		for _, t := range b.members {
 			b.Members = append(b.Members, t.id)
 		}
@@ -166,18 +143,22 @@ func (a *advance) startBatches() {
 	}
 }
 
-func (b *Batch) draws() bool {
-	return slices.ContainsFunc(b.members, func(t *txn) bool { return t.drawn() != 0 })
+// rank orders a batch. Tickets go first, so that no other member spoils their reads; hidden ids are drawn last.
+func (t *txn) rank() uint64 {
+	if t.ticket == nil || t.IDs {
+		return math.MaxUint64
+	}
+	return t.ticket.place()
 }
 
 func (b *Batch) drawsAfter(stamp uint64, r *row) bool {
 	return slices.ContainsFunc(b.members, func(t *txn) bool { return t.drawn() > stamp && slices.Contains(t.rows, r) })
 }
 
-// writesUnderWay returns the tables that the batch's members on a row write, once nothing but the store can stop them.
-func (b *Batch) writesUnderWay(r *row) (tables []string) {
+// writes returns the tables that the batch's members on a row write.
+func (b *Batch) writes(r *row) (tables []string) {
 	for _, t := range b.members {
-		if !b.turned.IsZero() && slices.Contains(t.rows, r) {
+		if slices.Contains(t.rows, r) {
 			tables = union(tables, t.Writes)
 		}
 	}
@@ -195,59 +176,21 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 		return
 	}
 	b.ready = false
-	turn := Turn{Batch: b, Go: (b.Careful || !b.stale) && !slices.ContainsFunc(b.members, func(t *txn) bool { return !q.inOrder(now, t) })}
+	turn := Turn{Batch: b, Go: (b.Careful || !b.stale) && !slices.ContainsFunc(b.members, func(t *txn) bool { return !t.inOrder(now) })}
 	for i := 0; turn.Go && i < len(b.members); i++ {
-		turn.Go = q.turn(b.members[i])
+		turn.Go = b.members[i].turn()
 	}
 	if turn.Go {
 		b.turned, turn.Versions = now, map[string]uint32{}
 		for _, t := range b.members {
 			for _, r := range t.rows {
-				if t.ticket != nil && slices.Contains(t.ticket.rows, r) || t.IDs && !b.Careful {
-					turn.Versions[r.name] = r.version
+				if t.ticket != nil && t.ticket.covers(r) || t.IDs && !b.Careful {
+					turn.Versions[r.name], b.vouches = r.version, true
 				}
 			}
 		}
 	}
 	q.actions = append(q.actions, turn)
-}
-
-// inOrder is false if a member is to wait for a ticket after all, because that one's batch has failed.
-func (q *Queue) inOrder(now time.Time, t *txn) bool {
-	return !slices.ContainsFunc(t.rows, func(r *row) bool {
-		return slices.ContainsFunc(r.tickets, func(other *txn) bool {
-			k := other.ticket
-			return other.batch != t.batch && other.Want == Commit && k.first != 0 && k.first < t.drawn() && !k.passed && !k.turned &&
-				now.Sub(k.issued) < ticketPatience
-		})
-	})
-}
-
-// turn gives a member its rows, ahead of every ticket that has yet to have them. It is false if its own does not hold.
-func (q *Queue) turn(t *txn) bool {
-	first, last := t.drawn(), t.drawn()
-	if k := t.ticket; k != nil {
-		last = max(last, k.last)
-		// Someone else may have drawn between two of its draws.
-		k.passed = k.passed || slices.ContainsFunc(k.rows, func(r *row) bool {
-			return slices.ContainsFunc(r.tickets, func(other *txn) bool {
-				return other.ticket.first > first && other.ticket.first < last && !other.ticket.passed
-			}) || slices.ContainsFunc(r.batches, func(b *Batch) bool { return b.stamp > first && b.stamp < last && b.drawsAfter(first, r) })
-		})
-		if k.passed || overlap(k.reads, k.overtaken) {
-			return false
-		}
-		k.turned = true
-	}
-	for _, r := range t.rows {
-		r.drawn = max(r.drawn, last)
-		for _, other := range r.tickets {
-			if k := other.ticket; !k.turned {
-				k.passed, k.overtaken = k.passed || k.first != 0 && k.first < last, union(k.overtaken, t.Writes)
-			}
-		}
-	}
-	return true
 }
 
 // Done ends a batch. Members that are neither decided nor refused wait for another.
@@ -262,8 +205,8 @@ func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 		}
 	}
 	for _, r := range b.rows {
-		r.batches = without(r.batches, b)
-		q.learn(now, b, r, o)
+		r.batches, r.told = without(r.batches, b), nil
+		r.learn(now, b, o)
 	}
 	for i, t := range b.members {
 		switch t.batch = nil; {
@@ -274,7 +217,7 @@ func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 			q.End(now, t.id)
 		case slices.Contains(o.Delayed, t.id):
 			t.delays++
-			t.cell, t.resume = -1, now.Add(10*time.Millisecond<<min(t.delays, 4))
+			t.cell, t.resume = troubled, now.Add(10*time.Millisecond<<min(t.delays, 4))
 		case o.Halve:
 			t.cell = q.cells + 1 + 2*i/len(b.members)
 		case o.Locked:
@@ -292,12 +235,12 @@ func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 }
 
 // learn takes what a batch has found of a row.
-func (q *Queue) learn(now time.Time, b *Batch, r *row, o Outcome) {
+func (r *row) learn(now time.Time, b *Batch, o Outcome) {
 	found, locked := o.Found[r.name]
 	left, known := o.Left[r.name]
 	switch {
 	case slices.Contains(o.Held, r.name):
-		if r.state, r.seen = foreign, now; r.name == b.Seize {
+		if r.foundHeld(now); r.name == b.Seize {
 			r.strikes = 0 // its holder is slow, and others would wait with the batch
 		} else {
 			r.strikes++
@@ -306,13 +249,17 @@ func (q *Queue) learn(now time.Time, b *Batch, r *row, o Outcome) {
 		if r.known && r.version == found {
 			r.strikes = max(r.strikes-1, 0)
 		}
-		q.observe(r, found)
-		r.state, r.seen = free, now
+		r.observe(found, now)
+		r.foundFree(now)
+	}
+	if b.Careful { // it drew long after its stamp
+		r.strayed = now
 	}
 	if o.Decided && known {
 		r.version, r.known = left, true
 	} else if o.Doubt {
-		q.overtake(r, nil)
-		r.state, r.known = unsure, false
+		r.overtake(nil)
+		r.doubt()
+		r.known = false
 	}
 }

@@ -13,9 +13,12 @@
 //     has seen are drawn as their batch starts, which is when it is given its place in that order.
 //   - A ticket is passed, and its transaction refused, if a later id, a write to a table that it has read, a holder or
 //     a foreigner gets to one of its rows first. Others wait for it in order to spare it that, within bounds.
+//   - A ticket that is extended to a further row keeps the ids that it has reserved only if no holder or foreigner
+//     has had that row since.
 //
 // A foreigner shows in the row's version, which the queue knows before it grants a ticket, and which each batch
-// compares under the row's lock. models/queue.pml checks these rules.
+// compares under the row's lock. One that only locks the row must report to Overtaken. models/queue.pml checks the
+// order of ids on one row, and the simulation in this package's tests checks all the rules.
 package queue
 
 import (
@@ -78,6 +81,10 @@ type Request struct {
 	Writes   []string // of Commit: tables
 	Ticketed bool     // of Commit and Hold: it relies on a ticket
 	Again    bool     // of Commit: an earlier attempt may still hold locks
+
+	// A holder that has found its rows in the versions that it was told asks for them again, to hear of any foreigner
+	// who has only locked one. Leaves then has, by row, the version that its update will give, or 0.
+	Leaves []uint32
 }
 
 // Verdict is the answer to a request.
@@ -86,7 +93,7 @@ type Verdict int
 // The verdicts.
 const (
 	Granted   Verdict = iota
-	Recheck           // granted, but another transaction has had the claim
+	Recheck           // granted, but another has had the claim; or of a Ticket, that the ids in hand are too old for its new rows
 	Denied            // no ticket or claim can be had: run the statement
 	Passed            // the ticket no longer holds
 	Impatient         // a commit has waited as long as it may; nothing was applied
@@ -105,6 +112,9 @@ type Answer struct {
 
 // Scout asks for a look at rows, to be reported to Seen.
 type Scout struct{ Rows []string }
+
+// troubled is the cell of the members that have met a lock, or may meet one of their own.
+const troubled = -1
 
 type txn struct {
 	id ID
@@ -125,41 +135,6 @@ type txn struct {
 	delays int
 }
 
-type ticket struct {
-	rows         []*row
-	issued       time.Time
-	first, last  uint64 // the stamps of its first and last draw; 0 if it has none
-	more, passed bool
-	reads        []string
-	overtaken    []string // tables written by those who have got to its rows first
-	turned       bool
-}
-
-type rowState int
-
-const (
-	unsure rowState = iota
-	scouting
-	free
-	foreign // someone who has not asked the queue holds it
-)
-
-type row struct {
-	name    string
-	state   rowState
-	version uint32 // its xmin, if known
-	known   bool
-	seen    time.Time // when state last changed, or it last changed hands
-	strikes int       // foreigners since a batch last found it as expected
-	drawn   uint64    // the latest stamp whose ids have had their turn here
-
-	holders []*txn
-	tickets []*txn
-	batches []*Batch // that have yet to release it, in order
-
-	pass // what the present Advance has met so far
-}
-
 // Queue is the state of all rows that one process orders. The zero value is not usable.
 type Queue struct {
 	// Fits says whether two members can share a batch that the first one leads.
@@ -169,10 +144,11 @@ type Queue struct {
 	line     []*txn // those that want or have anything, in order of arrival
 	rows     map[string]*row
 	lanes    map[string]*lane
-	claims   map[string]*txn
+	claims   map[string]ID
 	released [2]map[string]bool // claims that have lately ended: the newer and the older
 	swept    time.Time
-	stamp    uint64 // orders draws
+	reported time.Time // when Overtaken was last called
+	stamp    uint64    // orders tickets and draws
 	passes   uint64
 	cells    int
 	actions  []Action
@@ -182,44 +158,46 @@ type Queue struct {
 func New() *Queue {
 	return &Queue{
 		Fits: func(ID, ID) bool { return true }, txns: map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
-		claims: map[string]*txn{}, released: [2]map[string]bool{{}, {}},
+		claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
 	}
 }
 
 // Ask takes a request.
 func (q *Queue) Ask(now time.Time, id ID, r Request) {
-	t := q.txns[id]
-	if t == nil {
-		t = &txn{id: id}
-		q.txns[id] = t
-	}
-	if t.ticket == nil && t.held == nil { // which would keep its place
-		place := *t
-		t.Want, t.claims, t.ended = nothing, nil, true
-		t = &place
-		q.txns[id], q.line = t, append(q.line, t)
-		for _, name := range t.claims {
-			q.claims[name] = t
-		}
-	}
+	t := q.enter(id)
 	t.Request, t.since, t.rows, t.waited = r, now, nil, false
 	if r.Want == Claim {
 		return
 	}
 	for _, name := range r.Rows {
-		if q.rows[name] == nil {
-			q.rows[name] = &row{name: name}
-		}
-		if !slices.Contains(t.rows, q.rows[name]) {
-			t.rows = append(t.rows, q.rows[name])
+		if at := q.row(now, name); !slices.Contains(t.rows, at) {
+			t.rows = append(t.rows, at)
 		}
 	}
 	if r.Want == Commit && r.Again {
-		t.cell = -1
+		t.cell = troubled
 	}
-	if r.Ticketed && t.ticket == nil {
+	switch k := t.ticket; {
+	case r.Ticketed && (k == nil || r.Want == Commit && r.IDs && k.first != 0): // hidden ids would have no place in its order
 		q.answer(t, Passed)
+	case !r.Ticketed && !r.Sole && r.Want != Free: // it has locked the ticket's rows, or never heard of it
+		q.dropTicket(t)
 	}
+}
+
+// enter puts a transaction at the end of the line, unless a ticket or a row keeps its place.
+func (q *Queue) enter(id ID) *txn {
+	old := q.txns[id]
+	if old != nil && (old.ticket != nil || old.held != nil) {
+		return old
+	}
+	t := &txn{id: id}
+	if old != nil {
+		*t = *old
+		old.Want, old.ended = nothing, true
+	}
+	q.txns[id], q.line = t, append(q.line, t)
+	return t
 }
 
 // End gives up all that a transaction has or wants. One that is in a batch shares that batch's fate.
@@ -238,8 +216,9 @@ func (q *Queue) End(now time.Time, id ID) {
 	q.dropTicket(t)
 	for _, r := range t.held {
 		r.holders, r.seen = without(r.holders, t), now
-		if !t.sole && r.state != scouting {
-			r.state, r.known = unsure, false
+		if !t.sole {
+			r.doubt()
+			r.known, r.strayed = false, now
 		}
 	}
 	for _, name := range t.claims {
@@ -247,62 +226,6 @@ func (q *Queue) End(now time.Time, id ID) {
 		q.released[0][name] = true
 	}
 	t.held = nil
-}
-
-// Seen takes what a Scout has found of one row. A row that does not exist has version 0.
-func (q *Queue) Seen(now time.Time, name string, version uint32, held bool) {
-	r := q.rows[name]
-	if r == nil || r.state != scouting {
-		return
-	}
-	q.observe(r, version)
-	if r.state, r.seen = free, now; held {
-		r.state = foreign
-	}
-}
-
-// Unseen reports a Scout that has failed.
-func (q *Queue) Unseen(now time.Time, name string) {
-	if r := q.rows[name]; r != nil && r.state == scouting {
-		r.state, r.seen = foreign, now
-	}
-}
-
-// observe notes a row's version. Any other than the known one is a foreigner's.
-func (q *Queue) observe(r *row, version uint32) {
-	if r.known && r.version != version {
-		r.strikes++
-		q.overtake(r, nil)
-	}
-	r.version, r.known = version, true
-}
-
-// Overtaken reports a foreigner who has locked some of the rows that match, without changing them.
-func (q *Queue) Overtaken(matches func(row string) bool) {
-	for _, r := range q.rows {
-		if matches(r.name) {
-			q.overtake(r, nil)
-		}
-	}
-}
-
-// overtake passes all that is ordered on a row, but for one transaction's.
-func (q *Queue) overtake(r *row, but *txn) {
-	for _, t := range r.tickets {
-		t.ticket.passed = t.ticket.passed || t != but && !t.ticket.turned
-	}
-	for _, b := range r.batches {
-		b.stale = b.stale || slices.ContainsFunc(b.members, func(t *txn) bool { return t.IDs && slices.Contains(t.rows, r) })
-	}
-}
-
-func (q *Queue) dropTicket(t *txn) {
-	if t.ticket != nil {
-		for _, r := range t.ticket.rows {
-			r.tickets = without(r.tickets, t)
-		}
-		t.ticket = nil
-	}
 }
 
 func (q *Queue) answer(t *txn, v Verdict) {
@@ -326,18 +249,4 @@ func without[T comparable](list []T, item T) []T {
 		return slices.Delete(list, i, i+1)
 	}
 	return list
-}
-
-// overlap says whether any of the tables that were read is among those written. A star stands for all.
-func overlap(read, written []string) bool {
-	return slices.ContainsFunc(read, func(s string) bool { return slices.Contains(written, s) || slices.Contains(written, "*") })
-}
-
-func union(a, b []string) []string {
-	for _, s := range b {
-		if !slices.Contains(a, s) {
-			a = append(a, s)
-		}
-	}
-	return a
 }

@@ -1,0 +1,291 @@
+package queue
+
+import (
+	"fmt"
+	"slices"
+	"time"
+)
+
+// This file has the simulation's clients. Each treats the queue as a router's session does.
+
+type client struct {
+	*actor
+	history
+	sim      *sim
+	id       ID
+	late     bool
+	ticketed bool
+	covered  []string
+	drew     bool
+	inHand   [sequences][]int
+	hidden   []givenID
+	claims   []string
+	version  uint32
+
+	asked, granted time.Time // of a holder, by the queue's clock
+}
+
+// kinds has what each kind of client does. It is false if the transaction is refused.
+var kinds = map[string]func(*client) bool{
+	"blind":  func(c *client) bool { return c.updateSome() && c.commit() },
+	"hidden": func(c *client) bool { return c.updateSome() && c.hide() && c.commit() },
+	"shown":  func(c *client) bool { return c.updateSome() && c.show(0, false) && c.show(1, false) && c.commit() },
+	"basket": func(c *client) bool {
+		return c.update() && c.show(0, true) && c.update() && c.show(1, true) && c.commit()
+	},
+	"greedy": func(c *client) bool { // it draws more than its habit had reserved
+		return c.update() && c.show(0, false) && c.show(0, false) && c.update() && c.show(1, false) && c.commit()
+	},
+	"reader": func(c *client) bool { return c.updateSome() && c.read("prices") && c.hide() && c.commit() },
+	"rival": func(c *client) bool { // it reads what others write
+		return c.update() && (c.chance(50) || c.show(0, false)) && c.read("orders") && c.update() && c.read("orders") &&
+			(c.chance(50) || c.show(1, false)) && c.commit()
+	},
+	"laggard": func(c *client) bool {
+		return c.update() && c.show(0, false) && c.pause(c.about(time.Second)) && c.show(1, false) && c.commit()
+	},
+	"claimer": func(c *client) bool { return c.claim() && (c.chance(90) || c.claim()) && c.update() && c.commit() },
+	"timid": func(c *client) bool {
+		return c.update() && c.ask(Request{Want: Free, Rows: c.rows}, nil).verdict == Granted && c.commit()
+	},
+	"holder": func(c *client) bool { return c.update() && c.hold(false) && c.work() },
+	"wide":   func(c *client) bool { return c.update() && c.updateSome() && c.hold(false) && c.work() },
+	"roamer": func(c *client) bool { return c.update() && c.hold(false) && c.update() && c.hold(false) && c.work() },
+	"climber": func(c *client) bool { // a roamer that cannot deadlock on one PostgreSQL
+		c.update()
+		c.update()
+		rows := slices.Sorted(slices.Values(c.rows))
+		c.rows = rows[:1]
+		first := c.hold(false)
+		c.rows = rows
+		return first && c.hold(false) && c.work()
+	},
+	"sleeper": func(c *client) bool {
+		c.rows = []string{"0"}
+		return c.hold(false) && c.pause(3*time.Second) && c.work()
+	},
+	"turner": func(c *client) bool {
+		return c.update() && c.show(0, false) && c.read("orders") && c.hold(false) && c.work()
+	},
+	"last": func(c *client) bool {
+		return c.updateSome() && c.show(0, false) && c.show(1, false) && c.hold(true) && c.finish()
+	},
+	"auditor": func(c *client) bool { // its ticket has no ids, and it commits by itself
+		return c.updateSome() && c.read([]string{"prices", "orders"}[c.rand.IntN(2)]) && c.hold(true) && c.finish()
+	},
+	"sole": func(c *client) bool {
+		return c.update() && c.ask(Request{Want: Hold, Rows: c.rows, Sole: true}, nil).verdict == Granted &&
+			c.pause(c.sim.hop()) && (c.chance(50) && c.hide() || c.show(0, false)) && c.commit()
+	},
+	"foreigner": func(c *client) bool { return c.update() && c.lockAll() && c.work() },
+	"squatter": func(c *client) bool {
+		c.rows = []string{"0"}
+		return c.lockAll() && c.pause(3*time.Second) && c.work()
+	},
+	"locker": func(c *client) bool { return c.update() && c.lockAll() && c.use() && c.confess() },
+}
+
+// result is how a transaction went.
+type result struct {
+	kind           string
+	rows           []string
+	committed      bool
+	asked, granted time.Time
+	took           time.Duration
+}
+
+func (s *sim) begin(kind string) {
+	s.lastID++
+	c := &client{sim: s, id: s.lastID, late: s.chance(s.late), history: history{name: fmt.Sprint(kind, s.lastID), writes: []string{"orders"}}}
+	s.spawn(func(a *actor) {
+		c.actor = a
+		began := s.now
+		committed := kinds[kind](c)
+		s.results = append(s.results, result{kind: kind, rows: c.rows, committed: committed, asked: c.asked, granted: c.granted, took: s.now.Sub(began)})
+		c.unlock(c.rows)
+		c.sleep(s.hop())
+		c.end()
+	})
+}
+
+func (c *client) end() {
+	c.dropClaims()
+	c.sim.post(func() { c.sim.queue.End(c.now, c.id) })
+}
+
+func (c *client) pause(d time.Duration) bool {
+	c.sleep(d)
+	return true
+}
+
+func (c *client) ask(r Request, draws *[sequences]int) *call {
+	s, call := c.sim, &call{client: c}
+	if draws != nil {
+		call.draws = *draws
+	}
+	c.sleep(s.hop())
+	r.Rows, r.Late, r.Writes = slices.Clone(r.Rows), c.late, c.writes
+	s.calls[c.id], call.asked = call, s.now
+	s.post(func() { s.queue.Ask(s.now, c.id, r) })
+	if s.chance(s.withdrawals) {
+		s.after(s.about(2*time.Millisecond), func() {
+			if !call.answered {
+				c.end()
+			}
+		})
+	}
+	c.suspend()
+	return call
+}
+
+func (c *client) update() bool {
+	c.rows = union(c.rows, []string{c.sim.pick()})
+	return c.pause(c.sim.hop())
+}
+
+func (c *client) updateSome() bool { return c.update() && (c.chance(70) || c.update()) }
+
+func (c *client) hide() bool {
+	for sequence := range sequences {
+		c.hidden = append(c.hidden, givenID{sequence: sequence, under: len(c.rows)})
+	}
+	return true
+}
+
+func (c *client) extend(r Request, draws *[sequences]int) bool {
+	r.Want, r.Rows, r.IDs, r.Ticketed = Ticket, c.rows, draws != nil, c.ticketed
+	call := c.ask(r, draws)
+	if call.verdict == Recheck && c.sim.planted != "old ids are kept" {
+		c.inHand = [sequences][]int{}
+	} else if call.verdict != Granted && call.verdict != Recheck {
+		return false
+	}
+	c.ticketed, c.covered, c.drew = true, slices.Clone(c.rows), c.drew || draws != nil
+	for sequence, ids := range call.drawn {
+		c.inHand[sequence] = append(c.inHand[sequence], ids...)
+	}
+	return true
+}
+
+// show gives the client an id. Its first draw reserves one of each sequence.
+func (c *client) show(sequence int, more bool) bool {
+	for len(c.inHand[sequence]) == 0 || len(c.covered) < len(c.rows) {
+		var draws *[sequences]int
+		if !c.drew {
+			draws = &[sequences]int{1, 1}
+		} else if len(c.inHand[sequence]) == 0 {
+			draws = new([sequences]int)
+			draws[sequence] = 1
+		}
+		if !c.extend(Request{More: more}, draws) {
+			return false
+		}
+	}
+	c.give(sequence, c.inHand[sequence][0])
+	c.inHand[sequence] = c.inHand[sequence][1:]
+	return c.pause(c.sim.hop())
+}
+
+func (c *client) read(table string) bool {
+	if c.sim.planted != "a read takes no ticket" && !c.extend(Request{Reads: []string{table}}, nil) {
+		return false
+	}
+	c.reads = append(c.reads, tableRead{table, c.commits, len(c.rows)})
+	return c.pause(c.sim.hop())
+}
+
+func (c *client) claim() bool {
+	s, key := c.sim, fmt.Sprint("key", c.rand.IntN(20))
+	if v := c.ask(Request{Want: Claim, Rows: []string{key}}, nil).verdict; v != Granted && v != Recheck {
+		return false
+	}
+	s.require(s.owners[key] == 0 || s.owners[key] == c.id, "two owners: %d and %d have %s", s.owners[key], c.id, key)
+	s.owners[key], c.claims = c.id, append(c.claims, key)
+	return true
+}
+
+func (c *client) dropClaims() {
+	for _, key := range c.claims {
+		delete(c.sim.owners, key)
+	}
+	c.claims = nil
+}
+
+func (c *client) commit() bool {
+	lane := "a"
+	if c.chance(c.sim.otherLane) {
+		lane = "b"
+	}
+	return c.ask(Request{Want: Commit, Rows: c.rows, IDs: c.hidden != nil, Lane: lane, Ticketed: c.ticketed}, nil).verdict == Granted
+}
+
+func (c *client) lockAll() bool {
+	c.sleep(c.sim.hop())
+	return !slices.ContainsFunc(c.rows, func(row string) bool { return !c.lock(row, 4*time.Second) })
+}
+
+// hold makes the client a holder. What its ticket has vouched for must still be so under its locks.
+func (c *client) hold(last bool) bool {
+	r := Request{Want: Hold, Rows: c.rows, Last: last, Ticketed: c.ticketed}
+	call := c.ask(r, nil)
+	if c.asked, c.granted = call.asked, call.at; call.verdict != Granted || !c.lockAll() {
+		return false
+	}
+	if !c.ticketed {
+		return true
+	}
+	c.ticketed, r.Leaves = false, make([]uint32, len(c.rows))
+	for i, name := range c.covered {
+		if r.Leaves[i] = c.xid(); c.row(name).version != call.versions[i] && c.sim.planted != "a holder checks no version" {
+			return false
+		}
+	}
+	return c.sim.planted == "a holder does not ask again" || c.ask(r, nil).verdict == Granted
+}
+
+func (c *client) xid() uint32 {
+	if c.version == 0 {
+		c.xids++
+		c.version = c.xids
+	}
+	return c.version
+}
+
+// use draws and reads under true locks.
+func (c *client) use() bool {
+	for sequence := range sequences {
+		c.sleep(c.sim.hop())
+		c.give(sequence, c.nextval(sequence))
+	}
+	c.reads = append(c.reads, tableRead{"orders", c.commits, len(c.rows)})
+	return true
+}
+
+func (c *client) work() bool { return c.use() && c.finish() }
+
+func (c *client) finish() bool {
+	c.sleep(c.sim.hop())
+	switch {
+	case c.chance(c.sim.failures): // it rolls back
+	case !c.granted.IsZero() && c.chance(c.sim.onlyLocks):
+		c.world.commit(&c.history, 0)
+	default:
+		c.world.commit(&c.history, c.xid())
+	}
+	return true
+}
+
+// confess commits a foreigner that leaves no trace in its rows.
+func (c *client) confess() bool {
+	s := c.sim
+	var turned []*Batch
+	if c.sleep(s.hop()); s.planted != "a locker tells nobody" {
+		s.post(func() { turned = s.queue.Overtaken(s.now, func(string) bool { return true }) })
+	}
+	for s.planted != "a locker waits for no batch" && slices.ContainsFunc(turned, func(b *Batch) bool { return s.runs[b] != nil }) {
+		c.sleep(poll)
+	}
+	c.sleep(s.hop())
+	c.world.commit(&c.history, 0)
+	return true
+}

@@ -1,0 +1,172 @@
+package queue
+
+import (
+	"slices"
+	"time"
+)
+
+type rowState int
+
+const (
+	unsure   rowState = iota
+	scouting          // a Scout is under way
+	free
+	foreign // someone who has not asked the queue holds it
+)
+
+type row struct {
+	name     string
+	state    rowState
+	doubted  bool      // someone may have locked it since the last Scout was sent
+	occupied bool      // a foreigner held it when it was last seen
+	seen     time.Time // when state last changed, or it last changed hands
+
+	version uint32 // its xmin when it was last seen
+	heir    uint32 // a version that is no foreigner's either: that of a holder which kept to the tickets' order
+	known   bool   // nobody whom the queue has let in can have changed it since
+	strikes int    // foreigners since a batch last found it as expected
+
+	drawn   uint64    // the latest stamp whose ids have had their turn here
+	strayed time.Time // until then, someone who had the row may have drawn ids under no stamp
+
+	holders []*txn
+	tickets []*txn   // by their places
+	batches []*Batch // that have yet to release it, in order
+
+	// These spare most scans of the tickets.
+	read []string // has all the tables that they read
+	told []string // has only tables that all which have yet to have their turn know to be written
+
+	pass // what the present Advance has met so far
+}
+
+// row returns a row's state. One that the queue has forgotten may have been anyone's until it was.
+func (q *Queue) row(now time.Time, name string) *row {
+	if q.rows[name] == nil {
+		q.rows[name] = &row{name: name, strayed: later(q.reported, now.Add(-keptFor))}
+	}
+	return q.rows[name]
+}
+
+// Sighting is what a Scout has found of one row.
+type Sighting struct {
+	Version uint32    // 0 if the row does not exist
+	Settled time.Time // by when that version is known to have been committed
+	Held    bool
+}
+
+// Seen answers a Scout.
+func (q *Queue) Seen(now time.Time, name string, s Sighting) {
+	r := q.rows[name]
+	if r == nil || r.state != scouting {
+		return
+	}
+	r.observe(s.Version, s.Settled)
+	if r.foundFree(now); s.Held {
+		r.foundHeld(now)
+	}
+}
+
+// Unseen reports a Scout that has failed.
+func (q *Queue) Unseen(now time.Time, name string) {
+	if r := q.rows[name]; r != nil && r.state == scouting {
+		r.foundHeld(now)
+	}
+}
+
+// Overtaken reports a foreigner who has locked some of the rows that match, perhaps without changing them. It must not
+// commit until the batches that are returned have ended: they have their turn, and would see nothing of it afterwards.
+func (q *Queue) Overtaken(now time.Time, matches func(row string) bool) (turned []*Batch) {
+	q.reported = now
+	for _, r := range q.rows {
+		if !matches(r.name) {
+			continue
+		}
+		r.strikes, r.strayed = r.strikes+1, now
+		r.doubt()
+		r.overtake(nil)
+		if r.isTurned() && r.batches[0].vouches && !slices.Contains(turned, r.batches[0]) {
+			turned = append(turned, r.batches[0])
+		}
+	}
+	return turned
+}
+
+// isTurned says whether a batch has its turn at the row.
+func (r *row) isTurned() bool { return len(r.batches) > 0 && !r.batches[0].turned.IsZero() }
+
+func (r *row) contested() bool { return r.strikes >= contestedAt }
+
+func (r *row) heldByOthers(t *txn) bool {
+	return len(r.holders) > 1 || len(r.holders) == 1 && r.holders[0] != t
+}
+
+// heldLong says whether there is no telling when the transaction could have the row.
+func (r *row) heldLong(t *txn, now time.Time) bool {
+	return r.heldByOthers(t) && now.Sub(r.holders[0].heldSince) > longHold
+}
+
+// doubt has the row scouted anew. What is found by a look that is already under way may be from before.
+func (r *row) doubt() {
+	if r.doubted = true; r.state != scouting {
+		r.state = unsure
+	}
+}
+
+func (r *row) foundHeld(now time.Time) { r.state, r.seen, r.occupied = foreign, now, true }
+
+func (r *row) foundFree(now time.Time) {
+	if r.state, r.seen, r.occupied = free, now, false; r.doubted {
+		r.state = unsure
+	}
+}
+
+// observe notes a row's version. Whoever gave it one that was not expected has got ahead of all that is ordered on it.
+func (r *row) observe(version uint32, settled time.Time) {
+	if version != r.version && (version != r.heir || version == 0) {
+		if r.known {
+			r.strikes++
+		}
+		r.strayed = later(r.strayed, settled)
+		r.overtake(nil)
+	}
+	r.version, r.known = version, true
+}
+
+// overtake passes all that is ordered on the row, but for one transaction's.
+func (r *row) overtake(but *txn) {
+	for _, t := range r.tickets {
+		t.ticket.passed = t.ticket.passed || t != but
+	}
+	for _, b := range r.batches {
+		b.stale = b.stale || slices.ContainsFunc(b.members, func(t *txn) bool { return t.IDs && slices.Contains(t.rows, r) })
+	}
+}
+
+// sweep forgets the rows that nobody wants, and the claims that ended long ago.
+func (q *Queue) sweep(now time.Time) {
+	q.swept, q.released = now, [2]map[string]bool{{}, q.released[0]}
+	wanted := map[*row]bool{}
+	for _, t := range q.line {
+		for _, r := range t.rows {
+			wanted[r] = true
+		}
+	}
+	for name, r := range q.rows {
+		if !wanted[r] && now.Sub(r.seen) > keptFor && len(r.holders)+len(r.tickets)+len(r.batches) == 0 && r.state != scouting {
+			delete(q.rows, name)
+		} else {
+			r.strikes, r.read = r.strikes/2, nil
+			for _, t := range r.tickets {
+				r.read = union(r.read, t.ticket.reads)
+			}
+		}
+	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
+}

@@ -1,0 +1,239 @@
+package queue
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+)
+
+// ticket is a place in the order of some rows.
+type ticket struct {
+	rows        []*row
+	number      uint64 // the stamp of its issue
+	issued      time.Time
+	first, last uint64    // the stamps of its first and last draw; 0 if it has none
+	drew        time.Time // the oldest ids that its transaction may have in hand; zero if it has none
+	more        bool      // it is likely to name further rows
+	reads       []string
+
+	passed    bool
+	overtaken []string // tables written by those who have got to its rows first
+	turned    bool     // it has had its turn, so those who have theirs now come after it
+}
+
+func (k *ticket) holds() bool        { return !k.passed && !overlap(k.reads, k.overtaken) }
+func (k *ticket) covers(r *row) bool { return slices.Contains(k.rows, r) }
+
+// place orders all tickets, in agreement with their ids.
+func (k *ticket) place() uint64 { return max(k.number, k.first) }
+
+// worthWaiting says whether a transaction's ticket is likely to have its turn soon. One that waits for a row which is
+// held for long is not, or that row would stop all others.
+func (t *txn) worthWaiting(now time.Time) bool {
+	stuck := t.Want != nothing && now.Sub(t.since) > agedAfter &&
+		slices.ContainsFunc(t.rows, func(r *row) bool { return r.occupied || r.heldLong(t, now) })
+	return t.ticket.holds() && now.Sub(t.ticket.issued) < ticketPatience && !stuck
+}
+
+// inForce says whether those who come after a transaction's ticket should stay out of a batch for now.
+func (a *advance) inForce(t *txn) bool { return t.batch == nil && t.worthWaiting(a.now) }
+
+func (a *advance) issue(t *txn) {
+	k := t.ticket
+	if slices.ContainsFunc(t.rows, (*row).contested) || (t.mayBlockOthers() || k != nil) && a.now.Sub(t.since) > latePatience {
+		a.answer(t, Denied)
+		return
+	}
+	if k != nil {
+		t.rows = slices.DeleteFunc(t.rows, k.covers)
+	}
+	if !a.allClear(t) || t.IDs && t.drawsTooSoon() {
+		return
+	}
+	if a.stamp++; k == nil {
+		k = &ticket{number: a.stamp, issued: a.now}
+		t.ticket = k
+	}
+	verdict := Granted
+	for _, r := range t.rows {
+		if t.cover(r); !k.drew.IsZero() && !r.strayed.Before(k.drew) {
+			verdict, k.drew = Recheck, time.Time{}
+		}
+	}
+	if t.IDs && verdict == Granted {
+		t.draw(a.now, a.stamp)
+	}
+	for _, r := range k.rows {
+		r.read = union(union(r.read, k.reads), t.Reads)
+	}
+	if k.more, k.reads = t.More, union(k.reads, t.Reads); !k.holds() {
+		verdict = Passed
+	}
+	a.answer(t, verdict)
+}
+
+// drawsTooSoon says whether a ticket's first ids would be earlier than those of a member that is ahead of it in line.
+func (t *txn) drawsTooSoon() bool {
+	forming := func(r *row) bool { return r.batch != nil }
+	if k := t.ticket; k != nil { // a member that waits may be waiting for it
+		return k.first == 0 && (slices.ContainsFunc(t.rows, forming) || slices.ContainsFunc(k.rows, forming))
+	}
+	return slices.ContainsFunc(t.rows, func(r *row) bool { return forming(r) || r.drawAhead })
+}
+
+// cover extends a ticket to a row, behind those who have had their turn there.
+func (t *txn) cover(r *row) {
+	k := t.ticket
+	k.rows, r.told = append(k.rows, r), nil
+	r.place(t)
+	if r.isTurned() {
+		k.overtaken = union(k.overtaken, r.batches[0].writes(r))
+	}
+	if k.first != 0 {
+		later := func(b *Batch) bool { return b != nil && b.drawsAfter(k.first, r) }
+		k.passed = k.passed || r.drawn > k.first || later(r.batch) || slices.ContainsFunc(r.batches, later)
+	}
+}
+
+func (t *txn) draw(now time.Time, stamp uint64) {
+	k := t.ticket
+	if k.last = stamp; k.first == 0 {
+		k.first = stamp
+		for _, r := range k.rows {
+			if k.number != stamp {
+				r.tickets = without(r.tickets, t)
+				r.place(t)
+			}
+		}
+	}
+	if k.drew.IsZero() {
+		k.drew = now
+	}
+}
+
+func (r *row) place(t *txn) {
+	i := len(r.before(t.ticket.place()))
+	r.tickets, r.skipped = slices.Insert(r.tickets, i, t), 0
+}
+
+// before returns the row's tickets whose places are earlier than a stamp.
+func (r *row) before(stamp uint64) []*txn {
+	i, _ := slices.BinarySearchFunc(r.tickets, stamp, func(t *txn, stamp uint64) int { return cmp.Compare(t.ticket.place(), stamp) })
+	return r.tickets[:i]
+}
+
+// ahead returns the row's tickets that come before the transaction's own, or all if it has none.
+func (r *row) ahead(t *txn) []*txn {
+	if t.ticket == nil {
+		return r.tickets
+	}
+	return r.before(t.ticket.place())
+}
+
+func (q *Queue) dropTicket(t *txn) {
+	if t.ticket != nil {
+		for _, r := range t.ticket.rows {
+			r.tickets = without(r.tickets, t)
+		}
+		t.ticket = nil
+	}
+}
+
+// drawn is the stamp of a member's first id, or 0.
+func (t *txn) drawn() uint64 {
+	switch {
+	case t.ticket != nil && t.ticket.first != 0:
+		return t.ticket.first
+	case !t.IDs || t.Want != Commit:
+		return 0
+	case t.batch != nil && t.batch.stamp != 0:
+		return t.batch.stamp
+	}
+	return math.MaxUint64
+}
+
+// followsTicket says whether a member would pass a ticket that is worth waiting for.
+func (a *advance) followsTicket(t *txn) bool {
+	mine := t.drawn()
+	return a.more != 0 && a.more < mine && t.ticket != nil || slices.ContainsFunc(t.rows, func(r *row) bool {
+		for ; r.skipped < len(r.tickets); r.skipped++ {
+			if other := r.tickets[r.skipped]; other.ticket.first != 0 && a.inForce(other) {
+				if other.ticket.first < mine {
+					return true
+				}
+				break
+			}
+		}
+		return overlap(r.read, t.Writes) &&
+			slices.ContainsFunc(r.ahead(t), func(other *txn) bool { return overlap(other.ticket.reads, t.Writes) && a.inForce(other) })
+	})
+}
+
+// inOrder is false if a member is to wait for a ticket after all, because that one's batch has failed.
+func (t *txn) inOrder(now time.Time) bool {
+	return !slices.ContainsFunc(t.rows, func(r *row) bool {
+		return slices.ContainsFunc(r.before(t.drawn()), func(other *txn) bool {
+			k := other.ticket
+			return other.batch != t.batch && other.Want == Commit && k.first != 0 && !k.turned && other.worthWaiting(now)
+		})
+	})
+}
+
+// turn gives a member its rows, ahead of every ticket that has yet to have them. It is false if its own does not hold.
+func (t *txn) turn() bool {
+	last := t.drawn()
+	if k := t.ticket; k != nil {
+		last = max(last, k.last)
+		if k.passed = k.passed || k.isInterleaved(); !k.holds() {
+			return false
+		}
+		k.turned = true
+	}
+	for _, r := range t.rows {
+		r.drawn = max(r.drawn, last)
+		for _, other := range r.before(last) {
+			if k := other.ticket; !k.turned && k.first != 0 {
+				k.passed = true
+			}
+		}
+		r.tell(t.Writes)
+	}
+	return true
+}
+
+// tell has the tickets that are still to have their turn know of writes that come before it.
+func (r *row) tell(writes []string) {
+	known := len(r.told)
+	if r.told = union(r.told, writes); len(r.told) == known {
+		return
+	}
+	for _, t := range r.tickets {
+		if k := t.ticket; !k.turned {
+			k.overtaken = union(k.overtaken, writes)
+		}
+	}
+}
+
+// isInterleaved says whether a rival has drawn between two of the ticket's draws. The two cannot both commit.
+func (k *ticket) isInterleaved() bool {
+	between := func(stamp uint64) bool { return k.first < stamp && stamp < k.last }
+	return k.first != k.last && slices.ContainsFunc(k.rows, func(r *row) bool {
+		return slices.ContainsFunc(r.tickets, func(other *txn) bool { return between(other.ticket.first) && !other.ticket.passed }) ||
+			slices.ContainsFunc(r.batches, func(b *Batch) bool { return between(b.stamp) && b.drawsAfter(k.first, r) })
+	})
+}
+
+// overlap says whether any of the tables that were read is among those written. A star stands for all.
+func overlap(read, written []string) bool {
+	return slices.ContainsFunc(read, func(s string) bool { return slices.Contains(written, s) || slices.Contains(written, "*") })
+}
+
+func union(a, b []string) []string {
+	for _, s := range b {
+		if !slices.Contains(a, s) {
+			a = append(a, s)
+		}
+	}
+	return a
+}
