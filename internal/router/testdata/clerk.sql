@@ -22,6 +22,7 @@ CALL twice()
 SELECT count(*) FROM mine
 
 42501 SELECT set_config('cleave.epochs', '9', false)
+42501 SELECT cleave.begin_rehearsals('9')
 42501 DO $$ BEGIN SET cleave.epochs = ''; END $$
 42501 DO $$ BEGIN EXECUTE 'SELECT cleave.broadcast(''guess'', true)'; END $$
 42501 DO $$ BEGIN EXECUTE 'TABLE cleave.meta'; END $$
