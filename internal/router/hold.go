@@ -53,13 +53,13 @@ func (s *session) askQueue(stores []*store.Store, r *batch.Request, specs ...*ba
 }
 
 // hold waits until the queue grants the transaction rows that it is about to lock. It returns their versions, if it has a ticket.
-func (s *session) hold(stores []*store.Store, rows []string) ([]uint32, error) {
+func (s *session) hold(stores []*store.Store, rows []string, leaves ...uint32) ([]uint32, error) {
 	d := &s.tx.deferral
 	if !d.sole && !d.ticket.taken && !slices.ContainsFunc(rows, func(row string) bool { return !slices.Contains(d.held, row) }) {
 		return nil, nil
 	}
 	reply, err := s.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Hold, Rows: rows, Ticketed: d.ticket.taken,
-		Last: d.isLast(), Writes: s.writtenTables(),
+		Last: d.isLast(), Writes: s.writtenTables(), Leaves: leaves,
 	}})
 	if err == nil && reply.Verdict == queue.Passed {
 		err = errPassed

@@ -59,7 +59,9 @@ func (s *session) extendTicket(reads []string, draws map[hot.Sequence]int, more 
 	if err != nil || reply.Verdict == queue.Denied {
 		return false, err
 	}
-	if reply.Verdict != queue.Granted {
+	if reply.Verdict == queue.Recheck { // it has drawn nothing
+		k.ids = nil
+	} else if reply.Verdict != queue.Granted {
 		return false, d.doom(errPassed)
 	}
 	k.taken, k.drew, k.rows, k.reads = true, k.drew || draws != nil, rows, append(k.reads, reads...)
@@ -104,14 +106,18 @@ func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
 	for _, slot := range slots {
 		needed[sequenceOf(slot)]++
 	}
-	maps.DeleteFunc(needed, func(sequence hot.Sequence, n int) bool { return n <= len(k.ids[sequence]) })
+	missing := func() map[hot.Sequence]int {
+		rest := maps.Clone(needed)
+		maps.DeleteFunc(rest, func(sequence hot.Sequence, n int) bool { return n <= len(k.ids[sequence]) })
+		return rest
+	}
 	var draws map[hot.Sequence]int
 	if !k.taken {
 		d.study.first.Await(s.ctx)
 	}
 	expected := d.study.first.Expect()
-	if len(needed) > 0 || !k.drew && len(expected.Draws) > 0 && s.commitsAlone() {
-		draws = needed
+	if rest := missing(); len(rest) > 0 || !k.drew && len(expected.Draws) > 0 && s.commitsAlone() {
+		draws = rest
 		for sequence, n := range expected.Draws {
 			if place := s.view.Place(sequence.Group); !k.drew && place.Open && place.Store.Last().Valid() && s.hasSequence(sequence.Name) {
 				draws[sequence] = max(draws[sequence], n)
@@ -120,6 +126,9 @@ func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
 	}
 	if ok, err := s.extendTicket(nil, draws, expected.More); !ok {
 		return nil, err
+	}
+	if len(missing()) > 0 { // those that it had reserved are older than the last to have one of its new rows
+		return s.takeIDs(slots)
 	}
 	next := func(slot shape.Slot) (id int64) {
 		sequence := sequenceOf(slot)

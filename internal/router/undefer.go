@@ -4,8 +4,11 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -187,12 +190,13 @@ func (s *session) holdDeferred() error {
 	if err != nil {
 		return err
 	}
+	leaves := make([]uint32, len(rows))
 	for item := range d.pending {
 		isCovered := func(step shape.Step) bool { return slices.Contains(d.ticket.rows, step.Row) }
 		if !item.isUpdate() || !slices.ContainsFunc(item.steps, isCovered) && item.versions == nil && !s.tx.isExposed(item) {
 			continue
 		}
-		versions, err := s.lockRows(item)
+		versions, own, err := s.lockRows(item)
 		if err != nil {
 			return err
 		}
@@ -201,27 +205,36 @@ func (s *session) holdDeferred() error {
 				item.versions != nil && versions[i] != item.versions[i] {
 				return errPassed
 			}
+			if isCovered(step) {
+				leaves[slices.Index(rows, step.Row)] = own
+			}
 		}
 		item.versions = versions
+	}
+	if d.ticket.taken { // no version shows a foreigner that has only locked a row, so it asks again
+		if _, err := s.hold(stores, rows, leaves...); err != nil {
+			return err
+		}
 	}
 	d.ticket = ticket{}
 	return nil
 }
 
-// lockRows returns the versions of an update's rows.
-func (s *session) lockRows(item *deferred) ([]uint32, error) {
+// lockRows returns the versions of an update's rows, and the one that the transaction will give them outside a savepoint.
+func (s *session) lockRows(item *deferred) (versions []uint32, own uint32, err error) {
 	p := s.tx.part(item.at)
 	p.locker = true
-	results, err := s.exec(p, enterQuery(item.table.Group), batch.VersionQuery(item.script.probe.Spec, rowsOf(item)))
+	results, err := s.exec(p, enterQuery(item.table.Group), batch.VersionQuery(item.script.probe.Spec, rowsOf(item)),
+		wire.Query{SQL: `SELECT pg_catalog.xid(pg_catalog.pg_current_xact_id())`, ResultFormats: []int16{pgtype.BinaryFormatCode}})
 	if err != nil {
-		return nil, answeredEarly(err)
+		return nil, 0, answeredEarly(err)
 	}
-	versions := make([]uint32, len(item.steps))
+	versions = make([]uint32, len(item.steps))
 	for i, fields := range results[1].Rows {
 		if fields[0] == nil {
-			return nil, errPassed
+			return nil, 0, errPassed
 		}
 		versions[i] = binary.BigEndian.Uint32(fields[0])
 	}
-	return versions, nil
+	return versions, binary.BigEndian.Uint32(results[2].Rows[0][0]), nil
 }
