@@ -1,7 +1,7 @@
 # The journal
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. Entries are history, and
-[the docs](../docs/architecture.md) describe the present. [The glossary](../docs/glossary.md) has the older words that they use.
+[the docs](../docs/architecture.md) describe the present. [The glossary](../docs/glossary.md) has the code's words, which they use.
 
 ## Moving a group
 
@@ -61,6 +61,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [control-restart](control-restart.md) | How does a control member return with an old or empty disk? |
 | [checker](checker.md) | How are the promises checked from outside? |
 | [fault-runs](fault-runs.md) | Which fault runs were made, and with what result? |
+| [stall](stall.md) | Which steps add up to a stall? |
 | [machines](machines.md) | What broke first on separate machines? |
 
 ## Operations
@@ -69,6 +70,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | --- | --- |
 | [operators](operators.md) | What do `status`, `check` and `suggest` tell, and how do they know? |
 | [backup](backup.md) | How are all stores backed up at one moment? |
+| [upgrades](upgrades.md) | How does a running cluster get a new store format? |
 | [privileges](privileges.md) | How much privilege does cleave need? |
 | [teams](teams.md) | How does a team move its own group without the cluster's secret? |
 | [systemd](systemd.md) | Do the units work under a real systemd? |
