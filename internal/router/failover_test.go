@@ -82,7 +82,7 @@ func TestRouterIsReadyForAFailoverAndCostsNothingWhenIdle(t *testing.T) {
 		return direct.QueryRow(ctx, `SELECT count(*) > 0 FROM pg_locks WHERE pid = ANY ($1) AND locktype = 'advisory'`, early).Scan(&used) == nil && used
 	}, clustertest.Timeout, 10*time.Millisecond)
 	stop()
-	<-waiter
+	require.NoError(t, <-waiter)
 
 	t.Log("the idle router has followed too")
 	run(idler, `UPDATE late SET n = 10`)

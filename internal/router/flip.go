@@ -1,13 +1,13 @@
 package router
 
 import (
-	"cleave/internal/pg/auth"
 	"context"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/auth"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/view"

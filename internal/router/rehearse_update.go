@@ -88,29 +88,18 @@ func (s *session) foresee(r *request, item *deferred) (answer, error) {
 		switch {
 		case earlier && (refused || !plenty || !every(func(step shape.Step) bool { return step.Repeats })):
 			return answer{obstacle: errTwice}, nil
-		case refused && !barred: // a client that is told no may give up, and then no commit checks the answer
-			if barred = true; len(crossedReads(item.at.Last().State, r)) > 0 {
-				if err := s.barrier.Wait(s.ctx, item.at, []string{item.table.Table}); err != nil {
-					return answer{}, err
-				}
-				continue
+		case refused && !barred && len(crossedReads(item.at.Last().State, r)) > 0:
+			// A client that is told no may give up, and then no commit checks the answer.
+			barred = true
+			if err := s.barrier.Wait(s.ctx, item.at, []string{item.table.Table}); err != nil {
+				return answer{}, err
 			}
-		}
-		switch {
 		case !every(func(step shape.Step) bool { return step.Passes }):
 			return answer{doomed: true}, nil
 		case plenty || sole:
 			return answer{}, nil
 		case u.rivals > 0 && time.Since(start) < scarceWait && every(func(step shape.Step) bool { return !step.Matches || step.Repeats }):
-			s.hot.heat.Release(d.counted...)
-			slept := sleep.For(s.ctx, 2*time.Millisecond+time.Since(start)/4)
-			u.rivals = 0
-			for _, row := range d.counted {
-				if others := s.hot.heat.Claim(item.table.Table, row); u.rows == nil || slices.Contains(u.rows, row) {
-					u.rivals = max(u.rivals, others)
-				}
-			}
-			if !slept {
+			if !s.yieldToRivals(u, item, 2*time.Millisecond+time.Since(start)/4) {
 				return answer{}, s.interruption()
 			}
 		case item.hole:
@@ -124,6 +113,20 @@ func (s *session) foresee(r *request, item *deferred) (answer, error) {
 			return answer{obstacle: errScarce}, nil
 		}
 	}
+}
+
+// yieldToRivals stands aside for a while, and then counts the rivals anew. It returns false if the wait was interrupted.
+func (s *session) yieldToRivals(u *hotUse, item *deferred, pause time.Duration) bool {
+	counted := s.tx.deferral.counted
+	s.hot.heat.Release(counted...)
+	slept := sleep.For(s.ctx, pause)
+	u.rivals = 0
+	for _, row := range counted {
+		if others := s.hot.heat.Claim(item.table.Table, row); u.rows == nil || slices.Contains(u.rows, row) {
+			u.rivals = max(u.rivals, others)
+		}
+	}
+	return slept
 }
 
 // probeUpdate rehearses once. Earlier says that a pending update of the same kind is of one of its rows, and counts as a rival.

@@ -110,11 +110,12 @@ func (a *actor) perform(sql string) []*statement {
 
 // play returns the answers to each step, and lastly the rows of the tables.
 func (s stage) play(steps []step, protocol string) [][]*statement {
-	actors, answers := map[string]*actor{}, make([][]*statement, len(steps))
+	actors, answers := map[string]*actor{}, make([][]*statement, len(steps)+1)
 	admin := connect(s.dsns[0], "", "literals")
 	defer admin.close()
 	if st := admin.run(s.own(contractReset)); st.code != "" {
-		return append(answers, []*statement{st})
+		answers[len(steps)] = []*statement{st}
+		return answers
 	}
 	for i, next := range steps {
 		if actors[next.client] == nil {
@@ -141,10 +142,11 @@ func (s stage) play(steps []step, protocol string) [][]*statement {
 		a.close()
 	}
 	var rows []*statement
-	for _, table := range strings.Fields("stock bin reservation purchase line part stamped signed") {
+	for table := range strings.FieldsSeq("stock bin reservation purchase line part stamped signed") {
 		rows = append(rows, admin.run(s.own("SELECT * FROM @"+table+" ORDER BY 1, 2")))
 	}
-	return append(answers, rows)
+	answers[len(steps)] = rows
+	return answers
 }
 
 func isClosed(c chan struct{}, within time.Duration) bool {

@@ -218,24 +218,24 @@ func FoldSQL(specs ...*shape.Spec) string {
 	kinds, places, tolds := len(key)+3, len(key)+4, len(key)+5
 	param := tolds
 	inputs := make([]*strings.Replacer, len(specs))
-	typed := "true" // an input that no expression uses must still have a type
+	typed := []string{"true"} // an input that no expression uses must still have a type
 	for i, spec := range specs {
 		var pairs []string
 		for j, f := range spec.Update.Inputs {
 			param++
-			typed += " AND " + arrayOf(param, f) + " IS NOT NULL"
+			typed = append(typed, arrayOf(param, f)+" IS NOT NULL")
 			pairs = append(pairs, shape.InputName(j), fmt.Sprintf("((%s)[place]::%s)", arrayOf(param, f), f.Type))
 		}
 		inputs[i] = strings.NewReplacer(pairs...)
 	}
 	byKind := func(of func(*shape.Change) string, otherwise string) string {
-		text := "CASE kind"
+		var whens strings.Builder
 		for i, spec := range specs {
 			if expression := of(spec.Update); expression != "" {
-				text += fmt.Sprintf(" WHEN %d THEN %s", i, inputs[i].Replace(expression))
+				fmt.Fprintf(&whens, " WHEN %d THEN %s", i, inputs[i].Replace(expression))
 			}
 		}
-		return text + " ELSE " + otherwise + " END"
+		return "CASE kind" + whens.String() + " ELSE " + otherwise + " END"
 	}
 	var keys, names, stored, next, sets []string
 	for i := range key {
@@ -267,5 +267,5 @@ func FoldSQL(specs ...*shape.Spec) string {
 	WHERE amiss OR matched IS NOT NULL AND ($%[10]d::int4[])[step] = %[15]d`,
 		list(keys), list(names), from, list(stored), specs[0].Table, found, list(next), kinds, places, tolds,
 		byKind(func(c *shape.Change) string { return c.Guard }, "false"), byKind(func(c *shape.Change) string { return c.Passes }, "false"),
-		list(sets), same, Nothing, Matched, typed)
+		list(sets), same, Nothing, Matched, strings.Join(typed, " AND "))
 }

@@ -310,7 +310,7 @@ func (s *Service) perform(action queue.Action) {
 	case queue.Start:
 		s.runs[a.Batch] = s.newRun(a.Batch)
 		go s.runs[a.Batch].commit()
-		s.readyForFlips(s.calls[a.Batch.Leader])
+		s.readyForFlips(s.calls[a.Leader])
 	case queue.Turn:
 		s.runs[a.Batch].turns <- a
 	}

@@ -85,31 +85,21 @@ const maxParams = 1<<16 - 1
 // findValues records the constants that mean the same as parameters. Those are the ones compared with, assigned to
 // or listed as values; elsewhere a constant may be a column's position, part of a type, or of no known type.
 func (a *analysis) findValues(tree *pg.Node) {
-	value := func(nodes ...*pg.Node) {
-		for _, n := range nodes {
-			if cast := n.GetTypeCast(); cast != nil && castsAlike(cast) {
-				n = cast.Arg
-			}
-			if c := n.GetAConst(); c != nil && len(a.values) < maxParams-a.plan.Params {
-				a.values[int(c.Location)] = true
-			}
-		}
-	}
 	Walk(tree, func(m message) bool {
 		switch n := m.(type) {
 		case *pg.A_Expr:
 			if list := n.Rexpr.GetList(); list != nil {
-				value(list.Items...) // the left side may take another type beside each item
+				a.noteValues(list.Items...) // the left side may take another type beside each item
 			} else {
-				value(n.Lexpr, n.Rexpr)
+				a.noteValues(n.Lexpr, n.Rexpr)
 			}
 		case *pg.UpdateStmt:
 			for _, target := range n.TargetList {
-				value(target.GetResTarget().Val)
+				a.noteValues(target.GetResTarget().Val)
 			}
 		case *pg.SelectStmt:
 			for _, row := range n.ValuesLists {
-				value(row.GetList().GetItems()...)
+				a.noteValues(row.GetList().GetItems()...)
 			}
 			if n.GroupClause != nil || n.DistinctClause != nil {
 				// The select list and ORDER BY must repeat grouped expressions exactly.
@@ -122,12 +112,24 @@ func (a *analysis) findValues(tree *pg.Node) {
 			return false
 		case *pg.FuncCall:
 			if _, name := SplitName(n.Funcname); name == "set_config" && len(n.Args) == 3 {
-				value(n.Args[1])
+				a.noteValues(n.Args[1])
 			}
 			return !n.AggDistinct
 		}
 		return true
 	})
+}
+
+// noteValues records those of the nodes that are constants.
+func (a *analysis) noteValues(nodes ...*pg.Node) {
+	for _, n := range nodes {
+		if cast := n.GetTypeCast(); cast != nil && castsAlike(cast) {
+			n = cast.Arg
+		}
+		if c := n.GetAConst(); c != nil && len(a.values) < maxParams-a.plan.Params {
+			a.values[int(c.Location)] = true
+		}
+	}
 }
 
 // castsAlike says whether a cast makes the same of a parameter as of a constant. It must have been written after its
