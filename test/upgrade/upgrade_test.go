@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/config"
 	"cleave/internal/pg/sqlstate"
@@ -32,13 +33,28 @@ const schema = `
 	CREATE VIEW billed AS SELECT customer, amount FROM orders JOIN invoices ON order_id = id;
 	INSERT INTO customers SELECT generate_series(1, 9)`
 
-func buildRelease(t *testing.T) string {
+// buildRelease starts the build, and returns a function that waits for the program. It gets today's crash points,
+// because on a busy machine the release could run past its own.
+func buildRelease(t *testing.T) func() string {
 	dir := t.TempDir()
-	for _, args := range [][]string{{"tar", "-C", dir, "-xzf", "testdata/9a54f80.tar.gz"}, {"go", "-C", dir, "build", "-buildvcs=false", "./cmd/cleave"}} {
-		out, err := exec.CommandContext(t.Context(), args[0], args[1:]...).CombinedOutput()
-		require.NoError(t, err, "%s", out)
+	var build errgroup.Group
+	build.Go(func() error {
+		for _, args := range [][]string{
+			{"tar", "-C", dir, "-xzf", "testdata/9a54f80.tar.gz"},
+			{"cp", "../../internal/base/crashpoint/crashpoint.go", filepath.Join(dir, "internal", "crashpoint")},
+			{"go", "-C", dir, "build", "-buildvcs=false", "./cmd/cleave"},
+		} {
+			if out, err := exec.CommandContext(t.Context(), args[0], args[1:]...).CombinedOutput(); err != nil {
+				return fmt.Errorf("%s: %w\n%s", args[0], err, out)
+			}
+		}
+		return nil
+	})
+	t.Cleanup(func() { _ = build.Wait() })
+	return func() string {
+		require.NoError(t, build.Wait())
+		return filepath.Join(dir, "cleave")
 	}
-	return filepath.Join(dir, "cleave")
 }
 
 // buy writes in every group.
@@ -115,6 +131,7 @@ func without(all, others []string) []string {
 
 func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 	ctx, options := t.Context(), clustertest.Options{Stores: []string{"shared", "orders", "billing"}, Routers: 3}
+	release := buildRelease(t)
 	fresh := clustertest.Start(t, options)
 	beginMoves(t, fresh)
 	wanted := map[string][]string{}
@@ -123,7 +140,7 @@ func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 	}
 	require.NoError(t, fresh.Dev.Down())
 
-	c := clustertest.StartWith(t, buildRelease(t), options.Stores, options.Routers)
+	c := clustertest.StartWith(t, release(), options.Stores, options.Routers)
 	beginMoves(t, c)
 
 	t.Log("some nodes and control members roll, and new processes wait for the old")

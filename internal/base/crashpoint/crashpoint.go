@@ -7,10 +7,10 @@ package crashpoint
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strconv"
 	"strings"
 	"syscall"
-	"time"
 )
 
 // Env is the variable that names the directory.
@@ -37,6 +37,8 @@ func Hit(point string) {
 	if strings.TrimSpace(string(action)) == "pause" {
 		signal = syscall.SIGSTOP
 	}
-	_ = syscall.Kill(os.Getpid(), signal)
-	time.Sleep(20 * time.Millisecond) // another thread may take the signal; do not run ahead of it
+	// A signal to the process may be left to another thread, while this one runs past the point.
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	_ = syscall.Tgkill(os.Getpid(), syscall.Gettid(), signal)
 }
