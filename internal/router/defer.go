@@ -79,14 +79,22 @@ func (s *session) studyHotUse(r *request) bool {
 	}
 	if u.Kind == shape.Insert {
 		d.study.inserted(u, r.Plan)
-	} else if at := s.view.Place(u.Table.Group).Store; at != nil {
-		s.countOnRows(u, at)
-		d.study.updated(u, r.alone)
+	} else {
+		s.studyUpdate(u, r.alone)
 	}
 	if u.Kind == shape.Lock {
 		return false
 	}
 	return d.any() || u.Kind == shape.Update && s.hot.heat.Hot(table) || !r.alone && !d.study.isHot(s.hot.heat) && u.habit.Leads(s.hot.heat)
+}
+
+// studyUpdate notes an update or a lock. In a flip or a failover the router may know of no owner yet. The update then
+// waits for one, and may still be deferred.
+func (s *session) studyUpdate(u *hotUse, alone bool) {
+	if at := s.view.Place(u.Table.Group).Store; at != nil {
+		s.countOnRows(u, at)
+	}
+	s.tx.deferral.study.updated(u, alone)
 }
 
 func (s *session) countOnRows(u *hotUse, at *store.Store) {

@@ -1,0 +1,22 @@
+package router
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/hot"
+	"cleave/internal/hot/shape"
+	"cleave/internal/router/view"
+	"cleave/internal/sql/catalog"
+)
+
+// Whatever follows a deferred update consults the habit of the transaction's first.
+func TestAnUpdateIsStudiedWhileItsGroupHasNoKnownOwner(t *testing.T) {
+	stock := &catalog.Relation{Qualified: "public.stock", Group: 1}
+	u := &hotUse{template: &template{Statement: &shape.Statement{Kind: shape.Update, Table: stock}, habit: &hot.Habit{}}}
+	s := &session{view: &view.View{}}
+	s.studyUpdate(u, false)
+	require.Same(t, u.habit, s.tx.deferral.study.first)
+	require.Equal(t, []string{"public.stock"}, s.tx.deferral.study.tables)
+}
