@@ -119,6 +119,9 @@ func (s *session) perform(r *request) (string, error) {
 	case analyze.TwoPhase:
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "a router does not take PREPARE TRANSACTION, COMMIT PREPARED or ROLLBACK PREPARED")
 	}
+	if tag, done, err := s.runWrites(r); done {
+		return tag, err
+	}
 	return s.run(r)
 }
 

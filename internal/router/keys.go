@@ -76,6 +76,14 @@ func (s *session) checkKeysAfter(r *request) error {
 	return s.checkKeys()
 }
 
+// withoutRows takes back what a write has returned since sent, if its keys have failed it. PostgreSQL checks them first.
+func (s *session) withoutRows(r *request, sent, flushes int, err error) error {
+	if err != nil && s.flushes == flushes && r.Kind >= analyze.Insert && r.Kind <= analyze.Merge {
+		s.out = appendNotices(s.out[:sent], slices.Clone(s.out[sent:]))
+	}
+	return err
+}
+
 // explainViolation follows a statement that has failed, perhaps only because a cascade to another store had yet to run.
 func (s *session) explainViolation(r *request, err error) error {
 	if e := s.tx.keys.enforcer; e != nil && r.Notes {

@@ -54,7 +54,7 @@ func (s *session) convoyFor(p *part, r *request) *convoy {
 	c := &convoy{s: s, at: p.store, marks: p.store.Last().State}
 	unread, unnamed, mixed := wire.Fields{Rest: s.in.Unread()}, s.statements[""], false
 	for {
-		f, ok := s.readFollower(&unread, unnamed)
+		f, ok := s.readFollower(&unread, unnamed, isPlainRead)
 		if !ok {
 			break
 		}
@@ -75,8 +75,8 @@ func (s *session) convoyFor(p *part, r *request) *convoy {
 	return c
 }
 
-// readFollower takes the next execution, if that is a whole plain read and nothing about it is in doubt.
-func (s *session) readFollower(unread *wire.Fields, unnamed *statement) (f follower, ok bool) {
+// readFollower takes the next execution, if that is whole and plain, and nothing about it is in doubt.
+func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain func(*analyze.Plan) bool) (f follower, ok bool) {
 	kind, body := unread.Message()
 	if f.parsed = kind == 'P'; f.parsed {
 		if unnamed = readParse(&body); body.Err() != nil || unnamed.name != "" || wire.NeedsConverting(unnamed.text, s.env.encoding) ||
@@ -92,7 +92,7 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement) (f follo
 	if name := f.readArguments(&body); len(name) > 0 {
 		st = s.statements[string(name)]
 	}
-	if body.Err() != nil || st == nil || f.parsed && st != unnamed || !s.mayFollow(st) {
+	if body.Err() != nil || st == nil || f.parsed && st != unnamed || !plain(st.Plan) || !s.mayFollow(st) {
 		return f, false
 	}
 	f.use(st)
@@ -100,11 +100,12 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement) (f follo
 		f.describe = true
 		kind, body = unread.Message()
 	}
-	return f, kind == 'E' && string(body.Rest) == "\x00\x00\x00\x00\x00"
+	name, maxRows := body.CString(), body.Uint(4)
+	return f, kind == 'E' && body.Err() == nil && len(name) == 0 && (maxRows == 0 || returnsNothing(st.Plan))
 }
 
 func (s *session) mayFollow(st *statement) bool {
-	return st.analyzer == s.view.Analyzer && isPlainRead(st.Plan) && slices.Equal(st.Path, s.env.path) &&
+	return st.analyzer == s.view.Analyzer && slices.Equal(st.Path, s.env.path) &&
 		(st.accepted || st.name == "") && (st.description == nil || st.description.schema == s.schemaStamp())
 }
 

@@ -47,7 +47,7 @@ func (s *session) run(r *request) (string, error) {
 			tag, err = s.runAcross(slices.Clone(homes), r)
 		}
 		if err == nil {
-			return tag, s.afterStatement(r)
+			return tag, s.withoutRows(r, sent, flushes, s.afterStatement(r))
 		}
 		if failedAt.IsZero() {
 			failedAt = time.Now()

@@ -38,6 +38,17 @@ func (r *Reader) Unread() []byte { return r.buf[r.start:r.end] }
 // Skip drops the first n of them.
 func (r *Reader) Skip(n int) { r.start += n }
 
+// More reads once, with room for at least as many bytes again as are unread.
+func (r *Reader) More() error {
+	if unread := r.Unread(); len(r.buf)-r.end < max(len(unread), readerSize) {
+		r.buf = make([]byte, 3*max(len(unread), readerSize))
+		r.start, r.end = 0, copy(r.buf, unread)
+	}
+	got, err := r.src.Read(r.buf[r.end:])
+	r.end += got
+	return err
+}
+
 // Next returns the next message. Its body is overwritten by the following call of any method.
 func (r *Reader) Next() (kind byte, body []byte, err error) {
 	kind, body, err = r.Peek()

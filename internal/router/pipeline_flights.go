@@ -1,0 +1,227 @@
+package router
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/store"
+)
+
+var writePipelines = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "cleave_write_pipelines_total", Help: "Round trips that took several of a client's pipelined writes to a store.",
+})
+
+var (
+	beforeLeg = wire.Query{SQL: "SAVEPOINT cleave_pipeline"}
+	keepLeg   = wire.Query{SQL: "RELEASE cleave_pipeline"}
+	undoLeg   = wire.Query{SQL: "ROLLBACK TO cleave_pipeline"}
+)
+
+// runWrites sends the client the answers of r and of the writes that follow it, tags included. If done is false, none has run.
+func (s *session) runWrites(r *request) (tag string, done bool, err error) {
+	entered := len(s.tx.entered)
+	w := s.writesFor(r)
+	if w == nil {
+		s.leaveGroups(entered)
+		return "", false, nil
+	}
+	s.tx.queried = true
+	w.markParents()
+	planned, keys := s.view, s.enforcer().Pipeline()
+	end := len(w.steps) // of those that have succeeded
+	var failed []*store.Store
+	for i, l := range w.legs {
+		stopped, refusal := w.fly(l, end, keys)
+		if refusal == nil {
+			continue
+		}
+		passing, refusal := s.diagnose(refusal, []*store.Store{l.store}, planned)
+		if passing && w.undo(w.legs[:i+1]) {
+			s.leaveGroups(entered)
+			return "", false, nil
+		}
+		if _, refused := errors.AsType[*pgconn.PgError](refusal); passing || !refused || s.ctx.Err() != nil || w.revive(l) != nil {
+			return w.answer(0, refusal) // no key can be checked
+		}
+		end, err, failed = stopped, s.explainShell(l.store, w.steps[stopped].request, refusal), append(failed, l.store)
+	}
+	if at, orphan := keys.Check(s.ctx, min(end+1, len(w.steps)), failed); orphan != nil {
+		end, err = at, orphan
+	}
+	if err = s.afterKeyChecks(err); err != nil {
+		return w.answer(end, err)
+	}
+	if err := s.afterStatement(r); err != nil {
+		return w.answer(0, err)
+	}
+	return w.answer(end, nil)
+}
+
+func (w *writes) markParents() {
+	for _, l := range w.legs {
+		l.untouched = w.s.untouched([]*store.Store{l.store})
+		for _, table := range l.whole.Writes {
+			for _, key := range table.ForeignKeys {
+				if other := w.legOf(w.s.view.Place(key.Parent.Group).Store); key.StandIn && other != nil {
+					other.parents = true
+				}
+			}
+		}
+	}
+}
+
+// undo takes the legs back, if their stores had nothing else of the transaction.
+func (w *writes) undo(legs []*leg) bool {
+	if slices.ContainsFunc(legs, func(l *leg) bool { return !l.untouched }) {
+		return false
+	}
+	for _, l := range legs {
+		w.s.drop(l.part)
+	}
+	w.s.enforcer().Abandon()
+	return true
+}
+
+// revive lets the keys' checks read a store that has refused a statement.
+func (w *writes) revive(l *leg) (err error) {
+	if l.parents {
+		_, err = w.s.exec(l.part, undoLeg, keepLeg)
+	}
+	return err
+}
+
+// fly runs a leg's steps before end. With an error it returns the number of the step that has failed.
+func (w *writes) fly(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
+	s, p, whole := w.s, l.part, &l.whole
+	steps := slices.DeleteFunc(slices.Clone(l.steps), func(st *step) bool { return st.number >= end })
+	if len(steps) == 0 {
+		return end, nil
+	}
+	sink := &recorder{s: s, keys: keys, steps: steps}
+	_, err := s.watching(p, whole, func() (string, error) {
+		if err := s.awaitWindows(p, whole); err != nil {
+			return "", err
+		}
+		s.noteUse(p, whole)
+		if err := s.open(p); err != nil {
+			return "", err
+		}
+		w.queue(l, steps)
+		writePipelines.Inc()
+		results, err := s.fly(p, sink)
+		if err != nil {
+			return "", err
+		}
+		if whole.readsTime {
+			s.tx.clock.now = results[len(steps)].Rows[0][0]
+		}
+		if whole.readsDrawn {
+			s.keepDrawn(results[len(results)-1])
+		}
+		return "", nil
+	})
+	if errors.Is(err, errMarksChanged) {
+		return steps[0].number, err
+	}
+	return sink.current().number, err
+}
+
+func (w *writes) queue(l *leg, steps []*step) {
+	s, p, whole := w.s, l.part, &l.whole
+	s.queueAhead(p, whole)
+	if l.reorder && draws(whole.Plan) {
+		s.tx.draws[len(s.tx.draws)-1].doubtful = true
+	}
+	if l.parents {
+		p.ranAhead++
+		p.conn.QueueSilent(&beforeLeg)
+		p.conn.QueueSilent(&foreignkey.TellAllParents)
+	}
+	for _, st := range steps {
+		st.ranAt = p
+		p.conn.QueueRelay(&st.query, wire.Portal{Describe: st.portal.Describe, Tagged: true})
+	}
+	if whole.readsTime = s.startClock(p, whole); whole.readsTime {
+		p.conn.Queue(&nowQuery)
+	}
+	if whole.readsDrawn = s.readsBackAtOnce(whole); whole.readsDrawn {
+		p.conn.Queue(new(drawnQuery(whole.Plan)))
+	}
+	if l.parents {
+		p.conn.QueueSilent(&foreignkey.TellFewParents)
+		p.conn.QueueSilent(&keepLeg)
+	}
+}
+
+// answer sends the answers of the steps before end, and then returns the next one's error.
+func (w *writes) answer(end int, err error) (string, bool, error) {
+	s, first := w.s, w.steps[0].request
+	for _, st := range w.steps[:min(end+1, len(w.steps))] {
+		if st.number > 0 {
+			w.begin()
+		}
+		if st.number < end {
+			s.out = append(s.out, st.answer...)
+		} else {
+			s.out = appendNotices(s.out, st.answer)
+		}
+	}
+	if first.convoy = &w.convoy; err == nil {
+		return sentTag, true, nil
+	}
+	if end > 0 {
+		s.recordStatement(first)
+	}
+	s.attempt.plan, first.rewritten = w.steps[end].Plan, w.steps[end].rewritten
+	s.missPending()
+	for _, l := range w.legs { // it may have drawn for later steps
+		if draws(l.whole.Plan) {
+			s.miss(l.whole.Plan)
+		}
+	}
+	return "", true, err
+}
+
+// appendNotices appends what a statement that has failed sends ahead of its error.
+func appendNotices(out, answer wire.Buffer) wire.Buffer {
+	for messages := (wire.Fields{Rest: answer}); len(messages.Rest) > 0; {
+		if kind, body := messages.Message(); kind == 'N' || kind == 'T' || kind == 'n' {
+			out.Message(kind, body.Rest)
+		}
+	}
+	return out
+}
+
+// recorder is the wire.Sink that keeps each step's answer.
+type recorder struct {
+	s     *session
+	keys  *foreignkey.Pipeline
+	steps []*step
+	done  int
+}
+
+func (rec *recorder) current() *step { return rec.steps[min(rec.done, len(rec.steps)-1)] }
+
+func (rec *recorder) Message(kind byte, body []byte) error {
+	if rec.current().answer.Message(kind, body); kind == 'C' {
+		rec.done++
+	}
+	return nil
+}
+
+func (rec *recorder) Notice(n *pgconn.Notice) {
+	if st := rec.current(); n.Code == sqlstate.KeyNote {
+		rec.keys.Note(st.number, n)
+	} else {
+		st.answer.Notice((*pgconn.Notice)(wire.Encoded((*pgconn.PgError)(n), rec.s.env.encoding)))
+	}
+}
+
+func (*recorder) CopyIn([]byte, func([]byte) error) {}

@@ -1,0 +1,225 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// When a client has pipelined plain writes, each store gets its share in one flight, and their keys are checked together.
+// The answers are held until then, and end at the first statement that fails. That fails the transaction, so later ones
+// that have run leave nothing behind but gaps in sequences.
+//
+// They are either inserts that read nothing, whose order between stores matters only to their keys, or writes of one
+// table, which one barrier covers. This file chooses them, and pipeline_flights.go runs them.
+
+const (
+	maxPipeline = 1 << 20          // bytes of the client's messages
+	pipelineGap = time.Millisecond // how long the rest of a pipeline may take to arrive
+
+	// maxSavepoints counts the same savepoints as maxAhead. Each of these saves far more.
+	maxSavepoints = 32
+)
+
+// writes is a client's write with its followers.
+type writes struct {
+	convoy
+	steps []*step // the first write, and then each follower's
+	legs  []*leg  // in the order of their first steps
+
+	mixed bool // some step is not blind
+}
+
+// step is one of the statements.
+type step struct {
+	*request
+	number int
+	answer wire.Buffer
+}
+
+// leg is the statements of one store.
+type leg struct {
+	*part
+	steps   []*step
+	whole   request // does all that they do
+	parents bool    // the store has parents for another leg's keys
+	reorder bool    // its steps have moved past an earlier leg's
+
+	untouched bool
+}
+
+// isPlainWrite says whether a statement writes one table, reads no other, and leaves nothing to the router but new children.
+func isPlainWrite(p *analyze.Plan) bool {
+	if p == nil || p.Kind < analyze.Insert || p.Kind > analyze.Delete || len(p.Writes) != 1 || len(p.Locks)+len(p.Settings)+len(p.Disturbs) > 0 || p.Name != "" ||
+		cmp.Or(p.Opaque, p.SessionState, p.Temp, p.HiddenDDL, p.HiddenListen, p.HiddenTiming, p.HiddenLock, p.Advisory, p.Notifies, p.Catches, p.LastValue,
+			p.SystemCatalog, p.SequenceList, p.Unknown, p.Private, p.BackendPID, p.LargeObjects, p.RuleSelects, p.Time.Own, p.Time.Cascades != nil) {
+		return false
+	}
+	table, state := p.Writes[0], p.State
+	state.Nextval = false
+	return !state.Any() && (p.Blind || returnsNothing(p)) && !hasDeferrableTrigger(table) && !slices.ContainsFunc(p.Changes, removesParents) &&
+		!slices.ContainsFunc(p.Reads, func(rel *catalog.Relation) bool { return rel != table }) &&
+		!slices.ContainsFunc(p.Sequences, func(rel *catalog.Relation) bool { return rel.Group != table.Group })
+}
+
+// returnsNothing says whether a statement is a write without rows, to which a row limit makes no difference.
+func returnsNothing(p *analyze.Plan) bool {
+	return p.Kind != analyze.Select && !strings.Contains(strings.ToLower(p.Shape), "returning")
+}
+
+func removesParents(change analyze.Change) bool {
+	return slices.ContainsFunc(change.Table.ReferencedBy, func(key *catalog.ForeignKey) bool {
+		return key.StandIn && (change.Deleted || slices.ContainsFunc(key.ParentColumns, func(c *catalog.Column) bool {
+			return c.Generated || slices.Contains(change.Columns, c)
+		}))
+	})
+}
+
+// writesFor returns nil if no write can go along with r.
+func (s *session) writesFor(r *request) *writes {
+	tx := &s.tx
+	if r.next != 'B' && r.next != 'P' || !isPlainWrite(r.Plan) || r.portal.MaxRows > 0 && !returnsNothing(r.Plan) || tx.keepsSnapshot() ||
+		tx.changedSchema || tx.deferral.any() || len(s.pinned) > 0 || s.env.timeouts.statement > 0 || tx.keys.enforcer != nil && tx.keys.enforcer.Pending() {
+		return nil
+	}
+	w := &writes{convoy: convoy{s: s}}
+	for unnamed, end := s.statements[""], 0; end < maxPipeline; {
+		unread := wire.Fields{Rest: s.in.Unread()[end:]}
+		f, ok := s.readFollower(&unread, unnamed, isPlainWrite)
+		if !ok && isCutShort(s.in.Unread()[end:]) && s.readMore() {
+			continue
+		}
+		if !ok || len(w.steps) == 0 && !w.lead(r) || !w.follow(&f) {
+			break
+		}
+		if f.parsed {
+			unnamed = f.statement
+		}
+		end = s.in.Buffered() - len(unread.Rest)
+		f.end = end
+		w.followers = append(w.followers, f)
+	}
+	if len(w.followers) == 0 {
+		return nil
+	}
+	return w
+}
+
+// isCutShort says whether messages end before an execution does.
+func isCutShort(messages []byte) bool {
+	unread := wire.Fields{Rest: messages}
+	for range 4 {
+		if kind, _ := unread.Message(); unread.Err() != nil || kind != 'P' && kind != 'B' && kind != 'D' {
+			break
+		}
+	}
+	return unread.Err() != nil
+}
+
+func (s *session) readMore() bool {
+	_ = s.client.SetReadDeadline(time.Now().Add(pipelineGap))
+	err := s.in.More()
+	_ = s.client.SetReadDeadline(time.Time{})
+	return err == nil
+}
+
+func (w *writes) lead(r *request) bool {
+	at := w.storeFor(r)
+	if at == nil {
+		return false
+	}
+	w.add(r, at)
+	w.s.startClock(w.legs[0].part, r)
+	return true
+}
+
+func (w *writes) follow(f *follower) bool {
+	s := w.s
+	r := &request{Statement: f.statement.Statement, query: f.query, portal: wire.Portal{Describe: f.describe}}
+	if (w.mixed || !r.Blind) && slices.ContainsFunc(w.legs, func(l *leg) bool { return len(l.whole.Writes) > 1 || l.whole.Writes[0] != r.Writes[0] }) {
+		return false
+	}
+	at := w.storeFor(r)
+	if at == nil || !w.admits(r.Writes[0], at) || s.studyHotUse(r) || s.adapt(r) != nil { // by itself it will meet the same error
+		return false
+	}
+	w.add(r, at)
+	return true
+}
+
+// storeFor enters the group of a statement's table and returns its store, or nil if the statement must run by itself.
+func (w *writes) storeFor(r *request) *store.Store {
+	s, table := w.s, r.Writes[0]
+	if at := s.view.Place(table.Group).Store; at == nil || !at.Last().Valid() || !r.Blind && s.hot.heat.Hot(table.Qualified) {
+		return nil
+	}
+	at, err := s.owner(table, true)
+	if err != nil || s.isStale(table) || len(w.steps) > 0 && s.isStale(w.steps[0].Writes[0]) {
+		return nil
+	}
+	for _, key := range table.ForeignKeys { // a refusal would leave no connection that sees its parents
+		if key.StandIn && s.view.Place(key.Parent.Group).Store == at {
+			return nil
+		}
+	}
+	return at
+}
+
+// admits says whether a table of a store can be written along with the steps so far.
+func (w *writes) admits(table *catalog.Relation, at *store.Store) bool {
+	if len(w.legs) == 1 && w.legs[0].store == at {
+		return true
+	}
+	if w.legs[len(w.legs)-1].store != at && w.legOf(at) != nil && w.s.asksForSequences() || w.s.tx.part(at).ranAhead >= maxSavepoints {
+		return false
+	}
+	inexact := func(child, parent *catalog.Relation) bool {
+		return slices.ContainsFunc(child.ForeignKeys, func(key *catalog.ForeignKey) bool {
+			return key.StandIn && key.Parent.Root == parent && !foreignkey.Exact(key)
+		})
+	}
+	return !slices.ContainsFunc(w.legs, func(l *leg) bool {
+		return l.ranAhead >= maxSavepoints ||
+			slices.ContainsFunc(l.whole.Writes, func(other *catalog.Relation) bool { return inexact(table, other) || inexact(other, table) })
+	})
+}
+
+func (w *writes) legOf(at *store.Store) *leg {
+	if i := slices.IndexFunc(w.legs, func(l *leg) bool { return l.store == at }); i >= 0 {
+		return w.legs[i]
+	}
+	return nil
+}
+
+func (w *writes) add(r *request, at *store.Store) {
+	l := w.legOf(at)
+	if l == nil {
+		l = &leg{part: w.s.tx.part(at)}
+		l.whole.Plan = &analyze.Plan{Kind: r.Kind, MayWrite: true, Blind: true}
+		w.legs = append(w.legs, l)
+	}
+	for _, later := range w.legs[slices.Index(w.legs, l)+1:] {
+		later.reorder = true
+	}
+	st := &step{request: r, number: len(w.steps)}
+	w.steps, l.steps, w.mixed = append(w.steps, st), append(l.steps, st), w.mixed || !r.Blind
+	p := l.whole.Plan
+	p.Reads, p.Writes, p.Sequences = union(p.Reads, r.Reads), union(p.Writes, r.Writes), union(p.Sequences, r.Sequences)
+	p.Blind, p.State.Nextval = p.Blind && r.Blind, p.State.Nextval || r.State.Nextval
+}
+
+func union(all, more []*catalog.Relation) []*catalog.Relation {
+	for _, rel := range more {
+		if !slices.Contains(all, rel) {
+			all = append(all, rel)
+		}
+	}
+	return all
+}
