@@ -191,10 +191,25 @@ func (s *session) sendCommit(p *part, queries ...wire.Query) error {
 func (s *session) commitAcross(voters []*part) error {
 	decider := chooseDecider(voters, s.tx.deferral.study.tables)
 	prepared := slices.DeleteFunc(slices.Clone(voters), func(p *part) bool { return p == decider })
+	var readers sync.WaitGroup
+	defer readers.Wait()
 	return s.commitWith(prepared, decider, func(_ context.Context, id xact.ID) error {
 		defer s.tx.deferral.queue.End() // the decider's rows are free
-		return s.sendCommit(decider, s.committer.Decide(id))
+		err := s.sendCommit(decider, s.committer.Decide(id))
+		if err == nil {
+			s.endAfterDecision(voters, &readers)
+		}
+		return err
 	})
+}
+
+// endAfterDecision starts to end the parts that have only read, while the prepared ones commit. Their table locks had to outlast the decision.
+func (s *session) endAfterDecision(voters []*part, ended *sync.WaitGroup) {
+	for _, p := range s.tx.parts {
+		if !slices.Contains(voters, p) && !s.tx.changedSettings && p.conn != nil && !p.conn.Pinned() && !p.lost() && p.conn.TxStatus == 'T' {
+			ended.Go(func() { _, _ = p.conn.Exec(context.Background(), commitQuery) })
+		}
+	}
 }
 
 // commitWith prepares some parts, lets decide commit the decider's with the decision, and finishes the rest.

@@ -193,6 +193,12 @@ func TestReadByKeyNeedsNoBarrierUnlessItsRowIsBusy(t *testing.T) {
 			require.Equal(t, before, waits(), "a quiet row has waited for a barrier")
 		}
 		require.Equal(t, test.want, read(test.id), test.change)
+		if test.before == `BEGIN` {
+			runAll(t, reader, `INSERT INTO keyed VALUES (9, 9)`, `SELECT FROM keyed WHERE id = 9 FOR KEY SHARE`)
+			before = waits()
+			require.Equal(t, []int{9}, read(9))
+			require.Equal(t, before, waits(), "the reader's own row has waited for a barrier")
+		}
 		runAll(t, reader, `ROLLBACK`)
 		w.Resume("router-1")
 		require.NoError(t, <-done)

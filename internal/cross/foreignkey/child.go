@@ -15,6 +15,7 @@ import (
 func (e *Enforcer) checkNoted(ctx context.Context) error {
 	noted := e.noted
 	e.noted, e.count = nil, 0
+	e.startProbes(ctx, noted)
 	for _, w := range noted {
 		if err := e.checkWritten(ctx, w); err != nil {
 			return err
@@ -23,14 +24,43 @@ func (e *Enforcer) checkNoted(ctx context.Context) error {
 	return nil
 }
 
+// startProbes looks for the parents of all keys but the first, which is about to be checked, so that they share its wait.
+func (e *Enforcer) startProbes(ctx context.Context, keys []*written) {
+	if len(keys) < 2 || e.tx.RepeatableRead() {
+		return
+	}
+	for _, w := range keys[1:] {
+		if e.isDeferred(w.key) || len(w.tokens) == 0 || len(w.tokens) > maxShared {
+			continue
+		}
+		if owner, err := e.tx.Owner(ctx, w.key.Parent); err != nil {
+			return // the key's own check will meet it
+		} else if !e.tx.Wrote(owner) {
+			w.probe = e.prober.join(e.tx.Client(), owner, w.key, w.tokens)
+		}
+	}
+}
+
+// hasParents says whether startProbes has found every parent, beyond doubt.
+func (w *written) hasParents(ctx context.Context) bool {
+	if w.probe == nil {
+		return false
+	}
+	d, err := w.probe.await(ctx, w.tokens)
+	return err == nil && len(d.keys) == 0
+}
+
 func (e *Enforcer) checkWritten(ctx context.Context, w *written) error {
 	if e.isDeferred(w.key) {
 		e.postpone(check{id: w.key.StandInID, tokens: w.tokens})
 		return nil
 	}
-	allFound, err := e.checkChildren(ctx, w.key, w.tokens)
-	if err != nil {
-		return err
+	allFound := w.hasParents(ctx)
+	if !allFound {
+		var err error
+		if allFound, err = e.checkChildren(ctx, w.key, w.tokens); err != nil {
+			return err
+		}
 	}
 	if !allFound && w.early {
 		return errInFunction(w.key, "writes a row of %s that has no parent, and takes it back", w.key.Child)

@@ -110,6 +110,7 @@ type written struct {
 	tokens []string
 	seen   map[string]struct{} // made when tokens is too long to search
 	nested bool                // some note came from inside a function, which may have rolled back its write and lock
+	probe  *round              // for their parents, if it has begun ahead of their check
 
 	early     bool // an application's function wrote a child whose parent it had not added
 	overtaken bool // and the parents changed after that

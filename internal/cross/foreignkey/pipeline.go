@@ -137,7 +137,11 @@ func (p *Pipeline) missing(ctx context.Context) (map[parent]bool, error) {
 		}
 	}
 	missing := map[parent]bool{}
+	p.e.startProbes(ctx, sought)
 	for _, w := range sought {
+		if w.hasParents(ctx) {
+			continue
+		}
 		for chunk := range slices.Chunk(w.tokens, batch) {
 			tokens, err := p.e.missingParents(ctx, w.key, chunk)
 			if err != nil {

@@ -5,15 +5,21 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/testkit/pgtest"
 )
 
@@ -174,4 +180,85 @@ func randomPipeline(random *rand.Rand) []piped {
 		statements[i] = kinds[random.IntN(len(kinds))]()
 	}
 	return statements
+}
+
+// Writers pipeline orders with their bills, while another client removes the buyers that they refer to.
+func TestPipelinesStayWholeThroughFlipsAndFailovers(t *testing.T) {
+	c := startWith(t, 3)
+	exec(t, c.Connect(0), `CREATE TABLE a_buyer AS SELECT generate_series(1, 100000) AS id; ALTER TABLE a_buyer ADD PRIMARY KEY (id);
+		CREATE TABLE b_order (id int PRIMARY KEY, buyer int REFERENCES a_buyer); CREATE TABLE c_bill ("order" int REFERENCES b_order)`)
+	const size = 5
+	var next, placed atomic.Int64
+	var outcomes sync.Map // of each pipeline, by its number
+	var stopped atomic.Bool
+	var clients errgroup.Group
+	stop := sync.OnceFunc(func() {
+		stopped.Store(true)
+		require.NoError(t, clients.Wait())
+	})
+	defer stop()
+	repeat := func(work func() error) {
+		clients.Go(func() error {
+			for !stopped.Load() {
+				if err := work(); err != nil && !slices.Contains([]string{"23503", sqlstate.Retry, "40P01", sqlstate.OutcomeUnknown}, sqlstate.Of(err)) {
+					return err
+				}
+			}
+			return nil
+		})
+	}
+	remover := c.Connect(1)
+	repeat(func() error {
+		_, err := remover.Exec(t.Context(), `DELETE FROM a_buyer WHERE id = $1`, next.Load()/4*4+4)
+		return err
+	})
+	for i := range 3 {
+		writer := c.Connect(i % 2)
+		repeat(func() error {
+			n := next.Add(1)
+			var batch pgx.Batch
+			for id := n * size; id < (n+1)*size; id++ {
+				batch.Queue(`INSERT INTO b_order VALUES ($1, $2)`, id, n+1+id%2)
+				batch.Queue(`INSERT INTO c_bill VALUES ($1)`, id)
+			}
+			err := writer.SendBatch(t.Context(), &batch).Close()
+			if outcomes.Store(n, sqlstate.Of(err)); err == nil {
+				placed.Add(1)
+			}
+			return err
+		})
+	}
+	goesOn := func() {
+		before := placed.Load()
+		require.Eventually(t, func() bool { return placed.Load() > before+20 }, time.Minute, 10*time.Millisecond)
+	}
+	forEachGroup(c, "move")
+	forEachGroup(c, "flip")
+	for _, store := range []string{"b", "c", "a"} {
+		goesOn()
+		c.Kill(c.Primary(store).Name)
+	}
+	goesOn()
+	stop()
+
+	reader := c.Connect(0)
+	require.Positive(t, c.Metric("router-1", "cleave_write_pipelines_total"))
+	require.Zero(t, count(t, reader, `SELECT count(*) FROM b_order WHERE NOT EXISTS (SELECT FROM a_buyer b WHERE b.id = buyer)`))
+	require.Equal(t, count(t, reader, `SELECT count(*) FROM b_order`), count(t, reader, `SELECT count(*) FROM c_bill`))
+	rows, _ := reader.Query(t.Context(), `SELECT id / $1, count(*) FROM b_order JOIN c_bill ON "order" = id GROUP BY 1`, size)
+	stored := map[int64]int{}
+	var n int64
+	var orders int
+	_, err := pgx.ForEachRow(rows, []any{&n, &orders}, func() error { stored[n] = orders; return nil })
+	require.NoError(t, err)
+	for n := int64(1); n <= next.Load(); n++ {
+		switch code, _ := outcomes.Load(n); code {
+		case "":
+			require.Equal(t, size, stored[n], "pipeline %d was confirmed", n)
+		case sqlstate.OutcomeUnknown:
+			require.Contains(t, []int{0, size}, stored[n])
+		default:
+			require.Zero(t, stored[n], "pipeline %d failed with %s", n, code)
+		}
+	}
 }

@@ -144,7 +144,6 @@ const (
 const (
 	snapshotSQL = "pg_catalog.pg_current_snapshot()::pg_catalog.text"
 	versionsSQL = "pg_catalog.string_agg(pg_catalog.concat(version, ' ', locker), ';')"
-	ownSQL      = "coalesce(maker = pg_catalog.pg_current_xact_id_if_assigned()::pg_catalog.xid, false)"
 )
 
 // version returns a select list that tells a version of row t from every other, and gives its xmax.
@@ -175,7 +174,7 @@ func (c *compiler) writeLook(f *fetch, s *scan, source arraySource, slots *[]slo
 	}
 	if keys := s.keyCount(source); keys != "" {
 		f.look.keyed, elements = true, append(elements, "t.xmin AS maker")
-		results = append(results, "count(*) = "+keys, "bool_and("+ownSQL+")", "bool_and("+ownSQL+" OR "+quietSQL("locker")+")")
+		results = append(results, "count(*) = "+keys, "bool_and("+madeHereSQL("maker")+")", "bool_and("+madeHereSQL("maker")+" OR "+quietSQL("locker")+")")
 	}
 	sql := "SELECT " + strings.Join(results, ", ") + s.few(strings.Join(elements, ", "), source)
 	f.query = c.statement(sql, *slots...)

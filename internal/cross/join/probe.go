@@ -15,6 +15,7 @@ import (
 //
 // A transaction that is visible anywhere is at least prepared everywhere. So if the key has a row, and no transaction
 // that is under way has locked or changed it, then a barrier would find nothing to wait for that could change the answer.
+// Nor would it for a row that the reader's own transaction has written.
 type Probe struct {
 	Query wire.Query // goes ahead of the statement
 	// Holds says whether its result lets the statement's answer stand.
@@ -81,7 +82,7 @@ func compileProbe(ctx context.Context, r *Request, own wire.Query) (*plan, error
 		return nil, err
 	}
 	if len(s.values) == len(conjuncts(c.tree.GetSelectStmt().WhereClause)) && s.keyCount(nil) != "" {
-		p.final = c.statement("SELECT " + quietSQL("t.xmax") + s.selection(nil))
+		p.final = c.statement("SELECT " + madeHereSQL("t.xmin") + " OR " + quietSQL("t.xmax") + s.selection(nil))
 		if c.err == nil && !p.final.uses[c.number(clockParam)] {
 			p.misses.Store(0)
 		}
@@ -110,6 +111,11 @@ func (c *compiler) isPointRead() bool {
 	}
 	return !slices.ContainsFunc(slices.Concat(n.TargetList, n.SortClause), computed) &&
 		!slices.ContainsFunc(conjuncts(n.WhereClause), func(part *pg.Node) bool { return !isEquality(part.GetAExpr()) })
+}
+
+// madeHereSQL is true only if the row with this xmin was written by the running transaction.
+func madeHereSQL(xmin string) string {
+	return "coalesce(" + xmin + " = pg_catalog.pg_current_xact_id_if_assigned()::pg_catalog.xid, false)"
 }
 
 // quietSQL is true only if no transaction that is under way has locked or changed the row with this xmax.
