@@ -45,6 +45,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [whole-run](whole-run.md) | What does the benchmark measure, and how is it repeated on several machines? |
 | [checkouts](checkouts.md) | How is the hot-row path shown to suit checkouts that nobody tuned it for? |
 | [proxy](proxy.md) | What does a router cost a small query? |
+| [ordinary-round-trips](ordinary-round-trips.md) | How many round trips do a batch of writes and a checkout without rivals need? |
 | [hot-rows](hot-rows.md) | How do thousands of orders a second share one stock row? |
 | [batches](batches.md) | Where did a batch's time go on separate machines? |
 | [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |

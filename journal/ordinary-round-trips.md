@@ -51,7 +51,8 @@ The longer form also reads prices, reads its order, and updates it.
 
 We expected to find `BEGIN`, the fence or the time in trips of their own. None was. The read of its own order missed because the
 lines' foreign key had locked the row; a row that the reader has written now counts as quiet. The reading part now ends while the prepared ones commit.
-A statement with several keys to other stores now probes for them at once, which these checkouts do not show.
+A statement with several keys to other stores now probes for them at once, which these checkouts do not show, and which is not measured.
+The last column is counted from the steps: under load the read fell from 3.1 to 1.3, and the long form's commit from 1.0 above the short form's to 0.3.
 
 **The floor.** The short form makes 8 trips to the router, so with R for a round trip and W for the wait for standbys it takes 19 R + 3 W, against
 8 R + W. While a store answers each statement, the least is 17 R + 3 W. So 1.8 times direct is out of reach by removing
