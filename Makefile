@@ -15,6 +15,8 @@ TIMED_PARALLEL ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) < 16 ? 2 : 4 )))
 # node starts whole stores, and replicate is slow enough without it.
 CLUSTERED = $(TIMED) cleave/internal/node cleave/internal/move/replicate $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
 	awk '/testkit.clustertest|ops.dev/ {print $$1}')
+# These take longest, so they start first.
+LONGEST := $(addprefix cleave/,internal/router internal/move/mover internal/cross/foreignkey test/differential internal/move/replicate)
 RACED_SALE := TestHotRowSellsOutExactly
 
 # Runs a command with PostgreSQL's programs at hand, installing them if need be.
@@ -31,7 +33,7 @@ race:
 	$(WITH_POSTGRES) go test -race $(TESTFLAGS) ./internal/router -run '^$(RACED_SALE)$$'
 
 test: race
-	$(WITH_POSTGRES) go test -p $(PACKAGES) -parallel $(PARALLEL) -timeout 30m $(TESTFLAGS) $(filter-out $(TIMED),$(sort $(CLUSTERED)))
+	$(WITH_POSTGRES) go test -p $(PACKAGES) -parallel $(PARALLEL) -timeout 30m $(TESTFLAGS) $(LONGEST) $(filter-out $(TIMED) $(LONGEST),$(sort $(CLUSTERED)))
 	$(WITH_POSTGRES) go test -p 1 -parallel $(TIMED_PARALLEL) -timeout 30m $(TESTFLAGS) $(TIMED)
 
 clients:
