@@ -105,9 +105,9 @@ func (s *session) keepModel(r *request, at *store.Store, sc *script, rows []shap
 }
 
 // takes says whether one of the transaction's rows may have a claim's key. Those of an echo have no names to compare.
-func (own *ownRow) takes(c shape.Claim, values [][]byte) bool {
+func (own *ownRow) takes(t *shape.Table, c shape.Claim, values [][]byte) bool {
 	if c.Name != "" && !slices.Contains(own.claims, "") {
 		return slices.Contains(own.claims, c.Name)
 	}
-	return len(own.values) != len(values) || !slices.ContainsFunc(c.Columns, func(i int) bool { return !slices.Equal(own.values[i], values[i]) })
+	return !t.Apart(own.values, values, c.Columns)
 }

@@ -110,7 +110,7 @@ func (s *session) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a a
 			own.parents = append(own.parents, batch.Parent{Reference: parent.Reference, Values: parent.Values, Secured: secured, Borrows: parent.Borrows})
 		}
 		for _, claim := range row.Claims {
-			takes := func(other *ownRow) bool { return other != own && other.takes(claim, row.Values) }
+			takes := func(other *ownRow) bool { return other != own && other.takes(in.Table, claim, row.Values) }
 			if slices.ContainsFunc(item.rows, takes) ||
 				d.has(func(other *deferred) bool {
 					return other.table.Table == in.Table.Table && slices.ContainsFunc(other.rows, takes)

@@ -18,7 +18,6 @@ import (
 )
 
 var (
-	onCluster = flag.Bool("cluster", false, "run the checkouts through a cluster")
 	firstSeed = flag.Uint64("seed", 1, "the first seed")
 	seeds     = flag.Uint64("seeds", 6, "how many checkouts to generate")
 	sweeping  = flag.Bool("sweep", false, "in place of seeds, try the plainest checkout and each choice by itself")
@@ -121,9 +120,6 @@ func tryAll(checkouts []*checkout, subject, reference target) [][]finding {
 }
 
 func TestCheckoutsThroughACluster(t *testing.T) {
-	if !*onCluster {
-		t.Skip("needs -cluster")
-	}
 	var tried []*checkout
 	var findings [][]finding
 	for some := range slices.Chunk(chosenCheckouts(t), perCluster) {

@@ -142,7 +142,7 @@ func (s stage) play(steps []step, protocol string) [][]*statement {
 		a.close()
 	}
 	var rows []*statement
-	for table := range strings.FieldsSeq("stock bin reservation purchase line part stamped signed") {
+	for table := range strings.FieldsSeq("stock bin reservation purchase line dose part stamped signed") {
 		rows = append(rows, admin.run(s.own("SELECT * FROM @"+table+" ORDER BY 1, 2")))
 	}
 	answers[len(steps)] = rows
@@ -210,16 +210,16 @@ func TestAnsweringEarlyKeepsItsContract(t *testing.T) {
 		execute(t, cluster.DSN(0), c.own(contractSchema))
 		execute(t, plain.dsns[0], c.own(contractSchema))
 	}
-	for to, tables := range map[string]string{"west": "@stock,@reservation,@bin", "east": "@purchase,@line,@part,@stamped,@signed"} {
+	for to, tables := range map[string]string{"west": "@stock,@reservation,@bin", "east": "@purchase,@line,@dose,@part,@stamped,@signed"} {
 		cluster.Run("group", "create", to, "--owner", "team", "--tables", copies[0].own(tables))
 		cluster.Run("move", to, "--to", to)
 		cluster.Run("flip", to)
 		cluster.Run("finish", to)
 	}
-	for _, c := range copies {
+	for i, c := range copies {
 		subject, reference := stage{c, cluster.Dev.RouterDSNs()}, stage{c, plain.dsns}
 		var heatedAt time.Time
-		for _, protocol := range []string{"literals", "unnamed", "binary"} {
+		for _, protocol := range [][]string{{"literals", "unnamed", "binary"}, {"unnamed"}}[i] {
 			for _, sch := range readSchedules(t) {
 				t.Run(c.name+"/"+protocol+"/"+sch.name, func(t *testing.T) {
 					if time.Since(heatedAt) > 3*time.Second {

@@ -155,8 +155,22 @@ func (c *checkout) pick(trait, usual string, texts map[string]string) string {
 // flight says whether the whole transaction is sent before any answer is read.
 func (c *checkout) flight() bool { return c.is("protocol", "pipeline", "script") }
 
-// mustNotHold says whether the checkout has round trips, and neither reads the hot row nor uses it as a mutex.
-func (c *checkout) mustNotHold() bool { return c.is("kind", "blind") && !c.flight() }
+// obstacles are the choices that make a checkout lock the hot row even though it never reads it. Its answers must still be right.
+var obstacles = [][]string{
+	{"trigger=ledger"},                // it writes another table
+	{"role=policy"},                   // row security
+	{"ids=currval"},                   // an insert that asks for an earlier id
+	{"inserts=select"},                // or that draws one and is no list of values
+	{"reads=join"},                    // its own rows with others, of a table that its rivals write
+	{"settings=changed"},              // a time zone that its earlier statements must not see
+	{"trigger=raise", "update=twice"}, // the second update's trigger reads what the first has set
+}
+
+// mustNotHold says whether the checkout has round trips, and neither reads the hot row nor uses it as a mutex, nor has an obstacle.
+func (c *checkout) mustNotHold() bool {
+	lacks := func(feature string) bool { return !slices.Contains(c.features(), feature) }
+	return c.is("kind", "blind") && !c.flight() && !slices.ContainsFunc(obstacles, func(all []string) bool { return !slices.ContainsFunc(all, lacks) })
+}
 
 // own puts the checkout's name in place of each @.
 func (c *checkout) own(sql string) string { return strings.ReplaceAll(sql, "@", c.name+"_") }

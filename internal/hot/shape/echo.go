@@ -64,7 +64,7 @@ func (s *Statement) Echo(in *Insertion, paramOIDs []uint32) *Echo {
 		}
 	}
 	for n, list := range s.tree.GetInsertStmt().GetSelectStmt().GetSelectStmt().GetValuesLists() {
-		for i, value := range w.tmpGiven(list.GetList().GetItems()) {
+		for i, value := range w.givenValues(list.GetList().GetItems()) {
 			slot := slices.IndexFunc(in.Slots, func(slot Slot) bool { return slot.Row == n && slot.Column == i })
 			param := int(value.GetParamRef().GetNumber()) - 1
 			switch c := t.Columns[i]; {
@@ -185,16 +185,7 @@ func (e *Echo) Rows(model []Row, modelQuery, q *wire.Query, now []byte, ids []in
 	return rows
 }
 
-func (w *writer) tmpGiven(items []*pg.Node) []*pg.Node {
-	given := make([]*pg.Node, len(w.table.Columns))
-	named := w.tree.GetInsertStmt().GetCols()
-	for i, item := range items {
-		if i < len(named) {
-			i = w.table.index(named[i].GetResTarget().GetName())
-		}
-		if item.GetSetToDefault() == nil {
-			given[i] = item
-		}
-	}
-	return given
+// Apart says whether two rows are sure to differ in one of these columns. Values of some types are equal in several spellings.
+func (t *Table) Apart(a, b [][]byte, columns []int) bool {
+	return len(a) == len(b) && slices.ContainsFunc(columns, func(i int) bool { return family(t.Columns[i].BaseOID) != 0 && !bytes.Equal(a[i], b[i]) })
 }
