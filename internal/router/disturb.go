@@ -24,6 +24,12 @@ func (s *session) reportSkipped() {
 	}
 }
 
+// disturbsFirst says whether a statement must keep its locks until disturb has run, and so cannot commit in its own flight.
+func (r *request) disturbsFirst() bool {
+	return r.Kind != analyze.Lock && !r.Commits && !r.NoTransaction &&
+		slices.ContainsFunc(r.Disturbs, func(rel *catalog.Relation) bool { return rel.Kind != catalog.Sequence })
+}
+
 // disturb follows a statement that a deferred one would have kept waiting, and makes those fail instead.
 func (s *session) disturb(r *request) {
 	note := func(rel *catalog.Relation, names ...string) {

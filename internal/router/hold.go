@@ -82,6 +82,9 @@ func (s *session) holdSole(item *deferred) (bool, error) {
 
 // takeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
 func (s *session) takeTurn(r *request) error {
+	if r.disturbsFirst() {
+		r.alone, s.tx.alone = false, false
+	}
 	u, d := &r.hot, &s.tx.deferral
 	if u.template == nil || u.Kind == shape.Insert || u.Kind == shape.Read || !u.exact {
 		for _, table := range slices.Concat(r.Locks, r.Writes) {

@@ -43,7 +43,7 @@ type step struct {
 }
 
 var (
-	stepLine  = regexp.MustCompile(`^([A-D])([&?]?): (.*)$`)
+	stepLine  = regexp.MustCompile(`^([A-D])([&?]*): (.*)$`)
 	stepValue = regexp.MustCompile(`\{[^}]*\}`)
 )
 
@@ -53,7 +53,7 @@ func readSchedules(t *testing.T) (all []schedule) {
 		if name, ok := strings.CutPrefix(line, "= "); ok {
 			all = append(all, schedule{name: name})
 		} else if m := stepLine.FindStringSubmatch(line); m != nil {
-			all[len(all)-1].steps = append(all[len(all)-1].steps, step{m[1], m[3], m[2] == "&", m[2] == "?"})
+			all[len(all)-1].steps = append(all[len(all)-1].steps, step{m[1], m[3], strings.Contains(m[2], "&"), strings.Contains(m[2], "?")})
 		} else {
 			require.Regexp(t, `^(#|$)`, line)
 		}
