@@ -110,11 +110,7 @@ func (s *session) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a a
 			own.parents = append(own.parents, batch.Parent{Reference: parent.Reference, Values: parent.Values, Secured: secured, Borrows: parent.Borrows})
 		}
 		for _, claim := range row.Claims {
-			takes := func(other *ownRow) bool { return other != own && other.takes(in.Table, claim, row.Values) }
-			if slices.ContainsFunc(item.rows, takes) ||
-				d.has(func(other *deferred) bool {
-					return other.table.Table == in.Table.Table && slices.ContainsFunc(other.rows, takes)
-				}) {
+			if d.hasTaken(item, own, claim) {
 				return answer{obstacle: errTaken}, false, nil
 			}
 			if own.claims = append(own.claims, claim.Name); !slices.ContainsFunc(children, func(k *catalog.ForeignKey) bool { return in.Table.Covers(claim, k) }) {
@@ -131,6 +127,15 @@ func (s *session) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a a
 		return answer{obstacle: errNoParent}, false, s.interruption()
 	}
 	return answer{}, false, nil
+}
+
+// hasTaken says whether another row of the item, or of a pending insert, may have one of a row's keys.
+func (d *deferral) hasTaken(item *deferred, own *ownRow, claim shape.Claim) bool {
+	takes := func(other *ownRow) bool { return other != own && other.takes(item.table, claim, own.values) }
+	return slices.ContainsFunc(item.rows, takes) ||
+		d.has(func(other *deferred) bool {
+			return other.table.Table == item.table.Table && slices.ContainsFunc(other.rows, takes)
+		})
 }
 
 // claim waits for other deferring transactions that have one of the keys, as an insert would wait for theirs.
