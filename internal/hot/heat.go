@@ -8,7 +8,6 @@
 package hot
 
 import (
-	"slices"
 	"sync"
 	"time"
 )
@@ -20,6 +19,11 @@ const (
 	crowdAt   = 3
 	coolAfter = 10 * time.Second
 )
+
+// writesFor is how long a kind of transaction that has ceased is still reckoned with.
+const writesFor = 2 * time.Second
+
+const allTables = "*" // as in package store
 
 // flowsFor is a few batches' time.
 const flowsFor = 50 * time.Millisecond
@@ -39,7 +43,7 @@ type tableHeat struct {
 	countFrom time.Time
 	ownUntil  time.Time // by this process's own transactions
 	until     time.Time
-	writes    []string // what the transactions that update it write; it is replaced, and never changed
+	writes    map[string]time.Time // until when the transactions that update it count as writing each table
 }
 
 // NewHeat returns a Heat in which nothing is hot.
@@ -49,7 +53,7 @@ func NewHeat() *Heat {
 
 func (h *Heat) table(name string) *tableHeat {
 	if h.tables[name] == nil {
-		h.tables[name] = &tableHeat{}
+		h.tables[name] = &tableHeat{writes: map[string]time.Time{}}
 	}
 	return h.tables[name]
 }
@@ -119,23 +123,28 @@ func (h *Heat) Hot(table string) bool {
 	return t != nil && time.Now().Before(t.until)
 }
 
-// Writes returns the tables that the transactions which update a table are known to write.
-func (h *Heat) Writes(table string) []string {
+// MayWrite says whether the transactions that update a table have lately written another.
+func (h *Heat) MayWrite(table, other string) bool {
 	h.mu.RLock()
 	defer h.mu.RUnlock()
-	if t := h.tables[table]; t != nil {
-		return t.writes
-	}
-	return nil
+	t, now := h.tables[table], time.Now()
+	return t != nil && (now.Before(t.writes[other]) || now.Before(t.writes[allTables]))
 }
 
-// Wrote adds to Writes.
+// Wrote notes what a transaction that has updated a table is about to commit.
 func (h *Heat) Wrote(table string, written []string) {
-	if known := h.Writes(table); slices.ContainsFunc(written, func(name string) bool { return !slices.Contains(known, name) }) {
-		h.mu.Lock()
-		defer h.mu.Unlock()
-		t := h.table(table)
-		t.writes = slices.Compact(slices.Sorted(slices.Values(slices.Concat(t.writes, written))))
+	until := time.Now().Add(writesFor)
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	t := h.table(table)
+	for _, name := range written {
+		t.wrote(name, until)
+	}
+}
+
+func (t *tableHeat) wrote(name string, until time.Time) {
+	if until.After(t.writes[name]) {
+		t.writes[name] = until
 	}
 }
 

@@ -21,7 +21,7 @@ type news map[string]newsItem
 
 type newsItem struct {
 	For    time.Duration
-	Writes []string
+	Writes map[string]time.Duration
 }
 
 // report leaves out what the process has only heard, unless it is to pass that on. Otherwise no table would ever cool.
@@ -30,11 +30,19 @@ func (h *Heat) report(heard bool) []byte {
 	defer h.mu.RUnlock()
 	n, now := news{}, time.Now()
 	for name, t := range h.tables {
-		if now.Before(t.until) && heard {
-			n[name] = newsItem{t.until.Sub(now), t.writes}
-		} else if now.Before(t.until) {
-			n[name] = newsItem{t.ownUntil.Sub(now), t.writes}
+		if !now.Before(t.until) {
+			continue
 		}
+		item := newsItem{t.ownUntil.Sub(now), map[string]time.Duration{}}
+		if heard {
+			item.For = t.until.Sub(now)
+		}
+		for written, until := range t.writes {
+			if left := until.Sub(now) - newsEvery; left > 0 { // less each time, or it would echo for ever
+				item.Writes[written] = left
+			}
+		}
+		n[name] = item
 	}
 	text, _ := json.Marshal(n) //nolint:errchkjson // nothing in it can fail
 	return text
@@ -44,8 +52,10 @@ func (h *Heat) hear(text []byte) error {
 	var n news
 	err := json.Unmarshal(text, &n)
 	for name, item := range n {
-		h.Wrote(name, item.Writes)
 		h.mu.Lock()
+		for written, left := range item.Writes {
+			h.table(name).wrote(written, time.Now().Add(min(left, writesFor)))
+		}
 		if t, until := h.table(name), time.Now().Add(min(item.For, coolAfter)); until.After(t.until) {
 			t.until = until
 		}

@@ -11,7 +11,6 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
-	"cleave/internal/store"
 )
 
 // makeWay comes before a statement that runs. It runs as many of the deferred ones as must come first.
@@ -29,6 +28,9 @@ func (s *session) makeWay(r *request) error {
 		}
 	}
 	if reason != "" {
+		if r.hot.obstacle != "" && r.hot.obstacle != errNotOwn { // which is the root cause
+			reason = "a later statement cannot be deferred: " + r.hot.obstacle
+		}
 		return s.turnHolder(reason)
 	}
 	return s.runDeferredInserts(func(item *deferred) bool { return dependsOn(r.Plan, item.table.Relation) })
@@ -71,9 +73,8 @@ func (s *session) needsTheRows(r *request) shape.Obstacle {
 	}
 	// Whoever has the row in the meantime would be likely to spoil the read.
 	for item := range d.pending {
-		written := s.hot.heat.Writes(item.table.Table)
 		if item.isUpdate() && slices.ContainsFunc(slices.Concat(r.Reads, r.Locks), func(rel *catalog.Relation) bool {
-			return written == nil || slices.Contains(written, rel.Qualified) || slices.Contains(written, store.AllTables)
+			return s.hot.heat.MayWrite(item.table.Table, rel.Qualified)
 		}) {
 			return "its transaction goes on to read what its rivals write"
 		}
