@@ -86,7 +86,11 @@ func TestNewsDoesNotKeepATableHot(t *testing.T) {
 		other.Wrote("stock", []string{"invoices", "stock"})
 		exchangeFor(2 * newsEvery)
 		require.True(t, other.Hot("stock"))
-		require.Equal(t, []string{"invoices", "orders", "stock"}, finder.Writes("stock"))
+		require.True(t, finder.MayWrite("stock", "invoices") && other.MayWrite("stock", "orders"))
+		require.False(t, finder.MayWrite("stock", "products"))
+
+		exchangeFor(writesFor)
+		require.False(t, finder.MayWrite("stock", "invoices") || other.MayWrite("stock", "orders") || coordinator.MayWrite("stock", "orders"))
 
 		exchangeFor(coolAfter)
 		require.False(t, finder.Hot("stock") || other.Hot("stock") || coordinator.Hot("stock"))

@@ -22,12 +22,13 @@ import (
 
 // ticket is what the queue has granted a transaction.
 type ticket struct {
-	taken bool
-	drew  bool
-	rows  []string
-	reads []string
-	ids   map[hot.Sequence][]int64 // that it has yet to use
-	runs  []batch.Seen             // of the servers that drew them
+	taken  bool
+	drew   bool
+	denied bool // to be extended, for no fault of the transaction's
+	rows   []string
+	reads  []string
+	ids    map[hot.Sequence][]int64 // that it has yet to use
+	runs   []batch.Seen             // of the servers that drew them
 }
 
 var errPassed = errOtherwise("Another transaction has had a hot row between its update of that row and its commit.")
@@ -56,7 +57,7 @@ func (s *session) extendTicket(reads []string, draws map[hot.Sequence]int, more 
 		r.Draws = append(r.Draws, batch.Draw{Store: at.Name, Sequence: sequence.Name, Group: sequence.Group, Count: draws[sequence]})
 	}
 	reply, err := s.askQueue(stores, r, specs...)
-	if err != nil || reply.Verdict == queue.Denied {
+	if k.denied = reply.Verdict == queue.Denied; err != nil || k.denied {
 		return false, err
 	}
 	if reply.Verdict == queue.Recheck { // it has drawn nothing

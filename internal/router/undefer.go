@@ -184,7 +184,7 @@ func (s *session) holdDeferred() error {
 	d := &s.tx.deferral
 	stores, _ := d.places()
 	rows := d.updatedRows()
-	if d.ticket.taken {
+	if d.ticket.taken && !d.ticket.denied {
 		d.study.first.Spent(!d.isLast())
 	}
 	vouched, err := s.hold(stores, rows)

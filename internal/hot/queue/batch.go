@@ -243,7 +243,7 @@ func (r *row) learn(now time.Time, b *Batch, o Outcome) {
 		if r.foundHeld(now); r.name == b.Seize {
 			r.strikes = 0 // its holder is slow, and others would wait with the batch
 		} else {
-			r.strikes++
+			r.strike(now)
 		}
 	case locked:
 		if r.known && r.version == found {

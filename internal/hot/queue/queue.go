@@ -32,10 +32,12 @@ const (
 	morePatience   = 50 * time.Millisecond // and this long for it to name further rows
 	holderPatience = 500 * time.Millisecond
 	// A wait here is no edge for a deadlock detector. So a transaction that others may be waiting for gives up.
-	latePatience   = time.Second
-	memberPatience = 10 * time.Second // well within the life of a transaction's id
-	agedAfter      = 50 * time.Millisecond
-	longHold       = 250 * time.Millisecond
+	latePatience    = time.Second
+	memberPatience  = 10 * time.Second // well within the life of a transaction's id
+	contestPatience = 2 * time.Second  // tickets wait this long for foreigners to cease
+	calmAfter       = 50 * time.Millisecond
+	agedAfter       = 50 * time.Millisecond
+	longHold        = 250 * time.Millisecond
 
 	rescoutEvery = 5 * time.Millisecond
 	freshFor     = 25 * time.Millisecond // is the news that a row is free, for a client with a lock_timeout

@@ -26,6 +26,8 @@ type row struct {
 	known   bool   // nobody whom the queue has let in can have changed it since
 	strikes int    // foreigners since a batch last found it as expected
 
+	contestedSince, struck time.Time // the first and the last of a run of those
+
 	drawn   uint64    // the latest stamp whose ids have had their turn here
 	strayed time.Time // until then, someone who had the row may have drawn ids under no stamp
 
@@ -82,7 +84,8 @@ func (q *Queue) Overtaken(now time.Time, matches func(row string) bool) (turned 
 		if !matches(r.name) {
 			continue
 		}
-		r.strikes, r.strayed = r.strikes+1, now
+		r.strayed = now
+		r.strike(now)
 		r.doubt()
 		r.overtake(nil)
 		if r.isTurned() && r.batches[0].vouches && !slices.Contains(turned, r.batches[0]) {
@@ -90,6 +93,13 @@ func (q *Queue) Overtaken(now time.Time, matches func(row string) bool) (turned 
 		}
 	}
 	return turned
+}
+
+func (r *row) strike(now time.Time) {
+	if r.strikes++; now.Sub(r.struck) > keptFor {
+		r.contestedSince = now
+	}
+	r.struck = now
 }
 
 // isTurned says whether a batch has its turn at the row.
@@ -125,7 +135,7 @@ func (r *row) foundFree(now time.Time) {
 func (r *row) observe(version uint32, settled time.Time) {
 	if version != r.version && (version != r.heir || version == 0) {
 		if r.known {
-			r.strikes++
+			r.strike(settled)
 		}
 		r.strayed = later(r.strayed, settled)
 		r.overtake(nil)

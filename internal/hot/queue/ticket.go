@@ -41,8 +41,17 @@ func (a *advance) inForce(t *txn) bool { return t.batch == nil && t.worthWaiting
 
 func (a *advance) issue(t *txn) {
 	k := t.ticket
-	if slices.ContainsFunc(t.rows, (*row).contested) || (t.mayBlockOthers() || k != nil) && a.now.Sub(t.since) > latePatience {
+	if t.mayBlockOthers() && a.now.Sub(t.since) > latePatience || k != nil && a.now.Sub(t.since) > memberPatience {
 		a.answer(t, Denied)
+		return
+	}
+	for _, r := range t.rows {
+		if !r.contested() || a.hasCalmed(r) {
+			continue
+		}
+		if a.now.Sub(r.contestedSince) > contestPatience {
+			a.answer(t, Denied)
+		}
 		return
 	}
 	if k != nil {
@@ -71,6 +80,20 @@ func (a *advance) issue(t *txn) {
 		verdict = Passed
 	}
 	a.answer(t, verdict)
+}
+
+// hasCalmed says whether a contested row has been left alone for a while, and has it watched otherwise. A sale begins
+// with a few foreigners. If all who came meanwhile turned holders, that would take a hundred times as long to clear.
+func (a *advance) hasCalmed(r *row) bool {
+	if r.state == free && r.seen.Sub(r.struck) > calmAfter {
+		r.strikes = 0
+		return true
+	}
+	if r.state == free && len(r.batches) == 0 && a.now.Sub(r.seen) >= rescoutEvery {
+		r.state = unsure
+	}
+	a.isFree(r)
+	return false
 }
 
 // drawsTooSoon says whether a ticket's first ids would be earlier than those of a member that is ahead of it in line.
