@@ -15,7 +15,7 @@ const (
 	maxReserved = 64
 	probeEvery  = 16 // of the transactions that are kept from tickets, one gets one, in case its kind has changed
 	mostWasted  = 0.25
-	pioneerWait = 100 * time.Millisecond
+	pioneerWait = 400 * time.Millisecond
 )
 
 // Habit is what the transactions that run one statement go on to do. It only guides guesses.

@@ -85,7 +85,9 @@ func (s *session) studyHotUse(r *request) bool {
 	if u.Kind == shape.Lock {
 		return false
 	}
-	return d.any() || u.Kind == shape.Update && s.hot.heat.Hot(table) || !r.alone && !d.study.isHot(s.hot.heat) && u.habit.Leads(s.hot.heat)
+	worth := d.any() || u.Kind == shape.Update && s.hot.heat.Hot(table) || !r.alone && !d.study.isHot(s.hot.heat) && u.habit.Leads(s.hot.heat)
+	d.study.straggles = d.study.straggles || !worth && u.Kind == shape.Insert && d.study.first == nil
+	return worth
 }
 
 // studyUpdate notes an update or a lock. In a flip or a failover the router may know of no owner yet. The update then

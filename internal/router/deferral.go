@@ -84,6 +84,8 @@ type study struct {
 	first   *hot.Habit   // of its first update by key
 	tables  []string     // that it has updated by key
 	sequel  hot.Sequel
+	// It has run an insert that the rest of its kind will defer. If it wasted a ticket, they would all fail.
+	straggles bool
 }
 
 func (item *deferred) isUpdate() bool { return item.rows == nil }

@@ -34,6 +34,8 @@ func (s *session) readyDeferred() error {
 			return s.turnHolder("its transaction has work that cannot be prepared")
 		case d.has(func(item *deferred) bool { return tx.hasWritten(item.at) && (item.isUpdate() || s.hasHoles()) }):
 			return s.turnHolder(errSharedStore)
+		case d.ticket.stored && d.ordered():
+			return s.turnHolder("its transaction has itself stored ids that follow the update")
 		case !d.has(func(item *deferred) bool { return tx.hasWritten(item.at) }):
 			return nil
 		}

@@ -25,6 +25,7 @@ type ticket struct {
 	taken  bool
 	drew   bool
 	denied bool // to be extended, for no fault of the transaction's
+	stored bool // some of its ids are in the transaction's own parts, which no batch could make show in order
 	rows   []string
 	reads  []string
 	ids    map[hot.Sequence][]int64 // that it has yet to use
@@ -46,7 +47,7 @@ func (s *session) extendTicket(reads []string, draws map[hot.Sequence]int, more 
 	if k.taken && draws == nil && !news(rows, k.rows) && !news(reads, k.reads) {
 		return true, nil
 	}
-	if !k.taken && d.study.first.ShunsTicket() {
+	if !k.taken && (d.study.straggles || d.study.first.ShunsTicket()) {
 		return false, nil
 	}
 	r := &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: rows, Reads: reads, IDs: draws != nil, More: more, Ticketed: k.taken}}
@@ -178,7 +179,7 @@ func (s *session) revealIDs() (bool, error) {
 // commitsAlone says whether the transaction is sure to lock its rows at its commit. It must then come with all its ids,
 // and have drawn them in the order of its ticket.
 func (s *session) commitsAlone() bool {
-	return s.tx.deferral.has(func(item *deferred) bool { return item.isUpdate() && s.tx.hasWritten(item.at) })
+	return s.tx.deferral.ticket.stored || s.tx.deferral.has(func(item *deferred) bool { return item.isUpdate() && s.tx.hasWritten(item.at) })
 }
 
 // coverReads makes the ticket cover a statement that is about to run. It returns false if none is to be had.

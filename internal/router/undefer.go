@@ -131,6 +131,11 @@ func (s *session) runDeferredInserts(pick func(*deferred) bool) error {
 			return s.turnHolder(errNoTicket)
 		}
 	}
+	if first := slices.IndexFunc(d.items, func(item *deferred) bool { return !item.ran && item.isUpdate() }); first >= 0 {
+		d.ticket.stored = d.ticket.stored || slices.ContainsFunc(chosen, func(item *deferred) bool {
+			return len(item.script.insertion.Slots) > 0 && slices.Index(d.items, item) > first
+		})
+	}
 	slices.Reverse(chosen)
 	return s.runDeferred(chosen)
 }

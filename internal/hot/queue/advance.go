@@ -59,6 +59,9 @@ func (a *advance) serve(t *txn) {
 			r.pass = pass{number: a.passes}
 		}
 	}
+	if k := t.ticket; k != nil && t.Want == Commit && k.isInterleaved() { // before it can spoil a batch
+		k.passed = true
+	}
 	if k := t.ticket; k != nil && t.Want != Free && t.Want != Claim && !k.holds() {
 		a.answer(t, Passed)
 		return

@@ -61,8 +61,10 @@ func (o *Outcome) commits(t *txn) bool {
 
 type lane struct {
 	undecided int
-	next      time.Time
-	pace      time.Duration
+	// A batch with tickets has failed. Those behind it may fail for that, and so would any that began before they have ended.
+	draining bool
+	next     time.Time
+	pace     time.Duration
 }
 
 func (a *advance) admit(t *txn) {
@@ -112,7 +114,7 @@ func (a *advance) batchFor(t *txn) *Batch {
 		l = &lane{pace: minPace}
 		a.lanes[t.Lane] = l
 	}
-	if l.undecided >= maxDepth || l.undecided > 0 && a.now.Before(l.next) {
+	if l.undecided >= maxDepth || l.undecided > 0 && (l.draining || a.now.Before(l.next)) {
 		return nil
 	}
 	if a.forming == nil {
@@ -131,6 +133,7 @@ func (a *advance) startBatches() {
 		a.stamp++
 		b.stamp, b.lane.next = a.stamp, a.now.Add(b.lane.pace*9/8)
 		b.lane.undecided++
+		b.lane.draining = false
 		b.Leader = b.members[0].id
 		slices.SortStableFunc(b.members, func(x, y *txn) int { return cmp.Compare(x.rank(), y.rank()) })
 		for _, t := range b.members {
@@ -202,6 +205,7 @@ func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 	for _, t := range b.members {
 		if k := t.ticket; k != nil && !o.commits(t) {
 			k.turned, k.passed = false, k.passed || o.Decided
+			b.lane.draining = b.lane.draining || !o.Decided
 		}
 	}
 	for _, r := range b.rows {

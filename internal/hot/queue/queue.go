@@ -47,7 +47,7 @@ const (
 	maxBatch = 512
 	maxDepth = 4 // undecided batches of one lane
 	minPace  = time.Millisecond
-	maxPace  = 20 * time.Millisecond
+	maxPace  = 40 * time.Millisecond
 )
 
 // ID names a transaction.
