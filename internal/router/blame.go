@@ -1,6 +1,7 @@
 package router
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -48,7 +49,10 @@ func (s *session) countError(cause error, told *pgconn.PgError) {
 // causedByCleave says whether one PostgreSQL would have spared the client this error. Cleave also raises errors in
 // PostgreSQL's stead, such as a foreign key's violation, a deadlock or a timeout, and those are the application's.
 func causedByCleave(cause error, told *pgconn.PgError) bool {
-	raisedBy, _, _ := strings.Cut(told.Where, "\n")
+	var raisedBy string
+	if raised, ok := errors.AsType[*pgconn.PgError](cause); ok { // the client is not shown cleave's own frames
+		raisedBy, _, _ = strings.Cut(raised.Where, "\n")
+	}
 	byStore := told.Routine != "" && sqlstate.Of(cause) == told.Code
 	switch {
 	case strings.HasPrefix(told.Code, "CL"):
