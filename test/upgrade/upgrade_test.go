@@ -169,8 +169,8 @@ func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 		c.Kill(name)
 	}
 	told := make(chan error, 2)
-	for router, point := range []string{"commit/decided", "commit/prepared"} {
-		trap, conn := c.Arm(point, clustertest.Pause), c.Connect(router)
+	for _, router := range []int{1, 0} { // the decided one comes last, or the other's reads would finish its commit
+		trap, conn := c.Arm([]string{"commit/decided", "commit/prepared"}[router], clustertest.Pause), c.Connect(router)
 		go func() { told <- buy(ctx, conn, 4+router) }()
 		trap.Wait()
 	}
