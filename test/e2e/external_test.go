@@ -85,9 +85,7 @@ func splitShopBetween(t *testing.T, first, target *pgtest.Server, pgBin string) 
 	verdict, err := judge.Check(t.Context(), dsn, record)
 	require.NoError(t, err)
 	require.NoError(t, verdict.Err())
-	for _, op := range record.Ops {
-		if op.Kind == history.Checkout {
-			require.Contains(t, []history.Outcome{history.Done, history.Declined}, op.Outcome, "%+v", op)
-		}
+	for _, op := range record.Failures() {
+		require.NotEqual(t, history.Checkout, op.Kind, "%+v", op)
 	}
 }

@@ -9,6 +9,8 @@ import (
 	"slices"
 	"text/tabwriter"
 	"time"
+
+	"cleave/internal/pg/sqlstate"
 )
 
 // Never is the latency of an operation that got no proper answer.
@@ -139,11 +141,20 @@ func Millis(d time.Duration) string {
 	return fmt.Sprintf("%.1f ms", d.Seconds()*1000)
 }
 
-// Failures returns the operations that got no proper answer, apart from the direct writes, which stores must refuse.
+// Failures returns the operations that got no proper answer. Stores must refuse the direct writes, and a checkout whose
+// customer is deleted under it may be told to run again, so those do not count.
 func (r *Record) Failures() []Op {
+	deletes := map[int64]Op{}
+	for _, op := range r.Ops {
+		if op.Kind == DeleteCustomer && op.Outcome == Done {
+			deletes[op.Customer] = op
+		}
+	}
 	var failures []Op
 	for _, op := range r.Ops {
-		if !op.Answered() && op.Kind != Direct {
+		rival, deleted := deletes[op.Customer]
+		overtaken := op.Kind == Checkout && op.Code == sqlstate.Retry && deleted && rival.Start < op.End && op.Start < rival.End
+		if !op.Answered() && op.Kind != Direct && !overtaken {
 			failures = append(failures, op)
 		}
 	}
