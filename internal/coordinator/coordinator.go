@@ -26,6 +26,8 @@ const stepTimeout = 2 * time.Second
 type Coordinator struct {
 	// RPC takes more methods until Run.
 	RPC *rpc.Server
+	// HeldUp, if it is set before Run, says whether something waits for a lock in a way that no store shows.
+	HeldUp func(context.Context) bool
 
 	stores  *store.Set
 	rosters map[string]*roster // by store
@@ -52,7 +54,7 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 	jobs.Go(func() { c.RPC.Serve(ctx, listener) })
 	for _, s := range c.stores.All() {
 		settler := &settler{Coordinator: c, store: s}
-		reaper := &reaper{store: s, roster: c.rosters[s.Name]}
+		reaper := &reaper{store: s, roster: c.rosters[s.Name], heldUp: c.HeldUp}
 		clock := &eraClock{stores: c.stores, store: s}
 		jobs.Go(func() { repeat(ctx, s, "watch routers", reaper.step) })
 		jobs.Go(func() { repeat(ctx, s, "settle transactions", settler.step) })

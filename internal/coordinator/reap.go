@@ -25,6 +25,7 @@ const (
 type reaper struct {
 	store     *store.Store
 	roster    *roster
+	heldUp    func(context.Context) bool // may be nil
 	nextSweep time.Time
 }
 
@@ -93,8 +94,8 @@ func (r *reaper) endTransactions(ctx context.Context, g *store.Grant, origin uin
 			SELECT pid FROM locks WHERE `+originLock+` AND objid = $2
 			INTERSECT SELECT pid FROM pg_stat_activity WHERE xact_start IS NOT NULL),
 		doomed AS MATERIALIZED (
-			SELECT pid FROM open WHERE EXISTS (SELECT FROM locks WHERE NOT granted AND pg_blocking_pids(pid) && ARRAY(TABLE open)))
-		SELECT pid FROM doomed WHERE pg_terminate_backend(pid)`, xact.OriginLockClass, origin)
+			SELECT pid FROM open WHERE $3 OR EXISTS (SELECT FROM locks WHERE NOT granted AND pg_blocking_pids(pid) && ARRAY(TABLE open)))
+		SELECT pid FROM doomed WHERE pg_terminate_backend(pid)`, xact.OriginLockClass, origin, r.heldUp != nil && r.heldUp(ctx))
 	pids, err := pgx.CollectRows(rows, pgx.RowTo[int32])
 	if len(pids) > 0 {
 		reapedTotal.WithLabelValues(r.store.Name).Add(float64(len(pids)))

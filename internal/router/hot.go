@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"net/http"
 	"sync"
 
@@ -59,6 +60,9 @@ func (r *Router) ServeHotRows(server *rpc.Server) {
 	r.hot.service.Serve(server)
 	r.hot.heat.Serve(server)
 }
+
+// BatchHeldUp says whether a commit in this process's queue waits for a lock.
+func (r *Router) BatchHeldUp(ctx context.Context) bool { return r.hot.service.HeldUp(ctx) }
 
 // showHotRows serves how often transactions met on each row in the last second.
 func (r *Router) showHotRows(w http.ResponseWriter, _ *http.Request) {

@@ -416,8 +416,8 @@ func TestWholeTransactionIsDeferredUntilItReads(t *testing.T) {
 
 func TestBatchChecksAParentThatWasOnlySeen(t *testing.T) {
 	t.Parallel()
-	h := hotShop{Cluster: clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "orders", "inventory"}}), t: t}
-	h.exec(`CREATE TABLE products (id int PRIMARY KEY); INSERT INTO products VALUES (0), (1);
+	h := hotShop{Cluster: clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "orders", "inventory"}, Routers: 2}), t: t}
+	h.exec(`CREATE TABLE products (id int PRIMARY KEY); INSERT INTO products VALUES (0), (1), (3);
 		CREATE TABLE orders (id bigserial PRIMARY KEY, product int REFERENCES products);
 		CREATE TABLE stock (id int PRIMARY KEY, available int); INSERT INTO stock VALUES (0, 1e9), (1, 100);
 		CREATE TABLE reservations (order_id bigint REFERENCES orders, product int, n int)`)
@@ -440,6 +440,19 @@ func TestBatchChecksAParentThatWasOnlySeen(t *testing.T) {
 	require.Equal(t, sqlstate.Retry, sqlstate.Of(tx.Commit(ctx)))
 	require.Zero(t, h.count(`SELECT count(*) FROM orders WHERE product = 1`))
 	require.Equal(t, 100, h.count(`SELECT available FROM stock WHERE id = 1`))
+
+	t.Log("a silent router's delete of the parent holds the commit up only until a coordinator ends it")
+	tx = h.begin()
+	require.NoError(t, tx.QueryRow(ctx, order, 3).Scan(new(int64)))
+	_, err = tx.Exec(ctx, guarded, 1, 1)
+	require.NoError(t, err)
+	runAll(t, h.Connect(1), `BEGIN`, `DELETE FROM products WHERE id = 3`)
+	h.Pause("router-2")
+	defer h.Resume("router-2")
+	patient, cancel := context.WithTimeout(ctx, clustertest.Timeout)
+	defer cancel()
+	require.NoError(t, tx.Commit(patient))
+	require.Equal(t, 1, h.count(`SELECT count(*) FROM orders WHERE product = 3`))
 }
 
 // Routers abort the parts that a paused coordinator has not answered. It must not look for each of them when it wakes.

@@ -119,6 +119,18 @@ func NewService(c Cluster) *Service {
 // Serve takes the routers' requests.
 func (s *Service) Serve(server *rpc.Server) { server.Handle(method, s.handle) }
 
+// HeldUp says whether a commit waits for a lock. No store shows that: a batch leaves such a member out, to try again later.
+func (s *Service) HeldUp(ctx context.Context) bool {
+	answer := make(chan bool, 1)
+	s.post(func(time.Time) { answer <- s.queue.HeldUp() })
+	select {
+	case held := <-answer:
+		return held
+	case <-ctx.Done():
+		return false
+	}
+}
+
 // Call is for the Service's own process.
 func (s *Service) Call(_ context.Context, _ string, request []byte) ([]byte, error) {
 	return s.handle(s.Stores.Context(), request)

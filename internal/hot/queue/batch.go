@@ -267,3 +267,8 @@ func (r *row) learn(now time.Time, b *Batch, o Outcome) {
 		r.known = false
 	}
 }
+
+// HeldUp says whether some transaction has met a lock in a store, and has yet to get past it.
+func (q *Queue) HeldUp() bool {
+	return slices.ContainsFunc(q.line, func(t *txn) bool { return t.delays > 0 })
+}

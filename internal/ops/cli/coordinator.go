@@ -23,6 +23,7 @@ func coordinatorCommand(a *app) *cobra.Command {
 		defer batches.Close()
 		co := coordinator.New(r.cluster, batches.Stores())
 		batches.ServeHotRows(co.RPC)
+		co.HeldUp = batches.BatchHeldUp
 		r.Ready(nil)
 		self := slices.IndexFunc(r.cluster.Coordinators, func(p config.Process) bool { return p.Name == r.name })
 		return co.Run(ctx, r.cluster.Coordinators[self].Addr)
