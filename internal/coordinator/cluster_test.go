@@ -19,8 +19,8 @@ import (
 // Each table is in the store of the same name.
 var tables = []string{"shared", "orders", "billing"}
 
-// The store of a transaction's last counter update is its decider.
-var sharedDecides = []string{"billing", "orders", "shared"}
+// The store of the first row that a transaction updates by key is its decider.
+var sharedDecides = []string{"shared", "orders", "billing"}
 
 func split(t *testing.T, nodes int) *clustertest.Cluster {
 	t.Parallel()
@@ -164,7 +164,7 @@ func TestDeadlockAcrossStoresHasOneVictim(t *testing.T) {
 func TestErrorThatShowsATransactionRenewsTheBarrier(t *testing.T) {
 	c := split(t, 1)
 	writer, reader := c.Connect(0), c.Connect(1)
-	change(t, writer, "n = n + 1", 1, sharedDecides[1:]...)
+	change(t, writer, "n = n + 1", 1, sharedDecides[:2]...)
 	require.NoError(t, run(writer, "COMMIT"))
 	for _, name := range c.Dev.Names("coordinator") {
 		c.Kill(name)
@@ -201,7 +201,7 @@ func TestTransactionsCommandExplainsWhatIsInDoubt(t *testing.T) {
 		c.Kill(name)
 	}
 	conn := c.Connect(0)
-	change(t, conn, "n = n + 1", 1, sharedDecides[1:]...)
+	change(t, conn, "n = n + 1", 1, sharedDecides[:2]...)
 	c.Arm("commit/decided", clustertest.Kill)
 	require.Error(t, run(conn, "COMMIT"))
 	require.Contains(t, c.Run("transactions", "--older-than", "0s"), "a coordinator will commit this part")
