@@ -48,6 +48,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [ordinary-round-trips](ordinary-round-trips.md) | How many round trips do a batch of writes and a checkout without rivals need? |
 | [hot-rows](hot-rows.md) | How do thousands of orders a second share one stock row? |
 | [batches](batches.md) | Where did a batch's time go on separate machines? |
+| [rehearsals](rehearsals.md) | How can any checkout be answered early, and still get PostgreSQL's answers? |
+| [queue](queue.md) | How do batches keep their pace through a cold start, a schema change and a flip? |
 | [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |
 | [lockers](lockers.md) | What can be done for clients that lock the hot row? |
 | [scale](scale.md) | What gave way at scale, and in what order? |
