@@ -31,7 +31,7 @@ func runShop(t *testing.T, args ...string) string {
 }
 
 func TestDemo(t *testing.T) {
-	assert.Contains(t, runShop(t, "demo", "--plain", "--rate=50", "--pause=1s"), "Every promise held.")
+	assert.Contains(t, runShop(t, "demo", "--rate=50", "--pause=1s"), "Every promise held.")
 }
 
 // Each kind of fault that can take a primary away does so once. Partitions and full disks need root.
@@ -40,7 +40,7 @@ func TestChaos(t *testing.T) {
 	if os.Geteuid() == 0 {
 		faults = append(faults, "isolate", "partition", "full-disk")
 	}
-	report := runRounds(t, "primary", faults)
+	report := runRounds(t, "primary", faults, "--plain")
 	assert.Positive(t, report.Commands["flip"].Done)
 	for _, f := range report.Verdict {
 		assert.Positive(t, f.Checks, f.Promise)
@@ -60,14 +60,14 @@ func TestChaosWithSwitchoverAndClockJump(t *testing.T) {
 	if chaos.FakeTime() == "" {
 		t.Skip("libfaketime is not installed")
 	}
-	runRounds(t, "primary", []string{"switchover", "clock-jump"})
+	runRounds(t, "primary", []string{"switchover", "clock-jump"}, "--plain")
 }
 
 // runRounds strikes a target once with each fault.
-func runRounds(t *testing.T, target string, faults []string) (report chaos.Report) {
+func runRounds(t *testing.T, target string, faults []string, flags ...string) (report chaos.Report) {
 	t.Helper()
-	out := runShop(t, "chaos", "--json", "--plain", "--seed=1", "--rate=50", "--pairs=0", "--targets="+target,
-		"--faults="+strings.Join(faults, ","), "--rounds="+strconv.Itoa(len(faults)))
+	out := runShop(t, append([]string{"chaos", "--json", "--seed=1", "--rate=50", "--pairs=0", "--targets=" + target,
+		"--faults=" + strings.Join(faults, ","), "--rounds=" + strconv.Itoa(len(faults))}, flags...)...)
 	require.NoError(t, json.Unmarshal([]byte(out), &report))
 	assert.Equal(t, len(faults), report.Faults)
 	return report
