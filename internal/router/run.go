@@ -133,10 +133,9 @@ func (s *session) runWithoutBarrier(p *part, r *request) (string, error) {
 	return s.runInside(p, r)
 }
 
-// needsFollowUp says whether something must come between a statement and its commit: afterStatement's queries, which
-// may fail, or disturb's note, which a batch that waits for the statement's locks must find when it gets them.
+// needsFollowUp says whether afterStatement has queries to run, which may fail and so must come before the commit.
 func (s *session) needsFollowUp(r *request) bool {
-	return !r.Commits && !r.NoTransaction && (r.SessionState || r.Temp || r.Opaque && len(s.pinned) > 0 || r.Disturbs != nil)
+	return !r.Commits && !r.NoTransaction && (r.SessionState || r.Temp || r.Opaque && len(s.pinned) > 0)
 }
 
 // noteUse records what a statement may do to a part.
