@@ -37,15 +37,12 @@ type keyCheck struct {
 	children map[string][]*member
 }
 
-var errUnsettled = sqlstate.Errorf(sqlstate.StaleEpoch, "this process does not yet know where a foreign key's parent is")
+var errUnsettled = sqlstate.Errorf(sqlstate.StaleEpoch, "this process does not yet know the tables, or where they are")
 
 func (sh *share) addParent(m *member, spec *shape.Spec, parent Parent) error {
 	ref := spec.References[parent.Reference]
 	at := slices.IndexFunc(sh.keys, func(k *keyCheck) bool { return k.OID == ref.OID })
 	if at < 0 {
-		if sh.picture.Catalog == nil { // this process has just started
-			return errUnsettled
-		}
 		k := &keyCheck{Reference: ref, children: map[string][]*member{}}
 		if k.owner, k.open = sh.picture.Owner(ref.Group); k.owner != sh.at {
 			keys := sh.picture.Catalog.ForeignKeys

@@ -211,6 +211,9 @@ func (r *run) leaveOut() bool {
 
 // plan shares the work out among the stores.
 func (r *run) plan() error {
+	if r.picture.Catalog == nil { // this process has just started
+		return errUnsettled
+	}
 	for _, m := range r.members {
 		for _, spec := range m.specs {
 			r.checkPlace(m, spec)

@@ -76,7 +76,7 @@ func (sc *scout) look(rows []string) {
 		rows := slices.Concat(all...)
 		found, xmin, err := sc.query(rows)
 		code := sqlstate.Of(err)
-		passing := err != nil && (code == "" || isWait(code) || isPassing(code))
+		passing := err != nil && (code == "" || isWait(code) || isPassing(code)) && !sc.hasMoved()
 		sc.post(func(now time.Time) {
 			if xmin != 0 {
 				sc.noteHorizon(horizon{now, xmin})
@@ -91,6 +91,13 @@ func (sc *scout) look(rows []string) {
 			}
 		})
 	})
+}
+
+// hasMoved says whether the table is now another store's, so that no look at it here will succeed.
+func (sc *scout) hasMoved() bool {
+	spec := sc.means.Load().spec
+	at, _ := sc.Picture().Owner(spec.Group)
+	return at != nil && at.Name != spec.Store
 }
 
 func (sc *scout) query(rows []string) (found map[string]sighting, xmin uint32, err error) {
