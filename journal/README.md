@@ -65,6 +65,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [checker](checker.md) | How are the promises checked from outside? |
 | [fault-runs](fault-runs.md) | Which fault runs were made, and with what result? |
 | [stall](stall.md) | Which steps add up to a stall? |
+| [audit](audit.md) | Did the promises hold in an outside audit of 0.2.0? |
 | [machines](machines.md) | What broke first on separate machines? |
 
 ## Operations

@@ -1,0 +1,64 @@
+# An outside audit of 0.2.0
+
+Made by someone who wrote none of the code. Clients recorded what they sent and got back while processes failed and groups
+moved. The runs shared 12 cores of a machine with 32, at a load average of 200-700. So they say nothing about speed.
+
+## The promises
+
+| Promise | Checked by |
+| --- | --- |
+| [P1-P4, P6, P7](../docs/guarantees.md) | `shop chaos`, and an outside checker's lists, bank, keys, joins, advisory locks, sequences, direct writers and DDL |
+| P5: writes stall for at most 2 s in a flip | The same. **Missed here**, and not retried on a calm machine |
+| [An error means what the table says](../docs/guarantees.md#what-an-error-means) | No write that was refused is in the final tables, and one of unknown outcome is whole or absent |
+| [An early answer](../docs/hot-rows.md) has its errors at the statement, defers only what is safe, and yields to DDL | 46 fixed schedules beside one PostgreSQL; bad order lines in the sale |
+| An update is a mutex, and ids drawn under it show in order | The sale: each reader's count up to its highest id equals the final count |
+| A join without a cut shows one moment, and a router that was idle reads nothing stale | The quiet load: two writers, and a router that rests 2.2-3.7 s between transactions |
+| A lost lock or savepoint is never hidden; a store that is down stalls only its work; a move resumes | 9 scripted faults |
+| The 43 faults known in 0.1.0 are gone | One script each |
+
+The sale has 48 buyers of three products over three groups. One product sells out, and one is updated before any insert.
+
+## The runs
+
+| Run | Commit | PostgreSQL | Seed | Faults | Cutovers | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| Bank | `236b081` | 18 | 4101 | 23 | 18 | Held |
+| Sale, 20,670 echoes | `236b081` | 15 | 4102 | 16 | 14 | Held, but **a session ended in a panic** (1) |
+| Sale, 30,899 echoes | `e853877` | 18 | 4103 | 26 | 36 | Held |
+| All workloads | `6234ff8` | 15 | 4104 | 26 | 16 | No wrong answer. **Failed**: a coordinator crashed (2), and 8 commits hung (3) |
+| Quiet | `6234ff8` | 15 | 4105 | 34 | 44 | Held |
+| Sale, 14,571 echoes | `cfd2d8f` | 15 | 4106 | 12 | 16 | Held |
+| All workloads | `cfd2d8f` | 18 | 4106 | 11 | 10 | Held |
+| Quiet | `cfd2d8f` | 18 | 4106 | 12 | 22 | Held |
+| `shop chaos`: kills, pauses, cuts | `236b081` | 15 | 7101 | 30 | 6 | **Failed P5**: stalls of up to 7.2 s. The rest held |
+| `shop chaos`: also disks and power | `e853877` | 18 | 7102 | 24 | 8 | **Failed P5**: 4.3 s after one fault, 9.9 s after two; 2.05 s in doubt. The rest held |
+| `shop chaos` | `cfd2d8f` | 15 | 4106 | 2 | 0 | **Ended early**: 4 of 5 moves were refused, and no router reached the crash point in a cut |
+| Schedules | `236b081` | 15 | | | | **1 of 46 differed**: a step took 1.6 s, and the script sent the next client's ahead of it |
+| Schedules | `cfd2d8f` | 15 for a third, else 18 | | | | All 46 passed |
+| Scripted faults | `e853877` | 18 | | | | All 9 held |
+| Known faults | `236b081`, `e853877` | 15, 18 | | | | 42 of 43 passed on each. Two finishes at once ran out of time on both; with longer, it passed on 15 at `6234ff8` |
+
+The outside checker reports stalls without failing for them. Its worst write took 2.5 s in a flip with no fault, and 9 s in a fault.
+`shop chaos` had 17 of 27 moves refused for its own direct writer, which it holds back for a fixed time only. So it made few flips.
+
+## What was found
+
+1. A router that knew of no owner for a group deferred an update without studying it, and the next insert met a nil habit.
+2. A coordinator that had just started took a batch before it had a catalog.
+3. A flip moved a row for which commits were waiting. Each look at the row in the old store failed, which counted as a lock,
+   and the commits asked again without end. This cause was read from the code and the times, not from a stack.
+
+## Tests that changed
+
+| Test | Verdict |
+| --- | --- |
+| The two fence tests, of open writers and of old copies | Stricter: a direct read is now refused from the fence on |
+| The four move tests that the steps without locks rewrote | As strict or more: they now fail if a writer waits at all. A flip may also evict |
+| The hot-row tests | Two errors at `COMMIT` became `40001`, as the contract asks. One test now allows 10 orders outside a batch, where it allowed none |
+| An application cannot pass for a batch | Tests the new mechanism's token, but no longer through a router |
+| Sums, probes and decoding of the old design | Went with their code. The new `hot/shape` and `hot/batch` are tested only through clusters |
+| An empty table may draw from a partitioned table's sequence | Safe when tried: the flip is refused, or a draw in the wrong store gets `0A000` |
+
+## Not tested
+
+Separate machines, a sale at its peak, and the 500 faults and 200 flips that were wanted: these runs made 216 and 190.
