@@ -180,7 +180,7 @@ func (s *session) awaitFree(u *hotUse, item *deferred) error {
 	if t := s.env.timeouts; item.hole || !taken && t.lock == 0 && t.statement == 0 && !s.tx.isLate() {
 		return nil
 	}
-	_, err := s.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Free, Rows: rowsOf(item)}}, item.script.spec)
+	_, err := s.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Free, Rows: rowsOf(item), Taken: taken}}, item.script.spec)
 	return err
 }
 

@@ -147,8 +147,12 @@ func (a *advance) allClear(t *txn) bool {
 }
 
 func (a *advance) awaitFree(t *txn) {
+	fresh := t.since.Add(-freshFor)
+	if t.Taken {
+		fresh = t.since
+	}
 	for _, r := range t.rows {
-		if r.state == free && len(r.batches) == 0 && r.seen.Before(t.since.Add(-freshFor)) {
+		if r.state == free && len(r.batches) == 0 && r.seen.Before(fresh) {
 			r.state = unsure
 		}
 	}

@@ -72,6 +72,8 @@ type Request struct {
 	Rows []string // or the values of a Claim
 	Late bool     // it holds locks in a store
 
+	Taken bool // of Free: it has just seen one of the rows locked
+
 	Last bool // of Hold: it is about to commit, has all its ids, and writes no more than Writes
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
 
