@@ -46,7 +46,10 @@ The outside checker reports stalls without failing for them. Its worst write too
 1. A router that knew of no owner for a group deferred an update without studying it, and the next insert met a nil habit.
 2. A coordinator that had just started took a batch before it had a catalog.
 3. A flip moved a row for which commits were waiting. Each look at the row in the old store failed, which counted as a lock,
-   and the commits asked again without end. This cause was read from the code and the times, not from a stack.
+   and the commits asked again without end. This cause was read from the code and the logs, not from a stack.
+
+The first is fixed, with a test. The other two were changed after the last fault run, and no test shows their faults. For the third,
+`TestAnOrderDoesNotWaitForARowThatHasMoved` also passes without the change, since its row comes free before the fence.
 
 ## Tests that changed
 

@@ -99,7 +99,7 @@ func (s *session) commitDeferred(voters []*part) (err error) {
 		// A transaction that has nothing else can wait on, or go to the next coordinator.
 		again := lost && sqlstate.Of(err) == sqlstate.Retry && !d.ticket.taken && s.pauseSince(start) ||
 			err != nil && reply.Verdict == queue.Impatient && !slices.ContainsFunc(stores, func(at *store.Store) bool { return !at.Last().Valid() })
-		if !again || len(voters) > 0 {
+		if !again || len(voters) > 0 || s.requireNotEvicted(s.tx.entered...) != nil {
 			break
 		}
 	}

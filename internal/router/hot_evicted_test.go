@@ -12,7 +12,6 @@ import (
 	"cleave/internal/pg/sqlstate"
 )
 
-// The old store fails every look at the row, which must not pass for a lock that is never released.
 func TestAnOrderDoesNotWaitForARowThatHasMoved(t *testing.T) {
 	h := startHotShop(t)
 	locking, stop := context.WithCancel(t.Context())
