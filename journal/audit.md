@@ -30,6 +30,7 @@ The sale has 48 buyers of three products over three groups. One product sells ou
 | Sale, 14,571 echoes | `cfd2d8f` | 15 | 4106 | 12 | 16 | Held |
 | All workloads | `cfd2d8f` | 18 | 4106 | 11 | 10 | Held |
 | Quiet | `cfd2d8f` | 18 | 4106 | 12 | 22 | Held |
+| Sale and bank, 22,373 echoes | `b079df8` | 15 | 4107 | 15 | 9 | Held |
 | `shop chaos`: kills, pauses, cuts | `236b081` | 15 | 7101 | 30 | 6 | **Failed P5**: stalls of up to 7.2 s. The rest held |
 | `shop chaos`: also disks and power | `e853877` | 18 | 7102 | 24 | 8 | **Failed P5**: 4.3 s after one fault, 9.9 s after two; 2.05 s in doubt. The rest held |
 | `shop chaos` | `cfd2d8f` | 15 | 4106 | 2 | 0 | **Ended early**: 4 of 5 moves were refused, and no router reached the crash point in a cut |
@@ -48,7 +49,7 @@ The outside checker reports stalls without failing for them. Its worst write too
 3. A flip moved a row for which commits were waiting. Each look at the row in the old store failed, which counted as a lock,
    and the commits asked again without end. This cause was read from the code and the logs, not from a stack.
 
-The first is fixed, with a test. The other two were changed after the last fault run, and no test shows their faults. For the third,
+The first is fixed, with a test. The other two were changed too, but only one short run came after, and no test shows their faults. For the third,
 `TestAnOrderDoesNotWaitForARowThatHasMoved` also passes without the change, since its row comes free before the fence.
 
 ## Tests that changed
@@ -64,4 +65,4 @@ The first is fixed, with a test. The other two were changed after the last fault
 
 ## Not tested
 
-Separate machines, a sale at its peak, and the 500 faults and 200 flips that were wanted: these runs made 216 and 190.
+Separate machines, a sale at its peak, and the 500 faults and 200 flips that were wanted: these runs made 231 and 199.
