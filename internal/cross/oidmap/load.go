@@ -56,7 +56,7 @@ func New(stores *store.Set) *Maps {
 	return ms
 }
 
-const readAheadEvery = 250 * time.Millisecond
+const readAheadEvery = 25 * time.Millisecond
 
 func (ms *Maps) readFirst(ctx context.Context) error {
 	g := ms.first.Last()
