@@ -176,8 +176,8 @@ func sameInputs(a, b []shape.Step) bool {
 // no timeout and no lock of its own does not ask, if its rows are unlocked or in a sale's stream of batches.
 func (s *session) awaitFree(u *hotUse, item *deferred) error {
 	flows := slices.ContainsFunc(u.rows, s.hot.heat.Flows) || u.rows == nil && s.hot.heat.Flows(u.Table.Qualified)
-	taken := !flows && slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Taken && step.Matches })
-	if t := s.env.timeouts; item.hole || !taken && t.lock == 0 && t.statement == 0 && !s.tx.isLate() {
+	taken := slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Taken && step.Matches })
+	if t := s.env.timeouts; item.hole || (flows || !taken) && t.lock == 0 && t.statement == 0 && !s.tx.isLate() {
 		return nil
 	}
 	_, err := s.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Free, Rows: rowsOf(item), Taken: taken}}, item.script.spec)

@@ -71,10 +71,10 @@ func (s *session) needsTheRows(r *request) shape.Obstacle {
 	if len(r.Reads)+len(r.Locks) > 0 && !d.ticket.taken {
 		d.study.first.Await(s.ctx)
 	}
-	// Whoever has the row in the meantime would be likely to spoil the read.
+	// Whoever has the row in the meantime would be likely to spoil the read. Others of its own kind write what it does.
 	for item := range d.pending {
 		if item.isUpdate() && slices.ContainsFunc(slices.Concat(r.Reads, r.Locks), func(rel *catalog.Relation) bool {
-			return s.hot.heat.MayWrite(item.table.Table, rel.Qualified)
+			return s.hot.heat.MayWrite(item.table.Table, rel.Qualified) || slices.Contains(s.writtenTables(), rel.Qualified)
 		}) {
 			return "its transaction goes on to read what its rivals write"
 		}

@@ -161,7 +161,7 @@ func (a *advance) awaitFree(t *txn) {
 		if r.heldByOthers(t) {
 			return r.holders[0].heldSince.Before(t.since)
 		}
-		return !r.contested() && r.holderAhead == nil && !a.clear(t, r) && len(r.batches) == 0
+		return (!r.contested() || r.struck.Before(t.since)) && r.holderAhead == nil && !a.clear(t, r) && len(r.batches) == 0
 	})
 	if !held {
 		a.answer(t, Granted)

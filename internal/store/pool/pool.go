@@ -141,7 +141,7 @@ func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, sett
 	} else if err != nil {
 		return nil, err
 	}
-	c, err := ps.connection(ctx, p, s, login, settings, claim == Aside) // which is brief, and may serve many
+	c, err := ps.connection(ctx, p, s, login, settings, claim == Aside || claim == Joining) // others may wait for these
 	if err != nil {
 		slot.give()
 		return nil, err
