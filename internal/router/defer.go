@@ -10,6 +10,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -161,6 +162,16 @@ func (s *session) teachHabits() {
 	written := s.writtenTables()
 	for _, table := range st.tables {
 		s.hot.heat.Wrote(table, written)
+	}
+	for _, query := range st.queries {
+		rewrites := slices.ContainsFunc(query.Reads, func(rel *catalog.Relation) bool { return slices.Contains(written, rel.Qualified) })
+		if habit, known := s.hot.habits.Peek(query.Shape); known {
+			habit.Rewrites.Store(rewrites)
+		} else if rewrites {
+			habit = &hot.Habit{}
+			habit.Rewrites.Store(true)
+			s.hot.habits.Add(query.Shape, habit)
+		}
 	}
 	st.first.Learn(st.sequel)
 }

@@ -7,6 +7,7 @@ import (
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -80,9 +81,10 @@ type amendment struct {
 
 // study is what a transaction teaches the habits of its statements.
 type study struct {
-	leading []*hot.Habit // of the statements that may yet be followed by an update
-	first   *hot.Habit   // of its first update by key
-	tables  []string     // that it has updated by key
+	leading []*hot.Habit    // of the statements that may yet be followed by an update
+	first   *hot.Habit      // of its first update by key
+	tables  []string        // that it has updated by key
+	queries []*analyze.Plan // that have run since its first update
 	sequel  hot.Sequel
 	// It has run an insert that the rest of its kind will defer. If it wasted a ticket, they would all fail.
 	straggles bool

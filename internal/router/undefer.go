@@ -16,6 +16,9 @@ import (
 // makeWay comes before a statement that runs. It runs as many of the deferred ones as must come first.
 func (s *session) makeWay(r *request) error {
 	d := &s.tx.deferral
+	if st := &d.study; st.first != nil && r.Kind == analyze.Select && len(r.Reads) > 0 && len(st.queries) < maxDeferred {
+		st.queries = append(st.queries, r.Plan)
+	}
 	if !d.any() || r.Kind == analyze.Commit || !s.hasHoles() && d.isBookkeeping(r) {
 		return nil
 	}
@@ -48,6 +51,8 @@ func (d *deferral) isBookkeeping(r *request) bool {
 	return r.State.SetsLocally && !slices.ContainsFunc(r.Settings, matters)
 }
 
+const errRivalsWrite shape.Obstacle = "its transaction goes on to read what its rivals write"
+
 // needsTheRows says why a statement cannot run until the deferred updates have, or "" if it can.
 func (s *session) needsTheRows(r *request) shape.Obstacle {
 	d := &s.tx.deferral
@@ -71,12 +76,15 @@ func (s *session) needsTheRows(r *request) shape.Obstacle {
 	if len(r.Reads)+len(r.Locks) > 0 && !d.ticket.taken {
 		d.study.first.Await(s.ctx)
 	}
+	if habit, known := s.hot.habits.Peek(r.Shape); known && habit.Rewrites.Load() {
+		return errRivalsWrite
+	}
 	// Whoever has the row in the meantime would be likely to spoil the read. Others of its own kind write what it does.
 	for item := range d.pending {
 		if item.isUpdate() && slices.ContainsFunc(slices.Concat(r.Reads, r.Locks), func(rel *catalog.Relation) bool {
 			return s.hot.heat.MayWrite(item.table.Table, rel.Qualified) || slices.Contains(s.writtenTables(), rel.Qualified)
 		}) {
-			return "its transaction goes on to read what its rivals write"
+			return errRivalsWrite
 		}
 	}
 	return ""
