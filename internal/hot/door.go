@@ -8,6 +8,7 @@ import (
 const (
 	standingFor = 3 * time.Second // longer than any flip or failover
 	calmFor     = time.Second
+	crowdedAt   = 48
 	minLimit    = 16
 	limitStep   = 0.1
 )
@@ -32,6 +33,13 @@ func (d *Door) Enter() bool {
 	}
 	d.inside++
 	return true
+}
+
+// Crowded says whether so many are inside that a connection for each would be felt.
+func (d *Door) Crowded() bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.inside > crowdedAt
 }
 
 // Leave undoes Enter.

@@ -159,9 +159,13 @@ func (s *session) chooseClock(r *request) error {
 }
 
 // chooseDeferredClock is chooseClock for a first statement that is rehearsed. Its transaction needs no store's time unless
-// its statements run after all. So what its kind needed before it was deferred counts for only a few guesses.
+// its statements run after all. So what its kind needed before it was deferred counts for only a few guesses, once
+// there is a crowd.
 func (s *session) chooseDeferredClock(r *request) error {
-	const guess = habitLength / firstGuesses
+	guess := int32(1)
+	if s.hot.door.Crowded() {
+		guess = habitLength / firstGuesses
+	}
 	tx, c := &s.tx, &s.tx.clock
 	c.habit, c.deferring = s.timeMemoOf(r.Plan).habit, true
 	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || c.habit.left.Load() > 0 && c.habit.left.Add(-guess) > -guess
