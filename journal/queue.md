@@ -53,6 +53,9 @@ shun tickets for their whole kind. Tickets now wait up to 2 s for a row to calm,
 With these, `blind-orm` went from 20 to 1,671 orders/s over a cold 9 s at 2,500 offered, and `blind-reads-after` from 52 to 1,024. They were not
 measured apart. A third cause was that a table, once written by any rival, counted as such for ever; that now lasts 2 s.
 
+Forgetting had a price. After a pause, a checkout that reads a row and then overwrites it took tickets again, and its first wave failed
+(7 of 32). Keeping the old knowledge would bring the cliff back, so each query now remembers whether its own transactions overwrite it.
+
 ## Holders
 
 Nothing here makes a holder faster than at 9a54f80: it is only served in order. Handing a row on at the write, and a commit point of
