@@ -145,9 +145,11 @@ func (s *session) chooseClock(r *request) error {
 		c.habit.left.Add(-min(c.habit.left.Load(), 1))
 		return nil
 	}
-	if left := c.habit.left.Load(); len(s.view.Owners) > 1 && tx.isolation != serializable && (left > firstGuesses || left > 0 && !c.late) {
+	// A flip could take the statement to another store, whose time it would then read.
+	moving := s.view.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return s.view.Place(rel.Group).Peer != "" })
+	if left := c.habit.left.Load(); (moving || len(s.view.Owners) > 1) && tx.isolation != serializable && (left > firstGuesses || left > 0 && !c.late) {
 		c.habit.left.Add(-1)
-		if at := c.habit.ownTime.Load(); at.Last().Valid() && !s.runsOnlyAt(r.Plan, at) {
+		if at := c.habit.ownTime.Load(); at.Last().Valid() && (moving || !s.runsOnlyAt(r.Plan, at)) {
 			c.from = tx.part(at)
 			return s.readClock()
 		}
