@@ -10,6 +10,9 @@ where they kept the batches from their rows. Now all wait in one [pure state mac
 the store checks every answer. A queue that owned the rows' values would save the rehearsal of each update. It was not built, because a direct
 client, a failover or a second coordinator could then give a wrong answer and not just a slow one.
 
+The runs in [the benchmarks](../docs/benchmarks.md#the-flash-sale) were made while the last fixes landed: from top to bottom, at 64ba1ec, 6408ec1,
+cfd2d8f, 59c1e42 and 347475c. Eight other virtual machines of the same cluster ran tests meanwhile.
+
 ## A batch's stages
 
 | Stage, ms | At first | After | Change |
@@ -65,3 +68,5 @@ one replicated write, were not built.
 
 - That preparing each statement anew, one after another, was the stall at a new catalog. That is 40 ms of it.
 - That the first collapse was the second. Fixing the cliff changed nothing until the livelock was found.
+- That the demo's `40001`s for want of the first store's time were deferring transactions'. They were ordinary ones at the first flip, which chose
+  their clock while there was one store, and then ran their first statement in another. With that mended, the demo passed four runs of four, after none of seven.
