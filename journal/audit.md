@@ -66,3 +66,12 @@ The first is fixed, with a test. The other two were changed too, but only one sh
 ## Not tested
 
 Separate machines, a sale at its peak, and the 500 faults and 200 flips that were wanted: these runs made 231 and 199.
+
+## Once more, at aff04a2
+
+On a calmer machine, with seed 2416: all 46 schedules passed, split between PostgreSQL 15 and 18, and four runs with 111 faults and
+171 flips and reversals held every promise, P5 included. One `ROLLBACK TO` got `3B001` after a failed statement; that was not looked into.
+A coordinator crashed once, when a batch was given its turn and failed before the turn was delivered. Its orders went to the other. Such a turn
+is now dropped, which has no test.
+
+On 18 machines, the coordinator was killed in a move at 3,000 orders/s. No order failed, and the slowest then took 1.4 s.

@@ -324,7 +324,9 @@ func (s *Service) perform(action queue.Action) {
 		go s.runs[a.Batch].commit()
 		s.readyForFlips(s.calls[a.Leader])
 	case queue.Turn:
-		s.runs[a.Batch].turns <- a
+		if r := s.runs[a.Batch]; r != nil { // it may have failed since the turn was given
+			r.turns <- a
+		}
 	}
 }
 
