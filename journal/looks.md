@@ -21,7 +21,7 @@ row that is inserted and deleted between the two looks leaves no trace, and anot
 The price is that two one-to-many tables in one statement still need a cut.
 
 At first it seemed to need two barriers, one on each side of the open fetch. The second is seldom needed: a transaction
-that shows anywhere is prepared everywhere, so it has already left its `xmax` on the row. `models/look.pml` checks that,
+that shows anywhere is prepared everywhere, so it has already left its `xmax` on the row. `models/optimistic.pml` checks that,
 and fails without any one of its four rules. The same fact lets a one-table read by unique key skip its barrier, with a
 probe of `xmax` in its own flight. A row that others hold for foreign keys may have a multixact there, which SQL cannot
 look into, so such a row gets the barrier.

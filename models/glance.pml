@@ -5,11 +5,11 @@
  * in both stores, back and forth, and the others change only other rows. The answer is right if both stores show the rows
  * of the same transaction, and that is no older than the last that was decided when the statement began.
  *
- * Left out: failovers and flips, after which the looks do not count; and pinned rows, which are in look.pml.
+ * Left out: failovers and flips, after which the passes do not count; and pinned rows, which are in optimistic.pml.
  *
  * BROKEN              two transactions may have ended
  * BROKEN_NO_LISTING   prepared parts are not listed
- * BROKEN_LISTS_LAST   nothing shows that no part has ended between the second look and the listing
+ * BROKEN_LISTS_LAST   nothing shows that no part has ended between the second pass and the listing
  */
 #define TXNS 3
 byte prepared[2], decided, shown[2]; /* how many transactions have come that far */

@@ -204,7 +204,7 @@ func TestTransactionsCommandExplainsWhatIsInDoubt(t *testing.T) {
 	change(t, conn, "n = n + 1", 1, sharedDecides[:2]...)
 	c.Arm("commit/decided", clustertest.Kill)
 	require.Error(t, run(conn, "COMMIT"))
-	require.Contains(t, c.Run("transactions", "--older-than", "0s"), "a coordinator will commit this part")
+	require.Contains(t, c.Run("transactions", "--older-than", "0s"), "a coordinator will commit this participant")
 
 	c.Kill(c.Primary("shared").Name)
 	out, err := c.Try("transactions", "--older-than", "0s")

@@ -39,8 +39,8 @@ func TestSilentRoutersTransactionsAreSettledAndALiveOnesAreNot(t *testing.T) {
 	wake := paused.Silence()
 	runTwo(t, bank)
 
-	bank.Await("only the live router's part is left", func() bool { return bank.Prepared() == 1 })
-	require.NoError(t, live.Connect("a").Run(xacttest.Add(2, 0)), "the paused router's unprepared part held this row")
+	bank.Await("only the live router's participant is left", func() bool { return bank.Prepared() == 1 })
+	require.NoError(t, live.Connect("a").Run(xacttest.Add(2, 0)), "the paused router's unprepared participant held this row")
 	doubts, err := coordinator.Doubts(t.Context(), bank.System, 0)
 	require.NoError(t, err)
 	require.Len(t, doubts, 1)
@@ -65,7 +65,7 @@ func TestErasAdvanceAndEndWhatALiveRouterHasForgotten(t *testing.T) {
 	require.NoError(t, r.Connect("b").Run("BEGIN", xacttest.Add(2, 1), "PREPARE TRANSACTION 'not ours'"))
 	bank.Age("a", 59)
 	runTwo(t, bank)
-	bank.Await("the forgotten part is rolled back", func() bool { return bank.Prepared() == 1 })
+	bank.Await("the forgotten participant is rolled back", func() bool { return bank.Prepared() == 1 })
 	require.Equal(t, []int64{0, 0}, bank.Balances(1))
 	doubts, err := coordinator.Doubts(t.Context(), bank.System, time.Millisecond)
 	require.NoError(t, err)
@@ -93,7 +93,7 @@ func TestDecisionsAndMarksStayWhileAStoreMayNeedThem(t *testing.T) {
 	expect(bank.System, 2, 1, "the era is recent")
 
 	bank.Age("a", 1000)
-	expect(bank.System, 2, 1, "a part of the era is prepared")
+	expect(bank.System, 2, 1, "a participant of the era is prepared")
 
 	cutOff := *bank.Config
 	cutOff.Stores = slices.Clone(cutOff.Stores)

@@ -74,7 +74,7 @@ func oldestEra(ctx context.Context, db xact.Querier) (era int64, err error) {
 // Drop removes those of a decider's decisions, and of the marks that name it, that nothing can need any more.
 //
 // The order is the argument. First it reads, durably, the oldest era that the decider will commit. Then it lists each
-// store's prepared parts, durably. A part of an older era that is not listed has ended for good, or has yet to be
+// store's prepared participants, durably. A participant of an older era that is not listed has ended for good, or has yet to be
 // prepared and then can never commit. A store that cannot be listed keeps the decisions that name it.
 func Drop(ctx context.Context, stores *store.Set, decider *store.Store) error {
 	var oldest int64
@@ -120,7 +120,7 @@ func Drop(ctx context.Context, stores *store.Set, decider *store.Store) error {
 }
 
 // mayHaveMark spares Drop the stores that the decider has nothing to do with, or its cost would grow as their square.
-// Every prepared part that wrote is under a mark. A store that is wrongly passed over is one that was not listed.
+// Every prepared participant that wrote is under a mark. A store that is wrongly passed over is one that was not listed.
 func mayHaveMark(s, decider *store.Store) bool {
 	g := s.Last()
 	return g == nil || slices.Contains(xact.Deciders(g.State, store.AllTables), decider.Name)
@@ -136,9 +136,9 @@ func release(ctx context.Context, s, decider *store.Store, oldest int64) (int64,
 	if err != nil {
 		return 0, err
 	}
-	for _, part := range prepared {
-		if part.Decider == decider.Name {
-			oldest = min(oldest, part.Era)
+	for _, participant := range prepared {
+		if participant.Decider == decider.Name {
+			oldest = min(oldest, participant.Era)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)

@@ -59,24 +59,24 @@ func listDoubts(ctx context.Context, s *store.Store, minAge time.Duration) ([]Do
 }
 
 func (d *Doubt) explain(ctx context.Context, stores *store.Set) {
-	part, ok := xact.ParseGID(d.GID)
+	participant, ok := xact.ParseGID(d.GID)
 	if !ok {
 		d.Explanation = "cleave did not prepare it and leaves it alone; ask its owner to commit it or roll it back"
 		return
 	}
-	d.Transaction, d.Decider = part.ID.String(), part.Decider
-	decider, err := stores.Get(part.Decider)
+	d.Transaction, d.Decider = participant.ID.String(), participant.Decider
+	decider, err := stores.Get(participant.Decider)
 	if err == nil {
-		err = d.askDecider(ctx, decider, part)
+		err = d.askDecider(ctx, decider, participant)
 	}
 	const unless = "; if it stays, check that a coordinator is running and reaches both stores"
 	switch {
 	case err != nil:
 		d.Explanation = fmt.Sprintf("only store %s knows its outcome (%v); bring that store back, and do not finish it by hand", d.Decider, err)
 	case d.Outcome == xact.Committed:
-		d.Explanation = "it is decided, and a coordinator will commit this part" + unless
+		d.Explanation = "it is decided, and a coordinator will commit this participant" + unless
 	case d.Outcome == xact.Aborted:
-		d.Explanation = "it is aborted, and a coordinator will roll this part back" + unless
+		d.Explanation = "it is aborted, and a coordinator will roll this participant back" + unless
 	case d.Router == "":
 		d.Explanation = "its router is gone, and a coordinator will roll it back" + unless
 	default:
@@ -84,21 +84,21 @@ func (d *Doubt) explain(ctx context.Context, stores *store.Set) {
 	}
 }
 
-func (d *Doubt) askDecider(ctx context.Context, decider *store.Store, part xact.GID) error {
+func (d *Doubt) askDecider(ctx context.Context, decider *store.Store, participant xact.GID) error {
 	g := decider.Last()
 	if g == nil {
 		return errors.New("it has no primary")
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
-	outcomes, err := xact.Outcomes(ctx, g.Primary, []xact.ID{part.ID})
+	outcomes, err := xact.Outcomes(ctx, g.Primary, []xact.ID{participant.ID})
 	if err != nil {
 		return err
 	}
 	d.Outcome = outcomes[0]
 	leases, err := g.Leases(ctx)
 	for _, l := range leases {
-		if xact.OriginOf(l.Router) == part.Origin {
+		if xact.OriginOf(l.Router) == participant.Origin {
 			d.Router = l.Router
 		}
 	}

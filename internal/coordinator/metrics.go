@@ -10,7 +10,7 @@ var (
 		Name: "cleave_in_doubt_transactions", Help: "Transactions that have been prepared for over half a second.",
 	}, []string{"store"})
 	settledTotal = promauto.NewCounterVec(prometheus.CounterOpts{
-		Name: "cleave_settled_parts_total", Help: "Prepared parts that this coordinator has finished for their routers.",
+		Name: "cleave_settled_parts_total", Help: "Prepared participants that this coordinator has finished for their routers.",
 	}, []string{"store", "outcome"})
 	reapedTotal = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "cleave_reaped_backends_total", Help: "Connections of silent routers that were ended because they held others up.",

@@ -18,12 +18,12 @@ const (
 	settleAtOnce = 16
 )
 
-// due says whether to settle a part that is in doubt. An undecided one whose router is heard from is merely slow.
+// due says whether to settle a participant that is in doubt. An undecided one whose router is heard from is merely slow.
 func due(outcome xact.Outcome, routerGone, tooOld bool) bool {
 	return outcome != xact.Undecided || routerGone || tooOld
 }
 
-// A settler finishes the parts left prepared on one store.
+// A settler finishes the participants left prepared on one store.
 type settler struct {
 	*Coordinator
 	store     *store.Store
@@ -42,27 +42,27 @@ func (s *settler) step(ctx context.Context, g *store.Grant) error {
 	firstSeen := make(map[xact.GID]time.Time, len(prepared))
 	byDecider := map[string][]xact.GID{}
 	doubtful := 0
-	for _, part := range prepared {
-		firstSeen[part] = now
-		if at, ok := s.firstSeen[part]; ok {
-			firstSeen[part] = at
+	for _, participant := range prepared {
+		firstSeen[participant] = now
+		if at, ok := s.firstSeen[participant]; ok {
+			firstSeen[participant] = at
 		}
-		if now.Sub(firstSeen[part]) > timing.DoubtAfter {
-			byDecider[part.Decider] = append(byDecider[part.Decider], part)
+		if now.Sub(firstSeen[participant]) > timing.DoubtAfter {
+			byDecider[participant.Decider] = append(byDecider[participant.Decider], participant)
 			doubtful++
 		}
 	}
 	s.firstSeen = firstSeen
 	inDoubt.WithLabelValues(s.store.Name).Set(float64(doubtful))
 	var unknown error
-	for name, parts := range byDecider {
+	for name, participants := range byDecider {
 		decider, err := s.stores.Get(name)
 		if err != nil {
 			unknown = err
 		} else if _, busy := s.busy.LoadOrStore(name, true); !busy {
 			go func() {
 				defer s.busy.Delete(name)
-				if err := s.settle(ctx, g.Primary, decider, parts, firstSeen); err != nil {
+				if err := s.settle(ctx, g.Primary, decider, participants, firstSeen); err != nil {
 					slog.Debug("cannot settle yet", "store", s.store.Name, "decider", name, "error", err)
 				}
 			}()
@@ -71,14 +71,14 @@ func (s *settler) step(ctx context.Context, g *store.Grant) error {
 	return unknown
 }
 
-func (s *settler) settle(ctx context.Context, p *store.Primary, decider *store.Store, parts []xact.GID, firstSeen map[xact.GID]time.Time) error {
+func (s *settler) settle(ctx context.Context, p *store.Primary, decider *store.Store, participants []xact.GID, firstSeen map[xact.GID]time.Time) error {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	g, err := decider.Await(ctx)
 	if err != nil {
 		return err
 	}
-	outcomes, err := xact.Outcomes(ctx, g.Primary, xact.IDs(parts))
+	outcomes, err := xact.Outcomes(ctx, g.Primary, xact.IDs(participants))
 	if err != nil {
 		return err
 	}
@@ -88,17 +88,17 @@ func (s *settler) settle(ctx context.Context, p *store.Primary, decider *store.S
 	}
 	var all errgroup.Group
 	all.SetLimit(settleAtOnce)
-	for i, part := range parts {
-		// A router that is cut from this store alone may be waiting to hear that the part is prepared.
-		gone := s.rosters[decider.Name].gone(part.Origin, firstSeen[part]) || s.rosters[s.store.Name].gone(part.Origin, firstSeen[part])
-		if !due(outcomes[i], gone, part.Era < oldest) {
+	for i, participant := range participants {
+		// A router that is cut from this store alone may be waiting to hear that the participant is prepared.
+		gone := s.rosters[decider.Name].gone(participant.Origin, firstSeen[participant]) || s.rosters[s.store.Name].gone(participant.Origin, firstSeen[participant])
+		if !due(outcomes[i], gone, participant.Era < oldest) {
 			continue
 		}
 		all.Go(func() error {
-			outcome, err := xact.Settle(ctx, p, decider, part)
+			outcome, err := xact.Settle(ctx, p, decider, participant)
 			if err == nil {
 				settledTotal.WithLabelValues(s.store.Name, string(outcome)).Inc()
-				slog.Info("settled a transaction", "transaction", part.ID, "store", s.store.Name, "outcome", outcome)
+				slog.Info("settled a transaction", "transaction", participant.ID, "store", s.store.Name, "outcome", outcome)
 			}
 			return err
 		})

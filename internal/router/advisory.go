@@ -9,7 +9,7 @@ import (
 
 // A session's advisory lock is on its connection to the first store, and goes with that store's primary. Work in another
 // store would outlive it, and could commit after the lock's next holder has begun. So that connection takes part in the
-// commit. As the decider, it commits only if it still has the lock. If another part must decide, it is prepared with a
+// commit. As the decider, it commits only if it still has the lock. If another participant must decide, it is prepared with a
 // guard, which a failover keeps, and no connection takes its first advisory lock while there is a guard.
 
 var (
@@ -18,18 +18,20 @@ var (
 	awaitGuardsQuery = wire.Query{SQL: `SELECT cleave.await_guards()`}
 )
 
-// outlivesLocks says whether a part could commit after the session has lost its advisory locks.
-func (s *session) outlivesLocks(p *part) bool { return s.pins.locked && p.writer && p.store.Index != 0 }
+// outlivesLocks says whether a participant could commit after the session has lost its advisory locks.
+func (s *session) outlivesLocks(p *participant) bool {
+	return s.pins.locked && p.writer && p.store.Index != 0
+}
 
 // guardLocks comes before a commit.
 func (s *session) guardLocks() error {
 	tx := &s.tx
-	if !slices.ContainsFunc(tx.parts, func(p *part) bool { return p.begun && s.outlivesLocks(p) }) {
+	if !slices.ContainsFunc(tx.participants, func(p *participant) bool { return p.begun && s.outlivesLocks(p) }) {
 		return nil
 	}
-	p := tx.part(s.stores.First())
+	p := tx.participant(s.stores.First())
 	queries := []wire.Query{readOnlyQuery}
-	decides := !slices.ContainsFunc(tx.parts, func(other *part) bool { return other != p && other.cannotPrepare() })
+	decides := !slices.ContainsFunc(tx.participants, func(other *participant) bool { return other != p && other.cannotPrepare() })
 	if !decides {
 		queries = append(queries, guardQuery)
 	}
@@ -41,7 +43,7 @@ func (s *session) guardLocks() error {
 }
 
 // queueGuardWait goes ahead of a statement.
-func (s *session) queueGuardWait(p *part, r *request) {
+func (s *session) queueGuardWait(p *participant, r *request) {
 	if r.Advisory && !p.conn.PastGuards {
 		p.conn.QueueSilent(&awaitGuardsQuery)
 	}

@@ -18,7 +18,7 @@ const maxAhead = 8
 
 const foreignKeyViolation = "23503"
 
-func (s *session) mayRunAhead(p *part, r *request) bool {
+func (s *session) mayRunAhead(p *participant, r *request) bool {
 	if r.Kind != analyze.Insert || !r.Blind || len(r.Reads) > 0 || !p.begun || p.ranAhead >= maxAhead || r.portal.MaxRows > 0 ||
 		s.tx.frozen != nil || slices.ContainsFunc(r.Writes, mustWait) {
 		return false
@@ -32,7 +32,7 @@ func mustWait(rel *catalog.Relation) bool {
 	return len(rel.Triggers) > 0 || slices.ContainsFunc(rel.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Deferrable })
 }
 
-func (s *session) runAhead(p *part, r *request) (string, error) {
+func (s *session) runAhead(p *participant, r *request) (string, error) {
 	release := wire.Query{SQL: "RELEASE cleave_ahead"}
 	s.startBarrier(p)
 	s.noteUse(p, r)

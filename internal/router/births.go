@@ -6,7 +6,7 @@ import "cleave/internal/pg/wire"
 type births struct{ list []byte }
 
 // place comes after the statement in each store, the first store first.
-func (b *births) place(s *session, p *part) error {
+func (b *births) place(s *session, p *participant) error {
 	if p.store.Index == 0 {
 		results, err := s.exec(p, wire.Text(`SELECT cleave.place_newborns($1)`, s.token))
 		if err == nil {

@@ -35,7 +35,7 @@ func (s *session) commit() error {
 		return err
 	}
 	s.recordCommit()
-	s.endParts(commitQuery)
+	s.endParticipants(commitQuery)
 	s.endLocals()
 	s.keepSettings()
 	s.subscribe()
@@ -47,7 +47,7 @@ func (s *session) commit() error {
 	return nil
 }
 
-// commitWrites commits the parts that wrote, atomically with those whose locks protect the writes.
+// commitWrites commits the participants that wrote, atomically with those whose locks protect the writes.
 func (s *session) commitWrites() error {
 	tx := &s.tx
 	if err := s.requireNotEvicted(tx.entered...); err != nil && tx.state == explicit { // any other may have committed by now
@@ -62,9 +62,9 @@ func (s *session) commitWrites() error {
 	if err := s.guardLocks(); err != nil {
 		return err
 	}
-	var buf [4]*part
+	var buf [4]*participant
 	voters, wrote := buf[:0], false
-	for _, p := range tx.parts {
+	for _, p := range tx.participants {
 		votes := p.begun && (p.writer || p.locker || tx.serialAt == p.store || p.drew && p.mustDecide)
 		if votes {
 			voters, wrote = append(voters, p), wrote || p.writer
@@ -91,14 +91,14 @@ func (s *session) commitWrites() error {
 			return err
 		}
 	}
-	if len(tx.parts) > 0 {
+	if len(tx.participants) > 0 {
 		singleStoreSeconds.Observe(time.Since(tx.started).Seconds())
 	}
 	return nil
 }
 
-// readyToCommit does what a part must before any write is committed.
-func (s *session) readyToCommit(p *part, votes bool) (err error) {
+// readyToCommit does what a participant must before any write is committed.
+func (s *session) readyToCommit(p *participant, votes bool) (err error) {
 	switch {
 	case votes && (len(p.unguarded) > 0 || len(p.owed) > 0 && (s.tx.changedSettings || s.tx.setLocally)): // deferred triggers need the settings
 		_, err = s.exec(p, p.takeGuards()...)
@@ -109,12 +109,12 @@ func (s *session) readyToCommit(p *part, votes bool) (err error) {
 }
 
 // beforeCommit is the last statement of a transaction that wrote one store.
-func (s *session) beforeCommit(p *part) wire.Query {
+func (s *session) beforeCommit(p *participant) wire.Query {
 	state := p.store.Last().State
 	return s.committer.BeforeCommit(slices.ContainsFunc(p.wrote, func(table string) bool { return xact.Joined(state, table) }))
 }
 
-func (s *session) commitOne(p *part) error {
+func (s *session) commitOne(p *participant) error {
 	if err := s.awaitWindowsToCommit(p); err != nil {
 		return err
 	}
@@ -136,7 +136,7 @@ func (s *session) commitOne(p *part) error {
 //
 // A draw from a sequence may rest on log records of a transaction that never waited for the standbys, and write nothing
 // itself. So its commit is made to write.
-func (s *session) withReceipt(p *part) (wire.Query, receipt.Receipt) {
+func (s *session) withReceipt(p *participant) (wire.Query, receipt.Receipt) {
 	last := s.beforeCommit(p)
 	if !p.store.External && !p.conn.Pinned() {
 		return receipt.Issue(p.store, last, p.mustDecide || p.drew)
@@ -149,7 +149,7 @@ func (s *session) withReceipt(p *part) (wire.Query, receipt.Receipt) {
 
 // findOutcome follows a single-store commit that was not confirmed. It returns nil if the transaction is committed
 // after all, and doubt if it never will be.
-func (s *session) findOutcome(p *part, r receipt.Receipt, doubt error) error {
+func (s *session) findOutcome(p *participant, r receipt.Receipt, doubt error) error {
 	if r == (receipt.Receipt{}) {
 		return outcomeUnknown(p.store, doubt)
 	}
@@ -169,7 +169,7 @@ func (s *session) findOutcome(p *part, r receipt.Receipt, doubt error) error {
 }
 
 // sendCommit runs queries and then COMMIT, where no cancel request can reach them.
-func (s *session) sendCommit(p *part, queries ...wire.Query) error {
+func (s *session) sendCommit(p *participant, queries ...wire.Query) error {
 	for i := range queries {
 		p.conn.QueueSilent(&queries[i])
 	}
@@ -188,9 +188,9 @@ func (s *session) sendCommit(p *part, queries ...wire.Query) error {
 	return nil
 }
 
-func (s *session) commitAcross(voters []*part) error {
+func (s *session) commitAcross(voters []*participant) error {
 	decider := chooseDecider(voters, s.tx.deferral.study.tables)
-	prepared := slices.DeleteFunc(slices.Clone(voters), func(p *part) bool { return p == decider })
+	prepared := slices.DeleteFunc(slices.Clone(voters), func(p *participant) bool { return p == decider })
 	var readers sync.WaitGroup
 	defer readers.Wait()
 	return s.commitWith(prepared, decider, func(_ context.Context, id xact.ID) error {
@@ -203,27 +203,27 @@ func (s *session) commitAcross(voters []*part) error {
 	})
 }
 
-// endAfterDecision starts to end the parts that have only read, while the prepared ones commit. Their table locks had to outlast the decision.
-func (s *session) endAfterDecision(voters []*part, ended *sync.WaitGroup) {
-	for _, p := range s.tx.parts {
+// endAfterDecision starts to end the participants that have only read, while the prepared ones commit. Their table locks had to outlast the decision.
+func (s *session) endAfterDecision(voters []*participant, ended *sync.WaitGroup) {
+	for _, p := range s.tx.participants {
 		if !slices.Contains(voters, p) && !s.tx.changedSettings && p.conn != nil && !p.conn.Pinned() && !p.lost() && p.conn.TxStatus == 'T' {
 			ended.Go(func() { _, _ = p.conn.Exec(context.Background(), commitQuery) })
 		}
 	}
 }
 
-// commitWith prepares some parts, lets decide commit the decider's with the decision, and finishes the rest.
-func (s *session) commitWith(prepared []*part, decider *part, decide func(context.Context, xact.ID) error) error {
-	var waits []*part
+// commitWith prepares some participants, lets decide commit the decider's with the decision, and finishes the rest.
+func (s *session) commitWith(prepared []*participant, decider *participant, decide func(context.Context, xact.ID) error) error {
+	var waits []*participant
 	for _, p := range append(prepared, decider) {
 		if s.writesCrossed(p) {
 			s.startBarrier(p)
 			waits = append(waits, p)
 		}
 	}
-	parts := make([]xact.Part, len(prepared))
+	participants := make([]xact.Participant, len(prepared))
 	for i, p := range prepared {
-		parts[i] = xact.Part{Store: p.store, Conn: p.conn.Conn, Wrote: p.wrote, Release: func() {
+		participants[i] = xact.Participant{Store: p.store, Conn: p.conn.Conn, Wrote: p.wrote, Release: func() {
 			if !s.tx.settingsLast && p.conn.TxStatus == 'I' {
 				s.release(p)
 			}
@@ -231,7 +231,7 @@ func (s *session) commitWith(prepared []*part, decider *part, decide func(contex
 	}
 	s.noteCommit(true, 0)
 	defer s.noteCommit(false, 0)
-	return s.committer.Commit(s.life, parts, decider.store, func(ctx context.Context, id xact.ID) error {
+	return s.committer.Commit(s.life, participants, decider.store, func(ctx context.Context, id xact.ID) error {
 		s.noteCommit(true, id.Serial)
 		for _, p := range waits {
 			if err := p.ticket.Wait(ctx); err != nil {
@@ -242,12 +242,12 @@ func (s *session) commitWith(prepared []*part, decider *part, decide func(contex
 	})
 }
 
-// chooseDecider picks the part that goes unprepared: one that may not be able to prepare, if there is one. If there are
+// chooseDecider picks the participant that goes unprepared: one that may not be able to prepare, if there is one. If there are
 // two, PostgreSQL says whether the other really cannot. The decider's tables need no barrier for this transaction, so
 // otherwise it is best if the same store decides every time: the one whose row it has first updated by key, which will decide once it is hot,
 // or else the one whose tables are not yet crossed.
-func chooseDecider(voters []*part, updated []string) *part {
-	score := func(p *part) (n int) {
+func chooseDecider(voters []*participant, updated []string) *participant {
+	score := func(p *participant) (n int) {
 		state := p.store.Last().State
 		switch {
 		case !state.CanPrepare:
@@ -264,7 +264,9 @@ func chooseDecider(voters []*part, updated []string) *part {
 		}
 		return n
 	}
-	return slices.MaxFunc(voters, func(a, b *part) int { return cmp.Or(cmp.Compare(score(a), score(b)), b.store.Index-a.store.Index) })
+	return slices.MaxFunc(voters, func(a, b *participant) int {
+		return cmp.Or(cmp.Compare(score(a), score(b)), b.store.Index-a.store.Index)
+	})
 }
 
 func (s *session) rollback() {
@@ -272,18 +274,18 @@ func (s *session) rollback() {
 		s.forgetPortals()
 		return
 	}
-	s.endParts(rollbackQuery)
+	s.endParticipants(rollbackQuery)
 	if s.setEnv(s.tx.env); s.tx.commitsWithin {
 		s.keepSettings()
 	}
 	s.forget(false)
 }
 
-// endParts ends the parts that are still open. None of them has anything to keep, so a failure changes nothing.
-func (s *session) endParts(end wire.Query) {
+// endParticipants ends the participants that are still open. None of them has anything to keep, so a failure changes nothing.
+func (s *session) endParticipants(end wire.Query) {
 	var others sync.WaitGroup
-	var last *part
-	for _, p := range s.tx.parts {
+	var last *participant
+	for _, p := range s.tx.participants {
 		if p.conn == nil || p.lost() || p.conn.TxStatus == 'I' {
 			continue
 		}
@@ -301,7 +303,7 @@ func (s *session) endParts(end wire.Query) {
 // forget gives back all that the transaction held.
 func (s *session) forget(committed bool) {
 	tx := &s.tx
-	for _, p := range tx.parts {
+	for _, p := range tx.participants {
 		if tx.changedSchema && p.conn != nil {
 			p.conn.ForgetPrepared()
 		}
@@ -313,6 +315,6 @@ func (s *session) forget(committed bool) {
 	s.leaveGroups(0)
 	s.forgetPortals()
 	maps.DeleteFunc(s.cursors, func(_ string, c cursor) bool { return !c.held || !committed && c.declared.Equal(tx.started) })
-	clear(tx.parts)
-	*tx = txn{parts: tx.parts[:0], entered: tx.entered, draws: tx.draws}
+	clear(tx.participants)
+	*tx = txn{participants: tx.participants[:0], entered: tx.entered, draws: tx.draws}
 }

@@ -53,12 +53,12 @@ func errCursorExists(name string) error {
 	return sqlstate.Errorf(sqlstate.DuplicateCursor, "cursor %q already exists", name)
 }
 
-// cursorHolders returns the parts that could have a cursor.
-func (s *session) cursorHolders() []*part {
+// cursorHolders returns the participants that could have a cursor.
+func (s *session) cursorHolders() []*participant {
 	for at := range s.pinned {
-		s.tx.part(at)
+		s.tx.participant(at)
 	}
-	return slices.DeleteFunc(slices.Clone(s.tx.parts), func(p *part) bool { return !p.begun && s.pinned[p.store] == nil })
+	return slices.DeleteFunc(slices.Clone(s.tx.participants), func(p *participant) bool { return !p.begun && s.pinned[p.store] == nil })
 }
 
 // surveyCursors brings the session's cursors up to date.
@@ -79,7 +79,7 @@ func (s *session) surveyCursors() error {
 				c = cursor{store: p.store}
 			}
 			_, c.twice = found[name]
-			if c.held = isTrue(row[1]); s.portals[name] == nil || s.portals[name].part != p {
+			if c.held = isTrue(row[1]); s.portals[name] == nil || s.portals[name].participant != p {
 				found[name] = c
 			}
 		}
@@ -110,7 +110,7 @@ func (s *session) useCursor(r *request) (string, error) {
 	if err == nil && closes {
 		delete(s.cursors, r.Name)
 	}
-	_, err = s.diagnose(s.explainShell(p.store, r, err), []*store.Store{p.store}, s.view)
+	_, err = s.diagnose(s.explainPlaceholder(p.store, r, err), []*store.Store{p.store}, s.view)
 	return tag, err
 }
 
@@ -126,17 +126,17 @@ func (s *session) closeCursors(r *request) (string, error) {
 	return "CLOSE CURSOR ALL", nil
 }
 
-// findCursor returns the part that has a cursor or portal, or else one that can say that there is none.
-func (s *session) findCursor(name string) (p *part, source analyze.Statement, err error) {
+// findCursor returns the participant that has a cursor or portal, or else one that can say that there is none.
+func (s *session) findCursor(name string) (p *participant, source analyze.Statement, err error) {
 	if name == "" {
 		return nil, source, sqlstate.Errorf("34000", `portal "" does not exist`)
 	}
 	s.beginImplicit()
 	if bound := s.portals[name]; bound != nil {
-		if bound.part == nil {
+		if bound.participant == nil {
 			return nil, source, sqlstate.Errorf(sqlstate.Unsupported, "a router cannot use portal %q as a cursor; send Execute for it", name)
 		}
-		return bound.part, bound.statement.Statement, nil
+		return bound.participant, bound.statement.Statement, nil
 	}
 	holders := s.cursorHolders()
 	if s.unseenCursors && len(holders) > 1 {
@@ -148,11 +148,11 @@ func (s *session) findCursor(name string) (p *part, source analyze.Statement, er
 	case c.twice:
 		return nil, source, errCursorTwice(name)
 	case known:
-		return s.tx.part(c.store), c.source, nil
+		return s.tx.participant(c.store), c.source, nil
 	case len(holders) > 0:
 		return holders[0], source, nil
 	}
-	return s.tx.part(s.anyStore()), source, nil
+	return s.tx.participant(s.anyStore()), source, nil
 }
 
 func errCursorTwice(name string) error {
@@ -162,7 +162,7 @@ func errCursorTwice(name string) error {
 }
 
 // goOn has more run a query that has begun earlier, and follows what that may do to the session.
-func (s *session) goOn(p *part, source analyze.Statement, more func() (string, error)) (string, error) {
+func (s *session) goOn(p *participant, source analyze.Statement, more func() (string, error)) (string, error) {
 	if source.Plan == nil || source.State.SetsLocally || s.tx.failed {
 		return more()
 	}
@@ -217,7 +217,7 @@ func (s *session) describeCursor(name string) error {
 	}
 	p.conn.QueueDescribePortal(name)
 	s.relay.simple = false
-	_, err = s.fly(p, &s.relay)
+	_, err = s.send(p, &s.relay)
 	return err
 }
 

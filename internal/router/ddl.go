@@ -70,7 +70,7 @@ func (s *session) changeTemporary(r *request) (string, error) {
 	if !r.Temp && len(r.Writes) > 0 && len(s.view.Seeded) > 1 && tree.GetViewStmt() == nil {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "one DDL statement cannot name both a temporary relation and %s", r.Writes[0])
 	}
-	tag, err := s.runAt(s.tx.part(s.stores.First()), r)
+	tag, err := s.runAt(s.tx.participant(s.stores.First()), r)
 	if err != nil {
 		return "", err
 	}
@@ -84,7 +84,7 @@ func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.
 	var nested []hiddenDDL
 	var born births
 	for _, at := range stores {
-		p := s.tx.part(at)
+		p := s.tx.participant(at)
 		p.writer = true
 		told, err := s.changeStore(p, r, keys)
 		if at.Index == 0 {
@@ -100,7 +100,7 @@ func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.
 			err = s.reconcile(p, stores, keys)
 		}
 		if err != nil {
-			return "", s.blameFollower(r, at, keys.Explain(s.explainShell(at, r, err)))
+			return "", s.blameFollower(r, at, keys.Explain(s.explainPlaceholder(at, r, err)))
 		}
 	}
 	if err := s.shareVerifiers(stores, r); err != nil {
@@ -113,7 +113,7 @@ func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.
 }
 
 // changeStore runs one store's share of a broadcast.
-func (s *session) changeStore(p *part, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
+func (s *session) changeStore(p *participant, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
 	before, after, err := s.aroundEvaluation(r)
 	if err != nil {
 		return "", err
@@ -135,7 +135,7 @@ func (s *session) changeStore(p *part, r *request, keys *foreignkey.SchemaChange
 	return tag, err
 }
 
-// aroundEvaluation returns what goes before and after DDL that may evaluate functions, which must not take a shell for its table.
+// aroundEvaluation returns what goes before and after DDL that may evaluate functions, which must not take a placeholder for its table.
 func (s *session) aroundEvaluation(r *request) (before, after []wire.Query, _ error) {
 	tree, err := r.Tree()
 	if err != nil || len(s.view.Seeded) < 2 {
@@ -162,7 +162,7 @@ func (s *session) aroundEvaluation(r *request) (before, after []wire.Query, _ er
 }
 
 // reconcile ends a store's share of a broadcast.
-func (s *session) reconcile(p *part, stores []*store.Store, keys *foreignkey.SchemaChange) error {
+func (s *session) reconcile(p *participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
 	grouped := len(s.view.Catalog.Groups) > 0
 	if grouped {
 		if err := keys.After(s.ctx, execer{s, p}); err != nil {
@@ -183,13 +183,13 @@ func (s *session) shareVerifiers(stores []*store.Store, r *request) error {
 	if len(stores) == 1 || !r.HiddenDDL && !strings.Contains(strings.ToLower(r.Shape), "password") {
 		return nil
 	}
-	results, err := s.exec(s.tx.part(stores[0]), wire.Text(`SELECT cleave.new_verifiers($1)`, s.token))
+	results, err := s.exec(s.tx.participant(stores[0]), wire.Text(`SELECT cleave.new_verifiers($1)`, s.token))
 	if err != nil {
 		return err
 	}
 	adopt := wire.Text(`SELECT cleave.adopt_verifiers($1, $2)`, s.token, string(results[0].Rows[0][0]))
 	for _, at := range stores[1:] {
-		if _, err := s.exec(s.tx.part(at), adopt); err != nil {
+		if _, err := s.exec(s.tx.participant(at), adopt); err != nil {
 			return err
 		}
 	}
@@ -221,7 +221,7 @@ func (s *session) currentCatalog() *catalog.Catalog {
 // catalogInTransaction returns the schema as the transaction has changed it.
 func (s *session) catalogInTransaction() (*catalog.Catalog, error) {
 	if s.tx.analyzer == nil {
-		results, err := s.exec(s.tx.part(s.stores.First()), wire.Text(catalog.LoadSQL, s.token, s.view.Catalog.Stamps()))
+		results, err := s.exec(s.tx.participant(s.stores.First()), wire.Text(catalog.LoadSQL, s.token, s.view.Catalog.Stamps()))
 		if err != nil {
 			return nil, err
 		}
@@ -242,7 +242,7 @@ func (s *session) broadcasting() wire.Query {
 // schemaHolders returns the seeded stores, the first store first. No other can be seeded until the transaction ends.
 func (s *session) schemaHolders() ([]*store.Store, error) {
 	lock := wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock_shared(pg_catalog.hashtextextended('cleave ddl', 0))`}
-	if _, err := s.exec(s.tx.part(s.stores.First()), lock); err != nil {
+	if _, err := s.exec(s.tx.participant(s.stores.First()), lock); err != nil {
 		return nil, err
 	}
 	ctx, cancel := context.WithTimeout(s.ctx, store.HoldLimit)
@@ -315,7 +315,7 @@ func (s *session) maintain(r *request) (string, error) {
 
 func (s *session) runOnEach(stores []*store.Store, r *request) (tag string, err error) {
 	for _, at := range stores {
-		p := s.tx.part(at)
+		p := s.tx.participant(at)
 		p.writer = true
 		switch {
 		case r.alone && r.Kind == analyze.DDL:

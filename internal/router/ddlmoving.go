@@ -69,7 +69,7 @@ func (s *session) blameFollower(r *request, at *store.Store, err error) error {
 			continue
 		}
 		if place.Store.Index > at.Index { // it has not had its turn
-			p := s.tx.part(place.Store)
+			p := s.tx.participant(place.Store)
 			p.writer = true
 			if _, err := s.exec(p, s.broadcasting(), r.query); err != nil {
 				return err
@@ -84,7 +84,7 @@ func (s *session) blameFollower(r *request, at *store.Store, err error) error {
 }
 
 // broadcastAlone runs DDL that cannot be in a transaction in one store, marked as a router's.
-func (s *session) broadcastAlone(p *part, r *request) (string, error) {
+func (s *session) broadcastAlone(p *participant, r *request) (string, error) {
 	if err := s.connect(p); err != nil {
 		return "", err
 	}

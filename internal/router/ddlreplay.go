@@ -71,7 +71,7 @@ func (h hiddenDDL) refuse(why string) *pgconn.PgError {
 }
 
 // replayHidden follows a statement whose functions have run DDL in its store.
-func (s *session) replayHidden(origin *part) error {
+func (s *session) replayHidden(origin *participant) error {
 	s.tx.changedSchema, s.tx.analyzer = true, nil
 	stores, err := s.schemaHolders()
 	if err != nil {
@@ -79,21 +79,21 @@ func (s *session) replayHidden(origin *part) error {
 	}
 	keys := foreignkey.NoSchemaChange(s.token)
 	for _, at := range stores {
-		p := s.tx.part(at)
+		p := s.tx.participant(at)
 		p.writer = true
 		if _, err := s.exec(p, s.broadcasting()); err != nil {
 			return err
 		}
 	}
 	// What the first store's event triggers make of it goes the same way.
-	for _, from := range slices.Compact([]*part{origin, s.tx.part(stores[0])}) {
+	for _, from := range slices.Compact([]*participant{origin, s.tx.participant(stores[0])}) {
 		if err := s.replayFrom(from, stores, keys); err != nil {
 			return err
 		}
 	}
 	var born births
 	for i := 0; i < len(stores) && len(s.view.Catalog.Groups) > 0; i++ {
-		if err := born.place(s, s.tx.part(stores[i])); err != nil {
+		if err := born.place(s, s.tx.participant(stores[i])); err != nil {
 			return err
 		}
 	}
@@ -103,7 +103,7 @@ func (s *session) replayHidden(origin *part) error {
 		}
 	}
 	for _, at := range stores {
-		if err := s.reconcile(s.tx.part(at), stores, keys); err != nil {
+		if err := s.reconcile(s.tx.participant(at), stores, keys); err != nil {
 			return keys.Explain(err)
 		}
 	}
@@ -111,18 +111,18 @@ func (s *session) replayHidden(origin *part) error {
 	return s.finishKeyChange(keys)
 }
 
-func (s *session) replayFrom(from *part, stores []*store.Store, keys *foreignkey.SchemaChange) error {
+func (s *session) replayFrom(from *participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
 	commands, err := s.takeHidden(from)
 	for _, at := range stores {
 		if err == nil && at != from.store {
-			err = s.replay(from.store, s.tx.part(at), commands, keys)
+			err = s.replay(from.store, s.tx.participant(at), commands, keys)
 		}
 	}
 	return err
 }
 
 // followNested follows a store's share of a broadcast. Nested is what the first store's functions and event triggers have run.
-func (s *session) followNested(p *part, r *request, keys *foreignkey.SchemaChange, nested *[]hiddenDDL) (err error) {
+func (s *session) followNested(p *participant, r *request, keys *foreignkey.SchemaChange, nested *[]hiddenDDL) (err error) {
 	if p.store.Index == 0 {
 		*nested, err = s.takeHidden(p)
 		return err
@@ -139,13 +139,13 @@ func (s *session) followNested(p *part, r *request, keys *foreignkey.SchemaChang
 	return err
 }
 
-func (s *session) takeHidden(p *part) (commands []hiddenDDL, _ error) {
+func (s *session) takeHidden(p *participant) (commands []hiddenDDL, _ error) {
 	results, err := s.exec(p, wire.Text(`SELECT * FROM cleave.take_hidden_ddl($1)`, s.token), wire.Query{SQL: `
 		SELECT FROM pg_catalog.pg_event_trigger WHERE evtenabled <> 'D' AND NOT pg_catalog.starts_with(evtname, 'cleave_')`})
 	if err != nil {
 		return nil, err
 	}
-	if len(results[1].Rows) > 0 && !slices.ContainsFunc(s.tx.parts, (*part).cannotPrepare) {
+	if len(results[1].Rows) > 0 && !slices.ContainsFunc(s.tx.participants, (*participant).cannotPrepare) {
 		p.mustDecide = true // an event trigger may have sent a notification
 	}
 	for _, row := range results[0].Rows {
@@ -155,7 +155,7 @@ func (s *session) takeHidden(p *part) (commands []hiddenDDL, _ error) {
 }
 
 // replay repeats in one store the commands that another has run.
-func (s *session) replay(from *store.Store, to *part, commands []hiddenDDL, keys *foreignkey.SchemaChange) error {
+func (s *session) replay(from *store.Store, to *participant, commands []hiddenDDL, keys *foreignkey.SchemaChange) error {
 	for len(commands) > 0 {
 		h, texts := commands[0], commands[0].statements()
 		if h.command == referenceWrite {
@@ -186,15 +186,15 @@ func (s *session) replay(from *store.Store, to *part, commands []hiddenDDL, keys
 	return nil
 }
 
-func (s *session) copyReferenceRows(to *part) error {
-	results, err := s.exec(s.tx.part(s.stores.First()), wire.Text(`SELECT cleave.reference_rows($1)`, s.token))
+func (s *session) copyReferenceRows(to *participant) error {
+	results, err := s.exec(s.tx.participant(s.stores.First()), wire.Text(`SELECT cleave.reference_rows($1)`, s.token))
 	if err == nil {
 		_, err = s.exec(to, wire.Text(`SELECT cleave.adopt_reference_rows($1, $2)`, s.token, string(results[0].Rows[0][0])))
 	}
 	return err
 }
 
-func (s *session) replayStatement(from *store.Store, to *part, h hiddenDDL, text string, keys *foreignkey.SchemaChange) error {
+func (s *session) replayStatement(from *store.Store, to *participant, h hiddenDDL, text string, keys *foreignkey.SchemaChange) error {
 	r, err := s.replayable(from, h, text, keys)
 	if r == nil || err != nil {
 		return err

@@ -15,7 +15,7 @@ type holdings struct {
 	since      time.Time // when its transaction began
 	waits      uint32    // counts its waits, to tell one from the next
 	committing bool      // across stores; deferred constraints can wait for locks even then
-	serial     int64     // of its prepared parts
+	serial     int64     // of its prepared participants
 }
 
 type holding struct {
@@ -23,7 +23,7 @@ type holding struct {
 	conn  *pool.Conn
 }
 
-func (s *session) noteHeld(p *part) {
+func (s *session) noteHeld(p *participant) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.since = s.tx.started
@@ -40,7 +40,7 @@ func (s *session) giveBack(conn *pool.Conn) {
 	conn.Release()
 }
 
-// noteCommit says that a cross-store commit has begun, has prepared its parts under a serial, or is over.
+// noteCommit says that a cross-store commit has begun, has prepared its participants under a serial, or is over.
 func (s *session) noteCommit(committing bool, serial int64) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

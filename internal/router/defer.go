@@ -177,7 +177,7 @@ func (s *session) teachHabits() {
 }
 
 func (s *session) writtenTables() (tables []string) {
-	for _, p := range s.tx.parts {
+	for _, p := range s.tx.participants {
 		tables = append(tables, p.wrote...)
 	}
 	for _, item := range s.tx.deferral.items {
@@ -294,16 +294,16 @@ func (s *session) startDeferredClock(r *request, reads, loosely bool) error {
 
 // rehearseIn runs a rehearsal where it sees the transaction's own writes. An error that it meets is left for the statement itself.
 func (s *session) rehearseIn(at *store.Store, sc *script, q wire.Query, drew bool) (result wire.Result, obstacle shape.Obstacle, err error) {
-	p, obstacle, err := s.flyRehearsal(at, sc, q, drew)
+	p, obstacle, err := s.sendRehearsal(at, sc, q, drew)
 	if p != nil {
 		result = p.results[0]
 	}
 	return result, obstacle, err
 }
 
-func (s *session) flyRehearsal(at *store.Store, sc *script, q wire.Query, drew bool) (p *passenger, obstacle shape.Obstacle, err error) {
+func (s *session) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew bool) (p *passenger, obstacle shape.Obstacle, err error) {
 	if s.tx.hasWritten(at) {
-		p, err = s.rehearseInside(s.tx.part(at), q)
+		p, err = s.rehearseInside(s.tx.participant(at), q)
 	} else {
 		p = s.ride(at, q)
 		if table := sc.written(); table != nil {
@@ -323,7 +323,7 @@ func (s *session) flyRehearsal(at *store.Store, sc *script, q wire.Query, drew b
 	return nil, errUnrehearsed, s.interruption()
 }
 
-func (s *session) rehearseInside(p *part, q wire.Query) (*passenger, error) {
+func (s *session) rehearseInside(p *participant, q wire.Query) (*passenger, error) {
 	release := wire.Query{SQL: "RELEASE cleave_rehearsal"}
 	results, err := s.exec(p, wire.Query{SQL: "SAVEPOINT cleave_rehearsal"}, q, release, wire.Query{SQL: `SELECT cleave.last_disturbance()`})
 	if err == nil {

@@ -177,14 +177,14 @@ func (d *deferral) seenIn(at *store.Store) batch.Seen {
 	return batch.Seen{}
 }
 
-// hasWritten says whether the transaction has a part in a store that must commit with it.
+// hasWritten says whether the transaction has a participant in a store that must commit with it.
 func (tx *txn) hasWritten(at *store.Store) bool {
-	return slices.ContainsFunc(tx.parts, func(p *part) bool { return p.store == at && p.begun && (p.writer || p.locker) })
+	return slices.ContainsFunc(tx.participants, func(p *participant) bool { return p.store == at && p.begun && (p.writer || p.locker) })
 }
 
 // isLate says whether another transaction could be waiting for one of this one's rows.
 func (tx *txn) isLate() bool {
-	return slices.ContainsFunc(tx.parts, func(p *part) bool { return tx.hasWritten(p.store) })
+	return slices.ContainsFunc(tx.participants, func(p *participant) bool { return tx.hasWritten(p.store) })
 }
 
 // isExposed says whether a rollback to a savepoint would keep a statement, and yet undo it if it ran now.

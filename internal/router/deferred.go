@@ -29,7 +29,7 @@ func (s *session) readyDeferred() error {
 		decider := s.deciderOfDeferred()
 		switch {
 		case tx.keys.late || tx.keys.enforcer != nil && tx.keys.enforcer.Deferred() || len(s.pinned) > 0 || !s.hasPlainSettings() ||
-			slices.ContainsFunc(tx.parts, (*part).cannotPrepare) ||
+			slices.ContainsFunc(tx.participants, (*participant).cannotPrepare) ||
 			d.has(func(item *deferred) bool { return item.at != decider && !item.at.Last().State.CanPrepare }):
 			return s.turnHolder("its transaction has work that cannot be prepared")
 		case d.has(func(item *deferred) bool { return tx.hasWritten(item.at) && (item.isUpdate() || s.hasHoles()) }):
@@ -69,23 +69,23 @@ func (s *session) deciderOfDeferred() *store.Store {
 var errAlone = sqlstate.Errorf("CL003", "the transaction cannot run in a batch")
 
 // commitDeferred prepares the voters, and has a batch commit the rest.
-func (s *session) commitDeferred(voters []*part) (err error) {
+func (s *session) commitDeferred(voters []*participant) (err error) {
 	d := &s.tx.deferral
 	if limit := s.statementLimit(); limit > 0 && s.hasHoles() {
 		defer s.interruptAfter(limit, &err)()
 	}
-	r, stores, specs := s.deferredPart()
+	r, stores, specs := s.commitRequest()
 	if err := s.confirmDraws(stores); err != nil {
 		return err
 	}
 	defer s.endReaders(voters)()
-	decider := &part{store: s.deciderOfDeferred()}
+	decider := &participant{store: s.deciderOfDeferred()}
 	r.Lane = decider.store.Name
 	var reply batch.Reply
 	for start := time.Now(); ; r.Again = true {
 		lost := false
 		err = s.commitWith(voters, decider, func(_ context.Context, id xact.ID) (err error) {
-			r.Part.ID = id
+			r.Deferred.ID = id
 			if reply, err = s.askQueue(stores, r, specs...); sqlstate.Of(err) == "" && err != nil {
 				if lost = true; !errors.Is(err, rpc.ErrNotSent) {
 					return err
@@ -134,11 +134,11 @@ func (s *session) refusalOf(reply batch.Reply, err error, whole bool) error {
 	return errOtherwise(reply.Refusal)
 }
 
-// deferredPart returns the request for a commit, with the stores and specs that it involves.
-func (s *session) deferredPart() (r *batch.Request, stores []*store.Store, specs []*batch.Interned) {
+// commitRequest returns the request for a commit, with the stores and specs that it involves.
+func (s *session) commitRequest() (r *batch.Request, stores []*store.Store, specs []*batch.Interned) {
 	d := &s.tx.deferral
-	part := &batch.Part{Stores: d.seen}
-	r = &batch.Request{Part: part, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Writes: s.writtenTables(), Ticketed: d.ticket.taken}}
+	work := &batch.Deferred{Stores: d.seen}
+	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Writes: s.writtenTables(), Ticketed: d.ticket.taken}}
 	for item := range d.pending {
 		if !slices.Contains(stores, item.at) {
 			stores = append(stores, item.at)
@@ -147,7 +147,7 @@ func (s *session) deferredPart() (r *batch.Request, stores []*store.Store, specs
 			specs = append(specs, item.script.spec)
 		}
 		for _, row := range item.rows {
-			part.Inserts = append(part.Inserts, s.batchRow(item, row))
+			work.Inserts = append(work.Inserts, s.batchRow(item, row))
 			r.IDs = r.IDs || len(row.hidden) > 0
 		}
 		for _, step := range item.steps {
@@ -157,7 +157,7 @@ func (s *session) deferredPart() (r *batch.Request, stores []*store.Store, specs
 			} else if step.Matches {
 				told = batch.Matched
 			}
-			part.Steps = append(part.Steps, batch.Step{Spec: item.script.spec.Ref, Row: step.Row, Inputs: step.Inputs, Told: told})
+			work.Steps = append(work.Steps, batch.Step{Spec: item.script.spec.Ref, Row: step.Row, Inputs: step.Inputs, Told: told})
 		}
 	}
 	return r, stores, specs
@@ -190,11 +190,11 @@ func (s *session) confirmDraws(written []*store.Store) error {
 	return nil
 }
 
-// endReaders starts to end the parts that have only read, since a schema change that waited for one would keep the batch
+// endReaders starts to end the participants that have only read, since a schema change that waited for one would keep the batch
 // waiting. It returns a function that waits for that.
-func (s *session) endReaders(voters []*part) (wait func()) {
+func (s *session) endReaders(voters []*participant) (wait func()) {
 	var ending sync.WaitGroup
-	for _, p := range s.tx.parts {
+	for _, p := range s.tx.participants {
 		if p.conn != nil && p.conn.TxStatus == 'T' && !slices.Contains(voters, p) && !s.tx.changedSettings && len(s.cursors) == 0 && !s.mayRunAlone() {
 			ending.Go(func() {
 				if _, err := p.conn.Exec(context.Background(), commitQuery); err == nil {
@@ -211,7 +211,7 @@ func (s *session) mayRunAlone() bool {
 	return !s.tx.deferral.has(func(item *deferred) bool { return item.flushes != s.flushes })
 }
 
-// awaitBatch waits for the prepared parts of a batch whose decision the router has had to look up.
+// awaitBatch waits for the prepared participants of a batch whose decision the router has had to look up.
 func (s *session) awaitBatch(stores []*store.Store) error {
 	ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
 	defer cancel()

@@ -119,7 +119,7 @@ func (s *session) askDescription(st *statement) (*description, error) {
 	}
 	at := s.describer(st)
 	if s.pinned[at] != nil || s.tx.changedSchema || s.tx.changedSettings || s.tx.begunAt(at) {
-		return d, s.describeInside(s.tx.part(at), st, &q, d)
+		return d, s.describeInside(s.tx.participant(at), st, &q, d)
 	}
 	ask := func() (*description, error) { return d, s.describeAside(at, &q, d) }
 	if st.Unknown || len(s.pinned) > 0 || len(st.text) > maxSharedText || s.tx.last != nil {
@@ -166,7 +166,7 @@ func (s *session) describer(st *statement) *store.Store {
 	return s.anyStore()
 }
 
-func (s *session) describeInside(p *part, st *statement, q *wire.Query, d *description) error {
+func (s *session) describeInside(p *participant, st *statement, q *wire.Query, d *description) error {
 	s.beginImplicit()
 	// Parsing a query fixes the store's snapshot, which must be on the cut.
 	if analyze.Select <= st.Kind && st.Kind <= analyze.Explain || st.Inner != 0 {
@@ -178,7 +178,7 @@ func (s *session) describeInside(p *part, st *statement, q *wire.Query, d *descr
 		return err
 	}
 	p.conn.QueueDescribe(q)
-	_, err := s.fly(p, d)
+	_, err := s.send(p, d)
 	return err
 }
 

@@ -30,8 +30,8 @@ type request struct {
 	probeHolds            bool
 	convoy                *convoy
 	watch                 watch
-	ranAt                 *part
-	readsTime, readsDrawn bool // its flight ends with nowQuery, and then with drawnQuery
+	ranAt                 *participant
+	readsTime, readsDrawn bool // its pipeline ends with nowQuery, and then with drawnQuery
 }
 
 func endsFailure(k analyze.Kind) bool {
@@ -91,7 +91,7 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 
 func (s *session) perform(r *request) (string, error) {
 	if r.Kind == analyze.DDL || r.Kind == analyze.Prepare || r.Kind == analyze.Discard && r.Name != "" || r.Kind == analyze.Maintenance {
-		if err := s.beforeSnapshot(s.tx.part(s.stores.First())); err != nil {
+		if err := s.beforeSnapshot(s.tx.participant(s.stores.First())); err != nil {
 			return "", err
 		}
 	}
@@ -169,7 +169,7 @@ func (s *session) discard(r *request) (string, error) {
 	if r.Name == "sequences" {
 		s.tx.draws = nil
 		s.sequences.forget()
-		for _, p := range s.tx.parts {
+		for _, p := range s.tx.participants {
 			p.ownsSequences = false
 		}
 	}
@@ -178,13 +178,13 @@ func (s *session) discard(r *request) (string, error) {
 		if err := s.discardTempElsewhere(r); err != nil {
 			return "", err
 		}
-		results, err := s.exec(s.tx.part(s.stores.First()), r.query)
+		results, err := s.exec(s.tx.participant(s.stores.First()), r.query)
 		if err != nil {
 			return "", err
 		}
 		return results[0].Tag, nil
 	}
-	if s.tx.state == explicit || len(s.tx.parts) > 0 {
+	if s.tx.state == explicit || len(s.tx.participants) > 0 {
 		return "", sqlstate.Errorf("25001", "DISCARD ALL cannot run inside a transaction block")
 	}
 	s.rollback()

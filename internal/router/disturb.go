@@ -18,13 +18,13 @@ import (
 // reportSkipped comes before a commit. A row that was only locked does not show the queue that it has been overtaken.
 func (s *session) reportSkipped() {
 	for _, table := range s.tx.deferral.skipped {
-		if at := s.view.Place(table.Group).Store; at != nil && slices.ContainsFunc(s.tx.parts, func(p *part) bool { return p.writer }) {
+		if at := s.view.Place(table.Group).Store; at != nil && slices.ContainsFunc(s.tx.participants, func(p *participant) bool { return p.writer }) {
 			s.hot.queue.Overtook(s.ctx, at.Index, table.Qualified)
 		}
 	}
 }
 
-// disturbsFirst says whether a statement must keep its locks until disturb has run, and so cannot commit in its own flight.
+// disturbsFirst says whether a statement must keep its locks until disturb has run, and so cannot commit in its own pipeline.
 func (r *request) disturbsFirst() bool {
 	return r.Kind != analyze.Lock && !r.Commits && !r.NoTransaction &&
 		slices.ContainsFunc(r.Disturbs, func(rel *catalog.Relation) bool { return rel.Kind != catalog.Sequence })

@@ -11,7 +11,7 @@ import (
 	"cleave/internal/sql/catalog"
 )
 
-// What currval and lastval return belongs to a session, but PostgreSQL keeps it with the connection. So a part forgets
+// What currval and lastval return belongs to a session, but PostgreSQL keeps it with the connection. So a participant forgets
 // it before it first uses a sequence, and the router reads it back for the statements that ask (sequences.go).
 //
 // Reading it back costs a statement. It is done at once after a lone statement without RETURNING, which is how such
@@ -37,9 +37,9 @@ type sequenceValues struct {
 
 // draw is a statement that may have drawn from sequences, whose values are not yet read back.
 type draw struct {
-	at       *part // nil if the statement was deferred
+	at       *participant // nil if the statement was deferred
 	plan     *analyze.Plan
-	doubtful bool // if it drew nothing, the part's lastval is older than another's
+	doubtful bool // if it drew nothing, the participant's lastval is older than another's
 }
 
 // askers are what a user has been seen to do.
@@ -56,7 +56,7 @@ func drawsUnseen(plan *analyze.Plan) bool {
 }
 
 // queueSequenceReset goes ahead of a statement.
-func (s *session) queueSequenceReset(p *part, r *request) {
+func (s *session) queueSequenceReset(p *participant, r *request) {
 	if !draws(r.Plan) && !r.LastValue || r.NoTransaction {
 		return
 	}
@@ -81,8 +81,8 @@ func (s *session) queueSequenceReset(p *part, r *request) {
 	s.noteDraw(p, r.Plan)
 }
 
-// keepsCache says whether a statement can run on what the part's connection remembers of sequences.
-func (s *session) keepsCache(p *part, r *request) bool {
+// keepsCache says whether a statement can run on what the participant's connection remembers of sequences.
+func (s *session) keepsCache(p *participant, r *request) bool {
 	l := &r.State
 	if !p.conn.CachedSince.After(s.sequences.since) || s.sequences.set || r.LastValue || l.Lastval || l.SetsSequences || l.FreeSQL ||
 		r.Commits || r.Kind == analyze.CopyIn || r.Kind == analyze.Declare || r.portal.MaxRows > 0 {
@@ -97,7 +97,7 @@ func (s *session) drawsCached(plan *analyze.Plan) bool {
 	return slices.ContainsFunc(plan.Sequences, cached) || plan.Opaque && slices.ContainsFunc(s.view.Catalog.Relations, cached)
 }
 
-func (s *session) noteDraw(p *part, plan *analyze.Plan) {
+func (s *session) noteDraw(p *participant, plan *analyze.Plan) {
 	if !draws(plan) {
 		return
 	}
@@ -117,7 +117,7 @@ func (s *session) asksForSequences() bool {
 	return asks
 }
 
-// readsBackAtOnce says whether a statement's flight should end with drawnQuery.
+// readsBackAtOnce says whether a statement's pipeline should end with drawnQuery.
 func (s *session) readsBackAtOnce(r *request) bool {
 	return draws(r.Plan) && r.Kind != analyze.CopyIn && !r.NoTransaction &&
 		(r.ranAt.noted || r.alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || s.asksForSequences())

@@ -13,7 +13,7 @@ import (
 )
 
 // Dynamic SQL can leave a temporary table, an advisory lock, a cursor, a prepared statement, DDL or a change to roles in
-// the store that ran it. The router looks for them in the flight that reads back the settings. It looks again once the
+// the store that ran it. The router looks for them in the pipeline that reads back the settings. It looks again once the
 // transaction has ended, for what a failed statement or the commit has left, before it lends the connection to anyone.
 
 var (
@@ -27,7 +27,7 @@ func mentions(r *request, what *regexp.Regexp) bool {
 }
 
 // forgetDeallocated comes before and after a statement, whose dynamic SQL may drop the router's prepared statements.
-func forgetDeallocated(p *part, r *request) {
+func forgetDeallocated(p *participant, r *request) {
 	if r.State.Deallocates || r.State.FreeSQL && mentions(r, deallocation) {
 		p.conn.ForgetPrepared()
 	}
@@ -94,7 +94,7 @@ func (s *session) takeLeftovers(r *request, row [][]byte) error {
 	return s.replayHidden(p)
 }
 
-func (s *session) takeRoleWrites(p *part, writes string) error {
+func (s *session) takeRoleWrites(p *participant, writes string) error {
 	switch {
 	case writes == "0" || writes == p.roleWrites:
 		return nil
@@ -107,8 +107,8 @@ func (s *session) takeRoleWrites(p *part, writes string) error {
 
 func isTrue(value []byte) bool { return string(value) == "t" }
 
-// residueQueries are for a part whose transaction has ended.
-func residueQueries(p *part) []wire.Query {
+// residueQueries are for a participant whose transaction has ended.
+func residueQueries(p *participant) []wire.Query {
 	if !p.settings.opaque {
 		return nil
 	}
@@ -120,7 +120,7 @@ func residueQueries(p *part) []wire.Query {
 }
 
 // takeResidue takes the results of residueQueries. The router listens for the session, in place of the connection.
-func (s *session) takeResidue(p *part, results []wire.Result) {
+func (s *session) takeResidue(p *participant, results []wire.Result) {
 	if p.settings.opaque = false; len(results) == 0 {
 		return
 	}
@@ -137,11 +137,11 @@ func (s *session) takeResidue(p *part, results []wire.Result) {
 
 // noteRoleWrites follows DDL, whose changes to roles have reached every store.
 func (s *session) noteRoleWrites(stores []*store.Store) error {
-	if _, err := s.exec(s.tx.part(stores[0]), s.noteRoles()); err != nil {
+	if _, err := s.exec(s.tx.participant(stores[0]), s.noteRoles()); err != nil {
 		return err
 	}
 	for i := 0; i < len(stores) && len(stores) > 1; i++ {
-		p := s.tx.part(stores[i])
+		p := s.tx.participant(stores[i])
 		results, err := s.exec(p, wire.Query{SQL: `SELECT cleave.role_writes()`})
 		if err != nil {
 			return err

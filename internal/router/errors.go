@@ -75,8 +75,8 @@ const (
 	commitDone
 )
 
-// noteCommitReply follows a pipeline that ends in a commit of the part. Only the store's own error rules that out.
-func (s *session) noteCommitReply(p *part, err error) {
+// noteCommitReply follows a pipeline that ends in a commit of the participant. Only the store's own error rules that out.
+func (s *session) noteCommitReply(p *participant, err error) {
 	switch {
 	case !p.writer:
 	case err == nil:

@@ -35,7 +35,7 @@ func TestClientIsToldThatNothingWasAppliedOnlyIfNoCommitCanHaveBeen(t *testing.T
 	} {
 		s := &session{}
 		s.rearm(t.Context())
-		s.noteCommitReply(&part{writer: true}, c.reply)
+		s.noteCommitReply(&participant{writer: true}, c.reply)
 		told := s.clientError(c.later)
 		assert.Equal(t, c.want, told.Code, "%v, then %v", c.reply, c.later)
 		if c.want != sqlstate.Retry {

@@ -37,14 +37,14 @@ type statement struct {
 
 // portal is a statement with its parameters.
 type portal struct {
-	name      string
-	statement *statement
-	query     wire.Query
-	message   []byte // that query points into
-	describe  bool   // a Describe waits to go with the Execute
-	part      *part  // where it has run
-	tag       string // once it has run to its end
-	savepoint int    // the number of the transaction's last one, when it was bound
+	name        string
+	statement   *statement
+	query       wire.Query
+	message     []byte       // that query points into
+	describe    bool         // a Describe waits to go with the Execute
+	participant *participant // where it has run
+	tag         string       // once it has run to its end
+	savepoint   int          // the number of the transaction's last one, when it was bound
 }
 
 func readParse(f *wire.Fields) *statement {
@@ -175,13 +175,13 @@ func (s *session) comesNext(kind byte, prefix string, p *portal) bool {
 // bindInStore opens a query's portal without running it. Other statements take their snapshots when they run.
 func (s *session) bindInStore(p *portal) error {
 	st := p.statement
-	if p.part != nil || p.tag != "" || st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally {
+	if p.participant != nil || p.tag != "" || st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally {
 		return nil
 	}
 	r := request{Statement: st.Statement, query: p.query, portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
 	_, err := s.dispatch(&r)
 	if err == nil {
-		st.accepted, p.part = true, r.ranAt
+		st.accepted, p.participant = true, r.ranAt
 	} else {
 		s.noteRun(st, err)
 	}
@@ -230,7 +230,7 @@ func (s *session) describe(f *wire.Fields) error {
 	if p == nil {
 		return s.describeCursor(string(name))
 	}
-	if p.part == nil && s.comesNext('E', "", p) {
+	if p.participant == nil && s.comesNext('E', "", p) {
 		p.describe = true
 		return nil
 	}
@@ -314,24 +314,24 @@ func (s *session) sendTag(tag string) {
 
 func (s *session) runPortal(p *portal, r *request) (tag string, err error) {
 	switch {
-	case p.tag != "" && r.Kind == analyze.Select && p.part == nil: // in a store, MOVE may have taken it back
+	case p.tag != "" && r.Kind == analyze.Select && p.participant == nil: // in a store, MOVE may have taken it back
 		return "SELECT 0", nil
 	case p.tag != "" && r.Kind != analyze.Select:
 		return "", sqlstate.Errorf(sqlstate.NotInState, "portal %q cannot be run", p.name)
-	case p.part != nil:
+	case p.participant != nil:
 		more := func() (string, error) {
-			return s.resume(p.part, wire.Portal{Name: p.storeName(), MaxRows: r.portal.MaxRows})
+			return s.resume(p.participant, wire.Portal{Name: p.storeName(), MaxRows: r.portal.MaxRows})
 		}
 		if limit := s.statementLimit(); limit > 0 {
 			defer s.interruptAfter(limit, &err)()
 		}
 		if err = s.makeWay(r); err == nil {
-			tag, err = s.goOn(p.part, r.Statement, more)
+			tag, err = s.goOn(p.participant, r.Statement, more)
 		}
 	default:
 		tag, err = s.dispatch(r)
 		if r.portal.Name != "" && p.statement != nil {
-			p.part = r.ranAt
+			p.participant = r.ranAt
 		}
 	}
 	if err == nil && tag != wire.Suspended && p.statement != nil {
@@ -363,11 +363,11 @@ func (s *session) closeObject(f *wire.Fields) error {
 }
 
 func (s *session) closePortal(p *portal) {
-	if p.part != nil && p.part.conn != nil {
-		p.part.conn.QueueClosePortal(p.storeName())
+	if p.participant != nil && p.participant.conn != nil {
+		p.participant.conn.QueueClosePortal(p.storeName())
 	}
 	delete(s.portals, p.name)
-	p.statement, p.part, p.tag, p.describe = nil, nil, "", false
+	p.statement, p.participant, p.tag, p.describe = nil, nil, "", false
 	if cap(p.message) > flushAt {
 		p.message = nil
 	}
@@ -388,6 +388,6 @@ func (s *session) dropPortalsSince(savepoint int) {
 // forgetPortals follows the end of a transaction, which has closed them in the stores.
 func (s *session) forgetPortals() {
 	clear(s.portals)
-	s.unnamed.part = nil
+	s.unnamed.participant = nil
 	s.closePortal(&s.unnamed)
 }

@@ -104,7 +104,7 @@ func (f *factSources) Home(sql, relation string) (string, error) {
 
 // ask appends a store's answer, unless that is null.
 func (f *factSources) ask(answers []string, at *store.Store, sql, param string) ([]string, error) {
-	p := f.s.tx.part(at)
+	p := f.s.tx.participant(at)
 	if err := f.s.beforeSnapshot(p); err != nil {
 		return nil, err
 	}

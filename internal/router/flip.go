@@ -48,7 +48,7 @@ func (s *session) requireNotEvicted(entered ...entry) error {
 
 // warmFollower has a moving table's other store parse a rehearsal, every few seconds. It does not wait.
 func (s *session) warmFollower(table *catalog.Relation, sc *script, q wire.Query) {
-	const every, connections = 3, flightsAtOnce + 2
+	const every, connections = 3, pipelinesAtOnce + 2
 	now, last := time.Now().Unix(), sc.warmed.Load()
 	peer := s.view.Place(table.Group).Peer
 	if peer == "" || now < last+every || !sc.warmed.CompareAndSwap(last, now) {

@@ -25,7 +25,7 @@ func (s *session) runDeferred(items []*deferred) error {
 		for n < len(items) && items[n].at == items[0].at {
 			n++
 		}
-		if err := s.runDeferredAt(s.tx.part(items[0].at), items[:n]); err != nil {
+		if err := s.runDeferredAt(s.tx.participant(items[0].at), items[:n]); err != nil {
 			return d.doom(err)
 		}
 		items = items[n:]
@@ -46,8 +46,8 @@ func answeredEarly(err error) error {
 	return err
 }
 
-// runDeferredAt runs statements in one flight.
-func (s *session) runDeferredAt(p *part, items []*deferred) error {
+// runDeferredAt runs statements in one pipeline.
+func (s *session) runDeferredAt(p *participant, items []*deferred) error {
 	var queries, checks []wire.Query
 	for _, item := range items {
 		r, err := s.requestFor(item)
@@ -105,7 +105,7 @@ func (s *session) requestFor(item *deferred) (*request, error) {
 
 // drawNow gives an insert its hidden ids ahead of running it, so that it has the same ones if it must run again.
 func (s *session) drawNow(item *deferred) error {
-	p, queries := s.tx.part(item.at), []wire.Query{enterQuery(item.table.Group)}
+	p, queries := s.tx.participant(item.at), []wire.Query{enterQuery(item.table.Group)}
 	for _, row := range item.rows {
 		for _, slot := range row.hidden {
 			queries = append(queries, wire.Text(`SELECT cleave.draw($1, $2::pg_catalog.text::pg_catalog.regclass)`, s.token, slot.Sequence.Qualified))

@@ -25,7 +25,7 @@ func (s *session) askQueue(stores []*store.Store, r *batch.Request, specs ...*ba
 	}
 	r.Origin, r.Late = origin.Ref, s.tx.isLate()
 	for _, spec := range specs {
-		if r.Part == nil {
+		if r.Deferred == nil {
 			r.Tables = append(r.Tables, spec.Ref)
 		}
 	}

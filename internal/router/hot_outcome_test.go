@@ -35,7 +35,7 @@ func TestBatchThatCommitsAndLosesItsResultsSaysSo(t *testing.T) {
 		conn := c.Connect(0)
 		buyers.Go(func() {
 			for ; ctx.Err() == nil; time.Sleep(10 * time.Millisecond) {
-				switch err := buyInOneFlight(t.Context(), conn); {
+				switch err := buyInOnePipeline(t.Context(), conn); {
 				case err == nil:
 					sold.Add(1)
 				case errors.Is(err, pgx.ErrNoRows):
@@ -72,9 +72,9 @@ func TestBatchThatCommitsAndLosesItsResultsSaysSo(t *testing.T) {
 	require.EqualValues(t, sold.Load()+unknown.Load(), number(t, c.Connect(0), `SELECT count(*) FROM orders`))
 }
 
-func buyInOneFlight(ctx context.Context, conn *pgx.Conn) error {
-	var flight pgx.Batch
-	flight.Queue(`INSERT INTO orders VALUES ($1)`, 0)
-	flight.Queue(take+` RETURNING available`, 1, 0).QueryRow(func(row pgx.Row) error { return row.Scan(new(int)) })
-	return conn.SendBatch(ctx, &flight).Close()
+func buyInOnePipeline(ctx context.Context, conn *pgx.Conn) error {
+	var pipeline pgx.Batch
+	pipeline.Queue(`INSERT INTO orders VALUES ($1)`, 0)
+	pipeline.Queue(take+` RETURNING available`, 1, 0).QueryRow(func(row pgx.Row) error { return row.Scan(new(int)) })
+	return conn.SendBatch(ctx, &pipeline).Close()
 }

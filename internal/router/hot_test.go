@@ -188,10 +188,10 @@ func TestDeferredUpdateCannotBeToldFromARealOne(t *testing.T) {
 	require.Equal(t, 150, h.count(`SELECT sum(available) FROM stock WHERE id > 0`))
 }
 
-func TestOneFlightGetsRealResults(t *testing.T) {
+func TestOnePipelineGetsRealResults(t *testing.T) {
 	h := startHotShop(t)
 	ctx := t.Context()
-	flight := func(conn *pgx.Conn, id, n int) (left int, failedAt int, err error) {
+	pipeline := func(conn *pgx.Conn, id, n int) (left int, failedAt int, err error) {
 		var b pgx.Batch
 		b.Queue(`INSERT INTO orders VALUES ($1, 1)`, id)
 		b.Queue(take+` RETURNING available`, n, 1)
@@ -212,7 +212,7 @@ func TestOneFlightGetsRealResults(t *testing.T) {
 		conn := h.Connect(0)
 		buyers.Go(func() error {
 			for n := 0; ; n++ {
-				left, at, err := flight(conn, -1-i-10*n, 1)
+				left, at, err := pipeline(conn, -1-i-10*n, 1)
 				if sqlstate.Of(err) == "23514" && at == 1 {
 					return nil
 				}
@@ -455,8 +455,8 @@ func TestBatchChecksAParentThatWasOnlySeen(t *testing.T) {
 	require.Equal(t, 1, h.count(`SELECT count(*) FROM orders WHERE product = 3`))
 }
 
-// Routers abort the parts that a paused coordinator has not answered. It must not look for each of them when it wakes.
-func TestWokenCoordinatorDropsAbandonedParts(t *testing.T) {
+// Routers abort the participants that a paused coordinator has not answered. It must not look for each of them when it wakes.
+func TestWokenCoordinatorDropsAbandonedParticipants(t *testing.T) {
 	h := startHotShop(t)
 	h.awaitWholeDeferring()
 	const orders = 60

@@ -39,7 +39,7 @@ func (s *session) isolate(r *request, homes []*store.Store) error {
 		}
 	}
 	for _, at := range homes {
-		if len(tx.frozen.Owners) > 1 && !tx.part(at).begun {
+		if len(tx.frozen.Owners) > 1 && !tx.participant(at).begun {
 			return sqlstate.Errorf(sqlstate.Retry, "store %s was down when the transaction took its snapshot", at.Name)
 		}
 	}
@@ -55,7 +55,7 @@ func (tx *txn) keepsSnapshot() bool {
 }
 
 // beforeSnapshot comes before any other query that would fix the transaction's snapshot in a store.
-func (s *session) beforeSnapshot(p *part) error {
+func (s *session) beforeSnapshot(p *participant) error {
 	switch tx := &s.tx; {
 	case tx.isolation == serializable:
 		tx.queried, tx.frozen = true, cmp.Or(tx.frozen, s.view)
@@ -72,7 +72,7 @@ func (s *session) beforeSnapshot(p *part) error {
 
 func (s *session) keepToOneStore(r *request, homes []*store.Store) error {
 	tx := &s.tx
-	p := tx.part(homes[0])
+	p := tx.participant(homes[0])
 	usesTables := len(r.Reads)+len(r.Writes)+len(r.Locks) > 0 || r.Opaque
 	if len(homes) > 1 || usesTables && tx.serialAt != nil && tx.serialAt != p.store {
 		other := tx.serialAt
@@ -98,20 +98,20 @@ func (s *session) freeze() error {
 		tx.frozen = frozen
 		return nil
 	}
-	var parts []*part
+	var participants []*participant
 	var tables []xact.Table
 	for _, at := range frozen.Owners {
-		if p := tx.part(at); p.begun || at.Last().Valid() {
+		if p := tx.participant(at); p.begun || at.Last().Valid() {
 			if err := s.connect(p); err != nil {
 				return err
 			}
-			parts, tables = append(parts, p), append(tables, xact.Table{Store: at, Name: store.AllTables})
+			participants, tables = append(participants, p), append(tables, xact.Table{Store: at, Name: store.AllTables})
 		}
 	}
-	if len(parts) == 1 { // the other owners are down, and a cut would wait for those that are its deciders
-		err := s.passBarrier(parts[0])
+	if len(participants) == 1 { // the other owners are down, and a cut would wait for those that are its deciders
+		err := s.passBarrier(participants[0])
 		if err == nil {
-			err = s.snapshot(parts)
+			err = s.snapshot(participants)
 		}
 		if err == nil {
 			tx.frozen = frozen
@@ -124,9 +124,9 @@ func (s *session) freeze() error {
 			return sqlstate.Errorf(sqlstate.Retry, "could not take a snapshot of all stores at one moment")
 		}
 		if taken = true; restartable {
-			return s.snapshotAnew(parts)
+			return s.snapshotAnew(participants)
 		}
-		return s.snapshot(parts)
+		return s.snapshot(participants)
 	})
 	if err == nil {
 		tx.frozen = frozen
@@ -134,10 +134,10 @@ func (s *session) freeze() error {
 	return err
 }
 
-// snapshot has the parts take their transactions' snapshots, all at once.
-func (s *session) snapshot(parts []*part) error {
+// snapshot has the participants take their transactions' snapshots, all at once.
+func (s *session) snapshot(participants []*participant) error {
 	var all errgroup.Group
-	for _, p := range parts {
+	for _, p := range participants {
 		all.Go(func() error {
 			_, err := s.exec(p, wire.Query{SQL: "SELECT"})
 			return err
@@ -146,9 +146,9 @@ func (s *session) snapshot(parts []*part) error {
 	return all.Wait()
 }
 
-// snapshotAnew is snapshot for parts that hold nothing but, perhaps, the snapshots of a cut that failed.
-func (s *session) snapshotAnew(parts []*part) error {
-	for _, p := range parts {
+// snapshotAnew is snapshot for participants that hold nothing but, perhaps, the snapshots of a cut that failed.
+func (s *session) snapshotAnew(participants []*participant) error {
+	for _, p := range participants {
 		if p.begun {
 			s.drop(p)
 		}
@@ -156,12 +156,12 @@ func (s *session) snapshotAnew(parts []*part) error {
 			return err
 		}
 	}
-	return s.snapshot(parts)
+	return s.snapshot(participants)
 }
 
 // awaitWindows is the barrier before a statement: it waits until the cross-store transactions that any client may have
 // seen part of are whole in this store. A blind write only starts the wait, for its commit to finish.
-func (s *session) awaitWindows(p *part, r *request) error {
+func (s *session) awaitWindows(p *participant, r *request) error {
 	g, err := p.store.AwaitBriefly(s.ctx) // only a lease vouches for the absence of a mark
 	if err != nil || len(g.State.Marks) == 0 || s.tx.frozen != nil || s.env.noBarrier {
 		return err
@@ -206,25 +206,25 @@ func crossedReads(state *store.State, r *request) (tables []string) {
 	return tables
 }
 
-func (s *session) startBarrier(p *part) {
+func (s *session) startBarrier(p *participant) {
 	if p.ticket == nil {
 		ticket := s.barrier.Start(p.store, wholeStore)
 		p.ticket = &ticket
 	}
 }
 
-func (s *session) passBarrier(p *part) error {
+func (s *session) passBarrier(p *participant) error {
 	s.startBarrier(p)
 	return p.ticket.Wait(s.ctx)
 }
 
-// writesCrossed says whether the part's writes could become visible ahead of a transaction that they follow.
-func (s *session) writesCrossed(p *part) bool {
+// writesCrossed says whether the participant's writes could become visible ahead of a transaction that they follow.
+func (s *session) writesCrossed(p *participant) bool {
 	state := p.store.Last().State
 	return !s.env.noBarrier && slices.ContainsFunc(p.wrote, func(table string) bool { return xact.Ordered(state, table) })
 }
 
-func (s *session) awaitWindowsToCommit(p *part) error {
+func (s *session) awaitWindowsToCommit(p *participant) error {
 	if !s.writesCrossed(p) {
 		return nil
 	}
@@ -247,8 +247,8 @@ func allCrossed(state *store.State, tables []*catalog.Relation) bool {
 }
 
 // revealed notes that the client has learnt something from one store, which the others must not lag behind.
-func (s *session) revealed(from *part) {
-	for _, p := range s.tx.parts {
+func (s *session) revealed(from *participant) {
+	for _, p := range s.tx.participants {
 		if p != from {
 			p.ticket = nil
 		}

@@ -43,7 +43,7 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 		return tag, err
 	}
 	var tag string
-	if conn := s.signalled(); conn != nil && a.parts[s.stores.First().Index] == nil && !r.MayWrite && len(r.Writes) == 0 {
+	if conn := s.signalled(); conn != nil && a.participants[s.stores.First().Index] == nil && !r.MayWrite && len(r.Writes) == 0 {
 		tag, err = s.hearingSignals(conn, work)
 	} else {
 		tag, err = work()
@@ -52,7 +52,7 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 		return s.run(r)
 	}
 	s.revealed(nil)
-	for _, p := range a.parts {
+	for _, p := range a.participants {
 		if !p.begun && !r.alone && err == nil {
 			s.release(p)
 		}
@@ -73,7 +73,7 @@ func (a *across) run(r *request) (tag string, err error) {
 		return "", err
 	}
 	crashpoint.Hit("join/fetched")
-	p := a.parts[home]
+	p := a.participants[home]
 	rewritten := *r
 	rewritten.query, r.ranAt = query, p
 	evaluate := func() (string, error) {
@@ -103,21 +103,21 @@ func (a *across) run(r *request) (tag string, err error) {
 
 // across is one statement's use of several stores. It implements join.Stores.
 type across struct {
-	s      *session
-	parts  map[int]*part // by the index of the store
-	owners map[int]int   // the index of each group's store
-	epochs map[int]int64
-	tables []xact.Table // that it reads
-	reads  []*catalog.Relation
-	memory join.Reservation
+	s            *session
+	participants map[int]*participant // by the index of the store
+	owners       map[int]int          // the index of each group's store
+	epochs       map[int]int64
+	tables       []xact.Table // that it reads
+	reads        []*catalog.Relation
+	memory       join.Reservation
 
-	mayLoosen, loose bool // each flight is a transaction of its own, in the stores where none has begun
+	mayLoosen, loose bool // each pipeline is a transaction of its own, in the stores where none has begun
 	mayOverlap       bool
 	proof            *join.Proof // that is still to be run
 }
 
 func (s *session) newAcross(homes []*store.Store, r *request) (*across, error) {
-	a := &across{s: s, parts: map[int]*part{}, owners: map[int]int{}, epochs: map[int]int64{}, reads: r.Reads}
+	a := &across{s: s, participants: map[int]*participant{}, owners: map[int]int{}, epochs: map[int]int64{}, reads: r.Reads}
 	a.memory.Memory = s.joinMemory
 	for i, rel := range slices.Concat(r.Reads, r.Writes, r.Locks, r.Sequences) {
 		at, err := s.owner(rel, false)
@@ -138,8 +138,8 @@ func (s *session) newAcross(homes []*store.Store, r *request) (*across, error) {
 	// Connections are taken in one order, and before commits are held for the cut.
 	slices.SortFunc(homes, func(x, y *store.Store) int { return x.Index - y.Index })
 	for _, at := range homes {
-		a.parts[at.Index] = s.tx.part(at)
-		if err := s.connect(a.parts[at.Index]); err != nil {
+		a.participants[at.Index] = s.tx.participant(at)
+		if err := s.connect(a.participants[at.Index]); err != nil {
 			return nil, err
 		}
 	}
@@ -167,7 +167,7 @@ func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire
 	}
 	if tx.frozen == nil && !tx.keepsSnapshot() && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 {
 		first := request
-		first.Looks, a.mayLoosen = a, r.alone && s.onlyAnswers(r)
+		first.Optimistic, a.mayLoosen = a, r.alone && s.onlyAnswers(r)
 		if home, query, err = join.Rewrite(s.ctx, first); !errors.Is(err, join.ErrNeedsCut) {
 			return home, query, err
 		}
@@ -191,13 +191,13 @@ func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire
 func (a *across) takeSnapshots() error {
 	s := a.s
 	s.tx.begin = "BEGIN ISOLATION LEVEL REPEATABLE READ"
-	var parts []*part
-	for _, p := range a.parts {
-		parts = append(parts, p)
+	var participants []*participant
+	for _, p := range a.participants {
+		participants = append(participants, p)
 	}
-	err := a.cut(s.ctx, func(context.Context) error { return s.snapshotAnew(parts) })
+	err := a.cut(s.ctx, func(context.Context) error { return s.snapshotAnew(participants) })
 	if errors.Is(err, errMoved) {
-		for _, p := range parts {
+		for _, p := range participants {
 			s.drop(p)
 		}
 		s.tx.begin = "BEGIN"
@@ -228,7 +228,7 @@ func (a *across) confirmOwners() error {
 func (a *across) owner(rel *catalog.Relation) int { return a.owners[rel.Group] }
 
 func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.Result, error) {
-	s, p := a.s, a.parts[at]
+	s, p := a.s, a.participants[at]
 	if a.proof == nil && (!a.loose || p.begun) { // a proof only follows up, and leaves the session to the statement beside it
 		return s.exec(p, queries...)
 	}
@@ -241,18 +241,18 @@ func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.
 	for i := range queries {
 		p.conn.Queue(&queries[i])
 	}
-	return s.fly(p, nil)
+	return s.send(p, nil)
 }
 
 func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, error) {
-	p := a.parts[at]
+	p := a.participants[at]
 	if err := a.s.open(p); err != nil {
 		return nil, err
 	}
 	q.Once = true
 	p.conn.QueueDescribe(&q)
 	var d description
-	if _, err := a.s.fly(p, &d); err != nil {
+	if _, err := a.s.send(p, &d); err != nil {
 		return nil, err
 	}
 	var types pgproto3.ParameterDescription

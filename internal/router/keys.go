@@ -19,7 +19,7 @@ import (
 // foreignKeys is a transaction's record of what the stand-ins have asked it to check.
 type foreignKeys struct {
 	enforcer *foreignkey.Enforcer // nil until it is needed
-	looked   bool                 // a check has gone to a store since afterKeyChecks
+	checked  bool                 // a check has gone to a store since afterKeyChecks
 	catalog  *catalog.Catalog     // its own, once it has added a key between stores
 	late     bool                 // a deferred trigger may write a key as the transaction commits
 	catches  bool                 // and may have a handler for its violation
@@ -121,7 +121,7 @@ func (s *session) isStale(table *catalog.Relation) bool {
 	return s.view.Catalog.Relation(table.OID) != table
 }
 
-// checkKeysToCommit comes before any part is prepared or committed.
+// checkKeysToCommit comes before any participant is prepared or committed.
 func (s *session) checkKeysToCommit() error {
 	if err := s.confirmLateUses(); err != nil {
 		return err
@@ -145,14 +145,14 @@ func (s *session) checkKeysToCommit() error {
 
 // afterKeyChecks notes that a check's outcome tells the client of the rows that it looked at.
 func (s *session) afterKeyChecks(err error) error {
-	if s.tx.keys.looked {
-		s.tx.keys.looked = false
+	if s.tx.keys.checked {
+		s.tx.keys.checked = false
 		s.revealed(nil)
 	}
 	if sqlstate.Of(err) == sqlstate.StaleEpoch {
 		return sqlstate.Errorf(sqlstate.Retry, "a table moved while its foreign key was being checked")
 	}
-	for _, p := range s.tx.parts {
+	for _, p := range s.tx.participants {
 		if err == nil && s.writesCrossed(p) {
 			s.startBarrier(p)
 		}
@@ -181,12 +181,12 @@ func (k keyTx) Client() foreignkey.Client {
 func (k keyTx) RepeatableRead() bool { return k.tx.keepsSnapshot() }
 
 func (k keyTx) Owner(_ context.Context, table *catalog.Relation) (*store.Store, error) {
-	k.tx.keys.looked = true
+	k.tx.keys.checked = true
 	return k.owner(table, false)
 }
 
 func (k keyTx) Wrote(at *store.Store) bool {
-	return slices.ContainsFunc(k.tx.parts, func(p *part) bool { return p.store == at && p.writer })
+	return slices.ContainsFunc(k.tx.participants, func(p *participant) bool { return p.store == at && p.writer })
 }
 
 func (k keyTx) Routine(f *catalog.Function) *analyze.Plan {
@@ -198,12 +198,12 @@ func (k keyTx) Barrier(ctx context.Context, at *store.Store, table *catalog.Rela
 }
 
 func (k keyTx) Exec(ctx context.Context, table *catalog.Relation, access foreignkey.Access, queries ...wire.Query) ([]wire.Result, error) {
-	k.tx.keys.looked = true
+	k.tx.keys.checked = true
 	at, err := k.owner(table, access != foreignkey.Read)
 	if err != nil {
 		return nil, err
 	}
-	p := k.tx.part(at)
+	p := k.tx.participant(at)
 	if k.RepeatableRead() && !p.begun { // its one snapshot is about to be taken
 		if err := k.Barrier(ctx, at, table); err != nil {
 			return nil, err
@@ -222,7 +222,7 @@ func (k keyTx) Exec(ctx context.Context, table *catalog.Relation, access foreign
 }
 
 // cascade runs a foreign key's action as if it were a statement of the client's, with all that it can reach.
-func (s *session) cascade(p *part, table *catalog.Relation, access foreignkey.Access, queries []wire.Query) error {
+func (s *session) cascade(p *participant, table *catalog.Relation, access foreignkey.Access, queries []wire.Query) error {
 	if at := s.tx.serialAt; at != nil && at != p.store {
 		return sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot cascade from store %s to %s in store %s", at.Name, table, p.store.Name)
 	}
@@ -251,7 +251,7 @@ func (s *session) cascade(p *part, table *catalog.Relation, access foreignkey.Ac
 		p.conn.QueueSilent(&queries[i])
 	}
 	s.queueAfterUses(p, r)
-	if _, err = s.fly(p, &s.relay); err != nil {
+	if _, err = s.send(p, &s.relay); err != nil {
 		return err
 	}
 	return s.enforcer().Ran(s.ctx, r.Plan)

@@ -45,14 +45,14 @@ func (s *session) finishKeyChange(change *foreignkey.SchemaChange) (err error) {
 		return err
 	}
 	keys.late = true // the plans of its statements do not know the new keys
-	for _, p := range s.tx.parts {
+	for _, p := range s.tx.participants {
 		p.stamp = 0 // queueEpochs tells the stores
 	}
 	return nil
 }
 
 // truncateAcross runs a TRUNCATE of tables in several stores. PostgreSQL truncates a table only together with those
-// that refer to it, so a store also gets the empty shells of those.
+// that refer to it, so a store also gets the empty placeholders of those.
 func (s *session) truncateAcross(homes []*store.Store, r *request) (tag string, err error) {
 	for i, at := range homes {
 		share := *r
@@ -60,7 +60,7 @@ func (s *session) truncateAcross(homes []*store.Store, r *request) (tag string, 
 			return "", err
 		}
 		share.portal.Describe = r.portal.Describe && i == 0
-		p := s.tx.part(at)
+		p := s.tx.participant(at)
 		for _, rel := range r.Writes {
 			if s.view.Place(rel.Group).Store == at {
 				p.noteWrite(rel.Qualified)
@@ -79,7 +79,7 @@ func (s *session) truncateAcross(homes []*store.Store, r *request) (tag string, 
 		} else if err != nil {
 			return "", err
 		}
-		// RESTART IDENTITY revives the sequences of shells.
+		// RESTART IDENTITY revives the sequences of placeholders.
 		if _, err := s.exec(p, wire.Query{SQL: `SELECT cleave.reconcile()`}, wire.Query{SQL: `SET LOCAL cleave.ddl = ''`}); err != nil {
 			return "", err
 		}

@@ -21,7 +21,7 @@ import (
 )
 
 // Middleware often sets a time limit or a tenant in every transaction. Such a setting is inert: it changes nothing of what
-// a statement means, unless that asks for it by name. The router answers it by itself, and only logs it for the parts
+// a statement means, unless that asks for it by name. The router answers it by itself, and only logs it for the participants
 // that may begin. A store judges any other, and rehearsals then run under its value.
 
 var (
@@ -54,7 +54,7 @@ func (s *session) trySetLocally(r *request) (string, error) {
 	row, fields := make([][]byte, len(names)), make([]pgproto3.FieldDescription, len(names))
 	for i, name := range names {
 		s.define(name)
-		for _, p := range s.tx.parts {
+		for _, p := range s.tx.participants {
 			if p.conn != nil && isCustom(name) {
 				p.conn.MayDefine(name)
 			}
@@ -87,7 +87,7 @@ func (s *session) applyLocal(e *env, name, value string) (shown string, ok bool)
 	case !isInert(name) || len(name) >= 64 || !utf8.ValidString(value) || strings.ContainsRune(value, 0):
 		return "", false
 	case isCustom(name):
-		return value, s.isPlaceholder(name)
+		return value, s.takesAnyValue(name)
 	case name == "application_name":
 		e.reported = maps.Clone(e.reported)
 		e.reported[name] = value
@@ -107,8 +107,8 @@ func (s *session) applyLocal(e *env, name, value string) (shown string, ok bool)
 	}
 }
 
-// isPlaceholder says whether a custom setting takes any value, because no module of the stores' can define it.
-func (s *session) isPlaceholder(name string) bool {
+// takesAnyValue says whether a custom setting takes any value, because no module of the stores' can define it.
+func (s *session) takesAnyValue(name string) bool {
 	prefix, _, _ := strings.Cut(name, ".")
 	found, ok := s.hot.prefixes.Load(prefix)
 	if !ok {
@@ -230,7 +230,7 @@ func (s *session) localSettings() (values map[string]string, err error) {
 			}
 			// A later entry has the same name if it has changed it, so its present value is all that matters.
 			if _, known := s.tx.shown[name]; !known {
-				results, err := s.exec(s.tx.part(s.nearestStore()), wire.Text(`SELECT pg_catalog.current_setting($1)`, name))
+				results, err := s.exec(s.tx.participant(s.nearestStore()), wire.Text(`SELECT pg_catalog.current_setting($1)`, name))
 				if err != nil {
 					return nil, err
 				}
@@ -248,7 +248,7 @@ func (s *session) localSettings() (values map[string]string, err error) {
 // rehearsalSettings are the session's, with those of the transaction's that are not inert.
 func (s *session) rehearsalSettings() (*pool.Settings, error) {
 	locals, err := s.localSettings()
-	if maps.DeleteFunc(locals, func(name, _ string) bool { return isInert(name) && (!isCustom(name) || s.isPlaceholder(name)) }); len(locals) == 0 {
+	if maps.DeleteFunc(locals, func(name, _ string) bool { return isInert(name) && (!isCustom(name) || s.takesAnyValue(name)) }); len(locals) == 0 {
 		return s.settings, err
 	}
 	values := s.settings.Values()

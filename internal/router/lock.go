@@ -35,7 +35,7 @@ func (s *session) lockAcross(r *request) (string, error) {
 }
 
 // lockOne locks a table, or a view in each store that has one of its tables.
-func (s *session) lockOne(sql string, path []string) (last *part, _ error) {
+func (s *session) lockOne(sql string, path []string) (last *participant, _ error) {
 	statements, err := cmp.Or(s.tx.analyzer, s.view.Analyzer).Get(sql, path)
 	if err != nil {
 		return nil, err
@@ -53,7 +53,7 @@ func (s *session) lockOne(sql string, path []string) (last *part, _ error) {
 				one.Locks = append(one.Locks, rel)
 			}
 		}
-		last = s.tx.part(at)
+		last = s.tx.participant(at)
 		s.noteUse(last, one)
 		if _, err := s.runInside(last, one); err != nil {
 			return nil, err

@@ -43,14 +43,14 @@ func (s *session) define(name string) {
 }
 
 // noteObscure comes before a statement that may change settings.
-func (s *session) noteObscure(p *part, r *request) {
+func (s *session) noteObscure(p *participant, r *request) {
 	if l := &r.State; l.HidesSetting && (l.ObscuresSetting || len(r.Reads)+len(r.Writes) > 0) {
 		p.settings.obscure = true
 	}
 }
 
-// noteCustom tells a part's connection which custom settings the transaction may have defined there.
-func (s *session) noteCustom(p *part) {
+// noteCustom tells a participant's connection which custom settings the transaction may have defined there.
+func (s *session) noteCustom(p *participant) {
 	for _, name := range s.settings.Custom() {
 		p.conn.MayDefine(name)
 	}
@@ -137,7 +137,7 @@ func (s *session) settingNames(r *request) []string {
 	return append(names, s.readSettings.Keys()...)
 }
 
-func (p *part) noteSettings(names ...string) {
+func (p *participant) noteSettings(names ...string) {
 	for _, name := range names {
 		if name = strings.ToLower(name); !isPrivateSetting(name) && !strings.HasSuffix(name, ".") && !slices.Contains(p.settings.names, name) {
 			p.settings.names = append(p.settings.names, name)
@@ -190,8 +190,8 @@ func (s *session) refuseObscure(r *request) error {
 	}
 	s.lastSettingName.Add(1) // it may read a name that no connection has been asked for
 	homes, err := s.route(r.Plan, nil)
-	elsewhere := func(p *part) bool { return p.settings.obscure && (len(homes) > 1 || p.store != homes[0]) }
-	if err != nil || !s.custom.obscure && !slices.ContainsFunc(s.tx.parts, elsewhere) {
+	elsewhere := func(p *participant) bool { return p.settings.obscure && (len(homes) > 1 || p.store != homes[0]) }
+	if err != nil || !s.custom.obscure && !slices.ContainsFunc(s.tx.participants, elsewhere) {
 		return err
 	}
 	e := sqlstate.Errorf(sqlstate.Unsupported, "a function has set a setting under a name that the router cannot tell, and this statement computes a name to read")
@@ -213,7 +213,7 @@ func (s *session) refuseStrays(r *request) error {
 			return s.doomed
 		}
 	}
-	for _, p := range s.tx.parts {
+	for _, p := range s.tx.participants {
 		if p.conn != nil && p.conn.Stray(s.settings, isRead) != "" {
 			e := sqlstate.Errorf(sqlstate.Retry, "the statement reads a setting that another session had set on the connection to store %s", p.store.Name)
 			e.Hint = "Nothing was applied. Run the transaction again, and it will get another connection."
@@ -225,5 +225,5 @@ func (s *session) refuseStrays(r *request) error {
 
 func (s *session) follows(name string) bool {
 	return s.settings.Has(name) || isPrivateSetting(name) || name == barrierSetting || slices.Contains(s.view.Catalog.Settings, name) ||
-		slices.ContainsFunc(s.tx.parts, func(p *part) bool { return slices.Contains(p.settings.names, name) })
+		slices.ContainsFunc(s.tx.participants, func(p *participant) bool { return slices.Contains(p.settings.names, name) })
 }

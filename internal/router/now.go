@@ -38,13 +38,13 @@ const (
 
 // clock is a transaction's time.
 type clock struct {
-	from  *part  // whose now() it is; nil if it is the router's
-	now   []byte // in binary format, once it is known
-	late  bool   // its client was slow to follow BEGIN
-	read  bool   // a statement has used it, so it can no longer change
-	own   bool   // a statement could see no other store's
-	told  bool   // the other parts need it for their stored code
-	habit *habit // nil before the first statement
+	from  *participant // whose now() it is; nil if it is the router's
+	now   []byte       // in binary format, once it is known
+	late  bool         // its client was slow to follow BEGIN
+	read  bool         // a statement has used it, so it can no longer change
+	own   bool         // a statement could see no other store's
+	told  bool         // the other participants need it for their stored code
+	habit *habit       // nil before the first statement
 
 	deferring bool // that statement was rehearsed
 	loose     bool // only deferred statements have read it, and they can still be given another
@@ -112,7 +112,7 @@ func (s *session) shareTime(r *request) error {
 		return err
 	}
 	if c.from == nil && c.now == nil {
-		c.from = s.tx.part(home)
+		c.from = s.tx.participant(home)
 	}
 	c.read, c.loose = true, false
 	if r.ownTime = c.from != nil && c.from.store == home; r.ownTime && t.Cascades == nil && r.Kind != analyze.DDL && s.runsOnlyAt(r.Plan, home) {
@@ -150,7 +150,7 @@ func (s *session) chooseClock(r *request) error {
 	if left := c.habit.left.Load(); (moving || len(s.view.Owners) > 1) && tx.isolation != serializable && (left > firstGuesses || left > 0 && !c.late) {
 		c.habit.left.Add(-1)
 		if at := c.habit.ownTime.Load(); at.Last().Valid() && (moving || !s.runsOnlyAt(r.Plan, at)) {
-			c.from = tx.part(at)
+			c.from = tx.participant(at)
 			return s.readClock()
 		}
 	}
@@ -175,7 +175,7 @@ func (s *session) chooseDeferredClock(r *request) error {
 		s.drop(c.from)
 	}
 	if at := c.habit.ownTime.Load(); c.from == nil && needs && at.Last().Valid() {
-		c.from = tx.part(at)
+		c.from = tx.participant(at)
 	}
 	return s.readClock()
 }
@@ -183,7 +183,7 @@ func (s *session) chooseDeferredClock(r *request) error {
 // retime comes before a deferring transaction locks a hot row of the first store, whose triggers see no other time than
 // that store's. It takes that time, if nobody can tell.
 func (s *session) retime(at *store.Store) error {
-	c, p := &s.tx.clock, s.tx.part(at)
+	c, p := &s.tx.clock, s.tx.participant(at)
 	if c.habit == nil || at.Index != 0 || c.read && !c.loose || !s.view.Analyzer.StoresTime() {
 		return nil
 	}
@@ -215,11 +215,11 @@ func (s *session) awaitFirstQuery() {
 	}
 	c.late = true
 	at := cmp.Or(s.lateFor, s.stores.First())
-	if len(tx.parts) > 0 || s.avoidedFirst && s.lateFor == nil || !at.Last().Valid() ||
+	if len(tx.participants) > 0 || s.avoidedFirst && s.lateFor == nil || !at.Last().Valid() ||
 		s.lateFor == nil && !s.view.Analyzer.StoresTime() && s.clientSpeaks(lateLimit/2) {
 		return
 	}
-	p := s.tx.part(at)
+	p := s.tx.participant(at)
 	if _, err := s.exec(p); err != nil {
 		s.drop(p)
 		return
@@ -238,8 +238,8 @@ func (s *session) noteUseOfFirst() {
 	}
 }
 
-// startClock notes a transaction's first statement, and says whether its flight should end with nowQuery.
-func (s *session) startClock(p *part, r *request) bool {
+// startClock notes a transaction's first statement, and says whether its pipeline should end with nowQuery.
+func (s *session) startClock(p *participant, r *request) bool {
 	c := &s.tx.clock
 	if c.habit == nil || c.now != nil || c.from != nil && c.from != p {
 		return false
@@ -286,7 +286,7 @@ func (s *session) spellsNoDefaults(r *request) bool {
 }
 
 func (s *session) takeTimeOf(at *store.Store) error {
-	c, p := &s.tx.clock, s.tx.part(at)
+	c, p := &s.tx.clock, s.tx.participant(at)
 	if c.read && c.from != p && c.own {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "the transaction would see one now() in store %s and another in store %s", c.from.store.Name, at.Name)
 		e.Hint = "Dynamic SQL, DO blocks and rules read their own store's time. Pass now() to them as a value, as with EXECUTE ... USING."

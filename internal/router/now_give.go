@@ -24,7 +24,7 @@ func (s *session) giveTime(r *request) error {
 	}
 	if t.Stored || t.Cascades != nil || s.tx.changedSchema || r.Kind == analyze.DDL {
 		c.told = true
-		for _, p := range s.tx.parts { // a rollback to a savepoint, or RESET ALL, may have taken it away
+		for _, p := range s.tx.participants { // a rollback to a savepoint, or RESET ALL, may have taken it away
 			p.toldTime = false
 		}
 	}
@@ -100,8 +100,8 @@ func ddlElsewhere(r *request) (wire.Query, error) {
 	return q, err
 }
 
-// queueTime goes ahead of a part's statements.
-func (s *session) queueTime(p *part) {
+// queueTime goes ahead of a participant's statements.
+func (s *session) queueTime(p *participant) {
 	if c := &s.tx.clock; c.told && !p.toldTime && c.from != p {
 		p.toldTime = true
 		p.conn.QueueSilent(s.setTime())

@@ -83,7 +83,7 @@ func refuseCatalogOIDs(r *request) error {
 
 // keepToFirstStore refuses a statement that uses what only the first store has, beside another store's tables.
 func (s *session) keepToFirstStore(r *request, homes []*store.Store) error {
-	for _, p := range s.tx.parts {
+	for _, p := range s.tx.participants {
 		if r.State.AsksIfWrote && p.writer {
 			homes = append(homes, p.store)
 		}
@@ -109,7 +109,7 @@ func (s *session) shareID(r *request, homes []*store.Store) error {
 	const tell = `SELECT cleave.set_transaction_id($1, $2)`
 	r.alone = false
 	if !slices.ContainsFunc(s.tx.log, func(l logged) bool { return l.query.SQL == tell }) {
-		first := s.tx.part(s.stores.First())
+		first := s.tx.participant(s.stores.First())
 		if err := s.beforeSnapshot(first); err != nil {
 			return err
 		}

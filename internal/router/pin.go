@@ -26,8 +26,8 @@ type pinState struct {
 	toldPID   bool // the client knows the process id of its connection to the first store
 }
 
-// pin keeps the part's connection while it holds something of the session.
-func (s *session) pin(p *part) {
+// pin keeps the participant's connection while it holds something of the session.
+func (s *session) pin(p *participant) {
 	if s.pinned == nil {
 		s.pinned = map[*store.Store]*pool.Conn{}
 	}
@@ -53,8 +53,8 @@ func (s *session) checkPinned() error {
 	return s.doomed
 }
 
-// pinFor pins the part's connection if the statement leaves something of the session there.
-func (s *session) pinFor(p *part, r *request) {
+// pinFor pins the participant's connection if the statement leaves something of the session there.
+func (s *session) pinFor(p *participant, r *request) {
 	asksPID := r.BackendPID && len(r.Reads)+len(r.Writes)+len(r.Locks) == 0 && !r.SystemCatalog
 	s.pins.toldPID = s.pins.toldPID || asksPID
 	if r.State.Seeds {

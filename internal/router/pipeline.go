@@ -10,14 +10,14 @@ import (
 	"cleave/internal/store"
 )
 
-// When a client has pipelined plain reads of one group, the first takes the rest along in its flight. Their messages
+// When a client has pipelined plain reads of one group, the first takes the rest along in its pipeline. Their messages
 // stay unread until they have been answered, so any of them can still run the usual way.
 //
 // The first read's barrier covers later reads of its table. A read that follows one of another table would need a
 // barrier of its own if its table were crossed. So it goes along only if it is not, and its answer counts only if the
 // store's marks have not changed by the time that it arrives.
 
-// convoy is a read's flight with its followers.
+// convoy is a read's pipeline with its followers.
 type convoy struct {
 	s         *session
 	at        *store.Store
@@ -46,7 +46,7 @@ func isPlainRead(p *analyze.Plan) bool {
 }
 
 // convoyFor returns nil if no read can go along with r.
-func (s *session) convoyFor(p *part, r *request) *convoy {
+func (s *session) convoyFor(p *participant, r *request) *convoy {
 	if r.next != 'B' && r.next != 'P' || r.portal.MaxRows > 0 || r.rewritten || !isPlainRead(r.Plan) ||
 		s.tx.keepsSnapshot() || s.tx.changedSchema || len(s.pinned) > 0 || s.env.timeouts.statement > 0 {
 		return nil
@@ -110,12 +110,12 @@ func (s *session) mayFollow(st *statement) bool {
 }
 
 // runConvoy sends the client the answers of r and of its followers, tags included.
-func (s *session) runConvoy(p *part, r *request, c *convoy) (_ string, err error) {
+func (s *session) runConvoy(p *participant, r *request, c *convoy) (_ string, err error) {
 	if err := s.awaitWindows(p, r); err != nil {
 		return "", err
 	}
 	s.relay.convoy, r.portal.Tagged = c, true
-	if tx := &s.tx; c.closed && tx.state == implicit && !p.begun && len(tx.parts) == 1 && len(tx.log) == 0 {
+	if tx := &s.tx; c.closed && tx.state == implicit && !p.begun && len(tx.participants) == 1 && len(tx.log) == 0 {
 		_, err = s.runAlone(p, r)
 	} else {
 		_, err = s.runInside(p, r)

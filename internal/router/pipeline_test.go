@@ -99,7 +99,7 @@ func TestPipelinedReadNeverMissesTheCauseOfWhatWasRead(t *testing.T) {
 	w := startWindows(t, 1, 8)
 	runAll(t, w.writer, `CREATE TABLE door AS SELECT 0 AS n; CREATE TABLE cause AS SELECT 0 AS n; INSERT INTO plain VALUES (0)`)
 	direct := pgtest.Connect(t, w.StoreDSN("shared"))
-	for i, name := range []string{"first crossed during the flight", "crossed before it"} {
+	for i, name := range []string{"first crossed during the pipeline", "crossed before it"} {
 		t.Run(name, func(t *testing.T) {
 			door, reader, witness := pgtest.Connect(t, w.StoreDSN("shared")), w.Connect(1), w.Connect(1)
 			var reads []piped

@@ -13,12 +13,12 @@ import (
 	"cleave/internal/store"
 )
 
-// When a client has pipelined plain writes, each store gets its share in one flight, and their keys are checked together.
+// When a client has pipelined plain writes, each store gets its share in one pipeline, and their keys are checked together.
 // The answers are held until then, and end at the first statement that fails. That fails the transaction, so later ones
 // that have run leave nothing behind but gaps in sequences.
 //
 // They are either inserts that read nothing, whose order between stores matters only to their keys, or writes of one
-// table, which one barrier covers. This file chooses them, and pipeline_flights.go runs them.
+// table, which one barrier covers. This file chooses them, and pipeline_run.go runs them.
 
 const (
 	maxPipeline = 1 << 20          // bytes of the client's messages
@@ -46,7 +46,7 @@ type step struct {
 
 // leg is the statements of one store.
 type leg struct {
-	*part
+	*participant
 	steps   []*step
 	whole   request // does all that they do
 	parents bool    // the store has parents for another leg's keys
@@ -136,7 +136,7 @@ func (w *writes) lead(r *request) bool {
 		return false
 	}
 	w.add(r, at)
-	w.s.startClock(w.legs[0].part, r)
+	w.s.startClock(w.legs[0].participant, r)
 	return true
 }
 
@@ -177,7 +177,7 @@ func (w *writes) admits(table *catalog.Relation, at *store.Store) bool {
 	if len(w.legs) == 1 && w.legs[0].store == at {
 		return true
 	}
-	if w.legs[len(w.legs)-1].store != at && w.legOf(at) != nil && w.s.asksForSequences() || w.s.tx.part(at).ranAhead >= maxSavepoints {
+	if w.legs[len(w.legs)-1].store != at && w.legOf(at) != nil && w.s.asksForSequences() || w.s.tx.participant(at).ranAhead >= maxSavepoints {
 		return false
 	}
 	inexact := func(child, parent *catalog.Relation) bool {
@@ -201,7 +201,7 @@ func (w *writes) legOf(at *store.Store) *leg {
 func (w *writes) add(r *request, at *store.Store) {
 	l := w.legOf(at)
 	if l == nil {
-		l = &leg{part: w.s.tx.part(at)}
+		l = &leg{participant: w.s.tx.participant(at)}
 		l.whole.Plan = &analyze.Plan{Kind: r.Kind, MayWrite: true, Blind: true}
 		w.legs = append(w.legs, l)
 	}

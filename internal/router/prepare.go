@@ -30,9 +30,9 @@ func (s *session) prepare(r *request) (string, error) {
 	}
 	// A store checks the client's own statement, and says which types its parameters have.
 	name := pgx.Identifier{r.Name}.Sanitize()
-	p := s.tx.part(s.stores.First())
+	p := s.tx.participant(s.stores.First())
 	if !r.Unknown && !p.begun && !s.tx.keepsSnapshot() {
-		p = s.tx.part(s.anyStore())
+		p = s.tx.participant(s.anyStore())
 	}
 	results, err := s.exec(p, r.plain(),
 		wire.Text(`SELECT t::oid, pg_catalog.format_type(t, -1) FROM pg_catalog.pg_prepared_statements,
@@ -141,7 +141,7 @@ func (s *session) evaluate(r *request, sql string) ([][]byte, error) {
 	if err := s.isolate(piece, homes); err != nil {
 		return nil, err
 	}
-	p := s.tx.part(homes[0])
+	p := s.tx.participant(homes[0])
 	s.noteUse(p, piece)
 	if draws(piece.Plan) {
 		s.missPending()

@@ -10,11 +10,11 @@ import (
 
 // runProbed tries a read of one row without its barrier. If the store cannot vouch for the row, the client gets nothing
 // of it, and done is false.
-func (s *session) runProbed(p *part, r *request) (tag string, done bool, err error) {
+func (s *session) runProbed(p *participant, r *request) (tag string, done bool, err error) {
 	if !s.mayProbe(p, r) {
 		return "", false, nil
 	}
-	a := &across{s: s, parts: map[int]*part{p.store.Index: p}, owners: map[int]int{r.Reads[0].Group: p.store.Index}}
+	a := &across{s: s, participants: map[int]*participant{p.store.Index: p}, owners: map[int]int{r.Reads[0].Group: p.store.Index}}
 	r.probe, err = join.ProbeFor(s.ctx, a.request(cmp.Or(s.tx.analyzer, s.view.Analyzer), r))
 	if r.probe == nil {
 		return "", err != nil, err
@@ -29,7 +29,7 @@ func (s *session) runProbed(p *part, r *request) (tag string, done bool, err err
 	return tag, done, err
 }
 
-func (s *session) mayProbe(p *part, r *request) bool {
+func (s *session) mayProbe(p *participant, r *request) bool {
 	return r.Kind == analyze.Select && len(r.Reads) == 1 && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 &&
 		!s.tx.keepsSnapshot() && !s.env.noBarrier &&
 		r.portal.Name == "" && r.portal.MaxRows == 0 && xact.Crossed(p.store.Last().State, r.Reads[0].Qualified)

@@ -51,7 +51,7 @@ func (s *session) rehearseInsert(r *request, at *store.Store) (answer, error) {
 			rows = s.echo(r, at, sc, ids)
 		}
 		if began := time.Now(); rows == nil {
-			p, obstacle, err := s.flyRehearsal(at, sc, q, len(in.Slots) > 0 && !hides)
+			p, obstacle, err := s.sendRehearsal(at, sc, q, len(in.Slots) > 0 && !hides)
 			if obstacle != "" || err != nil {
 				return answer{obstacle: obstacle}, err
 			}

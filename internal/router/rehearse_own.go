@@ -134,7 +134,7 @@ func (s *session) writeReading(t *template, sc *script, counts []int) (err error
 
 // hasReallyWritten says whether a store may have rows of the transaction's in a table.
 func (s *session) hasReallyWritten(table *catalog.Relation) bool {
-	return slices.ContainsFunc(s.tx.parts, func(p *part) bool {
+	return slices.ContainsFunc(s.tx.participants, func(p *participant) bool {
 		return slices.Contains(p.wrote, table.Qualified) || slices.Contains(p.wrote, store.AllTables)
 	})
 }

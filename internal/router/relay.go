@@ -12,15 +12,15 @@ import (
 type relay struct {
 	session *session
 	simple  bool
-	convoy  *convoy    // set while a flight has followers
+	convoy  *convoy    // set while a pipeline has followers
 	copying chan error // set while a goroutine reads the client's COPY data
 
 	stands       func() bool // set while the output may yet be taken back; it is sent only if this is true
-	unreplicated bool        // someone cancelled the last flight's wait for the standbys
+	unreplicated bool        // someone cancelled the last pipeline's wait for the standbys
 }
 
-// receive sends the part's flight, in which one step is relayed, and returns that step's tag.
-func (rl *relay) receive(p *part, r *request) (string, error) {
+// receive sends the participant's pipeline, in which one step is relayed, and returns that step's tag.
+func (rl *relay) receive(p *participant, r *request) (string, error) {
 	rl.simple, rl.unreplicated = r.simple, false
 	results, err := rl.session.receive(p, rl)
 	if rl.copying != nil {

@@ -106,12 +106,12 @@ func (s *session) stateHome(plan *analyze.Plan) *store.Store {
 }
 
 // nearestStore is where a statement that needs no particular store is cheapest. Listeners hear every store, so
-// a NOTIFY goes with the part that cannot be prepared in any case.
+// a NOTIFY goes with the participant that cannot be prepared in any case.
 func (s *session) nearestStore() *store.Store {
-	if i := slices.IndexFunc(s.tx.parts, func(p *part) bool { return p.begun && p.mustDecide }); i >= 0 {
-		return s.tx.parts[i].store
+	if i := slices.IndexFunc(s.tx.participants, func(p *participant) bool { return p.begun && p.mustDecide }); i >= 0 {
+		return s.tx.participants[i].store
 	}
-	for _, p := range s.tx.parts {
+	for _, p := range s.tx.participants {
 		if p.begun {
 			return p.store
 		}

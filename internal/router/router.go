@@ -2,7 +2,7 @@
 //
 // Each client has a session, run by one goroutine. A session decodes messages (session.go, extended.go), dispatches
 // each statement by kind (dispatch.go), finds the stores that own its tables (route.go) and runs it there (run.go).
-// Its transaction has one part for each store that it has used (txn.go), and ends them together (commit.go).
+// Its transaction has one participant for each store that it has used (txn.go), and ends them together (commit.go).
 package router
 
 import (

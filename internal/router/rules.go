@@ -16,8 +16,8 @@ func errRuleRows() error {
 	return sqlstate.Errorf(sqlstate.Unsupported, "a rule cannot return rows from EXECUTE, or from a statement that reads another store")
 }
 
-// runSimple runs a statement in the part's transaction, as a query of the simple protocol.
-func (s *session) runSimple(p *part, r *request) (string, error) {
+// runSimple runs a statement in the participant's transaction, as a query of the simple protocol.
+func (s *session) runSimple(p *participant, r *request) (string, error) {
 	if len(r.query.Params) > 0 {
 		return "", errRuleRows()
 	}
@@ -25,7 +25,7 @@ func (s *session) runSimple(p *part, r *request) (string, error) {
 		return "", err
 	}
 	s.queueAhead(p, r)
-	if _, err := s.fly(p, nil); err != nil {
+	if _, err := s.send(p, nil); err != nil {
 		return "", err
 	}
 	p.conn.QueueSimple(r.query.SQL)

@@ -37,10 +37,10 @@ func (s *session) run(r *request) (string, error) {
 		untouched := s.untouched(homes)
 		switch {
 		case len(homes) == 1 && homes[0].Index != 0 && s.signalled() != nil:
-			p := s.tx.part(homes[0])
+			p := s.tx.participant(homes[0])
 			tag, err = s.hearingSignals(s.signalled(), func() (string, error) { return s.runWatched(p, r) })
 		case len(homes) == 1:
-			tag, err = s.runWatched(s.tx.part(homes[0]), r)
+			tag, err = s.runWatched(s.tx.participant(homes[0]), r)
 		case r.Kind == analyze.Truncate:
 			tag, err = s.truncateAcross(homes, r)
 		default:
@@ -57,10 +57,10 @@ func (s *session) run(r *request) (string, error) {
 			return "", outcomeUnknown(homes[0], err)
 		}
 		if !passing || !untouched || s.flushes != flushes || !s.pauseSince(failedAt) {
-			return "", s.explainViolation(r, s.explainShell(homes[0], r, err))
+			return "", s.explainViolation(r, s.explainPlaceholder(homes[0], r, err))
 		}
 		for _, at := range homes {
-			s.drop(s.tx.part(at))
+			s.drop(s.tx.participant(at))
 		}
 		s.leaveGroups(entered)
 		s.forgetParents()
@@ -73,7 +73,7 @@ func (s *session) run(r *request) (string, error) {
 
 // untouched says whether the stores hold nothing of this session.
 func (s *session) untouched(homes []*store.Store) bool {
-	return !slices.ContainsFunc(homes, func(at *store.Store) bool { return s.tx.part(at).begun || s.pinned[at] != nil })
+	return !slices.ContainsFunc(homes, func(at *store.Store) bool { return s.tx.participant(at).begun || s.pinned[at] != nil })
 }
 
 // diagnose says whether an error comes from a change that the router has since caught up with, or soon will.
@@ -101,12 +101,12 @@ func (s *session) diagnose(err error, homes []*store.Store, planned *view.View) 
 }
 
 // runWatched is runAt under the marks that the statement needs.
-func (s *session) runWatched(p *part, r *request) (string, error) {
+func (s *session) runWatched(p *participant, r *request) (string, error) {
 	return s.watching(p, r, func() (string, error) { return s.runAt(p, r) })
 }
 
 // runAt runs a statement whose tables are all in one store.
-func (s *session) runAt(p *part, r *request) (string, error) {
+func (s *session) runAt(p *participant, r *request) (string, error) {
 	if s.mayRunAhead(p, r) {
 		return s.runAhead(p, r)
 	}
@@ -122,7 +122,7 @@ func (s *session) runAt(p *part, r *request) (string, error) {
 	return s.runWithoutBarrier(p, r)
 }
 
-func (s *session) runWithoutBarrier(p *part, r *request) (string, error) {
+func (s *session) runWithoutBarrier(p *participant, r *request) (string, error) {
 	s.noteUse(p, r)
 	if hasRuleRows(r) {
 		return s.runSimple(p, r)
@@ -138,8 +138,8 @@ func (s *session) needsFollowUp(r *request) bool {
 	return !r.Commits && !r.NoTransaction && (r.SessionState || r.Temp || r.Opaque && len(s.pinned) > 0)
 }
 
-// noteUse records what a statement may do to a part.
-func (s *session) noteUse(p *part, r *request) {
+// noteUse records what a statement may do to a participant.
+func (s *session) noteUse(p *participant, r *request) {
 	for _, rel := range r.Writes {
 		p.noteWrite(rel.Qualified)
 	}
@@ -154,8 +154,8 @@ func (s *session) noteUse(p *part, r *request) {
 	p.mustDecide = p.mustDecide || r.Notifies || r.Temp || r.Hold || s.usesTemporary(r.Plan)
 }
 
-// runInside runs a statement in the part's transaction, and relays its results.
-func (s *session) runInside(p *part, r *request) (string, error) {
+// runInside runs a statement in the participant's transaction, and relays its results.
+func (s *session) runInside(p *participant, r *request) (string, error) {
 	if err := s.open(p); err != nil {
 		return "", err
 	}
@@ -167,7 +167,7 @@ func (s *session) runInside(p *part, r *request) (string, error) {
 }
 
 // queueAhead queues what must precede a statement, unless that has been done.
-func (s *session) queueAhead(p *part, r *request) {
+func (s *session) queueAhead(p *participant, r *request) {
 	r.ranAt, s.tx.last = p, p
 	s.pinFor(p, r)
 	for _, rel := range unfenced(r.Plan) {
@@ -184,7 +184,7 @@ func (s *session) queueAhead(p *part, r *request) {
 	s.queueBeforeUses(p, r)
 }
 
-func (s *session) queueStatement(p *part, r *request) {
+func (s *session) queueStatement(p *participant, r *request) {
 	s.queueAhead(p, r)
 	if r.probe != nil {
 		p.conn.Queue(&r.probe.Query)
@@ -214,8 +214,8 @@ func unfenced(plan *analyze.Plan) []*catalog.Relation {
 	return relations
 }
 
-// takeGuards returns the calls of cleave.enter that the part has yet to make.
-func (p *part) takeGuards() (queries []wire.Query) {
+// takeGuards returns the calls of cleave.enter that the participant has yet to make.
+func (p *participant) takeGuards() (queries []wire.Query) {
 	for _, group := range p.unguarded {
 		queries = append(queries, enterQuery(group))
 	}
@@ -223,8 +223,8 @@ func (p *part) takeGuards() (queries []wire.Query) {
 	return queries
 }
 
-// runAlone runs a statement that is a whole transaction, in one flight.
-func (s *session) runAlone(p *part, r *request) (string, error) {
+// runAlone runs a statement that is a whole transaction, in one pipeline.
+func (s *session) runAlone(p *participant, r *request) (string, error) {
 	if err := s.awaitWindowsToCommit(p); err != nil {
 		return "", err
 	}
@@ -234,9 +234,9 @@ func (s *session) runAlone(p *part, r *request) (string, error) {
 	if err := s.queueEpochs(p); err != nil {
 		return "", err
 	}
-	if r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its flight
+	if r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
 		s.queueAhead(p, r)
-		if _, err := s.fly(p, nil); err != nil {
+		if _, err := s.send(p, nil); err != nil {
 			return "", err
 		}
 	}
@@ -265,8 +265,8 @@ func (s *session) runAlone(p *part, r *request) (string, error) {
 	return tag, err
 }
 
-// awaitStandbys returns once all that the part's connection has committed survives a failover.
-func (s *session) awaitStandbys(p *part) error {
+// awaitStandbys returns once all that the participant's connection has committed survives a failover.
+func (s *session) awaitStandbys(p *participant) error {
 	if err := s.sendCommit(p, wire.Query{SQL: "BEGIN"}, syncQuery, s.committer.BeforeCommit(false)); err != nil {
 		return outcomeUnknown(p.store, err)
 	}
@@ -295,7 +295,7 @@ func (s *session) afterStatement(r *request) error {
 }
 
 // resume asks an open portal for more rows.
-func (s *session) resume(p *part, portal wire.Portal) (string, error) {
+func (s *session) resume(p *participant, portal wire.Portal) (string, error) {
 	if s.tx.failed {
 		return "", errAborted
 	}

@@ -8,9 +8,9 @@ import (
 	"cleave/internal/pg/wire"
 )
 
-// Every part has every open savepoint: one that begins late makes them from the log.
+// Every participant has every open savepoint: one that begins late makes them from the log.
 
-// command names a savepoint by its number. Under the client's name, a part that has failed before making the savepoint
+// command names a savepoint by its number. Under the client's name, a participant that has failed before making the savepoint
 // would roll back to an older one.
 func (l *logged) command(verb string) wire.Query {
 	return wire.Query{SQL: verb + " cleave_" + strconv.Itoa(l.number), Once: true}

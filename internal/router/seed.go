@@ -20,7 +20,7 @@ type seed struct {
 }
 
 // noteSeed follows a statement that has set the seed.
-func (s *session) noteSeed(p *part, r *request) {
+func (s *session) noteSeed(p *participant, r *request) {
 	s.seedAt(p)
 	onlySeeds := len(r.Reads)+len(r.Sequences)+len(r.Settings) == 0 && !r.MayWrite && !r.State.Random && !r.Advisory && !r.Notifies
 	if r.Kind == analyze.Set || r.Kind == analyze.Select && onlySeeds {
@@ -28,7 +28,7 @@ func (s *session) noteSeed(p *part, r *request) {
 	}
 }
 
-func (s *session) seedAt(p *part) {
+func (s *session) seedAt(p *participant) {
 	s.pin(p)
 	seed := &s.pins.seed
 	seed.at, seed.replay = p.store, nil
@@ -55,7 +55,7 @@ func (s *session) followSeed(r *request) error {
 		e.Hint = "Call setseed again before a statement on one store's tables, or drop the seed with DISCARD ALL."
 		return e
 	}
-	p := s.tx.part(homes[0])
+	p := s.tx.participant(homes[0])
 	if err := s.beforeSnapshot(p); err != nil {
 		return err
 	}

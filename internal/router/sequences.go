@@ -44,13 +44,13 @@ func (s *session) supplySequences(r *request) error {
 	return s.refuseForgotten(r)
 }
 
-// refuseForgotten comes before a statement whose calls a store must answer, from what the part has drawn.
+// refuseForgotten comes before a statement whose calls a store must answer, from what the participant has drawn.
 func (s *session) refuseForgotten(r *request) error {
 	home, err := s.mainHome(r)
 	if err != nil {
 		return err
 	}
-	p := s.tx.part(home)
+	p := s.tx.participant(home)
 	if p.noted {
 		s.sequenceUsers.Store(s.login.User, asksStore)
 		e := sqlstate.Errorf(sqlstate.Retry, "a function asks for a value that its transaction drew beside a sequence with a CACHE")

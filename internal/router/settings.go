@@ -15,7 +15,7 @@ import (
 )
 
 // A setting is changed in one store, by the client's own statement, so that PostgreSQL judges it. The transaction's
-// other parts follow through its log. After a commit the router reads back what has lasted, and from then on gives
+// other participants follow through its log. After a commit the router reads back what has lasted, and from then on gives
 // that to every connection that the session borrows. If it has seen that all the changes were local, nothing has lasted.
 
 // env is what the router must know of the settings in force. It is never changed once made.
@@ -31,7 +31,7 @@ type env struct {
 	scope      string            // see wire.Conn.Scope
 }
 
-// changes says which settings a part may have changed.
+// changes says which settings a participant may have changed.
 type changes struct {
 	names    []string
 	wasReset map[string]string // what RESET made of start-up values, which a commit then shows as set
@@ -143,7 +143,7 @@ func (s *session) set(r *request) (string, error) {
 		maps.DeleteFunc(back, func(name, _ string) bool { return r.Name != "" && name != r.Name })
 		queries = append(queries, pool.Assignments(back, r.Local)...)
 	}
-	p := tx.part(s.nearestStore())
+	p := tx.participant(s.nearestStore())
 	if r.Name == "seed" {
 		return s.runInside(p, r)
 	}
@@ -182,25 +182,25 @@ func (s *session) set(r *request) (string, error) {
 }
 
 // noteSet notes which settings a SET or RESET has changed.
-func (s *session) noteSet(p *part, r *request) {
+func (s *session) noteSet(p *participant, r *request) {
 	tx := &s.tx
 	switch {
 	case r.Name == "" || strings.Contains(strings.ToLower(r.Shape), "characteristics"):
 		p.settings.unknown, tx.settingsLast, tx.resetAll = true, true, tx.resetAll || r.Name == ""
-		for _, other := range tx.parts { // RESET ALL takes the epochs too
+		for _, other := range tx.participants { // RESET ALL takes the epochs too
 			other.stamp = 0
 		}
 	case !r.Local:
 		p.settings.names = append(p.settings.names, r.Name)
 	}
-	for _, other := range tx.parts {
+	for _, other := range tx.participants {
 		delete(other.settings.wasReset, r.Name)
 	}
 	s.define(r.Name)
 }
 
 // riskSettings comes before a statement that may change settings, which leaves its traces even if it fails.
-func (s *session) riskSettings(p *part, r *request) {
+func (s *session) riskSettings(p *participant, r *request) {
 	if r.State.SetsLocally {
 		for _, name := range r.Settings {
 			if isCustom(name) {
@@ -219,7 +219,7 @@ func (s *session) riskSettings(p *part, r *request) {
 	forgetDeallocated(p, r)
 }
 
-// logLocalSettings follows a statement that only gives settings values for the transaction. Other parts can repeat it.
+// logLocalSettings follows a statement that only gives settings values for the transaction. Other participants can repeat it.
 func (s *session) logLocalSettings(r *request) error {
 	s.tx.record(logged{query: r.query.Clone(), locals: r.Settings}, r.ranAt)
 	builtIn := false
@@ -274,7 +274,7 @@ func (s *session) learnSettings(r *request) error {
 }
 
 // takeEnv takes the results of envQueries.
-func (s *session) takeEnv(p *part, shown []wire.Result) error {
+func (s *session) takeEnv(p *participant, shown []wire.Result) error {
 	e, err := makeEnv(p.conn, shown, s.env.noBarrier)
 	if err == nil {
 		s.setEnv(e)
@@ -282,8 +282,8 @@ func (s *session) takeEnv(p *part, shown []wire.Result) error {
 	return err
 }
 
-// settingsQuery reads the settings that the session had, or that the part may have changed, and whether each was set.
-func (s *session) settingsQuery(p *part) wire.Query {
+// settingsQuery reads the settings that the session had, or that the participant may have changed, and whether each was set.
+func (s *session) settingsQuery(p *participant) wire.Query {
 	names := slices.Concat(p.settings.names, slices.Collect(maps.Keys(s.settings.Values())), roleSettings)
 	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name,
 		false AS own`
@@ -297,7 +297,7 @@ func (s *session) settingsQuery(p *part) wire.Query {
 
 // settingsIn takes the result of settingsQuery, without the settings that only another session has defined. A connection
 // does not know the session's start-up values, so those are restored where code has run RESET.
-func (s *session) settingsIn(p *part, r wire.Result) (values, restored map[string]string) {
+func (s *session) settingsIn(p *participant, r wire.Result) (values, restored map[string]string) {
 	values, restored = map[string]string{}, map[string]string{}
 	for _, row := range r.Rows {
 		name, value := string(row[0]), string(row[1])
@@ -313,7 +313,7 @@ func (s *session) settingsIn(p *part, r wire.Result) (values, restored map[strin
 }
 
 // wasReset goes by the value for the settings whose source PostgreSQL does not list.
-func (s *session) wasReset(p *part, name, value string, set bool) bool {
+func (s *session) wasReset(p *participant, name, value string, set bool) bool {
 	if !isCustom(name) && !slices.Contains(roleSettings, name) {
 		if c := &p.settings; !set {
 			if c.wasReset == nil {
@@ -337,8 +337,8 @@ func (s *session) keepSettings() {
 		return
 	}
 	after, sources := s.settings.Values(), 0
-	var last *part
-	for _, p := range s.tx.parts {
+	var last *participant
+	for _, p := range s.tx.participants {
 		// Code that runs inside COMMIT, such as a deferred trigger, has the last word on synchronous_commit.
 		if p.begun && p.writer && p.settings.unknown && s.awaitStandbys(p) != nil {
 			_ = s.client.Close() // which tells the client that the outcome is unknown
@@ -378,8 +378,8 @@ func (s *session) envOn(conn *pool.Conn) (*env, error) {
 	return e, err
 }
 
-// noteLasting adds to after those of a part's settings that the session did not have before the transaction.
-func (s *session) noteLasting(p *part, found, after map[string]string) {
+// noteLasting adds to after those of a participant's settings that the session did not have before the transaction.
+func (s *session) noteLasting(p *participant, found, after map[string]string) {
 	before := s.settings.Values()
 	role, _ := s.defaults.Value("role")
 	unset := map[string]string{"role": role, "session_authorization": s.login.User}
@@ -398,8 +398,8 @@ func (s *session) noteLasting(p *part, found, after map[string]string) {
 	}
 }
 
-// settle notes on a part's connection what the transaction has done to its settings, before it goes back.
-func (s *session) settle(p *part) {
+// settle notes on a participant's connection what the transaction has done to its settings, before it goes back.
+func (s *session) settle(p *participant) {
 	if s.tx.settingsLast {
 		p.conn.Unsettle()
 	}

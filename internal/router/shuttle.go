@@ -13,12 +13,12 @@ import (
 	"cleave/internal/store/pool"
 )
 
-// A shuttle carries the rehearsals of many sessions to a store in one flight, since waking a backend costs far more than
+// A shuttle carries the rehearsals of many sessions to a store in one pipeline, since waking a backend costs far more than
 // such a query does.
 type shuttle = combine.Queue[*passenger]
 
-// flightsAtOnce spares a passenger the wait for a whole round trip before its own.
-const flightsAtOnce = 5
+// pipelinesAtOnce spares a passenger the wait for a whole round trip before its own.
+const pipelinesAtOnce = 5
 
 const beginRehearsals = `SELECT cleave.begin_rehearsals($1)`
 
@@ -35,9 +35,9 @@ type passenger struct {
 	err      error
 }
 
-// ride runs queries that change no table, outside the transaction, in a flight that begins after the call.
+// ride runs queries that change no table, outside the transaction, in a pipeline that begins after the call.
 //
-// Flights do not wait for a schema change. A session flies again, because all who gave up would then queue for the hot
+// Pipelines do not wait for a schema change. A session sends again, because all who gave up would then queue for the hot
 // rows themselves.
 func (s *session) ride(at *store.Store, queries ...wire.Query) *passenger {
 	for start := time.Now(); ; {
@@ -48,10 +48,10 @@ func (s *session) ride(at *store.Store, queries ...wire.Query) *passenger {
 		key := shuttleKey{at, s.login.User, settings.Key()}
 		found, ok := s.hot.shuttles.Load(key)
 		if !ok {
-			found, _ = s.hot.shuttles.LoadOrStore(key, &shuttle{Width: flightsAtOnce})
+			found, _ = s.hot.shuttles.LoadOrStore(key, &shuttle{Width: pipelinesAtOnce})
 		}
 		sh, me := found.(*shuttle), &passenger{queries: queries} //nolint:forcetypeassert // the map holds nothing else
-		if sh.Do(me, func(aboard []*passenger) { s.flyShuttle(at, settings, aboard) }); sh.Idle() {
+		if sh.Do(me, func(aboard []*passenger) { s.sendShuttle(at, settings, aboard) }); sh.Idle() {
 			s.hot.shuttles.CompareAndDelete(key, sh)
 		}
 		if me.err == nil && s.noteDefaults(me.defaults) {
@@ -76,8 +76,8 @@ func (s *session) holdsLocks() bool {
 	return len(s.pinned) > 0 || s.tx.last != nil || s.tx.isLate()
 }
 
-// outside lends a connection for one flight that may serve other sessions too, so no cancel request reaches it.
-func (s *session) outside(at *store.Store, settings *pool.Settings, fly func(*pool.Conn) error) error {
+// outside lends a connection for one pipeline that may serve other sessions too, so no cancel request reaches it.
+func (s *session) outside(at *store.Store, settings *pool.Settings, use func(*pool.Conn) error) error {
 	return s.withRetries(func() error {
 		conn, err := s.pools.Get(s.life, at, s.login, settings, pool.Aside)
 		if err != nil {
@@ -91,12 +91,12 @@ func (s *session) outside(at *store.Store, settings *pool.Settings, fly func(*po
 		if err := s.translate(conn, at); err != nil {
 			return err
 		}
-		return fly(conn)
+		return use(conn)
 	})
 }
 
-// flyShuttle gives each passenger its results or an error. One that fails is left behind, and those after it fly again.
-func (s *session) flyShuttle(at *store.Store, settings *pool.Settings, aboard []*passenger) {
+// sendShuttle gives each passenger its results or an error. One that fails is left behind, and those after it are sent again.
+func (s *session) sendShuttle(at *store.Store, settings *pool.Settings, aboard []*passenger) {
 	setUp := wire.Text(beginRehearsals, s.view.Epochs)
 	for len(aboard) > 0 {
 		var results []wire.Result

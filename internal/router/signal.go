@@ -111,7 +111,7 @@ func (s *session) sendSignals() error {
 		if _, err := fmt.Sscan(note, &terminate, &pid, &timeout); err != nil || pid < 0 || pid>>overlay.PIDBits >= len(stores) {
 			continue
 		}
-		_, err := s.exec(s.tx.part(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
+		_, err := s.exec(s.tx.participant(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
 			strconv.FormatBool(terminate), strconv.Itoa(pid%(1<<overlay.PIDBits)), strconv.Itoa(timeout)))
 		if err != nil {
 			return err

@@ -25,7 +25,7 @@ type ticket struct {
 	taken  bool
 	drew   bool
 	denied bool // to be extended, for no fault of the transaction's
-	stored bool // some of its ids are in the transaction's own parts, which no batch could make show in order
+	stored bool // some of its ids are in the transaction's own participants, which no batch could make show in order
 	rows   []string
 	reads  []string
 	ids    map[hot.Sequence][]int64 // that it has yet to use

@@ -79,7 +79,7 @@ func (s *session) interruptAfter(limit time.Duration, err *error) (stop func()) 
 	}
 }
 
-// keepAwake follows a flight, and keeps the store from timing the connection's idleness by itself.
+// keepAwake follows a pipeline, and keeps the store from timing the connection's idleness by itself.
 func (s *session) keepAwake(conn *pool.Conn) {
 	if t := s.env.timeouts; t.idleInTransaction > 0 && conn.TxStatus != 'I' || t.idle > 0 && conn.TxStatus == 'I' {
 		conn.Nudge()

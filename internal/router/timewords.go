@@ -130,7 +130,7 @@ func (s *session) parameterTypes(r *request, sql string) ([]uint32, error) {
 		return nil, err
 	}
 	d, q := &description{}, &wire.Query{SQL: sql, ParamOIDs: r.query.ParamOIDs, Once: true}
-	if p := s.tx.part(home); !p.begun && len(s.pinned) == 0 && s.env.scope == s.tx.env.scope {
+	if p := s.tx.participant(home); !p.begun && len(s.pinned) == 0 && s.env.scope == s.tx.env.scope {
 		err = s.describeAside(home, q, d)
 	} else if err = s.beforeSnapshot(p); err == nil {
 		err = s.describeHarmlessly(p, q, d)
@@ -141,12 +141,12 @@ func (s *session) parameterTypes(r *request, sql string) ([]uint32, error) {
 	return (&wire.Fields{Rest: d.params}).OIDs(), err
 }
 
-func (s *session) describeHarmlessly(p *part, q *wire.Query, d *description) error {
+func (s *session) describeHarmlessly(p *participant, q *wire.Query, d *description) error {
 	if _, err := s.exec(p, wire.Query{SQL: `SAVEPOINT cleave_describe`}); err != nil {
 		return err
 	}
 	p.conn.QueueDescribe(q)
-	_, fault := s.fly(p, d)
+	_, fault := s.send(p, d)
 	if _, err := s.exec(p, wire.Query{SQL: `ROLLBACK TO cleave_describe`}, wire.Query{SQL: `RELEASE cleave_describe`}); err != nil {
 		return err
 	}
@@ -159,7 +159,7 @@ func (s *session) timeSpeller(r *request) (func(string) string, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, p := &s.tx.clock, s.tx.part(home)
+	c, p := &s.tx.clock, s.tx.participant(home)
 	if c.from == nil && c.now == nil {
 		c.from = p
 	}

@@ -38,12 +38,12 @@ type txn struct {
 	env       *env   // the session's, before the transaction
 
 	// log is what a store must run after begin to catch up: settings and open savepoints, in order.
-	log     []logged
-	parts   []*part
-	last    *part      // where the last statement ran
-	entered []entry    // the groups that it has written or locked
-	queried bool       // a statement has taken a snapshot
-	frozen  *view.View // the view when its snapshots were taken, unless it is READ COMMITTED
+	log          []logged
+	participants []*participant
+	last         *participant // where the last statement ran
+	entered      []entry      // the groups that it has written or locked
+	queried      bool         // a statement has taken a snapshot
+	frozen       *view.View   // the view when its snapshots were taken, unless it is READ COMMITTED
 
 	serialAt *store.Store // the one store whose tables a SERIALIZABLE transaction uses
 
@@ -54,7 +54,7 @@ type txn struct {
 	settingsLast    bool              // some of those changes may outlast it
 	setLocally      bool              // the router has answered some by itself
 	shown           map[string]string // the values of those that a store has answered, as far as they are known
-	resetAll        bool              // which takes the router's own settings too, in each part that replays it
+	resetAll        bool              // which takes the router's own settings too, in each participant that replays it
 	changedSchema   bool
 	analyzer        *analyze.Cache // of the schema as it has changed it, once a statement has needed that
 	keys            foreignKeys
@@ -62,7 +62,7 @@ type txn struct {
 	deferral        deferral
 	clock           clock
 	draws           []draw
-	lastDrew        *part        // of the last of them
+	lastDrew        *participant // of the last of them
 	cursorAt        *store.Store // has the cursor that a statement passes to a function
 	signals         []string     // that a statement has left to the router
 }
@@ -94,35 +94,35 @@ func (tx *txn) status() byte {
 	return 'I'
 }
 
-// part returns the transaction's part in a store, which has no connection until it is opened.
-func (tx *txn) part(at *store.Store) *part {
-	for _, p := range tx.parts {
+// participant returns the transaction's participant in a store, which has no connection until it is opened.
+func (tx *txn) participant(at *store.Store) *participant {
+	for _, p := range tx.participants {
 		if p.store == at {
 			return p
 		}
 	}
-	p := &part{store: at}
-	tx.parts = append(tx.parts, p)
+	p := &participant{store: at}
+	tx.participants = append(tx.participants, p)
 	return p
 }
 
 func (tx *txn) connected() bool {
-	return slices.ContainsFunc(tx.parts, func(p *part) bool { return p.conn != nil })
+	return slices.ContainsFunc(tx.participants, func(p *participant) bool { return p.conn != nil })
 }
 
-// begun returns the parts that have a transaction open in their store.
-func (tx *txn) begun() []*part {
-	return slices.DeleteFunc(slices.Clone(tx.parts), func(p *part) bool { return !p.begun })
+// begun returns the participants that have a transaction open in their store.
+func (tx *txn) begun() []*participant {
+	return slices.DeleteFunc(slices.Clone(tx.participants), func(p *participant) bool { return !p.begun })
 }
 
-// record logs a statement, and has the parts other than ranAt run it before their next one.
-func (tx *txn) record(l logged, ranAt *part) {
+// record logs a statement, and has the participants other than ranAt run it before their next one.
+func (tx *txn) record(l logged, ranAt *participant) {
 	tx.log, tx.shown = append(tx.log, l), nil
 	tx.owe(l.query, ranAt)
 }
 
-func (tx *txn) owe(q wire.Query, except *part) {
-	for _, p := range tx.parts {
+func (tx *txn) owe(q wire.Query, except *participant) {
+	for _, p := range tx.participants {
 		if p.begun && p != except {
 			p.owed = append(p.owed, q)
 		}
@@ -146,7 +146,7 @@ func (s *session) begin(r *request) (string, error) {
 	if tx.state == explicit {
 		s.warn("25001", "there is already a transaction in progress")
 	}
-	fresh := tx.state == implicit && len(tx.parts) == 0 && len(tx.log) == 0
+	fresh := tx.state == implicit && len(tx.participants) == 0 && len(tx.log) == 0
 	tx.state = explicit
 	if !fresh {
 		_, err := s.setTransaction(r) // in a transaction, BEGIN still sets its modes
@@ -180,8 +180,8 @@ func (s *session) setConstraints(r *request) (string, error) {
 	if r.alone {
 		s.warn("25P01", "SET CONSTRAINTS can only be used in transaction blocks")
 	}
-	if len(s.tx.parts) == 0 { // some store must check the names
-		if _, err := s.exec(s.tx.part(s.anyStore())); err != nil {
+	if len(s.tx.participants) == 0 { // some store must check the names
+		if _, err := s.exec(s.tx.participant(s.anyStore())); err != nil {
 			return "", err
 		}
 	}
@@ -191,7 +191,7 @@ func (s *session) setConstraints(r *request) (string, error) {
 	return "SET CONSTRAINTS", s.constraintsSet(r)
 }
 
-// runEverywhere runs a statement in the parts that have begun, and logs it for those that will.
+// runEverywhere runs a statement in the participants that have begun, and logs it for those that will.
 func (s *session) runEverywhere(l logged) error {
 	for _, p := range s.tx.begun() {
 		if _, err := s.exec(p, l.query); err != nil {
@@ -250,7 +250,7 @@ func (s *session) abort() {
 		s.rollback()
 		return
 	}
-	if len(tx.savepoints()) == 0 || slices.ContainsFunc(tx.parts, (*part).lost) {
+	if len(tx.savepoints()) == 0 || slices.ContainsFunc(tx.participants, (*participant).lost) {
 		begin, isolation := tx.begin, tx.isolation
 		s.rollback()
 		s.tx = txn{state: explicit, begin: begin, isolation: isolation, env: s.env}

@@ -236,7 +236,7 @@ func (s *session) holdDeferred() error {
 
 // lockRows returns the versions of an update's rows, and the one that the transaction will give them outside a savepoint.
 func (s *session) lockRows(item *deferred) (versions []uint32, own uint32, err error) {
-	p := s.tx.part(item.at)
+	p := s.tx.participant(item.at)
 	p.locker = true
 	results, err := s.exec(p, enterQuery(item.table.Group), batch.VersionQuery(item.script.probe.Spec, rowsOf(item)),
 		wire.Query{SQL: `SELECT pg_catalog.xid(pg_catalog.pg_current_xact_id())`, ResultFormats: []int16{pgtype.BinaryFormatCode}})

@@ -20,7 +20,7 @@ import (
 )
 
 // No seal or guard sees a sequence, a large object, LOCK or COPY TO. So where a statement may use what it does not name, its
-// store counts those uses before and after it, in the same flight, and refuses any of what is another store's.
+// store counts those uses before and after it, in the same pipeline, and refuses any of what is another store's.
 
 func (s *session) countUses(locks bool) wire.Query {
 	return wire.Text(`SELECT cleave.count_uses($1, $2)`, s.token, strconv.FormatBool(locks))
@@ -31,7 +31,7 @@ func (s *session) confirmUses() wire.Query {
 }
 
 // hidesUses is also true of a later fetch from such a statement's cursor.
-func (s *session) hidesUses(p *part, r *request) bool {
+func (s *session) hidesUses(p *participant, r *request) bool {
 	return len(s.view.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && p.ranOpaque)
 }
 
@@ -41,11 +41,11 @@ func passes(r *request, quotes func(string) bool) bool {
 }
 
 // queueBeforeUses goes ahead of a statement.
-func (s *session) queueBeforeUses(p *part, r *request) {
+func (s *session) queueBeforeUses(p *participant, r *request) {
 	p.mustDecide = p.mustDecide || passes(r, analyze.QuotesNotify) // or its commit would leave no receipt, and might be repeated
 	switch {
 	case s.hidesUses(p, r) && r.Commits && r.alone: // the counts must outlast a commit, so they start from nothing
-		if !p.ranOpaque { // runAlone sends this in a flight of its own, and nothing may precede the statement in the next
+		if !p.ranOpaque { // runAlone sends this in a pipeline of its own, and nothing may precede the statement in the next
 			p.conn.QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.pg_stat_force_next_flush()`})
 		}
 		p.ranOpaque = true
@@ -67,11 +67,11 @@ func quotedName(rel *pg.RangeVar) string {
 }
 
 // queueAfterUses follows it.
-func (s *session) queueAfterUses(p *part, r *request) {
+func (s *session) queueAfterUses(p *participant, r *request) {
 	if r.Kind == analyze.CopyIn || !s.hidesUses(p, r) {
 		return
 	}
-	if !p.begun && len(r.Writes) > 0 { // it commits in this flight
+	if !p.begun && len(r.Writes) > 0 { // it commits in this pipeline
 		p.conn.QueueSilent(&fireDeferred)
 	}
 	confirm := s.confirmUses()
@@ -82,12 +82,12 @@ var fireDeferred = wire.Query{SQL: `SELECT cleave.fire_deferred_triggers()`}
 
 // confirmLateUses comes before a commit, and fires the deferred triggers that the router cannot see into.
 func (s *session) confirmLateUses() error {
-	for _, p := range s.tx.parts {
+	for _, p := range s.tx.participants {
 		if !p.ranOpaque || !p.writer || !slices.ContainsFunc(s.view.Catalog.Relations, s.defersOpaque) {
 			continue
 		}
 		if _, err := s.exec(p, s.countUses(true), fireDeferred, s.confirmUses()); err != nil {
-			_, err = s.diagnose(s.explainShell(p.store, &request{Statement: analyze.Statement{Plan: &analyze.Plan{}}}, err), []*store.Store{p.store}, s.view)
+			_, err = s.diagnose(s.explainPlaceholder(p.store, &request{Statement: analyze.Statement{Plan: &analyze.Plan{}}}, err), []*store.Store{p.store}, s.view)
 			return err
 		}
 	}
@@ -100,7 +100,7 @@ func (s *session) defersOpaque(rel *catalog.Relation) bool {
 	})
 }
 
-// confirmCopy does the same for COPY FROM, which ends its flight.
+// confirmCopy does the same for COPY FROM, which ends its pipeline.
 func (s *session) confirmCopy(r *request) (err error) {
 	if r.Kind == analyze.CopyIn && s.hidesUses(r.ranAt, r) {
 		_, err = s.exec(r.ranAt, s.confirmUses())
@@ -110,8 +110,8 @@ func (s *session) confirmCopy(r *request) (err error) {
 
 var quotedInMessage = regexp.MustCompile(`"(.*)"`)
 
-// explainShell replaces the errors that a store gives for lack of what another has.
-func (s *session) explainShell(at *store.Store, r *request, err error) error {
+// explainPlaceholder replaces the errors that a store gives for lack of what another has.
+func (s *session) explainPlaceholder(at *store.Store, r *request, err error) error {
 	e, ok := errors.AsType[*pgconn.PgError](err)
 	if !ok || len(s.view.Seeded) < 2 {
 		return err

@@ -9,7 +9,7 @@ import (
 )
 
 // queueUnseen goes ahead of a statement, for the marks that it leaves on connections without a call that shows it.
-func (s *session) queueUnseen(p *part, r *request) {
+func (s *session) queueUnseen(p *participant, r *request) {
 	if r.State.Folds && p.conn.PlannedFor != s.pid {
 		p.conn.PlannedFor = s.pid
 		p.conn.QueueSilent(&wire.Query{SQL: `DISCARD PLANS`})
@@ -33,9 +33,9 @@ func (s *session) queueUnseen(p *part, r *request) {
 			s.miss(action.Plan)
 		}
 		if action.SessionState { // the commit reads back what has lasted
-			c := &s.tx.part(at).settings
+			c := &s.tx.participant(at).settings
 			s.tx.changedSettings, s.tx.settingsLast, c.unknown, c.unread, c.opaque = true, true, true, true, c.opaque || action.Opaque
-			s.tx.part(at).noteSettings(slices.Concat(action.Settings, s.view.Catalog.Settings)...)
+			s.tx.participant(at).noteSettings(slices.Concat(action.Settings, s.view.Catalog.Settings)...)
 		}
 	}
 }

@@ -62,7 +62,7 @@ func (s *session) toWatch(at *store.Store, state *store.State, r *request) (tabl
 }
 
 // markWatched makes the marks. Only a barrier that begins afterwards covers the writers that knew nothing of them.
-func (s *session) markWatched(p *part, state *store.State, tables []string) error {
+func (s *session) markWatched(p *participant, state *store.State, tables []string) error {
 	if len(tables) == 0 {
 		return nil
 	}
@@ -78,7 +78,7 @@ type watch struct {
 }
 
 // watching runs a statement in the store that evaluates it, under the marks that it needs.
-func (s *session) watching(p *part, r *request, run func() (string, error)) (string, error) {
+func (s *session) watching(p *participant, r *request, run func() (string, error)) (string, error) {
 	if r.watch = (watch{}); !s.mayNeedWatch(r) {
 		tag, err := run()
 		return tag, s.confirmSnapshot(p, err)
@@ -126,8 +126,8 @@ func (s *session) stillWatched(at *store.Store, r *request) bool {
 		}))
 }
 
-// queueMarksCheck does the same for a statement that commits in its own flight, by asking the store before it does.
-func (s *session) queueMarksCheck(p *part, r *request) {
+// queueMarksCheck does the same for a statement that commits in its own pipeline, by asking the store before it does.
+func (s *session) queueMarksCheck(p *participant, r *request) {
 	if r.watch.state == nil || !p.writer || r.Commits || r.NoTransaction || slices.Contains(r.watch.tables, store.AllTables) {
 		return
 	}
@@ -158,7 +158,7 @@ func (s *session) keepWatched(at *store.Store, tables []string) (stop func()) {
 }
 
 // watchStore comes before a SERIALIZABLE transaction's one snapshot, which may come to read any table.
-func (s *session) watchStore(p *part) error {
+func (s *session) watchStore(p *participant) error {
 	if p.snapshotted || s.env.noBarrier {
 		return nil
 	}
@@ -174,7 +174,7 @@ func (s *session) watchStore(p *part) error {
 }
 
 // confirmSnapshot follows that transaction's first statement in a store that had no crossed table.
-func (s *session) confirmSnapshot(p *part, err error) error {
+func (s *session) confirmSnapshot(p *participant, err error) error {
 	if !p.unwatched || err != nil || !p.begun {
 		return err
 	}

@@ -49,7 +49,7 @@ type harness struct {
 	mover   *mover
 	paired  bool // this round has two faults
 
-	longestDoubt time.Duration // that a part stayed prepared while one router or coordinator was lost
+	longestDoubt time.Duration // that a participant stayed prepared while one router or coordinator was lost
 }
 
 // Run plays the rounds and writes its progress to log. It returns the report, if it got that far, even with an error.

@@ -24,7 +24,7 @@ type Report struct {
 	Faults   int                        `json:"faults"`
 	Commands map[string]Tally           `json:"commands"`
 	Stalls   map[string][]time.Duration `json:"stalls_ns"`        // sorted, by kind of fault and target
-	Doubt    time.Duration              `json:"longest_doubt_ns"` // that a part stayed prepared while one router or coordinator was lost
+	Doubt    time.Duration              `json:"longest_doubt_ns"` // that a participant stayed prepared while one router or coordinator was lost
 	Summary  history.Summary            `json:"summary"`
 	Verdict  *judge.Verdict             `json:"verdict"`
 }

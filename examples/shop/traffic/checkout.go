@@ -29,7 +29,7 @@ const (
 	insertInvoice     = "INSERT INTO invoices (order_id, amount_cents) VALUES ($1, $2)"
 )
 
-// styles are the ways to write a checkout. In one flight the client chooses the order's id,
+// styles are the ways to write a checkout. In one pipeline the client chooses the order's id,
 // and stock's CHECK constraint reports a product that is sold out.
 var styles = map[string]func(*client, *session, *history.Op) error{
 	Statements:   func(c *client, s *session, op *history.Op) error { return c.stepwise(s, op, takeIfAvailable) },
@@ -141,7 +141,7 @@ func scanAvailable(row pgx.Row, l *history.Line) error {
 
 // pipeline sends the statements in their usual order, and reads back the stock that is left.
 func (c *client) pipeline(s *session, op *history.Op) error {
-	return s.flight(func(b *pgx.Batch) {
+	return s.pipeline(func(b *pgx.Batch) {
 		c.queueOrder(b, op)
 		for i, l := range op.Lines {
 			b.Queue(takeStock+" RETURNING available", l.Quantity, l.Product).
@@ -155,7 +155,7 @@ func (c *client) pipeline(s *session, op *history.Op) error {
 
 // hotLast is the best that one PostgreSQL can be asked: stock rows stay locked for the commit alone.
 func (c *client) hotLast(s *session, op *history.Op) error {
-	return s.flight(func(b *pgx.Batch) {
+	return s.pipeline(func(b *pgx.Batch) {
 		c.queueOrder(b, op)
 		b.Queue(insertLines[len(op.Lines)], lineArgs(op)...)
 		b.Queue(insertInvoice, op.Order, history.Total(op.Lines))

@@ -152,8 +152,8 @@ func (s *session) transaction(body func() error) error {
 	return committed(tag)
 }
 
-// flight sends a whole transaction before it reads any answer.
-func (s *session) flight(queue func(*pgx.Batch)) error {
+// pipeline sends a whole transaction before it reads any answer.
+func (s *session) pipeline(queue func(*pgx.Batch)) error {
 	var batch pgx.Batch
 	batch.Queue("BEGIN")
 	queue(&batch)

@@ -49,7 +49,7 @@ const (
 	SilenceLimit = LeaseWait + 40*time.Millisecond
 	// StallGrace is the least time that routers get to renew once a store that stalled is back.
 	StallGrace = 2 * RenewEvery
-	// DoubtAfter is how long a prepared part is left wholly to its router.
+	// DoubtAfter is how long a prepared participant is left wholly to its router.
 	DoubtAfter = 500 * time.Millisecond
 )
 

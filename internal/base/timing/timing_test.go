@@ -24,13 +24,13 @@ func failover(lastLog, noticed time.Duration) time.Duration {
 func TestTimersLeaveSlackUnderThePromise(t *testing.T) {
 	flip := FlipDeadline + 2*RescueEvery
 	for loss, stall := range map[string]time.Duration{
-		"a primary is killed":             failover(0, 0),
-		"a primary falls silent":          failover(0, ReadEvery+Absence),
-		"a primary cannot hear":           failover(Heartbeat, Heartbeat+ReadEvery+Absence),
-		"its PostgreSQL is stopped":       failover(0, Heartbeat+FrozenLimit),
-		"a primary shuts down":            failover(ResignLimit, ResignLimit),
-		"a router has a transaction open": 2*WatchEvery + SilenceLimit,
-		"a router has a part prepared":    2*WatchEvery + max(SilenceLimit, DoubtAfter) + WatchEvery,
+		"a primary is killed":                 failover(0, 0),
+		"a primary falls silent":              failover(0, ReadEvery+Absence),
+		"a primary cannot hear":               failover(Heartbeat, Heartbeat+ReadEvery+Absence),
+		"its PostgreSQL is stopped":           failover(0, Heartbeat+FrozenLimit),
+		"a primary shuts down":                failover(ResignLimit, ResignLimit),
+		"a router has a transaction open":     2*WatchEvery + SilenceLimit,
+		"a router has a participant prepared": 2*WatchEvery + max(SilenceLimit, DoubtAfter) + WatchEvery,
 	} {
 		t.Logf("%s: %v, and %v at the end of a flip", loss, stall, flip+stall)
 		assert.LessOrEqual(t, stall, promise/2, loss)

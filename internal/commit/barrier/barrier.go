@@ -1,7 +1,7 @@
 // Package barrier keeps a reader from seeing one part of a cross-store transaction and then missing another.
 //
-// A transaction shows first at its decider, and by then all its other parts are prepared. So a barrier lists the
-// parts prepared on a store, asks their deciders which are committed, and waits for those. An undecided part is
+// A transaction shows first at its decider, and by then all its other participants are prepared. So a barrier lists the
+// participants prepared on a store, asks their deciders which are committed, and waits for those. An undecided participant is
 // skipped: it is visible nowhere yet, and its decision may be waiting for a lock that the reader holds.
 //
 // Each store has one lane of listings, and one lane of drains for each decider. Thus a decider that is down delays
@@ -25,7 +25,7 @@ import (
 )
 
 const (
-	// helpAfter is how long a committed part is left to its own router.
+	// helpAfter is how long a committed participant is left to its own router.
 	helpAfter = 100 * time.Millisecond
 	// attemptTimeout gives up on a connection that hangs while its store is well.
 	attemptTimeout = 5 * time.Second
@@ -46,23 +46,23 @@ type Barrier struct {
 	stores   *store.Set
 	leased   bool
 	ignores  func(xact.ID) bool
-	listings []*lane[listing]          // by store
-	drains   []map[string]*lane[parts] // by store and decider
+	listings []*lane[listing]                 // by store
+	drains   []map[string]*lane[participants] // by store and decider
 }
 
-// A listing finds the parts that wrote the wanted tables, and hands them to their deciders' lanes.
+// A listing finds the participants that wrote the wanted tables, and hands them to their deciders' lanes.
 type listing struct {
 	wanted xact.Mask
 	drains []drain
 }
 
 type drain struct {
-	*round[parts]
+	*round[participants]
 	decider *store.Store
 	wrote   xact.Mask
 }
 
-type parts map[xact.GID]struct{}
+type participants map[xact.GID]struct{}
 
 // New returns a Barrier that works until stores is closed.
 func New(stores *store.Set) *Barrier { return Ignoring(stores, func(xact.ID) bool { return false }) }
@@ -72,9 +72,9 @@ func Ignoring(stores *store.Set, ignores func(xact.ID) bool) *Barrier {
 	b := &Barrier{stores: stores, leased: stores.RouterID() != "", ignores: ignores}
 	for _, s := range stores.All() {
 		b.listings = append(b.listings, &lane[listing]{run: func(l *listing) (pace, error) { return b.list(s, l) }})
-		drains := map[string]*lane[parts]{}
+		drains := map[string]*lane[participants]{}
 		for _, decider := range stores.All() {
-			drains[decider.Name] = &lane[parts]{run: func(p *parts) (pace, error) {
+			drains[decider.Name] = &lane[participants]{run: func(p *participants) (pace, error) {
 				return pace{}, b.drain(s, decider, slices.Collect(maps.Keys(*p)))
 			}}
 		}
@@ -144,7 +144,7 @@ func (t Ticket) wait(ctx context.Context, wanted xact.Mask) error {
 	return nil
 }
 
-// paceFor spaces listings by their cost, which grows with the number of prepared parts.
+// paceFor spaces listings by their cost, which grows with the number of prepared participants.
 func paceFor(prepared int) pace {
 	gap := time.Duration(min(prepared, 250)) * 40 * time.Microsecond
 	return pace{unhurried: gap, hurried: gap / 4}
@@ -161,9 +161,9 @@ func (b *Barrier) list(s *store.Store, l *listing) (pace, error) {
 		return pace{}, err
 	}
 	byDecider := map[string][]xact.GID{}
-	for _, part := range prepared {
-		if part.Wrote&l.wanted != 0 && !b.ignores(part.ID) {
-			byDecider[part.Decider] = append(byDecider[part.Decider], part)
+	for _, participant := range prepared {
+		if participant.Wrote&l.wanted != 0 && !b.ignores(participant.ID) {
+			byDecider[participant.Decider] = append(byDecider[participant.Decider], participant)
 		}
 	}
 	for name, found := range byDecider {
@@ -172,13 +172,13 @@ func (b *Barrier) list(s *store.Store, l *listing) (pace, error) {
 			return pace{}, fmt.Errorf("transaction %s is decided by a store that is not in the cluster file", found[0].ID)
 		}
 		d := drain{decider: decider}
-		d.round = b.drains[s.Index][name].join(func(all *parts) {
+		d.round = b.drains[s.Index][name].join(func(all *participants) {
 			if *all == nil {
-				*all = make(parts, len(found))
+				*all = make(participants, len(found))
 			}
-			for _, part := range found {
-				(*all)[part] = struct{}{}
-				d.wrote |= part.Wrote
+			for _, participant := range found {
+				(*all)[participant] = struct{}{}
+				d.wrote |= participant.Wrote
 			}
 		})
 		l.drains = append(l.drains, d)
@@ -186,7 +186,7 @@ func (b *Barrier) list(s *store.Store, l *listing) (pace, error) {
 	return paceFor(len(prepared)), nil
 }
 
-// drain waits for those of the parts on s that the decider has committed.
+// drain waits for those of the participants on s that the decider has committed.
 func (b *Barrier) drain(s, decider *store.Store, prepared []xact.GID) error {
 	var outcomes []xact.Outcome
 	err := b.ask(decider, func(ctx context.Context, p *store.Primary) (err error) {
@@ -198,9 +198,9 @@ func (b *Barrier) drain(s, decider *store.Store, prepared []xact.GID) error {
 	}
 	var committed []xact.GID
 	var locks []int64
-	for i, part := range prepared {
+	for i, participant := range prepared {
 		if outcomes[i] == xact.Committed {
-			committed, locks = append(committed, part), append(locks, part.Serial)
+			committed, locks = append(committed, participant), append(locks, participant.Serial)
 		}
 	}
 	if len(committed) == 0 {
@@ -213,21 +213,21 @@ func (b *Barrier) drain(s, decider *store.Store, prepared []xact.GID) error {
 	})
 }
 
-// help commits parts that their routers have left. If it fails, a coordinator or the next attempt does it.
+// help commits participants that their routers have left. If it fails, a coordinator or the next attempt does it.
 func help(ctx context.Context, p *store.Primary, decider *store.Store, committed []xact.GID) {
 	left, err := xact.Prepared(ctx, p.Pool)
 	if err != nil {
 		return
 	}
-	// The barrier ends as soon as the last part is visible, and must not cut short the statement that did it.
+	// The barrier ends as soon as the last participant is visible, and must not cut short the statement that did it.
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), attemptTimeout)
 	defer cancel()
 	var g errgroup.Group
 	g.SetLimit(8)
-	for _, part := range left {
-		if slices.Contains(committed, part) {
+	for _, participant := range left {
+		if slices.Contains(committed, participant) {
 			g.Go(func() error {
-				_, err := xact.Settle(ctx, p, decider, part)
+				_, err := xact.Settle(ctx, p, decider, participant)
 				return err
 			})
 		}

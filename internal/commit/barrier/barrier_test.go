@@ -44,10 +44,10 @@ func TestSilentDeciderDelaysOnlyReadersOfItsTables(t *testing.T) {
 	r := bank.Router()
 	b, at, tickets := barrier.New(r.Stores), r.Store("b"), []string{"public.tickets"}
 	require.Zero(t, xact.MaskOf(accounts)&xact.MaskOf(tickets))
-	part := r.Connect("b", "BEGIN", "INSERT INTO tickets VALUES (1)").Part()
-	part.Wrote = tickets
+	participant := r.Connect("b", "BEGIN", "INSERT INTO tickets VALUES (1)").Participant()
+	participant.Wrote = tickets
 	other := r.Connect("c", "BEGIN")
-	require.NoError(t, r.Commit(t.Context(), []xact.Part{part}, other.Store, other.Decide))
+	require.NoError(t, r.Commit(t.Context(), []xact.Participant{participant}, other.Store, other.Decide))
 	r.Begin("a", 1, -1).Stall(r.Begin("b", 1, 1))
 
 	silence, err := bank.Primary("a").Pool.Begin(t.Context())

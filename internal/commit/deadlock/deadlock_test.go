@@ -58,7 +58,7 @@ func TestVictimIsTheYoungestInTheCycleAndNotOneThatQueues(t *testing.T) {
 	require.Equal(t, []uint64{2}, victimsAfter(t, bank, time.Minute, waits...))
 }
 
-func TestCycleThroughAPreparedPartAndAnUnreportedBackend(t *testing.T) {
+func TestCycleThroughAPreparedParticipantAndAnUnreportedBackend(t *testing.T) {
 	bank, r := start(t)
 	a1, b1 := r.Connect("a", "BEGIN"), r.Begin("b", 1, 1)
 	first := waitOf(1, a1)

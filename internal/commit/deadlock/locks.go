@@ -15,7 +15,7 @@ type lockWait struct {
 	PID      uint32
 	Since    int64
 	Blockers []uint32 // zero stands for any prepared transaction
-	Prepared []int64  // the serials of the prepared parts in its way
+	Prepared []int64  // the serials of the prepared participants in its way
 	Holds    []int64  // its own exclusive advisory locks, among which is its serial if it is preparing
 }
 
@@ -50,7 +50,7 @@ func lockWaits(ctx context.Context, p *store.Primary) ([]lockWait, error) {
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[lockWait])
 }
 
-// owners finds the transaction that a backend or a prepared part belongs to.
+// owners finds the transaction that a backend or a prepared participant belongs to.
 type owners struct {
 	byBackend map[Backend]node
 	bySerial  map[int64]node

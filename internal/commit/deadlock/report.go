@@ -36,7 +36,7 @@ type Wait struct {
 	ID       uint64    // differs for every wait on this router
 	Began    time.Time // the transaction, on its router's clock; it only chooses the victim, who is the youngest
 	Backends []Backend
-	Serial   int64 // of its prepared parts, once it is being decided
+	Serial   int64 // of its prepared participants, once it is being decided
 }
 
 type report struct {

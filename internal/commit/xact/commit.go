@@ -1,15 +1,15 @@
 // Package xact commits transactions that span stores.
 //
-// One participant, the decider, stays unprepared. The others are prepared, and then the decider commits its own part
+// One participant, the decider, stays unprepared. The others are prepared, and then the decider commits its own work
 // together with a row in cleave.decisions. Anyone may abort, by inserting the opposite row under the same key, so
 // exactly one of the two wins. What must hold:
 //
-//   - A decision is attempted at most once, and only when every part's PREPARE is replicated and every router knows
-//     that the part's tables are crossed.
-//   - A part is committed only on a replicated commit row. It is rolled back only on a replicated abort row, or by
+//   - A decision is attempted at most once, and only when every participant's PREPARE is replicated and every router knows
+//     that the participant's tables are crossed.
+//   - A participant is committed only on a replicated commit row. It is rolled back only on a replicated abort row, or by
 //     the one process that could have decided, when that knows it has not.
-//   - A decider refuses ids of old eras. Decisions are dropped only for such eras, and only when no part of them is
-//     prepared anywhere. So a missing row means "undecided" for as long as a part is prepared.
+//   - A decider refuses ids of old eras. Decisions are dropped only for such eras, and only when no participant of them is
+//     prepared anywhere. So a missing row means "undecided" for as long as a participant is prepared.
 //
 // models/commit.pml checks these rules against crashes, recovery and dropping.
 package xact
@@ -49,19 +49,19 @@ var commitSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 	Buckets: prometheus.ExponentialBuckets(0.001, 2, 14),
 }, []string{"outcome"})
 
-var partsTotal = promauto.NewCounterVec(prometheus.CounterOpts{
-	Name: "cleave_cross_commits_total", Help: "Prepared parts that their own router has committed.",
+var participantsTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "cleave_cross_commits_total", Help: "Prepared participants that their own router has committed.",
 }, []string{"decider", "participant"})
 
-// Part is a participant to prepare.
-type Part struct {
+// Participant is a participant to prepare.
+type Participant struct {
 	Store *store.Store
-	Conn  wire.Execer // in the part's open transaction
+	Conn  wire.Execer // in the participant's open transaction
 	Wrote []string    // the tables that it may have changed
 	// Release is called once, from any goroutine, before Commit returns. If the commit has failed, Conn may still be
 	// in a transaction or be broken.
 	Release func()
-	// Follows, if set, is called after the decision. It returns transactions whose parts in the store must show first.
+	// Follows, if set, is called after the decision. It returns transactions whose participants in the store must show first.
 	Follows func() []ID
 }
 
@@ -83,18 +83,18 @@ func NewCommitter(stores *store.Set, token string) *Committer {
 	return c
 }
 
-// Commit prepares the parts, calls decide, and finishes the parts.
+// Commit prepares the participants, calls decide, and finishes the participants.
 //
 // Decide commits the decider's transaction, with the statement from Decide, and passes the result through
 // CheckCommit. It must not try again unless the store has refused the last try. If it returns a *pgconn.PgError of
 // severity ERROR, nothing was committed. After any other error, Commit asks the decider.
 //
-// Commit returns nil when every part is committed. Otherwise it returns a *pgconn.PgError: 08007 if the transaction
+// Commit returns nil when every participant is committed. Otherwise it returns a *pgconn.PgError: 08007 if the transaction
 // may be applied, and any other code if it never will be. If decide was not called, the caller rolls back the
 // decider's transaction. Once decide has returned, ctx no longer counts.
-func (c *Committer) Commit(ctx context.Context, parts []Part, decider *store.Store, decide func(context.Context, ID) error) error {
+func (c *Committer) Commit(ctx context.Context, participants []Participant, decider *store.Store, decide func(context.Context, ID) error) error {
 	start := time.Now()
-	err := c.commit(ctx, parts, decider, decide)
+	err := c.commit(ctx, participants, decider, decide)
 	outcome := "aborted"
 	if err == nil {
 		outcome = "committed"
@@ -105,15 +105,15 @@ func (c *Committer) Commit(ctx context.Context, parts []Part, decider *store.Sto
 	return err
 }
 
-func (c *Committer) commit(ctx context.Context, parts []Part, decider *store.Store, decide func(context.Context, ID) error) error {
-	t, err := c.begin(ctx, parts, decider)
+func (c *Committer) commit(ctx context.Context, participants []Participant, decider *store.Store, decide func(context.Context, ID) error) error {
+	t, err := c.begin(ctx, participants, decider)
 	if err != nil {
-		for _, p := range parts {
+		for _, p := range participants {
 			p.Release()
 		}
 		return notApplied(err)
 	}
-	if err := each(t.parts, func(p *part) error { return p.prepare(ctx) }); err != nil {
+	if err := each(t.participants, func(p *participant) error { return p.prepare(ctx) }); err != nil {
 		t.abandon()
 		return notApplied(err)
 	}
@@ -137,7 +137,7 @@ func (c *Committer) Mark(ctx context.Context, at *store.Store, tables []string, 
 }
 
 // begin names the transaction and marks its tables.
-func (c *Committer) begin(ctx context.Context, parts []Part, decider *store.Store) (*transaction, error) {
+func (c *Committer) begin(ctx context.Context, participants []Participant, decider *store.Store) (*transaction, error) {
 	g := decider.Last()
 	if !g.Valid() {
 		waiting, cancel := context.WithTimeout(ctx, patience)
@@ -148,15 +148,15 @@ func (c *Committer) begin(ctx context.Context, parts []Part, decider *store.Stor
 		}
 	}
 	t := &transaction{life: c.stores.Context(), decider: decider, id: ID{Decider: decider.Name, Era: g.State.Era, Serial: c.serial.Add(1)}}
-	names := make([]string, 0, len(parts))
-	for _, p := range parts {
+	names := make([]string, 0, len(participants))
+	for _, p := range participants {
 		if err := c.marker.Ensure(ctx, p.Store, p.Wrote, decider.Name, t.id.Era); err != nil {
 			return nil, fmt.Errorf("mark tables: %w", err)
 		}
-		t.parts = append(t.parts, &part{Part: p, gid: GID{t.id, c.origin, MaskOf(p.Wrote), p.Store.Index}})
+		t.participants = append(t.participants, &participant{Participant: p, gid: GID{t.id, c.origin, MaskOf(p.Wrote), p.Store.Index}})
 		names = append(names, p.Store.Name)
 	}
-	t.id.Parts = strings.Join(names, ",")
+	t.id.Prepared = strings.Join(names, ",")
 	return t, nil
 }
 
@@ -172,20 +172,20 @@ func notApplied(cause error) error {
 }
 
 type transaction struct {
-	life    context.Context // work that a client no longer waits for goes on until this ends
-	id      ID
-	decider *store.Store
-	parts   []*part
+	life         context.Context // work that a client no longer waits for goes on until this ends
+	id           ID
+	decider      *store.Store
+	participants []*participant
 }
 
-type part struct {
-	Part
+type participant struct {
+	Participant
 	gid     GID
 	xid     string // set once it is known to be prepared
 	refused bool   // it is known not to be prepared
 }
 
-func (p *part) prepare(ctx context.Context) error {
+func (p *participant) prepare(ctx context.Context) error {
 	defer p.Release()
 	results, err := p.Conn.Exec(ctx, prepareQueries(p.gid)...)
 	if err == nil {
@@ -203,7 +203,7 @@ func (p *part) prepare(ctx context.Context) error {
 // abandon rolls back a transaction that this process has not decided and never will.
 func (t *transaction) abandon() {
 	var known sync.WaitGroup
-	for _, p := range t.parts {
+	for _, p := range t.participants {
 		switch {
 		case p.xid != "":
 			known.Go(func() { _ = p.rollBack(t.life) })
@@ -216,7 +216,7 @@ func (t *transaction) abandon() {
 	_, _ = within(rollbackPatience, func() error { known.Wait(); return nil })
 }
 
-// conclude finishes the parts after a decision that succeeded, or that ended in doubt.
+// conclude finishes the participants after a decision that succeeded, or that ended in doubt.
 func (t *transaction) conclude(doubt error) error {
 	var committed atomic.Bool
 	done, err := within(patience, func() error {
@@ -226,7 +226,7 @@ func (t *transaction) conclude(doubt error) error {
 			}
 		}
 		committed.Store(true)
-		if err := each(t.parts, func(p *part) error { return p.commit(t.life) }); err != nil {
+		if err := each(t.participants, func(p *participant) error { return p.commit(t.life) }); err != nil {
 			return t.unknown(err)
 		}
 		crashpoint.Hit("commit/committed")
@@ -271,14 +271,14 @@ func (t *transaction) unknown(cause error) error {
 	return err
 }
 
-func (p *part) rollBack(ctx context.Context) error {
+func (p *participant) rollBack(ctx context.Context) error {
 	return p.Store.Retry(ctx, func(g *store.Grant) error {
 		_, err := finish(ctx, g.Primary, p.gid, Aborted)
 		return err
 	})
 }
 
-func (p *part) commit(ctx context.Context) error {
+func (p *participant) commit(ctx context.Context) error {
 	status := "committed"
 	var follows []ID
 	if p.Follows != nil {
@@ -287,7 +287,7 @@ func (p *part) commit(ctx context.Context) error {
 	err := p.Store.Retry(ctx, func(g *store.Grant) error {
 		gone, err := finish(ctx, g.Primary, p.gid, Committed, follows...)
 		if err == nil && gone {
-			// A barrier or a coordinator was quicker, unless someone has rolled the part back by hand.
+			// A barrier or a coordinator was quicker, unless someone has rolled the participant back by hand.
 			err = g.Pool.QueryRow(ctx, `SELECT coalesce(pg_xact_status($1::text::xid8), 'committed')`, p.xid).Scan(&status)
 		}
 		return err
@@ -296,25 +296,25 @@ func (p *part) commit(ctx context.Context) error {
 		return err
 	}
 	if status != "committed" {
-		slog.Error("a part of a committed transaction was rolled back outside cleave", "store", p.Store.Name, "gid", p.gid)
-		return fmt.Errorf("its part on store %s was rolled back outside cleave", p.Store.Name)
+		slog.Error("a participant of a committed transaction was rolled back outside cleave", "store", p.Store.Name, "gid", p.gid)
+		return fmt.Errorf("its participant on store %s was rolled back outside cleave", p.Store.Name)
 	}
-	partsTotal.WithLabelValues(p.gid.Decider, p.Store.Name).Inc()
+	participantsTotal.WithLabelValues(p.gid.Decider, p.Store.Name).Inc()
 	crashpoint.Hit("commit/part-committed")
 	return nil
 }
 
-// each runs work on all parts at once, and joins the errors.
-func each(parts []*part, work func(*part) error) error {
-	if len(parts) == 0 {
+// each runs work on all participants at once, and joins the errors.
+func each(participants []*participant, work func(*participant) error) error {
+	if len(participants) == 0 {
 		return nil
 	}
-	errs := make([]error, len(parts))
+	errs := make([]error, len(participants))
 	var others sync.WaitGroup
-	for i := 1; i < len(parts); i++ {
-		others.Go(func() { errs[i] = work(parts[i]) })
+	for i := 1; i < len(participants); i++ {
+		others.Go(func() { errs[i] = work(participants[i]) })
 	}
-	errs[0] = work(parts[0])
+	errs[0] = work(participants[0])
 	others.Wait()
 	return errors.Join(errs...)
 }

@@ -26,14 +26,14 @@ type transfer struct {
 	a, b, c *xacttest.Conn
 }
 
-func (x transfer) parts(t *testing.T, name string) []xact.GID {
-	parts, err := xact.Prepared(t.Context(), x.Primary(name).Pool)
+func (x transfer) participants(t *testing.T, name string) []xact.GID {
+	participants, err := xact.Prepared(t.Context(), x.Primary(name).Pool)
 	require.NoError(t, err)
-	return parts
+	return participants
 }
 
 func (x transfer) settle(t *testing.T, name string) xact.Outcome {
-	outcome, err := xact.Settle(t.Context(), x.Primary(name), x.System.First(), x.parts(t, name)[0])
+	outcome, err := xact.Settle(t.Context(), x.Primary(name), x.System.First(), x.participants(t, name)[0])
 	require.NoError(t, err)
 	return outcome
 }
@@ -52,11 +52,11 @@ var schedules = []struct {
 	run      func(*testing.T, transfer) error
 }{
 	{"plain", "", applied, func(_ *testing.T, x transfer) error { return x.a.CommitWith(x.b, x.c) }},
-	{"a part refuses to prepare", "23505", untouched, func(t *testing.T, x transfer) error {
+	{"a participant refuses to prepare", "23505", untouched, func(t *testing.T, x transfer) error {
 		require.NoError(t, x.c.Run(`INSERT INTO tickets VALUES (1), (1)`))
 		return x.a.CommitWith(x.b, x.c)
 	}},
-	{"a part had failed", "25P02", untouched, func(t *testing.T, x transfer) error {
+	{"a participant had failed", "25P02", untouched, func(t *testing.T, x transfer) error {
 		require.Error(t, x.b.Run(`SELECT 1/0`))
 		return x.a.CommitWith(x.b, x.c)
 	}},
@@ -65,29 +65,29 @@ var schedules = []struct {
 		return x.a.CommitWith(x.b, x.c)
 	}},
 	{"the reply to PREPARE is lost", sqlstate.Retry, untouched, func(t *testing.T, x transfer) error {
-		part := x.c.Part()
-		part.Conn = execFunc(func(ctx context.Context, queries ...wire.Query) ([]wire.Result, error) {
+		participant := x.c.Participant()
+		participant.Conn = execFunc(func(ctx context.Context, queries ...wire.Query) ([]wire.Result, error) {
 			_, _ = x.c.Exec(ctx, queries...)
 			return nil, io.EOF
 		})
-		return x.router.Commit(t.Context(), []xact.Part{x.b.Part(), part}, x.a.Store, x.a.Decide)
+		return x.router.Commit(t.Context(), []xact.Participant{x.b.Participant(), participant}, x.a.Store, x.a.Decide)
 	}},
 	{"PREPARE arrives after the rollback", sqlstate.Retry, untouched, func(t *testing.T, x transfer) error {
 		var late []wire.Query
-		part := x.c.Part()
-		part.Conn = execFunc(func(_ context.Context, queries ...wire.Query) ([]wire.Result, error) {
+		participant := x.c.Participant()
+		participant.Conn = execFunc(func(_ context.Context, queries ...wire.Query) ([]wire.Result, error) {
 			late = queries
 			return nil, io.EOF
 		})
-		told := x.router.Commit(t.Context(), []xact.Part{x.b.Part(), part}, x.a.Store, x.a.Decide)
+		told := x.router.Commit(t.Context(), []xact.Participant{x.b.Participant(), participant}, x.a.Store, x.a.Decide)
 		serial := string(late[0].Params[0])
 		x.Await("the abort is on record", func() bool {
 			return x.Number("a", `SELECT count(*) FROM cleave.decisions WHERE NOT committed AND serial = `+serial) == 1
 		})
 		_, err := x.c.Exec(t.Context(), late...)
 		require.NoError(t, err)
-		for _, part := range x.parts(t, "c") { // unless the router's rollback was later still
-			outcome, err := xact.Settle(t.Context(), x.Primary("c"), x.System.First(), part)
+		for _, participant := range x.participants(t, "c") { // unless the router's rollback was later still
+			outcome, err := xact.Settle(t.Context(), x.Primary("c"), x.System.First(), participant)
 			require.NoError(t, err)
 			require.Equal(t, xact.Aborted, outcome)
 		}
@@ -113,21 +113,21 @@ var schedules = []struct {
 		require.NoError(t, x.a.Run("COMMIT"))
 		return <-told
 	}},
-	{"recovery aborts one part before the router decides", sqlstate.Retry, untouched, func(t *testing.T, x transfer) error {
+	{"recovery aborts one participant before the router decides", sqlstate.Retry, untouched, func(t *testing.T, x transfer) error {
 		s := x.a.Stall(x.b, x.c)
 		require.Equal(t, xact.Aborted, x.settle(t, "b"))
 		return s.Resume(x.a.Decide(t.Context(), s.ID))
 	}},
-	{"recovery commits one part before the router does", "", applied, func(t *testing.T, x transfer) error {
+	{"recovery commits one participant before the router does", "", applied, func(t *testing.T, x transfer) error {
 		s := x.a.Stall(x.b, x.c)
 		require.NoError(t, x.a.Decide(t.Context(), s.ID))
 		require.Equal(t, xact.Committed, x.settle(t, "b"))
 		return s.Resume(nil)
 	}},
-	{"someone rolls a decided part back by hand", sqlstate.OutcomeUnknown, []int64{-2, 0, 1}, func(t *testing.T, x transfer) error {
+	{"someone rolls a decided participant back by hand", sqlstate.OutcomeUnknown, []int64{-2, 0, 1}, func(t *testing.T, x transfer) error {
 		s := x.a.Stall(x.b, x.c)
 		require.NoError(t, x.a.Decide(t.Context(), s.ID))
-		x.Exec("b", `ROLLBACK PREPARED '`+x.parts(t, "b")[0].String()+`'`)
+		x.Exec("b", `ROLLBACK PREPARED '`+x.participants(t, "b")[0].String()+`'`)
 		return s.Resume(nil)
 	}},
 	{"an old snapshot cannot miss an abort", sqlstate.Retry, untouched, func(t *testing.T, x transfer) error {
@@ -155,7 +155,7 @@ var schedules = []struct {
 		x.Exec("a", `DELETE FROM cleave.decisions`)
 		return s.Resume(io.EOF)
 	}},
-	{"one statement decides many, with and without parts", "", applied, func(t *testing.T, x transfer) error {
+	{"one statement decides many, with and without participants", "", applied, func(t *testing.T, x transfer) error {
 		first, second, third := x.a.Stall(x.b), x.a.Stall(x.c), x.a.Stall()
 		require.NoError(t, x.a.CommitAfter(t.Context(), x.router.Decide(first.ID, second.ID, third.ID)))
 		require.NoError(t, first.Resume(nil))
@@ -214,7 +214,7 @@ func TestMarkThatShowsIsNotYetKnownToAll(t *testing.T) {
 	a2, b2 := second.Begin("a", 2, -1), second.Begin("b", 2, 1)
 	ctx, cancel := context.WithTimeout(t.Context(), 500*time.Millisecond)
 	defer cancel()
-	require.Equal(t, sqlstate.Retry, sqlstate.Of(second.Commit(ctx, []xact.Part{b2.Part()}, a2.Store, a2.Decide)))
+	require.Equal(t, sqlstate.Retry, sqlstate.Of(second.Commit(ctx, []xact.Participant{b2.Participant()}, a2.Store, a2.Decide)))
 	require.Equal(t, []int64{0, 0}, bank.Balances(1))
 
 	deaf.Deaf.Store(false)

@@ -13,10 +13,10 @@ import (
 type ID struct {
 	Decider string
 	Era     int64 // the decider's, when the commit began
-	Serial  int64 // unique in the cluster, and the key of the advisory lock that each prepared part holds
-	// Parts names the prepared stores, separated by commas. It goes into the decision, which a store that is down
-	// then keeps from being dropped only if it has a part. A GID leaves it out.
-	Parts string
+	Serial  int64 // unique in the cluster, and the key of the advisory lock that each prepared participant holds
+	// Prepared names the prepared stores, separated by commas. It goes into the decision, which a store that is down
+	// then keeps from being dropped only if it has a participant. A GID leaves it out.
+	Prepared string
 }
 
 func (id ID) String() string { return fmt.Sprintf("%s/%d/%x", id.Decider, id.Era, id.Serial) }
@@ -54,12 +54,12 @@ func hash(s string) uint32 {
 	return h.Sum32()
 }
 
-// GID is the name under which one part is prepared. It is all that recovery and barriers know of the part.
+// GID is the name under which one participant is prepared. It is all that recovery and barriers know of the participant.
 type GID struct {
 	ID
 	Origin Origin
 	Wrote  Mask
-	Part   int // keeps the names apart when two stores are databases of one server
+	Store  int // its index, which keeps the names apart when two stores are databases of one server
 }
 
 // gidPrefix ends with the format's version.
@@ -67,7 +67,7 @@ const gidPrefix = "cleave:1:"
 
 func (g GID) String() string {
 	b := append(make([]byte, 0, 96), gidPrefix...)
-	for _, n := range [...]uint64{uint64(g.Era), uint64(g.Serial), uint64(g.Origin), uint64(g.Wrote), uint64(g.Part)} {
+	for _, n := range [...]uint64{uint64(g.Era), uint64(g.Serial), uint64(g.Origin), uint64(g.Wrote), uint64(g.Store)} {
 		b = append(strconv.AppendUint(b, n, 16), ':')
 	}
 	return string(append(b, g.Decider...))
@@ -92,10 +92,10 @@ func ParseGID(name string) (GID, bool) {
 	return GID{ID{Decider: rest, Era: int64(n[0]), Serial: int64(n[1])}, Origin(n[2]), Mask(n[3]), int(n[4])}, true
 }
 
-// IDs returns the transactions that the parts belong to.
-func IDs(parts []GID) []ID {
-	ids := make([]ID, len(parts))
-	for i, p := range parts {
+// IDs returns the transactions that the participants belong to.
+func IDs(participants []GID) []ID {
+	ids := make([]ID, len(participants))
+	for i, p := range participants {
 		ids[i] = p.ID
 	}
 	return ids

@@ -21,7 +21,7 @@ const replicate = `pg_catalog.set_config('synchronous_commit', 'on', true),
 	THEN pg_catalog.set_config('client_min_messages', 'warning', true) END`
 
 // BeforeCommit returns the last statement of a single-store transaction that wrote. It returns one row.
-// Gate is for a transaction that wrote a joined table. Send the commit in the same flight. The statement is a select
+// Gate is for a transaction that wrote a joined table. Send the commit in the same pipeline. The statement is a select
 // list and no more, so that a receipt can join it.
 func (c *Committer) BeforeCommit(gate bool) wire.Query {
 	if gate {
@@ -31,7 +31,7 @@ func (c *Committer) BeforeCommit(gate bool) wire.Query {
 }
 
 // Decide returns the statement that makes the decider's transaction commit the given ones with it. Send it last, in
-// the same flight as the COMMIT, because cuts wait for that. It fails with 40001 if any of them has been aborted.
+// the same pipeline as the COMMIT, because cuts wait for that. It fails with 40001 if any of them has been aborted.
 func (c *Committer) Decide(ids ...ID) wire.Query {
 	return wire.Query{
 		SQL: `SELECT cleave.decide($1, $2, $3, $4)`,
@@ -39,7 +39,7 @@ func (c *Committer) Decide(ids ...ID) wire.Query {
 			c.token,
 			arrayOf(ids, func(b []byte, id ID) []byte { return strconv.AppendInt(b, id.Era, 10) }),
 			arrayOf(ids, func(b []byte, id ID) []byte { return strconv.AppendInt(b, id.Serial, 10) }),
-			arrayOf(ids, func(b []byte, id ID) []byte { return append(append(append(b, '"'), id.Parts...), '"') }),
+			arrayOf(ids, func(b []byte, id ID) []byte { return append(append(append(b, '"'), id.Prepared...), '"') }),
 		},
 	}
 }
@@ -65,7 +65,7 @@ func Enlist(routerID string) wire.Query {
 		OriginLockClass, int32(OriginOf(routerID)))}
 }
 
-// prepareQueries returns the flight that prepares a part. The part keeps an advisory lock for barriers to wait on.
+// prepareQueries returns the pipeline that prepares a participant. The participant keeps an advisory lock for barriers to wait on.
 func prepareQueries(gid GID) []wire.Query {
 	return []wire.Query{
 		{

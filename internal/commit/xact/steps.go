@@ -20,7 +20,7 @@ const (
 	Undecided Outcome = "undecided"
 	Committed Outcome = "committed"
 	Aborted   Outcome = "aborted"
-	// Forgotten says that the era is so old that a commit may have been dropped. That happens only when no part is
+	// Forgotten says that the era is so old that a commit may have been dropped. That happens only when no participant is
 	// left prepared, so any that remains must be rolled back. But a client cannot be told that nothing was applied.
 	Forgotten Outcome = "forgotten"
 )
@@ -33,7 +33,7 @@ type Querier interface {
 	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
 }
 
-// Prepared lists the parts that are prepared on a node. A part that has left the list is visible, if it committed.
+// Prepared lists the participants that are prepared on a node. A participant that has left the list is visible, if it committed.
 func Prepared(ctx context.Context, db Querier) ([]GID, error) {
 	var names []string
 	err := db.QueryRow(ctx, `SELECT array_agg(gid) FROM pg_prepared_xact()
@@ -41,13 +41,13 @@ func Prepared(ctx context.Context, db Querier) ([]GID, error) {
 	if err != nil {
 		return nil, fmt.Errorf("list prepared transactions: %w", err)
 	}
-	parts := make([]GID, 0, len(names))
+	participants := make([]GID, 0, len(names))
 	for _, name := range names {
 		if gid, ok := ParseGID(name); ok {
-			parts = append(parts, gid)
+			participants = append(participants, gid)
 		}
 	}
-	return parts, nil
+	return participants, nil
 }
 
 // Outcomes reads the decisions that a decider shows now. They may not be replicated yet, so act only through Settle.
@@ -86,35 +86,35 @@ func resolve(ctx context.Context, decider *store.Primary, id ID) (Outcome, error
 	return outcome, nil
 }
 
-// Settle ends a part on behalf of its router: it aborts the transaction unless it is decided, and applies the outcome.
-func Settle(ctx context.Context, p *store.Primary, decider *store.Store, part GID) (Outcome, error) {
+// Settle ends a participant on behalf of its router: it aborts the transaction unless it is decided, and applies the outcome.
+func Settle(ctx context.Context, p *store.Primary, decider *store.Store, participant GID) (Outcome, error) {
 	g, err := decider.Await(ctx)
 	if err != nil {
 		return Undecided, err
 	}
-	outcome, err := resolve(ctx, g.Primary, part.ID)
+	outcome, err := resolve(ctx, g.Primary, participant.ID)
 	if err != nil {
 		return Undecided, err
 	}
-	_, err = finish(ctx, p, part, outcome)
+	_, err = finish(ctx, p, participant, outcome)
 	return outcome, err
 }
 
-// finish applies an outcome to one part. Gone says that the part was not prepared; whatever ended it is replicated.
-// It first waits, in the store, for the parts there of the transactions that it follows.
-func finish(ctx context.Context, p *store.Primary, part GID, outcome Outcome, follows ...ID) (gone bool, err error) {
+// finish applies an outcome to one participant. Gone says that the participant was not prepared; whatever ended it is replicated.
+// It first waits, in the store, for the participants there of the transactions that it follows.
+func finish(ctx context.Context, p *store.Primary, participant GID, outcome Outcome, follows ...ID) (gone bool, err error) {
 	verb := "ROLLBACK PREPARED "
 	if outcome == Committed {
 		verb = "COMMIT PREPARED "
 	}
 	err = p.Durably(ctx, func(conn *pgx.Conn) error {
-		flight := conn.PgConn().StartPipeline(ctx)
+		pipeline := conn.PgConn().StartPipeline(ctx)
 		for _, id := range follows {
-			flight.SendQueryParams(fmt.Sprintf(`SELECT pg_advisory_xact_lock_shared(%d)`, id.Serial), nil, nil, nil, nil)
-			flight.SendPipelineSync()
+			pipeline.SendQueryParams(fmt.Sprintf(`SELECT pg_advisory_xact_lock_shared(%d)`, id.Serial), nil, nil, nil, nil)
+			pipeline.SendPipelineSync()
 		}
-		flight.SendQueryParams(verb+part.literal(), nil, nil, nil, nil)
-		err := cmp.Or(flight.Sync(), flight.Close())
+		pipeline.SendQueryParams(verb+participant.literal(), nil, nil, nil, nil)
+		err := cmp.Or(pipeline.Sync(), pipeline.Close())
 		if gone = sqlstate.Of(err) == undefinedObject; gone {
 			return store.Sync(ctx, conn)
 		}

@@ -10,7 +10,7 @@ import (
 )
 
 // UpgradeStores upgrades each store that turns out to have an older format, until the set is closed. Such a store gives no
-// lease, so no coordinator would settle its prepared parts. That is done here first, on the older format's own SQL.
+// lease, so no coordinator would settle its prepared participants. That is done here first, on the older format's own SQL.
 func UpgradeStores(stores *store.Set) {
 	ctx := stores.Context()
 	for _, s := range stores.All() {
@@ -34,18 +34,18 @@ func UpgradeStores(stores *store.Set) {
 func settleAll(ctx context.Context, stores *store.Set, p *store.Primary) error {
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	parts, err := Prepared(ctx, p.Pool)
+	participants, err := Prepared(ctx, p.Pool)
 	if err != nil {
 		return err
 	}
 	byDecider := map[string][]GID{}
-	for _, part := range parts {
-		byDecider[part.Decider] = append(byDecider[part.Decider], part)
+	for _, participant := range participants {
+		byDecider[participant.Decider] = append(byDecider[participant.Decider], participant)
 	}
-	for name, parts := range byDecider {
+	for name, participants := range byDecider {
 		decider, err := stores.Get(name)
 		if err == nil {
-			err = decider.Visit(ctx, func(at *store.Primary, _ int) error { return settleEach(ctx, p, at, parts) })
+			err = decider.Visit(ctx, func(at *store.Primary, _ int) error { return settleEach(ctx, p, at, participants) })
 		}
 		if err != nil {
 			return err
@@ -54,11 +54,11 @@ func settleAll(ctx context.Context, stores *store.Set, p *store.Primary) error {
 	return nil
 }
 
-func settleEach(ctx context.Context, p, decider *store.Primary, parts []GID) error {
-	for _, part := range parts {
-		outcome, err := resolve(ctx, decider, part.ID)
+func settleEach(ctx context.Context, p, decider *store.Primary, participants []GID) error {
+	for _, participant := range participants {
+		outcome, err := resolve(ctx, decider, participant.ID)
 		if err == nil {
-			_, err = finish(ctx, p, part, outcome)
+			_, err = finish(ctx, p, participant, outcome)
 		}
 		if err != nil {
 			return err

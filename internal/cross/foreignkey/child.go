@@ -196,7 +196,7 @@ func (e *Enforcer) Pin(ctx context.Context, key *catalog.ForeignKey, values []st
 	if err != nil {
 		return err
 	}
-	if parentStore == childStore { // the lock would split the store's part in two
+	if parentStore == childStore { // the lock would split the store's participant in two
 		return ErrCannotPin
 	}
 	rows, err := e.exec(ctx, key.Parent, Lock, e.call(key, "pin", []string{token}))

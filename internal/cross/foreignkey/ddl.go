@@ -18,7 +18,7 @@ import (
 )
 
 // SchemaChange is one DDL statement, as a router runs it on every seeded store. PostgreSQL would validate a key
-// between stores against a shell, so the change keeps it from doing so, and validates the key itself.
+// between stores against a placeholder, so the change keeps it from doing so, and validates the key itself.
 //
 // In each store, the first store first, run Before, SQL and the queries of After. Then call Validate.
 type SchemaChange struct {

@@ -41,7 +41,7 @@ func (k listed) String() string { return fmt.Sprintf("foreign key %q of %s", k.N
 func (k listed) groups() []int { return []int{k.ChildGroup, k.ParentGroup} }
 
 // StandIn hands to the routers every foreign key that has exactly one end in the group, and gives the two stores of its move
-// their stand-ins. Any other store has them, or has only shells of their tables. It holds no writer, and is safe to repeat and
+// their stand-ins. Any other store has them, or has only placeholders of their tables. It holds no writer, and is safe to repeat and
 // to interrupt.
 func StandIn(ctx context.Context, stores *store.Set, id int) error {
 	pair, err := pairOf(ctx, stores, id)

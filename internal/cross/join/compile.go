@@ -38,9 +38,9 @@ type plan struct {
 	harmless  bool              // see isHarmless
 	glances   bool              // the versions of all its rows can be read
 	listsRows bool              // it has rows that are not fetched, or uses some twice
-	seconds   map[int]statement // the second look, by store
+	seconds   map[int]statement // the second pass, by store
 	mayRead   *wire.Query       // see writeVoid
-	misses    atomic.Int32      // runs in a row whose looks have ended in a cut
+	misses    atomic.Int32      // runs in a row whose optimistic reads have ended in a cut
 	restless  atomic.Int32      // runs that are yet to do without a glance
 	lone      atomic.Pointer[lone]
 }
@@ -129,11 +129,11 @@ func compile(ctx context.Context, r *Request, learnt lessons) (*plan, error) {
 	}
 	c.lessons = learnt
 	p := &plan{made: time.Now(), harmless: c.isHarmless(), values: r.digest(), factor: learnt.factor(), listTypes: c.listTypes}
-	if c.Looks != nil && !c.mayLook() {
+	if c.Optimistic != nil && !c.mayBeOptimistic() {
 		p.misses.Store(maxMisses)
 		return p, nil
 	}
-	identified := slices.DeleteFunc(slices.Clone(c.scans), func(s *scan) bool { return c.Looks == nil && (c.Cut == nil || !s.live) })
+	identified := slices.DeleteFunc(slices.Clone(c.scans), func(s *scan) bool { return c.Optimistic == nil && (c.Cut == nil || !s.live) })
 	if err := c.findAnonymous(ctx, identified...); err != nil {
 		return nil, err
 	}
@@ -144,13 +144,13 @@ func compile(ctx context.Context, r *Request, learnt lessons) (*plan, error) {
 	p.sizes.Store(new(make([]int64, len(c.scans))))
 	c.writeFetches(p)
 	c.writeFinal(p)
-	if c.Looks != nil && c.err == nil {
+	if c.Optimistic != nil && c.err == nil {
 		p.glances = every(c.scans, func(s *scan) bool { return !s.anonymous })
 		p.listsRows = contains(func(n *pg.SelectStmt) bool { return n.ValuesLists != nil || n.Larg != nil || n.WithClause != nil }, c.tree)
 		c.writeSeconds(p)
 		c.writeVoid(p, home)
 	}
-	if c.Looks != nil && (c.err != nil || !c.suitsLooks(p)) { // with a cut, less may be fetched and so less refused
+	if c.Optimistic != nil && (c.err != nil || !c.suitsOptimistic(p)) { // with a cut, less may be fetched and so less refused
 		p.misses.Store(maxMisses)
 		return p, nil
 	}

@@ -38,13 +38,13 @@ func readPlan(result wire.Result) (planNode, error) {
 // estimator gathers questions for the stores' planners.
 type estimator struct {
 	*compiler
-	runner  *runner
-	flights map[int]*flight
+	runner    *runner
+	pipelines map[int]*pipeline
 }
 
 func (c *compiler) newEstimator() estimator {
 	r := &runner{Request: c.Request, factor: c.lessons.factor(), clock: []byte(time.Now().Format(time.RFC3339))}
-	return estimator{c, r, map[int]*flight{}}
+	return estimator{c, r, map[int]*pipeline{}}
 }
 
 func (e estimator) ask(s *scan, query string, take func(planNode)) {
@@ -53,7 +53,7 @@ func (e estimator) ask(s *scan, query string, take func(planNode)) {
 	if s.within != nil {
 		explain = e.asOwner(s, "", sql, nil)
 	}
-	flightTo(e.flights, s.store).add(e.runner.bind(explain, nil), func(result wire.Result) error {
+	pipelineTo(e.pipelines, s.store).add(e.runner.bind(explain, nil), func(result wire.Result) error {
 		root, err := readPlan(result)
 		take(root)
 		return err
@@ -64,7 +64,7 @@ func (e estimator) wait(ctx context.Context) error {
 	if e.err != nil {
 		return e.err
 	}
-	return e.runner.fly(ctx, e.flights)
+	return e.runner.send(ctx, e.pipelines)
 }
 
 // estimate asks each store how many rows pass each scan's own filters, and how many of those match a key.

@@ -29,7 +29,7 @@ const (
 	Anywhere = -1
 
 	planLifetime  = time.Minute      // after which tables may have other sizes
-	missLifetime  = 10 * time.Second // of a plan whose looks have been given up
+	missLifetime  = 10 * time.Second // of a plan whose optimistic reads have been given up
 	plansPerShape = 16
 )
 
@@ -57,8 +57,8 @@ type Request struct {
 	// Cut is nil if the transactions hold snapshots of one cut. Otherwise they are READ COMMITTED, and Cut calls
 	// snapshot, perhaps more than once, while the statement's tables stand still.
 	Cut func(ctx context.Context, snapshot func(context.Context) error) error
-	// Looks is set in place of Cut for a first try at a statement that only reads.
-	Looks Looks
+	// Optimistic is set in place of Cut for a first try at a statement that only reads.
+	Optimistic Optimistic
 
 	blind bool  // the values are unknown
 	lists []int // the parameters, from 0, that stand for a long list
@@ -112,7 +112,7 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 // the statements that find it too old makes the next, unless that takes as long again.
 func (p *plan) suits(r *Request) bool {
 	age, lifetime := time.Since(p.made), p.lifetime()
-	return (r.Looks != nil || p.rows <= selective || p.values == r.digest()) &&
+	return (r.Optimistic != nil || p.rows <= selective || p.values == r.digest()) &&
 		(age <= lifetime || age <= 2*lifetime && p.renewing.Swap(true))
 }
 
@@ -164,7 +164,7 @@ func (r *Request) key() string {
 	if r.Cut != nil {
 		key = append(key, 'c')
 	}
-	if r.Looks != nil {
+	if r.Optimistic != nil {
 		key = append(key, 'l')
 	}
 	for _, oid := range r.Query.ParamOIDs {

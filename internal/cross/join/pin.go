@@ -12,9 +12,9 @@ import (
 	"cleave/internal/sql/catalog"
 )
 
-// This file plans a statement that does without a cut. look.go runs it, and has the argument.
+// This file plans a statement that does without a cut. optimistic.go runs it, and has the argument.
 
-// fewRows is the most that such a statement fetches of a table. More are likely to change while it looks.
+// fewRows is the most that such a statement fetches of a table. More are likely to change while it reads.
 const fewRows = 2000
 
 // family returns a name that is the same for types whose equality is that of each other's unique indexes, or "".
@@ -111,8 +111,8 @@ func (s *scan) keysFrom(driver *scan, columns []*catalog.Column) (keys []*catalo
 	return keys
 }
 
-// mayLook says whether all that the statement reads is in its scans, and each of those is one table.
-func (c *compiler) mayLook() bool {
+// mayBeOptimistic says whether all that the statement reads is in its scans, and each of those is one table.
+func (c *compiler) mayBeOptimistic() bool {
 	return !c.readsBehindFunctions && !slices.ContainsFunc(c.scans, func(s *scan) bool {
 		table := s.real()
 		return s.live || s.within != nil || table.RowSecurity ||
@@ -120,16 +120,16 @@ func (c *compiler) mayLook() bool {
 	})
 }
 
-// look is what a fetch needs for doing without a cut.
-type look struct {
+// optimisticFetch is what a fetch needs for doing without a cut.
+type optimisticFetch struct {
 	table  *catalog.Relation
 	void   bool // see scan
 	drives bool // it is a parent of another
 	keyed  bool
 }
 
-// isLate says that the first look leaves the fetch out, as it is sure to be open and no other depends on it.
-func (l *look) isLate() bool { return !l.keyed && !l.drives }
+// isLate says that the first pass leaves the fetch out, as it is sure to be open and no other depends on it.
+func (l *optimisticFetch) isLate() bool { return !l.keyed && !l.drives }
 
 // The last results of a fetch, counted from its width.
 const (
@@ -159,10 +159,10 @@ func (s *scan) few(list string, source arraySource) string {
 	return fmt.Sprintf(" FROM (SELECT * FROM (%s) r LIMIT %d) r", s.query(list, source), fewRows)
 }
 
-// writeLook makes f a fetch of a few rows, with a row like fetchSQL's. It has no arrays if they are too large.
-func (c *compiler) writeLook(f *fetch, s *scan, source arraySource, slots *[]slot) {
-	f.look = &look{table: s.real().Root, void: s.void}
-	f.look.drives = slices.ContainsFunc(c.scans, func(other *scan) bool { return slices.Contains(other.parents, s) })
+// writeOptimistic makes f a fetch of a few rows, with a row like fetchSQL's. It has no arrays if they are too large.
+func (c *compiler) writeOptimistic(f *fetch, s *scan, source arraySource, slots *[]slot) {
+	f.optimistic = &optimisticFetch{table: s.real().Root, void: s.void}
+	f.optimistic.drives = slices.ContainsFunc(c.scans, func(other *scan) bool { return slices.Contains(other.parents, s) })
 	elements, size := s.elements()
 	results := []string{"count(*)"}
 	for i := range elements {
@@ -173,14 +173,14 @@ func (c *compiler) writeLook(f *fetch, s *scan, source arraySource, slots *[]slo
 		elements, results = append(elements, s.version()), append(results, versionsSQL, snapshotSQL)
 	}
 	if keys := s.keyCount(source); keys != "" {
-		f.look.keyed, elements = true, append(elements, "t.xmin AS maker")
+		f.optimistic.keyed, elements = true, append(elements, "t.xmin AS maker")
 		results = append(results, "count(*) = "+keys, "bool_and("+madeHereSQL("maker")+")", "bool_and("+madeHereSQL("maker")+" OR "+quietSQL("locker")+")")
 	}
 	sql := "SELECT " + strings.Join(results, ", ") + s.few(strings.Join(elements, ", "), source)
 	f.query = c.statement(sql, *slots...)
 }
 
-// writeSeconds writes each store's second look.
+// writeSeconds writes each store's second pass.
 func (c *compiler) writeSeconds(p *plan) {
 	p.seconds = map[int]statement{}
 	for _, store := range append(c.owners(c.Statement.Reads), p.home) {
@@ -202,14 +202,14 @@ func (c *compiler) writeSeconds(p *plan) {
 	}
 }
 
-// suitsLooks says whether the fetches are small, and can be proved one way or the other.
-func (c *compiler) suitsLooks(p *plan) bool {
+// suitsOptimistic says whether the fetches are small, and can be proved one way or the other.
+func (c *compiler) suitsOptimistic(p *plan) bool {
 	open := 0
 	for i, f := range p.fetches {
 		if c.scans[i].rows > fewRows {
 			return false
 		}
-		if !f.look.keyed {
+		if !f.optimistic.keyed {
 			open++
 		}
 	}
@@ -219,7 +219,7 @@ func (c *compiler) suitsLooks(p *plan) bool {
 	return p.glances || open <= 1
 }
 
-// openStore returns the store of a scan that no unique key bounds, or else the given one. No second look goes there,
+// openStore returns the store of a scan that no unique key bounds, or else the given one. No second pass goes there,
 // so it can evaluate the statement meanwhile.
 func (c *compiler) openStore(otherwise int) int {
 	for _, s := range c.scans {

@@ -74,7 +74,7 @@ func compileProbe(ctx context.Context, r *Request, own wire.Query) (*plan, error
 		return nil, withoutPosition(err)
 	}
 	c.query(&scope{}, c.tree, nil)
-	if c.err != nil || len(c.scans) != 1 || !c.mayLook() {
+	if c.err != nil || len(c.scans) != 1 || !c.mayBeOptimistic() {
 		return p, nil
 	}
 	s := c.scans[0]

@@ -47,17 +47,17 @@ func (s *scan) useIdentity() {
 
 // findAnonymous notes the scans whose system columns the caller may not read, as it has privileges on some columns only.
 func (c *compiler) findAnonymous(ctx context.Context, scans ...*scan) error {
-	r, flights := &runner{Request: c.Request}, map[int]*flight{}
+	r, pipelines := &runner{Request: c.Request}, map[int]*pipeline{}
 	for _, s := range scans {
 		if !s.summary && !s.anonymous {
 			q := wire.Text(`SELECT pg_catalog.has_table_privilege($1, 'SELECT')`, s.table.Qualified)
-			flightTo(flights, s.store).add(q, func(result wire.Result) error {
+			pipelineTo(pipelines, s.store).add(q, func(result wire.Result) error {
 				s.anonymous = !isTrue(result)
 				return nil
 			})
 		}
 	}
-	return r.fly(ctx, flights)
+	return r.send(ctx, pipelines)
 }
 
 // repeatable says whether a part of a statement can be evaluated twice with one result and no effect.
@@ -105,7 +105,7 @@ func (c *compiler) recheck(r recheck, source arraySource) {
 	}
 }
 
-// guarded adds a guard to a condition. The parts that look up rows with a subquery come after the guard, or one of them
+// guarded adds a guard to a condition. The parts that pass up rows with a subquery come after the guard, or one of them
 // could drop a row whose changed key was never fetched. PostgreSQL itself drops such a row from a join, and it makes
 // joins of EXISTS and IN.
 func guarded(condition, guard *pg.Node) *pg.Node {

@@ -61,14 +61,14 @@ type fetching struct {
 func (p *plan) run(ctx context.Context, req *Request) (home int, _ wire.Query, _ error) {
 	r := &runner{Request: req, factor: p.factor, sizes: slices.Clone(*p.sizes.Load())}
 	if p.mayRead != nil && r.answerVoid(p) {
-		return r.Looks.Nearest(), r.final(p), nil
+		return r.Optimistic.Nearest(), r.final(p), nil
 	}
 	if err := r.begin(ctx, p); err != nil {
 		return 0, wire.Query{}, err
 	}
 	fetch := r.fetchEnough
-	if r.Looks != nil {
-		fetch = r.lookUntilStill
+	if r.Optimistic != nil {
+		fetch = r.readOptimistically
 	}
 	if err := fetch(ctx, p); err != nil {
 		return 0, wire.Query{}, err
@@ -78,11 +78,11 @@ func (p *plan) run(ctx context.Context, req *Request) (home int, _ wire.Query, _
 		size += f.size
 	}
 	fetchedBytes.Observe(float64(size))
-	flights := map[int]*flight{}
+	pipelines := map[int]*pipeline{}
 	for _, set := range p.setters {
-		flightTo(flights, p.home).add(r.bind(set, nil), nil)
+		pipelineTo(pipelines, p.home).add(r.bind(set, nil), nil)
 	}
-	return p.home, r.final(p), r.fly(ctx, flights)
+	return p.home, r.final(p), r.send(ctx, pipelines)
 }
 
 func (r *runner) final(p *plan) wire.Query {
@@ -95,17 +95,17 @@ func (r *runner) final(p *plan) wire.Query {
 
 // begin checks the privileges on views, and reads the clock that the final statement will go by.
 func (r *runner) begin(ctx context.Context, p *plan) error {
-	flights := map[int]*flight{}
+	pipelines := map[int]*pipeline{}
 	for _, q := range p.admit {
-		flightTo(flights, p.home).add(q, nil)
+		pipelineTo(pipelines, p.home).add(q, nil)
 	}
 	if p.usesClock {
-		flightTo(flights, p.home).add(wire.Text(`SELECT cleave.exact_text(cleave.now())`), func(result wire.Result) error {
+		pipelineTo(pipelines, p.home).add(wire.Text(`SELECT cleave.exact_text(cleave.now())`), func(result wire.Result) error {
 			r.clock = result.Rows[0][0]
 			return nil
 		})
 	}
-	return r.fly(ctx, flights)
+	return r.send(ctx, pipelines)
 }
 
 // fetchEnough runs the fetches until they have had room, and a guessed top has had enough rows.
@@ -137,25 +137,25 @@ func (r *runner) fetchAll(ctx context.Context, p *plan) (fits bool, _ error) {
 	}
 	if r.Cut != nil {
 		if err := r.Cut(ctx, func(ctx context.Context) error { return r.declare(ctx, p) }); err != nil {
-			_ = r.fly(ctx, r.closings(p, 0)) // if this fails so has the transaction, and its cursors go with it
+			_ = r.send(ctx, r.closings(p, 0)) // if this fails so has the transaction, and its cursors go with it
 			return false, err
 		}
 	}
 	for step := range p.steps {
-		flights := map[int]*flight{}
+		pipelines := map[int]*pipeline{}
 		for scan, f := range p.fetches {
 			if f != nil && f.step == step {
-				r.queueFetch(flightTo(flights, f.store), f, &r.fetched[scan])
+				r.queueFetch(pipelineTo(pipelines, f.store), f, &r.fetched[scan])
 			}
 		}
-		if err := r.fly(ctx, flights); err != nil {
+		if err := r.send(ctx, pipelines); err != nil {
 			return false, err
 		}
 		if l := r.surprised(p, step); l != nil {
-			return false, cmp.Or[error](r.fly(ctx, r.closings(p, step+1)), l)
+			return false, cmp.Or[error](r.send(ctx, r.closings(p, step+1)), l)
 		}
 		if fits, err := r.account(p, step); !fits {
-			return false, cmp.Or(err, r.fly(ctx, r.closings(p, step+1)))
+			return false, cmp.Or(err, r.send(ctx, r.closings(p, step+1)))
 		}
 	}
 	return true, nil
@@ -193,29 +193,29 @@ func (r *runner) account(p *plan, step int) (fits bool, _ error) {
 
 // declare takes each fetch's snapshot, by opening its cursor.
 func (r *runner) declare(ctx context.Context, p *plan) error {
-	flights := r.closings(p, 0)
+	pipelines := r.closings(p, 0)
 	for scan, f := range p.fetches {
 		if f.onCut {
-			flightTo(flights, f.store).add(r.bind(f.query, &r.fetched[scan]), nil)
+			pipelineTo(pipelines, f.store).add(r.bind(f.query, &r.fetched[scan]), nil)
 		}
 	}
-	err := r.fly(ctx, flights)
+	err := r.send(ctx, pipelines)
 	r.declared = err == nil
 	return err
 }
 
-// closings returns the flights that close the cursors of a cut that is of no use, from one step on.
-func (r *runner) closings(p *plan, step int) map[int]*flight {
-	flights := map[int]*flight{}
+// closings returns the pipelines that close the cursors of a cut that is of no use, from one step on.
+func (r *runner) closings(p *plan, step int) map[int]*pipeline {
+	pipelines := map[int]*pipeline{}
 	for _, f := range p.fetches {
 		if r.declared && f.onCut && f.step >= step {
-			flightTo(flights, f.store).add(wire.Text("CLOSE "+f.cursor), nil)
+			pipelineTo(pipelines, f.store).add(wire.Text("CLOSE "+f.cursor), nil)
 		}
 	}
-	return flights
+	return pipelines
 }
 
-func (r *runner) queueFetch(to *flight, f *fetch, run *fetching) {
+func (r *runner) queueFetch(to *pipeline, f *fetch, run *fetching) {
 	keep := func(result wire.Result) error { return run.keep(f, result) }
 	queue := func(statements ...statement) {
 		for _, s := range statements {
@@ -294,29 +294,29 @@ func (r *runner) bind(s statement, run *fetching) wire.Query {
 	return q
 }
 
-// flight is the queries for one store, each with what to do with its result.
-type flight struct {
+// pipeline is the queries for one store, each with what to do with its result.
+type pipeline struct {
 	queries []wire.Query
 	takers  []func(wire.Result) error
 }
 
-func flightTo(flights map[int]*flight, store int) *flight {
-	if flights[store] == nil {
-		flights[store] = &flight{}
+func pipelineTo(pipelines map[int]*pipeline, store int) *pipeline {
+	if pipelines[store] == nil {
+		pipelines[store] = &pipeline{}
 	}
-	return flights[store]
+	return pipelines[store]
 }
 
-func (f *flight) add(q wire.Query, take func(wire.Result) error) {
+func (f *pipeline) add(q wire.Query, take func(wire.Result) error) {
 	f.queries, f.takers = append(f.queries, q), append(f.takers, take)
 }
 
-// fly sends the flights at once, and waits for them all.
-func (r *runner) fly(ctx context.Context, flights map[int]*flight) error {
+// send sends the pipelines at once, and waits for them all.
+func (r *runner) send(ctx context.Context, pipelines map[int]*pipeline) error {
 	var others errgroup.Group
 	var own error
-	left := len(flights)
-	for store, f := range flights {
+	left := len(pipelines)
+	for store, f := range pipelines {
 		send := func() error {
 			results, err := r.Stores.Exec(ctx, store, f.queries...)
 			for i, take := range f.takers {

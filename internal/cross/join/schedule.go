@@ -42,14 +42,14 @@ func (l lessons) factor() int {
 func (c *compiler) schedule(home int) int {
 	order := c.smallestFirst()
 	if home == Anywhere {
-		if home = c.largestStore(); c.Looks != nil {
+		if home = c.largestStore(); c.Optimistic != nil {
 			home = c.openStore(home)
 		}
 	}
 	// Under READ COMMITTED the final statement has a later snapshot than the cut, so it reads the home's rows as
 	// fetched too.
 	for _, s := range slices.Backward(order) {
-		s.shipped = s.store != home || c.Cut != nil || c.Looks != nil || s.top != nil || s.summary || s.within != nil
+		s.shipped = s.store != home || c.Cut != nil || c.Optimistic != nil || s.top != nil || s.summary || s.within != nil
 		s.fetched = s.fetched || s.shipped
 		if s.fetched && s.table.Kind == catalog.View && !s.live {
 			s.shipped = true // it may give other rows when read again
@@ -139,7 +139,7 @@ func (c *compiler) drive(s *scan, before []*scan) {
 		valued := every(links, func(l link) bool { return l.exact && driver.values[l.keys[0]] != "" })
 		equal := slices.ContainsFunc(links, func(l link) bool { return l.to != nil })
 		switch {
-		case valued && (c.Looks != nil || own <= trifle): // a filter does as well, and need not wait
+		case valued && (c.Optimistic != nil || own <= trifle): // a filter does as well, and need not wait
 		case equal && (driver.rows < own || s.top != nil && s.top.per == nil), c.narrowed(s, []*scan{driver}) < own/2:
 			s.drivers = append(s.drivers, driver)
 		}

@@ -12,7 +12,7 @@ import (
 	"cleave/internal/pg/wire"
 )
 
-// The results of a store's second look. One follows for each fetch of the plan, with its versions if it is that store's.
+// The results of a store's second pass. One follows for each fetch of the plan, with its versions if it is that store's.
 const (
 	snapshotColumn = iota
 	listingColumn  // of cleave.list_prepared
@@ -20,20 +20,20 @@ const (
 	versionsColumn
 )
 
-// secondLook is one try at proving that some fetches would still find the same versions.
-type secondLook struct {
+// secondPass is one try at proving that some fetches would still find the same versions.
+type secondPass struct {
 	*runner
 	plan         *plan
 	pinned, open []int
 	stores       []int
-	lists        bool // the stores list their prepared parts, in place of a barrier
+	lists        bool // the stores list their prepared participants, in place of a barrier
 
 	mu     sync.Mutex
 	result outcome
 }
 
-func (r *runner) newSecondLook(p *plan, pinned, open []int) *secondLook {
-	s := &secondLook{runner: r, plan: p, pinned: pinned, open: open, result: held}
+func (r *runner) newSecondPass(p *plan, pinned, open []int) *secondPass {
+	s := &secondPass{runner: r, plan: p, pinned: pinned, open: open, result: held}
 	for _, scan := range slices.Concat(pinned, open) {
 		s.stores = append(s.stores, p.fetches[scan].store)
 	}
@@ -45,45 +45,45 @@ func (r *runner) newSecondLook(p *plan, pinned, open []int) *secondLook {
 	return s
 }
 
-// unsettled returns the fetches whose rows need not show a prepared part that changes them.
-func (s *secondLook) unsettled() []int {
+// unsettled returns the fetches whose rows need not show a prepared participant that changes them.
+func (s *secondPass) unsettled() []int {
 	quiet := func(scan int) bool { return s.fetched[scan].says(s.plan.fetches[scan], quietResult) }
 	return append(slices.DeleteFunc(slices.Clone(s.pinned), quiet), s.open...)
 }
 
-func (s *secondLook) run(ctx context.Context) error { return s.fly(ctx, s.flights()) }
+func (s *secondPass) run(ctx context.Context) error { return s.send(ctx, s.pipelines()) }
 
 // split returns the home's share of run as a probe, and the rest.
-func (s *secondLook) split(ctx context.Context) (ahead *Probe, beside func() error) {
-	flights := s.flights()
-	if f := flights[s.plan.home]; f != nil {
-		delete(flights, s.plan.home)
+func (s *secondPass) split(ctx context.Context) (ahead *Probe, beside func() error) {
+	pipelines := s.pipelines()
+	if f := pipelines[s.plan.home]; f != nil {
+		delete(pipelines, s.plan.home)
 		ahead = &Probe{f.queries[0], func(result wire.Result) bool { return f.takers[0](result) == nil }}
 	}
-	return ahead, func() error { return s.fly(ctx, flights) }
+	return ahead, func() error { return s.send(ctx, pipelines) }
 }
 
-func (s *secondLook) flights() map[int]*flight {
-	flights := map[int]*flight{}
+func (s *secondPass) pipelines() map[int]*pipeline {
+	pipelines := map[int]*pipeline{}
 	for _, store := range s.stores {
-		var tables []string // that no part may have written
+		var tables []string // that no participant may have written
 		for _, scan := range s.unsettled() {
 			if f := s.plan.fetches[scan]; s.lists && f.store == store {
-				tables = append(tables, f.look.table.Qualified)
+				tables = append(tables, f.optimistic.table.Qualified)
 			}
 		}
-		flightTo(flights, store).add(s.bind(s.plan.seconds[store], &fetching{lists: tables != nil}), func(result wire.Result) error {
+		pipelineTo(pipelines, store).add(s.bind(s.plan.seconds[store], &fetching{lists: tables != nil}), func(result wire.Result) error {
 			s.note(s.judge(store, tables, result.Rows[0]))
 			return nil
 		})
 	}
-	return flights
+	return pipelines
 }
 
-func (s *secondLook) judge(store int, tables []string, row [][]byte) outcome {
+func (s *secondPass) judge(store int, tables []string, row [][]byte) outcome {
 	ended := endedBy(row[snapshotColumn])
 	if tables != nil {
-		// A part that ended after the snapshot and before the listing would be in neither.
+		// A participant that ended after the snapshot and before the listing would be in neither.
 		later, names, _ := bytes.Cut(row[listingColumn], []byte("\n"))
 		if endedBy(later) != ended || hasPart(string(names), xact.MaskOf(tables)) {
 			return busy
@@ -105,7 +105,7 @@ func (s *secondLook) judge(store int, tables []string, row [][]byte) outcome {
 	return held
 }
 
-func (s *secondLook) note(result outcome) {
+func (s *secondPass) note(result outcome) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if result != held && s.result != busy {
@@ -113,7 +113,7 @@ func (s *secondLook) note(result outcome) {
 	}
 }
 
-func (s *secondLook) outcome() outcome {
+func (s *secondPass) outcome() outcome {
 	if s.result == busy && len(s.open) <= 1 && s.plan.enough == nil {
 		s.plan.restless.Store(restlessRuns)
 	}
@@ -132,7 +132,7 @@ func endedBy(snapshot []byte) int64 {
 
 func hasPart(names string, wrote xact.Mask) bool {
 	for name := range strings.SplitSeq(names, "\n") {
-		if part, ok := xact.ParseGID(name); ok && part.Wrote&wrote != 0 {
+		if participant, ok := xact.ParseGID(name); ok && participant.Wrote&wrote != 0 {
 			return true
 		}
 	}

@@ -22,7 +22,7 @@ const (
 	factorParam                 // of a guessed top
 	budgetParam                 // the bytes that the statement may still fetch
 	allowanceParam              // the bytes that the router has room for in this fetch
-	listParam                   // a second look lists the prepared parts
+	listParam                   // a second pass lists the prepared participants
 	tokenParam
 	turnParam  // see sealed
 	proofParam // likewise
@@ -95,7 +95,7 @@ type fetch struct {
 	sealed      bool        // its row ends with its proof
 	before      []statement // the cursor is read
 	after       []statement
-	look        *look
+	optimistic  *optimisticFetch
 	patience    int64 // see scan.patience
 	drivers     []int
 	parents     []int // scans without whose rows it does not matter
@@ -145,8 +145,8 @@ func (c *compiler) tableFetch(s *scan) *fetch {
 	}
 	query := func(list string) string { return s.query(list, source) }
 	switch {
-	case c.Looks != nil:
-		c.writeLook(f, s, source, &slots)
+	case c.Optimistic != nil:
+		c.writeOptimistic(f, s, source, &slots)
 	case s.within != nil:
 		c.seal(f, s, query, &slots)
 	case f.onCut:

@@ -25,12 +25,12 @@ func (c *compiler) writeVoid(p *plan, home int) {
 
 // answerVoid says whether the final query may run with no rows.
 func (r *runner) answerVoid(p *plan) bool {
-	r.Looks.Loosen()
+	r.Optimistic.Loosen()
 	r.fetchNothing(p)
 	var allowed bool
 	probe := &Probe{*p.mayRead, func(result wire.Result) bool {
 		allowed = isTrue(result)
 		return true
 	}}
-	return r.Looks.Overlap(Proof{probe, func() error { return nil }, func() bool { return allowed }})
+	return r.Optimistic.Overlap(Proof{probe, func() error { return nil }, func() bool { return allowed }})
 }

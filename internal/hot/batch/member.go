@@ -57,10 +57,10 @@ func (m *member) uses(matches func(*shape.Spec) bool) bool {
 
 func (m *member) keep(step *Step, result Result) {
 	if m.outcomes == nil {
-		m.outcomes = make([]Result, len(m.Part.Steps))
+		m.outcomes = make([]Result, len(m.Deferred.Steps))
 	}
-	for i := range m.Part.Steps {
-		if &m.Part.Steps[i] == step {
+	for i := range m.Deferred.Steps {
+		if &m.Deferred.Steps[i] == step {
 			m.outcomes[i] = result
 		}
 	}
@@ -69,7 +69,7 @@ func (m *member) keep(step *Step, result Result) {
 // awaited returns the outcomes that the client waits for, or nil if they are lost.
 func (m *member) awaited() (results []Result) {
 	for i, result := range m.outcomes {
-		if m.Part.Steps[i].Told == Nothing {
+		if m.Deferred.Steps[i].Told == Nothing {
 			results = append(results, result)
 		}
 	}

@@ -22,9 +22,9 @@ type Request struct {
 	End      bool   // in place of a request
 	Overtook string // likewise: a table whose rows the transaction has locked without asking
 	Origin   Ref
-	Tables   []Ref  // Specs by which the rows can be looked at
-	Draws    []Draw // of a ticket
-	Part     *Part  // of a commit
+	Tables   []Ref     // Specs by which the rows can be looked at
+	Draws    []Draw    // of a ticket
+	Deferred *Deferred // of a commit
 	Bodies   map[Ref][]byte
 }
 
@@ -41,8 +41,8 @@ type Draw struct {
 	Group, Count    int
 }
 
-// Part is all that a transaction has deferred.
-type Part struct {
+// Deferred is all that a transaction has deferred.
+type Deferred struct {
 	_       struct{} `cbor:",toarray"`
 	ID      xact.ID
 	Inserts []Insert

@@ -101,8 +101,8 @@ func (r *run) drawHidden() func() error {
 	members := r.members
 	each := func(visit func(row *Insert, h Hidden, draw int)) {
 		for _, m := range members {
-			for i := range m.Part.Inserts {
-				row := &m.Part.Inserts[i]
+			for i := range m.Deferred.Inserts {
+				row := &m.Deferred.Inserts[i]
 				for _, h := range row.Hidden {
 					at := slices.IndexFunc(draws, func(d Draw) bool { return d.Sequence == h.Sequence })
 					if spec := m.specs[row.Spec]; at < 0 {
@@ -223,7 +223,7 @@ func (r *run) plan() error {
 		return errSpoilt
 	}
 	var err error
-	if r.decider, err = r.shareOf(r.members[0].Part.ID.Decider); err != nil {
+	if r.decider, err = r.shareOf(r.members[0].Deferred.ID.Decider); err != nil {
 		return err
 	}
 	for _, m := range r.members {
@@ -233,7 +233,7 @@ func (r *run) plan() error {
 				sh.targets, sh.wrote = append(sh.targets, spec.Target), append(sh.wrote, spec.Table)
 			}
 		}
-		for _, row := range m.Part.Inserts {
+		for _, row := range m.Deferred.Inserts {
 			sh, _ := r.shareOf(m.specs[row.Spec].Store)
 			for _, parent := range row.Parents {
 				if err := sh.addParent(m, m.specs[row.Spec], parent); err != nil {
@@ -317,7 +317,7 @@ func (r *run) seize() error {
 	}
 	r.leaveOut()
 	r.decider.add(wire.Query{SQL: "SET LOCAL lock_timeout = 400"}, nil)
-	if _, err := r.decider.fly(wire.Query{SQL: `SELECT pg_advisory_xact_lock(hashtextextended('cleave hot', 0))`}); err != nil {
+	if _, err := r.decider.send(wire.Query{SQL: `SELECT pg_advisory_xact_lock(hashtextextended('cleave hot', 0))`}); err != nil {
 		return err
 	}
 	return r.eachShare(func(sh *share) error {
@@ -327,7 +327,7 @@ func (r *run) seize() error {
 			sh.calls[len(sh.calls)-1].fail = func(*pgconn.PgError) { r.outcome.Held = append(r.outcome.Held, r.batch.Seize) }
 		}
 		sh.lockRows(r.expected)
-		_, err := sh.fly(wire.Query{SQL: "SET LOCAL cleave.batch_spoilt = off"})
+		_, err := sh.send(wire.Query{SQL: "SET LOCAL cleave.batch_spoilt = off"})
 		return err
 	})
 }
@@ -342,13 +342,13 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 		if r.decider.copyRows(); len(r.decider.calls) == 0 {
 			return nil
 		}
-		_, err := r.decider.fly()
+		_, err := r.decider.send()
 		return err
 	})
 	for _, wait := range barriers {
 		checks.Go(func() error { return wait(ctx) })
 	}
-	var parts []xact.Part
+	var participants []xact.Participant
 	place := &place{finished: make(chan struct{})}
 	defer r.order.leave(place)
 	checks.Go(func() error { return r.order.await(ctx, r.decider.at) })
@@ -359,11 +359,11 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 			}
 		}
 		if sh != r.decider {
-			parts = append(parts, xact.Part{Store: sh.at, Conn: sh, Wrote: sh.wrote, Release: sh.release, Follows: func() []xact.ID { return r.order.follows(place, sh.at) }})
+			participants = append(participants, xact.Participant{Store: sh.at, Conn: sh, Wrote: sh.wrote, Release: sh.release, Follows: func() []xact.ID { return r.order.follows(place, sh.at) }})
 			place.prepared = append(place.prepared, sh.at)
 		}
 	}
-	err := r.Committer.Commit(r.Stores.Context(), parts, r.decider.at, func(_ context.Context, id xact.ID) error {
+	err := r.Committer.Commit(r.Stores.Context(), participants, r.decider.at, func(_ context.Context, id xact.ID) error {
 		r.cause = checks.Wait()
 		if r.lap("prepare"); r.cause == nil {
 			r.cause = r.awaitTurn()
@@ -389,10 +389,10 @@ func (r *run) decide(id xact.ID) error {
 	r.lap("turn")
 	ids := []xact.ID{id}
 	for _, m := range r.members {
-		ids = append(ids, m.Part.ID)
+		ids = append(ids, m.Deferred.ID)
 	}
 	r.decider.updateRows(r.expected)
-	results, err := r.decider.fly(wire.Query{SQL: "SET LOCAL lock_timeout = 2000"}, r.Committer.Decide(ids...), wire.Query{SQL: "COMMIT"}) // it may wait for a cut
+	results, err := r.decider.send(wire.Query{SQL: "SET LOCAL lock_timeout = 2000"}, r.Committer.Decide(ids...), wire.Query{SQL: "COMMIT"}) // it may wait for a cut
 	if err == nil {
 		crashpoint.Hit("hot/decided")
 		err = xact.CheckCommit(results[2])

@@ -184,11 +184,11 @@ func (s *Service) resolve(c *call) (ok bool) {
 		}
 	}
 	refs := c.Tables
-	if c.Part != nil {
-		for _, row := range c.Part.Inserts {
+	if c.Deferred != nil {
+		for _, row := range c.Deferred.Inserts {
 			refs = append(refs, row.Spec)
 		}
-		for _, step := range c.Part.Steps {
+		for _, step := range c.Deferred.Steps {
 			refs = append(refs, step.Spec)
 		}
 	}
@@ -205,7 +205,7 @@ func (s *Service) resolve(c *call) (ok bool) {
 			s.specs.Add(ref, c.specs[ref])
 		}
 	}
-	if c.Part != nil {
+	if c.Deferred != nil {
 		c.rights = s.rightsOf(c)
 	}
 	return true
@@ -343,7 +343,7 @@ func (s *Service) rightsOf(c *call) (rights []right) {
 		}
 	}
 	picture := s.Picture()
-	for _, row := range c.Part.Inserts {
+	for _, row := range c.Deferred.Inserts {
 		spec := c.specs[row.Spec]
 		need(right{'I', spec.Table})
 		for _, parent := range row.Parents {
@@ -353,7 +353,7 @@ func (s *Service) rightsOf(c *call) (rights []right) {
 			}
 		}
 	}
-	for _, step := range c.Part.Steps {
+	for _, step := range c.Deferred.Steps {
 		need(right{'U', c.specs[step.Spec].Table})
 	}
 	return rights

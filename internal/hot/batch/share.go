@@ -56,8 +56,8 @@ func (sh *share) add(q wire.Query, take func(wire.Result)) {
 	sh.calls = append(sh.calls, statement{take: take})
 }
 
-// fly sends the pipeline with some last queries, and returns the results of those.
-func (sh *share) fly(last ...wire.Query) ([]wire.Result, error) {
+// send sends the pipeline with some last queries, and returns the results of those.
+func (sh *share) send(last ...wire.Query) ([]wire.Result, error) {
 	calls := sh.calls
 	sh.calls = nil
 	results, err := sh.conn.Exec(context.Background(), last...)
@@ -108,7 +108,7 @@ func (sh *share) open() error {
 	for _, k := range sh.keys {
 		k.secure(sh)
 	}
-	_, err := sh.fly()
+	_, err := sh.send()
 	return err
 }
 
@@ -128,8 +128,8 @@ func arrayOfStrings(itemType uint32, values []string) []byte {
 }
 
 func (sh *share) seenBy(m *member) Seen {
-	if i := slices.IndexFunc(m.Part.Stores, func(s Seen) bool { return s.Store == sh.at.Name }); i >= 0 {
-		return m.Part.Stores[i]
+	if i := slices.IndexFunc(m.Deferred.Stores, func(s Seen) bool { return s.Store == sh.at.Name }); i >= 0 {
+		return m.Deferred.Stores[i]
 	}
 	return Seen{Disturbance: 1 << 62}
 }
@@ -183,7 +183,7 @@ func (sh *share) copyRows() {
 	}
 	loads, bySpec := map[string]*load{}, map[*shape.Spec]*load{}
 	for _, m := range sh.members {
-		for _, row := range m.Part.Inserts {
+		for _, row := range m.Deferred.Inserts {
 			spec := m.specs[row.Spec]
 			if spec.Store != sh.at.Name {
 				continue
@@ -216,8 +216,8 @@ func (sh *share) copyRows() {
 func (sh *share) planFolds() {
 	sh.folds = nil
 	for _, m := range sh.members {
-		for i := range m.Part.Steps {
-			step := &m.Part.Steps[i]
+		for i := range m.Deferred.Steps {
+			step := &m.Deferred.Steps[i]
 			spec := m.specs[step.Spec]
 			if spec.Store != sh.at.Name {
 				continue
@@ -297,7 +297,7 @@ func (sh *share) updateRows(expected map[string]uint32) {
 func (sh *share) Exec(_ context.Context, prepare ...wire.Query) ([]wire.Result, error) {
 	sh.copyRows()
 	if len(sh.folds) > 0 {
-		if _, sh.err = sh.fly(); sh.err == nil {
+		if _, sh.err = sh.send(); sh.err == nil {
 			sh.err = sh.awaitTurn()
 		}
 		if sh.err != nil {
@@ -305,7 +305,7 @@ func (sh *share) Exec(_ context.Context, prepare ...wire.Query) ([]wire.Result, 
 		}
 		sh.updateRows(sh.expected)
 	}
-	results, err := sh.fly(prepare...)
+	results, err := sh.send(prepare...)
 	sh.err = err
 	return results, err
 }

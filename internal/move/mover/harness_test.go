@@ -83,7 +83,7 @@ func (c *cluster) bypass(name, sql string) string {
 	return sqlstate.Of(err)
 }
 
-// relay connects to a store with the right to read and write its shells.
+// relay connects to a store with the right to read and write its placeholders.
 func (c *cluster) relay(name string) *pgx.Conn {
 	return pgtest.Connect(c.t, store.NodeURL(c.Config, c.Primary(name).Postgres)+"&application_name=cleave&cleave.relay=on&session_replication_role=replica")
 }

@@ -89,7 +89,7 @@ func benchMove(b *testing.B, rows int, sourceSettings ...string) *move {
 	return m
 }
 
-// writeLoad sends transactions of five single-row updates, each in one flight. With a rate of row writes it is open loop,
+// writeLoad sends transactions of five single-row updates, each in one pipeline. With a rate of row writes it is open loop,
 // and latency counts from the intended time; with 0 it goes as fast as it can.
 type writeLoad struct {
 	rate  int

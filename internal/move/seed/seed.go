@@ -28,7 +28,7 @@ func (e *UnfitError) Error() string { return fmt.Sprintf("cannot seed store %s: 
 
 func (e *UnfitError) Unwrap() error { return e.Err }
 
-// Store gives the target the first store's schema, with every table a shell, unless it has it already.
+// Store gives the target the first store's schema, with every table a placeholder, unless it has it already.
 func Store(ctx context.Context, c *config.Cluster, stores *store.Set, target *store.Store) error {
 	if err := Roles(ctx, stores, target); err != nil {
 		return err

@@ -39,7 +39,7 @@ const (
 type relation struct {
 	Name    string
 	Kind    string
-	Epoch   int64 // negative in a shell
+	Epoch   int64 // negative in a placeholder
 	Columns string
 
 	owner *source

@@ -19,7 +19,7 @@ import (
 type Conn struct {
 	PID      uint32
 	Params   map[string]string // what the server has reported
-	TxStatus byte              // as of the last flight
+	TxStatus byte              // as of the last pipeline
 
 	// Scope is the part of the session's state that decides what a statement's text means. Statements prepared in
 	// one scope are not used in another.
@@ -37,7 +37,7 @@ type Conn struct {
 	cancelKey []byte
 	redial    func(context.Context) (net.Conn, error)
 	lost      error
-	reported  string // client_encoding, as of the last flight
+	reported  string // client_encoding, as of the last pipeline
 }
 
 // Translator turns the OIDs that clients know into a server's own, and back.

@@ -24,7 +24,7 @@ type statementKey struct{ sql, oids, scope string }
 // prepare queues a Parse unless the statement is prepared already, and notes it in s for the case that it fails.
 func (c *Conn) prepare(q *Query, s *step) (name string) {
 	cache := &c.prepared
-	if len(c.steps) == 0 { // at the head of a flight, no error can make the server skip these
+	if len(c.steps) == 0 { // at the head of a pipeline, no error can make the server skip these
 		for _, name := range cache.evicted {
 			c.out.named('C', 'S', name)
 		}

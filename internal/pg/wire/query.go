@@ -72,7 +72,7 @@ type Result struct {
 
 // Execer runs queries on one connection.
 type Execer interface {
-	// Exec sends the queries in one flight, closed by one Sync. On an error it returns the results of the queries
+	// Exec sends the queries in one pipeline, closed by one Sync. On an error it returns the results of the queries
 	// before the one that failed. A *pgconn.PgError of severity ERROR is the server's refusal; after any other
 	// error the connection is lost and the outcome is unknown.
 	Exec(ctx context.Context, queries ...Query) ([]Result, error)

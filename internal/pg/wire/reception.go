@@ -8,7 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// reception matches replies with the steps of one flight.
+// reception matches replies with the steps of one pipeline.
 type reception struct {
 	*Conn
 	sink       Sink
@@ -154,7 +154,7 @@ func (r *reception) fail(e *pgconn.PgError) error {
 	return r.syncIfDue()
 }
 
-// syncIfDue closes a flight whose COPY never began.
+// syncIfDue closes a pipeline whose COPY never began.
 func (r *reception) syncIfDue() error {
 	if !r.awaitsCopy || len(r.todo) > 1 {
 		return nil

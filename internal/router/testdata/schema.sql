@@ -68,7 +68,7 @@ CREATE TEMP TABLE there (n int)
 DROP TABLE pg_temp.there
 SELECT id, width FROM there ORDER BY 1
 
--- Maintenance meets shells.
+-- Maintenance meets placeholders.
 VACUUM ANALYZE
 ANALYZE there, here
 VACUUM (FULL, ANALYZE) there

@@ -42,7 +42,7 @@ func takesSequence(function string) bool {
 	return function == "nextval" || function == "currval" || function == "setval" || peeksAtSequence(function)
 }
 
-// peeksAtSequence says whether a function reads a sequence without fail, even if it is a shell's.
+// peeksAtSequence says whether a function reads a sequence without fail, even if it is a placeholder's.
 func peeksAtSequence(function string) bool {
 	return function == "pg_sequence_last_value" || function == "pg_get_sequence_data"
 }

@@ -61,7 +61,7 @@ func TestAnOpenTransactionCannotReadAnOldCopy(t *testing.T) {
 	exec(t, bystander, `TABLE customers; COMMIT`)
 }
 
-func TestACyclingSequenceGivesNoValueInAShell(t *testing.T) {
+func TestACyclingSequenceGivesNoValueInAPlaceholder(t *testing.T) {
 	source, target := pair(t)
 	const create = `SELECT cleave.broadcast(token, true) FROM cleave.meta; CREATE SEQUENCE ticket MAXVALUE 9 CYCLE; SELECT cleave.reconcile()`
 	exec(t, source.db, create)

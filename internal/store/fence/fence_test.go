@@ -115,7 +115,7 @@ var (
 	}
 )
 
-func TestShellRefusesEveryoneButTheRelay(t *testing.T) {
+func TestPlaceholderRefusesEveryoneButTheRelay(t *testing.T) {
 	_, target := pair(t)
 	superuser := pgtest.Connect(t, target.dsn)
 	exec(t, superuser, `SET session_replication_role = replica`)
@@ -215,7 +215,7 @@ func TestOpeningEvictsAPausedRelay(t *testing.T) {
 	require.Zero(t, number(t, target.app(), `SELECT count(*) FROM orders`))
 }
 
-func TestBroadcastDDLKeepsShellsSealed(t *testing.T) {
+func TestBroadcastDDLKeepsPlaceholdersSealed(t *testing.T) {
 	_, target := pair(t)
 	var token string
 	require.NoError(t, target.db.QueryRow(t.Context(), `SELECT token FROM cleave.meta`).Scan(&token))
@@ -249,7 +249,7 @@ func TestDirectDDLIsNoticed(t *testing.T) {
 	}
 }
 
-func TestAutovacuumAnalyzesAShell(t *testing.T) {
+func TestAutovacuumAnalyzesAPlaceholder(t *testing.T) {
 	_, target := pair(t)
 	relay := pgtest.Connect(t, target.dsn)
 	exec(t, relay, `SET cleave.relay = on; INSERT INTO orders SELECT generate_series(1, 1000)`)

@@ -87,7 +87,7 @@ func Admit(ctx context.Context, stores *store.Set, name, role string) error {
 	return fmt.Errorf("group %s belongs to %s; only members of role %s and administrators may do this", name, g.Owner, g.Role)
 }
 
-// Mirror copies a group's definition into a seeded store, which gets an empty shell of it if it had no record.
+// Mirror copies a group's definition into a seeded store, which gets an empty placeholder of it if it had no record.
 func Mirror(ctx context.Context, db *pgxpool.Pool, g Group) error {
 	return fence.Gently(ctx, db, "declare "+g.Name, func(tx pgx.Tx) error { return g.define(ctx, tx, false) })
 }

@@ -72,7 +72,7 @@ func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Prim
 	}
 	dump := a.command(ctx, nil, "pg_dump", append(options, "--dbname", address, "--no-password", "--format=custom", "--file", a.path("archive"),
 		"--no-sync", "--encoding=UTF8", "--exclude-schema=cleave", "--no-subscriptions", "--no-tablespaces", "--lock-wait-timeout=10s")...)
-	dump.Env = append(dump.Env, "PGPASSWORD="+first.ConnConfig().Password, "PGOPTIONS=-c cleave.relay=on") // which may lock shells
+	dump.Env = append(dump.Env, "PGPASSWORD="+first.ConnConfig().Password, "PGOPTIONS=-c cleave.relay=on") // which may lock placeholders
 	if err := run(dump); err != nil {
 		return err
 	}

@@ -36,7 +36,7 @@ const (
 	Starting Claim = iota
 	Joining
 	Alone // a transaction of one statement
-	Aside // for a single flight outside the transaction
+	Aside // for a single pipeline outside the transaction
 	Batch // for the transactions of many
 	claims
 )

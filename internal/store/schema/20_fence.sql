@@ -4,7 +4,7 @@
 --
 --      e   open: the store owns the group at epoch e
 --     -e   frozen: the rows are complete as of epoch e, and nobody may write them
---      0   a shell: only the relay may read or write
+--      0   a placeholder: only the relay may read or write
 --
 -- Two advisory locks go with it. Writers hold (1668050481, group) shared from before the check until they end, and
 -- the relay holds (1668050482, group). Whoever shuts either out takes that lock exclusively.
@@ -99,7 +99,7 @@ CREATE FUNCTION cleave.is_ungrouped_here(grp int) RETURNS boolean LANGUAGE sql S
 RETURN grp = 0 AND (SELECT first FROM cleave.meta);
 
 -- Admits a write that is not the application's: the relay's to a copy that follows its owner, or a router's
--- TRUNCATE of an empty shell, which PostgreSQL demands when it truncates a table that the shell references.
+-- TRUNCATE of an empty placeholder, which PostgreSQL demands when it truncates a table that the placeholder references.
 CREATE FUNCTION cleave.admit_to_shell(grp int, operation text) RETURNS boolean
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -162,8 +162,8 @@ BEGIN
         WHERE p.pid = pg_backend_pid());
 END $$;
 
--- Says whether it is PostgreSQL that plans a scan of a shell, to build an index or to validate a foreign key, and not code
--- that would take the shell for the table. The stack's first frame is the statement that is being planned, if the client's is not.
+-- Says whether it is PostgreSQL that plans a scan of a placeholder, to build an index or to validate a foreign key, and not code
+-- that would take the placeholder for the table. The stack's first frame is the statement that is being planned, if the client's is not.
 -- A volatile function would show DETACH PARTITION its own half-made change.
 CREATE FUNCTION cleave.plans_for_ddl(stack text) RETURNS boolean LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE

@@ -90,7 +90,7 @@ BEGIN
     INSERT INTO cleave.placed SELECT relation, group_id FROM cleave.placements WHERE group_id <> 0 ON CONFLICT DO NOTHING;
 END $$;
 
--- Gives a group other members. It must be at rest in this store, or be an empty shell here.
+-- Gives a group other members. It must be at rest in this store, or be an empty placeholder here.
 CREATE FUNCTION cleave.set_members(grp int, relations regclass[]) RETURNS void LANGUAGE sql AS $$
     DELETE FROM cleave.placed WHERE group_id = grp;
     DELETE FROM cleave.members WHERE group_id = grp;

@@ -103,7 +103,7 @@ BEGIN
     EXECUTE 'DROP FUNCTION ' || runner;
 END $$;
 
--- A new table or sequence becomes a shell only when the router reconciles the store. Until then nothing keeps rows out of it.
+-- A new table or sequence becomes a placeholder only when the router reconciles the store. Until then nothing keeps rows out of it.
 CREATE FUNCTION cleave.require_nothing_stranded(token text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE

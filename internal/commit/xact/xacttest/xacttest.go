@@ -230,7 +230,7 @@ func (r *Router) Begin(name string, account int, amount int64) *Conn {
 	return r.Connect(name, "BEGIN", Add(account, amount))
 }
 
-// Run sends statements in one flight.
+// Run sends statements in one pipeline.
 func (c *Conn) Run(statements ...string) error {
 	queries := make([]wire.Query, len(statements))
 	for i, sql := range statements {
@@ -249,9 +249,9 @@ func (c *Conn) Number(sql string) (int64, error) {
 	return strconv.ParseInt(string(results[0].Rows[0][0]), 10, 64)
 }
 
-// Part describes the connection's transaction as one that wrote Accounts.
-func (c *Conn) Part() xact.Part {
-	return xact.Part{Store: c.Store, Conn: c, Wrote: []string{Accounts}, Release: func() {}}
+// Participant describes the connection's transaction as one that wrote Accounts.
+func (c *Conn) Participant() xact.Participant {
+	return xact.Participant{Store: c.Store, Conn: c, Wrote: []string{Accounts}, Release: func() {}}
 }
 
 // CommitAfter commits the connection's transaction with one last query.
@@ -270,17 +270,17 @@ func (c *Conn) Decide(ctx context.Context, id xact.ID) error {
 
 // CommitWith commits the connection's transaction as the decider, together with the others.
 func (c *Conn) CommitWith(others ...*Conn) error {
-	return c.router.Commit(context.Background(), parts(others), c.Store, c.Decide)
+	return c.router.Commit(context.Background(), participants(others), c.Store, c.Decide)
 }
 
-func parts(conns []*Conn) (parts []xact.Part) {
+func participants(conns []*Conn) (participants []xact.Participant) {
 	for _, c := range conns {
-		parts = append(parts, c.Part())
+		participants = append(participants, c.Participant())
 	}
-	return parts
+	return participants
 }
 
-// Stalled is a commit whose parts are prepared, and whose router is stuck in decide.
+// Stalled is a commit whose participants are prepared, and whose router is stuck in decide.
 type Stalled struct {
 	ID     xact.ID
 	answer chan error
@@ -294,7 +294,7 @@ func (c *Conn) Stall(others ...*Conn) *Stalled {
 	s := &Stalled{answer: make(chan error), result: make(chan error, 1)}
 	prepared := make(chan xact.ID)
 	go func() {
-		s.result <- c.router.Commit(context.Background(), parts(others), c.Store, func(_ context.Context, id xact.ID) error {
+		s.result <- c.router.Commit(context.Background(), participants(others), c.Store, func(_ context.Context, id xact.ID) error {
 			prepared <- id
 			return <-s.answer
 		})

@@ -38,7 +38,7 @@ func (s *session) runWrites(r *request) (tag string, done bool, err error) {
 	end := len(w.steps) // of those that have succeeded
 	var failed []*store.Store
 	for i, l := range w.legs {
-		stopped, refusal := w.fly(l, end, keys)
+		stopped, refusal := w.send(l, end, keys)
 		if refusal == nil {
 			continue
 		}
@@ -50,7 +50,7 @@ func (s *session) runWrites(r *request) (tag string, done bool, err error) {
 		if _, refused := errors.AsType[*pgconn.PgError](refusal); passing || !refused || s.ctx.Err() != nil || w.revive(l) != nil {
 			return w.answer(0, refusal) // no key can be checked
 		}
-		end, err, failed = stopped, s.explainShell(l.store, w.steps[stopped].request, refusal), append(failed, l.store)
+		end, err, failed = stopped, s.explainPlaceholder(l.store, w.steps[stopped].request, refusal), append(failed, l.store)
 	}
 	if at, orphan := keys.Check(s.ctx, min(end+1, len(w.steps)), failed); orphan != nil {
 		end, err = at, orphan
@@ -83,7 +83,7 @@ func (w *writes) undo(legs []*leg) bool {
 		return false
 	}
 	for _, l := range legs {
-		w.s.drop(l.part)
+		w.s.drop(l.participant)
 	}
 	w.s.enforcer().Abandon()
 	return true
@@ -92,14 +92,14 @@ func (w *writes) undo(legs []*leg) bool {
 // revive lets the keys' checks read a store that has refused a statement.
 func (w *writes) revive(l *leg) (err error) {
 	if l.parents {
-		_, err = w.s.exec(l.part, undoLeg, keepLeg)
+		_, err = w.s.exec(l.participant, undoLeg, keepLeg)
 	}
 	return err
 }
 
-// fly runs a leg's steps before end. With an error it returns the number of the step that has failed.
-func (w *writes) fly(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
-	s, p, whole := w.s, l.part, &l.whole
+// send runs a leg's steps before end. With an error it returns the number of the step that has failed.
+func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
+	s, p, whole := w.s, l.participant, &l.whole
 	steps := slices.DeleteFunc(slices.Clone(l.steps), func(st *step) bool { return st.number >= end })
 	if len(steps) == 0 {
 		return end, nil
@@ -115,7 +115,7 @@ func (w *writes) fly(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 		}
 		w.queue(l, steps)
 		writePipelines.Inc()
-		results, err := s.fly(p, sink)
+		results, err := s.send(p, sink)
 		if err != nil {
 			return "", err
 		}
@@ -134,7 +134,7 @@ func (w *writes) fly(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 }
 
 func (w *writes) queue(l *leg, steps []*step) {
-	s, p, whole := w.s, l.part, &l.whole
+	s, p, whole := w.s, l.participant, &l.whole
 	s.queueAhead(p, whole)
 	if l.reorder && draws(whole.Plan) {
 		s.tx.draws[len(s.tx.draws)-1].doubtful = true

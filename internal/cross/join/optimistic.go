@@ -15,35 +15,35 @@ import (
 	"cleave/internal/sql/catalog"
 )
 
-// A small statement need not hold anyone's commits. It looks at its rows twice, and proves that they stood still.
+// A small statement need not hold anyone's commits. Its read is optimistic: it fetches its rows twice, and proves that they stood still.
 //
-// A fetch is pinned if it asks for rows by a unique key and finds them all. If a second look finds the same versions,
+// A fetch is pinned if it asks for rows by a unique key and finds them all. If a second pass finds the same versions,
 // then at every moment between there were those rows and no others. Rows that the transaction has written itself need no
-// second look. Any other fetch is open: a row could come and go between two looks.
+// second pass. Any other fetch is open: a row could come and go between two passes.
 //
-// That takes two transactions. So a glance, which looks at everything and then at everything again, stands if no more
+// That takes two transactions. So a glance, which fetches everything and then everything again, stands if no more
 // than one has ended meanwhile in each store with an open fetch.
 //
-// Where stores are too busy for that, there may be one open fetch, and it is read between the pinned fetches' looks. Its
+// Where stores are too busy for that, there may be one open fetch, and it is read between the pinned fetches' passes. Its
 // moment is the statement's.
 //
-// A cross-store transaction shows in its stores at different times, but one that a look has shown is at least prepared
-// everywhere. So if it has changed a pinned row, the second look finds a new version or a new xmax. An open fetch, or a
-// row whose xmax was under way at the first look, follows a barrier, or in a glance a listing that has no part which
-// wrote its table. models/look.pml and models/glance.pml check this.
+// A cross-store transaction shows in its stores at different times, but one that a pass has shown is at least prepared
+// everywhere. So if it has changed a pinned row, the second pass finds a new version or a new xmax. An open fetch, or a
+// row whose xmax was under way at the first pass, follows a barrier, or in a glance a listing that has no participant which
+// wrote its table. models/optimistic.pml and models/glance.pml check this.
 
-// ErrNeedsCut says that a statement with Looks must be run again without. Its transactions are unharmed.
+// ErrNeedsCut says that a statement that was read optimistically must be run again. Its transactions are unharmed.
 var ErrNeedsCut = errors.New("the statement needs a cut")
 
 const (
-	lookAttempts = 3
+	optimisticAttempts = 3
 	// maxMisses is how many runs in a row may end in a cut before the rest of the plan's go straight to one.
 	maxMisses = 16
 	// restlessRuns is how many runs do without a glance after one that found a store too busy.
 	restlessRuns = 32
 )
 
-var looksTotal = promauto.NewCounterVec(prometheus.CounterOpts{
+var optimisticTotal = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "cleave_join_looks_total",
 	Help: "Tries at a statement that spans stores without a cut, by outcome: held, changed, busy, open, short or large.",
 }, []string{"outcome"})
@@ -60,8 +60,8 @@ const (
 	pending outcome = "pending"
 )
 
-// Looks is what a statement needs to do without a cut. Its transactions are READ COMMITTED.
-type Looks interface {
+// Optimistic is what a statement needs to do without a cut. Its transactions are READ COMMITTED.
+type Optimistic interface {
 	// Loosen says that the queries from now on need not share a transaction.
 	Loosen()
 	// Nearest returns the one of the statement's stores that costs the least to use.
@@ -77,34 +77,34 @@ type Looks interface {
 
 // Proof is what is left to do once a statement's rows have been fetched.
 type Proof struct {
-	Ahead  *Probe       // goes in the final query's flight, and always holds; nil if there is nothing to do in its store
+	Ahead  *Probe       // goes in the final query's pipeline, and always holds; nil if there is nothing to do in its store
 	Beside func() error // uses the other stores
 	Held   func() bool  // is called once, after both
 }
 
-func (r *runner) lookUntilStill(ctx context.Context, p *plan) error {
+func (r *runner) readOptimistically(ctx context.Context, p *plan) error {
 	if !p.usesClock {
-		r.Looks.Loosen()
+		r.Optimistic.Loosen()
 	}
 	var last outcome
-	for range lookAttempts {
-		look := r.glance
+	for range optimisticAttempts {
+		read := r.glance
 		if !p.glances || last != open && p.restless.Load() > 0 && p.restless.Add(-1) >= 0 {
-			look = r.lookAround
+			read = r.readBetween
 		}
-		result, err := look(ctx, p)
+		result, err := read(ctx, p)
 		switch {
 		case err != nil || result == pending:
 			return err
 		case p.count(result):
-			return r.Looks.Confirm(ctx)
+			return r.Optimistic.Confirm(ctx)
 		}
 		if result == large || result == open && last == open {
 			break
 		}
 		if last = result; result == short {
 			r.factor *= nextFactor
-		} else if err := r.Looks.Barrier(r.Statement.Reads)(ctx); err != nil { // most likely a commit is part of the way through
+		} else if err := r.Optimistic.Barrier(r.Statement.Reads)(ctx); err != nil { // most likely a commit is part of the way through
 			return err
 		}
 	}
@@ -112,27 +112,27 @@ func (r *runner) lookUntilStill(ctx context.Context, p *plan) error {
 	return ErrNeedsCut
 }
 
-// count records an outcome, and says whether the looks held.
+// count records an outcome, and says whether the passes held.
 func (p *plan) count(result outcome) bool {
-	if looksTotal.WithLabelValues(string(result)).Inc(); result == held && p.misses.Load() != 0 {
+	if optimisticTotal.WithLabelValues(string(result)).Inc(); result == held && p.misses.Load() != 0 {
 		p.misses.Store(0)
 	}
 	return result == held
 }
 
 func (r *runner) glance(ctx context.Context, p *plan) (outcome, error) {
-	if fits, err := r.firstLook(ctx, p, true); !fits {
+	if fits, err := r.firstPass(ctx, p, true); !fits {
 		return large, err
 	}
 	crashpoint.Hit("join/looked")
 	pinned, others := p.classify(r.fetched)
-	second := r.newSecondLook(p, pinned, others)
+	second := r.newSecondPass(p, pinned, others)
 	second.lists = true
 	if len(second.stores) == 0 {
 		return held, nil
 	}
 	if ahead, beside := second.split(ctx); p.harmless && (ahead == nil || r.hasSmallAnswer(p)) &&
-		r.Looks.Overlap(Proof{ahead, beside, func() bool { return p.count(second.outcome()) }}) {
+		r.Optimistic.Overlap(Proof{ahead, beside, func() bool { return p.count(second.outcome()) }}) {
 		return pending, nil
 	}
 	err := second.run(ctx)
@@ -150,10 +150,10 @@ func (r *runner) hasSmallAnswer(p *plan) bool {
 	return !p.listsRows && rows*width <= most
 }
 
-// lookAround reads the one open fetch between two looks at the others.
-func (r *runner) lookAround(ctx context.Context, p *plan) (outcome, error) {
+// readBetween reads the one open fetch between two passes at the others.
+func (r *runner) readBetween(ctx context.Context, p *plan) (outcome, error) {
 	barrierFor := r.openBarrier(p)
-	if fits, err := r.firstLook(ctx, p, false); !fits {
+	if fits, err := r.firstPass(ctx, p, false); !fits {
 		return large, err
 	}
 	crashpoint.Hit("join/looked")
@@ -162,15 +162,15 @@ func (r *runner) lookAround(ctx context.Context, p *plan) (outcome, error) {
 		return open, nil
 	}
 	barrier := barrierFor(pinned, others)
-	if len(others) == 1 && p.fetches[others[0]].look.isLate() {
+	if len(others) == 1 && p.fetches[others[0]].optimistic.isLate() {
 		if err := r.readOpen(ctx, p, others, barrier); err != nil || !r.fetched[others[0]].isSmall() {
 			return large, err
 		}
 		others = nil
 	}
-	second := r.newSecondLook(p, pinned, nil)
+	second := r.newSecondPass(p, pinned, nil)
 	prove := func() error {
-		if len(others) == 1 { // the first look took it too early
+		if len(others) == 1 { // the first pass took it too early
 			width, run := p.fetches[others[0]].width, &r.fetched[others[0]]
 			first := run.row
 			if err := r.readOpen(ctx, p, others, barrier); err != nil || !slices.EqualFunc(first[:width], run.row[:width], bytes.Equal) {
@@ -184,7 +184,7 @@ func (r *runner) lookAround(ctx context.Context, p *plan) (outcome, error) {
 		return second.run(ctx)
 	}
 	atHome := slices.ContainsFunc(slices.Concat(pinned, others), func(scan int) bool { return p.fetches[scan].store == p.home })
-	if p.harmless && !atHome && r.Looks.Overlap(Proof{Beside: prove, Held: func() bool { return p.count(second.outcome()) }}) {
+	if p.harmless && !atHome && r.Optimistic.Overlap(Proof{Beside: prove, Held: func() bool { return p.count(second.outcome()) }}) {
 		return pending, nil
 	}
 	err := prove()
@@ -192,13 +192,13 @@ func (r *runner) lookAround(ctx context.Context, p *plan) (outcome, error) {
 }
 
 // lone is an open fetch that was lately all that mattered, as when a key has no row. Its barrier then need not follow a
-// first look, so for some runs it begins ahead of one.
+// first pass, so for some runs it begins ahead of one.
 type lone struct {
 	scan int
 	left atomic.Int32
 }
 
-// openBarrier comes before a first look. What it returns gives the open fetch its barrier, once that look is classified.
+// openBarrier comes before a first pass. What it returns gives the open fetch its barrier, once that pass is classified.
 func (r *runner) openBarrier(p *plan) func(pinned, others []int) func(context.Context) error {
 	const runs = 8
 	var early func(context.Context) error
@@ -226,12 +226,12 @@ func (r *runner) readOpen(ctx context.Context, p *plan, scans []int, barrier fun
 	return r.fetchSome(ctx, p, scans)
 }
 
-func (r *runner) firstLook(ctx context.Context, p *plan, lateToo bool) (fits bool, _ error) {
+func (r *runner) firstPass(ctx context.Context, p *plan, lateToo bool) (fits bool, _ error) {
 	r.fetchNothing(p)
 	for step := range p.steps {
 		var scans []int
 		for scan, f := range p.fetches {
-			if f.step == step && (lateToo || !f.look.isLate()) {
+			if f.step == step && (lateToo || !f.optimistic.isLate()) {
 				scans = append(scans, scan)
 			}
 		}
@@ -255,26 +255,26 @@ func (r *runner) fetchNothing(p *plan) {
 func (r *runner) barrier(p *plan, scans []int) (wait func(context.Context) error) {
 	var tables []*catalog.Relation
 	for _, scan := range scans {
-		tables = append(tables, p.fetches[scan].look.table)
+		tables = append(tables, p.fetches[scan].optimistic.table)
 	}
-	return r.Looks.Barrier(tables)
+	return r.Optimistic.Barrier(tables)
 }
 
 func (r *runner) fetchSome(ctx context.Context, p *plan, scans []int) error {
-	flights := map[int]*flight{}
+	pipelines := map[int]*pipeline{}
 	for _, scan := range scans {
 		f := p.fetches[scan]
-		r.queueFetch(flightTo(flights, f.store), f, &r.fetched[scan])
+		r.queueFetch(pipelineTo(pipelines, f.store), f, &r.fetched[scan])
 	}
-	return r.fly(ctx, flights)
+	return r.send(ctx, pipelines)
 }
 
-// classify sorts the fetches after a first look. It leaves out those that need no proof.
+// classify sorts the fetches after a first pass. It leaves out those that need no proof.
 func (p *plan) classify(fetched []fetching) (pinned, others []int) {
 	for scan, f := range p.fetches {
 		switch run := &fetched[scan]; {
 		case p.isIdle(scan, fetched):
-		case !f.look.keyed || !run.says(f, completeResult):
+		case !f.optimistic.keyed || !run.says(f, completeResult):
 			others = append(others, scan)
 		case !run.says(f, ownResult):
 			pinned = append(pinned, scan)
@@ -286,7 +286,7 @@ func (p *plan) classify(fetched []fetching) (pinned, others []int) {
 // isIdle says that a fetch does not matter, as a filter is false or a parent has no rows.
 func (p *plan) isIdle(scan int, fetched []fetching) bool {
 	f := p.fetches[scan]
-	return f.look.void || slices.ContainsFunc(f.parents, func(parent int) bool { return fetched[parent].count() == 0 || p.isIdle(parent, fetched) })
+	return f.optimistic.void || slices.ContainsFunc(f.parents, func(parent int) bool { return fetched[parent].count() == 0 || p.isIdle(parent, fetched) })
 }
 
 func (run *fetching) count() uint64 { return binary.BigEndian.Uint64(run.row[0]) }

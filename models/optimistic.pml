@@ -1,4 +1,4 @@
-/* A statement that looks twice, and holds no commits, shows one moment (internal/cross/join/look.go).
+/* A statement that looks twice, and holds no commits, shows one moment (internal/cross/join/optimistic.go).
  *
  * Store 0 has the rows of the open fetch, and store 1 one row that a unique key pins. Transactions follow one another,
  * each decided elsewhere and changing both; the values go back and forth. The next may be prepared in a store as soon as
@@ -7,12 +7,12 @@
  * A second reader takes that row alone, and passes no barrier if a probe finds it quiet (internal/cross/join/probe.go). It must
  * see all that was decided when it began.
  *
- * Left out: failovers and flips, after which the looks do not count; and more pinned rows, which behave alike.
+ * Left out: failovers and flips, after which the passes do not count; and more pinned rows, which behave alike.
  *
  * BROKEN                the open fetch does not follow a barrier
- * BROKEN_IGNORES_BUSY   a row that was locked at the first look gets no barrier
- * BROKEN_IGNORES_XMAX   a new xmax at the second look is not noticed
- * BROKEN_VALUES         the second look compares values and not versions, as it would have to for an open fetch
+ * BROKEN_IGNORES_BUSY   a row that was locked at the first pass gets no barrier
+ * BROKEN_IGNORES_XMAX   a new xmax at the second pass is not noticed
+ * BROKEN_VALUES         the second pass compares values and not versions, as it would have to for an open fetch
  * BROKEN_PROBES_LAST    the probe follows the read
  */
 #define TXNS 3

@@ -13,7 +13,7 @@ import (
 	"cleave/internal/store"
 )
 
-// This file makes across implement join.Looks.
+// This file makes across implement join.Optimistic.
 
 // errDisproved reports rows that changed while a statement was evaluated over them. The client has had none of it.
 var errDisproved = errors.New("the statement's rows did not stand still")
@@ -26,7 +26,7 @@ func (a *across) Loosen() { a.loose = a.mayLoosen }
 func (a *across) Barrier(tables []*catalog.Relation) (wait func(context.Context) error) {
 	tickets := make([]barrier.Ticket, len(tables))
 	for i, rel := range tables {
-		tickets[i] = a.s.barrier.Start(a.parts[a.owner(rel)].store, []string{rel.Qualified})
+		tickets[i] = a.s.barrier.Start(a.participants[a.owner(rel)].store, []string{rel.Qualified})
 	}
 	return func(ctx context.Context) error {
 		for _, t := range tickets {
@@ -40,7 +40,7 @@ func (a *across) Barrier(tables []*catalog.Relation) (wait func(context.Context)
 
 // Confirm goes by the leases: one that runs now shows that its primary has been the true one.
 func (a *across) Confirm(ctx context.Context) error {
-	for _, p := range a.parts {
+	for _, p := range a.participants {
 		g, err := p.store.AwaitBriefly(ctx)
 		if err != nil {
 			return err
@@ -54,7 +54,7 @@ func (a *across) Confirm(ctx context.Context) error {
 
 func (a *across) Nearest() int {
 	nearest := -1
-	for index, p := range a.parts {
+	for index, p := range a.participants {
 		if nearest < 0 || p.begun {
 			nearest = index
 		}
@@ -72,7 +72,7 @@ func (a *across) Overlap(proof join.Proof) bool {
 }
 
 // besideProof evaluates the statement while the proof runs, and lets the client have the answer only if that holds.
-func (a *across) besideProof(home *part, r *request, evaluate func() (string, error)) (string, error) {
+func (a *across) besideProof(home *participant, r *request, evaluate func() (string, error)) (string, error) {
 	s, proof, proved := a.s, a.proof, make(chan error, 1)
 	defer func() { a.proof = nil }()
 	go func() { proved <- proof.Beside() }()
@@ -81,7 +81,7 @@ func (a *across) besideProof(home *part, r *request, evaluate func() (string, er
 			return err
 		}
 		if r.probe != nil && !r.probeHolds {
-			return nil // its flight has failed before it
+			return nil // its pipeline has failed before it
 		}
 		if !proof.Held() {
 			return errDisproved
@@ -91,7 +91,7 @@ func (a *across) besideProof(home *part, r *request, evaluate func() (string, er
 	sent := len(s.out)
 	r.probe, s.relay.stands = proof.Ahead, func() bool {
 		if proof.Ahead != nil {
-			return false // its result comes with the flight's end
+			return false // its result comes with the pipeline's end
 		}
 		if verdict() != nil {
 			s.out = s.out[:sent]

@@ -57,8 +57,8 @@ func TestJoinByKeyHoldsNoCommits(t *testing.T) {
 	}
 }
 
-// Other transactions commit between a statement's looks. Its answer must be that of one moment all the same.
-func TestChangesBetweenLooks(t *testing.T) {
+// Other transactions commit between a statement's passes. Its answer must be that of one moment all the same.
+func TestChangesBetweenPasses(t *testing.T) {
 	p := splitInThree(t)
 	other := p.cluster.Connect(1)
 	// pausing runs a statement, and commits one change at each of its points. It returns the statement's rows.
@@ -98,7 +98,7 @@ func TestChangesBetweenLooks(t *testing.T) {
 		{"a price that comes and goes", fmt.Sprintf(reprice, 1, 2), fmt.Sprintf(reprice, 1, 1), 1},
 		{"a price after the open fetch", "", fmt.Sprintf(reprice, 1, 3), 3},
 	} {
-		p.same(fmt.Sprintf(amounts, 2)) // once it is planned, it is evaluated beside its second look
+		p.same(fmt.Sprintf(amounts, 2)) // once it is planned, it is evaluated beside its second pass
 		_, err := other.Exec(t.Context(), fmt.Sprintf(reprice, 1, 1))
 		require.NoError(t, err)
 		assert.Equal(t, priced(c.want), pausing(amounts, append(looked, "join/read"), c.afterFirst, c.afterOpen), c.name)

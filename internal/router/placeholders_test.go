@@ -13,11 +13,11 @@ import (
 )
 
 // Group far has moved for good, and group roaming is reversible. Every other table is in the first store.
-func TestNoShellIsTakenForItsTable(t *testing.T) {
+func TestNoPlaceholderIsTakenForItsTable(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "other"}})
 	routed, plain := c.Connect(0).PgConn(), pgtest.Connect(t, pgtest.Start(t).DSN+"&timezone=UTC").PgConn()
-	schema, err := os.ReadFile("testdata/shells_schema.sql")
+	schema, err := os.ReadFile("testdata/placeholders_schema.sql")
 	require.NoError(t, err)
 	mustRun(t, routed, string(schema))
 	mustRun(t, plain, string(schema))
@@ -33,7 +33,7 @@ func TestNoShellIsTakenForItsTable(t *testing.T) {
 		c.Run("flip", group)
 	}
 	c.Run("finish", "far", "--yes")
-	for _, script := range []string{"shells.sql", "hidden_ddl.sql", "temp_functions.sql"} {
+	for _, script := range []string{"placeholders.sql", "hidden_ddl.sql", "temp_functions.sql"} {
 		t.Run(script, func(t *testing.T) { play(t, routed, plain, script) })
 	}
 	c.Run("reconcile") // the stores' schemas agree

@@ -1,7 +1,7 @@
 -- Keeps each table's guard and seal in step with the store's standing.
 
 -- The application's tables, partitions and sequences. Group 0 stands for every group that the store has no record of.
--- A relation is guarded while it is a shell or may become one, so a group at rest in its owner pays nothing.
+-- A relation is guarded while it is a placeholder or may become one, so a group at rest in its owner pays nothing.
 CREATE VIEW cleave.placements AS
 SELECT c.oid::regclass AS relation, c.relkind AS kind, coalesce(a.group_id, 0) AS group_id,
     coalesce(a.state <> 'owner' OR a.peer <> '', NOT (SELECT first FROM cleave.meta)) AS guarded
@@ -12,7 +12,7 @@ LEFT JOIN cleave.authority a ON a.group_id = m.group_id
 WHERE c.relkind IN ('r', 'p', 'S') AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'cleave')
     AND NOT EXISTS (SELECT FROM pg_depend d WHERE d.classid = 'pg_class'::regclass AND d.objid = c.oid AND d.deptype = 'e');
 
--- Sets the sequences of shells to their last value, so that nextval fails rather than repeat a value of the owner's.
+-- Sets the sequences of placeholders to their last value, so that nextval fails rather than repeat a value of the owner's.
 CREATE FUNCTION cleave.exhaust_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     s record;

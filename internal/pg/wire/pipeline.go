@@ -7,7 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 )
 
-// A flight is the messages that go to the server in one write. Callers queue steps, and Receive sends them and reads
+// A pipeline is the messages that go to the server in one write. Callers queue steps, and Receive sends them and reads
 // every reply. After an error the server skips to the next Sync.
 
 // Sink takes the replies to relayed steps.
@@ -87,7 +87,7 @@ func (c *Conn) QueueSilent(q *Query) { c.queue(silent, q, Portal{}) }
 // QueueRelay adds a query whose rows go to the sink.
 func (c *Conn) QueueRelay(q *Query, p Portal) { c.queue(relay, q, p) }
 
-// QueueSimple makes a whole flight of one statement in the simple protocol, whose rows go to the sink.
+// QueueSimple makes a whole pipeline of one statement in the simple protocol, whose rows go to the sink.
 func (c *Conn) QueueSimple(sql string) {
 	c.out.Strings('Q', sql)
 	c.steps = append(c.steps, step{kind: relay}, step{kind: sync})
@@ -118,7 +118,7 @@ func (c *Conn) QueueSync() {
 	c.steps = append(c.steps, step{kind: sync})
 }
 
-// Nudge sends a message that has no reply. It stops the server's idle timeouts until the end of the next flight.
+// Nudge sends a message that has no reply. It stops the server's idle timeouts until the end of the next pipeline.
 func (c *Conn) Nudge() {
 	if _, err := c.net.Write([]byte{'H', 0, 0, 0, 4}); err != nil {
 		_ = c.lose(err)
@@ -142,8 +142,8 @@ func (c *Conn) Exec(ctx context.Context, queries ...Query) ([]Result, error) {
 	return results, err
 }
 
-// Receive sends the flight, and appends a Result for each step that completes. It returns the first error.
-// A flight that does not end in a Sync must end in COPY FROM.
+// Receive sends the pipeline, and appends a Result for each step that completes. It returns the first error.
+// A pipeline that does not end in a Sync must end in COPY FROM.
 func (c *Conn) Receive(sink Sink, results []Result) ([]Result, error) {
 	r := reception{Conn: c, sink: sink, results: results, todo: c.steps}
 	if r.awaitsCopy = c.steps[len(c.steps)-1].kind != sync; r.awaitsCopy {
@@ -172,7 +172,7 @@ func (c *Conn) Receive(sink Sink, results []Result) ([]Result, error) {
 	return r.results, nil
 }
 
-// send writes a long flight from another goroutine, as the server may stop reading until its replies are read.
+// send writes a long pipeline from another goroutine, as the server may stop reading until its replies are read.
 func (c *Conn) send() error {
 	const fitsSocket = 32 << 10
 	if c.lost != nil {

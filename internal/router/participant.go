@@ -13,8 +13,8 @@ import (
 	"cleave/internal/store/pool"
 )
 
-// part is a transaction's share of one store.
-type part struct {
+// participant is a transaction's share of one store.
+type participant struct {
 	store *store.Store
 	conn  *pool.Conn
 	progress
@@ -31,7 +31,7 @@ type part struct {
 	settings    changes
 }
 
-// progress is what a part has done on its present connection.
+// progress is what a participant has done on its present connection.
 type progress struct {
 	begun     bool
 	began     time.Time
@@ -49,21 +49,21 @@ type progress struct {
 	readBack      bool   // the session has that connection's lastval
 }
 
-func (p *part) lost() bool { return p.conn != nil && p.conn.Lost() != nil }
+func (p *participant) lost() bool { return p.conn != nil && p.conn.Lost() != nil }
 
-func (p *part) cannotPrepare() bool {
+func (p *participant) cannotPrepare() bool {
 	return p.mustDecide || p.begun && !p.store.Last().State.CanPrepare
 }
 
-func (p *part) noteWrite(table string) {
+func (p *participant) noteWrite(table string) {
 	p.writer = true
 	if !slices.Contains(p.wrote, table) {
 		p.wrote = append(p.wrote, table)
 	}
 }
 
-// connect gives the part a connection to a primary whose lease runs.
-func (s *session) connect(p *part) error {
+// connect gives the participant a connection to a primary whose lease runs.
+func (s *session) connect(p *participant) error {
 	if p.conn == nil {
 		if err := s.borrow(p); err != nil {
 			return err
@@ -95,12 +95,12 @@ func (s *session) translate(conn *pool.Conn, at *store.Store) error {
 	return err
 }
 
-func (s *session) borrow(p *part) (err error) {
+func (s *session) borrow(p *participant) (err error) {
 	if p.conn = s.pinned[p.store]; p.conn != nil {
 		err = p.conn.Use(s.settings)
 	} else {
 		claim := pool.Starting
-		if slices.ContainsFunc(s.tx.parts, func(other *part) bool { return other.conn != nil }) {
+		if slices.ContainsFunc(s.tx.participants, func(other *participant) bool { return other.conn != nil }) {
 			claim = pool.Joining
 		} else if s.tx.alone {
 			claim = pool.Alone
@@ -123,7 +123,7 @@ func (s *session) borrow(p *part) (err error) {
 }
 
 // queueEpochs tells the store which epochs and catalog the router believes in.
-func (s *session) queueEpochs(p *part) error {
+func (s *session) queueEpochs(p *participant) error {
 	if p.stamp == s.view.Stamp {
 		return nil
 	}
@@ -137,8 +137,8 @@ func (s *session) queueEpochs(p *part) error {
 	if own := s.tx.keys.catalog; own != nil {
 		p.conn.QueueSilent(&wire.Query{SQL: "SET LOCAL cleave.catalog = " + strconv.FormatInt(own.Version, 10), Once: true})
 	}
-	if !p.begun { // No rollback can undo this. It has a flight of its own, as what follows a Sync runs after an error too.
-		if _, err := s.fly(p, nil); err != nil {
+	if !p.begun { // No rollback can undo this. It has a pipeline of its own, as what follows a Sync runs after an error too.
+		if _, err := s.send(p, nil); err != nil {
 			return err
 		}
 		p.conn.Stamp = s.view.Stamp
@@ -147,8 +147,8 @@ func (s *session) queueEpochs(p *part) error {
 	return nil
 }
 
-// open starts a flight with all that the part must run before the transaction's next statement there.
-func (s *session) open(p *part) error {
+// open starts a pipeline with all that the participant must run before the transaction's next statement there.
+func (s *session) open(p *participant) error {
 	if err := s.connect(p); err != nil {
 		return err
 	}
@@ -185,13 +185,13 @@ func (s *session) open(p *part) error {
 	return nil
 }
 
-// fly closes the part's flight with a Sync, and receives its replies.
-func (s *session) fly(p *part, sink wire.Sink) ([]wire.Result, error) {
+// send closes the participant's pipeline with a Sync, and receives its replies.
+func (s *session) send(p *participant, sink wire.Sink) ([]wire.Result, error) {
 	p.conn.QueueSync()
 	return s.receive(p, sink)
 }
 
-func (s *session) receive(p *part, sink wire.Sink) ([]wire.Result, error) {
+func (s *session) receive(p *participant, sink wire.Sink) ([]wire.Result, error) {
 	s.watch(p.conn)
 	defer s.unwatch(p.conn)
 	results, err := p.conn.Receive(sink, nil)
@@ -199,9 +199,9 @@ func (s *session) receive(p *part, sink wire.Sink) ([]wire.Result, error) {
 	return results, err
 }
 
-// exec runs the router's own queries inside the transaction. Calls for different parts may run at the same time once
-// the parts have connections.
-func (s *session) exec(p *part, queries ...wire.Query) (results []wire.Result, err error) {
+// exec runs the router's own queries inside the transaction. Calls for different participants may run at the same time once
+// the participants have connections.
+func (s *session) exec(p *participant, queries ...wire.Query) (results []wire.Result, err error) {
 	try := func() error {
 		if err := s.open(p); err != nil {
 			return err
@@ -209,7 +209,7 @@ func (s *session) exec(p *part, queries ...wire.Query) (results []wire.Result, e
 		for i := range queries {
 			p.conn.Queue(&queries[i])
 		}
-		results, err = s.fly(p, nil)
+		results, err = s.send(p, nil)
 		s.noteKeys(results)
 		return err
 	}
@@ -227,14 +227,14 @@ func (s *session) exec(p *part, queries ...wire.Query) (results []wire.Result, e
 	return results, err
 }
 
-// aside lends a connection outside the transaction, for one flight that changes nothing.
-func (s *session) aside(at *store.Store, fly func(*pool.Conn) error) error {
+// aside lends a connection outside the transaction, for one pipeline that changes nothing.
+func (s *session) aside(at *store.Store, use func(*pool.Conn) error) error {
 	return s.withRetries(func() error {
 		conn, err := s.pools.Get(s.ctx, at, s.login, s.settings, pool.Aside)
 		if err != nil {
 			return err
 		}
-		s.noteHeld(&part{store: at, conn: conn})
+		s.noteHeld(&participant{store: at, conn: conn})
 		defer s.giveBack(conn)
 		if err := s.translate(conn, at); err != nil {
 			return err
@@ -244,27 +244,27 @@ func (s *session) aside(at *store.Store, fly func(*pool.Conn) error) error {
 		}
 		s.watch(conn)
 		defer s.unwatch(conn)
-		return fly(conn)
+		return use(conn)
 	})
 }
 
 func (tx *txn) begunAt(at *store.Store) bool {
-	return slices.ContainsFunc(tx.parts, func(p *part) bool { return p.store == at && p.begun })
+	return slices.ContainsFunc(tx.participants, func(p *participant) bool { return p.store == at && p.begun })
 }
 
-// execer is a part as a wire.Execer. The session's interruptions reach it, in place of the caller's context.
+// execer is a participant as a wire.Execer. The session's interruptions reach it, in place of the caller's context.
 type execer struct {
 	s *session
-	p *part
+	p *participant
 }
 
 func (e execer) Exec(_ context.Context, queries ...wire.Query) ([]wire.Result, error) {
 	return e.s.exec(e.p, queries...)
 }
 
-// drop rolls a part back and gives up its connection, so that it can begin again. What is noted of its use stays, since
+// drop rolls a participant back and gives up its connection, so that it can begin again. What is noted of its use stays, since
 // the work that it was noted for is about to be repeated.
-func (s *session) drop(p *part) {
+func (s *session) drop(p *participant) {
 	if p.conn != nil && p.conn.Lost() == nil && p.conn.TxStatus != 'I' {
 		_, _ = p.conn.Exec(context.Background(), rollbackQuery) // a connection that fails this is closed
 	}
@@ -275,7 +275,7 @@ func (s *session) drop(p *part) {
 	}
 }
 
-func (s *session) release(p *part) {
+func (s *session) release(p *participant) {
 	if p.conn == nil {
 		return
 	}
