@@ -110,6 +110,7 @@ func (s *session) commitDeferred(voters []*participant) (err error) {
 	if s.hot.heat.Passed(d.counted...); d.ticket.taken {
 		d.study.first.Spent(false)
 	}
+	s.recordBatched(len(voters) > 0)
 	s.hot.door.Note(reply.Backlog)
 	return s.takeOutcomes(reply.Outcomes)
 }

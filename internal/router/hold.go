@@ -75,7 +75,7 @@ func (s *session) holdSole(item *deferred) (bool, error) {
 	if err != nil || reply.Verdict != queue.Granted {
 		return false, err
 	}
-	slowTotal.WithLabelValues(item.table.Table, string(errScarce)).Inc()
+	s.recordHolder(s.attempt.plan, item.table.Table, errScarce)
 	d.held, d.sole = append(d.held, rowsOf(item)...), true
 	return true, nil
 }
@@ -89,7 +89,7 @@ func (s *session) takeTurn(r *request) error {
 	if u.template == nil || u.Kind == shape.Insert || u.Kind == shape.Read || !u.exact {
 		for _, table := range slices.Concat(r.Locks, r.Writes) {
 			if !r.Blind && s.hot.heat.Hot(table.Qualified) {
-				slowTotal.WithLabelValues(table.Qualified, "it locks rows that no key names").Inc()
+				s.recordHolder(r.Plan, table.Qualified, "it locks rows that no key names")
 				if slices.Contains(r.Locks, table) && !slices.Contains(d.skipped, table) {
 					d.skipped = append(d.skipped, table)
 				}
@@ -117,7 +117,7 @@ func (s *session) takeTurn(r *request) error {
 	if reason == "" {
 		reason = "it locks or deletes the row"
 	}
-	slowTotal.WithLabelValues(u.Table.Qualified, string(reason)).Inc()
+	s.recordHolder(r.Plan, u.Table.Qualified, reason)
 	u.rows, _ = u.Rows(at.Name, &u.query)
 	_, err = s.hold([]*store.Store{at}, u.rows)
 	return err

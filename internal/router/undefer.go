@@ -112,7 +112,7 @@ func reaches(from *catalog.Relation, matches func(*catalog.Relation) bool, path 
 func (s *session) turnHolder(reason shape.Obstacle) error {
 	for item := range s.tx.deferral.pending {
 		if item.isUpdate() {
-			slowTotal.WithLabelValues(item.table.Table, string(reason)).Inc()
+			s.recordHolder(item.request.Plan, item.table.Table, reason)
 			break
 		}
 	}

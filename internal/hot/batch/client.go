@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"math/rand/v2"
@@ -39,6 +40,27 @@ type endpoint interface {
 type Txn struct {
 	id queue.ID
 	at endpoint
+
+	granted time.Time     // when it was first granted rows to hold
+	had     time.Duration // rows, once it has given them up
+}
+
+// Held says how long the transaction has had rows to itself, less its waits for further rows, or else its share of its batch's time on them.
+func (t *Txn) Held() time.Duration {
+	if t.granted.IsZero() {
+		return t.had
+	}
+	return time.Since(t.granted)
+}
+
+func (t *Txn) noteGranted(want queue.Want, reply *Reply, waited time.Duration) {
+	if want == queue.Commit {
+		*t = Txn{had: cmp.Or(t.Held(), reply.Share)}
+	} else if want == queue.Hold && t.granted.IsZero() {
+		t.granted = time.Now()
+	} else if want == queue.Hold {
+		t.granted = t.granted.Add(waited)
+	}
 }
 
 const (
@@ -55,7 +77,7 @@ var errCutOff = errors.New("the coordinator no longer reaches a store")
 // If ctx ends, the request is withdrawn with all that the transaction has, unless it is answered first. After an error
 // that is not rpc.ErrNotSent, a commit may have been applied.
 func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, known []*Interned) (reply Reply, err error) {
-	for tries := 1; ; tries++ {
+	for tries, asked := 1, time.Now(); ; tries++ {
 		if t.at == nil {
 			t.id, t.at = queue.ID(c.last.Add(1)), c.own
 			if tries < 3 {
@@ -63,8 +85,8 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 			}
 		}
 		if reply, err = c.ask(ctx, *t, stores, r, known); err == nil {
-			if r.Want == queue.Commit && reply.Verdict == queue.Granted {
-				*t = Txn{}
+			if reply.Verdict == queue.Granted {
+				t.noteGranted(r.Want, &reply, time.Since(asked))
 			}
 			return reply, nil
 		}
@@ -135,7 +157,7 @@ func (t *Txn) End() {
 	if t.at != nil {
 		t.at.Tell(method, encode(&Request{Txn: t.id, End: true}))
 	}
-	*t = Txn{}
+	*t = Txn{had: t.Held()}
 }
 
 // Overtook tells the queue that a transaction is about to commit which has locked rows of a table without asking.

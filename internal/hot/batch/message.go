@@ -2,6 +2,7 @@ package batch
 
 import (
 	"crypto/sha256"
+	"time"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -113,6 +114,7 @@ type Reply struct {
 	Refusal  string   // why a commit has applied nothing
 	Outcomes []Result // of the steps whose client was told Nothing
 	Backlog  bool
+	Share    time.Duration // of the time for which its batch had the rows
 }
 
 // Drawn is the values of a Draw.

@@ -67,6 +67,7 @@ type run struct {
 	reported  bool
 	cause     error // why it was not decided
 	last      time.Time
+	turned    time.Time // when it got its turn
 	stages    map[string]time.Duration
 
 	mu      sync.Mutex // guards the members' fates and the outcome
@@ -153,6 +154,7 @@ func (r *run) commit() {
 			m.err = errors.New(err.Error()) // not a refusal, so its router asks the decider
 		default:
 			m.reply.Outcomes, m.reply.Backlog = m.awaited(), r.stages["queue"] > backlogAfter && len(r.members) > 64
+			m.reply.Share = r.last.Sub(r.turned) / time.Duration(len(r.members))
 		}
 		close(m.done)
 	}
@@ -300,7 +302,7 @@ func (r *run) askForTurn() error {
 	r.post(func(now time.Time) { r.queue.Ready(now, r.batch) })
 	select {
 	case turn := <-r.turns:
-		if r.expected = turn.Versions; turn.Go {
+		if r.expected, r.turned = turn.Versions, time.Now(); turn.Go {
 			return nil
 		}
 		return errSpoilt

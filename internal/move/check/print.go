@@ -14,7 +14,8 @@ import (
 // A summary fits a screen of this size, of which blockers may take most.
 const (
 	screenWidth, screenRows = 120, 40
-	fewestRows              = 6  // for each verdict
+	mostSections            = 3
+	fewestRows              = 7  // for each section
 	frameRows               = 14 // for all but the findings
 	costliestShown          = 3  // before other kinds get their turn
 )
@@ -22,12 +23,14 @@ const (
 // Print writes what blocks and what costs most, in a screen.
 func (r *Report) Print(w io.Writer) {
 	r.printHead(w)
-	shown := slices.DeleteFunc([]Verdict{BlocksMove, BlocksFlip, Costs}, func(v Verdict) bool { return len(r.With(v)) == 0 })
+	shown := [][]Finding{r.With(BlocksMove), r.With(BlocksFlip), hotFindings(r.Hot), r.With(Costs)}
+	shown = slices.DeleteFunc(shown, func(alike []Finding) bool { return len(alike) == 0 })
+	shown = shown[:min(len(shown), mostSections)]
 	rows := screenRows - frameRows
-	for i, v := range shown {
-		rows -= printSome(w, r.With(v), rows-fewestRows*(len(shown)-1-i))
+	for i, alike := range shown {
+		rows -= printSome(w, alike, rows-fewestRows*(len(shown)-1-i))
 	}
-	if len(r.Findings) > 0 {
+	if len(r.Findings)+len(r.Hot) > 0 {
 		fmt.Fprintln(w, "\n--all prints every finding in full.")
 	}
 }
@@ -36,14 +39,18 @@ func (r *Report) Print(w io.Writer) {
 func (r *Report) PrintAll(w io.Writer) {
 	r.printHead(w)
 	for _, v := range verdicts {
-		findings := r.With(v)
-		if len(findings) > 0 {
-			fmt.Fprint(w, heading(findings))
-		}
-		for _, f := range findings {
-			f.headline = ""
-			fmt.Fprintf(w, "  %s\n", f)
-		}
+		printEach(w, r.With(v))
+	}
+	printEach(w, hotFindings(r.Hot))
+}
+
+func printEach(w io.Writer, findings []Finding) {
+	if len(findings) > 0 {
+		fmt.Fprint(w, heading(findings))
+	}
+	for _, f := range findings {
+		f.headline = ""
+		fmt.Fprintf(w, "  %s\n", f)
 	}
 }
 

@@ -5,6 +5,8 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+
+	"cleave/internal/move/traffic"
 )
 
 // Verdict says what a move does to something that applications rely on.
@@ -66,6 +68,8 @@ type Report struct {
 	To       string    `json:"to"`
 	Findings []Finding `json:"findings"` // the worst first, and of those the most frequent
 	Estimate Estimate  `json:"estimate"`
+
+	Hot []traffic.Standing `json:"hot"` // of the transactions that write the group
 }
 
 func (r *Report) sort() {

@@ -19,6 +19,7 @@ func TestWhatTrafficTeaches(t *testing.T) {
 	c := clustertest.Start(t, clustertest.Options{})
 	t.Run("tables that are written together stay together", func(t *testing.T) { suggestsFromWrites(t, c) })
 	t.Run("a table that is gone is not blamed", func(t *testing.T) { ignoresDroppedTables(t, c) })
+	t.Run("each hot statement is told how it is served", func(t *testing.T) { tellsHowHotStatementsAreServed(t, c) })
 }
 
 func suggestsFromWrites(t *testing.T, c *clustertest.Cluster) {

@@ -23,6 +23,7 @@ const (
 	maxPerTick    = 100     // patterns whose counts are saved although they are neither new nor quiet
 	tickEvery     = time.Second
 	ticksInPeriod = 30
+	heldMemory    = 1000 // uses that the stored time on a row stands for when new ones are averaged in
 )
 
 // Recorder counts a router's traffic.
@@ -44,19 +45,22 @@ type key struct {
 	plan        *analyze.Plan // of a statement
 	temporary   bool          // it used a temporary table
 	digest      uint64        // of a transaction
+	taking      Taking
 }
 
 type counter struct {
 	Pattern
 	began             time.Time
 	n                 atomic.Int64
-	saved, atLastTick int64 // values of n
+	saved, atLastTick int64        // values of n
+	held              atomic.Int64 // nanoseconds on hot rows, since it was last saved
 }
 
 // Transaction gathers what one transaction uses. Its zero value is ready.
 type Transaction struct {
 	uses      []use
 	temporary bool
+	hot       hotUse
 }
 
 type use struct {
@@ -89,7 +93,7 @@ func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.
 	if several || only != nil && (plan.Advisory || plan.Temp || plan.Unknown || plan.State.Unlike(false) != "" || plan.State.RowVersion) {
 		r.count(key{application: application, plan: plan, temporary: usesTemporary}, func() Pattern {
 			return Pattern{
-				Shape: strings.ToValidUTF8(analyze.Abridge(plan.Shape, maxShape), "?"), Path: plan.Path,
+				Shape: shapeOf(plan), Path: plan.Path,
 				Reads: names(plan.Reads), Writes: names(slices.Concat(plan.Writes, plan.Locks)),
 				Permanent: plan.Unknown && !usesTemporary,
 			}
@@ -97,8 +101,12 @@ func (r *Recorder) Statement(tx *Transaction, application string, plan *analyze.
 	}
 }
 
-// Committed counts a transaction, unless it only read one table.
-func (r *Recorder) Committed(tx *Transaction, application string, serializable bool) {
+func shapeOf(plan *analyze.Plan) string {
+	return strings.ToValidUTF8(analyze.Abridge(plan.Shape, maxShape), "?")
+}
+
+// Committed counts a transaction, unless it only read one table. Held is how long the queue gave it hot rows.
+func (r *Recorder) Committed(tx *Transaction, application string, serializable bool, held time.Duration) {
 	if !slices.ContainsFunc(tx.uses, func(u use) bool { return u.writes || u.table != tx.uses[0].table || tx.temporary && u.notifies }) {
 		return
 	}
@@ -106,7 +114,9 @@ func (r *Recorder) Committed(tx *Transaction, application string, serializable b
 	for _, u := range tx.uses {
 		digest += maphash.Comparable(r.seed, u)
 	}
-	r.count(key{application: application, digest: digest}, func() Pattern {
+	k := key{application: application, digest: digest}
+	r.countHot(tx, k, held)
+	r.count(k, func() Pattern {
 		return Pattern{
 			Reads:        tx.tables(func(u use) bool { return !u.writes }),
 			Writes:       tx.tables(func(u use) bool { return u.writes }),
@@ -147,24 +157,26 @@ func names(tables []*catalog.Relation) (list []string) {
 	return slices.Compact(list)
 }
 
-func (r *Recorder) count(k key, describe func() Pattern) {
+func (r *Recorder) count(k key, describe func() Pattern) *counter {
 	for {
 		c := r.counts.Load()
 		if known, ok := c.byKey.Load(k); ok {
-			known.(*counter).n.Add(1) //nolint:forcetypeassert // the map holds nothing else
-			return
+			found := known.(*counter) //nolint:forcetypeassert // the map holds nothing else
+			found.n.Add(1)
+			return found
 		}
-		if c.add(k, describe) {
-			return
+		if added := c.add(k, describe); added != nil {
+			return added
 		}
 	}
 }
 
-func (c *counts) add(k key, describe func() Pattern) bool {
+// add returns nil if the period is over.
+func (c *counts) add(k key, describe func() Pattern) *counter {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.closed {
-		return false
+		return nil
 	}
 	if len(c.all) >= maxPatterns {
 		k, describe = key{}, func() Pattern { return Pattern{Dropped: true} }
@@ -175,8 +187,9 @@ func (c *counts) add(k key, describe func() Pattern) bool {
 	if !loaded {
 		c.all = append(c.all, fresh)
 	}
-	known.(*counter).n.Add(1) //nolint:forcetypeassert // the map holds nothing else
-	return true
+	added := known.(*counter) //nolint:forcetypeassert // the map holds nothing else
+	added.n.Add(1)
+	return added
 }
 
 // Run saves the counts until ctx ends.
@@ -208,6 +221,7 @@ func (r *Recorder) Run(ctx context.Context, first *store.Store) {
 type tally struct {
 	*counter
 	count int64
+	took  time.Duration
 }
 
 // due takes the counts of patterns that are new or have gone quiet, and of the busiest. The rest wait for the end of
@@ -222,30 +236,34 @@ func (c *counts) due(last bool) (due []tally) {
 		switch {
 		case n == k.saved:
 		case last || k.saved == 0 || n == k.atLastTick:
-			due = append(due, tally{k, n - k.saved})
+			due = append(due, tally{counter: k, count: n - k.saved})
 		default:
-			busy = append(busy, tally{k, n - k.saved})
+			busy = append(busy, tally{counter: k, count: n - k.saved})
 		}
 		k.atLastTick = n
 	}
 	slices.SortFunc(busy, func(a, b tally) int { return cmp.Compare(b.count, a.count) })
 	due = append(due, busy[:min(len(busy), maxPerTick)]...)
-	for _, t := range due {
+	for i, t := range due {
 		t.saved += t.count
+		due[i].took = time.Duration(t.held.Swap(0))
 	}
 	return due
 }
 
 func save(ctx context.Context, g *store.Grant, due []tally, prune bool) error {
 	patterns, numbers, ages := make([]Pattern, len(due)), make([]int64, len(due)), make([]time.Duration, len(due))
+	held := make([]float64, len(due))
 	for i, t := range due {
-		patterns[i], numbers[i], ages[i] = t.Pattern, t.count, time.Since(t.began)
+		patterns[i], numbers[i], ages[i], held[i] = t.Pattern, t.count, time.Since(t.began), 1000*t.took.Seconds()
 	}
 	_, err := g.Pool.Exec(ctx, `
-		INSERT INTO cleave.traffic AS t (id, pattern, count, first_seen)
-		SELECT encode(sha256(convert_to(p::text, 'UTF8')), 'hex'), p, sum(n), now() - max(age)
-		FROM unnest($1::jsonb[], $2::bigint[], $3::interval[]) u(p, n, age) GROUP BY p ORDER BY 1
-		ON CONFLICT (id) DO UPDATE SET count = t.count + excluded.count, last_seen = now()`, patterns, numbers, ages)
+		INSERT INTO cleave.traffic AS t (id, pattern, count, first_seen, held_ms)
+		SELECT encode(sha256(convert_to(p::text, 'UTF8')), 'hex'), p, sum(n), now() - max(age), sum(held) / sum(n)
+		FROM unnest($1::jsonb[], $2::bigint[], $3::interval[], $4::float8[]) u(p, n, age, held) GROUP BY p ORDER BY 1
+		ON CONFLICT (id) DO UPDATE SET count = t.count + excluded.count, last_seen = now(),
+			held_ms = (t.held_ms * least(t.count, $5) + excluded.held_ms * excluded.count) / (least(t.count, $5) + excluded.count)`,
+		patterns, numbers, ages, held, heldMemory)
 	if err == nil && prune {
 		// A failure here must not count the traffic twice, and the next attempt makes up for it.
 		_, _ = g.Pool.Exec(ctx, `DELETE FROM cleave.traffic WHERE last_seen < now() - $1::interval

@@ -1,5 +1,6 @@
 // Package traffic counts the statements and transactions that a split could cut in two, by shape and without their
-// values, and keeps the counts in the first store.
+// values, and keeps the counts in the first store. It does the same for the ways in which statements get hot rows, and
+// says what would lift each.
 package traffic
 
 import (
@@ -27,6 +28,8 @@ type Pattern struct {
 	Temporary    bool `json:"temporary,omitempty"` // the transaction uses temporary objects
 	Permanent    bool `json:"permanent,omitempty"` // the statement names tables that the catalog lacked, and no temporary one
 	Dropped      bool `json:"dropped,omitempty"`   // stands for all that a full router could not record
+
+	Hot *Hot `json:"hot,omitempty"` // with Shape, and with the Writes of its transaction
 }
 
 // Seen is a pattern with its count over all routers.
@@ -34,6 +37,7 @@ type Seen struct {
 	Pattern
 	Count       int64
 	First, Last time.Time
+	HeldMS      float64 // how long a hot statement has its rows
 }
 
 // PerSecond is the average rate while the pattern was in use.
@@ -42,16 +46,20 @@ func (s Seen) PerSecond() float64 { return float64(s.Count) / max(s.Last.Sub(s.F
 // HasRate says whether the pattern has been in use for so long that the routers' unsaved counts hardly matter.
 func (s Seen) HasRate() bool { return s.Last.Sub(s.First) >= 5*tickEvery }
 
-// Load returns the patterns seen lately, the most frequent first.
+// Load returns the patterns seen lately, the most frequent first, without those of hot rows.
 func Load(ctx context.Context, stores *store.Set) ([]Seen, error) {
+	return load(ctx, stores, `NOT pattern ? 'hot'`, Keep)
+}
+
+func load(ctx context.Context, stores *store.Set, condition string, within time.Duration) ([]Seen, error) {
 	db, err := stores.First().Pool(ctx)
 	if err != nil {
 		return nil, err
 	}
-	rows, _ := db.Query(ctx, `SELECT pattern, count, first_seen, last_seen FROM cleave.traffic
-		WHERE last_seen > now() - $1::interval ORDER BY count DESC, id`, Keep)
+	rows, _ := db.Query(ctx, `SELECT pattern, count, first_seen, last_seen, held_ms FROM cleave.traffic
+		WHERE `+condition+` AND last_seen > now() - $1::interval ORDER BY count DESC, id`, within)
 	return pgx.CollectRows(rows, func(row pgx.CollectableRow) (s Seen, err error) {
-		err = row.Scan(&s.Pattern, &s.Count, &s.First, &s.Last)
+		err = row.Scan(&s.Pattern, &s.Count, &s.First, &s.Last, &s.HeldMS)
 		return s, err
 	})
 }

@@ -43,12 +43,12 @@ func checkCommand(a *app) *cobra.Command {
 	var target, application string
 	var forget, all bool
 	cmd := &cobra.Command{
-		Use:   "check GROUP --to STORE",
-		Short: "Report what crosses a group's border, and what blocks its move",
+		Use:   "check [GROUP --to STORE]",
+		Short: "Report what crosses a group's border, what blocks its move, and how hot statements are served",
 		Args:  cobra.MaximumNArgs(1),
 	}
 	cmd.RunE = func(cmd *cobra.Command, args []string) error {
-		if (len(args) == 0) != (target == "") || len(args) == 0 && !forget {
+		if (len(args) == 0) != (target == "") {
 			return errors.New("name a group and a store: cleave check GROUP --to STORE")
 		}
 		if application != "" && !forget {
@@ -60,10 +60,13 @@ func checkCommand(a *app) *cobra.Command {
 					return err
 				}
 			}
-			if len(args) == 0 {
+			switch {
+			case len(args) > 0:
+				return a.printCheck(cmd, stores, args[0], target, all)
+			case forget:
 				return a.print(cmd, map[string]bool{"forgotten": true}, func(w io.Writer) { fmt.Fprintln(w, "The recorded traffic is forgotten.") })
 			}
-			return a.printCheck(cmd, stores, args[0], target, all)
+			return a.printHot(cmd, stores, all)
 		})
 	}
 	cmd.Flags().StringVar(&target, "to", "", "the store that the group would move to")
@@ -89,6 +92,14 @@ func (a *app) printCheck(cmd *cobra.Command, stores *store.Set, name, target str
 		return fmt.Errorf("%d of the findings must be dealt with before group %s can live in store %s", n, name, target)
 	}
 	return nil
+}
+
+func (a *app) printHot(cmd *cobra.Command, stores *store.Set, all bool) error {
+	hot, err := traffic.Standings(cmd.Context(), stores, traffic.Keep)
+	if err != nil {
+		return err
+	}
+	return a.print(cmd, map[string]any{"hot": hot}, func(w io.Writer) { check.PrintHot(w, hot, all) })
 }
 
 func suggestCommand(a *app) *cobra.Command {

@@ -77,8 +77,10 @@ func TestTheDashboardInABrowser(t *testing.T) {
 
 	stop := contend(t, c)
 	plotted := regexp.MustCompile(`(?s)aria-label="Hot keys".*<path d="M.*>public\.stock 42: [1-9]`)
+	advised := regexp.MustCompile(`<code[^>]*>UPDATE stock SET n = n \+ \? .*>batched<`)
 	require.Eventually(t, func() bool {
-		return plotted.MatchString(render(t, browser, url))
+		page = render(t, browser, url)
+		return plotted.MatchString(page) && advised.MatchString(page)
 	}, clustertest.Timeout, time.Millisecond)
 	stop()
 

@@ -13,6 +13,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/control"
+	"cleave/internal/move/traffic"
 	"cleave/internal/ops/status"
 	"cleave/internal/serve"
 	"cleave/internal/store"
@@ -40,6 +41,7 @@ type state struct {
 	Database    string               `json:"database"`
 	Status      *status.Status       `json:"status"`
 	ForeignKeys []foreignKeys        `json:"foreign_keys"`
+	Hot         []traffic.Standing   `json:"hot"`
 	Samples     []sample             `json:"samples"`
 	Audit       []control.AuditEntry `json:"audit"`
 }
@@ -87,6 +89,7 @@ func (d *Dashboard) serveState(w http.ResponseWriter, r *http.Request) {
 	var asking sync.WaitGroup
 	asking.Go(func() { s.Audit, _ = d.control.AuditLog(ctx, auditLines) })
 	asking.Go(func() { s.ForeignKeys, _ = countForeignKeys(ctx, stores.First()) })
+	asking.Go(func() { s.Hot, _ = traffic.Standings(ctx, stores, keepSamples*sampleEvery) })
 	s.Status = status.Source{Cluster: d.cluster, Stores: stores, Control: d.control}.Collect(r.Context())
 	asking.Wait()
 	serve.WriteJSON(w, s)

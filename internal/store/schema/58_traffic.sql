@@ -4,5 +4,7 @@ CREATE TABLE cleave.traffic (
     pattern    jsonb  NOT NULL,            -- traffic.Pattern; it holds no values
     count      bigint NOT NULL,
     first_seen timestamptz NOT NULL,
-    last_seen  timestamptz NOT NULL DEFAULT now()
+    last_seen  timestamptz NOT NULL DEFAULT now(),
+    held_ms    float8 NOT NULL DEFAULT 0   -- how long a hot statement has had its rows of late
 ) WITH (fillfactor = 50);
+CREATE INDEX traffic_hot ON cleave.traffic (id) WHERE pattern ? 'hot';

@@ -1,6 +1,7 @@
 // @ts-check
 // Polls the cluster's state and redraws the page.
 import { byId, html, number, table } from "./dom.js";
+import { drawHot } from "./hot.js";
 import { drawPicture } from "./picture.js";
 import { drawPlots } from "./plots.js";
 
@@ -57,6 +58,7 @@ function draw(state) {
     ["Group", "Team", "Owner → copy", "Phase", "Copied", "Lag", "Last stall", "Epoch", ""],
     state.status.groups.map(groupRow), "None to show. Declare one with: cleave group create"));
   drawPlots(state.samples ?? []);
+  drawHot(state.hot ?? []);
   byId("audit").replaceChildren(table(["Time", "Who", "Action", "Outcome"], (state.audit ?? []).reverse().map(auditRow), "None to show."));
 }
 

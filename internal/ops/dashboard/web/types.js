@@ -11,9 +11,11 @@
  *   groups: Group[], problems: string[], warnings: string[]}} Status
  * @typedef {{time: number, transactions: Record<string, number>, errors: number, own_errors: number, p50_ms: ?number, p99_ms: ?number,
  *   stall_ms: number, hot: Record<string, number>, keys: Record<string, number>, crossings: Record<string, number>}} Sample
+ * @typedef {{statement: string, application: string, table: string, way: string, count: number, last_seen: string, held_ms: number,
+ *   allows_per_second: number, why: string, change?: string}} Standing
  * @typedef {{time: string, actor: string, action: string, outcome: string}} AuditEntry
  * @typedef {{database: string, status: Status, foreign_keys: ?{child: string, parent: string, count: number}[],
- *   samples: ?Sample[], audit: ?AuditEntry[]}} State
+ *   hot: ?Standing[], samples: ?Sample[], audit: ?AuditEntry[]}} State
  */
 
 export {};

@@ -1,0 +1,38 @@
+// @ts-check
+// How each hot statement is served, and what would lift it.
+import { byId, html, number, table } from "./dom.js";
+
+/** @import { Standing } from "./types.js" */
+
+const mostShown = 8;
+const longestStatement = 160;
+const rough = new Intl.NumberFormat("en", { maximumSignificantDigits: 2 });
+
+/** @type {Record<string, string>} */
+const wayTones = { batched: "good", late: "warn", last: "warn", holder: "bad" };
+
+/** @type {(standings: Standing[]) => void} */
+export function drawHot(standings) {
+  byId("hot-section").hidden = standings.length === 0;
+  const rest = standings.length - mostShown;
+  byId("hot").replaceChildren(
+    table(["Statement", "Served", "Has the row", "One row allows", "Why, and what to change"], standings.slice(0, mostShown).map(row), ""),
+    rest > 0 ? html("span", { class: "quiet" }, `and ${rest} more; see: cleave check`) : "");
+}
+
+/** @type {(s: Standing) => (Node | string)[]} */
+function row(s) {
+  const text = s.statement.length > longestStatement ? `${s.statement.slice(0, longestStatement)}…` : s.statement;
+  const shared = s.way === "batched" || s.way === "late";
+  return [
+    html("div", {}, html("code", { title: s.statement }, text),
+      html("div", { class: "quiet" }, `${s.application}, ${number(s.count)} times, last at ${new Date(s.last_seen).toLocaleTimeString("sv")}`)),
+    html("span", { class: `pill ${wayTones[s.way]}` }, s.way),
+    s.held_ms ? `${rough.format(s.held_ms)} ms${shared ? " of a batch" : ""}` : "–",
+    s.held_ms ? `${rough.format(s.allows_per_second)}/s${shared ? " or more" : ""}` : "–",
+    html("div", {}, html("div", { class: "quiet" }, ...withCode(s.why)), ...withCode(s.change ?? "")),
+  ];
+}
+
+/** @type {(text: string) => (Node | string)[]} */
+const withCode = (text) => text.split("`").map((part, i) => (i % 2 ? html("code", {}, part) : part));
