@@ -5,6 +5,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 )
 
 // A session's advisory lock is on its connection to the first store, and goes with that store's primary. Work in another
@@ -19,33 +20,33 @@ var (
 )
 
 // outlivesLocks says whether a participant could commit after the session has lost its advisory locks.
-func (s *session) outlivesLocks(p *participant) bool {
-	return s.pins.locked && p.writer && p.store.Index != 0
+func (s *session) outlivesLocks(p *txn.Participant) bool {
+	return s.pins.locked && p.Writer && p.Store.Index != 0
 }
 
 // guardLocks comes before a commit.
 func (s *session) guardLocks() error {
 	tx := &s.tx
-	if !slices.ContainsFunc(tx.participants, func(p *participant) bool { return p.begun && s.outlivesLocks(p) }) {
+	if !slices.ContainsFunc(tx.Participants(), func(p *txn.Participant) bool { return p.Begun() && s.outlivesLocks(p) }) {
 		return nil
 	}
-	p := tx.participant(s.stores.First())
+	p := tx.Participant(s.stores.First())
 	queries := []wire.Query{readOnlyQuery}
-	decides := !slices.ContainsFunc(tx.participants, func(other *participant) bool { return other != p && other.cannotPrepare() })
+	decides := !slices.ContainsFunc(tx.Participants(), func(other *txn.Participant) bool { return other != p && other.CannotPrepare() })
 	if !decides {
 		queries = append(queries, guardQuery)
 	}
-	results, err := s.exec(p, queries...)
+	results, err := s.tx.Exec(p, queries...)
 	if err == nil && string(results[0].Rows[0][0]) == "off" {
-		p.locker, p.mustDecide = true, p.mustDecide || decides
+		p.Locker, p.MustDecide = true, p.MustDecide || decides
 	}
 	return err
 }
 
 // queueGuardWait goes ahead of a statement.
-func (s *session) queueGuardWait(p *participant, r *request) {
-	if r.Advisory && !p.conn.PastGuards {
-		p.conn.QueueSilent(&awaitGuardsQuery)
+func (s *session) queueGuardWait(p *txn.Participant, r *request) {
+	if r.Advisory && !p.Conn().PastGuards {
+		p.Conn().QueueSilent(&awaitGuardsQuery)
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -18,13 +19,13 @@ const maxAhead = 8
 
 const foreignKeyViolation = "23503"
 
-func (s *session) mayRunAhead(p *participant, r *request) bool {
-	if r.Kind != analyze.Insert || !r.Blind || len(r.Reads) > 0 || !p.begun || p.ranAhead >= maxAhead || r.portal.MaxRows > 0 ||
-		s.tx.frozen != nil || slices.ContainsFunc(r.Writes, mustWait) {
+func (s *session) mayRunAhead(p *txn.Participant, r *request) bool {
+	if r.Kind != analyze.Insert || !r.Blind || len(r.Reads) > 0 || !p.Begun() || s.notes(p).ranAhead >= maxAhead || r.portal.MaxRows > 0 ||
+		s.tx.Frozen != nil || slices.ContainsFunc(r.Writes, mustWait) {
 		return false
 	}
-	parents := crossedReads(p.store.Last().State, r)
-	return len(parents) > 0 && !slices.ContainsFunc(parents, func(table string) bool { return !slices.Contains(p.wrote, table) })
+	parents := txn.CrossedReads(p.Store.Last().State, r.Plan)
+	return len(parents) > 0 && !slices.ContainsFunc(parents, func(table string) bool { return !slices.Contains(p.Wrote, table) })
 }
 
 // mustWait says whether an insert can read more than its keys' parents, or looks for those only at the commit.
@@ -32,29 +33,28 @@ func mustWait(rel *catalog.Relation) bool {
 	return len(rel.Triggers) > 0 || slices.ContainsFunc(rel.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Deferrable })
 }
 
-func (s *session) runAhead(p *participant, r *request) (string, error) {
+func (s *session) runAhead(p *txn.Participant, r *request) (string, error) {
 	release := wire.Query{SQL: "RELEASE cleave_ahead"}
-	s.startBarrier(p)
+	s.tx.StartBarrier(p)
 	s.noteUse(p, r)
-	p.ranAhead++
-	p.owed = append(p.owed, wire.Query{SQL: "SAVEPOINT cleave_ahead"})
-	sent, flushes := len(s.out), s.flushes
+	s.notes(p).ranAhead++
+	p.Owe(wire.Query{SQL: "SAVEPOINT cleave_ahead"})
+	start := s.out.Mark()
 	tag, err := s.runInside(p, r)
 	if err == nil {
-		p.owed = append(p.owed, release)
+		p.Owe(release)
 	}
 	if sqlstate.Of(err) != foreignKeyViolation {
 		return tag, err
 	}
-	if s.flushes != flushes {
+	if !s.out.Retract(start) {
 		return "", sqlstate.Errorf(sqlstate.Retry, "could not serialize access due to a concurrent commit")
 	}
-	s.out = s.out[:sent]
-	if _, err := s.exec(p, wire.Query{SQL: "ROLLBACK TO cleave_ahead"}, release); err != nil {
+	if _, err := s.tx.Exec(p, wire.Query{SQL: "ROLLBACK TO cleave_ahead"}, release); err != nil {
 		return "", err
 	}
 	s.forgetParents()
-	if err := s.awaitWindows(p, r); err != nil {
+	if err := s.tx.AwaitBarrier(p, r.Plan); err != nil {
 		return "", err
 	}
 	return s.runInside(p, r)

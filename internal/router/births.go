@@ -1,14 +1,17 @@
 package router
 
-import "cleave/internal/pg/wire"
+import (
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
+)
 
 // births are the groups that a DDL statement's new tables join, as the first store has listed them.
 type births struct{ list []byte }
 
 // place comes after the statement in each store, the first store first.
-func (b *births) place(s *session, p *participant) error {
-	if p.store.Index == 0 {
-		results, err := s.exec(p, wire.Text(`SELECT cleave.place_newborns($1)`, s.token))
+func (b *births) place(s *session, p *txn.Participant) error {
+	if p.Store.Index == 0 {
+		results, err := s.tx.Exec(p, wire.Text(`SELECT cleave.place_newborns($1)`, s.token))
 		if err == nil {
 			b.list = results[0].Rows[0][0]
 		}
@@ -17,6 +20,6 @@ func (b *births) place(s *session, p *participant) error {
 	if b.list == nil {
 		return nil
 	}
-	_, err := s.exec(p, wire.Text(`SELECT cleave.admit_newborns($1, $2)`, s.token, string(b.list)))
+	_, err := s.tx.Exec(p, wire.Text(`SELECT cleave.admit_newborns($1, $2)`, s.token, string(b.list)))
 	return err
 }

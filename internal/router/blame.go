@@ -19,7 +19,6 @@ import (
 type attempt struct {
 	plan   *analyze.Plan       // nil outside a statement
 	before traffic.Transaction // what its transaction had used
-	commit commitState
 }
 
 // countError records an error that the client is about to be told, as told.

@@ -9,6 +9,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
@@ -44,7 +45,7 @@ func (s *session) declare(r *request) (string, error) {
 		if s.cursors == nil {
 			s.cursors = map[string]cursor{}
 		}
-		s.cursors[r.Name] = cursor{store: r.ranAt.store, held: r.Hold, declared: s.tx.started, source: r.Statement}
+		s.cursors[r.Name] = cursor{store: r.ranAt.Store, held: r.Hold, declared: s.tx.Started, source: r.Statement}
 	}
 	return tag, err
 }
@@ -54,29 +55,29 @@ func errCursorExists(name string) error {
 }
 
 // cursorHolders returns the participants that could have a cursor.
-func (s *session) cursorHolders() []*participant {
+func (s *session) cursorHolders() []*txn.Participant {
 	for at := range s.pinned {
-		s.tx.participant(at)
+		s.tx.Participant(at)
 	}
-	return slices.DeleteFunc(slices.Clone(s.tx.participants), func(p *participant) bool { return !p.begun && s.pinned[p.store] == nil })
+	return slices.DeleteFunc(slices.Clone(s.tx.Participants()), func(p *txn.Participant) bool { return !p.Begun() && s.pinned[p.Store] == nil })
 }
 
 // surveyCursors brings the session's cursors up to date.
 func (s *session) surveyCursors() error {
 	found := map[string]cursor{}
 	for _, p := range s.cursorHolders() {
-		if err := s.beforeSnapshot(p); err != nil {
+		if err := s.tx.BeforeSnapshot(p); err != nil {
 			return err
 		}
-		results, err := s.exec(p, cursorsQuery)
+		results, err := s.tx.Exec(p, cursorsQuery)
 		if err != nil {
 			return err
 		}
 		for _, row := range results[0].Rows {
 			name := string(row[0])
 			c := s.cursors[name]
-			if c.store != p.store {
-				c = cursor{store: p.store}
+			if c.store != p.Store {
+				c = cursor{store: p.Store}
 			}
 			_, c.twice = found[name]
 			if c.held = isTrue(row[1]); s.portals[name] == nil || s.portals[name].participant != p {
@@ -105,18 +106,18 @@ func (s *session) useCursor(r *request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	defer s.revealed(nil) // see resume
+	defer s.tx.Revealed(nil) // see resume
 	tag, err := s.goOn(p, source, func() (string, error) { return s.runInside(p, r) })
 	if err == nil && closes {
 		delete(s.cursors, r.Name)
 	}
-	_, err = s.diagnose(s.explainPlaceholder(p.store, r, err), []*store.Store{p.store}, s.view)
+	_, err = s.tx.Diagnose(s.explainPlaceholder(p.Store, r, err), []*store.Store{p.Store}, s.tx.View)
 	return tag, err
 }
 
 func (s *session) closeCursors(r *request) (string, error) {
 	for _, p := range s.cursorHolders() {
-		if _, err := s.exec(p, r.plain()); err != nil {
+		if _, err := s.tx.Exec(p, r.plain()); err != nil {
 			return "", err
 		}
 	}
@@ -127,7 +128,7 @@ func (s *session) closeCursors(r *request) (string, error) {
 }
 
 // findCursor returns the participant that has a cursor or portal, or else one that can say that there is none.
-func (s *session) findCursor(name string) (p *participant, source analyze.Statement, err error) {
+func (s *session) findCursor(name string) (p *txn.Participant, source analyze.Statement, err error) {
 	if name == "" {
 		return nil, source, sqlstate.Errorf("34000", `portal "" does not exist`)
 	}
@@ -148,11 +149,11 @@ func (s *session) findCursor(name string) (p *participant, source analyze.Statem
 	case c.twice:
 		return nil, source, errCursorTwice(name)
 	case known:
-		return s.tx.participant(c.store), c.source, nil
+		return s.tx.Participant(c.store), c.source, nil
 	case len(holders) > 0:
 		return holders[0], source, nil
 	}
-	return s.tx.participant(s.anyStore()), source, nil
+	return s.tx.Participant(s.tracker.AnyStore()), source, nil
 }
 
 func errCursorTwice(name string) error {
@@ -162,7 +163,7 @@ func errCursorTwice(name string) error {
 }
 
 // goOn has more run a query that has begun earlier, and follows what that may do to the session.
-func (s *session) goOn(p *participant, source analyze.Statement, more func() (string, error)) (string, error) {
+func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func() (string, error)) (string, error) {
 	if source.Plan == nil || source.State.SetsLocally || s.tx.failed {
 		return more()
 	}
@@ -210,14 +211,14 @@ func (s *session) followCursors(r *request) error {
 func (s *session) describeCursor(name string) error {
 	p, _, err := s.findCursor(name)
 	if err == nil {
-		err = s.open(p)
+		err = s.tx.Open(p)
 	}
 	if err != nil {
 		return err
 	}
-	p.conn.QueueDescribePortal(name)
+	p.Conn().QueueDescribePortal(name)
 	s.relay.simple = false
-	_, err = s.send(p, &s.relay)
+	_, err = s.tx.Send(p, &s.relay)
 	return err
 }
 

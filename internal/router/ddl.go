@@ -3,7 +3,6 @@ package router
 import (
 	"cmp"
 	"context"
-	"log/slog"
 	"regexp"
 	"slices"
 	"strconv"
@@ -15,6 +14,7 @@ import (
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -67,10 +67,10 @@ func (s *session) changeTemporary(r *request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	if !r.Temp && len(r.Writes) > 0 && len(s.view.Seeded) > 1 && tree.GetViewStmt() == nil {
+	if !r.Temp && len(r.Writes) > 0 && len(s.tx.View.Seeded) > 1 && tree.GetViewStmt() == nil {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "one DDL statement cannot name both a temporary relation and %s", r.Writes[0])
 	}
-	tag, err := s.runAt(s.tx.participant(s.stores.First()), r)
+	tag, err := s.runAt(s.tx.Participant(s.stores.First()), r)
 	if err != nil {
 		return "", err
 	}
@@ -80,12 +80,12 @@ func (s *session) changeTemporary(r *request) (string, error) {
 // broadcast runs DDL on every store that has the schema, inside the client's transaction. The first store goes first,
 // so that two schema changes cannot wait for each other, and its replies are the ones that the client gets.
 func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
-	s.tx.changedSchema, s.tx.analyzer = true, nil
+	s.tx.ChangedSchema, s.tx.analyzer = true, nil
 	var nested []hiddenDDL
 	var born births
 	for _, at := range stores {
-		p := s.tx.participant(at)
-		p.writer = true
+		p := s.tx.Participant(at)
+		p.Writer = true
 		told, err := s.changeStore(p, r, keys)
 		if at.Index == 0 {
 			tag = told
@@ -93,7 +93,7 @@ func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.
 		if err == nil && len(stores) > 1 {
 			err = s.followNested(p, r, keys, &nested)
 		}
-		if err == nil && len(s.view.Catalog.Groups) > 0 {
+		if err == nil && len(s.tx.View.Catalog.Groups) > 0 {
 			err = born.place(s, p)
 		}
 		if err == nil {
@@ -113,24 +113,24 @@ func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.
 }
 
 // changeStore runs one store's share of a broadcast.
-func (s *session) changeStore(p *participant, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
+func (s *session) changeStore(p *txn.Participant, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
 	before, after, err := s.aroundEvaluation(r)
 	if err != nil {
 		return "", err
 	}
 	before = slices.Concat([]wire.Query{s.broadcasting()}, keys.Before, before)
-	if p.store.Index != 0 {
+	if p.Store.Index != 0 {
 		elsewhere, err := ddlElsewhere(r)
 		if err == nil {
-			_, err = s.exec(p, slices.Concat(before, []wire.Query{elsewhere}, after)...)
+			_, err = s.tx.Exec(p, slices.Concat(before, []wire.Query{elsewhere}, after)...)
 		}
 		return "", err
 	}
-	if _, err := s.exec(p, before...); err != nil {
+	if _, err := s.tx.Exec(p, before...); err != nil {
 		return "", err
 	}
 	if tag, err = s.runInside(p, r); err == nil && len(after) > 0 {
-		_, err = s.exec(p, after...)
+		_, err = s.tx.Exec(p, after...)
 	}
 	return tag, err
 }
@@ -138,7 +138,7 @@ func (s *session) changeStore(p *participant, r *request, keys *foreignkey.Schem
 // aroundEvaluation returns what goes before and after DDL that may evaluate functions, which must not take a placeholder for its table.
 func (s *session) aroundEvaluation(r *request) (before, after []wire.Query, _ error) {
 	tree, err := r.Tree()
-	if err != nil || len(s.view.Seeded) < 2 {
+	if err != nil || len(s.tx.View.Seeded) < 2 {
 		return nil, nil, err
 	}
 	alter := tree.GetAlterTableStmt()
@@ -162,10 +162,10 @@ func (s *session) aroundEvaluation(r *request) (before, after []wire.Query, _ er
 }
 
 // reconcile ends a store's share of a broadcast.
-func (s *session) reconcile(p *participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
-	grouped := len(s.view.Catalog.Groups) > 0
+func (s *session) reconcile(p *txn.Participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
+	grouped := len(s.tx.View.Catalog.Groups) > 0
 	if grouped {
-		if err := keys.After(s.ctx, execer{s, p}); err != nil {
+		if err := keys.After(s.tx.Context(), s.tx.Execer(p)); err != nil {
 			return err
 		}
 	}
@@ -173,8 +173,8 @@ func (s *session) reconcile(p *participant, stores []*store.Store, keys *foreign
 	if grouped || len(stores) > 1 {
 		after = append(after, wire.Query{SQL: `SELECT cleave.reconcile()`})
 	}
-	_, err := s.exec(p, append(after, wire.Text(`SELECT cleave.end_broadcast($1)`, s.token))...)
-	p.conn.ForgetPrepared()
+	_, err := s.tx.Exec(p, append(after, wire.Text(`SELECT cleave.end_broadcast($1)`, s.token))...)
+	p.Conn().ForgetPrepared()
 	return err
 }
 
@@ -183,13 +183,13 @@ func (s *session) shareVerifiers(stores []*store.Store, r *request) error {
 	if len(stores) == 1 || !r.HiddenDDL && !strings.Contains(strings.ToLower(r.Shape), "password") {
 		return nil
 	}
-	results, err := s.exec(s.tx.participant(stores[0]), wire.Text(`SELECT cleave.new_verifiers($1)`, s.token))
+	results, err := s.tx.Exec(s.tx.Participant(stores[0]), wire.Text(`SELECT cleave.new_verifiers($1)`, s.token))
 	if err != nil {
 		return err
 	}
 	adopt := wire.Text(`SELECT cleave.adopt_verifiers($1, $2)`, s.token, string(results[0].Rows[0][0]))
 	for _, at := range stores[1:] {
-		if _, err := s.exec(s.tx.participant(at), adopt); err != nil {
+		if _, err := s.tx.Exec(s.tx.Participant(at), adopt); err != nil {
 			return err
 		}
 	}
@@ -201,7 +201,7 @@ func (s *session) shareVerifiers(stores []*store.Store, r *request) error {
 func (s *session) replan(r *request) error {
 	tx := &s.tx
 	usesRows := r.Kind <= analyze.Truncate || r.Kind == analyze.Declare || r.Kind == analyze.DDL && r.Temp && r.Inner != 0
-	if tx.changedSchema && usesRows {
+	if tx.ChangedSchema && usesRows {
 		_, err := s.catalogInTransaction()
 		if err == nil {
 			r.Statement, err = s.analyzeAgain(r.Statement)
@@ -215,17 +215,17 @@ func (s *session) replan(r *request) error {
 
 // currentCatalog is the latest that the transaction has loaded.
 func (s *session) currentCatalog() *catalog.Catalog {
-	return cmp.Or(s.tx.analyzer, s.view.Analyzer).Catalog()
+	return cmp.Or(s.tx.analyzer, s.tx.View.Analyzer).Catalog()
 }
 
 // catalogInTransaction returns the schema as the transaction has changed it.
 func (s *session) catalogInTransaction() (*catalog.Catalog, error) {
 	if s.tx.analyzer == nil {
-		results, err := s.exec(s.tx.participant(s.stores.First()), wire.Text(catalog.LoadSQL, s.token, s.view.Catalog.Stamps()))
+		results, err := s.tx.Exec(s.tx.Participant(s.stores.First()), wire.Text(catalog.LoadSQL, s.token, s.tx.View.Catalog.Stamps()))
 		if err != nil {
 			return nil, err
 		}
-		changed, err := catalog.Decode(results[0].Rows[0][0], s.view.Catalog)
+		changed, err := catalog.Decode(results[0].Rows[0][0], s.tx.View.Catalog)
 		if err != nil {
 			return nil, err
 		}
@@ -242,10 +242,10 @@ func (s *session) broadcasting() wire.Query {
 // schemaHolders returns the seeded stores, the first store first. No other can be seeded until the transaction ends.
 func (s *session) schemaHolders() ([]*store.Store, error) {
 	lock := wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock_shared(pg_catalog.hashtextextended('cleave ddl', 0))`}
-	if _, err := s.exec(s.tx.participant(s.stores.First()), lock); err != nil {
+	if _, err := s.tx.Exec(s.tx.Participant(s.stores.First()), lock); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, store.HoldLimit)
+	ctx, cancel := context.WithTimeout(s.tx.Context(), store.HoldLimit)
 	defer cancel()
 	var seeded []*store.Store
 	for _, at := range s.stores.All() {
@@ -269,40 +269,40 @@ func (s *session) changeSchemaInSteps(r *request) (string, error) {
 		return "", err
 	}
 	for _, rel := range r.Writes { // the store's own check comes too late, and finds no lock to go by
-		err := s.aside(s.stores.First(), func(conn *pool.Conn) error {
-			_, err := conn.Exec(s.ctx, wire.Text(`SELECT cleave.require_team($1)`, strconv.Itoa(rel.Root.Group)))
+		err := s.tx.Aside(s.stores.First(), s.login, s.settings, func(conn *pool.Conn) error {
+			_, err := conn.Exec(s.tx.Context(), wire.Text(`SELECT cleave.require_team($1)`, strconv.Itoa(rel.Root.Group)))
 			return err
 		})
 		if err != nil {
 			return "", err
 		}
 	}
-	s.tx.changedSchema = true
-	if len(s.view.Seeded) > 1 && len(r.Writes) > 0 {
+	s.tx.ChangedSchema = true
+	if len(s.tx.View.Seeded) > 1 && len(r.Writes) > 0 {
 		return s.changeIndexes(r, false)
 	}
-	return s.runOnEach(s.view.Seeded, r)
+	return s.runOnEach(s.tx.View.Seeded, r)
 }
 
 // maintain runs VACUUM, ANALYZE and their like where the named tables are, or everywhere if none is named.
 func (s *session) maintain(r *request) (string, error) {
-	rebuilds := len(s.view.Seeded) > 1 && strings.HasPrefix(strings.ToLower(r.Shape), "reindex")
+	rebuilds := len(s.tx.View.Seeded) > 1 && strings.HasPrefix(strings.ToLower(r.Shape), "reindex")
 	if rebuilds && len(r.Writes) > 0 {
 		return s.changeIndexes(r, true)
 	}
 	if len(r.Writes) == 0 && !r.Unknown {
-		s.surveyOwners()
+		s.tx.SurveyOwners()
 		if rebuilds { // the first store goes last, or it could show an index as valid that its owner cannot build
-			return s.runOnEach(slices.Concat(s.view.Owners[1:], s.view.Owners[:1]), r)
+			return s.runOnEach(slices.Concat(s.tx.View.Owners[1:], s.tx.View.Owners[:1]), r)
 		}
-		return s.runOnEach(s.view.Owners, r)
+		return s.runOnEach(s.tx.View.Owners, r)
 	}
 	var homes []*store.Store
 	if r.Unknown || strings.HasPrefix(strings.ToLower(r.Shape), "cluster") { // which the catalog shows
 		homes = append(homes, s.stores.First())
 	}
 	for _, rel := range r.Writes {
-		at, err := s.owner(rel, false)
+		at, err := s.tx.Locate(rel, false)
 		if err != nil {
 			return "", err
 		}
@@ -315,8 +315,8 @@ func (s *session) maintain(r *request) (string, error) {
 
 func (s *session) runOnEach(stores []*store.Store, r *request) (tag string, err error) {
 	for _, at := range stores {
-		p := s.tx.participant(at)
-		p.writer = true
+		p := s.tx.Participant(at)
+		p.Writer = true
 		switch {
 		case r.alone && r.Kind == analyze.DDL:
 			tag, err = s.broadcastAlone(p, r)
@@ -331,14 +331,4 @@ func (s *session) runOnEach(stores []*store.Store, r *request) (tag string, err 
 		r.portal.Describe = false
 	}
 	return tag, nil
-}
-
-// announceSchema returns once every router knows of a committed schema change.
-func (s *session) announceSchema() {
-	s.schemaChanges.Add(1)
-	ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
-	defer cancel()
-	if err := s.stores.First().Announce(ctx); err != nil {
-		slog.Warn("not every router has confirmed a schema change", "error", err)
-	}
 }

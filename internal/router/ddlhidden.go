@@ -39,7 +39,7 @@ func (s *session) runHiddenDDL(r *request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	s.tx.changedSettings = s.tx.changedSettings || r.SessionState
+	s.tx.ChangedSettings = s.tx.ChangedSettings || r.SessionState
 	tag, err := s.broadcast(stores, r, keys)
 	if err != nil {
 		return "", err
@@ -79,7 +79,7 @@ func changesRoles(tree *pg.Node) bool {
 
 // refuseCommittedRoles comes before a procedure that could commit a change to roles before the router can look for one.
 func (s *session) refuseCommittedRoles(r *request) error {
-	if r.Commits && r.alone && r.State.QuotesRoles && len(s.view.Seeded) > 1 {
+	if r.Commits && r.alone && r.State.QuotesRoles && len(s.tx.View.Seeded) > 1 {
 		return errHiddenRoles()
 	}
 	return nil

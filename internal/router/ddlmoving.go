@@ -13,13 +13,14 @@ import (
 	"cleave/internal/move/replicate"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/store"
 )
 
 // admitWhileMoving refuses DDL that would leave a moving table with different rows in its two stores. Before a
 // transaction's first DDL, which may lock the relay out, it lets the followers catch up.
 func (s *session) admitWhileMoving(r *request) error {
-	if !s.view.AnyMoving() {
+	if !s.tx.View.AnyMoving() {
 		return nil
 	}
 	tree, err := r.Tree()
@@ -28,7 +29,7 @@ func (s *session) admitWhileMoving(r *request) error {
 	}
 	tables := map[int][]string{}
 	for _, rel := range r.Writes {
-		if group := rel.Root.Group; s.view.Place(group).Peer != "" {
+		if group := rel.Root.Group; s.tx.View.Place(group).Peer != "" {
 			tables[group] = append(tables[group], rel.Root.Qualified)
 		}
 	}
@@ -37,17 +38,17 @@ func (s *session) admitWhileMoving(r *request) error {
 			return err
 		}
 	}
-	if s.tx.changedSchema {
+	if s.tx.ChangedSchema {
 		return nil
 	}
 	for group, names := range tables {
 		if !replicate.ChecksRows(tree) {
 			names = nil
 		}
-		place := s.view.Place(group)
+		place := s.tx.View.Place(group)
 		follower, err := s.stores.Get(place.Peer)
 		if err == nil {
-			err = replicate.CatchUp(s.ctx, group, names, place.Store, follower)
+			err = replicate.CatchUp(s.tx.Context(), group, names, place.Store, follower)
 		}
 		if err != nil { // the DDL may well succeed without
 			slog.Info("a follower did not catch up before a schema change", "group", group, "error", err)
@@ -64,14 +65,14 @@ func (s *session) blameFollower(r *request, at *store.Store, err error) error {
 		return err
 	}
 	for _, rel := range r.Writes {
-		place := s.view.Place(rel.Root.Group)
+		place := s.tx.View.Place(rel.Root.Group)
 		if place.Peer != at.Name {
 			continue
 		}
 		if place.Store.Index > at.Index { // it has not had its turn
-			p := s.tx.participant(place.Store)
-			p.writer = true
-			if _, err := s.exec(p, s.broadcasting(), r.query); err != nil {
+			p := s.tx.Participant(place.Store)
+			p.Writer = true
+			if _, err := s.tx.Exec(p, s.broadcasting(), r.query); err != nil {
 				return err
 			}
 		}
@@ -84,11 +85,11 @@ func (s *session) blameFollower(r *request, at *store.Store, err error) error {
 }
 
 // broadcastAlone runs DDL that cannot be in a transaction in one store, marked as a router's.
-func (s *session) broadcastAlone(p *participant, r *request) (string, error) {
-	if err := s.connect(p); err != nil {
+func (s *session) broadcastAlone(p *txn.Participant, r *request) (string, error) {
+	if err := s.tx.Connect(p); err != nil {
 		return "", err
 	}
-	conn := p.conn
+	conn := p.Conn()
 	if _, err := conn.Exec(context.Background(), wire.Text(`SELECT cleave.broadcast($1, false)`, s.token)); err != nil {
 		return "", err
 	}
@@ -96,5 +97,5 @@ func (s *session) broadcastAlone(p *participant, r *request) (string, error) {
 	if _, err := conn.Exec(context.Background(), wire.Query{SQL: `RESET cleave.ddl`}); err != nil || !conn.Pinned() {
 		conn.Close() // the statement may have read the mark, which is good for as long as the connection
 	}
-	return tag, s.blameFollower(r, p.store, err)
+	return tag, s.blameFollower(r, p.Store, err)
 }

@@ -52,7 +52,7 @@ func (s *session) createFromQuery(stores []*store.Store, r *request) (string, er
 
 // checkNewName says whether the relation exists already. It refuses a name that the query could take for another's.
 func (s *session) checkNewName(rel *pg.RangeVar) (exists bool, err error) {
-	results, err := s.exec(s.tx.participant(s.stores.First()), wire.Text(`SELECT
+	results, err := s.tx.Exec(s.tx.Participant(s.stores.First()), wire.Text(`SELECT
 		pg_catalog.to_regclass(pg_catalog.quote_ident(coalesce(nullif($1, ''), current_schema)) || '.' || $2) IS NOT NULL,
 		pg_catalog.to_regclass($2) IS NOT NULL`, rel.Schemaname, pgx.Identifier{rel.Relname}.Sanitize()))
 	if err != nil {
@@ -92,7 +92,7 @@ func (s *session) fillNew(r *request, create *pg.CreateTableAsStmt) (rows string
 	if rows, inserted := strings.CutPrefix(tag, "INSERT 0 "); inserted || err != nil {
 		return rows, err
 	}
-	results, err := s.exec(filling.ranAt, wire.Query{SQL: `SELECT pg_catalog.count(*) FROM ` + quotedName(rel), Once: true})
+	results, err := s.tx.Exec(filling.ranAt, wire.Query{SQL: `SELECT pg_catalog.count(*) FROM ` + quotedName(rel), Once: true})
 	if err != nil {
 		return "", err
 	}

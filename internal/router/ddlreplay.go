@@ -13,6 +13,7 @@ import (
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -71,39 +72,39 @@ func (h hiddenDDL) refuse(why string) *pgconn.PgError {
 }
 
 // replayHidden follows a statement whose functions have run DDL in its store.
-func (s *session) replayHidden(origin *participant) error {
-	s.tx.changedSchema, s.tx.analyzer = true, nil
+func (s *session) replayHidden(origin *txn.Participant) error {
+	s.tx.ChangedSchema, s.tx.analyzer = true, nil
 	stores, err := s.schemaHolders()
 	if err != nil {
 		return err
 	}
 	keys := foreignkey.NoSchemaChange(s.token)
 	for _, at := range stores {
-		p := s.tx.participant(at)
-		p.writer = true
-		if _, err := s.exec(p, s.broadcasting()); err != nil {
+		p := s.tx.Participant(at)
+		p.Writer = true
+		if _, err := s.tx.Exec(p, s.broadcasting()); err != nil {
 			return err
 		}
 	}
 	// What the first store's event triggers make of it goes the same way.
-	for _, from := range slices.Compact([]*participant{origin, s.tx.participant(stores[0])}) {
+	for _, from := range slices.Compact([]*txn.Participant{origin, s.tx.Participant(stores[0])}) {
 		if err := s.replayFrom(from, stores, keys); err != nil {
 			return err
 		}
 	}
 	var born births
-	for i := 0; i < len(stores) && len(s.view.Catalog.Groups) > 0; i++ {
-		if err := born.place(s, s.tx.participant(stores[i])); err != nil {
+	for i := 0; i < len(stores) && len(s.tx.View.Catalog.Groups) > 0; i++ {
+		if err := born.place(s, s.tx.Participant(stores[i])); err != nil {
 			return err
 		}
 	}
 	if len(stores) > 1 {
-		if _, err := s.exec(origin, wire.Text(`SELECT cleave.require_nothing_stranded($1)`, s.token)); err != nil {
+		if _, err := s.tx.Exec(origin, wire.Text(`SELECT cleave.require_nothing_stranded($1)`, s.token)); err != nil {
 			return err
 		}
 	}
 	for _, at := range stores {
-		if err := s.reconcile(s.tx.participant(at), stores, keys); err != nil {
+		if err := s.reconcile(s.tx.Participant(at), stores, keys); err != nil {
 			return keys.Explain(err)
 		}
 	}
@@ -111,19 +112,19 @@ func (s *session) replayHidden(origin *participant) error {
 	return s.finishKeyChange(keys)
 }
 
-func (s *session) replayFrom(from *participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
+func (s *session) replayFrom(from *txn.Participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
 	commands, err := s.takeHidden(from)
 	for _, at := range stores {
-		if err == nil && at != from.store {
-			err = s.replay(from.store, s.tx.participant(at), commands, keys)
+		if err == nil && at != from.Store {
+			err = s.replay(from.Store, s.tx.Participant(at), commands, keys)
 		}
 	}
 	return err
 }
 
 // followNested follows a store's share of a broadcast. Nested is what the first store's functions and event triggers have run.
-func (s *session) followNested(p *participant, r *request, keys *foreignkey.SchemaChange, nested *[]hiddenDDL) (err error) {
-	if p.store.Index == 0 {
+func (s *session) followNested(p *txn.Participant, r *request, keys *foreignkey.SchemaChange, nested *[]hiddenDDL) (err error) {
+	if p.Store.Index == 0 {
 		*nested, err = s.takeHidden(p)
 		return err
 	}
@@ -132,21 +133,21 @@ func (s *session) followNested(p *participant, r *request, keys *foreignkey.Sche
 	}
 	own, err := s.takeHidden(p)
 	if err == nil && !slices.EqualFunc(own, *nested, func(a, b hiddenDDL) bool { return a.command == b.command && a.object == b.object }) {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "the statement ran other DDL in store %s than in the first", p.store.Name)
+		e := sqlstate.Errorf(sqlstate.Unsupported, "the statement ran other DDL in store %s than in the first", p.Store.Name)
 		e.Hint = "Send its DDL as statements of their own."
 		return e
 	}
 	return err
 }
 
-func (s *session) takeHidden(p *participant) (commands []hiddenDDL, _ error) {
-	results, err := s.exec(p, wire.Text(`SELECT * FROM cleave.take_hidden_ddl($1)`, s.token), wire.Query{SQL: `
+func (s *session) takeHidden(p *txn.Participant) (commands []hiddenDDL, _ error) {
+	results, err := s.tx.Exec(p, wire.Text(`SELECT * FROM cleave.take_hidden_ddl($1)`, s.token), wire.Query{SQL: `
 		SELECT FROM pg_catalog.pg_event_trigger WHERE evtenabled <> 'D' AND NOT pg_catalog.starts_with(evtname, 'cleave_')`})
 	if err != nil {
 		return nil, err
 	}
-	if len(results[1].Rows) > 0 && !slices.ContainsFunc(s.tx.participants, (*participant).cannotPrepare) {
-		p.mustDecide = true // an event trigger may have sent a notification
+	if len(results[1].Rows) > 0 && !slices.ContainsFunc(s.tx.Participants(), (*txn.Participant).CannotPrepare) {
+		p.MustDecide = true // an event trigger may have sent a notification
 	}
 	for _, row := range results[0].Rows {
 		commands = append(commands, hiddenDDL{string(row[0]), string(row[1]), string(row[2]), string(row[3])})
@@ -155,7 +156,7 @@ func (s *session) takeHidden(p *participant) (commands []hiddenDDL, _ error) {
 }
 
 // replay repeats in one store the commands that another has run.
-func (s *session) replay(from *store.Store, to *participant, commands []hiddenDDL, keys *foreignkey.SchemaChange) error {
+func (s *session) replay(from *store.Store, to *txn.Participant, commands []hiddenDDL, keys *foreignkey.SchemaChange) error {
 	for len(commands) > 0 {
 		h, texts := commands[0], commands[0].statements()
 		if h.command == referenceWrite {
@@ -186,15 +187,15 @@ func (s *session) replay(from *store.Store, to *participant, commands []hiddenDD
 	return nil
 }
 
-func (s *session) copyReferenceRows(to *participant) error {
-	results, err := s.exec(s.tx.participant(s.stores.First()), wire.Text(`SELECT cleave.reference_rows($1)`, s.token))
+func (s *session) copyReferenceRows(to *txn.Participant) error {
+	results, err := s.tx.Exec(s.tx.Participant(s.stores.First()), wire.Text(`SELECT cleave.reference_rows($1)`, s.token))
 	if err == nil {
-		_, err = s.exec(to, wire.Text(`SELECT cleave.adopt_reference_rows($1, $2)`, s.token, string(results[0].Rows[0][0])))
+		_, err = s.tx.Exec(to, wire.Text(`SELECT cleave.adopt_reference_rows($1, $2)`, s.token, string(results[0].Rows[0][0])))
 	}
 	return err
 }
 
-func (s *session) replayStatement(from *store.Store, to *participant, h hiddenDDL, text string, keys *foreignkey.SchemaChange) error {
+func (s *session) replayStatement(from *store.Store, to *txn.Participant, h hiddenDDL, text string, keys *foreignkey.SchemaChange) error {
 	r, err := s.replayable(from, h, text, keys)
 	if r == nil || err != nil {
 		return err
@@ -204,21 +205,21 @@ func (s *session) replayStatement(from *store.Store, to *participant, h hiddenDD
 		return err
 	}
 	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, s.token, r.SQL, h.actor)
-	_, err = s.exec(to, slices.Concat(before, []wire.Query{call}, after)...)
+	_, err = s.tx.Exec(to, slices.Concat(before, []wire.Query{call}, after)...)
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (sqlstate.IsRefusal(err) || e.Code == sqlstate.StaleEpoch) {
-		return h.refuse("store " + to.store.Name + " says: " + e.Message) // and the function might have caught that
+		return h.refuse("store " + to.Store.Name + " says: " + e.Message) // and the function might have caught that
 	}
 	return err
 }
 
 // replayable returns a statement as the other stores must run it, or nil if it changes no schema.
 func (s *session) replayable(from *store.Store, h hiddenDDL, text string, keys *foreignkey.SchemaChange) (*request, error) {
-	found, err := s.view.Analyzer.Get(text, h.path())
+	found, err := s.tx.View.Analyzer.Get(text, h.path())
 	if err != nil {
 		return nil, err
 	}
 	r := &request{Statement: found[0], query: wire.Query{SQL: text, Once: true}}
-	elsewhere := func(rel *catalog.Relation) bool { return s.view.Place(rel.Root.Group).Store != from }
+	elsewhere := func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Root.Group).Store != from }
 	switch {
 	case r.Kind == analyze.Set || r.Temp:
 		return nil, h.refuse("it is in one string with a setting or a temporary object")

@@ -9,6 +9,7 @@ import (
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -51,7 +52,7 @@ func (s *session) tryDefer(r *request) (tag string, err error) {
 	case a.doomed:
 		return "", s.runDoomed(r)
 	case a.tag != "":
-		s.tx.queried = true
+		s.tx.Queried = true
 		s.recordStatement(r)
 	}
 	if r.hot.obstacle = a.obstacle; a.obstacle != "" {
@@ -63,7 +64,7 @@ func (s *session) tryDefer(r *request) (tag string, err error) {
 // studyHotUse fills in r.hot, and says whether the statement is worth a rehearsal.
 func (s *session) studyHotUse(r *request) bool {
 	d := &s.tx.deferral
-	if r.Kind < analyze.Select || r.Kind > analyze.Delete || r.Kind == analyze.Select && len(r.Locks) == 0 && len(d.items) == 0 || s.tx.changedSchema {
+	if r.Kind < analyze.Select || r.Kind > analyze.Delete || r.Kind == analyze.Select && len(r.Locks) == 0 && len(d.items) == 0 || s.tx.ChangedSchema {
 		return false
 	}
 	u := &r.hot
@@ -94,7 +95,7 @@ func (s *session) studyHotUse(r *request) bool {
 // studyUpdate notes an update or a lock. In a flip or a failover the router may know of no owner yet. The update then
 // waits for one, and may still be deferred.
 func (s *session) studyUpdate(u *hotUse, alone bool) {
-	if at := s.view.Place(u.Table.Group).Store; at != nil {
+	if at := s.tx.View.Place(u.Table.Group).Store; at != nil {
 		s.countOnRows(u, at)
 	}
 	s.tx.deferral.study.updated(u, alone)
@@ -177,8 +178,8 @@ func (s *session) teachHabits() {
 }
 
 func (s *session) writtenTables() (tables []string) {
-	for _, p := range s.tx.participants {
-		tables = append(tables, p.wrote...)
+	for _, p := range s.tx.Participants() {
+		tables = append(tables, p.Wrote...)
 	}
 	for _, item := range s.tx.deferral.items {
 		if !slices.Contains(tables, item.table.Table) {
@@ -194,11 +195,11 @@ func (s *session) obstacle(r *request) shape.Obstacle {
 	switch {
 	case !s.stores.First().Last().State.Watched:
 		return "cleave's user is not a superuser"
-	case tx.keepsSnapshot():
+	case tx.KeepsSnapshot():
 		return "its transaction is not READ COMMITTED"
 	case len(s.pinned) > 0 || r.Unknown:
 		return "its session has temporary tables, held cursors or advisory locks"
-	case !s.hasPlainSettings() || strings.Contains(strings.ToLower(tx.begin), "only") || s.env.reported["client_encoding"] != "UTF8":
+	case !s.hasPlainSettings() || strings.Contains(strings.ToLower(tx.Begin), "only") || s.env.reported["client_encoding"] != "UTF8":
 		return "its transaction has modes or settings that cannot be carried"
 	case r.portal.MaxRows > 0 && r.hot.Returns:
 		return "its client fetches a few rows at a time"
@@ -229,7 +230,7 @@ func (s *session) rehearse(r *request) (answer, error) {
 	if d.inside = d.inside || s.hot.door.Enter(); !d.inside {
 		return answer{}, sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
 	}
-	at, err := s.owner(u.Table, true)
+	at, err := s.tx.Locate(u.Table, true)
 	if err != nil {
 		return answer{}, err
 	}
@@ -302,8 +303,8 @@ func (s *session) rehearseIn(at *store.Store, sc *script, q wire.Query, drew boo
 }
 
 func (s *session) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew bool) (p *passenger, obstacle shape.Obstacle, err error) {
-	if s.tx.hasWritten(at) {
-		p, err = s.rehearseInside(s.tx.participant(at), q)
+	if s.tx.HasWritten(at) {
+		p, err = s.rehearseInside(s.tx.Participant(at), q)
 	} else {
 		p = s.ride(at, q)
 		if table := sc.written(); table != nil {
@@ -320,20 +321,20 @@ func (s *session) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew 
 		sc.denied.Store(s.env.role, true)
 	}
 	logRehearsal(q, p.err)
-	return nil, errUnrehearsed, s.interruption()
+	return nil, errUnrehearsed, s.tx.Interruption()
 }
 
-func (s *session) rehearseInside(p *participant, q wire.Query) (*passenger, error) {
+func (s *session) rehearseInside(p *txn.Participant, q wire.Query) (*passenger, error) {
 	release := wire.Query{SQL: "RELEASE cleave_rehearsal"}
-	results, err := s.exec(p, wire.Query{SQL: "SAVEPOINT cleave_rehearsal"}, q, release, wire.Query{SQL: `SELECT cleave.last_disturbance()`})
+	results, err := s.tx.Exec(p, wire.Query{SQL: "SAVEPOINT cleave_rehearsal"}, q, release, wire.Query{SQL: `SELECT cleave.last_disturbance()`})
 	if err == nil {
-		p.drew = true
-		return &passenger{results: results[1:2], seen: seenBy(p.store, p.conn, results[3])}, nil
+		p.Drew = true
+		return &passenger{results: results[1:2], seen: seenBy(p.Store, p.Conn(), results[3])}, nil
 	}
 	if len(results) != 1 || !isFaultOfValues(err) && !strings.HasPrefix(sqlstate.Of(err), "23") {
 		return nil, err
 	}
-	_, undone := s.exec(p, wire.Query{SQL: "ROLLBACK TO cleave_rehearsal"}, release)
+	_, undone := s.tx.Exec(p, wire.Query{SQL: "ROLLBACK TO cleave_rehearsal"}, release)
 	return &passenger{err: err}, undone
 }
 
@@ -341,14 +342,14 @@ func (s *session) rehearseInside(p *participant, q wire.Query) (*passenger, erro
 func (s *session) putOff(r *request, item *deferred) {
 	d := &s.tx.deferral
 	s.describeRehearsed(r, item.script)
-	item.level, item.mark, item.flushes = s.tx.lastSavepoint, len(s.out), s.flushes
+	item.level, item.mark = s.tx.lastSavepoint, s.out.Mark()
 	d.items = append(d.items, item)
 	deferredTotal.WithLabelValues(item.table.Table).Inc()
 }
 
 func (s *session) describeRehearsed(r *request, sc *script) {
 	if r.portal.Describe && (!r.simple || sc.rows != nil) {
-		sc.sendRows(&s.out, r.query.ResultFormats)
+		sc.sendRows(&s.out.Buffer, r.query.ResultFormats)
 	}
 }
 
@@ -372,16 +373,16 @@ func resultFormat(r *request, column int) int16 {
 
 // runDoomed runs a statement whose rehearsal has found a duplicate or a failed check, for the sake of PostgreSQL's own error.
 func (s *session) runDoomed(r *request) error {
-	sent, alone := len(s.out), r.alone
 	if err := s.fillHoles(); err != nil {
 		return err
 	}
+	start, alone := s.out.Mark(), r.alone
 	r.alone = false
 	_, err := s.run(r)
 	if r.alone = alone; err != nil {
 		return err
 	}
-	s.out = s.out[:min(sent, len(s.out))]
+	s.out.Retract(start)
 	return errOtherwise("A statement that was found to fail has succeeded.")
 }
 

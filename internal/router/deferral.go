@@ -7,6 +7,8 @@ import (
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/reply"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -48,9 +50,8 @@ type deferred struct {
 	script *script
 	level  int // the number of the last savepoint before it
 
-	mark    int  // where its results begin in the session's output,
-	flushes int  // as long as there has been no further flush
-	hole    bool // the client waits for them
+	mark reply.Mark // where its results begin in the session's output
+	hole bool       // the client waits for them
 
 	// Once it has run, it is kept only while a rollback to a savepoint could undo that.
 	ran      bool
@@ -177,18 +178,13 @@ func (d *deferral) seenIn(at *store.Store) batch.Seen {
 	return batch.Seen{}
 }
 
-// hasWritten says whether the transaction has a participant in a store that must commit with it.
-func (tx *txn) hasWritten(at *store.Store) bool {
-	return slices.ContainsFunc(tx.participants, func(p *participant) bool { return p.store == at && p.begun && (p.writer || p.locker) })
-}
-
 // isLate says whether another transaction could be waiting for one of this one's rows.
-func (tx *txn) isLate() bool {
-	return slices.ContainsFunc(tx.participants, func(p *participant) bool { return tx.hasWritten(p.store) })
+func (tx *transaction) isLate() bool {
+	return slices.ContainsFunc(tx.Participants(), func(p *txn.Participant) bool { return tx.HasWritten(p.Store) })
 }
 
 // isExposed says whether a rollback to a savepoint would keep a statement, and yet undo it if it ran now.
-func (tx *txn) isExposed(item *deferred) bool {
+func (tx *transaction) isExposed(item *deferred) bool {
 	return !tx.deferral.committing && slices.ContainsFunc(tx.log, func(l logged) bool { return l.savepoint != "" && l.number > item.level })
 }
 

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"cleave/internal/base/rpc"
@@ -14,6 +13,7 @@ import (
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/txn"
 	"cleave/internal/store"
 )
 
@@ -29,17 +29,17 @@ func (s *session) readyDeferred() error {
 		decider := s.deciderOfDeferred()
 		switch {
 		case tx.keys.late || tx.keys.enforcer != nil && tx.keys.enforcer.Deferred() || len(s.pinned) > 0 || !s.hasPlainSettings() ||
-			slices.ContainsFunc(tx.participants, (*participant).cannotPrepare) ||
+			slices.ContainsFunc(tx.Participants(), (*txn.Participant).CannotPrepare) ||
 			d.has(func(item *deferred) bool { return item.at != decider && !item.at.Last().State.CanPrepare }):
 			return s.turnHolder("its transaction has work that cannot be prepared")
-		case d.has(func(item *deferred) bool { return tx.hasWritten(item.at) && (item.isUpdate() || s.hasHoles()) }):
+		case d.has(func(item *deferred) bool { return tx.HasWritten(item.at) && (item.isUpdate() || s.hasHoles()) }):
 			return s.turnHolder(errSharedStore)
 		case d.ticket.stored && d.ordered():
 			return s.turnHolder("its transaction has itself stored ids that follow the update")
-		case !d.has(func(item *deferred) bool { return tx.hasWritten(item.at) }):
+		case !d.has(func(item *deferred) bool { return tx.HasWritten(item.at) }):
 			return nil
 		}
-		if err := s.runDeferredInserts(func(item *deferred) bool { return tx.hasWritten(item.at) }); err != nil {
+		if err := s.runDeferredInserts(func(item *deferred) bool { return tx.HasWritten(item.at) }); err != nil {
 			return err
 		}
 	}
@@ -69,7 +69,7 @@ func (s *session) deciderOfDeferred() *store.Store {
 var errAlone = sqlstate.Errorf("CL003", "the transaction cannot run in a batch")
 
 // commitDeferred prepares the voters, and has a batch commit the rest.
-func (s *session) commitDeferred(voters []*participant) (err error) {
+func (s *session) commitDeferred(voters []*txn.Participant) (err error) {
 	d := &s.tx.deferral
 	if limit := s.statementLimit(); limit > 0 && s.hasHoles() {
 		defer s.interruptAfter(limit, &err)()
@@ -78,13 +78,15 @@ func (s *session) commitDeferred(voters []*participant) (err error) {
 	if err := s.confirmDraws(stores); err != nil {
 		return err
 	}
-	defer s.endReaders(voters)()
-	decider := &participant{store: s.deciderOfDeferred()}
-	r.Lane = decider.store.Name
+	if len(s.cursors) == 0 && !s.mayRunAlone() { // a schema change that waited for a reader would keep the batch waiting
+		defer s.tx.EndReaders(voters)()
+	}
+	decider := s.deciderOfDeferred()
+	r.Lane = decider.Name
 	var reply batch.Reply
 	for start := time.Now(); ; r.Again = true {
 		lost := false
-		err = s.commitWith(voters, decider, func(_ context.Context, id xact.ID) (err error) {
+		err = s.tx.CommitThrough(voters, decider, func(_ context.Context, id xact.ID) (err error) {
 			r.Deferred.ID = id
 			if reply, err = s.askQueue(stores, r, specs...); sqlstate.Of(err) == "" && err != nil {
 				if lost = true; !errors.Is(err, rpc.ErrNotSent) {
@@ -97,16 +99,16 @@ func (s *session) commitDeferred(voters []*participant) (err error) {
 			err = s.awaitBatch(stores)
 		}
 		// A transaction that has nothing else can wait on, or go to the next coordinator.
-		again := lost && sqlstate.Of(err) == sqlstate.Retry && !d.ticket.taken && s.pauseSince(start) ||
+		again := lost && sqlstate.Of(err) == sqlstate.Retry && !d.ticket.taken && s.tx.PauseSince(start) ||
 			err != nil && reply.Verdict == queue.Impatient && !slices.ContainsFunc(stores, func(at *store.Store) bool { return !at.Last().Valid() })
-		if !again || len(voters) > 0 || s.requireNotEvicted(s.tx.entered...) != nil {
+		if !again || len(voters) > 0 || s.tx.RequireNotEvicted() != nil {
 			break
 		}
 	}
 	if err != nil {
 		return err
 	}
-	s.attempt.commit = commitDone
+	s.tx.Outcome = txn.Committed
 	if s.hot.heat.Passed(d.counted...); d.ticket.taken {
 		d.study.first.Spent(false)
 	}
@@ -122,7 +124,7 @@ func (s *session) refusalOf(reply batch.Reply, err error, whole bool) error {
 	case errors.Is(err, errLockTimeout) && !s.hasHoles():
 		return errOtherwise("A hot row was held for longer than lock_timeout.")
 	case err != nil:
-		return s.clientError(err)
+		return s.tx.Explain(err)
 	case reply.Verdict == queue.Passed:
 		return errPassed
 	case reply.Verdict != queue.Granted:
@@ -172,7 +174,7 @@ func (s *session) batchRow(item *deferred, row *ownRow) batch.Insert {
 	}
 	for i, parent := range row.parents {
 		key := t.Relation.ForeignKeys[parent.Reference]
-		if at := s.view.Place(key.Parent.Group).Store; !parent.Secured && at != nil {
+		if at := s.tx.View.Place(key.Parent.Group).Store; !parent.Secured && at != nil {
 			row.parents[i].Secured = s.tx.deferral.updates(at, key, parent.Values)
 		}
 	}
@@ -182,8 +184,8 @@ func (s *session) batchRow(item *deferred, row *ownRow) batch.Insert {
 // confirmDraws makes durable the ids of rows that were rolled back to a savepoint, which the client may have stored elsewhere.
 func (s *session) confirmDraws(written []*store.Store) error {
 	for _, seen := range s.tx.deferral.seen {
-		if at, err := s.stores.Get(seen.Store); err == nil && seen.Run != 0 && !slices.Contains(written, at) && !s.tx.hasWritten(at) {
-			if g, err := at.Refresh(s.ctx); err != nil || g.Run() != seen.Run {
+		if at, err := s.stores.Get(seen.Store); err == nil && seen.Run != 0 && !slices.Contains(written, at) && !s.tx.HasWritten(at) {
+			if g, err := at.Refresh(s.tx.Context()); err != nil || g.Run() != seen.Run {
 				return errOtherwise("Store " + at.Name + " has lost the primary that gave the transaction an id.")
 			}
 		}
@@ -191,25 +193,9 @@ func (s *session) confirmDraws(written []*store.Store) error {
 	return nil
 }
 
-// endReaders starts to end the participants that have only read, since a schema change that waited for one would keep the batch
-// waiting. It returns a function that waits for that.
-func (s *session) endReaders(voters []*participant) (wait func()) {
-	var ending sync.WaitGroup
-	for _, p := range s.tx.participants {
-		if p.conn != nil && p.conn.TxStatus == 'T' && !slices.Contains(voters, p) && !s.tx.changedSettings && len(s.cursors) == 0 && !s.mayRunAlone() {
-			ending.Go(func() {
-				if _, err := p.conn.Exec(context.Background(), commitQuery); err == nil {
-					s.release(p)
-				}
-			})
-		}
-	}
-	return ending.Wait
-}
-
 // mayRunAlone says whether the client has yet to be sent any answer to a deferred statement.
 func (s *session) mayRunAlone() bool {
-	return !s.tx.deferral.has(func(item *deferred) bool { return item.flushes != s.flushes })
+	return !s.tx.deferral.has(func(item *deferred) bool { return !s.out.Unsent(item.mark) })
 }
 
 // awaitBatch waits for the prepared participants of a batch whose decision the router has had to look up.
@@ -217,8 +203,8 @@ func (s *session) awaitBatch(stores []*store.Store) error {
 	ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
 	defer cancel()
 	for _, at := range stores { // a barrier gives up sooner than a commit should
-		if err := at.Retry(ctx, func(*store.Grant) error { return s.barrier.Wait(ctx, at, wholeStore) }); err != nil {
-			return outcomeUnknown(at, err)
+		if err := at.Retry(ctx, func(*store.Grant) error { return s.tx.AwaitBarrierAt(ctx, at, txn.WholeStore) }); err != nil {
+			return txn.OutcomeUnknown(at, err)
 		}
 	}
 	return nil
@@ -232,7 +218,7 @@ func (s *session) takeOutcomes(outcomes []batch.Result) error {
 			continue
 		}
 		if len(outcomes) < len(item.steps) {
-			return errResultsLost
+			return txn.ErrResultsLost
 		}
 		var rows [][][]byte
 		matched := 0

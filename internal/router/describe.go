@@ -12,6 +12,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -59,11 +60,6 @@ func (d *description) sendRows(out *wire.Buffer, formats []int16) {
 	out.Encode(&pgproto3.RowDescription{Fields: fields})
 }
 
-// schemaStamp differs after every schema change that the router knows of.
-func (s *session) schemaStamp() uint64 {
-	return uint64(s.view.Catalog.Version) + s.schemaChanges.Load()
-}
-
 // describeStatement has a store check the statement and describe it, unless that is done.
 func (s *session) describeStatement(st *statement) error {
 	if st.description != nil {
@@ -78,7 +74,7 @@ func (s *session) describeStatement(st *statement) error {
 
 // checkDescription refuses a statement whose columns are no longer those that the client was told of.
 func (s *session) checkDescription(st *statement) error {
-	if st.description == nil || st.description.schema == s.schemaStamp() {
+	if st.description == nil || st.description.schema == s.tx.SchemaStamp() {
 		return nil
 	}
 	d, err := s.askDescription(st)
@@ -102,7 +98,7 @@ func (s *session) checkDescription(st *statement) error {
 // askDescription needs no particular store, since each has the whole schema. It stays inside the transaction when that
 // has changed the schema or the settings, or may hold locks that a schema change is queued behind.
 func (s *session) askDescription(st *statement) (*description, error) {
-	d := &description{params: []byte{0, 0}, schema: s.schemaStamp()}
+	d := &description{params: []byte{0, 0}, schema: s.tx.SchemaStamp()}
 	if st.Plan == nil || st.Kind == analyze.Begin || endsFailure(st.Kind) {
 		return d, nil
 	}
@@ -118,8 +114,8 @@ func (s *session) askDescription(st *statement) (*description, error) {
 		return d, s.describeInside(p, st, &q, d)
 	}
 	at := s.describer(st)
-	if s.pinned[at] != nil || s.tx.changedSchema || s.tx.changedSettings || s.tx.begunAt(at) {
-		return d, s.describeInside(s.tx.participant(at), st, &q, d)
+	if s.pinned[at] != nil || s.tx.ChangedSchema || s.tx.ChangedSettings || s.tx.BegunAt(at) {
+		return d, s.describeInside(s.tx.Participant(at), st, &q, d)
 	}
 	ask := func() (*description, error) { return d, s.describeAside(at, &q, d) }
 	if st.Unknown || len(s.pinned) > 0 || len(st.text) > maxSharedText || s.tx.last != nil {
@@ -155,35 +151,35 @@ func (s *session) describer(st *statement) *store.Store {
 	if named, _ := s.tempFunctionsIn(st.Statement); len(named) > 0 {
 		return named[0].store
 	}
-	if st.Unknown || len(s.pinned) > 0 || s.tx.changedSchema {
+	if st.Unknown || len(s.pinned) > 0 || s.tx.ChangedSchema {
 		return s.stores.First()
 	}
 	for _, rel := range slices.Concat(st.Writes, st.Reads) {
-		if owner := s.view.Place(rel.Root.Group).Store; s.tx.begunAt(owner) {
+		if owner := s.tx.View.Place(rel.Root.Group).Store; s.tx.BegunAt(owner) {
 			return owner
 		}
 	}
-	return s.anyStore()
+	return s.tracker.AnyStore()
 }
 
-func (s *session) describeInside(p *participant, st *statement, q *wire.Query, d *description) error {
+func (s *session) describeInside(p *txn.Participant, st *statement, q *wire.Query, d *description) error {
 	s.beginImplicit()
 	// Parsing a query fixes the store's snapshot, which must be on the cut.
 	if analyze.Select <= st.Kind && st.Kind <= analyze.Explain || st.Inner != 0 {
-		if err := s.beforeSnapshot(p); err != nil {
+		if err := s.tx.BeforeSnapshot(p); err != nil {
 			return err
 		}
 	}
-	if err := s.open(p); err != nil {
+	if err := s.tx.Open(p); err != nil {
 		return err
 	}
-	p.conn.QueueDescribe(q)
-	_, err := s.send(p, d)
+	p.Conn().QueueDescribe(q)
+	_, err := s.tx.Send(p, d)
 	return err
 }
 
 func (s *session) describeAside(at *store.Store, q *wire.Query, d *description) error {
-	return s.aside(at, func(conn *pool.Conn) error {
+	return s.tx.Aside(at, s.login, s.settings, func(conn *pool.Conn) error {
 		conn.QueueDescribe(q)
 		conn.QueueSync()
 		_, err := conn.Receive(d, nil)

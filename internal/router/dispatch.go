@@ -9,6 +9,7 @@ import (
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 )
 
@@ -30,7 +31,7 @@ type request struct {
 	probeHolds            bool
 	convoy                *convoy
 	watch                 watch
-	ranAt                 *participant
+	ranAt                 *txn.Participant
 	readsTime, readsDrawn bool // its pipeline ends with nowQuery, and then with drawnQuery
 }
 
@@ -40,7 +41,7 @@ func endsFailure(k analyze.Kind) bool {
 
 // dispatch runs a statement, sends its description and rows to the client, and returns its tag.
 func (s *session) dispatch(r *request) (tag string, err error) {
-	s.attempt = attempt{plan: r.Plan, before: s.tx.uses}
+	s.attempt, s.tx.Outcome = attempt{plan: r.Plan, before: s.tx.uses}, txn.NotApplied
 	if s.tx.failed && !endsFailure(r.Kind) {
 		return "", errAborted
 	}
@@ -56,12 +57,12 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 		}
 	}
 	r.alone = r.alone && s.tx.state == noTransaction
-	if s.tx.connected() {
-		s.noteStatement(r.Plan)
-		defer s.noteStatement(nil)
+	if s.tx.Connected() {
+		s.tx.NoteStatement(r.Plan)
+		defer s.tx.NoteStatement(nil)
 	}
 	s.beginImplicit()
-	s.tx.alone = r.alone
+	s.tx.Alone = r.alone
 	if tag, err := s.tryDefer(r); tag != "" || err != nil {
 		return tag, err
 	}
@@ -91,7 +92,7 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 
 func (s *session) perform(r *request) (string, error) {
 	if r.Kind == analyze.DDL || r.Kind == analyze.Prepare || r.Kind == analyze.Discard && r.Name != "" || r.Kind == analyze.Maintenance {
-		if err := s.beforeSnapshot(s.tx.participant(s.stores.First())); err != nil {
+		if err := s.tx.BeforeSnapshot(s.tx.Participant(s.stores.First())); err != nil {
 			return "", err
 		}
 	}
@@ -102,7 +103,7 @@ func (s *session) perform(r *request) (string, error) {
 	if r.HiddenListen {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "a router does not take LISTEN, UNLISTEN or PREPARE inside a function or DO block; send it by itself")
 	}
-	if (r.HiddenDDL || r.Inner == analyze.DDL && r.Kind == analyze.Explain) && len(s.view.Seeded) > 1 {
+	if (r.HiddenDDL || r.Inner == analyze.DDL && r.Kind == analyze.Explain) && len(s.tx.View.Seeded) > 1 {
 		return s.runHiddenDDL(r)
 	}
 	switch r.Kind { //nolint:exhaustive // the rest simply run where their tables are
@@ -169,8 +170,8 @@ func (s *session) discard(r *request) (string, error) {
 	if r.Name == "sequences" {
 		s.tx.draws = nil
 		s.sequences.forget()
-		for _, p := range s.tx.participants {
-			p.ownsSequences = false
+		for _, p := range s.tx.Participants() {
+			s.notes(p).ownsSequences = false
 		}
 	}
 	if r.Name != "" {
@@ -178,13 +179,13 @@ func (s *session) discard(r *request) (string, error) {
 		if err := s.discardTempElsewhere(r); err != nil {
 			return "", err
 		}
-		results, err := s.exec(s.tx.participant(s.stores.First()), r.query)
+		results, err := s.tx.Exec(s.tx.Participant(s.stores.First()), r.query)
 		if err != nil {
 			return "", err
 		}
 		return results[0].Tag, nil
 	}
-	if s.tx.state == explicit || len(s.tx.participants) > 0 {
+	if s.tx.state == explicit || len(s.tx.Participants()) > 0 {
 		return "", sqlstate.Errorf("25001", "DISCARD ALL cannot run inside a transaction block")
 	}
 	s.rollback()

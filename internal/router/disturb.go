@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/hot/shape"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -18,8 +19,8 @@ import (
 // reportSkipped comes before a commit. A row that was only locked does not show the queue that it has been overtaken.
 func (s *session) reportSkipped() {
 	for _, table := range s.tx.deferral.skipped {
-		if at := s.view.Place(table.Group).Store; at != nil && slices.ContainsFunc(s.tx.participants, func(p *participant) bool { return p.writer }) {
-			s.hot.queue.Overtook(s.ctx, at.Index, table.Qualified)
+		if at := s.tx.View.Place(table.Group).Store; at != nil && slices.ContainsFunc(s.tx.Participants(), func(p *txn.Participant) bool { return p.Writer }) {
+			s.hot.queue.Overtook(s.tx.Context(), at.Index, table.Qualified)
 		}
 	}
 }
@@ -33,7 +34,7 @@ func (r *request) disturbsFirst() bool {
 // disturb follows a statement that a deferred one would have kept waiting, and makes those fail instead.
 func (s *session) disturb(r *request) {
 	note := func(rel *catalog.Relation, names ...string) {
-		at := s.view.Place(rel.Group).Store
+		at := s.tx.View.Place(rel.Group).Store
 		if at == nil || !s.stores.First().Last().State.Watched {
 			return
 		}

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -37,7 +38,7 @@ type sequenceValues struct {
 
 // draw is a statement that may have drawn from sequences, whose values are not yet read back.
 type draw struct {
-	at       *participant // nil if the statement was deferred
+	at       *txn.Participant // nil if the statement was deferred
 	plan     *analyze.Plan
 	doubtful bool // if it drew nothing, the participant's lastval is older than another's
 }
@@ -56,35 +57,35 @@ func drawsUnseen(plan *analyze.Plan) bool {
 }
 
 // queueSequenceReset goes ahead of a statement.
-func (s *session) queueSequenceReset(p *participant, r *request) {
+func (s *session) queueSequenceReset(p *txn.Participant, r *request) {
 	if !draws(r.Plan) && !r.LastValue || r.NoTransaction {
 		return
 	}
 	// A lastval that has been read back must not be read again, after another store has drawn a later one.
 	overtaken := (r.State.Lastval || r.State.FreeSQL) && s.tx.lastDrew != p
-	if p.noted = false; !p.ownsSequences || p.readBack && !r.LastValue || overtaken {
-		if p.ownsSequences && slices.ContainsFunc(s.tx.draws, func(d draw) bool { return d.at == p }) {
+	if s.notes(p).noted = false; !s.notes(p).ownsSequences || s.notes(p).readBack && !r.LastValue || overtaken {
+		if s.notes(p).ownsSequences && slices.ContainsFunc(s.tx.draws, func(d draw) bool { return d.at == p }) {
 			s.missPending()
 		}
-		if p.noted = s.keepsCache(p, r); p.noted {
-			p.conn.QueueSilent(new(aboutSequences(`SELECT cleave.note_drawn($1, $2)`, r.Plan)))
+		if s.notes(p).noted = s.keepsCache(p, r); s.notes(p).noted {
+			p.Conn().QueueSilent(new(aboutSequences(`SELECT cleave.note_drawn($1, $2)`, r.Plan)))
 		} else {
-			p.conn.QueueSilent(&wire.Query{SQL: "DISCARD SEQUENCES"})
-			p.conn.CachedSince = time.Time{}
+			p.Conn().QueueSilent(&wire.Query{SQL: "DISCARD SEQUENCES"})
+			p.Conn().CachedSince = time.Time{}
 		}
-		p.ownsSequences, p.readBack = !p.noted, false
+		s.notes(p).ownsSequences, s.notes(p).readBack = !s.notes(p).noted, false
 	}
-	if p.conn.CachedSince.IsZero() && s.drawsCached(r.Plan) {
-		p.conn.CachedSince = time.Now()
+	if p.Conn().CachedSince.IsZero() && s.drawsCached(r.Plan) {
+		p.Conn().CachedSince = time.Now()
 	}
 	s.sequences.set = s.sequences.set || r.State.SetsSequences
 	s.noteDraw(p, r.Plan)
 }
 
 // keepsCache says whether a statement can run on what the participant's connection remembers of sequences.
-func (s *session) keepsCache(p *participant, r *request) bool {
+func (s *session) keepsCache(p *txn.Participant, r *request) bool {
 	l := &r.State
-	if !p.conn.CachedSince.After(s.sequences.since) || s.sequences.set || r.LastValue || l.Lastval || l.SetsSequences || l.FreeSQL ||
+	if !p.Conn().CachedSince.After(s.sequences.since) || s.sequences.set || r.LastValue || l.Lastval || l.SetsSequences || l.FreeSQL ||
 		r.Commits || r.Kind == analyze.CopyIn || r.Kind == analyze.Declare || r.portal.MaxRows > 0 {
 		return false
 	}
@@ -94,10 +95,10 @@ func (s *session) keepsCache(p *participant, r *request) bool {
 
 func (s *session) drawsCached(plan *analyze.Plan) bool {
 	cached := func(rel *catalog.Relation) bool { return rel.Cached }
-	return slices.ContainsFunc(plan.Sequences, cached) || plan.Opaque && slices.ContainsFunc(s.view.Catalog.Relations, cached)
+	return slices.ContainsFunc(plan.Sequences, cached) || plan.Opaque && slices.ContainsFunc(s.tx.View.Catalog.Relations, cached)
 }
 
-func (s *session) noteDraw(p *participant, plan *analyze.Plan) {
+func (s *session) noteDraw(p *txn.Participant, plan *analyze.Plan) {
 	if !draws(plan) {
 		return
 	}
@@ -120,7 +121,7 @@ func (s *session) asksForSequences() bool {
 // readsBackAtOnce says whether a statement's pipeline should end with drawnQuery.
 func (s *session) readsBackAtOnce(r *request) bool {
 	return draws(r.Plan) && r.Kind != analyze.CopyIn && !r.NoTransaction &&
-		(r.ranAt.noted || r.alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || s.asksForSequences())
+		(s.notes(r.ranAt).noted || r.alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || s.asksForSequences())
 }
 
 func drawnQuery(plan *analyze.Plan) wire.Query {
@@ -145,11 +146,11 @@ func (s *session) keepDrawn(r wire.Result) {
 }
 
 func (s *session) storeDrawn(d draw, r wire.Result) {
-	d.at.readBack = true
+	s.notes(d.at).readBack = true
 	v, last := &s.sequences, []byte(nil)
 	for _, row := range r.Rows { // lastval comes first
 		if len(row[0]) == 0 {
-			last, v.last, v.role, v.schema = row[1], "", s.env.role, s.schemaStamp()
+			last, v.last, v.role, v.schema = row[1], "", s.env.role, s.tx.SchemaStamp()
 			v.put(lastValue, string(last))
 			continue
 		}
@@ -167,7 +168,7 @@ func (s *session) storeDrawn(d draw, r wire.Result) {
 
 // sequenceKey is a sequence's OID in the first store, or its name if the catalog lacks it.
 func (s *session) sequenceKey(plan *analyze.Plan, name string) string {
-	for _, known := range [][]*catalog.Relation{plan.Sequences, s.view.Catalog.Relations} {
+	for _, known := range [][]*catalog.Relation{plan.Sequences, s.tx.View.Catalog.Relations} {
 		if i := slices.IndexFunc(known, func(rel *catalog.Relation) bool { return rel.Qualified == name }); i >= 0 {
 			return keyOf(known[i])
 		}
@@ -222,11 +223,11 @@ func (s *session) miss(plan *analyze.Plan) {
 func (s *session) readBackDraws() error {
 	for ; len(s.tx.draws) > 0; s.tx.draws = s.tx.draws[1:] {
 		d := s.tx.draws[0]
-		if d.at == nil || !d.at.ownsSequences {
+		if d.at == nil || !s.notes(d.at).ownsSequences {
 			s.miss(d.plan)
 			continue
 		}
-		results, err := s.exec(d.at, drawnQuery(d.plan))
+		results, err := s.tx.Exec(d.at, drawnQuery(d.plan))
 		if err != nil {
 			return err
 		}

@@ -9,6 +9,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/store"
 )
 
@@ -27,9 +28,9 @@ func mentions(r *request, what *regexp.Regexp) bool {
 }
 
 // forgetDeallocated comes before and after a statement, whose dynamic SQL may drop the router's prepared statements.
-func forgetDeallocated(p *participant, r *request) {
+func forgetDeallocated(p *txn.Participant, r *request) {
 	if r.State.Deallocates || r.State.FreeSQL && mentions(r, deallocation) {
-		p.conn.ForgetPrepared()
+		p.Conn().ForgetPrepared()
 	}
 }
 
@@ -65,7 +66,7 @@ func (s *session) leftoversQuery(r *request) wire.Query {
 		return wire.Query{SQL: temporary + `cleave.holds_cursor(), false, 0, false`}
 	case len(r.Writes) > 0 && !r.State.FreeSQL && !passesLock(r):
 		return wire.Query{SQL: temporary + roles + `false`}
-	case r.ranAt.store.Index == 0:
+	case r.ranAt.Store.Index == 0:
 		return wire.Text(temporary+roles+`cleave.holds_lock($1)`, routersLock)
 	}
 	return wire.Text(temporary+roles+`cleave.holds_foreign_lock($1)`, routersLock)
@@ -76,16 +77,16 @@ func (s *session) takeLeftovers(r *request, row [][]byte) error {
 	p := r.ranAt
 	temporary, cursor, statement, locks := isTrue(row[0]), isTrue(row[2]), isTrue(row[3]), isTrue(row[5])
 	switch { // closing the connection lets go of what would outlast the transaction
-	case locks && p.store.Index != 0:
-		p.conn.Close()
-		return errHiddenLock(p.store)
+	case locks && p.Store.Index != 0:
+		p.Conn().Close()
+		return errHiddenLock(p.Store)
 	case statement:
-		p.conn.Close()
+		p.Conn().Close()
 		return sqlstate.Errorf(sqlstate.Unsupported, "a router does not take PREPARE in dynamic SQL without its DEALLOCATE; send it by itself")
 	}
-	if temporary || cursor || locks || s.pinned[p.store] != nil {
+	if temporary || cursor || locks || s.pinned[p.Store] != nil {
 		s.pin(p)
-		p.mustDecide, p.locker = p.mustDecide || temporary || cursor, p.locker || locks
+		p.MustDecide, p.Locker = p.MustDecide || temporary || cursor, p.Locker || locks
 		s.pins.locked = s.pins.locked || locks
 	}
 	if err := s.takeRoleWrites(p, string(row[4])); err != nil || string(row[1]) != "on" {
@@ -94,59 +95,59 @@ func (s *session) takeLeftovers(r *request, row [][]byte) error {
 	return s.replayHidden(p)
 }
 
-func (s *session) takeRoleWrites(p *participant, writes string) error {
+func (s *session) takeRoleWrites(p *txn.Participant, writes string) error {
 	switch {
-	case writes == "0" || writes == p.roleWrites:
+	case writes == "0" || writes == s.notes(p).roleWrites:
 		return nil
-	case len(s.view.Seeded) > 1:
+	case len(s.tx.View.Seeded) > 1:
 		return errHiddenRoles()
 	}
-	_, err := s.exec(p, s.noteRoles())
+	_, err := s.tx.Exec(p, s.noteRoles())
 	return err
 }
 
 func isTrue(value []byte) bool { return string(value) == "t" }
 
 // residueQueries are for a participant whose transaction has ended.
-func residueQueries(p *participant) []wire.Query {
-	if !p.settings.opaque {
+func (s *session) residueQueries(p *txn.Participant) []wire.Query {
+	if !s.notes(p).settings.opaque {
 		return nil
 	}
 	return []wire.Query{
 		wire.Text(`SELECT cleave.holds_statement() OR cleave.holds_cursor() OR pg_catalog.pg_my_temp_schema() <> 0
-			OR CASE WHEN $1 THEN cleave.holds_lock($2) ELSE false END`, strconv.FormatBool(p.settings.unread), routersLock),
+			OR CASE WHEN $1 THEN cleave.holds_lock($2) ELSE false END`, strconv.FormatBool(s.notes(p).settings.unread), routersLock),
 		wire.Text(`SELECT pg_catalog.pg_listening_channels()`),
 	}
 }
 
 // takeResidue takes the results of residueQueries. The router listens for the session, in place of the connection.
-func (s *session) takeResidue(p *participant, results []wire.Result) {
-	if p.settings.opaque = false; len(results) == 0 {
+func (s *session) takeResidue(p *txn.Participant, results []wire.Result) {
+	if s.notes(p).settings.opaque = false; len(results) == 0 {
 		return
 	}
 	for _, row := range results[1].Rows {
 		s.tx.log = append(s.tx.log, logged{subscription: &subscription{string(row[0]), true}})
 	}
-	p.settings.spoilt = isTrue(results[0].Rows[0][0]) && !p.conn.Pinned()
+	s.notes(p).settings.spoilt = isTrue(results[0].Rows[0][0]) && !p.Conn().Pinned()
 	if results[1].Rows != nil {
-		if _, err := p.conn.Exec(context.Background(), wire.Query{SQL: `UNLISTEN *`}); err != nil {
-			p.settings.spoilt = true
+		if _, err := p.Conn().Exec(context.Background(), wire.Query{SQL: `UNLISTEN *`}); err != nil {
+			s.notes(p).settings.spoilt = true
 		}
 	}
 }
 
 // noteRoleWrites follows DDL, whose changes to roles have reached every store.
 func (s *session) noteRoleWrites(stores []*store.Store) error {
-	if _, err := s.exec(s.tx.participant(stores[0]), s.noteRoles()); err != nil {
+	if _, err := s.tx.Exec(s.tx.Participant(stores[0]), s.noteRoles()); err != nil {
 		return err
 	}
 	for i := 0; i < len(stores) && len(stores) > 1; i++ {
-		p := s.tx.participant(stores[i])
-		results, err := s.exec(p, wire.Query{SQL: `SELECT cleave.role_writes()`})
+		p := s.tx.Participant(stores[i])
+		results, err := s.tx.Exec(p, wire.Query{SQL: `SELECT cleave.role_writes()`})
 		if err != nil {
 			return err
 		}
-		p.roleWrites = string(results[0].Rows[0][0])
+		s.notes(p).roleWrites = string(results[0].Rows[0][0])
 	}
 	return nil
 }

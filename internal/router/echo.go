@@ -45,7 +45,7 @@ type model struct {
 
 // canEcho returns the key of the session's models.
 func (s *session) canEcho(at *store.Store, sc *script) (key modelKey, ok bool) {
-	if sc.echoes.Echo == nil || s.tx.hasWritten(at) || !s.tx.deferral.any() {
+	if sc.echoes.Echo == nil || s.tx.HasWritten(at) || !s.tx.deferral.any() {
 		return key, false
 	}
 	settings, err := s.rehearsalSettings()
@@ -60,10 +60,10 @@ func (s *session) echo(r *request, at *store.Store, sc *script, ids []int64) []s
 	key, ok := s.canEcho(at, sc)
 	found, _ := sc.echoes.models.Load(key)
 	m, known := found.(*model)
-	if !ok || !known || m.began.Before(s.tx.started) {
+	if !ok || !known || m.began.Before(s.tx.Started) {
 		return nil
 	}
-	if time.Since(m.began) > time.Since(s.tx.started)/2 && m.renewed.CompareAndSwap(false, true) { // before it is too old for anyone
+	if time.Since(m.began) > time.Since(s.tx.Started)/2 && m.renewed.CompareAndSwap(false, true) { // before it is too old for anyone
 		return nil
 	}
 	rows := sc.echoes.Rows(m.rows, &m.query, &r.hot.query, s.tx.clock.now, ids)

@@ -8,6 +8,8 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/reply"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 )
 
@@ -40,11 +42,11 @@ type portal struct {
 	name        string
 	statement   *statement
 	query       wire.Query
-	message     []byte       // that query points into
-	describe    bool         // a Describe waits to go with the Execute
-	participant *participant // where it has run
-	tag         string       // once it has run to its end
-	savepoint   int          // the number of the transaction's last one, when it was bound
+	message     []byte           // that query points into
+	describe    bool             // a Describe waits to go with the Execute
+	participant *txn.Participant // where it has run
+	tag         string           // once it has run to its end
+	savepoint   int              // the number of the transaction's last one, when it was bound
 }
 
 func readParse(f *wire.Fields) *statement {
@@ -83,11 +85,11 @@ func (s *session) parse(f *wire.Fields) error {
 // plan brings a statement's analysis up to date with the catalog and the search_path.
 func (s *session) plan(st *statement) error {
 	var err error
-	if s.view, err = s.tracker.Current(s.ctx); err != nil {
+	if s.tx.View, err = s.tracker.Current(s.tx.Context()); err != nil {
 		return err
 	}
-	if st.analyzer != s.view.Analyzer || st.Plan != nil && !slices.Equal(st.Path, s.env.path) {
-		if err := st.analyze(s.view.Analyzer, s.env.path); err != nil { // it outlasts the transaction's own schema
+	if st.analyzer != s.tx.View.Analyzer || st.Plan != nil && !slices.Equal(st.Path, s.env.path) {
+		if err := st.analyze(s.tx.View.Analyzer, s.env.path); err != nil { // it outlasts the transaction's own schema
 			return err
 		}
 	}
@@ -222,7 +224,7 @@ func (s *session) describe(f *wire.Fields) error {
 		}
 		if err == nil {
 			s.out.Message('t', st.description.params)
-			st.description.sendRows(&s.out, nil)
+			st.description.sendRows(&s.out.Buffer, nil)
 		}
 		return err
 	}
@@ -240,7 +242,7 @@ func (s *session) describe(f *wire.Fields) error {
 	if err := s.describeStatement(p.statement); err != nil {
 		return err
 	}
-	p.statement.description.sendRows(&s.out, p.query.ResultFormats)
+	p.statement.description.sendRows(&s.out.Buffer, p.query.ResultFormats)
 	return nil
 }
 
@@ -363,12 +365,12 @@ func (s *session) closeObject(f *wire.Fields) error {
 }
 
 func (s *session) closePortal(p *portal) {
-	if p.participant != nil && p.participant.conn != nil {
-		p.participant.conn.QueueClosePortal(p.storeName())
+	if p.participant != nil && p.participant.Conn() != nil {
+		p.participant.Conn().QueueClosePortal(p.storeName())
 	}
 	delete(s.portals, p.name)
 	p.statement, p.participant, p.tag, p.describe = nil, nil, "", false
-	if cap(p.message) > flushAt {
+	if cap(p.message) > reply.FlushAt {
 		p.message = nil
 	}
 }

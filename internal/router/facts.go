@@ -25,8 +25,8 @@ func (s *session) supplyFacts(r *request) error {
 	if !r.State.Facts && r.State.HiddenFact == "" || !runsQuery(r) {
 		return nil
 	}
-	s.surveyOwners()
-	if len(s.view.Owners) > 1 && (r.State.HiddenFact != "" || r.Kind == analyze.DDL) {
+	s.tx.SurveyOwners()
+	if len(s.tx.View.Owners) > 1 && (r.State.HiddenFact != "" || r.Kind == analyze.DDL) {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "a function, view or CREATE ... AS would get sizes or statistics from one store only")
 		e.Detail = r.State.HiddenFact
 		e.Hint = "Send its query by itself, or as INSERT ... SELECT. A function may ask for the size of a table that it names."
@@ -43,7 +43,7 @@ func (s *session) supplyFacts(r *request) error {
 	if len(homes) == 1 {
 		from.home = homes[0]
 	}
-	return s.rewriteTree(r, func(tree *pg.Node) (bool, error) { return overlay.Rewrite(tree, r.Path, s.view.Catalog, from) })
+	return s.rewriteTree(r, func(tree *pg.Node) (bool, error) { return overlay.Rewrite(tree, r.Path, s.tx.View.Catalog, from) })
 }
 
 // factSources implements overlay.Sources, on the transaction's own connections.
@@ -54,13 +54,13 @@ type factSources struct {
 }
 
 func (f *factSources) Owners(sql string, table *catalog.Relation) (answers []string, err error) {
-	tables := f.s.view.Catalog.Relations
+	tables := f.s.tx.View.Catalog.Relations
 	if table != nil {
 		tables = slices.DeleteFunc(slices.Clone(tables), func(rel *catalog.Relation) bool { return rel.Root != table.Root })
 	}
 	names := map[*store.Store][]string{}
 	for _, rel := range tables {
-		at, err := f.s.owner(rel.Root, false)
+		at, err := f.s.tx.Locate(rel.Root, false)
 		if err != nil {
 			return nil, err
 		}
@@ -79,11 +79,11 @@ func (f *factSources) Owners(sql string, table *catalog.Relation) (answers []str
 }
 
 func (f *factSources) Running(sql string) (answers []string, err error) {
-	for _, at := range f.s.view.Owners {
+	for _, at := range f.s.tx.View.Owners {
 		if at.Index == 0 {
 			continue
 		}
-		if _, down := at.AwaitBriefly(f.s.ctx); down != nil {
+		if _, down := at.AwaitBriefly(f.s.tx.Context()); down != nil {
 			continue
 		}
 		if answers, err = f.ask(answers, at, sql, strconv.Itoa(at.Index)); err != nil {
@@ -104,11 +104,11 @@ func (f *factSources) Home(sql, relation string) (string, error) {
 
 // ask appends a store's answer, unless that is null.
 func (f *factSources) ask(answers []string, at *store.Store, sql, param string) ([]string, error) {
-	p := f.s.tx.participant(at)
-	if err := f.s.beforeSnapshot(p); err != nil {
+	p := f.s.tx.Participant(at)
+	if err := f.s.tx.BeforeSnapshot(p); err != nil {
 		return nil, err
 	}
-	results, err := f.s.exec(p, wire.Text(sql, param))
+	results, err := f.s.tx.Exec(p, wire.Text(sql, param))
 	if err != nil || results[0].Rows[0][0] == nil {
 		return answers, err
 	}

@@ -8,7 +8,6 @@ import (
 
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/view"
 	"cleave/internal/sql/catalog"
@@ -20,7 +19,7 @@ import (
 func (s *session) readyForFlip(place view.Place) {
 	follower, err := s.stores.Get(place.Peer)
 	if err == nil && s.pools.Reserve(place.Store, follower, s.login) && follower.Index > 0 {
-		go s.oids.Get(s.life, follower, s.schemaStamp()) //nolint:errcheck // the first use would try again
+		go s.oids.Get(s.life, follower, s.tx.SchemaStamp()) //nolint:errcheck // the first use would try again
 	}
 }
 
@@ -34,23 +33,11 @@ func (r *Router) readyForFlips(pools *pool.Pools, owner *store.Store, login auth
 	}
 }
 
-// requireNotEvicted fails a transaction that a flip has stopped waiting for.
-func (s *session) requireNotEvicted(entered ...entry) error {
-	for _, e := range entered {
-		if v := s.tracker.Latest(); v.Place(e.group).Evictions != e.evictions {
-			err := sqlstate.Errorf(sqlstate.Retry, "the transaction was rolled back because it kept group %s from changing stores", v.Catalog.Groups[e.group])
-			err.Hint = "Nothing was applied. Run the transaction again."
-			return err
-		}
-	}
-	return nil
-}
-
 // warmFollower has a moving table's other store parse a rehearsal, every few seconds. It does not wait.
 func (s *session) warmFollower(table *catalog.Relation, sc *script, q wire.Query) {
 	const every, connections = 3, pipelinesAtOnce + 2
 	now, last := time.Now().Unix(), sc.warmed.Load()
-	peer := s.view.Place(table.Group).Peer
+	peer := s.tx.View.Place(table.Group).Peer
 	if peer == "" || now < last+every || !sc.warmed.CompareAndSwap(last, now) {
 		return
 	}
@@ -59,7 +46,7 @@ func (s *session) warmFollower(table *catalog.Relation, sc *script, q wire.Query
 	if err != nil || unknown != nil || !follower.Last().Valid() {
 		return
 	}
-	login, setUp := s.login, wire.Text(beginRehearsals, s.view.Epochs)
+	login, setUp := s.login, wire.Text(beginRehearsals, s.tx.View.Epochs)
 	go func() {
 		_ = s.consult(follower, func(ctx context.Context, conn *pgxpool.Conn) error { // it may yet lack indexes, so none is kept
 			_, err := shape.LoadTable(ctx, conn, table, peer)

@@ -12,6 +12,7 @@ import (
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 )
 
 // runDeferred runs statements on the transaction's own connections, in their order.
@@ -25,7 +26,7 @@ func (s *session) runDeferred(items []*deferred) error {
 		for n < len(items) && items[n].at == items[0].at {
 			n++
 		}
-		if err := s.runDeferredAt(s.tx.participant(items[0].at), items[:n]); err != nil {
+		if err := s.runDeferredAt(s.tx.Participant(items[0].at), items[:n]); err != nil {
 			return d.doom(err)
 		}
 		items = items[n:]
@@ -33,7 +34,7 @@ func (s *session) runDeferred(items []*deferred) error {
 	if len(s.tx.savepoints()) == 0 {
 		d.items = slices.DeleteFunc(d.items, func(item *deferred) bool { return item.ran })
 	}
-	s.revealed(nil)
+	s.tx.Revealed(nil)
 	return d.doom(answeredEarly(s.checkKeys()))
 }
 
@@ -47,7 +48,7 @@ func answeredEarly(err error) error {
 }
 
 // runDeferredAt runs statements in one pipeline.
-func (s *session) runDeferredAt(p *participant, items []*deferred) error {
+func (s *session) runDeferredAt(p *txn.Participant, items []*deferred) error {
 	var queries, checks []wire.Query
 	for _, item := range items {
 		r, err := s.requestFor(item)
@@ -61,13 +62,13 @@ func (s *session) runDeferredAt(p *participant, items []*deferred) error {
 			checks = append(checks, check)
 		}
 	}
-	if err := cmp.Or(s.passBarrier(p), s.connect(p)); err != nil {
+	if err := cmp.Or(s.tx.PassBarrier(p), s.tx.Connect(p)); err != nil {
 		return err
 	}
-	if run := s.tx.deferral.seenIn(p.store).Run; run != 0 && run != p.conn.Primary.Run() {
-		return errOtherwise("Store " + p.store.Name + " has lost the primary that gave the transaction an id.")
+	if run := s.tx.deferral.seenIn(p.Store).Run; run != 0 && run != p.Conn().Primary.Run() {
+		return errOtherwise("Store " + p.Store.Name + " has lost the primary that gave the transaction an id.")
 	}
-	results, err := s.exec(p, append(queries, checks...)...)
+	results, err := s.tx.Exec(p, append(queries, checks...)...)
 	for i, result := range results[:min(len(results), len(items))] {
 		if item := items[i]; item.hole {
 			s.fillHole(item, result.Rows, result.Tag)
@@ -88,7 +89,7 @@ func (s *session) runDeferredAt(p *participant, items []*deferred) error {
 
 // requestFor returns a statement that has a deferred one's effect, ready to run.
 func (s *session) requestFor(item *deferred) (*request, error) {
-	r := &request{Statement: item.request.Statement, query: item.request.query, alone: s.tx.alone}
+	r := &request{Statement: item.request.Statement, query: item.request.query, alone: s.tx.Alone}
 	if !item.isUpdate() {
 		r.query = item.insertQuery()
 		found, err := s.analyze(r.query.SQL)
@@ -105,14 +106,14 @@ func (s *session) requestFor(item *deferred) (*request, error) {
 
 // drawNow gives an insert its hidden ids ahead of running it, so that it has the same ones if it must run again.
 func (s *session) drawNow(item *deferred) error {
-	p, queries := s.tx.participant(item.at), []wire.Query{enterQuery(item.table.Group)}
+	p, queries := s.tx.Participant(item.at), []wire.Query{txn.EnterQuery(item.table.Group)}
 	for _, row := range item.rows {
 		for _, slot := range row.hidden {
 			queries = append(queries, wire.Text(`SELECT cleave.draw($1, $2::pg_catalog.text::pg_catalog.regclass)`, s.token, slot.Sequence.Qualified))
 		}
 	}
-	results, err := s.exec(p, queries...)
-	if p.drew = true; err != nil {
+	results, err := s.tx.Exec(p, queries...)
+	if p.Drew = true; err != nil {
 		return answeredEarly(err)
 	}
 	for _, row := range item.rows {

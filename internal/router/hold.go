@@ -33,7 +33,7 @@ func (s *session) askQueue(stores []*store.Store, r *batch.Request, specs ...*ba
 	for i, at := range stores {
 		indexes[i] = at.Index
 	}
-	ctx := s.ctx
+	ctx := s.tx.Context()
 	if limit := s.env.timeouts.lock; limit > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, max(limit, minLockTimeout), errLockTimeout)
@@ -83,7 +83,7 @@ func (s *session) holdSole(item *deferred) (bool, error) {
 // takeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
 func (s *session) takeTurn(r *request) error {
 	if r.disturbsFirst() {
-		r.alone, s.tx.alone = false, false
+		r.alone, s.tx.Alone = false, false
 	}
 	u, d := &r.hot, &s.tx.deferral
 	if u.template == nil || u.Kind == shape.Insert || u.Kind == shape.Read || !u.exact {
@@ -101,7 +101,7 @@ func (s *session) takeTurn(r *request) error {
 		!slices.ContainsFunc(u.rows, func(row string) bool { return !slices.Contains(d.held, row) }) {
 		return nil
 	}
-	at, err := s.owner(u.Table, true) // it must not hold the row while it waits for a flip
+	at, err := s.tx.Locate(u.Table, true) // it must not hold the row while it waits for a flip
 	if err != nil {
 		return err
 	}

@@ -33,20 +33,21 @@ func (s *session) fillHole(item *deferred, rows [][][]byte, tag string) {
 		messages.Row(row)
 	}
 	messages.Strings('C', tag)
-	s.out, item.hole, item.tag = slices.Insert(s.out, item.mark, messages...), false, tag
+	s.out.Insert(item.mark, messages)
+	item.hole, item.tag = false, tag
 	items := s.tx.deferral.items
 	for _, later := range items[slices.Index(items, item)+1:] {
-		later.mark += len(messages)
+		later.mark.Shift(messages)
 	}
 }
 
 // retract takes back a statement's answer with all that follows, unless the client has been sent it.
 func (s *session) retract(item *deferred) bool {
-	if item.flushes != s.flushes || item.mark > len(s.out) || len(s.tx.savepoints()) > 0 && !item.hole {
+	if len(s.tx.savepoints()) > 0 && !item.hole || !s.out.Retract(item.mark) {
 		return false
 	}
 	d := &s.tx.deferral
-	s.out, s.outputCut, d.items = s.out[:item.mark], true, d.items[:slices.Index(d.items, item)]
+	s.outputCut, d.items = true, d.items[:slices.Index(d.items, item)]
 	return true
 }
 

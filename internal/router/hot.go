@@ -41,8 +41,9 @@ func (r *Router) startHotRows(pools *pool.Pools) {
 		h.studying = append(h.studying, make(chan struct{}, 1))
 	}
 	h.heat = hot.NewHeat()
+	committer, barrier := r.transactions.ForBatches()
 	h.service = batch.NewService(batch.Cluster{
-		Stores: r.stores, Committer: r.committer, Barrier: r.barrier, Pools: pools, Token: r.token,
+		Stores: r.stores, Committer: committer, Barrier: barrier, Pools: pools, Token: r.token,
 		Using: func(at *store.Store, login auth.Login) { r.readyForFlips(pools, at, login) },
 		Picture: func() batch.Picture {
 			v := r.tracker.Latest()

@@ -35,11 +35,11 @@ const indexesSQL = `
 // changeIndexes runs such a statement, or REINDEX, on one table.
 func (s *session) changeIndexes(r *request, rebuilds bool) (string, error) {
 	table := r.Writes[0].Root
-	owner, err := s.owner(table, false)
+	owner, err := s.tx.Locate(table, false)
 	if err != nil {
 		return "", err
 	}
-	stores := s.view.Seeded
+	stores := s.tx.View.Seeded
 	others := slices.DeleteFunc(slices.Clone(stores), func(at *store.Store) bool { return at == owner })
 	slices.Reverse(others)
 	before, err := s.indexes(owner, table.Qualified)
@@ -127,7 +127,7 @@ func (s *session) failEverywhere(stores []*store.Store, table string, indexes ma
 	if _, err := stores[0].Last().Pool.Exec(ctx, `UPDATE cleave.catalog SET version = version + 1`); err != nil {
 		return err
 	}
-	s.announceSchema()
+	s.tx.AnnounceSchema()
 	return nil
 }
 

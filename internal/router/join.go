@@ -13,6 +13,7 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -51,10 +52,10 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 	if errors.Is(err, errMoved) {
 		return s.run(r)
 	}
-	s.revealed(nil)
+	s.tx.Revealed(nil)
 	for _, p := range a.participants {
-		if !p.begun && !r.alone && err == nil {
-			s.release(p)
+		if !p.Begun() && !r.alone && err == nil {
+			s.tx.Release(p)
 		}
 	}
 	return tag, err
@@ -68,7 +69,7 @@ func (s *session) onlyAnswers(r *request) bool {
 func (a *across) run(r *request) (tag string, err error) {
 	s := a.s
 	defer a.memory.Release()
-	home, query, err := a.rewrite(cmp.Or(s.tx.analyzer, s.view.Analyzer), r)
+	home, query, err := a.rewrite(cmp.Or(s.tx.analyzer, s.tx.View.Analyzer), r)
 	if err != nil {
 		return "", err
 	}
@@ -77,7 +78,7 @@ func (a *across) run(r *request) (tag string, err error) {
 	rewritten := *r
 	rewritten.query, r.ranAt = query, p
 	evaluate := func() (string, error) {
-		if s.noteUse(p, r); a.loose && !p.begun {
+		if s.noteUse(p, r); a.loose && !p.Begun() {
 			return s.runAlone(p, &rewritten)
 		}
 		return s.runInside(p, &rewritten)
@@ -89,7 +90,7 @@ func (a *across) run(r *request) (tag string, err error) {
 		tag, err = evaluate()
 	default: // its triggers and constraints read after the cut
 		tag, err = s.watching(p, r, func() (string, error) {
-			if err := s.awaitWindows(p, r); err != nil {
+			if err := s.tx.AwaitBarrier(p, r.Plan); err != nil {
 				return "", err
 			}
 			return evaluate()
@@ -104,8 +105,8 @@ func (a *across) run(r *request) (tag string, err error) {
 // across is one statement's use of several stores. It implements join.Stores.
 type across struct {
 	s            *session
-	participants map[int]*participant // by the index of the store
-	owners       map[int]int          // the index of each group's store
+	participants map[int]*txn.Participant // by the index of the store
+	owners       map[int]int              // the index of each group's store
 	epochs       map[int]int64
 	tables       []xact.Table // that it reads
 	reads        []*catalog.Relation
@@ -117,17 +118,17 @@ type across struct {
 }
 
 func (s *session) newAcross(homes []*store.Store, r *request) (*across, error) {
-	a := &across{s: s, participants: map[int]*participant{}, owners: map[int]int{}, epochs: map[int]int64{}, reads: r.Reads}
+	a := &across{s: s, participants: map[int]*txn.Participant{}, owners: map[int]int{}, epochs: map[int]int64{}, reads: r.Reads}
 	a.memory.Memory = s.joinMemory
 	for i, rel := range slices.Concat(r.Reads, r.Writes, r.Locks, r.Sequences) {
-		at, err := s.owner(rel, false)
+		at, err := s.tx.Locate(rel, false)
 		if err != nil {
 			return nil, err
 		}
 		if !slices.Contains(homes, at) {
 			homes = append(homes, at)
 		}
-		a.owners[rel.Group], a.epochs[rel.Group] = at.Index, s.view.Place(rel.Group).Epoch
+		a.owners[rel.Group], a.epochs[rel.Group] = at.Index, s.tx.View.Place(rel.Group).Epoch
 		if i < len(r.Reads) {
 			a.tables = append(a.tables, xact.Table{Store: at, Name: rel.Qualified})
 		}
@@ -138,8 +139,8 @@ func (s *session) newAcross(homes []*store.Store, r *request) (*across, error) {
 	// Connections are taken in one order, and before commits are held for the cut.
 	slices.SortFunc(homes, func(x, y *store.Store) int { return x.Index - y.Index })
 	for _, at := range homes {
-		a.participants[at.Index] = s.tx.participant(at)
-		if err := s.connect(a.participants[at.Index]); err != nil {
+		a.participants[at.Index] = s.tx.Participant(at)
+		if err := s.tx.Connect(a.participants[at.Index]); err != nil {
 			return nil, err
 		}
 	}
@@ -165,17 +166,17 @@ func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire
 	if runsInFirst(r.Plan) {
 		request.Home = s.stores.First().Index
 	}
-	if tx.frozen == nil && !tx.keepsSnapshot() && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 {
+	if tx.Frozen == nil && !tx.KeepsSnapshot() && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 {
 		first := request
 		first.Optimistic, a.mayLoosen = a, r.alone && s.onlyAnswers(r)
-		if home, query, err = join.Rewrite(s.ctx, first); !errors.Is(err, join.ErrNeedsCut) {
+		if home, query, err = join.Rewrite(s.tx.Context(), first); !errors.Is(err, join.ErrNeedsCut) {
 			return home, query, err
 		}
 		err, a.loose = nil, false
 	}
 	switch {
-	case tx.frozen != nil:
-	case r.alone && (tx.isolation == repeatableRead || !r.MayWrite && !r.Advisory && len(r.Locks) == 0):
+	case tx.Frozen != nil:
+	case r.alone && (tx.Isolation == txn.RepeatableRead || !r.MayWrite && !r.Advisory && len(r.Locks) == 0):
 		err = a.takeSnapshots()
 	default:
 		request.Cut = a.cut
@@ -183,30 +184,30 @@ func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire
 	if err != nil {
 		return 0, query, err
 	}
-	return join.Rewrite(s.ctx, request)
+	return join.Rewrite(s.tx.Context(), request)
 }
 
 // takeSnapshots makes a statement that is a whole transaction REPEATABLE READ, which it cannot tell from READ
 // COMMITTED. Its home can then read its own tables as of the cut.
 func (a *across) takeSnapshots() error {
 	s := a.s
-	s.tx.begin = "BEGIN ISOLATION LEVEL REPEATABLE READ"
-	var participants []*participant
+	s.tx.Begin = "BEGIN ISOLATION LEVEL REPEATABLE READ"
+	var participants []*txn.Participant
 	for _, p := range a.participants {
 		participants = append(participants, p)
 	}
-	err := a.cut(s.ctx, func(context.Context) error { return s.snapshotAnew(participants) })
+	err := a.cut(s.tx.Context(), func(context.Context) error { return s.tx.SnapshotAnew(participants) })
 	if errors.Is(err, errMoved) {
 		for _, p := range participants {
-			s.drop(p)
+			s.tx.Drop(p)
 		}
-		s.tx.begin = "BEGIN"
+		s.tx.Begin = "BEGIN"
 	}
 	return err
 }
 
 func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) error {
-	if err := a.s.cutter.Do(ctx, a.tables, snapshot); err != nil {
+	if err := a.s.tx.Cut(ctx, a.tables, snapshot); err != nil {
 		return err
 	}
 	return a.confirmOwners()
@@ -214,11 +215,11 @@ func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) 
 
 func (a *across) confirmOwners() error {
 	for _, rel := range a.reads {
-		at, err := a.s.owner(rel, false)
+		at, err := a.s.tx.Locate(rel, false)
 		if err != nil {
 			return err
 		}
-		if at.Index != a.owners[rel.Group] || a.s.view.Place(rel.Group).Epoch != a.epochs[rel.Group] {
+		if at.Index != a.owners[rel.Group] || a.s.tx.View.Place(rel.Group).Epoch != a.epochs[rel.Group] {
 			return errMoved
 		}
 	}
@@ -229,36 +230,33 @@ func (a *across) owner(rel *catalog.Relation) int { return a.owners[rel.Group] }
 
 func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.Result, error) {
 	s, p := a.s, a.participants[at]
-	if a.proof == nil && (!a.loose || p.begun) { // a proof only follows up, and leaves the session to the statement beside it
-		return s.exec(p, queries...)
+	if a.proof == nil && (!a.loose || p.Begun()) { // a proof only follows up, and leaves the session to the statement beside it
+		return s.tx.Exec(p, queries...)
 	}
-	if err := s.connect(p); err != nil {
-		return nil, err
-	}
-	if err := s.queueEpochs(p); err != nil {
+	if err := s.tx.OpenAlone(p); err != nil {
 		return nil, err
 	}
 	for i := range queries {
-		p.conn.Queue(&queries[i])
+		p.Conn().Queue(&queries[i])
 	}
-	return s.send(p, nil)
+	return s.tx.Send(p, nil)
 }
 
 func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, error) {
 	p := a.participants[at]
-	if err := a.s.open(p); err != nil {
+	if err := a.s.tx.Open(p); err != nil {
 		return nil, err
 	}
 	q.Once = true
-	p.conn.QueueDescribe(&q)
+	p.Conn().QueueDescribe(&q)
 	var d description
-	if _, err := a.s.send(p, &d); err != nil {
+	if _, err := a.s.tx.Send(p, &d); err != nil {
 		return nil, err
 	}
 	var types pgproto3.ParameterDescription
 	err := types.Decode(d.params)
-	for i := 0; i < len(types.ParameterOIDs) && p.conn.Translator != nil; i++ {
-		types.ParameterOIDs[i] = p.conn.Translator.ToStore(types.ParameterOIDs[i])
+	for i := 0; i < len(types.ParameterOIDs) && p.Conn().Translator != nil; i++ {
+		types.ParameterOIDs[i] = p.Conn().Translator.ToStore(types.ParameterOIDs[i])
 	}
 	return types.ParameterOIDs, err
 }

@@ -11,6 +11,8 @@ import (
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/reply"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -20,7 +22,6 @@ import (
 type foreignKeys struct {
 	enforcer *foreignkey.Enforcer // nil until it is needed
 	checked  bool                 // a check has gone to a store since afterKeyChecks
-	catalog  *catalog.Catalog     // its own, once it has added a key between stores
 	late     bool                 // a deferred trigger may write a key as the transaction commits
 	catches  bool                 // and may have a handler for its violation
 }
@@ -69,17 +70,17 @@ func (s *session) checkKeysAfter(r *request) error {
 	}
 	s.watchLateWrites(r.Plan)
 	if s.tx.keys.enforcer != nil || r.HiddenTiming {
-		if err := s.enforcer().Ran(s.ctx, r.Plan); err != nil {
+		if err := s.enforcer().Ran(s.tx.Context(), r.Plan); err != nil {
 			return err
 		}
 	}
 	return s.checkKeys()
 }
 
-// withoutRows takes back what a write has returned since sent, if its keys have failed it. PostgreSQL checks them first.
-func (s *session) withoutRows(r *request, sent, flushes int, err error) error {
-	if err != nil && s.flushes == flushes && r.Kind >= analyze.Insert && r.Kind <= analyze.Merge {
-		s.out = appendNotices(s.out[:sent], slices.Clone(s.out[sent:]))
+// withoutRows takes back what a write has returned since start, if its keys have failed it. PostgreSQL checks them first.
+func (s *session) withoutRows(r *request, start reply.Mark, err error) error {
+	if err != nil && r.Kind >= analyze.Insert && r.Kind <= analyze.Merge {
+		s.out.RetractRows(start)
 	}
 	return err
 }
@@ -87,7 +88,7 @@ func (s *session) withoutRows(r *request, sent, flushes int, err error) error {
 // explainViolation follows a statement that has failed, perhaps only because a cascade to another store had yet to run.
 func (s *session) explainViolation(r *request, err error) error {
 	if e := s.tx.keys.enforcer; e != nil && r.Notes {
-		err = e.OrphanBefore(s.ctx, err)
+		err = e.OrphanBefore(s.tx.Context(), err)
 	}
 	if !r.Notes || len(r.Changes) == 0 {
 		return err
@@ -98,7 +99,7 @@ func (s *session) explainViolation(r *request, err error) error {
 func (s *session) watchLateWrites(plan *analyze.Plan) {
 	tables := plan.Writes
 	if plan.Opaque {
-		tables = s.view.Catalog.Relations
+		tables = s.tx.View.Catalog.Relations
 	}
 	s.tx.keys.late = s.tx.keys.late || plan.Notes && slices.ContainsFunc(tables, hasDeferrableTrigger)
 	s.tx.keys.catches = s.tx.keys.catches || s.tx.keys.late && plan.Catches
@@ -111,14 +112,14 @@ func hasDeferrableTrigger(rel *catalog.Relation) bool {
 
 func (s *session) checkKeys() error {
 	if e := s.tx.keys.enforcer; e != nil && e.Pending() {
-		return s.afterKeyChecks(e.AfterStatement(s.ctx))
+		return s.afterKeyChecks(e.AfterStatement(s.tx.Context()))
 	}
 	return nil
 }
 
 // isStale says whether a table comes from an older catalog than the one that the stores are told of.
 func (s *session) isStale(table *catalog.Relation) bool {
-	return s.view.Catalog.Relation(table.OID) != table
+	return s.tx.View.Catalog.Relation(table.OID) != table
 }
 
 // checkKeysToCommit comes before any participant is prepared or committed.
@@ -133,12 +134,12 @@ func (s *session) checkKeysToCommit() error {
 		if err := s.runEverywhere(logged{query: wire.Query{SQL: "SET CONSTRAINTS ALL IMMEDIATE"}}); err != nil {
 			return err
 		}
-		if err := s.enforcer().Ran(s.ctx, &analyze.Plan{Catches: s.tx.keys.catches}); err != nil {
+		if err := s.enforcer().Ran(s.tx.Context(), &analyze.Plan{Catches: s.tx.keys.catches}); err != nil {
 			return err
 		}
 	}
 	if e := s.tx.keys.enforcer; e != nil && (e.Pending() || e.Deferred()) {
-		return s.afterKeyChecks(e.BeforeCommit(s.ctx))
+		return s.afterKeyChecks(e.BeforeCommit(s.tx.Context()))
 	}
 	return nil
 }
@@ -147,14 +148,14 @@ func (s *session) checkKeysToCommit() error {
 func (s *session) afterKeyChecks(err error) error {
 	if s.tx.keys.checked {
 		s.tx.keys.checked = false
-		s.revealed(nil)
+		s.tx.Revealed(nil)
 	}
 	if sqlstate.Of(err) == sqlstate.StaleEpoch {
 		return sqlstate.Errorf(sqlstate.Retry, "a table moved while its foreign key was being checked")
 	}
-	for _, p := range s.tx.participants {
-		if err == nil && s.writesCrossed(p) {
-			s.startBarrier(p)
+	for _, p := range s.tx.Participants() {
+		if err == nil && s.tx.WritesCrossed(p) {
+			s.tx.StartBarrier(p)
 		}
 	}
 	return err
@@ -166,67 +167,67 @@ func (s *session) constraintsSet(r *request) error {
 	if err != nil {
 		return err
 	}
-	return s.afterKeyChecks(s.enforcer().SetConstraints(s.ctx, tree.GetConstraintsSetStmt(), r.Path))
+	return s.afterKeyChecks(s.enforcer().SetConstraints(s.tx.Context(), tree.GetConstraintsSetStmt(), r.Path))
 }
 
 // keyTx is a session's transaction as a foreignkey.Tx.
 type keyTx struct{ *session }
 
-func (k keyTx) Catalog() *catalog.Catalog { return cmp.Or(k.tx.keys.catalog, k.view.Catalog) }
+func (k keyTx) Catalog() *catalog.Catalog { return cmp.Or(k.tx.OwnCatalog(), k.tx.View.Catalog) }
 
 func (k keyTx) Client() foreignkey.Client {
 	return foreignkey.Client{Login: k.login, Settings: k.settings}
 }
 
-func (k keyTx) RepeatableRead() bool { return k.tx.keepsSnapshot() }
+func (k keyTx) RepeatableRead() bool { return k.tx.KeepsSnapshot() }
 
 func (k keyTx) Owner(_ context.Context, table *catalog.Relation) (*store.Store, error) {
 	k.tx.keys.checked = true
-	return k.owner(table, false)
+	return k.tx.Locate(table, false)
 }
 
 func (k keyTx) Wrote(at *store.Store) bool {
-	return slices.ContainsFunc(k.tx.participants, func(p *participant) bool { return p.store == at && p.writer })
+	return slices.ContainsFunc(k.tx.Participants(), func(p *txn.Participant) bool { return p.Store == at && p.Writer })
 }
 
 func (k keyTx) Routine(f *catalog.Function) *analyze.Plan {
-	return k.view.Analyzer.Routine(f, k.env.path)
+	return k.tx.View.Analyzer.Routine(f, k.env.path)
 }
 
 func (k keyTx) Barrier(ctx context.Context, at *store.Store, table *catalog.Relation) error {
-	return k.barrier.Wait(ctx, at, []string{table.Root.Qualified})
+	return k.tx.AwaitBarrierAt(ctx, at, []string{table.Root.Qualified})
 }
 
 func (k keyTx) Exec(ctx context.Context, table *catalog.Relation, access foreignkey.Access, queries ...wire.Query) ([]wire.Result, error) {
 	k.tx.keys.checked = true
-	at, err := k.owner(table, access != foreignkey.Read)
+	at, err := k.tx.Locate(table, access != foreignkey.Read)
 	if err != nil {
 		return nil, err
 	}
-	p := k.tx.participant(at)
-	if k.RepeatableRead() && !p.begun { // its one snapshot is about to be taken
+	p := k.tx.Participant(at)
+	if k.RepeatableRead() && !p.Begun() { // its one snapshot is about to be taken
 		if err := k.Barrier(ctx, at, table); err != nil {
 			return nil, err
 		}
 	}
 	if access == foreignkey.Read {
-		return k.exec(p, queries...)
+		return k.tx.Exec(p, queries...)
 	}
-	p.locker = true
-	enter := enterQuery(table.Group)
+	p.Locker = true
+	enter := txn.EnterQuery(table.Group)
 	queries = append([]wire.Query{enter}, queries...)
 	if access == foreignkey.Lock {
-		return k.exec(p, queries...)
+		return k.tx.Exec(p, queries...)
 	}
 	return nil, k.cascade(p, table, access, queries)
 }
 
 // cascade runs a foreign key's action as if it were a statement of the client's, with all that it can reach.
-func (s *session) cascade(p *participant, table *catalog.Relation, access foreignkey.Access, queries []wire.Query) error {
-	if at := s.tx.serialAt; at != nil && at != p.store {
-		return sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot cascade from store %s to %s in store %s", at.Name, table, p.store.Name)
+func (s *session) cascade(p *txn.Participant, table *catalog.Relation, access foreignkey.Access, queries []wire.Query) error {
+	if at := s.tx.SerialAt; at != nil && at != p.Store {
+		return sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot cascade from store %s to %s in store %s", at.Name, table, p.Store.Name)
 	}
-	like, err := s.view.Analyzer.Get(cascadeLike(table, access), s.env.path)
+	like, err := s.tx.View.Analyzer.Get(cascadeLike(table, access), s.env.path)
 	if err != nil {
 		return err
 	}
@@ -238,23 +239,23 @@ func (s *session) cascade(p *participant, table *catalog.Relation, access foreig
 	if len(homes) > 1 {
 		return sqlstate.Errorf(sqlstate.Unsupported, "a cascade to %s fires triggers that use both store %s and store %s", table, homes[0].Name, homes[1].Name)
 	}
-	if err := s.awaitWindows(p, r); err != nil {
+	if err := s.tx.AwaitBarrier(p, r.Plan); err != nil {
 		return err
 	}
 	s.noteUse(p, r)
 	s.watchLateWrites(r.Plan)
-	if err := s.open(p); err != nil {
+	if err := s.tx.Open(p); err != nil {
 		return err
 	}
 	s.queueBeforeUses(p, r)
 	for i := range queries {
-		p.conn.QueueSilent(&queries[i])
+		p.Conn().QueueSilent(&queries[i])
 	}
 	s.queueAfterUses(p, r)
-	if _, err = s.send(p, &s.relay); err != nil {
+	if _, err = s.tx.Send(p, &s.relay); err != nil {
 		return err
 	}
-	return s.enforcer().Ran(s.ctx, r.Plan)
+	return s.enforcer().Ran(s.tx.Context(), r.Plan)
 }
 
 // cascadeLike returns a statement that can do all that an action on the table can.

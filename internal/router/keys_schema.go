@@ -19,15 +19,15 @@ func (s *session) planKeyChange(r *request) (*foreignkey.SchemaChange, error) {
 	if err != nil {
 		return nil, err
 	}
-	current := s.view.Catalog
-	if s.tx.changedSchema && len(s.view.Seeded) > 1 && foreignkey.MayConcernKeys(tree) {
+	current := s.tx.View.Catalog
+	if s.tx.ChangedSchema && len(s.tx.View.Seeded) > 1 && foreignkey.MayConcernKeys(tree) {
 		if current, err = s.catalogInTransaction(); err != nil {
 			return nil, err
 		}
 	}
 	change, err := foreignkey.PlanSchemaChange(r.SQL, tree, foreignkey.Layout{
 		Catalog: current, Path: r.Path, Token: s.token,
-		Settled: func(group int) bool { p := s.view.Place(group); return p.Store == s.stores.First() && p.Peer == "" },
+		Settled: func(group int) bool { p := s.tx.View.Place(group); return p.Store == s.stores.First() && p.Peer == "" },
 	})
 	if err == nil && change.SQL != r.SQL {
 		r.query = wire.Query{SQL: change.SQL, Once: true}
@@ -36,18 +36,16 @@ func (s *session) planKeyChange(r *request) (*foreignkey.SchemaChange, error) {
 }
 
 // finishKeyChange validates the keys that DDL has made, and lets the rest of the transaction write their tables.
-func (s *session) finishKeyChange(change *foreignkey.SchemaChange) (err error) {
-	if err := s.enforcer().Validate(s.ctx, change); err != nil || !change.AddedKeys() && s.tx.keys.catalog == nil {
+func (s *session) finishKeyChange(change *foreignkey.SchemaChange) error {
+	if err := s.enforcer().Validate(s.tx.Context(), change); err != nil || !change.AddedKeys() && s.tx.OwnCatalog() == nil {
 		return err
 	}
-	keys := &s.tx.keys
-	if keys.catalog, err = s.catalogInTransaction(); err != nil {
+	own, err := s.catalogInTransaction()
+	if err != nil {
 		return err
 	}
-	keys.late = true // the plans of its statements do not know the new keys
-	for _, p := range s.tx.participants {
-		p.stamp = 0 // queueEpochs tells the stores
-	}
+	s.tx.UseCatalog(own)
+	s.tx.keys.late = true // the plans of its statements do not know the new keys
 	return nil
 }
 
@@ -60,16 +58,16 @@ func (s *session) truncateAcross(homes []*store.Store, r *request) (tag string, 
 			return "", err
 		}
 		share.portal.Describe = r.portal.Describe && i == 0
-		p := s.tx.participant(at)
+		p := s.tx.Participant(at)
 		for _, rel := range r.Writes {
-			if s.view.Place(rel.Group).Store == at {
-				p.noteWrite(rel.Qualified)
+			if s.tx.View.Place(rel.Group).Store == at {
+				p.NoteWrite(rel.Qualified)
 			}
 		}
 		if r.Opaque {
-			p.noteWrite(store.AllTables)
+			p.NoteWrite(store.AllTables)
 		}
-		if _, err := s.exec(p, s.broadcasting()); err != nil {
+		if _, err := s.tx.Exec(p, s.broadcasting()); err != nil {
 			return "", err
 		}
 		if tag, err = s.runInside(p, &share); sqlstate.Of(err) == sqlstate.StaleEpoch && s.keepsCopy(at, r) {
@@ -80,7 +78,7 @@ func (s *session) truncateAcross(homes []*store.Store, r *request) (tag string, 
 			return "", err
 		}
 		// RESTART IDENTITY revives the sequences of placeholders.
-		if _, err := s.exec(p, wire.Query{SQL: `SELECT cleave.reconcile()`}, wire.Query{SQL: `SET LOCAL cleave.ddl = ''`}); err != nil {
+		if _, err := s.tx.Exec(p, wire.Query{SQL: `SELECT cleave.reconcile()`}, wire.Query{SQL: `SET LOCAL cleave.ddl = ''`}); err != nil {
 			return "", err
 		}
 		if r.ranAt = p; r.SessionState && i < len(homes)-1 { // what its triggers have left; afterStatement looks in the last store
@@ -94,7 +92,7 @@ func (s *session) truncateAcross(homes []*store.Store, r *request) (tag string, 
 
 // keepsCopy says whether a store follows the owner of a table that the statement writes.
 func (s *session) keepsCopy(at *store.Store, r *request) bool {
-	return slices.ContainsFunc(r.Writes, func(rel *catalog.Relation) bool { return s.view.Place(rel.Group).Peer == at.Name })
+	return slices.ContainsFunc(r.Writes, func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Peer == at.Name })
 }
 
 // truncateShare returns the statement without the tables that a store neither owns nor needs.
@@ -105,7 +103,7 @@ func (s *session) truncateShare(at *store.Store, r *request) (wire.Query, error)
 	}
 	resolve := func(n *pg.Node) *catalog.Relation {
 		name := n.GetRangeVar()
-		if rel := s.view.Catalog.Lookup(r.Path, name.Schemaname, name.Relname); rel != nil {
+		if rel := s.tx.View.Catalog.Lookup(r.Path, name.Schemaname, name.Relname); rel != nil {
 			return rel.Root
 		}
 		return &catalog.Relation{}
@@ -113,7 +111,7 @@ func (s *session) truncateShare(at *store.Store, r *request) (wire.Query, error)
 	stmt := tree.GetTruncateStmt()
 	var needed []*catalog.Relation
 	for _, n := range stmt.Relations {
-		if rel := resolve(n); s.view.Place(rel.Group).Store == at {
+		if rel := resolve(n); s.tx.View.Place(rel.Group).Store == at {
 			needed = append(needed, rel)
 		}
 	}
@@ -126,7 +124,7 @@ func (s *session) truncateShare(at *store.Store, r *request) (wire.Query, error)
 	}
 	stmt.Relations = slices.DeleteFunc(stmt.Relations, func(n *pg.Node) bool {
 		rel := resolve(n)
-		return s.view.Place(rel.Group).Store != at && !slices.Contains(needed, rel)
+		return s.tx.View.Place(rel.Group).Store != at && !slices.Contains(needed, rel)
 	})
 	if len(stmt.Relations) == 0 {
 		return wire.Query{}, sqlstate.Errorf(sqlstate.Unsupported, "a trigger on TRUNCATE cannot use a table of store %s", at.Name)

@@ -97,7 +97,7 @@ func (s *session) awaitClient() error {
 			return err
 		}
 		if pending != nil {
-			if err := s.flush(); err != nil {
+			if err := s.out.Flush(); err != nil {
 				return err
 			}
 			continue

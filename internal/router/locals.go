@@ -37,7 +37,7 @@ func isInert(name string) bool {
 
 // trySetLocally answers SET LOCAL or set_config of inert settings. It returns "" if a store must.
 func (s *session) trySetLocally(r *request) (string, error) {
-	if r.Kind == analyze.Set && !r.Local || r.alone || s.tx.state != explicit || r.portal.MaxRows > 0 || s.tx.keepsSnapshot() ||
+	if r.Kind == analyze.Set && !r.Local || r.alone || s.tx.state != explicit || r.portal.MaxRows > 0 || s.tx.KeepsSnapshot() ||
 		s.env.reported["client_encoding"] != "UTF8" || len(s.pinned) > 0 {
 		return "", nil
 	}
@@ -54,9 +54,9 @@ func (s *session) trySetLocally(r *request) (string, error) {
 	row, fields := make([][]byte, len(names)), make([]pgproto3.FieldDescription, len(names))
 	for i, name := range names {
 		s.define(name)
-		for _, p := range s.tx.participants {
-			if p.conn != nil && isCustom(name) {
-				p.conn.MayDefine(name)
+		for _, p := range s.tx.Participants() {
+			if p.Conn() != nil && isCustom(name) {
+				p.Conn().MayDefine(name)
 			}
 		}
 		// Unlike set_config, SET takes no snapshot, so SET TRANSACTION may still follow it.
@@ -64,7 +64,7 @@ func (s *session) trySetLocally(r *request) (string, error) {
 		s.tx.record(logged{query: wire.Query{SQL: set, Once: true}, locals: []string{name}, value: &values[i]}, nil)
 		row[i] = append([]byte{}, values[i]...)
 	}
-	s.tx.setLocally = true
+	s.tx.SetLocally = true
 	s.setEnv(&e)
 	if r.Kind == analyze.Set {
 		s.noRows(r)
@@ -77,7 +77,7 @@ func (s *session) trySetLocally(r *request) (string, error) {
 		s.out.Encode(&pgproto3.RowDescription{Fields: fields})
 	}
 	s.out.Row(row)
-	s.tx.queried = true
+	s.tx.Queried = true
 	return "SELECT 1", nil
 }
 
@@ -115,9 +115,9 @@ func (s *session) takesAnyValue(name string) bool {
 		found, _ = s.hot.prefixes.LoadOrStore(prefix, &lazy[bool]{})
 	}
 	free, err := found.(*lazy[bool]).get(func() (free bool, _ error) { //nolint:forcetypeassert // the map holds nothing else
-		db, err := s.anyStore().Pool(s.ctx)
+		db, err := s.tracker.AnyStore().Pool(s.tx.Context())
 		if err == nil {
-			err = db.QueryRow(s.ctx, `SELECT NOT EXISTS (SELECT FROM pg_settings WHERE starts_with(name, $1 || '.'))
+			err = db.QueryRow(s.tx.Context(), `SELECT NOT EXISTS (SELECT FROM pg_settings WHERE starts_with(name, $1 || '.'))
 				AND NOT EXISTS (SELECT FROM pg_available_extensions WHERE name = $1) AND $1 <> 'auto_explain'`, prefix).Scan(&free)
 		}
 		return free, err
@@ -202,14 +202,14 @@ func plainValue(n *pg.Node, q *wire.Query, takesNumbers bool) (string, bool) {
 
 // endLocals follows a commit, ahead of keepSettings.
 func (s *session) endLocals() {
-	if s.tx.setLocally {
+	if s.tx.SetLocally {
 		s.setEnv(s.tx.env)
 	}
 }
 
 // hasPlainSettings says whether the transaction has done nothing to its settings but give named ones values until it ends.
 func (s *session) hasPlainSettings() bool {
-	return !s.tx.settingsLast && !slices.ContainsFunc(s.tx.log, func(l logged) bool {
+	return !s.tx.SettingsLast && !slices.ContainsFunc(s.tx.log, func(l logged) bool {
 		return l.savepoint == "" && (l.locals == nil || slices.ContainsFunc(l.locals, func(name string) bool {
 			return strings.HasPrefix(name, "transaction") || strings.HasPrefix(name, "cleave.") || name == "session_replication_role"
 		}))
@@ -230,7 +230,7 @@ func (s *session) localSettings() (values map[string]string, err error) {
 			}
 			// A later entry has the same name if it has changed it, so its present value is all that matters.
 			if _, known := s.tx.shown[name]; !known {
-				results, err := s.exec(s.tx.participant(s.nearestStore()), wire.Text(`SELECT pg_catalog.current_setting($1)`, name))
+				results, err := s.tx.Exec(s.tx.Participant(s.nearestStore()), wire.Text(`SELECT pg_catalog.current_setting($1)`, name))
 				if err != nil {
 					return nil, err
 				}

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 )
 
@@ -29,14 +30,14 @@ func (s *session) lockAcross(r *request) (string, error) {
 			return "", err
 		}
 	}
-	s.revealed(nil)
+	s.tx.Revealed(nil)
 	s.noRows(r)
 	return "LOCK TABLE", nil
 }
 
 // lockOne locks a table, or a view in each store that has one of its tables.
-func (s *session) lockOne(sql string, path []string) (last *participant, _ error) {
-	statements, err := cmp.Or(s.tx.analyzer, s.view.Analyzer).Get(sql, path)
+func (s *session) lockOne(sql string, path []string) (last *txn.Participant, _ error) {
+	statements, err := cmp.Or(s.tx.analyzer, s.tx.View.Analyzer).Get(sql, path)
 	if err != nil {
 		return nil, err
 	}
@@ -49,11 +50,11 @@ func (s *session) lockOne(sql string, path []string) (last *participant, _ error
 	for _, at := range homes {
 		one.Plan = &analyze.Plan{Kind: analyze.Lock}
 		for _, rel := range all {
-			if owner, _ := s.owner(rel, true); owner == at { // route has entered its group, so this cannot fail
+			if owner, _ := s.tx.Locate(rel, true); owner == at { // route has entered its group, so this cannot fail
 				one.Locks = append(one.Locks, rel)
 			}
 		}
-		last = s.tx.participant(at)
+		last = s.tx.Participant(at)
 		s.noteUse(last, one)
 		if _, err := s.runInside(last, one); err != nil {
 			return nil, err

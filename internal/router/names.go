@@ -10,6 +10,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store/pool"
@@ -43,24 +44,24 @@ func (s *session) define(name string) {
 }
 
 // noteObscure comes before a statement that may change settings.
-func (s *session) noteObscure(p *participant, r *request) {
+func (s *session) noteObscure(p *txn.Participant, r *request) {
 	if l := &r.State; l.HidesSetting && (l.ObscuresSetting || len(r.Reads)+len(r.Writes) > 0) {
-		p.settings.obscure = true
+		s.notes(p).settings.obscure = true
 	}
 }
 
 // noteCustom tells a participant's connection which custom settings the transaction may have defined there.
-func (s *session) noteCustom(p *participant) {
+func (s *session) noteCustom(p *txn.Participant) {
 	for _, name := range s.settings.Custom() {
-		p.conn.MayDefine(name)
+		p.Conn().MayDefine(name)
 	}
-	for _, name := range p.settings.names {
-		if p.settings.unread && isCustom(name) {
-			p.conn.MayDefine(name)
+	for _, name := range s.notes(p).settings.names {
+		if s.notes(p).settings.unread && isCustom(name) {
+			p.Conn().MayDefine(name)
 		}
 	}
-	if p.settings.obscure {
-		p.conn.MayDefine(obscureMark + strconv.FormatUint(s.custom.tried, 10))
+	if s.notes(p).settings.obscure {
+		p.Conn().MayDefine(obscureMark + strconv.FormatUint(s.custom.tried, 10))
 	}
 }
 
@@ -83,7 +84,7 @@ func namedIn(c *catalog.Catalog, name string) bool {
 // reads says whether a statement may read a custom setting.
 func (s *session) reads(r *request, name string) bool {
 	l := &r.State
-	return readsUnnamed(r) || slices.Contains(l.ReadsSettings, name) || l.AsksSetting && namedIn(s.view.Catalog, name)
+	return readsUnnamed(r) || slices.Contains(l.ReadsSettings, name) || l.AsksSetting && namedIn(s.tx.View.Catalog, name)
 }
 
 var settingRead = regexp.MustCompile(`(?i)current_setting|\bshow\b`)
@@ -119,13 +120,13 @@ func (s *session) settingNames(r *request) []string {
 	text := strings.Join(texts, " ")
 	names := customSetting.FindAllString(text, -1)
 	if r.Kind == analyze.DDL {
-		return append(names, s.view.Catalog.Settings...)
+		return append(names, s.tx.View.Catalog.Settings...)
 	}
 	if !r.State.HidesSetting {
 		return names
 	}
 	s.custom.tried = s.lastSettingName.Load() + 1
-	for _, name := range s.view.Catalog.Settings {
+	for _, name := range s.tx.View.Catalog.Settings {
 		if !strings.HasSuffix(name, ".") {
 			names = append(names, name)
 			continue
@@ -137,10 +138,10 @@ func (s *session) settingNames(r *request) []string {
 	return append(names, s.readSettings.Keys()...)
 }
 
-func (p *participant) noteSettings(names ...string) {
+func (c *changes) note(names ...string) {
 	for _, name := range names {
-		if name = strings.ToLower(name); !isPrivateSetting(name) && !strings.HasSuffix(name, ".") && !slices.Contains(p.settings.names, name) {
-			p.settings.names = append(p.settings.names, name)
+		if name = strings.ToLower(name); !isPrivateSetting(name) && !strings.HasSuffix(name, ".") && !slices.Contains(c.names, name) {
+			c.names = append(c.names, name)
 		}
 	}
 }
@@ -190,8 +191,10 @@ func (s *session) refuseObscure(r *request) error {
 	}
 	s.lastSettingName.Add(1) // it may read a name that no connection has been asked for
 	homes, err := s.route(r.Plan, nil)
-	elsewhere := func(p *participant) bool { return p.settings.obscure && (len(homes) > 1 || p.store != homes[0]) }
-	if err != nil || !s.custom.obscure && !slices.ContainsFunc(s.tx.participants, elsewhere) {
+	elsewhere := func(p *txn.Participant) bool {
+		return s.notes(p).settings.obscure && (len(homes) > 1 || p.Store != homes[0])
+	}
+	if err != nil || !s.custom.obscure && !slices.ContainsFunc(s.tx.Participants(), elsewhere) {
 		return err
 	}
 	e := sqlstate.Errorf(sqlstate.Unsupported, "a function has set a setting under a name that the router cannot tell, and this statement computes a name to read")
@@ -213,9 +216,9 @@ func (s *session) refuseStrays(r *request) error {
 			return s.doomed
 		}
 	}
-	for _, p := range s.tx.participants {
-		if p.conn != nil && p.conn.Stray(s.settings, isRead) != "" {
-			e := sqlstate.Errorf(sqlstate.Retry, "the statement reads a setting that another session had set on the connection to store %s", p.store.Name)
+	for _, p := range s.tx.Participants() {
+		if p.Conn() != nil && p.Conn().Stray(s.settings, isRead) != "" {
+			e := sqlstate.Errorf(sqlstate.Retry, "the statement reads a setting that another session had set on the connection to store %s", p.Store.Name)
 			e.Hint = "Nothing was applied. Run the transaction again, and it will get another connection."
 			return e
 		}
@@ -224,6 +227,6 @@ func (s *session) refuseStrays(r *request) error {
 }
 
 func (s *session) follows(name string) bool {
-	return s.settings.Has(name) || isPrivateSetting(name) || name == barrierSetting || slices.Contains(s.view.Catalog.Settings, name) ||
-		slices.ContainsFunc(s.tx.participants, func(p *participant) bool { return slices.Contains(p.settings.names, name) })
+	return s.settings.Has(name) || isPrivateSetting(name) || name == barrierSetting || slices.Contains(s.tx.View.Catalog.Settings, name) ||
+		slices.ContainsFunc(s.tx.Participants(), func(p *txn.Participant) bool { return slices.Contains(s.notes(p).settings.names, name) })
 }

@@ -12,6 +12,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -38,13 +39,13 @@ const (
 
 // clock is a transaction's time.
 type clock struct {
-	from  *participant // whose now() it is; nil if it is the router's
-	now   []byte       // in binary format, once it is known
-	late  bool         // its client was slow to follow BEGIN
-	read  bool         // a statement has used it, so it can no longer change
-	own   bool         // a statement could see no other store's
-	told  bool         // the other participants need it for their stored code
-	habit *habit       // nil before the first statement
+	from  *txn.Participant // whose now() it is; nil if it is the router's
+	now   []byte           // in binary format, once it is known
+	late  bool             // its client was slow to follow BEGIN
+	read  bool             // a statement has used it, so it can no longer change
+	own   bool             // a statement could see no other store's
+	told  bool             // the other participants need it for their stored code
+	habit *habit           // nil before the first statement
 
 	deferring bool // that statement was rehearsed
 	loose     bool // only deferred statements have read it, and they can still be given another
@@ -75,7 +76,7 @@ func (s *session) timeMemoOf(plan *analyze.Plan) *timeMemo {
 	memo = &timeMemo{habit: &habit{}}
 	memo.rewritten, _ = lru.New[string, string](maxPlanVariants)
 	memo.habit.ownTime.Store(s.stores.First())
-	if s.view.Analyzer.StoresTime() {
+	if s.tx.View.Analyzer.StoresTime() {
 		memo.habit.left.Store(firstGuesses)
 	}
 	if known, ok, _ := s.habits.PeekOrAdd(plan.Shape, memo.habit); ok && known.left.Load() >= memo.habit.left.Load() {
@@ -92,7 +93,7 @@ func (s *session) shareTime(r *request) error {
 	if !runsQuery(r) || r.alone && r.Time.Cascades == nil && r.Kind != analyze.DDL && !s.spreadsWords(r) {
 		return nil
 	}
-	if c.asked = time.Since(s.tx.started); c.habit == nil {
+	if c.asked = time.Since(s.tx.Started); c.habit == nil {
 		if err := s.chooseClock(r); err != nil {
 			return err
 		}
@@ -112,10 +113,10 @@ func (s *session) shareTime(r *request) error {
 		return err
 	}
 	if c.from == nil && c.now == nil {
-		c.from = s.tx.participant(home)
+		c.from = s.tx.Participant(home)
 	}
 	c.read, c.loose = true, false
-	if r.ownTime = c.from != nil && c.from.store == home; r.ownTime && t.Cascades == nil && r.Kind != analyze.DDL && s.runsOnlyAt(r.Plan, home) {
+	if r.ownTime = c.from != nil && c.from.Store == home; r.ownTime && t.Cascades == nil && r.Kind != analyze.DDL && s.runsOnlyAt(r.Plan, home) {
 		return nil
 	}
 	return s.giveTime(r)
@@ -138,24 +139,24 @@ func runsQuery(r *request) bool {
 func (s *session) chooseClock(r *request) error {
 	tx, c := &s.tx, &s.tx.clock
 	c.habit = s.timeMemoOf(r.Plan).habit
-	if c.from != nil && c.from.lost() && len(tx.log) == 0 { // see awaitFirstQuery
-		s.drop(c.from)
+	if c.from != nil && c.from.Lost() && len(tx.log) == 0 { // see awaitFirstQuery
+		s.tx.Drop(c.from)
 	}
 	if c.from != nil {
 		c.habit.left.Add(-min(c.habit.left.Load(), 1))
 		return nil
 	}
 	// A flip could take the statement to another store, whose time it would then read.
-	moving := s.view.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return s.view.Place(rel.Group).Peer != "" })
-	if left := c.habit.left.Load(); (moving || len(s.view.Owners) > 1) && tx.isolation != serializable && (left > firstGuesses || left > 0 && !c.late) {
+	moving := s.tx.View.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Peer != "" })
+	if left := c.habit.left.Load(); (moving || len(s.tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && (left > firstGuesses || left > 0 && !c.late) {
 		c.habit.left.Add(-1)
 		if at := c.habit.ownTime.Load(); at.Last().Valid() && (moving || !s.runsOnlyAt(r.Plan, at)) {
-			c.from = tx.participant(at)
+			c.from = tx.Participant(at)
 			return s.readClock()
 		}
 	}
 	if c.late {
-		c.now = binaryTime(tx.started)
+		c.now = binaryTime(tx.Started)
 	}
 	return nil
 }
@@ -171,11 +172,11 @@ func (s *session) chooseDeferredClock(r *request) error {
 	tx, c := &s.tx, &s.tx.clock
 	c.habit, c.deferring = s.timeMemoOf(r.Plan).habit, true
 	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || c.habit.left.Load() > 0 && c.habit.left.Add(-guess) > -guess
-	if c.from != nil && (c.from.lost() || !needs && len(tx.log) == 0) { // see awaitFirstQuery
-		s.drop(c.from)
+	if c.from != nil && (c.from.Lost() || !needs && len(tx.log) == 0) { // see awaitFirstQuery
+		s.tx.Drop(c.from)
 	}
 	if at := c.habit.ownTime.Load(); c.from == nil && needs && at.Last().Valid() {
-		c.from = tx.participant(at)
+		c.from = tx.Participant(at)
 	}
 	return s.readClock()
 }
@@ -183,14 +184,14 @@ func (s *session) chooseDeferredClock(r *request) error {
 // retime comes before a deferring transaction locks a hot row of the first store, whose triggers see no other time than
 // that store's. It takes that time, if nobody can tell.
 func (s *session) retime(at *store.Store) error {
-	c, p := &s.tx.clock, s.tx.participant(at)
-	if c.habit == nil || at.Index != 0 || c.read && !c.loose || !s.view.Analyzer.StoresTime() {
+	c, p := &s.tx.clock, s.tx.Participant(at)
+	if c.habit == nil || at.Index != 0 || c.read && !c.loose || !s.tx.View.Analyzer.StoresTime() {
 		return nil
 	}
 	if c.retimed = true; c.from == p {
 		return nil
 	}
-	if time.Since(s.tx.started) > lateLimit && !p.begun {
+	if time.Since(s.tx.Started) > lateLimit && !p.Begun() {
 		c.retimed = false
 		return nil
 	}
@@ -215,13 +216,13 @@ func (s *session) awaitFirstQuery() {
 	}
 	c.late = true
 	at := cmp.Or(s.lateFor, s.stores.First())
-	if len(tx.participants) > 0 || s.avoidedFirst && s.lateFor == nil || !at.Last().Valid() ||
-		s.lateFor == nil && !s.view.Analyzer.StoresTime() && s.clientSpeaks(lateLimit/2) {
+	if len(tx.Participants()) > 0 || s.avoidedFirst && s.lateFor == nil || !at.Last().Valid() ||
+		s.lateFor == nil && !s.tx.View.Analyzer.StoresTime() && s.clientSpeaks(lateLimit/2) {
 		return
 	}
-	p := s.tx.participant(at)
-	if _, err := s.exec(p); err != nil {
-		s.drop(p)
+	p := s.tx.Participant(at)
+	if _, err := s.tx.Exec(p); err != nil {
+		s.tx.Drop(p)
 		return
 	}
 	c.from = p
@@ -234,18 +235,18 @@ func (s *session) noteUseOfFirst() {
 	if tx := &s.tx; tx.clock.deferring {
 		s.avoidedFirst = tx.clock.habit.deferring.Load() <= 0
 	} else if tx.state == explicit && tx.last != nil && tx.clock.habit != nil {
-		s.avoidedFirst = tx.last.store.Index != 0 && tx.clock.habit.left.Load() <= 0
+		s.avoidedFirst = tx.last.Store.Index != 0 && tx.clock.habit.left.Load() <= 0
 	}
 }
 
 // startClock notes a transaction's first statement, and says whether its pipeline should end with nowQuery.
-func (s *session) startClock(p *participant, r *request) bool {
+func (s *session) startClock(p *txn.Participant, r *request) bool {
 	c := &s.tx.clock
 	if c.habit == nil || c.now != nil || c.from != nil && c.from != p {
 		return false
 	}
 	c.from = p
-	return takesSnapshot(r.Kind) && c.habit.askedFor.Load()
+	return txn.TakesSnapshot(r.Kind) && c.habit.askedFor.Load()
 }
 
 // mainHome returns the store that runs a statement's functions. For a read of several it is the first, if that is one.
@@ -274,7 +275,7 @@ func (s *session) takeOwnTime(r *request, home *store.Store) error {
 			return err
 		}
 	}
-	if slices.ContainsFunc(t.Cascades, func(rel *catalog.Relation) bool { return s.view.Place(rel.Group).Store == first }) {
+	if slices.ContainsFunc(t.Cascades, func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Store == first }) {
 		s.tx.clock.read = s.tx.clock.read || t.Own
 		return s.takeTimeOf(first)
 	}
@@ -282,13 +283,13 @@ func (s *session) takeOwnTime(r *request, home *store.Store) error {
 }
 
 func (s *session) spellsNoDefaults(r *request) bool {
-	return r.Kind == analyze.Insert && s.tx.changedSchema
+	return r.Kind == analyze.Insert && s.tx.ChangedSchema
 }
 
 func (s *session) takeTimeOf(at *store.Store) error {
-	c, p := &s.tx.clock, s.tx.participant(at)
+	c, p := &s.tx.clock, s.tx.Participant(at)
 	if c.read && c.from != p && c.own {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "the transaction would see one now() in store %s and another in store %s", c.from.store.Name, at.Name)
+		e := sqlstate.Errorf(sqlstate.Unsupported, "the transaction would see one now() in store %s and another in store %s", c.from.Store.Name, at.Name)
 		e.Hint = "Dynamic SQL, DO blocks and rules read their own store's time. Pass now() to them as a value, as with EXECUTE ... USING."
 		return e
 	}
@@ -298,7 +299,7 @@ func (s *session) takeTimeOf(at *store.Store) error {
 	}
 	switch {
 	case c.from == p:
-	case c.read, c.asked > lateLimit && (!p.begun || p.began.Sub(s.tx.started) > lateLimit):
+	case c.read, c.asked > lateLimit && (!p.Begun() || p.Began().Sub(s.tx.Started) > lateLimit):
 		s.lateFor = at
 		e := sqlstate.Errorf(sqlstate.Retry, "the transaction needs the now() of store %s, and began without it", at.Name)
 		e.Hint = "Nothing was applied. Run the transaction again, and it will take its time from that store."
@@ -311,7 +312,7 @@ func (s *session) takeTimeOf(at *store.Store) error {
 }
 
 func (s *session) runsOnlyAt(plan *analyze.Plan, at *store.Store) bool {
-	elsewhere := func(rel *catalog.Relation) bool { return s.view.Place(rel.Group).Store != at }
+	elsewhere := func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Store != at }
 	return !slices.ContainsFunc(plan.Reads, elsewhere) && !slices.ContainsFunc(plan.Writes, elsewhere)
 }
 
@@ -328,15 +329,15 @@ func (s *session) readClock() error {
 	switch from := c.from; {
 	case c.now != nil:
 	case from == nil:
-		c.now = binaryTime(s.tx.started)
+		c.now = binaryTime(s.tx.Started)
 	default:
-		if from.begun {
+		if from.Begun() {
 			c.habit.askedFor.Store(true)
 		}
-		if err := s.beforeSnapshot(from); err != nil {
+		if err := s.tx.BeforeSnapshot(from); err != nil {
 			return err
 		}
-		results, err := s.exec(from, nowQuery)
+		results, err := s.tx.Exec(from, nowQuery)
 		if err != nil {
 			return err
 		}

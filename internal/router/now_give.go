@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/txtime"
 	"cleave/internal/store"
@@ -22,10 +23,10 @@ func (s *session) giveTime(r *request) error {
 	if err := s.readClock(); err != nil {
 		return err
 	}
-	if t.Stored || t.Cascades != nil || s.tx.changedSchema || r.Kind == analyze.DDL {
+	if t.Stored || t.Cascades != nil || s.tx.ChangedSchema || r.Kind == analyze.DDL {
 		c.told = true
-		for _, p := range s.tx.participants { // a rollback to a savepoint, or RESET ALL, may have taken it away
-			p.toldTime = false
+		for _, p := range s.tx.Participants() { // a rollback to a savepoint, or RESET ALL, may have taken it away
+			s.notes(p).toldTime = false
 		}
 	}
 	switch {
@@ -50,7 +51,7 @@ func (s *session) passTime(r *request) error {
 		if sql, err = s.timedSQL(r, q.SQL, txtime.Parameter(len(q.Params)+1)); err != nil {
 			return err
 		}
-		if !s.tx.changedSchema {
+		if !s.tx.ChangedSchema {
 			memo.rewritten.Add(q.SQL, sql)
 		}
 	}
@@ -75,16 +76,16 @@ func (s *session) writeTimeIn(r *request) (err error) {
 }
 
 func (s *session) timedSQL(r *request, sql, now string) (string, error) {
-	if s.tx.changedSchema {
+	if s.tx.ChangedSchema {
 		return txtime.Rewrite(sql, now)
 	}
-	ctx, cancel := context.WithTimeout(s.ctx, store.HoldLimit)
+	ctx, cancel := context.WithTimeout(s.tx.Context(), store.HoldLimit)
 	defer cancel()
-	db, err := s.anyStore().Pool(ctx)
+	db, err := s.tracker.AnyStore().Pool(ctx)
 	if err != nil {
 		return "", err
 	}
-	return txtime.RewriteWithDefaults(ctx, sql, now, r.Path, s.view.Catalog, db)
+	return txtime.RewriteWithDefaults(ctx, sql, now, r.Path, s.tx.View.Catalog, db)
 }
 
 // ddlElsewhere returns DDL as the stores other than the first run it.
@@ -101,17 +102,17 @@ func ddlElsewhere(r *request) (wire.Query, error) {
 }
 
 // queueTime goes ahead of a participant's statements.
-func (s *session) queueTime(p *participant) {
-	if c := &s.tx.clock; c.told && !p.toldTime && c.from != p {
-		p.toldTime = true
-		p.conn.QueueSilent(s.setTime())
+func (s *session) queueTime(p *txn.Participant) {
+	if c := &s.tx.clock; c.told && !s.notes(p).toldTime && c.from != p {
+		s.notes(p).toldTime = true
+		p.Conn().QueueSilent(s.setTime())
 	}
 }
 
 func (s *session) setTime() *wire.Query {
 	now := s.tx.clock.now
 	if now == nil {
-		now = binaryTime(s.tx.started)
+		now = binaryTime(s.tx.Started)
 	}
 	return &wire.Query{
 		SQL: `SELECT cleave.set_time($1, $2)`, Params: [][]byte{[]byte(s.token), now}, ParamFormats: []int16{0, pgtype.BinaryFormatCode},

@@ -22,7 +22,7 @@ func (s *session) translateOIDs(r *request) error {
 	}
 	if l.FirstOnly != "" || l.TableOID || l.OIDs && !l.ReadsCatalog {
 		for _, rel := range r.Reads { // what follows is true only until a flip, which must therefore wait
-			if _, err := s.owner(rel, true); err != nil {
+			if _, err := s.tx.Locate(rel, true); err != nil {
 				return err
 			}
 		}
@@ -41,7 +41,7 @@ func (s *session) translateOIDs(r *request) error {
 	if err != nil || home.Index == 0 {
 		return err
 	}
-	m, err := s.oids.Get(s.ctx, home, s.schemaStamp())
+	m, err := s.oids.Get(s.tx.Context(), home, s.tx.SchemaStamp())
 	if err != nil {
 		return err
 	}
@@ -83,9 +83,9 @@ func refuseCatalogOIDs(r *request) error {
 
 // keepToFirstStore refuses a statement that uses what only the first store has, beside another store's tables.
 func (s *session) keepToFirstStore(r *request, homes []*store.Store) error {
-	for _, p := range s.tx.participants {
-		if r.State.AsksIfWrote && p.writer {
-			homes = append(homes, p.store)
+	for _, p := range s.tx.Participants() {
+		if r.State.AsksIfWrote && p.Writer {
+			homes = append(homes, p.Store)
 		}
 	}
 	for _, at := range homes {
@@ -109,15 +109,15 @@ func (s *session) shareID(r *request, homes []*store.Store) error {
 	const tell = `SELECT cleave.set_transaction_id($1, $2)`
 	r.alone = false
 	if !slices.ContainsFunc(s.tx.log, func(l logged) bool { return l.query.SQL == tell }) {
-		first := s.tx.participant(s.stores.First())
-		if err := s.beforeSnapshot(first); err != nil {
+		first := s.tx.Participant(s.stores.First())
+		if err := s.tx.BeforeSnapshot(first); err != nil {
 			return err
 		}
-		id, err := s.exec(first, wire.Query{SQL: `SELECT pg_catalog.pg_current_xact_id()`})
+		id, err := s.tx.Exec(first, wire.Query{SQL: `SELECT pg_catalog.pg_current_xact_id()`})
 		if err != nil {
 			return err
 		}
-		first.writer = true
+		first.Writer = true
 		s.tx.record(logged{query: wire.Text(tell, s.token, string(id[0].Rows[0][0]))}, first)
 	}
 	return s.rewriteTree(r, func(tree *pg.Node) (changed bool, _ error) {

@@ -9,6 +9,7 @@ import (
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
@@ -26,7 +27,7 @@ func (a *across) Loosen() { a.loose = a.mayLoosen }
 func (a *across) Barrier(tables []*catalog.Relation) (wait func(context.Context) error) {
 	tickets := make([]barrier.Ticket, len(tables))
 	for i, rel := range tables {
-		tickets[i] = a.s.barrier.Start(a.participants[a.owner(rel)].store, []string{rel.Qualified})
+		tickets[i] = a.s.tx.BarrierAt(a.participants[a.owner(rel)].Store, []string{rel.Qualified})
 	}
 	return func(ctx context.Context) error {
 		for _, t := range tickets {
@@ -41,11 +42,11 @@ func (a *across) Barrier(tables []*catalog.Relation) (wait func(context.Context)
 // Confirm goes by the leases: one that runs now shows that its primary has been the true one.
 func (a *across) Confirm(ctx context.Context) error {
 	for _, p := range a.participants {
-		g, err := p.store.AwaitBriefly(ctx)
+		g, err := p.Store.AwaitBriefly(ctx)
 		if err != nil {
 			return err
 		}
-		if g.Primary != p.conn.Primary {
+		if g.Primary != p.Conn().Primary {
 			return &wire.LostError{Cause: store.ErrDeposed.Error()}
 		}
 	}
@@ -55,7 +56,7 @@ func (a *across) Confirm(ctx context.Context) error {
 func (a *across) Nearest() int {
 	nearest := -1
 	for index, p := range a.participants {
-		if nearest < 0 || p.begun {
+		if nearest < 0 || p.Begun() {
 			nearest = index
 		}
 	}
@@ -64,7 +65,7 @@ func (a *across) Nearest() int {
 
 // Overlap leaves out a statement that is a whole transaction and has begun one, as it could not be run again after an error.
 func (a *across) Overlap(proof join.Proof) bool {
-	if !a.mayOverlap || a.mayLoosen && (!a.loose || len(a.s.tx.begun()) > 0) {
+	if !a.mayOverlap || a.mayLoosen && (!a.loose || len(a.s.tx.Begun()) > 0) {
 		return false
 	}
 	a.proof = &proof
@@ -72,7 +73,7 @@ func (a *across) Overlap(proof join.Proof) bool {
 }
 
 // besideProof evaluates the statement while the proof runs, and lets the client have the answer only if that holds.
-func (a *across) besideProof(home *participant, r *request, evaluate func() (string, error)) (string, error) {
+func (a *across) besideProof(home *txn.Participant, r *request, evaluate func() (string, error)) (string, error) {
 	s, proof, proved := a.s, a.proof, make(chan error, 1)
 	defer func() { a.proof = nil }()
 	go func() { proved <- proof.Beside() }()
@@ -86,24 +87,24 @@ func (a *across) besideProof(home *participant, r *request, evaluate func() (str
 		if !proof.Held() {
 			return errDisproved
 		}
-		return a.Confirm(s.ctx)
+		return a.Confirm(s.tx.Context())
 	})
-	sent := len(s.out)
-	r.probe, s.relay.stands = proof.Ahead, func() bool {
+	start := s.out.Mark()
+	r.probe, s.out.Stands = proof.Ahead, func() bool {
 		if proof.Ahead != nil {
 			return false // its result comes with the pipeline's end
 		}
 		if verdict() != nil {
-			s.out = s.out[:sent]
+			s.out.Retract(start)
 		}
 		return verdict() == nil
 	}
 	tag, err := evaluate()
-	if s.relay.stands = nil; verdict() == nil {
+	if s.out.Stands = nil; verdict() == nil {
 		return tag, err
 	}
-	s.out = s.out[:sent]
-	if err != nil && home.begun && errors.Is(verdict(), errDisproved) {
+	s.out.Retract(start)
+	if err != nil && home.Begun() && errors.Is(verdict(), errDisproved) {
 		return "", errSpoilt
 	}
 	return "", verdict()

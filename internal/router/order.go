@@ -26,7 +26,7 @@ func (s *session) serveOrder(role, format string) error {
 	o := order.Order{Role: role, Output: orderOutput{s}, Progress: func(line string) { _ = s.tell(order.ProgressCode, line) }}
 	o.Host, _, _ = net.SplitHostPort(s.client.RemoteAddr().String())
 	s.out.Encode(&pgproto3.ReadyForQuery{TxStatus: 'I'})
-	if err := s.flush(); err != nil {
+	if err := s.out.Flush(); err != nil {
 		return err
 	}
 	kind, body, err := s.in.Next()
@@ -46,7 +46,7 @@ func (s *session) serveOrder(role, format string) error {
 	}
 	s.out.Encode(&pgproto3.ReadyForQuery{TxStatus: 'I'})
 	_ = s.client.SetWriteDeadline(time.Now().Add(drainLimit))
-	_ = s.flush()
+	_ = s.out.Flush()
 	return io.EOF
 }
 
@@ -54,7 +54,7 @@ func (s *session) serveOrder(role, format string) error {
 func (s *session) tell(code, text string) error {
 	s.out.Notice(&pgconn.Notice{Severity: "NOTICE", Code: code, Message: text})
 	_ = s.client.SetWriteDeadline(time.Now().Add(drainLimit))
-	return s.flush()
+	return s.out.Flush()
 }
 
 type orderOutput struct{ *session }

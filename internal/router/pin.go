@@ -10,6 +10,7 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -27,17 +28,17 @@ type pinState struct {
 }
 
 // pin keeps the participant's connection while it holds something of the session.
-func (s *session) pin(p *participant) {
+func (s *session) pin(p *txn.Participant) {
 	if s.pinned == nil {
 		s.pinned = map[*store.Store]*pool.Conn{}
 	}
-	p.conn.Pin()
-	s.pinned[p.store], s.pins.changed = p.conn, true
+	p.Conn().Pin()
+	s.pinned[p.Store], s.pins.changed = p.Conn(), true
 }
 
 func (s *session) unpinAll() {
 	for _, conn := range s.pinned {
-		s.giveBack(conn)
+		s.tx.GiveBack(conn)
 	}
 	s.pinned, s.cursors, s.pins = nil, nil, pinState{}
 }
@@ -54,7 +55,7 @@ func (s *session) checkPinned() error {
 }
 
 // pinFor pins the participant's connection if the statement leaves something of the session there.
-func (s *session) pinFor(p *participant, r *request) {
+func (s *session) pinFor(p *txn.Participant, r *request) {
 	asksPID := r.BackendPID && len(r.Reads)+len(r.Writes)+len(r.Locks) == 0 && !r.SystemCatalog
 	s.pins.toldPID = s.pins.toldPID || asksPID
 	if r.State.Seeds {
@@ -80,13 +81,13 @@ var (
 // noteTemporary learns the names of the temporary relations that a statement has made.
 func (s *session) noteTemporary(r *request) error {
 	first := s.stores.First()
-	if r.Advisory && r.ranAt != nil && r.ranAt.conn != nil {
-		r.ranAt.conn.PastGuards = true
+	if r.Advisory && r.ranAt != nil && r.ranAt.Conn() != nil {
+		r.ranAt.Conn().PastGuards = true
 	}
-	if s.pinned[first] == nil || r.ranAt == nil || r.ranAt.store != first || !r.Temp && !r.Opaque && r.Kind != analyze.DDL {
+	if s.pinned[first] == nil || r.ranAt == nil || r.ranAt.Store != first || !r.Temp && !r.Opaque && r.Kind != analyze.DDL {
 		return nil
 	}
-	results, err := s.exec(r.ranAt, holdingsQuery)
+	results, err := s.tx.Exec(r.ranAt, holdingsQuery)
 	if err != nil {
 		return err
 	}
@@ -126,7 +127,7 @@ func (s *session) unpin(conn *pool.Conn, clean bool) {
 	if clean {
 		conn.Unpin()
 	}
-	s.giveBack(conn)
+	s.tx.GiveBack(conn)
 }
 
 // usesTemporary says whether a statement names one of the session's temporary relations.
@@ -136,11 +137,11 @@ func (s *session) usesTemporary(plan *analyze.Plan) bool {
 
 // refuseShadows refuses a statement that may mean a temporary relation where the router sees a permanent one.
 func (s *session) refuseShadows(r *request) error {
-	if len(s.view.Seeded) < 2 {
+	if len(s.tx.View.Seeded) < 2 {
 		return nil
 	}
 	for _, name := range s.pins.temporary {
-		rel := s.view.Catalog.Lookup(r.Path, "", name)
+		rel := s.tx.View.Catalog.Lookup(r.Path, "", name)
 		if rel == nil || slices.Contains(r.Missing, name) && len(r.Reads)+len(r.Writes) == 0 {
 			continue
 		}

@@ -6,6 +6,7 @@ import (
 
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
@@ -46,12 +47,12 @@ func isPlainRead(p *analyze.Plan) bool {
 }
 
 // convoyFor returns nil if no read can go along with r.
-func (s *session) convoyFor(p *participant, r *request) *convoy {
+func (s *session) convoyFor(p *txn.Participant, r *request) *convoy {
 	if r.next != 'B' && r.next != 'P' || r.portal.MaxRows > 0 || r.rewritten || !isPlainRead(r.Plan) ||
-		s.tx.keepsSnapshot() || s.tx.changedSchema || len(s.pinned) > 0 || s.env.timeouts.statement > 0 {
+		s.tx.KeepsSnapshot() || s.tx.ChangedSchema || len(s.pinned) > 0 || s.env.timeouts.statement > 0 {
 		return nil
 	}
-	c := &convoy{s: s, at: p.store, marks: p.store.Last().State}
+	c := &convoy{s: s, at: p.Store, marks: p.Store.Last().State}
 	unread, unnamed, mixed := wire.Fields{Rest: s.in.Unread()}, s.statements[""], false
 	for {
 		f, ok := s.readFollower(&unread, unnamed, isPlainRead)
@@ -80,7 +81,7 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain fu
 	kind, body := unread.Message()
 	if f.parsed = kind == 'P'; f.parsed {
 		if unnamed = readParse(&body); body.Err() != nil || unnamed.name != "" || wire.NeedsConverting(unnamed.text, s.env.encoding) ||
-			unnamed.analyze(s.view.Analyzer, s.env.path) != nil {
+			unnamed.analyze(s.tx.View.Analyzer, s.env.path) != nil {
 			return f, false
 		}
 		kind, body = unread.Message()
@@ -105,17 +106,17 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain fu
 }
 
 func (s *session) mayFollow(st *statement) bool {
-	return st.analyzer == s.view.Analyzer && slices.Equal(st.Path, s.env.path) &&
-		(st.accepted || st.name == "") && (st.description == nil || st.description.schema == s.schemaStamp())
+	return st.analyzer == s.tx.View.Analyzer && slices.Equal(st.Path, s.env.path) &&
+		(st.accepted || st.name == "") && (st.description == nil || st.description.schema == s.tx.SchemaStamp())
 }
 
 // runConvoy sends the client the answers of r and of its followers, tags included.
-func (s *session) runConvoy(p *participant, r *request, c *convoy) (_ string, err error) {
-	if err := s.awaitWindows(p, r); err != nil {
+func (s *session) runConvoy(p *txn.Participant, r *request, c *convoy) (_ string, err error) {
+	if err := s.tx.AwaitBarrier(p, r.Plan); err != nil {
 		return "", err
 	}
 	s.relay.convoy, r.portal.Tagged = c, true
-	if tx := &s.tx; c.closed && tx.state == implicit && !p.begun && len(tx.participants) == 1 && len(tx.log) == 0 {
+	if tx := &s.tx; c.closed && tx.state == implicit && !p.Begun() && len(tx.Participants()) == 1 && len(tx.log) == 0 {
 		_, err = s.runAlone(p, r)
 	} else {
 		_, err = s.runInside(p, r)
@@ -128,8 +129,8 @@ func (s *session) runConvoy(p *participant, r *request, c *convoy) (_ string, er
 	case c.complete && c.begun < len(c.followers):
 		c.begin()
 	}
-	if c.cut && !isLost(err) { // the fault was in an answer that does not count, and has ended the transaction all the same
-		err = errMarksChanged
+	if c.cut && !txn.IsLost(err) { // the fault was in an answer that does not count, and has ended the transaction all the same
+		err = txn.ErrMarksChanged
 	}
 	return "", err
 }
@@ -145,7 +146,7 @@ func (c *convoy) queue(conn *wire.Conn) {
 func (c *convoy) admit(kind byte) bool {
 	if c.complete && !c.cut {
 		if c.followers[c.begun].needsMarks { // it has taken its snapshot by now
-			g, err := c.at.AwaitBriefly(c.s.ctx)
+			g, err := c.at.AwaitBriefly(c.s.tx.Context())
 			c.cut = err != nil || g.State.Version != c.marks.Version
 		}
 		if !c.cut {
@@ -176,7 +177,7 @@ func (c *convoy) settle(err error) {
 		if i < c.begun-1 || err == nil {
 			r := request{Statement: f.statement.Statement, ranAt: s.tx.last}
 			s.recordStatement(&r)
-			s.noteLearnt(&r)
+			s.tx.NoteLearnt(r.ranAt, r.Plan)
 			s.noteRun(f.statement, nil)
 		} else {
 			s.noteRun(f.statement, err)

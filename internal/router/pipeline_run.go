@@ -11,6 +11,7 @@ import (
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/store"
 )
 
@@ -26,15 +27,15 @@ var (
 
 // runWrites sends the client the answers of r and of the writes that follow it, tags included. If done is false, none has run.
 func (s *session) runWrites(r *request) (tag string, done bool, err error) {
-	entered := len(s.tx.entered)
+	entered := s.tx.Entered()
 	w := s.writesFor(r)
 	if w == nil {
-		s.leaveGroups(entered)
+		s.tx.LeaveGroups(entered)
 		return "", false, nil
 	}
-	s.tx.queried = true
+	s.tx.Queried = true
 	w.markParents()
-	planned, keys := s.view, s.enforcer().Pipeline()
+	planned, keys := s.tx.View, s.enforcer().Pipeline()
 	end := len(w.steps) // of those that have succeeded
 	var failed []*store.Store
 	for i, l := range w.legs {
@@ -42,17 +43,17 @@ func (s *session) runWrites(r *request) (tag string, done bool, err error) {
 		if refusal == nil {
 			continue
 		}
-		passing, refusal := s.diagnose(refusal, []*store.Store{l.store}, planned)
+		passing, refusal := s.tx.Diagnose(refusal, []*store.Store{l.Store}, planned)
 		if passing && w.undo(w.legs[:i+1]) {
-			s.leaveGroups(entered)
+			s.tx.LeaveGroups(entered)
 			return "", false, nil
 		}
-		if _, refused := errors.AsType[*pgconn.PgError](refusal); passing || !refused || s.ctx.Err() != nil || w.revive(l) != nil {
+		if _, refused := errors.AsType[*pgconn.PgError](refusal); passing || !refused || s.tx.Context().Err() != nil || w.revive(l) != nil {
 			return w.answer(0, refusal) // no key can be checked
 		}
-		end, err, failed = stopped, s.explainPlaceholder(l.store, w.steps[stopped].request, refusal), append(failed, l.store)
+		end, err, failed = stopped, s.explainPlaceholder(l.Store, w.steps[stopped].request, refusal), append(failed, l.Store)
 	}
-	if at, orphan := keys.Check(s.ctx, min(end+1, len(w.steps)), failed); orphan != nil {
+	if at, orphan := keys.Check(s.tx.Context(), min(end+1, len(w.steps)), failed); orphan != nil {
 		end, err = at, orphan
 	}
 	if err = s.afterKeyChecks(err); err != nil {
@@ -66,10 +67,10 @@ func (s *session) runWrites(r *request) (tag string, done bool, err error) {
 
 func (w *writes) markParents() {
 	for _, l := range w.legs {
-		l.untouched = w.s.untouched([]*store.Store{l.store})
+		l.untouched = w.s.untouched([]*store.Store{l.Store})
 		for _, table := range l.whole.Writes {
 			for _, key := range table.ForeignKeys {
-				if other := w.legOf(w.s.view.Place(key.Parent.Group).Store); key.StandIn && other != nil {
+				if other := w.legOf(w.s.tx.View.Place(key.Parent.Group).Store); key.StandIn && other != nil {
 					other.parents = true
 				}
 			}
@@ -83,7 +84,7 @@ func (w *writes) undo(legs []*leg) bool {
 		return false
 	}
 	for _, l := range legs {
-		w.s.drop(l.participant)
+		w.s.tx.Drop(l.Participant)
 	}
 	w.s.enforcer().Abandon()
 	return true
@@ -92,30 +93,30 @@ func (w *writes) undo(legs []*leg) bool {
 // revive lets the keys' checks read a store that has refused a statement.
 func (w *writes) revive(l *leg) (err error) {
 	if l.parents {
-		_, err = w.s.exec(l.participant, undoLeg, keepLeg)
+		_, err = w.s.tx.Exec(l.Participant, undoLeg, keepLeg)
 	}
 	return err
 }
 
 // send runs a leg's steps before end. With an error it returns the number of the step that has failed.
 func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
-	s, p, whole := w.s, l.participant, &l.whole
+	s, p, whole := w.s, l.Participant, &l.whole
 	steps := slices.DeleteFunc(slices.Clone(l.steps), func(st *step) bool { return st.number >= end })
 	if len(steps) == 0 {
 		return end, nil
 	}
 	sink := &recorder{s: s, keys: keys, steps: steps}
 	_, err := s.watching(p, whole, func() (string, error) {
-		if err := s.awaitWindows(p, whole); err != nil {
+		if err := s.tx.AwaitBarrier(p, whole.Plan); err != nil {
 			return "", err
 		}
 		s.noteUse(p, whole)
-		if err := s.open(p); err != nil {
+		if err := s.tx.Open(p); err != nil {
 			return "", err
 		}
 		w.queue(l, steps)
 		writePipelines.Inc()
-		results, err := s.send(p, sink)
+		results, err := s.tx.Send(p, sink)
 		if err != nil {
 			return "", err
 		}
@@ -127,36 +128,36 @@ func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 		}
 		return "", nil
 	})
-	if errors.Is(err, errMarksChanged) {
+	if errors.Is(err, txn.ErrMarksChanged) {
 		return steps[0].number, err
 	}
 	return sink.current().number, err
 }
 
 func (w *writes) queue(l *leg, steps []*step) {
-	s, p, whole := w.s, l.participant, &l.whole
+	s, p, whole := w.s, l.Participant, &l.whole
 	s.queueAhead(p, whole)
 	if l.reorder && draws(whole.Plan) {
 		s.tx.draws[len(s.tx.draws)-1].doubtful = true
 	}
 	if l.parents {
-		p.ranAhead++
-		p.conn.QueueSilent(&beforeLeg)
-		p.conn.QueueSilent(&foreignkey.TellAllParents)
+		s.notes(p).ranAhead++
+		p.Conn().QueueSilent(&beforeLeg)
+		p.Conn().QueueSilent(&foreignkey.TellAllParents)
 	}
 	for _, st := range steps {
 		st.ranAt = p
-		p.conn.QueueRelay(&st.query, wire.Portal{Describe: st.portal.Describe, Tagged: true})
+		p.Conn().QueueRelay(&st.query, wire.Portal{Describe: st.portal.Describe, Tagged: true})
 	}
 	if whole.readsTime = s.startClock(p, whole); whole.readsTime {
-		p.conn.Queue(&nowQuery)
+		p.Conn().Queue(&nowQuery)
 	}
 	if whole.readsDrawn = s.readsBackAtOnce(whole); whole.readsDrawn {
-		p.conn.Queue(new(drawnQuery(whole.Plan)))
+		p.Conn().Queue(new(drawnQuery(whole.Plan)))
 	}
 	if l.parents {
-		p.conn.QueueSilent(&foreignkey.TellFewParents)
-		p.conn.QueueSilent(&keepLeg)
+		p.Conn().QueueSilent(&foreignkey.TellFewParents)
+		p.Conn().QueueSilent(&keepLeg)
 	}
 }
 
@@ -168,9 +169,9 @@ func (w *writes) answer(end int, err error) (string, bool, error) {
 			w.begin()
 		}
 		if st.number < end {
-			s.out = append(s.out, st.answer...)
+			s.out.Append(st.answer...)
 		} else {
-			s.out = appendNotices(s.out, st.answer)
+			s.out.AppendNotices(st.answer)
 		}
 	}
 	if first.convoy = &w.convoy; err == nil {
@@ -187,16 +188,6 @@ func (w *writes) answer(end int, err error) (string, bool, error) {
 		}
 	}
 	return "", true, err
-}
-
-// appendNotices appends what a statement that has failed sends ahead of its error.
-func appendNotices(out, answer wire.Buffer) wire.Buffer {
-	for messages := (wire.Fields{Rest: answer}); len(messages.Rest) > 0; {
-		if kind, body := messages.Message(); kind == 'N' || kind == 'T' || kind == 'n' {
-			out.Message(kind, body.Rest)
-		}
-	}
-	return out
 }
 
 // recorder is the wire.Sink that keeps each step's answer.

@@ -8,6 +8,7 @@ import (
 
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -46,7 +47,7 @@ type step struct {
 
 // leg is the statements of one store.
 type leg struct {
-	*participant
+	*txn.Participant
 	steps   []*step
 	whole   request // does all that they do
 	parents bool    // the store has parents for another leg's keys
@@ -85,8 +86,8 @@ func removesParents(change analyze.Change) bool {
 // writesFor returns nil if no write can go along with r.
 func (s *session) writesFor(r *request) *writes {
 	tx := &s.tx
-	if r.next != 'B' && r.next != 'P' || !isPlainWrite(r.Plan) || r.portal.MaxRows > 0 && !returnsNothing(r.Plan) || tx.keepsSnapshot() ||
-		tx.changedSchema || tx.deferral.any() || len(s.pinned) > 0 || s.env.timeouts.statement > 0 || tx.keys.enforcer != nil && tx.keys.enforcer.Pending() {
+	if r.next != 'B' && r.next != 'P' || !isPlainWrite(r.Plan) || r.portal.MaxRows > 0 && !returnsNothing(r.Plan) || tx.KeepsSnapshot() ||
+		tx.ChangedSchema || tx.deferral.any() || len(s.pinned) > 0 || s.env.timeouts.statement > 0 || tx.keys.enforcer != nil && tx.keys.enforcer.Pending() {
 		return nil
 	}
 	w := &writes{convoy: convoy{s: s}}
@@ -136,7 +137,7 @@ func (w *writes) lead(r *request) bool {
 		return false
 	}
 	w.add(r, at)
-	w.s.startClock(w.legs[0].participant, r)
+	w.s.startClock(w.legs[0].Participant, r)
 	return true
 }
 
@@ -157,15 +158,15 @@ func (w *writes) follow(f *follower) bool {
 // storeFor enters the group of a statement's table and returns its store, or nil if the statement must run by itself.
 func (w *writes) storeFor(r *request) *store.Store {
 	s, table := w.s, r.Writes[0]
-	if at := s.view.Place(table.Group).Store; at == nil || !at.Last().Valid() || !r.Blind && s.hot.heat.Hot(table.Qualified) {
+	if at := s.tx.View.Place(table.Group).Store; at == nil || !at.Last().Valid() || !r.Blind && s.hot.heat.Hot(table.Qualified) {
 		return nil
 	}
-	at, err := s.owner(table, true)
+	at, err := s.tx.Locate(table, true)
 	if err != nil || s.isStale(table) || len(w.steps) > 0 && s.isStale(w.steps[0].Writes[0]) {
 		return nil
 	}
 	for _, key := range table.ForeignKeys { // a refusal would leave no connection that sees its parents
-		if key.StandIn && s.view.Place(key.Parent.Group).Store == at {
+		if key.StandIn && s.tx.View.Place(key.Parent.Group).Store == at {
 			return nil
 		}
 	}
@@ -174,10 +175,10 @@ func (w *writes) storeFor(r *request) *store.Store {
 
 // admits says whether a table of a store can be written along with the steps so far.
 func (w *writes) admits(table *catalog.Relation, at *store.Store) bool {
-	if len(w.legs) == 1 && w.legs[0].store == at {
+	if len(w.legs) == 1 && w.legs[0].Store == at {
 		return true
 	}
-	if w.legs[len(w.legs)-1].store != at && w.legOf(at) != nil && w.s.asksForSequences() || w.s.tx.participant(at).ranAhead >= maxSavepoints {
+	if w.legs[len(w.legs)-1].Store != at && w.legOf(at) != nil && w.s.asksForSequences() || w.s.notes(w.s.tx.Participant(at)).ranAhead >= maxSavepoints {
 		return false
 	}
 	inexact := func(child, parent *catalog.Relation) bool {
@@ -186,13 +187,13 @@ func (w *writes) admits(table *catalog.Relation, at *store.Store) bool {
 		})
 	}
 	return !slices.ContainsFunc(w.legs, func(l *leg) bool {
-		return l.ranAhead >= maxSavepoints ||
+		return w.s.notes(l.Participant).ranAhead >= maxSavepoints ||
 			slices.ContainsFunc(l.whole.Writes, func(other *catalog.Relation) bool { return inexact(table, other) || inexact(other, table) })
 	})
 }
 
 func (w *writes) legOf(at *store.Store) *leg {
-	if i := slices.IndexFunc(w.legs, func(l *leg) bool { return l.store == at }); i >= 0 {
+	if i := slices.IndexFunc(w.legs, func(l *leg) bool { return l.Store == at }); i >= 0 {
 		return w.legs[i]
 	}
 	return nil
@@ -201,7 +202,7 @@ func (w *writes) legOf(at *store.Store) *leg {
 func (w *writes) add(r *request, at *store.Store) {
 	l := w.legOf(at)
 	if l == nil {
-		l = &leg{participant: w.s.tx.participant(at)}
+		l = &leg{Participant: w.s.tx.Participant(at)}
 		l.whole.Plan = &analyze.Plan{Kind: r.Kind, MayWrite: true, Blind: true}
 		w.legs = append(w.legs, l)
 	}

@@ -30,23 +30,23 @@ func (s *session) prepare(r *request) (string, error) {
 	}
 	// A store checks the client's own statement, and says which types its parameters have.
 	name := pgx.Identifier{r.Name}.Sanitize()
-	p := s.tx.participant(s.stores.First())
-	if !r.Unknown && !p.begun && !s.tx.keepsSnapshot() {
-		p = s.tx.participant(s.anyStore())
+	p := s.tx.Participant(s.stores.First())
+	if !r.Unknown && !p.Begun() && !s.tx.KeepsSnapshot() {
+		p = s.tx.Participant(s.tracker.AnyStore())
 	}
-	results, err := s.exec(p, r.plain(),
+	results, err := s.tx.Exec(p, r.plain(),
 		wire.Text(`SELECT t::oid, pg_catalog.format_type(t, -1) FROM pg_catalog.pg_prepared_statements,
 			pg_catalog.unnest(parameter_types) t WHERE name = $1`, r.Name),
 		wire.Query{SQL: "DEALLOCATE " + name, Once: true})
 	if err != nil {
 		if len(results) > 0 {
-			p.conn.Close() // it has the statement still
+			p.Conn().Close() // it has the statement still
 		}
 		return "", err
 	}
 	known := new(oidmap.Map)
-	if p.store.Index != 0 {
-		if known, err = s.oids.Get(s.ctx, p.store, s.schemaStamp()); err != nil {
+	if p.Store.Index != 0 {
+		if known, err = s.oids.Get(s.tx.Context(), p.Store, s.tx.SchemaStamp()); err != nil {
 			return "", err
 		}
 	}
@@ -138,16 +138,16 @@ func (s *session) evaluate(r *request, sql string) ([][]byte, error) {
 	if len(homes) > 1 || piece.MayWrite || len(piece.Reads) > 0 || piece.LastValue || piece.SessionState || piece.Advisory {
 		return nil, sqlstate.Errorf(sqlstate.Unsupported, "a router cannot evaluate this argument; select its value first")
 	}
-	if err := s.isolate(piece, homes); err != nil {
+	if err := s.tx.Isolate(piece.Plan, piece.alone, homes); err != nil {
 		return nil, err
 	}
-	p := s.tx.participant(homes[0])
+	p := s.tx.Participant(homes[0])
 	s.noteUse(p, piece)
 	if draws(piece.Plan) {
 		s.missPending()
 		s.miss(piece.Plan)
 	}
-	results, err := s.exec(p, piece.query)
+	results, err := s.tx.Exec(p, piece.query)
 	if err != nil {
 		return nil, err
 	}

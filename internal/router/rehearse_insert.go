@@ -10,6 +10,7 @@ import (
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
@@ -17,7 +18,7 @@ import (
 // rehearseInsert defers an insert if its rows pass their checks, take no key that is taken or claimed, and have their parents.
 func (s *session) rehearseInsert(r *request, at *store.Store) (answer, error) {
 	d := &s.tx.deferral
-	if s.tx.hasWritten(at) && !d.ordered() {
+	if s.tx.HasWritten(at) && !d.ordered() {
 		return answer{obstacle: errWritten}, nil
 	}
 	sc, obstacle := s.scriptOfWrite(r.hot.template, at)
@@ -124,7 +125,7 @@ func (s *session) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a a
 		}
 	}
 	if slices.ContainsFunc(peeks, func(present func() bool) bool { return !present() }) {
-		return answer{obstacle: errNoParent}, false, s.interruption()
+		return answer{obstacle: errNoParent}, false, s.tx.Interruption()
 	}
 	return answer{}, false, nil
 }
@@ -145,7 +146,7 @@ func (s *session) claim(at *store.Store, names []string) (a answer, again bool, 
 	case err != nil:
 		return a, false, err
 	case reply.Verdict == queue.Recheck:
-		err = s.barrier.Wait(s.ctx, at, wholeStore)
+		err = s.tx.AwaitBarrierAt(s.tx.Context(), at, txn.WholeStore)
 		return a, err == nil, err
 	case reply.Verdict != queue.Granted:
 		a.obstacle = errTaken
@@ -155,7 +156,7 @@ func (s *session) claim(at *store.Store, names []string) (a answer, again bool, 
 
 // findParent looks for a parent that the transaction has not deferred. It may only start to, and add to peeks.
 func (s *session) findParent(child *store.Store, key *catalog.ForeignKey, parent shape.Parent, peeks *[]func() bool) (secured bool, _ shape.Obstacle, _ error) {
-	at, err := s.owner(key.Parent, false)
+	at, err := s.tx.Locate(key.Parent, false)
 	switch {
 	case err != nil:
 		return false, "", err
@@ -165,17 +166,17 @@ func (s *session) findParent(child *store.Store, key *catalog.ForeignKey, parent
 		return false, errNoParent, nil
 	case s.tx.deferral.updates(at, key, parent.Values):
 		return true, "", nil
-	case parent.Sought && !parent.Lockable && !s.tx.hasWritten(at):
+	case parent.Sought && !parent.Lockable && !s.tx.HasWritten(at):
 		return false, errDenied, nil
 	case parent.Sought:
 		return false, "", nil
-	case s.tx.hasWritten(at): // it may be the transaction's own, which nobody else can see
-		if err = s.enforcer().Pin(s.ctx, key, parent.Values); errors.Is(err, foreignkey.ErrCannotPin) {
+	case s.tx.HasWritten(at): // it may be the transaction's own, which nobody else can see
+		if err = s.enforcer().Pin(s.tx.Context(), key, parent.Values); errors.Is(err, foreignkey.ErrCannotPin) {
 			return false, errNoParent, nil
 		}
 		return true, "", err
 	}
-	*peeks = append(*peeks, s.prober.Peek(s.ctx, keyTx{s}.Client(), at, key, parent.Values))
+	*peeks = append(*peeks, s.prober.Peek(s.tx.Context(), keyTx{s}.Client(), at, key, parent.Values))
 	return false, "", nil
 }
 

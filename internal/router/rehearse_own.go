@@ -6,6 +6,7 @@ import (
 
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
@@ -101,7 +102,7 @@ func (s *session) rehearseRead(r *request) (answer, error) {
 	p := s.ride(at, wire.Query{SQL: u.reading.MayReadSQL()}, q)
 	if p.err != nil || string(p.results[0].Rows[0][0]) != "t" {
 		logRehearsal(q, p.err)
-		return answer{obstacle: errUnrehearsed}, s.interruption()
+		return answer{obstacle: errUnrehearsed}, s.tx.Interruption()
 	}
 	s.describeRehearsed(r, sc)
 	for _, row := range p.results[1].Rows {
@@ -112,10 +113,10 @@ func (s *session) rehearseRead(r *request) (answer, error) {
 
 // readerOfOwn is the store that evaluates such a query. Any could.
 func (s *session) readerOfOwn(table *catalog.Relation) *store.Store {
-	if at := s.view.Place(table.Group).Store; at != nil {
+	if at := s.tx.View.Place(table.Group).Store; at != nil {
 		return at
 	}
-	return s.anyStore()
+	return s.tracker.AnyStore()
 }
 
 func (s *session) writeReading(t *template, sc *script, counts []int) (err error) {
@@ -134,7 +135,7 @@ func (s *session) writeReading(t *template, sc *script, counts []int) (err error
 
 // hasReallyWritten says whether a store may have rows of the transaction's in a table.
 func (s *session) hasReallyWritten(table *catalog.Relation) bool {
-	return slices.ContainsFunc(s.tx.participants, func(p *participant) bool {
-		return slices.Contains(p.wrote, table.Qualified) || slices.Contains(p.wrote, store.AllTables)
+	return slices.ContainsFunc(s.tx.Participants(), func(p *txn.Participant) bool {
+		return slices.Contains(p.Wrote, table.Qualified) || slices.Contains(p.Wrote, store.AllTables)
 	})
 }

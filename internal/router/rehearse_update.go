@@ -11,6 +11,7 @@ import (
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/store"
 )
 
@@ -37,7 +38,7 @@ func (s *session) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 	if u.Returns && !wait {
 		return answer{obstacle: errReturns}, nil
 	}
-	if len(s.tx.deferral.held) > 0 && !s.tx.deferral.sole && s.tx.hasWritten(at) {
+	if len(s.tx.deferral.held) > 0 && !s.tx.deferral.sole && s.tx.HasWritten(at) {
 		return answer{obstacle: "its transaction holds a hot row"}, nil
 	}
 	sc, obstacle := s.scriptOfWrite(u.template, at)
@@ -57,7 +58,7 @@ func (s *session) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 	item.tag = "UPDATE " + strconv.Itoa(matched)
 	if matched == 0 && !wait && !s.tx.deferral.ordered() { // as in PostgreSQL, it has locked nothing
 		s.describeRehearsed(r, sc)
-		s.revealed(nil)
+		s.tx.Revealed(nil)
 		return answer{tag: item.tag}, nil
 	}
 	if err := s.awaitFree(u, item); err != nil {
@@ -67,7 +68,7 @@ func (s *session) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 	if s.putOff(r, item); wait {
 		return answer{tag: holeTag}, nil
 	}
-	s.revealed(nil)
+	s.tx.Revealed(nil)
 	return answer{tag: item.tag}, nil
 }
 
@@ -88,10 +89,10 @@ func (s *session) foresee(r *request, item *deferred) (answer, error) {
 		switch {
 		case earlier && (refused || !plenty || !every(func(step shape.Step) bool { return step.Repeats })):
 			return answer{obstacle: errTwice}, nil
-		case refused && !barred && len(crossedReads(item.at.Last().State, r)) > 0:
+		case refused && !barred && len(txn.CrossedReads(item.at.Last().State, r.Plan)) > 0:
 			// A client that is told no may give up, and then no commit checks the answer.
 			barred = true
-			if err := s.barrier.Wait(s.ctx, item.at, []string{item.table.Table}); err != nil {
+			if err := s.tx.AwaitBarrierAt(s.tx.Context(), item.at, []string{item.table.Table}); err != nil {
 				return answer{}, err
 			}
 		case !every(func(step shape.Step) bool { return step.Passes }):
@@ -100,7 +101,7 @@ func (s *session) foresee(r *request, item *deferred) (answer, error) {
 			return answer{}, nil
 		case u.rivals > 0 && time.Since(start) < scarceWait && every(func(step shape.Step) bool { return !step.Matches || step.Repeats }):
 			if !s.yieldToRivals(u, item, 2*time.Millisecond+time.Since(start)/4) {
-				return answer{}, s.interruption()
+				return answer{}, s.tx.Interruption()
 			}
 		case item.hole:
 			return answer{}, nil
@@ -119,7 +120,7 @@ func (s *session) foresee(r *request, item *deferred) (answer, error) {
 func (s *session) yieldToRivals(u *hotUse, item *deferred, pause time.Duration) bool {
 	counted := s.tx.deferral.counted
 	s.hot.heat.Release(counted...)
-	slept := sleep.For(s.ctx, pause)
+	slept := sleep.For(s.tx.Context(), pause)
 	u.rivals = 0
 	for _, row := range counted {
 		if others := s.hot.heat.Claim(item.table.Table, row); u.rows == nil || slices.Contains(u.rows, row) {

@@ -5,6 +5,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/store"
 )
 
@@ -15,14 +16,13 @@ type relay struct {
 	convoy  *convoy    // set while a pipeline has followers
 	copying chan error // set while a goroutine reads the client's COPY data
 
-	stands       func() bool // set while the output may yet be taken back; it is sent only if this is true
-	unreplicated bool        // someone cancelled the last pipeline's wait for the standbys
+	unreplicated bool // someone cancelled the last pipeline's wait for the standbys
 }
 
 // receive sends the participant's pipeline, in which one step is relayed, and returns that step's tag.
-func (rl *relay) receive(p *participant, r *request) (string, error) {
+func (rl *relay) receive(p *txn.Participant, r *request) (string, error) {
 	rl.simple, rl.unreplicated = r.simple, false
-	results, err := rl.session.receive(p, rl)
+	results, err := rl.session.tx.Receive(p, rl)
 	if rl.copying != nil {
 		if copyErr := <-rl.copying; err == nil {
 			err = copyErr
@@ -50,10 +50,7 @@ func (rl *relay) Message(kind byte, body []byte) error {
 		return nil
 	}
 	s.out.Message(kind, body)
-	if len(s.out) >= flushAt {
-		return s.flush()
-	}
-	return nil
+	return s.out.FlushIfFull()
 }
 
 func (rl *relay) Notice(n *pgconn.Notice) {
@@ -71,13 +68,13 @@ func (rl *relay) Notice(n *pgconn.Notice) {
 		return
 	}
 	s.out.Notice((*pgconn.Notice)(wire.Encoded((*pgconn.PgError)(n), s.env.encoding)))
-	_ = s.flush() // a client that has gone is noticed at the next read
+	_ = s.out.Flush() // a client that has gone is noticed at the next read
 }
 
 func (rl *relay) CopyIn(response []byte, send func([]byte) error) {
 	s := rl.session
 	s.out.Message('G', response)
-	_ = s.flush() // the read below fails too
+	_ = s.out.Flush() // the read below fails too
 	done := make(chan error, 1)
 	rl.copying = done
 	go func() { done <- feedCopy(s.in, send) }()

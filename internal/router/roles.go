@@ -33,7 +33,7 @@ type roleList struct {
 // knownRoles returns the roles as of the session's schema, or afresh if one of wanted is not among those. It returns
 // nothing while the first store is down, when no role can change either.
 func (s *session) knownRoles(wanted ...string) (ids map[string]uint32, names map[uint32]string) {
-	l, schema := &s.roles, s.schemaStamp()
+	l, schema := &s.roles, s.tx.SchemaStamp()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	current := l.ids != nil && l.schema >= schema
@@ -69,10 +69,10 @@ func (s *session) identifyRoles(values map[string]string) {
 
 // followRoles comes before a transaction. It ends a session whose role is gone, which could do nothing more.
 func (s *session) followRoles() error {
-	if s.rolesAsOf == s.schemaStamp() {
+	if s.rolesAsOf == s.tx.SchemaStamp() {
 		return nil
 	}
-	schema := s.schemaStamp()
+	schema := s.tx.SchemaStamp()
 	_, names := s.knownRoles()
 	if names == nil {
 		return nil

@@ -24,9 +24,6 @@ import (
 	"cleave/internal/base/combine"
 	"cleave/internal/base/config"
 	"cleave/internal/base/rpc"
-	"cleave/internal/commit/barrier"
-	"cleave/internal/commit/cut"
-	"cleave/internal/commit/receipt"
 	"cleave/internal/commit/xact"
 	"cleave/internal/coordinator"
 	"cleave/internal/cross/foreignkey"
@@ -36,6 +33,7 @@ import (
 	"cleave/internal/router/failures"
 	"cleave/internal/router/notify"
 	"cleave/internal/router/order"
+	"cleave/internal/router/txn"
 	"cleave/internal/router/view"
 	"cleave/internal/serve"
 	"cleave/internal/store"
@@ -47,23 +45,19 @@ const drainLimit = 10 * time.Second
 
 // Router is what the sessions of one process share.
 type Router struct {
-	ballast   []byte // its heap is small and turns over quickly; these untouched pages space the collections out
-	cluster   *config.Cluster
-	token     string
-	tls       *tls.Config
-	binding   scram.ChannelBinding
-	tracker   *view.Tracker
-	stores    *store.Set
-	pools     *pool.Pools
-	committer *xact.Committer
-	receipts  *receipt.Finder
-	barrier   *barrier.Barrier
-	marker    *xact.Marker
-	cutter    *cut.Cutter
-	prober    *foreignkey.Prober
-	traffic   *traffic.Recorder
-	failures  failures.Log
-	inquiries combine.Queue[*inquiry]
+	ballast      []byte // its heap is small and turns over quickly; these untouched pages space the collections out
+	cluster      *config.Cluster
+	token        string
+	tls          *tls.Config
+	binding      scram.ChannelBinding
+	tracker      *view.Tracker
+	stores       *store.Set
+	pools        *pool.Pools
+	transactions *txn.Cluster
+	prober       *foreignkey.Prober
+	traffic      *traffic.Recorder
+	failures     failures.Log
+	inquiries    combine.Queue[*inquiry]
 
 	coordinators *rpc.Client
 	hot          hotRows
@@ -77,7 +71,6 @@ type Router struct {
 	life            context.Context
 	stop            context.CancelFunc
 	draining        atomic.Bool
-	schemaChanges   atomic.Uint64              // made through this router, which its catalog may not show yet
 	sequenceUsers   sync.Map                   // user -> asksRouter or asksStore
 	habits          *lru.Cache[string, *habit] // by the shape of a transaction's first statement
 	readSettings    *lru.Cache[string, uint64] // the custom settings that clients read, numbered as they were first seen
@@ -128,17 +121,13 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 	r.habits, _ = lru.New[string, *habit](maxHabits)
 	r.pools = pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()), r.token)
 	r.pools.AvoidStrays(r.isRead)
-	r.committer = xact.NewCommitter(r.stores, r.token)
-	r.receipts = receipt.NewFinder(r.stores)
-	r.barrier, r.marker = barrier.New(r.stores), xact.NewMarker(r.stores)
-	r.cutter, r.joinMemory = cut.New(r.stores, r.barrier), join.NewMemory()
+	r.hub, r.oids, r.joinMemory = notify.NewHub(r.stores), oidmap.New(r.stores), join.NewMemory()
+	r.transactions = txn.NewCluster(r.life, r.tracker, r.pools, r.oids, r.token)
 	r.coordinators = rpc.Open(c)
-	go r.watchDeadlocks()
-	go r.watchOutages()
+	r.transactions.Watch(r.coordinators)
 	r.prober = foreignkey.NewProber(r.token, r.pools)
 	r.traffic = traffic.NewRecorder()
 	go r.traffic.Run(r.life, r.stores.First())
-	r.hub, r.oids = notify.NewHub(r.stores), oidmap.New(r.stores)
 	r.startHotRows(pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()), r.token))
 	return r, nil
 }

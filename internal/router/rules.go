@@ -2,6 +2,7 @@ package router
 
 import (
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 )
 
@@ -17,21 +18,21 @@ func errRuleRows() error {
 }
 
 // runSimple runs a statement in the participant's transaction, as a query of the simple protocol.
-func (s *session) runSimple(p *participant, r *request) (string, error) {
+func (s *session) runSimple(p *txn.Participant, r *request) (string, error) {
 	if len(r.query.Params) > 0 {
 		return "", errRuleRows()
 	}
-	if err := s.open(p); err != nil {
+	if err := s.tx.Open(p); err != nil {
 		return "", err
 	}
 	s.queueAhead(p, r)
-	if _, err := s.send(p, nil); err != nil {
+	if _, err := s.tx.Send(p, nil); err != nil {
 		return "", err
 	}
-	p.conn.QueueSimple(r.query.SQL)
+	p.Conn().QueueSimple(r.query.SQL)
 	tag, err := s.relay.receive(p, &request{simple: true})
 	if err == nil && s.hidesUses(p, r) {
-		_, err = s.exec(p, s.confirmUses())
+		_, err = s.tx.Exec(p, s.confirmUses())
 	}
 	return tag, err
 }

@@ -16,7 +16,7 @@ func (l *logged) command(verb string) wire.Query {
 	return wire.Query{SQL: verb + " cleave_" + strconv.Itoa(l.number), Once: true}
 }
 
-func (tx *txn) savepoints() (at []int) {
+func (tx *transaction) savepoints() (at []int) {
 	for i, l := range tx.log {
 		if l.savepoint != "" {
 			at = append(at, i)
@@ -26,7 +26,7 @@ func (tx *txn) savepoints() (at []int) {
 }
 
 // findSavepoint returns a savepoint's place in the log.
-func (tx *txn) findSavepoint(command, name string) (at int, err error) {
+func (tx *transaction) findSavepoint(command, name string) (at int, err error) {
 	if tx.state != explicit {
 		return 0, outsideBlock(command)
 	}
@@ -63,7 +63,7 @@ func (s *session) releaseSavepoint(r *request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	tx.owe(tx.log[at].command("RELEASE"), nil)
+	tx.Owe(tx.log[at].command("RELEASE"), nil)
 	kept := slices.DeleteFunc(tx.log[at:], func(l logged) bool { return l.savepoint != "" })
 	tx.log = tx.log[:at+len(kept)]
 	s.enforcer().Release(r.Name)
@@ -76,12 +76,10 @@ func (s *session) rollbackToSavepoint(r *request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	for _, p := range tx.begun() {
-		if _, err := s.exec(p, tx.log[at].command("ROLLBACK TO")); err != nil {
-			p.conn.Close() // it no longer matches the others
+	for _, p := range tx.Begun() {
+		if err := tx.RollBackTo(p, tx.log[at].command("ROLLBACK TO")); err != nil {
 			return "", err
 		}
-		p.stamp, p.guarded = 0, nil
 	}
 	s.setEnv(tx.log[at].env)
 	s.dropPortalsSince(tx.log[at].number)

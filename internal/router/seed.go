@@ -5,6 +5,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
@@ -20,7 +21,7 @@ type seed struct {
 }
 
 // noteSeed follows a statement that has set the seed.
-func (s *session) noteSeed(p *participant, r *request) {
+func (s *session) noteSeed(p *txn.Participant, r *request) {
 	s.seedAt(p)
 	onlySeeds := len(r.Reads)+len(r.Sequences)+len(r.Settings) == 0 && !r.MayWrite && !r.State.Random && !r.Advisory && !r.Notifies
 	if r.Kind == analyze.Set || r.Kind == analyze.Select && onlySeeds {
@@ -28,12 +29,12 @@ func (s *session) noteSeed(p *participant, r *request) {
 	}
 }
 
-func (s *session) seedAt(p *participant) {
+func (s *session) seedAt(p *txn.Participant) {
 	s.pin(p)
 	seed := &s.pins.seed
-	seed.at, seed.replay = p.store, nil
-	if !slices.Contains(seed.used, p.store) {
-		seed.used = append(seed.used, p.store)
+	seed.at, seed.replay = p.Store, nil
+	if !slices.Contains(seed.used, p.Store) {
+		seed.used = append(seed.used, p.Store)
 	}
 }
 
@@ -55,11 +56,11 @@ func (s *session) followSeed(r *request) error {
 		e.Hint = "Call setseed again before a statement on one store's tables, or drop the seed with DISCARD ALL."
 		return e
 	}
-	p := s.tx.participant(homes[0])
-	if err := s.beforeSnapshot(p); err != nil {
+	p := s.tx.Participant(homes[0])
+	if err := s.tx.BeforeSnapshot(p); err != nil {
 		return err
 	}
-	if _, err = s.exec(p, *seed.replay); err == nil {
+	if _, err = s.tx.Exec(p, *seed.replay); err == nil {
 		s.seedAt(p)
 	}
 	return err

@@ -50,8 +50,8 @@ func (s *session) refuseForgotten(r *request) error {
 	if err != nil {
 		return err
 	}
-	p := s.tx.participant(home)
-	if p.noted {
+	p := s.tx.Participant(home)
+	if s.notes(p).noted {
 		s.sequenceUsers.Store(s.login.User, asksStore)
 		e := sqlstate.Errorf(sqlstate.Retry, "a function asks for a value that its transaction drew beside a sequence with a CACHE")
 		e.Hint = "Nothing was applied. Run the transaction again, and the store will keep its values apart."
@@ -61,7 +61,7 @@ func (s *session) refuseForgotten(r *request) error {
 	missing = missing && r.State.Lastval && s.tx.lastDrew != p
 	for _, sequence := range r.Sequences {
 		_, has := s.sequences.values[keyOf(sequence)]
-		missing = missing || has && !p.ownsSequences
+		missing = missing || has && !s.notes(p).ownsSequences
 	}
 	if mayDraw := r.Opaque || r.State.Nextval || r.MayWrite && len(r.Sequences) > 0; missing && !mayDraw {
 		return errForgotten() // the store's own error could be caught
@@ -134,7 +134,7 @@ func (s *session) lastval(r *request, drawn *analyze.Plan) (string, error) {
 	if len(drawn.Sequences) > 0 {
 		return "", nil
 	}
-	if _, err := strconv.Atoi(v.last); err == nil && (v.role != s.env.role || v.schema != s.schemaStamp() || s.tx.changedSchema) {
+	if _, err := strconv.Atoi(v.last); err == nil && (v.role != s.env.role || v.schema != s.tx.SchemaStamp() || s.tx.ChangedSchema) {
 		_, name, err := s.readableSequence(r, v.last+"::pg_catalog.oid")
 		if err != nil {
 			return "", err

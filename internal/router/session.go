@@ -2,7 +2,6 @@ package router
 
 import (
 	"cmp"
-	"context"
 	"errors"
 	"io"
 	"net"
@@ -13,34 +12,31 @@ import (
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
-	"cleave/internal/router/view"
+	"cleave/internal/router/reply"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
 
-// flushAt is how much output a session gathers before it sends any. Until then a statement can be retried unseen.
-const flushAt = 16 << 10
-
-// session is one client. Only interrupts and mail are touched by other goroutines.
+// session is one client. Other goroutines only interrupt its transaction, and send it mail.
 type session struct {
 	*Router
-	interrupts
 
 	client    net.Conn // the socket, or TLS over it
 	in        *wire.Reader
-	out       wire.Buffer
+	out       reply.Output
 	outputCut bool // at a hole that could not be filled
-	flushes   int
 	mail      mailbox
 
-	pid      uint32
-	login    auth.Login
-	startup  map[string]string // the settings that RESET goes back to
-	settings *pool.Settings    // as of the last commit
-	defaults *pool.Defaults    // as of its login
-	env      *env
-	custom   customState
+	pid       uint32
+	cancelKey [4]byte
+	login     auth.Login
+	startup   map[string]string // the settings that RESET goes back to
+	settings  *pool.Settings    // as of the last commit
+	defaults  *pool.Defaults    // as of its login
+	env       *env
+	custom    customState
 
 	rolesAsOf uint64 // the schema's stamp when it last looked its roles up
 
@@ -49,8 +45,7 @@ type session struct {
 	unnamed    portal
 	skipping   bool // after an error in the extended protocol, until Sync
 
-	view          *view.View // as of the current statement
-	tx            txn
+	tx            transaction
 	attempt       attempt
 	pinned        map[*store.Store]*pool.Conn // connections that hold this session's temporary objects, locks or cursors
 	pins          pinState
@@ -71,7 +66,8 @@ func newSession(r *Router, conn net.Conn) *session {
 		statements: map[string]*statement{}, env: &env{},
 	}
 	s.relay.session, s.mail.setDeadline = s, conn.SetReadDeadline
-	s.rearm(r.life)
+	s.out.To, s.out.HasHoles = conn, s.hasHoles
+	s.tx.Tx, s.tx.notes = r.transactions.New(borrower{s}, &s.relay), make([]notes, len(r.stores.All()))
 	return s
 }
 
@@ -84,7 +80,7 @@ func (s *session) close() {
 	s.rollback()
 	s.unpinAll()
 	s.unlistenAll()
-	s.interrupt(context.Canceled)
+	s.tx.Close()
 }
 
 var errShutdown = sqlstate.Errorf("57P01", "terminating connection because the router is stopping")
@@ -92,7 +88,7 @@ var errShutdown = sqlstate.Errorf("57P01", "terminating connection because the r
 // serve handles messages until the connection must end.
 func (s *session) serve() error {
 	for {
-		if s.in.Buffered() == 0 && len(s.out) == 0 {
+		if s.in.Buffered() == 0 && s.out.Empty() {
 			if err := s.idle(); err != nil {
 				return err
 			}
@@ -102,7 +98,7 @@ func (s *session) serve() error {
 			err = s.checkPinned()
 		}
 		if err == nil {
-			s.rearm(s.life)
+			s.tx.Rearm()
 			err = s.handle(kind, body)
 		}
 		if err != nil {
@@ -132,7 +128,7 @@ func (s *session) handle(kind byte, body []byte) error {
 		} else if kind == 'Q' {
 			return s.handle(kind, body)
 		}
-		return s.flush()
+		return s.out.Flush()
 	case kind == 'Q' || kind == 'F':
 		if err := s.query(kind, &f); err != nil {
 			s.fail(err)
@@ -143,16 +139,13 @@ func (s *session) handle(kind byte, body []byte) error {
 	if handler == nil {
 		return sqlstate.Errorf("08P01", "invalid frontend message type %d", kind)
 	}
-	s.attempt = attempt{}
+	s.attempt, s.tx.Outcome = attempt{}, txn.NotApplied
 	if err := handler(s, &f); err != nil {
 		s.fail(err)
 		s.skipping = true
-		return s.flush()
+		return s.out.Flush()
 	}
-	if len(s.out) >= flushAt {
-		return s.flush()
-	}
-	return nil
+	return s.out.FlushIfFull()
 }
 
 // query runs a string of statements in the simple protocol.
@@ -197,10 +190,10 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 
 func (s *session) analyze(sql string) ([]analyze.Statement, error) {
 	var err error
-	if s.view, err = s.tracker.Current(s.ctx); err != nil {
+	if s.tx.View, err = s.tracker.Current(s.tx.Context()); err != nil {
 		return nil, err
 	}
-	found, err := cmp.Or(s.tx.analyzer, s.view.Analyzer).Get(sql, s.env.path)
+	found, err := cmp.Or(s.tx.analyzer, s.tx.View.Analyzer).Get(sql, s.env.path)
 	for i := range found {
 		found[i].Converted = wire.NeedsConverting(found[i].SQL, s.env.encoding)
 	}
@@ -227,7 +220,7 @@ func shiftPosition(err error, by int) error {
 // fail reports an error, which ends an implicit transaction and dooms an explicit one.
 func (s *session) fail(err error) {
 	err = cmp.Or(s.fillHoles(), err) // a statement that left a hole came earlier
-	e := s.clientError(err)
+	e := s.tx.Explain(err)
 	s.countError(err, e)
 	if e.Code == "28P01" && e.Routine == "auth_failed" { // the key from the client's login opens no more connections
 		s.doomed = sqlstate.Errorf(e.Code, "terminating connection because the password of user %q has changed", s.login.User)
@@ -242,19 +235,7 @@ func (s *session) warn(code, message string) {
 
 func (s *session) ready() error {
 	s.out.Message('Z', []byte{s.tx.status()})
-	s.attempt = attempt{}
+	s.attempt, s.tx.Outcome = attempt{}, txn.NotApplied
 	s.reviewPins()
-	return s.flush()
-}
-
-func (s *session) flush() error {
-	if len(s.out) == 0 || s.hasHoles() || s.relay.stands != nil && !s.relay.stands() {
-		return nil
-	}
-	s.flushes++
-	_, err := s.client.Write(s.out)
-	if s.out = s.out[:0]; cap(s.out) > 2*flushAt {
-		s.out = nil
-	}
-	return err
+	return s.out.Flush()
 }

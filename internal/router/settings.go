@@ -10,6 +10,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store/pool"
 )
@@ -42,6 +43,9 @@ type changes struct {
 	resets   bool              // its code may have run RESET
 	spoilt   bool              // the connection has something that no other session may find
 }
+
+// barrierSetting lets a session or role give up P6 for quicker reads.
+const barrierSetting = "cleave.barrier"
 
 var unsafeEncodings = []string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB"}
 
@@ -123,7 +127,7 @@ func (s *session) setEnv(e *env) {
 			s.out.Strings('S', name, value)
 		}
 	}
-	s.env = e
+	s.env, s.tx.NoBarrier = e, e.noBarrier
 }
 
 var (
@@ -143,20 +147,20 @@ func (s *session) set(r *request) (string, error) {
 		maps.DeleteFunc(back, func(name, _ string) bool { return r.Name != "" && name != r.Name })
 		queries = append(queries, pool.Assignments(back, r.Local)...)
 	}
-	p := tx.participant(s.nearestStore())
+	p := tx.Participant(s.nearestStore())
 	if r.Name == "seed" {
 		return s.runInside(p, r)
 	}
 	if len(queries) > 1 { // unlike SET, the assignments take a snapshot
-		if err := s.beforeSnapshot(p); err != nil {
+		if err := s.tx.BeforeSnapshot(p); err != nil {
 			return "", err
 		}
 	}
-	tx.changedSettings, tx.settingsLast = true, tx.settingsLast || !r.Local
+	tx.ChangedSettings, tx.SettingsLast = true, tx.SettingsLast || !r.Local
 	if _, exists := s.defaults.Value(r.Name); exists && r.Name == "transaction_timeout" {
 		tx.timed = true
 	}
-	results, err := s.exec(p, slices.Concat(queries, s.envQueries())...)
+	results, err := s.tx.Exec(p, slices.Concat(queries, s.envQueries())...)
 	if err != nil {
 		return "", err
 	}
@@ -166,13 +170,13 @@ func (s *session) set(r *request) (string, error) {
 	}
 	noBarrier := s.env.noBarrier && r.Name != ""
 	if r.Name == barrierSetting {
-		barrier, err := s.exec(p, barrierQuery)
+		barrier, err := s.tx.Exec(p, barrierQuery)
 		if err != nil {
 			return "", err
 		}
 		noBarrier = string(barrier[0].Rows[0][0]) == "f"
 	}
-	e, err := makeEnv(p.conn, results[len(queries):], noBarrier)
+	e, err := makeEnv(p.Conn(), results[len(queries):], noBarrier)
 	if err != nil {
 		return "", err
 	}
@@ -182,39 +186,39 @@ func (s *session) set(r *request) (string, error) {
 }
 
 // noteSet notes which settings a SET or RESET has changed.
-func (s *session) noteSet(p *participant, r *request) {
+func (s *session) noteSet(p *txn.Participant, r *request) {
 	tx := &s.tx
 	switch {
 	case r.Name == "" || strings.Contains(strings.ToLower(r.Shape), "characteristics"):
-		p.settings.unknown, tx.settingsLast, tx.resetAll = true, true, tx.resetAll || r.Name == ""
-		for _, other := range tx.participants { // RESET ALL takes the epochs too
-			other.stamp = 0
+		s.notes(p).settings.unknown, tx.SettingsLast, tx.ResetAll = true, true, tx.ResetAll || r.Name == ""
+		for _, other := range tx.Participants() { // RESET ALL takes the epochs too
+			other.ForgetEpochs()
 		}
 	case !r.Local:
-		p.settings.names = append(p.settings.names, r.Name)
+		s.notes(p).settings.names = append(s.notes(p).settings.names, r.Name)
 	}
-	for _, other := range tx.participants {
-		delete(other.settings.wasReset, r.Name)
+	for _, other := range tx.Participants() {
+		delete(s.notes(other).settings.wasReset, r.Name)
 	}
 	s.define(r.Name)
 }
 
 // riskSettings comes before a statement that may change settings, which leaves its traces even if it fails.
-func (s *session) riskSettings(p *participant, r *request) {
+func (s *session) riskSettings(p *txn.Participant, r *request) {
 	if r.State.SetsLocally {
 		for _, name := range r.Settings {
 			if isCustom(name) {
-				p.conn.MayDefine(name)
+				p.Conn().MayDefine(name)
 			}
 		}
 		return
 	}
-	s.tx.changedSettings, s.tx.settingsLast = true, true
+	s.tx.ChangedSettings, s.tx.SettingsLast = true, true
 	s.tx.commitsWithin = s.tx.commitsWithin || r.Commits && r.alone
-	c := &p.settings
+	c := &s.notes(p).settings
 	c.unknown, c.unread, c.opaque = true, true, c.opaque || r.Opaque
 	c.resets = c.resets || r.State.Resets || mentions(r, resetting)
-	p.noteSettings(s.settingNames(r)...)
+	s.notes(p).settings.note(s.settingNames(r)...)
 	s.noteObscure(p, r)
 	forgetDeallocated(p, r)
 }
@@ -230,7 +234,7 @@ func (s *session) logLocalSettings(r *request) error {
 	if !builtIn {
 		return nil
 	}
-	results, err := s.exec(r.ranAt, s.envQueries()...)
+	results, err := s.tx.Exec(r.ranAt, s.envQueries()...)
 	if err != nil {
 		return err
 	}
@@ -243,19 +247,19 @@ func (s *session) learnSettings(r *request) error {
 		return s.logLocalSettings(r)
 	}
 	tx, p := &s.tx, r.ranAt
-	p.stamp = 0
+	p.ForgetEpochs()
 	forgetDeallocated(p, r)
-	results, err := s.exec(p, append([]wire.Query{s.settingsQuery(p), s.leftoversQuery(r), readOnlyQuery}, s.envQueries()...)...)
+	results, err := s.tx.Exec(p, append([]wire.Query{s.settingsQuery(p), s.leftoversQuery(r), readOnlyQuery}, s.envQueries()...)...)
 	if err != nil {
 		return err
 	}
 	found, restored := s.settingsIn(p, results[0])
 	for name := range found {
 		if s.define(name); r.State.ComputesSetting {
-			p.noteSettings(name)
+			s.notes(p).settings.note(name)
 		}
 	}
-	p.settings.unread = false
+	s.notes(p).settings.unread = false
 	if err := s.takeLeftovers(r, results[1].Rows[0]); err != nil {
 		return err
 	}
@@ -266,7 +270,7 @@ func (s *session) learnSettings(r *request) error {
 		tx.record(logged{query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}}, p)
 	}
 	if len(restored) > 0 {
-		if results, err = s.exec(p, append(pool.Assignments(restored, true), s.envQueries()...)...); err != nil {
+		if results, err = s.tx.Exec(p, append(pool.Assignments(restored, true), s.envQueries()...)...); err != nil {
 			return err
 		}
 	}
@@ -274,8 +278,8 @@ func (s *session) learnSettings(r *request) error {
 }
 
 // takeEnv takes the results of envQueries.
-func (s *session) takeEnv(p *participant, shown []wire.Result) error {
-	e, err := makeEnv(p.conn, shown, s.env.noBarrier)
+func (s *session) takeEnv(p *txn.Participant, shown []wire.Result) error {
+	e, err := makeEnv(p.Conn(), shown, s.env.noBarrier)
 	if err == nil {
 		s.setEnv(e)
 	}
@@ -283,11 +287,11 @@ func (s *session) takeEnv(p *participant, shown []wire.Result) error {
 }
 
 // settingsQuery reads the settings that the session had, or that the participant may have changed, and whether each was set.
-func (s *session) settingsQuery(p *participant) wire.Query {
-	names := slices.Concat(p.settings.names, slices.Collect(maps.Keys(s.settings.Values())), roleSettings)
+func (s *session) settingsQuery(p *txn.Participant) wire.Query {
+	names := slices.Concat(s.notes(p).settings.names, slices.Collect(maps.Keys(s.settings.Values())), roleSettings)
 	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name,
 		false AS own`
-	if p.settings.unknown {
+	if s.notes(p).settings.unknown {
 		sql += ` UNION SELECT lower(name), true FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction\_%'
 			AND (name, setting) <> ('log_parameter_max_length', '0')` // pool.HideParameters set that, and the role may not
 	}
@@ -297,14 +301,14 @@ func (s *session) settingsQuery(p *participant) wire.Query {
 
 // settingsIn takes the result of settingsQuery, without the settings that only another session has defined. A connection
 // does not know the session's start-up values, so those are restored where code has run RESET.
-func (s *session) settingsIn(p *participant, r wire.Result) (values, restored map[string]string) {
+func (s *session) settingsIn(p *txn.Participant, r wire.Result) (values, restored map[string]string) {
 	values, restored = map[string]string{}, map[string]string{}
 	for _, row := range r.Rows {
 		name, value := string(row[0]), string(row[1])
-		if strings.HasPrefix(name, roleID) || value == "" && !s.settings.Has(name) && p.conn.Knows(name) {
+		if strings.HasPrefix(name, roleID) || value == "" && !s.settings.Has(name) && p.Conn().Knows(name) {
 			continue
 		}
-		if start, ok := s.startup[name]; ok && start != value && p.settings.unknown && s.wasReset(p, name, value, isTrue(row[2])) {
+		if start, ok := s.startup[name]; ok && start != value && s.notes(p).settings.unknown && s.wasReset(p, name, value, isTrue(row[2])) {
 			value, restored[name] = start, start
 		}
 		values[name] = value
@@ -313,19 +317,19 @@ func (s *session) settingsIn(p *participant, r wire.Result) (values, restored ma
 }
 
 // wasReset goes by the value for the settings whose source PostgreSQL does not list.
-func (s *session) wasReset(p *participant, name, value string, set bool) bool {
+func (s *session) wasReset(p *txn.Participant, name, value string, set bool) bool {
 	if !isCustom(name) && !slices.Contains(roleSettings, name) {
-		if c := &p.settings; !set {
+		if c := &s.notes(p).settings; !set {
 			if c.wasReset == nil {
 				c.wasReset = map[string]string{}
 			}
 			c.wasReset[name] = value
 		}
-		was, ok := p.settings.wasReset[name]
+		was, ok := s.notes(p).settings.wasReset[name]
 		return ok && was == value
 	}
-	plain, _ := p.conn.Defaults.Value(name)
-	return p.settings.resets && value == plain
+	plain, _ := p.Conn().Defaults.Value(name)
+	return s.notes(p).settings.resets && value == plain
 }
 
 // keepSettings makes what a committed transaction changed the session's own. A session that cannot find that out
@@ -333,35 +337,35 @@ func (s *session) wasReset(p *participant, name, value string, set bool) bool {
 func (s *session) keepSettings() {
 	e := s.tx.env
 	defer func() { s.setEnv(e) }()
-	if !s.tx.settingsLast {
+	if !s.tx.SettingsLast {
 		return
 	}
 	after, sources := s.settings.Values(), 0
-	var last *participant
-	for _, p := range s.tx.participants {
+	var last *txn.Participant
+	for _, p := range s.tx.Participants() {
 		// Code that runs inside COMMIT, such as a deferred trigger, has the last word on synchronous_commit.
-		if p.begun && p.writer && p.settings.unknown && s.awaitStandbys(p) != nil {
+		if p.Begun() && p.Writer && s.notes(p).settings.unknown && s.tx.AwaitStandbys(p) != nil {
 			_ = s.client.Close() // which tells the client that the outcome is unknown
 		}
-		s.custom.obscure = s.custom.obscure || p.settings.obscure
-		if p.conn == nil || p.settings.names == nil && !p.settings.unknown {
+		s.custom.obscure = s.custom.obscure || s.notes(p).settings.obscure
+		if p.Conn() == nil || s.notes(p).settings.names == nil && !s.notes(p).settings.unknown {
 			continue
 		}
-		read, results, err := s.readEnv(p.conn, append([]wire.Query{s.settingsQuery(p)}, residueQueries(p)...)...)
+		read, results, err := s.readEnv(p.Conn(), append([]wire.Query{s.settingsQuery(p)}, s.residueQueries(p)...)...)
 		if err != nil {
-			s.doomed = errSessionLost(p.store)
+			s.doomed = errSessionLost(p.Store)
 			return
 		}
 		found, restored := s.settingsIn(p, results[0])
 		s.noteLasting(p, found, after)
 		s.takeResidue(p, results[1:])
-		p.settings.unread = false
+		s.notes(p).settings.unread = false
 		e, last, sources = read, p, sources+1+len(restored)
 	}
 	s.identifyRoles(after)
 	if s.settings = pool.NewSettings(after); sources > 1 { // no connection has all the changes
-		if merged, err := s.envOn(last.conn); err != nil {
-			s.doomed = errSessionLost(last.store)
+		if merged, err := s.envOn(last.Conn()); err != nil {
+			s.doomed = errSessionLost(last.Store)
 		} else {
 			e = merged
 		}
@@ -379,7 +383,7 @@ func (s *session) envOn(conn *pool.Conn) (*env, error) {
 }
 
 // noteLasting adds to after those of a participant's settings that the session did not have before the transaction.
-func (s *session) noteLasting(p *participant, found, after map[string]string) {
+func (s *session) noteLasting(p *txn.Participant, found, after map[string]string) {
 	before := s.settings.Values()
 	role, _ := s.defaults.Value("role")
 	unset := map[string]string{"role": role, "session_authorization": s.login.User}
@@ -389,7 +393,7 @@ func (s *session) noteLasting(p *participant, found, after map[string]string) {
 		_, atStart := s.startup[name]
 		switch {
 		case had && old == value, !had && namesRole && value == plain:
-		case old == pool.Defined && value == "" && !slices.Contains(p.settings.names, name):
+		case old == pool.Defined && value == "" && !slices.Contains(s.notes(p).settings.names, name):
 		case namesRole && value == plain && !atStart: // so that it shares connections with sessions that never left it
 			delete(after, name)
 		default:
@@ -399,20 +403,20 @@ func (s *session) noteLasting(p *participant, found, after map[string]string) {
 }
 
 // settle notes on a participant's connection what the transaction has done to its settings, before it goes back.
-func (s *session) settle(p *participant) {
-	if s.tx.settingsLast {
-		p.conn.Unsettle()
+func (s *session) settle(p *txn.Participant) {
+	if s.tx.SettingsLast {
+		p.Conn().Unsettle()
 	}
 	s.noteCustom(p)
-	if queries := residueQueries(p); queries != nil && p.conn.Lost() == nil && p.conn.TxStatus == 'I' { // it has rolled back
-		results, err := p.conn.Exec(context.Background(), queries...)
+	if queries := s.residueQueries(p); queries != nil && p.Conn().Lost() == nil && p.Conn().TxStatus == 'I' { // it has rolled back
+		results, err := p.Conn().Exec(context.Background(), queries...)
 		if err != nil {
-			p.conn.Close()
+			p.Conn().Close()
 			return
 		}
 		s.takeResidue(p, results)
 	}
-	if p.settings.spoilt {
-		p.conn.Close()
+	if s.notes(p).settings.spoilt {
+		p.Conn().Close()
 	}
 }

@@ -68,7 +68,7 @@ const outwaitLimit = 200 * time.Millisecond
 
 func (s *session) mayOutwait(start time.Time) bool {
 	waited, limit := time.Since(start), s.env.timeouts.lock
-	return (limit == 0 || waited < limit) && (waited < outwaitLimit || !s.holdsLocks()) && s.pauseSince(start)
+	return (limit == 0 || waited < limit) && (waited < outwaitLimit || !s.holdsLocks()) && s.tx.PauseSince(start)
 }
 
 // holdsLocks says whether the transaction may hold any in a store.
@@ -76,32 +76,13 @@ func (s *session) holdsLocks() bool {
 	return len(s.pinned) > 0 || s.tx.last != nil || s.tx.isLate()
 }
 
-// outside lends a connection for one pipeline that may serve other sessions too, so no cancel request reaches it.
-func (s *session) outside(at *store.Store, settings *pool.Settings, use func(*pool.Conn) error) error {
-	return s.withRetries(func() error {
-		conn, err := s.pools.Get(s.life, at, s.login, settings, pool.Aside)
-		if err != nil {
-			return err
-		}
-		defer conn.Release()
-		if schema := s.schemaStamp(); conn.Schema != schema {
-			conn.ForgetPrepared()
-			conn.Schema = schema
-		}
-		if err := s.translate(conn, at); err != nil {
-			return err
-		}
-		return use(conn)
-	})
-}
-
 // sendShuttle gives each passenger its results or an error. One that fails is left behind, and those after it are sent again.
 func (s *session) sendShuttle(at *store.Store, settings *pool.Settings, aboard []*passenger) {
-	setUp := wire.Text(beginRehearsals, s.view.Epochs)
+	setUp := wire.Text(beginRehearsals, s.tx.View.Epochs)
 	for len(aboard) > 0 {
 		var results []wire.Result
 		var seen batch.Seen
-		err := s.outside(at, settings, func(conn *pool.Conn) (err error) {
+		err := s.tx.Outside(at, s.login, settings, func(conn *pool.Conn) (err error) {
 			conn.Queue(&setUp)
 			for _, p := range aboard {
 				p.defaults = conn.Defaults
@@ -143,8 +124,4 @@ func (s *session) sendShuttle(at *store.Store, settings *pool.Settings, aboard [
 func seenBy(at *store.Store, conn *pool.Conn, last wire.Result) batch.Seen {
 	number, _ := strconv.ParseInt(string(last.Rows[0][0]), 10, 64)
 	return batch.Seen{Store: at.Name, Disturbance: number, Run: conn.Primary.Run()}
-}
-
-func enterQuery(group int) wire.Query {
-	return wire.Text(`SELECT cleave.enter($1)`, strconv.Itoa(group))
 }

@@ -65,7 +65,7 @@ func (s *session) hearingSignals(conn *pool.Conn, work func() (string, error)) (
 		select {
 		case <-finished:
 		default:
-			s.interrupt(errCanceled)
+			s.tx.Interrupt(errCanceled)
 		}
 	})
 	tag, err := work()
@@ -111,7 +111,7 @@ func (s *session) sendSignals() error {
 		if _, err := fmt.Sscan(note, &terminate, &pid, &timeout); err != nil || pid < 0 || pid>>overlay.PIDBits >= len(stores) {
 			continue
 		}
-		_, err := s.exec(s.tx.participant(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
+		_, err := s.tx.Exec(s.tx.Participant(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
 			strconv.FormatBool(terminate), strconv.Itoa(pid%(1<<overlay.PIDBits)), strconv.Itoa(timeout)))
 		if err != nil {
 			return err

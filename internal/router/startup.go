@@ -50,13 +50,13 @@ func (r *Router) serveClient(conn net.Conn) {
 		err = s.serve()
 	}
 	if !errors.Is(err, io.EOF) {
-		fatal := *s.clientError(err)
+		fatal := *s.tx.Explain(err)
 		if fatal.Code == sqlstate.SessionLost {
 			s.countError(err, &fatal)
 		}
 		fatal.Severity, fatal.SeverityUnlocalized = "FATAL", "FATAL"
 		s.out.Error(wire.Encoded(&fatal, s.env.encoding))
-		_ = s.flush()
+		_ = s.out.Flush()
 	}
 }
 
@@ -96,6 +96,7 @@ func (s *session) start() error {
 	s.pid = s.lastPID.Add(1)
 	_, _ = rand.Read(s.cancelKey[:])
 	s.sessions.Store(s.pid, s)
+	s.tx.Register(s.pid)
 	sessionsOpen.Inc()
 	if s.draining.Load() {
 		return errShutdown
@@ -132,13 +133,13 @@ func (s *session) answerEncryption(wantsTLS bool) error {
 		return wire.ErrMalformed
 	}
 	if !wantsTLS {
-		s.out = append(s.out, 'N')
-		return s.flush()
+		s.out.Append('N')
+		return s.out.Flush()
 	}
-	s.out = append(s.out, 'S')
-	err := s.flush()
+	s.out.Append('S')
+	err := s.out.Flush()
 	s.client = tls.Server(s.client, s.tls)
-	s.in = wire.NewReader(s.client, startupLimit)
+	s.in, s.out.To = wire.NewReader(s.client, startupLimit), s.client
 	return err
 }
 
@@ -231,7 +232,7 @@ func (s *session) authenticate(user string) error {
 
 func (s *session) ask(request pgproto3.Message) ([]byte, error) {
 	s.out.Encode(request)
-	if err := s.flush(); err != nil {
+	if err := s.out.Flush(); err != nil {
 		return nil, err
 	}
 	kind, body, err := s.in.Next()
@@ -258,7 +259,7 @@ type inquiry struct {
 // lookUp shares its query with the logins that wait beside it, so a crowd of them takes neither long nor many connections.
 func (s *session) lookUp(user string) (account, error) {
 	var err error
-	if s.view, err = s.tracker.Current(s.ctx); err != nil {
+	if s.tx.View, err = s.tracker.Current(s.tx.Context()); err != nil {
 		return account{}, err
 	}
 	mine := &inquiry{user: user}
@@ -279,8 +280,8 @@ func (s *session) lookUp(user string) (account, error) {
 
 // readAccount makes the checks that PostgreSQL would, because a pooled connection outlives the login that opened it.
 func (s *session) readAccount(ctx context.Context, user string) (role account, err error) {
-	err = s.withRetries(func() error {
-		db, err := s.anyStore().Pool(ctx)
+	err = s.tx.WithRetries(func() error {
+		db, err := s.tracker.AnyStore().Pool(ctx)
 		if err != nil {
 			return err
 		}
@@ -309,8 +310,8 @@ func (s *session) adoptSettings(values map[string]string) error {
 	}
 	s.identifyRoles(values)
 	settings := pool.NewSettings(values)
-	return s.withRetries(func() error {
-		conn, err := s.pools.Get(s.ctx, s.anyStore(), s.login, settings, pool.Alone)
+	return s.tx.WithRetries(func() error {
+		conn, err := s.pools.Get(s.tx.Context(), s.tracker.AnyStore(), s.login, settings, pool.Alone)
 		if err != nil {
 			return err
 		}

@@ -7,6 +7,7 @@ import (
 
 	"cleave/internal/hot"
 	"cleave/internal/hot/shape"
+	"cleave/internal/router/txn"
 	"cleave/internal/router/view"
 	"cleave/internal/sql/catalog"
 )
@@ -15,7 +16,7 @@ import (
 func TestAnUpdateIsStudiedWhileItsGroupHasNoKnownOwner(t *testing.T) {
 	stock := &catalog.Relation{Qualified: "public.stock", Group: 1}
 	u := &hotUse{template: &template{Statement: &shape.Statement{Kind: shape.Update, Table: stock}, habit: &hot.Habit{}}}
-	s := &session{view: &view.View{}}
+	s := &session{tx: transaction{Tx: &txn.Tx{View: &view.View{}}}}
 	s.studyUpdate(u, false)
 	require.Same(t, u.habit, s.tx.deferral.study.first)
 	require.Equal(t, []string{"public.stock"}, s.tx.deferral.study.tables)

@@ -81,8 +81,8 @@ func (s *session) changeTempFunction(r *request) (tag string, done bool, err err
 	case len(named) > 0:
 		at = named[0].store
 	}
-	p := s.tx.participant(at)
-	p.mustDecide, s.pins.changed = true, true
+	p := s.tx.Participant(at)
+	p.MustDecide, s.pins.changed = true, true
 	if tag, err = s.runAt(p, r); err == nil && created != nil {
 		if s.pins.functions == nil {
 			s.pins.functions = map[string]tempFunction{}
@@ -111,7 +111,7 @@ func (s *session) homeOfTemp(r *request, tree *pg.Node, f *catalog.Function) (*s
 		return at, nil
 	}
 	// Functions of one name stay together, so that PostgreSQL can replace one or choose among them.
-	results, err := s.exec(s.tx.participant(earlier.store), wire.Text(
+	results, err := s.tx.Exec(s.tx.Participant(earlier.store), wire.Text(
 		`SELECT FROM pg_catalog.pg_proc WHERE pronamespace = pg_catalog.pg_my_temp_schema() AND proname = $1`, f.Name))
 	if err == nil && len(results[0].Rows) > 0 {
 		at = earlier.store
@@ -125,7 +125,7 @@ func (s *session) discardTempElsewhere(r *request) error {
 		if at.Index == 0 || r.Name != "temp" {
 			continue
 		}
-		if _, err := s.exec(s.tx.participant(at), r.query); err != nil {
+		if _, err := s.tx.Exec(s.tx.Participant(at), r.query); err != nil {
 			return err
 		}
 	}

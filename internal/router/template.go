@@ -126,7 +126,7 @@ func (s *session) recognize(r *request) (*template, wire.Query) {
 		return nil, q
 	}
 	var t *template
-	if st := shape.Recognize(q.SQL, r.Plan, s.view.Catalog); st != nil {
+	if st := shape.Recognize(q.SQL, r.Plan, s.tx.View.Catalog); st != nil {
 		t = &template{Statement: st, declared: slices.Clone(q.ParamOIDs), habit: &hot.Habit{}}
 		if earlier, found, _ := s.hot.habits.PeekOrAdd(r.Shape, t.habit); found {
 			t.habit = earlier
@@ -150,7 +150,7 @@ func (s *session) recognize(r *request) (*template, wire.Query) {
 
 // script returns a template's script for the present owners. It outwaits a schema change that cannot be waiting for this session.
 func (s *session) script(t *template, at *store.Store, own string, write func(*script) error) (sc *script, obstacle shape.Obstacle) {
-	key := scriptKey{s.view.Epochs, own}
+	key := scriptKey{s.tx.View.Epochs, own}
 	found, ok := t.scripts.Load(key)
 	if !ok {
 		found, _ = t.scripts.LoadOrStore(key, &lazy[*script]{})
@@ -199,8 +199,8 @@ func (s *session) describeElsewhere(at *store.Store, sql string, oids []uint32) 
 	if err != nil {
 		return nil, err
 	}
-	err = s.outside(at, settings, func(conn *pool.Conn) error {
-		conn.QueueSilent(new(wire.Text(beginRehearsals, s.view.Epochs)))
+	err = s.tx.Outside(at, s.login, settings, func(conn *pool.Conn) error {
+		conn.QueueSilent(new(wire.Text(beginRehearsals, s.tx.View.Epochs)))
 		conn.QueueDescribe(&wire.Query{SQL: sql, ParamOIDs: oids, Once: true})
 		conn.QueueSync()
 		_, err := conn.Receive(d, nil)
@@ -256,7 +256,7 @@ func (s *session) scriptOfWrite(t *template, at *store.Store) (*script, shape.Ob
 			return err
 		}
 		if t.Kind == shape.Insert {
-			together := func(rel *catalog.Relation) bool { return s.view.Place(rel.Group).Store == at }
+			together := func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Store == at }
 			if sc.insertion, err = t.RehearseInsert(table, sc.paramOIDs, together); err == nil {
 				sc.spec, sc.echoes.Echo = batch.Intern(sc.insertion.Spec), t.Echo(sc.insertion, sc.paramOIDs)
 			}

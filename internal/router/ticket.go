@@ -54,7 +54,7 @@ func (s *session) extendTicket(reads []string, draws map[hot.Sequence]int, more 
 	stores, specs := d.places()
 	sequences := slices.Collect(maps.Keys(draws))
 	for _, sequence := range sequences {
-		at := s.view.Place(sequence.Group).Store
+		at := s.tx.View.Place(sequence.Group).Store
 		r.Draws = append(r.Draws, batch.Draw{Store: at.Name, Sequence: sequence.Name, Group: sequence.Group, Count: draws[sequence]})
 	}
 	reply, err := s.askQueue(stores, r, specs...)
@@ -115,13 +115,13 @@ func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
 	}
 	var draws map[hot.Sequence]int
 	if !k.taken {
-		d.study.first.Await(s.ctx)
+		d.study.first.Await(s.tx.Context())
 	}
 	expected := d.study.first.Expect()
 	if rest := missing(); len(rest) > 0 || !k.drew && len(expected.Draws) > 0 && s.commitsAlone() {
 		draws = rest
 		for sequence, n := range expected.Draws {
-			if place := s.view.Place(sequence.Group); !k.drew && place.Open && place.Store.Last().Valid() && s.hasSequence(sequence.Name) {
+			if place := s.tx.View.Place(sequence.Group); !k.drew && place.Open && place.Store.Last().Valid() && s.hasSequence(sequence.Name) {
 				draws[sequence] = max(draws[sequence], n)
 			}
 		}
@@ -135,7 +135,7 @@ func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
 	next := func(slot shape.Slot) (id int64) {
 		sequence := sequenceOf(slot)
 		id, k.ids[sequence] = k.ids[sequence][0], k.ids[sequence][1:]
-		k.use(d, s.view.Place(sequence.Group).Store)
+		k.use(d, s.tx.View.Place(sequence.Group).Store)
 		return id
 	}
 	var err error
@@ -179,7 +179,7 @@ func (s *session) revealIDs() (bool, error) {
 // commitsAlone says whether the transaction is sure to lock its rows at its commit. It must then come with all its ids,
 // and have drawn them in the order of its ticket.
 func (s *session) commitsAlone() bool {
-	return s.tx.deferral.ticket.stored || s.tx.deferral.has(func(item *deferred) bool { return item.isUpdate() && s.tx.hasWritten(item.at) })
+	return s.tx.deferral.ticket.stored || s.tx.deferral.has(func(item *deferred) bool { return item.isUpdate() && s.tx.HasWritten(item.at) })
 }
 
 // coverReads makes the ticket cover a statement that is about to run. It returns false if none is to be had.
@@ -202,5 +202,5 @@ func (d *deferral) isLast() bool { return d.committing && d.ticket.taken && !d.h
 // hasSequence says whether a name that a habit has kept is still a sequence's.
 func (s *session) hasSequence(name string) bool {
 	parts := catalog.SplitName(name)
-	return s.view.Catalog.Lookup(nil, parts[0], parts[len(parts)-1]) != nil
+	return s.tx.View.Catalog.Lookup(nil, parts[0], parts[len(parts)-1]) != nil
 }

@@ -36,10 +36,10 @@ func parseTimeout(shown string) time.Duration {
 // timeLeft returns how long the transaction may still take, or 0 if there is no limit.
 func (s *session) timeLeft() time.Duration {
 	limit := s.env.timeouts.transaction
-	if limit == 0 || s.tx.started.IsZero() {
+	if limit == 0 || s.tx.Started.IsZero() {
 		return limit
 	}
-	return max(limit-time.Since(s.tx.started), 1)
+	return max(limit-time.Since(s.tx.Started), 1)
 }
 
 // soonest returns the shorter of two limits.
@@ -62,7 +62,7 @@ func (s *session) interruptAfter(limit time.Duration, err *error) (stop func()) 
 	}
 	timer := time.AfterFunc(limit, func() {
 		defer close(done)
-		s.interrupt(cause)
+		s.tx.Interrupt(cause)
 	})
 	return func() {
 		if timer.Stop() {
@@ -71,10 +71,10 @@ func (s *session) interruptAfter(limit time.Duration, err *error) (stop func()) 
 		if <-done; cause == errLongTransaction {
 			s.doomed = cause
 		}
-		if *err != nil && sqlstate.Of(s.clientError(*err)) == sqlstate.Retry {
+		if *err != nil && sqlstate.Of(s.tx.Explain(*err)) == sqlstate.Retry {
 			*err = cause // a wait of the router's own was cut short
 		} else if *err == nil {
-			s.rearm(s.life)
+			s.tx.Rearm()
 		}
 	}
 }

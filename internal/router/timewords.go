@@ -8,6 +8,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/sql/txtime"
@@ -75,7 +76,7 @@ func (s *session) spellTimeWords(r *request) error {
 func (s *session) timesAmong(r *request, tree *pg.Node, params []int) (constants []*pg.Node, _ []int, err error) {
 	if r.Kind == analyze.DDL || r.Kind == analyze.CopyIn || r.Kind == analyze.CopyOut { // which take no parameters
 		constants, unsure := txtime.WordsByDeclaration(tree)
-		if unsure != "" && len(s.view.Seeded) > 1 {
+		if unsure != "" && len(s.tx.View.Seeded) > 1 {
 			e := sqlstate.Errorf(sqlstate.Unsupported, "'%s' may be a time here, of which each store has its own", unsure)
 			e.Hint = "Cast it to its type."
 			return nil, nil, e
@@ -130,9 +131,9 @@ func (s *session) parameterTypes(r *request, sql string) ([]uint32, error) {
 		return nil, err
 	}
 	d, q := &description{}, &wire.Query{SQL: sql, ParamOIDs: r.query.ParamOIDs, Once: true}
-	if p := s.tx.participant(home); !p.begun && len(s.pinned) == 0 && s.env.scope == s.tx.env.scope {
+	if p := s.tx.Participant(home); !p.Begun() && len(s.pinned) == 0 && s.env.scope == s.tx.env.scope {
 		err = s.describeAside(home, q, d)
-	} else if err = s.beforeSnapshot(p); err == nil {
+	} else if err = s.tx.BeforeSnapshot(p); err == nil {
 		err = s.describeHarmlessly(p, q, d)
 	}
 	if isFaultOfValues(err) {
@@ -141,13 +142,13 @@ func (s *session) parameterTypes(r *request, sql string) ([]uint32, error) {
 	return (&wire.Fields{Rest: d.params}).OIDs(), err
 }
 
-func (s *session) describeHarmlessly(p *participant, q *wire.Query, d *description) error {
-	if _, err := s.exec(p, wire.Query{SQL: `SAVEPOINT cleave_describe`}); err != nil {
+func (s *session) describeHarmlessly(p *txn.Participant, q *wire.Query, d *description) error {
+	if _, err := s.tx.Exec(p, wire.Query{SQL: `SAVEPOINT cleave_describe`}); err != nil {
 		return err
 	}
-	p.conn.QueueDescribe(q)
-	_, fault := s.send(p, d)
-	if _, err := s.exec(p, wire.Query{SQL: `ROLLBACK TO cleave_describe`}, wire.Query{SQL: `RELEASE cleave_describe`}); err != nil {
+	p.Conn().QueueDescribe(q)
+	_, fault := s.tx.Send(p, d)
+	if _, err := s.tx.Exec(p, wire.Query{SQL: `ROLLBACK TO cleave_describe`}, wire.Query{SQL: `RELEASE cleave_describe`}); err != nil {
 		return err
 	}
 	return fault
@@ -159,7 +160,7 @@ func (s *session) timeSpeller(r *request) (func(string) string, error) {
 	if err != nil {
 		return nil, err
 	}
-	c, p := &s.tx.clock, s.tx.participant(home)
+	c, p := &s.tx.clock, s.tx.Participant(home)
 	if c.from == nil && c.now == nil {
 		c.from = p
 	}
@@ -167,10 +168,10 @@ func (s *session) timeSpeller(r *request) (func(string) string, error) {
 	if err := s.readClock(); err != nil {
 		return nil, err
 	}
-	if err := s.beforeSnapshot(p); err != nil {
+	if err := s.tx.BeforeSnapshot(p); err != nil {
 		return nil, err
 	}
-	results, err := s.exec(p, wire.Query{
+	results, err := s.tx.Exec(p, wire.Query{
 		SQL: txtime.MeaningsSQL, Params: [][]byte{c.now}, ParamOIDs: []uint32{pgtype.TimestamptzOID}, ParamFormats: []int16{pgtype.BinaryFormatCode},
 	})
 	if err != nil {

@@ -3,6 +3,7 @@ package router
 import (
 	"cleave/internal/hot/shape"
 	"cleave/internal/move/traffic"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 )
 
@@ -17,14 +18,14 @@ func (s *session) recordStatement(r *request) {
 
 func (s *session) recordCommit() {
 	s.failures.Committed()
-	s.traffic.Committed(&s.tx.uses, s.application(), s.tx.isolation == serializable, s.tx.deferral.queue.Held())
+	s.traffic.Committed(&s.tx.uses, s.application(), s.tx.Isolation == txn.Serializable, s.tx.deferral.queue.Held())
 }
 
 // recordHolder notes that a statement takes a hot table's rows for its transaction, because of the one under way.
 func (s *session) recordHolder(statement *analyze.Plan, table string, reason shape.Obstacle) {
 	slowTotal.WithLabelValues(table, string(reason)).Inc()
 	t := traffic.Taking{Table: table, Way: traffic.Holder, Reason: string(reason), Statement: statement}
-	if s.tx.deferral.committing || s.tx.alone {
+	if s.tx.deferral.committing || s.tx.Alone {
 		t.Way = traffic.Last
 	} else if reason != errReturns {
 		t.Cause = s.attempt.plan

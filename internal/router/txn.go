@@ -8,7 +8,7 @@ import (
 	"cleave/internal/move/traffic"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
-	"cleave/internal/router/view"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
@@ -21,50 +21,36 @@ const (
 	explicit
 )
 
-// The isolation levels that differ from READ COMMITTED.
-const (
-	repeatableRead = "repeatable read"
-	serializable   = "serializable"
-)
+// transaction is a client's transaction: the stores' side of it, and what its client and the router's mechanisms have made of it.
+type transaction struct {
+	*txn.Tx
+	block
+	notes []notes // by the index of the participant's store
+}
 
-// txn is a client's transaction. A store takes part from the first statement that needs it.
-type txn struct {
-	state     txState
-	alone     bool // it is one statement
-	failed    bool
-	started   time.Time
-	isolation string
-	begin     string // the statement that starts it in a store
-	env       *env   // the session's, before the transaction
+// block is cleared when a transaction ends.
+type block struct {
+	state  txState
+	failed bool
+	env    *env // the session's, before the transaction
 
-	// log is what a store must run after begin to catch up: settings and open savepoints, in order.
-	log          []logged
-	participants []*participant
-	last         *participant // where the last statement ran
-	entered      []entry      // the groups that it has written or locked
-	queried      bool         // a statement has taken a snapshot
-	frozen       *view.View   // the view when its snapshots were taken, unless it is READ COMMITTED
+	// log is what a store must run after BEGIN to catch up: settings and open savepoints, in order.
+	log  []logged
+	last *txn.Participant // where the last statement ran
 
-	serialAt *store.Store // the one store whose tables a SERIALIZABLE transaction uses
-
-	lastSavepoint   int
-	changedSettings bool
-	commitsWithin   bool              // a procedure may have committed some of them
-	timed           bool              // it has set transaction_timeout
-	settingsLast    bool              // some of those changes may outlast it
-	setLocally      bool              // the router has answered some by itself
-	shown           map[string]string // the values of those that a store has answered, as far as they are known
-	resetAll        bool              // which takes the router's own settings too, in each participant that replays it
-	changedSchema   bool
-	analyzer        *analyze.Cache // of the schema as it has changed it, once a statement has needed that
-	keys            foreignKeys
-	uses            traffic.Transaction
-	deferral        deferral
-	clock           clock
-	draws           []draw
-	lastDrew        *participant // of the last of them
-	cursorAt        *store.Store // has the cursor that a statement passes to a function
-	signals         []string     // that a statement has left to the router
+	lastSavepoint int
+	commitsWithin bool              // a procedure may have committed changes to settings
+	timed         bool              // it has set transaction_timeout
+	shown         map[string]string // the values of the local settings that a store has answered, as far as they are known
+	analyzer      *analyze.Cache    // of the schema as it has changed it, once a statement has needed that
+	keys          foreignKeys
+	uses          traffic.Transaction
+	deferral      deferral
+	clock         clock
+	draws         []draw
+	lastDrew      *txn.Participant // of the last of them
+	cursorAt      *store.Store     // has the cursor that a statement passes to a function
+	signals       []string         // that a statement has left to the router
 }
 
 type logged struct {
@@ -78,13 +64,7 @@ type logged struct {
 	mode         bool          // it is a SET TRANSACTION, which AND CHAIN carries over
 }
 
-type entry struct {
-	group     int
-	store     *store.Store
-	evictions int // the group's, when it was entered
-}
-
-func (tx *txn) status() byte {
+func (tx *transaction) status() byte {
 	switch {
 	case tx.failed:
 		return 'E'
@@ -94,39 +74,10 @@ func (tx *txn) status() byte {
 	return 'I'
 }
 
-// participant returns the transaction's participant in a store, which has no connection until it is opened.
-func (tx *txn) participant(at *store.Store) *participant {
-	for _, p := range tx.participants {
-		if p.store == at {
-			return p
-		}
-	}
-	p := &participant{store: at}
-	tx.participants = append(tx.participants, p)
-	return p
-}
-
-func (tx *txn) connected() bool {
-	return slices.ContainsFunc(tx.participants, func(p *participant) bool { return p.conn != nil })
-}
-
-// begun returns the participants that have a transaction open in their store.
-func (tx *txn) begun() []*participant {
-	return slices.DeleteFunc(slices.Clone(tx.participants), func(p *participant) bool { return !p.begun })
-}
-
 // record logs a statement, and has the participants other than ranAt run it before their next one.
-func (tx *txn) record(l logged, ranAt *participant) {
+func (tx *transaction) record(l logged, ranAt *txn.Participant) {
 	tx.log, tx.shown = append(tx.log, l), nil
-	tx.owe(l.query, ranAt)
-}
-
-func (tx *txn) owe(q wire.Query, except *participant) {
-	for _, p := range tx.participants {
-		if p.begun && p != except {
-			p.owed = append(p.owed, q)
-		}
-	}
+	tx.Owe(l.query, ranAt)
 }
 
 // plain returns a statement without parameters, for keeping.
@@ -134,7 +85,7 @@ func (r *request) plain() wire.Query { return wire.Query{SQL: r.SQL, Once: true}
 
 func (s *session) beginImplicit() {
 	if tx := &s.tx; tx.state == noTransaction {
-		tx.state, tx.started, tx.begin, tx.isolation, tx.env = implicit, time.Now(), "BEGIN", s.env.isolation, s.env
+		tx.state, tx.Started, tx.Begin, tx.Isolation, tx.env = implicit, time.Now(), "BEGIN", s.env.isolation, s.env
 	}
 }
 
@@ -146,15 +97,15 @@ func (s *session) begin(r *request) (string, error) {
 	if tx.state == explicit {
 		s.warn("25001", "there is already a transaction in progress")
 	}
-	fresh := tx.state == implicit && len(tx.participants) == 0 && len(tx.log) == 0
+	fresh := tx.state == implicit && len(tx.Participants()) == 0 && len(tx.log) == 0
 	tx.state = explicit
 	if !fresh {
 		_, err := s.setTransaction(r) // in a transaction, BEGIN still sets its modes
 		return tag, err
 	}
-	tx.begin = r.SQL
+	tx.Begin = r.SQL
 	if r.Isolation != "" {
-		tx.isolation = r.Isolation
+		tx.Isolation = r.Isolation
 	}
 	return tag, nil
 }
@@ -164,13 +115,13 @@ func (s *session) setTransaction(r *request) (string, error) {
 	if r.alone && tx.state == implicit {
 		s.warn("25P01", "SET TRANSACTION can only be used in transaction blocks")
 	}
-	if r.Isolation != "" && r.Isolation != tx.isolation {
-		if tx.queried {
+	if r.Isolation != "" && r.Isolation != tx.Isolation {
+		if tx.Queried {
 			return "", sqlstate.Errorf("25001", "SET TRANSACTION ISOLATION LEVEL must be called before any query")
 		}
-		tx.isolation = r.Isolation
+		tx.Isolation = r.Isolation
 	}
-	if strings.Contains(strings.ToLower(r.Shape), "snapshot") && len(s.view.Owners) > 1 {
+	if strings.Contains(strings.ToLower(r.Shape), "snapshot") && len(s.tx.View.Owners) > 1 {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "a snapshot belongs to one store, and cannot be imported through a router")
 	}
 	return "SET", s.runEverywhere(logged{query: r.plain(), mode: true})
@@ -180,8 +131,8 @@ func (s *session) setConstraints(r *request) (string, error) {
 	if r.alone {
 		s.warn("25P01", "SET CONSTRAINTS can only be used in transaction blocks")
 	}
-	if len(s.tx.participants) == 0 { // some store must check the names
-		if _, err := s.exec(s.tx.participant(s.anyStore())); err != nil {
+	if len(s.tx.Participants()) == 0 { // some store must check the names
+		if _, err := s.tx.Exec(s.tx.Participant(s.tracker.AnyStore())); err != nil {
 			return "", err
 		}
 	}
@@ -193,8 +144,8 @@ func (s *session) setConstraints(r *request) (string, error) {
 
 // runEverywhere runs a statement in the participants that have begun, and logs it for those that will.
 func (s *session) runEverywhere(l logged) error {
-	for _, p := range s.tx.begun() {
-		if _, err := s.exec(p, l.query); err != nil {
+	for _, p := range s.tx.Begun() {
+		if _, err := s.tx.Exec(p, l.query); err != nil {
 			return err
 		}
 	}
@@ -211,25 +162,32 @@ func (s *session) end(r *request) (tag string, err error) {
 		}
 		s.warn("25P01", "there is no transaction in progress")
 	}
-	var next txn
+	begin, isolation := tx.Begin, tx.Isolation
+	var modes []logged
 	if r.Chain {
-		next = txn{state: explicit, begin: tx.begin, isolation: tx.isolation}
-		next.log = slices.DeleteFunc(slices.Clone(tx.log), func(l logged) bool { return !l.mode })
+		modes = slices.DeleteFunc(slices.Clone(tx.log), func(l logged) bool { return !l.mode })
 	}
 	if r.Kind == analyze.Commit && !tx.failed {
 		s.outputCut = false
 		if tag, err = "COMMIT", s.commit(); s.outputCut { // the client sees an earlier statement fail
-			s.tx = txn{state: explicit, failed: true, begin: "BEGIN", env: s.env}
+			s.beginBlock("BEGIN", "")
+			tx.failed = true
 		}
 	} else {
 		tag = "ROLLBACK"
 		s.rollback()
 	}
 	if r.Chain && err == nil {
-		next.started, next.env = time.Now(), s.env
-		s.tx = next
+		s.beginBlock(begin, isolation)
+		tx.Started, tx.failed, tx.log = time.Now(), false, modes
 	}
 	return tag, err
+}
+
+// beginBlock leaves the client in a transaction block, although the stores' transactions have just ended.
+func (s *session) beginBlock(begin, isolation string) {
+	tx := &s.tx
+	tx.state, tx.Begin, tx.Isolation, tx.env = explicit, begin, isolation, s.env
 }
 
 func (s *session) endImplicit() error {
@@ -250,11 +208,11 @@ func (s *session) abort() {
 		s.rollback()
 		return
 	}
-	if len(tx.savepoints()) == 0 || slices.ContainsFunc(tx.participants, (*participant).lost) {
-		begin, isolation := tx.begin, tx.isolation
+	if len(tx.savepoints()) == 0 || slices.ContainsFunc(tx.Participants(), (*txn.Participant).Lost) {
+		begin, isolation := tx.Begin, tx.Isolation
 		s.rollback()
-		s.tx = txn{state: explicit, begin: begin, isolation: isolation, env: s.env}
+		s.beginBlock(begin, isolation)
 	}
-	s.revealed(nil) // an error tells the client something too, such as that a key is taken
+	s.tx.Revealed(nil) // an error tells the client something too, such as that a key is taken
 	tx.failed = true
 }

@@ -9,6 +9,7 @@ import (
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -74,7 +75,7 @@ func (s *session) needsTheRows(r *request) shape.Obstacle {
 		return "its transaction goes on to use the table"
 	}
 	if len(r.Reads)+len(r.Locks) > 0 && !d.ticket.taken {
-		d.study.first.Await(s.ctx)
+		d.study.first.Await(s.tx.Context())
 	}
 	if habit, known := s.hot.habits.Peek(r.Shape); known && habit.Rewrites.Load() {
 		return errRivalsWrite
@@ -236,9 +237,9 @@ func (s *session) holdDeferred() error {
 
 // lockRows returns the versions of an update's rows, and the one that the transaction will give them outside a savepoint.
 func (s *session) lockRows(item *deferred) (versions []uint32, own uint32, err error) {
-	p := s.tx.participant(item.at)
-	p.locker = true
-	results, err := s.exec(p, enterQuery(item.table.Group), batch.VersionQuery(item.script.probe.Spec, rowsOf(item)),
+	p := s.tx.Participant(item.at)
+	p.Locker = true
+	results, err := s.tx.Exec(p, txn.EnterQuery(item.table.Group), batch.VersionQuery(item.script.probe.Spec, rowsOf(item)),
 		wire.Query{SQL: `SELECT pg_catalog.xid(pg_catalog.pg_current_xact_id())`, ResultFormats: []int16{pgtype.BinaryFormatCode}})
 	if err != nil {
 		return nil, 0, answeredEarly(err)

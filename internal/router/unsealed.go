@@ -14,6 +14,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -31,8 +32,8 @@ func (s *session) confirmUses() wire.Query {
 }
 
 // hidesUses is also true of a later fetch from such a statement's cursor.
-func (s *session) hidesUses(p *participant, r *request) bool {
-	return len(s.view.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && p.ranOpaque)
+func (s *session) hidesUses(p *txn.Participant, r *request) bool {
+	return len(s.tx.View.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && s.notes(p).ranOpaque)
 }
 
 // passes says whether a statement may hand a function the text of some command.
@@ -41,24 +42,24 @@ func passes(r *request, quotes func(string) bool) bool {
 }
 
 // queueBeforeUses goes ahead of a statement.
-func (s *session) queueBeforeUses(p *participant, r *request) {
-	p.mustDecide = p.mustDecide || passes(r, analyze.QuotesNotify) // or its commit would leave no receipt, and might be repeated
+func (s *session) queueBeforeUses(p *txn.Participant, r *request) {
+	p.MustDecide = p.MustDecide || passes(r, analyze.QuotesNotify) // or its commit would leave no receipt, and might be repeated
 	switch {
 	case s.hidesUses(p, r) && r.Commits && r.alone: // the counts must outlast a commit, so they start from nothing
-		if !p.ranOpaque { // runAlone sends this in a pipeline of its own, and nothing may precede the statement in the next
-			p.conn.QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.pg_stat_force_next_flush()`})
+		if !s.notes(p).ranOpaque { // runAlone sends this in a pipeline of its own, and nothing may precede the statement in the next
+			p.Conn().QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.pg_stat_force_next_flush()`})
 		}
-		p.ranOpaque = true
+		s.notes(p).ranOpaque = true
 	case s.hidesUses(p, r):
 		count := s.countUses(r.HiddenLock || passes(r, analyze.QuotesLock))
-		p.conn.QueueSilent(&count)
-		p.ranOpaque = true
+		p.Conn().QueueSilent(&count)
+		s.notes(p).ranOpaque = true
 	}
 	if r.Kind == analyze.CopyOut && r.Inner == 0 && len(r.Reads) > 0 && r.Reads[0].Group != 0 {
 		tree, _ := r.Tree() // it has been parsed before
 		name := tree.GetCopyStmt().GetRelation()
 		// This passes the seal, and takes the lock that keeps a copy from being emptied.
-		p.conn.QueueSilent(&wire.Query{SQL: `SELECT FROM ONLY ` + quotedName(name) + ` LIMIT 0`, Once: true})
+		p.Conn().QueueSilent(&wire.Query{SQL: `SELECT FROM ONLY ` + quotedName(name) + ` LIMIT 0`, Once: true})
 	}
 }
 
@@ -67,27 +68,27 @@ func quotedName(rel *pg.RangeVar) string {
 }
 
 // queueAfterUses follows it.
-func (s *session) queueAfterUses(p *participant, r *request) {
+func (s *session) queueAfterUses(p *txn.Participant, r *request) {
 	if r.Kind == analyze.CopyIn || !s.hidesUses(p, r) {
 		return
 	}
-	if !p.begun && len(r.Writes) > 0 { // it commits in this pipeline
-		p.conn.QueueSilent(&fireDeferred)
+	if !p.Begun() && len(r.Writes) > 0 { // it commits in this pipeline
+		p.Conn().QueueSilent(&fireDeferred)
 	}
 	confirm := s.confirmUses()
-	p.conn.QueueSilent(&confirm)
+	p.Conn().QueueSilent(&confirm)
 }
 
 var fireDeferred = wire.Query{SQL: `SELECT cleave.fire_deferred_triggers()`}
 
 // confirmLateUses comes before a commit, and fires the deferred triggers that the router cannot see into.
 func (s *session) confirmLateUses() error {
-	for _, p := range s.tx.participants {
-		if !p.ranOpaque || !p.writer || !slices.ContainsFunc(s.view.Catalog.Relations, s.defersOpaque) {
+	for _, p := range s.tx.Participants() {
+		if !s.notes(p).ranOpaque || !p.Writer || !slices.ContainsFunc(s.tx.View.Catalog.Relations, s.defersOpaque) {
 			continue
 		}
-		if _, err := s.exec(p, s.countUses(true), fireDeferred, s.confirmUses()); err != nil {
-			_, err = s.diagnose(s.explainPlaceholder(p.store, &request{Statement: analyze.Statement{Plan: &analyze.Plan{}}}, err), []*store.Store{p.store}, s.view)
+		if _, err := s.tx.Exec(p, s.countUses(true), fireDeferred, s.confirmUses()); err != nil {
+			_, err = s.tx.Diagnose(s.explainPlaceholder(p.Store, &request{Statement: analyze.Statement{Plan: &analyze.Plan{}}}, err), []*store.Store{p.Store}, s.tx.View)
 			return err
 		}
 	}
@@ -96,14 +97,14 @@ func (s *session) confirmLateUses() error {
 
 func (s *session) defersOpaque(rel *catalog.Relation) bool {
 	return slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool {
-		return t.Deferrable && s.view.Analyzer.Routine(t.Function, s.env.path).Opaque
+		return t.Deferrable && s.tx.View.Analyzer.Routine(t.Function, s.env.path).Opaque
 	})
 }
 
 // confirmCopy does the same for COPY FROM, which ends its pipeline.
 func (s *session) confirmCopy(r *request) (err error) {
 	if r.Kind == analyze.CopyIn && s.hidesUses(r.ranAt, r) {
-		_, err = s.exec(r.ranAt, s.confirmUses())
+		_, err = s.tx.Exec(r.ranAt, s.confirmUses())
 	}
 	return err
 }
@@ -113,12 +114,12 @@ var quotedInMessage = regexp.MustCompile(`"(.*)"`)
 // explainPlaceholder replaces the errors that a store gives for lack of what another has.
 func (s *session) explainPlaceholder(at *store.Store, r *request, err error) error {
 	e, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok || len(s.view.Seeded) < 2 {
+	if !ok || len(s.tx.View.Seeded) < 2 {
 		return err
 	}
 	var refusal *pgconn.PgError
 	switch name := quotedInMessage.FindStringSubmatch(e.Message); {
-	case e.Code == sqlstate.StaleEpoch && r.Kind == analyze.DDL && !s.tracker.ChangedSince(s.view):
+	case e.Code == sqlstate.StaleEpoch && r.Kind == analyze.DDL && !s.tracker.ChangedSince(s.tx.View):
 		refusal = sqlstate.Errorf(sqlstate.Unsupported, "the statement evaluates a function that uses another store: %s", e.Message)
 		refusal.Hint = "Change the schema first, and fill in or check the rows with a statement that names both tables."
 	case e.Code == "2200H" && name != nil && !s.ownsSequence(at, name[1]):
@@ -138,16 +139,16 @@ func (s *session) explainPlaceholder(at *store.Store, r *request, err error) err
 
 // followsTable says whether a store has a copy, which may be behind, of the table that an error is about.
 func (s *session) followsTable(at *store.Store, e *pgconn.PgError) bool {
-	rel := s.view.Catalog.Lookup(nil, e.SchemaName, e.TableName)
-	return rel != nil && s.view.Place(rel.Group).Peer == at.Name
+	rel := s.tx.View.Catalog.Lookup(nil, e.SchemaName, e.TableName)
+	return rel != nil && s.tx.View.Place(rel.Group).Peer == at.Name
 }
 
 // ownsSequence goes by the name in an error, which has no schema.
 func (s *session) ownsSequence(at *store.Store, name string) bool {
 	known := false
-	for _, rel := range s.view.Catalog.Relations {
+	for _, rel := range s.tx.View.Catalog.Relations {
 		if rel.Kind == catalog.Sequence && rel.Name == name {
-			if s.view.Place(rel.Group).Store == at {
+			if s.tx.View.Place(rel.Group).Store == at {
 				return true
 			}
 			known = true
@@ -158,7 +159,7 @@ func (s *session) ownsSequence(at *store.Store, name string) bool {
 
 // nameSequences writes in the names of sequences that a statement takes as parameters, so that it can go to their store.
 func (s *session) nameSequences(r *request) error {
-	if !r.Opaque || len(r.query.Params) == 0 || len(s.view.Seeded) < 2 || !strings.Contains(strings.ToLower(r.Shape), "val") || !paramsFit(r) {
+	if !r.Opaque || len(r.query.Params) == 0 || len(s.tx.View.Seeded) < 2 || !strings.Contains(strings.ToLower(r.Shape), "val") || !paramsFit(r) {
 		return nil
 	}
 	return s.rewriteTree(r, func(tree *pg.Node) (bool, error) {

@@ -5,14 +5,15 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 )
 
 // queueUnseen goes ahead of a statement, for the marks that it leaves on connections without a call that shows it.
-func (s *session) queueUnseen(p *participant, r *request) {
-	if r.State.Folds && p.conn.PlannedFor != s.pid {
-		p.conn.PlannedFor = s.pid
-		p.conn.QueueSilent(&wire.Query{SQL: `DISCARD PLANS`})
+func (s *session) queueUnseen(p *txn.Participant, r *request) {
+	if r.State.Folds && p.Conn().PlannedFor != s.pid {
+		p.Conn().PlannedFor = s.pid
+		p.Conn().QueueSilent(&wire.Query{SQL: `DISCARD PLANS`})
 	}
 	if r.State.Discards || r.State.FreeSQL && mentions(r, analyze.DiscardsSequences) {
 		s.missPending()
@@ -20,12 +21,12 @@ func (s *session) queueUnseen(p *participant, r *request) {
 	}
 	for _, name := range r.State.Defines {
 		if !isPrivateSetting(name) {
-			p.conn.MayDefine(name)
+			p.Conn().MayDefine(name)
 			s.define(name)
 		}
 	}
 	for _, action := range r.State.Cascades {
-		at := s.view.Place(action.Table.Group).Store
+		at := s.tx.View.Place(action.Table.Group).Store
 		if at == nil {
 			continue
 		}
@@ -33,9 +34,9 @@ func (s *session) queueUnseen(p *participant, r *request) {
 			s.miss(action.Plan)
 		}
 		if action.SessionState { // the commit reads back what has lasted
-			c := &s.tx.participant(at).settings
-			s.tx.changedSettings, s.tx.settingsLast, c.unknown, c.unread, c.opaque = true, true, true, true, c.opaque || action.Opaque
-			s.tx.participant(at).noteSettings(slices.Concat(action.Settings, s.view.Catalog.Settings)...)
+			c := &s.notes(s.tx.Participant(at)).settings
+			s.tx.ChangedSettings, s.tx.SettingsLast, c.unknown, c.unread, c.opaque = true, true, true, true, c.opaque || action.Opaque
+			s.notes(s.tx.Participant(at)).settings.note(slices.Concat(action.Settings, s.tx.View.Catalog.Settings)...)
 		}
 	}
 }
@@ -43,7 +44,7 @@ func (s *session) queueUnseen(p *participant, r *request) {
 // refuseCascadedLocks comes before a statement.
 func (s *session) refuseCascadedLocks(r *request) error {
 	for _, action := range r.State.Cascades {
-		if at := s.view.Place(action.Table.Group).Store; action.Advisory && (action.SessionLock || at != s.stores.First()) {
+		if at := s.tx.View.Place(action.Table.Group).Store; action.Advisory && (action.SessionLock || at != s.stores.First()) {
 			e := sqlstate.Errorf(sqlstate.Unsupported, "a foreign key's action on %s would take an advisory lock out of the router's sight", action.Table)
 			e.Hint = "Delete or update the children in a statement of their own, or keep them in their parent's store."
 			return e

@@ -1,16 +1,14 @@
 package router
 
 import (
-	"context"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
 
-	"cleave/internal/base/sleep"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -24,15 +22,9 @@ import (
 // A table can also become crossed while a statement runs that had nothing to mark. Such a statement is run again, or
 // fails. models/watch.pml checks both rules.
 
-// watchEvery keeps the marks of a long statement from running out.
-const watchEvery = 2 * time.Second
-
-var errMarksChanged = sqlstate.Errorf(sqlstate.Retry,
-	"could not serialize access: a cross-store transaction began to use the statement's tables while it ran")
-
 // mayNeedWatch is false for a statement that needs no marks, whichever tables are crossed.
 func (s *session) mayNeedWatch(r *request) bool {
-	if s.env.noBarrier || len(s.view.Seeded) < 2 || s.tx.frozen != nil {
+	if s.env.noBarrier || len(s.tx.View.Seeded) < 2 || s.tx.Frozen != nil {
 		return false
 	}
 	other := func(rel *catalog.Relation) bool { return rel != r.Reads[0] }
@@ -46,29 +38,19 @@ func (s *session) toWatch(at *store.Store, state *store.State, r *request) (tabl
 	crossed := func(table string) bool { return xact.CrossedByName(state, table) }
 	cannotRunAgain := r.Commits
 	if r.Opaque && (cannotRunAgain || crossed(store.AllTables)) {
-		return wholeStore
+		return txn.WholeStore
 	}
-	reads := cannotRunAgain || slices.ContainsFunc(crossedReads(state, r), crossed)
+	reads := cannotRunAgain || slices.ContainsFunc(txn.CrossedReads(state, r.Plan), crossed)
 	for _, rel := range r.Reads {
 		// A statement that commits by itself passes its one barrier before it reads.
 		passesOn := r.alone && slices.ContainsFunc(r.Writes, func(to *catalog.Relation) bool {
 			return to != rel && (crossed(to.Qualified) || xact.Watched(state, to.Qualified))
 		})
-		if (reads || passesOn) && !crossed(rel.Qualified) && s.view.Place(rel.Group).Store == at {
+		if (reads || passesOn) && !crossed(rel.Qualified) && s.tx.View.Place(rel.Group).Store == at {
 			tables = append(tables, rel.Qualified)
 		}
 	}
 	return tables
-}
-
-// markWatched makes the marks. Only a barrier that begins afterwards covers the writers that knew nothing of them.
-func (s *session) markWatched(p *participant, state *store.State, tables []string) error {
-	if len(tables) == 0 {
-		return nil
-	}
-	err := s.marker.Ensure(s.ctx, p.store, tables, xact.WatchedMark, state.Era)
-	p.ticket = nil
-	return err
 }
 
 // watch is what one run of a statement relies on.
@@ -78,48 +60,48 @@ type watch struct {
 }
 
 // watching runs a statement in the store that evaluates it, under the marks that it needs.
-func (s *session) watching(p *participant, r *request, run func() (string, error)) (string, error) {
+func (s *session) watching(p *txn.Participant, r *request, run func() (string, error)) (string, error) {
 	if r.watch = (watch{}); !s.mayNeedWatch(r) {
 		tag, err := run()
-		return tag, s.confirmSnapshot(p, err)
+		return tag, s.tx.ConfirmSnapshot(p, err)
 	}
-	for sent, flushes := len(s.out), s.flushes; ; s.out = s.out[:sent] {
-		g, err := p.store.AwaitBriefly(s.ctx)
+	for start := s.out.Mark(); ; s.out.Retract(start) {
+		g, err := p.Store.AwaitBriefly(s.tx.Context())
 		if err != nil {
 			return "", err
 		}
-		r.watch = watch{g.State, s.toWatch(p.store, g.State, r)}
-		if err := s.markWatched(p, g.State, r.watch.tables); err != nil {
+		r.watch = watch{g.State, s.toWatch(p.Store, g.State, r)}
+		if err := s.tx.MarkWatched(p, g.State, r.watch.tables); err != nil {
 			return "", err
 		}
-		if len(r.watch.tables) > 0 && p.store.Last().State.Version != g.State.Version {
+		if len(r.watch.tables) > 0 && p.Store.Last().State.Version != g.State.Version {
 			continue // the store would take those marks for news
 		}
-		stop := s.keepWatched(p.store, r.watch.tables)
+		stop := s.tx.KeepWatched(p.Store, r.watch.tables)
 		tag, err := run()
 		stop()
 		undone := sqlstate.Of(err) == sqlstate.MarksChanged
 		if !undone {
-			committed := err == nil && r.alone && !p.begun && p.writer // the store has checked
-			if committed || r.Commits || err != nil && sqlstate.Of(err) != foreignKeyViolation || s.stillWatched(p.store, r) {
+			committed := err == nil && r.alone && !p.Begun() && p.Writer // the store has checked
+			if committed || r.Commits || err != nil && sqlstate.Of(err) != foreignKeyViolation || s.stillWatched(p.Store, r) {
 				return tag, err
 			}
 		}
 		harmless := err == nil && r.Kind == analyze.Select && !r.MayWrite && !r.Advisory && len(r.Locks)+len(r.Sequences) == 0 && r.portal.Name == ""
-		if !undone && !harmless || s.flushes != flushes {
-			return "", errMarksChanged
+		if !undone && !harmless || !s.out.Unsent(start) {
+			return "", txn.ErrMarksChanged
 		}
-		if _, err := p.store.Refresh(s.ctx); err != nil {
+		if _, err := p.Store.Refresh(s.tx.Context()); err != nil {
 			return "", err
 		}
-		p.ticket = nil
+		p.RetireBarrier()
 	}
 }
 
 // stillWatched says whether the marks that a statement has run under were enough. A table is not written by a decided
 // transaction before its mark shows in every lease that runs.
 func (s *session) stillWatched(at *store.Store, r *request) bool {
-	g, err := at.AwaitBriefly(s.ctx)
+	g, err := at.AwaitBriefly(s.tx.Context())
 	return err == nil && (g.State.Version == r.watch.state.Version ||
 		!slices.ContainsFunc(s.toWatch(at, g.State, r), func(table string) bool {
 			return !slices.Contains(r.watch.tables, table) || !xact.Watched(g.State, table)
@@ -127,8 +109,8 @@ func (s *session) stillWatched(at *store.Store, r *request) bool {
 }
 
 // queueMarksCheck does the same for a statement that commits in its own pipeline, by asking the store before it does.
-func (s *session) queueMarksCheck(p *participant, r *request) {
-	if r.watch.state == nil || !p.writer || r.Commits || r.NoTransaction || slices.Contains(r.watch.tables, store.AllTables) {
+func (s *session) queueMarksCheck(p *txn.Participant, r *request) {
+	if r.watch.state == nil || !p.Writer || r.Commits || r.NoTransaction || slices.Contains(r.watch.tables, store.AllTables) {
 		return
 	}
 	var tables []string // none stands for all
@@ -140,48 +122,6 @@ func (s *session) queueMarksCheck(p *participant, r *request) {
 	if len(slices.Compact(tables)) != 1 { // one table can only fail a foreign key, and then nothing is committed
 		check := wire.Text(`SELECT cleave.require_marks($1, $2, $3)`,
 			s.token, strconv.FormatInt(r.watch.state.Version, 10), strings.Join(tables, "\n"))
-		p.conn.QueueSilent(&check)
+		p.Conn().QueueSilent(&check)
 	}
-}
-
-func (s *session) keepWatched(at *store.Store, tables []string) (stop func()) {
-	if len(tables) == 0 {
-		return func() {}
-	}
-	ctx, cancel := context.WithCancel(s.life)
-	timer := time.AfterFunc(watchEvery, func() {
-		for ; ctx.Err() == nil; sleep.For(ctx, watchEvery) {
-			_ = s.marker.Ensure(ctx, at, tables, xact.WatchedMark, at.Last().State.Era) // stillWatched finds a mark that is lost
-		}
-	})
-	return func() { timer.Stop(); cancel() }
-}
-
-// watchStore comes before a SERIALIZABLE transaction's one snapshot, which may come to read any table.
-func (s *session) watchStore(p *participant) error {
-	if p.snapshotted || s.env.noBarrier {
-		return nil
-	}
-	g, err := p.store.AwaitBriefly(s.ctx)
-	if err != nil {
-		return err
-	}
-	p.snapshotted, p.unwatched = true, !xact.CrossedByName(g.State, store.AllTables)
-	if p.unwatched {
-		return nil
-	}
-	return s.markWatched(p, g.State, wholeStore)
-}
-
-// confirmSnapshot follows that transaction's first statement in a store that had no crossed table.
-func (s *session) confirmSnapshot(p *participant, err error) error {
-	if !p.unwatched || err != nil || !p.begun {
-		return err
-	}
-	p.unwatched = false
-	g, err := p.store.AwaitBriefly(s.ctx)
-	if err == nil && xact.CrossedByName(g.State, store.AllTables) {
-		return errMarksChanged
-	}
-	return err
 }

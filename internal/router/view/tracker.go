@@ -175,3 +175,18 @@ func (t *Tracker) loadCatalog(ctx context.Context) error {
 	first.Kick()
 	return nil
 }
+
+// AnyStore is the first store, unless that is down and another with the schema is up.
+func (t *Tracker) AnyStore() *store.Store {
+	for _, at := range t.Latest().Seeded {
+		if at.Last().Valid() {
+			return at
+		}
+	}
+	for _, at := range t.Stores.All() {
+		if at.Resting() {
+			return at
+		}
+	}
+	return t.Stores.First()
+}

@@ -1,4 +1,4 @@
-package router
+package txn
 
 import (
 	"errors"
@@ -12,13 +12,12 @@ import (
 )
 
 func TestClientIsToldToRetryWhenAStoreStops(t *testing.T) {
-	s := &session{}
-	s.rearm(t.Context())
+	tx := (&Cluster{life: t.Context()}).New(nil, nil)
 	for _, code := range []string{"57P01", "57P03"} {
 		err := fmt.Errorf("probe a parent: %w", &pgconn.PgError{Severity: "FATAL", Code: code})
-		assert.Equal(t, sqlstate.Retry, s.clientError(err).Code)
+		assert.Equal(t, sqlstate.Retry, tx.Explain(err).Code)
 	}
-	assert.Equal(t, "57P01", s.clientError(errShutdown).Code, "the router itself is stopping")
+	assert.Equal(t, "57P01", tx.Explain(sqlstate.Errorf("57P01", "stopping")).Code, "the router itself is stopping")
 }
 
 func TestClientIsToldThatNothingWasAppliedOnlyIfNoCommitCanHaveBeen(t *testing.T) {
@@ -33,10 +32,9 @@ func TestClientIsToldThatNothingWasAppliedOnlyIfNoCommitCanHaveBeen(t *testing.T
 		{reply: overloaded, later: overloaded, want: sqlstate.Retry},
 		{reply: overloaded, later: strange, want: sqlstate.Retry},
 	} {
-		s := &session{}
-		s.rearm(t.Context())
-		s.noteCommitReply(&participant{writer: true}, c.reply)
-		told := s.clientError(c.later)
+		tx := (&Cluster{life: t.Context()}).New(nil, nil)
+		tx.NoteCommitReply(&Participant{Effects: Effects{Writer: true}}, c.reply)
+		told := tx.Explain(c.later)
 		assert.Equal(t, c.want, told.Code, "%v, then %v", c.reply, c.later)
 		if c.want != sqlstate.Retry {
 			assert.NotContains(t, told.Hint, "Nothing was applied")

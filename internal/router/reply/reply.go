@@ -1,0 +1,97 @@
+// Package reply holds what a session has yet to send its client.
+//
+// Until the client has been sent a statement's answer, the router can still take it back: to run the statement again,
+// or to put an error in its place. A Mark is the only way to do so, and it knows when that is too late.
+package reply
+
+import (
+	"io"
+	"slices"
+
+	"cleave/internal/pg/wire"
+)
+
+// FlushAt is how much output gathers before any is sent.
+const FlushAt = 16 << 10
+
+// Output is a session's unsent messages.
+type Output struct {
+	wire.Buffer
+
+	To       io.Writer
+	HasHoles func() bool // says whether an answer is still to be inserted; nothing is sent until it is
+	Stands   func() bool // is set while the answer depends on a proof; it is sent only if this is true
+
+	flushes int
+}
+
+// Mark is a place in the output.
+type Mark struct{ at, flushes int }
+
+// Mark returns the place of the next message.
+func (o *Output) Mark() Mark { return Mark{len(o.Buffer), o.flushes} }
+
+// Unsent says whether the client has been sent nothing since the mark was made.
+func (o *Output) Unsent(m Mark) bool { return m.flushes == o.flushes }
+
+// Retract takes back all that follows the mark, and says whether it could.
+func (o *Output) Retract(m Mark) bool {
+	if !o.Unsent(m) || m.at > len(o.Buffer) {
+		return false
+	}
+	o.Buffer = o.Buffer[:m.at]
+	return true
+}
+
+// RetractRows is Retract for a statement that has failed, whose notices and description stay.
+func (o *Output) RetractRows(m Mark) {
+	if o.Unsent(m) && m.at <= len(o.Buffer) {
+		answer := slices.Clone(o.Buffer[m.at:])
+		o.Buffer = o.Buffer[:m.at]
+		o.AppendNotices(answer)
+	}
+}
+
+// Append adds messages.
+func (o *Output) Append(messages ...byte) { o.Buffer = append(o.Buffer, messages...) }
+
+// AppendNotices adds as much of an answer as a statement that has failed sends ahead of its error.
+func (o *Output) AppendNotices(answer wire.Buffer) {
+	for messages := (wire.Fields{Rest: answer}); len(messages.Rest) > 0; {
+		if kind, body := messages.Message(); kind == 'N' || kind == 'T' || kind == 'n' {
+			o.Message(kind, body.Rest)
+		}
+	}
+}
+
+// Insert fills a hole. The caller must shift each mark that it has made since that one.
+func (o *Output) Insert(hole Mark, messages wire.Buffer) {
+	o.Buffer = slices.Insert(o.Buffer, hole.at, messages...)
+}
+
+// Shift keeps a mark in its place after messages have been inserted ahead of it.
+func (m *Mark) Shift(inserted wire.Buffer) { m.at += len(inserted) }
+
+// Empty says whether there is nothing to send.
+func (o *Output) Empty() bool { return len(o.Buffer) == 0 }
+
+// FlushIfFull is Flush once FlushAt bytes have gathered.
+func (o *Output) FlushIfFull() error {
+	if len(o.Buffer) < FlushAt {
+		return nil
+	}
+	return o.Flush()
+}
+
+// Flush sends the output, unless it has holes or does not stand.
+func (o *Output) Flush() error {
+	if o.Empty() || o.HasHoles() || o.Stands != nil && !o.Stands() {
+		return nil
+	}
+	o.flushes++
+	_, err := o.To.Write(o.Buffer)
+	if o.Buffer = o.Buffer[:0]; cap(o.Buffer) > 2*FlushAt {
+		o.Buffer = nil
+	}
+	return err
+}

@@ -1,0 +1,189 @@
+package txn
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/commit/barrier"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// WholeStore stands for all of a store's tables.
+var WholeStore = []string{store.AllTables}
+
+// AwaitBarrier is the barrier before a statement: it waits until the cross-store transactions that any client may have
+// seen part of are whole in this store. A blind write only starts the wait, for its commit to finish.
+func (tx *Tx) AwaitBarrier(p *Participant, plan *analyze.Plan) error {
+	g, err := p.Store.AwaitBriefly(tx.ctx) // only a lease vouches for the absence of a mark
+	if err != nil || len(g.State.Marks) == 0 || tx.Frozen != nil || tx.NoBarrier {
+		return err
+	}
+	state := g.State
+	if read := CrossedReads(state, plan); len(read) > 0 || plan.Opaque {
+		p.ticket = nil // another client may have seen a transaction since the last one began
+		if tx.StartBarrier(p); plan.Opaque {
+			return p.ticket.Wait(tx.ctx)
+		}
+		return p.ticket.WaitFor(tx.ctx, read)
+	}
+	if slices.ContainsFunc(plan.Writes, func(rel *catalog.Relation) bool { return xact.Ordered(state, rel.Qualified) }) {
+		tx.StartBarrier(p)
+	}
+	return nil
+}
+
+// CrossedReads lists the crossed tables that a statement reads or locks, itself or through native foreign keys.
+func CrossedReads(state *store.State, plan *analyze.Plan) (tables []string) {
+	add := func(relations ...*catalog.Relation) {
+		for _, rel := range relations {
+			if name := rel.Root.Qualified; xact.Crossed(state, name) {
+				tables = append(tables, name)
+			}
+		}
+	}
+	add(plan.Reads...)
+	add(plan.Locks...)
+	for _, rel := range plan.Writes {
+		for _, fk := range rel.ForeignKeys {
+			if !fk.StandIn {
+				add(fk.Parent)
+			}
+		}
+		for _, fk := range rel.ReferencedBy {
+			if !fk.StandIn && !plan.Blind {
+				add(fk.Child)
+			}
+		}
+	}
+	return tables
+}
+
+// StartBarrier begins a barrier for the participant, unless it has one that still counts.
+func (tx *Tx) StartBarrier(p *Participant) {
+	if p.ticket == nil {
+		ticket := tx.cluster.barrier.Start(p.Store, WholeStore)
+		p.ticket = &ticket
+	}
+}
+
+// PassBarrier waits for that too.
+func (tx *Tx) PassBarrier(p *Participant) error {
+	tx.StartBarrier(p)
+	return p.ticket.Wait(tx.ctx)
+}
+
+// BarrierAt begins a barrier that is no participant's, for some tables of a store.
+func (tx *Tx) BarrierAt(at *store.Store, tables []string) barrier.Ticket {
+	return tx.cluster.barrier.Start(at, tables)
+}
+
+// AwaitBarrierAt passes one.
+func (tx *Tx) AwaitBarrierAt(ctx context.Context, at *store.Store, tables []string) error {
+	return tx.cluster.barrier.Wait(ctx, at, tables)
+}
+
+// WritesCrossed says whether the participant's writes could become visible ahead of a transaction that they follow.
+func (tx *Tx) WritesCrossed(p *Participant) bool {
+	state := p.Store.Last().State
+	return !tx.NoBarrier && slices.ContainsFunc(p.Wrote, func(table string) bool { return xact.Ordered(state, table) })
+}
+
+// AwaitBarrierToCommit comes before the commit of a participant's writes.
+func (tx *Tx) AwaitBarrierToCommit(p *Participant) error {
+	if !tx.WritesCrossed(p) {
+		return nil
+	}
+	return tx.PassBarrier(p)
+}
+
+// NoteLearnt follows a statement, and retires the barriers for its writes that what it has shown may be ahead of.
+func (tx *Tx) NoteLearnt(ranAt *Participant, plan *analyze.Plan) {
+	switch {
+	case plan.Blind:
+	case ranAt == nil || plan.Opaque || !allCrossed(ranAt.Store.Last().State, slices.Concat(plan.Reads, plan.Locks)):
+		tx.Revealed(nil) // a write to any other table has passed no barrier, so it can be ahead of its own store
+	default:
+		tx.Revealed(ranAt)
+	}
+}
+
+func allCrossed(state *store.State, tables []*catalog.Relation) bool {
+	return !slices.ContainsFunc(tables, func(rel *catalog.Relation) bool { return !xact.Crossed(state, rel.Root.Qualified) })
+}
+
+// Revealed notes that the client has learnt something from one store, which the others must not lag behind.
+func (tx *Tx) Revealed(from *Participant) {
+	for _, p := range tx.participants {
+		if p != from {
+			p.ticket = nil
+		}
+	}
+}
+
+// RetireBarrier makes the participant's next statement or commit pass a new one.
+func (p *Participant) RetireBarrier() { p.ticket = nil }
+
+// watchEvery keeps the marks of a long statement from running out.
+const watchEvery = 2 * time.Second
+
+// ErrMarksChanged fails a statement whose tables became crossed while it ran.
+var ErrMarksChanged = sqlstate.Errorf(sqlstate.Retry, "could not serialize access: a cross-store transaction began to use the statement's tables while it ran")
+
+// MarkWatched makes the marks. Only a barrier that begins afterwards covers the writers that knew nothing of them.
+func (tx *Tx) MarkWatched(p *Participant, state *store.State, tables []string) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	err := tx.cluster.marker.Ensure(tx.ctx, p.Store, tables, xact.WatchedMark, state.Era)
+	p.ticket = nil
+	return err
+}
+
+// KeepWatched renews the marks until stop is called.
+func (tx *Tx) KeepWatched(at *store.Store, tables []string) (stop func()) {
+	if len(tables) == 0 {
+		return func() {}
+	}
+	ctx, cancel := context.WithCancel(tx.cluster.life)
+	timer := time.AfterFunc(watchEvery, func() {
+		for ; ctx.Err() == nil; sleep.For(ctx, watchEvery) {
+			_ = tx.cluster.marker.Ensure(ctx, at, tables, xact.WatchedMark, at.Last().State.Era) // stillWatched finds a mark that is lost
+		}
+	})
+	return func() { timer.Stop(); cancel() }
+}
+
+// watchStore comes before a SERIALIZABLE transaction's one snapshot, which may come to read any table.
+func (tx *Tx) watchStore(p *Participant) error {
+	if p.snapshotted || tx.NoBarrier {
+		return nil
+	}
+	g, err := p.Store.AwaitBriefly(tx.ctx)
+	if err != nil {
+		return err
+	}
+	p.snapshotted, p.unwatched = true, !xact.CrossedByName(g.State, store.AllTables)
+	if p.unwatched {
+		return nil
+	}
+	return tx.MarkWatched(p, g.State, WholeStore)
+}
+
+// ConfirmSnapshot follows that transaction's first statement in a store that had no crossed table.
+func (tx *Tx) ConfirmSnapshot(p *Participant, err error) error {
+	if !p.unwatched || err != nil || !p.begun {
+		return err
+	}
+	p.unwatched = false
+	g, err := p.Store.AwaitBriefly(tx.ctx)
+	if err == nil && xact.CrossedByName(g.State, store.AllTables) {
+		return ErrMarksChanged
+	}
+	return err
+}

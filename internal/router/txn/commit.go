@@ -1,0 +1,256 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+	"sync"
+
+	"cleave/internal/commit/receipt"
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/store"
+)
+
+var (
+	commitQuery   = wire.Query{SQL: "COMMIT"}
+	rollbackQuery = wire.Query{SQL: "ROLLBACK"}
+	syncQuery     = wire.Query{SQL: store.SyncSQL}
+)
+
+// Voters readies every participant for the commit, and appends those that wrote or whose locks protect the writes.
+func (tx *Tx) Voters(voters []*Participant) (_ []*Participant, wrote bool, _ error) {
+	for _, p := range tx.participants {
+		votes := p.begun && (p.Writer || p.Locker || tx.SerialAt == p.Store || p.Drew && p.MustDecide)
+		if votes {
+			voters, wrote = append(voters, p), wrote || p.Writer
+		}
+		if err := tx.readyToCommit(p, votes); err != nil {
+			return nil, false, err
+		}
+	}
+	return voters, wrote, nil
+}
+
+// readyToCommit does what a participant must before any write is committed.
+func (tx *Tx) readyToCommit(p *Participant, votes bool) (err error) {
+	switch {
+	case votes && (len(p.unguarded) > 0 || len(p.owed) > 0 && (tx.ChangedSettings || tx.SetLocally)): // deferred triggers need the settings
+		_, err = tx.Exec(p, p.takeGuards()...)
+	case !votes && p.begun && p.Drew: // or a failover could hand out again a value that another store has kept
+		err = tx.sendCommit(p, syncQuery, tx.beforeCommit(p))
+	}
+	return err
+}
+
+// beforeCommit is the last statement of a transaction that wrote one store.
+func (tx *Tx) beforeCommit(p *Participant) wire.Query {
+	state := p.Store.Last().State
+	return tx.cluster.committer.BeforeCommit(slices.ContainsFunc(p.Wrote, func(table string) bool { return xact.Joined(state, table) }))
+}
+
+// CommitOne commits a voter that needs no other.
+func (tx *Tx) CommitOne(p *Participant) error {
+	if err := tx.AwaitBarrierToCommit(p); err != nil {
+		return err
+	}
+	if err := tx.Connect(p); err != nil {
+		return err
+	}
+	if !p.Writer && !p.Drew {
+		return tx.sendCommit(p)
+	}
+	last, r := tx.WithReceipt(p)
+	err := tx.sendCommit(p, last)
+	if err != nil && sqlstate.Of(err) == "" {
+		return tx.FindOutcome(p, r, err)
+	}
+	return err
+}
+
+// WithReceipt is beforeCommit, with a receipt if the store's log can be read and the session can outlive its connection.
+//
+// A draw from a sequence may rest on log records of a transaction that never waited for the standbys, and write nothing
+// itself. So its commit is made to write.
+func (tx *Tx) WithReceipt(p *Participant) (wire.Query, receipt.Receipt) {
+	last := tx.beforeCommit(p)
+	if !p.Store.External && !p.conn.Pinned() {
+		return receipt.Issue(p.Store, last, p.MustDecide || p.Drew)
+	}
+	if p.Drew {
+		last.SQL += ", " + strings.TrimPrefix(store.SyncSQL, "SELECT ")
+	}
+	return last, receipt.Receipt{}
+}
+
+// FindOutcome follows a single-store commit that was not confirmed. It returns nil if the transaction is committed
+// after all, and doubt if it never will be.
+func (tx *Tx) FindOutcome(p *Participant, r receipt.Receipt, doubt error) error {
+	if r == (receipt.Receipt{}) {
+		return OutcomeUnknown(p.Store, doubt)
+	}
+	ctx, cancel := context.WithTimeout(tx.cluster.life, store.HoldLimit)
+	defer cancel()
+	p.conn.Close()
+	committed, err := tx.cluster.receipts.Committed(ctx, r, p.conn.Primary, p.conn.PID)
+	switch {
+	case err != nil:
+		return OutcomeUnknown(p.Store, fmt.Errorf("%w; %w", doubt, err))
+	case committed:
+		tx.Outcome = Committed
+		return nil
+	}
+	tx.Outcome = NotApplied
+	return doubt
+}
+
+// sendCommit runs queries and then COMMIT, where no cancel request can reach them.
+func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
+	for i := range queries {
+		p.conn.QueueSilent(&queries[i])
+	}
+	p.conn.Queue(&commitQuery)
+	p.conn.QueueSync()
+	results, err := p.conn.Receive(tx.notices, nil)
+	if err == nil {
+		err = xact.CheckCommit(results[0])
+	}
+	if tx.NoteCommitReply(p, err); err != nil {
+		return err
+	}
+	for _, n := range results[0].Notices { // from deferred triggers
+		tx.notices.Notice(n)
+	}
+	return nil
+}
+
+// AwaitStandbys returns once all that the participant's connection has committed survives a failover.
+func (tx *Tx) AwaitStandbys(p *Participant) error {
+	if err := tx.sendCommit(p, wire.Query{SQL: "BEGIN"}, syncQuery, tx.cluster.committer.BeforeCommit(false)); err != nil {
+		return OutcomeUnknown(p.Store, err)
+	}
+	return nil
+}
+
+// CommitAcross commits the voters in two phases. Updated lists the tables whose rows the transaction has updated by key, in
+// order. Decided is called as soon as the decider has let go of its rows.
+func (tx *Tx) CommitAcross(voters []*Participant, updated []string, decided func()) error {
+	decider := chooseDecider(voters, updated)
+	prepared := slices.DeleteFunc(slices.Clone(voters), func(p *Participant) bool { return p == decider })
+	awaitReaders := func() {}
+	defer func() { awaitReaders() }()
+	return tx.commitWith(prepared, decider, func(_ context.Context, id xact.ID) error {
+		defer decided()
+		err := tx.sendCommit(decider, tx.cluster.committer.Decide(id))
+		if err == nil { // the readers' table locks had to outlast the decision
+			awaitReaders = tx.EndReaders(voters)
+		}
+		return err
+	})
+}
+
+// CommitThrough prepares all the voters, and leaves it to decide to have the decision committed in another store.
+func (tx *Tx) CommitThrough(voters []*Participant, decider *store.Store, decide func(context.Context, xact.ID) error) error {
+	return tx.commitWith(voters, &Participant{Store: decider}, decide)
+}
+
+// EndReaders starts to end the participants that have no vote, and returns a function that waits for that.
+func (tx *Tx) EndReaders(voters []*Participant) (wait func()) {
+	var ending sync.WaitGroup
+	for _, p := range tx.participants {
+		if !slices.Contains(voters, p) && !tx.ChangedSettings && p.conn != nil && !p.conn.Pinned() && !p.Lost() && p.conn.TxStatus == 'T' {
+			ending.Go(func() {
+				if _, err := p.conn.Exec(context.Background(), commitQuery); err == nil {
+					tx.Release(p)
+				}
+			})
+		}
+	}
+	return ending.Wait
+}
+
+// commitWith prepares some participants, lets decide commit the decider's with the decision, and finishes the rest.
+func (tx *Tx) commitWith(prepared []*Participant, decider *Participant, decide func(context.Context, xact.ID) error) error {
+	var waits []*Participant
+	for _, p := range append(prepared, decider) {
+		if tx.WritesCrossed(p) {
+			tx.StartBarrier(p)
+			waits = append(waits, p)
+		}
+	}
+	participants := make([]xact.Participant, len(prepared))
+	for i, p := range prepared {
+		participants[i] = xact.Participant{Store: p.Store, Conn: p.conn.Conn, Wrote: p.Wrote, Release: func() {
+			if !tx.SettingsLast && p.conn.TxStatus == 'I' {
+				tx.Release(p)
+			}
+		}}
+	}
+	tx.noteCommit(true, 0)
+	defer tx.noteCommit(false, 0)
+	return tx.cluster.committer.Commit(tx.cluster.life, participants, decider.Store, func(ctx context.Context, id xact.ID) error {
+		tx.noteCommit(true, id.Serial)
+		for _, p := range waits {
+			if err := p.ticket.Wait(ctx); err != nil {
+				return tx.Explain(err)
+			}
+		}
+		return decide(ctx, id)
+	})
+}
+
+// chooseDecider picks the participant that goes unprepared: one that may not be able to prepare, if there is one. If there are
+// two, PostgreSQL says whether the other really cannot. The decider's tables need no barrier for this transaction, so
+// otherwise it is best if the same store decides every time: the one whose row it has first updated by key, which will decide once it is hot,
+// or else the one whose tables are not yet crossed.
+func chooseDecider(voters []*Participant, updated []string) *Participant {
+	score := func(p *Participant) (n int) {
+		state := p.Store.Last().State
+		switch {
+		case !state.CanPrepare:
+			return math.MaxInt
+		case p.MustDecide:
+			return math.MaxInt - 1
+		case len(updated) > 0 && slices.Contains(p.Wrote, updated[0]):
+			return math.MaxInt - 2
+		}
+		for _, table := range p.Wrote {
+			if !xact.Crossed(state, table) {
+				n++
+			}
+		}
+		return n
+	}
+	return slices.MaxFunc(voters, func(a, b *Participant) int {
+		return cmp.Or(cmp.Compare(score(a), score(b)), b.Store.Index-a.Store.Index)
+	})
+}
+
+// CommitRest ends what is still open once the voters have committed.
+func (tx *Tx) CommitRest() { tx.endParticipants(commitQuery) }
+
+// RollBack ends the transaction in every store.
+func (tx *Tx) RollBack() { tx.endParticipants(rollbackQuery) }
+
+// endParticipants ends the participants that are still open. None of them has anything to keep, so a failure changes nothing.
+func (tx *Tx) endParticipants(end wire.Query) {
+	var others sync.WaitGroup
+	var last *Participant
+	for _, p := range tx.participants {
+		if p.conn == nil || p.Lost() || p.conn.TxStatus == 'I' {
+			continue
+		}
+		if previous := last; previous != nil {
+			others.Go(func() { _, _ = previous.conn.Exec(context.Background(), end) })
+		}
+		last = p
+	}
+	if last != nil {
+		_, _ = last.conn.Exec(context.Background(), end)
+		others.Wait()
+	}
+}

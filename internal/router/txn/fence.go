@@ -1,0 +1,193 @@
+package txn
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/view"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+// The fence has two halves. In the router, a writer enters a group, and a flip waits for it to leave. In the store, each
+// connection carries the epochs that the router believes in, and a write under an old one is refused.
+
+type entry struct {
+	group     int
+	store     *store.Store
+	evictions int // the group's, when it was entered
+}
+
+// Locate returns the store that a relation's rows are in, waiting out a flip or a failover. A writer or locker enters
+// the relation's group until its transaction ends, and a flip lets it finish. View is then the latest.
+func (tx *Tx) Locate(rel *catalog.Relation, writer bool) (*store.Store, error) {
+	for _, e := range tx.entered {
+		if e.group == rel.Group {
+			return e.store, tx.checkEvictions(e)
+		}
+	}
+	// Work that waited out an outage with connections to other stores would leave none for work that needs only those.
+	if at := tx.cluster.tracker.Latest().Place(rel.Group).Store; at != nil && !at.Last().Valid() && tx.Connected() {
+		if err := at.AwaitUnlessDown(tx.ctx); err != nil {
+			return nil, err
+		}
+	}
+	place, err := tx.cluster.tracker.Locate(tx.ctx, rel.Group, writer)
+	if err != nil {
+		return nil, err
+	}
+	tx.View = tx.cluster.tracker.Latest()
+	if place.Peer != "" {
+		tx.session.Moving(place)
+	}
+	if writer {
+		tx.entered = append(tx.entered, entry{group: rel.Group, store: place.Store, evictions: place.Evictions})
+	}
+	if tx.Frozen != nil {
+		if then := tx.Frozen.Place(rel.Group); then.Store != place.Store || then.Epoch != place.Epoch {
+			return nil, sqlstate.Errorf(sqlstate.Retry, "could not serialize access: %s has moved since the transaction's snapshot", rel)
+		}
+	}
+	return place.Store, nil
+}
+
+// Entered counts the groups that the transaction has entered.
+func (tx *Tx) Entered() int { return len(tx.entered) }
+
+// LeaveGroups undoes the entries that the transaction made after its first keep.
+func (tx *Tx) LeaveGroups(keep int) {
+	for _, e := range tx.entered[keep:] {
+		tx.cluster.tracker.Leave(e.group)
+	}
+	tx.entered = tx.entered[:keep]
+}
+
+// RequireNotEvicted fails a transaction that a flip has stopped waiting for.
+func (tx *Tx) RequireNotEvicted() error { return tx.checkEvictions(tx.entered...) }
+
+func (tx *Tx) checkEvictions(entered ...entry) error {
+	for _, e := range entered {
+		if v := tx.cluster.tracker.Latest(); v.Place(e.group).Evictions != e.evictions {
+			err := sqlstate.Errorf(sqlstate.Retry, "the transaction was rolled back because it kept group %s from changing stores", v.Catalog.Groups[e.group])
+			err.Hint = "Nothing was applied. Run the transaction again."
+			return err
+		}
+	}
+	return nil
+}
+
+// SurveyOwners brings the view up to date with the stores that this router has not used lately.
+func (tx *Tx) SurveyOwners() {
+	tx.cluster.stores.WakeAll()
+	tx.View = tx.cluster.tracker.Latest()
+}
+
+// queueEpochs tells the store which epochs and catalog the router believes in.
+func (tx *Tx) queueEpochs(p *Participant) error {
+	if p.stamp == tx.View.Stamp {
+		return nil
+	}
+	// SET, unlike set_config, takes no snapshot.
+	p.conn.QueueProof()
+	if tx.ResetAll && p.begun {
+		p.conn.QueueSilent(&pool.HideParameters)
+	}
+	p.conn.QueueSilent(&wire.Query{SQL: "SET cleave.epochs = '" + tx.View.Epochs + "'", Once: true})
+	p.conn.QueueSilent(&wire.Query{SQL: "SET cleave.catalog = " + strconv.FormatInt(tx.View.Catalog.Version, 10), Once: true})
+	if own := tx.catalog; own != nil {
+		p.conn.QueueSilent(&wire.Query{SQL: "SET LOCAL cleave.catalog = " + strconv.FormatInt(own.Version, 10), Once: true})
+	}
+	if !p.begun { // No rollback can undo this. It has a pipeline of its own, as what follows a Sync runs after an error too.
+		if _, err := tx.Send(p, nil); err != nil {
+			return err
+		}
+		p.conn.Stamp = tx.View.Stamp
+	}
+	p.stamp = tx.View.Stamp
+	return nil
+}
+
+// ForgetEpochs follows a statement that may have reset them in the participant's store.
+func (p *Participant) ForgetEpochs() { p.stamp = 0 }
+
+// OwnCatalog returns what UseCatalog was given, or nil.
+func (tx *Tx) OwnCatalog() *catalog.Catalog { return tx.catalog }
+
+// UseCatalog has the stores judge the transaction's later writes by the schema as it has changed it.
+func (tx *Tx) UseCatalog(own *catalog.Catalog) {
+	tx.catalog = own
+	for _, p := range tx.participants {
+		p.ForgetEpochs()
+	}
+}
+
+// QueueGuards goes ahead of a statement, and checks the epochs of what it uses without firing a trigger.
+func (tx *Tx) QueueGuards(p *Participant, plan *analyze.Plan) {
+	for _, rel := range unfenced(plan) {
+		if rel.Group != 0 && !slices.Contains(p.guarded, rel.Group) {
+			p.guarded, p.unguarded = append(p.guarded, rel.Group), append(p.unguarded, rel.Group)
+		}
+	}
+	if TakesSnapshot(plan.Kind) || !tx.KeepsSnapshot() { // a snapshot that follows LOCK must see what the lock waited for
+		for _, enter := range p.takeGuards() {
+			p.conn.QueueSilent(&enter)
+		}
+	}
+}
+
+// unfenced returns what a statement locks or changes without firing a trigger: row locks, and sequences by themselves.
+func unfenced(plan *analyze.Plan) []*catalog.Relation {
+	relations := slices.Clip(plan.Locks)
+	for _, sequence := range plan.Sequences {
+		if plan.Kind != analyze.DDL && !slices.ContainsFunc(plan.Writes, func(table *catalog.Relation) bool { return table.Group == sequence.Group }) {
+			relations = append(relations, sequence)
+		}
+	}
+	return relations
+}
+
+// takeGuards returns the calls of cleave.enter that the participant has yet to make.
+func (p *Participant) takeGuards() (queries []wire.Query) {
+	for _, group := range p.unguarded {
+		queries = append(queries, EnterQuery(group))
+	}
+	p.unguarded = p.unguarded[:0]
+	return queries
+}
+
+// EnterQuery checks a group's epoch, for a query of the router's own that locks its rows or draws from its sequences.
+func EnterQuery(group int) wire.Query {
+	return wire.Text(`SELECT cleave.enter($1)`, strconv.Itoa(group))
+}
+
+// Diagnose says whether an error comes from a change that the router has since caught up with, or soon will.
+func (tx *Tx) Diagnose(err error, homes []*store.Store, planned *view.View) (passing bool, _ error) {
+	if sqlstate.Of(err) != sqlstate.StaleEpoch {
+		return IsLost(err) || wire.IsStalePlan(err), err
+	}
+	ctx, cancel := context.WithTimeout(tx.ctx, store.HoldLimit)
+	defer cancel()
+	for _, at := range append([]*store.Store{tx.cluster.tracker.AnyStore()}, homes...) {
+		if _, err := at.Refresh(ctx); err != nil {
+			return false, err
+		}
+	}
+	// A flip does not wait for a router that has lost its lease, so a group can move from under an open transaction.
+	left := func(e entry) bool { return tx.cluster.tracker.Latest().Place(e.group).Store != e.store }
+	if tx.cluster.tracker.ChangedSince(planned) || slices.ContainsFunc(tx.entered, left) {
+		return true, err
+	}
+	refusal, _ := errors.AsType[*pgconn.PgError](err)
+	e := *refusal
+	e.Code = sqlstate.Unsupported
+	e.Hint = "The router could not see that the statement uses this table. Name it in the statement, or keep it in the group of the tables that it is used with."
+	return false, &e
+}

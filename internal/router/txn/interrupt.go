@@ -1,0 +1,87 @@
+package txn
+
+import (
+	"context"
+	"slices"
+	"sync"
+
+	"cleave/internal/base/rpc"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store/pool"
+)
+
+// interrupts lets other goroutines stop a session's current statement.
+//
+// A cancel request goes to a store while mu is held, and the session takes mu before it uses that connection for
+// anything else. So the request cannot hit a commit, or the connection's next user.
+type interrupts struct {
+	id uint32 // see Register
+
+	mu       sync.Mutex
+	ctx      context.Context // ends the router's own waits; only the session's goroutine replaces it
+	cancel   context.CancelCauseFunc
+	running  []*pool.Conn
+	underWay *analyze.Plan // the present statement, if its transaction had a connection before it
+	holdings
+}
+
+// Rearm forgets an interruption that was meant for an earlier message.
+func (tx *Tx) Rearm() {
+	if tx.ctx == nil || tx.ctx.Err() != nil {
+		tx.mu.Lock()
+		defer tx.mu.Unlock()
+		tx.ctx, tx.cancel = context.WithCancelCause(tx.cluster.life)
+	}
+}
+
+// Context ends when the current statement is interrupted.
+func (tx *Tx) Context() context.Context { return tx.ctx }
+
+// Interrupt makes the current statement fail with cause.
+func (tx *Tx) Interrupt(cause error) {
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	tx.cancel(cause)
+	for _, conn := range tx.running {
+		conn.Cancel()
+	}
+}
+
+// Interruption returns that cause, or nil.
+func (tx *Tx) Interruption() error { return context.Cause(tx.ctx) }
+
+// watch lets an interruption reach conn, until unwatch.
+func (tx *Tx) watch(conn *pool.Conn) {
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	tx.running = append(tx.running, conn)
+	tx.waits++
+}
+
+func (tx *Tx) unwatch(conn *pool.Conn) {
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	tx.running = slices.DeleteFunc(tx.running, func(c *pool.Conn) bool { return c == conn })
+}
+
+// Register shows the transaction to Watch, under an id that no other of the process has, until Close.
+func (tx *Tx) Register(id uint32) {
+	tx.id = id
+	tx.cluster.registered.Store(id, tx)
+}
+
+// Close follows the last transaction.
+func (tx *Tx) Close() {
+	tx.cluster.registered.CompareAndDelete(tx.id, tx)
+	tx.Interrupt(context.Canceled)
+}
+
+// Watch starts to interrupt the transactions that are in a deadlock between stores, or that wait for a store which is down.
+func (c *Cluster) Watch(coordinators *rpc.Client) {
+	go c.watchDeadlocks(coordinators)
+	go c.watchOutages()
+}
+
+func (c *Cluster) transactions(yield func(*Tx) bool) {
+	c.registered.Range(func(_, tx any) bool { return yield(tx.(*Tx)) }) //nolint:forcetypeassert // the map holds nothing else
+}

@@ -1,0 +1,316 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"time"
+
+	"cleave/internal/commit/barrier"
+	"cleave/internal/pg/auth"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+// Participant is a transaction's work in one store.
+type Participant struct {
+	Store *store.Store
+	Effects
+
+	conn *pool.Conn
+	progress
+
+	ticket      *barrier.Ticket // nil if it needs a new barrier
+	snapshotted bool            // its SERIALIZABLE transaction has taken its snapshot
+	unwatched   bool            // and did so when no table was crossed, which is yet to be confirmed
+}
+
+// Effects decide how a participant commits. They stay if it is dropped, since its work is about to be repeated.
+type Effects struct {
+	Wrote      []string // tables, or store.AllTables
+	Writer     bool     // it may have changed something
+	Drew       bool     // it may have moved a sequence
+	Locker     bool     // it holds locks that others rely on
+	MustDecide bool     // it has done something that PREPARE TRANSACTION refuses
+}
+
+// progress is what a participant has done on its present connection.
+type progress struct {
+	begun     bool
+	began     time.Time
+	owed      []wire.Query // to run before its next statement
+	stamp     uint64       // of the view whose epochs are in force there
+	guarded   []int        // the groups for which it calls cleave.enter
+	unguarded []int        // those of them for which the call is still to come
+}
+
+// Conn is nil until the participant is connected. Callers queue on it and note what they leave there, and the Tx sends.
+func (p *Participant) Conn() *pool.Conn { return p.conn }
+
+// Begun says whether it has a transaction open in its store.
+func (p *Participant) Begun() bool { return p.begun }
+
+// Began returns when that was opened.
+func (p *Participant) Began() time.Time { return p.began }
+
+// Owe has a query go ahead of the participant's next statement.
+func (p *Participant) Owe(q wire.Query) { p.owed = append(p.owed, q) }
+
+// Lost says whether its connection has broken.
+func (p *Participant) Lost() bool { return p.conn != nil && p.conn.Lost() != nil }
+
+// CannotPrepare says whether it can commit only as the decider.
+func (p *Participant) CannotPrepare() bool {
+	return p.MustDecide || p.begun && !p.Store.Last().State.CanPrepare
+}
+
+// NoteWrite records that it may have changed a table.
+func (p *Participant) NoteWrite(table string) {
+	p.Writer = true
+	if !slices.Contains(p.Wrote, table) {
+		p.Wrote = append(p.Wrote, table)
+	}
+}
+
+// NoteUse records what a statement may do to a participant. One that it has missed would have no vote in the commit.
+func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
+	for _, rel := range plan.Writes {
+		p.NoteWrite(rel.Qualified)
+	}
+	if plan.Opaque && plan.MayWrite {
+		p.NoteWrite(store.AllTables)
+	}
+	p.Writer = p.Writer || plan.MayWrite || plan.Notifies
+	p.Drew = p.Drew || len(plan.Sequences) > 0 || plan.State.Nextval
+	p.Locker = p.Locker || len(plan.Locks) > 0 || plan.Advisory && !plan.SessionLock
+	p.MustDecide = p.MustDecide || plan.Notifies || plan.Temp || plan.Hold
+	tx.ChangedSettings = tx.ChangedSettings || plan.SessionState
+	tx.SettingsLast = tx.SettingsLast || plan.SessionState && !plan.State.SetsLocally
+}
+
+// Connect gives the participant a connection to a primary whose lease runs.
+func (tx *Tx) Connect(p *Participant) error {
+	if p.conn == nil {
+		if err := tx.borrow(p); err != nil {
+			return err
+		}
+	}
+	g, err := p.Store.AwaitBriefly(tx.ctx)
+	if err != nil {
+		return err
+	}
+	if g.Primary != p.conn.Primary {
+		p.conn.Close()
+	}
+	if schema := tx.SchemaStamp(); p.conn.Schema != schema {
+		p.conn.ForgetPrepared()
+		p.conn.Schema = schema
+	}
+	return cmp.Or(p.conn.Lost(), tx.translate(p.conn, p.Store))
+}
+
+// translate makes a connection speak of types and tables by the first store's OIDs.
+func (tx *Tx) translate(conn *pool.Conn, at *store.Store) error {
+	if at.Index == 0 {
+		return nil
+	}
+	m, err := tx.cluster.oids.Get(tx.ctx, at, tx.SchemaStamp())
+	if err == nil {
+		conn.Translator = m
+	}
+	return err
+}
+
+func (tx *Tx) borrow(p *Participant) (err error) {
+	claim := pool.Starting
+	if tx.Connected() {
+		claim = pool.Joining
+	} else if tx.Alone {
+		claim = pool.Alone
+	}
+	if p.conn, err = tx.session.Borrow(p.Store, claim); p.conn != nil {
+		tx.noteHeld(p.Store, p.conn)
+	}
+	if err != nil {
+		return err
+	}
+	p.stamp = p.conn.Stamp
+	if p.ticket != nil && !p.ticket.Covers(p.conn.Primary) {
+		p.ticket = nil
+		return tx.PassBarrier(p)
+	}
+	return nil
+}
+
+// Open starts a pipeline with all that the participant must run before the transaction's next statement there.
+func (tx *Tx) Open(p *Participant) error {
+	if err := tx.Connect(p); err != nil {
+		return err
+	}
+	if p.conn.TxStatus == 'E' {
+		return nil // only a rollback can follow
+	}
+	if err := tx.queueEpochs(p); err != nil {
+		return err
+	}
+	replays := len(p.owed) > 0 || !p.begun
+	if !p.begun {
+		p.begun, p.began = true, time.Now()
+		p.conn.QueueSilent(&wire.Query{SQL: tx.Begin})
+		tx.session.CatchUp(p)
+	}
+	for i := range p.owed {
+		p.conn.QueueSilent(&p.owed[i])
+	}
+	p.owed = nil
+	if replays && tx.ResetAll {
+		p.stamp = 0
+		if err := tx.queueEpochs(p); err != nil {
+			return err
+		}
+	}
+	tx.session.Opened(p)
+	return nil
+}
+
+// OpenAlone is Open for a pipeline that is a transaction by itself, unless the participant has begun.
+func (tx *Tx) OpenAlone(p *Participant) error {
+	if err := tx.Connect(p); err != nil {
+		return err
+	}
+	return tx.queueEpochs(p)
+}
+
+// Send closes the participant's pipeline with a Sync, and receives its replies.
+func (tx *Tx) Send(p *Participant, sink wire.Sink) ([]wire.Result, error) {
+	p.conn.QueueSync()
+	return tx.Receive(p, sink)
+}
+
+// Receive is Send for a pipeline that the caller has closed.
+func (tx *Tx) Receive(p *Participant, sink wire.Sink) ([]wire.Result, error) {
+	tx.watch(p.conn)
+	defer tx.unwatch(p.conn)
+	results, err := p.conn.Receive(sink, nil)
+	tx.session.Answered(p.conn)
+	return results, err
+}
+
+// Exec runs the router's own queries inside the transaction. Calls for different participants may run at the same time once
+// the participants have connections.
+func (tx *Tx) Exec(p *Participant, queries ...wire.Query) (results []wire.Result, err error) {
+	try := func() error {
+		if err := tx.Open(p); err != nil {
+			return err
+		}
+		for i := range queries {
+			p.conn.Queue(&queries[i])
+		}
+		results, err = tx.Send(p, nil)
+		tx.session.Executed(results)
+		return err
+	}
+	if p.begun || tx.session.Pinned(p.Store) {
+		err = try()
+		return results, err
+	}
+	err = tx.WithRetries(func() error {
+		err := try()
+		if IsLost(err) {
+			tx.Drop(p)
+		}
+		return err
+	})
+	return results, err
+}
+
+// Execer returns a participant as a wire.Execer. The transaction's interruptions reach it, in place of the caller's context.
+func (tx *Tx) Execer(p *Participant) wire.Execer { return execer{tx, p} }
+
+type execer struct {
+	tx *Tx
+	p  *Participant
+}
+
+func (e execer) Exec(_ context.Context, queries ...wire.Query) ([]wire.Result, error) {
+	return e.tx.Exec(e.p, queries...)
+}
+
+// RollBackTo runs a participant's rollback to a savepoint, which may undo what the fence has set there.
+func (tx *Tx) RollBackTo(p *Participant, command wire.Query) error {
+	if _, err := tx.Exec(p, command); err != nil {
+		p.conn.Close() // it no longer matches the others
+		return err
+	}
+	p.stamp, p.guarded = 0, nil
+	return nil
+}
+
+// Drop rolls a participant back and gives up its connection, so that it can begin again.
+func (tx *Tx) Drop(p *Participant) {
+	if p.conn != nil && p.conn.Lost() == nil && p.conn.TxStatus != 'I' {
+		_, _ = p.conn.Exec(context.Background(), rollbackQuery) // a connection that fails this is closed
+	}
+	tx.Release(p)
+	p.progress = progress{}
+	tx.session.Dropped(p)
+}
+
+// Release gives up the connection of a participant that has no transaction open there.
+func (tx *Tx) Release(p *Participant) {
+	if p.conn == nil {
+		return
+	}
+	if tx.ChangedSchema {
+		p.conn.ForgetPrepared()
+	}
+	if tx.ChangedSettings {
+		tx.session.Settle(p)
+	}
+	if !p.conn.Pinned() {
+		tx.GiveBack(p.conn)
+	}
+	p.conn = nil
+}
+
+// Aside lends a connection outside the transaction, for one pipeline that changes nothing.
+func (tx *Tx) Aside(at *store.Store, login auth.Login, settings *pool.Settings, use func(*pool.Conn) error) error {
+	return tx.WithRetries(func() error {
+		conn, err := tx.cluster.pools.Get(tx.ctx, at, login, settings, pool.Aside)
+		if err != nil {
+			return err
+		}
+		tx.noteHeld(at, conn)
+		defer tx.GiveBack(conn)
+		if err := tx.translate(conn, at); err != nil {
+			return err
+		}
+		if tx.BegunAt(at) { // it could queue behind someone who waits for the transaction, and the store would see no cycle
+			conn.QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.set_config('lock_timeout', '100ms', true)`})
+		}
+		tx.watch(conn)
+		defer tx.unwatch(conn)
+		return use(conn)
+	})
+}
+
+// Outside lends a connection for one pipeline that may serve other sessions too, so no cancel request reaches it.
+func (tx *Tx) Outside(at *store.Store, login auth.Login, settings *pool.Settings, use func(*pool.Conn) error) error {
+	return tx.WithRetries(func() error {
+		conn, err := tx.cluster.pools.Get(tx.cluster.life, at, login, settings, pool.Aside)
+		if err != nil {
+			return err
+		}
+		defer conn.Release()
+		if schema := tx.SchemaStamp(); conn.Schema != schema {
+			conn.ForgetPrepared()
+			conn.Schema = schema
+		}
+		if err := tx.translate(conn, at); err != nil {
+			return err
+		}
+		return use(conn)
+	})
+}

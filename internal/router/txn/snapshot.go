@@ -1,0 +1,157 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
+)
+
+// Isolate gives a REPEATABLE READ or SERIALIZABLE transaction its snapshots before its first query, and keeps later
+// ones to the stores that those cover. Alone says that the statement is the whole transaction.
+func (tx *Tx) Isolate(plan *analyze.Plan, alone bool, homes []*store.Store) error {
+	if !TakesSnapshot(plan.Kind) {
+		return nil
+	}
+	tx.Queried = true
+	switch {
+	case tx.Isolation == Serializable:
+		return tx.keepToOneStore(plan, homes)
+	case tx.Isolation != RepeatableRead || alone && (len(homes) == 1 || !plan.MayWrite):
+		return nil
+	case tx.Frozen == nil:
+		if err := tx.freeze(); err != nil {
+			return err
+		}
+	}
+	for _, at := range homes {
+		if len(tx.Frozen.Owners) > 1 && !tx.Participant(at).begun {
+			return sqlstate.Errorf(sqlstate.Retry, "store %s was down when the transaction took its snapshot", at.Name)
+		}
+	}
+	return nil
+}
+
+// TakesSnapshot says whether a statement of that kind counts as a query.
+func TakesSnapshot(k analyze.Kind) bool {
+	return k != analyze.Show && k != analyze.Lock && k != analyze.Set
+}
+
+// KeepsSnapshot says whether the transaction is not READ COMMITTED.
+func (tx *Tx) KeepsSnapshot() bool {
+	return tx.Isolation == RepeatableRead || tx.Isolation == Serializable
+}
+
+// BeforeSnapshot comes before any other query that would fix the transaction's snapshot in a store.
+func (tx *Tx) BeforeSnapshot(p *Participant) error {
+	switch {
+	case tx.Isolation == Serializable:
+		tx.Queried, tx.Frozen = true, cmp.Or(tx.Frozen, tx.View)
+		if err := tx.watchStore(p); err != nil {
+			return err
+		}
+		return tx.PassBarrier(p) // its one snapshot must serve every table
+	case tx.Isolation == RepeatableRead && tx.Frozen == nil && !tx.Alone:
+		tx.Queried = true
+		return tx.freeze()
+	}
+	return nil
+}
+
+func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
+	p := tx.Participant(homes[0])
+	usesTables := len(plan.Reads)+len(plan.Writes)+len(plan.Locks) > 0 || plan.Opaque
+	if len(homes) > 1 || usesTables && tx.SerialAt != nil && tx.SerialAt != p.Store {
+		other := tx.SerialAt
+		if len(homes) > 1 {
+			other = homes[1]
+		}
+		e := sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot use both store %s and store %s", other.Name, p.Store.Name)
+		e.Hint = "Keep its tables in one store, or use REPEATABLE READ with row locks."
+		return e
+	}
+	if usesTables {
+		tx.SerialAt = p.Store
+	}
+	return tx.BeforeSnapshot(p)
+}
+
+// freeze takes a snapshot in every store that is up, on one cut.
+func (tx *Tx) freeze() error {
+	tx.cluster.stores.WakeAll()
+	frozen := tx.View
+	if len(frozen.Owners) == 1 {
+		tx.Frozen = frozen
+		return nil
+	}
+	var participants []*Participant
+	var tables []xact.Table
+	for _, at := range frozen.Owners {
+		if p := tx.Participant(at); p.begun || at.Last().Valid() {
+			if err := tx.Connect(p); err != nil {
+				return err
+			}
+			participants, tables = append(participants, p), append(tables, xact.Table{Store: at, Name: store.AllTables})
+		}
+	}
+	if len(participants) == 1 { // the other owners are down, and a cut would wait for those that are its deciders
+		err := tx.PassBarrier(participants[0])
+		if err == nil {
+			err = tx.snapshot(participants)
+		}
+		if err == nil {
+			tx.Frozen = frozen
+		}
+		return err
+	}
+	restartable, taken := len(tx.Begun()) == 0, false
+	err := tx.cluster.cutter.Do(tx.ctx, tables, func(context.Context) error {
+		if taken && !restartable {
+			return sqlstate.Errorf(sqlstate.Retry, "could not take a snapshot of all stores at one moment")
+		}
+		if taken = true; restartable {
+			return tx.SnapshotAnew(participants)
+		}
+		return tx.snapshot(participants)
+	})
+	if err == nil {
+		tx.Frozen = frozen
+	}
+	return err
+}
+
+// Cut calls snapshot at a moment when the tables show every cross-store transaction whole or not at all.
+func (tx *Tx) Cut(ctx context.Context, tables []xact.Table, snapshot func(context.Context) error) error {
+	return tx.cluster.cutter.Do(ctx, tables, snapshot)
+}
+
+// snapshot has the participants take their transactions' snapshots, all at once.
+func (tx *Tx) snapshot(participants []*Participant) error {
+	var all errgroup.Group
+	for _, p := range participants {
+		all.Go(func() error {
+			_, err := tx.Exec(p, wire.Query{SQL: "SELECT"})
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+// SnapshotAnew is snapshot for participants that hold nothing but, perhaps, the snapshots of a cut that failed.
+func (tx *Tx) SnapshotAnew(participants []*Participant) error {
+	for _, p := range participants {
+		if p.begun {
+			tx.Drop(p)
+		}
+		if err := tx.Connect(p); err != nil {
+			return err
+		}
+	}
+	return tx.snapshot(participants)
+}

@@ -1,0 +1,200 @@
+// Package txn is a transaction over several stores. It knows nothing of clients or their protocol.
+//
+// A Tx has a Participant in each store that it uses. It alone borrows their connections, begins and ends their
+// transactions (participant.go), carries the fence (fence.go), passes the barrier (barrier.go, snapshot.go) and commits
+// (commit.go). Whatever goes wrong, Explain says whether anything can have been applied (outcome.go).
+//
+// A statement is run in four steps: Locate its tables, AwaitBarrier, NoteUse, and Open the participant, queue the statement
+// and Send. NoteLearnt follows it. Exec does the fourth step for the router's own queries.
+package txn
+
+import (
+	"context"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cleave/internal/commit/barrier"
+	"cleave/internal/commit/cut"
+	"cleave/internal/commit/receipt"
+	"cleave/internal/commit/xact"
+	"cleave/internal/cross/oidmap"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/view"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+// Cluster is what the transactions of one process share.
+type Cluster struct {
+	life      context.Context
+	tracker   *view.Tracker
+	stores    *store.Set
+	pools     *pool.Pools
+	oids      *oidmap.Maps
+	committer *xact.Committer
+	receipts  *receipt.Finder
+	barrier   *barrier.Barrier
+	marker    *xact.Marker
+	cutter    *cut.Cutter
+
+	schemaChanges atomic.Uint64 // made through this process, which its catalog may not show yet
+	registered    sync.Map      // id -> *Tx
+}
+
+// NewCluster returns a Cluster that works until life ends.
+func NewCluster(life context.Context, tracker *view.Tracker, pools *pool.Pools, oids *oidmap.Maps, token string) *Cluster {
+	stores := tracker.Stores
+	c := &Cluster{
+		life: life, tracker: tracker, stores: stores, pools: pools, oids: oids,
+		committer: xact.NewCommitter(stores, token), receipts: receipt.NewFinder(stores),
+		barrier: barrier.New(stores), marker: xact.NewMarker(stores),
+	}
+	c.cutter = cut.New(stores, c.barrier)
+	return c
+}
+
+// ForBatches returns what the process's batches must share with its other transactions.
+func (c *Cluster) ForBatches() (*xact.Committer, *barrier.Barrier) { return c.committer, c.barrier }
+
+// Session is whoever a Tx runs for. It knows what the connections must be like, and the Tx knows when.
+type Session interface {
+	// Borrow returns a connection with the session's login and settings. One that comes with an error is taken too.
+	Borrow(*store.Store, pool.Claim) (*pool.Conn, error)
+	// Pinned says whether the session keeps a connection to a store between transactions.
+	Pinned(*store.Store) bool
+	// CatchUp queues, after BEGIN, the settings and savepoints that a participant has missed.
+	CatchUp(*Participant)
+	// Opened may queue more ahead of the next statement.
+	Opened(*Participant)
+	// Answered follows each pipeline.
+	Answered(*pool.Conn)
+	// Executed follows each try of Exec, whose queries may have fired triggers.
+	Executed([]wire.Result)
+	// Moving says that a statement is about to use a group that may soon change stores.
+	Moving(view.Place)
+	// Settle comes before a connection goes back, if the transaction has changed settings.
+	Settle(*Participant)
+	// Dropped says that a participant has been rolled back, to begin again.
+	Dropped(*Participant)
+}
+
+// The isolation levels that differ from READ COMMITTED.
+const (
+	RepeatableRead = "repeatable read"
+	Serializable   = "serializable"
+)
+
+// Tx runs one transaction after another. Only Interrupt may be called from another goroutine, unless a method says more.
+type Tx struct {
+	Traits
+	View      *view.View // as of the current statement
+	NoBarrier bool       // the session has given up P6 for quicker reads
+	Outcome   Outcome    // of the current statement; it outlasts the transaction, so the session resets it
+
+	interrupts
+	cluster *Cluster
+	session Session
+	notices wire.Sink // of commits
+
+	participants []*Participant
+	entered      []entry // the groups that it has written or locked
+}
+
+// Traits are what a transaction has been found to be like. Forget clears them.
+type Traits struct {
+	Started   time.Time
+	Alone     bool   // it is one statement
+	Begin     string // the statement that starts it in a store
+	Isolation string
+	Queried   bool         // a statement has taken a snapshot
+	Frozen    *view.View   // the view when its snapshots were taken, unless it is READ COMMITTED
+	SerialAt  *store.Store // the one store whose tables a SERIALIZABLE transaction uses
+
+	ChangedSchema   bool
+	ChangedSettings bool // in a store
+	SettingsLast    bool // some of those changes may outlast it
+	SetLocally      bool // the router has answered some by itself
+	ResetAll        bool // which takes the router's own settings too, in each participant that replays it
+
+	catalog *catalog.Catalog // its own, once it has added a key between stores
+}
+
+// New returns a Tx with no transaction under way.
+func (c *Cluster) New(session Session, notices wire.Sink) *Tx {
+	tx := &Tx{cluster: c, session: session, notices: notices}
+	tx.Rearm()
+	return tx
+}
+
+// Participants returns one for each store that the transaction has asked about. The caller must not change the list.
+func (tx *Tx) Participants() []*Participant { return tx.participants }
+
+// Participant returns the transaction's participant in a store, which has no connection until it is opened.
+func (tx *Tx) Participant(at *store.Store) *Participant {
+	for _, p := range tx.participants {
+		if p.Store == at {
+			return p
+		}
+	}
+	p := &Participant{Store: at}
+	tx.participants = append(tx.participants, p)
+	return p
+}
+
+// Connected says whether any participant has a connection.
+func (tx *Tx) Connected() bool {
+	return slices.ContainsFunc(tx.participants, func(p *Participant) bool { return p.conn != nil })
+}
+
+// Begun returns the participants that have a transaction open in their store.
+func (tx *Tx) Begun() []*Participant {
+	return slices.DeleteFunc(slices.Clone(tx.participants), func(p *Participant) bool { return !p.begun })
+}
+
+// BegunAt says whether the transaction is open in a store.
+func (tx *Tx) BegunAt(at *store.Store) bool {
+	return slices.ContainsFunc(tx.participants, func(p *Participant) bool { return p.Store == at && p.begun })
+}
+
+// HasWritten says whether the transaction has a participant in a store that must commit with it.
+func (tx *Tx) HasWritten(at *store.Store) bool {
+	return slices.ContainsFunc(tx.participants, func(p *Participant) bool { return p.Store == at && p.begun && (p.Writer || p.Locker) })
+}
+
+// Owe has a query go ahead of the next statement in each participant that has begun, but for one.
+func (tx *Tx) Owe(q wire.Query, except *Participant) {
+	for _, p := range tx.participants {
+		if p.begun && p != except {
+			p.Owe(q)
+		}
+	}
+}
+
+// SchemaStamp differs after every schema change that the process knows of.
+func (tx *Tx) SchemaStamp() uint64 {
+	return uint64(tx.View.Catalog.Version) + tx.cluster.schemaChanges.Load()
+}
+
+// AnnounceSchema returns once every router knows of a committed schema change.
+func (tx *Tx) AnnounceSchema() {
+	tx.cluster.schemaChanges.Add(1)
+	ctx, cancel := context.WithTimeout(tx.cluster.life, store.HoldLimit)
+	defer cancel()
+	if err := tx.cluster.stores.First().Announce(ctx); err != nil {
+		slog.Warn("not every router has confirmed a schema change", "error", err)
+	}
+}
+
+// Forget gives back all that a transaction held, once it has ended in every store.
+func (tx *Tx) Forget() {
+	for _, p := range tx.participants {
+		tx.Release(p)
+	}
+	tx.LeaveGroups(0)
+	clear(tx.participants)
+	tx.participants, tx.Traits = tx.participants[:0], Traits{}
+}
