@@ -211,7 +211,7 @@ func (k keyTx) Exec(ctx context.Context, table *catalog.Relation, access foreign
 		}
 	}
 	if access == foreignkey.Read {
-		return k.tx.Exec(p, queries...)
+		return k.readForKey(p, table, queries)
 	}
 	p.Locker = true
 	enter := txn.EnterQuery(table.Group)

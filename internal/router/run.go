@@ -28,7 +28,7 @@ func (s *session) run(r *request) (string, error) {
 			return "", err
 		}
 		var tag string
-		untouched := s.untouched(homes)
+		untouched, marked := s.untouched(homes), s.bookmarkRead(r, homes)
 		switch {
 		case len(homes) == 1 && homes[0].Index != 0 && s.signalled() != nil:
 			p := s.tx.Participant(homes[0])
@@ -41,6 +41,7 @@ func (s *session) run(r *request) (string, error) {
 			tag, err = s.runAcross(slices.Clone(homes), r)
 		}
 		if err == nil {
+			marked.release()
 			return tag, s.withoutRows(r, start, s.afterStatement(r))
 		}
 		if failedAt.IsZero() {
@@ -50,12 +51,10 @@ func (s *session) run(r *request) (string, error) {
 		if passing && r.Commits && r.alone {
 			return "", txn.OutcomeUnknown(homes[0], err)
 		}
-		if !passing || !untouched || !s.out.Unsent(start) || !s.tx.PauseSince(failedAt) {
+		if !passing || !s.out.Unsent(start) || !untouched && !s.takeBack(marked, err) || !s.tx.PauseSince(failedAt) {
 			return "", s.explainViolation(r, s.explainPlaceholder(homes[0], r, err))
 		}
-		for _, at := range homes {
-			s.tx.Drop(s.tx.Participant(at))
-		}
+		s.dropUnmarked(homes, marked)
 		s.tx.LeaveGroups(entered)
 		s.forgetParents()
 		s.out.Retract(start)

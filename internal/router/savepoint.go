@@ -35,6 +35,11 @@ func (tx *transaction) findSavepoint(command, name string) (at int, err error) {
 			return at, nil
 		}
 	}
+	if slices.Contains(tx.lostSavepoints, name) {
+		e := sqlstate.Errorf(sqlstate.Retry, "savepoint %q was lost with the transaction's connection to a store", name)
+		e.Hint = "Nothing was applied. Run the transaction again."
+		return 0, e
+	}
 	return 0, sqlstate.Errorf("3B001", "savepoint %q does not exist", name)
 }
 

@@ -38,6 +38,8 @@ type block struct {
 	log  []logged
 	last *txn.Participant // where the last statement ran
 
+	lostSavepoints []string // that went with a participant's connection, which has failed the transaction for good
+
 	lastSavepoint int
 	commitsWithin bool              // a procedure may have committed changes to settings
 	timed         bool              // it has set transaction_timeout
@@ -209,9 +211,13 @@ func (s *session) abort() {
 		return
 	}
 	if len(tx.savepoints()) == 0 || slices.ContainsFunc(tx.Participants(), (*txn.Participant).Lost) {
-		begin, isolation := tx.Begin, tx.Isolation
+		begin, isolation, lost := tx.Begin, tx.Isolation, tx.lostSavepoints
+		for _, at := range tx.savepoints() {
+			lost = append(lost, tx.log[at].savepoint)
+		}
 		s.rollback()
 		s.beginBlock(begin, isolation)
+		tx.lostSavepoints = lost
 	}
 	s.tx.Revealed(nil) // an error tells the client something too, such as that a key is taken
 	tx.failed = true

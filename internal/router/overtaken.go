@@ -1,0 +1,98 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// A flip waits for no reader, so it can overtake a read that is on its way to the old owner, or waits for a lock there.
+// The store refuses that read, which would undo all that the transaction has done there. So while a table may flip,
+// such a read runs under a savepoint, and again in the new owner if it is refused.
+
+var (
+	setBookmark     = wire.Query{SQL: "SAVEPOINT cleave_read"}
+	backToBookmark  = wire.Query{SQL: "ROLLBACK TO cleave_read"}
+	releaseBookmark = wire.Query{SQL: "RELEASE cleave_read"}
+)
+
+// bookmarks are the participants that have a savepoint just before a read. They are nil if it cannot be repeated that way.
+type bookmarks []*txn.Participant
+
+func (s *session) bookmarkRead(r *request, homes []*store.Store) (b bookmarks) {
+	if !s.onlyAnswers(r) || r.MayWrite || r.ownTime || len(r.Locks)+len(r.Sequences) > 0 || !slices.ContainsFunc(r.Reads, s.tx.MayBeOvertaken) ||
+		slices.ContainsFunc(homes, func(at *store.Store) bool { return s.pinned[at] != nil && !s.tx.BegunAt(at) }) {
+		return nil
+	}
+	for _, at := range homes {
+		b = b.add(s.tx.Participant(at))
+	}
+	return b
+}
+
+func (b bookmarks) add(p *txn.Participant) bookmarks {
+	if !p.Begun() {
+		return b
+	}
+	p.Owe(setBookmark)
+	return append(b, p)
+}
+
+func (b bookmarks) release() {
+	for _, p := range b {
+		p.Owe(releaseBookmark)
+	}
+}
+
+// takeBack undoes a read that a store has refused, and says whether it could.
+func (s *session) takeBack(b bookmarks, refusal error) bool {
+	if b == nil || sqlstate.Of(refusal) != sqlstate.StaleEpoch {
+		return false
+	}
+	for _, p := range b {
+		if _, err := s.tx.Exec(p, backToBookmark, releaseBookmark); err != nil {
+			return false
+		}
+		s.notes(p).toldTime = false
+	}
+	return true
+}
+
+// dropUnmarked gives up the participants that a failed statement has begun.
+func (s *session) dropUnmarked(homes []*store.Store, b bookmarks) {
+	for _, at := range homes {
+		if p := s.tx.Participant(at); !slices.Contains(b, p) {
+			s.tx.Drop(p)
+		}
+	}
+}
+
+// readForKey runs a foreign key's queries in the transaction, wherever the table is by then.
+func (k keyTx) readForKey(p *txn.Participant, table *catalog.Relation, queries []wire.Query) ([]wire.Result, error) {
+	for start := time.Now(); k.tx.MayBeOvertaken(table); {
+		homes := []*store.Store{p.Store}
+		planned, untouched, b := k.tx.View, k.untouched(homes), bookmarks(nil).add(p)
+		results, err := k.tx.Exec(p, queries...)
+		if err == nil {
+			b.release()
+		}
+		if sqlstate.Of(err) != sqlstate.StaleEpoch {
+			return results, err
+		}
+		if passing, _ := k.tx.Diagnose(err, homes, planned); !passing || !untouched && !k.takeBack(b, err) || !k.tx.PauseSince(start) {
+			return nil, err
+		}
+		k.dropUnmarked(homes, b)
+		at, err := k.tx.Locate(table, false)
+		if err != nil {
+			return nil, err
+		}
+		p = k.tx.Participant(at)
+	}
+	return k.tx.Exec(p, queries...)
+}

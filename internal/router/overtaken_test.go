@@ -1,0 +1,81 @@
+package router_test
+
+import (
+	"strconv"
+	"sync"
+	"syscall"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
+)
+
+// readsOvertakenByAFlip has transactions that have written in the first store read a table there. Their backends stand
+// still until it has flipped to the other.
+func readsOvertakenByAFlip(t *testing.T, c *clustertest.Cluster) {
+	cases := map[string]string{
+		`SELECT id FROM parents`:              `SELECT 1 [["1"]]; error , status T`,
+		`SELECT count(*) FROM parents, there`: `SELECT 1 [["1"]]; error , status T`,
+		`INSERT INTO children VALUES (1)`:     `INSERT 0 1 []; error , status T`,
+		`INSERT INTO children VALUES (2)`:     `error 23503, status E`,
+	}
+	conns := map[string]*pgconn.PgConn{}
+	for sql := range cases {
+		conns[sql] = c.Connect(0).PgConn()
+		mustRun(t, conns[sql], `BEGIN; INSERT INTO here (v) VALUES ('kept'); SAVEPOINT a`)
+	}
+	backends := mustRun(t, pgtest.Connect(t, c.StoreDSN("shared")).PgConn(),
+		`SELECT pid FROM pg_locks WHERE relation = 'here'::regclass AND mode = 'RowExclusiveLock'`)
+	signal := func(s syscall.Signal) {
+		for _, row := range backends {
+			pid, err := strconv.Atoi(string(row[0]))
+			require.NoError(t, err)
+			require.NoError(t, syscall.Kill(pid, s))
+		}
+	}
+	var readers sync.WaitGroup
+	func() {
+		signal(syscall.SIGSTOP)
+		defer signal(syscall.SIGCONT)
+		for sql, want := range cases {
+			readers.Go(func() {
+				assert.Contains(t, transcript(t.Context(), conns[sql], sql), want, sql)
+				assert.Contains(t, transcript(t.Context(), conns[sql], `ROLLBACK TO a; COMMIT`), "error , status I", sql)
+			})
+		}
+		c.Run("flip", "family") // which takes far longer than they do to get there
+	}()
+	readers.Wait()
+	require.Equal(t, "4", string(mustRun(t, c.Connect(0).PgConn(), `SELECT count(*) FROM here WHERE v = 'kept'`)[0][0]))
+}
+
+func savepointsLostWithAConnection(t *testing.T, c *clustertest.Cluster) {
+	conn := c.Connect(0).PgConn()
+	mustRun(t, conn, `BEGIN; SAVEPOINT a; INSERT INTO there DEFAULT VALUES; SAVEPOINT b`)
+	mustRun(t, pgtest.Connect(t, c.StoreDSN("other")).PgConn(),
+		`SELECT pg_terminate_backend(pid, 60000) FROM pg_locks WHERE relation = 'there'::regclass AND mode = 'RowExclusiveLock'`)
+	for _, step := range [][2]string{
+		{`INSERT INTO there DEFAULT VALUES`, "error 40001, status E"}, {`ROLLBACK TO b`, "error 40001, status E"}, {`ROLLBACK TO a`, "error 40001, status E"},
+		{`ROLLBACK TO never`, "error 3B001, status E"}, {`COMMIT; BEGIN; ROLLBACK TO a`, "error 3B001, status E"},
+	} {
+		assert.Contains(t, transcript(t.Context(), conn, step[0]), step[1], step[0])
+	}
+}
+
+func TestTransactionsMeetChangesInTheStores(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "other"}})
+	mustRun(t, c.Connect(0).PgConn(), splitSchema+`CREATE TABLE parents (id int PRIMARY KEY); CREATE TABLE children (parent int REFERENCES parents);
+		INSERT INTO parents VALUES (1); INSERT INTO there DEFAULT VALUES`)
+	for group, tables := range map[string]string{"there": "there,children", "family": "parents"} {
+		c.Run("group", "create", group, "--owner", "team", "--tables", tables)
+		c.Run("move", group, "--to", "other")
+	}
+	c.Run("flip", "there")
+	t.Run("a flip overtakes reads", func(t *testing.T) { readsOvertakenByAFlip(t, c) })
+	t.Run("a connection is lost", func(t *testing.T) { savepointsLostWithAConnection(t, c) })
+}
