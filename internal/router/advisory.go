@@ -20,12 +20,12 @@ var (
 )
 
 // outlivesLocks says whether a participant could commit after the session has lost its advisory locks.
-func (s *session) outlivesLocks(p *txn.Participant) bool {
+func (s *sessionState) outlivesLocks(p *txn.Participant) bool {
 	return s.pins.locked && p.Writer && p.Store.Index != 0
 }
 
 // guardLocks comes before a commit.
-func (s *session) guardLocks() error {
+func (s *sessionState) guardLocks() error {
 	tx := &s.tx
 	if !slices.ContainsFunc(tx.Participants(), func(p *txn.Participant) bool { return p.Begun() && s.outlivesLocks(p) }) {
 		return nil
@@ -44,14 +44,14 @@ func (s *session) guardLocks() error {
 }
 
 // queueGuardWait goes ahead of a statement.
-func (s *session) queueGuardWait(p *txn.Participant, r *request) {
+func (s *sessionState) queueGuardWait(p *txn.Participant, r *request) {
 	if r.Advisory && !p.Conn().PastGuards {
 		p.Conn().QueueSilent(&awaitGuardsQuery)
 	}
 }
 
 // refuseUnguarded comes before a statement that commits by itself.
-func (s *session) refuseUnguarded(r *request) error {
+func (s *sessionState) refuseUnguarded(r *request) error {
 	if !s.pins.locked || !r.Commits || !r.alone || !r.MayWrite {
 		return nil
 	}

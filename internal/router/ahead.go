@@ -19,9 +19,9 @@ const maxAhead = 8
 
 const foreignKeyViolation = "23503"
 
-func (s *session) mayRunAhead(p *txn.Participant, r *request) bool {
-	if r.Kind != analyze.Insert || !r.Blind || len(r.Reads) > 0 || !p.Begun() || s.notes(p).ranAhead >= maxAhead || r.portal.MaxRows > 0 ||
-		s.tx.Frozen != nil || slices.ContainsFunc(r.Writes, mustWait) {
+func (x *executor) mayRunAhead(p *txn.Participant, r *request) bool {
+	if r.Kind != analyze.Insert || !r.Blind || len(r.Reads) > 0 || !p.Begun() || x.notes(p).ranAhead >= maxAhead || r.portal.MaxRows > 0 ||
+		x.tx.Frozen != nil || slices.ContainsFunc(r.Writes, mustWait) {
 		return false
 	}
 	parents := txn.CrossedReads(p.Store.Last().State, r.Plan)
@@ -33,29 +33,29 @@ func mustWait(rel *catalog.Relation) bool {
 	return len(rel.Triggers) > 0 || slices.ContainsFunc(rel.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Deferrable })
 }
 
-func (s *session) runAhead(p *txn.Participant, r *request) (string, error) {
+func (x *executor) runAhead(p *txn.Participant, r *request) (string, error) {
 	release := wire.Query{SQL: "RELEASE cleave_ahead"}
-	s.tx.StartBarrier(p)
-	s.noteUse(p, r)
-	s.notes(p).ranAhead++
+	x.tx.StartBarrier(p)
+	x.noteUse(p, r)
+	x.notes(p).ranAhead++
 	p.Owe(wire.Query{SQL: "SAVEPOINT cleave_ahead"})
-	start := s.out.Mark()
-	tag, err := s.runInside(p, r)
+	start := x.out.Mark()
+	tag, err := x.runInside(p, r)
 	if err == nil {
 		p.Owe(release)
 	}
 	if sqlstate.Of(err) != foreignKeyViolation {
 		return tag, err
 	}
-	if !s.out.Retract(start) {
+	if !x.out.Retract(start) {
 		return "", sqlstate.Errorf(sqlstate.Retry, "could not serialize access due to a concurrent commit")
 	}
-	if _, err := s.tx.Exec(p, wire.Query{SQL: "ROLLBACK TO cleave_ahead"}, release); err != nil {
+	if _, err := x.tx.Exec(p, wire.Query{SQL: "ROLLBACK TO cleave_ahead"}, release); err != nil {
 		return "", err
 	}
-	s.forgetParents()
-	if err := s.tx.AwaitBarrier(p, r.Plan); err != nil {
+	x.keys.forgetParents()
+	if err := x.tx.AwaitBarrier(p, r.Plan); err != nil {
 		return "", err
 	}
-	return s.runInside(p, r)
+	return x.runInside(p, r)
 }

@@ -9,7 +9,7 @@ import (
 type births struct{ list []byte }
 
 // place comes after the statement in each store, the first store first.
-func (b *births) place(s *session, p *txn.Participant) error {
+func (b *births) place(s *sessionState, p *txn.Participant) error {
 	if p.Store.Index == 0 {
 		results, err := s.tx.Exec(p, wire.Text(`SELECT cleave.place_newborns($1)`, s.token))
 		if err == nil {

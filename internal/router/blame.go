@@ -22,7 +22,7 @@ type attempt struct {
 }
 
 // countError records an error that the client is about to be told, as told.
-func (s *session) countError(cause error, told *pgconn.PgError) {
+func (s *sessionState) countError(cause error, told *pgconn.PgError) {
 	errorsSent.WithLabelValues(told.Code).Inc()
 	if !causedByCleave(cause, told) {
 		return

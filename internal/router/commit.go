@@ -12,15 +12,15 @@ import (
 // commit ends the transaction, one way or the other.
 func (s *session) commit() error {
 	tx := &s.tx
-	s.teachHabits()
-	s.reportSkipped()
-	if err := s.commitWrites(); err != nil {
+	s.deferral.teachHabits()
+	s.deferral.reportSkipped()
+	if err := s.executor.commitWrites(); err != nil {
 		s.rollback()
 		return err
 	}
 	s.recordCommit()
 	tx.CommitRest()
-	s.endLocals()
+	s.keeper.endLocals()
 	s.keepSettings()
 	s.subscribe()
 	changedSchema := tx.ChangedSchema
@@ -32,18 +32,21 @@ func (s *session) commit() error {
 }
 
 // commitWrites commits the participants that wrote, atomically with those whose locks protect the writes.
-func (s *session) commitWrites() error {
-	tx := &s.tx
-	if err := s.tx.RequireNotEvicted(); err != nil && tx.state == explicit { // any other may have committed by now
+func (x *executor) commitWrites() error {
+	tx := &x.tx
+	if err := x.tx.RequireNotEvicted(); err != nil && tx.state == explicit { // any other may have committed by now
 		return err
 	}
-	if err := s.readyDeferred(); err != nil {
+	if err := x.deferral.readyDeferred(); err != nil {
 		return err
 	}
-	if err := s.checkKeysToCommit(); err != nil {
+	if err := x.confirmLateUses(); err != nil {
 		return err
 	}
-	if err := s.guardLocks(); err != nil {
+	if err := x.keys.checkKeysToCommit(); err != nil {
+		return err
+	}
+	if err := x.guardLocks(); err != nil {
 		return err
 	}
 	var buf [4]*txn.Participant
@@ -51,21 +54,21 @@ func (s *session) commitWrites() error {
 	if err != nil {
 		return err
 	}
-	if putOff := tx.deferral.any(); putOff || len(voters) > 1 && wrote {
+	if putOff := x.deferral.any(); putOff || len(voters) > 1 && wrote {
 		defer func() { crossStoreSeconds.Observe(time.Since(tx.Started).Seconds()) }()
 		if putOff {
-			if err := s.commitDeferred(voters); !errors.Is(err, errAlone) {
+			if err := x.deferral.commitDeferred(voters); !errors.Is(err, errAlone) {
 				return err
 			}
-			if err := s.turnHolder("its batch has handed it back"); err != nil {
+			if err := x.deferral.turnHolder("its batch has handed it back"); err != nil {
 				return err
 			}
-			return s.commitWrites()
+			return x.commitWrites()
 		}
-		return tx.CommitAcross(slices.Clone(voters), tx.deferral.study.tables, tx.deferral.queue.End)
+		return tx.CommitAcross(slices.Clone(voters), x.deferral.study.tables, x.deferral.queue.End)
 	}
 	for _, p := range voters {
-		if err := s.tx.CommitOne(p); err != nil {
+		if err := x.tx.CommitOne(p); err != nil {
 			return err
 		}
 	}
@@ -81,7 +84,7 @@ func (s *session) rollback() {
 		return
 	}
 	s.tx.RollBack()
-	if s.setEnv(s.tx.env); s.tx.commitsWithin {
+	if s.keeper.setEnv(s.tx.env); s.tx.commitsWithin {
 		s.keepSettings()
 	}
 	s.forget(false)
@@ -93,12 +96,12 @@ func (s *session) forget(committed bool) {
 	for _, p := range tx.Participants() {
 		tx.Release(p)
 	}
-	s.noteUseOfFirst()
-	s.endDeferral()
-	s.missDraws()
+	s.clock.endClock()
+	s.deferral.endDeferral()
+	s.sequences.missDraws()
 	s.forgetPortals()
 	maps.DeleteFunc(s.cursors, func(_ string, c cursor) bool { return !c.held || !committed && c.declared.Equal(tx.Started) })
 	tx.Forget()
 	clear(tx.notes)
-	tx.block = block{draws: tx.draws}
+	tx.block, s.keys.keyChecks = block{}, keyChecks{}
 }

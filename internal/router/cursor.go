@@ -40,7 +40,7 @@ func (s *session) declare(r *request) (string, error) {
 	if _, known := s.cursors[r.Name]; known || s.portals[r.Name] != nil {
 		return "", errCursorExists(r.Name)
 	}
-	tag, err := s.run(r)
+	tag, err := s.executor.run(r)
 	if err == nil {
 		if s.cursors == nil {
 			s.cursors = map[string]cursor{}
@@ -107,7 +107,7 @@ func (s *session) useCursor(r *request) (string, error) {
 		return "", err
 	}
 	defer s.tx.Revealed(nil) // see resume
-	tag, err := s.goOn(p, source, func() (string, error) { return s.runInside(p, r) })
+	tag, err := s.goOn(p, source, func() (string, error) { return s.executor.runInside(p, r) })
 	if err == nil && closes {
 		delete(s.cursors, r.Name)
 	}
@@ -167,16 +167,16 @@ func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func()
 	if source.Plan == nil || source.State.SetsLocally || s.tx.failed {
 		return more()
 	}
-	if s.noteDraw(p, source.Plan); !source.SessionState {
+	if s.sequences.noteDraw(p, source.Plan); !source.SessionState {
 		return more()
 	}
 	r := &request{Statement: source, ranAt: p}
-	s.riskSettings(p, r)
+	s.keeper.riskSettings(p, r)
 	tag, err := more()
 	if err != nil {
 		return "", err
 	}
-	return tag, s.learnSettings(r)
+	return tag, s.executor.learnSettings(r)
 }
 
 // followCursors comes before a statement whose functions may use a cursor that they are given, or that lists cursors.
@@ -217,8 +217,8 @@ func (s *session) describeCursor(name string) error {
 		return err
 	}
 	p.Conn().QueueDescribePortal(name)
-	s.relay.simple = false
-	_, err = s.tx.Send(p, &s.relay)
+	s.executor.relay.simple = false
+	_, err = s.tx.Send(p, &s.executor.relay)
 	return err
 }
 
@@ -227,7 +227,7 @@ func (s *session) fetchCursor(name string, maxRows uint32) error {
 	if err != nil {
 		return err
 	}
-	tag, err := s.goOn(p, source, func() (string, error) { return s.resume(p, wire.Portal{Name: name, MaxRows: maxRows}) })
+	tag, err := s.goOn(p, source, func() (string, error) { return s.executor.resume(p, wire.Portal{Name: name, MaxRows: maxRows}) })
 	if err == nil {
 		s.sendTag(tag)
 	}

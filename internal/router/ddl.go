@@ -24,127 +24,135 @@ import (
 // replication matches DDL on publications and subscriptions, which are each store's own.
 var replication = regexp.MustCompile(`(?i)^(create|alter|drop|comment\s+on)\s+(publication|subscription)\b`)
 
+// ddl runs a session's schema changes in every store.
+type ddl struct {
+	*sessionState
+
+	executor *executor
+	keys     *foreignKeys
+}
+
 // changeSchema runs a DDL statement.
-func (s *session) changeSchema(r *request) (string, error) {
-	if tag, done, err := s.changeTempFunction(r); done {
+func (d *ddl) changeSchema(r *request) (string, error) {
+	if tag, done, err := d.changeTempFunction(r); done {
 		return tag, err
 	}
-	if r.Temp || s.usesTemporary(r.Plan) && r.Inner == 0 {
-		return s.changeTemporary(r)
+	if r.Temp || d.usesTemporary(r.Plan) && r.Inner == 0 {
+		return d.changeTemporary(r)
 	}
 	if r.LargeObjects && r.Inner == 0 { // which the first store alone has
-		return s.broadcast([]*store.Store{s.stores.First()}, r, foreignkey.NoSchemaChange(s.token))
+		return d.broadcast([]*store.Store{d.stores.First()}, r, foreignkey.NoSchemaChange(d.token))
 	}
 	if replication.MatchString(r.Shape) {
-		return s.runOnEach([]*store.Store{s.stores.First()}, r)
+		return d.runOnEach([]*store.Store{d.stores.First()}, r)
 	}
-	if err := s.admitWhileMoving(r); err != nil {
+	if err := d.admitWhileMoving(r); err != nil {
 		return "", err
 	}
 	if r.NoTransaction {
-		return s.changeSchemaInSteps(r)
+		return d.changeSchemaInSteps(r)
 	}
-	stores, err := s.schemaHolders()
+	stores, err := d.schemaHolders()
 	if err != nil {
 		return "", err
 	}
 	if len(stores) > 1 && r.Inner != 0 {
-		return s.createFromQuery(stores, r)
+		return d.createFromQuery(stores, r)
 	}
-	keys, err := s.planKeyChange(r)
+	keys, err := d.planKeyChange(r)
 	if err != nil {
 		return "", err
 	}
-	return s.broadcast(stores, r, keys)
+	return d.broadcast(stores, r, keys)
 }
 
 // changeTemporary runs DDL on temporary objects, which the first store alone has.
-func (s *session) changeTemporary(r *request) (string, error) {
+func (d *ddl) changeTemporary(r *request) (string, error) {
 	if r.Inner != 0 {
-		return s.run(r)
+		return d.executor.run(r)
 	}
 	tree, err := r.Tree()
 	if err != nil {
 		return "", err
 	}
-	if !r.Temp && len(r.Writes) > 0 && len(s.tx.View.Seeded) > 1 && tree.GetViewStmt() == nil {
+	if !r.Temp && len(r.Writes) > 0 && len(d.tx.View.Seeded) > 1 && tree.GetViewStmt() == nil {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "one DDL statement cannot name both a temporary relation and %s", r.Writes[0])
 	}
-	tag, err := s.runAt(s.tx.Participant(s.stores.First()), r)
+	tag, err := d.executor.runAt(d.tx.Participant(d.stores.First()), r)
 	if err != nil {
 		return "", err
 	}
-	return tag, s.noteTemporary(r)
+	return tag, d.noteTemporary(r)
 }
 
 // broadcast runs DDL on every store that has the schema, inside the client's transaction. The first store goes first,
 // so that two schema changes cannot wait for each other, and its replies are the ones that the client gets.
-func (s *session) broadcast(stores []*store.Store, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
-	s.tx.ChangedSchema, s.tx.analyzer = true, nil
+func (d *ddl) broadcast(stores []*store.Store, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
+	d.tx.ChangedSchema, d.tx.analyzer = true, nil
 	var nested []hiddenDDL
 	var born births
 	for _, at := range stores {
-		p := s.tx.Participant(at)
+		p := d.tx.Participant(at)
 		p.Writer = true
-		told, err := s.changeStore(p, r, keys)
+		told, err := d.changeStore(p, r, keys)
 		if at.Index == 0 {
 			tag = told
 		}
 		if err == nil && len(stores) > 1 {
-			err = s.followNested(p, r, keys, &nested)
+			err = d.followNested(p, r, keys, &nested)
 		}
-		if err == nil && len(s.tx.View.Catalog.Groups) > 0 {
-			err = born.place(s, p)
+		if err == nil && len(d.tx.View.Catalog.Groups) > 0 {
+			err = born.place(d.sessionState, p)
 		}
 		if err == nil {
-			err = s.reconcile(p, stores, keys)
+			err = d.reconcile(p, stores, keys)
 		}
 		if err != nil {
-			return "", s.blameFollower(r, at, keys.Explain(s.explainPlaceholder(at, r, err)))
+			return "", d.blameFollower(r, at, keys.Explain(d.explainPlaceholder(at, r, err)))
 		}
 	}
-	if err := s.shareVerifiers(stores, r); err != nil {
+	if err := d.shareVerifiers(stores, r); err != nil {
 		return "", err
 	}
-	if err := s.noteRoleWrites(stores); err != nil {
+	if err := d.noteRoleWrites(stores); err != nil {
 		return "", err
 	}
-	return tag, s.finishKeyChange(keys)
+	return tag, d.finishKeyChange(keys)
 }
 
 // changeStore runs one store's share of a broadcast.
-func (s *session) changeStore(p *txn.Participant, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
-	before, after, err := s.aroundEvaluation(r)
+func (d *ddl) changeStore(p *txn.Participant, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
+	before, after, err := d.aroundEvaluation(r)
 	if err != nil {
 		return "", err
 	}
-	before = slices.Concat([]wire.Query{s.broadcasting()}, keys.Before, before)
+	before = slices.Concat([]wire.Query{d.broadcasting()}, keys.Before, before)
 	if p.Store.Index != 0 {
 		elsewhere, err := ddlElsewhere(r)
 		if err == nil {
-			_, err = s.tx.Exec(p, slices.Concat(before, []wire.Query{elsewhere}, after)...)
+			_, err = d.tx.Exec(p, slices.Concat(before, []wire.Query{elsewhere}, after)...)
 		}
 		return "", err
 	}
-	if _, err := s.tx.Exec(p, before...); err != nil {
+	if _, err := d.tx.Exec(p, before...); err != nil {
 		return "", err
 	}
-	if tag, err = s.runInside(p, r); err == nil && len(after) > 0 {
-		_, err = s.tx.Exec(p, after...)
+	if tag, err = d.executor.runInside(p, r); err == nil && len(after) > 0 {
+		_, err = d.tx.Exec(p, after...)
 	}
 	return tag, err
 }
 
 // aroundEvaluation returns what goes before and after DDL that may evaluate functions, which must not take a placeholder for its table.
-func (s *session) aroundEvaluation(r *request) (before, after []wire.Query, _ error) {
+func (d *ddl) aroundEvaluation(r *request) (before, after []wire.Query, _ error) {
 	tree, err := r.Tree()
-	if err != nil || len(s.tx.View.Seeded) < 2 {
+	if err != nil || len(d.tx.View.Seeded) < 2 {
 		return nil, nil, err
 	}
 	alter := tree.GetAlterTableStmt()
 	attaches := len(analyze.Find[*pg.PartitionBoundSpec](tree)) > 0 // every store keeps a bound's value
 	if (alter != nil || attaches || tree.GetAlterDomainStmt() != nil) && len(analyze.Find[*pg.FuncCall](tree)) > 0 {
-		before, after = []wire.Query{s.countUses(false)}, []wire.Query{s.confirmUses()}
+		before, after = []wire.Query{d.countUses(false)}, []wire.Query{d.confirmUses()}
 	}
 	if alter == nil || attaches {
 		return before, after, nil
@@ -157,15 +165,15 @@ func (s *session) aroundEvaluation(r *request) (before, after []wire.Query, _ er
 	for _, schema := range schemas {
 		names = append(names, pgx.Identifier{schema, alter.Relation.Relname}.Sanitize())
 	}
-	begin := wire.Text(`SELECT cleave.begin_alter($1, pg_catalog.string_to_array($2, pg_catalog.chr(1)))`, s.token, strings.Join(names, "\x01"))
+	begin := wire.Text(`SELECT cleave.begin_alter($1, pg_catalog.string_to_array($2, pg_catalog.chr(1)))`, d.token, strings.Join(names, "\x01"))
 	return append(before, begin), append(after, wire.Query{SQL: `SET LOCAL cleave.alters_shell = off`}), nil
 }
 
 // reconcile ends a store's share of a broadcast.
-func (s *session) reconcile(p *txn.Participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
-	grouped := len(s.tx.View.Catalog.Groups) > 0
+func (d *ddl) reconcile(p *txn.Participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
+	grouped := len(d.tx.View.Catalog.Groups) > 0
 	if grouped {
-		if err := keys.After(s.tx.Context(), s.tx.Execer(p)); err != nil {
+		if err := keys.After(d.tx.Context(), d.tx.Execer(p)); err != nil {
 			return err
 		}
 	}
@@ -173,23 +181,23 @@ func (s *session) reconcile(p *txn.Participant, stores []*store.Store, keys *for
 	if grouped || len(stores) > 1 {
 		after = append(after, wire.Query{SQL: `SELECT cleave.reconcile()`})
 	}
-	_, err := s.tx.Exec(p, append(after, wire.Text(`SELECT cleave.end_broadcast($1)`, s.token))...)
+	_, err := d.tx.Exec(p, append(after, wire.Text(`SELECT cleave.end_broadcast($1)`, d.token))...)
 	p.Conn().ForgetPrepared()
 	return err
 }
 
 // shareVerifiers gives the other stores the first one's form of the passwords that a statement has set.
-func (s *session) shareVerifiers(stores []*store.Store, r *request) error {
+func (d *ddl) shareVerifiers(stores []*store.Store, r *request) error {
 	if len(stores) == 1 || !r.HiddenDDL && !strings.Contains(strings.ToLower(r.Shape), "password") {
 		return nil
 	}
-	results, err := s.tx.Exec(s.tx.Participant(stores[0]), wire.Text(`SELECT cleave.new_verifiers($1)`, s.token))
+	results, err := d.tx.Exec(d.tx.Participant(stores[0]), wire.Text(`SELECT cleave.new_verifiers($1)`, d.token))
 	if err != nil {
 		return err
 	}
-	adopt := wire.Text(`SELECT cleave.adopt_verifiers($1, $2)`, s.token, string(results[0].Rows[0][0]))
+	adopt := wire.Text(`SELECT cleave.adopt_verifiers($1, $2)`, d.token, string(results[0].Rows[0][0]))
 	for _, at := range stores[1:] {
-		if _, err := s.tx.Exec(s.tx.Participant(at), adopt); err != nil {
+		if _, err := d.tx.Exec(d.tx.Participant(at), adopt); err != nil {
 			return err
 		}
 	}
@@ -198,28 +206,28 @@ func (s *session) shareVerifiers(stores []*store.Store, r *request) error {
 
 // replan gives a statement a plan for the schema as its own transaction has changed it. Loading that takes a while, so
 // plain DDL, which runs everywhere in any case, does without.
-func (s *session) replan(r *request) error {
-	tx := &s.tx
+func (d *ddl) replan(r *request) error {
+	tx := &d.tx
 	usesRows := r.Kind <= analyze.Truncate || r.Kind == analyze.Declare || r.Kind == analyze.DDL && r.Temp && r.Inner != 0
 	if tx.ChangedSchema && usesRows {
-		_, err := s.catalogInTransaction()
+		_, err := d.catalogInTransaction()
 		if err == nil {
-			r.Statement, err = s.analyzeAgain(r.Statement)
+			r.Statement, err = d.analyzeAgain(r.Statement)
 		}
 		if err != nil {
 			return err
 		}
 	}
-	return s.planTempCalls(r)
+	return d.planTempCalls(r)
 }
 
 // currentCatalog is the latest that the transaction has loaded.
-func (s *session) currentCatalog() *catalog.Catalog {
+func (s *sessionState) currentCatalog() *catalog.Catalog {
 	return cmp.Or(s.tx.analyzer, s.tx.View.Analyzer).Catalog()
 }
 
 // catalogInTransaction returns the schema as the transaction has changed it.
-func (s *session) catalogInTransaction() (*catalog.Catalog, error) {
+func (s *sessionState) catalogInTransaction() (*catalog.Catalog, error) {
 	if s.tx.analyzer == nil {
 		results, err := s.tx.Exec(s.tx.Participant(s.stores.First()), wire.Text(catalog.LoadSQL, s.token, s.tx.View.Catalog.Stamps()))
 		if err != nil {
@@ -235,20 +243,20 @@ func (s *session) catalogInTransaction() (*catalog.Catalog, error) {
 }
 
 // broadcasting tells a store that the transaction's next statements run on every store that they concern.
-func (s *session) broadcasting() wire.Query {
+func (s *sessionState) broadcasting() wire.Query {
 	return wire.Text(`SELECT cleave.broadcast($1, true)`, s.token)
 }
 
 // schemaHolders returns the seeded stores, the first store first. No other can be seeded until the transaction ends.
-func (s *session) schemaHolders() ([]*store.Store, error) {
+func (d *ddl) schemaHolders() ([]*store.Store, error) {
 	lock := wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock_shared(pg_catalog.hashtextextended('cleave ddl', 0))`}
-	if _, err := s.tx.Exec(s.tx.Participant(s.stores.First()), lock); err != nil {
+	if _, err := d.tx.Exec(d.tx.Participant(d.stores.First()), lock); err != nil {
 		return nil, err
 	}
-	ctx, cancel := context.WithTimeout(s.tx.Context(), store.HoldLimit)
+	ctx, cancel := context.WithTimeout(d.tx.Context(), store.HoldLimit)
 	defer cancel()
 	var seeded []*store.Store
-	for _, at := range s.stores.All() {
+	for _, at := range d.stores.All() {
 		g := at.Last()
 		if g == nil || !g.State.Seeded {
 			var err error
@@ -264,45 +272,45 @@ func (s *session) schemaHolders() ([]*store.Store, error) {
 }
 
 // changeSchemaInSteps runs DDL that cannot be in a transaction, such as CREATE INDEX CONCURRENTLY, a store at a time.
-func (s *session) changeSchemaInSteps(r *request) (string, error) {
-	if _, err := s.planKeyChange(r); err != nil {
+func (d *ddl) changeSchemaInSteps(r *request) (string, error) {
+	if _, err := d.planKeyChange(r); err != nil {
 		return "", err
 	}
 	for _, rel := range r.Writes { // the store's own check comes too late, and finds no lock to go by
-		err := s.tx.Aside(s.stores.First(), s.login, s.settings, func(conn *pool.Conn) error {
-			_, err := conn.Exec(s.tx.Context(), wire.Text(`SELECT cleave.require_team($1)`, strconv.Itoa(rel.Root.Group)))
+		err := d.tx.Aside(d.stores.First(), d.login, d.settings, func(conn *pool.Conn) error {
+			_, err := conn.Exec(d.tx.Context(), wire.Text(`SELECT cleave.require_team($1)`, strconv.Itoa(rel.Root.Group)))
 			return err
 		})
 		if err != nil {
 			return "", err
 		}
 	}
-	s.tx.ChangedSchema = true
-	if len(s.tx.View.Seeded) > 1 && len(r.Writes) > 0 {
-		return s.changeIndexes(r, false)
+	d.tx.ChangedSchema = true
+	if len(d.tx.View.Seeded) > 1 && len(r.Writes) > 0 {
+		return d.changeIndexes(r, false)
 	}
-	return s.runOnEach(s.tx.View.Seeded, r)
+	return d.runOnEach(d.tx.View.Seeded, r)
 }
 
 // maintain runs VACUUM, ANALYZE and their like where the named tables are, or everywhere if none is named.
-func (s *session) maintain(r *request) (string, error) {
-	rebuilds := len(s.tx.View.Seeded) > 1 && strings.HasPrefix(strings.ToLower(r.Shape), "reindex")
+func (d *ddl) maintain(r *request) (string, error) {
+	rebuilds := len(d.tx.View.Seeded) > 1 && strings.HasPrefix(strings.ToLower(r.Shape), "reindex")
 	if rebuilds && len(r.Writes) > 0 {
-		return s.changeIndexes(r, true)
+		return d.changeIndexes(r, true)
 	}
 	if len(r.Writes) == 0 && !r.Unknown {
-		s.tx.SurveyOwners()
+		d.tx.SurveyOwners()
 		if rebuilds { // the first store goes last, or it could show an index as valid that its owner cannot build
-			return s.runOnEach(slices.Concat(s.tx.View.Owners[1:], s.tx.View.Owners[:1]), r)
+			return d.runOnEach(slices.Concat(d.tx.View.Owners[1:], d.tx.View.Owners[:1]), r)
 		}
-		return s.runOnEach(s.tx.View.Owners, r)
+		return d.runOnEach(d.tx.View.Owners, r)
 	}
 	var homes []*store.Store
 	if r.Unknown || strings.HasPrefix(strings.ToLower(r.Shape), "cluster") { // which the catalog shows
-		homes = append(homes, s.stores.First())
+		homes = append(homes, d.stores.First())
 	}
 	for _, rel := range r.Writes {
-		at, err := s.tx.Locate(rel, false)
+		at, err := d.tx.Locate(rel, false)
 		if err != nil {
 			return "", err
 		}
@@ -310,20 +318,20 @@ func (s *session) maintain(r *request) (string, error) {
 			homes = append(homes, at)
 		}
 	}
-	return s.runOnEach(homes, r)
+	return d.runOnEach(homes, r)
 }
 
-func (s *session) runOnEach(stores []*store.Store, r *request) (tag string, err error) {
+func (d *ddl) runOnEach(stores []*store.Store, r *request) (tag string, err error) {
 	for _, at := range stores {
-		p := s.tx.Participant(at)
+		p := d.tx.Participant(at)
 		p.Writer = true
 		switch {
 		case r.alone && r.Kind == analyze.DDL:
-			tag, err = s.broadcastAlone(p, r)
+			tag, err = d.broadcastAlone(p, r)
 		case r.alone:
-			tag, err = s.runAlone(p, r)
+			tag, err = d.executor.runAlone(p, r)
 		default:
-			tag, err = s.runInside(p, r)
+			tag, err = d.executor.runInside(p, r)
 		}
 		if err != nil {
 			return "", err

@@ -12,7 +12,7 @@ import (
 // runHiddenDDL runs a DO block or a call that has DDL in it. As a rule one store runs it, and the others replay its DDL.
 // A store records neither a change to roles nor maintenance, nor the text of a SQL function's statement. So every store
 // runs such a statement, if DDL is all that it has.
-func (s *session) runHiddenDDL(r *request) (string, error) {
+func (d *ddl) runHiddenDDL(r *request) (string, error) {
 	if r.Kind == analyze.Explain && !r.Temp && !r.HiddenDDL {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "EXPLAIN cannot create a relation once the database is split; explain its query")
 	}
@@ -21,7 +21,7 @@ func (s *session) runHiddenDDL(r *request) (string, error) {
 	roles := slices.ContainsFunc(r.Hidden, changesRoles)
 	for i := 0; onlyDDL && i < len(r.Hidden); i++ {
 		var err error
-		if onlyDDL, err = s.runsAsItIs(r.Hidden[i]); err != nil {
+		if onlyDDL, err = d.runsAsItIs(r.Hidden[i]); err != nil {
 			return "", err
 		}
 	}
@@ -29,38 +29,38 @@ func (s *session) runHiddenDDL(r *request) (string, error) {
 	case roles && !onlyDDL:
 		return "", errHiddenRoles()
 	case !onlyDDL, r.Kind == analyze.Do && !roles && !slices.ContainsFunc(r.Hidden, analyze.IsMaintenance):
-		return s.run(r)
+		return d.executor.run(r)
 	}
-	stores, err := s.schemaHolders()
+	stores, err := d.schemaHolders()
 	if err != nil {
 		return "", err
 	}
-	keys, err := s.planKeyChange(r)
+	keys, err := d.planKeyChange(r)
 	if err != nil {
 		return "", err
 	}
-	s.tx.ChangedSettings = s.tx.ChangedSettings || r.SessionState
-	tag, err := s.broadcast(stores, r, keys)
+	d.tx.ChangedSettings = d.tx.ChangedSettings || r.SessionState
+	tag, err := d.broadcast(stores, r, keys)
 	if err != nil {
 		return "", err
 	}
-	return tag, s.afterStatement(r)
+	return tag, d.executor.afterStatement(r)
 }
 
 // runsAsItIs says whether DDL can run in every store without the router's help.
-func (s *session) runsAsItIs(tree *pg.Node) (bool, error) {
+func (d *ddl) runsAsItIs(tree *pg.Node) (bool, error) {
 	if changesRoles(tree) {
 		return true, nil
 	}
-	r, err := s.derive(&request{}, tree)
+	r, err := d.derive(&request{}, tree)
 	if err == nil {
-		err = s.admitWhileMoving(r)
+		err = d.admitWhileMoving(r)
 	}
 	if err != nil {
 		return false, err
 	}
-	keys, err := s.planKeyChange(r)
-	return err == nil && keys.LeavesAsItIs(r.SQL) && r.Inner == 0 && !s.usesTemporary(r.Plan), err
+	keys, err := d.planKeyChange(r)
+	return err == nil && keys.LeavesAsItIs(r.SQL) && r.Inner == 0 && !d.usesTemporary(r.Plan), err
 }
 
 // changesRoles says whether DDL is of a kind that fires no event trigger, so that a store cannot refuse it.
@@ -78,8 +78,8 @@ func changesRoles(tree *pg.Node) bool {
 }
 
 // refuseCommittedRoles comes before a procedure that could commit a change to roles before the router can look for one.
-func (s *session) refuseCommittedRoles(r *request) error {
-	if r.Commits && r.alone && r.State.QuotesRoles && len(s.tx.View.Seeded) > 1 {
+func (d *ddl) refuseCommittedRoles(r *request) error {
+	if r.Commits && r.alone && r.State.QuotesRoles && len(d.tx.View.Seeded) > 1 {
 		return errHiddenRoles()
 	}
 	return nil

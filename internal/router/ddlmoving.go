@@ -19,8 +19,8 @@ import (
 
 // admitWhileMoving refuses DDL that would leave a moving table with different rows in its two stores. Before a
 // transaction's first DDL, which may lock the relay out, it lets the followers catch up.
-func (s *session) admitWhileMoving(r *request) error {
-	if !s.tx.View.AnyMoving() {
+func (d *ddl) admitWhileMoving(r *request) error {
+	if !d.tx.View.AnyMoving() {
 		return nil
 	}
 	tree, err := r.Tree()
@@ -29,7 +29,7 @@ func (s *session) admitWhileMoving(r *request) error {
 	}
 	tables := map[int][]string{}
 	for _, rel := range r.Writes {
-		if group := rel.Root.Group; s.tx.View.Place(group).Peer != "" {
+		if group := rel.Root.Group; d.tx.View.Place(group).Peer != "" {
 			tables[group] = append(tables[group], rel.Root.Qualified)
 		}
 	}
@@ -38,17 +38,17 @@ func (s *session) admitWhileMoving(r *request) error {
 			return err
 		}
 	}
-	if s.tx.ChangedSchema {
+	if d.tx.ChangedSchema {
 		return nil
 	}
 	for group, names := range tables {
 		if !replicate.ChecksRows(tree) {
 			names = nil
 		}
-		place := s.tx.View.Place(group)
-		follower, err := s.stores.Get(place.Peer)
+		place := d.tx.View.Place(group)
+		follower, err := d.stores.Get(place.Peer)
 		if err == nil {
-			err = replicate.CatchUp(s.tx.Context(), group, names, place.Store, follower)
+			err = replicate.CatchUp(d.tx.Context(), group, names, place.Store, follower)
 		}
 		if err != nil { // the DDL may well succeed without
 			slog.Info("a follower did not catch up before a schema change", "group", group, "error", err)
@@ -59,20 +59,20 @@ func (s *session) admitWhileMoving(r *request) error {
 
 // blameFollower looks into DDL that the rows of a following copy failed. Only the owner's rows can give the client
 // PostgreSQL's own answer.
-func (s *session) blameFollower(r *request, at *store.Store, err error) error {
+func (d *ddl) blameFollower(r *request, at *store.Store, err error) error {
 	failure, ok := errors.AsType[*pgconn.PgError](err)
 	if !ok || !strings.HasPrefix(failure.Code, "22") && !strings.HasPrefix(failure.Code, "23") {
 		return err
 	}
 	for _, rel := range r.Writes {
-		place := s.tx.View.Place(rel.Root.Group)
+		place := d.tx.View.Place(rel.Root.Group)
 		if place.Peer != at.Name {
 			continue
 		}
 		if place.Store.Index > at.Index { // it has not had its turn
-			p := s.tx.Participant(place.Store)
+			p := d.tx.Participant(place.Store)
 			p.Writer = true
-			if _, err := s.tx.Exec(p, s.broadcasting(), r.query); err != nil {
+			if _, err := d.tx.Exec(p, d.broadcasting(), r.query); err != nil {
 				return err
 			}
 		}
@@ -85,17 +85,17 @@ func (s *session) blameFollower(r *request, at *store.Store, err error) error {
 }
 
 // broadcastAlone runs DDL that cannot be in a transaction in one store, marked as a router's.
-func (s *session) broadcastAlone(p *txn.Participant, r *request) (string, error) {
-	if err := s.tx.Connect(p); err != nil {
+func (d *ddl) broadcastAlone(p *txn.Participant, r *request) (string, error) {
+	if err := d.tx.Connect(p); err != nil {
 		return "", err
 	}
 	conn := p.Conn()
-	if _, err := conn.Exec(context.Background(), wire.Text(`SELECT cleave.broadcast($1, false)`, s.token)); err != nil {
+	if _, err := conn.Exec(context.Background(), wire.Text(`SELECT cleave.broadcast($1, false)`, d.token)); err != nil {
 		return "", err
 	}
-	tag, err := s.runAlone(p, r)
+	tag, err := d.executor.runAlone(p, r)
 	if _, err := conn.Exec(context.Background(), wire.Query{SQL: `RESET cleave.ddl`}); err != nil || !conn.Pinned() {
 		conn.Close() // the statement may have read the mark, which is good for as long as the connection
 	}
-	return tag, s.blameFollower(r, p.Store, err)
+	return tag, d.blameFollower(r, p.Store, err)
 }

@@ -16,8 +16,8 @@ import (
 
 // createFromQuery runs CREATE TABLE AS, SELECT INTO or CREATE MATERIALIZED VIEW in two steps: every store creates the
 // relation empty, and then its owner fills it.
-func (s *session) createFromQuery(stores []*store.Store, r *request) (string, error) {
-	if s.usesTemporary(r.Plan) {
+func (d *ddl) createFromQuery(stores []*store.Store, r *request) (string, error) {
+	if d.usesTemporary(r.Plan) {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "a permanent relation cannot be made from a temporary one once the database is split")
 		e.Hint = "Create it empty, and then insert the rows."
 		return "", e
@@ -27,39 +27,39 @@ func (s *session) createFromQuery(stores []*store.Store, r *request) (string, er
 		return "", err
 	}
 	create := analyze.AsCreateTableAs(tree)
-	exists, err := s.checkNewName(create.Into.Rel)
+	exists, err := d.checkNewName(create.Into.Rel)
 	if err != nil {
 		return "", err
 	}
 	wantsRows := !create.Into.SkipData && !exists
 	create.Into.SkipData = true
-	empty, err := s.derive(r, &pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: create}})
+	empty, err := d.derive(r, &pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: create}})
 	if err != nil {
 		return "", err
 	}
-	keys, err := s.planKeyChange(empty)
+	keys, err := d.planKeyChange(empty)
 	if err != nil {
 		return "", err
 	}
 	empty.simple, empty.portal = r.simple, r.portal
-	tag, err := s.broadcast(stores, empty, keys)
+	tag, err := d.broadcast(stores, empty, keys)
 	if err != nil || !wantsRows {
 		return tag, err
 	}
-	rows, err := s.fillNew(r, create)
+	rows, err := d.fillNew(r, create)
 	return "SELECT " + rows, err
 }
 
 // checkNewName says whether the relation exists already. It refuses a name that the query could take for another's.
-func (s *session) checkNewName(rel *pg.RangeVar) (exists bool, err error) {
-	results, err := s.tx.Exec(s.tx.Participant(s.stores.First()), wire.Text(`SELECT
+func (d *ddl) checkNewName(rel *pg.RangeVar) (exists bool, err error) {
+	results, err := d.tx.Exec(d.tx.Participant(d.stores.First()), wire.Text(`SELECT
 		pg_catalog.to_regclass(pg_catalog.quote_ident(coalesce(nullif($1, ''), current_schema)) || '.' || $2) IS NOT NULL,
 		pg_catalog.to_regclass($2) IS NOT NULL`, rel.Schemaname, pgx.Identifier{rel.Relname}.Sanitize()))
 	if err != nil {
 		return false, err
 	}
 	exists, visible := string(results[0].Rows[0][0]) == "t", string(results[0].Rows[0][1]) == "t"
-	if visible && !exists && s.couldHide(rel) {
+	if visible && !exists && d.couldHide(rel) {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "a relation made from a query cannot take the name %q from another on the search_path", rel.Relname)
 		e.Hint = "Create it empty, and then insert the rows."
 		return false, e
@@ -67,12 +67,12 @@ func (s *session) checkNewName(rel *pg.RangeVar) (exists bool, err error) {
 	return exists, nil
 }
 
-func (s *session) couldHide(rel *pg.RangeVar) bool {
-	return rel.Schemaname == "" || slices.Contains(s.env.path, rel.Schemaname)
+func (d *ddl) couldHide(rel *pg.RangeVar) bool {
+	return rel.Schemaname == "" || slices.Contains(d.env.path, rel.Schemaname)
 }
 
 // fillNew gives the new relation its rows, and returns their number.
-func (s *session) fillNew(r *request, create *pg.CreateTableAsStmt) (rows string, _ error) {
+func (d *ddl) fillNew(r *request, create *pg.CreateTableAsStmt) (rows string, _ error) {
 	rel := create.Into.Rel
 	rel.Relpersistence = "p"
 	tree := &pg.Node{Node: &pg.Node_RefreshMatViewStmt{RefreshMatViewStmt: &pg.RefreshMatViewStmt{Relation: rel}}}
@@ -81,18 +81,18 @@ func (s *session) fillNew(r *request, create *pg.CreateTableAsStmt) (rows string
 		insert := &pg.InsertStmt{Relation: rel, SelectStmt: create.Query, WithClause: query.WithClause, Override: pg.OverridingKind_OVERRIDING_NOT_SET}
 		query.WithClause, tree.Node = nil, &pg.Node_InsertStmt{InsertStmt: insert} // a WITH that writes must be at the top
 	}
-	filling, err := s.derive(r, tree)
+	filling, err := d.derive(r, tree)
 	if err == nil {
-		err = cmp.Or(s.replan(filling), s.refuseShadows(filling))
+		err = cmp.Or(d.replan(filling), d.refuseShadows(filling))
 	}
 	if err != nil {
 		return "", err
 	}
-	tag, err := s.run(filling)
+	tag, err := d.executor.run(filling)
 	if rows, inserted := strings.CutPrefix(tag, "INSERT 0 "); inserted || err != nil {
 		return rows, err
 	}
-	results, err := s.tx.Exec(filling.ranAt, wire.Query{SQL: `SELECT pg_catalog.count(*) FROM ` + quotedName(rel), Once: true})
+	results, err := d.tx.Exec(filling.ranAt, wire.Query{SQL: `SELECT pg_catalog.count(*) FROM ` + quotedName(rel), Once: true})
 	if err != nil {
 		return "", err
 	}
@@ -100,12 +100,12 @@ func (s *session) fillNew(r *request, create *pg.CreateTableAsStmt) (rows string
 }
 
 // derive returns a request for another statement, with the parameters of r.
-func (s *session) derive(r *request, tree *pg.Node) (*request, error) {
+func (d *ddl) derive(r *request, tree *pg.Node) (*request, error) {
 	q, derived := r.query, &request{simple: true}
 	var err error
 	if q.SQL, err = analyze.Print(tree); err != nil {
 		return nil, err
 	}
 	r.rewritten, q.Once = true, true
-	return derived, s.rewrite(derived, q)
+	return derived, d.rewrite(derived, q)
 }

@@ -72,66 +72,66 @@ func (h hiddenDDL) refuse(why string) *pgconn.PgError {
 }
 
 // replayHidden follows a statement whose functions have run DDL in its store.
-func (s *session) replayHidden(origin *txn.Participant) error {
-	s.tx.ChangedSchema, s.tx.analyzer = true, nil
-	stores, err := s.schemaHolders()
+func (d *ddl) replayHidden(origin *txn.Participant) error {
+	d.tx.ChangedSchema, d.tx.analyzer = true, nil
+	stores, err := d.schemaHolders()
 	if err != nil {
 		return err
 	}
-	keys := foreignkey.NoSchemaChange(s.token)
+	keys := foreignkey.NoSchemaChange(d.token)
 	for _, at := range stores {
-		p := s.tx.Participant(at)
+		p := d.tx.Participant(at)
 		p.Writer = true
-		if _, err := s.tx.Exec(p, s.broadcasting()); err != nil {
+		if _, err := d.tx.Exec(p, d.broadcasting()); err != nil {
 			return err
 		}
 	}
 	// What the first store's event triggers make of it goes the same way.
-	for _, from := range slices.Compact([]*txn.Participant{origin, s.tx.Participant(stores[0])}) {
-		if err := s.replayFrom(from, stores, keys); err != nil {
+	for _, from := range slices.Compact([]*txn.Participant{origin, d.tx.Participant(stores[0])}) {
+		if err := d.replayFrom(from, stores, keys); err != nil {
 			return err
 		}
 	}
 	var born births
-	for i := 0; i < len(stores) && len(s.tx.View.Catalog.Groups) > 0; i++ {
-		if err := born.place(s, s.tx.Participant(stores[i])); err != nil {
+	for i := 0; i < len(stores) && len(d.tx.View.Catalog.Groups) > 0; i++ {
+		if err := born.place(d.sessionState, d.tx.Participant(stores[i])); err != nil {
 			return err
 		}
 	}
 	if len(stores) > 1 {
-		if _, err := s.tx.Exec(origin, wire.Text(`SELECT cleave.require_nothing_stranded($1)`, s.token)); err != nil {
+		if _, err := d.tx.Exec(origin, wire.Text(`SELECT cleave.require_nothing_stranded($1)`, d.token)); err != nil {
 			return err
 		}
 	}
 	for _, at := range stores {
-		if err := s.reconcile(s.tx.Participant(at), stores, keys); err != nil {
+		if err := d.reconcile(d.tx.Participant(at), stores, keys); err != nil {
 			return keys.Explain(err)
 		}
 	}
-	s.tx.analyzer = nil
-	return s.finishKeyChange(keys)
+	d.tx.analyzer = nil
+	return d.finishKeyChange(keys)
 }
 
-func (s *session) replayFrom(from *txn.Participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
-	commands, err := s.takeHidden(from)
+func (d *ddl) replayFrom(from *txn.Participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
+	commands, err := d.takeHidden(from)
 	for _, at := range stores {
 		if err == nil && at != from.Store {
-			err = s.replay(from.Store, s.tx.Participant(at), commands, keys)
+			err = d.replay(from.Store, d.tx.Participant(at), commands, keys)
 		}
 	}
 	return err
 }
 
 // followNested follows a store's share of a broadcast. Nested is what the first store's functions and event triggers have run.
-func (s *session) followNested(p *txn.Participant, r *request, keys *foreignkey.SchemaChange, nested *[]hiddenDDL) (err error) {
+func (d *ddl) followNested(p *txn.Participant, r *request, keys *foreignkey.SchemaChange, nested *[]hiddenDDL) (err error) {
 	if p.Store.Index == 0 {
-		*nested, err = s.takeHidden(p)
+		*nested, err = d.takeHidden(p)
 		return err
 	}
 	if !r.HiddenDDL {
-		return s.replay(s.stores.First(), p, *nested, keys)
+		return d.replay(d.stores.First(), p, *nested, keys)
 	}
-	own, err := s.takeHidden(p)
+	own, err := d.takeHidden(p)
 	if err == nil && !slices.EqualFunc(own, *nested, func(a, b hiddenDDL) bool { return a.command == b.command && a.object == b.object }) {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "the statement ran other DDL in store %s than in the first", p.Store.Name)
 		e.Hint = "Send its DDL as statements of their own."
@@ -140,13 +140,13 @@ func (s *session) followNested(p *txn.Participant, r *request, keys *foreignkey.
 	return err
 }
 
-func (s *session) takeHidden(p *txn.Participant) (commands []hiddenDDL, _ error) {
-	results, err := s.tx.Exec(p, wire.Text(`SELECT * FROM cleave.take_hidden_ddl($1)`, s.token), wire.Query{SQL: `
+func (d *ddl) takeHidden(p *txn.Participant) (commands []hiddenDDL, _ error) {
+	results, err := d.tx.Exec(p, wire.Text(`SELECT * FROM cleave.take_hidden_ddl($1)`, d.token), wire.Query{SQL: `
 		SELECT FROM pg_catalog.pg_event_trigger WHERE evtenabled <> 'D' AND NOT pg_catalog.starts_with(evtname, 'cleave_')`})
 	if err != nil {
 		return nil, err
 	}
-	if len(results[1].Rows) > 0 && !slices.ContainsFunc(s.tx.Participants(), (*txn.Participant).CannotPrepare) {
+	if len(results[1].Rows) > 0 && !slices.ContainsFunc(d.tx.Participants(), (*txn.Participant).CannotPrepare) {
 		p.MustDecide = true // an event trigger may have sent a notification
 	}
 	for _, row := range results[0].Rows {
@@ -156,11 +156,11 @@ func (s *session) takeHidden(p *txn.Participant) (commands []hiddenDDL, _ error)
 }
 
 // replay repeats in one store the commands that another has run.
-func (s *session) replay(from *store.Store, to *txn.Participant, commands []hiddenDDL, keys *foreignkey.SchemaChange) error {
+func (d *ddl) replay(from *store.Store, to *txn.Participant, commands []hiddenDDL, keys *foreignkey.SchemaChange) error {
 	for len(commands) > 0 {
 		h, texts := commands[0], commands[0].statements()
 		if h.command == referenceWrite {
-			if err := s.copyReferenceRows(to); err != nil {
+			if err := d.copyReferenceRows(to); err != nil {
 				return err
 			}
 			commands = slices.DeleteFunc(slices.Clone(commands), func(h hiddenDDL) bool { return h.command == referenceWrite })
@@ -179,7 +179,7 @@ func (s *session) replay(from *store.Store, to *txn.Participant, commands []hidd
 		}
 		commands = commands[n:]
 		for _, text := range texts {
-			if err := s.replayStatement(from, to, h, text, keys); err != nil {
+			if err := d.replayStatement(from, to, h, text, keys); err != nil {
 				return err
 			}
 		}
@@ -187,25 +187,25 @@ func (s *session) replay(from *store.Store, to *txn.Participant, commands []hidd
 	return nil
 }
 
-func (s *session) copyReferenceRows(to *txn.Participant) error {
-	results, err := s.tx.Exec(s.tx.Participant(s.stores.First()), wire.Text(`SELECT cleave.reference_rows($1)`, s.token))
+func (d *ddl) copyReferenceRows(to *txn.Participant) error {
+	results, err := d.tx.Exec(d.tx.Participant(d.stores.First()), wire.Text(`SELECT cleave.reference_rows($1)`, d.token))
 	if err == nil {
-		_, err = s.tx.Exec(to, wire.Text(`SELECT cleave.adopt_reference_rows($1, $2)`, s.token, string(results[0].Rows[0][0])))
+		_, err = d.tx.Exec(to, wire.Text(`SELECT cleave.adopt_reference_rows($1, $2)`, d.token, string(results[0].Rows[0][0])))
 	}
 	return err
 }
 
-func (s *session) replayStatement(from *store.Store, to *txn.Participant, h hiddenDDL, text string, keys *foreignkey.SchemaChange) error {
-	r, err := s.replayable(from, h, text, keys)
+func (d *ddl) replayStatement(from *store.Store, to *txn.Participant, h hiddenDDL, text string, keys *foreignkey.SchemaChange) error {
+	r, err := d.replayable(from, h, text, keys)
 	if r == nil || err != nil {
 		return err
 	}
-	before, after, err := s.aroundEvaluation(r)
+	before, after, err := d.aroundEvaluation(r)
 	if err != nil {
 		return err
 	}
-	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, s.token, r.SQL, h.actor)
-	_, err = s.tx.Exec(to, slices.Concat(before, []wire.Query{call}, after)...)
+	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, d.token, r.SQL, h.actor)
+	_, err = d.tx.Exec(to, slices.Concat(before, []wire.Query{call}, after)...)
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (sqlstate.IsRefusal(err) || e.Code == sqlstate.StaleEpoch) {
 		return h.refuse("store " + to.Store.Name + " says: " + e.Message) // and the function might have caught that
 	}
@@ -213,13 +213,13 @@ func (s *session) replayStatement(from *store.Store, to *txn.Participant, h hidd
 }
 
 // replayable returns a statement as the other stores must run it, or nil if it changes no schema.
-func (s *session) replayable(from *store.Store, h hiddenDDL, text string, keys *foreignkey.SchemaChange) (*request, error) {
-	found, err := s.tx.View.Analyzer.Get(text, h.path())
+func (d *ddl) replayable(from *store.Store, h hiddenDDL, text string, keys *foreignkey.SchemaChange) (*request, error) {
+	found, err := d.tx.View.Analyzer.Get(text, h.path())
 	if err != nil {
 		return nil, err
 	}
 	r := &request{Statement: found[0], query: wire.Query{SQL: text, Once: true}}
-	elsewhere := func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Root.Group).Store != from }
+	elsewhere := func(rel *catalog.Relation) bool { return d.tx.View.Place(rel.Root.Group).Store != from }
 	switch {
 	case r.Kind == analyze.Set || r.Temp:
 		return nil, h.refuse("it is in one string with a setting or a temporary object")
@@ -237,12 +237,12 @@ func (s *session) replayable(from *store.Store, h hiddenDDL, text string, keys *
 	if r.Inner != 0 {
 		create := analyze.AsCreateTableAs(tree)
 		create.Into.SkipData = true
-		return s.derive(r, &pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: create}})
+		return d.derive(r, &pg.Node{Node: &pg.Node_CreateTableAsStmt{CreateTableAsStmt: create}})
 	}
-	if err := s.admitWhileMoving(r); err != nil {
+	if err := d.admitWhileMoving(r); err != nil {
 		return nil, err
 	}
-	own, err := s.planKeyChange(r)
+	own, err := d.planKeyChange(r)
 	if err != nil {
 		return nil, err
 	}

@@ -8,13 +8,13 @@ import (
 
 // keepDefaults shields a session from what ALTER ROLE or ALTER DATABASE has set since its login. A connection that was
 // opened later has the new values, so the session takes the old ones as settings of its own.
-func (s *session) keepDefaults(conn *pool.Conn) error {
+func (s *sessionState) keepDefaults(conn *pool.Conn) error {
 	s.noteDefaults(conn.Defaults)
 	return conn.Use(s.settings)
 }
 
 // noteDefaults takes a connection's defaults, and says whether the session has had to take further settings.
-func (s *session) noteDefaults(its *pool.Defaults) bool {
+func (s *sessionState) noteDefaults(its *pool.Defaults) bool {
 	before := s.settings
 	for _, name := range s.defaults.Changed(its) {
 		if _, kept := s.startup[name]; kept {

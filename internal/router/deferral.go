@@ -25,8 +25,22 @@ import (
 //	disturb.go  makes deferred statements fail that another has not waited for
 //	deferred.go commits: in a batch, if no store has both deferred and other writes of the transaction
 
-// deferral is what a transaction has put off, and its dealings with the queue.
+// deferral does all that for one session.
 type deferral struct {
+	*sessionState
+	postponed
+	origin    origin
+	outputCut bool // at a hole that could not be filled
+
+	executor  *executor
+	clock     *clock
+	keys      *foreignKeys
+	sequences *sequences
+	keeper    *settingsKeeper
+}
+
+// postponed is what a transaction has put off, and its dealings with the queue.
+type postponed struct {
 	items      []*deferred
 	amended    []amendment
 	seen       []batch.Seen
@@ -184,13 +198,12 @@ func (tx *transaction) isLate() bool {
 }
 
 // isExposed says whether a rollback to a savepoint would keep a statement, and yet undo it if it ran now.
-func (tx *transaction) isExposed(item *deferred) bool {
-	return !tx.deferral.committing && slices.ContainsFunc(tx.log, func(l logged) bool { return l.savepoint != "" && l.number > item.level })
+func (d *deferral) isExposed(item *deferred) bool {
+	return !d.committing && slices.ContainsFunc(d.tx.log, func(l logged) bool { return l.savepoint != "" && l.number > item.level })
 }
 
 // rollBackDeferred follows a rollback to a savepoint. What was deferred before it, and has run since, must run again.
-func (s *session) rollBackDeferred(savepoint int) error {
-	d := &s.tx.deferral
+func (d *deferral) rollBackDeferred(savepoint int) error {
 	for ; len(d.amended) > 0 && d.amended[len(d.amended)-1].level >= savepoint; d.amended = d.amended[:len(d.amended)-1] {
 		last := d.amended[len(d.amended)-1]
 		last.row.values = last.values
@@ -203,25 +216,25 @@ func (s *session) rollBackDeferred(savepoint int) error {
 		}
 	}
 	if undone { // it still has the rows' turn in the queue
-		return s.runAllDeferred()
+		return d.runAllDeferred()
 	}
 	return nil
 }
 
 // endDeferral gives back all that a transaction has had for the sake of hot rows.
-func (s *session) endDeferral() {
-	d := &s.tx.deferral
-	s.cutAtHole()
+func (d *deferral) endDeferral() {
+	d.cutAtHole()
 	if d.queue.End(); d.inside {
-		s.hot.door.Leave()
+		d.hot.door.Leave()
 	}
 	if d.counted != nil {
-		s.hot.heat.Release(d.counted...)
+		d.hot.heat.Release(d.counted...)
 	}
 	for _, habit := range d.study.leading {
 		habit.Precedes("")
 		habit.Leave()
 	}
+	d.postponed = postponed{}
 }
 
 // origin is a session's batch.Origin, for as long as its settings stay the same.
@@ -230,19 +243,19 @@ type origin struct {
 	*batch.Interned
 }
 
-func (s *session) queueOrigin() (*batch.Interned, error) {
-	settings, err := s.rehearsalSettings()
+func (d *deferral) queueOrigin() (*batch.Interned, error) {
+	settings, err := d.rehearsalSettings()
 	if err != nil {
 		return nil, err
 	}
-	if s.origin.settings != settings {
-		o := batch.Origin{Login: s.login, Settings: map[string]string{}}
+	if d.origin.settings != settings {
+		o := batch.Origin{Login: d.login, Settings: map[string]string{}}
 		for name, value := range settings.Values() {
 			if name == "role" || name == "session_authorization" {
 				o.Settings[name] = value
 			}
 		}
-		s.origin = origin{settings, batch.Intern(&o)}
+		d.origin = origin{settings, batch.Intern(&o)}
 	}
-	return s.origin.Interned, nil
+	return d.origin.Interned, nil
 }

@@ -23,23 +23,23 @@ import (
 const errSharedStore shape.Obstacle = "its transaction has other writes in the same store"
 
 // readyDeferred runs, ahead of a commit, whatever cannot go in a batch.
-func (s *session) readyDeferred() error {
-	tx, d := &s.tx, &s.tx.deferral
+func (d *deferral) readyDeferred() error {
+	tx := &d.tx
 	for d.committing = true; d.broken == nil && d.any(); {
-		decider := s.deciderOfDeferred()
+		decider := d.deciderOfDeferred()
 		switch {
-		case tx.keys.late || tx.keys.enforcer != nil && tx.keys.enforcer.Deferred() || len(s.pinned) > 0 || !s.hasPlainSettings() ||
+		case d.keys.late || d.keys.active != nil && d.keys.active.Deferred() || len(d.pinned) > 0 || !d.hasPlainSettings() ||
 			slices.ContainsFunc(tx.Participants(), (*txn.Participant).CannotPrepare) ||
 			d.has(func(item *deferred) bool { return item.at != decider && !item.at.Last().State.CanPrepare }):
-			return s.turnHolder("its transaction has work that cannot be prepared")
-		case d.has(func(item *deferred) bool { return tx.HasWritten(item.at) && (item.isUpdate() || s.hasHoles()) }):
-			return s.turnHolder(errSharedStore)
+			return d.turnHolder("its transaction has work that cannot be prepared")
+		case d.has(func(item *deferred) bool { return tx.HasWritten(item.at) && (item.isUpdate() || d.hasHoles()) }):
+			return d.turnHolder(errSharedStore)
 		case d.ticket.stored && d.ordered():
-			return s.turnHolder("its transaction has itself stored ids that follow the update")
+			return d.turnHolder("its transaction has itself stored ids that follow the update")
 		case !d.has(func(item *deferred) bool { return tx.HasWritten(item.at) }):
 			return nil
 		}
-		if err := s.runDeferredInserts(func(item *deferred) bool { return tx.HasWritten(item.at) }); err != nil {
+		if err := d.runDeferredInserts(func(item *deferred) bool { return tx.HasWritten(item.at) }); err != nil {
 			return err
 		}
 	}
@@ -47,17 +47,17 @@ func (s *session) readyDeferred() error {
 }
 
 // deciderOfDeferred is the store of the first update of a hot table, since the decider's rows are locked for the least time.
-func (s *session) deciderOfDeferred() *store.Store {
+func (d *deferral) deciderOfDeferred() *store.Store {
 	var best *deferred
 	rank := func(item *deferred) int {
 		if !item.isUpdate() {
 			return 0
-		} else if s.hot.heat.Hot(item.table.Table) {
+		} else if d.hot.heat.Hot(item.table.Table) {
 			return 2
 		}
 		return 1
 	}
-	for item := range s.tx.deferral.pending {
+	for item := range d.pending {
 		if best == nil || rank(item) > rank(best) {
 			best = item
 		}
@@ -69,79 +69,76 @@ func (s *session) deciderOfDeferred() *store.Store {
 var errAlone = sqlstate.Errorf("CL003", "the transaction cannot run in a batch")
 
 // commitDeferred prepares the voters, and has a batch commit the rest.
-func (s *session) commitDeferred(voters []*txn.Participant) (err error) {
-	d := &s.tx.deferral
-	if limit := s.statementLimit(); limit > 0 && s.hasHoles() {
-		defer s.interruptAfter(limit, &err)()
+func (d *deferral) commitDeferred(voters []*txn.Participant) (err error) {
+	if limit := d.statementLimit(); limit > 0 && d.hasHoles() {
+		defer d.interruptAfter(limit, &err)()
 	}
-	r, stores, specs := s.commitRequest()
-	if err := s.confirmDraws(stores); err != nil {
+	r, stores, specs := d.commitRequest()
+	if err := d.confirmDraws(stores); err != nil {
 		return err
 	}
-	if len(s.cursors) == 0 && !s.mayRunAlone() { // a schema change that waited for a reader would keep the batch waiting
-		defer s.tx.EndReaders(voters)()
+	if len(d.cursors) == 0 && !d.mayRunAlone() { // a schema change that waited for a reader would keep the batch waiting
+		defer d.tx.EndReaders(voters)()
 	}
-	decider := s.deciderOfDeferred()
+	decider := d.deciderOfDeferred()
 	r.Lane = decider.Name
 	var reply batch.Reply
 	for start := time.Now(); ; r.Again = true {
 		lost := false
-		err = s.tx.CommitThrough(voters, decider, func(_ context.Context, id xact.ID) (err error) {
+		err = d.tx.CommitThrough(voters, decider, func(_ context.Context, id xact.ID) (err error) {
 			r.Deferred.ID = id
-			if reply, err = s.askQueue(stores, r, specs...); sqlstate.Of(err) == "" && err != nil {
+			if reply, err = d.askQueue(stores, r, specs...); sqlstate.Of(err) == "" && err != nil {
 				if lost = true; !errors.Is(err, rpc.ErrNotSent) {
 					return err
 				}
 			}
-			return s.refusalOf(reply, err, len(voters) == 0)
+			return d.refusalOf(reply, err, len(voters) == 0)
 		})
 		if lost && err == nil {
-			err = s.awaitBatch(stores)
+			err = d.awaitBatch(stores)
 		}
 		// A transaction that has nothing else can wait on, or go to the next coordinator.
-		again := lost && sqlstate.Of(err) == sqlstate.Retry && !d.ticket.taken && s.tx.PauseSince(start) ||
+		again := lost && sqlstate.Of(err) == sqlstate.Retry && !d.ticket.taken && d.tx.PauseSince(start) ||
 			err != nil && reply.Verdict == queue.Impatient && !slices.ContainsFunc(stores, func(at *store.Store) bool { return !at.Last().Valid() })
-		if !again || len(voters) > 0 || s.tx.RequireNotEvicted() != nil {
+		if !again || len(voters) > 0 || d.tx.RequireNotEvicted() != nil {
 			break
 		}
 	}
 	if err != nil {
 		return err
 	}
-	s.tx.Outcome = txn.Committed
-	if s.hot.heat.Passed(d.counted...); d.ticket.taken {
+	d.tx.Outcome = txn.Committed
+	if d.hot.heat.Passed(d.counted...); d.ticket.taken {
 		d.study.first.Spent(false)
 	}
-	s.recordBatched(len(voters) > 0)
-	s.hot.door.Note(reply.Backlog)
-	return s.takeOutcomes(reply.Outcomes)
+	d.recordBatched(len(voters) > 0)
+	d.hot.door.Note(reply.Backlog)
+	return d.takeOutcomes(reply.Outcomes)
 }
 
 // refusalOf returns the error for a commit that the queue has not granted.
-func (s *session) refusalOf(reply batch.Reply, err error, whole bool) error {
-	d := &s.tx.deferral
+func (d *deferral) refusalOf(reply batch.Reply, err error, whole bool) error {
 	switch {
-	case errors.Is(err, errLockTimeout) && !s.hasHoles():
+	case errors.Is(err, errLockTimeout) && !d.hasHoles():
 		return errOtherwise("A hot row was held for longer than lock_timeout.")
 	case err != nil:
-		return s.tx.Explain(err)
+		return d.tx.Explain(err)
 	case reply.Verdict == queue.Passed:
 		return errPassed
 	case reply.Verdict != queue.Granted:
 		return errOtherwise("A hot row or a table was held for too long.")
 	case reply.Refusal == "":
 		return nil
-	case whole && !d.ticket.taken && s.mayRunAlone():
+	case whole && !d.ticket.taken && d.mayRunAlone():
 		return errAlone
 	}
 	return errOtherwise(reply.Refusal)
 }
 
 // commitRequest returns the request for a commit, with the stores and specs that it involves.
-func (s *session) commitRequest() (r *batch.Request, stores []*store.Store, specs []*batch.Interned) {
-	d := &s.tx.deferral
+func (d *deferral) commitRequest() (r *batch.Request, stores []*store.Store, specs []*batch.Interned) {
 	work := &batch.Deferred{Stores: d.seen}
-	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Writes: s.writtenTables(), Ticketed: d.ticket.taken}}
+	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Writes: d.writtenTables(), Ticketed: d.ticket.taken}}
 	for item := range d.pending {
 		if !slices.Contains(stores, item.at) {
 			stores = append(stores, item.at)
@@ -150,7 +147,7 @@ func (s *session) commitRequest() (r *batch.Request, stores []*store.Store, spec
 			specs = append(specs, item.script.spec)
 		}
 		for _, row := range item.rows {
-			work.Inserts = append(work.Inserts, s.batchRow(item, row))
+			work.Inserts = append(work.Inserts, d.batchRow(item, row))
 			r.IDs = r.IDs || len(row.hidden) > 0
 		}
 		for _, step := range item.steps {
@@ -166,7 +163,7 @@ func (s *session) commitRequest() (r *batch.Request, stores []*store.Store, spec
 	return r, stores, specs
 }
 
-func (s *session) batchRow(item *deferred, row *ownRow) batch.Insert {
+func (d *deferral) batchRow(item *deferred, row *ownRow) batch.Insert {
 	t := item.table
 	insert := batch.Insert{Spec: item.script.spec.Ref, Values: t.Stored(row.values), Parents: row.parents}
 	for _, slot := range row.hidden {
@@ -174,18 +171,18 @@ func (s *session) batchRow(item *deferred, row *ownRow) batch.Insert {
 	}
 	for i, parent := range row.parents {
 		key := t.Relation.ForeignKeys[parent.Reference]
-		if at := s.tx.View.Place(key.Parent.Group).Store; !parent.Secured && at != nil {
-			row.parents[i].Secured = s.tx.deferral.updates(at, key, parent.Values)
+		if at := d.tx.View.Place(key.Parent.Group).Store; !parent.Secured && at != nil {
+			row.parents[i].Secured = d.updates(at, key, parent.Values)
 		}
 	}
 	return insert
 }
 
 // confirmDraws makes durable the ids of rows that were rolled back to a savepoint, which the client may have stored elsewhere.
-func (s *session) confirmDraws(written []*store.Store) error {
-	for _, seen := range s.tx.deferral.seen {
-		if at, err := s.stores.Get(seen.Store); err == nil && seen.Run != 0 && !slices.Contains(written, at) && !s.tx.HasWritten(at) {
-			if g, err := at.Refresh(s.tx.Context()); err != nil || g.Run() != seen.Run {
+func (d *deferral) confirmDraws(written []*store.Store) error {
+	for _, seen := range d.seen {
+		if at, err := d.stores.Get(seen.Store); err == nil && seen.Run != 0 && !slices.Contains(written, at) && !d.tx.HasWritten(at) {
+			if g, err := at.Refresh(d.tx.Context()); err != nil || g.Run() != seen.Run {
 				return errOtherwise("Store " + at.Name + " has lost the primary that gave the transaction an id.")
 			}
 		}
@@ -194,16 +191,16 @@ func (s *session) confirmDraws(written []*store.Store) error {
 }
 
 // mayRunAlone says whether the client has yet to be sent any answer to a deferred statement.
-func (s *session) mayRunAlone() bool {
-	return !s.tx.deferral.has(func(item *deferred) bool { return !s.out.Unsent(item.mark) })
+func (d *deferral) mayRunAlone() bool {
+	return !d.has(func(item *deferred) bool { return !d.out.Unsent(item.mark) })
 }
 
 // awaitBatch waits for the prepared participants of a batch whose decision the router has had to look up.
-func (s *session) awaitBatch(stores []*store.Store) error {
-	ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
+func (d *deferral) awaitBatch(stores []*store.Store) error {
+	ctx, cancel := context.WithTimeout(d.life, store.HoldLimit)
 	defer cancel()
 	for _, at := range stores { // a barrier gives up sooner than a commit should
-		if err := at.Retry(ctx, func(*store.Grant) error { return s.tx.AwaitBarrierAt(ctx, at, txn.WholeStore) }); err != nil {
+		if err := at.Retry(ctx, func(*store.Grant) error { return d.tx.AwaitBarrierAt(ctx, at, txn.WholeStore) }); err != nil {
 			return txn.OutcomeUnknown(at, err)
 		}
 	}
@@ -211,8 +208,7 @@ func (s *session) awaitBatch(stores []*store.Store) error {
 }
 
 // takeOutcomes fills the holes of a transaction that is committed.
-func (s *session) takeOutcomes(outcomes []batch.Result) error {
-	d := &s.tx.deferral
+func (d *deferral) takeOutcomes(outcomes []batch.Result) error {
 	for item := range d.pending {
 		if !item.hole {
 			continue
@@ -231,7 +227,7 @@ func (s *session) takeOutcomes(outcomes []batch.Result) error {
 			}
 		}
 		outcomes = outcomes[len(item.steps):]
-		s.fillHole(item, rows, "UPDATE "+strconv.Itoa(matched))
+		d.fillHole(item, rows, "UPDATE "+strconv.Itoa(matched))
 	}
 	d.items = nil
 	return nil

@@ -178,7 +178,7 @@ func (s *session) describeInside(p *txn.Participant, st *statement, q *wire.Quer
 	return err
 }
 
-func (s *session) describeAside(at *store.Store, q *wire.Query, d *description) error {
+func (s *sessionState) describeAside(at *store.Store, q *wire.Query, d *description) error {
 	return s.tx.Aside(at, s.login, s.settings, func(conn *pool.Conn) error {
 		conn.QueueDescribe(q)
 		conn.QueueSync()

@@ -52,7 +52,7 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 		defer s.interruptAfter(limit, &err)()
 	}
 	if s.tx.state == noTransaction {
-		if err := s.followRoles(); err != nil {
+		if err := s.keeper.followRoles(); err != nil {
 			return "", err
 		}
 	}
@@ -63,13 +63,13 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 	}
 	s.beginImplicit()
 	s.tx.Alone = r.alone
-	if tag, err := s.tryDefer(r); tag != "" || err != nil {
+	if tag, err := s.tryWithoutRunning(r); tag != "" || err != nil {
 		return tag, err
 	}
-	if err := s.makeWay(r); err != nil {
+	if err := s.deferral.makeWay(r); err != nil {
 		return "", err
 	}
-	if err := s.takeTurn(r); err != nil {
+	if err := s.deferral.takeTurn(r); err != nil {
 		return "", err
 	}
 	if err := s.adapt(r); err != nil {
@@ -83,11 +83,19 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 		e.Position = 0
 	}
 	if err != nil {
-		err = s.explainSequences(err)
+		err = s.sequences.explainSequences(err)
 	} else {
-		s.disturb(r)
+		s.deferral.disturb(r)
 	}
 	return tag, err
+}
+
+// tryWithoutRunning returns "" for a statement that a store must run.
+func (s *session) tryWithoutRunning(r *request) (tag string, err error) {
+	if r.Kind == analyze.Set || r.State.SetsLocally {
+		return s.trySetLocally(r)
+	}
+	return s.deferral.tryDefer(r)
 }
 
 func (s *session) perform(r *request) (string, error) {
@@ -104,15 +112,15 @@ func (s *session) perform(r *request) (string, error) {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "a router does not take LISTEN, UNLISTEN or PREPARE inside a function or DO block; send it by itself")
 	}
 	if (r.HiddenDDL || r.Inner == analyze.DDL && r.Kind == analyze.Explain) && len(s.tx.View.Seeded) > 1 {
-		return s.runHiddenDDL(r)
+		return s.ddl.runHiddenDDL(r)
 	}
 	switch r.Kind { //nolint:exhaustive // the rest simply run where their tables are
 	case analyze.Set:
 		return s.set(r)
 	case analyze.DDL:
-		return s.changeSchema(r)
+		return s.ddl.changeSchema(r)
 	case analyze.Maintenance:
-		return s.maintain(r)
+		return s.ddl.maintain(r)
 	case analyze.Declare:
 		return s.declare(r)
 	case analyze.Fetch, analyze.CloseCursor:
@@ -123,7 +131,7 @@ func (s *session) perform(r *request) (string, error) {
 	if tag, done, err := s.runWrites(r); done {
 		return tag, err
 	}
-	return s.run(r)
+	return s.executor.run(r)
 }
 
 // ownStatements are those that the router answers itself.
@@ -144,7 +152,7 @@ var ownStatements = map[analyze.Kind]func(*session, *request) (string, error){
 }
 
 // noRows answers a Describe that came with a statement which the router answers itself.
-func (s *session) noRows(r *request) {
+func (s *sessionState) noRows(r *request) {
 	if r.portal.Describe && !r.simple {
 		s.out.Message('n', nil)
 	}
@@ -168,7 +176,7 @@ func (s *session) forgetStatements() {
 
 func (s *session) discard(r *request) (string, error) {
 	if r.Name == "sequences" {
-		s.tx.draws = nil
+		s.sequences.draws = nil
 		s.sequences.forget()
 		for _, p := range s.tx.Participants() {
 			s.notes(p).ownsSequences = false
@@ -176,7 +184,7 @@ func (s *session) discard(r *request) (string, error) {
 	}
 	if r.Name != "" {
 		s.pins.changed = true
-		if err := s.discardTempElsewhere(r); err != nil {
+		if err := s.ddl.discardTempElsewhere(r); err != nil {
 			return "", err
 		}
 		results, err := s.tx.Exec(s.tx.Participant(s.stores.First()), r.query)
@@ -194,5 +202,5 @@ func (s *session) discard(r *request) (string, error) {
 	s.sequences.forget()
 	s.custom.tried, s.custom.obscure = 0, false
 	s.forgetStatements()
-	return "DISCARD ALL", s.adoptSettings(maps.Clone(s.startup))
+	return "DISCARD ALL", s.keeper.adoptSettings(maps.Clone(s.startup))
 }

@@ -17,10 +17,10 @@ import (
 // A deferred statement holds no lock. This file reports the statements that would have waited for one.
 
 // reportSkipped comes before a commit. A row that was only locked does not show the queue that it has been overtaken.
-func (s *session) reportSkipped() {
-	for _, table := range s.tx.deferral.skipped {
-		if at := s.tx.View.Place(table.Group).Store; at != nil && slices.ContainsFunc(s.tx.Participants(), func(p *txn.Participant) bool { return p.Writer }) {
-			s.hot.queue.Overtook(s.tx.Context(), at.Index, table.Qualified)
+func (d *deferral) reportSkipped() {
+	for _, table := range d.skipped {
+		if at := d.tx.View.Place(table.Group).Store; at != nil && slices.ContainsFunc(d.tx.Participants(), func(p *txn.Participant) bool { return p.Writer }) {
+			d.hot.queue.Overtook(d.tx.Context(), at.Index, table.Qualified)
 		}
 	}
 }
@@ -32,13 +32,13 @@ func (r *request) disturbsFirst() bool {
 }
 
 // disturb follows a statement that a deferred one would have kept waiting, and makes those fail instead.
-func (s *session) disturb(r *request) {
+func (d *deferral) disturb(r *request) {
 	note := func(rel *catalog.Relation, names ...string) {
-		at := s.tx.View.Place(rel.Group).Store
-		if at == nil || !s.stores.First().Last().State.Watched {
+		at := d.tx.View.Place(rel.Group).Store
+		if at == nil || !d.stores.First().Last().State.Watched {
 			return
 		}
-		ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
+		ctx, cancel := context.WithTimeout(d.life, store.HoldLimit)
 		defer cancel()
 		raw := make([][]byte, len(names))
 		for i, name := range names {
@@ -59,14 +59,14 @@ func (s *session) disturb(r *request) {
 			note(rel, rel.Qualified)
 		}
 	}
-	if u := &r.hot; u.template != nil && u.ChangesKey && u.exact && s.hot.heat.Hot(u.Table.Qualified) {
+	if u := &r.hot; u.template != nil && u.ChangesKey && u.exact && d.hot.heat.Hot(u.Table.Qualified) {
 		note(u.Table, u.rows...)
 		return
 	}
 	for _, change := range r.Changes {
 		// A plan lists every column if a trigger could change any.
 		if len(change.Columns) > 0 && (len(change.Columns) < len(change.Table.Columns) || r.hot.template != nil && r.hot.ChangesKey) &&
-			s.hot.heat.Hot(change.Table.Qualified) &&
+			d.hot.heat.Hot(change.Table.Qualified) &&
 			slices.ContainsFunc(change.Columns, func(c *catalog.Column) bool { return slices.Contains(shape.RowKey(change.Table), c) }) {
 			note(change.Table, change.Table.Qualified)
 		}

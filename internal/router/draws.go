@@ -25,6 +25,16 @@ import (
 // lastValue is the key of lastval among those of the sequences.
 const lastValue = ""
 
+// sequences answers currval and lastval for a session.
+type sequences struct {
+	*sessionState
+	sequenceValues
+	draws    []draw           // of its transaction
+	lastDrew *txn.Participant // of the last of them
+
+	executor *executor
+}
+
 // sequenceValues is what currval and lastval would give a session.
 type sequenceValues struct {
 	values map[string]string // by sequenceKey; a value that was missed is empty
@@ -57,71 +67,70 @@ func drawsUnseen(plan *analyze.Plan) bool {
 }
 
 // queueSequenceReset goes ahead of a statement.
-func (s *session) queueSequenceReset(p *txn.Participant, r *request) {
+func (seq *sequences) queueSequenceReset(p *txn.Participant, r *request) {
 	if !draws(r.Plan) && !r.LastValue || r.NoTransaction {
 		return
 	}
 	// A lastval that has been read back must not be read again, after another store has drawn a later one.
-	overtaken := (r.State.Lastval || r.State.FreeSQL) && s.tx.lastDrew != p
-	if s.notes(p).noted = false; !s.notes(p).ownsSequences || s.notes(p).readBack && !r.LastValue || overtaken {
-		if s.notes(p).ownsSequences && slices.ContainsFunc(s.tx.draws, func(d draw) bool { return d.at == p }) {
-			s.missPending()
+	overtaken := (r.State.Lastval || r.State.FreeSQL) && seq.lastDrew != p
+	if seq.notes(p).noted = false; !seq.notes(p).ownsSequences || seq.notes(p).readBack && !r.LastValue || overtaken {
+		if seq.notes(p).ownsSequences && slices.ContainsFunc(seq.draws, func(d draw) bool { return d.at == p }) {
+			seq.missPending()
 		}
-		if s.notes(p).noted = s.keepsCache(p, r); s.notes(p).noted {
+		if seq.notes(p).noted = seq.keepsCache(p, r); seq.notes(p).noted {
 			p.Conn().QueueSilent(new(aboutSequences(`SELECT cleave.note_drawn($1, $2)`, r.Plan)))
 		} else {
 			p.Conn().QueueSilent(&wire.Query{SQL: "DISCARD SEQUENCES"})
 			p.Conn().CachedSince = time.Time{}
 		}
-		s.notes(p).ownsSequences, s.notes(p).readBack = !s.notes(p).noted, false
+		seq.notes(p).ownsSequences, seq.notes(p).readBack = !seq.notes(p).noted, false
 	}
-	if p.Conn().CachedSince.IsZero() && s.drawsCached(r.Plan) {
+	if p.Conn().CachedSince.IsZero() && seq.drawsCached(r.Plan) {
 		p.Conn().CachedSince = time.Now()
 	}
-	s.sequences.set = s.sequences.set || r.State.SetsSequences
-	s.noteDraw(p, r.Plan)
+	seq.set = seq.set || r.State.SetsSequences
+	seq.noteDraw(p, r.Plan)
 }
 
 // keepsCache says whether a statement can run on what the participant's connection remembers of sequences.
-func (s *session) keepsCache(p *txn.Participant, r *request) bool {
+func (seq *sequences) keepsCache(p *txn.Participant, r *request) bool {
 	l := &r.State
-	if !p.Conn().CachedSince.After(s.sequences.since) || s.sequences.set || r.LastValue || l.Lastval || l.SetsSequences || l.FreeSQL ||
+	if !p.Conn().CachedSince.After(seq.since) || seq.set || r.LastValue || l.Lastval || l.SetsSequences || l.FreeSQL ||
 		r.Commits || r.Kind == analyze.CopyIn || r.Kind == analyze.Declare || r.portal.MaxRows > 0 {
 		return false
 	}
-	asks, _ := s.sequenceUsers.Load(s.login.User)
+	asks, _ := seq.sequenceUsers.Load(seq.login.User)
 	return asks != asksStore
 }
 
-func (s *session) drawsCached(plan *analyze.Plan) bool {
+func (seq *sequences) drawsCached(plan *analyze.Plan) bool {
 	cached := func(rel *catalog.Relation) bool { return rel.Cached }
-	return slices.ContainsFunc(plan.Sequences, cached) || plan.Opaque && slices.ContainsFunc(s.tx.View.Catalog.Relations, cached)
+	return slices.ContainsFunc(plan.Sequences, cached) || plan.Opaque && slices.ContainsFunc(seq.tx.View.Catalog.Relations, cached)
 }
 
-func (s *session) noteDraw(p *txn.Participant, plan *analyze.Plan) {
+func (seq *sequences) noteDraw(p *txn.Participant, plan *analyze.Plan) {
 	if !draws(plan) {
 		return
 	}
-	tx := &s.tx
 	for _, trigger := range plan.State.AtCommit {
-		if !slices.Contains(s.sequences.late, trigger) {
-			s.sequences.late = append(s.sequences.late, trigger)
+		if !slices.Contains(seq.late, trigger) {
+			seq.late = append(seq.late, trigger)
 		}
 	}
-	d := draw{p, plan, slices.ContainsFunc(tx.draws, func(other draw) bool { return other.at == p && (other.doubtful || tx.lastDrew != p) })}
-	tx.draws = append(slices.DeleteFunc(tx.draws, func(other draw) bool { return other.at == p && other.plan == plan }), d)
-	tx.lastDrew = p
+	d := draw{p, plan, slices.ContainsFunc(seq.draws, func(other draw) bool { return other.at == p && (other.doubtful || seq.lastDrew != p) })}
+	seq.draws = append(slices.DeleteFunc(seq.draws, func(other draw) bool { return other.at == p && other.plan == plan }), d)
+	seq.lastDrew = p
 }
 
-func (s *session) asksForSequences() bool {
-	_, asks := s.sequenceUsers.Load(s.login.User)
+func (seq *sequences) asksForSequences() bool {
+	_, asks := seq.sequenceUsers.Load(seq.login.User)
 	return asks
 }
 
 // readsBackAtOnce says whether a statement's pipeline should end with drawnQuery.
-func (s *session) readsBackAtOnce(r *request) bool {
+func (seq *sequences) readsBackAtOnce(r *request) bool {
 	return draws(r.Plan) && r.Kind != analyze.CopyIn && !r.NoTransaction &&
-		(s.notes(r.ranAt).noted || r.alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || s.asksForSequences())
+		(seq.notes(r.ranAt).noted || r.alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || seq.asksForSequences())
 }
 
 func drawnQuery(plan *analyze.Plan) wire.Query {
@@ -137,24 +146,24 @@ func aboutSequences(sql string, plan *analyze.Plan) wire.Query {
 }
 
 // keepDrawn takes the result of the latest draw's drawnQuery.
-func (s *session) keepDrawn(r wire.Result) {
-	last := len(s.tx.draws) - 1
-	d := s.tx.draws[last]
-	s.tx.draws = s.tx.draws[:last]
-	s.missPending()
-	s.storeDrawn(d, r)
+func (seq *sequences) keepDrawn(r wire.Result) {
+	last := len(seq.draws) - 1
+	d := seq.draws[last]
+	seq.draws = seq.draws[:last]
+	seq.missPending()
+	seq.storeDrawn(d, r)
 }
 
-func (s *session) storeDrawn(d draw, r wire.Result) {
-	s.notes(d.at).readBack = true
-	v, last := &s.sequences, []byte(nil)
+func (seq *sequences) storeDrawn(d draw, r wire.Result) {
+	seq.notes(d.at).readBack = true
+	v, last := &seq.sequenceValues, []byte(nil)
 	for _, row := range r.Rows { // lastval comes first
 		if len(row[0]) == 0 {
-			last, v.last, v.role, v.schema = row[1], "", s.env.role, s.tx.SchemaStamp()
+			last, v.last, v.role, v.schema = row[1], "", seq.env.role, seq.tx.SchemaStamp()
 			v.put(lastValue, string(last))
 			continue
 		}
-		key := s.sequenceKey(d.plan, string(row[0]))
+		key := seq.sequenceKey(d.plan, string(row[0]))
 		if v.put(key, string(row[1])); v.last == "" && last != nil && string(row[1]) == string(last) {
 			v.last = key
 		} else if v.last == key { // setval has changed it
@@ -167,8 +176,8 @@ func (s *session) storeDrawn(d draw, r wire.Result) {
 }
 
 // sequenceKey is a sequence's OID in the first store, or its name if the catalog lacks it.
-func (s *session) sequenceKey(plan *analyze.Plan, name string) string {
-	for _, known := range [][]*catalog.Relation{plan.Sequences, s.tx.View.Catalog.Relations} {
+func (seq *sequences) sequenceKey(plan *analyze.Plan, name string) string {
+	for _, known := range [][]*catalog.Relation{plan.Sequences, seq.tx.View.Catalog.Relations} {
 		if i := slices.IndexFunc(known, func(rel *catalog.Relation) bool { return rel.Qualified == name }); i >= 0 {
 			return keyOf(known[i])
 		}
@@ -189,25 +198,25 @@ func (v *sequenceValues) put(key, value string) {
 func (v *sequenceValues) forget() { *v = sequenceValues{since: time.Now()} }
 
 // missDraws gives up on the values that have not been read back.
-func (s *session) missDraws() {
-	for _, trigger := range s.sequences.late {
-		s.miss(trigger)
+func (seq *sequences) missDraws() {
+	for _, trigger := range seq.late {
+		seq.miss(trigger)
 	}
-	s.sequences.late = nil
-	if s.missPending(); s.sequences.set {
-		s.sequences.set, s.sequences.since = false, time.Now()
+	seq.late, seq.lastDrew = nil, nil
+	if seq.missPending(); seq.set {
+		seq.set, seq.since = false, time.Now()
 	}
 }
 
-func (s *session) missPending() {
-	for _, d := range s.tx.draws {
-		s.miss(d.plan)
+func (seq *sequences) missPending() {
+	for _, d := range seq.draws {
+		seq.miss(d.plan)
 	}
-	s.tx.draws = s.tx.draws[:0]
+	seq.draws = seq.draws[:0]
 }
 
-func (s *session) miss(plan *analyze.Plan) {
-	v := &s.sequences
+func (seq *sequences) miss(plan *analyze.Plan) {
+	v := &seq.sequenceValues
 	if drawsUnseen(plan) {
 		for key := range v.values {
 			v.values[key] = ""
@@ -220,18 +229,18 @@ func (s *session) miss(plan *analyze.Plan) {
 	v.last = ""
 }
 
-func (s *session) readBackDraws() error {
-	for ; len(s.tx.draws) > 0; s.tx.draws = s.tx.draws[1:] {
-		d := s.tx.draws[0]
-		if d.at == nil || !s.notes(d.at).ownsSequences {
-			s.miss(d.plan)
+func (seq *sequences) readBackDraws() error {
+	for ; len(seq.draws) > 0; seq.draws = seq.draws[1:] {
+		d := seq.draws[0]
+		if d.at == nil || !seq.notes(d.at).ownsSequences {
+			seq.miss(d.plan)
 			continue
 		}
-		results, err := s.tx.Exec(d.at, drawnQuery(d.plan))
+		results, err := seq.tx.Exec(d.at, drawnQuery(d.plan))
 		if err != nil {
 			return err
 		}
-		s.storeDrawn(d, results[0])
+		seq.storeDrawn(d, results[0])
 	}
 	return nil
 }

@@ -40,11 +40,11 @@ func passesLock(r *request) bool {
 }
 
 // refuseHiddenLocks comes before a statement.
-func (s *session) refuseHiddenLocks(r *request) error {
+func (x *executor) refuseHiddenLocks(r *request) error {
 	if !r.State.FreeSQL || !runsQuery(r) || !passesLock(r) {
-		return cmp.Or(s.refuseUnguarded(r), s.refuseCascadedLocks(r))
+		return cmp.Or(x.refuseUnguarded(r), x.refuseCascadedLocks(r))
 	}
-	home, err := s.mainHome(r)
+	home, err := x.mainHome(r)
 	if err == nil && home.Index != 0 {
 		return errHiddenLock(home)
 	}
@@ -58,7 +58,7 @@ func errHiddenLock(at *store.Store) error {
 }
 
 // leftoversQuery follows a statement. Reading pg_locks costs too much to ask of every trigger that fills in a template.
-func (s *session) leftoversQuery(r *request) wire.Query {
+func (x *executor) leftoversQuery(r *request) wire.Query {
 	const temporary = `SELECT pg_catalog.pg_my_temp_schema() <> 0, pg_catalog.current_setting('cleave.ran_ddl', true), `
 	const roles = `cleave.holds_cursor(), cleave.holds_statement(), cleave.role_writes(), `
 	switch {
@@ -73,7 +73,7 @@ func (s *session) leftoversQuery(r *request) wire.Query {
 }
 
 // takeLeftovers takes the row of leftoversQuery.
-func (s *session) takeLeftovers(r *request, row [][]byte) error {
+func (x *executor) takeLeftovers(r *request, row [][]byte) error {
 	p := r.ranAt
 	temporary, cursor, statement, locks := isTrue(row[0]), isTrue(row[2]), isTrue(row[3]), isTrue(row[5])
 	switch { // closing the connection lets go of what would outlast the transaction
@@ -84,60 +84,60 @@ func (s *session) takeLeftovers(r *request, row [][]byte) error {
 		p.Conn().Close()
 		return sqlstate.Errorf(sqlstate.Unsupported, "a router does not take PREPARE in dynamic SQL without its DEALLOCATE; send it by itself")
 	}
-	if temporary || cursor || locks || s.pinned[p.Store] != nil {
-		s.pin(p)
+	if temporary || cursor || locks || x.pinned[p.Store] != nil {
+		x.pin(p)
 		p.MustDecide, p.Locker = p.MustDecide || temporary || cursor, p.Locker || locks
-		s.pins.locked = s.pins.locked || locks
+		x.pins.locked = x.pins.locked || locks
 	}
-	if err := s.takeRoleWrites(p, string(row[4])); err != nil || string(row[1]) != "on" {
+	if err := x.takeRoleWrites(p, string(row[4])); err != nil || string(row[1]) != "on" {
 		return err
 	}
-	return s.replayHidden(p)
+	return x.ddl.replayHidden(p)
 }
 
-func (s *session) takeRoleWrites(p *txn.Participant, writes string) error {
+func (x *executor) takeRoleWrites(p *txn.Participant, writes string) error {
 	switch {
-	case writes == "0" || writes == s.notes(p).roleWrites:
+	case writes == "0" || writes == x.notes(p).roleWrites:
 		return nil
-	case len(s.tx.View.Seeded) > 1:
+	case len(x.tx.View.Seeded) > 1:
 		return errHiddenRoles()
 	}
-	_, err := s.tx.Exec(p, s.noteRoles())
+	_, err := x.tx.Exec(p, x.noteRoles())
 	return err
 }
 
 func isTrue(value []byte) bool { return string(value) == "t" }
 
 // residueQueries are for a participant whose transaction has ended.
-func (s *session) residueQueries(p *txn.Participant) []wire.Query {
-	if !s.notes(p).settings.opaque {
+func (k *settingsKeeper) residueQueries(p *txn.Participant) []wire.Query {
+	if !k.notes(p).settings.opaque {
 		return nil
 	}
 	return []wire.Query{
 		wire.Text(`SELECT cleave.holds_statement() OR cleave.holds_cursor() OR pg_catalog.pg_my_temp_schema() <> 0
-			OR CASE WHEN $1 THEN cleave.holds_lock($2) ELSE false END`, strconv.FormatBool(s.notes(p).settings.unread), routersLock),
+			OR CASE WHEN $1 THEN cleave.holds_lock($2) ELSE false END`, strconv.FormatBool(k.notes(p).settings.unread), routersLock),
 		wire.Text(`SELECT pg_catalog.pg_listening_channels()`),
 	}
 }
 
 // takeResidue takes the results of residueQueries. The router listens for the session, in place of the connection.
-func (s *session) takeResidue(p *txn.Participant, results []wire.Result) {
-	if s.notes(p).settings.opaque = false; len(results) == 0 {
+func (k *settingsKeeper) takeResidue(p *txn.Participant, results []wire.Result) {
+	if k.notes(p).settings.opaque = false; len(results) == 0 {
 		return
 	}
 	for _, row := range results[1].Rows {
-		s.tx.log = append(s.tx.log, logged{subscription: &subscription{string(row[0]), true}})
+		k.tx.log = append(k.tx.log, logged{subscription: &subscription{string(row[0]), true}})
 	}
-	s.notes(p).settings.spoilt = isTrue(results[0].Rows[0][0]) && !p.Conn().Pinned()
+	k.notes(p).settings.spoilt = isTrue(results[0].Rows[0][0]) && !p.Conn().Pinned()
 	if results[1].Rows != nil {
 		if _, err := p.Conn().Exec(context.Background(), wire.Query{SQL: `UNLISTEN *`}); err != nil {
-			s.notes(p).settings.spoilt = true
+			k.notes(p).settings.spoilt = true
 		}
 	}
 }
 
 // noteRoleWrites follows DDL, whose changes to roles have reached every store.
-func (s *session) noteRoleWrites(stores []*store.Store) error {
+func (s *sessionState) noteRoleWrites(stores []*store.Store) error {
 	if _, err := s.tx.Exec(s.tx.Participant(stores[0]), s.noteRoles()); err != nil {
 		return err
 	}

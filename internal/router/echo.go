@@ -44,40 +44,39 @@ type model struct {
 }
 
 // canEcho returns the key of the session's models.
-func (s *session) canEcho(at *store.Store, sc *script) (key modelKey, ok bool) {
-	if sc.echoes.Echo == nil || s.tx.HasWritten(at) || !s.tx.deferral.any() {
+func (d *deferral) canEcho(at *store.Store, sc *script) (key modelKey, ok bool) {
+	if sc.echoes.Echo == nil || d.tx.HasWritten(at) || !d.any() {
 		return key, false
 	}
-	settings, err := s.rehearsalSettings()
+	settings, err := d.rehearsalSettings()
 	if err != nil {
 		return key, false
 	}
-	return modelKey{s.login.User, settings.Key()}, true
+	return modelKey{d.login.User, settings.Key()}, true
 }
 
 // echo returns the insert's rows, or nil if it must be rehearsed.
-func (s *session) echo(r *request, at *store.Store, sc *script, ids []int64) []shape.Row {
-	key, ok := s.canEcho(at, sc)
+func (d *deferral) echo(r *request, at *store.Store, sc *script, ids []int64) []shape.Row {
+	key, ok := d.canEcho(at, sc)
 	found, _ := sc.echoes.models.Load(key)
 	m, known := found.(*model)
-	if !ok || !known || m.began.Before(s.tx.Started) {
+	if !ok || !known || m.began.Before(d.tx.Started) {
 		return nil
 	}
-	if time.Since(m.began) > time.Since(s.tx.Started)/2 && m.renewed.CompareAndSwap(false, true) { // before it is too old for anyone
+	if time.Since(m.began) > time.Since(d.tx.Started)/2 && m.renewed.CompareAndSwap(false, true) { // before it is too old for anyone
 		return nil
 	}
-	rows := sc.echoes.Rows(m.rows, &m.query, &r.hot.query, s.tx.clock.now, ids)
-	if rows == nil || slices.ContainsFunc(rows, func(row shape.Row) bool { return !s.restsOnOwnRows(at, sc.insertion.Table, row) }) {
+	rows := sc.echoes.Rows(m.rows, &m.query, &r.hot.query, d.clock.now, ids)
+	if rows == nil || slices.ContainsFunc(rows, func(row shape.Row) bool { return !d.restsOnOwnRows(at, sc.insertion.Table, row) }) {
 		return nil
 	}
-	s.tx.deferral.noteSeen(m.seen, ids != nil)
+	d.noteSeen(m.seen, ids != nil)
 	echoesTotal.Inc()
 	return rows
 }
 
 // restsOnOwnRows says whether a row's parents in its store are the transaction's, and each of its keys includes a new one.
-func (s *session) restsOnOwnRows(at *store.Store, t *shape.Table, row shape.Row) bool {
-	d := &s.tx.deferral
+func (d *deferral) restsOnOwnRows(at *store.Store, t *shape.Table, row shape.Row) bool {
 	var own []*catalog.ForeignKey
 	for _, parent := range row.Parents {
 		if key := t.Relation.ForeignKeys[parent.Reference]; d.owns(key.Parent, key.ParentColumns, parent.Values) {
@@ -92,8 +91,8 @@ func (s *session) restsOnOwnRows(at *store.Store, t *shape.Table, row shape.Row)
 }
 
 // keepModel follows a rehearsal.
-func (s *session) keepModel(r *request, at *store.Store, sc *script, rows []shape.Row, seen batch.Seen, began time.Time) {
-	key, ok := s.canEcho(at, sc)
+func (d *deferral) keepModel(r *request, at *store.Store, sc *script, rows []shape.Row, seen batch.Seen, began time.Time) {
+	key, ok := d.canEcho(at, sc)
 	if !ok || slices.ContainsFunc(rows, func(row shape.Row) bool { return !row.Allowed || !row.Passes }) {
 		return
 	}

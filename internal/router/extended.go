@@ -61,7 +61,7 @@ func (s *session) parse(f *wire.Fields) error {
 	}
 	if st.name == "" {
 		delete(s.statements, "")
-	} else if err := s.fillHoles(); err != nil { // an earlier failure would have skipped this
+	} else if err := s.deferral.fillHoles(); err != nil { // an earlier failure would have skipped this
 		return err
 	} else if s.statements[st.name] != nil {
 		return sqlstate.Errorf(sqlstate.DuplicateStatement, "prepared statement %q already exists", st.name)
@@ -322,12 +322,12 @@ func (s *session) runPortal(p *portal, r *request) (tag string, err error) {
 		return "", sqlstate.Errorf(sqlstate.NotInState, "portal %q cannot be run", p.name)
 	case p.participant != nil:
 		more := func() (string, error) {
-			return s.resume(p.participant, wire.Portal{Name: p.storeName(), MaxRows: r.portal.MaxRows})
+			return s.executor.resume(p.participant, wire.Portal{Name: p.storeName(), MaxRows: r.portal.MaxRows})
 		}
 		if limit := s.statementLimit(); limit > 0 {
 			defer s.interruptAfter(limit, &err)()
 		}
-		if err = s.makeWay(r); err == nil {
+		if err = s.deferral.makeWay(r); err == nil {
 			tag, err = s.goOn(p.participant, r.Statement, more)
 		}
 	default:

@@ -16,7 +16,7 @@ import (
 )
 
 // readyForFlip gets what the session's work would need in a moving group's other store. It does not wait.
-func (s *session) readyForFlip(place view.Place) {
+func (s *sessionState) readyForFlip(place view.Place) {
 	follower, err := s.stores.Get(place.Peer)
 	if err == nil && s.pools.Reserve(place.Store, follower, s.login) && follower.Index > 0 {
 		go s.oids.Get(s.life, follower, s.tx.SchemaStamp()) //nolint:errcheck // the first use would try again
@@ -34,25 +34,25 @@ func (r *Router) readyForFlips(pools *pool.Pools, owner *store.Store, login auth
 }
 
 // warmFollower has a moving table's other store parse a rehearsal, every few seconds. It does not wait.
-func (s *session) warmFollower(table *catalog.Relation, sc *script, q wire.Query) {
+func (d *deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Query) {
 	const every, connections = 3, pipelinesAtOnce + 2
 	now, last := time.Now().Unix(), sc.warmed.Load()
-	peer := s.tx.View.Place(table.Group).Peer
+	peer := d.tx.View.Place(table.Group).Peer
 	if peer == "" || now < last+every || !sc.warmed.CompareAndSwap(last, now) {
 		return
 	}
-	follower, err := s.stores.Get(peer)
-	settings, unknown := s.rehearsalSettings()
+	follower, err := d.stores.Get(peer)
+	settings, unknown := d.rehearsalSettings()
 	if err != nil || unknown != nil || !follower.Last().Valid() {
 		return
 	}
-	login, setUp := s.login, wire.Text(beginRehearsals, s.tx.View.Epochs)
+	login, setUp := d.login, wire.Text(beginRehearsals, d.tx.View.Epochs)
 	go func() {
-		_ = s.consult(follower, func(ctx context.Context, conn *pgxpool.Conn) error { // it may yet lack indexes, so none is kept
+		_ = d.consult(follower, func(ctx context.Context, conn *pgxpool.Conn) error { // it may yet lack indexes, so none is kept
 			_, err := shape.LoadTable(ctx, conn, table, peer)
 			return err
 		})
-		s.pools.Warm(s.life, follower, login, settings, pool.Aside, connections, func(conn *pool.Conn) {
+		d.pools.Warm(d.life, follower, login, settings, pool.Aside, connections, func(conn *pool.Conn) {
 			conn.QueueSilent(&setUp)
 			conn.QueueDescribe(&wire.Query{SQL: q.SQL, Once: true})
 			conn.QueueSync()

@@ -16,26 +16,25 @@ import (
 )
 
 // runDeferred runs statements on the transaction's own connections, in their order.
-func (s *session) runDeferred(items []*deferred) error {
+func (d *deferral) runDeferred(items []*deferred) error {
 	if len(items) == 0 {
 		return nil
 	}
-	d := &s.tx.deferral
-	for s.tx.clock.loose = false; len(items) > 0; {
+	for d.clock.loose = false; len(items) > 0; {
 		n := 1
 		for n < len(items) && items[n].at == items[0].at {
 			n++
 		}
-		if err := s.runDeferredAt(s.tx.Participant(items[0].at), items[:n]); err != nil {
+		if err := d.runDeferredAt(d.tx.Participant(items[0].at), items[:n]); err != nil {
 			return d.doom(err)
 		}
 		items = items[n:]
 	}
-	if len(s.tx.savepoints()) == 0 {
+	if len(d.tx.savepoints()) == 0 {
 		d.items = slices.DeleteFunc(d.items, func(item *deferred) bool { return item.ran })
 	}
-	s.tx.Revealed(nil)
-	return d.doom(answeredEarly(s.checkKeys()))
+	d.tx.Revealed(nil)
+	return d.doom(answeredEarly(d.keys.checkKeys()))
 }
 
 // answeredEarly turns an error of a statement that the client has had an answer to into one that asks for a retry.
@@ -48,51 +47,51 @@ func answeredEarly(err error) error {
 }
 
 // runDeferredAt runs statements in one pipeline.
-func (s *session) runDeferredAt(p *txn.Participant, items []*deferred) error {
+func (d *deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
 	var queries, checks []wire.Query
 	for _, item := range items {
-		r, err := s.requestFor(item)
+		r, err := d.requestFor(item)
 		if err != nil {
 			return err
 		}
-		s.noteUse(p, r)
-		s.watchLateWrites(r.Plan)
+		d.noteUse(p, r)
+		d.keys.watchLateWrites(r.Plan)
 		queries = append(queries, r.query)
-		if check := s.undisturbed(item); !slices.ContainsFunc(checks, func(q wire.Query) bool { return slices.EqualFunc(q.Params, check.Params, slices.Equal) }) {
+		if check := d.undisturbed(item); !slices.ContainsFunc(checks, func(q wire.Query) bool { return slices.EqualFunc(q.Params, check.Params, slices.Equal) }) {
 			checks = append(checks, check)
 		}
 	}
-	if err := cmp.Or(s.tx.PassBarrier(p), s.tx.Connect(p)); err != nil {
+	if err := cmp.Or(d.tx.PassBarrier(p), d.tx.Connect(p)); err != nil {
 		return err
 	}
-	if run := s.tx.deferral.seenIn(p.Store).Run; run != 0 && run != p.Conn().Primary.Run() {
+	if run := d.seenIn(p.Store).Run; run != 0 && run != p.Conn().Primary.Run() {
 		return errOtherwise("Store " + p.Store.Name + " has lost the primary that gave the transaction an id.")
 	}
-	results, err := s.tx.Exec(p, append(queries, checks...)...)
+	results, err := d.tx.Exec(p, append(queries, checks...)...)
 	for i, result := range results[:min(len(results), len(items))] {
 		if item := items[i]; item.hole {
-			s.fillHole(item, result.Rows, result.Tag)
+			d.fillHole(item, result.Rows, result.Tag)
 		} else if item.isUpdate() && result.Tag != item.tag {
 			return errOtherwise("An update was answered with " + item.tag + ", and its result was " + result.Tag + ".")
 		}
 	}
-	if err != nil && len(results) < len(items) && s.retract(items[len(results)]) {
+	if err != nil && len(results) < len(items) && d.retract(items[len(results)]) {
 		return err
 	} else if err != nil {
 		return answeredEarly(err)
 	}
 	for _, item := range items {
-		item.ran, item.ranLevel = true, s.tx.lastSavepoint
+		item.ran, item.ranLevel = true, d.tx.lastSavepoint
 	}
 	return nil
 }
 
 // requestFor returns a statement that has a deferred one's effect, ready to run.
-func (s *session) requestFor(item *deferred) (*request, error) {
-	r := &request{Statement: item.request.Statement, query: item.request.query, alone: s.tx.Alone}
+func (d *deferral) requestFor(item *deferred) (*request, error) {
+	r := &request{Statement: item.request.Statement, query: item.request.query, alone: d.tx.Alone}
 	if !item.isUpdate() {
 		r.query = item.insertQuery()
-		found, err := s.analyze(r.query.SQL)
+		found, err := d.analyze(r.query.SQL)
 		if err != nil {
 			return nil, answeredEarly(err)
 		}
@@ -101,25 +100,25 @@ func (s *session) requestFor(item *deferred) (*request, error) {
 	if len(r.Writes) == 0 {
 		return nil, errOtherwise("Table " + item.table.Table + " has gone.")
 	}
-	return r, s.shareTime(r)
+	return r, d.clock.shareTime(r)
 }
 
 // drawNow gives an insert its hidden ids ahead of running it, so that it has the same ones if it must run again.
-func (s *session) drawNow(item *deferred) error {
-	p, queries := s.tx.Participant(item.at), []wire.Query{txn.EnterQuery(item.table.Group)}
+func (d *deferral) drawNow(item *deferred) error {
+	p, queries := d.tx.Participant(item.at), []wire.Query{txn.EnterQuery(item.table.Group)}
 	for _, row := range item.rows {
 		for _, slot := range row.hidden {
-			queries = append(queries, wire.Text(`SELECT cleave.draw($1, $2::pg_catalog.text::pg_catalog.regclass)`, s.token, slot.Sequence.Qualified))
+			queries = append(queries, wire.Text(`SELECT cleave.draw($1, $2::pg_catalog.text::pg_catalog.regclass)`, d.token, slot.Sequence.Qualified))
 		}
 	}
-	results, err := s.tx.Exec(p, queries...)
+	results, err := d.tx.Exec(p, queries...)
 	if p.Drew = true; err != nil {
 		return answeredEarly(err)
 	}
 	for _, row := range item.rows {
 		for _, slot := range row.hidden {
 			results = results[1:]
-			err = cmp.Or(err, s.giveID(item, row, slot, string(results[0].Rows[0][0])))
+			err = cmp.Or(err, d.giveID(item, row, slot, string(results[0].Rows[0][0])))
 		}
 		row.hidden = nil
 	}
@@ -152,14 +151,14 @@ func (item *deferred) insertQuery() wire.Query {
 }
 
 // undisturbed returns the query that fails unless the item's table is as it was rehearsed. It follows a lock on that.
-func (s *session) undisturbed(item *deferred) wire.Query {
+func (d *deferral) undisturbed(item *deferred) wire.Query {
 	t := item.table
 	names := append(rowsOf(item), t.Table)
 	if !item.isUpdate() {
 		names = append(names, item.script.insertion.Spec.Sequences...)
 	}
 	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, $4, $5, $6)`,
-		s.token, t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(s.tx.deferral.seenIn(item.at).Disturbance, 10))
+		d.token, t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(d.seenIn(item.at).Disturbance, 10))
 	q.Params, q.ParamFormats = append(q.Params, batch.ByteArrays(names)), []int16{0, 0, 0, 0, 0, pgtype.BinaryFormatCode}
 	return q
 }

@@ -18,12 +18,12 @@ var errLockTimeout = sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling state
 const minLockTimeout = 100 * time.Millisecond
 
 // askQueue makes a request that may wait as a lock would.
-func (s *session) askQueue(stores []*store.Store, r *batch.Request, specs ...*batch.Interned) (reply batch.Reply, err error) {
-	origin, err := s.queueOrigin()
+func (d *deferral) askQueue(stores []*store.Store, r *batch.Request, specs ...*batch.Interned) (reply batch.Reply, err error) {
+	origin, err := d.queueOrigin()
 	if err != nil {
 		return reply, err
 	}
-	r.Origin, r.Late = origin.Ref, s.tx.isLate()
+	r.Origin, r.Late = origin.Ref, d.tx.isLate()
 	for _, spec := range specs {
 		if r.Deferred == nil {
 			r.Tables = append(r.Tables, spec.Ref)
@@ -33,8 +33,8 @@ func (s *session) askQueue(stores []*store.Store, r *batch.Request, specs ...*ba
 	for i, at := range stores {
 		indexes[i] = at.Index
 	}
-	ctx := s.tx.Context()
-	if limit := s.env.timeouts.lock; limit > 0 {
+	ctx := d.tx.Context()
+	if limit := d.env.timeouts.lock; limit > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeoutCause(ctx, max(limit, minLockTimeout), errLockTimeout)
 		defer cancel()
@@ -45,7 +45,7 @@ func (s *session) askQueue(stores []*store.Store, r *batch.Request, specs ...*ba
 		waiting.Inc()
 		defer waiting.Dec()
 	}
-	reply, err = s.hot.queue.Ask(ctx, &s.tx.deferral.queue, indexes, r, append(slices.Clip(specs), origin))
+	reply, err = d.hot.queue.Ask(ctx, &d.queue, indexes, r, append(slices.Clip(specs), origin))
 	if err == nil && reply.Verdict == queue.Withdrawn && ctx.Err() != nil {
 		err = context.Cause(ctx)
 	}
@@ -53,13 +53,12 @@ func (s *session) askQueue(stores []*store.Store, r *batch.Request, specs ...*ba
 }
 
 // hold waits until the queue grants the transaction rows that it is about to lock. It returns their versions, if it has a ticket.
-func (s *session) hold(stores []*store.Store, rows []string, leaves ...uint32) ([]uint32, error) {
-	d := &s.tx.deferral
+func (d *deferral) hold(stores []*store.Store, rows []string, leaves ...uint32) ([]uint32, error) {
 	if !d.sole && !d.ticket.taken && !slices.ContainsFunc(rows, func(row string) bool { return !slices.Contains(d.held, row) }) {
 		return nil, nil
 	}
-	reply, err := s.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Hold, Rows: rows, Ticketed: d.ticket.taken,
-		Last: d.isLast(), Writes: s.writtenTables(), Leaves: leaves,
+	reply, err := d.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Hold, Rows: rows, Ticketed: d.ticket.taken,
+		Last: d.isLast(), Writes: d.writtenTables(), Leaves: leaves,
 	}})
 	if err == nil && reply.Verdict == queue.Passed {
 		err = errPassed
@@ -69,27 +68,26 @@ func (s *session) hold(stores []*store.Store, rows []string, leaves ...uint32) (
 }
 
 // holdSole waits until the transaction has an update's rows to itself, without locking them.
-func (s *session) holdSole(item *deferred) (bool, error) {
-	d := &s.tx.deferral
-	reply, err := s.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Hold, Rows: rowsOf(item), Sole: true}})
+func (d *deferral) holdSole(item *deferred) (bool, error) {
+	reply, err := d.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Hold, Rows: rowsOf(item), Sole: true}})
 	if err != nil || reply.Verdict != queue.Granted {
 		return false, err
 	}
-	s.recordHolder(s.attempt.plan, item.table.Table, errScarce)
+	d.recordHolder(d.attempt.plan, item.table.Table, errScarce)
 	d.held, d.sole = append(d.held, rowsOf(item)...), true
 	return true, nil
 }
 
 // takeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
-func (s *session) takeTurn(r *request) error {
+func (d *deferral) takeTurn(r *request) error {
 	if r.disturbsFirst() {
-		r.alone, s.tx.Alone = false, false
+		r.alone, d.tx.Alone = false, false
 	}
-	u, d := &r.hot, &s.tx.deferral
+	u := &r.hot
 	if u.template == nil || u.Kind == shape.Insert || u.Kind == shape.Read || !u.exact {
 		for _, table := range slices.Concat(r.Locks, r.Writes) {
-			if !r.Blind && s.hot.heat.Hot(table.Qualified) {
-				s.recordHolder(r.Plan, table.Qualified, "it locks rows that no key names")
+			if !r.Blind && d.hot.heat.Hot(table.Qualified) {
+				d.recordHolder(r.Plan, table.Qualified, "it locks rows that no key names")
 				if slices.Contains(r.Locks, table) && !slices.Contains(d.skipped, table) {
 					d.skipped = append(d.skipped, table)
 				}
@@ -97,28 +95,28 @@ func (s *session) takeTurn(r *request) error {
 		}
 		return nil
 	}
-	if !s.hot.heat.Hot(u.Table.Qualified) || !s.stores.First().Last().State.Watched ||
+	if !d.hot.heat.Hot(u.Table.Qualified) || !d.stores.First().Last().State.Watched ||
 		!slices.ContainsFunc(u.rows, func(row string) bool { return !slices.Contains(d.held, row) }) {
 		return nil
 	}
-	at, err := s.tx.Locate(u.Table, true) // it must not hold the row while it waits for a flip
+	at, err := d.tx.Locate(u.Table, true) // it must not hold the row while it waits for a flip
 	if err != nil {
 		return err
 	}
 	if len(u.Table.Triggers) > 0 && d.any() {
-		if err := s.retime(at); err != nil {
+		if err := d.clock.retime(at); err != nil {
 			return err
 		}
 	}
-	if err := s.runAllDeferred(); err != nil { // nor while it catches up with itself
+	if err := d.runAllDeferred(); err != nil { // nor while it catches up with itself
 		return err
 	}
 	reason := u.obstacle
 	if reason == "" {
 		reason = "it locks or deletes the row"
 	}
-	s.recordHolder(r.Plan, u.Table.Qualified, reason)
+	d.recordHolder(r.Plan, u.Table.Qualified, reason)
 	u.rows, _ = u.Rows(at.Name, &u.query)
-	_, err = s.hold([]*store.Store{at}, u.rows)
+	_, err = d.hold([]*store.Store{at}, u.rows)
 	return err
 }

@@ -15,44 +15,43 @@ const holeTag = "\x00hole"
 
 func isHole(item *deferred) bool { return item.hole }
 
-func (s *session) hasHoles() bool { return s.tx.deferral.has(isHole) }
+func (d *deferral) hasHoles() bool { return d.has(isHole) }
 
 // fillHoles makes the session's output whole, for a client that is about to wait for it.
-func (s *session) fillHoles() error {
-	if !s.hasHoles() {
+func (d *deferral) fillHoles() error {
+	if !d.hasHoles() {
 		return nil
 	}
-	err := s.turnHolder(errReturns)
-	s.cutAtHole()
+	err := d.turnHolder(errReturns)
+	d.cutAtHole()
 	return err
 }
 
-func (s *session) fillHole(item *deferred, rows [][][]byte, tag string) {
+func (d *deferral) fillHole(item *deferred, rows [][][]byte, tag string) {
 	var messages wire.Buffer
 	for _, row := range rows {
 		messages.Row(row)
 	}
 	messages.Strings('C', tag)
-	s.out.Insert(item.mark, messages)
+	d.out.Insert(item.mark, messages)
 	item.hole, item.tag = false, tag
-	items := s.tx.deferral.items
+	items := d.items
 	for _, later := range items[slices.Index(items, item)+1:] {
 		later.mark.Shift(messages)
 	}
 }
 
 // retract takes back a statement's answer with all that follows, unless the client has been sent it.
-func (s *session) retract(item *deferred) bool {
-	if len(s.tx.savepoints()) > 0 && !item.hole || !s.out.Retract(item.mark) {
+func (d *deferral) retract(item *deferred) bool {
+	if len(d.tx.savepoints()) > 0 && !item.hole || !d.out.Retract(item.mark) {
 		return false
 	}
-	d := &s.tx.deferral
-	s.outputCut, d.items = true, d.items[:slices.Index(d.items, item)]
+	d.outputCut, d.items = true, d.items[:slices.Index(d.items, item)]
 	return true
 }
 
-func (s *session) cutAtHole() {
-	if i := slices.IndexFunc(s.tx.deferral.items, isHole); i >= 0 {
-		s.retract(s.tx.deferral.items[i])
+func (d *deferral) cutAtHole() {
+	if i := slices.IndexFunc(d.items, isHole); i >= 0 {
+		d.retract(d.items[i])
 	}
 }

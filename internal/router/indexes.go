@@ -33,37 +33,37 @@ const indexesSQL = `
 		AND indexrelid NOT IN (SELECT index_relid FROM pg_stat_progress_create_index WHERE index_relid IS NOT NULL)`
 
 // changeIndexes runs such a statement, or REINDEX, on one table.
-func (s *session) changeIndexes(r *request, rebuilds bool) (string, error) {
+func (d *ddl) changeIndexes(r *request, rebuilds bool) (string, error) {
 	table := r.Writes[0].Root
-	owner, err := s.tx.Locate(table, false)
+	owner, err := d.tx.Locate(table, false)
 	if err != nil {
 		return "", err
 	}
-	stores := s.tx.View.Seeded
+	stores := d.tx.View.Seeded
 	others := slices.DeleteFunc(slices.Clone(stores), func(at *store.Store) bool { return at == owner })
 	slices.Reverse(others)
-	before, err := s.indexes(owner, table.Qualified)
+	before, err := d.indexes(owner, table.Qualified)
 	if err != nil {
 		return "", err
 	}
 	if rebuilds && len(failedOf(before)) == 0 {
 		others = nil
 	} else if rebuilds {
-		if err := s.admitWhileMoving(r); err != nil {
+		if err := d.admitWhileMoving(r); err != nil {
 			return "", err
 		}
 	}
 	if !r.alone {
-		return s.runOnEach(append([]*store.Store{owner}, others...), r)
+		return d.runOnEach(append([]*store.Store{owner}, others...), r)
 	}
-	tag, failure := s.runOnEach([]*store.Store{owner}, r)
-	after, err := s.indexes(owner, table.Qualified)
+	tag, failure := d.runOnEach([]*store.Store{owner}, r)
+	after, err := d.indexes(owner, table.Qualified)
 	if err == nil {
-		err = s.failEverywhere(stores, table.Qualified, failedOf(after))
+		err = d.failEverywhere(stores, table.Qualified, failedOf(after))
 	}
 	if failure == nil && err == nil {
-		if _, failure = s.runOnEach(others, r); failure != nil {
-			err = s.failEverywhere(stores, table.Qualified, changed(before, after))
+		if _, failure = d.runOnEach(others, r); failure != nil {
+			err = d.failEverywhere(stores, table.Qualified, changed(before, after))
 		}
 	}
 	if failure == nil {
@@ -88,28 +88,28 @@ func changed(before, after map[string]index) map[string]index {
 }
 
 // indexes, like what follows, goes on after the client has cancelled its statement.
-func (s *session) indexes(at *store.Store, table string) (map[string]index, error) {
-	g, err := at.AwaitBriefly(s.life)
+func (d *ddl) indexes(at *store.Store, table string) (map[string]index, error) {
+	g, err := at.AwaitBriefly(d.life)
 	if err != nil {
 		return nil, err
 	}
 	found := map[string]index{}
 	var name string
 	var i index
-	rows, _ := g.Pool.Query(s.life, indexesSQL, table)
+	rows, _ := g.Pool.Query(d.life, indexesSQL, table)
 	_, err = pgx.ForEachRow(rows, []any{&name, &i.table, &i.definition, &i.failed}, func() error { found[name] = i; return nil })
 	return found, err
 }
 
 // failEverywhere leaves the indexes invalid in every store, and tells the routers, since no event trigger does.
-func (s *session) failEverywhere(stores []*store.Store, table string, indexes map[string]index) error {
+func (d *ddl) failEverywhere(stores []*store.Store, table string, indexes map[string]index) error {
 	if len(indexes) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
+	ctx, cancel := context.WithTimeout(d.life, store.HoldLimit)
 	defer cancel()
 	for _, at := range stores {
-		present, err := s.indexes(at, table)
+		present, err := d.indexes(at, table)
 		if err != nil {
 			return err
 		}
@@ -117,7 +117,7 @@ func (s *session) failEverywhere(stores []*store.Store, table string, indexes ma
 			if _, ok := present[name]; ok {
 				_, err = at.Last().Pool.Exec(ctx, `SELECT cleave.invalidate_index($1::text::regclass)`, name)
 			} else {
-				err = s.createFailed(ctx, at, name, i)
+				err = d.createFailed(ctx, at, name, i)
 			}
 			if err != nil {
 				return err
@@ -127,14 +127,14 @@ func (s *session) failEverywhere(stores []*store.Store, table string, indexes ma
 	if _, err := stores[0].Last().Pool.Exec(ctx, `UPDATE cleave.catalog SET version = version + 1`); err != nil {
 		return err
 	}
-	s.tx.AnnounceSchema()
+	d.tx.AnnounceSchema()
 	return nil
 }
 
 // createFailed makes an invalid index without reading a row. A concurrent build enters its index in the catalog, and
 // then waits for the table's writers; this one finds a writer there, and gives up.
-func (s *session) createFailed(ctx context.Context, at *store.Store, name string, i index) error {
-	conn, err := s.pools.Get(ctx, at, s.login, s.settings, pool.Aside)
+func (d *ddl) createFailed(ctx context.Context, at *store.Store, name string, i index) error {
+	conn, err := d.pools.Get(ctx, at, d.login, d.settings, pool.Aside)
 	if err != nil {
 		return err
 	}

@@ -23,18 +23,18 @@ import (
 var errMoved = errors.New("a table moved while the statement took its snapshots")
 
 // runAcross runs a statement whose tables are in several stores. Homes lists those that it writes or locks first.
-func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
+func (x *executor) runAcross(homes []*store.Store, r *request) (string, error) {
 	if r.Kind == analyze.Lock {
-		return s.lockAcross(r)
+		return x.lockAcross(r)
 	}
 	if hasRuleRows(r) {
 		return "", errRuleRows()
 	}
-	a, err := s.newAcross(homes, r)
+	a, err := x.newAcross(homes, r)
 	if err != nil {
 		return "", err
 	}
-	a.mayOverlap = r.portal.Name == "" && r.portal.MaxRows == 0 && s.onlyAnswers(r)
+	a.mayOverlap = r.portal.Name == "" && r.portal.MaxRows == 0 && x.onlyAnswers(r)
 	work := func() (string, error) {
 		tag, err := a.run(r)
 		if errors.Is(err, errDisproved) {
@@ -44,32 +44,32 @@ func (s *session) runAcross(homes []*store.Store, r *request) (string, error) {
 		return tag, err
 	}
 	var tag string
-	if conn := s.signalled(); conn != nil && a.participants[s.stores.First().Index] == nil && !r.MayWrite && len(r.Writes) == 0 {
-		tag, err = s.hearingSignals(conn, work)
+	if conn := x.signalled(); conn != nil && a.participants[x.stores.First().Index] == nil && !r.MayWrite && len(r.Writes) == 0 {
+		tag, err = x.hearingSignals(conn, work)
 	} else {
 		tag, err = work()
 	}
 	if errors.Is(err, errMoved) {
-		return s.run(r)
+		return x.run(r)
 	}
-	s.tx.Revealed(nil)
+	x.tx.Revealed(nil)
 	for _, p := range a.participants {
 		if !p.Begun() && !r.alone && err == nil {
-			s.tx.Release(p)
+			x.tx.Release(p)
 		}
 	}
 	return tag, err
 }
 
 // onlyAnswers says whether a read has no effect but its answer.
-func (s *session) onlyAnswers(r *request) bool {
-	return r.Kind == analyze.Select && !r.Advisory && !r.Notifies && !s.needsFollowUp(r)
+func (x *executor) onlyAnswers(r *request) bool {
+	return r.Kind == analyze.Select && !r.Advisory && !r.Notifies && !x.needsFollowUp(r)
 }
 
 func (a *across) run(r *request) (tag string, err error) {
-	s := a.s
+	x := a.x
 	defer a.memory.Release()
-	home, query, err := a.rewrite(cmp.Or(s.tx.analyzer, s.tx.View.Analyzer), r)
+	home, query, err := a.rewrite(cmp.Or(x.tx.analyzer, x.tx.View.Analyzer), r)
 	if err != nil {
 		return "", err
 	}
@@ -78,10 +78,10 @@ func (a *across) run(r *request) (tag string, err error) {
 	rewritten := *r
 	rewritten.query, r.ranAt = query, p
 	evaluate := func() (string, error) {
-		if s.noteUse(p, r); a.loose && !p.Begun() {
-			return s.runAlone(p, &rewritten)
+		if x.noteUse(p, r); a.loose && !p.Begun() {
+			return x.runAlone(p, &rewritten)
 		}
-		return s.runInside(p, &rewritten)
+		return x.runInside(p, &rewritten)
 	}
 	switch {
 	case a.proof != nil:
@@ -89,8 +89,8 @@ func (a *across) run(r *request) (tag string, err error) {
 	case len(r.Writes) == 0:
 		tag, err = evaluate()
 	default: // its triggers and constraints read after the cut
-		tag, err = s.watching(p, r, func() (string, error) {
-			if err := s.tx.AwaitBarrier(p, r.Plan); err != nil {
+		tag, err = x.watching(p, r, func() (string, error) {
+			if err := x.tx.AwaitBarrier(p, r.Plan); err != nil {
 				return "", err
 			}
 			return evaluate()
@@ -104,7 +104,7 @@ func (a *across) run(r *request) (tag string, err error) {
 
 // across is one statement's use of several stores. It implements join.Stores.
 type across struct {
-	s            *session
+	x            *executor
 	participants map[int]*txn.Participant // by the index of the store
 	owners       map[int]int              // the index of each group's store
 	epochs       map[int]int64
@@ -117,30 +117,30 @@ type across struct {
 	proof            *join.Proof // that is still to be run
 }
 
-func (s *session) newAcross(homes []*store.Store, r *request) (*across, error) {
-	a := &across{s: s, participants: map[int]*txn.Participant{}, owners: map[int]int{}, epochs: map[int]int64{}, reads: r.Reads}
-	a.memory.Memory = s.joinMemory
+func (x *executor) newAcross(homes []*store.Store, r *request) (*across, error) {
+	a := &across{x: x, participants: map[int]*txn.Participant{}, owners: map[int]int{}, epochs: map[int]int64{}, reads: r.Reads}
+	a.memory.Memory = x.joinMemory
 	for i, rel := range slices.Concat(r.Reads, r.Writes, r.Locks, r.Sequences) {
-		at, err := s.tx.Locate(rel, false)
+		at, err := x.tx.Locate(rel, false)
 		if err != nil {
 			return nil, err
 		}
 		if !slices.Contains(homes, at) {
 			homes = append(homes, at)
 		}
-		a.owners[rel.Group], a.epochs[rel.Group] = at.Index, s.tx.View.Place(rel.Group).Epoch
+		a.owners[rel.Group], a.epochs[rel.Group] = at.Index, x.tx.View.Place(rel.Group).Epoch
 		if i < len(r.Reads) {
 			a.tables = append(a.tables, xact.Table{Store: at, Name: rel.Qualified})
 		}
 	}
-	if first := s.stores.First(); runsInFirst(r.Plan) && !slices.Contains(homes, first) {
+	if first := x.stores.First(); runsInFirst(r.Plan) && !slices.Contains(homes, first) {
 		homes = append(homes, first)
 	}
 	// Connections are taken in one order, and before commits are held for the cut.
 	slices.SortFunc(homes, func(x, y *store.Store) int { return x.Index - y.Index })
 	for _, at := range homes {
-		a.participants[at.Index] = s.tx.Participant(at)
-		if err := s.tx.Connect(a.participants[at.Index]); err != nil {
+		a.participants[at.Index] = x.tx.Participant(at)
+		if err := x.tx.Connect(a.participants[at.Index]); err != nil {
 			return nil, err
 		}
 	}
@@ -156,20 +156,20 @@ func runsInFirst(p *analyze.Plan) bool {
 
 func (a *across) request(cache *analyze.Cache, r *request) join.Request {
 	return join.Request{
-		Cache: cache, Statement: r.Statement, Query: r.query, Role: a.s.env.role, Token: a.s.token,
+		Cache: cache, Statement: r.Statement, Query: r.query, Role: a.x.env.role, Token: a.x.token,
 		Stores: a, Owner: a.owner, Home: join.Anywhere, Limit: join.DefaultLimit, Memory: &a.memory,
 	}
 }
 
 func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire.Query, err error) {
-	s, tx, request := a.s, &a.s.tx, a.request(cache, r)
+	x, tx, request := a.x, &a.x.tx, a.request(cache, r)
 	if runsInFirst(r.Plan) {
-		request.Home = s.stores.First().Index
+		request.Home = x.stores.First().Index
 	}
 	if tx.Frozen == nil && !tx.KeepsSnapshot() && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 {
 		first := request
-		first.Optimistic, a.mayLoosen = a, r.alone && s.onlyAnswers(r)
-		if home, query, err = join.Rewrite(s.tx.Context(), first); !errors.Is(err, join.ErrNeedsCut) {
+		first.Optimistic, a.mayLoosen = a, r.alone && x.onlyAnswers(r)
+		if home, query, err = join.Rewrite(x.tx.Context(), first); !errors.Is(err, join.ErrNeedsCut) {
 			return home, query, err
 		}
 		err, a.loose = nil, false
@@ -184,30 +184,30 @@ func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire
 	if err != nil {
 		return 0, query, err
 	}
-	return join.Rewrite(s.tx.Context(), request)
+	return join.Rewrite(x.tx.Context(), request)
 }
 
 // takeSnapshots makes a statement that is a whole transaction REPEATABLE READ, which it cannot tell from READ
 // COMMITTED. Its home can then read its own tables as of the cut.
 func (a *across) takeSnapshots() error {
-	s := a.s
-	s.tx.Begin = "BEGIN ISOLATION LEVEL REPEATABLE READ"
+	x := a.x
+	x.tx.Begin = "BEGIN ISOLATION LEVEL REPEATABLE READ"
 	var participants []*txn.Participant
 	for _, p := range a.participants {
 		participants = append(participants, p)
 	}
-	err := a.cut(s.tx.Context(), func(context.Context) error { return s.tx.SnapshotAnew(participants) })
+	err := a.cut(x.tx.Context(), func(context.Context) error { return x.tx.SnapshotAnew(participants) })
 	if errors.Is(err, errMoved) {
 		for _, p := range participants {
-			s.tx.Drop(p)
+			x.tx.Drop(p)
 		}
-		s.tx.Begin = "BEGIN"
+		x.tx.Begin = "BEGIN"
 	}
 	return err
 }
 
 func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) error {
-	if err := a.s.tx.Cut(ctx, a.tables, snapshot); err != nil {
+	if err := a.x.tx.Cut(ctx, a.tables, snapshot); err != nil {
 		return err
 	}
 	return a.confirmOwners()
@@ -215,11 +215,11 @@ func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) 
 
 func (a *across) confirmOwners() error {
 	for _, rel := range a.reads {
-		at, err := a.s.tx.Locate(rel, false)
+		at, err := a.x.tx.Locate(rel, false)
 		if err != nil {
 			return err
 		}
-		if at.Index != a.owners[rel.Group] || a.s.tx.View.Place(rel.Group).Epoch != a.epochs[rel.Group] {
+		if at.Index != a.owners[rel.Group] || a.x.tx.View.Place(rel.Group).Epoch != a.epochs[rel.Group] {
 			return errMoved
 		}
 	}
@@ -229,28 +229,28 @@ func (a *across) confirmOwners() error {
 func (a *across) owner(rel *catalog.Relation) int { return a.owners[rel.Group] }
 
 func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.Result, error) {
-	s, p := a.s, a.participants[at]
+	x, p := a.x, a.participants[at]
 	if a.proof == nil && (!a.loose || p.Begun()) { // a proof only follows up, and leaves the session to the statement beside it
-		return s.tx.Exec(p, queries...)
+		return x.tx.Exec(p, queries...)
 	}
-	if err := s.tx.OpenAlone(p); err != nil {
+	if err := x.tx.OpenAlone(p); err != nil {
 		return nil, err
 	}
 	for i := range queries {
 		p.Conn().Queue(&queries[i])
 	}
-	return s.tx.Send(p, nil)
+	return x.tx.Send(p, nil)
 }
 
 func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, error) {
 	p := a.participants[at]
-	if err := a.s.tx.Open(p); err != nil {
+	if err := a.x.tx.Open(p); err != nil {
 		return nil, err
 	}
 	q.Once = true
 	p.Conn().QueueDescribe(&q)
 	var d description
-	if _, err := a.s.tx.Send(p, &d); err != nil {
+	if _, err := a.x.tx.Send(p, &d); err != nil {
 		return nil, err
 	}
 	var types pgproto3.ParameterDescription

@@ -18,91 +18,98 @@ import (
 	"cleave/internal/store"
 )
 
-// foreignKeys is a transaction's record of what the stand-ins have asked it to check.
+// foreignKeys enforces the keys between stores for a session's transactions.
 type foreignKeys struct {
-	enforcer *foreignkey.Enforcer // nil until it is needed
-	checked  bool                 // a check has gone to a store since afterKeyChecks
-	late     bool                 // a deferred trigger may write a key as the transaction commits
-	catches  bool                 // and may have a handler for its violation
+	*sessionState
+	keyChecks
+
+	executor *executor
 }
 
-func (s *session) enforcer() *foreignkey.Enforcer {
-	keys := &s.tx.keys
-	if keys.enforcer == nil {
-		keys.enforcer = foreignkey.NewEnforcer(keyTx{s}, s.prober)
+// keyChecks is a transaction's record of what the stand-ins have asked it to check.
+type keyChecks struct {
+	active  *foreignkey.Enforcer // nil until it is needed
+	checked bool                 // a check has gone to a store since afterKeyChecks
+	late    bool                 // a deferred trigger may write a key as the transaction commits
+	catches bool                 // and may have a handler for its violation
+}
+
+func (k *foreignKeys) enforcer() *foreignkey.Enforcer {
+	if k.active == nil {
+		k.active = foreignkey.NewEnforcer(keyTx{k}, k.prober)
 	}
-	return keys.enforcer
+	return k.active
 }
 
-func (s *session) noteKey(n *pgconn.Notice) { s.enforcer().Note(n) }
+func (k *foreignKeys) noteKey(n *pgconn.Notice) { k.enforcer().Note(n) }
 
 // noteKeys takes the notes that came with the router's own queries, which can fire deferred triggers.
-func (s *session) noteKeys(results []wire.Result) {
+func (k *foreignKeys) noteKeys(results []wire.Result) {
 	for _, r := range results {
 		for _, n := range r.Notices {
 			if n.Code == sqlstate.KeyNote {
-				s.noteKey(n)
+				k.noteKey(n)
 			}
 		}
 	}
 }
 
 // forgetParents follows whatever takes rows or locks away without a note.
-func (s *session) forgetParents() {
-	if e := s.tx.keys.enforcer; e != nil {
+func (k *foreignKeys) forgetParents() {
+	if e := k.active; e != nil {
 		e.Forget()
 	}
 }
 
 // mayNote says whether a statement must stay uncommitted until the router has seen its notes. The stores hear of a
 // new stand-in with the session's view, which may be newer than the statement's plan.
-func (s *session) mayNote(r *request) bool {
-	return r.Notes || r.MayWrite && (len(r.Writes) == 0 && r.Opaque || len(r.Writes) > 0 && s.isStale(r.Writes[0]))
+func (k *foreignKeys) mayNote(r *request) bool {
+	return r.Notes || r.MayWrite && (len(r.Writes) == 0 && r.Opaque || len(r.Writes) > 0 && k.isStale(r.Writes[0]))
 }
 
 // checkKeysAfter follows each statement, before its tag goes to the client.
-func (s *session) checkKeysAfter(r *request) error {
+func (k *foreignKeys) checkKeysAfter(r *request) error {
 	if r.Hold && r.Notes {
 		return sqlstate.Errorf(sqlstate.Unsupported, "a cursor WITH HOLD cannot write a table that has a foreign key to or from another store")
 	}
 	if r.Kind == analyze.Truncate || r.Opaque && r.MayWrite {
-		s.forgetParents()
+		k.forgetParents()
 	}
-	s.watchLateWrites(r.Plan)
-	if s.tx.keys.enforcer != nil || r.HiddenTiming {
-		if err := s.enforcer().Ran(s.tx.Context(), r.Plan); err != nil {
+	k.watchLateWrites(r.Plan)
+	if k.active != nil || r.HiddenTiming {
+		if err := k.enforcer().Ran(k.tx.Context(), r.Plan); err != nil {
 			return err
 		}
 	}
-	return s.checkKeys()
+	return k.checkKeys()
 }
 
 // withoutRows takes back what a write has returned since start, if its keys have failed it. PostgreSQL checks them first.
-func (s *session) withoutRows(r *request, start reply.Mark, err error) error {
+func (k *foreignKeys) withoutRows(r *request, start reply.Mark, err error) error {
 	if err != nil && r.Kind >= analyze.Insert && r.Kind <= analyze.Merge {
-		s.out.RetractRows(start)
+		k.out.RetractRows(start)
 	}
 	return err
 }
 
 // explainViolation follows a statement that has failed, perhaps only because a cascade to another store had yet to run.
-func (s *session) explainViolation(r *request, err error) error {
-	if e := s.tx.keys.enforcer; e != nil && r.Notes {
-		err = e.OrphanBefore(s.tx.Context(), err)
+func (k *foreignKeys) explainViolation(r *request, err error) error {
+	if e := k.active; e != nil && r.Notes {
+		err = e.OrphanBefore(k.tx.Context(), err)
 	}
 	if !r.Notes || len(r.Changes) == 0 {
 		return err
 	}
-	return s.enforcer().Failed(r.Plan, err)
+	return k.enforcer().Failed(r.Plan, err)
 }
 
-func (s *session) watchLateWrites(plan *analyze.Plan) {
+func (k *foreignKeys) watchLateWrites(plan *analyze.Plan) {
 	tables := plan.Writes
 	if plan.Opaque {
-		tables = s.tx.View.Catalog.Relations
+		tables = k.tx.View.Catalog.Relations
 	}
-	s.tx.keys.late = s.tx.keys.late || plan.Notes && slices.ContainsFunc(tables, hasDeferrableTrigger)
-	s.tx.keys.catches = s.tx.keys.catches || s.tx.keys.late && plan.Catches
+	k.late = k.late || plan.Notes && slices.ContainsFunc(tables, hasDeferrableTrigger)
+	k.catches = k.catches || k.late && plan.Catches
 }
 
 func hasDeferrableTrigger(rel *catalog.Relation) bool {
@@ -110,68 +117,65 @@ func hasDeferrableTrigger(rel *catalog.Relation) bool {
 		slices.ContainsFunc(rel.Children, hasDeferrableTrigger)
 }
 
-func (s *session) checkKeys() error {
-	if e := s.tx.keys.enforcer; e != nil && e.Pending() {
-		return s.afterKeyChecks(e.AfterStatement(s.tx.Context()))
+func (k *foreignKeys) checkKeys() error {
+	if e := k.active; e != nil && e.Pending() {
+		return k.afterKeyChecks(e.AfterStatement(k.tx.Context()))
 	}
 	return nil
 }
 
 // isStale says whether a table comes from an older catalog than the one that the stores are told of.
-func (s *session) isStale(table *catalog.Relation) bool {
+func (s *sessionState) isStale(table *catalog.Relation) bool {
 	return s.tx.View.Catalog.Relation(table.OID) != table
 }
 
 // checkKeysToCommit comes before any participant is prepared or committed.
-func (s *session) checkKeysToCommit() error {
-	if err := s.confirmLateUses(); err != nil {
+func (k *foreignKeys) checkKeysToCommit() error {
+	if err := k.checkKeys(); err != nil {
 		return err
 	}
-	if err := s.checkKeys(); err != nil {
-		return err
-	}
-	if s.tx.keys.late {
-		if err := s.runEverywhere(logged{query: wire.Query{SQL: "SET CONSTRAINTS ALL IMMEDIATE"}}); err != nil {
+	if k.late {
+		if err := k.runEverywhere(logged{query: wire.Query{SQL: "SET CONSTRAINTS ALL IMMEDIATE"}}); err != nil {
 			return err
 		}
-		if err := s.enforcer().Ran(s.tx.Context(), &analyze.Plan{Catches: s.tx.keys.catches}); err != nil {
+		if err := k.enforcer().Ran(k.tx.Context(), &analyze.Plan{Catches: k.catches}); err != nil {
 			return err
 		}
 	}
-	if e := s.tx.keys.enforcer; e != nil && (e.Pending() || e.Deferred()) {
-		return s.afterKeyChecks(e.BeforeCommit(s.tx.Context()))
+	if e := k.active; e != nil && (e.Pending() || e.Deferred()) {
+		return k.afterKeyChecks(e.BeforeCommit(k.tx.Context()))
 	}
 	return nil
 }
 
 // afterKeyChecks notes that a check's outcome tells the client of the rows that it looked at.
-func (s *session) afterKeyChecks(err error) error {
-	if s.tx.keys.checked {
-		s.tx.keys.checked = false
-		s.tx.Revealed(nil)
+func (k *foreignKeys) afterKeyChecks(err error) error {
+	if k.checked {
+		k.checked = false
+		k.tx.Revealed(nil)
 	}
 	if sqlstate.Of(err) == sqlstate.StaleEpoch {
 		return sqlstate.Errorf(sqlstate.Retry, "a table moved while its foreign key was being checked")
 	}
-	for _, p := range s.tx.Participants() {
-		if err == nil && s.tx.WritesCrossed(p) {
-			s.tx.StartBarrier(p)
+	for _, p := range k.tx.Participants() {
+		if err == nil && k.tx.WritesCrossed(p) {
+			k.tx.StartBarrier(p)
 		}
 	}
 	return err
 }
 
 // constraintsSet follows SET CONSTRAINTS.
-func (s *session) constraintsSet(r *request) error {
+func (k *foreignKeys) constraintsSet(r *request) error {
 	tree, err := r.Tree()
 	if err != nil {
 		return err
 	}
-	return s.afterKeyChecks(s.enforcer().SetConstraints(s.tx.Context(), tree.GetConstraintsSetStmt(), r.Path))
+	return k.afterKeyChecks(k.enforcer().SetConstraints(k.tx.Context(), tree.GetConstraintsSetStmt(), r.Path))
 }
 
 // keyTx is a session's transaction as a foreignkey.Tx.
-type keyTx struct{ *session }
+type keyTx struct{ *foreignKeys }
 
 func (k keyTx) Catalog() *catalog.Catalog { return cmp.Or(k.tx.OwnCatalog(), k.tx.View.Catalog) }
 
@@ -182,7 +186,7 @@ func (k keyTx) Client() foreignkey.Client {
 func (k keyTx) RepeatableRead() bool { return k.tx.KeepsSnapshot() }
 
 func (k keyTx) Owner(_ context.Context, table *catalog.Relation) (*store.Store, error) {
-	k.tx.keys.checked = true
+	k.checked = true
 	return k.tx.Locate(table, false)
 }
 
@@ -199,7 +203,7 @@ func (k keyTx) Barrier(ctx context.Context, at *store.Store, table *catalog.Rela
 }
 
 func (k keyTx) Exec(ctx context.Context, table *catalog.Relation, access foreignkey.Access, queries ...wire.Query) ([]wire.Result, error) {
-	k.tx.keys.checked = true
+	k.checked = true
 	at, err := k.tx.Locate(table, access != foreignkey.Read)
 	if err != nil {
 		return nil, err
@@ -219,43 +223,43 @@ func (k keyTx) Exec(ctx context.Context, table *catalog.Relation, access foreign
 	if access == foreignkey.Lock {
 		return k.tx.Exec(p, queries...)
 	}
-	return nil, k.cascade(p, table, access, queries)
+	return nil, k.executor.cascade(p, table, access, queries)
 }
 
 // cascade runs a foreign key's action as if it were a statement of the client's, with all that it can reach.
-func (s *session) cascade(p *txn.Participant, table *catalog.Relation, access foreignkey.Access, queries []wire.Query) error {
-	if at := s.tx.SerialAt; at != nil && at != p.Store {
+func (x *executor) cascade(p *txn.Participant, table *catalog.Relation, access foreignkey.Access, queries []wire.Query) error {
+	if at := x.tx.SerialAt; at != nil && at != p.Store {
 		return sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot cascade from store %s to %s in store %s", at.Name, table, p.Store.Name)
 	}
-	like, err := s.tx.View.Analyzer.Get(cascadeLike(table, access), s.env.path)
+	like, err := x.tx.View.Analyzer.Get(cascadeLike(table, access), x.env.path)
 	if err != nil {
 		return err
 	}
 	r := &request{Statement: like[0]}
-	homes, err := s.route(r.Plan, nil)
+	homes, err := x.route(r.Plan, nil)
 	if err != nil {
 		return err
 	}
 	if len(homes) > 1 {
 		return sqlstate.Errorf(sqlstate.Unsupported, "a cascade to %s fires triggers that use both store %s and store %s", table, homes[0].Name, homes[1].Name)
 	}
-	if err := s.tx.AwaitBarrier(p, r.Plan); err != nil {
+	if err := x.tx.AwaitBarrier(p, r.Plan); err != nil {
 		return err
 	}
-	s.noteUse(p, r)
-	s.watchLateWrites(r.Plan)
-	if err := s.tx.Open(p); err != nil {
+	x.noteUse(p, r)
+	x.keys.watchLateWrites(r.Plan)
+	if err := x.tx.Open(p); err != nil {
 		return err
 	}
-	s.queueBeforeUses(p, r)
+	x.queueBeforeUses(p, r)
 	for i := range queries {
 		p.Conn().QueueSilent(&queries[i])
 	}
-	s.queueAfterUses(p, r)
-	if _, err = s.tx.Send(p, &s.relay); err != nil {
+	x.queueAfterUses(p, r)
+	if _, err = x.tx.Send(p, &x.relay); err != nil {
 		return err
 	}
-	return s.enforcer().Ran(s.tx.Context(), r.Plan)
+	return x.keys.enforcer().Ran(x.tx.Context(), r.Plan)
 }
 
 // cascadeLike returns a statement that can do all that an action on the table can.

@@ -14,20 +14,20 @@ import (
 )
 
 // planKeyChange works out what DDL means for foreign keys between stores, and may give the request another text.
-func (s *session) planKeyChange(r *request) (*foreignkey.SchemaChange, error) {
+func (d *ddl) planKeyChange(r *request) (*foreignkey.SchemaChange, error) {
 	tree, err := r.Tree()
 	if err != nil {
 		return nil, err
 	}
-	current := s.tx.View.Catalog
-	if s.tx.ChangedSchema && len(s.tx.View.Seeded) > 1 && foreignkey.MayConcernKeys(tree) {
-		if current, err = s.catalogInTransaction(); err != nil {
+	current := d.tx.View.Catalog
+	if d.tx.ChangedSchema && len(d.tx.View.Seeded) > 1 && foreignkey.MayConcernKeys(tree) {
+		if current, err = d.catalogInTransaction(); err != nil {
 			return nil, err
 		}
 	}
 	change, err := foreignkey.PlanSchemaChange(r.SQL, tree, foreignkey.Layout{
-		Catalog: current, Path: r.Path, Token: s.token,
-		Settled: func(group int) bool { p := s.tx.View.Place(group); return p.Store == s.stores.First() && p.Peer == "" },
+		Catalog: current, Path: r.Path, Token: d.token,
+		Settled: func(group int) bool { p := d.tx.View.Place(group); return p.Store == d.stores.First() && p.Peer == "" },
 	})
 	if err == nil && change.SQL != r.SQL {
 		r.query = wire.Query{SQL: change.SQL, Once: true}
@@ -36,41 +36,41 @@ func (s *session) planKeyChange(r *request) (*foreignkey.SchemaChange, error) {
 }
 
 // finishKeyChange validates the keys that DDL has made, and lets the rest of the transaction write their tables.
-func (s *session) finishKeyChange(change *foreignkey.SchemaChange) error {
-	if err := s.enforcer().Validate(s.tx.Context(), change); err != nil || !change.AddedKeys() && s.tx.OwnCatalog() == nil {
+func (d *ddl) finishKeyChange(change *foreignkey.SchemaChange) error {
+	if err := d.keys.enforcer().Validate(d.tx.Context(), change); err != nil || !change.AddedKeys() && d.tx.OwnCatalog() == nil {
 		return err
 	}
-	own, err := s.catalogInTransaction()
+	own, err := d.catalogInTransaction()
 	if err != nil {
 		return err
 	}
-	s.tx.UseCatalog(own)
-	s.tx.keys.late = true // the plans of its statements do not know the new keys
+	d.tx.UseCatalog(own)
+	d.keys.late = true // the plans of its statements do not know the new keys
 	return nil
 }
 
 // truncateAcross runs a TRUNCATE of tables in several stores. PostgreSQL truncates a table only together with those
 // that refer to it, so a store also gets the empty placeholders of those.
-func (s *session) truncateAcross(homes []*store.Store, r *request) (tag string, err error) {
+func (x *executor) truncateAcross(homes []*store.Store, r *request) (tag string, err error) {
 	for i, at := range homes {
 		share := *r
-		if share.query, err = s.truncateShare(at, r); err != nil {
+		if share.query, err = x.truncateShare(at, r); err != nil {
 			return "", err
 		}
 		share.portal.Describe = r.portal.Describe && i == 0
-		p := s.tx.Participant(at)
+		p := x.tx.Participant(at)
 		for _, rel := range r.Writes {
-			if s.tx.View.Place(rel.Group).Store == at {
+			if x.tx.View.Place(rel.Group).Store == at {
 				p.NoteWrite(rel.Qualified)
 			}
 		}
 		if r.Opaque {
 			p.NoteWrite(store.AllTables)
 		}
-		if _, err := s.tx.Exec(p, s.broadcasting()); err != nil {
+		if _, err := x.tx.Exec(p, x.broadcasting()); err != nil {
 			return "", err
 		}
-		if tag, err = s.runInside(p, &share); sqlstate.Of(err) == sqlstate.StaleEpoch && s.keepsCopy(at, r) {
+		if tag, err = x.runInside(p, &share); sqlstate.Of(err) == sqlstate.StaleEpoch && x.keepsCopy(at, r) {
 			e := sqlstate.Errorf(sqlstate.Unsupported, "store %s cannot truncate these tables while it keeps a copy of one for a move", at.Name)
 			e.Hint = "Use DELETE, or finish the move first."
 			return "", e
@@ -78,11 +78,11 @@ func (s *session) truncateAcross(homes []*store.Store, r *request) (tag string, 
 			return "", err
 		}
 		// RESTART IDENTITY revives the sequences of placeholders.
-		if _, err := s.tx.Exec(p, wire.Query{SQL: `SELECT cleave.reconcile()`}, wire.Query{SQL: `SET LOCAL cleave.ddl = ''`}); err != nil {
+		if _, err := x.tx.Exec(p, wire.Query{SQL: `SELECT cleave.reconcile()`}, wire.Query{SQL: `SET LOCAL cleave.ddl = ''`}); err != nil {
 			return "", err
 		}
 		if r.ranAt = p; r.SessionState && i < len(homes)-1 { // what its triggers have left; afterStatement looks in the last store
-			if err := s.learnSettings(r); err != nil {
+			if err := x.learnSettings(r); err != nil {
 				return "", err
 			}
 		}
@@ -91,19 +91,19 @@ func (s *session) truncateAcross(homes []*store.Store, r *request) (tag string, 
 }
 
 // keepsCopy says whether a store follows the owner of a table that the statement writes.
-func (s *session) keepsCopy(at *store.Store, r *request) bool {
-	return slices.ContainsFunc(r.Writes, func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Peer == at.Name })
+func (x *executor) keepsCopy(at *store.Store, r *request) bool {
+	return slices.ContainsFunc(r.Writes, func(rel *catalog.Relation) bool { return x.tx.View.Place(rel.Group).Peer == at.Name })
 }
 
 // truncateShare returns the statement without the tables that a store neither owns nor needs.
-func (s *session) truncateShare(at *store.Store, r *request) (wire.Query, error) {
+func (x *executor) truncateShare(at *store.Store, r *request) (wire.Query, error) {
 	tree, err := r.Tree()
 	if err != nil || tree.GetTruncateStmt().GetBehavior() == pg.DropBehavior_DROP_CASCADE {
 		return r.query, err
 	}
 	resolve := func(n *pg.Node) *catalog.Relation {
 		name := n.GetRangeVar()
-		if rel := s.tx.View.Catalog.Lookup(r.Path, name.Schemaname, name.Relname); rel != nil {
+		if rel := x.tx.View.Catalog.Lookup(r.Path, name.Schemaname, name.Relname); rel != nil {
 			return rel.Root
 		}
 		return &catalog.Relation{}
@@ -111,7 +111,7 @@ func (s *session) truncateShare(at *store.Store, r *request) (wire.Query, error)
 	stmt := tree.GetTruncateStmt()
 	var needed []*catalog.Relation
 	for _, n := range stmt.Relations {
-		if rel := resolve(n); s.tx.View.Place(rel.Group).Store == at {
+		if rel := resolve(n); x.tx.View.Place(rel.Group).Store == at {
 			needed = append(needed, rel)
 		}
 	}
@@ -124,7 +124,7 @@ func (s *session) truncateShare(at *store.Store, r *request) (wire.Query, error)
 	}
 	stmt.Relations = slices.DeleteFunc(stmt.Relations, func(n *pg.Node) bool {
 		rel := resolve(n)
-		return s.tx.View.Place(rel.Group).Store != at && !slices.Contains(needed, rel)
+		return x.tx.View.Place(rel.Group).Store != at && !slices.Contains(needed, rel)
 	})
 	if len(stmt.Relations) == 0 {
 		return wire.Query{}, sqlstate.Errorf(sqlstate.Unsupported, "a trigger on TRUNCATE cannot use a table of store %s", at.Name)

@@ -41,19 +41,19 @@ func (s *session) trySetLocally(r *request) (string, error) {
 		s.env.reported["client_encoding"] != "UTF8" || len(s.pinned) > 0 {
 		return "", nil
 	}
-	names, values, ok := s.localValues(r)
-	if !ok || slices.ContainsFunc(names, s.tx.deferral.rereads) {
+	names, values, ok := s.keeper.localValues(r)
+	if !ok || slices.ContainsFunc(names, s.deferral.rereads) {
 		return "", nil
 	}
 	e := *s.env
 	for i, name := range names {
-		if values[i], ok = s.applyLocal(&e, name, values[i]); !ok {
+		if values[i], ok = s.keeper.applyLocal(&e, name, values[i]); !ok {
 			return "", nil
 		}
 	}
 	row, fields := make([][]byte, len(names)), make([]pgproto3.FieldDescription, len(names))
 	for i, name := range names {
-		s.define(name)
+		s.keeper.define(name)
 		for _, p := range s.tx.Participants() {
 			if p.Conn() != nil && isCustom(name) {
 				p.Conn().MayDefine(name)
@@ -65,7 +65,7 @@ func (s *session) trySetLocally(r *request) (string, error) {
 		row[i] = append([]byte{}, values[i]...)
 	}
 	s.tx.SetLocally = true
-	s.setEnv(&e)
+	s.keeper.setEnv(&e)
 	if r.Kind == analyze.Set {
 		s.noRows(r)
 		return "SET", nil
@@ -82,12 +82,12 @@ func (s *session) trySetLocally(r *request) (string, error) {
 }
 
 // applyLocal changes an env, and returns the value as SHOW would print it.
-func (s *session) applyLocal(e *env, name, value string) (shown string, ok bool) {
+func (k *settingsKeeper) applyLocal(e *env, name, value string) (shown string, ok bool) {
 	switch m := timeLimit.FindStringSubmatch(value); {
 	case !isInert(name) || len(name) >= 64 || !utf8.ValidString(value) || strings.ContainsRune(value, 0):
 		return "", false
 	case isCustom(name):
-		return value, s.takesAnyValue(name)
+		return value, k.takesAnyValue(name)
 	case name == "application_name":
 		e.reported = maps.Clone(e.reported)
 		e.reported[name] = value
@@ -108,7 +108,7 @@ func (s *session) applyLocal(e *env, name, value string) (shown string, ok bool)
 }
 
 // takesAnyValue says whether a custom setting takes any value, because no module of the stores' can define it.
-func (s *session) takesAnyValue(name string) bool {
+func (s *sessionState) takesAnyValue(name string) bool {
 	prefix, _, _ := strings.Cut(name, ".")
 	found, ok := s.hot.prefixes.Load(prefix)
 	if !ok {
@@ -134,7 +134,7 @@ type localCalls struct {
 }
 
 // localValues returns the settings that a statement sets, if their values are plain.
-func (s *session) localValues(r *request) (names, values []string, ok bool) {
+func (k *settingsKeeper) localValues(r *request) (names, values []string, ok bool) {
 	q, ok := parameterized(r)
 	calls, _ := r.LocalMemo.Load().(*localCalls)
 	if !ok {
@@ -201,14 +201,14 @@ func plainValue(n *pg.Node, q *wire.Query, takesNumbers bool) (string, bool) {
 }
 
 // endLocals follows a commit, ahead of keepSettings.
-func (s *session) endLocals() {
-	if s.tx.SetLocally {
-		s.setEnv(s.tx.env)
+func (k *settingsKeeper) endLocals() {
+	if k.tx.SetLocally {
+		k.setEnv(k.tx.env)
 	}
 }
 
 // hasPlainSettings says whether the transaction has done nothing to its settings but give named ones values until it ends.
-func (s *session) hasPlainSettings() bool {
+func (s *sessionState) hasPlainSettings() bool {
 	return !s.tx.SettingsLast && !slices.ContainsFunc(s.tx.log, func(l logged) bool {
 		return l.savepoint == "" && (l.locals == nil || slices.ContainsFunc(l.locals, func(name string) bool {
 			return strings.HasPrefix(name, "transaction") || strings.HasPrefix(name, "cleave.") || name == "session_replication_role"
@@ -217,7 +217,7 @@ func (s *session) hasPlainSettings() bool {
 }
 
 // localSettings returns those values. It asks a store for the ones that it has not set itself.
-func (s *session) localSettings() (values map[string]string, err error) {
+func (s *sessionState) localSettings() (values map[string]string, err error) {
 	for i := range s.tx.log {
 		l := &s.tx.log[i]
 		for _, name := range l.locals {
@@ -246,7 +246,7 @@ func (s *session) localSettings() (values map[string]string, err error) {
 }
 
 // rehearsalSettings are the session's, with those of the transaction's that are not inert.
-func (s *session) rehearsalSettings() (*pool.Settings, error) {
+func (s *sessionState) rehearsalSettings() (*pool.Settings, error) {
 	locals, err := s.localSettings()
 	if maps.DeleteFunc(locals, func(name, _ string) bool { return isInert(name) && (!isCustom(name) || s.takesAnyValue(name)) }); len(locals) == 0 {
 		return s.settings, err

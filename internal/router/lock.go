@@ -11,7 +11,7 @@ import (
 )
 
 // lockAcross runs LOCK a relation at a time, so that the locks are taken in the client's order.
-func (s *session) lockAcross(r *request) (string, error) {
+func (x *executor) lockAcross(r *request) (string, error) {
 	if r.alone {
 		return "", outsideBlock("LOCK TABLE")
 	}
@@ -26,23 +26,23 @@ func (s *session) lockAcross(r *request) (string, error) {
 		if err != nil {
 			return "", err
 		}
-		if r.ranAt, err = s.lockOne(sql, r.Path); err != nil {
+		if r.ranAt, err = x.lockOne(sql, r.Path); err != nil {
 			return "", err
 		}
 	}
-	s.tx.Revealed(nil)
-	s.noRows(r)
+	x.tx.Revealed(nil)
+	x.noRows(r)
 	return "LOCK TABLE", nil
 }
 
 // lockOne locks a table, or a view in each store that has one of its tables.
-func (s *session) lockOne(sql string, path []string) (last *txn.Participant, _ error) {
-	statements, err := cmp.Or(s.tx.analyzer, s.tx.View.Analyzer).Get(sql, path)
+func (x *executor) lockOne(sql string, path []string) (last *txn.Participant, _ error) {
+	statements, err := cmp.Or(x.tx.analyzer, x.tx.View.Analyzer).Get(sql, path)
 	if err != nil {
 		return nil, err
 	}
 	one := &request{Statement: statements[0], query: wire.Query{SQL: sql, Once: true}, simple: true}
-	homes, err := s.route(one.Plan, nil)
+	homes, err := x.route(one.Plan, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -50,13 +50,13 @@ func (s *session) lockOne(sql string, path []string) (last *txn.Participant, _ e
 	for _, at := range homes {
 		one.Plan = &analyze.Plan{Kind: analyze.Lock}
 		for _, rel := range all {
-			if owner, _ := s.tx.Locate(rel, true); owner == at { // route has entered its group, so this cannot fail
+			if owner, _ := x.tx.Locate(rel, true); owner == at { // route has entered its group, so this cannot fail
 				one.Locks = append(one.Locks, rel)
 			}
 		}
-		last = s.tx.Participant(at)
-		s.noteUse(last, one)
-		if _, err := s.runInside(last, one); err != nil {
+		last = x.tx.Participant(at)
+		x.noteUse(last, one)
+		if _, err := x.runInside(last, one); err != nil {
 			return nil, err
 		}
 	}

@@ -36,32 +36,32 @@ type customState struct {
 func isCustom(name string) bool { return strings.Contains(name, ".") }
 
 // define notes that the session has set a setting, which no rollback undoes.
-func (s *session) define(name string) {
-	if _, given := s.defaults.Value(name); isCustom(name) && !given {
-		s.settings = s.settings.Adding(name, pool.Defined)
+func (k *settingsKeeper) define(name string) {
+	if _, given := k.defaults.Value(name); isCustom(name) && !given {
+		k.settings = k.settings.Adding(name, pool.Defined)
 	}
-	s.custom.late = slices.DeleteFunc(s.custom.late, func(late string) bool { return late == name })
+	k.custom.late = slices.DeleteFunc(k.custom.late, func(late string) bool { return late == name })
 }
 
 // noteObscure comes before a statement that may change settings.
-func (s *session) noteObscure(p *txn.Participant, r *request) {
+func (k *settingsKeeper) noteObscure(p *txn.Participant, r *request) {
 	if l := &r.State; l.HidesSetting && (l.ObscuresSetting || len(r.Reads)+len(r.Writes) > 0) {
-		s.notes(p).settings.obscure = true
+		k.notes(p).settings.obscure = true
 	}
 }
 
 // noteCustom tells a participant's connection which custom settings the transaction may have defined there.
-func (s *session) noteCustom(p *txn.Participant) {
-	for _, name := range s.settings.Custom() {
+func (k *settingsKeeper) noteCustom(p *txn.Participant) {
+	for _, name := range k.settings.Custom() {
 		p.Conn().MayDefine(name)
 	}
-	for _, name := range s.notes(p).settings.names {
-		if s.notes(p).settings.unread && isCustom(name) {
+	for _, name := range k.notes(p).settings.names {
+		if k.notes(p).settings.unread && isCustom(name) {
 			p.Conn().MayDefine(name)
 		}
 	}
-	if s.notes(p).settings.obscure {
-		p.Conn().MayDefine(obscureMark + strconv.FormatUint(s.custom.tried, 10))
+	if k.notes(p).settings.obscure {
+		p.Conn().MayDefine(obscureMark + strconv.FormatUint(k.custom.tried, 10))
 	}
 }
 
@@ -82,9 +82,9 @@ func namedIn(c *catalog.Catalog, name string) bool {
 }
 
 // reads says whether a statement may read a custom setting.
-func (s *session) reads(r *request, name string) bool {
+func (k *settingsKeeper) reads(r *request, name string) bool {
 	l := &r.State
-	return readsUnnamed(r) || slices.Contains(l.ReadsSettings, name) || l.AsksSetting && namedIn(s.tx.View.Catalog, name)
+	return readsUnnamed(r) || slices.Contains(l.ReadsSettings, name) || l.AsksSetting && namedIn(k.tx.View.Catalog, name)
 }
 
 var settingRead = regexp.MustCompile(`(?i)current_setting|\bshow\b`)
@@ -110,7 +110,7 @@ func noteComputedNames(tree *pg.Node) (bool, error) {
 }
 
 // settingNames returns the custom settings that a statement may have changed.
-func (s *session) settingNames(r *request) []string {
+func (k *settingsKeeper) settingNames(r *request) []string {
 	texts := append([]string{r.SQL}, r.Settings...)
 	for _, param := range r.query.Params {
 		if len(param) < 128 {
@@ -120,13 +120,13 @@ func (s *session) settingNames(r *request) []string {
 	text := strings.Join(texts, " ")
 	names := customSetting.FindAllString(text, -1)
 	if r.Kind == analyze.DDL {
-		return append(names, s.tx.View.Catalog.Settings...)
+		return append(names, k.tx.View.Catalog.Settings...)
 	}
 	if !r.State.HidesSetting {
 		return names
 	}
-	s.custom.tried = s.lastSettingName.Load() + 1
-	for _, name := range s.tx.View.Catalog.Settings {
+	k.custom.tried = k.lastSettingName.Load() + 1
+	for _, name := range k.tx.View.Catalog.Settings {
 		if !strings.HasSuffix(name, ".") {
 			names = append(names, name)
 			continue
@@ -135,7 +135,7 @@ func (s *session) settingNames(r *request) []string {
 			names = append(names, name+word)
 		}
 	}
-	return append(names, s.readSettings.Keys()...)
+	return append(names, k.readSettings.Keys()...)
 }
 
 func (c *changes) note(names ...string) {
@@ -147,30 +147,30 @@ func (c *changes) note(names ...string) {
 }
 
 // refuseMissedSettings comes before a statement, and makes sure that it reads the session's custom settings and no others.
-func (s *session) refuseMissedSettings(r *request) error {
+func (k *settingsKeeper) refuseMissedSettings(r *request) error {
 	if l := &r.State; !l.AsksSetting && !l.FreeSQL && !l.ComputesRead && l.ReadsSettings == nil {
 		return nil
 	}
-	if err := cmp.Or(s.refuseUntried(r), s.refuseObscure(r)); err != nil {
+	if err := cmp.Or(k.refuseUntried(r), k.refuseObscure(r)); err != nil {
 		return err
 	}
-	for _, name := range s.custom.late {
-		if s.reads(r, name) {
-			s.doomed = sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because %s has been given a default since the login", name)
-			return s.doomed
+	for _, name := range k.custom.late {
+		if k.reads(r, name) {
+			k.doomed = sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because %s has been given a default since the login", name)
+			return k.doomed
 		}
 	}
-	return s.refuseStrays(r)
+	return k.refuseStrays(r)
 }
 
-func (s *session) refuseUntried(r *request) error {
+func (k *settingsKeeper) refuseUntried(r *request) error {
 	for _, name := range r.State.ReadsSettings {
-		number, known := s.readSettings.Get(name)
+		number, known := k.readSettings.Get(name)
 		if !known {
-			number = s.lastSettingName.Add(1)
-			s.readSettings.Add(name, number)
+			number = k.lastSettingName.Add(1)
+			k.readSettings.Add(name, number)
 		}
-		if s.custom.tried == 0 || number < s.custom.tried || s.follows(name) {
+		if k.custom.tried == 0 || number < k.custom.tried || k.follows(name) {
 			continue
 		}
 		e := sqlstate.Errorf(sqlstate.Unsupported, "a function may have set %s under a computed name, which the router did not follow", name)
@@ -182,19 +182,19 @@ func (s *session) refuseUntried(r *request) error {
 
 // refuseObscure refuses to read a computed name where a setting with an unknown name may be missing. A statement that
 // sets such names itself, as a trigger does to guard against recursion, reads its own.
-func (s *session) refuseObscure(r *request) error {
+func (k *settingsKeeper) refuseObscure(r *request) error {
 	if !readsUnnamed(r) {
 		return nil
 	}
-	if s.readsAnySetting.Store(true); r.State.HidesSetting {
+	if k.readsAnySetting.Store(true); r.State.HidesSetting {
 		return nil
 	}
-	s.lastSettingName.Add(1) // it may read a name that no connection has been asked for
-	homes, err := s.route(r.Plan, nil)
+	k.lastSettingName.Add(1) // it may read a name that no connection has been asked for
+	homes, err := k.route(r.Plan, nil)
 	elsewhere := func(p *txn.Participant) bool {
-		return s.notes(p).settings.obscure && (len(homes) > 1 || p.Store != homes[0])
+		return k.notes(p).settings.obscure && (len(homes) > 1 || p.Store != homes[0])
 	}
-	if err != nil || !s.custom.obscure && !slices.ContainsFunc(s.tx.Participants(), elsewhere) {
+	if err != nil || !k.custom.obscure && !slices.ContainsFunc(k.tx.Participants(), elsewhere) {
 		return err
 	}
 	e := sqlstate.Errorf(sqlstate.Unsupported, "a function has set a setting under a name that the router cannot tell, and this statement computes a name to read")
@@ -203,21 +203,21 @@ func (s *session) refuseObscure(r *request) error {
 }
 
 // refuseStrays covers the connections that the session was lent before anyone was known to read a setting.
-func (s *session) refuseStrays(r *request) error {
+func (k *settingsKeeper) refuseStrays(r *request) error {
 	isRead := func(name string) bool {
 		if strings.HasPrefix(name, obscureMark) {
-			return s.custom.tried == 0 && s.isRead(name)
+			return k.custom.tried == 0 && k.isRead(name)
 		}
-		return s.isRead(name) && s.reads(r, name)
+		return k.isRead(name) && k.reads(r, name)
 	}
-	for at, conn := range s.pinned {
-		if name := conn.Stray(s.settings, isRead); name != "" {
-			s.doomed = sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because another session had set %s on its connection to store %s", name, at.Name)
-			return s.doomed
+	for at, conn := range k.pinned {
+		if name := conn.Stray(k.settings, isRead); name != "" {
+			k.doomed = sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because another session had set %s on its connection to store %s", name, at.Name)
+			return k.doomed
 		}
 	}
-	for _, p := range s.tx.Participants() {
-		if p.Conn() != nil && p.Conn().Stray(s.settings, isRead) != "" {
+	for _, p := range k.tx.Participants() {
+		if p.Conn() != nil && p.Conn().Stray(k.settings, isRead) != "" {
 			e := sqlstate.Errorf(sqlstate.Retry, "the statement reads a setting that another session had set on the connection to store %s", p.Store.Name)
 			e.Hint = "Nothing was applied. Run the transaction again, and it will get another connection."
 			return e
@@ -226,7 +226,7 @@ func (s *session) refuseStrays(r *request) error {
 	return nil
 }
 
-func (s *session) follows(name string) bool {
-	return s.settings.Has(name) || isPrivateSetting(name) || name == barrierSetting || slices.Contains(s.tx.View.Catalog.Settings, name) ||
-		slices.ContainsFunc(s.tx.Participants(), func(p *txn.Participant) bool { return slices.Contains(s.notes(p).settings.names, name) })
+func (k *settingsKeeper) follows(name string) bool {
+	return k.settings.Has(name) || isPrivateSetting(name) || name == barrierSetting || slices.Contains(k.tx.View.Catalog.Settings, name) ||
+		slices.ContainsFunc(k.tx.Participants(), func(p *txn.Participant) bool { return slices.Contains(k.notes(p).settings.names, name) })
 }

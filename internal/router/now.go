@@ -37,8 +37,18 @@ const (
 	maxHabits    = 4096
 )
 
-// clock is a transaction's time.
+// clock gives each of a session's transactions one time.
 type clock struct {
+	*sessionState
+	moment
+	avoidedFirst bool         // its last transaction block had no use for the first store
+	lateFor      *store.Store // a transaction of its own has begun too late for this store's time
+
+	deferral *deferral
+}
+
+// moment is a transaction's time.
+type moment struct {
 	from  *txn.Participant // whose now() it is; nil if it is the router's
 	now   []byte           // in binary format, once it is known
 	late  bool             // its client was slow to follow BEGIN
@@ -68,66 +78,65 @@ type timeMemo struct {
 	habit     *habit
 }
 
-func (s *session) timeMemoOf(plan *analyze.Plan) *timeMemo {
+func (c *clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
 	memo, ok := plan.TimeMemo.Load().(*timeMemo)
 	if ok {
 		return memo
 	}
 	memo = &timeMemo{habit: &habit{}}
 	memo.rewritten, _ = lru.New[string, string](maxPlanVariants)
-	memo.habit.ownTime.Store(s.stores.First())
-	if s.tx.View.Analyzer.StoresTime() {
+	memo.habit.ownTime.Store(c.stores.First())
+	if c.tx.View.Analyzer.StoresTime() {
 		memo.habit.left.Store(firstGuesses)
 	}
-	if known, ok, _ := s.habits.PeekOrAdd(plan.Shape, memo.habit); ok && known.left.Load() >= memo.habit.left.Load() {
+	if known, ok, _ := c.habits.PeekOrAdd(plan.Shape, memo.habit); ok && known.left.Load() >= memo.habit.left.Load() {
 		memo.habit = known // it outlasts a schema change
 	}
-	s.habits.Add(plan.Shape, memo.habit)
+	c.habits.Add(plan.Shape, memo.habit)
 	plan.TimeMemo.Store(memo)
 	return memo
 }
 
 // shareTime makes a statement see its transaction's time.
-func (s *session) shareTime(r *request) error {
-	c := &s.tx.clock
-	if !runsQuery(r) || r.alone && r.Time.Cascades == nil && r.Kind != analyze.DDL && !s.spreadsWords(r) {
+func (c *clock) shareTime(r *request) error {
+	if !runsQuery(r) || r.alone && r.Time.Cascades == nil && r.Kind != analyze.DDL && !c.spreadsWords(r) {
 		return nil
 	}
-	if c.asked = time.Since(s.tx.Started); c.habit == nil {
-		if err := s.chooseClock(r); err != nil {
+	if c.asked = time.Since(c.tx.Started); c.habit == nil {
+		if err := c.chooseClock(r); err != nil {
 			return err
 		}
 	}
-	if err := s.spellTimeWords(r); err != nil {
+	if err := c.spellTimeWords(r); err != nil {
 		return err
 	}
 	t := r.Time
-	if !t.Any() && !s.usesTemporary(r.Plan) {
+	if !t.Any() && !c.usesTemporary(r.Plan) {
 		return nil
 	}
-	home, err := s.mainHome(r)
+	home, err := c.mainHome(r)
 	if err == nil {
-		err = s.takeOwnTime(r, home)
+		err = c.takeOwnTime(r, home)
 	}
 	if err != nil {
 		return err
 	}
 	if c.from == nil && c.now == nil {
-		c.from = s.tx.Participant(home)
+		c.from = c.tx.Participant(home)
 	}
 	c.read, c.loose = true, false
-	if r.ownTime = c.from != nil && c.from.Store == home; r.ownTime && t.Cascades == nil && r.Kind != analyze.DDL && s.runsOnlyAt(r.Plan, home) {
+	if r.ownTime = c.from != nil && c.from.Store == home; r.ownTime && t.Cascades == nil && r.Kind != analyze.DDL && c.runsOnlyAt(r.Plan, home) {
 		return nil
 	}
-	return s.giveTime(r)
+	return c.giveTime(r)
 }
 
 // spreadsWords says whether a lone statement's words for the time could be parsed in several stores.
-func (s *session) spreadsWords(r *request) bool {
+func (c *clock) spreadsWords(r *request) bool {
 	if !r.Time.Words && wordParams(&r.query) == nil {
 		return false
 	}
-	homes, _ := s.route(r.Plan, nil) // running it reports any error
+	homes, _ := c.route(r.Plan, nil) // running it reports any error
 	return len(homes) > 1
 }
 
@@ -136,23 +145,23 @@ func runsQuery(r *request) bool {
 }
 
 // chooseClock comes before a transaction's first statement.
-func (s *session) chooseClock(r *request) error {
-	tx, c := &s.tx, &s.tx.clock
-	c.habit = s.timeMemoOf(r.Plan).habit
+func (c *clock) chooseClock(r *request) error {
+	tx := &c.tx
+	c.habit = c.timeMemoOf(r.Plan).habit
 	if c.from != nil && c.from.Lost() && len(tx.log) == 0 { // see awaitFirstQuery
-		s.tx.Drop(c.from)
+		c.tx.Drop(c.from)
 	}
 	if c.from != nil {
 		c.habit.left.Add(-min(c.habit.left.Load(), 1))
 		return nil
 	}
 	// A flip could take the statement to another store, whose time it would then read.
-	moving := s.tx.View.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Peer != "" })
-	if left := c.habit.left.Load(); (moving || len(s.tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && (left > firstGuesses || left > 0 && !c.late) {
+	moving := c.tx.View.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return c.tx.View.Place(rel.Group).Peer != "" })
+	if left := c.habit.left.Load(); (moving || len(c.tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && (left > firstGuesses || left > 0 && !c.late) {
 		c.habit.left.Add(-1)
-		if at := c.habit.ownTime.Load(); at.Last().Valid() && (moving || !s.runsOnlyAt(r.Plan, at)) {
+		if at := c.habit.ownTime.Load(); at.Last().Valid() && (moving || !c.runsOnlyAt(r.Plan, at)) {
 			c.from = tx.Participant(at)
-			return s.readClock()
+			return c.readClock()
 		}
 	}
 	if c.late {
@@ -164,42 +173,42 @@ func (s *session) chooseClock(r *request) error {
 // chooseDeferredClock is chooseClock for a first statement that is rehearsed. Its transaction needs no store's time unless
 // its statements run after all. So what its kind needed before it was deferred counts for only a few guesses, once
 // there is a crowd.
-func (s *session) chooseDeferredClock(r *request) error {
+func (c *clock) chooseDeferredClock(r *request) error {
 	guess := int32(1)
-	if s.hot.door.Crowded() {
+	if c.hot.door.Crowded() {
 		guess = habitLength / firstGuesses
 	}
-	tx, c := &s.tx, &s.tx.clock
-	c.habit, c.deferring = s.timeMemoOf(r.Plan).habit, true
+	tx := &c.tx
+	c.habit, c.deferring = c.timeMemoOf(r.Plan).habit, true
 	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || c.habit.left.Load() > 0 && c.habit.left.Add(-guess) > -guess
 	if c.from != nil && (c.from.Lost() || !needs && len(tx.log) == 0) { // see awaitFirstQuery
-		s.tx.Drop(c.from)
+		c.tx.Drop(c.from)
 	}
 	if at := c.habit.ownTime.Load(); c.from == nil && needs && at.Last().Valid() {
 		c.from = tx.Participant(at)
 	}
-	return s.readClock()
+	return c.readClock()
 }
 
 // retime comes before a deferring transaction locks a hot row of the first store, whose triggers see no other time than
 // that store's. It takes that time, if nobody can tell.
-func (s *session) retime(at *store.Store) error {
-	c, p := &s.tx.clock, s.tx.Participant(at)
-	if c.habit == nil || at.Index != 0 || c.read && !c.loose || !s.tx.View.Analyzer.StoresTime() {
+func (c *clock) retime(at *store.Store) error {
+	p := c.tx.Participant(at)
+	if c.habit == nil || at.Index != 0 || c.read && !c.loose || !c.tx.View.Analyzer.StoresTime() {
 		return nil
 	}
 	if c.retimed = true; c.from == p {
 		return nil
 	}
-	if time.Since(s.tx.Started) > lateLimit && !p.Begun() {
+	if time.Since(c.tx.Started) > lateLimit && !p.Begun() {
 		c.retimed = false
 		return nil
 	}
 	c.from, c.now = p, nil
-	if err := s.readClock(); err != nil {
+	if err := c.readClock(); err != nil {
 		return err
 	}
-	for item := range s.tx.deferral.pending {
+	for item := range c.deferral.pending {
 		for n, row := range item.rows {
 			item.script.insertion.SetTime(n, row.values, c.now)
 		}
@@ -209,39 +218,40 @@ func (s *session) retime(at *store.Store) error {
 
 // awaitFirstQuery notices a client that is slow to follow BEGIN. Its transaction then starts in the first store
 // meanwhile, if it may need that store's time, or in the store for whose time the session's last try came too late.
-func (s *session) awaitFirstQuery() {
-	tx, c := &s.tx, &s.tx.clock
-	if tx.state != explicit || tx.failed || c.habit != nil || c.late || s.clientSpeaks(clockSlack) {
+func (c *clock) awaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
+	tx := &c.tx
+	if tx.state != explicit || tx.failed || c.habit != nil || c.late || clientSpeaks(clockSlack) {
 		return
 	}
 	c.late = true
-	at := cmp.Or(s.lateFor, s.stores.First())
-	if len(tx.Participants()) > 0 || s.avoidedFirst && s.lateFor == nil || !at.Last().Valid() ||
-		s.lateFor == nil && !s.tx.View.Analyzer.StoresTime() && s.clientSpeaks(lateLimit/2) {
+	at := cmp.Or(c.lateFor, c.stores.First())
+	if len(tx.Participants()) > 0 || c.avoidedFirst && c.lateFor == nil || !at.Last().Valid() ||
+		c.lateFor == nil && !c.tx.View.Analyzer.StoresTime() && clientSpeaks(lateLimit/2) {
 		return
 	}
-	p := s.tx.Participant(at)
-	if _, err := s.tx.Exec(p); err != nil {
-		s.tx.Drop(p)
+	p := c.tx.Participant(at)
+	if _, err := c.tx.Exec(p); err != nil {
+		c.tx.Drop(p)
 		return
 	}
 	c.from = p
 }
 
-func (s *session) noteUseOfFirst() {
-	if c := &s.tx.clock; c.habit != nil && c.habit.left.Load() <= 0 {
-		s.lateFor = nil
+// endClock follows a transaction, and notes whether it had a use for the first store.
+func (c *clock) endClock() {
+	if c.habit != nil && c.habit.left.Load() <= 0 {
+		c.lateFor = nil
 	}
-	if tx := &s.tx; tx.clock.deferring {
-		s.avoidedFirst = tx.clock.habit.deferring.Load() <= 0
-	} else if tx.state == explicit && tx.last != nil && tx.clock.habit != nil {
-		s.avoidedFirst = tx.last.Store.Index != 0 && tx.clock.habit.left.Load() <= 0
+	if tx := &c.tx; c.deferring {
+		c.avoidedFirst = c.habit.deferring.Load() <= 0
+	} else if tx.state == explicit && tx.last != nil && c.habit != nil {
+		c.avoidedFirst = tx.last.Store.Index != 0 && c.habit.left.Load() <= 0
 	}
+	c.moment = moment{}
 }
 
 // startClock notes a transaction's first statement, and says whether its pipeline should end with nowQuery.
-func (s *session) startClock(p *txn.Participant, r *request) bool {
-	c := &s.tx.clock
+func (c *clock) startClock(p *txn.Participant, r *request) bool {
 	if c.habit == nil || c.now != nil || c.from != nil && c.from != p {
 		return false
 	}
@@ -250,7 +260,7 @@ func (s *session) startClock(p *txn.Participant, r *request) bool {
 }
 
 // mainHome returns the store that runs a statement's functions. For a read of several it is the first, if that is one.
-func (s *session) mainHome(r *request) (*store.Store, error) {
+func (s *sessionState) mainHome(r *request) (*store.Store, error) {
 	if r.Kind == analyze.DDL {
 		return s.stores.First(), nil
 	}
@@ -266,28 +276,28 @@ func (s *session) mainHome(r *request) (*store.Store, error) {
 }
 
 // takeOwnTime makes the transaction's time that of any store in which the statement could see no other.
-func (s *session) takeOwnTime(r *request, home *store.Store) error {
-	t, first := r.Time, s.stores.First()
+func (c *clock) takeOwnTime(r *request, home *store.Store) error {
+	t, first := r.Time, c.stores.First()
 	// A temporary table's defaults are unknown, and those of a table that the transaction has changed cannot be read.
-	stored := t.Stored || t.InText && s.spellsNoDefaults(r) || r.Kind == analyze.Insert && s.usesTemporary(r.Plan)
+	stored := t.Stored || t.InText && c.spellsNoDefaults(r) || r.Kind == analyze.Insert && c.usesTemporary(r.Plan)
 	if t.Own || home == first && (stored || t.InText && r.Kind == analyze.DDL) {
-		if err := s.takeTimeOf(home); err != nil {
+		if err := c.takeTimeOf(home); err != nil {
 			return err
 		}
 	}
-	if slices.ContainsFunc(t.Cascades, func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Store == first }) {
-		s.tx.clock.read = s.tx.clock.read || t.Own
-		return s.takeTimeOf(first)
+	if slices.ContainsFunc(t.Cascades, func(rel *catalog.Relation) bool { return c.tx.View.Place(rel.Group).Store == first }) {
+		c.read = c.read || t.Own
+		return c.takeTimeOf(first)
 	}
 	return nil
 }
 
-func (s *session) spellsNoDefaults(r *request) bool {
-	return r.Kind == analyze.Insert && s.tx.ChangedSchema
+func (c *clock) spellsNoDefaults(r *request) bool {
+	return r.Kind == analyze.Insert && c.tx.ChangedSchema
 }
 
-func (s *session) takeTimeOf(at *store.Store) error {
-	c, p := &s.tx.clock, s.tx.Participant(at)
+func (c *clock) takeTimeOf(at *store.Store) error {
+	p := c.tx.Participant(at)
 	if c.read && c.from != p && c.own {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "the transaction would see one now() in store %s and another in store %s", c.from.Store.Name, at.Name)
 		e.Hint = "Dynamic SQL, DO blocks and rules read their own store's time. Pass now() to them as a value, as with EXECUTE ... USING."
@@ -299,8 +309,8 @@ func (s *session) takeTimeOf(at *store.Store) error {
 	}
 	switch {
 	case c.from == p:
-	case c.read, c.asked > lateLimit && (!p.Begun() || p.Began().Sub(s.tx.Started) > lateLimit):
-		s.lateFor = at
+	case c.read, c.asked > lateLimit && (!p.Begun() || p.Began().Sub(c.tx.Started) > lateLimit):
+		c.lateFor = at
 		e := sqlstate.Errorf(sqlstate.Retry, "the transaction needs the now() of store %s, and began without it", at.Name)
 		e.Hint = "Nothing was applied. Run the transaction again, and it will take its time from that store."
 		return e
@@ -311,7 +321,7 @@ func (s *session) takeTimeOf(at *store.Store) error {
 	return nil
 }
 
-func (s *session) runsOnlyAt(plan *analyze.Plan, at *store.Store) bool {
+func (s *sessionState) runsOnlyAt(plan *analyze.Plan, at *store.Store) bool {
 	elsewhere := func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Store != at }
 	return !slices.ContainsFunc(plan.Reads, elsewhere) && !slices.ContainsFunc(plan.Writes, elsewhere)
 }
@@ -324,20 +334,19 @@ func binaryTime(t time.Time) []byte {
 
 var nowQuery = wire.Query{SQL: `SELECT pg_catalog.now()`, ResultFormats: []int16{pgtype.BinaryFormatCode}}
 
-func (s *session) readClock() error {
-	c := &s.tx.clock
+func (c *clock) readClock() error {
 	switch from := c.from; {
 	case c.now != nil:
 	case from == nil:
-		c.now = binaryTime(s.tx.Started)
+		c.now = binaryTime(c.tx.Started)
 	default:
 		if from.Begun() {
 			c.habit.askedFor.Store(true)
 		}
-		if err := s.tx.BeforeSnapshot(from); err != nil {
+		if err := c.tx.BeforeSnapshot(from); err != nil {
 			return err
 		}
-		results, err := s.tx.Exec(from, nowQuery)
+		results, err := c.tx.Exec(from, nowQuery)
 		if err != nil {
 			return err
 		}

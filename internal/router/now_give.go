@@ -15,43 +15,43 @@ import (
 )
 
 // giveTime brings the transaction's time to a statement that runs in another store than the time is from.
-func (s *session) giveTime(r *request) error {
-	c, t := &s.tx.clock, r.Time
+func (c *clock) giveTime(r *request) error {
+	t := r.Time
 	if !t.Any() {
 		return nil
 	}
-	if err := s.readClock(); err != nil {
+	if err := c.readClock(); err != nil {
 		return err
 	}
-	if t.Stored || t.Cascades != nil || s.tx.ChangedSchema || r.Kind == analyze.DDL {
+	if t.Stored || t.Cascades != nil || c.tx.ChangedSchema || r.Kind == analyze.DDL {
 		c.told = true
-		for _, p := range s.tx.Participants() { // a rollback to a savepoint, or RESET ALL, may have taken it away
-			s.notes(p).toldTime = false
+		for _, p := range c.tx.Participants() { // a rollback to a savepoint, or RESET ALL, may have taken it away
+			c.notes(p).toldTime = false
 		}
 	}
 	switch {
 	case !t.InText || r.Kind == analyze.DDL:
 		return nil
 	case r.Kind < analyze.Select || r.Kind > analyze.Merge || hasRuleRows(r):
-		return s.writeTimeIn(r)
+		return c.writeTimeIn(r)
 	}
-	return s.passTime(r)
+	return c.passTime(r)
 }
 
 // passTime rewrites a statement to take the time as one more parameter.
-func (s *session) passTime(r *request) error {
+func (c *clock) passTime(r *request) error {
 	q, ok := parameterized(r)
 	if !ok {
 		return nil
 	}
-	memo := s.timeMemoOf(r.Plan)
+	memo := c.timeMemoOf(r.Plan)
 	sql, known := memo.rewritten.Get(q.SQL)
 	if !known {
 		var err error
-		if sql, err = s.timedSQL(r, q.SQL, txtime.Parameter(len(q.Params)+1)); err != nil {
+		if sql, err = c.timedSQL(r, q.SQL, txtime.Parameter(len(q.Params)+1)); err != nil {
 			return err
 		}
-		if !s.tx.ChangedSchema {
+		if !c.tx.ChangedSchema {
 			memo.rewritten.Add(q.SQL, sql)
 		}
 	}
@@ -59,33 +59,33 @@ func (s *session) passTime(r *request) error {
 		return nil
 	}
 	q = q.Extensible(1)
-	q.Append(s.tx.clock.now, pgtype.TimestamptzOID, pgtype.BinaryFormatCode)
+	q.Append(c.now, pgtype.TimestamptzOID, pgtype.BinaryFormatCode)
 	q.SQL, q.Once, r.ownTime = sql, false, false
-	return s.rewrite(r, q)
+	return c.rewrite(r, q)
 }
 
 // writeTimeIn is passTime for statements that may take no parameter.
-func (s *session) writeTimeIn(r *request) (err error) {
+func (c *clock) writeTimeIn(r *request) (err error) {
 	q := r.query
-	moment := time.UnixMicro(int64(binary.BigEndian.Uint64(s.tx.clock.now)) + postgresEpoch)
-	if q.SQL, err = s.timedSQL(r, q.SQL, txtime.Constant(moment)); q.SQL == "" {
+	moment := time.UnixMicro(int64(binary.BigEndian.Uint64(c.now)) + postgresEpoch)
+	if q.SQL, err = c.timedSQL(r, q.SQL, txtime.Constant(moment)); q.SQL == "" {
 		return err
 	}
 	q.Once = true
-	return s.rewrite(r, q)
+	return c.rewrite(r, q)
 }
 
-func (s *session) timedSQL(r *request, sql, now string) (string, error) {
-	if s.tx.ChangedSchema {
+func (c *clock) timedSQL(r *request, sql, now string) (string, error) {
+	if c.tx.ChangedSchema {
 		return txtime.Rewrite(sql, now)
 	}
-	ctx, cancel := context.WithTimeout(s.tx.Context(), store.HoldLimit)
+	ctx, cancel := context.WithTimeout(c.tx.Context(), store.HoldLimit)
 	defer cancel()
-	db, err := s.tracker.AnyStore().Pool(ctx)
+	db, err := c.tracker.AnyStore().Pool(ctx)
 	if err != nil {
 		return "", err
 	}
-	return txtime.RewriteWithDefaults(ctx, sql, now, r.Path, s.tx.View.Catalog, db)
+	return txtime.RewriteWithDefaults(ctx, sql, now, r.Path, c.tx.View.Catalog, db)
 }
 
 // ddlElsewhere returns DDL as the stores other than the first run it.
@@ -102,19 +102,19 @@ func ddlElsewhere(r *request) (wire.Query, error) {
 }
 
 // queueTime goes ahead of a participant's statements.
-func (s *session) queueTime(p *txn.Participant) {
-	if c := &s.tx.clock; c.told && !s.notes(p).toldTime && c.from != p {
-		s.notes(p).toldTime = true
-		p.Conn().QueueSilent(s.setTime())
+func (c *clock) queueTime(p *txn.Participant) {
+	if c.told && !c.notes(p).toldTime && c.from != p {
+		c.notes(p).toldTime = true
+		p.Conn().QueueSilent(c.setTime())
 	}
 }
 
-func (s *session) setTime() *wire.Query {
-	now := s.tx.clock.now
+func (c *clock) setTime() *wire.Query {
+	now := c.now
 	if now == nil {
-		now = binaryTime(s.tx.Started)
+		now = binaryTime(c.tx.Started)
 	}
 	return &wire.Query{
-		SQL: `SELECT cleave.set_time($1, $2)`, Params: [][]byte{[]byte(s.token), now}, ParamFormats: []int16{0, pgtype.BinaryFormatCode},
+		SQL: `SELECT cleave.set_time($1, $2)`, Params: [][]byte{[]byte(c.token), now}, ParamFormats: []int16{0, pgtype.BinaryFormatCode},
 	}
 }

@@ -14,7 +14,7 @@ import (
 )
 
 // translateOIDs makes a statement that runs outside the first store speak of that store's numbers, or refuses it.
-func (s *session) translateOIDs(r *request) error {
+func (x *executor) translateOIDs(r *request) error {
 	l := &r.State
 	translates := (l.OIDs || l.TableOID || l.ReadsCatalog) && len(r.Reads)+len(r.Writes)+len(r.Locks) > 0
 	if !translates && l.FirstOnly == "" && !l.NamesDatabase || !runsQuery(r) || r.Kind == analyze.DDL {
@@ -22,33 +22,33 @@ func (s *session) translateOIDs(r *request) error {
 	}
 	if l.FirstOnly != "" || l.TableOID || l.OIDs && !l.ReadsCatalog {
 		for _, rel := range r.Reads { // what follows is true only until a flip, which must therefore wait
-			if _, err := s.tx.Locate(rel, true); err != nil {
+			if _, err := x.tx.Locate(rel, true); err != nil {
 				return err
 			}
 		}
 	}
-	homes, err := s.route(r.Plan, nil)
+	homes, err := x.route(r.Plan, nil)
 	if err == nil {
-		err = s.keepToFirstStore(r, homes)
+		err = x.keepToFirstStore(r, homes)
 	}
 	if err == nil && l.UsesOwnID() {
-		err = s.shareID(r, homes)
+		err = x.shareID(r, homes)
 	}
 	if err != nil || !translates || len(homes) > 1 && runsInFirst(r.Plan) && !l.TableOID {
 		return err
 	}
-	home, err := s.mainHome(r)
+	home, err := x.mainHome(r)
 	if err != nil || home.Index == 0 {
 		return err
 	}
-	m, err := s.oids.Get(s.tx.Context(), home, s.tx.SchemaStamp())
+	m, err := x.oids.Get(x.tx.Context(), home, x.tx.SchemaStamp())
 	if err != nil {
 		return err
 	}
 	if l.ReadsCatalog {
 		return refuseCatalogOIDs(r)
 	}
-	return s.rewriteTree(r, func(tree *pg.Node) (bool, error) {
+	return x.rewriteTree(r, func(tree *pg.Node) (bool, error) {
 		if err := m.Parameters(tree, &r.query); err != nil {
 			return false, err
 		}
@@ -82,14 +82,14 @@ func refuseCatalogOIDs(r *request) error {
 }
 
 // keepToFirstStore refuses a statement that uses what only the first store has, beside another store's tables.
-func (s *session) keepToFirstStore(r *request, homes []*store.Store) error {
-	for _, p := range s.tx.Participants() {
+func (x *executor) keepToFirstStore(r *request, homes []*store.Store) error {
+	for _, p := range x.tx.Participants() {
 		if r.State.AsksIfWrote && p.Writer {
 			homes = append(homes, p.Store)
 		}
 	}
 	for _, at := range homes {
-		if what := r.State.Unlike(at.Database() == s.stores.First().Database()); what != "" && at.Index != 0 {
+		if what := r.State.Unlike(at.Database() == x.stores.First().Database()); what != "" && at.Index != 0 {
 			e := sqlstate.Errorf(sqlstate.Unsupported, "%s would be that of store %s, and clients know only the first store's", what, at.Name)
 			e.Hint = "Get it in a statement of its own and pass it as a value. For an object, use its name."
 			return e
@@ -99,7 +99,7 @@ func (s *session) keepToFirstStore(r *request, homes []*store.Store) error {
 }
 
 // shareID gives a statement's stores the id that its transaction has in the first, which thereby takes part in the commit.
-func (s *session) shareID(r *request, homes []*store.Store) error {
+func (x *executor) shareID(r *request, homes []*store.Store) error {
 	if len(homes) == 1 && homes[0].Index == 0 {
 		return nil
 	}
@@ -108,19 +108,19 @@ func (s *session) shareID(r *request, homes []*store.Store) error {
 	}
 	const tell = `SELECT cleave.set_transaction_id($1, $2)`
 	r.alone = false
-	if !slices.ContainsFunc(s.tx.log, func(l logged) bool { return l.query.SQL == tell }) {
-		first := s.tx.Participant(s.stores.First())
-		if err := s.tx.BeforeSnapshot(first); err != nil {
+	if !slices.ContainsFunc(x.tx.log, func(l logged) bool { return l.query.SQL == tell }) {
+		first := x.tx.Participant(x.stores.First())
+		if err := x.tx.BeforeSnapshot(first); err != nil {
 			return err
 		}
-		id, err := s.tx.Exec(first, wire.Query{SQL: `SELECT pg_catalog.pg_current_xact_id()`})
+		id, err := x.tx.Exec(first, wire.Query{SQL: `SELECT pg_catalog.pg_current_xact_id()`})
 		if err != nil {
 			return err
 		}
 		first.Writer = true
-		s.tx.record(logged{query: wire.Text(tell, s.token, string(id[0].Rows[0][0]))}, first)
+		x.tx.record(logged{query: wire.Text(tell, x.token, string(id[0].Rows[0][0]))}, first)
 	}
-	return s.rewriteTree(r, func(tree *pg.Node) (changed bool, _ error) {
+	return x.rewriteTree(r, func(tree *pg.Node) (changed bool, _ error) {
 		for _, call := range analyze.Find[*pg.FuncCall](tree) {
 			if schema, name := analyze.SplitName(call.Funcname); analyze.IsOwnID(name) && (schema == "" || schema == "pg_catalog") {
 				call.Funcname, changed = []*pg.Node{pg.MakeStrNode("cleave"), pg.MakeStrNode(name)}, true

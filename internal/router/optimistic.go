@@ -27,7 +27,7 @@ func (a *across) Loosen() { a.loose = a.mayLoosen }
 func (a *across) Barrier(tables []*catalog.Relation) (wait func(context.Context) error) {
 	tickets := make([]barrier.Ticket, len(tables))
 	for i, rel := range tables {
-		tickets[i] = a.s.tx.BarrierAt(a.participants[a.owner(rel)].Store, []string{rel.Qualified})
+		tickets[i] = a.x.tx.BarrierAt(a.participants[a.owner(rel)].Store, []string{rel.Qualified})
 	}
 	return func(ctx context.Context) error {
 		for _, t := range tickets {
@@ -65,7 +65,7 @@ func (a *across) Nearest() int {
 
 // Overlap leaves out a statement that is a whole transaction and has begun one, as it could not be run again after an error.
 func (a *across) Overlap(proof join.Proof) bool {
-	if !a.mayOverlap || a.mayLoosen && (!a.loose || len(a.s.tx.Begun()) > 0) {
+	if !a.mayOverlap || a.mayLoosen && (!a.loose || len(a.x.tx.Begun()) > 0) {
 		return false
 	}
 	a.proof = &proof
@@ -74,7 +74,7 @@ func (a *across) Overlap(proof join.Proof) bool {
 
 // besideProof evaluates the statement while the proof runs, and lets the client have the answer only if that holds.
 func (a *across) besideProof(home *txn.Participant, r *request, evaluate func() (string, error)) (string, error) {
-	s, proof, proved := a.s, a.proof, make(chan error, 1)
+	x, proof, proved := a.x, a.proof, make(chan error, 1)
 	defer func() { a.proof = nil }()
 	go func() { proved <- proof.Beside() }()
 	verdict := sync.OnceValue(func() error {
@@ -87,23 +87,23 @@ func (a *across) besideProof(home *txn.Participant, r *request, evaluate func() 
 		if !proof.Held() {
 			return errDisproved
 		}
-		return a.Confirm(s.tx.Context())
+		return a.Confirm(x.tx.Context())
 	})
-	start := s.out.Mark()
-	r.probe, s.out.Stands = proof.Ahead, func() bool {
+	start := x.out.Mark()
+	r.probe, x.out.Stands = proof.Ahead, func() bool {
 		if proof.Ahead != nil {
 			return false // its result comes with the pipeline's end
 		}
 		if verdict() != nil {
-			s.out.Retract(start)
+			x.out.Retract(start)
 		}
 		return verdict() == nil
 	}
 	tag, err := evaluate()
-	if s.out.Stands = nil; verdict() == nil {
+	if x.out.Stands = nil; verdict() == nil {
 		return tag, err
 	}
-	s.out.Retract(start)
+	x.out.Retract(start)
 	if err != nil && home.Begun() && errors.Is(verdict(), errDisproved) {
 		return "", errSpoilt
 	}

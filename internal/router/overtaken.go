@@ -24,13 +24,13 @@ var (
 // bookmarks are the participants that have a savepoint just before a read. They are nil if it cannot be repeated that way.
 type bookmarks []*txn.Participant
 
-func (s *session) bookmarkRead(r *request, homes []*store.Store) (b bookmarks) {
-	if !s.onlyAnswers(r) || r.MayWrite || r.ownTime || len(r.Locks)+len(r.Sequences) > 0 || !slices.ContainsFunc(r.Reads, s.tx.MayBeOvertaken) ||
-		slices.ContainsFunc(homes, func(at *store.Store) bool { return s.pinned[at] != nil && !s.tx.BegunAt(at) }) {
+func (x *executor) bookmarkRead(r *request, homes []*store.Store) (b bookmarks) {
+	if !x.onlyAnswers(r) || r.MayWrite || r.ownTime || len(r.Locks)+len(r.Sequences) > 0 || !slices.ContainsFunc(r.Reads, x.tx.MayBeOvertaken) ||
+		slices.ContainsFunc(homes, func(at *store.Store) bool { return x.pinned[at] != nil && !x.tx.BegunAt(at) }) {
 		return nil
 	}
 	for _, at := range homes {
-		b = b.add(s.tx.Participant(at))
+		b = b.add(x.tx.Participant(at))
 	}
 	return b
 }
@@ -50,24 +50,24 @@ func (b bookmarks) release() {
 }
 
 // takeBack undoes a read that a store has refused, and says whether it could.
-func (s *session) takeBack(b bookmarks, refusal error) bool {
+func (x *executor) takeBack(b bookmarks, refusal error) bool {
 	if b == nil || sqlstate.Of(refusal) != sqlstate.StaleEpoch {
 		return false
 	}
 	for _, p := range b {
-		if _, err := s.tx.Exec(p, backToBookmark, releaseBookmark); err != nil {
+		if _, err := x.tx.Exec(p, backToBookmark, releaseBookmark); err != nil {
 			return false
 		}
-		s.notes(p).toldTime = false
+		x.notes(p).toldTime = false
 	}
 	return true
 }
 
 // dropUnmarked gives up the participants that a failed statement has begun.
-func (s *session) dropUnmarked(homes []*store.Store, b bookmarks) {
+func (x *executor) dropUnmarked(homes []*store.Store, b bookmarks) {
 	for _, at := range homes {
-		if p := s.tx.Participant(at); !slices.Contains(b, p) {
-			s.tx.Drop(p)
+		if p := x.tx.Participant(at); !slices.Contains(b, p) {
+			x.tx.Drop(p)
 		}
 	}
 }
@@ -76,7 +76,7 @@ func (s *session) dropUnmarked(homes []*store.Store, b bookmarks) {
 func (k keyTx) readForKey(p *txn.Participant, table *catalog.Relation, queries []wire.Query) ([]wire.Result, error) {
 	for start := time.Now(); k.tx.MayBeOvertaken(table); {
 		homes := []*store.Store{p.Store}
-		planned, untouched, b := k.tx.View, k.untouched(homes), bookmarks(nil).add(p)
+		planned, untouched, b := k.tx.View, k.executor.untouched(homes), bookmarks(nil).add(p)
 		results, err := k.tx.Exec(p, queries...)
 		if err == nil {
 			b.release()
@@ -84,10 +84,10 @@ func (k keyTx) readForKey(p *txn.Participant, table *catalog.Relation, queries [
 		if sqlstate.Of(err) != sqlstate.StaleEpoch {
 			return results, err
 		}
-		if passing, _ := k.tx.Diagnose(err, homes, planned); !passing || !untouched && !k.takeBack(b, err) || !k.tx.PauseSince(start) {
+		if passing, _ := k.tx.Diagnose(err, homes, planned); !passing || !untouched && !k.executor.takeBack(b, err) || !k.tx.PauseSince(start) {
 			return nil, err
 		}
-		k.dropUnmarked(homes, b)
+		k.executor.dropUnmarked(homes, b)
 		at, err := k.tx.Locate(table, false)
 		if err != nil {
 			return nil, err

@@ -25,7 +25,7 @@ type connectionNotes struct {
 	readBack      bool   // the session has that connection's lastval
 }
 
-func (s *session) notes(p *txn.Participant) *notes { return &s.tx.notes[p.Store.Index] }
+func (s *sessionState) notes(p *txn.Participant) *notes { return &s.tx.notes[p.Store.Index] }
 
 // borrower is a session as a txn.Session.
 type borrower struct{ s *session }
@@ -55,19 +55,19 @@ func (b borrower) CatchUp(p *txn.Participant) {
 
 func (b borrower) Opened(p *txn.Participant) {
 	s := b.s
-	if s.queueTime(p); s.tx.ChangedSettings {
+	if s.clock.queueTime(p); s.tx.ChangedSettings {
 		p.Conn().Scope, p.Conn().Encoding = s.env.scope, s.env.encoding
 	}
 }
 
 func (b borrower) Answered(conn *pool.Conn)       { b.s.keepAwake(conn) }
-func (b borrower) Executed(results []wire.Result) { b.s.noteKeys(results) }
+func (b borrower) Executed(results []wire.Result) { b.s.keys.noteKeys(results) }
 func (b borrower) Moving(place view.Place)        { b.s.readyForFlip(place) }
-func (b borrower) Settle(p *txn.Participant)      { b.s.settle(p) }
+func (b borrower) Settle(p *txn.Participant)      { b.s.keeper.settle(p) }
 
 func (b borrower) Dropped(p *txn.Participant) {
 	b.s.notes(p).connectionNotes = connectionNotes{}
-	if c := &b.s.tx.clock; c.from == p {
+	if c := b.s.clock; c.from == p {
 		c.from, c.own = nil, false
 	}
 }

@@ -28,7 +28,7 @@ type pinState struct {
 }
 
 // pin keeps the participant's connection while it holds something of the session.
-func (s *session) pin(p *txn.Participant) {
+func (s *sessionState) pin(p *txn.Participant) {
 	if s.pinned == nil {
 		s.pinned = map[*store.Store]*pool.Conn{}
 	}
@@ -36,7 +36,7 @@ func (s *session) pin(p *txn.Participant) {
 	s.pinned[p.Store], s.pins.changed = p.Conn(), true
 }
 
-func (s *session) unpinAll() {
+func (s *sessionState) unpinAll() {
 	for _, conn := range s.pinned {
 		s.tx.GiveBack(conn)
 	}
@@ -45,7 +45,7 @@ func (s *session) unpinAll() {
 
 // checkPinned ends a session whose temporary tables, locks or cursors went with a connection, as a crash of one
 // PostgreSQL would.
-func (s *session) checkPinned() error {
+func (s *sessionState) checkPinned() error {
 	for at, conn := range s.pinned {
 		if s.doomed == nil && (conn.Lost() != nil || conn.Primary.Context().Err() != nil) {
 			return errSessionLost(at)
@@ -55,21 +55,21 @@ func (s *session) checkPinned() error {
 }
 
 // pinFor pins the participant's connection if the statement leaves something of the session there.
-func (s *session) pinFor(p *txn.Participant, r *request) {
+func (x *executor) pinFor(p *txn.Participant, r *request) {
 	asksPID := r.BackendPID && len(r.Reads)+len(r.Writes)+len(r.Locks) == 0 && !r.SystemCatalog
-	s.pins.toldPID = s.pins.toldPID || asksPID
+	x.pins.toldPID = x.pins.toldPID || asksPID
 	if r.State.Seeds {
-		s.noteSeed(p, r)
+		x.noteSeed(p, r)
 	}
 	if r.SessionState || r.Kind == analyze.DDL && !r.NoTransaction { // which event triggers and defaults may be behind
-		s.riskSettings(p, r)
+		x.keeper.riskSettings(p, r)
 	}
-	s.queueUnseen(p, r)
-	s.queueGuardWait(p, r)
-	s.unseenCursors = s.unseenCursors || r.Opaque || r.State.Cursors
-	s.pins.locked, s.pins.forGood = s.pins.locked || r.SessionLock, s.pins.forGood || r.State.Stays
+	x.queueUnseen(p, r)
+	x.queueGuardWait(p, r)
+	x.unseenCursors = x.unseenCursors || r.Opaque || r.State.Cursors
+	x.pins.locked, x.pins.forGood = x.pins.locked || r.SessionLock, x.pins.forGood || r.State.Stays
 	if r.Temp || r.SessionLock || r.Hold || asksPID || r.State.Stays {
-		s.pin(p)
+		x.pin(p)
 	}
 }
 
@@ -79,7 +79,7 @@ var (
 )
 
 // noteTemporary learns the names of the temporary relations that a statement has made.
-func (s *session) noteTemporary(r *request) error {
+func (s *sessionState) noteTemporary(r *request) error {
 	first := s.stores.First()
 	if r.Advisory && r.ranAt != nil && r.ranAt.Conn() != nil {
 		r.ranAt.Conn().PastGuards = true
@@ -99,7 +99,7 @@ func (s *session) noteTemporary(r *request) error {
 }
 
 // reviewPins gives back, between transactions, the connections that no longer hold anything of the session.
-func (s *session) reviewPins() {
+func (s *sessionState) reviewPins() {
 	if !s.pins.changed || s.tx.state != noTransaction {
 		return
 	}
@@ -123,7 +123,7 @@ func (s *session) reviewPins() {
 	}
 }
 
-func (s *session) unpin(conn *pool.Conn, clean bool) {
+func (s *sessionState) unpin(conn *pool.Conn, clean bool) {
 	if clean {
 		conn.Unpin()
 	}
@@ -131,12 +131,12 @@ func (s *session) unpin(conn *pool.Conn, clean bool) {
 }
 
 // usesTemporary says whether a statement names one of the session's temporary relations.
-func (s *session) usesTemporary(plan *analyze.Plan) bool {
+func (s *sessionState) usesTemporary(plan *analyze.Plan) bool {
 	return slices.ContainsFunc(plan.Missing, func(name string) bool { return slices.Contains(s.pins.temporary, name) })
 }
 
 // refuseShadows refuses a statement that may mean a temporary relation where the router sees a permanent one.
-func (s *session) refuseShadows(r *request) error {
+func (s *sessionState) refuseShadows(r *request) error {
 	if len(s.tx.View.Seeded) < 2 {
 		return nil
 	}

@@ -111,17 +111,17 @@ func (s *session) mayFollow(st *statement) bool {
 }
 
 // runConvoy sends the client the answers of r and of its followers, tags included.
-func (s *session) runConvoy(p *txn.Participant, r *request, c *convoy) (_ string, err error) {
-	if err := s.tx.AwaitBarrier(p, r.Plan); err != nil {
+func (x *executor) runConvoy(p *txn.Participant, r *request, c *convoy) (_ string, err error) {
+	if err := x.tx.AwaitBarrier(p, r.Plan); err != nil {
 		return "", err
 	}
-	s.relay.convoy, r.portal.Tagged = c, true
-	if tx := &s.tx; c.closed && tx.state == implicit && !p.Begun() && len(tx.Participants()) == 1 && len(tx.log) == 0 {
-		_, err = s.runAlone(p, r)
+	x.relay.convoy, r.portal.Tagged = c, true
+	if tx := &x.tx; c.closed && tx.state == implicit && !p.Begun() && len(tx.Participants()) == 1 && len(tx.log) == 0 {
+		_, err = x.runAlone(p, r)
 	} else {
-		_, err = s.runInside(p, r)
+		_, err = x.runInside(p, r)
 	}
-	s.relay.convoy, r.portal.Tagged = nil, false
+	x.relay.convoy, r.portal.Tagged = nil, false
 	r.convoy = c
 	switch {
 	case err == nil:

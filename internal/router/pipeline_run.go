@@ -35,7 +35,7 @@ func (s *session) runWrites(r *request) (tag string, done bool, err error) {
 	}
 	s.tx.Queried = true
 	w.markParents()
-	planned, keys := s.tx.View, s.enforcer().Pipeline()
+	planned, keys := s.tx.View, s.keys.enforcer().Pipeline()
 	end := len(w.steps) // of those that have succeeded
 	var failed []*store.Store
 	for i, l := range w.legs {
@@ -56,10 +56,10 @@ func (s *session) runWrites(r *request) (tag string, done bool, err error) {
 	if at, orphan := keys.Check(s.tx.Context(), min(end+1, len(w.steps)), failed); orphan != nil {
 		end, err = at, orphan
 	}
-	if err = s.afterKeyChecks(err); err != nil {
+	if err = s.keys.afterKeyChecks(err); err != nil {
 		return w.answer(end, err)
 	}
-	if err := s.afterStatement(r); err != nil {
+	if err := s.executor.afterStatement(r); err != nil {
 		return w.answer(0, err)
 	}
 	return w.answer(end, nil)
@@ -67,7 +67,7 @@ func (s *session) runWrites(r *request) (tag string, done bool, err error) {
 
 func (w *writes) markParents() {
 	for _, l := range w.legs {
-		l.untouched = w.s.untouched([]*store.Store{l.Store})
+		l.untouched = w.s.executor.untouched([]*store.Store{l.Store})
 		for _, table := range l.whole.Writes {
 			for _, key := range table.ForeignKeys {
 				if other := w.legOf(w.s.tx.View.Place(key.Parent.Group).Store); key.StandIn && other != nil {
@@ -86,7 +86,7 @@ func (w *writes) undo(legs []*leg) bool {
 	for _, l := range legs {
 		w.s.tx.Drop(l.Participant)
 	}
-	w.s.enforcer().Abandon()
+	w.s.keys.enforcer().Abandon()
 	return true
 }
 
@@ -106,7 +106,7 @@ func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 		return end, nil
 	}
 	sink := &recorder{s: s, keys: keys, steps: steps}
-	_, err := s.watching(p, whole, func() (string, error) {
+	_, err := s.executor.watching(p, whole, func() (string, error) {
 		if err := s.tx.AwaitBarrier(p, whole.Plan); err != nil {
 			return "", err
 		}
@@ -121,10 +121,10 @@ func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 			return "", err
 		}
 		if whole.readsTime {
-			s.tx.clock.now = results[len(steps)].Rows[0][0]
+			s.clock.now = results[len(steps)].Rows[0][0]
 		}
 		if whole.readsDrawn {
-			s.keepDrawn(results[len(results)-1])
+			s.sequences.keepDrawn(results[len(results)-1])
 		}
 		return "", nil
 	})
@@ -136,9 +136,9 @@ func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 
 func (w *writes) queue(l *leg, steps []*step) {
 	s, p, whole := w.s, l.Participant, &l.whole
-	s.queueAhead(p, whole)
+	s.executor.queueAhead(p, whole)
 	if l.reorder && draws(whole.Plan) {
-		s.tx.draws[len(s.tx.draws)-1].doubtful = true
+		s.sequences.draws[len(s.sequences.draws)-1].doubtful = true
 	}
 	if l.parents {
 		s.notes(p).ranAhead++
@@ -149,10 +149,10 @@ func (w *writes) queue(l *leg, steps []*step) {
 		st.ranAt = p
 		p.Conn().QueueRelay(&st.query, wire.Portal{Describe: st.portal.Describe, Tagged: true})
 	}
-	if whole.readsTime = s.startClock(p, whole); whole.readsTime {
+	if whole.readsTime = s.clock.startClock(p, whole); whole.readsTime {
 		p.Conn().Queue(&nowQuery)
 	}
-	if whole.readsDrawn = s.readsBackAtOnce(whole); whole.readsDrawn {
+	if whole.readsDrawn = s.sequences.readsBackAtOnce(whole); whole.readsDrawn {
 		p.Conn().Queue(new(drawnQuery(whole.Plan)))
 	}
 	if l.parents {
@@ -181,10 +181,10 @@ func (w *writes) answer(end int, err error) (string, bool, error) {
 		s.recordStatement(first)
 	}
 	s.attempt.plan, first.rewritten = w.steps[end].Plan, w.steps[end].rewritten
-	s.missPending()
+	s.sequences.missPending()
 	for _, l := range w.legs { // it may have drawn for later steps
 		if draws(l.whole.Plan) {
-			s.miss(l.whole.Plan)
+			s.sequences.miss(l.whole.Plan)
 		}
 	}
 	return "", true, err

@@ -87,7 +87,7 @@ func removesParents(change analyze.Change) bool {
 func (s *session) writesFor(r *request) *writes {
 	tx := &s.tx
 	if r.next != 'B' && r.next != 'P' || !isPlainWrite(r.Plan) || r.portal.MaxRows > 0 && !returnsNothing(r.Plan) || tx.KeepsSnapshot() ||
-		tx.ChangedSchema || tx.deferral.any() || len(s.pinned) > 0 || s.env.timeouts.statement > 0 || tx.keys.enforcer != nil && tx.keys.enforcer.Pending() {
+		tx.ChangedSchema || s.deferral.any() || len(s.pinned) > 0 || s.env.timeouts.statement > 0 || s.keys.active != nil && s.keys.active.Pending() {
 		return nil
 	}
 	w := &writes{convoy: convoy{s: s}}
@@ -137,7 +137,7 @@ func (w *writes) lead(r *request) bool {
 		return false
 	}
 	w.add(r, at)
-	w.s.startClock(w.legs[0].Participant, r)
+	w.s.clock.startClock(w.legs[0].Participant, r)
 	return true
 }
 
@@ -148,7 +148,7 @@ func (w *writes) follow(f *follower) bool {
 		return false
 	}
 	at := w.storeFor(r)
-	if at == nil || !w.admits(r.Writes[0], at) || s.studyHotUse(r) || s.adapt(r) != nil { // by itself it will meet the same error
+	if at == nil || !w.admits(r.Writes[0], at) || s.deferral.studyHotUse(r) || s.adapt(r) != nil { // by itself it will meet the same error
 		return false
 	}
 	w.add(r, at)
@@ -178,7 +178,7 @@ func (w *writes) admits(table *catalog.Relation, at *store.Store) bool {
 	if len(w.legs) == 1 && w.legs[0].Store == at {
 		return true
 	}
-	if w.legs[len(w.legs)-1].Store != at && w.legOf(at) != nil && w.s.asksForSequences() || w.s.notes(w.s.tx.Participant(at)).ranAhead >= maxSavepoints {
+	if w.legs[len(w.legs)-1].Store != at && w.legOf(at) != nil && w.s.sequences.asksForSequences() || w.s.notes(w.s.tx.Participant(at)).ranAhead >= maxSavepoints {
 		return false
 	}
 	inexact := func(child, parent *catalog.Relation) bool {

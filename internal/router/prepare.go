@@ -117,12 +117,12 @@ func (s *session) evaluateArguments(r *request, st *statement, arguments []*pg.N
 		}
 		columns = append(columns, "("+text+")::"+st.types[i])
 	}
-	return s.evaluate(r, "SELECT "+strings.Join(columns, ", "))
+	return s.executor.evaluate(r, "SELECT "+strings.Join(columns, ", "))
 }
 
 // evaluate runs a query of one row, made from pieces of the request, and returns that row as text.
-func (s *session) evaluate(r *request, sql string) ([][]byte, error) {
-	found, err := s.analyze(sql)
+func (x *executor) evaluate(r *request, sql string) ([][]byte, error) {
+	found, err := x.analyze(sql)
 	if err != nil {
 		return nil, err
 	}
@@ -131,23 +131,23 @@ func (s *session) evaluate(r *request, sql string) ([][]byte, error) {
 	if piece.Params == 0 {
 		piece.query.ParamOIDs, piece.query.ParamFormats, piece.query.Params = nil, nil, nil
 	}
-	homes, err := s.route(piece.Plan, nil)
+	homes, err := x.route(piece.Plan, nil)
 	if err != nil {
 		return nil, err
 	}
 	if len(homes) > 1 || piece.MayWrite || len(piece.Reads) > 0 || piece.LastValue || piece.SessionState || piece.Advisory {
 		return nil, sqlstate.Errorf(sqlstate.Unsupported, "a router cannot evaluate this argument; select its value first")
 	}
-	if err := s.tx.Isolate(piece.Plan, piece.alone, homes); err != nil {
+	if err := x.tx.Isolate(piece.Plan, piece.alone, homes); err != nil {
 		return nil, err
 	}
-	p := s.tx.Participant(homes[0])
-	s.noteUse(p, piece)
+	p := x.tx.Participant(homes[0])
+	x.noteUse(p, piece)
 	if draws(piece.Plan) {
-		s.missPending()
-		s.miss(piece.Plan)
+		x.sequences.missPending()
+		x.sequences.miss(piece.Plan)
 	}
-	results, err := s.tx.Exec(p, piece.query)
+	results, err := x.tx.Exec(p, piece.query)
 	if err != nil {
 		return nil, err
 	}

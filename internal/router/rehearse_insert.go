@@ -16,25 +16,24 @@ import (
 )
 
 // rehearseInsert defers an insert if its rows pass their checks, take no key that is taken or claimed, and have their parents.
-func (s *session) rehearseInsert(r *request, at *store.Store) (answer, error) {
-	d := &s.tx.deferral
-	if s.tx.HasWritten(at) && !d.ordered() {
+func (d *deferral) rehearseInsert(r *request, at *store.Store) (answer, error) {
+	if d.tx.HasWritten(at) && !d.ordered() {
 		return answer{obstacle: errWritten}, nil
 	}
-	sc, obstacle := s.scriptOfWrite(r.hot.template, at)
+	sc, obstacle := d.scriptOfWrite(r.hot.template, at)
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
 	in := sc.insertion
-	hides := d.ordered() && !d.ticket.drew && !s.asksForSequences() && !slices.ContainsFunc(in.Slots, func(slot shape.Slot) bool { return !slot.Hidden })
+	hides := d.ordered() && !d.ticket.drew && !d.sequences.asksForSequences() && !slices.ContainsFunc(in.Slots, func(slot shape.Slot) bool { return !slot.Hidden })
 	var ids []int64
 	if d.ordered() && !hides && len(in.Slots) > 0 {
 		var err error
-		if ids, err = s.takeIDs(in.Slots); ids == nil {
+		if ids, err = d.takeIDs(in.Slots); ids == nil {
 			return answer{obstacle: errNoTicket}, err
 		}
 	}
-	q, obstacle, err := s.bindRehearsal(r, &in.Query, in.Timed, func(need shape.Need) []byte {
+	q, obstacle, err := d.bindRehearsal(r, &in.Query, in.Timed, func(need shape.Need) []byte {
 		if need.Kind == shape.Draws {
 			return strconv.AppendBool(nil, !d.ordered())
 		} else if ids != nil {
@@ -49,25 +48,25 @@ func (s *session) rehearseInsert(r *request, at *store.Store) (answer, error) {
 	for claimed := false; ; claimed = true {
 		var rows []shape.Row
 		if hides || ids != nil || len(in.Slots) == 0 {
-			rows = s.echo(r, at, sc, ids)
+			rows = d.echo(r, at, sc, ids)
 		}
 		if began := time.Now(); rows == nil {
-			p, obstacle, err := s.sendRehearsal(at, sc, q, len(in.Slots) > 0 && !hides)
+			p, obstacle, err := d.sendRehearsal(at, sc, q, len(in.Slots) > 0 && !hides)
 			if obstacle != "" || err != nil {
 				return answer{obstacle: obstacle}, err
 			}
 			rows = in.Read(p.results[0])
-			s.keepModel(r, at, sc, rows, p.seen, began)
+			d.keepModel(r, at, sc, rows, p.seen, began)
 		}
 		item := &deferred{at: at, table: in.Table, script: sc}
-		a, again, err := s.judgeRows(item, rows, claimed)
+		a, again, err := d.judgeRows(item, rows, claimed)
 		if again {
 			continue
 		}
 		if a != (answer{}) || err != nil {
 			return a, err
 		}
-		s.keepInsert(r, item, rows, ids, hides)
+		d.keepInsert(r, item, rows, ids, hides)
 		return answer{tag: "INSERT 0 " + strconv.Itoa(len(rows))}, nil
 	}
 }
@@ -81,8 +80,8 @@ const (
 
 // judgeRows gives the item its rows, and returns no answer if they may be deferred. Again says that another transaction
 // has had one of their keys, and may have committed.
-func (s *session) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a answer, again bool, err error) {
-	d, in := &s.tx.deferral, item.script.insertion
+func (d *deferral) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a answer, again bool, err error) {
+	in := item.script.insertion
 	var claims []string
 	var peeks []func() bool
 	for _, row := range rows {
@@ -105,7 +104,7 @@ func (s *session) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a a
 				})
 			if secured {
 				children = append(children, key)
-			} else if secured, a.obstacle, err = s.findParent(item.at, key, parent, &peeks); a.obstacle != "" || err != nil {
+			} else if secured, a.obstacle, err = d.findParent(item.at, key, parent, &peeks); a.obstacle != "" || err != nil {
 				return a, false, err
 			}
 			own.parents = append(own.parents, batch.Parent{Reference: parent.Reference, Values: parent.Values, Secured: secured, Borrows: parent.Borrows})
@@ -120,12 +119,12 @@ func (s *session) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a a
 		}
 	}
 	if claims != nil && !claimed {
-		if a, again, err = s.claim(item.at, claims); again || a.obstacle != "" || err != nil {
+		if a, again, err = d.claim(item.at, claims); again || a.obstacle != "" || err != nil {
 			return a, again, err
 		}
 	}
 	if slices.ContainsFunc(peeks, func(present func() bool) bool { return !present() }) {
-		return answer{obstacle: errNoParent}, false, s.tx.Interruption()
+		return answer{obstacle: errNoParent}, false, d.tx.Interruption()
 	}
 	return answer{}, false, nil
 }
@@ -140,13 +139,13 @@ func (d *deferral) hasTaken(item *deferred, own *ownRow, claim shape.Claim) bool
 }
 
 // claim waits for other deferring transactions that have one of the keys, as an insert would wait for theirs.
-func (s *session) claim(at *store.Store, names []string) (a answer, again bool, err error) {
-	reply, err := s.askQueue([]*store.Store{at}, &batch.Request{Request: queue.Request{Want: queue.Claim, Rows: names}})
+func (d *deferral) claim(at *store.Store, names []string) (a answer, again bool, err error) {
+	reply, err := d.askQueue([]*store.Store{at}, &batch.Request{Request: queue.Request{Want: queue.Claim, Rows: names}})
 	switch {
 	case err != nil:
 		return a, false, err
 	case reply.Verdict == queue.Recheck:
-		err = s.tx.AwaitBarrierAt(s.tx.Context(), at, txn.WholeStore)
+		err = d.tx.AwaitBarrierAt(d.tx.Context(), at, txn.WholeStore)
 		return a, err == nil, err
 	case reply.Verdict != queue.Granted:
 		a.obstacle = errTaken
@@ -155,8 +154,8 @@ func (s *session) claim(at *store.Store, names []string) (a answer, again bool, 
 }
 
 // findParent looks for a parent that the transaction has not deferred. It may only start to, and add to peeks.
-func (s *session) findParent(child *store.Store, key *catalog.ForeignKey, parent shape.Parent, peeks *[]func() bool) (secured bool, _ shape.Obstacle, _ error) {
-	at, err := s.tx.Locate(key.Parent, false)
+func (d *deferral) findParent(child *store.Store, key *catalog.ForeignKey, parent shape.Parent, peeks *[]func() bool) (secured bool, _ shape.Obstacle, _ error) {
+	at, err := d.tx.Locate(key.Parent, false)
 	switch {
 	case err != nil:
 		return false, "", err
@@ -164,19 +163,19 @@ func (s *session) findParent(child *store.Store, key *catalog.ForeignKey, parent
 		return false, "a parent has just moved", nil
 	case parent.Sought && !parent.Present:
 		return false, errNoParent, nil
-	case s.tx.deferral.updates(at, key, parent.Values):
+	case d.updates(at, key, parent.Values):
 		return true, "", nil
-	case parent.Sought && !parent.Lockable && !s.tx.HasWritten(at):
+	case parent.Sought && !parent.Lockable && !d.tx.HasWritten(at):
 		return false, errDenied, nil
 	case parent.Sought:
 		return false, "", nil
-	case s.tx.HasWritten(at): // it may be the transaction's own, which nobody else can see
-		if err = s.enforcer().Pin(s.tx.Context(), key, parent.Values); errors.Is(err, foreignkey.ErrCannotPin) {
+	case d.tx.HasWritten(at): // it may be the transaction's own, which nobody else can see
+		if err = d.keys.enforcer().Pin(d.tx.Context(), key, parent.Values); errors.Is(err, foreignkey.ErrCannotPin) {
 			return false, errNoParent, nil
 		}
 		return true, "", err
 	}
-	*peeks = append(*peeks, s.prober.Peek(s.tx.Context(), keyTx{s}.Client(), at, key, parent.Values))
+	*peeks = append(*peeks, d.prober.Peek(d.tx.Context(), keyTx{d.keys}.Client(), at, key, parent.Values))
 	return false, "", nil
 }
 
@@ -195,9 +194,9 @@ func (d *deferral) updates(at *store.Store, key *catalog.ForeignKey, values []st
 }
 
 // keepInsert defers the rows, and answers.
-func (s *session) keepInsert(r *request, item *deferred, rows []shape.Row, ids []int64, hides bool) {
+func (d *deferral) keepInsert(r *request, item *deferred, rows []shape.Row, ids []int64, hides bool) {
 	in := item.script.insertion
-	s.putOff(r, item)
+	d.putOff(r, item)
 	for i, slot := range in.Slots {
 		value := ""
 		switch {
@@ -208,20 +207,20 @@ func (s *session) keepInsert(r *request, item *deferred, rows []shape.Row, ids [
 		case slot.Column >= 0:
 			value, _ = shape.Text(in.Table.Columns[slot.Column].BaseOID, rows[slot.Row].Values[slot.Column])
 		}
-		s.noteDeferredDraw(slot.Sequence, value)
+		d.sequences.noteDeferredDraw(slot.Sequence, value)
 	}
 	for _, row := range rows {
 		if in.Returns > 0 {
-			s.out.Row(row.Returning)
+			d.out.Row(row.Returning)
 		}
 	}
 }
 
 // noteDeferredDraw keeps what currval and lastval are to give. An empty value is one that the router does not know.
-func (s *session) noteDeferredDraw(sequence *catalog.Relation, value string) {
-	s.missPending()
-	v := &s.sequences
+func (seq *sequences) noteDeferredDraw(sequence *catalog.Relation, value string) {
+	seq.missPending()
+	v := &seq.sequenceValues
 	v.put(keyOf(sequence), value)
 	v.put(lastValue, value)
-	v.last, v.role, v.schema, s.tx.lastDrew = keyOf(sequence), "", 0, nil
+	v.last, v.role, v.schema, seq.lastDrew = keyOf(sequence), "", 0, nil
 }

@@ -23,12 +23,12 @@ func (d *deferral) concerns(table *catalog.Relation) bool {
 	})
 }
 
-func (s *session) rehearseAmendment(r *request, at *store.Store, def *shape.Table, row *ownRow) (answer, error) {
-	u, d := &r.hot, &s.tx.deferral
+func (d *deferral) rehearseAmendment(r *request, at *store.Store, def *shape.Table, row *ownRow) (answer, error) {
+	u := &r.hot
 	if def.Relation != u.Table {
 		return answer{obstacle: "its table is being changed"}, nil
 	}
-	sc, obstacle := s.script(u.template, at, "amendment", func(sc *script) (err error) {
+	sc, obstacle := d.script(u.template, at, "amendment", func(sc *script) (err error) {
 		sc.amendment, err = u.RehearseAmendment(def, sc.paramOIDs)
 		return err
 	})
@@ -36,39 +36,39 @@ func (s *session) rehearseAmendment(r *request, at *store.Store, def *shape.Tabl
 		return answer{obstacle: obstacle}, nil
 	}
 	if len(row.hidden) > 0 {
-		if ok, err := s.revealIDs(); !ok {
+		if ok, err := d.revealIDs(); !ok {
 			return answer{obstacle: errNoTicket}, err
 		}
 	}
-	q, obstacle, err := s.bindRehearsal(r, &sc.amendment.Query, false, func(need shape.Need) []byte { return row.values[need.Index] })
+	q, obstacle, err := d.bindRehearsal(r, &sc.amendment.Query, false, func(need shape.Need) []byte { return row.values[need.Index] })
 	if obstacle != "" || err != nil {
 		return answer{obstacle: obstacle}, err
 	}
-	s.tx.clock.loose = false
+	d.clock.loose = false
 	width := len(row.values)
 	withResults(&q, r, width+1+sc.amendment.Returns, sc.amendment.Returns)
-	result, obstacle, err := s.rehearseIn(at, sc, q, false)
+	result, obstacle, err := d.rehearseIn(at, sc, q, false)
 	if obstacle != "" || err != nil {
 		return answer{obstacle: obstacle}, err
 	}
 	if len(result.Rows) == 0 || !shape.IsTrue(result.Rows[0][width]) {
 		return answer{obstacle: "it changes a key of its transaction's own row, misses it, or fails a check"}, nil
 	}
-	s.describeRehearsed(r, sc)
-	d.amended = append(d.amended, amendment{row, row.values, s.tx.lastSavepoint})
+	d.describeRehearsed(r, sc)
+	d.amended = append(d.amended, amendment{row, row.values, d.tx.lastSavepoint})
 	if row.values = result.Rows[0][:width:width]; u.Returns {
-		s.out.Row(result.Rows[0][width+1:])
+		d.out.Row(result.Rows[0][width+1:])
 	}
 	return answer{tag: "UPDATE 1"}, nil
 }
 
-func (s *session) rehearseRead(r *request) (answer, error) {
-	u, d := &r.hot, &s.tx.deferral
+func (d *deferral) rehearseRead(r *request) (answer, error) {
+	u := &r.hot
 	owns := func(table *catalog.Relation, column *catalog.Column, value string) bool {
 		return d.owns(table, []*catalog.Column{column}, []string{value})
 	}
 	if r.Opaque || r.MayWrite || slices.ContainsFunc(r.Reads, func(rel *catalog.Relation) bool { return !slices.Contains(u.reading.Tables, rel) }) ||
-		slices.ContainsFunc(u.reading.Tables, s.hasReallyWritten) || !u.reading.Confined(&u.query, owns) {
+		slices.ContainsFunc(u.reading.Tables, d.hasReallyWritten) || !u.reading.Confined(&u.query, owns) {
 		return answer{obstacle: errNotOwn}, nil
 	}
 	var rows []*ownRow
@@ -80,13 +80,13 @@ func (s *session) rehearseRead(r *request) (answer, error) {
 		}
 		rows, counts = append(rows, own...), append(counts, len(own))
 	}
-	at := s.readerOfOwn(u.reading.Tables[0])
-	sc, obstacle := s.script(u.template, at, fmt.Sprint(counts), func(sc *script) (err error) { return s.writeReading(u.template, sc, counts) })
+	at := d.readerOfOwn(u.reading.Tables[0])
+	sc, obstacle := d.script(u.template, at, fmt.Sprint(counts), func(sc *script) (err error) { return d.writeReading(u.template, sc, counts) })
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
 	if slices.ContainsFunc(rows, func(row *ownRow) bool { return len(row.hidden) > 0 }) {
-		if ok, err := s.revealIDs(); !ok {
+		if ok, err := d.revealIDs(); !ok {
 			return answer{obstacle: errNoTicket}, err
 		}
 	}
@@ -94,35 +94,35 @@ func (s *session) rehearseRead(r *request) (answer, error) {
 	for _, row := range rows {
 		values = append(values, row.values...)
 	}
-	q, obstacle, err := s.bindRehearsal(r, sc.reading, false, func(need shape.Need) []byte { return values[need.Index] })
+	q, obstacle, err := d.bindRehearsal(r, sc.reading, false, func(need shape.Need) []byte { return values[need.Index] })
 	if obstacle != "" || err != nil {
 		return answer{obstacle: obstacle}, err
 	}
-	s.tx.clock.loose, q.ResultFormats = false, r.query.ResultFormats
-	p := s.ride(at, wire.Query{SQL: u.reading.MayReadSQL()}, q)
+	d.clock.loose, q.ResultFormats = false, r.query.ResultFormats
+	p := d.ride(at, wire.Query{SQL: u.reading.MayReadSQL()}, q)
 	if p.err != nil || string(p.results[0].Rows[0][0]) != "t" {
 		logRehearsal(q, p.err)
-		return answer{obstacle: errUnrehearsed}, s.tx.Interruption()
+		return answer{obstacle: errUnrehearsed}, d.tx.Interruption()
 	}
-	s.describeRehearsed(r, sc)
+	d.describeRehearsed(r, sc)
 	for _, row := range p.results[1].Rows {
-		s.out.Row(row)
+		d.out.Row(row)
 	}
 	return answer{tag: p.results[1].Tag}, nil
 }
 
 // readerOfOwn is the store that evaluates such a query. Any could.
-func (s *session) readerOfOwn(table *catalog.Relation) *store.Store {
-	if at := s.tx.View.Place(table.Group).Store; at != nil {
+func (d *deferral) readerOfOwn(table *catalog.Relation) *store.Store {
+	if at := d.tx.View.Place(table.Group).Store; at != nil {
 		return at
 	}
-	return s.tracker.AnyStore()
+	return d.tracker.AnyStore()
 }
 
-func (s *session) writeReading(t *template, sc *script, counts []int) (err error) {
+func (d *deferral) writeReading(t *template, sc *script, counts []int) (err error) {
 	defs := make([]*shape.Table, len(counts))
 	for i, table := range t.reading.Tables {
-		if defs[i], err = s.definition(table, s.readerOfOwn(table)); err != nil {
+		if defs[i], err = d.definition(table, d.readerOfOwn(table)); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(defs[i].Columns, func(c *shape.Column) bool { return !c.Portable }) {
@@ -134,8 +134,8 @@ func (s *session) writeReading(t *template, sc *script, counts []int) (err error
 }
 
 // hasReallyWritten says whether a store may have rows of the transaction's in a table.
-func (s *session) hasReallyWritten(table *catalog.Relation) bool {
-	return slices.ContainsFunc(s.tx.Participants(), func(p *txn.Participant) bool {
+func (d *deferral) hasReallyWritten(table *catalog.Relation) bool {
+	return slices.ContainsFunc(d.tx.Participants(), func(p *txn.Participant) bool {
 		return slices.Contains(p.Wrote, table.Qualified) || slices.Contains(p.Wrote, store.AllTables)
 	})
 }

@@ -25,28 +25,28 @@ const (
 )
 
 // canWait says whether the client has sent enough of its transaction to be given a statement's real results.
-func (s *session) canWait(r *request) bool {
+func (d *deferral) canWait(r *request) bool {
 	if r.simple {
 		return r.alone
 	}
-	return r.next != 'H' && (s.tx.state == implicit || r.next != 'S' && (r.hot.Returns || s.hasHoles()))
+	return r.next != 'H' && (d.tx.state == implicit || r.next != 'S' && (r.hot.Returns || d.hasHoles()))
 }
 
 // rehearseUpdate defers an update if its answer is all but certain, or if the client can wait for the real one.
-func (s *session) rehearseUpdate(r *request, at *store.Store) (answer, error) {
-	u, wait := &r.hot, s.canWait(r)
+func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
+	u, wait := &r.hot, d.canWait(r)
 	if u.Returns && !wait {
 		return answer{obstacle: errReturns}, nil
 	}
-	if len(s.tx.deferral.held) > 0 && !s.tx.deferral.sole && s.tx.HasWritten(at) {
+	if len(d.held) > 0 && !d.sole && d.tx.HasWritten(at) {
 		return answer{obstacle: "its transaction holds a hot row"}, nil
 	}
-	sc, obstacle := s.scriptOfWrite(u.template, at)
+	sc, obstacle := d.scriptOfWrite(u.template, at)
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
 	item := &deferred{at: at, table: sc.probe.Table, script: sc, hole: wait}
-	if a, err := s.foresee(r, item); a != (answer{}) || err != nil {
+	if a, err := d.foresee(r, item); a != (answer{}) || err != nil {
 		return a, err
 	}
 	matched := 0
@@ -56,28 +56,28 @@ func (s *session) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 		}
 	}
 	item.tag = "UPDATE " + strconv.Itoa(matched)
-	if matched == 0 && !wait && !s.tx.deferral.ordered() { // as in PostgreSQL, it has locked nothing
-		s.describeRehearsed(r, sc)
-		s.tx.Revealed(nil)
+	if matched == 0 && !wait && !d.ordered() { // as in PostgreSQL, it has locked nothing
+		d.describeRehearsed(r, sc)
+		d.tx.Revealed(nil)
 		return answer{tag: item.tag}, nil
 	}
-	if err := s.awaitFree(u, item); err != nil {
+	if err := d.awaitFree(u, item); err != nil {
 		return answer{}, err
 	}
 	item.request = request{Statement: r.Statement, query: r.query.Clone()}
-	if s.putOff(r, item); wait {
+	if d.putOff(r, item); wait {
 		return answer{tag: holeTag}, nil
 	}
-	s.tx.Revealed(nil)
+	d.tx.Revealed(nil)
 	return answer{tag: item.tag}, nil
 }
 
 // foresee gives the item its steps. When the rivals under way might take what is left, it lets them finish first, so
 // that selling out costs a wait rather than an abort.
-func (s *session) foresee(r *request, item *deferred) (answer, error) {
-	u, d := &r.hot, &s.tx.deferral
+func (d *deferral) foresee(r *request, item *deferred) (answer, error) {
+	u := &r.hot
 	for start, barred, sole := time.Now(), false, false; ; {
-		earlier, a, err := s.probeUpdate(r, item, (u.rivals+1)*len(s.cluster.Routers))
+		earlier, a, err := d.probeUpdate(r, item, (u.rivals+1)*len(d.cluster.Routers))
 		if a != (answer{}) || err != nil {
 			return a, err
 		}
@@ -92,7 +92,7 @@ func (s *session) foresee(r *request, item *deferred) (answer, error) {
 		case refused && !barred && len(txn.CrossedReads(item.at.Last().State, r.Plan)) > 0:
 			// A client that is told no may give up, and then no commit checks the answer.
 			barred = true
-			if err := s.tx.AwaitBarrierAt(s.tx.Context(), item.at, []string{item.table.Table}); err != nil {
+			if err := d.tx.AwaitBarrierAt(d.tx.Context(), item.at, []string{item.table.Table}); err != nil {
 				return answer{}, err
 			}
 		case !every(func(step shape.Step) bool { return step.Passes }):
@@ -100,14 +100,14 @@ func (s *session) foresee(r *request, item *deferred) (answer, error) {
 		case plenty || sole:
 			return answer{}, nil
 		case u.rivals > 0 && time.Since(start) < scarceWait && every(func(step shape.Step) bool { return !step.Matches || step.Repeats }):
-			if !s.yieldToRivals(u, item, 2*time.Millisecond+time.Since(start)/4) {
-				return answer{}, s.tx.Interruption()
+			if !d.yieldToRivals(u, item, 2*time.Millisecond+time.Since(start)/4) {
+				return answer{}, d.tx.Interruption()
 			}
 		case item.hole:
 			return answer{}, nil
 		case r.Time.Stored && item.at.Index == 0 && (len(d.held) == 0 || d.sole):
 			// Its trigger could not be given the transaction's time. It has the row to itself instead, and stays deferred.
-			if sole, err = s.holdSole(item); !sole {
+			if sole, err = d.holdSole(item); !sole {
 				return answer{obstacle: errScarce}, err
 			}
 		default:
@@ -117,13 +117,13 @@ func (s *session) foresee(r *request, item *deferred) (answer, error) {
 }
 
 // yieldToRivals stands aside for a while, and then counts the rivals anew. It returns false if the wait was interrupted.
-func (s *session) yieldToRivals(u *hotUse, item *deferred, pause time.Duration) bool {
-	counted := s.tx.deferral.counted
-	s.hot.heat.Release(counted...)
-	slept := sleep.For(s.tx.Context(), pause)
+func (d *deferral) yieldToRivals(u *hotUse, item *deferred, pause time.Duration) bool {
+	counted := d.counted
+	d.hot.heat.Release(counted...)
+	slept := sleep.For(d.tx.Context(), pause)
 	u.rivals = 0
 	for _, row := range counted {
-		if others := s.hot.heat.Claim(item.table.Table, row); u.rows == nil || slices.Contains(u.rows, row) {
+		if others := d.hot.heat.Claim(item.table.Table, row); u.rows == nil || slices.Contains(u.rows, row) {
 			u.rivals = max(u.rivals, others)
 		}
 	}
@@ -131,13 +131,13 @@ func (s *session) yieldToRivals(u *hotUse, item *deferred, pause time.Duration) 
 }
 
 // probeUpdate rehearses once. Earlier says that a pending update of the same kind is of one of its rows, and counts as a rival.
-func (s *session) probeUpdate(r *request, item *deferred, rivals int) (earlier bool, _ answer, _ error) {
-	d, probe := &s.tx.deferral, item.script.probe
-	q, obstacle, err := s.bindRehearsal(r, &probe.Query, true, func(shape.Need) []byte { return strconv.AppendInt(nil, int64(rivals+len(d.items)), 10) })
+func (d *deferral) probeUpdate(r *request, item *deferred, rivals int) (earlier bool, _ answer, _ error) {
+	probe := item.script.probe
+	q, obstacle, err := d.bindRehearsal(r, &probe.Query, true, func(shape.Need) []byte { return strconv.AppendInt(nil, int64(rivals+len(d.items)), 10) })
 	if obstacle != "" || err != nil {
 		return false, answer{obstacle: obstacle}, err
 	}
-	result, obstacle, err := s.rehearseIn(item.at, item.script, q, false)
+	result, obstacle, err := d.rehearseIn(item.at, item.script, q, false)
 	if obstacle != "" || err != nil {
 		return false, answer{obstacle: obstacle}, err
 	}
@@ -175,13 +175,13 @@ func sameInputs(a, b []shape.Step) bool {
 
 // awaitFree waits at the statement while a client holds its row, so that a timeout or a cancel finds it there. One with
 // no timeout and no lock of its own does not ask, if its rows are unlocked or in a sale's stream of batches.
-func (s *session) awaitFree(u *hotUse, item *deferred) error {
-	flows := slices.ContainsFunc(u.rows, s.hot.heat.Flows) || u.rows == nil && s.hot.heat.Flows(u.Table.Qualified)
+func (d *deferral) awaitFree(u *hotUse, item *deferred) error {
+	flows := slices.ContainsFunc(u.rows, d.hot.heat.Flows) || u.rows == nil && d.hot.heat.Flows(u.Table.Qualified)
 	taken := slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Taken && step.Matches })
-	if t := s.env.timeouts; item.hole || (flows || !taken) && t.lock == 0 && t.statement == 0 && !s.tx.isLate() {
+	if t := d.env.timeouts; item.hole || (flows || !taken) && t.lock == 0 && t.statement == 0 && !d.tx.isLate() {
 		return nil
 	}
-	_, err := s.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Free, Rows: rowsOf(item), Taken: taken}}, item.script.spec)
+	_, err := d.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Free, Rows: rowsOf(item), Taken: taken}}, item.script.spec)
 	return err
 }
 

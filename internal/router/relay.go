@@ -36,10 +36,10 @@ func (rl *relay) receive(p *txn.Participant, r *request) (string, error) {
 		return "", err
 	}
 	if r.readsTime {
-		rl.session.tx.clock.now = results[1].Rows[0][0]
+		rl.session.clock.now = results[1].Rows[0][0]
 	}
 	if r.readsDrawn {
-		rl.session.keepDrawn(results[len(results)-1])
+		rl.session.sequences.keepDrawn(results[len(results)-1])
 	}
 	return results[0].Tag, nil
 }
@@ -56,7 +56,7 @@ func (rl *relay) Message(kind byte, body []byte) error {
 func (rl *relay) Notice(n *pgconn.Notice) {
 	s := rl.session
 	if n.Code == sqlstate.KeyNote {
-		s.noteKey(n)
+		s.keys.noteKey(n)
 		return
 	}
 	if n.Code == signalNote {

@@ -17,18 +17,18 @@ func (s *session) adapt(r *request) error {
 			return err
 		}
 	}
-	if err := s.nameSequences(r); err != nil {
+	if err := s.sequences.nameSequences(r); err != nil {
 		return err
 	}
 	if r.LastValue && r.Kind != analyze.DDL && r.Kind != analyze.Prepare {
-		if err := s.supplySequences(r); err != nil {
+		if err := s.sequences.supplySequences(r); err != nil {
 			return err
 		}
 	}
-	if err := s.replan(r); err != nil {
+	if err := s.ddl.replan(r); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.followCursors(r), s.refuseMissedSettings(r), s.refuseHiddenLocks(r), s.refuseCommittedRoles(r)); err != nil {
+	if err := cmp.Or(s.followCursors(r), s.keeper.refuseMissedSettings(r), s.executor.refuseHiddenLocks(r), s.ddl.refuseCommittedRoles(r)); err != nil {
 		return err
 	}
 	if r.State.ComputesSetting && runsQuery(r) && r.Kind != analyze.DDL {
@@ -36,10 +36,10 @@ func (s *session) adapt(r *request) error {
 			return err
 		}
 	}
-	if err := s.shareTime(r); err != nil {
+	if err := s.clock.shareTime(r); err != nil {
 		return err
 	}
-	if err := s.translateOIDs(r); err != nil {
+	if err := s.executor.translateOIDs(r); err != nil {
 		return err
 	}
 	if err := s.supplyFacts(r); err != nil {
@@ -49,7 +49,7 @@ func (s *session) adapt(r *request) error {
 }
 
 // rewriteTree makes a request run what edit makes of its statement, if that reports a change.
-func (s *session) rewriteTree(r *request, edit func(*pg.Node) (bool, error)) error {
+func (s *sessionState) rewriteTree(r *request, edit func(*pg.Node) (bool, error)) error {
 	tree, err := r.Tree()
 	if err != nil {
 		return err
@@ -66,7 +66,7 @@ func (s *session) rewriteTree(r *request, edit func(*pg.Node) (bool, error)) err
 }
 
 // rewrite makes a request run another query.
-func (s *session) rewrite(r *request, q wire.Query) error {
+func (s *sessionState) rewrite(r *request, q wire.Query) error {
 	found, err := s.analyze(q.SQL)
 	if err != nil {
 		return err

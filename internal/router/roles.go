@@ -32,8 +32,8 @@ type roleList struct {
 
 // knownRoles returns the roles as of the session's schema, or afresh if one of wanted is not among those. It returns
 // nothing while the first store is down, when no role can change either.
-func (s *session) knownRoles(wanted ...string) (ids map[string]uint32, names map[uint32]string) {
-	l, schema := &s.roles, s.tx.SchemaStamp()
+func (k *settingsKeeper) knownRoles(wanted ...string) (ids map[string]uint32, names map[uint32]string) {
+	l, schema := &k.roles, k.tx.SchemaStamp()
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	current := l.ids != nil && l.schema >= schema
@@ -43,11 +43,11 @@ func (s *session) knownRoles(wanted ...string) (ids map[string]uint32, names map
 	if current {
 		return l.ids, l.names
 	}
-	g := s.stores.First().Last()
+	g := k.stores.First().Last()
 	if !g.Valid() {
 		return nil, nil
 	}
-	ctx, cancel := context.WithTimeout(s.life, rolesTimeout)
+	ctx, cancel := context.WithTimeout(k.life, rolesTimeout)
 	defer cancel()
 	if g.Pool.QueryRow(ctx, `SELECT json_object_agg(rolname, oid::int8), json_object_agg(oid, rolname) FROM pg_roles`).Scan(&ids, &names) != nil {
 		return nil, nil
@@ -57,58 +57,60 @@ func (s *session) knownRoles(wanted ...string) (ids map[string]uint32, names map
 }
 
 // identifyRoles puts the OIDs of the roles that values name among them.
-func (s *session) identifyRoles(values map[string]string) {
+func (k *settingsKeeper) identifyRoles(values map[string]string) {
 	for _, setting := range roleSettings {
 		delete(values, roleID+setting)
 		if name, ok := values[setting]; ok && name != "none" {
-			ids, _ := s.knownRoles(name)
+			ids, _ := k.knownRoles(name)
 			values[roleID+setting] = strconv.FormatUint(uint64(ids[name]), 10)
 		}
 	}
 }
 
 // followRoles comes before a transaction. It ends a session whose role is gone, which could do nothing more.
-func (s *session) followRoles() error {
-	if s.rolesAsOf == s.tx.SchemaStamp() {
+func (k *settingsKeeper) followRoles() error {
+	if k.rolesAsOf == k.tx.SchemaStamp() {
 		return nil
 	}
-	schema := s.tx.SchemaStamp()
-	_, names := s.knownRoles()
+	schema := k.tx.SchemaStamp()
+	_, names := k.knownRoles()
 	if names == nil {
 		return nil
 	}
-	user, values := s.login.User, s.settings.Values()
+	user, values := k.login.User, k.settings.Values()
 	follow := func(id uint32, name string) string {
 		if id == 0 {
 			return name
 		}
 		if names[id] == "" {
-			s.doomed = sqlstate.Errorf("28000", "terminating connection because role %q has been dropped", name)
+			k.doomed = sqlstate.Errorf("28000", "terminating connection because role %q has been dropped", name)
 		}
 		return names[id]
 	}
-	renamed := follow(s.login.ID, user)
+	renamed := follow(k.login.ID, user)
 	for _, setting := range roleSettings {
 		if id, err := strconv.ParseUint(values[roleID+setting], 10, 32); err == nil {
 			name := follow(uint32(id), values[setting])
-			if s.startup[setting] == values[setting] {
-				s.startup[setting] = name
+			if k.startup[setting] == values[setting] {
+				k.startup[setting] = name
 			}
 			values[setting] = name
 		}
 	}
-	if s.doomed != nil {
-		return s.doomed
+	if k.doomed != nil {
+		return k.doomed
 	}
-	if s.rolesAsOf = schema; renamed == user && maps.Equal(values, s.settings.Values()) {
+	if k.rolesAsOf = schema; renamed == user && maps.Equal(values, k.settings.Values()) {
 		return nil
 	}
-	s.login.User = renamed
-	if err := s.adoptSettings(values); err != nil {
-		s.doomed = err // or it would go on under the old names
+	k.login.User = renamed
+	if err := k.adoptSettings(values); err != nil {
+		k.doomed = err // or it would go on under the old names
 	}
-	return s.doomed
+	return k.doomed
 }
 
 // noteRoles follows a change to roles, and has every router look their names up again if need be.
-func (s *session) noteRoles() wire.Query { return wire.Text(`SELECT cleave.note_roles($1)`, s.token) }
+func (s *sessionState) noteRoles() wire.Query {
+	return wire.Text(`SELECT cleave.note_roles($1)`, s.token)
+}

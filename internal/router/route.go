@@ -11,7 +11,7 @@ import (
 )
 
 // route appends the stores that a statement needs to homes, those that it writes first. There is at least one.
-func (s *session) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Store, error) {
+func (s *sessionState) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Store, error) {
 	if s.tx.Isolation == txn.RepeatableRead && s.tx.Frozen == nil {
 		s.tx.SurveyOwners() // its snapshot must take in every owner
 	}
@@ -52,7 +52,7 @@ func (s *session) route(plan *analyze.Plan, homes []*store.Store) ([]*store.Stor
 }
 
 // stateHome returns the store that has the cursor or the seed which a statement needs, or nil.
-func (s *session) stateHome(plan *analyze.Plan) *store.Store {
+func (s *sessionState) stateHome(plan *analyze.Plan) *store.Store {
 	switch c, declared := s.cursors[plan.Name]; {
 	case declared:
 		return c.store
@@ -66,7 +66,7 @@ func (s *session) stateHome(plan *analyze.Plan) *store.Store {
 
 // nearestStore is where a statement that needs no particular store is cheapest. Listeners hear every store, so
 // a NOTIFY goes with the participant that cannot be prepared in any case.
-func (s *session) nearestStore() *store.Store {
+func (s *sessionState) nearestStore() *store.Store {
 	if i := slices.IndexFunc(s.tx.Participants(), func(p *txn.Participant) bool { return p.Begun() && p.MustDecide }); i >= 0 {
 		return s.tx.Participants()[i].Store
 	}

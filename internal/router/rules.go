@@ -18,21 +18,21 @@ func errRuleRows() error {
 }
 
 // runSimple runs a statement in the participant's transaction, as a query of the simple protocol.
-func (s *session) runSimple(p *txn.Participant, r *request) (string, error) {
+func (x *executor) runSimple(p *txn.Participant, r *request) (string, error) {
 	if len(r.query.Params) > 0 {
 		return "", errRuleRows()
 	}
-	if err := s.tx.Open(p); err != nil {
+	if err := x.tx.Open(p); err != nil {
 		return "", err
 	}
-	s.queueAhead(p, r)
-	if _, err := s.tx.Send(p, nil); err != nil {
+	x.queueAhead(p, r)
+	if _, err := x.tx.Send(p, nil); err != nil {
 		return "", err
 	}
 	p.Conn().QueueSimple(r.query.SQL)
-	tag, err := s.relay.receive(p, &request{simple: true})
-	if err == nil && s.hidesUses(p, r) {
-		_, err = s.tx.Exec(p, s.confirmUses())
+	tag, err := x.relay.receive(p, &request{simple: true})
+	if err == nil && x.hidesUses(p, r) {
+		_, err = x.tx.Exec(p, x.confirmUses())
 	}
 	return tag, err
 }

@@ -12,225 +12,239 @@ import (
 	"cleave/internal/store"
 )
 
+// executor runs statements in the stores, and commits their writes.
+type executor struct {
+	*sessionState
+	relay     relay
+	followers func(*txn.Participant, *request) *convoy // returns the client's next reads, if they can go along with one
+
+	deferral  *deferral
+	clock     *clock
+	ddl       *ddl
+	keys      *foreignKeys
+	sequences *sequences
+	keeper    *settingsKeeper
+}
+
 // run runs a statement where its tables are. If a flip or a failover gets in the way before the statement's store has
 // anything of the transaction to lose, and the client has seen nothing, it runs it again.
-func (s *session) run(r *request) (string, error) {
-	start, entered := s.out.Mark(), s.tx.Entered()
+func (x *executor) run(r *request) (string, error) {
+	start, entered := x.out.Mark(), x.tx.Entered()
 	var failedAt time.Time
 	for {
 		var buf [4]*store.Store
-		planned := s.tx.View // routing and running may each move on to a later one
-		homes, err := s.route(r.Plan, buf[:0])
+		planned := x.tx.View // routing and running may each move on to a later one
+		homes, err := x.route(r.Plan, buf[:0])
 		if err == nil {
-			err = s.tx.Isolate(r.Plan, r.alone, homes)
+			err = x.tx.Isolate(r.Plan, r.alone, homes)
 		}
 		if err != nil {
 			return "", err
 		}
 		var tag string
-		untouched, marked := s.untouched(homes), s.bookmarkRead(r, homes)
+		untouched, marked := x.untouched(homes), x.bookmarkRead(r, homes)
 		switch {
-		case len(homes) == 1 && homes[0].Index != 0 && s.signalled() != nil:
-			p := s.tx.Participant(homes[0])
-			tag, err = s.hearingSignals(s.signalled(), func() (string, error) { return s.runWatched(p, r) })
+		case len(homes) == 1 && homes[0].Index != 0 && x.signalled() != nil:
+			p := x.tx.Participant(homes[0])
+			tag, err = x.hearingSignals(x.signalled(), func() (string, error) { return x.runWatched(p, r) })
 		case len(homes) == 1:
-			tag, err = s.runWatched(s.tx.Participant(homes[0]), r)
+			tag, err = x.runWatched(x.tx.Participant(homes[0]), r)
 		case r.Kind == analyze.Truncate:
-			tag, err = s.truncateAcross(homes, r)
+			tag, err = x.truncateAcross(homes, r)
 		default:
-			tag, err = s.runAcross(slices.Clone(homes), r)
+			tag, err = x.runAcross(slices.Clone(homes), r)
 		}
 		if err == nil {
 			marked.release()
-			return tag, s.withoutRows(r, start, s.afterStatement(r))
+			return tag, x.keys.withoutRows(r, start, x.afterStatement(r))
 		}
 		if failedAt.IsZero() {
 			failedAt = time.Now()
 		}
-		passing, err := s.tx.Diagnose(err, homes, planned)
+		passing, err := x.tx.Diagnose(err, homes, planned)
 		if passing && r.Commits && r.alone {
 			return "", txn.OutcomeUnknown(homes[0], err)
 		}
-		if !passing || !s.out.Unsent(start) || !untouched && !s.takeBack(marked, err) || !s.tx.PauseSince(failedAt) {
-			return "", s.explainViolation(r, s.explainPlaceholder(homes[0], r, err))
+		if !passing || !x.out.Unsent(start) || !untouched && !x.takeBack(marked, err) || !x.tx.PauseSince(failedAt) {
+			return "", x.keys.explainViolation(r, x.explainPlaceholder(homes[0], r, err))
 		}
-		s.dropUnmarked(homes, marked)
-		s.tx.LeaveGroups(entered)
-		s.forgetParents()
-		s.out.Retract(start)
+		x.dropUnmarked(homes, marked)
+		x.tx.LeaveGroups(entered)
+		x.keys.forgetParents()
+		x.out.Retract(start)
 		r.convoy = nil
-		if r.Statement, err = s.analyzeAgain(r.Statement); err != nil {
+		if r.Statement, err = x.analyzeAgain(r.Statement); err != nil {
 			return "", err
 		}
 	}
 }
 
 // untouched says whether the stores hold nothing of this session.
-func (s *session) untouched(homes []*store.Store) bool {
-	return !slices.ContainsFunc(homes, func(at *store.Store) bool { return s.tx.Participant(at).Begun() || s.pinned[at] != nil })
+func (x *executor) untouched(homes []*store.Store) bool {
+	return !slices.ContainsFunc(homes, func(at *store.Store) bool { return x.tx.Participant(at).Begun() || x.pinned[at] != nil })
 }
 
 // runWatched is runAt under the marks that the statement needs.
-func (s *session) runWatched(p *txn.Participant, r *request) (string, error) {
-	return s.watching(p, r, func() (string, error) { return s.runAt(p, r) })
+func (x *executor) runWatched(p *txn.Participant, r *request) (string, error) {
+	return x.watching(p, r, func() (string, error) { return x.runAt(p, r) })
 }
 
 // runAt runs a statement whose tables are all in one store.
-func (s *session) runAt(p *txn.Participant, r *request) (string, error) {
-	if s.mayRunAhead(p, r) {
-		return s.runAhead(p, r)
+func (x *executor) runAt(p *txn.Participant, r *request) (string, error) {
+	if x.mayRunAhead(p, r) {
+		return x.runAhead(p, r)
 	}
-	if c := s.convoyFor(p, r); c != nil {
-		return s.runConvoy(p, r, c)
+	if c := x.followers(p, r); c != nil {
+		return x.runConvoy(p, r, c)
 	}
-	if tag, done, err := s.runProbed(p, r); done {
+	if tag, done, err := x.runProbed(p, r); done {
 		return tag, err
 	}
-	if err := s.tx.AwaitBarrier(p, r.Plan); err != nil {
+	if err := x.tx.AwaitBarrier(p, r.Plan); err != nil {
 		return "", err
 	}
-	return s.runWithoutBarrier(p, r)
+	return x.runWithoutBarrier(p, r)
 }
 
-func (s *session) runWithoutBarrier(p *txn.Participant, r *request) (string, error) {
-	s.noteUse(p, r)
+func (x *executor) runWithoutBarrier(p *txn.Participant, r *request) (string, error) {
+	x.noteUse(p, r)
 	if hasRuleRows(r) {
-		return s.runSimple(p, r)
+		return x.runSimple(p, r)
 	}
-	if r.alone && !p.Begun() && !s.mayNote(r) && !s.needsFollowUp(r) && (r.NoTransaction || !s.outlivesLocks(p)) && r.Kind != analyze.CopyIn {
-		return s.runAlone(p, r)
+	if r.alone && !p.Begun() && !x.keys.mayNote(r) && !x.needsFollowUp(r) && (r.NoTransaction || !x.outlivesLocks(p)) && r.Kind != analyze.CopyIn {
+		return x.runAlone(p, r)
 	}
-	return s.runInside(p, r)
+	return x.runInside(p, r)
 }
 
 // needsFollowUp says whether afterStatement has queries to run, which may fail and so must come before the commit.
-func (s *session) needsFollowUp(r *request) bool {
-	return !r.Commits && !r.NoTransaction && (r.SessionState || r.Temp || r.Opaque && len(s.pinned) > 0)
+func (x *executor) needsFollowUp(r *request) bool {
+	return !r.Commits && !r.NoTransaction && (r.SessionState || r.Temp || r.Opaque && len(x.pinned) > 0)
 }
 
 // noteUse records what a statement may do to a participant.
-func (s *session) noteUse(p *txn.Participant, r *request) {
+func (s *sessionState) noteUse(p *txn.Participant, r *request) {
 	s.tx.NoteUse(p, r.Plan)
 	p.MustDecide = p.MustDecide || s.usesTemporary(r.Plan)
 }
 
 // runInside runs a statement in the participant's transaction, and relays its results.
-func (s *session) runInside(p *txn.Participant, r *request) (string, error) {
-	if err := s.tx.Open(p); err != nil {
+func (x *executor) runInside(p *txn.Participant, r *request) (string, error) {
+	if err := x.tx.Open(p); err != nil {
 		return "", err
 	}
-	s.queueStatement(p, r)
+	x.queueStatement(p, r)
 	if r.Kind != analyze.CopyIn {
 		p.Conn().QueueSync()
 	}
-	return s.relay.receive(p, r)
+	return x.relay.receive(p, r)
 }
 
 // queueAhead queues what must precede a statement, unless that has been done.
-func (s *session) queueAhead(p *txn.Participant, r *request) {
-	r.ranAt, s.tx.last = p, p
-	s.pinFor(p, r)
-	s.tx.QueueGuards(p, r.Plan)
-	s.queueSequenceReset(p, r)
-	s.queueBeforeUses(p, r)
+func (x *executor) queueAhead(p *txn.Participant, r *request) {
+	r.ranAt, x.tx.last = p, p
+	x.pinFor(p, r)
+	x.tx.QueueGuards(p, r.Plan)
+	x.sequences.queueSequenceReset(p, r)
+	x.queueBeforeUses(p, r)
 }
 
-func (s *session) queueStatement(p *txn.Participant, r *request) {
-	s.queueAhead(p, r)
+func (x *executor) queueStatement(p *txn.Participant, r *request) {
+	x.queueAhead(p, r)
 	if r.probe != nil {
 		p.Conn().Queue(&r.probe.Query)
 	}
 	p.Conn().QueueRelay(&r.query, r.portal)
-	s.queueAfterUses(p, r)
-	if r.readsTime = r.Kind != analyze.CopyIn && s.startClock(p, r); r.readsTime {
+	x.queueAfterUses(p, r)
+	if r.readsTime = r.Kind != analyze.CopyIn && x.clock.startClock(p, r); r.readsTime {
 		p.Conn().Queue(&nowQuery)
 	}
-	if r.readsDrawn = s.readsBackAtOnce(r); r.readsDrawn {
+	if r.readsDrawn = x.sequences.readsBackAtOnce(r); r.readsDrawn {
 		drawn := drawnQuery(r.Plan)
 		p.Conn().Queue(&drawn)
 	}
-	if c := s.relay.convoy; c != nil {
+	if c := x.relay.convoy; c != nil {
 		c.queue(p.Conn().Conn)
 	}
 }
 
 // runAlone runs a statement that is a whole transaction, in one pipeline.
-func (s *session) runAlone(p *txn.Participant, r *request) (string, error) {
-	if err := s.tx.AwaitBarrierToCommit(p); err != nil {
+func (x *executor) runAlone(p *txn.Participant, r *request) (string, error) {
+	if err := x.tx.AwaitBarrierToCommit(p); err != nil {
 		return "", err
 	}
-	if err := s.tx.OpenAlone(p); err != nil {
+	if err := x.tx.OpenAlone(p); err != nil {
 		return "", err
 	}
 	if r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
-		s.queueAhead(p, r)
-		if _, err := s.tx.Send(p, nil); err != nil {
+		x.queueAhead(p, r)
+		if _, err := x.tx.Send(p, nil); err != nil {
 			return "", err
 		}
 	}
-	s.queueStatement(p, r)
-	s.queueMarksCheck(p, r)
+	x.queueStatement(p, r)
+	x.queueMarksCheck(p, r)
 	var issued receipt.Receipt
 	if (p.Writer || p.Drew) && !r.NoTransaction {
 		var last wire.Query
-		last, issued = s.tx.WithReceipt(p)
+		last, issued = x.tx.WithReceipt(p)
 		p.Conn().QueueSilent(&last)
 	}
 	p.Conn().QueueSync()
-	tag, err := s.relay.receive(p, r)
+	tag, err := x.relay.receive(p, r)
 	if !r.NoTransaction {
-		s.tx.NoteCommitReply(p, err)
+		x.tx.NoteCommitReply(p, err)
 	}
 	switch {
 	case p.Writer && txn.IsLost(err) && r.Commits:
 		err = txn.OutcomeUnknown(p.Store, err)
 	case p.Writer && txn.IsLost(err):
-		err = cmp.Or[error](s.tx.FindOutcome(p, issued, err), txn.ErrResultsLost)
+		err = cmp.Or[error](x.tx.FindOutcome(p, issued, err), txn.ErrResultsLost)
 	// A cancel may have cut the wait for the standbys short, and the others can commit without it.
-	case r.Commits, err == nil && (s.relay.unreplicated || p.Writer && (r.NoTransaction || r.SessionState)):
-		err = cmp.Or(s.tx.AwaitStandbys(p), err)
+	case r.Commits, err == nil && (x.relay.unreplicated || p.Writer && (r.NoTransaction || r.SessionState)):
+		err = cmp.Or(x.tx.AwaitStandbys(p), err)
 	}
 	return tag, err
 }
 
 // afterStatement does what a statement that has succeeded leaves to the router.
-func (s *session) afterStatement(r *request) error {
-	s.recordStatement(r)
-	s.tx.NoteLearnt(r.ranAt, r.Plan)
-	if err := s.confirmCopy(r); err != nil {
+func (x *executor) afterStatement(r *request) error {
+	x.recordStatement(r)
+	x.tx.NoteLearnt(r.ranAt, r.Plan)
+	if err := x.confirmCopy(r); err != nil {
 		return err
 	}
 	if r.SessionState {
-		if err := s.learnSettings(r); err != nil {
+		if err := x.learnSettings(r); err != nil {
 			return err
 		}
 	}
-	if err := s.sendSignals(); err != nil {
+	if err := x.sendSignals(); err != nil {
 		return err
 	}
-	if err := s.noteTemporary(r); err != nil {
+	if err := x.noteTemporary(r); err != nil {
 		return err
 	}
-	return s.checkKeysAfter(r)
+	return x.keys.checkKeysAfter(r)
 }
 
 // resume asks an open portal for more rows.
-func (s *session) resume(p *txn.Participant, portal wire.Portal) (string, error) {
-	if s.tx.failed {
+func (x *executor) resume(p *txn.Participant, portal wire.Portal) (string, error) {
+	if x.tx.failed {
 		return "", errAborted
 	}
-	if err := s.tx.Open(p); err != nil {
+	if err := x.tx.Open(p); err != nil {
 		return "", err
 	}
 	fetch := &request{Statement: analyze.Statement{Plan: &analyze.Plan{Kind: analyze.Fetch}}}
-	s.queueBeforeUses(p, fetch)
+	x.queueBeforeUses(p, fetch)
 	p.Conn().QueueResume(portal)
-	s.queueAfterUses(p, fetch)
+	x.queueAfterUses(p, fetch)
 	p.Conn().QueueSync()
-	tag, err := s.relay.receive(p, &request{})
+	tag, err := x.relay.receive(p, &request{})
 	if err != nil {
 		return "", err
 	}
-	s.tx.Revealed(nil) // a portal that locks rows, or calls functions, sees past its snapshot
-	return tag, s.checkKeys()
+	x.tx.Revealed(nil) // a portal that locks rows, or calls functions, sees past its snapshot
+	return tag, x.keys.checkKeys()
 }

@@ -51,14 +51,14 @@ func (s *session) savepoint(r *request) (string, error) {
 	if s.tx.state != explicit {
 		return "", outsideBlock("SAVEPOINT")
 	}
-	if err := s.checkKeys(); err != nil { // a rollback to it would drop their notes
+	if err := s.keys.checkKeys(); err != nil { // a rollback to it would drop their notes
 		return "", err
 	}
 	s.tx.lastSavepoint++
 	l := logged{savepoint: r.Name, number: s.tx.lastSavepoint, env: s.env}
 	l.query = l.command("SAVEPOINT")
 	s.tx.record(l, nil)
-	s.enforcer().Savepoint(r.Name)
+	s.keys.enforcer().Savepoint(r.Name)
 	return "SAVEPOINT", nil
 }
 
@@ -71,7 +71,7 @@ func (s *session) releaseSavepoint(r *request) (string, error) {
 	tx.Owe(tx.log[at].command("RELEASE"), nil)
 	kept := slices.DeleteFunc(tx.log[at:], func(l logged) bool { return l.savepoint != "" })
 	tx.log = tx.log[:at+len(kept)]
-	s.enforcer().Release(r.Name)
+	s.keys.enforcer().Release(r.Name)
 	return "RELEASE", nil
 }
 
@@ -86,10 +86,10 @@ func (s *session) rollbackToSavepoint(r *request) (string, error) {
 			return "", err
 		}
 	}
-	s.setEnv(tx.log[at].env)
+	s.keeper.setEnv(tx.log[at].env)
 	s.dropPortalsSince(tx.log[at].number)
 	tx.log, tx.failed, tx.analyzer = tx.log[:at+1], false, nil
-	s.enforcer().RollbackTo(r.Name)
+	s.keys.enforcer().RollbackTo(r.Name)
 	tx.shown = nil
-	return "ROLLBACK", s.rollBackDeferred(tx.log[at].number)
+	return "ROLLBACK", s.deferral.rollBackDeferred(tx.log[at].number)
 }

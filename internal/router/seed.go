@@ -21,7 +21,7 @@ type seed struct {
 }
 
 // noteSeed follows a statement that has set the seed.
-func (s *session) noteSeed(p *txn.Participant, r *request) {
+func (s *sessionState) noteSeed(p *txn.Participant, r *request) {
 	s.seedAt(p)
 	onlySeeds := len(r.Reads)+len(r.Sequences)+len(r.Settings) == 0 && !r.MayWrite && !r.State.Random && !r.Advisory && !r.Notifies
 	if r.Kind == analyze.Set || r.Kind == analyze.Select && onlySeeds {
@@ -29,7 +29,7 @@ func (s *session) noteSeed(p *txn.Participant, r *request) {
 	}
 }
 
-func (s *session) seedAt(p *txn.Participant) {
+func (s *sessionState) seedAt(p *txn.Participant) {
 	s.pin(p)
 	seed := &s.pins.seed
 	seed.at, seed.replay = p.Store, nil
@@ -39,7 +39,7 @@ func (s *session) seedAt(p *txn.Participant) {
 }
 
 // followSeed comes before a statement that draws random numbers.
-func (s *session) followSeed(r *request) error {
+func (s *sessionState) followSeed(r *request) error {
 	seed := &s.pins.seed
 	if seed.at == nil || !r.State.Random || r.State.Seeds || !runsQuery(r) {
 		return nil

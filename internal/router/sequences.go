@@ -17,19 +17,19 @@ import (
 
 // supplySequences puts the session's values in place of a statement's calls of currval and lastval. A call that may
 // follow a draw in the same statement is left for the store to answer, as is any inside a function.
-func (s *session) supplySequences(r *request) error {
-	s.sequenceUsers.LoadOrStore(s.login.User, asksRouter)
-	if err := s.readBackDraws(); err != nil {
+func (seq *sequences) supplySequences(r *request) error {
+	seq.sequenceUsers.LoadOrStore(seq.login.User, asksRouter)
+	if err := seq.readBackDraws(); err != nil {
 		return err
 	}
-	err := s.rewriteTree(r, func(tree *pg.Node) (bool, error) {
-		drawn, err := s.drawnBy(tree)
+	err := seq.rewriteTree(r, func(tree *pg.Node) (bool, error) {
+		drawn, err := seq.drawnBy(tree)
 		if err != nil {
 			return false, err
 		}
 		changed := analyze.ReplaceCalls(tree, func(n *pg.Node) (name, sql string) {
 			if name = valueCall(n); name != "" && err == nil {
-				sql, err = s.sequenceValue(r, n.GetFuncCall(), drawn)
+				sql, err = seq.sequenceValue(r, n.GetFuncCall(), drawn)
 			}
 			if sql == "" {
 				return "", ""
@@ -41,27 +41,27 @@ func (s *session) supplySequences(r *request) error {
 	if err != nil || !r.LastValue {
 		return err
 	}
-	return s.refuseForgotten(r)
+	return seq.refuseForgotten(r)
 }
 
 // refuseForgotten comes before a statement whose calls a store must answer, from what the participant has drawn.
-func (s *session) refuseForgotten(r *request) error {
-	home, err := s.mainHome(r)
+func (seq *sequences) refuseForgotten(r *request) error {
+	home, err := seq.mainHome(r)
 	if err != nil {
 		return err
 	}
-	p := s.tx.Participant(home)
-	if s.notes(p).noted {
-		s.sequenceUsers.Store(s.login.User, asksStore)
+	p := seq.tx.Participant(home)
+	if seq.notes(p).noted {
+		seq.sequenceUsers.Store(seq.login.User, asksStore)
 		e := sqlstate.Errorf(sqlstate.Retry, "a function asks for a value that its transaction drew beside a sequence with a CACHE")
 		e.Hint = "Nothing was applied. Run the transaction again, and the store will keep its values apart."
 		return e
 	}
-	_, missing := s.sequences.values[lastValue]
-	missing = missing && r.State.Lastval && s.tx.lastDrew != p
+	_, missing := seq.values[lastValue]
+	missing = missing && r.State.Lastval && seq.lastDrew != p
 	for _, sequence := range r.Sequences {
-		_, has := s.sequences.values[keyOf(sequence)]
-		missing = missing || has && !s.notes(p).ownsSequences
+		_, has := seq.values[keyOf(sequence)]
+		missing = missing || has && !seq.notes(p).ownsSequences
 	}
 	if mayDraw := r.Opaque || r.State.Nextval || r.MayWrite && len(r.Sequences) > 0; missing && !mayDraw {
 		return errForgotten() // the store's own error could be caught
@@ -70,9 +70,9 @@ func (s *session) refuseForgotten(r *request) error {
 }
 
 // explainSequences corrects a store that takes a value for undefined, when the session has drawn it elsewhere.
-func (s *session) explainSequences(err error) error {
+func (seq *sequences) explainSequences(err error) error {
 	e, ok := errors.AsType[*pgconn.PgError](err)
-	if ok && e.Code == sqlstate.NotInState && (e.Routine == "lastval" || e.Routine == "currval_oid") && len(s.sequences.values) > 0 {
+	if ok && e.Code == sqlstate.NotInState && (e.Routine == "lastval" || e.Routine == "currval_oid") && len(seq.values) > 0 {
 		return errForgotten()
 	}
 	return err
@@ -93,14 +93,14 @@ func valueCall(n *pg.Node) string {
 }
 
 // drawnBy returns the plan that a statement would have without its calls of currval and lastval.
-func (s *session) drawnBy(tree *pg.Node) (*analyze.Plan, error) {
+func (seq *sequences) drawnBy(tree *pg.Node) (*analyze.Plan, error) {
 	without := proto.CloneOf(tree)
 	analyze.ReplaceCalls(without, func(n *pg.Node) (name, sql string) { return valueCall(n), "0" })
 	sql, err := analyze.Print(without)
 	if err != nil {
 		return nil, err
 	}
-	found, err := s.analyze(sql)
+	found, err := seq.analyze(sql)
 	if err != nil {
 		return nil, err
 	}
@@ -108,34 +108,34 @@ func (s *session) drawnBy(tree *pg.Node) (*analyze.Plan, error) {
 }
 
 // sequenceValue answers one call, or returns "" to leave it to the store.
-func (s *session) sequenceValue(r *request, call *pg.FuncCall, drawn *analyze.Plan) (string, error) {
+func (seq *sequences) sequenceValue(r *request, call *pg.FuncCall, drawn *analyze.Plan) (string, error) {
 	if drawn.Unknown && drawn.State.Nextval {
 		return "", nil
 	}
 	if len(call.GetArgs()) == 0 {
-		return s.lastval(r, drawn)
+		return seq.lastval(r, drawn)
 	}
 	argument, err := analyze.PrintExpression(call.GetArgs()[0])
 	if err != nil {
 		return "", err
 	}
-	oid, name, err := s.readableSequence(r, argument)
+	oid, name, err := seq.readableSequence(r, argument)
 	if name == "" || slices.ContainsFunc(drawn.Sequences, func(rel *catalog.Relation) bool { return rel.Qualified == name }) {
 		return "", err
 	}
-	if _, known := s.sequences.values[oid]; !known {
+	if _, known := seq.values[oid]; !known {
 		oid = name
 	}
-	return s.sequences.get(oid, "currval of sequence "+name)
+	return seq.get(oid, "currval of sequence "+name)
 }
 
-func (s *session) lastval(r *request, drawn *analyze.Plan) (string, error) {
-	v := &s.sequences
+func (seq *sequences) lastval(r *request, drawn *analyze.Plan) (string, error) {
+	v := &seq.sequenceValues
 	if len(drawn.Sequences) > 0 {
 		return "", nil
 	}
-	if _, err := strconv.Atoi(v.last); err == nil && (v.role != s.env.role || v.schema != s.tx.SchemaStamp() || s.tx.ChangedSchema) {
-		_, name, err := s.readableSequence(r, v.last+"::pg_catalog.oid")
+	if _, err := strconv.Atoi(v.last); err == nil && (v.role != seq.env.role || v.schema != seq.tx.SchemaStamp() || seq.tx.ChangedSchema) {
+		_, name, err := seq.readableSequence(r, v.last+"::pg_catalog.oid")
 		if err != nil {
 			return "", err
 		}
@@ -147,8 +147,8 @@ func (s *session) lastval(r *request, drawn *analyze.Plan) (string, error) {
 }
 
 // readableSequence finds the sequence that an expression names, if there is one, and checks the right to its value.
-func (s *session) readableSequence(r *request, expression string) (oid, name string, _ error) {
-	row, err := s.evaluate(r, `SELECT oid, pg_catalog.format('%s.%I', relnamespace::regnamespace, relname), relname,
+func (seq *sequences) readableSequence(r *request, expression string) (oid, name string, _ error) {
+	row, err := seq.executor.evaluate(r, `SELECT oid, pg_catalog.format('%s.%I', relnamespace::regnamespace, relname), relname,
 			pg_catalog.has_sequence_privilege(oid, 'USAGE, SELECT')
 		FROM pg_catalog.pg_class WHERE oid = (`+expression+`)::regclass AND relkind = 'S' UNION ALL SELECT NULL, NULL, NULL, true LIMIT 1`)
 	if err != nil {
@@ -157,7 +157,7 @@ func (s *session) readableSequence(r *request, expression string) (oid, name str
 	if !isTrue(row[3]) {
 		return "", "", sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied for sequence %s", row[2])
 	}
-	name, err = wire.Decode(string(row[1]), s.env.encoding)
+	name, err = wire.Decode(string(row[1]), seq.env.encoding)
 	return string(row[0]), name, err
 }
 

@@ -19,55 +19,71 @@ import (
 	"cleave/internal/store/pool"
 )
 
-// session is one client. Other goroutines only interrupt its transaction, and send it mail.
+// session speaks the protocol with one client, and hands its statements to the mechanisms that serve them. Other
+// goroutines only interrupt its transaction, and send it mail.
 type session struct {
-	*Router
+	sessionState
 
 	client    net.Conn // the socket, or TLS over it
 	in        *wire.Reader
-	out       reply.Output
-	outputCut bool // at a hole that could not be filled
 	mail      mailbox
-
-	pid       uint32
 	cancelKey [4]byte
-	login     auth.Login
-	startup   map[string]string // the settings that RESET goes back to
-	settings  *pool.Settings    // as of the last commit
-	defaults  *pool.Defaults    // as of its login
-	env       *env
-	custom    customState
-
-	rolesAsOf uint64 // the schema's stamp when it last looked its roles up
+	channels  []string // that it listens on
 
 	statements map[string]*statement
 	portals    map[string]*portal
 	unnamed    portal
 	skipping   bool // after an error in the extended protocol, until Sync
 
-	tx            transaction
-	attempt       attempt
-	pinned        map[*store.Store]*pool.Conn // connections that hold this session's temporary objects, locks or cursors
+	executor  *executor
+	deferral  *deferral
+	clock     *clock
+	ddl       *ddl
+	keys      *foreignKeys
+	sequences *sequences
+	keeper    *settingsKeeper
+}
+
+// sessionState is all that a mechanism sees of its session. It has no way to the client's messages, nor to another
+// mechanism: one that needs another has a field for it, which newSession fills in.
+type sessionState struct {
+	*Router
+
+	pid      uint32
+	login    auth.Login
+	startup  map[string]string // the settings that RESET goes back to
+	settings *pool.Settings    // as of the last commit
+	defaults *pool.Defaults    // as of its login
+	env      *env
+	custom   customState
+
+	tx      transaction
+	attempt attempt
+	out     reply.Output
+	doomed  error // ends the session at its next message
+
+	pinned        map[*store.Store]*pool.Conn // connections that hold its temporary objects, locks or cursors
 	pins          pinState
 	cursors       map[string]cursor
-	relay         relay
-	sequences     sequenceValues
-	unseenCursors bool         // a function may have opened or closed a cursor
-	channels      []string     // that it listens on
-	avoidedFirst  bool         // its last transaction block had no use for the first store
-	lateFor       *store.Store // a transaction of its own has begun too late for this store's time
-	origin        origin
-	doomed        error // ends the session at its next message
+	unseenCursors bool // a function may have opened or closed a cursor
 }
 
 func newSession(r *Router, conn net.Conn) *session {
-	s := &session{
-		Router: r, client: conn, in: wire.NewReader(conn, startupLimit),
-		statements: map[string]*statement{}, env: &env{},
+	s := &session{client: conn, in: wire.NewReader(conn, startupLimit), statements: map[string]*statement{}}
+	state, x, d := &s.sessionState, &executor{}, &deferral{}
+	s.Router, s.env, s.executor, s.deferral = r, &env{}, x, d
+	s.keeper = &settingsKeeper{sessionState: state}
+	s.clock = &clock{sessionState: state, deferral: d}
+	s.keys = &foreignKeys{sessionState: state, executor: x}
+	s.sequences = &sequences{sessionState: state, executor: x}
+	s.ddl = &ddl{sessionState: state, executor: x, keys: s.keys}
+	*d = deferral{sessionState: state, executor: x, clock: s.clock, keys: s.keys, sequences: s.sequences, keeper: s.keeper}
+	*x = executor{
+		sessionState: state, deferral: d, clock: s.clock, ddl: s.ddl, keys: s.keys, sequences: s.sequences, keeper: s.keeper,
+		relay: relay{session: s}, followers: s.convoyFor,
 	}
-	s.relay.session, s.mail.setDeadline = s, conn.SetReadDeadline
-	s.out.To, s.out.HasHoles = conn, s.hasHoles
-	s.tx.Tx, s.tx.notes = r.transactions.New(borrower{s}, &s.relay), make([]notes, len(r.stores.All()))
+	s.mail.setDeadline, s.out.To, s.out.HasHoles = conn.SetReadDeadline, conn, d.hasHoles
+	s.tx.Tx, s.tx.notes = r.transactions.New(borrower{s}, &x.relay), make([]notes, len(r.stores.All()))
 	return s
 }
 
@@ -115,14 +131,14 @@ func (s *session) handle(kind byte, body []byte) error {
 		return io.EOF
 	case kind == 'S':
 		s.skipping = false
-		if err := cmp.Or(s.endImplicit(), s.fillHoles()); err != nil {
+		if err := cmp.Or(s.endImplicit(), s.deferral.fillHoles()); err != nil {
 			s.fail(err)
 		}
 		return s.ready()
 	case s.skipping, kind == 'd', kind == 'c', kind == 'f': // the rest of a COPY that has failed
 		return nil
-	case kind == 'H' || kind == 'Q' && s.hasHoles():
-		if err := s.fillHoles(); err != nil {
+	case kind == 'H' || kind == 'Q' && s.deferral.hasHoles():
+		if err := s.deferral.fillHoles(); err != nil {
 			s.fail(err)
 			s.skipping = true
 		} else if kind == 'Q' {
@@ -188,7 +204,7 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 	return nil
 }
 
-func (s *session) analyze(sql string) ([]analyze.Statement, error) {
+func (s *sessionState) analyze(sql string) ([]analyze.Statement, error) {
 	var err error
 	if s.tx.View, err = s.tracker.Current(s.tx.Context()); err != nil {
 		return nil, err
@@ -200,7 +216,7 @@ func (s *session) analyze(sql string) ([]analyze.Statement, error) {
 	return found, err
 }
 
-func (s *session) analyzeAgain(st analyze.Statement) (analyze.Statement, error) {
+func (s *sessionState) analyzeAgain(st analyze.Statement) (analyze.Statement, error) {
 	again, err := s.analyze(st.SQL)
 	if err == nil {
 		st.Plan = again[0].Plan
@@ -219,7 +235,7 @@ func shiftPosition(err error, by int) error {
 
 // fail reports an error, which ends an implicit transaction and dooms an explicit one.
 func (s *session) fail(err error) {
-	err = cmp.Or(s.fillHoles(), err) // a statement that left a hole came earlier
+	err = cmp.Or(s.deferral.fillHoles(), err) // a statement that left a hole came earlier
 	e := s.tx.Explain(err)
 	s.countError(err, e)
 	if e.Code == "28P01" && e.Routine == "auth_failed" { // the key from the client's login opens no more connections
@@ -229,7 +245,7 @@ func (s *session) fail(err error) {
 	s.abort()
 }
 
-func (s *session) warn(code, message string) {
+func (s *sessionState) warn(code, message string) {
 	s.out.Notice(&pgconn.Notice{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: code, Message: message})
 }
 

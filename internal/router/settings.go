@@ -19,6 +19,12 @@ import (
 // other participants follow through its log. After a commit the router reads back what has lasted, and from then on gives
 // that to every connection that the session borrows. If it has seen that all the changes were local, nothing has lasted.
 
+// settingsKeeper follows what a session's statements do to its settings and roles.
+type settingsKeeper struct {
+	*sessionState
+	rolesAsOf uint64 // the schema's stamp when it last looked its roles up
+}
+
 // env is what the router must know of the settings in force. It is never changed once made.
 type env struct {
 	searchPath string
@@ -62,9 +68,9 @@ var envQueries = []wire.Query{
 }
 
 // envQueries adds transaction_timeout once the session has named it, or has it by default, since older servers lack it.
-func (s *session) envQueries() []wire.Query {
+func (k *settingsKeeper) envQueries() []wire.Query {
 	const name = "transaction_timeout"
-	if value, _ := s.defaults.Value(name); value != "" && value != "0" || s.settings.Has(name) || s.tx.timed {
+	if value, _ := k.defaults.Value(name); value != "" && value != "0" || k.settings.Has(name) || k.tx.timed {
 		return append(slices.Clip(envQueries), wire.Query{SQL: "SHOW " + name})
 	}
 	return envQueries
@@ -73,8 +79,8 @@ func (s *session) envQueries() []wire.Query {
 var barrierQuery = wire.Text(`SELECT coalesce(nullif(pg_catalog.current_setting($1, true), '')::bool, true)`, barrierSetting)
 
 // readEnv reads the settings of a connection that is in no transaction, after other queries, whose results it returns.
-func (s *session) readEnv(conn *pool.Conn, first ...wire.Query) (*env, []wire.Result, error) {
-	results, err := conn.Exec(context.Background(), slices.Concat(first, []wire.Query{barrierQuery}, s.envQueries())...)
+func (k *settingsKeeper) readEnv(conn *pool.Conn, first ...wire.Query) (*env, []wire.Result, error) {
+	results, err := conn.Exec(context.Background(), slices.Concat(first, []wire.Query{barrierQuery}, k.envQueries())...)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -118,16 +124,16 @@ func makeEnv(conn *pool.Conn, shown []wire.Result, noBarrier bool) (*env, error)
 }
 
 // setEnv tells the client of each reported setting that changes.
-func (s *session) setEnv(e *env) {
-	if e == s.env {
+func (k *settingsKeeper) setEnv(e *env) {
+	if e == k.env {
 		return
 	}
 	for name, value := range e.reported {
-		if old, ok := s.env.reported[name]; !ok || old != value {
-			s.out.Strings('S', name, value)
+		if old, ok := k.env.reported[name]; !ok || old != value {
+			k.out.Strings('S', name, value)
 		}
 	}
-	s.env, s.tx.NoBarrier = e, e.noBarrier
+	k.env, k.tx.NoBarrier = e, e.noBarrier
 }
 
 var (
@@ -149,7 +155,7 @@ func (s *session) set(r *request) (string, error) {
 	}
 	p := tx.Participant(s.nearestStore())
 	if r.Name == "seed" {
-		return s.runInside(p, r)
+		return s.executor.runInside(p, r)
 	}
 	if len(queries) > 1 { // unlike SET, the assignments take a snapshot
 		if err := s.tx.BeforeSnapshot(p); err != nil {
@@ -160,11 +166,11 @@ func (s *session) set(r *request) (string, error) {
 	if _, exists := s.defaults.Value(r.Name); exists && r.Name == "transaction_timeout" {
 		tx.timed = true
 	}
-	results, err := s.tx.Exec(p, slices.Concat(queries, s.envQueries())...)
+	results, err := s.tx.Exec(p, slices.Concat(queries, s.keeper.envQueries())...)
 	if err != nil {
 		return "", err
 	}
-	s.noteSet(p, r)
+	s.keeper.noteSet(p, r)
 	for _, q := range queries {
 		tx.record(logged{query: q, locals: []string{r.Name}}, p)
 	}
@@ -180,31 +186,31 @@ func (s *session) set(r *request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	s.setEnv(e)
+	s.keeper.setEnv(e)
 	s.noRows(r)
 	return results[0].Tag, nil
 }
 
 // noteSet notes which settings a SET or RESET has changed.
-func (s *session) noteSet(p *txn.Participant, r *request) {
-	tx := &s.tx
+func (k *settingsKeeper) noteSet(p *txn.Participant, r *request) {
+	tx := &k.tx
 	switch {
 	case r.Name == "" || strings.Contains(strings.ToLower(r.Shape), "characteristics"):
-		s.notes(p).settings.unknown, tx.SettingsLast, tx.ResetAll = true, true, tx.ResetAll || r.Name == ""
+		k.notes(p).settings.unknown, tx.SettingsLast, tx.ResetAll = true, true, tx.ResetAll || r.Name == ""
 		for _, other := range tx.Participants() { // RESET ALL takes the epochs too
 			other.ForgetEpochs()
 		}
 	case !r.Local:
-		s.notes(p).settings.names = append(s.notes(p).settings.names, r.Name)
+		k.notes(p).settings.names = append(k.notes(p).settings.names, r.Name)
 	}
 	for _, other := range tx.Participants() {
-		delete(s.notes(other).settings.wasReset, r.Name)
+		delete(k.notes(other).settings.wasReset, r.Name)
 	}
-	s.define(r.Name)
+	k.define(r.Name)
 }
 
 // riskSettings comes before a statement that may change settings, which leaves its traces even if it fails.
-func (s *session) riskSettings(p *txn.Participant, r *request) {
+func (k *settingsKeeper) riskSettings(p *txn.Participant, r *request) {
 	if r.State.SetsLocally {
 		for _, name := range r.Settings {
 			if isCustom(name) {
@@ -213,54 +219,54 @@ func (s *session) riskSettings(p *txn.Participant, r *request) {
 		}
 		return
 	}
-	s.tx.ChangedSettings, s.tx.SettingsLast = true, true
-	s.tx.commitsWithin = s.tx.commitsWithin || r.Commits && r.alone
-	c := &s.notes(p).settings
+	k.tx.ChangedSettings, k.tx.SettingsLast = true, true
+	k.tx.commitsWithin = k.tx.commitsWithin || r.Commits && r.alone
+	c := &k.notes(p).settings
 	c.unknown, c.unread, c.opaque = true, true, c.opaque || r.Opaque
 	c.resets = c.resets || r.State.Resets || mentions(r, resetting)
-	s.notes(p).settings.note(s.settingNames(r)...)
-	s.noteObscure(p, r)
+	k.notes(p).settings.note(k.settingNames(r)...)
+	k.noteObscure(p, r)
 	forgetDeallocated(p, r)
 }
 
 // logLocalSettings follows a statement that only gives settings values for the transaction. Other participants can repeat it.
-func (s *session) logLocalSettings(r *request) error {
-	s.tx.record(logged{query: r.query.Clone(), locals: r.Settings}, r.ranAt)
+func (k *settingsKeeper) logLocalSettings(r *request) error {
+	k.tx.record(logged{query: r.query.Clone(), locals: r.Settings}, r.ranAt)
 	builtIn := false
 	for _, name := range r.Settings {
-		s.define(name)
+		k.define(name)
 		builtIn = builtIn || !isCustom(name)
 	}
 	if !builtIn {
 		return nil
 	}
-	results, err := s.tx.Exec(r.ranAt, s.envQueries()...)
+	results, err := k.tx.Exec(r.ranAt, k.envQueries()...)
 	if err != nil {
 		return err
 	}
-	return s.takeEnv(r.ranAt, results)
+	return k.takeEnv(r.ranAt, results)
 }
 
 // learnSettings follows a statement that may have changed settings out of the router's sight.
-func (s *session) learnSettings(r *request) error {
+func (x *executor) learnSettings(r *request) error {
 	if r.State.SetsLocally {
-		return s.logLocalSettings(r)
+		return x.keeper.logLocalSettings(r)
 	}
-	tx, p := &s.tx, r.ranAt
+	tx, p := &x.tx, r.ranAt
 	p.ForgetEpochs()
 	forgetDeallocated(p, r)
-	results, err := s.tx.Exec(p, append([]wire.Query{s.settingsQuery(p), s.leftoversQuery(r), readOnlyQuery}, s.envQueries()...)...)
+	results, err := x.tx.Exec(p, append([]wire.Query{x.keeper.settingsQuery(p), x.leftoversQuery(r), readOnlyQuery}, x.keeper.envQueries()...)...)
 	if err != nil {
 		return err
 	}
-	found, restored := s.settingsIn(p, results[0])
+	found, restored := x.keeper.settingsIn(p, results[0])
 	for name := range found {
-		if s.define(name); r.State.ComputesSetting {
-			s.notes(p).settings.note(name)
+		if x.keeper.define(name); r.State.ComputesSetting {
+			x.notes(p).settings.note(name)
 		}
 	}
-	s.notes(p).settings.unread = false
-	if err := s.takeLeftovers(r, results[1].Rows[0]); err != nil {
+	x.notes(p).settings.unread = false
+	if err := x.takeLeftovers(r, results[1].Rows[0]); err != nil {
 		return err
 	}
 	for _, q := range pool.Assignments(found, true) {
@@ -270,28 +276,28 @@ func (s *session) learnSettings(r *request) error {
 		tx.record(logged{query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}}, p)
 	}
 	if len(restored) > 0 {
-		if results, err = s.tx.Exec(p, append(pool.Assignments(restored, true), s.envQueries()...)...); err != nil {
+		if results, err = x.tx.Exec(p, append(pool.Assignments(restored, true), x.keeper.envQueries()...)...); err != nil {
 			return err
 		}
 	}
-	return s.takeEnv(p, results[len(results)-len(s.envQueries()):])
+	return x.keeper.takeEnv(p, results[len(results)-len(x.keeper.envQueries()):])
 }
 
 // takeEnv takes the results of envQueries.
-func (s *session) takeEnv(p *txn.Participant, shown []wire.Result) error {
-	e, err := makeEnv(p.Conn(), shown, s.env.noBarrier)
+func (k *settingsKeeper) takeEnv(p *txn.Participant, shown []wire.Result) error {
+	e, err := makeEnv(p.Conn(), shown, k.env.noBarrier)
 	if err == nil {
-		s.setEnv(e)
+		k.setEnv(e)
 	}
 	return err
 }
 
 // settingsQuery reads the settings that the session had, or that the participant may have changed, and whether each was set.
-func (s *session) settingsQuery(p *txn.Participant) wire.Query {
-	names := slices.Concat(s.notes(p).settings.names, slices.Collect(maps.Keys(s.settings.Values())), roleSettings)
+func (k *settingsKeeper) settingsQuery(p *txn.Participant) wire.Query {
+	names := slices.Concat(k.notes(p).settings.names, slices.Collect(maps.Keys(k.settings.Values())), roleSettings)
 	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name,
 		false AS own`
-	if s.notes(p).settings.unknown {
+	if k.notes(p).settings.unknown {
 		sql += ` UNION SELECT lower(name), true FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction\_%'
 			AND (name, setting) <> ('log_parameter_max_length', '0')` // pool.HideParameters set that, and the role may not
 	}
@@ -301,14 +307,14 @@ func (s *session) settingsQuery(p *txn.Participant) wire.Query {
 
 // settingsIn takes the result of settingsQuery, without the settings that only another session has defined. A connection
 // does not know the session's start-up values, so those are restored where code has run RESET.
-func (s *session) settingsIn(p *txn.Participant, r wire.Result) (values, restored map[string]string) {
+func (k *settingsKeeper) settingsIn(p *txn.Participant, r wire.Result) (values, restored map[string]string) {
 	values, restored = map[string]string{}, map[string]string{}
 	for _, row := range r.Rows {
 		name, value := string(row[0]), string(row[1])
-		if strings.HasPrefix(name, roleID) || value == "" && !s.settings.Has(name) && p.Conn().Knows(name) {
+		if strings.HasPrefix(name, roleID) || value == "" && !k.settings.Has(name) && p.Conn().Knows(name) {
 			continue
 		}
-		if start, ok := s.startup[name]; ok && start != value && s.notes(p).settings.unknown && s.wasReset(p, name, value, isTrue(row[2])) {
+		if start, ok := k.startup[name]; ok && start != value && k.notes(p).settings.unknown && k.wasReset(p, name, value, isTrue(row[2])) {
 			value, restored[name] = start, start
 		}
 		values[name] = value
@@ -317,26 +323,26 @@ func (s *session) settingsIn(p *txn.Participant, r wire.Result) (values, restore
 }
 
 // wasReset goes by the value for the settings whose source PostgreSQL does not list.
-func (s *session) wasReset(p *txn.Participant, name, value string, set bool) bool {
+func (k *settingsKeeper) wasReset(p *txn.Participant, name, value string, set bool) bool {
 	if !isCustom(name) && !slices.Contains(roleSettings, name) {
-		if c := &s.notes(p).settings; !set {
+		if c := &k.notes(p).settings; !set {
 			if c.wasReset == nil {
 				c.wasReset = map[string]string{}
 			}
 			c.wasReset[name] = value
 		}
-		was, ok := s.notes(p).settings.wasReset[name]
+		was, ok := k.notes(p).settings.wasReset[name]
 		return ok && was == value
 	}
 	plain, _ := p.Conn().Defaults.Value(name)
-	return s.notes(p).settings.resets && value == plain
+	return k.notes(p).settings.resets && value == plain
 }
 
 // keepSettings makes what a committed transaction changed the session's own. A session that cannot find that out
 // is closed, because its later statements would run under the wrong settings.
 func (s *session) keepSettings() {
 	e := s.tx.env
-	defer func() { s.setEnv(e) }()
+	defer func() { s.keeper.setEnv(e) }()
 	if !s.tx.SettingsLast {
 		return
 	}
@@ -351,20 +357,20 @@ func (s *session) keepSettings() {
 		if p.Conn() == nil || s.notes(p).settings.names == nil && !s.notes(p).settings.unknown {
 			continue
 		}
-		read, results, err := s.readEnv(p.Conn(), append([]wire.Query{s.settingsQuery(p)}, s.residueQueries(p)...)...)
+		read, results, err := s.keeper.readEnv(p.Conn(), append([]wire.Query{s.keeper.settingsQuery(p)}, s.keeper.residueQueries(p)...)...)
 		if err != nil {
 			s.doomed = errSessionLost(p.Store)
 			return
 		}
-		found, restored := s.settingsIn(p, results[0])
-		s.noteLasting(p, found, after)
-		s.takeResidue(p, results[1:])
+		found, restored := s.keeper.settingsIn(p, results[0])
+		s.keeper.noteLasting(p, found, after)
+		s.keeper.takeResidue(p, results[1:])
 		s.notes(p).settings.unread = false
 		e, last, sources = read, p, sources+1+len(restored)
 	}
-	s.identifyRoles(after)
+	s.keeper.identifyRoles(after)
 	if s.settings = pool.NewSettings(after); sources > 1 { // no connection has all the changes
-		if merged, err := s.envOn(last.Conn()); err != nil {
+		if merged, err := s.keeper.envOn(last.Conn()); err != nil {
 			s.doomed = errSessionLost(last.Store)
 		} else {
 			e = merged
@@ -373,27 +379,27 @@ func (s *session) keepSettings() {
 }
 
 // envOn gives a connection the session's settings, and reads them.
-func (s *session) envOn(conn *pool.Conn) (*env, error) {
+func (k *settingsKeeper) envOn(conn *pool.Conn) (*env, error) {
 	conn.Unsettle()
-	if err := conn.Use(s.settings); err != nil {
+	if err := conn.Use(k.settings); err != nil {
 		return nil, err
 	}
-	e, _, err := s.readEnv(conn)
+	e, _, err := k.readEnv(conn)
 	return e, err
 }
 
 // noteLasting adds to after those of a participant's settings that the session did not have before the transaction.
-func (s *session) noteLasting(p *txn.Participant, found, after map[string]string) {
-	before := s.settings.Values()
-	role, _ := s.defaults.Value("role")
-	unset := map[string]string{"role": role, "session_authorization": s.login.User}
+func (k *settingsKeeper) noteLasting(p *txn.Participant, found, after map[string]string) {
+	before := k.settings.Values()
+	role, _ := k.defaults.Value("role")
+	unset := map[string]string{"role": role, "session_authorization": k.login.User}
 	for name, value := range found {
 		old, had := before[name]
 		plain, namesRole := unset[name]
-		_, atStart := s.startup[name]
+		_, atStart := k.startup[name]
 		switch {
 		case had && old == value, !had && namesRole && value == plain:
-		case old == pool.Defined && value == "" && !slices.Contains(s.notes(p).settings.names, name):
+		case old == pool.Defined && value == "" && !slices.Contains(k.notes(p).settings.names, name):
 		case namesRole && value == plain && !atStart: // so that it shares connections with sessions that never left it
 			delete(after, name)
 		default:
@@ -403,20 +409,20 @@ func (s *session) noteLasting(p *txn.Participant, found, after map[string]string
 }
 
 // settle notes on a participant's connection what the transaction has done to its settings, before it goes back.
-func (s *session) settle(p *txn.Participant) {
-	if s.tx.SettingsLast {
+func (k *settingsKeeper) settle(p *txn.Participant) {
+	if k.tx.SettingsLast {
 		p.Conn().Unsettle()
 	}
-	s.noteCustom(p)
-	if queries := s.residueQueries(p); queries != nil && p.Conn().Lost() == nil && p.Conn().TxStatus == 'I' { // it has rolled back
+	k.noteCustom(p)
+	if queries := k.residueQueries(p); queries != nil && p.Conn().Lost() == nil && p.Conn().TxStatus == 'I' { // it has rolled back
 		results, err := p.Conn().Exec(context.Background(), queries...)
 		if err != nil {
 			p.Conn().Close()
 			return
 		}
-		s.takeResidue(p, results)
+		k.takeResidue(p, results)
 	}
-	if s.notes(p).settings.spoilt {
+	if k.notes(p).settings.spoilt {
 		p.Conn().Close()
 	}
 }

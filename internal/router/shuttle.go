@@ -39,25 +39,25 @@ type passenger struct {
 //
 // Pipelines do not wait for a schema change. A session sends again, because all who gave up would then queue for the hot
 // rows themselves.
-func (s *session) ride(at *store.Store, queries ...wire.Query) *passenger {
+func (d *deferral) ride(at *store.Store, queries ...wire.Query) *passenger {
 	for start := time.Now(); ; {
-		settings, err := s.rehearsalSettings()
+		settings, err := d.rehearsalSettings()
 		if err != nil {
 			return &passenger{err: err}
 		}
-		key := shuttleKey{at, s.login.User, settings.Key()}
-		found, ok := s.hot.shuttles.Load(key)
+		key := shuttleKey{at, d.login.User, settings.Key()}
+		found, ok := d.hot.shuttles.Load(key)
 		if !ok {
-			found, _ = s.hot.shuttles.LoadOrStore(key, &shuttle{Width: pipelinesAtOnce})
+			found, _ = d.hot.shuttles.LoadOrStore(key, &shuttle{Width: pipelinesAtOnce})
 		}
 		sh, me := found.(*shuttle), &passenger{queries: queries} //nolint:forcetypeassert // the map holds nothing else
-		if sh.Do(me, func(aboard []*passenger) { s.sendShuttle(at, settings, aboard) }); sh.Idle() {
-			s.hot.shuttles.CompareAndDelete(key, sh)
+		if sh.Do(me, func(aboard []*passenger) { d.sendShuttle(at, settings, aboard) }); sh.Idle() {
+			d.hot.shuttles.CompareAndDelete(key, sh)
 		}
-		if me.err == nil && s.noteDefaults(me.defaults) {
+		if me.err == nil && d.noteDefaults(me.defaults) {
 			continue
 		}
-		if sqlstate.Of(me.err) != sqlstate.LockNotAvailable && !wire.IsStalePlan(me.err) || !s.mayOutwait(start) {
+		if sqlstate.Of(me.err) != sqlstate.LockNotAvailable && !wire.IsStalePlan(me.err) || !d.mayOutwait(start) {
 			return me
 		}
 	}
@@ -66,23 +66,23 @@ func (s *session) ride(at *store.Store, queries ...wire.Query) *passenger {
 // outwaitLimit is how long a transaction that a schema change may be waiting for waits for that change, unseen by any store.
 const outwaitLimit = 200 * time.Millisecond
 
-func (s *session) mayOutwait(start time.Time) bool {
-	waited, limit := time.Since(start), s.env.timeouts.lock
-	return (limit == 0 || waited < limit) && (waited < outwaitLimit || !s.holdsLocks()) && s.tx.PauseSince(start)
+func (d *deferral) mayOutwait(start time.Time) bool {
+	waited, limit := time.Since(start), d.env.timeouts.lock
+	return (limit == 0 || waited < limit) && (waited < outwaitLimit || !d.holdsLocks()) && d.tx.PauseSince(start)
 }
 
 // holdsLocks says whether the transaction may hold any in a store.
-func (s *session) holdsLocks() bool {
-	return len(s.pinned) > 0 || s.tx.last != nil || s.tx.isLate()
+func (d *deferral) holdsLocks() bool {
+	return len(d.pinned) > 0 || d.tx.last != nil || d.tx.isLate()
 }
 
 // sendShuttle gives each passenger its results or an error. One that fails is left behind, and those after it are sent again.
-func (s *session) sendShuttle(at *store.Store, settings *pool.Settings, aboard []*passenger) {
-	setUp := wire.Text(beginRehearsals, s.tx.View.Epochs)
+func (d *deferral) sendShuttle(at *store.Store, settings *pool.Settings, aboard []*passenger) {
+	setUp := wire.Text(beginRehearsals, d.tx.View.Epochs)
 	for len(aboard) > 0 {
 		var results []wire.Result
 		var seen batch.Seen
-		err := s.tx.Outside(at, s.login, settings, func(conn *pool.Conn) (err error) {
+		err := d.tx.Outside(at, d.login, settings, func(conn *pool.Conn) (err error) {
 			conn.Queue(&setUp)
 			for _, p := range aboard {
 				p.defaults = conn.Defaults

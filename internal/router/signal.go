@@ -26,7 +26,7 @@ const (
 var errTerminated = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connection due to administrator command")
 
 // signalled returns the connection whose process id the client knows, if it knows one.
-func (s *session) signalled() *pool.Conn {
+func (s *sessionState) signalled() *pool.Conn {
 	if !s.pins.toldPID {
 		return nil
 	}
@@ -34,7 +34,7 @@ func (s *session) signalled() *pool.Conn {
 }
 
 // probe finds out whether the session's process has been ended.
-func (s *session) probe(conn *pool.Conn) error {
+func (s *sessionState) probe(conn *pool.Conn) error {
 	if _, err := conn.Exec(context.Background()); err != nil {
 		return s.terminated(conn)
 	}
@@ -42,7 +42,7 @@ func (s *session) probe(conn *pool.Conn) error {
 	return nil
 }
 
-func (s *session) terminated(conn *pool.Conn) error {
+func (s *sessionState) terminated(conn *pool.Conn) error {
 	if s.doomed = errTerminated; conn.Primary.Context().Err() != nil {
 		s.doomed = errSessionLost(s.stores.First())
 	}
@@ -50,7 +50,7 @@ func (s *session) terminated(conn *pool.Conn) error {
 }
 
 // hearingSignals runs work, which must not use conn, and interrupts it if a signal reaches conn.
-func (s *session) hearingSignals(conn *pool.Conn, work func() (string, error)) (string, error) {
+func (s *sessionState) hearingSignals(conn *pool.Conn, work func() (string, error)) (string, error) {
 	if err := s.probe(conn); err != nil {
 		return "", err
 	}
@@ -101,7 +101,7 @@ func wake(conn *pool.Conn, awake <-chan struct{}) {
 }
 
 // sendSignals makes the calls that a statement has left to the router, as their processes are in other stores.
-func (s *session) sendSignals() error {
+func (s *sessionState) sendSignals() error {
 	notes := s.tx.signals
 	s.tx.signals = nil
 	for _, note := range notes {

@@ -83,9 +83,9 @@ func (s *session) start() error {
 		return err
 	}
 	s.out.Encode(&pgproto3.AuthenticationOk{})
-	ids, _ := s.knownRoles(user)
+	ids, _ := s.keeper.knownRoles(user)
 	s.login.ID = ids[user]
-	if err := s.adoptSettings(maps.Clone(s.startup)); err != nil {
+	if err := s.keeper.adoptSettings(maps.Clone(s.startup)); err != nil {
 		return err
 	}
 	// The router acts on these, so they must not change under it when the user's defaults do.
@@ -300,34 +300,34 @@ func (s *session) readAccount(ctx context.Context, user string) (role account, e
 
 // adoptSettings makes values the session's settings, outside a transaction. The store judges them even if the connection
 // has them already, as it may have taken them under rights that have been revoked.
-func (s *session) adoptSettings(values map[string]string) error {
-	if s.settings != nil { // DISCARD ALL leaves them defined
-		for _, name := range s.settings.Custom() {
+func (k *settingsKeeper) adoptSettings(values map[string]string) error {
+	if k.settings != nil { // DISCARD ALL leaves them defined
+		for _, name := range k.settings.Custom() {
 			if _, kept := values[name]; !kept {
 				values[name] = pool.Defined
 			}
 		}
 	}
-	s.identifyRoles(values)
+	k.identifyRoles(values)
 	settings := pool.NewSettings(values)
-	return s.tx.WithRetries(func() error {
-		conn, err := s.pools.Get(s.tx.Context(), s.tracker.AnyStore(), s.login, settings, pool.Alone)
+	return k.tx.WithRetries(func() error {
+		conn, err := k.pools.Get(k.tx.Context(), k.tracker.AnyStore(), k.login, settings, pool.Alone)
 		if err != nil {
 			return err
 		}
 		defer conn.Release()
-		s.defaults, s.settings = cmp.Or(s.defaults, conn.Defaults), settings
-		if err := s.keepDefaults(conn); err != nil {
+		k.defaults, k.settings = cmp.Or(k.defaults, conn.Defaults), settings
+		if err := k.keepDefaults(conn); err != nil {
 			return err
 		}
 		var e *env
-		if slices.ContainsFunc(roleSettings, s.settings.Has) { // under which the others could not be set
-			e, err = s.envOn(conn)
+		if slices.ContainsFunc(roleSettings, k.settings.Has) { // under which the others could not be set
+			e, err = k.envOn(conn)
 		} else {
-			e, _, err = s.readEnv(conn, pool.Assignments(values, true)...)
+			e, _, err = k.readEnv(conn, pool.Assignments(values, true)...)
 		}
 		if err == nil {
-			s.setEnv(e)
+			k.setEnv(e)
 		}
 		return err
 	})

@@ -16,8 +16,8 @@ import (
 func TestAnUpdateIsStudiedWhileItsGroupHasNoKnownOwner(t *testing.T) {
 	stock := &catalog.Relation{Qualified: "public.stock", Group: 1}
 	u := &hotUse{template: &template{Statement: &shape.Statement{Kind: shape.Update, Table: stock}, habit: &hot.Habit{}}}
-	s := &session{tx: transaction{Tx: &txn.Tx{View: &view.View{}}}}
-	s.studyUpdate(u, false)
-	require.Same(t, u.habit, s.tx.deferral.study.first)
-	require.Equal(t, []string{"public.stock"}, s.tx.deferral.study.tables)
+	d := &deferral{sessionState: &sessionState{tx: transaction{Tx: &txn.Tx{View: &view.View{}}}}}
+	d.studyUpdate(u, false)
+	require.Same(t, u.habit, d.study.first)
+	require.Equal(t, []string{"public.stock"}, d.study.tables)
 }

@@ -22,7 +22,7 @@ type tempFunction struct {
 }
 
 // tempFunctionsIn returns those that a statement names.
-func (s *session) tempFunctionsIn(st analyze.Statement) (named []tempFunction, tree *pg.Node) {
+func (s *sessionState) tempFunctionsIn(st analyze.Statement) (named []tempFunction, tree *pg.Node) {
 	if len(s.pins.functions) == 0 || !strings.Contains(strings.ToLower(st.SQL), "pg_temp") {
 		return nil, nil
 	}
@@ -36,8 +36,8 @@ func (s *session) tempFunctionsIn(st analyze.Statement) (named []tempFunction, t
 }
 
 // planTempCalls gives a statement the tables of the temporary functions that it calls.
-func (s *session) planTempCalls(r *request) error {
-	named, tree := s.tempFunctionsIn(r.Statement)
+func (d *ddl) planTempCalls(r *request) error {
+	named, tree := d.tempFunctionsIn(r.Statement)
 	if len(named) == 0 || r.Kind == analyze.DDL && r.Inner == 0 {
 		return nil
 	}
@@ -45,9 +45,9 @@ func (s *session) planTempCalls(r *request) error {
 	for _, f := range named {
 		functions = append(functions, f.Function)
 	}
-	r.Plan = analyze.Calling(s.currentCatalog(), r.Statement, tree, functions)
+	r.Plan = analyze.Calling(d.currentCatalog(), r.Statement, tree, functions)
 	r.Temp = r.Temp || slices.ContainsFunc(named, func(f tempFunction) bool { return f.store.Index == 0 }) // which makes that store the home
-	homes, err := s.route(r.Plan, nil)
+	homes, err := d.route(r.Plan, nil)
 	if err != nil {
 		return err
 	}
@@ -62,7 +62,7 @@ func (s *session) planTempCalls(r *request) error {
 }
 
 // changeTempFunction runs DDL on a temporary function, if that is what the statement is.
-func (s *session) changeTempFunction(r *request) (tag string, done bool, err error) {
+func (d *ddl) changeTempFunction(r *request) (tag string, done bool, err error) {
 	if r.Inner != 0 || !strings.Contains(strings.ToLower(r.SQL), "pg_temp") {
 		return "", false, nil
 	}
@@ -70,10 +70,10 @@ func (s *session) changeTempFunction(r *request) (tag string, done bool, err err
 	if err != nil {
 		return "", true, err
 	}
-	at, created := s.stores.First(), analyze.TemporaryFunction(tree)
-	switch named, _ := s.tempFunctionsIn(r.Statement); {
+	at, created := d.stores.First(), analyze.TemporaryFunction(tree)
+	switch named, _ := d.tempFunctionsIn(r.Statement); {
 	case created != nil:
-		if at, err = s.homeOfTemp(r, tree, created); err != nil {
+		if at, err = d.homeOfTemp(r, tree, created); err != nil {
 			return "", true, err
 		}
 	case tree.GetDropStmt() == nil && tree.GetAlterFunctionStmt() == nil || len(analyze.TemporaryNames(tree)) == 0:
@@ -81,24 +81,24 @@ func (s *session) changeTempFunction(r *request) (tag string, done bool, err err
 	case len(named) > 0:
 		at = named[0].store
 	}
-	p := s.tx.Participant(at)
-	p.MustDecide, s.pins.changed = true, true
-	if tag, err = s.runAt(p, r); err == nil && created != nil {
-		if s.pins.functions == nil {
-			s.pins.functions = map[string]tempFunction{}
+	p := d.tx.Participant(at)
+	p.MustDecide, d.pins.changed = true, true
+	if tag, err = d.executor.runAt(p, r); err == nil && created != nil {
+		if d.pins.functions == nil {
+			d.pins.functions = map[string]tempFunction{}
 		}
-		s.pins.functions[created.Name] = tempFunction{created, at}
+		d.pins.functions[created.Name] = tempFunction{created, at}
 	}
 	return tag, true, err
 }
 
-func (s *session) homeOfTemp(r *request, tree *pg.Node, f *catalog.Function) (*store.Store, error) {
-	first := s.stores.First()
-	plan := analyze.Calling(s.currentCatalog(), r.Statement, &pg.Node{}, []*catalog.Function{f})
+func (d *ddl) homeOfTemp(r *request, tree *pg.Node, f *catalog.Function) (*store.Store, error) {
+	first := d.stores.First()
+	plan := analyze.Calling(d.currentCatalog(), r.Statement, &pg.Node{}, []*catalog.Function{f})
 	if f.Result == "trigger" || plan.Unknown || tree.GetCreateFunctionStmt().GetSqlBody() != nil {
 		return first, nil
 	}
-	homes, err := s.route(plan, nil)
+	homes, err := d.route(plan, nil)
 	if err != nil {
 		return nil, err
 	}
@@ -106,12 +106,12 @@ func (s *session) homeOfTemp(r *request, tree *pg.Node, f *catalog.Function) (*s
 	if len(homes) == 1 && len(slices.Concat(plan.Reads, plan.Writes, plan.Locks, plan.Sequences)) > 0 {
 		at = homes[0]
 	}
-	earlier, ok := s.pins.functions[f.Name]
-	if !ok || earlier.store == at || s.pinned[earlier.store] == nil {
+	earlier, ok := d.pins.functions[f.Name]
+	if !ok || earlier.store == at || d.pinned[earlier.store] == nil {
 		return at, nil
 	}
 	// Functions of one name stay together, so that PostgreSQL can replace one or choose among them.
-	results, err := s.tx.Exec(s.tx.Participant(earlier.store), wire.Text(
+	results, err := d.tx.Exec(d.tx.Participant(earlier.store), wire.Text(
 		`SELECT FROM pg_catalog.pg_proc WHERE pronamespace = pg_catalog.pg_my_temp_schema() AND proname = $1`, f.Name))
 	if err == nil && len(results[0].Rows) > 0 {
 		at = earlier.store
@@ -120,12 +120,12 @@ func (s *session) homeOfTemp(r *request, tree *pg.Node, f *catalog.Function) (*s
 }
 
 // discardTempElsewhere runs DISCARD TEMP in the stores other than the first that may hold something of the session.
-func (s *session) discardTempElsewhere(r *request) error {
-	for at := range s.pinned {
+func (d *ddl) discardTempElsewhere(r *request) error {
+	for at := range d.pinned {
 		if at.Index == 0 || r.Name != "temp" {
 			continue
 		}
-		if _, err := s.tx.Exec(s.tx.Participant(at), r.query); err != nil {
+		if _, err := d.tx.Exec(d.tx.Participant(at), r.query); err != nil {
 			return err
 		}
 	}

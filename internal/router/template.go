@@ -108,7 +108,7 @@ func (l *lazy[T]) get(work func() (T, error)) (value T, err error) {
 type variants []*template
 
 // recognize returns a statement's template, or nil, and the statement with its literals turned into parameters.
-func (s *session) recognize(r *request) (*template, wire.Query) {
+func (d *deferral) recognize(r *request) (*template, wire.Query) {
 	known, _ := r.HotMemo.Load().(variants)
 	if len(known) > 0 && known[0] == nil {
 		return nil, r.query
@@ -126,9 +126,9 @@ func (s *session) recognize(r *request) (*template, wire.Query) {
 		return nil, q
 	}
 	var t *template
-	if st := shape.Recognize(q.SQL, r.Plan, s.tx.View.Catalog); st != nil {
+	if st := shape.Recognize(q.SQL, r.Plan, d.tx.View.Catalog); st != nil {
 		t = &template{Statement: st, declared: slices.Clone(q.ParamOIDs), habit: &hot.Habit{}}
-		if earlier, found, _ := s.hot.habits.PeekOrAdd(r.Shape, t.habit); found {
+		if earlier, found, _ := d.hot.habits.PeekOrAdd(r.Shape, t.habit); found {
 			t.habit = earlier
 		}
 		if st.Kind == shape.Read {
@@ -137,33 +137,33 @@ func (s *session) recognize(r *request) (*template, wire.Query) {
 	} else if known != nil {
 		return nil, q
 	}
-	s.hot.learning.Lock()
+	d.hot.learning.Lock()
 	now, _ := r.HotMemo.Load().(variants)
 	if len(now) == len(known) {
 		r.HotMemo.Store(append(slices.Clip(known), t))
 	}
-	if s.hot.learning.Unlock(); len(now) != len(known) { // another session was quicker, and may be preparing it
-		return s.recognize(r)
+	if d.hot.learning.Unlock(); len(now) != len(known) { // another session was quicker, and may be preparing it
+		return d.recognize(r)
 	}
 	return t, q
 }
 
 // script returns a template's script for the present owners. It outwaits a schema change that cannot be waiting for this session.
-func (s *session) script(t *template, at *store.Store, own string, write func(*script) error) (sc *script, obstacle shape.Obstacle) {
-	key := scriptKey{s.tx.View.Epochs, own}
+func (d *deferral) script(t *template, at *store.Store, own string, write func(*script) error) (sc *script, obstacle shape.Obstacle) {
+	key := scriptKey{d.tx.View.Epochs, own}
 	found, ok := t.scripts.Load(key)
 	if !ok {
 		found, _ = t.scripts.LoadOrStore(key, &lazy[*script]{})
 	}
 	for start := time.Now(); ; {
-		sc, err := found.(*lazy[*script]).get(func() (*script, error) { return s.writeScript(t, at, write) }) //nolint:forcetypeassert // the map holds nothing else
+		sc, err := found.(*lazy[*script]).get(func() (*script, error) { return d.writeScript(t, at, write) }) //nolint:forcetypeassert // the map holds nothing else
 		if err == nil {
-			if _, denied := sc.denied.Load(s.env.role); denied {
+			if _, denied := sc.denied.Load(d.env.role); denied {
 				return nil, errDenied
 			}
 			return sc, sc.obstacle
 		}
-		if isFaultOfValues(err) || !s.mayOutwait(start) {
+		if isFaultOfValues(err) || !d.mayOutwait(start) {
 			slog.Debug("cannot prepare a rehearsal", "statement", t.SQL, "error", err) // running it finds any fault that matters
 			return nil, errUnrehearsed
 		}
@@ -175,9 +175,9 @@ const (
 	errUnrehearsed shape.Obstacle = "its rehearsal has failed"
 )
 
-func (s *session) writeScript(t *template, at *store.Store, write func(*script) error) (sc *script, err error) {
+func (d *deferral) writeScript(t *template, at *store.Store, write func(*script) error) (sc *script, err error) {
 	sc = &script{}
-	sc.described, err = t.described.get(func() (*described, error) { return s.describeElsewhere(at, t.SQL, t.declared) })
+	sc.described, err = t.described.get(func() (*described, error) { return d.describeElsewhere(at, t.SQL, t.declared) })
 	if err != nil {
 		return nil, err
 	}
@@ -193,20 +193,20 @@ func (s *session) writeScript(t *template, at *store.Store, write func(*script) 
 }
 
 // describeElsewhere describes a statement on a connection like those of rehearsals.
-func (s *session) describeElsewhere(at *store.Store, sql string, oids []uint32) (*described, error) {
-	d := &description{params: []byte{0, 0}}
-	settings, err := s.rehearsalSettings()
+func (d *deferral) describeElsewhere(at *store.Store, sql string, oids []uint32) (*described, error) {
+	told := &description{params: []byte{0, 0}}
+	settings, err := d.rehearsalSettings()
 	if err != nil {
 		return nil, err
 	}
-	err = s.tx.Outside(at, s.login, settings, func(conn *pool.Conn) error {
-		conn.QueueSilent(new(wire.Text(beginRehearsals, s.tx.View.Epochs)))
+	err = d.tx.Outside(at, d.login, settings, func(conn *pool.Conn) error {
+		conn.QueueSilent(new(wire.Text(beginRehearsals, d.tx.View.Epochs)))
 		conn.QueueDescribe(&wire.Query{SQL: sql, ParamOIDs: oids, Once: true})
 		conn.QueueSync()
-		_, err := conn.Receive(d, nil)
+		_, err := conn.Receive(told, nil)
 		return err
 	})
-	return &described{d, (&wire.Fields{Rest: d.params}).OIDs()}, err
+	return &described{told, (&wire.Fields{Rest: told.params}).OIDs()}, err
 }
 
 type tableKey struct {
@@ -216,14 +216,14 @@ type tableKey struct {
 
 type definition = lazy[*shape.Table]
 
-func (s *session) definition(rel *catalog.Relation, at *store.Store) (*shape.Table, error) {
+func (d *deferral) definition(rel *catalog.Relation, at *store.Store) (*shape.Table, error) {
 	def := &definition{}
-	if earlier, found, _ := s.hot.tables.PeekOrAdd(tableKey{rel, at}, def); found {
+	if earlier, found, _ := d.hot.tables.PeekOrAdd(tableKey{rel, at}, def); found {
 		def = earlier
 	}
 	return def.get(func() (*shape.Table, error) {
 		var table *shape.Table
-		err := s.consult(at, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
+		err := d.consult(at, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
 			table, err = shape.LoadTable(ctx, conn, rel, at.Name)
 			return err
 		})
@@ -249,22 +249,22 @@ func (r *Router) consult(at *store.Store, query func(context.Context, *pgxpool.C
 }
 
 // scriptOfWrite returns the script of an insert or an update.
-func (s *session) scriptOfWrite(t *template, at *store.Store) (*script, shape.Obstacle) {
-	return s.script(t, at, "", func(sc *script) error {
-		table, err := s.definition(t.Table, at)
+func (d *deferral) scriptOfWrite(t *template, at *store.Store) (*script, shape.Obstacle) {
+	return d.script(t, at, "", func(sc *script) error {
+		table, err := d.definition(t.Table, at)
 		if err != nil {
 			return err
 		}
 		if t.Kind == shape.Insert {
-			together := func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Store == at }
+			together := func(rel *catalog.Relation) bool { return d.tx.View.Place(rel.Group).Store == at }
 			if sc.insertion, err = t.RehearseInsert(table, sc.paramOIDs, together); err == nil {
 				sc.spec, sc.echoes.Echo = batch.Intern(sc.insertion.Spec), t.Echo(sc.insertion, sc.paramOIDs)
 			}
 			return err
 		}
 		sc.probe, err = t.RehearseUpdate(table, sc.paramOIDs, func(sql string, oids []uint32) (types []uint32, err error) {
-			d, err := s.describeElsewhere(at, sql, oids)
-			for _, field := range d.fields() {
+			told, err := d.describeElsewhere(at, sql, oids)
+			for _, field := range told.fields() {
 				types = append(types, field.DataTypeOID)
 			}
 			return types, err
@@ -273,13 +273,13 @@ func (s *session) scriptOfWrite(t *template, at *store.Store) (*script, shape.Ob
 			return err
 		}
 		sc.spec = batch.Intern(sc.probe.Spec)
-		return s.checkFold(at, sc.probe.Spec)
+		return d.checkFold(at, sc.probe.Spec)
 	})
 }
 
 // checkFold has a store parse what a batch would run, with nothing but PostgreSQL's own operators in sight.
-func (s *session) checkFold(at *store.Store, spec *shape.Spec) error {
-	return s.consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
+func (d *deferral) checkFold(at *store.Store, spec *shape.Spec) error {
+	return d.consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
 		_, err := conn.Conn().PgConn().Prepare(ctx, "", batch.FoldSQL(spec), nil)
 		return err
 	})

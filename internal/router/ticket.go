@@ -35,8 +35,7 @@ type ticket struct {
 var errPassed = errOtherwise("Another transaction has had a hot row between its update of that row and its commit.")
 
 // extendTicket makes the ticket cover the pending updates, and these reads and draws. It returns false if none is to be had.
-func (s *session) extendTicket(reads []string, draws map[hot.Sequence]int, more bool) (bool, error) {
-	d := &s.tx.deferral
+func (d *deferral) extendTicket(reads []string, draws map[hot.Sequence]int, more bool) (bool, error) {
 	k, rows := &d.ticket, d.updatedRows()
 	if len(draws) == 0 {
 		draws = nil
@@ -54,10 +53,10 @@ func (s *session) extendTicket(reads []string, draws map[hot.Sequence]int, more 
 	stores, specs := d.places()
 	sequences := slices.Collect(maps.Keys(draws))
 	for _, sequence := range sequences {
-		at := s.tx.View.Place(sequence.Group).Store
+		at := d.tx.View.Place(sequence.Group).Store
 		r.Draws = append(r.Draws, batch.Draw{Store: at.Name, Sequence: sequence.Name, Group: sequence.Group, Count: draws[sequence]})
 	}
-	reply, err := s.askQueue(stores, r, specs...)
+	reply, err := d.askQueue(stores, r, specs...)
 	if k.denied = reply.Verdict == queue.Denied; err != nil || k.denied {
 		return false, err
 	}
@@ -92,8 +91,7 @@ func sequenceOf(slot shape.Slot) hot.Sequence {
 }
 
 // takeIDs returns an id for each slot, after it has given theirs to the rows that came earlier. It returns nil if no ticket is to be had.
-func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
-	d := &s.tx.deferral
+func (d *deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 	k, needed := &d.ticket, map[hot.Sequence]int{}
 	hidden := func(visit func(*deferred, *ownRow, shape.Slot)) {
 		for item := range d.pending {
@@ -115,32 +113,32 @@ func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
 	}
 	var draws map[hot.Sequence]int
 	if !k.taken {
-		d.study.first.Await(s.tx.Context())
+		d.study.first.Await(d.tx.Context())
 	}
 	expected := d.study.first.Expect()
-	if rest := missing(); len(rest) > 0 || !k.drew && len(expected.Draws) > 0 && s.commitsAlone() {
+	if rest := missing(); len(rest) > 0 || !k.drew && len(expected.Draws) > 0 && d.commitsAlone() {
 		draws = rest
 		for sequence, n := range expected.Draws {
-			if place := s.tx.View.Place(sequence.Group); !k.drew && place.Open && place.Store.Last().Valid() && s.hasSequence(sequence.Name) {
+			if place := d.tx.View.Place(sequence.Group); !k.drew && place.Open && place.Store.Last().Valid() && d.hasSequence(sequence.Name) {
 				draws[sequence] = max(draws[sequence], n)
 			}
 		}
 	}
-	if ok, err := s.extendTicket(nil, draws, expected.More); !ok {
+	if ok, err := d.extendTicket(nil, draws, expected.More); !ok {
 		return nil, err
 	}
 	if len(missing()) > 0 { // those that it had reserved are older than the last to have one of its new rows
-		return s.takeIDs(slots)
+		return d.takeIDs(slots)
 	}
 	next := func(slot shape.Slot) (id int64) {
 		sequence := sequenceOf(slot)
 		id, k.ids[sequence] = k.ids[sequence][0], k.ids[sequence][1:]
-		k.use(d, s.tx.View.Place(sequence.Group).Store)
+		k.use(d, d.tx.View.Place(sequence.Group).Store)
 		return id
 	}
 	var err error
 	hidden(func(item *deferred, row *ownRow, slot shape.Slot) {
-		err = cmp.Or(err, s.giveID(item, row, slot, strconv.FormatInt(next(slot), 10)))
+		err = cmp.Or(err, d.giveID(item, row, slot, strconv.FormatInt(next(slot), 10)))
 	})
 	hidden(func(_ *deferred, row *ownRow, _ shape.Slot) { row.hidden = nil })
 	ids := make([]int64, len(slots))
@@ -154,11 +152,11 @@ func (s *session) takeIDs(slots []shape.Slot) ([]int64, error) {
 }
 
 // giveID puts an id in a row that had left it hidden.
-func (s *session) giveID(item *deferred, row *ownRow, slot shape.Slot, id string) error {
-	s.noteDeferredDraw(slot.Sequence, id)
+func (d *deferral) giveID(item *deferred, row *ownRow, slot shape.Slot, id string) error {
+	d.sequences.noteDeferredDraw(slot.Sequence, id)
 	value, fits := shape.Binary(item.table.Columns[slot.Column].BaseOID, id)
 	if row.values[slot.Column] = value; !fits {
-		return s.tx.deferral.doom(errOtherwise("Sequence " + slot.Sequence.Qualified + " has outgrown its column."))
+		return d.doom(errOtherwise("Sequence " + slot.Sequence.Qualified + " has outgrown its column."))
 	}
 	return nil
 }
@@ -171,21 +169,21 @@ func (k *ticket) use(d *deferral, at *store.Store) {
 }
 
 // revealIDs gives the pending rows the ids that have been left to their batch.
-func (s *session) revealIDs() (bool, error) {
-	ids, err := s.takeIDs(nil)
+func (d *deferral) revealIDs() (bool, error) {
+	ids, err := d.takeIDs(nil)
 	return ids != nil, err
 }
 
 // commitsAlone says whether the transaction is sure to lock its rows at its commit. It must then come with all its ids,
 // and have drawn them in the order of its ticket.
-func (s *session) commitsAlone() bool {
-	return s.tx.deferral.ticket.stored || s.tx.deferral.has(func(item *deferred) bool { return item.isUpdate() && s.tx.HasWritten(item.at) })
+func (d *deferral) commitsAlone() bool {
+	return d.ticket.stored || d.has(func(item *deferred) bool { return item.isUpdate() && d.tx.HasWritten(item.at) })
 }
 
 // coverReads makes the ticket cover a statement that is about to run. It returns false if none is to be had.
-func (s *session) coverReads(r *request) (bool, error) {
-	if !s.tx.deferral.ticket.taken && s.commitsAlone() {
-		if ok, err := s.revealIDs(); !ok {
+func (d *deferral) coverReads(r *request) (bool, error) {
+	if !d.ticket.taken && d.commitsAlone() {
+		if ok, err := d.revealIDs(); !ok {
 			return false, err
 		}
 	}
@@ -193,14 +191,14 @@ func (s *session) coverReads(r *request) (bool, error) {
 	for _, rel := range slices.Concat(r.Reads, r.Locks) {
 		reads = append(reads, rel.Qualified)
 	}
-	return s.extendTicket(reads, nil, false)
+	return d.extendTicket(reads, nil, false)
 }
 
 // isLast says whether the transaction will learn nothing more, and write nothing more, than its ticket covers.
 func (d *deferral) isLast() bool { return d.committing && d.ticket.taken && !d.has(hidesIDs) }
 
 // hasSequence says whether a name that a habit has kept is still a sequence's.
-func (s *session) hasSequence(name string) bool {
+func (d *deferral) hasSequence(name string) bool {
 	parts := catalog.SplitName(name)
-	return s.tx.View.Catalog.Lookup(nil, parts[0], parts[len(parts)-1]) != nil
+	return d.tx.View.Catalog.Lookup(nil, parts[0], parts[len(parts)-1]) != nil
 }

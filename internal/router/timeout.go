@@ -34,7 +34,7 @@ func parseTimeout(shown string) time.Duration {
 }
 
 // timeLeft returns how long the transaction may still take, or 0 if there is no limit.
-func (s *session) timeLeft() time.Duration {
+func (s *sessionState) timeLeft() time.Duration {
 	limit := s.env.timeouts.transaction
 	if limit == 0 || s.tx.Started.IsZero() {
 		return limit
@@ -50,12 +50,12 @@ func soonest(a, b time.Duration) time.Duration {
 	return min(a, b)
 }
 
-func (s *session) statementLimit() time.Duration {
+func (s *sessionState) statementLimit() time.Duration {
 	return soonest(s.env.timeouts.statement, s.timeLeft())
 }
 
 // interruptAfter times a statement, until the function that it returns is called. That names the timeout in *err.
-func (s *session) interruptAfter(limit time.Duration, err *error) (stop func()) {
+func (s *sessionState) interruptAfter(limit time.Duration, err *error) (stop func()) {
 	done, cause := make(chan struct{}), errStatementTimeout
 	if limit != s.env.timeouts.statement {
 		cause = errLongTransaction
@@ -80,7 +80,7 @@ func (s *session) interruptAfter(limit time.Duration, err *error) (stop func()) 
 }
 
 // keepAwake follows a pipeline, and keeps the store from timing the connection's idleness by itself.
-func (s *session) keepAwake(conn *pool.Conn) {
+func (s *sessionState) keepAwake(conn *pool.Conn) {
 	if t := s.env.timeouts; t.idleInTransaction > 0 && conn.TxStatus != 'I' || t.idle > 0 && conn.TxStatus == 'I' {
 		conn.Nudge()
 	}
@@ -97,7 +97,7 @@ func (s *session) idle() error {
 		}
 		return s.awaitClient()
 	}
-	s.awaitFirstQuery()
+	s.clock.awaitFirstQuery(s.clientSpeaks)
 	limit, conn := soonest(s.env.timeouts.idleInTransaction, s.timeLeft()), s.signalled()
 	if s.tx.state != explicit || limit == 0 && conn == nil {
 		return nil

@@ -36,7 +36,7 @@ func wordParams(q *wire.Query) (numbers []int) {
 }
 
 // spellTimeWords comes before a statement that shares its transaction with others.
-func (s *session) spellTimeWords(r *request) error {
+func (c *clock) spellTimeWords(r *request) error {
 	params := wordParams(&r.query)
 	if params == nil && !r.Time.Words || !paramsFit(r) {
 		return nil
@@ -45,11 +45,11 @@ func (s *session) spellTimeWords(r *request) error {
 	if err != nil {
 		return err
 	}
-	constants, params, err := s.timesAmong(r, tree, params)
+	constants, params, err := c.timesAmong(r, tree, params)
 	if err != nil || len(constants)+len(params) == 0 {
 		return err
 	}
-	spell, err := s.timeSpeller(r)
+	spell, err := c.timeSpeller(r)
 	if err != nil {
 		return err
 	}
@@ -69,14 +69,14 @@ func (s *session) spellTimeWords(r *request) error {
 		return err
 	}
 	q.Once = true
-	return s.rewrite(r, q)
+	return c.rewrite(r, q)
 }
 
 // timesAmong returns the statement's constants with such a word that are of a time type, and those of params that are.
-func (s *session) timesAmong(r *request, tree *pg.Node, params []int) (constants []*pg.Node, _ []int, err error) {
+func (c *clock) timesAmong(r *request, tree *pg.Node, params []int) (constants []*pg.Node, _ []int, err error) {
 	if r.Kind == analyze.DDL || r.Kind == analyze.CopyIn || r.Kind == analyze.CopyOut { // which take no parameters
 		constants, unsure := txtime.WordsByDeclaration(tree)
-		if unsure != "" && len(s.tx.View.Seeded) > 1 {
+		if unsure != "" && len(c.tx.View.Seeded) > 1 {
 			e := sqlstate.Errorf(sqlstate.Unsupported, "'%s' may be a time here, of which each store has its own", unsure)
 			e.Hint = "Cast it to its type."
 			return nil, nil, e
@@ -85,7 +85,7 @@ func (s *session) timesAmong(r *request, tree *pg.Node, params []int) (constants
 	}
 	cast := txtime.CastToTime(tree)
 	if params != nil {
-		types, err := s.parameterTypes(r, r.query.SQL)
+		types, err := c.parameterTypes(r, r.query.SQL)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -106,7 +106,7 @@ func (s *session) timesAmong(r *request, tree *pg.Node, params []int) (constants
 		if n.Node = constant; err != nil {
 			return nil, nil, err
 		}
-		types, err := s.parameterTypes(r, sql)
+		types, err := c.parameterTypes(r, sql)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -125,16 +125,16 @@ func isTimeType(r *request, oid uint32) bool {
 
 // parameterTypes describes a variant of a statement. It returns no types if the store finds fault with it, and leaves the
 // transaction as it was.
-func (s *session) parameterTypes(r *request, sql string) ([]uint32, error) {
-	home, err := s.mainHome(r)
+func (c *clock) parameterTypes(r *request, sql string) ([]uint32, error) {
+	home, err := c.mainHome(r)
 	if err != nil {
 		return nil, err
 	}
 	d, q := &description{}, &wire.Query{SQL: sql, ParamOIDs: r.query.ParamOIDs, Once: true}
-	if p := s.tx.Participant(home); !p.Begun() && len(s.pinned) == 0 && s.env.scope == s.tx.env.scope {
-		err = s.describeAside(home, q, d)
-	} else if err = s.tx.BeforeSnapshot(p); err == nil {
-		err = s.describeHarmlessly(p, q, d)
+	if p := c.tx.Participant(home); !p.Begun() && len(c.pinned) == 0 && c.env.scope == c.tx.env.scope {
+		err = c.describeAside(home, q, d)
+	} else if err = c.tx.BeforeSnapshot(p); err == nil {
+		err = c.describeHarmlessly(p, q, d)
 	}
 	if isFaultOfValues(err) {
 		return nil, nil
@@ -142,36 +142,36 @@ func (s *session) parameterTypes(r *request, sql string) ([]uint32, error) {
 	return (&wire.Fields{Rest: d.params}).OIDs(), err
 }
 
-func (s *session) describeHarmlessly(p *txn.Participant, q *wire.Query, d *description) error {
-	if _, err := s.tx.Exec(p, wire.Query{SQL: `SAVEPOINT cleave_describe`}); err != nil {
+func (c *clock) describeHarmlessly(p *txn.Participant, q *wire.Query, d *description) error {
+	if _, err := c.tx.Exec(p, wire.Query{SQL: `SAVEPOINT cleave_describe`}); err != nil {
 		return err
 	}
 	p.Conn().QueueDescribe(q)
-	_, fault := s.tx.Send(p, d)
-	if _, err := s.tx.Exec(p, wire.Query{SQL: `ROLLBACK TO cleave_describe`}, wire.Query{SQL: `RELEASE cleave_describe`}); err != nil {
+	_, fault := c.tx.Send(p, d)
+	if _, err := c.tx.Exec(p, wire.Query{SQL: `ROLLBACK TO cleave_describe`}, wire.Query{SQL: `RELEASE cleave_describe`}); err != nil {
 		return err
 	}
 	return fault
 }
 
 // timeSpeller fixes the transaction's time, and returns what writes it into a string, in the session's time zone.
-func (s *session) timeSpeller(r *request) (func(string) string, error) {
-	home, err := s.mainHome(r)
+func (c *clock) timeSpeller(r *request) (func(string) string, error) {
+	home, err := c.mainHome(r)
 	if err != nil {
 		return nil, err
 	}
-	c, p := &s.tx.clock, s.tx.Participant(home)
+	p := c.tx.Participant(home)
 	if c.from == nil && c.now == nil {
 		c.from = p
 	}
 	c.read = true
-	if err := s.readClock(); err != nil {
+	if err := c.readClock(); err != nil {
 		return nil, err
 	}
-	if err := s.tx.BeforeSnapshot(p); err != nil {
+	if err := c.tx.BeforeSnapshot(p); err != nil {
 		return nil, err
 	}
-	results, err := s.tx.Exec(p, wire.Query{
+	results, err := c.tx.Exec(p, wire.Query{
 		SQL: txtime.MeaningsSQL, Params: [][]byte{c.now}, ParamOIDs: []uint32{pgtype.TimestamptzOID}, ParamFormats: []int16{pgtype.BinaryFormatCode},
 	})
 	if err != nil {

@@ -45,14 +45,9 @@ type block struct {
 	timed         bool              // it has set transaction_timeout
 	shown         map[string]string // the values of the local settings that a store has answered, as far as they are known
 	analyzer      *analyze.Cache    // of the schema as it has changed it, once a statement has needed that
-	keys          foreignKeys
 	uses          traffic.Transaction
-	deferral      deferral
-	clock         clock
-	draws         []draw
-	lastDrew      *txn.Participant // of the last of them
-	cursorAt      *store.Store     // has the cursor that a statement passes to a function
-	signals       []string         // that a statement has left to the router
+	cursorAt      *store.Store // has the cursor that a statement passes to a function
+	signals       []string     // that a statement has left to the router
 }
 
 type logged struct {
@@ -85,7 +80,7 @@ func (tx *transaction) record(l logged, ranAt *txn.Participant) {
 // plain returns a statement without parameters, for keeping.
 func (r *request) plain() wire.Query { return wire.Query{SQL: r.SQL, Once: true} }
 
-func (s *session) beginImplicit() {
+func (s *sessionState) beginImplicit() {
 	if tx := &s.tx; tx.state == noTransaction {
 		tx.state, tx.Started, tx.Begin, tx.Isolation, tx.env = implicit, time.Now(), "BEGIN", s.env.isolation, s.env
 	}
@@ -141,11 +136,11 @@ func (s *session) setConstraints(r *request) (string, error) {
 	if err := s.runEverywhere(logged{query: r.plain()}); err != nil {
 		return "", err
 	}
-	return "SET CONSTRAINTS", s.constraintsSet(r)
+	return "SET CONSTRAINTS", s.keys.constraintsSet(r)
 }
 
 // runEverywhere runs a statement in the participants that have begun, and logs it for those that will.
-func (s *session) runEverywhere(l logged) error {
+func (s *sessionState) runEverywhere(l logged) error {
 	for _, p := range s.tx.Begun() {
 		if _, err := s.tx.Exec(p, l.query); err != nil {
 			return err
@@ -170,8 +165,8 @@ func (s *session) end(r *request) (tag string, err error) {
 		modes = slices.DeleteFunc(slices.Clone(tx.log), func(l logged) bool { return !l.mode })
 	}
 	if r.Kind == analyze.Commit && !tx.failed {
-		s.outputCut = false
-		if tag, err = "COMMIT", s.commit(); s.outputCut { // the client sees an earlier statement fail
+		s.deferral.outputCut = false
+		if tag, err = "COMMIT", s.commit(); s.deferral.outputCut { // the client sees an earlier statement fail
 			s.beginBlock("BEGIN", "")
 			tx.failed = true
 		}

@@ -15,17 +15,16 @@ import (
 )
 
 // makeWay comes before a statement that runs. It runs as many of the deferred ones as must come first.
-func (s *session) makeWay(r *request) error {
-	d := &s.tx.deferral
+func (d *deferral) makeWay(r *request) error {
 	if st := &d.study; st.first != nil && r.Kind == analyze.Select && len(r.Reads) > 0 && len(st.queries) < maxDeferred {
 		st.queries = append(st.queries, r.Plan)
 	}
-	if !d.any() || r.Kind == analyze.Commit || !s.hasHoles() && d.isBookkeeping(r) {
+	if !d.any() || r.Kind == analyze.Commit || !d.hasHoles() && d.isBookkeeping(r) {
 		return nil
 	}
-	reason := s.needsTheRows(r)
+	reason := d.needsTheRows(r)
 	if reason == "" && d.ordered() && len(r.Reads)+len(r.Locks) > 0 {
-		if ok, err := s.coverReads(r); err != nil {
+		if ok, err := d.coverReads(r); err != nil {
 			return err
 		} else if !ok {
 			reason = errNoTicket
@@ -35,9 +34,9 @@ func (s *session) makeWay(r *request) error {
 		if r.hot.obstacle != "" && r.hot.obstacle != errNotOwn { // which is the root cause
 			reason = "a later statement cannot be deferred: " + r.hot.obstacle
 		}
-		return s.turnHolder(reason)
+		return d.turnHolder(reason)
 	}
-	return s.runDeferredInserts(func(item *deferred) bool { return dependsOn(r.Plan, item.table.Relation) })
+	return d.runDeferredInserts(func(item *deferred) bool { return dependsOn(r.Plan, item.table.Relation) })
 }
 
 // isBookkeeping says whether a statement can tell nothing of what is deferred, and changes nothing of what that means.
@@ -55,12 +54,11 @@ func (d *deferral) isBookkeeping(r *request) bool {
 const errRivalsWrite shape.Obstacle = "its transaction goes on to read what its rivals write"
 
 // needsTheRows says why a statement cannot run until the deferred updates have, or "" if it can.
-func (s *session) needsTheRows(r *request) shape.Obstacle {
-	d := &s.tx.deferral
+func (d *deferral) needsTheRows(r *request) shape.Obstacle {
 	touched := slices.Concat(r.Reads, r.Locks, r.Writes)
 	plain := r.Kind >= analyze.Select && r.Kind <= analyze.Merge || r.Kind == analyze.Notify
 	switch {
-	case s.hasHoles():
+	case d.hasHoles():
 		return errReturns
 	case !plain || r.Name != "" && r.Kind != analyze.Notify || r.Opaque || r.Unknown || r.Advisory || r.SessionState || r.Temp || r.HiddenDDL ||
 		r.HiddenTiming || r.SystemCatalog || r.Disturbs != nil:
@@ -75,15 +73,15 @@ func (s *session) needsTheRows(r *request) shape.Obstacle {
 		return "its transaction goes on to use the table"
 	}
 	if len(r.Reads)+len(r.Locks) > 0 && !d.ticket.taken {
-		d.study.first.Await(s.tx.Context())
+		d.study.first.Await(d.tx.Context())
 	}
-	if habit, known := s.hot.habits.Peek(r.Shape); known && habit.Rewrites.Load() {
+	if habit, known := d.hot.habits.Peek(r.Shape); known && habit.Rewrites.Load() {
 		return errRivalsWrite
 	}
 	// Whoever has the row in the meantime would be likely to spoil the read. Others of its own kind write what it does.
 	for item := range d.pending {
 		if item.isUpdate() && slices.ContainsFunc(slices.Concat(r.Reads, r.Locks), func(rel *catalog.Relation) bool {
-			return s.hot.heat.MayWrite(item.table.Table, rel.Qualified) || slices.Contains(s.writtenTables(), rel.Qualified)
+			return d.hot.heat.MayWrite(item.table.Table, rel.Qualified) || slices.Contains(d.writtenTables(), rel.Qualified)
 		}) {
 			return errRivalsWrite
 		}
@@ -110,14 +108,14 @@ func reaches(from *catalog.Relation, matches func(*catalog.Relation) bool, path 
 }
 
 // turnHolder runs all that is deferred, and says why in the metrics.
-func (s *session) turnHolder(reason shape.Obstacle) error {
-	for item := range s.tx.deferral.pending {
+func (d *deferral) turnHolder(reason shape.Obstacle) error {
+	for item := range d.pending {
 		if item.isUpdate() {
-			s.recordHolder(item.request.Plan, item.table.Table, reason)
+			d.recordHolder(item.request.Plan, item.table.Table, reason)
 			break
 		}
 	}
-	return s.runAllDeferred()
+	return d.runAllDeferred()
 }
 
 func hidesIDs(item *deferred) bool {
@@ -125,8 +123,7 @@ func hidesIDs(item *deferred) bool {
 }
 
 // runDeferredInserts runs the inserts that pick chooses, and those of their parents. The updates stay deferred, if they can.
-func (s *session) runDeferredInserts(pick func(*deferred) bool) error {
-	d := &s.tx.deferral
+func (d *deferral) runDeferredInserts(pick func(*deferred) bool) error {
 	var chosen []*deferred
 	for _, item := range slices.Backward(d.items) {
 		if !item.ran && !item.isUpdate() && (pick(item) || slices.ContainsFunc(chosen, func(later *deferred) bool { return later.follows(item) })) {
@@ -134,10 +131,10 @@ func (s *session) runDeferredInserts(pick func(*deferred) bool) error {
 		}
 	}
 	if slices.ContainsFunc(chosen, hidesIDs) && d.ordered() {
-		if ok, err := s.revealIDs(); err != nil {
+		if ok, err := d.revealIDs(); err != nil {
 			return err
 		} else if !ok {
-			return s.turnHolder(errNoTicket)
+			return d.turnHolder(errNoTicket)
 		}
 	}
 	if first := slices.IndexFunc(d.items, func(item *deferred) bool { return !item.ran && item.isUpdate() }); first >= 0 {
@@ -146,43 +143,42 @@ func (s *session) runDeferredInserts(pick func(*deferred) bool) error {
 		})
 	}
 	slices.Reverse(chosen)
-	return s.runDeferred(chosen)
+	return d.runDeferred(chosen)
 }
 
 // runAllDeferred makes the transaction an ordinary one. It locks its hot rows as late as it can.
-func (s *session) runAllDeferred() error {
-	d := &s.tx.deferral
+func (d *deferral) runAllDeferred() error {
 	for item := range d.pending {
 		if item.isUpdate() && item.request.Time.Stored {
-			if err := s.retime(item.at); err != nil {
+			if err := d.clock.retime(item.at); err != nil {
 				return err
 			}
 		}
 	}
 	var ahead, locked []*deferred
 	for item := range d.pending {
-		if s.hasHoles() || item.isUpdate() || hidesIDs(item) || slices.ContainsFunc(locked, item.follows) {
+		if d.hasHoles() || item.isUpdate() || hidesIDs(item) || slices.ContainsFunc(locked, item.follows) {
 			locked = append(locked, item)
 		} else {
 			ahead = append(ahead, item)
 		}
 	}
-	if err := s.runDeferred(ahead); err != nil {
+	if err := d.runDeferred(ahead); err != nil {
 		return err
 	}
 	if d.ordered() {
-		if err := d.doom(s.holdDeferred()); err != nil {
+		if err := d.doom(d.holdDeferred()); err != nil {
 			return err
 		}
 	}
 	for _, item := range locked {
-		if hidesIDs(item) && s.tx.isExposed(item) {
-			if err := d.doom(s.drawNow(item)); err != nil {
+		if hidesIDs(item) && d.isExposed(item) {
+			if err := d.doom(d.drawNow(item)); err != nil {
 				return err
 			}
 		}
 	}
-	return s.runDeferred(locked)
+	return d.runDeferred(locked)
 }
 
 // follows says whether an insert must not overtake an earlier statement. Ahead of its parent's update it would share a
@@ -194,24 +190,23 @@ func (item *deferred) follows(earlier *deferred) bool {
 
 // holdDeferred gets the pending updates' rows from the queue. Under their locks they must be as a ticket has vouched for,
 // and as they were before a rollback to a savepoint unlocked them.
-func (s *session) holdDeferred() error {
-	d := &s.tx.deferral
+func (d *deferral) holdDeferred() error {
 	stores, _ := d.places()
 	rows := d.updatedRows()
 	if d.ticket.taken && !d.ticket.denied {
 		d.study.first.Spent(!d.isLast())
 	}
-	vouched, err := s.hold(stores, rows)
+	vouched, err := d.hold(stores, rows)
 	if err != nil {
 		return err
 	}
 	leaves := make([]uint32, len(rows))
 	for item := range d.pending {
 		isCovered := func(step shape.Step) bool { return slices.Contains(d.ticket.rows, step.Row) }
-		if !item.isUpdate() || !slices.ContainsFunc(item.steps, isCovered) && item.versions == nil && !s.tx.isExposed(item) {
+		if !item.isUpdate() || !slices.ContainsFunc(item.steps, isCovered) && item.versions == nil && !d.isExposed(item) {
 			continue
 		}
-		versions, own, err := s.lockRows(item)
+		versions, own, err := d.lockRows(item)
 		if err != nil {
 			return err
 		}
@@ -227,7 +222,7 @@ func (s *session) holdDeferred() error {
 		item.versions = versions
 	}
 	if d.ticket.taken { // no version shows a foreigner that has only locked a row, so it asks again
-		if _, err := s.hold(stores, rows, leaves...); err != nil {
+		if _, err := d.hold(stores, rows, leaves...); err != nil {
 			return err
 		}
 	}
@@ -236,10 +231,10 @@ func (s *session) holdDeferred() error {
 }
 
 // lockRows returns the versions of an update's rows, and the one that the transaction will give them outside a savepoint.
-func (s *session) lockRows(item *deferred) (versions []uint32, own uint32, err error) {
-	p := s.tx.Participant(item.at)
+func (d *deferral) lockRows(item *deferred) (versions []uint32, own uint32, err error) {
+	p := d.tx.Participant(item.at)
 	p.Locker = true
-	results, err := s.tx.Exec(p, txn.EnterQuery(item.table.Group), batch.VersionQuery(item.script.probe.Spec, rowsOf(item)),
+	results, err := d.tx.Exec(p, txn.EnterQuery(item.table.Group), batch.VersionQuery(item.script.probe.Spec, rowsOf(item)),
 		wire.Query{SQL: `SELECT pg_catalog.xid(pg_catalog.pg_current_xact_id())`, ResultFormats: []int16{pgtype.BinaryFormatCode}})
 	if err != nil {
 		return nil, 0, answeredEarly(err)

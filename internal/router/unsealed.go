@@ -23,17 +23,17 @@ import (
 // No seal or guard sees a sequence, a large object, LOCK or COPY TO. So where a statement may use what it does not name, its
 // store counts those uses before and after it, in the same pipeline, and refuses any of what is another store's.
 
-func (s *session) countUses(locks bool) wire.Query {
+func (s *sessionState) countUses(locks bool) wire.Query {
 	return wire.Text(`SELECT cleave.count_uses($1, $2)`, s.token, strconv.FormatBool(locks))
 }
 
-func (s *session) confirmUses() wire.Query {
+func (s *sessionState) confirmUses() wire.Query {
 	return wire.Text(`SELECT cleave.confirm_uses($1)`, s.token)
 }
 
 // hidesUses is also true of a later fetch from such a statement's cursor.
-func (s *session) hidesUses(p *txn.Participant, r *request) bool {
-	return len(s.tx.View.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && s.notes(p).ranOpaque)
+func (x *executor) hidesUses(p *txn.Participant, r *request) bool {
+	return len(x.tx.View.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && x.notes(p).ranOpaque)
 }
 
 // passes says whether a statement may hand a function the text of some command.
@@ -42,18 +42,18 @@ func passes(r *request, quotes func(string) bool) bool {
 }
 
 // queueBeforeUses goes ahead of a statement.
-func (s *session) queueBeforeUses(p *txn.Participant, r *request) {
+func (x *executor) queueBeforeUses(p *txn.Participant, r *request) {
 	p.MustDecide = p.MustDecide || passes(r, analyze.QuotesNotify) // or its commit would leave no receipt, and might be repeated
 	switch {
-	case s.hidesUses(p, r) && r.Commits && r.alone: // the counts must outlast a commit, so they start from nothing
-		if !s.notes(p).ranOpaque { // runAlone sends this in a pipeline of its own, and nothing may precede the statement in the next
+	case x.hidesUses(p, r) && r.Commits && r.alone: // the counts must outlast a commit, so they start from nothing
+		if !x.notes(p).ranOpaque { // runAlone sends this in a pipeline of its own, and nothing may precede the statement in the next
 			p.Conn().QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.pg_stat_force_next_flush()`})
 		}
-		s.notes(p).ranOpaque = true
-	case s.hidesUses(p, r):
-		count := s.countUses(r.HiddenLock || passes(r, analyze.QuotesLock))
+		x.notes(p).ranOpaque = true
+	case x.hidesUses(p, r):
+		count := x.countUses(r.HiddenLock || passes(r, analyze.QuotesLock))
 		p.Conn().QueueSilent(&count)
-		s.notes(p).ranOpaque = true
+		x.notes(p).ranOpaque = true
 	}
 	if r.Kind == analyze.CopyOut && r.Inner == 0 && len(r.Reads) > 0 && r.Reads[0].Group != 0 {
 		tree, _ := r.Tree() // it has been parsed before
@@ -68,43 +68,43 @@ func quotedName(rel *pg.RangeVar) string {
 }
 
 // queueAfterUses follows it.
-func (s *session) queueAfterUses(p *txn.Participant, r *request) {
-	if r.Kind == analyze.CopyIn || !s.hidesUses(p, r) {
+func (x *executor) queueAfterUses(p *txn.Participant, r *request) {
+	if r.Kind == analyze.CopyIn || !x.hidesUses(p, r) {
 		return
 	}
 	if !p.Begun() && len(r.Writes) > 0 { // it commits in this pipeline
 		p.Conn().QueueSilent(&fireDeferred)
 	}
-	confirm := s.confirmUses()
+	confirm := x.confirmUses()
 	p.Conn().QueueSilent(&confirm)
 }
 
 var fireDeferred = wire.Query{SQL: `SELECT cleave.fire_deferred_triggers()`}
 
 // confirmLateUses comes before a commit, and fires the deferred triggers that the router cannot see into.
-func (s *session) confirmLateUses() error {
-	for _, p := range s.tx.Participants() {
-		if !s.notes(p).ranOpaque || !p.Writer || !slices.ContainsFunc(s.tx.View.Catalog.Relations, s.defersOpaque) {
+func (x *executor) confirmLateUses() error {
+	for _, p := range x.tx.Participants() {
+		if !x.notes(p).ranOpaque || !p.Writer || !slices.ContainsFunc(x.tx.View.Catalog.Relations, x.defersOpaque) {
 			continue
 		}
-		if _, err := s.tx.Exec(p, s.countUses(true), fireDeferred, s.confirmUses()); err != nil {
-			_, err = s.tx.Diagnose(s.explainPlaceholder(p.Store, &request{Statement: analyze.Statement{Plan: &analyze.Plan{}}}, err), []*store.Store{p.Store}, s.tx.View)
+		if _, err := x.tx.Exec(p, x.countUses(true), fireDeferred, x.confirmUses()); err != nil {
+			_, err = x.tx.Diagnose(x.explainPlaceholder(p.Store, &request{Statement: analyze.Statement{Plan: &analyze.Plan{}}}, err), []*store.Store{p.Store}, x.tx.View)
 			return err
 		}
 	}
 	return nil
 }
 
-func (s *session) defersOpaque(rel *catalog.Relation) bool {
+func (x *executor) defersOpaque(rel *catalog.Relation) bool {
 	return slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool {
-		return t.Deferrable && s.tx.View.Analyzer.Routine(t.Function, s.env.path).Opaque
+		return t.Deferrable && x.tx.View.Analyzer.Routine(t.Function, x.env.path).Opaque
 	})
 }
 
 // confirmCopy does the same for COPY FROM, which ends its pipeline.
-func (s *session) confirmCopy(r *request) (err error) {
-	if r.Kind == analyze.CopyIn && s.hidesUses(r.ranAt, r) {
-		_, err = s.tx.Exec(r.ranAt, s.confirmUses())
+func (x *executor) confirmCopy(r *request) (err error) {
+	if r.Kind == analyze.CopyIn && x.hidesUses(r.ranAt, r) {
+		_, err = x.tx.Exec(r.ranAt, x.confirmUses())
 	}
 	return err
 }
@@ -112,7 +112,7 @@ func (s *session) confirmCopy(r *request) (err error) {
 var quotedInMessage = regexp.MustCompile(`"(.*)"`)
 
 // explainPlaceholder replaces the errors that a store gives for lack of what another has.
-func (s *session) explainPlaceholder(at *store.Store, r *request, err error) error {
+func (s *sessionState) explainPlaceholder(at *store.Store, r *request, err error) error {
 	e, ok := errors.AsType[*pgconn.PgError](err)
 	if !ok || len(s.tx.View.Seeded) < 2 {
 		return err
@@ -138,13 +138,13 @@ func (s *session) explainPlaceholder(at *store.Store, r *request, err error) err
 }
 
 // followsTable says whether a store has a copy, which may be behind, of the table that an error is about.
-func (s *session) followsTable(at *store.Store, e *pgconn.PgError) bool {
+func (s *sessionState) followsTable(at *store.Store, e *pgconn.PgError) bool {
 	rel := s.tx.View.Catalog.Lookup(nil, e.SchemaName, e.TableName)
 	return rel != nil && s.tx.View.Place(rel.Group).Peer == at.Name
 }
 
 // ownsSequence goes by the name in an error, which has no schema.
-func (s *session) ownsSequence(at *store.Store, name string) bool {
+func (s *sessionState) ownsSequence(at *store.Store, name string) bool {
 	known := false
 	for _, rel := range s.tx.View.Catalog.Relations {
 		if rel.Kind == catalog.Sequence && rel.Name == name {
@@ -158,11 +158,11 @@ func (s *session) ownsSequence(at *store.Store, name string) bool {
 }
 
 // nameSequences writes in the names of sequences that a statement takes as parameters, so that it can go to their store.
-func (s *session) nameSequences(r *request) error {
-	if !r.Opaque || len(r.query.Params) == 0 || len(s.tx.View.Seeded) < 2 || !strings.Contains(strings.ToLower(r.Shape), "val") || !paramsFit(r) {
+func (seq *sequences) nameSequences(r *request) error {
+	if !r.Opaque || len(r.query.Params) == 0 || len(seq.tx.View.Seeded) < 2 || !strings.Contains(strings.ToLower(r.Shape), "val") || !paramsFit(r) {
 		return nil
 	}
-	return s.rewriteTree(r, func(tree *pg.Node) (bool, error) {
+	return seq.rewriteTree(r, func(tree *pg.Node) (bool, error) {
 		q, changed := r.query.Extensible(0), false
 		for _, call := range analyze.Find[*pg.FuncCall](tree) {
 			if _, name := analyze.SplitName(call.Funcname); (name == "nextval" || name == "setval") && len(call.Args) > 0 {

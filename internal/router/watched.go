@@ -23,8 +23,8 @@ import (
 // fails. models/watch.pml checks both rules.
 
 // mayNeedWatch is false for a statement that needs no marks, whichever tables are crossed.
-func (s *session) mayNeedWatch(r *request) bool {
-	if s.env.noBarrier || len(s.tx.View.Seeded) < 2 || s.tx.Frozen != nil {
+func (x *executor) mayNeedWatch(r *request) bool {
+	if x.env.noBarrier || len(x.tx.View.Seeded) < 2 || x.tx.Frozen != nil {
 		return false
 	}
 	other := func(rel *catalog.Relation) bool { return rel != r.Reads[0] }
@@ -33,7 +33,7 @@ func (s *session) mayNeedWatch(r *request) bool {
 }
 
 // toWatch returns the tables that must be watched while a statement runs in a store.
-func (s *session) toWatch(at *store.Store, state *store.State, r *request) (tables []string) {
+func (x *executor) toWatch(at *store.Store, state *store.State, r *request) (tables []string) {
 	// While all tables are crossed, none needs watching. That mark is left out, as it may end at any moment.
 	crossed := func(table string) bool { return xact.CrossedByName(state, table) }
 	cannotRunAgain := r.Commits
@@ -46,7 +46,7 @@ func (s *session) toWatch(at *store.Store, state *store.State, r *request) (tabl
 		passesOn := r.alone && slices.ContainsFunc(r.Writes, func(to *catalog.Relation) bool {
 			return to != rel && (crossed(to.Qualified) || xact.Watched(state, to.Qualified))
 		})
-		if (reads || passesOn) && !crossed(rel.Qualified) && s.tx.View.Place(rel.Group).Store == at {
+		if (reads || passesOn) && !crossed(rel.Qualified) && x.tx.View.Place(rel.Group).Store == at {
 			tables = append(tables, rel.Qualified)
 		}
 	}
@@ -60,38 +60,38 @@ type watch struct {
 }
 
 // watching runs a statement in the store that evaluates it, under the marks that it needs.
-func (s *session) watching(p *txn.Participant, r *request, run func() (string, error)) (string, error) {
-	if r.watch = (watch{}); !s.mayNeedWatch(r) {
+func (x *executor) watching(p *txn.Participant, r *request, run func() (string, error)) (string, error) {
+	if r.watch = (watch{}); !x.mayNeedWatch(r) {
 		tag, err := run()
-		return tag, s.tx.ConfirmSnapshot(p, err)
+		return tag, x.tx.ConfirmSnapshot(p, err)
 	}
-	for start := s.out.Mark(); ; s.out.Retract(start) {
-		g, err := p.Store.AwaitBriefly(s.tx.Context())
+	for start := x.out.Mark(); ; x.out.Retract(start) {
+		g, err := p.Store.AwaitBriefly(x.tx.Context())
 		if err != nil {
 			return "", err
 		}
-		r.watch = watch{g.State, s.toWatch(p.Store, g.State, r)}
-		if err := s.tx.MarkWatched(p, g.State, r.watch.tables); err != nil {
+		r.watch = watch{g.State, x.toWatch(p.Store, g.State, r)}
+		if err := x.tx.MarkWatched(p, g.State, r.watch.tables); err != nil {
 			return "", err
 		}
 		if len(r.watch.tables) > 0 && p.Store.Last().State.Version != g.State.Version {
 			continue // the store would take those marks for news
 		}
-		stop := s.tx.KeepWatched(p.Store, r.watch.tables)
+		stop := x.tx.KeepWatched(p.Store, r.watch.tables)
 		tag, err := run()
 		stop()
 		undone := sqlstate.Of(err) == sqlstate.MarksChanged
 		if !undone {
 			committed := err == nil && r.alone && !p.Begun() && p.Writer // the store has checked
-			if committed || r.Commits || err != nil && sqlstate.Of(err) != foreignKeyViolation || s.stillWatched(p.Store, r) {
+			if committed || r.Commits || err != nil && sqlstate.Of(err) != foreignKeyViolation || x.stillWatched(p.Store, r) {
 				return tag, err
 			}
 		}
 		harmless := err == nil && r.Kind == analyze.Select && !r.MayWrite && !r.Advisory && len(r.Locks)+len(r.Sequences) == 0 && r.portal.Name == ""
-		if !undone && !harmless || !s.out.Unsent(start) {
+		if !undone && !harmless || !x.out.Unsent(start) {
 			return "", txn.ErrMarksChanged
 		}
-		if _, err := p.Store.Refresh(s.tx.Context()); err != nil {
+		if _, err := p.Store.Refresh(x.tx.Context()); err != nil {
 			return "", err
 		}
 		p.RetireBarrier()
@@ -100,16 +100,16 @@ func (s *session) watching(p *txn.Participant, r *request, run func() (string, e
 
 // stillWatched says whether the marks that a statement has run under were enough. A table is not written by a decided
 // transaction before its mark shows in every lease that runs.
-func (s *session) stillWatched(at *store.Store, r *request) bool {
-	g, err := at.AwaitBriefly(s.tx.Context())
+func (x *executor) stillWatched(at *store.Store, r *request) bool {
+	g, err := at.AwaitBriefly(x.tx.Context())
 	return err == nil && (g.State.Version == r.watch.state.Version ||
-		!slices.ContainsFunc(s.toWatch(at, g.State, r), func(table string) bool {
+		!slices.ContainsFunc(x.toWatch(at, g.State, r), func(table string) bool {
 			return !slices.Contains(r.watch.tables, table) || !xact.Watched(g.State, table)
 		}))
 }
 
 // queueMarksCheck does the same for a statement that commits in its own pipeline, by asking the store before it does.
-func (s *session) queueMarksCheck(p *txn.Participant, r *request) {
+func (x *executor) queueMarksCheck(p *txn.Participant, r *request) {
 	if r.watch.state == nil || !p.Writer || r.Commits || r.NoTransaction || slices.Contains(r.watch.tables, store.AllTables) {
 		return
 	}
@@ -121,7 +121,7 @@ func (s *session) queueMarksCheck(p *txn.Participant, r *request) {
 	}
 	if len(slices.Compact(tables)) != 1 { // one table can only fail a foreign key, and then nothing is committed
 		check := wire.Text(`SELECT cleave.require_marks($1, $2, $3)`,
-			s.token, strconv.FormatInt(r.watch.state.Version, 10), strings.Join(tables, "\n"))
+			x.token, strconv.FormatInt(r.watch.state.Version, 10), strings.Join(tables, "\n"))
 		p.Conn().QueueSilent(&check)
 	}
 }
