@@ -4,10 +4,13 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"cleave/internal/commit/xact"
 	"cleave/internal/store"
 )
+
+const paceWait = 30 * time.Millisecond
 
 // order makes one service's batches show in every store in the order in which they began to decide. It does for them what
 // a barrier does for other transactions, without asking any store, and lets a batch finish while the one before still does.
@@ -57,6 +60,21 @@ func (o *order) await(ctx context.Context, at *store.Store) error {
 		}
 	}
 	return nil
+}
+
+// keepPace waits a while for all but the last of the batches ahead. Each finishes in a replicated write of its own, one after
+// another, so where that is slower than a decision they would pile up. Fewer and larger batches then do better.
+func (o *order) keepPace(p *place) {
+	o.mu.Lock()
+	ahead := p.ahead
+	o.mu.Unlock()
+	if len(ahead) < 2 {
+		return
+	}
+	select {
+	case <-ahead[len(ahead)-2].finished:
+	case <-time.After(paceWait): // its store may be down, which need not hold up the rows
+	}
 }
 
 // follows waits for all but the last of the batches ahead in a store. That one is waited for there, which saves a round trip.

@@ -374,7 +374,7 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 			return errSpoilt
 		}
 		r.order.enter(place, id)
-		return r.decide(id)
+		return r.decide(id, place)
 	})
 	for _, sh := range r.shares {
 		r.cause = cmp.Or(r.cause, sh.err)
@@ -386,7 +386,7 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 }
 
 // decide is the serial step.
-func (r *run) decide(id xact.ID) error {
+func (r *run) decide(id xact.ID, place *place) error {
 	crashpoint.Hit("hot/executed")
 	r.lap("turn")
 	ids := []xact.ID{id}
@@ -406,6 +406,7 @@ func (r *run) decide(id xact.ID) error {
 	r.decider.release()
 	// The next batch may go, unless rows of its are locked in a store that is still prepared.
 	if !slices.ContainsFunc(r.shares, func(sh *share) bool { return sh != r.decider && len(sh.folds) > 0 }) {
+		r.order.keepPace(place)
 		r.report(nil)
 	}
 	return nil
