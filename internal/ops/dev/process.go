@@ -5,10 +5,14 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
+	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
+
+	"cleave/internal/base/config"
 )
 
 const (
@@ -36,6 +40,7 @@ func (c *Cluster) Start(name string) error {
 	if err != nil {
 		return err
 	}
+	cmd.Env = slices.Insert(cmd.Env, 0, "GOMAXPROCS="+strconv.Itoa(c.threads(m.Role))) // the caller's own setting wins
 	if c.Prefix != nil {
 		cmd.Args = append(c.Prefix(name), cmd.Args...)
 		cmd.Path, cmd.Err = exec.LookPath(cmd.Args[0])
@@ -48,6 +53,19 @@ func (c *Cluster) Start(name string) error {
 	p, _ := readProc(cmd.Process.Pid)
 	go cmd.Wait() //nolint:errcheck // only reaps it
 	return os.WriteFile(c.pidPath(name), fmt.Appendf(nil, "%d\n%s\n", cmd.Process.Pid, p.birth), 0o600)
+}
+
+// threads is how many cores a process may use at once. Each of a machine's twenty would otherwise keep waking all its cores
+// to look for work, which costs a third more CPU, and on a virtual machine doubles the latency.
+func (c *Cluster) threads(role string) int {
+	cores := runtime.GOMAXPROCS(0)
+	switch {
+	case role == config.RoleNode || role == config.RoleControl:
+		return min(cores, 2)
+	case len(c.state.Elsewhere) > 0:
+		return cores
+	}
+	return min(cores, max(cores/4, 4))
 }
 
 // Command prepares a cleave command against this cluster.
