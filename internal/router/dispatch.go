@@ -9,6 +9,7 @@ import (
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 )
@@ -104,34 +105,34 @@ func (s *session) perform(r *request) (string, error) {
 			return "", err
 		}
 	}
-	if own := ownStatements[r.Kind]; own != nil {
-		s.noRows(r)
-		return own(s, r)
+	for declined := strategy.Strategy(0); ; {
+		switch how, why := s.executor.choose(r, strategy.Statement{Declined: declined}); how { //nolint:exhaustive // the rest follow Routed
+		case strategy.Refused:
+			return "", errRefused(why)
+		case strategy.Own:
+			s.noRows(r)
+			return ownStatements[r.Kind](s, r)
+		case strategy.HiddenDDL:
+			return s.ddl.runHiddenDDL(r)
+		case strategy.Setting:
+			return s.set(r)
+		case strategy.DDL:
+			return s.ddl.changeSchema(r)
+		case strategy.Maintenance:
+			return s.ddl.maintain(r)
+		case strategy.Declare:
+			return s.declare(r)
+		case strategy.Cursor:
+			return s.useCursor(r)
+		case strategy.PipelinedWrites:
+			if tag, done, err := s.runWrites(r); done {
+				return tag, err
+			}
+			declined = how
+		default:
+			return s.executor.run(r)
+		}
 	}
-	if r.HiddenListen {
-		return "", sqlstate.Errorf(sqlstate.Unsupported, "a router does not take LISTEN, UNLISTEN or PREPARE inside a function or DO block; send it by itself")
-	}
-	if (r.HiddenDDL || r.Inner == analyze.DDL && r.Kind == analyze.Explain) && len(s.tx.View.Seeded) > 1 {
-		return s.ddl.runHiddenDDL(r)
-	}
-	switch r.Kind { //nolint:exhaustive // the rest simply run where their tables are
-	case analyze.Set:
-		return s.set(r)
-	case analyze.DDL:
-		return s.ddl.changeSchema(r)
-	case analyze.Maintenance:
-		return s.ddl.maintain(r)
-	case analyze.Declare:
-		return s.declare(r)
-	case analyze.Fetch, analyze.CloseCursor:
-		return s.useCursor(r)
-	case analyze.TwoPhase:
-		return "", sqlstate.Errorf(sqlstate.Unsupported, "a router does not take PREPARE TRANSACTION, COMMIT PREPARED or ROLLBACK PREPARED")
-	}
-	if tag, done, err := s.runWrites(r); done {
-		return tag, err
-	}
-	return s.executor.run(r)
 }
 
 // ownStatements are those that the router answers itself.

@@ -13,6 +13,7 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -24,12 +25,6 @@ var errMoved = errors.New("a table moved while the statement took its snapshots"
 
 // runAcross runs a statement whose tables are in several stores. Homes lists those that it writes or locks first.
 func (x *executor) runAcross(homes []*store.Store, r *request) (string, error) {
-	if r.Kind == analyze.Lock {
-		return x.lockAcross(r)
-	}
-	if hasRuleRows(r) {
-		return "", errRuleRows()
-	}
 	a, err := x.newAcross(homes, r)
 	if err != nil {
 		return "", err
@@ -63,7 +58,7 @@ func (x *executor) runAcross(homes []*store.Store, r *request) (string, error) {
 
 // onlyAnswers says whether a read has no effect but its answer.
 func (x *executor) onlyAnswers(r *request) bool {
-	return r.Kind == analyze.Select && !r.Advisory && !r.Notifies && !x.needsFollowUp(r)
+	return r.Kind == analyze.Select && !r.Advisory && !r.Notifies && !strategy.NeedsFollowUp(r.Plan, len(x.pinned) > 0)
 }
 
 func (a *across) run(r *request) (tag string, err error) {

@@ -12,6 +12,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/reply"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -61,12 +62,6 @@ func (k *foreignKeys) forgetParents() {
 	}
 }
 
-// mayNote says whether a statement must stay uncommitted until the router has seen its notes. The stores hear of a
-// new stand-in with the session's view, which may be newer than the statement's plan.
-func (k *foreignKeys) mayNote(r *request) bool {
-	return r.Notes || r.MayWrite && (len(r.Writes) == 0 && r.Opaque || len(r.Writes) > 0 && k.isStale(r.Writes[0]))
-}
-
 // checkKeysAfter follows each statement, before its tag goes to the client.
 func (k *foreignKeys) checkKeysAfter(r *request) error {
 	if r.Hold && r.Notes {
@@ -108,13 +103,8 @@ func (k *foreignKeys) watchLateWrites(plan *analyze.Plan) {
 	if plan.Opaque {
 		tables = k.tx.View.Catalog.Relations
 	}
-	k.late = k.late || plan.Notes && slices.ContainsFunc(tables, hasDeferrableTrigger)
+	k.late = k.late || plan.Notes && slices.ContainsFunc(tables, strategy.HasDeferrableTrigger)
 	k.catches = k.catches || k.late && plan.Catches
-}
-
-func hasDeferrableTrigger(rel *catalog.Relation) bool {
-	return slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return t.Deferrable }) ||
-		slices.ContainsFunc(rel.Children, hasDeferrableTrigger)
 }
 
 func (k *foreignKeys) checkKeys() error {

@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/txtime"
@@ -32,7 +33,7 @@ func (c *clock) giveTime(r *request) error {
 	switch {
 	case !t.InText || r.Kind == analyze.DDL:
 		return nil
-	case r.Kind < analyze.Select || r.Kind > analyze.Merge || hasRuleRows(r):
+	case r.Kind < analyze.Select || r.Kind > analyze.Merge || strategy.ReturnsRuleRows(r.Plan, r.simple):
 		return c.writeTimeIn(r)
 	}
 	return c.passTime(r)

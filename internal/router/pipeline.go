@@ -1,11 +1,11 @@
 package router
 
 import (
-	"cmp"
 	"slices"
 
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
@@ -39,23 +39,12 @@ type follower struct {
 	end        int // of its messages, in the client's unread bytes
 }
 
-// isPlainRead says whether a statement reads one table, and needs nothing from the router but a connection.
-func isPlainRead(p *analyze.Plan) bool {
-	return p != nil && p.Kind == analyze.Select && len(p.Reads) == 1 && len(p.Locks)+len(p.Sequences)+len(p.Settings) == 0 &&
-		!cmp.Or(p.Opaque, p.MayWrite, p.SessionState, p.Temp, p.HiddenDDL, p.HiddenListen, p.HiddenTiming, p.Advisory, p.Notifies,
-			p.LastValue, p.SystemCatalog, p.SequenceList, p.Unknown, p.Private, p.BackendPID, p.Time.Any(), p.State.Any())
-}
-
 // convoyFor returns nil if no read can go along with r.
 func (s *session) convoyFor(p *txn.Participant, r *request) *convoy {
-	if r.next != 'B' && r.next != 'P' || r.portal.MaxRows > 0 || r.rewritten || !isPlainRead(r.Plan) ||
-		s.tx.KeepsSnapshot() || s.tx.ChangedSchema || len(s.pinned) > 0 || s.env.timeouts.statement > 0 {
-		return nil
-	}
 	c := &convoy{s: s, at: p.Store, marks: p.Store.Last().State}
 	unread, unnamed, mixed := wire.Fields{Rest: s.in.Unread()}, s.statements[""], false
 	for {
-		f, ok := s.readFollower(&unread, unnamed, isPlainRead)
+		f, ok := s.readFollower(&unread, unnamed, strategy.PlainRead)
 		if !ok {
 			break
 		}
@@ -102,7 +91,7 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain fu
 		kind, body = unread.Message()
 	}
 	name, maxRows := body.CString(), body.Uint(4)
-	return f, kind == 'E' && body.Err() == nil && len(name) == 0 && (maxRows == 0 || returnsNothing(st.Plan))
+	return f, kind == 'E' && body.Err() == nil && len(name) == 0 && (maxRows == 0 || strategy.ReturnsNothing(st.Plan))
 }
 
 func (s *session) mayFollow(st *statement) bool {

@@ -1,13 +1,12 @@
 package router
 
 import (
-	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -25,7 +24,7 @@ const (
 	maxPipeline = 1 << 20          // bytes of the client's messages
 	pipelineGap = time.Millisecond // how long the rest of a pipeline may take to arrive
 
-	// maxSavepoints counts the same savepoints as maxAhead. Each of these saves far more.
+	// maxSavepoints counts the same savepoints as strategy.Ahead makes. Each of these saves far more.
 	maxSavepoints = 32
 )
 
@@ -56,44 +55,12 @@ type leg struct {
 	untouched bool
 }
 
-// isPlainWrite says whether a statement writes one table, reads no other, and leaves nothing to the router but new children.
-func isPlainWrite(p *analyze.Plan) bool {
-	if p == nil || p.Kind < analyze.Insert || p.Kind > analyze.Delete || len(p.Writes) != 1 || len(p.Locks)+len(p.Settings)+len(p.Disturbs) > 0 || p.Name != "" ||
-		cmp.Or(p.Opaque, p.SessionState, p.Temp, p.HiddenDDL, p.HiddenListen, p.HiddenTiming, p.HiddenLock, p.Advisory, p.Notifies, p.Catches, p.LastValue,
-			p.SystemCatalog, p.SequenceList, p.Unknown, p.Private, p.BackendPID, p.LargeObjects, p.RuleSelects, p.Time.Own, p.Time.Cascades != nil) {
-		return false
-	}
-	table, state := p.Writes[0], p.State
-	state.Nextval = false
-	return !state.Any() && (p.Blind || returnsNothing(p)) && !hasDeferrableTrigger(table) && !slices.ContainsFunc(p.Changes, removesParents) &&
-		!slices.ContainsFunc(p.Reads, func(rel *catalog.Relation) bool { return rel != table }) &&
-		!slices.ContainsFunc(p.Sequences, func(rel *catalog.Relation) bool { return rel.Group != table.Group })
-}
-
-// returnsNothing says whether a statement is a write without rows, to which a row limit makes no difference.
-func returnsNothing(p *analyze.Plan) bool {
-	return p.Kind != analyze.Select && !strings.Contains(strings.ToLower(p.Shape), "returning")
-}
-
-func removesParents(change analyze.Change) bool {
-	return slices.ContainsFunc(change.Table.ReferencedBy, func(key *catalog.ForeignKey) bool {
-		return key.StandIn && (change.Deleted || slices.ContainsFunc(key.ParentColumns, func(c *catalog.Column) bool {
-			return c.Generated || slices.Contains(change.Columns, c)
-		}))
-	})
-}
-
 // writesFor returns nil if no write can go along with r.
 func (s *session) writesFor(r *request) *writes {
-	tx := &s.tx
-	if r.next != 'B' && r.next != 'P' || !isPlainWrite(r.Plan) || r.portal.MaxRows > 0 && !returnsNothing(r.Plan) || tx.KeepsSnapshot() ||
-		tx.ChangedSchema || s.deferral.any() || len(s.pinned) > 0 || s.env.timeouts.statement > 0 || s.keys.active != nil && s.keys.active.Pending() {
-		return nil
-	}
 	w := &writes{convoy: convoy{s: s}}
 	for unnamed, end := s.statements[""], 0; end < maxPipeline; {
 		unread := wire.Fields{Rest: s.in.Unread()[end:]}
-		f, ok := s.readFollower(&unread, unnamed, isPlainWrite)
+		f, ok := s.readFollower(&unread, unnamed, strategy.PlainWrite)
 		if !ok && isCutShort(s.in.Unread()[end:]) && s.readMore() {
 			continue
 		}

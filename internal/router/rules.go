@@ -1,26 +1,16 @@
 package router
 
 import (
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
-	"cleave/internal/sql/analyze"
 )
 
 // PostgreSQL sends the rows of a rule's SELECT only to a client of the simple protocol, so the router must use that too.
 
-func hasRuleRows(r *request) bool {
-	return r.simple && r.RuleSelects && r.Kind >= analyze.Insert && r.Kind <= analyze.Delete
-}
-
-// errRuleRows is for a statement that has been given parameters, which the simple protocol lacks.
-func errRuleRows() error {
-	return sqlstate.Errorf(sqlstate.Unsupported, "a rule cannot return rows from EXECUTE, or from a statement that reads another store")
-}
-
 // runSimple runs a statement in the participant's transaction, as a query of the simple protocol.
 func (x *executor) runSimple(p *txn.Participant, r *request) (string, error) {
 	if len(r.query.Params) > 0 {
-		return "", errRuleRows()
+		return "", errRefused(strategy.RuleRows)
 	}
 	if err := x.tx.Open(p); err != nil {
 		return "", err

@@ -7,6 +7,7 @@ import (
 
 	"cleave/internal/commit/receipt"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
@@ -49,10 +50,8 @@ func (x *executor) run(r *request) (string, error) {
 			tag, err = x.hearingSignals(x.signalled(), func() (string, error) { return x.runWatched(p, r) })
 		case len(homes) == 1:
 			tag, err = x.runWatched(x.tx.Participant(homes[0]), r)
-		case r.Kind == analyze.Truncate:
-			tag, err = x.truncateAcross(homes, r)
 		default:
-			tag, err = x.runAcross(slices.Clone(homes), r)
+			tag, err = x.runInSeveral(slices.Clone(homes), r)
 		}
 		if err == nil {
 			marked.release()
@@ -91,35 +90,48 @@ func (x *executor) runWatched(p *txn.Participant, r *request) (string, error) {
 
 // runAt runs a statement whose tables are all in one store.
 func (x *executor) runAt(p *txn.Participant, r *request) (string, error) {
-	if x.mayRunAhead(p, r) {
-		return x.runAhead(p, r)
+	for how := strategy.Strategy(0); ; {
+		switch how = x.chooseAt(p, r, how); how { //nolint:exhaustive // runPlainly has the rest
+		case strategy.Ahead:
+			return x.runAhead(p, r)
+		case strategy.PipelinedReads:
+			if c := x.followers(p, r); c != nil {
+				return x.runConvoy(p, r, c)
+			}
+		case strategy.Optimistic:
+			if tag, done, err := x.runProbed(p, r); done {
+				return tag, err
+			}
+		default:
+			if err := x.tx.AwaitBarrier(p, r.Plan); err != nil {
+				return "", err
+			}
+			return x.runPlainly(p, r, how)
+		}
 	}
-	if c := x.followers(p, r); c != nil {
-		return x.runConvoy(p, r, c)
-	}
-	if tag, done, err := x.runProbed(p, r); done {
-		return tag, err
-	}
-	if err := x.tx.AwaitBarrier(p, r.Plan); err != nil {
-		return "", err
-	}
-	return x.runWithoutBarrier(p, r)
 }
 
-func (x *executor) runWithoutBarrier(p *txn.Participant, r *request) (string, error) {
-	x.noteUse(p, r)
-	if hasRuleRows(r) {
+// runPlainly sends a statement that is past the barrier, or needs none.
+func (x *executor) runPlainly(p *txn.Participant, r *request, how strategy.Strategy) (string, error) {
+	switch x.noteUse(p, r); how { //nolint:exhaustive // no other comes here
+	case strategy.Simple:
 		return x.runSimple(p, r)
-	}
-	if r.alone && !p.Begun() && !x.keys.mayNote(r) && !x.needsFollowUp(r) && (r.NoTransaction || !x.outlivesLocks(p)) && r.Kind != analyze.CopyIn {
+	case strategy.Alone:
 		return x.runAlone(p, r)
 	}
 	return x.runInside(p, r)
 }
 
-// needsFollowUp says whether afterStatement has queries to run, which may fail and so must come before the commit.
-func (x *executor) needsFollowUp(r *request) bool {
-	return !r.Commits && !r.NoTransaction && (r.SessionState || r.Temp || r.Opaque && len(x.pinned) > 0)
+func (x *executor) runInSeveral(homes []*store.Store, r *request) (string, error) {
+	switch how, why := x.choose(r, strategy.Statement{Stores: len(homes)}); how { //nolint:exhaustive // no other comes here
+	case strategy.Refused:
+		return "", errRefused(why)
+	case strategy.LockAcross:
+		return x.lockAcross(r)
+	case strategy.TruncateAcross:
+		return x.truncateAcross(homes, r)
+	}
+	return x.runAcross(homes, r)
 }
 
 // noteUse records what a statement may do to a participant.

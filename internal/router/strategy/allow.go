@@ -1,0 +1,68 @@
+package strategy
+
+import (
+	"slices"
+	"strings"
+
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// The traits that each shortcut allows.
+const (
+	// harmless traits leave nothing behind, and need nothing of the router.
+	harmless = analyze.TriggerDepth | analyze.TimeInWords
+	// timed ones need only the transaction's time, which the statement is given before it is sent.
+	timed   = analyze.TimeInText | analyze.TimeStored
+	writing = analyze.MayWrite | analyze.Blind | analyze.Notes | analyze.Sequences
+
+	// A statement that goes along with another gets nothing from the router but a connection.
+	pipelinedRead  = harmless | analyze.Catches
+	pipelinedWrite = harmless | timed | writing
+
+	// These two may have to run twice, and wait for no barrier the first time.
+	optimistic = harmless | timed | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.SystemCatalog | analyze.BackendPID
+	ahead      = harmless | timed | writing | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.Notifies | analyze.BackendPID
+
+	// A statement that commits in its own pipeline is beyond help afterwards. Some of these need more; see staysOpen.
+	alone = optimistic | ahead | analyze.TimeCascades | analyze.Named | analyze.Local | analyze.Hold | analyze.Locks | analyze.Disturbs |
+		analyze.Opaque | analyze.HiddenTiming | analyze.SessionState | analyze.Temp | analyze.HiddenDDL | analyze.HiddenLock |
+		analyze.Advisory | analyze.SessionLock | analyze.LastValue | analyze.SequenceList | analyze.Unknown | analyze.Private |
+		analyze.NoTransaction | analyze.Commits | analyze.LargeObjects | analyze.RuleSelects
+)
+
+// PlainRead says whether a statement reads one table, and needs nothing from the router but a connection.
+func PlainRead(p *analyze.Plan) bool {
+	return p != nil && p.Kind == analyze.Select && len(p.Reads) == 1 && p.Only(pipelinedRead) && !p.State.Any()
+}
+
+// PlainWrite says whether a statement writes one table, reads no other, and leaves nothing to the router but new children.
+func PlainWrite(p *analyze.Plan) bool {
+	if p == nil || p.Kind < analyze.Insert || p.Kind > analyze.Delete || len(p.Writes) != 1 || !p.Only(pipelinedWrite) {
+		return false
+	}
+	table, state := p.Writes[0], p.State
+	state.Nextval = false
+	return !state.Any() && (p.Blind || ReturnsNothing(p)) && !HasDeferrableTrigger(table) && !slices.ContainsFunc(p.Changes, removesParents) &&
+		!slices.ContainsFunc(p.Reads, func(rel *catalog.Relation) bool { return rel != table }) &&
+		!slices.ContainsFunc(p.Sequences, func(rel *catalog.Relation) bool { return rel.Group != table.Group })
+}
+
+// ReturnsNothing says whether a statement is a write without rows, to which a row limit makes no difference.
+func ReturnsNothing(p *analyze.Plan) bool {
+	return p.Kind != analyze.Select && !strings.Contains(strings.ToLower(p.Shape), "returning")
+}
+
+func removesParents(change analyze.Change) bool {
+	return slices.ContainsFunc(change.Table.ReferencedBy, func(key *catalog.ForeignKey) bool {
+		return key.StandIn && (change.Deleted || slices.ContainsFunc(key.ParentColumns, func(c *catalog.Column) bool {
+			return c.Generated || slices.Contains(change.Columns, c)
+		}))
+	})
+}
+
+// HasDeferrableTrigger says whether a write of the table can fire a trigger at the commit.
+func HasDeferrableTrigger(rel *catalog.Relation) bool {
+	return slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return t.Deferrable }) ||
+		slices.ContainsFunc(rel.Children, HasDeferrableTrigger)
+}

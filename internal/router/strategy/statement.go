@@ -1,0 +1,231 @@
+// Package strategy chooses how a statement runs and how a transaction commits, and says why.
+//
+// Its functions are pure. Each shortcut has an allow-list of the traits that it is right for (allow.go), and what no
+// shortcut takes goes the way that is always right.
+package strategy
+
+import (
+	"slices"
+
+	"cleave/internal/commit/xact"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// Strategy is a way to run a statement.
+type Strategy int
+
+// The strategies. Those up to Optimistic are tries: one can still decline, having changed nothing.
+const (
+	_ Strategy = iota
+
+	PipelinedWrites // in one pipeline for each store, with the client's next writes
+	PipelinedReads  // in one pipeline with the client's next reads
+	Optimistic      // without the barrier, if the store then vouches for its row
+
+	Refused   // as unsupported; the reason is the error's message
+	Own       // the router answers it
+	HiddenDDL // in one store, whose DDL the others repeat
+	Setting
+	DDL
+	Maintenance
+	Declare
+	Cursor
+	Routed // find its stores, and ask again
+
+	LockAcross
+	TruncateAcross
+	Across // one store evaluates it over rows from the others
+
+	Ahead  // of the barrier, under a savepoint
+	Simple // inside the participant's transaction, in the simple protocol
+	Alone  // in one pipeline that also commits it
+	Inside // the participant's transaction
+)
+
+func (s Strategy) String() string {
+	return [...]string{
+		"none", "pipelined writes", "pipelined reads", "optimistic", "refused", "own", "hidden DDL", "setting", "DDL", "maintenance",
+		"declare", "cursor", "routed", "lock across", "truncate across", "across", "ahead", "simple", "alone", "inside",
+	}[s]
+}
+
+// Reason says why a strategy or a path was chosen.
+type Reason string
+
+// RuleRows refuses a statement that needs parameters, which the simple protocol lacks.
+const RuleRows Reason = "a rule cannot return rows from EXECUTE, or from a statement that reads another store"
+
+// Statement is all that the choice of a strategy depends on.
+type Statement struct {
+	*analyze.Plan
+	Request
+	Session
+
+	Stores   int      // that it needs; 0 until it is routed
+	Home     Home     // if that is one
+	Declined Strategy // the last try that has
+}
+
+// Request is how the client has sent a statement.
+type Request struct {
+	Alone     bool // it is a whole transaction
+	Simple    bool // in the simple protocol
+	Followed  bool // the client's next execution has begun to arrive
+	RowLimit  bool
+	Portal    bool // it leaves one open in its store
+	Rewritten bool
+}
+
+// Session is the state of a statement's session and transaction.
+type Session struct {
+	Catalog       *catalog.Catalog // that the stores are told of
+	Split         bool             // several stores have the schema
+	KeepsSnapshot bool             // it is not READ COMMITTED
+	Frozen        bool             // and has taken its snapshots
+	ChangedSchema bool
+	Deferring     bool // it has statements that have not run
+	KeysPending   bool // it has foreign keys to check
+	Pinned        bool // it keeps connections between transactions
+	HoldsLock     bool // an advisory lock, in the first store
+	Timed         bool // it has a statement_timeout
+	NoBarrier     bool
+}
+
+// Home is the one store of a statement, and its transaction's participant there.
+type Home struct {
+	State      *store.State
+	First      bool
+	Begun      bool
+	Writer     bool
+	Wrote      []string
+	Savepoints int // that the router has made there for itself
+}
+
+// maxAhead keeps a transaction's savepoints well below the 64 that PostgreSQL tracks cheaply.
+const maxAhead = 8
+
+// Choose returns a statement's strategy. The caller asks again after Routed, and after a try that has declined.
+func Choose(s *Statement) (Strategy, Reason) {
+	switch s.Stores {
+	case 0:
+		return s.unrouted()
+	case 1:
+		return s.inOneStore()
+	}
+	switch {
+	case s.Kind == analyze.Truncate:
+		return TruncateAcross, "it empties tables of several stores"
+	case s.Kind == analyze.Lock:
+		return LockAcross, "it locks tables of several stores"
+	case ReturnsRuleRows(s.Plan, s.Simple):
+		return Refused, RuleRows
+	}
+	return Across, "its tables are in several stores"
+}
+
+func (s *Statement) unrouted() (Strategy, Reason) {
+	switch s.Kind { //nolint:exhaustive // the rest need a store
+	case analyze.Begin, analyze.Commit, analyze.Rollback, analyze.Savepoint, analyze.Release, analyze.RollbackTo, analyze.SetTransaction,
+		analyze.SetConstraints, analyze.Prepare, analyze.Deallocate, analyze.Listen, analyze.Unlisten, analyze.Discard:
+		return Own, "it concerns the session or the whole transaction"
+	}
+	switch {
+	case s.HiddenListen:
+		return Refused, "a router does not take LISTEN, UNLISTEN or PREPARE inside a function or DO block; send it by itself"
+	case s.Split && (s.HiddenDDL || s.Kind == analyze.Explain && s.Inner == analyze.DDL):
+		return HiddenDDL, "it runs DDL that every store must have"
+	case s.Kind == analyze.TwoPhase:
+		return Refused, "a router does not take PREPARE TRANSACTION, COMMIT PREPARED or ROLLBACK PREPARED"
+	case s.Kind == analyze.Set:
+		return Setting, "every participant must have the setting"
+	case s.Kind == analyze.DDL:
+		return DDL, "it changes the schema"
+	case s.Kind == analyze.Maintenance:
+		return Maintenance, "it maintains tables where they are"
+	case s.Kind == analyze.Declare:
+		return Declare, "it opens a cursor"
+	case s.Kind == analyze.Fetch || s.Kind == analyze.CloseCursor:
+		return Cursor, "it goes where its cursor is"
+	case s.Declined < PipelinedWrites && s.mayPipeline() && !s.Deferring && !s.KeysPending && PlainWrite(s.Plan) && (!s.RowLimit || ReturnsNothing(s.Plan)):
+		return PipelinedWrites, "it is a plain write, and the client has sent more"
+	}
+	return Routed, "it runs where its tables are"
+}
+
+func (s *Statement) inOneStore() (Strategy, Reason) {
+	switch {
+	case s.mayRunAhead():
+		return Ahead, "it reads only parents, whose table its transaction has written"
+	case s.Declined < PipelinedReads && s.mayPipeline() && !s.RowLimit && !s.Rewritten && PlainRead(s.Plan):
+		return PipelinedReads, "it is a plain read, and the client has sent more"
+	case s.Declined < Optimistic && s.mayBeOptimistic():
+		return Optimistic, "it reads one crossed table"
+	case ReturnsRuleRows(s.Plan, s.Simple):
+		return Simple, "only the simple protocol returns a rule's rows"
+	}
+	if why := s.staysOpen(); why != "" {
+		return Inside, why
+	}
+	return Alone, "it is a whole transaction"
+}
+
+func (s *Statement) mayPipeline() bool {
+	return s.Followed && !s.KeepsSnapshot && !s.ChangedSchema && !s.Pinned && !s.Timed
+}
+
+func (s *Statement) mayRunAhead() bool {
+	if s.Kind != analyze.Insert || !s.Blind || len(s.Reads) > 0 || !s.Home.Begun || s.Home.Savepoints >= maxAhead || s.RowLimit || s.Frozen ||
+		!s.Only(ahead) || slices.ContainsFunc(s.Writes, mustWait) {
+		return false
+	}
+	parents := txn.CrossedReads(s.Home.State, s.Plan)
+	return len(parents) > 0 && !slices.ContainsFunc(parents, func(table string) bool { return !slices.Contains(s.Home.Wrote, table) })
+}
+
+// mustWait says whether an insert can read more than its keys' parents, or looks for those only at the commit.
+func mustWait(rel *catalog.Relation) bool {
+	return len(rel.Triggers) > 0 || slices.ContainsFunc(rel.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Deferrable })
+}
+
+func (s *Statement) mayBeOptimistic() bool {
+	return s.Kind == analyze.Select && len(s.Reads) == 1 && !s.KeepsSnapshot && !s.NoBarrier && !s.Portal && !s.RowLimit &&
+		xact.Crossed(s.Home.State, s.Reads[0].Qualified) && s.Only(optimistic)
+}
+
+// staysOpen says why a statement cannot commit in its own pipeline, or "" if it can.
+func (s *Statement) staysOpen() Reason {
+	switch {
+	case !s.Alone || s.Home.Begun:
+		return "its transaction has other statements"
+	case s.Kind == analyze.CopyIn:
+		return "its data is still to come"
+	case s.mayNote():
+		return "its foreign keys to other stores must be checked before it commits"
+	case NeedsFollowUp(s.Plan, s.Pinned):
+		return "the router must read what it has done to the session before it commits"
+	case s.HoldsLock && !s.Home.First && !s.NoTransaction && (s.Home.Writer || s.MayWrite || s.Notifies || len(s.Writes) > 0):
+		return "the session's advisory lock must take part in its commit"
+	case !s.Only(alone):
+		return "it is not known to be safe to commit at once"
+	}
+	return ""
+}
+
+// mayNote says whether a key trigger may leave the router a note. The stores hear of a new one with the session's view,
+// which may be newer than the statement's plan.
+func (s *Statement) mayNote() bool {
+	return s.Notes || s.MayWrite && (len(s.Writes) == 0 && s.Opaque || len(s.Writes) > 0 && s.Catalog.Relation(s.Writes[0].OID) != s.Writes[0])
+}
+
+// NeedsFollowUp says whether the router has queries to run after a statement, which may fail and so must come before the commit.
+func NeedsFollowUp(p *analyze.Plan, pinned bool) bool {
+	return !p.Commits && !p.NoTransaction && (p.SessionState || p.Temp || p.Opaque && pinned)
+}
+
+// ReturnsRuleRows says whether a write returns the rows of a rule's SELECT, as it does only in the simple protocol.
+func ReturnsRuleRows(p *analyze.Plan, simple bool) bool {
+	return simple && p.RuleSelects && p.Kind >= analyze.Insert && p.Kind <= analyze.Delete
+}
