@@ -66,6 +66,14 @@ linters:
           files: ["**/internal/hot/**", "!$test", "!**/*test/*.go"]
           allow: [cleave/internal/base, cleave/internal/pg, cleave/internal/sql, cleave/internal/store, cleave/internal/commit, cleave/internal/cross, cleave/internal/hot]
           deny: [{pkg: cleave/, desc: "is in a higher layer"}]
+        router:
+          list-mode: lax
+          files: ["**/internal/router/*.go", "!$test"]
+          deny:
+            - {pkg: cleave/internal/commit/barrier, desc: "is reached through router/txn"}
+            - {pkg: cleave/internal/commit/cut, desc: "is reached through router/txn"}
+            - {pkg: cleave/internal/commit/receipt, desc: "is reached through router/txn"}
+            - {pkg: cleave/internal/commit/deadlock, desc: "is reached through router/txn"}
         roles:
           list-mode: lax
           files: ["**/internal/**", "!**/internal/ops/**", "!**/internal/testkit/**", "!$test", "!**/*test/*.go"]

@@ -8,8 +8,8 @@
  * Left out: failovers and flips, after which the passes do not count; and pinned rows, which are in optimistic.pml.
  *
  * BROKEN              two transactions may have ended
- * BROKEN_NO_LISTING   prepared parts are not listed
- * BROKEN_LISTS_LAST   nothing shows that no part has ended between the second pass and the listing
+ * BROKEN_NO_LISTING   prepared participants are not listed
+ * BROKEN_LISTS_LAST   nothing shows that no participant has ended between the second pass and the listing
  */
 #define TXNS 3
 byte prepared[2], decided, shown[2]; /* how many transactions have come that far */
@@ -17,7 +17,7 @@ bool changes[TXNS + 1];
 bool rows[TXNS + 1];                 /* after each transaction */
 bool chosen;
 
-active [2] proctype part() {
+active [2] proctype participant() {
     byte s = _pid;
     chosen;
     do

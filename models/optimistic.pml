@@ -18,7 +18,7 @@
 #define TXNS 3
 byte prepared[2], decided, shown[2]; /* how many transactions have come that far */
 
-active [2] proctype part() {
+active [2] proctype participant() {
     byte s = _pid;
     do
     :: prepared[s] < TXNS ->

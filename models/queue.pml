@@ -2,7 +2,7 @@
  * members only update the row later, in batches (internal/hot/queue).
  *
  * There is one row, which is in the store that decides, and there are two sequences. The rows that take their ids are in
- * another store, where they show when a batch's prepared part is finished. A member is shown its ids under a ticket, or
+ * another store, where they show when a batch's prepared participant is finished. A member is shown its ids under a ticket, or
  * leaves them to its batch. A batch has one member. A foreigner locks the row without asking, draws, and commits.
  * The queue's waits have bounds, so here it never waits for a ticket: any later draw may pass it.
  *

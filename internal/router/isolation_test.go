@@ -126,7 +126,7 @@ func TestReaderNeverMissesWhatItHasLearntOf(t *testing.T) {
 	}
 }
 
-// A commit that one primary showed can be prepared again on the next. Here the new primary has such a part because it
+// A commit that one primary showed can be prepared again on the next. Here the new primary has such a participant because it
 // was decided after the reader's barrier.
 func TestBarrierIsPassedAgainOnANewPrimary(t *testing.T) {
 	w := startWindows(t, 3, 1)

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"sync"
 
-	"cleave/internal/commit/barrier"
+	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -25,18 +25,12 @@ var errSpoilt = sqlstate.Errorf(sqlstate.Retry, "could not serialize access: the
 func (a *across) Loosen() { a.loose = a.mayLoosen }
 
 func (a *across) Barrier(tables []*catalog.Relation) (wait func(context.Context) error) {
-	tickets := make([]barrier.Ticket, len(tables))
-	for i, rel := range tables {
-		tickets[i] = a.x.tx.BarrierAt(a.participants[a.owner(rel)].Store, []string{rel.Qualified})
+	var buf [4]xact.Table
+	placed := buf[:0]
+	for _, rel := range tables {
+		placed = append(placed, xact.Table{Store: a.participants[a.owner(rel)].Store, Name: rel.Qualified})
 	}
-	return func(ctx context.Context) error {
-		for _, t := range tickets {
-			if err := t.Wait(ctx); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
+	return a.x.tx.BarrierFor(placed)
 }
 
 // Confirm goes by the leases: one that runs now shows that its primary has been the true one.

@@ -1,8 +1,10 @@
 // Package router serves applications over the PostgreSQL protocol as if the stores were one database.
 //
-// Each client has a session, run by one goroutine. A session decodes messages (session.go, extended.go), dispatches
-// each statement by kind (dispatch.go), finds the stores that own its tables (route.go) and runs it there (run.go).
-// Its transaction has one participant for each store that it has used (txn.go), and ends them together (commit.go).
+// Each client has a session, run by one goroutine. It decodes messages (session.go, extended.go) and dispatches each
+// statement (dispatch.go) as package strategy says. Its executor finds the stores that own the tables (route.go) and runs
+// the statement there (run.go), in a transaction of package txn. The answer gathers in package reply.
+//
+// The other mechanisms are types that share a sessionState: deferral, clock, ddl, foreignKeys, sequences and settingsKeeper.
 package router
 
 import (

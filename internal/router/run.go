@@ -1,11 +1,9 @@
 package router
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
-	"cleave/internal/commit/receipt"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
@@ -181,7 +179,7 @@ func (x *executor) queueStatement(p *txn.Participant, r *request) {
 }
 
 // runAlone runs a statement that is a whole transaction, in one pipeline.
-func (x *executor) runAlone(p *txn.Participant, r *request) (string, error) {
+func (x *executor) runAlone(p *txn.Participant, r *request) (tag string, err error) {
 	if err := x.tx.AwaitBarrierToCommit(p); err != nil {
 		return "", err
 	}
@@ -196,26 +194,10 @@ func (x *executor) runAlone(p *txn.Participant, r *request) (string, error) {
 	}
 	x.queueStatement(p, r)
 	x.queueMarksCheck(p, r)
-	var issued receipt.Receipt
-	if (p.Writer || p.Drew) && !r.NoTransaction {
-		var last wire.Query
-		last, issued = x.tx.WithReceipt(p)
-		p.Conn().QueueSilent(&last)
-	}
-	p.Conn().QueueSync()
-	tag, err := x.relay.receive(p, r)
-	if !r.NoTransaction {
-		x.tx.NoteCommitReply(p, err)
-	}
-	switch {
-	case p.Writer && txn.IsLost(err) && r.Commits:
-		err = txn.OutcomeUnknown(p.Store, err)
-	case p.Writer && txn.IsLost(err):
-		err = cmp.Or[error](x.tx.FindOutcome(p, issued, err), txn.ErrResultsLost)
-	// A cancel may have cut the wait for the standbys short, and the others can commit without it.
-	case r.Commits, err == nil && (x.relay.unreplicated || p.Writer && (r.NoTransaction || r.SessionState)):
-		err = cmp.Or(x.tx.AwaitStandbys(p), err)
-	}
+	err = x.tx.CommitInPipeline(p, r.Plan, func() (unreplicated bool, err error) {
+		tag, err = x.relay.receive(p, r)
+		return x.relay.unreplicated, err
+	})
 	return tag, err
 }
 

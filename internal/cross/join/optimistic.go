@@ -15,7 +15,8 @@ import (
 	"cleave/internal/sql/catalog"
 )
 
-// A small statement need not hold anyone's commits. Its read is optimistic: it fetches its rows twice, and proves that they stood still.
+// A small statement need not hold anyone's commits. An optimistic read makes two passes over its rows, and proves that they
+// stood still.
 //
 // A fetch is pinned if it asks for rows by a unique key and finds them all. If a second pass finds the same versions,
 // then at every moment between there were those rows and no others. Rows that the transaction has written itself need no
@@ -150,7 +151,7 @@ func (r *runner) hasSmallAnswer(p *plan) bool {
 	return !p.listsRows && rows*width <= most
 }
 
-// readBetween reads the one open fetch between two passes at the others.
+// readBetween reads the one open fetch between two passes over the others.
 func (r *runner) readBetween(ctx context.Context, p *plan) (outcome, error) {
 	barrierFor := r.openBarrier(p)
 	if fits, err := r.firstPass(ctx, p, false); !fits {

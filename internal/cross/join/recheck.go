@@ -105,7 +105,7 @@ func (c *compiler) recheck(r recheck, source arraySource) {
 	}
 }
 
-// guarded adds a guard to a condition. The parts that pass up rows with a subquery come after the guard, or one of them
+// guarded adds a guard to a condition. The parts that look up rows with a subquery come after the guard, or one of them
 // could drop a row whose changed key was never fetched. PostgreSQL itself drops such a row from a join, and it makes
 // joins of EXISTS and IN.
 func guarded(condition, guard *pg.Node) *pg.Node {

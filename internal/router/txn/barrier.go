@@ -78,12 +78,23 @@ func (tx *Tx) PassBarrier(p *Participant) error {
 	return p.ticket.Wait(tx.ctx)
 }
 
-// BarrierAt begins a barrier that is no participant's, for some tables of a store.
-func (tx *Tx) BarrierAt(at *store.Store, tables []string) barrier.Ticket {
-	return tx.cluster.barrier.Start(at, tables)
+// BarrierFor begins a barrier for each table. They are no participant's, so nothing retires them.
+func (tx *Tx) BarrierFor(tables []xact.Table) (wait func(context.Context) error) {
+	tickets := make([]barrier.Ticket, len(tables))
+	for i, table := range tables {
+		tickets[i] = tx.cluster.barrier.Start(table.Store, []string{table.Name})
+	}
+	return func(ctx context.Context) error {
+		for _, t := range tickets {
+			if err := t.Wait(ctx); err != nil {
+				return err
+			}
+		}
+		return nil
+	}
 }
 
-// AwaitBarrierAt passes one.
+// AwaitBarrierAt passes such a barrier, for some tables of one store.
 func (tx *Tx) AwaitBarrierAt(ctx context.Context, at *store.Store, tables []string) error {
 	return tx.cluster.barrier.Wait(ctx, at, tables)
 }

@@ -13,6 +13,7 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
 
@@ -64,19 +65,45 @@ func (tx *Tx) CommitOne(p *Participant) error {
 	if !p.Writer && !p.Drew {
 		return tx.sendCommit(p)
 	}
-	last, r := tx.WithReceipt(p)
+	last, r := tx.withReceipt(p)
 	err := tx.sendCommit(p, last)
 	if err != nil && sqlstate.Of(err) == "" {
-		return tx.FindOutcome(p, r, err)
+		return tx.findOutcome(p, r, err)
 	}
 	return err
 }
 
-// WithReceipt is beforeCommit, with a receipt if the store's log can be read and the session can outlive its connection.
+// CommitInPipeline closes the pipeline of a statement that is a whole transaction, which thereby commits. Receive takes
+// the replies, and says whether the store has warned that its wait for the standbys was cut short.
+func (tx *Tx) CommitInPipeline(p *Participant, plan *analyze.Plan, receive func() (unreplicated bool, err error)) error {
+	var issued receipt.Receipt
+	if (p.Writer || p.Drew) && !plan.NoTransaction {
+		var last wire.Query
+		last, issued = tx.withReceipt(p)
+		p.conn.QueueSilent(&last)
+	}
+	p.conn.QueueSync()
+	unreplicated, err := receive()
+	if !plan.NoTransaction {
+		tx.noteCommitReply(p, err)
+	}
+	switch {
+	case p.Writer && IsLost(err) && plan.Commits:
+		return OutcomeUnknown(p.Store, err)
+	case p.Writer && IsLost(err):
+		return cmp.Or[error](tx.findOutcome(p, issued, err), ErrResultsLost)
+	// A cancel may have cut the wait for the standbys short, and the others can commit without it.
+	case plan.Commits, err == nil && (unreplicated || p.Writer && (plan.NoTransaction || plan.SessionState)):
+		return cmp.Or(tx.AwaitStandbys(p), err)
+	}
+	return err
+}
+
+// withReceipt is beforeCommit, with a receipt if the store's log can be read and the session can outlive its connection.
 //
 // A draw from a sequence may rest on log records of a transaction that never waited for the standbys, and write nothing
 // itself. So its commit is made to write.
-func (tx *Tx) WithReceipt(p *Participant) (wire.Query, receipt.Receipt) {
+func (tx *Tx) withReceipt(p *Participant) (wire.Query, receipt.Receipt) {
 	last := tx.beforeCommit(p)
 	if !p.Store.External && !p.conn.Pinned() {
 		return receipt.Issue(p.Store, last, p.MustDecide || p.Drew)
@@ -87,9 +114,9 @@ func (tx *Tx) WithReceipt(p *Participant) (wire.Query, receipt.Receipt) {
 	return last, receipt.Receipt{}
 }
 
-// FindOutcome follows a single-store commit that was not confirmed. It returns nil if the transaction is committed
+// findOutcome follows a single-store commit that was not confirmed. It returns nil if the transaction is committed
 // after all, and doubt if it never will be.
-func (tx *Tx) FindOutcome(p *Participant, r receipt.Receipt, doubt error) error {
+func (tx *Tx) findOutcome(p *Participant, r receipt.Receipt, doubt error) error {
 	if r == (receipt.Receipt{}) {
 		return OutcomeUnknown(p.Store, doubt)
 	}
@@ -119,7 +146,7 @@ func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
 	if err == nil {
 		err = xact.CheckCommit(results[0])
 	}
-	if tx.NoteCommitReply(p, err); err != nil {
+	if tx.noteCommitReply(p, err); err != nil {
 		return err
 	}
 	for _, n := range results[0].Notices { // from deferred triggers

@@ -74,8 +74,8 @@ func translate(e *pgconn.PgError) *pgconn.PgError {
 	return &told
 }
 
-// NoteCommitReply follows a pipeline that ends in a commit of the participant. Only the store's own error rules that out.
-func (tx *Tx) NoteCommitReply(p *Participant, err error) {
+// noteCommitReply follows a pipeline that ends in a commit of the participant. Only the store's own error rules that out.
+func (tx *Tx) noteCommitReply(p *Participant, err error) {
 	switch {
 	case !p.Writer:
 	case err == nil:
