@@ -8,7 +8,7 @@ import (
 const (
 	standingFor = 3 * time.Second // longer than any flip or failover
 	calmFor     = time.Second
-	crowdedAt   = 48
+	crowdedAt   = 8
 	minLimit    = 16
 	limitStep   = 0.1
 )

@@ -69,8 +69,11 @@ func (h *Habit) Precedes(table string) {
 // router, hundreds of orders have begun before the first gets that far. Each would commit by itself, so a rush counts too.
 func (h *Habit) Leads(heat *Heat) bool {
 	tables := h.precedes.Load()
-	return tables != nil && slices.ContainsFunc(*tables, heat.Hot) || h.underWay.Load() >= rushAt && (tables == nil || len(*tables) > 0)
+	return tables != nil && slices.ContainsFunc(*tables, heat.Hot) || h.Rushed() && (tables == nil || len(*tables) > 0)
 }
+
+// Rushed says whether many of the transactions are under way.
+func (h *Habit) Rushed() bool { return h.underWay.Load() >= rushAt }
 
 // Enter counts in, until Leave, a transaction that has run the statement and has yet to update a row or to end.
 func (h *Habit) Enter() { h.underWay.Add(1) }

@@ -83,7 +83,9 @@ func (d *deferral) studyHotUse(r *request) bool {
 	if u.Kind == shape.Lock {
 		return false
 	}
-	worth := d.any() || u.Kind == shape.Update && d.hot.heat.Hot(table) || !r.alone && !d.study.isHot(d.hot.heat) && u.habit.Leads(d.hot.heat)
+	// The first few of a rush began before there was one. They would hold their rows while all is still cold and slow.
+	contended := u.Kind == shape.Update && (d.hot.heat.Hot(table) || d.study.straggles && slices.ContainsFunc(d.study.leading, (*hot.Habit).Rushed))
+	worth := d.any() || contended || !r.alone && !d.study.isHot(d.hot.heat) && u.habit.Leads(d.hot.heat)
 	d.study.straggles = d.study.straggles || !worth && u.Kind == shape.Insert && d.study.first == nil
 	return worth
 }
@@ -225,6 +227,7 @@ func (d *deferral) rehearse(r *request) (answer, error) {
 	if d.inside = d.inside || d.hot.door.Enter(); !d.inside {
 		return answer{}, sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
 	}
+	d.foreseeFlip(u.Table.Group)
 	at, err := d.tx.Locate(u.Table, true)
 	if err != nil {
 		return answer{}, err

@@ -54,7 +54,7 @@ func (d *deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Quer
 		})
 		d.pools.Warm(d.life, follower, login, settings, pool.Aside, connections, func(conn *pool.Conn) {
 			conn.QueueSilent(&setUp)
-			conn.QueueDescribe(&wire.Query{SQL: q.SQL, Once: true})
+			conn.QueueDescribe(&wire.Query{SQL: q.SQL, ParamOIDs: q.ParamOIDs, Once: true})
 			conn.QueueSync()
 			_, _ = conn.Receive(&description{}, nil)
 		})

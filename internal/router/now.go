@@ -42,6 +42,7 @@ type clock struct {
 	*sessionState
 	moment
 	avoidedFirst bool         // its last transaction block had no use for the first store
+	usedFirst    bool         // it had one; neither is set in a new session
 	lateFor      *store.Store // a transaction of its own has begun too late for this store's time
 
 	deferral *deferral
@@ -171,16 +172,13 @@ func (c *clock) chooseClock(r *request) error {
 }
 
 // chooseDeferredClock is chooseClock for a first statement that is rehearsed. Its transaction needs no store's time unless
-// its statements run after all. So what its kind needed before it was deferred counts for only a few guesses, once
-// there is a crowd.
+// its statements run after all. So in a crowd, where each guess would cost a new connection, only what its kind has needed
+// while deferring counts.
 func (c *clock) chooseDeferredClock(r *request) error {
-	guess := int32(1)
-	if c.hot.door.Crowded() {
-		guess = habitLength / firstGuesses
-	}
 	tx := &c.tx
 	c.habit, c.deferring = c.timeMemoOf(r.Plan).habit, true
-	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || c.habit.left.Load() > 0 && c.habit.left.Add(-guess) > -guess
+	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && !c.hot.door.Crowded()
+	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || guesses
 	if c.from != nil && (c.from.Lost() || !needs && len(tx.log) == 0) { // see awaitFirstQuery
 		c.tx.Drop(c.from)
 	}
@@ -225,8 +223,9 @@ func (c *clock) awaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 	}
 	c.late = true
 	at := cmp.Or(c.lateFor, c.stores.First())
+	unlikely := !c.tx.View.Analyzer.StoresTime() || !c.usedFirst && c.hot.door.Crowded() // or too many would guess at once
 	if len(tx.Participants()) > 0 || c.avoidedFirst && c.lateFor == nil || !at.Last().Valid() ||
-		c.lateFor == nil && !c.tx.View.Analyzer.StoresTime() && clientSpeaks(lateLimit/2) {
+		c.lateFor == nil && unlikely && clientSpeaks(lateLimit/2) {
 		return
 	}
 	p := c.tx.Participant(at)
@@ -244,8 +243,10 @@ func (c *clock) endClock() {
 	}
 	if tx := &c.tx; c.deferring {
 		c.avoidedFirst = c.habit.deferring.Load() <= 0
+		c.usedFirst = !c.avoidedFirst
 	} else if tx.state == explicit && tx.last != nil && c.habit != nil {
 		c.avoidedFirst = tx.last.Store.Index != 0 && c.habit.left.Load() <= 0
+		c.usedFirst = !c.avoidedFirst
 	}
 	c.moment = moment{}
 }

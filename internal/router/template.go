@@ -34,7 +34,7 @@ type template struct {
 	habit    *hot.Habit
 	reading  *shape.Reading // of a Read
 
-	described lazy[*described]
+	described sync.Map // the text of the statement, or of a query made from it -> *lazy[*described]
 	scripts   sync.Map // scriptKey -> *lazy[*script]
 }
 
@@ -176,9 +176,11 @@ const (
 )
 
 func (d *deferral) writeScript(t *template, at *store.Store, write func(*script) error) (sc *script, err error) {
+	if t.Table != nil {
+		d.foreseeDefinition(t.Table, at)
+	}
 	sc = &script{}
-	sc.described, err = t.described.get(func() (*described, error) { return d.describeElsewhere(at, t.SQL, t.declared) })
-	if err != nil {
+	if sc.described, err = d.describeFor(t, at, t.SQL, t.declared); err != nil {
 		return nil, err
 	}
 	err = write(sc)
@@ -190,6 +192,16 @@ func (d *deferral) writeScript(t *template, at *store.Store, write func(*script)
 		return sc, nil
 	}
 	return sc, err
+}
+
+// ask puts a question about a text to a store once. Every store gives the same answer, so it outlasts a flip.
+func (t *template) ask(sql string, question func() (*described, error)) (*described, error) {
+	found, _ := t.described.LoadOrStore(sql, &lazy[*described]{})
+	return found.(*lazy[*described]).get(question) //nolint:forcetypeassert // the map holds nothing else
+}
+
+func (d *deferral) describeFor(t *template, at *store.Store, sql string, oids []uint32) (*described, error) {
+	return t.ask(sql, func() (*described, error) { return d.describeElsewhere(at, sql, oids) })
 }
 
 // describeElsewhere describes a statement on a connection like those of rehearsals.
@@ -209,45 +221,6 @@ func (d *deferral) describeElsewhere(at *store.Store, sql string, oids []uint32)
 	return &described{told, (&wire.Fields{Rest: told.params}).OIDs()}, err
 }
 
-type tableKey struct {
-	table *catalog.Relation
-	store *store.Store
-}
-
-type definition = lazy[*shape.Table]
-
-func (d *deferral) definition(rel *catalog.Relation, at *store.Store) (*shape.Table, error) {
-	def := &definition{}
-	if earlier, found, _ := d.hot.tables.PeekOrAdd(tableKey{rel, at}, def); found {
-		def = earlier
-	}
-	return def.get(func() (*shape.Table, error) {
-		var table *shape.Table
-		err := d.consult(at, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
-			table, err = shape.LoadTable(ctx, conn, rel, at.Name)
-			return err
-		})
-		return table, err
-	})
-}
-
-// consult lends one of cleave's own connections for a query of the catalogs. Such queries take turns if they can, since
-// a backend that is new to them takes ten times as long.
-func (r *Router) consult(at *store.Store, query func(context.Context, *pgxpool.Conn) error) error {
-	select {
-	case r.hot.studying[at.Index] <- struct{}{}:
-		defer func() { <-r.hot.studying[at.Index] }()
-	case <-time.After(definitionWait / 8):
-	}
-	ctx, cancel := context.WithTimeout(r.life, definitionWait)
-	defer cancel()
-	db, err := at.Pool(ctx)
-	if err != nil {
-		return err
-	}
-	return db.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return query(ctx, conn) })
-}
-
 // scriptOfWrite returns the script of an insert or an update.
 func (d *deferral) scriptOfWrite(t *template, at *store.Store) (*script, shape.Obstacle) {
 	return d.script(t, at, "", func(sc *script) error {
@@ -263,24 +236,31 @@ func (d *deferral) scriptOfWrite(t *template, at *store.Store) (*script, shape.O
 			return err
 		}
 		sc.probe, err = t.RehearseUpdate(table, sc.paramOIDs, func(sql string, oids []uint32) (types []uint32, err error) {
-			told, err := d.describeElsewhere(at, sql, oids)
+			told, err := d.describeFor(t, at, sql, oids)
+			if err != nil {
+				return nil, err
+			}
 			for _, field := range told.fields() {
 				types = append(types, field.DataTypeOID)
 			}
-			return types, err
+			return types, nil
 		})
 		if err != nil {
 			return err
 		}
 		sc.spec = batch.Intern(sc.probe.Spec)
-		return d.checkFold(at, sc.probe.Spec)
+		return d.checkFold(t, at, sc.probe.Spec)
 	})
 }
 
 // checkFold has a store parse what a batch would run, with nothing but PostgreSQL's own operators in sight.
-func (d *deferral) checkFold(at *store.Store, spec *shape.Spec) error {
-	return d.consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
-		_, err := conn.Conn().PgConn().Prepare(ctx, "", batch.FoldSQL(spec), nil)
-		return err
+func (d *deferral) checkFold(t *template, at *store.Store, spec *shape.Spec) error {
+	sql := batch.FoldSQL(spec)
+	_, err := t.ask(sql, func() (*described, error) {
+		return nil, d.consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
+			_, err := conn.Conn().PgConn().Prepare(ctx, "", sql, nil)
+			return err
+		})
 	})
+	return err
 }
