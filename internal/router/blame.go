@@ -12,6 +12,7 @@ import (
 	"cleave/internal/router/failures"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/sql/txtime"
 )
 
 // attempt is what an error is judged by. It lasts from a statement's start until the next one's or the client's turn,
@@ -19,6 +20,7 @@ import (
 type attempt struct {
 	plan   *analyze.Plan       // nil outside a statement
 	before traffic.Transaction // what its transaction had used
+	copied *txtime.CopyScanner // reads its COPY input, if that may spell a time
 }
 
 // countError records an error that the client is about to be told, as told.

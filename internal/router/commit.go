@@ -22,6 +22,7 @@ func (s *session) commit() error {
 	tx.CommitRest()
 	s.keeper.endLocals()
 	s.keepSettings()
+	s.stampNotifications()
 	s.subscribe()
 	changedSchema := tx.ChangedSchema
 	s.forget(true)

@@ -46,7 +46,7 @@ func (d *ddl) changeSchema(r *request) (string, error) {
 	if replication.MatchString(r.Shape) {
 		return d.runOnEach([]*store.Store{d.stores.First()}, r)
 	}
-	if err := d.admitWhileMoving(r); err != nil {
+	if err := cmp.Or(d.refuseOwnIDs(r), d.admitWhileMoving(r)); err != nil {
 		return "", err
 	}
 	if r.NoTransaction {

@@ -85,6 +85,9 @@ func (d *ddl) fillNew(r *request, create *pg.CreateTableAsStmt) (rows string, _ 
 	if err == nil {
 		err = cmp.Or(d.replan(filling), d.refuseShadows(filling))
 	}
+	if err == nil {
+		err = d.executor.translateOIDs(filling)
+	}
 	if err != nil {
 		return "", err
 	}

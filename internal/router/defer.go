@@ -198,6 +198,10 @@ func (d *deferral) obstacle(r *request) shape.Obstacle {
 		return "its session has temporary tables, held cursors or advisory locks"
 	case !d.hasPlainSettings() || strings.Contains(strings.ToLower(tx.Begin), "only") || d.env.reported["client_encoding"] != "UTF8":
 		return "its transaction has modes or settings that cannot be carried"
+	case r.Time.Clock && (r.hot.Kind == shape.Update || d.ordered()):
+		return errClock
+	case nestsWord(r.Plan, &r.query):
+		return "it may spell a time as a word"
 	case r.portal.MaxRows > 0 && r.hot.Returns:
 		return "its client fetches a few rows at a time"
 	case len(d.items) >= maxDeferred || size(r.hot.query.Params) > maxDeferredSize:

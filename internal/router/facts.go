@@ -2,6 +2,7 @@ package router
 
 import (
 	"encoding/json"
+	"maps"
 	"slices"
 	"strconv"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"cleave/internal/sql/catalog"
 	"cleave/internal/sql/overlay"
 	"cleave/internal/store"
+	"cleave/internal/store/pool"
 )
 
 // supplyFacts gives a statement the sizes, statistics and processes that its own store does not know.
@@ -125,6 +127,32 @@ func (f *factSources) Value(json string) string {
 	*q = q.Extensible(1)
 	q.Append([]byte(json), pgtype.JSONBOID, pgtype.TextFormatCode)
 	return "$" + strconv.Itoa(len(q.Params))
+}
+
+// Startup has a connection with no settings take the session's first ones, so that PostgreSQL works out their units.
+func (f *factSources) Startup() (string, error) {
+	s, rows := f.s, map[string]map[string]string{}
+	startup := maps.Clone(s.startup)
+	maps.DeleteFunc(startup, func(name, _ string) bool { return isCustom(name) || slices.Contains(roleSettings, name) })
+	names := slices.AppendSeq(slices.Collect(maps.Keys(startup)), maps.Keys(s.settings.Values())) // which keeps those that were reset
+	shown := wire.Text(`SELECT name, setting, source FROM pg_catalog.pg_settings
+		WHERE pg_catalog.lower(name) OPERATOR(pg_catalog.=) ANY (pg_catalog.string_to_array($1, ','))`, strings.Join(names, ","))
+	err := s.tx.Outside(s.stores.First(), s.login, pool.NewSettings(nil), func(conn *pool.Conn) error {
+		results, err := conn.Exec(s.tx.Context(), slices.Concat([]wire.Query{shown}, pool.Assignments(startup, true), []wire.Query{shown})...)
+		if err != nil {
+			return err
+		}
+		for i, row := range results[len(results)-1].Rows {
+			name, source := string(row[0]), string(results[0].Rows[i][2])
+			if slices.Contains(s.options, strings.ToLower(name)) {
+				source = "client"
+			}
+			rows[name] = map[string]string{"setting": string(row[1]), "source": source}
+		}
+		return nil
+	})
+	text, _ := json.Marshal(rows) //nolint:errchkjson // strings cannot fail
+	return string(text), err
 }
 
 func (f *factSources) Prepared() string {

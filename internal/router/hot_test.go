@@ -164,6 +164,16 @@ func TestDeferredUpdateCannotBeToldFromARealOne(t *testing.T) {
 	require.Equal(t, 95, left)
 	require.NoError(t, tx.Rollback(ctx))
 
+	for _, statements := range [][]string{
+		{`UPDATE stock SET available = available - 5 WHERE id = 1 AND clock_timestamp() IS NOT NULL`},
+		{takeFive, `INSERT INTO orders VALUES (-1, extract(year FROM clock_timestamp()))`},
+		{takeFive, `SELECT statement_timestamp()`},
+	} {
+		tx = h.begin(statements...)
+		require.True(t, h.locked(1), "the clock's values follow the order of the row's updates: %s", statements)
+		require.NoError(t, tx.Rollback(ctx))
+	}
+
 	tx = h.begin(takeFive)
 	_, err = tx.Exec(ctx, reserve, -1, 1, 5)
 	require.Equal(t, "23503", sqlstate.Of(err), "a missing parent is found at the statement")

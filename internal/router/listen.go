@@ -12,6 +12,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/notify"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
@@ -104,6 +105,15 @@ func (s *session) awaitClient() error {
 		}
 		if _, _, err := s.in.Peek(); !s.mail.rouse() || err == nil {
 			return err
+		}
+	}
+}
+
+// stampNotifications comes between a commit and its acknowledgment, so that listeners can order it among other stores'.
+func (s *session) stampNotifications() {
+	for _, p := range s.tx.Participants() {
+		if s.notes(p).notifies && p.Conn() != nil && len(s.tx.View.Seeded) > 1 {
+			_, _ = p.Conn().Exec(s.life, notify.Stamp) // if the store is lost, so are its listeners
 		}
 	}
 }

@@ -98,6 +98,18 @@ func (x *executor) keepToFirstStore(r *request, homes []*store.Store) error {
 	return nil
 }
 
+// refuseOwnIDs is for DDL that would fill a table with the transaction id of a store other than the first.
+func (d *ddl) refuseOwnIDs(r *request) error {
+	for _, rel := range r.Writes {
+		if place := d.tx.View.Place(rel.Root.Group); r.State.FillsWithID && (place.Store != d.stores.First() || place.Peer != "") {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "the rows of %s would get their own store's transaction id, and clients know only the first store's", rel)
+			e.Hint = "Add the column, set its default, and fill it with UPDATE."
+			return e
+		}
+	}
+	return nil
+}
+
 // shareID gives a statement's stores the id that its transaction has in the first, which thereby takes part in the commit.
 func (x *executor) shareID(r *request, homes []*store.Store) error {
 	if len(homes) == 1 && homes[0].Index == 0 {

@@ -11,6 +11,7 @@ import (
 // notes are what the router's mechanisms know of one participant.
 type notes struct {
 	settings changes
+	notifies bool // it may have sent a notification
 	connectionNotes
 }
 

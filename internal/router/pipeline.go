@@ -45,7 +45,7 @@ func (s *session) convoyFor(p *txn.Participant, r *request) *convoy {
 	unread, unnamed, mixed := wire.Fields{Rest: s.in.Unread()}, s.statements[""], false
 	for {
 		f, ok := s.readFollower(&unread, unnamed, strategy.PlainRead)
-		if !ok {
+		if !ok || maySpellTime(f.statement.Plan, &f.query) {
 			break
 		}
 		table := f.statement.Reads[0]

@@ -6,6 +6,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/txtime"
 	"cleave/internal/store"
 )
 
@@ -27,7 +28,9 @@ func (rl *relay) receive(p *txn.Participant, r *request) (string, error) {
 		if copyErr := <-rl.copying; err == nil {
 			err = copyErr
 		}
-		rl.copying = nil
+		if rl.copying = nil; err == nil && rl.session.attempt.copied.Found() {
+			err = rl.session.clock.readIn(p.Store)
+		}
 	}
 	if r.probe != nil && len(results) > 0 {
 		r.probeHolds, results = r.probe.Holds(results[0]), results[1:]
@@ -77,16 +80,17 @@ func (rl *relay) CopyIn(response []byte, send func([]byte) error) {
 	_ = s.out.Flush() // the read below fails too
 	done := make(chan error, 1)
 	rl.copying = done
-	go func() { done <- feedCopy(s.in, send) }()
+	go func() { done <- feedCopy(s.in, s.attempt.copied, send) }()
 }
 
 // feedCopy passes the client's COPY data to a store. It reads to the end of the data even if the store has stopped.
-func feedCopy(client *wire.Reader, send func([]byte) error) (sendErr error) {
+func feedCopy(client *wire.Reader, words *txtime.CopyScanner, send func([]byte) error) (sendErr error) {
 	var batch wire.Buffer
 	for done := false; !done; {
 		kind, body, err := client.Next()
 		switch {
 		case err == nil && kind == 'd':
+			words.Scan(body)
 			batch.Message(kind, body)
 		case err == nil && (kind == 'c' || kind == 'f'):
 			batch.Message(kind, body)

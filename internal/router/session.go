@@ -52,6 +52,7 @@ type sessionState struct {
 	pid      uint32
 	login    auth.Login
 	startup  map[string]string // the settings that RESET goes back to
+	options  []string          // those of them that the client gave
 	settings *pool.Settings    // as of the last commit
 	defaults *pool.Defaults    // as of its login
 	env      *env

@@ -5,6 +5,7 @@ import (
 	"net/url"
 	"strings"
 	"testing"
+	"testing/iotest"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -60,6 +61,8 @@ func TestSessionsKeepTheirOwnState(t *testing.T) {
 		{"sequences", sequenceValuesAreTheSessions},
 		{"cached sequences", cachedValuesAreNotWasted},
 		{"time words", timeWordsAreTheTransactionsTime},
+		{"time words in data", timeWordsInDataAreTheTransactionsTime},
+		{"pg_settings", settingsShowWhereTheyCameFrom},
 		{"encodings", clientsMayUseOtherEncodings},
 		{"roles", rolesAreFollowedByOID},
 		{"defaults", defaultsAreThoseOfTheLogin},
@@ -336,6 +339,64 @@ func timeWordsAreTheTransactionsTime(t *testing.T, c *compared) {
 	late := []string{`BEGIN`, `SELECT pg_sleep(0.2), 'unforeseen' FROM c WHERE id = 1`, `SELECT b_now()`, `COMMIT`}
 	require.Equal(t, sqlstate.Retry, c.routedCode(late...))
 	require.Empty(t, c.routedCode(late...))
+}
+
+func timeWordsInDataAreTheTransactionsTime(t *testing.T, c *compared) {
+	conn := c.routed.PgConn()
+	copyIn := func(sql, data string) func() error {
+		return func() error {
+			_, err := conn.CopyFrom(t.Context(), iotest.OneByteReader(strings.NewReader(data)), sql)
+			return err
+		}
+	}
+	insert := func(sql, param string) func() error {
+		return func() error {
+			return conn.ExecParams(t.Context(), sql, [][]byte{[]byte(param)}, nil, nil, nil).Read().Err
+		}
+	}
+	// Each try has a first statement of its own kind, whose time is store c's.
+	try := func(kind int, write func() error) error {
+		mustRun(t, conn, fmt.Sprintf(`BEGIN; SELECT now() AS kind_%d FROM c`, kind))
+		defer mustRun(t, conn, `ROLLBACK`)
+		if err := write(); err != nil {
+			return err
+		}
+		require.Equal(t, "t", string(mustRun(t, conn, `SELECT bool_and(at IS NULL OR at = now()) FROM b_log WHERE id = 70`)[0][0]))
+		return nil
+	}
+	for kind, write := range []func() error{
+		copyIn(`COPY b_log (id, note, at) FROM STDIN`, "70\ta\\\tb\tnow"),
+		copyIn(`COPY b_log (id, note, at) FROM STDIN (FORMAT csv, HEADER, DELIMITER ';')`, "id;note;at\n70;\"a;\"\"\n\";\" Now\"\n"),
+		insert(`INSERT INTO b_log (id, at) SELECT 70, at FROM jsonb_populate_record(NULL::b_log, $1)`, `{"note": "`+strings.Repeat("long ", 50)+`", "at": "now"}`),
+		insert(`INSERT INTO b_log (id, at) SELECT 70, word::timestamptz FROM unnest($1::text[]) word`, `{now}`),
+		insert(`INSERT INTO b_log (id, at) VALUES (70, ('{"at": "now"}'::json ->> $1)::timestamptz)`, `at`),
+	} {
+		if err := try(kind, write); err != nil {
+			require.Equal(t, sqlstate.Retry, sqlstate.Of(err), "%d: %v", kind, err)
+			require.NoError(t, try(kind, write), kind)
+		}
+	}
+	require.NoError(t, try(10, copyIn(`COPY b_log (id, note, at) FROM STDIN (FORMAT csv, HEADER)`, "id,note,today\n70,now,\n70,\"a,now\",\n")), "these are only text")
+	require.NoError(t, try(12, func() error {
+		var reads pgconn.Batch
+		mustRun(t, conn, `INSERT INTO b_log (id, at) VALUES (70, now())`)
+		for range 2 {
+			reads.ExecParams(`SELECT count(*) FROM b_log WHERE id = 70 AND at = $1`, [][]byte{[]byte("now")}, nil, nil, nil)
+		}
+		results, err := conn.ExecBatch(t.Context(), &reads).ReadAll()
+		require.NoError(t, err)
+		require.Equal(t, "1", string(results[1].Rows[0][0]), "a read that follows another in a pipeline")
+		return nil
+	}))
+	require.NoError(t, try(11, insert(`INSERT INTO b_log (id, note) VALUES (70, $1)`, `{"at": "now"}`)))
+}
+
+func settingsShowWhereTheyCameFrom(t *testing.T, c *compared) {
+	const show = `SELECT name, setting, reset_val, source FROM pg_settings
+		WHERE name IN ('work_mem', 'TimeZone', 'search_path', 'default_transaction_isolation', 'lock_timeout', 'enable_sort') ORDER BY 1`
+	other := c.session(t, "&work_mem=9MB&timezone=Asia/Tokyo&enable_sort=false")
+	other.ok(show, `SET work_mem = '7MB'; SET lock_timeout = '1s'; SET search_path = other, public`, show, `BEGIN; SET LOCAL enable_sort = on`, show,
+		`COMMIT; RESET ALL`, show, `SELECT * FROM pg_catalog.pg_settings s WHERE s.name = 'work_mem'`)
 }
 
 func clientsMayUseOtherEncodings(t *testing.T, c *compared) {

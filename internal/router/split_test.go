@@ -3,6 +3,9 @@ package router_test
 import (
 	"context"
 	"encoding/binary"
+	"fmt"
+	"strconv"
+	"syscall"
 	"testing"
 	"time"
 
@@ -124,6 +127,26 @@ func TestListenHearsEveryStore(t *testing.T) {
 		n, err := listener.WaitForNotification(ctx)
 		require.NoError(t, err)
 		require.Equal(t, "jobs "+step.payload, n.Channel+" "+n.Payload)
+	}
+
+	// They come in the order of their commits, also if the store that has the first is slow to pass it on.
+	const count = 40
+	var feed int
+	require.NoError(t, pgtest.Connect(t, c.StoreDSN("other")).QueryRow(ctx,
+		`SELECT pid FROM pg_stat_activity WHERE query LIKE 'SELECT (extract(epoch FROM pg_catalog.clock_timestamp())%'`).Scan(&feed))
+	require.NoError(t, syscall.Kill(feed, syscall.SIGSTOP))
+	resume := func() { _ = syscall.Kill(feed, syscall.SIGCONT) }
+	defer resume()
+	for i := range count {
+		run(sender, fmt.Sprintf([]string{`INSERT INTO there (id, mood) VALUES (%d, 'sad')`, `NOTIFY jobs, '%d'`}[i%2], 10+i))
+		if i == 1 {
+			resume()
+		}
+	}
+	for i := range count {
+		n, err := listener.WaitForNotification(ctx)
+		require.NoError(t, err)
+		require.Equal(t, strconv.Itoa(10+i), n.Payload)
 	}
 }
 

@@ -82,6 +82,7 @@ func (s *session) start() error {
 	if s.startup, err = startupSettings(params); err != nil {
 		return err
 	}
+	s.options = slices.Collect(maps.Keys(s.startup))
 	s.out.Encode(&pgproto3.AuthenticationOk{})
 	ids, _ := s.keeper.knownRoles(user)
 	s.login.ID = ids[user]

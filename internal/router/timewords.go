@@ -12,6 +12,7 @@ import (
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/sql/txtime"
+	"cleave/internal/store"
 )
 
 // A time type reads 'now', 'today' and their like as the time of the store that parses them, in a constant or a parameter,
@@ -35,8 +36,20 @@ func wordParams(q *wire.Query) (numbers []int) {
 	return numbers
 }
 
+// maySpellTime says whether a statement has such a word anywhere that matters.
+func maySpellTime(plan *analyze.Plan, q *wire.Query) bool {
+	return plan.Time.Words || wordParams(q) != nil || nestsWord(plan, q)
+}
+
+func nestsWord(plan *analyze.Plan, q *wire.Query) bool {
+	return plan.Time.Parses && (txtime.HasNestedWord([]byte(q.SQL)) || slices.ContainsFunc(q.Params, txtime.HasNestedWord))
+}
+
 // spellTimeWords comes before a statement that shares its transaction with others.
 func (c *clock) spellTimeWords(r *request) error {
+	if err := c.watchData(r); err != nil {
+		return err
+	}
 	params := wordParams(&r.query)
 	if params == nil && !r.Time.Words || !paramsFit(r) {
 		return nil
@@ -70,6 +83,36 @@ func (c *clock) spellTimeWords(r *request) error {
 	}
 	q.Once = true
 	return c.rewrite(r, q)
+}
+
+// watchData is for the words in what a store takes apart by itself, and reads as its own time. The transaction must then
+// have that store's time.
+func (c *clock) watchData(r *request) error {
+	if r.Kind == analyze.CopyIn && len(r.Writes) > 0 {
+		tree, err := r.Tree()
+		if err != nil {
+			return err
+		}
+		named := tree.GetCopyStmt().GetRelation()
+		if table := c.currentCatalog().Lookup(r.Path, named.GetSchemaname(), named.GetRelname()); table != nil {
+			c.attempt.copied = txtime.ScanCopy(tree.GetCopyStmt(), table, func(column *catalog.Column) bool { return isTimeType(r, column.TypeOID) })
+		}
+	}
+	if !nestsWord(r.Plan, &r.query) {
+		return nil
+	}
+	home, err := c.mainHome(r)
+	if err != nil {
+		return err
+	}
+	return c.readIn(home)
+}
+
+// readIn notes that a store reads its own time, or has.
+func (c *clock) readIn(at *store.Store) error {
+	err := c.takeTimeOf(at)
+	c.read, c.loose = true, false
+	return err
 }
 
 // timesAmong returns the statement's constants with such a word that are of a time type, and those of params that are.

@@ -51,7 +51,10 @@ func (d *deferral) isBookkeeping(r *request) bool {
 	return r.State.SetsLocally && !slices.ContainsFunc(r.Settings, matters)
 }
 
-const errRivalsWrite shape.Obstacle = "its transaction goes on to read what its rivals write"
+const (
+	errRivalsWrite shape.Obstacle = "its transaction goes on to read what its rivals write"
+	errClock       shape.Obstacle = "it or a later statement reads the clock, whose values must follow the order of the row's updates"
+)
 
 // needsTheRows says why a statement cannot run until the deferred updates have, or "" if it can.
 func (d *deferral) needsTheRows(r *request) shape.Obstacle {
@@ -67,6 +70,8 @@ func (d *deferral) needsTheRows(r *request) shape.Obstacle {
 		return ""
 	case r.LastValue || len(r.Sequences) > 0 || r.hot.obstacle == errSortedIDs:
 		return "it is followed by a statement that draws an id and cannot be deferred"
+	case r.Time.Clock:
+		return errClock
 	case d.has(func(item *deferred) bool {
 		return item.isUpdate() && slices.ContainsFunc(touched, func(rel *catalog.Relation) bool { return rel.Qualified == item.table.Table })
 	}):

@@ -43,7 +43,9 @@ func passes(r *request, quotes func(string) bool) bool {
 
 // queueBeforeUses goes ahead of a statement.
 func (x *executor) queueBeforeUses(p *txn.Participant, r *request) {
-	p.MustDecide = p.MustDecide || passes(r, analyze.QuotesNotify) // or its commit would leave no receipt, and might be repeated
+	if r.Notifies || passes(r, analyze.QuotesNotify) {
+		p.MustDecide, x.notes(p).notifies = true, true // or its commit would leave no receipt, and might be repeated
+	}
 	switch {
 	case x.hidesUses(p, r) && r.Commits && r.alone: // the counts must outlast a commit, so they start from nothing
 		if !x.notes(p).ranOpaque { // runAlone sends this in a pipeline of its own, and nothing may precede the statement in the next

@@ -38,6 +38,7 @@ var remedies = []struct {
 	{[]string{"an earlier update"}, false, "Update each row once in a transaction."},
 	{[]string{"goes on to use the table"}, false, "Put any test in the update's WHERE and go by its row count. Move that statement after the COMMIT, or drop it."},
 	{[]string{"what its rivals write"}, false, "Move that read before the update. If it must see all earlier orders, keep its result in a column that the update changes."},
+	{[]string{"reads the clock"}, false, "Use now() in place of clock_timestamp(), in the update, its triggers and what follows it."},
 	{[]string{"cannot be prepared"}, false, "Keep NOTIFY, temporary tables and deferred foreign keys out of this transaction."},
 	{[]string{"changes a key"}, true, "Leave the row's keys as they are."},
 	{[]string{"finds no row"}, true, "Create the row ahead of the sale, and name each row once."},

@@ -26,19 +26,29 @@ type Hub struct {
 	stores *store.Set
 	start  sync.Once
 
+	news, flushed chan struct{} // wake merge
+
 	mu        sync.Mutex
 	listeners map[string]map[Listener]bool // by channel
 	feeds     map[*store.Store]*feed
+	round     int
 }
 
 type feed struct {
 	channels []string // that its connection listens on
 	wake     context.CancelFunc
+
+	heard          []heard
+	asked, flushed int   // rounds
+	ahead          int64 // its store's clock, in microseconds
 }
 
 // NewHub returns a hub with no listeners.
 func NewHub(stores *store.Set) *Hub {
-	return &Hub{stores: stores, listeners: map[string]map[Listener]bool{}, feeds: map[*store.Store]*feed{}}
+	return &Hub{
+		stores: stores, news: make(chan struct{}, 1), flushed: make(chan struct{}, 1),
+		listeners: map[string]map[Listener]bool{}, feeds: map[*store.Store]*feed{},
+	}
 }
 
 // Listen returns once l will hear of whatever commits later in any store that has the schema.
@@ -51,6 +61,7 @@ func (h *Hub) Listen(ctx context.Context, channel string, l Listener) error {
 	h.wakeFeeds()
 	h.mu.Unlock()
 	h.start.Do(func() {
+		go h.merge(h.stores.Context())
 		for _, s := range h.stores.All() {
 			go h.follow(h.stores.Context(), s)
 		}
@@ -101,10 +112,10 @@ func (h *Hub) follow(ctx context.Context, s *store.Store) {
 		if err != nil {
 			return
 		}
-		c := g.ConnConfig()
-		c.OnNotification = func(_ *pgconn.PgConn, n *pgconn.Notification) { h.deliver(n) }
+		c, f := g.ConnConfig(), &feed{}
+		c.OnNotification = func(_ *pgconn.PgConn, n *pgconn.Notification) { h.hear(f, n) }
 		if conn, err := pgx.ConnectConfig(ctx, c); err == nil {
-			h.feed(ctx, s, conn)
+			h.feed(ctx, s, f, conn)
 			_ = conn.Close(ctx)
 			h.lose(s)
 		}
@@ -113,25 +124,35 @@ func (h *Hub) follow(ctx context.Context, s *store.Store) {
 }
 
 // feed keeps a connection's channels in step with the listeners, until the connection fails.
-func (h *Hub) feed(ctx context.Context, s *store.Store, conn *pgx.Conn) {
+func (h *Hub) feed(ctx context.Context, s *store.Store, f *feed, conn *pgx.Conn) {
 	var have []string
 	for ctx.Err() == nil && !conn.IsClosed() {
 		waiting, wake := context.WithCancel(ctx)
 		h.mu.Lock()
 		want := slices.Sorted(maps.Keys(h.listeners))
-		kept := slices.DeleteFunc(slices.Clone(have), func(channel string) bool { return h.listeners[channel] == nil })
-		h.feeds[s] = &feed{kept, wake}
+		if want != nil {
+			want = append(want, stampChannel)
+		}
+		f.channels = slices.DeleteFunc(slices.Clone(have), func(channel string) bool { return h.listeners[channel] == nil })
+		h.feeds[s], f.wake = f, wake
+		round, isAsked := f.asked, f.flushed < f.asked
 		h.mu.Unlock()
 		var err error
-		if slices.Equal(have, want) {
+		switch {
+		case !slices.Equal(have, want):
+			_, err = conn.Exec(ctx, script("UNLISTEN ", have, want)+script("LISTEN ", want, have))
+			have = want
+		case isAsked:
+			err = h.flush(ctx, f, conn, round)
+		default:
 			for err == nil {
 				err = conn.PgConn().WaitForNotification(waiting)
 			}
-		} else if _, err = conn.Exec(ctx, script("UNLISTEN ", have, want)+script("LISTEN ", want, have)); err == nil {
-			have = want
+			if waiting.Err() != nil {
+				err = nil
+			}
 		}
-		failed := err != nil && waiting.Err() == nil
-		if wake(); failed {
+		if wake(); err != nil {
 			return
 		}
 	}
@@ -147,8 +168,6 @@ func script(command string, channels, except []string) (sql string) {
 }
 
 func (h *Hub) deliver(n *pgconn.Notification) {
-	h.mu.Lock()
-	defer h.mu.Unlock()
 	for l := range h.listeners[n.Channel] {
 		l.Notify(n)
 	}
@@ -158,6 +177,11 @@ func (h *Hub) lose(s *store.Store) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if f := h.feeds[s]; f != nil && inUse(s) {
+		for _, n := range f.heard {
+			h.deliver(n.Notification)
+		}
+		f.flushed = f.asked
+		signal(h.flushed)
 		for _, channel := range f.channels {
 			for l := range h.listeners[channel] {
 				l.Missed(s)

@@ -11,7 +11,7 @@ import (
 // The traits that each shortcut allows.
 const (
 	// harmless traits leave nothing behind, and need nothing of the router.
-	harmless = analyze.TriggerDepth | analyze.TimeInWords
+	harmless = analyze.TriggerDepth | analyze.TimeInWords | analyze.TimeParses | analyze.TimeClock
 	// timed ones need only the transaction's time, which the statement is given before it is sent.
 	timed   = analyze.TimeInText | analyze.TimeStored
 	writing = analyze.MayWrite | analyze.Blind | analyze.Notes | analyze.Sequences

@@ -29,3 +29,26 @@ CREATE OR REPLACE FUNCTION named() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN 
 CREATE OR REPLACE FUNCTION named() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.here_id := 'notes'::regclass::oid; RETURN NEW; END $$
 0A000 INSERT INTO there (id) VALUES (6)
 DROP TRIGGER named ON there
+-- An OID that a function has read from the catalog may pick other rows there, and go no further.
+CREATE OR REPLACE FUNCTION named() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.here_id := (SELECT sum(length(format_type(atttypid, NULL))) FROM pg_attribute WHERE attrelid = (SELECT oid FROM pg_class WHERE relname = 'notes') AND atttypid IN (SELECT t.oid FROM pg_type t)); RETURN NEW; END $$
+CREATE TRIGGER named BEFORE INSERT ON there FOR EACH ROW EXECUTE FUNCTION named()
+INSERT INTO there (id) VALUES (20) RETURNING here_id
+CREATE OR REPLACE FUNCTION named() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN SELECT oid INTO NEW.here_id FROM pg_class WHERE relname = 'notes'; RETURN NEW; END $$
+0A000 INSERT INTO there (id) VALUES (21)
+CREATE OR REPLACE FUNCTION named() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE c record; BEGIN SELECT * INTO c FROM pg_class WHERE relname = 'notes'; NEW.here_id := c.reltype; RETURN NEW; END $$
+0A000 INSERT INTO there (id) VALUES (21)
+CREATE OR REPLACE FUNCTION named() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE oid int := NEW.id; BEGIN NEW.here_id := oid; RETURN NEW; END $$
+INSERT INTO there (id) VALUES (21) RETURNING here_id
+DROP TRIGGER named ON there
+-- Definitions that no store can be given another's transaction id in.
+CREATE TRIGGER named BEFORE INSERT ON there FOR EACH ROW WHEN (txid_current() > 0) EXECUTE FUNCTION named()
+0A000 INSERT INTO there (id) VALUES (22)
+DROP TRIGGER named ON there
+0A000 ALTER TABLE there ADD born bigint DEFAULT txid_current()
+0A000 ALTER TABLE there ADD born xid8 DEFAULT pg_current_xact_id(), ADD other int
+ALTER TABLE notes ADD born bigint DEFAULT txid_current()
+0A000 CREATE MATERIALIZED VIEW stamped AS SELECT id, txid_current() FROM there
+CREATE MATERIALIZED VIEW stamped AS SELECT id, txid_current() FROM there WITH NO DATA
+0A000 REFRESH MATERIALIZED VIEW stamped
+DROP MATERIALIZED VIEW stamped
+BEGIN; CREATE TABLE stamped AS SELECT id, txid_current() AS tx FROM there; SELECT bool_and(tx = txid_current()) FROM stamped; ROLLBACK

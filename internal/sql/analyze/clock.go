@@ -15,6 +15,8 @@ type Time struct {
 	InText   bool                // in the statement, or in a default that can be written into it
 	Stored   bool                // in functions or stored expressions, which every store but the first can give any time
 	Own      bool                // in code that sees only the time of the store that runs it
+	Parses   bool                // it may make a time of a text that it computes, or takes from JSON
+	Clock    bool                // it reads the clock itself, which needs no sharing
 	Words    bool                // a constant of the statement has one of TimeWords, which may be only text
 	Cascades []*catalog.Relation // in what a foreign key's action fires on these tables
 }
@@ -78,6 +80,20 @@ func TimeWord(n *pg.TypeCast) string {
 		return word
 	}
 	return ""
+}
+
+// parsesTime says whether an expression may read a time from something other than a constant or a parameter.
+func parsesTime(m message) bool {
+	switch n := m.(type) {
+	case *pg.TypeCast:
+		_, to := SplitName(n.GetTypeName().GetNames())
+		from := uncast(n.GetArg())
+		return (to == "date" || strings.HasPrefix(to, "time")) && from.GetAConst() == nil && from.GetParamRef() == nil
+	case *pg.FuncCall:
+		_, name := SplitName(n.GetFuncname())
+		return strings.HasPrefix(name, "json") && strings.Contains(name, "_record")
+	}
+	return false
 }
 
 func (a *analysis) noteTime(s scope) {

@@ -22,6 +22,7 @@ func (a *analysis) ddl(s scope, tree *pg.Node) {
 	p.Temp = p.Temp || createsTemp(tree)
 	p.LargeObjects = p.LargeObjects || ofLargeObject(tree)
 	a.timeInDDL(s, tree)
+	a.numbersInDDL(tree)
 
 	switch n := Unwrap(tree).(type) {
 	case *pg.SelectStmt:

@@ -14,6 +14,7 @@ import (
 func (c *Cache) Routine(f *catalog.Function, path []string) *Plan {
 	a := newAnalysis(c, path)
 	a.function(scope{path: path}, f)
+	a.numbersInFunctions()
 	return a.plan
 }
 
@@ -147,6 +148,8 @@ func (a *analysis) builtin(name string) {
 		p.BackendPID = true
 	case name == "pg_cancel_backend" || name == "pg_terminate_backend" || name == "pg_blocking_pids":
 		p.SystemCatalog = true // a process id means the first store's
+	case name == "clock_timestamp" || name == "statement_timestamp" || name == "timeofday":
+		p.Time.Clock = true
 	case name == "pg_notify":
 		p.Notifies = true
 	case name == "set_config" || name == "setseed":

@@ -110,6 +110,20 @@ func (a *analysis) needsFirstStore(what string) {
 	a.plan.State.FirstOnly, a.plan.SystemCatalog = what, true
 }
 
+// numbersInDDL looks for a transaction id in the values that ALTER TABLE gives to existing rows.
+func (a *analysis) numbersInDDL(tree *pg.Node) {
+	for _, cmd := range tree.GetAlterTableStmt().GetCmds() {
+		if kind := cmd.GetAlterTableCmd().GetSubtype(); kind != pg.AlterTableType_AT_AddColumn && kind != pg.AlterTableType_AT_AlterColumnType {
+			continue
+		}
+		for _, call := range Find[*pg.FuncCall](cmd) {
+			if _, name := SplitName(call.Funcname); transactionID.MatchString(name) {
+				a.plan.State.FillsWithID = true
+			}
+		}
+	}
+}
+
 func (a *analysis) numbersInExpression(s scope, m message) {
 	if n, ok := m.(*pg.SQLValueFunction); ok && n.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_CATALOG {
 		a.plan.State.NamesDatabase = true
@@ -141,16 +155,60 @@ func (a *analysis) numbersInCode(m message) {
 	if _, wrapper := m.(*pg.Node); wrapper {
 		return
 	}
-	if n, ok := m.(*pg.A_Expr); ok && (IsCatalogOID(n.Lexpr) || IsCatalogOID(n.Rexpr)) {
+	if a.oids.keep(m) {
 		return
 	}
 	Children(m, func(child message) {
 		n, _ := child.(*pg.Node)
 		_, number := NumberOf(n)
-		if (number || ColumnName(n) == "tg_relid" || ColumnName(n) == "tableoid") && !slices.Contains(LocalOperands(m), n) {
+		switch {
+		case slices.Contains(LocalOperands(m), n):
+		case number || ColumnName(n) == "tg_relid" || ColumnName(n) == "tableoid":
 			a.needsFirstStore("an OID that a function computes")
+		case IsCatalogOID(n) && !slices.Contains(a.oids.kept, n):
+			a.oids.passed = true
 		}
 	})
+}
+
+// catalogOIDs follows the columns of the catalog's that hold OIDs through a statement's functions.
+type catalogOIDs struct {
+	read   bool       // they read the catalog
+	passed bool       // they pass on a value with such a column's name, which may be a variable's too
+	kept   []*pg.Node // but not these, with which a subquery only picks other rows of the catalog
+}
+
+// keep says whether an expression only compares or sorts such values.
+func (o *catalogOIDs) keep(m message) bool {
+	var subqueries []*pg.SubLink
+	switch n := m.(type) {
+	case *pg.A_Expr:
+		if !IsCatalogOID(n.Lexpr) && !IsCatalogOID(n.Rexpr) {
+			return false
+		}
+		subqueries = []*pg.SubLink{n.Lexpr.GetSubLink(), n.Rexpr.GetSubLink()}
+	case *pg.SubLink:
+		if !IsCatalogOID(n.Testexpr) && n.SubLinkType != pg.SubLinkType_EXISTS_SUBLINK {
+			return false
+		}
+		subqueries = []*pg.SubLink{n}
+	case *pg.NullTest, *pg.SortBy:
+	default:
+		return false
+	}
+	for _, link := range subqueries {
+		for _, target := range link.GetSubselect().GetSelectStmt().GetTargetList() {
+			o.kept = append(o.kept, target.GetResTarget().GetVal())
+		}
+	}
+	return true
+}
+
+// numbersInFunctions comes once they have all been followed.
+func (a *analysis) numbersInFunctions() {
+	if a.oids.read && a.oids.passed {
+		a.needsFirstStore("an OID that a function reads from the catalog")
+	}
 }
 
 // numbersInCall notes a call of a built-in function. Its first argument is nil if it is not known.

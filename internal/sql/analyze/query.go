@@ -29,7 +29,9 @@ type analysis struct {
 	cascading []*catalog.ForeignKey // the actions that have led here
 
 	readsClass     bool // its own text reads pg_class
+	readsSettings  bool // its own text reads pg_settings
 	listsSequences bool // it reads pg_sequences
+	oids           catalogOIDs
 }
 
 // visit is one way of reaching a relation or function, which need not be followed twice.
@@ -123,6 +125,7 @@ func (a *analysis) query(s scope, root message) {
 		case *pg.SubLink:
 			inner := s
 			inner.lock = false
+			a.oids.keep(n)
 			a.rest(inner, n, nil)
 		case *pg.WithClause, *pg.IntoClause, *pg.LockingClause:
 		default:
@@ -144,6 +147,7 @@ func (a *analysis) rest(s scope, m message, target *pg.RangeVar) {
 
 func (a *analysis) expression(s scope, m message) {
 	a.stateInExpression(s, m)
+	a.plan.Time.Parses = a.plan.Time.Parses || parsesTime(m)
 	if readsTime(m) {
 		a.noteTime(s)
 	}

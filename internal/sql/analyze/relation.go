@@ -74,7 +74,9 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 			a.plan.Opaque = true
 		}
 		if f.Builtin {
-			a.stateInCall(s, f.Name, nil)
+			caller := s
+			caller.fixed = s.fixed || d.Fixed
+			a.stateInCall(caller, f.Name, nil)
 		}
 		a.function(s, f)
 	}

@@ -49,9 +49,10 @@ type State struct {
 	GivesOID      bool   // its own text gives a number to a function that looks it up in the catalog
 	RowVersion    bool   // its own text names the column xmin
 	FirstOnly     string // a number that it uses and that only the first store can give, such as a transaction id
+	FillsWithID   bool   // it is DDL that gives existing rows a transaction id
 	NamesDatabase bool   // it asks for the database's name, which an external store may not share
 	AsksIfWrote   bool   // it asks for its transaction's id only if that has one
-	Facts         bool   // its own text may ask for sizes, statistics, processes or prepared statements
+	Facts         bool   // its own text may ask for sizes, statistics, processes, prepared statements or where settings came from
 	HiddenFact    string // a size or statistic that a function or view asks for, of tables that are not known
 }
 
@@ -134,8 +135,10 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 	if a.plan.Kind == DDL {
 		a.plan.Time.Words = slices.ContainsFunc(Find[*pg.A_Const](tree), func(n *pg.A_Const) bool { return HasTimeWord(n.GetSval().GetSval()) })
 	}
+	l.Facts = l.Facts || a.readsSettings && a.plan.Kind != DDL && (mayRead(tree, "source") || mayRead(tree, "reset_val"))
 	l.SetsLocally = a.onlySetsLocally(tree.GetSelectStmt())
 	l.Folds = l.Folds || a.folds()
+	a.numbersInFunctions()
 	a.stateInConversions()
 	a.stateAtCommit()
 }
@@ -144,10 +147,11 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 func (a *analysis) stateInRelation(s scope, r *catalog.Relation) {
 	l := &a.plan.State
 	l.ListsCursors = l.ListsCursors || r.Name == "pg_cursors"
+	a.oids.read = a.oids.read || !s.own && !s.stored && strings.HasPrefix(r.Name, "pg_")
 	switch {
 	case s.own && !s.stored:
 		l.ReadsCatalog = true
-		a.readsClass = a.readsClass || r.Name == "pg_class"
+		a.readsClass, a.readsSettings = a.readsClass || r.Name == "pg_class", a.readsSettings || r.Name == "pg_settings"
 		l.Facts = l.Facts || IsStatisticsView(r.Name) || r.Name == "pg_stat_activity" || r.Name == "pg_matviews" || r.Name == "pg_prepared_statements"
 	case IsStatisticsView(r.Name):
 		l.HiddenFact = r.Name

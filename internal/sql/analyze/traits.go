@@ -44,6 +44,8 @@ const (
 	TimeOwn
 	TimeInWords
 	TimeCascades
+	TimeParses
+	TimeClock
 )
 
 func (t Traits) when(present bool) Traits {
@@ -65,7 +67,7 @@ func (p *Plan) Traits() Traits {
 		NoTransaction.when(p.NoTransaction) | Commits.when(p.Commits) | LargeObjects.when(p.LargeObjects) |
 		TriggerDepth.when(p.TriggerDepth) | RuleSelects.when(p.RuleSelects) | BackendPID.when(p.BackendPID) |
 		TimeInText.when(p.Time.InText) | TimeStored.when(p.Time.Stored) | TimeOwn.when(p.Time.Own) |
-		TimeInWords.when(p.Time.Words) | TimeCascades.when(p.Time.Cascades != nil)
+		TimeInWords.when(p.Time.Words) | TimeCascades.when(p.Time.Cascades != nil) | TimeParses.when(p.Time.Parses) | TimeClock.when(p.Time.Clock)
 }
 
 // Only says whether the statement has no other traits than these.

@@ -181,6 +181,7 @@ type Dependencies struct {
 	Sequences            []*Relation
 	Functions            []*Function
 	Clock                Clock
+	Fixed                bool // cleave.share_time leaves it as it is in every store
 	ClassStatistics      bool // it reads pg_class.reltuples or its like
 	TableOID             bool // it returns the column tableoid
 }

@@ -26,7 +26,7 @@ var (
 
 // keepOwnClock marks an expression that cleave.share_time leaves alone.
 func (d *Dependencies) keepOwnClock() {
-	if d.Clock != NoClock {
+	if d.Fixed = true; d.Clock != NoClock {
 		d.Clock = OwnClock
 	}
 }

@@ -1,5 +1,5 @@
 // Package overlay rewrites a statement that asks one store what only the others, or the router, know: the sizes and
-// statistics of their tables, their processes, and a session's prepared statements.
+// statistics of their tables, their processes, and a session's prepared statements and start-up options.
 package overlay
 
 import (
@@ -27,6 +27,9 @@ type Sources interface {
 	Home(sql, relation string) (string, error)
 	// Prepared returns the session's rows of pg_prepared_statements, as a JSON array.
 	Prepared() string
+	// Startup returns the setting and source that pg_settings would have shown as the session began, as a JSON object by name.
+	// It may leave out those that the session has never set.
+	Startup() (string, error)
 	// Value returns an expression of type jsonb that brings JSON into the statement.
 	Value(json string) string
 }

@@ -43,6 +43,8 @@ func (w *rewriter) query(relation string) string {
 		return w.amended(relation, "oid", func(name string) bool { return slices.Contains(facts, name) })
 	case relation == "pg_matviews":
 		return w.materializedViews()
+	case relation == "pg_settings":
+		return w.settings()
 	case relation == "pg_stats":
 		return w.columnStatistics()
 	case relation == "pg_stat_activity":
@@ -77,6 +79,23 @@ func (w *rewriter) amended(relation, key string, isFact func(column string) bool
 	}
 	return fmt.Sprintf(`SELECT %s FROM pg_catalog.%s r, LATERAL (SELECT %s -> cleave.relation_key(r.%s)) f (facts)`,
 		strings.Join(results, ", "), relation, facts, key)
+}
+
+// settings gives pg_settings. A pooled connection is given a session's start-up options by SET.
+func (w *rewriter) settings() string {
+	startup, err := w.Startup()
+	if !w.ok(err) {
+		return ""
+	}
+	own := map[string]string{
+		"reset_val": `coalesce(began ->> 'setting', reset_val) AS reset_val`,
+		"source":    `CASE WHEN began ->> 'setting' = setting THEN began ->> 'source' ELSE source END AS source`,
+	}
+	var results []string
+	for _, c := range w.columns("pg_settings") {
+		results = append(results, cmp.Or(own[c.Name], c.Name))
+	}
+	return `SELECT ` + strings.Join(results, ", ") + ` FROM pg_catalog.pg_settings, LATERAL (SELECT ` + w.Value(startup) + ` -> name) b (began)`
 }
 
 // materializedViews gives pg_matviews. Only a view's owner fills it.

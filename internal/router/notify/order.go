@@ -1,0 +1,147 @@
+package notify
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/pg/wire"
+)
+
+// PostgreSQL delivers notifications in the order of their commits, but each store's come over a connection of their own.
+// So a router stamps a commit that may have notified before it acknowledges that. A hub that has heard something then
+// asks every store for whatever else is on its way, and passes it all on in the order of the stamps. A commit with no stamp yet
+// was not acknowledged when the hub asked, so nothing has followed from it.
+
+const (
+	stampChannel = "cleave.stamp"
+	clockSQL     = `(extract(epoch FROM pg_catalog.clock_timestamp()) OPERATOR(pg_catalog.*) 1000000)::pg_catalog.int8`
+
+	// patience is how long a store that hangs can delay the others' notifications, once.
+	patience = 2 * time.Second
+)
+
+// Stamp follows a commit, on its connection. It writes no log, and so waits for no standby. Inside the transaction it would
+// hold PostgreSQL's lock on the queue while they answer, even if the application had sent nothing.
+var Stamp = wire.Query{SQL: `SELECT pg_catalog.pg_notify('` + stampChannel + `', ` + clockSQL + `::pg_catalog.text)`}
+
+// heard is a notification that waits for its turn.
+type heard struct {
+	*pgconn.Notification
+	stamp int64 // in microseconds by its store's clock, or 0
+	round int   // the last that had begun when it came
+}
+
+func (h *Hub) hear(f *feed, n *pgconn.Notification) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if n.Channel != stampChannel {
+		f.heard = append(f.heard, heard{Notification: n, round: h.round})
+		signal(h.news)
+		return
+	}
+	stamp, _ := strconv.ParseInt(n.Payload, 10, 64)
+	for i := range f.heard {
+		if f.heard[i].PID == n.PID && f.heard[i].stamp == 0 {
+			f.heard[i].stamp = stamp
+		}
+	}
+}
+
+func signal(c chan struct{}) {
+	select {
+	case c <- struct{}{}:
+	default:
+	}
+}
+
+// flush returns once the feed has all that its store had committed when the round began. The store's clock counts as right
+// unless the round trip proves it wrong, and is then corrected by no more than that proves.
+func (h *Hub) flush(ctx context.Context, f *feed, conn *pgx.Conn, round int) error {
+	var theirs int64
+	sent := time.Now().UnixMicro()
+	if err := conn.QueryRow(ctx, `SELECT `+clockSQL).Scan(&theirs); err != nil {
+		return err
+	}
+	answered := time.Now().UnixMicro()
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	f.flushed, f.ahead = round, theirs-min(max(theirs, sent), answered)
+	signal(h.flushed)
+	return nil
+}
+
+// merge passes notifications on, a round at a time.
+func (h *Hub) merge(ctx context.Context) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-h.news:
+		}
+		h.mu.Lock()
+		h.round++
+		began, asked := time.Now(), h.askFeeds()
+		h.mu.Unlock()
+		for limit := time.After(patience); !h.deliverOnceFlushed(asked, began); {
+			select {
+			case <-h.flushed:
+			case <-limit:
+				asked = nil
+			}
+		}
+	}
+}
+
+// askFeeds has the stores flushed if there are several, and returns those that are worth waiting for.
+func (h *Hub) askFeeds() (asked []*feed) {
+	var used []*feed
+	for s, f := range h.feeds {
+		if inUse(s) {
+			used = append(used, f)
+		}
+	}
+	for _, f := range used {
+		if len(used) > 1 && f.flushed == f.asked {
+			f.asked, asked = h.round, append(asked, f)
+			f.wake()
+		}
+	}
+	return asked
+}
+
+// deliverOnceFlushed passes on what was acknowledged before the round began, and then the rest that had come by then.
+func (h *Hub) deliverOnceFlushed(asked []*feed, began time.Time) bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if slices.ContainsFunc(asked, func(f *feed) bool { return f.flushed < f.asked }) {
+		return false
+	}
+	type turn struct {
+		at   int64
+		from *feed
+	}
+	var turns []turn
+	for _, f := range h.feeds {
+		at, due := began.UnixMicro(), false
+		for _, n := range slices.Backward(f.heard) { // each was committed before those that follow it
+			if n.stamp != 0 && n.stamp-f.ahead < at {
+				at, due = n.stamp-f.ahead, true
+			}
+			if due = due || n.round < h.round; due {
+				turns = append(turns, turn{at, f})
+			}
+		}
+	}
+	slices.SortStableFunc(turns, func(a, b turn) int { return cmp.Compare(a.at, b.at) })
+	for _, t := range turns {
+		h.deliver(t.from.heard[0].Notification)
+		t.from.heard = t.from.heard[1:]
+	}
+	return true
+}
