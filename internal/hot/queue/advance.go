@@ -9,6 +9,7 @@ import (
 type pass struct {
 	number      uint64
 	holderAhead *txn // the first that waits for the row
+	queued      int  // holders that wait for it, or are about to
 	memberAhead bool // waits for it
 	readyAhead  bool // and holders are to let it go first
 	drawAhead   bool // a member will draw its ids once the row's tickets are in, so no further ones are issued
@@ -31,6 +32,9 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 	q.passes++
 	a := advance{Queue: q, now: now}
 	q.line = slices.DeleteFunc(q.line, func(t *txn) bool { return t.ended && t.batch == nil })
+	if q.vacated == q.passes {
+		a.promote()
+	}
 	for _, t := range q.line {
 		if k := t.ticket; k != nil && k.more && k.first != 0 && k.holds() && t.Want != Commit && now.Sub(k.issued) < morePatience && (a.more == 0 || k.first < a.more) {
 			a.more = k.first
@@ -40,6 +44,11 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 		if t.Want != nothing && t.batch == nil {
 			a.serve(t)
 			a.waiting = a.waiting || t.Want != nothing && t.batch == nil
+		}
+		if t.Want == Hold || t.Want == Approach || t.near && t.held == nil && now.Sub(t.since) < backlogPatience {
+			for _, r := range t.rows {
+				a.visit(r).queued++
+			}
 		}
 	}
 	a.startBatches()
@@ -53,11 +62,17 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 	return actions, a.waiting
 }
 
+// visit returns what this walk knows of a row.
+func (a *advance) visit(r *row) *pass {
+	if r.number != a.passes {
+		r.pass = pass{number: a.passes}
+	}
+	return &r.pass
+}
+
 func (a *advance) serve(t *txn) {
 	for _, r := range t.rows {
-		if r.number != a.passes {
-			r.pass = pass{number: a.passes}
-		}
+		a.visit(r)
 	}
 	if k := t.ticket; k != nil && t.Want == Commit && k.isInterleaved() { // before it can spoil a batch
 		k.passed = true
@@ -71,6 +86,8 @@ func (a *advance) serve(t *txn) {
 		a.claim(t)
 	case Hold:
 		a.hold(t)
+	case Approach:
+		a.approach(t)
 	case Free:
 		a.awaitFree(t)
 	case Ticket:
@@ -82,7 +99,7 @@ func (a *advance) serve(t *txn) {
 }
 
 // mayBlockOthers says whether someone could be waiting for the transaction.
-func (t *txn) mayBlockOthers() bool { return t.Late || t.held != nil }
+func (t *txn) mayBlockOthers() bool { return t.Late || t.Further || t.held != nil }
 
 func (a *advance) claim(t *txn) {
 	if slices.ContainsFunc(t.Rows, func(name string) bool { owner, taken := a.claims[name]; return taken && owner != t.id }) {

@@ -79,7 +79,7 @@ func (a *advance) admit(t *txn) {
 		t.batch, b.members = b, append(b.members, t)
 		a.forming[t.Lane] = b
 		for _, r := range t.rows {
-			if r.batch == nil {
+			if r.served.members++; r.batch == nil {
 				r.batch, b.rows = b, append(b.rows, r)
 			}
 			if r.contested() && t.ticket == nil && (b.Seize == "" || r.strikes > a.rows[b.Seize].strikes) {

@@ -100,7 +100,11 @@ func (s *sim) begin(kind string) {
 	s.spawn(func(a *actor) {
 		c.actor = a
 		began := s.now
-		committed := kinds[kind](c)
+		script := kinds[kind]
+		if script == nil {
+			script = saleKinds[kind]
+		}
+		committed := script(c)
 		s.results = append(s.results, result{kind: kind, rows: c.rows, committed: committed, asked: c.asked, granted: c.granted, took: s.now.Sub(began)})
 		c.unlock(c.rows)
 		c.sleep(s.hop())
@@ -226,7 +230,7 @@ func (c *client) lockAll() bool {
 
 // hold makes the client a holder. What its ticket has vouched for must still be so under its locks.
 func (c *client) hold(last bool) bool {
-	r := Request{Want: Hold, Rows: c.rows, Last: last, Ticketed: c.ticketed}
+	r := Request{Want: Hold, Rows: c.rows, Last: last, Ticketed: c.ticketed, Further: !c.granted.IsZero()}
 	call := c.ask(r, nil)
 	if c.asked, c.granted = call.asked, call.at; call.verdict != Granted || !c.lockAll() {
 		return false

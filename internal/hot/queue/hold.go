@@ -12,6 +12,8 @@ func (a *advance) hold(t *txn) {
 	switch {
 	case ready:
 		a.grant(t)
+	case a.isSurplus(t):
+		a.answer(t, Impatient)
 	case !t.mayBlockOthers() || !a.stalled(t):
 		if slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldLong(t, a.now) }) {
 			a.keepPlace(t, func(r *row) bool { return r.heldByOthers(t) }) // its other rows are of use meanwhile
@@ -24,6 +26,42 @@ func (a *advance) hold(t *txn) {
 		t.Last = false
 		a.grant(t)
 	}
+}
+
+// approach lets a holder wait with no connection to any store, and still be ready when its turn comes.
+func (a *advance) approach(t *txn) {
+	switch {
+	case !slices.ContainsFunc(t.rows, func(r *row) bool { return r.queued >= nearAt }) || t.mayBlockOthers() && a.stalled(t):
+		t.near, t.since = true, a.now
+		a.answer(t, Granted)
+	case a.isSurplus(t):
+		a.answer(t, Impatient)
+	}
+}
+
+// isSurplus says whether a holder is in a backlog that a sale leaves no time to clear. Left to grow, that would take up
+// all of an application's connections.
+func (a *advance) isSurplus(t *txn) bool {
+	waited := a.now.Sub(t.since)
+	if waited < backlogPatience || t.held != nil || t.Further || t.Sole || t.ticket != nil {
+		return false
+	}
+	served := t.rows[0].served
+	return served.holders-t.before.holders >= backlogAt && float64(served.members-t.before.members) > saleRate*waited.Seconds()
+}
+
+// promote moves to the front of the line the members that have waited long for a row which a holder has just left.
+func (a *advance) promote() {
+	var front, back []*txn
+	for _, t := range a.line {
+		if (t.Want == Commit || t.Want == Ticket) && t.batch == nil && a.now.Sub(t.since) > dueAfter &&
+			slices.ContainsFunc(t.rows, func(r *row) bool { return r.vacated == a.passes }) {
+			front = append(front, t)
+		} else {
+			back = append(back, t)
+		}
+	}
+	a.line = append(front, back...)
 }
 
 func (a *advance) keepPlace(t *txn, at func(*row) bool) {
@@ -47,9 +85,9 @@ func (a *advance) mayHold(t *txn, r *row) bool {
 	}
 	k := t.ticket
 	switch {
-	case len(r.holders) > 0 && !r.takesSecond(t), len(r.batches) > 0, r.batch != nil, r.state == scouting:
+	case len(r.holders) > 0 && !r.takesSecond(t) && !r.takesFurther(t), len(r.batches) > 0, r.batch != nil, r.state == scouting:
 		return false
-	case t.held == nil && (t.followsHolder(r) || r.readyAhead && k == nil):
+	case t.held == nil && !t.Further && (t.followsHolder(r) || r.readyAhead && k == nil):
 		return false
 	case k != nil && k.covers(r) && r.state == unsure && !a.isFree(r): // it must be told the row's version
 		return false
@@ -65,10 +103,15 @@ func (r *row) takesSecond(t *txn) bool {
 		!t.Sole && t.ticket == nil && t.held == nil && len(t.rows) == 1
 }
 
+// takesFurther lets a holder of other rows wait in the store, where it is next, and where a deadlock can be seen.
+func (r *row) takesFurther(t *txn) bool {
+	return t.Further && !t.Sole && t.ticket == nil && !slices.ContainsFunc(r.holders, func(other *txn) bool { return other.sole || other.ticket != nil })
+}
+
 // grant gives a holder its rows. Only a Last one leaves the later tickets their chance.
 func (a *advance) grant(t *txn) {
 	t.sole = t.Sole && (t.sole || t.held == nil)
-	answer := Answer{ID: t.id}
+	answer := Answer{ID: t.id, Quiet: a.now.Sub(a.joined) > keptFor}
 	if t.Last && !t.turn() {
 		a.answer(t, Passed)
 		return
@@ -86,6 +129,7 @@ func (a *advance) grant(t *txn) {
 		}
 		if !slices.Contains(t.held, r) {
 			t.held, r.holders, r.seen = append(t.held, r), append(r.holders, t), a.now
+			r.served.holders++
 		}
 		if !t.Last {
 			r.overtake(t)

@@ -5,6 +5,9 @@
 // others. A holder needs the row's true value, and locks it in the store once the queue has granted it the row. So
 // nobody waits for a hot row inside PostgreSQL, which serves a crowd slowly and not in order, and the two take turns.
 //
+// A row serves a hundred times as many members as holders. So members pass a backlog of holders, and in a sale the
+// holders that the row cannot serve are refused.
+//
 // The queue is no lock. A batch still locks its rows in the store and checks every answer, and whoever does not ask
 // the queue, a foreigner, only delays it. But an update is also a mutex, and one that is deferred takes effect later
 // than its client believes. So what a member learns after it, an id or the result of a query, is under a ticket:
@@ -38,6 +41,11 @@ const (
 	calmAfter       = 50 * time.Millisecond
 	agedAfter       = 50 * time.Millisecond
 	longHold        = 250 * time.Millisecond
+	dueAfter        = 75 * time.Millisecond // a member lets holders go first for this long
+	backlogPatience = 2 * time.Second       // of a holder in a sale
+	saleRate        = 100                   // members a second at one row
+	backlogAt       = 10                    // holders that have had the row during such a wait
+	nearAt          = 4                     // holders that wait ahead
 
 	rescoutEvery = 5 * time.Millisecond
 	freshFor     = 25 * time.Millisecond // is the news that a row is free, for a client with a lock_timeout
@@ -58,12 +66,13 @@ type Want int
 
 // The requests. A transaction has at most one under way.
 const (
-	nothing Want = iota
-	Free         // an answer once no client holds the rows
-	Ticket       // a ticket that covers the rows
-	Hold         // the rows, until End
-	Claim        // values of unique keys, until End
-	Commit       // a place in a batch
+	nothing  Want = iota
+	Free          // an answer once no client holds the rows
+	Ticket        // a ticket that covers the rows
+	Hold          // the rows, until End
+	Claim         // values of unique keys, until End
+	Commit        // a place in a batch
+	Approach      // an answer once few holders are ahead of it. It keeps its place for a Hold.
 )
 
 // Request is an event from a transaction.
@@ -76,6 +85,8 @@ type Request struct {
 
 	Last bool // of Hold: it is about to commit, has all its ids, and writes no more than Writes
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
+	// Further, of Hold, says that it has locked a hot row already. Another holder may be waiting for that in the store.
+	Further bool
 
 	IDs   bool     // of Ticket and Commit: it draws ids now
 	More  bool     // of Ticket: it is likely to update further rows
@@ -100,7 +111,7 @@ const (
 	Recheck           // granted, but another has had the claim; or of a Ticket, that the ids in hand are too old for its new rows
 	Denied            // no ticket or claim can be had: run the statement
 	Passed            // the ticket no longer holds
-	Impatient         // a commit has waited as long as it may; nothing was applied
+	Impatient         // it has waited as long as it may; nothing was applied
 	Withdrawn         // by End
 )
 
@@ -112,6 +123,9 @@ type Answer struct {
 	ID       ID
 	Verdict  Verdict
 	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show
+	// Quiet, of Hold, says that no member has come lately. The holder may then lock further rows while it asks for them.
+	// It must still have them granted before it commits.
+	Quiet bool
 }
 
 // Scout asks for a look at rows, to be reported to Seen.
@@ -129,7 +143,9 @@ type txn struct {
 	heldSince time.Time
 	sole      bool
 	claims    []string
-	waited    bool // for a claim
+	waited    bool    // for a claim
+	near      bool    // its Approach has been answered
+	before    traffic // of its first row, when it asked
 
 	ticket *ticket
 	batch  *Batch
@@ -154,6 +170,8 @@ type Queue struct {
 	reported time.Time // when Overtaken was last called
 	stamp    uint64    // orders tickets and draws
 	passes   uint64
+	vacated  uint64    // the pass that follows the last holder's end
+	joined   time.Time // when a member last asked for anything
 	cells    int
 	actions  []Action
 }
@@ -178,6 +196,11 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 			t.rows = append(t.rows, at)
 		}
 	}
+	if r.Want == Commit || r.Want == Ticket {
+		q.joined = now
+	} else if len(t.rows) > 0 {
+		t.before = t.rows[0].served
+	}
 	if r.Want == Commit && r.Again {
 		t.cell = troubled
 	}
@@ -189,10 +212,10 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	}
 }
 
-// enter puts a transaction at the end of the line, unless a ticket or a row keeps its place.
+// enter puts a transaction at the end of the line, unless a ticket, a row or an Approach keeps its place.
 func (q *Queue) enter(id ID) *txn {
 	old := q.txns[id]
-	if old != nil && (old.ticket != nil || old.held != nil) {
+	if old != nil && (old.ticket != nil || old.held != nil || old.near) {
 		return old
 	}
 	t := &txn{id: id}
@@ -219,7 +242,7 @@ func (q *Queue) End(now time.Time, id ID) {
 	delete(q.txns, id)
 	q.dropTicket(t)
 	for _, r := range t.held {
-		r.holders, r.seen = without(r.holders, t), now
+		r.holders, r.seen, r.vacated, q.vacated = without(r.holders, t), now, q.passes+1, q.passes+1
 		if !t.sole {
 			r.doubt()
 			r.known, r.strayed = false, now

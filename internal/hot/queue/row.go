@@ -31,6 +31,9 @@ type row struct {
 	drawn   uint64    // the latest stamp whose ids have had their turn here
 	strayed time.Time // until then, someone who had the row may have drawn ids under no stamp
 
+	served  traffic
+	vacated uint64 // as in Queue
+
 	holders []*txn
 	tickets []*txn   // by their places
 	batches []*Batch // that have yet to release it, in order
@@ -41,6 +44,9 @@ type row struct {
 
 	pass // what the present Advance has met so far
 }
+
+// traffic counts those who have had a row.
+type traffic struct{ holders, members int }
 
 // row returns a row's state. One that the queue has forgotten may have been anyone's until it was.
 func (q *Queue) row(now time.Time, name string) *row {

@@ -36,7 +36,11 @@ func (s *sim) hop() time.Duration {
 	if s.chance(s.slowHops) {
 		return s.about(10 * time.Millisecond)
 	}
-	return s.about(400 * time.Microsecond)
+	return s.takes(400 * time.Microsecond)
+}
+
+func (s *sim) takes(d time.Duration) time.Duration {
+	return s.about(d * time.Duration(max(s.slowness, 1)))
 }
 
 // post runs an event. As in the real loop, several may come before the next Advance.
@@ -173,11 +177,11 @@ func (r *run) attempt() {
 		r.lockRows()
 		r.drawHidden()
 	}
-	r.sleep(s.about(3 * time.Millisecond))
+	r.sleep(s.takes(3 * time.Millisecond))
 	if len(r.members) == 0 || s.chance(s.failures) && r.fail() || !r.batch.Careful && !r.awaitTurn() || !r.lockRows() {
 		return
 	}
-	r.sleep(s.about(time.Millisecond))
+	r.sleep(s.takes(time.Millisecond))
 	if s.chance(s.failures) && r.fail() {
 		return
 	}

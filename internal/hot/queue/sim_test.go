@@ -28,6 +28,7 @@ type scenario struct {
 	hotRows  int
 	duration time.Duration
 	planted  string // a fault of the queue's users
+	slowness int    // how many times as long hops and batches take, if it is not 0
 
 	failures, withdrawals, slowHops, late, otherLane, onlyLocks int // in percent
 }
@@ -120,6 +121,7 @@ func TestNarrowRaces(t *testing.T) {
 	t.Parallel()
 	for _, names := range []string{
 		"rival locker locker", "basket foreigner foreigner", "last rival foreigner", "turner holder", "greedy shown", "rival shown",
+		"hasty hidden", "hasty rival shown", "hasty last turner", "hasty sole holder",
 		"basket hidden foreigner foreigner foreigner foreigner foreigner foreigner",
 	} {
 		t.Run(names, func(t *testing.T) {
@@ -141,6 +143,7 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		"a read takes no ticket":               {"rival blind", "missed write"},
 		"a holder checks no version":           {"turner foreigner", "missed write"},
 		"a holder does not ask again":          {"turner locker", "missed write"},
+		"a further row is not asked for":       {"hasty rival", "missed write"},
 		"a locker tells nobody":                {"rival locker", "missed write"},
 		"a locker waits for no batch":          {"hidden locker", "ids out of order"},
 	} {

@@ -1,0 +1,67 @@
+package queue
+
+import (
+	"math"
+	"slices"
+	"strconv"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+// saleKinds are the clients of a sale, and further kinds of holder.
+var saleKinds = map[string]func(*client) bool{
+	"order": func(c *client) bool { c.rows = c.basket(); return c.hide() && c.commit() },
+	"other": func(c *client) bool {
+		c.rows = []string{strconv.Itoa(1000 + c.rand.IntN(9000))}
+		return c.hide() && c.commit()
+	},
+	"shopper": func(c *client) bool {
+		rows := c.basket()
+		c.rows = rows[:1]
+		if c.ask(Request{Want: Approach, Rows: c.rows}, nil).verdict != Granted || !c.hops(6) || !c.hold(false) || !c.hops(7) {
+			return false
+		}
+		c.rows = rows
+		return c.hold(false) && c.hops(17) && c.work()
+	},
+	"hasty": func(c *client) bool { // it has been told that all is quiet, and locks its second row before it is granted that
+		return c.update() && c.hold(false) && c.update() && c.lockAll() && c.use() &&
+			(c.sim.planted == "a further row is not asked for" || c.hold(false)) && c.finish()
+	},
+}
+
+func (c *client) hops(n int) bool {
+	for range n {
+		c.sleep(c.sim.hop())
+	}
+	return true
+}
+
+// basket returns two of 300 products, by Zipf's law, in the order in which they are locked.
+func (c *client) basket() (rows []string) {
+	for len(rows) < 2 {
+		const euler = 0.5772
+		n := max(math.Ceil(math.Exp(c.rand.Float64()*(math.Log(300.5)+euler)-euler)-0.5), 1)
+		rows = union(rows, []string{strconv.Itoa(100 + int(n))})
+	}
+	slices.Sort(rows)
+	return rows
+}
+
+// TestSale has a round trip of 3.2 ms, at which the hottest row can serve half of the shoppers.
+func TestSale(t *testing.T) {
+	t.Parallel()
+	s := simulate(*firstSeed, scenario{rates: map[string]int{"order": 1000, "other": 100, "shopper": 100}, slowness: 4, duration: 5 * time.Second})
+	require.Empty(t, s.faults)
+	for kind, c := range map[string]struct {
+		refused float64
+		longest time.Duration
+	}{"order": {0, 500 * time.Millisecond}, "other": {0, 100 * time.Millisecond}, "shopper": {20, 4 * time.Second}} {
+		refused, longest := s.tally(kind)
+		assert.LessOrEqual(t, refused, c.refused, kind)
+		assert.LessOrEqual(t, longest, c.longest, kind)
+	}
+}
