@@ -85,7 +85,8 @@ func (d *deferral) studyHotUse(r *request) bool {
 	}
 	// The first few of a rush began before there was one. They would hold their rows while all is still cold and slow.
 	contended := u.Kind == shape.Update && (d.hot.heat.Hot(table) || d.study.straggles && slices.ContainsFunc(d.study.leading, (*hot.Habit).Rushed))
-	worth := d.any() || contended || !r.alone && !d.study.isHot(d.hot.heat) && u.habit.Leads(d.hot.heat)
+	rider := u.Kind == shape.Insert && r.endsPipeline() && d.holds()
+	worth := d.any() || contended || rider || !r.alone && !d.study.isHot(d.hot.heat) && u.habit.Leads(d.hot.heat)
 	d.study.straggles = d.study.straggles || !worth && u.Kind == shape.Insert && d.study.first == nil
 	return worth
 }
@@ -110,6 +111,7 @@ func (d *deferral) countOnRows(u *hotUse, at *store.Store) {
 			u.rivals, d.counted = max(u.rivals, d.hot.heat.Claim(u.Table.Qualified, name)), append(d.counted, name)
 		}
 	}
+	d.rivals = max(d.rivals, u.rivals)
 }
 
 func (st *study) inserted(u *hotUse, plan *analyze.Plan) {
@@ -225,7 +227,12 @@ func (d *deferral) rehearse(r *request) (answer, error) {
 	if err := d.keeper.refuseMissedSettings(r); err != nil {
 		return answer{}, err
 	}
-	if u.Kind == shape.Read {
+	switch riding := d.isRiding(); {
+	case riding && u.Kind == shape.Insert:
+		return d.tryRiding(r)
+	case riding && d.any(), u.Kind == shape.Update && d.hasLocked(u.rows):
+		return answer{obstacle: errHolds}, nil
+	case u.Kind == shape.Read:
 		return d.rehearseRead(r)
 	}
 	if d.inside = d.inside || d.hot.door.Enter(); !d.inside {
@@ -376,6 +383,11 @@ func resultFormat(r *request, column int) int16 {
 func (d *deferral) runDoomed(r *request) error {
 	if err := d.fillHoles(); err != nil {
 		return err
+	}
+	if d.hasRead() { // its values may rest on a read that no longer holds, and only the rows' locks can tell
+		if err := d.turnHolder("a statement fails after a read under its ticket"); err != nil {
+			return err
+		}
 	}
 	start, alone := d.out.Mark(), r.alone
 	r.alone = false

@@ -22,6 +22,7 @@ import (
 //	undefer.go  runs deferred statements after all, ahead of one that depends on them
 //	flush.go    is how they then run
 //	hold.go     queues a statement that locks a hot row for itself
+//	riders.go   answers such a holder's inserts, and sends them with its commit
 //	disturb.go  makes deferred statements fail that another has not waited for
 //	deferred.go commits: in a batch, if no store has both deferred and other writes of the transaction
 
@@ -41,13 +42,13 @@ type deferral struct {
 
 // postponed is what a transaction has put off, and its dealings with the queue.
 type postponed struct {
-	items      []*deferred
-	amended    []amendment
-	seen       []batch.Seen
-	queue      batch.Txn
-	ticket     ticket
-	held       []string // rows that the queue has granted it
-	sole       bool     // it has locked none of them
+	items   []*deferred
+	amended []amendment
+	seen    []batch.Seen
+	queue   batch.Txn
+	ticket  ticket
+	holding
+	footing    footing
 	committing bool
 	broken     error // an answer has turned out false, which no rollback to a savepoint can mend
 	inside     bool  // the router's door
@@ -72,7 +73,8 @@ type deferred struct {
 	ranLevel int
 	versions []uint32 // of an update's rows before it ran, if such a rollback would unlock them
 
-	rows []*ownRow // of an insert
+	rows  []*ownRow // of an insert
+	rides bool      // with its transaction's own commit
 
 	request request // of an update
 	steps   []shape.Step
@@ -167,10 +169,12 @@ func (d *deferral) ownRows(table string) (rows []*ownRow, def *shape.Table) {
 
 // owns says whether a pending row of a table has these values in these columns.
 func (d *deferral) owns(table *catalog.Relation, columns []*catalog.Column, values []string) bool {
-	return d.has(func(item *deferred) bool {
-		return item.table.Table == table.Qualified &&
-			slices.ContainsFunc(item.rows, func(row *ownRow) bool { return slices.Equal(item.table.Texts(row.values, columns), values) })
-	})
+	return d.has(func(item *deferred) bool { return item.hasRow(table, columns, values) })
+}
+
+func (item *deferred) hasRow(table *catalog.Relation, columns []*catalog.Column, values []string) bool {
+	return item.table.Table == table.Qualified &&
+		slices.ContainsFunc(item.rows, func(row *ownRow) bool { return slices.Equal(item.table.Texts(row.values, columns), values) })
 }
 
 // noteSeen keeps what the first rehearsal in a store has seen there. Drew says that the transaction has ids from it.
@@ -209,6 +213,7 @@ func (d *deferral) rollBackDeferred(savepoint int) error {
 		last.row.values = last.values
 	}
 	d.items = slices.DeleteFunc(d.items, func(item *deferred) bool { return item.level >= savepoint })
+	d.footing.lost = d.footing.lost || d.footing.locked != nil || d.footing.stored != nil
 	undone := false
 	for _, item := range d.items {
 		if item.ran && item.ranLevel >= savepoint {

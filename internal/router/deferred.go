@@ -28,7 +28,7 @@ func (d *deferral) readyDeferred() error {
 	for d.committing = true; d.broken == nil && d.any(); {
 		decider := d.deciderOfDeferred()
 		switch {
-		case d.keys.late || d.keys.active != nil && d.keys.active.Deferred() || len(d.pinned) > 0 || !d.hasPlainSettings() ||
+		case d.isRiding() || d.keys.late || d.keys.active != nil && d.keys.active.Deferred() || len(d.pinned) > 0 || !d.hasPlainSettings() ||
 			slices.ContainsFunc(tx.Participants(), (*txn.Participant).CannotPrepare) ||
 			d.has(func(item *deferred) bool { return item.at != decider && !item.at.Last().State.CanPrepare }):
 			return d.turnHolder("its transaction has work that cannot be prepared")

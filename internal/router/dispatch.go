@@ -73,6 +73,7 @@ func (s *session) dispatch(r *request) (tag string, err error) {
 	if err := s.deferral.takeTurn(r); err != nil {
 		return "", err
 	}
+	defer func() { err = s.deferral.endTurn(r, tag, err) }()
 	if err := s.adapt(r); err != nil {
 		return "", err
 	}

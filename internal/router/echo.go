@@ -48,22 +48,34 @@ func (d *deferral) canEcho(at *store.Store, sc *script) (key modelKey, ok bool) 
 	if sc.echoes.Echo == nil || d.tx.HasWritten(at) || !d.any() {
 		return key, false
 	}
+	key, err := d.modelKey()
+	return key, err == nil
+}
+
+func (d *deferral) modelKey() (modelKey, error) {
 	settings, err := d.rehearsalSettings()
 	if err != nil {
-		return key, false
+		return modelKey{}, err
 	}
-	return modelKey{d.login.User, settings.Key()}, true
+	return modelKey{d.login.User, settings.Key()}, nil
+}
+
+func (e *echoes) model(key modelKey) *model {
+	found, _ := e.models.Load(key)
+	m, _ := found.(*model)
+	return m
+}
+
+// serves says whether a transaction may use the model. It sends one of them for a later one, before it is too old for anyone.
+func (m *model) serves(started time.Time) bool {
+	return !m.began.Before(started) && (time.Since(m.began) <= time.Since(started)/2 || !m.renewed.CompareAndSwap(false, true))
 }
 
 // echo returns the insert's rows, or nil if it must be rehearsed.
 func (d *deferral) echo(r *request, at *store.Store, sc *script, ids []int64) []shape.Row {
 	key, ok := d.canEcho(at, sc)
-	found, _ := sc.echoes.models.Load(key)
-	m, known := found.(*model)
-	if !ok || !known || m.began.Before(d.tx.Started) {
-		return nil
-	}
-	if time.Since(m.began) > time.Since(d.tx.Started)/2 && m.renewed.CompareAndSwap(false, true) { // before it is too old for anyone
+	m := sc.echoes.model(key)
+	if !ok || m == nil || !m.serves(d.tx.Started) {
 		return nil
 	}
 	rows := sc.echoes.Rows(m.rows, &m.query, &r.hot.query, d.clock.now, ids)
@@ -92,15 +104,20 @@ func (d *deferral) restsOnOwnRows(at *store.Store, t *shape.Table, row shape.Row
 
 // keepModel follows a rehearsal.
 func (d *deferral) keepModel(r *request, at *store.Store, sc *script, rows []shape.Row, seen batch.Seen, began time.Time) {
-	key, ok := d.canEcho(at, sc)
-	if !ok || slices.ContainsFunc(rows, func(row shape.Row) bool { return !row.Allowed || !row.Passes }) {
+	if key, ok := d.canEcho(at, sc); ok {
+		sc.echoes.keep(key, r, rows, seen, began)
+	}
+}
+
+func (e *echoes) keep(key modelKey, r *request, rows []shape.Row, seen batch.Seen, began time.Time) {
+	if slices.ContainsFunc(rows, func(row shape.Row) bool { return !row.Allowed || !row.Passes }) {
 		return
 	}
 	m := &model{query: r.hot.query.Clone(), seen: seen, began: began}
 	for _, row := range rows { // the transaction may go on to change its own
 		m.rows = append(m.rows, shape.Row{Values: slices.Clone(row.Values)})
 	}
-	sc.echoes.models.Store(key, m)
+	e.models.Store(key, m)
 }
 
 // takes says whether one of the transaction's rows may have a claim's key. Those of an echo have no names to compare.

@@ -39,35 +39,37 @@ func (d *deferral) runDeferred(items []*deferred) error {
 
 // answeredEarly turns an error of a statement that the client has had an answer to into one that asks for a retry.
 func answeredEarly(err error) error {
-	// A trigger may raise any code. These classes tell of waits, sessions and servers.
-	if code := sqlstate.Of(err); len(code) > 2 && !slices.Contains([]string{"08", "0A", "25", "40", "53", "54", "55", "57", "58", "CL", "XX"}, code[:2]) {
+	if isStatementsOwn(err) {
 		return errOtherwise("A statement has failed after it was answered: " + err.Error())
 	}
 	return err
 }
 
+// isStatementsOwn is false for the errors that tell of waits, sessions and servers. A trigger may raise any other.
+func isStatementsOwn(err error) bool {
+	code := sqlstate.Of(err)
+	return len(code) > 2 && !slices.Contains([]string{"08", "0A", "25", "40", "53", "54", "55", "57", "58", "CL", "XX"}, code[:2])
+}
+
 // runDeferredAt runs statements in one pipeline.
 func (d *deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
-	var queries, checks []wire.Query
-	for _, item := range items {
-		r, err := d.requestFor(item)
-		if err != nil {
-			return err
-		}
-		d.noteUse(p, r)
-		d.keys.watchLateWrites(r.Plan)
-		queries = append(queries, r.query)
-		if check := d.undisturbed(item); !slices.ContainsFunc(checks, func(q wire.Query) bool { return slices.EqualFunc(q.Params, check.Params, slices.Equal) }) {
-			checks = append(checks, check)
-		}
+	queries, err := d.queriesFor(p, items)
+	if err != nil {
+		return err
 	}
-	if err := cmp.Or(d.tx.PassBarrier(p), d.tx.Connect(p)); err != nil {
+	if !items[0].rides { // whose parents need no barrier
+		err = d.tx.PassBarrier(p)
+	}
+	if err := cmp.Or(err, d.tx.Connect(p)); err != nil {
 		return err
 	}
 	if run := d.seenIn(p.Store).Run; run != 0 && run != p.Conn().Primary.Run() {
 		return errOtherwise("Store " + p.Store.Name + " has lost the primary that gave the transaction an id.")
 	}
-	results, err := d.tx.Exec(p, append(queries, checks...)...)
+	if err := d.followDraws(p, items); err != nil {
+		return err
+	}
+	results, err := d.tx.Exec(p, queries...)
 	for i, result := range results[:min(len(results), len(items))] {
 		if item := items[i]; item.hole {
 			d.fillHole(item, result.Rows, result.Tag)
@@ -81,9 +83,29 @@ func (d *deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
 		return answeredEarly(err)
 	}
 	for _, item := range items {
-		item.ran, item.ranLevel = true, d.tx.lastSavepoint
+		item.ran, item.ranLevel, item.rides = true, d.tx.lastSavepoint, false
 	}
 	return nil
+}
+
+// queriesFor returns a query for each statement, and then their checks. It notes that the participant is to run them.
+func (d *deferral) queriesFor(p *txn.Participant, items []*deferred) ([]wire.Query, error) {
+	var queries, checks []wire.Query
+	d.startFooting()
+	for _, item := range items {
+		r, err := d.requestFor(item)
+		if err != nil {
+			return nil, err
+		}
+		d.tx.NoteUse(p, r.Plan)
+		d.footing.noteRun(item)
+		d.keys.watchLateWrites(r.Plan)
+		queries = append(queries, r.query)
+		if check := d.undisturbed(item); !slices.ContainsFunc(checks, func(q wire.Query) bool { return slices.EqualFunc(q.Params, check.Params, slices.Equal) }) {
+			checks = append(checks, check)
+		}
+	}
+	return append(queries, checks...), nil
 }
 
 // requestFor returns a statement that has a deferred one's effect, ready to run.

@@ -110,7 +110,7 @@ func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 		if err := s.tx.AwaitBarrier(p, whole.Plan); err != nil {
 			return "", err
 		}
-		s.noteUse(p, whole)
+		s.executor.noteUse(p, whole)
 		if err := s.tx.Open(p); err != nil {
 			return "", err
 		}

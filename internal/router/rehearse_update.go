@@ -39,7 +39,7 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 		return answer{obstacle: errReturns}, nil
 	}
 	if len(d.held) > 0 && !d.sole && d.tx.HasWritten(at) {
-		return answer{obstacle: "its transaction holds a hot row"}, nil
+		return answer{obstacle: errHolds}, nil
 	}
 	sc, obstacle := d.scriptOfWrite(u.template, at)
 	if obstacle != "" {

@@ -133,9 +133,10 @@ func (x *executor) runInSeveral(homes []*store.Store, r *request) (string, error
 }
 
 // noteUse records what a statement may do to a participant.
-func (s *sessionState) noteUse(p *txn.Participant, r *request) {
-	s.tx.NoteUse(p, r.Plan)
-	p.MustDecide = p.MustDecide || s.usesTemporary(r.Plan)
+func (x *executor) noteUse(p *txn.Participant, r *request) {
+	x.tx.NoteUse(p, r.Plan)
+	x.deferral.footing.noteStatement(r)
+	p.MustDecide = p.MustDecide || x.usesTemporary(r.Plan)
 }
 
 // runInside runs a statement in the participant's transaction, and relays its results.

@@ -194,6 +194,23 @@ func (d *deferral) coverReads(r *request) (bool, error) {
 	return d.extendTicket(reads, nil, false)
 }
 
+// hasRead says whether the client has been shown rows that a rival could still make out of date.
+func (d *deferral) hasRead() bool { return d.ordered() && len(d.ticket.reads) > 0 }
+
+// explainFailure takes the error of a statement that has run. If the ticket has been passed, the client may have worked
+// out its values from rows that one PostgreSQL would not have shown it.
+func (d *deferral) explainFailure(err error) error {
+	if !d.hasRead() || !isStatementsOwn(err) {
+		return err
+	}
+	stores, specs := d.places()
+	reply, lost := d.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: d.ticket.rows, Ticketed: true}}, specs...)
+	if lost == nil && reply.Verdict == queue.Passed {
+		return d.doom(errPassed)
+	}
+	return err
+}
+
 // isLast says whether the transaction will learn nothing more, and write nothing more, than its ticket covers.
 func (d *deferral) isLast() bool { return d.committing && d.ticket.taken && !d.has(hidesIDs) }
 

@@ -22,6 +22,12 @@ func (d *deferral) makeWay(r *request) error {
 	if !d.any() || r.Kind == analyze.Commit || !d.hasHoles() && d.isBookkeeping(r) {
 		return nil
 	}
+	if d.isRiding() {
+		if d.overtakesRiders(r) {
+			return nil
+		}
+		return d.runAllDeferred()
+	}
 	reason := d.needsTheRows(r)
 	if reason == "" && d.ordered() && len(r.Reads)+len(r.Locks) > 0 {
 		if ok, err := d.coverReads(r); err != nil {
@@ -153,6 +159,9 @@ func (d *deferral) runDeferredInserts(pick func(*deferred) bool) error {
 
 // runAllDeferred makes the transaction an ordinary one. It locks its hot rows as late as it can.
 func (d *deferral) runAllDeferred() error {
+	if d.isRiding() && !d.has(d.isExposed) {
+		return d.runDeferred(slices.Collect(d.pending))
+	}
 	for item := range d.pending {
 		if item.isUpdate() && item.request.Time.Stored {
 			if err := d.clock.retime(item.at); err != nil {
@@ -166,6 +175,12 @@ func (d *deferral) runAllDeferred() error {
 			locked = append(locked, item)
 		} else {
 			ahead = append(ahead, item)
+		}
+	}
+	if ahead != nil && d.ordered() {
+		stores, _ := d.places()
+		if err := d.doom(d.approach(stores, d.updatedRows())); err != nil {
+			return err
 		}
 	}
 	if err := d.runDeferred(ahead); err != nil {

@@ -49,7 +49,13 @@ var (
 
 func readSchedules(t *testing.T) (all []schedule) {
 	t.Helper()
-	for line := range strings.SplitSeq(strings.ReplaceAll(contractSchedules, "TAKE", "UPDATE @stock SET n = n - {1} WHERE id = {1}"), "\n") {
+	const take = "UPDATE @stock SET n = n - {1} WHERE id = {1}"
+	text := regexp.MustCompile(`A: HOLD (\w+)`).ReplaceAllString(contractSchedules, `A: BEGIN
+A: INSERT INTO @purchase (key, customer) VALUES ({$1}, {1}) RETURNING id
+A: SELECT n FROM @stock WHERE id = {1} FOR UPDATE
+A: TAKE
+A: INSERT INTO @pick VALUES ({id}, {1}, {1})`)
+	for line := range strings.SplitSeq(strings.ReplaceAll(text, "TAKE", take), "\n") {
 		if name, ok := strings.CutPrefix(line, "= "); ok {
 			all = append(all, schedule{name: name})
 		} else if m := stepLine.FindStringSubmatch(line); m != nil {
@@ -142,7 +148,7 @@ func (s stage) play(steps []step, protocol string) [][]*statement {
 		a.close()
 	}
 	var rows []*statement
-	for table := range strings.FieldsSeq("stock bin reservation purchase line dose part stamped signed") {
+	for table := range strings.FieldsSeq("stock bin reservation purchase line dose pick part stamped signed") {
 		rows = append(rows, admin.run(s.own("SELECT * FROM @"+table+" ORDER BY 1, 2")))
 	}
 	answers[len(steps)] = rows
@@ -210,7 +216,7 @@ func TestAnsweringEarlyKeepsItsContract(t *testing.T) {
 		execute(t, cluster.DSN(0), c.own(contractSchema))
 		execute(t, plain.dsns[0], c.own(contractSchema))
 	}
-	for to, tables := range map[string]string{"west": "@stock,@reservation,@bin", "east": "@purchase,@line,@dose,@part,@stamped,@signed"} {
+	for to, tables := range map[string]string{"west": "@stock,@reservation,@bin", "east": "@purchase,@line,@dose,@pick,@part,@stamped,@signed"} {
 		cluster.Run("group", "create", to, "--owner", "team", "--tables", copies[0].own(tables))
 		cluster.Run("move", to, "--to", to)
 		cluster.Run("flip", to)

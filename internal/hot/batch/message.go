@@ -110,6 +110,7 @@ type Reply struct {
 	Unknown  bool     // the request must come again with its Bodies
 	Verdict  queue.Verdict
 	Versions []uint32
+	Quiet    bool
 	Drawn    []Drawn  // by Draw
 	Refusal  string   // why a commit has applied nothing
 	Outcomes []Result // of the steps whose client was told Nothing

@@ -159,7 +159,7 @@ func (s *Statement) inOneStore() (Strategy, Reason) {
 	switch {
 	case s.mayRunAhead():
 		return Ahead, "it reads only parents, whose table its transaction has written"
-	case s.Declined < PipelinedReads && s.mayPipeline() && !s.RowLimit && !s.Rewritten && PlainRead(s.Plan):
+	case s.Declined < PipelinedReads && s.mayPipeline() && !s.Deferring && !s.RowLimit && !s.Rewritten && PlainRead(s.Plan):
 		return PipelinedReads, "it is a plain read, and the client has sent more"
 	case s.Declined < Optimistic && s.mayBeOptimistic():
 		return Optimistic, "it reads one crossed table"

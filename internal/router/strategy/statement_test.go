@@ -72,6 +72,7 @@ func TestChoose(t *testing.T) {
 		"a line that sets a GUC":   {[]fact{insert, ownOrder, func(s *Statement) { s.SessionState = true }}, Inside, ""},
 		"a read with more":         {[]fact{read(orders), followed}, PipelinedReads, ""},
 		"which cannot follow":      {[]fact{read(orders), followed, declined(PipelinedReads)}, Optimistic, ""},
+		"after a deferred update":  {[]fact{read(lines), followed, func(s *Statement) { s.Deferring = true }}, Inside, ""},
 		"under a time limit":       {[]fact{read(lines), followed, func(s *Statement) { s.Timed = true }}, Inside, ""},
 		"a crossed table":          {[]fact{read(orders), lone}, Optimistic, ""},
 		"whose row is busy":        {[]fact{read(orders), lone, declined(Optimistic)}, Alone, ""},

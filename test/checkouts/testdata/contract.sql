@@ -20,6 +20,8 @@ CREATE TABLE @purchase (
     a int, b int, UNIQUE NULLS NOT DISTINCT (key, a, b));
 CREATE TABLE @line (purchase bigint REFERENCES @purchase ON DELETE CASCADE, n int, total int GENERATED ALWAYS AS (10 * n) STORED);
 CREATE TABLE @dose (purchase bigint REFERENCES @purchase ON DELETE CASCADE, grams numeric, n int CHECK (n > 0), UNIQUE (purchase, grams));
+CREATE TABLE @pick (
+    purchase bigint REFERENCES @purchase ON DELETE CASCADE, stock int REFERENCES @stock, n int CHECK (n > 0), UNIQUE (purchase, stock));
 CREATE TABLE @part (k int PRIMARY KEY, v text) PARTITION BY RANGE (k);
 CREATE TABLE @part_low PARTITION OF @part FOR VALUES FROM (0) TO (10);
 CREATE TABLE @part_high PARTITION OF @part FOR VALUES FROM (10) TO (20);
