@@ -118,3 +118,28 @@ In a store of five, a restarted node learns the term from three peers, and a vot
 on its way. So reports expire after 500 ms, and the node counts only answers to questions that it asked later than that.
 
 Not measured: a promotion behind a large backlog of replay, and real power loss.
+
+## Each kind of fault, timed
+
+The longest time without an acknowledged write, in ms, from the fault until the lost node has rejoined. Three nodes of
+PostgreSQL 15 and their clients on one otherwise idle virtual machine with 8 cores, under 1,400-6,700 writes/s, five faults each.
+
+    go test ./internal/node -run '^$' -bench Failover -benchtime 5x
+
+| Fault on the primary | Best | Median | Worst |
+| --- | --- | --- | --- |
+| Machine killed | 816 | 857 | 898 |
+| Supervisor killed | 830 | 832 | 872 |
+| PostgreSQL killed | 843 | 877 | 910 |
+| SIGTERM | 863 | 883 | 925 |
+| Switchover | 890 | 925 | 960 |
+| Machine paused | 845 | 872 | 901 |
+| PostgreSQL paused (four faults, on a shared machine) | 847 | 850 | 873 |
+| Cut off | 878 | 933 | 950 |
+| Cannot send | 873 | 879 | 927 |
+| Cannot hear | 984 | 1,006 | 1,058 |
+
+Overload causes no failover. On the same kind of machine, 400 busy queries on the primary kept the load average near 350
+for twelve minutes, with no election. The clients, which shared those cores, got 17 writes/s, with one gap of 8.7 s.
+
+    go test ./internal/node -run '^$' -bench Overload -benchtime 600x -timeout 30m

@@ -4,8 +4,8 @@
 
 | Runs | Commit | Faults | Cutovers | Checks, in millions | Failed runs |
 | --- | --- | --- | --- | --- | --- |
-| 1 of [`shop soak`](../docs/shop.md#on-your-own-machines), on ten machines | `ecb0d1a` | 32 | 218 | 5.7 | 0 |
-| 15 of [`shop chaos`](../docs/shop.md#the-fault-harness) | `ecb0d1a` | 1,015 | 1,023 | 43.4 | 4 |
+| 1 of [`shop soak`](../docs/fault-tests.md#on-your-own-machines), on ten machines | `ecb0d1a` | 32 | 218 | 5.7 | 0 |
+| 15 of [`shop chaos`](../docs/fault-tests.md#the-fault-harness) | `ecb0d1a` | 1,015 | 1,023 | 43.4 | 4 |
 | 8 of `shop chaos` | `7d9e7ce` | 466 | 426 | 24.8 | 1 |
 
 The later commit differs in one respect: a coordinator drops the orders of routers that have gone. No seed was run twice on them.
@@ -152,9 +152,49 @@ itself seen nothing. The checker does not, and one PostgreSQL would have shown t
 - When every machine loses power, the fault now lasts for at least the clients' 10 s timeout. Their sockets get no reset, so at
   `3122f0f` they sat on after the cluster was whole, and P5 blamed the next cutover too. This one is looser, and concerns no loss that P5 covers.
 
+### Stalls, by fault
+
+On the one machine, 8 nearly busy cores held the cluster and its clients, at 150 orders/s. The separate machines were ten, of 2 or 4 cores.
+Their power losses dropped unsynced writes, and did not reboot the kernel.
+
+The longest time without a committed checkout, in ms, as the median and the worst:
+
+| Fault | One machine | Separate machines |
+| --- | --- | --- |
+| None: a flip or a reversal | 413, 768 | 182, 436 |
+| A primary is killed or loses power | 1,428, **2,049** | 1,234, 1,472 |
+| A primary is paused or cut off | 1,369, **2,285** | 1,183, 1,889 |
+| A primary is restarted or switched over | 1,552, **2,465** | |
+| A primary's disk is full | 1,389, 1,864 | |
+| A wall clock jumps | 383, 581 | 222, 274 |
+| Any on a standby | 337, 669 | At worst 257 |
+| Any on a router | 335, 1,864 | 277, 352 |
+| Any on a coordinator | 366, 957 | |
+| Any on a mover | 285, 747 | |
+| Any on the control members | 282, 719 | 188 |
+| Beyond P5: two faults at once | 395, 7,321 | |
+| Beyond P5: a whole store loses power | 6,615, 10,740 | 5,655, 7,582 |
+
+With a router or a coordinator lost, no transaction stayed prepared for over 1.34 s. A flip can add 0.5 s to the stall of a primary
+that is lost at its end. So P5 needs a failover of under 1.5 s, and on a busy machine some take longer.
+
+### What they did not test
+
+| Promise | Not tested |
+| --- | --- |
+| All | PostgreSQL 16-18, five-node and external stores, and a sale at its peak, where [P5 broke](../docs/scale.md#what-has-been-measured). |
+| P1 | Torn blocks, and two lost disks. |
+| P2, P4 | Monotonic clocks that drift. |
+| P3, P4, P6 | `REPEATABLE READ`, `SERIALIZABLE`, savepoints, advisory locks, DDL, and writes that read another store. |
+| P5 | Each write's own wait in a fault, unless that is the loss of another router. On separate machines they took up to 2.8 s after a primary lost power. |
+| P7 | Actions between stores (`CASCADE`, `SET NULL`), deferred constraints, and changes of key. |
+| [A store is down](../docs/guarantees.md#while-a-store-is-down) | Its time limits, that other work goes on, and the bounds on retained log and held requests. |
+| [Moves](../docs/moving.md) | That a move resumes and does not copy again. A command that fails is counted, and does not fail the run. |
+| [Hot rows](../docs/hot-rows.md) | The limits under overload, and that a held row delays only its own orders. |
+
 ## The first runs on separate machines
 
-Four runs of [`shop soak`](../docs/shop.md#on-your-own-machines) at 150 orders/s made 122 faults and 446 flips and reversals, and
+Four runs of [`shop soak`](../docs/fault-tests.md#on-your-own-machines) at 150 orders/s made 122 faults and 446 flips and reversals, and
 recorded 983,000 operations. 77 faults struck while a flip or reversal had been asked for and was not yet over.
 
 They used ten virtual machines of 2 or 4 cores, with PostgreSQL 15. Three held one store, three held two more, and three held
@@ -234,7 +274,7 @@ At `--rate 400`, which saturates such a machine, single writes took over 2 s.
 
 ## Earlier
 
-Seven runs of [`shop chaos`](../docs/shop.md#the-fault-harness), two at a time, on one 32-core machine with PostgreSQL 15 at a
+Seven runs of [`shop chaos`](../docs/fault-tests.md#the-fault-harness), two at a time, on one 32-core machine with PostgreSQL 15 at a
 load average of 15-110. They made 391 faults and 433 flips and reversals, and recorded 1.5 million operations.
 
 | `bin/shop chaos` | Commit | Faults | Cutovers | Orders | P1-P7 |

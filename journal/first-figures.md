@@ -93,7 +93,7 @@ The spread is wide because the p99 is mostly between 85 and 115 ms all the way f
 | Checkout with no hot rows, on separate machines | As many orders as the unsplit store | Met |
 | Point reads through a router | Twice PgBouncer | Met |
 | | 0.6 times direct; no more CPU a query than PgBouncer | **Missed** |
-| A join by key | At most 3 times the unsplit latency | [At the line](../docs/transactions.md#costs): 3.05 times under load |
+| A join by key | At most 3 times the unsplit latency | [At the line](../docs/benchmarks.md#reads-across-stores): 3.05 times under load |
 | What cuts cost orders | At most 5% | **Missed:** 0-23%. A join by key takes no cut. |
 | What the barrier adds | At most 2 round trips | **Missed:** three, and the rest of a commit. None for an unlocked row read by key. |
 | Peak day: 420 tables, 12,000 connections | 55,000 transactions/s at a p99 of 100 ms | [Carried](scale.md#the-two-peak-days), but the p99 is **missed** |
@@ -102,7 +102,7 @@ The spread is wide because the p99 is mostly between 85 and 115 ms all the way f
 
 ## Targets for copying
 
-The figures are in [copying](../docs/copying.md#speed). Native is binary logical replication.
+The figures are [below](#copying). Native is binary logical replication.
 
 | What | Target | Verdict |
 | --- | --- | --- |
@@ -115,3 +115,48 @@ The figures are in [copying](../docs/copying.md#speed). Native is binary logical
 | A load's p99 beside a copy | 1.5 times its quiet value | Met in one run of two |
 | Capture's cost in peak writes | 15% | **Missed** |
 | A flip's slowest client | 100 ms on one machine, 250 ms on separate ones | **Missed** on one; met on separate ones, at 39,600 of the 55,000 rows/s offered |
+
+## Copying
+
+These are single runs, on PostgreSQL 15 with fsync and no standbys, and a table with three indexes. Each compared the two
+copies at its end. *One machine* is a quiet 32-core virtual machine that held the stores, the mover and the load. *Separate* is an 8-core
+virtual machine for each store and a 4-core one for the mover and the load, about 2 ms apart. *Native* is binary logical replication.
+The journal has the other runs: [outbox](outbox.md), [backfill](backfill.md), [verify](verify.md).
+
+| Benchmark | Setting | cleave | Native |
+| --- | --- | --- | --- |
+| `Lag`, p99 at 55,000 skewed writes/s | One machine | 92 ms over two minutes; outbox under 10 MB | |
+| The same with a long transaction open | One machine | 1,335 ms over ten minutes, and the load fell to 18,700/s; outbox under 13 MB | 4,030 ms over 30 s |
+| `Lag`, p99 at 15,000 skewed writes/s | Separate | 285 ms over a minute | 8 ms |
+| `CatchUp`, inserts/s | One machine | 447,000 | 103,000 |
+| | Separate | 433,000 | 126,000 |
+| `CatchUp`, skewed updates/s | One machine | 1,010,000 | Cut off |
+| | Separate | 747,000 | 91,000 |
+| `Backlog` of three minutes at 15,000/s | Separate | Gone in 4 s | 59 s |
+| `Backfill`, rows/s with indexes | One machine, 4 million | 866,000 | 365,000 |
+| | Separate, 10 million | 738,000 | 487,000 |
+| `BackfillUnderWrites`, 10 million rows | Separate | 15 s, verified in 9 s | 29 s |
+| The same, 100 million rows | Separate | 198 s, verified in 95 s | Its slot filled the log's 8 GB disk |
+| `BesideACopy`, a load's p99 | Separate, two runs | 1.5 and 1.8 times its quiet value | |
+| `Capture`, loss of peak writes | One machine | 24%, of which the fence is 6 | 2% |
+
+- **Size.** The 100 million rows were of 92 bytes, under 10,000 hot updates, deletes and re-inserts a second. The process
+  with the mover took 26 MB, and no snapshot lasted over 1.3 s. No run took over 67 MB. At that rate 900 million rows take
+  30 minutes and 3 TB take 18 hours, and verifying takes half as long again. Expect more: this table fitted in memory.
+- **A long transaction** keeps every version of a hot row, which each writer and each batch must then walk. That is the likely
+  bottleneck, and the outbox is not. Keep long transactions off the owner of hot rows.
+- **Capture** is a trigger and an insert for each changed row, or for each `INSERT` or `COPY`. Groups that are not moving or reversible pay nothing. An 8-core owner
+  with capture on peaked at 25,000-38,000 writes/s, which is why the separate runs are at lower rates.
+- **A table with code of its own** is copied at about half the rate.
+
+## Point reads: CPU
+
+The method is in [the benchmarks](../docs/benchmarks.md#point-reads).
+
+| µs of CPU for each | In the router | In PgBouncer | Whole machine: direct, router, PgBouncer |
+| --- | --- | --- | --- |
+| Prepared read | **117** (110-121) | 36 (35-39) | 97, 247, 219 |
+| Read with literals | **118** (118-127) | 34 (32-38) | 147, 302, 229 |
+| Pipeline of ten reads | 165 (156-166) | 146 (131-154) | 242, 462, 757 |
+| `BEGIN`, read, `COMMIT` | 261 (260-271) | 131 (105-131) | 215, 541, 716 |
+| One-row update | 238 (233-239) | 54 (52-57) | 451, 709, 550 |

@@ -108,4 +108,4 @@ and grew. It now extends the pace of the running batch. With both changes it fir
 
 On four separate machines, with 140 tables at 41,200 rows/s, a flip was asked for after the move had been paused for three minutes. It first estimated
 69 s and went through in 34 s, and stalled nobody meanwhile. Its slowest client took 115 ms, against 88 ms with no flip. In the runs that
-[the docs](../docs/moving.md#how-long-a-flip-stalls) give, the bottleneck was the last drain.
+[the docs](../docs/benchmarks.md#flips) give, the bottleneck was the last drain.

@@ -147,3 +147,72 @@ pools, and orders up to 3.5 s while the moves were set up.
 
 With the first design for hot rows, one coordinator and one connection decided a sale, and they drained a backlog at about 5,500 orders/s in run 1.
 A sale of 2,000 orders/s collapsed when a move began for a group that shared a store with the hot table.
+
+## Throughput, flips and hundreds of routers, with 0.1.0
+
+Stores were three nodes of PostgreSQL 15 with quorum commit and fsync, and `shop run` made the load. A point read through a router took 3 ms at
+light load, and one-core machines differed in speed by up to 3.5 times.
+
+### The set-up of the peak day
+
+The shop has 420 tables in nine groups on ten stores, five routers and 12,000 connections. Each second brings 42,000 point
+reads, 8,000 single-row updates, 5,000 flash-sale orders sent a statement at a time, and 64 probes of the promises, five of
+them joins. The machines have 159 cores, of which 24 make the load:
+
+| Machines | Run | Cores busy at the peak |
+| --- | --- | --- |
+| 4 of 8 cores | The primaries of the first store, orders, inventory and billing | 18 |
+| 3 of 8 cores | Six other primaries | 14 |
+| 2 of 8 cores, 12 of 1 | Standbys | about 9 |
+| 5 of 8 cores | Routers | 16 |
+| 1 of 8 cores | A coordinator and a mover | 2.1; the coordinator 1.2 |
+| 3 of 1 core | Control | 0.2 |
+
+Six groups have left when the run begins. Orders, inventory and billing then move together at 37,600 transactions/s with 100
+orders/s, and the load rises once they have flipped. Billing is reversed and flipped again at the peak, and six faults of 8 s follow.
+
+### Throughput
+
+Each of 16 one-core machines ran a router and a store's primary, and only one of the two was loaded at a time. Standbys
+shared four eight-core machines. Figures are operations done a second under more load than fits: the median of three 3 s
+trials on different machines, with the range.
+
+| Machines | Point reads, by routers | Of linear | Updates, by stores | Of linear |
+| --- | --- | --- | --- | --- |
+| 1 | 2,408 (2,052-7,302) | | 2,462 (1,508-2,493) | |
+| 2 | 6,991 (5,670-9,841) | 89% | 5,001 (3,340-5,022) | 116% |
+| 4 | 14,500 (10,977-14,788) | 92% | 8,160 (6,125-10,057) | 95% |
+| 8 | 27,095 (22,440-31,705) | 86% | 17,588 (15,112-19,670) | 102% |
+| 16 | 52,421 (46,545-57,657) | 84% | 29,304 (27,449-32,191) | 85% |
+
+Linear is counted from the mean of the three single machines, which is a rough base. From their median, 16 stores reach 74%.
+The faster stores came close to the 2,500 updates/s that each was offered, so those figures may be a little low.
+
+### Flips
+
+A group under 600 transactions/s was flipped back and forth. These are the stalls that the mover saw.
+
+| Routers using the group | Clients | Flips | Median | Longest |
+| --- | --- | --- | --- | --- |
+| 1, 4 and 8 of 11 | 96 | 10 each | 57, 62, 57 ms | 68 ms |
+| 3 of 11 | 96, 1,200 and 12,000 | 10, 10, 6 | 54, 50, 59 ms | 76 ms |
+| 4, 16 and 64 of 300 | 96-256 | 6 each | 83, 91, 80 ms | 114 ms |
+| 150 of 300 | 600 | 6 | 129 ms | 152 ms |
+| 300 of 300 | 1,200 | 2 | 222 ms | 257 ms; 17 writes timed out after 5 s |
+
+### Hundreds of routers
+
+300 routers shared five machines, and the 120 nodes of 40 stores shared six. A router holds a
+[lease](../docs/architecture.md#leases) only on the first store and on those that it uses.
+
+| What | Figure |
+| --- | --- |
+| All routers start at once | About 85 s until the cluster answers |
+| `cleave status` | 0.4 s |
+| `CREATE TABLE` | 10 s |
+| The first store's machine, with 300 leases and no traffic | 3 cores, 1,200 sockets |
+| A coordinator; a control member | 0.6-0.7 cores; 0.1-0.6 cores |
+| 30,000 transactions/s | Did not fit: the stores' machines were half busy with no traffic |
+| A sale of 1,000 orders/s through 30 or 300 routers | **Failed**, at 50 orders/s or fewer |
+
+P5 broke at this size, and no other promise.
