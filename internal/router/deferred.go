@@ -13,37 +13,40 @@ import (
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/store"
 )
 
 // This file commits a transaction that has deferred statements. They go in a batch, which carries its decision, once its
-// other writes are prepared. No store may have both: one statement there could see the one part without the other.
-
-const errSharedStore shape.Obstacle = "its transaction has other writes in the same store"
+// other writes are prepared.
 
 // readyDeferred runs, ahead of a commit, whatever cannot go in a batch.
 func (d *deferral) readyDeferred() error {
-	tx := &d.tx
+	shared := func(item *deferred) bool { return d.tx.HasWritten(item.at) }
 	for d.committing = true; d.broken == nil && d.any(); {
-		decider := d.deciderOfDeferred()
-		switch {
-		case d.isRiding() || d.keys.late || d.keys.active != nil && d.keys.active.Deferred() || len(d.pinned) > 0 || !d.hasPlainSettings() ||
-			slices.ContainsFunc(tx.Participants(), (*txn.Participant).CannotPrepare) ||
-			d.has(func(item *deferred) bool { return item.at != decider && !item.at.Last().State.CanPrepare }):
-			return d.turnHolder("its transaction has work that cannot be prepared")
-		case d.has(func(item *deferred) bool { return tx.HasWritten(item.at) && (item.isUpdate() || d.hasHoles()) }):
-			return d.turnHolder(errSharedStore)
-		case d.ticket.stored && d.ordered():
-			return d.turnHolder("its transaction has itself stored ids that follow the update")
-		case !d.has(func(item *deferred) bool { return tx.HasWritten(item.at) }):
+		path, why := strategy.ChooseCommit(strategy.Commit{
+			Deferred: true, Unpreparable: d.unpreparable(), StoredIDs: d.ticket.stored && d.ordered(), SharesStore: d.has(shared),
+			NeedsRows: d.has(func(item *deferred) bool { return shared(item) && (item.isUpdate() || d.hasHoles()) }),
+		})
+		switch path { //nolint:exhaustive // the others are for a transaction that has deferred nothing
+		case strategy.Batch:
 			return nil
+		case strategy.RunDeferred:
+			return d.turnHolder(shape.Obstacle(why))
 		}
-		if err := d.runDeferredInserts(func(item *deferred) bool { return tx.HasWritten(item.at) }); err != nil {
+		if err := d.runDeferredInserts(shared); err != nil {
 			return err
 		}
 	}
 	return d.broken
+}
+
+func (d *deferral) unpreparable() bool {
+	decider := d.deciderOfDeferred()
+	return d.isRiding() || d.keys.late || d.keys.active != nil && d.keys.active.Deferred() || len(d.pinned) > 0 || !d.hasPlainSettings() ||
+		slices.ContainsFunc(d.tx.Participants(), (*txn.Participant).CannotPrepare) ||
+		d.has(func(item *deferred) bool { return item.at != decider && !item.at.Last().State.CanPrepare })
 }
 
 // deciderOfDeferred is the store of the first update of a hot table, since the decider's rows are locked for the least time.
