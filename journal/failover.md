@@ -143,3 +143,16 @@ Overload causes no failover. On the same kind of machine, 400 busy queries on th
 for twelve minutes, with no election. The clients, which shared those cores, got 17 writes/s, with one gap of 8.7 s.
 
     go test ./internal/node -run '^$' -bench Overload -benchtime 600x -timeout 30m
+
+## What starts a failover
+
+| Fault | What happens |
+| --- | --- |
+| The primary, its supervisor or its PostgreSQL is killed | Failover, once the leases have run out (0.66 s). |
+| The primary is paused or cut off, either way | Failover after 0.6 s without a sign of life. |
+| Its PostgreSQL hangs, and its supervisor still answers | Failover after 1 s. If the kernel shows it as stopped, it is killed after 0.4 s. |
+| Only its supervisor is paused | Writes go on. Failover after 10 s. |
+| Only its postmaster is paused | Open connections go on. Failover after 5 s. |
+| It is alive, but has committed nothing for 5 s | Failover 1 s later. |
+| Its disk has under 32 MB free | Failover, if the standbys have room. Until then a statement that needs space fails with `53100`. |
+| A standby fails or returns | Nothing, while a majority works. |
