@@ -8,7 +8,8 @@ import (
 )
 
 // A batch prepares beside earlier ones, and then waits for its turn: the one serial step, in which it locks and updates
-// its rows and commits the decision. A lane starts batches at the pace of that step, so that they seldom wait for it.
+// its rows and commits the decision. A lane starts each batch so that it is ready just as that step falls free. Any
+// sooner, and it would wait there, closed to the members that come meanwhile.
 
 // Batch is members that commit together.
 type Batch struct {
@@ -26,6 +27,7 @@ type Batch struct {
 	stale   bool // a foreigner has had one of its rows since it drew
 	vouches bool // it has its turn, and relies on the versions of rows
 	ready   bool
+	started time.Time
 	turned  time.Time
 }
 
@@ -63,8 +65,23 @@ type lane struct {
 	undecided int
 	// A batch with tickets has failed. Those behind it may fail for that, and so would any that began before they have ended.
 	draining bool
-	next     time.Time
-	pace     time.Duration
+	pace     time.Duration // how long the serial step takes
+	lead     time.Duration // how long a batch takes to get ready for it
+	free     time.Time     // when all the batches under way should be through it
+}
+
+// reckon notes that a batch has just been given its turn. The others cannot be through sooner than they were expected to.
+func (l *lane) reckon(now time.Time) {
+	if through := now.Add(time.Duration(l.undecided) * l.pace); through.After(l.free) {
+		l.free = through
+	}
+}
+
+// isDue says whether a batch that starts now would not have to wait for its turn.
+func (l *lane) isDue(now time.Time) bool { return !now.Add(l.lead).Before(l.free) }
+
+func smooth(mean, sample time.Duration) time.Duration {
+	return min(max(mean+(sample-mean)/8, minPace), maxPace)
 }
 
 func (a *advance) admit(t *txn) {
@@ -114,7 +131,7 @@ func (a *advance) batchFor(t *txn) *Batch {
 		l = &lane{pace: minPace}
 		a.lanes[t.Lane] = l
 	}
-	if l.undecided >= maxDepth || l.undecided > 0 && (l.draining || a.now.Before(l.next)) {
+	if l.undecided >= maxDepth || l.undecided > 0 && (l.draining || !l.isDue(a.now)) {
 		return nil
 	}
 	if a.forming == nil {
@@ -131,7 +148,8 @@ func (a *advance) startBatches() {
 	slices.SortFunc(formed, func(x, y *Batch) int { return cmp.Compare(x.members[0].id, y.members[0].id) })
 	for _, b := range formed {
 		a.stamp++
-		b.stamp, b.lane.next = a.stamp, a.now.Add(b.lane.pace*9/8)
+		b.stamp, b.started = a.stamp, a.now
+		b.lane.free = a.now.Add(b.lane.lead + b.lane.pace)
 		b.lane.undecided++
 		b.lane.draining = false
 		b.Leader = b.members[0].id
@@ -170,7 +188,9 @@ func (b *Batch) writes(r *row) (tables []string) {
 
 // Ready says that a batch waits for its Turn.
 func (q *Queue) Ready(now time.Time, b *Batch) {
-	b.ready = true
+	if b.ready = true; !b.Careful {
+		b.lane.lead = smooth(b.lane.lead, now.Sub(b.started))
+	}
 	q.offerTurn(now, b)
 }
 
@@ -184,6 +204,7 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 		turn.Go = b.members[i].turn()
 	}
 	if turn.Go {
+		b.lane.reckon(now)
 		b.turned, turn.Versions = now, map[string]uint32{}
 		for _, t := range b.members {
 			for _, r := range t.rows {
@@ -200,7 +221,7 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 	b.lane.undecided--
 	if o.Decided && !b.turned.IsZero() {
-		b.lane.pace = min(max(b.lane.pace+(now.Sub(b.turned)-b.lane.pace)/8, minPace), maxPace)
+		b.lane.pace = smooth(b.lane.pace, now.Sub(b.turned))
 	}
 	for _, t := range b.members {
 		if k := t.ticket; k != nil && !o.commits(t) {

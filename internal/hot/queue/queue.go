@@ -55,7 +55,7 @@ const (
 	maxBatch = 512
 	maxDepth = 4 // undecided batches of one lane
 	minPace  = time.Millisecond
-	maxPace  = 40 * time.Millisecond
+	maxPace  = 80 * time.Millisecond
 )
 
 // ID names a transaction.
