@@ -21,13 +21,14 @@ type Door struct {
 	limit        float64 // 0 for none
 	backlogSince time.Time
 	refusedAt    time.Time
+	notedAt      time.Time
 }
 
 // Enter counts a transaction in until Leave, or returns false.
 func (d *Door) Enter() bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	if d.limit > 0 && float64(d.inside) >= d.limit {
+	if d.limit > 0 && float64(d.inside) >= d.limit && time.Since(d.notedAt) <= calmFor {
 		d.refusedAt = time.Now()
 		return false
 	}
@@ -54,7 +55,10 @@ func (d *Door) Note(backlog bool) {
 	now := time.Now()
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	switch {
+	if now.Sub(d.notedAt) > calmFor { // the backlog of an earlier rush, or a wait for something else
+		d.limit, d.backlogSince = 0, time.Time{}
+	}
+	switch d.notedAt = now; {
 	case !backlog && d.limit > 0 && now.Sub(d.refusedAt) < calmFor:
 		d.limit += limitStep
 	case !backlog:

@@ -38,3 +38,17 @@ func TestDoorClosesOnlyOnAStandingBacklog(t *testing.T) {
 		}
 	})
 }
+
+func TestDoorForgetsTheBacklogOfAnEarlierRush(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d Door
+		for range 2 {
+			d.Note(true)
+			time.Sleep(2 * standingFor)
+		}
+		d.Note(true)
+		for range 1000 {
+			require.True(t, d.Enter())
+		}
+	})
+}
