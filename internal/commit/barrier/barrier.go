@@ -10,6 +10,7 @@ package barrier
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -20,9 +21,15 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/base/combine"
 	"cleave/internal/commit/xact"
 	"cleave/internal/store"
 )
+
+// roundsAtOnce lets a round begin while earlier ones are still on the network.
+const roundsAtOnce = 5
+
+var errDown = errors.New("a store has no primary")
 
 const (
 	// helpAfter is how long a committed participant is left to its own router.
@@ -46,8 +53,8 @@ type Barrier struct {
 	stores   *store.Set
 	leased   bool
 	ignores  func(xact.ID) bool
-	listings []*lane[listing]                 // by store
-	drains   []map[string]*lane[participants] // by store and decider
+	listings []*combine.Lane[listing]                 // by store
+	drains   []map[string]*combine.Lane[participants] // by store and decider
 }
 
 // A listing finds the participants that wrote the wanted tables, and hands them to their deciders' lanes.
@@ -57,7 +64,7 @@ type listing struct {
 }
 
 type drain struct {
-	*round[participants]
+	round   *combine.Round[participants]
 	decider *store.Store
 	wrote   xact.Mask
 }
@@ -71,11 +78,13 @@ func New(stores *store.Set) *Barrier { return Ignoring(stores, func(xact.ID) boo
 func Ignoring(stores *store.Set, ignores func(xact.ID) bool) *Barrier {
 	b := &Barrier{stores: stores, leased: stores.RouterID() != "", ignores: ignores}
 	for _, s := range stores.All() {
-		b.listings = append(b.listings, &lane[listing]{run: func(l *listing) (pace, error) { return b.list(s, l) }})
-		drains := map[string]*lane[participants]{}
+		b.listings = append(b.listings, &combine.Lane[listing]{Width: roundsAtOnce, Run: func(l *listing) (combine.Pace, error) {
+			return b.list(s, l)
+		}})
+		drains := map[string]*combine.Lane[participants]{}
 		for _, decider := range stores.All() {
-			drains[decider.Name] = &lane[participants]{run: func(p *participants) (pace, error) {
-				return pace{}, b.drain(s, decider, slices.Collect(maps.Keys(*p)))
+			drains[decider.Name] = &combine.Lane[participants]{Width: roundsAtOnce, Run: func(p *participants) (combine.Pace, error) {
+				return combine.Pace{}, b.drain(s, decider, slices.Collect(maps.Keys(*p)))
 			}}
 		}
 		b.drains = append(b.drains, drains)
@@ -87,8 +96,8 @@ func Ignoring(stores *store.Set, ignores func(xact.ID) bool) *Barrier {
 type Ticket struct {
 	store  *store.Store
 	grant  *store.Grant // the latest when it started, if any
-	lane   *lane[listing]
-	round  *round[listing]
+	lane   *combine.Lane[listing]
+	round  *combine.Round[listing]
 	wanted xact.Mask
 }
 
@@ -111,7 +120,7 @@ func (b *Barrier) Start(s *store.Store, tables []string) Ticket {
 		return Ticket{}
 	}
 	t := Ticket{store: s, grant: s.Last(), lane: b.listings[s.Index], wanted: xact.MaskOf(tables)}
-	t.round = t.lane.join(func(l *listing) { l.wanted |= t.wanted })
+	t.round = t.lane.Join(func(l *listing) { l.wanted |= t.wanted })
 	return t
 }
 
@@ -129,28 +138,46 @@ func (t Ticket) wait(ctx context.Context, wanted xact.Mask) error {
 	}
 	start := time.Now()
 	defer func() { waitSeconds.Observe(time.Since(start).Seconds()) }()
-	t.lane.hurry(t.round)
-	if err := t.round.wait(ctx, t.store.Down(), nil); err != nil {
+	t.lane.Hurry(t.round)
+	if err := await(ctx, t.round, t.store.Down(), nil); err != nil {
 		return fmt.Errorf("list the commits under way on store %s: %w", t.store.Name, err)
 	}
-	for _, d := range t.round.job.drains {
+	for _, d := range t.round.Job.drains {
 		if d.wrote&wanted == 0 {
 			continue
 		}
-		if err := d.wait(ctx, t.store.Down(), d.decider.Down()); err != nil {
+		if err := await(ctx, d.round, t.store.Down(), d.decider.Down()); err != nil {
 			return fmt.Errorf("wait on store %s for commits that store %s decides: %w", t.store.Name, d.decider.Name, err)
 		}
 	}
 	return nil
 }
 
-// paceFor spaces listings by their cost, which grows with the number of prepared participants.
-func paceFor(prepared int) pace {
-	gap := time.Duration(min(prepared, 250)) * 40 * time.Microsecond
-	return pace{unhurried: gap, hurried: gap / 4}
+// await gives up with errDown once either channel is closed.
+func await[Job any](ctx context.Context, r *combine.Round[Job], down, alsoDown <-chan struct{}) error {
+	select {
+	case <-r.Done:
+		return r.Err
+	case <-down:
+	case <-alsoDown:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	select {
+	case <-r.Done:
+		return r.Err
+	default:
+		return errDown
+	}
 }
 
-func (b *Barrier) list(s *store.Store, l *listing) (pace, error) {
+// paceFor spaces listings by their cost, which grows with the number of prepared participants.
+func paceFor(prepared int) combine.Pace {
+	gap := time.Duration(min(prepared, 250)) * 40 * time.Microsecond
+	return combine.Pace{Unhurried: gap, Hurried: gap / 4}
+}
+
+func (b *Barrier) list(s *store.Store, l *listing) (combine.Pace, error) {
 	roundsTotal.WithLabelValues(s.Name).Inc()
 	var prepared []xact.GID
 	err := b.ask(s, func(ctx context.Context, p *store.Primary) (err error) {
@@ -158,7 +185,7 @@ func (b *Barrier) list(s *store.Store, l *listing) (pace, error) {
 		return err
 	})
 	if err != nil {
-		return pace{}, err
+		return combine.Pace{}, err
 	}
 	byDecider := map[string][]xact.GID{}
 	for _, participant := range prepared {
@@ -169,10 +196,10 @@ func (b *Barrier) list(s *store.Store, l *listing) (pace, error) {
 	for name, found := range byDecider {
 		decider, err := b.stores.Get(name)
 		if err != nil {
-			return pace{}, fmt.Errorf("transaction %s is decided by a store that is not in the cluster file", found[0].ID)
+			return combine.Pace{}, fmt.Errorf("transaction %s is decided by a store that is not in the cluster file", found[0].ID)
 		}
 		d := drain{decider: decider}
-		d.round = b.drains[s.Index][name].join(func(all *participants) {
+		d.round = b.drains[s.Index][name].Join(func(all *participants) {
 			if *all == nil {
 				*all = make(participants, len(found))
 			}

@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"cleave/internal/base/combine"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -60,7 +61,7 @@ type Prober struct {
 	pools *pool.Pools
 
 	mu    sync.Mutex
-	lanes map[route]*lane
+	lanes map[route]*combine.Lane[sharedProbe]
 }
 
 type route struct {
@@ -69,24 +70,19 @@ type route struct {
 	user  string
 }
 
-// A lane gathers keys while earlier probes run. Whoever joins gets a probe that has not begun.
-type lane struct {
-	next    *round
-	running int
-}
-
-type round struct {
+// sharedProbe is the job of one round: the keys of all who joined it, and what the store said of them.
+type sharedProbe struct {
 	client   Client // the first to join
 	tokens   []string
-	done     chan struct{}
 	doubtful map[string]bool // whether the parent is present
 	settled  bool
-	err      error
 }
+
+type round struct{ *combine.Round[sharedProbe] }
 
 // NewProber returns a Prober that calls the stand-ins' functions with the cluster's token.
 func NewProber(token string, pools *pool.Pools) *Prober {
-	return &Prober{token: token, pools: pools, lanes: map[route]*lane{}}
+	return &Prober{token: token, pools: pools, lanes: map[route]*combine.Lane[sharedProbe]{}}
 }
 
 func (p *Prober) probe(ctx context.Context, c Client, s *store.Store, key *catalog.ForeignKey, tokens []string) (doubts, error) {
@@ -95,56 +91,42 @@ func (p *Prober) probe(ctx context.Context, c Client, s *store.Store, key *catal
 
 func (r *round) await(ctx context.Context, tokens []string) (doubts, error) {
 	select {
-	case <-r.done:
+	case <-r.Done:
 	case <-ctx.Done():
 		return doubts{}, context.Cause(ctx)
 	}
-	mine := doubts{settled: r.settled}
+	mine := doubts{settled: r.Job.settled}
 	for _, token := range tokens {
-		if present, doubtful := r.doubtful[token]; doubtful {
+		if present, doubtful := r.Job.doubtful[token]; doubtful {
 			mine.keys = append(mine.keys, doubt{token, present})
 		}
 	}
-	return mine, r.err
+	return mine, r.Err
 }
 
 func (p *Prober) join(c Client, s *store.Store, key *catalog.ForeignKey, tokens []string) *round {
+	return &round{p.lane(s, key, c.Login.User).Join(func(shared *sharedProbe) {
+		if shared.doubtful == nil {
+			shared.client, shared.doubtful = c, map[string]bool{}
+		}
+		shared.tokens = append(shared.tokens, tokens...)
+	})}
+}
+
+func (p *Prober) lane(s *store.Store, key *catalog.ForeignKey, user string) *combine.Lane[sharedProbe] {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	way := route{s, key.StandInID, c.Login.User}
-	l := p.lanes[way]
-	if l == nil {
-		l = &lane{}
-		p.lanes[way] = l
+	way := route{s, key.StandInID, user}
+	if p.lanes[way] == nil {
+		sql := callSQL(key, "probe", 3)
+		p.lanes[way] = &combine.Lane[sharedProbe]{Width: probesAtOnce, Run: func(shared *sharedProbe) (combine.Pace, error) {
+			return combine.Pace{}, p.run(shared, s, sql)
+		}}
 	}
-	if l.next == nil {
-		l.next = &round{client: c, done: make(chan struct{}), doubtful: map[string]bool{}}
-		if l.running < probesAtOnce {
-			l.running++
-			go p.serve(l, s, callSQL(key, "probe", 3))
-		}
-	}
-	l.next.tokens = append(l.next.tokens, tokens...)
-	return l.next
+	return p.lanes[way]
 }
 
-func (p *Prober) serve(l *lane, s *store.Store, sql string) {
-	for {
-		p.mu.Lock()
-		shared := l.next
-		l.next = nil
-		if shared == nil {
-			l.running--
-			p.mu.Unlock()
-			return
-		}
-		p.mu.Unlock()
-		shared.err = p.run(shared, s, sql)
-		close(shared.done)
-	}
-}
-
-func (p *Prober) run(shared *round, s *store.Store, sql string) error {
+func (p *Prober) run(shared *sharedProbe, s *store.Store, sql string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	probes.WithLabelValues("shared").Inc()
