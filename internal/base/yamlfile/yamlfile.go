@@ -3,6 +3,7 @@ package yamlfile
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -71,6 +72,18 @@ var (
 	wrongShape = regexp.MustCompile(`^cannot construct !!\w+ (?s:.*)into (\S+)$`)
 )
 
+const misindented = "this line is not indented like the others of its list or its keys"
+
+// syntaxMistakes says what the library's commonest complaints mean.
+var syntaxMistakes = map[string]string{
+	"did not find expected '-' indicator":            misindented,
+	"did not find expected key":                      misindented,
+	"could not find expected ':'":                    "a key here or on the line before lacks its colon, or the space after that",
+	"did not find expected ',' or ']'":               "a list in brackets lacks a comma or its closing bracket",
+	"found unexpected end of stream":                 "a quote is not closed",
+	"mapping values are not allowed in this context": "a colon is out of place; check this line's indentation, or put its value in quotes",
+}
+
 // explain turns the YAML library's errors into the file's own terms. It leaves values out, since one may be a secret.
 func (f *file) explain(err error) error {
 	var many *yaml.LoadErrors
@@ -88,8 +101,10 @@ func (f *file) explain(err error) error {
 			message = fmt.Sprintf("unknown key %q; here the keys are %s", m[1], f.keysOf(m[2]))
 		} else if m := wrongShape.FindStringSubmatch(message); m != nil {
 			message = "expected " + f.shapeOf(m[1])
+		} else if stray := f.strayCharacter(e.Mark.Line); stray != "" {
+			message += stray
 		} else {
-			message += f.strayCharacter(e.Mark.Line)
+			message = cmp.Or(syntaxMistakes[message], message)
 		}
 		f.report(e.Mark.Line, message)
 	}

@@ -41,7 +41,7 @@ func Declare(ctx context.Context, stores *store.Set, declarations []Declaration,
 }
 
 func (r *regrouping) declare(ctx context.Context, declarations []Declaration, redefine bool) (err error) {
-	if r.wanted, err = resolveAll(ctx, r.tx, declarations); err != nil {
+	if r.wanted, err = r.resolveAll(ctx, declarations); err != nil {
 		return err
 	}
 	listed := slices.Collect(maps.Keys(groupsOf(r.wanted)))
@@ -53,7 +53,10 @@ func (r *regrouping) declare(ctx context.Context, declarations []Declaration, re
 		return err
 	}
 	for i := range r.wanted {
-		if err := r.succeed(ctx, &r.wanted[i], unlisted, redefine); err != nil {
+		if err := requireRole(ctx, r.tx, r.wanted[i].Role); err != nil {
+			return declarations[i].at.Key("role").Blame(fmt.Errorf("group %s: %w", r.wanted[i].Name, err))
+		}
+		if err := r.succeed(&r.wanted[i], unlisted, redefine); err != nil {
 			return declarations[i].at.Blame(fmt.Errorf("group %s: %w", r.wanted[i].Name, err))
 		}
 	}
@@ -78,14 +81,17 @@ func (r *regrouping) declare(ctx context.Context, declarations []Declaration, re
 	return nil
 }
 
-// succeed makes a wanted group take the place of the one with its name, if there is one.
-func (r *regrouping) succeed(ctx context.Context, g *Group, unlisted []string, redefine bool) error {
-	var roleExists bool
-	if err := r.tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_roles WHERE rolname = $1)`, g.Role).Scan(&roleExists); err != nil {
-		return err
-	} else if g.Role != "" && !roleExists {
-		return fmt.Errorf("there is no role %q; create it first", g.Role)
+func requireRole(ctx context.Context, tx pgx.Tx, role string) error {
+	var exists bool
+	err := tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_roles WHERE rolname = $1)`, role).Scan(&exists)
+	if err == nil && role != "" && !exists {
+		return fmt.Errorf("there is no role %q; create it first", role)
 	}
+	return err
+}
+
+// succeed makes a wanted group take the place of the one with its name, if there is one.
+func (r *regrouping) succeed(g *Group, unlisted []string, redefine bool) error {
 	i := slices.IndexFunc(r.existing, g.sameName)
 	if i < 0 {
 		return nil

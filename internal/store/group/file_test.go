@@ -32,13 +32,16 @@ groups:
 		{`["*_log"]`, "order_log", ":5: expected a list"},
 		{`["*_log"]`, "[*_log]", "on line 5, put the value that starts with * in quotes"},
 		{"    owner: checkout", "\towner: checkout", "line 7 is indented with a tab"},
+		{"    owner: checkout", "   owner: checkout", ":7: this line is not indented like the others"},
+		{"    owner: checkout", "     owner: checkout", ":7: a colon is out of place"},
+		{`["*_log"]`, `["*_log"`, "a list in brackets lacks a comma or its closing bracket"},
 		{"name: orders", "name: logs", ":6: group logs is declared twice"},
 		{"name: orders", "name: my orders", `:6: "my orders" cannot name a group`},
 		{"- members", "- membres", ":10: group orders: membres matches no table"},
 		{"- members", "- members, orders", `:10: group orders: "members, orders" is neither`},
 		{"- members", "-", ":10: this list item is empty"},
 		{"- members", "- order_log", ":8: public.order_log cannot be in both"},
-		{"owner: checkout", "owner: checkout\n    role: nobody", `:6: group orders: there is no role "nobody"`},
+		{"owner: checkout", "owner: checkout\n    role: nobody", `:8: group orders: there is no role "nobody"`},
 	} {
 		require.NoError(t, os.WriteFile(file, []byte(strings.Replace(right, c[0], c[1], 1)), 0o600))
 		declarations, err := group.ReadFile(file)

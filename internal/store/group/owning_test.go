@@ -135,6 +135,10 @@ func (c *team) tablesComeAndGo() {
 		born    = "copied history "
 	)
 	require.NoError(c.t, c.apply(billing+`invoice_*]}`), "a file need not list the tables that its role has made")
+	c.exec(c.member, `CREATE UNLOGGED TABLE invoice_drafts (n int)`)
+	require.NoError(c.t, c.apply(billing+`invoice_*]}`), "a pattern passes over a table that could not be born in the group")
+	require.ErrorContains(c.t, c.apply(billing+`invoice_*, invoice_drafts]}`), "public.invoice_drafts from store shared to store orders")
+	c.rows("shared", "invoice_drafts", "0")
 	require.ErrorContains(c.t, c.apply(billing+`invoice_*, rates]}`), "public.rates, public.rates_id_seq from store shared to store orders")
 	carried, writer, rates := make(chan error, 1), c.Connect(1), 2
 	go func() { carried <- c.apply(billing+`invoice_*, rates]}`, "--move") }()

@@ -16,8 +16,8 @@ import (
 
 var validName = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_-]{0,62}$`)
 
-func resolveAll(ctx context.Context, tx pgx.Tx, declarations []Declaration) ([]Group, error) {
-	rows, _ := tx.Query(ctx, `
+func (r *regrouping) resolveAll(ctx context.Context, declarations []Declaration) ([]Group, error) {
+	rows, _ := r.tx.Query(ctx, `
 		SELECT c.oid, n.nspname || '.' || c.relname, format('%I.%I', n.nspname, c.relname), c.relispartition, p.kind = 'S',
 			coalesce((SELECT array_agg(inhparent) FROM pg_inherits WHERE inhrelid = c.oid), '{}')
 		FROM cleave.placements p JOIN pg_class c ON c.oid = p.relation JOIN pg_namespace n ON n.oid = c.relnamespace`)
@@ -36,12 +36,35 @@ func resolveAll(ctx context.Context, tx pgx.Tx, declarations []Declaration) ([]G
 		case d.Owner == "" || len(d.Tables) == 0:
 			return nil, fmt.Errorf("group %s needs an owner and at least one table", d.Name)
 		}
-		if entry, err := g.resolve(ctx, tx, tables, d.Tables); err != nil {
+		leftOut, err := r.leftOut(ctx, g)
+		if err != nil {
+			return nil, err
+		}
+		if entry, err := g.resolve(ctx, r.tx, tables, leftOut, d.Tables); err != nil {
 			return nil, d.at.Key("tables").Item(entry).Blame(fmt.Errorf("group %s: %w", d.Name, err))
 		}
 		groups = append(groups, g)
 	}
 	return groups, nil
+}
+
+// leftOut returns the tables that match the patterns of a group that is moving or has moved, and that were not born in it
+// because they could not follow it. Its patterns go on passing them over, or the same declaration would now fail.
+func (r *regrouping) leftOut(ctx context.Context, g Group) ([]uint32, error) {
+	i := slices.IndexFunc(r.existing, g.sameName)
+	if i < 0 {
+		return nil, nil
+	}
+	id := r.existing[i].ID
+	if place := r.places[id]; place.Store == r.stores.First() && place.Peer == "" {
+		return nil, nil
+	}
+	rows, _ := r.tx.Query(ctx, `
+		WITH matched AS MATERIALIZED (
+			SELECT c.oid FROM cleave.placements p JOIN pg_class c ON c.oid = p.relation JOIN pg_namespace n ON n.oid = c.relnamespace
+			WHERE p.group_id = 0 AND EXISTS (SELECT FROM cleave.patterns WHERE group_id = $1 AND nspname || '.' || relname ~ pattern))
+		SELECT oid FROM matched WHERE cleave.is_tied_here(oid, $1)`, id)
+	return pgx.CollectRows(rows, pgx.RowTo[uint32])
 }
 
 type table struct {
@@ -55,7 +78,7 @@ type table struct {
 
 // resolve gives the group the tables, sorted, and the sequences that the entries stand for.
 // With an error it returns the index of the entry at fault.
-func (g *Group) resolve(ctx context.Context, tx pgx.Tx, tables []table, entries []string) (int, error) {
+func (g *Group) resolve(ctx context.Context, tx pgx.Tx, tables []table, leftOut []uint32, entries []string) (int, error) {
 	chosen, chosenBy := map[uint32]bool{}, map[uint32]int{}
 	for i, entry := range entries {
 		matches, err := matcher(ctx, tx, strings.TrimSpace(entry))
@@ -64,10 +87,14 @@ func (g *Group) resolve(ctx context.Context, tx pgx.Tx, tables []table, entries 
 		} else if err != nil {
 			return i, fmt.Errorf("%q is neither a table's name nor a pattern; give each table an item of its own", entry)
 		}
+		_, isPattern := patternOf(strings.TrimSpace(entry))
 		found := false
 		for _, t := range tables {
-			if matches(t) {
-				chosen[t.OID], chosenBy[t.OID], found = true, i, true
+			if !matches(t) {
+				continue
+			}
+			if found = true; !isPattern || !slices.Contains(leftOut, t.OID) {
+				chosen[t.OID], chosenBy[t.OID] = true, i
 			}
 		}
 		if !found {
