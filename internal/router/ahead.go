@@ -10,8 +10,6 @@ import (
 // is still committing. When its own transaction has written the parents' table, the parent is nearly always its own.
 // So it runs ahead of the barrier, under a savepoint, and runs again after it if a key is refused.
 
-const foreignKeyViolation = "23503"
-
 func (x *executor) runAhead(p *txn.Participant, r *request) (string, error) {
 	release := wire.Query{SQL: "RELEASE cleave_ahead"}
 	x.tx.StartBarrier(p)
@@ -23,7 +21,7 @@ func (x *executor) runAhead(p *txn.Participant, r *request) (string, error) {
 	if err == nil {
 		p.Owe(release)
 	}
-	if sqlstate.Of(err) != foreignKeyViolation {
+	if sqlstate.Of(err) != sqlstate.ForeignKeyViolation {
 		return tag, err
 	}
 	if !x.out.Retract(start) {

@@ -130,7 +130,7 @@ func (s *session) closeCursors(r *request) (string, error) {
 // findCursor returns the participant that has a cursor or portal, or else one that can say that there is none.
 func (s *session) findCursor(name string) (p *txn.Participant, source analyze.Statement, err error) {
 	if name == "" {
-		return nil, source, sqlstate.Errorf("34000", `portal "" does not exist`)
+		return nil, source, sqlstate.Errorf(sqlstate.UndefinedCursor, `portal "" does not exist`)
 	}
 	s.beginImplicit()
 	if bound := s.portals[name]; bound != nil {

@@ -326,7 +326,7 @@ func (d *deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew
 	case p.err == nil:
 		d.noteSeen(p.seen, drew)
 		return p, "", nil
-	case sqlstate.Of(p.err) == "42501":
+	case sqlstate.Of(p.err) == sqlstate.InsufficientPrivilege:
 		sc.denied.Store(d.env.role, true)
 	}
 	logRehearsal(q, p.err)

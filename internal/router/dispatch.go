@@ -166,7 +166,7 @@ func (s *session) deallocate(r *request) (string, error) {
 		return "DEALLOCATE ALL", nil
 	}
 	if s.statements[r.Name] == nil {
-		return "", sqlstate.Errorf("26000", "prepared statement %q does not exist", r.Name)
+		return "", sqlstate.Errorf(sqlstate.UndefinedStatement, "prepared statement %q does not exist", r.Name)
 	}
 	delete(s.statements, r.Name)
 	return "DEALLOCATE", nil
@@ -196,7 +196,7 @@ func (s *session) discard(r *request) (string, error) {
 		return results[0].Tag, nil
 	}
 	if s.tx.state == explicit || len(s.tx.Participants()) > 0 {
-		return "", sqlstate.Errorf("25001", "DISCARD ALL cannot run inside a transaction block")
+		return "", sqlstate.Errorf(sqlstate.ActiveTransaction, "DISCARD ALL cannot run inside a transaction block")
 	}
 	s.rollback()
 	s.unpinAll()

@@ -6,8 +6,8 @@ import (
 )
 
 var (
-	errAborted = sqlstate.Errorf("25P02", "current transaction is aborted, commands ignored until end of transaction block")
-	errPrivate = sqlstate.Errorf("42501", "schema cleave and the cleave.* settings are cleave's own; to dump the database, use cleave backup")
+	errAborted = sqlstate.Errorf(sqlstate.FailedTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+	errPrivate = sqlstate.Errorf(sqlstate.InsufficientPrivilege, "schema cleave and the cleave.* settings are cleave's own; to dump the database, use cleave backup")
 )
 
 func errSessionLost(at *store.Store) error {

@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
@@ -122,7 +123,7 @@ func (f *factSources) ask(answers []string, at *store.Store, sql, param string) 
 func (f *factSources) Value(json string) string {
 	q := &f.r.query
 	if f.r.Kind == analyze.CopyOut || !paramsFit(f.r) || wire.NeedsConverting(json, f.s.env.encoding) {
-		return "'" + strings.ReplaceAll(json, "'", "''") + "'::jsonb"
+		return literal.Text(json) + "::jsonb"
 	}
 	*q = q.Extensible(1)
 	q.Append([]byte(json), pgtype.JSONBOID, pgtype.TextFormatCode)

@@ -10,6 +10,7 @@ import (
 
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
@@ -160,7 +161,7 @@ func (item *deferred) insertQuery() wire.Query {
 			case at >= 0 && c.Identity:
 				values = append(values, "DEFAULT")
 			case at >= 0:
-				values = append(values, "pg_catalog.nextval('"+strings.ReplaceAll(row.hidden[at].Sequence.Qualified, "'", "''")+"')")
+				values = append(values, "pg_catalog.nextval("+literal.Text(row.hidden[at].Sequence.Qualified)+")")
 			default:
 				q.Params = append(q.Params, row.values[column])
 				values = append(values, "$"+strconv.Itoa(len(q.Params)))

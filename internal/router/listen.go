@@ -90,7 +90,7 @@ func (s *session) awaitClient() error {
 			channel, _ := wire.Encode(n.Channel, s.env.encoding) // the client named it
 			payload, ok := wire.Encode(n.Payload, s.env.encoding)
 			if !ok {
-				return sqlstate.Errorf("22P05", "a notification has a character with no equivalent in encoding %q", s.env.encoding)
+				return sqlstate.Errorf(sqlstate.UntranslatableCharacter, "a notification has a character with no equivalent in encoding %q", s.env.encoding)
 			}
 			s.out.Encode(&pgproto3.NotificationResponse{PID: n.PID, Channel: channel, Payload: payload})
 		}

@@ -83,7 +83,7 @@ func (k *settingsKeeper) followRoles() error {
 			return name
 		}
 		if names[id] == "" {
-			k.doomed = sqlstate.Errorf("28000", "terminating connection because role %q has been dropped", name)
+			k.doomed = sqlstate.Errorf(sqlstate.InvalidAuthorization, "terminating connection because role %q has been dropped", name)
 		}
 		return names[id]
 	}

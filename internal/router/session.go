@@ -100,7 +100,7 @@ func (s *session) close() {
 	s.tx.Close()
 }
 
-var errShutdown = sqlstate.Errorf("57P01", "terminating connection because the router is stopping")
+var errShutdown = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connection because the router is stopping")
 
 // serve handles messages until the connection must end.
 func (s *session) serve() error {
@@ -154,7 +154,7 @@ func (s *session) handle(kind byte, body []byte) error {
 	}
 	handler := extendedHandlers[kind]
 	if handler == nil {
-		return sqlstate.Errorf("08P01", "invalid frontend message type %d", kind)
+		return sqlstate.Errorf(sqlstate.ProtocolViolation, "invalid frontend message type %d", kind)
 	}
 	s.attempt, s.tx.Outcome = attempt{}, txn.NotApplied
 	if err := handler(s, &f); err != nil {
@@ -239,7 +239,7 @@ func (s *session) fail(err error) {
 	err = cmp.Or(s.deferral.fillHoles(), err) // a statement that left a hole came earlier
 	e := s.tx.Explain(err)
 	s.countError(err, e)
-	if e.Code == "28P01" && e.Routine == "auth_failed" { // the key from the client's login opens no more connections
+	if e.Code == sqlstate.InvalidPassword && e.Routine == "auth_failed" { // the key from the client's login opens no more connections
 		s.doomed = sqlstate.Errorf(e.Code, "terminating connection because the password of user %q has changed", s.login.User)
 	}
 	s.out.Error(wire.Encoded(e, s.env.encoding))

@@ -145,7 +145,7 @@ var (
 func (s *session) set(r *request) (string, error) {
 	tx := &s.tx
 	if r.Local && r.alone {
-		s.warn("25P01", "SET LOCAL can only be used in transaction blocks")
+		s.warn(sqlstate.NoActiveTransaction, "SET LOCAL can only be used in transaction blocks")
 	}
 	queries := []wire.Query{r.plain()}
 	if resets.MatchString(r.Shape) { // a pooled connection does not know the client's start-up values

@@ -184,7 +184,7 @@ func (d *deferral) writeScript(t *template, at *store.Store, write func(*script)
 		return nil, err
 	}
 	err = write(sc)
-	if code := sqlstate.Of(err); isFaultOfValues(err) && code != "42501" {
+	if code := sqlstate.Of(err); isFaultOfValues(err) && code != sqlstate.InsufficientPrivilege {
 		slog.Debug("a store refuses a rehearsal", "statement", t.SQL, "error", err)
 		err = errUnrehearsed
 	}

@@ -21,7 +21,7 @@ var (
 	errStatementTimeout = sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout")
 	errIdleTransaction  = sqlstate.Errorf(sqlstate.IdleTransactionTimeout, "terminating connection due to idle-in-transaction timeout")
 	errIdleSession      = sqlstate.Errorf(sqlstate.IdleSessionTimeout, "terminating connection due to idle-session timeout")
-	errLongTransaction  = sqlstate.Errorf("25P04", "terminating connection due to transaction timeout")
+	errLongTransaction  = sqlstate.Errorf(sqlstate.TransactionTimeout, "terminating connection due to transaction timeout")
 
 	timeUnits = map[string]time.Duration{"ms": time.Millisecond, "s": time.Second, "min": time.Minute, "h": time.Hour, "d": 24 * time.Hour}
 )

@@ -92,7 +92,7 @@ func (s *session) begin(r *request) (string, error) {
 		tag = "START TRANSACTION"
 	}
 	if tx.state == explicit {
-		s.warn("25001", "there is already a transaction in progress")
+		s.warn(sqlstate.ActiveTransaction, "there is already a transaction in progress")
 	}
 	fresh := tx.state == implicit && len(tx.Participants()) == 0 && len(tx.log) == 0
 	tx.state = explicit
@@ -110,11 +110,11 @@ func (s *session) begin(r *request) (string, error) {
 func (s *session) setTransaction(r *request) (string, error) {
 	tx := &s.tx
 	if r.alone && tx.state == implicit {
-		s.warn("25P01", "SET TRANSACTION can only be used in transaction blocks")
+		s.warn(sqlstate.NoActiveTransaction, "SET TRANSACTION can only be used in transaction blocks")
 	}
 	if r.Isolation != "" && r.Isolation != tx.Isolation {
 		if tx.Queried {
-			return "", sqlstate.Errorf("25001", "SET TRANSACTION ISOLATION LEVEL must be called before any query")
+			return "", sqlstate.Errorf(sqlstate.ActiveTransaction, "SET TRANSACTION ISOLATION LEVEL must be called before any query")
 		}
 		tx.Isolation = r.Isolation
 	}
@@ -126,7 +126,7 @@ func (s *session) setTransaction(r *request) (string, error) {
 
 func (s *session) setConstraints(r *request) (string, error) {
 	if r.alone {
-		s.warn("25P01", "SET CONSTRAINTS can only be used in transaction blocks")
+		s.warn(sqlstate.NoActiveTransaction, "SET CONSTRAINTS can only be used in transaction blocks")
 	}
 	if len(s.tx.Participants()) == 0 { // some store must check the names
 		if _, err := s.tx.Exec(s.tx.Participant(s.tracker.AnyStore())); err != nil {
@@ -155,9 +155,9 @@ func (s *session) end(r *request) (tag string, err error) {
 	tx := &s.tx
 	if tx.state != explicit {
 		if r.Chain {
-			return "", sqlstate.Errorf("25P01", "AND CHAIN can only be used in transaction blocks")
+			return "", sqlstate.Errorf(sqlstate.NoActiveTransaction, "AND CHAIN can only be used in transaction blocks")
 		}
-		s.warn("25P01", "there is no transaction in progress")
+		s.warn(sqlstate.NoActiveTransaction, "there is no transaction in progress")
 	}
 	begin, isolation := tx.Begin, tx.Isolation
 	var modes []logged

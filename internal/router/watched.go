@@ -83,7 +83,7 @@ func (x *executor) watching(p *txn.Participant, r *request, run func() (string, 
 		undone := sqlstate.Of(err) == sqlstate.MarksChanged
 		if !undone {
 			committed := err == nil && r.alone && !p.Begun() && p.Writer // the store has checked
-			if committed || r.Commits || err != nil && sqlstate.Of(err) != foreignKeyViolation || x.stillWatched(p.Store, r) {
+			if committed || r.Commits || err != nil && sqlstate.Of(err) != sqlstate.ForeignKeyViolation || x.stillWatched(p.Store, r) {
 				return tag, err
 			}
 		}

@@ -113,11 +113,11 @@ func listed(op *history.Op, faults []history.Event) bool {
 	switch op.Code {
 	case "":
 		return noAnswer.MatchString(op.Error)
-	case sqlstate.Retry, sqlstate.Deadlock, "57P01": // the last is a router that is stopping
+	case sqlstate.Retry, sqlstate.Deadlock, sqlstate.AdminShutdown: // the last is a router that is stopping
 		return true
 	case sqlstate.OutcomeUnknown:
 		return len(faults) > 0
-	case "53100":
+	case sqlstate.DiskFull:
 		return slices.ContainsFunc(faults, func(e history.Event) bool { return strings.HasPrefix(e.Name, "full-disk") })
 	}
 	return false

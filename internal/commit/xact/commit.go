@@ -39,8 +39,6 @@ const (
 	patience = 10 * time.Second
 	// rollbackPatience is how long a client waits for the locks of an aborted transaction to go.
 	rollbackPatience = time.Second
-
-	outOfMemory = "53200" // also for too many prepared transactions
 )
 
 var commitSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
@@ -161,7 +159,7 @@ func (c *Committer) begin(ctx context.Context, participants []Participant, decid
 }
 
 func notApplied(cause error) error {
-	if pgErr, ok := refusal(cause); ok && pgErr.Routine == "MarkAsPreparing" && pgErr.Code == outOfMemory {
+	if pgErr, ok := refusal(cause); ok && pgErr.Routine == "MarkAsPreparing" && pgErr.Code == sqlstate.OutOfMemory {
 		return sqlstate.Errorf(sqlstate.Retry, "the transaction was rolled back because a store is overloaded: %s", pgErr.Message)
 	} else if ok {
 		return pgErr

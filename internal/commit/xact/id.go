@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/store"
 )
 
@@ -73,7 +74,7 @@ func (g GID) String() string {
 	return string(append(b, g.Decider...))
 }
 
-func (g GID) literal() string { return "'" + strings.ReplaceAll(g.String(), "'", "''") + "'" }
+func (g GID) literal() string { return literal.Text(g.String()) }
 
 // ParseGID reports false for a name that this version of cleave did not make.
 func ParseGID(name string) (GID, bool) {

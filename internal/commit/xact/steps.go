@@ -25,9 +25,6 @@ const (
 	Forgotten Outcome = "forgotten"
 )
 
-// undefinedObject is the SQLSTATE for finishing a transaction that is not prepared.
-const undefinedObject = "42704"
-
 // Querier is a pool or a connection.
 type Querier interface {
 	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
@@ -115,7 +112,7 @@ func finish(ctx context.Context, p *store.Primary, participant GID, outcome Outc
 		}
 		pipeline.SendQueryParams(verb+participant.literal(), nil, nil, nil, nil)
 		err := cmp.Or(pipeline.Sync(), pipeline.Close())
-		if gone = sqlstate.Of(err) == undefinedObject; gone {
+		if gone = sqlstate.Of(err) == sqlstate.UndefinedObject; gone { // it is no longer prepared
 			return store.Sync(ctx, conn)
 		}
 		return err

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -161,7 +162,7 @@ func (e *Enforcer) checkUndone(ctx context.Context) error {
 // explain replaces a violation that PostgreSQL might have given to a function's handler.
 func (f *functions) explain(err error) error {
 	v, _ := errors.AsType[*pgconn.PgError](err)
-	if v == nil || !f.catches || v.Code != foreignKeyViolation && v.Code != restrictViolation {
+	if v == nil || !f.catches || v.Code != sqlstate.ForeignKeyViolation && v.Code != sqlstate.RestrictViolation {
 		return err
 	}
 	return refusal("Handle the error in the application, or put the key's tables in one group.",

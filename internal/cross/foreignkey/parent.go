@@ -6,6 +6,7 @@ import (
 	"strconv"
 
 	"cleave/internal/cross/foreignkey/keyorder"
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
@@ -141,7 +142,7 @@ func (e *Enforcer) act(ctx context.Context, r *removal) error {
 		return err
 	}
 	act := wire.Text(`SELECT cleave.act_on_children($1, $2, $3, $4, $5)`,
-		e.prober.token, strconv.Itoa(key.StandInID), array(r.old), array(r.new), e.functions.remover)
+		e.prober.token, strconv.Itoa(key.StandInID), literal.Array(r.old), literal.Array(r.new), e.functions.remover)
 	if r.new == nil {
 		act.Params[3] = nil
 	}

@@ -10,6 +10,7 @@ import (
 
 	"cleave/internal/base/combine"
 	"cleave/internal/pg/auth"
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
@@ -130,7 +131,7 @@ func (p *Prober) run(shared *sharedProbe, s *store.Store, sql string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	probes.WithLabelValues("shared").Inc()
-	rows, err := p.query(ctx, shared.client, s, wire.Text(sql, p.token, array(shared.tokens), "true"))
+	rows, err := p.query(ctx, shared.client, s, wire.Text(sql, p.token, literal.Array(shared.tokens), "true"))
 	for _, row := range rows {
 		shared.doubtful[string(row[0])], shared.settled = isTrue(row[1]), isTrue(row[2])
 	}

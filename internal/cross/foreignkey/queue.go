@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/cross/foreignkey/keyorder"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -136,7 +137,7 @@ func (e *Enforcer) doubtViolation(schedule *keyorder.Schedule[job], err error) e
 	if v == nil {
 		return err
 	}
-	ofKey := v.Code == foreignKeyViolation || v.Code == restrictViolation
+	ofKey := v.Code == sqlstate.ForeignKeyViolation || v.Code == sqlstate.RestrictViolation
 	table := e.tx.Catalog().Lookup(nil, v.SchemaName, v.TableName)
 	named := table != nil && slices.ContainsFunc(table.Root.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.Name == v.ConstraintName })
 	doubt := schedule.Failed(func(event keyorder.Event) bool {

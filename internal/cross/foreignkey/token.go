@@ -17,14 +17,6 @@ func tokenOf(values []string) string {
 	return strings.Join(parts, ".")
 }
 
-// array returns tokens as an array literal.
-func array(tokens []string) string {
-	if len(tokens) == 0 {
-		return "{}"
-	}
-	return `{"` + strings.Join(tokens, `","`) + `"}`
-}
-
 func firstColumn(rows [][][]byte) []string {
 	values := make([]string, len(rows))
 	for i, row := range rows {

@@ -8,15 +8,10 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
-)
-
-const (
-	foreignKeyViolation = "23503"
-	wrongObjectType     = "42809"
-	restrictViolation   = "23001" // what PostgreSQL raises for RESTRICT from version 18
 )
 
 func errKeyChanged() error {
@@ -48,7 +43,7 @@ func columnTokens(columns []*catalog.Column) string {
 	for _, c := range columns {
 		tokens = append(tokens, tokenOf([]string{c.Name}))
 	}
-	return array(tokens)
+	return literal.Array(tokens)
 }
 
 func declaredToken(key *catalog.ForeignKey) string {
@@ -79,7 +74,7 @@ func (e *Enforcer) orphanError(ctx context.Context, key *catalog.ForeignKey, tok
 }
 
 func (d description) orphan(key *catalog.ForeignKey, token string) error {
-	v := sqlstate.Errorf(foreignKeyViolation, `insert or update on table "%s" violates foreign key constraint "%s"`, d.table, d.constraint)
+	v := sqlstate.Errorf(sqlstate.ForeignKeyViolation, `insert or update on table "%s" violates foreign key constraint "%s"`, d.table, d.constraint)
 	v.Detail = fmt.Sprintf(`%s is not present in table "%s".`, d.key, key.Parent.Name)
 	if token == partlyNull {
 		v.Detail = "MATCH FULL does not allow mixing of null and nonnull key values."
@@ -93,9 +88,9 @@ func (e *Enforcer) referencedError(ctx context.Context, key *catalog.ForeignKey,
 	if err != nil {
 		return err
 	}
-	code, what, still := foreignKeyViolation, "", "still "
+	code, what, still := sqlstate.ForeignKeyViolation, "", "still "
 	if action == catalog.Restrict && d.serverVersion >= 180000 {
-		code, what, still = restrictViolation, "RESTRICT setting of ", ""
+		code, what, still = sqlstate.RestrictViolation, "RESTRICT setting of ", ""
 	}
 	v := sqlstate.Errorf(code, `update or delete on table "%s" violates %sforeign key constraint "%s" on table "%s"`,
 		d.table, what, d.constraint, key.Child.Name)
@@ -108,3 +103,8 @@ func about(v *pgconn.PgError, schema, table, constraint string) error {
 	v.File, v.Routine = "ri_triggers.c", "ri_ReportViolation" // some drivers tell errors apart by these
 	return v
 }
+
+const (
+	foreignKeyViolation = sqlstate.ForeignKeyViolation
+	wrongObjectType     = sqlstate.WrongObjectType
+)

@@ -5,10 +5,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 )
-
-const noPrivilege = "42501"
 
 const (
 	hintOneStore   = "Keep these tables in one store, or use a statement for each store in one transaction."
@@ -32,5 +31,5 @@ func withoutPosition(err error) error {
 
 // failSQL is a boolean expression that raises an error.
 func failSQL(code, message, hint string) string {
-	return "cleave.fail(" + quoteText(code) + ", " + quoteText(message) + ", " + quoteText(hint) + ")"
+	return "cleave.fail(" + literal.Text(code) + ", " + literal.Text(message) + ", " + literal.Text(hint) + ")"
 }

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -62,7 +63,7 @@ func (c *compiler) writeFinal(p *plan) {
 		var columns []string
 		for _, col := range v.view.Columns {
 			if v.used[col] {
-				columns = append(columns, quoteText(col.Name))
+				columns = append(columns, literal.Text(col.Name))
 			}
 		}
 		sql := "SELECT cleave.admit_to_view(cleave.relation($1, $2), ARRAY[" + strings.Join(columns, ", ") + "]::pg_catalog.text[], $3, $4)"

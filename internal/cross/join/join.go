@@ -16,6 +16,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
@@ -68,7 +69,7 @@ type Request struct {
 // there in its place. After an error, other than Cut's own, the transactions must roll back at least to a savepoint.
 func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error) {
 	if len(r.Query.Params) < r.Statement.Params {
-		return 0, q, sqlstate.Errorf(missingParam, "there is no parameter $%d", len(r.Query.Params)+1)
+		return 0, q, sqlstate.Errorf(sqlstate.UndefinedParameter, "there is no parameter $%d", len(r.Query.Params)+1)
 	}
 	r.Query.SQL = r.Statement.SQL
 	general := r
@@ -141,14 +142,12 @@ var digestSeed = maphash.MakeSeed()
 func (r *Request) digest() (sum uint64) {
 	for i, value := range r.Query.Params {
 		if slices.Contains(r.lists, i) && r.Query.ParamFormats[i] == binaryFormat {
-			value = value[elementTypeAt+4:] // it may not be labelled yet
+			value = value[literal.ItemTypeAt+4:] // it may not be labelled yet
 		}
 		sum = 31*sum + maphash.Bytes(digestSeed, value)
 	}
 	return sum
 }
-
-const missingParam = "42P02"
 
 func plansOf(p *analyze.Plan) *lru.Cache[string, *plan] {
 	if p.JoinMemo.Load() == nil {

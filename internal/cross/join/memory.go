@@ -22,7 +22,6 @@ const (
 	smallFetch = 64 << 10
 
 	memoryPatience = 10 * time.Second
-	outOfMemory    = "53200"
 )
 
 var reservedBytes = promauto.NewGauge(prometheus.GaugeOpts{
@@ -69,7 +68,7 @@ func (r *Reservation) cover(ctx context.Context, sizes []int64) error {
 		if ctx.Err() != nil {
 			return context.Cause(ctx)
 		}
-		err := sqlstate.Errorf(outOfMemory, "other statements that span stores are using the router's %d MiB for fetched rows", RouterLimit>>20)
+		err := sqlstate.Errorf(sqlstate.OutOfMemory, "other statements that span stores are using the router's %d MiB for fetched rows", RouterLimit>>20)
 		err.Hint = "Run it again later, or narrow it with a filter or a key."
 		return err
 	}

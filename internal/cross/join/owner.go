@@ -8,6 +8,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -177,7 +179,7 @@ func (c *compiler) asOwner(s *scan, cursor, sql string, slots []slot) statement 
 	sql, err = analyze.Print(tree)
 	c.fail(err)
 	return c.statement(fmt.Sprintf("SELECT cleave.read_as(%s, %s, %s, %s, ARRAY[%s]::pg_catalog.text[])",
-		c.param(tokenParam, "pg_catalog.text"), quoteText(s.within.table.Owner), quoteText(cursor), quoteText(sql),
+		c.param(tokenParam, "pg_catalog.text"), literal.Text(s.within.table.Owner), literal.Text(cursor), literal.Text(sql),
 		strings.Join(values, ", ")), slots...)
 }
 
@@ -185,7 +187,7 @@ func (c *compiler) asOwner(s *scan, cursor, sql string, slots []slot) statement 
 func (c *compiler) seal(f *fetch, s *scan, query func(list string) string, slots *[]slot) {
 	turn := c.param(turnParam, "pg_catalog.text")
 	proof := fmt.Sprintf("CASE WHEN %s = current_setting('%s', true) THEN %s ELSE %s::text END", turn, turnSetting,
-		c.param(proofParam, "pg_catalog.text"), failSQL(noPrivilege, "this cursor is cleave's own", ""))
+		c.param(proofParam, "pg_catalog.text"), failSQL(sqlstate.InsufficientPrivilege, "this cursor is cleave's own", ""))
 	f.cursor, f.sealed = s.cursor(), true
 	sql := c.fetchSQL(s, query, proof)
 	f.query = c.asOwner(s, f.cursor, sql, *slots)

@@ -248,7 +248,7 @@ func (run *fetching) keep(f *fetch, result wire.Result) error {
 			return nil
 		}
 	}
-	return sqlstate.Errorf(noPrivilege, "cursor %s is cleave's own, and the statement has used it", f.cursor)
+	return sqlstate.Errorf(sqlstate.InsufficientPrivilege, "cursor %s is cleave's own, and the statement has used it", f.cursor)
 }
 
 func (r *runner) enough(ctx context.Context, p *plan) (bool, error) {

@@ -2,7 +2,6 @@ package join
 
 import (
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -12,8 +11,6 @@ import (
 )
 
 func quote(name string) string { return pgx.Identifier{name}.Sanitize() }
-
-func quoteText(s string) string { return "'" + strings.ReplaceAll(s, "'", "''") + "'" }
 
 func parseStatement(sql string) (*pg.Node, error) { return analyze.Statement{SQL: sql}.Tree() }
 

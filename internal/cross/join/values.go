@@ -1,13 +1,13 @@
 package join
 
 import (
-	"bytes"
 	"encoding/binary"
 	"fmt"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 )
@@ -61,42 +61,23 @@ func (r *Request) condense(own wire.Query) {
 	}
 }
 
-// elementTypeAt is where an array in binary has the type of its elements.
-const elementTypeAt = 8
-
-func arrayOf(elements [][]byte, format int16) (array []byte) {
-	if format == binaryFormat {
-		for _, word := range []int{1, 1, 0, len(elements), 1} { // dimensions, may have NULLs, type, length, first index
-			array = binary.BigEndian.AppendUint32(array, uint32(word)) //nolint:gosec // none is negative
-		}
-		for _, e := range elements {
-			length := uint32(len(e)) //nolint:gosec // the protocol's are no longer
-			if e == nil {
-				length = 1<<32 - 1
-			}
-			array = append(binary.BigEndian.AppendUint32(array, length), e...)
-		}
-		return array
+// arrayOf leaves the type of an array in binary to labelLists.
+func arrayOf(elements [][]byte, format int16) []byte {
+	if format != binaryFormat {
+		return literal.NullableArray(elements)
 	}
+	var array literal.BinaryArray
 	for _, e := range elements {
-		if array = append(array, ','); e == nil {
-			array = append(array, "NULL"...)
-			continue
-		}
-		if bytes.ContainsAny(e, `"\`) {
-			e = []byte(strings.NewReplacer(`"`, `\"`, `\`, `\\`).Replace(string(e)))
-		}
-		array = append(append(append(array, '"'), e...), '"')
+		array.Add(e)
 	}
-	array[0] = '{'
-	return append(array, '}')
+	return array.Bytes()
 }
 
 // labelLists completes the arrays in binary, given the type of each list's values.
 func (r *Request) labelLists(types []uint32) {
 	for i, param := range r.lists {
 		if r.Query.ParamFormats[param] == binaryFormat {
-			binary.BigEndian.PutUint32(r.Query.Params[param][elementTypeAt:], types[i])
+			binary.BigEndian.PutUint32(r.Query.Params[param][literal.ItemTypeAt:], types[i])
 		}
 	}
 }

@@ -3,6 +3,7 @@ package join
 import (
 	"strings"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 )
 
@@ -16,7 +17,7 @@ func (c *compiler) writeVoid(p *plan, home int) {
 		if !s.void || s.summary {
 			return
 		}
-		tests = append(tests, "pg_catalog.has_table_privilege("+quoteText(s.table.Qualified)+", 'SELECT')")
+		tests = append(tests, "pg_catalog.has_table_privilege("+literal.Text(s.table.Qualified)+", 'SELECT')")
 	}
 	if home == Anywhere && tests != nil && p.harmless && !p.usesClock && p.admit == nil && p.setters == nil {
 		p.mayRead = &wire.Query{SQL: "SELECT " + strings.Join(tests, " AND ")}

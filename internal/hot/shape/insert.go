@@ -8,6 +8,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -133,7 +134,7 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 	}
 	for _, slot := range r.Slots {
 		if slot.Column < 0 || !t.Columns[slot.Column].Identity {
-			fits = append(fits, fmt.Sprintf("pg_catalog.has_sequence_privilege(%s::pg_catalog.regclass, 'USAGE, UPDATE')", literal(slot.Sequence.Qualified)))
+			fits = append(fits, fmt.Sprintf("pg_catalog.has_sequence_privilege(%s::pg_catalog.regclass, 'USAGE, UPDATE')", literal.Text(slot.Sequence.Qualified)))
 		}
 	}
 	list := slices.Concat(w.values(), []string{strings.Join(slices.Compact(fits), " AND "), passes}, uniques, parents, returning)
@@ -219,7 +220,7 @@ func (w *writer) drawInto(r *Insertion, slot Slot, identity bool) string {
 	if r.Slots = append(r.Slots, slot); !slices.Contains(r.Spec.Sequences, sequence.Qualified) {
 		r.Spec.Sequences = append(r.Spec.Sequences, sequence.Qualified)
 	}
-	name := literal(sequence.Qualified) + "::pg_catalog.regclass"
+	name := literal.Text(sequence.Qualified) + "::pg_catalog.regclass"
 	next := "pg_catalog.nextval(" + name + ")"
 	if identity { // which takes no privilege on the sequence
 		next = fmt.Sprintf("CASE WHEN pg_catalog.has_sequence_privilege(%s, 'USAGE') THEN %s ELSE cleave.draw(%s, %[1]s) END", name, next, w.need(Need{Kind: Token}))
@@ -276,7 +277,7 @@ func (w *writer) parentProbes(r *Insertion, together func(*catalog.Relation) boo
 		r.Spec.References, r.local = append(r.Spec.References, ref), append(r.local, together(key.Parent))
 		if together(key.Parent) {
 			list = append(list, fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s OFFSET 0)", ref.Parent, strings.Join(equal, " AND ")),
-				fmt.Sprintf("pg_catalog.has_any_column_privilege(%s::pg_catalog.regclass, 'UPDATE')", literal(ref.Parent)))
+				fmt.Sprintf("pg_catalog.has_any_column_privilege(%s::pg_catalog.regclass, 'UPDATE')", literal.Text(ref.Parent)))
 		}
 	}
 	return list

@@ -9,6 +9,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -372,10 +373,8 @@ func (w *writer) values() (list []string) {
 	return list
 }
 
-func literal(text string) string { return "'" + strings.ReplaceAll(text, "'", "''") + "'" }
-
 func may(privilege, table string) string {
-	return fmt.Sprintf("pg_catalog.has_table_privilege(%s::pg_catalog.regclass, '%s')", literal(table), privilege)
+	return fmt.Sprintf("pg_catalog.has_table_privilege(%s::pg_catalog.regclass, '%s')", literal.Text(table), privilege)
 }
 
 // mayWrite also rules out a session in which triggers and foreign keys are off.

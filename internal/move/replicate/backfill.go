@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/pg/literal"
 	"cleave/internal/store"
 )
 
@@ -244,7 +245,7 @@ func (s *session) copyChunk(t *table, l *load, c chunk) (rows int64, err error) 
 }
 
 func analyze(table string) string {
-	return fmt.Sprintf(`SELECT cleave.maintain(%s::regclass, %s); `, literal(table), literal(`ANALYZE `+table))
+	return fmt.Sprintf(`SELECT cleave.maintain(%s::regclass, %s); `, literal.Text(table), literal.Text(`ANALYZE `+table))
 }
 
 // finishTable builds the indexes and statistics, and hands the table to the relay.
@@ -267,7 +268,7 @@ func (s *session) finishTable(t *table, l *load) error {
 		}
 		builds.Go(func() error {
 			defer done(0)
-			return s.check(s.writeYielding(alone + t.open(t.target, "SHARE") + `SELECT cleave.rebuild_index(` + literal(index) + `); `))
+			return s.check(s.writeYielding(alone + t.open(t.target, "SHARE") + `SELECT cleave.rebuild_index(` + literal.Text(index) + `); `))
 		})
 	}
 	if err := builds.Wait(); err != nil {

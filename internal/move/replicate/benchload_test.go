@@ -20,6 +20,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/pg/literal"
 	"cleave/internal/testkit/pgtest"
 )
 
@@ -256,7 +257,7 @@ var engines = map[string]engine{
 			m.exec(target, `DROP TABLE items;`+itemsTable+before)
 			m.exec(target, `ALTER SYSTEM SET wal_retrieve_retry_interval = '10ms'`)
 			m.exec(target, `SELECT pg_reload_conf()`)
-			m.exec(target, `CREATE SUBSCRIPTION items CONNECTION `+literal(m.owner.dsn)+` PUBLICATION items WITH (binary)`)
+			m.exec(target, `CREATE SUBSCRIPTION items CONNECTION `+literal.Text(m.owner.dsn)+` PUBLICATION items WITH (binary)`)
 			m.t.Cleanup(func() {
 				_, err := target.Exec(context.Background(), `DROP SUBSCRIPTION items`)
 				require.NoError(m.t, err)

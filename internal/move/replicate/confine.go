@@ -4,6 +4,8 @@ import (
 	"fmt"
 
 	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/pg/literal"
 )
 
 // A table that brings the application's code with it is confined: every statement on it runs as its owner, and rows
@@ -27,7 +29,7 @@ func (t *table) asOwner(in end, sql string) string {
 	if !t.Confined {
 		return sql
 	}
-	return fmt.Sprintf(`SELECT cleave.as_owner(%d, %t, %s); `, in.OID, t.Shielded, literal(sql))
+	return fmt.Sprintf(`SELECT cleave.as_owner(%d, %t, %s); `, in.OID, t.Shielded, literal.Text(sql))
 }
 
 // staging puts the result of a query on the table in the stage.

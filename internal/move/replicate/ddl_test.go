@@ -157,7 +157,7 @@ func TestRowsOlderThanACheckArrive(t *testing.T) {
 	m.requireSame()
 	m.flip()
 	_, err := m.owner.app.Exec(t.Context(), `INSERT INTO stock VALUES (0, 100)`)
-	require.Equal(t, checkViolation, sqlstate.Of(err))
+	require.Equal(t, sqlstate.CheckViolation, sqlstate.Of(err))
 }
 
 func TestAnIndexBuildGivesWayToDDL(t *testing.T) {

@@ -22,12 +22,10 @@ var ErrCopying = errors.New("the rows are still being copied")
 
 // The SQLSTATEs of schema/41_stream.sql, and two of PostgreSQL's.
 const (
-	notFollower      = "CL010"
-	termEnded        = "CL011"
-	noStream         = "CL012"
-	tableChanged     = "CL013"
-	lockNotAvailable = "55P03"
-	checkViolation   = "23514"
+	notFollower  = "CL010"
+	termEnded    = "CL011"
+	noStream     = "CL012"
+	tableChanged = "CL013"
 )
 
 // SchemaError reports a table that differs between the stores. Nothing is relayed until they agree again.
@@ -59,7 +57,7 @@ func endsSession(err error) bool {
 // passing says whether an error is what DDL causes while it runs, so that trying again will do.
 func passing(err error) bool {
 	code := sqlstate.Of(err)
-	return code == tableChanged || code == lockNotAvailable || strings.HasPrefix(code, "40")
+	return code == tableChanged || code == sqlstate.LockNotAvailable || strings.HasPrefix(code, "40")
 }
 
 var (

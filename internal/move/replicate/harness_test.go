@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/base/config"
+	"cleave/internal/pg/literal"
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
 	"cleave/internal/testkit/pgtest"
@@ -252,9 +253,9 @@ func (m *move) dump(p *place) []string {
 	var all []string
 	for _, table := range m.strings(conn, `SELECT relation::text FROM cleave.placements WHERE kind = 'r' ORDER BY 1`) {
 		columns := m.strings(conn, fmt.Sprintf(`SELECT quote_ident(attname) FROM pg_attribute
-			WHERE attrelid = %s::regclass AND attnum > 0 AND NOT attisdropped ORDER BY 1`, literal(table)))
+			WHERE attrelid = %s::regclass AND attnum > 0 AND NOT attisdropped ORDER BY 1`, literal.Text(table)))
 		all = append(all, m.strings(conn, fmt.Sprintf(`SELECT %s || ROW(%s)::text COLLATE "C" FROM ONLY %s ORDER BY 1`,
-			literal(table), strings.Join(columns, ", "), table))...)
+			literal.Text(table), strings.Join(columns, ", "), table))...)
 	}
 	return all
 }

@@ -144,7 +144,7 @@ func (s *session) check(err error) error {
 	if endsSession(err) {
 		s.fail(err)
 	}
-	if sqlstate.Of(err) == checkViolation && !s.lenient.Swap(true) {
+	if sqlstate.Of(err) == sqlstate.CheckViolation && !s.lenient.Swap(true) {
 		return errRowFailedCheck
 	}
 	return err

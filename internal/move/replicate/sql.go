@@ -3,7 +3,8 @@ package replicate
 import (
 	"fmt"
 	"slices"
-	"strings"
+
+	"cleave/internal/pg/literal"
 )
 
 // Statements carry their values as literals, because COPY takes no parameters and a whole transaction goes in one
@@ -16,24 +17,7 @@ const (
 		SET LOCAL enable_indexscan = off; SET LOCAL enable_bitmapscan = off; `
 )
 
-func literal(s string) string { return "'" + strings.ReplaceAll(s, "'", "''") + "'" }
-
-var elementEscaper = strings.NewReplacer(`\`, `\\`, `"`, `\"`, `'`, `''`)
-
-func arrayLiteral(items []string) string {
-	var b strings.Builder
-	b.WriteString(`'{`)
-	for i, item := range items {
-		if i > 0 {
-			b.WriteByte(',')
-		}
-		b.WriteByte('"')
-		_, _ = elementEscaper.WriteString(&b, item)
-		b.WriteByte('"')
-	}
-	b.WriteString(`}'`)
-	return b.String()
-}
+func arrayLiteral(items []string) string { return literal.Text(literal.Array(items)) }
 
 func (t *table) open(in end, mode string) string {
 	return fmt.Sprintf(`SELECT cleave.open_table(%d, %d, '%s', %t); `, in.OID, in.Version, mode, t.Confined)
@@ -46,7 +30,7 @@ func (t *table) openTarget() string { return t.open(t.target, "ROW EXCLUSIVE") }
 const beginReading = `BEGIN ISOLATION LEVEL REPEATABLE READ; `
 
 func beginAt(exported string) string {
-	return beginReading + `SET TRANSACTION SNAPSHOT ` + literal(exported) + `; `
+	return beginReading + `SET TRANSACTION SNAPSHOT ` + literal.Text(exported) + `; `
 }
 
 func (t *table) copyFormat() string {
@@ -147,7 +131,7 @@ func (t *table) tally() string {
 			if c.Fill == nil {
 				return fmt.Sprintf(`f[%d]`, c.Num)
 			}
-			return fmt.Sprintf(`CASE WHEN cardinality(f) < %d THEN %s ELSE f[%[1]d] END`, c.Num, literal(*c.Fill))
+			return fmt.Sprintf(`CASE WHEN cardinality(f) < %d THEN %s ELSE f[%[1]d] END`, c.Num, literal.Text(*c.Fill))
 		}),
 		t.image(), t.insertImages(`(SELECT image, generate_series(1, n) FROM net WHERE n > 0)`))
 }

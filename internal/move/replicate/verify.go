@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 )
 
@@ -209,7 +210,7 @@ func (t *table) within(sp span) string {
 	for operator, bound := range map[string]*string{">=": sp.from, "<": sp.to} {
 		if bound != nil {
 			where = append(where, fmt.Sprintf(`(%s) %s (%s)`, names("t.", t.Key), operator,
-				list(t.Key, ", ", func(i int, _ column) string { return t.keyPart(literal(*bound), i) })))
+				list(t.Key, ", ", func(i int, _ column) string { return t.keyPart(literal.Text(*bound), i) })))
 		}
 	}
 	return strings.Join(where, " AND ")

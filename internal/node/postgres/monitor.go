@@ -15,14 +15,13 @@ import (
 	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
 	"cleave/internal/node/wal"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
 )
 
 const (
 	stallLimit = 5 * time.Second // for one heartbeat to commit
 )
-
-const tooManyConnections = "53300"
 
 // State is what a running PostgreSQL last said.
 type State struct {
@@ -122,7 +121,7 @@ func (m *monitor) read(ctx context.Context) (state State, err error) {
 	})
 	if refusal, ok := errors.AsType[*pgconn.PgError](err); ok {
 		m.update(func(s *State) {
-			if !s.Primary || refusal.Code == tooManyConnections { // and not a primary that is shutting down
+			if !s.Primary || refusal.Code == sqlstate.TooManyConnections { // and not a primary that is shutting down
 				s.Answers++
 			}
 		})

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -13,6 +12,7 @@ import (
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/cut"
 	"cleave/internal/commit/xact"
+	"cleave/internal/pg/literal"
 	"cleave/internal/store"
 )
 
@@ -187,5 +187,5 @@ func (r *relation) readValue(ctx context.Context) error {
 }
 
 func (r *relation) setval() string {
-	return fmt.Sprintf("SELECT pg_catalog.setval('%s', %s);\n", strings.ReplaceAll(r.Name, "'", "''"), r.value)
+	return fmt.Sprintf("SELECT pg_catalog.setval(%s, %s);\n", literal.Text(r.Name), r.value)
 }

@@ -24,18 +24,41 @@ const (
 
 // Codes that mean just what they do in PostgreSQL.
 const (
-	FailedTransaction      = "25P02"
-	IdleTransactionTimeout = "25P03"
-	UndefinedStatement     = "26000"
-	InvalidPassword        = "28P01"
-	UndefinedDatabase      = "3D000"
-	InsufficientPrivilege  = "42501"
-	SyntaxError            = "42601"
-	DuplicateCursor        = "42P03"
-	DuplicateStatement     = "42P05"
-	LockNotAvailable       = "55P03"
-	AdminShutdown          = "57P01"
-	IdleSessionTimeout     = "57P05"
+	NumericOutOfRange       = "22003"
+	SequenceExhausted       = "2200H"
+	InvalidByteSequence     = "22021"
+	UntranslatableCharacter = "22P05"
+	RestrictViolation       = "23001"
+	ForeignKeyViolation     = "23503"
+	CheckViolation          = "23514"
+	ActiveTransaction       = "25001"
+	NoActiveTransaction     = "25P01"
+	FailedTransaction       = "25P02"
+	IdleTransactionTimeout  = "25P03"
+	TransactionTimeout      = "25P04"
+	UndefinedStatement      = "26000"
+	InvalidAuthorization    = "28000"
+	InvalidPassword         = "28P01"
+	UndefinedCursor         = "34000"
+	UndefinedSavepoint      = "3B001"
+	UndefinedDatabase       = "3D000"
+	InsufficientPrivilege   = "42501"
+	SyntaxError             = "42601"
+	UndefinedObject         = "42704"
+	WrongObjectType         = "42809"
+	UndefinedTable          = "42P01"
+	UndefinedParameter      = "42P02"
+	DuplicateCursor         = "42P03"
+	DuplicateStatement      = "42P05"
+	DiskFull                = "53100"
+	OutOfMemory             = "53200"
+	TooManyConnections      = "53300"
+	TooComplex              = "54001"
+	LockNotAvailable        = "55P03"
+	AdminShutdown           = "57P01"
+	CannotConnectNow        = "57P03"
+	IdleSessionTimeout      = "57P05"
+	AssertFailure           = "P0004"
 )
 
 // Codes that pass only between stores and cleave's processes. One that a single package handles is named there.
@@ -61,7 +84,7 @@ func Of(err error) string {
 // IsRefusal says whether err is PostgreSQL's objection to a statement itself, which trying again will not lift.
 func IsRefusal(err error) bool {
 	code := Of(err)
-	if code == "" || code == "53200" { // out of shared memory: the statement needs too many locks
+	if code == "" || code == OutOfMemory { // of shared memory: the statement needs too many locks
 		return code != ""
 	}
 	switch code[:2] {

@@ -39,7 +39,7 @@ func NeedsConverting(text, name string) bool {
 func Decode(text, name string) (string, error) {
 	if !NeedsConverting(text, name) {
 		if !utf8.ValidString(text) {
-			return "", sqlstate.Errorf("22021", `invalid byte sequence for encoding "UTF8"`)
+			return "", sqlstate.Errorf(sqlstate.InvalidByteSequence, `invalid byte sequence for encoding "UTF8"`)
 		}
 		return text, nil
 	}
@@ -50,7 +50,7 @@ func Decode(text, name string) (string, error) {
 	}
 	decoded, err := encodings[name].NewDecoder().String(text)
 	if again, ok := Encode(decoded, name); err != nil || !ok || again != text {
-		return "", sqlstate.Errorf("22P05", `a character in encoding %q has no equivalent in encoding "UTF8"`, name)
+		return "", sqlstate.Errorf(sqlstate.UntranslatableCharacter, `a character in encoding %q has no equivalent in encoding "UTF8"`, name)
 	}
 	return decoded, nil
 }

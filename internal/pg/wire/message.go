@@ -6,6 +6,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cleave/internal/pg/sqlstate"
 )
 
 // Buffer collects outgoing messages.
@@ -71,7 +73,7 @@ func errorResponse(e *pgconn.PgError) *pgproto3.ErrorResponse {
 func decodeError(body []byte) *pgconn.PgError {
 	var m pgproto3.ErrorResponse
 	if err := m.Decode(body); err != nil {
-		return &pgconn.PgError{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: "08P01", Message: err.Error()}
+		return &pgconn.PgError{Severity: "FATAL", SeverityUnlocalized: "FATAL", Code: sqlstate.ProtocolViolation, Message: err.Error()}
 	}
 	return pgconn.ErrorResponseToPgError(&m)
 }

@@ -6,6 +6,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/pg/sqlstate"
 )
 
 // reception matches replies with the steps of one pipeline.
@@ -167,10 +169,10 @@ func (r *reception) syncIfDue() error {
 // IsStalePlan says whether a prepared statement failed because its result columns have changed, or it is gone.
 func IsStalePlan(err error) bool {
 	e, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && (e.Code == "0A000" && e.Routine == "RevalidateCachedQuery" || isDeallocated(e))
+	return ok && (e.Code == sqlstate.Unsupported && e.Routine == "RevalidateCachedQuery" || isDeallocated(e))
 }
 
 // isDeallocated says whether dynamic SQL has run DEALLOCATE ALL on the connection.
 func isDeallocated(e *pgconn.PgError) bool {
-	return e.Code == "26000" && e.Where == "" && strings.Contains(e.Message, statementPrefix)
+	return e.Code == sqlstate.UndefinedStatement && e.Where == "" && strings.Contains(e.Message, statementPrefix)
 }

@@ -205,18 +205,18 @@ func TestBadStatementsGetErrors(t *testing.T) {
 	cache := NewCache(&catalog.Catalog{})
 	const n = 100_000
 	for sql, want := range map[string]string{
-		`SELEC 1`:                                 syntaxError,
-		`SELECT 'a`:                               syntaxError,
-		`SELECT 1` + strings.Repeat("+1", n):      tooComplex,
-		`SELECT a` + strings.Repeat("+t.and", n):  tooComplex,
-		`SELECT 1` + strings.Repeat("::int", n):   tooComplex,
-		`SELECT ` + strings.Repeat("(", n):        tooComplex,
-		`SELECT 1` + strings.Repeat(" ISNULL", n): tooComplex,
+		`SELEC 1`:                                 sqlstate.SyntaxError,
+		`SELECT 'a`:                               sqlstate.SyntaxError,
+		`SELECT 1` + strings.Repeat("+1", n):      sqlstate.TooComplex,
+		`SELECT a` + strings.Repeat("+t.and", n):  sqlstate.TooComplex,
+		`SELECT 1` + strings.Repeat("::int", n):   sqlstate.TooComplex,
+		`SELECT ` + strings.Repeat("(", n):        sqlstate.TooComplex,
+		`SELECT 1` + strings.Repeat(" ISNULL", n): sqlstate.TooComplex,
 
-		`SELECT 1,1` + strings.Repeat(" UNION SELECT 1,1", n):                                           tooComplex,
-		`SELECT 1` + strings.Repeat(" BETWEEN 1 AND 2 IS NULL", n):                                      tooComplex,
-		`SELECT 1` + strings.Repeat("+CASE WHEN a OR b THEN 1 END", n):                                  tooComplex,
-		`SELECT ` + strings.Repeat("(", 99) + strings.Repeat(strings.Repeat("1+", 999)+"1)+", 99) + "1": tooComplex,
+		`SELECT 1,1` + strings.Repeat(" UNION SELECT 1,1", n):                                           sqlstate.TooComplex,
+		`SELECT 1` + strings.Repeat(" BETWEEN 1 AND 2 IS NULL", n):                                      sqlstate.TooComplex,
+		`SELECT 1` + strings.Repeat("+CASE WHEN a OR b THEN 1 END", n):                                  sqlstate.TooComplex,
+		`SELECT ` + strings.Repeat("(", 99) + strings.Repeat(strings.Repeat("1+", 999)+"1)+", 99) + "1": sqlstate.TooComplex,
 
 		`SELECT 1` + strings.Repeat("+1", maxDepth-9):               "",
 		`SELECT 1 WHERE a IN (1` + strings.Repeat(",1", 9999) + `)`: "",

@@ -19,7 +19,7 @@ func (s Statement) Tree() (*pg.Node, error) {
 		return nil, err
 	}
 	if len(trees) != 1 {
-		return nil, sqlstate.Errorf(syntaxError, "expected one statement, found %d", len(trees))
+		return nil, sqlstate.Errorf(sqlstate.SyntaxError, "expected one statement, found %d", len(trees))
 	}
 	return trees[0].Stmt, nil
 }

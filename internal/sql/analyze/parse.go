@@ -12,28 +12,23 @@ import (
 	"cleave/internal/pg/sqlstate"
 )
 
-const (
-	syntaxError = "42601"
-	tooComplex  = "54001"
-
-	// maxDepth keeps the parser, which recurses on the C stack and ends the process if that runs out, well inside it.
-	maxDepth = 3000
-)
+// maxDepth keeps the parser, which recurses on the C stack and ends the process if that runs out, well inside it.
+const maxDepth = 3000
 
 // Parse is PostgreSQL's parser behind a guard on depth. Its errors are *pgconn.PgError.
 func Parse(sql string) ([]*pg.RawStmt, error) {
 	if tooDeep(sql) {
-		err := sqlstate.Errorf(tooComplex, "statement is nested more than %d levels deep", maxDepth)
+		err := sqlstate.Errorf(sqlstate.TooComplex, "statement is nested more than %d levels deep", maxDepth)
 		err.Hint = "Split long chains of operators, joins or set operations into parts."
 		return nil, err
 	}
 	tree, err := pg.Parse(sql)
 	if syntax, ok := errors.AsType[*parser.Error](err); ok {
-		err := sqlstate.Errorf(syntaxError, "%s", syntax.Message)
+		err := sqlstate.Errorf(sqlstate.SyntaxError, "%s", syntax.Message)
 		err.Position = int32(syntax.Cursorpos)
 		return nil, err
 	} else if err != nil {
-		return nil, sqlstate.Errorf(tooComplex, "statement is too complex: %v", err)
+		return nil, sqlstate.Errorf(sqlstate.TooComplex, "statement is too complex: %v", err)
 	}
 	return tree.Stmts, nil
 }

@@ -15,8 +15,6 @@ import (
 	"cleave/internal/store"
 )
 
-const lockNotAvailable = "55P03"
-
 var (
 	// ErrLost reports a step that found the group in another state than it expected. It changed nothing.
 	ErrLost = errors.New("another process changed the group's state first")
@@ -97,7 +95,7 @@ func Raise(ctx context.Context, source DB, group int, attempt int64, wait time.D
 	var raised bool
 	err := source.QueryRow(ctx, `SELECT cleave.fence($1, $2, $3)`, group, attempt, wait.Milliseconds()).Scan(&raised)
 	switch {
-	case sqlstate.Of(err) == lockNotAvailable:
+	case sqlstate.Of(err) == sqlstate.LockNotAvailable:
 		return ErrWriters
 	case err == nil && !raised:
 		return ErrLost

@@ -57,7 +57,7 @@ func gentlyOn(ctx context.Context, db *pgxpool.Pool, conn DB, what string, ddl f
 	var last blocker
 	for timeout, pause := LockTimeout, LockTimeout; ; pause = min(2*pause, longestPause) {
 		in, err := attemptDDL(ctx, db, conn, timeout, ddl)
-		if code := sqlstate.Of(err); code != lockNotAvailable && code != sqlstate.Deadlock {
+		if code := sqlstate.Of(err); code != sqlstate.LockNotAvailable && code != sqlstate.Deadlock {
 			return err
 		}
 		switch {

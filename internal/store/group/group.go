@@ -101,15 +101,13 @@ func (g Group) define(ctx context.Context, tx pgx.Tx, owned bool) error {
 	if err := g.save(ctx, tx); err != nil {
 		return err
 	}
-	if err := g.setMembers(ctx, tx); sqlstate.Of(err) == undefinedTable {
+	if err := g.setMembers(ctx, tx); sqlstate.Of(err) == sqlstate.UndefinedTable {
 		return fmt.Errorf("%w; it was made without a router, so make it in every store and run `cleave reconcile`", err)
 	} else if err != nil {
 		return err
 	}
 	return fence.Enrol(ctx, tx, g.ID, owned)
 }
-
-const undefinedTable = "42P01"
 
 func (g Group) save(ctx context.Context, tx pgx.Tx) error {
 	_, err := tx.Exec(ctx, `INSERT INTO cleave.groups (id, name, owner, role) OVERRIDING SYSTEM VALUE VALUES ($1, $2, $3, $4)

@@ -180,7 +180,7 @@ func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Log
 	defer cancel()
 	conn, err := wire.Dial(ctx, &at.ConnConfig().Config, login)
 	if err != nil {
-		if code := sqlstate.Of(err); code == "" || code == "57P03" || code == "53300" { // starting up, or full
+		if code := sqlstate.Of(err); code == "" || code == sqlstate.CannotConnectNow || code == sqlstate.TooManyConnections { // starting up, or full
 			err = &wire.LostError{Cause: err.Error()}
 		}
 		return nil, err
