@@ -3,14 +3,15 @@ package hot
 import (
 	"sync"
 	"time"
+
+	"cleave/internal/base/timing"
 )
 
 const (
-	standingFor = 3 * time.Second // longer than any flip or failover
-	calmFor     = time.Second
-	crowdedAt   = 8
-	minLimit    = 16
-	limitStep   = 0.1
+	calmFor   = time.Second
+	crowdedAt = 8
+	minLimit  = 16
+	limitStep = 0.1
 )
 
 // Door limits how many transactions a router defers at a time, once the batches have had a backlog for long. More
@@ -67,7 +68,7 @@ func (d *Door) Note(backlog bool) {
 		d.limit = max(d.limit-limitStep, minLimit)
 	case d.backlogSince.IsZero():
 		d.backlogSince = now
-	case now.Sub(d.backlogSince) > standingFor:
+	case now.Sub(d.backlogSince) > timing.OverloadAfter:
 		d.limit, d.refusedAt = float64(max(d.inside, minLimit)), now
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"cleave/internal/base/timing"
 )
 
 func TestDoorClosesOnlyOnAStandingBacklog(t *testing.T) {
@@ -44,7 +46,7 @@ func TestDoorForgetsTheBacklogOfAnEarlierRush(t *testing.T) {
 		var d Door
 		for range 2 {
 			d.Note(true)
-			time.Sleep(2 * standingFor)
+			time.Sleep(2 * timing.OverloadAfter)
 		}
 		d.Note(true)
 		for range 1000 {

@@ -60,3 +60,7 @@ const (
 	// RescueEvery is how often a router looks for such a flip.
 	RescueEvery = 20 * time.Millisecond
 )
+
+// OverloadAfter is how long a queue must stand before a router takes it for an overload, and refuses work. It is longer
+// than any flip or failover.
+const OverloadAfter = 3 * time.Second

@@ -5,13 +5,14 @@ import (
 	"errors"
 	"sync/atomic"
 	"time"
+
+	"cleave/internal/base/timing"
 )
 
 // A queue that has stood for longer than any flip or failover, and has grown long, is an overload. Waiting then only
 // makes every answer late, so the excess is refused quickly until a slot is found free again.
 const (
 	maxWait      = 10 * time.Second
-	standingFor  = 3 * time.Second
 	overloadWait = 500 * time.Millisecond
 	sheddingWait = 25 * time.Millisecond
 )
@@ -49,7 +50,7 @@ func (s *slots) take(ctx context.Context) error {
 	select {
 	case s.taken <- struct{}{}:
 		since := time.Duration(s.queuedAt.Load())
-		if s.sheds && since != 0 && arrived-since > standingFor && time.Since(processStart)-arrived > overloadWait {
+		if s.sheds && since != 0 && arrived-since > timing.OverloadAfter && time.Since(processStart)-arrived > overloadWait {
 			s.shedding.Store(true)
 		}
 		return nil
