@@ -113,7 +113,7 @@ func (tx *Tx) Connect(p *Participant) error {
 
 // translate makes a connection speak of types and tables by the first store's OIDs.
 func (tx *Tx) translate(conn *pool.Conn, at *store.Store) error {
-	if at.Index == 0 {
+	if at.Index == 0 || tx.Untranslated {
 		return nil
 	}
 	m, err := tx.cluster.oids.Get(tx.ctx, at, tx.SchemaStamp())

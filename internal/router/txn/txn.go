@@ -114,6 +114,7 @@ type Traits struct {
 	Frozen    *view.View   // the view when its snapshots were taken, unless it is READ COMMITTED
 	SerialAt  *store.Store // the one store whose tables a SERIALIZABLE transaction uses
 
+	Untranslated    bool // for now it sends and reads no OID, so it need not wait for a store's map of them
 	ChangedSchema   bool
 	ChangedSettings bool // in a store
 	SettingsLast    bool // some of those changes may outlast it
