@@ -54,11 +54,12 @@ func (t *Txn) Held() time.Duration {
 }
 
 func (t *Txn) noteGranted(want queue.Want, reply *Reply, waited time.Duration) {
-	if want == queue.Commit {
+	switch {
+	case want == queue.Commit:
 		*t = Txn{had: cmp.Or(t.Held(), reply.Share)}
-	} else if want == queue.Hold && t.granted.IsZero() {
+	case want == queue.Hold && t.granted.IsZero():
 		t.granted = time.Now()
-	} else if want == queue.Hold {
+	case want == queue.Hold:
 		t.granted = t.granted.Add(waited)
 	}
 }

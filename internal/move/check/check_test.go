@@ -77,7 +77,7 @@ func TestSchemaFindings(t *testing.T) {
 		"foreign key t_payments_at_fkey, from public.t_payments to public.accounts",
 	}, subjects(&tangled, check.BlocksMove))
 
-	for _, args := range [][]string{{"check"}, {"check", "clean"}, {"check", "none", "--to", "orders"}, {"check", "clean", "--to", "none"}, {"check", "clean", "--to", "shared"}} {
+	for _, args := range [][]string{{"check", "--to", "orders"}, {"check", "clean"}, {"check", "none", "--to", "orders"}, {"check", "clean", "--to", "none"}, {"check", "clean", "--to", "shared"}} {
 		_, err := c.Try(args...)
 		assert.Error(t, err, "%v", args)
 	}
