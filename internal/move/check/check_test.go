@@ -149,6 +149,14 @@ func TestTrafficThatWouldBeRefusedBlocksTheFlip(t *testing.T) {
 	assert.Contains(t, report.With(check.BlocksFlip)[0].Subject, "cron")
 	exec(t, direct, `ROLLBACK`)
 
+	for sql, harmless := range map[string]bool{
+		`COPY orders TO STDOUT`: false, `SELECT setval('orders_id_seq', 1000)`: false, `COPY (TABLE orders) TO STDOUT`: true, `COPY customers TO STDOUT`: true,
+	} {
+		exec(t, direct, sql)
+		_, passed = run(t, c, "clean")
+		assert.Equal(t, harmless, passed, sql)
+	}
+
 	// The check and the router agree.
 	exec(t, direct, `SELECT`)
 	c.Run("move", "clean", "--to", "orders")

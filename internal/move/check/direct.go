@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
 	"cleave/internal/commit/xact"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
@@ -32,7 +34,7 @@ const directSQL = `
 		AND pid NOT IN (SELECT pid FROM locks WHERE locktype = 'advisory' AND classid = $1 AND pid IS NOT NULL)`
 
 // directUse is the tables that a client was seen to use.
-type directUse struct{ reads, writes, checked []*catalog.Relation }
+type directUse struct{ reads, writes, checked, unguarded []*catalog.Relation }
 
 func (m *move) checkDirectClients(ctx context.Context) error {
 	clients := map[string]*directUse{}
@@ -68,6 +70,9 @@ func (m *move) sampleDirectClients(ctx context.Context, clients map[string]*dire
 		statements, _ := m.analyzer.Get(query, m.path) // PostgreSQL cuts long ones short, and then the locks must do
 		for _, s := range statements {
 			use.reads, use.writes = append(use.reads, s.Reads...), append(use.writes, s.Writes...)
+			if !strings.HasPrefix(name, "pg_dump ") { // which has a guard of its own
+				use.unguarded = append(use.unguarded, unguarded(s)...)
+			}
 			if s.Notes {
 				use.checked = append(use.checked, s.Writes...)
 			}
@@ -77,6 +82,17 @@ func (m *move) sampleDirectClients(ctx context.Context, clients map[string]*dire
 	return err
 }
 
+// unguarded returns what a statement uses in ways that PostgreSQL gives a placeholder no chance to refuse.
+func unguarded(s analyze.Statement) []*catalog.Relation {
+	if tree, err := s.Tree(); err == nil && s.Kind == analyze.CopyOut && tree.GetCopyStmt().GetRelation() != nil {
+		return s.Reads
+	}
+	if s.State.SetsSequences {
+		return s.Sequences
+	}
+	return nil
+}
+
 func (m *move) judgeDirectClient(name string, use *directUse) Finding {
 	f := Finding{Verdict: BlocksFlip, Kind: "direct client", Subject: name, Action: "Connect it to a router."}
 	if i := slices.IndexFunc(use.checked, m.hasCrossingKey); i >= 0 {
@@ -84,6 +100,8 @@ func (m *move) judgeDirectClient(name string, use *directUse) Finding {
 		f.Detail = fmt.Sprintf("It writes %s without a router. From the start of the move that fails, because routers enforce the table's foreign key.", use.checked[i])
 	} else if i := slices.IndexFunc(use.writes, m.moves); i >= 0 {
 		f.Detail = fmt.Sprintf("It writes %s without a router. The move captures that, and the flip shuts it out.", use.writes[i])
+	} else if i := slices.IndexFunc(use.unguarded, m.moves); i >= 0 {
+		f.Detail = fmt.Sprintf("It uses %s without a router, by COPY TO or setval. After the flip that would reach the old store, with no error.", use.unguarded[i])
 	} else if i := slices.IndexFunc(use.reads, m.moves); i >= 0 {
 		f.Verdict = Costs // as likely as not someone at a console
 		f.Detail = fmt.Sprintf("It reads %s without a router, which fails after the flip.", use.reads[i])

@@ -1,0 +1,54 @@
+# The last different answers
+
+The docs listed a few answers that differed from one PostgreSQL's, and two errors had no explanation. This is what became of each.
+
+## A read that a flip overtakes
+
+`TestEveryPairOfOperationsAtOnce` once failed with "a table moved while its foreign key was being checked". A flip waits for writers
+only. A read is routed to the old owner while the group is open, waits there behind DDL or for a processor, and is planned after the old copy
+has been sealed. The router repeated it only if the transaction had nothing in that store to lose, and never repeated a key's probe. Stopping
+the backend across a flip gave that `40001` every time, for a plain read, a join and a probe alike. The test's own failure was never caught again,
+so that this was its cause is an inference.
+
+| Option | Why not |
+| --- | --- |
+| Count the reader into the group | A long report would make every flip back off, and nothing in the store shows the mover whom it waits for. |
+| Seal the old copy later | It only narrows the window, and slows every flip. |
+| **A savepoint before the read** | Chosen. It rides in the read's pipeline, only while the table may flip, and a read gives it no transaction id. |
+
+A write that also reads another flipping group is still not repeated, since its notes for foreign keys would have to be taken back too.
+
+## `3B001` under faults
+
+A lost connection rolls the whole transaction back, savepoints included. The client's `ROLLBACK TO` was then told that its savepoint did
+not exist, which no retry loop expects. The router now keeps the names, and answers `40001`.
+
+## The order of notifications
+
+| Option | Why not |
+| --- | --- |
+| Send them all through the first store | Stored code and dynamic SQL would need rewriting, and each notifying transaction would commit in two stores. |
+| A stamp inside the transaction | PostgreSQL holds one lock from a notifying commit's start to its end, standbys included. A trigger that seldom notifies would put all its table's commits in single file. SQL cannot ask whether a transaction has notified. |
+| **A stamp just after the commit, before the acknowledgment** | Chosen. It costs a round trip, writes no log, and holds that lock for no flush. |
+
+A listening router asks every store once before it delivers, and sorts by the stamps. The same round trip bounds each store's clock, so
+a clock that is wrong by more than that is corrected. None of this was timed.
+
+## `'now'` in data
+
+A first idea was to look for the word anywhere in `COPY`'s input. A loader that fills tables in two stores would then be refused for a text
+that says "today". So the scanner counts fields, and looks only in time columns. A word in JSON or an array counts only if the
+statement also parses a time. The transaction then takes that store's time, as it does for dynamic SQL. A word that is already stored in a text column cannot be seen.
+Treating every cast of a text as one would fail ordinary queries of JSON, for a difference of milliseconds.
+
+## `clock_timestamp()` on a hot row
+
+A batch copies its rows in before its turn, so the clock cannot be read at the turn. Such a checkout now takes the row like any holder,
+which is far slower, and `cleave check` suggests `now()`.
+
+## Left as they are
+
+- **The order of ids under `CACHE`.** To keep a session's ids rising, it would have to keep its connection, or discard a block whenever it
+  changes connections. The first exhausts `max_connections`, and the second the sequence. PostgreSQL's manual promises only distinct values.
+- **`COPY table TO` and `setval` on a direct connection.** Only privileges and row security come before them, and either would show in the
+  catalog that clients see. `cleave check` blocks the flip for a client that it sees doing so.
