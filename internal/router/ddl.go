@@ -7,9 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-
-	"github.com/jackc/pgx/v5"
-	pg "github.com/pganalyze/pg_query_go/v6"
+	"time"
 
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
@@ -30,6 +28,9 @@ type ddl struct {
 
 	executor *executor
 	keys     *foreignKeys
+
+	listed   *foreignkey.SchemaChange // the last to have listed the keys between stores
+	listedIn time.Time                // the start of its transaction
 }
 
 // changeSchema runs a DDL statement.
@@ -89,27 +90,11 @@ func (d *ddl) changeTemporary(r *request) (string, error) {
 // so that two schema changes cannot wait for each other, and its replies are the ones that the client gets.
 func (d *ddl) broadcast(stores []*store.Store, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
 	d.tx.ChangedSchema, d.tx.analyzer = true, nil
-	var nested []hiddenDDL
-	var born births
-	for _, at := range stores {
-		p := d.tx.Participant(at)
-		p.Writer = true
-		told, err := d.changeStore(p, r, keys)
-		if at.Index == 0 {
-			tag = told
-		}
-		if err == nil && len(stores) > 1 {
-			err = d.followNested(p, r, keys, &nested)
-		}
-		if err == nil && len(d.tx.View.Catalog.Groups) > 0 {
-			err = born.place(d.sessionState, p)
-		}
-		if err == nil {
-			err = d.reconcile(p, stores, keys)
-		}
-		if err != nil {
-			return "", d.blameFollower(r, at, keys.Explain(d.explainPlaceholder(at, r, err)))
-		}
+	d.tx.Untranslated = len(r.query.ParamOIDs) == 0
+	defer func() { d.tx.Untranslated = false }()
+	b := &broadcast{ddl: d, stores: stores, r: r, keys: keys}
+	if tag, err = b.run(); err != nil {
+		return "", err
 	}
 	if err := d.shareVerifiers(stores, r); err != nil {
 		return "", err
@@ -117,72 +102,44 @@ func (d *ddl) broadcast(stores []*store.Store, r *request, keys *foreignkey.Sche
 	if err := d.noteRoleWrites(stores); err != nil {
 		return "", err
 	}
+	d.tx.Untranslated = false
 	return tag, d.finishKeyChange(keys)
-}
-
-// changeStore runs one store's share of a broadcast.
-func (d *ddl) changeStore(p *txn.Participant, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
-	before, after, err := d.aroundEvaluation(r)
-	if err != nil {
-		return "", err
-	}
-	before = slices.Concat([]wire.Query{d.broadcasting()}, keys.Before, before)
-	if p.Store.Index != 0 {
-		elsewhere, err := ddlElsewhere(r)
-		if err == nil {
-			_, err = d.tx.Exec(p, slices.Concat(before, []wire.Query{elsewhere}, after)...)
-		}
-		return "", err
-	}
-	if _, err := d.tx.Exec(p, before...); err != nil {
-		return "", err
-	}
-	if tag, err = d.executor.runInside(p, r); err == nil && len(after) > 0 {
-		_, err = d.tx.Exec(p, after...)
-	}
-	return tag, err
-}
-
-// aroundEvaluation returns what goes before and after DDL that may evaluate functions, which must not take a placeholder for its table.
-func (d *ddl) aroundEvaluation(r *request) (before, after []wire.Query, _ error) {
-	tree, err := r.Tree()
-	if err != nil || len(d.tx.View.Seeded) < 2 {
-		return nil, nil, err
-	}
-	alter := tree.GetAlterTableStmt()
-	attaches := len(analyze.Find[*pg.PartitionBoundSpec](tree)) > 0 // every store keeps a bound's value
-	if (alter != nil || attaches || tree.GetAlterDomainStmt() != nil) && len(analyze.Find[*pg.FuncCall](tree)) > 0 {
-		before, after = []wire.Query{d.countUses(false)}, []wire.Query{d.confirmUses()}
-	}
-	if alter == nil || attaches {
-		return before, after, nil
-	}
-	schemas := r.Path
-	if alter.Relation.Schemaname != "" {
-		schemas = []string{alter.Relation.Schemaname}
-	}
-	var names []string
-	for _, schema := range schemas {
-		names = append(names, pgx.Identifier{schema, alter.Relation.Relname}.Sanitize())
-	}
-	begin := wire.Text(`SELECT cleave.begin_alter($1, pg_catalog.string_to_array($2, pg_catalog.chr(1)))`, d.token, strings.Join(names, "\x01"))
-	return append(before, begin), append(after, wire.Query{SQL: `SET LOCAL cleave.alters_shell = off`}), nil
 }
 
 // reconcile ends a store's share of a broadcast.
 func (d *ddl) reconcile(p *txn.Participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
-	grouped := len(d.tx.View.Catalog.Groups) > 0
-	if grouped {
-		if err := keys.After(d.tx.Context(), d.tx.Execer(p)); err != nil {
-			return err
-		}
+	if err := d.listKeys(p, keys); err != nil {
+		return err
 	}
-	var after []wire.Query
-	if grouped || len(stores) > 1 {
-		after = append(after, wire.Query{SQL: `SELECT cleave.reconcile()`})
+	return d.finishStore(p, stores, keys)
+}
+
+// listKeys learns from the first store which keys are between stores now.
+func (d *ddl) listKeys(p *txn.Participant, keys *foreignkey.SchemaChange) error {
+	if p.Store.Index != 0 || len(d.tx.View.Catalog.Groups) == 0 {
+		return nil
 	}
-	_, err := d.tx.Exec(p, append(after, wire.Text(`SELECT cleave.end_broadcast($1)`, d.token))...)
-	p.Conn().ForgetPrepared()
+	d.listed, d.listedIn = keys, d.tx.Started
+	return keys.List(d.tx.Context(), d.tx.Execer(p))
+}
+
+// lastListed returns the transaction's last change, or nil if a rollback to a savepoint may have undone that.
+func (d *ddl) lastListed() *foreignkey.SchemaChange {
+	if d.tx.lastSavepoint > 0 || !d.listedIn.Equal(d.tx.Started) {
+		return nil
+	}
+	return d.listed
+}
+
+func (d *ddl) finishStore(p *txn.Participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
+	queries := keys.After()
+	if len(d.tx.View.Catalog.Groups) > 0 || len(stores) > 1 {
+		queries = append(queries, wire.Query{SQL: `SELECT cleave.reconcile()`})
+	}
+	_, err := d.tx.Exec(p, append(queries, wire.Text(`SELECT cleave.end_broadcast($1)`, d.token))...)
+	if p.Conn() != nil {
+		p.Conn().ForgetPrepared()
+	}
 	return err
 }
 

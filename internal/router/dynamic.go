@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strconv"
 
+	"golang.org/x/sync/errgroup"
+
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
@@ -138,16 +140,19 @@ func (k *settingsKeeper) takeResidue(p *txn.Participant, results []wire.Result) 
 
 // noteRoleWrites follows DDL, whose changes to roles have reached every store.
 func (s *sessionState) noteRoleWrites(stores []*store.Store) error {
-	if _, err := s.tx.Exec(s.tx.Participant(stores[0]), s.noteRoles()); err != nil {
-		return err
-	}
-	for i := 0; i < len(stores) && len(stores) > 1; i++ {
-		p := s.tx.Participant(stores[i])
-		results, err := s.tx.Exec(p, wire.Query{SQL: `SELECT cleave.role_writes()`})
-		if err != nil {
-			return err
+	var asking errgroup.Group
+	for _, at := range stores {
+		p, queries := s.tx.Participant(at), []wire.Query{{SQL: `SELECT cleave.role_writes()`}}
+		if at.Index == 0 {
+			queries = append(queries, s.noteRoles())
 		}
-		s.notes(p).roleWrites = string(results[0].Rows[0][0])
+		asking.Go(func() error {
+			results, err := s.tx.Exec(p, queries...)
+			if err == nil && len(stores) > 1 {
+				s.notes(p).roleWrites = string(results[0].Rows[0][0])
+			}
+			return err
+		})
 	}
-	return nil
+	return asking.Wait()
 }

@@ -20,7 +20,12 @@ func (d *ddl) planKeyChange(r *request) (*foreignkey.SchemaChange, error) {
 		return nil, err
 	}
 	current := d.tx.View.Catalog
-	if d.tx.ChangedSchema && len(d.tx.View.Seeded) > 1 && foreignkey.MayConcernKeys(tree) {
+	if d.tx.ChangedSchema && len(d.tx.View.Seeded) > 1 {
+		if !d.lastListed().MayConcernKeys(tree) {
+			plain := foreignkey.NoSchemaChange(d.token)
+			plain.SQL = r.SQL
+			return plain, nil
+		}
 		if current, err = d.catalogInTransaction(); err != nil {
 			return nil, err
 		}

@@ -20,7 +20,8 @@ import (
 // SchemaChange is one DDL statement, as a router runs it on every seeded store. PostgreSQL would validate a key
 // between stores against a placeholder, so the change keeps it from doing so, and validates the key itself.
 //
-// In each store, the first store first, run Before, SQL and the queries of After. Then call Validate.
+// In the first store run Before and SQL, and call List. Then run those two in the others, and the queries of After in all.
+// Last, call Validate.
 type SchemaChange struct {
 	SQL    string
 	Before []wire.Query
@@ -77,14 +78,23 @@ func (l Layout) apart(child *catalog.Relation, c *pg.Constraint) bool {
 	return child.Group != parent.Group && (!l.Settled(child.Group) || !l.Settled(parent.Group))
 }
 
-// MayConcernKeys says whether PlanSchemaChange needs a catalog that has the transaction's earlier changes.
-func MayConcernKeys(tree *pg.Node) bool {
-	return slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), func(n *pg.Node) bool {
-		return slices.Contains([]pg.AlterTableType{
-			pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_AddConstraint, pg.AlterTableType_AT_ValidateConstraint,
-			pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_DropColumn,
-			pg.AlterTableType_AT_AttachPartition, pg.AlterTableType_AT_DetachPartition,
-		}, n.GetAlterTableCmd().GetSubtype())
+// MayConcernKeys says whether the statement that follows this change needs PlanSchemaChange, and so a catalog that has
+// the transaction's changes. The change may be nil.
+func (c *SchemaChange) MayConcernKeys(next *pg.Node) bool {
+	alter := next.GetAlterTableStmt()
+	name := alter.GetRelation().GetRelname()
+	hasKey := c == nil || c.list == "" || slices.ContainsFunc(c.entries, func(k entry) bool { return k.ChildName == name || k.ParentName == name })
+	return slices.ContainsFunc(alter.GetCmds(), func(n *pg.Node) bool {
+		switch n.GetAlterTableCmd().GetSubtype() { //nolint:exhaustive // PlanSchemaChange ignores the rest
+		case pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_AddConstraint:
+			return slices.ContainsFunc(analyze.Find[*pg.Constraint](n), func(added *pg.Constraint) bool { return added.GetPktable() != nil })
+		case pg.AlterTableType_AT_ValidateConstraint, pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_DropColumn:
+			return hasKey
+		case pg.AlterTableType_AT_AttachPartition, pg.AlterTableType_AT_DetachPartition, pg.AlterTableType_AT_DisableTrigAll,
+			pg.AlterTableType_AT_DisableTrig, pg.AlterTableType_AT_EnableReplicaTrig, pg.AlterTableType_AT_EnableAlwaysTrig:
+			return true
+		}
+		return false
 	})
 }
 
@@ -231,17 +241,26 @@ func (c *SchemaChange) AddedKeys() bool {
 	return slices.ContainsFunc(c.entries, func(k entry) bool { return k.Added })
 }
 
-// After brings a store's stand-ins up to date.
-func (c *SchemaChange) After(ctx context.Context, db wire.Execer) error {
+// List has the first store bring its list of stand-ins up to date.
+func (c *SchemaChange) List(ctx context.Context, first wire.Execer) error {
+	results, err := first.Exec(ctx, wire.Text(`SELECT cleave.relist_stand_ins($1)`, c.token))
+	if err != nil {
+		return err
+	}
+	c.list = string(results[0].Rows[0][0])
+	if err := json.Unmarshal([]byte(c.list), &c.entries); err != nil {
+		return err
+	}
+	if c.wanted > 0 && len(c.After())-1 != c.wanted {
+		return sqlstate.Errorf(sqlstate.Retry, "a group moved, or a table changed, while a foreign key between stores was being made")
+	}
+	return nil
+}
+
+// After returns what makes a store's stand-ins match that list, if there is one.
+func (c *SchemaChange) After() []wire.Query {
 	if c.list == "" {
-		results, err := db.Exec(ctx, wire.Text(`SELECT cleave.relist_stand_ins($1)`, c.token))
-		if err != nil {
-			return err
-		}
-		c.list = string(results[0].Rows[0][0])
-		if err := json.Unmarshal([]byte(c.list), &c.entries); err != nil {
-			return err
-		}
+		return nil
 	}
 	queries := []wire.Query{wire.Text(`SELECT cleave.refresh_stand_ins($1, $2)`, c.token, c.list)}
 	for _, k := range c.entries {
@@ -249,11 +268,7 @@ func (c *SchemaChange) After(ctx context.Context, db wire.Execer) error {
 			queries = append(queries, c.mark(k.ID, true))
 		}
 	}
-	if c.wanted > 0 && len(queries)-1 != c.wanted {
-		return sqlstate.Errorf(sqlstate.Retry, "a group moved, or a table changed, while a foreign key between stores was being made")
-	}
-	_, err := db.Exec(ctx, queries...)
-	return err
+	return queries
 }
 
 // Validate checks every row against the keys that the change has made valid, or could have broken.

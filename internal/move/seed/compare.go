@@ -231,6 +231,9 @@ func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Con
 			if err := fence.Reconcile(ctx, g.Pool); err != nil {
 				return err
 			}
+			if err := fence.ShareTime(ctx, g.Pool); err != nil {
+				return err
+			}
 		}
 		if err := distrust(ctx); err != nil {
 			return err

@@ -31,37 +31,67 @@ func (d *Dependencies) keepOwnClock() {
 	}
 }
 
-// depend adds what a pg_node_tree refers to. Unlike pg_depend, the tree also names built-in functions and tells
-// reads from writes.
-func (l linker) depend(d *Dependencies, p part) {
+// tree is what a pg_node_tree refers to. Unlike pg_depend, the tree also names built-in functions and tells reads from
+// writes. It is read once, as it is loaded, however many catalogs it goes into.
+type tree struct {
+	reads, locks, writes, functions []uint32
+	settings                        []string
+
+	classStatistics, givesTableOID, readsTime, roundsTime, actionSelects bool
+}
+
+// UnmarshalText reads the tree as PostgreSQL prints it.
+func (t *tree) UnmarshalText(printed []byte) error {
 	var field string
-	var relation *Relation
-	for word := range strings.FieldsSeq(p.Tree) {
+	var relation uint32
+	text := string(printed)
+	for word := range strings.FieldsSeq(text) {
 		switch field {
 		case ":relid":
-			relation = l.byOID[number(word)]
+			relation = number(word)
 		case ":rellockmode":
 			switch number(word) {
 			case accessShareLock:
-				add(&d.Reads, relation)
+				t.reads = append(t.reads, relation)
 			case rowShareLock:
-				add(&d.Locks, relation)
+				t.locks = append(t.locks, relation)
 			default:
-				add(&d.Writes, relation)
+				t.writes = append(t.writes, relation)
 			}
 		case ":funcid", ":opfuncid", ":aggfnoid", ":winfnoid":
-			add(&d.Functions, l.functionByOID[number(word)])
+			t.functions = append(t.functions, number(word))
 		}
 		field = word
 	}
-	l.noteSettings(p.Tree, readsSetting)
-	d.ClassStatistics = d.ClassStatistics || classStatistics.MatchString(p.Tree)
-	d.TableOID = d.TableOID || givesTableOID.MatchString(p.Tree)
-	if readsTime.MatchString(p.Tree) {
+	t.settings, t.readsTime = settingsIn(text, readsSetting), readsTime.MatchString(text)
+	t.classStatistics, t.givesTableOID = classStatistics.MatchString(text), givesTableOID.MatchString(text)
+	t.roundsTime, t.actionSelects = roundsTime.MatchString(text), strings.Contains(text, "{QUERY") && actionSelects.MatchString(text)
+	return nil
+}
+
+// depend adds what a part refers to.
+func (l linker) depend(d *Dependencies, p part) {
+	l.addRelations(&d.Sequences, p.Sequences)
+	t := p.Tree
+	if t == nil {
+		return
+	}
+	l.addRelations(&d.Reads, t.reads)
+	l.addRelations(&d.Locks, t.locks)
+	l.addRelations(&d.Writes, t.writes)
+	for _, oid := range t.functions {
+		add(&d.Functions, l.functionByOID[oid])
+	}
+	l.noteSettings(t.settings)
+	d.ClassStatistics, d.TableOID = d.ClassStatistics || t.classStatistics, d.TableOID || t.givesTableOID
+	if t.readsTime {
 		d.Clock = max(d.Clock, SharedClock)
 	}
-	for _, oid := range p.Sequences {
-		add(&d.Sequences, l.byOID[oid])
+}
+
+func (l linker) addRelations(set *[]*Relation, oids []uint32) {
+	for _, oid := range oids {
+		add(set, l.byOID[oid])
 	}
 }
 

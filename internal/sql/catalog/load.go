@@ -38,6 +38,9 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 	if err := json.Unmarshal(text, &d); err != nil {
 		return nil, fmt.Errorf("decode the catalog: %w", err)
 	}
+	for i := range d.Functions {
+		d.Functions[i].named = settingsIn(d.Functions[i].Source, usesSettings)
+	}
 	if err := d.complete(cmp.Or(earlier, &Catalog{source: &dump{}}).source); err != nil {
 		return nil, err
 	}
@@ -45,12 +48,12 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 		source:    &d,
 		Version:   d.Grouping.Version,
 		Groups:    d.Grouping.Groups,
-		relations: map[qualified]*Relation{},
-		byOID:     map[uint32]*Relation{},
-		functions: map[string][]*Function{},
+		relations: make(map[qualified]*Relation, len(d.Relations)),
+		byOID:     make(map[uint32]*Relation, len(d.Relations)),
+		functions: make(map[string][]*Function, len(d.Functions)),
 		operators: map[string][]*Function{},
 	}
-	l := linker{Catalog: c, dump: d.forLinking(), functionByOID: map[uint32]*Function{}}
+	l := linker{Catalog: c, dump: d.forLinking(), functionByOID: make(map[uint32]*Function, len(d.Functions))}
 	l.linkRelations()
 	l.linkFunctions()
 	l.linkColumns()
@@ -126,6 +129,7 @@ type (
 		Function
 		part
 		Settings []string
+		named    []string // the settings in its source
 	}
 )
 
@@ -133,7 +137,7 @@ type (
 type part struct {
 	Relation  uint32
 	Numbers   []int
-	Tree      string
+	Tree      *tree // nil if it has none
 	Sequences []uint32
 }
 
@@ -202,7 +206,7 @@ func (l linker) linkFunctions() {
 	for i := range l.dump.Functions {
 		row := &l.dump.Functions[i]
 		l.depend(&row.Uses, row.part)
-		l.noteSettings(row.Source, usesSettings)
+		l.noteSettings(row.named)
 	}
 	for _, row := range l.dump.Operators {
 		if f := l.functionByOID[row.Function]; f != nil {
@@ -216,7 +220,7 @@ func (l linker) linkColumns() {
 		row := &l.dump.Columns[i]
 		r := l.byOID[row.Relation]
 		r.Columns = append(r.Columns, &row.Column)
-		if row.Tree != "" || row.Identity {
+		if row.Tree != nil || row.Identity {
 			row.Default = &Dependencies{}
 			l.depend(row.Default, row.part)
 		}
@@ -291,12 +295,12 @@ func (l linker) linkRules() {
 		r := l.byOID[row.Relation]
 		if row.Query {
 			l.depend(&r.Query, row.part)
-			if roundsTime.MatchString(row.Tree) || r.Kind == MaterializedView {
+			if row.Tree.roundsTime || r.Kind == MaterializedView {
 				r.Query.keepOwnClock()
 			}
 			r.Query.Reads = slices.DeleteFunc(r.Query.Reads, func(read *Relation) bool { return read == r })
 		} else {
-			r.HasRules, r.RuleSelects = true, r.RuleSelects || actionSelects.MatchString(row.Tree)
+			r.HasRules, r.RuleSelects = true, r.RuleSelects || row.Tree.actionSelects
 			l.depend(&r.Rules, row.part)
 			r.Rules.keepOwnClock()
 		}

@@ -13,10 +13,10 @@ var (
 	constantBytes = regexp.MustCompile(`:constvalue \d+ \[ (?:-?\d+ ){4}((?:\d+ ){3,127})\]`)
 )
 
-// noteSettings adds the names of custom settings in a function's source or a stored tree, and some that only look so.
-func (l linker) noteSettings(text string, uses *regexp.Regexp) {
+// settingsIn returns the names of custom settings in a function's source or a stored tree, and some that only look so.
+func settingsIn(text string, uses *regexp.Regexp) (names []string) {
 	if !uses.MatchString(text) {
-		return
+		return nil
 	}
 	for _, constant := range constantBytes.FindAllStringSubmatch(text, -1) {
 		value := []byte(" '")
@@ -26,7 +26,14 @@ func (l linker) noteSettings(text string, uses *regexp.Regexp) {
 		text += string(value)
 	}
 	for _, match := range settingName.FindAllStringSubmatch(text, -1) {
-		if name := strings.ToLower(match[1]); !slices.Contains(l.Settings, name) {
+		names = append(names, strings.ToLower(match[1]))
+	}
+	return names
+}
+
+func (l linker) noteSettings(names []string) {
+	for _, name := range names {
+		if !slices.Contains(l.Settings, name) {
 			l.Settings = append(l.Settings, name)
 		}
 	}

@@ -32,3 +32,11 @@ func Guard(ctx context.Context, db *pgxpool.Pool) (tables []uint32, err error) {
 		return err
 	})
 }
+
+// ShareTime has what was defined without a router read a transaction's one time.
+func ShareTime(ctx context.Context, db *pgxpool.Pool) error {
+	return Gently(ctx, db, "share the time", func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `SELECT cleave.share_time()`)
+		return err
+	})
+}

@@ -12,17 +12,24 @@ LEFT JOIN cleave.authority a ON a.group_id = m.group_id
 WHERE c.relkind IN ('r', 'p', 'S') AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'cleave')
     AND NOT EXISTS (SELECT FROM pg_depend d WHERE d.classid = 'pg_class'::regclass AND d.objid = c.oid AND d.deptype = 'e');
 
+-- Looks each one up, which a join would leave to the planner's guess of their number.
+CREATE FUNCTION cleave.placements_in(scope oid[]) RETURNS SETOF cleave.placements LANGUAGE sql STABLE AS $$
+    SELECT p.* FROM pg_catalog.unnest(scope) wanted, LATERAL (SELECT * FROM cleave.placements WHERE relation OPERATOR(pg_catalog.=) wanted OFFSET 0) p
+$$;
+
 -- Sets the sequences of placeholders to their last value, so that nextval fails rather than repeat a value of the owner's.
-CREATE FUNCTION cleave.exhaust_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.exhaust_sequences(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     s record;
 BEGIN
+    scope := ARRAY(SELECT seq FROM unnest(scope) seq WHERE (SELECT true FROM pg_sequence WHERE seqrelid = seq));
     -- A sequence that cycles has no last value. It never leaves the first store: see cleave.require_no_cycle.
     IF NOT (SELECT first FROM cleave.meta) THEN
-        UPDATE pg_sequence SET seqcycle = false WHERE seqcycle AND seqrelid IN (SELECT relation FROM cleave.placements);
+        UPDATE pg_sequence SET seqcycle = false WHERE seqcycle AND seqrelid = ANY (ARRAY(
+            SELECT relation FROM cleave.placements_in(scope) WHERE (SELECT seqcycle FROM pg_sequence WHERE seqrelid = relation)));
     END IF;
     FOR s IN
-        SELECT p.relation, p.group_id, bound FROM cleave.placements p JOIN pg_sequence q ON q.seqrelid = p.relation,
+        SELECT p.relation, p.group_id, bound FROM cleave.placements_in(scope) p, LATERAL (SELECT * FROM pg_sequence WHERE seqrelid = p.relation OFFSET 0) q,
             LATERAL (SELECT CASE WHEN q.seqincrement > 0 THEN q.seqmax ELSE q.seqmin END) AS b (bound)
         WHERE CASE WHEN p.kind = 'S' AND p.guarded AND coalesce(cleave.epoch(p.group_id), 0) = 0
             THEN pg_sequence_last_value(q.seqrelid) IS DISTINCT FROM bound END
@@ -34,9 +41,10 @@ BEGIN
     END LOOP;
 END $$;
 
-CREATE FUNCTION cleave.require_no_cycle() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.require_no_cycle(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    cycling regclass := (SELECT min(seqrelid) FROM pg_sequence JOIN cleave.placements ON relation = seqrelid WHERE seqcycle AND guarded);
+    cycling regclass := (SELECT min(relation) FROM cleave.placements_in(ARRAY(
+        SELECT seq FROM unnest(scope) seq WHERE (SELECT seqcycle FROM pg_sequence WHERE seqrelid = seq))) WHERE guarded);
 BEGIN
     IF cycling IS NOT NULL AND (SELECT first FROM cleave.meta) THEN
         RAISE feature_not_supported USING
@@ -47,18 +55,20 @@ END $$;
 
 -- The defaults that the transaction has made, with the sequences that they draw from.
 CREATE VIEW cleave.new_draws AS
-SELECT t.relation, t.group_id, t.guarded, s.relation AS sequence, s.group_id AS sequence_group, s.guarded AS sequence_guarded
-FROM (SELECT oid, adrelid FROM pg_attrdef WHERE age(xmin) <= 0 OFFSET 0) a
-    JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = ('pg_attrdef'::regclass, a.oid, 'pg_class'::regclass),
+SELECT a.adrelid AS of_table, t.relation, t.group_id, t.guarded, s.relation AS sequence, s.group_id AS sequence_group, s.guarded AS sequence_guarded
+FROM pg_attrdef a,
+    LATERAL (SELECT refobjid FROM pg_depend
+        WHERE (classid, objid, refclassid) = ('pg_attrdef'::regclass, a.oid, 'pg_class'::regclass) AND age(a.xmin) <= 0 OFFSET 0) d,
     LATERAL (SELECT * FROM cleave.placements WHERE relation = d.refobjid AND kind = 'S' OFFSET 0) s,
     LATERAL (SELECT * FROM cleave.placements WHERE relation = a.adrelid OFFSET 0) t;
 
 -- An empty table of no group joins that of its sequence, if that has left the first store for good. So a moved table can
 -- be rebuilt by LIKE.
-CREATE FUNCTION cleave.follow_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.follow_sequences(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     INSERT INTO cleave.members
-    SELECT relation, min(sequence_group) FROM cleave.new_draws JOIN pg_class c ON c.oid = relation
+    SELECT relation, min(sequence_group)
+    FROM unnest(scope) tbl, LATERAL (SELECT * FROM cleave.new_draws JOIN pg_class c ON c.oid = relation WHERE of_table = tbl OFFSET 0) new_draws
         JOIN cleave.authority a ON a.group_id = sequence_group AND a.peer = '' AND (a.state <> 'owner' OR NOT (SELECT first FROM cleave.meta))
     WHERE new_draws.group_id = 0 AND pg_relation_size(relation) = 0 AND NOT relispartition AND NOT relhassubclass
     GROUP BY relation;
@@ -66,11 +76,12 @@ END $$;
 
 -- A default must draw from a sequence in its table's store. An empty table that draws from a partitioned one's is let through,
 -- since that is how tools make a partition before they attach it. Until then a draw in the wrong store is refused.
-CREATE FUNCTION cleave.require_own_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.require_own_sequences(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     apart record;
 BEGIN
-    SELECT * INTO apart FROM cleave.new_draws d WHERE group_id <> sequence_group AND cleave.owns(group_id) AND (guarded OR sequence_guarded)
+    SELECT d.* INTO apart FROM unnest(scope) tbl, LATERAL (SELECT * FROM cleave.new_draws WHERE of_table = tbl OFFSET 0) d
+    WHERE group_id <> sequence_group AND cleave.owns(group_id) AND (guarded OR sequence_guarded)
         AND NOT (pg_relation_size(relation) = 0
             AND EXISTS (SELECT FROM cleave.table_sequences t JOIN pg_partitioned_table ON partrelid = t.relation WHERE t.sequence = d.sequence));
     IF FOUND THEN
@@ -81,17 +92,18 @@ BEGIN
 END $$;
 
 -- A materialized view is filled in one store only. Elsewhere a read of it fails in any case, but could be caught.
-CREATE FUNCTION cleave.seal_materialized_views() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.seal_materialized_views(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     view regclass;
     grp  int;
 BEGIN
-    FOR view, grp IN SELECT oid, coalesce(group_id, 0) FROM pg_class c LEFT JOIN cleave.members ON relation = oid
-        WHERE relkind = 'm' AND NOT cleave.owns(coalesce(group_id, 0))
+    FOR view, grp IN SELECT oid, coalesce(group_id, 0)
+        FROM unnest(scope) rel, LATERAL (SELECT oid, group_id FROM pg_class LEFT JOIN cleave.members ON relation = oid WHERE oid = rel AND relkind = 'm' OFFSET 0) c
+        WHERE NOT cleave.owns(coalesce(group_id, 0))
         AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE stxrelid = c.oid AND stxnamespace = 'cleave'::regnamespace)
     LOOP
-        EXECUTE format('CREATE STATISTICS %1$s ON (cleave.seal(%2$s)) FROM %3$s; ALTER STATISTICS %1$s SET STATISTICS 0',
-            format('cleave.seal_%s_%s', view::oid, grp), grp, view);
+        PERFORM cleave.run_own_ddl(format('CREATE STATISTICS %1$s ON (cleave.seal(%2$s)) FROM %3$s; ALTER STATISTICS %1$s SET STATISTICS 0',
+            format('cleave.seal_%s_%s', view::oid, grp), grp, view));
     END LOOP;
 END $$;
 
@@ -108,16 +120,13 @@ BEGIN
 END $$;
 
 -- Returns, for each table whose guard or seal is not as it should be, the statements that put it right.
-CREATE FUNCTION cleave.repairs(only_for regclass DEFAULT NULL) RETURNS TABLE (relation regclass, statements text)
-LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    WITH seals AS (
-        SELECT x.stxrelid, x.stxnamespace::regnamespace || '.' || quote_ident(x.stxname) AS name
-        FROM pg_statistic_ext x
-        JOIN pg_depend d ON d.classid = 'pg_statistic_ext'::regclass AND d.objid = x.oid AND d.refobjid = 'cleave.seal'::regproc
-    ), wanted AS (
-        SELECT *, CASE WHEN guarded THEN format('cleave.seal_%s_%s', relation::oid, group_id) END AS seal
-        FROM cleave.placements WHERE kind <> 'S' AND (only_for IS NULL OR relation = only_for)
-    ), needed AS (
+CREATE FUNCTION cleave.repairs(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS TABLE (relation regclass, statements text)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY WITH wanted AS (
+        SELECT p.*, CASE WHEN guarded THEN format('cleave.seal_%s_%s', p.relation::oid, group_id) END AS seal
+        FROM cleave.placements_in(scope) p WHERE kind <> 'S'
+    ), needed AS MATERIALIZED (
         SELECT w.relation, concat(
             CASE
                 WHEN NOT w.guarded AND t.oid IS NOT NULL THEN format('SELECT cleave.remove_triggers(''{%s}'');', t.oid)
@@ -131,33 +140,37 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
                 w.seal, w.group_id, w.relation)
             END) AS statements
         FROM wanted w
-        LEFT JOIN pg_trigger t ON t.tgrelid = w.relation AND t.tgname = 'cleave_guard'
-        LEFT JOIN (SELECT stxrelid, array_agg(name) AS names FROM seals GROUP BY 1) s ON s.stxrelid = w.relation
+        LEFT JOIN LATERAL (SELECT * FROM pg_trigger WHERE tgrelid = w.relation AND tgname = 'cleave_guard' OFFSET 0) t ON true,
+        LATERAL (SELECT array_agg(x.stxnamespace::regnamespace || '.' || quote_ident(x.stxname)) AS names FROM pg_statistic_ext x
+            WHERE stxrelid = w.relation AND 'cleave.seal'::regproc = ANY (ARRAY(
+                SELECT refobjid FROM pg_depend WHERE classid = 'pg_statistic_ext'::regclass AND objid = x.oid))) s
     )
-    SELECT * FROM needed WHERE statements <> '' ORDER BY relation
-$$;
+    SELECT * FROM needed n WHERE n.statements <> '' ORDER BY n.relation;
+END $$;
 
 CREATE FUNCTION cleave.repair(tbl regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.lock_definition(tbl), cleave.require_no_temporary_heir(ARRAY[tbl]);
-    EXECUTE coalesce((SELECT statements FROM cleave.repairs(tbl)), '');
+    EXECUTE coalesce((SELECT statements FROM cleave.repairs(ARRAY[tbl::oid])), '');
 END $$;
 
 -- Gives every table the guard and seal that the store's standing calls for. A router calls it last in each DDL
 -- transaction, after cleave.broadcast. There it leaves the tables that the transaction has not used to the mover.
 CREATE FUNCTION cleave.reconcile() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off AS $$
+SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    scope oid[];
 BEGIN
     IF NOT (pg_has_role(session_user, current_user, 'MEMBER') OR cleave.is_broadcast()) THEN
         PERFORM cleave.require_token(NULL);
     ELSIF cleave.is_broadcast() AND NOT cleave.is_watched() THEN
         PERFORM cleave.require_owning_team();
     END IF;
-    PERFORM cleave.silence_event_triggers(), cleave.refresh_members();
-    PERFORM cleave.repair(relation) FROM cleave.repairs()
-    WHERE NOT (SELECT cleave.is_broadcast()) OR relation = ANY ((SELECT cleave.locked_relations(false))::oid[]);
-    PERFORM cleave.require_no_cycle(), cleave.require_own_sequences(), cleave.exhaust_sequences(), cleave.seal_materialized_views();
-    PERFORM cleave.watch_reference_table(), cleave.share_time();
+    scope := cleave.ddl_scope();
+    PERFORM cleave.silence_event_triggers(), cleave.refresh_members(scope);
+    PERFORM cleave.repair(relation) FROM cleave.repairs(scope);
+    PERFORM cleave.require_no_cycle(scope), cleave.require_own_sequences(scope), cleave.exhaust_sequences(scope), cleave.seal_materialized_views(scope);
+    PERFORM cleave.watch_reference_table(), cleave.share_time(scope);
     PERFORM cleave.provide_readers();
 END $$;
 

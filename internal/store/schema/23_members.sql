@@ -59,35 +59,40 @@ BEGIN
     END IF;
 END $$;
 
-CREATE FUNCTION cleave.refresh_members() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.refresh_members(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     -- Two refreshes would write the same rows.
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave members', 0));
-    DELETE FROM cleave.members m WHERE NOT EXISTS (SELECT FROM pg_class c WHERE c.oid = m.relation AND NOT c.relispartition);
-    -- A detached partition stays where its rows are.
+    DELETE FROM cleave.members WHERE relation = ANY (ARRAY(SELECT r FROM unnest(scope) r
+        WHERE (SELECT (SELECT relispartition FROM pg_class WHERE oid = r) IS NOT FALSE FROM cleave.members WHERE relation = r)));
+    -- A detached partition stays where its rows are. One that was detached concurrently is in no later scope.
     INSERT INTO cleave.members
-    SELECT p.* FROM cleave.placed p JOIN pg_class c ON c.oid = p.relation AND NOT c.relispartition
+    SELECT * FROM (TABLE cleave.placed EXCEPT TABLE cleave.members OFFSET 0) p WHERE (SELECT NOT relispartition FROM pg_class WHERE oid = p.relation)
     ON CONFLICT DO NOTHING;
     LOOP
         INSERT INTO cleave.members
-        SELECT i.inhrelid, m.group_id FROM cleave.members m JOIN pg_inherits i ON i.inhparent = m.relation
-        JOIN pg_class c ON c.oid = i.inhrelid AND NOT c.relispartition AND c.relpersistence <> 't'
+        SELECT heir, group_id FROM unnest(scope) heir, LATERAL (
+            SELECT m.group_id FROM pg_inherits i JOIN cleave.members m ON m.relation = i.inhparent
+            JOIN pg_class c ON c.oid = i.inhrelid AND NOT c.relispartition AND c.relpersistence <> 't' WHERE inhrelid = heir OFFSET 0) parent
         ON CONFLICT DO NOTHING;
         EXIT WHEN NOT FOUND;
     END LOOP;
-    PERFORM cleave.follow_sequences();
+    PERFORM cleave.follow_sequences(scope);
     INSERT INTO cleave.members
-    SELECT s.sequence, min(m.group_id) FROM cleave.table_sequences s LEFT JOIN cleave.members m USING (relation)
-    GROUP BY s.sequence HAVING count(DISTINCT m.group_id) = 1 AND every(m.group_id IS NOT NULL)
+    SELECT seq, group_id FROM (SELECT r FROM unnest(scope) r WHERE (SELECT true FROM pg_sequence WHERE seqrelid = r) OFFSET 0) sequences (seq), LATERAL (
+        SELECT min(group_id) AS group_id FROM cleave.table_sequences s LEFT JOIN cleave.members USING (relation) WHERE s.sequence = seq
+        HAVING count(DISTINCT group_id) = 1 AND every(group_id IS NOT NULL)) users
     ON CONFLICT DO NOTHING;
 
     PERFORM CASE kind
         WHEN 'S' THEN cleave.regroup_sequence(relation, was, group_id)
         WHEN 'r' THEN cleave.regroup_table(relation, was, group_id) END
-    FROM (SELECT p.*, coalesce(o.group_id, 0) AS was FROM cleave.placements p LEFT JOIN cleave.placed o USING (relation)) p
+    FROM (SELECT *, coalesce((SELECT group_id FROM cleave.placed WHERE relation = p.relation), 0) AS was FROM cleave.placements_in(scope) p OFFSET 0) p
     WHERE was <> group_id AND (group_id = 0 OR group_id IN (SELECT group_id FROM cleave.placed)); -- else it is just declared
-    DELETE FROM cleave.placed WHERE (relation, group_id) IN (TABLE cleave.placed EXCEPT SELECT relation, group_id FROM cleave.placements);
-    INSERT INTO cleave.placed SELECT relation, group_id FROM cleave.placements WHERE group_id <> 0 ON CONFLICT DO NOTHING;
+    DELETE FROM cleave.placed WHERE relation = ANY (ARRAY(SELECT r FROM unnest(scope) r
+        WHERE (SELECT group_id IS DISTINCT FROM (SELECT group_id FROM cleave.placements WHERE relation = r) FROM cleave.placed WHERE relation = r)));
+    INSERT INTO cleave.placed SELECT relation, group_id FROM cleave.placements_in(scope) WHERE group_id <> 0 ON CONFLICT DO NOTHING;
 END $$;
 
 -- Gives a group other members. It must be at rest in this store, or be an empty placeholder here.

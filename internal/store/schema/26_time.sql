@@ -98,38 +98,46 @@ RETURN tree ~ ':funcid (1299|2647|2943|5059) |SQLVALUEFUNCTION :op [0-8] ';
 -- expressions that they parse. The catalog package's Clock must agree with this list.
 --
 -- A superuser runs them, so they must evaluate nothing. Validating a check would, even on an empty table.
-CREATE FUNCTION cleave.time_readers() RETURNS TABLE (original text, trees text) LANGUAGE sql STABLE
+CREATE FUNCTION cleave.time_readers(scope oid[]) RETURNS TABLE (original text, trees text) LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp AS $$
-    WITH schemas AS (
+DECLARE
+    only_new boolean := cleave.is_broadcast(); -- of functions and domains, which no lock names
+BEGIN
+    RETURN QUERY WITH schemas AS (
         SELECT oid FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cleave')
     ), rels AS (
-        SELECT oid, oid::regclass AS name, relkind, reloptions, relhassubclass FROM pg_class WHERE relnamespace IN (TABLE schemas)
+        SELECT c.* FROM unnest(scope) rel, LATERAL (
+            SELECT oid, oid::regclass AS name, relkind, reloptions, relhassubclass, relnamespace FROM pg_class WHERE oid = rel OFFSET 0) c
+        WHERE relnamespace IN (TABLE schemas)
     )
-    SELECT pg_get_functiondef(p.oid), concat(prosqlbody, proargdefaults) FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+    SELECT pg_get_functiondef(p.oid), concat(prosqlbody, proargdefaults)
+    FROM (SELECT * FROM pg_proc WHERE oid >= 16384 AND (NOT only_new OR cleave.is_recent(xmin)) OFFSET 0) p JOIN pg_language l ON l.oid = prolang
     WHERE pronamespace IN (TABLE schemas) AND lanname IN ('sql', 'plpgsql')
         AND (prosrc ~* '(?<!cleave\.)\m(now|transaction_timestamp|txid_current|pg_current_xact_id|current_(date|time)|localtime)' OR cleave.reads_time(concat(prosqlbody, proargdefaults)))
         AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = ('pg_proc'::regclass, p.oid, 'e'))
     UNION ALL
     SELECT format('ALTER TABLE ONLY %s ALTER %I SET DEFAULT %s', name, attname, pg_get_expr(adbin, adrelid)), adbin::text
-    FROM rels r JOIN pg_attrdef ON adrelid = r.oid JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE cleave.reads_time(adbin)
+    FROM rels r, LATERAL (SELECT * FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum) WHERE adrelid = r.oid OFFSET 0) d
+    WHERE cleave.reads_time(adbin)
     UNION ALL
     SELECT format('ALTER DOMAIN %s SET DEFAULT %s', oid::regtype, pg_get_expr(typdefaultbin, 0)), typdefaultbin::text
-    FROM pg_type WHERE typnamespace IN (TABLE schemas) AND cleave.reads_time(typdefaultbin)
+    FROM pg_type WHERE typtype = 'd' AND (NOT only_new OR cleave.is_recent(xmin)) AND typnamespace IN (TABLE schemas) AND cleave.reads_time(typdefaultbin)
     UNION ALL
     SELECT format('ALTER TABLE %s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s NOT VALID; '
         'UPDATE pg_constraint SET convalidated = %4$L WHERE conrelid = %5$s AND conname = %2$L',
         name, conname, pg_get_constraintdef(k.oid), convalidated, r.oid), conbin::text
-    FROM rels r JOIN pg_constraint k ON conrelid = r.oid WHERE cleave.reads_time(conbin) AND coninhcount = 0 AND NOT relhassubclass AND relkind = 'r'
+    FROM rels r, LATERAL (SELECT * FROM pg_constraint WHERE conrelid = r.oid OFFSET 0) k
+    WHERE cleave.reads_time(conbin) AND coninhcount = 0 AND NOT relhassubclass AND relkind = 'r'
     UNION ALL
     SELECT concat(format('ALTER POLICY %I ON %s', polname, name),
         ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')'), concat(polqual, polwithcheck)
-    FROM rels r JOIN pg_policy ON polrelid = r.oid WHERE cleave.reads_time(concat(polqual, polwithcheck))
+    FROM rels r, LATERAL (SELECT * FROM pg_policy WHERE polrelid = r.oid OFFSET 0) p WHERE cleave.reads_time(concat(polqual, polwithcheck))
     UNION ALL
     SELECT concat('CREATE OR REPLACE VIEW ', name, ' WITH (' || array_to_string(reloptions, ', ') || ')', ' AS ', pg_get_viewdef(r.oid)),
         ev_action::text
-    FROM rels r JOIN pg_rewrite ON ev_class = r.oid AND ev_type = '1'
-    WHERE relkind = 'v' AND cleave.reads_time(ev_action) AND ev_action !~ 'SQLVALUEFUNCTION :op [2468] ' -- its column would lose the precision
-$$;
+    FROM rels r, LATERAL (SELECT * FROM pg_rewrite WHERE ev_class = r.oid AND ev_type = '1' OFFSET 0) w
+    WHERE relkind = 'v' AND cleave.reads_time(ev_action) AND ev_action !~ 'SQLVALUEFUNCTION :op [2468] '; -- its column would lose the precision
+END $$;
 
 -- Returns the type of a constant that holds values of a domain with checks, if there is one. Parsing it runs those.
 CREATE FUNCTION cleave.checked_constant(trees text) RETURNS regtype LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -144,7 +152,8 @@ CREATE FUNCTION cleave.checked_constant(trees text) RETURNS regtype LANGUAGE sql
     SELECT min(whole) FROM parts JOIN pg_constraint ON contypid = part AND contype = 'c'
 $$;
 
-CREATE FUNCTION cleave.share_time() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET check_function_bodies = off
+CREATE FUNCTION cleave.share_time(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET check_function_bodies = off
 SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' AS $$
 DECLARE
     definition text;
@@ -154,19 +163,19 @@ BEGIN
         RETURN;
     END IF;
     FOR definition, checked IN
-        SELECT shared, cleave.checked_constant(trees) FROM cleave.time_readers(), cleave.shared(original) shared WHERE shared <> original
+        SELECT shared, cleave.checked_constant(trees) FROM cleave.time_readers(scope), cleave.shared(original) shared WHERE shared <> original
     LOOP
         IF checked IS NOT NULL THEN
             RAISE feature_not_supported USING
                 MESSAGE = format('a definition that reads the time cannot have a constant of type %s, which holds a domain with checks', checked),
                 DETAIL = left(cleave.unshared(definition), 200), HINT = 'Write the value with ARRAY[...] or ROW(...), and not as a string.';
         END IF;
-        EXECUTE definition;
+        PERFORM cleave.run_own_ddl(definition);
     END LOOP;
     -- The extension moddatetime is an updated_at trigger written in C.
-    FOR definition IN SELECT oid::regprocedure FROM pg_proc WHERE probin = '$libdir/moddatetime' AND pg_has_role(proowner, 'USAGE') LOOP
-        EXECUTE format('CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %L', definition,
-            'BEGIN RETURN pg_catalog.jsonb_populate_record(NEW, pg_catalog.jsonb_build_object(TG_ARGV[0], cleave.now())); END');
+    FOR definition IN SELECT oid::regprocedure FROM pg_proc WHERE proname = 'moddatetime' AND probin = '$libdir/moddatetime' AND pg_has_role(proowner, 'USAGE') LOOP
+        PERFORM cleave.run_own_ddl(format('CREATE OR REPLACE FUNCTION %s RETURNS trigger LANGUAGE plpgsql AS %L', definition,
+            'BEGIN RETURN pg_catalog.jsonb_populate_record(NEW, pg_catalog.jsonb_build_object(TG_ARGV[0], cleave.now())); END'));
     END LOOP;
 END $$;
 REVOKE ALL ON FUNCTION cleave.time_readers, cleave.share_time FROM PUBLIC;

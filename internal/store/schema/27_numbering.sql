@@ -20,8 +20,8 @@ DECLARE
     c record;
 BEGIN
     FOR c IN
-        SELECT relation, attname, cleave.numbering_type(atttypid) AS type FROM cleave.placements
-        JOIN pg_attribute ON attrelid = relation AND attnum > 0 AND NOT attisdropped AND cleave.is_recent(xmin)
+        SELECT relation, attname, cleave.numbering_type(atttypid) AS type FROM cleave.placements_in(cleave.ddl_scope()),
+            LATERAL (SELECT * FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND cleave.is_recent(xmin) OFFSET 0) a
         WHERE guarded AND (SELECT first FROM cleave.meta)
     LOOP
         IF c.type IS NOT NULL THEN

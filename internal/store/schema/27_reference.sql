@@ -22,8 +22,8 @@ DECLARE
     reference regclass := cleave.reference_table();
 BEGIN
     IF reference IS NOT NULL AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = reference AND tgname = 'cleave_reference') THEN
-        EXECUTE format('CREATE TRIGGER cleave_reference BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s '
-            'EXECUTE FUNCTION cleave.note_reference_write(); ALTER TABLE %1$s ENABLE ALWAYS TRIGGER cleave_reference', reference);
+        PERFORM cleave.run_own_ddl(format('CREATE TRIGGER cleave_reference BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE ON %1$s '
+            'EXECUTE FUNCTION cleave.note_reference_write(); ALTER TABLE %1$s ENABLE ALWAYS TRIGGER cleave_reference', reference));
     END IF;
 END $$;
 

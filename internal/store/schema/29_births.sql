@@ -57,7 +57,7 @@ END $$;
 --
 -- A materialized view is never copied. It joins a group that rests in another store, because only there can it be filled.
 CREATE FUNCTION cleave.place_newborns(token text) RETURNS json LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     born   record;
     joined jsonb;
@@ -69,9 +69,9 @@ BEGIN
         JOIN pg_class c ON c.oid = l.relation AND relkind IN ('r', 'p', 'm') AND relpersistence <> 't'
         JOIN pg_depend row_type ON (classid, objid, deptype) = ('pg_type'::regclass, c.reltype, 'i') AND cleave.is_recent(row_type.xmin)
         JOIN cleave.authority a ON a.group_id = CASE relkind WHEN 'm' THEN cleave.group_read_by(c.oid) ELSE cleave.group_meant_for(c.oid) END
-        WHERE pg_relation_size(c.oid) = 0 AND c.oid NOT IN (SELECT relation FROM cleave.members)
+        WHERE pg_relation_size(c.oid) = 0 AND (SELECT true FROM cleave.members WHERE relation = c.oid) IS NULL
             AND CASE relkind WHEN 'm' THEN NOT relispopulated
-                ELSE c.oid IN (SELECT relation FROM cleave.placements) AND c.oid NOT IN (SELECT relation FROM cleave.placed) END
+                ELSE (SELECT true FROM cleave.placements WHERE relation = c.oid) AND (SELECT true FROM cleave.placed WHERE relation = c.oid) IS NULL END
             AND NOT EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent))
         ORDER BY c.oid
     LOOP

@@ -71,15 +71,16 @@ BEGIN
     FOR r IN
         WITH wanted AS (
             SELECT DISTINCT relowner AS owner, pg_get_userbyid(relowner) AS role, 'read_as_' || md5(pg_get_userbyid(relowner)) AS name
-            FROM pg_class WHERE relkind = 'v' AND relpersistence <> 't' AND oid >= 16384 AND relnamespace <> 'cleave'::regnamespace
+            FROM pg_rewrite, LATERAL (SELECT * FROM pg_class WHERE oid = ev_class OFFSET 0) c
+            WHERE ev_class >= 16384 AND relkind = 'v' AND relpersistence <> 't' AND relnamespace <> 'cleave'::regnamespace
         ), present AS (
             SELECT proowner AS owner, proname::text AS name FROM pg_proc
-            WHERE pronamespace = 'cleave'::regnamespace AND starts_with(proname, 'read_as_')
+            WHERE pronamespace = 'cleave'::regnamespace AND proname LIKE 'read\_as\_%'
         )
         SELECT name, role FROM wanted w FULL JOIN present p USING (owner, name) WHERE w.name IS NULL OR p.name IS NULL
         ORDER BY role NULLS FIRST
     LOOP
-        EXECUTE CASE WHEN r.role IS NULL THEN format('DROP FUNCTION cleave.%I', r.name) ELSE format(
+        PERFORM cleave.run_own_ddl(CASE WHEN r.role IS NULL THEN format('DROP FUNCTION cleave.%I', r.name) ELSE format(
             'CREATE FUNCTION cleave.%1$I(c refcursor, query text, arguments text[], OUT value text) LANGUAGE plpgsql SECURITY DEFINER '
             'SET search_path = pg_catalog, pg_temp AS %2$L; REVOKE ALL ON FUNCTION cleave.%1$I FROM PUBLIC; '
             'ALTER FUNCTION cleave.%1$I OWNER TO %3$I', r.name, format($body$
@@ -91,7 +92,7 @@ BEGIN
                 ELSE
                     OPEN c NO SCROLL FOR EXECUTE query USING arguments;
                 END IF;
-            END $body$, r.role), r.role) END;
+            END $body$, r.role), r.role) END);
     END LOOP;
 END $$;
 REVOKE ALL ON FUNCTION cleave.provide_readers FROM PUBLIC;

@@ -1,0 +1,149 @@
+package router
+
+import (
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
+)
+
+// broadcast is one DDL statement on its way through the stores.
+type broadcast struct {
+	*ddl
+	stores []*store.Store
+	r      *request
+	keys   *foreignkey.SchemaChange
+
+	guards
+	nested []hiddenDDL
+	born   births
+}
+
+func (b *broadcast) run() (tag string, err error) {
+	if b.guards, err = b.aroundEvaluation(b.r); err != nil {
+		return "", err
+	}
+	b.before = slices.Concat([]wire.Query{b.broadcasting()}, b.keys.Before, b.before)
+	first := b.tx.Participant(b.stores[0])
+	if tag, err = b.changeFirst(first); err != nil {
+		return "", b.explain(first.Store, err)
+	}
+	return tag, b.finish()
+}
+
+// finish does the rest in all stores, at once unless the application's code has a part in it.
+func (b *broadcast) finish() error {
+	errs := make([]error, len(b.stores))
+	var working sync.WaitGroup
+	for _, at := range b.stores { // connections are taken in one order
+		if err := b.tx.Connect(b.tx.Participant(at)); err != nil && !txn.IsLost(err) { // the statement finds another
+			return b.explain(at, err)
+		}
+	}
+	for i, at := range b.stores {
+		p := b.tx.Participant(at)
+		working.Go(func() {
+			if i > 0 {
+				errs[i] = b.changeOther(p)
+			}
+			if errs[i] == nil {
+				errs[i] = b.finishStore(p, b.stores, b.keys)
+			}
+		})
+		if b.evaluates || b.r.HiddenDDL || b.nested != nil {
+			if working.Wait(); errs[i] != nil {
+				break
+			}
+		}
+	}
+	working.Wait()
+	if i := slices.IndexFunc(errs, func(err error) bool { return err != nil }); i >= 0 {
+		return b.explain(b.stores[i], errs[i])
+	}
+	return nil
+}
+
+func (b *broadcast) explain(at *store.Store, err error) error {
+	return b.blameFollower(b.r, at, b.keys.Explain(b.explainPlaceholder(at, b.r, err)))
+}
+
+func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
+	p.Writer = true
+	if _, err := b.tx.Exec(p, b.before...); err != nil {
+		return "", err
+	}
+	if tag, err = b.executor.runInside(p, b.r); err == nil && len(b.after) > 0 {
+		_, err = b.tx.Exec(p, b.after...)
+	}
+	if err == nil {
+		err = b.follow(p)
+	}
+	if err == nil {
+		err = b.listKeys(p, b.keys)
+	}
+	return tag, err
+}
+
+func (b *broadcast) changeOther(p *txn.Participant) error {
+	p.Writer = true
+	elsewhere, err := ddlElsewhere(b.r)
+	if err != nil {
+		return err
+	}
+	if _, err = b.tx.Exec(p, slices.Concat(b.before, []wire.Query{elsewhere}, b.after)...); err != nil {
+		return err
+	}
+	return b.follow(p)
+}
+
+// follow deals with what the statement has brought about in a store: further DDL, and new tables.
+func (b *broadcast) follow(p *txn.Participant) (err error) {
+	if len(b.stores) > 1 {
+		err = b.followNested(p, b.r, b.keys, &b.nested)
+	}
+	if err == nil && len(b.tx.View.Catalog.Groups) > 0 {
+		err = b.born.place(b.sessionState, p)
+	}
+	return err
+}
+
+// guards are the queries that go around a statement.
+type guards struct {
+	before, after []wire.Query
+	evaluates     bool // it may call the application's functions
+}
+
+// aroundEvaluation returns what goes before and after DDL that may evaluate functions, which must not take a placeholder for its table.
+func (d *ddl) aroundEvaluation(r *request) (g guards, _ error) {
+	tree, err := r.Tree()
+	if err != nil || len(d.tx.View.Seeded) < 2 {
+		return g, err
+	}
+	alter := tree.GetAlterTableStmt()
+	attaches := len(analyze.Find[*pg.PartitionBoundSpec](tree)) > 0 // every store keeps a bound's value
+	if (alter != nil || attaches || tree.GetAlterDomainStmt() != nil) && len(analyze.Find[*pg.FuncCall](tree)) > 0 {
+		g = guards{[]wire.Query{d.countUses(false)}, []wire.Query{d.confirmUses()}, true}
+	}
+	if alter == nil || attaches {
+		return g, nil
+	}
+	schemas := r.Path
+	if alter.Relation.Schemaname != "" {
+		schemas = []string{alter.Relation.Schemaname}
+	}
+	var names []string
+	for _, schema := range schemas {
+		names = append(names, pgx.Identifier{schema, alter.Relation.Relname}.Sanitize())
+	}
+	begin := wire.Text(`SELECT cleave.begin_alter($1, pg_catalog.string_to_array($2, pg_catalog.chr(1)))`, d.token, strings.Join(names, "\x01"))
+	g.before, g.after = append(g.before, begin), append(g.after, wire.Query{SQL: `SET LOCAL cleave.alters_shell = off`})
+	return g, nil
+}
