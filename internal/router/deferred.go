@@ -25,6 +25,9 @@ import (
 func (d *deferral) readyDeferred() error {
 	shared := func(item *deferred) bool { return d.tx.HasWritten(item.at) }
 	for d.committing = true; d.broken == nil && d.any(); {
+		if d.isRiding() && !d.keys.late && len(d.pinned) == 0 {
+			return d.boardRiders()
+		}
 		path, why := strategy.ChooseCommit(strategy.Commit{
 			Deferred: true, Unpreparable: d.unpreparable(), StoredIDs: d.ticket.stored && d.ordered(), SharesStore: d.has(shared),
 			NeedsRows: d.has(func(item *deferred) bool { return shared(item) && (item.isUpdate() || d.hasHoles()) }),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -18,6 +19,9 @@ import (
 //
 // It cannot fail if each parent is a row that the transaction has inserted or locked, and each unique key includes
 // a parent of the first kind, which nobody else can see.
+
+// riderPatience bounds a rider's wait for a lock on its table, which no cancel can reach.
+const riderPatience = time.Second
 
 // footing is what riders may rest on.
 type footing struct {
@@ -205,4 +209,35 @@ func (d *deferral) followDraws(p *txn.Participant, items []*deferred) error {
 		}
 	}
 	return nil
+}
+
+// boardRiders hands the riders to their participants, ahead of the commit.
+func (d *deferral) boardRiders() error {
+	limit := func(t time.Duration) wire.Query {
+		return wire.Text(`SELECT pg_catalog.set_config('lock_timeout', $1, true)`, strconv.FormatInt(t.Milliseconds(), 10))
+	}
+	for d.any() {
+		var items []*deferred
+		for item := range d.pending {
+			if items == nil || item.at == items[0].at {
+				items, item.ran = append(items, item), true
+			}
+		}
+		p := d.tx.Participant(items[0].at)
+		queries, err := d.queriesFor(p, items)
+		if err != nil {
+			return err
+		}
+		if err := d.tx.Carry(p, slices.Concat([]wire.Query{limit(riderPatience)}, queries, []wire.Query{limit(d.env.timeouts.lock)}), riderFailed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func riderFailed(err error) error {
+	if code := sqlstate.Of(err); code == sqlstate.LockNotAvailable || code == sqlstate.Canceled || code == sqlstate.StaleEpoch || wire.IsStalePlan(err) {
+		return errOtherwise("An insert could not run after it was answered: " + err.Error())
+	}
+	return answeredEarly(err)
 }

@@ -26,7 +26,7 @@ var (
 // Voters readies every participant for the commit, and appends those that wrote or whose locks protect the writes.
 func (tx *Tx) Voters(voters []*Participant) (_ []*Participant, wrote bool, _ error) {
 	for _, p := range tx.participants {
-		votes := p.begun && (p.Writer || p.Locker || tx.SerialAt == p.Store || p.Drew && p.MustDecide)
+		votes := p.cargo.queries != nil || p.begun && (p.Writer || p.Locker || tx.SerialAt == p.Store || p.Drew && p.MustDecide)
 		if votes {
 			voters, wrote = append(voters, p), wrote || p.Writer
 		}
@@ -137,12 +137,15 @@ func (tx *Tx) findOutcome(p *Participant, r receipt.Receipt, doubt error) error 
 
 // sendCommit runs queries and then COMMIT, where no cancel request can reach them.
 func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
+	if err := tx.load(p); err != nil {
+		return err
+	}
 	for i := range queries {
 		p.conn.QueueSilent(&queries[i])
 	}
 	p.conn.Queue(&commitQuery)
 	p.conn.QueueSync()
-	results, err := p.conn.Receive(tx.notices, nil)
+	results, err := p.unload(p.conn.Receive(tx.notices, nil))
 	if err == nil {
 		err = xact.CheckCommit(results[0])
 	}
@@ -211,7 +214,7 @@ func (tx *Tx) commitWith(prepared []*Participant, decider *Participant, decide f
 	}
 	participants := make([]xact.Participant, len(prepared))
 	for i, p := range prepared {
-		participants[i] = xact.Participant{Store: p.Store, Conn: p.conn.Conn, Wrote: p.Wrote, Release: func() {
+		participants[i] = xact.Participant{Store: p.Store, Conn: carrier{tx, p}, Wrote: p.Wrote, Release: func() {
 			if !tx.SettingsLast && p.conn.TxStatus == 'I' {
 				tx.Release(p)
 			}

@@ -21,6 +21,7 @@ type Participant struct {
 
 	conn *pool.Conn
 	progress
+	cargo cargo
 
 	ticket      *barrier.Ticket // nil if it needs a new barrier
 	snapshotted bool            // its SERIALIZABLE transaction has taken its snapshot
