@@ -26,7 +26,8 @@ const meaningSQL = `meaning (name, everywhere) AS (
 
 // defaultsSQL gives the value of each such setting, and of each custom one, for a role and database that have none of
 // their own. This session shows that value unless it has been given another; then it comes from the server's files.
-// Custom settings are in no view, so their names come from there too.
+// Custom settings are in no view, so their names come from there too. What ALTER ROLE ALL has assigned is read from the
+// catalog, because the session may be older than that.
 const defaultsSQL = `
 	WITH ` + meaningSQL + `, assigned AS (
 		SELECT setrole, setdatabase, lower(name) AS name, substr(setting, length(name) + 2) AS value
@@ -45,6 +46,7 @@ const defaultsSQL = `
 		) c (name, value, rank, n) ORDER BY name, rank DESC, n DESC
 	), defaults AS (
 		SELECT name, c.rank, everywhere, s.boot_val, CASE
+			WHEN c.rank = 2 THEN c.value
 			WHEN s.source IN ('default', 'environment variable', 'configuration file', 'command line') THEN s.reset_val
 			WHEN s.source IS NULL AND name NOT IN (SELECT name FROM assigned) THEN current_setting(name, true)
 			ELSE coalesce(c.value, s.boot_val) END AS value
