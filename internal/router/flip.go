@@ -52,7 +52,7 @@ func (d *deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Quer
 			_, err := shape.LoadTable(ctx, conn, table, peer)
 			return err
 		})
-		d.pools.Warm(d.life, follower, login, settings, pool.Aside, connections, func(conn *pool.Conn) {
+		d.pools.Warm(d.life, follower, login, settings, connections, func(conn *pool.Conn) {
 			conn.QueueSilent(&setUp)
 			conn.QueueDescribe(&wire.Query{SQL: q.SQL, ParamOIDs: q.ParamOIDs, Once: true})
 			conn.QueueSync()

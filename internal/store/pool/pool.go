@@ -38,6 +38,7 @@ const (
 	Alone // a transaction of one statement
 	Aside // for a single pipeline outside the transaction
 	Batch // for the transactions of many
+	warming
 	claims
 )
 
@@ -83,6 +84,7 @@ type key struct {
 
 type pool struct {
 	slots    [claims]slots              // by Claim
+	warmer   slots                      // whose turn it is to Warm
 	user     atomic.Pointer[auth.Login] // whoever last opened a connection
 	isRead   func(setting string) bool
 	usual    atomic.Int64              // how many it has had lately; those that a failover breaks are gone from count
@@ -110,8 +112,8 @@ func New(ctx context.Context, size int, greeting wire.Query, token string) *Pool
 func (ps *Pools) pool(k key) *pool {
 	p, ok := ps.pools.Load(k)
 	if !ok {
-		fresh := &pool{isRead: ps.isRead}
-		for claim, size := range [claims]int{ps.size, ps.size, 1 + ps.size/2, 1 + ps.size/4, ps.size} {
+		fresh := &pool{isRead: ps.isRead, warmer: slots{taken: make(chan struct{}, 1)}}
+		for claim, size := range [claims]int{ps.size, ps.size, 1 + ps.size/2, 1 + ps.size/4, ps.size, ps.size} {
 			fresh.slots[claim].taken = make(chan struct{}, size)
 			fresh.slots[claim].sheds = Claim(claim) == Starting || Claim(claim) == Alone
 		}

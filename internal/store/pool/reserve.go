@@ -63,12 +63,18 @@ func (s *supply) keep(n int, usable func(*Conn) bool) {
 	}
 }
 
-// Warm has several connections run work, so that they are open, and their backends' caches are filled.
-func (ps *Pools) Warm(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, claim Claim, n int, work func(*Conn)) {
+// Warm has up to n connections run work, so that they are open, and their backends' caches are filled. It keeps each
+// until it has them all. So it has a claim of its own, and callers take turns, or they would wait for each other's.
+func (ps *Pools) Warm(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, n int, work func(*Conn)) {
 	ctx, cancel := context.WithTimeout(ctx, reserveEvery)
 	defer cancel()
-	for range n { // one by one, so as not to crowd the store
-		c, err := ps.Get(ctx, s, login, settings, claim)
+	p := ps.pool(key{s, login.User, login.ID})
+	if p.warmer.take(ctx) != nil {
+		return
+	}
+	defer p.warmer.give()
+	for range min(n, ps.size) { // one by one, so as not to crowd the store
+		c, err := ps.Get(ctx, s, login, settings, warming)
 		if err != nil {
 			return // whoever needs the store will be told
 		}
