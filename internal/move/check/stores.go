@@ -138,7 +138,8 @@ func (m *move) checkPreparing() {
 	case len(unable) > 1:
 		f.Verdict, f.Detail = BlocksMove, "None of them can prepare a transaction, so no transaction or schema change could span them."
 	case len(unable) == 1:
-		f.Verdict, f.Detail = Costs, "It cannot prepare a transaction, so it decides each one that it is part of. Those cannot use NOTIFY in another store."
+		f.Verdict, f.Detail = Costs, "It cannot prepare a transaction, so it decides each one that it is part of. Those cannot use NOTIFY in another store, "+
+			"and are not batched if they write it and a hot row in another store, so a sale would be slow."
 	default:
 		return
 	}
