@@ -48,17 +48,21 @@ func (d *deferral) readyDeferred() error {
 func (d *deferral) unpreparable() bool {
 	decider := d.deciderOfDeferred()
 	return d.isRiding() || d.keys.late || d.keys.active != nil && d.keys.active.Deferred() || len(d.pinned) > 0 || !d.hasPlainSettings() ||
-		slices.ContainsFunc(d.tx.Participants(), (*txn.Participant).CannotPrepare) ||
+		slices.ContainsFunc(d.tx.Participants(), func(p *txn.Participant) bool { return p.MustDecide || (p.Writer || p.Locker) && p.CannotPrepare() }) ||
 		d.has(func(item *deferred) bool { return item.at != decider && !item.at.Last().State.CanPrepare })
 }
 
 // deciderOfDeferred is the store of the first update of a hot table, since the decider's rows are locked for the least time.
+// But a store that cannot prepare must decide.
 func (d *deferral) deciderOfDeferred() *store.Store {
 	var best *deferred
 	rank := func(item *deferred) int {
-		if !item.isUpdate() {
+		switch {
+		case !item.at.Last().State.CanPrepare:
+			return 3
+		case !item.isUpdate():
 			return 0
-		} else if d.hot.heat.Hot(item.table.Table) {
+		case d.hot.heat.Hot(item.table.Table):
 			return 2
 		}
 		return 1
@@ -76,6 +80,9 @@ var errAlone = sqlstate.Errorf("CL003", "the transaction cannot run in a batch")
 
 // commitDeferred prepares the voters, and has a batch commit the rest.
 func (d *deferral) commitDeferred(voters []*txn.Participant) (err error) {
+	if slices.ContainsFunc(voters, (*txn.Participant).CannotPrepare) { // the commit's own checks have given a reader a vote
+		return errAlone
+	}
 	if limit := d.statementLimit(); limit > 0 && d.hasHoles() {
 		defer d.interruptAfter(limit, &err)()
 	}

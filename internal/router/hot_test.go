@@ -3,6 +3,7 @@ package router_test
 import (
 	"context"
 	"fmt"
+	"maps"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -12,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/base/config"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
@@ -33,8 +35,13 @@ type hotShop struct {
 // startHotShop moves stock and reservations to a store of their own, and keeps stock hot with orders for product 0.
 func startHotShop(t *testing.T) hotShop {
 	t.Helper()
+	return startEditedHotShop(t, nil)
+}
+
+func startEditedHotShop(t *testing.T, edit func(*config.Cluster)) hotShop {
+	t.Helper()
 	t.Parallel()
-	h := hotShop{Cluster: clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "inventory"}}), t: t}
+	h := hotShop{Cluster: clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "inventory"}, Edit: edit}), t: t}
 	h.exec(`CREATE TABLE orders (id bigserial PRIMARY KEY, product int);
 		CREATE TABLE stock (id int PRIMARY KEY, available int CHECK (available >= 0));
 		CREATE TABLE reservations (order_id bigint REFERENCES orders, product int REFERENCES stock, n int, PRIMARY KEY (order_id, product));
@@ -124,8 +131,24 @@ func (h hotShop) locked(product int) bool {
 	return sqlstate.Of(err) == "55P03"
 }
 
-func TestHotRowSellsOutExactly(t *testing.T) {
-	h := startHotShop(t)
+func TestHotRowSellsOutExactly(t *testing.T) { startHotShop(t).sellOut() }
+
+// A stock PostgreSQL cannot prepare, so it decides the batches although the hot row is in another store.
+func TestASaleIsBatchedBesideAStoreThatCannotPrepare(t *testing.T) {
+	h := startEditedHotShop(t, func(c *config.Cluster) {
+		c.Stores[0].Settings = maps.Clone(c.Stores[0].Settings)
+		c.Stores[0].Settings["max_prepared_transactions"] = "0"
+	})
+	require.Zero(t, h.count(`SELECT current_setting('max_prepared_transactions')::int`))
+	h.awaitWholeDeferring()
+	const batched = `cleave_hot_batch_parts_sum`
+	before := h.Metric("coordinator-1", batched)
+	require.Eventually(t, func() bool { return h.Metric("coordinator-1", batched) > before+20 }, time.Minute, 20*time.Millisecond)
+	h.sellOut()
+}
+
+func (h hotShop) sellOut() {
+	t := h.t
 	var sold atomic.Int64
 	var buyers errgroup.Group
 	for i := range 12 {

@@ -139,7 +139,7 @@ func (m *move) checkPreparing() {
 		f.Verdict, f.Detail = BlocksMove, "None of them can prepare a transaction, so no transaction or schema change could span them."
 	case len(unable) == 1:
 		f.Verdict, f.Detail = Costs, "It cannot prepare a transaction, so it decides each one that it is part of. Those cannot use NOTIFY in another store, "+
-			"and are not batched if they write it and a hot row in another store, so a sale would be slow."
+			"and hold a hot row in another store for longer."
 	default:
 		return
 	}
