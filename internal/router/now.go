@@ -71,7 +71,28 @@ type habit struct {
 	ownTime   atomic.Pointer[store.Store]
 	left      atomic.Int32 // transactions that will take their time from ownTime
 	deferring atomic.Int32 // and those that will although they begin by deferring
+	retimes   atomic.Int32 // rises with each of those that has locked a row after all, and falls with the others
 }
+
+// A kind of which more than one in retimeWeight goes on to lock a row keeps guessing in a crowd, which for such a mix is
+// more likely a stall than a sale. It would be too late for the store's time afterwards.
+const (
+	retimeWeight = 8
+	oftenRetimed = 4 * retimeWeight
+	maxRetimes   = 4 * oftenRetimed
+)
+
+// noteDeferring follows a transaction that began by deferring. A lost update only delays the habit.
+func (h *habit) noteDeferring(tookTime bool) {
+	if n := h.retimes.Load(); tookTime {
+		h.retimes.Store(min(n+retimeWeight-1, maxRetimes))
+	} else if n > 0 {
+		h.retimes.Store(n - 1)
+	}
+}
+
+// guessesInACrowd says whether its deferring transactions have lately needed a store's time often.
+func (h *habit) guessesInACrowd() bool { return h.retimes.Load() > oftenRetimed }
 
 // timeMemo is kept with a plan.
 type timeMemo struct {
@@ -177,7 +198,7 @@ func (c *clock) chooseClock(r *request) error {
 func (c *clock) chooseDeferredClock(r *request) error {
 	tx := &c.tx
 	c.habit, c.deferring = c.timeMemoOf(r.Plan).habit, true
-	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && !c.hot.door.Crowded()
+	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && (c.habit.guessesInACrowd() || !c.hot.door.Crowded())
 	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || guesses
 	if c.from != nil && (c.from.Lost() || !needs && len(tx.log) == 0) { // see awaitFirstQuery
 		c.tx.Drop(c.from)
@@ -242,7 +263,8 @@ func (c *clock) endClock() {
 		c.lateFor = nil
 	}
 	if tx := &c.tx; c.deferring {
-		c.avoidedFirst = c.habit.deferring.Load() <= 0
+		c.habit.noteDeferring(c.own)
+		c.avoidedFirst = c.habit.deferring.Load() <= 0 && !c.habit.guessesInACrowd()
 		c.usedFirst = !c.avoidedFirst
 	} else if tx.state == explicit && tx.last != nil && c.habit != nil {
 		c.avoidedFirst = tx.last.Store.Index != 0 && c.habit.left.Load() <= 0
