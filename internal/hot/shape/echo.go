@@ -45,18 +45,28 @@ func (s *Statement) Echo(in *Insertion, paramOIDs []uint32) *Echo {
 	}
 	e := &Echo{in: in, bounds: slices.Repeat([][2]int64{{math.MinInt64, math.MaxInt64}}, len(t.Columns))}
 	tangled := make([]bool, len(t.Columns)) // in a check that only a store can evaluate
+	tangle := func(n *pg.Node, column func(name string) int) {
+		for _, ref := range analyze.Find[*pg.ColumnRef](n) {
+			_, name := analyze.SplitName(ref.GetFields())
+			if w.block(column(name) < 0, errUnknownCode); w.err == nil {
+				tangled[column(name)] = true
+			}
+		}
+	}
 	read := func(check string, column func(name string) int) {
 		if n := w.parse(check); !e.narrow(n, column) {
-			for _, ref := range analyze.Find[*pg.ColumnRef](n) {
-				_, name := analyze.SplitName(ref.GetFields())
-				if w.block(column(name) < 0, errUnknownCode); w.err == nil {
-					tangled[column(name)] = true
-				}
-			}
+			tangle(n, column)
 		}
 	}
 	for _, check := range t.Checks {
 		read(check, t.index)
+	}
+	for _, index := range t.Indexes {
+		for _, term := range append(slices.Clip(index.Terms), cmp.Or(index.Predicate, "true")) {
+			if n := w.parse(term); mayFail(n) {
+				tangle(n, t.index)
+			}
+		}
 	}
 	for i, c := range t.Columns {
 		for _, check := range c.DomainChecks {
@@ -86,6 +96,16 @@ func (s *Statement) Echo(in *Insertion, paramOIDs []uint32) *Echo {
 		return nil
 	}
 	return e
+}
+
+// mayFail is false of an expression that only compares.
+func mayFail(n *pg.Node) bool {
+	return len(analyze.Find[*pg.FuncCall](n)) > 0 ||
+		slices.ContainsFunc(analyze.Find[*pg.TypeCast](n), func(c *pg.TypeCast) bool { return c.GetArg().GetAConst() == nil }) ||
+		slices.ContainsFunc(analyze.Find[*pg.A_Expr](n), func(e *pg.A_Expr) bool {
+			_, name := analyze.SplitName(e.GetName())
+			return !slices.Contains([]string{"=", "<>", "<", "<=", ">", ">="}, name)
+		})
 }
 
 // fix takes a value that is the model's if its parameters are.

@@ -50,7 +50,7 @@ type uniqueProbe struct {
 // Row is an inserted row, as its rehearsal found it.
 type Row struct {
 	Values    [][]byte // of every column, in binary form
-	Allowed   bool     // the role may insert it
+	Allowed   bool     // the role may insert it, and no index entry of its is large
 	Passes    bool     // its checks
 	Duplicate bool
 	Claims    []Claim
@@ -128,7 +128,7 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 	if raises != "" {
 		passes += " AND NOT cleave_raises"
 	}
-	fits := []string{mayWrite, may("INSERT", t.Table)}
+	fits := []string{mayWrite, may("INSERT", t.Table), w.indexable(t.image())}
 	if s.Returns || in.GetOnConflictClause() != nil {
 		fits = append(fits, may("SELECT", t.Table))
 	}

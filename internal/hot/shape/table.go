@@ -35,6 +35,7 @@ type Table struct {
 	Columns  []*Column
 	Checks   []string
 	Uniques  []Unique
+	Indexes  []Index
 	Triggers []Trigger
 	// PlainParents are the tables that it refers to and that run none of the application's code.
 	PlainParents []string
@@ -64,6 +65,13 @@ type Unique struct {
 	NullsEqual      bool
 	Terms           []string
 	Equals          []string // the operator for each term
+}
+
+// Index is an index that may refuse a row: an expression of its may fail, or its entry may be too large.
+type Index struct {
+	Predicate string
+	Terms     []string
+	Bounded   bool // its entries must fit in a part of a page
 }
 
 // Trigger is one of the application's. Language is empty if its function has settings of its own.

@@ -81,6 +81,13 @@ SELECT json_build_object(
             FROM unnest(indclass::oid[]) WITH ORDINALITY k (oid, n) JOIN pg_opclass USING (oid) ORDER BY n) AS equals
     FROM pg_index WHERE indrelid = c.oid AND indisunique AND indisready) x),
 
+'Indexes', (SELECT json_agg(x ORDER BY x.name) FROM (
+    SELECT i.relname AS name, pg_get_expr(indpred, indrelid) AS predicate, amname = 'btree' AS bounded,
+        ARRAY(SELECT pg_get_indexdef(indexrelid, n, false) FROM generate_series(1, indnatts) n) AS terms
+    FROM pg_index JOIN pg_class i ON i.oid = indexrelid JOIN pg_am a ON a.oid = i.relam
+    WHERE indrelid = c.oid AND indisready AND (num_nonnulls(indexprs, indpred) > 0 OR amname = 'btree' AND EXISTS (
+        SELECT FROM pg_attribute WHERE attrelid = indexrelid AND attlen < 0))) x),
+
 'PlainParents', ARRAY(
     SELECT format('%s.%I', p.relnamespace::regnamespace, p.relname) FROM pg_constraint JOIN pg_class p ON p.oid = confrelid
     WHERE conrelid = c.oid AND p.relkind = 'r' AND NOT cleave.runs_code(p.oid)),

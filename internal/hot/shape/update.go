@@ -38,7 +38,7 @@ type Step struct {
 	Passes  bool // the checks
 	Repeats bool // and would do so again
 	Plenty  bool // even after the rivals
-	Rekeys  bool // it changes a unique or a foreign key, which only the statement itself can check
+	Rekeys  bool // it changes a unique or a foreign key, or makes a large index entry, which only the statement itself can check
 	Taken   bool // another transaction may have the row locked
 }
 
@@ -143,7 +143,7 @@ func (w *splitter) sources(u *pg.UpdateStmt) (from string, resolve columns) {
 }
 
 // updated returns the image that an update and its triggers make of a row, and the conditions that this passes its checks
-// and keeps its keys.
+// and that it keeps its keys and fits its indexes.
 func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Column) string) (row image, passes, keeps string) {
 	row = w.table.image()
 	var set []int
@@ -165,7 +165,8 @@ func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Colu
 	if passes = w.of(w.checks(func(i int) bool { return row[i] != old[i] }), row); raises != "" {
 		passes = fmt.Sprintf("(%s AND NOT (%s))", passes, raises)
 	}
-	return row, passes, w.keepKeys(row)
+	keeps = w.keepKeys(row)
+	return row, passes, "(" + keeps + " AND " + w.indexable(row) + ")"
 }
 
 // keepKeys takes the changes of keys out of an image, since an ORM may write a key's present value back. It returns the
@@ -243,6 +244,7 @@ func (w *splitter) split(n *pg.Node, resolve columns, target *Column) string {
 			plain = false
 		}
 		if !readsRow(n) {
+			w.block(len(analyze.Find[*pg.CollateClause](n)) > 0, errNotPlain) // an input carries no collation
 			return w.parse(input(w.now(n, resolve), nil))
 		}
 		w.block(!plain, errNotPlain)

@@ -1,7 +1,9 @@
 package shape
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 
@@ -306,6 +308,30 @@ func (w *writer) checks(of func(column int) bool) string {
 		}
 	}
 	return "(" + strings.Join(terms, " AND ") + ")"
+}
+
+// maxEntry is well below the size of an entry that a B-tree refuses.
+const maxEntry = 2000
+
+// indexable returns the condition that a row's new index entries are sure to be made. It fails if an index's expression would.
+func (w *writer) indexable(row image) string {
+	terms := []string{"true"}
+	for _, index := range w.table.Indexes {
+		var values []string
+		for _, term := range index.Terms {
+			values = append(values, w.stored(term, w.columnsOf("")))
+		}
+		limit := math.MaxInt32
+		if index.Bounded {
+			limit = maxEntry
+		}
+		term := fmt.Sprintf("CASE WHEN %s THEN pg_catalog.pg_column_size(ROW(%s)) <= %d ELSE true END",
+			w.stored(cmp.Or(index.Predicate, "true"), w.columnsOf("")), strings.Join(values, ", "), limit)
+		if w.Kind == Insert || w.of(term, row) != term {
+			terms = append(terms, w.of(term, row))
+		}
+	}
+	return strings.Join(terms, " AND ")
 }
 
 // returning returns the expressions of a RETURNING list.
