@@ -35,7 +35,11 @@ type Heat struct {
 	passed map[string]time.Time // for some of those rows, when a batch last had them
 	tables map[string]*tableHeat
 	met    tally
-	news   chan struct{}
+
+	deferring map[string]int // transactions, by table
+
+	news  chan struct{}
+	heard time.Time // when a coordinator last gave its own
 }
 
 type tableHeat struct {
@@ -48,7 +52,10 @@ type tableHeat struct {
 
 // NewHeat returns a Heat in which nothing is hot.
 func NewHeat() *Heat {
-	return &Heat{rows: map[string]int{}, passed: map[string]time.Time{}, tables: map[string]*tableHeat{}, news: make(chan struct{}, 1)}
+	return &Heat{
+		rows: map[string]int{}, passed: map[string]time.Time{}, tables: map[string]*tableHeat{}, deferring: map[string]int{},
+		news: make(chan struct{}, 1),
+	}
 }
 
 func (h *Heat) table(name string) *tableHeat {
@@ -73,15 +80,20 @@ func (h *Heat) Claim(table, row string) (others int) {
 		t.meetings, t.countFrom = 0, now
 	}
 	if t.meetings++; t.meetings >= hotAt || others >= crowdAt {
-		if !now.Before(t.until) {
-			select {
-			case h.news <- struct{}{}:
-			default:
-			}
-		}
-		t.ownUntil, t.until = now.Add(coolAfter), now.Add(coolAfter)
+		h.kindle(t, now)
 	}
 	return others
+}
+
+// kindle makes a table hot, and has that told at once if it is news.
+func (h *Heat) kindle(t *tableHeat, now time.Time) {
+	if !now.Before(t.until) {
+		select {
+		case h.news <- struct{}{}:
+		default:
+		}
+	}
+	t.ownUntil, t.until = now.Add(coolAfter), now.Add(coolAfter)
 }
 
 // Release undoes Claims.

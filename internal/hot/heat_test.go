@@ -113,3 +113,30 @@ func TestRoutersShareNewsThroughACoordinator(t *testing.T) {
 	}
 	require.Eventually(t, func() bool { meet(finder, "row", crowdAt+1); return other.Hot("stock") }, time.Minute, 10*time.Millisecond)
 }
+
+func TestADeferredUpdateIsNewsForAsLongAsItLasts(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		here, there := NewHeat(), NewHeat()
+		require.True(t, there.MayBeDeferred("bin"), "with no news")
+		exchange := func() {
+			here.renewDeferring()
+			require.NoError(t, there.hear(here.report(false)))
+		}
+		exchange()
+		require.False(t, there.MayBeDeferred("bin"))
+
+		here.Defer("bin")
+		time.Sleep(2 * coolAfter)
+		exchange()
+		require.True(t, there.MayBeDeferred("bin"))
+		require.False(t, there.Hot("bin"))
+
+		here.Undefer("bin")
+		time.Sleep(coolAfter)
+		exchange()
+		require.False(t, there.MayBeDeferred("bin"))
+		time.Sleep(2 * staleAfter)
+		require.True(t, there.MayBeDeferred("bin"), "once the news is old")
+	})
+}

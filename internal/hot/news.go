@@ -14,6 +14,7 @@ import (
 const (
 	newsMethod = "heat/1"
 	newsEvery  = 100 * time.Millisecond
+	staleAfter = 5 * newsEvery
 )
 
 // news has an item for each hot table.
@@ -61,7 +62,51 @@ func (h *Heat) hear(text []byte) error {
 		}
 		h.mu.Unlock()
 	}
+	if err == nil {
+		h.mu.Lock()
+		h.heard = time.Now()
+		h.mu.Unlock()
+	}
 	return err
+}
+
+// deferredIn is a name that is hot while updates of a table are deferred. They may outlast its heat, or go with another table's.
+func deferredIn(table string) string { return "\x00" + table }
+
+// Defer counts in, until Undefer, a transaction that has deferred an update of a table.
+func (h *Heat) Defer(table string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	if h.deferring[table]++; h.deferring[table] == 1 {
+		h.kindle(h.table(deferredIn(table)), time.Now())
+	}
+}
+
+// Undefer undoes Defers.
+func (h *Heat) Undefer(tables ...string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, table := range tables {
+		if h.deferring[table]--; h.deferring[table] == 0 {
+			delete(h.deferring, table)
+		}
+	}
+}
+
+func (h *Heat) renewDeferring() {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for table := range h.deferring {
+		h.kindle(h.table(deferredIn(table)), time.Now())
+	}
+}
+
+// MayBeDeferred says whether some router may have deferred an update of a table. With no news, any may have.
+func (h *Heat) MayBeDeferred(table string) bool {
+	h.mu.RLock()
+	stale := time.Since(h.heard) > staleAfter
+	h.mu.RUnlock()
+	return stale || h.Hot(table) || h.Hot(deferredIn(table))
 }
 
 // Serve has a coordinator gather the routers' news.
@@ -75,6 +120,7 @@ func (h *Heat) Serve(server *rpc.Server) {
 // Share exchanges a router's news until ctx ends.
 func (h *Heat) Share(ctx context.Context, coordinators *rpc.Client) {
 	for ctx.Err() == nil {
+		h.renewDeferring()
 		if reply, err := coordinators.Call(ctx, rpc.AnyStore, newsMethod, h.report(false)); err == nil {
 			_ = h.hear(reply) // the next may be better
 		}

@@ -13,7 +13,6 @@ import (
 func (s *session) commit() error {
 	tx := &s.tx
 	s.deferral.teachHabits()
-	s.deferral.reportSkipped()
 	if err := s.executor.commitWrites(); err != nil {
 		s.rollback()
 		return err
@@ -39,6 +38,9 @@ func (x *executor) commitWrites() error {
 		return err
 	}
 	if err := x.deferral.readyDeferred(); err != nil {
+		return err
+	}
+	if err := x.deferral.reportLocks(); err != nil {
 		return err
 	}
 	if err := x.confirmLateUses(); err != nil {

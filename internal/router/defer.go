@@ -389,6 +389,9 @@ func (d *deferral) runDoomed(r *request) error {
 			return err
 		}
 	}
+	if err := d.coverFailure(r); err != nil {
+		return err
+	}
 	start, alone := d.out.Mark(), r.alone
 	r.alone = false
 	_, err := d.executor.run(r)
@@ -397,6 +400,21 @@ func (d *deferral) runDoomed(r *request) error {
 	}
 	d.out.Retract(start)
 	return errOtherwise("A statement that was found to fail has succeeded.")
+}
+
+// coverFailure comes before a statement that is doomed by a row of its table, unless that may be the transaction's own.
+func (d *deferral) coverFailure(r *request) error {
+	if !d.mayCatch() {
+		return nil
+	}
+	reads := r.Reads
+	if !d.hasReallyWritten(r.hot.Table) {
+		reads = append(slices.Clip(reads), r.hot.Table)
+	}
+	if ok, err := d.coverReads(reads); ok || err != nil {
+		return err
+	}
+	return d.turnHolder(errNoTicket)
 }
 
 func errOtherwise(detail string) error {

@@ -24,6 +24,7 @@ import (
 //	hold.go     queues a statement that locks a hot row for itself
 //	riders.go   answers such a holder's inserts, and sends them with its commit
 //	disturb.go  makes deferred statements fail that another has not waited for
+//	lockers.go  does so for a row that is locked and left as it was
 //	deferred.go commits: in a batch, if no store has both deferred and other writes of the transaction
 
 // deferral does all that for one session.
@@ -53,9 +54,10 @@ type postponed struct {
 	broken     error // an answer has turned out false, which no rollback to a savepoint can mend
 	inside     bool  // the router's door
 
-	counted []string // rows on which the router's Heat counts it
-	study   study
-	skipped []*catalog.Relation // hot tables whose rows it has locked without asking the queue
+	counted   []string // rows on which the router's Heat counts it
+	study     study
+	announced []string // tables
+	bare      []bareLock
 }
 
 // deferred is one statement.
@@ -214,6 +216,7 @@ func (d *deferral) rollBackDeferred(savepoint int) error {
 	}
 	d.items = slices.DeleteFunc(d.items, func(item *deferred) bool { return item.level >= savepoint })
 	d.footing.lost = d.footing.lost || d.footing.locked != nil || d.footing.stored != nil
+	d.bareAgain(savepoint)
 	undone := false
 	for _, item := range d.items {
 		if item.ran && item.ranLevel >= savepoint {
@@ -234,6 +237,9 @@ func (d *deferral) endDeferral() {
 	}
 	if d.counted != nil {
 		d.hot.heat.Release(d.counted...)
+	}
+	if d.announced != nil {
+		d.hot.heat.Undefer(d.announced...)
 	}
 	for _, habit := range d.study.leading {
 		habit.Precedes("")

@@ -8,22 +8,12 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/hot/shape"
-	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
 // A deferred statement holds no lock. This file reports the statements that would have waited for one.
-
-// reportSkipped comes before a commit. A row that was only locked does not show the queue that it has been overtaken.
-func (d *deferral) reportSkipped() {
-	for _, table := range d.skipped {
-		if at := d.tx.View.Place(table.Group).Store; at != nil && slices.ContainsFunc(d.tx.Participants(), func(p *txn.Participant) bool { return p.Writer }) {
-			d.hot.queue.Overtook(d.tx.Context(), at.Index, table.Qualified)
-		}
-	}
-}
 
 // disturbsFirst says whether a statement must keep its locks until disturb has run, and so cannot commit in its own pipeline.
 func (r *request) disturbsFirst() bool {
@@ -38,16 +28,11 @@ func (d *deferral) disturb(r *request) {
 		if at == nil || !d.stores.First().Last().State.Watched {
 			return
 		}
-		ctx, cancel := context.WithTimeout(d.life, store.HoldLimit)
-		defer cancel()
 		raw := make([][]byte, len(names))
 		for i, name := range names {
 			raw[i] = []byte(name)
 		}
-		if err := at.Retry(ctx, func(g *store.Grant) error {
-			_, err := g.Pool.Exec(ctx, `SELECT cleave.disturb($1)`, raw)
-			return err
-		}); err != nil {
+		if err := d.tell(at, `SELECT cleave.disturb($1)`, raw...); err != nil {
 			slog.Warn("cannot tell deferred statements of a lock", "table", rel.Qualified, "error", err)
 		}
 	}
@@ -71,6 +56,16 @@ func (d *deferral) disturb(r *request) {
 			note(change.Table, change.Table.Qualified)
 		}
 	}
+}
+
+// tell runs a call of cleave.disturb, outside the transaction.
+func (d *deferral) tell(at *store.Store, sql string, names ...[]byte) error {
+	ctx, cancel := context.WithTimeout(d.life, store.HoldLimit)
+	defer cancel()
+	return at.Retry(ctx, func(g *store.Grant) error {
+		_, err := g.Pool.Exec(ctx, sql, names)
+		return err
+	})
 }
 
 // changesDefaults says whether DDL gives a column another default. A table's digest does not show that, as moves rewrite defaults.

@@ -161,6 +161,7 @@ func (d *deferral) endTurn(r *request, tag string, err error) error {
 	if err != nil {
 		return d.explainFailure(err)
 	}
+	d.noteLocks(r, tag)
 	if u := &r.hot; !r.alone && u.template != nil && u.exact && !u.ChangesKey && strings.HasSuffix(tag, " "+strconv.Itoa(len(u.rows))) &&
 		len(d.footing.locked) < maxDeferred {
 		d.startFooting()
@@ -182,7 +183,7 @@ func (d *deferral) holdSole(item *deferred) (bool, error) {
 
 // takeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
 func (d *deferral) takeTurn(r *request) error {
-	if r.disturbsFirst() {
+	if r.disturbsFirst() || d.reportsFirst(r) {
 		r.alone, d.tx.Alone = false, false
 	}
 	u := &r.hot
@@ -190,9 +191,6 @@ func (d *deferral) takeTurn(r *request) error {
 		for _, table := range slices.Concat(r.Locks, r.Writes) {
 			if !r.Blind && d.hot.heat.Hot(table.Qualified) {
 				d.recordHolder(r.Plan, table.Qualified, "it locks rows that no key names")
-				if slices.Contains(r.Locks, table) && !slices.Contains(d.skipped, table) {
-					d.skipped = append(d.skipped, table)
-				}
 			}
 		}
 		return nil

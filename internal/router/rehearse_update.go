@@ -55,6 +55,9 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 			matched++
 		}
 	}
+	if matched < len(item.steps) && !wait && d.mayCatch() {
+		return answer{obstacle: errScarce}, nil
+	}
 	item.tag = "UPDATE " + strconv.Itoa(matched)
 	if matched == 0 && !wait && !d.ordered() { // as in PostgreSQL, it has locked nothing
 		d.describeRehearsed(r, sc)
@@ -65,6 +68,7 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 		return answer{}, err
 	}
 	item.request = request{Statement: r.Statement, query: r.query.Clone()}
+	d.announce(item.table.Table)
 	if d.putOff(r, item); wait {
 		return answer{tag: holeTag}, nil
 	}

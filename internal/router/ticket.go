@@ -180,18 +180,24 @@ func (d *deferral) commitsAlone() bool {
 	return d.ticket.stored || d.has(func(item *deferred) bool { return item.isUpdate() && d.tx.HasWritten(item.at) })
 }
 
-// coverReads makes the ticket cover a statement that is about to run. It returns false if none is to be had.
-func (d *deferral) coverReads(r *request) (bool, error) {
+// coverReads makes the ticket cover a statement that is about to read tables. It returns false if none is to be had.
+func (d *deferral) coverReads(tables []*catalog.Relation) (bool, error) {
 	if !d.ticket.taken && d.commitsAlone() {
 		if ok, err := d.revealIDs(); !ok {
 			return false, err
 		}
 	}
 	var reads []string
-	for _, rel := range slices.Concat(r.Reads, r.Locks) {
+	for _, rel := range tables {
 		reads = append(reads, rel.Qualified)
 	}
 	return d.extendTicket(reads, nil, false)
+}
+
+// mayCatch says whether the client could roll its next statement back, and keep an update that is pending. No commit
+// would then check what that statement has told it, so even an error counts as a read.
+func (d *deferral) mayCatch() bool {
+	return d.has(func(item *deferred) bool { return item.isUpdate() && d.isExposed(item) })
 }
 
 // hasRead says whether the client has been shown rows that a rival could still make out of date.

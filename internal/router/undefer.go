@@ -29,8 +29,8 @@ func (d *deferral) makeWay(r *request) error {
 		return d.runAllDeferred()
 	}
 	reason := d.needsTheRows(r)
-	if reason == "" && d.ordered() && len(r.Reads)+len(r.Locks) > 0 {
-		if ok, err := d.coverReads(r); err != nil {
+	if reads := d.learnsOf(r); reason == "" && d.ordered() && (len(reads) > 0 || r.Blind && r.hot.obstacle != errTaken && d.mayCatch()) {
+		if ok, err := d.coverReads(reads); err != nil {
 			return err
 		} else if !ok {
 			reason = errNoTicket
@@ -43,6 +43,17 @@ func (d *deferral) makeWay(r *request) error {
 		return d.turnHolder(reason)
 	}
 	return d.runDeferredInserts(func(item *deferred) bool { return dependsOn(r.Plan, item.table.Relation) })
+}
+
+// learnsOf returns the tables of whose rows a statement may tell its client.
+func (d *deferral) learnsOf(r *request) []*catalog.Relation {
+	tables := slices.Concat(r.Reads, r.Locks)
+	if r.hot.obstacle == errNoParent && d.mayCatch() {
+		for _, key := range r.hot.Table.ForeignKeys {
+			tables = append(tables, key.Parent)
+		}
+	}
+	return tables
 }
 
 // isBookkeeping says whether a statement can tell nothing of what is deferred, and changes nothing of what that means.
@@ -79,7 +90,8 @@ func (d *deferral) needsTheRows(r *request) shape.Obstacle {
 	case r.Time.Clock:
 		return errClock
 	case d.has(func(item *deferred) bool {
-		return item.isUpdate() && slices.ContainsFunc(touched, func(rel *catalog.Relation) bool { return rel.Qualified == item.table.Table })
+		return item.isUpdate() && (slices.ContainsFunc(touched, func(rel *catalog.Relation) bool { return rel.Qualified == item.table.Table }) ||
+			slices.ContainsFunc(r.Changes, func(change analyze.Change) bool { return cascades(change, item.table.Table) }))
 	}):
 		return "its transaction goes on to use the table"
 	}
@@ -110,11 +122,23 @@ func dependsOn(plan *analyze.Plan, table *catalog.Relation) bool {
 		})
 }
 
+// cascades says whether the action of a foreign key could carry a change to a table. A plan lists only those within a store.
+func cascades(change analyze.Change, table string) bool {
+	is := func(rel *catalog.Relation) bool { return rel.Qualified == table }
+	return slices.ContainsFunc(change.Table.ReferencedBy, func(key *catalog.ForeignKey) bool {
+		rekeys := slices.ContainsFunc(key.ParentColumns, func(c *catalog.Column) bool { return c.Generated || slices.Contains(change.Columns, c) })
+		return (change.Deleted && acts(key.OnDelete) || rekeys && acts(key.OnUpdate)) && (is(key.Child.Root) || reaches(key.Child.Root, is, nil))
+	})
+}
+
+func acts(action catalog.Action) bool {
+	return action != catalog.NoAction && action != catalog.Restrict
+}
+
 // reaches says whether a change of a table could cascade to, or be refused for the sake of, one that matches.
 func reaches(from *catalog.Relation, matches func(*catalog.Relation) bool, path []*catalog.Relation) bool {
 	return !slices.Contains(path, from) && slices.ContainsFunc(from.ReferencedBy, func(key *catalog.ForeignKey) bool {
-		acts := key.OnDelete != catalog.NoAction && key.OnDelete != catalog.Restrict || key.OnUpdate != catalog.NoAction && key.OnUpdate != catalog.Restrict
-		return matches(key.Child.Root) || acts && reaches(key.Child.Root, matches, append(path, from))
+		return matches(key.Child.Root) || (acts(key.OnDelete) || acts(key.OnUpdate)) && reaches(key.Child.Root, matches, append(path, from))
 	})
 }
 
@@ -255,10 +279,12 @@ func (d *deferral) lockRows(item *deferred) (versions []uint32, own uint32, err 
 	p := d.tx.Participant(item.at)
 	p.Locker = true
 	results, err := d.tx.Exec(p, txn.EnterQuery(item.table.Group), batch.VersionQuery(item.script.probe.Spec, rowsOf(item)),
-		wire.Query{SQL: `SELECT pg_catalog.xid(pg_catalog.pg_current_xact_id())`, ResultFormats: []int16{pgtype.BinaryFormatCode}})
+		wire.Query{SQL: `SELECT pg_catalog.xid(pg_catalog.pg_current_xact_id())`, ResultFormats: []int16{pgtype.BinaryFormatCode}},
+		d.queue.NoteQuery(item.table.Table))
 	if err != nil {
 		return nil, 0, answeredEarly(err)
 	}
+	d.queue.TakeNote(item.table.Target, p.Conn(), results[3])
 	versions = make([]uint32, len(item.steps))
 	for i, fields := range results[1].Rows {
 		if fields[0] == nil {

@@ -29,7 +29,8 @@ var (
 const contractReset = `DELETE FROM @line; DELETE FROM @purchase; DELETE FROM @reservation; DELETE FROM @part; DELETE FROM @stamped;
 	DELETE FROM @signed; DELETE FROM @bin; DELETE FROM @stock WHERE id > 0; DELETE FROM @customer WHERE id > 0;
 	INSERT INTO @customer VALUES (1), (2), (3); INSERT INTO @bin SELECT generate_series(1, 3), 100;
-	INSERT INTO @stock (id, n, code) SELECT n, 100, 'c' || n FROM generate_series(1, 3) n`
+	INSERT INTO @stock (id, n, code) SELECT n, 100, 'c' || n FROM generate_series(1, 3) n;
+	DELETE FROM @tally; DELETE FROM @brand; INSERT INTO @brand VALUES (1); INSERT INTO @tally VALUES (1, 100, 1)`
 
 // schedule is a fixed interleaving of clients. The head of testdata/contract.txt has its notation.
 type schedule struct {
@@ -148,7 +149,7 @@ func (s stage) play(steps []step, protocol string) [][]*statement {
 		a.close()
 	}
 	var rows []*statement
-	for table := range strings.FieldsSeq("stock bin reservation purchase line dose pick part stamped signed") {
+	for table := range strings.FieldsSeq("stock bin tally reservation purchase line dose pick part stamped signed") {
 		rows = append(rows, admin.run(s.own("SELECT * FROM @"+table+" ORDER BY 1, 2")))
 	}
 	answers[len(steps)] = rows
@@ -216,7 +217,7 @@ func TestAnsweringEarlyKeepsItsContract(t *testing.T) {
 		execute(t, cluster.DSN(0), c.own(contractSchema))
 		execute(t, plain.dsns[0], c.own(contractSchema))
 	}
-	for to, tables := range map[string]string{"west": "@stock,@reservation,@bin", "east": "@purchase,@line,@dose,@pick,@part,@stamped,@signed"} {
+	for to, tables := range map[string]string{"west": "@stock,@reservation,@bin,@tally", "east": "@purchase,@line,@dose,@pick,@part,@stamped,@signed"} {
 		cluster.Run("group", "create", to, "--owner", "team", "--tables", copies[0].own(tables))
 		cluster.Run("move", to, "--to", to)
 		cluster.Run("flip", to)

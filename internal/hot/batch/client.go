@@ -41,6 +41,9 @@ type Txn struct {
 	id queue.ID
 	at endpoint
 
+	queue string // the name of the one that has last answered
+	notes []Note // for its next request
+
 	granted time.Time     // when it was first granted rows to hold
 	had     time.Duration // rows, once it has given them up
 }
@@ -86,6 +89,7 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 			}
 		}
 		if reply, err = c.ask(ctx, *t, stores, r, known); err == nil {
+			t.queue, t.notes = reply.Queue, nil
 			if reply.Verdict == queue.Granted {
 				t.noteGranted(r.Want, &reply, time.Since(asked))
 			}
@@ -123,7 +127,7 @@ func (c *Client) ask(ctx context.Context, t Txn, stores []int, r *Request, known
 		}
 	})()
 	defer time.AfterFunc(reachEvery*5, func() { c.watchReach(calling, t.at, stores, stop) }).Stop()
-	for r.Txn, r.Bodies = t.id, nil; ; {
+	for r.Txn, r.Notes, r.Bodies = t.id, t.notes, nil; ; {
 		text, err := t.at.Call(calling, method, encode(r))
 		if reply = (Reply{}); err == nil {
 			err = decoding.Unmarshal(text, &reply)
@@ -159,13 +163,4 @@ func (t *Txn) End() {
 		t.at.Tell(method, encode(&Request{Txn: t.id, End: true}))
 	}
 	*t = Txn{had: t.Held()}
-}
-
-// Overtook tells the queue that a transaction is about to commit which has locked rows of a table without asking.
-func (c *Client) Overtook(ctx context.Context, store int, table string) {
-	var at endpoint = c.own
-	if peer := c.coordinators.Choose(store); peer != nil {
-		at = peer
-	}
-	_, _ = at.Call(ctx, method, encode(&Request{Overtook: table})) // a queue that is lost has no tickets left
 }

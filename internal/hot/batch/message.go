@@ -13,15 +13,16 @@ import (
 )
 
 // method carries the version of these messages.
-const method = "hot/2"
+const method = "hot/3"
 
 // Request is what a router asks of the queue for one transaction.
 type Request struct {
 	_ struct{} `cbor:",toarray"`
 	queue.Request
 	Txn      queue.ID
-	End      bool   // in place of a request
-	Overtook string // likewise: a table whose rows the transaction has locked without asking
+	End      bool    // in place of a request
+	Locked   *Locked // likewise
+	Notes    []Note  // that it has found under its locks
 	Origin   Ref
 	Tables   []Ref     // Specs by which the rows can be looked at
 	Draws    []Draw    // of a ticket
@@ -108,6 +109,7 @@ const (
 type Reply struct {
 	_        struct{} `cbor:",toarray"`
 	Unknown  bool     // the request must come again with its Bodies
+	Queue    string   // its name
 	Verdict  queue.Verdict
 	Versions []uint32
 	Quiet    bool

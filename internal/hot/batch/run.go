@@ -64,6 +64,7 @@ type run struct {
 	awaitTurn func() error
 	ended     chan struct{} // closed once it can lock no more rows
 	expected  map[string]uint32
+	known     map[Noted]int64 // the notes that the queue had heeded when it began
 	reported  bool
 	cause     error // why it was not decided
 	last      time.Time
@@ -77,7 +78,7 @@ type run struct {
 // newRun is called by the queue's goroutine, so that ids are drawn in the queue's order.
 func (s *Service) newRun(b *queue.Batch) *run {
 	r := &run{
-		Service: s, batch: b, picture: s.Picture(), turns: make(chan queue.Turn, 1), ended: make(chan struct{}), last: time.Now(),
+		Service: s, batch: b, known: s.heeded, picture: s.Picture(), turns: make(chan queue.Turn, 1), ended: make(chan struct{}), last: time.Now(),
 		outcome: queue.Outcome{Found: map[string]uint32{}, Left: map[string]uint32{}}, stages: map[string]time.Duration{},
 	}
 	for _, id := range b.Members {

@@ -116,9 +116,12 @@ func (sc *scout) query(rows []string) (found map[string]sighting, xmin uint32, e
 	defer conn.Release()
 	begin := wire.Text(`SELECT pg_snapshot_xmin(pg_current_snapshot())::xid, cleave.begin_rehearsals('')`)
 	begin.ResultFormats = binaryFormat
-	results, err := conn.Exec(context.Background(), begin, lockQuery(m.spec, rows, nil))
+	results, err := conn.Exec(context.Background(), begin, noteQuery(lastNote, m.spec.Table, sc.name), lockQuery(m.spec, rows, nil))
 	if err != nil {
 		return nil, 0, err
 	}
-	return readSightings(rows, results[1]), binary.BigEndian.Uint32(results[0].Rows[0][0]), nil
+	if n := readNote(m.spec.Target, conn, results[1]); n.Number > 0 { // or an old one would pass the first tickets
+		sc.post(func(now time.Time) { sc.heed(now, n) })
+	}
+	return readSightings(rows, results[2]), binary.BigEndian.Uint32(results[0].Rows[0][0]), nil
 }

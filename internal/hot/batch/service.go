@@ -9,6 +9,7 @@ package batch
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"maps"
 	"slices"
@@ -59,6 +60,7 @@ type Cluster struct {
 // Service is a queue with all that carries out its actions. One goroutine owns the queue, and runs events.
 type Service struct {
 	Cluster
+	name    string // of this queue, and of no other
 	order   order
 	others  *barrier.Barrier // for all but its own batches
 	prober  *foreignkey.Prober
@@ -72,6 +74,7 @@ type Service struct {
 	callers map[context.Context]map[queue.ID]bool // each connection's transactions
 	tables  map[string]*scout                     // by store and table
 	runs    map[*queue.Batch]*run
+	heeded  map[Noted]int64
 	warmed  time.Time
 }
 
@@ -100,7 +103,7 @@ func NewService(c Cluster) *Service {
 	s := &Service{
 		Cluster: c, prober: foreignkey.NewProber(c.Token, c.Pools), events: make(chan func(time.Time), 4096), queue: queue.New(),
 		calls: map[queue.ID]*call{}, callers: map[context.Context]map[queue.ID]bool{}, tables: map[string]*scout{},
-		runs: map[*queue.Batch]*run{},
+		runs: map[*queue.Batch]*run{}, heeded: map[Noted]int64{}, name: rand.Text()[:12],
 	}
 	s.others = barrier.Ignoring(c.Stores, s.order.has)
 	s.specs, _ = lru.New[Ref, *shape.Spec](maxKnown)
@@ -146,7 +149,7 @@ var errStopped = errors.New("the queue of hot rows has stopped")
 
 // handle answers a request. Ctx is the same for all of one connection's.
 func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
-	c := &call{caller: ctx, done: make(chan struct{})}
+	c := &call{caller: ctx, done: make(chan struct{}), reply: Reply{Queue: s.name}}
 	if err := decoding.Unmarshal(request, &c.Request); err != nil {
 		return nil, err
 	}
@@ -154,8 +157,8 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 	case c.End:
 		s.post(func(now time.Time) { s.end(ctx, now, c.Txn) })
 		return nil, nil
-	case c.Overtook != "":
-		s.post(func(now time.Time) { s.overtaken(now, c) })
+	case c.Locked != nil:
+		s.post(func(now time.Time) { s.takeReport(now, c) })
 	case !s.resolve(c):
 		return encode(&Reply{Unknown: true}), nil
 	default:
@@ -261,21 +264,10 @@ func (s *Service) ask(now time.Time, c *call) {
 			s.scoutFor(spec.Store+"\x00"+spec.Table).learn(spec, c.origin)
 		}
 	}
-	s.queue.Ask(now, c.Txn, c.Request.Request)
-}
-
-// overtaken lets a foreigner commit once no batch that has its turn could miss it.
-func (s *Service) overtaken(now time.Time, c *call) {
-	var ends []chan struct{}
-	for _, b := range s.queue.Overtaken(now, func(row string) bool { table, _ := shape.SplitRowName(row); return table == c.Overtook }) {
-		ends = append(ends, s.runs[b].ended)
+	for _, n := range c.Notes {
+		s.heed(now, n)
 	}
-	go func() {
-		for _, end := range ends {
-			<-end
-		}
-		close(c.done)
-	}()
+	s.queue.Ask(now, c.Txn, c.Request.Request)
 }
 
 func (s *Service) end(caller context.Context, now time.Time, id queue.ID) {

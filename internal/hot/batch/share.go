@@ -266,6 +266,11 @@ func (sh *share) updateRows(expected map[string]uint32) {
 		return
 	}
 	sh.lockRows(expected)
+	for _, f := range sh.folds {
+		if slices.ContainsFunc(f.rows, func(row string) bool { _, vouched := expected[row]; return vouched }) {
+			sh.checkNotes(f.specs[0].Target)
+		}
+	}
 	sh.add(checkBatch, nil)
 	for _, f := range sh.folds {
 		q, steps := f.query()

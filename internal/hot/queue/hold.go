@@ -138,3 +138,9 @@ func (a *advance) grant(t *txn) {
 	t.Want = nothing
 	a.actions = append(a.actions, answer)
 }
+
+// Holds says whether a transaction has been granted all these rows, and has them still.
+func (q *Queue) Holds(id ID, rows []string) bool {
+	t := q.txns[id]
+	return t != nil && !slices.ContainsFunc(rows, func(name string) bool { return !slices.Contains(t.held, q.rows[name]) })
+}

@@ -39,6 +39,15 @@ BEGIN
     END IF;
 END $$;
 
+-- Who locks a hot row and leaves it as it was notes that too, under the table's prefix and the name of the queue that it
+-- has told. This returns the number of the last such note that a queue was not told of.
+CREATE FUNCTION cleave.last_lock_note(prefix bytea, queue bytea) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT coalesce(max(number), 0) FROM cleave.disturbances
+        WHERE name >= prefix AND name < prefix || decode('ff', 'hex') AND name <> prefix || queue);
+END $$;
+
 -- Draws for an identity column, which takes no privilege on its sequence.
 CREATE FUNCTION cleave.draw(token text, sequence regclass) RETURNS bigint LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

@@ -13,6 +13,10 @@ CREATE FUNCTION @guard() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
     RETURN NEW;
 END $$;
 CREATE TRIGGER guard BEFORE UPDATE ON @bin FOR EACH ROW EXECUTE FUNCTION @guard();
+CREATE TABLE @brand (id int PRIMARY KEY);
+CREATE TABLE @tally (id int PRIMARY KEY, n int, brand int REFERENCES @brand ON DELETE SET NULL, label text);
+CREATE INDEX ON @tally (label);
+CREATE INDEX ON @tally ((1000 / n)) WHERE id < 9;
 
 CREATE TABLE @purchase (
     id bigint GENERATED ALWAYS AS IDENTITY (START 2000000000) PRIMARY KEY, key text UNIQUE, customer int REFERENCES @customer,

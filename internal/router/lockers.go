@@ -1,0 +1,118 @@
+package router
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/shape"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// A row that was locked and not changed shows no trace of that, so a deferred update cannot tell that it has been
+// overtaken. This file keeps a transaction's locks of that kind, and reports them before it commits.
+
+// bareLock is a lock on a row that the transaction is not known to have changed.
+type bareLock struct {
+	table   *catalog.Relation
+	row     string // "" for any of the table's
+	exact   bool   // that is the name which the queue knows
+	changed int    // 1 + the number of the last savepoint before its update, or 0
+}
+
+// lockedTables returns the tables in which a statement may lock a row and leave it unchanged.
+func lockedTables(p *analyze.Plan) []*catalog.Relation {
+	if p.Kind == analyze.Lock {
+		return nil
+	}
+	if p.Kind == analyze.Insert && len(p.Changes) > 0 { // DO UPDATE locks the rows that its condition leaves out
+		if _, action, _ := strings.Cut(strings.ToLower(p.Shape), "do update"); strings.Contains(action, "where") {
+			return slices.Concat(p.Locks, p.Writes)
+		}
+	}
+	return p.Locks
+}
+
+func (d *deferral) mayHaveTickets(table *catalog.Relation) bool {
+	return d.hot.heat.MayBeDeferred(table.Qualified) && d.stores.First().Last().State.Watched
+}
+
+// announce has every router report the locks on a table in which the transaction has deferred an update.
+func (d *deferral) announce(table string) {
+	if !slices.Contains(d.announced, table) {
+		d.announced = append(d.announced, table)
+		d.hot.heat.Defer(table)
+	}
+}
+
+// reportsFirst says whether a statement must keep its locks until they are reported, and so cannot commit in its own pipeline.
+func (d *deferral) reportsFirst(r *request) bool {
+	return r.alone && r.MayWrite && !r.Commits && !r.NoTransaction && slices.ContainsFunc(lockedTables(r.Plan), d.mayHaveTickets)
+}
+
+// noteLocks follows a statement that has run.
+func (d *deferral) noteLocks(r *request, tag string) {
+	u := &r.hot
+	named := u.template != nil && u.rows != nil
+	if named && r.MayWrite && d.bare != nil && strings.HasSuffix(tag, " "+strconv.Itoa(len(u.rows))) {
+		for i, l := range d.bare {
+			if l.changed == 0 && l.exact == u.exact && slices.Contains(u.rows, l.row) {
+				d.bare[i].changed = d.tx.lastSavepoint + 1
+			}
+		}
+	}
+	for _, table := range lockedTables(r.Plan) {
+		rows := []string{""}
+		if named && u.Kind == shape.Lock && !r.MayWrite && table == u.Table && len(d.bare) < maxDeferred {
+			rows = u.rows
+		}
+		for _, row := range rows {
+			if l := (bareLock{table: table, row: row, exact: row != "" && u.exact}); !slices.Contains(d.bare, l) {
+				d.bare = append(d.bare, l)
+			}
+		}
+	}
+}
+
+// bareAgain follows a rollback to a savepoint, which may undo an update and keep the lock from before it.
+func (d *deferral) bareAgain(savepoint int) {
+	for i, l := range d.bare {
+		if l.changed > savepoint {
+			d.bare[i].changed = 0
+		}
+	}
+}
+
+// reportLocks comes before a commit. A transaction that writes nothing can be taken to have come first.
+func (d *deferral) reportLocks() error {
+	if d.bare == nil || !d.any() && !slices.ContainsFunc(d.tx.Participants(), func(p *txn.Participant) bool { return p.Writer }) {
+		return nil
+	}
+	d.bare = slices.DeleteFunc(d.bare, func(l bareLock) bool { return l.changed != 0 || !d.mayHaveTickets(l.table) })
+	for len(d.bare) > 0 {
+		table, named := d.bare[0].table, true
+		locked := batch.Locked{Table: table.Qualified}
+		d.bare = slices.DeleteFunc(d.bare, func(l bareLock) bool {
+			if l.table.Qualified == table.Qualified {
+				locked.Rows, named = append(locked.Rows, l.row), named && l.exact
+			}
+			return l.table.Qualified == table.Qualified
+		})
+		if !named {
+			locked.Rows = nil
+		}
+		at := d.tx.View.Place(table.Group).Store
+		if at == nil {
+			return errOtherwise("Table " + table.Qualified + " has no owner.")
+		}
+		// The transaction's own commit in that store makes the note durable.
+		const sql = `SELECT pg_catalog.set_config('synchronous_commit', 'off', true), cleave.disturb($1)`
+		if err := d.tell(at, sql, d.hot.queue.Report(d.tx.Context(), &d.queue, at.Index, locked)); err != nil {
+			return errOtherwise("Its lock on a hot row could not be noted: " + err.Error())
+		}
+	}
+	return nil
+}
