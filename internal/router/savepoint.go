@@ -40,11 +40,11 @@ func (tx *transaction) findSavepoint(command, name string) (at int, err error) {
 		e.Hint = "Nothing was applied. Run the transaction again."
 		return 0, e
 	}
-	return 0, sqlstate.Errorf("3B001", "savepoint %q does not exist", name)
+	return 0, sqlstate.Errorf(sqlstate.UndefinedSavepoint, "savepoint %q does not exist", name)
 }
 
 func outsideBlock(command string) error {
-	return sqlstate.Errorf("25P01", "%s can only be used in transaction blocks", command)
+	return sqlstate.Errorf(sqlstate.NoActiveTransaction, "%s can only be used in transaction blocks", command)
 }
 
 func (s *session) savepoint(r *request) (string, error) {

@@ -228,9 +228,9 @@ func (c *SchemaChange) Explain(err error) error {
 	e, _ := errors.AsType[*pgconn.PgError](err)
 	switch {
 	case e == nil:
-	case e.Code == foreignKeyViolation && slices.Contains(c.attached, e.ConstraintName):
+	case e.Code == sqlstate.ForeignKeyViolation && slices.Contains(c.attached, e.ConstraintName):
 		return refusal("Attach it empty, and then insert its rows.", "the rows of a new partition cannot be checked against foreign key %q between stores", e.ConstraintName)
-	case e.Code == wrongObjectType && c.wanted > 0:
+	case e.Code == sqlstate.WrongObjectType && c.wanted > 0:
 		return refusal("Give the key to each partition, or declare it in CREATE TABLE.", "a foreign key between stores is made NOT VALID first, which failed: %s", e.Message)
 	}
 	return err

@@ -103,8 +103,3 @@ func about(v *pgconn.PgError, schema, table, constraint string) error {
 	v.File, v.Routine = "ri_triggers.c", "ri_ReportViolation" // some drivers tell errors apart by these
 	return v
 }
-
-const (
-	foreignKeyViolation = sqlstate.ForeignKeyViolation
-	wrongObjectType     = sqlstate.WrongObjectType
-)
