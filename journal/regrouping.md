@@ -38,3 +38,9 @@ The first version left a table's sequence in the passing group, because no decla
 A test killed the first store and ran a team's statements through a router that had served nobody. SQL's `PREPARE` failed, which always
 asked the first store. By reading, so would `ANALYZE`, and any statement at all on a router that had not yet read the first
 store's OIDs, which it now does ahead. Catalog queries still need the first store, whose OIDs they give.
+
+## A table that a pattern matches and the group cannot take
+
+An unlogged table named like a moved group's pattern stayed in the first store, as intended. But the next `cleave group apply` of the unchanged file matched it,
+and asked for `--move`, which `check` then refused. The team could no longer change its group. A declaration now applies the same test as a birth, to the tables that
+the group's earlier patterns match. Applying it to new patterns too would have silently left out every table whose sequence has been used.
