@@ -23,6 +23,19 @@ A write that also reads another flipping group is still not repeated, since its 
 A lost connection rolls the whole transaction back, savepoints included. The client's `ROLLBACK TO` was then told that its savepoint did
 not exist, which no retry loop expects. The router now keeps the names, and answers `40001`.
 
+## Thirteen checkouts through a split
+
+All thirteen shapes ran mixed at 30 orders/s through three moves, flips, a reversal and the finishes, on five cores of a busy machine. Four runs of
+21,000 orders in all, one of them over a million earlier orders, had no error. A fifth, over a million, met stalls of several seconds in the whole machine,
+and showed three things.
+
+- **`40001` for the first store's `now()`.** A stall piles up more than eight deferring transactions, which counts as a crowd, so they stop taking that
+  store's time in case they need it. Half of this mix then locks a row with a touch trigger. A kind that often does so now keeps guessing.
+- **A row that stayed held for 35 s,** until a router happened to lose its coordinator. A request that is given up, because the coordinator has lost a store,
+  is followed by one `End`. Each message has a goroutine, so after a freeze the `End` can come first, and the row is granted to nobody. The queue now
+  remembers such an `End`. The logs fit this and do not prove it.
+- **Tickets that were passed** after their 1 s. That is the contract, and it stays.
+
 ## The order of notifications
 
 | Option | Why not |

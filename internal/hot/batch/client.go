@@ -95,7 +95,7 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 			}
 			return reply, nil
 		}
-		if t.End(); tries == 3 || r.Want == queue.Commit && !errors.Is(err, rpc.ErrNotSent) {
+		if t.end(true); tries == 3 || r.Want == queue.Commit && !errors.Is(err, rpc.ErrNotSent) {
 			return reply, err
 		}
 	}
@@ -158,9 +158,11 @@ func (c *Client) watchReach(ctx context.Context, at endpoint, stores []int, stop
 }
 
 // End gives up all that the transaction has in the queue. It does not wait.
-func (t *Txn) End() {
+func (t *Txn) End() { t.end(false) }
+
+func (t *Txn) end(abandons bool) {
 	if t.at != nil {
-		t.at.Tell(method, encode(&Request{Txn: t.id, End: true}))
+		t.at.Tell(method, encode(&Request{Txn: t.id, End: true, Abandons: abandons}))
 	}
 	*t = Txn{had: t.Held()}
 }

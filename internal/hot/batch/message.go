@@ -21,7 +21,8 @@ type Request struct {
 	queue.Request
 	Txn      queue.ID
 	End      bool    // in place of a request
-	Locked   *Locked // likewise
+	Abandons bool    // of End: its last request may be yet to arrive, and nobody waits for the answer
+	Locked   *Locked // in place of a request
 	Notes    []Note  // that it has found under its locks
 	Origin   Ref
 	Tables   []Ref     // Specs by which the rows can be looked at

@@ -32,7 +32,7 @@ import (
 
 const (
 	tickEvery = time.Millisecond
-	maxKnown  = 16 << 10 // Specs, and Origins
+	maxKnown  = 16 << 10 // Specs, Origins, and abandoned transactions
 	// backlogAfter is a wait for a batch that shows more members coming than batches can take.
 	backlogAfter = 60 * time.Millisecond
 )
@@ -76,6 +76,9 @@ type Service struct {
 	runs    map[*queue.Batch]*run
 	heeded  map[Noted]int64
 	warmed  time.Time
+
+	// An End can overtake the request that it follows, which would then be granted to nobody, for good.
+	abandoned *lru.Cache[queue.ID, struct{}]
 }
 
 // origin is an Origin as a batch uses it.
@@ -107,6 +110,7 @@ func NewService(c Cluster) *Service {
 	}
 	s.others = barrier.Ignoring(c.Stores, s.order.has)
 	s.specs, _ = lru.New[Ref, *shape.Spec](maxKnown)
+	s.abandoned, _ = lru.New[queue.ID, struct{}](maxKnown)
 	s.origins, _ = lru.New[Ref, *origin](maxKnown)
 	for _, at := range c.Stores.All() {
 		s.drawers = append(s.drawers, &drawer{at: at})
@@ -155,7 +159,7 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 	}
 	switch {
 	case c.End:
-		s.post(func(now time.Time) { s.end(ctx, now, c.Txn) })
+		s.post(func(now time.Time) { s.end(now, c) })
 		return nil, nil
 	case c.Locked != nil:
 		s.post(func(now time.Time) { s.takeReport(now, c) })
@@ -246,7 +250,7 @@ func (s *Service) loop() {
 }
 
 func (s *Service) ask(now time.Time, c *call) {
-	if c.caller.Err() != nil || s.calls[c.Txn] != nil {
+	if c.caller.Err() != nil || s.calls[c.Txn] != nil || s.abandoned.Contains(c.Txn) {
 		c.reply.Verdict = queue.Withdrawn
 		close(c.done)
 		return
@@ -270,9 +274,12 @@ func (s *Service) ask(now time.Time, c *call) {
 	s.queue.Ask(now, c.Txn, c.Request.Request)
 }
 
-func (s *Service) end(caller context.Context, now time.Time, id queue.ID) {
-	delete(s.callers[caller], id)
-	s.queue.End(now, id)
+func (s *Service) end(now time.Time, c *call) {
+	if c.Abandons {
+		s.abandoned.Add(c.Txn, struct{}{})
+	}
+	delete(s.callers[c.caller], c.Txn)
+	s.queue.End(now, c.Txn)
 }
 
 // hangUp ends the transactions of a router that has gone. It has most likely aborted those that were to commit.
