@@ -55,6 +55,7 @@ type postponed struct {
 	inside     bool  // the router's door
 
 	counted   []string // rows on which the router's Heat counts it
+	scarce    []string // see shouldYield
 	study     study
 	announced []string // tables
 	bare      []bareLock
@@ -234,6 +235,9 @@ func (d *deferral) endDeferral() {
 	d.cutAtHole()
 	if d.queue.End(); d.inside {
 		d.hot.door.Leave()
+	}
+	for _, row := range d.scarce {
+		d.hot.scarce.Delete(row)
 	}
 	if d.counted != nil {
 		d.hot.heat.Release(d.counted...)

@@ -28,6 +28,7 @@ type hotRows struct {
 	learning     sync.Mutex      // a new template
 	studying     []chan struct{} // by store; see consult
 	descriptions *lru.Cache[descriptionKey, *lazy[*description]]
+	scarce       sync.Map // its keys are the rows that a session has stopped yielding on
 	shuttles     sync.Map // shuttleKey -> *shuttle
 	prefixes     sync.Map // of custom settings -> whether no module defines it
 }

@@ -6,7 +6,6 @@ import (
 	"strconv"
 	"time"
 
-	"cleave/internal/base/sleep"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
@@ -14,9 +13,6 @@ import (
 	"cleave/internal/router/txn"
 	"cleave/internal/store"
 )
-
-// scarceWait is how long an update waits to learn whether the updates ahead of it leave it anything.
-const scarceWait = time.Second
 
 const (
 	errReturns shape.Obstacle = "its client waits for what it returns"
@@ -103,8 +99,8 @@ func (d *deferral) foresee(r *request, item *deferred) (answer, error) {
 			return answer{doomed: true}, nil
 		case plenty || sole:
 			return answer{}, nil
-		case u.rivals > 0 && time.Since(start) < scarceWait && every(func(step shape.Step) bool { return !step.Matches || step.Repeats }):
-			if !d.yieldToRivals(u, item, 2*time.Millisecond+time.Since(start)/4) {
+		case u.rivals > 0 && every(func(step shape.Step) bool { return !step.Matches || step.Repeats }) && d.shouldYield(item, start):
+			if !d.yieldToRivals(u, item, min(2*time.Millisecond+time.Since(start)/4, longestYield)) {
 				return answer{}, d.tx.Interruption()
 			}
 		case item.hole:
@@ -118,20 +114,6 @@ func (d *deferral) foresee(r *request, item *deferred) (answer, error) {
 			return answer{obstacle: errScarce}, nil
 		}
 	}
-}
-
-// yieldToRivals stands aside for a while, and then counts the rivals anew. It returns false if the wait was interrupted.
-func (d *deferral) yieldToRivals(u *hotUse, item *deferred, pause time.Duration) bool {
-	counted := d.counted
-	d.hot.heat.Release(counted...)
-	slept := sleep.For(d.tx.Context(), pause)
-	u.rivals = 0
-	for _, row := range counted {
-		if others := d.hot.heat.Claim(item.table.Table, row); u.rows == nil || slices.Contains(u.rows, row) {
-			u.rivals = max(u.rivals, others)
-		}
-	}
-	return slept
 }
 
 // probeUpdate rehearses once. Earlier says that a pending update of the same kind is of one of its rows, and counts as a rival.

@@ -1,0 +1,49 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/store"
+)
+
+// Near the end of a product's stock, an update waits to learn whether those ahead of it leave it anything. Most then find
+// that they do not. Had they all queued for the row, each would find that out in a turn of its own.
+
+const (
+	scarceWait   = time.Second // after which an update would rather lock the row
+	longestYield = scarceWait / 8
+)
+
+// shouldYield says whether an update should go on waiting. Of a router's that have waited long, one at a time locks the row.
+// So does any whose rivals could be waiting for it.
+func (d *deferral) shouldYield(item *deferred, since time.Time) bool {
+	waited := time.Since(since)
+	if waited < scarceWait {
+		return true
+	}
+	if waited > store.HoldLimit/2 || d.holdsLocks() || len(d.held) > 0 || d.ticket.taken || d.env.timeouts.lock > 0 {
+		return false
+	}
+	row := item.steps[0].Row
+	_, another := d.hot.scarce.LoadOrStore(row, nil)
+	if !another {
+		d.scarce = append(d.scarce, row)
+	}
+	return another
+}
+
+// yieldToRivals stands aside for a while, and then counts the rivals anew. It returns false if the wait was interrupted.
+func (d *deferral) yieldToRivals(u *hotUse, item *deferred, pause time.Duration) bool {
+	counted := d.counted
+	d.hot.heat.Release(counted...)
+	slept := sleep.For(d.tx.Context(), pause)
+	u.rivals = 0
+	for _, row := range counted {
+		if others := d.hot.heat.Claim(item.table.Table, row); u.rows == nil || slices.Contains(u.rows, row) {
+			u.rivals = max(u.rivals, others)
+		}
+	}
+	return slept
+}
