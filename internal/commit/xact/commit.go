@@ -70,12 +70,16 @@ type Committer struct {
 	token  []byte
 	origin Origin
 	serial atomic.Int64
+	doubts []*inquiries // by store
 }
 
 // NewCommitter returns a Committer that works until stores is closed.
 func NewCommitter(stores *store.Set, token string) *Committer {
 	c := &Committer{
 		stores: stores, marker: NewMarker(stores), token: []byte(token), origin: OriginOf(stores.RouterID()),
+	}
+	for range stores.All() {
+		c.doubts = append(c.doubts, &inquiries{Width: 2})
 	}
 	c.serial.Store(firstSerial + rand.Int64N(1<<61)) //nolint:gosec // serials are not secret
 	return c
@@ -145,7 +149,8 @@ func (c *Committer) begin(ctx context.Context, participants []Participant, decid
 			return nil, err
 		}
 	}
-	t := &transaction{life: c.stores.Context(), decider: decider, id: ID{Decider: decider.Name, Era: g.State.Era, Serial: c.serial.Add(1)}}
+	t := &transaction{life: c.stores.Context(), decider: decider, doubts: c.doubts[decider.Index]}
+	t.id = ID{Decider: decider.Name, Era: g.State.Era, Serial: c.serial.Add(1)}
 	names := make([]string, 0, len(participants))
 	for _, p := range participants {
 		if err := c.marker.Ensure(ctx, p.Store, p.Wrote, decider.Name, t.id.Era); err != nil {
@@ -173,6 +178,7 @@ type transaction struct {
 	life         context.Context // work that a client no longer waits for goes on until this ends
 	id           ID
 	decider      *store.Store
+	doubts       *inquiries
 	participants []*participant
 }
 
@@ -253,14 +259,6 @@ func (t *transaction) settleDoubt(doubt error) error {
 		return t.unknown(errors.New("its decision is too old to be on record"))
 	}
 	return notApplied(doubt)
-}
-
-func (t *transaction) resolve() (outcome Outcome, err error) {
-	err = t.decider.Retry(t.life, func(g *store.Grant) (err error) {
-		outcome, err = resolve(t.life, g.Primary, t.id)
-		return err
-	})
-	return outcome, err
 }
 
 func (t *transaction) unknown(cause error) error {

@@ -71,18 +71,6 @@ func Outcomes(ctx context.Context, decider *store.Primary, ids []ID) ([]Outcome,
 	return outcomes, nil
 }
 
-// resolve aborts the transaction unless it is decided. The outcome that it returns survives any failover.
-func resolve(ctx context.Context, decider *store.Primary, id ID) (Outcome, error) {
-	var outcome Outcome
-	err := decider.Durably(ctx, func(conn *pgx.Conn) error {
-		return conn.QueryRow(ctx, `SELECT cleave.resolve($1, $2)`, id.Era, id.Serial).Scan(&outcome)
-	})
-	if err != nil {
-		return Undecided, fmt.Errorf("resolve transaction %s: %w", id, err)
-	}
-	return outcome, nil
-}
-
 // Settle ends a participant on behalf of its router: it aborts the transaction unless it is decided, and applies the outcome.
 func Settle(ctx context.Context, p *store.Primary, decider *store.Store, participant GID) (Outcome, error) {
 	g, err := decider.Await(ctx)
