@@ -14,7 +14,7 @@ const (
 	// heirLife is how long the connections are kept after a false alarm, so that a slow primary does not cause a stream of logins.
 	heirLife = 30 * time.Second
 	// ownSpares is how many of cleave's own connections a few routers open to an heir, for barriers and COMMIT PREPARED.
-	ownSpares = 8
+	ownSpares = 4
 )
 
 // sighting is what a node says of itself.
@@ -40,10 +40,9 @@ func (s *Store) OnSuccessor(prepare func(*Primary)) {
 	s.preparers = append(s.preparers, prepare)
 }
 
-// Admit returns nil once a connection to p, which was open at the call, may be used: p has since made a replicated write, as the
+// Admit returns nil once a connection to p, which was open by then, may be used: p has since made a replicated write, as the
 // primary. Until then the node may be a standby, or have restarted and show commits that are not replicated.
-func (s *Store) Admit(p *Primary) error {
-	opened := time.Now()
+func (s *Store) Admit(p *Primary, opened time.Time) error {
 	select {
 	case <-p.elected:
 	case <-p.ctx.Done():

@@ -2,25 +2,67 @@ package pool
 
 import (
 	"context"
+	"time"
 
+	"cleave/internal/pg/auth"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 )
 
-// openSpares logs in to a node that is, or may become, the store's new primary, about as often as the pool has to the old one.
-// The work that the failover holds then waits for no login.
+// spare is a login to a node that is, or may become, a store's primary. It is greeted only once it is needed, since the
+// node is then at its busiest.
+type spare struct {
+	*wire.Conn
+	at       *store.Primary
+	defaults string
+	opened   time.Time
+}
+
+// openSpares logs in a few times, so that the work that a failover holds waits for no login. More would slow the election.
 func (ps *Pools) openSpares(p *pool, s *store.Store, next *store.Primary) {
 	login := p.user.Load()
 	if login == nil {
 		return
 	}
-	for range min(max(p.count(), int(p.usual.Load())), max(ps.size/12, 2)) {
-		go func() {
-			if c, err := ps.dial(p, s, next, *login, ps.defaultsOf(*login, s.Last())); err == nil { // whoever needs the store will be told
-				p.put(c)
+	for range min(max(p.count(), int(p.usual.Load())), max(ps.size/32, 2)) {
+		sp, err := logIn(next, *login, ps.defaultsOf(*login, s.Last()))
+		if err != nil {
+			return // whoever needs the store will be told
+		}
+		p.spares.Store(sp, nil)
+		time.AfterFunc(maxIdle, func() {
+			if _, unused := p.spares.LoadAndDelete(sp); unused {
+				sp.Close()
 			}
-		}()
+		})
 	}
+}
+
+// takeSpare returns one that suits, or logs in anew.
+func (p *pool) takeSpare(at *store.Primary, login auth.Login, defaults string) (*spare, error) {
+	for key := range p.spares.Range {
+		if sp := key.(*spare); sp.at == at && sp.defaults == defaults { //nolint:forcetypeassert // the map holds nothing else
+			if _, mine := p.spares.LoadAndDelete(sp); mine {
+				return sp, nil
+			}
+		}
+	}
+	return logIn(at, login, defaults)
+}
+
+func logIn(at *store.Primary, login auth.Login, defaults string) (*spare, error) {
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
+	defer cancel()
+	conn, err := wire.Dial(ctx, &at.ConnConfig().Config, login)
+	if err != nil {
+		if code := sqlstate.Of(err); code == "" || code == sqlstate.CannotConnectNow || code == sqlstate.TooManyConnections { // starting up, or full
+			err = &wire.LostError{Cause: err.Error()}
+		}
+		return nil, err
+	}
+	warmOnStandby(ctx, conn)
+	return &spare{conn, at, defaults, time.Now()}, nil
 }
 
 // warmOnStandby has a backend load PL/pgSQL and what its greeting needs while it waits for the promotion. If that breaks the

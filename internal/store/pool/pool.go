@@ -89,6 +89,7 @@ type pool struct {
 	isRead   func(setting string) bool
 	usual    atomic.Int64              // how many it has had lately; those that a failover breaks are gone from count
 	reserved atomic.Pointer[time.Time] // when Reserve last began a round
+	spares   sync.Map                  // its keys are *spare
 	supply
 }
 
@@ -178,21 +179,16 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 }
 
 func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Login, defaults string) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
-	defer cancel()
-	conn, err := wire.Dial(ctx, &at.ConnConfig().Config, login)
+	sp, err := p.takeSpare(at, login, defaults)
 	if err != nil {
-		if code := sqlstate.Of(err); code == "" || code == sqlstate.CannotConnectNow || code == sqlstate.TooManyConnections { // starting up, or full
-			err = &wire.LostError{Cause: err.Error()}
-		}
 		return nil, err
 	}
-	warmOnStandby(ctx, conn)
-	if err := s.Admit(at); err != nil {
+	conn := sp.Conn
+	if err := s.Admit(at, sp.opened); err != nil {
 		conn.Close()
 		return nil, &wire.LostError{Cause: err.Error()}
 	}
-	ctx, cancel = context.WithTimeout(context.Background(), dialTimeout) // an heir may have kept it waiting
+	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
 	c := &Conn{Conn: conn, Primary: at, home: p, defaults: defaults, custom: map[string]bool{}}
 	if err := ps.greet(ctx, c); err != nil {
