@@ -71,7 +71,7 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 		}
 		cancel()
 	}()
-	for err == nil {
+	for spare := make(chan frame); err == nil; {
 		var f frame
 		f, err = l.receive()
 		switch silent.Store(0); {
@@ -79,10 +79,29 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 		case f.kind == kindPing:
 			l.send(kindPing, 0, s.reach())
 		default:
-			go s.answer(ctx, l, f)
+			select {
+			case spare <- f:
+			default:
+				go s.work(ctx, l, f, spare)
+			}
 		}
 	}
 	slog.Debug("a connection ended", "peer", conn.RemoteAddr(), "error", err)
+}
+
+// work answers a call, and then any that come while it is spare. Growing a new stack for each took a sixth of a coordinator's CPU.
+func (s *Server) work(ctx context.Context, l *link, f frame, spare <-chan frame) {
+	idle := time.NewTimer(time.Second)
+	defer idle.Stop()
+	for {
+		s.answer(ctx, l, f)
+		idle.Reset(time.Second)
+		select {
+		case f = <-spare:
+		case <-idle.C:
+			return
+		}
+	}
 }
 
 func (s *Server) reach() []byte {
