@@ -12,6 +12,7 @@ import (
 	"cleave/internal/base/rpc"
 	"cleave/internal/base/sleep"
 	"cleave/internal/hot/queue"
+	"cleave/internal/store"
 )
 
 // Client is a router's way to the queue. All routers use the same coordinator's. While none answers, each uses its own.
@@ -85,7 +86,7 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 		if t.at == nil {
 			t.id, t.at = queue.ID(c.last.Add(1)), c.own
 			if tries < 3 {
-				t.at = c.choose(stores)
+				t.at = c.choose(ctx, stores)
 			}
 		}
 		if reply, err = c.ask(ctx, *t, stores, r, known); err == nil {
@@ -102,19 +103,25 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 }
 
 // choose does not give up on the coordinators at once, since routers that batch by themselves are in each other's way.
-func (c *Client) choose(stores []int) endpoint {
-	for {
+// While a store has no primary, it waits to see who will find the next.
+func (c *Client) choose(ctx context.Context, stores []int) endpoint {
+	all := c.own.Stores.All()
+	for asked := time.Now(); ; {
 		if peer := c.coordinators.Choose(stores...); peer != nil {
 			if c.unreached.Load() != nil {
 				c.unreached.Store(nil)
 			}
 			return peer
 		}
+		if slices.ContainsFunc(stores, func(i int) bool { return !all[i].Want().Valid() }) {
+			c.unreached.Store(nil)
+		}
 		c.unreached.CompareAndSwap(nil, new(time.Now()))
-		if since := c.unreached.Load(); !c.coordinators.Reaches(rpc.AnyStore) || since != nil && time.Since(*since) > cutOffAfter {
+		since := c.unreached.Load()
+		if !c.coordinators.Reaches(rpc.AnyStore) || since != nil && time.Since(*since) > cutOffAfter || time.Since(asked) > store.HoldLimit/2 ||
+			!sleep.For(ctx, reachEvery) {
 			return c.own
 		}
-		time.Sleep(reachEvery)
 	}
 }
 

@@ -154,7 +154,7 @@ func (r *run) commit() {
 		case err != nil:
 			m.err = errors.New(err.Error()) // not a refusal, so its router asks the decider
 		default:
-			m.reply.Outcomes, m.reply.Backlog = m.awaited(), r.stages["queue"] > backlogAfter && len(r.members) > 64
+			m.reply.Outcomes, m.reply.Backlog = m.awaited(), len(r.all) == queue.MaxBatch
 			m.reply.Share = r.last.Sub(r.turned) / time.Duration(len(r.members))
 		}
 		close(m.done)

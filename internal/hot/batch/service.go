@@ -33,8 +33,6 @@ import (
 const (
 	tickEvery = time.Millisecond
 	maxKnown  = 16 << 10 // Specs, Origins, and abandoned transactions
-	// backlogAfter is a wait for a batch that shows more members coming than batches can take.
-	backlogAfter = 60 * time.Millisecond
 )
 
 // Picture is who owns what, as of one moment.

@@ -11,6 +11,9 @@ import (
 // its rows and commits the decision. A lane starts each batch so that it is ready just as that step falls free. Any
 // sooner, and it would wait there, closed to the members that come meanwhile.
 
+// MaxBatch is the most members of a batch.
+const MaxBatch = 512
+
 // Batch is members that commit together.
 type Batch struct {
 	Leader  ID   // the first to join
@@ -121,7 +124,7 @@ func (a *advance) batchFor(t *txn) *Batch {
 		return nil
 	}
 	if b != nil {
-		if leader := b.members[0]; len(b.members) >= maxBatch || leader.cell != t.cell || !a.Fits(leader.id, t.id) {
+		if leader := b.members[0]; len(b.members) >= MaxBatch || leader.cell != t.cell || !a.Fits(leader.id, t.id) {
 			return nil
 		}
 		return b

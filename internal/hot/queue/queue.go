@@ -52,7 +52,6 @@ const (
 	keptFor      = time.Second           // is what is known of a row that nobody wants, and a claim that has ended
 	contestedAt  = 3                     // foreigners in a row, after which batches lock first and draw afterwards
 
-	maxBatch = 512
 	maxDepth = 4 // undecided batches of one lane
 	minPace  = time.Millisecond
 	maxPace  = 80 * time.Millisecond
