@@ -99,7 +99,7 @@ func (d *deferral) foresee(r *request, item *deferred) (answer, error) {
 			return answer{doomed: true}, nil
 		case plenty || sole:
 			return answer{}, nil
-		case u.rivals > 0 && every(func(step shape.Step) bool { return !step.Matches || step.Repeats }) && d.shouldYield(item, start):
+		case u.rivals > 0 && d.shouldYield(item, start):
 			if !d.yieldToRivals(u, item, min(2*time.Millisecond+time.Since(start)/4, longestYield)) {
 				return answer{}, d.tx.Interruption()
 			}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/hot/shape"
 	"cleave/internal/store"
 )
 
@@ -16,17 +17,18 @@ const (
 	longestYield = scarceWait / 8
 )
 
-// shouldYield says whether an update should go on waiting. Of a router's that have waited long, one at a time locks the row.
-// So does any whose rivals could be waiting for it.
+// shouldYield says whether an update should go on waiting. Of a router's that have waited long, or that want the last of
+// the stock, one at a time locks the row. So does any whose rivals could be waiting for it.
 func (d *deferral) shouldYield(item *deferred, since time.Time) bool {
 	waited := time.Since(since)
-	if waited < scarceWait {
+	last := slices.IndexFunc(item.steps, func(step shape.Step) bool { return step.Matches && !step.Repeats })
+	if last < 0 && waited < scarceWait {
 		return true
 	}
-	if waited > store.HoldLimit/2 || d.holdsLocks() || len(d.held) > 0 || d.ticket.taken || d.env.timeouts.lock > 0 {
+	if item.hole || waited > store.HoldLimit/2 || d.holdsLocks() || len(d.held) > 0 || d.ticket.taken || d.env.timeouts.lock > 0 {
 		return false
 	}
-	row := item.steps[0].Row
+	row := item.steps[max(last, 0)].Row
 	_, another := d.hot.scarce.LoadOrStore(row, nil)
 	if !another {
 		d.scarce = append(d.scarce, row)
