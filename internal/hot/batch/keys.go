@@ -84,11 +84,11 @@ func (k *keyCheck) secure(sh *share) {
 	q := wire.Query{ParamFormats: binaryFormat}
 	var arrays, names, equal []string
 	for i, column := range k.ParentColumns {
-		values := array{itemType: pgtype.TextOID}
+		values := array{ItemType: pgtype.TextOID}
 		for _, key := range k.values {
-			values.add(append([]byte{}, key[i]...))
+			values.Add(append([]byte{}, key[i]...))
 		}
-		q.Params, arrays, names = append(q.Params, values.bytes()), append(arrays, fmt.Sprintf("$%d::text[]", i+1)), append(names, fmt.Sprintf("k%d", i))
+		q.Params, arrays, names = append(q.Params, values.Bytes()), append(arrays, fmt.Sprintf("$%d::text[]", i+1)), append(names, fmt.Sprintf("k%d", i))
 		equal = append(equal, fmt.Sprintf("p.%s = k.k%d::%s", column, i, k.Types[i]))
 	}
 	q.SQL = fmt.Sprintf(`SELECT n, EXISTS (SELECT FROM %[1]s p WHERE %[2]s OFFSET 0) FROM unnest(%[3]s) WITH ORDINALITY k (%[4]s, n)

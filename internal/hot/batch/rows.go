@@ -10,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 )
 
@@ -21,35 +22,12 @@ import (
 
 var binaryFormat = []int16{pgtype.BinaryFormatCode}
 
-// array is a parameter in binary format.
-type array struct {
-	itemType, count uint32
-	items           []byte
-}
-
-func (a *array) add(value []byte) {
-	if a.count++; value == nil {
-		a.items = append(a.items, 0xff, 0xff, 0xff, 0xff)
-	} else {
-		a.items = append(binary.BigEndian.AppendUint32(a.items, uint32(len(value))), value...)
-	}
-}
-
-func (a *array) addInt(n int) { a.add(binary.BigEndian.AppendUint32(make([]byte, 0, 4), uint32(n))) }
-
-func (a *array) bytes() []byte {
-	const dimensions, mayHaveNulls, firstIndex = 1, 1, 1
-	value := make([]byte, 0, 20+len(a.items))
-	for _, field := range []uint32{dimensions, mayHaveNulls, a.itemType, a.count, firstIndex} {
-		value = binary.BigEndian.AppendUint32(value, field)
-	}
-	return append(value, a.items...)
-}
+type array = literal.BinaryArray
 
 func arrayQuery(sql string, arrays []array) wire.Query {
 	q := wire.Query{SQL: sql, ParamFormats: binaryFormat, ResultFormats: binaryFormat}
 	for i := range arrays {
-		q.Params = append(q.Params, arrays[i].bytes())
+		q.Params = append(q.Params, arrays[i].Bytes())
 	}
 	return q
 }
@@ -66,12 +44,12 @@ func arrayOf(n int, f shape.Field) string {
 func keyArrays(key []shape.Field, rows []string) []array {
 	arrays := make([]array, len(key))
 	for i, f := range key {
-		arrays[i].itemType = f.Carrier
+		arrays[i].ItemType = f.Carrier
 	}
 	for _, row := range rows {
 		_, values := shape.SplitRowName(row)
 		for i := range arrays {
-			arrays[i].add(append(values, make([][]byte, len(arrays))...)[i])
+			arrays[i].Add(append(values, make([][]byte, len(arrays))...)[i])
 		}
 	}
 	return arrays
@@ -94,12 +72,12 @@ func byKey(key []shape.Field, alias string, more ...string) (from, where string)
 // missing, or is not in the version that is expected of it.
 func lockQuery(spec *shape.Spec, rows []string, expected map[string]uint32) wire.Query {
 	from, where := byKey(spec.Update.Key, "r", "expected")
-	versions := array{itemType: pgtype.Int4OID}
+	versions := array{ItemType: pgtype.Int4OID}
 	for _, row := range rows {
 		if version, ok := expected[row]; ok {
-			versions.addInt(int(version))
+			versions.AddInt(int(version))
 		} else {
-			versions.add(nil)
+			versions.Add(nil)
 		}
 	}
 	return arrayQuery(fmt.Sprintf(`SELECT l.xmin, CASE WHEN l.xmin IS NULL THEN (SELECT xmin FROM %[1]s t WHERE %[3]s) END,
@@ -166,30 +144,30 @@ var foldTexts, _ = lru.New[string, string](1024)
 
 // query returns the statement, and the steps in the order of the numbers that it returns.
 func (f *fold) query() (q wire.Query, steps []foldStep) {
-	numbers := slices.Repeat([]array{{itemType: pgtype.Int4OID}}, 5)
+	numbers := slices.Repeat([]array{{ItemType: pgtype.Int4OID}}, 5)
 	first, last, kind, place, told := &numbers[0], &numbers[1], &numbers[2], &numbers[3], &numbers[4]
 	inputs, counts := make([][]array, len(f.specs)), make([]int, len(f.specs))
 	var name strings.Builder
 	for i, spec := range f.specs {
 		for _, input := range spec.Update.Inputs {
-			inputs[i] = append(inputs[i], array{itemType: input.Carrier})
+			inputs[i] = append(inputs[i], array{ItemType: input.Carrier})
 		}
 		name.Write(f.refs[i][:])
 	}
 	for _, row := range f.rows {
-		first.addInt(len(steps) + 1)
+		first.AddInt(len(steps) + 1)
 		for _, step := range f.steps[row] {
 			i := slices.Index(f.refs, step.Spec)
 			counts[i]++
-			kind.addInt(i)
-			place.addInt(counts[i])
-			told.addInt(int(step.Told))
+			kind.AddInt(i)
+			place.AddInt(counts[i])
+			told.AddInt(int(step.Told))
 			for j, value := range step.Inputs {
-				inputs[i][j].add(value)
+				inputs[i][j].Add(value)
 			}
 			steps = append(steps, step)
 		}
-		last.addInt(len(steps))
+		last.AddInt(len(steps))
 	}
 	sql, known := foldTexts.Get(name.String())
 	if !known {

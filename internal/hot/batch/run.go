@@ -130,7 +130,7 @@ func (r *run) drawHidden() func() error {
 		each(func(row *Insert, h Hidden, draw int) {
 			var fits bool
 			if row.Values[h.Value], fits = shape.Binary(h.Type, strconv.FormatInt(drawn[draw].Values[0], 10)); !fits {
-				err = sqlstate.Errorf("22003", "sequence %s has outgrown its column", h.Sequence)
+				err = sqlstate.Errorf(sqlstate.NumericOutOfRange, "sequence %s has outgrown its column", h.Sequence)
 			}
 			drawn[draw].Values = drawn[draw].Values[1:]
 		})
@@ -437,7 +437,7 @@ func (r *run) report(err error) {
 		clear(r.outcome.Left)
 	}
 	r.post(func(now time.Time) {
-		if sqlstate.Of(err) == "42501" {
+		if sqlstate.Of(err) == sqlstate.InsufficientPrivilege {
 			clear(r.origin.rights)
 		}
 		for _, m := range r.all {

@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
@@ -91,7 +92,7 @@ func (sh *share) open() error {
 	groups = slices.DeleteFunc(sorted(groups), func(group string) bool { return group == "0" })
 	sh.add(wire.Query{SQL: "BEGIN"}, nil)
 	sh.add(wire.Text(`SELECT pg_current_xact_id()::xid::text, cleave.begin_batch($1, $2, $3, $4)`,
-		sh.Token, sh.picture.Epochs, strconv.FormatInt(sh.picture.Catalog.Version, 10), "{"+strings.Join(groups, ",")+"}"),
+		sh.Token, sh.picture.Epochs, strconv.FormatInt(sh.picture.Catalog.Version, 10), literal.Array(groups)),
 		func(r wire.Result) {
 			xid, _ := strconv.ParseUint(string(r.Rows[0][0]), 10, 32)
 			sh.xid = uint32(xid)
@@ -100,7 +101,7 @@ func (sh *share) open() error {
 		sh.add(wire.Query{SQL: "LOCK " + strings.Join(sorted(tables), ", ") + " IN ROW EXCLUSIVE MODE"}, nil)
 	}
 	digests := wire.Query{SQL: `SELECT cleave.table_digest(name::regclass, width) FROM unnest($1::text[], $2::int[]) t (name, width)`,
-		Params: [][]byte{textArray(tables), []byte("{" + strings.Join(widths, ",") + "}")}, ParamFormats: []int16{pgtype.BinaryFormatCode, 0}}
+		Params: [][]byte{textArray(tables), []byte(literal.Array(widths))}, ParamFormats: []int16{pgtype.BinaryFormatCode, 0}}
 	sh.add(digests, sh.checkDigests)
 	disturbed := wire.Text(`SELECT * FROM cleave.disturbed_since($1, $2)`, sh.Token, strconv.FormatInt(sh.oldestSeen(), 10))
 	disturbed.ResultFormats = binaryFormat
@@ -120,11 +121,11 @@ func textArray(values []string) []byte { return arrayOfStrings(pgtype.TextOID, v
 func ByteArrays(values []string) []byte { return arrayOfStrings(pgtype.ByteaOID, values) }
 
 func arrayOfStrings(itemType uint32, values []string) []byte {
-	a := array{itemType: itemType}
+	a := array{ItemType: itemType}
 	for _, v := range values {
-		a.add(append([]byte{}, v...))
+		a.Add(append([]byte{}, v...))
 	}
-	return a.bytes()
+	return a.Bytes()
 }
 
 func (sh *share) seenBy(m *member) Seen {
@@ -327,7 +328,7 @@ func (sh *share) release() {
 }
 
 // isWait says whether a statement gave up waiting for a lock.
-func isWait(code string) bool { return code == "55P03" || code == sqlstate.Deadlock }
+func isWait(code string) bool { return code == sqlstate.LockNotAvailable || code == sqlstate.Deadlock }
 
 // isPassing says whether an error is a store's own, and no member's.
 func isPassing(code string) bool {

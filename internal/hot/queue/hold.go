@@ -61,7 +61,7 @@ func (a *advance) promote() {
 			back = append(back, t)
 		}
 	}
-	a.line = append(front, back...)
+	a.line = slices.Concat(front, back)
 }
 
 func (a *advance) keepPlace(t *txn, at func(*row) bool) {
