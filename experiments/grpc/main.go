@@ -76,7 +76,7 @@ func overGRPC(s secret.Secret) func() error {
 	server, listener := grpc.NewServer(grpc.Creds(credentials.NewTLS(s.TLS())), grpc.ForceServerCodec(bytesCodec{})), listen()
 	server.RegisterService(&grpc.ServiceDesc{ServiceName: "s", Methods: []grpc.MethodDesc{{
 		MethodName: "call",
-		Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) { //nolint:revive // gRPC's signature
+		Handler: func(_ any, _ context.Context, decode func(any) error, _ grpc.UnaryServerInterceptor) (any, error) {
 			var request []byte
 			if err := decode(&request); err != nil {
 				return nil, err
