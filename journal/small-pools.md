@@ -36,5 +36,6 @@ The times are rough, since the load average was 130-220 on 32 cores.
 | Before, twice | 24, 13 | About 3 s | Four back-offs, then it ended writers |
 | The first change alone, with `max_prepared_transactions` raised | 0 | 1.6 s | First try |
 | Both, with stock settings, twice | 0 | 3.2 s, 1.7 s | First try |
+| The same from the package, on PostgreSQL 18, while those four cores were quiet | 0 | 0.14 s | First try |
 
 The slow orders that remain come while a move sets up its key triggers. In the one run that was watched, the stock table was just turning hot then. The run with 3.2 s broke P5.
