@@ -2,6 +2,7 @@ package queue
 
 import (
 	"slices"
+	"time"
 )
 
 func (a *advance) hold(t *txn) {
@@ -126,6 +127,9 @@ func (a *advance) grant(t *txn) {
 		}
 		if t.Last && i < len(t.Leaves) {
 			r.heir = t.Leaves[i]
+		}
+		if len(r.holders) == 0 && t.since.After(r.relayed) { // the relay has ended
+			r.relayed = time.Time{}
 		}
 		if !slices.Contains(t.held, r) {
 			t.held, r.holders, r.seen = append(t.held, r), append(r.holders, t), a.now

@@ -80,7 +80,8 @@ type Request struct {
 	Rows []string // or the values of a Claim
 	Late bool     // it holds locks in a store
 
-	Taken bool // of Free: it has just seen one of the rows locked
+	Taken   bool // of Free: it has just seen one of the rows locked
+	Patient bool // of Free: it has no timeout, so it need not wait for a row that keeps changing hands
 
 	Last bool // of Hold: it is about to commit, has all its ids, and writes no more than Writes
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
@@ -242,6 +243,9 @@ func (q *Queue) End(now time.Time, id ID) {
 	q.dropTicket(t)
 	for _, r := range t.held {
 		r.holders, r.seen, r.vacated, q.vacated = without(r.holders, t), now, q.passes+1, q.passes+1
+		if len(r.holders) > 0 || r.number == q.passes && r.queued > 0 {
+			r.relayed = now
+		}
 		if !t.sole {
 			r.doubt()
 			r.known, r.strayed = false, now

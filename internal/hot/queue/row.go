@@ -32,7 +32,8 @@ type row struct {
 	strayed time.Time // until then, someone who had the row may have drawn ids under no stamp
 
 	served  traffic
-	vacated uint64 // as in Queue
+	vacated uint64    // as in Queue
+	relayed time.Time // when a holder last left it to another
 
 	holders []*txn
 	tickets []*txn   // by their places
@@ -119,8 +120,11 @@ func (r *row) heldByOthers(t *txn) bool {
 
 // heldLong says whether there is no telling when the transaction could have the row.
 func (r *row) heldLong(t *txn, now time.Time) bool {
-	return r.heldByOthers(t) && now.Sub(r.holders[0].heldSince) > longHold
+	return r.heldByOthers(t) && now.Sub(r.heldSince()) > longHold
 }
+
+// heldSince leaves out the time that the first holder has waited in the store.
+func (r *row) heldSince() time.Time { return later(r.holders[0].heldSince, r.relayed) }
 
 // doubt has the row scouted anew. What is found by a look that is already under way may be from before.
 func (r *row) doubt() {
