@@ -61,8 +61,7 @@ Forgetting had a price. After a pause, a checkout that reads a row and then over
 
 ## Holders
 
-Nothing here makes a holder faster than at 9a54f80: it is only served in order. Handing a row on at the write, and a commit point of
-one replicated write, were not built.
+Nothing here makes a holder faster than at 9a54f80: it is only served in order. [Holders](holders.md) has what came next.
 
 ## Wrong guesses
 
