@@ -242,10 +242,10 @@ func (q *Queue) End(now time.Time, id ID) {
 	delete(q.txns, id)
 	q.dropTicket(t)
 	for _, r := range t.held {
-		r.holders, r.seen, r.vacated, q.vacated = without(r.holders, t), now, q.passes+1, q.passes+1
-		if len(r.holders) > 0 || r.number == q.passes && r.queued > 0 {
+		if r.holders[0] == t && (len(r.holders) > 1 || r.number == q.passes && r.queued > 0) {
 			r.relayed = now
 		}
+		r.holders, r.seen, r.vacated, q.vacated = without(r.holders, t), now, q.passes+1, q.passes+1
 		if !t.sole {
 			r.doubt()
 			r.known, r.strayed = false, now
