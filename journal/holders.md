@@ -68,7 +68,7 @@ One with no timeout now skips that while holders relay the row. The members' p50
 
 ## Handing the row on at the write
 
-[The patch](../experiments/handon/at-the-write.patch) adds `hot_rows.hand_on`. The coordinator keeps a chain of each counter's uncommitted changes,
+[The patch](../experiments/handon/at-the-write.patch), which applies to 91d67e0, adds `hot_rows.hand_on`. The coordinator keeps a chain of each counter's uncommitted changes,
 and tells an update the value that it will have if all before it commit. That answers `RETURNING` and a read of the counter, and the transaction
 stays a member. Its batch checks the value under the row's lock, so nothing commits that rests on an uncommitted one.
 
