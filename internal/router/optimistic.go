@@ -1,13 +1,13 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"sync"
 
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/catalog"
@@ -19,8 +19,12 @@ import (
 // errDisproved reports rows that changed while a statement was evaluated over them. The client has had none of it.
 var errDisproved = errors.New("the statement's rows did not stand still")
 
-// errSpoilt is errDisproved for a statement that has failed over those rows, and so taken its transaction with it.
-var errSpoilt = sqlstate.Errorf(sqlstate.Retry, "could not serialize access: the statement failed over rows that changed while it read several stores")
+// A statement can fail over such rows too. Inside a transaction it therefore runs under a savepoint.
+var (
+	beforeProof = wire.Query{SQL: "SAVEPOINT cleave_proof"}
+	keepProved  = wire.Query{SQL: "RELEASE cleave_proof"}
+	undoFailure = wire.Query{SQL: "ROLLBACK TO cleave_proof"}
+)
 
 func (a *across) Loosen() { a.loose = a.mayLoosen }
 
@@ -93,13 +97,32 @@ func (a *across) besideProof(home *txn.Participant, r *request, evaluate func() 
 		}
 		return verdict() == nil
 	}
+	if !a.loose {
+		home.Owe(beforeProof)
+	}
 	tag, err := evaluate()
+	if err == nil && !a.loose {
+		home.Owe(keepProved)
+	}
 	if x.out.Stands = nil; verdict() == nil {
 		return tag, err
 	}
 	x.out.Retract(start)
 	if err != nil && home.Begun() && errors.Is(verdict(), errDisproved) {
-		return "", errSpoilt
+		return "", cmp.Or(x.revive(home), errDisproved)
 	}
 	return "", verdict()
+}
+
+// revive undoes a statement that has failed beside its proof, unless it was interrupted.
+func (x *executor) revive(home *txn.Participant) error {
+	if err := x.tx.Interruption(); err != nil {
+		return err
+	}
+	if err := x.tx.RollBackTo(home, undoFailure); err != nil {
+		return err
+	}
+	home.Owe(keepProved)
+	x.notes(home).toldTime = false
+	return nil
 }

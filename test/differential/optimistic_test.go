@@ -88,6 +88,12 @@ func TestChangesBetweenPasses(t *testing.T) {
 		p.same("COMMIT")
 	}
 
+	// An error over rows that have changed is no answer, and must leave the transaction as it was.
+	const divided = `SELECT 10 / (o.total - 6), b.amount FROM orders o LEFT JOIN bills b ON b.order_id + 0 = o.id WHERE o.id + 0 = %d`
+	p.same("BEGIN", `INSERT INTO orders VALUES (8, 1, 8)`, `INSERT INTO bills VALUES (8, 8)`, fmt.Sprintf(divided, 2))
+	assert.Equal(t, []string{`"10" "7" `}, pausing(divided, looked, fmt.Sprintf(reprice, 1, 7)))
+	p.same(fmt.Sprintf(divided, 8), "ROLLBACK")
+
 	// The store of the open fetch is too busy for a glance.
 	pausing(amounts, looked, strings.Repeat(`BEGIN; UPDATE payments SET amount = amount; COMMIT;`, 2))
 	for _, c := range []struct {
