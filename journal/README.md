@@ -26,6 +26,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | Entry | Question |
 | --- | --- |
 | [commit](commit.md) | How does a transaction commit in several stores? |
+| [transaction](transaction.md) | Where do a router's rules live, so that a new path cannot forget one? |
 | [receipts](receipts.md) | How does a router learn the outcome of a commit whose reply was lost? |
 | [barrier](barrier.md) | How is a reader kept from seeing half of a commit? |
 | [cut](cut.md) | How do several stores show one moment? |

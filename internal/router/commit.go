@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 )
 
@@ -57,21 +58,27 @@ func (x *executor) commitWrites() error {
 	if err != nil {
 		return err
 	}
-	if putOff := x.deferral.any(); putOff || len(voters) > 1 && wrote {
-		defer func() { crossStoreSeconds.Observe(time.Since(tx.Started).Seconds()) }()
-		if putOff {
-			if err := x.deferral.commitDeferred(voters); !errors.Is(err, errAlone) {
-				return err
+	// What readyDeferred has left deferred fits a batch.
+	switch path, _ := strategy.ChooseCommit(strategy.Commit{Voters: len(voters), Wrote: wrote, Deferred: x.deferral.any()}); path { //nolint:exhaustive // see above
+	case strategy.Batch:
+		if err = x.deferral.commitDeferred(voters); errors.Is(err, errAlone) {
+			if err = x.deferral.turnHolder("its batch has handed it back"); err == nil {
+				err = x.commitWrites()
 			}
-			if err := x.deferral.turnHolder("its batch has handed it back"); err != nil {
-				return err
-			}
-			return x.commitWrites()
 		}
-		return tx.CommitAcross(slices.Clone(voters), x.deferral.study.tables, x.deferral.queue.End)
+	case strategy.TwoPhase:
+		err = tx.CommitAcross(slices.Clone(voters), x.deferral.study.tables, x.deferral.queue.End)
+	default:
+		return x.commitOneByOne(voters)
 	}
+	crossStoreSeconds.Observe(time.Since(tx.Started).Seconds())
+	return err
+}
+
+func (x *executor) commitOneByOne(voters []*txn.Participant) error {
+	tx := &x.tx
 	for _, p := range voters {
-		if err := x.tx.CommitOne(p); err != nil {
+		if err := tx.CommitOne(p); err != nil {
 			return err
 		}
 	}

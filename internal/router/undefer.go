@@ -9,6 +9,7 @@ import (
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -76,12 +77,10 @@ const (
 // needsTheRows says why a statement cannot run until the deferred updates have, or "" if it can.
 func (d *deferral) needsTheRows(r *request) shape.Obstacle {
 	touched := slices.Concat(r.Reads, r.Locks, r.Writes)
-	plain := r.Kind >= analyze.Select && r.Kind <= analyze.Merge || r.Kind == analyze.Notify
 	switch {
 	case d.hasHoles():
 		return errReturns
-	case !plain || r.Name != "" && r.Kind != analyze.Notify || r.Opaque || r.Unknown || r.Advisory || r.SessionState || r.Temp || r.HiddenDDL ||
-		r.HiddenTiming || r.SystemCatalog || r.Disturbs != nil:
+	case !strategy.Transparent(r.Plan):
 		return "it is followed by a statement that the router cannot see through"
 	case !d.ordered():
 		return ""

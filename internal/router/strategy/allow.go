@@ -24,6 +24,10 @@ const (
 	optimistic = harmless | timed | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.SystemCatalog | analyze.BackendPID
 	ahead      = harmless | timed | writing | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.Notifies | analyze.BackendPID
 
+	// A statement that overtakes deferred ones must show all that it could learn of them, or do to them.
+	transparent = harmless | timed | writing | analyze.TimeOwn | analyze.TimeCascades | analyze.Locks | analyze.Settings | analyze.Catches |
+		analyze.Notifies | analyze.LastValue | analyze.RuleSelects | analyze.BackendPID
+
 	// A statement that commits in its own pipeline is beyond help afterwards. Some of these need more; see staysOpen.
 	alone = optimistic | ahead | analyze.TimeCascades | analyze.Named | analyze.Local | analyze.Hold | analyze.Locks | analyze.Disturbs |
 		analyze.Opaque | analyze.HiddenTiming | analyze.SessionState | analyze.Temp | analyze.HiddenDDL | analyze.HiddenLock |
@@ -46,6 +50,14 @@ func PlainWrite(p *analyze.Plan) bool {
 	return !state.Any() && (p.Blind || ReturnsNothing(p)) && !HasDeferrableTrigger(table) && !slices.ContainsFunc(p.Changes, removesParents) &&
 		!slices.ContainsFunc(p.Reads, func(rel *catalog.Relation) bool { return rel != table }) &&
 		!slices.ContainsFunc(p.Sequences, func(rel *catalog.Relation) bool { return rel.Group != table.Group })
+}
+
+// Transparent says whether a statement's tables tell which of its transaction's deferred statements must run before it.
+func Transparent(p *analyze.Plan) bool {
+	if p.Kind == analyze.Notify {
+		return p.Only(transparent | analyze.Named)
+	}
+	return p.Kind >= analyze.Select && p.Kind <= analyze.Merge && p.Only(transparent)
 }
 
 // ReturnsNothing says whether a statement is a write without rows, to which a row limit makes no difference.

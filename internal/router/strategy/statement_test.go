@@ -100,3 +100,11 @@ func TestChoose(t *testing.T) {
 		assert.Contains(t, why, c.why, name)
 	}
 }
+
+func TestTransparent(t *testing.T) {
+	assert.True(t, Transparent(&analyze.Plan{Kind: analyze.Update, MayWrite: true, Notes: true}))
+	assert.True(t, Transparent(&analyze.Plan{Kind: analyze.Notify, Name: "channel", Notifies: true}))
+	assert.False(t, Transparent(&analyze.Plan{Kind: analyze.Update, Name: "cursor", MayWrite: true}))
+	assert.False(t, Transparent(&analyze.Plan{Kind: analyze.Select, Opaque: true}))
+	assert.False(t, Transparent(&analyze.Plan{Kind: analyze.Call}))
+}
