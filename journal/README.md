@@ -53,6 +53,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [queue](queue.md) | How do batches keep their pace through a cold start, a schema change and a flip? |
 | [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |
 | [lockers](lockers.md) | What can be done for clients that lock the hot row? |
+| [small-pools](small-pools.md) | Why did a small sale stall on a stock PostgreSQL? |
+| [written-once](written-once.md) | Which logic was written twice, and why do calls to a coordinator not use gRPC? |
 | [scale](scale.md) | What gave way at scale, and in what order? |
 
 ## Faults
