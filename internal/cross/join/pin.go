@@ -154,9 +154,21 @@ func (s *scan) version() string {
 	return "pg_catalog.concat(t.tableoid, t.ctid, t.xmin) AS version, t.xmax AS locker"
 }
 
+// isKeyed says whether a unique key bounds the scan.
+func (s *scan) isKeyed() bool { return s.keyCount(func(slot, string) string { return "" }) != "" }
+
+// unseen hides a keyed scan's keys from the planner. A few of them are looked up in the same way whatever they are, and
+// seeing how few, PostgreSQL would plan the statement anew each time, which takes several times as long as running it.
+func (s *scan) unseen(source arraySource) arraySource {
+	if !s.isKeyed() {
+		return source
+	}
+	return func(of slot, typ string) string { return "(SELECT " + source(of, typ) + ")" }
+}
+
 // few returns a FROM clause for a select list over no more than fewRows of the scan.
 func (s *scan) few(list string, source arraySource) string {
-	return fmt.Sprintf(" FROM (SELECT * FROM (%s) r LIMIT %d) r", s.query(list, source), fewRows)
+	return fmt.Sprintf(" FROM (SELECT * FROM (%s) r LIMIT %d) r", s.query(list, s.unseen(source)), fewRows)
 }
 
 // writeOptimistic makes f a fetch of a few rows, with a row like fetchSQL's. It has no arrays if they are too large.
@@ -172,7 +184,7 @@ func (c *compiler) writeOptimistic(f *fetch, s *scan, source arraySource, slots 
 	if !s.anonymous {
 		elements, results = append(elements, s.version()), append(results, versionsSQL, snapshotSQL)
 	}
-	if keys := s.keyCount(source); keys != "" {
+	if keys := s.keyCount(s.unseen(source)); keys != "" {
 		f.optimistic.keyed, elements = true, append(elements, "t.xmin AS maker")
 		results = append(results, "count(*) = "+keys, "bool_and("+madeHereSQL("maker")+")", "bool_and("+madeHereSQL("maker")+" OR "+quietSQL("locker")+")")
 	}
@@ -223,7 +235,7 @@ func (c *compiler) suitsOptimistic(p *plan) bool {
 // so it can evaluate the statement meanwhile.
 func (c *compiler) openStore(otherwise int) int {
 	for _, s := range c.scans {
-		if s.keyCount(func(slot, string) string { return "" }) == "" {
+		if !s.isKeyed() {
 			return s.store
 		}
 	}

@@ -264,8 +264,12 @@ func isTrue(result wire.Result) bool { return string(result.Rows[0][0]) == "t" }
 // bind gives a statement its parameters. Those that it does not use are NULL. Run is the fetch that it is part of, if any.
 func (r *runner) bind(s statement, run *fetching) wire.Query {
 	q := (&wire.Query{SQL: s.sql}).Extensible(len(r.Query.Params) + int(extras) + len(s.slots))
+	inlined := -1
+	if s.usual != "" && s.usualFactor == r.factor {
+		q.SQL, inlined = s.usual, len(r.Query.Params)+int(factorParam)
+	}
 	add := func(format int16, value []byte) {
-		if s.uses[len(q.Params)+1] {
+		if s.uses[len(q.Params)+1] && len(q.Params) != inlined {
 			q.Append(value, 0, format)
 		} else {
 			q.Append(nil, pgtype.TextOID, textFormat)

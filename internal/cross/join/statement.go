@@ -35,6 +35,10 @@ type statement struct {
 	uses  map[int]bool // by number
 	slots []slot
 	types []uint32 // of the client's parameters, if it uses them without a cast
+
+	// PostgreSQL plans a statement anew each time if its LIMIT has a parameter. So the plan's own factor is written out.
+	usual       string
+	usualFactor int
 }
 
 func (c *compiler) number(e extra) int { return len(c.Query.Params) + 1 + int(e) }
@@ -55,6 +59,10 @@ func (c *compiler) statement(sql string, slots ...slot) statement {
 	s := statement{sql: sql, uses: map[int]bool{}, slots: slots}
 	for number := range analyze.ParamsIn(sql) {
 		s.uses[number] = true
+	}
+	if s.uses[c.number(factorParam)] {
+		s.usualFactor = c.lessons.factor()
+		s.usual = analyze.Inline(sql, c.number(factorParam), fmt.Sprint(s.usualFactor))
 	}
 	return s
 }
