@@ -75,7 +75,7 @@ func (x *executor) pinFor(p *txn.Participant, r *request) {
 
 var (
 	routersLock   = strconv.Itoa(xact.OriginLockClass)
-	holdingsQuery = wire.Text(`SELECT *, needed AND cleave.holds_lock($1) FROM cleave.holdings($1)`, routersLock)
+	holdingsQuery = wire.Text(`SELECT * FROM cleave.holdings($1)`, routersLock)
 )
 
 // noteTemporary learns the names of the temporary relations that a statement has made.

@@ -52,6 +52,10 @@ func TestSchemaChangesAfterASplit(t *testing.T) {
 	tag, err := routed.Exec(t.Context(), `CREATE TABLE bound AS SELECT id, $1::text AS label FROM there WHERE id > $2`, "x", 100)
 	require.NoError(t, err)
 	require.Equal(t, "SELECT 2", tag.String())
+	for _, s := range c.Config.Stores { // each statement has looked only at what it had locked
+		rows := mustRun(t, pgtest.Connect(t, c.StoreDSN(s.Name)).PgConn(), `SELECT cleave.reconcile(); SELECT pg_current_xact_id_if_assigned()`)
+		assert.Nil(t, rows[0][0], "a look at the whole of store %s finds something to change", s.Name)
+	}
 	c.Run("reverse", "there") // which is refused if the stores' schemas differ
 	c.Run("verify", "there")
 }

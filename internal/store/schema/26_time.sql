@@ -5,8 +5,11 @@
 -- give the store's own time unless a router has set another.
 
 -- Policies and audit triggers trust now(), so a value of cleave.now is signed, and good for one transaction.
-CREATE FUNCTION cleave.time_signature(micros text) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE
-RETURN (SELECT encode(sha256(timestamptz_send(now()) || textsend(micros || ' now ' || token)), 'hex') FROM cleave.meta);
+CREATE FUNCTION cleave.time_signature(micros text) RETURNS text LANGUAGE plpgsql STABLE PARALLEL SAFE AS $$
+BEGIN -- in SQL it would be planned anew for each statement
+    RETURN (SELECT pg_catalog.encode(pg_catalog.sha256(pg_catalog.timestamptz_send(pg_catalog.now()) OPERATOR(pg_catalog.||)
+        pg_catalog.textsend(micros OPERATOR(pg_catalog.||) ' now ' OPERATOR(pg_catalog.||) token)), 'hex') FROM cleave.meta);
+END $$;
 REVOKE ALL ON FUNCTION cleave.time_signature FROM PUBLIC;
 
 CREATE FUNCTION cleave.set_time(given text, moment timestamptz) RETURNS void LANGUAGE plpgsql SECURITY DEFINER

@@ -46,16 +46,21 @@ BEGIN
         SELECT n.name, n.value FROM now n WHERE changed OR n.name = '' AND n.value IN (SELECT o.value FROM now o WHERE o.changed) ORDER BY 1;
 END $$;
 
--- What the connection holds for one session: the names of its temporary relations, and whether anything else keeps it
+-- What the connection holds for one session: the names of its temporary relations, and whether anything else, such as a lock, keeps it
 -- from being given up. It is clean if another session may then have it. The lock of class "ours" is the router's own.
-CREATE FUNCTION cleave.holdings(ours oid, OUT temporary json, OUT needed boolean, OUT clean boolean)
-LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    SELECT (SELECT coalesce(json_agg(relname), '[]') FROM pg_class WHERE pg_my_temp_schema() <> 0 AND relnamespace = pg_my_temp_schema()),
-        count(*) FILTER (WHERE classid <> ours) > 0 OR EXISTS (SELECT FROM pg_cursors WHERE is_holdable)
-            OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema()),
-        count(*) FILTER (WHERE classid = ours) > 0 AND pg_my_temp_schema() = 0
-    FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid()
-$$;
+CREATE FUNCTION cleave.holdings(ours oid, OUT temporary json, OUT needed boolean, OUT clean boolean, OUT locked boolean)
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    SELECT count(*) FILTER (WHERE classid <> ours) > 0, count(*) FILTER (WHERE classid = ours) > 0 INTO locked, clean
+    FROM pg_locks WHERE locktype = 'advisory' AND pid = pg_backend_pid();
+    temporary := '[]';
+    needed := locked OR EXISTS (SELECT FROM pg_cursors WHERE is_holdable);
+    IF pg_my_temp_schema() <> 0 THEN
+        temporary := (SELECT coalesce(json_agg(relname), '[]') FROM pg_class WHERE relnamespace = pg_my_temp_schema());
+        needed := needed OR EXISTS (SELECT FROM pg_depend WHERE refclassid = 'pg_namespace'::regclass AND refobjid = pg_my_temp_schema());
+        clean := false;
+    END IF;
+END $$;
 
 CREATE FUNCTION cleave.holds_cursor() RETURNS boolean LANGUAGE sql
 RETURN EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable);
