@@ -17,7 +17,7 @@ whole schema, 3.4 MB of JSON for 420 tables of ten columns.
 Names that many pieces print, of schemas, roles, collations and types in use, go into every stamp, so changing one loads everything.
 So does a restart or failover. A test compares the result with a whole load after each of forty kinds of DDL.
 
-## Figures
+## The catalog's share
 
 `ALTER TABLE ... ADD COLUMN` through a router, 420 tables, five runs each on six shared cores of a machine whose load was about 100.
 They are rough.
@@ -27,6 +27,28 @@ They are rough.
 | Whole loads | 1,010-1,740 ms | 930-1,500 ms |
 | Pieces | 260-320 ms | 490-710 ms |
 
-The goal of 20 ms, flat up to 5,000 tables, is **missed**. What is left all grows with the schema: the stamps (30-40 ms, and 15-25 to plan the
-query), linking the rows anew in the router (80 ms, half of it one regular expression that has since been narrowed, with no gain that
-this machine could show), and `cleave.reconcile` with the relisting of keys (80 ms in the first store and 130 in the other).
+## The stores' share
+
+With four stores a statement still took 670 ms, of which the catalog was the smaller part. The stores' logs showed each running `cleave.reconcile` over its
+whole schema, for 47-117 ms, one store after another. These are from [the same benchmark](every-statement.md), with 420 tables.
+
+| ms | Add a column | Create a table | Ten statements in a transaction |
+| --- | --- | --- | --- |
+| One PostgreSQL | 1.6 | 3.5 | 5.9 |
+| Before | 674 | 689 | 5,340 |
+| The first four changes below | 179 | 181 | 756 |
+| All five | 158 | 184 | 471 |
+
+1. A store looks only at the relations that the transaction has locked, with their heirs and sequences. By itself that took `reconcile` to about 12 ms.
+   A test requires that a look at everything then finds nothing to change.
+2. The other stores work at once, unless the application's code takes part, and need no map of OIDs.
+3. A transaction loads its own catalog only for a statement that can touch a key between stores. It did for most forms of `ALTER TABLE`.
+4. The router reads each stored expression once, and no longer for every catalog.
+5. cleave takes the replica role only to run DDL of its own. Setting it discards every plan on the connection, so each call had planned all its queries anew.
+
+The first four were timed only together. We first blamed the scans alone, and the fifth showed only when the narrowed queries stayed slow.
+
+The goal of 20 ms, flat up to 5,000 tables, is **missed**. A statement inside a transaction costs about 30 ms, and the commit about 120. That part still grows
+with the schema: 18 ms for the stamps at 420 tables, then linking, and a list of OIDs from each store. Filling a cluster to 5,000 tables through a router did not end in four minutes.
+
+A log of each version's locked relations would spare the stamps. But every relation points to its neighbours, so the router would still link them all anew. It is not built.
