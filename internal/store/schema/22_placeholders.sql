@@ -7,18 +7,21 @@ SELECT c.oid::regclass AS relation, c.relkind AS kind, coalesce(a.group_id, 0) A
     coalesce(a.state <> 'owner' OR a.peer <> '', NOT (SELECT first FROM cleave.meta)) AS guarded
 FROM pg_class c
 JOIN pg_namespace n ON n.oid = c.relnamespace
-LEFT JOIN cleave.members m ON m.relation = CASE WHEN c.relispartition THEN pg_partition_root(c.oid) ELSE c.oid::regclass END
+LEFT JOIN LATERAL (SELECT group_id FROM cleave.members -- by its index, even if it was empty when it was last analyzed
+    WHERE relation = CASE WHEN c.relispartition THEN pg_partition_root(c.oid) ELSE c.oid::regclass END OFFSET 0) m ON true
 LEFT JOIN cleave.authority a ON a.group_id = m.group_id
 WHERE c.relkind IN ('r', 'p', 'S') AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'cleave')
     AND NOT EXISTS (SELECT FROM pg_depend d WHERE d.classid = 'pg_class'::regclass AND d.objid = c.oid AND d.deptype = 'e');
 
--- Looks each one up, which a join would leave to the planner's guess of their number.
+-- Looks each one up, which a join would leave to the planner's guess of their number. Callers that may pass many turn
+-- enable_seqscan off, since a table that was small when it was last analyzed would be scanned for each.
 CREATE FUNCTION cleave.placements_in(scope oid[]) RETURNS SETOF cleave.placements LANGUAGE sql STABLE AS $$
     SELECT p.* FROM pg_catalog.unnest(scope) wanted, LATERAL (SELECT * FROM cleave.placements WHERE relation OPERATOR(pg_catalog.=) wanted OFFSET 0) p
 $$;
 
 -- Sets the sequences of placeholders to their last value, so that nextval fails rather than repeat a value of the owner's.
-CREATE FUNCTION cleave.exhaust_sequences(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.exhaust_sequences(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off AS $$
 DECLARE
     s record;
 BEGIN
@@ -121,7 +124,7 @@ END $$;
 
 -- Returns, for each table whose guard or seal is not as it should be, the statements that put it right.
 CREATE FUNCTION cleave.repairs(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS TABLE (relation regclass, statements text)
-LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off AS $$
 BEGIN
     RETURN QUERY WITH wanted AS (
         SELECT p.*, CASE WHEN guarded THEN format('cleave.seal_%s_%s', p.relation::oid, group_id) END AS seal
@@ -157,7 +160,8 @@ END $$;
 -- Gives every table the guard and seal that the store's standing calls for. A router calls it last in each DDL
 -- transaction, after cleave.broadcast. There it leaves the tables that the transaction has not used to the mover.
 CREATE FUNCTION cleave.reconcile() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET enable_seqscan = off
+SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     scope oid[];
 BEGIN

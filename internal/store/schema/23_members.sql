@@ -60,7 +60,7 @@ BEGIN
 END $$;
 
 CREATE FUNCTION cleave.refresh_members(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
+SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
     -- Two refreshes would write the same rows.
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave members', 0));
@@ -73,15 +73,22 @@ BEGIN
     LOOP
         INSERT INTO cleave.members
         SELECT heir, group_id FROM unnest(scope) heir, LATERAL (
-            SELECT m.group_id FROM pg_inherits i JOIN cleave.members m ON m.relation = i.inhparent
-            JOIN pg_class c ON c.oid = i.inhrelid AND NOT c.relispartition AND c.relpersistence <> 't' WHERE inhrelid = heir OFFSET 0) parent
+            SELECT (SELECT group_id FROM cleave.members WHERE relation = inhparent) FROM pg_inherits
+            JOIN pg_class c ON c.oid = inhrelid AND NOT c.relispartition AND c.relpersistence <> 't' WHERE inhrelid = heir OFFSET 0) parent (group_id)
+        WHERE group_id IS NOT NULL
         ON CONFLICT DO NOTHING;
         EXIT WHEN NOT FOUND;
     END LOOP;
     PERFORM cleave.follow_sequences(scope);
-    INSERT INTO cleave.members
+    INSERT INTO cleave.members -- as by cleave.table_sequences; the casts leave the planner only the index that has the sequence
     SELECT seq, group_id FROM (SELECT r FROM unnest(scope) r WHERE (SELECT true FROM pg_sequence WHERE seqrelid = r) OFFSET 0) sequences (seq), LATERAL (
-        SELECT min(group_id) AS group_id FROM cleave.table_sequences s LEFT JOIN cleave.members USING (relation) WHERE s.sequence = seq
+        SELECT min(group_id) AS group_id FROM (
+            SELECT refobjid FROM pg_depend
+            WHERE (classid, objid) = ('pg_class'::regclass, seq) AND refclassid::int8 = 'pg_class'::regclass::int8 AND deptype IN ('a', 'i')
+            UNION ALL
+            SELECT (SELECT adrelid FROM pg_attrdef WHERE oid = objid) FROM pg_depend
+            WHERE (refclassid, refobjid) = ('pg_class'::regclass, seq) AND classid::int8 = 'pg_attrdef'::regclass::int8) u (tbl)
+        LEFT JOIN LATERAL (SELECT group_id FROM cleave.members WHERE relation = coalesce((SELECT pg_partition_root(tbl)), tbl) OFFSET 0) m ON true
         HAVING count(DISTINCT group_id) = 1 AND every(group_id IS NOT NULL)) users
     ON CONFLICT DO NOTHING;
 

@@ -156,7 +156,7 @@ CREATE FUNCTION cleave.checked_constant(trees text) RETURNS regtype LANGUAGE sql
 $$;
 
 CREATE FUNCTION cleave.share_time(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp SET check_function_bodies = off
+SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off SET check_function_bodies = off
 SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' AS $$
 DECLARE
     definition text;
