@@ -49,6 +49,11 @@ whole schema, for 47-117 ms, one store after another. These are from [the same b
 The first four were timed only together. We first blamed the scans alone, and the fifth showed only when the narrowed queries stayed slow.
 
 The goal of 20 ms, flat up to 5,000 tables, is **missed**. A statement inside a transaction costs about 30 ms, and the commit about 120. That part still grows
-with the schema: 18 ms for the stamps at 420 tables, then linking, and a list of OIDs from each store. Filling a cluster to 5,000 tables through a router did not end in four minutes.
+with the schema: 18 ms for the stamps at 420 tables, then linking, and a list of OIDs from each store.
+With 5,000 tables in one store, half of them in a group, a statement inside a transaction took 40-70 ms and a commit 600, on an overloaded machine.
+Making that many through a router, in `DO` blocks on four stores, did not end in four minutes.
+
+The first narrowed queries were quadratic when given the whole schema. The planner took `cleave.members` for empty, and scanned it for each relation, so declaring that group
+did not end in 30 s. Each lookup is now forced through its index, and it takes 1.8 s.
 
 A log of each version's locked relations would spare the stamps. But every relation points to its neighbours, so the router would still link them all anew. It is not built.
