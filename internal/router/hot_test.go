@@ -224,11 +224,11 @@ func TestDeferredUpdateCannotBeToldFromARealOne(t *testing.T) {
 func TestOnePipelineGetsRealResults(t *testing.T) {
 	h := startHotShop(t)
 	ctx := t.Context()
-	pipeline := func(conn *pgx.Conn, id, n int) (left int, failedAt int, err error) {
+	pipeline := func(conn *pgx.Conn, id, product int) (left int, failedAt int, err error) {
 		var b pgx.Batch
-		b.Queue(`INSERT INTO orders VALUES ($1, 1)`, id)
-		b.Queue(take+` RETURNING available`, n, 1)
-		b.Queue(reserve, id, 1, n)
+		b.Queue(`INSERT INTO orders VALUES ($1, $2)`, id, product)
+		b.Queue(take+` RETURNING available`, 1, product)
+		b.Queue(reserve, id, product, 1)
 		results := conn.SendBatch(ctx, &b)
 		_, orderErr := results.Exec()
 		takeErr := results.QueryRow().Scan(&left)
@@ -239,25 +239,33 @@ func TestOnePipelineGetsRealResults(t *testing.T) {
 		}
 		return left, -1, nil
 	}
-	var seen sync.Map
-	var buyers errgroup.Group
-	for i := range 10 {
-		conn := h.Connect(0)
-		buyers.Go(func() error {
-			for n := 0; ; n++ {
-				left, at, err := pipeline(conn, -1-i-10*n, 1)
-				if sqlstate.Of(err) == "23514" && at == 1 {
-					return nil
+	var ids atomic.Int32
+	// sell has ten buyers order so many times each, or until they are refused.
+	sell := func(product, each int) {
+		var seen sync.Map
+		var buyers errgroup.Group
+		for range 10 {
+			conn := h.Connect(0)
+			buyers.Go(func() error {
+				for range each {
+					left, at, err := pipeline(conn, int(ids.Add(-1)), product)
+					if sqlstate.Of(err) == "23514" && at == 1 {
+						return nil
+					}
+					if _, twice := seen.LoadOrStore(left, true); err != nil || twice {
+						return fmt.Errorf("got %d, and at statement %d: %w", left, at, err)
+					}
 				}
-				if _, twice := seen.LoadOrStore(left, true); err != nil || twice {
-					return fmt.Errorf("got %d, and at statement %d: %w", left, at, err)
-				}
-			}
-		})
+				return nil
+			})
+		}
+		require.NoError(t, buyers.Wait())
+		require.Equal(t, 100, h.count(fmt.Sprint(`SELECT count(*) FROM orders WHERE product = `, product)))
+		require.Equal(t, 100, h.count(fmt.Sprint(`SELECT count(*) FROM reservations WHERE product = `, product)))
 	}
-	require.NoError(t, buyers.Wait())
-	require.Equal(t, 100, h.count(`SELECT count(*) FROM orders WHERE product = 1`))
-	require.Equal(t, 100, h.count(`SELECT count(*) FROM reservations WHERE product = 1`))
+	sell(1, 10)
+	require.Zero(t, h.metric(`cleave_hot_slow_total`), "every order that finds a unit goes in a batch, the last one too")
+	sell(2, 101)
 	require.Equal(t, h.metric(`cleave_hot_slow_total\{reason="its batch has handed it back".*\}`), h.metric(`cleave_hot_slow_total`),
 		"only an order that has lost the race for the last units runs by itself")
 	require.LessOrEqual(t, h.metric(`cleave_hot_slow_total`), 10, "which each buyer does once")

@@ -37,6 +37,29 @@ func TestFailuresAreInfinitelySlowAndSoldOutIsNoGoodput(t *testing.T) {
 	assert.InDelta(t, 97, f.Goodput, 0.01)
 }
 
+func TestARetryIsNoFailureOnlyUnderADeleteOfItsCustomer(t *testing.T) {
+	t.Parallel()
+	for name, c := range map[string]struct {
+		change   func(checkout, remove *Op)
+		failures int
+	}{
+		"under it":         {func(_, _ *Op) {}, 0},
+		"another error":    {func(checkout, _ *Op) { checkout.Code = "40P01" }, 1},
+		"another customer": {func(_, remove *Op) { remove.Customer++ }, 1},
+		"a refused delete": {func(_, remove *Op) { remove.Outcome = Declined }, 1},
+		"an earlier one":   {func(_, remove *Op) { remove.Start, remove.End = 0, 9*ms }, 1},
+		"a later one":      {func(_, remove *Op) { remove.Start, remove.End = 21*ms, 30*ms }, 1},
+		"the delete's own": {func(_, remove *Op) { remove.Outcome, remove.Code = Failed, "40001" }, 2},
+	} {
+		ops := []Op{
+			{Kind: Checkout, Customer: 7, Outcome: Failed, Code: "40001", Start: 10 * ms, End: 20 * ms},
+			{Kind: DeleteCustomer, Customer: 7, Outcome: Done, Start: 12 * ms, End: 25 * ms},
+		}
+		c.change(&ops[0], &ops[1])
+		assert.Len(t, (&Record{Ops: ops}).Failures(), c.failures, name)
+	}
+}
+
 func TestStallCountsHeldAndRefusedCheckoutsAlike(t *testing.T) {
 	t.Parallel()
 	r := steady()
