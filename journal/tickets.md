@@ -44,3 +44,31 @@ A true deadlock through the queue still takes 0.5 s to reach the store's detecto
 
 An `Advance` that grants nothing takes 1.3 ms, since it walks the whole line. Lines by row would avoid that, but a member waits at
 several rows, and the one walk is what makes the order easy to follow.
+
+## Locks that leave no version
+
+A client that only locks a row reported that to one queue, and ignored a failure. Reading for that hole found five more, which need no fault.
+Its statement committed in its own pipeline, before the report. It locked with `ON CONFLICT DO UPDATE ... WHERE`. All its writes were deferred, so it
+did not count as a writer. The row's table was not hot, and its update had been deferred along with another's. Or the table had cooled while
+the ticket's client thought; that one showed as a failure of the new test on a starved machine, and I first took it for a fault in the notes.
+
+| Option | Why not |
+| --- | --- |
+| Fail the commit if the report fails, and tell every coordinator | A router's own queue cannot be told, and one lost coordinator would fail every locker. |
+| Compare the row's `xmax` | Scouts and foreign keys' share locks change it too, and it cannot be read and locked in one step. |
+| Update the row to itself | Clients see `xmin`, and triggers would fire. The router does not always know the rows. |
+| Count such locks in the store, against each member's first rehearsal | A locker that was in the queue ahead of a member would fail it. And a lock from before the rehearsal may still be held. |
+| **A note in the store that names the queue that was told** | Chosen. |
+
+A batch or holder that relies on a ticket reads the notes under its row's lock, in the same pipeline. A queue that finds one meant for another takes it for a
+report. A locker pays one more round trip, with no wait for a standby, and only if it writes and is not known to have updated the rows that it locked.
+None of this was timed.
+
+Routers now tell each other of every table with a deferred update. That news takes up to 0.1 s, which leaves a gap. Closing it would take a round trip from every
+transaction that locks a row, or a wait from a sale's first tickets.
+
+## Errors are reads too
+
+A client could catch a duplicate, a failed check or a missed update at a savepoint and go on. No commit checked that answer, and it took no ticket. So a rival
+could take the row, see it without the update, and make the answer false. Three schedules showed it. Such a statement now takes a ticket first, or
+the row. A duplicate that may be the transaction's own takes a ticket with no tables, or all orders that retry a line would wait for each other.
