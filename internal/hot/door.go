@@ -9,7 +9,6 @@ import (
 
 const (
 	calmFor   = time.Second
-	crowdedAt = 8
 	minLimit  = 16
 	limitStep = 0.1
 )
@@ -37,11 +36,11 @@ func (d *Door) Enter() bool {
 	return true
 }
 
-// Crowded says whether so many are inside that a connection for each would be felt.
-func (d *Door) Crowded() bool {
+// Crowded says whether more than a crowd are inside.
+func (d *Door) Crowded(crowd int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.inside > crowdedAt
+	return d.inside > crowd
 }
 
 // Leave undoes Enter.

@@ -10,7 +10,6 @@ import (
 )
 
 const (
-	rushAt      = 8    // transactions at once that have run a statement which nobody has yet seen to the end
 	habitPeriod = 1024 // transactions, after two of which a large basket is forgotten
 	maxReserved = 64
 	probeEvery  = 16 // of the transactions that are kept from tickets, one gets one, in case its kind has changed
@@ -67,13 +66,13 @@ func (h *Habit) Precedes(table string) {
 
 // Leads says whether the statement is likely to be followed by an update of a hot table. When a sale opens on a cold
 // router, hundreds of orders have begun before the first gets that far. Each would commit by itself, so a rush counts too.
-func (h *Habit) Leads(heat *Heat) bool {
+func (h *Habit) Leads(heat *Heat, crowd int) bool {
 	tables := h.precedes.Load()
-	return tables != nil && slices.ContainsFunc(*tables, heat.Hot) || h.Rushed() && (tables == nil || len(*tables) > 0)
+	return tables != nil && slices.ContainsFunc(*tables, heat.Hot) || h.Rushed(crowd) && (tables == nil || len(*tables) > 0)
 }
 
-// Rushed says whether many of the transactions are under way.
-func (h *Habit) Rushed() bool { return h.underWay.Load() >= rushAt }
+// Rushed says whether a crowd of the transactions are under way.
+func (h *Habit) Rushed(crowd int) bool { return int(h.underWay.Load()) >= crowd }
 
 // Enter counts in, until Leave, a transaction that has run the statement and has yet to update a row or to end.
 func (h *Habit) Enter() { h.underWay.Add(1) }

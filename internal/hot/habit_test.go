@@ -9,6 +9,7 @@ import (
 )
 
 func TestWhichStatementsLeadToAHotRow(t *testing.T) {
+	const rushAt = 8
 	heat := NewHeat()
 	meet(heat, "row", crowdAt+1)
 	for name, c := range map[string]struct {
@@ -31,7 +32,7 @@ func TestWhichStatementsLeadToAHotRow(t *testing.T) {
 			h.Enter()
 		}
 		h.Leave()
-		require.Equal(t, c.leads, h.Leads(heat), name)
+		require.Equal(t, c.leads, h.Leads(heat, rushAt), name)
 	}
 }
 

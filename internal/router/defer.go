@@ -84,9 +84,10 @@ func (d *deferral) studyHotUse(r *request) bool {
 		return false
 	}
 	// The first few of a rush began before there was one. They would hold their rows while all is still cold and slow.
-	contended := u.Kind == shape.Update && (d.hot.heat.Hot(table) || d.study.straggles && slices.ContainsFunc(d.study.leading, (*hot.Habit).Rushed))
+	rushed := func(habit *hot.Habit) bool { return habit.Rushed(d.hot.crowd) }
+	contended := u.Kind == shape.Update && (d.hot.heat.Hot(table) || d.study.straggles && slices.ContainsFunc(d.study.leading, rushed))
 	rider := u.Kind == shape.Insert && r.endsPipeline() && d.holds()
-	worth := d.any() || contended || rider || !r.alone && !d.study.isHot(d.hot.heat) && u.habit.Leads(d.hot.heat)
+	worth := d.any() || contended || rider || !r.alone && !d.study.isHot(d.hot.heat) && u.habit.Leads(d.hot.heat, d.hot.crowd)
 	d.study.straggles = d.study.straggles || !worth && u.Kind == shape.Insert && d.study.first == nil
 	return worth
 }

@@ -35,7 +35,7 @@ func (r *Router) readyForFlips(pools *pool.Pools, owner *store.Store, login auth
 
 // warmFollower has a moving table's other store parse a rehearsal, every few seconds. It does not wait.
 func (d *deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Query) {
-	const every, connections = 3, pipelinesAtOnce + 2
+	const every = 3
 	now, last := time.Now().Unix(), sc.warmed.Load()
 	peer := d.tx.View.Place(table.Group).Peer
 	if peer == "" || now < last+every || !sc.warmed.CompareAndSwap(last, now) {
@@ -52,7 +52,7 @@ func (d *deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Quer
 			_, err := shape.LoadTable(ctx, conn, table, peer)
 			return err
 		})
-		d.pools.Warm(d.life, follower, login, settings, connections, func(conn *pool.Conn) {
+		d.pools.Warm(d.life, follower, login, settings, d.hot.pipelines+2, func(conn *pool.Conn) {
 			conn.QueueSilent(&setUp)
 			conn.QueueDescribe(&wire.Query{SQL: q.SQL, ParamOIDs: q.ParamOIDs, Once: true})
 			conn.QueueSync()

@@ -19,6 +19,10 @@ import (
 
 // hotRows is what a router's sessions share for the sake of hot rows.
 type hotRows struct {
+	// A store feels all routers together, so each has its share of these.
+	crowd     int // transactions at once that make a rush, in which a connection for each would be felt
+	pipelines int // of one shuttle at once, which spare a passenger the wait for a whole round trip before its own
+
 	heat         *hot.Heat
 	door         hot.Door
 	service      *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
@@ -41,6 +45,8 @@ func (r *Router) startHotRows(pools *pool.Pools) {
 	for range r.stores.All() {
 		h.studying = append(h.studying, make(chan struct{}, 1))
 	}
+	routers := max(len(r.cluster.Routers), 3)
+	h.crowd, h.pipelines = max(24/routers, 3), max(15/routers, 1)
 	h.heat = hot.NewHeat()
 	committer, barrier := r.transactions.ForBatches()
 	h.service = batch.NewService(batch.Cluster{

@@ -198,7 +198,7 @@ func (c *clock) chooseClock(r *request) error {
 func (c *clock) chooseDeferredClock(r *request) error {
 	tx := &c.tx
 	c.habit, c.deferring = c.timeMemoOf(r.Plan).habit, true
-	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && (c.habit.guessesInACrowd() || !c.hot.door.Crowded())
+	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && (c.habit.guessesInACrowd() || !c.hot.door.Crowded(c.hot.crowd))
 	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || guesses
 	if c.from != nil && (c.from.Lost() || !needs && len(tx.log) == 0) { // see awaitFirstQuery
 		c.tx.Drop(c.from)
@@ -244,7 +244,7 @@ func (c *clock) awaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 	}
 	c.late = true
 	at := cmp.Or(c.lateFor, c.stores.First())
-	unlikely := !c.tx.View.Analyzer.StoresTime() || !c.usedFirst && c.hot.door.Crowded() // or too many would guess at once
+	unlikely := !c.tx.View.Analyzer.StoresTime() || !c.usedFirst && c.hot.door.Crowded(c.hot.crowd) // or too many would guess at once
 	if len(tx.Participants()) > 0 || c.avoidedFirst && c.lateFor == nil || !at.Last().Valid() ||
 		c.lateFor == nil && unlikely && clientSpeaks(lateLimit/2) {
 		return

@@ -17,9 +17,6 @@ import (
 // such a query does.
 type shuttle = combine.Queue[*passenger]
 
-// pipelinesAtOnce spares a passenger the wait for a whole round trip before its own.
-const pipelinesAtOnce = 5
-
 const beginRehearsals = `SELECT cleave.begin_rehearsals($1)`
 
 type shuttleKey struct {
@@ -48,7 +45,7 @@ func (d *deferral) ride(at *store.Store, queries ...wire.Query) *passenger {
 		key := shuttleKey{at, d.login.User, settings.Key()}
 		found, ok := d.hot.shuttles.Load(key)
 		if !ok {
-			found, _ = d.hot.shuttles.LoadOrStore(key, &shuttle{Width: pipelinesAtOnce})
+			found, _ = d.hot.shuttles.LoadOrStore(key, &shuttle{Width: d.hot.pipelines})
 		}
 		sh, me := found.(*shuttle), &passenger{queries: queries} //nolint:forcetypeassert // the map holds nothing else
 		if sh.Do(me, func(aboard []*passenger) { d.sendShuttle(at, settings, aboard) }); sh.Idle() {

@@ -114,6 +114,7 @@ func (ps *Pools) pool(k key) *pool {
 	p, ok := ps.pools.Load(k)
 	if !ok {
 		fresh := &pool{isRead: ps.isRead, warmer: slots{taken: make(chan struct{}, 1)}}
+		fresh.maxDials = min(2+ps.size/16, 8)
 		for claim, size := range [claims]int{ps.size, ps.size, 1 + ps.size/2, 1 + ps.size/4, ps.size, ps.size} {
 			fresh.slots[claim].taken = make(chan struct{}, size)
 			fresh.slots[claim].sheds = Claim(claim) == Starting || Claim(claim) == Alone

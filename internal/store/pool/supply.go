@@ -7,12 +7,11 @@ import (
 	"time"
 )
 
-// maxDials keeps a rush of clients from burying a store in new backends, each slow until its caches are warm.
-const maxDials = 8
-
 // supply has a pool's free connections. Whoever finds none has one opened, and takes the first that comes and suits
 // it: that one, or one that is given back meanwhile.
 type supply struct {
+	maxDials int // keeps a rush of clients from burying a store in new backends, each slow until its caches are warm
+
 	mu      sync.Mutex
 	idle    []*Conn // the most recently used last
 	waiting []waiter
@@ -38,7 +37,7 @@ func (s *supply) get(ctx context.Context, urgent bool, suits func(*Conn) int, di
 		if first := slices.IndexFunc(s.waiting, func(w waiter) bool { return !w.urgent }); urgent && first >= 0 {
 			place = first
 		}
-		if s.waiting = slices.Insert(s.waiting, place, waiter{mine, suits, urgent}); s.dials < min(len(s.waiting), maxDials) {
+		if s.waiting = slices.Insert(s.waiting, place, waiter{mine, suits, urgent}); s.dials < min(len(s.waiting), s.maxDials) {
 			s.dials++
 			go s.open(dial, failed)
 		}
@@ -72,7 +71,7 @@ func (s *supply) open(dial func() (*Conn, error), failed chan<- error) {
 
 // rouse has the last waiter open a connection, if too few are on their way.
 func (s *supply) rouse() {
-	if last := len(s.waiting) - 1; s.dials <= last && s.dials < maxDials {
+	if last := len(s.waiting) - 1; s.dials <= last && s.dials < s.maxDials {
 		s.waiting[last].given <- nil
 		s.waiting = s.waiting[:last]
 	}

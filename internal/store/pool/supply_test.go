@@ -16,7 +16,7 @@ func anyConn(*Conn) int { return perfect }
 
 func TestWaiterTakesAConnectionThatComesFreeBeforeItsOwnOpens(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s supply
+		s := supply{maxDials: 8}
 		freed, opened := &Conn{}, &Conn{}
 		time.AfterFunc(time.Millisecond, func() { s.put(freed) })
 		got, err := s.get(t.Context(), false, anyConn, func() (*Conn, error) {
@@ -33,14 +33,14 @@ func TestWaiterTakesAConnectionThatComesFreeBeforeItsOwnOpens(t *testing.T) {
 
 func TestRushOpensFewAtATimeAndEveryWaiterGetsAnAnswer(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s supply
+		s := supply{maxDials: 8}
 		var opening, dials atomic.Int32
 		var clients sync.WaitGroup
 		var held sync.Map
 		for range 100 {
 			clients.Go(func() {
 				c, err := s.get(t.Context(), false, anyConn, func() (*Conn, error) {
-					assert.LessOrEqual(t, opening.Add(1), int32(maxDials))
+					assert.LessOrEqual(t, opening.Add(1), int32(s.maxDials))
 					defer opening.Add(-1)
 					if time.Sleep(50 * time.Millisecond); dials.Add(1)%5 == 0 {
 						return nil, errors.New("refused")
@@ -62,7 +62,7 @@ func TestRushOpensFewAtATimeAndEveryWaiterGetsAnAnswer(t *testing.T) {
 
 func TestEveryWaiterHearsThatTheStoreRefuses(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		var s supply
+		s := supply{maxDials: 8}
 		var clients sync.WaitGroup
 		refused := errors.New("refused")
 		for range 30 {
