@@ -36,6 +36,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [foreign-keys](foreign-keys.md) | How is a foreign key enforced between stores? |
 | [sessions](sessions.md) | What do migration tools and roles need after a split? |
 | [time](time.md) | How does a transaction get one `now()`? |
+| [last-answers](last-answers.md) | How are notifications ordered, and a read saved that a flip overtakes? |
 
 ## Speed
 

@@ -31,6 +31,7 @@ and showed three things.
 
 - **`40001` for the first store's `now()`.** A stall piles up more than eight deferring transactions, which counts as a crowd, so they stop taking that
   store's time in case they need it. Half of this mix then locks a row with a touch trigger. A kind that often does so now keeps guessing.
+  That was not enough: the next run had six such errors, because the table had not been hot before the stall. So a crowd must also have come in a rush.
 - **A row that stayed held for 35 s,** until a router happened to lose its coordinator. A request that is given up, because the coordinator has lost a store,
   is followed by one `End`. Each message has a goroutine, so after a freeze the `End` can come first, and the row is granted to nobody. The queue now
   remembers such an `End`. The logs fit this and do not prove it.

@@ -11,6 +11,10 @@ const (
 	calmFor   = time.Second
 	minLimit  = 16
 	limitStep = 0.1
+
+	// In a rush, this many enter within this long.
+	rushCount  = 8
+	rushWithin = 50 * time.Millisecond
 )
 
 // Door limits how many transactions a router defers at a time, once the batches have had a backlog for long. More
@@ -22,6 +26,7 @@ type Door struct {
 	backlogSince time.Time
 	refusedAt    time.Time
 	notedAt      time.Time
+	entered      [rushCount]time.Time // the latest first
 }
 
 // Enter counts a transaction in until Leave, or returns false.
@@ -33,14 +38,16 @@ func (d *Door) Enter() bool {
 		return false
 	}
 	d.inside++
+	copy(d.entered[1:], d.entered[:])
+	d.entered[0] = time.Now()
 	return true
 }
 
-// Crowded says whether more than a crowd are inside.
+// Crowded says whether more than a crowd are inside, and came in a rush. A trickle piles up too in any stall.
 func (d *Door) Crowded(crowd int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.inside > crowd
+	return d.inside > crowd && d.entered[0].Sub(d.entered[rushCount-1]) < rushWithin
 }
 
 // Leave undoes Enter.

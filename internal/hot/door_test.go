@@ -54,3 +54,20 @@ func TestDoorForgetsTheBacklogOfAnEarlierRush(t *testing.T) {
 		}
 	})
 }
+
+func TestATrickleThatPilesUpIsNoCrowd(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var d Door
+		enter := func(every time.Duration) {
+			for range 20 {
+				time.Sleep(every)
+				d.Enter()
+			}
+		}
+		enter(30 * time.Millisecond)
+		require.False(t, d.Crowded(8))
+		enter(time.Millisecond)
+		require.True(t, d.Crowded(8))
+		require.False(t, d.Crowded(40))
+	})
+}
