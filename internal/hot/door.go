@@ -47,7 +47,7 @@ func (d *Door) Enter() bool {
 func (d *Door) Crowded(crowd int) bool {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return d.inside > crowd && d.entered[0].Sub(d.entered[rushCount-1]) < rushWithin
+	return d.inside > crowd && d.entered[0].Sub(d.entered[min(crowd, rushCount-1)]) < rushWithin
 }
 
 // Leave undoes Enter.
