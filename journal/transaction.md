@@ -47,6 +47,8 @@ one build, so it shows no difference either way.
 - Turning lists of what to deny into lists of what to allow showed what had been allowed by omission. An insert that could change settings, or that returned a rule's rows,
   could run ahead of the barrier and so run twice. These now pass the barrier first.
 - The readers of a two-phase commit and of a batch were ended by two nearly equal functions. One gave the connections back early, and now both do.
+- On a very busy machine, a differential test got `40001` for a division by zero in a join. Its optimistic read had failed only because two other transactions had ended in
+  the store, and the error had taken the transaction with it. Such a statement now runs under a savepoint: two more commands in its pipelines, and no round trip. Their CPU was not measured.
 
 ## What is left
 
