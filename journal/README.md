@@ -47,6 +47,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [whole-run](whole-run.md) | What does the benchmark measure, and how is it repeated on several machines? |
 | [checkouts](checkouts.md) | How is the hot-row path shown to suit checkouts that nobody tuned it for? |
 | [proxy](proxy.md) | What does a router cost a small query? |
+| [every-statement](every-statement.md) | Which statements are slowest through a router, beside one PostgreSQL? |
 | [ordinary-round-trips](ordinary-round-trips.md) | How many round trips do a batch of writes and a checkout without rivals need? |
 | [hot-rows](hot-rows.md) | How do thousands of orders a second share one stock row? |
 | [batches](batches.md) | Where did a batch's time go on separate machines? |
@@ -76,6 +77,7 @@ One entry for each design decision: the problem, the options with their numbers,
 
 | Entry | Question |
 | --- | --- |
+| [standing](standing.md) | How does a team learn what its checkout costs on a hot row, and what to change? |
 | [operators](operators.md) | What do `status`, `check` and `suggest` tell, and how do they know? |
 | [backup](backup.md) | How are all stores backed up at one moment? |
 | [upgrades](upgrades.md) | How does a running cluster get a new store format? |
