@@ -37,6 +37,10 @@ and showed three things.
   remembers such an `End`. The logs fit this and do not prove it.
 - **Tickets that were passed** after their 1 s. That is the contract, and it stays.
 
+The run after these changes placed 8,948 orders over a million earlier ones with no error, and the longest took 325 ms. The machine was calmer and nothing
+stalled, so it does not show that they work in a stall. Vendure's split had no error, but 24 requests took over 2 s, and the longest 3.2 s.
+None of them fell in a flip's stall, and the median checkout took 2 s on the same busy cores.
+
 ## The order of notifications
 
 | Option | Why not |
