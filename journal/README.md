@@ -53,6 +53,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [batches](batches.md) | Where did a batch's time go on separate machines? |
 | [rehearsals](rehearsals.md) | How can any checkout be answered early, and still get PostgreSQL's answers? |
 | [queue](queue.md) | How do batches keep their pace through a cold start, a schema change and a flip? |
+| [rush](rush.md) | What makes a sale stall at its start, at a failover and as it sells out? |
 | [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |
 | [lockers](lockers.md) | What can be done for clients that lock the hot row? |
 | [small-pools](small-pools.md) | Why did a small sale stall on a stock PostgreSQL? |

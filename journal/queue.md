@@ -10,8 +10,8 @@ where they kept the batches from their rows. Now all wait in one [pure state mac
 the store checks every answer. A queue that owned the rows' values would save the rehearsal of each update. It was not built, because a direct
 client, a failover or a second coordinator could then give a wrong answer and not just a slow one.
 
-The runs in [the benchmarks](../docs/benchmarks.md#the-flash-sale) were made while the last fixes landed: from top to bottom, at 64ba1ec, 6408ec1,
-cfd2d8f, 59c1e42 and 347475c. Eight other virtual machines of the same cluster ran tests meanwhile.
+The first whole splits had a p99 of 744 ms at 3,000/s (64ba1ec), and of 970, 1,244, 1,615 and 5,944 ms at 5,000/s (6408ec1, cfd2d8f, 59c1e42 and
+347475c). The last two broke P5. Eight other virtual machines of the same cluster ran tests meanwhile. [The next entry](rush.md) has what mended that.
 
 ## A batch's stages
 
@@ -39,7 +39,7 @@ A router dumped its goroutines whenever no order had committed for 50 ms. That f
 
 What remains of a flip is the drain of open orders (one order's latency), the hold (60-160 ms), and one more latency before the first new
 order commits. Orders that have only deferred hold nothing in a store, so they could cross a flip, if their rows could be checked
-against the other store's definition. That is the next gain.
+against the other store's definition. [A closer look](rush.md#flips) found that this would gain little.
 
 ## Two collapses that only separate machines showed
 
