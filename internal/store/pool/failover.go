@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"cleave/internal/pg/auth"
@@ -30,25 +31,28 @@ func (ps *Pools) openSpares(p *pool, s *store.Store, next *store.Primary) {
 		if err != nil {
 			return // whoever needs the store will be told
 		}
-		p.spares.Store(sp, nil)
+		p.mu.Lock()
+		p.spares = append(p.spares, sp)
+		p.mu.Unlock()
 		time.AfterFunc(maxIdle, func() {
-			if _, unused := p.spares.LoadAndDelete(sp); unused {
+			if p.takeSpare(func(other *spare) bool { return other == sp }) != nil {
 				sp.Close()
 			}
 		})
 	}
 }
 
-// takeSpare returns one that suits, or logs in anew.
-func (p *pool) takeSpare(at *store.Primary, login auth.Login, defaults string) (*spare, error) {
-	for key := range p.spares.Range {
-		if sp := key.(*spare); sp.at == at && sp.defaults == defaults { //nolint:forcetypeassert // the map holds nothing else
-			if _, mine := p.spares.LoadAndDelete(sp); mine {
-				return sp, nil
-			}
-		}
+// takeSpare returns the oldest that suits, or nil.
+func (p *pool) takeSpare(suits func(*spare) bool) *spare {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	i := slices.IndexFunc(p.spares, suits)
+	if i < 0 {
+		return nil
 	}
-	return logIn(at, login, defaults)
+	sp := p.spares[i]
+	p.spares = slices.Delete(p.spares, i, i+1)
+	return sp
 }
 
 func logIn(at *store.Primary, login auth.Login, defaults string) (*spare, error) {

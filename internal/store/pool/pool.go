@@ -89,7 +89,7 @@ type pool struct {
 	isRead   func(setting string) bool
 	usual    atomic.Int64              // how many it has had lately; those that a failover breaks are gone from count
 	reserved atomic.Pointer[time.Time] // when Reserve last began a round
-	spares   sync.Map                  // its keys are *spare
+	spares   []*spare                  // under the lock of the supply
 	supply
 }
 
@@ -180,9 +180,12 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 }
 
 func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Login, defaults string) (*Conn, error) {
-	sp, err := p.takeSpare(at, login, defaults)
-	if err != nil {
-		return nil, err
+	sp := p.takeSpare(func(sp *spare) bool { return sp.at == at && sp.defaults == defaults })
+	if sp == nil {
+		var err error
+		if sp, err = logIn(at, login, defaults); err != nil {
+			return nil, err
+		}
 	}
 	conn := sp.Conn
 	if err := s.Admit(at, sp.opened); err != nil {
