@@ -56,6 +56,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [rush](rush.md) | What makes a sale stall at its start, at a failover and as it sells out? |
 | [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |
 | [lockers](lockers.md) | What can be done for clients that lock the hot row? |
+| [holders](holders.md) | How fast can checkouts be that lock the hot row? |
 | [small-pools](small-pools.md) | Why did a small sale stall on a stock PostgreSQL? |
 | [written-once](written-once.md) | Which logic was written twice, and why do calls to a coordinator not use gRPC? |
 | [scale](scale.md) | What gave way at scale, and in what order? |
