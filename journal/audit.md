@@ -72,6 +72,35 @@ Separate machines, a sale at its peak, and the 500 faults and 200 flips that wer
 On a calmer machine, with seed 2416: all 46 schedules passed, split between PostgreSQL 15 and 18, and four runs with 111 faults and
 171 flips and reversals held every promise, P5 included. One `ROLLBACK TO` got `3B001` after a failed statement; that was not looked into.
 A coordinator crashed once, when a batch was given its turn and failed before the turn was delivered. Its orders went to the other. Such a turn
-is now dropped, which has no test.
+is now dropped.
 
 On 18 machines, the coordinator was killed in a move at 3,000 orders/s. No order failed, and the slowest then took 1.4 s.
+
+## A third time, on four cores
+
+Two or three clusters shared four cores, at a load average of 100-220. In `shop chaos` most arrivals never got a connection, so these runs say nothing about time.
+
+| Run | Commit | PostgreSQL | Seed | Faults | Cutovers | Result |
+| --- | --- | --- | --- | --- | --- | --- |
+| 9 scripted faults | `806a6f4` | 18 | | | | All held |
+| 46 schedules | `806a6f4`, `4125774` | 15, 18 | | | | All passed |
+| Sale | `2e3f741` | 15 | 5101 | 18 | 17 | Held. Writes took up to 3.5 s in a fault |
+| All workloads | `2e3f741` | 18 | 5102 | 17 | 14 | Held. Up to 4.0 s in a fault; one flip backed off until its command was ended |
+| `shop chaos` | `2e3f741` | 15 | 5103 | 16 | 3 | **Failed P5**, up to 4.8 s, and **ended early**. The rest held |
+| Sale | `4125774` | 18 | 5104 | 3 | 2 | Held. Up to 3.4 s with no fault |
+| `shop chaos` | `4125774` | 18 | 5106 | 14 | 2 | **Failed P5**, and **ended early**. The rest held |
+| All workloads | `4125774` | 15 | 5105 | 16 | 13 | **Failed P4**: one join counted a child without a parent |
+
+No log has a panic. Both early ends were a probe of readiness that timed out. In the first, the router that it blamed was answering clients throughout.
+`shop chaos` again had half of its moves refused for its own direct writer. Holding that back until the move had begun did not cure it.
+
+The join ran for 5.6 s. Its router was paused for 4 s of that, in which all three groups changed owners. The final tables have no orphan.
+
+Reading the code against the contract found [wrong answers around locks and savepoints](tickets.md#locks-that-leave-no-version), and three more. A `COLLATE` clause
+was lost on the way to a batch, which stored another value. A row that an index refuses, and a cascade from another store to a row with a deferred update, got `40001` at every commit.
+
+| Test that was loosened | Verdict |
+| --- | --- |
+| The shop accepts `40001` for a checkout whose customer is deleted under it | As strict as the contract. It needs that customer, a delete that succeeded, and an overlap in time. Those bounds now have a test |
+| Ten of a pipeline's orders may run outside a batch | Too loose, since an order that succeeded could be among them. Now none may while there is stock for all |
+| Seven `obstacles` may hold the row | Allowed, and each does hold it when tried alone. `inserts=select` is wider than it need be: with the update last, it held nothing |
