@@ -44,6 +44,9 @@ func (x *executor) runAcross(homes []*store.Store, r *request) (string, error) {
 	} else {
 		tag, err = work()
 	}
+	if err != nil {
+		a.dropSnapshots()
+	}
 	if errors.Is(err, errMoved) {
 		return x.run(r)
 	}
@@ -110,6 +113,9 @@ type across struct {
 	mayLoosen, loose bool // each pipeline is a transaction of its own, in the stores where none has begun
 	mayOverlap       bool
 	proof            *join.Proof // that is still to be run
+
+	snapshotted []*txn.Participant // by takeSnapshots
+	ownBegin    string             // the transaction's, from before that
 }
 
 func (x *executor) newAcross(homes []*store.Store, r *request) (*across, error) {
@@ -186,19 +192,20 @@ func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire
 // COMMITTED. Its home can then read its own tables as of the cut.
 func (a *across) takeSnapshots() error {
 	x := a.x
-	x.tx.Begin = "BEGIN ISOLATION LEVEL REPEATABLE READ"
-	var participants []*txn.Participant
+	a.ownBegin, x.tx.Begin = x.tx.Begin, "BEGIN ISOLATION LEVEL REPEATABLE READ"
 	for _, p := range a.participants {
-		participants = append(participants, p)
+		a.snapshotted = append(a.snapshotted, p)
 	}
-	err := a.cut(x.tx.Context(), func(context.Context) error { return x.tx.SnapshotAnew(participants) })
-	if errors.Is(err, errMoved) {
-		for _, p := range participants {
-			x.tx.Drop(p)
-		}
-		x.tx.Begin = "BEGIN"
+	return a.cut(x.tx.Context(), func(context.Context) error { return x.tx.SnapshotAnew(a.snapshotted) })
+}
+
+// dropSnapshots undoes takeSnapshots after an error. The statement may run again, and under one snapshot the second pass
+// of an optimistic read would prove nothing.
+func (a *across) dropSnapshots() {
+	for _, p := range a.snapshotted {
+		a.x.tx.Drop(p)
+		a.x.tx.Begin = a.ownBegin
 	}
-	return err
 }
 
 func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) error {

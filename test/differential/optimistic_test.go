@@ -136,6 +136,41 @@ func TestJoinByKeyInAnOpenWindow(t *testing.T) {
 		require.NoError(t, errors.Join(err, <-done))
 		assert.Equal(t, c.want, strings.Join(got.Rows, "; "), "case %d", i)
 	}
+
+	t.Log("a join that loses its connections after a cut runs again, and its passes then share no snapshot")
+	// Its use of the clock keeps it in one transaction in each store.
+	const counts = `SELECT (SELECT count(*) FROM orders WHERE total + 0 > 9), (SELECT count(*) FROM payments p WHERE amount + 0 * extract(day FROM now()) > 9
+		AND NOT EXISTS (SELECT FROM orders WHERE id + 0 = p.order_id AND total + 0 > 9))`
+	p.must(`INSERT INTO orders SELECT i, 10, i FROM generate_series(100, 20000) i; INSERT INTO payments SELECT id, total FROM orders WHERE id >= 100`)
+	fetched, answered := p.cluster.Arm("join/fetched", clustertest.Pause), make(chan answer)
+	go func() {
+		got, _ := p.ask(p.routed, statement{sql: counts})
+		answered <- got
+	}()
+	reader := fetched.Wait()
+	for _, at := range []string{"shared", "east"} {
+		require.NoError(t, pgtest.Connect(t, p.cluster.StoreDSN(at)).PgConn().Exec(t.Context(),
+			`SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE usename = 'app' AND state = 'idle in transaction'`).Close())
+	}
+	_, err := writer.Exec(t.Context(), `DELETE FROM orders WHERE id > 100; DELETE FROM payments WHERE order_id > 100`)
+	require.NoError(t, err)
+	for _, c := range p.cluster.Config.Coordinators { // or one would close the window
+		p.cluster.Pause(c.Name)
+		defer p.cluster.Resume(c.Name)
+	}
+	decided, done := p.cluster.Arm("commit/decided", clustertest.Pause), make(chan error)
+	go func() {
+		_, err := writer.Exec(t.Context(), `DELETE FROM orders WHERE id = 100; DELETE FROM payments WHERE order_id = 100;
+			SELECT pg_notify('decider', '') FROM orders LIMIT 1`)
+		done <- err
+	}()
+	router, looked := decided.Wait(), p.cluster.Arm("join/looked", clustertest.Pause)
+	p.cluster.Resume(reader)
+	looked.Wait() // it has seen the payment, and not its order
+	p.cluster.Resume(router)
+	require.NoError(t, <-done)
+	p.cluster.Resume(reader)
+	assert.Equal(t, []string{`"0" "0" `}, (<-answered).Rows)
 }
 
 func TestJoinsByKeySeeWholeTransactionsThroughFlips(t *testing.T) {
