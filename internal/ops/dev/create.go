@@ -132,10 +132,20 @@ func (c *Cluster) save() error {
 	if err := c.makeDirs(); err != nil {
 		return err
 	}
-	if err := os.WriteFile(c.ConfigPath(), configText, 0o600); err != nil {
+	if err := writeDurably(c.ConfigPath(), configText); err != nil {
 		return err
 	}
-	return os.WriteFile(c.path(stateFile), stateText, 0o600)
+	return writeDurably(c.path(stateFile), stateText)
+}
+
+// writeDurably writes a file without which the cluster could not start again after a loss of power.
+func writeDurably(path string, text []byte) error {
+	f, err := os.OpenFile(path, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = f.Write(text)
+	return errors.Join(err, f.Sync(), f.Close())
 }
 
 func (c *Cluster) makeDirs() error {
