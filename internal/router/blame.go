@@ -2,6 +2,7 @@ package router
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
 
@@ -44,6 +45,7 @@ func (s *sessionState) countError(cause error, told *pgconn.PgError) {
 			}
 		}
 	}
+	slog.Debug("a client gets an error of cleave's", "sqlstate", told.Code, "statement", f.Statement, "error", told.Message, "detail", told.Detail)
 	s.failures.Add(f)
 }
 
