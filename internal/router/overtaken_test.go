@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
 )
@@ -77,5 +78,17 @@ func TestTransactionsMeetChangesInTheStores(t *testing.T) {
 	}
 	c.Run("flip", "there")
 	t.Run("a flip overtakes reads", func(t *testing.T) { readsOvertakenByAFlip(t, c) })
+	t.Run("a group moves after a snapshot", func(t *testing.T) {
+		conn := c.Connect(0)
+		runAll(t, conn, `BEGIN ISOLATION LEVEL REPEATABLE READ`, `SELECT FROM pg_class LIMIT 1`, `SAVEPOINT s`)
+		c.Run("reverse", "there")
+		defer c.Run("flip", "there")
+		for _, sql := range []string{`INSERT INTO there DEFAULT VALUES`, `TABLE there`} {
+			_, err := conn.Exec(t.Context(), sql)
+			require.Equal(t, sqlstate.Retry, sqlstate.Of(err), "%s: %v", sql, err)
+			runAll(t, conn, `ROLLBACK TO s`)
+		}
+		runAll(t, conn, `ROLLBACK`)
+	})
 	t.Run("a connection is lost", func(t *testing.T) { savepointsLostWithAConnection(t, c) })
 }

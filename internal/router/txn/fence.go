@@ -48,13 +48,16 @@ func (tx *Tx) Locate(rel *catalog.Relation, writer bool) (*store.Store, error) {
 	if place.Peer != "" {
 		tx.session.Moving(place)
 	}
-	if writer {
-		tx.entered = append(tx.entered, entry{group: rel.Group, store: place.Store, evictions: place.Evictions})
-	}
 	if tx.Frozen != nil {
 		if then := tx.Frozen.Place(rel.Group); then.Store != place.Store || then.Epoch != place.Epoch {
+			if writer { // or it would seem to belong there, after a rollback to a savepoint
+				tx.cluster.tracker.Leave(rel.Group)
+			}
 			return nil, sqlstate.Errorf(sqlstate.Retry, "could not serialize access: %s has moved since the transaction's snapshot", rel)
 		}
+	}
+	if writer {
+		tx.entered = append(tx.entered, entry{group: rel.Group, store: place.Store, evictions: place.Evictions})
 	}
 	return place.Store, nil
 }
