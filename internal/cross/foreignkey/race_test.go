@@ -115,6 +115,27 @@ func TestAMoverKilledBetweenStandIns(t *testing.T) {
 	require.Equal(t, "23503", sqlstate.Of(err), "%v", err)
 }
 
+// A new move can reach its target while the last one's keys are being restored, and so before the first store hears of it.
+func TestAMoveThatBeginsWhileKeysAreRestored(t *testing.T) {
+	c := start(t)
+	c.Run("move", "b", "--to", "b")
+	trap, aborted := c.Arm("keys/restored", clustertest.Pause), make(chan error, 1)
+	target := pgtest.Connect(t, c.StoreDSN("b"))
+	go func() { _, err := c.Try("abort", "b"); aborted <- err }()
+	mover := trap.Wait()
+	paired, err := target.Exec(t.Context(), `UPDATE cleave.authority SET peer = 'a'`)
+	require.NoError(t, err)
+	require.Positive(t, paired.RowsAffected())
+	c.Resume(mover)
+	require.NoError(t, <-aborted)
+	exec(t, target, `UPDATE cleave.authority SET peer = ''`)
+
+	c.Run("move", "b", "--to", "b")
+	c.Run("flip", "b")
+	_, err = c.Connect(0).Exec(t.Context(), `INSERT INTO b_no_action VALUES (1, 1)`)
+	require.Equal(t, "23503", sqlstate.Of(err), "%v", err)
+}
+
 // churn has many sessions add and remove a few parents and their children. A parent's key is never used again, so an
 // orphan stays one. It returns a function that stops them and counts the outcomes by SQLSTATE.
 func churn(t *testing.T, c *clustertest.Cluster) (stop func() map[string]int) {

@@ -127,16 +127,7 @@ func Restore(ctx context.Context, stores *store.Set) error {
 	if err != nil || len(keys) == 0 {
 		return err
 	}
-	missed := make(chan []listed, len(stores.All()))
-	err = eachSeeded(ctx, stores.All(), func(db *pgxpool.Pool) error {
-		here, err := climb(ctx, db, keys, native)
-		missed <- here
-		return err
-	})
-	close(missed)
-	for some := range missed {
-		keys = slices.DeleteFunc(keys, func(k listed) bool { return slices.Contains(some, k) })
-	}
+	keys, err = inAll(ctx, stores.All(), keys, func(db *pgxpool.Pool) ([]listed, error) { return climb(ctx, db, keys, native) })
 	if err != nil || len(keys) == 0 {
 		return err
 	}
@@ -144,16 +135,41 @@ func Restore(ctx context.Context, stores *store.Set) error {
 		return err
 	}
 	crashpoint.Hit("keys/restored")
-	end := func(db *pgxpool.Pool) error {
-		return fence.Each(ctx, db, "restore foreign keys", keys, func(tx pgx.Tx, k listed) error {
-			_, err := tx.Exec(ctx, `SELECT cleave.end_stand_in($1, $2, $3)`, k.ID, k.Claim, k.groups())
-			return k.blame(err)
-		})
+	// The first store goes last, so that its list outlives every stand-in. A store keeps one that a new move needs.
+	for _, some := range [][]*store.Store{stores.All()[1:], stores.All()[:1]} {
+		if keys, err = inAll(ctx, some, keys, func(db *pgxpool.Pool) ([]listed, error) { return end(ctx, db, keys) }); err != nil {
+			return err
+		}
 	}
-	if err := eachSeeded(ctx, stores.All()[1:], end); err != nil {
+	return nil
+}
+
+// inAll takes a step in each store, and returns the keys that none has missed.
+func inAll(ctx context.Context, stores []*store.Store, keys []listed, step func(*pgxpool.Pool) (missed []listed, err error)) ([]listed, error) {
+	missed := make(chan []listed, len(stores))
+	err := eachSeeded(ctx, stores, func(db *pgxpool.Pool) error {
+		here, err := step(db)
+		missed <- here
 		return err
+	})
+	close(missed)
+	for some := range missed {
+		keys = slices.DeleteFunc(keys, func(k listed) bool { return slices.Contains(some, k) })
 	}
-	return eachSeeded(ctx, stores.All()[:1], end) // last, so that its list outlives every stand-in
+	return keys, err
+}
+
+// end removes keys from a store, and returns those that it keeps.
+func end(ctx context.Context, db *pgxpool.Pool, keys []listed) (kept []listed, err error) {
+	err = fence.Each(ctx, db, "restore foreign keys", keys, func(tx pgx.Tx, k listed) error {
+		_, err := tx.Exec(ctx, `SELECT cleave.end_stand_in($1, $2, $3)`, k.ID, k.Claim, k.groups())
+		return k.blame(err)
+	})
+	if err != nil {
+		return nil, err
+	}
+	left, err := standings(ctx, db)
+	return slices.DeleteFunc(slices.Clone(keys), func(k listed) bool { _, there := left[k.ID]; return !there }), err
 }
 
 // together returns the keys that need no stand-in. It reads the claims first, so a move that it does not see raises them later.
