@@ -104,3 +104,35 @@ was lost on the way to a batch, which stored another value. A row that an index 
 | The shop accepts `40001` for a checkout whose customer is deleted under it | As strict as the contract. It needs that customer, a delete that succeeded, and an overlap in time. Those bounds now have a test |
 | Ten of a pipeline's orders may run outside a batch | Too loose, since an order that succeeded could be among them. Now none may while there is stock for all |
 | Seven `obstacles` may hold the row | Allowed, and each does hold it when tried alone. `inserts=select` is wider than it need be: with the update last, it held nothing |
+
+## A fourth time, a machine for each cluster
+
+Each run had an idle virtual machine with 8 cores, and lasted 5-10 minutes. Even seeds used PostgreSQL 15, and odd ones 18. Whoever started these runs also wrote
+the fixes; the checker of "all workloads" is the outside one, unchanged.
+
+| Commit | Runs | Seeds | Faults | Cutovers | Result |
+| --- | --- | --- | --- | --- | --- |
+| `fd2ebe9` | All workloads | 6100-6103 | 483 | 472 | **Three runs gave a read `0A000`**, five times in all |
+| `fd2ebe9` | Sale; `shop chaos` | 6104, 6105 | 123; 77 | 216; 105 | No wrong answer. P5 held in `shop chaos`. |
+| `7f267ef` | All workloads | 6100-6103, 6106, 6107 | 702 | 745 | No wrong answer. **In 6102 two moves retried for ever.** |
+| `7f267ef` | Sale; `shop chaos` | 6104, 6105 | 119; 77 | 189; 99 | No wrong answer. P5 held in `shop chaos`. |
+| `ac4fcf5` | All workloads | 6100-6103, 6106, 6107 | 655 | 678 | No wrong answer, and every move ended |
+| `ac4fcf5` | Sale; `shop chaos` | 6104, 6105 | 120; 77 | 206; 96 | No wrong answer. P5 held in `shop chaos`. |
+
+The 46 schedules and the 9 scripted faults passed on both versions at the first two commits. The 28 scripts of wrong answers passed on both at the first.
+So did Vendure (longest wait 888 ms), and the thirteen checkouts over a million orders, twice (199 and 1,076 ms); both on 15.
+The outside checker reports stalls but fails no run for them. It also strikes two nodes or a whole store at once, and under its faults single writes took up to 7.2 s
+(5.8 s at the last commit). It does not say which fault each stall belongs to, so it neither shows nor refutes P5. With no fault, the slowest took 1.2 s.
+
+Three faults were found, and each has a test that fails without its fix.
+
+- **The join of the third audit.** A statement that takes a cut makes its transaction `REPEATABLE READ`. When it then lost its connections, it ran again as an
+  optimistic read, still under that level. Its second pass saw the first's snapshot, and so proved nothing. The guess of a late read of old copies was wrong. My first
+  three tests passed without the fix: a lone statement begins no transaction unless a fetch uses the clock, or its parameters must be described.
+- **`0A000`.** A write under an old snapshot was refused, but had already entered its group. After a rollback to a savepoint, a read went by that entry.
+- **The endless moves.** An abort restored a foreign key just as another move began. The move's stores kept their stand-ins, and the first store, which had not heard
+  of the move, forgot the key. It came back under a new number, which those stores could not take.
+
+`shop soak` also ran on seven machines (`545bdbc`, seed 61), with 7 power losses, 5 partitions, a pause and an emptied disk. Its rate of 500 orders/s, with cancellations that
+lock hot rows, was more than its connections could carry, and most arrivals got none. All but P5 held. Stalls were 2.1 s with no fault, 2.3 s at the pause and 3.5 s at the emptied disk.
+A first try found that `cleave dev` did not sync its own two files, so no machine came back from a power loss.

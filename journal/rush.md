@@ -79,3 +79,19 @@ With one of those at a time too, a router had 12 holders and not 449, and the sl
 A small sale's median was 133 ms on an idle 32-core virtual machine whose host was busy, with half of all CPU time stolen, and 45 ms confined to 10 cores.
 Twenty-five Go processes each woke 32 threads to look for work. With four each, the demo took a third less CPU, and its median was 16 ms against 31.
 A dev cluster now shares the cores out.
+
+## Where that leaves the whole split
+
+The runs in [the benchmarks](../docs/benchmarks.md#the-flash-sale) are of `6b1752f` on 18 machines and `fd2ebe9` on one. Other machines of the same cluster ran fault
+tests beside most of the former. The disturbances were measured as the changes above landed.
+
+| | One machine | 18 machines |
+| --- | --- | --- |
+| An order's median, ms | 21-25 | 90-135 |
+| A stall, ms | 120-150 | 300-600 |
+| The highest rate within a p99 of 100 ms | 3,671-5,649 | None |
+
+So the limit is round trips and not processor time: 20 of them at 4 ms leave no room for a flip. On 18 machines 10,000/s did not keep up even after the split (9,215 placed).
+
+A checkout that reads after its updates has a cold start of its own. Its first orders lock their rows, and each must then wait until all tickets on both have
+been spent. The members behind it are promoted after each such holder, so 21 of them took 18-25 s. Promoting less often would shorten that. It was not tried.
