@@ -1,13 +1,10 @@
-// Package upgrade_test upgrades a cluster that the last release wrote. That release is built from its source in testdata,
-// so the test needs no git history.
+// Package upgrade_test upgrades clusters that earlier releases wrote.
 package upgrade_test
 
 import (
 	"context"
 	"fmt"
 	"maps"
-	"os/exec"
-	"path/filepath"
 	"regexp"
 	"slices"
 	"strings"
@@ -17,7 +14,6 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/config"
 	"cleave/internal/pg/sqlstate"
@@ -32,30 +28,6 @@ const schema = `
 	CREATE TABLE invoices (order_id int PRIMARY KEY REFERENCES orders ON DELETE CASCADE, amount int NOT NULL);
 	CREATE VIEW billed AS SELECT customer, amount FROM orders JOIN invoices ON order_id = id;
 	INSERT INTO customers SELECT generate_series(1, 9)`
-
-// buildRelease starts the build, and returns a function that waits for the program. It gets today's crash points,
-// because on a busy machine the release could run past its own.
-func buildRelease(t *testing.T) func() string {
-	dir := t.TempDir()
-	var build errgroup.Group
-	build.Go(func() error {
-		for _, args := range [][]string{
-			{"tar", "-C", dir, "-xzf", "testdata/9a54f80.tar.gz"},
-			{"cp", "../../internal/base/crashpoint/crashpoint.go", filepath.Join(dir, "internal", "crashpoint")},
-			{"go", "-C", dir, "build", "-buildvcs=false", "./cmd/cleave"},
-		} {
-			if out, err := exec.CommandContext(t.Context(), args[0], args[1:]...).CombinedOutput(); err != nil {
-				return fmt.Errorf("%s: %w\n%s", args[0], err, out)
-			}
-		}
-		return nil
-	})
-	t.Cleanup(func() { _ = build.Wait() })
-	return func() string {
-		require.NoError(t, build.Wait())
-		return filepath.Join(dir, "cleave")
-	}
-}
 
 // buy writes in every group.
 func buy(ctx context.Context, conn *pgx.Conn, customer int) error {
@@ -131,7 +103,7 @@ func without(all, others []string) []string {
 
 func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 	ctx, options := t.Context(), clustertest.Options{Stores: []string{"shared", "orders", "billing"}, Routers: 3}
-	release := buildRelease(t)
+	release := clustertest.BuildRelease(t, clustertest.ReleaseOfFormat1)
 	fresh := clustertest.Start(t, options)
 	beginMoves(t, fresh)
 	wanted := map[string][]string{}

@@ -1,0 +1,23 @@
+#!/usr/bin/python3
+# Expected to fail.
+"""A bulk INSERT with now() and 65,535 constants or more fails with 08P01 "invalid message format". Breaks Q1, Q10 and S23.
+
+It does so in a transaction that has its time from another store. CONTROL=1 inserts 21,000 rows in place of 22,000.
+"""
+import pathlib
+import sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+from compare import differs
+from rig import CONTROL, cluster, connect, plain, verdict
+
+ROWS = ",".join(f"({i}, {i}, 'x', now())" for i in range(21000 if CONTROL else 22000))
+
+with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
+    dsn = c.routers()[0]
+    for each in (dsn, reference):
+        connect(each).execute("CREATE TABLE imports (at timestamptz); CREATE TABLE lines (k int PRIMARY KEY, n int, note text, at timestamptz)")
+    c.split("g", "lines", "s1")
+    steps = ["BEGIN", "INSERT INTO imports VALUES (now())", "INSERT INTO lines VALUES " + ROWS, "COMMIT", "SELECT count(*) FROM lines"]
+    verdict(not differs("the import", dsn, reference, steps), "expected all the rows")

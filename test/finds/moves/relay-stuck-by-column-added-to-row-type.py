@@ -1,0 +1,31 @@
+#!/usr/bin/python3
+# Expected to fail.
+"""The relay stops for good, so that a flipped group cannot be reversed, after a column is added to an audited table.
+
+Trigger: a table with no key keeps rows of another table's type, and has an unrelayed change when that table gains a column.
+Breaks M39, M54 and M28. CONTROL=1 leaves the ALTER out.
+"""
+import pathlib
+import sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent))
+from common import run
+from rig import CONTROL, answer, cluster, connect, verdict
+
+with cluster("shared,s1", nodes=1, routers=1) as c:
+    db = connect(c.routers()[0])
+    db.execute("CREATE TABLE items (id int PRIMARY KEY, price int)")
+    db.execute("CREATE TABLE items_history (was items, changed timestamptz DEFAULT now())")
+    db.execute("INSERT INTO items VALUES (1, 10)")
+    c.split("g", "items,items_history", "s1", finish=False)
+    db.execute("BEGIN")
+    db.execute("INSERT INTO items_history SELECT items FROM items")
+    if not CONTROL:
+        answer(db, "ALTER TABLE items ADD COLUMN colour text")
+    db.execute("COMMIT")
+    back = run(c, "reverse", "g")
+    if not back:
+        run(c, "verify", "g", "--repair")
+        back = run(c, "reverse", "g")
+    verdict(back, f"expected the reversal to succeed; it {'did' if back else 'failed, also after verify --repair'}")

@@ -1,0 +1,48 @@
+#!/usr/bin/python3
+# Expected to fail.
+"""After a power loss, one sector of the primary's log is unreadable (zeros), between its last checkpoint's redo point and that
+checkpoint's record. That node wins every election and cannot start, so the store stays down, although the two others are sound
+and have every write. Breaks N2, N12 and C8. CONTROL=1 has the power loss alone.
+"""
+import signal
+import threading
+import time
+
+import helpers  # noqa: F401 (it finds the rig)
+from rig import CONTROL, answer, cluster, connect, send, verdict
+
+SEGMENT = 4 << 20
+
+with cluster("shared") as c:
+    dsn = c.routers()[0]
+    conn = connect(dsn)
+    conn.execute("CREATE TABLE t (k int PRIMARY KEY); CREATE TABLE other AS SELECT g, repeat('x', 500) FROM generate_series(1, 50000) g")
+    primary, names = c.primary("shared"), [n["name"] for n in c.nodes("shared")]
+    direct = connect(primary["dsn"])
+    checkpoint = threading.Thread(target=direct.execute, args=["CHECKPOINT"])
+    checkpoint.start()
+    while checkpoint.is_alive():
+        conn.execute("INSERT INTO other SELECT g, repeat('x', 500) FROM generate_series(1, 20) g")
+    redo, record, timeline = map(int, direct.execute("SELECT redo_lsn - '0/0', checkpoint_lsn - '0/0', timeline_id FROM pg_control_checkpoint()").fetchone())
+    if record - redo < 4 * 8192:
+        raise RuntimeError("too little log was written during the checkpoint")
+    for k in range(100):
+        conn.execute("INSERT INTO t VALUES (%s)", [k])
+
+    everything = [pid for name in names for pid in c.pids(name)]
+    send(everything, signal.SIGSTOP)
+    send(everything, signal.SIGKILL)
+    for name in names:
+        c("dev", "stop", name, "--dir", c.dir)
+    if not CONTROL:
+        at = (redo + record) // 2 // 8192 * 8192 + 4096
+        with open(c.dir / "data" / primary["name"] / "data" / "pg_wal" / f"{timeline:08X}{at >> 32:08X}{at % (1 << 32) // SEGMENT:08X}", "r+b") as segment:
+            segment.seek(at % SEGMENT)
+            segment.write(bytes(512))
+    for _ in range(30):  # as the packaged unit does with a process that ends
+        for name in names:
+            c.start(name)
+        time.sleep(1)
+    print([(n["name"], n["role"], n["term"], n.get("detail")) for n in c.nodes("shared")])
+    got = answer(conn, "SELECT count(*) FROM t")
+    verdict(got == [(100,)], f"expected the 100 acknowledged rows, got {got}")

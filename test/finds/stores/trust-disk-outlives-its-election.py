@@ -1,0 +1,38 @@
+#!/usr/bin/python3
+# Expected to fail.
+"""--trust-disk, which growing a store takes, holds for as long as that supervisor runs. If the two other nodes later start without their
+directories, the store does not wait for those to be restored: the old node leads, and acknowledged writes are gone. Breaks N14.
+
+CONTROL=1 restarts the old node without the flag after the growth.
+"""
+import time
+
+from helpers import grown, restart, whole
+from rig import CONTROL, answer, cluster, connect, verdict
+
+with cluster("shared,s1", nodes=1) as c:
+    dsn = c.routers()[0]
+    connect(dsn).execute("CREATE TABLE t (k int PRIMARY KEY)")
+    c.split("g", "t", "s1")
+    with grown(c, "s1") as old:
+        if CONTROL:
+            old.terminate()
+            old.wait()
+            c.start("s1-1")
+        restart(c, ["router-1"])
+        c("switchover", "s1", "--to", "s1-2")
+        whole(c)
+        c.pause("s1-1")
+        time.sleep(12)  # until the primary has given its stream up
+        conn = connect(dsn)
+        conn.execute("INSERT INTO t SELECT generate_series(1, 100)")
+        for name in ("s1-2", "s1-3"):
+            c("dev", "stop", name, "--dir", c.dir)
+        for name in ("s1-2", "s1-3"):
+            (c.dir / "data" / name).rename(c.dir / "data" / f"unmounted-{name}")
+            c.start(name)
+        c.resume()
+        time.sleep(20)
+        print([(n["name"], n["role"], n.get("detail")) for n in c.nodes("s1")])
+        got = answer(conn, "SELECT count(*) FROM t")
+    verdict(got in ([(100,)], "ERROR 40001"), f"expected the store to wait, or 100 rows; got {got}")

@@ -1,0 +1,34 @@
+#!/usr/bin/python3
+# Expected to fail.
+"""A deferred key between stores is dropped while its check of an orphan is pending. PostgreSQL gives 55006. Breaks T1 and P7.
+
+The control leaves the tables in one store. A refusal with 0A000 counts as right.
+"""
+import pathlib
+import sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+from rig import CONTROL, answer, cluster, connect, plain, verdict
+
+SCHEMA = "CREATE TABLE parent (k int PRIMARY KEY); CREATE TABLE moved (k int CONSTRAINT belongs REFERENCES parent INITIALLY DEFERRED)"
+STEPS = [
+    "BEGIN",
+    "INSERT INTO moved VALUES (7)",
+    "ALTER TABLE moved DROP CONSTRAINT belongs",
+    "COMMIT",
+]
+
+with cluster("shared,s1", nodes=1) as c, plain() as reference:
+    ours, theirs = connect(c.routers()[0]), connect(reference)
+    for conn in (ours, theirs):
+        conn.execute(SCHEMA)
+    if not CONTROL:
+        c.split("g", "moved", "s1")
+    for step in STEPS:
+        got, expected = answer(ours, step), answer(theirs, step)
+        if got == "ERROR 0A000":
+            verdict(True, f"refused: {step}")
+        if got != expected:
+            verdict(False, f"{step}: expected {expected}, got {got}")
+    verdict(True, "every answer was the same")
