@@ -14,7 +14,7 @@ import (
 func (s *session) commit() error {
 	tx := &s.tx
 	s.deferral.teachHabits()
-	if err := s.executor.commitWrites(); err != nil {
+	if err := s.listening(s.executor.commitWrites); err != nil {
 		s.rollback()
 		return err
 	}

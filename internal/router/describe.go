@@ -9,8 +9,9 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
+	"github.com/jackc/pgx/v5/pgtype"
 
-	"cleave/internal/pg/sqlstate"
+	"cleave/internal/cross/oidmap"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -23,6 +24,7 @@ type description struct {
 	params []byte
 	rows   []byte // nil if the statement returns none
 	schema uint64 // the schema that it is true of
+	path   string // and the search_path
 }
 
 func (d *description) Message(kind byte, body []byte) error {
@@ -38,13 +40,7 @@ func (d *description) Message(kind byte, body []byte) error {
 func (*description) Notice(*pgconn.Notice)             {}
 func (*description) CopyIn([]byte, func([]byte) error) {}
 
-func (d *description) fields() []pgproto3.FieldDescription {
-	var m pgproto3.RowDescription
-	if d.rows == nil || m.Decode(d.rows) != nil {
-		return nil
-	}
-	return m.Fields
-}
+func (d *description) fields() []pgproto3.FieldDescription { return wire.Columns(d.rows) }
 
 func (d *description) sendRows(out *wire.Buffer, formats []int16) {
 	if d.rows == nil {
@@ -62,43 +58,65 @@ func (d *description) sendRows(out *wire.Buffer, formats []int16) {
 
 // describeStatement has a store check the statement and describe it, unless that is done.
 func (s *session) describeStatement(st *statement) error {
-	if st.description != nil {
-		return s.checkDescription(st)
+	if st.description != nil && isAnalysed(st.Plan) {
+		return s.revalidate(st)
 	}
 	d, err := s.askDescription(st)
 	if err == nil {
-		st.description, st.accepted = d, true
+		s.adoptDescription(st, d)
 	}
 	return err
 }
 
-// checkDescription refuses a statement whose columns are no longer those that the client was told of.
-func (s *session) checkDescription(st *statement) error {
-	if st.description == nil || st.description.schema == s.tx.SchemaStamp() {
+// adoptDescription fixes a statement's types, so that no later parse of its text can choose others. Only the first store
+// knows the OID of a type that the transaction may have made.
+func (s *session) adoptDescription(st *statement, d *description) {
+	if st.description, st.accepted = d, true; !isAnalysed(st.Plan) {
+		return
+	}
+	oids := (&wire.Fields{Rest: d.params}).OIDs()
+	for i, oid := range oids {
+		if i < len(st.oids) && st.oids[i] != 0 && st.oids[i] != pgtype.UnknownOID {
+			oids[i] = st.oids[i]
+		} else if oid >= oidmap.FirstUser && s.tx.ChangedSchema {
+			oids[i] = 0
+		}
+	}
+	if st.oids = oids; d.rows != nil {
+		st.promise = &wire.Promise{SQL: st.text, Fields: d.fields()}
+	}
+}
+
+// revalidate keeps a statement's meaning as it was at Parse, and refuses one whose columns have changed since. A change
+// that comes later still, as while the statement waits for a lock, breaks its promise.
+func (s *session) revalidate(st *statement) error {
+	if st.description == nil || !isAnalysed(st.Plan) {
+		return nil
+	}
+	if err := s.keepConstants(st); err != nil {
+		return err
+	}
+	if was := st.description; was.schema == s.tx.SchemaStamp() && was.path == s.env.searchPath {
 		return nil
 	}
 	d, err := s.askDescription(st)
 	if err != nil {
 		return err
 	}
-	was, is := st.description.fields(), d.fields()
-	same := len(was) == len(is)
-	for i := 0; same && i < len(is); i++ {
-		same = bytes.Equal(was[i].Name, is[i].Name) && was[i].DataTypeOID == is[i].DataTypeOID && was[i].TypeModifier == is[i].TypeModifier
+	same := func(a, b pgproto3.FieldDescription) bool {
+		return bytes.Equal(a.Name, b.Name) && a.DataTypeOID == b.DataTypeOID && a.TypeModifier == b.TypeModifier
 	}
-	if !same {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "cached plan must not change result type")
-		e.Routine = "RevalidateCachedQuery" // drivers look for it
-		return e
+	if !bytes.Equal(st.description.params, d.params) || !slices.EqualFunc(st.description.fields(), d.fields(), same) {
+		return wire.ErrResultType
 	}
-	st.description = d
+	s.adoptDescription(st, d)
 	return nil
 }
 
 // askDescription needs no particular store, since each has the whole schema. It stays inside the transaction when that
 // has changed the schema or the settings, or may hold locks that a schema change is queued behind.
 func (s *session) askDescription(st *statement) (*description, error) {
-	d := &description{params: []byte{0, 0}, schema: s.tx.SchemaStamp()}
+	d := &description{params: []byte{0, 0}, schema: s.tx.SchemaStamp(), path: s.env.searchPath}
 	if st.Plan == nil || st.Kind == analyze.Begin || endsFailure(st.Kind) {
 		return d, nil
 	}

@@ -26,15 +26,18 @@ type statement struct {
 
 	name     string
 	text     string
-	oids     []uint32
+	oids     []uint32       // the client's, and those that a store has since chosen
+	reading  timeReading    // under which its constants were given, unless its text no longer depends on that
 	types    []string       // of its parameters, if PREPARE made it
 	analyzer *analyze.Cache // that made its plan
-	source   string         // the PREPARE that made it, if one did
+	source   string         // as the client sent it
+	fromSQL  bool
 	made     time.Time
 	runs     int
 	accepted bool // a store has parsed it
 
-	description *description // what the client has been told, if anything
+	description *description // always there for a named statement that PostgreSQL analyses
+	promise     *wire.Promise
 }
 
 // portal is a statement with its parameters.
@@ -47,6 +50,7 @@ type portal struct {
 	participant *txn.Participant // where it has run
 	tag         string           // once it has run to its end
 	savepoint   int              // the number of the transaction's last one, when it was bound
+	env         *env             // the session's, then
 }
 
 func readParse(f *wire.Fields) *statement {
@@ -69,17 +73,45 @@ func (s *session) parse(f *wire.Fields) error {
 	if err := s.plan(st); err != nil {
 		return err
 	}
-	// PostgreSQL reports a bad statement now. When a Bind follows at once, the Execute will find the same fault.
-	if next, _, err := s.in.Peek(); err != nil || next != 'B' {
-		if err := s.describeStatement(st); err != nil {
+	// PostgreSQL reports a bad statement now, and fixes the types of a good one. An unnamed one that is bound at once can do without.
+	if next, _, err := s.in.Peek(); isAnalysed(st.Plan) && (st.name != "" || err != nil || next != 'B') {
+		if err := s.beginningNothing(func() error { return s.describeStatement(st) }); err != nil {
 			return err
 		}
 	}
-	if s.statements[st.name] = st; st.name != "" {
-		st.made = time.Now()
-	}
+	s.keep(st, st.text)
 	s.out.Message('1', nil)
 	return nil
+}
+
+// keep adds a statement to the session's.
+func (s *session) keep(st *statement, source string) {
+	if s.statements[st.name], st.source = st, source; st.description != nil {
+		st.reading = s.env.reading
+	}
+	if st.name != "" {
+		st.made = time.Now()
+	}
+}
+
+// isAnalysed says whether PostgreSQL does more with a statement at Parse than to check its grammar.
+func isAnalysed(plan *analyze.Plan) bool {
+	if plan == nil || executes(plan) {
+		return false
+	}
+	k := plan.Kind
+	return analyze.Select <= k && k <= analyze.Merge || k == analyze.Call || k == analyze.Explain || k == analyze.Declare || k == analyze.DDL && plan.Inner != 0
+}
+
+// beginningNothing asks the stores about a statement, and ends a transaction that only this has begun. Or else the
+// statement could not be the first of its own, as a procedure that commits must be.
+func (s *session) beginningNothing(ask func() error) error {
+	idle := s.tx.state == noTransaction && len(s.portals) == 0 && s.unnamed.statement == nil
+	err := ask()
+	if idle && err == nil {
+		s.rollback()
+	}
+	return err
 }
 
 // plan brings a statement's analysis up to date with the catalog and the search_path.
@@ -145,13 +177,14 @@ func (s *session) bind(f *wire.Fields) error {
 	}
 	st, err := s.statement(name)
 	if err == nil {
-		err = s.checkDescription(st)
+		err = s.beginningNothing(func() error { return s.revalidate(st) })
 	}
 	if err != nil {
 		return err
 	}
 	p.use(st)
-	if p.savepoint = s.tx.lastSavepoint; !s.comesNext('E', "", p) && !s.comesNext('D', "P", p) {
+	p.query.Once = p.query.Once || s.hasOwnSchema()
+	if p.savepoint, p.env = s.tx.lastSavepoint, s.env; !s.comesNext('E', "", p) && !s.comesNext('D', "P", p) {
 		if err := s.bindInStore(p); err != nil {
 			return err
 		}
@@ -183,9 +216,7 @@ func (s *session) bindInStore(p *portal) error {
 	r := request{Statement: st.Statement, query: p.query, portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
 	_, err := s.dispatch(&r)
 	if err == nil {
-		st.accepted, p.participant = true, r.ranAt
-	} else {
-		s.noteRun(st, err)
+		p.participant = r.ranAt
 	}
 	return err
 }
@@ -201,9 +232,17 @@ func (p *portal) readArguments(f *wire.Fields) (name []byte) {
 }
 
 func (p *portal) use(st *statement) {
-	p.statement, p.query.SQL, p.query.ParamOIDs = st, st.text, st.oids
-	p.query.Once = st.name == "" && len(p.query.Params) == 0 || st.Plan != nil && (st.Time.Words || st.State.Folds) // which a plan would keep
+	p.statement, p.query.SQL, p.query.ParamOIDs, p.query.Promise = st, st.text, st.oids, st.promise
+	p.query.Once = !st.mayStayPrepared()
 }
+
+// mayStayPrepared says whether a connection may keep the statement for its next use, by any session.
+func (st *statement) mayStayPrepared() bool {
+	return st.name != "" && st.Plan != nil && !st.Time.Words && !st.State.Folds // which a plan would keep
+}
+
+// hasOwnSchema says whether the session sees relations whose changes the schema's stamp does not show.
+func (s *sessionState) hasOwnSchema() bool { return s.tx.ChangedSchema || len(s.pins.temporary) > 0 }
 
 func (s *session) portal(name []byte) *portal {
 	if len(name) == 0 && s.unnamed.statement != nil {
@@ -264,7 +303,7 @@ func (s *session) execute(f *wire.Fields) error {
 		return nil
 	}
 	r.next, _, _ = s.in.Peek() // the next read reports any error
-	r.alone = r.next == 'S'
+	r.alone = r.next == 'S' || st.NoTransaction || st.Commits && s.onlySyncFollows()
 	if maxRows > 0 {
 		r.portal.Name = p.storeName()
 	}
@@ -274,25 +313,28 @@ func (s *session) execute(f *wire.Fields) error {
 		c.settle(err)
 		return err
 	}
+	if err == nil && r.alone && st.NoTransaction { // PostgreSQL commits it at once, whatever follows
+		err = s.endImplicit()
+	}
 	if s.noteRun(st, err); err == nil {
 		s.sendTag(tag)
 	}
 	return err
 }
 
-func (s *session) noteRun(st *statement, err error) {
-	if err == nil {
-		st.accepted = true
-		st.runs++
-	} else if !st.accepted && isFaultOfText(err) && s.statements[st.name] == st {
-		delete(s.statements, st.name)
+// onlySyncFollows says whether the client has sent a Sync, with nothing ahead of it that could run or fail.
+func (s *session) onlySyncFollows() bool {
+	for unread := (wire.Fields{Rest: s.in.Unread()}); ; {
+		if kind, _ := unread.Message(); kind != 'H' && kind != 'C' {
+			return kind == 'S'
+		}
 	}
 }
 
-// isFaultOfText says whether PostgreSQL would have raised err at Parse.
-func isFaultOfText(err error) bool {
-	code := sqlstate.Of(err)
-	return code != "" && code[:2] == "42" && code != sqlstate.InsufficientPrivilege
+func (s *session) noteRun(st *statement, err error) {
+	if err == nil {
+		st.runs++
+	}
 }
 
 // isFaultOfValues says whether one statement's data or privileges caused err.
@@ -314,6 +356,9 @@ func (s *session) sendTag(tag string) {
 	}
 }
 
+var errRebind = sqlstate.Errorf(sqlstate.Unsupported,
+	"a router reads a write at its Execute, and a setting that decides its meaning has changed since its Bind")
+
 func (s *session) runPortal(p *portal, r *request) (tag string, err error) {
 	switch {
 	case p.tag != "" && r.Kind == analyze.Select && p.participant == nil: // in a store, MOVE may have taken it back
@@ -330,6 +375,8 @@ func (s *session) runPortal(p *portal, r *request) (tag string, err error) {
 		if err = s.deferral.makeWay(r); err == nil {
 			tag, err = s.goOn(p.participant, r.Statement, more)
 		}
+	case p.env != nil && p.env.scope != s.env.scope && isAnalysed(r.Plan):
+		return "", errRebind
 	default:
 		tag, err = s.dispatch(r)
 		if r.portal.Name != "" && p.statement != nil {

@@ -162,10 +162,7 @@ func (f *factSources) Prepared() string {
 		if name == "" {
 			continue
 		}
-		row := map[string]any{"name": name, "statement": st.text, "prepare_time": st.made, "from_sql": st.source != "", "generic_plans": 0, "custom_plans": 0}
-		if st.source != "" {
-			row["statement"] = st.source
-		}
+		row := map[string]any{"name": name, "statement": st.source, "prepare_time": st.made, "from_sql": st.fromSQL, "generic_plans": 0, "custom_plans": 0}
 		params, results := st.oids, []uint32(nil)
 		if f.s.describeStatement(st) == nil { // it fails if a table has been dropped since
 			params = (&wire.Fields{Rest: st.description.params}).OIDs()

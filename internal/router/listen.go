@@ -18,7 +18,8 @@ import (
 )
 
 // maxUndelivered is how many bytes of notifications may wait for a client that is in a transaction, or not reading.
-const maxUndelivered = 8 << 20
+// The sessions that wait for the same notification share one copy.
+const maxUndelivered = 256 << 20
 
 // mailbox is how other goroutines reach a session that is waiting for its client. It is a notify.Listener.
 type mailbox struct {
@@ -41,6 +42,13 @@ func (m *mailbox) Notify(n *pgconn.Notification) {
 		m.pending = append(m.pending, n)
 	}
 	m.wake()
+}
+
+// drop forgets the notifications of channels that the session has left.
+func (m *mailbox) drop(left subscription) {
+	m.lock.Lock()
+	defer m.lock.Unlock()
+	m.pending = slices.DeleteFunc(m.pending, func(n *pgconn.Notification) bool { return left.covers(n.Channel) })
 }
 
 func (m *mailbox) Missed(at *store.Store) {
@@ -67,7 +75,7 @@ func (m *mailbox) collect() ([]*pgconn.Notification, error) {
 	m.lock.Lock()
 	defer m.lock.Unlock()
 	pending := m.pending
-	m.pending, m.size, m.idle = nil, 0, pending == nil && m.fatal == nil
+	m.pending, m.size, m.idle = nil, 0, len(pending) == 0 && m.fatal == nil
 	return pending, m.fatal
 }
 
@@ -93,11 +101,14 @@ func (s *session) awaitClient() error {
 				return sqlstate.Errorf(sqlstate.UntranslatableCharacter, "a notification has a character with no equivalent in encoding %q", s.env.encoding)
 			}
 			s.out.Encode(&pgproto3.NotificationResponse{PID: n.PID, Channel: channel, Payload: payload})
+			if err := s.out.FlushIfFull(); err != nil {
+				return err
+			}
 		}
 		if err != nil {
 			return err
 		}
-		if pending != nil {
+		if len(pending) > 0 {
 			if err := s.out.Flush(); err != nil {
 				return err
 			}
@@ -124,6 +135,10 @@ type subscription struct {
 	listen  bool
 }
 
+func (sub subscription) covers(channel string) bool {
+	return sub.channel == "" || sub.channel == channel
+}
+
 func (s *session) listen(r *request) (string, error) {
 	s.tx.log = append(s.tx.log, logged{subscription: &subscription{r.Name, r.Kind == analyze.Listen}})
 	if r.Kind == analyze.Listen {
@@ -132,22 +147,63 @@ func (s *session) listen(r *request) (string, error) {
 	return "UNLISTEN", nil
 }
 
-// subscribe acts on a committed transaction's subscriptions.
-func (s *session) subscribe() {
+// listening has the session on the transaction's channels while it commits, so that it hears its own notifications.
+func (s *session) listening(commit func() error) (err error) {
+	had := len(s.channels)
 	for _, l := range s.tx.log {
-		switch sub := l.subscription; {
-		case sub == nil:
-		case sub.listen:
-			ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
-			if !slices.Contains(s.channels, sub.channel) {
-				s.channels = append(s.channels, sub.channel)
-			}
-			if s.hub.Listen(ctx, sub.channel, &s.mail) != nil {
-				s.mail.end(sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because a store is down, and LISTEN cannot take effect"))
-			}
-			cancel()
-		default:
-			s.unlisten(sub.channel)
+		if sub := l.subscription; sub != nil && sub.listen && err == nil {
+			err = s.listenOn(sub.channel)
+		}
+	}
+	if err == nil {
+		err = commit()
+	}
+	for err != nil && len(s.channels) > had {
+		s.unlisten(s.channels[had])
+	}
+	return err
+}
+
+func (s *session) listenOn(channel string) error {
+	if slices.Contains(s.channels, channel) {
+		return nil
+	}
+	s.channels = append(s.channels, channel)
+	ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
+	defer cancel()
+	if s.hub.Listen(ctx, channel, &s.mail) != nil {
+		return sqlstate.Errorf(sqlstate.Retry, "a store is down, and LISTEN cannot take effect")
+	}
+	return nil
+}
+
+// subscribe acts on a committed transaction's subscriptions, of which the last for each channel counts.
+func (s *session) subscribe() {
+	var wanted []string
+	changed := false
+	for _, l := range s.tx.log {
+		sub := l.subscription
+		if sub == nil {
+			continue
+		}
+		if !changed {
+			wanted, changed = slices.Clone(s.channels), true
+		}
+		if wanted = slices.DeleteFunc(wanted, sub.covers); sub.listen {
+			wanted = append(wanted, sub.channel)
+		}
+	}
+	if !changed {
+		return
+	}
+	for _, channel := range slices.Clone(s.channels) {
+		if !slices.Contains(wanted, channel) {
+			s.unlisten(channel)
+		}
+	}
+	for _, channel := range wanted {
+		if s.listenOn(channel) != nil { // dynamic SQL has asked for it
+			s.mail.end(sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because a store is down, and LISTEN cannot take effect"))
 		}
 	}
 }
@@ -155,8 +211,10 @@ func (s *session) subscribe() {
 // unlisten takes the session off a channel, or off all if that is empty.
 func (s *session) unlisten(channel string) {
 	if s.channels != nil {
-		s.channels = slices.DeleteFunc(s.channels, func(other string) bool { return channel == "" || other == channel })
+		sub := subscription{channel: channel}
+		s.channels = slices.DeleteFunc(s.channels, sub.covers)
 		s.hub.Unlisten(channel, &s.mail)
+		s.mail.drop(sub)
 	}
 }
 

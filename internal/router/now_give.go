@@ -61,7 +61,7 @@ func (c *clock) passTime(r *request) error {
 	}
 	q = q.Extensible(1)
 	q.Append(c.now, pgtype.TimestamptzOID, pgtype.BinaryFormatCode)
-	q.SQL, q.Once, r.ownTime = sql, false, false
+	q.SQL, r.ownTime = sql, false
 	return c.rewrite(r, q)
 }
 

@@ -1,9 +1,9 @@
 package router
 
 import (
+	"slices"
 	"strconv"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -11,6 +11,7 @@ import (
 	"cleave/internal/cross/oidmap"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 )
 
@@ -20,14 +21,7 @@ func (s *session) prepare(r *request) (string, error) {
 	if s.statements[r.Name] != nil {
 		return "", sqlstate.Errorf(sqlstate.DuplicateStatement, "prepared statement %q already exists", r.Name)
 	}
-	tree, err := r.Tree()
-	if err != nil {
-		return "", err
-	}
-	st := &statement{name: r.Name, accepted: true, source: r.SQL, made: time.Now()}
-	if st.text, err = analyze.Print(tree.GetPrepareStmt().GetQuery()); err != nil {
-		return "", err
-	}
+	st := &statement{name: r.Name, text: preparedText(r.SQL), fromSQL: true}
 	// A store checks the client's own statement, and says which types its parameters have.
 	name := pgx.Identifier{r.Name}.Sanitize()
 	p := s.tx.Participant(s.stores.First())
@@ -54,8 +48,21 @@ func (s *session) prepare(r *request) (string, error) {
 		oid, _ := strconv.ParseUint(string(row[0]), 10, 32)
 		st.oids, st.types = append(st.oids, known.ToFirst(uint32(oid))), append(st.types, string(row[1]))
 	}
-	s.statements[r.Name] = st
+	if err := s.plan(st); err != nil {
+		return "", err
+	}
+	if err := s.describeStatement(st); err != nil {
+		return "", err
+	}
+	s.keep(st, r.SQL)
 	return "PREPARE", nil
+}
+
+// preparedText returns the statement inside a PREPARE, which the parser has accepted.
+func preparedText(sql string) string {
+	scanned, _ := pg.Scan(sql)
+	tokens := scanned.GetTokens()
+	return sql[tokens[slices.IndexFunc(tokens, func(t *pg.ScanToken) bool { return t.Token == pg.Token_AS })].End:]
 }
 
 // executes says whether a statement is an EXECUTE, alone or inside another.
@@ -77,6 +84,9 @@ func (s *session) expandExecute(r *request) error {
 		return sqlstate.Errorf(sqlstate.Unsupported, "a router cannot create a table from a prepared statement; use its query")
 	}
 	st, err := s.statement([]byte(r.Name))
+	if err == nil {
+		err = s.revalidate(st)
+	}
 	if err != nil {
 		return err
 	}
@@ -85,18 +95,21 @@ func (s *session) expandExecute(r *request) error {
 		return err
 	}
 	st.runs++
-	sql := st.text
+	sql, promise := st.text, st.promise
 	if call != tree {
 		inner, err := st.Tree()
 		if err != nil {
 			return err
 		}
-		call.Node = inner.GetNode()
+		call.Node, promise = inner.GetNode(), nil
 		if sql, err = analyze.Print(tree); err != nil {
 			return err
 		}
 	}
-	return s.rewrite(r, wire.Query{SQL: sql, ParamOIDs: st.oids, Params: params, ResultFormats: r.query.ResultFormats})
+	return s.rewrite(r, wire.Query{
+		SQL: sql, ParamOIDs: st.oids, Params: params, ResultFormats: r.query.ResultFormats,
+		Promise: promise, Once: !st.mayStayPrepared() || s.hasOwnSchema(),
+	})
 }
 
 func (s *session) evaluateArguments(r *request, st *statement, arguments []*pg.Node) ([][]byte, error) {
@@ -109,26 +122,56 @@ func (s *session) evaluateArguments(r *request, st *statement, arguments []*pg.N
 	if len(arguments) != len(st.types) {
 		return nil, sqlstate.Errorf(sqlstate.SyntaxError, "wrong number of parameters for prepared statement %q", st.name)
 	}
-	var columns []string
+	var texts, columns []string
 	for i, argument := range arguments {
 		text, err := analyze.PrintExpression(argument)
 		if err != nil {
 			return nil, err
 		}
-		columns = append(columns, "("+text+")::"+st.types[i])
+		texts, columns = append(texts, text), append(columns, "cleave.exact_text($"+strconv.Itoa(i+1)+")")
 	}
-	return s.executor.evaluate(r, "SELECT "+strings.Join(columns, ", "))
+	// A store's own EXECUTE converts the arguments as the client's would.
+	list := strings.Join(texts, ", ")
+	p, err := s.executor.evaluator(&request{query: wire.Query{SQL: "SELECT " + list}})
+	if err != nil {
+		return nil, err
+	}
+	const name = "cleave.arguments"
+	results, err := s.tx.Exec(p,
+		wire.Query{SQL: `PREPARE "` + name + `" (` + strings.Join(st.types, ", ") + `) AS SELECT ` + strings.Join(columns, ", "), Once: true},
+		wire.Query{SQL: `EXECUTE "` + name + `" (` + list + `)`, Once: true},
+		wire.Query{SQL: `DEALLOCATE "` + name + `"`, Once: true})
+	if err != nil {
+		if p.Conn() != nil {
+			p.Conn().Deallocate(name)
+		}
+		return nil, err
+	}
+	return results[1].Rows[0], nil
 }
 
 // evaluate runs a query of one row, made from pieces of the request, and returns that row as text.
 func (x *executor) evaluate(r *request, sql string) ([][]byte, error) {
-	found, err := x.analyze(sql)
+	piece := &request{query: r.query}
+	piece.query.SQL, piece.query.ResultFormats, piece.query.Once = sql, nil, true
+	p, err := x.evaluator(piece)
 	if err != nil {
 		return nil, err
 	}
-	piece := &request{Statement: found[0], query: r.query}
-	piece.query.SQL, piece.query.ResultFormats, piece.query.Once = sql, nil, true
-	if piece.Params == 0 {
+	results, err := x.tx.Exec(p, piece.query)
+	if err != nil {
+		return nil, err
+	}
+	return results[0].Rows[0], nil
+}
+
+// evaluator analyses such a query, and returns the participant that is to run it.
+func (x *executor) evaluator(piece *request) (*txn.Participant, error) {
+	found, err := x.analyze(piece.query.SQL)
+	if err != nil {
+		return nil, err
+	}
+	if piece.Statement = found[0]; piece.Params == 0 {
 		piece.query.ParamOIDs, piece.query.ParamFormats, piece.query.Params = nil, nil, nil
 	}
 	homes, err := x.route(piece.Plan, nil)
@@ -147,11 +190,7 @@ func (x *executor) evaluate(r *request, sql string) ([][]byte, error) {
 		x.sequences.missPending()
 		x.sequences.miss(piece.Plan)
 	}
-	results, err := x.tx.Exec(p, piece.query)
-	if err != nil {
-		return nil, err
-	}
-	return results[0].Rows[0], nil
+	return p, nil
 }
 
 // describeExecute describes the rows of the statement that an EXECUTE names.

@@ -74,6 +74,9 @@ func (s *sessionState) rewrite(r *request, q wire.Query) error {
 	if len(found) != 1 {
 		return sqlstate.Errorf(sqlstate.Unsupported, "the statement is empty")
 	}
+	if q.Promise != nil && !r.State.Facts { // the statistics of other stores have other types
+		q.Promise = &wire.Promise{SQL: q.SQL, Fields: q.Promise.Fields}
+	}
 	r.Statement, r.query, r.rewritten = found[0], q, true
 	return nil
 }

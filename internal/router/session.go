@@ -105,7 +105,7 @@ var errShutdown = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connectio
 // serve handles messages until the connection must end.
 func (s *session) serve() error {
 	for {
-		if s.in.Buffered() == 0 && s.out.Empty() {
+		if !s.in.HasMessage() && s.out.Empty() {
 			if err := s.idle(); err != nil {
 				return err
 			}
@@ -220,7 +220,7 @@ func (s *sessionState) analyze(sql string) ([]analyze.Statement, error) {
 func (s *sessionState) analyzeAgain(st analyze.Statement) (analyze.Statement, error) {
 	again, err := s.analyze(st.SQL)
 	if err == nil {
-		st.Plan = again[0].Plan
+		st.Plan, st.Converted = again[0].Plan, again[0].Converted
 	}
 	return st, err
 }

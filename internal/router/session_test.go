@@ -58,6 +58,12 @@ func TestSessionsKeepTheirOwnState(t *testing.T) {
 		{"dynamic SQL", dynamicSQLLeavesNothingBehind},
 		{"cursors", cursorsAreFound},
 		{"portals", portalsAreBoundAtBind},
+		{"prepared types", preparedStatementsKeepTheirTypes},
+		{"prepared rows", rowsThatChangeDuringAWaitAreRefused},
+		{"prepared constants", preparedConstantsKeepTheirValues},
+		{"EXECUTE", executeConvertsItsArguments},
+		{"last setting", theLastChangeOfASettingLasts},
+		{"listeners", listenersGetWhatPostgreSQLSends},
 		{"sequences", sequenceValuesAreTheSessions},
 		{"cached sequences", cachedValuesAreNotWasted},
 		{"time words", timeWordsAreTheTransactionsTime},
@@ -238,10 +244,7 @@ func exchange(t *testing.T, conn *pgconn.PgConn, messages ...pgproto3.FrontendMe
 }
 
 func portalsAreBoundAtBind(t *testing.T, c *compared) {
-	both := func(messages ...pgproto3.FrontendMessage) {
-		t.Helper()
-		require.Equal(t, exchange(t, c.plain.PgConn(), messages...), exchange(t, c.routed.PgConn(), messages...))
-	}
+	both := c.both
 	bind := func(sql string, more ...pgproto3.FrontendMessage) {
 		t.Helper()
 		both(append([]pgproto3.FrontendMessage{&pgproto3.Parse{Query: sql}, &pgproto3.Bind{DestinationPortal: "p"}}, more...)...)

@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -36,6 +37,7 @@ type env struct {
 	timeouts   timeouts
 	reported   map[string]string // what PostgreSQL tells clients of
 	scope      string            // see wire.Conn.Scope
+	reading    timeReading
 }
 
 // changes says which settings a participant may have changed.
@@ -64,7 +66,8 @@ var envQueries = []wire.Query{
 	{SQL: "SHOW search_path"}, {SQL: "SHOW role"}, {SQL: "SHOW default_transaction_isolation"},
 	{SQL: "SHOW log_parameter_max_length_on_error"}, {SQL: "SHOW debug_print_plan"},
 	{SQL: "SHOW statement_timeout"}, {SQL: "SHOW idle_in_transaction_session_timeout"}, {SQL: "SHOW idle_session_timeout"},
-	{SQL: "SHOW lock_timeout"},
+	{SQL: "SHOW lock_timeout"}, {SQL: "SHOW timezone_abbreviations"},
+	{SQL: "SHOW transform_null_equals"}, {SQL: "SHOW array_nulls"}, {SQL: "SHOW lc_monetary"}, {SQL: "SHOW xmloption"}, // which steer the parser too
 }
 
 // envQueries adds transaction_timeout once the session has named it, or has it by default, since older servers lack it.
@@ -119,7 +122,8 @@ func makeEnv(conn *pool.Conn, shown []wire.Result, noBarrier bool) (*env, error)
 		}
 		e.path = append(e.path, item)
 	}
-	e.scope = strings.Join([]string{value(0), role, e.reported["DateStyle"], e.reported["TimeZone"], e.reported["IntervalStyle"]}, "\x00")
+	e.reading = timeReading{e.reported["TimeZone"], value(9), e.reported["DateStyle"], e.reported["IntervalStyle"]}
+	e.scope = fmt.Sprintf("%q", []any{value(0), role, e.encoding, e.reading, value(10), value(11), value(12), value(13)})
 	return e, nil
 }
 
@@ -172,7 +176,11 @@ func (s *session) set(r *request) (string, error) {
 	}
 	s.keeper.noteSet(p, r)
 	for _, q := range queries {
-		tx.record(logged{query: q, locals: []string{r.Name}}, p)
+		l := logged{query: q, locals: []string{r.Name}}
+		if !r.Local {
+			l.origin = &setter{by: p, name: r.Name, sure: true}
+		}
+		tx.record(l, p)
 	}
 	noBarrier := s.env.noBarrier && r.Name != ""
 	if r.Name == barrierSetting {
@@ -270,7 +278,7 @@ func (x *executor) learnSettings(r *request) error {
 		return err
 	}
 	for _, q := range pool.Assignments(found, true) {
-		tx.record(logged{query: q}, p)
+		tx.record(logged{query: q, origin: &setter{by: p, name: string(q.Params[0]), value: string(q.Params[1])}}, p)
 	}
 	if string(results[2].Rows[0][0]) == "on" {
 		tx.record(logged{query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}}, p)
@@ -346,7 +354,7 @@ func (s *session) keepSettings() {
 	if !s.tx.SettingsLast {
 		return
 	}
-	after, sources := s.settings.Values(), 0
+	after, lasting, sources := s.settings.Values(), map[*txn.Participant]map[string]string{}, 0
 	var last *txn.Participant
 	for _, p := range s.tx.Participants() {
 		// Code that runs inside COMMIT, such as a deferred trigger, has the last word on synchronous_commit.
@@ -363,10 +371,14 @@ func (s *session) keepSettings() {
 			return
 		}
 		found, restored := s.keeper.settingsIn(p, results[0])
-		s.keeper.noteLasting(p, found, after)
+		lasting[p] = found
 		s.keeper.takeResidue(p, results[1:])
 		s.notes(p).settings.unread = false
 		e, last, sources = read, p, sources+1+len(restored)
+	}
+	s.keeper.dropOverridden(lasting)
+	for _, p := range s.tx.Participants() {
+		s.keeper.noteLasting(p, lasting[p], after)
 	}
 	s.keeper.identifyRoles(after)
 	if s.settings = pool.NewSettings(after); sources > 1 { // no connection has all the changes

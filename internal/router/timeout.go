@@ -120,10 +120,10 @@ func (s *session) idle() error {
 	return errIdleTransaction
 }
 
-// clientSpeaks says whether anything arrives within limit. An error of the connection is left for the next read.
+// clientSpeaks says whether a whole message arrives within limit. An error of the connection is left for the next read.
 func (s *session) clientSpeaks(limit time.Duration) bool {
 	_ = s.client.SetReadDeadline(time.Now().Add(limit))
 	_, _, err := s.in.Peek()
 	_ = s.client.SetReadDeadline(time.Time{})
-	return !errors.Is(err, os.ErrDeadlineExceeded) || s.in.Buffered() > 0
+	return !errors.Is(err, os.ErrDeadlineExceeded)
 }

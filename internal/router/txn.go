@@ -59,6 +59,7 @@ type logged struct {
 	locals       []string      // the settings that it gives values until the transaction ends, if it does no more
 	value        *string       // of the one, if the router has answered it
 	mode         bool          // it is a SET TRANSACTION, which AND CHAIN carries over
+	origin       *setter       // if it may change settings for longer than the transaction
 }
 
 func (tx *transaction) status() byte {

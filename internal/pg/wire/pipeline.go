@@ -39,7 +39,7 @@ const (
 	relay                    // its rows go to the sink, and its tag into a Result
 	describe                 // ends with a row description, which goes to the sink
 	silent                   // leaves no Result
-	bound                    // ends with its Bind, and leaves a Result
+	bound                    // ends with its Bind, or with the description that it has promised, and leaves a Result
 	sync
 )
 
@@ -50,11 +50,15 @@ type step struct {
 	tagged      bool
 	encoding    string // that its rows are to be converted from, if any
 	fed         bool   // a COPY whose rows have been sent with it
-	undescribed bool   // any description is for the Translator alone
+	undescribed bool   // any description is not for the sink
+	promise     *Promise
 }
 
 func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
 	s := step{kind: kind}
+	if kind == relay && q.Promise != nil && q.Promise.SQL == q.SQL {
+		s.promise = q.Promise
+	}
 	if q.Own && c.Encoding != "UTF8" {
 		encoded := *q
 		encoded.Params, s.encoding = convertValues(q.Params, c.Encoding, fromUTF8), c.Encoding
@@ -62,7 +66,9 @@ func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
 	}
 	c.out.bind(p.Name, c.prepare(q, &s), q)
 	if p.BindOnly {
-		s.kind = bound
+		if s.kind = bound; s.promise != nil {
+			c.out.named('D', 'P', p.Name)
+		}
 		c.steps = append(c.steps, s)
 		return
 	}
@@ -71,7 +77,7 @@ func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
 
 func (c *Conn) execute(s step, p Portal, binary bool) {
 	s.undescribed, s.tagged = !p.Describe, p.Tagged
-	if p.Describe || binary && c.Translator != nil {
+	if p.Describe || s.promise != nil || binary && c.Translator != nil {
 		c.out.named('D', 'P', p.Name)
 	}
 	c.out.execute(p.Name, p.MaxRows)

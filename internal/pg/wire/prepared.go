@@ -9,6 +9,7 @@ import (
 
 const (
 	maxPrepared     = 512
+	maxPreparedText = 1 << 20 // bytes in all of them. The server takes some 25 times as much.
 	statementPrefix = "cleave."
 )
 
@@ -17,6 +18,7 @@ type statementCache struct {
 	names   *simplelru.LRU[statementKey, string]
 	evicted []string // still open on the server
 	serial  int
+	text    int
 }
 
 type statementKey struct{ sql, oids, scope string }
@@ -30,13 +32,13 @@ func (c *Conn) prepare(q *Query, s *step) (name string) {
 		}
 		cache.evicted = cache.evicted[:0]
 	}
-	if q.Once {
+	if q.Once || len(q.SQL) > maxPreparedText/4 {
 		c.parse("", q)
 		return ""
 	}
 	if cache.names == nil {
-		cache.names, _ = simplelru.NewLRU(maxPrepared, func(_ statementKey, name string) {
-			cache.evicted = append(cache.evicted, name)
+		cache.names, _ = simplelru.NewLRU(maxPrepared, func(key statementKey, name string) {
+			cache.evicted, cache.text = append(cache.evicted, name), cache.text-len(key.sql)
 		})
 	}
 	var oids []byte
@@ -49,6 +51,9 @@ func (c *Conn) prepare(q *Query, s *step) (name string) {
 		cache.serial++
 		name = statementPrefix + strconv.Itoa(cache.serial)
 		cache.names.Add(s.statement, name)
+		for cache.text += len(q.SQL); cache.text > maxPreparedText; {
+			cache.names.RemoveOldest()
+		}
 		c.parse(name, q)
 		s.parsing = true
 	}
@@ -72,6 +77,9 @@ func (c *Conn) parse(name string, q *Query) {
 	}
 	c.out.parse(name, q)
 }
+
+// Deallocate has the next pipeline close a statement that PREPARE may have made, even in a transaction that has failed.
+func (c *Conn) Deallocate(name string) { c.prepared.evicted = append(c.prepared.evicted, name) }
 
 // ForgetPrepared makes every statement be prepared afresh, as it must after a schema change.
 func (c *Conn) ForgetPrepared() {

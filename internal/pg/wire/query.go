@@ -16,6 +16,7 @@ type Query struct {
 	ResultFormats []int16
 	Own           bool // its parameters and results are cleave's own text, so UTF-8 whatever the connection's encoding
 	Once          bool // not worth keeping prepared
+	Promise       *Promise
 }
 
 // ParamFormat returns the format of one parameter.
@@ -49,7 +50,7 @@ func (q *Query) Clone() Query {
 	b.arguments(q)
 	f := Fields{Rest: b}
 	return Query{
-		SQL: q.SQL, ParamOIDs: q.ParamOIDs, Once: q.Once, Own: q.Own,
+		SQL: q.SQL, ParamOIDs: q.ParamOIDs, Once: q.Once, Own: q.Own, Promise: q.Promise,
 		ParamFormats: f.Formats(nil), Params: f.Values(make([][]byte, 0, len(q.Params))), ResultFormats: f.Formats(nil),
 	}
 }

@@ -32,6 +32,11 @@ func NewReader(src io.Reader, limit int) *Reader {
 // Buffered is the number of bytes that have arrived and are unread.
 func (r *Reader) Buffered() int { return r.end - r.start }
 
+// HasMessage says whether a whole message is among them.
+func (r *Reader) HasMessage() bool {
+	return r.Buffered() >= 5 && r.Buffered() > int(binary.BigEndian.Uint32(r.buf[r.start+1:]))
+}
+
 // Unread returns those bytes. They are overwritten by the following read.
 func (r *Reader) Unread() []byte { return r.buf[r.start:r.end] }
 

@@ -2,6 +2,7 @@ package wire
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"strings"
 
@@ -21,6 +22,7 @@ type reception struct {
 	doom       *pgconn.PgError // for which the server is about to end the connection
 	nested     []uint32        // from the Translator
 	awaitsCopy bool            // no Sync has been sent
+	muted      bool            // a step has broken its promise, so the answers end there as after an error
 }
 
 func (r *reception) take(kind byte, body []byte) error {
@@ -29,7 +31,7 @@ func (r *reception) take(kind byte, body []byte) error {
 	case '1':
 		s.parsing = false
 	case '2':
-		if s.kind == bound {
+		if s.kind == bound && s.promise == nil {
 			return r.complete('s', nil)
 		}
 	case '3', 'A':
@@ -63,7 +65,13 @@ func (r *reception) take(kind byte, body []byte) error {
 		if r.Translator != nil && s.kind != collect {
 			r.translate(kind, body)
 		}
-		if s.undescribed && (kind == 'T' || kind == 'n') {
+		if kind == 'T' && s.promise != nil && !s.promise.KeptBy(Columns(body)) { // the schema has changed under the statement
+			r.refusal, r.muted = cmp.Or(r.refusal, ErrResultType), true
+		}
+		if s.kind == bound {
+			return r.complete('s', nil)
+		}
+		if r.muted && s.kind != describe || s.undescribed && (kind == 'T' || kind == 'n') {
 			return nil
 		}
 		return r.data(s.kind, kind, body)
@@ -121,10 +129,12 @@ func (r *reception) complete(kind byte, body []byte) error {
 		if kind == 's' {
 			r.current.Tag = Suspended
 		}
-		r.results = append(r.results, r.current)
+		if !r.muted {
+			r.results = append(r.results, r.current)
+		}
 	case silent:
 	}
-	if r.todo[0].tagged {
+	if r.todo[0].tagged && !r.muted {
 		if err := r.sink.Message(kind, body); err != nil {
 			return err
 		}
@@ -166,10 +176,10 @@ func (r *reception) syncIfDue() error {
 	return r.flush()
 }
 
-// IsStalePlan says whether a prepared statement failed because its result columns have changed, or it is gone.
+// IsStalePlan says whether a connection's prepared statement failed because its result columns have changed, or it is gone.
 func IsStalePlan(err error) bool {
 	e, ok := errors.AsType[*pgconn.PgError](err)
-	return ok && (e.Code == sqlstate.Unsupported && e.Routine == "RevalidateCachedQuery" || isDeallocated(e))
+	return ok && !errors.Is(e, ErrResultType) && (e.Code == sqlstate.Unsupported && e.Routine == revalidation || isDeallocated(e))
 }
 
 // isDeallocated says whether dynamic SQL has run DEALLOCATE ALL on the connection.

@@ -1,9 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Unnamed bulk INSERTs of differing length pile up in a backend of the store, by megabytes each. Breaks S1.
+"""Unnamed bulk INSERTs of differing length leave nothing behind in a backend of the store.
 
-PostgreSQL drops an unnamed statement when the next one comes. The router keeps 512 prepared on each pooled connection, whatever
-their size. The script measures the memory, and sets no cap. CONTROL=1 gives every batch the same length.
+CONTROL=1 gives every batch the same length.
 """
 import pathlib
 import sys

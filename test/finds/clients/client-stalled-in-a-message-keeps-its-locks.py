@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A client that stalls in the middle of a message escapes idle_in_transaction_session_timeout, and keeps its locks. Breaks S20.
+"""idle_in_transaction_session_timeout ends a client that stalls in the middle of a message.
 
-No split is needed. CONTROL=1 has it stall between two messages.
+CONTROL=1 has it stall between two messages.
 """
 import pathlib
 import sys

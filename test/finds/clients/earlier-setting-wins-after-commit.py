@@ -1,9 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""After COMMIT a session has an earlier value of a setting, or its earlier role, and not the last that it set. Breaks S6 and T1.
+"""After COMMIT a session has the last value that it gave a setting or its role, whichever stores ran the statements.
 
-The transaction changes one setting twice, and the two statements run in different stores. With row security, the session
-then reads the rows of the other tenant. CONTROL=1 leaves the table in the first store.
+CONTROL=1 leaves the table in the first store.
 """
 import pathlib
 import sys

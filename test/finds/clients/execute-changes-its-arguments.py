@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""EXECUTE stores another time or number than it was given, under some output settings. Breaks T1 and S8.
+"""EXECUTE stores the time and the number that it is given, under any output settings.
 
-The router evaluates the arguments, reads them as text, and sends that text back as parameters. No split is needed.
 CONTROL=1 keeps DateStyle and extra_float_digits at their defaults.
 """
 import pathlib

@@ -1,9 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""One UPDATE whose trigger notifies for 50,000 rows ends a listener, and the rest of the notifications are lost. Breaks S14 and S1.
+"""A listener gets every notification of an UPDATE of 50,000 rows, whether it is idle or in a transaction meanwhile.
 
-A listener that is idle and reading is ended only now and then. One that is in a short transaction meanwhile always is. No
-split is needed. CONTROL=1 updates 5,000 rows.
+CONTROL=1 updates 5,000 rows.
 """
 import pathlib
 import sys

@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The router confirms a Parse and then drops the statement, so a driver that trusts that gets 26000 for the rest of the session. Breaks S8 and S29.
+"""A statement whose Parse was confirmed exists, and one whose Parse failed does not.
 
 The client behaves as node-postgres does with a named query: it sends Parse, Bind, Describe, Execute and Sync at once, and
-leaves Parse out once it has seen ParseComplete. No split is needed. CONTROL=1 lets the first run succeed.
+leaves Parse out once it has seen ParseComplete. CONTROL=1 lets the first run succeed.
 """
 import pathlib
 import sys

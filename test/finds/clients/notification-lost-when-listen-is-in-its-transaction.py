@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A session never gets a notification that it sent in the transaction of its LISTEN. Breaks S14 and T1.
+"""A session gets a notification that it sent in the transaction of its LISTEN.
 
-No split is needed. CONTROL=1 commits the LISTEN first.
+CONTROL=1 commits the LISTEN first.
 """
 import pathlib
 import sys

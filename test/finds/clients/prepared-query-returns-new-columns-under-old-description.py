@@ -1,10 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""After ALTER TABLE, a prepared query sends rows of the new shape to a client that holds the old description. Breaks T1, S3 and S8.
+"""After ALTER TABLE, a prepared query sends no rows of a new shape to a client that holds the old description.
 
 The client behaves as JDBC does with its default settings: it describes the portal of the first run, keeps that description,
-and from then on sends only Bind and Execute, in binary where it can. PostgreSQL answers 0A000 "cached plan must not change
-result type", and the driver prepares again. No split is needed. CONTROL=1 leaves the ALTER TABLE out.
+and from then on sends only Bind and Execute, in binary where it can. On 0A000 it prepares again. CONTROL=1 leaves the ALTER TABLE out.
 """
 import pathlib
 import struct

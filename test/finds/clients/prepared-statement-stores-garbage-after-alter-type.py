@@ -1,10 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""After ALTER COLUMN TYPE, a prepared INSERT is acknowledged and stores another value than it was given. Breaks T1, S8 and P1.
+"""After ALTER COLUMN TYPE, a prepared INSERT still stores the value that it is given.
 
 The client prepares as pgx and asyncpg do: it names no parameter types, is told them by Describe, and sends binary values.
-PostgreSQL keeps those types for the statement. The router lets a store infer new ones, and the same bytes are read as
-another type. No split is needed. CONTROL=1 leaves the ALTER TABLE out.
+CONTROL=1 leaves the ALTER TABLE out.
 """
 import pathlib
 import struct

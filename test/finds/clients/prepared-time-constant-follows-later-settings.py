@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A time constant in a prepared statement changes its value when the session changes TimeZone or DateStyle. Breaks T1 and S8.
+"""A time constant in a prepared statement keeps its value when the session changes TimeZone or DateStyle.
 
-PostgreSQL reads a constant once, when the statement is prepared. No split is needed. CONTROL=1 changes no setting.
+CONTROL=1 changes no setting.
 """
 import pathlib
 import sys

@@ -1,10 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""An unnamed statement runs as it was parsed before its table or settings changed, and stores or returns other values. Breaks T1, S7 and S11.
+"""An unnamed statement is parsed each time, under the tables and settings of that moment.
 
-PostgreSQL parses an unnamed statement each time. The router keeps it prepared on the pooled connection, and does not
-forget it after DDL on a temporary table, after a rollback of DDL to a savepoint, or for most settings that steer the parser.
-No split is needed. CONTROL=1 changes a comment in the second statement, so that it is not found in the cache.
+CONTROL=1 changes a comment in the second statement, so that no cache could have it.
 """
 import pathlib
 import sys

@@ -1,9 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""CREATE INDEX CONCURRENTLY, VACUUM and a procedure that commits fail if Flush or Close comes between their Execute and Sync. Breaks S29 and S1.
+"""CREATE INDEX CONCURRENTLY, VACUUM and a procedure that commits work if Flush or Close comes between their Execute and Sync.
 
-libpq does that in pipeline mode, when the client fetches a result before the pipeline ends. No split is needed.
-CONTROL=1 sends Sync at once.
+libpq does that in pipeline mode. CONTROL=1 sends Sync at once.
 """
 import pathlib
 import sys

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Text is stored garbled if SET client_encoding comes before it in the same query string. Breaks S21 and T1.
+"""A query string is read in the encoding in force when it arrives, even if it sets another.
 
-PostgreSQL converts the whole string under the encoding in force when it arrives. CONTROL=1 leaves the table in the first store.
+CONTROL=1 leaves the table in the first store.
 """
 import pathlib
 import sys

@@ -1,0 +1,39 @@
+package wire
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cleave/internal/pg/sqlstate"
+)
+
+// Promise is what a client has been told of a statement's rows. It binds only a query with the same text.
+type Promise struct {
+	SQL    string
+	Fields []pgproto3.FieldDescription
+}
+
+// ErrResultType is PostgreSQL's refusal of a prepared statement whose columns have changed.
+var ErrResultType = sqlstate.Errorf(sqlstate.Unsupported, "cached plan must not change result type")
+
+func init() { ErrResultType.Routine = revalidation } // drivers look for it
+
+const revalidation = "RevalidateCachedQuery"
+
+// Columns reads a RowDescription, which is nil for a statement without rows.
+func Columns(body []byte) []pgproto3.FieldDescription {
+	var m pgproto3.RowDescription
+	if body == nil || m.Decode(body) != nil {
+		return nil
+	}
+	return m.Fields
+}
+
+// KeptBy says whether a client that holds the promise would read rows of these columns rightly.
+func (p *Promise) KeptBy(columns []pgproto3.FieldDescription) bool {
+	return slices.EqualFunc(p.Fields, columns, func(a, b pgproto3.FieldDescription) bool {
+		return bytes.Equal(a.Name, b.Name) && a.DataTypeOID == b.DataTypeOID
+	})
+}

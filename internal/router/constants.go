@@ -1,0 +1,100 @@
+package router
+
+import (
+	"regexp"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store/pool"
+)
+
+// PostgreSQL reads a prepared statement's constants once, but a store reads them whenever it parses the text. So once
+// the session has changed how times are read, the router writes them out in a form that all settings read alike.
+
+// timeReading is the settings that decide what the text of a time means.
+type timeReading struct{ zone, abbreviations, dateStyle, intervalStyle string }
+
+var (
+	mayBeTime = regexp.MustCompile(`(?i)\d[-/.:]\d|\d{4}|\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\W+\d|^\s*-\s*\d.*\s`)
+	// signedInterval matches the only intervals whose meaning depends on IntervalStyle.
+	signedInterval = regexp.MustCompile(`^\s*-.*\s`)
+)
+
+// keepConstants comes before a statement is used.
+func (s *session) keepConstants(st *statement) error {
+	if st.reading == (timeReading{}) || st.reading == s.env.reading {
+		return nil
+	}
+	tree, err := st.Tree()
+	if err != nil {
+		return err
+	}
+	constants, readings, err := s.timeConstants(st, tree)
+	if err == nil && constants != nil {
+		err = s.spellConstants(st, tree, constants, readings)
+	}
+	if err == nil {
+		st.reading = timeReading{}
+	}
+	return err
+}
+
+// timeConstants asks a store for the types of the constants that look like times. It returns those that are, each with a
+// query that prints it.
+func (s *session) timeConstants(st *statement, tree *pg.Node) (constants []*pg.Node, readings []wire.Query, _ error) {
+	next := max(st.Params, len(st.oids))
+	r := &request{Statement: st.Statement, query: wire.Query{ParamOIDs: st.oids}}
+	for _, n := range analyze.Find[*pg.Node](tree) {
+		text, constant := n.GetAConst().GetSval().GetSval(), n.Node
+		if !mayBeTime.MatchString(text) || analyze.HasTimeWord(text) {
+			continue
+		}
+		n.Node = pg.MakeParamRefNode(int32(next+1), 0).Node
+		sql, err := analyze.Print(tree)
+		if n.Node = constant; err != nil {
+			return nil, nil, err
+		}
+		s.beginImplicit()
+		types, err := s.clock.parameterTypes(r, sql)
+		if err != nil {
+			return nil, nil, err
+		}
+		if next < len(types) && (isTimeType(r, types[next]) || types[next] == pgtype.IntervalOID && signedInterval.MatchString(text)) {
+			q := wire.Text(`SELECT cleave.exact_text($1)`, text)
+			q.ParamOIDs = types[next : next+1]
+			constants, readings = append(constants, n), append(readings, q)
+		}
+	}
+	return constants, readings, nil
+}
+
+func (s *session) spellConstants(st *statement, tree *pg.Node, constants []*pg.Node, readings []wire.Query) error {
+	then := pool.Assignments(map[string]string{
+		"timezone": st.reading.zone, "timezone_abbreviations": st.reading.abbreviations,
+		"datestyle": st.reading.dateStyle, "intervalstyle": st.reading.intervalStyle,
+	}, true)
+	err := s.tx.Aside(s.tracker.AnyStore(), s.login, s.settings, func(conn *pool.Conn) error {
+		results, err := conn.Exec(s.life, slices.Concat(then, readings)...)
+		if err != nil {
+			return err
+		}
+		for i, n := range constants {
+			n.GetAConst().GetSval().Sval = string(results[len(then)+i].Rows[0][0])
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	text, err := analyze.Print(tree)
+	if err != nil {
+		return err
+	}
+	st.text, st.analyzer = text, nil
+	s.adoptDescription(st, st.description)
+	return s.plan(st)
+}
