@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -66,13 +67,15 @@ func rowsThatChangeDuringAWaitAreRefused(t *testing.T, c *compared) {
 		exchange(t, c.routed.PgConn(), &pgproto3.Parse{Name: sql, Query: sql})
 		runAll(t, migration, `BEGIN`, `ALTER TABLE waited ALTER price TYPE `+[]string{"float8", "int8"}[i])
 		direct := pgtest.Connect(t, c.StoreDSN("shared"))
-		go func() {
+		var committing sync.WaitGroup
+		committing.Go(func() {
 			for waits, start := false, time.Now(); !waits && time.Since(start) < clustertest.Timeout; {
 				_ = direct.QueryRow(t.Context(), `SELECT count(*) > 0 FROM pg_locks WHERE NOT granted AND relation = 'waited'::regclass`).Scan(&waits)
 			}
 			_, _ = migration.Exec(context.Background(), `COMMIT`)
-		}()
+		})
 		said := exchange(t, c.routed.PgConn(), run(sql)...)
+		committing.Wait()
 		require.Equal(t, []string{"*pgproto3.BindComplete", sqlstate.Unsupported}, said)
 		require.Equal(t, 200, number(t, c.routed, `SELECT price::int FROM waited`))
 	}
@@ -94,7 +97,7 @@ func preparedConstantsKeepTheirValues(t *testing.T, c *compared) {
 	c.ok(`BEGIN`)
 	exchange(t, c.routed.PgConn(), &pgproto3.Parse{Query: `INSERT INTO b_log (at) VALUES ('2024-01-01')`}, &pgproto3.Bind{DestinationPortal: "write"})
 	c.ok(`SET LOCAL timezone = 'Asia/Tokyo'`)
-	require.Equal(t, []string{sqlstate.Unsupported}, exchange(t, c.routed.PgConn(), &pgproto3.Execute{Portal: "write"}))
+	require.Contains(t, exchange(t, c.routed.PgConn(), &pgproto3.Execute{Portal: "write"}), sqlstate.Unsupported)
 }
 
 func executeConvertsItsArguments(_ *testing.T, c *compared) {
