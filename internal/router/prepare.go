@@ -95,6 +95,7 @@ func (s *session) expandExecute(r *request) error {
 		return err
 	}
 	st.runs++
+	r.alone = r.alone && (st.promise == nil || !st.MayWrite) // see execute
 	sql, promise := st.text, st.promise
 	if call != tree {
 		inner, err := st.Tree()

@@ -55,11 +55,14 @@ type Router struct {
 	tracker      *view.Tracker
 	stores       *store.Set
 	pools        *pool.Pools
+	batchPools   *pool.Pools
 	transactions *txn.Cluster
 	prober       *foreignkey.Prober
 	traffic      *traffic.Recorder
 	failures     failures.Log
 	inquiries    combine.Queue[*inquiry]
+	admissions   admissions
+	seats        seats
 
 	coordinators *rpc.Client
 	hot          hotRows
@@ -130,7 +133,10 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 	r.prober = foreignkey.NewProber(r.token, r.pools)
 	r.traffic = traffic.NewRecorder()
 	go r.traffic.Run(r.life, r.stores.First())
-	r.startHotRows(pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()), r.token))
+	r.batchPools = pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()), r.token)
+	r.startHotRows(r.batchPools)
+	r.admissions.visits.Width, r.seats.roles = 4, map[uint32]*sitters{}
+	go r.keepSeats()
 	return r, nil
 }
 

@@ -36,11 +36,15 @@ func (tx *transaction) findSavepoint(command, name string) (at int, err error) {
 		}
 	}
 	if slices.Contains(tx.lostSavepoints, name) {
-		e := sqlstate.Errorf(sqlstate.Retry, "savepoint %q was lost with the transaction's connection to a store", name)
-		e.Hint = "Nothing was applied. Run the transaction again."
-		return 0, e
+		return 0, errSavepointLost(name)
 	}
 	return 0, sqlstate.Errorf(sqlstate.UndefinedSavepoint, "savepoint %q does not exist", name)
+}
+
+func errSavepointLost(name string) error {
+	e := sqlstate.Errorf(sqlstate.Retry, "savepoint %q was lost with the transaction's connection to a store", name)
+	e.Hint = "Nothing was applied. Run the transaction again."
+	return e
 }
 
 func outsideBlock(command string) error {

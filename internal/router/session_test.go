@@ -71,6 +71,8 @@ func TestSessionsKeepTheirOwnState(t *testing.T) {
 		{"pg_settings", settingsShowWhereTheyCameFrom},
 		{"encodings", clientsMayUseOtherEncodings},
 		{"roles", rolesAreFollowedByOID},
+		{"connection limits", connectionLimitsSpanRouters},
+		{"ended connections", endedConnectionsAreNotLent},
 		{"defaults", defaultsAreThoseOfTheLogin},
 		{"transaction_timeout", transactionTimeoutSpansStores},
 	} {

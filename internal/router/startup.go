@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/xdg-go/scram"
 
@@ -36,7 +37,8 @@ const (
 )
 
 func (r *Router) serveClient(conn net.Conn) {
-	s := newSession(r, conn)
+	s, leave := newSession(r, conn), func() {}
+	defer func() { leave() }()
 	defer s.close()
 	defer func() {
 		if p := recover(); p != nil {
@@ -44,7 +46,7 @@ func (r *Router) serveClient(conn net.Conn) {
 		}
 	}()
 	_ = conn.SetDeadline(time.Now().Add(startupTimeout))
-	err := s.start()
+	err := s.start(&leave)
 	if err == nil {
 		_ = conn.SetDeadline(time.Time{})
 		err = s.serve()
@@ -60,8 +62,8 @@ func (r *Router) serveClient(conn net.Conn) {
 	}
 }
 
-// start runs the start-up phase. It returns io.EOF if the connection has served its purpose.
-func (s *session) start() error {
+// start runs the start-up phase, and sets what must follow the session. It returns io.EOF if the connection has served its purpose.
+func (s *session) start(leave *func()) error {
 	params, err := s.readStartup()
 	if err != nil {
 		return err
@@ -70,14 +72,22 @@ func (s *session) start() error {
 	if database == "" {
 		database = user
 	}
-	if err := s.authenticate(user); err != nil {
+	role, err := s.authenticate(user)
+	if err != nil {
 		return err
 	}
 	if database != s.cluster.Database {
 		return sqlstate.Errorf(sqlstate.UndefinedDatabase, "database %q does not exist; this router serves %q", database, s.cluster.Database)
 	}
+	given, err := s.admit(role)
+	if err != nil {
+		return err
+	}
 	if format, ok := params[order.Parameter]; ok {
 		return s.serveOrder(user, format)
+	}
+	if *leave, err = s.takeSeat(role); err != nil {
+		return err
 	}
 	if s.startup, err = startupSettings(params); err != nil {
 		return err
@@ -91,6 +101,13 @@ func (s *session) start() error {
 	}
 	// The router acts on these, so they must not change under it when the user's defaults do.
 	s.startup["search_path"], s.startup["default_transaction_isolation"] = s.env.searchPath, s.env.isolation
+	if len(given) > 0 {
+		values := maps.Clone(s.startup)
+		maps.Copy(values, given)
+		if err := s.keeper.adoptSettings(values); err != nil {
+			return err
+		}
+	}
 	s.settings = s.settings.Adding("search_path", s.env.searchPath).Adding("default_transaction_isolation", s.env.isolation)
 	s.sequences.forget()
 	s.in.Limit = wire.MaxMessage
@@ -193,11 +210,15 @@ func startupSettings(params map[string]string) (map[string]string, error) {
 	return settings, nil
 }
 
-func (s *session) authenticate(user string) error {
+func (s *session) authenticate(user string) (account, error) {
 	role, err := s.lookUp(user)
 	if err != nil {
-		return err
+		return role, err
 	}
+	return role, s.checkPassword(user, role)
+}
+
+func (s *session) checkPassword(user string, role account) error {
 	mechanisms, binding := []string{auth.Mechanism}, scram.ChannelBinding{}
 	if _, encrypted := s.client.(*tls.Conn); encrypted && s.binding.IsSupported() {
 		mechanisms, binding = []string{auth.BoundMechanism, auth.Mechanism}, s.binding
@@ -245,9 +266,12 @@ func (s *session) ask(request pgproto3.Message) ([]byte, error) {
 
 // account is what the stores hold of a user.
 type account struct {
-	verifier  string // empty if the user may not log in
-	defaults  string
-	superuser bool
+	id                   uint32
+	verifier             string // empty if the user may not log in
+	defaults             string // all that a connection goes by only when it starts. Its memberships decide on its default role.
+	superuser            bool
+	limit, databaseLimit int  // on connections, or -1
+	triggers             bool // the database has login triggers
 }
 
 // inquiry is one login's question about its user.
@@ -279,6 +303,13 @@ func (s *session) lookUp(user string) (account, error) {
 	return mine.role, mine.err
 }
 
+const accountSQL = `SELECT r.oid, coalesce(rolpassword, ''), rolsuper, rolconnlimit, datconnlimit,
+		EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login' AND evtenabled IN ('O', 'A')),
+		concat(r.oid, rolsuper, ARRAY(SELECT s::text FROM pg_db_role_setting s WHERE setrole IN (0, r.oid) ORDER BY setrole, setdatabase),
+			ARRAY(SELECT m::text FROM pg_auth_members m WHERE NOT rolsuper AND pg_has_role(r.oid, m.member, 'MEMBER') ORDER BY 1))
+	FROM pg_authid r, pg_database d WHERE rolname = $1 AND datname = current_database() AND rolcanlogin
+		AND coalesce(rolvaliduntil > now(), true) AND has_database_privilege(r.oid, d.oid, 'CONNECT')`
+
 // readAccount makes the checks that PostgreSQL would, because a pooled connection outlives the login that opened it.
 func (s *session) readAccount(ctx context.Context, user string) (role account, err error) {
 	err = s.tx.WithRetries(func() error {
@@ -286,11 +317,11 @@ func (s *session) readAccount(ctx context.Context, user string) (role account, e
 		if err != nil {
 			return err
 		}
-		err = db.QueryRow(ctx, `SELECT coalesce(max(rolpassword), ''), concat(max(r.oid), bool_and(rolsuper), array_agg(d::text ORDER BY setrole, setdatabase)),
-				coalesce(bool_and(rolsuper), false)
-			FROM pg_authid r LEFT JOIN pg_db_role_setting d ON setrole IN (0, r.oid) WHERE rolname = $1 AND rolcanlogin
-			AND coalesce(rolvaliduntil > now(), true) AND has_database_privilege(r.oid, current_database(), 'CONNECT')`, user).
-			Scan(&role.verifier, &role.defaults, &role.superuser)
+		err = db.QueryRow(ctx, accountSQL, user).
+			Scan(&role.id, &role.verifier, &role.superuser, &role.limit, &role.databaseLimit, &role.triggers, &role.defaults)
+		if errors.Is(err, pgx.ErrNoRows) {
+			return nil
+		}
 		if err != nil && ctx.Err() == nil && !strings.HasPrefix(sqlstate.Of(err), "22") { // anything but a bad name
 			return &wire.LostError{Cause: err.Error()}
 		}

@@ -172,7 +172,9 @@ func (s *session) end(r *request) (tag string, err error) {
 			tx.failed = true
 		}
 	} else {
-		tag = "ROLLBACK"
+		if tag = "ROLLBACK"; r.Kind == analyze.Commit && tx.lostSavepoints != nil { // the client may take the error for handled
+			err = errSavepointLost(tx.lostSavepoints[0])
+		}
 		s.rollback()
 	}
 	if r.Chain && err == nil {

@@ -2,6 +2,7 @@ package check
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -42,6 +43,10 @@ func (m *move) judgeFetch(ctx context.Context, ask *planners, f *Finding, seen t
 		return
 	}
 	forecast, err := m.foresee(ctx, ask, s)
+	if errors.Is(err, errForeignCode) {
+		f.Detail += " The router fetches the rows that it needs from the other stores. They were not estimated, because " + errForeignCode.Error() + "."
+		return
+	}
 	if err != nil { // its text may hold what the application's code has read
 		f.Detail += " The router fetches the rows that it needs from the other stores, and how many cannot be told without its values."
 		return

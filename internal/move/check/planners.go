@@ -18,8 +18,8 @@ import (
 
 // planners puts questions to the stores' planners. It implements join.Stores.
 //
-// Planning runs the application's code, which must not get cleave's rights. So EXPLAIN runs in a function of a role that
-// can only read, where the role cannot be changed, and all that it has done is rolled back before anything else runs.
+// It asks about no query whose planning could run the application's code. Extensions' code is left, so EXPLAIN runs in a
+// function of a role that can only read, where the role cannot be changed, and all that it has done is rolled back before anything else runs.
 type planners struct {
 	stores *store.Set
 	began  time.Time
@@ -125,6 +125,9 @@ func (p *planners) Exec(ctx context.Context, at int, queries ...wire.Query) (res
 	for _, q := range queries {
 		to := p.stores.First().Index
 		if strings.HasPrefix(q.SQL, "EXPLAIN") {
+			if err := p.vet(ctx, at, q.SQL); err != nil {
+				return nil, err
+			}
 			to, q = at, wire.Query{SQL: `SELECT pg_temp.explained($1, $2)`, Params: [][]byte{[]byte(q.SQL), p.searchPath()}}
 		}
 		if err := p.undone(ctx, to, func(conn *pgconn.PgConn) error {
@@ -136,6 +139,10 @@ func (p *planners) Exec(ctx context.Context, at int, queries ...wire.Query) (res
 		}
 	}
 	return results, nil
+}
+
+func (p *planners) vet(ctx context.Context, at int, query string) error {
+	return p.undone(ctx, at, func(*pgconn.PgConn) error { return refuseForeignCode(ctx, p.conns[at], query) })
 }
 
 // ParamTypes only parses, and the statement has no string whose type could run code to read it.

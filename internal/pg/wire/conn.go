@@ -7,6 +7,8 @@ import (
 	"io"
 	"net"
 	"strconv"
+	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -37,7 +39,8 @@ type Conn struct {
 	cancelKey []byte
 	redial    func(context.Context) (net.Conn, error)
 	lost      error
-	reported  string // client_encoding, as of the last pipeline
+	cancelled atomic.Bool // a cancel request may still be on its way
+	reported  string      // client_encoding, as of the last pipeline
 }
 
 // Translator turns the OIDs that clients know into a server's own, and back.
@@ -190,7 +193,7 @@ func (c *Conn) lose(cause error) error {
 	return c.lost
 }
 
-// Cancel asks the server to cancel the running statement, and returns once the server has passed the request on.
+// Cancel asks the server to cancel the running statement, and returns once the server has passed the request on, or after a second.
 // Any goroutine may call it.
 func (c *Conn) Cancel() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
@@ -205,4 +208,23 @@ func (c *Conn) Cancel() {
 	if _, err := conn.Write(request); err == nil {
 		_, _ = io.Copy(io.Discard, conn)
 	}
+	if ctx.Err() != nil {
+		c.cancelled.Store(true)
+	}
+}
+
+// MayBeCancelled says whether Cancel has given up on a request, which could yet stop any later statement.
+func (c *Conn) MayBeCancelled() bool { return c.cancelled.Load() }
+
+// Quiet says whether an idle connection is intact and has nothing to read. A server writes to one only to end it.
+func (c *Conn) Quiet() (quiet bool) {
+	socket := c.net
+	if encrypted, ok := socket.(*tls.Conn); ok {
+		socket = encrypted.NetConn()
+	}
+	raw, err := socket.(syscall.Conn).SyscallConn() //nolint:forcetypeassert // every dialer gives a TCP connection
+	return err == nil && raw.Control(func(fd uintptr) {
+		_, _, err := syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK|syscall.MSG_DONTWAIT)
+		quiet = errors.Is(err, syscall.EAGAIN)
+	}) == nil && quiet
 }

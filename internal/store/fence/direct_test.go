@@ -124,6 +124,9 @@ func TestTheSchemaIsPrivateWhateverTheDefaultPrivileges(t *testing.T) {
 		AND has_function_privilege('other', oid, 'EXECUTE') AND prorettype <> 'event_trigger'::regtype
 		AND pg_get_functiondef(oid) !~ 'require_token|key_action_call' ORDER BY proname`))
 
+	assert.Empty(t, names(`SELECT relname::text FROM pg_class WHERE relnamespace = 'cleave'::regnamespace
+		AND (relkind IN ('r', 'p') AND NOT relrowsecurity OR relkind = 'v' AND reloptions IS DISTINCT FROM '{security_invoker=true}')`))
+
 	app := side{t, db, c.Stores[0].External}.app()
 	assert.Zero(t, number(t, app, `SELECT count(token) FROM cleave.meta`))
 	_, err = app.Exec(t.Context(), `SELECT cleave.grouping('guess')`)

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -25,6 +26,7 @@ func Size(c *config.Cluster) int {
 const (
 	maxIdle     = time.Minute
 	dialTimeout = 5 * time.Second
+	trustedFor  = 10 * time.Millisecond // after that, a free connection may have been ended by its store
 )
 
 // Claim says why a transaction wants a connection. Each claim has a limit of its own, so transactions that are waiting
@@ -74,6 +76,7 @@ type Pools struct {
 	isRead   func(setting string) bool
 	pools    sync.Map // key -> *pool
 	defaults sync.Map // user -> string
+	most     sync.Map // the OID of a role -> how many of its connections a pool may keep
 }
 
 type key struct {
@@ -87,6 +90,7 @@ type pool struct {
 	warmer   slots                      // whose turn it is to Warm
 	user     atomic.Pointer[auth.Login] // whoever last opened a connection
 	isRead   func(setting string) bool
+	isOver   func(count int) bool      // see KeepAtMost
 	usual    atomic.Int64              // how many it has had lately; those that a failover breaks are gone from count
 	reserved atomic.Pointer[time.Time] // when Reserve last began a round
 	spares   []*spare                  // under the lock of the supply
@@ -114,6 +118,11 @@ func (ps *Pools) pool(k key) *pool {
 	p, ok := ps.pools.Load(k)
 	if !ok {
 		fresh := &pool{isRead: ps.isRead, warmer: slots{taken: make(chan struct{}, 1)}}
+		fresh.isOver = func(count int) bool {
+			most, _ := ps.most.Load(k.id)
+			n, limited := most.(int)
+			return limited && count > n
+		}
 		fresh.maxDials = min(2+ps.size/16, 8)
 		for claim, size := range [claims]int{ps.size, ps.size, 1 + ps.size/2, 1 + ps.size/4, ps.size, ps.size} {
 			fresh.slots[claim].taken = make(chan struct{}, size)
@@ -124,6 +133,25 @@ func (ps *Pools) pool(k key) *pool {
 		}
 	}
 	return p.(*pool) //nolint:forcetypeassert // the map holds nothing else
+}
+
+// KeepAtMost has each of a role's pools close its free connections while it has more than n in all. With -1 they keep any.
+func (ps *Pools) KeepAtMost(role uint32, n int) {
+	if n < 0 {
+		ps.most.Delete(role)
+		return
+	}
+	ps.most.Store(role, n)
+	for k, p := range ps.pools.Range {
+		if k.(key).id == role { //nolint:forcetypeassert // the map holds nothing else
+			p.(*pool).trim() //nolint:forcetypeassert // nor this
+		}
+	}
+}
+
+func (p *pool) trim() {
+	for p.isOver(math.MaxInt) && p.isOver(p.count()) && p.closeOldest() {
+	}
 }
 
 // NoteDefaults takes a description of a user's default settings. A server reads them only when a connection starts, so
@@ -172,7 +200,7 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 			}
 			return ps.dial(p, s, g.Primary, login, defaults)
 		})
-		if err != nil || c.Primary == g.Primary && c.defaults == defaults {
+		if err != nil || c.Primary == g.Primary && c.defaults == defaults && (time.Since(c.idleSince) < trustedFor || c.Quiet()) {
 			return c, err
 		}
 		c.Close()
@@ -199,6 +227,7 @@ func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Log
 		conn.Close()
 		return nil, err
 	}
+	c.keepAwake()
 	p.user.Store(&login)
 	p.usual.Store(int64(p.count()))
 	return c, nil
@@ -225,13 +254,23 @@ func (c *Conn) Release() {
 		c.lentBy = nil
 	}
 	slot := c.slot
-	if slot == nil && !c.unpinned || c.Lost() != nil || c.TxStatus != 'I' {
+	if slot == nil && !c.unpinned || c.Lost() != nil || c.TxStatus != 'I' || c.MayBeCancelled() {
 		c.Close()
 	} else {
 		c.unpinned = false
+		c.keepAwake()
 		c.home.put(c)
 	}
 	if slot != nil {
 		slot.give()
+	}
+	c.home.trim()
+}
+
+// keepAwake stops the store's idle_session_timeout, which is meant for a client and not for a free connection.
+func (c *Conn) keepAwake() {
+	const name = "idle_session_timeout"
+	if limit, _ := c.Defaults.Value(name); limit != "0" || c.settings == nil || c.settings.Has(name) {
+		c.Nudge()
 	}
 }

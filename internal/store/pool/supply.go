@@ -116,13 +116,14 @@ func (s *supply) pop(suits func(*Conn) int) *Conn {
 	return c
 }
 
-func (s *supply) closeOldest() {
+func (s *supply) closeOldest() (found bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if len(s.idle) > 0 {
+	if found = len(s.idle) > 0; found {
 		s.idle[0].Close()
 		s.idle = slices.Delete(s.idle, 0, 1)
 	}
+	return found
 }
 
 func (s *supply) closeIdle(all bool) {

@@ -1,8 +1,19 @@
 -- Who may use this schema. Its tables are private. A function that everyone may call has only its caller's rights,
 -- demands the router's token, or tells a connection about itself. internal/store/fence tests that.
 
--- Members of pg_read_all_data need no grant, and must not get the token.
-ALTER TABLE cleave.meta ENABLE ROW LEVEL SECURITY;
+-- Members of pg_read_all_data and pg_write_all_data need no grant. Row security with no policy leaves them no row of a
+-- table, and a view then acts with their rights.
+CREATE FUNCTION cleave.shut_out_readers(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    statement text := (SELECT CASE
+            WHEN relkind IN ('r', 'p') AND NOT relrowsecurity THEN format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY', oid::regclass)
+            WHEN relkind = 'v' AND reloptions IS NULL THEN format('ALTER VIEW %s SET (security_invoker)', oid::regclass)
+        END FROM pg_class WHERE oid = rel);
+BEGIN
+    IF statement IS NOT NULL THEN
+        EXECUTE statement;
+    END IF;
+END $$;
 
 -- Takes back what the database's default privileges have given out in this schema.
 CREATE FUNCTION cleave.undo_default_privileges() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -30,6 +41,7 @@ BEGIN
     IF EXISTS (SELECT FROM pg_default_acl) AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name = 'cleave') THEN
         PERFORM cleave.undo_default_privileges();
     END IF;
+    PERFORM cleave.shut_out_readers(objid) FROM pg_event_trigger_ddl_commands() WHERE schema_name = 'cleave' AND classid = 'pg_class'::regclass;
 END $$;
 
 -- A name that no other connection has had or will have.

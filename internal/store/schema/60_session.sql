@@ -125,3 +125,12 @@ BEGIN ATOMIC
         AND ((setrole, setdatabase) = (0, 0) AND lower(split_part(item, '=', 1)) = ANY (string_to_array(current_setting('cleave.configured', true), ','))) IS NOT TRUE
     ORDER BY 1, setrole DESC, setdatabase DESC);
 END;
+
+-- What a new connection's login triggers have set. The custom settings are sought among those listed.
+CREATE FUNCTION cleave.login_settings(custom text) RETURNS TABLE (name text, value text) LANGUAGE sql
+BEGIN ATOMIC
+    SELECT lower(name), setting FROM pg_catalog.pg_settings WHERE source = 'session' AND name !~ '^transaction_(isolation|read_only|deferrable)$'
+    UNION ALL
+    SELECT n, v FROM unnest(string_to_array(custom, ',') || 'role'::text) n, current_setting(n, true) v
+    WHERE v <> '' AND v IS DISTINCT FROM (SELECT d.value FROM cleave.defaults() d WHERE d.name = n AND (n <> 'role' OR v = 'none'));
+END;

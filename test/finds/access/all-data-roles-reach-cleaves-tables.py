@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Members of the built-in roles pg_read_all_data and pg_write_all_data reach the tables of schema cleave through a router, by
-query_to_xml or dynamic SQL. The first reads from the outbox of a move the rows that row security hides from it. The second makes itself
-the role of the group of another team, and aborts that move. Breaks A10, A1 and A24.
+"""Members of pg_read_all_data and pg_write_all_data neither read nor change rows in schema cleave, by query_to_xml or dynamic SQL.
 
 The control grants the same privileges on all tables of schema public instead.
 """

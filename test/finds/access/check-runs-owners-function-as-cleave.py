@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""An ordinary role has a function in an index of its own table. `cleave check` plans a join of that table, and runs the function
-as the user of cleave (with the four grants), or as pg_read_all_data (once that is a superuser). Either way the function reads a table
-that its owner may not. Breaks A13.
+"""`cleave check` never runs the function in an ordinary role's index with more rights than that role has.
 
 The function only writes a line to the log of the server. The control has an index with no function.
 """

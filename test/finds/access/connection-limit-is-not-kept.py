@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A role with CONNECTION LIMIT 2 opens six sessions through one router. A role with CONNECTION LIMIT 1 and no session at all is
-refused by the second router, because the first keeps its connection. It takes no move. Breaks A1 and S1.
+"""CONNECTION LIMIT counts a role's sessions, and not the connections that routers keep for it.
 
 The control gives the roles no limit.
 """

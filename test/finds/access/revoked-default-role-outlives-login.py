@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A login has a default role (ALTER ROLE ... SET role). After that role is revoked from it, its NEW sessions still run as
-that role, on the pooled connections. It takes no move. Breaks A1, A7 and S7.
+"""Once a login's default role (ALTER ROLE ... SET role) is revoked from it, its new sessions do not run as that role.
 
 The control has no session of the login before the REVOKE, so the router has no connection to lend.
 """

@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The pg_hba.conf of the adopted database rejects a role, from every address. Routers still give it new sessions: (1) while they
-have a pooled connection of that role, and (2) whenever the first store is down, even for a superuser that it has never admitted.
-Breaks A1 and S1.
+"""A role that the adopted database's pg_hba.conf rejects gets no new session: not (1) while a router has a pooled connection of
+that role, nor (2) while the first store is down.
 
 The control refuses the same roles with NOLOGIN.
 """

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The pg_hba.conf of the adopted database rejects a superuser, so a router gives it no SQL session. The same router takes its
-commands, and it flips the group of another team. Breaks A24 and A1.
+"""A router takes no command from a superuser that the adopted database's pg_hba.conf rejects.
 
 The control refuses the role with NOLOGIN.
 """

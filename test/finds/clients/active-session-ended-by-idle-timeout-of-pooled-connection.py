@@ -1,9 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""With idle_session_timeout on its role, a session that has just spoken is ended with 57P02, or gets 08007. Breaks S20 and S7.
+"""With idle_session_timeout on its role, a session that has just spoken gets a pooled connection that works.
 
-Another session has left a connection in the pool, where the store times it out. The router lends it all the same, and does not
-try again if the statement pins it or commits by itself. No split and no fault are needed. CONTROL=1 sets no timeout.
+Another session has left that connection idle for longer than the timeout. CONTROL=1 sets no timeout.
 """
 import pathlib
 import sys
