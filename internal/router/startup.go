@@ -271,7 +271,7 @@ type account struct {
 	defaults             string // all that a connection goes by only when it starts. Its memberships decide on its default role.
 	superuser            bool
 	limit, databaseLimit int  // on connections, or -1
-	triggers             bool // the database has login triggers
+	triggers             bool // the first store may have login triggers; the others' are all disabled
 }
 
 // inquiry is one login's question about its user.
@@ -304,7 +304,7 @@ func (s *session) lookUp(user string) (account, error) {
 }
 
 const accountSQL = `SELECT r.oid, coalesce(rolpassword, ''), rolsuper, rolconnlimit, datconnlimit,
-		EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login' AND evtenabled IN ('O', 'A')),
+		EXISTS (SELECT FROM pg_event_trigger WHERE evtevent = 'login' AND (evtenabled IN ('O', 'A') OR NOT (SELECT first FROM cleave.meta))),
 		concat(r.oid, rolsuper, ARRAY(SELECT s::text FROM pg_db_role_setting s WHERE setrole IN (0, r.oid) ORDER BY setrole, setdatabase),
 			ARRAY(SELECT m::text FROM pg_auth_members m WHERE NOT rolsuper AND pg_has_role(r.oid, m.member, 'MEMBER') ORDER BY 1))
 	FROM pg_authid r, pg_database d WHERE rolname = $1 AND datname = current_database() AND rolcanlogin

@@ -16,7 +16,8 @@ var errForeignCode = errors.New("planning it could run the application's functio
 
 var identifier = regexp.MustCompile(`"(?:[^"]|"")+"|[\w$[:^ascii:]]+`)
 
-// foreignCodeSQL follows everything that a query may name, and finds any function that no extension has brought.
+// foreignCodeSQL follows everything that a query may name, and finds any function that no extension has brought. That
+// may call any other, so it is harmless only if superusers own them all.
 const foreignCodeSQL = `
 	WITH RECURSIVE reached (class, id) AS (
 		SELECT tableoid, oid FROM pg_class WHERE relname = ANY ($2)
@@ -38,10 +39,12 @@ const foreignCodeSQL = `
 					WHEN 'pg_constraint' THEN EXISTS (SELECT FROM pg_constraint WHERE oid = objid AND contype = 'c')
 					WHEN 'pg_attrdef' THEN EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attnum, attgenerated) = (id, refobjsubid, 'v'))
 				END) next
+	), own AS (
+		SELECT tableoid, oid, proowner FROM pg_proc p WHERE oid >= 16384 AND pronamespace <> 'cleave'::regnamespace
+			AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
 	)
-	SELECT EXISTS (SELECT FROM reached JOIN pg_proc p ON (p.tableoid, p.oid) = (class, id)
-		WHERE id >= 16384 AND pronamespace <> 'cleave'::regnamespace
-			AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (class, id, 'e')))`
+	SELECT EXISTS (SELECT FROM own JOIN pg_roles r ON r.oid = proowner WHERE NOT rolsuper)
+		AND EXISTS (SELECT FROM own JOIN reached ON (own.tableoid, own.oid) = (class, id))`
 
 // refuseForeignCode comes before a store parses or plans a query.
 func refuseForeignCode(ctx context.Context, conn *pgx.Conn, query string) error {

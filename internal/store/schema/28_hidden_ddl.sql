@@ -129,7 +129,7 @@ DECLARE
     name name;
 BEGIN
     FOR name IN SELECT evtname FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid JOIN pg_language l ON l.oid = prolang
-        WHERE evtenabled <> 'D' AND evtevent <> 'login' AND lanispl AND pronamespace <> 'cleave'::regnamespace AND NOT (SELECT first FROM cleave.meta)
+        WHERE evtenabled <> 'D' AND lanispl AND pronamespace <> 'cleave'::regnamespace AND NOT (SELECT first FROM cleave.meta)
     LOOP
         EXECUTE format('ALTER EVENT TRIGGER %I DISABLE', name);
     END LOOP;
