@@ -40,7 +40,7 @@ const foreignCodeSQL = `
 					WHEN 'pg_attrdef' THEN EXISTS (SELECT FROM pg_attribute WHERE (attrelid, attnum, attgenerated) = (id, refobjsubid, 'v'))
 				END) next
 	), own AS (
-		SELECT tableoid, oid, proowner FROM pg_proc p WHERE oid >= 16384 AND pronamespace <> 'cleave'::regnamespace
+		SELECT tableoid, oid, proowner FROM pg_proc p WHERE oid >= 16384 AND pronamespace NOT IN ('cleave'::regnamespace, pg_my_temp_schema())
 			AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (p.tableoid, p.oid, 'e'))
 	)
 	SELECT EXISTS (SELECT FROM own JOIN pg_roles r ON r.oid = proowner WHERE NOT rolsuper)
