@@ -14,13 +14,13 @@ func (x *executor) choose(r *request, s strategy.Statement) (strategy.Strategy, 
 	s.Plan = r.Plan
 	s.Request = strategy.Request{
 		Alone: r.alone, Simple: r.simple, Followed: r.next == 'B' || r.next == 'P',
-		RowLimit: r.portal.MaxRows > 0, Portal: r.portal.Name != "", Rewritten: r.rewritten,
+		RowLimit: r.portal.MaxRows > 0, Portal: r.portal.Name != "", Rewritten: r.rewritten, Temporary: x.usesTemporary(r.Plan),
 	}
 	s.Session = strategy.Session{
 		Catalog: tx.View.Catalog, Split: len(tx.View.Seeded) > 1,
 		KeepsSnapshot: tx.KeepsSnapshot(), Frozen: tx.Frozen != nil, ChangedSchema: tx.ChangedSchema,
 		Deferring: x.deferral.any(), KeysPending: x.keys.active != nil && x.keys.active.Pending(),
-		Pinned: len(x.pinned) > 0, HoldsLock: x.pins.locked, Timed: x.env.timeouts.statement > 0, NoBarrier: tx.NoBarrier,
+		Pinned: len(x.pinned) > 0, Timed: x.env.timeouts.statement > 0, NoBarrier: tx.NoBarrier,
 	}
 	how, why := strategy.Choose(&s)
 	if how != strategy.Routed && slog.Default().Enabled(x.life, slog.LevelDebug) {
@@ -31,7 +31,7 @@ func (x *executor) choose(r *request, s strategy.Statement) (strategy.Strategy, 
 
 // chooseAt is choose for a statement whose tables are all in one store.
 func (x *executor) chooseAt(p *txn.Participant, r *request, declined strategy.Strategy) strategy.Strategy {
-	home := strategy.Home{First: p.Store.Index == 0, Begun: p.Begun(), Writer: p.Writer, Wrote: p.Wrote, Savepoints: x.notes(p).ranAhead}
+	home := strategy.Home{Begun: p.Begun(), Wrote: p.Wrote, Savepoints: x.notes(p).ranAhead}
 	if g := p.Store.Last(); g != nil {
 		home.State = g.State
 	}

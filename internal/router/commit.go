@@ -38,20 +38,23 @@ func (x *executor) commitWrites() error {
 	if err := x.tx.RequireNotEvicted(); err != nil && tx.state == explicit { // any other may have committed by now
 		return err
 	}
+	if err := tx.FindWriters(); err != nil {
+		return err
+	}
 	if err := x.deferral.readyDeferred(); err != nil {
 		return err
 	}
 	if err := x.deferral.reportLocks(); err != nil {
 		return err
 	}
-	if err := x.confirmLateUses(); err != nil {
-		return err
-	}
-	if err := x.keys.checkKeysToCommit(); err != nil {
+	if err := x.runLateWork(); err != nil {
 		return err
 	}
 	if err := x.guardLocks(); err != nil {
 		return err
+	}
+	if err := tx.Interruption(); err != nil && (x.deferral.any() || slices.ContainsFunc(tx.Participants(), (*txn.Participant).Begun)) {
+		return err // no cancel reaches what follows
 	}
 	var buf [4]*txn.Participant
 	voters, wrote, err := tx.Voters(buf[:0])

@@ -45,7 +45,10 @@ func (d *ddl) changeSchema(r *request) (string, error) {
 		return d.broadcast([]*store.Store{d.stores.First()}, r, foreignkey.NoSchemaChange(d.token))
 	}
 	if replication.MatchString(r.Shape) {
-		return d.runOnEach([]*store.Store{d.stores.First()}, r)
+		if r.NoTransaction {
+			return d.runOnEach([]*store.Store{d.stores.First()}, r)
+		}
+		return d.broadcast([]*store.Store{d.stores.First()}, r, foreignkey.NoSchemaChange(d.token))
 	}
 	if err := cmp.Or(d.refuseOwnIDs(r), d.admitWhileMoving(r)); err != nil {
 		return "", err
@@ -282,11 +285,16 @@ func (d *ddl) runOnEach(stores []*store.Store, r *request) (tag string, err erro
 	for _, at := range stores {
 		p := d.tx.Participant(at)
 		p.Writer = true
+		if r.Kind == analyze.DDL {
+			if err := d.tx.AwaitBarrier(p, r.Plan); err != nil {
+				return "", err
+			}
+		}
 		switch {
 		case r.alone && r.Kind == analyze.DDL:
 			tag, err = d.broadcastAlone(p, r)
 		case r.alone:
-			tag, err = d.executor.runAlone(p, r)
+			tag, err = d.executor.runSelfCommitting(p, r)
 		default:
 			tag, err = d.executor.runInside(p, r)
 		}

@@ -27,6 +27,9 @@ type broadcast struct {
 	born   births
 }
 
+// anyDDL stands for a schema change at the barrier.
+var anyDDL = &analyze.Plan{Kind: analyze.DDL}
+
 func (b *broadcast) run() (tag string, err error) {
 	if b.guards, err = b.aroundEvaluation(b.r); err != nil {
 		return "", err
@@ -77,6 +80,9 @@ func (b *broadcast) explain(at *store.Store, err error) error {
 
 func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 	p.Writer = true
+	if err := b.tx.AwaitBarrier(p, anyDDL); err != nil {
+		return "", err
+	}
 	if _, err := b.tx.Exec(p, b.before...); err != nil {
 		return "", err
 	}
@@ -95,6 +101,9 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 func (b *broadcast) changeOther(p *txn.Participant) error {
 	p.Writer = true
 	elsewhere, err := ddlElsewhere(b.r)
+	if err == nil {
+		err = b.tx.AwaitBarrier(p, anyDDL)
+	}
 	if err != nil {
 		return err
 	}

@@ -93,7 +93,7 @@ func (d *ddl) broadcastAlone(p *txn.Participant, r *request) (string, error) {
 	if _, err := conn.Exec(context.Background(), wire.Text(`SELECT cleave.broadcast($1, false)`, d.token)); err != nil {
 		return "", err
 	}
-	tag, err := d.executor.runAlone(p, r)
+	tag, err := d.executor.runSelfCommitting(p, r)
 	if _, err := conn.Exec(context.Background(), wire.Query{SQL: `RESET cleave.ddl`}); err != nil || !conn.Pinned() {
 		conn.Close() // the statement may have read the mark, which is good for as long as the connection
 	}

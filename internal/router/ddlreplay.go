@@ -82,6 +82,9 @@ func (d *ddl) replayHidden(origin *txn.Participant) error {
 	for _, at := range stores {
 		p := d.tx.Participant(at)
 		p.Writer = true
+		if err := d.tx.AwaitBarrier(p, anyDDL); err != nil {
+			return err
+		}
 		if _, err := d.tx.Exec(p, d.broadcasting()); err != nil {
 			return err
 		}

@@ -1,8 +1,10 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"maps"
+	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -12,6 +14,7 @@ import (
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
 )
 
 // request is one execution of one statement.
@@ -41,10 +44,51 @@ func endsFailure(k analyze.Kind) bool {
 }
 
 // dispatch runs a statement, sends its description and rows to the client, and returns its tag.
-func (s *session) dispatch(r *request) (tag string, err error) {
+//
+// One that is a whole transaction is committed here, so that it can run again if a failover takes that commit away.
+func (s *session) dispatch(r *request) (string, error) {
+	if !r.alone {
+		return s.dispatchOnce(r)
+	}
+	asSent, start := *r, s.out.Mark()
+	for failedAt := (time.Time{}); ; *r = asSent {
+		tag, err := s.dispatchOnce(r)
+		if err != nil || !s.commitsAtOnce(r) {
+			return tag, err
+		}
+		if err = s.commit(); err == nil {
+			return tag, nil
+		}
+		failedAt = cmp.Or(failedAt, time.Now())
+		if !s.mayRepeat(err) || !s.out.Unsent(start) || !s.tx.PauseSince(failedAt) {
+			if !r.simple && sqlstate.IsRefusal(err) { // PostgreSQL would have failed the Sync
+				s.sendTag(tag)
+			}
+			return "", err
+		}
+		s.out.Retract(start)
+		if asSent.Statement, err = s.analyzeAgain(asSent.Statement); err != nil {
+			return "", err
+		}
+	}
+}
+
+func (s *session) commitsAtOnce(r *request) bool {
+	return r.alone && s.tx.state == implicit && r.Kind < analyze.Maintenance && r.ranAt != nil && r.ranAt.Begun() && !s.deferral.any()
+}
+
+// mayRepeat says whether a commit has lost its store, and is known to have left nothing there.
+func (s *session) mayRepeat(err error) bool {
+	return (txn.IsLost(err) || errors.Is(err, store.ErrUnreplicated)) && s.tx.Outcome == txn.NotApplied && len(s.pinned) == 0
+}
+
+func (s *session) dispatchOnce(r *request) (tag string, err error) {
 	s.attempt, s.tx.Outcome = attempt{plan: r.Plan, before: s.tx.uses}, txn.NotApplied
 	if s.tx.failed && !endsFailure(r.Kind) {
 		return "", errAborted
+	}
+	if err := s.tx.Interruption(); err != nil && r.Kind != analyze.Rollback && r.Kind != analyze.Commit {
+		return "", err
 	}
 	if r.Private && (r.Name != barrierSetting || r.Kind != analyze.Set && r.Kind != analyze.Show) {
 		return "", errPrivate

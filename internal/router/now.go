@@ -170,7 +170,7 @@ func runsQuery(r *request) bool {
 func (c *clock) chooseClock(r *request) error {
 	tx := &c.tx
 	c.habit = c.timeMemoOf(r.Plan).habit
-	if c.from != nil && c.from.Lost() && len(tx.log) == 0 { // see awaitFirstQuery
+	if c.from != nil && c.from.Lost() && c.from.OnlyBegun() && len(tx.log) == 0 { // see awaitFirstQuery
 		c.tx.Drop(c.from)
 	}
 	if c.from != nil {
@@ -200,7 +200,7 @@ func (c *clock) chooseDeferredClock(r *request) error {
 	c.habit, c.deferring = c.timeMemoOf(r.Plan).habit, true
 	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && (c.habit.guessesInACrowd() || !c.hot.door.Crowded(c.hot.crowd))
 	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || guesses
-	if c.from != nil && (c.from.Lost() || !needs && len(tx.log) == 0) { // see awaitFirstQuery
+	if c.from != nil && c.from.OnlyBegun() && (c.from.Lost() || !needs && len(tx.log) == 0) { // see awaitFirstQuery
 		c.tx.Drop(c.from)
 	}
 	if at := c.habit.ownTime.Load(); c.from == nil && needs && at.Last().Valid() {

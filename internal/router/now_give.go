@@ -33,7 +33,7 @@ func (c *clock) giveTime(r *request) error {
 	switch {
 	case !t.InText || r.Kind == analyze.DDL:
 		return nil
-	case r.Kind < analyze.Select || r.Kind > analyze.Merge || strategy.ReturnsRuleRows(r.Plan, r.simple):
+	case r.Kind < analyze.Select || r.Kind > analyze.Merge || strategy.ReturnsRuleRows(r.Plan, r.simple) || len(r.query.Params) >= analyze.MaxParams:
 		return c.writeTimeIn(r)
 	}
 	return c.passTime(r)

@@ -20,6 +20,7 @@ type connectionNotes struct {
 	ranAhead      int    // inserts that did not wait for the barrier
 	roleWrites    string // what cleave.role_writes gave after its last DDL
 	ranOpaque     bool   // it has run a statement whose tables are not all known
+	firesLate     bool   // it may have a deferred trigger that must not wait for the commit
 	toldTime      bool   // its stored code has the transaction's time
 	ownsSequences bool   // its connection has no currval from another transaction
 	noted         bool   // it may have one, and has noted it before its last draw

@@ -16,13 +16,11 @@ type relay struct {
 	simple  bool
 	convoy  *convoy    // set while a pipeline has followers
 	copying chan error // set while a goroutine reads the client's COPY data
-
-	unreplicated bool // someone cancelled the last pipeline's wait for the standbys
 }
 
 // receive sends the participant's pipeline, in which one step is relayed, and returns that step's tag.
 func (rl *relay) receive(p *txn.Participant, r *request) (string, error) {
-	rl.simple, rl.unreplicated = r.simple, false
+	rl.simple = r.simple
 	results, err := rl.session.tx.Receive(p, rl)
 	if rl.copying != nil {
 		if copyErr := <-rl.copying; err == nil {
@@ -66,8 +64,7 @@ func (rl *relay) Notice(n *pgconn.Notice) {
 		s.tx.signals = append(s.tx.signals, n.Message)
 		return
 	}
-	if store.Unreplicated(n) {
-		rl.unreplicated = true
+	if store.Unreplicated(n) { // of a statement that commits by itself, after which the router waits again
 		return
 	}
 	s.out.Notice((*pgconn.Notice)(wire.Encoded((*pgconn.PgError)(n), s.env.encoding)))

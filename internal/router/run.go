@@ -1,12 +1,15 @@
 package router
 
 import (
+	"errors"
 	"slices"
 	"time"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
+	"cleave/internal/router/view"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
@@ -58,7 +61,7 @@ func (x *executor) run(r *request) (string, error) {
 		if failedAt.IsZero() {
 			failedAt = time.Now()
 		}
-		passing, err := x.tx.Diagnose(err, homes, planned)
+		passing, err := x.diagnose(r, err, homes, planned)
 		if passing && r.Commits && r.alone {
 			return "", txn.OutcomeUnknown(homes[0], err)
 		}
@@ -70,11 +73,30 @@ func (x *executor) run(r *request) (string, error) {
 		x.keys.forgetParents()
 		x.out.Retract(start)
 		r.convoy = nil
+		wrote := r.SeenToWrite.Load()
 		if r.Statement, err = x.analyzeAgain(r.Statement); err != nil {
 			return "", err
 		}
+		if wrote {
+			r.SeenToWrite.Store(true)
+		}
 	}
 }
+
+// diagnose says whether a statement that has failed may succeed if its stores begin again.
+func (x *executor) diagnose(r *request, err error, homes []*store.Store, planned *view.View) (passing bool, _ error) {
+	switch {
+	case sqlstate.Of(err) == sqlstate.Wrote:
+		r.SeenToWrite.Store(true)
+		x.keys.enforcer().Abandon()
+		return true, errWrote
+	case errors.Is(err, txn.ErrMarksChanged):
+		return x.tx.Frozen == nil && len(x.pinned) == 0, err
+	}
+	return x.tx.Diagnose(err, homes, planned)
+}
+
+var errWrote = sqlstate.Errorf(sqlstate.Retry, "the query was taken for a read, and has been rolled back because it writes; run it again")
 
 // untouched says whether the stores hold nothing of this session.
 func (x *executor) untouched(homes []*store.Store) bool {
@@ -116,6 +138,12 @@ func (x *executor) runPlainly(p *txn.Participant, r *request, how strategy.Strat
 		return x.runSimple(p, r)
 	case strategy.Alone:
 		return x.runAlone(p, r)
+	case strategy.SelfCommitting:
+		tag, err := x.runSelfCommitting(p, r)
+		if err == nil {
+			x.tx.Outcome = txn.Committed
+		}
+		return tag, err
 	}
 	return x.runInside(p, r)
 }
@@ -137,6 +165,7 @@ func (x *executor) noteUse(p *txn.Participant, r *request) {
 	x.tx.NoteUse(p, r.Plan)
 	x.deferral.footing.noteStatement(r)
 	p.MustDecide = p.MustDecide || x.usesTemporary(r.Plan)
+	x.notes(p).firesLate = x.notes(p).firesLate || x.firesLate(r.Plan)
 }
 
 // runInside runs a statement in the participant's transaction, and relays its results.
@@ -179,25 +208,37 @@ func (x *executor) queueStatement(p *txn.Participant, r *request) {
 	}
 }
 
-// runAlone runs a statement that is a whole transaction, in one pipeline.
-func (x *executor) runAlone(p *txn.Participant, r *request) (tag string, err error) {
-	if err := x.tx.AwaitBarrierToCommit(p); err != nil {
-		return "", err
+// runAlone runs a read that is a whole transaction, in one pipeline.
+func (x *executor) runAlone(p *txn.Participant, r *request) (string, error) {
+	if !strategy.OnlyReads(r.Plan) {
+		return x.runInside(p, r)
 	}
 	if err := x.tx.OpenAlone(p); err != nil {
 		return "", err
 	}
-	if r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
-		x.queueAhead(p, r)
-		if _, err := x.tx.Send(p, nil); err != nil {
-			return "", err
-		}
-	}
 	x.queueStatement(p, r)
-	x.queueMarksCheck(p, r)
-	err = x.tx.CommitInPipeline(p, r.Plan, func() (unreplicated bool, err error) {
+	p.CloseRead()
+	return x.relay.receive(p, r)
+}
+
+// runSelfCommitting runs a statement outside any transaction block. It leaves the statement's outcome to its caller.
+func (x *executor) runSelfCommitting(p *txn.Participant, r *request) (tag string, err error) {
+	if r.Commits && slices.Contains(r.Settings, "synchronous_commit") {
+		e := sqlstate.Errorf(sqlstate.Unsupported, "a procedure that commits cannot set synchronous_commit, or others could read what a failover loses")
+		e.Hint = "Leave the setting out. Every commit through a router waits for the standbys."
+		return "", e
+	}
+	err = x.tx.SelfCommitting(p, func() (err error) {
+		if r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
+			x.queueAhead(p, r)
+			if _, err := x.tx.Send(p, nil); err != nil {
+				return err
+			}
+		}
+		x.queueStatement(p, r)
+		p.Conn().QueueSync()
 		tag, err = x.relay.receive(p, r)
-		return x.relay.unreplicated, err
+		return err
 	})
 	return tag, err
 }

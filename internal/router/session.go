@@ -104,25 +104,32 @@ var errShutdown = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connectio
 
 // serve handles messages until the connection must end.
 func (s *session) serve() error {
-	for {
+	for midway := false; ; {
 		if !s.in.HasMessage() && s.out.Empty() {
 			if err := s.idle(); err != nil {
 				return err
 			}
 		}
 		kind, body, err := s.in.Next()
-		if err == nil {
+		// An error would deny a commit whose client has yet to get its ReadyForQuery.
+		if err == nil && (s.tx.Outcome != txn.Committed || !endsExecution(kind)) {
 			err = s.checkPinned()
 		}
 		if err == nil {
-			s.tx.Rearm()
+			if !midway { // as in PostgreSQL, a cancel means nothing while the session waits for its client
+				s.tx.Rearm()
+			}
 			err = s.handle(kind, body)
+			midway = extendedHandlers[kind] != nil && !s.skipping && s.in.Buffered() > 0
 		}
 		if err != nil {
 			return err
 		}
 	}
 }
+
+// endsExecution says whether a message may come between a statement's Execute and its ReadyForQuery, and runs nothing.
+func endsExecution(kind byte) bool { return kind == 'S' || kind == 'H' || kind == 'C' }
 
 // handle returns an error only if the session cannot go on.
 func (s *session) handle(kind byte, body []byte) error {
@@ -156,7 +163,9 @@ func (s *session) handle(kind byte, body []byte) error {
 	if handler == nil {
 		return sqlstate.Errorf(sqlstate.ProtocolViolation, "invalid frontend message type %d", kind)
 	}
-	s.attempt, s.tx.Outcome = attempt{}, txn.NotApplied
+	if !endsExecution(kind) {
+		s.attempt, s.tx.Outcome = attempt{}, txn.NotApplied
+	}
 	if err := handler(s, &f); err != nil {
 		s.fail(err)
 		s.skipping = true
@@ -181,6 +190,9 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 		return err
 	}
 	if len(statements) == 0 {
+		if err := s.endImplicit(); err != nil { // that of a pipeline with no Sync
+			return err
+		}
 		s.out.Message('I', nil)
 	}
 	for i, st := range statements {

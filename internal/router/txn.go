@@ -134,16 +134,19 @@ func (s *session) setConstraints(r *request) (string, error) {
 			return "", err
 		}
 	}
+	if err := s.tx.AwaitBarrierForConstraints(); err != nil {
+		return "", err
+	}
 	if err := s.runEverywhere(logged{query: r.plain()}); err != nil {
 		return "", err
 	}
 	return "SET CONSTRAINTS", s.keys.constraintsSet(r)
 }
 
-// runEverywhere runs a statement in the participants that have begun, and logs it for those that will.
+// runEverywhere runs a statement, which may fire deferred triggers, in the participants that have begun, and logs it for those that will.
 func (s *sessionState) runEverywhere(l logged) error {
 	for _, p := range s.tx.Begun() {
-		if _, err := s.tx.Exec(p, l.query); err != nil {
+		if _, err := s.tx.Exec(p, append([]wire.Query{l.query}, hideToken...)...); err != nil {
 			return err
 		}
 	}

@@ -48,7 +48,7 @@ func (x *executor) queueBeforeUses(p *txn.Participant, r *request) {
 	}
 	switch {
 	case x.hidesUses(p, r) && r.Commits && r.alone: // the counts must outlast a commit, so they start from nothing
-		if !x.notes(p).ranOpaque { // runAlone sends this in a pipeline of its own, and nothing may precede the statement in the next
+		if !x.notes(p).ranOpaque { // runSelfCommitting sends this in a pipeline of its own, and nothing may precede the statement in the next
 			p.Conn().QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.pg_stat_force_next_flush()`})
 		}
 		x.notes(p).ranOpaque = true
@@ -81,29 +81,7 @@ func (x *executor) queueAfterUses(p *txn.Participant, r *request) {
 	p.Conn().QueueSilent(&confirm)
 }
 
-var fireDeferred = wire.Query{SQL: `SELECT cleave.fire_deferred_triggers()`}
-
-// confirmLateUses comes before a commit, and fires the deferred triggers that the router cannot see into.
-func (x *executor) confirmLateUses() error {
-	for _, p := range x.tx.Participants() {
-		if !x.notes(p).ranOpaque || !p.Writer || !slices.ContainsFunc(x.tx.View.Catalog.Relations, x.defersOpaque) {
-			continue
-		}
-		if _, err := x.tx.Exec(p, x.countUses(true), fireDeferred, x.confirmUses()); err != nil {
-			_, err = x.tx.Diagnose(x.explainPlaceholder(p.Store, &request{Statement: analyze.Statement{Plan: &analyze.Plan{}}}, err), []*store.Store{p.Store}, x.tx.View)
-			return err
-		}
-	}
-	return nil
-}
-
-func (x *executor) defersOpaque(rel *catalog.Relation) bool {
-	return slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool {
-		return t.Deferrable && x.tx.View.Analyzer.Routine(t.Function, x.env.path).Opaque
-	})
-}
-
-// confirmCopy does the same for COPY FROM, which ends its pipeline.
+// confirmCopy is queueAfterUses for COPY FROM, which ends its pipeline.
 func (x *executor) confirmCopy(r *request) (err error) {
 	if r.Kind == analyze.CopyIn && x.hidesUses(r.ranAt, r) {
 		_, err = x.tx.Exec(r.ranAt, x.confirmUses())

@@ -2,12 +2,9 @@ package router
 
 import (
 	"slices"
-	"strconv"
-	"strings"
 
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -80,21 +77,17 @@ func (x *executor) watching(p *txn.Participant, r *request, run func() (string, 
 		stop := x.tx.KeepWatched(p.Store, r.watch.tables)
 		tag, err := run()
 		stop()
-		undone := sqlstate.Of(err) == sqlstate.MarksChanged
-		if !undone {
-			committed := err == nil && r.alone && !p.Begun() && p.Writer // the store has checked
-			if committed || r.Commits || err != nil && sqlstate.Of(err) != sqlstate.ForeignKeyViolation || x.stillWatched(p.Store, r) {
-				return tag, err
-			}
+		if r.Commits || err != nil && sqlstate.Of(err) != sqlstate.ForeignKeyViolation || x.stillWatched(p.Store, r) {
+			return tag, err
 		}
+		p.RetireBarrier()
 		harmless := err == nil && r.Kind == analyze.Select && !r.MayWrite && !r.Advisory && len(r.Locks)+len(r.Sequences) == 0 && r.portal.Name == ""
-		if !undone && !harmless || !x.out.Unsent(start) {
+		if !harmless || !x.out.Unsent(start) {
 			return "", txn.ErrMarksChanged
 		}
 		if _, err := p.Store.Refresh(x.tx.Context()); err != nil {
 			return "", err
 		}
-		p.RetireBarrier()
 	}
 }
 
@@ -106,22 +99,4 @@ func (x *executor) stillWatched(at *store.Store, r *request) bool {
 		!slices.ContainsFunc(x.toWatch(at, g.State, r), func(table string) bool {
 			return !slices.Contains(r.watch.tables, table) || !xact.Watched(g.State, table)
 		}))
-}
-
-// queueMarksCheck does the same for a statement that commits in its own pipeline, by asking the store before it does.
-func (x *executor) queueMarksCheck(p *txn.Participant, r *request) {
-	if r.watch.state == nil || !p.Writer || r.Commits || r.NoTransaction || slices.Contains(r.watch.tables, store.AllTables) {
-		return
-	}
-	var tables []string // none stands for all
-	for _, rel := range slices.Concat(r.Reads, r.Writes) {
-		if !r.Opaque {
-			tables = append(tables, rel.Qualified)
-		}
-	}
-	if len(slices.Compact(tables)) != 1 { // one table can only fail a foreign key, and then nothing is committed
-		check := wire.Text(`SELECT cleave.require_marks($1, $2, $3)`,
-			x.token, strconv.FormatInt(r.watch.state.Version, 10), strings.Join(tables, "\n"))
-		p.Conn().QueueSilent(&check)
-	}
 }

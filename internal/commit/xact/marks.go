@@ -23,6 +23,10 @@ const (
 	WatchedMark = "+" // statements read the table together with a crossed one
 )
 
+// NoTable is marked for a participant that has changed no table's rows, so that a barrier on the whole store waits for its
+// locks, large objects or DDL. No table has this name.
+const NoTable = "-"
+
 func isDecider(mark string) bool { return mark != JoinedMark && mark != WatchedMark }
 
 // Joined says whether a commit that wrote the table must take the gate.
@@ -35,13 +39,13 @@ func Crossed(state *store.State, table string) bool {
 	return marked(state, table, isDecider)
 }
 
-// CrossedByName is Crossed without the marks that are on all tables.
+// CrossedByName is Crossed without the marks that are on all tables or on none.
 func CrossedByName(state *store.State, table string) bool {
 	if table != store.AllTables {
 		return slices.ContainsFunc(state.Marks[table], isDecider)
 	}
 	for name := range state.Marks {
-		if name != store.AllTables && CrossedByName(state, name) {
+		if name != store.AllTables && name != NoTable && CrossedByName(state, name) {
 			return true
 		}
 	}

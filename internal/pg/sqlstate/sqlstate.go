@@ -63,9 +63,9 @@ const (
 
 // Codes that pass only between stores and cleave's processes. One that a single package handles is named there.
 const (
-	StaleEpoch   = "CL001" // the store does not own the group at the caller's epoch; nothing was applied
-	MarksChanged = "CL009" // a table was crossed while the statement ran; nothing was applied
-	KeyNote      = "CL002" // a foreign-key stand-in's note to the router
+	StaleEpoch = "CL001" // the store does not own the group at the caller's epoch; nothing was applied
+	Wrote      = "CL009" // a statement that was sent as a read has written; nothing was applied
+	KeyNote    = "CL002" // a foreign-key stand-in's note to the router
 )
 
 // Errorf returns an error that a router sends to its client as it stands.

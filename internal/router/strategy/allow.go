@@ -28,12 +28,14 @@ const (
 	transparent = harmless | timed | writing | analyze.TimeOwn | analyze.TimeCascades | analyze.Locks | analyze.Settings | analyze.Catches |
 		analyze.Notifies | analyze.LastValue | analyze.RuleSelects | analyze.BackendPID
 
-	// A statement that commits in its own pipeline is beyond help afterwards. Some of these need more; see staysOpen.
-	alone = optimistic | ahead | analyze.TimeCascades | analyze.Named | analyze.Local | analyze.Hold | analyze.Locks | analyze.Disturbs |
-		analyze.Opaque | analyze.HiddenTiming | analyze.SessionState | analyze.Temp | analyze.HiddenDDL | analyze.HiddenLock |
-		analyze.Advisory | analyze.SessionLock | analyze.LastValue | analyze.SequenceList | analyze.Unknown | analyze.Private |
-		analyze.NoTransaction | analyze.Commits | analyze.LargeObjects | analyze.RuleSelects
+	// A statement that is a whole transaction and goes in one pipeline must leave nothing behind, and may have to run twice.
+	alone = optimistic | analyze.Named | analyze.LastValue | analyze.Private | analyze.Consults
 )
+
+// OnlyReads says whether a statement that is a whole transaction needs no commit. PostgreSQL refuses such a LOCK.
+func OnlyReads(p *analyze.Plan) bool {
+	return p.Kind == analyze.Lock || len(p.Writes) == 0 && p.Only(alone) && !p.State.Nextval && !p.State.SetsSequences && !p.State.WritesInCast
+}
 
 // PlainRead says whether a statement reads one table, and needs nothing from the router but a connection.
 func PlainRead(p *analyze.Plan) bool {

@@ -39,16 +39,17 @@ const (
 	TruncateAcross
 	Across // one store evaluates it over rows from the others
 
-	Ahead  // of the barrier, under a savepoint
-	Simple // inside the participant's transaction, in the simple protocol
-	Alone  // in one pipeline that also commits it
-	Inside // the participant's transaction
+	Ahead          // of the barrier, under a savepoint
+	Simple         // inside the participant's transaction, in the simple protocol
+	Alone          // a read, in one pipeline that is its whole transaction
+	SelfCommitting // outside any transaction block
+	Inside         // the participant's transaction
 )
 
 func (s Strategy) String() string {
 	return [...]string{
 		"none", "pipelined writes", "pipelined reads", "optimistic", "refused", "own", "hidden DDL", "setting", "DDL", "maintenance",
-		"declare", "cursor", "routed", "lock across", "truncate across", "across", "ahead", "simple", "alone", "inside",
+		"declare", "cursor", "routed", "lock across", "truncate across", "across", "ahead", "simple", "alone", "self-committing", "inside",
 	}[s]
 }
 
@@ -77,6 +78,7 @@ type Request struct {
 	RowLimit  bool
 	Portal    bool // it leaves one open in its store
 	Rewritten bool
+	Temporary bool // it names a temporary relation, whose rules are in no catalog
 }
 
 // Session is the state of a statement's session and transaction.
@@ -89,7 +91,6 @@ type Session struct {
 	Deferring     bool // it has statements that have not run
 	KeysPending   bool // it has foreign keys to check
 	Pinned        bool // it keeps connections between transactions
-	HoldsLock     bool // an advisory lock, in the first store
 	Timed         bool // it has a statement_timeout
 	NoBarrier     bool
 }
@@ -97,9 +98,7 @@ type Session struct {
 // Home is the one store of a statement, and its transaction's participant there.
 type Home struct {
 	State      *store.State
-	First      bool
 	Begun      bool
-	Writer     bool
 	Wrote      []string
 	Savepoints int // that the router has made there for itself
 }
@@ -163,13 +162,20 @@ func (s *Statement) inOneStore() (Strategy, Reason) {
 		return PipelinedReads, "it is a plain read, and the client has sent more"
 	case s.Declined < Optimistic && s.mayBeOptimistic():
 		return Optimistic, "it reads one crossed table"
-	case ReturnsRuleRows(s.Plan, s.Simple):
+	case ReturnsRuleRows(s.Plan, s.Simple), s.Simple && s.Temporary && !s.Rewritten && s.Kind >= analyze.Insert && s.Kind <= analyze.Delete:
 		return Simple, "only the simple protocol returns a rule's rows"
 	}
-	if why := s.staysOpen(); why != "" {
-		return Inside, why
+	switch {
+	case !s.Alone || s.Home.Begun:
+		return Inside, "its transaction has other statements"
+	case s.Commits && s.mayNote():
+		return Inside, "its foreign keys to other stores must be checked before it commits"
+	case s.Commits || s.NoTransaction:
+		return SelfCommitting, "it ends transactions by itself"
+	case OnlyReads(s.Plan):
+		return Alone, "it is a whole transaction, and only reads"
 	}
-	return Alone, "it is a whole transaction"
+	return Inside, "its commit is a step of its own"
 }
 
 func (s *Statement) mayPipeline() bool {
@@ -193,25 +199,6 @@ func mustWait(rel *catalog.Relation) bool {
 func (s *Statement) mayBeOptimistic() bool {
 	return s.Kind == analyze.Select && len(s.Reads) == 1 && !s.KeepsSnapshot && !s.NoBarrier && !s.Portal && !s.RowLimit &&
 		xact.Crossed(s.Home.State, s.Reads[0].Qualified) && s.Only(optimistic)
-}
-
-// staysOpen says why a statement cannot commit in its own pipeline, or "" if it can.
-func (s *Statement) staysOpen() Reason {
-	switch {
-	case !s.Alone || s.Home.Begun:
-		return "its transaction has other statements"
-	case s.Kind == analyze.CopyIn:
-		return "its data is still to come"
-	case s.mayNote():
-		return "its foreign keys to other stores must be checked before it commits"
-	case NeedsFollowUp(s.Plan, s.Pinned):
-		return "the router must read what it has done to the session before it commits"
-	case s.HoldsLock && !s.Home.First && !s.NoTransaction && (s.Home.Writer || s.MayWrite || s.Notifies || len(s.Writes) > 0):
-		return "the session's advisory lock must take part in its commit"
-	case !s.Only(alone):
-		return "it is not known to be safe to commit at once"
-	}
-	return ""
 }
 
 // mayNote says whether a key trigger may leave the router a note. The stores hear of a new one with the session's view,

@@ -37,7 +37,7 @@ func TestChoose(t *testing.T) {
 		followed fact = func(s *Statement) { s.Followed = true }
 		ownOrder fact = func(s *Statement) { s.Home.Begun, s.Home.Wrote = true, []string{orders.Qualified} }
 		rule     fact = func(s *Statement) { s.Simple, s.RuleSelects = true, true }
-		locked   fact = func(s *Statement) { s.HoldsLock, s.Pinned = true, true }
+		commits  fact = func(s *Statement) { s.Commits = true }
 	)
 	for name, c := range map[string]struct {
 		facts []fact
@@ -78,17 +78,17 @@ func TestChoose(t *testing.T) {
 		"whose row is busy":        {[]fact{read(orders), lone, declined(Optimistic)}, Alone, ""},
 		"under REPEATABLE READ":    {[]fact{read(orders), func(s *Statement) { s.KeepsSnapshot = true }}, Inside, ""},
 		"FOR UPDATE":               {[]fact{read(orders), followed, func(s *Statement) { s.Locks = s.Reads }}, Inside, ""},
-		"with an advisory lock":    {[]fact{read(orders), lone, func(s *Statement) { s.Advisory = true }}, Alone, ""},
+		"with an advisory lock":    {[]fact{read(orders), lone, func(s *Statement) { s.Advisory = true }}, Inside, ""},
 		"a table that is not":      {[]fact{read(lines), lone}, Alone, ""},
-		"a lone write":             {[]fact{insert, lone}, Alone, ""},
-		"with a key trigger":       {[]fact{insert, lone, func(s *Statement) { s.Notes = true }}, Inside, "foreign keys"},
-		"planned before a change":  {[]fact{insert, lone, func(s *Statement) { s.Writes = relations{{OID: 2, Root: lines}} }}, Inside, "foreign keys"},
-		"COPY FROM":                {[]fact{insert, lone, kind(analyze.CopyIn)}, Inside, "data"},
-		"that changes the session": {[]fact{insert, lone, func(s *Statement) { s.SessionState = true }}, Inside, "session"},
-		"under a session's lock":   {[]fact{insert, lone, locked}, Inside, "advisory lock"},
-		"in the lock's own store":  {[]fact{insert, lone, locked, func(s *Statement) { s.Home.First = true }}, Alone, ""},
-		"a read under that lock":   {[]fact{read(lines), lone, locked}, Alone, ""},
-		"a trait on no list":       {[]fact{insert, lone, func(s *Statement) { s.Chain = true }}, Inside, "not known"},
+		"a lone write":             {[]fact{insert, lone}, Inside, "step of its own"},
+		"a read seen to write":     {[]fact{read(lines), lone, func(s *Statement) { s.SeenToWrite.Store(true) }}, Inside, ""},
+		"that calls setval alone":  {[]fact{read(lines), lone, func(s *Statement) { s.State.SetsSequences = true }}, Inside, ""},
+		"of a temporary view":      {[]fact{read(lines), lone, func(s *Statement) { s.Unknown = true }}, Inside, ""},
+		"a procedure that commits": {[]fact{insert, lone, commits}, SelfCommitting, ""},
+		"with a key trigger":       {[]fact{insert, lone, commits, func(s *Statement) { s.Notes = true }}, Inside, "foreign keys"},
+		"planned before a change":  {[]fact{insert, lone, commits, func(s *Statement) { s.Writes = relations{{OID: 2, Root: lines}} }}, Inside, "foreign keys"},
+		"a read under a lock":      {[]fact{read(lines), lone, func(s *Statement) { s.Pinned = true }}, Alone, ""},
+		"a trait on no list":       {[]fact{read(lines), lone, func(s *Statement) { s.Chain = true }}, Inside, ""},
 	} {
 		s := Statement{Plan: &analyze.Plan{}, Session: Session{Catalog: cat}, Stores: 1, Home: Home{State: state}}
 		for _, apply := range c.facts {

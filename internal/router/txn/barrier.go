@@ -25,17 +25,58 @@ func (tx *Tx) AwaitBarrier(p *Participant, plan *analyze.Plan) error {
 		return err
 	}
 	state := g.State
-	if read := CrossedReads(state, plan); len(read) > 0 || plan.Opaque {
+	if readsAnything(plan) {
 		p.ticket = nil // another client may have seen a transaction since the last one began
-		if tx.StartBarrier(p); plan.Opaque {
-			return p.ticket.Wait(tx.ctx)
-		}
+		return tx.PassBarrier(p)
+	}
+	if read := CrossedReads(state, plan); len(read) > 0 {
+		p.ticket = nil
+		tx.StartBarrier(p)
 		return p.ticket.WaitFor(tx.ctx, read)
 	}
 	if slices.ContainsFunc(plan.Writes, func(rel *catalog.Relation) bool { return xact.Ordered(state, rel.Qualified) }) {
 		tx.StartBarrier(p)
 	}
 	return nil
+}
+
+// readsAnything says whether a statement may learn of a transaction other than from the tables of its plan: from
+// others, from large objects, or from its locks.
+func readsAnything(plan *analyze.Plan) bool {
+	return plan.Opaque || plan.Unknown || plan.LargeObjects || plan.State.TriesLocks || plan.Kind == analyze.DDL
+}
+
+// AwaitBarrierForConstraints comes before deferred checks and triggers run, which read the tables afresh.
+func (tx *Tx) AwaitBarrierForConstraints() error {
+	var waiting []*Participant
+	for _, p := range tx.participants {
+		if !p.begun || len(p.consults) == 0 || tx.Frozen != nil || tx.NoBarrier {
+			continue
+		}
+		g, err := p.Store.AwaitBriefly(tx.ctx)
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(p.consults, func(table string) bool { return xact.Crossed(g.State, table) }) {
+			p.ticket, waiting = nil, append(waiting, p)
+			tx.StartBarrier(p)
+		}
+	}
+	for _, p := range waiting {
+		if err := p.ticket.WaitFor(tx.ctx, p.consults); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// AwaitBarrierForDeferred is that for a commit. A second call waits only for what has been written since the first.
+func (tx *Tx) AwaitBarrierForDeferred() error {
+	err := tx.AwaitBarrierForConstraints()
+	for _, p := range tx.participants {
+		p.consults = nil
+	}
+	return err
 }
 
 // CrossedReads lists the crossed tables that a statement reads or locks, itself or through native foreign keys.
@@ -47,9 +88,8 @@ func CrossedReads(state *store.State, plan *analyze.Plan) (tables []string) {
 			}
 		}
 	}
-	add(plan.Reads...)
-	add(plan.Locks...)
-	for _, rel := range plan.Writes {
+	var followKeys func(*catalog.Relation)
+	followKeys = func(rel *catalog.Relation) {
 		for _, fk := range rel.ForeignKeys {
 			if !fk.StandIn {
 				add(fk.Parent)
@@ -60,6 +100,15 @@ func CrossedReads(state *store.State, plan *analyze.Plan) (tables []string) {
 				add(fk.Child)
 			}
 		}
+		for _, partition := range rel.Children {
+			followKeys(partition)
+		}
+	}
+	add(plan.Reads...)
+	add(plan.Locks...)
+	add(plan.Consults...)
+	for _, rel := range plan.Writes {
+		followKeys(rel)
 	}
 	return tables
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"log/slog"
 	"math"
 	"slices"
 	"strings"
@@ -13,20 +14,26 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
-	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
+
+// noCatalog, as cleave.catalog, makes key triggers fail. See cleave.refuse_key_writer.
+const noCatalog = "-1"
 
 var (
 	commitQuery   = wire.Query{SQL: "COMMIT"}
 	rollbackQuery = wire.Query{SQL: "ROLLBACK"}
 	syncQuery     = wire.Query{SQL: store.SyncSQL}
+
+	// refuseKeyWrites goes ahead of every COMMIT and PREPARE, where nobody would answer a key trigger's note.
+	refuseKeyWrites = wire.Query{SQL: "SET LOCAL cleave.catalog = " + noCatalog}
 )
 
-// Voters readies every participant for the commit, and appends those that wrote or whose locks protect the writes.
+// Voters readies every participant for the commit, and appends those that wrote, whose locks protect the writes, or whose
+// own commit can fail.
 func (tx *Tx) Voters(voters []*Participant) (_ []*Participant, wrote bool, _ error) {
 	for _, p := range tx.participants {
-		votes := p.cargo.queries != nil || p.begun && (p.Writer || p.Locker || tx.SerialAt == p.Store || p.Drew && p.MustDecide)
+		votes := p.cargo.queries != nil || p.begun && (p.Writer || p.Locker || p.holds || tx.SerialAt == p.Store || p.Drew && p.MustDecide)
 		if votes {
 			voters, wrote = append(voters, p), wrote || p.Writer
 		}
@@ -63,38 +70,12 @@ func (tx *Tx) CommitOne(p *Participant) error {
 		return err
 	}
 	if !p.Writer && !p.Drew {
-		return tx.sendCommit(p)
+		return tx.sendCommit(p, tx.beforeCommit(p))
 	}
 	last, r := tx.withReceipt(p)
 	err := tx.sendCommit(p, last)
-	if err != nil && sqlstate.Of(err) == "" {
+	if tx.noteCommitReply(p.Writer, err); err != nil && sqlstate.Of(err) == "" {
 		return tx.findOutcome(p, r, err)
-	}
-	return err
-}
-
-// CommitInPipeline closes the pipeline of a statement that is a whole transaction, which thereby commits. Receive takes
-// the replies, and says whether the store has warned that its wait for the standbys was cut short.
-func (tx *Tx) CommitInPipeline(p *Participant, plan *analyze.Plan, receive func() (unreplicated bool, err error)) error {
-	var issued receipt.Receipt
-	if (p.Writer || p.Drew) && !plan.NoTransaction {
-		var last wire.Query
-		last, issued = tx.withReceipt(p)
-		p.conn.QueueSilent(&last)
-	}
-	p.conn.QueueSync()
-	unreplicated, err := receive()
-	if !plan.NoTransaction {
-		tx.noteCommitReply(p, err)
-	}
-	switch {
-	case p.Writer && IsLost(err) && plan.Commits:
-		return OutcomeUnknown(p.Store, err)
-	case p.Writer && IsLost(err):
-		return cmp.Or[error](tx.findOutcome(p, issued, err), ErrResultsLost)
-	// A cancel may have cut the wait for the standbys short, and the others can commit without it.
-	case plan.Commits, err == nil && (unreplicated || p.Writer && (plan.NoTransaction || plan.SessionState)):
-		return cmp.Or(tx.AwaitStandbys(p), err)
 	}
 	return err
 }
@@ -140,6 +121,7 @@ func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
 	if err := tx.load(p); err != nil {
 		return err
 	}
+	p.conn.QueueSilent(&refuseKeyWrites)
 	for i := range queries {
 		p.conn.QueueSilent(&queries[i])
 	}
@@ -149,7 +131,7 @@ func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
 	if err == nil {
 		err = xact.CheckCommit(results[0])
 	}
-	if tx.noteCommitReply(p, err); err != nil {
+	if err != nil {
 		return err
 	}
 	for _, n := range results[0].Notices { // from deferred triggers
@@ -160,7 +142,8 @@ func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
 
 // AwaitStandbys returns once all that the participant's connection has committed survives a failover.
 func (tx *Tx) AwaitStandbys(p *Participant) error {
-	if err := tx.sendCommit(p, wire.Query{SQL: "BEGIN"}, syncQuery, tx.cluster.committer.BeforeCommit(false)); err != nil {
+	p.conn.QueueSilent(&wire.Query{SQL: "BEGIN"})
+	if err := tx.sendCommit(p, syncQuery, tx.cluster.committer.BeforeCommit(false)); err != nil {
 		return OutcomeUnknown(p.Store, err)
 	}
 	return nil
@@ -194,7 +177,7 @@ func (tx *Tx) EndReaders(voters []*Participant) (wait func()) {
 	for _, p := range tx.participants {
 		if !slices.Contains(voters, p) && !tx.ChangedSettings && p.conn != nil && !p.conn.Pinned() && !p.Lost() && p.conn.TxStatus == 'T' {
 			ending.Go(func() {
-				if _, err := p.conn.Exec(context.Background(), commitQuery); err == nil {
+				if p.commitRead(); !p.Lost() {
 					tx.Release(p)
 				}
 			})
@@ -214,7 +197,11 @@ func (tx *Tx) commitWith(prepared []*Participant, decider *Participant, decide f
 	}
 	participants := make([]xact.Participant, len(prepared))
 	for i, p := range prepared {
-		participants[i] = xact.Participant{Store: p.Store, Conn: carrier{tx, p}, Wrote: p.Wrote, Release: func() {
+		wrote := p.Wrote
+		if len(wrote) == 0 {
+			wrote = []string{xact.NoTable}
+		}
+		participants[i] = xact.Participant{Store: p.Store, Conn: carrier{tx, p}, Wrote: wrote, Release: func() {
 			if !tx.SettingsLast && p.conn.TxStatus == 'I' {
 				tx.Release(p)
 			}
@@ -222,7 +209,7 @@ func (tx *Tx) commitWith(prepared []*Participant, decider *Participant, decide f
 	}
 	tx.noteCommit(true, 0)
 	defer tx.noteCommit(false, 0)
-	return tx.cluster.committer.Commit(tx.cluster.life, participants, decider.Store, func(ctx context.Context, id xact.ID) error {
+	err := tx.cluster.committer.Commit(tx.cluster.life, participants, decider.Store, func(ctx context.Context, id xact.ID) error {
 		tx.noteCommit(true, id.Serial)
 		for _, p := range waits {
 			if err := p.ticket.Wait(ctx); err != nil {
@@ -231,6 +218,8 @@ func (tx *Tx) commitWith(prepared []*Participant, decider *Participant, decide f
 		}
 		return decide(ctx, id)
 	})
+	tx.noteCommitReply(true, err)
+	return err
 }
 
 // chooseDecider picks the participant that goes unprepared: one that may not be able to prepare, if there is one. If there are
@@ -261,13 +250,23 @@ func chooseDecider(voters []*Participant, updated []string) *Participant {
 }
 
 // CommitRest ends what is still open once the voters have committed.
-func (tx *Tx) CommitRest() { tx.endParticipants(commitQuery) }
+func (tx *Tx) CommitRest() { tx.endParticipants((*Participant).commitRead) }
 
-// RollBack ends the transaction in every store.
-func (tx *Tx) RollBack() { tx.endParticipants(rollbackQuery) }
+// RollBack ends the transaction in every store. A connection that fails this is closed, which has the same effect.
+func (tx *Tx) RollBack() {
+	tx.endParticipants(func(p *Participant) { _, _ = p.conn.Exec(context.Background(), rollbackQuery) })
+}
 
-// endParticipants ends the participants that are still open. None of them has anything to keep, so a failure changes nothing.
-func (tx *Tx) endParticipants(end wire.Query) {
+// commitRead commits a participant that FindWriters has left without a vote. Its store has said that it has nothing to keep
+// and nothing left to run, so it can lose its connection, and no more.
+func (p *Participant) commitRead() {
+	if _, err := p.conn.Exec(context.Background(), commitQuery); err != nil && !IsLost(err) {
+		slog.Error("a store has refused the commit of a participant that only read", "store", p.Store.Name, "error", err)
+	}
+}
+
+// endParticipants ends the participants that are still open, all at once.
+func (tx *Tx) endParticipants(end func(*Participant)) {
 	var others sync.WaitGroup
 	var last *Participant
 	for _, p := range tx.participants {
@@ -275,12 +274,12 @@ func (tx *Tx) endParticipants(end wire.Query) {
 			continue
 		}
 		if previous := last; previous != nil {
-			others.Go(func() { _, _ = previous.conn.Exec(context.Background(), end) })
+			others.Go(func() { end(previous) })
 		}
 		last = p
 	}
 	if last != nil {
-		_, _ = last.conn.Exec(context.Background(), end)
+		end(last)
 		others.Wait()
 	}
 }

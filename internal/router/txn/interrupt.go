@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"time"
 
 	"cleave/internal/base/rpc"
 	"cleave/internal/sql/analyze"
@@ -21,6 +22,7 @@ type interrupts struct {
 	ctx      context.Context // ends the router's own waits; only the session's goroutine replaces it
 	cancel   context.CancelCauseFunc
 	running  []*pool.Conn
+	chasing  bool          // see chase
 	underWay *analyze.Plan // the present statement, if its transaction had a connection before it
 	holdings
 }
@@ -45,6 +47,31 @@ func (tx *Tx) Interrupt(cause error) {
 	for _, conn := range tx.running {
 		conn.Cancel()
 	}
+	tx.chase()
+}
+
+// cancelEvery is longer than the queries that tidy up after an interruption take.
+const cancelEvery = 250 * time.Millisecond
+
+// chase repeats the cancel requests for as long as a pipeline runs, since a store drops one that comes before it has read
+// its statement, or between two. The caller holds mu.
+func (tx *Tx) chase() {
+	if tx.chasing || len(tx.running) == 0 || tx.ctx.Err() == nil {
+		return
+	}
+	tx.chasing = true
+	ctx, waits := tx.ctx, tx.waits
+	time.AfterFunc(cancelEvery, func() {
+		tx.mu.Lock()
+		defer tx.mu.Unlock()
+		if tx.ctx == ctx && tx.waits == waits {
+			for _, conn := range tx.running {
+				conn.Cancel()
+			}
+		}
+		tx.chasing = false
+		tx.chase()
+	})
 }
 
 // Interruption returns that cause, or nil.
@@ -56,6 +83,7 @@ func (tx *Tx) watch(conn *pool.Conn) {
 	defer tx.mu.Unlock()
 	tx.running = append(tx.running, conn)
 	tx.waits++
+	tx.chase()
 }
 
 func (tx *Tx) unwatch(conn *pool.Conn) {

@@ -74,10 +74,10 @@ func translate(e *pgconn.PgError) *pgconn.PgError {
 	return &told
 }
 
-// noteCommitReply follows a pipeline that ends in a commit of the participant. Only the store's own error rules that out.
-func (tx *Tx) noteCommitReply(p *Participant, err error) {
+// noteCommitReply follows the commit of the client's transaction. Only a store's own error rules out that it has happened.
+func (tx *Tx) noteCommitReply(wrote bool, err error) {
 	switch {
-	case !p.Writer:
+	case !wrote:
 	case err == nil:
 		tx.Outcome = Committed
 	case sqlstate.Of(err) == "":

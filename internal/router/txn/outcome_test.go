@@ -33,7 +33,7 @@ func TestClientIsToldThatNothingWasAppliedOnlyIfNoCommitCanHaveBeen(t *testing.T
 		{reply: overloaded, later: strange, want: sqlstate.Retry},
 	} {
 		tx := (&Cluster{life: t.Context()}).New(nil, nil)
-		tx.noteCommitReply(&Participant{Effects: Effects{Writer: true}}, c.reply)
+		tx.noteCommitReply(true, c.reply)
 		told := tx.Explain(c.later)
 		assert.Equal(t, c.want, told.Code, "%v, then %v", c.reply, c.later)
 		if c.want != sqlstate.Retry {

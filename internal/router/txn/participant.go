@@ -3,13 +3,11 @@ package txn
 import (
 	"cmp"
 	"context"
-	"slices"
 	"time"
 
 	"cleave/internal/commit/barrier"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/wire"
-	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
@@ -28,19 +26,11 @@ type Participant struct {
 	unwatched   bool            // and did so when no table was crossed, which is yet to be confirmed
 }
 
-// Effects decide how a participant commits. They stay if it is dropped, since its work is about to be repeated.
-type Effects struct {
-	Wrote      []string // tables, or store.AllTables
-	Writer     bool     // it may have changed something
-	Drew       bool     // it may have moved a sequence
-	Locker     bool     // it holds locks that others rely on
-	MustDecide bool     // it has done something that PREPARE TRANSACTION refuses
-}
-
 // progress is what a participant has done on its present connection.
 type progress struct {
 	begun     bool
 	began     time.Time
+	opened    int          // pipelines
 	owed      []wire.Query // to run before its next statement
 	stamp     uint64       // of the view whose epochs are in force there
 	guarded   []int        // the groups for which it calls cleave.enter
@@ -52,6 +42,9 @@ func (p *Participant) Conn() *pool.Conn { return p.conn }
 
 // Begun says whether it has a transaction open in its store.
 func (p *Participant) Begun() bool { return p.begun }
+
+// OnlyBegun says whether it has run nothing since the pipeline that opened its transaction.
+func (p *Participant) OnlyBegun() bool { return p.opened <= 1 }
 
 // Began returns when that was opened.
 func (p *Participant) Began() time.Time { return p.began }
@@ -65,30 +58,6 @@ func (p *Participant) Lost() bool { return p.conn != nil && p.conn.Lost() != nil
 // CannotPrepare says whether it can commit only as the decider.
 func (p *Participant) CannotPrepare() bool {
 	return p.MustDecide || p.begun && !p.Store.Last().State.CanPrepare
-}
-
-// NoteWrite records that it may have changed a table.
-func (p *Participant) NoteWrite(table string) {
-	p.Writer = true
-	if !slices.Contains(p.Wrote, table) {
-		p.Wrote = append(p.Wrote, table)
-	}
-}
-
-// NoteUse records what a statement may do to a participant. One that it has missed would have no vote in the commit.
-func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
-	for _, rel := range plan.Writes {
-		p.NoteWrite(rel.Qualified)
-	}
-	if plan.Opaque && plan.MayWrite {
-		p.NoteWrite(store.AllTables)
-	}
-	p.Writer = p.Writer || plan.MayWrite || plan.Notifies
-	p.Drew = p.Drew || len(plan.Sequences) > 0 || plan.State.Nextval
-	p.Locker = p.Locker || len(plan.Locks) > 0 || plan.Advisory && !plan.SessionLock
-	p.MustDecide = p.MustDecide || plan.Notifies || plan.Temp || plan.Hold
-	tx.ChangedSettings = tx.ChangedSettings || plan.SessionState
-	tx.SettingsLast = tx.SettingsLast || plan.SessionState && !plan.State.SetsLocally
 }
 
 // Connect gives the participant a connection to a primary whose lease runs.
@@ -156,6 +125,7 @@ func (tx *Tx) Open(p *Participant) error {
 	if err := tx.queueEpochs(p); err != nil {
 		return err
 	}
+	p.opened++
 	replays := len(p.owed) > 0 || !p.begun
 	if !p.begun {
 		p.begun, p.began = true, time.Now()
@@ -174,14 +144,6 @@ func (tx *Tx) Open(p *Participant) error {
 	}
 	tx.session.Opened(p)
 	return nil
-}
-
-// OpenAlone is Open for a pipeline that is a transaction by itself, unless the participant has begun.
-func (tx *Tx) OpenAlone(p *Participant) error {
-	if err := tx.Connect(p); err != nil {
-		return err
-	}
-	return tx.queueEpochs(p)
 }
 
 // Send closes the participant's pipeline with a Sync, and receives its replies.

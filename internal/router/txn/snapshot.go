@@ -87,8 +87,11 @@ func (tx *Tx) freeze() error {
 	tx.cluster.stores.WakeAll()
 	frozen := tx.View
 	if len(frozen.Owners) == 1 {
-		tx.Frozen = frozen
-		return nil
+		err := tx.PassBarrier(tx.Participant(frozen.Owners[0])) // another store may have decided for it, and owned nothing since
+		if err == nil {
+			tx.Frozen = frozen
+		}
+		return err
 	}
 	var participants []*Participant
 	var tables []xact.Table

@@ -147,7 +147,7 @@ func (b *body) collect(node any) {
 		for _, key := range slices.Sorted(maps.Keys(n)) {
 			b.opaque = b.opaque || key == "dynquery" || strings.HasPrefix(key, "PLpgSQL_stmt_dyn")
 			b.freeSQL = b.freeSQL || key == "dynquery" && isFree(n[key]) || strings.HasPrefix(key, "PLpgSQL_stmt_dyn") && isFree(field(n[key], "query"))
-			b.commits = b.commits || key == "PLpgSQL_stmt_commit"
+			b.commits = b.commits || key == "PLpgSQL_stmt_commit" || key == "PLpgSQL_stmt_rollback"
 			b.collect(n[key])
 		}
 	}

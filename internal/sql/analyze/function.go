@@ -142,7 +142,7 @@ func (a *analysis) builtin(name string) {
 	}
 	switch {
 	case has("pg_advisory_", "pg_try_advisory_"):
-		p.Advisory = true
+		p.Advisory, p.State.TriesLocks = true, p.State.TriesLocks || has("pg_try_")
 		p.SessionLock = p.SessionLock || !strings.Contains(name, "_xact_")
 	case name == "pg_backend_pid":
 		p.BackendPID = true

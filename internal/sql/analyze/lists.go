@@ -13,7 +13,7 @@ const (
 	// longList is the fewest values of an IN list that Condensed gathers.
 	longList = 100
 	// manyValues leaves half of a statement's parameters for the caller of Condensed.
-	manyValues = maxParams / 2
+	manyValues = MaxParams / 2
 )
 
 // Value is a literal of a statement, or one of its parameters.
@@ -68,7 +68,7 @@ type condenser struct {
 
 func (c *condenser) isValue(ordinal int) bool {
 	_, ok := slices.BinarySearch(c.values, ordinal)
-	return ok || len(c.values)+c.Params == maxParams && ordinal > c.values[len(c.values)-1] // findValues had no room for it
+	return ok || len(c.values)+c.Params == MaxParams && ordinal > c.values[len(c.values)-1] // findValues had no room for it
 }
 
 func (c *condenser) replace(start, end int, with string) {

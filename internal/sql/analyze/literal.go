@@ -79,8 +79,11 @@ func hasIntervalFields(r *catalog.Relation) bool {
 	return slices.ContainsFunc(r.Columns, func(c *catalog.Column) bool { return strings.HasPrefix(c.Type, "interval ") })
 }
 
-// maxParams is the protocol's limit.
-const maxParams = 1<<16 - 1
+// MaxParams is the protocol's limit.
+const MaxParams = 1<<16 - 1
+
+// spareParams are left for what a router adds to a statement, such as the time.
+const spareParams = 1024
 
 // findValues records the constants that mean the same as parameters. Those are the ones compared with, assigned to
 // or listed as values; elsewhere a constant may be a column's position, part of a type, or of no known type.
@@ -126,7 +129,7 @@ func (a *analysis) noteValues(nodes ...*pg.Node) {
 		if cast := n.GetTypeCast(); cast != nil && castsAlike(cast) {
 			n = cast.Arg
 		}
-		if c := n.GetAConst(); c != nil && len(a.values) < maxParams-a.plan.Params {
+		if c := n.GetAConst(); c != nil && len(a.values) < MaxParams-spareParams-a.plan.Params {
 			a.values[int(c.Location)] = true
 		}
 	}

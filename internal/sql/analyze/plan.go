@@ -75,6 +75,9 @@ type Plan struct {
 	Reads, Writes, Locks []*catalog.Relation
 	Sequences            []*catalog.Relation
 
+	// Consults has the tables that the application's casts and domains' checks read. Any statement may run those.
+	Consults []*catalog.Relation
+
 	// Disturbs has the tables that it shuts to writers or empties, and the sequences that it sets.
 	Disturbs []*catalog.Relation
 
@@ -114,6 +117,8 @@ type Plan struct {
 	Missing  []string   // the names behind Unknown that may be those of temporary relations
 	Hidden   []*pg.Node // the statements behind HiddenDDL
 
+	SeenToWrite Flag // a store has found that it writes, although nothing here shows that
+
 	// Memos let other packages keep work with the plan.
 	Memo, HotMemo, LocalMemo, JoinMemo, TimeMemo atomic.Value
 
@@ -121,6 +126,15 @@ type Plan struct {
 
 	values []int // which of the statement's literals a parameter can replace
 }
+
+// Flag is a memo that starts as false. Unlike an atomic.Bool, it can be copied with its plan.
+type Flag struct{ value atomic.Value }
+
+// Load returns what Store was last given.
+func (f *Flag) Load() bool { return f.value.Load() == true }
+
+// Store may be called from any goroutine.
+func (f *Flag) Store(set bool) { f.value.Store(set) }
 
 // Change is a delete from a table, or an update of some of its columns.
 type Change struct {

@@ -1,15 +1,21 @@
 package analyze
 
 import (
-	"errors"
 	"strings"
 	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
+
+	"cleave/internal/pg/sqlstate"
 )
 
-var errPrint = errors.New("the parser does not read it back as it was")
+// errPrint is no passing fault, so its client must not be told to try again.
+func errPrint(why string) error {
+	e := sqlstate.Errorf(sqlstate.Unsupported, "the router must rewrite this statement, and cannot print it: %s", why)
+	e.Hint = "Write it another way, as with 'A'::bpchar for char 'A'."
+	return e
+}
 
 // grammar is the version that the printer expects a tree to carry.
 var grammar = sync.OnceValue(func() int32 {
@@ -22,12 +28,12 @@ var grammar = sync.OnceValue(func() int32 {
 func Print(tree *pg.Node) (string, error) {
 	sql, err := pg.Deparse(&pg.ParseResult{Version: grammar(), Stmts: []*pg.RawStmt{{Stmt: bracketed(tree)}}})
 	if err != nil {
-		return "", err
+		return "", errPrint(err.Error())
 	}
 	sql = strings.ReplaceAll(sql, bracket+"(", "(")
 	again, err := Statement{SQL: sql}.Tree()
 	if err != nil || !proto.Equal(normalized(again), normalized(proto.CloneOf(tree))) {
-		return "", errPrint
+		return "", errPrint("the parser does not read it back as it was")
 	}
 	return sql, nil
 }

@@ -205,6 +205,7 @@ func (a *analysis) selectStmt(s scope, n *pg.SelectStmt) {
 	for _, clause := range n.LockingClause {
 		rels := clause.GetLockingClause().LockedRels
 		s.lock = s.lock || rels == nil
+		a.plan.State.TriesLocks = a.plan.State.TriesLocks || clause.GetLockingClause().WaitPolicy != pg.LockWaitPolicy_LockWaitBlock
 		for _, r := range rels {
 			named = append(named, r.GetRangeVar().Relname)
 		}

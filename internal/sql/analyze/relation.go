@@ -60,6 +60,7 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	}
 	for _, r := range d.Locks {
 		a.read(s, r, true)
+		a.plan.State.TriesLocks = true
 	}
 	for _, r := range d.Writes {
 		a.plan.MayWrite = true

@@ -38,6 +38,8 @@ type State struct {
 	Lastval       bool // it calls lastval, or may do so in dynamic SQL
 	Nextval       bool // it calls nextval, other than for an identity column
 	SetsSequences bool // it calls setval
+	WritesInCast  bool // a cast or a domain's check that it may run can write
+	TriesLocks    bool // it may find out, without waiting, whether a lock is held
 
 	FreeSQL     bool // it runs dynamic SQL that starts with no constant, and so could be anything
 	Deallocates bool // its dynamic SQL speaks of DEALLOCATE

@@ -273,6 +273,7 @@ func (a *analysis) statement(s scope, tree *pg.Node) {
 		for _, name := range n.Relations {
 			a.lockTable(a.resolve(s, name.GetRangeVar()))
 		}
+		p.State.TriesLocks = p.State.TriesLocks || n.Nowait
 		const shareMode = 5
 		if n.Mode >= shareMode {
 			p.Disturbs = slices.Concat(p.Disturbs, p.Locks)

@@ -46,6 +46,8 @@ const (
 	TimeCascades
 	TimeParses
 	TimeClock
+	Consults
+	SeenToWrite
 )
 
 func (t Traits) when(present bool) Traits {
@@ -67,7 +69,8 @@ func (p *Plan) Traits() Traits {
 		NoTransaction.when(p.NoTransaction) | Commits.when(p.Commits) | LargeObjects.when(p.LargeObjects) |
 		TriggerDepth.when(p.TriggerDepth) | RuleSelects.when(p.RuleSelects) | BackendPID.when(p.BackendPID) |
 		TimeInText.when(p.Time.InText) | TimeStored.when(p.Time.Stored) | TimeOwn.when(p.Time.Own) |
-		TimeInWords.when(p.Time.Words) | TimeCascades.when(p.Time.Cascades != nil) | TimeParses.when(p.Time.Parses) | TimeClock.when(p.Time.Clock)
+		TimeInWords.when(p.Time.Words) | TimeCascades.when(p.Time.Cascades != nil) | TimeParses.when(p.Time.Parses) | TimeClock.when(p.Time.Clock) |
+		Consults.when(len(p.Consults) > 0) | SeenToWrite.when(p.SeenToWrite.Load())
 }
 
 // Only says whether the statement has no other traits than these.

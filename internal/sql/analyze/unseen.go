@@ -25,8 +25,8 @@ func (a *analysis) stateInCascade(table *catalog.Relation, action *Plan) {
 	l.Cascades = append(l.Cascades, action.State.Cascades...)
 }
 
-// stateInConversions makes any query one that may change settings, if a cast or a domain's check can. Nothing in its text
-// says which of those it uses.
+// stateInConversions makes any query one that may read, write or change settings, if a cast or a domain's check can. Nothing
+// in its text says which of those it uses.
 func (a *analysis) stateInConversions() {
 	p := a.plan
 	functions := a.catalog.Operators(catalog.Conversions)
@@ -38,6 +38,10 @@ func (a *analysis) stateInConversions() {
 		if f.Builtin || f.Extension == "" {
 			inner.function(scope{path: p.Path}, f)
 		}
+	}
+	p.Consults, p.State.WritesInCast = inner.plan.Reads, inner.plan.MayWrite || inner.plan.State.SetsSequences
+	if inner.plan.Opaque {
+		p.Consults = a.catalog.Relations
 	}
 	if in := inner.plan; in.State.SetsSetting || in.State.HidesSetting {
 		p.SessionState, p.State.HidesSetting = true, true

@@ -103,19 +103,10 @@ BEGIN
     RETURN (SELECT max(since) FROM cleave.marks WHERE decider = whose AND relation = ANY (relations));
 END $$;
 
--- Fails if one of the tables, named one a line, has been crossed or watched since a version. No names stand for all.
-CREATE FUNCTION cleave.require_marks(given text, known bigint, tables text) RETURNS void LANGUAGE plpgsql
-    SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+-- Fails a statement that a router has sent as a read, and that is about to commit a write with no safeguard.
+CREATE FUNCTION cleave.refuse_write() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    IF (SELECT version = known AND token = given FROM cleave.meta) THEN
-        RETURN;
-    END IF;
-    PERFORM cleave.require_token(given);
-    IF EXISTS (SELECT FROM cleave.marks WHERE since > known AND decider <> '' AND relation <> '*'
-        AND (tables = '' OR relation = ANY (string_to_array(tables, E'\n'))))
-    THEN
-        RAISE SQLSTATE 'CL009' USING MESSAGE = 'the tables'' marks changed while the statement ran';
-    END IF;
+    RAISE SQLSTATE 'CL009' USING MESSAGE = 'a read has written';
 END $$;
 
 -- Drops the marks that cover only eras before the given one.

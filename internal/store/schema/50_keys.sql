@@ -45,7 +45,10 @@ RETURN coalesce(nullif(current_setting(name, true), '')::bigint, 0);
 CREATE FUNCTION cleave.refuse_key_writer(relation regclass, key name) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF cleave.is_router() AND cleave.key_setting('cleave.catalog') > 0 THEN
+    IF cleave.is_router() AND cleave.key_setting('cleave.catalog') < 0 THEN -- as a router sets it for a commit
+        PERFORM cleave.doom('0A000', format('a write to %s comes too late for foreign key "%s" to be checked in another store', relation, key),
+            'Run SET CONSTRAINTS ALL IMMEDIATE before COMMIT. Do not make the write in a cursor WITH HOLD, or in a procedure that commits.');
+    ELSIF cleave.is_router() AND cleave.key_setting('cleave.catalog') > 0 THEN
         PERFORM cleave.doom('CL001', format('the router does not know yet that it enforces foreign key "%s"', key), 'Run the transaction again.');
     END IF;
     PERFORM cleave.doom('55000', format('this write to %s must go through a cleave router', relation), format(

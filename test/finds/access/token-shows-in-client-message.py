@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A deferred trigger of an ordinary role turns debug_print_plan on. The router does not notice, and at a commit in two stores it
-passes the plan of its own call to the client, with the token in it. Breaks A12, on which A11 rests.
-
-The script only compares the message with the token. The control leaves out SET CONSTRAINTS, so the trigger fires after that call.
+"""No message to a client has the token, even after a deferred trigger has turned debug_print_plan on. The script only compares the
+messages with the token. The control leaves out SET CONSTRAINTS.
 """
 import pathlib
 import sys

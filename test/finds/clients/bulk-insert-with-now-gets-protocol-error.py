@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A bulk INSERT with now() and 65,535 constants or more fails with 08P01 "invalid message format". Breaks Q1, Q10 and S23.
-
-It does so in a transaction that has its time from another store. CONTROL=1 inserts 21,000 rows in place of 22,000.
+"""A bulk INSERT with now() and more constants than the protocol has parameters succeeds. CONTROL=1 has fewer rows.
 """
 import pathlib
 import sys

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""COMMIT reports success, and applies writes, where PostgreSQL fails it and rolls them back. Breaks T1 and S9.
-
-PostgreSQL runs a cursor WITH HOLD to its end at COMMIT. If that fails in a store that the transaction has only read, the
-router drops the error. CONTROL=1 gives the cursor a query that does not fail.
+"""If the query of a cursor WITH HOLD fails at COMMIT, the client gets that error and nothing is applied in any store. CONTROL=1
+gives the cursor a query that does not fail.
 """
 import pathlib
 import sys

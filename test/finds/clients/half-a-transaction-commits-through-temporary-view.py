@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""COMMIT succeeds, the write in s1 is kept, and the write in the first store is lost. Breaks P3 and P1.
-
-The first store is written by a function that the router does not see, behind a temporary view or query_to_xml. That store
-then has no vote, and the error of its COMMIT, here from a deferred foreign key, is dropped. CONTROL=1 calls the function directly.
+"""A store that is written by a function which the router does not see, behind a temporary view or query_to_xml, has a vote in the
+commit. So its deferred key fails the whole transaction. CONTROL=1 calls the function directly.
 """
 import pathlib
 import sys

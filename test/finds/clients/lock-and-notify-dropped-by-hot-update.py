@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""An update of a hot row silently rolls back the LOCK TABLE or NOTIFY before it, and COMMIT succeeds. Breaks P1, P3, S14 and T1.
-
-The client waits 0.2 s after BEGIN, and its first statement is LOCK TABLE or NOTIFY. The table lock is gone after the update,
-so a rival changes the locked table, and that acknowledged change is overwritten. The notification is never sent. No split
-and no fault are needed. CONTROL=1 leaves out the other clients that make the row hot.
+"""A LOCK TABLE or NOTIFY that follows a slow BEGIN still counts after the transaction has updated a hot row. CONTROL=1 leaves the
+row cold.
 """
 import pathlib
 import sys

@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A PREPARE that the router cannot print back gets 40001 "run the transaction again" on every try. Breaks E8 and S8.
-
-A join with the same constant gets 0A000, which is right. CONTROL=1 writes the constant with a cast in place of the type name in front.
+"""A statement that the router cannot print back gets its answer or 0A000, and is never told to run again. CONTROL=1 writes the
+constant with a cast in place of the type name in front.
 """
 import pathlib
 import sys

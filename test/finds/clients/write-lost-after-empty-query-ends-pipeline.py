@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A write is confirmed, the router reports "idle", and the write is lost when the client leaves. Breaks P1.
-
-The client ends its extended-protocol messages with an empty simple query, such as a ping, and no Sync. PostgreSQL commits
-there. The router sends ReadyForQuery(I) and keeps the transaction open. CONTROL=1 sends SELECT 1 in place of the ping.
+"""An empty simple query in place of Sync commits the pipeline before it, as in PostgreSQL. CONTROL=1 leaves the empty query out.
 """
 import pathlib
 import sys

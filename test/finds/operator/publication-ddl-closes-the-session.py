@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Any CREATE, ALTER or DROP PUBLICATION that a client sends by itself through a router succeeds, and the router then closes the session
-with 57P02, with no fault and no split. A migration script or a restore stops there. Breaks S1, T1 and E6."""
+"""A session goes on after CREATE, ALTER or DROP PUBLICATION outside a transaction block. The control puts them in one.
+"""
 import pathlib
 import sys
 

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A write that reaches a table through a temporary view, or through a trigger on a temporary table, is committed before
-its foreign key between stores is checked. An insert gets 23503 and its orphan stays. A delete of a parent succeeds with no
-check and no cascade. Breaks P7 and E7. The control sends BEGIN first."""
+"""A write that reaches a table through a temporary view, or through a trigger on a temporary table, commits only after its foreign
+keys between stores are checked. The control sends BEGIN first.
+"""
 from pair import Pair, pair
 from rig import CONTROL, answer
 

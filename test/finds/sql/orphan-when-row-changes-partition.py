@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""An UPDATE outside a transaction block that moves a row to another partition is committed before its foreign key between
-stores is checked, if the key is declared on a partition or refers to one. A new child with no parent gets 23503 and stays.
-A parent leaves with no error and no cascade. Breaks P7, F4 and E7. The control sends BEGIN first."""
+"""An UPDATE outside a transaction block that moves a row to another partition commits only after its foreign keys between stores are
+checked, also those that are declared on a partition or refer to one. The control sends BEGIN first.
+"""
 from pair import Pair, pair
 from rig import CONTROL, answer
 

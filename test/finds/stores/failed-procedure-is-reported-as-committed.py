@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A procedure that ends in COMMIT meets a serialization failure before it has committed anything. PostgreSQL gives 40001. cleave gives
-08007, "the transaction was committed ...; do not run it again", and nothing was. No fault is needed. Breaks E3, P1 and T1.
-
-CONTROL=1 leaves the COMMIT out of the procedure.
+"""A procedure that ends in COMMIT, and meets a serialization failure before it has committed anything, gets 40001. CONTROL=1 leaves
+the COMMIT out.
 """
 import time
 

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The rows that a rule on a temporary table selects never reach the client, with no split. Breaks T1.
-
-The control has a permanent table. A refusal with 0A000 counts as right.
+"""The rows that a rule on a temporary table selects reach the client, as in PostgreSQL.
 """
 import pathlib
 import sys

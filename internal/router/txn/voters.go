@@ -1,0 +1,131 @@
+package txn
+
+import (
+	"cmp"
+	"context"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// A plan shows what a statement is sure to be able to do, and no plan shows that it has done nothing. So each store is asked
+// that before the commit. Whatever changes a row, a sequence's value or the catalog gives its transaction an id.
+
+// Effects decide how a participant commits. They stay if it is dropped, since its work is about to be repeated.
+type Effects struct {
+	Wrote      []string // tables, or store.AllTables
+	Writer     bool     // it may have changed something
+	Drew       bool     // it may have moved a sequence
+	Locker     bool     // it holds locks that others rely on
+	MustDecide bool     // it has done something that PREPARE TRANSACTION refuses
+
+	queried  bool     // it has run a query of the client's
+	obscure  bool     // whose plan does not show all that it runs
+	holds    bool     // its commit runs a cursor WITH HOLD
+	consults []string // the tables that its deferred checks and triggers may read, or store.AllTables
+}
+
+// NoteWrite records that it may have changed a table.
+func (p *Participant) NoteWrite(table string) {
+	p.Writer, p.Wrote = true, with(p.Wrote, table)
+}
+
+func with(tables []string, table string) []string {
+	if slices.Contains(tables, table) {
+		return tables
+	}
+	return append(tables, table)
+}
+
+// NoteUse records what a statement may do to a participant.
+func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
+	for _, rel := range plan.Writes {
+		p.NoteWrite(rel.Qualified)
+		p.noteDeferred(rel)
+	}
+	obscure := plan.Opaque || plan.Unknown && plan.Kind != analyze.DDL || plan.SeenToWrite.Load()
+	if obscure && plan.MayWrite {
+		p.noteUnseenWrite()
+	}
+	p.queried, p.obscure = p.queried || TakesSnapshot(plan.Kind), p.obscure || obscure || plan.State.WritesInCast
+	p.Writer = p.Writer || plan.MayWrite || plan.Notifies
+	p.Drew = p.Drew || len(plan.Sequences) > 0 || plan.State.Nextval || plan.State.SetsSequences
+	p.Locker = p.Locker || len(plan.Locks) > 0 || plan.Advisory && !plan.SessionLock
+	p.MustDecide = p.MustDecide || plan.Notifies || plan.Temp || plan.Hold
+	tx.ChangedSettings = tx.ChangedSettings || plan.SessionState
+	tx.SettingsLast = tx.SettingsLast || plan.SessionState && !plan.State.SetsLocally
+}
+
+func (p *Participant) noteUnseenWrite() {
+	p.NoteWrite(store.AllTables)
+	p.consults = with(p.consults, store.AllTables)
+}
+
+// noteDeferred records what the commit of a write to the table or its partitions may read.
+func (p *Participant) noteDeferred(rel *catalog.Relation) {
+	for _, key := range slices.Concat(rel.ForeignKeys, rel.ReferencedBy) {
+		if key.Deferrable && !key.StandIn {
+			p.consults = with(with(p.consults, key.Parent.Root.Qualified), key.Child.Root.Qualified)
+		}
+	}
+	if slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return t.Deferrable }) {
+		p.consults = with(p.consults, store.AllTables)
+	}
+	for _, child := range rel.Children {
+		p.noteDeferred(child)
+	}
+}
+
+var (
+	hasID       = wire.Query{SQL: `SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL, false`}
+	hasIDOrHold = wire.Query{SQL: `SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL,
+		EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable AND creation_time OPERATOR(pg_catalog.>=) pg_catalog.now())`}
+)
+
+// FindWriters comes before a commit, and gives a vote to each participant that needs one although no plan has said so.
+func (tx *Tx) FindWriters() error {
+	var asking errgroup.Group
+	var last *Participant
+	for _, p := range tx.participants {
+		if !p.begun || !p.queried || p.conn == nil || p.Writer && !p.obscure || slices.Contains(p.Wrote, store.AllTables) {
+			continue
+		}
+		if previous := last; previous != nil {
+			asking.Go(func() error { return tx.askIfWritten(previous) })
+		}
+		last = p
+	}
+	if last == nil {
+		return nil
+	}
+	return cmp.Or(tx.askIfWritten(last), asking.Wait())
+}
+
+// askIfWritten needs no lease, since a store that says no has nothing to lose.
+func (tx *Tx) askIfWritten(p *Participant) error {
+	ownID := (p.Locker || p.Drew) && !p.obscure // which a row lock or a draw gives it too
+	if ownID && !p.MustDecide {
+		return nil
+	}
+	question := hasID
+	if p.MustDecide {
+		question = hasIDOrHold
+	}
+	results, err := p.conn.Exec(context.Background(), question)
+	if err != nil {
+		if IsLost(err) && !p.obscure && !p.MustDecide {
+			return nil
+		}
+		return err
+	}
+	row := results[0].Rows[0]
+	if p.holds = string(row[1]) == "t"; string(row[0]) == "t" && !ownID {
+		p.noteUnseenWrite()
+	}
+	return nil
+}
