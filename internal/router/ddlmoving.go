@@ -17,8 +17,8 @@ import (
 	"cleave/internal/store"
 )
 
-// admitWhileMoving refuses DDL that would leave a moving table with different rows in its two stores. Before a
-// transaction's first DDL, which may lock the relay out, it lets the followers catch up.
+// admitWhileMoving refuses DDL that would leave a moving table with different rows in its two stores. Other DDL enters its
+// groups as a write does. Before a transaction's first DDL, which may lock the relay out, it lets the followers catch up.
 func (d *ddl) admitWhileMoving(r *request) error {
 	if !d.tx.View.AnyMoving() {
 		return nil
@@ -38,9 +38,20 @@ func (d *ddl) admitWhileMoving(r *request) error {
 			return err
 		}
 	}
-	if d.tx.ChangedSchema {
-		return nil
+	if !d.tx.ChangedSchema {
+		d.awaitFollowers(tree, tables)
 	}
+	for _, rel := range r.Writes {
+		if tables[rel.Root.Group] != nil && !r.NoTransaction {
+			if _, err := d.tx.Locate(rel.Root, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (d *ddl) awaitFollowers(tree *pg.Node, tables map[int][]string) {
 	for group, names := range tables {
 		if !replicate.ChecksRows(tree) {
 			names = nil
@@ -54,7 +65,6 @@ func (d *ddl) admitWhileMoving(r *request) error {
 			slog.Info("a follower did not catch up before a schema change", "group", group, "error", err)
 		}
 	}
-	return nil
 }
 
 // blameFollower looks into DDL that the rows of a following copy failed. Only the owner's rows can give the client

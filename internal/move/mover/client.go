@@ -157,7 +157,7 @@ func (c *Client) Move(ctx context.Context, name, to string, limit int) (Job, err
 }
 
 func (j Job) isJudged() bool {
-	return j.Verdict != nil || !j.Active() || j.Stage == Moving && j.Fault != ""
+	return j.Verdict.isCurrent() || !j.Active() || j.Stage == Moving && j.Fault != ""
 }
 
 func (c *Client) checkMove(ctx context.Context, name, to string) error {
@@ -249,14 +249,31 @@ func (c *Client) Verify(ctx context.Context, name string, repair bool) (*Verdict
 	return job.Verdict, err
 }
 
-// Finish empties the old copy of a flipped group, if confirm agrees. There is no way back afterwards.
+// Finish empties the old copy of a flipped group, if confirm agrees. There is no way back afterwards, so it waits for a
+// verification that is under way, and keeps an old copy that differs.
 func (c *Client) Finish(ctx context.Context, name string, confirm func(Job) error) (Job, error) {
+	flipped := false
+	job, err := c.order(ctx, name, func(j *Job, _ group.Group, place group.Place) error {
+		flipped = j.Stage == Moving && place.Store.Name == j.To
+		return errNothingToDo
+	})
+	if err == nil && flipped {
+		job, err = c.wait(ctx, name, job, func(j Job) bool { return j.isJudged() || j.Paused || j.Stage != Moving })
+	}
+	if err != nil {
+		return job, err
+	}
 	return c.end(ctx, name, Finishing, Finished, func(j Job, owner string) error {
 		switch {
 		case owner != j.To:
 			return fmt.Errorf("group %s is still in %s; run `cleave flip %[1]s` first, or `cleave abort %[1]s`", name, owner)
 		case j.Flip.Pending:
 			return fmt.Errorf("a flip to %s is waiting; let it end, or take it back with `cleave flip %s --withdraw`", j.Flip.To, name)
+		case j.Verdict != nil && !j.Verdict.Equal:
+			return fmt.Errorf("%d rows differ between the copies, and the one in %s may be right. `cleave verify %s` names them. "+
+				"Put them right through a router if need be, and run `cleave verify %[3]s --repair`", j.Verdict.Differing, j.From, name)
+		case !j.isJudged():
+			return fmt.Errorf("the copies have yet to be compared; run `cleave resume %s` if the move is paused, and try again", name)
 		}
 		return confirm(j)
 	})

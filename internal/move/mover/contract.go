@@ -11,6 +11,7 @@ import (
 	"cleave/internal/move/replicate"
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
+	"cleave/internal/store/group"
 )
 
 // abortPatience is how long an abort waits for an open transaction or a store, before it ends and leaves the rest for later.
@@ -31,7 +32,7 @@ func (w *worker) end(ctx context.Context, job Job, keeper, other *store.Store, o
 		tidying, cancel = context.WithTimeout(ctx, abortPatience)
 		defer cancel()
 	}
-	err = w.contract(tidying, job.Group, keeper, other)
+	err = w.contract(tidying, job, keeper, other)
 	if err == nil {
 		return w.advance(ctx, job, outcome, job.Failure)
 	}
@@ -43,31 +44,46 @@ func (w *worker) end(ctx context.Context, job Job, keeper, other *store.Store, o
 
 // tidy does what an abort has left.
 func (w *worker) tidy(ctx context.Context, job Job, keeper, other *store.Store) error {
-	if err := w.contract(ctx, job.Group, keeper, other); err != nil {
+	if err := w.contract(ctx, job, keeper, other); err != nil {
 		return err
 	}
 	return w.update(ctx, job.sameStage, func(j *Job) { j.Leftover = "" })
 }
 
 // contract is done with the keeper first, so that it stops paying for the move even if the other store is gone.
-func (w *worker) contract(ctx context.Context, id int, keeper, other *store.Store) error {
-	return w.runSteps(ctx, []step{
+func (w *worker) contract(ctx context.Context, job Job, keeper, other *store.Store) error {
+	id := job.Group
+	first, err := w.stores.First().Pool(ctx)
+	if err != nil {
+		return err
+	}
+	left, err := group.NoteLeftovers(ctx, first, id, keeper.Name, other.Name)
+	if err != nil {
+		return err
+	}
+	err = w.runSteps(ctx, []step{
 		// No flip can begin after this step, and it fails if one has.
-		{"unpaired", "removing the guards in " + keeper.Name, func() error { return pair(ctx, id, keeper, store.Owner, "", nil) }},
+		{"unpaired", "removing the guards in " + keeper.Name, func() error { return pair(ctx, id, keeper, store.Owner, "", w.stillAsked(ctx, job)) }},
 		{"released", "ending the capture in " + keeper.Name, func() error { return replicate.Remove(ctx, id, keeper) }},
-		{"emptied", "emptying the copy in " + other.Name, func() error { return w.discard(ctx, id, keeper, other) }},
+		{"emptied", "emptying the copy in " + other.Name, func() error { return discard(ctx, w.stores, id, keeper, other) }},
 		{"restored", "restoring foreign keys", func() error { return foreignkey.Restore(ctx, w.stores) }},
 	})
+	for _, l := range left {
+		if err == nil {
+			err = l.Forget(ctx, first)
+		}
+	}
+	return err
 }
 
 // discard empties a store's copy. A new move pairs the keeper before that store, so a mover that wakes late leaves its copy alone.
-func (w *worker) discard(ctx context.Context, id int, keeper, s *store.Store) error {
-	if _, err := cutover.Conclude(ctx, w.stores, s, id); errors.Is(err, fence.ErrUnknown) {
+func discard(ctx context.Context, stores *store.Set, id int, keeper, s *store.Store) error {
+	if _, err := cutover.Conclude(ctx, stores, s, id); errors.Is(err, fence.ErrUnknown) {
 		return nil // no move ever got that far
 	} else if err != nil {
 		return err
 	}
-	if err := pair(ctx, id, s, store.Follower, "", func() error { return requireAtRest(ctx, id, keeper) }); err != nil {
+	if err := pair(ctx, id, s, store.Follower, "", func() error { return requireOwner(ctx, id, keeper, func(peer string) bool { return peer != s.Name }) }); err != nil {
 		return err
 	}
 	if err := replicate.Remove(ctx, id, s); err != nil {
@@ -78,12 +94,16 @@ func (w *worker) discard(ctx context.Context, id int, keeper, s *store.Store) er
 
 // requireAtRest returns fence.ErrLost unless the store owns the group, with no move under way.
 func requireAtRest(ctx context.Context, id int, s *store.Store) error {
+	return requireOwner(ctx, id, s, func(peer string) bool { return peer == "" })
+}
+
+func requireOwner(ctx context.Context, id int, s *store.Store, allowed func(peer string) bool) error {
 	db, err := s.Pool(ctx)
 	if err != nil {
 		return err
 	}
 	record, err := fence.Read(ctx, db, id)
-	if err == nil && (record.State != store.Owner || record.Peer != "") {
+	if err == nil && (record.State != store.Owner || !allowed(record.Peer)) {
 		return fmt.Errorf("store %s: %w", s.Name, fence.ErrLost)
 	}
 	return err

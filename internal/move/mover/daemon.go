@@ -23,6 +23,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, jobs *control.Clie
 
 	var running sync.WaitGroup
 	defer running.Wait()
+	running.Go(func() { sweep(ctx, stores, jobs) })
 	workers := map[string]*worker{}
 	for records := range jobTable(jobs).Watch(ctx) {
 		for _, r := range records {
@@ -32,7 +33,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, jobs *control.Clie
 				workers[r.Key] = w
 				running.Go(func() { w.serve(ctx) })
 			}
-			w.see(r)
+			w.hear(ctx, r)
 		}
 	}
 	return nil

@@ -20,11 +20,11 @@ import (
 
 // prepare adds all that a move needs, or aborts a move that cannot have it.
 func (w *worker) prepare(ctx context.Context, job Job, from, to *store.Store) error {
-	err := w.expand(ctx, job.Group, from, to)
+	err := w.expand(ctx, job, from, to)
 	if isFinal(err) {
 		// It may have collided with an application's DDL, or with another move's.
 		sleep.For(ctx, retryEvery)
-		err = w.expand(ctx, job.Group, from, to)
+		err = w.expand(ctx, job, from, to)
 	}
 	switch {
 	case err == nil:
@@ -42,14 +42,15 @@ func isFinal(err error) bool {
 	return unfit || drift || sqlstate.IsRefusal(err)
 }
 
-func (w *worker) expand(ctx context.Context, id int, from, to *store.Store) error {
+func (w *worker) expand(ctx context.Context, job Job, from, to *store.Store) error {
 	var g group.Group
+	id, asked := job.Group, w.stillAsked(ctx, job)
 	return w.runSteps(ctx, []step{
 		{"seeded", "copying the schema", func() error { return seed.Store(ctx, w.cluster, w.stores, to) }},
 		{"cleared", "removing what an earlier move left", func() error { return w.clear(ctx, id, from, to) }},
-		{"guarded", "guarding the tables in " + from.Name, func() error { return pair(ctx, id, from, store.Owner, to.Name, nil) }},
+		{"guarded", "guarding the tables in " + from.Name, func() error { return pair(ctx, id, from, store.Owner, to.Name, asked) }},
 		{"mirrored", "declaring the group in " + to.Name, func() (err error) { g, err = w.mirror(ctx, to); return err }},
-		{"paired", "guarding the tables in " + to.Name, func() error { return pair(ctx, id, to, store.Follower, from.Name, nil) }},
+		{"paired", "guarding the tables in " + to.Name, func() error { return pair(ctx, id, to, store.Follower, from.Name, asked) }},
 		{"compared", "comparing the schemas", func() error { return seed.CompareGroup(ctx, w.stores, id, from, to) }},
 		{"captured", "capturing changes, and standing in for foreign keys", func() error {
 			both, ctx := errgroup.WithContext(ctx) // each spends its time waiting out writers
@@ -105,11 +106,22 @@ func (w *worker) clear(ctx context.Context, id int, from, to *store.Store) error
 	if err := replicate.Remove(ctx, id, from); err != nil {
 		return err
 	}
-	return w.discard(ctx, id, from, to)
+	return discard(ctx, w.stores, id, from, to)
 }
 
-// pair sets the group's peer in a store that has the given standing, and brings its guards and routers into line. If there is
-// a check, the store's record must not change from before it passes.
+// stillAsked is a check for pair. It keeps a mover that wakes late from ending the next move, or from starting one that has ended.
+func (w *worker) stillAsked(ctx context.Context, job Job) func() error {
+	return func() error {
+		err := w.reread(ctx)
+		if err == nil && !w.current().sameStage(job) {
+			err = errOvertaken
+		}
+		return err
+	}
+}
+
+// pair sets the group's peer in a store that has the given standing, and brings its guards and routers into line. The
+// store's record must not change from before the check passes.
 func pair(ctx context.Context, id int, s *store.Store, standing store.Standing, peer string, check func() error) error {
 	db, err := s.Pool(ctx)
 	if err != nil {
@@ -122,10 +134,8 @@ func pair(ctx context.Context, id int, s *store.Store, standing store.Standing, 
 	if record.State != standing || record.Peer != "" && peer != "" && record.Peer != peer {
 		return fmt.Errorf("store %s: %w", s.Name, fence.ErrLost)
 	}
-	if check != nil {
-		if err := check(); err != nil {
-			return err
-		}
+	if err := check(); err != nil {
+		return err
 	}
 	if err := fence.Pair(ctx, db, record, peer); err != nil {
 		return err

@@ -68,6 +68,7 @@ func (l *leg) runFlip(ctx context.Context, job Job) error {
 	if err := l.readyFollower(ctx); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
+	l.proving = replicate.Streak{}
 	l.mu.Lock()
 	earlier := l.flip // an error may have ended a run for the same request
 	l.mu.Unlock()
@@ -94,11 +95,13 @@ func (l *leg) stillOwner(ctx context.Context) bool {
 
 type relay struct{ *replicate.Stream }
 
+func (r relay) Drain(ctx context.Context) error { return r.DrainProved(ctx) }
+
 func (r relay) Estimate() time.Duration { return r.Progress().DrainEstimate }
 
 // readyFollower waits for the copy to be verified, and warms it.
 func (l *leg) readyFollower(ctx context.Context) error {
-	job, err := l.await(ctx, func(j Job) bool { return j.Verdict != nil || j.Paused || j.Fault != "" })
+	job, err := l.await(ctx, func(j Job) bool { return j.Verdict.isCurrent() || j.Paused || j.Fault != "" })
 	switch {
 	case err != nil:
 		return err
@@ -107,7 +110,7 @@ func (l *leg) readyFollower(ctx context.Context) error {
 	case job.Paused:
 		return &cutover.RefusalError{Err: fmt.Errorf("the move is paused; run `cleave resume %s` first", l.name)}
 	case !job.Verdict.Equal:
-		return &cutover.RefusalError{Err: fmt.Errorf("the two copies differ; run `cleave verify %s --repair` first", l.name)}
+		return errDiffer(l.name)
 	}
 	l.say("warming " + l.follower.Name)
 	return seed.Warm(ctx, l.id, l.owner, l.follower)
@@ -120,24 +123,51 @@ func (l *leg) preflight(ctx context.Context, asked Job) error {
 	} else if err != nil {
 		return err
 	}
-	// Reconciling withdraws the verdict before it forgives stray DDL, so read the two in the other order.
-	stored, err := jobTable(l.control).Get(ctx, l.name)
-	if err != nil {
+	if err := l.prove(ctx, asked); err != nil {
 		return err
 	}
-	l.see(stored)
-	if stored.Value.Round != asked.Round || stored.Value.Stage != Moving {
+	// Reconciling withdraws the verdict before it forgives stray DDL, so read the two in the other order.
+	if err := l.reread(ctx); err != nil {
+		return err
+	}
+	if stored := l.current(); stored.Round != asked.Round || stored.Stage != Moving {
 		return errOvertaken
 	}
 	// The way back is never blocked by what applications do.
 	if asked.Flip.Force || asked.Flip.To == asked.From {
 		return nil
 	}
-	err = check.Flip(ctx, l.stores, l.name, l.follower.Name)
+	err := check.Flip(ctx, l.stores, l.name, l.follower.Name)
 	if _, blocked := errors.AsType[*check.BlockedError](err); blocked {
 		return &cutover.RefusalError{Err: fmt.Errorf("%w\n`cleave flip %s --force` flips all the same", err, l.name)}
 	}
 	return err
+}
+
+// proofLasts is the longest proof after which the stores need not be aligned again.
+const proofLasts = time.Second
+
+// prove compares the tables that have changed since the verdict. If they differ, that is the verdict from now on.
+func (l *leg) prove(ctx context.Context, asked Job) error {
+	began := time.Now()
+	l.say("verifying the tables that have changed")
+	report, err := l.stream.Prove(ctx)
+	switch l.proving.Note(err); {
+	case l.proving.Fault() != "":
+		return &cutover.RefusalError{Err: err}
+	case err != nil:
+		return err
+	case report.Differing > 0:
+		err = l.update(ctx, asked.sameRound, func(j *Job) { j.Verdict = &Verdict{Report: *report, Proof: proof} })
+		return cmp.Or(err, errDiffer(l.name))
+	case time.Since(began) > proofLasts:
+		return errors.New("checking again after the verification")
+	}
+	return nil
+}
+
+func errDiffer(name string) error {
+	return &cutover.RefusalError{Err: fmt.Errorf("the two copies differ; run `cleave verify %s --repair` first", name)}
 }
 
 // alignStores makes sure that the follower can stand in the owner's place.

@@ -25,6 +25,7 @@ type leg struct {
 	owner, follower *store.Store
 	stream          *replicate.Stream
 	verifying       replicate.Streak // guarded by mu
+	proving         replicate.Streak // for the flip under way
 }
 
 // follow runs one leg: it copies, relays, verifies when asked, and returns after a flip.
@@ -113,7 +114,7 @@ func (l *leg) reportFaults(ctx context.Context, began Job) error {
 
 func (l *leg) serveVerifications(ctx context.Context) error {
 	for {
-		job, err := l.await(ctx, func(j Job) bool { return j.Verdict == nil })
+		job, err := l.await(ctx, func(j Job) bool { return !j.Verdict.isCurrent() })
 		if err != nil {
 			return err
 		}
@@ -121,10 +122,9 @@ func (l *leg) serveVerifications(ctx context.Context) error {
 			sleep.For(ctx, 20*time.Millisecond)
 			continue
 		}
-		sameRound := func(j Job) bool { return j.Serial == job.Serial && j.Round == job.Round }
-		round, stop := l.while(ctx, sameRound)
+		round, stop := l.while(ctx, job.sameRound)
 		l.say("verifying")
-		verdict, err := l.verify(round, job.Repair)
+		verdict, err := l.verify(round, job.Repair && job.Verdict == nil)
 		stop()
 		l.mu.Lock()
 		l.verifying.Note(err)
@@ -135,7 +135,7 @@ func (l *leg) serveVerifications(ctx context.Context) error {
 			continue
 		}
 		l.say("")
-		if err := l.update(ctx, sameRound, func(j *Job) { j.Verdict = verdict }); err != nil {
+		if err := l.update(ctx, job.sameRound, func(j *Job) { j.Verdict = verdict }); err != nil {
 			return err
 		}
 	}
@@ -152,5 +152,5 @@ func (l *leg) verify(ctx context.Context, repair bool) (*Verdict, error) {
 			return nil, err
 		}
 	}
-	return &Verdict{Report: *report, Equal: last.Differing == 0}, nil
+	return &Verdict{Report: *report, Equal: last.Differing == 0, Proof: proof}, nil
 }

@@ -54,7 +54,13 @@ type Job struct {
 type Verdict struct {
 	replicate.Report
 	Equal bool `json:"equal"` // after any repair
+	Proof int  `json:"proof"`
 }
+
+// proof is raised whenever earlier versions of cleave may have called copies equal that were not. Each move is then verified again.
+const proof = 1
+
+func (v *Verdict) isCurrent() bool { return v != nil && v.Proof >= proof }
 
 // FlipRequest is the last flip or reversal that was asked for, with its outcome once it is no longer Pending.
 type FlipRequest struct {
@@ -73,6 +79,8 @@ func (j Job) needsMover() bool { return j.Active() || j.Leftover != "" }
 
 // Active says whether the move has not ended.
 func (j Job) Active() bool { return j.Stage != "" && j.Stage != Finished && j.Stage != Aborted }
+
+func (j Job) sameRound(other Job) bool { return j.Serial == other.Serial && j.Round == other.Round }
 
 func (j *Job) withdrawVerdict(repair bool) {
 	j.Round++

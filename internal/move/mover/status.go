@@ -28,7 +28,9 @@ type GroupStatus struct {
 	Progress    float64  `json:"progress"` // of the copy, from 0 to 1
 	Paused      bool     `json:"paused"`
 	Detail      string   `json:"detail"`
-	Fault       string   `json:"fault,omitempty"` // why the move has stopped
+	Fault       string   `json:"fault,omitempty"`     // why the move has stopped
+	Differing   int64    `json:"differing,omitempty"` // rows in which the copies differ, which blocks any flip
+	Untidy      []string `json:"untidy,omitempty"`    // the stores in which an ended move has yet to be tidied up
 }
 
 // UnknownPhase is the phase of a group that no process could describe.
@@ -52,10 +54,19 @@ func Groups(ctx context.Context, stores *store.Set, ctl *control.Client) ([]Grou
 	if err == nil {
 		groups, err = group.List(ctx, db)
 	}
+	var left []group.Leftover
+	if err == nil {
+		left, err = group.Leftovers(ctx, db)
+	}
 	asking.Wait()
 	statuses := make([]GroupStatus, len(groups))
 	for i, g := range groups {
 		statuses[i] = describe(g, places[g.ID], jobs[g.Name], reports[g.Name])
+		for _, l := range left {
+			if job := jobs[g.Name]; l.Group == g.ID && (!job.Active() || l.Store != job.From && l.Store != job.To) {
+				statuses[i].Untidy = append(statuses[i].Untidy, l.Store)
+			}
+		}
 	}
 	return statuses, err
 }
@@ -87,6 +98,9 @@ func describe(g group.Group, place group.Place, job Job, p Progress) GroupStatus
 		}
 		if job.Verdict != nil {
 			s.Progress = 1
+			if !job.Verdict.Equal {
+				s.Differing = job.Verdict.Differing
+			}
 		}
 	case place.Peer == "" && place.Store != nil:
 		s.LagMS, s.Detail = new(0.0), job.Failure
@@ -111,7 +125,7 @@ func phase(place group.Place, job Job, p Progress) string {
 		return "flipping"
 	case place.Store.Name == job.To:
 		return "flipped"
-	case job.Verdict != nil:
+	case job.Verdict.isCurrent():
 		return "following"
 	case p.Copied && p.Serial == job.Serial:
 		return "verifying"

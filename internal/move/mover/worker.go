@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"reflect"
 	"sync"
 	"time"
 
@@ -125,9 +126,37 @@ func (w *worker) see(r control.Record[Job]) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if r.Revision > w.job.Revision {
-		w.job = r
-		close(w.changed)
-		w.changed = make(chan struct{})
+		w.adopt(r)
+	}
+}
+
+// adopt needs mu.
+func (w *worker) adopt(r control.Record[Job]) {
+	w.job = r
+	close(w.changed)
+	w.changed = make(chan struct{})
+}
+
+// reread asks for the job. Its revision may have gone back, because control members that have lost their data count from one again.
+func (w *worker) reread(ctx context.Context) error {
+	w.mu.Lock()
+	known := w.job.Revision
+	w.mu.Unlock()
+	r, err := jobTable(w.control).Get(ctx, w.name)
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if err == nil && (w.job.Revision == known || r.Revision > w.job.Revision) {
+		w.adopt(r)
+	}
+	return err
+}
+
+// hear takes in what a watch has shown, which may be older than what the worker knows.
+func (w *worker) hear(ctx context.Context, r control.Record[Job]) {
+	for w.see(r); ctx.Err() == nil && !reflect.DeepEqual(w.current(), r.Value); sleep.For(ctx, retryEvery) {
+		if err := w.reread(ctx); !errors.Is(err, control.ErrUnavailable) {
+			return
+		}
 	}
 }
 

@@ -8,7 +8,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -35,6 +34,7 @@ type load struct {
 	Filenode   uint32
 	ChunkPages int64
 	Chunks     int
+	Rewritten  bool // in the target, which may have lost rows by it
 
 	replayed int64 // the last of its missing keys that the relay has taken
 }
@@ -133,6 +133,9 @@ func (s *session) copyTable(relation uint32) error {
 			return nil
 		}
 		step := map[string]func(*table, *load) error{phaseNew: s.plan, phaseRows: s.copyRows, phaseIndexes: s.finishTable}
+		if loads[i].Rewritten {
+			step[loads[i].Phase] = s.startAgain
+		}
 		err = s.check(step[loads[i].Phase](t, loads[i]))
 		if passing(err) {
 			err = s.inTurn(func() error { s.outdated = true; return s.relay(nil) }) // which learns of the DDL
@@ -145,6 +148,11 @@ func (s *session) copyTable(relation uint32) error {
 			return fmt.Errorf("copy %s: %w", t.Name, err)
 		}
 	}
+}
+
+func (s *session) startAgain(_ *table, l *load) error {
+	return s.write(fmt.Sprintf(`UPDATE cleave.loads SET generation = DEFAULT, phase = DEFAULT WHERE relation = %d AND generation = %d; `,
+		l.Relation, l.Generation))
 }
 
 // catchUp has the relay take every change up to now.
@@ -163,7 +171,8 @@ func (s *session) plan(t *table, l *load) error {
 	unit := pages/math.MaxInt32 + 1
 	return s.write(t.open(t.target, "EXCLUSIVE") +
 		fmt.Sprintf(`SELECT cleave.empty_table(%d), cleave.forget_progress(%[1]d); `, l.Relation) +
-		l.set(fmt.Sprintf(`phase = '%s', filenode = %d, chunk_pages = %d, chunks = %d`, phaseRows, filenode, unit, max(pages/unit, 1))))
+		l.set(fmt.Sprintf(`phase = '%s', filenode = %d, chunk_pages = %d, chunks = %d, own_filenode = pg_relation_filenode(relation)`,
+			phaseRows, filenode, unit, max(pages/unit, 1))))
 }
 
 // copyRows copies the chunks that are left, and then deletes the rows that changed meanwhile.
@@ -221,7 +230,7 @@ func (s *session) copyChunk(t *table, l *load, c chunk) (rows int64, err error) 
 			return err
 		}
 		if seen[1] != strconv.FormatUint(uint64(l.Filenode), 10) { // VACUUM FULL or the like has moved the rows
-			if err := s.write(l.set(`generation = DEFAULT, phase = DEFAULT`)); err != nil {
+			if err := s.startAgain(t, l); err != nil {
 				return err
 			}
 			return exec(s.ctx, target, l.require()) // fails, and so stops the other chunks
@@ -275,8 +284,9 @@ func (s *session) finishTable(t *table, l *load) error {
 		return err
 	}
 	s.options.at("backfill/indexed")
+	open := t.openTarget() + l.require() + fmt.Sprintf(`SELECT cleave.require_indexed(%d); `, l.Relation)
 	// Most of what was parked during the builds is settled first, so that the relay waits only for the rest.
-	if err := s.writeYielding(t.openTarget() + s.inserting(t, t.settle(true)) + l.require()); err != nil {
+	if err := s.writeYielding(open + s.inserting(t, t.settle(true))); err != nil {
 		return err
 	}
 	if err := s.writeYielding(t.openTarget() + analyze(t.Name)); err != nil {
@@ -288,43 +298,8 @@ func (s *session) finishTable(t *table, l *load) error {
 	}
 	return s.inTurn(func() error {
 		s.loads = nil
-		return s.write(t.openTarget() + s.inserting(t, t.settle(true)) + handOver)
+		return s.write(open + s.inserting(t, t.settle(true)) + handOver)
 	})
-}
-
-// writeYielding is write for long statements. DDL that waits for one holds its lock in the source meanwhile, where the
-// application queues behind it. So the statement is cancelled as soon as anything but a mover waits for it.
-func (s *session) writeYielding(sql string) error {
-	conn, err := s.to.pool.Acquire(s.ctx)
-	if err != nil {
-		return err
-	}
-	defer conn.Release()
-	done := make(chan struct{})
-	var watching sync.WaitGroup
-	yielded := false
-	watching.Go(func() {
-		for !yielded {
-			select {
-			case <-done:
-				return
-			case <-time.After(25 * time.Millisecond):
-			}
-			_ = s.check(s.to.pool.QueryRow(s.ctx, `SELECT cleave.yield_to_ddl($1)`, conn.Conn().PgConn().PID()).Scan(&yielded))
-		}
-	})
-	// The commit is not watched: cancelling its wait for the standbys would pass for success.
-	err = exec(s.ctx, conn.Conn(), `BEGIN; `+sql)
-	close(done)
-	watching.Wait()
-	if yielded {
-		hangUp(conn.Conn()) // the cancel may still be on its way
-		return errYielded
-	}
-	if err != nil {
-		return err
-	}
-	return exec(s.ctx, conn.Conn(), s.commit())
 }
 
 // countRows tells the meter how far the copy is, by the source's statistics.

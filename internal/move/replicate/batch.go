@@ -161,6 +161,7 @@ func (b *batch) replaceTogether(pieces []piece) {
 	b.start(func(source, target *pgx.Conn) error {
 		b.options.at("relay/piece")
 		var out, in strings.Builder
+		slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(a.table.target.OID, b.table.target.OID) }) // some take turns
 		for _, p := range pieces {
 			t, among := p.table, p.table.keyAmong(p.keys)
 			out.WriteString(t.openSource() + t.copyOut(among))
@@ -190,6 +191,7 @@ func (b *batch) reload(t *table) error {
 	if err := cmp.Or(b.durable(), b.beginLead()); err != nil {
 		return err
 	}
+	fmt.Fprintf(&b.ending, `SELECT cleave.doubt(%d); `, t.target.OID)
 	var size int64
 	if err := b.from.pool.QueryRow(b.ctx, `SELECT coalesce(pg_table_size($1::oid), 0)`, t.source.OID).Scan(&size); err != nil {
 		return err

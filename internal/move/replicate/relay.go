@@ -131,7 +131,7 @@ func (s *session) beginBatch(checkTarget bool) (b *batch, changes bool, err erro
 		return nil, false, errSourceRewound
 	}
 	if known := s.schema.Load(); s.outdated || row[2] != known.sourceStamp || checkTarget && targetStamp != known.targetStamp {
-		tables, err := readSchema(s.ctx, s.from.lead, s.to.lead, s.group)
+		tables, err := s.readSchema()
 		if err != nil {
 			return nil, false, err
 		}
@@ -180,8 +180,8 @@ func (s *session) readLoads() error {
 }
 
 func (s *session) queryLoads(db querier) ([]*load, error) {
-	rows, _ := db.Query(s.ctx, `SELECT relation, generation, phase, filenode, chunk_pages, chunks
-		FROM cleave.loads WHERE group_id = $1`, s.group)
+	rows, _ := db.Query(s.ctx, `SELECT relation, generation, phase, filenode, chunk_pages, chunks, coalesce(cleave.is_rewritten(l), false)
+		FROM cleave.loads l WHERE group_id = $1`, s.group)
 	return pgx.CollectRows(rows, pgx.RowToAddrOfStructByPos[load])
 }
 

@@ -151,8 +151,11 @@ func (s *session) check(err error) error {
 }
 
 // inserting wraps a statement that adds rows to the target. Lifting checks makes a table's writers take turns, so it is
-// done only while there is a need.
+// done only while there is a need. So does carrying generated values.
 func (s *session) inserting(t *table, sql string) string {
+	if t.Carried {
+		sql = fmt.Sprintf(`SELECT cleave.generate_columns(%d, false); %s SELECT cleave.generate_columns(%[1]d, true); `, t.target.OID, sql)
+	}
 	if !s.lenient.Load() {
 		return sql
 	}
@@ -191,7 +194,7 @@ func (s *session) withPair(f func(source, target *pgx.Conn) error) error {
 
 func (s *session) rollback(conns ...*pgx.Conn) {
 	for _, conn := range conns {
-		if conn.PgConn().TxStatus() != 'I' {
+		if !conn.IsClosed() && conn.PgConn().TxStatus() != 'I' {
 			_ = s.check(exec(s.ctx, conn, `ROLLBACK`))
 		}
 	}

@@ -45,7 +45,7 @@ func (t *table) copyOut(where string) string {
 		return t.staging(t.source, fmt.Sprintf(`SELECT concat(%s), NULL FROM ONLY %s t WHERE %s`, t.image(), t.relation(), where)) +
 			`COPY (` + unstage + `) TO STDOUT (FORMAT binary); `
 	}
-	return fmt.Sprintf(`COPY (SELECT %s FROM ONLY %s t WHERE %s) TO STDOUT %s; `, names("t.", t.stored()), t.Name, where, t.copyFormat())
+	return fmt.Sprintf(`COPY (SELECT %s FROM ONLY %s t WHERE %s) TO STDOUT %s; `, printed(t.stored()), t.Name, where, t.copyFormat())
 }
 
 func (t *table) copyIn() string {
@@ -67,7 +67,7 @@ func (t *table) deleteAmong(keys []string) string {
 // image is the row's stored values, as an array of texts.
 func (t *table) image() string {
 	return `ARRAY[` + list(t.stored(), ", ", func(_ int, c column) string {
-		return fmt.Sprintf(`CASE WHEN num_nulls(t.%s) = 0 THEN concat(t.%[1]s) COLLATE "C" END`, c.Name)
+		return fmt.Sprintf(`CASE WHEN num_nulls(t.%s) = 0 THEN concat(%s) COLLATE "C" END`, c.Name, c.printed())
 	}) + `]`
 }
 

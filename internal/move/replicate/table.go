@@ -1,12 +1,15 @@
 package replicate
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/store"
 )
 
 // column and layout are what cleave.layout returns. Names are quoted.
@@ -16,6 +19,8 @@ type column struct {
 	Declared  string // its type as declared
 	Type      string // its base type, with no modifier
 	Generated bool
+	Virtual   bool    // generated, and not stored
+	Print     string  // what to print in place of its value, which %s stands for
 	Binary    bool    // its binary form is the same in every store
 	Fill      *string // its value in the rows that are older than it
 
@@ -33,6 +38,7 @@ type layout struct {
 	Constrained bool // rows with different keys can conflict
 	Confined    bool // it may run the application's code
 	Shielded    bool // its owner is kept from some of its rows
+	Carried     bool // the target takes the source's values for its generated columns
 }
 
 // end is a table as one store has it.
@@ -76,21 +82,40 @@ func readEnds(ctx context.Context, db querier, group int) (ends []end, stamp str
 	return ends, stamp, err
 }
 
-// readSchema pairs the stores' tables by name.
-func readSchema(ctx context.Context, source, target querier, group int) (*schema, error) {
-	sources, sourceStamp, err := readEnds(ctx, source, group)
+// requireCurrent fails if DDL has changed one of the tables since they were read, or is about to.
+func requireCurrent(ctx context.Context, db store.Execer, ends []end) error {
+	oids, versions := make([]uint32, len(ends)), make([]int64, len(ends))
+	for i, e := range ends {
+		oids[i], versions[i] = e.OID, e.Version
+	}
+	_, err := db.Exec(ctx, `SELECT cleave.open_table(relation, e.version, 'ACCESS SHARE', true)
+		FROM unnest($1::oid[], $2::int8[]) e (relation, version) LEFT JOIN cleave.captured c USING (relation)
+		WHERE c.version IS DISTINCT FROM e.version OR c.xmax <> 0`, oids, versions)
+	return err
+}
+
+// readSchema pairs the source's tables, as the batch's snapshot shows them, with the target's of the same names. Names may have
+// been swapped in one store and not yet in the other, but then the other has run that DDL too, which is not hidden.
+func (s *session) readSchema() (*schema, error) {
+	sources, sourceStamp, err := readEnds(s.ctx, s.from.lead, s.group)
 	if err != nil {
 		return nil, err
 	}
-	targets, targetStamp, err := readEnds(ctx, target, group)
+	targets, targetStamp, err := readEnds(s.ctx, s.to.lead, s.group)
+	if err == nil {
+		err = cmp.Or(requireCurrent(s.ctx, s.from.pool, sources), requireCurrent(s.ctx, s.to.pool, targets))
+	}
 	if err != nil {
 		return nil, err
 	}
+	return pairTables(sources, targets, &schema{sourceStamp, targetStamp, map[uint32]*table{}, map[uint32]*table{}})
+}
+
+func pairTables(sources, targets []end, s *schema) (*schema, error) {
 	unpaired := map[string]end{}
 	for _, e := range targets {
 		unpaired[e.Layout.Name] = e
 	}
-	s := &schema{sourceStamp, targetStamp, map[uint32]*table{}, map[uint32]*table{}}
 	for _, from := range sources {
 		to, ok := unpaired[from.Layout.Name]
 		if !ok {
@@ -101,7 +126,7 @@ func readSchema(ctx context.Context, source, target querier, group int) (*schema
 		}
 		delete(unpaired, from.Layout.Name)
 		t := &table{from.Layout, from, to}
-		t.Constrained = t.Constrained || to.Layout.Constrained
+		t.Constrained, t.Carried = t.Constrained || to.Layout.Constrained, t.Carried || to.Layout.Carried
 		t.Confined, t.Shielded = t.Confined || to.Layout.Confined, t.Shielded || to.Layout.Shielded
 		s.bySource[from.OID], s.byTarget[to.OID] = t, t
 	}
@@ -138,9 +163,16 @@ func (t *table) exact() bool {
 // collides says that a row may not fit in until the row of another key has gone.
 func (t *table) collides() bool { return t.Constrained || !t.exact() }
 
-// stored returns the columns that are copied. The target computes the generated ones.
+// stored returns the columns that are copied. The target computes the generated ones, unless the table is carried.
 func (t *table) stored() []column {
-	return slices.DeleteFunc(slices.Clone(t.Columns), func(c column) bool { return c.Generated })
+	return slices.DeleteFunc(slices.Clone(t.Columns), func(c column) bool { return c.Virtual || c.Generated && !t.Carried })
+}
+
+// printed is the expression whose text reads back as the column's value in row t.
+func (c column) printed() string { return fmt.Sprintf(cmp.Or(c.Print, "%s"), "t."+c.Name) }
+
+func printed(columns []column) string {
+	return list(columns, ", ", func(_ int, c column) string { return c.printed() })
 }
 
 func list(columns []column, separator string, item func(i int, c column) string) string {

@@ -21,9 +21,11 @@ const (
 	Missing = "missing" // only the owner has it
 	Extra   = "extra"   // only the follower has it
 	Changed = "changed"
+
+	BrokenIndex = "broken index" // the follower's lacks rows
 )
 
-// Difference names one row. For a table with no key, Key is the whole row.
+// Difference names one row. For a table with no key, Key is the whole row, and for an index it is its name.
 type Difference struct {
 	Table string `json:"table"`
 	Key   string `json:"key"`
@@ -49,6 +51,7 @@ type span struct {
 	relation uint32 // the source's
 	from, to *string
 	format   string // the key's columns when the bounds were chosen
+	indexes  bool   // it stands for the table's indexes, and not for rows
 }
 
 // finding is the result for one span.
@@ -57,15 +60,30 @@ type finding struct {
 	rows     int64
 	kinds    map[string]string // by key
 	overflow int64
+	indexes  bool
 }
 
-// Verify compares every row of the two stores, under live writes. Each span is read in the source at a batch's snapshot
+// Verify compares every row of the two stores, and checks the target's indexes, under live writes. Each span is read in the source at a batch's snapshot
 // and in the target just after that batch, so the two must be equal and there is nothing to wait out or to guess.
 func (st *Stream) Verify(ctx context.Context, repair bool) (*Report, error) {
+	if err := st.during(ctx, (*session).requireCaptured); err != nil {
+		return nil, err
+	}
+	return st.verify(ctx, repair, func(doubts, *table) bool { return true })
+}
+
+// verify is Verify for some of the tables, which must include those in doubt.
+func (st *Stream) verify(ctx context.Context, repair bool, chosen func(doubts, *table) bool) (*Report, error) {
 	if err := st.Drain(ctx); err != nil {
 		return nil, err
 	}
-	spans, err := duringFor(ctx, st, (*session).planSpans)
+	doubted, err := duringFor(ctx, st, (*session).readDoubts)
+	if err != nil {
+		return nil, err
+	}
+	spans, err := duringFor(ctx, st, func(s *session) ([]span, error) {
+		return s.planSpans(func(t *table) bool { return chosen(doubted, t) })
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -100,7 +118,10 @@ func (st *Stream) Verify(ctx context.Context, repair bool) (*Report, error) {
 	if err := workers.Wait(); err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
-	if report.Repaired = repair && report.Differing > 0; report.Repaired {
+	if report.Differing == 0 {
+		return report, st.during(ctx, func(s *session) error { return s.dropDoubts(doubted) })
+	}
+	if report.Repaired = repair; repair {
 		err = st.during(ctx, func(s *session) error { return cmp.Or(s.reloadTables(reloads), s.catchUp()) })
 	}
 	return report, err
@@ -140,7 +161,7 @@ func (t *table) keyFormat() string {
 }
 
 // planSpans cuts large tables at sampled keys. A table stays whole if the stores might order its keys differently.
-func (s *session) planSpans() ([]span, error) {
+func (s *session) planSpans(chosen func(*table) bool) ([]span, error) {
 	if err := s.catchUp(); err != nil { // for the latest schema
 		return nil, err
 	}
@@ -152,6 +173,9 @@ func (s *session) planSpans() ([]span, error) {
 	}
 	var spans []span
 	for oid, t := range s.schema.Load().bySource {
+		if !chosen(t) {
+			continue
+		}
 		last := span{relation: oid, format: t.keyFormat()}
 		unordered := func(c column) bool { return !c.Builtin || c.Collated && ours != theirs }
 		if !t.keyless() && !slices.ContainsFunc(t.Key, unordered) {
@@ -165,7 +189,7 @@ func (s *session) planSpans() ([]span, error) {
 				last.from, last.to = &bound, nil
 			}
 		}
-		spans = append(spans, last)
+		spans = append(spans, last, span{relation: oid, indexes: true})
 	}
 	return spans, nil
 }
@@ -218,10 +242,13 @@ func (t *table) within(sp span) string {
 
 // rowHash covers the generated columns too.
 func (t *table) rowHash() string {
-	return fmt.Sprintf(`hashtextextended(concat(ROW(%s)) COLLATE "C", 0)`, names("t.", t.Columns))
+	return fmt.Sprintf(`hashtextextended(concat(ROW(%s)) COLLATE "C", 0)`, printed(t.Columns))
 }
 
 func (s *session) compare(sp span) (*finding, error) {
+	if sp.indexes {
+		return s.checkIndexes(sp.relation)
+	}
 	f := &finding{}
 	err := s.withPair(func(source, target *pgx.Conn) error {
 		err := s.inTurn(func() error {
@@ -242,8 +269,10 @@ func (s *session) compare(sp span) (*finding, error) {
 		var both errgroup.Group
 		for i, conn := range []*pgx.Conn{source, target} {
 			both.Go(func() error {
-				sums[i] = s.cursor(conn, f.table, []end{f.table.source, f.table.target}[i], `SELECT concat(sum(`+f.table.rowHash()+`)), count(*) `+rows)
-				return s.check(sums[i].close())
+				return s.check(s.yielding([]*side{s.from, s.to}[i], conn, func() error {
+					sums[i] = s.cursor(conn, f.table, []end{f.table.source, f.table.target}[i], `SELECT concat(sum(`+f.table.rowHash()+`)), count(*) `+rows)
+					return sums[i].close()
+				}))
 			})
 		}
 		if err := both.Wait(); err != nil {
@@ -290,11 +319,11 @@ func (f *finding) note(key, kind string) {
 }
 
 // byKey says whether the finding names every row that must be read again.
-func (f *finding) byKey() bool { return !f.table.keyless() && f.overflow == 0 }
+func (f *finding) byKey() bool { return !f.indexes && !f.table.keyless() && f.overflow == 0 }
 
 // repairKeys notes the differing keys in the source's outbox, so that the relay stays the target's only writer.
 func (s *session) repairKeys(f *finding) error {
-	_, err := s.from.pool.Exec(s.ctx, `SELECT cleave.open_table($2, $3, 'ROW EXCLUSIVE', true), cleave.note_change($1, $2, $4)`,
+	_, err := s.from.pool.Exec(s.ctx, `SELECT cleave.open_table($2, $3, 'ROW EXCLUSIVE', true), cleave.note_change($1, $2, $4), cleave.carry_generated($2)`,
 		s.group, f.table.source.OID, f.table.source.Version, slices.Collect(maps.Keys(f.kinds)))
 	if sqlstate.Of(err) == tableChanged { // the keys may mean something else now
 		return s.reloadTables([]uint32{f.table.source.OID})
@@ -303,6 +332,6 @@ func (s *session) repairKeys(f *finding) error {
 }
 
 func (s *session) reloadTables(relations []uint32) error {
-	_, err := s.from.pool.Exec(s.ctx, `SELECT cleave.note_reload(r) FROM unnest($1::oid[]) r`, relations)
+	_, err := s.from.pool.Exec(s.ctx, `SELECT cleave.note_reload(r), cleave.carry_generated(r) FROM unnest($1::oid[]) r`, relations)
 	return err
 }

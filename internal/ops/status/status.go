@@ -224,6 +224,9 @@ func (s *Status) problems(groupsErr error) []string {
 		if g.Fault != "" {
 			problems = append(problems, fmt.Sprintf("the move of group %s has stopped: %s", g.Name, g.Fault))
 		}
+		if g.Differing > 0 {
+			problems = append(problems, fmt.Sprintf("%d rows differ between the copies of group %s, so it cannot flip; see `cleave verify %[2]s`", g.Differing, g.Name))
+		}
 	}
 	if groupsErr != nil {
 		problems = append(problems, "the groups may be incomplete: "+groupsErr.Error())
@@ -239,6 +242,9 @@ func (s *Status) warnings() []string {
 		}
 	}
 	for _, g := range s.Groups {
+		for _, name := range g.Untidy {
+			warnings = append(warnings, "the last move of group "+g.Name+" has yet to be tidied up in store "+name+", which waits for open transactions and for stores that are down")
+		}
 		if g.Phase == mover.UnknownPhase {
 			warnings = append(warnings, "the phase of group "+g.Name+" is unknown: its store or the control members did not answer in time, or its job is lost")
 		}

@@ -278,9 +278,11 @@ func (r *regrouping) requireAtRest(ctx context.Context, id int) error {
 	case place.Peer != "":
 		return errMoving
 	case place.Store == r.stores.First():
-		return holdAtRest(ctx, r.tx, id)
+		if err := holdAtRest(ctx, r.tx, id); err != nil {
+			return err
+		}
 	}
-	return nil // mirror makes sure
+	return requireTidy(ctx, r.tx, id) // in another store, mirror holds it at rest
 }
 
 // holdAtRest keeps a group that the store owns from starting to move until the transaction ends.

@@ -46,11 +46,11 @@ CREATE VIEW cleave.print_settings (name, value, types) AS VALUES
     ('quote_all_identifiers', 'off', '{}'),
     ('search_path', 'pg_catalog, pg_temp', '{}');
 
--- The SET clauses for a function that prints these types. Each costs time on every call, so common types get few.
+-- The SET clauses for a function that prints these types. Each costs time on every call, so common types get only search_path.
 CREATE FUNCTION cleave.pin_settings(printed regtype[]) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT coalesce(string_agg(format(CASE s.name WHEN 'search_path' THEN 'SET %I = %s' ELSE 'SET %I = %L' END, s.name, s.value), ' '), '')
     FROM cleave.print_settings s
-    WHERE s.types && printed OR EXISTS (
+    WHERE s.name = 'search_path' OR s.types && printed OR EXISTS (
         SELECT FROM pg_type t
         WHERE t.oid = ANY (printed::oid[]) AND t.typtype <> 'e'
           AND t.oid <> ALL ('{bool,int2,int4,int8,numeric,text,varchar,bpchar,uuid,json,jsonb,inet,cidr,time}'::regtype[]::oid[])
@@ -67,6 +67,7 @@ $$;
 
 -- What the relay must know about a table. The prior layout keeps the key stable and remembers added columns' values.
 -- A table stays confined once it is. An enum in a key confines it, because anyone who owns one can give it a cast from text.
+-- A table stays carried too: see cleave.carry_generated.
 CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE sql STABLE AS $$
     WITH key_index AS (
         SELECT i.indexrelid, i.indclass, k.nums
@@ -84,7 +85,10 @@ CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE sql S
             'declared', format_type(a.atttypid, a.atttypmod),
             'type', format_type(t.oid, -1),
             'generated', a.attgenerated <> '',
-            'binary', t.typtype = 'e' OR (e.oid < 10000 AND e.typtype <> 'c' AND e.typsend <> 0 AND e.typreceive <> 0 AND e.typname !~ '^reg'),
+            'virtual', a.attgenerated = 'v',
+            'print', cleave.printable(t.oid),
+            'shape', CASE WHEN t.oid >= 10000 THEN cleave.type_shape(t.oid) END,
+            'binary', t.typtype = 'e' OR (e.oid < 10000 AND e.typname NOT IN ('xml', 'tsquery') AND e.typtype <> 'c' AND e.typsend <> 0 AND e.typreceive <> 0 AND e.typname !~ '^reg'),
             'fill', coalesce(
                 jsonb_path_query_first(prior, '$.columns[*] ? (@.num == $n).fill', jsonb_build_object('n', a.attnum)),
                 to_jsonb(array_to_string(a.attmissingval, '')))) AS description
@@ -113,6 +117,7 @@ CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE sql S
         'confined', coalesce(prior->'confined' = 'true', false) OR cleave.runs_code(rel) OR EXISTS (
             SELECT FROM columns WHERE is_enum AND coalesce(attnum = ANY ((SELECT nums FROM key_index)::int2[]), true)),
         'shielded', cleave.shielded(rel),
+        'carried', coalesce(prior->'carried' = 'true', false),
         'constrained', EXISTS (
             SELECT FROM pg_index
             WHERE indrelid = rel AND (indisunique OR indisexclusion) AND indexrelid NOT IN (SELECT indexrelid FROM key_index)))
@@ -137,18 +142,23 @@ BEGIN
 END $$;
 REVOKE ALL ON FUNCTION cleave.capture_truncate FROM PUBLIC;
 
+-- The expression for what a column of a row prints. Its name is always quoted, since PL/pgSQL reserves more words than SQL.
+CREATE FUNCTION cleave.printed_field(described jsonb, of_row text) RETURNS text LANGUAGE sql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT format(coalesce(described->>'print', '%s'), of_row || '.' || regexp_replace(described->>'name', '^[^"].*', '"\&"'))
+$$;
+
 -- The expression for a row's outbox key: one column's text, or an array of several. A table with no key has the whole
 -- row, each value at its column's number. concat prints by the type's own function, where a cast could run a user's.
 CREATE FUNCTION cleave.outbox_key(layout jsonb, of_row text) RETURNS text LANGUAGE sql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT CASE WHEN layout->'key' = 'null' THEN (
         SELECT format('pg_catalog.concat(ARRAY[%s]::pg_catalog.text[])', string_agg(CASE WHEN c IS NULL THEN 'NULL' ELSE format(
-            'CASE WHEN pg_catalog.num_nulls(%1$s.%2$s) OPERATOR(pg_catalog.=) 0 THEN pg_catalog.concat(%1$s.%2$s) COLLATE pg_catalog."C" END',
-            of_row, c->>'name') END, ', ' ORDER BY n))
+            'CASE WHEN pg_catalog.num_nulls(%1$s) OPERATOR(pg_catalog.=) 0 THEN pg_catalog.concat(%1$s) COLLATE pg_catalog."C" END',
+            cleave.printed_field(c, of_row)) END, ', ' ORDER BY n))
         FROM generate_series(1, (layout->'columns'->-1->>'num')::int) n
-        LEFT JOIN jsonb_array_elements(layout->'columns') c ON (c->>'num')::int = n AND c->'generated' = 'false'
+        LEFT JOIN jsonb_array_elements(layout->'columns') c ON (c->>'num')::int = n AND c->'virtual' IS DISTINCT FROM 'true'
     ) ELSE (
         SELECT format(CASE WHEN count(*) = 1 THEN '%s' ELSE 'pg_catalog.concat(ARRAY[%s])' END,
-            string_agg(format('pg_catalog.concat(%s.%s) COLLATE pg_catalog."C"', of_row, c->>'name'), ', ' ORDER BY n))
+            string_agg(format('pg_catalog.concat(%s) COLLATE pg_catalog."C"', cleave.printed_field(c, of_row)), ', ' ORDER BY n))
         FROM jsonb_array_elements(layout->'key') WITH ORDINALITY k (c, n)
     ) END
 $$;
@@ -166,8 +176,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     FROM cleave.outbox_slots() slot
 $$;
 
--- Each table has a function of its own, so that its plans are cached. Setting search_path on each call would cost more
--- than naming every schema.
+-- Each table has a function of its own, so that its plans are cached.
 CREATE FUNCTION cleave.create_capture(group_id int, rel oid, layout jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     keyless boolean := layout->'key' = 'null';
@@ -241,13 +250,22 @@ RETURN cleave.switch_triggers(cleave.capture_triggers(rel), 'D');
 CREATE FUNCTION cleave.outbox_format(layout jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE
 RETURN jsonb_path_query_array(layout, '$.key[*].num') || jsonb_path_query_array(layout, '$.key[*].type');
 
+-- Says whether a column that the outbox prints has stayed, and its text has come to mean something else. A layout from before
+-- an upgrade may lack a field.
+CREATE FUNCTION cleave.reprinted(latest jsonb, prior jsonb) RETURNS boolean LANGUAGE sql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT EXISTS (
+        SELECT FROM jsonb_array_elements(coalesce(nullif(latest->'key', 'null'), latest->'columns')) now
+        JOIN jsonb_array_elements(prior->'columns') was ON was->'num' = now->'num'
+        WHERE was->'type' <> now->'type' OR was->'shape' <> now->'shape')
+$$;
+
 -- Says whether the rows got a new column's value from something that differs between stores, such as now().
 CREATE FUNCTION cleave.filled_locally(rel oid, prior jsonb) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT EXISTS (
         SELECT FROM pg_attribute a
         JOIN pg_type t ON t.oid = a.atttypid
         LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
-        CROSS JOIN regexp_matches(coalesce(d.adbin, t.typdefaultbin)::text, 'funcid (\d+)|SQLVALUEFUNCTION|COERCEVIAIO', 'g') call
+        CROSS JOIN regexp_matches(concat(d.adbin, t.typdefaultbin), 'funcid (\d+)|SQLVALUEFUNCTION|COERCEVIAIO', 'g') call
         WHERE a.attrelid = rel AND a.atthasmissing AND NOT prior->'columns' @> jsonb_build_array(jsonb_build_object('num', a.attnum))
           AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = call[1]::oid AND provolatile = 'i'))
 $$;
@@ -258,16 +276,27 @@ CREATE FUNCTION cleave.capture_table(group_id int, rel oid) RETURNS void LANGUAG
 DECLARE
     prior  jsonb := (SELECT c.layout FROM cleave.captured c WHERE c.relation = rel);
     latest jsonb := cleave.layout(rel, prior);
-    for_relay text[] := '{confined,shielded,constrained}'; -- and not for the triggers
+    for_relay text[] := '{confined,shielded,constrained,carried}'; -- and not for the triggers
     armed  boolean := cleave.is_armed(rel, latest);
     rekeyed boolean := cleave.outbox_key(latest, 't') IS DISTINCT FROM cleave.outbox_key(prior, 't');
     eager  name := (
         SELECT tgname FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid
         WHERE tgrelid = rel AND tgenabled IN ('A', 'R') AND p.pronamespace <> 'cleave'::regnamespace LIMIT 1);
+    lossy  jsonb := (
+        SELECT c FROM jsonb_path_query(latest, '$.columns[*] ? (@.print == null && @.virtual == false)') c
+        WHERE NOT EXISTS (SELECT FROM jsonb_array_elements(prior->'columns') was WHERE was->'num' = c->'num' AND was->>'print' IS NULL) LIMIT 1);
 BEGIN
     IF NOT cleave.is_paired(group_id) THEN -- the move is ending, and the triggers need only do no harm
         PERFORM cleave.disarm_capture(rel) WHERE rekeyed;
         RETURN;
+    ELSIF EXISTS (SELECT FROM cleave.captured c WHERE c.relation = rel AND c.group_id <> $1) THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('table %s is moving with another group, or that move is still being tidied up', rel::regclass),
+            HINT = 'Wait until that move has ended.';
+    ELSIF lossy IS NOT NULL THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('column %s of table %s has the type %s, whose values a copy could change', lossy->>'name', rel::regclass, lossy->>'type'),
+            HINT = 'Give it the type text, or a plain xml or tsquery.';
     ELSIF eager IS NOT NULL THEN
         RAISE feature_not_supported USING
             MESSAGE = format('trigger %I on %s fires in the replica role, so it would fire again for each row copied', eager, rel::regclass),
@@ -298,7 +327,8 @@ BEGIN
     END IF;
     INSERT INTO cleave.captured VALUES (rel, group_id, nextval('cleave.stamps'), latest)
     ON CONFLICT (relation) DO UPDATE SET version = excluded.version, layout = excluded.layout;
-    IF cleave.outbox_format(latest) IS DISTINCT FROM cleave.outbox_format(prior) OR cleave.filled_locally(rel, prior) THEN
+    PERFORM cleave.doubt(rel);
+    IF cleave.outbox_format(latest) IS DISTINCT FROM cleave.outbox_format(prior) OR cleave.reprinted(latest, prior) OR cleave.filled_locally(rel, prior) THEN
         PERFORM cleave.note_reload(rel);
     END IF;
     PERFORM cleave.hush_capture(false);
@@ -311,6 +341,13 @@ CREATE FUNCTION cleave.note_reload(rel oid) RETURNS void LANGUAGE sql SET search
     WHERE c.relation = rel AND NOT EXISTS (SELECT FROM cleave.authority a WHERE a.group_id = c.group_id AND a.state = 'follower')
 $$;
 
+-- A follower computes a row's generated columns anew. Once that may give other values than the owner has stored, because a
+-- function or a dictionary has changed, the table is carried: the follower takes the owner's values.
+CREATE FUNCTION cleave.carry_generated(rel oid) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    UPDATE cleave.captured SET layout = layout || '{"carried": true}', version = nextval('cleave.stamps')
+    WHERE relation = rel AND layout->'carried' = 'false' AND layout->'columns' @> '[{"generated": true, "virtual": false}]'
+$$;
+
 -- Forgets a table that is gone, or whose triggers have been off for every writer.
 CREATE FUNCTION cleave.release_table(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
 BEGIN
@@ -319,7 +356,7 @@ BEGIN
     UPDATE cleave.last_captured SET at = now();
     PERFORM cleave.remove_triggers(cleave.capture_triggers(rel));
     EXECUTE format('DROP FUNCTION IF EXISTS cleave.capture_%s', rel);
-    PERFORM cleave.forget_load(rel);
+    PERFORM cleave.forget_load(rel), cleave.drop_doubts(rel, NULL);
     PERFORM cleave.hush_capture(false);
 END $$;
 
@@ -334,6 +371,26 @@ WITH RECURSIVE tree (group_id, relation) AS (
 )
 SELECT t.group_id, t.relation FROM tree t JOIN pg_class c ON c.oid = t.relation AND c.relkind = 'r';
 
+-- Keeps a flip from passing DDL on a group's tables or sequences. In the owner that is a write. In the follower it is as the relay's
+-- work, which a take-over ends.
+CREATE FUNCTION cleave.enter_for_ddl(locked oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    grp int;
+BEGIN
+    FOR grp IN SELECT group_id FROM cleave.placed WHERE relation::oid = ANY (locked) AND cleave.is_paired(group_id) GROUP BY 1 ORDER BY 1 LOOP
+        PERFORM pg_advisory_xact_lock_shared(1668050481, grp);
+        PERFORM cleave.refuse(grp) WHERE cleave.epoch(grp) < 0;
+        PERFORM pg_advisory_xact_lock_shared(1668050482, grp) WHERE cleave.epoch(grp) = 0;
+    END LOOP;
+END $$;
+
+-- The captured tables whose rows or indexes depend on a function or a dictionary, which such a command may replace.
+CREATE FUNCTION cleave.redefined(tag text) RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT relation FROM cleave.captured, cleave.trees_of(relation) trees
+    WHERE tag ~ '^(CREATE FUNCTION|ALTER (FUNCTION|ROUTINE|EXTENSION|TEXT SEARCH))'
+        AND (trees ~ ':consttype (3734|3769) ' OR EXISTS (SELECT FROM regexp_matches(trees, ':(?:op)?funcid (\d+)', 'g') call WHERE call[1]::oid >= 16384))
+$$;
+
 -- Looks again at the tables that a DDL statement may have changed. One on a table changes only those that it has locked, unless
 -- their row types are in use. It leaves the others to the mover, which may be busy with them.
 CREATE FUNCTION cleave.recapture(tag text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -345,6 +402,7 @@ DECLARE
             JOIN pg_depend d ON d.refclassid = 'pg_type'::regclass AND d.refobjid IN (t.oid, t.typarray) AND d.deptype = 'n'
             WHERE c.oid = ANY (locked));
 BEGIN
+    PERFORM cleave.enter_for_ddl(locked);
     IF narrow AND NOT locked && ARRAY(SELECT relation FROM cleave.to_capture UNION ALL SELECT relation FROM cleave.captured) THEN
         RETURN;
     END IF;
@@ -352,6 +410,8 @@ BEGIN
     PERFORM cleave.release_table(relation) FROM cleave.captured WHERE relation NOT IN (SELECT relation FROM cleave.to_capture);
     PERFORM cleave.capture_table(t.group_id, t.relation) FROM cleave.to_capture t
     WHERE t.relation = ANY (locked) OR NOT narrow AND t.relation IN (SELECT relation FROM cleave.captured);
+    PERFORM cleave.doubt(relation), cleave.suspend_new_indexes(relation) FROM cleave.captured WHERE relation = ANY (locked);
+    PERFORM cleave.doubt(relation), cleave.carry_generated(relation) FROM cleave.redefined(tag) relation;
 END $$;
 
 -- Keeps capture in step with DDL, whether or not it came through a router.
@@ -367,7 +427,9 @@ BEGIN
             PERFORM cleave.await_unconfined(0);
         END IF;
     ELSIF TG_TAG <> 'REINDEX' AND starts_with(current_setting('cleave.changing_capture', true), md5(cleave.broadcast_proof(true))) IS NOT TRUE
-        AND (SELECT bool_and(schema_name IN ('pg_temp', 'cleave')) FROM pg_event_trigger_ddl_commands()) IS NOT TRUE THEN
+        AND ((SELECT bool_and(schema_name IN ('pg_temp', 'cleave')) FROM pg_event_trigger_ddl_commands()) IS NOT TRUE
+            OR TG_TAG LIKE 'ALTER %' AND cleave.locked_relations() && ARRAY(SELECT relation FROM cleave.captured)) -- as by a temporary type
+    THEN
         IF current_setting('transaction_isolation') <> 'read committed'
             AND NOT (SELECT cleave.is_latest('cleave.last_captured', ctid) FROM cleave.last_captured) THEN
             RAISE serialization_failure USING MESSAGE = 'a table has begun or ceased to move since this transaction took its snapshot';

@@ -20,7 +20,8 @@ CREATE TABLE cleave.loads (
     phase       text   NOT NULL DEFAULT 'new' CHECK (phase IN ('new', 'rows', 'indexes', 'replay')),
     filenode    oid    NOT NULL DEFAULT 0, -- the source's file, whose pages the chunks divide
     chunk_pages bigint NOT NULL DEFAULT 1, -- in one unit
-    chunks      int    NOT NULL DEFAULT 1  -- how many units there are; the last one has no end
+    chunks      int    NOT NULL DEFAULT 1, -- how many units there are; the last one has no end
+    own_filenode oid   NOT NULL DEFAULT 0  -- this store's file, which has the chunks
 );
 
 -- What has been copied, in runs of units.
@@ -98,9 +99,13 @@ BEGIN
     END IF;
 END $$;
 
+-- Says whether something has rewritten a table that is being copied. CLUSTER, for one, keeps only the rows that a suspended index has.
+CREATE FUNCTION cleave.is_rewritten(l cleave.loads) RETURNS boolean LANGUAGE sql STABLE
+RETURN l.phase IN ('rows', 'indexes') AND l.own_filenode <> pg_relation_filenode(l.relation);
+
 CREATE FUNCTION cleave.require_load(rel oid, generation bigint) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
-    PERFORM FROM cleave.loads l WHERE l.relation = rel AND l.generation = $2 FOR SHARE;
+    PERFORM FROM cleave.loads l WHERE l.relation = rel AND l.generation = $2 AND NOT cleave.is_rewritten(l) FOR SHARE;
     IF NOT FOUND THEN
         RAISE SQLSTATE 'CL013' USING MESSAGE = format('the copy of %s has started again', rel::regclass);
     END IF;
@@ -138,11 +143,26 @@ BEGIN
     END IF;
 END $$;
 
--- A check that is NOT VALID can have older rows that fail it, and those must arrive too. A transaction lifts the checks
--- of such a table for itself alone, and applies them again before it commits.
-CREATE FUNCTION cleave.apply_checks(rel oid, apply boolean) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    UPDATE pg_class SET relchecks = (SELECT count(*) FROM pg_constraint WHERE conrelid = rel AND contype = 'c' AND apply)
-    WHERE oid = rel AND EXISTS (SELECT FROM pg_constraint WHERE conrelid = rel AND contype = 'c' AND NOT convalidated)
+-- A row that the owner has may fail a check of its table or domains: one that is NOT VALID, or one that reads the clock. It must
+-- arrive all the same. A transaction lifts the checks for itself alone, and applies them again before it commits. A group's
+-- first copy lifts only what is NOT VALID, since the move can still be undone, and the rows put right.
+CREATE FUNCTION cleave.apply_checks(rel oid, apply boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    every boolean := apply OR NOT EXISTS (SELECT FROM cleave.loads JOIN cleave.authority USING (group_id) WHERE relation = rel AND epoch = 0);
+BEGIN
+    UPDATE pg_class SET relchecks = n FROM (SELECT count(*) FILTER (WHERE apply), bool_and(convalidated)
+        FROM pg_constraint WHERE conrelid = rel AND contype = 'c') c (n, validated)
+    WHERE oid = rel AND relchecks <> n AND (every OR NOT validated);
+    UPDATE pg_constraint SET contype = CASE WHEN apply THEN 'c' ELSE 't' END::"char" -- a kind that no domain has
+    WHERE contype = CASE WHEN apply THEN 't' ELSE 'c' END::"char" AND (every OR NOT convalidated)
+        AND contypid = ANY (ARRAY(SELECT cleave.type_parts(atttypid) FROM pg_attribute WHERE attrelid = rel AND atttypid >= 16384));
+END $$;
+
+-- In the same way, a transaction makes a carried table's generated columns plain ones, and then generated again.
+CREATE FUNCTION cleave.generate_columns(rel oid, generate boolean) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    UPDATE pg_attribute SET attgenerated = CASE WHEN generate THEN 's' ELSE '' END::"char"
+    WHERE attrelid = rel AND attnum IN (
+        SELECT jsonb_path_query(layout, '$.columns[*] ? (@.generated == true && @.virtual == false).num')::int2 FROM cleave.captured WHERE relation = rel)
 $$;
 
 CREATE FUNCTION cleave.restart_load(group_id int, rel oid) RETURNS void LANGUAGE sql AS $$

@@ -4,11 +4,21 @@
 CREATE TABLE cleave.suspended (indexrelid oid PRIMARY KEY, indrelid oid NOT NULL);
 
 -- Stops the upkeep of a table's indexes until each is reindexed. Unlike a dropped index, a suspended one keeps its
--- place in the schema, so DDL means the same here as in the other stores. A unique one stays valid, or no foreign key
--- could be declared against it; queries on the table must turn index scans off.
+-- place in the schema, so DDL means the same here as in the other stores. For that it stays valid, or a foreign key could not be
+-- declared against it, and ATTACH PARTITION would make another. Queries on the table must turn index scans off.
 CREATE FUNCTION cleave.suspend_indexes(rel oid) RETURNS void LANGUAGE sql AS $$
     WITH changed AS (
-        UPDATE pg_catalog.pg_index SET indisready = false, indisvalid = indisunique WHERE indrelid = rel AND indisready AND indisvalid
+        UPDATE pg_catalog.pg_index SET indisready = false WHERE indrelid = rel AND indisready AND indisvalid
+        RETURNING indexrelid, indrelid)
+    INSERT INTO cleave.suspended TABLE changed ON CONFLICT DO NOTHING
+$$;
+
+-- Comes after DDL. PostgreSQL makes an index anew when a column's type changes, and may give it the suspended one's file.
+CREATE FUNCTION cleave.suspend_new_indexes(rel oid) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    WITH changed AS (
+        UPDATE pg_index SET indisready = false
+        WHERE indrelid = rel AND indisready AND indisvalid AND age(xmin) <= 0
+            AND EXISTS (SELECT FROM cleave.loads WHERE relation = rel AND phase IN ('rows', 'indexes'))
         RETURNING indexrelid, indrelid)
     INSERT INTO cleave.suspended TABLE changed ON CONFLICT DO NOTHING
 $$;
@@ -17,6 +27,13 @@ CREATE FUNCTION cleave.suspended_indexes(rel oid) RETURNS SETOF regclass LANGUAG
     SELECT indexrelid::regclass FROM cleave.suspended JOIN pg_catalog.pg_index USING (indexrelid, indrelid)
     WHERE indrelid = rel AND NOT indisready AND indislive
 $$;
+
+CREATE FUNCTION cleave.require_indexed(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF EXISTS (SELECT FROM cleave.suspended_indexes(rel)) THEN
+        RAISE SQLSTATE 'CL013' USING MESSAGE = format('table %s has a new index to build', rel::regclass);
+    END IF;
+END $$;
 
 CREATE FUNCTION cleave.rebuild_index(index regclass) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     DELETE FROM cleave.suspended WHERE indexrelid = index;

@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""While a table is moving, its owner renames the key column by way of a temporary type. cleave takes that for temporary DDL, and keeps the
-old capture function, which runs as a superuser under the search_path of the client. The old name then resolves to a function of the
-owner. Breaks A13.
-
-The function only notes current_user in a table. The script tries a router first, and then the store, which admits direct clients if
-it is external or on loopback. The control renames the column with ALTER TABLE.
+"""A moving table's owner cannot have its function run as another role by renaming the key column through a temporary type. The script
+tries a router and the store itself. The control renames the column with ALTER TABLE.
 """
 import pathlib
 import sys

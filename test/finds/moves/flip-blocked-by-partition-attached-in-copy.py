@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A partition that is detached and attached again through a router, while it is being copied, gets a second index in the follower.
-
-Every flip is then refused for "drift", until somebody mends that store by hand. Breaks M30 and M39.
-CONTROL=1 does it once the group follows.
+"""A group flips after one of its partitions was detached and attached again while it was being copied. CONTROL=1 does that once the group
+follows.
 """
 import pathlib
 import subprocess

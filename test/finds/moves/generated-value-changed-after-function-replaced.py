@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A flip changes a stored generated value, because the follower computes it again after the one verification.
-
-Trigger: the column's function is replaced while the group follows, and another column of an old row is then updated.
-Breaks P1 and M31. CONTROL=1 leaves the function alone.
+"""A stored generated value survives a flip, if its function is replaced while the group follows and another column of the row is then
+updated. CONTROL=1 leaves the function alone.
 """
 import pathlib
 import sys

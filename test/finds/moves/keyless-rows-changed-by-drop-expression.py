@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""In a table with no key, a new row loses a value and a deleted row comes back after a flip.
-
-Trigger: the rows change just before ALTER COLUMN ... DROP EXPRESSION, while the group follows. Breaks P1, M29 and M31.
+"""A table with no key has the same rows after a flip, if one migration changes some rows and then makes a generated column a plain one.
 CONTROL=1 leaves the ALTER out.
 """
 import pathlib

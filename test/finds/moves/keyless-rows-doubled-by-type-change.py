@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A table with no key gets back its deleted rows, and doubles its updated ones, after a flip.
-
-Trigger: while the group follows, one migration changes some rows and then turns a timestamp column into timestamptz.
-Breaks P1, M29 and M33. CONTROL=1 leaves the ALTER out.
+"""A table with no key has the same rows after a flip, if one migration changes some rows and then turns a timestamp column into
+timestamptz. CONTROL=1 leaves the ALTER out.
 """
 import pathlib
 import sys

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Acknowledged rows of a table with no key end up in another table after a reversal.
-
-Trigger: two such tables swap names in one transaction (a log rotation) under writes, while the move can be reversed. It is a
-race, so the script rotates 25 times. Breaks P1, M39 and M54. CONTROL=1 takes the same locks and renames nothing.
+"""Rows of tables with no key stay in their own table when two such tables swap names under writes. That is a race, so the script swaps
+them 25 times. CONTROL=1 takes the same locks and renames nothing.
 """
 import itertools
 import pathlib

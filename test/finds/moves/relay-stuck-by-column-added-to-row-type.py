@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The relay stops for good, so that a flipped group cannot be reversed, after a column is added to an audited table.
-
-Trigger: a table with no key keeps rows of another table's type, and has an unrelayed change when that table gains a column.
-Breaks M39, M54 and M28. CONTROL=1 leaves the ALTER out.
+"""A flipped group can be reversed after a column is added to a table whose row type a table with no key keeps. CONTROL=1 leaves the ALTER
+out.
 """
 import pathlib
 import sys

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The relay stops for good, and a flipped group cannot be reversed, because the follower tests a row that the owner does not.
-
-Trigger: ALTER DOMAIN ... ADD CHECK ... NOT VALID, and then an UPDATE of another column of an old row.
-Breaks M54 and M39. CONTROL=1 leaves the ALTER out.
+"""A flipped group can be reversed after a domain has got a check that is NOT VALID, and an old row that fails it is updated. CONTROL=1
+leaves the ALTER out.
 """
 import pathlib
 import sys

@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""An acknowledged row is lost in a flip if its key does not read back equal from its text, as the tsquery a & (b & c) does not.
-
-Breaks P1 and M29 ("keys of any type"). CONTROL=1 groups the same words from the left.
+"""A row whose key is the tsquery a & (b & c), which PostgreSQL prints as another value, survives a flip. CONTROL=1 groups the same words
+from the left.
 """
 import pathlib
 import sys

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""After a flip a unique index has none of the copied rows: lookups find nothing, and duplicates are let in. verify says equal.
-
-Trigger: a varchar column with a unique constraint is widened while `cleave status` says "building indexes".
-Breaks P1, T1, M39 and M43. CONTROL=1 widens the column once the move follows.
+"""A unique index has every row after a flip, if its column is widened while the copy is building indexes. CONTROL=1 widens it once the
+move follows.
 """
 import pathlib
 import subprocess

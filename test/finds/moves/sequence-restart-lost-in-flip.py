@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""An acknowledged ALTER SEQUENCE ... RESTART is undone by a flip, so the sequence goes on from its old value.
-
-Trigger: the mover is paused in a flip, just after the hand-over, and the ALTER commits before the routers finish the flip.
-The script watches the old owner only to time the pause, and tries up to 20 flips. Breaks P1, M52 and T6.
-CONTROL=1 sends the ALTER after each flip.
+"""An ALTER SEQUENCE ... RESTART that succeeds in mid-flip takes effect. The script pauses the mover just after the hand-over, in 20
+flips. CONTROL=1 sends the ALTER after each flip.
 """
 import pathlib
 import signal

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""What an abort left in a store is never tidied up once the group has moved elsewhere, and those stale rows then fail valid DDL.
-
-Trigger: the target goes down, so the operator aborts and moves the group to another store. Breaks M58, M56 and T1.
-CONTROL=1 brings the target back before the second move.
+"""What an abort has left in a store that was down is tidied up when that is back, though the group has moved elsewhere since. CONTROL=1
+brings it back before the second move.
 """
 import pathlib
 import sys

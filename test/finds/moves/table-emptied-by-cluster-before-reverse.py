@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Every row of a table is gone after a reversal.
-
-Trigger: after the flip, a job truncates a table of over 64 MB, loads it again, and runs CLUSTER on it while `cleave status`
-says "building indexes". Breaks P1, M33 and M54. CONTROL=1 runs CLUSTER once the old store has caught up.
+"""A table keeps its rows through a reversal, if it is clustered while the old store is reading it again and building its indexes.
+CONTROL=1 runs CLUSTER once the old store has caught up.
 """
 import pathlib
 import sys

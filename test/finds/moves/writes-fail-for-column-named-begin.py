@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""From the start of a move, writes fail with 42703 if a key has a column named begin, or a table with no key has one named by.
-
-Any word that PL/pgSQL reserves and SQL does not will do. check finds nothing. Breaks B3, M11, M29 and S1.
-CONTROL=1 gives the columns other names.
+"""A moving table can be written although its columns have names that PL/pgSQL reserves, such as begin and by. CONTROL=1 uses other names.
 """
 import pathlib
 import sys

@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A table is left out of its group's move: move, verify, flip and finish all succeed, and its acknowledged writes are gone.
-
-Trigger: an abort returns with work left over, because a transaction is open. The operator then divides the group,
-and starts to move the new piece before that transaction ends. Breaks P1, M7, M23, M43 and M58.
-CONTROL=1 ends the transaction, and lets the mover tidy up, before the group is divided.
+"""No write is lost if a group is divided, and the new piece moved, while an abort is still waiting for an open transaction. CONTROL=1
+ends that transaction first.
 """
 import pathlib
 import subprocess

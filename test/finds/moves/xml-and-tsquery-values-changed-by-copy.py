@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A move changes stored values, and verify says equal: xml loses its declaration, and a tsquery no longer equals itself.
-
-Breaks M29, M43 and P1. CONTROL=1 leaves the flip out.
-"""
+"""A move changes no stored value: xml keeps its declaration, and a tsquery its brackets. CONTROL=1 leaves the flip out."""
 import pathlib
 import sys
 

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A move is aborted while a writer's transaction is open, and cleave is then removed as the runbook says. Every check passes, and
-the database is left with its foreign key switched off for good: it takes orphans. Breaks M64 and P7."""
+"""The runbook's SQL does not remove cleave while an aborted move has yet to restore its foreign keys."""
 import pathlib
 import sys
 

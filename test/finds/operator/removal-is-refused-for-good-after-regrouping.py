@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Once a table has been added to a moved group with --move, the runbook's SQL that removes cleave always says "some group is in another store
-or still moving", although every group is home and finished. Breaks the runbook's "Remove cleave"."""
+"""The runbook's SQL removes cleave once every group is home, also if a table was once added to a moved group with --move."""
 import pathlib
 import sys
 

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""After `cleave verify` has found that a flipped group's copies differ, the way back is shut, but `cleave status` has no problem and no
-warning, and says "All is well". The runbook lists this among the faults that need an operator. Breaks O1 and O2."""
+"""Once `cleave verify` has found that a flipped group's copies differ, `cleave status` says so."""
 import pathlib
 import sys
 

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The control members lose their disks while the movers keep running. The repeated `cleave move`, which should rebuild the job,
-then never returns, and the mover ignores the new job. Breaks C5. CONTROL=1 restarts the movers as well.
+"""After the control members have lost their disks, a repeated `cleave move` rebuilds the job, and the movers that kept running take it
+up. CONTROL=1 restarts the movers as well.
 """
 import shutil
 import subprocess

@@ -1,0 +1,73 @@
+package mover
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/control"
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/move/replicate"
+	"cleave/internal/store"
+	"cleave/internal/store/group"
+)
+
+const sweepEvery = 3 * time.Second
+
+// sweep tidies the stores that no job will: a later move has replaced the job that left them, or it was lost.
+func sweep(ctx context.Context, stores *store.Set, ctl *control.Client) {
+	var failures replicate.Streak
+	for sleep.For(ctx, sweepEvery) {
+		if err := sweepOnce(ctx, stores, ctl); ctx.Err() == nil && failures.Note(err) {
+			slog.Warn("what a move has left will be tidied up later", "error", err)
+		}
+	}
+}
+
+func sweepOnce(ctx context.Context, stores *store.Set, ctl *control.Client) error {
+	first, err := stores.First().Pool(ctx)
+	if err != nil {
+		return err
+	}
+	left, err := group.Leftovers(ctx, first)
+	if err != nil {
+		return err
+	}
+	var errs []error
+	for _, l := range left {
+		r, err := jobTable(ctl).Get(ctx, l.Name)
+		if job := r.Value; err == nil && job.needsMover() && (l.Store == job.From || l.Store == job.To) {
+			continue
+		}
+		if err == nil || errors.Is(err, control.ErrNotFound) {
+			err = sweepStore(ctx, stores, l)
+		}
+		if err == nil {
+			err = l.Forget(ctx, first)
+		}
+		errs = append(errs, err)
+	}
+	return errors.Join(errs...)
+}
+
+func sweepStore(ctx context.Context, stores *store.Set, l group.Leftover) error {
+	ctx, cancel := context.WithTimeout(ctx, abortPatience)
+	defer cancel()
+	owner, err := group.Locate(ctx, stores, group.Group{ID: l.Group, Name: l.Name})
+	if err != nil {
+		return err
+	}
+	switch s, unlisted := stores.Get(l.Store); {
+	case unlisted != nil: // it has been given up
+	case s == owner.Store:
+		err = replicate.Remove(ctx, l.Group, s)
+	default:
+		err = discard(ctx, stores, l.Group, owner.Store, s)
+	}
+	if err != nil {
+		return err
+	}
+	return foreignkey.Restore(ctx, stores)
+}

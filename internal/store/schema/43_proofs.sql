@@ -1,0 +1,51 @@
+-- Says which tables' two copies must be compared before a flip. Both stores keep the list, and the mover reads both.
+
+-- A table gets a doubt when its capture begins, with each schema change and with each reload. A comparison that finds the
+-- copies equal removes the doubts that it saw before it began.
+CREATE TABLE cleave.doubts (relation oid, stamp bigint DEFAULT nextval('cleave.stamps'), PRIMARY KEY (relation, stamp));
+
+-- Waits for nobody. A doubt that someone else has locked is about to be replaced.
+CREATE FUNCTION cleave.drop_doubts(rel oid, stamps bigint[]) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    DELETE FROM cleave.doubts WHERE ctid = ANY (ARRAY(
+        SELECT ctid FROM cleave.doubts WHERE relation = rel AND (stamps IS NULL OR stamp = ANY (stamps)) FOR UPDATE SKIP LOCKED))
+$$;
+
+CREATE FUNCTION cleave.doubt(rel oid) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cleave.drop_doubts(rel, NULL) WHERE current_setting('transaction_isolation') = 'read committed';
+    INSERT INTO cleave.doubts (relation) VALUES (rel);
+$$;
+
+-- Fails unless the group's stream has each of its tables.
+CREATE FUNCTION cleave.require_captured(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    left_out regclass := (SELECT min(relation) FROM (
+        SELECT relation FROM cleave.to_capture WHERE group_id = grp EXCEPT SELECT relation FROM cleave.captured WHERE group_id = grp) t);
+BEGIN
+    IF left_out IS NOT NULL THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = format('the move has left out table %s, and must be undone and made anew', left_out);
+    END IF;
+END $$;
+
+-- Says what is wrong with an index of a copied table, or nothing. PostgreSQL's module amcheck looks for each row in a B-tree.
+-- It needs no extension for that, and a server that lacks it is taken at its catalog's word.
+CREATE FUNCTION cleave.index_flaw(index regclass) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    i pg_index := (SELECT x FROM pg_index x WHERE indexrelid = index);
+BEGIN
+    IF EXISTS (SELECT FROM cleave.loads WHERE relation = i.indrelid) THEN
+        RAISE SQLSTATE 'CL013' USING MESSAGE = format('table %s is being read again', i.indrelid::regclass);
+    ELSIF index IN (SELECT cleave.suspended_indexes(i.indrelid)) THEN
+        RETURN 'it has not been built';
+    ELSIF i.indisvalid AND (SELECT amname FROM pg_class c JOIN pg_am a ON a.oid = relam WHERE c.oid = index) = 'btree' THEN
+        PERFORM cleave.temporary_ddl($ddl$CREATE FUNCTION pg_temp.cleave_check_index(regclass, boolean) RETURNS void
+            LANGUAGE c STRICT AS '$libdir/amcheck', 'bt_index_check'$ddl$);
+        PERFORM cleave.maintain(i.indrelid, format('SELECT pg_temp.cleave_check_index(%s::oid, true)', index::oid));
+        PERFORM cleave.temporary_ddl('DROP FUNCTION pg_temp.cleave_check_index');
+    END IF;
+    RETURN NULL;
+EXCEPTION
+    WHEN data_corrupted OR index_corrupted THEN RETURN SQLERRM;
+    WHEN undefined_file THEN RETURN NULL;
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.drop_doubts, cleave.doubt, cleave.index_flaw FROM PUBLIC;

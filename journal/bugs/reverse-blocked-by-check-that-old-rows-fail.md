@@ -1,0 +1,9 @@
+# Reverse blocked by check that old rows fail
+
+- **Found by:** An outside test of moves, run by a model.
+- **How it showed:** The relay stopped for good, and `reverse` was refused.
+- **Cause:** The relay lifted only a table's own checks, and only if one was `NOT VALID`.
+- **Fix:** After a row has failed a check, the relay lifts every check of the table and of its domains, for its own transaction. That also covers a
+  check that reads the clock. A group's first copy still lifts only what is `NOT VALID`.
+- **Test:** `test/finds/moves/reverse-blocked-by-check-that-old-rows-fail.py`, and `TestTheRelayTakesEveryRowThatTheOwnerHas`.
+- **Cost:** None while no row fails.
