@@ -94,6 +94,9 @@ func (a *across) run(r *request) (tag string, err error) {
 			return evaluate()
 		})
 	}
+	for i := 0; i < len(a.afterwards) && err == nil && p.Begun(); i++ {
+		p.Owe(a.afterwards[i])
+	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
 		e.Position = 0 // is not in the client's text
 	}
@@ -109,6 +112,7 @@ type across struct {
 	tables       []xact.Table // that it reads
 	reads        []*catalog.Relation
 	memory       join.Reservation
+	afterwards   []wire.Query // for its home
 
 	mayLoosen, loose bool // each pipeline is a transaction of its own, in the stores where none has begun
 	mayOverlap       bool
@@ -180,7 +184,7 @@ func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire
 	case r.alone && (tx.Isolation == txn.RepeatableRead || !r.MayWrite && !r.Advisory && len(r.Locks) == 0):
 		err = a.takeSnapshots()
 	default:
-		request.Cut = a.cut
+		request.Cut, request.Afterwards = a.cut, func(queries []wire.Query) { a.afterwards = queries }
 	}
 	if err != nil {
 		return 0, query, err

@@ -24,7 +24,8 @@ type plan struct {
 	home      int
 	listTypes []uint32
 	usesClock bool
-	admit     []wire.Query // checks on the views that were inlined
+	admit     []wire.Query // fail a session that may not use it
+	alike     []wire.Query // are true as long as the caller may read the tables of the views that it has inlined
 	fetches   []*fetch     // by scan; nil for one that is not fetched
 	steps     int
 	rows      float64                 // that the fetches are expected to have
@@ -60,9 +61,11 @@ type compiler struct {
 	lessons lessons
 
 	scans                []*scan
+	targets              []*scan // of its writes
 	items                int
 	tested               map[*pg.SelectStmt]pg.SubLinkType // how each subquery in an expression is used
 	views                []inlined
+	checks, alike        []wire.Query // see plan
 	rechecks             []recheck
 	groupings            []grouping
 	readsBehindFunctions bool
@@ -102,7 +105,7 @@ func read(ctx context.Context, r *Request) (c *compiler, home int, err error) {
 		return parseStatement(string(results[0].Rows[0][0]))
 	}
 	c.readsAlike = func(view *catalog.Relation) bool {
-		results, err := r.Stores.Exec(ctx, r.anyStore(), wire.Text(`SELECT cleave.reads_alike(cleave.relation($1, $2))`, view.Schema, view.Name))
+		results, err := r.Stores.Exec(ctx, r.anyStore(), readsAlikeQuery(view))
 		c.fail(err)
 		return err != nil || isTrue(results[0])
 	}
@@ -112,7 +115,9 @@ func read(ctx context.Context, r *Request) (c *compiler, home int, err error) {
 	if err := c.loadParamTypes(ctx); err != nil {
 		return nil, 0, err
 	}
+	c.aliasNamesakes()
 	c.query(&scope{}, innerQuery(c.tree), nil)
+	c.checkSettings()
 	c.passEqualities()
 	domains := c.tellsDomains()
 	for _, s := range c.scans {
@@ -135,6 +140,9 @@ func compile(ctx context.Context, r *Request, learnt lessons) (*plan, error) {
 	}
 	identified := slices.DeleteFunc(slices.Clone(c.scans), func(s *scan) bool { return c.Optimistic == nil && (c.Cut == nil || !s.live) })
 	if err := c.findAnonymous(ctx, identified...); err != nil {
+		return nil, err
+	}
+	if err := c.checkUnreadTargets(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.estimate(ctx); err != nil {
@@ -172,7 +180,9 @@ func Refusal(cache *analyze.Cache, s analyze.Statement, owner func(*catalog.Rela
 		viewQuery:  func(*catalog.Relation) (*pg.Node, error) { return selectOf(nil, nil), nil },
 		readsAlike: func(*catalog.Relation) bool { return true },
 	}
+	c.aliasNamesakes()
 	c.query(&scope{}, innerQuery(tree), nil)
+	c.checkSettings()
 	c.requiredHome()
 	return c.err
 }
@@ -254,4 +264,22 @@ func (c *compiler) requiredHome() int {
 		return stores[0]
 	}
 	return c.Home
+}
+
+// checkSettings refuses a statement that changes a setting which its fetches could depend on, since they come first. A call
+// in its own select list follows the rows in PostgreSQL too.
+func (c *compiler) checkSettings() {
+	hidden := slices.ContainsFunc(c.scans, func(s *scan) bool { return s.real().RowSecurity || s.real().Kind == catalog.View })
+	sets := func(call *pg.FuncCall) bool {
+		return slices.ContainsFunc(c.overloads(call), func(f *catalog.Function) bool {
+			return f.Name == "set_config" || hidden && !f.Builtin && c.Cache.Routine(f, c.path).SessionState
+		})
+	}
+	var last []*pg.FuncCall
+	if list := innerQuery(c.tree).GetSelectStmt().GetTargetList(); find[*pg.SubLink](list...) == nil {
+		last = find[*pg.FuncCall](list...)
+	}
+	if contains(func(call *pg.FuncCall) bool { return sets(call) && !slices.Contains(last, call) }, c.tree) {
+		c.fail(refusal("Change the setting in a statement of its own.", "a statement that spans stores cannot change a setting before it has read its rows"))
+	}
 }

@@ -71,6 +71,9 @@ func (e estimator) wait(ctx context.Context) error {
 func (c *compiler) estimate(ctx context.Context) error {
 	e, scans := c.newEstimator(), c.tableScans()
 	for _, s := range scans {
+		if s.isUnread() && c.Cut == nil { // nor is it fetched, and the caller may have no right to read it
+			continue
+		}
 		e.ask(s, "SELECT"+s.selection(nil), func(root planNode) { s.rows, s.cost = root.Rows, root.Cost })
 		if s.top != nil && s.top.per == nil {
 			e.ask(s, "SELECT"+s.selection(nil)+" LIMIT "+s.top.count, func(root planNode) { s.top.rows = root.Rows })

@@ -59,6 +59,7 @@ func (c *compiler) writeFinal(p *plan) {
 	p.final.types = c.paramOIDs
 	c.checkAtHome(sql, p.home)
 	c.writeEnough(p, source, &slots)
+	p.admit, p.alike = c.checks, c.alike
 	for _, v := range c.views {
 		var columns []string
 		for _, col := range v.view.Columns {

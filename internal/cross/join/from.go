@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -27,6 +28,9 @@ type scan struct {
 	live         bool // its rows are written or locked, so the statement needs the table itself
 	domains      bool // the statement could tell a domain from its base type
 	anonymous    bool // its rows are told apart by their values alone
+	merged       bool // it is the target of a MERGE
+	placed       bool // it is live, and its fetch returns where each row is
+	fenced       bool // it is in a security_barrier view
 
 	filters    []string                   // conditions on its row, t, that every row that matters meets
 	settled    []*pg.Node                 // parts of the statement that every fetched row meets
@@ -67,6 +71,7 @@ func (c *compiler) fromList(outer *scope, nodes []*pg.Node, all from) from {
 	for _, n := range nodes {
 		all = all.and(c.fromNode(outer, all, n))
 	}
+	c.distinctNames(all)
 	return all
 }
 
@@ -141,7 +146,16 @@ func (c *compiler) relation(s *scope, node *pg.Node) *item {
 	if columns, ok := s.cte(n.Relname); ok && n.Schemaname == "" {
 		return newItem(nameOf(n), renamed(columns, n.Alias.GetColnames()))
 	}
+	return c.named(c.stored(s, node), n)
+}
+
+// stored reads a table or view.
+func (c *compiler) stored(s *scope, node *pg.Node) *item {
+	n := node.GetRangeVar()
 	table := c.catalog.Lookup(c.path, n.Schemaname, n.Relname)
+	if table == nil {
+		c.checks = append(c.checks, wire.Text(`SELECT cleave.require_no_temporary_view($1)`, n.Relname))
+	}
 	if table == nil || table.System || table.Kind == catalog.Sequence {
 		return newItem(nameOf(n), renamed(unknownColumns, n.Alias.GetColnames()))
 	}
@@ -206,6 +220,7 @@ func (c *compiler) inline(s *scope, node *pg.Node, view *catalog.Relation, reads
 		use.reader = c.within.table.Owner
 	}
 	secured := slices.ContainsFunc(reads, func(r *catalog.Relation) bool { return r.RowSecurity })
+	first := len(c.scans)
 	switch {
 	case view.SecurityInvoker:
 	case c.within != nil || view.Owner != c.Role && (secured || !c.readsAlike(view)):
@@ -214,6 +229,8 @@ func (c *compiler) inline(s *scope, node *pg.Node, view *catalog.Relation, reads
 		sealed.aliases, use.used = stringsOf(aliases), sealed.used
 	case secured:
 		use.runsAs = view.Owner
+	case view.Owner != c.Role:
+		c.alike = append(c.alike, readsAlikeQuery(view))
 	}
 	c.views = append(c.views, use)
 
@@ -221,10 +238,27 @@ func (c *compiler) inline(s *scope, node *pg.Node, view *catalog.Relation, reads
 	for i, col := range view.Columns {
 		columns[i].onUse = func() { use.used[col] = true }
 	}
+	if c.within == nil {
+		c.checkImpliedOperators(view, query, c.scans[first:], c.path)
+	}
+	if view.SecurityBarrier {
+		barrier(query, columns, c.scans[first:])
+	}
 	node.Node = subquery(query, &pg.Alias{Aliasname: nameOf(n), Colnames: aliases})
 	it := newItem(nameOf(n), columns)
 	it.view = view
 	return it
+}
+
+// barrier keeps the conditions around a view's query out of it. Its tables are fetched, since that keeps them from the indexes too.
+func barrier(query *pg.Node, columns []column, scans []*scan) {
+	fence(columns)
+	for _, s := range scans {
+		s.fenced = true
+	}
+	if n := query.GetSelectStmt(); n.LimitOffset == nil && n.LimitCount == nil {
+		n.LimitOffset, n.LimitOption = pg.MakeAConstIntNode(0, 0), pg.LimitOption_LIMIT_OPTION_COUNT
+	}
 }
 
 func (c *compiler) join(outer *scope, lateral from, n *pg.JoinExpr) from {
@@ -241,6 +275,7 @@ func (c *compiler) join(outer *scope, lateral from, n *pg.JoinExpr) from {
 		on, joined.reach = nil, reach{}.with(joined.reach, true)
 	}
 	s := outer.enter(left.and(right))
+	c.distinctNames(s.from)
 	c.where(s, n.Quals, on)
 
 	using := stringsOf(n.UsingClause)
@@ -282,6 +317,9 @@ func (c *compiler) join(outer *scope, lateral from, n *pg.JoinExpr) from {
 
 // equateAll applies the equalities of USING.
 func (c *compiler) equateAll(pairs [][2]column, r reach) {
+	if !c.isStrict("=") {
+		return
+	}
 	for _, pair := range pairs {
 		c.equate(operandOf(pair[0]), operandOf(pair[1]), r)
 		for _, col := range pair {

@@ -18,48 +18,87 @@ type grouping struct {
 	columns []column
 }
 
-// spellOut adds to GROUP BY the columns that follow from a grouped primary key, because fetched rows have no key.
+// spellOut adds to GROUP BY the columns that follow from a grouped primary key, because fetched rows have no key. It leaves
+// out those of grouping sets, which would then be in every set.
 func (c *compiler) spellOut(g grouping) {
-	keys := g.keys()
-	for _, it := range g.scope.items {
+	always, ever := g.keys(g.stmt.GroupClause)
+	for _, it := range g.scope.reach.items() {
 		s := it.scan
-		if s == nil || !s.shipped || s.table.PrimaryKey == nil || !containsAll(keys[s], s.table.PrimaryKey) {
+		if s == nil || !s.shipped || s.table.PrimaryKey == nil ||
+			!every(s.table.PrimaryKey, func(col *catalog.Column) bool { return slices.Contains(always, origin{s, col}) }) {
 			continue
 		}
-		named := c.unaggregated(g.stmt, s.name)
-		for _, col := range s.table.Columns {
-			if !s.used[col] || slices.Contains(keys[s], col) || !named[s.alias(col)] && !named[""] {
+		visible := g.showing(it)
+		named := c.unaggregated(g.stmt, visible.name)
+		for _, shown := range visible.columns {
+			if shown.item != it {
+				continue
+			}
+			col := shown.source.column
+			if !s.used[col] || slices.Contains(ever, origin{s, col}) || !named[shown.name] && !named[""] {
 				continue
 			}
 			if base(col).TypeOID == pgtype.JSONOID || base(col).TypeOID == pgtype.XMLOID || col.Category == geometric {
 				c.fail(refusal("Take the column from a join on the grouped result.",
 					"column %s of %s has no equality, so it cannot be selected by a GROUP BY that spans stores", col.Quoted, s.table))
 			}
-			g.stmt.GroupClause = append(g.stmt.GroupClause, columnRef(s.name, s.alias(col)))
+			if namesakes := slices.DeleteFunc(slices.Clone(visible.columns), func(other column) bool { return other.name != shown.name }); len(namesakes) == 1 {
+				g.stmt.GroupClause = append(g.stmt.GroupClause, columnRef(visible.name, shown.name))
+			}
 		}
-		if s.whole && (named[s.name] || named[""]) {
+		if s.whole && visible == it && (named[s.name] || named[""]) {
 			row := pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(s.name), pg.MakeAStarNode()}, 0)
 			g.stmt.GroupClause = append(g.stmt.GroupClause, row)
 		}
 	}
 }
 
+// showing returns an item, or the join whose alias hides it.
+func (g grouping) showing(it *item) *item {
+	i := slices.IndexFunc(g.scope.items, func(other *item) bool {
+		return slices.ContainsFunc(other.columns, func(col column) bool { return col.item == it })
+	})
+	if i < 0 || slices.Contains(g.scope.items, it) {
+		return it
+	}
+	return g.scope.items[i]
+}
+
 // geometric is the category of point and its kin.
 const geometric = "G"
 
-// keys returns the plain columns in GROUP BY.
-func (g grouping) keys() map[*scan][]*catalog.Column {
-	keys := map[*scan][]*catalog.Column{}
-	for _, key := range g.stmt.GroupClause {
-		col := resultColumn(g.scope, key, g.columns)
-		if i := indexOf(g.scope.columns, bareName(key)); i >= 0 && bareName(key) != "" {
-			col = g.scope.columns[i]
-		}
-		if col.item != nil && col.item.scan != nil {
-			keys[col.item.scan] = append(keys[col.item.scan], col.source.column)
-		}
+// keys returns the plain columns that are in every grouping set of a list, and those that are in any.
+func (g grouping) keys(list []*pg.Node) (always, ever []origin) {
+	for _, key := range list {
+		sure, some := g.key(key)
+		always, ever = append(always, sure...), append(ever, some...)
 	}
-	return keys
+	return always, ever
+}
+
+func (g grouping) key(key *pg.Node) (always, ever []origin) {
+	if row := key.GetRowExpr(); row.GetRowFormat() == pg.CoercionForm_COERCE_IMPLICIT_CAST {
+		return g.keys(row.Args)
+	}
+	if set := key.GetGroupingSet(); set != nil {
+		_, ever = g.keys(set.Content)
+		if set.Kind == pg.GroupingSetKind_GROUPING_SET_SETS {
+			always = slices.Clone(ever)
+			for _, one := range set.Content {
+				sure, _ := g.key(one)
+				always = slices.DeleteFunc(always, func(o origin) bool { return !slices.Contains(sure, o) })
+			}
+		}
+		return always, ever
+	}
+	col := resultColumn(g.scope, key, g.columns)
+	if i := indexOf(g.scope.columns, bareName(key)); i >= 0 && bareName(key) != "" {
+		col = g.scope.columns[i]
+	}
+	if col.item == nil || col.item.scan == nil {
+		return nil, nil
+	}
+	return []origin{*col.source}, []origin{*col.source}
 }
 
 // unaggregated returns the names that a select may use of a table after grouping, with "" for *.
@@ -76,6 +115,9 @@ func (c *compiler) unaggregated(n *pg.SelectStmt, table string) map[string]bool 
 			nested = true
 		case *pg.FuncCall:
 			if n.Over == nil && !nested && c.isAggregate(n) {
+				for i := 0; n.AggWithinGroup && i < len(n.Args); i++ { // its direct arguments are evaluated for the group
+					visit(n.Args[i], nested)
+				}
 				return
 			}
 		}

@@ -58,6 +58,8 @@ type Request struct {
 	// Cut is nil if the transactions hold snapshots of one cut. Otherwise they are READ COMMITTED, and Cut calls
 	// snapshot, perhaps more than once, while the statement's tables stand still.
 	Cut func(ctx context.Context, snapshot func(context.Context) error) error
+	// Afterwards is given what the home must run once the statement has succeeded. It is needed only with Cut.
+	Afterwards func([]wire.Query)
 	// Optimistic is set in place of Cut for a first try at a statement that only reads.
 	Optimistic Optimistic
 
@@ -102,8 +104,12 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 			learnt = append(learnt, l)
 			continue
 		}
-		if sqlstate.Of(err) == sqlstate.TooLarge {
-			plans.Remove(key) // another order of fetches may suit these parameters
+		if errors.Is(err, errRightsChanged) {
+			p = nil
+			continue
+		}
+		if code := sqlstate.Of(err); code == sqlstate.TooLarge || code == sqlstate.InsufficientPrivilege {
+			plans.Remove(key) // another order of fetches may suit these parameters, or another plan the role
 		}
 		return home, q, withoutPosition(err)
 	}

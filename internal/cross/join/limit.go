@@ -55,7 +55,7 @@ func (c *compiler) limit(p page) {
 	var drivers []*scan
 	if driver != nil {
 		drivers = []*scan{driver}
-	} else if n.SortClause == nil && !grouped && !c.aggregates(n.TargetList) {
+	} else if n.SortClause == nil && !grouped && !c.aggregates(n.TargetList) && !p.isOrdered() {
 		driver, drivers = c.preserved(n.FromClause), p.everywhere()
 	}
 	mayLimit := func(to *scan) bool {
@@ -124,7 +124,12 @@ func (c *compiler) mayGuess(p page) bool {
 	query := &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: p.stmt}}
 	writes := contains(func(cte *pg.CommonTableExpr) bool { return cte.Ctequery.GetSelectStmt() == nil }, query)
 	return !p.correlated && c.within == nil && c.tree.GetCopyStmt() == nil && p.stmt.IntoClause == nil && !writes &&
-		!c.volatile(query) && !contains(func(n *pg.SelectStmt) bool { return n.LockingClause != nil }, query)
+		!c.volatile(query) && !contains(locksRows, query)
+}
+
+// isOrdered says whether a subquery gives the rows an order.
+func (p page) isOrdered() bool {
+	return slices.ContainsFunc(p.reach.items(), func(it *item) bool { return isSorted(it.columns) })
 }
 
 // everywhere returns the scans that every row of the result has a row of.

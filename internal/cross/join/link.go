@@ -105,6 +105,9 @@ func (c *compiler) equate(left, right operand, r reach) {
 
 // narrowBy narrows an operand's targets by the values of another. Form is the comparison of the two.
 func (c *compiler) narrowBy(to, by operand, form string, equality bool) {
+	if !c.isStrict(strings.Fields(form)[1]) {
+		return
+	}
 	key := &catalog.Column{Name: "listed"}
 	if by.source != nil {
 		key = by.source.column

@@ -10,6 +10,7 @@ import (
 
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -47,24 +48,49 @@ func (c *compiler) checkSealed(view *scan, scans []*scan) {
 	if inner := invokerUnder(view.table, map[*catalog.Relation]bool{}); inner != nil {
 		c.fail(refusal(hint, "view %s spans stores and is read as its owner, so it cannot read security_invoker view %s", view.table, inner))
 	}
-	if c.catalog.Operators("=") == nil {
+	c.checkImpliedOperators(view.table, view.definition, scans, nil)
+}
+
+// checkImpliedOperators refuses a view whose query would compare a type with another operator under this search_path. PostgreSQL
+// prints some forms without their operator's schema.
+func (c *compiler) checkImpliedOperators(view *catalog.Relation, query *pg.Node, scans []*scan, path []string) {
+	if !contains(func(n *pg.JoinExpr) bool { return n.UsingClause != nil }, query) &&
+		!contains(func(n *pg.CaseExpr) bool { return n.Arg != nil }, query) &&
+		!contains(func(n *pg.A_Expr) bool {
+			return n.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT || n.Kind == pg.A_Expr_Kind_AEXPR_NULLIF
+		}, query) {
 		return
 	}
-	// PostgreSQL prints these forms without the schema of their operator.
-	implies := contains(func(n *pg.JoinExpr) bool { return n.UsingClause != nil }, view.definition) ||
-		contains(func(n *pg.CaseExpr) bool { return n.Arg != nil }, view.definition) ||
-		contains(func(n *pg.A_Expr) bool {
-			return n.Kind == pg.A_Expr_Kind_AEXPR_DISTINCT || n.Kind == pg.A_Expr_Kind_AEXPR_NULLIF
-		}, view.definition)
+	var types []string
 	for _, s := range scans {
 		for col := range s.used {
-			if implies && !plainType(col) {
-				c.fail(refusal("Write the view's comparisons with =, or keep its tables in one store.",
-					"view %s spans stores and is read as its owner, so it cannot use type %s together with USING, NULLIF, "+
-						"IS DISTINCT FROM or a simple CASE", view.table, col.Type))
+			if !plainType(base(col)) {
+				types = append(types, base(col).Type)
 			}
 		}
 	}
+	for _, cast := range find[*pg.TypeName](query) {
+		types = append(types, strings.Join(stringsOf(cast.Names), "."))
+	}
+	for _, f := range c.catalog.Operators("=") {
+		if i := slices.IndexFunc(types, func(typ string) bool { return schemaOf(typ) == f.Schema }); i >= 0 && !slices.Contains(path, f.Schema) {
+			c.fail(refusal("Write the view's comparisons with =, or keep its tables in one store.",
+				"view %s spans stores and is read as its owner or without schema %s on the search_path, so it cannot use type %s "+
+					"together with USING, NULLIF, IS DISTINCT FROM or a simple CASE", view, f.Schema, types[i]))
+		}
+	}
+}
+
+// schemaOf returns the schema in a name as SQL has it, or "".
+func schemaOf(name string) string {
+	if parts := catalog.SplitName(name); len(parts) > 1 {
+		return parts[0]
+	}
+	return ""
+}
+
+func readsAlikeQuery(view *catalog.Relation) wire.Query {
+	return wire.Text(`SELECT cleave.reads_alike(cleave.relation($1, $2))`, view.Schema, view.Name)
 }
 
 // invokerUnder returns a security_invoker view that a view reads, at any depth, or nil.

@@ -22,8 +22,8 @@ func (c *compiler) query(s *scope, node *pg.Node, outside reach) []column {
 		if n.SelectStmt != nil {
 			c.query(s, n.SelectStmt, nil)
 		}
-		s = s.enter(written(n.Relation))
-		c.expression(s, n.OnConflictClause)
+		s = s.enter(c.written(n.Relation))
+		c.expression(s.enter(fromItem(newItem("excluded", unknownColumns))), n.OnConflictClause)
 		c.targetList(s, n.ReturningList)
 	case *pg.UpdateStmt:
 		s = c.modify(c.with(s, n.WithClause, n), n.Relation, n.FromClause, &n.WhereClause, n.ReturningList)
@@ -59,8 +59,11 @@ func (c *compiler) with(s *scope, with *pg.WithClause, owner proto.Message) *sco
 	for _, node := range with.Ctes {
 		cte := node.GetCommonTableExpr()
 		columns := renamed(c.query(s, cte.Ctequery, nil), cte.Aliascolnames)
-		if mentions[cte.Ctename] > 1 {
+		if mentions[cte.Ctename] > 1 || c.volatile(cte.Ctequery) {
 			withoutTargets(columns)
+		}
+		if cte.Ctematerialized == pg.CTEMaterialize_CTEMaterializeAlways {
+			fence(columns)
 		}
 		if !with.Recursive {
 			s.ctes[cte.Ctename] = columns
@@ -75,9 +78,16 @@ func withoutTargets(columns []column) {
 	}
 }
 
+// fence lets only plain comparisons through to the columns' targets. Anything else could fail on a row that their query hides.
+func fence(columns []column) {
+	for i := range columns {
+		columns[i].grouped = true
+	}
+}
+
 // written is the target of a write, with values that no scan has seen.
-func written(n *pg.RangeVar) from {
-	return fromItem(newItem(nameOf(n), unknownColumns))
+func (c *compiler) written(n *pg.RangeVar) from {
+	return fromItem(c.named(newItem(nameOf(n), unknownColumns), n))
 }
 
 // target reads the table whose rows a statement changes.
@@ -88,7 +98,7 @@ func (c *compiler) target(n *pg.RangeVar) *item {
 		c.fail(refusal(hintOneStore, "view %s spans stores, so it cannot be written", n.Relname))
 	}
 	if it.scan != nil {
-		it.scan.live = true
+		it.scan.live, c.targets = true, append(c.targets, it.scan)
 	}
 	return it
 }
@@ -98,8 +108,9 @@ func (c *compiler) modify(s *scope, target *pg.RangeVar, others []*pg.Node, wher
 	it := c.target(target)
 	rest := c.fromList(s, others, from{})
 	all := s.enter(fromItem(it).and(rest))
+	c.distinctNames(all.from)
 	c.where(all, *where, all.reach)
-	c.targetList(s.enter(written(target).and(rest)), returning)
+	c.targetList(s.enter(c.written(target).and(rest)), returning)
 	if it.scan != nil {
 		c.rechecks = append(c.rechecks, recheck{live: []*scan{it.scan}, from: append([]*pg.Node{it.scan.node}, others...), where: where})
 	}
@@ -108,10 +119,10 @@ func (c *compiler) modify(s *scope, target *pg.RangeVar, others []*pg.Node, wher
 
 func (c *compiler) merge(s *scope, n *pg.MergeStmt) {
 	source := c.fromList(s, []*pg.Node{n.SourceRelation}, from{})
-	if c.Cut == nil {
-		c.expression(s.enter(written(n.Relation).and(source)), n.JoinCondition)
+	if c.distinctNames(c.written(n.Relation).and(source)); c.Cut == nil {
+		c.expression(s.enter(c.written(n.Relation).and(source)), n.JoinCondition)
 	} else if it := c.target(n.Relation); it.scan != nil {
-		it.scan.anonymous = true
+		it.scan.merged = true
 		matched := s.enter(fromItem(it).and(source))
 		c.where(matched, n.JoinCondition, reach{it: false})
 		for _, when := range n.MergeWhenClauses {
@@ -121,7 +132,7 @@ func (c *compiler) merge(s *scope, n *pg.MergeStmt) {
 		}
 		c.rechecks = append(c.rechecks, recheck{live: []*scan{it.scan}, where: &n.JoinCondition, merge: true})
 	}
-	s = s.enter(written(n.Relation).and(source))
+	s = s.enter(c.written(n.Relation).and(source))
 	c.expressions(s, n.MergeWhenClauses)
 	c.targetList(s, n.ReturningList)
 	for _, when := range n.MergeWhenClauses {
@@ -146,11 +157,16 @@ func (c *compiler) selectStmt(outer *scope, n *pg.SelectStmt, outside reach) []c
 	default:
 		columns = c.plainSelect(border, outer, n, outside)
 	}
-	if n.LimitCount != nil || n.LimitOffset != nil {
+	if n.LimitCount != nil || n.LimitOffset != nil || contains(locksRows, &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: n}}) {
 		withoutTargets(columns)
+	}
+	for i := range columns {
+		columns[i].sorted = columns[i].sorted || n.SortClause != nil
 	}
 	return columns
 }
+
+func locksRows(n *pg.SelectStmt) bool { return n.LockingClause != nil }
 
 func (c *compiler) valuesColumns(n *pg.SelectStmt) []column {
 	var values []*pg.Node
@@ -172,7 +188,7 @@ func combined(left, right []column) []column {
 	columns := make([]column, len(left))
 	aligned := !hasMany(left) && !hasMany(right)
 	for i, l := range left {
-		columns[i] = column{name: l.name, many: l.many, grouped: true}
+		columns[i] = column{name: l.name, many: l.many, grouped: true, sorted: l.sorted || isSorted(right)}
 		if aligned && l.targets != nil && right[i].targets != nil && sameType(&l.targets[0], &right[i].targets[0]) {
 			columns[i].targets = slices.Concat(l.targets, right[i].targets)
 		}
@@ -241,7 +257,7 @@ func exported(s *scope, n *pg.SelectStmt, columns []column) []column {
 		}
 		col.nullable = col.nullable || nullable
 		col.grouped = col.grouped || n.GroupClause != nil || n.DistinctClause != nil
-		col.item, col.onUse = nil, nil
+		col.item, col.onUse, col.sorted = nil, nil, isSorted(s.columns)
 	}
 	return columns
 }
@@ -253,11 +269,11 @@ func (c *compiler) targetList(s *scope, list []*pg.Node) (columns []column) {
 		ref, steps := target.Val.GetColumnRef(), target.Val.GetAIndirection().GetIndirection()
 		switch {
 		case ref != nil && ref.Fields[len(ref.Fields)-1].GetAStar() != nil:
-			shorten(ref)
+			c.shorten(s, ref)
 			columns = append(columns, s.expand(ref)...)
 			continue
 		case ref != nil:
-			shorten(ref)
+			c.shorten(s, ref)
 			if col = s.resolve(ref); target.Name != "" {
 				col.name = target.Name
 			} else {
@@ -290,9 +306,6 @@ func (c *compiler) keepRowType(s *scope, target *pg.ResTarget, as string) {
 	target.Val, target.Name = row, as
 }
 
-// shorten drops the schema from a reference, as the table may become a subquery.
-func shorten(ref *pg.ColumnRef) { ref.Fields = ref.Fields[max(0, len(ref.Fields)-2):] }
-
 func (c *compiler) expressions(s *scope, nodes []*pg.Node) {
 	for _, n := range nodes {
 		c.expression(s, n)
@@ -303,7 +316,7 @@ func (c *compiler) expression(s *scope, root proto.Message) {
 	analyze.Walk(root, func(m proto.Message) bool {
 		switch n := m.(type) {
 		case *pg.ColumnRef:
-			shorten(n)
+			c.shorten(s, n)
 			s.resolve(n)
 		case *pg.SubLink:
 			c.expression(s, n.Testexpr)
@@ -373,7 +386,17 @@ func (c *compiler) calls(test func(*catalog.Function) bool, trees ...*pg.Node) b
 }
 
 func (c *compiler) volatile(trees ...*pg.Node) bool {
-	return c.calls(func(f *catalog.Function) bool { return f.Volatile }, trees...)
+	isVolatile := func(f *catalog.Function) bool { return f.Volatile }
+	return c.calls(isVolatile, trees...) || c.operates(isVolatile, trees...)
+}
+
+// operates says whether the trees may use an operator or cast that is not built in, and whose function passes the test.
+func (c *compiler) operates(test func(*catalog.Function) bool, trees ...*pg.Node) bool {
+	passes := func(op string) bool { return slices.ContainsFunc(c.catalog.Operators(op), test) }
+	return passes(catalog.Conversions) && find[*pg.TypeCast](trees...) != nil || contains(func(e *pg.A_Expr) bool {
+		_, op := analyze.SplitName(e.Name)
+		return passes(op)
+	}, trees...)
 }
 
 func (c *compiler) aggregates(trees []*pg.Node) bool {

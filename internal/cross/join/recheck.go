@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
@@ -30,13 +31,48 @@ type recheck struct {
 
 // identity returns the columns that tell a row of the cut from a later one.
 func (s *scan) identity() []*catalog.Column {
-	if s.table.PrimaryKey != nil && !s.anonymous && (s.table.Kind != catalog.Table || s.table.Children == nil) {
+	if s.table.PrimaryKey != nil && !s.anonymous && !s.merged && (s.table.Kind != catalog.Table || s.table.Children == nil) {
 		return s.table.PrimaryKey
 	}
 	return nil
 }
 
+// place stands for where a version of a row is. A key does not tell a row from one that has since taken over that key.
+var place = &catalog.Column{Name: "cleave_place", Quoted: "cleave_place", Type: "pg_catalog.text", TypeOID: pgtype.TextOID}
+
+func placeOf(row string) string {
+	return fmt.Sprintf("pg_catalog.concat(%[1]s.tableoid, ' ', %[1]s.ctid)", row)
+}
+
+// wasFetched returns the condition that a live row is one of the fetch's, or has come of one by updates that kept the values
+// of some columns.
+func (s *scan) wasFetched(row string, columns []*catalog.Column, values []string, source arraySource) string {
+	fetched := s.rowsSQL(append(slices.Clip(columns), place), func(c *catalog.Column) string { return c.Name }, source) + " cleave_fetched"
+	return fmt.Sprintf("(%s IN (SELECT DISTINCT cleave_place FROM %s) OR EXISTS (SELECT FROM %[2]s WHERE "+
+		"CASE WHEN %[3]s = %[4]s THEN cleave.is_same_row(cleave_place, %[5]s.tableoid, %[5]s.ctid) END))",
+		placeOf(row), fetched, stateOf(columns, columnsOf("cleave_fetched", columns)), stateOf(columns, values), row)
+}
+
+// isUnread says whether the statement writes or locks the scan's rows without looking at them.
+func (s *scan) isUnread() bool { return s.live && len(s.used) == 0 && !s.whole }
+
+// checkUnreadTargets refuses a write that PostgreSQL would not hold to its target's SELECT privilege and policies, if those
+// could keep a row from the fetch.
+func (c *compiler) checkUnreadTargets(ctx context.Context) error {
+	for _, s := range c.scans {
+		if c.Cut != nil && s.isUnread() && slices.Contains(c.targets, s) {
+			check := wire.Text(`SELECT cleave.require_readable(cleave.relation($1, $2))`, s.table.Schema, s.table.Name)
+			if _, err := c.Stores.Exec(ctx, s.store, check); err != nil {
+				return err
+			}
+			c.checks = append(c.checks, check)
+		}
+	}
+	return nil
+}
+
 func (s *scan) useIdentity() {
+	s.placed = !s.anonymous && (s.table.Kind == catalog.Table || s.table.Kind == catalog.PartitionedTable)
 	for _, c := range s.identity() {
 		s.used[c] = true
 	}
@@ -96,11 +132,14 @@ func (c *compiler) recheck(r recheck, source arraySource) {
 		} else if err == nil {
 			*r.where = and(*r.where, guard)
 		}
+		var check *pg.Node
 		if s.identity() != nil {
-			check, err := keysStand(s, qualified, source)
-			if c.fail(err); err == nil {
-				*r.where = and(*r.where, check)
-			}
+			check, err = keysStand(s, qualified, source)
+		} else if !s.placed { // a new row may look like an old one
+			check, err = noNewMatches(s, source)
+		}
+		if c.fail(err); check != nil {
+			*r.where = and(*r.where, check)
 		}
 	}
 }
@@ -149,6 +188,14 @@ func guard(s *scan, qualified string, source arraySource) (*pg.Node, error) {
 	}
 	fails := func(condition string) string { return " WHEN " + condition + " THEN " + s.changed() }
 	key, carried := s.references(s.identity()), s.carried()
+	// same is the first case's condition, given that the row looks like one that qualified.
+	same := func(looks string, columns []*catalog.Column) string {
+		if !s.placed {
+			return looks + " THEN true"
+		}
+		return fmt.Sprintf("CASE WHEN %s THEN CASE WHEN %s THEN true ELSE %s END END THEN true",
+			looks, s.wasFetched(quote(s.name), columns, s.references(columns), source), s.changed())
+	}
 	var cases string
 	switch {
 	case key == nil:
@@ -156,21 +203,27 @@ func guard(s *scan, qualified string, source arraySource) (*pg.Node, error) {
 		for i, ref := range s.references(carried) {
 			row = append(row, ref+" AS "+carried[i].Quoted)
 		}
-		state := stateOf(s.references(carried))
-		cases = among(state) + " THEN true" + fails(fmt.Sprintf( // the fetch would have returned it, and did not
+		state := stateOf(carried, s.references(carried))
+		cases = same(among(state), carried) + fails(fmt.Sprintf( // the fetch would have returned it, and did not
 			"%s NOT IN (SELECT DISTINCT %[1]s FROM %s) AND EXISTS (SELECT FROM (SELECT %s) t%s)",
 			state, s.standIn(source), strings.Join(row, ", "), s.where(source)))
 	case slices.ContainsFunc(carried, func(c *catalog.Column) bool { return s.keys[c] && !slices.Contains(s.identity(), c) }):
 		judged := slices.DeleteFunc(carried, func(c *catalog.Column) bool { return !s.keys[c] && !slices.Contains(s.identity(), c) })
-		cases = among(stateOf(s.references(judged))) + " THEN true" + fails(among(key...)) + fails(s.newerThanSnapshot())
+		cases = same(among(stateOf(judged, s.references(judged))), s.identity()) + fails(among(key...)) + fails(s.newerThanSnapshot())
 	default:
-		cases = among(key...) + " THEN true" + fails(s.newerThanSnapshot())
+		cases = same(among(key...), s.identity()) + fails(s.newerThanSnapshot())
 	}
 	return analyze.ParseExpression("CASE WHEN " + cases + " ELSE false END")
 }
 
 // stateOf returns an expression that is equal for identical values only, and never NULL.
-func stateOf(values []string) string {
+func stateOf(columns []*catalog.Column, values []string) string {
+	values = slices.Clone(values)
+	for i, c := range columns {
+		if _, plain := carriers[base(c).TypeOID]; !plain || base(c).TypeOID == pgtype.Float4OID || base(c).TypeOID == pgtype.Float8OID {
+			values[i] = "cleave.exact_text(" + values[i] + ")" // a session may print floats rounded
+		}
+	}
 	return "ROW(" + strings.Join(values, ", ") + `)::text COLLATE "C"`
 }
 
@@ -187,7 +240,7 @@ func (s *scan) newerThanSnapshot() string {
 // fetch would have returned and did not. It is evaluated once.
 func keysStand(s *scan, qualified string, source arraySource) (*pg.Node, error) {
 	key, liveKey := strings.Join(s.references(s.identity()), ", "), strings.Join(columnsOf("t", s.identity()), ", ")
-	state, liveState := stateOf(s.references(s.carried())), stateOf(columnsOf("t", s.carried()))
+	state, liveState := stateOf(s.carried(), s.references(s.carried())), stateOf(s.carried(), columnsOf("t", s.carried()))
 	var names []string
 	for i := range s.identity() {
 		names = append(names, fmt.Sprint("k", i))
@@ -203,11 +256,17 @@ func keysStand(s *scan, qualified string, source arraySource) (*pg.Node, error) 
 		gone, added, s.changed()))
 }
 
-// noNewMatches returns a condition that fails a MERGE if its target has a row that the fetch would have returned and did
+// noNewMatches returns a condition that fails the statement if its target has a row that the fetch would have returned and did
 // not. MERGE cannot leave such a row alone, and the source may have changed with it. It is evaluated once.
 func noNewMatches(s *scan, source arraySource) (*pg.Node, error) {
-	return analyze.ParseExpression(fmt.Sprintf("(SELECT CASE WHEN EXISTS (SELECT %s%s EXCEPT ALL SELECT %s FROM %s) THEN %s ELSE true END)",
-		stateOf(columnsOf("t", s.carried())), s.selection(source), stateOf(s.references(s.carried())), s.standIn(source), s.changed()))
+	carried, live := s.carried(), columnsOf("t", s.carried())
+	added := fmt.Sprintf("EXISTS (SELECT %s%s EXCEPT ALL SELECT %s FROM %s)",
+		stateOf(carried, live), s.selection(source), stateOf(carried, s.references(carried)), s.standIn(source))
+	if s.placed {
+		added += fmt.Sprintf(" OR EXISTS (SELECT FROM (SELECT %s AS fetched%s OFFSET 0) r WHERE NOT fetched)",
+			s.wasFetched("t", carried, live, source), s.selection(source))
+	}
+	return analyze.ParseExpression(fmt.Sprintf("(SELECT CASE WHEN %s THEN %s ELSE true END)", added, s.changed()))
 }
 
 func columnsOf(row string, columns []*catalog.Column) (list []string) {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"encoding/binary"
+	"errors"
 	"slices"
 	"strconv"
 
@@ -36,6 +37,8 @@ var fetchedBytes = promauto.NewHistogram(prometheus.HistogramOpts{
 var fetchedRows = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "cleave_join_fetched_rows_total", Help: "The rows that statements which span stores have fetched, in all their tries.",
 })
+
+var errRightsChanged = errors.New("the plan was made for other privileges")
 
 // runner holds the state of one run of a plan.
 type runner struct {
@@ -82,6 +85,9 @@ func (p *plan) run(ctx context.Context, req *Request) (home int, _ wire.Query, _
 	for _, set := range p.setters {
 		pipelineTo(pipelines, p.home).add(r.bind(set, nil), nil)
 	}
+	if left := r.closings(p, p.steps)[p.home]; left != nil {
+		r.Afterwards(left.queries)
+	}
 	return p.home, r.final(p), r.send(ctx, pipelines)
 }
 
@@ -98,6 +104,14 @@ func (r *runner) begin(ctx context.Context, p *plan) error {
 	pipelines := map[int]*pipeline{}
 	for _, q := range p.admit {
 		pipelineTo(pipelines, p.home).add(q, nil)
+	}
+	for _, q := range p.alike {
+		pipelineTo(pipelines, p.home).add(q, func(result wire.Result) error {
+			if !isTrue(result) {
+				return errRightsChanged
+			}
+			return nil
+		})
 	}
 	if p.usesClock {
 		pipelineTo(pipelines, p.home).add(wire.Text(`SELECT cleave.exact_text(cleave.now())`), func(result wire.Result) error {
@@ -118,6 +132,9 @@ func (r *runner) fetchEnough(ctx context.Context, p *plan) error {
 		}
 		if enough, err := r.enough(ctx, p); err != nil || enough {
 			p.sizes.Store(&r.sizes)
+			return err
+		}
+		if err := r.send(ctx, r.closings(p, p.steps)); err != nil {
 			return err
 		}
 		r.factor *= nextFactor
@@ -208,7 +225,7 @@ func (r *runner) declare(ctx context.Context, p *plan) error {
 func (r *runner) closings(p *plan, step int) map[int]*pipeline {
 	pipelines := map[int]*pipeline{}
 	for _, f := range p.fetches {
-		if r.declared && f.onCut && f.step >= step {
+		if r.declared && f.onCut && (f.step >= step || f.lingers) {
 			pipelineTo(pipelines, f.store).add(wire.Text("CLOSE "+f.cursor), nil)
 		}
 	}
@@ -234,7 +251,9 @@ func (r *runner) queueFetch(to *pipeline, f *fetch, run *fetching) {
 	}
 	queue(f.before...)
 	to.add(wire.Query{SQL: "FETCH " + f.cursor, ResultFormats: binary, Once: true}, keep)
-	to.add(wire.Text("CLOSE "+f.cursor), nil)
+	if !f.lingers {
+		to.add(wire.Text("CLOSE "+f.cursor), nil)
+	}
 	queue(f.after...)
 }
 

@@ -49,7 +49,7 @@ func (c *compiler) schedule(home int) int {
 	// Under READ COMMITTED the final statement has a later snapshot than the cut, so it reads the home's rows as
 	// fetched too.
 	for _, s := range slices.Backward(order) {
-		s.shipped = s.store != home || c.Cut != nil || c.Optimistic != nil || s.top != nil || s.summary || s.within != nil
+		s.shipped = s.store != home || c.Cut != nil || c.Optimistic != nil || s.top != nil || s.summary || s.within != nil || s.fenced
 		s.fetched = s.fetched || s.shipped
 		if s.fetched && s.table.Kind == catalog.View && !s.live {
 			s.shipped = true // it may give other rows when read again

@@ -28,8 +28,9 @@ type column struct {
 	// targets can lose the rows that fail a test that NULL also fails. The column then loses or changes only rows
 	// that fail that test too.
 	targets  []origin
-	grouped  bool // equal values were merged on the way from its targets
+	grouped  bool // equal values were merged on the way from its targets, or a fence lies there
 	nullable bool // an outer join lies on that way
+	sorted   bool // its rows come from a subquery with ORDER BY
 }
 
 var unknownColumns = []column{{many: true}}
@@ -51,6 +52,10 @@ func useAll(columns []column) {
 
 func isOpen(columns []column) bool {
 	return slices.ContainsFunc(columns, func(c column) bool { return c.name == "" })
+}
+
+func isSorted(columns []column) bool {
+	return slices.ContainsFunc(columns, func(c column) bool { return c.sorted })
 }
 
 func hasMany(columns []column) bool {
@@ -79,6 +84,7 @@ type item struct {
 	name    string
 	columns []column
 	scan    *scan             // if it is one
+	table   *catalog.Relation // if it has that one's name, and no alias
 	view    *catalog.Relation // if its query has taken its place
 	scans   []*scan           // that nothing else reads
 

@@ -51,6 +51,8 @@ func arrayType(c *catalog.Column) string {
 func packed(c *catalog.Column) string {
 	b := base(c)
 	switch carrier, ok := carriers[b.TypeOID]; {
+	case c == place:
+		return placeOf("t")
 	case ok && c.Domain:
 		return "t." + c.Quoted + "::" + carrier.name
 	case ok:
@@ -113,6 +115,14 @@ func (s *scan) carried() []*catalog.Column {
 	})
 }
 
+// results returns those, and the rows' places if it has them.
+func (s *scan) results() []*catalog.Column {
+	if s.placed {
+		return append(s.carried(), place)
+	}
+	return s.carried()
+}
+
 // arraySource gives the SQL for one of a fetch's results.
 type arraySource func(s slot, typ string) string
 
@@ -121,7 +131,7 @@ func (s *scan) arrays(columns []*catalog.Column, source arraySource) (item strin
 	if len(columns) == 0 {
 		return "pg_catalog.generate_series(1, " + source(slot{scan: s.index}, "int8") + ") u", nil
 	}
-	carried := s.carried()
+	carried := s.results()
 	var calls, names []string
 	for i, c := range columns {
 		array := source(slot{s.index, 1 + slices.Index(carried, c)}, arrayType(c))
@@ -208,7 +218,7 @@ func (s *scan) keysOf(driver *scan, source arraySource) (condition, rows string)
 // elements returns the select list of what a fetch carries, as c0, c1 and so on, and the size of one row of those.
 func (s *scan) elements() (list []string, size string) {
 	size = "8"
-	for i, col := range s.carried() {
+	for i, col := range s.results() {
 		name := fmt.Sprint("c", i)
 		list, size = append(list, packed(col)+" AS "+name), size+" + "+sizeOf(col, name)
 	}
@@ -221,7 +231,7 @@ func (c *compiler) fetchSQL(s *scan, query func(list string) string, more ...str
 	elements, size := s.elements()
 	results := []string{"count(*)"}
 	distinct := "DISTINCT "
-	for i, col := range s.carried() {
+	for i, col := range s.results() {
 		results = append(results, fmt.Sprintf("array_agg(c%d) FILTER (WHERE size <= %s)", i, c.param(allowanceParam, "int8")))
 		if s.shipped || !slices.Contains(exactKeys, base(col).TypeOID) {
 			distinct = ""

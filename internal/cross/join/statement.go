@@ -100,6 +100,7 @@ type fetch struct {
 	query       statement // returns them, unless it opens a cursor that does
 	cursor      string
 	onCut       bool        // the cursor is opened during the cut, before the keys are known
+	lingers     bool        // and outlasts the statement, so that its snapshot keeps the rows' old versions
 	sealed      bool        // its row ends with its proof
 	before      []statement // the cursor is read
 	after       []statement
@@ -124,7 +125,7 @@ func (c *compiler) writeFetches(p *plan) {
 }
 
 func (c *compiler) addFetch(p *plan, s *scan, f *fetch) {
-	f.store, f.step, f.width = s.store, s.step, len(s.carried())+2
+	f.store, f.step, f.width = s.store, s.step, len(s.results())+2
 	f.patience, p.rows = s.patience(), p.rows+s.rows
 	f.drivers, f.parents = indexes(s.drivers), indexes(s.parents)
 	p.fetches[s.index], p.steps = f, max(p.steps, s.step+1)
@@ -145,7 +146,7 @@ func (s *scan) declare(query string) string {
 }
 
 func (c *compiler) tableFetch(s *scan) *fetch {
-	f := &fetch{onCut: c.Cut != nil}
+	f := &fetch{onCut: c.Cut != nil, lingers: s.placed}
 	var slots []slot
 	source := c.asParams(&slots)
 	if f.onCut {

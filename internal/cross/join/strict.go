@@ -98,17 +98,33 @@ func (c *compiler) passesNull(expr *pg.Node, null nulls) bool {
 	case *pg.ColumnRef:
 		return null(n)
 	case *pg.TypeCast:
-		return passes(n.Arg)
+		return c.isStrict(catalog.Conversions) && passes(n.Arg)
 	case *pg.CollateClause:
 		return passes(n.Arg)
 	case *pg.A_Expr:
 		_, op := analyze.SplitName(n.Name)
 		return n.Kind == pg.A_Expr_Kind_AEXPR_OP && (slices.Contains(strictOperators, op) || slices.Contains(comparisons, op)) &&
-			(passes(n.Lexpr) || passes(n.Rexpr))
+			c.isOrdinary(n) && (passes(n.Lexpr) || passes(n.Rexpr))
 	case *pg.FuncCall:
-		return !c.calls(func(f *catalog.Function) bool { return !f.Strict }, expr) && slices.ContainsFunc(n.Args, passes)
+		return !c.calls(takesNulls, expr) && slices.ContainsFunc(n.Args, passes)
 	}
 	return false
+}
+
+// takesNulls says whether a function may run with a NULL argument. A strict one does if that goes into its variadic array.
+func takesNulls(f *catalog.Function) bool { return !f.Strict || f.Variadic }
+
+func (c *compiler) isStrict(op string) bool {
+	return !slices.ContainsFunc(c.catalog.Operators(op), takesNulls)
+}
+
+// isOrdinary says whether an operator is NULL for a NULL operand. Under transform_null_equals, = NULL means IS NULL.
+func (c *compiler) isOrdinary(e *pg.A_Expr) bool {
+	_, op := analyze.SplitName(e.Name)
+	if e.Kind == pg.A_Expr_Kind_AEXPR_BETWEEN {
+		return c.isStrict("<=") && c.isStrict(">=")
+	}
+	return c.isStrict(op) && !e.Lexpr.GetAConst().GetIsnull() && !e.Rexpr.GetAConst().GetIsnull()
 }
 
 // rejectsNull says whether a condition fails when some columns are NULL.
@@ -124,7 +140,7 @@ func (c *compiler) rejectsNull(condition *pg.Node, null nulls) bool {
 	case *pg.BooleanTest:
 		return n.Booltesttype == pg.BoolTestType_IS_TRUE && rejects(n.Arg) || n.Booltesttype == pg.BoolTestType_IS_FALSE && passes(n.Arg)
 	case *pg.SubLink:
-		return n.SubLinkType == pg.SubLinkType_ANY_SUBLINK && n.OperName == nil && passes(firstOf(n.Testexpr))
+		return n.SubLinkType == pg.SubLinkType_ANY_SUBLINK && n.OperName == nil && c.isStrict("=") && passes(firstOf(n.Testexpr))
 	case *pg.BoolExpr:
 		switch n.Boolop {
 		case pg.BoolExprType_AND_EXPR:
@@ -135,7 +151,7 @@ func (c *compiler) rejectsNull(condition *pg.Node, null nulls) bool {
 		test := n.Args[0].GetNullTest()
 		return passes(n.Args[0]) || test.GetNulltesttype() == pg.NullTestType_IS_NULL && passes(test.Arg)
 	case *pg.A_Expr:
-		return comparisonRejects(n, passes) || passes(condition)
+		return c.isOrdinary(n) && comparisonRejects(n, passes) || passes(condition)
 	}
 	return passes(condition)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgtype"
 )
@@ -44,7 +45,7 @@ func (s Statement) Condensed(alike func(a, b int) bool) (sql string, params [][]
 			v, _ := valueOf(s.SQL, t)
 			c.replace(t.start, t.end, c.param(text, []Value{v}))
 		case t.isLiteral():
-			if v, ok := valueOf(s.SQL, t); ok && c.isValue(c.literals) && len(c.params) < manyValues {
+			if v, ok := valueOf(s.SQL, t); ok && c.travels(v) && c.isValue(c.literals) && len(c.params) < manyValues {
 				c.params = append(c.params, []Value{v})
 				c.replace(t.start, t.end, "$"+strconv.Itoa(len(c.params)))
 			}
@@ -71,6 +72,11 @@ func (c *condenser) isValue(ordinal int) bool {
 	return ok || len(c.values)+c.Params == MaxParams && ordinal > c.values[len(c.values)-1] // findValues had no room for it
 }
 
+// travels says whether a value means the same as a parameter, which the store would convert from the client's encoding again.
+func (c *condenser) travels(v Value) bool {
+	return !c.Converted || !strings.ContainsFunc(v.Text, func(r rune) bool { return r >= utf8.RuneSelf })
+}
+
 func (c *condenser) replace(start, end int, with string) {
 	c.text = append(append(c.text, c.SQL[c.copied:start]...), " "+with+" "...)
 	c.copied = end
@@ -95,7 +101,7 @@ func (c *condenser) list(from int) int {
 	literals, movable := c.literals, false
 	for c.SQL[t.start:t.end] != ")" {
 		v, cast, after, ok := listItem(c.SQL, t.end)
-		if !ok || values != nil && (cast != casts || !c.goesWith(values[0], v)) {
+		if !ok || !c.travels(v) || values != nil && (cast != casts || !c.goesWith(values[0], v)) {
 			return from
 		}
 		if v.Param == 0 {
@@ -108,6 +114,9 @@ func (c *condenser) list(from int) int {
 		return from
 	}
 	text := c.SQL[from:t.end]
+	if values[0].Param == 0 && casts == "" { // each such list takes its type from its own place
+		text = strconv.Itoa(from)
+	}
 	first := c.param(text, values, nil)
 	c.replace(from, t.end, "("+first+casts+", $"+strconv.Itoa(c.numbers[text]+1)+")")
 	c.literals = literals

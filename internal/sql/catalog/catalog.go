@@ -167,6 +167,7 @@ type Function struct {
 	Aggregate    bool // or a window function
 	ReturnsSet   bool
 	Strict       bool
+	Variadic     bool
 	Arguments    string // as in CREATE FUNCTION
 	Result       string // likewise; empty for a procedure
 	Source       string

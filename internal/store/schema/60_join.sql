@@ -51,6 +51,61 @@ BEGIN
     END IF;
 END $$;
 
+-- Says whether a row's version has come of the one at a place, its table's OID and its ctid, by updates alone. It cannot tell
+-- once no snapshot keeps the old version, or for a partition that the caller may not read by name.
+CREATE FUNCTION cleave.is_same_row(place text, relation oid, version tid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    name   text := relation::regclass;
+    latest tid;
+BEGIN
+    IF split_part(place, ' ', 1)::oid <> relation OR NOT has_table_privilege(relation, 'SELECT')
+        OR NOT has_schema_privilege((SELECT relnamespace FROM pg_class WHERE oid = relation), 'USAGE') THEN
+        RETURN false;
+    END IF;
+    LOOP
+        latest := currtid2(name, version);
+        IF currtid2(name, split_part(place, ' ', 2)::tid) = latest THEN
+            RETURN true;
+        END IF;
+        EXIT WHEN currtid2(name, version) = latest;
+    END LOOP;
+    RETURN false;
+END $$;
+
+-- A router does not know which tables a temporary view reads, so it cannot read them at the statement's one moment.
+CREATE FUNCTION cleave.require_no_temporary_view(view name) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF EXISTS (
+        SELECT FROM pg_class v
+        JOIN pg_rewrite r ON r.ev_class = v.oid
+        JOIN pg_depend d ON (d.classid, d.objid) = ('pg_rewrite'::regclass, r.oid) AND d.refobjid <> v.oid
+        LEFT JOIN pg_class t ON (d.refclassid, d.refobjid) = ('pg_class'::regclass, t.oid)
+        WHERE (v.relname, v.relnamespace) = (view, pg_my_temp_schema())
+            AND (d.refclassid = 'pg_proc'::regclass OR t.relpersistence <> 't' OR t.relkind = 'v'))
+    THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('temporary view %I cannot be used in a statement that spans stores', view),
+            HINT = 'Make it a permanent view, or write its query into the statement.';
+    END IF;
+END $$;
+
+-- Fails unless the caller may read every row of a table that it may change.
+CREATE FUNCTION cleave.require_readable(target regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT has_any_column_privilege(target, 'SELECT') AND (has_any_column_privilege(target, 'UPDATE') OR has_table_privilege(target, 'DELETE'))
+        OR EXISTS (
+            WITH RECURSIVE reached (relation) AS (
+                SELECT target::oid UNION SELECT d.refobjid FROM reached JOIN pg_rewrite r ON r.ev_class = relation
+                JOIN pg_depend d ON (d.classid, d.objid, d.refclassid) = ('pg_rewrite'::regclass, r.oid, 'pg_class'::regclass))
+            SELECT FROM reached JOIN pg_policy ON polrelid = relation
+            WHERE polcmd IN ('r', 'w', 'd') AND (relation <> target OR row_security_active(relation)))
+    THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('under READ COMMITTED, a write that reads another store must be able to read all the rows that it changes in %s', target),
+            HINT = 'Run it in a REPEATABLE READ transaction.';
+    END IF;
+END $$;
+
 -- Says whether both the caller and a view's owner may read all of every relation that the view names.
 CREATE FUNCTION cleave.reads_alike(view regclass) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT NOT EXISTS (

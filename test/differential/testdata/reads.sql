@@ -77,3 +77,16 @@ SELECT id, c.name, o.total FROM customers c LEFT JOIN orders o USING (id) WHERE 
 SELECT id, c.name, i.amount FROM orders o RIGHT JOIN customers c USING (id) LEFT JOIN invoices i USING (id) WHERE id IN (5, 6) OR id IS NULL
 SELECT c.id, i.id FROM customers c FULL JOIN invoices i ON i.id = c.id WHERE i.amount > 0
 SELECT id FROM customers WHERE id = ANY (ARRAY(SELECT grid FROM oddities WHERE id = 1))
+SELECT public.orders.id, archive.orders.* FROM orders JOIN archive.orders ON archive.orders.id = public.orders.id + 1
+SELECT id FROM public.orders WHERE NOT EXISTS (SELECT FROM archive.orders WHERE archive.orders.id = public.orders.id)
+SELECT public.orders.id FROM orders JOIN customers c ON c.id = orders.customer
+SELECT * FROM (SELECT * FROM (SELECT o.id, c.name FROM orders o JOIN customers c ON c.id = o.customer ORDER BY o.total DESC) a) b LIMIT 3 -- ordered
+SELECT c.id, c.name, c.city, grouping(c.city), count(*) FROM customers c JOIN orders o ON o.customer = c.id GROUP BY c.id, CUBE (c.city, o.state)
+SELECT c.name, count(*) FROM customers c JOIN orders o ON o.customer = c.id GROUP BY GROUPING SETS ((c.id), (c.id, o.state))
+SELECT c.name, count(*) FROM customers c JOIN orders o ON o.customer = c.id GROUP BY (c.id, o.state)
+SELECT j.name, count(*) FROM (customers c JOIN lines l ON l.order_id = c.id) j GROUP BY j.id
+SELECT c.id, rank(c.score) WITHIN GROUP (ORDER BY o.total::float8) FROM customers c JOIN orders o ON o.customer = c.id GROUP BY c.id
+SELECT * FROM numbered WHERE body::int > 1
+WITH n AS MATERIALIZED (SELECT body FROM notes JOIN customers ON id = order_id WHERE name = 'nobody') SELECT * FROM n WHERE body::int > 1
+SELECT o.id FROM orders o LEFT JOIN invoices i ON i.order_id = o.id WHERE i.order_id @> 100::bigint
+SELECT set_config('app.name', c.name, true) FROM customers c JOIN orders o ON o.customer = c.id WHERE o.id = 1

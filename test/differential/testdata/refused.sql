@@ -6,3 +6,6 @@ SELECT o.ctid, i.ctid FROM orders o, invoices i
 SELECT FROM orders TABLESAMPLE SYSTEM (50), invoices
 SELECT FROM (TABLE orders) o, invoices FOR UPDATE OF o
 UPDATE orders SET total = 0 WHERE pg_try_advisory_xact_lock(id)
+SELECT FROM public.orders WHERE EXISTS (SELECT FROM invoices orders WHERE orders.id = public.orders.id)
+SELECT FROM public.orders, archive.orders WHERE EXISTS (SELECT FROM invoices orders WHERE orders.id = 1)
+SELECT FROM set_config('timezone', 'Asia/Tokyo', true) z, orders JOIN invoices USING (id) WHERE at::date = '2026-01-02'

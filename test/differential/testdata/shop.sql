@@ -43,6 +43,12 @@ CREATE FUNCTION owed(o bigint) RETURNS numeric LANGUAGE sql AS 'SELECT sum(amoun
 CREATE FUNCTION line_count(o bigint) RETURNS bigint LANGUAGE sql AS 'SELECT count(*) FROM lines WHERE order_id = o';
 CREATE FUNCTION label(c customers) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELECT c.name || c.city';
 
+CREATE SCHEMA archive;
+CREATE TABLE archive.orders AS SELECT id, total FROM orders WHERE id % 9 = 0;
+CREATE VIEW numbered WITH (security_barrier) AS SELECT c.id, n.body FROM customers c JOIN notes n ON n.order_id = c.id WHERE c.name = 'nobody';
+CREATE FUNCTION loosely(a bigint, b bigint) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN a IS NULL OR a > b;
+CREATE OPERATOR @> (FUNCTION = loosely, LEFTARG = bigint, RIGHTARG = bigint);
+
 CREATE ROLE clerk;
 GRANT SELECT ON orders, invoices, secrets, my_secrets, billed TO clerk;
 GRANT SELECT (id, name) ON customers TO clerk;

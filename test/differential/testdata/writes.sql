@@ -15,3 +15,5 @@ WITH gone AS (DELETE FROM invoices WHERE order_id IN (SELECT id FROM paid) RETUR
 MERGE INTO customers c USING (SELECT customer, count(*) FROM orders WHERE customer > 0 GROUP BY 1) o ON c.id = o.customer WHEN MATCHED THEN UPDATE SET score = o.count WHEN NOT MATCHED THEN INSERT (id) VALUES (o.customer)
 SELECT o.id, c.name FROM orders o JOIN customers c ON c.id = o.customer WHERE c.id = 2 ORDER BY 1 LIMIT 2 FOR UPDATE OF o SKIP LOCKED
 UPDATE orders SET state = 'sent' WHERE id IN (SELECT o.id FROM orders o JOIN invoices i ON i.id = o.id ORDER BY 1 LIMIT 3 FOR UPDATE OF o SKIP LOCKED)
+DELETE FROM public.orders WHERE EXISTS (SELECT FROM archive.orders WHERE archive.orders.id = public.orders.id) RETURNING public.orders.id
+INSERT INTO orders (id, customer) VALUES (1, 2) ON CONFLICT (id) DO UPDATE SET total = (SELECT score FROM customers c WHERE c.id = excluded.customer LIMIT 1)

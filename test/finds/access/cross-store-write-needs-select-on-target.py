@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A role that may UPDATE or DELETE a table and not read it gets 42501 once its statement reads a table in another store.
-Breaks A2 and A1. `cleave check` does not warn, and the error blames the role.
-
-The control keeps both tables in one store.
-"""
+"""A role that may UPDATE or DELETE a table and not read it is never told that it lacks a privilege because its statement reads
+another store. The control keeps both tables in one store."""
 import pathlib
 import sys
 

@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""An UPDATE or DELETE that reads another store, and no column of its target, applies the SELECT policy of the target as well. It
-succeeds and changes too few rows. Breaks T1, Q7 and A1.
-
-The control keeps both tables in one store.
-"""
+"""An UPDATE or DELETE that reads another store, and no column of its target, changes the rows that the target's SELECT policy
+hides too, or is refused. The control keeps both tables in one store."""
 import pathlib
 import sys
 

@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A statement sets the tenant with set_config, and then joins two stores under row security. The rows are fetched before the
-setting changes, so it returns the rows of the tenant that was set before. Breaks T1, Q7 and S6.
-
-The subquery depends on the result of set_config, so PostgreSQL has no choice of order. The control keeps both tables in one store.
-"""
+"""A statement that sets the tenant with set_config, and then joins two stores under row security, gets the rows of the new
+tenant or is refused. The control keeps both tables in one store."""
 import pathlib
 import sys
 

@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A role may read a view that spans stores, and by a membership its tables too. Once that membership is revoked, the router goes on
-reading the tables as the role, and the view gives 42501 for about a minute, in new sessions too. Breaks Q8 and A1.
-
-The control does not read the view before the REVOKE.
-"""
+"""A role goes on reading a view that spans stores after it has lost a membership that gave it the tables too.
+The control does not read the view before the REVOKE."""
 import pathlib
 import sys
 

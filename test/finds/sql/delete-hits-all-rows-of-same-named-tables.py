@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A statement over two stores that names tables of one name in two schemas (live.orders, archive.orders) loses the schema
-from its column references, so a correlated subquery compares a table with itself. A DELETE of 3 rows removes all 10.
-Breaks T1, Q2, Q3 and P1. The control gives the inner table an alias."""
+"""A statement over two stores tells tables of one name in two schemas apart. The control gives the inner table an alias."""
 from pair import pair
 from rig import CONTROL
 

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A DELETE that reads another store removes a row that was inserted and committed after it began, judging it by the other
-store's older rows, if the new row has the key of an old one that it replaced, or looks like an old one in a table with no
-primary key. PostgreSQL keeps the new row. Breaks P1, T1 and Q14. A view that takes a second to read stands for a large table.
-The control inserts the new row under another key."""
+"""A DELETE that reads another store keeps a row that was inserted after it began, even if that has the key or the values of an
+old one. A view that takes a second to read stands for a large table. The control inserts the new row under another key."""
 import threading
 import time
 from typing import Any

@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""WITH ... AS (SELECT ... FOR UPDATE) in a statement that spans stores locks only the rows that the query around it keeps,
-as that query's filters and joins are pushed into the CTE. PostgreSQL locks every row of it, so a rival waits there and does
-not here. Breaks T1 and Q4. The control's outer query keeps every row."""
+"""WITH ... AS (SELECT ... FOR UPDATE) in a statement that spans stores locks every row of the CTE, whatever the query around
+it keeps. The control's outer query keeps every row."""
 from typing import Any
 
 from pair import pair

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A join of another store's table with a temporary view shows half of a cross-store transaction, as the view's table is read
-later than the rest and is in neither the cut nor the proof. Breaks P3, P4, Q6 and S11. The control makes the view permanent."""
+"""A join of another store's table with a temporary view is refused, or shows whole transactions. The control makes the view permanent."""
 import threading
 import time
 

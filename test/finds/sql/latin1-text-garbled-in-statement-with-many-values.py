@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Under a client_encoding other than UTF8, a statement that spans stores and has 100 or more values has its string
-constants converted twice. An UPDATE stores mojibake, a filter misses its rows, and a DELETE ... NOT IN removes the row that it
-was to keep. Breaks T1, Q10 and S21. The control has 50 values."""
+"""Under a client_encoding other than UTF8, the string constants of a statement that spans stores and has 100 or more values
+are converted once. The control has 50 values."""
 from pair import pair
 from rig import CONTROL
 

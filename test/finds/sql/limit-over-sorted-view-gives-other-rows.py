@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""LIMIT over a view, subquery or CTE that has an ORDER BY and spans stores returns arbitrary rows in place of the first,
-as the limit is pushed into the fetches without the order. A DELETE of the oldest rows removes others. Breaks T1 and Q2.
+"""LIMIT over a view, subquery or CTE that has an ORDER BY and spans stores returns the first rows.
 The control repeats the ORDER BY beside the LIMIT."""
 from pair import pair
 from rig import CONTROL

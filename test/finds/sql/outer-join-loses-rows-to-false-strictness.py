@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A LEFT JOIN across stores is narrowed like an inner join when its WHERE seems to reject NULLs and does not, so the unmatched
-rows are lost. That happens with a STRICT VARIADIC function, which is called with NULLs in its array, and with "= NULL" under
-transform_null_equals. Breaks T1 and Q2. The control drops STRICT and writes IS NULL."""
+"""A LEFT JOIN across stores keeps its unmatched rows under a STRICT VARIADIC function, and under "= NULL" with
+transform_null_equals. The control drops STRICT and writes IS NULL."""
 from pair import pair
 from rig import CONTROL
 

@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""If a statement that spans stores has the same IN list of 100 or more strings twice, both get the type of the first column.
-A citext or char(n) column is then compared as text, and a timestamp as a date, so rows go missing. With other pairs of types
-the statement fails with 42883. Breaks T1 and Q10. The control lists the values in another order the second time."""
+"""Each long IN list of a statement that spans stores gets the type of its own column, even if another has the same text.
+The control lists the values in another order the second time."""
 from pair import pair
 from rig import CONTROL
 

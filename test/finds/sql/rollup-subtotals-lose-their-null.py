@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""GROUP BY a fetched table's primary key together with ROLLUP or CUBE of another of its columns: the subtotal rows come
-back as copies of the detail rows, with the column filled in and GROUPING() = 0, so the details count twice.
-Breaks T1 and Q2. The control groups by a column that is not the primary key."""
+"""GROUP BY a fetched table's primary key together with ROLLUP or CUBE of another of its columns gives subtotal rows with a NULL.
+The control groups by a column that is not the primary key."""
 from pair import pair
 from rig import CONTROL
 

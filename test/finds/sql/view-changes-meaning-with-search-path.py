@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A view that spans stores and compares an extension's type with USING, IS DISTINCT FROM, NULLIF or a simple CASE is parsed
-again under the caller's search_path. If that lacks the extension's schema, citext is compared as text and rows go missing.
-PostgreSQL fixes a view's operators when it is created. Breaks T1 and Q2. The control keeps that schema on the path."""
+"""A view that spans stores and compares an extension's type with USING or IS DISTINCT FROM means the same under any search_path,
+or is refused. The control keeps the extension's schema on the path."""
 from pair import pair
 from rig import CONTROL
 

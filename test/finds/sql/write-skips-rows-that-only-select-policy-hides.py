@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""An UPDATE or DELETE that reads another store, and none of its own table's columns, is held to that table's SELECT policies
-and privileges. PostgreSQL applies only the UPDATE or DELETE ones. So it silently changes fewer rows, or fails with 42501.
-Breaks T1 and Q7. The control writes the other store's value as a constant."""
+"""An UPDATE or DELETE that reads another store, and none of its own table's columns, is not held to that table's SELECT policies
+and privileges, or is refused. The control writes the other store's value as a constant."""
 from pair import pair
 from rig import CONTROL
 
