@@ -11,7 +11,8 @@ import (
 
 const shareEvery = 5 * time.Second
 
-// settingsSharer passes changes to the first store's configuration on to the other seeded stores.
+// settingsSharer passes changes to the first store's configuration on to the other seeded stores. It also
+// compares those with the first after an upgrade.
 type settingsSharer struct {
 	stores *store.Set
 	next   time.Time
@@ -38,6 +39,9 @@ func (sh *settingsSharer) step(ctx context.Context, first *store.Grant) error {
 		limited, cancel := context.WithTimeout(ctx, stepTimeout)
 		errs = append(errs, defaults.GiveTo(limited, s.Name, g))
 		cancel()
+		if g.State.Uncompared {
+			errs = append(errs, seed.CompareUpgraded(ctx, sh.stores, s))
+		}
 	}
 	return errors.Join(errs...)
 }

@@ -215,6 +215,9 @@ func (d *ddl) schemaHolders() ([]*store.Store, error) {
 	}
 	ctx, cancel := context.WithTimeout(d.tx.Context(), store.HoldLimit)
 	defer cancel()
+	if err := d.stores.RequireWhole(d.stores.First().Last().State); err != nil {
+		return nil, sqlstate.Errorf(sqlstate.NotInState, "%v", err)
+	}
 	var seeded []*store.Store
 	for _, at := range d.stores.All() {
 		g := at.Last()

@@ -128,8 +128,8 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 			s.giveUpLease(conn, true)
 			continue // work that came meanwhile may have seen the lease still run
 		}
-		next := &Grant{sent: time.Now(), givenUp: idle, idle: idle}
-		if next.State, err = s.renew(ctx, conn, node, started, !idle); err != nil {
+		next, err := s.nextGrant(ctx, conn, node, started, idle)
+		if err != nil {
 			return err
 		}
 		if err := s.publish(ctx, node, started, next); err != nil {
@@ -150,6 +150,18 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 			return cmp.Or(ctx.Err(), errResting)
 		}
 	}
+}
+
+func (s *Store) nextGrant(ctx context.Context, conn *pgx.Conn, node *pgxpool.Config, started time.Time, idle bool) (*Grant, error) {
+	first, err := s.awaitFirst(ctx)
+	if err != nil {
+		return nil, err
+	}
+	next := &Grant{sent: time.Now(), givenUp: idle, idle: idle}
+	if next.State, err = s.renew(ctx, conn, node, started, !idle); err != nil {
+		return nil, err
+	}
+	return next, s.requireOnRoll(ctx, first, next.State)
 }
 
 // listen turns the store's notifications into renewals. Without them a change is still seen, at the next renewal.
@@ -244,7 +256,7 @@ func (s *Store) renew(ctx context.Context, conn *pgx.Conn, node *pgxpool.Config,
 		return nil, ErrUnreplicated
 	}
 	if state.Version == known.Version {
-		state.Authority, state.Marks = known.Authority, known.Marks
+		state.Authority, state.Marks, state.Roll = known.Authority, known.Marks, known.Roll
 	}
 	return state, nil
 }

@@ -69,6 +69,8 @@ func (s *Store) install(ctx context.Context, conn *pgx.Conn) error {
 			return err
 		case ok:
 			return s.admit(ctx, conn)
+		case !s.set.installs:
+			return &MismatchError{Store: s.Name, Reason: fmt.Sprintf("cleave has never run on database %q; check its name, or start the cluster", conn.Config().Database)}
 		}
 		return s.createSchema(ctx, tx)
 	})
@@ -113,7 +115,7 @@ func (s *Store) admit(ctx context.Context, conn *pgx.Conn) error {
 	if format < Format {
 		advice = "a router or coordinator of this version upgrades it, once no older one runs"
 		select {
-		case s.outdated <- struct{}{}:
+		case s.set.outdated <- struct{}{}:
 		default:
 		}
 	}

@@ -42,6 +42,10 @@ type State struct {
 	Defaults   string      `json:"defaults"` // changes with the settings that it has been given from the first store
 	Authority  []Authority `json:"authority"`
 	Marks      Marks       `json:"marks"`
+
+	Stamp      string               `json:"stamp"`
+	Roll       map[string]Enrolment `json:"roll"`       // in the first store, by name
+	Uncompared bool                 `json:"uncompared"` // with the first store, since an earlier release seeded it
 }
 
 // Group returns the store's record of a group.

@@ -49,6 +49,8 @@ type Set struct {
 	done   sync.WaitGroup
 
 	activity activity
+	outdated chan struct{}
+	installs bool // cleave's schema, where it is missing
 }
 
 // A process first calls on the stores in waves. Hundreds of logins at once would all run out of time together.
@@ -58,9 +60,14 @@ const (
 )
 
 // Open starts to follow every store, and does not wait for any. Router is nil in every other role.
-func Open(c *config.Cluster, router Router) (*Set, error) {
+func Open(c *config.Cluster, router Router) (*Set, error) { return open(c, router, true) }
+
+// Inspect is Open for a command that only reads. It refuses a database that cleave has never used, which may be a mistyped one.
+func Inspect(c *config.Cluster) (*Set, error) { return open(c, nil, false) }
+
+func open(c *config.Cluster, router Router, installs bool) (*Set, error) {
 	ctx, stop := context.WithCancel(context.Background())
-	set := &Set{ctx: ctx, stop: stop}
+	set := &Set{ctx: ctx, stop: stop, installs: installs, outdated: make(chan struct{}, 1)}
 	for i, sc := range c.Stores {
 		nodes, err := nodeConfigs(c, sc)
 		if err != nil {
@@ -69,8 +76,8 @@ func Open(c *config.Cluster, router Router) (*Set, error) {
 		}
 		set.stores = append(set.stores, &Store{
 			Name: sc.Name, Index: i, External: sc.External != "",
-			token: c.Secret.Token(), router: router, routers: len(c.Routers), nodes: nodes, changed: make(chan struct{}),
-			kick: make(chan struct{}, 1), outdated: make(chan struct{}, 1), activity: &set.activity, heirs: map[*pgxpool.Config]*heir{},
+			set: set, token: c.Secret.Token(), router: router, routers: len(c.Routers), nodes: nodes, changed: make(chan struct{}),
+			kick: make(chan struct{}, 1), activity: &set.activity, heirs: map[*pgxpool.Config]*heir{},
 		})
 	}
 	for _, s := range set.stores {
@@ -125,15 +132,15 @@ type Store struct {
 	Index    int // its place in the cluster file
 	External bool
 
-	token    string
-	router   Router
-	routers  int // in the cluster
-	nodes    []*pgxpool.Config
-	kick     chan struct{}
-	outdated chan struct{}
-	grant    atomic.Pointer[Grant]
-	wanted   atomic.Bool // since the last renewal
-	down     atomic.Pointer[chan struct{}]
+	set     *Set
+	token   string
+	router  Router
+	routers int // in the cluster
+	nodes   []*pgxpool.Config
+	kick    chan struct{}
+	grant   atomic.Pointer[Grant]
+	wanted  atomic.Bool // since the last renewal
+	down    atomic.Pointer[chan struct{}]
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced by each renewal

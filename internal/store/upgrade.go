@@ -1,6 +1,7 @@
 package store
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -10,14 +11,16 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/sleep"
 	"cleave/internal/pg/sqlstate"
 )
 
-// Outdated yields a value whenever the store is found to have an older format. It gives no grant until it is upgraded.
-func (s *Store) Outdated() <-chan struct{} { return s.outdated }
+// Outdated yields a value whenever a store is found to have an older format. It gives no grant until it is upgraded.
+func (set *Set) Outdated() <-chan struct{} { return set.outdated }
 
 // Refusal returns why this process cannot work with some store's format, if that is so.
 func (set *Set) Refusal() error {
@@ -68,45 +71,94 @@ func (s *Store) reach(ctx context.Context, node *pgxpool.Config) (*Primary, int,
 	return p, format, err
 }
 
-// Upgrade brings a store to this format, unless a router or coordinator of an older one is at work. Settle must end the
-// transactions that cleave has prepared there, whose locks would be in the way. A failure leaves the format as it was.
-func (set *Set) Upgrade(ctx context.Context, s *Store, settle func(*Primary) error) error {
-	for _, s := range slices.Compact([]*Store{set.First(), s}) { // every router has a lease on the first
-		if err := s.Visit(ctx, func(p *Primary, format int) error { return p.requireUnused(ctx, format) }); err != nil {
+// Upgrade brings every store to this format, unless a router or coordinator of an older one is at work. Settle must end the
+// transactions that cleave has prepared in a store, whose locks would be in the way.
+//
+// Once the first store is upgraded, the old version cannot start. So that waits until a trial has passed in every other.
+func (set *Set) Upgrade(ctx context.Context, settle func(*Primary) error) error {
+	return set.First().Visit(ctx, func(first *Primary, format int) error {
+		turn, err := first.Connect(ctx)
+		if err != nil {
 			return err
 		}
+		defer hangUp(turn)
+		var mine bool // a process that is paused loses its turn
+		err = turn.QueryRow(ctx, `SELECT pg_try_advisory_lock(hashtextextended('cleave upgrade', 0)) FROM set_config('idle_session_timeout', '1min', false),
+			set_config('application_name', 'cleave upgrade', false) a`).Scan(&mine)
+		if err != nil || !mine {
+			return err
+		}
+		if format < Format {
+			if err := first.requireUnused(ctx, format); err != nil { // every router has a lease there
+				return err
+			}
+			if err := set.eachOther(func(s *Store) error { return s.upgrade(ctx, settle, true) }); err != nil {
+				return fmt.Errorf("no store was changed: %w", err)
+			}
+			if err := set.First().upgrade(ctx, settle, false); err != nil {
+				return fmt.Errorf("no store was changed: %w", err)
+			}
+		}
+		return set.eachOther(func(s *Store) error { return s.upgrade(ctx, settle, false) })
+	})
+}
+
+func (set *Set) eachOther(work func(*Store) error) error {
+	var all errgroup.Group
+	for _, s := range set.stores[1:] {
+		all.Go(func() error { return work(s) })
 	}
-	return s.Visit(ctx, func(p *Primary, _ int) error {
+	return all.Wait()
+}
+
+var errTrialPassed = errors.New("the trial passed")
+
+// upgrade leaves the format as it was if it fails, or is a trial.
+func (s *Store) upgrade(ctx context.Context, settle func(*Primary) error, trial bool) error {
+	err := s.Visit(ctx, func(p *Primary, format int) error {
+		if err := p.requireUnused(ctx, format); err != nil || format >= Format {
+			return err
+		}
 		conn, err := p.Connect(ctx)
 		if err != nil {
 			return err
 		}
 		defer hangUp(conn)
-		// A process that is paused here loses its turn.
-		_, err = conn.Exec(ctx, `SET idle_session_timeout = '1min'; SET idle_in_transaction_session_timeout = '10s'; SET lock_timeout = '3s'`)
-		var mine bool
-		var format int
-		if err == nil {
-			err = conn.QueryRow(ctx, `SELECT pg_try_advisory_lock(hashtextextended('cleave install', 0))`).Scan(&mine)
-		}
-		if err == nil && mine {
-			format, err = s.identify(ctx, conn)
-		}
-		if err != nil || !mine || format >= Format {
-			return err
-		}
-		if _, err := conn.Exec(ctx, evictSQL); err != nil {
+		if _, err := conn.Exec(ctx, `SET idle_in_transaction_session_timeout = '10s'; SET lock_timeout = '3s';`+evictSQL); err != nil {
 			return err
 		}
 		if err := settle(p); err != nil {
 			return fmt.Errorf("settle the transactions in doubt: %w", err)
 		}
-		err = pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error { return shutOutAndMigrate(ctx, tx) })
-		if err == nil {
-			slog.Info("upgraded a store", "store", s.Name, "from", format, "to", Format)
-		} else if sqlstate.Of(err) == sqlstate.LockNotAvailable {
-			err = fmt.Errorf("a long transaction, such as pg_dump's, is in the way; end it or wait for it: %w", err)
-		}
+		return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
+			if err := shutOutAndMigrate(ctx, tx); err != nil || trial {
+				return cmp.Or(err, errTrialPassed)
+			}
+			slog.Info("upgrading a store", "store", s.Name, "from", format, "to", Format)
+			return s.enrolUpgraded(ctx, tx)
+		})
+	})
+	refusal, _ := errors.AsType[*pgconn.PgError](err)
+	switch {
+	case err == nil || errors.Is(err, errTrialPassed):
+		return nil
+	case sqlstate.Of(err) == sqlstate.LockNotAvailable:
+		err = fmt.Errorf("a long transaction, such as pg_dump's, is in the way; end it or wait for it: %w", err)
+	case refusal != nil && refusal.Detail != "":
+		err = fmt.Errorf("%w: %s %s", err, refusal.Detail, refusal.Hint)
+	}
+	return fmt.Errorf("store %s: %w", s.Name, err)
+}
+
+// enrolUpgraded puts a store that was seeded before there was a roll on it, unless the first store is newer than that.
+func (s *Store) enrolUpgraded(ctx context.Context, tx pgx.Tx) error {
+	var stamp string
+	if err := tx.QueryRow(ctx, `SELECT stamp FROM cleave.meta`).Scan(&stamp); err != nil || stamp == "" || s.Index == 0 {
+		return err
+	}
+	return s.set.First().Visit(ctx, func(first *Primary, _ int) error {
+		_, err := first.Pool.Exec(ctx, `WITH added AS (
+			INSERT INTO cleave.roll SELECT $1, stamp, true FROM cleave.meta WHERE stamp = $2 ON CONFLICT DO NOTHING) SELECT cleave.touch()`, s.Name, stamp)
 		return err
 	})
 }

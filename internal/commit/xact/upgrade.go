@@ -9,26 +9,24 @@ import (
 	"cleave/internal/store"
 )
 
-// UpgradeStores upgrades each store that turns out to have an older format, until the set is closed. Such a store gives no
+// UpgradeStores upgrades the stores if any turns out to have an older format, until the set is closed. Such a store gives no
 // lease, so no coordinator would settle its prepared participants. That is done here first, on the older format's own SQL.
 func UpgradeStores(stores *store.Set) {
 	ctx := stores.Context()
-	for _, s := range stores.All() {
-		go func() {
-			for told := ""; ; sleep.For(ctx, 250*time.Millisecond) {
-				select {
-				case <-ctx.Done():
-					return
-				case <-s.Outdated():
-				}
-				err := stores.Upgrade(ctx, s, func(p *store.Primary) error { return settleAll(ctx, stores, p) })
-				if err != nil && err.Error() != told && ctx.Err() == nil {
-					told = err.Error()
-					slog.Warn("cannot upgrade a store yet", "store", s.Name, "error", err)
-				}
+	go func() {
+		for told := ""; ; sleep.For(ctx, 250*time.Millisecond) {
+			select {
+			case <-ctx.Done():
+				return
+			case <-stores.Outdated():
 			}
-		}()
-	}
+			err := stores.Upgrade(ctx, func(p *store.Primary) error { return settleAll(ctx, stores, p) })
+			if err != nil && err.Error() != told && ctx.Err() == nil {
+				told = err.Error()
+				slog.Warn("cannot upgrade the stores yet", "error", err)
+			}
+		}
+	}()
 }
 
 func settleAll(ctx context.Context, stores *store.Set, p *store.Primary) error {

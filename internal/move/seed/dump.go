@@ -11,12 +11,23 @@ import (
 	"cleave/internal/store/pgdump"
 )
 
-// restrictKey finds the key of the two psql commands that frame a script.
-var restrictKey = regexp.MustCompile(`(?m)^\\restrict (\w+)$`)
+var (
+	// restrictKey finds the key of the two psql commands that frame each part of a script.
+	restrictKey = regexp.MustCompile(`(?m)-- PostgreSQL database dump\n--\n\n\\restrict (\w+)$`)
+	timeouts    = regexp.MustCompile(`\nSET lock_timeout = 0;\nSET idle_in_transaction_session_timeout = 0;(\nSET transaction_timeout = 0;)?`)
+)
 
 // dump returns the application's schema as a script of plain SQL.
 func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target string) (string, error) {
-	archive, err := pgdump.Take(ctx, c, from, "--schema-only", "--no-publications")
+	conn, err := from.Connect(ctx)
+	if err != nil {
+		return "", err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	if _, err := conn.Exec(ctx, `SET search_path = ''; SET client_encoding = UTF8; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`); err != nil {
+		return "", err
+	}
+	archive, err := pgdump.Take(ctx, c, from, conn, "--schema-only", "--no-publications")
 	if errors.Is(err, pgdump.ErrSetup) {
 		return "", &UnfitError{target, err}
 	} else if err != nil {
@@ -28,19 +39,20 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 		return "", err
 	}
 	var building bool
-	var rest string
-	if err := from.Pool.QueryRow(ctx, undumpedSQL).Scan(&building, &rest); err != nil {
+	var keys, rest string
+	if err := from.Pool.QueryRow(ctx, undumpedSQL).Scan(&building, &keys, &rest); err != nil {
 		return "", err
 	} else if building {
 		return "", errors.New("an index is being built concurrently, which must end first")
 	}
-	return plainSQL(script.String()) + rest, nil
+	return keys + plainSQL(script.String()) + rest, nil
 }
 
 // undumpedSQL gives the statements for what pg_dump leaves out: the indexes whose concurrent build failed, the foreign
 // keys that are switched off, who owns each extension, and PostGIS's coordinate systems.
 const undumpedSQL = `
-	SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE datname = current_database() AND command ~ 'CONCURRENTLY'), concat(
+	SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE datname = current_database() AND command ~ 'CONCURRENTLY'),
+		(` + keyFunctionsSQL + `), concat(
 		(SELECT string_agg(format('%s; SELECT cleave.invalidate_index(%L);', pg_get_indexdef(indexrelid), indexrelid::regclass), '')
 			FROM cleave.failed_indexes),
 		(SELECT string_agg(format('UPDATE pg_catalog.pg_trigger t SET tgenabled = %L FROM pg_catalog.pg_constraint k '
@@ -56,12 +68,8 @@ const undumpedSQL = `
 // plainSQL drops what only psql understands, a setting that servers before 17 lack, and one that would let a paused
 // mover keep its transaction open.
 func plainSQL(script string) string {
-	drop := []string{"\nSET transaction_timeout = 0;", "\nSET idle_in_transaction_session_timeout = 0;"}
-	if m := restrictKey.FindStringSubmatch(script); m != nil {
-		drop = append(drop, m[0], `\unrestrict `+m[1])
+	for _, m := range restrictKey.FindAllStringSubmatch(script, -1) {
+		script = strings.Replace(script, `\unrestrict `+m[1], "", 1)
 	}
-	for _, line := range drop {
-		script = strings.Replace(script, line, "", 1)
-	}
-	return script
+	return restrictKey.ReplaceAllString(timeouts.ReplaceAllString(script, "\nSET lock_timeout = 0;"), "")
 }

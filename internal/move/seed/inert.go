@@ -4,10 +4,11 @@ package seed
 // functions, and tests constants and partition bounds against their domains' checks. It keeps no result of either, since
 // expressions are stored unfolded and the first store has accepted the constants. So until the restore's transaction
 // ends, each such function returns a constant and each such check is hidden, from the moment that it is created. The
-// constant is null, but for a number, which may be in a partition key: that must not fold to a constant as a whole.
+// constant is null, unless a partition key calls the function: that must not fold to a constant as a whole.
 const (
 	makeInertSQL = `
 		CREATE TEMP TABLE cleave_functions (function oid, language oid, source text) ON COMMIT DROP;
+		CREATE TEMP TABLE cleave_key_functions (name text) ON COMMIT DROP;
 		CREATE FUNCTION pg_temp.cleave_make_inert() RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 		DECLARE
 			made oid[] := ARRAY(SELECT objid FROM pg_event_trigger_ddl_commands() WHERE NOT in_extension);
@@ -21,12 +22,20 @@ const (
 				WHERE p.oid = ANY (made) AND provolatile = 'i' AND NOT proretset AND lanname NOT IN ('c', 'internal') RETURNING function)
 			UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'plpgsql'),
 				prosrc = CASE WHEN proargmodes && '{o,b}' OR prorettype = 'void'::regtype THEN 'BEGIN END'
-					WHEN prorettype = ANY ('{int2,int4,int8,numeric}'::regtype[]) THEN 'BEGIN RETURN 7; END' ELSE 'BEGIN RETURN NULL; END' END
+					ELSE format('BEGIN RETURN %L; END', (SELECT CASE typcategory WHEN 'D' THEN '2000-01-07 07:00' WHEN 'B' THEN 'true' WHEN 'A' THEN '{}'
+						WHEN 'E' THEN (SELECT min(enumlabel::text) FROM pg_enum WHERE enumtypid = t.oid)
+						ELSE CASE WHEN t.oid = 'uuid'::regtype THEN repeat('7', 32) WHEN typcategory IN ('N', 'S', 'T') OR typname IN ('bytea', 'json', 'jsonb') THEN '7' END END
+						FROM pg_type t WHERE t.oid = prorettype AND function::regprocedure::text IN (TABLE pg_temp.cleave_key_functions))) END
 			FROM saved WHERE oid = function;
 		END $$;
 		CREATE EVENT TRIGGER cleave_inert ON ddl_command_end WHEN TAG IN ('CREATE FUNCTION', 'CREATE DOMAIN', 'ALTER DOMAIN')
 			EXECUTE FUNCTION pg_temp.cleave_make_inert();
 		ALTER EVENT TRIGGER cleave_inert ENABLE ALWAYS`
+
+	// keyFunctionsSQL gives, in the first store, the statement that names those functions.
+	keyFunctionsSQL = `
+		SELECT format('INSERT INTO pg_temp.cleave_key_functions SELECT pg_catalog.unnest(%L::text[]);', array_agg(refobjid::regprocedure))
+		FROM pg_depend JOIN pg_partitioned_table ON (classid, objid) = ('pg_class'::regclass, partrelid) WHERE refclassid = 'pg_proc'::regclass`
 
 	reviveSQL = `
 		DROP EVENT TRIGGER cleave_inert;

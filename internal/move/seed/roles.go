@@ -2,11 +2,14 @@ package seed
 
 import (
 	"context"
+	"crypto/rand"
 	"fmt"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
 )
@@ -15,10 +18,18 @@ import (
 // settings. A store lacks what is missing from its own list, and has too much where its list has more; some statements
 // come with one that undoes them. The database is $1, since stores may name it differently.
 //
-// The options that a membership has from version 16 on are read through jsonb, and stated only if they are unusual.
-// A list setting has its own quoting, which only FROM CURRENT keeps.
+// The options that a membership has from version 16 on are read through jsonb, and stated only if they are unusual. From then on
+// a REVOKE takes only what its role has granted, so a grant keeps its grantor, and follows the one that let that role give it.
+// Each server records a superuser's as its own first role's. A list setting has its own quoting, which only FROM CURRENT keeps,
+// but that would need the tablespaces to exist.
 const rolesSQL = `
-	WITH ` + meaningSQL + `, roles AS (SELECT * FROM pg_authid WHERE rolname !~ '^pg_'),
+	WITH RECURSIVE ` + meaningSQL + `, roles AS (SELECT * FROM pg_authid WHERE rolname !~ '^pg_'),
+	memberships AS (
+		SELECT m.*, j, CASE WHEN j ? 'inherit_option' AND grantor <> 10 THEN ' GRANTED BY ' || grantor::regrole END AS granted_by FROM pg_auth_members m, to_jsonb(m) j
+	), admins (roleid, member, depth) AS (
+		SELECT roleid, member, 1 FROM memberships WHERE admin_option AND granted_by IS NULL
+		UNION SELECT m.roleid, m.member, depth + 1 FROM admins a JOIN memberships m ON (m.roleid, m.grantor) = (a.roleid, a.member) AND admin_option AND depth < 100
+	),
 	db AS (SELECT * FROM pg_database WHERE datname = current_database())
 	SELECT role, step = 2, statement, undo FROM (
 		SELECT 1, '', format('CREATE ROLE %I', rolname), '' FROM roles
@@ -28,31 +39,36 @@ const rolesSQL = `
 			CASE WHEN NOT rolsuper THEN 'NO' END, CASE WHEN NOT rolinherit THEN 'NO' END, CASE WHEN NOT rolcreaterole THEN 'NO' END,
 			CASE WHEN NOT rolcreatedb THEN 'NO' END, CASE WHEN NOT rolcanlogin THEN 'NO' END,
 			CASE WHEN NOT rolreplication THEN 'NO' END, CASE WHEN NOT rolbypassrls THEN 'NO' END, rolconnlimit, rolpassword,
-			coalesce(to_char(nullif(rolvaliduntil, 'infinity') AT TIME ZONE 'UTC', 'YYYY-MM-DD HH24:MI:SS.US"Z"'), 'infinity')), ''
+			coalesce(to_char(rolvaliduntil AT TIME ZONE 'UTC', 'YYYY-MM-DD HH24:MI:SS.US"Z" BC'), rolvaliduntil::text, 'infinity')), ''
 		FROM roles
 		UNION ALL
-		SELECT 3, r.rolname, format('GRANT %s TO %I', m.roleid::regrole, r.rolname) || coalesce(' WITH ' || nullif(concat_ws(', ',
+		SELECT 3 + coalesce((SELECT min(depth) FROM admins a WHERE (a.roleid, a.member) = (m.roleid, m.grantor) AND granted_by IS NOT NULL), 0) / 1000.0,
+			r.rolname, concat(format('GRANT %s TO %I', m.roleid::regrole, r.rolname), ' WITH ' || nullif(concat_ws(', ',
 			CASE WHEN m.admin_option THEN 'ADMIN OPTION' END,
 			CASE WHEN (j ->> 'inherit_option')::boolean <> r.rolinherit THEN 'INHERIT ' || (j ->> 'inherit_option') END,
-			CASE WHEN NOT (j ->> 'set_option')::boolean THEN 'SET false' END), ''), ''),
-			CASE WHEN m.roleid::regrole::text !~ '^cleave_' THEN format('REVOKE %s FROM %I', m.roleid::regrole, r.rolname) ELSE '' END
-		FROM pg_auth_members m JOIN roles r ON r.oid = m.member, to_jsonb(m) j
+			CASE WHEN NOT (j ->> 'set_option')::boolean THEN 'SET false' END), ''), granted_by),
+			CASE WHEN m.roleid::regrole::text !~ '^cleave_keys_' THEN format('REVOKE %s FROM %I%s CASCADE', m.roleid::regrole, r.rolname, granted_by) ELSE '' END
+		FROM memberships m JOIN roles r ON r.oid = m.member
 		UNION ALL
 		SELECT 4, '', format('ALTER DATABASE %I OWNER TO %s', $1::text, datdba::regrole), '' FROM db
 		UNION ALL
 		SELECT 5, '', format('REVOKE %s ON DATABASE %I FROM PUBLIC', privilege, $1::text), ''
 		FROM db, unnest('{CONNECT,TEMPORARY}'::text[]) privilege WHERE NOT has_database_privilege('public', db.oid, privilege)
 		UNION ALL
-		SELECT 6, '', format('GRANT %s ON DATABASE %I TO %s%s', privilege_type, $1::text,
-			CASE WHEN grantee = 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), ''
-		FROM db, aclexplode(coalesce(datacl, acldefault('d', datdba)))
-		UNION ALL
-		SELECT 6, '', format('GRANT %s ON PARAMETER %I TO %s%s', privilege_type, parname,
-			CASE WHEN grantee = 0 THEN 'PUBLIC' ELSE grantee::regrole::text END, CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END), ''
-		FROM pg_parameter_acl, aclexplode(paracl) WHERE grantee <> 10
+		SELECT 6 + CASE WHEN grantor = owner THEN 0 ELSE n / 1e6 END, '', concat('SET LOCAL ROLE ' || nullif(grantor, owner)::regrole || '; ',
+			format('GRANT %s ON %s TO %s', privilege_type, object, CASE WHEN grantee = 0 THEN 'PUBLIC' ELSE grantee::regrole::text END),
+			CASE WHEN is_grantable THEN ' WITH GRANT OPTION' END, CASE WHEN grantor <> owner THEN '; SET LOCAL ROLE NONE' END), ''
+		FROM (
+			SELECT format('DATABASE %I', $1::text), datdba, coalesce(datacl, acldefault('d', datdba)) FROM db
+			UNION ALL SELECT format('PARAMETER %I', parname), 10, paracl FROM pg_parameter_acl
+		) o (object, owner, acl), aclexplode(acl) WITH ORDINALITY a (grantor, grantee, privilege_type, is_grantable, n)
+		WHERE object ^@ 'DATABASE' OR grantee <> 10
 		UNION ALL
 		SELECT 7, coalesce(pg_get_userbyid(nullif(setrole, 0)), ''), CASE
-			WHEN name ~ '^(search_path|temp_tablespaces|.*_preload_libraries)$'
+			WHEN name = 'temp_tablespaces' THEN format('%s TO %s', command, (
+				SELECT coalesce(string_agg(quote_literal(coalesce(replace(m[1], '""', '"'), lower(m[2]))), ', '), quote_literal(''))
+				FROM regexp_matches(value, '"((?:[^"]|"")*)"|([^",[:space:]]+)', 'g') m))
+			WHEN name ~ '^(search_path|.*_preload_libraries)$'
 			THEN format('SELECT pg_catalog.set_config(%L, %L, true); %s FROM CURRENT', name, value, command)
 			ELSE format('%s TO %L', command, value) END,
 			CASE WHEN (setrole, setdatabase) <> (0, 0) AND (name IN (SELECT m.name FROM meaning m) OR name ~ '\.')
@@ -91,15 +107,25 @@ func Roles(ctx context.Context, stores *store.Set, target *store.Store) error {
 	if err := defaults.GiveTo(ctx, target.Name, to); err != nil {
 		return err
 	}
-	if changes, err := roleChanges(ctx, from, to); err != nil || changes == nil {
+	if undo, lacking, err := roleChanges(ctx, from, to, to.Pool); err != nil || undo == nil && lacking == nil {
 		return err
 	}
 	// A router's DDL may have been halfway through its commit.
 	return WithoutDDL(ctx, stores, func(ctx context.Context, from *store.Grant) error {
-		changes, err := roleChanges(ctx, from, to)
-		if err == nil && changes != nil {
-			_, err = to.Pool.Exec(ctx, strings.Join(changes, ";\n"))
-		}
+		err := pgx.BeginFunc(ctx, to.Pool, func(tx pgx.Tx) error {
+			undo, _, err := roleChanges(ctx, from, to, tx)
+			if err == nil {
+				_, err = tx.Exec(ctx, strings.Join(undo, ";\n"))
+			}
+			if err != nil {
+				return err
+			}
+			_, lacking, err := roleChanges(ctx, from, to, tx) // a membership takes those that it let its role give with it
+			if err == nil {
+				_, err = tx.Exec(ctx, strings.Join(lacking, ";\n"))
+			}
+			return err
+		})
 		if sqlstate.IsRefusal(err) {
 			return &UnfitError{target.Name, fmt.Errorf("copy roles and their settings: %w", err)}
 		}
@@ -107,51 +133,56 @@ func Roles(ctx context.Context, stores *store.Set, target *store.Store) error {
 	})
 }
 
-// roleChanges returns the statements that would make the second store's roles those of the first.
-func roleChanges(ctx context.Context, from, to *store.Grant) (changes []string, _ error) {
+type querier interface {
+	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
+}
+
+// roleChanges returns the statements that would make the second store's roles, as db shows them, those of the first.
+func roleChanges(ctx context.Context, from, to *store.Grant, db querier) (undo, lacking []string, _ error) {
 	self := to.ConnConfig()
-	wanted, err := roleStatements(ctx, from, self.Database)
+	wanted, err := roleStatements(ctx, from.Pool, self.Database)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	present, err := roleStatements(ctx, to, self.Database)
+	present, err := roleStatements(ctx, db, self.Database)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	isWanted, isPresent, known := map[string]bool{}, map[string]bool{}, map[string]bool{"": true}
 	for _, s := range wanted {
 		isWanted[s.SQL], known[s.Role] = true, true
 	}
-	for _, s := range present {
+	for _, s := range slices.Backward(present) {
 		if isPresent[s.SQL] = true; !isWanted[s.SQL] && s.Undo != "" && known[s.Role] && s.Role != self.User {
-			changes = append(changes, s.Undo)
+			undo = append(undo, s.Undo)
 		}
 	}
 	for _, s := range wanted {
 		if !isPresent[s.SQL] && (!s.Login || s.Role != self.User) {
-			changes = append(changes, s.SQL)
+			lacking = append(lacking, s.SQL)
 		}
 	}
-	return changes, nil
+	return undo, lacking, nil
 }
 
 // RoleScript returns a script for psql that gives the database it runs in the first store's roles, as Roles does.
-func RoleScript(ctx context.Context, first *store.Grant) (string, error) {
-	statements, err := roleStatements(ctx, first, ":DBNAME")
+func RoleScript(ctx context.Context, first *pgx.Conn) (string, error) {
+	database := rand.Text() // no name or value holds it
+	statements, err := roleStatements(ctx, first, database)
 	script := []string{"BEGIN"}
 	for _, s := range statements {
 		switch {
-		case s.Role == first.ConnConfig().User && !strings.HasPrefix(s.SQL, "GRANT"):
+		case s.Role == first.Config().User && !strings.HasPrefix(s.SQL, "GRANT"):
 		case strings.HasPrefix(s.SQL, "CREATE ROLE"):
-			script = append(script, "DO $create_role$ BEGIN "+s.SQL+"; EXCEPTION WHEN duplicate_object THEN END $create_role$")
+			script = append(script, "DO "+literal.Text("BEGIN "+s.SQL+"; EXCEPTION WHEN duplicate_object THEN END"))
 		default:
-			script = append(script, strings.Replace(s.SQL, ` DATABASE ":DBNAME"`, ` DATABASE :"DBNAME"`, 1))
+			script = append(script, strings.Replace(s.SQL, `"`+database+`"`, `:"DBNAME"`, 1))
 		}
 	}
 	return strings.Join(append(script, "COMMIT;\n"), ";\n"), err
 }
 
-func roleStatements(ctx context.Context, g *store.Grant, database string) ([]roleStatement, error) {
-	rows, _ := g.Pool.Query(ctx, rolesSQL, database)
+func roleStatements(ctx context.Context, db querier, database string) ([]roleStatement, error) {
+	rows, _ := db.Query(ctx, rolesSQL, database)
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[roleStatement])
 }

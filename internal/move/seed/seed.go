@@ -3,8 +3,10 @@ package seed
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
+	"strings"
 	"sync"
 	"time"
 
@@ -33,9 +35,17 @@ func Store(ctx context.Context, c *config.Cluster, stores *store.Set, target *st
 	if err := Roles(ctx, stores, target); err != nil {
 		return err
 	}
-	if to, err := target.Refresh(ctx); err != nil || to.State.Seeded {
+	to, err := target.Refresh(ctx)
+	if err == nil && !to.State.Seeded {
+		err = copySchema(ctx, c, stores, target)
+	}
+	if err != nil {
 		return err
 	}
+	return amendRoll(ctx, stores.First(), noteSeededSQL, target.Name)
+}
+
+func copySchema(ctx context.Context, c *config.Cluster, stores *store.Set, target *store.Store) error {
 	waiting.Store(target, true)
 	defer waiting.Delete(target)
 	if err := turn.Acquire(ctx, 1); err != nil {
@@ -53,15 +63,19 @@ func Store(ctx context.Context, c *config.Cluster, stores *store.Set, target *st
 		if err != nil {
 			return err
 		}
+		model, err := describe(ctx, stores.First(), nil)
+		if err != nil {
+			return err
+		}
 		crashpoint.Hit("seed/dumped")
 		var others sync.WaitGroup
 		defer others.Wait()
 		for _, s := range stores.All() {
 			if _, waits := waiting.Load(s); waits && s != target && s.Last().Valid() {
-				others.Go(func() { _ = install(ctx, s, script) }) // after a failure it has a turn of its own
+				others.Go(func() { _ = install(ctx, stores.First(), s, script, model) }) // after a failure it has a turn of its own
 			}
 		}
-		return install(ctx, target, script)
+		return install(ctx, stores.First(), target, script, model)
 	})
 }
 
@@ -71,9 +85,16 @@ var (
 	waiting sync.Map // *store.Store
 )
 
-func install(ctx context.Context, target *store.Store, script string) error {
+func install(ctx context.Context, first, target *store.Store, script string, model description) error {
 	slog.Info("copying the schema", "to", target.Name)
-	if err := restore(ctx, target.Last().Primary, target.Name, script); err != nil {
+	stamp, err := enrol(ctx, first, target.Name)
+	if err != nil {
+		return err
+	}
+	err = restore(ctx, target.Last().Primary, target.Name, stamp, script, model)
+	if _, unfit := errors.AsType[*UnfitError](err); unfit {
+		return errors.Join(err, amendRoll(ctx, first, withdrawSQL, target.Name))
+	} else if err != nil {
 		return err
 	}
 	return target.Announce(ctx)
@@ -87,8 +108,8 @@ func watchForStrays(ctx context.Context, first *store.Grant) error {
 	return err
 }
 
-// restore runs the script and marks the store seeded, in one transaction.
-func restore(ctx context.Context, to *store.Primary, name, script string) error {
+// restore runs the script, sees that the result has the facts of the model, and marks the store seeded, in one transaction.
+func restore(ctx context.Context, to *store.Primary, name, stamp, script string, model description) error {
 	conn, err := to.Connect(ctx)
 	if err != nil {
 		return err
@@ -116,8 +137,17 @@ func restore(ctx context.Context, to *store.Primary, name, script string) error 
 		} else if err != nil {
 			return err
 		}
-		_, err = tx.Exec(ctx, `RESET ALL; `+asReplica+reviveSQL+`; SELECT cleave.watch_ddl(); SELECT cleave.reconcile(); INSERT INTO cleave.split DEFAULT VALUES;
-			UPDATE cleave.meta SET seeded = true; SELECT cleave.touch()`)
+		if _, err := tx.Exec(ctx, `RESET ALL; `+asReplica+reviveSQL+`; SELECT cleave.watch_ddl(); SELECT cleave.reconcile(); INSERT INTO cleave.split DEFAULT VALUES`); err != nil {
+			return err
+		}
+		copied, err := describeIn(ctx, tx, name, nil)
+		if err != nil {
+			return err
+		}
+		if findings := model.differences(copied, false); findings != nil {
+			return &UnfitError{name, fmt.Errorf("its schema would not mean the same: %s", strings.Join(abridged(findings, name), "; "))}
+		}
+		_, err = tx.Exec(ctx, `WITH seeded AS (UPDATE cleave.meta SET seeded = true, stamp = $1, version = version + 1) SELECT pg_notify('cleave', '')`, stamp)
 		return err
 	})
 }

@@ -85,7 +85,7 @@ func TestASeededStoreHasTheRolesAndASealedSchema(t *testing.T) {
 	} {
 		require.Equal(t, text(t, first, same), text(t, second, same))
 	}
-	require.Equal(t, "0", text(t, second, `SELECT count(*)::text FROM pg_trigger WHERE tgname = 'cleave_own'`))
+	require.Equal(t, "1", text(t, second, `SELECT count(*)::text FROM pg_trigger WHERE tgname = 'cleave_own'`), "its function is the application's")
 
 	app := pgtest.Connect(t, strings.Replace(c.Stores[1].External, pgtest.User+":"+pgtest.Password, "Shop%20App:secret", 1))
 	require.Equal(t, `"Sales", public|7MB|it's|t|f`, text(t, app, `SELECT concat_ws('|', current_setting('search_path'),

@@ -27,7 +27,7 @@ const meaningSQL = `meaning (name, everywhere) AS (
 // defaultsSQL gives the value of each such setting, and of each custom one, for a role and database that have none of
 // their own. This session shows that value unless it has been given another; then it comes from the server's files.
 // Custom settings are in no view, so their names come from there too. What ALTER ROLE ALL has assigned is read from the
-// catalog, because the session may be older than that.
+// catalog, because the session may be older than that. An empty lc_messages is valid only as the built-in default.
 const defaultsSQL = `
 	WITH ` + meaningSQL + `, assigned AS (
 		SELECT setrole, setdatabase, lower(name) AS name, substr(setting, length(name) + 2) AS value
@@ -55,7 +55,7 @@ const defaultsSQL = `
 		LEFT JOIN (SELECT lower(name), source, context, reset_val, boot_val FROM pg_settings) s (name) USING (name)
 		WHERE everywhere IS NOT NULL OR name ~ '\.' AND name !~ '^cleave\.(?!configured$)' AND (coalesce(s.context = 'user', true) OR name ~ '^plpgsql\.')
 	)
-	SELECT name, value, coalesce(rank = 2, false) FROM defaults
+	SELECT name, CASE WHEN (name, value) = ('lc_messages', '') THEN 'C' ELSE value END, coalesce(rank = 2, false) FROM defaults
 	WHERE value IS NOT NULL AND (everywhere OR rank = 2 OR value IS DISTINCT FROM boot_val)`
 
 // Defaults are the settings that a store's sessions start with, by name.

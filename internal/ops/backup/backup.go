@@ -10,17 +10,21 @@ import (
 	"path/filepath"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
 	"cleave/internal/base/config"
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/move/seed"
+	"cleave/internal/pg/literal"
 	"cleave/internal/store"
 	"cleave/internal/store/pgdump"
 )
 
 const header = `-- cleave backup, format 1: all stores as of %s.
--- Restore it into an empty database, as a superuser: psql --file THIS_FILE
+-- Restore it into an empty database with %s, as a superuser: psql --file THIS_FILE
 \set ON_ERROR_STOP on
-SET client_encoding = UTF8;
+SET client_encoding = %s;
+SET standard_conforming_strings = on;
 `
 
 // Summary says what a backup holds.
@@ -81,32 +85,37 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	if err != nil {
 		return err
 	}
-	roles, err := seed.RoleScript(ctx, first.grant)
+	roles, err := seed.RoleScript(ctx, first.conn)
 	if err != nil {
 		return err
 	}
 	// That leaves pg_dump the schema, large objects and the data of extensions.
-	options := []string{"--snapshot", first.snapshot}
+	var options []string
 	for _, r := range relations {
 		options = append(options, "--exclude-table-data", r.Name)
 	}
-	archive, err := pgdump.Take(ctx, c, first.grant.Primary, options...)
+	archive, err := pgdump.Take(ctx, c, first.grant.Primary, first.conn, options...)
 	if err != nil {
 		return err
 	}
 	defer archive.Remove()
 	crashpoint.Hit("backup/dumped")
 
-	fmt.Fprintf(out, header+"%s", sum.Moment.Format(time.RFC3339), roles)
+	var locale, path string
+	if err := first.conn.QueryRow(ctx, databaseSQL).Scan(&locale, &path); err != nil {
+		return err
+	}
+	fmt.Fprintf(out, header+"%s", sum.Moment.Format(time.RFC3339), locale, m.encoding(), roles)
 	if err := archive.Script(ctx, out, "--section=pre-data", "--section=data"); err != nil {
 		return err
 	}
+	fmt.Fprint(out, path)
 	for _, r := range relations {
 		switch r.Kind {
 		case sequence:
 			fmt.Fprint(out, r.setval())
 		case table:
-			fmt.Fprintf(out, "COPY %s %s FROM stdin;\n", r.Name, r.Columns)
+			fmt.Fprintf(out, "COPY %s %s FROM stdin;\n", r.Target, r.Columns)
 			tag, err := r.owner.conn.PgConn().CopyTo(ctx, out, fmt.Sprintf("COPY %s %s TO STDOUT", r.Name, r.Columns))
 			if err != nil {
 				return fmt.Errorf("read %s from store %s: %w", r.Name, r.owner.store.Name, err)
@@ -118,14 +127,45 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	if err := archive.Script(ctx, out, "--section=post-data"); err != nil {
 		return err
 	}
-	for _, src := range m[1:] { // pg_dump has seen to the first store's
-		var refreshes string
-		err := src.conn.QueryRow(ctx, `SELECT concat(string_agg(format(E'REFRESH MATERIALIZED VIEW %s;\n', oid::regclass), '' ORDER BY oid))
-			FROM pg_class WHERE relkind = 'm' AND relispopulated`).Scan(&refreshes)
+	var filled []string
+	for _, src := range m {
+		rows, _ := src.conn.Query(ctx, `SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY oid`)
+		here, err := pgx.CollectRows(rows, pgx.RowTo[string])
 		if err != nil {
 			return err
 		}
-		fmt.Fprint(out, refreshes)
+		filled = append(filled, here...)
 	}
+	fmt.Fprintf(out, "%sSET row_security = on;\nSET session_replication_role = replica;\nDO %s;\n", path,
+		literal.Text(fmt.Sprintf(refreshSQL, literal.Text(literal.Array(filled)))))
 	return nil
 }
+
+// databaseSQL gives the database's locale, and a search_path for its own functions, which checks and materialized views call.
+const databaseSQL = `
+	SELECT concat('encoding ', pg_encoding_to_char(encoding), ' and locale ', coalesce(j ->> 'datlocale', j ->> 'daticulocale', datcollate),
+			CASE WHEN datlocprovider = 'i' THEN ' (ICU)' END),
+		format(E'SELECT pg_catalog.set_config(''search_path'', %L, false);\n', (
+			SELECT string_agg(quote_ident(nspname), ', ' ORDER BY nspname <> 'public', oid) FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$|cleave$)'))
+	FROM pg_database d, to_jsonb(d) j WHERE datname = current_database()`
+
+// refreshSQL fills materialized views. One can read another through a function, which the catalog does not show, so each
+// that finds another empty is tried again.
+const refreshSQL = `
+DECLARE
+    empty regclass[] := %s;
+    view  regclass;
+BEGIN
+    FOR round IN 1 .. cardinality(empty) LOOP
+        FOREACH view IN ARRAY empty LOOP
+            BEGIN
+                EXECUTE 'REFRESH MATERIALIZED VIEW ' || view;
+                empty := array_remove(empty, view);
+            EXCEPTION WHEN object_not_in_prerequisite_state THEN
+            END;
+        END LOOP;
+    END LOOP;
+    IF empty <> '{}' THEN
+        RAISE WARNING 'these materialized views read one that had no rows, and are left empty: %%', empty;
+    END IF;
+END`

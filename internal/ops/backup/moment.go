@@ -18,17 +18,21 @@ import (
 
 var errFlipped = errors.New("a group flipped at the moment of the backup; run it again")
 
-// relationsSQL lists the tables and sequences, with the epoch at which the store has each one's latest content.
+// relationsSQL lists the tables and sequences, with the epoch at which the store has each one's latest content. The hash of an
+// enum is that of its OID, so under a table that is partitioned by hash, rows are loaded through the root.
 const relationsSQL = `
-	SELECT relation::text, kind::text,
+	SELECT relation::oid, relation::text, kind::text,
 		CASE WHEN p.group_id = 0 AND NOT guarded THEN 0 WHEN state <> 'follower' THEN epoch ELSE -1 END,
 		(SELECT coalesce('(' || string_agg(quote_ident(attname), ', ' ORDER BY attnum) || ')', '')
-			FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = '')
-	FROM cleave.placements p LEFT JOIN cleave.authority USING (group_id) ORDER BY 1`
+			FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
+		CASE WHEN EXISTS (SELECT FROM pg_partition_ancestors(relation) JOIN pg_partitioned_table ON partrelid = relid WHERE partstrat = 'h')
+			THEN pg_partition_root(relation) ELSE relation END::text
+	FROM cleave.placements p LEFT JOIN cleave.authority USING (group_id) ORDER BY 2`
 
-// settingsSQL makes names qualified, and values read back the same under any settings.
-const settingsSQL = `SET search_path = ''; SET client_encoding = UTF8; SET DateStyle = ISO; SET IntervalStyle = postgres;
-	SET extra_float_digits = 3; SET row_security = off; SET cleave.relay = on`
+// settingsSQL makes names qualified, and values read back the same under any settings. Not every text of a database can be
+// converted, so a backup has the first store's encoding, $1.
+const settingsSQL = `SELECT set_config(name, value, false) FROM (VALUES ('search_path', ''), ('client_encoding', $1), ('DateStyle', 'ISO'),
+	('IntervalStyle', 'postgres'), ('extra_float_digits', '3'), ('row_security', 'off'), ('cleave.relay', 'on')) s (name, value)`
 
 // The kinds of relation that have content, as pg_class names them.
 const (
@@ -37,10 +41,12 @@ const (
 )
 
 type relation struct {
+	OID     uint32
 	Name    string
 	Kind    string
 	Epoch   int64 // negative in a placeholder
 	Columns string
+	Target  string // the table that its rows are loaded into
 
 	owner *source
 	value string // a sequence's, as the arguments of setval
@@ -48,11 +54,11 @@ type relation struct {
 
 // A source is one store's transaction.
 type source struct {
-	store    *store.Store
-	grant    *store.Grant
-	conn     *pgx.Conn
-	begin    string // its locks keep out TRUNCATE, which an older snapshot would not survive
-	snapshot string // exported
+	store *store.Store
+	grant *store.Grant
+	conn  *pgx.Conn
+	begin string // its locks keep out TRUNCATE, which an older snapshot would not survive
+	cut   bool   // it has taken a snapshot
 }
 
 // A moment is a snapshot of every seeded store, on one cut. The first store comes first.
@@ -67,6 +73,9 @@ func connect(ctx context.Context, stores *store.Set) (m moment, err error) {
 		if src.grant, err = s.Refresh(ctx); err != nil {
 			return m, err
 		}
+		if err := stores.RequireWhole(src.grant.State); err != nil {
+			return m, err
+		}
 		if !src.grant.State.Seeded {
 			continue
 		}
@@ -74,7 +83,7 @@ func connect(ctx context.Context, stores *store.Set) (m moment, err error) {
 			return m, err
 		}
 		m = append(m, src)
-		if _, err := src.conn.Exec(ctx, settingsSQL); err != nil {
+		if _, err := src.conn.Exec(ctx, settingsSQL, m.encoding()); err != nil {
 			return m, err
 		}
 		err = src.conn.QueryRow(ctx, `SELECT concat('BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; ',
@@ -85,6 +94,8 @@ func connect(ctx context.Context, stores *store.Set) (m moment, err error) {
 	}
 	return m, nil
 }
+
+func (m moment) encoding() string { return m[0].conn.PgConn().ParameterStatus("server_encoding") }
 
 func (m moment) close(ctx context.Context) {
 	for _, src := range m {
@@ -130,12 +141,14 @@ func (src *source) beginAnew(ctx context.Context) error {
 }
 
 func (src *source) takeSnapshot(ctx context.Context) error {
-	if src.snapshot != "" { // of a cut that failed
+	if src.cut { // that failed
 		if err := src.beginAnew(ctx); err != nil {
 			return err
 		}
 	}
-	return src.conn.QueryRow(ctx, `SELECT pg_export_snapshot()`).Scan(&src.snapshot)
+	src.cut = true
+	_, err := src.conn.Exec(ctx, `SELECT`)
+	return err
 }
 
 // relations returns each table and sequence with its owner. In mid-flip two stores have it, and the later epoch counts.
@@ -179,7 +192,7 @@ func (r *relation) readValue(ctx context.Context) error {
 	var held bool
 	err := r.owner.grant.Pool.QueryRow(ctx, `
 		SELECT coalesce(state <> 'follower' AND epoch = $2 AND cleave.epoch(group_id) <> 0, $2 = 0)
-		FROM cleave.placements LEFT JOIN cleave.authority USING (group_id) WHERE relation = $1::text::regclass`, r.Name, r.Epoch).Scan(&held)
+		FROM cleave.placements LEFT JOIN cleave.authority USING (group_id) WHERE relation = $1::oid`, r.OID, r.Epoch).Scan(&held)
 	if err == nil && !held {
 		err = errFlipped
 	}

@@ -25,14 +25,17 @@ func backupCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			return a.withStores(func(stores *store.Set) error {
-				sum, err := backup.Write(cmd.Context(), c, stores, args[0])
-				if err != nil {
-					return fmt.Errorf("no backup was written: %w", err)
-				}
-				return a.print(cmd, sum, func(w io.Writer) {
-					fmt.Fprintf(w, "Wrote %s: %d rows of %d tables in %d stores, as of %s.\n", args[0], sum.Rows, sum.Tables, sum.Stores, sum.Moment.Format(time.RFC3339))
-				})
+			stores, err := store.Inspect(c)
+			if err != nil {
+				return err
+			}
+			defer stores.Close()
+			sum, err := backup.Write(cmd.Context(), c, stores, args[0])
+			if err != nil {
+				return fmt.Errorf("no backup was written: %w", err)
+			}
+			return a.print(cmd, sum, func(w io.Writer) {
+				fmt.Fprintf(w, "Wrote %s: %d rows of %d tables in %d stores, as of %s.\n", args[0], sum.Rows, sum.Tables, sum.Stores, sum.Moment.Format(time.RFC3339))
 			})
 		},
 	}

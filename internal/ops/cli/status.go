@@ -27,7 +27,7 @@ func statusCommand(a *app) *cobra.Command {
 			if src.Cluster, err = a.cluster(); err != nil {
 				return err
 			}
-			if src.Stores, err = store.Open(src.Cluster, nil); err != nil {
+			if src.Stores, err = store.Inspect(src.Cluster); err != nil {
 				return err
 			}
 			defer src.Stores.Close()

@@ -125,6 +125,7 @@ func (c *Cluster) save() error {
 	if _, err := config.Parse(c.ConfigPath(), configText); err != nil {
 		return fmt.Errorf("these options make no valid cluster: %w", err)
 	}
+	c.state.Home = c.Dir
 	stateText, err := json.MarshalIndent(c.state, "", "  ")
 	if err != nil {
 		return err

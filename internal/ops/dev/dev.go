@@ -67,6 +67,7 @@ type state struct {
 	Password string `json:"password"`
 	Verifier string `json:"verifier"`
 	DataDir  string `json:"data_dir"`
+	Home     string `json:"home,omitempty"` // where the cluster was made; without it, the directory that holds its data
 
 	Joined    bool     `json:"joined,omitempty"`    // it was made from a cluster file, not from a shape
 	Elsewhere []string `json:"elsewhere,omitempty"` // the processes that run on other machines
@@ -92,10 +93,26 @@ func Open(dir string) (*Cluster, error) {
 	if c.state.Format != format {
 		return nil, fmt.Errorf("%s has format %d and this cleave reads format %d", c.path(stateFile), c.state.Format, format)
 	}
+	if err := c.requireInPlace(); err != nil {
+		return nil, err
+	}
 	if c.Config, err = config.Load(c.ConfigPath()); err != nil {
 		return nil, err
 	}
 	return c, nil
+}
+
+// requireInPlace refuses a directory that was copied or renamed, since its files name the original's data and processes.
+func (c *Cluster) requireInPlace() error {
+	home := c.state.Home
+	if home == "" && filepath.Base(c.state.DataDir) == "data" {
+		home = filepath.Dir(c.state.DataDir)
+	}
+	here, _ := os.Stat(c.Dir)
+	if there, _ := os.Stat(home); home != "" && !os.SameFile(here, there) {
+		return fmt.Errorf("%s is a copy of the cluster that was made in %s, whose data its files name; move it there to use it, or delete it by hand", c.Dir, home)
+	}
+	return nil
 }
 
 func in(dir string) *Cluster {

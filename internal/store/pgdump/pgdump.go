@@ -2,8 +2,6 @@
 package pgdump
 
 import (
-	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,11 +9,13 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5"
+
 	"cleave/internal/base/config"
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/pgbin"
 	"cleave/internal/store"
 )
@@ -25,23 +25,18 @@ var (
 	ErrSetup = errors.New("cannot run pg_dump")
 	// ErrCopying reports a move into the first store that is still copying.
 	ErrCopying = errors.New("a copy into the first store must end first, because pg_dump would leave out its unbuilt indexes")
-
-	// ownEntry matches cleave's triggers in the table of contents of a dump.
-	ownEntry = regexp.MustCompile(`(?m)^\d+; \d+ \d+ (TRIGGER .* |EVENT TRIGGER - )~?cleave_.*$`)
-	// keyEntry matches a foreign key there, with its OID.
-	keyEntry = regexp.MustCompile(`(?m)^\d+; \d+ (\d+) FK CONSTRAINT .*\n`)
-	// indexEntry matches an index or the constraint that it is for, likewise.
-	indexEntry = regexp.MustCompile(`(?m)^\d+; (?:1259|2606) (\d+) (?:INDEX|CONSTRAINT) .*\n`)
 )
 
 // Archive is a dump in a temporary directory.
 type Archive struct {
-	bin pgbin.Dir
-	dir string
+	bin     pgbin.Dir
+	dir     string
+	entries []entry
 }
 
-// Take dumps the first store with further options for pg_dump. The caller must Remove the archive.
-func Take(ctx context.Context, c *config.Cluster, first *store.Primary, options ...string) (*Archive, error) {
+// Take dumps the first store as a connection's transaction sees it, in that connection's encoding, and with further options for
+// pg_dump. The transaction must be REPEATABLE READ, with an empty search_path. The caller must Remove the archive.
+func Take(ctx context.Context, c *config.Cluster, first *store.Primary, conn *pgx.Conn, options ...string) (*Archive, error) {
 	bin, err := pgbin.Find(c.PGBin)
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrSetup, err)
@@ -50,57 +45,90 @@ func Take(ctx context.Context, c *config.Cluster, first *store.Primary, options 
 	if err != nil {
 		return nil, err
 	}
-	a := &Archive{bin, dir}
-	if err := a.fill(ctx, c, first, options); err != nil {
+	a := &Archive{bin: bin, dir: dir}
+	if err := a.fill(ctx, c, first, conn, options); err != nil {
 		a.Remove()
 		return nil, err
 	}
 	return a, nil
 }
 
-func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Primary, options []string) error {
+func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Primary, conn *pgx.Conn, options []string) error {
 	address, err := first.URL(c, c.Stores[0])
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrSetup, err)
 	}
 	var copying bool
-	err = first.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.suspended JOIN pg_index USING (indexrelid, indrelid) WHERE NOT indisready)`).Scan(&copying)
+	var snapshot string
+	err = conn.QueryRow(ctx, `SELECT pg_export_snapshot(),
+		EXISTS (SELECT FROM cleave.suspended JOIN pg_index USING (indexrelid, indrelid) WHERE NOT indisready)`).Scan(&snapshot, &copying)
 	if err != nil {
 		return err
 	} else if copying {
 		return ErrCopying
 	}
+	mends, err := readMends(ctx, conn)
+	if err != nil {
+		return err
+	}
 	dump := a.command(ctx, nil, "pg_dump", append(options, "--dbname", address, "--no-password", "--format=custom", "--file", a.path("archive"),
-		"--no-sync", "--encoding=UTF8", "--exclude-schema=cleave", "--no-subscriptions", "--no-tablespaces", "--lock-wait-timeout=10s")...)
+		"--no-sync", "--snapshot", snapshot, "--encoding", conn.PgConn().ParameterStatus("client_encoding"),
+		"--exclude-schema=cleave", "--no-subscriptions", "--no-tablespaces", "--lock-wait-timeout=10s")...)
 	dump.Env = append(dump.Env, "PGPASSWORD="+first.ConnConfig().Password, "PGOPTIONS=-c cleave.relay=on") // which may lock placeholders
 	if err := run(dump); err != nil {
 		return err
 	}
-	var contents bytes.Buffer
+	var contents strings.Builder
 	if err := run(a.command(ctx, &contents, "pg_restore", "--list", a.path("archive"))); err != nil {
 		return err
 	}
-	return os.WriteFile(a.path("list"), byAge(indexEntry, byAge(keyEntry, ownEntry.ReplaceAll(contents.Bytes(), nil))), 0o600)
-}
-
-// byAge lists entries oldest first, where pg_dump goes by name. PostgreSQL checks a row's keys in the order in which they
-// were made. Which error a write gets depends on that, and even whether a delete succeeds.
-func byAge(entry *regexp.Regexp, list []byte) []byte {
-	keys := entry.FindAllSubmatch(list, -1)
-	slices.SortFunc(keys, func(a, b [][]byte) int { return cmp.Or(len(a[1])-len(b[1]), bytes.Compare(a[1], b[1])) })
-	var sorted []byte
-	for _, key := range keys {
-		sorted = append(sorted, key[0]...)
-	}
-	return entry.ReplaceAllFunc(list, func([]byte) (all []byte) { // in the first one's place, ahead of their comments
-		all, sorted = sorted, nil
-		return all
-	})
+	a.entries = arrange(contents.String(), mends)
+	return nil
 }
 
 // Script writes the archive as a script for psql, with further options for pg_restore.
 func (a *Archive) Script(ctx context.Context, w io.Writer, options ...string) error {
-	return run(a.command(ctx, w, "pg_restore", append(options, "--use-list", a.path("list"), "--file=-", a.path("archive"))...))
+	for rest := a.entries; len(rest) > 0; {
+		m, n := rest[0].mend, 1
+		for n < len(rest) && m.Shape == "" && rest[n].mend.Shape == "" && rest[n].mend.Path == m.Path {
+			n++
+		}
+		if err := a.write(ctx, w, rest[:n], options); err != nil {
+			return err
+		}
+		rest = rest[n:]
+	}
+	return nil
+}
+
+// emptyPath ends the settings that pg_restore begins a script with.
+const emptyPath = "\nSELECT pg_catalog.set_config('search_path', '', false);\n"
+
+// write is given entries that need the same mend.
+func (a *Archive) write(ctx context.Context, w io.Writer, entries []entry, options []string) error {
+	var list, part strings.Builder
+	for _, e := range entries {
+		list.WriteString(e.line)
+	}
+	if err := os.WriteFile(a.path("list"), []byte(list.String()), 0o600); err != nil {
+		return err
+	}
+	m := entries[0].mend
+	restore := a.command(ctx, w, "pg_restore", slices.Concat(options, []string{"--use-list", a.path("list"), "--file=-", a.path("archive")})...)
+	if m.Path == "" && m.Shape == "" {
+		return run(restore)
+	}
+	restore.Stdout = &part
+	if err := run(restore); err != nil {
+		return err
+	}
+	script, setUp := part.String(), fmt.Sprintf("\nSELECT pg_catalog.set_config('search_path', %s, false);\n", literal.Text(m.Path))
+	if before, after, created := strings.Cut(script, "\nINHERITS ("+m.Parents+")"); created {
+		script = fmt.Sprintf("%s\nINHERITS (%s, %s)%sALTER TABLE %s NO INHERIT %[2]s;\nDROP TABLE %[2]s;\n", before, m.Shape, m.Parents, after, m.Heir)
+		setUp += m.MakeShape + "\n"
+	}
+	_, err := io.WriteString(w, strings.Replace(script, emptyPath, setUp, 1))
+	return err
 }
 
 // Remove deletes the archive.

@@ -8,7 +8,16 @@ CREATE TABLE cleave.meta (
     token   text    NOT NULL,
     version bigint  NOT NULL DEFAULT 1,
     first   boolean NOT NULL,            -- defines the groups, and owns the tables that are in none
-    seeded  boolean NOT NULL             -- has the application's schema, and takes part in DDL
+    seeded  boolean NOT NULL,            -- has the application's schema, and takes part in DDL
+    stamp   text    NOT NULL DEFAULT '', -- a seeded store's, as on the first store's roll
+    drift   text[]  DEFAULT '{}'         -- how an upgrade found its schema to differ from the first store's; null until compared
+);
+
+-- The first store lists each other store before it seeds it. See roll.go.
+CREATE TABLE cleave.roll (
+    store  text PRIMARY KEY,
+    stamp  text NOT NULL DEFAULT gen_random_uuid(),
+    seeded boolean NOT NULL DEFAULT false
 );
 
 -- Raised by every transaction that changes what routers load from the first store's catalog.
@@ -74,6 +83,10 @@ BEGIN
         'era', (SELECT last_value FROM cleave.era),
         'flushed', pg_current_wal_flush_lsn() - '0/0',
         'seeded', m.seeded,
+        'stamp', m.stamp,
+        'uncompared', m.drift IS NULL,
+        'roll', CASE WHEN m.version <> known THEN (
+            SELECT json_object_agg(r.store, json_build_object('stamp', r.stamp, 'seeded', r.seeded)) FROM cleave.roll r) END,
         'watched', cleave.is_watched(),
         'can_prepare', current_setting('max_prepared_transactions') <> '0',
         'defaults', (SELECT md5(setconfig::text) FROM pg_db_role_setting WHERE (setdatabase, setrole) = (0, 0) AND NOT m.first),

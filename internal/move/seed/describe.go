@@ -1,0 +1,183 @@
+package seed
+
+import (
+	"context"
+	"regexp"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
+)
+
+// describeSQL lists the application's objects: those of group $1's tables, or all for null. Facts are the same in
+// every version of PostgreSQL. A printed definition is a statement, whose text depends on the version and on how often it
+// has been printed and parsed.
+//
+// Left out is what only tunes a store (storage, statistics, tablespaces), comments, and the versions of extensions.
+const describeSQL = `
+	WITH schemas AS (
+		SELECT * FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cleave')
+	), extras AS (
+		SELECT objid FROM pg_depend WHERE deptype = 'e'
+		UNION ALL SELECT typrelid FROM pg_depend JOIN pg_type ON oid = objid WHERE deptype = 'e' AND classid = 'pg_type'::regclass
+	), rels AS (
+		SELECT c.*, c.oid::regclass::text AS name FROM pg_class c
+		WHERE relnamespace IN (SELECT oid FROM schemas) AND relkind IN ('r', 'p', 'v', 'm', 'S', 'c', 'f') AND oid NOT IN (TABLE extras)
+			AND ($1::int IS NULL OR oid IN (SELECT relation FROM cleave.placements WHERE group_id = $1))
+	), functions AS (
+		SELECT * FROM pg_proc WHERE $1 IS NULL AND pronamespace IN (SELECT oid FROM schemas) AND oid NOT IN (TABLE extras)
+	), types AS (
+		SELECT * FROM pg_type WHERE $1 IS NULL AND typnamespace IN (SELECT oid FROM schemas) AND oid NOT IN (TABLE extras) AND typtype IN ('d', 'e', 'r')
+	), operators AS (
+		SELECT classid, objid, string_agg(DISTINCT refobjid::regoperator::text, ' ') AS used FROM pg_depend
+		WHERE refclassid = 'pg_operator'::regclass AND refobjid >= 16384 GROUP BY classid, objid
+	), objects (name, class, oid, owner, acl, facts, printed) AS (
+		SELECT 'relation ' || name, 'pg_class'::regclass, oid, relowner, relacl, concat_ws(' ', relkind, relowner::regrole, relrowsecurity, relforcerowsecurity,
+				(SELECT array_agg(inhparent::regclass ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = r.oid),
+				(SELECT array_agg(o ORDER BY o) FROM unnest(reloptions) o WHERE relkind = 'v')),
+			concat('CREATE TABLE t PARTITION OF p ' || pg_get_expr(relpartbound, oid) || ';', 'CREATE TABLE t () PARTITION BY ' || pg_get_partkeydef(oid))
+		FROM rels r
+		UNION ALL
+		SELECT CASE ev_type WHEN '1' THEN 'query of ' || name ELSE format('rule %I on %s', rulename, name) END, w.tableoid, w.oid, 0, NULL,
+			concat_ws(' ', ev_type, ev_enabled, is_instead), CASE ev_type WHEN '1' THEN pg_get_viewdef(r.oid) ELSE pg_get_ruledef(w.oid) END
+		FROM rels r JOIN pg_rewrite w ON ev_class = r.oid
+		UNION ALL
+		SELECT 'range of ' || name, 0, 0, 0, NULL, concat_ws(' ', seqincrement, seqmin, seqmax, seqstart, seqtypid::regtype), ''
+		FROM rels JOIN pg_sequence ON seqrelid = oid
+		UNION ALL
+		SELECT format('column %s.%I', name, attname), d.tableoid, d.oid, relowner, attacl,
+			concat_ws(' ', rank() OVER (PARTITION BY r.oid ORDER BY attnum), format_type(atttypid, atttypmod), attnotnull,
+				attidentity, attgenerated, attcollation::regcollation),
+			'SELECT ' || pg_get_expr(adbin, adrelid)
+		FROM rels r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped
+		LEFT JOIN pg_attrdef d ON adrelid = r.oid AND adnum = attnum
+		UNION ALL
+		SELECT 'index ' || indexrelid::regclass, 'pg_class'::regclass, indexrelid, 0, NULL,
+			concat_ws(' ', name, indisunique, indnatts, indexrelid IN (SELECT indexrelid FROM cleave.failed_indexes)), pg_get_indexdef(indexrelid)
+		FROM rels JOIN pg_index ON indrelid = oid
+		UNION ALL
+		SELECT format('constraint %I on %s', conname, name), k.tableoid, k.oid, 0, NULL, concat_ws(' ', contype, condeferrable, condeferred),
+			'ALTER TABLE t ADD ' || pg_get_constraintdef(k.oid)
+		FROM rels r JOIN pg_constraint k ON conrelid = r.oid WHERE contype NOT IN ('n', 't') AND conparentid = 0
+		UNION ALL
+		SELECT format('trigger %I on %s', tgname, name), t.tableoid, t.oid, 0, NULL, concat_ws(' ', tgfoid::regproc, tgtype, tgenabled), pg_get_triggerdef(t.oid)
+		FROM rels r JOIN pg_trigger t ON tgrelid = r.oid JOIN pg_proc f ON f.oid = tgfoid WHERE NOT tgisinternal AND pronamespace <> 'cleave'::regnamespace
+		UNION ALL
+		SELECT format('policy %I on %s', polname, name), p.tableoid, p.oid, 0, NULL,
+			concat_ws(' ', polcmd, polpermissive, (SELECT array_agg(o::regrole::text ORDER BY o::regrole::text) FROM unnest(polroles) o)),
+			concat('ALTER POLICY p ON t', ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
+		FROM rels r JOIN pg_policy p ON polrelid = r.oid
+		UNION ALL
+		SELECT 'function ' || oid::regprocedure, 'pg_proc'::regclass, oid, proowner, coalesce(proacl, acldefault('f', proowner)),
+			concat_ws(' ', md5(cleave.unshared(prosrc)), prorettype::regtype, proretset, prokind, prosecdef, provolatile, proisstrict, proleakproof, proconfig,
+				proowner::regrole, proargnames, pronargdefaults, (SELECT lanname FROM pg_language l WHERE l.oid = prolang),
+				(SELECT concat_ws(' ', aggtransfn, aggfinalfn, agginitval) FROM pg_aggregate WHERE aggfnoid = f.oid)),
+			concat('SELECT ' || pg_get_expr(proargdefaults, 0) || ';', 'CREATE FUNCTION f() RETURNS int ' || pg_get_function_sqlbody(oid))
+		FROM functions f
+		UNION ALL
+		SELECT CASE typtype WHEN 'e' THEN 'enum ' WHEN 'd' THEN 'domain ' ELSE 'range type ' END || oid::regtype, 'pg_type'::regclass, oid,
+			typowner, coalesce(typacl, acldefault('T', typowner)),
+			concat_ws(' ', typowner::regrole, format_type(typbasetype, typtypmod), typnotnull, typcollation::regcollation,
+				(SELECT array_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = t.oid), (SELECT rngsubtype::regtype FROM pg_range WHERE rngtypid = t.oid)),
+			'SELECT ' || pg_get_expr(typdefaultbin, 0)
+		FROM types t
+		UNION ALL
+		SELECT format('constraint %I on domain %s', conname, contypid::regtype), k.tableoid, k.oid, 0, NULL, '', 'ALTER TABLE t ADD ' || pg_get_constraintdef(k.oid)
+		FROM types t JOIN pg_constraint k ON contypid = t.oid WHERE contype = 'c'
+		UNION ALL
+		SELECT 'schema ' || quote_ident(nspname), 0, 0, nspowner, nspacl, nspowner::regrole::text, '' FROM schemas WHERE $1 IS NULL AND oid NOT IN (TABLE extras)
+		UNION ALL
+		SELECT format('default privileges of %s for %s in %s', defaclrole::regrole, defaclobjtype, defaclnamespace::regnamespace), 0, 0, defaclrole, defaclacl, '', ''
+		FROM pg_default_acl WHERE $1 IS NULL
+		UNION ALL
+		SELECT 'operator ' || oid::regoperator, 0, 0, 0, NULL, oprcode::text, ''
+		FROM pg_operator WHERE $1 IS NULL AND oprnamespace IN (SELECT oid FROM schemas) AND oid NOT IN (TABLE extras)
+		UNION ALL
+		SELECT format('cast from %s to %s', castsource::regtype, casttarget::regtype), 0, 0, 0, NULL, concat_ws(' ', castfunc::regproc, castcontext, castmethod), ''
+		FROM pg_cast WHERE $1 IS NULL AND oid >= 16384 AND oid NOT IN (TABLE extras) AND NOT EXISTS (
+			SELECT FROM pg_type WHERE oid IN (castsource, casttarget) AND (oid IN (TABLE extras) OR typnamespace::regnamespace::text ~ '^(pg_temp|cleave$)'))
+		UNION ALL
+		SELECT 'extension ' || extname, 0, 0, 0, NULL, extnamespace::regnamespace::text, '' FROM pg_extension WHERE $1 IS NULL AND extname <> 'pg_prewarm'
+	)
+	SELECT name, concat_ws(' ', facts, used, (
+			SELECT string_agg(DISTINCT concat_ws(':', grantee::regrole, privilege_type, is_grantable, nullif(grantor, owner)::regrole), ',')
+			FROM aclexplode(nullif(acl, '{}')) WHERE grantee <> owner AND privilege_type <> 'MAINTAIN')),
+		cleave.unshared(coalesce(printed, ''))
+	FROM objects LEFT JOIN operators ON (classid, objid) = (class, oid)`
+
+type definition struct{ facts, printed string }
+
+type description struct {
+	store   string
+	major   int
+	objects map[string]definition
+}
+
+func describe(ctx context.Context, s *store.Store, group *int) (d description, err error) {
+	db, err := s.Pool(ctx)
+	if err != nil {
+		return d, err
+	}
+	err = pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error { d, err = describeIn(ctx, tx, s.Name, group); return err })
+	return d, err
+}
+
+func describeIn(ctx context.Context, tx pgx.Tx, storeName string, group *int) (description, error) {
+	d := description{store: storeName, objects: map[string]definition{}}
+	err := tx.QueryRow(ctx, `SELECT current_setting('server_version_num')::int / 10000 FROM set_config('search_path', 'pg_catalog, pg_temp', true) p,
+		set_config('TimeZone', 'UTC', true) z, set_config('DateStyle', 'ISO', true) d, set_config('jit', 'off', true) j`).Scan(&d.major)
+	if err != nil {
+		return d, err
+	}
+	var name string
+	var def definition
+	rows, _ := tx.Query(ctx, describeSQL, group)
+	_, err = pgx.ForEachRow(rows, []any{&name, &def.facts, &def.printed}, func() error { d.objects[name] = def; return nil })
+	return d, err
+}
+
+var columnLabel = regexp.MustCompile(` AS [a-z0-9_"?]+`)
+
+// gist is a printed definition without what changes when it is parsed and printed again, as seeding does: brackets, the
+// labels of columns, and where an array's cast stands. Versions of PostgreSQL also differ in which columns they qualify.
+func (d definition) gist(qualified bool) string {
+	statements, err := analyze.Parse(d.printed)
+	if err != nil { // newer syntax
+		return d.printed
+	}
+	var all []string
+	for _, statement := range statements {
+		for _, cast := range analyze.Find[*pg.TypeCast](statement) {
+			castItems(cast)
+		}
+		analyze.Replace(statement, func(n *pg.Node) *pg.Node {
+			if cast := n.GetTypeCast(); len(cast.GetArg().GetAArrayExpr().GetElements()) > 0 {
+				return cast.Arg
+			}
+			return nil
+		})
+		for _, column := range analyze.Find[*pg.ColumnRef](statement) {
+			if !qualified {
+				column.Fields = column.Fields[len(column.Fields)-1:]
+			}
+		}
+		text, err := analyze.Print(statement.Stmt)
+		if err != nil {
+			return d.printed
+		}
+		all = append(all, columnLabel.ReplaceAllString(text, ""))
+	}
+	return strings.Join(all, "; ")
+}
+
+// castItems gives each item of an array the cast that the array has, as the parser does.
+func castItems(cast *pg.TypeCast) {
+	items := cast.GetArg().GetAArrayExpr().GetElements()
+	for i, item := range items {
+		of := &pg.TypeName{Names: cast.TypeName.Names, Typmods: cast.TypeName.Typmods, Typemod: cast.TypeName.Typemod}
+		items[i] = &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: item, TypeName: of}}}
+	}
+}

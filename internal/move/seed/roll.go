@@ -1,0 +1,93 @@
+package seed
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+
+	"cleave/internal/store"
+)
+
+// enrol puts a store on the first store's roll, and returns the stamp to seed it with once every router knows.
+func enrol(ctx context.Context, first *store.Store, name string) (stamp string, err error) {
+	db, err := first.Pool(ctx)
+	if err != nil {
+		return "", err
+	}
+	err = db.QueryRow(ctx, `INSERT INTO cleave.roll (store) VALUES ($1) ON CONFLICT (store) DO UPDATE SET stamp = roll.stamp RETURNING stamp`, name).Scan(&stamp)
+	if err != nil {
+		return "", err
+	}
+	return stamp, first.Announce(ctx)
+}
+
+// amendRoll runs a statement that takes a store's name.
+func amendRoll(ctx context.Context, first *store.Store, statement, name string) error {
+	db, err := first.Pool(ctx)
+	if err == nil {
+		_, err = db.Exec(ctx, `WITH changed AS (`+statement+` RETURNING 1) SELECT cleave.touch() FROM changed`, name)
+	}
+	return err
+}
+
+const (
+	noteSeededSQL = `UPDATE cleave.roll SET seeded = true WHERE store = $1 AND NOT seeded`
+	withdrawSQL   = `DELETE FROM cleave.roll WHERE store = $1 AND NOT seeded`
+	strikeSQL     = `DELETE FROM cleave.roll WHERE store = $1`
+)
+
+// strikeMissing takes the stores that the cluster file lacks off the roll, if every group is at rest or moving without them.
+// They can only come back empty.
+func strikeMissing(ctx context.Context, stores *store.Set, first *store.Grant, seeded []*store.Grant) error {
+	missing := stores.Missing(first.State)
+	if len(missing) == 0 {
+		return nil
+	}
+	owned := map[int]bool{}
+	for _, g := range seeded {
+		for _, a := range g.State.Authority {
+			owned[a.Group] = owned[a.Group] || a.State == store.Owner && !slices.Contains(missing, a.Peer)
+		}
+	}
+	for _, a := range first.State.Authority {
+		if !owned[a.Group] {
+			return fmt.Errorf("store %s is not in the cluster file, and may hold a group; use the whole file", missing[0])
+		}
+	}
+	for _, name := range missing {
+		slog.Warn("taking a store out of the cluster; it can only come back empty", "store", name)
+		if err := amendRoll(ctx, stores.First(), strikeSQL, name); err != nil {
+			return err
+		}
+	}
+	return stores.First().Announce(ctx)
+}
+
+// CompareUpgraded mends the roles of a store that an earlier release seeded, and records how its schema differs from the first store's.
+func CompareUpgraded(ctx context.Context, stores *store.Set, s *store.Store) error {
+	if err := Roles(ctx, stores, s); err != nil {
+		return err
+	}
+	return WithoutDDL(ctx, stores, func(ctx context.Context, _ *store.Grant) error {
+		findings := []string{}
+		err := compare(ctx, nil, stores.First(), s)
+		if drift, ok := errors.AsType[*DriftError](err); ok {
+			findings = drift.Findings
+		} else if err != nil {
+			return err
+		}
+		db, err := s.Pool(ctx)
+		if err == nil {
+			_, err = db.Exec(ctx, `UPDATE cleave.meta SET drift = $1 WHERE drift IS NULL`, findings)
+		}
+		return err
+	})
+}
+
+// Drift returns what CompareUpgraded has found, until it is reconciled.
+func Drift(ctx context.Context, g *store.Grant) (findings []string, err error) {
+	err = g.Pool.QueryRow(ctx, `SELECT drift FROM cleave.meta`).Scan(&findings)
+	return findings, err
+}
