@@ -27,7 +27,6 @@ type agent struct {
 	store   config.Store
 	server  *postgres.Server
 	started time.Time // the election's clock starts here
-	trusted bool
 	voter   atomic.Bool
 	fatal   func(error)
 	changed func() // there is news for the election
@@ -36,6 +35,7 @@ type agent struct {
 	has       postgres.Contents // as of the last seal or rebuild
 	promoting bool              // the process has been told to become a primary
 	setbacks  setbacks
+	trusted   bool // by the operator, until the node has worked with a majority
 
 	mu      sync.Mutex
 	process *postgres.Process // nil while none runs
@@ -135,7 +135,7 @@ func backOff(ctx context.Context, failures int, longest time.Duration) {
 }
 
 func (a *agent) working() {
-	a.setbacks = setbacks{}
+	a.setbacks, a.trusted = setbacks{}, false
 	a.setTrouble(nil)
 }
 
@@ -143,6 +143,9 @@ func (a *agent) working() {
 func (a *agent) holdSeal(ctx context.Context, goal election.Goal) error {
 	quietSince, err := a.seal(ctx)
 	if err != nil {
+		return err
+	}
+	if err := a.server.NoteTerm(goal.Term); err != nil && !a.server.Full() { // one that is full can still report its log
 		return err
 	}
 	crashpoint.Hit("failover/sealed")

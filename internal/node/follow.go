@@ -60,7 +60,10 @@ func (a *agent) align(ctx context.Context, upstream *postgres.Upstream, offer po
 	case end.Timeline == 0:
 		return a.rebuild(ctx, upstream, cloneBeside, "the node has no usable data")
 	case !offer.History.Contains(end):
-		return a.rebuild(ctx, upstream, rewind, "its log has forked from the primary's")
+		if err := a.rebuild(ctx, upstream, rewind, "its log has forked from the primary's"); err != nil || offer.History.Contains(a.has.End) {
+			return err
+		}
+		return a.rebuild(ctx, upstream, clone, "the primary no longer has its log from the fork on")
 	case end.LSN < offer.Oldest:
 		return a.rebuild(ctx, upstream, clone, "the primary no longer has the log that it needs")
 	case a.setbacks.exits >= crashLimit && !a.setbacks.recloned:

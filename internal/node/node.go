@@ -30,7 +30,8 @@ const (
 
 // Options are an operator's choices for one run of a node.
 type Options struct {
-	// TrustDisk lets the node lead although most nodes are empty, and may have held writes that it lacks.
+	// TrustDisk lets the node lead although most nodes are empty, and may have held writes that it lacks. It lapses once the
+	// store has had a working primary.
 	TrustDisk bool
 }
 
@@ -59,7 +60,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, options Options) e
 		return err
 	}
 	defer server.Close()
-	timeline, err := server.NewestTimeline()
+	term, err := server.NewestTerm()
 	if err != nil {
 		return err
 	}
@@ -68,7 +69,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, options Options) e
 	defer stop(nil)
 	s := &supervisor{
 		cluster: c, store: sc, self: self, client: newClient(c), news: make(chan struct{}, 1),
-		election: election.New(self, len(sc.Nodes), timeline), calmAt: time.Now(),
+		election: election.New(self, len(sc.Nodes), term), calmAt: time.Now(),
 	}
 	s.agent = &agent{store: sc, server: server, started: time.Now(), trusted: options.TrustDisk, fatal: stop, changed: s.wake}
 	api, err := s.listen()

@@ -204,10 +204,15 @@ func (s *Store) connectIfPrimary(ctx context.Context, node *pgxpool.Config) (con
 	life := ctx
 	ctx, cancel = context.WithTimeout(ctx, 5*renewTimeout)
 	defer cancel()
+	if s.External {
+		err = CheckGrants(ctx, conn)
+	}
 	for seen := (sighting{standby: true}); seen.standby && err == nil; started = seen.started {
-		if err = conn.QueryRow(ctx, sightingSQL).Scan(&seen.standby, &seen.started, &seen.defaults); err != nil {
+		var nodes string
+		if err = conn.QueryRow(ctx, sightingSQL, s.External).Scan(&seen.standby, &seen.started, &seen.defaults, &nodes); err != nil {
 			break
 		}
+		s.learnNodes(nodes)
 		if seen.standby && s.silence() < timing.SearchAfter {
 			err = errStandby
 		} else {

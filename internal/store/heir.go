@@ -24,7 +24,10 @@ type sighting struct {
 	defaults string // changes with the roles' default settings, which a connection reads only when it starts
 }
 
-const sightingSQL = `SELECT pg_is_in_recovery(), pg_postmaster_start_time(), (SELECT concat(array_agg(xmin)) FROM pg_db_role_setting)`
+// sightingSQL is told whether the store is external. Its postmaster then outlives a backend's crash, which no other process does.
+const sightingSQL = `SELECT pg_is_in_recovery(),
+	CASE WHEN $1 THEN (SELECT backend_start FROM pg_stat_activity WHERE backend_type = 'checkpointer') ELSE pg_postmaster_start_time() END,
+	(SELECT concat(array_agg(xmin)) FROM pg_db_role_setting), concat(current_setting('` + NodesSetting + `', true))`
 
 type heir struct {
 	*Primary

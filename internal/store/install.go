@@ -48,11 +48,6 @@ func (e *MismatchError) Error() string { return fmt.Sprintf("store %s: %s", e.St
 
 // install creates the cleave schema if it is missing, and checks that it is this store's.
 func (s *Store) install(ctx context.Context, conn *pgx.Conn) error {
-	if s.External {
-		if err := CheckGrants(ctx, conn); err != nil {
-			return err
-		}
-	}
 	return pgx.BeginFunc(ctx, conn, func(tx pgx.Tx) error {
 		present := func() (ok bool, err error) {
 			err = tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_namespace WHERE nspname = 'cleave')`).Scan(&ok)

@@ -74,16 +74,21 @@ func open(c *config.Cluster, router Router, installs bool) (*Set, error) {
 			stop()
 			return nil, fmt.Errorf("store %s: %w", sc.Name, err)
 		}
+		var named []string
+		for _, n := range sc.Nodes {
+			named = append(named, n.Name)
+		}
 		set.stores = append(set.stores, &Store{
 			Name: sc.Name, Index: i, External: sc.External != "",
-			set: set, token: c.Secret.Token(), router: router, routers: len(c.Routers), nodes: nodes, changed: make(chan struct{}),
-			kick: make(chan struct{}, 1), activity: &set.activity, heirs: map[*pgxpool.Config]*heir{},
+			set: set, token: c.Secret.Token(), router: router, routers: len(c.Routers), changed: make(chan struct{}),
+			nodes: nodeList{cluster: c, named: named, configs: nodes},
+			kick:  make(chan struct{}, 1), activity: &set.activity, heirs: map[*pgxpool.Config]*heir{},
 		})
 	}
 	for _, s := range set.stores {
 		s.endOutage()
 		set.done.Go(func() { s.watchOutages(ctx) })
-		for _, node := range s.nodes {
+		for _, node := range s.nodes.all() {
 			set.done.Go(func() {
 				sleep.For(ctx, s.amongOthers(time.Duration(s.Index/storesAtOnce)*wavePause))
 				s.follow(ctx, node)
@@ -136,7 +141,7 @@ type Store struct {
 	token   string
 	router  Router
 	routers int // in the cluster
-	nodes   []*pgxpool.Config
+	nodes   nodeList
 	kick    chan struct{}
 	grant   atomic.Pointer[Grant]
 	wanted  atomic.Bool // since the last renewal
@@ -257,7 +262,7 @@ func (s *Store) noPrimary(cause error) error {
 }
 
 // Hosts is how many servers may be the store's primary.
-func (s *Store) Hosts() int { return len(s.nodes) }
+func (s *Store) Hosts() int { return len(s.nodes.all()) }
 
 // Kick asks for a renewal now.
 func (s *Store) Kick() {

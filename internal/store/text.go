@@ -8,4 +8,4 @@ const TextSQL = `
 	FROM pg_database d, to_jsonb(d) j WHERE datname = current_database()`
 
 // Database is the name of the store's database.
-func (s *Store) Database() string { return s.nodes[0].ConnConfig.Database }
+func (s *Store) Database() string { return s.nodes.all()[0].ConnConfig.Database }

@@ -38,7 +38,7 @@ func (s *Store) Visit(ctx context.Context, work func(p *Primary, format int) err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	failure := errStandby
-	for _, node := range s.nodes {
+	for _, node := range s.nodes.all() {
 		p, format, err := s.reach(ctx, node)
 		if err == nil {
 			return work(p, format)

@@ -125,6 +125,15 @@ func CompareGroup(ctx context.Context, stores *store.Set, group int, source, tar
 // Reconcile forgives the DDL that bypassed the routers, if all seeded stores now have the same schema. It calls
 // distrust before that, since such DDL may also have changed rows that the outbox did not see.
 func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Context) error) error {
+	for _, s := range stores.All()[1:] { // a change to roles leaves no stray
+		g, err := s.Refresh(ctx)
+		if err == nil && g.State.Seeded {
+			err = Roles(ctx, stores, s)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	return WithoutDDL(ctx, stores, func(ctx context.Context, _ *store.Grant) error {
 		strays := map[*store.Grant][]time.Time{} // the strays that were there before the comparison
 		var seeded []*store.Store

@@ -50,7 +50,7 @@ const describeSQL = `
 		UNION ALL
 		SELECT format('column %s.%I', name, attname), d.tableoid, d.oid, relowner, attacl,
 			concat_ws(' ', rank() OVER (PARTITION BY r.oid ORDER BY attnum), format_type(atttypid, atttypmod), attnotnull,
-				attidentity, attgenerated, attcollation::regcollation),
+				CASE WHEN NOT relispartition THEN attidentity END, attgenerated, attcollation::regcollation),
 			'SELECT ' || pg_get_expr(adbin, adrelid)
 		FROM rels r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped
 		LEFT JOIN pg_attrdef d ON adrelid = r.oid AND adnum = attnum
@@ -91,7 +91,7 @@ const describeSQL = `
 		SELECT 'schema ' || quote_ident(nspname), 0, 0, nspowner, nspacl, nspowner::regrole::text, '' FROM schemas WHERE $1 IS NULL AND oid NOT IN (TABLE extras)
 		UNION ALL
 		SELECT format('default privileges of %s for %s in %s', defaclrole::regrole, defaclobjtype, defaclnamespace::regnamespace), 0, 0, defaclrole, defaclacl, '', ''
-		FROM pg_default_acl WHERE $1 IS NULL
+		FROM pg_default_acl WHERE $1 IS NULL AND defaclnamespace <> 'cleave'::regnamespace
 		UNION ALL
 		SELECT 'operator ' || oid::regoperator, 0, 0, 0, NULL, oprcode::text, ''
 		FROM pg_operator WHERE $1 IS NULL AND oprnamespace IN (SELECT oid FROM schemas) AND oid NOT IN (TABLE extras)

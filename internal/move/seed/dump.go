@@ -11,11 +11,8 @@ import (
 	"cleave/internal/store/pgdump"
 )
 
-var (
-	// restrictKey finds the key of the two psql commands that frame each part of a script.
-	restrictKey = regexp.MustCompile(`(?m)-- PostgreSQL database dump\n--\n\n\\restrict (\w+)$`)
-	timeouts    = regexp.MustCompile(`\nSET lock_timeout = 0;\nSET idle_in_transaction_session_timeout = 0;(\nSET transaction_timeout = 0;)?`)
-)
+// restrictKey finds the key of the two psql commands that frame each part of a script.
+var restrictKey = regexp.MustCompile(`(?m)-- PostgreSQL database dump\n--\n\n\\restrict (\w+)$`)
 
 // dump returns the application's schema as a script of plain SQL.
 func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target string) (string, error) {
@@ -65,11 +62,10 @@ const undumpedSQL = `
 		(SELECT format('SELECT cleave.adopt_reference_rows(token, %L) FROM cleave.meta;', cleave.reference_rows(token))
 			FROM cleave.meta WHERE cleave.reference_table() IS NOT NULL))`
 
-// plainSQL drops what only psql understands, a setting that servers before 17 lack, and one that would let a paused
-// mover keep its transaction open.
+// plainSQL drops what only psql understands.
 func plainSQL(script string) string {
 	for _, m := range restrictKey.FindAllStringSubmatch(script, -1) {
 		script = strings.Replace(script, `\unrestrict `+m[1], "", 1)
 	}
-	return restrictKey.ReplaceAllString(timeouts.ReplaceAllString(script, "\nSET lock_timeout = 0;"), "")
+	return restrictKey.ReplaceAllString(script, "")
 }

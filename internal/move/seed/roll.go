@@ -65,11 +65,8 @@ func strikeMissing(ctx context.Context, stores *store.Set, first *store.Grant, s
 	return stores.First().Announce(ctx)
 }
 
-// CompareUpgraded mends the roles of a store that an earlier release seeded, and records how its schema differs from the first store's.
+// CompareUpgraded records how the schema of a store that an earlier release seeded differs from the first store's.
 func CompareUpgraded(ctx context.Context, stores *store.Set, s *store.Store) error {
-	if err := Roles(ctx, stores, s); err != nil {
-		return err
-	}
 	return WithoutDDL(ctx, stores, func(ctx context.Context, _ *store.Grant) error {
 		findings := []string{}
 		err := compare(ctx, nil, stores.First(), s)

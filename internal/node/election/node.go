@@ -57,10 +57,10 @@ type peer struct {
 	asked, heard time.Duration
 }
 
-// New returns node self of size nodes. Its clock starts at zero. Timeline is the newest on its disk.
-func New(self, size int, timeline uint32) *Node {
+// New returns node self of size nodes. Its clock starts at zero. Term is the newest on its disk.
+func New(self, size int, term uint32) *Node {
 	n := &Node{self: self, peers: make([]peer, size)}
-	n.enter(max(timeline, 1))
+	n.enter(max(term, 1))
 	return n
 }
 

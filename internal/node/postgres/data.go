@@ -64,7 +64,7 @@ func (s *Server) Inspect(ctx context.Context) (Contents, error) {
 	if size := c["Bytes per WAL segment"]; size != strconv.Itoa(wal.SegmentSize) {
 		return Contents{}, fmt.Errorf("%s has log segments of %s bytes, so this cleave did not make it; move it away to have the node cloned", s.data, size)
 	}
-	start, err := s.recoveryStart(c)
+	redo, checkpoint, err := s.recoveryStart(c)
 	if err != nil {
 		return Contents{}, err
 	}
@@ -72,16 +72,24 @@ func (s *Server) Inspect(ctx context.Context) (Contents, error) {
 	if err != nil {
 		return Contents{}, err
 	}
-	end, err := s.log.End(start + 1)
+	end, err := s.log.End(redo + 1)
+	if err == nil && end.LSN <= checkpoint {
+		err = fmt.Errorf("%w: it ends at %v, before its checkpoint at %v", wal.ErrDamaged, end, checkpoint)
+	}
 	return Contents{System: system, End: end, Resting: c.resting()}, err
 }
 
-// recoveryStart returns the checkpoint from which PostgreSQL would recover.
-func (s *Server) recoveryStart(c control) (wal.LSN, error) {
-	if label, err := os.ReadFile(filepath.Join(s.data, "backup_label")); err == nil {
-		return wal.ParseLSN(labelled(string(label))["CHECKPOINT LOCATION"])
+// recoveryStart returns the checkpoint from which PostgreSQL would recover, and where in the log that begins.
+func (s *Server) recoveryStart(c control) (redo, checkpoint wal.LSN, err error) {
+	from, at := c["Latest checkpoint's REDO location"], c["Latest checkpoint location"]
+	if text, err := os.ReadFile(filepath.Join(s.data, "backup_label")); err == nil {
+		label := labelled(string(text))
+		from, at = label["START WAL LOCATION"], label["CHECKPOINT LOCATION"]
 	}
-	return wal.ParseLSN(c["Latest checkpoint location"])
+	if redo, err = wal.ParseLSN(from); err == nil {
+		checkpoint, err = wal.ParseLSN(at)
+	}
+	return redo, checkpoint, err
 }
 
 // Founding says whether the data was created here and has not yet been replicated, so that it is the only copy by right.
@@ -152,11 +160,21 @@ func (s *Server) Discard() error {
 
 // Clone copies the primary's data. Any old data stays until the copy is whole.
 func (s *Server) Clone(ctx context.Context, from *Upstream) error {
-	return s.build(func(dir string) error {
-		_, err := run(s.command(ctx, "pg_basebackup", "-D", dir, "-d", s.copyConninfo(from), "--slot", from.slot,
-			"--no-password", "--checkpoint=fast", "--no-sync", "--no-manifest"))
+	tablespaces, err := from.tablespaces(ctx)
+	options := []string{"-d", s.copyConninfo(from), "--slot", from.slot, "--no-password", "--checkpoint=fast", "--no-sync", "--no-manifest"}
+	for _, t := range tablespaces {
+		if err = errors.Join(err, os.RemoveAll(t.staging())); !exists(s.data) {
+			err = errors.Join(err, t.empty()) // the disk may not hold both
+		}
+		options = append(options, t.option())
+	}
+	if err != nil {
 		return err
-	})
+	}
+	return s.build(func(dir string) error {
+		_, err := run(s.command(ctx, "pg_basebackup", append(options, "-D", dir)...))
+		return err
+	}, tablespaces...)
 }
 
 // Rewind undoes what the primary does not have. If it fails or is interrupted, the node is left empty, so call Spare first.
@@ -187,7 +205,7 @@ func (s *Server) copyConninfo(from *Upstream) string {
 }
 
 // build has fill make a data directory, and puts it in place once it is on disk. So the data is always whole.
-func (s *Server) build(fill func(dir string) error) error {
+func (s *Server) build(fill func(dir string) error, cloned ...tablespace) error {
 	dir := s.path("building")
 	if err := errors.Join(os.RemoveAll(dir), s.writePassFile(s.path("pgpass"))); err != nil {
 		return err
@@ -202,6 +220,11 @@ func (s *Server) build(fill func(dir string) error) error {
 	}
 	if err := s.Discard(); err != nil {
 		return err
+	}
+	for _, t := range cloned {
+		if err := t.adopt(dir); err != nil {
+			return err
+		}
 	}
 	if err := os.Rename(dir, s.data); err != nil {
 		return err

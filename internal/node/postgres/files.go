@@ -48,11 +48,14 @@ func syncPath(path string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
-// syncTree flushes many files at once, so that they share the file system's commits.
+// syncTree flushes many files at once, so that they share the file system's commits. It follows the links to tablespaces.
 func syncTree(dir string) error {
 	var flushes errgroup.Group
 	flushes.SetLimit(64)
-	err := filepath.WalkDir(dir, func(path string, _ fs.DirEntry, err error) error {
+	err := filepath.WalkDir(dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type() == fs.ModeSymlink {
+			return syncTree(path + "/")
+		}
 		flushes.Go(func() error { return syncPath(path) })
 		return err
 	})

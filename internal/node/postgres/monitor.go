@@ -21,6 +21,8 @@ import (
 
 const (
 	stallLimit = 5 * time.Second // for one heartbeat to commit
+	openLimit  = 5 * time.Second // for a standby to accept connections, before its position is read from its files
+	streamGap  = time.Second     // without new log, after which such a standby does not count as streaming
 )
 
 // State is what a running PostgreSQL last said.
@@ -127,6 +129,25 @@ func (m *monitor) read(ctx context.Context) (state State, err error) {
 		})
 	}
 	return state, err
+}
+
+// followLog reads a standby's position from its files until it accepts connections. That does not happen while the primary has
+// a transaction with over 64 subtransactions, although the standby streams and counts for commits.
+func (m *monitor) followLog(log wal.Dir, end wal.Position) {
+	closed := func(s *State) bool { return !s.Standby && !s.Primary }
+	for ok := sleep.For(m.ctx, openLimit); ok && closed(new(m.State())); ok = sleep.For(m.ctx, timing.ReadEvery) {
+		now, err := log.End(end.LSN)
+		m.update(func(s *State) {
+			switch {
+			case !closed(s):
+			case err == nil && now.Compare(end) > 0:
+				end, s.Position, s.moved = now, now, time.Now()
+				s.Readings++
+			case s.Quiet() > streamGap:
+				s.Position = wal.Position{}
+			}
+		})
+	}
 }
 
 // await reads the state until it is good.

@@ -31,7 +31,7 @@ func (s *Server) prepareStart(c control, timeline uint32, upstream *Upstream) er
 // PostgreSQL means to remove them itself, but 18 looks for them under the wrong name. It then skips their records in
 // the log because the files exist, and the prepared transactions are lost.
 func (s *Server) dropLaterPrepared(c control, timeline uint32) error {
-	checkpoint, err := s.recoveryStart(c)
+	_, checkpoint, err := s.recoveryStart(c)
 	if err != nil {
 		return err
 	}

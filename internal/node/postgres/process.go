@@ -63,6 +63,9 @@ func (s *Server) Start(ctx context.Context, has Contents, upstream *Upstream) (*
 	p := &Process{server: s, cmd: cmd, exited: exited, system: has.System}
 	p.monitor = startMonitor(exited, s.cluster, s.node.Postgres)
 	go p.killIfPaused()
+	if upstream != nil {
+		go p.followLog(s.log, has.End)
+	}
 	go func() {
 		_ = cmd.Wait()
 		exit(fmt.Errorf("%w (%v)", ErrExited, cmd.ProcessState))
@@ -73,18 +76,13 @@ func (s *Server) Start(ctx context.Context, has Contents, upstream *Upstream) (*
 // killIfPaused ends a postmaster that stays paused while the supervisor runs. It takes no new connections, which the
 // open ones never show. Timing a new connection instead would also end a postmaster that is only short of CPU.
 func (p *Process) killIfPaused() {
-	var paused, frozen time.Duration // counted in checks, in case the supervisor was paused too
-	for before := p.State(); sleep.For(p.exited, pauseCheck); {
+	var paused time.Duration // counted in checks, in case the supervisor was paused too
+	for sleep.For(p.exited, pauseCheck) {
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
 		if paused += pauseCheck; !bytes.Contains(status, []byte("State:\tT")) {
 			paused = 0
 		}
-		now := p.State()
-		if frozen += pauseCheck; paused == 0 || now.Answers != before.Answers {
-			frozen = 0
-		}
-		before = now
-		if paused == pausedLimit || frozen == timing.FrozenLimit && now.Primary && len(p.server.store.Nodes) > 1 {
+		if paused == pausedLimit || paused == timing.FrozenLimit && p.State().Primary && len(p.server.store.Nodes) > 1 {
 			slog.Warn("killing PostgreSQL, whose postmaster is paused")
 			p.signal(syscall.SIGKILL)
 		}

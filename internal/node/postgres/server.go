@@ -100,9 +100,6 @@ func (s *Server) Replaced() bool {
 	return before != nil && !os.SameFile(before, now)
 }
 
-// NewestTimeline returns the highest timeline that has left a trace on the disk.
-func (s *Server) NewestTimeline() (uint32, error) { return s.log.Newest() }
-
 // command prepares a program that ends when the supervisor does.
 func (s *Server) command(ctx context.Context, program string, args ...string) *exec.Cmd {
 	cmd := s.bin.Command(ctx, program, args...)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"maps"
 	"net"
 	"os"
@@ -45,8 +46,12 @@ var defaults = map[string]string{
 	"default_text_search_config": "pg_catalog.english",
 }
 
-// recoverySettings would make a standby lag, stop or read WAL from elsewhere.
-var recoverySettings = regexp.MustCompile(`^(recovery_target.*|recovery_min_apply_delay|restore_command|promote_trigger_file|include.*)$`)
+var recoverySettings = regexp.MustCompile(`^(recovery_target.*|recovery_min_apply_delay|restore_command|promote_trigger_file|primary_.*|include.*)$`)
+
+// hindersRecovery says whether a setting would make a standby lag, stop or read WAL from elsewhere.
+func hindersRecovery(name, value string) bool {
+	return recoverySettings.MatchString(name) || name == "wal_level" && strings.EqualFold(value, "minimal")
+}
 
 var settingName = regexp.MustCompile(`^[a-z_][a-z0-9_.]*$`)
 
@@ -74,6 +79,7 @@ func (s *Server) fixed() map[string]string {
 		"password_encryption":         "scram-sha-256",
 		"wal_retrieve_retry_interval": "50ms",
 		"ssl":                         "off",
+		store.NodesSetting:            store.DescribeNodes(s.store),
 	}
 	if !store.IsLoopback(s.node.Postgres) {
 		if net.ParseIP(host) == nil { // a name may resolve differently on its own machine
@@ -107,7 +113,7 @@ func (s *Server) checkSettings(ctx context.Context) error {
 		case !settingName.MatchString(name):
 			return fmt.Errorf("store %s: %q is not a setting's name; write it in lower case", s.store.Name, name)
 		case isFixed && fixed[name] == value:
-		case isFixed, recoverySettings.MatchString(name), strings.HasPrefix(name, "primary_"), name == "wal_level" && value == "minimal":
+		case isFixed, hindersRecovery(name, value):
 			return fmt.Errorf("store %s: cleave manages %s, because durability or failover rests on it; remove it from the store's settings", s.store.Name, name)
 		}
 	}
@@ -134,7 +140,23 @@ func (s *Server) writeSettings(upstream *Upstream) error {
 	for _, name := range slices.Sorted(maps.Keys(settings)) {
 		fmt.Fprintf(&text, "%s = %s\n", name, quote(settings[name]))
 	}
-	return writeFile(s.path("postgresql.conf"), text.String())
+	return errors.Join(writeFile(s.path("postgresql.conf"), text.String()), s.undoAlterSystem())
+}
+
+// undoAlterSystem takes the settings that hinder recovery out of the file that ALTER SYSTEM writes, and that clones copy.
+// They act only on a standby, and this precedes each start and each change of its stream.
+func (s *Server) undoAlterSystem() error {
+	path := filepath.Join(s.data, "postgresql.auto.conf")
+	text, _ := os.ReadFile(path)
+	kept := slices.DeleteFunc(slices.Collect(strings.Lines(string(text))), func(line string) bool {
+		name, value, _ := strings.Cut(line, "=")
+		return hindersRecovery(strings.ToLower(strings.TrimSpace(name)), strings.Trim(value, " '\n"))
+	})
+	if strings.Join(kept, "") == string(text) {
+		return nil
+	}
+	slog.Warn("undoing an ALTER SYSTEM of a setting that durability or failover rests on")
+	return errors.Join(writeFile(path, strings.Join(kept, "")), syncPath(path))
 }
 
 func (s *Server) configured() map[string]string {

@@ -101,12 +101,9 @@ func (a *Archive) Script(ctx context.Context, w io.Writer, options ...string) er
 	return nil
 }
 
-// emptyPath ends the settings that pg_restore begins a script with.
-const emptyPath = "\nSELECT pg_catalog.set_config('search_path', '', false);\n"
-
 // write is given entries that need the same mend.
 func (a *Archive) write(ctx context.Context, w io.Writer, entries []entry, options []string) error {
-	var list, part strings.Builder
+	var list, heir strings.Builder
 	for _, e := range entries {
 		list.WriteString(e.line)
 	}
@@ -114,21 +111,49 @@ func (a *Archive) write(ctx context.Context, w io.Writer, entries []entry, optio
 		return err
 	}
 	m := entries[0].mend
-	restore := a.command(ctx, w, "pg_restore", slices.Concat(options, []string{"--use-list", a.path("list"), "--file=-", a.path("archive")})...)
-	if m.Path == "" && m.Shape == "" {
-		return run(restore)
+	script := &preamble{to: w, path: m.Path}
+	if m.Shape != "" {
+		script.to = &heir
 	}
-	restore.Stdout = &part
-	if err := run(restore); err != nil {
+	err := run(a.command(ctx, script, "pg_restore", slices.Concat(options, []string{"--use-list", a.path("list"), "--file=-", a.path("archive")})...))
+	if err == nil && !script.passed {
+		err = fmt.Errorf("%w: this pg_restore's scripts begin in an unknown way", ErrSetup)
+	}
+	if err != nil || m.Shape == "" {
 		return err
 	}
-	script, setUp := part.String(), fmt.Sprintf("\nSELECT pg_catalog.set_config('search_path', %s, false);\n", literal.Text(m.Path))
-	if before, after, created := strings.Cut(script, "\nINHERITS ("+m.Parents+")"); created {
-		script = fmt.Sprintf("%s\nINHERITS (%s, %s)%sALTER TABLE %s NO INHERIT %[2]s;\nDROP TABLE %[2]s;\n", before, m.Shape, m.Parents, after, m.Heir)
-		setUp += m.MakeShape + "\n"
+	if before, after, created := strings.Cut(heir.String(), "\nINHERITS ("+m.Parents+")"); created {
+		_, err = fmt.Fprintf(w, "%s\nINHERITS (%s, %s)%sALTER TABLE %s NO INHERIT %[2]s;\nDROP TABLE %[2]s;\n",
+			strings.Replace(before, setPath(m.Path), setPath(m.Path)+m.MakeShape+"\n", 1), m.Shape, m.Parents, after, m.Heir)
 	}
-	_, err := io.WriteString(w, strings.Replace(script, emptyPath, setUp, 1))
 	return err
+}
+
+func setPath(path string) string {
+	return fmt.Sprintf("\nSELECT pg_catalog.set_config('search_path', %s, false);\n", literal.Text(path))
+}
+
+// preamble passes on a script of pg_restore's, with another search_path. It also drops a setting that servers before 17 lack,
+// and one that would let a paused mover keep its transaction open.
+type preamble struct {
+	to     io.Writer
+	path   string
+	held   string
+	passed bool
+}
+
+var timeouts = strings.NewReplacer("\nSET transaction_timeout = 0;", "", "\nSET idle_in_transaction_session_timeout = 0;", "")
+
+func (p *preamble) Write(text []byte) (_ int, err error) {
+	if p.passed {
+		return p.to.Write(text)
+	}
+	p.held += string(text)
+	if settings, rest, found := strings.Cut(p.held, setPath("")); found {
+		p.passed = true
+		_, err = io.WriteString(p.to, timeouts.Replace(settings)+setPath(p.path)+rest)
+	}
+	return len(text), err
 }
 
 // Remove deletes the archive.
