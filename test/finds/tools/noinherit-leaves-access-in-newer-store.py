@@ -1,0 +1,29 @@
+#!/usr/bin/python3
+# Expected to fail.
+"""The first store runs PostgreSQL 15, and a group has moved to a newer one. ALTER ROLE ... NOINHERIT through a router succeeds,
+and takes away the role's access to the first store's tables, but it goes on reading and writing the moved ones. INHERIT
+likewise gives none there. Breaks T1 and B2.
+
+It takes CLEAVE_NEWER_PG_BIN. Control: both stores have one version.
+"""
+import pathlib
+import sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+from ops import adopted, newer_bin, server
+from rig import CONTROL, PG_BIN, PORT, answer, connect, verdict
+
+with server(PORT + 190) as first, adopted(PG_BIN if CONTROL else newer_bin()) as c:
+    with connect(first) as direct:
+        direct.execute("""CREATE TABLE stays (k int); CREATE TABLE moves (k int); CREATE ROLE staff; GRANT ALL ON stays, moves TO staff;
+            CREATE ROLE bob LOGIN PASSWORD 'pw' IN ROLE staff; CREATE ROLE eve LOGIN PASSWORD 'pw' NOINHERIT IN ROLE staff""")
+    c.init(first)
+    c.run()
+    c.split("g", "moves", "s1")
+    admin = connect(c.router())
+    if answer(admin, "ALTER ROLE bob NOINHERIT; ALTER ROLE eve INHERIT") == "ERROR 0A000":
+        verdict(True, "the change was refused")
+    got = {who: [answer(connect(c.router(who)), f"INSERT INTO {table} VALUES (1)") for table in ("stays", "moves")] for who in ("bob", "eve")}
+    expected = {"bob": ["ERROR 42501"] * 2, "eve": ["INSERT 0 1"] * 2}
+    verdict(got == expected, f"expected {expected}, got {got}")
