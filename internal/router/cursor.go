@@ -10,6 +10,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
+	"cleave/internal/router/view"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
@@ -110,6 +111,8 @@ func (s *session) useCursor(r *request) (string, error) {
 	tag, err := s.goOn(p, source, func() (string, error) { return s.executor.runInside(p, r) })
 	if err == nil && closes {
 		delete(s.cursors, r.Name)
+	} else if err == nil {
+		err = s.keys.checkKeys()
 	}
 	_, err = s.tx.Diagnose(s.explainPlaceholder(p.Store, r, err), []*store.Store{p.Store}, s.tx.View)
 	return tag, err
@@ -164,6 +167,11 @@ func errCursorTwice(name string) error {
 
 // goOn has more run a query that has begun earlier, and follows what that may do to the session.
 func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func() (string, error)) (string, error) {
+	if !s.tx.failed && (source.Plan == nil || source.State.Calls || source.Opaque) {
+		if err := s.refuseOvertaken(p.Store, source.Plan); err != nil {
+			return "", err
+		}
+	}
 	if source.Plan == nil || source.State.SetsLocally || s.tx.failed {
 		return more()
 	}
@@ -179,8 +187,55 @@ func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func()
 	return tag, s.executor.learnSettings(r)
 }
 
+// opening is the view under which a transaction may first have opened a cursor or portal.
+type opening struct {
+	view *view.View
+	in   time.Time // the start of that transaction
+}
+
+// noteOpening comes before a statement.
+func (s *sessionState) noteOpening(r *request) {
+	if (r.Kind == analyze.Declare || r.portal.Name != "" || r.Opaque || r.State.Cursors) && !s.pins.opened.in.Equal(s.tx.Started) {
+		s.pins.opened = opening{s.tx.View, s.tx.Started}
+	}
+}
+
+// refuseOvertaken refuses to go on with a cursor if a flip has taken from its store a table that it may use. Its query keeps
+// the old copy's snapshot, but its functions would read that copy afresh.
+func (s *sessionState) refuseOvertaken(at *store.Store, source *analyze.Plan) error {
+	then := s.pins.opened
+	if then.view == nil || !then.in.Equal(s.tx.Started) {
+		return nil
+	}
+	tables := then.view.Catalog.Relations
+	if source != nil && !source.Opaque {
+		tables = source.Reads
+	}
+	for _, table := range tables {
+		if group := table.Root.Group; then.view.Place(group).Store == at {
+			if now, err := s.tx.Locate(table.Root, false); err != nil {
+				return err
+			} else if now != at {
+				e := sqlstate.Errorf(sqlstate.Retry, "%s has moved to store %s since the cursor was opened", table.Root, now.Name)
+				e.Hint = "Nothing was applied. Run the transaction again."
+				return e
+			}
+		}
+	}
+	return nil
+}
+
 // followCursors comes before a statement whose functions may use a cursor that they are given, or that lists cursors.
 func (s *session) followCursors(r *request) error {
+	if (r.Kind == analyze.Update || r.Kind == analyze.Delete) && r.Name != "" { // WHERE CURRENT OF
+		p, _, err := s.findCursor(r.Name)
+		if err == nil {
+			err = s.refuseOvertaken(p.Store, r.Plan)
+		}
+		if err != nil {
+			return err
+		}
+	}
 	if !r.State.TakesCursor && !r.State.ListsCursors || !runsQuery(r) {
 		return nil
 	}
@@ -195,6 +250,11 @@ func (s *session) followCursors(r *request) error {
 		}
 		if c.twice {
 			return errCursorTwice(name)
+		}
+		if given {
+			if err := s.refuseOvertaken(c.store, c.source.Plan); err != nil {
+				return err
+			}
 		}
 		s.tx.cursorAt = cmp.Or(s.tx.cursorAt, c.store)
 		if homes, err := s.route(r.Plan, nil); err != nil {

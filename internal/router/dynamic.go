@@ -145,6 +145,8 @@ func (s *sessionState) noteRoleWrites(stores []*store.Store) error {
 		p, queries := s.tx.Participant(at), []wire.Query{{SQL: `SELECT cleave.role_writes()`}}
 		if at.Index == 0 {
 			queries = append(queries, s.noteRoles())
+		} else {
+			queries = append(queries, wire.Text(`SELECT cleave.protect_own_role($1)`, s.token))
 		}
 		asking.Go(func() error {
 			results, err := s.tx.Exec(p, queries...)

@@ -306,8 +306,6 @@ func (s *session) execute(f *wire.Fields) error {
 	r.alone = r.next == 'S' || st.NoTransaction || st.Commits && s.onlySyncFollows()
 	if r.Commits { // a refusal of its row would come too late
 		r.query.Promise = nil
-	} else if st.promise != nil && r.MayWrite { // which must not commit before its columns have been checked
-		r.alone = false
 	}
 	if maxRows > 0 {
 		r.portal.Name = p.storeName()

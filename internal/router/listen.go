@@ -2,6 +2,7 @@ package router
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -24,6 +25,7 @@ const maxUndelivered = 256 << 20
 // mailbox is how other goroutines reach a session that is waiting for its client. It is a notify.Listener.
 type mailbox struct {
 	setDeadline func(time.Time) error // of the session's reads
+	account     account               // as of its login
 
 	lock    sync.Mutex
 	idle    bool
@@ -61,6 +63,12 @@ func (m *mailbox) end(reason error) {
 	defer m.lock.Unlock()
 	m.fatal = reason
 	m.wake()
+}
+
+func (m *mailbox) isTerminated() bool {
+	m.lock.Lock()
+	defer m.lock.Unlock()
+	return errors.Is(m.fatal, errTerminated)
 }
 
 func (m *mailbox) wake() {

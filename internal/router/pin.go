@@ -21,6 +21,7 @@ type pinState struct {
 	temporary []string // the names of its temporary relations, and of those that its transaction has dropped
 	changed   bool     // a statement may have changed what the connections hold
 	seed      seed
+	opened    opening
 	locked    bool // the connection to the first store may hold an advisory lock
 	forGood   bool // it holds something that the router cannot see the end of
 	functions map[string]tempFunction
@@ -57,13 +58,17 @@ func (s *sessionState) checkPinned() error {
 // pinFor pins the participant's connection if the statement leaves something of the session there.
 func (x *executor) pinFor(p *txn.Participant, r *request) {
 	asksPID := r.BackendPID && len(r.Reads)+len(r.Writes)+len(r.Locks) == 0 && !r.SystemCatalog
-	x.pins.toldPID = x.pins.toldPID || asksPID
+	if asksPID && !x.pins.toldPID {
+		x.pins.toldPID = true
+		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.show_session($1, $2)`, routersLock, strconv.Itoa(int(x.pid)))))
+	}
 	if r.State.Seeds {
 		x.noteSeed(p, r)
 	}
 	if r.SessionState || r.Kind == analyze.DDL && !r.NoTransaction { // which event triggers and defaults may be behind
 		x.keeper.riskSettings(p, r)
 	}
+	x.noteOpening(r)
 	x.queueUnseen(p, r)
 	x.queueGuardWait(p, r)
 	x.unseenCursors = x.unseenCursors || r.Opaque || r.State.Cursors

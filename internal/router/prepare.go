@@ -95,7 +95,6 @@ func (s *session) expandExecute(r *request) error {
 		return err
 	}
 	st.runs++
-	r.alone = r.alone && (st.promise == nil || !st.MayWrite) // see execute
 	sql, promise := st.text, st.promise
 	if call != tree {
 		inner, err := st.Tree()

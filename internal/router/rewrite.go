@@ -36,6 +36,9 @@ func (s *session) adapt(r *request) error {
 			return err
 		}
 	}
+	if err := s.supplyAddress(r); err != nil {
+		return err
+	}
 	if err := s.clock.shareTime(r); err != nil {
 		return err
 	}
@@ -45,7 +48,7 @@ func (s *session) adapt(r *request) error {
 	if err := s.supplyFacts(r); err != nil {
 		return err
 	}
-	return s.followSeed(r)
+	return cmp.Or(s.describeCopy(r), s.followSeed(r))
 }
 
 // rewriteTree makes a request run what edit makes of its statement, if that reports a change.

@@ -13,6 +13,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"slices"
@@ -49,6 +50,7 @@ const drainLimit = 10 * time.Second
 type Router struct {
 	ballast      []byte // its heap is small and turns over quickly; these untouched pages space the collections out
 	cluster      *config.Cluster
+	index        int // among its routers
 	token        string
 	tls          *tls.Config
 	binding      scram.ChannelBinding
@@ -111,6 +113,8 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 // New starts to follow the cluster's stores.
 func New(c *config.Cluster, self config.Router) (*Router, error) {
 	r := &Router{ballast: make([]byte, 64<<20), cluster: c, token: c.Secret.Token(), inquiries: combine.Queue[*inquiry]{Width: 2}}
+	r.index = max(slices.IndexFunc(c.Routers, func(other config.Router) bool { return other.Name == self.Name }), 0)
+	r.lastPID.Store(rand.Uint32()) // so that an id from before a restart is unlikely to be in use
 	var err error
 	if r.tls, r.binding, err = clientTLS(self); err != nil {
 		return nil, fmt.Errorf("router %s: %w", self.Name, err)

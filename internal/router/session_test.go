@@ -73,6 +73,8 @@ func TestSessionsKeepTheirOwnState(t *testing.T) {
 		{"roles", rolesAreFollowedByOID},
 		{"connection limits", connectionLimitsSpanRouters},
 		{"ended connections", endedConnectionsAreNotLent},
+		{"signals", sessionsTakeSignalsThroughAnyRouter},
+		{"addresses", theClientsAddressIsItsOwn},
 		{"defaults", defaultsAreThoseOfTheLogin},
 		{"transaction_timeout", transactionTimeoutSpansStores},
 	} {

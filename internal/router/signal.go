@@ -14,7 +14,8 @@ import (
 
 // A session's process id is that of its pinned connection to the first store, and that is where pg_cancel_backend and
 // pg_terminate_backend send their signal. While the session works in another store, that connection sleeps, so that
-// the signal has something to hit. PostgreSQL then judges who may send it, whichever router they use.
+// the signal has something to hit. That serves direct clients and functions. The connection also shows its session's own id,
+// to which a cancel in a statement's text is sent, and cannot be missed.
 
 const (
 	signalDelay = 20 * time.Millisecond  // a statement runs this long before the sleep begins
@@ -100,7 +101,7 @@ func wake(conn *pool.Conn, awake <-chan struct{}) {
 	}
 }
 
-// sendSignals makes the calls that a statement has left to the router, as their processes are in other stores.
+// sendSignals makes the calls that a statement has left to the router, as their processes are sessions or in other stores.
 func (s *sessionState) sendSignals() error {
 	notes := s.tx.signals
 	s.tx.signals = nil
@@ -108,11 +109,16 @@ func (s *sessionState) sendSignals() error {
 		var terminate bool
 		var pid, timeout int
 		stores := s.stores.All()
-		if _, err := fmt.Sscan(note, &terminate, &pid, &timeout); err != nil || pid < 0 || pid>>overlay.PIDBits >= len(stores) {
-			continue
+		_, malformed := fmt.Sscan(note, &terminate, &pid, &timeout)
+		var err error
+		switch {
+		case malformed != nil || pid < 0:
+		case pid&sessionPID != 0:
+			err = s.signalSession(uint32(pid), terminate)
+		case pid>>overlay.PIDBits < len(stores):
+			_, err = s.tx.Exec(s.tx.Participant(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
+				strconv.FormatBool(terminate), strconv.Itoa(pid%(1<<overlay.PIDBits)), strconv.Itoa(timeout)))
 		}
-		_, err := s.tx.Exec(s.tx.Participant(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
-			strconv.FormatBool(terminate), strconv.Itoa(pid%(1<<overlay.PIDBits)), strconv.Itoa(timeout)))
 		if err != nil {
 			return err
 		}

@@ -3,7 +3,6 @@ package router
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"crypto/tls"
 	"errors"
 	"io"
@@ -50,6 +49,9 @@ func (r *Router) serveClient(conn net.Conn) {
 	if err == nil {
 		_ = conn.SetDeadline(time.Time{})
 		err = s.serve()
+	}
+	if s.mail.isTerminated() {
+		err = errTerminated
 	}
 	if !errors.Is(err, io.EOF) {
 		fatal := *s.tx.Explain(err)
@@ -111,9 +113,8 @@ func (s *session) start(leave *func()) error {
 	s.settings = s.settings.Adding("search_path", s.env.searchPath).Adding("default_transaction_isolation", s.env.isolation)
 	s.sequences.forget()
 	s.in.Limit = wire.MaxMessage
-	s.pid = s.lastPID.Add(1)
-	_, _ = rand.Read(s.cancelKey[:])
-	s.sessions.Store(s.pid, s)
+	s.mail.account = role
+	s.register()
 	s.tx.Register(s.pid)
 	sessionsOpen.Inc()
 	if s.draining.Load() {
@@ -267,6 +268,7 @@ func (s *session) ask(request pgproto3.Message) ([]byte, error) {
 // account is what the stores hold of a user.
 type account struct {
 	id                   uint32
+	name                 string
 	verifier             string // empty if the user may not log in
 	defaults             string // all that a connection goes by only when it starts. Its memberships decide on its default role.
 	superuser            bool
@@ -317,6 +319,7 @@ func (s *session) readAccount(ctx context.Context, user string) (role account, e
 		if err != nil {
 			return err
 		}
+		role.name = user
 		err = db.QueryRow(ctx, accountSQL, user).
 			Scan(&role.id, &role.verifier, &role.superuser, &role.limit, &role.databaseLimit, &role.triggers, &role.defaults)
 		if errors.Is(err, pgx.ErrNoRows) {

@@ -37,6 +37,7 @@ type object struct {
 	IsTable bool
 	Kind    string
 	Inner   uint32
+	Columns []string // in order, with an empty name for one that has been dropped
 }
 
 // New returns maps that are loaded when they are first needed. What they need of the first store is read ahead, so that
@@ -102,11 +103,15 @@ func (ms *Maps) load(ctx context.Context, s *store.Store) (*loaded, error) {
 	if err := ms.readFirst(ctx); err != nil {
 		return nil, err
 	}
+	changing, err := hasPreparedDDL(ctx, s)
+	if err != nil {
+		return nil, err
+	}
 	names, err := objects(ctx, s)
 	if err != nil {
 		return nil, err
 	}
-	l := &loaded{Map: &Map{toStore: map[uint32]uint32{}, types: map[uint32]userType{}, tables: map[uint32]uint32{}}}
+	l := &loaded{Map: &Map{toStore: map[uint32]uint32{}, types: map[uint32]userType{}, tables: map[uint32]uint32{}, columns: map[uint32][]uint16{}}}
 	matched := 0
 	for name, there := range names {
 		first, ok := ms.firstNames[name]
@@ -114,16 +119,40 @@ func (ms *Maps) load(ctx context.Context, s *store.Store) (*loaded, error) {
 		case !ok:
 			continue
 		case there.IsTable:
-			l.tables[there.OID] = first.OID
+			l.tables[there.OID], l.columns[there.OID] = first.OID, renumber(there.Columns, first.Columns)
 		default:
 			l.types[there.OID], l.toStore[first.OID] = userType{first.OID, there.Kind, there.Inner}, there.OID
 		}
 		matched++
 	}
-	if matched < max(len(names), len(ms.firstNames)) {
+	if changing { // the same names may be about to mean other objects
+		l.retry = time.Now().Add(readAheadEvery)
+	} else if matched < max(len(names), len(ms.firstNames)) {
 		l.retry = time.Now().Add(5 * time.Second)
 	}
 	return l, nil
+}
+
+func renumber(there, first []string) []uint16 {
+	numbers := make([]uint16, len(there))
+	for i, name := range there {
+		if i < len(first) && first[i] == name {
+			numbers[i] = uint16(i + 1)
+		} else {
+			numbers[i] = uint16(slices.Index(first, name) + 1)
+		}
+	}
+	return numbers
+}
+
+// hasPreparedDDL says whether a store has its share of a schema change still to commit. All DDL locks cleave.catalog.
+func hasPreparedDDL(ctx context.Context, s *store.Store) (found bool, _ error) {
+	db, err := s.Pool(ctx)
+	if err == nil {
+		err = db.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_locks
+			WHERE pid IS NULL AND relation = 'cleave.catalog'::regclass AND mode = 'RowExclusiveLock')`).Scan(&found)
+	}
+	return found, err
 }
 
 func objects(ctx context.Context, s *store.Store) (map[string]object, error) {
@@ -135,10 +164,12 @@ func objects(ctx context.Context, s *store.Store) (map[string]object, error) {
 	rows, _ := db.Query(ctx, `
 		WITH schemas AS (SELECT oid, nspname FROM pg_namespace WHERE nspname !~ '^(pg_|cleave$)')
 		SELECT format('type %I.%I%s', nspname, coalesce(e.typname, t.typname), CASE WHEN e.oid IS NOT NULL THEN '[]' END), t.oid, false,
-			CASE WHEN e.oid IS NOT NULL THEN $2 WHEN t.typtype = 'c' THEN $3 ELSE '' END, t.typbasetype
+			CASE WHEN e.oid IS NOT NULL THEN $2 WHEN t.typtype = 'c' THEN $3 ELSE '' END, t.typbasetype, NULL
 		FROM pg_type t JOIN schemas n ON n.oid = t.typnamespace LEFT JOIN pg_type e ON e.typarray = t.oid WHERE t.oid >= $1
 		UNION ALL
-		SELECT format('table %I.%I', nspname, relname), c.oid, true, '', 0
+		SELECT format('table %I.%I', nspname, relname), c.oid, true, '', 0,
+			ARRAY(SELECT CASE WHEN attisdropped THEN '' ELSE attname::text END FROM pg_attribute
+				WHERE attrelid = c.oid AND attnum > 0 AND relkind NOT IN ('i', 'I') ORDER BY attnum)
 		FROM pg_class c JOIN schemas n ON n.oid = c.relnamespace WHERE c.oid >= $1 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'i', 'I', 'S')`,
 		uint32(FirstUser), array, composite)
 	list, err := pgx.CollectRows(rows, pgx.RowToStructByPos[object])

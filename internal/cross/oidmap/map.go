@@ -16,6 +16,7 @@ type Map struct {
 	toStore map[uint32]uint32 // types
 	types   map[uint32]userType
 	tables  map[uint32]uint32
+	columns map[uint32][]uint16 // by the other store's table, and its column's number less one
 }
 
 // userType is a type of the other store.
@@ -55,7 +56,7 @@ func (m *Map) RowDescription(body []byte) (nested []uint32) {
 			break
 		}
 		field := body[at : at+afterName]
-		m.translateTable(field)
+		m.translateColumn(field)
 		if oid := m.translateType(field[6:]); field[afterName-1] == pgtype.BinaryFormatCode && m.kindOf(oid) != "" {
 			nested = append(nested, make([]uint32, column+1-len(nested))...)
 			nested[column] = oid
@@ -63,6 +64,23 @@ func (m *Map) RowDescription(body []byte) (nested []uint32) {
 		at += afterName
 	}
 	return nested
+}
+
+// translateColumn rewrites a table's OID and a column's number, which differs once a column has been dropped. Where the map
+// lacks either, the result names no column at all.
+func (m *Map) translateColumn(b []byte) {
+	table, number := binary.BigEndian.Uint32(b), int(int16(binary.BigEndian.Uint16(b[4:])))
+	numbers, known := m.columns[table]
+	switch {
+	case table < FirstUser:
+	case known && number <= 0:
+		m.translateTable(b)
+	case known && number <= len(numbers) && numbers[number-1] != 0:
+		m.translateTable(b)
+		binary.BigEndian.PutUint16(b[4:], numbers[number-1])
+	default:
+		clear(b[:6])
+	}
 }
 
 func (m *Map) translateTable(b []byte) {

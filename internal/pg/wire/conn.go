@@ -202,14 +202,18 @@ func (c *Conn) Cancel() {
 	if err != nil {
 		return
 	}
-	context.AfterFunc(ctx, func() { _ = conn.Close() })
-	var request Buffer
-	request.Encode(&pgproto3.CancelRequest{ProcessID: c.PID, SecretKey: c.cancelKey})
-	if _, err := conn.Write(request); err == nil {
-		_, _ = io.Copy(io.Discard, conn)
-	}
-	if ctx.Err() != nil {
+	if RequestCancel(ctx, conn, &pgproto3.CancelRequest{ProcessID: c.PID, SecretKey: c.cancelKey}); ctx.Err() != nil {
 		c.cancelled.Store(true)
+	}
+}
+
+// RequestCancel sends a request on a new connection, and waits for the server to close that. The end of ctx closes it too.
+func RequestCancel(ctx context.Context, conn net.Conn, request *pgproto3.CancelRequest) {
+	context.AfterFunc(ctx, func() { _ = conn.Close() })
+	var message Buffer
+	message.Encode(request)
+	if _, err := conn.Write(message); err == nil {
+		_, _ = io.Copy(io.Discard, conn)
 	}
 }
 

@@ -40,6 +40,7 @@ const (
 	describe                 // ends with a row description, which goes to the sink
 	silent                   // leaves no Result
 	bound                    // ends with its Bind, or with the description that it has promised, and leaves a Result
+	layout                   // ends with the description of what the next step copies out
 	sync
 )
 
@@ -58,6 +59,10 @@ func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
 	s := step{kind: kind}
 	if kind == relay && q.Promise != nil && q.Promise.SQL == q.SQL {
 		s.promise = q.Promise
+	}
+	if kind == relay && q.Copies != "" && c.Translator != nil {
+		c.out.named('D', 'S', c.prepare(&Query{SQL: q.Copies, Once: true}, &s))
+		c.steps = append(c.steps, step{kind: layout})
 	}
 	if q.Own && c.Encoding != "UTF8" {
 		encoded := *q

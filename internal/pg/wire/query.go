@@ -17,6 +17,7 @@ type Query struct {
 	Own           bool // its parameters and results are cleave's own text, so UTF-8 whatever the connection's encoding
 	Once          bool // not worth keeping prepared
 	Promise       *Promise
+	Copies        string // if it is a binary COPY TO: a query with the same columns
 }
 
 // ParamFormat returns the format of one parameter.

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cleave/internal/pg/sqlstate"
 )
@@ -62,6 +63,10 @@ func (r *reception) take(kind byte, body []byte) error {
 			return err
 		})
 	default:
+		if s.kind == layout {
+			r.takeLayout(kind, body)
+			return nil
+		}
 		if r.Translator != nil && s.kind != collect {
 			r.translate(kind, body)
 		}
@@ -96,12 +101,35 @@ func (r *reception) translate(kind byte, body []byte) {
 		r.Translator.ParameterDescription(body)
 	case kind == 'T':
 		r.nested = r.Translator.RowDescription(body)
-	case kind == 'D' && r.nested != nil:
+	case (kind == 'D' || kind == 'd') && r.nested != nil:
+		if kind == 'd' && bytes.HasPrefix(body, copySignature) {
+			body = body[min(len(body), copyHeader):]
+		}
 		for column, value := range (&Fields{Rest: body}).Values(nil) {
 			if column < len(r.nested) {
 				r.Translator.Value(r.nested[column], value)
 			}
 		}
+	}
+}
+
+// PostgreSQL sends each row of a binary COPY as one message, the first with the header, in the form of a DataRow.
+const copyHeader = 19
+
+var copySignature = []byte("PGCOPY\n\xff\r\n\x00")
+
+func (r *reception) takeLayout(kind byte, body []byte) {
+	if kind == 't' {
+		return
+	}
+	if r.todo = r.todo[1:]; kind == 'T' {
+		columns := pgproto3.RowDescription{Fields: Columns(body)}
+		for i := range columns.Fields {
+			columns.Fields[i].Format = pgproto3.BinaryFormat
+		}
+		var message Buffer
+		message.Encode(&columns)
+		r.nested = r.Translator.RowDescription(message[5:])
 	}
 }
 
@@ -122,7 +150,7 @@ func (r *reception) data(to stepKind, kind byte, body []byte) error {
 
 func (r *reception) complete(kind byte, body []byte) error {
 	switch r.todo[0].kind {
-	case sync, describe:
+	case sync, describe, layout:
 		return ErrMalformed
 	case collect, relay, bound:
 		r.current.Tag = string(bytes.TrimSuffix(body, []byte{0}))

@@ -15,8 +15,13 @@ import (
 // maxDepth keeps the parser, which recurses on the C stack and ends the process if that runs out, well inside it.
 const maxDepth = 3000
 
-// Parse is PostgreSQL's parser behind a guard on depth. Its errors are *pgconn.PgError.
+// Parse is PostgreSQL's parser behind guards on size and depth. Its errors are *pgconn.PgError.
 func Parse(sql string) ([]*pg.RawStmt, error) {
+	done, err := makeRoom(sql)
+	if err != nil {
+		return nil, err
+	}
+	defer done()
 	if tooDeep(sql) {
 		err := sqlstate.Errorf(sqlstate.TooComplex, "statement is nested more than %d levels deep", maxDepth)
 		err.Hint = "Split long chains of operators, joins or set operations into parts."

@@ -35,6 +35,8 @@ type State struct {
 	TakesCursor   bool // a function may use a cursor that it has not opened
 	ListsCursors  bool // it reads pg_cursors
 	ListsChannels bool // it calls pg_listening_channels
+	AsksAddress   bool // it calls inet_client_addr or inet_client_port
+	Calls         bool // it calls a function that may run statements of its own
 	Lastval       bool // it calls lastval, or may do so in dynamic SQL
 	Nextval       bool // it calls nextval, other than for an identity column
 	SetsSequences bool // it calls setval
@@ -50,6 +52,7 @@ type State struct {
 	OIDs          bool   // its own text may turn an object into its OID, or back
 	GivesOID      bool   // its own text gives a number to a function that looks it up in the catalog
 	RowVersion    bool   // its own text names the column xmin
+	RowPlace      bool   // it names the column ctid
 	FirstOnly     string // a number that it uses and that only the first store can give, such as a transaction id
 	FillsWithID   bool   // it is DDL that gives existing rows a transaction id
 	NamesDatabase bool   // it asks for the database's name, which an external store may not share
@@ -58,9 +61,9 @@ type State struct {
 	HiddenFact    string // a size or statistic that a function or view asks for, of tables that are not known
 }
 
-// Any says whether the statement has to do with any of it, other than by a policy's or view's read of a setting.
+// Any says whether the statement has to do with any of it, other than by a call, or a policy's or view's read of a setting.
 func (s State) Any() bool {
-	s.AsksSetting = false
+	s.AsksSetting, s.Calls = false, false
 	return !reflect.ValueOf(&s).Elem().IsZero()
 }
 
@@ -91,7 +94,7 @@ func (a *analysis) stateInExpression(s scope, m message) {
 		if slices.Contains(ClassStatistics, name) && !s.own {
 			a.plan.State.HiddenFact = name
 		}
-		if len(n.Fields) > 1 {
+		if a.plan.State.RowPlace = a.plan.State.RowPlace || name == "ctid"; len(n.Fields) > 1 {
 			a.fieldCall(s, name, nil)
 		}
 	case *pg.A_Const:
@@ -107,12 +110,14 @@ func (a *analysis) stateInExpression(s scope, m message) {
 func (a *analysis) stateInFunction(f *catalog.Function) {
 	l := &a.plan.State
 	a.stateInDefinition(f)
+	l.Calls = l.Calls || !f.Builtin && (f.Language == "sql" || f.Language == "plpgsql")
 	switch {
 	case f.Builtin:
 		l.SetsSetting = l.SetsSetting || f.Name == "set_config"
 		l.AsksSetting, l.Nextval = l.AsksSetting || f.Name == "current_setting", l.Nextval || f.Name == "nextval"
 		l.Lastval, l.SetsSequences = l.Lastval || f.Name == "lastval", l.SetsSequences || f.Name == "setval"
 		l.ListsChannels = l.ListsChannels || f.Name == "pg_listening_channels"
+		l.AsksAddress = l.AsksAddress || f.Name == "inet_client_addr" || f.Name == "inet_client_port"
 	case f.Extension == "pg_trgm" && f.Name == "set_limit":
 		a.plan.SessionState = true
 	case f.Extension == "dblink" && strings.HasPrefix(f.Name, "dblink_connect"):

@@ -23,7 +23,7 @@ BEGIN
     FOR statement IN
         SELECT format('REVOKE %s ON %s FROM %s', privilege_type, oid::regclass, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
         FROM pg_class, aclexplode(relacl) WHERE relnamespace = 'cleave'::regnamespace AND grantee <> relowner
-            AND grantee IN (SELECT (aclexplode(defaclacl)).grantee FROM pg_default_acl)
+            AND grantee IN (SELECT (aclexplode(defaclacl)).grantee FROM pg_default_acl WHERE defaclobjtype <> 'f')
             AND NOT (relname ~ '^epoch_' AND grantee = 0 AND privilege_type = 'SELECT')
         UNION
         SELECT format('REVOKE ALL ON ROUTINE %s FROM %s', oid::regprocedure, grantee::regrole)
@@ -38,7 +38,9 @@ END $$;
 
 CREATE FUNCTION cleave.keep_private() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF EXISTS (SELECT FROM pg_default_acl) AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name = 'cleave') THEN
+    IF EXISTS (SELECT FROM pg_default_acl WHERE defaclnamespace <> 'cleave'::regnamespace)
+        AND EXISTS (SELECT FROM pg_event_trigger_ddl_commands() WHERE schema_name = 'cleave')
+    THEN
         PERFORM cleave.undo_default_privileges();
     END IF;
     PERFORM cleave.shut_out_readers(objid) FROM pg_event_trigger_ddl_commands() WHERE schema_name = 'cleave' AND classid = 'pg_class'::regclass;

@@ -44,3 +44,13 @@ BEGIN
         UPDATE cleave.catalog SET version = version + 1 WHERE NOT xmin = pg_current_xact_id()::xid;
     END IF;
 END $$;
+
+-- cleave's user has a password and powers of its own in each store, and cleave could not mend them once it was locked out.
+CREATE FUNCTION cleave.protect_own_role(given text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(given);
+    IF cleave.role_writes() > 0 AND EXISTS (SELECT FROM pg_authid WHERE rolname = current_user AND age(xmin) <= 0) THEN
+        RAISE feature_not_supported USING MESSAGE = 'a router does not alter the role that cleave logs in to a store with',
+            HINT = 'Alter it in one store at a time, on a direct connection. A managed store''s own needs no change.';
+    END IF;
+END $$;

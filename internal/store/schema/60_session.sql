@@ -134,3 +134,21 @@ BEGIN ATOMIC
     SELECT n, v FROM unnest(string_to_array(custom, ',') || 'role'::text) n, current_setting(n, true) v
     WHERE v <> '' AND v IS DISTINCT FROM (SELECT d.value FROM cleave.defaults() d WHERE d.name = n AND (n <> 'role' OR v = 'none'));
 END;
+
+-- A connection that stands for a session shows that session's process id, in a lock of the routers' class.
+CREATE FUNCTION cleave.show_session(ours int, session int) RETURNS void LANGUAGE sql
+RETURN pg_catalog.pg_advisory_lock_shared(ours::bigint << 32 | session);
+
+CREATE FUNCTION cleave.session_of(process int) RETURNS int LANGUAGE sql
+RETURN (SELECT min(objid::int) FROM pg_catalog.pg_locks WHERE pid = process AND locktype = 'advisory' AND classid = 1668052594 AND objsubid = 1);
+
+-- PostgreSQL's rule for pg_cancel_backend and pg_terminate_backend, given the user of their target.
+CREATE FUNCTION cleave.require_right_to_signal(target name) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT EXISTS (SELECT FROM pg_roles me LEFT JOIN pg_roles them ON them.rolname = target WHERE me.rolname = current_user
+        AND (me.rolsuper OR NOT them.rolsuper AND (pg_has_role(them.oid, 'USAGE') OR pg_has_role('pg_signal_backend', 'USAGE'))))
+    THEN
+        RAISE insufficient_privilege USING MESSAGE = 'permission denied to signal that session',
+            DETAIL = 'It takes the privileges of its user or of pg_signal_backend, and a superuser if that is one.';
+    END IF;
+END $$;

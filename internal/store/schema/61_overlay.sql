@@ -17,10 +17,13 @@ BEGIN ATOMIC
 END;
 
 -- Stands for pg_cancel_backend and pg_terminate_backend. A process id of 2^22 or more is in another store, where the
--- router makes the call, as the same user.
+-- router makes the call, as the same user, or is a session of a router.
 CREATE FUNCTION cleave.signal(terminate boolean, pid int, timeout bigint DEFAULT 0) RETURNS boolean LANGUAGE plpgsql STRICT
 SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    IF NOT terminate THEN
+        pid := coalesce(cleave.session_of(pid), pid);
+    END IF;
     IF pid < 1 << 22 THEN
         RETURN CASE WHEN terminate THEN pg_terminate_backend(pid, timeout) ELSE pg_cancel_backend(pid) END;
     END IF;

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""inet_client_addr() gives the address of the router, with no error. A policy that keeps rows to one address then shows them to a client
-at another, and an audit default records the wrong one. It takes no move, and no page says so. Breaks T1 and A1.
+"""inet_client_addr() gives the client's address or an error, and never the router's, so a policy shows no row to a client elsewhere.
 
 The client comes from 127.0.0.9, by a relay in this script. In the control it comes from 127.0.0.1.
 """

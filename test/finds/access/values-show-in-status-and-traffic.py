@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Constants written N'...', U&'...', X'...' or B'...' stay in the shape of a statement. So they show in status, the metrics, the
-dashboard and the traffic records. Breaks A23.
+"""Constants written N'...', U&'...' or X'...' show neither in status, the metrics and the dashboard, nor in the traffic records.
 
 The control writes the same values as ordinary strings.
 """

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""pg_cancel_backend of the process id that the login gave to the driver cancels nothing, and the write commits. Breaks T1 and S32.
+"""pg_cancel_backend of the process id that the login gave to the driver cancels its statement.
 
-Knex cancels a query that way when it times out. No split is needed. CONTROL=1 asks pg_backend_pid() for the id.
+Knex cancels a query that way when it times out. CONTROL=1 asks pg_backend_pid() for the id.
 """
 import pathlib
 import sys

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Under a memory cap, one large INSERT ends the router, and with it every other client. Breaks S35 and B3.
+"""Under a memory cap, one large INSERT gets an answer or an error, and other clients go on.
 
 The router may have 1 GiB of data (RLIMIT_DATA), and the statement is 24 MB. CONTROL=1 sends 0.4 MB.
 """
