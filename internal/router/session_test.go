@@ -12,6 +12,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/base/config"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/testkit/pgtest"
 )
@@ -438,6 +439,7 @@ func rolesAreFollowedByOID(t *testing.T, c *compared) {
 	_, err := pgx.Connect(t.Context(), withUser(t, c.DSN(0), "leaver", "x")+asPayroll)
 	require.Equal(t, "42501", sqlstate.Of(err))
 
+	require.Equal(t, sqlstate.Unsupported, c.routedCode(`ALTER ROLE `+config.SystemUser+` PASSWORD 'other'`))
 	c.ok(`ALTER ROLE leaver RENAME TO stayer; CREATE ROLE leaver LOGIN PASSWORD 'y' SUPERUSER`)
 	c.as(t, "leaver", "y", "").ok(who)
 	require.Contains(t, plain.same(who), "42501")
