@@ -38,6 +38,9 @@ func (x *executor) commitWrites() error {
 	if err := x.tx.RequireNotEvicted(); err != nil && tx.state == explicit { // any other may have committed by now
 		return err
 	}
+	if err := tx.ShareSchemaVersion(); err != nil {
+		return err
+	}
 	if err := tx.FindWriters(); err != nil {
 		return err
 	}

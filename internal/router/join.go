@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -12,6 +13,7 @@ import (
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
@@ -47,6 +49,12 @@ func (x *executor) runAcross(homes []*store.Store, r *request) (string, error) {
 	if err != nil {
 		a.dropSnapshots()
 	}
+	if errors.Is(err, errOutdated) {
+		if err := a.replan(r); err != nil {
+			return "", err
+		}
+		return x.run(r)
+	}
 	if errors.Is(err, errMoved) {
 		return x.run(r)
 	}
@@ -67,7 +75,7 @@ func (x *executor) onlyAnswers(r *request) bool {
 func (a *across) run(r *request) (tag string, err error) {
 	x := a.x
 	defer a.memory.Release()
-	home, query, err := a.rewrite(cmp.Or(x.tx.analyzer, x.tx.View.Analyzer), r)
+	home, query, err := a.rewrite(r)
 	if err != nil {
 		return "", err
 	}
@@ -110,12 +118,15 @@ type across struct {
 	owners       map[int]int              // the index of each group's store
 	epochs       map[int]int64
 	tables       []xact.Table // that it reads
-	reads        []*catalog.Relation
+	plan         *analyze.Plan
+	cache        *analyze.Cache // of the catalog that it was planned by
+	newer        atomic.Int64   // a later version of that, which a store has shown
 	memory       join.Reservation
 	afterwards   []wire.Query // for its home
 
 	mayLoosen, loose bool // each pipeline is a transaction of its own, in the stores where none has begun
 	mayOverlap       bool
+	holdsAsItGoes    bool        // each pipeline takes the table locks
 	proof            *join.Proof // that is still to be run
 
 	snapshotted []*txn.Participant // by takeSnapshots
@@ -123,8 +134,8 @@ type across struct {
 }
 
 func (x *executor) newAcross(homes []*store.Store, r *request) (*across, error) {
-	a := &across{x: x, participants: map[int]*txn.Participant{}, owners: map[int]int{}, epochs: map[int]int64{}, reads: r.Reads}
-	a.memory.Memory = x.joinMemory
+	a := &across{x: x, participants: map[int]*txn.Participant{}, owners: map[int]int{}, epochs: map[int]int64{}, plan: r.Plan}
+	a.memory.Memory, a.cache = x.joinMemory, cmp.Or(x.tx.analyzer, x.tx.View.Analyzer)
 	for i, rel := range slices.Concat(r.Reads, r.Writes, r.Locks, r.Sequences) {
 		at, err := x.tx.Locate(rel, false)
 		if err != nil {
@@ -166,15 +177,17 @@ func (a *across) request(cache *analyze.Cache, r *request) join.Request {
 	}
 }
 
-func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire.Query, err error) {
-	x, tx, request := a.x, &a.x.tx, a.request(cache, r)
+func (a *across) rewrite(r *request) (home int, query wire.Query, err error) {
+	x, tx, request := a.x, &a.x.tx, a.request(a.cache, r)
 	if runsInFirst(r.Plan) {
 		request.Home = x.stores.First().Index
 	}
 	if tx.Frozen == nil && !tx.KeepsSnapshot() && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 {
 		first := request
 		first.Optimistic, a.mayLoosen = a, r.alone && x.onlyAnswers(r)
-		if home, query, err = join.Rewrite(x.tx.Context(), first); !errors.Is(err, join.ErrNeedsCut) {
+		a.holdsAsItGoes = true
+		home, query, err = join.Rewrite(x.tx.Context(), first)
+		if a.holdsAsItGoes = false; !errors.Is(err, join.ErrNeedsCut) {
 			return home, query, err
 		}
 		err, a.loose = nil, false
@@ -185,6 +198,9 @@ func (a *across) rewrite(cache *analyze.Cache, r *request) (home int, query wire
 		err = a.takeSnapshots()
 	default:
 		request.Cut, request.Afterwards = a.cut, func(queries []wire.Query) { a.afterwards = queries }
+	}
+	if err == nil {
+		err = a.hold()
 	}
 	if err != nil {
 		return 0, query, err
@@ -220,7 +236,7 @@ func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) 
 }
 
 func (a *across) confirmOwners() error {
-	for _, rel := range a.reads {
+	for _, rel := range a.plan.Reads {
 		at, err := a.x.tx.Locate(rel, false)
 		if err != nil {
 			return err
@@ -235,6 +251,21 @@ func (a *across) confirmOwners() error {
 func (a *across) owner(rel *catalog.Relation) int { return a.owners[rel.Group] }
 
 func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.Result, error) {
+	if !a.holdsAsItGoes {
+		return a.exec(at, queries)
+	}
+	results, err := a.exec(at, append([]wire.Query{a.holdQuery(at)}, queries...))
+	if len(results) == 0 || len(results[0].Rows) == 0 {
+		return nil, err
+	}
+	outdated := a.checkHeld(results[0])
+	if outdated != nil && err != nil && a.participants[at].Begun() { // the old plan has failed the transaction
+		return nil, sqlstate.Errorf(sqlstate.Retry, "%v", outdated)
+	}
+	return results[1:], cmp.Or(outdated, err)
+}
+
+func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {
 	x, p := a.x, a.participants[at]
 	if a.proof == nil && (!a.loose || p.Begun()) { // a proof only follows up, and leaves the session to the statement beside it
 		return x.tx.Exec(p, queries...)

@@ -205,7 +205,9 @@ func (k keyTx) Exec(ctx context.Context, table *catalog.Relation, access foreign
 		}
 	}
 	if access == foreignkey.Read {
-		return k.readForKey(p, table, queries)
+		guards := k.tx.ReadGuards(p, []*catalog.Relation{table})
+		results, err := k.readForKey(p, table, append(guards, queries...))
+		return results[min(len(guards), len(results)):], err
 	}
 	p.Locker = true
 	enter := txn.EnterQuery(table.Group)

@@ -37,23 +37,19 @@ func (x *executor) run(r *request) (string, error) {
 		var buf [4]*store.Store
 		planned := x.tx.View // routing and running may each move on to a later one
 		homes, err := x.route(r.Plan, buf[:0])
+		if err == nil && x.tx.View.Stamp != planned.Stamp { // the plan, or the route of its first tables, is out of date
+			if r.Statement, err = x.analyzeAgain(r.Statement); err == nil {
+				continue
+			}
+		}
 		if err == nil {
 			err = x.tx.Isolate(r.Plan, r.alone, homes)
 		}
 		if err != nil {
 			return "", err
 		}
-		var tag string
 		untouched, marked := x.untouched(homes), x.bookmarkRead(r, homes)
-		switch {
-		case len(homes) == 1 && homes[0].Index != 0 && x.signalled() != nil:
-			p := x.tx.Participant(homes[0])
-			tag, err = x.hearingSignals(x.signalled(), func() (string, error) { return x.runWatched(p, r) })
-		case len(homes) == 1:
-			tag, err = x.runWatched(x.tx.Participant(homes[0]), r)
-		default:
-			tag, err = x.runInSeveral(slices.Clone(homes), r)
-		}
+		tag, err := x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
 		if err == nil {
 			marked.release()
 			return tag, x.keys.withoutRows(r, start, x.afterStatement(r))
@@ -81,6 +77,17 @@ func (x *executor) run(r *request) (string, error) {
 			r.SeenToWrite.Store(true)
 		}
 	}
+}
+
+func (x *executor) runIn(homes []*store.Store, r *request) (string, error) {
+	switch {
+	case len(homes) > 1:
+		return x.runInSeveral(slices.Clone(homes), r)
+	case homes[0].Index != 0 && x.signalled() != nil:
+		p := x.tx.Participant(homes[0])
+		return x.hearingSignals(x.signalled(), func() (string, error) { return x.runWatched(p, r) })
+	}
+	return x.runWatched(x.tx.Participant(homes[0]), r)
 }
 
 // diagnose says whether a statement that has failed may succeed if its stores begin again.

@@ -30,9 +30,13 @@ type entry struct {
 // the relation's group until its transaction ends, and a flip lets it finish. View is then the latest.
 func (tx *Tx) Locate(rel *catalog.Relation, writer bool) (*store.Store, error) {
 	for _, e := range tx.entered {
-		if e.group == rel.Group {
-			return e.store, tx.checkEvictions(e)
+		if e.group != rel.Group {
+			continue
 		}
+		if tx.hasLeft(e) {
+			return nil, sqlstate.Errorf(sqlstate.Retry, "%s has moved while the transaction was using it", rel)
+		}
+		return e.store, tx.checkEvictions(e)
 	}
 	// Work that waited out an outage with connections to other stores would leave none for work that needs only those.
 	if at := tx.cluster.tracker.Latest().Place(rel.Group).Store; at != nil && !at.Last().Valid() && tx.Connected() {
@@ -60,6 +64,12 @@ func (tx *Tx) Locate(rel *catalog.Relation, writer bool) (*store.Store, error) {
 		tx.entered = append(tx.entered, entry{group: rel.Group, store: place.Store, evictions: place.Evictions})
 	}
 	return place.Store, nil
+}
+
+// hasLeft says whether a group has moved from under the transaction. A flip does not wait for a router that has lost its lease.
+func (tx *Tx) hasLeft(e entry) bool {
+	at := tx.cluster.tracker.Latest().Place(e.group).Store
+	return at != nil && at != e.store
 }
 
 // Entered counts the groups that the transaction has entered.
@@ -144,6 +154,26 @@ func (tx *Tx) QueueGuards(p *Participant, plan *analyze.Plan) {
 			p.conn.QueueSilent(&enter)
 		}
 	}
+	if plan.Kind >= analyze.Select && plan.Kind <= analyze.Explain || plan.Kind == analyze.Declare {
+		for _, q := range tx.ReadGuards(p, plan.Reads) {
+			p.conn.QueueSilent(&q)
+		}
+	}
+}
+
+// ReadGuards returns the queries that fail if a participant's store has handed over tables that it is about to read. A table's
+// own guard acts only on planning, and a transaction that has the table's lock keeps its plans.
+func (tx *Tx) ReadGuards(p *Participant, tables []*catalog.Relation) (queries []wire.Query) {
+	var groups []int
+	for _, rel := range tables {
+		place := tx.View.Place(rel.Group)
+		if rel.Group != 0 && place.Store == p.Store && (place.Peer != "" || !tx.Alone) && tx.Frozen == nil && !slices.Contains(groups, rel.Group) {
+			groups = append(groups, rel.Group)
+			queries = append(queries, wire.Text(`SELECT cleave.require_not_handed($1, $2) WHERE cleave.epoch($2) OPERATOR(pg_catalog.<=) 0`,
+				tx.cluster.token, strconv.Itoa(rel.Group)))
+		}
+	}
+	return queries
 }
 
 // unfenced returns what a statement locks or changes without firing a trigger: row locks, and sequences by themselves.
@@ -183,7 +213,6 @@ func (tx *Tx) Diagnose(err error, homes []*store.Store, planned *view.View) (pas
 			return false, err
 		}
 	}
-	// A flip does not wait for a router that has lost its lease, so a group can move from under an open transaction.
 	left := func(e entry) bool { return tx.cluster.tracker.Latest().Place(e.group).Store != e.store }
 	if tx.cluster.tracker.ChangedSince(planned) || slices.ContainsFunc(tx.entered, left) {
 		return true, err

@@ -10,7 +10,6 @@ package txn
 
 import (
 	"context"
-	"log/slog"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -40,6 +39,7 @@ type Cluster struct {
 	barrier   *barrier.Barrier
 	marker    *xact.Marker
 	cutter    *cut.Cutter
+	token     string
 
 	schemaChanges atomic.Uint64 // made through this process, which its catalog may not show yet
 	registered    sync.Map      // id -> *Tx
@@ -49,7 +49,7 @@ type Cluster struct {
 func NewCluster(life context.Context, tracker *view.Tracker, pools *pool.Pools, oids *oidmap.Maps, token string) *Cluster {
 	stores := tracker.Stores
 	c := &Cluster{
-		life: life, tracker: tracker, stores: stores, pools: pools, oids: oids,
+		life: life, tracker: tracker, stores: stores, pools: pools, oids: oids, token: token,
 		committer: xact.NewCommitter(stores, token), receipts: receipt.NewFinder(stores),
 		barrier: barrier.New(stores), marker: xact.NewMarker(stores),
 	}
@@ -172,21 +172,6 @@ func (tx *Tx) Owe(q wire.Query, except *Participant) {
 		if p.begun && p != except {
 			p.Owe(q)
 		}
-	}
-}
-
-// SchemaStamp differs after every schema change that the process knows of.
-func (tx *Tx) SchemaStamp() uint64 {
-	return uint64(tx.View.Catalog.Version) + tx.cluster.schemaChanges.Load()
-}
-
-// AnnounceSchema returns once every router knows of a committed schema change.
-func (tx *Tx) AnnounceSchema() {
-	tx.cluster.schemaChanges.Add(1)
-	ctx, cancel := context.WithTimeout(tx.cluster.life, store.HoldLimit)
-	defer cancel()
-	if err := tx.cluster.stores.First().Announce(ctx); err != nil {
-		slog.Warn("not every router has confirmed a schema change", "error", err)
 	}
 }
 

@@ -31,12 +31,19 @@ func (t *Tracker) ChangedSince(v *View) bool {
 
 // Current returns the newest view, once its catalog can be trusted.
 func (t *Tracker) Current(ctx context.Context) (*View, error) {
-	if t.Stores.Rouse(ctx); !t.blind.Load() {
+	if t.Stores.Rouse(ctx); t.knowsSchema() {
 		return t.Latest(), nil
 	}
-	return t.hold(ctx, func(*View) bool { return !t.blind.Load() }, func(*View) string {
-		return "the router has not yet read the schema from store " + t.Stores.First().Name
-	})
+	return t.hold(ctx, func(*View) bool { return t.knowsSchema() }, t.schemaUnread)
+}
+
+// knowsSchema is false if a schema change may have been acknowledged without this router. None is while the first store's lease runs.
+func (t *Tracker) knowsSchema() bool {
+	return (!t.behind.Load() || t.Stores.First().Last().Valid()) && !t.blind.Load()
+}
+
+func (t *Tracker) schemaUnread(*View) string {
+	return "the router has not yet read the schema from store " + t.Stores.First().Name
 }
 
 // AwaitCatalog returns a view whose catalog is at least as new as the given version.
@@ -50,7 +57,7 @@ func (t *Tracker) Locate(ctx context.Context, group int, writer bool) (Place, er
 	var place Place
 	admit := func(v *View) bool {
 		place = v.Place(group)
-		if !t.want(place) || !place.Open {
+		if !t.want(place) || !place.Open || !t.knowsSchema() {
 			return false
 		}
 		if writer {
@@ -75,7 +82,9 @@ func (t *Tracker) Locate(ctx context.Context, group int, writer bool) (Place, er
 		return admit(v)
 	}
 	_, err := t.hold(ctx, search, func(v *View) string {
-		if p := v.Place(group); p.Open {
+		if p := v.Place(group); p.Open && p.Store.Last().Valid() {
+			return t.schemaUnread(v)
+		} else if p.Open {
 			return fmt.Sprintf("store %s has no primary", p.Store.Name)
 		}
 		return fmt.Sprintf("no store that this router can reach owns group %s", v.Catalog.Groups[group])

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/rand"
 	"log/slog"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -21,6 +22,7 @@ type Tracker struct {
 	id      string
 	current atomic.Pointer[View]
 	blind   atomic.Bool // the catalog may have changed unacknowledged, and is being loaded
+	behind  atomic.Bool // some store has shown a later version of it
 	reload  chan struct{}
 	writers sync.Map // group -> *atomic.Int64: transactions that have entered it
 
@@ -60,6 +62,7 @@ func (t *Tracker) Observe(s *store.Store, state *store.State, lapsed bool) {
 	defer t.mu.Unlock()
 	previous := t.states[s.Index]
 	t.states[s.Index] = state
+	t.compareCatalogs()
 	if s.Index == 0 && t.catalogIsOld() {
 		if lapsed {
 			t.blind.Store(true)
@@ -89,6 +92,10 @@ func (t *Tracker) lookForOwners(state *store.State) {
 			}
 		}
 	}
+}
+
+func (t *Tracker) compareCatalogs() {
+	t.behind.Store(t.catalog == nil || slices.ContainsFunc(t.states, func(s *store.State) bool { return s != nil && s.Catalog > t.catalog.Version }))
 }
 
 func (t *Tracker) catalogIsOld() bool {
@@ -172,6 +179,7 @@ func (t *Tracker) loadCatalog(ctx context.Context) error {
 	defer t.mu.Unlock()
 	t.catalog, t.analyzer = loaded, analyze.NewCache(loaded)
 	t.publish()
+	t.compareCatalogs()
 	first.Kick()
 	return nil
 }

@@ -81,6 +81,9 @@ type Plan struct {
 	// Disturbs has the tables that it shuts to writers or empties, and the sequences that it sets.
 	Disturbs []*catalog.Relation
 
+	// Exclusions are those of its locks that keep a foreign key's children off their parents.
+	Exclusions []Exclusion
+
 	Changes       []Change  // its deletes and updates, and those of its functions, but not what foreign keys make of them
 	AfterTriggers []Trigger // that it may fire and that cannot be deferred
 
@@ -135,6 +138,13 @@ func (f *Flag) Load() bool { return f.value.Load() == true }
 
 // Store may be called from any goroutine.
 func (f *Flag) Store(set bool) { f.value.Store(set) }
+
+// Exclusion is FOR UPDATE on rows of a table, or a lock of all of it in EXCLUSIVE mode or above.
+type Exclusion struct {
+	Table  *catalog.Relation
+	Whole  bool
+	Hidden bool // in a view or function
+}
 
 // Change is a delete from a table, or an update of some of its columns.
 type Change struct {

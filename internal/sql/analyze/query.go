@@ -49,6 +49,8 @@ type scope struct {
 	stored bool // in a view, default or the like
 	fixed  bool // in code that no store rewrites
 	lock   bool // under FOR UPDATE or the like
+
+	excludes bool // that lock may be FOR UPDATE itself
 }
 
 func newAnalysis(c *Cache, path []string) *analysis {
@@ -124,7 +126,7 @@ func (a *analysis) query(s scope, root message) {
 			}
 		case *pg.SubLink:
 			inner := s
-			inner.lock = false
+			inner.lock, inner.excludes = false, false
 			a.oids.keep(n)
 			a.rest(inner, n, nil)
 		case *pg.WithClause, *pg.IntoClause, *pg.LockingClause:
@@ -190,7 +192,7 @@ func (a *analysis) with(s scope, with *pg.WithClause) scope {
 	}
 	for i, cte := range with.Ctes {
 		inner := s
-		inner.lock = false
+		inner.lock, inner.excludes = false, false
 		if !with.Recursive {
 			inner.ctes = s.ctes[:outer+i]
 		}
@@ -205,6 +207,7 @@ func (a *analysis) selectStmt(s scope, n *pg.SelectStmt) {
 	for _, clause := range n.LockingClause {
 		rels := clause.GetLockingClause().LockedRels
 		s.lock = s.lock || rels == nil
+		s.excludes = s.excludes || clause.GetLockingClause().Strength == pg.LockClauseStrength_LCS_FORUPDATE
 		a.plan.State.TriesLocks = a.plan.State.TriesLocks || clause.GetLockingClause().WaitPolicy != pg.LockWaitPolicy_LockWaitBlock
 		for _, r := range rels {
 			named = append(named, r.GetRangeVar().Relname)

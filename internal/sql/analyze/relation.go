@@ -11,7 +11,7 @@ import (
 
 // read adds a read of r, which may be nil, with or without row locks.
 func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
-	if r == nil || !a.first(r, fmt.Sprint("read ", lock, s.own && !s.stored, s.path)) {
+	if r == nil || !a.first(r, fmt.Sprint("read ", lock, lock && s.excludes, s.own && !s.stored, s.path)) {
 		return
 	}
 	p := a.plan
@@ -30,12 +30,21 @@ func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
 		if lock {
 			add(&p.Locks, r.Root)
 		}
+		if lock && s.excludes {
+			a.exclude(Exclusion{Table: r.Root, Hidden: !s.own || s.stored})
+		}
 		a.policies(s, r)
 		if r.Kind != catalog.PartitionedTable {
 			for _, child := range r.Children {
 				a.read(s, child, lock)
 			}
 		}
+	}
+}
+
+func (a *analysis) exclude(e Exclusion) {
+	if !slices.Contains(a.plan.Exclusions, e) {
+		a.plan.Exclusions = append(a.plan.Exclusions, e)
 	}
 }
 
@@ -59,7 +68,9 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 		a.read(s, r, lock)
 	}
 	for _, r := range d.Locks {
-		a.read(s, r, true)
+		locking := s
+		locking.excludes = true // the catalog does not say how strongly
+		a.read(locking, r, true)
 		a.plan.State.TriesLocks = true
 	}
 	for _, r := range d.Writes {

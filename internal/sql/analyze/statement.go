@@ -274,9 +274,12 @@ func (a *analysis) statement(s scope, tree *pg.Node) {
 			a.lockTable(a.resolve(s, name.GetRangeVar()))
 		}
 		p.State.TriesLocks = p.State.TriesLocks || n.Nowait
-		const shareMode = 5
+		const shareMode, exclusiveMode = 5, 7
 		if n.Mode >= shareMode {
 			p.Disturbs = slices.Concat(p.Disturbs, p.Locks)
+		}
+		for i := 0; i < len(p.Locks) && n.Mode >= exclusiveMode; i++ {
+			a.exclude(Exclusion{Table: p.Locks[i], Whole: true})
 		}
 	case *pg.TruncateStmt:
 		p.MayWrite = true

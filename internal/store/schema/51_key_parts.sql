@@ -94,6 +94,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
         string_agg('OLD.' || parent, ', ') AS old_parent, string_agg('NEW.' || parent, ', ') AS new_parent,
         string_agg(format('cleave.key_token(NEW.%s)', child), ' || ''.'' || ') AS child_token,
         string_agg(format('cleave.key_token(c.%s)', child), ' || ''.'' || ') AS stored_token,
+        string_agg(format('cleave.key_token(p.%s)', parent), ' || ''.'' || ') AS held_token,
         string_agg(format('cleave.key_token(OLD.%s)', parent), ' || ''.'' || ') AS old_token,
         string_agg(format('cleave.key_token(NEW.%s)', parent), ' || ''.'' || ') AS new_token,
         coalesce(string_agg(format('NEW.%s%s%s', child, child_cast, collates), ', ') FILTER (WHERE hashed), '0') AS child_hashed,

@@ -199,14 +199,31 @@ BEGIN
     WHERE NOT pg_try_advisory_xact_lock_shared(hash_record_extended(ROW({key_hashed}), {id}));
 END $body$;
 
--- Waits for those who have written children of these parents, and keeps others from doing so.
+-- Returns the keys of the parents at these places, or anywhere, that the transaction has locked. With $3 they need not be locked
+-- yet. A NULL stands for all parents.
+CREATE FUNCTION cleave.key_{id}_held(text, tid[], boolean) RETURNS SETOF text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off {settings} AS $body$
+BEGIN
+    PERFORM cleave.require_token($1);
+    IF $2 IS NULL AND ($3 OR cleave.is_large({parent_name})) THEN
+        RETURN NEXT NULL;
+    ELSIF $2 IS NULL THEN
+        RETURN QUERY SELECT {held_token} FROM {parent_rows} p WHERE p.xmax <> '0' AND cleave.may_be_running(p.xmax) FOR UPDATE SKIP LOCKED;
+    ELSIF $3 THEN
+        RETURN QUERY SELECT {held_token} FROM {parent_rows} p WHERE p.ctid = ANY ($2);
+    ELSE
+        RETURN QUERY SELECT {held_token} FROM {parent_rows} p WHERE p.ctid = ANY ($2) AND cleave.may_be_running(p.xmax) FOR UPDATE SKIP LOCKED;
+    END IF;
+END $body$;
+
+-- Waits for those who have written children of these parents, or of any, and keeps others from doing so.
 CREATE FUNCTION cleave.key_{id}_exclude(text, text[]) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
 DECLARE
-    locks bigint := cleave.key_setting('cleave.key_exclusions') + cardinality($2);
+    locks bigint := cleave.key_setting('cleave.key_exclusions') + coalesce(cardinality($2), 0);
 BEGIN
     PERFORM cleave.require_token($1), set_config('cleave.key_exclusions', locks::text, true);
-    IF locks <= 16 * cleave.max_locks() THEN
+    IF $2 IS NOT NULL AND locks <= 16 * cleave.max_locks() THEN
         LOCK cleave.key_{id}_lock IN ROW EXCLUSIVE MODE;
         PERFORM pg_advisory_xact_lock(hash_record_extended(ROW({parent_hashed}), {id})) FROM cleave.key_{id}_parents($2) k;
     ELSE

@@ -100,9 +100,9 @@ BEGIN
     END IF;
     PERFORM cleave.drop_key_functions(s.id, false);
     EXECUTE cleave.expand(cleave.key_query_template(), parts);
-    FOREACH job IN ARRAY '{act,written,in_use,referenced,unseen,probe,pin,gone}'::text[] LOOP
+    FOREACH job IN ARRAY '{act,written,in_use,referenced,unseen,probe,pin,gone,held}'::text[] LOOP
         EXECUTE format('ALTER FUNCTION cleave.key_%s_%s OWNER TO %s', s.id, job,
-            CASE WHEN job IN ('probe', 'pin', 'gone') THEN cleave.key_actor(k.confrelid) ELSE actor END);
+            CASE WHEN job IN ('probe', 'pin', 'gone', 'held') THEN cleave.key_actor(k.confrelid) ELSE actor END);
     END LOOP;
     UPDATE cleave.stand_ins SET made_from = cleave.key_digest(s) WHERE id = s.id;
 END $$;

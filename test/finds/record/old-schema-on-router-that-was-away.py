@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A router that is paused, or cut from the first store, misses a schema change that another router has acknowledged. It then answers
-a join across stores from the old definition of a view, with no error. Breaks T1, T2, T7, P4.
-
-With CONTROL=1 there is no fault.
-"""
+"""A router that was paused, or is cut from the first store, during a schema change answers by the new schema or with 40001.
+The control has no fault."""
 import threading
 import time
 

@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A transaction reads a table, tries an insert under a savepoint and rolls that back, as get-or-create does. Its router is then paused
-during a flip. The transaction's later prepared reads go on to the old owner, and miss writes that were acknowledged before they began.
-So do its foreign key checks, and it commits an orphan. Breaks T10, T7, B7, P4, P7, T2.
-
-With CONTROL=1 the transaction tries no insert. The pause and the flip are the same.
-"""
+"""A transaction has tried an insert under a savepoint and rolled it back, and its router is paused during a flip. Its later
+prepared reads and foreign key checks see every acknowledged write, or get 40001. The control tries no insert."""
 import pathlib
 import sys
 import time

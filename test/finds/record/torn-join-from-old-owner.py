@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A router is paused for the length of a flip. When it wakes, joins that it had routed before run on the old owner, and join the
-old copy with a table that has moved on. They show half of a cross-store transaction. Breaks P4, B14, B7, T10, T2.
-
-Each reader repeats one join inside a READ COMMITTED transaction. With CONTROL=1 the flip comes without the pause.
-"""
+"""Joins that a router had routed before it was paused for a flip never join the old copy with a table that has moved on.
+Each reader repeats one join inside a READ COMMITTED transaction. In the control the flip comes without the pause."""
 import pathlib
 import sys
 import threading

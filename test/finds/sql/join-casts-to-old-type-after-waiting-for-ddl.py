@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A statement that spans stores and waits for a migration goes on with the plan from before it, which casts fetched values to
-the columns' old types. After a column was widened and filled, a SELECT returns cut and rounded values that the table never
-held, and an INSERT ... SELECT stores them. Breaks T1, Q2 and Q15. The control lets the migration commit first."""
+"""A statement that spans stores and waits for a migration goes by the columns' new types. The control lets the migration commit first."""
 import threading
 import time
 from typing import Any

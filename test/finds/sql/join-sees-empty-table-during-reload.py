@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A large read that spans stores, sent outside a transaction at READ COMMITTED, takes its snapshots before its table locks.
-If it then waits for a transaction that truncates and reloads a table, or rewrites it with ALTER TABLE, it finds the table
-empty, which it never was. PostgreSQL waits and reads the new rows. Breaks P4, Q6 and T1.
+"""A large read that spans stores, and waits for a transaction that reloads or rewrites a table, reads the new rows.
 The control lets the other transaction commit first."""
 import threading
 import time

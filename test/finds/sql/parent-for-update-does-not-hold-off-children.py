@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""SELECT ... FOR UPDATE on a parent neither waits for a new child in another store nor keeps one out, as it does in PostgreSQL.
-So "lock the folder, see that it is empty, delete it" cascades to a file whose insert was acknowledged, and "lock the order and
-total its lines" misses a line that commits before it. Breaks P1, P7 and T1. The control keeps each child with its parent."""
+"""SELECT ... FOR UPDATE on a parent waits for a new child in another store, and keeps one out. So "lock the folder, see that it is
+empty, delete it" loses no file, and "lock the order and total its lines" misses none. The control keeps each child with its parent."""
 import threading
 import time
 from typing import Any

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A write that reads another store fetches its rows before it has its table lock. If it then waits for a transaction that
-holds LOCK TABLE, it goes on with rows from before that transaction. PostgreSQL takes the snapshot after the wait. So
-INSERT ... WHERE NOT EXISTS pays an invoice twice, and DELETE ... WHERE NOT EXISTS removes a cart that has an item.
-Breaks T1, Q3 and Q14. The control lets the lock's holder commit before the statement starts."""
+"""A write that reads another store, and waits for a transaction that holds LOCK TABLE, sees what that transaction did.
+The control lets the lock's holder commit before the statement starts."""
 import threading
 import time
 from typing import Any

@@ -102,3 +102,59 @@ A BEGIN
 A DELETE FROM a_plain
 B INSERT INTO b_cascade VALUES (1, 9000)
 A COMMIT
+
+-- case: FOR UPDATE holds off the children of its parent, and of no other
+A BEGIN
+A SELECT id FROM a_plain WHERE id = 1 FOR UPDATE
+B INSERT INTO b_cascade VALUES (2, 2)
+B INSERT INTO b_cascade VALUES (1, 1)
+A COMMIT
+
+-- case: weaker locks hold off none
+A BEGIN
+A SELECT id FROM a_plain FOR NO KEY UPDATE
+A LOCK a_plain IN SHARE MODE
+B INSERT INTO b_cascade VALUES (1, 1)
+A COMMIT
+
+-- case: FOR UPDATE with a limit holds off only the children of the rows that it has locked
+A BEGIN
+A SELECT id FROM a_plain WHERE note IS NULL ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED
+B INSERT INTO b_cascade VALUES (2, 2)
+B INSERT INTO b_cascade VALUES (1, 1)
+A ROLLBACK
+
+-- case: so does FOR UPDATE in a function
+A BEGIN
+A SELECT lock_parent(1)
+B INSERT INTO b_cascade VALUES (2, 2)
+B INSERT INTO b_cascade VALUES (1, 1)
+A COMMIT
+
+-- case: and in a cursor
+A BEGIN
+A DECLARE c CURSOR FOR SELECT id FROM a_plain WHERE id = 1 FOR UPDATE
+A FETCH c
+B INSERT INTO b_cascade VALUES (2, 2)
+B INSERT INTO b_cascade VALUES (1, 1)
+A COMMIT
+
+-- case: LOCK holds off all children
+A BEGIN
+A LOCK a_plain IN EXCLUSIVE MODE
+B INSERT INTO b_cascade VALUES (1, 1)
+A COMMIT
+
+-- case: FOR UPDATE waits for a child, whose writer goes on to update the parent
+A BEGIN
+A INSERT INTO b_cascade VALUES (1, 1)
+B BEGIN
+B SELECT id FROM a_plain WHERE id = 2 FOR UPDATE
+B SAVEPOINT s
+B SELECT id FROM a_plain WHERE id = 1 FOR UPDATE NOWAIT
+B ROLLBACK TO s
+B SELECT id, note FROM a_plain WHERE id = 1 FOR UPDATE
+A UPDATE a_plain SET note = 'one child' WHERE id = 1
+A COMMIT
+B SELECT count(*) FROM b_cascade
+B COMMIT

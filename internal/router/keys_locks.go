@@ -1,0 +1,190 @@
+package router
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/cross/join"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
+)
+
+// A statement that locks parents FOR UPDATE needs two locks for each: the row's, and its key's in the children's store.
+// Applications write a child and update its parent in either order, so holding one of those while waiting for the other would
+// deadlock with them. A statement that can be run again therefore gives back its rows, waits for the keys, and starts over.
+
+var (
+	beforeLocks = wire.Query{SQL: "SAVEPOINT cleave_locks"}
+	undoLocks   = wire.Query{SQL: "ROLLBACK TO cleave_locks"}
+	keepLocks   = wire.Query{SQL: "RELEASE cleave_locks"}
+)
+
+// skipLockedTries is how often a statement with SKIP LOCKED meets a new child before it fails.
+const skipLockedTries = 20
+
+// excludingChildren runs a statement, and keeps children in other stores off the parents that it has locked.
+func (x *executor) excludingChildren(homes []*store.Store, r *request, run func() (string, error)) (string, error) {
+	stores, err := x.childStores(r)
+	if err != nil {
+		return "", err
+	} else if stores == nil {
+		return run()
+	}
+	stores = slices.Concat(homes, stores)
+	for start, try := x.out.Mark(), 1; ; try++ {
+		var saved []*txn.Participant
+		for _, p := range x.tx.Begun() {
+			if slices.Contains(stores, p.Store) && onlyLocks(r) {
+				p.Owe(beforeLocks)
+				saved = append(saved, p)
+			}
+		}
+		tag, err := run()
+		if err != nil {
+			return "", err
+		}
+		busy, err := x.tryExclusions(homes, r)
+		if err == nil && busy != nil {
+			err = refuseToWait(r, busy[0], try)
+		}
+		again := busy != nil && onlyLocks(r) && x.out.Unsent(start)
+		for i := 0; i < len(busy) && err == nil && !again; i++ {
+			err = x.keys.enforcer().Exclude(x.tx.Context(), busy[i])
+		}
+		if err != nil {
+			x.out.Retract(start)
+			return "", x.keys.afterKeyChecks(err)
+		}
+		if again {
+			x.out.Retract(start)
+			if err := x.awaitChildren(r, busy[0], stores, saved); err != nil {
+				return "", x.keys.afterKeyChecks(err)
+			}
+		}
+		for _, p := range saved {
+			p.Owe(keepLocks)
+		}
+		if !again {
+			return tag, x.keys.afterKeyChecks(nil)
+		}
+	}
+}
+
+// onlyLocks says whether a statement can be undone and run again unseen.
+func onlyLocks(r *request) bool {
+	return (r.Kind == analyze.Select || r.Kind == analyze.Lock) && !r.MayWrite && !r.Advisory && !r.Notifies && len(r.Sequences) == 0 && !leavesPortal(r)
+}
+
+func leavesPortal(r *request) bool { return r.Kind == analyze.Declare || r.portal.Name != "" }
+
+// childStores returns the stores of the children that a statement must keep out. The locks of one that is a whole
+// transaction end before anything could rely on them.
+func (x *executor) childStores(r *request) (stores []*store.Store, _ error) {
+	if r.alone || r.Kind == analyze.Lock && x.tx.KeepsSnapshot() && x.tx.Frozen == nil { // a query would take the snapshot too soon
+		return nil, nil
+	}
+	for _, lock := range r.Exclusions {
+		for _, key := range foreignkey.StandInsTo(lock.Table) {
+			at, err := x.tx.Locate(key.Child, true)
+			if err != nil {
+				return nil, err
+			}
+			stores = append(stores, at)
+		}
+	}
+	return stores, nil
+}
+
+// tryExclusions takes the keys' locks for the parents that a statement has locked, and returns those that are not free.
+func (x *executor) tryExclusions(homes []*store.Store, r *request) (busy []*foreignkey.Held, _ error) {
+	ctx, keys := x.tx.Context(), x.keys.enforcer()
+	for _, lock := range r.Exclusions {
+		standIns := foreignkey.StandInsTo(lock.Table)
+		if len(standIns) == 0 {
+			continue
+		}
+		places, err := x.lockedPlaces(homes, r, lock)
+		for _, key := range standIns {
+			held, free := &foreignkey.Held{Key: key}, true
+			if err == nil && !lock.Whole {
+				held, err = keys.FindHeld(ctx, key, places, !leavesPortal(r))
+			}
+			if err == nil && held != nil {
+				free, err = keys.TryExclude(ctx, held)
+			}
+			if err != nil {
+				return nil, err
+			} else if !free {
+				busy = append(busy, held)
+			}
+		}
+	}
+	return busy, nil
+}
+
+// lockedPlaces is join.Places. A portal locks its rows only as they are read, so it counts for all of them at once.
+func (x *executor) lockedPlaces(homes []*store.Store, r *request, lock analyze.Exclusion) ([]byte, error) {
+	if lock.Whole || lock.Hidden || slices.Contains(r.Writes, lock.Table) {
+		return nil, nil
+	}
+	a, err := x.newAcross(slices.Clone(homes), r)
+	if err != nil {
+		return nil, err
+	}
+	return join.Places(x.tx.Context(), a.request(a.cache, r), lock.Table, !leavesPortal(r))
+}
+
+// refuseToWait returns the error of a statement that has NOWAIT or SKIP LOCKED, and has met a new child.
+func refuseToWait(r *request, busy *foreignkey.Held, try int) error {
+	switch policy := waitPolicy(r); {
+	case policy == pg.LockWaitPolicy_LockWaitError && r.Kind == analyze.Lock:
+		return sqlstate.Errorf(sqlstate.LockNotAvailable, "could not obtain lock on relation %q", busy.Key.Parent.Name)
+	case policy == pg.LockWaitPolicy_LockWaitError:
+		return sqlstate.Errorf(sqlstate.LockNotAvailable, "could not obtain lock on row in relation %q", busy.Key.Parent.Name)
+	case policy == pg.LockWaitPolicy_LockWaitSkip && try == skipLockedTries:
+		return sqlstate.Errorf(sqlstate.Retry, "could not skip a row of %s that a new row of %s refers to", busy.Key.Parent, busy.Key.Child)
+	}
+	return nil
+}
+
+func waitPolicy(r *request) (policy pg.LockWaitPolicy) {
+	tree, err := r.Tree()
+	if err != nil {
+		return pg.LockWaitPolicy_LockWaitBlock
+	} else if tree.GetLockStmt().GetNowait() {
+		return pg.LockWaitPolicy_LockWaitError
+	}
+	for _, clause := range analyze.Find[*pg.LockingClause](tree) {
+		policy = max(policy, clause.WaitPolicy)
+	}
+	return policy
+}
+
+// awaitChildren gives back a statement's locks, and returns once some parents have had no child under way.
+func (x *executor) awaitChildren(r *request, busy *foreignkey.Held, stores []*store.Store, saved []*txn.Participant) error {
+	undo := func() error {
+		for _, p := range x.tx.Begun() {
+			if slices.Contains(saved, p) {
+				if err := x.tx.RollBackTo(p, undoLocks); err != nil {
+					return err
+				}
+				x.notes(p).toldTime = false
+			} else if slices.Contains(stores, p.Store) {
+				x.tx.Drop(p)
+			}
+		}
+		return nil
+	}
+	if err := undo(); err != nil || waitPolicy(r) == pg.LockWaitPolicy_LockWaitSkip {
+		return err
+	}
+	if err := x.keys.enforcer().Exclude(x.tx.Context(), busy); err != nil {
+		return err
+	}
+	return undo()
+}

@@ -1,0 +1,37 @@
+-- A child takes no lock on its parent's row. So whoever locks a parent FOR UPDATE takes its key's lock too, as a remover does.
+
+-- Says whether a row's xmax may name a transaction that is under way. It could be a transaction's id or a multixact's.
+CREATE FUNCTION cleave.may_be_running(locker xid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    own     xid8 := pg_current_xact_id();
+    lockers xid[] := ARRAY[locker];
+    id      bigint;
+BEGIN
+    IF mxid_age(locker) BETWEEN 1 AND (SELECT mxid_age(datminmxid) FROM pg_database WHERE datname = current_database()) THEN
+        lockers := lockers || ARRAY(SELECT xid FROM pg_get_multixact_members(locker));
+    END IF;
+    FOREACH locker IN ARRAY lockers LOOP
+        id := own::text::bigint + age(own::xid) - age(locker);
+        BEGIN
+            IF id > 2 AND pg_xact_status(id::text::xid8) = 'in progress' THEN
+                RETURN true;
+            END IF;
+        EXCEPTION WHEN invalid_parameter_value THEN -- no transaction has had that id yet
+        END;
+    END LOOP;
+    RETURN false;
+END $$;
+
+-- Says whether a table is too large to search for its locked rows.
+CREATE FUNCTION cleave.is_large(relation regclass) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp
+RETURN (SELECT sum(pg_relation_size(part)) > 32 << 20 FROM (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) t (part));
+
+-- Runs key_N_exclude, unless that has to wait for more than a moment.
+CREATE FUNCTION cleave.try_exclude(token text, stand_in int, keys text[]) RETURNS boolean
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '50ms' AS $$
+BEGIN
+    EXECUTE format('SELECT cleave.key_%s_exclude($1, $2)', stand_in) USING token, keys;
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
+END $$;
