@@ -6,7 +6,8 @@ import (
 )
 
 var (
-	sessionsOpen = promauto.NewGauge(prometheus.GaugeOpts{
+	// Only a router registers it, since an alert takes its absence to mean that none runs.
+	sessionsOpen = prometheus.NewGauge(prometheus.GaugeOpts{
 		Name: "cleave_router_clients", Help: "Clients that are connected.",
 	})
 	transactionSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{

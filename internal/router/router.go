@@ -22,6 +22,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/xdg-go/scram"
 
 	"cleave/internal/base/combine"
@@ -90,6 +91,7 @@ type Router struct {
 
 // Run serves the router of that name until ctx ends. Orders carries out the commands of teams.
 func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Process, orders order.Handler) error {
+	_ = prometheus.Register(sessionsOpen) // a process may run several routers
 	self := c.Routers[slices.IndexFunc(c.Routers, func(r config.Router) bool { return r.Name == name })]
 	listener, err := net.Listen("tcp", self.Addr)
 	if err != nil {

@@ -17,6 +17,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
 )
@@ -102,8 +103,16 @@ func without(all, others []string) []string {
 }
 
 func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
+	for format, release := range map[int]string{1: clustertest.ReleaseOfFormat1, 2: clustertest.ReleaseOfFormat2} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			upgradeInMidMove(t, format, clustertest.BuildRelease(t, release))
+		})
+	}
+}
+
+func upgradeInMidMove(t *testing.T, format int, release func() string) {
 	ctx, options := t.Context(), clustertest.Options{Stores: []string{"shared", "orders", "billing"}, Routers: 3}
-	release := clustertest.BuildRelease(t, clustertest.ReleaseOfFormat1)
 	fresh := clustertest.Start(t, options)
 	beginMoves(t, fresh)
 	wanted := map[string][]string{}
@@ -128,12 +137,12 @@ func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 	awaitLog(t, c, "router-3", "an older cleave still runs as")
 	status, err := c.Try("status", "--check")
 	require.Error(t, err)
-	require.Contains(t, status, "has format 1")
+	require.Contains(t, status, fmt.Sprint("has format ", format))
 	_, err = c.Try("group", "list")
-	require.ErrorContains(t, err, "has format 1")
+	require.ErrorContains(t, err, fmt.Sprint("has format ", format))
 	require.NoError(t, buy(ctx, c.Connect(0), 3))
 	requireBuyers(t, c.Connect(1), 1, 2, 3)
-	require.Equal(t, 3, count(t, c, `SELECT format FROM cleave.meta`))
+	require.Equal(t, 3*format, count(t, c, `SELECT format FROM cleave.meta`))
 	c.Kill("router-3")
 
 	t.Log("two transactions are left in doubt, one of them decided")
@@ -152,12 +161,12 @@ func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 
 	t.Log("a coordinator upgrades the stores, and the old processes that are left refuse them")
 	require.NoError(t, c.Dev.Start("coordinator-1"))
-	require.Eventually(t, func() bool { return count(t, c, `SELECT count(*) FROM cleave.meta WHERE format = 1`) == 0 }, clustertest.Timeout, time.Second)
+	require.Eventually(t, func() bool { return count(t, c, `SELECT format FROM cleave.meta`) == 3*store.Format }, clustertest.Timeout, time.Second)
 	require.Zero(t, count(t, c, `SELECT count(*) FROM pg_prepared_xacts`))
 	c.Resume("router-2")
 	require.Error(t, <-told)
 	_, err = pgx.Connect(ctx, c.DSN(1))
-	require.ErrorContains(t, err, "this cleave reads format 1")
+	require.ErrorContains(t, err, fmt.Sprint("this cleave reads format ", format))
 	require.Zero(t, count(t, c, `SELECT count(*) FROM cleave.leases WHERE router ^@ 'router-2'`))
 	for _, store := range options.Stores {
 		found := ownObjects(t, c, store)
@@ -189,4 +198,35 @@ func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
 	require.NoError(t, err)
 	requireBuyers(t, conn, buyers[1:]...)
 	c.Run("status", "--check-members")
+}
+
+func TestASchemaThatAReleaseSeededWronglyIsAProblem(t *testing.T) {
+	t.Parallel()
+	c := clustertest.StartWith(t, clustertest.BuildRelease(t, clustertest.ReleaseOfFormat2)(), []string{"shared", "orders"}, 1)
+	const view = `CREATE OR REPLACE VIEW twins AS SELECT a.id FROM users a JOIN users b USING (email)`
+	_, err := c.Connect(0).Exec(t.Context(), `CREATE EXTENSION citext; CREATE TABLE users (id int PRIMARY KEY, email citext);
+		INSERT INTO users VALUES (1, 'a'), (2, 'A');`+view)
+	require.NoError(t, err)
+	c.Run("group", "create", "users", "--owner", "team", "--tables", "users")
+	c.Run("move", "users", "--to", "orders")
+	require.NoError(t, c.Dev.Down())
+	c.Dev.Binary = clustertest.Binary(t)
+	c.Heal()
+
+	require.Eventually(t, func() bool {
+		status, err := c.Try("status", "--check")
+		return err != nil && strings.Contains(status, "query of public.twins differs between stores shared and orders")
+	}, clustertest.Timeout, 250*time.Millisecond)
+	_, err = c.Try("flip", "users")
+	require.ErrorContains(t, err, "public.twins")
+
+	conn := c.Connect(0)
+	_, err = conn.Exec(t.Context(), view)
+	require.NoError(t, err)
+	for _, command := range []string{"reconcile", "flip users", "status --check"} {
+		c.Run(strings.Fields(command)...)
+	}
+	var twins int
+	require.NoError(t, conn.QueryRow(t.Context(), `SELECT count(*) FROM twins`).Scan(&twins))
+	require.Equal(t, 4, twins)
 }

@@ -106,6 +106,12 @@ func TestEachKindOfDriftIsNamed(t *testing.T) {
 		`GRANT INSERT ON events TO team`:                          "relation public.events differs",
 		`ALTER TABLE events DISABLE TRIGGER stamp`:                "trigger stamp on public.events differs",
 		`ALTER POLICY paid ON "Sales"."Zoë" USING (true)`:         "policy paid",
+		`ALTER DOMAIN cents SET DEFAULT 1`:                        "domain public.cents differs",
+		`GRANT SELECT (day) ON events TO team`:                    "column public.events.day differs",
+		`ALTER FUNCTION stamp STRICT`:                             "function public.stamp() differs",
+		`ALTER VIEW days SET (security_barrier)`:                  "relation public.days differs",
+		`ALTER DEFAULT PRIVILEGES GRANT USAGE ON TYPES TO team`:   "default privileges of",
+		`CREATE RULE r AS ON DELETE TO events DO INSTEAD NOTHING`: "rule r on public.events",
 		`CREATE FUNCTION one() RETURNS int LANGUAGE sql RETURN 1`: "function public.one()",
 	} {
 		exec(t, first, ddl)

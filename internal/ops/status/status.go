@@ -68,7 +68,9 @@ type Store struct {
 	Nodes    []Node `json:"nodes"`
 
 	strays  []string
-	demoted bool // it takes part in a split, and cleave's user is no longer a superuser there
+	drift   []string // found after an upgrade
+	partial error    // the cluster file lacks a store that this one lists
+	demoted bool     // it takes part in a split, and cleave's user is no longer a superuser there
 }
 
 // Node is a node's own report. Its pid is its supervisor's.
@@ -111,6 +113,7 @@ func (src Source) Collect(ctx context.Context) *Status {
 	}
 	s.Problems, s.Warnings = s.problems(err), s.warnings()
 	s.memberProblems = len(s.Problems)
+	s.Problems = append(s.Problems, s.schemaProblems()...)
 	s.addErrors(reports)
 	problems, warnings := s.judgeErrors()
 	s.Problems, s.Warnings = append(s.Problems, problems...), append(s.Warnings, warnings...)
@@ -183,6 +186,8 @@ func (src Source) store(ctx context.Context, index int) Store {
 	} else {
 		s.Primary = grant.Addr
 		s.strays, _ = seed.Strays(ctx, src.Stores.All()[index]) // a flip asks for itself
+		s.drift, _ = seed.Drift(ctx, grant)
+		s.partial = src.Stores.RequireWhole(grant.State)
 		_ = grant.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.split) AND NOT cleave.is_superuser()`).Scan(&s.demoted)
 	}
 	asking.Wait()
@@ -200,20 +205,49 @@ func (s *Store) measureLag() {
 	}
 }
 
+func (s *Store) problems() (problems []string) {
+	if s.Primary == "" {
+		problems = append(problems, s.Detail)
+	}
+	if s.partial != nil {
+		problems = append(problems, s.partial.Error())
+	}
+	if s.demoted {
+		problems = append(problems, fmt.Sprintf("cleave's user is no longer a superuser in store %s, so moves and transactions in doubt cannot end; make it one again", s.Name))
+	}
+	var term uint64
+	for _, n := range s.Nodes {
+		term = max(term, n.Term)
+	}
+	for _, n := range s.Nodes {
+		switch {
+		case !n.Voting || n.Role == node.Joining || n.Detail != "":
+			problems = append(problems, fmt.Sprintf("%s: %s", n.Name, cmp.Or(n.Detail, "catching up")))
+		case n.Term < term:
+			problems = append(problems, fmt.Sprintf("%s: it is still in term %d, so it is cut off from the rest of its store", n.Name, n.Term))
+		}
+	}
+	return problems
+}
+
+// schemaProblems are no reason to hold up a restart.
+func (s *Status) schemaProblems() (problems []string) {
+	reversible := slices.ContainsFunc(s.Groups, func(g mover.GroupStatus) bool { return g.Phase == "flipped" })
+	for _, st := range s.Stores {
+		for _, finding := range st.drift {
+			problems = append(problems, finding+"; make the stores agree, and run `cleave reconcile`")
+		}
+		if len(st.strays) > 0 && reversible {
+			problems = append(problems, "no flip can be reversed until `cleave reconcile`, because DDL has reached only store "+st.Name)
+		}
+	}
+	return problems
+}
+
 func (s *Status) problems(groupsErr error) []string {
 	problems := []string{}
 	for _, st := range s.Stores {
-		if st.Primary == "" {
-			problems = append(problems, st.Detail)
-		}
-		if st.demoted {
-			problems = append(problems, fmt.Sprintf("cleave's user is no longer a superuser in store %s, so moves and transactions in doubt cannot end; make it one again", st.Name))
-		}
-		for _, n := range st.Nodes {
-			if !n.Voting || n.Role == node.Joining {
-				problems = append(problems, fmt.Sprintf("%s: %s", n.Name, cmp.Or(n.Detail, "catching up")))
-			}
-		}
+		problems = append(problems, st.problems()...)
 	}
 	for _, p := range slices.Concat(s.Routers, s.Coordinators, s.Movers, s.Control) {
 		if !p.Ready {

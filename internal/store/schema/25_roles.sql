@@ -1,11 +1,13 @@
 -- A router logs in to every store with a key that depends on the password's salt, and each server picks its own salt.
 -- So after DDL on roles, the router copies the first store's verifiers to the others.
 
--- The verifiers of the roles that this transaction may have changed.
+-- The verifiers of the roles that this transaction may have changed. Before version 16 a role's INHERIT also governs the
+-- memberships that it has already, so that goes along.
 CREATE FUNCTION cleave.new_verifiers(given text) RETURNS jsonb LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.require_token(given);
-    RETURN (SELECT coalesce(jsonb_object_agg(rolname, rolpassword), '{}') FROM pg_authid WHERE age(xmin) <= 0);
+    RETURN (SELECT coalesce(jsonb_object_agg(rolname, jsonb_build_object('verifier', rolpassword,
+        'inherit', CASE WHEN current_setting('server_version_num')::int < 160000 THEN rolinherit END)), '{}') FROM pg_authid WHERE age(xmin) <= 0);
 END $$;
 
 CREATE FUNCTION cleave.adopt_verifiers(given text, verifiers jsonb) RETURNS void
@@ -14,8 +16,15 @@ DECLARE
     r record;
 BEGIN
     PERFORM cleave.require_token(given);
-    FOR r IN SELECT key, value FROM jsonb_each_text(verifiers) JOIN pg_authid a ON rolname = key WHERE rolpassword <> value AND age(a.xmin) <= 0 LOOP
-        EXECUTE format('ALTER ROLE %I PASSWORD %L', r.key, r.value);
+    FOR r IN SELECT a.oid, rolname, rolpassword, value ->> 'verifier' AS verifier, value ->> 'inherit' AS inherit
+        FROM jsonb_each(verifiers) JOIN pg_authid a ON rolname = key WHERE age(a.xmin) <= 0
+    LOOP
+        IF r.rolpassword <> r.verifier THEN
+            EXECUTE format('ALTER ROLE %I PASSWORD %L', r.rolname, r.verifier);
+        END IF;
+        IF r.inherit IS NOT NULL AND current_setting('server_version_num')::int >= 160000 THEN
+            UPDATE pg_auth_members SET inherit_option = r.inherit::boolean WHERE member = r.oid AND inherit_option <> r.inherit::boolean;
+        END IF;
     END LOOP;
 END $$;
 

@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The triggers of a table are left out of the backup, with no word, if the name of its owner (or of the table) begins with "cleave_".
-They are left out of a new store too, so the move is then refused for a difference that cleave made. Breaks R2 and M24.
-
-The control calls the owner shop_app in place of cleave_app.
-"""
+"""A table keeps its triggers in a backup and in a seeded store, although its owner's name begins with cleave_."""
 import pathlib
 import sys
 

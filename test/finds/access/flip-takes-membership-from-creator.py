@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Needs the newer PostgreSQL.
-"""On PostgreSQL 16 or later, an ordinary role creates a role and grants it to itself, so it has two memberships. The new store gets
-only the one that does not inherit, and from the flip on the role may not use the moved table. Breaks M24, A2 and S1.
-
-Set CLEAVE_PG_BIN to PostgreSQL 16 or later. In the control a superuser makes the role and the grant.
-"""
+"""A role keeps both of its memberships in a role that it created, after a flip. It needs PostgreSQL 16 or later."""
 import pathlib
 import sys
 

@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Needs the newer PostgreSQL.
-"""On PostgreSQL 16 or later, REVOKE of a membership that an ordinary administrator granted before the first move
-succeeds, and changes only the first store. The role goes on reading and writing the moved tables. Breaks A5, A1 and M24.
-
-Set CLEAVE_PG_BIN to PostgreSQL 16 or later. The control grants the membership after the move.
-"""
+"""A membership that an administrator granted before a move can be revoked in every store afterwards. It needs PostgreSQL 16 or later."""
 import pathlib
 import sys
 

@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The backup script puts each role name between the fixed quotes $create_role$. A name that holds those ends the string, so the
-restore reads the rest of the name as SQL and stops. `cleave backup` reports success. Breaks R2 and R8.
-
-The control has other quotes in the name.
-"""
+"""A backup restores a role whose name holds a dollar quote."""
 import pathlib
 import sys
 

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A backend of an external store is killed, as by the kernel for want of memory, and PostgreSQL recovers by itself. It keeps its start time, so cleave does
-not notice that an id which it has drawn for a deferred insert was lost with the log's tail. The id is given out again, and both orders commit with it.
-Breaks T6 and T1."""
+"""An id that was drawn for a deferred insert is not used after an external store has recovered from a backend's crash."""
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor

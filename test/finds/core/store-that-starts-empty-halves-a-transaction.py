@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""After a power loss a store starts once without its volume, and is started again with it. No disk is lost. Meanwhile the node has made
-a new database, routers have taken that for the store, and a coordinator has asked it about a commit in doubt, and rolled back the
-half of a transaction that the real store had committed and shown. Breaks P3, E2 and B4."""
+"""A store that starts without its volume is not taken for the real one, so a commit that it decided stays whole."""
 import time
 
 from common import SHOP, lose_router_in_commit, stop, until

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""One node's disk is away for a while and then comes back, and it is elected without acknowledged writes. A store loses power node by node, so the last is promoted to
-a term that the others never stream. It starts without its volume, and the store elects a primary for the SAME term. At the next restart of the store the
-volume is back, and its dead log of that term passes for the furthest. The two sound nodes are taken for its ancestors, never stream, and the store stays down.
-Breaks N13 and P1."""
+"""A term whose winner's disk is away is not used again, so that disk cannot later pass for the furthest."""
 import json
 import signal
 import time

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Known, K69: no group can move if some table's partition key joins a text function's result to a column. Breaks M24, B1.
-
-CONTROL=1 uses a built-in function.
-"""
+"""A store can be seeded with a partition key that joins a text function's result to a column."""
 import pathlib
 import sys
 

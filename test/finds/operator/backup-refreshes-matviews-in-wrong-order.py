@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The restore of a backup fails if a materialized view in another store than the first reads, through a view, one that is younger
-than itself. Breaks R7 and R9."""
+"""A backup restores materialized views that read younger ones."""
 import pathlib
 import sys
 

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A backup that is running when a copy into the first store ends succeeds, but lacks the moved table's primary key and indexes. It restores
-with no error, and the restored table takes duplicates. No fault: the backup is only run again when it is refused, as the runbook says.
-Breaks R2, R5 and R9."""
+"""A backup that runs while a copy into the first store ends is refused, or has the table's keys."""
 import pathlib
 import subprocess
 import sys

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""`cleave backup` succeeds, but its script does not restore, if a table of the first store is partitioned by the hash of
-an enum. pg_dump's own script restores. Breaks R7 and R9."""
+"""A backup restores a table that is partitioned by the hash of an enum."""
 import pathlib
 import sys
 

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""`cleave backup` succeeds, but its script does not restore, if a materialized view groups by a primary key and has an
-index. No store can be seeded either, so no group can move. Breaks R7, R9 and B1."""
+"""A backup restores a materialized view that groups by a primary key and has an index, and such a schema can be seeded."""
 import pathlib
 import sys
 

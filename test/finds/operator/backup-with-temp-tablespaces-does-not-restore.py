@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A role or the database has temp_tablespaces set. `cleave backup` succeeds and leaves the tablespace out, but keeps the setting in a form
-that needs it, so the restore stops before the first table. No store can be seeded either. Breaks R2, R7 and B1."""
+"""A backup restores on a server that lacks the tablespaces which a role's temp_tablespaces names."""
 import pathlib
 import shutil
 import sys

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A store was added to the cluster file, but one router still runs with the earlier file. A group moves to that store with no warning.
-DDL through that router is then confirmed, but never reaches the store that owns the table, and nothing notices: a new check lets bad rows in,
-a revoked privilege stays, and one function gives two answers. Breaks T1, B2 and O2."""
+"""A router whose cluster file lacks a seeded store refuses DDL."""
 import pathlib
 import sys
 

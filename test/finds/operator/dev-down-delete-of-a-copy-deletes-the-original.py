@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A stopped dev cluster's directory is copied, and the copy is later removed with `dev down --delete`. That deletes the original's data,
-and the original then comes up as an empty cluster or not at all. Breaks I17 and P1."""
+"""Deleting a copy of a dev cluster's directory leaves the original's data alone."""
 import pathlib
 import shutil
 import subprocess

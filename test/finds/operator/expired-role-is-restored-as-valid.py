@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A role that was locked out with VALID UNTIL '-infinity' comes back from a backup as valid for ever, and is so in every
-store that a move seeds. Breaks R2 and R8."""
+"""A role that is valid until -infinity stays locked out in a backup and in a seeded store."""
 import pathlib
 import sys
 

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A table that inherits, and whose parent later got a column, has its columns in another order in a seeded store. A table that is then made
-LIKE it, and born in that store, keeps values in the wrong columns with no error. `cleave reconcile` can never pass either. Breaks T1 and M55."""
+"""An heir whose parent got a column later has its columns in the same order in a seeded store."""
 import pathlib
 import sys
 

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""An SQL_ASCII database with one Latin-1 letter in a table that stays behind is adopted and split with no warning. From the flip on
-pg_dump refuses it, and `cleave backup` always fails, so there is no way to back it up. Breaks R1."""
+"""An SQL_ASCII database with bytes that are not UTF-8 can be backed up."""
 import pathlib
 import sys
 

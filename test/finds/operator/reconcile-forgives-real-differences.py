@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""`cleave reconcile` says that the stores agree after a migration that bypassed the routers, although it changed column, function or
-schema privileges, a view's options, a rule or a domain's default in one store only. The flip then undoes the migration: a role reads what
-was revoked, and writes give other results. Breaks T1 and the promise that such DDL blocks flips until the schemas agree."""
+"""`cleave reconcile` notices column, function and schema privileges, a view's options, a rule and a domain's default that differ between stores."""
 import pathlib
 import sys
 

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The first store's database is restored from `cleave backup`, and cleave is started again with the cluster file that it had. It accepts
-the mix, `status --check` passes, and routers confirm writes in the restored database. Applying the groups file again then hands the group
-to the old store with no move: the confirmed rows vanish, and their ids are given out again. Breaks P1, P2, R9 and O2."""
+"""A first store that was restored from a backup is not mixed with the other stores of its old cluster file."""
 import pathlib
 import sys
 

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The tutorial is followed to its end, cleave is removed from the database as the runbook says, and later the split is made again with the same
-cluster file. Its flip hands the group over to nobody: the flip never returns, every client gets 40001, and neither reverse nor abort helps.
-Breaks P5, B3 and B6."""
+"""After cleave is removed from a database, a store of the earlier split is refused until it is emptied."""
 import pathlib
 import shutil
 import subprocess

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The application's triggers are silently left out of every backup, if the role that owns their table has a name that begins
-with `cleave_`. The table cannot move either. Breaks R2, R9 and M24."""
+"""A table keeps its triggers in a backup and in a seeded store, although its owner's name begins with cleave_."""
 import pathlib
 import sys
 

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""0.1.0 (OLD_CLEAVE) took a view that uses txid_current() and has a constant array of a domain. The upgrade commits in the first store, and then
-fails for ever in every other. The new version cannot reach the moved tables, and the old one can no longer start. Breaks U1, U2 and U4."""
+"""An upgrade from 0.1.0 (OLD_CLEAVE) that cannot end in one store changes none."""
 import os
 import pathlib
 import subprocess

@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A primary is cut from its standbys and replaced. `status` goes on showing it as a second primary with a vote, names no problem, and
-passes --check-members. A rolling restart that trusts it stops the next node, and the store is left with no majority. Breaks O1, O2, N22.
-
-With CONTROL=1 the old primary is killed, and not cut off.
-"""
+"""status --check-members fails while a primary that was cut off and replaced still runs."""
 import time
 
 from hosts import hosts

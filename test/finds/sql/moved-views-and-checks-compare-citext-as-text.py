@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A move changes the meaning of stored definitions that compare an extension's type with USING, IS DISTINCT FROM, NULLIF or a
-simple CASE: the new store has them with text's "=" in place of citext's. After the flip a view of one group loses rows, a
-trigger fires when it should not, a check lets in what it forbade, a generated column stores another value, and a policy shows
-a row that it hid. Nothing warns. Breaks T1, Q1, Q7 and B2.
-The control moves only a table that none of them uses."""
+"""Views, checks, triggers, policies and generated columns that compare an extension's type keep their meaning in a seeded store."""
 from pair import pair
 from rig import CONTROL
 

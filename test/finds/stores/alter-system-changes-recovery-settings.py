@@ -1,11 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""ALTER SYSTEM can change settings that the cluster file refuses because durability rests on them: recovery_target*, primary_*,
-restore_command, recovery_min_apply_delay and wal_level. With a recovery target, a node that restarts promotes itself on an old log.
-It then wins every election and cannot start, so the store stays down beside two healthy nodes. Breaks N19.
-
-CONTROL=1 sets work_mem instead.
-"""
+"""A recovery target that ALTER SYSTEM has set does not act on a node that restarts."""
 import time
 
 import helpers  # noqa: F401 (it finds the rig)

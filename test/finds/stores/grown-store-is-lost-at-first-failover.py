@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A store is grown from one node to three by the listed steps, and `status` finds nothing wrong. When the old node is then lost, another
-is elected, but the routers never find it, and `status --check-members` still passes once that node is back. Breaks N17 and N5.
-
-CONTROL=1 also restarts the routers, coordinators and movers, which the steps do not mention.
-"""
+"""Routers that began before a store was grown to three nodes find its next primary."""
 import time
 
 from helpers import grown, restart, whole

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""When the first store is managed, no group can move to an external PostgreSQL with stock settings. `check` passes, and the move
-fails on lc_messages = ''. Breaks N24. CONTROL=1 gives the first store an lc_messages in the cluster file.
-"""
+"""A group can move from a managed first store to an external one with stock settings."""
 from helpers import add_external
 from rig import CONTROL, cluster, connect, plain, verdict
 

@@ -1,11 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A store has a tablespace. A standby is away for longer than the primary keeps its log, so it must be cloned. It throws its data
-away, but not the tablespace's directory, and every clone then fails on that. Breaks N12 and N20.
-
-Each node gets a directory of its own at the tablespace's path, as on three machines, so this needs root for mount namespaces.
-CONTROL=1 makes no tablespace.
-"""
+"""A standby of a store with a tablespace is cloned. Each node has its own directory there, so this needs root for mount namespaces."""
 import os
 import re
 import subprocess

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""After a power loss, one sector of the primary's log is unreadable (zeros), between its last checkpoint's redo point and that
-checkpoint's record. That node wins every election and cannot start, so the store stays down, although the two others are sound
-and have every write. Breaks N2, N12 and C8. CONTROL=1 has the power loss alone.
-"""
+"""After a power loss, a node whose log is unreadable between its checkpoint's redo point and record does not keep the store down."""
 import signal
 import threading
 import time

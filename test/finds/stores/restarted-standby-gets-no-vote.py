@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A standby restarts while some transaction with over 64 savepoints is open. It streams and is level with the primary, but gets no
-vote for as long as that transaction lasts. The loss of the primary then stops the store. Breaks N10, N12, N2 and N5.
-
-CONTROL=1 has a transaction with 10 savepoints.
-"""
+"""A standby that restarts beside a transaction with over 64 savepoints gets its vote, and the store fails over."""
 import time
 
 from helpers import busy

@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A primary is lost some megabytes after its last checkpoint, with a little log that no standby has. It returns after its successor has written more than wal_keep_size, so
-it needs a clone. It is rewound instead, cannot catch up, and is rewound again, over and over. Breaks N12, N20 and T24.
-
-wal_keep_size is lowered only to keep the run short. CONTROL=1 leaves it at 512MB, so that the log is still there.
-"""
+"""A lost primary that returns after its successor has recycled the log is cloned. wal_keep_size is low only to keep the run short."""
 import re
 import time
 

@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""--trust-disk, which growing a store takes, holds for as long as that supervisor runs. If the two other nodes later start without their
-directories, the store does not wait for those to be restored: the old node leads, and acknowledged writes are gone. Breaks N14.
-
-CONTROL=1 restarts the old node without the flag after the growth.
-"""
+"""--trust-disk lapses once the store has worked, so two nodes that later start empty make it wait."""
 import time
 
 from helpers import grown, restart, whole

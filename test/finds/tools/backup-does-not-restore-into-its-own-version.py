@@ -1,10 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The adopted database runs PostgreSQL 15, and cleave's machines have 17 or later. `cleave backup` succeeds, but its script
-does not restore into the version that it came from: it stops before the first table. Breaks R7, R9 and U11.
-
-It takes CLEAVE_NEWER_PG_BIN. Control: cleave's machines have the database's version.
-"""
+"""A backup that a newer pg_dump has made restores into the database's own version."""
 import pathlib
 import sys
 

@@ -1,11 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The backup job's copy of the cluster file names another database of the same server. `cleave backup` installs schema cleave
-there, exits 0, and replaces the last good backup with one that has no table, although the file's other store has a group's rows
-that this first store knows nothing of. Breaks R1 and R2.
-
-Control: the name is right.
-"""
+"""A backup of a database that cleave has never used fails, and changes neither that database nor the last backup."""
 import pathlib
 import sys
 

@@ -1,12 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""After a finished move, an administrator revokes a membership on the adopted server itself, as roles are usually managed. It
-fires no event trigger, so no stray is noted, and `cleave reconcile` does not compare roles. The role loses the first store's
-tables and goes on writing the moved ones, for good, while status has no warning and reconcile says that the stores agree.
-Breaks M55 and B2.
-
-Control: the REVOKE goes through a router.
-"""
+"""A membership that is revoked on the first store's server itself is revoked in the other stores."""
 import pathlib
 import sys
 

@@ -1,11 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Every process serves the gauges of every role, at 0. So in a healthy cluster the example alerts CleaveStoreHasNoPrimary (critical) and
-CleaveNodeHasNoVote fire for good, on behalf of routers, movers and the rest, and CleaveNoRouter never fires, even with no router.
-Breaks O12 and O18. This reads the metrics that those rules go by; a real Prometheus showed the same.
-
-Control: only each gauge's own role is scraped.
-"""
+"""A process serves only its own role's gauges, which the example alerts go by."""
 import pathlib
 import sys
 

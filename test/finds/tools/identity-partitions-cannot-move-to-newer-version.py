@@ -1,11 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A partitioned table has an identity column, which its partitions show in the catalog only from PostgreSQL 17 on. Between a store
-before 17 and a later one, `check` passes and the move is undone for "drift". `cleave reconcile` can never pass either, wherever that
-table lives, so one stray DDL statement blocks every flip and reversal for good. Breaks M11, M24 and M55.
-
-It takes CLEAVE_NEWER_PG_BIN. Control: the column is a serial.
-"""
+"""A partitioned table with an identity column can move from PostgreSQL 15 to 17 or later."""
 import pathlib
 import sys
 

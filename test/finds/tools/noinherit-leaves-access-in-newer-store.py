@@ -1,11 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The first store runs PostgreSQL 15, and a group has moved to a newer one. ALTER ROLE ... NOINHERIT through a router succeeds,
-and takes away the role's access to the first store's tables, but it goes on reading and writing the moved ones. INHERIT
-likewise gives none there. Breaks T1 and B2.
-
-It takes CLEAVE_NEWER_PG_BIN. Control: both stores have one version.
-"""
+"""With a first store of PostgreSQL 15, ALTER ROLE ... NOINHERIT and INHERIT act in a newer store too."""
 import pathlib
 import sys
 

@@ -1,11 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A policy names two roles in another order than they were created in. pg_dump lists them in the order of creation, and cleave takes
-that for drift. `check` passes, and the table's move is undone. `cleave reconcile` can never pass either, wherever that table lives,
-so one stray DDL statement blocks every flip and reversal. Breaks M11, M24 and M55.
-
-Control: the policy names them in the order of creation.
-"""
+"""A table whose policy names two roles can move."""
 import pathlib
 import sys
 
