@@ -6,12 +6,13 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 )
 
 // A session's advisory lock is on its connection to the first store, and goes with that store's primary. Work in another
 // store would outlive it, and could commit after the lock's next holder has begun. So that connection takes part in the
 // commit. As the decider, it commits only if it still has the lock. If another participant must decide, it is prepared with a
-// guard, which a failover keeps, and no connection takes its first advisory lock while there is a guard.
+// guard, which a failover keeps, and no statement that takes an advisory lock is answered while there is a guard.
 
 var (
 	readOnlyQuery    = wire.Query{SQL: `SHOW transaction_read_only`}
@@ -46,6 +47,13 @@ func (s *sessionState) guardLocks() error {
 // queueGuardWait goes ahead of a statement.
 func (s *sessionState) queueGuardWait(p *txn.Participant, r *request) {
 	if r.Advisory && !p.Conn().PastGuards {
+		p.Conn().QueueSilent(&awaitGuardsQuery)
+	}
+}
+
+// queueGuardWaitAfter follows a statement, which may have been given a lock the moment that its holder was ended.
+func queueGuardWaitAfter(p *txn.Participant, r *request) {
+	if r.Advisory && r.Kind != analyze.CopyIn {
 		p.Conn().QueueSilent(&awaitGuardsQuery)
 	}
 }

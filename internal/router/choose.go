@@ -14,7 +14,7 @@ func (x *executor) choose(r *request, s strategy.Statement) (strategy.Strategy, 
 	s.Plan = r.Plan
 	s.Request = strategy.Request{
 		Alone: r.alone, Simple: r.simple, Followed: r.next == 'B' || r.next == 'P',
-		RowLimit: r.portal.MaxRows > 0, Portal: r.portal.Name != "", Rewritten: r.rewritten, Temporary: x.usesTemporary(r.Plan),
+		RowLimit: r.portal.MaxRows > 0, Portal: r.portal.Name != "", Rewritten: r.rewritten, Temporary: x.temporaryRules && x.usesTemporary(r.Plan),
 	}
 	s.Session = strategy.Session{
 		Catalog: tx.View.Catalog, Split: len(tx.View.Seeded) > 1,

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -162,6 +163,7 @@ func (s *session) perform(r *request) (string, error) {
 		case strategy.Setting:
 			return s.set(r)
 		case strategy.DDL:
+			s.temporaryRules = s.temporaryRules || s.usesTemporary(r.Plan) && strings.Contains(strings.ToLower(r.Shape), " rule ")
 			return s.ddl.changeSchema(r)
 		case strategy.Maintenance:
 			return s.ddl.maintain(r)

@@ -81,7 +81,7 @@ func TestNothingWaitsForEverOnAStoreThatHangs(t *testing.T) {
 	runAll(t, shared, `SELECT pg_advisory_unlock(1)`)
 
 	require.Equal(t, sqlstate.Retry, sqlstate.Of(<-read))
-	require.Equal(t, sqlstate.OutcomeUnknown, sqlstate.Of(<-written))
+	require.Equal(t, sqlstate.Retry, sqlstate.Of(<-written), "no commit was sent")
 	require.Equal(t, sqlstate.OutcomeUnknown, sqlstate.Of(<-committed))
 	c.Heal()
 	require.Equal(t, 1, number(t, reader, `SELECT sum(n) FROM far`))

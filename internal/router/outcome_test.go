@@ -65,9 +65,7 @@ func TestCommitWhoseAnswerIsLostIsKnownToBeApplied(t *testing.T) {
 	require.Never(t, func() bool { return len(committed)+len(inserted) > 0 }, 300*time.Millisecond, 10*time.Millisecond, "no standby has them")
 	c.Heal()
 	require.NoError(t, <-committed)
-	err := <-inserted
-	require.Equal(t, sqlstate.OutcomeUnknown, sqlstate.Of(err))
-	require.ErrorContains(t, err, "was committed")
+	require.NoError(t, <-inserted)
 	require.Equal(t, 11, number(t, block, `SELECT sum(n) FROM slow`))
 }
 

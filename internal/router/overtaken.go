@@ -6,14 +6,16 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
 // A flip waits for no reader, so it can overtake a read that is on its way to the old owner, or waits for a lock there.
 // The store refuses that read, which would undo all that the transaction has done there. So while a table may flip,
-// such a read runs under a savepoint, and again in the new owner if it is refused.
+// a statement with such a read runs under a savepoint, and again in the new owner if it is refused.
 
 var (
 	setBookmark     = wire.Query{SQL: "SAVEPOINT cleave_read"}
@@ -25,7 +27,7 @@ var (
 type bookmarks []*txn.Participant
 
 func (x *executor) bookmarkRead(r *request, homes []*store.Store) (b bookmarks) {
-	if !x.onlyAnswers(r) || r.MayWrite || r.ownTime || len(r.Locks)+len(r.Sequences) > 0 || !slices.ContainsFunc(r.Reads, x.tx.MayBeOvertaken) ||
+	if !x.repeatable(r) || r.ownTime || !slices.ContainsFunc(r.Reads, x.tx.MayBeOvertaken) ||
 		slices.ContainsFunc(homes, func(at *store.Store) bool { return x.pinned[at] != nil && !x.tx.BegunAt(at) }) {
 		return nil
 	}
@@ -33,6 +35,14 @@ func (x *executor) bookmarkRead(r *request, homes []*store.Store) (b bookmarks) 
 		b = b.add(x.tx.Participant(at))
 	}
 	return b
+}
+
+// repeatable says whether a rollback to a savepoint takes back all that a statement has done, but for gaps in sequences.
+func (x *executor) repeatable(r *request) bool {
+	if r.Kind >= analyze.Insert && r.Kind <= analyze.Merge {
+		return strategy.Transparent(r.Plan) && !r.State.SetsSequences
+	}
+	return x.onlyAnswers(r) && !r.MayWrite && len(r.Locks)+len(r.Sequences) == 0
 }
 
 func (b bookmarks) add(p *txn.Participant) bookmarks {
@@ -59,6 +69,7 @@ func (x *executor) takeBack(b bookmarks, refusal error) bool {
 			return false
 		}
 		x.notes(p).toldTime = false
+		p.ForgetGuards()
 	}
 	return true
 }

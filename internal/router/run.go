@@ -152,7 +152,11 @@ func (x *executor) runPlainly(p *txn.Participant, r *request, how strategy.Strat
 		}
 		return tag, err
 	}
-	return x.runInside(p, r)
+	tag, err := x.runInside(p, r)
+	if err == nil && r.State.Nextval && len(r.Writes) == 0 && !r.alone && len(x.tx.View.Seeded) > 1 {
+		err = x.tx.KeepDraws(p)
+	}
+	return tag, err
 }
 
 func (x *executor) runInSeveral(homes []*store.Store, r *request) (string, error) {

@@ -63,10 +63,11 @@ type sessionState struct {
 	out     reply.Output
 	doomed  error // ends the session at its next message
 
-	pinned        map[*store.Store]*pool.Conn // connections that hold its temporary objects, locks or cursors
-	pins          pinState
-	cursors       map[string]cursor
-	unseenCursors bool // a function may have opened or closed a cursor
+	pinned         map[*store.Store]*pool.Conn // connections that hold its temporary objects, locks or cursors
+	pins           pinState
+	cursors        map[string]cursor
+	temporaryRules bool // it has made a rule on a temporary relation
+	unseenCursors  bool // a function may have opened or closed a cursor
 }
 
 func newSession(r *Router, conn net.Conn) *session {

@@ -71,11 +71,14 @@ func quotedName(rel *pg.RangeVar) string {
 
 // queueAfterUses follows it.
 func (x *executor) queueAfterUses(p *txn.Participant, r *request) {
-	if r.Kind == analyze.CopyIn || !x.hidesUses(p, r) {
+	if queueGuardWaitAfter(p, r); r.Kind == analyze.CopyIn || !x.hidesUses(p, r) {
 		return
 	}
 	if !p.Begun() && len(r.Writes) > 0 { // it commits in this pipeline
 		p.Conn().QueueSilent(&fireDeferred)
+	}
+	if r.State.Resets || r.State.FreeSQL {
+		p.HideToken()
 	}
 	confirm := x.confirmUses()
 	p.Conn().QueueSilent(&confirm)

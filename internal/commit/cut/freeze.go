@@ -25,6 +25,7 @@ type gate struct {
 	tables []string     // those that the cut reads; none on a store that only decides
 	grant  *store.Grant // its state names the deciders that the cut allows for
 	conn   *pgxpool.Conn
+	lost   []*store.Store // deciders of its tables whose own gates are out of reach
 }
 
 // gates are in the order of the cluster file. All cuts close them in that order, so none waits for another in a cycle.
@@ -51,6 +52,18 @@ func (c *Cutter) plan(ctx context.Context, tables []xact.Table) (gates, error) {
 		}
 		for _, t := range g.tables {
 			deciders = append(deciders, xact.Deciders(g.grant.State, t)...)
+		}
+	}
+	// A decider that this process cannot reach may still be deciding, but only what is prepared in the stores that are read.
+	for _, decider := range all {
+		if len(decider.tables) > 0 || !slices.Contains(deciders, decider.store.Name) || decider.store.AwaitUnlessDown(ctx) == nil {
+			continue
+		}
+		deciders = slices.DeleteFunc(deciders, func(name string) bool { return name == decider.store.Name })
+		for _, g := range all {
+			if len(g.tables) > 0 {
+				g.lost = append(g.lost, decider.store)
+			}
 		}
 	}
 	all = slices.DeleteFunc(all, func(g *gate) bool { return len(g.tables) == 0 && !slices.Contains(deciders, g.store.Name) })
@@ -88,7 +101,11 @@ func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Durat
 	closeGate := fmt.Sprintf(`BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d;
 		LOCK TABLE cleave.gate IN SHARE MODE`, limit.Milliseconds()/2, limit.Milliseconds())
 	for _, g := range gs {
-		if err := g.conn.Conn().PgConn().Exec(ctx, closeGate).Close(); err != nil {
+		sql := closeGate
+		for _, decider := range g.lost {
+			sql += "; " + xact.ExcludePrepared(decider, g.tables)
+		}
+		if err := g.conn.Conn().PgConn().Exec(ctx, sql).Close(); err != nil {
 			return fmt.Errorf("close the gate of store %s: %w", g.store.Name, err)
 		}
 	}

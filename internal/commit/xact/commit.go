@@ -89,7 +89,7 @@ func NewCommitter(stores *store.Set, token string) *Committer {
 //
 // Decide commits the decider's transaction, with the statement from Decide, and passes the result through
 // CheckCommit. It must not try again unless the store has refused the last try. If it returns a *pgconn.PgError of
-// severity ERROR, nothing was committed. After any other error, Commit asks the decider.
+// severity ERROR that is no cancel, nothing was committed. After any other error, Commit asks the decider.
 //
 // Commit returns nil when every participant is committed. Otherwise it returns a *pgconn.PgError: 08007 if the transaction
 // may be applied, and any other code if it never will be. If decide was not called, the caller rolls back the
@@ -115,13 +115,13 @@ func (c *Committer) commit(ctx context.Context, participants []Participant, deci
 		}
 		return notApplied(err)
 	}
-	if err := each(t.participants, func(p *participant) error { return p.prepare(ctx) }); err != nil {
+	if err := each(t.participants, func(p *participant) error { return p.prepare(ctx, decider) }); err != nil {
 		t.abandon()
 		return notApplied(err)
 	}
 	crashpoint.Hit("commit/prepared")
 	err = decide(ctx, t.id)
-	if pgErr, ok := refusal(err); ok {
+	if pgErr, ok := refusal(err); ok && pgErr.Code != sqlstate.Canceled { // which the decider is asked about
 		t.abandon()
 		return pgErr
 	}
@@ -189,13 +189,10 @@ type participant struct {
 	refused bool   // it is known not to be prepared
 }
 
-func (p *participant) prepare(ctx context.Context) error {
+func (p *participant) prepare(ctx context.Context, decider *store.Store) error {
 	defer p.Release()
-	results, err := p.Conn.Exec(ctx, prepareQueries(p.gid)...)
-	if err == nil {
-		err = CheckCommit(results[1])
-	}
-	if err != nil {
+	results, err := p.Conn.Exec(ctx, prepareQueries(p.gid, decider)...)
+	if err = CheckCommit(results, 1, err); err != nil {
 		_, p.refused = refusal(err)
 		return fmt.Errorf("prepare on store %s: %w", p.Store.Name, err)
 	}

@@ -1,6 +1,7 @@
 package xact
 
 import (
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -65,21 +66,47 @@ func Enlist(routerID string) wire.Query {
 		OriginLockClass, int32(OriginOf(routerID)))}
 }
 
+// preparedLockClass is the first key of the locks that a prepared participant holds shared: one for each bit of its mask, and
+// its decider. A cut that cannot reach that decider's gate takes them in its place.
+const preparedLockClass = 1668050470
+
+func preparedLocks(decider *store.Store, tables Mask) []byte {
+	keys := []byte{'{'}
+	for bit := range 64 {
+		if tables&(1<<bit) != 0 {
+			keys = append(strconv.AppendInt(keys, int64(decider.Index*64+bit), 10), ',')
+		}
+	}
+	return append(bytes.TrimSuffix(keys, []byte{','}), '}')
+}
+
+// ExcludePrepared returns a statement that waits until no participant that has written the tables is prepared for the decider,
+// and lets none be prepared until its own transaction ends.
+func ExcludePrepared(decider *store.Store, tables []string) string {
+	return fmt.Sprintf(`SELECT pg_advisory_xact_lock(%d, k) FROM unnest('%s'::int[]) k`, preparedLockClass, preparedLocks(decider, MaskOf(tables)))
+}
+
+var lockAndForceSQL = fmt.Sprintf(`SELECT pg_catalog.pg_current_xact_id(), pg_catalog.pg_advisory_xact_lock($1), %s,
+	(SELECT pg_catalog.count(pg_catalog.pg_advisory_xact_lock_shared(%d, k)) FROM pg_catalog.unnest($2::pg_catalog.int4[]) k)`, replicate, preparedLockClass)
+
 // prepareQueries returns the pipeline that prepares a participant. The participant keeps an advisory lock for barriers to wait on.
-func prepareQueries(gid GID) []wire.Query {
+func prepareQueries(gid GID, decider *store.Store) []wire.Query {
 	return []wire.Query{
-		{
-			SQL:    `SELECT pg_catalog.pg_current_xact_id(), pg_catalog.pg_advisory_xact_lock($1), ` + replicate,
-			Params: [][]byte{strconv.AppendInt(nil, gid.Serial, 10)},
-		},
+		{SQL: lockAndForceSQL, Params: [][]byte{strconv.AppendInt(nil, gid.Serial, 10), preparedLocks(decider, gid.Wrote)}},
 		{SQL: `PREPARE TRANSACTION ` + gid.literal(), Once: true},
 	}
 }
 
-// CheckCommit finds the two failures that COMMIT and PREPARE TRANSACTION report without an error: a rollback, for
-// which it returns a refusal, and a commit that may not be replicated, whose outcome is unknown.
-func CheckCommit(r wire.Result) error {
-	switch {
+// CheckCommit takes the outcome of a pipeline whose nth query, counted from 0, is COMMIT or PREPARE TRANSACTION. That query's
+// tag outranks an error, since PostgreSQL holds a cancel back while it commits and may raise it afterwards.
+//
+// It also finds the two failures that come with no error: a rollback, for which it returns a refusal, and a commit that
+// may not be replicated, whose outcome is unknown.
+func CheckCommit(results []wire.Result, n int, err error) error {
+	if len(results) <= n {
+		return err
+	}
+	switch r := results[n]; {
 	case r.Tag == "ROLLBACK":
 		return sqlstate.Errorf(sqlstate.FailedTransaction, "the transaction had failed, and was rolled back")
 	case slices.ContainsFunc(r.Notices, store.Unreplicated):

@@ -396,12 +396,11 @@ func (r *run) decide(id xact.ID, place *place) error {
 	}
 	r.decider.updateRows(r.expected)
 	results, err := r.decider.send(wire.Query{SQL: "SET LOCAL lock_timeout = 2000"}, r.Committer.Decide(ids...), wire.Query{SQL: "COMMIT"}) // it may wait for a cut
-	if err == nil {
+	if err = xact.CheckCommit(results, 2, err); err == nil {
 		crashpoint.Hit("hot/decided")
-		err = xact.CheckCommit(results[2])
 	}
 	if r.lap("decide"); err != nil {
-		r.cause, r.outcome.Doubt = err, sqlstate.Of(err) == ""
+		r.cause, r.outcome.Doubt = err, sqlstate.Of(err) == "" || sqlstate.Of(err) == sqlstate.Canceled // which can follow the commit
 		return err
 	}
 	r.decider.release()

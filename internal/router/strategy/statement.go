@@ -78,7 +78,7 @@ type Request struct {
 	RowLimit  bool
 	Portal    bool // it leaves one open in its store
 	Rewritten bool
-	Temporary bool // it names a temporary relation, whose rules are in no catalog
+	Temporary bool // it names a temporary relation that may have a rule, which no catalog shows
 }
 
 // Session is the state of a statement's session and transaction.

@@ -46,6 +46,11 @@ func (tx *Tx) Voters(voters []*Participant) (_ []*Participant, wrote bool, _ err
 
 // readyToCommit does what a participant must before any write is committed.
 func (tx *Tx) readyToCommit(p *Participant, votes bool) (err error) {
+	if p.Writer && tx.SerialAt == p.Store {
+		if err := tx.guardReads(p); err != nil {
+			return err
+		}
+	}
 	switch {
 	case votes && (len(p.unguarded) > 0 || len(p.owed) > 0 && (tx.ChangedSettings || tx.SetLocally)): // deferred triggers need the settings
 		_, err = tx.Exec(p, p.takeGuards()...)
@@ -53,6 +58,18 @@ func (tx *Tx) readyToCommit(p *Participant, votes bool) (err error) {
 		err = tx.sendCommit(p, syncQuery, tx.beforeCommit(p))
 	}
 	return err
+}
+
+// KeepDraws returns once what the participant has drawn from sequences survives a failover. Its client may store those
+// values in another store, whether or not this transaction commits.
+func (tx *Tx) KeepDraws(p *Participant) error {
+	ctx, cancel := context.WithTimeout(tx.ctx, store.HoldLimit)
+	defer cancel()
+	g, err := p.Store.Refresh(ctx) // a replicated write, which follows the draw in the log
+	if err == nil && g.Primary != p.conn.Primary {
+		p.conn.Close()
+	}
+	return cmp.Or(err, p.conn.Lost())
 }
 
 // beforeCommit is the last statement of a transaction that wrote one store.
@@ -121,6 +138,9 @@ func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
 	if err := tx.load(p); err != nil {
 		return err
 	}
+	if tx.ChangedSettings {
+		p.HideToken()
+	}
 	p.conn.QueueSilent(&refuseKeyWrites)
 	for i := range queries {
 		p.conn.QueueSilent(&queries[i])
@@ -128,10 +148,7 @@ func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
 	p.conn.Queue(&commitQuery)
 	p.conn.QueueSync()
 	results, err := p.unload(p.conn.Receive(tx.notices, nil))
-	if err == nil {
-		err = xact.CheckCommit(results[0])
-	}
-	if err != nil {
+	if err = xact.CheckCommit(results, 0, err); err != nil {
 		return err
 	}
 	for _, n := range results[0].Notices { // from deferred triggers

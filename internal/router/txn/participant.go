@@ -122,6 +122,9 @@ func (tx *Tx) Open(p *Participant) error {
 	if p.conn.TxStatus == 'E' {
 		return nil // only a rollback can follow
 	}
+	if p.stamp == 0 && p.begun && p.queried && tx.ChangedSettings {
+		p.HideToken()
+	}
 	if err := tx.queueEpochs(p); err != nil {
 		return err
 	}
@@ -201,13 +204,22 @@ func (e execer) Exec(_ context.Context, queries ...wire.Query) ([]wire.Result, e
 	return e.tx.Exec(e.p, queries...)
 }
 
+// HideToken goes between code that may have run RESET and a query that has the token, which the store would then log.
+func (p *Participant) HideToken() {
+	p.conn.QueueProof()
+	p.conn.QueueSilent(&pool.HideParameters)
+}
+
+// ForgetGuards follows a rollback to a savepoint, which may undo what the fence has set in the store.
+func (p *Participant) ForgetGuards() { p.stamp, p.guarded = 0, nil }
+
 // RollBackTo runs a participant's rollback to a savepoint, which may undo what the fence has set there.
 func (tx *Tx) RollBackTo(p *Participant, command wire.Query) error {
 	if _, err := tx.Exec(p, command); err != nil {
 		p.conn.Close() // it no longer matches the others
 		return err
 	}
-	p.stamp, p.guarded = 0, nil
+	p.ForgetGuards()
 	return nil
 }
 

@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -79,7 +80,28 @@ func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
 	if usesTables {
 		tx.SerialAt = p.Store
 	}
+	read := plan.Reads
+	if plan.Opaque || plan.Unknown {
+		read = tx.View.Catalog.Relations
+	}
+	for _, rel := range read {
+		if rel.Group != 0 && tx.View.Place(rel.Group).Store == p.Store && !slices.Contains(p.serialReads, rel.Group) {
+			p.serialReads = append(p.serialReads, rel.Group)
+		}
+	}
 	return tx.BeforeSnapshot(p)
+}
+
+// guardReads fails a SERIALIZABLE writer if a group that it has read has flipped, even there and back. The relay's writes
+// meet no predicate lock.
+func (tx *Tx) guardReads(p *Participant) error {
+	for _, group := range p.serialReads {
+		if tx.Frozen != nil && tx.Frozen.Place(group).Epoch != tx.View.Place(group).Epoch {
+			return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: group %s has moved since the transaction read it", tx.View.Catalog.Groups[group])
+		}
+		p.unguarded = append(p.unguarded, group) // the store checks that view
+	}
+	return nil
 }
 
 // freeze takes a snapshot in every store that is up, on one cut.

@@ -24,10 +24,11 @@ type Effects struct {
 	Locker     bool     // it holds locks that others rely on
 	MustDecide bool     // it has done something that PREPARE TRANSACTION refuses
 
-	queried  bool     // it has run a query of the client's
-	obscure  bool     // whose plan does not show all that it runs
-	holds    bool     // its commit runs a cursor WITH HOLD
-	consults []string // the tables that its deferred checks and triggers may read, or store.AllTables
+	serialReads []int    // the groups that it has read under SERIALIZABLE
+	queried     bool     // it has run a query of the client's
+	obscure     bool     // whose plan does not show all that it runs
+	holds       bool     // its commit runs a cursor WITH HOLD
+	consults    []string // the tables that its deferred checks and triggers may read, or store.AllTables
 }
 
 // NoteWrite records that it may have changed a table.

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A write commits in s1, and its client is told 57P02, which means "rolled back". Breaks E6.
-
-The session has a temporary table in the first store, whose primary is killed while the write waits for a row in s1.
+"""A write that commits in s1 is not reported as rolled back, although its session is lost with the first store's primary meanwhile.
 CONTROL=1 kills nothing.
 """
 import pathlib

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A deferred trigger runs SET LOCAL synchronous_commit = off. The decision of a cross-store commit, or its PREPARE, is then
-acted on before a standby has it, and a failover leaves half of the transaction. Breaks P3, E2, N1 and T8.
-
-LOSE=s1 loses the other store's primary. CONTROL=1 has the trigger set something else.
+"""A cross-store commit is whole after a failover although a deferred trigger runs SET LOCAL synchronous_commit = off. LOSE=s1 loses
+the other store's primary. CONTROL=1 has the trigger set something else.
 """
 import os
 import time

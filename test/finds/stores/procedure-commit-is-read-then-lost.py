@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A session with synchronous_commit = off calls a procedure that commits. Other clients read the row before a standby has it, and
-commit a child of it in another store. The failover loses the row and leaves the orphan. Breaks T6 and P7, and the manual's word that
-the setting changes nothing. CONTROL=1 leaves synchronous_commit alone.
+"""A procedure's own COMMIT waits for the standbys even with synchronous_commit = off, so nobody reads a row that a failover then
+loses. CONTROL=1 leaves the setting alone.
 """
 import time
 

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""With synchronous_commit = off, SELECT setval($1, $2) is acknowledged before any standby has it, so a failover loses it
-and the sequence gives out used ids again. Breaks T8, N1 and P1. CONTROL=1 names the sequence by a constant.
+"""SELECT setval($1, $2) waits for the standbys even with synchronous_commit = off. CONTROL=1 names the sequence by a constant.
 """
 from helpers import Background, Isolation, busy
 from rig import CONTROL, answer, cluster, connect, verdict

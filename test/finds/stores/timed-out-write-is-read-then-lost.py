@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A lone INSERT reaches its statement_timeout while the primary is cut off from its standbys. Other clients then read the
-row, and commit a child of it in another store. The failover loses the row and leaves the orphan. Breaks T6 and P7.
-
+"""A statement_timeout does not end a lone INSERT's wait for the standbys, so nobody reads a row that a failover then loses.
 HOW=cancel sends a protocol cancel in place of the timeout. CONTROL=1 has the same fault with neither.
 """
 import os

@@ -257,10 +257,7 @@ func (c *Conn) Participant() xact.Participant {
 // CommitAfter commits the connection's transaction with one last query.
 func (c *Conn) CommitAfter(ctx context.Context, last wire.Query) error {
 	results, err := c.Exec(ctx, last, wire.Query{SQL: "COMMIT"})
-	if err != nil {
-		return err
-	}
-	return xact.CheckCommit(results[1])
+	return xact.CheckCommit(results, 1, err)
 }
 
 // Decide commits the connection's transaction as the decider.
