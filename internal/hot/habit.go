@@ -22,9 +22,6 @@ type Habit struct {
 	precedes atomic.Pointer[[]string] // the tables whose rows they update next; nil until one has got that far, or ended
 	underWay atomic.Int32
 
-	// Rewrites is whether the last of them went on to write a table that the statement, a query after an update, reads.
-	Rewrites atomic.Bool
-
 	mu    sync.Mutex
 	after [2]Sequel // the most of this period, and of the last
 	count int

@@ -20,11 +20,6 @@ const (
 	coolAfter = 10 * time.Second
 )
 
-// writesFor is how long a kind of transaction that has ceased is still reckoned with.
-const writesFor = 2 * time.Second
-
-const allTables = "*" // as in package store
-
 // flowsFor is a few batches' time.
 const flowsFor = 50 * time.Millisecond
 
@@ -47,7 +42,6 @@ type tableHeat struct {
 	countFrom time.Time
 	ownUntil  time.Time // by this process's own transactions
 	until     time.Time
-	writes    map[string]time.Time // until when the transactions that update it count as writing each table
 }
 
 // NewHeat returns a Heat in which nothing is hot.
@@ -60,7 +54,7 @@ func NewHeat() *Heat {
 
 func (h *Heat) table(name string) *tableHeat {
 	if h.tables[name] == nil {
-		h.tables[name] = &tableHeat{writes: map[string]time.Time{}}
+		h.tables[name] = &tableHeat{}
 	}
 	return h.tables[name]
 }
@@ -133,31 +127,6 @@ func (h *Heat) Hot(table string) bool {
 	defer h.mu.RUnlock()
 	t := h.tables[table]
 	return t != nil && time.Now().Before(t.until)
-}
-
-// MayWrite says whether the transactions that update a table have lately written another.
-func (h *Heat) MayWrite(table, other string) bool {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	t, now := h.tables[table], time.Now()
-	return t != nil && (now.Before(t.writes[other]) || now.Before(t.writes[allTables]))
-}
-
-// Wrote notes what a transaction that has updated a table is about to commit.
-func (h *Heat) Wrote(table string, written []string) {
-	until := time.Now().Add(writesFor)
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	t := h.table(table)
-	for _, name := range written {
-		t.wrote(name, until)
-	}
-}
-
-func (t *tableHeat) wrote(name string, until time.Time) {
-	if until.After(t.writes[name]) {
-		t.writes[name] = until
-	}
 }
 
 // Rows returns how often transactions met on each row in the last whole second.

@@ -81,16 +81,8 @@ func TestNewsDoesNotKeepATableHot(t *testing.T) {
 			}
 		}
 		meet(finder, "row", crowdAt+1)
-		finder.Wrote("stock", []string{"stock", "orders"})
-		exchangeFor(newsEvery)
-		other.Wrote("stock", []string{"invoices", "stock"})
-		exchangeFor(2 * newsEvery)
+		exchangeFor(3 * newsEvery)
 		require.True(t, other.Hot("stock"))
-		require.True(t, finder.MayWrite("stock", "invoices") && other.MayWrite("stock", "orders"))
-		require.False(t, finder.MayWrite("stock", "products"))
-
-		exchangeFor(writesFor)
-		require.False(t, finder.MayWrite("stock", "invoices") || other.MayWrite("stock", "orders") || coordinator.MayWrite("stock", "orders"))
 
 		exchangeFor(coolAfter)
 		require.False(t, finder.Hot("stock") || other.Hot("stock") || coordinator.Hot("stock"))

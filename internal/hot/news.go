@@ -20,10 +20,7 @@ const (
 // news has an item for each hot table.
 type news map[string]newsItem
 
-type newsItem struct {
-	For    time.Duration
-	Writes map[string]time.Duration
-}
+type newsItem struct{ For time.Duration }
 
 // report leaves out what the process has only heard, unless it is to pass that on. Otherwise no table would ever cool.
 func (h *Heat) report(heard bool) []byte {
@@ -34,14 +31,9 @@ func (h *Heat) report(heard bool) []byte {
 		if !now.Before(t.until) {
 			continue
 		}
-		item := newsItem{t.ownUntil.Sub(now), map[string]time.Duration{}}
+		item := newsItem{t.ownUntil.Sub(now)}
 		if heard {
 			item.For = t.until.Sub(now)
-		}
-		for written, until := range t.writes {
-			if left := until.Sub(now) - newsEvery; left > 0 { // less each time, or it would echo for ever
-				item.Writes[written] = left
-			}
 		}
 		n[name] = item
 	}
@@ -54,9 +46,6 @@ func (h *Heat) hear(text []byte) error {
 	err := json.Unmarshal(text, &n)
 	for name, item := range n {
 		h.mu.Lock()
-		for written, left := range item.Writes {
-			h.table(name).wrote(written, time.Now().Add(min(left, writesFor)))
-		}
 		if t, until := h.table(name), time.Now().Add(min(item.For, coolAfter)); until.After(t.until) {
 			t.until = until
 		}

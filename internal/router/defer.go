@@ -11,7 +11,6 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
-	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -28,6 +27,7 @@ type hotUse struct {
 	exact    bool       // those are the names that the queue knows
 	rivals   int        // the router's other transactions on them
 	obstacle shape.Obstacle
+	queued   bool // it has asked the queue for them
 }
 
 // answer is the outcome of an attempt to answer a statement without running it. With no tag it runs after all.
@@ -43,9 +43,14 @@ func (d *deferral) tryDefer(r *request) (tag string, err error) {
 		return "", nil
 	}
 	a, err := d.rehearse(r)
+	if a.obstacle == errOutdated && err == nil {
+		a, err = d.rehearse(r)
+	}
 	switch {
 	case err != nil:
 		return "", err
+	case a.doomed && len(d.tx.savepoints()) > 0: // the client could catch the error, and go on with what it has learnt
+		a.obstacle = "it fails under a savepoint"
 	case a.doomed:
 		return "", d.runDoomed(r)
 	case a.tag != "":
@@ -156,37 +161,9 @@ func (st *study) isHot(heat *hot.Heat) bool { return slices.ContainsFunc(st.tabl
 
 // teachHabits comes before a commit.
 func (d *deferral) teachHabits() {
-	st := &d.study
-	if st.first == nil {
-		return
+	if st := &d.study; st.first != nil {
+		st.first.Learn(st.sequel)
 	}
-	written := d.writtenTables()
-	for _, table := range st.tables {
-		d.hot.heat.Wrote(table, written)
-	}
-	for _, query := range st.queries {
-		rewrites := slices.ContainsFunc(query.Reads, func(rel *catalog.Relation) bool { return slices.Contains(written, rel.Qualified) })
-		if habit, known := d.hot.habits.Peek(query.Shape); known {
-			habit.Rewrites.Store(rewrites)
-		} else if rewrites {
-			habit = &hot.Habit{}
-			habit.Rewrites.Store(true)
-			d.hot.habits.Add(query.Shape, habit)
-		}
-	}
-	st.first.Learn(st.sequel)
-}
-
-func (d *deferral) writtenTables() (tables []string) {
-	for _, p := range d.tx.Participants() {
-		tables = append(tables, p.Wrote...)
-	}
-	for _, item := range d.items {
-		if !slices.Contains(tables, item.table.Table) {
-			tables = append(tables, item.table.Table)
-		}
-	}
-	return tables
 }
 
 // obstacle says why a transaction cannot defer a statement, whatever that does.
@@ -199,7 +176,7 @@ func (d *deferral) obstacle(r *request) shape.Obstacle {
 		return "its transaction is not READ COMMITTED"
 	case len(d.pinned) > 0 || r.Unknown:
 		return "its session has temporary tables, held cursors or advisory locks"
-	case !d.hasPlainSettings() || strings.Contains(strings.ToLower(tx.Begin), "only") || d.env.reported["client_encoding"] != "UTF8":
+	case !d.hasPlainSettings() || d.mayBeReadOnly() || d.env.reported["client_encoding"] != "UTF8":
 		return "its transaction has modes or settings that cannot be carried"
 	case r.Time.Clock && (r.hot.Kind == shape.Update || d.ordered()):
 		return errClock
@@ -211,6 +188,12 @@ func (d *deferral) obstacle(r *request) shape.Obstacle {
 		return "its transaction is too large"
 	}
 	return ""
+}
+
+// mayBeReadOnly says whether the transaction could have another mode than that of a rehearsal, which begins under its settings.
+func (d *deferral) mayBeReadOnly() bool {
+	return strings.Contains(strings.ToLower(d.tx.Begin), "only") ||
+		slices.ContainsFunc(d.tx.log, func(l logged) bool { return slices.Contains(l.locals, "default_transaction_read_only") })
 }
 
 func size(values [][]byte) (n int) {
@@ -231,7 +214,7 @@ func (d *deferral) rehearse(r *request) (answer, error) {
 	switch riding := d.isRiding(); {
 	case riding && u.Kind == shape.Insert:
 		return d.tryRiding(r)
-	case riding && d.any(), u.Kind == shape.Update && d.hasLocked(u.rows):
+	case riding && d.any(), u.Kind == shape.Update && d.mayHaveLocked(u.Table):
 		return answer{obstacle: errHolds}, nil
 	case u.Kind == shape.Read:
 		return d.rehearseRead(r)
@@ -255,7 +238,10 @@ func (d *deferral) rehearse(r *request) (answer, error) {
 	return d.rehearseUpdate(r, at)
 }
 
-const errSortedIDs shape.Obstacle = "it is given an id that sorts by the clock"
+const (
+	errSortedIDs shape.Obstacle = "it is given an id that sorts by the clock"
+	errOutdated  shape.Obstacle = "its table is being changed"
+)
 
 // bindRehearsal returns one execution of a rehearsal. More supplies the needs that are not the session's.
 // Loosely says that the statement can later be given another time.
@@ -263,7 +249,7 @@ func (d *deferral) bindRehearsal(r *request, rehearsal *shape.Query, loosely boo
 	if rehearsal.SpellsTime(&r.hot.query) {
 		return q, "it may spell a time as a word", nil
 	}
-	if rehearsal.SortedIDs && r.hot.Returns && d.ordered() {
+	if rehearsal.SortedIDs && d.ordered() {
 		return q, errSortedIDs, nil
 	}
 	if err := d.startDeferredClock(r, rehearsal.ReadsTime(), loosely); err != nil {
@@ -327,6 +313,9 @@ func (d *deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew
 	case p.err == nil:
 		d.noteSeen(p.seen, drew)
 		return p, "", nil
+	case shape.IsOutdated(p.err):
+		sc.written().Stale.Store(true)
+		return nil, errOutdated, nil
 	case sqlstate.Of(p.err) == sqlstate.InsufficientPrivilege:
 		sc.denied.Store(d.env.role, true)
 	}
@@ -341,7 +330,7 @@ func (d *deferral) rehearseInside(p *txn.Participant, q wire.Query) (*passenger,
 		p.Drew = true
 		return &passenger{results: results[1:2], seen: seenBy(p.Store, p.Conn(), results[3])}, nil
 	}
-	if len(results) != 1 || !isFaultOfValues(err) && !strings.HasPrefix(sqlstate.Of(err), "23") {
+	if len(results) != 1 || !isFaultOfValues(err) && !strings.HasPrefix(sqlstate.Of(err), "23") && !shape.IsOutdated(err) {
 		return nil, err
 	}
 	_, undone := d.tx.Exec(p, wire.Query{SQL: "ROLLBACK TO cleave_rehearsal"}, release)
@@ -351,7 +340,7 @@ func (d *deferral) rehearseInside(p *txn.Participant, q wire.Query) (*passenger,
 // putOff adds a statement whose description, and nothing else of its answer, is to go to the client.
 func (d *deferral) putOff(r *request, item *deferred) {
 	d.describeRehearsed(r, item.script)
-	item.level, item.mark = d.tx.lastSavepoint, d.out.Mark()
+	item.mark = d.out.Mark()
 	d.items = append(d.items, item)
 	deferredTotal.WithLabelValues(item.table.Table).Inc()
 }
@@ -385,14 +374,6 @@ func (d *deferral) runDoomed(r *request) error {
 	if err := d.fillHoles(); err != nil {
 		return err
 	}
-	if d.hasRead() { // its values may rest on a read that no longer holds, and only the rows' locks can tell
-		if err := d.turnHolder("a statement fails after a read under its ticket"); err != nil {
-			return err
-		}
-	}
-	if err := d.coverFailure(r); err != nil {
-		return err
-	}
 	start, alone := d.out.Mark(), r.alone
 	r.alone = false
 	_, err := d.executor.run(r)
@@ -401,21 +382,6 @@ func (d *deferral) runDoomed(r *request) error {
 	}
 	d.out.Retract(start)
 	return errOtherwise("A statement that was found to fail has succeeded.")
-}
-
-// coverFailure comes before a statement that is doomed by a row of its table, unless that may be the transaction's own.
-func (d *deferral) coverFailure(r *request) error {
-	if !d.mayCatch() {
-		return nil
-	}
-	reads := r.Reads
-	if !d.hasReallyWritten(r.hot.Table) {
-		reads = append(slices.Clip(reads), r.hot.Table)
-	}
-	if ok, err := d.coverReads(reads); ok || err != nil {
-		return err
-	}
-	return d.turnHolder(errNoTicket)
 }
 
 func errOtherwise(detail string) error {

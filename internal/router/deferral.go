@@ -9,7 +9,6 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/reply"
 	"cleave/internal/router/txn"
-	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -18,8 +17,8 @@ import (
 // A transaction that updates a hot row defers that update, and as many of its other writes as it can:
 //
 //	defer.go    chooses the statements, and answers them from rehearsals (rehearse_*.go)
-//	ticket.go   keeps what the client learns after a deferred update in the order of the row's queue
-//	undefer.go  runs deferred statements after all, ahead of one that depends on them
+//	ticket.go   keeps the ids that the client is given after a deferred update in the order of the row's queue
+//	undefer.go  runs deferred statements after all, ahead of any other that uses a table
 //	flush.go    is how they then run
 //	hold.go     queues a statement that locks a hot row for itself
 //	riders.go   answers such a holder's inserts, and sends them with its commit
@@ -43,11 +42,10 @@ type deferral struct {
 
 // postponed is what a transaction has put off, and its dealings with the queue.
 type postponed struct {
-	items   []*deferred
-	amended []amendment
-	seen    []batch.Seen
-	queue   batch.Txn
-	ticket  ticket
+	items  []*deferred
+	seen   []batch.Seen
+	queue  batch.Txn
+	ticket ticket
 	holding
 	footing    footing
 	committing bool
@@ -59,6 +57,7 @@ type postponed struct {
 	study     study
 	announced []string // tables
 	bare      []bareLock
+	lockedIn  []string // tables that it has locked, or locked rows of
 }
 
 // deferred is one statement.
@@ -66,15 +65,11 @@ type deferred struct {
 	at     *store.Store
 	table  *shape.Table
 	script *script
-	level  int // the number of the last savepoint before it
 
-	mark reply.Mark // where its results begin in the session's output
-	hole bool       // the client waits for them
-
-	// Once it has run, it is kept only while a rollback to a savepoint could undo that.
-	ran      bool
-	ranLevel int
-	versions []uint32 // of an update's rows before it ran, if such a rollback would unlock them
+	mark  reply.Mark // where its results begin in the session's output
+	hole  bool       // the client waits for them
+	final bool       // its answer cannot be taken back
+	ran   bool
 
 	rows  []*ownRow // of an insert
 	rides bool      // with its transaction's own commit
@@ -92,19 +87,11 @@ type ownRow struct {
 	claims  []string // the values that it has of unique keys
 }
 
-// amendment is what an update of an ownRow has replaced.
-type amendment struct {
-	row    *ownRow
-	values [][]byte
-	level  int
-}
-
 // study is what a transaction teaches the habits of its statements.
 type study struct {
-	leading []*hot.Habit    // of the statements that may yet be followed by an update
-	first   *hot.Habit      // of its first update by key
-	tables  []string        // that it has updated by key
-	queries []*analyze.Plan // that have run since its first update
+	leading []*hot.Habit // of the statements that may yet be followed by an update
+	first   *hot.Habit   // of its first update by key
+	tables  []string     // that it has updated by key
 	sequel  hot.Sequel
 	// It has run an insert that the rest of its kind will defer. If it wasted a ticket, they would all fail.
 	straggles bool
@@ -204,29 +191,12 @@ func (tx *transaction) isLate() bool {
 	return slices.ContainsFunc(tx.Participants(), func(p *txn.Participant) bool { return tx.HasWritten(p.Store) })
 }
 
-// isExposed says whether a rollback to a savepoint would keep a statement, and yet undo it if it ran now.
-func (d *deferral) isExposed(item *deferred) bool {
-	return !d.committing && slices.ContainsFunc(d.tx.log, func(l logged) bool { return l.savepoint != "" && l.number > item.level })
-}
-
-// rollBackDeferred follows a rollback to a savepoint. What was deferred before it, and has run since, must run again.
+// rollBackDeferred follows a rollback to a savepoint. A savepoint runs all that is pending, so what is pending now is later.
 func (d *deferral) rollBackDeferred(savepoint int) error {
-	for ; len(d.amended) > 0 && d.amended[len(d.amended)-1].level >= savepoint; d.amended = d.amended[:len(d.amended)-1] {
-		last := d.amended[len(d.amended)-1]
-		last.row.values = last.values
-	}
-	d.items = slices.DeleteFunc(d.items, func(item *deferred) bool { return item.level >= savepoint })
+	d.items = nil
 	d.footing.lost = d.footing.lost || d.footing.locked != nil || d.footing.stored != nil
 	d.bareAgain(savepoint)
-	undone := false
-	for _, item := range d.items {
-		if item.ran && item.ranLevel >= savepoint {
-			item.ran, undone = false, undone || item.isUpdate()
-		}
-	}
-	if undone { // it still has the rows' turn in the queue
-		return d.runAllDeferred()
-	}
+	d.giveBack()
 	return nil
 }
 

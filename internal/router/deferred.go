@@ -92,6 +92,8 @@ func (d *deferral) commitDeferred(voters []*txn.Participant) (err error) {
 	}
 	if len(d.cursors) == 0 && !d.mayRunAlone() { // a schema change that waited for a reader would keep the batch waiting
 		defer d.tx.EndReaders(voters)()
+	} else {
+		r.Reader = d.holdsLocks()
 	}
 	decider := d.deciderOfDeferred()
 	r.Lane = decider.Name
@@ -109,6 +111,9 @@ func (d *deferral) commitDeferred(voters []*txn.Participant) (err error) {
 		})
 		if lost && err == nil {
 			err = d.awaitBatch(stores)
+		}
+		if err != nil && reply.Verdict == queue.Impatient && r.Reader && len(voters) == 0 { // it waits in the store, where a deadlock can be seen
+			return errAlone
 		}
 		// A transaction that has nothing else can wait on, or go to the next coordinator.
 		again := lost && sqlstate.Of(err) == sqlstate.Retry && !d.ticket.taken && d.tx.PauseSince(start) ||
@@ -151,7 +156,7 @@ func (d *deferral) refusalOf(reply batch.Reply, err error, whole bool) error {
 // commitRequest returns the request for a commit, with the stores and specs that it involves.
 func (d *deferral) commitRequest() (r *batch.Request, stores []*store.Store, specs []*batch.Interned) {
 	work := &batch.Deferred{Stores: d.seen}
-	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Writes: d.writtenTables(), Ticketed: d.ticket.taken}}
+	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Ticketed: d.ticket.taken}}
 	for item := range d.pending {
 		if !slices.Contains(stores, item.at) {
 			stores = append(stores, item.at)

@@ -24,7 +24,11 @@ type definition = lazy[*shape.Table]
 func (r *Router) definition(rel *catalog.Relation, at *store.Store) (*shape.Table, error) {
 	def := &definition{}
 	if earlier, found, _ := r.hot.tables.PeekOrAdd(tableKey{rel, at}, def); found {
-		def = earlier
+		if known := earlier.value.Load(); known != nil && (*known).Stale.Load() {
+			r.hot.tables.Add(tableKey{rel, at}, def)
+		} else {
+			def = earlier
+		}
 	}
 	return def.get(func() (*shape.Table, error) {
 		var table *shape.Table

@@ -5,8 +5,6 @@ import (
 	"log/slog"
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"cleave/internal/hot/shape"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -40,7 +38,7 @@ func (d *deferral) disturb(r *request) {
 		note(rel, rel.Root.Qualified)
 	}
 	for _, rel := range r.Writes {
-		if r.Kind == analyze.DDL && (rel.Kind == catalog.Sequence || changesDefaults(r)) {
+		if r.Kind == analyze.DDL && rel.Kind == catalog.Sequence {
 			note(rel, rel.Qualified)
 		}
 	}
@@ -65,14 +63,5 @@ func (d *deferral) tell(at *store.Store, sql string, names ...[]byte) error {
 	return at.Retry(ctx, func(g *store.Grant) error {
 		_, err := g.Pool.Exec(ctx, sql, names)
 		return err
-	})
-}
-
-// changesDefaults says whether DDL gives a column another default. A table's digest does not show that, as moves rewrite defaults.
-func changesDefaults(r *request) bool {
-	tree, _ := r.Tree()
-	return slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), func(n *pg.Node) bool {
-		return slices.Contains([]pg.AlterTableType{pg.AlterTableType_AT_ColumnDefault, pg.AlterTableType_AT_AddIdentity,
-			pg.AlterTableType_AT_SetIdentity, pg.AlterTableType_AT_DropIdentity}, n.GetAlterTableCmd().GetSubtype())
 	})
 }

@@ -31,9 +31,7 @@ func (d *deferral) runDeferred(items []*deferred) error {
 		}
 		items = items[n:]
 	}
-	if len(d.tx.savepoints()) == 0 {
-		d.items = slices.DeleteFunc(d.items, func(item *deferred) bool { return item.ran })
-	}
+	d.items = slices.DeleteFunc(d.items, func(item *deferred) bool { return item.ran })
 	d.tx.Revealed(nil)
 	return d.doom(answeredEarly(d.keys.checkKeys()))
 }
@@ -78,16 +76,19 @@ func (d *deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
 			return errOtherwise("An update was answered with " + item.tag + ", and its result was " + result.Tag + ".")
 		}
 	}
-	if err != nil && len(results) < len(items) && d.retract(items[len(results)]) {
+	if err != nil && len(results) < len(items) && d.retract(items[len(results)]) && !items[len(results)].skips() {
 		return err
 	} else if err != nil {
 		return answeredEarly(err)
 	}
 	for _, item := range items {
-		item.ran, item.ranLevel, item.rides = true, d.tx.lastSavepoint, false
+		item.ran, item.rides = true, false
 	}
 	return nil
 }
+
+// skips says whether a duplicate is no error of the statement's own. Its answer has counted the row, so it runs without ON CONFLICT.
+func (item *deferred) skips() bool { return !item.isUpdate() && item.script.insertion.Skips }
 
 // queriesFor returns a query for each statement, and then their checks. It notes that the participant is to run them.
 func (d *deferral) queriesFor(p *txn.Participant, items []*deferred) ([]wire.Query, error) {
@@ -126,28 +127,6 @@ func (d *deferral) requestFor(item *deferred) (*request, error) {
 	return r, d.clock.shareTime(r)
 }
 
-// drawNow gives an insert its hidden ids ahead of running it, so that it has the same ones if it must run again.
-func (d *deferral) drawNow(item *deferred) error {
-	p, queries := d.tx.Participant(item.at), []wire.Query{txn.EnterQuery(item.table.Group)}
-	for _, row := range item.rows {
-		for _, slot := range row.hidden {
-			queries = append(queries, wire.Text(`SELECT cleave.draw($1, $2::pg_catalog.text::pg_catalog.regclass)`, d.token, slot.Sequence.Qualified))
-		}
-	}
-	results, err := d.tx.Exec(p, queries...)
-	if p.Drew = true; err != nil {
-		return answeredEarly(err)
-	}
-	for _, row := range item.rows {
-		for _, slot := range row.hidden {
-			results = results[1:]
-			err = cmp.Or(err, d.giveID(item, row, slot, string(results[0].Rows[0][0])))
-		}
-		row.hidden = nil
-	}
-	return err
-}
-
 // insertQuery returns the insert of the item's rows. It draws the ids that are still hidden.
 func (item *deferred) insertQuery() wire.Query {
 	q := wire.Query{ParamFormats: []int16{pgtype.BinaryFormatCode}}
@@ -180,8 +159,8 @@ func (d *deferral) undisturbed(item *deferred) wire.Query {
 	if !item.isUpdate() {
 		names = append(names, item.script.insertion.Spec.Sequences...)
 	}
-	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, $4, $5, $6)`,
-		d.token, t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(d.seenIn(item.at).Disturbance, 10))
-	q.Params, q.ParamFormats = append(q.Params, batch.ByteArrays(names)), []int16{0, 0, 0, 0, 0, pgtype.BinaryFormatCode}
+	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, $4, $5)`,
+		d.token, t.Table, t.Digest, strconv.FormatInt(d.seenIn(item.at).Disturbance, 10))
+	q.Params, q.ParamFormats = append(q.Params, batch.ByteArrays(names)), []int16{0, 0, 0, 0, pgtype.BinaryFormatCode}
 	return q
 }

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -11,6 +12,8 @@ import (
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -38,17 +41,24 @@ type holding struct {
 // holds says whether the transaction has locked a row that the queue has granted it.
 func (d *deferral) holds() bool { return d.held != nil && !d.sole }
 
-// hasLocked says whether it is known to have locked any of the rows.
-func (d *deferral) hasLocked(rows []string) bool {
-	return !d.footing.lost && slices.ContainsFunc(rows, func(row string) bool { return slices.Contains(d.footing.locked, row) })
+// mayHaveLocked says whether a store may have rows of a table locked for the transaction. A rehearsal cannot tell such a lock from a rival's.
+func (d *deferral) mayHaveLocked(table *catalog.Relation) bool {
+	return slices.Contains(d.lockedIn, table.Qualified) || d.hasReallyWritten(table)
 }
 
-// blocksHolders is also true of a transaction that locked a row just before its table turned hot.
+// blocksHolders says whether other holders could be waiting in a store for the transaction, which need not have asked the queue.
 func (d *deferral) blocksHolders() bool {
-	return d.holds() || slices.ContainsFunc(d.footing.locked, func(row string) bool {
-		table, _ := shape.SplitRowName(row)
-		return d.hot.heat.Hot(table)
-	})
+	isHot := func(table string) bool { return table == store.AllTables || d.hot.heat.Hot(table) }
+	return d.holds() || slices.ContainsFunc(d.lockedIn, isHot) ||
+		slices.ContainsFunc(d.tx.Participants(), func(p *txn.Participant) bool { return slices.ContainsFunc(p.Wrote, isHot) })
+}
+
+// giveBack leaves the queue, for a transaction that may have no lock on a row that it was granted. Its locks still hold.
+func (d *deferral) giveBack() {
+	d.queue.End()
+	if d.ticket = (ticket{}); !d.any() {
+		d.held, d.sole = nil, false
+	}
 }
 
 // askQueue makes a request that may wait as a lock would.
@@ -63,6 +73,7 @@ func (d *deferral) question(stores []*store.Store, r *batch.Request, specs ...*b
 		return func() (batch.Reply, error) { return batch.Reply{}, err }
 	}
 	r.Origin, r.Late, r.Patient = origin.Ref, d.tx.isLate(), d.env.timeouts.lock == 0 && d.env.timeouts.statement == 0
+	r.Reader = r.Reader || r.Want != queue.Commit && d.holdsLocks()
 	for _, spec := range specs {
 		if r.Deferred == nil {
 			r.Tables = append(r.Tables, spec.Ref)
@@ -108,7 +119,7 @@ func (d *deferral) approach(stores []*store.Store, rows []string) error {
 
 // hold waits until the queue grants the transaction rows that it is about to lock. It returns their versions, if it has a ticket.
 func (d *deferral) hold(stores []*store.Store, rows []string, leaves ...uint32) ([]uint32, error) {
-	if !d.sole && !d.ticket.taken && !slices.ContainsFunc(rows, func(row string) bool { return !slices.Contains(d.held, row) }) {
+	if !d.ticket.taken && d.hasBeenGranted(rows) {
 		return nil, nil
 	}
 	reply, err := d.askQueue(stores, d.holdRequest(rows, leaves))
@@ -117,7 +128,7 @@ func (d *deferral) hold(stores []*store.Store, rows []string, leaves ...uint32) 
 
 func (d *deferral) holdRequest(rows []string, leaves []uint32) *batch.Request {
 	return &batch.Request{Request: queue.Request{
-		Want: queue.Hold, Rows: rows, Ticketed: d.ticket.taken, Last: d.isLast(), Further: d.blocksHolders(), Writes: d.writtenTables(), Leaves: leaves,
+		Want: queue.Hold, Rows: rows, Ticketed: d.ticket.taken, Last: d.isLast(), Further: d.blocksHolders(), Leaves: leaves,
 	}}
 }
 
@@ -159,11 +170,16 @@ func (d *deferral) endTurn(r *request, tag string, err error) error {
 		}
 	}
 	if err != nil {
-		return d.explainFailure(err)
+		d.giveBack()
+		return err
 	}
 	d.noteLocks(r, tag)
-	if u := &r.hot; !r.alone && u.template != nil && u.exact && !u.ChangesKey && strings.HasSuffix(tag, " "+strconv.Itoa(len(u.rows))) &&
-		len(d.footing.locked) < maxDeferred {
+	u := &r.hot
+	found, unknown := strconv.Atoi(tag[strings.LastIndexByte(tag, ' ')+1:])
+	if u.queued && unknown == nil && found < len(u.rows) {
+		d.giveBack()
+	}
+	if !r.alone && u.template != nil && u.exact && !u.ChangesKey && found == len(u.rows) && len(d.footing.locked) < maxDeferred {
 		d.startFooting()
 		d.footing.locked = append(d.footing.locked, u.rows...)
 	}
@@ -181,59 +197,62 @@ func (d *deferral) holdSole(item *deferred) (bool, error) {
 	return true, nil
 }
 
+// placeInLine returns the store and the names of the hot rows that a statement is about to lock by a key, if the queue has yet to grant them.
+func (d *deferral) placeInLine(u *hotUse) (at *store.Store, rows []string, err error) {
+	if u.template == nil || u.Kind == shape.Insert || u.Kind == shape.Read || u.rows == nil ||
+		!d.hot.heat.Hot(u.Table.Qualified) || !d.stores.First().Last().State.Watched || d.hasBeenGranted(u.rows) {
+		return nil, nil, nil
+	}
+	if at, err = d.tx.Locate(u.Table, true); err != nil { // it must not hold the row while it waits for a flip
+		return nil, nil, err
+	}
+	u.rows, _ = u.Rows(at.Name, &u.query)
+	return at, u.rows, nil
+}
+
+func (d *deferral) hasBeenGranted(rows []string) bool {
+	return !d.sole && !slices.ContainsFunc(rows, func(row string) bool { return !slices.Contains(d.held, row) })
+}
+
+// approachTurn comes before what is deferred runs ahead of a statement, which may be about to lock hot rows.
+func (d *deferral) approachTurn(r *request) error {
+	at, rows, err := d.placeInLine(&r.hot)
+	if rows == nil || d.isRiding() {
+		return err
+	}
+	if len(r.hot.Table.Triggers) > 0 {
+		if err := d.clock.retime(at); err != nil {
+			return err
+		}
+	}
+	if d.ordered() {
+		return nil
+	}
+	return d.doom(d.approach([]*store.Store{at}, rows))
+}
+
 // takeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
 func (d *deferral) takeTurn(r *request) error {
 	if r.disturbsFirst() || d.reportsFirst(r) {
 		r.alone, d.tx.Alone = false, false
 	}
 	u := &r.hot
-	if u.template == nil || u.Kind == shape.Insert || u.Kind == shape.Read || !u.exact {
+	if u.template == nil || u.rows == nil {
 		for _, table := range slices.Concat(r.Locks, r.Writes) {
 			if !r.Blind && d.hot.heat.Hot(table.Qualified) {
 				d.recordHolder(r.Plan, table.Qualified, "it locks rows that no key names")
 			}
 		}
-		return nil
 	}
-	if !d.hot.heat.Hot(u.Table.Qualified) || !d.stores.First().Last().State.Watched ||
-		!slices.ContainsFunc(u.rows, func(row string) bool { return !slices.Contains(d.held, row) }) {
-		return nil
-	}
-	at, err := d.tx.Locate(u.Table, true) // it must not hold the row while it waits for a flip
-	if err != nil {
+	at, rows, err := d.placeInLine(u)
+	if rows == nil {
 		return err
 	}
-	u.rows, _ = u.Rows(at.Name, &u.query)
-	if err := d.catchUp(u, at); err != nil { // nor while it runs what it has deferred
-		return err
-	}
-	reason := u.obstacle
-	if reason == "" {
-		reason = "it locks or deletes the row"
-	}
-	d.recordHolder(r.Plan, u.Table.Qualified, reason)
-	if d.quiet && d.holds() && !d.ticket.taken && d.env.timeouts.lock == 0 && r.endsPipeline() {
-		d.holdMeanwhile(at, u.rows)
+	d.recordHolder(r.Plan, u.Table.Qualified, cmp.Or(u.obstacle, "it locks or deletes the row"))
+	if u.queued = true; d.quiet && d.holds() && !d.ticket.taken && d.env.timeouts.lock == 0 && r.endsPipeline() {
+		d.holdMeanwhile(at, rows)
 		return nil
 	}
-	_, err = d.hold([]*store.Store{at}, u.rows)
+	_, err = d.hold([]*store.Store{at}, rows)
 	return err
-}
-
-// catchUp runs what is deferred, ahead of a statement that locks hot rows.
-func (d *deferral) catchUp(u *hotUse, at *store.Store) error {
-	if !d.any() || d.isRiding() {
-		return nil
-	}
-	if len(u.Table.Triggers) > 0 {
-		if err := d.clock.retime(at); err != nil {
-			return err
-		}
-	}
-	if !d.ordered() {
-		if err := d.doom(d.approach([]*store.Store{at}, u.rows)); err != nil {
-			return err
-		}
-	}
-	return d.runAllDeferred()
 }

@@ -20,6 +20,7 @@ func (d *deferral) hasHoles() bool { return d.has(isHole) }
 // fillHoles makes the session's output whole, for a client that is about to wait for it.
 func (d *deferral) fillHoles() error {
 	if !d.hasHoles() {
+		d.standByAnswers()
 		return nil
 	}
 	err := d.turnHolder(errReturns)
@@ -41,9 +42,16 @@ func (d *deferral) fillHole(item *deferred, rows [][][]byte, tag string) {
 	}
 }
 
+// standByAnswers comes before something that an earlier error would have skipped, and that no rollback undoes.
+func (d *deferral) standByAnswers() {
+	for item := range d.pending {
+		item.final = true
+	}
+}
+
 // retract takes back a statement's answer with all that follows, unless the client has been sent it.
 func (d *deferral) retract(item *deferred) bool {
-	if len(d.tx.savepoints()) > 0 && !item.hole || !d.out.Retract(item.mark) {
+	if item.final || len(d.tx.savepoints()) > 0 && !item.hole || !d.out.Retract(item.mark) {
 		return false
 	}
 	d.outputCut, d.items = true, d.items[:slices.Index(d.items, item)]

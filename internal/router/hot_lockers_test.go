@@ -15,7 +15,7 @@ import (
 func TestATicketIsPassedByALockThatAnotherQueueWasToldOf(t *testing.T) {
 	h := startHotShop(t)
 	ctx := t.Context()
-	h.exec(`CREATE TABLE bans (product int); INSERT INTO stock SELECT n, 100 FROM generate_series(3, 4) n`)
+	h.exec(`CREATE TABLE bans (id serial, product int); INSERT INTO stock SELECT n, 100 FROM generate_series(3, 4) n`)
 	for round, lock := range []string{`SELECT FROM stock WHERE id + 0 = %d FOR UPDATE`, `SELECT FROM stock WHERE id = %d FOR UPDATE`} {
 		for i, last := range []string{`COMMIT`, `SELECT available FROM stock WHERE id = 0`} { // in a batch, and as a holder
 			product := 1 + 2*round + i
@@ -26,11 +26,11 @@ func TestATicketIsPassedByALockThatAnotherQueueWasToldOf(t *testing.T) {
 					require.NoError(t, order.Rollback(ctx))
 				}
 				h.awaitBatchIn("coordinator-2")
-				order = h.begin(fmt.Sprint(`UPDATE stock SET available = available - 1 WHERE id = `, product), `SELECT count(*) FROM bans`)
+				order = h.begin(fmt.Sprint(`UPDATE stock SET available = available - 1 WHERE id = `, product), `INSERT INTO bans (product) VALUES (0) RETURNING id`)
 			}
 			h.Heal()
 			h.awaitBatchIn("coordinator-1")
-			rival := h.begin(fmt.Sprintf(lock, product), `INSERT INTO bans VALUES (1)`)
+			rival := h.begin(fmt.Sprintf(lock, product), `INSERT INTO bans (product) VALUES (1)`)
 			require.NoError(t, rival.Commit(ctx))
 			_, err := order.Exec(ctx, last)
 			require.Equal(t, sqlstate.Retry, sqlstate.Of(err), "%s, and then %s: %v", lock, last, err)

@@ -28,7 +28,7 @@ func lockedTables(p *analyze.Plan) []*catalog.Relation {
 	if p.Kind == analyze.Lock {
 		return nil
 	}
-	if p.Kind == analyze.Insert && len(p.Changes) > 0 { // DO UPDATE locks the rows that its condition leaves out
+	if len(p.Changes) > 0 { // DO UPDATE locks the rows that its condition leaves out
 		if _, action, _ := strings.Cut(strings.ToLower(p.Shape), "do update"); strings.Contains(action, "where") {
 			return slices.Concat(p.Locks, p.Writes)
 		}
@@ -55,6 +55,11 @@ func (d *deferral) reportsFirst(r *request) bool {
 
 // noteLocks follows a statement that has run.
 func (d *deferral) noteLocks(r *request, tag string) {
+	for _, table := range r.Locks {
+		if !slices.Contains(d.lockedIn, table.Qualified) {
+			d.lockedIn = append(d.lockedIn, table.Qualified)
+		}
+	}
 	u := &r.hot
 	named := u.template != nil && u.rows != nil
 	if named && r.MayWrite && d.bare != nil && strings.HasSuffix(tag, " "+strconv.Itoa(len(u.rows))) {

@@ -55,7 +55,6 @@ func (d *deferral) rehearseAmendment(r *request, at *store.Store, def *shape.Tab
 		return answer{obstacle: "it changes a key of its transaction's own row, misses it, or fails a check"}, nil
 	}
 	d.describeRehearsed(r, sc)
-	d.amended = append(d.amended, amendment{row, row.values, d.tx.lastSavepoint})
 	if row.values = result.Rows[0][:width:width]; u.Returns {
 		d.out.Row(result.Rows[0][width+1:])
 	}
@@ -67,8 +66,9 @@ func (d *deferral) rehearseRead(r *request) (answer, error) {
 	owns := func(table *catalog.Relation, column *catalog.Column, value string) bool {
 		return d.owns(table, []*catalog.Column{column}, []string{value})
 	}
+	// A transaction that has written a store may have left stored rows there that refer to a pending one.
 	if r.Opaque || r.MayWrite || slices.ContainsFunc(r.Reads, func(rel *catalog.Relation) bool { return !slices.Contains(u.reading.Tables, rel) }) ||
-		slices.ContainsFunc(u.reading.Tables, d.hasReallyWritten) || !u.reading.Confined(&u.query, owns) {
+		d.tx.isLate() || !u.reading.Confined(&u.query, owns) {
 		return answer{obstacle: errNotOwn}, nil
 	}
 	var rows []*ownRow

@@ -28,6 +28,22 @@ func (d *deferral) canWait(r *request) bool {
 	return r.next != 'H' && (d.tx.state == implicit || r.next != 'S' && (r.hot.Returns || d.hasHoles()))
 }
 
+// staleAfterWait is a wait for a holder after which an update is rehearsed again.
+const staleAfterWait = 50 * time.Millisecond
+
+// reserveLeft is how many like updates a row must have left, whatever rivals the router sees. Those at other routers could take
+// fewer while a client pays.
+const reserveLeft = 16
+
+func (item *deferred) matched() (n int) {
+	for _, step := range item.steps {
+		if step.Matches {
+			n++
+		}
+	}
+	return n
+}
+
 // rehearseUpdate defers an update if its answer is all but certain, or if the client can wait for the real one.
 func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 	u, wait := &r.hot, d.canWait(r)
@@ -42,26 +58,21 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 		return answer{obstacle: obstacle}, nil
 	}
 	item := &deferred{at: at, table: sc.probe.Table, script: sc, hole: wait}
-	if a, err := d.foresee(r, item); a != (answer{}) || err != nil {
-		return a, err
-	}
-	matched := 0
-	for _, step := range item.steps {
-		if step.Matches {
-			matched++
+	for again := true; again; {
+		if a, err := d.foresee(r, item); a != (answer{}) || err != nil {
+			return a, err
 		}
-	}
-	if matched < len(item.steps) && !wait && d.mayCatch() {
-		return answer{obstacle: errScarce}, nil
-	}
-	item.tag = "UPDATE " + strconv.Itoa(matched)
-	if matched == 0 && !wait && !d.ordered() { // as in PostgreSQL, it has locked nothing
-		d.describeRehearsed(r, sc)
-		d.tx.Revealed(nil)
-		return answer{tag: item.tag}, nil
-	}
-	if err := d.awaitFree(u, item); err != nil {
-		return answer{}, err
+		item.tag = "UPDATE " + strconv.Itoa(item.matched())
+		if item.matched() == 0 && !wait && !d.any() { // as in PostgreSQL, it has locked nothing
+			d.describeRehearsed(r, sc)
+			d.tx.Revealed(nil)
+			return answer{tag: item.tag}, nil
+		}
+		asked := time.Now()
+		if free, err := d.awaitFree(u, item); !free {
+			return answer{obstacle: "a client keeps its row for long"}, err
+		}
+		again = time.Since(asked) > staleAfterWait
 	}
 	item.request = request{Statement: r.Statement, query: r.query.Clone()}
 	d.announce(item.table.Table)
@@ -77,7 +88,11 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 func (d *deferral) foresee(r *request, item *deferred) (answer, error) {
 	u := &r.hot
 	for start, barred, sole := time.Now(), false, false; ; {
-		earlier, a, err := d.probeUpdate(r, item, (u.rivals+1)*len(d.cluster.Routers))
+		rivals := (u.rivals + 1) * len(d.cluster.Routers)
+		if !item.hole {
+			rivals = max(rivals, reserveLeft)
+		}
+		earlier, a, err := d.probeUpdate(r, item, rivals)
 		if a != (answer{}) || err != nil {
 			return a, err
 		}
@@ -148,9 +163,10 @@ func (d *deferral) probeUpdate(r *request, item *deferred, rivals int) (earlier 
 		}) || !slices.ContainsFunc(other.script.probe.Sets, func(column int) bool { return slices.Contains(probe.Reads, column) }) {
 			continue
 		}
-		if earlier = true; other.script != item.script || !sameInputs(other.steps, item.steps) {
+		if earlier || other.script != item.script || !sameInputs(other.steps, item.steps) { // a rehearsal looks one repeat ahead
 			return false, answer{obstacle: errTwice}, nil
 		}
+		earlier = true
 	}
 	return earlier, answer{}, nil
 }
@@ -160,15 +176,16 @@ func sameInputs(a, b []shape.Step) bool {
 }
 
 // awaitFree waits at the statement while a client holds its row, so that a timeout or a cancel finds it there. One with
-// no timeout and no lock of its own does not ask, if its rows are unlocked or in a sale's stream of batches.
-func (d *deferral) awaitFree(u *hotUse, item *deferred) error {
+// no timeout and no lock of its own does not ask, if its rows are unlocked or in a sale's stream of batches. It returns
+// false if the statement had better wait in the store.
+func (d *deferral) awaitFree(u *hotUse, item *deferred) (bool, error) {
 	flows := slices.ContainsFunc(u.rows, d.hot.heat.Flows) || u.rows == nil && d.hot.heat.Flows(u.Table.Qualified)
 	taken := slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Taken && step.Matches })
-	if t := d.env.timeouts; item.hole || (flows || !taken) && t.lock == 0 && t.statement == 0 && !d.tx.isLate() {
-		return nil
+	if t := d.env.timeouts; item.hole || item.matched() == 0 || (flows || !taken) && t.lock == 0 && t.statement == 0 && !d.tx.isLate() {
+		return true, nil
 	}
-	_, err := d.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Free, Rows: rowsOf(item), Taken: taken}}, item.script.spec)
-	return err
+	reply, err := d.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Free, Rows: rowsOf(item), Taken: taken}}, item.script.spec)
+	return err == nil && reply.Verdict != queue.Denied, err
 }
 
 func rowsOf(item *deferred) []string {

@@ -190,12 +190,11 @@ func (d *deferral) mayHaveTaken(item *deferred, c shape.Claim, next *ownRow) boo
 	})
 }
 
-// overtakesRiders says whether a statement can tell nothing of them.
+// overtakesRiders says whether a statement only locks or updates, by their key, rows of a table in which nothing rides.
 func (d *deferral) overtakesRiders(r *request) bool {
-	plan := *r.Plan
-	plan.Blind = plan.Blind || r.keepsKeys()
-	return d.needsTheRows(r) == "" && !r.LastValue && len(r.Sequences) == 0 &&
-		!d.has(func(item *deferred) bool { return dependsOn(&plan, item.table.Relation) })
+	u := &r.hot
+	return d.isRiding() && u.template != nil && (r.keepsKeys() || u.Kind == shape.Lock && !r.MayWrite) && !d.concerns(u.Table) &&
+		!slices.ContainsFunc(slices.Concat(r.Reads, r.Locks), func(rel *catalog.Relation) bool { return rel != u.Table })
 }
 
 // followDraws lets currval find the ids of riders that are about to run after all.

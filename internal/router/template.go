@@ -69,6 +69,11 @@ func (sc *script) written() *shape.Table {
 	return nil
 }
 
+func isStale(l *lazy[*script]) bool {
+	sc := l.value.Load()
+	return sc != nil && (*sc).written() != nil && (*sc).written().Stale.Load()
+}
+
 // scriptKey has what a script depends on, besides the catalog.
 type scriptKey struct {
 	epochs string
@@ -152,6 +157,10 @@ func (d *deferral) recognize(r *request) (*template, wire.Query) {
 func (d *deferral) script(t *template, at *store.Store, own string, write func(*script) error) (sc *script, obstacle shape.Obstacle) {
 	key := scriptKey{d.tx.View.Epochs, own}
 	found, ok := t.scripts.Load(key)
+	if ok && isStale(found.(*lazy[*script])) { //nolint:forcetypeassert // the map holds nothing else
+		t.scripts.CompareAndDelete(key, found)
+		ok = false
+	}
 	if !ok {
 		found, _ = t.scripts.LoadOrStore(key, &lazy[*script]{})
 	}

@@ -15,8 +15,8 @@ import (
 	"cleave/internal/store"
 )
 
-// An update is also a mutex: what follows it sees the writes of all who had the row before, and its ids are later than
-// theirs. So a transaction takes a ticket in the queue before it reads or is shown an id after a deferred update.
+// An update is also a mutex: the ids that follow it are later than those of all who had the row before. So a transaction
+// takes a ticket in the queue before it is shown an id after a deferred update.
 // It draws all the ids that its kind is in the habit of needing at once, since two transactions that drew from two
 // sequences in opposite orders could not both commit.
 
@@ -27,29 +27,25 @@ type ticket struct {
 	denied bool // to be extended, for no fault of the transaction's
 	stored bool // some of its ids are in the transaction's own participants, which no batch could make show in order
 	rows   []string
-	reads  []string
 	ids    map[hot.Sequence][]int64 // that it has yet to use
 	runs   []batch.Seen             // of the servers that drew them
 }
 
 var errPassed = errOtherwise("Another transaction has had a hot row between its update of that row and its commit.")
 
-// extendTicket makes the ticket cover the pending updates, and these reads and draws. It returns false if none is to be had.
-func (d *deferral) extendTicket(reads []string, draws map[hot.Sequence]int, more bool) (bool, error) {
+// extendTicket makes the ticket cover the pending updates, and these draws. It returns false if none is to be had.
+func (d *deferral) extendTicket(draws map[hot.Sequence]int, more bool) (bool, error) {
 	k, rows := &d.ticket, d.updatedRows()
 	if len(draws) == 0 {
 		draws = nil
 	}
-	news := func(all, known []string) bool {
-		return slices.ContainsFunc(all, func(item string) bool { return !slices.Contains(known, item) })
-	}
-	if k.taken && draws == nil && !news(rows, k.rows) && !news(reads, k.reads) {
+	if k.taken && draws == nil && !slices.ContainsFunc(rows, func(row string) bool { return !slices.Contains(k.rows, row) }) {
 		return true, nil
 	}
 	if !k.taken && (d.study.straggles || d.study.first.ShunsTicket()) {
 		return false, nil
 	}
-	r := &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: rows, Reads: reads, IDs: draws != nil, More: more, Ticketed: k.taken}}
+	r := &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: rows, IDs: draws != nil, More: more, Ticketed: k.taken}}
 	stores, specs := d.places()
 	sequences := slices.Collect(maps.Keys(draws))
 	for _, sequence := range sequences {
@@ -65,7 +61,7 @@ func (d *deferral) extendTicket(reads []string, draws map[hot.Sequence]int, more
 	} else if reply.Verdict != queue.Granted {
 		return false, d.doom(errPassed)
 	}
-	k.taken, k.drew, k.rows, k.reads = true, k.drew || draws != nil, rows, append(k.reads, reads...)
+	k.taken, k.drew, k.rows = true, k.drew || draws != nil, rows
 	for i, drawn := range reply.Drawn {
 		if k.ids == nil {
 			k.ids = map[hot.Sequence][]int64{}
@@ -124,7 +120,7 @@ func (d *deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 			}
 		}
 	}
-	if ok, err := d.extendTicket(nil, draws, expected.More); !ok {
+	if ok, err := d.extendTicket(draws, expected.More); !ok {
 		return nil, err
 	}
 	if len(missing()) > 0 { // those that it had reserved are older than the last to have one of its new rows
@@ -180,44 +176,7 @@ func (d *deferral) commitsAlone() bool {
 	return d.ticket.stored || d.has(func(item *deferred) bool { return item.isUpdate() && d.tx.HasWritten(item.at) })
 }
 
-// coverReads makes the ticket cover a statement that is about to read tables. It returns false if none is to be had.
-func (d *deferral) coverReads(tables []*catalog.Relation) (bool, error) {
-	if !d.ticket.taken && d.commitsAlone() {
-		if ok, err := d.revealIDs(); !ok {
-			return false, err
-		}
-	}
-	var reads []string
-	for _, rel := range tables {
-		reads = append(reads, rel.Qualified)
-	}
-	return d.extendTicket(reads, nil, false)
-}
-
-// mayCatch says whether the client could roll its next statement back, and keep an update that is pending. No commit
-// would then check what that statement has told it, so even an error counts as a read.
-func (d *deferral) mayCatch() bool {
-	return d.has(func(item *deferred) bool { return item.isUpdate() && d.isExposed(item) })
-}
-
-// hasRead says whether the client has been shown rows that a rival could still make out of date.
-func (d *deferral) hasRead() bool { return d.ordered() && len(d.ticket.reads) > 0 }
-
-// explainFailure takes the error of a statement that has run. If the ticket has been passed, the client may have worked
-// out its values from rows that one PostgreSQL would not have shown it.
-func (d *deferral) explainFailure(err error) error {
-	if !d.hasRead() || !isStatementsOwn(err) {
-		return err
-	}
-	stores, specs := d.places()
-	reply, lost := d.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: d.ticket.rows, Ticketed: true}}, specs...)
-	if lost == nil && reply.Verdict == queue.Passed {
-		return d.doom(errPassed)
-	}
-	return err
-}
-
-// isLast says whether the transaction will learn nothing more, and write nothing more, than its ticket covers.
+// isLast says whether the transaction will need no other ids than those of its ticket.
 func (d *deferral) isLast() bool { return d.committing && d.ticket.taken && !d.has(hidesIDs) }
 
 // hasSequence says whether a name that a habit has kept is still a sequence's.

@@ -12,133 +12,72 @@ import (
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
-	"cleave/internal/sql/catalog"
 )
 
-// makeWay comes before a statement that runs. It runs as many of the deferred ones as must come first.
+// A transaction defers only while it is blind. All that it has been told of its deferred statements is checked when they
+// are applied, so it is as if they had been sent then. That is not so of a statement that really runs: its answer may rest
+// on any lock that they would have taken. So they run first.
+
+const (
+	errClock     shape.Obstacle = "it or a later statement reads the clock, whose values must follow the order of the row's updates"
+	errSavepoint shape.Obstacle = "its transaction goes on to make a savepoint, or to roll back to one"
+)
+
+// makeWay comes before a statement that runs, and runs the deferred ones unless it can tell nothing of them.
 func (d *deferral) makeWay(r *request) error {
-	if st := &d.study; st.first != nil && r.Kind == analyze.Select && len(r.Reads) > 0 && len(st.queries) < maxDeferred {
-		st.queries = append(st.queries, r.Plan)
-	}
-	if !d.any() || r.Kind == analyze.Commit || !d.hasHoles() && d.isBookkeeping(r) {
+	if !d.any() || r.Kind == analyze.Commit {
 		return nil
 	}
-	if d.isRiding() {
-		if d.overtakesRiders(r) {
-			return nil
-		}
-		return d.runAllDeferred()
-	}
 	reason := d.needsTheRows(r)
-	if reads := d.learnsOf(r); reason == "" && d.ordered() && (len(reads) > 0 || r.Blind && r.hot.obstacle != errTaken && d.mayCatch()) {
-		if ok, err := d.coverReads(reads); err != nil {
-			return err
-		} else if !ok {
-			reason = errNoTicket
+	switch {
+	case reason == "":
+		if r.Kind == analyze.Release || r.Kind == analyze.Prepare || r.Kind == analyze.Deallocate {
+			d.standByAnswers()
 		}
+		return nil
+	case r.hot.obstacle != "" && r.hot.obstacle != errNotOwn: // which is the root cause
+		reason = "a later statement cannot be deferred: " + r.hot.obstacle
 	}
-	if reason != "" {
-		if r.hot.obstacle != "" && r.hot.obstacle != errNotOwn { // which is the root cause
-			reason = "a later statement cannot be deferred: " + r.hot.obstacle
-		}
-		return d.turnHolder(reason)
+	if err := d.approachTurn(r); err != nil {
+		return err
 	}
-	return d.runDeferredInserts(func(item *deferred) bool { return dependsOn(r.Plan, item.table.Relation) })
+	return d.turnHolder(reason)
 }
 
-// learnsOf returns the tables of whose rows a statement may tell its client.
-func (d *deferral) learnsOf(r *request) []*catalog.Relation {
-	tables := slices.Concat(r.Reads, r.Locks)
-	if r.hot.obstacle == errNoParent && d.mayCatch() {
-		for _, key := range r.hot.Table.ForeignKeys {
-			tables = append(tables, key.Parent)
-		}
+// needsTheRows says why a statement cannot run until the deferred ones have, or "" if it can.
+func (d *deferral) needsTheRows(r *request) shape.Obstacle {
+	draws := r.LastValue || len(r.Sequences) > 0
+	switch {
+	case d.hasHoles():
+		return errReturns
+	case r.Kind == analyze.Savepoint || r.Kind == analyze.RollbackTo && !d.tx.failed:
+		// If they ran under a later savepoint, a rollback to that would unlock their rows. One to an earlier savepoint would leave
+		// their answers unchecked.
+		return errSavepoint
+	case d.isBookkeeping(r):
+		return ""
+	case !strategy.Transparent(r.Plan):
+		return "it is followed by a statement that the router cannot see through"
+	case draws && (d.ordered() || d.isRiding()):
+		return "it is followed by a statement that draws an id and cannot be deferred"
+	case r.Time.Clock && d.ordered():
+		return errClock
+	case len(r.Reads)+len(r.Locks)+len(r.Writes) > 0 && !d.overtakesRiders(r):
+		return "its transaction goes on to read or write a table"
 	}
-	return tables
+	return ""
 }
 
 // isBookkeeping says whether a statement can tell nothing of what is deferred, and changes nothing of what that means.
 func (d *deferral) isBookkeeping(r *request) bool {
 	matters := func(setting string) bool { return !isInert(setting) || d.rereads(setting) }
 	switch r.Kind { //nolint:exhaustive // no other is
-	case analyze.Rollback, analyze.Savepoint, analyze.Release, analyze.RollbackTo, analyze.Show, analyze.Deallocate, analyze.Prepare:
+	case analyze.Rollback, analyze.Release, analyze.RollbackTo, analyze.Show, analyze.Deallocate, analyze.Prepare:
 		return true
 	case analyze.Set:
 		return !matters(r.Name)
 	}
 	return r.State.SetsLocally && !slices.ContainsFunc(r.Settings, matters)
-}
-
-const (
-	errRivalsWrite shape.Obstacle = "its transaction goes on to read what its rivals write"
-	errClock       shape.Obstacle = "it or a later statement reads the clock, whose values must follow the order of the row's updates"
-)
-
-// needsTheRows says why a statement cannot run until the deferred updates have, or "" if it can.
-func (d *deferral) needsTheRows(r *request) shape.Obstacle {
-	touched := slices.Concat(r.Reads, r.Locks, r.Writes)
-	switch {
-	case d.hasHoles():
-		return errReturns
-	case !strategy.Transparent(r.Plan):
-		return "it is followed by a statement that the router cannot see through"
-	case !d.ordered():
-		return ""
-	case r.LastValue || len(r.Sequences) > 0 || r.hot.obstacle == errSortedIDs:
-		return "it is followed by a statement that draws an id and cannot be deferred"
-	case r.Time.Clock:
-		return errClock
-	case d.has(func(item *deferred) bool {
-		return item.isUpdate() && (slices.ContainsFunc(touched, func(rel *catalog.Relation) bool { return rel.Qualified == item.table.Table }) ||
-			slices.ContainsFunc(r.Changes, func(change analyze.Change) bool { return cascades(change, item.table.Table) }))
-	}):
-		return "its transaction goes on to use the table"
-	}
-	if len(r.Reads)+len(r.Locks) > 0 && !d.ticket.taken {
-		d.study.first.Await(d.tx.Context())
-	}
-	if habit, known := d.hot.habits.Peek(r.Shape); known && habit.Rewrites.Load() {
-		return errRivalsWrite
-	}
-	// Whoever has the row in the meantime would be likely to spoil the read. Others of its own kind write what it does.
-	for item := range d.pending {
-		if item.isUpdate() && slices.ContainsFunc(slices.Concat(r.Reads, r.Locks), func(rel *catalog.Relation) bool {
-			return d.hot.heat.MayWrite(item.table.Table, rel.Qualified) || slices.Contains(d.writtenTables(), rel.Qualified)
-		}) {
-			return errRivalsWrite
-		}
-	}
-	return ""
-}
-
-// dependsOn says whether a statement could tell that a row of the table has not been inserted.
-func dependsOn(plan *analyze.Plan, table *catalog.Relation) bool {
-	is := func(rel *catalog.Relation) bool { return rel.Qualified == table.Qualified }
-	return slices.ContainsFunc(slices.Concat(plan.Reads, plan.Locks, plan.Writes), is) || plan.LastValue && plan.Kind != analyze.Select ||
-		slices.ContainsFunc(plan.Writes, func(rel *catalog.Relation) bool {
-			return slices.ContainsFunc(rel.ForeignKeys, func(key *catalog.ForeignKey) bool { return is(key.Parent) }) ||
-				!plan.Blind && reaches(rel, is, nil)
-		})
-}
-
-// cascades says whether the action of a foreign key could carry a change to a table. A plan lists only those within a store.
-func cascades(change analyze.Change, table string) bool {
-	is := func(rel *catalog.Relation) bool { return rel.Qualified == table }
-	return slices.ContainsFunc(change.Table.ReferencedBy, func(key *catalog.ForeignKey) bool {
-		rekeys := slices.ContainsFunc(key.ParentColumns, func(c *catalog.Column) bool { return c.Generated || slices.Contains(change.Columns, c) })
-		return (change.Deleted && acts(key.OnDelete) || rekeys && acts(key.OnUpdate)) && (is(key.Child.Root) || reaches(key.Child.Root, is, nil))
-	})
-}
-
-func acts(action catalog.Action) bool {
-	return action != catalog.NoAction && action != catalog.Restrict
-}
-
-// reaches says whether a change of a table could cascade to, or be refused for the sake of, one that matches.
-func reaches(from *catalog.Relation, matches func(*catalog.Relation) bool, path []*catalog.Relation) bool {
-	return !slices.Contains(path, from) && slices.ContainsFunc(from.ReferencedBy, func(key *catalog.ForeignKey) bool {
-		return matches(key.Child.Root) || (acts(key.OnDelete) || acts(key.OnUpdate)) && reaches(key.Child.Root, matches, append(path, from))
-	})
 }
 
 // turnHolder runs all that is deferred, and says why in the metrics.
@@ -182,7 +121,7 @@ func (d *deferral) runDeferredInserts(pick func(*deferred) bool) error {
 
 // runAllDeferred makes the transaction an ordinary one. It locks its hot rows as late as it can.
 func (d *deferral) runAllDeferred() error {
-	if d.isRiding() && !d.has(d.isExposed) {
+	if d.isRiding() {
 		return d.runDeferred(slices.Collect(d.pending))
 	}
 	for item := range d.pending {
@@ -214,13 +153,6 @@ func (d *deferral) runAllDeferred() error {
 			return err
 		}
 	}
-	for _, item := range locked {
-		if hidesIDs(item) && d.isExposed(item) {
-			if err := d.doom(d.drawNow(item)); err != nil {
-				return err
-			}
-		}
-	}
 	return d.runDeferred(locked)
 }
 
@@ -231,8 +163,7 @@ func (item *deferred) follows(earlier *deferred) bool {
 		slices.ContainsFunc(item.script.insertion.Spec.References, func(ref shape.Reference) bool { return ref.Parent == earlier.table.Table })
 }
 
-// holdDeferred gets the pending updates' rows from the queue. Under their locks they must be as a ticket has vouched for,
-// and as they were before a rollback to a savepoint unlocked them.
+// holdDeferred gets the pending updates' rows from the queue. Under their locks they must be as a ticket has vouched for.
 func (d *deferral) holdDeferred() error {
 	stores, _ := d.places()
 	rows := d.updatedRows()
@@ -246,7 +177,7 @@ func (d *deferral) holdDeferred() error {
 	leaves := make([]uint32, len(rows))
 	for item := range d.pending {
 		isCovered := func(step shape.Step) bool { return slices.Contains(d.ticket.rows, step.Row) }
-		if !item.isUpdate() || !slices.ContainsFunc(item.steps, isCovered) && item.versions == nil && !d.isExposed(item) {
+		if !slices.ContainsFunc(item.steps, isCovered) {
 			continue
 		}
 		versions, own, err := d.lockRows(item)
@@ -254,15 +185,15 @@ func (d *deferral) holdDeferred() error {
 			return err
 		}
 		for i, step := range item.steps {
-			if isCovered(step) && (len(vouched) != len(rows) || versions[i] != vouched[slices.Index(rows, step.Row)]) ||
-				item.versions != nil && versions[i] != item.versions[i] {
+			if !isCovered(step) {
+				continue
+			}
+			at := slices.Index(rows, step.Row)
+			if len(vouched) != len(rows) || versions[i] != vouched[at] {
 				return errPassed
 			}
-			if isCovered(step) {
-				leaves[slices.Index(rows, step.Row)] = own
-			}
+			leaves[at] = own
 		}
-		item.versions = versions
 	}
 	if d.ticket.taken { // no version shows a foreigner that has only locked a row, so it asks again
 		if _, err := d.hold(stores, rows, leaves...); err != nil {

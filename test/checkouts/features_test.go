@@ -155,21 +155,29 @@ func (c *checkout) pick(trait, usual string, texts map[string]string) string {
 // flight says whether the whole transaction is sent before any answer is read.
 func (c *checkout) flight() bool { return c.is("protocol", "pipeline", "script") }
 
-// obstacles are the choices that make a checkout lock the hot row even though it never reads it. Its answers must still be right.
-var obstacles = [][]string{
-	{"trigger=ledger"},                // it writes another table
-	{"role=policy"},                   // row security
-	{"ids=currval"},                   // an insert that asks for an earlier id
-	{"inserts=select"},                // or that draws one and is no list of values
-	{"reads=join"},                    // its own rows with others, of a table that its rivals write
-	{"settings=changed"},              // a time zone that its earlier statements must not see
-	{"trigger=raise", "update=twice"}, // the second update's trigger reads what the first has set
+// hasObstacle says whether a checkout locks the hot row before its commit even though it never reads it. Its answers must still be right.
+func (c *checkout) hasObstacle() bool {
+	// Whatever really runs after the update locks the row first. So does a savepoint.
+	return c.is("trigger", "ledger", "version", "raise") || // it does more than stamp its row
+		c.is("role", "policy") ||
+		c.is("trigger", "on-insert") && c.is("order", "stock-first") ||
+		c.is("ids", "currval") || // an insert that asks for an earlier id
+		c.is("inserts", "select") && !c.is("order", "stock-last") || // or that is no list of values
+		c.is("reads", "catalogue-after", "join", "absence") ||
+		c.is("reads", "own-purchase", "own-rows", "revise") && c.writesFirst() || // its rows are then stored ones
+		c.is("savepoints", "undone-insert", "caught-error", "retake") ||
+		c.is("savepoints", "released") && c.is("order", "interleaved") ||
+		c.is("settings", "changed") // a time zone that its earlier statements must not see
+}
+
+// writesFirst says whether some of the checkout's inserts really run ahead of its update.
+func (c *checkout) writesFirst() bool {
+	return !c.is("order", "stock-first") && (c.is("trigger", "on-insert") || c.is("savepoints", "released") || c.is("inserts", "select"))
 }
 
 // mustNotHold says whether the checkout has round trips, and neither reads the hot row nor uses it as a mutex, nor has an obstacle.
 func (c *checkout) mustNotHold() bool {
-	lacks := func(feature string) bool { return !slices.Contains(c.features(), feature) }
-	return c.is("kind", "blind") && !c.flight() && !slices.ContainsFunc(obstacles, func(all []string) bool { return !slices.ContainsFunc(all, lacks) })
+	return c.is("kind", "blind") && !c.flight() && !c.hasObstacle()
 }
 
 // own puts the checkout's name in place of each @.

@@ -85,7 +85,7 @@ func TestWhichLocksPassATicket(t *testing.T) {
 	} {
 		s := idleService()
 		s.heed(time.Now(), Note{Of: stock, Number: 5})
-		ticket := queue.Request{Want: queue.Ticket, Rows: []string{stockRow(1)}, Reads: []string{"bans"}}
+		ticket := queue.Request{Want: queue.Ticket, Rows: []string{stockRow(1)}}
 		require.Equal(t, queue.Granted, s.verdict(t, 1, ticket))
 		require.Equal(t, queue.Granted, s.verdict(t, holder, queue.Request{Want: queue.Hold, Rows: []string{stockRow(2)}}))
 		c.event(s)

@@ -99,11 +99,13 @@ func (a *advance) serve(t *txn) {
 }
 
 // mayBlockOthers says whether someone could be waiting for the transaction.
-func (t *txn) mayBlockOthers() bool { return t.Late || t.Further || t.held != nil }
+func (t *txn) mayBlockOthers() bool { return t.Late || t.Reader || t.Further || t.held != nil }
 
 func (a *advance) claim(t *txn) {
 	if slices.ContainsFunc(t.Rows, func(name string) bool { owner, taken := a.claims[name]; return taken && owner != t.id }) {
-		if t.waited = true; (t.mayBlockOthers() || t.claims != nil) && a.now.Sub(t.since) > latePatience {
+		// To give up costs the key's owner its transaction, and few wait for a reader.
+		waited := a.now.Sub(t.since)
+		if t.waited = true; (t.Late || t.held != nil || t.claims != nil) && waited > latePatience || t.Reader && waited > memberPatience {
 			a.answer(t, Denied)
 		}
 		return
@@ -120,7 +122,8 @@ func (a *advance) claim(t *txn) {
 
 // clear says whether a member could have a row now, and has it scouted if that is all that is missing.
 func (a *advance) clear(t *txn, r *row) bool {
-	if r.heldByOthers(t) || t.followsHolder(r) && r.batch == nil || slices.ContainsFunc(r.batches, func(b *Batch) bool { return b.Careful }) {
+	joins := t.Want == Commit && r.batch != nil // a new ticket would keep a holder waiting for a further batch, and so on
+	if r.heldByOthers(t) || t.followsHolder(r) && !joins || slices.ContainsFunc(r.batches, func(b *Batch) bool { return b.Careful }) {
 		return false
 	}
 	return t.Want == Commit && t.ticket == nil && r.contested() && r.state != scouting || a.isFree(r)

@@ -167,7 +167,7 @@ func (a *advance) startBatches() {
 	}
 }
 
-// rank orders a batch. Tickets go first, so that no other member spoils their reads; hidden ids are drawn last.
+// rank orders a batch. Tickets go first, since hidden ids are drawn last.
 func (t *txn) rank() uint64 {
 	if t.ticket == nil || t.IDs {
 		return math.MaxUint64
@@ -177,16 +177,6 @@ func (t *txn) rank() uint64 {
 
 func (b *Batch) drawsAfter(stamp uint64, r *row) bool {
 	return slices.ContainsFunc(b.members, func(t *txn) bool { return t.drawn() > stamp && slices.Contains(t.rows, r) })
-}
-
-// writes returns the tables that the batch's members on a row write.
-func (b *Batch) writes(r *row) (tables []string) {
-	for _, t := range b.members {
-		if slices.Contains(t.rows, r) {
-			tables = union(tables, t.Writes)
-		}
-	}
-	return tables
 }
 
 // Ready says that a batch waits for its Turn.
@@ -233,7 +223,7 @@ func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 		}
 	}
 	for _, r := range b.rows {
-		r.batches, r.told = without(r.batches, b), nil
+		r.batches = without(r.batches, b)
 		r.learn(now, b, o)
 	}
 	for i, t := range b.members {
@@ -294,5 +284,7 @@ func (r *row) learn(now time.Time, b *Batch, o Outcome) {
 
 // HeldUp says whether some transaction has met a lock in a store, and has yet to get past it.
 func (q *Queue) HeldUp() bool {
-	return slices.ContainsFunc(q.line, func(t *txn) bool { return t.delays > 0 })
+	return slices.ContainsFunc(q.line, func(t *txn) bool {
+		return t.delays > 0 || t.Want != nothing && slices.ContainsFunc(t.rows, func(r *row) bool { return r.occupied })
+	})
 }

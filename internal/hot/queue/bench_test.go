@@ -10,7 +10,7 @@ import (
 // BenchmarkAdvance keeps 10,000 transactions waiting on 300 rows. In one round a batch is decided, as many transactions
 // arrive as it had members, and the queue advances twice. In the idle case no batch ends, as while a store is slow.
 func BenchmarkAdvance(b *testing.B) {
-	for _, kind := range []string{"hidden", "shown", "reader", "holder"} {
+	for _, kind := range []string{"hidden", "shown", "early", "holder"} {
 		for _, idle := range []bool{false, true} {
 			b.Run(kind+map[bool]string{true: "/idle", false: "/round"}[idle], func(b *testing.B) {
 				c := newCrowd(kind)
@@ -59,8 +59,8 @@ func (c *crowd) round() {
 	c.served, c.holders = c.served+len(c.holders), nil
 	for len(c.txns) < 10_000 {
 		r := map[string]Request{
-			"hidden": {Want: Commit, IDs: true, Writes: []string{"orders"}}, "shown": {Want: Ticket, IDs: true},
-			"reader": {Want: Ticket, Reads: []string{"prices"}}, "holder": {Want: Hold},
+			"hidden": {Want: Commit, IDs: true}, "shown": {Want: Ticket, IDs: true},
+			"early": {Want: Ticket}, "holder": {Want: Hold},
 		}[c.kind]
 		r.Rows = []string{strconv.FormatUint(c.zipf.Uint64(), 10)}
 		c.last++
@@ -87,7 +87,7 @@ func (c *crowd) advance() {
 			case c.kind == "holder":
 				c.holders = append(c.holders, a.ID)
 			default:
-				c.Ask(c.now, a.ID, Request{Want: Commit, Rows: c.txns[a.ID].Rows, Ticketed: true, Writes: []string{"orders"}})
+				c.Ask(c.now, a.ID, Request{Want: Commit, Rows: c.txns[a.ID].Rows, Ticketed: true})
 			}
 		}
 	}

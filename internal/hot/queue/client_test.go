@@ -36,9 +36,9 @@ var kinds = map[string]func(*client) bool{
 	"greedy": func(c *client) bool { // it draws more than its habit had reserved
 		return c.update() && c.show(0, false) && c.show(0, false) && c.update() && c.show(1, false) && c.commit()
 	},
-	"reader": func(c *client) bool { return c.updateSome() && c.read("prices") && c.hide() && c.commit() },
-	"rival": func(c *client) bool { // it reads what others write
-		return c.update() && (c.chance(50) || c.show(0, false)) && c.read("orders") && c.update() && c.read("orders") &&
+	"early": func(c *client) bool { return c.updateSome() && c.extend(Request{}, nil) && c.hide() && c.commit() },
+	"rival": func(c *client) bool { // it takes its ticket before it needs ids
+		return c.update() && (c.chance(50) || c.show(0, false)) && c.extend(Request{}, nil) && c.update() && c.extend(Request{}, nil) &&
 			(c.chance(50) || c.show(1, false)) && c.commit()
 	},
 	"laggard": func(c *client) bool {
@@ -65,13 +65,13 @@ var kinds = map[string]func(*client) bool{
 		return c.hold(false) && c.pause(3*time.Second) && c.work()
 	},
 	"turner": func(c *client) bool {
-		return c.update() && c.show(0, false) && c.read("orders") && c.hold(false) && c.work()
+		return c.update() && c.show(0, false) && c.hold(false) && c.work()
 	},
 	"last": func(c *client) bool {
 		return c.updateSome() && c.show(0, false) && c.show(1, false) && c.hold(true) && c.finish()
 	},
 	"auditor": func(c *client) bool { // its ticket has no ids, and it commits by itself
-		return c.updateSome() && c.read([]string{"prices", "orders"}[c.rand.IntN(2)]) && c.hold(true) && c.finish()
+		return c.updateSome() && c.extend(Request{}, nil) && c.hold(true) && c.finish()
 	},
 	"sole": func(c *client) bool {
 		return c.update() && c.ask(Request{Want: Hold, Rows: c.rows, Sole: true}, nil).verdict == Granted &&
@@ -96,7 +96,7 @@ type result struct {
 
 func (s *sim) begin(kind string) {
 	s.lastID++
-	c := &client{sim: s, id: s.lastID, late: s.chance(s.late), history: history{name: fmt.Sprint(kind, s.lastID), writes: []string{"orders"}}}
+	c := &client{sim: s, id: s.lastID, late: s.chance(s.late), history: history{name: fmt.Sprint(kind, s.lastID)}}
 	s.spawn(func(a *actor) {
 		c.actor = a
 		began := s.now
@@ -128,7 +128,7 @@ func (c *client) ask(r Request, draws *[sequences]int) *call {
 		call.draws = *draws
 	}
 	c.sleep(s.hop())
-	r.Rows, r.Late, r.Writes = slices.Clone(r.Rows), c.late, c.writes
+	r.Rows, r.Late = slices.Clone(r.Rows), c.late
 	s.calls[c.id], call.asked = call, s.now
 	s.post(func() { s.queue.Ask(s.now, c.id, r) })
 	if s.chance(s.withdrawals) {
@@ -190,14 +190,6 @@ func (c *client) show(sequence int, more bool) bool {
 	return c.pause(c.sim.hop())
 }
 
-func (c *client) read(table string) bool {
-	if c.sim.planted != "a read takes no ticket" && !c.extend(Request{Reads: []string{table}}, nil) {
-		return false
-	}
-	c.reads = append(c.reads, tableRead{table, c.commits, len(c.rows)})
-	return c.pause(c.sim.hop())
-}
-
 func (c *client) claim() bool {
 	s, key := c.sim, fmt.Sprint("key", c.rand.IntN(20))
 	if v := c.ask(Request{Want: Claim, Rows: []string{key}}, nil).verdict; v != Granted && v != Recheck {
@@ -255,13 +247,12 @@ func (c *client) xid() uint32 {
 	return c.version
 }
 
-// use draws and reads under true locks.
+// use draws under true locks.
 func (c *client) use() bool {
 	for sequence := range sequences {
 		c.sleep(c.sim.hop())
 		c.give(sequence, c.nextval(sequence))
 	}
-	c.reads = append(c.reads, tableRead{"orders", c.commits, len(c.rows)})
 	return true
 }
 
@@ -292,4 +283,13 @@ func (c *client) confess() bool {
 	c.sleep(s.hop())
 	c.world.commit(&c.history, 0)
 	return true
+}
+
+func union(a, b []string) []string {
+	for _, s := range b {
+		if !slices.Contains(a, s) {
+			a = append(a, s)
+		}
+	}
+	return a
 }

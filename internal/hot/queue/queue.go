@@ -10,12 +10,12 @@
 //
 // The queue is no lock. A batch still locks its rows in the store and checks every answer, and whoever does not ask
 // the queue, a foreigner, only delays it. But an update is also a mutex, and one that is deferred takes effect later
-// than its client believes. So what a member learns after it, an id or the result of a query, is under a ticket:
+// than its client believes. So a member runs no query after it, and an id that it is given is under a ticket:
 //
 //   - Ids are drawn in the order of tickets, and members that share a row are decided in that order. Ids that no client
 //     has seen are drawn as their batch starts, which is when it is given its place in that order.
-//   - A ticket is passed, and its transaction refused, if a later id, a write to a table that it has read, a holder or
-//     a foreigner gets to one of its rows first. Others wait for it in order to spare it that, within bounds.
+//   - A ticket is passed, and its transaction refused, if a later id, a holder or a foreigner gets to one of its rows
+//     first. Others wait for it in order to spare it that, within bounds.
 //   - A ticket that is extended to a further row keeps the ids that it has reserved only if no holder or foreigner
 //     has had that row since.
 //
@@ -78,24 +78,24 @@ const (
 type Request struct {
 	Want Want
 	Rows []string // or the values of a Claim
-	Late bool     // it holds locks in a store
+	Late bool     // it has written or locked rows in a store
+	// Reader says that it may hold any other lock there, as on a table that it has read, or an advisory one.
+	Reader bool
 
 	Taken   bool // of Free: it has just seen one of the rows locked
 	Patient bool // of Free: it has no timeout, so it need not wait for a row that keeps changing hands
 
-	Last bool // of Hold: it is about to commit, has all its ids, and writes no more than Writes
+	Last bool // of Hold: it is about to commit, and has all its ids
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
 	// Further, of Hold, says that it has locked a hot row already. Another holder may be waiting for that in the store.
 	Further bool
 
-	IDs   bool     // of Ticket and Commit: it draws ids now
-	More  bool     // of Ticket: it is likely to update further rows
-	Reads []string // of Ticket: the tables that it is about to read
+	IDs  bool // of Ticket and Commit: it draws ids now
+	More bool // of Ticket: it is likely to update further rows
 
-	Lane     string   // of Commit: its decider
-	Writes   []string // of Commit: tables
-	Ticketed bool     // of Commit and Hold: it relies on a ticket
-	Again    bool     // of Commit: an earlier attempt may still hold locks
+	Lane     string // of Commit: its decider
+	Ticketed bool   // of Commit and Hold: it relies on a ticket
+	Again    bool   // of Commit: an earlier attempt may still hold locks
 
 	// A holder that has found its rows in the versions that it was told asks for them again, to hear of any foreigner
 	// who has only locked one. Leaves then has, by row, the version that its update will give, or 0.

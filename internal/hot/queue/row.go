@@ -39,10 +39,6 @@ type row struct {
 	tickets []*txn   // by their places
 	batches []*Batch // that have yet to release it, in order
 
-	// These spare most scans of the tickets.
-	read []string // has all the tables that they read
-	told []string // has only tables that all which have yet to have their turn know to be written
-
 	pass // what the present Advance has met so far
 }
 
@@ -176,10 +172,7 @@ func (q *Queue) sweep(now time.Time) {
 		if !wanted[r] && now.Sub(r.seen) > keptFor && len(r.holders)+len(r.tickets)+len(r.batches) == 0 && r.state != scouting {
 			delete(q.rows, name)
 		} else {
-			r.strikes, r.read = r.strikes/2, nil
-			for _, t := range r.tickets {
-				r.read = union(r.read, t.ticket.reads)
-			}
+			r.strikes /= 2
 		}
 	}
 }

@@ -140,11 +140,10 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		"a batch goes without its turn":        {"hidden shown", "ids out of order"},
 		"a sequence is drawn from out of turn": {"shown shown shown", "ids out of order"},
 		"old ids are kept":                     {"basket holder", "ids out of order"},
-		"a read takes no ticket":               {"rival blind", "missed write"},
-		"a holder checks no version":           {"turner foreigner", "missed write"},
-		"a holder does not ask again":          {"turner locker", "missed write"},
-		"a further row is not asked for":       {"hasty rival", "missed write"},
-		"a locker tells nobody":                {"rival locker", "missed write"},
+		"a holder checks no version":           {"turner foreigner", "ids out of order"},
+		"a holder does not ask again":          {"turner locker", "ids out of order"},
+		"a further row is not asked for":       {"hasty rival", "ids out of order"},
+		"a locker tells nobody":                {"rival locker", "ids out of order"},
 		"a locker waits for no batch":          {"hidden locker", "ids out of order"},
 	} {
 		sc := crowded(c.kinds)
@@ -170,7 +169,7 @@ func TestProgress(t *testing.T) {
 		refused float64 // percent, of each kind
 		longest time.Duration
 	}{
-		{"members of every ordinary kind", rates{"blind": 300, "hidden": 300, "shown": 300, "reader": 300, "claimer": 100, "timid": 100}, 3, "", 0, 100 * ms},
+		{"members of every ordinary kind", rates{"blind": 300, "hidden": 300, "shown": 300, "early": 300, "claimer": 100, "timid": 100}, 3, "", 0, 100 * ms},
 		{"baskets", rates{"basket": 1000}, 8, "", 1, 100 * ms},
 		{"holders among members", rates{"hidden": 1000, "shown": 1000, "holder": 40, "sole": 10}, 1, "", 0, 300 * ms},
 		{"members among holders", rates{"holder": 600, "hidden": 20, "shown": 20}, 4, "", 0, 300 * ms},

@@ -15,14 +15,12 @@ type ticket struct {
 	first, last uint64    // the stamps of its first and last draw; 0 if it has none
 	drew        time.Time // the oldest ids that its transaction may have in hand; zero if it has none
 	more        bool      // it is likely to name further rows
-	reads       []string
 
-	passed    bool
-	overtaken []string // tables written by those who have got to its rows first
-	turned    bool     // it has had its turn, so those who have theirs now come after it
+	passed bool
+	turned bool // it has had its turn, so those who have theirs now come after it
 }
 
-func (k *ticket) holds() bool        { return !k.passed && !overlap(k.reads, k.overtaken) }
+func (k *ticket) holds() bool        { return !k.passed }
 func (k *ticket) covers(r *row) bool { return slices.Contains(k.rows, r) }
 
 // place orders all tickets, in agreement with their ids.
@@ -73,10 +71,7 @@ func (a *advance) issue(t *txn) {
 	if t.IDs && verdict == Granted {
 		t.draw(a.now, a.stamp)
 	}
-	for _, r := range k.rows {
-		r.read = union(union(r.read, k.reads), t.Reads)
-	}
-	if k.more, k.reads = t.More, union(k.reads, t.Reads); !k.holds() {
+	if k.more = t.More; !k.holds() {
 		verdict = Passed
 	}
 	a.answer(t, verdict)
@@ -108,11 +103,8 @@ func (t *txn) drawsTooSoon() bool {
 // cover extends a ticket to a row, behind those who have had their turn there.
 func (t *txn) cover(r *row) {
 	k := t.ticket
-	k.rows, r.told = append(k.rows, r), nil
+	k.rows = append(k.rows, r)
 	r.place(t)
-	if r.isTurned() {
-		k.overtaken = union(k.overtaken, r.batches[0].writes(r))
-	}
 	if k.first != 0 {
 		later := func(b *Batch) bool { return b != nil && b.drawsAfter(k.first, r) }
 		k.passed = k.passed || r.drawn > k.first || later(r.batch) || slices.ContainsFunc(r.batches, later)
@@ -188,8 +180,7 @@ func (a *advance) followsTicket(t *txn) bool {
 				break
 			}
 		}
-		return overlap(r.read, t.Writes) &&
-			slices.ContainsFunc(r.ahead(t), func(other *txn) bool { return overlap(other.ticket.reads, t.Writes) && a.inForce(other) })
+		return false
 	})
 }
 
@@ -220,22 +211,8 @@ func (t *txn) turn() bool {
 				k.passed = true
 			}
 		}
-		r.tell(t.Writes)
 	}
 	return true
-}
-
-// tell has the tickets that are still to have their turn know of writes that come before it.
-func (r *row) tell(writes []string) {
-	known := len(r.told)
-	if r.told = union(r.told, writes); len(r.told) == known {
-		return
-	}
-	for _, t := range r.tickets {
-		if k := t.ticket; !k.turned {
-			k.overtaken = union(k.overtaken, writes)
-		}
-	}
 }
 
 // isInterleaved says whether a rival has drawn between two of the ticket's draws. The two cannot both commit.
@@ -245,18 +222,4 @@ func (k *ticket) isInterleaved() bool {
 		return slices.ContainsFunc(r.tickets, func(other *txn) bool { return between(other.ticket.first) && !other.ticket.passed }) ||
 			slices.ContainsFunc(r.batches, func(b *Batch) bool { return between(b.stamp) && b.drawsAfter(k.first, r) })
 	})
-}
-
-// overlap says whether any of the tables that were read is among those written. A star stands for all.
-func overlap(read, written []string) bool {
-	return slices.ContainsFunc(read, func(s string) bool { return slices.Contains(written, s) || slices.Contains(written, "*") })
-}
-
-func union(a, b []string) []string {
-	for _, s := range b {
-		if !slices.Contains(a, s) {
-			a = append(a, s)
-		}
-	}
-	return a
 }

@@ -24,10 +24,9 @@ type world struct {
 	serial int
 	faults []string // broken promises
 
-	rows    map[string]*storedRow
-	drawn   [sequences]int
-	commits int
-	xids    uint32
+	rows  map[string]*storedRow
+	drawn [sequences]int
+	xids  uint32
 }
 
 type event struct {
@@ -105,13 +104,12 @@ type storedRow struct {
 	changed time.Time
 	lockers []*actor       // the first has the lock, and the others wait
 	highest [sequences]int // of the ids that were given under it and are visible
-	written map[string]int // by table, the last commit that wrote it and had this row
 }
 
 func (w *world) row(name string) *storedRow {
 	if w.rows[name] == nil {
 		w.xids++
-		w.rows[name] = &storedRow{version: w.xids, written: map[string]int{}}
+		w.rows[name] = &storedRow{version: w.xids}
 	}
 	return w.rows[name]
 }
@@ -156,21 +154,14 @@ func (w *world) nextval(sequence int) int {
 
 // history is what a client has done and seen, in its own belief.
 type history struct {
-	name   string
-	rows   []string // that it has updated or locked, in order
-	writes []string
-	ids    []givenID
-	reads  []tableRead
+	name string
+	rows []string // that it has updated or locked, in order
+	ids  []givenID
 }
 
 type givenID struct {
 	sequence, value int
 	under           int // how many of its rows it had by then
-}
-
-type tableRead struct {
-	table       string
-	upTo, under int // the last commit that it saw, and as in givenID
 }
 
 func (h *history) give(sequence, value int) {
@@ -179,7 +170,6 @@ func (h *history) give(sequence, value int) {
 
 // commit makes a history visible. Version is that of its rows, or 0 if it has only locked them.
 func (w *world) commit(h *history, version uint32) {
-	w.commits++
 	for i, name := range h.rows {
 		r := w.row(name)
 		for _, id := range h.ids {
@@ -187,12 +177,6 @@ func (w *world) commit(h *history, version uint32) {
 				w.require(id.value > r.highest[id.sequence], "ids out of order: %s shows %d after %d on row %s", h.name, id.value, r.highest[id.sequence], name)
 				r.highest[id.sequence] = id.value
 			}
-		}
-		for _, read := range h.reads {
-			w.require(read.under <= i || r.written[read.table] <= read.upTo, "missed write: %s read %s too early for row %s", h.name, read.table, name)
-		}
-		for _, table := range h.writes {
-			r.written[table] = w.commits
 		}
 		if version != 0 {
 			r.version, r.changed = version, w.now

@@ -1,7 +1,6 @@
 package shape
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -50,7 +49,7 @@ type uniqueProbe struct {
 // Row is an inserted row, as its rehearsal found it.
 type Row struct {
 	Values    [][]byte // of every column, in binary form
-	Allowed   bool     // the role may insert it, and no index entry of its is large
+	Allowed   bool     // the role may insert it, its table is as it was defined, its id is unused, and no index entry of its is large
 	Passes    bool     // its checks
 	Duplicate bool
 	Claims    []Claim
@@ -99,7 +98,7 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 		rows = append(rows, "SELECT "+w.selectList(w.insertedRow(r, n, list.GetList().GetItems(), random)))
 	}
 	source, stamped := "("+strings.Join(rows, " UNION ALL ")+" OFFSET 0) cleave_given", t.image()
-	raises := w.stampInsert(stamped)
+	w.stamp(stamped, w.stamps(catalog.Insert, nil), w.evaluateNow)
 	w.generate(stamped)
 	derived := ""
 	for i, c := range t.Columns {
@@ -107,8 +106,8 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 			derived, random[i] = derived+stamped[i], false
 		}
 	}
-	if derived += raises; derived != "" {
-		source = fmt.Sprintf("(SELECT %s, %s AS cleave_raises FROM %s OFFSET 0) cleave_stamped", w.selectList(stamped), cmp.Or(raises, "false"), source)
+	if derived != "" {
+		source = fmt.Sprintf("(SELECT %s FROM %s OFFSET 0) cleave_stamped", w.selectList(stamped), source)
 	}
 	uniques, parents := w.uniqueProbes(r, random), w.parentProbes(r, together)
 	returning := w.returning(aliasOf(in.GetRelation()))
@@ -125,10 +124,7 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 	passes := w.checks(func(column int) bool {
 		return !slices.ContainsFunc(r.Slots, func(slot Slot) bool { return slot.Column == column && slot.Hidden })
 	})
-	if raises != "" {
-		passes += " AND NOT cleave_raises"
-	}
-	fits := []string{mayWrite, may("INSERT", t.Table), w.indexable(t.image())}
+	fits := append([]string{mayWrite, t.opens("INSERT"), w.indexable(t.image())}, w.unusedIDs(r)...)
 	if s.Returns || in.GetOnConflictClause() != nil {
 		fits = append(fits, may("SELECT", t.Table))
 	}
@@ -258,6 +254,31 @@ func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
 			fmt.Sprintf("CASE WHEN %s THEN pg_catalog.hash_record_extended(ROW(%s), 0) END", applies, strings.Join(values, ", ")))
 	}
 	return list
+}
+
+// idWindow is how many of a sequence's next values must be unused, if a row is to get one of them later.
+const idWindow = 1024
+
+// unusedIDs returns the conditions that no stored row has the id which a row draws, as one may if a sequence is behind its table.
+func (w *writer) unusedIDs(r *Insertion) (terms []string) {
+	for _, slot := range r.Slots {
+		if slot.Column < 0 {
+			continue
+		}
+		c := w.table.Columns[slot.Column]
+		if !slices.Contains(integers, c.BaseOID) ||
+			!slices.ContainsFunc(w.table.Uniques, func(u Unique) bool { return u.Predicate == "" && slices.Equal(u.Terms, []string{c.Quoted}) }) {
+			continue
+		}
+		term := fmt.Sprintf(`(SELECT cleave_first IS NOT NULL AND
+			(SELECT %[1]s FROM %[2]s WHERE %[1]s BETWEEN cleave_first AND coalesce(%[3]s, cleave_first + %[4]d) ORDER BY 1 LIMIT 1) IS NULL
+			FROM (SELECT coalesce(%[3]s, (SELECT cleave.last_drawn(%[5]s, %[6]s::pg_catalog.regclass)) + 1) AS cleave_first OFFSET 0) cleave_next)`,
+			c.Quoted, w.table.Table, ColumnName(c.Number), idWindow, w.need(Need{Kind: Token}), literal.Text(slot.Sequence.Qualified))
+		if !slices.Contains(terms, term) {
+			terms = append(terms, term)
+		}
+	}
+	return terms
 }
 
 // parentProbes returns two columns for each foreign key in the same store: whether the parent is there, and may be locked.

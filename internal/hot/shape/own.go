@@ -49,11 +49,10 @@ func (s *Statement) RehearseAmendment(t *Table, paramOIDs []uint32) (*Amendment,
 	}
 	alias := aliasOf(u.GetRelation())
 	row, passes, keeps := w.updated(w.columnsOf(alias), w.evaluateNow)
-	// If the insert must run after all, its stamps fire on the amended row.
-	stamped, old := t.image(), t.image()
-	w.block(w.stampInsert(stamped) != "", errTrigger)
+	old, stamped := t.image(), t.image() // if the insert must run after all, its stamps fire on the amended row
+	w.stamp(stamped, w.stamps(catalog.Insert, nil), w.evaluateNow)
 	for i := range stamped {
-		w.block(stamped[i] != old[i] && (strings.Contains(stamped[i], "cleave_c") || row[i] != old[i] && row[i] != stamped[i]), errTrigger)
+		w.block(stamped[i] != old[i] && row[i] != old[i] && row[i] != stamped[i], errTrigger)
 	}
 	returning := w.returning(alias)
 	w.query.SQL = fmt.Sprintf("SELECT %s FROM (SELECT %s, %s AND %s AND %s AS cleave_fits FROM (SELECT %s) cleave_old WHERE %s OFFSET 0) cleave_new",
@@ -279,7 +278,9 @@ func (r *Reading) Rehearse(tables []*Table, counts []int, paramOIDs []uint32) (*
 		return &pg.Node{Node: &pg.Node_RangeSubselect{RangeSubselect: &pg.RangeSubselect{Subquery: source, Alias: &pg.Alias{Aliasname: aliasOf(n.GetRangeVar())}}}}
 	})
 	if w.err == nil {
-		w.query.SQL, w.err = analyze.Print(tree)
+		sql, err := analyze.Print(tree)
+		w.query.SQL = sql
+		w.note(err)
 	}
 	return &w.query, w.err
 }

@@ -68,32 +68,24 @@ func TestAKeyIsSpeltTheSameInEveryProtocol(t *testing.T) {
 	}
 }
 
-func TestATriggerIsAStampOnlyIfItAssignsOrRaises(t *testing.T) {
+func TestATriggerIsAStampOnlyIfItAssignsTheTime(t *testing.T) {
 	t.Parallel()
-	for body, assignments := range map[string]int{
-		"NEW.n := 1; -- why\n NEW.note = 'x';":                     2,
-		"IF NEW.n < 0 THEN RAISE 'only %', OLD.n; END IF;":         1,
-		"IF a THEN IF b THEN NEW.n := 1; END IF; END IF;":          1,
-		"IF a THEN NEW.n := 1; ELSE NEW.n := 2; END IF;":           -1,
-		"IF a THEN RETURN NULL; END IF;":                           -1,
-		"IF a THEN RETURN NEW; END IF; NEW.n := 1;":                -1,
-		"RAISE NOTICE 'n';":                                        -1,
-		"INSERT INTO ledger VALUES (NEW.n);":                       -1,
-		"NEW.n := count(*) FROM ledger;":                           -1,
-		"NEW.note := current_user;":                                -1,
-		"NEW.note := 'a;b';":                                       -1,
-		"NEW.n := 1; EXCEPTION WHEN others THEN NEW.n := 2;":       -1,
-		"FOR i IN 1..2 LOOP NEW.n := NEW.n + 1; END LOOP;":         -1,
-		"PERFORM pg_notify('stock', ''); NEW.note := 'announced';": -1,
+	for body, columns := range map[string][]string{
+		"NEW.At := now(); -- why\n NEW.\"seenAt\" = CURRENT_TIMESTAMP;": {"at", "seenAt"},
+		"NEW.at := pg_catalog.transaction_timestamp();":                 {"at"},
+		"NEW.at := now() + interval '1 day';":                           nil,
+		"NEW.at := clock_timestamp();":                                  nil,
+		"NEW.at := now(); NEW.n := 1;":                                  nil,
+		"NEW.note := 'a\n-- b'; NEW.at := now();":                       nil,
+		"/* -- */ NEW.n := 1;\n NEW.at := now();":                       nil,
+		"IF NEW.n < 0 THEN NEW.at := now(); END IF;":                    nil,
+		"RETURN NEW; NEW.at := now();":                                  nil,
+		"NEW.at := now(); INSERT INTO ledger VALUES (NEW.n);":           nil,
+		"NEW.at := now() FROM ledger;":                                  nil,
+		"NEW.at := now(); EXCEPTION WHEN others THEN NEW.at := now();":  nil,
+		"": nil,
 	} {
-		w := newWriter(&Statement{}, &Table{Columns: []*Column{{Name: "n"}, {Name: "note"}}}, nil)
-		found := w.readStamp("BEGIN "+body+" RETURN NEW; END", nil)
-		if assignments < 0 {
-			require.ErrorIs(t, w.err, errTrigger, body)
-		} else {
-			require.NoError(t, w.err, body)
-			require.Len(t, found, assignments, body)
-		}
+		require.Equal(t, columns, readStamp("BEGIN "+body+" RETURN NEW; END"), body)
 	}
 }
 

@@ -25,7 +25,6 @@ type Spec struct {
 type Target struct {
 	Store, Table string
 	Group        int
-	Width        int // the last column's number
 	Digest       string
 }
 

@@ -193,16 +193,22 @@ func (s *Statement) RowCount() int {
 }
 
 // Rows names the rows that one execution picks, if its parameters tell. Exact says that these are their RowNames.
+// Any other name is the same for all who spell the key alike, and is no row's.
 func (s *Statement) Rows(store string, q *wire.Query) (names []string, exact bool) {
-	exact = slices.Equal(s.key, RowKey(s.Table))
+	exact = true
 	for _, params := range s.picks {
-		key := make([][]byte, len(params))
+		key, named := make([][]byte, len(params)), slices.Equal(s.key, RowKey(s.Table))
 		for i, param := range params {
 			text, ok := paramText(q, param, baseOID(s.key[i]))
 			if key[i] = q.Params[param]; ok {
 				key[i], ok = Binary(baseOID(s.key[i]), text)
 			}
-			exact = exact && ok
+			named = named && ok
+		}
+		if exact = exact && named; !named {
+			for range max(len(RowKey(s.Table))-len(key), 0) + 1 {
+				key = append(key, []byte(s.key[0].Name))
+			}
 		}
 		names = append(names, RowName(store, s.Table.Qualified, key))
 	}

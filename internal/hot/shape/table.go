@@ -12,9 +12,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"sync/atomic"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -32,6 +34,8 @@ type Table struct {
 	Target
 	Relation *catalog.Relation
 	Obstacle Obstacle
+	Files    string      // that hold its rows. TRUNCATE and VACUUM FULL change them, and no catalog tells of that.
+	Stale    atomic.Bool // a rehearsal has found other files
 	Columns  []*Column
 	Checks   []string
 	Uniques  []Unique
@@ -74,7 +78,7 @@ type Index struct {
 	Bounded   bool // its entries must fit in a part of a page
 }
 
-// Trigger is one of the application's. Language is empty if its function has settings of its own.
+// Trigger is one of the application's. Language is empty if its function has settings that could matter.
 type Trigger struct{ Name, Definition, Source, Language string }
 
 // LoadTable reads a table's definition from the store that owns it.
@@ -92,6 +96,9 @@ func LoadTable(ctx context.Context, db catalog.Querier, rel *catalog.Relation, s
 	}
 	return t, nil
 }
+
+// IsOutdated says whether a rehearsal has failed because its table has other files than its definition.
+func IsOutdated(err error) bool { return sqlstate.Of(err) == "CL031" }
 
 // index returns a column's place, or -1.
 func (t *Table) index(name string) int {

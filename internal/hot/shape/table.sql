@@ -19,8 +19,8 @@ WITH RECURSIVE types (number, oid, typmod) AS (
     WHERE tgrelid IN (SELECT oid FROM family) AND NOT tgisinternal AND tgenabled <> 'D' AND pronamespace <> 'cleave'::regnamespace
 )
 SELECT json_build_object(
-'Width', relnatts,
-'Digest', cleave.table_digest(c.oid, relnatts),
+'Digest', cleave.table_digest(c.oid),
+'Files', cleave.table_files(c.oid),
 
 'Obstacle', CASE
     WHEN relkind NOT IN ('r', 'p') OR relpersistence <> 'p' OR relispartition
@@ -36,17 +36,19 @@ SELECT json_build_object(
             AND EXISTS (SELECT FROM pg_attribute JOIN pg_collation a ON a.oid = attcollation
                 WHERE (attrelid, attnum) = (c.oid, number) AND NOT a.collisdeterministic)))
         THEN 'a unique key has an equality of its own'
-    WHEN EXISTS (SELECT FROM triggers WHERE tgenabled <> 'O' OR tgrelid <> c.oid AND tgparentid = 0)
+    WHEN EXISTS (SELECT FROM triggers WHERE tgenabled <> 'O' OR relkind = 'p')
         OR EXISTS (SELECT FROM pg_constraint WHERE conrelid IN (SELECT oid FROM family) AND conrelid <> c.oid AND conislocal)
         OR EXISTS (SELECT FROM pg_index JOIN pg_class i ON i.oid = indexrelid
             WHERE indrelid IN (SELECT oid FROM family) AND indrelid <> c.oid AND indisunique AND NOT i.relispartition)
-        THEN 'its table has a replica trigger, or a partition with rules of its own'
+        THEN 'its table has a replica trigger, or partitions with triggers or with rules of their own'
     WHEN EXISTS (
         SELECT FROM code JOIN pg_depend ON (classid, objid) = (class, code.oid)
             LEFT JOIN pg_operator o ON (refclassid, refobjid) = ('pg_operator'::regclass, o.oid)
             JOIN pg_proc p ON p.oid = coalesce(o.oprcode, CASE refclassid WHEN 'pg_proc'::regclass THEN refobjid END)
         WHERE p.provolatile <> 'i' OR p.prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal')))
         THEN 'a check, index or generated column calls a function of the application'
+    WHEN EXISTS (SELECT FROM code JOIN pg_constraint k ON (class, code.oid) = ('pg_constraint'::regclass, k.oid) WHERE NOT cleave.is_plain(conbin))
+        THEN 'a check depends on the time or on a setting'
     END,
 
 'Columns', (SELECT json_agg(x ORDER BY x.number) FROM (
@@ -94,6 +96,8 @@ SELECT json_build_object(
 
 'Triggers', (SELECT json_agg(x ORDER BY x.name) FROM (
     SELECT tgname COLLATE "C" AS name, cleave.unshared(pg_get_triggerdef(t.oid)) AS definition, cleave.unshared(prosrc) AS source,
-        CASE WHEN NOT EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting !~ '^search_path=') THEN lanname END AS language
+        CASE WHEN NOT EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting !~ '^search_path=' OR EXISTS (
+            SELECT FROM pg_proc WHERE proname IN ('now', 'transaction_timestamp') AND pronamespace::regnamespace::text NOT IN ('pg_catalog', 'cleave')))
+        THEN lanname END AS language
     FROM triggers t JOIN pg_language l ON l.oid = prolang WHERE tgrelid = c.oid) x))
 FROM pg_class c WHERE c.oid = $1::text::regclass

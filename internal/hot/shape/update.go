@@ -48,6 +48,7 @@ type splitter struct {
 	inputs  []string
 	targets []*Column // by input: the column that takes it whole, or nil
 	quoted  bool      // the change has a string constant
+	textual bool      // it works out a text from the row
 	read    []*Column // by the change's operators
 }
 
@@ -94,7 +95,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	w.query.SQL = fmt.Sprintf(`SELECT %s, %s IS TRUE, %s AND %s AND %s, CASE WHEN %[2]s THEN %[6]s ELSE true END,
 		CASE WHEN %[2]s THEN %[7]s END, CASE WHEN %[2]s THEN %[8]s END, CASE WHEN %[2]s THEN NOT %[9]s END, cleave_taken
 		FROM (SELECT %s FROM %s WHERE %s LIMIT %d) cleave_row`,
-		strings.Join(keys, ", "), change.Guard, mayWrite, may("UPDATE", t.Table), may("SELECT", t.Table), passes,
+		strings.Join(keys, ", "), change.Guard, mayWrite, t.opens("UPDATE"), may("SELECT", t.Table), passes,
 		w.of(holds, row), w.of(holds, w.afterRivals(row)), keeps, strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
 	if p.Query = w.query; w.err != nil {
 		return nil, w.err
@@ -159,12 +160,10 @@ func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Colu
 		}
 		row[i], set = evaluate(value, resolve, c), append(set, i)
 	}
-	raises := w.stamp(row, w.stamps(catalog.Update, set), "UPDATE", evaluate)
+	w.stamp(row, w.stamps(catalog.Update, set), evaluate)
 	w.generate(row)
 	old := w.table.image()
-	if passes = w.of(w.checks(func(i int) bool { return row[i] != old[i] }), row); raises != "" {
-		passes = fmt.Sprintf("(%s AND NOT (%s))", passes, raises)
-	}
+	passes = w.of(w.checks(func(i int) bool { return row[i] != old[i] }), row)
 	keeps = w.keepKeys(row)
 	return row, passes, "(" + keeps + " AND " + w.indexable(row) + ")"
 }
@@ -259,6 +258,7 @@ func (w *splitter) split(n *pg.Node, resolve columns, target *Column) string {
 		return w.print(n)
 	}
 	w.read = append(w.read, target)
+	w.textual = w.textual || target.Category == "S"
 	// A number or a time that is cast to text follows the session's settings.
 	w.block(target.Category == "S" && n.GetCaseExpr() == nil && n.GetCoalesceExpr() == nil, errNotPlain)
 	return target.assign(w.print(n), target.Base)
@@ -334,6 +334,11 @@ var operandTypes = map[uint32]string{
 	pgtype.UUIDOID: "uuid", pgtype.DateOID: "date", pgtype.TimestampOID: "timestamp", pgtype.TimestamptzOID: "timestamptz",
 }
 
+// holdsPlainItems says whether an array's constants are read alike under all settings.
+func (c *Column) holdsPlainItems() bool {
+	return slices.Contains([]uint32{pgtype.TextArrayOID, pgtype.VarcharArrayOID, pgtype.Int2ArrayOID, pgtype.Int4ArrayOID, pgtype.Int8ArrayOID}, c.BaseOID)
+}
+
 // describeInputs fills in the inputs' types, and looks for operators whose result follows the session's time zone.
 func (w *splitter) describeInputs(change *Change, types []uint32) {
 	var operands []uint32
@@ -357,8 +362,12 @@ func (w *splitter) describeInputs(change *Change, types []uint32) {
 			operands = append(operands, c.BaseOID)
 		}
 	}
+	// PostgreSQL may cast one operand to another's type, to text or to an array's element, and reads a constant as any of those.
+	hasArray := slices.ContainsFunc(w.read, func(c *Column) bool { return c.Category == "A" })
+	hasFloat := slices.Contains(operands, pgtype.Float4OID) || slices.Contains(operands, pgtype.Float8OID)
 	operands = slices.DeleteFunc(operands, func(oid uint32) bool { return !slices.Contains(timeTypes, oid) })
-	w.block(len(slices.Compact(operands)) > 1 || len(operands) > 0 && w.quoted, errNotPlain)
+	w.block(len(slices.Compact(operands)) > 1 || len(operands) > 0 && (w.quoted || w.textual || hasArray), errNotPlain)
+	w.block(w.textual && (hasFloat || hasArray) || w.quoted && slices.ContainsFunc(w.read, func(c *Column) bool { return c.Category == "A" && !c.holdsPlainItems() }), errNotPlain)
 }
 
 // Read interprets the rehearsal's result. It returns nil unless the key has found each of its rows, once.

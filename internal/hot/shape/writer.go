@@ -115,10 +115,9 @@ func (w *writer) block(when bool, obstacle Obstacle) {
 	}
 }
 
+// note takes an error of the parser or the printer, which another try would meet again.
 func (w *writer) note(err error) {
-	if w.err == nil {
-		w.err = err
-	}
+	w.block(err != nil, "its rehearsal cannot be written")
 }
 
 // need returns the parameter that holds a value.
@@ -253,6 +252,8 @@ func (w *writer) call(call *pg.FuncCall) string {
 		}
 		return fmt.Sprintf("coalesce(%s, %s)", w.need(Need{Kind: Setting, Name: strings.ToLower(argument)}), w.print(&pg.Node{Node: &pg.Node_FuncCall{FuncCall: call}}))
 	case builtin && slices.Contains(portable, name):
+		// Only an insert's values are evaluated once, however often they are used, and kept if it must run after all.
+		w.block(w.Kind != Insert && slices.Contains(volatile, name), errUnknownCode)
 		w.query.SortedIDs = w.query.SortedIDs || name == "uuidv7"
 		return ""
 	case len(overloads) > 0 && !slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return !w.isPure(f) }):
@@ -403,6 +404,14 @@ func may(privilege, table string) string {
 	return fmt.Sprintf("pg_catalog.has_table_privilege(%s::pg_catalog.regclass, '%s')", literal.Text(table), privilege)
 }
 
-// mayWrite also rules out a session in which triggers and foreign keys are off.
+// opens returns the condition that the role has a privilege, and that the table is still stored as it was defined. Like the
+// statement itself, it cannot pass a lock that shuts writers out.
+func (t *Table) opens(privilege string) string {
+	return fmt.Sprintf("CASE WHEN %s THEN (SELECT cleave.open_table(%s::pg_catalog.regclass, %s)) ELSE false END",
+		may(privilege, t.Table), literal.Text(t.Table), literal.Text(t.Files))
+}
+
+// mayWrite also rules out a session in which triggers and foreign keys are off, or that would misread the text of a default or a check.
 const mayWrite = `NOT pg_catalog.current_setting('transaction_read_only')::pg_catalog.bool
-	AND pg_catalog.current_setting('session_replication_role') <> 'replica'`
+	AND pg_catalog.current_setting('session_replication_role') <> 'replica' AND pg_catalog.current_setting('array_nulls')::pg_catalog.bool
+	AND NOT pg_catalog.current_setting('transform_null_equals')::pg_catalog.bool`

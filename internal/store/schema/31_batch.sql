@@ -56,9 +56,42 @@ BEGIN
     RETURN nextval(sequence);
 END $$;
 
--- Changes with whatever could give a rehearsed statement another outcome. A later column than width does not, if it
--- gets no more than a constant; nor does an ordinary index, nor anything of cleave's.
-CREATE FUNCTION cleave.table_digest(rel oid, width int) RETURNS text LANGUAGE plpgsql STABLE
+-- A sequence's last value, or NULL if it has given none.
+CREATE FUNCTION cleave.last_drawn(token text, sequence regclass) RETURNS bigint LANGUAGE plpgsql
+SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token);
+    RETURN pg_sequence_last_value(sequence);
+END $$;
+
+-- Whether a stored expression calls nothing but PostgreSQL's own immutable functions, or those of its modules. It goes by the
+-- functions that PostgreSQL has chosen for its casts and operators too.
+CREATE FUNCTION cleave.is_plain(expression pg_node_tree) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN expression::text !~ '\{(COERCEVIAIO|COERCETODOMAIN |SQLVALUEFUNCTION|ROWCOMPARE|XMLEXPR|JSON)' AND NOT EXISTS (
+        SELECT FROM regexp_matches(expression::text, 'funcid (\d+)', 'g') m, LATERAL (SELECT * FROM pg_proc WHERE oid = m[1]::oid OFFSET 0) p
+        WHERE provolatile <> 'i' OR p.oid >= 16384 AND prolang NOT IN (SELECT oid FROM pg_language WHERE lanname IN ('c', 'internal')));
+END $$;
+
+CREATE FUNCTION cleave.table_files(rel oid) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN coalesce(pg_relation_filenode(rel)::text, ARRAY(SELECT pg_relation_filenode(relid) FROM pg_partition_tree(rel) ORDER BY 1)::text);
+END $$;
+
+-- Is part of each rehearsal of a write. It meets the table locks that the write would, and fails if the router must read the
+-- table's definition anew.
+CREATE FUNCTION cleave.open_table(rel regclass, files text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE pg_catalog.format('LOCK %s IN ROW EXCLUSIVE MODE', rel);
+    IF coalesce(pg_catalog.pg_relation_filenode(rel)::pg_catalog.text, cleave.table_files(rel)) OPERATOR(pg_catalog.<>) files THEN
+        RAISE SQLSTATE 'CL031' USING MESSAGE = 'the table has been emptied or rewritten';
+    END IF;
+    RETURN true;
+END $$;
+
+-- Changes with whatever could give a rehearsed statement another outcome, and when the table is emptied or rewritten. It leaves out
+-- ordinary indexes and checks, which a batch meets as any write does, and all that is cleave's.
+CREATE FUNCTION cleave.table_digest(rel oid) RETURNS text LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
     family oid[] := ARRAY[rel];
@@ -70,17 +103,25 @@ BEGIN
     IF kind = 'p' THEN
         family := ARRAY(SELECT relid FROM pg_partition_tree(rel));
     END IF;
-    RETURN md5(concat_ws('/', facts,
-        ARRAY(SELECT concat_ws(' ', attname, atttypid, atttypmod, attgenerated) FROM pg_attribute
-            WHERE attrelid = rel AND attnum > 0 AND (attnum <= width OR attidentity <> '' OR atthasdef AND EXISTS (
-                SELECT FROM pg_attrdef WHERE (adrelid, adnum) = (rel, attnum) AND NOT starts_with(adbin::text, '{CONST ')))
-            ORDER BY attnum),
+    RETURN md5(concat_ws('/', facts, cleave.table_files(rel),
+        ARRAY(SELECT concat_ws(' ', attname, atttypid, atttypmod, attgenerated, attidentity, cleave.default_digest(coalesce(
+                CASE WHEN atthasdef THEN (SELECT adbin FROM pg_attrdef WHERE (adrelid, adnum) = (rel, attnum)) END,
+                CASE WHEN atttypid >= 16384 THEN (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid) END), rel))
+            FROM pg_attribute WHERE attrelid = rel AND attnum > 0 ORDER BY attnum),
         ARRAY(SELECT concat_ws(' ', conname, conkey, confrelid, confkey) FROM pg_constraint
-            WHERE conrelid = ANY (family) AND contype IN ('c', 'f') AND conislocal ORDER BY 1),
+            WHERE conrelid = ANY (family) AND conislocal AND CASE contype WHEN 'c' THEN NOT cleave.is_plain(conbin) ELSE contype = 'f' END ORDER BY 1),
         ARRAY(SELECT concat_ws(' ', t.oid, tgenabled, tgattr, p.oid, md5(cleave.unshared(prosrc))) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
-            WHERE tgrelid = ANY (family) AND NOT tgisinternal AND tgparentid = 0 AND pronamespace <> 'cleave'::regnamespace ORDER BY 1),
+            WHERE tgrelid = ANY (family) AND NOT tgisinternal AND pronamespace <> 'cleave'::regnamespace ORDER BY 1),
         ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = rel AND num_nonnulls(indexprs, indpred) > 0 AND EXISTS (
             SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, indexrelid, 'pg_proc'::regclass)) ORDER BY 1)));
+END $$;
+
+-- A default's text, the same under any session's settings, and whether or not a move has given it the shared clock.
+CREATE FUNCTION cleave.default_digest(expression pg_node_tree, rel oid) RETURNS text LANGUAGE plpgsql STABLE STRICT
+SET search_path = pg_catalog, pg_temp SET timezone = UTC SET datestyle = ISO SET intervalstyle = postgres SET extra_float_digits = 1
+SET bytea_output = hex SET lc_monetary = 'C' SET standard_conforming_strings = on SET quote_all_identifiers = off AS $$
+BEGIN
+    RETURN replace(cleave.unshared(pg_get_expr(expression, rel)), 'pg_catalog.', '');
 END $$;
 
 -- Begins a batch's transaction, on a connection that serves only batches. Its rows have been through their triggers and
@@ -124,10 +165,10 @@ BEGIN
 END $$;
 
 -- Follows deferred statements that have run in their own transaction after all.
-CREATE FUNCTION cleave.require_undisturbed(token text, relation regclass, width int, digest text, seen bigint, names bytea[])
+CREATE FUNCTION cleave.require_undisturbed(token text, relation regclass, digest text, seen bigint, names bytea[])
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF cleave.table_digest(relation, width) <> digest OR EXISTS (SELECT FROM cleave.disturbed_since(token, seen) WHERE name = ANY (names)) THEN
+    IF cleave.table_digest(relation) <> digest OR EXISTS (SELECT FROM cleave.disturbed_since(token, seen) WHERE name = ANY (names)) THEN
         RAISE serialization_failure USING MESSAGE = 'could not serialize access due to concurrent update',
             DETAIL = format('Another transaction has changed, locked or emptied %s, or set one of its sequences.', relation),
             HINT = 'Nothing was applied. Run the transaction again.';

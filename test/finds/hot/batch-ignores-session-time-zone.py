@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A batch evaluates checks and CASE or COALESCE in the server's time zone: a valid order gets 40001 on every try, or another text is stored. Breaks H4, H12."""
+"""Checks, CASE and COALESCE follow the session's time zone in a deferring transaction."""
 from crowd import SELL, STOCK, compare
 
 SCHEMA = STOCK + """

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""While another client holds LOCK TABLE, a checkout's write is answered at once, and it commits on what it read under the lock. Breaks H1, H2, H5, H7."""
+"""While another client holds LOCK TABLE, a checkout's write waits for it, or meets its lock_timeout."""
 import time
 from collections.abc import Callable
 from typing import Any

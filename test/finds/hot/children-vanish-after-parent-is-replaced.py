@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""After a deferring transaction deletes a parent and inserts it again, a query for its stored children finds none. Breaks H1, T1."""
+"""After a deferring transaction deletes a parent and inserts it again, a query finds its stored children."""
 from crowd import SELL, STOCK, compare
 
 SCHEMA = STOCK + """

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""DDL that converts, fills or empties a table passes a checkout whose INSERT was answered before, and that row comes in untouched. Breaks H7."""
+"""DDL that converts, fills or empties a table waits for a checkout whose INSERT was answered before, or makes it fail."""
 from collections.abc import Callable
 from typing import Any
 

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A client that waits in a hot row's queue is in no deadlock detector, so a migration or an advisory lock hangs the sale for good. Breaks T20, H8."""
+"""A deadlock that goes through a hot row's queue, by way of a migration or an advisory lock, is broken."""
 from collections.abc import Sequence
 from concurrent.futures import Future, wait
 from typing import Any

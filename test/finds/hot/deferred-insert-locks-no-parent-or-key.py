@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""What a deferred INSERT would lock, its parent and its unique key, is taken and left by another client, and both commit. Breaks H1, H8."""
+"""What a checkout reads after an INSERT, it reads with that row's parent and unique key locked."""
 from typing import Any
 
 from crowd import SELL, STOCK, Client, compare

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""With a sequence behind its table, a deferred INSERT succeeds and COMMIT gets 40001, where PostgreSQL gives 23505 or skips the row. Breaks H2."""
+"""With a sequence behind its table, an INSERT in a deferring transaction gets 23505, or skips the row."""
 from crowd import SELL, STOCK, compare
 
 SCHEMA = STOCK + "CREATE TABLE orders (id serial PRIMARY KEY, n int); INSERT INTO orders SELECT generate_series(1, 100), 0"

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The queue keeps a hot row or a key for a transaction that has no lock on it, and all other writers wait until that one ends. Breaks H8, H2, T5."""
+"""A transaction that has no lock on a hot row or a key keeps no other writer waiting."""
 from collections.abc import Callable
 from typing import Any
 

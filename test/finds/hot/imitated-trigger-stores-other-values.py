@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The router's imitation of a trigger that only assigns to its row differs from PL/pgSQL in eight ways. Breaks H4, H2."""
+"""A trigger that assigns to its row gives PL/pgSQL's results in a deferring transaction."""
 from crowd import SELL, STOCK, compare
 
 

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""K11: a client that locks the hot row in dynamic SQL passes a deferred update, and a seat is given twice. Breaks H5."""
+"""A client that locks the hot row in dynamic SQL waits for a checkout that has updated it and then read."""
 from typing import Any
 
 from crowd import SELL, STOCK, Client, compare

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""K12: a deferred update says that there is stock while another client is taking the last of it, and is then rolled back to a savepoint. Breaks H1."""
+"""What an update tells its client inside a savepoint stays true after a rollback to that, if the transaction had the row before."""
 from typing import Any
 
 from crowd import STOCK, Client, compare

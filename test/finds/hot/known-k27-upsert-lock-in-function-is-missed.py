@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""K27, with a form that it misses: ON CONFLICT DO UPDATE ... WHERE in a function or a WITH locks the hot row unnoticed. Breaks H5."""
+"""ON CONFLICT DO UPDATE ... WHERE, in a function or a WITH, waits for a checkout that has updated the row and then read."""
 from collections.abc import Callable
 from typing import Any
 

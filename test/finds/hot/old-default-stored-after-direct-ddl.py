@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Before any move, a checkout that begins after a direct connection has changed a default stores the old default. Breaks H4, S2."""
+"""A checkout that begins after a direct connection has changed a default never stores the old one."""
 from crowd import SELL, STOCK, heat
 from rig import CONTROL, answer, cluster, connect, verdict
 

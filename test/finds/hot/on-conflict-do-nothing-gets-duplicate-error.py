@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""INSERT ... ON CONFLICT DO NOTHING gets 23505, if it is sent in one flight with a hot update and a rival has the key. Breaks H1, H2, S29."""
+"""INSERT ... ON CONFLICT DO NOTHING never gets 23505, and nothing has run that follows an error in its flight."""
 import time
 from typing import Any
 

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A checkout gets 23503 for a line of the order that it has just inserted, if the foreign key is on or to a partition. Breaks H1, H12, T1."""
+"""A checkout finds the order that it has just inserted, also by a foreign key on or to a partition, and by a domain's check."""
 from crowd import SELL, STOCK, compare
 
 SCHEMA = STOCK + """

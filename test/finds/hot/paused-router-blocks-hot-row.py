@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A router is paused while its client has a hot row locked. A deferring checkout on the other router then waits for as long as the pause. Breaks T15, T16, T5."""
+"""A router is paused while its client has a hot row locked. A deferring checkout on the other router goes on within seconds."""
 import time
 from concurrent.futures import wait
 

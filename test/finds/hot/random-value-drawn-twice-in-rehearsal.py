@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""In a deferring transaction, each use of a column that was set to gen_random_uuid() gets another uuid. Breaks H4."""
+"""In a deferring transaction, each use of a column that was set to gen_random_uuid() gets the same uuid."""
 from crowd import SELL, STOCK, compare
 
 SCHEMA = STOCK + """

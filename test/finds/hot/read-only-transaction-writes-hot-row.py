@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A read-only transaction's update of a hot row is committed, once it has run SET LOCAL default_transaction_read_only = off. Breaks H2."""
+"""A read-only transaction's update of a hot row fails, also after SET LOCAL default_transaction_read_only = off."""
 from crowd import SELL, STOCK, compare
 
 compare(STOCK, {"an update": [

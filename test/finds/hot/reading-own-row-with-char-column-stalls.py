@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A checkout that reads back its new row stalls for 10 s, every time, if the table has a char(n) column. Breaks H11, H24, T5."""
+"""A checkout reads back its new row at once, also if the table has a char(n) column."""
 import time
 from collections.abc import Callable
 

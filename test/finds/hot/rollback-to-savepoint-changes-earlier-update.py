@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""ROLLBACK TO runs an update from before the savepoint again, so another random value is stored than the client has read. Breaks H4, T6."""
+"""ROLLBACK TO leaves an update from before the savepoint as the client has read it."""
 from crowd import STOCK, compare, run
 
 READ = "SELECT token FROM stock WHERE id = 1"

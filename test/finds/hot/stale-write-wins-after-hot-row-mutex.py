@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Two transactions update one hot row and then read. The one that read first commits last, and its stale value stays. Breaks H1, H5."""
+"""Of two transactions that update one hot row and then read, the one that read last also commits last."""
 from typing import Any
 
 from crowd import Client, compare

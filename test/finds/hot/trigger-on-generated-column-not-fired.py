@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A trigger `UPDATE OF <generated column>` does not fire once its table is hot: its rows are lost and its guard is off. Breaks H4, H13."""
+"""A trigger `UPDATE OF <generated column>` fires on a hot table too."""
 from crowd import compare
 
 SCHEMA = """

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Needs the newer PostgreSQL.
-"""Ids from a uuidv7() default that follow a hot update show out of order, so a reader that pages by id misses a row. Needs PostgreSQL 18. Breaks H6."""
+"""Ids from a uuidv7() default that follow a hot update show in order, so a reader that pages by id misses no row. Needs PostgreSQL 18."""
 from typing import Any
 
 from crowd import SELL, STOCK, Client, compare

@@ -1,10 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Judges time.
-"""If a hot row's key has a date, its lockers run their earlier inserts only once they have the row, and commit through a batch of one.
+"""A locker of a hot row whose key has a date runs its earlier inserts before it has the row.
 
-The row then serves about half as many orders as with a text key. Concerns B9 and T5.
-In the control both tables have text keys.
+The row then serves about as many orders as with a text key. In the control both tables have text keys.
 """
 import sys
 

@@ -1,9 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Judges time.
-"""An order that was told "UPDATE 1" gets 40001 at its commit when others buy the last seats, or a check is added. K61; breaks B3, B9, H15.
+"""An order that was told "UPDATE 1" is placed although others want the last seats, or a check is added that its rows pass.
 
-One PostgreSQL makes the others, or the ALTER TABLE, wait, and places it. In the control nothing sells out and no check is added.
+In the control nothing sells out and no check is added.
 """
 import sys
 import threading

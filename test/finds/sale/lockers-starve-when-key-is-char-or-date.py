@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Judges time.
-"""Clients that lock a hot row skip its queue if a column of its key is a char(n), a date, an enum or a numeric.
-
-They get the row in no order, and in a crowd some wait for many seconds. Breaks H16 and T5. The control's keys are integers and texts.
-"""
+"""Clients that lock a hot row get it in their order of arrival, also if its key has a char(n), a date, an enum or a numeric."""
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor

@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Judges time.
-"""A client that has locked a hot row by another unique key asks the queue for it, behind holders that wait for that client in the store.
-
-Each such cycle stops the row for half a second, so a sale of 50 orders/s collapses. Breaks T5 and B9. In the control all lock by the primary key.
-"""
+"""A client that has locked a hot row by another unique key does not queue for it behind holders that wait for that client."""
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor

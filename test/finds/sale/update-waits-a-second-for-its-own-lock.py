@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Judges time.
-"""On a hot table, an UPDATE of a row that its own transaction has locked waits a second for that lock, and keeps the row meanwhile.
-
-It takes any lock but a plain FOR UPDATE by an integer, text or uuid primary key. A crowd then places one order a second, and keeps
-the table hot. Breaks T5, B9 and B3. In the control every lock is of that one plain kind.
-"""
+"""On a hot table, an UPDATE of a row that its own transaction has locked does not wait, however that lock was taken."""
 import sys
 import time
 

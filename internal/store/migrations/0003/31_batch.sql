@@ -1,0 +1,2 @@
+DROP FUNCTION IF EXISTS cleave.require_undisturbed;
+DROP FUNCTION IF EXISTS cleave.table_digest;

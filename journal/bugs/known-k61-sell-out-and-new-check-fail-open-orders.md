@@ -1,0 +1,9 @@
+# Sell out and new check fail open orders
+
+- **Found by:** An outside test of a sale, run by a model.
+- **How it showed:** It got `40001` at its commit (K61).
+- **Cause:** A router counts only its own rivals. Any new check changed the table's digest.
+- **Fix:** An update is answered early only if the row has enough left for 16 more like it. A check that is immutable is left out of the digest, since
+  the batch's own write meets it. A client that pays for longer than others need for those 16 can still get `40001`, as the contract allows.
+- **Test:** `test/finds/sale/known-k61-sell-out-and-new-check-fail-open-orders.py`.
+- **Cost:** The last 16 units of a product are sold by holders.
