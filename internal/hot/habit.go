@@ -31,16 +31,11 @@ type Habit struct {
 	wasted           float64 // the recent share of tickets whose transactions went on to lock their rows
 }
 
-// Sequel is what a transaction does after its first update.
+// Sequel is what a transaction does after its first update. It outlasts catalogs, so it has only qualified names.
 type Sequel struct {
-	Draws map[Sequence]int
-	More  bool // it updates a further row after it has drawn
-}
-
-// Sequence is a sequence with its group.
-type Sequence struct {
-	Name  string
-	Group int
+	Draws  map[string]int // by sequence
+	Writes []string       // tables
+	More   bool           // it updates a further row after it has drawn
 }
 
 // Precedes notes that a transaction has gone on to update a table by key. An empty name says that it has ended.
@@ -134,16 +129,26 @@ func (h *Habit) ShunsTicket() bool {
 func (h *Habit) Expect() Sequel {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	most := Sequel{maps.Clone(h.after[0].Draws), h.after[0].More}
+	most := Sequel{maps.Clone(h.after[0].Draws), slices.Clone(h.after[0].Writes), h.after[0].More}
 	most.take(h.after[1])
 	return most
 }
 
+// Write adds a table.
+func (s *Sequel) Write(table string) {
+	if !slices.Contains(s.Writes, table) {
+		s.Writes = append(s.Writes, table)
+	}
+}
+
 func (s *Sequel) take(other Sequel) {
 	s.More = s.More || other.More
+	for _, table := range other.Writes {
+		s.Write(table)
+	}
 	for sequence, n := range other.Draws {
 		if s.Draws == nil {
-			s.Draws = map[Sequence]int{}
+			s.Draws = map[string]int{}
 		}
 		s.Draws[sequence] = max(s.Draws[sequence], min(n, maxReserved))
 	}

@@ -38,13 +38,13 @@ func TestWhichStatementsLeadToAHotRow(t *testing.T) {
 
 func TestAHabitExpectsTheMostOfLate(t *testing.T) {
 	var h Habit
-	orders, lines := Sequence{Name: "orders"}, Sequence{Name: "lines"}
-	usual := Sequel{Draws: map[Sequence]int{orders: 1, lines: 2}}
-	h.Learn(Sequel{Draws: map[Sequence]int{lines: 10 * maxReserved}, More: true})
+	const orders, lines = "orders", "lines"
+	usual := Sequel{Draws: map[string]int{orders: 1, lines: 2}}
+	h.Learn(Sequel{Draws: map[string]int{lines: 10 * maxReserved}, More: true})
 	for range habitPeriod {
 		h.Learn(usual)
 	}
-	require.Equal(t, Sequel{Draws: map[Sequence]int{orders: 1, lines: maxReserved}, More: true}, h.Expect())
+	require.Equal(t, Sequel{Draws: map[string]int{orders: 1, lines: maxReserved}, More: true}, h.Expect())
 	for range habitPeriod {
 		h.Learn(usual)
 	}

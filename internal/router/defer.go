@@ -43,7 +43,7 @@ func (d *deferral) tryDefer(r *request) (tag string, err error) {
 		return "", nil
 	}
 	a, err := d.rehearse(r)
-	if a.obstacle == errOutdated && err == nil {
+	if a.obstacle == errRedefined && err == nil {
 		a, err = d.rehearse(r)
 	}
 	switch {
@@ -124,11 +124,12 @@ func (st *study) inserted(u *hotUse, plan *analyze.Plan) {
 	if st.lead(u.habit); st.first == nil {
 		return
 	}
+	st.sequel.Write(u.Table.Qualified)
 	for _, sequence := range plan.Sequences {
 		if st.sequel.Draws == nil {
-			st.sequel.Draws = map[hot.Sequence]int{}
+			st.sequel.Draws = map[string]int{}
 		}
-		st.sequel.Draws[hot.Sequence{Name: sequence.Qualified, Group: sequence.Group}] += u.RowCount()
+		st.sequel.Draws[sequence.Qualified] += u.RowCount()
 	}
 }
 
@@ -143,6 +144,8 @@ func (st *study) updated(u *hotUse, alone bool) {
 	}
 	if st.sequel.More = st.sequel.Draws != nil; st.first == nil {
 		st.first = u.habit
+	} else {
+		st.sequel.Write(u.Table.Qualified)
 	}
 	if !alone && u.Kind == shape.Update {
 		st.lead(u.habit)
@@ -240,7 +243,7 @@ func (d *deferral) rehearse(r *request) (answer, error) {
 
 const (
 	errSortedIDs shape.Obstacle = "it is given an id that sorts by the clock"
-	errOutdated  shape.Obstacle = "its table is being changed"
+	errRedefined shape.Obstacle = "its table is being changed"
 )
 
 // bindRehearsal returns one execution of a rehearsal. More supplies the needs that are not the session's.
@@ -315,7 +318,7 @@ func (d *deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew
 		return p, "", nil
 	case shape.IsOutdated(p.err):
 		sc.written().Stale.Store(true)
-		return nil, errOutdated, nil
+		return nil, errRedefined, nil
 	case sqlstate.Of(p.err) == sqlstate.InsufficientPrivilege:
 		sc.denied.Store(d.env.role, true)
 	}
@@ -324,16 +327,16 @@ func (d *deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew
 }
 
 func (d *deferral) rehearseInside(p *txn.Participant, q wire.Query) (*passenger, error) {
-	release := wire.Query{SQL: "RELEASE cleave_rehearsal"}
-	results, err := d.tx.Exec(p, wire.Query{SQL: "SAVEPOINT cleave_rehearsal"}, q, release, wire.Query{SQL: `SELECT cleave.last_disturbance()`})
+	undo, release := wire.Query{SQL: "ROLLBACK TO cleave_rehearsal"}, wire.Query{SQL: "RELEASE cleave_rehearsal"} // it keeps no lock, like any other
+	results, err := d.tx.Exec(p, wire.Query{SQL: "SAVEPOINT cleave_rehearsal"}, q, undo, release, wire.Query{SQL: `SELECT cleave.last_disturbance()`})
 	if err == nil {
 		p.Drew = true
-		return &passenger{results: results[1:2], seen: seenBy(p.Store, p.Conn(), results[3])}, nil
+		return &passenger{results: results[1:2], seen: seenBy(p.Store, p.Conn(), results[4])}, nil
 	}
 	if len(results) != 1 || !isFaultOfValues(err) && !strings.HasPrefix(sqlstate.Of(err), "23") && !shape.IsOutdated(err) {
 		return nil, err
 	}
-	_, undone := d.tx.Exec(p, wire.Query{SQL: "ROLLBACK TO cleave_rehearsal"}, release)
+	_, undone := d.tx.Exec(p, undo, release)
 	return &passenger{err: err}, undone
 }
 

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strconv"
 
-	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
@@ -27,14 +26,14 @@ type ticket struct {
 	denied bool // to be extended, for no fault of the transaction's
 	stored bool // some of its ids are in the transaction's own participants, which no batch could make show in order
 	rows   []string
-	ids    map[hot.Sequence][]int64 // that it has yet to use
-	runs   []batch.Seen             // of the servers that drew them
+	ids    map[string][]int64 // that it has yet to use
+	runs   []batch.Seen       // of the servers that drew them
 }
 
 var errPassed = errOtherwise("Another transaction has had a hot row between its update of that row and its commit.")
 
 // extendTicket makes the ticket cover the pending updates, and these draws. It returns false if none is to be had.
-func (d *deferral) extendTicket(draws map[hot.Sequence]int, more bool) (bool, error) {
+func (d *deferral) extendTicket(draws map[string]int, more bool) (bool, error) {
 	k, rows := &d.ticket, d.updatedRows()
 	if len(draws) == 0 {
 		draws = nil
@@ -49,8 +48,15 @@ func (d *deferral) extendTicket(draws map[hot.Sequence]int, more bool) (bool, er
 	stores, specs := d.places()
 	sequences := slices.Collect(maps.Keys(draws))
 	for _, sequence := range sequences {
-		at := d.tx.View.Place(sequence.Group).Store
-		r.Draws = append(r.Draws, batch.Draw{Store: at.Name, Sequence: sequence.Name, Group: sequence.Group, Count: draws[sequence]})
+		rel := d.relationNamed(sequence)
+		if rel == nil {
+			return false, nil
+		}
+		at, err := d.tx.Locate(rel, true)
+		if err != nil {
+			return false, err
+		}
+		r.Draws = append(r.Draws, batch.Draw{Store: at.Name, Sequence: sequence, Group: rel.Group, Count: draws[sequence]})
 	}
 	reply, err := d.askQueue(stores, r, specs...)
 	if k.denied = reply.Verdict == queue.Denied; err != nil || k.denied {
@@ -64,7 +70,7 @@ func (d *deferral) extendTicket(draws map[hot.Sequence]int, more bool) (bool, er
 	k.taken, k.drew, k.rows = true, k.drew || draws != nil, rows
 	for i, drawn := range reply.Drawn {
 		if k.ids == nil {
-			k.ids = map[hot.Sequence][]int64{}
+			k.ids = map[string][]int64{}
 		}
 		k.ids[sequences[i]] = append(k.ids[sequences[i]], drawn.Values...)
 		k.runs = append(k.runs, batch.Seen{Store: r.Draws[i].Store, Run: drawn.Run})
@@ -82,13 +88,9 @@ func (d *deferral) places() (stores []*store.Store, specs []*batch.Interned) {
 	return stores, specs
 }
 
-func sequenceOf(slot shape.Slot) hot.Sequence {
-	return hot.Sequence{Name: slot.Sequence.Qualified, Group: slot.Sequence.Group}
-}
-
 // takeIDs returns an id for each slot, after it has given theirs to the rows that came earlier. It returns nil if no ticket is to be had.
 func (d *deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
-	k, needed := &d.ticket, map[hot.Sequence]int{}
+	k, needed := &d.ticket, map[string]int{}
 	hidden := func(visit func(*deferred, *ownRow, shape.Slot)) {
 		for item := range d.pending {
 			for _, row := range item.rows {
@@ -98,24 +100,29 @@ func (d *deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 			}
 		}
 	}
-	hidden(func(_ *deferred, _ *ownRow, slot shape.Slot) { needed[sequenceOf(slot)]++ })
+	hidden(func(_ *deferred, _ *ownRow, slot shape.Slot) { needed[slot.Sequence.Qualified]++ })
 	for _, slot := range slots {
-		needed[sequenceOf(slot)]++
+		needed[slot.Sequence.Qualified]++
 	}
-	missing := func() map[hot.Sequence]int {
+	missing := func() map[string]int {
 		rest := maps.Clone(needed)
-		maps.DeleteFunc(rest, func(sequence hot.Sequence, n int) bool { return n <= len(k.ids[sequence]) })
+		maps.DeleteFunc(rest, func(sequence string, n int) bool { return n <= len(k.ids[sequence]) })
 		return rest
 	}
-	var draws map[hot.Sequence]int
+	var draws map[string]int
 	if !k.taken {
 		d.study.first.Await(d.tx.Context())
 	}
 	expected := d.study.first.Expect()
+	if !k.taken {
+		for _, table := range expected.Writes {
+			d.enterAhead(table)
+		}
+	}
 	if rest := missing(); len(rest) > 0 || !k.drew && len(expected.Draws) > 0 && d.commitsAlone() {
 		draws = rest
 		for sequence, n := range expected.Draws {
-			if place := d.tx.View.Place(sequence.Group); !k.drew && place.Open && place.Store.Last().Valid() && d.hasSequence(sequence.Name) {
+			if !k.drew && d.enterAhead(sequence) {
 				draws[sequence] = max(draws[sequence], n)
 			}
 		}
@@ -127,9 +134,9 @@ func (d *deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 		return d.takeIDs(slots)
 	}
 	next := func(slot shape.Slot) (id int64) {
-		sequence := sequenceOf(slot)
+		sequence := slot.Sequence.Qualified
 		id, k.ids[sequence] = k.ids[sequence][0], k.ids[sequence][1:]
-		k.use(d, d.tx.View.Place(sequence.Group).Store)
+		k.use(d, d.tx.View.Place(slot.Sequence.Group).Store)
 		return id
 	}
 	var err error
@@ -179,8 +186,23 @@ func (d *deferral) commitsAlone() bool {
 // isLast says whether the transaction will need no other ids than those of its ticket.
 func (d *deferral) isLast() bool { return d.committing && d.ticket.taken && !d.has(hidesIDs) }
 
-// hasSequence says whether a name that a habit has kept is still a sequence's.
-func (d *deferral) hasSequence(name string) bool {
+// enterAhead waits out any flip of a relation that the transaction is likely to need, and keeps the next one waiting. If it met
+// the flip with a ticket in hand, later tickets would wait for it and the flip for those, and it could not draw all its ids at once.
+// It returns false if the relation has gone, or its store is down.
+func (d *deferral) enterAhead(name string) bool {
+	rel := d.relationNamed(name)
+	if rel == nil {
+		return false
+	}
+	if at := d.tx.View.Place(rel.Group).Store; at != nil && !at.Last().Valid() {
+		return false
+	}
+	_, err := d.tx.Locate(rel, true) // the statement that needs it meets any error again
+	return err == nil
+}
+
+// relationNamed returns nil if a name that a habit has kept is no longer a relation's.
+func (d *deferral) relationNamed(name string) *catalog.Relation {
 	parts := catalog.SplitName(name)
-	return d.tx.View.Catalog.Lookup(nil, parts[0], parts[len(parts)-1]) != nil
+	return d.tx.View.Catalog.Lookup(nil, parts[0], parts[len(parts)-1])
 }

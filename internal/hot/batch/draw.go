@@ -8,6 +8,9 @@ import (
 	"sync"
 	"time"
 
+	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
 )
 
@@ -28,8 +31,8 @@ type drawing struct {
 	groups, counts []int32
 	done           chan struct{}
 	values         [][]int64
+	errs           []error
 	run            int64
-	err            error
 }
 
 // draw asks for values that are later than those of every earlier call. It returns a function that waits for them.
@@ -72,8 +75,8 @@ func (d *drawer) join(want Draw) func() (Drawn, error) {
 		go d.work()
 	}
 	return func() (Drawn, error) {
-		if <-shared.done; shared.err != nil {
-			return Drawn{}, fmt.Errorf("draw ids in store %s: %w", d.at.Name, shared.err)
+		if <-shared.done; shared.errs[i] != nil {
+			return Drawn{}, fmt.Errorf("draw ids in store %s: %w", d.at.Name, shared.errs[i])
 		}
 		return Drawn{Values: shared.values[i][first:][:want.Count], Run: shared.run}, nil
 	}
@@ -88,32 +91,37 @@ func (d *drawer) work() {
 		if shared == nil {
 			return
 		}
-		shared.err = d.query(shared)
+		d.fill(shared)
 		close(shared.done)
 	}
 }
 
 var errNoPrimary = errors.New("it has no primary")
 
-// query does not wait for the standbys. Whoever stores a value does so, on the same server.
-func (d *drawer) query(shared *drawing) error {
-	g := d.at.Want()
+// fill gives each sequence its values or its error. One that is used up, or has moved, must not fail those who want another.
+func (d *drawer) fill(shared *drawing) {
+	n, g := len(shared.sequences), d.at.Want()
+	shared.values, shared.errs = make([][]int64, n), slices.Repeat([]error{errNoPrimary}, n)
 	if !g.Valid() {
-		return errNoPrimary
+		return
 	}
+	shared.run = g.Run()
+	err := shared.query(g, 0, n)
+	for i := range n {
+		if shared.errs[i] = err; n > 1 && sqlstate.Of(err) != "" {
+			shared.errs[i] = shared.query(g, i, i+1)
+		}
+	}
+}
+
+// query draws from a range of the sequences. It does not wait for the standbys. Whoever stores a value does so, on the same server.
+func (shared *drawing) query(g *store.Grant, from, to int) error {
 	ctx, cancel := context.WithTimeout(g.Context(), drawTimeout)
 	defer cancel()
 	rows, _ := g.Pool.Query(ctx, `SELECT ARRAY(SELECT nextval(name::regclass) FROM generate_series(1, count))
 		FROM cleave.begin_rehearsals(''), unnest($1::text[], $2::int[], $3::int[]) d (name, grp, count) WHERE cleave.enter(grp) >= 0`,
-		shared.sequences, shared.groups, shared.counts)
-	defer rows.Close()
-	for rows.Next() {
-		var values []int64
-		if err := rows.Scan(&values); err != nil {
-			return err
-		}
-		shared.values = append(shared.values, values)
-	}
-	shared.run = g.Run()
-	return rows.Err()
+		shared.sequences[from:to], shared.groups[from:to], shared.counts[from:to])
+	values, err := pgx.CollectRows(rows, pgx.RowTo[[]int64])
+	copy(shared.values[from:to], values)
+	return err
 }
