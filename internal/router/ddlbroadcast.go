@@ -2,10 +2,8 @@ package router
 
 import (
 	"slices"
-	"strings"
 	"sync"
 
-	"github.com/jackc/pgx/v5"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/foreignkey"
@@ -141,18 +139,11 @@ func (d *ddl) aroundEvaluation(r *request) (g guards, _ error) {
 	if (alter != nil || attaches || tree.GetAlterDomainStmt() != nil) && len(analyze.Find[*pg.FuncCall](tree)) > 0 {
 		g = guards{[]wire.Query{d.countUses(false)}, []wire.Query{d.confirmUses()}, true}
 	}
+	g.before = append(d.rewindPlaceholders(r, tree), g.before...)
 	if alter == nil || attaches {
 		return g, nil
 	}
-	schemas := r.Path
-	if alter.Relation.Schemaname != "" {
-		schemas = []string{alter.Relation.Schemaname}
-	}
-	var names []string
-	for _, schema := range schemas {
-		names = append(names, pgx.Identifier{schema, alter.Relation.Relname}.Sanitize())
-	}
-	begin := wire.Text(`SELECT cleave.begin_alter($1, pg_catalog.string_to_array($2, pg_catalog.chr(1)))`, d.token, strings.Join(names, "\x01"))
+	begin := wire.Text(`SELECT cleave.begin_alter($1, pg_catalog.string_to_array($2, pg_catalog.chr(1)))`, d.token, meanings(r, alter.Relation))
 	g.before, g.after = append(g.before, begin), append(g.after, wire.Query{SQL: `SET LOCAL cleave.alters_shell = off`})
 	return g, nil
 }

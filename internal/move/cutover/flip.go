@@ -69,6 +69,9 @@ func Run(ctx context.Context, p Plan) (Flip, error) {
 		f, action = f.Next(ev)
 		r.record(before, f)
 	}
+	if action.Step == Refused && !ev.Refusal {
+		return f, &RefusalError{fmt.Errorf("the flip gave up: %s", f.Waiting)}
+	}
 	return f, ev.Err
 }
 

@@ -39,6 +39,11 @@ const (
 	evictAfterBackOffs = 4
 	evictionGrace      = 100 * time.Millisecond
 
+	// A flip gives up, and says why, rather than wait without end.
+	giveUpOnWriter   = 30 * time.Second
+	giveUpOnDrain    = 5 * time.Minute // that is never quick enough, though there is no backlog
+	giveUpOnAttempts = 50
+
 	stallLimit   = Deadline - 50*time.Millisecond // so that the mover gives up before a router steps in
 	checkLasts   = 2 * time.Second
 	measureLimit = time.Second
@@ -79,6 +84,9 @@ type Flip struct {
 
 	checked time.Duration // when Check last passed
 	began   time.Duration // when the current stall began
+
+	blocked, dragged time.Duration // how long it has waited for slow writers without a break, and for a quick drain in all
+	measured         time.Duration // when it last looked
 
 	relays, backOffs int  // for slow writers
 	evicts           bool // in this attempt
@@ -126,7 +134,7 @@ func (f Flip) afterCheck(ev Event) (Flip, Action) {
 		f.Waiting = ev.Err.Error()
 		return f.ask(Action{Step: Check, Pause: 5 * pollEvery})
 	}
-	f.checked = ev.At
+	f.checked, f.measured = ev.At, ev.At
 	return f.ask(Action{Step: Measure, Limit: measureLimit})
 }
 
@@ -136,10 +144,18 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 		f.relays++
 	}
 	crowded := f.relays >= evictAfterRelays && ev.At >= evictAfterWaiting
+	waited := ev.At - f.measured
+	if f.measured, f.blocked = ev.At, f.blocked+waited; ev.Blocker == "" || ev.Relayed {
+		f.blocked = 0
+	}
 	switch {
 	case ev.Err != nil:
 		f.Waiting = ev.Err.Error()
 		return f.ask(Action{Step: Check, Pause: pollEvery})
+	case f.blocked >= giveUpOnWriter && !crowded:
+		return f.giveUp(fmt.Sprintf("it has waited %v for %s; end that or let it end, and ask again", giveUpOnWriter, ev.Blocker))
+	case f.dragged >= giveUpOnDrain:
+		return f.giveUp(fmt.Sprintf("no drain took under %v in %v; give a key to any busy table that has none, or ask again under less load", budget, giveUpOnDrain))
 	case ev.Blocker != "" && !crowded:
 		f.Waiting = "waiting for " + ev.Blocker
 	case ev.Backlog:
@@ -148,6 +164,7 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 			f.Waiting += fmt.Sprintf(", in about %v", ev.Drain.Round(time.Second))
 		}
 	case ev.Drain > budget:
+		f.dragged += waited
 		f.Waiting = fmt.Sprintf("waiting for a drain under %v; the last took %v", budget.Round(time.Millisecond), ev.Drain.Round(time.Millisecond))
 	case ev.At-f.checked > checkLasts:
 		return f.ask(Action{Step: Check})
@@ -157,6 +174,11 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 		return f.ask(Action{Step: Hold, Limit: f.patience()})
 	}
 	return f.ask(Action{Step: Measure, Pause: pollEvery, Limit: measureLimit})
+}
+
+func (f Flip) giveUp(why string) (Flip, Action) {
+	f.Waiting = why
+	return f.ask(Action{Step: Refused})
 }
 
 func (f Flip) patience() time.Duration {
@@ -212,6 +234,9 @@ func (f Flip) afterSettle(ev Event) (Flip, Action) {
 	}
 	if f = f.stalledUntil(ev.At); ev.Moved {
 		return f.ask(Action{Step: Retire})
+	}
+	if f.Attempts >= giveUpOnAttempts {
+		return f.giveUp(fmt.Sprintf("it was tried %d times, and last %s; ask again under less load", f.Attempts, f.Waiting))
 	}
 	// Writers get several times as long to run as they were held.
 	return f.ask(Action{Step: Check, Pause: min(time.Duration(f.Attempts+1)*f.patience(), longestPause)})

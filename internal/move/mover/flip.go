@@ -160,7 +160,7 @@ func (l *leg) prove(ctx context.Context, asked Job) error {
 	case report.Differing > 0:
 		err = l.update(ctx, asked.sameRound, func(j *Job) { j.Verdict = &Verdict{Report: *report, Proof: proof} })
 		return cmp.Or(err, errDiffer(l.name))
-	case time.Since(began) > proofLasts:
+	case report.Rows > 0 && time.Since(began) > proofLasts:
 		return errors.New("checking again after the verification")
 	}
 	return nil
@@ -186,6 +186,13 @@ func (l *leg) alignStores(ctx context.Context) error {
 		if err := fence.Reconcile(ctx, db); err != nil {
 			return err
 		}
+	}
+	db, err := l.follower.Pool(ctx)
+	if err == nil {
+		err = fence.ForgetCachedValues(ctx, db, l.id)
+	}
+	if err != nil {
+		return err
 	}
 	return foreignkey.StandIn(ctx, l.stores, l.id)
 }

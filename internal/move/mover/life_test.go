@@ -120,6 +120,16 @@ func TestFlipNamesASlowWriterAndGoesOnAfterIt(t *testing.T) {
 		c.exec(slow, `COMMIT`)
 		require.NoError(t, flipped())
 	}
+
+	// A lock outside any transaction is not seen beforehand, so it costs an attempt. That one's stall is the one to report.
+	unseen := c.direct("shared")
+	c.exec(unseen, `SELECT pg_advisory_lock_shared(1668050481, 1)`)
+	flipped := c.background("flip", "orders")
+	c.await("a back-off", func(s mover.GroupStatus) bool { return strings.Contains(s.Detail, "backed off") })
+	require.NoError(t, unseen.Close(t.Context()))
+	require.NoError(t, flipped())
+	require.Greater(t, c.awaitPhase("flipped", "orders").LastStallMS, 150.0)
+
 	require.NoError(t, l.end())
 	require.EqualValues(t, 5, c.number(c.Connect(0), `SELECT max(writer) FROM order_totals`))
 }

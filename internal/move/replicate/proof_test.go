@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cleave/internal/testkit/pgtest"
 )
 
 func (m *move) prove() *Report {
@@ -127,4 +129,14 @@ func TestTheRelayTakesEveryRowThatTheOwnerHas(t *testing.T) {
 		_, err := m.owner.app.Exec(t.Context(), `INSERT INTO t VALUES `+row)
 		require.ErrorContains(t, err, "violates check constraint")
 	}
+}
+
+func TestAValueThatTheFollowersVersionLacksIsNotMisread(t *testing.T) {
+	t.Parallel()
+	m := newMoveOn(t, pgtest.StartFrom(t, pgtest.NewerBin(t), serverSettings...).DSN, startServer(t), `CREATE TABLE t (k int PRIMARY KEY, lasts interval)`, `SELECT`)
+	m.follow()
+	m.write(`INSERT INTO t VALUES (1, 'infinity')`)
+	require.ErrorContains(t, m.stream.Drain(t.Context()), "invalid input syntax for type interval")
+	m.write(`UPDATE t SET lasts = '100 years'`)
+	m.requireSame()
 }

@@ -21,7 +21,7 @@ type column struct {
 	Generated bool
 	Virtual   bool    // generated, and not stored
 	Print     string  // what to print in place of its value, which %s stands for
-	Binary    bool    // its binary form is the same in every store
+	Binary    bool    // its binary form is the same in every store of one major version
 	Fill      *string // its value in the rows that are older than it
 
 	// For a column of the key:
@@ -108,7 +108,19 @@ func (s *session) readSchema() (*schema, error) {
 	if err != nil {
 		return nil, err
 	}
+	if major(s.from.lead) != major(s.to.lead) { // the same bytes may mean another value, as those of an infinite interval do
+		for _, e := range sources {
+			for i := range e.Layout.Columns {
+				e.Layout.Columns[i].Binary = false
+			}
+		}
+	}
 	return pairTables(sources, targets, &schema{sourceStamp, targetStamp, map[uint32]*table{}, map[uint32]*table{}})
+}
+
+func major(conn *pgx.Conn) string {
+	version, _, _ := strings.Cut(conn.PgConn().ParameterStatus("server_version"), ".")
+	return version
 }
 
 func pairTables(sources, targets []end, s *schema) (*schema, error) {

@@ -33,6 +33,19 @@ func Guard(ctx context.Context, db *pgxpool.Pool) (tables []uint32, err error) {
 	})
 }
 
+// ForgetCachedValues readies a follower's sequences for a flip.
+func ForgetCachedValues(ctx context.Context, follower *pgxpool.Pool, group int) error {
+	var sequences []uint32
+	if err := follower.QueryRow(ctx, `SELECT array_agg(seqrelid) FROM cleave.members JOIN pg_sequence ON seqrelid = relation
+		WHERE group_id = $1 AND seqcache > 1`, group).Scan(&sequences); err != nil {
+		return err
+	}
+	return Each(ctx, follower, "ready the sequences", sequences, func(tx pgx.Tx, sequence uint32) error {
+		_, err := tx.Exec(ctx, `SELECT cleave.forget_cached_values($1::oid)`, sequence)
+		return err
+	})
+}
+
 // ShareTime has what was defined without a router read a transaction's one time.
 func ShareTime(ctx context.Context, db *pgxpool.Pool) error {
 	return Gently(ctx, db, "share the time", func(tx pgx.Tx) error {

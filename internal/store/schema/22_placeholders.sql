@@ -44,6 +44,21 @@ BEGIN
     END LOOP;
 END $$;
 
+-- Comes before DDL that may narrow the range of the named sequences, or of the named tables' identities. It takes the placeholders among
+-- them to their start, which every range has. That locks out nextval until cleave.reconcile has used them up again.
+CREATE FUNCTION cleave.rewind_placeholders(token text, names text, new_start text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    PERFORM cleave.require_token(token), cleave.hush_capture(true);
+    PERFORM cleave.run_own_ddl(format('ALTER SEQUENCE %s RESTART WITH %s', p.relation,
+        least(greatest(trunc(coalesce(nullif(new_start, '')::numeric, seqstart)), seqmin), seqmax)))
+    FROM cleave.placements_in(ARRAY(
+        SELECT unnest(rel::oid || ARRAY(SELECT objid FROM pg_depend WHERE (refclassid, refobjid, classid, deptype) = ('pg_class'::regclass, rel, 'pg_class'::regclass, 'i')))
+        FROM string_to_table(names, chr(1)) name, to_regclass(name) rel)) p
+    JOIN pg_sequence ON seqrelid = p.relation WHERE p.guarded AND NOT cleave.owns(p.group_id);
+    PERFORM cleave.hush_capture(false);
+END $$;
+
 CREATE FUNCTION cleave.require_no_cycle(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     cycling regclass := (SELECT min(relation) FROM cleave.placements_in(ARRAY(
@@ -65,32 +80,48 @@ FROM pg_attrdef a,
     LATERAL (SELECT * FROM cleave.placements WHERE relation = d.refobjid AND kind = 'S' OFFSET 0) s,
     LATERAL (SELECT * FROM cleave.placements WHERE relation = a.adrelid OFFSET 0) t;
 
--- An empty table of no group joins that of its sequence, if that has left the first store for good. So a moved table can
--- be rebuilt by LIKE.
+-- An empty table of no group joins that of its sequence, unless that rests in the first store. So a moved table can be
+-- rebuilt by LIKE. Each store must come to the same answer from its own record.
 CREATE FUNCTION cleave.follow_sequences(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    INSERT INTO cleave.members
-    SELECT relation, min(sequence_group)
+    PERFORM cleave.join_group(relation, min(sequence_group))
     FROM unnest(scope) tbl, LATERAL (SELECT * FROM cleave.new_draws JOIN pg_class c ON c.oid = relation WHERE of_table = tbl OFFSET 0) new_draws
-        JOIN cleave.authority a ON a.group_id = sequence_group AND a.peer = '' AND (a.state <> 'owner' OR NOT (SELECT first FROM cleave.meta))
+        JOIN cleave.authority a ON a.group_id = sequence_group AND (sequence_guarded OR NOT (SELECT first FROM cleave.meta))
     WHERE new_draws.group_id = 0 AND pg_relation_size(relation) = 0 AND NOT relispartition AND NOT relhassubclass
     GROUP BY relation;
 END $$;
 
 -- A default must draw from a sequence in its table's store. An empty table that draws from a partitioned one's is let through,
 -- since that is how tools make a partition before they attach it. Until then a draw in the wrong store is refused.
+-- Only the first store knows every group: another would take a sequence of some other group for one of none.
 CREATE FUNCTION cleave.require_own_sequences(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     apart record;
 BEGIN
     SELECT d.* INTO apart FROM unnest(scope) tbl, LATERAL (SELECT * FROM cleave.new_draws WHERE of_table = tbl OFFSET 0) d
-    WHERE group_id <> sequence_group AND cleave.owns(group_id) AND (guarded OR sequence_guarded)
+    WHERE group_id <> sequence_group AND (cleave.owns(group_id) OR sequence_group <> 0 AND (SELECT first FROM cleave.meta)) AND (guarded OR sequence_guarded)
         AND NOT (pg_relation_size(relation) = 0
             AND EXISTS (SELECT FROM cleave.table_sequences t JOIN pg_partitioned_table ON partrelid = t.relation WHERE t.sequence = d.sequence));
     IF FOUND THEN
         RAISE feature_not_supported USING
             MESSAGE = format('table %s cannot draw from sequence %s, because they are in two stores or one of them is moving', apart.relation, apart.sequence),
             HINT = 'Give the table a sequence of its own, created with START WITH, or finish the move.';
+    END IF;
+END $$;
+
+-- For the same reason, the first store keeps a table from inheriting across groups.
+CREATE FUNCTION cleave.require_own_parents(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    apart record;
+BEGIN
+    SELECT heir.relation AS heir, parent.relation AS parent INTO apart
+    FROM unnest(scope) tbl, LATERAL (SELECT inhparent FROM pg_inherits WHERE inhrelid = tbl AND age(xmin) <= 0 OFFSET 0) i,
+        cleave.placements_in(ARRAY[tbl]) heir, cleave.placements_in(ARRAY[inhparent]) parent
+    WHERE heir.group_id <> parent.group_id AND (heir.guarded OR parent.guarded) AND (SELECT first FROM cleave.meta);
+    IF FOUND THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('table %s cannot inherit from %s, because they are in two groups and one is moving or lives in another store', apart.heir, apart.parent),
+            HINT = 'Put both in one group first.';
     END IF;
 END $$;
 
@@ -157,6 +188,15 @@ BEGIN
     EXECUTE coalesce((SELECT statements FROM cleave.repairs(ARRAY[tbl::oid])), '');
 END $$;
 
+-- From version 17 a superuser can switch event triggers off, and with them all that keeps the stores and a move in step with DDL.
+CREATE FUNCTION cleave.require_event_triggers() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('event_triggers', true) = 'off' AND EXISTS (SELECT FROM cleave.split) THEN
+        RAISE feature_not_supported USING MESSAGE = 'cannot change the schema while event_triggers is off, since the database is in several stores',
+            HINT = 'To keep your own event triggers quiet, set session_replication_role to replica.';
+    END IF;
+END $$;
+
 -- Gives every table the guard and seal that the store's standing calls for. A router calls it last in each DDL
 -- transaction, after cleave.broadcast. There it leaves the tables that the transaction has not used to the mover.
 CREATE FUNCTION cleave.reconcile() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
@@ -170,10 +210,12 @@ BEGIN
     ELSIF cleave.is_broadcast() AND NOT cleave.is_watched() THEN
         PERFORM cleave.require_owning_team();
     END IF;
+    PERFORM cleave.require_event_triggers() WHERE cleave.is_broadcast();
     scope := cleave.ddl_scope();
     PERFORM cleave.silence_event_triggers(), cleave.refresh_members(scope);
     PERFORM cleave.repair(relation) FROM cleave.repairs(scope);
-    PERFORM cleave.require_no_cycle(scope), cleave.require_own_sequences(scope), cleave.exhaust_sequences(scope), cleave.seal_materialized_views(scope);
+    PERFORM cleave.require_no_cycle(scope), cleave.require_own_sequences(scope), cleave.require_own_parents(scope);
+    PERFORM cleave.exhaust_sequences(scope), cleave.seal_materialized_views(scope);
     PERFORM cleave.watch_reference_table(), cleave.share_time(scope);
     PERFORM cleave.provide_readers();
 END $$;

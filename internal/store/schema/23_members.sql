@@ -13,6 +13,41 @@ FROM (
 ) u
 JOIN pg_sequence s ON s.seqrelid = u.seq;
 
+-- The sequences that a table's default names as text, as schemas from old dumps do. PostgreSQL records no dependency for those.
+CREATE VIEW cleave.named_sequences AS
+SELECT coalesce(pg_partition_root(t.oid), t.oid::regclass) AS relation, s.oid::regclass AS sequence
+FROM (SELECT adrelid, adbin FROM pg_attrdef WHERE adbin::text LIKE '%:funcid 1574 %:funcid 1079 %' OFFSET 0) d -- nextval of a cast
+JOIN pg_class t ON t.oid = adrelid,
+    regexp_matches(pg_get_expr(adbin, 0), 'nextval\(\(''([^'']+)''::[a-z ]+\)::regclass', 'g') name,
+    pg_class s JOIN pg_namespace n ON n.oid = s.relnamespace
+WHERE s.relkind = 'S' AND CASE WHEN name[1] ~ '"' THEN replace(name[1], '"', '') ELSE lower(name[1]) END
+    IN (nspname || '.' || s.relname, CASE WHEN s.relnamespace = t.relnamespace OR nspname = 'public' THEN s.relname END);
+
+-- Gives such a sequence to the group that has all its users, while that has not begun to leave the first store.
+CREATE FUNCTION cleave.join_named_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    INSERT INTO cleave.members
+    SELECT sequence, min(m.group_id)
+    FROM (TABLE cleave.named_sequences UNION SELECT * FROM cleave.table_sequences WHERE sequence IN (SELECT sequence FROM cleave.named_sequences)) u
+    LEFT JOIN cleave.members m USING (relation)
+    GROUP BY sequence HAVING count(DISTINCT m.group_id) = 1
+        AND every(m.group_id IS NOT NULL AND cleave.owns(m.group_id) AND m.group_id NOT IN (SELECT group_id FROM cleave.captures))
+    ON CONFLICT DO NOTHING;
+END $$;
+
+CREATE FUNCTION cleave.require_named_sequences(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    apart record;
+BEGIN
+    SELECT u.* INTO apart FROM cleave.named_sequences u
+    WHERE EXISTS (SELECT FROM cleave.members WHERE relation = u.relation AND group_id = grp)
+        <> EXISTS (SELECT FROM cleave.members WHERE relation = u.sequence AND group_id = grp);
+    IF FOUND THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('table %s draws from sequence %s, and only one of them would move; put both in one group', apart.relation, apart.sequence);
+    END IF;
+END $$;
+
 -- Each grouped relation's group as of the last refresh, partitions included.
 CREATE TABLE cleave.placed (relation regclass PRIMARY KEY, group_id int NOT NULL);
 
@@ -28,6 +63,8 @@ BEGIN
             HINT = 'Wait until the move is finished.';
     ELSIF cleave.owns(now) AND NOT EXISTS (SELECT FROM cleave.authority WHERE group_id = now AND peer <> '')
         AND (cleave.owns(was) OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tbl AND tgname = 'cleave_guard')) -- or it is new
+        OR cleave.owns(now) AND (SELECT age(d.xmin) <= 0 FROM pg_class c JOIN pg_depend d ON (classid, objid, deptype) = ('pg_type'::regclass, reltype, 'i')
+            WHERE c.oid = tbl) -- this transaction has made it, so its rows are all here, and the capture has noted them
     THEN
         RETURN;
     ELSIF pg_relation_size(tbl) > 0 THEN -- a query would miss the rows that are newer than the snapshot
@@ -80,6 +117,7 @@ BEGIN
         EXIT WHEN NOT FOUND;
     END LOOP;
     PERFORM cleave.follow_sequences(scope);
+    PERFORM cleave.join_named_sequences() WHERE NOT cleave.is_broadcast() AND (SELECT first FROM cleave.meta);
     INSERT INTO cleave.members -- as by cleave.table_sequences; the casts leave the planner only the index that has the sequence
     SELECT seq, group_id FROM (SELECT r FROM unnest(scope) r WHERE (SELECT true FROM pg_sequence WHERE seqrelid = r) OFFSET 0) sequences (seq), LATERAL (
         SELECT min(group_id) AS group_id FROM (
@@ -96,7 +134,7 @@ BEGIN
         WHEN 'S' THEN cleave.regroup_sequence(relation, was, group_id)
         WHEN 'r' THEN cleave.regroup_table(relation, was, group_id) END
     FROM (SELECT *, coalesce((SELECT group_id FROM cleave.placed WHERE relation = p.relation), 0) AS was FROM cleave.placements_in(scope) p OFFSET 0) p
-    WHERE was <> group_id AND (group_id = 0 OR group_id IN (SELECT group_id FROM cleave.placed)); -- else it is just declared
+    WHERE was <> group_id AND (group_id = 0 OR cleave.is_broadcast() OR group_id IN (SELECT group_id FROM cleave.placed)); -- else it is just declared
     DELETE FROM cleave.placed WHERE relation = ANY (ARRAY(SELECT r FROM unnest(scope) r
         WHERE (SELECT group_id IS DISTINCT FROM (SELECT group_id FROM cleave.placements WHERE relation = r) FROM cleave.placed WHERE relation = r)));
     INSERT INTO cleave.placed SELECT relation, group_id FROM cleave.placements_in(scope) WHERE group_id <> 0 ON CONFLICT DO NOTHING;

@@ -25,10 +25,11 @@ BEGIN
     END IF;
 END $$;
 
--- Checks the groups whose tables the transaction has locked for DDL.
+-- Checks the groups whose tables the transaction has locked for DDL. A store that a group has left no longer hears of its changes.
 CREATE FUNCTION cleave.require_owning_team() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.require_team(g.id) FROM cleave.groups g WHERE CASE WHEN role <> '' THEN EXISTS (
+    PERFORM cleave.require_team(g.id) FROM cleave.groups g
+    WHERE CASE WHEN role <> '' AND ((SELECT first FROM cleave.meta) OR cleave.owns(g.id) OR cleave.is_paired(g.id)) THEN EXISTS (
         SELECT FROM pg_locks l JOIN cleave.placed p ON p.relation = l.relation AND p.group_id = g.id
         WHERE l.pid = pg_backend_pid() AND l.mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')) END;
 END $$;

@@ -3,14 +3,7 @@
 
 -- Returns the type of OID, if any, that a type's values hold.
 CREATE FUNCTION cleave.numbering_type(given oid) RETURNS regtype LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    WITH RECURSIVE parts (part) AS (
-        SELECT given
-        UNION
-        SELECT within FROM parts JOIN pg_type t ON t.oid = part, LATERAL (
-            VALUES (typelem), (typbasetype)
-            UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
-            UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)) w (within))
-    SELECT min(part) FROM parts
+    SELECT min(part) FROM cleave.type_parts(given) part
     WHERE part = ANY ('{oid,regclass,regcollation,regnamespace,regoper,regoperator,regproc,regprocedure,regrole,regtype}'::regtype[])
 $$;
 

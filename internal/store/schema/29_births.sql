@@ -25,6 +25,10 @@ BEGIN
     RETURN (SELECT relpersistence <> 'p' OR relnatts = 0 FROM pg_class WHERE oid = rel)
         OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = rel AND attnum > 0 AND cleave.numbering_type(atttypid) IS NOT NULL)
         OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = rel AND pg_get_expr(adbin, adrelid) ~ '(txid|pg)_current_snapshot|_if_assigned')
+        OR EXISTS (SELECT FROM pg_attribute WHERE attrelid = rel AND attnum > 0 AND NOT attisdropped AND cleave.printable(cleave.base_type(atttypid)) IS NULL)
+        OR EXISTS (
+            SELECT FROM pg_partitioned_table JOIN pg_attribute ON attrelid = partrelid AND attnum = ANY (partattrs::int2[]), cleave.type_parts(atttypid) part
+            WHERE partrelid = rel AND partstrat = 'h' AND (SELECT typtype FROM pg_type WHERE oid = part) = 'e') -- which hashes a label's OID
         OR EXISTS (SELECT FROM pg_publication_namespace JOIN pg_class c ON relnamespace = pnnspid WHERE c.oid = rel)
         OR EXISTS (SELECT FROM cleave.foreign_keys k WHERE child = rel AND parent <> rel AND parent_group <> grp AND cleave.key_obstacle(k.oid) IS NOT NULL)
         OR EXISTS (

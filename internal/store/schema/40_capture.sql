@@ -461,6 +461,7 @@ BEGIN
     IF NOT FOUND THEN
         RETURN;
     END IF;
+    PERFORM cleave.require_named_sequences(group_id);
     UPDATE cleave.last_captured SET at = now();
     EXECUTE format('CREATE SEQUENCE %1$s_slot MINVALUE 0; SELECT setval(''%1$s_slot'', 0)', outbox);
     FOR slot IN SELECT cleave.outbox_slots() LOOP

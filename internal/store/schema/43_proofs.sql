@@ -15,14 +15,16 @@ CREATE FUNCTION cleave.doubt(rel oid) RETURNS void LANGUAGE sql SET search_path 
     INSERT INTO cleave.doubts (relation) VALUES (rel);
 $$;
 
--- Fails unless the group's stream has each of its tables.
+-- Fails unless the group's stream has each of its tables, with the columns that it has now. DDL that ran with the event triggers off could have slipped by.
 CREATE FUNCTION cleave.require_captured(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
     left_out regclass := (SELECT min(relation) FROM (
-        SELECT relation FROM cleave.to_capture WHERE group_id = grp EXCEPT SELECT relation FROM cleave.captured WHERE group_id = grp) t);
+        SELECT relation FROM cleave.to_capture WHERE group_id = grp EXCEPT
+        SELECT relation FROM cleave.captured WHERE group_id = grp AND cleave.capture_triggers(relation) <> '{}' AND jsonb_path_query_array(layout, '$.columns[*].num') = (
+            SELECT jsonb_agg(attnum ORDER BY attnum) FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped)) t);
 BEGIN
     IF left_out IS NOT NULL THEN
-        RAISE object_not_in_prerequisite_state USING MESSAGE = format('the move has left out table %s, and must be undone and made anew', left_out);
+        RAISE object_not_in_prerequisite_state USING MESSAGE = format('the move has left out table %s or a column of it, and must be ended and made anew', left_out);
     END IF;
 END $$;
 

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""After a reversal an identity column with a CACHE gives out ids that the table already has.
-
-Trigger: TRUNCATE ... RESTART IDENTITY between the flip and the reversal. Breaks T6, S16 and M54.
-CONTROL=1 leaves the reversal out.
+"""An identity column with a CACHE gives no id twice after a reversal, if it was restarted between the flip and the reversal. CONTROL=1
+leaves the reversal out.
 """
 import pathlib
 import sys

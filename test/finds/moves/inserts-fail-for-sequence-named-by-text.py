@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Every insert fails after a flip if a default names its sequence as text, as schemas from old dumps do. check blocks nothing.
-
-Breaks M2, M11, M14 and B3. CONTROL=1 names the sequence in the usual way.
+"""A table takes inserts after a flip although its default names a sequence as text, as schemas from old dumps do. CONTROL=1 names it in
+the usual way.
 """
 import pathlib
 import sys

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Known, K47: a reversal waits without limit for one idle transaction that has written the group. Narrows B6 and M54.
-
-CONTROL=1 commits that transaction.
-"""
+"""A reversal does not wait without limit for one idle transaction that has written the group. CONTROL=1 commits that transaction."""
 import pathlib
 import subprocess
 import sys

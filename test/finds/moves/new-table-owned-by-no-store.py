@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A table made by LIKE while its model moves between two later stores belongs to no store: it can never be read or written.
-
-Breaks M4, M5 and P2. A refusal of the CREATE counts as right. CONTROL=1 makes the table before the second move.
+"""A table that is made by LIKE while its model moves between two later stores can be read and written. CONTROL=1 makes it before the
+second move.
 """
 import pathlib
 import sys

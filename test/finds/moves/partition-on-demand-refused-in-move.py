@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A function that creates a missing partition and inserts into it is refused for as long as its group is moving or reversible.
-
-It works before the move and after the finish, and check does not block it. Breaks M30, M39 and B3. CONTROL=1 finishes first.
+"""A function that creates a missing partition and inserts into it works while its group is moving. CONTROL=1 finishes the move first.
 """
 import pathlib
 import sys

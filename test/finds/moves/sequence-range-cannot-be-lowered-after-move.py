@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Once a group has moved, lowering its sequence's MAXVALUE or type fails with 22023, for a value that the sequence never had.
-
-Breaks T1 and S3. A clear refusal (0A000) counts as right. CONTROL=1 leaves the move out.
-"""
+"""The MAXVALUE and the type of a moved sequence can be lowered. CONTROL=1 leaves the move out."""
 import pathlib
 import sys
 

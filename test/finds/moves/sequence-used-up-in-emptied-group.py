@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A table born in a moved group can take no row: its new sequence is at its maximum (2200H).
-
-Trigger: the group's only table is dropped, and made again with a sequence that was created in a statement of its own.
-Breaks M4, M6 and T1. CONTROL=1 drops the old table last.
+"""A table that is born in a moved group can draw from its new sequence, also if the group's only table was dropped before. CONTROL=1
+drops the old table last.
 """
 import pathlib
 import sys

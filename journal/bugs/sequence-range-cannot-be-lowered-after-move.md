@@ -1,0 +1,10 @@
+# Sequence range cannot be lowered after move
+
+- **Found by:** An outside test of moves, run by a model.
+- **How it showed:** `ALTER SEQUENCE ... MAXVALUE`, and making an identity column `int`, got `22023` for a value that the sequence never had.
+- **Cause:** A store that does not own a sequence keeps it at the end of its range, so that `nextval` fails there. The statement runs in those stores
+  too.
+- **Fix:** Before such a statement a router takes the placeholders back to the start, under the statement's own lock. They are used up again before
+  the commit. The same DDL inside a function is not covered, and still gets that error.
+- **Test:** `test/finds/moves/sequence-range-cannot-be-lowered-after-move.py`.
+- **Cost:** None.
