@@ -11,6 +11,10 @@ PARALLEL ?= $(shell echo $$(( $(CORES) < 8 ? 2 : 4 )))
 TIMED          := cleave/examples/shop/judge cleave/test/e2e
 TIMED_PARALLEL ?= $(shell echo $$(( $(CORES) < 8 ? 1 : $(CORES) < 16 ? 2 : 4 )))
 
+# A script of test/finds mostly waits for its cluster.
+FINDS          := cleave/test/finds
+FINDS_PARALLEL ?= $(shell echo $$(( ($(CORES) * 3 + 7) / 8 )))
+
 # The packages whose tests start no cluster run under the race detector, and so does one sale through a cluster.
 # node starts whole stores, and replicate is slow enough without it.
 CLUSTERED = $(TIMED) cleave/internal/node cleave/internal/move/replicate $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
@@ -22,7 +26,7 @@ RACED_SALE := TestHotRowSellsOutExactly
 # Runs a command with PostgreSQL's programs at hand, installing them if need be.
 WITH_POSTGRES := scripts/with-postgres
 
-.PHONY: build race test clients lint demo bench chaos dist clean
+.PHONY: build race test finds clients lint demo bench chaos dist clean
 
 build:
 	go build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -33,8 +37,14 @@ race:
 	$(WITH_POSTGRES) go test -race $(TESTFLAGS) ./internal/router -run '^$(RACED_SALE)$$'
 
 test: race
-	$(WITH_POSTGRES) go test -p $(PACKAGES) -parallel $(PARALLEL) -timeout 30m $(TESTFLAGS) $(LONGEST) $(filter-out $(TIMED) $(LONGEST),$(sort $(CLUSTERED)))
+	$(WITH_POSTGRES) go test -p $(PACKAGES) -parallel $(PARALLEL) -timeout 30m $(TESTFLAGS) $(LONGEST) $(filter-out $(TIMED) $(FINDS) $(LONGEST),$(sort $(CLUSTERED)))
 	$(WITH_POSTGRES) go test -p 1 -parallel $(TIMED_PARALLEL) -timeout 30m $(TESTFLAGS) $(TIMED)
+	$(MAKE) finds
+
+finds:
+	scripts/install-test-tools python3-psycopg python3-yaml iproute2 nftables procps
+	$(WITH_POSTGRES) go test -count 1 -parallel $(FINDS_PARALLEL) -timeout 3h $(TESTFLAGS) $(FINDS) -skip TestWaits
+	$(WITH_POSTGRES) go test -count 1 -parallel $(TIMED_PARALLEL) -timeout 1h $(TESTFLAGS) $(FINDS) -run TestWaits
 
 clients:
 	scripts/install-clients
@@ -43,6 +53,8 @@ clients:
 lint:
 	go vet ./...
 	go tool -modfile=tools/go.mod golangci-lint run ./...
+	scripts/install-test-tools pyflakes3
+	pyflakes3 test/finds
 
 demo bench chaos: build
 	$(WITH_POSTGRES) bin/shop $@ $(ARGS)

@@ -5,12 +5,14 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"cleave/internal/testkit/pgtest"
 )
 
 func TestAlertsFireWhenTheyShould(t *testing.T) {
 	promtool, err := exec.LookPath("promtool")
 	if err != nil {
-		t.Skip("Prometheus's promtool is not installed")
+		pgtest.Lacks(t, "Prometheus's promtool is not installed")
 	}
 	out, err := exec.CommandContext(t.Context(), promtool, "test", "rules", "alerts_test.yaml").CombinedOutput()
 	require.NoError(t, err, "%s", out)

@@ -9,6 +9,8 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+
+	"cleave/internal/testkit/pgtest"
 )
 
 // smallDisks gives each node a file system of its own.
@@ -57,7 +59,7 @@ func TestClockJumps(t *testing.T) {
 	t.Parallel()
 	library, _ := filepath.Glob("/usr/lib/*/faketime/libfaketime.so.1")
 	if len(library) == 0 {
-		t.Skip("libfaketime is not installed")
+		pgtest.Lacks(t, "libfaketime is not installed")
 	}
 	g := newGroup(t, 3, nil)
 	jump := func(i int, offset string) {

@@ -99,7 +99,7 @@ func TestPostGISWorksInEveryStore(t *testing.T) {
 	t.Parallel()
 	plain := pgtest.Connect(t, pgtest.Start(t).DSN+"&timezone=UTC").PgConn()
 	if len(mustRun(t, plain, `SELECT FROM pg_available_extensions WHERE name = 'postgis'`)) == 0 {
-		t.Skip("PostGIS is not installed")
+		pgtest.Lacks(t, "PostGIS is not installed")
 	}
 	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "other"}})
 	routed := c.Connect(0).PgConn()

@@ -9,12 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cleave/examples/shop/chaos"
+	"cleave/internal/testkit/pgtest"
 )
 
 // A primary, a whole store, a control member and all control members each lose their unsynced writes once.
 func TestPowerLoss(t *testing.T) {
 	if _, err := os.Stat("/dev/loop-control"); err != nil || os.Geteuid() != 0 {
-		t.Skip("it needs root and loop devices")
+		pgtest.Lacks(t, "it needs root and loop devices")
 	}
 	var report chaos.Report
 	out := runShop(t, "chaos", "--json", "--seed=1", "--rate=50", "--pairs=0", "--targets=primary,control",

@@ -14,6 +14,7 @@ import (
 
 	"cleave/examples/shop/chaos"
 	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // runShop builds the shop and runs one of its commands that start a cluster.
@@ -58,7 +59,7 @@ func TestChaosOnRouters(t *testing.T) {
 
 func TestChaosWithSwitchoverAndClockJump(t *testing.T) {
 	if chaos.FakeTime() == "" {
-		t.Skip("libfaketime is not installed")
+		pgtest.Lacks(t, "libfaketime is not installed")
 	}
 	runRounds(t, "primary", []string{"switchover", "clock-jump"}, "--plain")
 }

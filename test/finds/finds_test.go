@@ -69,10 +69,18 @@ func (s script) judge(exit int, output string) string {
 	return ""
 }
 
+var usesNamespaces = regexp.MustCompile(`from hosts import|"unshare"`)
+
 func (s script) run(t *testing.T) {
 	environ := append(os.Environ(), "CLEAVE="+clustertest.Binary(t), "PYTHONDONTWRITEBYTECODE=1")
 	if s.marked("Needs the newer PostgreSQL.") {
 		environ = append(environ, "CLEAVE_PG_BIN="+pgtest.NewerBin(t))
+	}
+	if strings.Contains(s.text, "newer_bin") || strings.Contains(s.text, "CLEAVE_NEWER_PG_BIN") {
+		pgtest.NewerBin(t)
+	}
+	if os.Geteuid() != 0 && usesNamespaces.MatchString(s.text) {
+		pgtest.Lacks(t, "it needs root, for namespaces")
 	}
 	if strings.Contains(s.text, "OLD_CLEAVE") {
 		environ = append(environ, "OLD_CLEAVE="+clustertest.BuildRelease(t, clustertest.ReleaseOfFormat1)())

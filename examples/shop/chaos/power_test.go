@@ -9,11 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/ops/dev"
+	"cleave/internal/testkit/pgtest"
 )
 
 func TestPowerLossDropsOnlyWhatWasNotSynced(t *testing.T) {
 	if _, err := os.Stat("/dev/loop-control"); err != nil || os.Geteuid() != 0 {
-		t.Skip("it needs root and loop devices")
+		pgtest.Lacks(t, "it needs root and loop devices")
 	}
 	t.Chdir(t.TempDir())
 	d := &disks{cluster: &dev.Cluster{}, copies: t.TempDir(), images: true}

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/testkit/clustertest"
+	"cleave/internal/testkit/pgtest"
 )
 
 // render returns the page's document once its script has run.
@@ -58,7 +59,7 @@ func contend(t *testing.T, c *clustertest.Cluster) (stop func()) {
 func TestTheDashboardInABrowser(t *testing.T) {
 	browser, err := exec.LookPath("chromium")
 	if err != nil {
-		t.Skip("chromium is not installed")
+		pgtest.Lacks(t, "chromium is not installed")
 	}
 	c := clustertest.Start(t, clustertest.Options{})
 	_, err = c.Connect(0).Exec(t.Context(), `CREATE TABLE customers (id int PRIMARY KEY);

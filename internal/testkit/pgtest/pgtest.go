@@ -91,12 +91,21 @@ func start(t testing.TB, binDir string, initOptions, settings []string) *Server 
 	return s
 }
 
+// Lacks skips a test that cannot run on this machine. In CI, which installs what the tests need, it fails it.
+func Lacks(t testing.TB, what string) {
+	t.Helper()
+	if os.Getenv("CI") != "" {
+		t.Fatal(what)
+	}
+	t.Skip(what)
+}
+
 // NewerBin returns the programs of a newer PostgreSQL than the default, and skips the test if there are none.
 func NewerBin(t testing.TB) string {
 	t.Helper()
 	dir := os.Getenv("CLEAVE_NEWER_PG_BIN")
 	if dir == "" {
-		t.Skip("set CLEAVE_NEWER_PG_BIN to the programs of a newer PostgreSQL than the default")
+		Lacks(t, "set CLEAVE_NEWER_PG_BIN to the programs of a newer PostgreSQL than the default")
 	}
 	return dir
 }
