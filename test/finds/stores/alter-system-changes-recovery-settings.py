@@ -2,7 +2,7 @@
 """A recovery target that ALTER SYSTEM has set does not act on a node that restarts."""
 import time
 
-import helpers  # noqa: F401 (it finds the rig)
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from rig import CONTROL, answer, cluster, connect, verdict
 
 SETTINGS = ["work_mem = '8MB'"] if CONTROL else ["recovery_target = 'immediate'", "recovery_target_action = 'promote'"]

@@ -4,7 +4,7 @@ import signal
 import threading
 import time
 
-import helpers  # noqa: F401 (it finds the rig)
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from rig import CONTROL, answer, cluster, connect, send, verdict
 
 SEGMENT = 4 << 20
