@@ -4,11 +4,13 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/cross/foreignkey"
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/reply"
@@ -67,8 +69,13 @@ func (k *foreignKeys) checkKeysAfter(r *request) error {
 	if r.Hold && r.Notes {
 		return sqlstate.Errorf(sqlstate.Unsupported, "a cursor WITH HOLD cannot write a table that has a foreign key to or from another store")
 	}
-	if r.Kind == analyze.Truncate || r.Opaque && r.MayWrite {
+	if r.Kind == analyze.Truncate || r.Opaque && r.MayWrite || slices.ContainsFunc(r.Changes, namesParents) {
 		k.forgetParents()
+	}
+	if r.Kind == analyze.Truncate && k.active != nil {
+		if err := k.active.RequireNonePending("TRUNCATE", r.Writes...); err != nil {
+			return err
+		}
 	}
 	k.watchLateWrites(r.Plan)
 	if k.active != nil || r.HiddenTiming {
@@ -77,6 +84,14 @@ func (k *foreignKeys) checkKeysAfter(r *request) error {
 		}
 	}
 	return k.checkKeys()
+}
+
+// namesParents says whether a change deletes parents or sets their keys, which leaves no note if triggers are switched off.
+func namesParents(change analyze.Change) bool {
+	return slices.ContainsFunc(change.Table.ReferencedBy, func(key *catalog.ForeignKey) bool {
+		sets := func(c *catalog.Column) bool { return slices.Contains(change.Columns, c) }
+		return key.StandIn && (change.Deleted || len(change.Columns) < len(change.Table.Columns) && slices.ContainsFunc(key.ParentColumns, sets))
+	})
 }
 
 // withoutRows takes back what a write has returned since start, if its keys have failed it. PostgreSQL checks them first.
@@ -240,6 +255,9 @@ func (x *executor) cascade(p *txn.Participant, table *catalog.Relation, access f
 	}
 	x.noteUse(p, r)
 	x.keys.watchLateWrites(r.Plan)
+	if table.RowSecurity {
+		queries = append([]wire.Query{x.requireActorUnseen(table, r.Plan)}, queries...)
+	}
 	if err := x.tx.Open(p); err != nil {
 		return err
 	}
@@ -252,6 +270,15 @@ func (x *executor) cascade(p *txn.Participant, table *catalog.Relation, access f
 		return err
 	}
 	return x.keys.enforcer().Ran(x.tx.Context(), r.Plan)
+}
+
+// requireActorUnseen fails a cascade that cannot run as its table's owner, if the triggers in its plan could tell.
+func (x *executor) requireActorUnseen(table *catalog.Relation, plan *analyze.Plan) wire.Query {
+	var reached []string
+	for _, rel := range slices.Concat(plan.Reads, plan.Writes) {
+		reached = append(reached, rel.Qualified)
+	}
+	return wire.Text(`SELECT cleave.require_actor_unseen($1, $2, $3, $4)`, x.token, table.Qualified, literal.Array(reached), strconv.FormatBool(plan.Opaque))
 }
 
 // cascadeLike returns a statement that can do all that an action on the table can.

@@ -19,6 +19,11 @@ func (d *ddl) planKeyChange(r *request) (*foreignkey.SchemaChange, error) {
 	if err != nil {
 		return nil, err
 	}
+	if e := d.keys.active; e != nil && e.Deferred() {
+		if err := e.RequireNonePendingFor(tree, r.Path); err != nil {
+			return nil, err
+		}
+	}
 	current := d.tx.View.Catalog
 	if d.tx.ChangedSchema && len(d.tx.View.Seeded) > 1 {
 		if !d.lastListed().MayConcernKeys(tree) {
@@ -34,24 +39,39 @@ func (d *ddl) planKeyChange(r *request) (*foreignkey.SchemaChange, error) {
 		Catalog: current, Path: r.Path, Token: d.token,
 		Settled: func(group int) bool { p := d.tx.View.Place(group); return p.Store == d.stores.First() && p.Peer == "" },
 	})
-	if err == nil && change.SQL != r.SQL {
+	if err != nil {
+		return nil, err
+	}
+	if change.SQL != r.SQL {
 		r.query = wire.Query{SQL: change.SQL, Once: true}
 	}
-	return change, err
+	return change, d.keys.enforcer().NoteOrphans(d.tx.Context(), change)
 }
 
 // finishKeyChange validates the keys that DDL has made, and lets the rest of the transaction write their tables.
 func (d *ddl) finishKeyChange(change *foreignkey.SchemaChange) error {
-	if err := d.keys.enforcer().Validate(d.tx.Context(), change); err != nil || !change.AddedKeys() && d.tx.OwnCatalog() == nil {
+	if err := d.keys.enforcer().Validate(d.tx.Context(), change); err != nil || !change.Outdates(d.tx.View.Catalog) && d.tx.OwnCatalog() == nil {
 		return err
 	}
-	own, err := d.catalogInTransaction()
+	return d.keys.useOwnCatalog()
+}
+
+func (k *foreignKeys) useOwnCatalog() error {
+	own, err := k.catalogInTransaction()
 	if err != nil {
 		return err
 	}
-	d.tx.UseCatalog(own)
-	d.keys.late = true // the plans of its statements do not know the new keys
+	k.tx.UseCatalog(own)
+	k.late = true // the plans of its statements do not know the new keys
 	return nil
+}
+
+// rolledBackTo follows a rollback to a savepoint, which may have undone changes to keys.
+func (k *foreignKeys) rolledBackTo(name string) error {
+	if k.enforcer().RollbackTo(name); k.tx.OwnCatalog() == nil {
+		return nil
+	}
+	return k.useOwnCatalog()
 }
 
 // truncateAcross runs a TRUNCATE of tables in several stores. PostgreSQL truncates a table only together with those

@@ -93,7 +93,9 @@ func (s *session) rollbackToSavepoint(r *request) (string, error) {
 	s.keeper.setEnv(tx.log[at].env)
 	s.dropPortalsSince(tx.log[at].number)
 	tx.log, tx.failed, tx.analyzer = tx.log[:at+1], false, nil
-	s.keys.enforcer().RollbackTo(r.Name)
+	if err := s.keys.rolledBackTo(r.Name); err != nil {
+		return "", err
+	}
 	tx.shown = nil
 	return "ROLLBACK", s.deferral.rollBackDeferred(tx.log[at].number)
 }

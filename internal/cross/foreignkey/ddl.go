@@ -34,6 +34,10 @@ type SchemaChange struct {
 	dropped  []string // the constraints that the statement drops
 	attached []string // the keys that PostgreSQL will validate a new partition against
 
+	detached []*catalog.ForeignKey // NOT VALID keys whose parent loses a partition
+	orphans  map[parent]bool       // that those had before
+	refers   bool                  // it adds a column with a key between stores
+
 	list    string // what the first store said
 	entries []entry
 }
@@ -52,6 +56,10 @@ type entry struct {
 	ParentName  string   `json:"parent_name"`
 	ParentGroup int      `json:"parent_group"`
 	Columns     []string `json:"columns"`
+
+	ParentColumns []string `json:"parent_columns"`
+	Deferrable    bool     `json:"deferrable"`
+	Deferred      bool     `json:"deferred"`
 }
 
 // Layout is what a SchemaChange needs to know of the cluster and the session.
@@ -144,8 +152,10 @@ func (c *SchemaChange) expect(valid bool) bool {
 }
 
 func (c *SchemaChange) follow(cmd *pg.AlterTableCmd, table *catalog.Relation, l Layout) error {
-	if column := cmd.GetDef().GetColumnDef(); cmd.Subtype == pg.AlterTableType_AT_AddColumn && fillsKey(column, table, l) {
-		return refusal("Add the column first, and then the foreign key.", "a column cannot be added with both a default and a foreign key to another store")
+	if column := cmd.GetDef().GetColumnDef(); cmd.Subtype == pg.AlterTableType_AT_AddColumn && refersApart(column, table, l) {
+		if c.refers = true; slices.ContainsFunc(column.Constraints, isDefault) {
+			return errFilledKey()
+		}
 	}
 	if table.Root == nil {
 		return nil
@@ -171,8 +181,12 @@ func (c *SchemaChange) follow(cmd *pg.AlterTableCmd, table *catalog.Relation, l 
 				return refusal("Leave out CONCURRENTLY.", "a partition of %s cannot be detached concurrently, because routers enforce foreign key %q", table, key.Name)
 			}
 			c.attached = append(c.attached, key.Name)
-			if (cmd.Subtype == pg.AlterTableType_AT_AttachPartition) == (key.Child == table.Root) && key.Validated {
+			attaches := cmd.Subtype == pg.AlterTableType_AT_AttachPartition
+			if attaches == (key.Child == table.Root) && (key.Validated || !attaches) {
 				c.recheck = append(c.recheck, key.StandInID)
+			}
+			if !attaches && key.Child != table.Root && !key.Validated {
+				c.detached = append(c.detached, key)
 			}
 		}
 	}
@@ -193,14 +207,16 @@ func (c *SchemaChange) liftFor(key *catalog.ForeignKey, table *catalog.Relation,
 	}
 }
 
-func fillsKey(column *pg.ColumnDef, table *catalog.Relation, l Layout) (fills bool) {
-	refers := false
-	for _, node := range column.GetConstraints() {
-		c := node.GetConstraint()
-		refers = refers || l.apart(table, c)
-		fills = fills || c.GetRawExpr() != nil && c.Contype != pg.ConstrType_CONSTR_CHECK
-	}
-	return refers && fills
+func refersApart(column *pg.ColumnDef, table *catalog.Relation, l Layout) bool {
+	return slices.ContainsFunc(column.GetConstraints(), func(n *pg.Node) bool { return l.apart(table, n.GetConstraint()) })
+}
+
+func isDefault(n *pg.Node) bool {
+	return n.GetConstraint().GetRawExpr() != nil && n.GetConstraint().Contype != pg.ConstrType_CONSTR_CHECK
+}
+
+func errFilledKey() error {
+	return refusal("Add the column first, and then the foreign key.", "a column cannot be added with both a default and a foreign key to another store")
 }
 
 func refusal(hint, format string, args ...any) error {
@@ -215,7 +231,7 @@ func (c *SchemaChange) mark(id int, valid bool) wire.Query {
 
 // LeavesAsItIs says whether the statement needs nothing done before it runs.
 func (c *SchemaChange) LeavesAsItIs(sql string) bool {
-	return c.SQL == sql && len(c.Before) == 0 && c.wanted == 0
+	return c.SQL == sql && len(c.Before) == 0 && c.wanted == 0 && c.detached == nil
 }
 
 // Include makes the change finish another as well, which has run as it was.
@@ -230,15 +246,23 @@ func (c *SchemaChange) Explain(err error) error {
 	case e == nil:
 	case e.Code == sqlstate.ForeignKeyViolation && slices.Contains(c.attached, e.ConstraintName):
 		return refusal("Attach it empty, and then insert its rows.", "the rows of a new partition cannot be checked against foreign key %q between stores", e.ConstraintName)
+	case e.Code == sqlstate.ForeignKeyViolation && c.refers: // its type has filled it, as serial or a domain does
+		return errFilledKey()
 	case e.Code == sqlstate.WrongObjectType && c.wanted > 0:
 		return refusal("Give the key to each partition, or declare it in CREATE TABLE.", "a foreign key between stores is made NOT VALID first, which failed: %s", e.Message)
 	}
 	return err
 }
 
-// AddedKeys says whether the change gave any key a new stand-in.
-func (c *SchemaChange) AddedKeys() bool {
-	return slices.ContainsFunc(c.entries, func(k entry) bool { return k.Added })
+// Outdates says whether the change has added a key to those of a catalog, or given one other names or another timing.
+func (c *SchemaChange) Outdates(old *catalog.Catalog) bool {
+	named := func(c *catalog.Column, name string) bool { return c.Name == name }
+	return slices.ContainsFunc(c.entries, func(k entry) bool {
+		was := old.StandIn(k.ID)
+		return k.Added || was != nil && (was.Name != k.Name || was.Deferrable != k.Deferrable || was.Deferred != k.Deferred ||
+			was.Child.Name != k.ChildName || was.Child.Schema != k.ChildSchema || was.Parent.Name != k.ParentName ||
+			!slices.EqualFunc(was.ChildColumns, k.Columns, named) || !slices.EqualFunc(was.ParentColumns, k.ParentColumns, named))
+	})
 }
 
 // List has the first store bring its list of stand-ins up to date.
@@ -269,55 +293,4 @@ func (c *SchemaChange) After() []wire.Query {
 		}
 	}
 	return queries
-}
-
-// Validate checks every row against the keys that the change has made valid, or could have broken.
-func (e *Enforcer) Validate(ctx context.Context, c *SchemaChange) error {
-	e.Forget()
-	for _, k := range c.entries {
-		if k.Added && (k.Validated || c.wanted > 0) || slices.Contains(c.recheck, k.ID) {
-			if err := e.validate(ctx, k.foreignKey()); err != nil {
-				return err
-			}
-		}
-	}
-	return nil
-}
-
-// foreignKey returns as much of the key as a check of its children needs. The router's catalog may not have it yet.
-func (k entry) foreignKey() *catalog.ForeignKey {
-	key := &catalog.ForeignKey{
-		Name: k.Name, StandIn: true, StandInID: k.ID,
-		Child:  &catalog.Relation{Qualified: k.Child, Schema: k.ChildSchema, Name: k.ChildName, Group: k.ChildGroup},
-		Parent: &catalog.Relation{Qualified: k.Parent, Name: k.ParentName, Group: k.ParentGroup},
-	}
-	key.Child.Root, key.Parent.Root = key.Child, key.Parent
-	for _, name := range k.Columns {
-		key.ChildColumns = append(key.ChildColumns, &catalog.Column{Name: name})
-	}
-	return key
-}
-
-func (e *Enforcer) validate(ctx context.Context, key *catalog.ForeignKey) error {
-	if e.tx.RepeatableRead() {
-		return refusal("Run it at READ COMMITTED.", "foreign key %q between stores cannot be validated on an old snapshot", key.Name)
-	}
-	declare := wire.Text(`DECLARE cleave_keys NO SCROLL CURSOR FOR `+callSQL(key, "in_use", 1), e.prober.token)
-	declare.Once = true
-	if _, err := e.exec(ctx, key.Child, Lock, declare); err != nil {
-		return err
-	}
-	for {
-		rows, err := e.exec(ctx, key.Child, Read, wire.Query{SQL: `FETCH ` + strconv.Itoa(batch) + ` cleave_keys`, Once: true})
-		if err == nil {
-			_, err = e.checkChildren(ctx, key, firstColumn(rows))
-		}
-		if err != nil {
-			return err
-		}
-		if len(rows) < batch {
-			_, err := e.exec(ctx, key.Child, Read, wire.Query{SQL: `CLOSE cleave_keys`, Once: true})
-			return err
-		}
-	}
 }

@@ -157,7 +157,7 @@ func (e *Enforcer) Note(n *pgconn.Notice) {
 	case kind == "child" && e.known[parent{id, token}] == 0:
 		e.noteChild(key, token, !isDirect(n), calls > 0)
 	case kind == "parent":
-		e.noteParent(parent{id, token}, isDirect(n))
+		e.noteParent(key, parent{id, token}, isDirect(n))
 	case kind == "changed":
 		e.Forget()
 		if !slices.Contains(e.changed, key.Parent) {
@@ -169,11 +169,11 @@ func (e *Enforcer) Note(n *pgconn.Notice) {
 	}
 }
 
-func (e *Enforcer) noteParent(p parent, direct bool) {
-	if e.parentNotes++; direct {
-		e.remember(p, inserted)
-	} else {
+func (e *Enforcer) noteParent(key *catalog.ForeignKey, p parent, direct bool) {
+	if e.parentNotes++; !direct {
 		e.functions.noteAdded(p)
+	} else if tokensTell(key) {
+		e.remember(p, inserted)
 	}
 }
 

@@ -110,7 +110,9 @@ func (p *Pipeline) Check(ctx context.Context, end int, failed []*store.Store) (i
 		}
 	}
 	for added := range p.added {
-		p.e.remember(added, inserted)
+		if tokensTell(p.e.key(added.key)) {
+			p.e.remember(added, inserted)
+		}
 	}
 	for _, c := range p.children {
 		for _, token := range c.tokens {

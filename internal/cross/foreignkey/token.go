@@ -1,8 +1,14 @@
 package foreignkey
 
 import (
+	"cmp"
 	"encoding/hex"
+	"slices"
 	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"cleave/internal/sql/catalog"
 )
 
 // A token is a key's value, in a form that no setting or encoding changes: for each column, x and the hex of its text,
@@ -15,6 +21,21 @@ func tokenOf(values []string) string {
 		parts[i] = "x" + hex.EncodeToString([]byte(v))
 	}
 	return strings.Join(parts, ".")
+}
+
+// tokensTell says whether a child that has a parent's token has that parent. Values of two types can print alike and differ.
+func tokensTell(key *catalog.ForeignKey) bool {
+	family := func(c *catalog.Column) uint32 {
+		switch oid := cmp.Or(c.Base, c).TypeOID; oid {
+		case pgtype.Int2OID, pgtype.Int4OID, pgtype.Int8OID:
+			return pgtype.NumericOID
+		case pgtype.VarcharOID:
+			return pgtype.TextOID
+		default:
+			return oid
+		}
+	}
+	return slices.EqualFunc(key.ChildColumns, key.ParentColumns, func(a, b *catalog.Column) bool { return family(a) == family(b) })
 }
 
 func firstColumn(rows [][][]byte) []string {

@@ -1,6 +1,7 @@
 package join
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"slices"
@@ -235,19 +236,30 @@ func (c *compiler) loadParamTypes(ctx context.Context) error {
 	return c.err
 }
 
+// functions returns those that the statement may call, by name or by an operator.
+func (c *compiler) functions() (all []*catalog.Function) {
+	for _, call := range find[*pg.FuncCall](c.tree) {
+		all = append(all, c.overloads(call)...)
+	}
+	for _, e := range find[*pg.A_Expr](c.tree) {
+		_, op := analyze.SplitName(e.Name)
+		all = append(all, c.catalog.Operators(op)...)
+	}
+	return all
+}
+
 // requiredHome returns the store of the tables that cannot be fetched, or Anywhere.
 func (c *compiler) requiredHome() int {
 	p := c.Statement.Plan
 	fixed := slices.Concat(p.Writes, p.Locks, p.Sequences)
-	for _, call := range find[*pg.FuncCall](c.tree) {
-		for _, f := range c.overloads(call) {
-			reads := c.Cache.Routine(f, c.path).Reads
-			fixed, c.readsBehindFunctions = append(fixed, reads...), c.readsBehindFunctions || reads != nil
-			if reads != nil && !f.Volatile && c.Cut != nil {
-				c.fail(refusal(hintRepeatable,
-					"function %s reads %s, and under READ COMMITTED would not see the same moment as the other stores",
-					f.Name, names(reads)))
-			}
+	for _, f := range c.functions() {
+		routine := c.Cache.Routine(f, c.path)
+		reads, dynamic := routine.Reads, routine.Opaque && f.Language == "plpgsql"
+		fixed, c.readsBehindFunctions = append(fixed, reads...), c.readsBehindFunctions || reads != nil
+		if (reads != nil || dynamic) && !f.Volatile && c.Cut != nil {
+			c.fail(refusal(hintRepeatable,
+				"function %s reads %s, and under READ COMMITTED would not see the same moment as the other stores",
+				f.Name, cmp.Or(names(reads), "by dynamic SQL")))
 		}
 	}
 	switch stores := c.owners(fixed); {

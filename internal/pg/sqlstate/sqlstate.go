@@ -54,6 +54,7 @@ const (
 	OutOfMemory             = "53200"
 	TooManyConnections      = "53300"
 	TooComplex              = "54001"
+	ObjectInUse             = "55006"
 	LockNotAvailable        = "55P03"
 	AdminShutdown           = "57P01"
 	CannotConnectNow        = "57P03"

@@ -36,8 +36,16 @@ CREATE OR REPLACE FUNCTION cleave.key_{id}_parent_added() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp {settings} AS $body$
 DECLARE
     told   bigint := cleave.key_setting('cleave.key_parents');
+    moved  text;
     unused text;
 BEGIN
+    IF {partitioned} THEN -- the new partition's triggers may have changed the key of a row that has just left another
+        moved := current_setting('cleave.key_{id}_moved', true);
+        IF split_part(moved, ' ', 1) = pg_trigger_depth()::text THEN
+            UPDATE cleave.key_changes SET new_key = {new_token} WHERE xact = pg_current_xact_id() AND seq = split_part(moved, ' ', 2)::bigint;
+            unused := set_config('cleave.key_{id}_moved', '', true);
+        END IF;
+    END IF;
     IF told < 256 AND cleave.key_setting('cleave.catalog') >= {since} THEN
         unused := set_config('cleave.key_parents', (told + 1)::text, true);
         RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'parent {id} ' || {new_token};
@@ -53,6 +61,7 @@ DECLARE
     was    text := {old_token};
     is_now text := CASE TG_OP WHEN 'UPDATE' THEN {new_token} END;
     source oid := TG_RELID;
+    change bigint;
 BEGIN
     IF num_nulls({old_parent}) > 0 OR was = is_now THEN
         RETURN NEW;
@@ -68,7 +77,10 @@ BEGIN
         INTO is_now, source FROM begun;
     END IF;
     INSERT INTO cleave.key_changes (stand_in, relation, old_key, new_key, moving)
-    VALUES ({id}, source, was, is_now, TG_WHEN = 'BEFORE');
+    VALUES ({id}, source, was, is_now, TG_WHEN = 'BEFORE') RETURNING seq INTO change;
+    IF TG_OP = 'DELETE' AND is_now IS NOT NULL THEN
+        PERFORM set_config('cleave.key_{id}_moved', pg_trigger_depth() || ' ' || change, true);
+    END IF;
     RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'changed {id} ' || CASE TG_WHEN
         WHEN 'AFTER' THEN was || ' ' || cleave.key_token(current_setting('cleave.key_remover', true)) ELSE '' END;
     RETURN NEW;
@@ -223,6 +235,7 @@ DECLARE
     locks bigint := cleave.key_setting('cleave.key_exclusions') + coalesce(cardinality($2), 0);
 BEGIN
     PERFORM cleave.require_token($1), set_config('cleave.key_exclusions', locks::text, true);
+    LOCK ONLY {child} IN ROW SHARE MODE; -- which a flip waits for
     IF $2 IS NOT NULL AND locks <= 16 * cleave.max_locks() THEN
         LOCK cleave.key_{id}_lock IN ROW EXCLUSIVE MODE;
         PERFORM pg_advisory_xact_lock(hash_record_extended(ROW({parent_hashed}), {id})) FROM cleave.key_{id}_parents($2) k;

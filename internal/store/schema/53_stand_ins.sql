@@ -56,6 +56,33 @@ BEGIN
     RETURN to_regrole(actor);
 END $$;
 
+-- That role is free of every table's row security, and has another name. So a cascade may run as it only if no trigger that runs with
+-- it could tell. Reached has the tables that the cascade and its triggers use, unless it is opaque.
+CREATE FUNCTION cleave.require_actor_unseen(token text, child text, reached text[], opaque boolean) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    owner   oid := (SELECT relowner FROM pg_class c JOIN pg_roles r ON r.oid = relowner
+        WHERE c.oid = to_regclass(child) AND relforcerowsecurity AND NOT (rolsuper OR rolbypassrls));
+    tables  oid[] := ARRAY(SELECT to_regclass(t) FROM unnest(reached) t UNION SELECT relid FROM unnest(reached) t, pg_partition_tree(to_regclass(t)));
+    asks    text := '\m(current_user|current_role)\M|[=(,]\s*user\M';
+    culprit name;
+BEGIN
+    PERFORM cleave.require_token(token);
+    SELECT min(t.tgname) INTO culprit FROM pg_trigger t JOIN pg_proc f ON f.oid = t.tgfoid
+    WHERE owner IS NOT NULL AND t.tgrelid = ANY (tables) AND t.tgenabled <> 'D' AND (t.tgtype & 24 <> 0 OR t.tgrelid <> to_regclass(child))
+        AND NOT (t.tgisinternal OR t.tginitdeferred OR f.prosecdef OR f.pronamespace = 'cleave'::regnamespace)
+        AND (opaque OR f.prosrc ~* asks OR pg_get_triggerdef(t.oid) ~* asks
+            OR EXISTS (SELECT FROM pg_proc p WHERE p.oid >= 16384 AND p.pronamespace <> 'cleave'::regnamespace AND NOT p.prosecdef
+                AND p.prosrc ~* asks AND strpos(lower(f.prosrc), lower(p.proname)) > 0)
+            OR EXISTS (SELECT FROM pg_class WHERE oid = ANY (tables) AND relrowsecurity AND relowner <> owner)
+            OR EXISTS (SELECT FROM pg_attrdef WHERE adrelid = ANY (tables) AND adrelid <> to_regclass(child) AND pg_get_expr(adbin, adrelid) ~* asks));
+    IF culprit IS NOT NULL THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('a foreign key between stores cannot fire trigger %I as the owner of %s, which has FORCE ROW LEVEL SECURITY', culprit, child),
+            HINT = 'Make the trigger''s function SECURITY DEFINER, or change the children first.';
+    END IF;
+END $$;
+
 -- Drops the stand-in's trigger functions, its others, or both. Any trigger that is left goes too, which locks its table.
 CREATE FUNCTION cleave.drop_key_functions(id int, triggers boolean, queries boolean DEFAULT true) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$

@@ -46,6 +46,9 @@ BEGIN
             'id', s.id, 'name', s.name, 'since', s.since, 'child', s.child, 'added', s.id <> ALL (known), 'validated', k.convalidated,
             'child_schema', n.nspname, 'child_name', c.relname, 'child_group', f.child_group,
             'parent', f.parent, 'parent_name', p.relname, 'parent_group', f.parent_group,
+            'deferrable', k.condeferrable, 'deferred', k.condeferred,
+            'parent_columns', ARRAY(SELECT attname FROM unnest(k.confkey) WITH ORDINALITY u(number, i)
+                JOIN pg_attribute ON (attrelid, attnum) = (p.oid, number) ORDER BY i),
             'columns', ARRAY(SELECT attname FROM unnest(k.conkey) WITH ORDINALITY u(number, i)
                 JOIN pg_attribute ON (attrelid, attnum) = (c.oid, number) ORDER BY i)) ORDER BY s.id), '[]')
         FROM cleave.stand_ins s CROSS JOIN LATERAL (SELECT * FROM cleave.foreign_keys WHERE (child, name) = (s.child, s.name) OFFSET 0) f

@@ -4,7 +4,9 @@
 -- whoever adds it. They run as cleave's superuser and cast the row's columns, so nobody else may put them on a table.
 CREATE FUNCTION cleave.protect_triggers() RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN
+    -- A router mends the triggers after a superuser's statement, which is too late for the rest of a function.
+    IF (SELECT rolsuper FROM pg_roles WHERE rolname = current_user)
+        AND (TG_TAG <> 'ALTER TABLE' OR cleave.key_setting('cleave.catalog') = 0 OR cleave.is_broadcast()) THEN
         RETURN;
     ELSIF TG_TAG = 'ALTER TABLE' THEN
         PERFORM cleave.enable_own_triggers(objid) FROM pg_event_trigger_ddl_commands() WHERE classid = 'pg_class'::regclass;

@@ -9,3 +9,4 @@ UPDATE orders SET total = 0 WHERE pg_try_advisory_xact_lock(id)
 SELECT FROM public.orders WHERE EXISTS (SELECT FROM invoices orders WHERE orders.id = public.orders.id)
 SELECT FROM public.orders, archive.orders WHERE EXISTS (SELECT FROM invoices orders WHERE orders.id = 1)
 SELECT FROM set_config('timezone', 'Asia/Tokyo', true) z, orders JOIN invoices USING (id) WHERE at::date = '2026-01-02'
+UPDATE invoices i SET amount = 0 FROM customers c WHERE c.id = i.customer AND i.order_id ### 5.0

@@ -46,6 +46,8 @@ CREATE FUNCTION label(c customers) RETURNS text LANGUAGE sql IMMUTABLE AS 'SELEC
 CREATE SCHEMA archive;
 CREATE TABLE archive.orders AS SELECT id, total FROM orders WHERE id % 9 = 0;
 CREATE VIEW numbered WITH (security_barrier) AS SELECT c.id, n.body FROM customers c JOIN notes n ON n.order_id = c.id WHERE c.name = 'nobody';
+CREATE FUNCTION owes(o bigint, bound numeric) RETURNS boolean LANGUAGE sql STABLE AS 'SELECT sum(amount) > $2 FROM invoices WHERE order_id = o';
+CREATE OPERATOR ### (FUNCTION = owes, LEFTARG = bigint, RIGHTARG = numeric);
 CREATE FUNCTION loosely(a bigint, b bigint) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN a IS NULL OR a > b;
 CREATE OPERATOR @> (FUNCTION = loosely, LEFTARG = bigint, RIGHTARG = bigint);
 

@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The child of a foreign key between stores has FORCE ROW LEVEL SECURITY. Its owner is an ordinary role. In a cascade, its
-trigger runs as a role of cleave with BYPASSRLS: it sees the rows that another owner hides from it, and current_user is wrong.
-Breaks A1, A13, F5 and T1.
-
-The control leaves out FORCE.
-"""
+"""The child of a key between stores has FORCE ROW LEVEL SECURITY and an ordinary owner. In a cascade its trigger runs as that
+owner, under other owners' row security, or the delete is refused. The control leaves out FORCE."""
 import pathlib
 import sys
 

@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""In the transaction that runs ALTER CONSTRAINT ... DEFERRABLE on a key between stores, the router still goes by the old
-definition. The usual migration (make the key deferrable, defer it, renumber both tables) gets a false 23503, and a key made
-NOT DEFERRABLE is still checked late. Breaks P7, F1 and F4. The control commits the ALTER first."""
+"""The transaction that runs ALTER CONSTRAINT on a key between stores goes by the new timing. The control commits the ALTER first."""
 from pair import Pair, pair
 from rig import CONTROL, answer
 

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""DETACH PARTITION of a parent table is not checked against a NOT VALID foreign key from another store, so it takes away
-parents that have children. PostgreSQL answers 23503. Breaks P7 and F4. The control validates the key first."""
+"""DETACH PARTITION of a parent table is checked against a NOT VALID foreign key from another store too.
+The control validates the key first."""
 from pair import pair
 from rig import CONTROL
 

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""ALTER TABLE ... DISABLE TRIGGER USER inside a function or DO block switches off the key triggers as well, for the rest of
-that block. Its inserts are not checked, and its deletes neither check nor cascade. Breaks P7 and F14.
+"""ALTER TABLE ... DISABLE TRIGGER USER inside a function or DO block leaves the keys between stores on.
 The control sends the same statements from the client, in one transaction."""
 from pair import Pair, pair
 from rig import CONTROL

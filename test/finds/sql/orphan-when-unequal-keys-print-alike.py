@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A child is not checked if its key prints like that of a parent which the transaction has inserted. With two types the
-values can print alike and differ: char(3) 'a' against text 'a  ', or double precision 0.1 against real 0.1. The orphan
-commits. Breaks P7 and F1. The control commits the parent first."""
+"""A child is checked even if its key prints like that of a parent which the transaction has inserted, as char(3) 'a' does
+beside text 'a  '. The control commits the parent first."""
 from pair import pair
 from rig import CONTROL
 

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A deferred key between stores is dropped while its check of an orphan is pending. PostgreSQL gives 55006. Breaks T1 and P7.
-
-The control leaves the tables in one store. A refusal with 0A000 counts as right.
-"""
+"""A deferred key between stores cannot be dropped while one of its checks is pending. The control leaves the tables in one store."""
 import pathlib
 import sys
 

@@ -102,3 +102,56 @@ COMMIT
 TABLE a_seeded
 ALTER TABLE b_null DROP CONSTRAINT again, ALTER p TYPE int, ADD FOREIGN KEY (p) REFERENCES a_plain
 INSERT INTO b_null VALUES (3, 3)
+
+-- case: a table with a check pending takes no DDL
+INSERT INTO a_plain VALUES (1)
+INSERT INTO b_deferred VALUES (1, 1)
+BEGIN
+SAVEPOINT s
+INSERT INTO b_deferred VALUES (2, 2)
+CREATE INDEX ON b_deferred (p)
+ROLLBACK TO s
+INSERT INTO b_deferred VALUES (2, 2)
+TRUNCATE b_deferred
+ROLLBACK TO s
+DELETE FROM a_plain
+ALTER TABLE b_deferred DROP CONSTRAINT b_deferred_p_fkey
+ROLLBACK
+
+-- case: a transaction goes by its own changes to a key, and by their undoing
+INSERT INTO a_plain VALUES (1)
+INSERT INTO b_no_action VALUES (1, 1)
+BEGIN
+SAVEPOINT s
+ALTER TABLE b_no_action RENAME p TO q
+INSERT INTO b_no_action VALUES (2, 2)
+ROLLBACK TO s
+ALTER TABLE b_no_action DROP CONSTRAINT b_no_action_p_fkey, ADD FOREIGN KEY (p) REFERENCES a_plain ON DELETE CASCADE
+ROLLBACK TO s
+DELETE FROM a_plain
+ROLLBACK
+
+-- case: a parent that went unnoticed is not remembered
+BEGIN
+INSERT INTO a_plain VALUES (1)
+SET LOCAL session_replication_role = replica
+DELETE FROM a_plain
+SET LOCAL session_replication_role = origin
+INSERT INTO b_no_action VALUES (1, 1)
+ROLLBACK
+
+-- case: children follow the key that the new partition's trigger gives their parent
+INSERT INTO a_parted VALUES (1)
+INSERT INTO b_parted VALUES (1, 1)
+CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.id := NEW.id + 1; RETURN NEW; END'
+CREATE TRIGGER bump BEFORE INSERT ON a_parted_high FOR EACH ROW EXECUTE FUNCTION bump()
+INSERT INTO a_parted VALUES (19)
+UPDATE a_parted SET id = 20 WHERE id = 1
+DROP TRIGGER bump ON a_parted_high
+
+-- case: the old orphans of a key that is not valid do not keep a partition attached
+CREATE TABLE a_parted_last PARTITION OF a_parted FOR VALUES FROM (500) TO (600)
+INSERT INTO b_log VALUES (777)
+ALTER TABLE b_log ADD CONSTRAINT lax FOREIGN KEY (id) REFERENCES a_parted NOT VALID
+ALTER TABLE a_parted DETACH PARTITION a_parted_last
+ALTER TABLE b_log DROP CONSTRAINT lax
