@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -49,22 +50,20 @@ func (x *executor) excludingChildren(homes []*store.Store, r *request, run func(
 			return "", err
 		}
 		busy, err := x.tryExclusions(homes, r)
-		if err == nil && busy != nil {
-			err = refuseToWait(r, busy[0], try)
-		}
 		again := busy != nil && onlyLocks(r) && x.out.Unsent(start)
+		if again {
+			err = x.awaitChildren(r, busy[0], try, stores, saved)
+		}
 		for i := 0; i < len(busy) && err == nil && !again; i++ {
-			err = x.keys.enforcer().Exclude(x.tx.Context(), busy[i])
+			if err = refuseToWait(r, busy[i], try); err == nil {
+				err = x.keys.enforcer().Exclude(x.tx.Context(), busy[i])
+			}
+		}
+		if again || err != nil {
+			x.out.Retract(start)
 		}
 		if err != nil {
-			x.out.Retract(start)
 			return "", x.keys.afterKeyChecks(err)
-		}
-		if again {
-			x.out.Retract(start)
-			if err := x.awaitChildren(r, busy[0], stores, saved); err != nil {
-				return "", x.keys.afterKeyChecks(err)
-			}
 		}
 		for _, p := range saved {
 			p.Owe(keepLocks)
@@ -166,7 +165,7 @@ func waitPolicy(r *request) (policy pg.LockWaitPolicy) {
 }
 
 // awaitChildren gives back a statement's locks, and returns once some parents have had no child under way.
-func (x *executor) awaitChildren(r *request, busy *foreignkey.Held, stores []*store.Store, saved []*txn.Participant) error {
+func (x *executor) awaitChildren(r *request, busy *foreignkey.Held, try int, stores []*store.Store, saved []*txn.Participant) error {
 	undo := func() error {
 		for _, p := range x.tx.Begun() {
 			if slices.Contains(saved, p) {
@@ -180,7 +179,7 @@ func (x *executor) awaitChildren(r *request, busy *foreignkey.Held, stores []*st
 		}
 		return nil
 	}
-	if err := undo(); err != nil || waitPolicy(r) == pg.LockWaitPolicy_LockWaitSkip {
+	if err := cmp.Or(undo(), refuseToWait(r, busy, try)); err != nil || waitPolicy(r) == pg.LockWaitPolicy_LockWaitSkip {
 		return err
 	}
 	if err := x.keys.enforcer().Exclude(x.tx.Context(), busy); err != nil {

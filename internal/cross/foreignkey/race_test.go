@@ -38,7 +38,8 @@ func routedStage(t *testing.T, c *clustertest.Cluster) stage {
 func (s stage) someoneWaits() bool {
 	for _, server := range s.servers {
 		if count(s.t, server, `SELECT count(*) FROM pg_stat_activity
-			WHERE wait_event_type = 'Lock' AND application_name <> 'cleave' AND pg_blocking_pids(pid) <> '{}'`) > 0 {
+			WHERE wait_event_type = 'Lock' AND application_name <> 'cleave' AND pg_blocking_pids(pid) <> '{}'
+				AND query !~ 'try_exclude'`) > 0 {
 			return true
 		}
 	}

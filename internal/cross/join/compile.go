@@ -57,7 +57,7 @@ type compiler struct {
 	paramOIDs  []uint32 // that the home is told
 	listTypes  []uint32 // of the values of each long list
 	viewQuery  func(*catalog.Relation) (*pg.Node, error)
-	readsAlike func(*catalog.Relation) bool // both the caller and the view's owner may read all that it names
+	askOfView  func(q wire.Query, otherwise bool) bool // runs a test, if there are stores to ask
 
 	lessons lessons
 
@@ -105,10 +105,12 @@ func read(ctx context.Context, r *Request) (c *compiler, home int, err error) {
 		}
 		return parseStatement(string(results[0].Rows[0][0]))
 	}
-	c.readsAlike = func(view *catalog.Relation) bool {
-		results, err := r.Stores.Exec(ctx, r.anyStore(), readsAlikeQuery(view))
-		c.fail(err)
-		return err != nil || isTrue(results[0])
+	c.askOfView = func(q wire.Query, otherwise bool) bool {
+		results, err := r.Stores.Exec(ctx, r.anyStore(), q)
+		if c.fail(err); err != nil {
+			return otherwise
+		}
+		return isTrue(results[0])
 	}
 	if c.tree, err = parseStatement(r.Query.SQL); err != nil {
 		return nil, 0, err
@@ -141,6 +143,9 @@ func compile(ctx context.Context, r *Request, learnt lessons) (*plan, error) {
 	}
 	identified := slices.DeleteFunc(slices.Clone(c.scans), func(s *scan) bool { return c.Optimistic == nil && (c.Cut == nil || !s.live) })
 	if err := c.findAnonymous(ctx, identified...); err != nil {
+		return nil, err
+	}
+	if err := c.findPrivate(ctx); err != nil {
 		return nil, err
 	}
 	if err := c.checkUnreadTargets(ctx); err != nil {
@@ -178,8 +183,8 @@ func Refusal(cache *analyze.Cache, s analyze.Statement, owner func(*catalog.Rela
 	c := &compiler{
 		Request: &Request{Cache: cache, Statement: s, Owner: owner, Home: Anywhere},
 		catalog: cache.Catalog(), path: s.Path, tree: tree, paramTypes: make([]string, s.Params),
-		viewQuery:  func(*catalog.Relation) (*pg.Node, error) { return selectOf(nil, nil), nil },
-		readsAlike: func(*catalog.Relation) bool { return true },
+		viewQuery: func(*catalog.Relation) (*pg.Node, error) { return selectOf(nil, nil), nil },
+		askOfView: func(_ wire.Query, otherwise bool) bool { return otherwise },
 	}
 	c.aliasNamesakes()
 	c.query(&scope{}, innerQuery(tree), nil)
@@ -207,8 +212,9 @@ const firstUserOID = 16384
 
 // A value in binary holds OIDs if it is an array or row of a type that is not built in.
 const paramTypesSQL = `
-	SELECT CASE WHEN t.typtype = 'e' OR t.typtype IN ('b', 'r', 'm') AND t.typname NOT LIKE '%reg%'
-		AND (t.oid < 16384 OR t.typcategory <> 'A' AND t.typtype = 'b') THEN
+	SELECT CASE WHEN (t.typtype = 'e' OR t.typtype IN ('b', 'r', 'm') AND t.typname NOT LIKE '%reg%'
+		AND (t.oid < 16384 OR t.typcategory <> 'A' AND t.typtype = 'b'))
+		AND pg_catalog.has_schema_privilege(t.typnamespace, 'USAGE') THEN
 		CASE WHEN t.oid < 16384 THEN pg_catalog.format_type(t.oid, -1) ELSE pg_catalog.format('%s.%I', t.typnamespace::regnamespace, t.typname) END END
 	FROM pg_catalog.unnest($1::oid[]) WITH ORDINALITY p (oid, n) JOIN pg_catalog.pg_type t USING (oid) ORDER BY n`
 

@@ -51,7 +51,7 @@ func (e estimator) ask(s *scan, query string, take func(planNode)) {
 	sql := "EXPLAIN (FORMAT JSON) " + query
 	explain := e.statement(sql)
 	if s.within != nil {
-		explain = e.asOwner(s, "", sql, nil)
+		explain = e.asOwner(s.within, "", sql, nil)
 	}
 	pipelineTo(e.pipelines, s.store).add(e.runner.bind(explain, nil), func(result wire.Result) error {
 		root, err := readPlan(result)

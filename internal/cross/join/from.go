@@ -44,6 +44,8 @@ type scan struct {
 
 	within     *scan    // the sealed view whose owner reads it
 	definition *pg.Node // its query, if it is a sealed view itself
+	asOwner    bool     // and only its owner can parse that
+	private    []string // the schemas that its reader may not use
 
 	// Set when the fetches are planned.
 	rows, cost float64 // estimates
@@ -220,11 +222,17 @@ func (c *compiler) inline(s *scope, node *pg.Node, view *catalog.Relation, reads
 		use.reader = c.within.table.Owner
 	}
 	secured := slices.ContainsFunc(reads, func(r *catalog.Relation) bool { return r.RowSecurity })
-	first := len(c.scans)
+	first, private := len(c.scans), view.Owner != c.Role && c.namesPrivate(view)
 	switch {
+	case view.SecurityInvoker && private && c.within == nil:
+		c.fail(refusal("Grant USAGE on that schema, or keep the view's tables in one store.",
+			"security_invoker view %s spans stores, and uses a schema that the caller may not", view))
 	case view.SecurityInvoker:
-	case c.within != nil || view.Owner != c.Role && (secured || !c.readsAlike(view)):
+	case c.within != nil || view.Owner != c.Role && (secured || private || !c.askOfView(readsAlikeQuery(view), true)):
 		sealed, done := c.sealView(node, view, query)
+		if sealed.asOwner = private; private {
+			c.checks = append(c.checks, wire.Text(`SELECT cleave.require_execute(cleave.relation($1, $2))`, view.Schema, view.Name))
+		}
 		defer done()
 		sealed.aliases, use.used = stringsOf(aliases), sealed.used
 	case secured:

@@ -187,9 +187,9 @@ func (c *compiler) plainEquals() bool {
 	return c.plainOperator([]*pg.Node{pg.MakeStrNode("=")}, plainOperators)
 }
 
-// asOwner returns the statement that opens a cursor for a query as the owner of the view that the scan is within.
+// asOwner returns the statement that opens a cursor for a query as the owner of a sealed view.
 // With no cursor, it returns the query's one value.
-func (c *compiler) asOwner(s *scan, cursor, sql string, slots []slot) statement {
+func (c *compiler) asOwner(view *scan, cursor, sql string, slots []slot) statement {
 	tree, err := parseStatement(sql)
 	c.fail(err)
 	var values []string
@@ -205,7 +205,7 @@ func (c *compiler) asOwner(s *scan, cursor, sql string, slots []slot) statement 
 	sql, err = analyze.Print(tree)
 	c.fail(err)
 	return c.statement(fmt.Sprintf("SELECT cleave.read_as(%s, %s, %s, %s, ARRAY[%s]::pg_catalog.text[])",
-		c.param(tokenParam, "pg_catalog.text"), literal.Text(s.within.table.Owner), literal.Text(cursor), literal.Text(sql),
+		c.param(tokenParam, "pg_catalog.text"), literal.Text(view.table.Owner), literal.Text(cursor), literal.Text(sql),
 		strings.Join(values, ", ")), slots...)
 }
 
@@ -216,7 +216,7 @@ func (c *compiler) seal(f *fetch, s *scan, query func(list string) string, slots
 		c.param(proofParam, "pg_catalog.text"), failSQL(sqlstate.InsufficientPrivilege, "this cursor is cleave's own", ""))
 	f.cursor, f.sealed = s.cursor(), true
 	sql := c.fetchSQL(s, query, proof)
-	f.query = c.asOwner(s, f.cursor, sql, *slots)
+	f.query = c.asOwner(s.within, f.cursor, sql, *slots)
 	for _, set := range f.before {
 		f.after = append(f.after, c.statement(setSQL(set.slots[0].setting(), "''")))
 	}
@@ -239,12 +239,16 @@ func (c *compiler) viewFetch(s *scan, slots []slot) *fetch {
 	if names != nil {
 		selection += " (" + strings.Join(names, ", ") + ")"
 	}
+	sql := c.fetchSQL(s, func(list string) string { return "SELECT " + list + selection })
+	if s.asOwner {
+		return &fetch{query: c.asOwner(s, s.cursor(), sql, slots), cursor: s.cursor()}
+	}
 	// The functions that it calls run under the caller's path, as they do in PostgreSQL.
 	return &fetch{
 		query: c.statement(setSQL(pathSetting, "pg_catalog.current_setting('search_path')")), cursor: s.cursor(),
 		before: []statement{
 			c.statement(setSQL("search_path", "'pg_catalog, pg_temp'")),
-			c.statement(s.declare(c.fetchSQL(s, func(list string) string { return "SELECT " + list + selection })), slots...),
+			c.statement(s.declare(sql), slots...),
 			c.statement(setSQL("search_path", "pg_catalog.current_setting('"+pathSetting+"')")),
 		},
 	}

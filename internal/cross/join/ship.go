@@ -69,6 +69,9 @@ func (s *scan) unpacked(c *catalog.Column, element string) string {
 	if !s.domains && !s.whole {
 		c = base(c)
 	}
+	if value := s.unnamed(c, element); value != "" {
+		return value
+	}
 	value := element + "::" + c.Type
 	if c.Domain {
 		value = fmt.Sprintf("CASE WHEN %s IS NULL THEN (NULL::%s).%s ELSE %s END", element, s.table.Qualified, c.Quoted, value)

@@ -28,7 +28,7 @@ type View struct {
 	Analyzer *analyze.Cache
 	Stamp    uint64         // differs whenever Epochs or the catalog's version does
 	Epochs   string         // the value of the setting cleave.epochs
-	Owners   []*store.Store // the stores that own something, the first store first
+	Owners   []*store.Store // the stores that own something, or have yet to say whether they do; the first store first
 	Seeded   []*store.Store
 
 	places   []Place       // by group
@@ -62,7 +62,11 @@ func (v *View) Followers(owner *store.Store) (names []string) {
 // higher epoch wins, and a store that wrongly seems to be the owner grants no lease without correcting that.
 func (v *View) locate(stores []*store.Store, states []*store.State, old *View) {
 	v.places = []Place{{Store: stores[0], Open: true}}
+	var unheard []*store.Store
 	for i, state := range states {
+		if state == nil && states[0] != nil && states[0].Roll[stores[i].Name].Seeded {
+			v.Seeded, unheard = append(v.Seeded, stores[i]), append(unheard, stores[i])
+		}
 		if state == nil {
 			continue
 		}
@@ -89,6 +93,9 @@ func (v *View) locate(stores []*store.Store, states []*store.State, old *View) {
 		if p.Store != nil && !slices.Contains(v.Owners, p.Store) {
 			v.Owners = append(v.Owners, p.Store)
 		}
+	}
+	if slices.ContainsFunc(v.places, func(p Place) bool { return p.Store == nil }) {
+		v.Owners = append(v.Owners, unheard...)
 	}
 	v.Epochs = strings.Join(epochs, ",")
 }

@@ -106,6 +106,35 @@ BEGIN
     END IF;
 END $$;
 
+-- Gives a value the type and collation of a sample, without naming them.
+CREATE FUNCTION cleave.typed_like(sample anyelement, value anycompatible) RETURNS anyelement LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    IF pg_catalog.num_nulls(value) OPERATOR(pg_catalog.=) 1 THEN
+        RETURN sample;
+    END IF;
+    RETURN value;
+END $$;
+
+-- Says whether a view uses a function, operator, type or collation in a schema that the caller may not use.
+CREATE FUNCTION cleave.names_private(view regclass) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT EXISTS (
+        SELECT FROM pg_rewrite r
+        JOIN pg_depend d ON (d.classid, d.objid) = ('pg_rewrite'::regclass, r.oid)
+        LEFT JOIN pg_attribute a ON (d.refclassid, d.refobjid, d.refobjsubid) = ('pg_class'::regclass, a.attrelid, a.attnum),
+        LATERAL (VALUES (d.refclassid, d.refobjid), ('pg_type'::regclass, a.atttypid), ('pg_collation'::regclass, a.attcollation)) used (catalog, object)
+        WHERE r.ev_class = view AND CASE WHEN catalog <> 'pg_class'::regclass AND object >= 16384
+            THEN NOT has_schema_privilege(to_regnamespace((pg_identify_object(catalog, object, 0)).schema), 'USAGE') END)
+$$;
+
+-- A view's functions run with the privileges of its caller, even where its owner has parsed it.
+CREATE FUNCTION cleave.require_execute(view regclass) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cleave.fail('42501', format('permission denied for function %s', f.proname), '') FROM pg_rewrite r
+    JOIN pg_depend d ON (d.classid, d.objid) = ('pg_rewrite'::regclass, r.oid)
+    LEFT JOIN pg_operator o ON (d.refclassid, d.refobjid) = ('pg_operator'::regclass, o.oid)
+    JOIN pg_proc f ON f.oid = CASE d.refclassid WHEN 'pg_proc'::regclass THEN d.refobjid ELSE o.oprcode::oid END
+    WHERE r.ev_class = view AND NOT has_function_privilege(f.oid, 'EXECUTE')
+$$;
+
 -- Says whether both the caller and a view's owner may read all of every relation that the view names.
 CREATE FUNCTION cleave.reads_alike(view regclass) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT NOT EXISTS (

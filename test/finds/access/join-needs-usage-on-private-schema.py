@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Views, and tables, use a function or an enum of a schema that their readers may not use. PostgreSQL asks for no USAGE there. Once
-the statement spans stores, the reader gets 42501. Breaks A2, Q8 and A1.
-
-The control keeps the tables in one store.
-"""
+"""Views and tables that use a function or an enum of a schema which their readers may not use can be read across stores too.
+The control keeps the tables in one store."""
 import pathlib
 import sys
 
@@ -13,7 +9,8 @@ sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent))
 from roles import PASSWORD, everywhere, outcome
 from rig import CONTROL, cluster, plain, verdict
 
-QUESTIONS = ["TABLE masked", "TABLE open_orders", "SELECT c.state::text, o.state::text FROM customers c JOIN orders o USING (id)"]
+QUESTIONS = ["TABLE masked", "TABLE open_orders", "TABLE locked", "SELECT c.state::text, o.state::text FROM customers c JOIN orders o USING (id)",
+             "SELECT * FROM customers c JOIN orders o USING (state) WHERE o.state = 'open'"]
 
 with cluster("shared,s1", nodes=1) as c, plain() as reference:
     sides = [c.routers()[0], reference]
@@ -28,7 +25,10 @@ with cluster("shared,s1", nodes=1) as c, plain() as reference:
         INSERT INTO orders VALUES (1, 'open');
         CREATE VIEW masked AS SELECT id, private.mask(name) FROM customers JOIN orders USING (id);
         CREATE VIEW open_orders AS SELECT id FROM customers JOIN orders o USING (id) WHERE o.state = 'open';
-        GRANT SELECT ON masked, open_orders, customers, orders TO web""")
+        CREATE FUNCTION private.secret(int) RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 7; END';
+        REVOKE ALL ON FUNCTION private.secret FROM PUBLIC;
+        CREATE VIEW locked AS SELECT private.secret(id) FROM customers JOIN orders USING (id);
+        GRANT SELECT ON locked, masked, open_orders, customers, orders TO web""")
     c.split("g", "customers,orders" if CONTROL else "orders", "s1")
     got, expected = ([outcome(dsn, "web", sql) for sql in QUESTIONS] for dsn in sides)
-    verdict(all(g in (e, "ERROR 0A000") for g, e in zip(got, expected)), f"expected {expected}, got {got}")
+    verdict(got == expected, f"expected {expected}, got {got}")

@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A router that starts while a store is down takes the database for one that was never split. It confirms a unique index, a setval
-and a REVOKE that reach only the first store's empty placeholder. When the store is back, the catalog shows a valid unique index and
-duplicates get in, the sequence gives out used ids, and the role still reads the table. Breaks T1, T2 and P1."""
+"""A router that starts while a store is down knows that the database is split. It confirms no unique index, setval or REVOKE
+that has reached only the first store. In the control the router has run since before the outage."""
 import pathlib
 import sys
 import time
