@@ -34,6 +34,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [narrowing](narrowing.md) | How does a join fetch no more rows than PostgreSQL would read? |
 | [looks](looks.md) | When can a read do without the barrier or a cut? |
 | [foreign-keys](foreign-keys.md) | How is a foreign key enforced between stores? |
+| [parent-locks](parent-locks.md) | How does `FOR UPDATE` on a parent hold off its children in another store? |
 | [sessions](sessions.md) | What do migration tools and roles need after a split? |
 | [time](time.md) | How does a transaction get one `now()`? |
 | [last-answers](last-answers.md) | How are notifications ordered, and a read saved that a flip overtakes? |

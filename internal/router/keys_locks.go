@@ -25,8 +25,11 @@ var (
 	keepLocks   = wire.Query{SQL: "RELEASE cleave_locks"}
 )
 
-// skipLockedTries is how often a statement with SKIP LOCKED meets a new child before it fails.
-const skipLockedTries = 20
+// How often a statement may meet a new child, for 50 ms each time, before it fails.
+const (
+	skipLockedTries = 20
+	asideTries      = 200 // see awaitsSnapshot
+)
 
 // excludingChildren runs a statement, and keeps children in other stores off the parents that it has locked.
 func (x *executor) excludingChildren(homes []*store.Store, r *request, run func() (string, error)) (string, error) {
@@ -81,10 +84,9 @@ func onlyLocks(r *request) bool {
 
 func leavesPortal(r *request) bool { return r.Kind == analyze.Declare || r.portal.Name != "" }
 
-// childStores returns the stores of the children that a statement must keep out. The locks of one that is a whole
-// transaction end before anything could rely on them.
+// childStores returns the stores of the children that a statement must keep out.
 func (x *executor) childStores(r *request) (stores []*store.Store, _ error) {
-	if r.alone || r.Kind == analyze.Lock && x.tx.KeepsSnapshot() && x.tx.Frozen == nil { // a query would take the snapshot too soon
+	if r.alone && (r.Commits || r.NoTransaction || r.Kind == analyze.Lock) { // it has no locks left when it ends
 		return nil, nil
 	}
 	for _, lock := range r.Exclusions {
@@ -113,7 +115,9 @@ func (x *executor) tryExclusions(homes []*store.Store, r *request) (busy []*fore
 			if err == nil && !lock.Whole {
 				held, err = keys.FindHeld(ctx, key, places, !leavesPortal(r))
 			}
-			if err == nil && held != nil {
+			if err == nil && x.awaitsSnapshot() {
+				free, err = keys.AreFree(ctx, held)
+			} else if err == nil && held != nil {
 				free, err = keys.TryExclude(ctx, held)
 			}
 			if err != nil {
@@ -125,6 +129,10 @@ func (x *executor) tryExclusions(homes []*store.Store, r *request) (busy []*fore
 	}
 	return busy, nil
 }
+
+// awaitsSnapshot says that the statement is a LOCK ahead of its transaction's one snapshot, which any query would take. New
+// children wait for that lock itself, so it need only see that none is under way.
+func (x *executor) awaitsSnapshot() bool { return x.tx.KeepsSnapshot() && !x.tx.Queried }
 
 // lockedPlaces is join.Places. A portal locks its rows only as they are read, so it counts for all of them at once.
 func (x *executor) lockedPlaces(homes []*store.Store, r *request, lock analyze.Exclusion) ([]byte, error) {
@@ -181,6 +189,11 @@ func (x *executor) awaitChildren(r *request, busy *foreignkey.Held, try int, sto
 	}
 	if err := cmp.Or(undo(), refuseToWait(r, busy, try)); err != nil || waitPolicy(r) == pg.LockWaitPolicy_LockWaitSkip {
 		return err
+	}
+	if x.awaitsSnapshot() && try < asideTries {
+		return x.tx.Interruption()
+	} else if x.awaitsSnapshot() { // no deadlock detector sees this wait
+		return sqlstate.Errorf(sqlstate.Retry, "could not lock %s while a new row of %s refers to it", busy.Key.Parent, busy.Key.Child)
 	}
 	if err := x.keys.enforcer().Exclude(x.tx.Context(), busy); err != nil {
 		return err

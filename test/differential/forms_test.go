@@ -183,7 +183,7 @@ func (p *pair) alterWhilePrepared(t *testing.T, g *generator) {
 	for i, command := range [][]string{{"status"}, {"reverse", "e"}, {"flip", "e"}, {"finish", "e", "--yes"}} {
 		p.cluster.Run(command...)
 		for j := range 3 {
-			name, column := fmt.Sprint("q", i, j), fmt.Sprint("c", i, j)
+			name, column := fmt.Sprint("q", 3*i+j), fmt.Sprint("c", 3*i+j)
 			other.must("ALTER TABLE here ADD " + column + " int; UPDATE here SET " + column + " = id")
 			sql := fmt.Sprintf("SELECT x.%s, y.s FROM here x JOIN east y USING (id) WHERE x.%[1]s > $1", column)
 			_, plainErr := p.plain.Prepare(t.Context(), name, sql, nil)

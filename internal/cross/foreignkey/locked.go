@@ -58,8 +58,22 @@ func (e *Enforcer) Exclude(ctx context.Context, h *Held) error {
 
 // TryExclude is Exclude, unless that would have to wait.
 func (e *Enforcer) TryExclude(ctx context.Context, h *Held) (bool, error) {
+	rows, err := e.exec(ctx, h.Key.Child, Lock, e.tryQuery(h))
+	return err == nil && isTrue(rows[0][0]), err
+}
+
+// AreFree says whether the parents have no child under way. It asks outside the transaction, and keeps no lock.
+func (e *Enforcer) AreFree(ctx context.Context, h *Held) (bool, error) {
+	owner, err := e.tx.Owner(ctx, h.Key.Child)
+	if err != nil {
+		return false, err
+	}
+	rows, err := e.prober.query(ctx, e.tx.Client(), owner, e.tryQuery(h))
+	return err == nil && isTrue(rows[0][0]), err
+}
+
+func (e *Enforcer) tryQuery(h *Held) wire.Query {
 	q := wire.Text(`SELECT cleave.try_exclude($1, $2, $3)`, e.prober.token, strconv.Itoa(h.Key.StandInID), "")
 	q.Params[2] = h.keys
-	rows, err := e.exec(ctx, h.Key.Child, Lock, q)
-	return err == nil && isTrue(rows[0][0]), err
+	return q
 }

@@ -152,6 +152,11 @@ BEGIN
     IF shared THEN -- no deadlock detector knows who waits for this connection
         PERFORM set_config('lock_timeout', '100ms', true);
     END IF;
+    BEGIN -- waits for LOCK as PostgreSQL's own check does, and keeps nothing that a flip would wait for
+        LOCK ONLY {parent} IN ROW SHARE MODE;
+        RAISE no_data_found;
+    EXCEPTION WHEN no_data_found THEN
+    END;
     settled := current_setting('transaction_isolation') = 'read committed' AND NOT EXISTS (SELECT FROM pg_prepared_xact());
     FOR key, present IN
         SELECT k.key, p.xmax IS NOT NULL FROM cleave.key_{id}_children($2) k

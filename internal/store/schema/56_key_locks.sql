@@ -24,7 +24,7 @@ END $$;
 
 -- Says whether a table is too large to search for its locked rows.
 CREATE FUNCTION cleave.is_large(relation regclass) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp
-RETURN (SELECT sum(pg_relation_size(part)) > 32 << 20 FROM (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) t (part));
+RETURN (SELECT sum(pg_relation_size(part)) > 1 << 30 FROM (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) t (part));
 
 -- Runs key_N_exclude, unless that has to wait for more than a moment.
 CREATE FUNCTION cleave.try_exclude(token text, stand_in int, keys text[]) RETURNS boolean

@@ -158,3 +158,24 @@ A UPDATE a_plain SET note = 'one child' WHERE id = 1
 A COMMIT
 B SELECT count(*) FROM b_cascade
 B COMMIT
+
+-- case: a statement that is a whole transaction meets a child too
+A BEGIN
+A INSERT INTO b_cascade VALUES (1, 1)
+B SELECT id FROM a_plain WHERE id = 1 FOR UPDATE NOWAIT
+B UPDATE a_plain SET note = 'closed' WHERE id IN (SELECT id FROM a_plain WHERE id = 1 AND note IS NULL FOR UPDATE)
+A COMMIT
+
+-- case: LOCK ahead of a snapshot meets children, and leaves the snapshot for later
+A BEGIN
+A INSERT INTO b_cascade VALUES (1, 1)
+B BEGIN ISOLATION LEVEL REPEATABLE READ
+B LOCK a_plain IN EXCLUSIVE MODE NOWAIT
+B ROLLBACK
+A COMMIT
+B BEGIN ISOLATION LEVEL REPEATABLE READ
+B LOCK a_plain IN EXCLUSIVE MODE
+A DELETE FROM b_cascade
+B SELECT count(*) FROM b_cascade
+A INSERT INTO b_cascade VALUES (2, 2)
+B COMMIT
