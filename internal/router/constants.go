@@ -24,9 +24,13 @@ var (
 	signedInterval = regexp.MustCompile(`^\s*-.*\s`)
 )
 
+func (s *session) mayMisread(st *statement) bool {
+	return st.reading != (timeReading{}) && st.reading != s.env.reading
+}
+
 // keepConstants comes before a statement is used.
 func (s *session) keepConstants(st *statement) error {
-	if st.reading == (timeReading{}) || st.reading == s.env.reading {
+	if !s.mayMisread(st) {
 		return nil
 	}
 	tree, err := st.Tree()

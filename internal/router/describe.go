@@ -71,7 +71,7 @@ func (s *session) describeStatement(st *statement) error {
 // adoptDescription fixes a statement's types, so that no later parse of its text can choose others. Only the first store
 // knows the OID of a type that the transaction may have made.
 func (s *session) adoptDescription(st *statement, d *description) {
-	if st.description, st.accepted = d, true; !isAnalysed(st.Plan) {
+	if st.description = d; !isAnalysed(st.Plan) {
 		return
 	}
 	oids := (&wire.Fields{Rest: d.params}).OIDs()
@@ -96,7 +96,7 @@ func (s *session) revalidate(st *statement) error {
 	if err := s.keepConstants(st); err != nil {
 		return err
 	}
-	if was := st.description; was.schema == s.tx.SchemaStamp() && was.path == s.env.searchPath {
+	if s.isCurrent(st.description) {
 		return nil
 	}
 	d, err := s.askDescription(st)
@@ -111,6 +111,10 @@ func (s *session) revalidate(st *statement) error {
 	}
 	s.adoptDescription(st, d)
 	return nil
+}
+
+func (s *session) isCurrent(d *description) bool {
+	return d.schema == s.tx.SchemaStamp() && d.path == s.env.searchPath
 }
 
 // askDescription needs no particular store, since each has the whole schema. It stays inside the transaction when that

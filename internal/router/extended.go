@@ -34,7 +34,6 @@ type statement struct {
 	fromSQL  bool
 	made     time.Time
 	runs     int
-	accepted bool // a store has parsed it
 
 	description *description // always there for a named statement that PostgreSQL analyses
 	promise     *wire.Promise
@@ -312,14 +311,15 @@ func (s *session) execute(f *wire.Fields) error {
 	}
 	tag, err := s.runPortal(p, &r)
 	if c := r.convoy; c != nil && c.begun > 0 {
-		s.noteRun(st, nil)
+		st.runs++
 		c.settle(err)
 		return err
 	}
 	if err == nil && r.alone && st.NoTransaction { // PostgreSQL commits it at once, whatever follows
 		err = s.endImplicit()
 	}
-	if s.noteRun(st, err); err == nil {
+	if err == nil {
+		st.runs++
 		s.sendTag(tag)
 	}
 	return err
@@ -331,12 +331,6 @@ func (s *session) onlySyncFollows() bool {
 		if kind, _ := unread.Message(); kind != 'H' && kind != 'C' {
 			return kind == 'S'
 		}
-	}
-}
-
-func (s *session) noteRun(st *statement, err error) {
-	if err == nil {
-		st.runs++
 	}
 }
 

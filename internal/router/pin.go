@@ -21,7 +21,8 @@ type pinState struct {
 	temporary []string // the names of its temporary relations, and of those that its transaction has dropped
 	changed   bool     // a statement may have changed what the connections hold
 	seed      seed
-	opened    opening
+	opened    opening // these two are of its transaction's connections
+	types     ownTypes
 	locked    bool // the connection to the first store may hold an advisory lock
 	forGood   bool // it holds something that the router cannot see the end of
 	functions map[string]tempFunction
@@ -37,8 +38,13 @@ func (s *sessionState) pin(p *txn.Participant) {
 	s.pinned[p.Store], s.pins.changed = p.Conn(), true
 }
 
+// unpinAll returns once the session's locks and temporary tables are gone. A backend that is only closed takes its time.
 func (s *sessionState) unpinAll() {
 	for _, conn := range s.pinned {
+		ctx, cancel := context.WithTimeout(s.life, store.HoldLimit)
+		_, _ = conn.Exec(ctx, wire.Query{SQL: `DISCARD TEMP`, Once: true}, wire.Query{SQL: `CLOSE ALL`, Once: true}) // it is closed in any case
+		_, _ = conn.Exec(ctx, wire.Query{SQL: `SELECT pg_catalog.pg_advisory_unlock_all()`, Once: true})
+		cancel()
 		s.tx.GiveBack(conn)
 	}
 	s.pinned, s.cursors, s.pins = nil, nil, pinState{}
@@ -69,6 +75,7 @@ func (x *executor) pinFor(p *txn.Participant, r *request) {
 		x.keeper.riskSettings(p, r)
 	}
 	x.noteOpening(r)
+	x.useOwnTypes(p)
 	x.queueUnseen(p, r)
 	x.queueGuardWait(p, r)
 	x.unseenCursors = x.unseenCursors || r.Opaque || r.State.Cursors

@@ -96,7 +96,7 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain fu
 
 func (s *session) mayFollow(st *statement) bool {
 	return st.analyzer == s.tx.View.Analyzer && slices.Equal(st.Path, s.env.path) &&
-		(st.accepted || st.name == "") && (st.description == nil || st.description.schema == s.tx.SchemaStamp())
+		(st.description == nil || s.isCurrent(st.description) && !s.mayMisread(st))
 }
 
 // runConvoy sends the client the answers of r and of its followers, tags included.
@@ -167,9 +167,7 @@ func (c *convoy) settle(err error) {
 			r := request{Statement: f.statement.Statement, ranAt: s.tx.last}
 			s.recordStatement(&r)
 			s.tx.NoteLearnt(r.ranAt, r.Plan)
-			s.noteRun(f.statement, nil)
-		} else {
-			s.noteRun(f.statement, err)
+			f.statement.runs++
 		}
 	}
 	last := &c.followers[c.begun-1]

@@ -36,7 +36,7 @@ func (s *session) adapt(r *request) error {
 			return err
 		}
 	}
-	if err := s.supplyAddress(r); err != nil {
+	if err := cmp.Or(s.supplyAddress(r), s.mapOwnTypes(r)); err != nil {
 		return err
 	}
 	if err := s.clock.shareTime(r); err != nil {

@@ -62,7 +62,8 @@ func (s *sessionState) hearingSignals(conn *pool.Conn, work func() (string, erro
 		if inside {
 			conn.QueueSilent(&wire.Query{SQL: `SAVEPOINT cleave_signal`})
 		}
-		_, _ = conn.Exec(context.Background(), wire.Query{SQL: `SELECT pg_catalog.pg_sleep('infinity')`})
+		_, _ = conn.Exec(context.Background(),
+			wire.Query{SQL: `SELECT pg_catalog.set_config('statement_timeout', '0', true)`}, wire.Query{SQL: `SELECT pg_catalog.pg_sleep('infinity')`})
 		select {
 		case <-finished:
 		default:

@@ -2,13 +2,13 @@ package oidmap
 
 import (
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"cleave/internal/base/sleep"
 	"cleave/internal/store"
@@ -32,7 +32,6 @@ type loaded struct {
 }
 
 type object struct {
-	Name    string
 	OID     uint32
 	IsTable bool
 	Kind    string
@@ -111,20 +110,8 @@ func (ms *Maps) load(ctx context.Context, s *store.Store) (*loaded, error) {
 	if err != nil {
 		return nil, err
 	}
-	l := &loaded{Map: &Map{toStore: map[uint32]uint32{}, types: map[uint32]userType{}, tables: map[uint32]uint32{}, columns: map[uint32][]uint16{}}}
-	matched := 0
-	for name, there := range names {
-		first, ok := ms.firstNames[name]
-		switch {
-		case !ok:
-			continue
-		case there.IsTable:
-			l.tables[there.OID], l.columns[there.OID] = first.OID, renumber(there.Columns, first.Columns)
-		default:
-			l.types[there.OID], l.toStore[first.OID] = userType{first.OID, there.Kind, there.Inner}, there.OID
-		}
-		matched++
-	}
+	m, matched := match(ms.firstNames, names)
+	l := &loaded{Map: m}
 	if changing { // the same names may be about to mean other objects
 		l.retry = time.Now().Add(readAheadEvery)
 	} else if matched < max(len(names), len(ms.firstNames)) {
@@ -155,27 +142,53 @@ func hasPreparedDDL(ctx context.Context, s *store.Store) (found bool, _ error) {
 	return found, err
 }
 
-func objects(ctx context.Context, s *store.Store) (map[string]object, error) {
-	db, err := s.Pool(ctx)
-	if err != nil {
-		return nil, err
-	}
-	// An array type's own name depends on the order in which types were made.
-	rows, _ := db.Query(ctx, `
-		WITH schemas AS (SELECT oid, nspname FROM pg_namespace WHERE nspname !~ '^(pg_|cleave$)')
-		SELECT format('type %I.%I%s', nspname, coalesce(e.typname, t.typname), CASE WHEN e.oid IS NOT NULL THEN '[]' END), t.oid, false,
-			CASE WHEN e.oid IS NOT NULL THEN $2 WHEN t.typtype = 'c' THEN $3 ELSE '' END, t.typbasetype, NULL
-		FROM pg_type t JOIN schemas n ON n.oid = t.typnamespace LEFT JOIN pg_type e ON e.typarray = t.oid WHERE t.oid >= $1
+// ObjectsSQL lists a store's types and tables, as JSON. An array type's own name depends on the order in which types were made.
+const ObjectsSQL = `
+	WITH schemas AS (SELECT oid, nspname FROM pg_catalog.pg_namespace WHERE nspname !~ '^(pg_(temp|toast)|cleave$)')
+	SELECT coalesce(pg_catalog.json_object_agg(name, pg_catalog.json_build_object(
+		'OID', oid::int8, 'IsTable', columns IS NOT NULL, 'Kind', kind, 'Inner', base::int8, 'Columns', columns)), '{}')
+	FROM (
+		SELECT pg_catalog.format('type %I.%I%s', nspname, coalesce(e.typname, t.typname), CASE WHEN e.oid IS NOT NULL THEN '[]' END), t.oid,
+			CASE WHEN e.oid IS NOT NULL THEN '` + array + `' WHEN t.typtype = 'c' THEN '` + composite + `' ELSE '' END, t.typbasetype, NULL
+		FROM pg_catalog.pg_type t JOIN schemas n ON n.oid = t.typnamespace LEFT JOIN pg_catalog.pg_type e ON e.typarray = t.oid WHERE t.oid >= 16384
 		UNION ALL
-		SELECT format('table %I.%I', nspname, relname), c.oid, true, '', 0,
-			ARRAY(SELECT CASE WHEN attisdropped THEN '' ELSE attname::text END FROM pg_attribute
+		SELECT pg_catalog.format('table %I.%I', nspname, relname), c.oid, '', 0,
+			ARRAY(SELECT CASE WHEN attisdropped THEN '' ELSE attname::text END FROM pg_catalog.pg_attribute
 				WHERE attrelid = c.oid AND attnum > 0 AND relkind NOT IN ('i', 'I') ORDER BY attnum)
-		FROM pg_class c JOIN schemas n ON n.oid = c.relnamespace WHERE c.oid >= $1 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'i', 'I', 'S')`,
-		uint32(FirstUser), array, composite)
-	list, err := pgx.CollectRows(rows, pgx.RowToStructByPos[object])
-	byName := make(map[string]object, len(list))
-	for _, o := range list {
-		byName[o.Name] = o
+		FROM pg_catalog.pg_class c JOIN schemas n ON n.oid = c.relnamespace WHERE c.oid >= 16384 AND relkind IN ('r', 'p', 'v', 'm', 'f', 'i', 'I', 'S')
+	) objects (name, oid, kind, base, columns)`
+
+func objects(ctx context.Context, s *store.Store) (byName map[string]object, _ error) {
+	db, err := s.Pool(ctx)
+	if err == nil {
+		err = db.QueryRow(ctx, ObjectsSQL).Scan(&byName)
 	}
 	return byName, err
+}
+
+// Between makes a map from the answers of the first store and of another to ObjectsSQL.
+func Between(first, other []byte) (*Map, error) {
+	var here, there map[string]object
+	if err := errors.Join(json.Unmarshal(first, &here), json.Unmarshal(other, &there)); err != nil {
+		return nil, err
+	}
+	m, _ := match(here, there)
+	return m, nil
+}
+
+func match(inFirst, inOther map[string]object) (m *Map, matched int) {
+	m = &Map{toStore: map[uint32]uint32{}, types: map[uint32]userType{}, tables: map[uint32]uint32{}, columns: map[uint32][]uint16{}}
+	for name, there := range inOther {
+		first, ok := inFirst[name]
+		switch {
+		case !ok:
+			continue
+		case there.IsTable:
+			m.tables[there.OID], m.columns[there.OID] = first.OID, renumber(there.Columns, first.Columns)
+		default:
+			m.types[there.OID], m.toStore[first.OID] = userType{first.OID, there.Kind, there.Inner}, there.OID
+		}
+		matched++
+	}
+	return m, matched
 }

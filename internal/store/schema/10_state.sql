@@ -1,6 +1,10 @@
 -- The state that routers follow. 11_access.sql says who may use it.
 CREATE SCHEMA cleave;
 GRANT USAGE ON SCHEMA cleave TO PUBLIC;
+-- Applications call its functions, whatever the database's default privileges are. The others are revoked one by one.
+DO $$ BEGIN
+    ALTER DEFAULT PRIVILEGES IN SCHEMA cleave GRANT EXECUTE ON FUNCTIONS TO PUBLIC;
+END $$;
 
 CREATE TABLE cleave.meta (
     format  int     NOT NULL,

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""DISCARD ALL, which PgBouncer and Npgsql send between clients, is answered before the session's advisory locks and temporary
-tables are gone: the router only closes the pinned connection. Another session then fails to get the lock.
-Breaks S12, S27 and T1."""
+"""DISCARD ALL, which PgBouncer and Npgsql send between clients, is answered only once the session's advisory locks are gone.
+
+CONTROL=1 unlocks them by name.
+"""
 import pathlib
 import sys
 

@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A session that has asked for pg_backend_pid() lifts its statement_timeout in a transaction that began in another store.
-Its connection to the first store, which sleeps meanwhile to hear signals, keeps the old limit. When that passes, the router
-cancels the statement 'due to user request'. Breaks S6, S20 and T1."""
+"""A session that has asked for pg_backend_pid() can lift its statement_timeout in a transaction that began in another store.
+
+CONTROL=1 does not ask.
+"""
 import pathlib
 import sys
 

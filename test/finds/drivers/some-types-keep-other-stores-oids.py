@@ -1,8 +1,9 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Two kinds of type are left out of the router's map of OIDs: those of an extension that is installed in pg_catalog, and
-those that the open transaction has made. Beside a moved table a parameter of such a type gets XX000, and a result has an OID
-that the driver does not know, so an hstore comes as a string. Breaks S17, S3 and T1."""
+"""Beside a moved table, clients know by the catalog's OIDs the types of an extension in pg_catalog, and those that the open
+transaction has made.
+
+CONTROL=1 leaves the table in the first store.
+"""
 import pathlib
 import sys
 

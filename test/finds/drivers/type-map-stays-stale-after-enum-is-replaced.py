@@ -1,9 +1,9 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A migration replaces an enum by another of the same name, the usual way to drop a label. Another router reads its map of
-OIDs when the first store has committed that and the second has not. Here the migration's router is paused just then. The names
-still match, so the map is kept until the next schema change. Long after, even new sessions get XX000 for a parameter of the type,
-and results with an OID that the catalog lacks. Breaks S17, T1 and T2."""
+"""A migration replaces an enum by another of the same name, and its router is paused between the two stores' commits. Afterwards
+every router knows the new type.
+
+CONTROL=1 does not pause it.
+"""
 import pathlib
 import sys
 

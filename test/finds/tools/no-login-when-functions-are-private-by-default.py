@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The adopted database has the usual hardening ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC, for the role that
-cleave logs in with. `cleave init` and `status --check` pass, but no ordinary role can log in to a router. Breaks T1 and "applications
-need no new privilege" (docs/external.md).
+"""Ordinary roles log in and write although the adopted database has ALTER DEFAULT PRIVILEGES REVOKE EXECUTE ON FUNCTIONS FROM PUBLIC
+for cleave's user.
 
 Control: the default privileges are PostgreSQL's.
 """

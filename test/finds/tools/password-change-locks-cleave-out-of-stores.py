@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The adopted database has a user `cleave`, as the manual says. Its password is changed through a router, and in the password file,
-and cleave is restarted. The change has also replaced the password of the managed store's own user of that name, which comes from
-the secret. So nothing can log in to that store again, and its tables are out of reach. Breaks B3, and "the role that cleave logs
-in with keeps its own password in each store" (docs/external.md).
+"""A change of the password of the adopted database's user `cleave`, sent through a router, does not lock cleave out of a managed store.
 
 Control: the password is changed on a direct connection.
 """
