@@ -15,9 +15,11 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/rpc"
+	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
 	"cleave/internal/commit/deadlock"
 	"cleave/internal/store"
+	"cleave/internal/store/indexstep"
 )
 
 const stepTimeout = 2 * time.Second
@@ -62,6 +64,12 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 	}
 	jobs.Go(func() { repeat(ctx, c.stores.First(), "poll for DDL", new(ddlPoller).step) })
 	jobs.Go(func() { repeat(ctx, c.stores.First(), "share its settings", (&settingsSharer{stores: c.stores}).step) })
+	jobs.Go(func() {
+		repeat(ctx, c.stores.First(), "tidy up after lost routers' indexes", func(ctx context.Context, g *store.Grant) error {
+			defer sleep.For(ctx, time.Second)
+			return indexstep.Sweep(ctx, c.stores, g)
+		})
+	})
 	jobs.Wait()
 	return nil
 }

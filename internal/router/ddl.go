@@ -5,10 +5,10 @@ import (
 	"context"
 	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"time"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -16,7 +16,6 @@ import (
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
-	"cleave/internal/store/pool"
 )
 
 // replication matches DDL on publications and subscriptions, which are each store's own.
@@ -44,7 +43,7 @@ func (d *ddl) changeSchema(r *request) (string, error) {
 	if r.LargeObjects && r.Inner == 0 { // which the first store alone has
 		return d.broadcast([]*store.Store{d.stores.First()}, r, foreignkey.NoSchemaChange(d.token))
 	}
-	if replication.MatchString(r.Shape) {
+	if tree, _ := r.Tree(); replication.MatchString(r.Shape) || d.ofOtherDatabases(tree) {
 		if r.NoTransaction {
 			return d.runOnEach([]*store.Store{d.stores.First()}, r)
 		}
@@ -55,6 +54,9 @@ func (d *ddl) changeSchema(r *request) (string, error) {
 	}
 	if r.NoTransaction {
 		return d.changeSchemaInSteps(r)
+	}
+	if err := d.readyToFinalize(r); err != nil {
+		return "", err
 	}
 	stores, err := d.schemaHolders()
 	if err != nil {
@@ -135,6 +137,10 @@ func (d *ddl) lastListed() *foreignkey.SchemaChange {
 }
 
 func (d *ddl) finishStore(p *txn.Participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
+	if len(stores) > 1 { // whoever has seen the commit in one store must find the new schema in all
+		p.NoteWrite(store.AllTables)
+		p.NoteWrite(xact.Schema)
+	}
 	queries := keys.After()
 	if len(d.tx.View.Catalog.Groups) > 0 || len(stores) > 1 {
 		queries = append(queries, wire.Query{SQL: `SELECT cleave.reconcile()`})
@@ -146,9 +152,11 @@ func (d *ddl) finishStore(p *txn.Participant, stores []*store.Store, keys *forei
 	return err
 }
 
-// shareVerifiers gives the other stores the first one's form of the passwords that a statement has set.
+var setsLogin = regexp.MustCompile(`(?is)password|^alter\s+(role|user|group)\b.*inherit`)
+
+// shareVerifiers gives the other stores the first one's form of the passwords that a statement has set, and of INHERIT.
 func (d *ddl) shareVerifiers(stores []*store.Store, r *request) error {
-	if len(stores) == 1 || !r.HiddenDDL && !strings.Contains(strings.ToLower(r.Shape), "password") {
+	if len(stores) == 1 || !r.HiddenDDL && !setsLogin.MatchString(r.Shape) {
 		return nil
 	}
 	results, err := d.tx.Exec(d.tx.Participant(stores[0]), wire.Text(`SELECT cleave.new_verifiers($1)`, d.token))
@@ -213,6 +221,11 @@ func (d *ddl) schemaHolders() ([]*store.Store, error) {
 	if _, err := d.tx.Exec(d.tx.Participant(d.stores.First()), lock); err != nil {
 		return nil, err
 	}
+	return d.seededStores()
+}
+
+// seededStores is right for as long as something holds seeding off.
+func (d *ddl) seededStores() ([]*store.Store, error) {
 	ctx, cancel := context.WithTimeout(d.tx.Context(), store.HoldLimit)
 	defer cancel()
 	if err := d.stores.RequireWhole(d.stores.First().Last().State); err != nil {
@@ -232,27 +245,6 @@ func (d *ddl) schemaHolders() ([]*store.Store, error) {
 		}
 	}
 	return seeded, nil
-}
-
-// changeSchemaInSteps runs DDL that cannot be in a transaction, such as CREATE INDEX CONCURRENTLY, a store at a time.
-func (d *ddl) changeSchemaInSteps(r *request) (string, error) {
-	if _, err := d.planKeyChange(r); err != nil {
-		return "", err
-	}
-	for _, rel := range r.Writes { // the store's own check comes too late, and finds no lock to go by
-		err := d.tx.Aside(d.stores.First(), d.login, d.settings, func(conn *pool.Conn) error {
-			_, err := conn.Exec(d.tx.Context(), wire.Text(`SELECT cleave.require_team($1)`, strconv.Itoa(rel.Root.Group)))
-			return err
-		})
-		if err != nil {
-			return "", err
-		}
-	}
-	d.tx.ChangedSchema = true
-	if len(d.tx.View.Seeded) > 1 && len(r.Writes) > 0 {
-		return d.changeIndexes(r, false)
-	}
-	return d.runOnEach(d.tx.View.Seeded, r)
 }
 
 // maintain runs VACUUM, ANALYZE and their like where the named tables are, or everywhere if none is named.
@@ -282,29 +274,4 @@ func (d *ddl) maintain(r *request) (string, error) {
 		}
 	}
 	return d.runOnEach(homes, r)
-}
-
-func (d *ddl) runOnEach(stores []*store.Store, r *request) (tag string, err error) {
-	for _, at := range stores {
-		p := d.tx.Participant(at)
-		p.Writer = true
-		if r.Kind == analyze.DDL {
-			if err := d.tx.AwaitBarrier(p, r.Plan); err != nil {
-				return "", err
-			}
-		}
-		switch {
-		case r.alone && r.Kind == analyze.DDL:
-			tag, err = d.broadcastAlone(p, r)
-		case r.alone:
-			tag, err = d.executor.runSelfCommitting(p, r)
-		default:
-			tag, err = d.executor.runInside(p, r)
-		}
-		if err != nil {
-			return "", err
-		}
-		r.portal.Describe = false
-	}
-	return tag, nil
 }

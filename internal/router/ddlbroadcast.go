@@ -87,6 +87,9 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 	if tag, err = b.executor.runInside(p, b.r); err == nil && len(b.after) > 0 {
 		_, err = b.tx.Exec(p, b.after...)
 	}
+	if err == nil && reassigns(b.r) {
+		_, err = b.tx.Exec(p, wire.Text(`SELECT cleave.check_teams($1)`, b.token))
+	}
 	if err == nil {
 		err = b.follow(p)
 	}
@@ -96,16 +99,29 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 	return tag, err
 }
 
+// reassigns says whether a statement may change tables' owners, which fires no event trigger.
+func reassigns(r *request) bool {
+	tree, _ := r.Tree() // it has been parsed before
+	return slices.ContainsFunc(append([]*pg.Node{tree}, r.Hidden...), func(n *pg.Node) bool { return n.GetReassignOwnedStmt() != nil })
+}
+
 func (b *broadcast) changeOther(p *txn.Participant) error {
 	p.Writer = true
 	elsewhere, err := ddlElsewhere(b.r)
+	if err == nil {
+		elsewhere, err = b.forDatabaseOf(p.Store, b.r, elsewhere)
+	}
 	if err == nil {
 		err = b.tx.AwaitBarrier(p, anyDDL)
 	}
 	if err != nil {
 		return err
 	}
-	if _, err = b.tx.Exec(p, slices.Concat(b.before, []wire.Query{elsewhere}, b.after)...); err != nil {
+	queries := []wire.Query{elsewhere}
+	if tree, _ := b.r.Tree(); tree.GetCreateFunctionStmt() != nil && len(b.pins.temporary) > 0 { // which its body may name
+		queries = []wire.Query{{SQL: `SET LOCAL check_function_bodies = off`}, elsewhere}
+	}
+	if _, err = b.tx.Exec(p, slices.Concat(b.before, queries, b.after)...); err != nil {
 		return err
 	}
 	return b.follow(p)

@@ -14,7 +14,7 @@ import (
 // runs such a statement, if DDL is all that it has.
 func (d *ddl) runHiddenDDL(r *request) (string, error) {
 	if r.Kind == analyze.Explain && !r.Temp && !r.HiddenDDL {
-		return "", sqlstate.Errorf(sqlstate.Unsupported, "EXPLAIN cannot create a relation once the database is split; explain its query")
+		return "", errExplainCreates
 	}
 	onlyDDL := len(r.Reads)+len(r.Writes)+len(r.Locks)+len(r.Sequences) == 0 && r.Kind != analyze.Explain && r.Kind != analyze.Declare &&
 		!r.Opaque && !r.Unknown && !r.Temp && !r.Advisory && !r.Notifies && !r.Commits && !r.LargeObjects && r.portal.MaxRows == 0
@@ -77,13 +77,26 @@ func changesRoles(tree *pg.Node) bool {
 	return false
 }
 
-// refuseCommittedRoles comes before a procedure that could commit a change to roles before the router can look for one.
+// firesEventTriggers is false for DDL on what a server's databases share, and on event triggers.
+func firesEventTriggers(tree *pg.Node) bool {
+	unwatched := []pg.ObjectType{pg.ObjectType_OBJECT_ROLE, pg.ObjectType_OBJECT_TABLESPACE, pg.ObjectType_OBJECT_EVENT_TRIGGER, pg.ObjectType_OBJECT_PARAMETER_ACL}
+	return !changesRoles(tree) && databaseNames(tree) == nil && !slices.Contains(unwatched, objectKind(tree)) &&
+		tree.GetCreateEventTrigStmt() == nil && tree.GetAlterEventTrigStmt() == nil && tree.GetAlterTableSpaceOptionsStmt() == nil
+}
+
+// refuseCommittedRoles comes before a procedure that could commit a change to roles before the router can look for one,
+// and before other DDL that no store would record.
 func (d *ddl) refuseCommittedRoles(r *request) error {
 	if r.Commits && r.alone && r.State.QuotesRoles && len(d.tx.View.Seeded) > 1 {
 		return errHiddenRoles()
 	}
+	if (r.State.MakesUnseen || passes(r, analyze.QuotesMaking)) && len(d.tx.View.Seeded) > 1 {
+		return errExplainCreates
+	}
 	return nil
 }
+
+var errExplainCreates = sqlstate.Errorf(sqlstate.Unsupported, "EXPLAIN cannot create a relation once the database is split; explain its query")
 
 func errHiddenRoles() error {
 	e := sqlstate.Errorf(sqlstate.Unsupported, "a change to roles would reach one store only")

@@ -77,6 +77,9 @@ func (d *ddl) fillNew(r *request, create *pg.CreateTableAsStmt) (rows string, _ 
 	rel.Relpersistence = "p"
 	tree := &pg.Node{Node: &pg.Node_RefreshMatViewStmt{RefreshMatViewStmt: &pg.RefreshMatViewStmt{Relation: rel}}}
 	if create.Objtype != pg.ObjectType_OBJECT_MATVIEW {
+		if err := d.requireInsert(rel); err != nil {
+			return "", err
+		}
 		query := create.Query.GetSelectStmt()
 		insert := &pg.InsertStmt{Relation: rel, SelectStmt: create.Query, WithClause: query.WithClause, Override: pg.OverridingKind_OVERRIDING_NOT_SET}
 		query.WithClause, tree.Node = nil, &pg.Node_InsertStmt{InsertStmt: insert} // a WITH that writes must be at the top
@@ -100,6 +103,17 @@ func (d *ddl) fillNew(r *request, create *pg.CreateTableAsStmt) (rows string, _ 
 		return "", err
 	}
 	return string(results[0].Rows[0][0]), nil
+}
+
+// requireInsert is for a role whose default privileges deny it INSERT on its own new table. PostgreSQL fills that all the same.
+func (d *ddl) requireInsert(rel *pg.RangeVar) error {
+	results, err := d.tx.Exec(d.tx.Participant(d.stores.First()), wire.Text(`SELECT pg_catalog.has_table_privilege($1, 'INSERT')`, quotedName(rel)))
+	if err != nil || isTrue(results[0].Rows[0][0]) {
+		return err
+	}
+	e := sqlstate.Errorf(sqlstate.Unsupported, "once the database is split, a table made from a query needs INSERT, which its owner's default privileges deny")
+	e.Hint = "Create it empty, grant INSERT, insert the rows, and revoke that."
+	return e
 }
 
 // derive returns a request for another statement, with the parameters of r.

@@ -1,11 +1,8 @@
 package router
 
 import (
-	"encoding/json"
 	"errors"
-	"regexp"
 	"slices"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -18,58 +15,6 @@ import (
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
-
-// hiddenDDL is a row of cleave.hidden_ddl: a command that a function or an event trigger has run in one store.
-type hiddenDDL struct{ command, object, stack, actor string }
-
-// referenceWrite is the command of a write to the table whose rows every store has.
-const referenceWrite = "WRITE"
-
-var endOfStatement = regexp.MustCompile(`"(\n(PL/|SQL (function|statement|expression) )|$)`)
-
-// statements returns those of the string that the command was in, which the call stack quotes as it stands.
-func (h hiddenDDL) statements() (texts []string) {
-	quoted, ok := strings.CutPrefix(h.stack, `SQL statement "`)
-	if !ok {
-		return nil
-	}
-	for _, end := range endOfStatement.FindAllStringIndex(quoted, -1) {
-		sql := quoted[:end[0]]
-		trees, err := analyze.Parse(sql)
-		if err != nil {
-			continue
-		}
-		for _, t := range trees {
-			text := sql[t.StmtLocation:]
-			if t.StmtLen > 0 {
-				text = text[:t.StmtLen]
-			}
-			texts = append(texts, text)
-		}
-		break
-	}
-	return texts
-}
-
-// path returns the search_path that the command ran under.
-func (h hiddenDDL) path() []string {
-	var actor struct {
-		Role     string
-		Settings map[string]string
-	}
-	_ = json.Unmarshal([]byte(h.actor), &actor) // it was of type jsonb
-	path := catalog.SplitPath(actor.Settings["search_path"])
-	if i := slices.Index(path, "$user"); i >= 0 {
-		path[i] = actor.Role
-	}
-	return path
-}
-
-func (h hiddenDDL) refuse(why string) *pgconn.PgError {
-	e := sqlstate.Errorf(sqlstate.Unsupported, "a function's %s of %s cannot be repeated in the other stores: %s", h.command, h.object, why)
-	e.Hint = "Send it as a statement of its own."
-	return e
-}
 
 // replayHidden follows a statement whose functions have run DDL in its store.
 func (d *ddl) replayHidden(origin *txn.Participant) error {
@@ -160,31 +105,16 @@ func (d *ddl) takeHidden(p *txn.Participant) (commands []hiddenDDL, _ error) {
 
 // replay repeats in one store the commands that another has run.
 func (d *ddl) replay(from *store.Store, to *txn.Participant, commands []hiddenDDL, keys *foreignkey.SchemaChange) error {
-	for len(commands) > 0 {
-		h, texts := commands[0], commands[0].statements()
-		if h.command == referenceWrite {
-			if err := d.copyReferenceRows(to); err != nil {
-				return err
-			}
-			commands = slices.DeleteFunc(slices.Clone(commands), func(h hiddenDDL) bool { return h.command == referenceWrite })
-			continue
+	copied := false
+	for _, h := range commands {
+		var err error
+		if h.command != referenceWrite {
+			err = d.replayStatement(from, to, h, keys)
+		} else if !copied {
+			copied, err = true, d.copyReferenceRows(to)
 		}
-		if texts == nil {
-			return h.refuse("only PL/pgSQL tells its text")
-		}
-		// A string is repeated whole, and has left a row for each of its commands that changed something.
-		n := 1
-		for len(texts) > 1 && n < len(commands) && commands[n].stack == h.stack {
-			n++
-		}
-		if n > len(texts) {
-			return h.refuse("its string of statements ran several times")
-		}
-		commands = commands[n:]
-		for _, text := range texts {
-			if err := d.replayStatement(from, to, h, text, keys); err != nil {
-				return err
-			}
+		if err != nil {
+			return err
 		}
 	}
 	return nil
@@ -198,9 +128,9 @@ func (d *ddl) copyReferenceRows(to *txn.Participant) error {
 	return err
 }
 
-func (d *ddl) replayStatement(from *store.Store, to *txn.Participant, h hiddenDDL, text string, keys *foreignkey.SchemaChange) error {
-	r, err := d.replayable(from, h, text, keys)
-	if r == nil || err != nil {
+func (d *ddl) replayStatement(from *store.Store, to *txn.Participant, h hiddenDDL, keys *foreignkey.SchemaChange) error {
+	r, err := d.replayable(from, h, keys)
+	if err != nil {
 		return err
 	}
 	g, err := d.aroundEvaluation(r)
@@ -215,19 +145,14 @@ func (d *ddl) replayStatement(from *store.Store, to *txn.Participant, h hiddenDD
 	return err
 }
 
-// replayable returns a statement as the other stores must run it, or nil if it changes no schema.
-func (d *ddl) replayable(from *store.Store, h hiddenDDL, text string, keys *foreignkey.SchemaChange) (*request, error) {
-	found, err := d.tx.View.Analyzer.Get(text, h.path())
+// replayable returns a statement as the other stores must run it.
+func (d *ddl) replayable(from *store.Store, h hiddenDDL, keys *foreignkey.SchemaChange) (*request, error) {
+	r, err := h.statement(d.tx.View.Analyzer)
 	if err != nil {
 		return nil, err
 	}
-	r := &request{Statement: found[0], query: wire.Query{SQL: text, Once: true}}
 	elsewhere := func(rel *catalog.Relation) bool { return d.tx.View.Place(rel.Root.Group).Store != from }
 	switch {
-	case r.Kind == analyze.Set || r.Temp:
-		return nil, h.refuse("it is in one string with a setting or a temporary object")
-	case r.Kind != analyze.DDL:
-		return nil, nil
 	case r.Inner != 0 && from.Index != 0:
 		return nil, h.refuse("the new relation's rows belong in the first store")
 	case r.Time.InText && r.Inner == 0 && slices.ContainsFunc(r.Writes, elsewhere):

@@ -1,36 +1,23 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"maps"
 	"slices"
 	"strings"
 
-	"github.com/jackc/pgx/v5"
-
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
-	"cleave/internal/store/pool"
+	"cleave/internal/store/indexstep"
 )
 
 // An index is built, rebuilt or dropped concurrently a store at a time, and only the owner's rows can say whether that
 // works. So the owner goes first, and the first store, whose catalog clients see, goes last. An index that is invalid in
 // one store is then made so in all.
-
-type index struct {
-	table, definition string
-	failed            bool
-}
-
-// indexesSQL lists the indexes of table $1 and its partitions, but for those that another statement is building.
-const indexesSQL = `
-	SELECT indexrelid::regclass::text, indrelid::regclass::text, pg_get_indexdef(indexrelid),
-		indexrelid IN (SELECT indexrelid FROM cleave.failed_indexes)
-	FROM pg_index JOIN pg_class c ON c.oid = indexrelid
-	WHERE relkind = 'i' AND coalesce(pg_partition_root(indrelid), indrelid) = to_regclass($1)
-		AND indexrelid NOT IN (SELECT index_relid FROM pg_stat_progress_create_index WHERE index_relid IS NOT NULL)`
 
 // changeIndexes runs such a statement, or REINDEX, on one table.
 func (d *ddl) changeIndexes(r *request, rebuilds bool) (string, error) {
@@ -39,7 +26,21 @@ func (d *ddl) changeIndexes(r *request, rebuilds bool) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	stores := d.tx.View.Seeded
+	var step *indexstep.Step
+	if r.alone {
+		if step, err = indexstep.Begin(d.tx.Context(), d.stores.First(), owner, table.Qualified, droppedIndex(r)); err != nil {
+			return "", err
+		}
+		defer step.Close(d.life)
+	}
+	stores, err := d.seededStores()
+	if err != nil {
+		return "", err
+	}
+	if len(stores) == 1 && r.alone {
+		defer func() { _ = step.End(d.life) }() // or else a sweep finds nothing to do
+		return d.runOnEach(stores, r)
+	}
 	others := slices.DeleteFunc(slices.Clone(stores), func(at *store.Store) bool { return at == owner })
 	slices.Reverse(others)
 	before, err := d.indexes(owner, table.Qualified)
@@ -66,43 +67,46 @@ func (d *ddl) changeIndexes(r *request, rebuilds bool) (string, error) {
 			err = d.failEverywhere(stores, table.Qualified, changed(before, after))
 		}
 	}
-	if failure == nil {
-		return tag, err
-	} else if err != nil {
-		slog.Warn("the stores may disagree on a table's indexes; see cleave reconcile", "table", table, "error", err)
+	if err == nil {
+		err = step.End(d.life)
 	}
-	return "", failure
+	if err == nil {
+		return tag, failure
+	}
+	slog.Warn("a coordinator must bring a table's indexes into line", "table", table, "error", err)
+	d.tx.Outcome = txn.Unknown
+	return "", cmp.Or(failure, txn.OutcomeUnknown(owner, err))
 }
 
-func failedOf(indexes map[string]index) map[string]index {
+// droppedIndex returns the name, without its schema, of the index that a statement drops, or "".
+func droppedIndex(r *request) (name string) {
+	tree, _ := r.Tree() // it has been parsed before
+	for _, object := range tree.GetDropStmt().GetObjects() {
+		_, name = analyze.SplitName(object.GetList().GetItems())
+	}
+	return name
+}
+
+func failedOf(indexes map[string]indexstep.Index) map[string]indexstep.Index {
 	failed := maps.Clone(indexes)
-	maps.DeleteFunc(failed, func(_ string, i index) bool { return !i.failed })
+	maps.DeleteFunc(failed, func(_ string, i indexstep.Index) bool { return !i.Failed })
 	return failed
 }
 
-func changed(before, after map[string]index) map[string]index {
+func changed(before, after map[string]indexstep.Index) map[string]indexstep.Index {
 	all := maps.Clone(before)
 	maps.Copy(all, after)
-	maps.DeleteFunc(all, func(name string, _ index) bool { return before[name] == after[name] })
+	maps.DeleteFunc(all, func(name string, _ indexstep.Index) bool { return before[name] == after[name] })
 	return all
 }
 
 // indexes, like what follows, goes on after the client has cancelled its statement.
-func (d *ddl) indexes(at *store.Store, table string) (map[string]index, error) {
-	g, err := at.AwaitBriefly(d.life)
-	if err != nil {
-		return nil, err
-	}
-	found := map[string]index{}
-	var name string
-	var i index
-	rows, _ := g.Pool.Query(d.life, indexesSQL, table)
-	_, err = pgx.ForEachRow(rows, []any{&name, &i.table, &i.definition, &i.failed}, func() error { found[name] = i; return nil })
-	return found, err
+func (d *ddl) indexes(at *store.Store, table string) (map[string]indexstep.Index, error) {
+	return indexstep.List(d.life, at, table)
 }
 
 // failEverywhere leaves the indexes invalid in every store, and tells the routers, since no event trigger does.
-func (d *ddl) failEverywhere(stores []*store.Store, table string, indexes map[string]index) error {
+func (d *ddl) failEverywhere(stores []*store.Store, table string, indexes map[string]indexstep.Index) error {
 	if len(indexes) == 0 {
 		return nil
 	}
@@ -131,26 +135,8 @@ func (d *ddl) failEverywhere(stores []*store.Store, table string, indexes map[st
 	return nil
 }
 
-// createFailed makes an invalid index without reading a row. A concurrent build enters its index in the catalog, and
-// then waits for the table's writers; this one finds a writer there, and gives up.
-func (d *ddl) createFailed(ctx context.Context, at *store.Store, name string, i index) error {
-	conn, err := d.pools.Get(ctx, at, d.login, d.settings, pool.Aside)
-	if err != nil {
-		return err
-	}
-	defer conn.Release()
-	defer conn.Close()
-	if _, err := conn.Exec(ctx, wire.Query{SQL: `SET lock_timeout = '50ms'`}); err != nil {
-		return err
-	}
-	build := wire.Query{SQL: strings.Replace(i.definition, " INDEX ", " INDEX CONCURRENTLY ", 1), Once: true}
-	return pgx.BeginFunc(ctx, at.Last().Pool, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, `LOCK ONLY `+i.table+` IN ROW EXCLUSIVE MODE`)
-		for made := false; err == nil && !made; {
-			if _, err = conn.Exec(ctx, build); sqlstate.Of(err) == sqlstate.LockNotAvailable {
-				err = tx.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_index WHERE indexrelid::regclass::text = $1)`, name).Scan(&made)
-			}
-		}
-		return err
-	})
+// createFailed makes an invalid index without reading a row.
+func (d *ddl) createFailed(ctx context.Context, at *store.Store, name string, i indexstep.Index) error {
+	build := wire.Query{SQL: strings.Replace(i.Definition, " INDEX ", " INDEX CONCURRENTLY ", 1), Once: true}
+	return d.runUntilItWaits(ctx, at, i.Table, build, `SELECT EXISTS (SELECT FROM pg_index WHERE indexrelid::regclass::text = $1)`, name)
 }

@@ -57,7 +57,8 @@ func TestOnlyTheOwningTeamChangesAGroupsSchema(t *testing.T) {
 	ann, bob := logIn(t, c.DSN(0), "ann", "a"), logIn(t, c.DSN(0), "bob", "b")
 	for _, sql := range []string{
 		`ALTER TABLE orders ADD n int`, `CREATE INDEX ON orders (v)`, `CREATE INDEX CONCURRENTLY by_v ON orders (v)`, `DROP INDEX CONCURRENTLY by_v`,
-		`DO $$ BEGIN ALTER TABLE orders DROP n; END $$`, `ALTER TABLE orders RENAME v TO w`, `DROP TABLE orders`,
+		`DO $$ BEGIN ALTER TABLE orders DROP n; END $$`, `ALTER INDEX orders_pkey SET (fillfactor = 80)`,
+		`ALTER TABLE orders RENAME v TO w`, `DROP TABLE orders`,
 	} {
 		_, err := bob.Exec(t.Context(), sql).ReadAll()
 		require.Equal(t, "42501", sqlstate.Of(err), sql)

@@ -24,8 +24,16 @@ const (
 )
 
 // NoTable is marked for a participant that has changed no table's rows, so that a barrier on the whole store waits for its
-// locks, large objects or DDL. No table has this name.
+// locks or large objects. No table has this name.
 const NoTable = "-"
+
+// Schema is marked, together with store.AllTables, for a participant that has run DDL. Every statement reads it.
+const Schema = "#"
+
+// SchemaCrossed says whether a prepared transaction that ran DDL may have been decided.
+func SchemaCrossed(state *store.State) bool {
+	return slices.ContainsFunc(state.Marks[Schema], isDecider)
+}
 
 func isDecider(mark string) bool { return mark != JoinedMark && mark != WatchedMark }
 
@@ -42,7 +50,7 @@ func Crossed(state *store.State, table string) bool {
 // CrossedByName is Crossed without the marks that are on all tables or on none.
 func CrossedByName(state *store.State, table string) bool {
 	if table != store.AllTables {
-		return slices.ContainsFunc(state.Marks[table], isDecider)
+		return table != Schema && slices.ContainsFunc(state.Marks[table], isDecider)
 	}
 	for name := range state.Marks {
 		if name != store.AllTables && name != NoTable && CrossedByName(state, name) {
@@ -171,7 +179,7 @@ func (m *Marker) check(s *store.Store, tables []string, decider string, era int6
 }
 
 func lifetime(tables ...string) int64 {
-	if slices.Contains(tables, store.AllTables) {
+	if slices.Contains(tables, store.AllTables) || slices.Contains(tables, Schema) {
 		return wholeMarkEras
 	}
 	return markEras

@@ -40,7 +40,7 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 	if err := from.Pool.QueryRow(ctx, undumpedSQL).Scan(&building, &keys, &rest); err != nil {
 		return "", err
 	} else if building {
-		return "", errors.New("an index is being built concurrently, which must end first")
+		return "", errors.New("an index is being built concurrently, or a partition is pending detach, which must end first")
 	}
 	return keys + plainSQL(script.String()) + rest, nil
 }
@@ -48,7 +48,8 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 // undumpedSQL gives the statements for what pg_dump leaves out: the indexes whose concurrent build failed, the foreign
 // keys that are switched off, who owns each extension, and PostGIS's coordinate systems.
 const undumpedSQL = `
-	SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE datname = current_database() AND command ~ 'CONCURRENTLY'),
+	SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE datname = current_database() AND command ~ 'CONCURRENTLY')
+		OR EXISTS (SELECT FROM cleave.index_steps) OR EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending),
 		(` + keyFunctionsSQL + `), concat(
 		(SELECT string_agg(format('%s; SELECT cleave.invalidate_index(%L);', pg_get_indexdef(indexrelid), indexrelid::regclass), '')
 			FROM cleave.failed_indexes),

@@ -93,3 +93,9 @@ BEGIN; SELECT enter(102); SELECT id FROM there WHERE id = current_setting('app.t
 0A000 SELECT pg_sequence_last_value(seqrelid) FROM pg_sequence
 SELECT pg_sequence_last_value('there_id_seq')
 SELECT sequencename FROM pg_sequences WHERE schemaname = 'public' ORDER BY 1; SELECT last_value FROM there_id_seq
+
+-- The server's other databases are the first store's alone.
+CREATE DATABASE spare
+ALTER DATABASE spare SET work_mem = '5MB'
+GRANT CONNECT ON DATABASE spare, template1 TO PUBLIC
+DROP DATABASE spare

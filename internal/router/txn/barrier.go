@@ -79,8 +79,12 @@ func (tx *Tx) AwaitBarrierForDeferred() error {
 	return err
 }
 
-// CrossedReads lists the crossed tables that a statement reads or locks, itself or through native foreign keys.
+// CrossedReads lists the crossed tables that a statement reads or locks, itself or through native foreign keys. The
+// schema counts as one.
 func CrossedReads(state *store.State, plan *analyze.Plan) (tables []string) {
+	if xact.SchemaCrossed(state) {
+		tables = append(tables, xact.Schema)
+	}
 	add := func(relations ...*catalog.Relation) {
 		for _, rel := range relations {
 			if name := rel.Root.Qualified; xact.Crossed(state, name) {

@@ -4,6 +4,7 @@ import "regexp"
 
 var (
 	quotedLock   = regexp.MustCompile(`(?i)\block\s`)
+	quotedMaking = regexp.MustCompile(`(?is)\bexplain\b.*\banaly[sz]e\b.*\bcreate\s+(unlogged\s+)?(table|materialized)\b`)
 	quotedNotify = regexp.MustCompile(`(?i)\b(pg_)?notify\b`)
 )
 
@@ -13,10 +14,14 @@ func QuotesLock(text string) bool { return quotedLock.MatchString(text) }
 // QuotesNotify does the same for NOTIFY.
 func QuotesNotify(text string) bool { return quotedNotify.MatchString(text) }
 
+// QuotesMaking does the same for a relation that is made under EXPLAIN ANALYZE, which fires no event trigger.
+func QuotesMaking(text string) bool { return quotedMaking.MatchString(text) }
+
 // quoted adds what a function's dynamic SQL may do that leaves no row and passes no seal.
 func (a *analysis) quoted(b body) {
 	for _, text := range b.strings {
 		a.plan.HiddenLock = a.plan.HiddenLock || b.opaque && QuotesLock(text)
+		a.plan.State.MakesUnseen = a.plan.State.MakesUnseen || b.opaque && QuotesMaking(text)
 		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
 	}
 }

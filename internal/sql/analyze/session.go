@@ -45,6 +45,7 @@ type State struct {
 
 	FreeSQL     bool // it runs dynamic SQL that starts with no constant, and so could be anything
 	Deallocates bool // its dynamic SQL speaks of DEALLOCATE
+	MakesUnseen bool // a function may make a relation under EXPLAIN ANALYZE
 	QuotesRoles bool // its dynamic SQL speaks of changing a role
 
 	ReadsCatalog  bool   // its own text reads a system relation

@@ -250,6 +250,7 @@ func (a *analysis) statement(s scope, tree *pg.Node) {
 	p := a.plan
 	switch n := Unwrap(tree).(type) {
 	case *pg.ExplainStmt:
+		p.State.MakesUnseen = p.State.MakesUnseen || !s.own && kindOf(n.Query) == DDL && !createsTemp(n.Query)
 		a.statement(s, n.Query)
 	case *pg.PrepareStmt:
 		a.statement(s, n.Query)

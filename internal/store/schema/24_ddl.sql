@@ -25,24 +25,46 @@ BEGIN
     END IF;
 END $$;
 
--- Checks the groups whose tables the transaction has locked for DDL. A store that a group has left no longer hears of its changes.
+-- Checks the groups whose tables or indexes the transaction has locked for DDL. A store that a group has left no longer hears of its changes.
 CREATE FUNCTION cleave.require_owning_team() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.require_team(g.id) FROM cleave.groups g
     WHERE CASE WHEN role <> '' AND ((SELECT first FROM cleave.meta) OR cleave.owns(g.id) OR cleave.is_paired(g.id)) THEN EXISTS (
-        SELECT FROM pg_locks l JOIN cleave.placed p ON p.relation = l.relation AND p.group_id = g.id
+        SELECT FROM pg_locks l LEFT JOIN pg_index i ON i.indexrelid = l.relation
+            JOIN cleave.placed p ON p.relation = coalesce(i.indrelid, l.relation) AND p.group_id = g.id
         WHERE l.pid = pg_backend_pid() AND l.mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')) END;
 END $$;
+
+-- That check, for DDL that fires no event trigger.
+CREATE FUNCTION cleave.check_teams(token text) RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cleave.require_token(token);
+    SELECT cleave.require_owning_team();
+$$;
+
+-- RESET ALL empties a router's settings, but leaves the lock by which its connection names it (xact.OriginLockClass).
+CREATE FUNCTION cleave.serves_router() RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT CASE WHEN setting = '' THEN EXISTS (
+        SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND locktype = 'advisory' AND classid = 1668052594 AND objsubid = 2)
+        ELSE setting IS NOT NULL END
+    FROM current_setting('cleave.catalog', true) setting
+$$;
 
 CREATE FUNCTION cleave.notice_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     object text;
     stack  text;
 BEGIN
-    IF TG_TAG IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') OR TG_TAG ~ ' (PUBLICATION|SUBSCRIPTION)$' OR cleave.is_relay()
+    IF TG_TAG IN ('REFRESH MATERIALIZED VIEW', 'REINDEX') OR cleave.is_relay()
         OR current_setting('application_name') = 'cleave' AND pg_has_role(session_user, current_user, 'MEMBER') AND NOT cleave.is_broadcast()
     THEN
         RETURN;
+    END IF;
+    stack := cleave.call_stack();
+    PERFORM cleave.take_turn(TG_EVENT, stack) WHERE cleave.serves_router();
+    IF TG_TAG ~ ' (PUBLICATION|SUBSCRIPTION)$' THEN
+        RETURN;
+    ELSIF TG_TAG = 'DROP OWNED' THEN -- which may only revoke
+        object := 'a role''s objects';
     ELSIF TG_EVENT = 'sql_drop' THEN
         SELECT min(object_identity) INTO object FROM pg_event_trigger_dropped_objects()
         WHERE original AND NOT is_temporary AND object_identity NOT LIKE '% on pg\_temp%';
@@ -62,9 +84,8 @@ BEGIN
     WHERE (SELECT first FROM cleave.meta) AND NOT xmin = pg_current_xact_id()::xid;
     PERFORM set_config('cleave.ran_ddl', 'on', true);
     IF NOT EXISTS (SELECT FROM cleave.split) THEN
-        PERFORM cleave.keep_seeding_out() WHERE current_setting('cleave.catalog', true) <> '';
-    ELSIF current_setting('cleave.catalog', true) <> '' THEN -- a router's connection
-        stack := cleave.call_stack();
+        PERFORM cleave.keep_seeding_out() WHERE cleave.serves_router();
+    ELSIF cleave.serves_router() THEN
         PERFORM cleave.record_ddl(TG_EVENT, TG_TAG, object, stack);
     ELSIF NOT cleave.is_broadcast() THEN
         INSERT INTO cleave.strays (command, object) VALUES (TG_TAG, object);

@@ -7,7 +7,7 @@ CREATE TABLE cleave.hidden_ddl (
     command text  NOT NULL,
     object  text  NOT NULL,
     stack   text  NOT NULL,
-    actor   jsonb NOT NULL                -- its role, and the settings that bear on its meaning
+    actor   jsonb NOT NULL                -- its role, the settings that bear on its meaning, and its turn
 );
 
 CREATE FUNCTION cleave.refuse_hidden_ddl(command text, object text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -36,6 +36,28 @@ BEGIN
         'transform_null_equals', 'lc_monetary', 'default_table_access_method', 'default_toast_compression', 'session_replication_role']) name;
 END $$;
 
+CREATE FUNCTION cleave.runs_own_ddl(stack text) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN coalesce(starts_with(substring(stack FROM '"\nPL/pgSQL function (\S+)'), 'cleave.'), false);
+
+-- The stack quotes a whole string of statements. So this counts the commands of each, and gives the actor its turn.
+-- An extension's script has its caller's stack, and is told by the settings that PostgreSQL gives it.
+CREATE FUNCTION cleave.take_turn(event text, stack text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    actor jsonb;
+    whose text;
+    turns jsonb;
+    turn  int;
+BEGIN
+    IF strpos(stack, ';') > 0 AND NOT cleave.runs_own_ddl(stack) THEN
+        actor := current_setting('cleave.actor')::jsonb;
+        whose := md5(stack) || (actor #>> '{settings,check_function_bodies}' = 'off' AND actor #>> '{settings,search_path}' LIKE '%, pg_temp');
+        turns := coalesce(nullif(current_setting('cleave.turns', true), ''), '{}');
+        turn := coalesce((turns -> whose)::int, 0);
+        PERFORM set_config('cleave.actor', (actor || jsonb_build_object('turn', turn))::text, true);
+        PERFORM set_config('cleave.turns', (turns || jsonb_build_object(whose, turn + 1))::text, true) WHERE event = 'ddl_command_end';
+    END IF;
+END $$;
+
 -- To wait for this lock, with a table's in hand, would keep pg_dump waiting too.
 CREATE FUNCTION cleave.keep_seeding_out() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -58,12 +80,13 @@ CREATE FUNCTION cleave.record_ddl(event text, command text, object text, stack t
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF command IN ('CREATE EXTENSION', 'ALTER EXTENSION') THEN -- each store runs its script
-        DELETE FROM cleave.hidden_ddl h WHERE h.command NOT LIKE '% EXTENSION' AND right(h.stack, length(record_ddl.stack)) = record_ddl.stack;
+        DELETE FROM cleave.hidden_ddl h WHERE h.command NOT LIKE '% EXTENSION' AND right(h.stack, length(record_ddl.stack)) = record_ddl.stack
+            AND h.actor -> 'settings' <> current_setting('cleave.actor')::jsonb -> 'settings';
     END IF;
     IF stack = '' THEN
         PERFORM cleave.refuse_hidden_ddl(command, object) WHERE NOT cleave.is_broadcast();
-    ELSIF (event = 'sql_drop') <> starts_with(command, 'DROP ') -- so that a command has one row
-        OR starts_with(substring(stack FROM '"\nPL/pgSQL function (\S+)'), 'cleave.')
+    ELSIF (event = 'sql_drop') <> (starts_with(command, 'DROP ') AND command <> 'DROP OWNED') -- so that a command has one row
+        OR cleave.runs_own_ddl(stack)
         OR stack ~ '\nPL/pgSQL function cleave\.(?!replay)' AND cleave.is_broadcast()
     THEN
         NULL; -- cleave looks after each store's own objects
@@ -77,7 +100,7 @@ END $$;
 CREATE FUNCTION cleave.take_hidden_ddl(token text) RETURNS TABLE (command text, object text, stack text, actor jsonb)
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
     SELECT cleave.require_token(token), set_config('cleave.ran_ddl', '', true);
-    WITH taken AS (DELETE FROM cleave.hidden_ddl RETURNING *) SELECT command, object, stack, actor FROM taken ORDER BY seq;
+    WITH taken AS (DELETE FROM cleave.hidden_ddl RETURNING *) SELECT command, object, cleave.unshared(stack), actor FROM taken ORDER BY seq;
 $$;
 
 -- Runs DDL as its actor, in a function that the role owns, since SET ROLE could be undone by code that the DDL runs.
@@ -135,4 +158,4 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.keep_for_replay, cleave.record_ddl, cleave.silence_event_triggers FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.keep_for_replay, cleave.record_ddl, cleave.runs_own_ddl, cleave.take_turn, cleave.silence_event_triggers FROM PUBLIC;

@@ -152,6 +152,9 @@ CREATE FUNCTION cleave.provide_readers() RETURNS void LANGUAGE plpgsql SET searc
 DECLARE
     r record;
 BEGIN
+    IF NOT (SELECT rolsuper FROM pg_roles WHERE rolname = current_user) THEN -- nobody else can give one away, or move a group
+        RETURN;
+    END IF;
     FOR r IN
         WITH wanted AS (
             SELECT DISTINCT relowner AS owner, pg_get_userbyid(relowner) AS role, 'read_as_' || md5(pg_get_userbyid(relowner)) AS name

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A group has a role. The owner of its tables is not in that role, and ALTER TABLE is refused to it. But REASSIGN OWNED and ALTER INDEX
-go through, and change the owner of the table and the name of its primary key. Breaks A26.
+"""REASSIGN OWNED and ALTER INDEX are refused to a table's owner who is not in its group's role, as ALTER TABLE is.
 
 The control sends the same two changes as ALTER TABLE.
 """

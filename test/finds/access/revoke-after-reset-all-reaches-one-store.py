@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A DO block or function runs RESET ALL and then DDL. That clears the mark of a router, so the DDL is not repeated in the other
-stores, and no error comes. A REVOKE then leaves the role its access to the moved table, while the catalog says that it has none.
-Breaks Q16, A5 and A1.
+"""DDL that follows RESET ALL in a DO block reaches every store, so a REVOKE there ends access to a moved table.
 
 The control leaves out RESET ALL.
 """

@@ -1,9 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""CREATE UNIQUE INDEX CONCURRENTLY gets 08007 "the transaction was committed ... do not run it again", and the index is invalid. Breaks E3.
+"""CREATE UNIQUE INDEX CONCURRENTLY is said to be committed only if the index is valid.
 
-The table is in the first store. The primary of another store, s1, is killed just before the statement. The index then
-keeps no duplicate out. CONTROL=1 kills nothing.
+The table is in the first store. The primary of another store, s1, is killed just before the statement. CONTROL=1 kills nothing.
 """
 import pathlib
 import signal

@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A migration replaces a function and records its version, in one transaction. Its router is lost in the commit. A client that has read the new version
-then gets the old function's answer from another store, and an order stores it, because DDL leaves no mark for the barrier. Breaks P6, T1 and T2."""
+"""A migration replaces a function and records its version, in one transaction. Its router is lost in the commit. A client that has
+read the new version gets the new function's answer in every store."""
 import signal
 import threading
 

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A DETACH PARTITION ... CONCURRENTLY that times out on a moved table leaves the stores apart, and FINALIZE cannot complete it.
+"""FINALIZE completes a DETACH PARTITION ... CONCURRENTLY that has timed out on a moved table.
 
-Breaks T1, E7 and S3. CONTROL=1 leaves the move out.
+CONTROL=1 leaves the move out.
 """
 import pathlib
 import sys

@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A partition of a moved table can be neither read nor written once it has been detached CONCURRENTLY.
+"""A partition of a moved table stays in its group, and can be read, once it has been detached CONCURRENTLY.
 
-The move is finished, so the statement is allowed. Breaks M4 ("a detached partition stays in its group"), B3 and S3.
 CONTROL=1 leaves out CONCURRENTLY.
 """
 import pathlib

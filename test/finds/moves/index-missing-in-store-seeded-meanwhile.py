@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""CREATE INDEX CONCURRENTLY through a router never reaches a store that is seeded while it runs.
+"""A store whose seeding is asked for during CREATE INDEX CONCURRENTLY gets that index.
 
-That store then lacks the index: DROP INDEX through a router fails, and the group cannot move there. Breaks M24 and M39.
 CONTROL=1 lets the index be built first.
 """
 import pathlib

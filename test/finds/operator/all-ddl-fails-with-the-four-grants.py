@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A database that has a view is adopted with the four documented grants. Once a group is declared, every DDL statement through a router
-fails with 42501, also a superuser's. Breaks S1, T1 and the promise that the four grants are enough for routers and groups."""
+"""DDL through a router works in a database that has a view and a group, and was adopted with the four documented grants."""
 import pathlib
 import sys
 

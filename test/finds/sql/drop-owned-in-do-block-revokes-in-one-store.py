@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""DROP OWNED BY inside a DO block or function reaches only one store if it drops no object and only revokes. The catalog says
-that the role has lost its privileges, but it still reads and writes moved tables, and DROP ROLE fails. Breaks Q16 and Q7.
+"""DROP OWNED BY inside a DO block reaches every store, also if it drops no object and only revokes.
 The control sends DROP OWNED as a statement of its own."""
 from pair import pair
 from rig import CONTROL

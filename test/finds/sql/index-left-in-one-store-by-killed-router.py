@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A router that dies during CREATE UNIQUE INDEX CONCURRENTLY on a moved table leaves the index in the owner only. The catalog
-shows no index, but it rejects rows, and cleave reconcile finds the stores apart. Nothing repairs that by itself.
-Breaks Q15 and M36. The control kills the router after the statement has ended."""
+"""An index whose router dies during CREATE UNIQUE INDEX CONCURRENTLY on a moved table ends up in every store or in none.
+The control kills the router after the statement has ended."""
 import threading
 import time
 

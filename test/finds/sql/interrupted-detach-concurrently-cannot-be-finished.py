@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""DETACH PARTITION ... CONCURRENTLY on a moved table that hits lock_timeout leaves the detach pending in the owner only. Its
-rows are gone from the parent, while the catalog shows it attached. FINALIZE, a second try and a plain DETACH all fail with
-55000, and so does detaching any other partition. Breaks Q15 and T1. The control has no reader that makes it wait."""
+"""DETACH PARTITION ... CONCURRENTLY on a moved table that hits lock_timeout is pending in every store, as the catalog shows,
+and FINALIZE completes it. The control has no reader that makes it wait."""
 from pair import pair
 from rig import CONTROL, answer
 

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""If a function runs the same string of two DDL statements twice, and one of them changes nothing, the other stores get the
-string only once. A moved table then differs from what the catalog shows. Breaks Q16.
+"""If a function runs a string of two DDL statements twice, and one of them changes nothing, every store runs the other twice.
 The control runs the two statements as two strings."""
 from pair import pair
 from rig import CONTROL, verdict

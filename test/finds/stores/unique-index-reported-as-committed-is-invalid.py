@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""CREATE UNIQUE INDEX CONCURRENTLY, while a store that has nothing to do with the table is down, gets 08007 "the transaction was
-committed ...; do not run it again". The router has itself made the index invalid, so duplicates get in. DETACH PARTITION CONCURRENTLY
-gets the same answer, and is left done in the owner and undone in the catalog that clients see. Breaks E3 and E2.
+"""While a store that has nothing to do with the table is down, CREATE UNIQUE INDEX CONCURRENTLY is not said to be committed
+unless the index works, and DETACH PARTITION CONCURRENTLY leaves the catalog and the rows in agreement.
 
 CONTROL=1 has no store down.
 """

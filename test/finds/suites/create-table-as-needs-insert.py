@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""After a split, CREATE TABLE AS needs INSERT on the new table, which PostgreSQL does not ask for. Breaks A1 and T1.
+"""CREATE TABLE AS by a role that has no INSERT on its new tables works as in PostgreSQL, or is refused with 0A000.
 
-The control leaves the tables in one store. A refusal with 0A000 counts as right.
+The control leaves the tables in one store.
 """
 import pathlib
 import sys

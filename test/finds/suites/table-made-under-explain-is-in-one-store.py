@@ -1,8 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A DO block makes a table under EXPLAIN ANALYZE. It exists in the first store only, so it can be neither dropped nor moved. Breaks Q16 and T1.
+"""A table that a DO block makes under EXPLAIN ANALYZE is in every store, or is refused with 0A000.
 
-The control leaves the tables in one store. A refusal with 0A000 counts as right.
+The control leaves the tables in one store.
 """
 import pathlib
 import sys

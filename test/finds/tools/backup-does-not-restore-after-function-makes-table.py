@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A function writes a moved table and then creates a table with DEFAULT now(), as one that sets up a tenant does. It runs in the
-new store, where cleave has rewritten its body, and that text is repeated in the first store. So the new table's default there is
-cleave.now(). Every later `cleave backup` succeeds and does not restore, and removing cleave would silently drop the default.
-Breaks R2, R7 and R9.
+"""A table that a function creates in a new store, with DEFAULT now(), has that default in the first store too, and a later backup restores.
 
 Control: the function is called before the move.
 """

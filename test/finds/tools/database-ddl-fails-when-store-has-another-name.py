@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A group has moved to an external store whose database has another name, which the manual allows. DDL that names the database is
-sent there as it stands. So ALTER DATABASE ... SET, GRANT or REVOKE ON DATABASE and ALTER ROLE ... IN DATABASE all fail with 3D000 from
-then on, or change some other database of that server. Breaks T1 and M38.
+"""ALTER DATABASE ... SET, GRANT ON DATABASE and ALTER ROLE ... IN DATABASE work once a group has moved to an external store
+whose database has another name.
 
 Control: both databases have one name.
 """
