@@ -171,6 +171,9 @@ func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func()
 		if err := s.refuseOvertaken(p.Store, source.Plan); err != nil {
 			return "", err
 		}
+		if err := s.tx.AwaitBarrier(p, cmp.Or(source.Plan, &analyze.Plan{Opaque: true})); err != nil { // its functions read afresh
+			return "", err
+		}
 	}
 	if source.Plan == nil || source.State.SetsLocally || s.tx.failed {
 		return more()

@@ -234,11 +234,6 @@ func (x *executor) runAlone(p *txn.Participant, r *request) (string, error) {
 
 // runSelfCommitting runs a statement outside any transaction block. It leaves the statement's outcome to its caller.
 func (x *executor) runSelfCommitting(p *txn.Participant, r *request) (tag string, err error) {
-	if r.Commits && slices.Contains(r.Settings, "synchronous_commit") {
-		e := sqlstate.Errorf(sqlstate.Unsupported, "a procedure that commits cannot set synchronous_commit, or others could read what a failover loses")
-		e.Hint = "Leave the setting out. Every commit through a router waits for the standbys."
-		return "", e
-	}
 	err = x.tx.SelfCommitting(p, func() (err error) {
 		if r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
 			x.queueAhead(p, r)

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 )
@@ -211,6 +212,15 @@ func (r *runner) account(p *plan, step int) (fits bool, _ error) {
 // declare takes each fetch's snapshot, by opening its cursor.
 func (r *runner) declare(ctx context.Context, p *plan) error {
 	pipelines := r.closings(p, 0)
+	cursors := map[int]int{} // by store
+	for _, f := range p.fetches {
+		if !f.onCut {
+			continue
+		}
+		if cursors[f.store]++; cursors[f.store] == 2 {
+			pipelineTo(pipelines, f.store).add(r.awaitProcedures(), nil)
+		}
+	}
 	for scan, f := range p.fetches {
 		if f.onCut {
 			pipelineTo(pipelines, f.store).add(r.bind(f.query, &r.fetched[scan]), nil)
@@ -219,6 +229,15 @@ func (r *runner) declare(ctx context.Context, p *plan) error {
 	err := r.send(ctx, pipelines)
 	r.declared = err == nil
 	return err
+}
+
+// awaitProcedures goes ahead of two or more snapshots in one store.
+func (r *runner) awaitProcedures() wire.Query {
+	var tables []string
+	for _, rel := range r.Statement.Reads {
+		tables = append(tables, rel.Qualified)
+	}
+	return xact.AwaitUngated(tables)
 }
 
 // closings returns the pipelines that close the cursors of a cut that is of no use, from one step on.

@@ -136,6 +136,8 @@ func (s *Statement) unrouted() (Strategy, Reason) {
 		return Refused, "a router does not take LISTEN, UNLISTEN or PREPARE inside a function or DO block; send it by itself"
 	case s.Split && (s.HiddenDDL || s.Kind == analyze.Explain && s.Inner == analyze.DDL):
 		return HiddenDDL, "it runs DDL that every store must have"
+	case (s.Commits && s.Alone || s.Hold) && slices.Contains(s.Settings, "synchronous_commit"):
+		return Refused, "a procedure that commits, or a cursor WITH HOLD, cannot set synchronous_commit: others could read what a failover then loses"
 	case s.Kind == analyze.TwoPhase:
 		return Refused, "a router does not take PREPARE TRANSACTION, COMMIT PREPARED or ROLLBACK PREPARED"
 	case s.Kind == analyze.Set:

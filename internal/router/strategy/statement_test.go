@@ -52,6 +52,7 @@ func TestChoose(t *testing.T) {
 		"FETCH":                    {[]fact{unrouted, kind(analyze.Fetch)}, Cursor, ""},
 		"PREPARE TRANSACTION":      {[]fact{unrouted, kind(analyze.TwoPhase)}, Refused, "PREPARE TRANSACTION"},
 		"LISTEN in a function":     {[]fact{unrouted, func(s *Statement) { s.HiddenListen = true }}, Refused, "LISTEN"},
+		"a procedure that relaxes": {[]fact{unrouted, lone, commits, func(s *Statement) { s.Settings = []string{"synchronous_commit"} }}, Refused, "synchronous_commit"},
 		"hidden DDL, unsplit":      {[]fact{unrouted, func(s *Statement) { s.HiddenDDL = true }}, Routed, ""},
 		"hidden DDL, split":        {[]fact{unrouted, func(s *Statement) { s.HiddenDDL, s.Split = true, true }}, HiddenDDL, ""},
 		"a write":                  {[]fact{unrouted, insert}, Routed, ""},

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 )
@@ -39,23 +40,36 @@ func (tx *Tx) SelfCommitting(p *Participant, run func() error) error {
 	}
 	conn := p.conn
 	shown, err := conn.Exec(context.Background(), wire.Query{SQL: `SHOW synchronous_commit`}, wire.Query{SQL: `SET cleave.catalog = ` + noCatalog})
-	if p.stamp, conn.Stamp = 0, 0; err != nil {
+	if p.stamp, conn.Stamp = 0, 0; err == nil && len(p.Wrote) > 0 {
+		_, err = conn.Exec(context.Background(), xact.BeginUngated(p.Wrote))
+	}
+	if err != nil {
+		conn.Close() // with any lock that it has taken
 		return err
 	}
 	own := string(shown[0].Rows[0][0])
 	weak := own != "on" && own != "remote_apply"
 	if weak {
 		if _, err := conn.Exec(context.Background(), wire.Query{SQL: `SET synchronous_commit = on`}); err != nil {
+			conn.Close()
 			return err
 		}
 	}
-	if err = run(); IsLost(err) {
+	tx.noteSelfCommitting(true)
+	err = run()
+	if tx.noteSelfCommitting(false); IsLost(err) {
 		tx.Outcome = max(tx.Outcome, Unknown)
 		return OutcomeUnknown(p.Store, err)
 	}
+	var after []wire.Query
 	if weak {
-		conn.QueueSilent(&wire.Query{SQL: `SET synchronous_commit = ` + own})
-		conn.QueueSync()
+		after = append(after, wire.Query{SQL: `SET synchronous_commit = ` + own})
+	}
+	if len(p.Wrote) > 0 {
+		after = append(after, xact.EndUngated(p.Wrote))
+	}
+	if _, err := conn.Exec(context.Background(), after...); err != nil {
+		conn.Close()
 	}
 	// A cancel may have cut a wait for the standbys short.
 	if err = cmp.Or(tx.AwaitStandbys(p), err); sqlstate.Of(err) == sqlstate.OutcomeUnknown {

@@ -18,12 +18,13 @@ import (
 type interrupts struct {
 	id uint32 // see Register
 
-	mu       sync.Mutex
-	ctx      context.Context // ends the router's own waits; only the session's goroutine replaces it
-	cancel   context.CancelCauseFunc
-	running  []*pool.Conn
-	chasing  bool          // see chase
-	underWay *analyze.Plan // the present statement, if its transaction had a connection before it
+	mu             sync.Mutex
+	ctx            context.Context // ends the router's own waits; only the session's goroutine replaces it
+	cancel         context.CancelCauseFunc
+	running        []*pool.Conn
+	selfCommitting bool          // the running statement commits by itself
+	chasing        bool          // see chase
+	underWay       *analyze.Plan // the present statement, if its transaction had a connection before it
 	holdings
 }
 
@@ -44,10 +45,32 @@ func (tx *Tx) Interrupt(cause error) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	tx.cancel(cause)
-	for _, conn := range tx.running {
-		conn.Cancel()
-	}
+	tx.cancelRunning()
 	tx.chase()
+}
+
+// cancelRunning sends the cancel requests. The caller holds mu.
+func (tx *Tx) cancelRunning() {
+	for _, conn := range tx.running {
+		if !tx.selfCommitting || !mayAwaitStandbys(conn) {
+			conn.Cancel()
+		}
+	}
+}
+
+// mayAwaitStandbys says whether a cancel could end a commit's wait, and so show others what a failover would lose.
+func mayAwaitStandbys(conn *pool.Conn) bool {
+	ctx, cancel := context.WithTimeout(conn.Primary.Context(), time.Second)
+	defer cancel()
+	var waits bool
+	err := conn.Primary.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_stat_get_activity($1) WHERE wait_event = 'SyncRep')`, conn.PID).Scan(&waits)
+	return waits || err != nil
+}
+
+func (tx *Tx) noteSelfCommitting(now bool) {
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	tx.selfCommitting = now
 }
 
 // cancelEvery is longer than the queries that tidy up after an interruption take.
@@ -65,9 +88,7 @@ func (tx *Tx) chase() {
 		tx.mu.Lock()
 		defer tx.mu.Unlock()
 		if tx.ctx == ctx && tx.waits == waits {
-			for _, conn := range tx.running {
-				conn.Cancel()
-			}
+			tx.cancelRunning()
 		}
 		tx.chasing = false
 		tx.chase()

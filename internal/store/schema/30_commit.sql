@@ -42,6 +42,30 @@ BEGIN
     LOCK TABLE cleave.gate IN ROW EXCLUSIVE MODE;
 END $$;
 
+-- For procedures that commit: see xact.BeginUngated.
+CREATE FUNCTION cleave.begin_ungated(keys int[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS $$
+BEGIN
+    PERFORM cleave.pass_gate();
+    PERFORM pg_advisory_lock_shared(1668050471, k) FROM unnest(keys) k;
+END $$;
+
+CREATE FUNCTION cleave.end_ungated(keys int[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
+BEGIN
+    PERFORM pg_advisory_unlock_shared(1668050471, k) FROM unnest(keys) k;
+END $$;
+
+CREATE FUNCTION cleave.await_ungated(keys int[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '10s' AS $$
+BEGIN
+    PERFORM pg_advisory_xact_lock(1668050471, k) FROM unnest(keys) k;
+    RAISE SQLSTATE 'CL021'; -- which lets go of the locks
+EXCEPTION
+    WHEN SQLSTATE 'CL021' THEN
+        NULL;
+    WHEN lock_not_available THEN
+        RAISE serialization_failure USING MESSAGE = 'could not get one consistent view of the stores while a procedure commits writes to the same tables',
+            HINT = 'Run the transaction again when the procedure has ended, or use REPEATABLE READ.';
+END $$;
+
 -- Commits the given transactions together with the caller's own.
 CREATE FUNCTION cleave.decide(given text, eras bigint[], serials bigint[], stores text[]) RETURNS void LANGUAGE plpgsql
     SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The adopted database logs statements, and the user of cleave is a superuser. A client runs RESET ALL inside a transaction that
-writes two stores. That turns the logging of parameters on again, and the server writes the token down. Breaks A12.
-
-This is not K30: cleave may set log_parameter_max_length here. The control leaves out RESET ALL.
+"""A store that logs statements does not write the token down after a client's RESET ALL in a transaction that writes two stores. The
+control leaves out RESET ALL.
 """
 import pathlib
 import sys

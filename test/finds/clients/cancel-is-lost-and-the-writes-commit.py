@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A cancel request to the right router is dropped, and the writes run to their end and commit. Breaks S34.
-
-It is often lost if it comes while the router analyses a long statement, or between two short statements of a string. No split is
-needed. Each query ends in a sleep of 4 s, so it cannot have finished. CONTROL=1 sends the cancel once that sleep has begun.
+"""A cancel request stops a long statement or a string of short ones, also while the router analyses it, and nothing is committed.
+Each query ends in a sleep of 4 s, so it cannot have finished. CONTROL=1 sends the cancel once that sleep has begun.
 """
 import pathlib
 import sys

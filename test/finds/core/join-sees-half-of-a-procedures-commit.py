@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""With no fault, a statement that spans stores sees half of a transaction of one store, if a procedure or DO block committed that. Such a commit
-does not pass the gate, so it can land between two snapshots of one cut. An INSERT ... SELECT stores a total that never was. Breaks P4, B14 and T1."""
+"""A statement that spans stores sees all or none of each transaction that a procedure commits in one store. In the control the
+client commits.
+"""
 import pathlib
 import sys
 import threading

@@ -1,9 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A client has seen half of a cross-store transaction. Its ALTER TABLE then misses the other half: a new column and a new type are
-filled, for good, with values from before that transaction, and VALIDATE CONSTRAINT reports violations that are not there. Breaks P6, T1, T2.
-
-The writer's router is paused between its decision and COMMIT PREPARED. With CONTROL=1 it is not. halfway.py has the statements.
+"""DDL that evaluates functions or validates rows sees the whole of a cross-store transaction that its client has seen part of.
 """
 import sys
 

@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A client has seen half of a cross-store transaction. Its COMMIT, or SET CONSTRAINTS, then runs a deferred foreign key that misses
-the other half, and gets 23503 for a parent that is committed. Breaks P6, T1, T2.
-
-The writer's router is paused between its decision and COMMIT PREPARED. A deferred trigger that takes 0.15 s gives the pause its place.
-With CONTROL=1 the router is not paused.
+"""A deferred key within one store finds a parent of a cross-store transaction that its client has seen, at COMMIT and at SET
+CONSTRAINTS.
 """
 import pathlib
 import signal

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""One transaction stores a large object, which lives in the first store, and a row with its OID in another store. A reader that finds
-the row is told that the large object does not exist. No fault is needed. Breaks P6, T1.
-
-With CONTROL=1 the table has not moved.
+"""A reader that finds a row also finds the large object that the same transaction stored in the first store. In the control the
+table stays there too.
 """
 import pathlib
 import sys

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A write's statement_timeout ends its wait for the standbys while the primary is cut from them. Other clients read the row,
-and store a child of it in another store. The failover then loses the row, which leaves an orphan. Breaks T6, P7, T2.
-
-With CONTROL=1 the writer has no statement_timeout. The fault is the same.
+"""A row that a read has shown survives a failover, although its writer reached its statement_timeout while the primary was cut from
+its standbys. The control has no timeout.
 """
 import threading
 import time

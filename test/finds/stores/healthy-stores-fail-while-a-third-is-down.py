@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Store s2 is down, with nothing in doubt. Work on tables of the two healthy stores alone waits 10 s and gets 40001, because s2 has
-once decided a transaction that wrote them. Breaks E10. CONTROL=1 has the same outage without that earlier transaction.
+"""While store s2 is down with nothing in doubt, joins and REPEATABLE READ on the two healthy stores go on, although s2 has decided
+transactions that wrote their tables. In the control it has decided none.
 """
 import time
 

@@ -1,0 +1,34 @@
+#!/usr/bin/python3
+"""A value that nextval has returned is not given again after a failover, although its transaction rolled back: the client may have
+stored it in another store. CONTROL=1 lets the log reach the standbys.
+"""
+import pathlib
+import sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+import signal
+
+from rig import CONTROL, answer, cluster, connect, send, verdict
+
+with cluster("shared,s1", routers=1) as c:
+    conn = connect(c.routers()[0])
+    conn.execute("CREATE SEQUENCE ids INCREMENT 50; CREATE TABLE orders (id bigint PRIMARY KEY)")
+    c.split("g", "orders", "s1")
+    conn.execute("INSERT INTO orders VALUES (0)")
+    pids = c.pids(c.primary("shared")["name"])
+    senders = [p for p in pids if b"walsender" in pathlib.Path(f"/proc/{p}/cmdline").read_bytes()]
+    conn.execute("SELECT FROM pg_class LIMIT 0")
+    if not CONTROL:  # its log no longer gets out, as when its network goes just before it does
+        c.paused = senders
+        send(senders, signal.SIGSTOP)
+    conn.execute("BEGIN")
+    (first,), = conn.execute("SELECT nextval('ids')")
+    conn.execute("ROLLBACK")
+    conn.execute(f"INSERT INTO orders VALUES ({first})")
+    if CONTROL:
+        conn.execute("CREATE TABLE flushes_the_log ()")
+    send(pids, signal.SIGKILL)
+    c.paused = []
+    second = answer(connect(c.routers()[0]), "SELECT nextval('ids')")
+    verdict(second != [(first,)], f"order {first} is committed, and the sequence then gave {second}")

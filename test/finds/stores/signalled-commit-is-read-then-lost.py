@@ -1,0 +1,34 @@
+#!/usr/bin/python3
+"""A row that a read has shown survives a failover, although pg_terminate_backend has ended its writer's wait for the standbys.
+CONTROL=1 sends no signal.
+"""
+# Expected to fail, by a race.
+import pathlib
+import sys
+import time
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+from helpers import Background, Isolation, busy
+from rig import CONTROL, answer, cluster, connect, verdict
+
+with cluster("shared", routers=1) as c:
+    dsn = c.routers()[0]
+    writer, reader = connect(dsn), connect(dsn)
+    writer.execute("CREATE TABLE t (id int)")
+    with busy(dsn, "SELECT count(*) FROM t"):
+        kill = "SELECT pg_terminate_backend(pid, 100) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'app'"
+        direct = connect(c.primary("shared")["dsn"])
+        fault = Isolation(c, "shared")
+        fault.cut()
+        insert = Background(lambda: writer.execute("BEGIN; INSERT INTO t VALUES (7); COMMIT").statusmessage)
+        end = time.monotonic() + 0.3
+        while not CONTROL and time.monotonic() < end and not direct.execute(kill).rowcount:
+            pass
+        read = Background(lambda: answer(reader, "TABLE t"))
+        read.join(0.2)
+        fault.lose()
+        read.join(30)
+        insert.join(30)
+    final = answer(connect(dsn), "TABLE t")
+    verdict(read.result != [(7,)] or final == [(7,)], f"read {read.result}; after the failover {final}")
