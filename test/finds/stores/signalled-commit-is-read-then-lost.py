@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A row that a read has shown survives a failover, although pg_terminate_backend has ended its writer's wait for the standbys.
+"""A row that a read has shown survives a failover, although pg_cancel_backend has ended its writer's wait for the standbys.
 CONTROL=1 sends no signal.
 """
 # Expected to fail, by a race.
@@ -12,12 +12,12 @@ sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from helpers import Background, Isolation, busy
 from rig import CONTROL, answer, cluster, connect, verdict
 
-with cluster("shared", routers=1) as c:
-    dsn = c.routers()[0]
-    writer, reader = connect(dsn), connect(dsn)
+with cluster("shared") as c:
+    dsn, other = c.routers()
+    writer, reader = connect(other), connect(dsn)
     writer.execute("CREATE TABLE t (id int)")
     with busy(dsn, "SELECT count(*) FROM t"):
-        kill = "SELECT pg_terminate_backend(pid, 100) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'app'"
+        kill = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'app'"
         direct = connect(c.primary("shared")["dsn"])
         fault = Isolation(c, "shared")
         fault.cut()
