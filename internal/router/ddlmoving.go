@@ -20,6 +20,9 @@ import (
 // admitWhileMoving refuses DDL that would leave a moving table with different rows in its two stores. Other DDL enters its
 // groups as a write does. Before a transaction's first DDL, which may lock the relay out, it lets the followers catch up.
 func (d *ddl) admitWhileMoving(r *request) error {
+	if !d.tx.ChangedSchema && len(d.tx.View.Seeded) > 1 {
+		d.tx.SurveyOwners() // a store that the router rests on tells it of no move
+	}
 	if !d.tx.View.AnyMoving() {
 		return nil
 	}

@@ -5,5 +5,5 @@
 - **Cause:** A store knows only the groups that have been in it. It took the table and the sequence for ones of no group, and gave them to the moved
   group for good.
 - **Fix:** The first store, which knows every group, refuses inheritance and new defaults across two groups unless both rest there.
-- **Test:** `test/finds/operator/backup-lacks-table-that-once-inherited-from-a-moved-one.py`.
+- **Test:** `test/finds/tools/backup-lacks-table-that-once-inherited-from-a-moved-one.py`.
 - **Cost:** Two groups that rest in the same later store can no longer begin to share a sequence.

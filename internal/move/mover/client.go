@@ -125,7 +125,7 @@ func (c *Client) Move(ctx context.Context, name, to string, limit int) (Job, err
 			return j.requireUnderWay(name)
 		case place.Peer == "" && next.From == to:
 			return errNothingToDo
-		case len(g.Tables) == 0:
+		case len(g.Tables)+len(g.Sequences) == 0:
 			return fmt.Errorf("the tables of group %s have been dropped; declare it again with `cleave group create --replace`", name)
 		case place.Peer == "":
 			if err := c.checkMove(ctx, name, to); err != nil {

@@ -55,10 +55,19 @@ func (w *worker) expand(ctx context.Context, job Job, from, to *store.Store) err
 		{"captured", "capturing changes, and standing in for foreign keys", func() error {
 			both, ctx := errgroup.WithContext(ctx) // each spends its time waiting out writers
 			both.Go(func() error { return foreignkey.StandIn(ctx, w.stores, id) })
+			both.Go(func() error { return awaitKeyLocks(ctx, id, from) })
 			both.Go(func() error { return replicate.Install(ctx, id, g.Tables, from, to) })
 			return both.Wait()
 		}},
 	})
+}
+
+func awaitKeyLocks(ctx context.Context, id int, s *store.Store) error {
+	db, err := s.Pool(ctx)
+	if err != nil {
+		return err
+	}
+	return fence.AwaitKeyLocks(ctx, db, id)
 }
 
 // step is one part of setting up or retiring a move.

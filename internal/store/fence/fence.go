@@ -152,15 +152,17 @@ func SlowWriters(ctx context.Context, db DB, group int, age time.Duration) (writ
 		WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
 		SELECT json_agg(json_build_object('ID', l.virtualtransaction,
 			'Description', format('%s, open for %s s', who, round(extract(epoch FROM now() - since), 1))) ORDER BY since)
-		FROM locks l, LATERAL (
+		FROM (
+			SELECT virtualtransaction, pid FROM locks WHERE locktype = 'advisory' AND classid = 1668050481 AND objid = $1::int::oid AND objsubid = 2
+				AND granted AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+			UNION SELECT virtualtransaction, pid FROM cleave.lockers($1)
+		) l, LATERAL (
 			SELECT `+backendSQL+`, xact_start
 			FROM pg_stat_activity WHERE pid = l.pid
 			UNION ALL
 			SELECT format('prepared transaction %L', gid), prepared FROM pg_prepared_xacts p
 			JOIN locks x ON x.transactionid = p.transaction AND x.pid IS NULL AND x.virtualtransaction = l.virtualtransaction
 		) w (who, since)
-		WHERE l.locktype = 'advisory' AND l.classid = 1668050481 AND l.objid = $1::int::oid AND l.objsubid = 2 AND l.granted
-			AND l.database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND since < now() - $2::interval
-			AND l.virtualtransaction NOT IN (SELECT virtualtransaction FROM locks WHERE NOT granted)`, group, age).Scan(&writers)
+		WHERE since < now() - $2::interval AND l.virtualtransaction NOT IN (SELECT virtualtransaction FROM locks WHERE NOT granted)`, group, age).Scan(&writers)
 	return writers, err
 }

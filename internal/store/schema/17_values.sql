@@ -20,6 +20,11 @@ CREATE FUNCTION cleave.type_shape(given oid) RETURNS text LANGUAGE sql STABLE SE
         SELECT a.* FROM pg_type t JOIN pg_attribute a ON attrelid = typrelid AND attnum > 0 WHERE t.oid = part OFFSET 0) a
 $$;
 
+-- The labels of the enums within a type. A new one leaves the text of old values as it was, and a renamed one does not.
+CREATE FUNCTION cleave.type_labels(given oid) RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT jsonb_object_agg(oid, enumlabel) FROM pg_enum WHERE enumtypid = ANY (ARRAY(SELECT cleave.type_parts(given)))
+$$;
+
 -- PostgreSQL prints a & (b & c) as a & b & c, which is another value. This reads the binary form, where each operator comes
 -- before its operands and the right one first, and keeps every bracket.
 CREATE FUNCTION cleave.print_tsquery(query tsquery) RETURNS text LANGUAGE plpgsql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$

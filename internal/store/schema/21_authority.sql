@@ -60,7 +60,7 @@ CREATE FUNCTION cleave.direct_clients() RETURNS SETOF int LANGUAGE sql SET searc
     EXCEPT SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668052594 -- every router's connection holds this
 $$;
 
--- holding -> fenced, once the open and prepared writers have ended. Raises lock_not_available if they take too long.
+-- holding -> fenced, once the open and prepared writers and lockers have ended. Raises lock_not_available if they take too long.
 -- Routers treat both states alike, so they are not told. The commit waits for neither disk nor standbys: if it is lost, the
 -- hand-over finds no fence, and a hand-over that is durable comes after it in the same log.
 CREATE FUNCTION cleave.fence(grp int, of_attempt bigint, wait_ms int) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -73,6 +73,7 @@ BEGIN
     PERFORM set_config('lock_timeout', greatest(wait_ms, 1)::text, true), set_config('synchronous_commit', 'off', true);
     PERFORM cleave.end_holders(1668050481, grp, false) FROM cleave.authority WHERE group_id = grp AND attempt = of_attempt AND evicting;
     PERFORM pg_advisory_xact_lock(1668050481, grp);
+    PERFORM cleave.await_lockers(grp, statement_timestamp() + wait_ms * interval '1 ms', evicting) FROM cleave.authority WHERE group_id = grp AND attempt = of_attempt;
     UPDATE cleave.authority SET state = 'fenced'
     WHERE group_id = grp AND state = 'holding' AND attempt = of_attempt RETURNING epoch INTO at_epoch;
     IF at_epoch IS NULL OR cleave.epoch(grp) <> at_epoch THEN
@@ -110,7 +111,7 @@ DECLARE
     a cleave.authority;
 BEGIN
     SELECT * INTO a FROM cleave.authority WHERE group_id = grp AND state = 'fenced' AND attempt = of_attempt FOR UPDATE;
-    IF NOT FOUND OR cleave.epoch(grp) <> -a.epoch OR EXISTS (SELECT FROM cleave.strays) THEN
+    IF NOT FOUND OR cleave.epoch(grp) <> -a.epoch OR EXISTS (SELECT FROM cleave.strays) OR EXISTS (SELECT FROM cleave.lockers(grp)) THEN
         RETURN NULL;
     END IF;
     UPDATE cleave.authority SET state = 'handed', sequences = cleave.sequence_values(grp)
@@ -169,6 +170,7 @@ BEGIN
     UPDATE cleave.authority SET state = 'follower', epoch = epoch + 1 WHERE group_id = grp AND state = 'handed' AND epoch = at_epoch;
     IF FOUND THEN
         PERFORM cleave.set_epoch(grp, 0), cleave.touch();
+        PERFORM pg_terminate_backend(pid) FROM cleave.lockers(grp) WHERE mode = 'RowShareLock'; -- in a statement that will end too late to be refused
         PERFORM cleave.exhaust_sequences();
         PERFORM cleave.drop_plans();
     END IF;

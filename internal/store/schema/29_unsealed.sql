@@ -40,7 +40,7 @@ DECLARE
     before jsonb := nullif(current_setting('cleave.uses', true), '');
     used   record;
 BEGIN
-    PERFORM cleave.require_token(token);
+    PERFORM cleave.require_token(token), cleave.refuse_frozen_locks();
     FOR used IN
         SELECT c.* FROM cleave.unsealed_uses u, LATERAL (
             SELECT oid, relkind, coalesce((SELECT group_id FROM cleave.members WHERE relation = coalesce(pg_partition_root(oid), oid)), 0) AS grp

@@ -88,6 +88,7 @@ CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE sql S
             'virtual', a.attgenerated = 'v',
             'print', cleave.printable(t.oid),
             'shape', CASE WHEN t.oid >= 10000 THEN cleave.type_shape(t.oid) END,
+            'labels', CASE WHEN t.oid >= 10000 THEN cleave.type_labels(t.oid) END,
             'binary', t.typtype = 'e' OR (e.oid < 10000 AND e.typname NOT IN ('xml', 'tsquery') AND e.typtype <> 'c' AND e.typsend <> 0 AND e.typreceive <> 0 AND e.typname !~ '^reg'),
             'fill', coalesce(
                 jsonb_path_query_first(prior, '$.columns[*] ? (@.num == $n).fill', jsonb_build_object('n', a.attnum)),
@@ -256,7 +257,7 @@ CREATE FUNCTION cleave.reprinted(latest jsonb, prior jsonb) RETURNS boolean LANG
     SELECT EXISTS (
         SELECT FROM jsonb_array_elements(coalesce(nullif(latest->'key', 'null'), latest->'columns')) now
         JOIN jsonb_array_elements(prior->'columns') was ON was->'num' = now->'num'
-        WHERE was->'type' <> now->'type' OR was->'shape' <> now->'shape')
+        WHERE was->'type' <> now->'type' OR was->'shape' <> now->'shape' OR NOT now->'labels' @> (was->'labels'))
 $$;
 
 -- Says whether the rows got a new column's value from something that differs between stores, such as now().

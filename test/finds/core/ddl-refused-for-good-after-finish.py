@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""With no fault: a router that does not use a store rests on it, and so does not hear that a group's move there was finished. It refuses DDL with 0A000,
-"while the table is moving", on every try, until some client happens to use that store through it. Breaks M40 and T1."""
+"""A router that has not used a store admits DDL once a group's move there has been finished."""
 import pathlib
 import sys
 import time

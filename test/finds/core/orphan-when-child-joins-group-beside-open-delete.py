@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""With no fault: a transaction deletes a parent, and takes the key's lock in the child's store. While it is open, the child table joins a group, which is moved
-and flipped. The flip does not wait for it, a child is inserted in the new store, where nobody holds that lock, and both commit. Breaks P7 and B2."""
+"""A foreign key holds when its child table joins a group, moves and flips while a transaction that has deleted a parent in another store
+is open.
+"""
 import pathlib
 import sys
 import threading

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""With no fault, a flip does not wait for a row lock that has not entered the table's group: one taken before the table joined the group, and one taken in
-dynamic SQL. A second client gets the same row in the new store, both commit, and the first one's update overwrites the second's. Breaks T1, B2 and P1."""
+"""A flip waits for a row lock that has not entered the table's group: one taken before the table joined the group, and one taken in
+dynamic SQL.
+"""
 import pathlib
 import sys
 import threading

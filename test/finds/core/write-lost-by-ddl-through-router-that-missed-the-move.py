@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""With no fault: a router that does not use a store rests on it, and so does not hear that a group has begun to move from there to a third. It admits DDL
-that is refused in a move. After an enum value is renamed, the relay looks for a changed row under its old key, and the flip loses that acknowledged
-write. Breaks P1 and M40."""
+"""A router that has not used a store knows that a group is moving from there, so it does not let a renamed enum value lose a write."""
 import time
 
 from common import stop

@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A table of one group is made to inherit from a moved table of another, and a sequence of the first group is made a default of the
-moved table. Both are accepted, and both are undone at once. Only the moved table's store took them into its group, and it keeps
-them. From then on `cleave backup` silently reads them there: the table is restored empty, and the sequence starts again at 1.
-Breaks R1, R2, T6 and M6.
-
-Control: those two changes are left out.
+"""A backup has every row and sequence value after attempts to make a table inherit from a moved table of another group, and to give that
+table a default on the first group's sequence. The control leaves those out.
 """
 import pathlib
 import sys

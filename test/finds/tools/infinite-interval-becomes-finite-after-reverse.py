@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A group has flipped from PostgreSQL 15 to 17 or later. An interval 'infinity' is stored there and confirmed. The relay passes
-it to the old store in binary, with no error, and after `cleave reverse` it is a finite 178956970 years. Breaks P1 and M54.
-
-It takes CLEAVE_NEWER_PG_BIN. Control: a finite interval.
+"""An interval 'infinity' that PostgreSQL 17 or later has stored does not become finite by a reversal to 15. It takes CLEAVE_NEWER_PG_BIN.
+The control stores a finite interval.
 """
 import pathlib
 import sys

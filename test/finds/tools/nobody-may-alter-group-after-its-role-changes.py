@@ -1,10 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A group has lived in one store and moved on to another. It is then given to another team's role. The store that it left keeps
-the old role, and every store judges DDL, so from then on neither team can change the group's tables, and no command cures that.
-Breaks M7 and "with a role, only its members and superusers can run DDL" (docs/moving.md).
-
-Control: the group goes straight to its second store.
+"""A group that has lived in one store and moved on to another can be given to another team's role, which can then change its tables. The
+control moves it straight to its second store.
 """
 import pathlib
 import sys

@@ -1,11 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""On PostgreSQL 17 or later, a superuser's migration runs SET event_triggers = off, as one does to keep the application's own
-event triggers quiet, and adds a column and a partition to a group that is moving. That also silences cleave's, so the capture
-does not follow. Every later write of any client to the new column or partition is confirmed, and gone after the flip, with no
-warning, and verify says equal. Breaks P1, M30 and M39.
-
-It takes CLEAVE_NEWER_PG_BIN. Control: the setting stays on.
+"""No write is lost in a flip after a migration has set event_triggers to off, and added a column and a partition to a moving group. It
+takes CLEAVE_NEWER_PG_BIN. The control leaves the setting on.
 """
 import pathlib
 import sys
