@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -16,7 +17,7 @@ import (
 // disturbsFirst says whether a statement must keep its locks until disturb has run, and so cannot commit in its own pipeline.
 func (r *request) disturbsFirst() bool {
 	return r.Kind != analyze.Lock && !r.Commits && !r.NoTransaction &&
-		slices.ContainsFunc(r.Disturbs, func(rel *catalog.Relation) bool { return rel.Kind != catalog.Sequence })
+		(r.HiddenLock || slices.ContainsFunc(r.Disturbs, func(rel *catalog.Relation) bool { return rel.Kind != catalog.Sequence }))
 }
 
 // disturb follows a statement that a deferred one would have kept waiting, and makes those fail instead.
@@ -34,7 +35,7 @@ func (d *deferral) disturb(r *request) {
 			slog.Warn("cannot tell deferred statements of a lock", "table", rel.Qualified, "error", err)
 		}
 	}
-	for _, rel := range r.Disturbs {
+	for _, rel := range slices.Concat(r.Disturbs, d.lockedOutOfSight(r)) {
 		note(rel, rel.Root.Qualified)
 	}
 	for _, rel := range r.Writes {
@@ -54,6 +55,24 @@ func (d *deferral) disturb(r *request) {
 			note(change.Table, change.Table.Qualified)
 		}
 	}
+}
+
+// lockedOutOfSight asks the store which tables the transaction has shut to writers, after a statement that may do so in dynamic SQL.
+func (d *deferral) lockedOutOfSight(r *request) (tables []*catalog.Relation) {
+	if !r.HiddenLock || r.ranAt == nil || r.Commits || r.NoTransaction || !d.stores.First().Last().State.Watched {
+		return nil
+	}
+	results, err := d.tx.Exec(r.ranAt, wire.Query{SQL: `SELECT * FROM cleave.shut_tables()`})
+	if err != nil {
+		slog.Warn("cannot tell deferred statements of a lock", "error", err) // its transaction can no longer commit
+		return nil
+	}
+	for _, row := range results[0].Rows {
+		if rel := d.tx.View.Catalog.Lookup(nil, string(row[0]), string(row[1])); rel != nil && rel.Root != nil {
+			tables = append(tables, rel)
+		}
+	}
+	return tables
 }
 
 // tell runs a call of cleave.disturb, outside the transaction.

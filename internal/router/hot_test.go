@@ -363,6 +363,16 @@ func TestAnApplicationCannotPassForABatch(t *testing.T) {
 	h.stopHeating()
 	_, err := pgtest.Connect(t, h.StoreDSN("inventory")).Exec(t.Context(), `SELECT cleave.begin_batch('guess', '', '', '{}')`)
 	require.Equal(t, "42501", sqlstate.Of(err))
+
+	t.Log("nor on a router's connection, where the call is out of the router's sight")
+	conn := h.Connect(0)
+	runAll(t, conn, `CREATE ROLE clerk`, `GRANT ALL ON orders, stock, reservations TO clerk`, `SET ROLE clerk`)
+	for _, token := range []string{`'guess'`, `NULL`} {
+		_, err = conn.Exec(t.Context(), `DO $$ BEGIN PERFORM FROM reservations;
+			EXECUTE 'SELECT clea' || $call$ve.begin_batch(`+token+`, '', '', '{}')$call$; INSERT INTO reservations VALUES (-1, -1, 1); END $$`)
+		require.ErrorContains(t, err, "only a cleave router may call this function")
+	}
+	require.Zero(t, h.count(`SELECT count(*) FROM reservations WHERE order_id = -1`))
 }
 
 func TestBatchSurvivesItsCoordinator(t *testing.T) {

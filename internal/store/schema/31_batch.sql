@@ -17,6 +17,13 @@ CREATE FUNCTION cleave.disturb(names bytea[]) RETURNS void LANGUAGE sql SET sear
 $$;
 REVOKE ALL ON FUNCTION cleave.disturb FROM PUBLIC;
 
+-- The tables that this transaction has shut to writers.
+CREATE FUNCTION cleave.shut_tables() RETURNS TABLE (schema name, name name) LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT DISTINCT nspname, relname FROM pg_locks JOIN pg_class c ON c.oid = relation JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relkind IN ('r', 'p')
+        AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
+$$;
+
 CREATE FUNCTION cleave.last_disturbance() RETURNS bigint LANGUAGE sql SECURITY DEFINER
 RETURN coalesce(pg_catalog.pg_sequence_last_value('cleave.disturbance'), 0);
 
