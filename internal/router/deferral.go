@@ -192,12 +192,11 @@ func (tx *transaction) isLate() bool {
 }
 
 // rollBackDeferred follows a rollback to a savepoint. A savepoint runs all that is pending, so what is pending now is later.
-func (d *deferral) rollBackDeferred(savepoint int) error {
+func (d *deferral) rollBackDeferred(savepoint int) {
 	d.items = nil
 	d.footing.lost = d.footing.lost || d.footing.locked != nil || d.footing.stored != nil
 	d.bareAgain(savepoint)
 	d.giveBack()
-	return nil
 }
 
 // endDeferral gives back all that a transaction has had for the sake of hot rows.

@@ -47,9 +47,22 @@ func (d *deferral) readyDeferred() error {
 
 func (d *deferral) unpreparable() bool {
 	decider := d.deciderOfDeferred()
-	return d.isRiding() || d.keys.late || d.keys.active != nil && d.keys.active.Deferred() || len(d.pinned) > 0 || !d.hasPlainSettings() ||
+	return d.isRiding() || d.keys.late || d.keys.active != nil && d.keys.active.Deferred() || len(d.pinned) > 0 || !d.hasPlainSettings() || d.mayReadLate() ||
 		slices.ContainsFunc(d.tx.Participants(), func(p *txn.Participant) bool { return p.MustDecide || (p.Writer || p.Locker) && p.CannotPrepare() }) ||
 		d.has(func(item *deferred) bool { return item.at != decider && !item.at.Last().State.CanPrepare })
+}
+
+// mayReadLate says whether the commit may fire a deferred trigger, which must run after the pending statements as any query does.
+func (d *deferral) mayReadLate() bool {
+	return slices.ContainsFunc(d.tx.Participants(), func(p *txn.Participant) bool {
+		return slices.ContainsFunc(p.Wrote, func(table string) bool {
+			if table == store.AllTables {
+				return true
+			}
+			rel := d.relationNamed(table)
+			return rel == nil || strategy.HasDeferrableTrigger(rel)
+		})
+	})
 }
 
 // deciderOfDeferred is the store of the first update of a hot table, since the decider's rows are locked for the least time.

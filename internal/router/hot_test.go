@@ -411,6 +411,20 @@ func TestDeferringSeesTheTransactionsOwnWrites(t *testing.T) {
 			require.Equal(t, test.tag, tag.String())
 		})
 	}
+
+	t.Log("a deferred trigger follows the update, so it sees the writes of all who had the row before")
+	runAll(t, conn, `CREATE TABLE bans (n int)`, `CREATE TABLE audits (bans bigint)`,
+		`CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN UPDATE audits SET bans = (SELECT count(*) FROM bans); RETURN NULL; END $$`,
+		`CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON audits INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit()`)
+	h.awaitDeferring()
+	audited := h.begin(`INSERT INTO audits VALUES (NULL)`, `UPDATE stock SET available = available + 1 WHERE id = 1`)
+	rival := h.begin(`UPDATE stock SET available = available + 1 WHERE id = 1 RETURNING available`, `INSERT INTO bans VALUES (1)`)
+	committed := make(chan error)
+	go func() { committed <- audited.Commit(t.Context()) }()
+	time.Sleep(300 * time.Millisecond) // for a trigger that would not wait
+	require.NoError(t, rival.Commit(t.Context()))
+	require.NoError(t, <-committed)
+	require.Equal(t, 1, h.count(`SELECT bans FROM audits`))
 }
 
 func TestDeferredFirstStatementHasTheTransactionsTime(t *testing.T) {

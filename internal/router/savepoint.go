@@ -97,5 +97,6 @@ func (s *session) rollbackToSavepoint(r *request) (string, error) {
 		return "", err
 	}
 	tx.shown = nil
-	return "ROLLBACK", s.deferral.rollBackDeferred(tx.log[at].number)
+	s.deferral.rollBackDeferred(tx.log[at].number)
+	return "ROLLBACK", nil
 }

@@ -75,8 +75,7 @@ func (sc *scout) look(rows []string) {
 	sc.rounds.Do(rows, func(all [][]string) {
 		rows := slices.Concat(all...)
 		found, xmin, err := sc.query(rows)
-		code := sqlstate.Of(err)
-		passing := err != nil && (code == "" || isWait(code) || isPassing(code)) && !sc.hasMoved()
+		passing := err != nil && sc.mayPass(err)
 		sc.post(func(now time.Time) {
 			if xmin != 0 {
 				sc.noteHorizon(horizon{now, xmin})
@@ -93,11 +92,11 @@ func (sc *scout) look(rows []string) {
 	})
 }
 
-// hasMoved says whether the table is now another store's, so that no look at it here will succeed.
-func (sc *scout) hasMoved() bool {
-	spec := sc.means.Load().spec
+// mayPass says whether another look could succeed after an error. None will if the table is now another store's.
+func (sc *scout) mayPass(err error) bool {
+	code, spec := sqlstate.Of(err), sc.means.Load().spec
 	at, _ := sc.Picture().Owner(spec.Group)
-	return at != nil && at.Name != spec.Store
+	return (code == "" || isWait(code) || isPassing(code)) && (at == nil || at.Name == spec.Store)
 }
 
 func (sc *scout) query(rows []string) (found map[string]sighting, xmin uint32, err error) {

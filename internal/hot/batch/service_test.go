@@ -10,6 +10,7 @@ import (
 	"cleave/internal/base/rpc"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
+	"cleave/internal/store"
 )
 
 // idleService has no stores and no goroutine, so a test runs its events itself.
@@ -33,6 +34,18 @@ func TestATurnGoesOnlyToABatchThatHasNotEnded(t *testing.T) {
 	require.Empty(t, s.runs[live].turns)
 	s.perform(queue.Turn{Batch: live, Go: true})
 	require.Same(t, live, (<-s.runs[live].turns).Batch)
+}
+
+// The old store fails every look at a row that has moved. If that passed for a lock, its commits would wait for good.
+func TestAScoutGivesUpOnATableThatHasMoved(t *testing.T) {
+	t.Parallel()
+	owner, sc := &store.Store{}, &scout{Service: idleService()}
+	sc.Picture = func() Picture { return Picture{Owner: func(int) (*store.Store, bool) { return owner, true }} }
+	sc.learn(&shape.Spec{Target: shape.Target{Store: "west"}}, nil)
+	for name, want := range map[string]bool{"west": true, "east": false} {
+		owner.Name = name
+		require.Equal(t, want, sc.mayPass(errUnsettled), name)
+	}
 }
 
 func stockRow(id byte) string { return shape.RowName("west", "stock", [][]byte{{0xff, id}}) }

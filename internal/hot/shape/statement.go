@@ -206,9 +206,7 @@ func (s *Statement) Rows(store string, q *wire.Query) (names []string, exact boo
 			named = named && ok
 		}
 		if exact = exact && named; !named {
-			for range max(len(RowKey(s.Table))-len(key), 0) + 1 {
-				key = append(key, []byte(s.key[0].Name))
-			}
+			key = slices.Concat(key, slices.Repeat([][]byte{[]byte(s.key[0].Name)}, len(RowKey(s.Table)))) // longer than any RowKey
 		}
 		names = append(names, RowName(store, s.Table.Qualified, key))
 	}
