@@ -61,7 +61,7 @@ func savepointsLostWithAConnection(t *testing.T, c *clustertest.Cluster) {
 		`SELECT pg_terminate_backend(pid, 60000) FROM pg_locks WHERE relation = 'there'::regclass AND mode = 'RowExclusiveLock'`)
 	for _, step := range [][2]string{
 		{`INSERT INTO there DEFAULT VALUES`, "error 40001, status E"}, {`ROLLBACK TO b`, "error 40001, status E"}, {`ROLLBACK TO a`, "error 40001, status E"},
-		{`ROLLBACK TO never`, "error 3B001, status E"}, {`COMMIT; BEGIN; ROLLBACK TO a`, "error 3B001, status E"},
+		{`ROLLBACK TO never`, "error 3B001, status E"}, {`COMMIT`, "error 40001, status I"}, {`BEGIN; ROLLBACK TO a`, "error 3B001, status E"},
 	} {
 		assert.Contains(t, transcript(t.Context(), conn, step[0]), step[1], step[0])
 	}

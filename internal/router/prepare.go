@@ -90,7 +90,7 @@ func (s *session) expandExecute(r *request) error {
 	if err != nil {
 		return err
 	}
-	params, err := s.evaluateArguments(r, st, call.GetExecuteStmt().GetParams())
+	params, err := s.evaluateArguments(st, call.GetExecuteStmt().GetParams())
 	if err != nil {
 		return err
 	}
@@ -112,7 +112,7 @@ func (s *session) expandExecute(r *request) error {
 	})
 }
 
-func (s *session) evaluateArguments(r *request, st *statement, arguments []*pg.Node) ([][]byte, error) {
+func (s *session) evaluateArguments(st *statement, arguments []*pg.Node) ([][]byte, error) {
 	if st.types == nil && st.Plan != nil && st.Params > 0 {
 		return nil, sqlstate.Errorf(sqlstate.Unsupported, "EXECUTE through a router takes parameters only for a statement made by PREPARE")
 	}

@@ -1,0 +1,7 @@
+# A role with no privilege can hold others up (open)
+
+- **Found by** an outside test of access, run by a model.
+- **How it showed.** It takes one of cleave's advisory keys, or calls `cleave.pass_gate()` by dynamic SQL, and stays idle.
+- **Cause.** Any role may take any advisory key, and cleave uses about fifteen.
+- **Fix.** None yet. A coordinator that ends idle holders was rejected, since `pg_sleep` defeats it and it could end a commit. Keys made from the secret show in `pg_locks`. Each lock would have to become a table that only cleave may lock.
+- **Test.** `test/finds/access/role-with-no-privilege-stops-other-roles.py`, which is expected to fail.
