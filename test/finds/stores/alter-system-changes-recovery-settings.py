@@ -1,5 +1,7 @@
 #!/usr/bin/python3
 """A recovery target that ALTER SYSTEM has set does not act on a node that restarts."""
+import pathlib
+import sys
 import time
 
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))

@@ -1,5 +1,7 @@
 #!/usr/bin/python3
 """After a power loss, a node whose log is unreadable between its checkpoint's redo point and record does not keep the store down."""
+import pathlib
+import sys
 import signal
 import threading
 import time
