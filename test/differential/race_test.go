@@ -3,6 +3,7 @@ package differential_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -25,7 +26,7 @@ const twoStores = `
 // A READ COMMITTED write runs later than its cut. Each case commits another transaction in between, and expects what
 // PostgreSQL does when one commits just after a statement has taken its snapshot.
 func TestWriteAfterItsCut(t *testing.T) {
-	p := newPair(t, twoStores)
+	p := newPair(t, twoStores+`; CREATE VIEW open_orders AS TABLE orders`)
 	p.move("billing", "payments", "east")
 	other := p.cluster.Connect(1)
 	const unpaid = `DELETE FROM orders o WHERE total > (SELECT coalesce(sum(amount), 0) FROM payments WHERE order_id = o.id)`
@@ -53,6 +54,8 @@ func TestWriteAfterItsCut(t *testing.T) {
 			answer{Error: sqlstate.Retry}, "1:7"},
 		{"and a new row under an old key", unpaid, `DELETE FROM orders WHERE id = 2; INSERT INTO orders VALUES (2, 7, 2); INSERT INTO payments VALUES (2, 7)`,
 			answer{Error: sqlstate.Retry}, "1:5 2:7"},
+		{"through a view too", strings.Replace(unpaid, "orders", "open_orders", 1),
+			`DELETE FROM orders WHERE id = 2; INSERT INTO orders VALUES (2, 7, 9); INSERT INTO payments VALUES (2, 7)`, answer{Error: sqlstate.Retry}, "1:5 2:7"},
 		{"in a MERGE too", merge, `DELETE FROM orders WHERE id = 1; INSERT INTO orders VALUES (1, 5, 1); DELETE FROM payments`,
 			answer{Error: sqlstate.Retry}, "1:5 2:7"},
 		{"but not a deleted row", unpaid, `DELETE FROM orders WHERE id = 2`, answer{Tag: "DELETE 0"}, "1:5"},

@@ -25,12 +25,13 @@ type scan struct {
 	used         map[*catalog.Column]bool
 	whole        bool // the row is used as a value
 	systemColumn string
-	live         bool // its rows are written or locked, so the statement needs the table itself
-	domains      bool // the statement could tell a domain from its base type
-	anonymous    bool // its rows are told apart by their values alone
-	merged       bool // it is the target of a MERGE
-	placed       bool // it is live, and its fetch returns where each row is
-	fenced       bool // it is in a security_barrier view
+	readable     []string // its columns that the caller may read, if it is live
+	live         bool     // its rows are written or locked, so the statement needs the table itself
+	domains      bool     // the statement could tell a domain from its base type
+	anonymous    bool     // its rows are told apart by their values alone
+	merged       bool     // it is the target of a MERGE
+	placed       bool     // it is live, and its fetch returns where each row is
+	fenced       bool     // it is in a security_barrier view
 
 	filters    []string                   // conditions on its row, t, that every row that matters meets
 	settled    []*pg.Node                 // parts of the statement that every fetched row meets

@@ -73,6 +73,11 @@ func (c *compiler) checkUnreadTargets(ctx context.Context) error {
 
 func (s *scan) useIdentity() {
 	s.placed = !s.anonymous && (s.table.Kind == catalog.Table || s.table.Kind == catalog.PartitionedTable)
+	for _, c := range s.table.Columns { // with no places, the more values tell a new row from an old one the better
+		if !s.placed && slices.Contains(s.readable, c.Name) {
+			s.used[c] = true
+		}
+	}
 	for _, c := range s.identity() {
 		s.used[c] = true
 	}
@@ -89,6 +94,16 @@ func (c *compiler) findAnonymous(ctx context.Context, scans ...*scan) error {
 			q := wire.Text(`SELECT pg_catalog.has_table_privilege($1, 'SELECT')`, s.table.Qualified)
 			pipelineTo(pipelines, s.store).add(q, func(result wire.Result) error {
 				s.anonymous = !isTrue(result)
+				return nil
+			})
+		}
+		if s.live && c.Cut != nil {
+			q := wire.Text(`SELECT attname FROM pg_catalog.pg_attribute WHERE attrelid OPERATOR(pg_catalog.=) $1::pg_catalog.regclass
+				AND pg_catalog.has_column_privilege(attrelid, attnum, 'SELECT')`, s.table.Qualified)
+			pipelineTo(pipelines, s.store).add(q, func(result wire.Result) error {
+				for _, row := range result.Rows {
+					s.readable = append(s.readable, string(row[0]))
+				}
 				return nil
 			})
 		}

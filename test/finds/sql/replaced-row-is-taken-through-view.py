@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Expected to fail, by a race.
 """A DELETE through a view, which reads another store, removes a row that was inserted after it began, if that has replaced an old
-one with the same values in the columns that the statement uses. A role that may read only some columns of the table gets the same.
+one with the same values in all the columns of the view. A role that may read only some columns of the table gets the same.
 A view that takes a second to read stands for a large table. The control names the table."""
 import threading
 import time
@@ -13,7 +13,7 @@ from rig import CONTROL, answer, connect
 SCHEMA = """
 CREATE TABLE a_carts (id int PRIMARY KEY, note text);
 CREATE TABLE items (cart int);
-CREATE VIEW carts AS TABLE a_carts;
+CREATE VIEW carts AS SELECT id FROM a_carts;
 CREATE VIEW slow_items AS SELECT i.* FROM items i, (SELECT pg_sleep(1)) pause;
 INSERT INTO a_carts VALUES (1, 'old and empty'), (2, 'in use');
 INSERT INTO items VALUES (2);
