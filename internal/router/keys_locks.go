@@ -33,17 +33,17 @@ const (
 
 // excludingChildren runs a statement, and keeps children in other stores off the parents that it has locked.
 func (x *executor) excludingChildren(homes []*store.Store, r *request, run func() (string, error)) (string, error) {
-	stores, err := x.childStores(r)
-	if err != nil {
-		return "", err
-	} else if stores == nil {
+	if !excludesChildren(r) {
 		return run()
 	}
-	stores = slices.Concat(homes, stores)
+	stores, err := x.lockStores(homes, r)
+	if err != nil {
+		return "", err
+	}
 	for start, try := x.out.Mark(), 1; ; try++ {
 		var saved []*txn.Participant
 		for _, p := range x.tx.Begun() {
-			if slices.Contains(stores, p.Store) && onlyLocks(r) {
+			if slices.Contains(stores, p.Store) {
 				p.Owe(beforeLocks)
 				saved = append(saved, p)
 			}
@@ -84,11 +84,18 @@ func onlyLocks(r *request) bool {
 
 func leavesPortal(r *request) bool { return r.Kind == analyze.Declare || r.portal.Name != "" }
 
-// childStores returns the stores of the children that a statement must keep out.
-func (x *executor) childStores(r *request) (stores []*store.Store, _ error) {
-	if r.alone && (r.Commits || r.NoTransaction || r.Kind == analyze.Lock) { // it has no locks left when it ends
+// excludesChildren says whether a statement may lock parents of another store's rows, and still have those locks when it ends.
+func excludesChildren(r *request) bool {
+	return (!r.alone || !r.Commits && !r.NoTransaction && r.Kind != analyze.Lock) &&
+		slices.ContainsFunc(r.Exclusions, func(lock analyze.Exclusion) bool { return len(foreignkey.StandInsTo(lock.Table)) > 0 })
+}
+
+// lockStores returns the stores in which a statement that only locks would have to be undone.
+func (x *executor) lockStores(homes []*store.Store, r *request) ([]*store.Store, error) {
+	if !onlyLocks(r) {
 		return nil, nil
 	}
+	stores := slices.Clone(homes)
 	for _, lock := range r.Exclusions {
 		for _, key := range foreignkey.StandInsTo(lock.Table) {
 			at, err := x.tx.Locate(key.Child, true)
@@ -106,7 +113,7 @@ func (x *executor) tryExclusions(homes []*store.Store, r *request) (busy []*fore
 	ctx, keys := x.tx.Context(), x.keys.enforcer()
 	for _, lock := range r.Exclusions {
 		standIns := foreignkey.StandInsTo(lock.Table)
-		if len(standIns) == 0 {
+		if len(standIns) == 0 || lock.Guess && !slices.Contains(homes, x.tx.View.Place(lock.Table.Group).Store) {
 			continue
 		}
 		places, err := x.lockedPlaces(homes, r, lock)

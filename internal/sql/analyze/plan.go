@@ -144,6 +144,7 @@ type Exclusion struct {
 	Table  *catalog.Relation
 	Whole  bool
 	Hidden bool // in a view or function
+	Guess  bool // whose dynamic SQL may lock any table of the store that it runs in
 }
 
 // Change is a delete from a table, or an update of some of its columns.

@@ -4,6 +4,7 @@ import "regexp"
 
 var (
 	quotedLock   = regexp.MustCompile(`(?i)\block\s`)
+	quotedUpdate = regexp.MustCompile(`(?i)\bfor\s+update\b`)
 	quotedMaking = regexp.MustCompile(`(?is)\bexplain\b.*\banaly[sz]e\b.*\bcreate\s+(unlogged\s+)?(table|materialized)\b`)
 	quotedNotify = regexp.MustCompile(`(?i)\b(pg_)?notify\b`)
 )
@@ -23,5 +24,16 @@ func (a *analysis) quoted(b body) {
 		a.plan.HiddenLock = a.plan.HiddenLock || b.opaque && QuotesLock(text)
 		a.plan.State.MakesUnseen = a.plan.State.MakesUnseen || b.opaque && QuotesMaking(text)
 		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
+		if b.opaque && quotedUpdate.MatchString(text) {
+			a.excludeAnyParent()
+		}
+	}
+}
+
+func (a *analysis) excludeAnyParent() {
+	for _, key := range a.catalog.ForeignKeys {
+		if key.StandIn {
+			a.exclude(Exclusion{Table: key.Parent.Root, Hidden: true, Guess: true})
+		}
 	}
 }

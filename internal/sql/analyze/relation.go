@@ -283,6 +283,21 @@ func (a *analysis) truncate(s scope, r *catalog.Relation, n *pg.TruncateStmt) {
 	}
 }
 
+func (a *analysis) lockStmt(s scope, n *pg.LockStmt) {
+	p := a.plan
+	for _, name := range n.Relations {
+		a.lockTable(a.resolve(s, name.GetRangeVar()))
+	}
+	p.State.TriesLocks = p.State.TriesLocks || n.Nowait
+	const shareMode, exclusiveMode = 5, 7
+	if n.Mode >= shareMode {
+		p.Disturbs = slices.Concat(p.Disturbs, p.Locks)
+	}
+	for i := 0; i < len(p.Locks) && n.Mode >= exclusiveMode; i++ {
+		a.exclude(Exclusion{Table: p.Locks[i], Whole: true})
+	}
+}
+
 func (a *analysis) lockTable(r *catalog.Relation) {
 	if r == nil || !a.first(r, "lock") {
 		return

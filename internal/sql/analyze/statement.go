@@ -271,17 +271,7 @@ func (a *analysis) statement(s scope, tree *pg.Node) {
 	case *pg.DoStmt:
 		a.do(s, n)
 	case *pg.LockStmt:
-		for _, name := range n.Relations {
-			a.lockTable(a.resolve(s, name.GetRangeVar()))
-		}
-		p.State.TriesLocks = p.State.TriesLocks || n.Nowait
-		const shareMode, exclusiveMode = 5, 7
-		if n.Mode >= shareMode {
-			p.Disturbs = slices.Concat(p.Disturbs, p.Locks)
-		}
-		for i := 0; i < len(p.Locks) && n.Mode >= exclusiveMode; i++ {
-			a.exclude(Exclusion{Table: p.Locks[i], Whole: true})
-		}
+		a.lockStmt(s, n)
 	case *pg.TruncateStmt:
 		p.MayWrite = true
 		for _, name := range n.Relations {

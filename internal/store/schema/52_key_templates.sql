@@ -222,7 +222,9 @@ CREATE FUNCTION cleave.key_{id}_held(text, tid[], boolean) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off {settings} AS $body$
 BEGIN
     PERFORM cleave.require_token($1);
-    IF $2 IS NULL AND ($3 OR cleave.is_large({parent_name})) THEN
+    IF $2 IS NULL AND NOT $3 AND NOT cleave.has_locked_rows({parent_name}) THEN
+        RETURN;
+    ELSIF $2 IS NULL AND ($3 OR cleave.is_large({parent_name})) THEN
         RETURN NEXT NULL;
     ELSIF $2 IS NULL THEN
         RETURN QUERY SELECT {held_token} FROM {parent_rows} p WHERE p.xmax <> '0' AND cleave.may_be_running(p.xmax) FOR UPDATE SKIP LOCKED;

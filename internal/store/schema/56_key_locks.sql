@@ -22,6 +22,10 @@ BEGIN
     RETURN false;
 END $$;
 
+CREATE FUNCTION cleave.has_locked_rows(parent regclass) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp
+RETURN EXISTS (SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowShareLock'
+    AND relation IN (SELECT parent UNION SELECT relid FROM pg_partition_tree(parent)));
+
 -- Says whether a table is too large to search for its locked rows.
 CREATE FUNCTION cleave.is_large(relation regclass) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp
 RETURN (SELECT sum(pg_relation_size(part)) > 1 << 30 FROM (SELECT relation UNION SELECT relid FROM pg_partition_tree(relation)) t (part));

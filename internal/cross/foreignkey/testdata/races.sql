@@ -131,6 +131,13 @@ B INSERT INTO b_cascade VALUES (2, 2)
 B INSERT INTO b_cascade VALUES (1, 1)
 A COMMIT
 
+-- case: in dynamic SQL
+A BEGIN
+A SELECT lock_any('a_plain', 1)
+B INSERT INTO b_cascade VALUES (2, 2)
+B INSERT INTO b_cascade VALUES (1, 1)
+A COMMIT
+
 -- case: and in a cursor
 A BEGIN
 A DECLARE c CURSOR FOR SELECT id FROM a_plain WHERE id = 1 FOR UPDATE

@@ -59,6 +59,7 @@ BEGIN
     RAISE division_by_zero;
 EXCEPTION WHEN division_by_zero THEN NULL;
 END $$;
+CREATE FUNCTION lock_any(t text, k int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SELECT FROM %I WHERE id = $1 FOR UPDATE', t) USING k; END $$;
 CREATE FUNCTION lock_parent(k int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM a_plain WHERE id = k FOR UPDATE; END $$;
 CREATE FUNCTION add_parent_and_undo(k int) RETURNS void LANGUAGE plpgsql AS $$
 BEGIN
