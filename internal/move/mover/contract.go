@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"cleave/internal/base/crashpoint"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/move/cutover"
 	"cleave/internal/move/replicate"
@@ -61,6 +62,7 @@ func (w *worker) contract(ctx context.Context, job Job, keeper, other *store.Sto
 	if err != nil {
 		return err
 	}
+	crashpoint.Hit("move/ending")
 	err = w.runSteps(ctx, []step{
 		// No flip can begin after this step, and it fails if one has.
 		{"unpaired", "removing the guards in " + keeper.Name, func() error { return pair(ctx, id, keeper, store.Owner, "", w.stillAsked(ctx, job)) }},

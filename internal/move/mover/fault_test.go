@@ -62,6 +62,21 @@ func TestAMoverThatSleptThroughTwoFlipsDoesNoHarm(t *testing.T) {
 	}
 }
 
+func TestAMoverThatSleptThroughTheEndOfAMoveLeavesTheNextAlone(t *testing.T) {
+	c := start(t, clustertest.Options{Edit: twoMovers})
+	c.Run("move", "orders", "--to", "orders")
+	trap := c.Arm("move/ending", clustertest.Pause)
+	aborted := c.background("abort", "orders")
+	sleeper := trap.Wait()
+	require.NoError(t, aborted())
+	c.Run("move", "orders", "--to", "orders")
+	c.Resume(sleeper)
+	l := c.load()
+	c.Run("verify", "orders")
+	c.Run("flip", "orders")
+	require.NoError(t, l.end())
+}
+
 func TestSetUpAndRetirementResumeAfterACrash(t *testing.T) {
 	c := start(t, clustertest.Options{Edit: func(c *config.Cluster) { c.Movers = c.Movers[:1] }})
 	l := c.load()

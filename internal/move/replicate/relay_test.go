@@ -58,6 +58,23 @@ func TestLateCommitsAreNotSkipped(t *testing.T) {
 	m.requireSame()
 }
 
+func TestALongTransactionThatKeepsWritingPinsOneSlot(t *testing.T) {
+	m := newMove(t, `CREATE TABLE t (id serial PRIMARY KEY)`, `SELECT`)
+	m.options.rotateBytes = 1
+	m.follow()
+	long := pgtest.Connect(t, m.owner.dsn)
+	m.exec(long, `BEGIN`)
+	for range 6 { // more rounds than there are slots
+		m.exec(long, `INSERT INTO t DEFAULT VALUES`)
+		m.write(`INSERT INTO t DEFAULT VALUES`)
+		m.await("an empty slot", func() bool {
+			return m.strings(m.owner.app, `SELECT pg_relation_size('cleave.outbox_1_' || last_value)::text FROM cleave.outbox_1_slot`)[0] == "0"
+		})
+	}
+	m.exec(long, `COMMIT`)
+	m.requireSame()
+}
+
 func TestOutboxStaysSmallBesideALongTransaction(t *testing.T) {
 	m := newMove(t, stockSchema, stockRows)
 	m.options.rotateBytes = 1

@@ -102,7 +102,9 @@ CREATE SEQUENCE tickets
 0A000 ALTER TABLE far ADD ticket int DEFAULT nextval('tickets')
 ALTER TABLE far ADD ticket int; ALTER TABLE far ALTER ticket SET DEFAULT nextval('tickets'); UPDATE far SET ticket = DEFAULT WHERE id = 1 RETURNING ticket
 0A000 ALTER TABLE far_log ALTER id SET DEFAULT nextval('near_id_seq')
-0A000 CREATE TABLE copied (LIKE roaming INCLUDING ALL)
+CREATE TABLE copied (LIKE roaming INCLUDING ALL)
+INSERT INTO copied (code) VALUES ('new') RETURNING id
+TABLE copied; DROP TABLE copied
 0A000 ALTER TABLE near ALTER id SET DEFAULT nextval('far_id_seq')
 CREATE TABLE rebuilt (LIKE far INCLUDING ALL); INSERT INTO rebuilt SELECT * FROM far; INSERT INTO rebuilt (code) VALUES ('new') RETURNING id
 TABLE rebuilt ORDER BY 1; DROP TABLE rebuilt

@@ -31,9 +31,13 @@ RETURN set_config('cleave.changing_capture', CASE WHEN hush THEN concat(md5(clea
 REVOKE ALL ON FUNCTION cleave.hush_capture FROM PUBLIC;
 
 -- A group's outbox is a ring of tables, cleave.outbox_<group>_<slot>, read through the view cleave.outbox_<group>.
--- Writers fill one slot while the relay truncates the others. A long transaction pins only the slots that it wrote.
+-- Writers fill one slot while the relay truncates the others. A long transaction pins only the slot that it wrote.
 CREATE FUNCTION cleave.outbox_slots() RETURNS SETOF int LANGUAGE sql IMMUTABLE
 BEGIN ATOMIC SELECT generate_series(0, 3); END;
+
+-- The slot for the transaction's next entry: the one that it has written before, or else the current one. Any slot is safe.
+CREATE FUNCTION cleave.outbox_slot(setting text, counter regclass) RETURNS bigint LANGUAGE sql
+RETURN coalesce(nullif(current_setting(setting, true), ''), set_config(setting, pg_sequence_last_value(counter)::text, true))::bigint;
 
 -- The settings that decide how a value is printed, and the types that each one matters to besides the unusual ones.
 CREATE VIEW cleave.print_settings (name, value, types) AS VALUES
@@ -130,7 +134,7 @@ DO $$ BEGIN EXECUTE 'ALTER FUNCTION cleave.layout ' || cleave.pin_settings('{rec
 CREATE FUNCTION cleave.note_change(group_id int, rel oid, keys text[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     EXECUTE format('INSERT INTO cleave.outbox_%s_%s (xid, relation, key) SELECT pg_current_xact_id()::text::bigint, $1, unnest($2)',
-        group_id, pg_sequence_last_value(format('cleave.outbox_%s_slot', group_id))) USING rel, keys;
+        group_id, cleave.outbox_slot('cleave.slot_' || group_id, format('cleave.outbox_%s_slot', group_id))) USING rel, keys;
 END $$;
 REVOKE ALL ON FUNCTION cleave.note_change FROM PUBLIC;
 
@@ -187,7 +191,7 @@ BEGIN
     EXECUTE format('CREATE OR REPLACE FUNCTION cleave.capture_%s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L; '
         'REVOKE ALL ON FUNCTION cleave.capture_%1$s FROM PUBLIC', rel, cleave.pin_settings(printed), format($body$
         <<capture>> DECLARE
-            slot pg_catalog.int8 := pg_catalog.pg_sequence_last_value('cleave.outbox_%s_slot');
+            slot pg_catalog.int8 := cleave.outbox_slot('cleave.slot_%s', 'cleave.outbox_%1$s_slot');
         BEGIN
             IF TG_LEVEL OPERATOR(pg_catalog.=) 'STATEMENT' THEN
                 %s

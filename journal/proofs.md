@@ -1,0 +1,19 @@
+# A copy is proved before each flip
+
+A move used to be verified once, after its first copy. Outside tests then found eight ways in which later DDL damaged the follower, and a flip
+handed over to each. Those causes are fixed one by one in `bugs/`. This is the net under them.
+
+Both stores keep a list of *doubts*. A table gets one when its capture begins, when DDL locks it or replaces a function that it uses, and when it is
+read again. A comparison reads the doubts first, and drops just those if it finds the rows equal and the follower's indexes whole. A flip compares the
+doubted tables before its stall, and looks at the list again behind the fence, where no DDL can commit.
+
+| Option | Why not |
+| --- | --- |
+| Verify the whole group again after any DDL | One new partition would cost a comparison of terabytes. |
+| Keep the proof in the job | DDL would have to reach the control members in its transaction. |
+| Compare in the background after each DDL | Migrations come in series, and each would throw the work away. The price of waiting is a slower reversal after DDL on a large table. |
+| Never compare in the stall | A small table that is truncated all the time would keep its group from flipping. So up to 1 MB is compared there. |
+| Start a table's copy again on any DDL | It makes K46 worse. Only the indexes that the DDL has made are suspended. |
+| Check an index by a query that should use it | The planner may take another index, or scan the table for each row. `amcheck` does it properly, and its C function can be declared as a temporary one. |
+
+A comparison holds a lock in the owner, and now runs beside migrations. So it gives way to DDL as an index build does.
