@@ -16,7 +16,8 @@ import (
 // every version of PostgreSQL. A printed definition is a statement, whose text depends on the version and on how often it
 // has been printed and parsed.
 //
-// Left out is what only tunes a store (storage, statistics, tablespaces), comments, and the versions of extensions.
+// Left out is what only tunes a store (storage, statistics, tablespaces), comments, the versions of extensions, and whether an
+// inherited check has been validated, which pg_dump does not keep.
 const describeSQL = `
 	WITH schemas AS (
 		SELECT * FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cleave')
@@ -60,7 +61,7 @@ const describeSQL = `
 		FROM rels JOIN pg_index ON indrelid = oid
 		UNION ALL
 		SELECT format('constraint %I on %s', conname, name), k.tableoid, k.oid, 0, NULL, concat_ws(' ', contype, condeferrable, condeferred),
-			'ALTER TABLE t ADD ' || pg_get_constraintdef(k.oid)
+			'ALTER TABLE t ADD ' || regexp_replace(pg_get_constraintdef(k.oid), CASE WHEN coninhcount > 0 THEN ' NOT VALID$' ELSE '$' END, '')
 		FROM rels r JOIN pg_constraint k ON conrelid = r.oid WHERE contype NOT IN ('n', 't') AND conparentid = 0
 		UNION ALL
 		SELECT format('trigger %I on %s', tgname, name), t.tableoid, t.oid, 0, NULL, concat_ws(' ', tgfoid::regproc, tgtype, tgenabled), pg_get_triggerdef(t.oid)

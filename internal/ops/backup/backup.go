@@ -129,7 +129,7 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	}
 	var filled []string
 	for _, src := range m {
-		rows, _ := src.conn.Query(ctx, `SELECT oid::regclass::text FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY oid`)
+		rows, _ := src.conn.Query(ctx, `SELECT 'REFRESH MATERIALIZED VIEW ' || oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY oid`)
 		here, err := pgx.CollectRows(rows, pgx.RowTo[string])
 		if err != nil {
 			return err
@@ -153,19 +153,19 @@ const databaseSQL = `
 // that finds another empty is tried again.
 const refreshSQL = `
 DECLARE
-    empty regclass[] := %s;
-    view  regclass;
+    pending text[] := %s;
+    refresh text;
 BEGIN
-    FOR round IN 1 .. cardinality(empty) LOOP
-        FOREACH view IN ARRAY empty LOOP
+    FOR round IN 1 .. cardinality(pending) LOOP
+        FOREACH refresh IN ARRAY pending LOOP
             BEGIN
-                EXECUTE 'REFRESH MATERIALIZED VIEW ' || view;
-                empty := array_remove(empty, view);
+                EXECUTE refresh;
+                pending := array_remove(pending, refresh);
             EXCEPTION WHEN object_not_in_prerequisite_state THEN
             END;
         END LOOP;
     END LOOP;
-    IF empty <> '{}' THEN
-        RAISE WARNING 'these materialized views read one that had no rows, and are left empty: %%', empty;
+    IF pending <> '{}' THEN
+        RAISE WARNING 'some materialized views read one that had no rows, so these are left to do: %%', pending;
     END IF;
 END`
