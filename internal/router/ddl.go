@@ -43,7 +43,13 @@ func (d *ddl) changeSchema(r *request) (string, error) {
 	if r.LargeObjects && r.Inner == 0 { // which the first store alone has
 		return d.broadcast([]*store.Store{d.stores.First()}, r, foreignkey.NoSchemaChange(d.token))
 	}
-	if tree, _ := r.Tree(); replication.MatchString(r.Shape) || d.ofOtherDatabases(tree) {
+	tree, _ := r.Tree() // it has been parsed before
+	if tree.GetCreatePublicationStmt().GetForAllTables() && d.unwatched() {
+		e := sqlstate.Errorf(sqlstate.Unsupported, "a publication FOR ALL TABLES would publish cleave's own tables, and stop its subscribers")
+		e.Hint = "Use FOR TABLES IN SCHEMA with your own schemas, or a list of tables."
+		return "", e
+	}
+	if replication.MatchString(r.Shape) || d.ofOtherDatabases(tree) {
 		if r.NoTransaction {
 			return d.runOnEach([]*store.Store{d.stores.First()}, r)
 		}
@@ -71,6 +77,9 @@ func (d *ddl) changeSchema(r *request) (string, error) {
 	}
 	return d.broadcast(stores, r, keys)
 }
+
+// unwatched says whether cleave's user is too weak for event triggers, which leaves their checks to the router.
+func (d *ddl) unwatched() bool { return !d.stores.First().Last().State.Watched }
 
 // changeTemporary runs DDL on temporary objects, which the first store alone has.
 func (d *ddl) changeTemporary(r *request) (string, error) {

@@ -88,7 +88,7 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 		_, err = b.tx.Exec(p, b.after...)
 	}
 	if err == nil && reassigns(b.r) {
-		_, err = b.tx.Exec(p, wire.Text(`SELECT cleave.check_teams($1)`, b.token))
+		_, err = b.tx.Exec(p, b.checkTeams())
 	}
 	if err == nil {
 		err = b.follow(p)
@@ -97,6 +97,11 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 		err = b.listKeys(p, b.keys)
 	}
 	return tag, err
+}
+
+// checkTeams holds DDL that no event trigger sees to the roles of the groups whose tables it has locked.
+func (s *sessionState) checkTeams() wire.Query {
+	return wire.Text(`SELECT cleave.check_teams($1)`, s.token)
 }
 
 // reassigns says whether a statement may change tables' owners, which fires no event trigger.

@@ -91,6 +91,11 @@ func (x *executor) takeLeftovers(r *request, row [][]byte) error {
 		p.MustDecide, p.Locker = p.MustDecide || temporary || cursor, p.Locker || locks
 		x.pins.locked = x.pins.locked || locks
 	}
+	if r.HiddenDDL && x.ddl.unwatched() {
+		if _, err := x.tx.Exec(p, x.checkTeams()); err != nil {
+			return err
+		}
+	}
 	if err := x.takeRoleWrites(p, string(row[4])); err != nil || string(row[1]) != "on" {
 		return err
 	}

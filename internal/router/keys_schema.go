@@ -50,6 +50,7 @@ func (d *ddl) planKeyChange(r *request) (*foreignkey.SchemaChange, error) {
 
 // finishKeyChange validates the keys that DDL has made, and lets the rest of the transaction write their tables.
 func (d *ddl) finishKeyChange(change *foreignkey.SchemaChange) error {
+	d.keys.enforcer().ForgetDropped(change)
 	if err := d.keys.enforcer().Validate(d.tx.Context(), change); err != nil || !change.Outdates(d.tx.View.Catalog) && d.tx.OwnCatalog() == nil {
 		return err
 	}

@@ -315,8 +315,12 @@ func (c *clock) takeOwnTime(r *request, home *store.Store) error {
 	return nil
 }
 
+// spellsNoDefaults is also true where the role may not be allowed to name the columns that have them.
 func (c *clock) spellsNoDefaults(r *request) bool {
-	return r.Kind == analyze.Insert && c.tx.ChangedSchema
+	byColumn := func(table *catalog.Relation) bool {
+		return slices.ContainsFunc(table.Columns, func(column *catalog.Column) bool { return column.Granted })
+	}
+	return r.Kind == analyze.Insert && (c.tx.ChangedSchema || slices.ContainsFunc(r.Writes, byColumn))
 }
 
 func (c *clock) takeTimeOf(at *store.Store) error {

@@ -24,7 +24,7 @@ func (c *clock) giveTime(r *request) error {
 	if err := c.readClock(); err != nil {
 		return err
 	}
-	if t.Stored || t.Cascades != nil || c.tx.ChangedSchema || r.Kind == analyze.DDL {
+	if t.Stored || t.Cascades != nil || c.tx.ChangedSchema || c.spellsNoDefaults(r) || r.Kind == analyze.DDL {
 		c.told = true
 		for _, p := range c.tx.Participants() { // a rollback to a savepoint, or RESET ALL, may have taken it away
 			c.notes(p).toldTime = false
@@ -77,7 +77,7 @@ func (c *clock) writeTimeIn(r *request) (err error) {
 }
 
 func (c *clock) timedSQL(r *request, sql, now string) (string, error) {
-	if c.tx.ChangedSchema {
+	if c.tx.ChangedSchema || c.spellsNoDefaults(r) {
 		return txtime.Rewrite(sql, now)
 	}
 	ctx, cancel := context.WithTimeout(c.tx.Context(), store.HoldLimit)

@@ -27,6 +27,14 @@ func TestSharingTheTimeRunsNoCodeAsSuperuser(t *testing.T) {
 		require.Equal(t, sqlstate.Unsupported, c.routedCode(sql), sql)
 	}
 	c.Run("reconcile")
+
+	t.Run("a role that may insert some columns gets the time in the others", func(*testing.T) {
+		c.ok(`RESET ROLE`, `ALTER TABLE a_log ADD at timestamptz DEFAULT now(); ALTER TABLE b_log ADD at timestamptz, ALTER at SET DEFAULT now();
+			GRANT SELECT, INSERT (id) ON a_log, b_log TO tenant`, `SET ROLE tenant`,
+			`BEGIN`, `INSERT INTO a_log (id) VALUES (1)`, `INSERT INTO b_log (id) VALUES (1)`, `COMMIT`,
+			`BEGIN`, `INSERT INTO b_log (id) VALUES (2)`, `INSERT INTO a_log (id) VALUES (2)`, `COMMIT`,
+			`SELECT id, a.at = b.at FROM a_log a JOIN b_log b USING (id) ORDER BY 1`)
+	})
 }
 
 // Unless a search_path names the temporary schema, that comes first for relations and types.

@@ -56,11 +56,13 @@ func TestAdoptingNeedsNoSuperuser(t *testing.T) {
 	mustExec(t, app, `INSERT INTO orders (customer) VALUES (1)`)
 	require.Contains(t, c.Run("suggest"), "app.orders")
 	c.Run("group", "create", "sales", "--owner", "sales", "--role", "team", "--tables", "app.orders,app.lines")
-	for _, ddl := range []string{`ALTER TABLE orders ADD note text`, `DROP TABLE lines`} {
+	for _, ddl := range []string{`ALTER TABLE orders ADD note text`, `DROP TABLE lines`, `DO $$ BEGIN ALTER TABLE orders ADD note text; END $$`} {
 		_, err := app.Exec(t.Context(), ddl)
 		require.Equal(t, "42501", sqlstate.Of(err), "only the team may run %s", ddl)
 	}
 	mustExec(t, app, `ALTER TABLE customers ADD name text`)
+	_, refusal := pgtest.Connect(t, strings.Replace(first.DSN, first.Addr, c.Config.Routers[0].Addr, 1)).Exec(t.Context(), `CREATE PUBLICATION p FOR ALL TABLES`)
+	require.Equal(t, sqlstate.Unsupported, sqlstate.Of(refusal))
 
 	// Routers record only tables that they know, so this shows that they have learnt of DDL that passed them by.
 	mustExec(t, admin, `CREATE TABLE app.notes (customer int); ALTER TABLE app.notes OWNER TO app`)

@@ -100,6 +100,20 @@ func (e *Enforcer) RequireNonePendingFor(tree *pg.Node, path []string) error {
 	return nil
 }
 
+// ForgetDropped follows DDL. The checks of a key that it has dropped go with that, as in PostgreSQL.
+func (e *Enforcer) ForgetDropped(change *SchemaChange) {
+	if change.list == "" {
+		return
+	}
+	checks := e.deferred
+	e.deferred, e.waiting = nil, 0
+	for _, c := range checks {
+		if slices.ContainsFunc(change.entries, func(k entry) bool { return k.ID == c.id }) {
+			e.postpone(c)
+		}
+	}
+}
+
 // runDeferred runs the checks that are due, with one query for each stretch of like ones.
 func (e *Enforcer) runDeferred(ctx context.Context, due func(*catalog.ForeignKey) bool) error {
 	type kind struct {

@@ -200,7 +200,7 @@ func mustWait(rel *catalog.Relation) bool {
 
 func (s *Statement) mayBeOptimistic() bool {
 	return s.Kind == analyze.Select && len(s.Reads) == 1 && !s.KeepsSnapshot && !s.NoBarrier && !s.Portal && !s.RowLimit &&
-		xact.Crossed(s.Home.State, s.Reads[0].Qualified) && s.Only(optimistic)
+		xact.Crossed(s.Home.State, s.Reads[0].Qualified) && !xact.SchemaCrossed(s.Home.State) && s.Only(optimistic)
 }
 
 // mayNote says whether a key trigger may leave the router a note. The stores hear of a new one with the session's view,

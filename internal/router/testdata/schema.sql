@@ -99,3 +99,12 @@ CREATE DATABASE spare
 ALTER DATABASE spare SET work_mem = '5MB'
 GRANT CONNECT ON DATABASE spare, template1 TO PUBLIC
 DROP DATABASE spare
+
+-- A deferred check goes with its key, and comes back with it.
+CREATE TABLE pending (there int REFERENCES there INITIALLY DEFERRED)
+BEGIN; INSERT INTO pending VALUES (-1); SAVEPOINT s; ALTER TABLE there DROP CONSTRAINT there_pkey CASCADE; SET CONSTRAINTS ALL IMMEDIATE; ROLLBACK TO s; COMMIT
+TABLE pending; DROP TABLE pending
+
+-- Only the first store can check a body that names a temporary table.
+CREATE TEMP TABLE only_mine (n int); CREATE FUNCTION total() RETURNS bigint LANGUAGE sql AS 'SELECT sum(n) FROM only_mine'
+DROP FUNCTION total; DROP TABLE only_mine

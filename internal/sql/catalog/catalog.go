@@ -85,6 +85,7 @@ type Column struct {
 	NotNull   bool
 	Identity  bool
 	Generated bool
+	Granted   bool          // some role has INSERT on it by name
 	Default   *Dependencies // of its default, identity or generation expression; nil if it has none
 }
 

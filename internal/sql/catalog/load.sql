@@ -82,6 +82,7 @@ SELECT json_build_object(
                     WHERE oid = attcollation AND oid <> b.typcollation))
             FROM under JOIN pg_type b ON b.oid = base AND b.typtype <> 'd' WHERE domain = atttypid) END AS base,
         attnotnull AS notnull, attidentity <> '' AS identity, attgenerated <> '' AS generated,
+        EXISTS (SELECT FROM aclexplode(attacl) WHERE privilege_type = 'INSERT') AS granted,
         coalesce(d.adbin, t.typdefaultbin)::text AS tree,
         coalesce(seq.oids, CASE WHEN own.objid IS NOT NULL THEN ARRAY[own.objid::int8] END) AS sequences
     FROM pg_attribute JOIN app ON app.oid = attrelid JOIN pg_type t ON t.oid = atttypid
