@@ -22,7 +22,7 @@ SELECT run('CREATE EXTENSION citext'); ALTER TABLE far ADD loose citext
 DO $$ BEGIN FOR i IN 1..3 LOOP EXECUTE 'ALTER TABLE IF EXISTS gone ADD n int; ALTER TABLE far ADD CHECK (b <> -1); DROP TABLE IF EXISTS gone'; END LOOP; END $$
 ALTER TABLE far DROP CONSTRAINT far_b_check, DROP CONSTRAINT far_b_check1, DROP CONSTRAINT far_b_check2
 SELECT run('CREATE TABLE outer_1 (); SELECT run(''ALTER TABLE outer_1 ADD n int''); ALTER TABLE outer_1 RENAME n TO m; DROP TABLE outer_1')
-SELECT run('CREATE TABLE before_it (); CREATE EXTENSION hstore; CREATE TABLE after_it (h hstore)'); DROP TABLE before_it, after_it
+SELECT run('CREATE TABLE before_it (); CREATE EXTENSION hstore; CREATE EXTENSION cube; CREATE TABLE after_it (h hstore)'); DROP TABLE before_it, after_it
 0A000 SELECT run('COMMENT ON ROLE maker IS ''takes no turn''; COMMENT ON TABLE far IS ''far''')
 DO $$ BEGIN RESET ALL; ALTER TABLE far ADD after_reset int; END $$
 SELECT after_reset FROM far

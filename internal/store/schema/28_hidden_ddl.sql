@@ -39,8 +39,11 @@ END $$;
 CREATE FUNCTION cleave.runs_own_ddl(stack text) RETURNS boolean LANGUAGE sql IMMUTABLE
 RETURN coalesce(starts_with(substring(stack FROM '"\nPL/pgSQL function (\S+)'), 'cleave.'), false);
 
+-- An extension's script may have its caller's stack, and is told by the settings that PostgreSQL gives it.
+CREATE FUNCTION cleave.in_script(actor jsonb) RETURNS boolean LANGUAGE sql IMMUTABLE
+RETURN actor #>> '{settings,check_function_bodies}' = 'off' AND actor #>> '{settings,search_path}' LIKE '%, pg_temp';
+
 -- The stack quotes a whole string of statements. So this counts the commands of each, and gives the actor its turn.
--- An extension's script has its caller's stack, and is told by the settings that PostgreSQL gives it.
 CREATE FUNCTION cleave.take_turn(event text, stack text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     actor jsonb;
@@ -50,7 +53,7 @@ DECLARE
 BEGIN
     IF strpos(stack, ';') > 0 AND NOT cleave.runs_own_ddl(stack) THEN
         actor := current_setting('cleave.actor')::jsonb;
-        whose := md5(stack) || (actor #>> '{settings,check_function_bodies}' = 'off' AND actor #>> '{settings,search_path}' LIKE '%, pg_temp');
+        whose := md5(stack) || cleave.in_script(actor);
         turns := coalesce(nullif(current_setting('cleave.turns', true), ''), '{}');
         turn := coalesce((turns -> whose)::int, 0);
         PERFORM set_config('cleave.actor', (actor || jsonb_build_object('turn', turn))::text, true);
@@ -79,9 +82,9 @@ END $$;
 CREATE FUNCTION cleave.record_ddl(event text, command text, object text, stack text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF command IN ('CREATE EXTENSION', 'ALTER EXTENSION') THEN -- each store runs its script
-        DELETE FROM cleave.hidden_ddl h WHERE h.command NOT LIKE '% EXTENSION' AND right(h.stack, length(record_ddl.stack)) = record_ddl.stack
-            AND h.actor -> 'settings' <> current_setting('cleave.actor')::jsonb -> 'settings';
+    IF command = 'CREATE EXTENSION' OR command = 'ALTER EXTENSION' AND NOT cleave.in_script(current_setting('cleave.actor')::jsonb) THEN
+        DELETE FROM cleave.hidden_ddl h WHERE right(h.stack, length(record_ddl.stack)) = record_ddl.stack -- each store runs its script
+            AND (record_ddl.stack = '' OR h.actor -> 'settings' <> current_setting('cleave.actor')::jsonb -> 'settings');
     END IF;
     IF stack = '' THEN
         PERFORM cleave.refuse_hidden_ddl(command, object) WHERE NOT cleave.is_broadcast();
@@ -158,4 +161,4 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.keep_for_replay, cleave.record_ddl, cleave.runs_own_ddl, cleave.take_turn, cleave.silence_event_triggers FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.keep_for_replay, cleave.record_ddl, cleave.runs_own_ddl, cleave.in_script, cleave.take_turn, cleave.silence_event_triggers FROM PUBLIC;
