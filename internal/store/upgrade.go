@@ -127,6 +127,7 @@ func (s *Store) upgrade(ctx context.Context, settle func(*Primary) error, trial 
 		if _, err := conn.Exec(ctx, `SET idle_in_transaction_session_timeout = '10s'; SET lock_timeout = '3s';`+evictSQL); err != nil {
 			return err
 		}
+		p.Pool.Reset() // its connections were ended too
 		if err := settle(p); err != nil {
 			return fmt.Errorf("settle the transactions in doubt: %w", err)
 		}
