@@ -98,9 +98,10 @@ func (a *advance) mayHold(t *txn, r *row) bool {
 
 // takesSecond lets a second holder wait in the store, unless members are waiting too: the row then changes hands sooner.
 // It could get there first, so neither may rely on a ticket, or have another row that would be idle meanwhile.
+// Among slow holders it would gain too little to risk their order.
 func (r *row) takesSecond(t *txn) bool {
 	first := r.holders[0]
-	return len(r.holders) == 1 && !r.memberAhead && !first.sole && first.ticket == nil && len(first.held) == 1 &&
+	return len(r.holders) == 1 && !r.slow && !r.memberAhead && !first.sole && first.ticket == nil && len(first.held) == 1 &&
 		!t.Sole && t.ticket == nil && t.held == nil && len(t.rows) == 1
 }
 

@@ -40,6 +40,7 @@ const (
 	contestPatience = 2 * time.Second  // tickets wait this long for foreigners to cease
 	calmAfter       = 50 * time.Millisecond
 	agedAfter       = 50 * time.Millisecond
+	briefHold       = 15 * time.Millisecond
 	longHold        = 250 * time.Millisecond
 	dueAfter        = 75 * time.Millisecond // a member lets holders go first for this long
 	backlogPatience = 2 * time.Second       // of a holder in a sale
@@ -242,6 +243,9 @@ func (q *Queue) End(now time.Time, id ID) {
 	delete(q.txns, id)
 	q.dropTicket(t)
 	for _, r := range t.held {
+		if r.holders[0] == t {
+			r.slow = (r.slow || len(r.holders) > 1) && now.Sub(r.heldSince()) > briefHold
+		}
 		if r.holders[0] == t && (len(r.holders) > 1 || r.number == q.passes && r.queued > 0) {
 			r.relayed = now
 		}

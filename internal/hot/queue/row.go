@@ -34,6 +34,7 @@ type row struct {
 	served  traffic
 	vacated uint64    // as in Queue
 	relayed time.Time // when a holder last left it to another
+	slow    bool      // since one left it to a second, each holder has kept it for longer than briefHold
 
 	holders []*txn
 	tickets []*txn   // by their places

@@ -55,6 +55,11 @@ func (a *advance) issue(t *txn) {
 	if k != nil {
 		t.rows = slices.DeleteFunc(t.rows, k.covers)
 	}
+	for _, r := range t.rows { // or a foreigner who was done before the request would pass its ticket
+		if r.state == free && len(r.batches)+len(r.tickets) == 0 && r.batch == nil && r.seen.Before(t.since) {
+			r.state = unsure
+		}
+	}
 	if !a.allClear(t) || t.IDs && t.drawsTooSoon() {
 		return
 	}
