@@ -2,6 +2,7 @@
 
 One entry for each design decision: the problem, the options with their numbers, and what failed. Entries are history, and
 [the docs](../docs/architecture.md) describe the present. [The glossary](../docs/glossary.md) has the code's words, which they use.
+[`bugs`](bugs) has an entry for each bug, and [outside-tests](outside-tests.md) counts them.
 
 ## Moving a group
 
@@ -18,6 +19,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [hidden-work](hidden-work.md) | How does a refusal get past a function's handlers, and its DDL to the other stores? |
 | [shells](shells.md) | How does a read of a placeholder fail, when PostgreSQL has no trigger on `SELECT`? |
 | [owners-code](owners-code.md) | How does the mover run a table's code without lending it a superuser's rights? |
+| [proofs](proofs.md) | How does a flip know that its copy is whole, after DDL or a reload? |
+| [mends](mends.md) | What does `pg_dump` not carry, and how do seeding and backups make up for it? |
 | [meaning](meaning.md) | What besides rows must a move carry, or refuse, for answers to stay the same? |
 | [regrouping](regrouping.md) | How does a group gain and lose tables once it has left the first store? |
 
@@ -55,6 +58,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [rehearsals](rehearsals.md) | How can any checkout be answered early, and still get PostgreSQL's answers? |
 | [queue](queue.md) | How do batches keep their pace through a cold start, a schema change and a flip? |
 | [rush](rush.md) | What makes a sale stall at its start, at a failover and as it sells out? |
+| [blind-deferral](blind-deferral.md) | Why is a write deferred only while its transaction reads nothing? |
 | [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |
 | [lockers](lockers.md) | What can be done for clients that lock the hot row? |
 | [holders](holders.md) | How fast can checkouts be that lock the hot row? |
@@ -83,6 +87,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [standing](standing.md) | How does a team learn what its checkout costs on a hot row, and what to change? |
 | [operators](operators.md) | What do `status`, `check` and `suggest` tell, and how do they know? |
 | [backup](backup.md) | How are all stores backed up at one moment? |
+| [roll](roll.md) | How is a store told from another database of the same name? |
 | [upgrades](upgrades.md) | How does a running cluster get a new store format? |
 | [privileges](privileges.md) | How much privilege does cleave need? |
 | [teams](teams.md) | How does a team move its own group without the cluster's secret? |
