@@ -11,6 +11,7 @@ import (
 	"cleave/internal/router/reply"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
 )
 
 // The router keeps a client's statements and portals itself. A store hears of one when it is executed or described. But a
@@ -403,9 +404,24 @@ func (s *session) closeObject(f *wire.Fields) error {
 		delete(s.statements, string(name))
 	} else if p := s.portal(name); p != nil {
 		s.closePortal(p)
+	} else if c, declared := s.cursors[string(name)]; declared {
+		s.closeDeclared(string(name), c.store)
 	}
 	s.out.Message('3', nil)
 	return nil
+}
+
+// closeDeclared closes a cursor in its store's next pipeline.
+func (s *session) closeDeclared(name string, at *store.Store) {
+	conn := s.pinned[at]
+	if conn == nil && s.tx.BegunAt(at) {
+		conn = s.tx.Participant(at).Conn()
+	}
+	if conn != nil {
+		conn.QueueClosePortal(name)
+	}
+	delete(s.cursors, name)
+	s.pins.changed = true
 }
 
 func (s *session) closePortal(p *portal) {

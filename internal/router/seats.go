@@ -39,15 +39,17 @@ func (a account) isCounted() bool { return !a.superuser && (a.limit >= 0 || a.da
 func (s *session) takeSeat(role account) (leave func(), err error) {
 	leave = func() {
 		if now := s.countSitters(role.id, -1, nil); now.last.isCounted() {
-			_, _, _ = s.showSeats(role.id) // a connection that fails this is closed, with its seats
+			_ = s.showSeats(func(*pgx.Batch) {}) // a connection that fails this is closed, with its seats
 		}
 	}
 	here := s.countSitters(role.id, 1, &role).open
 	if !role.isCounted() {
 		return leave, nil
 	}
-	ofRole, ofAll, err := s.showSeats(role.id)
-	if err != nil {
+	var ofRole, ofAll int
+	if s.showSeats(func(then *pgx.Batch) {
+		then.Queue(seatsSQL, role.id, firstSeat).QueryRow(func(row pgx.Row) error { return row.Scan(&ofRole, &ofAll) })
+	}) != nil {
 		ofRole, ofAll = here, here
 	}
 	switch {
@@ -78,11 +80,15 @@ func (r *Router) countSitters(id uint32, more int, seen *account) sitters {
 	return *now
 }
 
-// showSeats has the first store hold a seat for each session that counts, and counts those of all routers.
-func (r *Router) showSeats(id uint32) (ofRole, ofAll int, err error) {
+const seatsSQL = `SELECT count(*) FILTER (WHERE classid = $1), count(*) FROM pg_locks
+	WHERE locktype = 'advisory' AND objsubid = 2 AND objid::int8 >= $2 AND classid IN (SELECT oid FROM pg_roles)
+		AND pid IN (SELECT pid FROM pg_stat_activity WHERE usename = session_user AND datname = current_database())`
+
+// showSeats has the first store hold a seat for each session that counts, and then run what ask adds.
+func (r *Router) showSeats(ask func(*pgx.Batch)) (err error) {
 	b, first := &r.seats, r.stores.First()
 	if !first.Last().Valid() && !first.Resting() {
-		return 0, 0, sqlstate.Errorf(sqlstate.Retry, "store %s is down", first.Name)
+		return sqlstate.Errorf(sqlstate.Retry, "store %s is down", first.Name)
 	}
 	b.turn.Lock()
 	defer b.turn.Unlock()
@@ -91,22 +97,19 @@ func (r *Router) showSeats(id uint32) (ofRole, ofAll int, err error) {
 	if b.conn == nil || b.conn.IsClosed() {
 		g, err := first.Await(ctx)
 		if err != nil {
-			return 0, 0, err
+			return err
 		}
 		if b.conn, err = pgx.ConnectConfig(ctx, g.ConnConfig()); err != nil {
-			return 0, 0, err
+			return err
 		}
 		b.held = map[uint32]int{}
 	}
 	batch := b.changes()
-	batch.Queue(`SELECT count(*) FILTER (WHERE classid = $1), count(*) FROM pg_locks
-		WHERE locktype = 'advisory' AND objsubid = 2 AND objid::int8 >= $2 AND classid IN (SELECT oid FROM pg_roles)
-			AND pid IN (SELECT pid FROM pg_stat_activity WHERE usename = session_user AND datname = current_database())`, id, firstSeat).
-		QueryRow(func(row pgx.Row) error { return row.Scan(&ofRole, &ofAll) })
+	ask(batch)
 	if err = b.conn.SendBatch(ctx, batch).Close(); err != nil {
 		_ = b.conn.Close(ctx)
 	}
-	return ofRole, ofAll, err
+	return err
 }
 
 // changes returns what makes the seats that are held match the sessions.
@@ -137,7 +140,7 @@ func (r *Router) keepSeats() {
 			seated = seated || n > 0
 		}
 		if r.seats.turn.Unlock(); seated || r.seats.anyCounted() {
-			_, _, _ = r.showSeats(0) // the next round tries again
+			_ = r.showSeats(func(then *pgx.Batch) { then.Queue(`SELECT`) }) // which finds a broken connection, for the next round
 		}
 	}
 }

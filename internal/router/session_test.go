@@ -281,6 +281,11 @@ func portalsAreBoundAtBind(t *testing.T, c *compared) {
 	both(execute)
 	c.ok(`SELECT current_setting('work_mem') FROM b`, `ROLLBACK`)
 	bind(`SELECT 1 / 0`)
+	for _, declare := range []string{`DECLARE d CURSOR WITH HOLD FOR TABLE b`, `BEGIN; DECLARE d CURSOR FOR TABLE b`} {
+		c.ok(declare)
+		both(&pgproto3.Close{ObjectType: 'P', Name: "d"})
+		require.Contains(t, c.same(`FETCH d`), sqlstate.UndefinedCursor)
+	}
 }
 
 func sequenceValuesAreTheSessions(t *testing.T, c *compared) {

@@ -29,12 +29,12 @@ RETURN coalesce(pg_catalog.pg_sequence_last_value('cleave.disturbance'), 0);
 
 -- Goes ahead of the rehearsals that share a transaction, and returns the number of the last disturbance. They do not
 -- wait behind DDL, which could be waiting for their own clients. A draw is made durable by the batch that stores it.
-CREATE FUNCTION cleave.begin_rehearsals(epochs text) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
+CREATE FUNCTION cleave.begin_rehearsals(epochs text) RETURNS bigint LANGUAGE plpgsql AS $$
 DECLARE
     unused pg_catalog.text := pg_catalog.concat(pg_catalog.set_config('lock_timeout', '50', true),
         pg_catalog.set_config('cleave.epochs', epochs, true), pg_catalog.set_config('synchronous_commit', 'off', true));
 BEGIN
-    RETURN coalesce(pg_catalog.pg_sequence_last_value('cleave.disturbance'), 0);
+    RETURN cleave.last_disturbance();
 END $$;
 
 CREATE FUNCTION cleave.disturbed_since(token text, seen bigint) RETURNS TABLE (name bytea, number bigint) LANGUAGE plpgsql
