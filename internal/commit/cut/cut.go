@@ -5,6 +5,8 @@
 // already decided. From then until the first gate opens the tables stand still, so snapshots taken at any time
 // between agree. A gate opens by itself if this process stalls, so the snapshots count only once every gate has been
 // found still closed after them.
+//
+// If a decider is out of reach, the cut keeps its participants out of the stores that it reads, to the same effect.
 package cut
 
 import (

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -101,11 +102,11 @@ func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Durat
 	closeGate := fmt.Sprintf(`BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d;
 		LOCK TABLE cleave.gate IN SHARE MODE`, limit.Milliseconds()/2, limit.Milliseconds())
 	for _, g := range gs {
-		sql := closeGate
+		statements := []string{closeGate}
 		for _, decider := range g.lost {
-			sql += "; " + xact.ExcludePrepared(decider, g.tables)
+			statements = append(statements, xact.ExcludePrepared(decider, g.tables))
 		}
-		if err := g.conn.Conn().PgConn().Exec(ctx, sql).Close(); err != nil {
+		if err := g.conn.Conn().PgConn().Exec(ctx, strings.Join(statements, "; ")).Close(); err != nil {
 			return fmt.Errorf("close the gate of store %s: %w", g.store.Name, err)
 		}
 	}

@@ -25,6 +25,13 @@ BEGIN
         pid := coalesce(cleave.session_of(pid), pid);
     END IF;
     IF pid < 1 << 22 THEN
+        -- A signal would end a commit's wait for the standbys, and show others what a failover may lose.
+        WHILE EXISTS (SELECT FROM pg_stat_get_activity(signal.pid) a WHERE a.wait_event = 'SyncRep') LOOP
+            IF NOT terminate THEN
+                RETURN true; -- it is too late to cancel
+            END IF;
+            PERFORM pg_sleep(0.001);
+        END LOOP;
         RETURN CASE WHEN terminate THEN pg_terminate_backend(pid, timeout) ELSE pg_cancel_backend(pid) END;
     END IF;
     RAISE INFO USING ERRCODE = 'CL020', MESSAGE = format('%s %s %s', terminate, pid, timeout);

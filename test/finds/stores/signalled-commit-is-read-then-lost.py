@@ -1,8 +1,8 @@
 #!/usr/bin/python3
-"""A row that a read has shown survives a failover, although pg_cancel_backend has ended its writer's wait for the standbys.
-CONTROL=1 sends no signal.
+"""A row that a read has shown survives a failover, although pg_cancel_backend was called through a router on its writer, which was
+waiting for the standbys. HOW=direct calls it on the store itself. CONTROL=1 sends no signal.
 """
-# Expected to fail, by a race.
+import os
 import pathlib
 import sys
 import time
@@ -18,13 +18,18 @@ with cluster("shared") as c:
     writer.execute("CREATE TABLE t (id int)")
     with busy(dsn, "SELECT count(*) FROM t"):
         kill = "SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'app'"
-        direct = connect(c.primary("shared")["dsn"])
+        operator = connect(c.primary("shared")["dsn"] if os.environ.get("HOW") == "direct" else dsn)
+        operator.execute(kill + " AND false")
         fault = Isolation(c, "shared")
         fault.cut()
         insert = Background(lambda: writer.execute("BEGIN; INSERT INTO t VALUES (7); COMMIT").statusmessage)
         end = time.monotonic() + 0.3
-        while not CONTROL and time.monotonic() < end and not direct.execute(kill).rowcount:
-            pass
+
+        def signal() -> None:
+            while not CONTROL and time.monotonic() < end and answer(operator, kill) == []:
+                pass
+
+        Background(signal).join(0.3)
         read = Background(lambda: answer(reader, "TABLE t"))
         read.join(0.2)
         fault.lose()
