@@ -67,6 +67,7 @@ var DiscardsSequences = regexp.MustCompile(`(?i)\bdiscard\s+sequences\b`)
 
 var (
 	resets        = regexp.MustCompile(`(?i)\breset\s`)
+	relaxesCommit = regexp.MustCompile(`(?i)(\bset\s+((local|session)\s+)?"?|set_config\s*\(\s*'+)synchronous_commit\b`)
 	usesRows      = regexp.MustCompile(`(?i)\bfrom\s+[\w."]+\s*(;|$|\b(as|where|join|limit|order)\b|\w+\s+(where|join)\b)`)
 	immutableCall = new(int) // marks an analysis that has met an immutable function of the application's
 )
@@ -78,6 +79,9 @@ func (a *analysis) stateInDefinition(f *catalog.Function) {
 		if name = strings.ToLower(name); strings.Contains(name, ".") && !slices.Contains(l.Defines, name) {
 			l.Defines = append(l.Defines, name)
 		}
+	}
+	if relaxesCommit.MatchString(f.Source) { // perhaps in dynamic SQL
+		a.setting("synchronous_commit")
 	}
 	l.Discards = l.Discards || DiscardsSequences.MatchString(f.Source)
 	l.Resets = l.Resets || resets.MatchString(f.Source)

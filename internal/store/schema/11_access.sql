@@ -61,7 +61,6 @@ $$;
 -- Routers pass the token as a parameter, which a server that logs statements would log too.
 CREATE FUNCTION cleave.hide_parameters() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF current_setting('log_parameter_max_length') <> '0' AND has_parameter_privilege('log_parameter_max_length', 'SET') THEN
-        PERFORM set_config('log_parameter_max_length', '0', false) WHERE cleave.is_router();
-    END IF;
+    PERFORM set_config(name, '0', false) FROM unnest('{log_parameter_max_length,auto_explain.log_parameter_max_length}'::text[]) name
+    WHERE CASE WHEN current_setting(name, true) <> '0' THEN has_parameter_privilege(name, 'SET') AND cleave.is_router() END;
 END $$;

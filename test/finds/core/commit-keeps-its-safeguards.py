@@ -61,6 +61,9 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     write.join()
     check("a write that a flip overtakes", (got[0], answer(conn, "COMMIT")), ([(5,)], "COMMIT"))
 
+    relaxed = "DO $$ BEGIN EXECUTE 'SET LOCAL synchronous_commit = off'; COMMIT; END $$"
+    check("a commit that would not wait for the standbys", answer(conn, relaxed), "ERROR 0A000")
+
     # Orphans by roads that no plan shows.
     conn.execute("CREATE TEMP TABLE staged (n int); CREATE TEMP VIEW hidden AS SELECT orphan()")
     conn.execute("CREATE CONSTRAINT TRIGGER late AFTER INSERT ON staged INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION late_orphan()")
