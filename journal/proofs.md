@@ -16,4 +16,7 @@ doubted tables before its stall, and looks at the list again behind the fence, w
 | Start a table's copy again on any DDL | It makes K46 worse. Only the indexes that the DDL has made are suspended. |
 | Check an index by a query that should use it | The planner may take another index, or scan the table for each row. `amcheck` does it properly, and its C function can be declared as a temporary one. |
 
+The proof first came before the look at the traffic, and any that took over a second had the whole check repeated. With DDL every second or two on
+starved cores, a flip then never found its moment. The proof now comes last, and a flip gives up after 20 long ones.
+
 A comparison holds a lock in the owner, and now runs beside migrations. So it gives way to DDL as an index build does.

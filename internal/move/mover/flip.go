@@ -68,7 +68,7 @@ func (l *leg) runFlip(ctx context.Context, job Job) error {
 	if err := l.readyFollower(ctx); err != nil {
 		return cmp.Or(context.Cause(ctx), err)
 	}
-	l.proving = replicate.Streak{}
+	l.proving, l.longProofs = replicate.Streak{}, 0
 	l.mu.Lock()
 	earlier := l.flip // an error may have ended a run for the same request
 	l.mu.Unlock()
@@ -116,14 +116,18 @@ func (l *leg) readyFollower(ctx context.Context) error {
 	return seed.Warm(ctx, l.id, l.owner, l.follower)
 }
 
-// preflight is the check before each attempt at a flip.
+// preflight is the check before each attempt at a flip. The proof comes last, since any DDL after it calls for another.
 func (l *leg) preflight(ctx context.Context, asked Job) error {
+	if err := l.checkFlip(ctx, asked); err != nil {
+		return err
+	}
+	return l.prove(ctx, asked)
+}
+
+func (l *leg) checkFlip(ctx context.Context, asked Job) error {
 	if err := l.alignStores(ctx); isFinal(err) {
 		return &cutover.RefusalError{Err: err}
 	} else if err != nil {
-		return err
-	}
-	if err := l.prove(ctx, asked); err != nil {
 		return err
 	}
 	// Reconciling withdraws the verdict before it forgives stray DDL, so read the two in the other order.
@@ -144,8 +148,11 @@ func (l *leg) preflight(ctx context.Context, asked Job) error {
 	return err
 }
 
-// proofLasts is the longest proof after which the stores need not be aligned again.
-const proofLasts = time.Second
+const (
+	checkOutlasts  = 10 * time.Second // after a longer proof, the flip is checked again
+	longProof      = time.Second
+	mostLongProofs = 20 // that one flip makes before it gives up
+)
 
 // prove compares the tables that have changed since the verdict. If they differ, that is the verdict from now on.
 func (l *leg) prove(ctx context.Context, asked Job) error {
@@ -160,7 +167,13 @@ func (l *leg) prove(ctx context.Context, asked Job) error {
 	case report.Differing > 0:
 		err = l.update(ctx, asked.sameRound, func(j *Job) { j.Verdict = &Verdict{Report: *report, Proof: proof} })
 		return cmp.Or(err, errDiffer(l.name))
-	case report.Rows > 0 && time.Since(began) > proofLasts:
+	case report.Rows == 0 || time.Since(began) < longProof:
+		return nil
+	}
+	if l.longProofs++; l.longProofs > mostLongProofs {
+		return &cutover.RefusalError{Err: errors.New("its tables are altered or truncated faster than they can be verified; hold that back, and ask again")}
+	}
+	if time.Since(began) > checkOutlasts {
 		return errors.New("checking again after the verification")
 	}
 	return nil

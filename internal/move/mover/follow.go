@@ -26,6 +26,7 @@ type leg struct {
 	stream          *replicate.Stream
 	verifying       replicate.Streak // guarded by mu
 	proving         replicate.Streak // for the flip under way
+	longProofs      int              // likewise
 }
 
 // follow runs one leg: it copies, relays, verifies when asked, and returns after a flip.

@@ -122,9 +122,6 @@ func (st *Stream) DrainProved(ctx context.Context) error {
 
 // checkIndexes looks for each of a table's rows in each of the target's indexes.
 func (s *session) checkIndexes(relation uint32) (*finding, error) {
-	if err := s.inTurn(func() error { return s.relay(s.requireCopied) }); err != nil {
-		return nil, err
-	}
 	f := &finding{table: s.schema.Load().bySource[relation], kinds: map[string]string{}, indexes: true}
 	if f.table == nil {
 		return f, nil
@@ -145,6 +142,9 @@ func (s *session) checkIndexes(relation uint32) (*finding, error) {
 		if err == nil && flaw[0] != "" {
 			f.kinds[index] = BrokenIndex
 		}
+	}
+	if passing(err) { // the relay learns of the DDL, or that the table is being read again
+		err = cmp.Or(s.inTurn(func() error { return s.relay(s.requireCopied) }), err)
 	}
 	return f, err
 }

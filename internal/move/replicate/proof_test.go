@@ -140,3 +140,17 @@ func TestAValueThatTheFollowersVersionLacksIsNotMisread(t *testing.T) {
 	m.write(`UPDATE t SET lasts = '100 years'`)
 	m.requireSame()
 }
+
+func TestNullsOlderThanTheirConstraintArrive(t *testing.T) {
+	t.Parallel()
+	server := pgtest.StartFrom(t, pgtest.NewerBin(t), serverSettings...).DSN
+	m := newMoveOn(t, newDatabase(t, server), newDatabase(t, server), `CREATE TABLE t (code text UNIQUE, n int)`, `INSERT INTO t VALUES (NULL, 1), (NULL, 2), ('a', 3)`)
+	m.follow()
+	m.backlog(`INSERT INTO t VALUES (NULL, 4)`, `ALTER TABLE t ADD NOT NULL code NOT VALID`)
+	m.requireSame()
+	m.write(`DELETE FROM t WHERE n = 1; UPDATE t SET code = 'b' WHERE n = 2`)
+	m.requireSame()
+	m.flip()
+	_, err := m.owner.app.Exec(t.Context(), `INSERT INTO t VALUES (NULL, 5)`)
+	require.ErrorContains(t, err, "violates not-null constraint")
+}

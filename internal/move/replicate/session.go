@@ -144,7 +144,7 @@ func (s *session) check(err error) error {
 	if endsSession(err) {
 		s.fail(err)
 	}
-	if sqlstate.Of(err) == sqlstate.CheckViolation && !s.lenient.Swap(true) {
+	if code := sqlstate.Of(err); (code == sqlstate.CheckViolation || code == sqlstate.NotNullViolation) && !s.lenient.Swap(true) {
 		return errRowFailedCheck
 	}
 	return err

@@ -30,6 +30,7 @@ const (
 	UntranslatableCharacter = "22P05"
 	RestrictViolation       = "23001"
 	ForeignKeyViolation     = "23503"
+	NotNullViolation        = "23502"
 	CheckViolation          = "23514"
 	ActiveTransaction       = "25001"
 	NoActiveTransaction     = "25P01"

@@ -80,6 +80,7 @@ CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE sql S
         CROSS JOIN LATERAL (SELECT (i.indkey::int2[])[0:i.indnkeyatts - 1] AS nums) k
         WHERE i.indrelid = rel AND i.indisunique AND i.indisvalid AND i.indpred IS NULL AND i.indexprs IS NULL
           AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = rel AND attnum = ANY (k.nums) AND NOT attnotnull)
+          AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = rel AND contype = 'n' AND NOT convalidated AND conkey && k.nums)
         ORDER BY to_jsonb(k.nums) = jsonb_path_query_array(prior, '$.key[*].num') DESC NULLS LAST, i.indisprimary DESC, c.relname
         LIMIT 1
     ), columns AS (

@@ -153,6 +153,8 @@ BEGIN
     UPDATE pg_class SET relchecks = n FROM (SELECT count(*) FILTER (WHERE apply), bool_and(convalidated)
         FROM pg_constraint WHERE conrelid = rel AND contype = 'c') c (n, validated)
     WHERE oid = rel AND relchecks <> n AND (every OR NOT validated);
+    UPDATE pg_attribute SET attnotnull = apply -- which can be NOT VALID from version 18
+    WHERE attrelid = rel AND attnum IN (SELECT conkey[1] FROM pg_constraint WHERE conrelid = rel AND contype = 'n' AND NOT convalidated);
     UPDATE pg_constraint SET contype = CASE WHEN apply THEN 'c' ELSE 't' END::"char" -- a kind that no domain has
     WHERE contype = CASE WHEN apply THEN 't' ELSE 'c' END::"char" AND (every OR NOT convalidated)
         AND contypid = ANY (ARRAY(SELECT cleave.type_parts(atttypid) FROM pg_attribute WHERE attrelid = rel AND atttypid >= 16384));
