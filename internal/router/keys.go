@@ -31,6 +31,8 @@ type foreignKeys struct {
 
 // keyChecks is a transaction's record of what the stand-ins have asked it to check.
 type keyChecks struct {
+	portals map[string]*lockingPortal
+
 	active  *foreignkey.Enforcer // nil until it is needed
 	checked bool                 // a check has gone to a store since afterKeyChecks
 	late    bool                 // a deferred trigger may write a key as the transaction commits

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 
@@ -52,15 +53,12 @@ func (x *executor) excludingChildren(homes []*store.Store, r *request, run func(
 		if err != nil {
 			return "", err
 		}
-		busy, err := x.tryExclusions(homes, r)
+		busy, err := x.tryExclusions(homes, r, r.Kind != analyze.Declare)
 		again := busy != nil && onlyLocks(r) && x.out.Unsent(start)
 		if again {
 			err = x.awaitChildren(r, busy[0], try, stores, saved)
-		}
-		for i := 0; i < len(busy) && err == nil && !again; i++ {
-			if err = refuseToWait(r, busy[i], try); err == nil {
-				err = x.keys.enforcer().Exclude(x.tx.Context(), busy[i])
-			}
+		} else if err == nil {
+			err = x.exclude(r, busy)
 		}
 		if again || err != nil {
 			x.out.Retract(start)
@@ -72,17 +70,70 @@ func (x *executor) excludingChildren(homes []*store.Store, r *request, run func(
 			p.Owe(keepLocks)
 		}
 		if !again {
+			x.keys.noteLockingPortal(homes, r)
 			return tag, x.keys.afterKeyChecks(nil)
 		}
 	}
 }
 
-// onlyLocks says whether a statement can be undone and run again unseen.
-func onlyLocks(r *request) bool {
-	return (r.Kind == analyze.Select || r.Kind == analyze.Lock) && !r.MayWrite && !r.Advisory && !r.Notifies && len(r.Sequences) == 0 && !leavesPortal(r)
+// exclude waits for keys' locks, and keeps the rows meanwhile.
+func (x *executor) exclude(r *request, busy []*foreignkey.Held) error {
+	for _, held := range busy {
+		if err := refuseToWait(r, held, 1); err != nil {
+			return err
+		}
+		if err := x.keys.enforcer().Exclude(x.tx.Context(), held); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
-func leavesPortal(r *request) bool { return r.Kind == analyze.Declare || r.portal.Name != "" }
+// lockingPortal is one that locks more parents as it is read.
+type lockingPortal struct {
+	homes []*store.Store
+	request
+	reads int
+}
+
+// exactReads is how often a portal's locked rows are looked for. After that it counts for all its rows, as a cursor does at once.
+const exactReads = 4
+
+func (k *foreignKeys) noteLockingPortal(homes []*store.Store, r *request) {
+	if r.portal.Name == "" {
+		return
+	}
+	if k.portals == nil {
+		k.portals = map[string]*lockingPortal{}
+	}
+	portal := &lockingPortal{homes: slices.Clone(homes), request: request{Statement: r.Statement, query: r.query}}
+	portal.query.Params = nil
+	for _, value := range r.query.Params {
+		portal.query.Params = append(portal.query.Params, bytes.Clone(value))
+	}
+	k.portals[r.portal.Name] = portal
+}
+
+// excludeForPortal follows each later read of a portal.
+func (x *executor) excludeForPortal(name string) error {
+	portal := x.keys.portals[name]
+	if portal == nil {
+		return nil
+	}
+	if portal.reads++; portal.reads == exactReads {
+		delete(x.keys.portals, name)
+	}
+	busy, err := x.tryExclusions(portal.homes, &portal.request, portal.reads < exactReads)
+	if err == nil {
+		err = x.exclude(&portal.request, busy)
+	}
+	return x.keys.afterKeyChecks(err)
+}
+
+// onlyLocks says whether a statement can be undone and run again unseen.
+func onlyLocks(r *request) bool {
+	return (r.Kind == analyze.Select || r.Kind == analyze.Lock) && !r.MayWrite && !r.Advisory && !r.Notifies && len(r.Sequences) == 0
+}
 
 // excludesChildren says whether a statement may lock parents of another store's rows, and still have those locks when it ends.
 func excludesChildren(r *request) bool {
@@ -108,19 +159,19 @@ func (x *executor) lockStores(homes []*store.Store, r *request) ([]*store.Store,
 	return stores, nil
 }
 
-// tryExclusions takes the keys' locks for the parents that a statement has locked, and returns those that are not free.
-func (x *executor) tryExclusions(homes []*store.Store, r *request) (busy []*foreignkey.Held, _ error) {
+// tryExclusions takes the keys' locks for the parents that a statement has locked or else will, and returns those that are not free.
+func (x *executor) tryExclusions(homes []*store.Store, r *request, locked bool) (busy []*foreignkey.Held, _ error) {
 	ctx, keys := x.tx.Context(), x.keys.enforcer()
 	for _, lock := range r.Exclusions {
 		standIns := foreignkey.StandInsTo(lock.Table)
 		if len(standIns) == 0 || lock.Guess && !slices.Contains(homes, x.tx.View.Place(lock.Table.Group).Store) {
 			continue
 		}
-		places, err := x.lockedPlaces(homes, r, lock)
+		places, err := x.lockedPlaces(homes, r, lock, locked)
 		for _, key := range standIns {
 			held, free := &foreignkey.Held{Key: key}, true
 			if err == nil && !lock.Whole {
-				held, err = keys.FindHeld(ctx, key, places, !leavesPortal(r))
+				held, err = keys.FindHeld(ctx, key, places, locked)
 			}
 			if err == nil && x.awaitsSnapshot() {
 				free, err = keys.AreFree(ctx, held)
@@ -141,8 +192,8 @@ func (x *executor) tryExclusions(homes []*store.Store, r *request) (busy []*fore
 // children wait for that lock itself, so it need only see that none is under way.
 func (x *executor) awaitsSnapshot() bool { return x.tx.KeepsSnapshot() && !x.tx.Queried }
 
-// lockedPlaces is join.Places. A portal locks its rows only as they are read, so it counts for all of them at once.
-func (x *executor) lockedPlaces(homes []*store.Store, r *request, lock analyze.Exclusion) ([]byte, error) {
+// lockedPlaces is join.Places, for a statement whose own filters can tell.
+func (x *executor) lockedPlaces(homes []*store.Store, r *request, lock analyze.Exclusion, locked bool) ([]byte, error) {
 	if lock.Whole || lock.Hidden || slices.Contains(r.Writes, lock.Table) {
 		return nil, nil
 	}
@@ -150,7 +201,7 @@ func (x *executor) lockedPlaces(homes []*store.Store, r *request, lock analyze.E
 	if err != nil {
 		return nil, err
 	}
-	return join.Places(x.tx.Context(), a.request(a.cache, r), lock.Table, !leavesPortal(r))
+	return join.Places(x.tx.Context(), a.request(a.cache, r), lock.Table, locked)
 }
 
 // refuseToWait returns the error of a statement that has NOWAIT or SKIP LOCKED, and has met a new child.

@@ -288,5 +288,8 @@ func (x *executor) resume(p *txn.Participant, portal wire.Portal) (string, error
 		return "", err
 	}
 	x.tx.Revealed(nil) // a portal that locks rows, or calls functions, sees past its snapshot
+	if err := x.excludeForPortal(portal.Name); err != nil {
+		return "", err
+	}
 	return tag, x.keys.checkKeys()
 }

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -74,6 +75,7 @@ func (s stage) play(lines []string) (story []string) {
 
 func TestRacesMatchPostgreSQL(t *testing.T) {
 	routed, dsn := routedStage(t, split(t)), plain(t)
+	defer portalHoldsOffChildren(t, routed.sessions["A"], routed.sessions["B"])
 	reference := stage{t, map[string]*pgx.Conn{"A": pgtest.Connect(t, dsn), "B": pgtest.Connect(t, dsn)}, []*pgx.Conn{pgtest.Connect(t, dsn)}}
 	for _, text := range strings.Split(read(t, "races.sql"), "-- case: ")[1:] {
 		name, script, _ := strings.Cut(strings.TrimSpace(text), "\n")
@@ -82,6 +84,31 @@ func TestRacesMatchPostgreSQL(t *testing.T) {
 			lines = append(lines, "A SELECT count(*), min(t::text) FROM "+table+" t", "A DELETE FROM "+table)
 		}
 		assert.Equal(t, reference.play(lines), routed.play(lines), name)
+	}
+}
+
+// A portal locks a row at each read, and holds off the children of those rows alone.
+func portalHoldsOffChildren(t *testing.T, locker, writer *pgx.Conn) {
+	exec(t, locker, `INSERT INTO a_plain VALUES (1), (2)`)
+	exec(t, locker, `BEGIN`)
+	exec(t, writer, `SET lock_timeout = '200ms'`)
+	front := locker.PgConn().Frontend()
+	front.Send(&pgproto3.Parse{Query: `SELECT id FROM a_plain WHERE id > $1 ORDER BY id FOR UPDATE`})
+	front.Send(&pgproto3.Bind{DestinationPortal: "p", Parameters: [][]byte{[]byte("0")}})
+	for _, want := range [][]string{{sqlstate.LockNotAvailable, ""}, {sqlstate.LockNotAvailable, sqlstate.LockNotAvailable}} {
+		front.Send(&pgproto3.Execute{Portal: "p", MaxRows: 1})
+		front.Send(&pgproto3.Sync{})
+		require.NoError(t, front.Flush())
+		for ready := false; !ready; {
+			message, err := locker.PgConn().ReceiveMessage(t.Context())
+			require.NoError(t, err)
+			require.IsNotType(t, &pgproto3.ErrorResponse{}, message)
+			_, ready = message.(*pgproto3.ReadyForQuery)
+		}
+		for i, code := range want {
+			_, err := writer.Exec(t.Context(), fmt.Sprintf(`INSERT INTO b_cascade VALUES (%d, %d)`, rand.Int32(), i+1))
+			assert.Equal(t, code, sqlstate.Of(err), "parent %d: %v", i+1, err)
+		}
 	}
 }
 

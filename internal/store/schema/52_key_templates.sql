@@ -9,6 +9,8 @@ CREATE OR REPLACE FUNCTION cleave.key_{id}_child_written() RETURNS trigger
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp {settings} AS $body$
 DECLARE
     nulls  int := num_nulls({new_child});
+    wanted bigint;
+    is_new boolean;
     locks  bigint;
     unused text; -- an assignment is much cheaper than PERFORM
 BEGIN
@@ -19,13 +21,17 @@ BEGIN
     ELSIF NOT cleave.require_router({child_name}, {name}) THEN
         RETURN NULL;
     END IF;
+    wanted := hash_record_extended(ROW({child_hashed}), {id});
+    is_new := wanted <> cleave.key_setting('cleave.key_{id}_last');
     locks := cleave.key_setting('cleave.key_locks');
-    IF locks < cleave.max_locks() THEN
-        LOCK cleave.key_{id}_lock IN ROW SHARE MODE;
-        unused := pg_advisory_xact_lock_shared(hash_record_extended(ROW({child_hashed}), {id}));
-        unused := set_config('cleave.key_locks', (locks + 1)::text, true);
-    ELSE
+    IF is_new AND locks >= 16 * cleave.max_locks() THEN
         LOCK cleave.key_{id}_lock IN SHARE MODE;
+    ELSIF NOT is_new OR locks < cleave.max_locks() OR NOT cleave.try_share('cleave.key_{id}_lock') THEN
+        LOCK cleave.key_{id}_lock IN ROW SHARE MODE;
+        unused := pg_advisory_xact_lock_shared(wanted);
+        IF is_new THEN
+            unused := set_config('cleave.key_locks', (locks + 1)::text, true) || set_config('cleave.key_{id}_last', wanted::text, true);
+        END IF;
     END IF;
     RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'child {id} ' || CASE nulls WHEN 0 THEN {child_token} ELSE '' END;
     RETURN NULL;

@@ -39,3 +39,13 @@ BEGIN
 EXCEPTION WHEN lock_not_available THEN
     RETURN false;
 END $$;
+
+-- Takes a key's table lock for a writer of many children, unless someone has locked or removed parents. Two transactions that each
+-- lock a parent and then write many children would otherwise deadlock.
+CREATE FUNCTION cleave.try_share(lock_table text) RETURNS boolean LANGUAGE plpgsql AS $$
+BEGIN
+    EXECUTE pg_catalog.format('LOCK %s IN SHARE MODE NOWAIT', lock_table);
+    RETURN true;
+EXCEPTION WHEN lock_not_available THEN
+    RETURN false;
+END $$;
