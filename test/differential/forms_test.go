@@ -179,20 +179,20 @@ func (p *pair) lockRandomly(t *testing.T, g *generator) {
 
 // alterWhilePrepared changes a table under a prepared statement that spans stores, with the table's group in each of its standings.
 func (p *pair) alterWhilePrepared(t *testing.T, g *generator) {
-	other := p.session()
+	other, three, binary := p.session(), [][]byte{{0, 0, 0, 3}}, []int16{1}
 	for i, command := range [][]string{{"status"}, {"reverse", "e"}, {"flip", "e"}, {"finish", "e", "--yes"}} {
 		p.cluster.Run(command...)
 		for j := range 3 {
 			name, column := fmt.Sprint("q", 3*i+j), fmt.Sprint("c", 3*i+j)
 			other.must("ALTER TABLE here ADD " + column + " int; UPDATE here SET " + column + " = id")
-			sql := fmt.Sprintf("SELECT x.%s, y.s FROM here x JOIN east y USING (id) WHERE x.%[1]s > $1", column)
+			sql := fmt.Sprintf("SELECT x.%s, y.s FROM here x JOIN east y USING (id) WHERE x.%s > $1", g.pick("id", "id", column), column)
 			_, plainErr := p.plain.Prepare(t.Context(), name, sql, nil)
 			_, routedErr := p.routed.Prepare(t.Context(), name, sql, nil)
 			assert.Equal(t, plainErr, routedErr)
-			other.must(g.pick("ALTER TABLE here ALTER "+column+" TYPE "+g.pick("float8", "bigint"), "ALTER TABLE here DROP "+column,
+			other.must(g.pick("ALTER TABLE here ALTER "+column+" TYPE real", "ALTER TABLE here ALTER "+column+" TYPE bigint", "ALTER TABLE here DROP "+column,
 				"ALTER TABLE east ADD "+column+" text"))
-			want := p.plain.ExecPrepared(t.Context(), name, [][]byte{[]byte("3")}, nil, nil).Read()
-			got := p.routed.ExecPrepared(t.Context(), name, [][]byte{[]byte("3")}, nil, nil).Read()
+			want := p.plain.ExecPrepared(t.Context(), name, three, binary, nil).Read()
+			got := p.routed.ExecPrepared(t.Context(), name, three, binary, nil).Read()
 			assert.Equal(t, sqlstate.Of(want.Err), sqlstate.Of(got.Err), "%s: %v", sql, got.Err)
 			assert.ElementsMatch(t, want.Rows, got.Rows, sql)
 		}
