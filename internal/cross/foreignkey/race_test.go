@@ -75,7 +75,6 @@ func (s stage) play(lines []string) (story []string) {
 
 func TestRacesMatchPostgreSQL(t *testing.T) {
 	routed, dsn := routedStage(t, split(t)), plain(t)
-	defer portalHoldsOffChildren(t, routed.sessions["A"], routed.sessions["B"])
 	reference := stage{t, map[string]*pgx.Conn{"A": pgtest.Connect(t, dsn), "B": pgtest.Connect(t, dsn)}, []*pgx.Conn{pgtest.Connect(t, dsn)}}
 	for _, text := range strings.Split(read(t, "races.sql"), "-- case: ")[1:] {
 		name, script, _ := strings.Cut(strings.TrimSpace(text), "\n")
@@ -85,6 +84,7 @@ func TestRacesMatchPostgreSQL(t *testing.T) {
 		}
 		assert.Equal(t, reference.play(lines), routed.play(lines), name)
 	}
+	portalHoldsOffChildren(t, routed.sessions["A"], routed.sessions["B"])
 }
 
 // A portal locks a row at each read, and holds off the children of those rows alone.

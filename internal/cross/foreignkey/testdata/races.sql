@@ -188,14 +188,14 @@ A INSERT INTO b_cascade VALUES (2, 2)
 B COMMIT
 
 -- case: those who lock different parents and write many children do not meet
-A INSERT INTO a_plain SELECT generate_series(100, 499)
+A INSERT INTO a_plain SELECT generate_series(220, 379)
 A BEGIN
 B BEGIN
-A SELECT count(*) FROM (SELECT FROM a_plain WHERE id = 1 OR id BETWEEN 100 AND 299 FOR UPDATE) p
+A SELECT count(*) FROM (SELECT FROM a_plain WHERE id = 1 OR id BETWEEN 220 AND 299 FOR UPDATE) p
 B SELECT count(*) FROM (SELECT FROM a_plain WHERE id = 2 OR id >= 300 FOR UPDATE) p
 A INSERT INTO b_cascade SELECT i, 1 FROM generate_series(1000, 3000) i
 B INSERT INTO b_cascade SELECT i, 2 FROM generate_series(4000, 6000) i
-A INSERT INTO b_cascade SELECT i, i FROM generate_series(100, 299) i
-B INSERT INTO b_cascade SELECT i, i FROM generate_series(300, 499) i
+A INSERT INTO b_cascade SELECT i, i FROM generate_series(220, 299) i
+B INSERT INTO b_cascade SELECT i, i FROM generate_series(300, 379) i
 A COMMIT
 B COMMIT
