@@ -114,6 +114,12 @@ func (m *move) checkTarget(first, target *facts) {
 	case !target.Seeded && target.Occupant != "":
 		m.addForStore(BlocksMove, target, "Give it an empty database.", "Its database is not empty: it has %s.", target.Occupant)
 	}
+	for _, s := range m.stores.All() {
+		if g := s.Last(); s != target.Store && g != nil && g.State.Seeded && g.Run() == target.Last().Run() {
+			m.addForStore(BlocksMove, target, "Give it a server of its own.",
+				"It is on the same server as store %s. Roles belong to a server, so each change to one would wait for itself.", s.Name)
+		}
+	}
 	m.checkText(first, target)
 	for _, name := range first.Extensions {
 		if !slices.Contains(target.Available, name) {

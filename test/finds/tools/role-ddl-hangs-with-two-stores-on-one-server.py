@@ -1,11 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A move's target is another database of the first store's server. The manual advises against that, but `check`, `move` and `flip` say
-nothing. From then on all DDL on roles waits for itself for ever, unseen by any deadlock detector, and no command undoes the seeding.
-Breaks M11, T1 and T20.
-
-Control: the target has a server of its own.
-"""
+"""A move to another database of a seeded store's server is blocked, since changes to roles would then wait for themselves."""
 import pathlib
 import sys
 
