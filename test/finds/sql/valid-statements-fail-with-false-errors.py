@@ -1,10 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Statements that PostgreSQL accepts, and that the manual does not list as refused, fail with an error that blames the client:
-an upsert whose EXISTS or LIMIT subquery on another store uses EXCLUDED (42P01), a GROUP BY whose primary key is in brackets
-or in every grouping set (42803), a cast that a MATERIALIZED CTE keeps from rows that it does not fit (22P02), ALTER SEQUENCE
-... MAXVALUE on any sequence (22023), and adding a serial column with a key to another store (23503).
-Breaks Q2, Q3, Q15 and F11. The control moves nothing."""
+"""These get no error that blames the client: an upsert whose subquery on another store uses EXCLUDED, a GROUP BY whose primary key
+is in brackets or in every grouping set, a cast that a MATERIALIZED CTE keeps from rows that it does not fit, ALTER SEQUENCE ... MAXVALUE,
+and adding a serial column with a key to another store. The control moves nothing."""
 from pair import pair
 from rig import CONTROL
 
