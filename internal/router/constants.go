@@ -9,6 +9,7 @@ import (
 
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/txtime"
 	"cleave/internal/store/pool"
 )
 
@@ -52,18 +53,20 @@ func (s *session) keepConstants(st *statement) error {
 func (s *session) timeConstants(st *statement, tree *pg.Node) (constants []*pg.Node, readings []wire.Query, _ error) {
 	next := max(st.Params, len(st.oids))
 	r := &request{Statement: st.Statement, query: wire.Query{ParamOIDs: st.oids}}
-	for _, n := range analyze.Find[*pg.Node](tree) {
-		text, constant := n.GetAConst().GetSval().GetSval(), n.Node
-		if !mayBeTime.MatchString(text) || analyze.HasTimeWord(text) {
-			continue
+	textOf := func(n *pg.Node) string { return n.GetAConst().GetSval().GetSval() }
+	candidates := slices.DeleteFunc(analyze.Find[*pg.Node](tree), func(n *pg.Node) bool {
+		return !mayBeTime.MatchString(textOf(n)) || analyze.HasTimeWord(textOf(n))
+	})
+	for _, n := range candidates {
+		text := textOf(n)
+		types, err := s.typesWithParameter(r, tree, next+1, n)
+		if err == nil && types == nil { // GROUP BY and its like want an expression repeated exactly
+			alike := slices.DeleteFunc(slices.Clone(candidates), func(other *pg.Node) bool { return textOf(other) != text })
+			types, err = s.typesWithParameter(r, tree, next+1, alike...)
 		}
-		n.Node = pg.MakeParamRefNode(int32(next+1), 0).Node
-		sql, err := analyze.Print(tree)
-		if n.Node = constant; err != nil {
-			return nil, nil, err
+		if err == nil && types == nil && slices.Contains(txtime.CastToTime(tree), n) {
+			err = wire.ErrResultType // on which drivers prepare it again
 		}
-		s.beginImplicit()
-		types, err := s.clock.parameterTypes(r, sql)
 		if err != nil {
 			return nil, nil, err
 		}
@@ -74,6 +77,21 @@ func (s *session) timeConstants(st *statement, tree *pg.Node) (constants []*pg.N
 		}
 	}
 	return constants, readings, nil
+}
+
+// typesWithParameter describes a statement with one more parameter in place of some constants. It returns nil if that is at fault.
+func (s *session) typesWithParameter(r *request, tree *pg.Node, number int, constants ...*pg.Node) ([]uint32, error) {
+	for _, n := range constants {
+		constant := n.Node
+		defer func() { n.Node = constant }()
+		n.Node = pg.MakeParamRefNode(int32(number), 0).Node
+	}
+	sql, err := analyze.Print(tree)
+	if err != nil {
+		return nil, err
+	}
+	s.beginImplicit()
+	return s.clock.parameterTypes(r, sql)
 }
 
 func (s *session) spellConstants(st *statement, tree *pg.Node, constants []*pg.Node, readings []wire.Query) error {

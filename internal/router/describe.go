@@ -173,13 +173,16 @@ func (s *session) describer(st *statement) *store.Store {
 	if named, _ := s.tempFunctionsIn(st.Statement); len(named) > 0 {
 		return named[0].store
 	}
-	if st.Unknown || len(s.pinned) > 0 || s.tx.ChangedSchema {
+	if st.Unknown || s.tx.ChangedSchema {
 		return s.stores.First()
 	}
 	for _, rel := range slices.Concat(st.Writes, st.Reads) {
 		if owner := s.tx.View.Place(rel.Root.Group).Store; s.tx.BegunAt(owner) {
 			return owner
 		}
+	}
+	if len(s.pinned) > 0 {
+		return s.stores.First()
 	}
 	return s.tracker.AnyStore()
 }
