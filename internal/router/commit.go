@@ -57,7 +57,7 @@ func (x *executor) commitWrites() error {
 		return err
 	}
 	if err := tx.Interruption(); err != nil && (x.deferral.any() || slices.ContainsFunc(tx.Participants(), (*txn.Participant).Begun)) {
-		return err // no cancel reaches what follows
+		return err // a later cancel can end only a wait for a lock
 	}
 	var buf [4]*txn.Participant
 	voters, wrote, err := tx.Voters(buf[:0])

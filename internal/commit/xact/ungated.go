@@ -1,6 +1,11 @@
 package xact
 
-import "cleave/internal/pg/wire"
+import (
+	"strconv"
+	"strings"
+
+	"cleave/internal/pg/wire"
+)
 
 // A procedure's own commits pass no gate. One snapshot shows each of them whole all the same, but two snapshots in one
 // store could fall on either side of one. So a procedure passes the gate once, and keeps a lock for each table that it
@@ -18,7 +23,12 @@ func BeginUngated(tables []string) wire.Query {
 // EndUngated returns the one that follows it.
 func EndUngated(tables []string) wire.Query { return ungated(`SELECT cleave.end_ungated($1)`, tables) }
 
-// AwaitUngated returns a statement that goes ahead of a cut's snapshots, while the store's gate is closed.
-func AwaitUngated(tables []string) wire.Query {
-	return ungated(`SELECT cleave.await_ungated($1)`, tables)
+// AwaitUngated returns a statement that goes ahead of a cut's snapshots, while the store's gate is closed. It takes the
+// tables of each snapshot, and waits only if procedures write those of two or more.
+func AwaitUngated(snapshots [][]string) wire.Query {
+	var masks []string
+	for _, tables := range snapshots {
+		masks = append(masks, strconv.FormatInt(int64(MaskOf(tables)), 10))
+	}
+	return wire.Text(`SELECT cleave.await_ungated($1)`, "{"+strings.Join(masks, ",")+"}")
 }

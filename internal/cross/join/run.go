@@ -17,6 +17,7 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
 )
 
 const (
@@ -212,13 +213,15 @@ func (r *runner) account(p *plan, step int) (fits bool, _ error) {
 // declare takes each fetch's snapshot, by opening its cursor.
 func (r *runner) declare(ctx context.Context, p *plan) error {
 	pipelines := r.closings(p, 0)
-	cursors := map[int]int{} // by store
+	snapshots := map[int][][]string{} // by store
 	for _, f := range p.fetches {
-		if !f.onCut {
-			continue
+		if f.onCut {
+			snapshots[f.store] = append(snapshots[f.store], r.tablesOf(f))
 		}
-		if cursors[f.store]++; cursors[f.store] == 2 {
-			pipelineTo(pipelines, f.store).add(r.awaitProcedures(), nil)
+	}
+	for store, tables := range snapshots {
+		if len(tables) > 1 {
+			pipelineTo(pipelines, store).add(xact.AwaitUngated(tables), nil)
 		}
 	}
 	for scan, f := range p.fetches {
@@ -231,13 +234,15 @@ func (r *runner) declare(ctx context.Context, p *plan) error {
 	return err
 }
 
-// awaitProcedures goes ahead of two or more snapshots in one store.
-func (r *runner) awaitProcedures() wire.Query {
-	var tables []string
+// tablesOf returns all that a fetch may read.
+func (r *runner) tablesOf(f *fetch) (tables []string) {
+	if t := f.table; t != nil && t.HasRows() && !t.RowSecurity && (t.Children == nil || t.Kind == catalog.PartitionedTable) {
+		return []string{t.Root.Qualified}
+	}
 	for _, rel := range r.Statement.Reads {
 		tables = append(tables, rel.Qualified)
 	}
-	return xact.AwaitUngated(tables)
+	return tables
 }
 
 // closings returns the pipelines that close the cursors of a cut that is of no use, from one step on.

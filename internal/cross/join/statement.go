@@ -7,6 +7,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // slot is one result of one fetch: its count of rows, or from 1 on an array.
@@ -95,6 +96,7 @@ func setSQL(name, value string) string {
 
 // fetch gets one scan's rows.
 type fetch struct {
+	table       *catalog.Relation
 	store, step int
 	width       int       // of its row, up to the size
 	query       statement // returns them, unless it opens a cursor that does
@@ -125,7 +127,7 @@ func (c *compiler) writeFetches(p *plan) {
 }
 
 func (c *compiler) addFetch(p *plan, s *scan, f *fetch) {
-	f.store, f.step, f.width = s.store, s.step, len(s.results())+2
+	f.table, f.store, f.step, f.width = s.real(), s.store, s.step, len(s.results())+2
 	f.patience, p.rows = s.patience(), p.rows+s.rows
 	f.drivers, f.parents = indexes(s.drivers), indexes(s.parents)
 	p.fetches[s.index], p.steps = f, max(p.steps, s.step+1)

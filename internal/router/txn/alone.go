@@ -55,9 +55,9 @@ func (tx *Tx) SelfCommitting(p *Participant, run func() error) error {
 			return err
 		}
 	}
-	tx.noteSelfCommitting(true)
+	tx.cancelOnlyIf(awaitsNoStandby)
 	err = run()
-	if tx.noteSelfCommitting(false); IsLost(err) {
+	if tx.cancelOnlyIf(""); IsLost(err) {
 		tx.Outcome = max(tx.Outcome, Unknown)
 		return OutcomeUnknown(p.Store, err)
 	}

@@ -90,7 +90,11 @@ func (tx *Tx) CommitOne(p *Participant) error {
 		return tx.sendCommit(p, tx.beforeCommit(p))
 	}
 	last, r := tx.withReceipt(p)
+	tx.cancelOnlyIf(awaitsLock)
+	tx.watch(p.conn)
 	err := tx.sendCommit(p, last)
+	tx.unwatch(p.conn)
+	tx.cancelOnlyIf("")
 	if tx.noteCommitReply(p.Writer, err); err != nil && sqlstate.Of(err) == "" {
 		return tx.findOutcome(p, r, err)
 	}
@@ -133,7 +137,7 @@ func (tx *Tx) findOutcome(p *Participant, r receipt.Receipt, doubt error) error 
 	return doubt
 }
 
-// sendCommit runs queries and then COMMIT, where no cancel request can reach them.
+// sendCommit runs queries and then COMMIT. No cancel request reaches them, unless the caller sees to that.
 func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
 	if err := tx.load(p); err != nil {
 		return err

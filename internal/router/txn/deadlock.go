@@ -97,7 +97,7 @@ func (c *Cluster) abortWait(victim uint64) {
 	}
 	tx.cancel(deadlock.Error())
 	for _, h := range tx.held {
-		if tx.committing && !mayAwaitStandbys(h.conn) || slices.Contains(tx.running, h.conn) {
+		if tx.committing && backendIs(h.conn, awaitsNoStandby) || slices.Contains(tx.running, h.conn) {
 			h.conn.Cancel()
 		}
 	}

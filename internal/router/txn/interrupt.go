@@ -18,13 +18,13 @@ import (
 type interrupts struct {
 	id uint32 // see Register
 
-	mu             sync.Mutex
-	ctx            context.Context // ends the router's own waits; only the session's goroutine replaces it
-	cancel         context.CancelCauseFunc
-	running        []*pool.Conn
-	selfCommitting bool          // the running statement commits by itself
-	chasing        bool          // see chase
-	underWay       *analyze.Plan // the present statement, if its transaction had a connection before it
+	mu       sync.Mutex
+	ctx      context.Context // ends the router's own waits; only the session's goroutine replaces it
+	cancel   context.CancelCauseFunc
+	running  []*pool.Conn
+	cancelIf string        // a condition on its backend, if the running pipeline commits
+	chasing  bool          // see chase
+	underWay *analyze.Plan // the present statement, if its transaction had a connection before it
 	holdings
 }
 
@@ -52,25 +52,29 @@ func (tx *Tx) Interrupt(cause error) {
 // cancelRunning sends the cancel requests. The caller holds mu.
 func (tx *Tx) cancelRunning() {
 	for _, conn := range tx.running {
-		if !tx.selfCommitting || !mayAwaitStandbys(conn) {
+		if tx.cancelIf == "" || backendIs(conn, tx.cancelIf) {
 			conn.Cancel()
 		}
 	}
 }
 
-// mayAwaitStandbys says whether a cancel could end a commit's wait, and so show others what a failover would lose.
-func mayAwaitStandbys(conn *pool.Conn) bool {
+// A cancel would end a commit's wait for the standbys, and so show others what a failover may lose.
+const (
+	awaitsNoStandby = `wait_event IS DISTINCT FROM 'SyncRep'`
+	awaitsLock      = `wait_event_type IN ('Lock', 'Timeout')` // or sleeps, as only a deferred check or trigger does for long
+)
+
+func backendIs(conn *pool.Conn, condition string) (is bool) {
 	ctx, cancel := context.WithTimeout(conn.Primary.Context(), time.Second)
 	defer cancel()
-	var waits bool
-	err := conn.Primary.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_stat_get_activity($1) WHERE wait_event = 'SyncRep')`, conn.PID).Scan(&waits)
-	return waits || err != nil
+	err := conn.Primary.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_stat_get_activity($1) WHERE `+condition+`)`, conn.PID).Scan(&is)
+	return is && err == nil
 }
 
-func (tx *Tx) noteSelfCommitting(now bool) {
+func (tx *Tx) cancelOnlyIf(condition string) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
-	tx.selfCommitting = now
+	tx.cancelIf = condition
 }
 
 // cancelEvery is longer than the queries that tidy up after an interruption take.

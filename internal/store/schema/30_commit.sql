@@ -54,9 +54,16 @@ BEGIN
     PERFORM pg_advisory_unlock_shared(1668050471, k) FROM unnest(keys) k;
 END $$;
 
-CREATE FUNCTION cleave.await_ungated(keys int[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '10s' AS $$
+CREATE FUNCTION cleave.await_ungated(masks bigint[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '10s' AS $$
+DECLARE
+    busy int[];
 BEGIN
-    PERFORM pg_advisory_xact_lock(1668050471, k) FROM unnest(keys) k;
+    busy := ARRAY(SELECT objid::int FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668050471 AND objsubid = 2 AND mode = 'ShareLock'
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) GROUP BY 1 ORDER BY 1);
+    IF (SELECT count(*) FROM unnest(masks) m WHERE EXISTS (SELECT FROM unnest(busy) k WHERE m >> k & 1 = 1)) < 2 THEN
+        RETURN;
+    END IF;
+    PERFORM pg_advisory_xact_lock(1668050471, k) FROM unnest(busy) k WHERE EXISTS (SELECT FROM unnest(masks) m WHERE m >> k & 1 = 1);
     RAISE SQLSTATE 'CL021'; -- which lets go of the locks
 EXCEPTION
     WHEN SQLSTATE 'CL021' THEN
