@@ -72,7 +72,7 @@ func (d *deferral) question(stores []*store.Store, r *batch.Request, specs ...*b
 	if err != nil {
 		return func() (batch.Reply, error) { return batch.Reply{}, err }
 	}
-	r.Origin, r.Late, r.Patient = origin.Ref, d.tx.isLate(), d.env.timeouts.lock == 0 && d.env.timeouts.statement == 0
+	r.Origin, r.Late = origin.Ref, d.tx.isLate()
 	r.Reader = r.Reader || r.Want != queue.Commit && d.holdsLocks()
 	for _, spec := range specs {
 		if r.Deferred == nil {

@@ -58,7 +58,7 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 		return answer{obstacle: obstacle}, nil
 	}
 	item := &deferred{at: at, table: sc.probe.Table, script: sc, hole: wait}
-	for again := true; again; {
+	for waited := false; ; waited = true {
 		if a, err := d.foresee(r, item); a != (answer{}) || err != nil {
 			return a, err
 		}
@@ -68,11 +68,16 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 			d.tx.Revealed(nil)
 			return answer{tag: item.tag}, nil
 		}
+		if waited { // only for the holder that it met, or a line of them could keep it waiting for good
+			break
+		}
 		asked := time.Now()
 		if free, err := d.awaitFree(u, item); !free {
 			return answer{obstacle: "a client keeps its row for long"}, err
 		}
-		again = time.Since(asked) > staleAfterWait
+		if time.Since(asked) <= staleAfterWait {
+			break
+		}
 	}
 	item.request = request{Statement: r.Statement, query: r.query.Clone()}
 	d.announce(item.table.Table)

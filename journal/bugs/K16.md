@@ -1,8 +1,8 @@
-# A cancel could be missed
+# A cancel missed an update that came while holders relayed its row
 
-- **Found by** the project's own records.
-- **How it showed.** In a statement's first 20 ms, in one that spans stores, or through another router.
-- **Cause.** A signal had to hit a sleeping connection, and a cancel request had to reach the session's router.
-- **Fix.** The pinned connection shows its session's id, and routers pass both kinds on to that session.
-- **Test.** "signals" in `TestSessionsKeepTheirOwnState`.
-- **Also.** A signal from a function or a direct connection still relies on the sleep.
+- **Found by:** The project's own records, and once by the generated checkouts on a busy machine.
+- **How it showed:** An update behind a holder was answered at once, where PostgreSQL waits and gives `57014`.
+- **Cause:** For 250 ms after one holder had left a row to the next, an update with no timeout did not wait. That is the likely cause of the failed run.
+- **Fix:** It always waits for the present holder. Still open: it does not ask for 50 ms after a batch has passed the row.
+- **Test:** The transcript `a_row_keeps_changing_hands`.
+- **Cost:** Such an update waits for one holder.

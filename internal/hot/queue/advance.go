@@ -179,7 +179,7 @@ func (a *advance) awaitFree(t *txn) {
 	held := slices.ContainsFunc(t.rows, func(r *row) bool {
 		// It takes nothing, so it need not wait for those who only wait, nor for the holders that follow them.
 		if r.heldByOthers(t) {
-			return r.heldSince().Before(t.since) && (!t.Patient || t.Late || t.since.Sub(r.relayed) > longHold)
+			return r.heldSince().Before(t.since)
 		}
 		return (!r.contested() || r.struck.Before(t.since)) && r.holderAhead == nil && !a.clear(t, r) && len(r.batches) == 0
 	})

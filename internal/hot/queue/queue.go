@@ -83,8 +83,7 @@ type Request struct {
 	// Reader says that it may hold any other lock there, as on a table that it has read, or an advisory one.
 	Reader bool
 
-	Taken   bool // of Free: it has just seen one of the rows locked
-	Patient bool // of Free: it has no timeout, so it need not wait for a row that keeps changing hands
+	Taken bool // of Free: it has just seen one of the rows locked
 
 	Last bool // of Hold: it is about to commit, and has all its ids
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
