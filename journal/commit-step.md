@@ -24,5 +24,6 @@ A lone write takes one more round trip, and so does the commit of a block that o
 
 ## Wrong guesses
 
+- The first commit step was out of reach of every cancel, so a lone write could not be cancelled in a deferred check. A cancel now reaches one that waits for a lock.
 - Every write to a temporary table was sent in the simple protocol, for a rule's rows. That skipped the reading back of `lastval`. It now needs a session that has made such a rule.
 - A row lock and a draw give a transaction id too, so the id proves a write only if the participant has neither, or has run something obscure.
