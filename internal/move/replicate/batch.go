@@ -74,7 +74,7 @@ func (b *batch) apply() error {
 		begin = `BEGIN; `
 	}
 	err := exec(b.ctx, b.to.lead, begin+b.ending.String()+
-		fmt.Sprintf(`UPDATE cleave.streams SET applied = '%s' WHERE group_id = %d; `, b.snapshot, b.group)+b.commit())
+		fmt.Sprintf(`SELECT cleave.advance_stream(%d, '%s', '%s'); `, b.group, b.applied, b.snapshot)+b.commit())
 	if b.loadsMoved {
 		b.loads = nil
 	}

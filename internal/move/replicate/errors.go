@@ -45,7 +45,8 @@ func named(err error) error {
 }
 
 // endsSession says whether an error calls for new connections and a new term. After any other error, the failed
-// transaction is known to have rolled back. After these it may yet commit, and only a new term shuts it out.
+// transaction has ended, and cleave.advance_stream finds out if it was a batch that committed.
+// After these it may yet commit, and only a new term shuts it out.
 func endsSession(err error) bool {
 	if pgErr, ok := errors.AsType[*pgconn.PgError](err); ok {
 		return pgErr.SeverityUnlocalized != "ERROR" || pgErr.Code == notFollower || pgErr.Code == termEnded

@@ -99,6 +99,16 @@ BEGIN
     END IF;
 END $$;
 
+-- Ends a batch. PostgreSQL can commit and then report an error, such as a late cancel, so a mover may not know its own position.
+-- It then needs a new term, which reads that.
+CREATE FUNCTION cleave.advance_stream(group_id int, was pg_snapshot, now pg_snapshot) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    UPDATE cleave.streams s SET applied = $3 WHERE s.group_id = $1 AND s.applied::text = was::text;
+    IF NOT FOUND THEN
+        RAISE SQLSTATE 'CL011' USING MESSAGE = format('group %s has had a batch that the mover does not know of', group_id);
+    END IF;
+END $$;
+
 -- Says whether something has rewritten a table that is being copied. CLUSTER, for one, keeps only the rows that a suspended index has.
 CREATE FUNCTION cleave.is_rewritten(l cleave.loads) RETURNS boolean LANGUAGE sql STABLE
 RETURN l.phase IN ('rows', 'indexes') AND l.own_filenode <> pg_relation_filenode(l.relation);

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""pg_cancel_backend reaches the relay while its COMMIT is being written, in a follower that logs slow statements. PostgreSQL commits and then raises the
-cancel. The mover takes any ERROR for a rollback and applies the same changes again, so after the flip a table with no key has rows twice. Breaks B7 and M29."""
+"""A table with no key has each row once after a flip, although pg_cancel_backend has reached the relay while its COMMIT was being
+written, in a follower that logs slow statements. PostgreSQL then commits, and raises the cancel afterwards.
+"""
 import pathlib
 import sys
 import threading
