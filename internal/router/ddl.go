@@ -30,6 +30,8 @@ type ddl struct {
 
 	listed   *foreignkey.SchemaChange // the last to have listed the keys between stores
 	listedIn time.Time                // the start of its transaction
+
+	finalized []*store.Store // where the partition that a FINALIZE names is detached already
 }
 
 // changeSchema runs a DDL statement.

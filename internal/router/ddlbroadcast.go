@@ -125,6 +125,8 @@ func (b *broadcast) changeOther(p *txn.Participant) error {
 	queries := []wire.Query{elsewhere}
 	if tree, _ := b.r.Tree(); tree.GetCreateFunctionStmt() != nil && len(b.pins.temporary) > 0 { // which its body may name
 		queries = []wire.Query{{SQL: `SET LOCAL check_function_bodies = off`}, elsewhere}
+	} else if detachOf(tree) != nil && slices.Contains(b.finalized, p.Store) {
+		queries = nil
 	}
 	if _, err = b.tx.Exec(p, slices.Concat(b.before, queries, b.after)...); err != nil {
 		return err

@@ -41,7 +41,7 @@ func (d *ddl) changeSchemaInSteps(r *request) (string, error) {
 	case detachOf(tree) == nil:
 		return d.changeIndexes(r, false)
 	case len(stores) > 1 || len(d.tx.View.Catalog.Groups) > 0:
-		return d.detachConcurrently(stores, r, tree)
+		return d.detachConcurrently(r)
 	}
 	return d.runOnEach(stores, r)
 }
@@ -59,7 +59,8 @@ func (d *ddl) readyStores() ([]*store.Store, error) {
 func (d *ddl) runOnEach(stores []*store.Store, r *request) (tag string, err error) {
 	for _, at := range stores {
 		if tag, err = d.runOn(d.tx.Participant(at), r); err != nil {
-			if d.tx.Outcome == txn.Committed && r.Kind == analyze.DDL && !sqlstate.IsRefusal(err) && sqlstate.Of(err) != sqlstate.Canceled {
+			gaveUp := sqlstate.Of(err) == sqlstate.Canceled || sqlstate.Of(err) == sqlstate.LockNotAvailable // which leaves it half done in PostgreSQL too
+			if d.tx.Outcome == txn.Committed && r.Kind == analyze.DDL && !sqlstate.IsRefusal(err) && !gaveUp {
 				err = txn.OutcomeUnknown(at, err) // an earlier store has it
 			}
 			d.tx.Outcome = txn.NotApplied

@@ -3,6 +3,6 @@
 - **Found by** an outside test of moves, run by a model.
 - **How it showed.** Every use of it got 0A000 until some other DDL ran.
 - **Cause.** DDL outside a transaction never called `cleave.reconcile`, so the table was in no group.
-- **Fix.** The detach now ends with a `FINALIZE` that is ordinary DDL in every store; see [the cancelled detach](cancelled-detach-cannot-be-finalized.md).
+- **Fix.** Each store now calls it after its detach; see [the cancelled detach](cancelled-detach-cannot-be-finalized.md).
 - **Test.** `test/finds/moves/detached-partition-unreachable.py`, which fails at 4c74281.
-- **Cost.** `FINALIZE` waits for every older snapshot in each store, and not only for the table's users.
+- **Cost.** Each store looks over its whole schema after a concurrent detach.
