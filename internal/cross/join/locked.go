@@ -56,7 +56,7 @@ func compilePlaces(ctx context.Context, r *Request, table *catalog.Relation, loc
 	}
 	var queries []string
 	for _, s := range scans {
-		conditions := s.lasting(nil)
+		conditions := s.lasting(nil, r.Statement.Writes)
 		if s.anonymous || conditions == nil {
 			return p, nil
 		}
@@ -73,14 +73,14 @@ func compilePlaces(ctx context.Context, r *Request, table *catalog.Relation, loc
 }
 
 // lasting returns the conditions on a locked scan's rows that hold for as long as the locks do.
-func (s *scan) lasting(visited []*scan) []string {
+func (s *scan) lasting(visited []*scan, written []*catalog.Relation) []string {
 	conditions := slices.Clone(s.filters)
 	visited = append(slices.Clip(visited), s)
 	for _, l := range s.links {
-		if !l.from.live || slices.Contains(visited, l.from) {
+		if !l.from.live || slices.Contains(visited, l.from) || slices.Contains(written, l.from.table.Root) || l.from.table.Kind == catalog.View {
 			continue
 		}
-		if own := l.from.lasting(visited); own != nil {
+		if own := l.from.lasting(visited, written); own != nil {
 			conditions = append(conditions, fmt.Sprintf("EXISTS (SELECT FROM (SELECT %s%s%s) k WHERE %s)",
 				strings.Join(columnsOf("t", slices.Compact(slices.Clone(l.keys))), ", "), l.from.from(), whereOf(own), l.condition))
 		}

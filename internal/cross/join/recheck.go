@@ -45,10 +45,11 @@ func placeOf(row string) string {
 }
 
 // wasFetched returns the condition that a live row is one of the fetch's, or has come of one by updates that kept the values
-// of some columns.
+// of some columns. The last test reads all fetched rows, and is reached only by a row that has changed again since the second was hashed.
 func (s *scan) wasFetched(row string, columns []*catalog.Column, values []string, source arraySource) string {
 	fetched := s.rowsSQL(append(slices.Clip(columns), place), func(c *catalog.Column) string { return c.Name }, source) + " cleave_fetched"
-	return fmt.Sprintf("(%s IN (SELECT DISTINCT cleave_place FROM %s) OR EXISTS (SELECT FROM %[2]s WHERE "+
+	return fmt.Sprintf("(%s IN (SELECT DISTINCT cleave_place FROM %s) OR "+
+		"(%[4]s, %[1]s) IN (SELECT DISTINCT %[3]s, cleave.latest_place(cleave_place) FROM %[2]s) OR EXISTS (SELECT FROM %[2]s WHERE "+
 		"CASE WHEN %[3]s = %[4]s THEN cleave.is_same_row(cleave_place, %[5]s.tableoid, %[5]s.ctid) END))",
 		placeOf(row), fetched, stateOf(columns, columnsOf("cleave_fetched", columns)), stateOf(columns, values), row)
 }

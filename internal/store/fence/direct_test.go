@@ -118,7 +118,7 @@ func TestTheSchemaIsPrivateWhateverTheDefaultPrivileges(t *testing.T) {
 	assert.Equal(t, []string{
 		"admit_to_shell", "call_stack", "connection_name", "doom", "enable_own_triggers", "hide_parameters",
 		"is_broadcast", "is_maintaining", "is_relay", "is_router", "is_ungrouped_here", "last_disturbance", "last_lock_note",
-		"pass_gate", "pg_current_xact_id", "plans_for_ddl", "refuse", "refuse_partial_dump", "require_replayed",
+		"latest_place", "pass_gate", "pg_current_xact_id", "plans_for_ddl", "refuse", "refuse_partial_dump", "require_replayed",
 		"require_team", "sees_opening", "signed_time",
 	}, names(`SELECT proname::text FROM pg_proc WHERE pronamespace = 'cleave'::regnamespace AND prosecdef
 		AND has_function_privilege('other', oid, 'EXECUTE') AND prorettype <> 'event_trigger'::regtype

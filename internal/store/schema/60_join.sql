@@ -51,23 +51,27 @@ BEGIN
     END IF;
 END $$;
 
--- Says whether a row's version has come of the one at a place, its table's OID and its ctid, by updates alone. It cannot tell
--- once no snapshot keeps the old version, or for a partition that the caller may not read by name.
+-- Follows a row's updates from a place, its table's OID and its ctid, to its last version. That needs a snapshot which keeps the old
+-- ones. A role that may read a partitioned table need not be able to name its partitions, so this does not run as the caller.
+CREATE FUNCTION cleave.latest_place(place text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    relation oid := split_part(place, ' ', 1);
+BEGIN
+    RETURN relation || ' ' || currtid2(relation::regclass::text, split_part(place, ' ', 2)::tid);
+END $$;
+
+-- Says whether a row's version has come of the one at a place by updates alone.
 CREATE FUNCTION cleave.is_same_row(place text, relation oid, version tid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    name   text := relation::regclass;
-    latest tid;
+    own    text := relation || ' ' || version;
+    latest text;
 BEGIN
-    IF split_part(place, ' ', 1)::oid <> relation OR NOT has_table_privilege(relation, 'SELECT')
-        OR NOT has_schema_privilege((SELECT relnamespace FROM pg_class WHERE oid = relation), 'USAGE') THEN
-        RETURN false;
-    END IF;
     LOOP
-        latest := currtid2(name, version);
-        IF currtid2(name, split_part(place, ' ', 2)::tid) = latest THEN
+        latest := cleave.latest_place(own);
+        IF cleave.latest_place(place) = latest THEN
             RETURN true;
         END IF;
-        EXIT WHEN currtid2(name, version) = latest;
+        EXIT WHEN cleave.latest_place(own) = latest;
     END LOOP;
     RETURN false;
 END $$;

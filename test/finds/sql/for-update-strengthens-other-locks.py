@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+# Expected to fail.
+"""A transaction holds job 6 FOR SHARE. It then locks job 1 with ORDER BY id LIMIT 1 FOR UPDATE. The search for its locked rows
+takes job 6 FOR UPDATE too, so a reader with FOR SHARE SKIP LOCKED is not shown it, and its children wait. CONTROL names job 1 by its key."""
+import pathlib
+import sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+from rig import CONTROL, answer, cluster, connect, plain, verdict
+
+SCHEMA = """CREATE TABLE job (id int PRIMARY KEY, state text); CREATE TABLE child (job int REFERENCES job);
+    INSERT INTO job SELECT generate_series(1, 7), 'new'"""
+
+
+def story(dsn):
+    locker, other = connect(dsn), connect(dsn)
+    locker.execute("BEGIN; SELECT FROM job WHERE id = 6 FOR SHARE")
+    locker.execute(f"SELECT id FROM job {'WHERE id = 1' if CONTROL else 'ORDER BY id LIMIT 1'} FOR UPDATE")
+    other.execute("SET statement_timeout = '5s'")
+    return answer(other, "SELECT id FROM job ORDER BY id FOR SHARE SKIP LOCKED"), answer(other, "INSERT INTO child VALUES (6)")
+
+
+with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
+    router = c.routers()[0]
+    for dsn in (router, reference):
+        connect(dsn).execute(SCHEMA)
+    c.split("g", "child", "s1")
+    expected, got = story(reference), story(router)
+    verdict(got == expected, f"expected {expected}, got {got}")
