@@ -1,22 +1,21 @@
 #!/usr/bin/python3
-"""An order that was told "UPDATE 1" is placed although another client wants the last ten units, or adds a check that its rows pass."""
-from collections.abc import Callable
-from typing import Any
+"""An order that was told "UPDATE 1" is placed although a client of another router wants the last ten units, or adds a check that its rows pass."""
+from crowd import STOCK, Client, heat
+from rig import cluster, connect, verdict
 
-from crowd import STOCK, Client, compare
-
-SCHEMA = STOCK + "INSERT INTO stock VALUES (2, 10); CREATE TABLE orders (n int)"
 TAKE = "UPDATE stock SET qty = qty - 1 WHERE id = {} AND qty > 0"
+CASES = {2: [TAKE.format(2)] * 10, 1: ["ALTER TABLE orders ADD CHECK (n > 0)"]}
 
-
-def beside(product: int, others: list[str]) -> Callable[[str], Any]:
-    def play(dsn: str) -> Any:
-        shopper, other = Client(dsn), Client(dsn)
+with cluster("shared", nodes=1) as c:
+    first, second = c.routers()
+    connect(first).execute(STOCK + "INSERT INTO stock VALUES (2, 10); CREATE TABLE orders (n int)")
+    got = []
+    for product, others in CASES.items():
+        heat(first)
+        shopper, other = Client(first), Client(second)
         for sql in ("BEGIN", TAKE.format(product), "INSERT INTO orders VALUES (1)"):
             shopper(sql).result()
         done = [other(sql, 1 / len(others)) for sql in others]
-        return shopper("COMMIT").result(), [d.result() for d in done]
-    return play
-
-
-compare(SCHEMA, {"the last units": beside(2, [TAKE.format(2)] * 10), "a new check": beside(1, ["ALTER TABLE orders ADD CHECK (n > 0)"])})
+        got.append((shopper("COMMIT").result(), done[-1].result()))
+    expected = [("COMMIT", "UPDATE 0"), ("COMMIT", "ALTER TABLE")]
+    verdict(got == expected, f"expected {expected}, got {got}")
