@@ -154,6 +154,6 @@ func TestRollbackNeverReachesAnOlderSavepointOfTheSameName(t *testing.T) {
 		`SET LOCAL ROLE only_here`, `RELEASE a`, `SAVEPOINT a`)
 	require.NotEmpty(t, errorCode(t, conn, `TABLE there`), "the other store fails before it has the second savepoint")
 	require.NotEmpty(t, errorCode(t, conn, `ROLLBACK TO a`))
-	runAll(t, conn, `COMMIT`)
+	require.Equal(t, sqlstate.Retry, errorCode(t, conn, `COMMIT`))
 	require.Equal(t, number(t, conn, `SELECT count(*) FROM here`), number(t, conn, `SELECT count(*) FROM there`))
 }
