@@ -72,7 +72,7 @@ func (s script) judge(exit int, output string) string {
 var usesNamespaces = regexp.MustCompile(`from hosts import|"unshare"`)
 
 func (s script) run(t *testing.T) {
-	environ := append(os.Environ(), "CLEAVE="+clustertest.Binary(t), "PYTHONDONTWRITEBYTECODE=1")
+	environ := []string{"CLEAVE=" + clustertest.Binary(t), "PYTHONDONTWRITEBYTECODE=1"}
 	if s.marked("Needs the newer PostgreSQL.") {
 		environ = append(environ, "CLEAVE_PG_BIN="+pgtest.NewerBin(t))
 	}
@@ -92,7 +92,7 @@ func (s script) run(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, "./"+s.path)
-	cmd.Env = append(environ, fmt.Sprint("PORT=", port))
+	cmd.Env = append(cmd.Environ(), append(environ, fmt.Sprint("PORT=", port))...)
 	cmd.Cancel, cmd.WaitDelay = func() error { return cmd.Process.Signal(syscall.SIGTERM) }, time.Minute // it then takes its cluster down
 	output, err := cmd.CombinedOutput()
 	require.NotNil(t, cmd.ProcessState, "%v", err)

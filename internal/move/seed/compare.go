@@ -125,14 +125,8 @@ func CompareGroup(ctx context.Context, stores *store.Set, group int, source, tar
 // Reconcile forgives the DDL that bypassed the routers, if all seeded stores now have the same schema. It calls
 // distrust before that, since such DDL may also have changed rows that the outbox did not see.
 func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Context) error) error {
-	for _, s := range stores.All()[1:] { // a change to roles leaves no stray
-		g, err := s.Refresh(ctx)
-		if err == nil && g.State.Seeded {
-			err = Roles(ctx, stores, s)
-		}
-		if err != nil {
-			return err
-		}
+	if err := shareRoles(ctx, stores); err != nil { // a change to roles leaves no stray
+		return err
 	}
 	return WithoutDDL(ctx, stores, func(ctx context.Context, _ *store.Grant) error {
 		strays := map[*store.Grant][]time.Time{} // the strays that were there before the comparison
@@ -159,10 +153,7 @@ func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Con
 			return err
 		}
 		for g := range strays {
-			if err := fence.Reconcile(ctx, g.Pool); err != nil {
-				return err
-			}
-			if err := fence.ShareTime(ctx, g.Pool); err != nil {
+			if err := guardAnew(ctx, g); err != nil {
 				return err
 			}
 		}
@@ -177,4 +168,12 @@ func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Con
 		}
 		return nil
 	})
+}
+
+// guardAnew gives what stray DDL has made the guards and the shared time that a router would have given it.
+func guardAnew(ctx context.Context, g *store.Grant) error {
+	if err := fence.Reconcile(ctx, g.Pool); err != nil {
+		return err
+	}
+	return fence.ShareTime(ctx, g.Pool)
 }

@@ -133,6 +133,20 @@ func Roles(ctx context.Context, stores *store.Set, target *store.Store) error {
 	})
 }
 
+// shareRoles calls Roles for every seeded store.
+func shareRoles(ctx context.Context, stores *store.Set) error {
+	for _, s := range stores.All() {
+		g, err := s.Refresh(ctx)
+		if err == nil && g.State.Seeded {
+			err = Roles(ctx, stores, s)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 type querier interface {
 	Query(ctx context.Context, sql string, args ...any) (pgx.Rows, error)
 }

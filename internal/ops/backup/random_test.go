@@ -29,7 +29,8 @@ const (
 		CREATE FUNCTION twice(int) RETURNS int IMMUTABLE RETURN 2 * $1;
 		CREATE FUNCTION unqualified(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN twice($1); END';
 		CREATE FUNCTION untouched() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'`
-	roles = `CREATE ROLE reader; CREATE ROLE cleave_app; CREATE ROLE "$$ it's :x" IN ROLE reader VALID UNTIL '-infinity'`
+	// These are made in the order of their names, as a restore makes them, because pg_dump lists a policy's roles by OID.
+	roles = `CREATE ROLE "$$ it's :x" VALID UNTIL '-infinity'; CREATE ROLE cleave_app; CREATE ROLE reader ROLE "$$ it's :x"`
 )
 
 func randomSchema(t *testing.T, seed uint64) (statements []string) {
