@@ -22,7 +22,7 @@ After the statement the router asks for the rows that meet them and have an `xma
 A lock in a function or view has no known filters, and neither has one whose statement also writes the table. The table is then searched whole.
 Past 1 GiB that would take seconds, so the transaction takes the table's key lock instead. The first limit was 32 MiB, which made a queue of most job tables.
 
-A portal is searched again after each read. Counting it for all its rows at once made a queue of every job table that a driver reads with a row limit.
+A portal or cursor is searched again after each read. Counting it for all its rows at once made a queue of every job table that a driver reads with a row limit.
 
 ## Many children
 

@@ -112,10 +112,20 @@ func (s *session) useCursor(r *request) (string, error) {
 	if err == nil && closes {
 		delete(s.cursors, r.Name)
 	} else if err == nil {
-		err = s.keys.checkKeys()
+		err = s.checkKeysOfCursor(r.Name)
 	}
 	_, err = s.tx.Diagnose(s.explainPlaceholder(p.Store, r, err), []*store.Store{p.Store}, s.tx.View)
 	return tag, err
+}
+
+func (s *session) checkKeysOfCursor(name string) error {
+	if bound := s.portals[name]; bound != nil {
+		name = bound.storeName()
+	}
+	if err := s.executor.excludeForPortal(name); err != nil {
+		return err
+	}
+	return s.keys.checkKeys()
 }
 
 func (s *session) closeCursors(r *request) (string, error) {

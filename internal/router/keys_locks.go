@@ -34,7 +34,7 @@ const (
 
 // excludingChildren runs a statement, and keeps children in other stores off the parents that it has locked.
 func (x *executor) excludingChildren(homes []*store.Store, r *request, run func() (string, error)) (string, error) {
-	if !excludesChildren(r) {
+	if delete(x.keys.portals, portalName(r)); !excludesChildren(r) {
 		return run()
 	}
 	stores, err := x.lockStores(homes, r)
@@ -53,7 +53,7 @@ func (x *executor) excludingChildren(homes []*store.Store, r *request, run func(
 		if err != nil {
 			return "", err
 		}
-		busy, err := x.tryExclusions(homes, r, r.Kind != analyze.Declare)
+		busy, err := x.tryExclusions(homes, r, true)
 		again := busy != nil && onlyLocks(r) && x.out.Unsent(start)
 		if again {
 			err = x.awaitChildren(r, busy[0], try, stores, saved)
@@ -89,18 +89,26 @@ func (x *executor) exclude(r *request, busy []*foreignkey.Held) error {
 	return nil
 }
 
-// lockingPortal is one that locks more parents as it is read.
+// lockingPortal is a portal or cursor that locks more parents as it is read.
 type lockingPortal struct {
 	homes []*store.Store
 	request
 	reads int
 }
 
-// exactReads is how often a portal's locked rows are looked for. After that it counts for all its rows, as a cursor does at once.
+// exactReads is how often a portal's locked rows are looked for. After that it counts for all its rows, unless it skips some.
 const exactReads = 4
 
+// portalName returns the name that a store has for what a statement leaves open, or "".
+func portalName(r *request) string {
+	if r.Kind == analyze.Declare {
+		return r.Name
+	}
+	return r.portal.Name
+}
+
 func (k *foreignKeys) noteLockingPortal(homes []*store.Store, r *request) {
-	if r.portal.Name == "" {
+	if portalName(r) == "" {
 		return
 	}
 	if k.portals == nil {
@@ -111,7 +119,7 @@ func (k *foreignKeys) noteLockingPortal(homes []*store.Store, r *request) {
 	for _, value := range r.query.Params {
 		portal.query.Params = append(portal.query.Params, bytes.Clone(value))
 	}
-	k.portals[r.portal.Name] = portal
+	k.portals[portalName(r)] = portal
 }
 
 // excludeForPortal follows each later read of a portal.
@@ -120,10 +128,12 @@ func (x *executor) excludeForPortal(name string) error {
 	if portal == nil {
 		return nil
 	}
-	if portal.reads++; portal.reads == exactReads {
+	portal.reads++
+	exact := portal.reads < exactReads || portal.State.TriesLocks
+	if !exact {
 		delete(x.keys.portals, name)
 	}
-	busy, err := x.tryExclusions(portal.homes, &portal.request, portal.reads < exactReads)
+	busy, err := x.tryExclusions(portal.homes, &portal.request, exact)
 	if err == nil {
 		err = x.exclude(&portal.request, busy)
 	}

@@ -224,21 +224,40 @@ END $body$;
 
 -- Returns the keys of the parents at these places, or anywhere, that the transaction has locked. With $3 they need not be locked
 -- yet. A NULL stands for all parents.
+--
+-- SQL cannot see whose lock a row has, or how strong. But FOR UPDATE skips the rows of others, and leaves xmax alone only if the
+-- transaction has that lock already. A row that it has since updated has lost that trace, and counts if it has any lock.
 CREATE FUNCTION cleave.key_{id}_held(text, tid[], boolean) RETURNS SETOF text
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off {settings} AS $body$
+#variable_conflict use_variable
+DECLARE
+    places  tid[] := $2;
+    lockers text[];
+    own     text[];
+    keys    text[];
 BEGIN
     PERFORM cleave.require_token($1);
     IF $2 IS NULL AND NOT $3 AND NOT cleave.has_locked_rows({parent_name}) THEN
         RETURN;
     ELSIF $2 IS NULL AND ($3 OR cleave.is_large({parent_name})) THEN
         RETURN NEXT NULL;
-    ELSIF $2 IS NULL THEN
-        RETURN QUERY SELECT {held_token} FROM {parent_rows} p WHERE p.xmax <> '0' AND cleave.may_be_running(p.xmax) FOR UPDATE SKIP LOCKED;
+        RETURN;
     ELSIF $3 THEN
-        RETURN QUERY SELECT {held_token} FROM {parent_rows} p WHERE p.ctid = ANY ($2);
-    ELSE
-        RETURN QUERY SELECT {held_token} FROM {parent_rows} p WHERE p.ctid = ANY ($2) AND cleave.may_be_running(p.xmax) FOR UPDATE SKIP LOCKED;
+        RETURN QUERY SELECT {held_token} FROM {parent_rows} p WHERE p.ctid = ANY (places);
+        RETURN;
+    ELSIF $2 IS NULL THEN
+        places := ARRAY(SELECT p.ctid FROM {parent_rows} p WHERE p.xmax <> '0' AND cleave.may_be_running(p.xmax));
     END IF;
+    lockers := ARRAY(SELECT concat(p.tableoid, p.ctid, p.xmax) FROM {parent_rows} p WHERE p.ctid = ANY (places));
+    BEGIN
+        own := ARRAY(SELECT concat(p.tableoid, p.ctid) FROM {parent_rows} p
+            WHERE p.ctid = ANY (places) AND cleave.may_be_running(p.xmax) FOR UPDATE SKIP LOCKED);
+        keys := ARRAY(SELECT {held_token} FROM {parent_rows} p WHERE p.ctid = ANY (places) AND concat(p.tableoid, p.ctid) IN (SELECT unnest(own))
+            AND (concat(p.tableoid, p.ctid, p.xmax) IN (SELECT unnest(lockers)) OR cleave.may_be_running(p.xmin)));
+        RAISE no_data_found; -- gives back the locks that this has raised
+    EXCEPTION WHEN no_data_found THEN
+        RETURN QUERY SELECT unnest(keys);
+    END;
 END $body$;
 
 -- Waits for those who have written children of these parents, or of any, and keeps others from doing so.

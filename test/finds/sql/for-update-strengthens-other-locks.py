@@ -1,7 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A transaction holds job 6 FOR SHARE. It then locks job 1 with ORDER BY id LIMIT 1 FOR UPDATE. The search for its locked rows
-takes job 6 FOR UPDATE too, so a reader with FOR SHARE SKIP LOCKED is not shown it, and its children wait. CONTROL names job 1 by its key."""
+"""FOR UPDATE with a LIMIT on a parent table leaves the transaction's weaker locks on other parents as they are.
+The control finds its row by key."""
 import pathlib
 import sys
 

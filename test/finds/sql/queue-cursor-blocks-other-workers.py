@@ -1,8 +1,6 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Two workers each take one job by a cursor (or a named portal) over ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED. The jobs have children in another
-store. The first holds the keys of every job that matches, so the second waits for as long as the first works, and no job can get a child.
-CONTROL runs the query without a cursor."""
+"""Two workers each take one job by a cursor over ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED. The jobs have children in another store.
+Neither waits for the other, and other jobs can get children. The control runs the query without a cursor."""
 import pathlib
 import sys
 

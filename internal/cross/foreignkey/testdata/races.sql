@@ -131,6 +131,15 @@ B INSERT INTO b_cascade VALUES (2, 2)
 B INSERT INTO b_cascade VALUES (1, 1)
 A COMMIT
 
+-- case: also once it has updated the row, and whatever weaker locks it has
+A BEGIN
+A SELECT id FROM a_plain WHERE id = 2 FOR SHARE
+A UPDATE a_plain SET note = 'x' WHERE id = 3
+A UPDATE a_plain SET note = 'x' WHERE id IN (SELECT id FROM a_plain WHERE id = 1 FOR UPDATE)
+B INSERT INTO b_cascade VALUES (2, 2), (3, 3)
+B INSERT INTO b_cascade VALUES (1, 1)
+A COMMIT
+
 -- case: in dynamic SQL
 A BEGIN
 A SELECT lock_any('a_plain', 1)
