@@ -32,7 +32,7 @@ func (b *broadcast) run() (tag string, err error) {
 	if b.guards, err = b.aroundEvaluation(b.r); err != nil {
 		return "", err
 	}
-	b.before = slices.Concat([]wire.Query{b.broadcasting()}, b.keys.Before, b.before)
+	b.before = slices.Concat([]wire.Query{b.broadcasting()}, b.beforeGrant(b.r), b.keys.Before, b.before)
 	first := b.tx.Participant(b.stores[0])
 	if tag, err = b.changeFirst(first); err != nil {
 		return "", b.explain(first.Store, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -68,6 +69,16 @@ func (d *ddl) awaitFollowers(tree *pg.Node, tables map[int][]string) {
 			slog.Info("a follower did not catch up before a schema change", "group", group, "error", err)
 		}
 	}
+}
+
+// beforeGrant makes a change of privileges take turns with the relay, which may be changing the same rows of a follower's catalog.
+func (d *ddl) beforeGrant(r *request) []wire.Query {
+	tree, _ := r.Tree() // it has been parsed before
+	grants := func(n *pg.Node) bool { return n.GetGrantStmt() != nil || n.GetDropOwnedStmt() != nil }
+	if !d.tx.View.AnyMoving() || !grants(tree) && !slices.ContainsFunc(r.Hidden, grants) {
+		return nil
+	}
+	return []wire.Query{wire.Text(`SELECT cleave.begin_grant($1)`, d.token)}
 }
 
 // blameFollower looks into DDL that the rows of a following copy failed. Only the owner's rows can give the client

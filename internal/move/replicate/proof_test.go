@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -111,6 +112,27 @@ func TestGeneratedValuesAreTheOwners(t *testing.T) {
 		m.flip()
 	}
 	require.Equal(t, []string{"'run':1", "'walking':1"}, m.strings(m.owner.app, `SELECT DISTINCT words::text FROM keyless ORDER BY 1`))
+}
+
+func TestAFunctionCastsDoubtOnlyOnTablesThatMayCallIt(t *testing.T) {
+	const generated = `(id int PRIMARY KEY, body text, words text GENERATED ALWAYS AS (%s) STORED);`
+	m := newMove(t, `CREATE FUNCTION inmost(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT $1';
+		CREATE FUNCTION outmost(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT public.inmost($1)';
+		CREATE FUNCTION compiled(text) RETURNS text IMMUTABLE STRICT LANGUAGE internal AS 'md5_text';`+
+		fmt.Sprintf(`CREATE TABLE searched`+generated+`CREATE TABLE nested`+generated+`CREATE TABLE hashed`+generated,
+			`length(to_tsvector('english', body))`, `outmost(body)`, `compiled(body)`), `SELECT`)
+	m.follow()
+	owner := m.inside(m.owner)
+	for _, step := range []struct{ ddl, doubted string }{
+		{`CREATE FUNCTION fired() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'`, ``},
+		{`CREATE OR REPLACE FUNCTION inmost(text) RETURNS text IMMUTABLE LANGUAGE sql AS 'SELECT upper($1)'`, `nested`},
+		{`CREATE OR REPLACE FUNCTION compiled(text) RETURNS text IMMUTABLE STRICT LANGUAGE internal AS 'text_reverse'`, `hashed nested`},
+	} {
+		m.exec(owner, `DELETE FROM cleave.doubts`)
+		m.migrate(step.ddl)
+		require.Equal(t, []string{step.doubted}, m.strings(owner, `SELECT concat(string_agg(relname, ' ' ORDER BY relname))
+			FROM pg_class WHERE oid IN (SELECT relation FROM cleave.doubts)`), step.ddl)
+	}
 }
 
 func TestTheRelayTakesEveryRowThatTheOwnerHas(t *testing.T) {

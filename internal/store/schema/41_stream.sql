@@ -153,6 +153,22 @@ BEGIN
     END IF;
 END $$;
 
+-- Has no rows. GRANT and REVOKE lock no table, and fail on a catalog row that the relay is changing. So they lock this in one mode, and
+-- the relay in another. Each mode conflicts with the other and not with itself.
+CREATE TABLE cleave.catalog_turns ();
+
+CREATE FUNCTION cleave.begin_grant(token text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token);
+    LOCK cleave.catalog_turns IN ROW EXCLUSIVE MODE;
+END $$;
+
+-- The relay gives way, as in cleave.open_table.
+CREATE FUNCTION cleave.keep_grants_out() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
+BEGIN
+    LOCK cleave.catalog_turns IN SHARE MODE;
+END $$;
+
 -- A row that the owner has may fail a check of its table or domains: one that is NOT VALID, or one that reads the clock. It must
 -- arrive all the same. A transaction lifts the checks for itself alone, and applies them again before it commits. A group's
 -- first copy lifts only what is NOT VALID, since the move can still be undone, and the rows put right.
@@ -160,6 +176,7 @@ CREATE FUNCTION cleave.apply_checks(rel oid, apply boolean) RETURNS void LANGUAG
 DECLARE
     every boolean := apply OR NOT EXISTS (SELECT FROM cleave.loads JOIN cleave.authority USING (group_id) WHERE relation = rel AND epoch = 0);
 BEGIN
+    PERFORM cleave.keep_grants_out();
     UPDATE pg_class SET relchecks = n FROM (SELECT count(*) FILTER (WHERE apply), bool_and(convalidated)
         FROM pg_constraint WHERE conrelid = rel AND contype = 'c') c (n, validated)
     WHERE oid = rel AND relchecks <> n AND (every OR NOT validated);
@@ -172,6 +189,7 @@ END $$;
 
 -- In the same way, a transaction makes a carried table's generated columns plain ones, and then generated again.
 CREATE FUNCTION cleave.generate_columns(rel oid, generate boolean) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cleave.keep_grants_out();
     UPDATE pg_attribute SET attgenerated = CASE WHEN generate THEN 's' ELSE '' END::"char"
     WHERE attrelid = rel AND attnum IN (
         SELECT jsonb_path_query(layout, '$.columns[*] ? (@.generated == true && @.virtual == false).num')::int2 FROM cleave.captured WHERE relation = rel)

@@ -1,7 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A table with a generated tsvector is moving, and some unrelated function is created. From then on each batch of the relay updates the
-follower's pg_attribute, so a plain REVOKE on the table through a router gets XX000 "tuple concurrently updated". CONTROL creates no function. Breaks T1 and S3."""
+"""GRANT and REVOKE work on a moving table with a generated tsvector, under writes, after an unrelated function is created. CONTROL=1 creates none."""
 import pathlib
 import sys
 import threading

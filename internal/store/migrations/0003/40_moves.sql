@@ -13,3 +13,6 @@ CREATE TABLE cleave.leftovers (
     stamp    bigint NOT NULL DEFAULT nextval('cleave.stamps'),
     PRIMARY KEY (group_id, store)
 );
+
+-- GRANT and REVOKE take turns with the relay's changes to the catalog.
+CREATE TABLE cleave.catalog_turns ();

@@ -1,0 +1,11 @@
+# A flip starved while functions were created
+
+- **Found by:** An outside test of this release's fixes, run by a model. No release had it.
+- **How it showed:** While an unrelated function was replaced three times a second, a table with a generated `tsvector` did not flip in 30 s.
+- **Cause:** `cleave.redefined` looked only at the command's tag. Any `CREATE FUNCTION` put in doubt, and [carried](generated-value-changed-after-function-replaced.md),
+  each moving table that uses a text search configuration or a function that is not built in.
+- **Fix:** A command on a function now touches a table only if the table calls that function, or calls one in SQL or a procedural language, which may call it.
+  Procedures and triggers' functions touch none.
+- **Test:** `test/finds/fixes/flip-starves-while-functions-are-created.py`, and `TestAFunctionCastsDoubtOnlyOnTablesThatMayCallIt`.
+- **What is left:** A table that calls a function in SQL or a procedural language is still compared again after any other function is made, and a flip gives up
+  after 20 long comparisons. PostgreSQL does not record what a body calls, and a wrong guess would let a broken index through.
