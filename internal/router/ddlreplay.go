@@ -138,7 +138,7 @@ func (d *ddl) replayStatement(from *store.Store, to *txn.Participant, h hiddenDD
 		return err
 	}
 	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, d.token, r.SQL, h.actor)
-	_, err = d.tx.Exec(to, slices.Concat(g.before, []wire.Query{call}, g.after)...)
+	_, err = d.tx.Exec(to, slices.Concat(d.beforeGrant(r), g.before, []wire.Query{call}, g.after)...)
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (sqlstate.IsRefusal(err) || e.Code == sqlstate.StaleEpoch) {
 		return h.refuse("store " + to.Store.Name + " says: " + e.Message) // and the function might have caught that
 	}

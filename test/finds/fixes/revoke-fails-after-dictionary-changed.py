@@ -10,6 +10,9 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from rig import CONTROL, answer, cluster, connect, verdict
 
+PLAIN = ("GRANT SELECT (words) ON doc TO reader", "REVOKE ALL ON doc FROM reader")
+STATEMENTS = PLAIN + tuple(f"DO $$ BEGIN {sql}; END $$" for sql in PLAIN)
+
 with cluster("shared,s1", nodes=1, routers=1) as c:
     router = c.routers()[0]
     admin, stop = connect(router), threading.Event()
@@ -30,7 +33,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     thread.start()
     failed, end = [], time.monotonic() + 10
     while not failed and time.monotonic() < end:
-        answers = [answer(admin, sql) for sql in ("GRANT SELECT (words) ON doc TO reader", "REVOKE ALL ON doc FROM reader")]
+        answers = [answer(admin, sql) for sql in STATEMENTS]
         failed = [a for a in answers if a.startswith("ERROR")]
     stop.set()
     thread.join()
