@@ -29,6 +29,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | Entry | Question |
 | --- | --- |
 | [commit](commit.md) | How does a transaction commit in several stores? |
+| [commit-step](commit-step.md) | Why is a commit a step of its own, and who votes in it? |
 | [transaction](transaction.md) | Where do a router's rules live, so that a new path cannot forget one? |
 | [receipts](receipts.md) | How does a router learn the outcome of a commit whose reply was lost? |
 | [barrier](barrier.md) | How is a reader kept from seeing half of a commit? |
@@ -78,6 +79,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [fault-runs](fault-runs.md) | Which fault runs were made, and with what result? |
 | [stall](stall.md) | Which steps add up to a stall? |
 | [audit](audit.md) | Did the promises hold in an outside audit of 0.2.0? |
+| [unexplained](unexplained.md) | What failed once with no known cause, and what has not been tried? |
 | [machines](machines.md) | What broke first on separate machines? |
 
 ## Operations

@@ -2,7 +2,7 @@
 # Expected to fail.
 """A role with no privilege at all uses the locks of cleave through a router, in a transaction that it leaves open. (1) Dynamic SQL
 reaches schema cleave, and cleave.pass_gate() stops the REPEATABLE READ reads of every other role. (2) An advisory lock on a key of
-cleave stops all DDL. Breaks A10, A1 and B3.
+cleave stops all DDL.
 
 The control calls a built-in function, and locks another key.
 """

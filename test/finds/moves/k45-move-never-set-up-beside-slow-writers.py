@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 # Expected to fail.
-"""Known, K45: a move is never set up if another group refers to a partitioned table that always has a slow writer. Breaks M25, B1.
+"""Known, K45: a move is never set up if another group refers to a partitioned table that always has a slow writer.
 
 CONTROL=1 leaves the writers out.
 """

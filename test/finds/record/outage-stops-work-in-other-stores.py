@@ -2,7 +2,7 @@
 # Expected to fail.
 """While one store is down, work that uses none of its tables and none of the rows that it has left in doubt fails with 40001, for as
 long as the outage lasts. One commit in doubt stops every write to its other store's crossed tables. With none in doubt, large joins
-of two healthy stores still fail. Breaks E10.
+of two healthy stores still fail.
 
 With CONTROL=1 the store that goes down has never decided a transaction. The outage is the same.
 """

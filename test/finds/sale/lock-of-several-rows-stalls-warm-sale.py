@@ -3,7 +3,7 @@
 # Judges time.
 """In a warm sale whose checkout reads a price after its updates, a restock that locks three hot rows waits for seconds, and the sale with it.
 
-Of ten such restocks most wait until the sale is over. Breaks T5, B9 and H16. The control's checkout leaves out the read.
+Of ten such restocks most wait until the sale is over. The control's checkout leaves out the read.
 """
 import sys
 import time
