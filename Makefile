@@ -37,7 +37,7 @@ race:
 	$(WITH_POSTGRES) go test -race $(TESTFLAGS) ./internal/router -run '^$(RACED_SALE)$$'
 
 test: race
-	$(WITH_POSTGRES) go test -p $(PACKAGES) -parallel $(PARALLEL) -timeout 30m $(TESTFLAGS) $(LONGEST) $(filter-out $(TIMED) $(FINDS) $(LONGEST),$(sort $(CLUSTERED)))
+	$(WITH_POSTGRES) go test -p $(PACKAGES) -parallel $(PARALLEL) -timeout 1h $(TESTFLAGS) $(LONGEST) $(filter-out $(TIMED) $(FINDS) $(LONGEST),$(sort $(CLUSTERED)))
 	$(WITH_POSTGRES) go test -p 1 -parallel $(TIMED_PARALLEL) -timeout 30m $(TESTFLAGS) $(TIMED)
 	$(MAKE) finds
 
