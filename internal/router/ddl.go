@@ -21,6 +21,8 @@ import (
 // replication matches DDL on publications and subscriptions, which are each store's own.
 var replication = regexp.MustCompile(`(?i)^(create|alter|drop|comment\s+on)\s+(publication|subscription)\b`)
 
+var eventTrigger = regexp.MustCompile(`(?i)^(create|alter)\s+event\s+trigger\b`)
+
 // ddl runs a session's schema changes in every store.
 type ddl struct {
 	*sessionState
@@ -105,6 +107,13 @@ func (d *ddl) changeTemporary(r *request) (string, error) {
 // broadcast runs DDL on every store that has the schema, inside the client's transaction. The first store goes first,
 // so that two schema changes cannot wait for each other, and its replies are the ones that the client gets.
 func (d *ddl) broadcast(stores []*store.Store, r *request, keys *foreignkey.SchemaChange) (tag string, err error) {
+	if eventTrigger.MatchString(r.Shape) { // one for logins locks new connections out until the commit, and a map may need one
+		for _, at := range stores[1:] {
+			if _, err := d.oids.Get(d.tx.Context(), at, d.tx.SchemaStamp()); err != nil {
+				return "", err
+			}
+		}
+	}
 	d.tx.ChangedSchema, d.tx.analyzer = true, nil
 	d.tx.Untranslated = len(r.query.ParamOIDs) == 0
 	defer func() { d.tx.Untranslated = false }()

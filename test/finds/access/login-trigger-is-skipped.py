@@ -14,7 +14,7 @@ from rig import CONTROL, cluster, plain, verdict
 
 QUESTION = "SELECT current_setting('app.site', true), current_setting('work_mem') FROM notes"
 
-with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
+with cluster("shared,s1", nodes=1) as c, plain() as reference:
     sides = [c.routers()[0], reference]
     everywhere(sides, f"""
         CREATE ROLE bob LOGIN PASSWORD '{PASSWORD}';
@@ -28,7 +28,8 @@ with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
         END $$""")
     c.split("g", "notes", "s1")
     if not CONTROL:
-        everywhere(sides, "CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()")
+        unused = c.routers()[1]  # it has no spare connection to s1, and can open none until this commits
+        everywhere([unused, reference], "CREATE EVENT TRIGGER greet ON login EXECUTE FUNCTION greet()")
     before = [outcome(dsn, "bob", QUESTION) for dsn in sides]
     everywhere(sides, "INSERT INTO barred VALUES ('bob')")
     got, expected = zip(before, [outcome(dsn, "bob", QUESTION) for dsn in sides])
