@@ -2,6 +2,7 @@ package router_test
 
 import (
 	"cmp"
+	"errors"
 	"fmt"
 	"strings"
 	"testing"
@@ -212,17 +213,24 @@ func TestNowIsTheTimeOfBegin(t *testing.T) {
 }
 
 func TestOneNowInAHotBatch(t *testing.T) {
-	c := compare(t, plainSchema+`ALTER TABLE b ADD n int DEFAULT 0, ADD times timestamptz[]; ALTER TABLE c_log ADD at timestamptz DEFAULT now();
-		CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.times := NEW.times || CURRENT_TIMESTAMP; RETURN NEW; END $$;
+	c := compare(t, plainSchema+`ALTER TABLE b ADD n int DEFAULT 0, ADD at timestamptz, ADD logged timestamptz, ADD apart int DEFAULT 0;
+		ALTER TABLE c_log ADD at timestamptz DEFAULT now();
+		CREATE FUNCTION stamp() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.at := CURRENT_TIMESTAMP; RETURN NEW; END $$;
 		CREATE TRIGGER stamp BEFORE UPDATE ON b FOR EACH ROW EXECUTE FUNCTION stamp()`)
 	var clients errgroup.Group
+	deadline := time.Now().Add(clustertest.Timeout)
 	for range 16 {
 		conn := c.Connect(0)
 		clients.Go(func() error {
 			for c.Metric("router-1", `cleave_hot_deferred_total\{table="public.b"\}`) < 300 {
+				if time.Now().After(deadline) {
+					return errors.New("the updates are not deferred")
+				}
 				err := pgx.BeginFunc(t.Context(), conn, func(tx pgx.Tx) error {
-					_, inserting := tx.Exec(t.Context(), `INSERT INTO c_log (id) VALUES ($1)`, 1)
-					_, updating := tx.Exec(t.Context(), `UPDATE b SET n = n + 1 WHERE id = $1`, 1)
+					var logged time.Time // each update compares the one before it with that transaction's log
+					inserting := tx.QueryRow(t.Context(), `INSERT INTO c_log (id) VALUES ($1) RETURNING at`, 1).Scan(&logged)
+					_, updating := tx.Exec(t.Context(), `UPDATE b SET n = n + 1, logged = $2,
+						apart = apart + CASE WHEN at IS DISTINCT FROM logged THEN 1 ELSE 0 END WHERE id = $1`, 1, logged)
 					return cmp.Or(inserting, updating)
 				})
 				if err != nil && sqlstate.Of(err) != sqlstate.Retry {
@@ -233,9 +241,12 @@ func TestOneNowInAHotBatch(t *testing.T) {
 		})
 	}
 	require.NoError(t, clients.Wait())
-	var stamped, logged []time.Time
-	require.NoError(t, c.routed.QueryRow(t.Context(), `SELECT array_agg(t ORDER BY t) FROM b, unnest(times) t`).Scan(&stamped))
-	require.NoError(t, c.routed.QueryRow(t.Context(), `SELECT array_agg(at ORDER BY at) FROM c_log`).Scan(&logged))
-	require.NotEmpty(t, logged)
-	require.Equal(t, logged, stamped)
+	var updates, apart, logs int
+	var lastIsLogged bool
+	require.NoError(t, c.routed.QueryRow(t.Context(), `SELECT n, apart, (SELECT count(*) FROM c_log), at = logged AND at IN (SELECT at FROM c_log)
+		FROM b WHERE id = 1`).Scan(&updates, &apart, &logs, &lastIsLogged))
+	require.NotZero(t, logs)
+	require.Equal(t, logs, updates)
+	require.Zero(t, apart)
+	require.True(t, lastIsLogged)
 }

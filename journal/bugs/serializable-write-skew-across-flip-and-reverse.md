@@ -6,3 +6,4 @@
 - **Fix:** A `SERIALIZABLE` writer fails at its commit if a group that it has read has another epoch, and the store checks that too.
 - **Test:** `test/finds/drivers/serializable-write-skew-across-flip-and-reverse.py`
 - **Cost:** Such a transaction gets `40001` after a flip.
+- **What failed:** With the flip's new wait for row and table locks, the script's flip never came, because a predicate lock counted as one. It no longer does.

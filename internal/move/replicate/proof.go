@@ -122,9 +122,12 @@ func (st *Stream) DrainProved(ctx context.Context) error {
 
 // checkIndexes looks for each of a table's rows in each of the target's indexes.
 func (s *session) checkIndexes(relation uint32) (*finding, error) {
-	f := &finding{table: s.schema.Load().bySource[relation], kinds: map[string]string{}, indexes: true}
-	if f.table == nil {
-		return f, nil
+	f := &finding{kinds: map[string]string{}, indexes: true}
+	err := s.inTurn(func() error { // a session that a fault has just begun knows no table until its first batch
+		return s.relay(func(b *batch) error { f.table = b.tables.bySource[relation]; return nil })
+	})
+	if err != nil || f.table == nil {
+		return f, err
 	}
 	rows, _ := s.to.pool.Query(s.ctx, `SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = $1`, f.table.target.OID)
 	indexes, err := pgx.CollectRows(rows, pgx.RowTo[string])

@@ -54,7 +54,7 @@ type survey map[*store.Store]map[string]Index
 const busySQL = `
 	SELECT EXISTS (SELECT FROM pg_locks l LEFT JOIN pg_stat_activity a USING (pid) LEFT JOIN pg_index ON indexrelid = l.relation,
 		coalesce(indrelid, l.relation) rel
-	WHERE mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock') AND coalesce(backend_type = 'client backend', true)
+	WHERE mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock') AND coalesce(backend_type = 'client backend', true)
 		AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 		AND coalesce(pg_partition_root(rel), rel) = to_regclass($1))`
 

@@ -5,7 +5,7 @@
 CREATE FUNCTION cleave.lockers(grp int) RETURNS SETOF pg_locks LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    RETURN QUERY WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE mode NOT IN ('AccessShareLock', 'RowExclusiveLock', 'ShareUpdateExclusiveLock'))
+    RETURN QUERY WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE mode NOT IN ('AccessShareLock', 'RowExclusiveLock', 'ShareUpdateExclusiveLock', 'SIReadLock'))
     SELECT * FROM locks l
     WHERE granted AND relation >= 16384 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
         AND (SELECT group_id FROM cleave.placed p WHERE p.relation = l.relation::regclass) = grp

@@ -32,7 +32,7 @@ BEGIN
     WHERE CASE WHEN role <> '' AND ((SELECT first FROM cleave.meta) OR cleave.owns(g.id) OR cleave.is_paired(g.id)) THEN EXISTS (
         SELECT FROM pg_locks l LEFT JOIN pg_index i ON i.indexrelid = l.relation
             JOIN cleave.placed p ON p.relation = coalesce(i.indrelid, l.relation) AND p.group_id = g.id
-        WHERE l.pid = pg_backend_pid() AND l.mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock')) END;
+        WHERE l.pid = pg_backend_pid() AND l.mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock')) END;
 END $$;
 
 -- That check, for DDL that fires no event trigger.

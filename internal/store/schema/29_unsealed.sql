@@ -30,7 +30,7 @@ END $$;
 -- Says whether the running statement has itself changed a relation's definition, for which PostgreSQL reads it.
 CREATE FUNCTION cleave.is_being_altered(rel oid) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     SELECT (cleave.is_broadcast() OR EXISTS (SELECT FROM cleave.hidden_ddl)) AND EXISTS (
-        SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = rel AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock'))
+        SELECT FROM pg_locks WHERE pid = pg_backend_pid() AND relation = rel AND mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'SIReadLock'))
 $$;
 
 -- Refuses what has been used since cleave.count_uses and is another store's. Whoever has used a sequence enters its group,

@@ -1,4 +1,4 @@
-"""What T1's scripts share."""
+"""What this folder's scripts share."""
 import pathlib
 import signal
 import sys

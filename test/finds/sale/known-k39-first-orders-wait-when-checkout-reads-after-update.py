@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Expected to fail.
 # Judges time.
-"""At the cold start of a small sale whose checkout reads a price after its updates, orders wait for many seconds. K39; breaks T5, B9 and H24.
+"""At the cold start of a small sale whose checkout reads a price after its updates, orders wait for many seconds. K39.
 
 The checkout then spends 0.1 s on its payment. The control leaves out the read.
 """

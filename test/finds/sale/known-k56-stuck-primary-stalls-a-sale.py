@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Expected to fail.
 # Judges time.
-"""One primary is lost or stuck in a small sale, also in mid-flip, and orders wait over 2 s. K56; breaks T3, T5 and B16.
+"""One primary is lost or stuck in a small sale, also in mid-flip, and orders wait over 2 s. K56.
 
 CASES may list the cases to run, by name, and RATE the orders a second. Those that kill or pause a whole node are for K53.
 The control sends no signal.
