@@ -154,13 +154,15 @@ func (item *deferred) insertQuery() wire.Query {
 
 // undisturbed returns the query that fails unless the item's table is as it was rehearsed. It follows a lock on that.
 func (d *deferral) undisturbed(item *deferred) wire.Query {
-	t := item.table
+	t := item.table.Target
 	names := append(rowsOf(item), t.Table)
-	if !item.isUpdate() {
+	if item.isUpdate() {
+		t = item.script.probe.Spec.Target
+	} else {
 		names = append(names, item.script.insertion.Spec.Sequences...)
 	}
-	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, $4, $5)`,
-		d.token, t.Table, t.Digest, strconv.FormatInt(d.seenIn(item.at).Disturbance, 10))
-	q.Params, q.ParamFormats = append(q.Params, batch.ByteArrays(names)), []int16{0, 0, 0, 0, pgtype.BinaryFormatCode}
+	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, $4, $5, $6)`,
+		d.token, t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(d.seenIn(item.at).Disturbance, 10))
+	q.Params, q.ParamFormats = append(q.Params, batch.ByteArrays(names)), []int16{0, 0, 0, 0, 0, pgtype.BinaryFormatCode}
 	return q
 }

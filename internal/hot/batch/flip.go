@@ -45,7 +45,7 @@ func (s *Service) readyForFlips(c *call) {
 		go s.Pools.Warm(s.Stores.Context(), at, c.origin.login, c.origin.settings, warmConns, func(conn *pool.Conn) {
 			conn.Queue(new(wire.Text(`SELECT cleave.begin_batch($1, '', '', '{}')`, s.Token)))
 			for _, table := range names {
-				conn.Queue(new(wire.Text(`SELECT cleave.table_digest($1::regclass)`, table)))
+				conn.Queue(new(wire.Text(`SELECT cleave.table_digest($1::regclass, 32767)`, table)))
 			}
 			_, _ = conn.Exec(s.Stores.Context())
 		})

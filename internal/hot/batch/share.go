@@ -80,9 +80,9 @@ func (sh *share) send(last ...wire.Query) ([]wire.Result, error) {
 
 // open begins the transaction, takes the locks on tables and keys, and leaves out the members that can no longer commit.
 func (sh *share) open() error {
-	var tables, groups []string
+	var tables, widths, groups []string
 	for _, t := range sh.targets {
-		tables, groups = append(tables, t.Table), append(groups, strconv.Itoa(t.Group))
+		tables, widths, groups = append(tables, t.Table), append(widths, strconv.Itoa(t.Width)), append(groups, strconv.Itoa(t.Group))
 	}
 	for _, k := range sh.keys {
 		if k.owner == sh.at { // or a flip could take a parent from under its lock
@@ -100,7 +100,8 @@ func (sh *share) open() error {
 	if len(tables) > 0 {
 		sh.add(wire.Query{SQL: "LOCK " + strings.Join(sorted(tables), ", ") + " IN ROW EXCLUSIVE MODE"}, nil)
 	}
-	digests := wire.Query{SQL: `SELECT cleave.table_digest(name::regclass) FROM unnest($1::text[]) name`, Params: [][]byte{textArray(tables)}, ParamFormats: binaryFormat}
+	digests := wire.Query{SQL: `SELECT cleave.table_digest(name::regclass, width) FROM unnest($1::text[], $2::int[]) t (name, width)`,
+		Params: [][]byte{textArray(tables), []byte(literal.Array(widths))}, ParamFormats: []int16{pgtype.BinaryFormatCode, 0}}
 	sh.add(digests, sh.checkDigests)
 	disturbed := wire.Text(`SELECT * FROM cleave.disturbed_since($1, $2)`, sh.Token, strconv.FormatInt(sh.oldestSeen(), 10))
 	disturbed.ResultFormats = binaryFormat

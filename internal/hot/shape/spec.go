@@ -25,6 +25,7 @@ type Spec struct {
 type Target struct {
 	Store, Table string
 	Group        int
+	Width        int // the number of the last column that Digest covers
 	Digest       string
 }
 

@@ -32,6 +32,7 @@ func (o Obstacle) Error() string { return string(o) }
 // Table is a table as one store defines it.
 type Table struct {
 	Target
+	Present  Target // whose digest leaves out any columns that are added later
 	Relation *catalog.Relation
 	Obstacle Obstacle
 	Files    string      // that hold its rows. TRUNCATE and VACUUM FULL change them, and no catalog tells of that.
@@ -87,7 +88,8 @@ func LoadTable(ctx context.Context, db catalog.Querier, rel *catalog.Relation, s
 	if err := db.QueryRow(ctx, tableSQL, rel.Qualified).Scan(&text); err != nil {
 		return nil, fmt.Errorf("read the definition of %s: %w", rel, err)
 	}
-	t := &Table{Target: Target{Store: store, Table: rel.Qualified, Group: rel.Group}, Relation: rel}
+	target := Target{Store: store, Table: rel.Qualified, Group: rel.Group}
+	t := &Table{Target: target, Present: target, Relation: rel}
 	if err := json.Unmarshal(text, t); err != nil {
 		return nil, err
 	}

@@ -19,7 +19,9 @@ WITH RECURSIVE types (number, oid, typmod) AS (
     WHERE tgrelid IN (SELECT oid FROM family) AND NOT tgisinternal AND tgenabled <> 'D' AND pronamespace <> 'cleave'::regnamespace
 )
 SELECT json_build_object(
-'Digest', cleave.table_digest(c.oid),
+'Width', 32767,
+'Digest', cleave.table_digest(c.oid, 32767),
+'Present', json_build_object('Width', relnatts, 'Digest', cleave.table_digest(c.oid, relnatts)),
 'Files', cleave.table_files(c.oid),
 
 'Obstacle', CASE

@@ -70,6 +70,9 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	passes = "(" + passes + " AND " + keeps + ")"
 	change := &Change{Guard: "(" + strings.Join(guard, " AND ") + ")", Passes: passes, Sets: map[int]string{}}
 	p := &Probe{Table: t, Spec: &Spec{Target: t.Target, Update: change}, picks: len(s.picks)}
+	if !s.Returns { // it leaves a new column as it finds it, whereas an inserted row would miss that column's backfill
+		p.Spec.Target = t.Present
+	}
 	w.describeImage(p, row)
 
 	var keys, inner, keyTerms []string

@@ -97,8 +97,8 @@ BEGIN
 END $$;
 
 -- Changes with whatever could give a rehearsed statement another outcome, and when the table is emptied or rewritten. It leaves out
--- ordinary indexes and checks, which a batch meets as any write does, and all that is cleave's.
-CREATE FUNCTION cleave.table_digest(rel oid) RETURNS text LANGUAGE plpgsql STABLE
+-- columns after width, ordinary indexes and checks, which a batch meets as any write does, and all that is cleave's.
+CREATE FUNCTION cleave.table_digest(rel oid, width int) RETURNS text LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
     family oid[] := ARRAY[rel];
@@ -114,7 +114,7 @@ BEGIN
         ARRAY(SELECT concat_ws(' ', attname, atttypid, atttypmod, attgenerated, attidentity, cleave.default_digest(coalesce(
                 CASE WHEN atthasdef THEN (SELECT adbin FROM pg_attrdef WHERE (adrelid, adnum) = (rel, attnum)) END,
                 CASE WHEN atttypid >= 16384 THEN (SELECT typdefaultbin FROM pg_type WHERE oid = atttypid) END), rel))
-            FROM pg_attribute WHERE attrelid = rel AND attnum > 0 ORDER BY attnum),
+            FROM pg_attribute WHERE attrelid = rel AND attnum BETWEEN 1 AND width ORDER BY attnum),
         ARRAY(SELECT concat_ws(' ', conname, conkey, confrelid, confkey) FROM pg_constraint
             WHERE conrelid = ANY (family) AND conislocal AND CASE contype WHEN 'c' THEN NOT cleave.is_plain(conbin) ELSE contype = 'f' END ORDER BY 1),
         ARRAY(SELECT concat_ws(' ', t.oid, tgenabled, tgattr, p.oid, md5(cleave.unshared(prosrc))) FROM pg_trigger t JOIN pg_proc p ON p.oid = tgfoid
@@ -172,10 +172,10 @@ BEGIN
 END $$;
 
 -- Follows deferred statements that have run in their own transaction after all.
-CREATE FUNCTION cleave.require_undisturbed(token text, relation regclass, digest text, seen bigint, names bytea[])
+CREATE FUNCTION cleave.require_undisturbed(token text, relation regclass, width int, digest text, seen bigint, names bytea[])
 RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF cleave.table_digest(relation) <> digest OR EXISTS (SELECT FROM cleave.disturbed_since(token, seen) WHERE name = ANY (names)) THEN
+    IF cleave.table_digest(relation, width) <> digest OR EXISTS (SELECT FROM cleave.disturbed_since(token, seen) WHERE name = ANY (names)) THEN
         RAISE serialization_failure USING MESSAGE = 'could not serialize access due to concurrent update',
             DETAIL = format('Another transaction has changed, locked or emptied %s, or set one of its sequences.', relation),
             HINT = 'Nothing was applied. Run the transaction again.';

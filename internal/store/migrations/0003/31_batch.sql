@@ -1,2 +1,0 @@
-DROP FUNCTION IF EXISTS cleave.require_undisturbed;
-DROP FUNCTION IF EXISTS cleave.table_digest;
