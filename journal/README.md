@@ -48,6 +48,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | Entry | Question |
 | --- | --- |
 | [baseline](baseline.md) | What is later work compared with? |
+| [costs](costs.md) | What did the fixes of 0.3.0 cost? |
 | [first-figures](first-figures.md) | What did 0.1.0 measure, and which targets did it miss? |
 | [whole-run](whole-run.md) | What does the benchmark measure, and how is it repeated on several machines? |
 | [checkouts](checkouts.md) | How is the hot-row path shown to suit checkouts that nobody tuned it for? |

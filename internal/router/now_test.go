@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -219,21 +220,24 @@ func TestOneNowInAHotBatch(t *testing.T) {
 		CREATE TRIGGER stamp BEFORE UPDATE ON b FOR EACH ROW EXECUTE FUNCTION stamp()`)
 	var clients errgroup.Group
 	deadline := time.Now().Add(clustertest.Timeout)
-	for range 16 {
+	told := make([][]time.Time, 16) // by client, for the transactions that committed
+	for client := range told {
 		conn := c.Connect(0)
 		clients.Go(func() error {
 			for c.Metric("router-1", `cleave_hot_deferred_total\{table="public.b"\}`) < 300 {
 				if time.Now().After(deadline) {
 					return errors.New("the updates are not deferred")
 				}
+				var logged time.Time // each update compares the one before it with that transaction's log
 				err := pgx.BeginFunc(t.Context(), conn, func(tx pgx.Tx) error {
-					var logged time.Time // each update compares the one before it with that transaction's log
 					inserting := tx.QueryRow(t.Context(), `INSERT INTO c_log (id) VALUES ($1) RETURNING at`, 1).Scan(&logged)
 					_, updating := tx.Exec(t.Context(), `UPDATE b SET n = n + 1, logged = $2,
 						apart = apart + CASE WHEN at IS DISTINCT FROM logged THEN 1 ELSE 0 END WHERE id = $1`, 1, logged)
 					return cmp.Or(inserting, updating)
 				})
-				if err != nil && sqlstate.Of(err) != sqlstate.Retry {
+				if err == nil {
+					told[client] = append(told[client], logged)
+				} else if sqlstate.Of(err) != sqlstate.Retry {
 					return err
 				}
 			}
@@ -249,4 +253,7 @@ func TestOneNowInAHotBatch(t *testing.T) {
 	require.Equal(t, logs, updates)
 	require.Zero(t, apart)
 	require.True(t, lastIsLogged)
+	var stored []time.Time
+	require.NoError(t, c.routed.QueryRow(t.Context(), `SELECT array_agg(at ORDER BY at) FROM c_log`).Scan(&stored))
+	require.Equal(t, slices.SortedFunc(slices.Values(slices.Concat(told...)), time.Time.Compare), stored)
 }
