@@ -16,6 +16,7 @@ import (
 const (
 	ReleaseOfFormat1 = "9a54f80"
 	ReleaseOfFormat2 = "4c74281"
+	ReleaseOfFormat3 = "13d586a"
 )
 
 //go:embed releases
@@ -29,7 +30,10 @@ func BuildRelease(t testing.TB, release string) func() string {
 	require.NoError(t, err)
 	points, err := goCommand("list", "-f", "{{.Dir}}", "cleave/internal/base/crashpoint")
 	require.NoError(t, err)
-	theirs := map[string]string{ReleaseOfFormat1: "internal/crashpoint", ReleaseOfFormat2: "internal/base/crashpoint"}[release]
+	theirs := "internal/base/crashpoint"
+	if release == ReleaseOfFormat1 {
+		theirs = "internal/crashpoint"
+	}
 	var build errgroup.Group
 	build.Go(func() error {
 		for _, args := range [][]string{
