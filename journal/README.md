@@ -82,6 +82,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [audit](audit.md) | Did the promises hold in an outside audit of 0.2.0? |
 | [unexplained](unexplained.md) | What failed once with no known cause, and what has not been tried? |
 | [machines](machines.md) | What broke first on separate machines? |
+| [contradictions](contradictions.md) | Where did the documents disagree, and which was right? |
 
 ## Operations
 

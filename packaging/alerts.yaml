@@ -45,10 +45,16 @@ groups:
         annotations:
           summary: "The copy of {{ $labels.group }} is behind, and a flip or a reversal has to wait for it."
       - alert: CleaveLongStall
-        expr: sum(increase(cleave_flip_stall_seconds_sum[5m])) / sum(increase(cleave_flip_stall_seconds_count[5m])) > 1
+        # increase() would miss a mover's first flip, with which its series begin.
+        expr: |
+          sum(
+            cleave_flip_stall_seconds_count - ignoring (le) cleave_flip_stall_seconds_bucket{le="1.024"}
+            > (cleave_flip_stall_seconds_count offset 5m - ignoring (le) cleave_flip_stall_seconds_bucket{le="1.024"} offset 5m
+              or 0 * cleave_flip_stall_seconds_count)
+          )
         labels: {severity: warning}
         annotations:
-          summary: Flips have held writes for more than a second on average. Look for long transactions.
+          summary: A flip has held writes for more than a second. Look for long transactions.
       - alert: CleaveServerErrors
         # Connection, resource, operator-intervention and internal errors.
         expr: sum by (sqlstate) (rate(cleave_router_errors_total{sqlstate=~"(08|53|57P|XX).*"}[5m])) > 1

@@ -56,3 +56,18 @@ tests:
             exp_annotations: {summary: 50 transactions queue for hot rows of slow. cleave status says why.}
           - exp_labels: {severity: warning, table: held}
             exp_annotations: {summary: 20 transactions queue for hot rows of held. cleave status says why.}
+
+  - name: one long stall counts, as the first and among many short ones
+    interval: 1m
+    input_series:
+      - {series: 'cleave_flip_stall_seconds_count{outcome="flipped"}', values: _x4 1x9 11+10x20}
+      - {series: 'cleave_flip_stall_seconds_bucket{outcome="flipped", le="1.024"}', values: _x4 0x9 10+10x5 69+10x14}
+    alert_rule_test:
+      - eval_time: 5m
+        alertname: CleaveLongStall
+        exp_alerts: &stalled
+          - exp_labels: {severity: warning}
+            exp_annotations: {summary: A flip has held writes for more than a second. Look for long transactions.}
+      - {eval_time: 17m, alertname: CleaveLongStall}
+      - {eval_time: 22m, alertname: CleaveLongStall, exp_alerts: *stalled}
+      - {eval_time: 30m, alertname: CleaveLongStall}

@@ -1,0 +1,21 @@
+# Where the documents contradicted each other
+
+A model read the documents of 0.2.0 against each other, and found 24 places. Each is settled in the system if it broke a promise, and otherwise in the text.
+
+| Id | The contradiction | Settled by |
+| --- | --- | --- |
+| X91, X92, X114 | The rule allows no other answer than one PostgreSQL's, yet pages listed some as harmless. | The guarantees list the differences that are no bugs, each with its reason. Any other is fixed or a known issue. |
+| X93 | `check` finds all refusals, or most. | The text. It finds those of the schema and of the traffic that it has seen. |
+| X94 | Where P5 ends | The text. P5 covers one lost node, as designed. A process that is cut off from some stores only is no exception, and is a known issue. |
+| X95 | A lost primary stalls writes for 1-2 s, or 5-6 s if it is stuck. | The system: K56. |
+| X96 | A flip gives no error, or `40001`. | The system: K64. |
+| X97 | A stall in a sale is at most 0.6 s, or was 10.5 s. | The text. The bound is for a sale that the cluster keeps up with. K38 is the rest. |
+| X98 | Setting up a move holds no writer, or some. | The system: K45. The changelog of 0.2.0 has the exception. |
+| X99 | Unlogged tables survive a clean restart, which is a failover. | The text. |
+| X100 | The causes of `40001` were incomplete. | The text. |
+| X101 | A direct client cannot break a key, but the replica role switches keys off. | The text. One PostgreSQL does the same. |
+| X102 | When the old copy begins to refuse direct queries | The text. |
+| X103 | A placeholder cannot be read, but `COPY TO` and `setval` get through. | The system: K1, K2. |
+| X104, X105, X107, X108, X109, X111, X112, X113 | A page said "everywhere", "any", "every" or "nothing", and another had an exception. | The text. |
+| X106 | Other work goes on while a store is down, but for `REPEATABLE READ` and DDL. | The system for the first, which leaves that store out. The text for DDL. |
+| X110 | The alert for long stalls averaged them away. | [The rule](bugs/X110.md) |
