@@ -3,24 +3,31 @@ package router
 import (
 	"fmt"
 	"net/netip"
+	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // supplyAddress answers inet_client_addr and inet_client_port, since a store's client is the router.
 func (s *session) supplyAddress(r *request) error {
-	if !r.State.AsksAddress || !runsQuery(r) || r.Kind == analyze.DDL && r.Inner == 0 {
+	if !runsQuery(r) || !s.mayAskAddress(r) {
 		return nil
 	}
 	client, err := netip.ParseAddrPort(s.client.RemoteAddr().String())
 	if err != nil {
 		return err
 	}
+	client = netip.AddrPortFrom(client.Addr().Unmap().WithZone(""), client.Port())
+	if !r.State.AsksAddress || r.Kind == analyze.DDL && r.Inner == 0 {
+		return s.tellAddress(r, client)
+	}
 	answers := map[string]string{
-		"inet_client_addr": fmt.Sprintf("'%s'::pg_catalog.inet", client.Addr().Unmap().WithZone("")),
+		"inet_client_addr": fmt.Sprintf("'%s'::pg_catalog.inet", client.Addr()),
 		"inet_client_port": fmt.Sprintf("'%d'::pg_catalog.int4", client.Port()),
 	}
 	asked := func(n *pg.Node) string {
@@ -42,10 +49,43 @@ func (s *session) supplyAddress(r *request) error {
 		}
 		return changed, nil
 	})
-	if err == nil && r.State.AsksAddress {
+	if err != nil {
+		return err
+	}
+	return s.tellAddress(r, client)
+}
+
+const tellClient = `SELECT cleave.set_client($1, $2, $3)`
+
+// tellAddress gives the client's address to the stored code of every store that the transaction uses.
+func (s *session) tellAddress(r *request, client netip.AddrPort) error {
+	if !s.mayAskAddress(r) {
+		return nil
+	}
+	if s.ddl.unwatched() || r.NoTransaction || r.Commits && r.alone {
+		if !r.State.AsksAddress || r.Kind == analyze.DDL && r.Inner == 0 {
+			return nil
+		}
 		e := sqlstate.Errorf(sqlstate.Unsupported, "inet_client_addr() or inet_client_port() in a function, default, view or policy would describe the router")
-		e.Hint = "Have it read a custom setting, which the client can give with set_config('app.address', host(inet_client_addr()), false)."
+		e.Hint = "That takes a transaction that no procedure ends, and cleave's user must be a superuser."
 		return e
 	}
-	return err
+	for _, at := range s.tx.View.Seeded {
+		g := at.Last()
+		if ready, _ := s.sharesClient.Load(at); !g.Valid() || ready == g.Primary {
+			continue
+		}
+		if _, err := g.Pool.Exec(s.tx.Context(), `SELECT cleave.share_client()`); err == nil { // or the store refuses, if it is used
+			s.sharesClient.Store(at, g.Primary)
+		}
+	}
+	if r.alone = false; len(s.tx.log) == 0 || s.tx.log[len(s.tx.log)-1].query.SQL != tellClient {
+		s.tx.record(logged{query: wire.Text(tellClient, s.token, client.Addr().String(), strconv.Itoa(int(client.Port())))}, nil)
+	}
+	return nil
+}
+
+func (s *session) mayAskAddress(r *request) bool {
+	hidden := r.Opaque || r.Kind == analyze.DDL && !r.NoTransaction
+	return r.State.AsksAddress || hidden && (s.tx.View.Catalog.AsksAddress || mentions(r, catalog.AsksAddress))
 }

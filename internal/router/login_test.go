@@ -86,9 +86,36 @@ func theClientsAddressIsItsOwn(t *testing.T, c *compared) {
 	own, ok := c.routed.PgConn().Conn().LocalAddr().(*net.TCPAddr)
 	require.True(t, ok)
 	require.Equal(t, own.Port, number(t, c.routed, `SELECT inet_client_port FROM (SELECT inet_client_port() FROM b LIMIT 1) s`))
-	c.ok(`CREATE TABLE visits (port int DEFAULT inet_client_port()); CREATE FUNCTION whence() RETURNS inet LANGUAGE sql AS 'SELECT inet_client_addr()'`)
-	for _, sql := range []string{`INSERT INTO visits DEFAULT VALUES`, `SELECT whence()`} {
-		require.Equal(t, sqlstate.Unsupported, c.routedCode(sql))
+	runAll(t, c.routed, `CREATE TABLE visits (port int DEFAULT inet_client_port())`,
+		`CREATE FUNCTION whence() RETURNS int LANGUAGE sql AS 'SELECT inet_client_port()'`,
+		`CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+			RAISE EXCEPTION '% %', inet_client_addr(), inet_client_port(); END $$`,
+		`CREATE CONSTRAINT TRIGGER audit AFTER DELETE ON b INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION audit()`,
+		`CREATE VIEW guest AS SELECT inet_client_port() AS port FROM b`,
+		`CREATE PROCEDURE visit() LANGUAGE plpgsql AS 'BEGIN COMMIT; INSERT INTO visits DEFAULT VALUES; END'`)
+	defer runAll(t, c.routed, `DROP FUNCTION audit, whence CASCADE; DROP VIEW guest; DROP TABLE visits; DROP PROCEDURE visit`)
+	for _, conn := range []*pgx.Conn{c.routed, c.Connect(0), c.Connect(1)} {
+		own, _ = conn.PgConn().Conn().LocalAddr().(*net.TCPAddr)
+		for _, begin := range []string{`SELECT`, `BEGIN`, `BEGIN ISOLATION LEVEL REPEATABLE READ`} {
+			runAll(t, conn, begin, `DELETE FROM visits; DO $$ BEGIN EXECUTE 'INSERT INTO visits DEFAULT VALUES'; END $$`)
+			for _, sql := range []string{
+				`TABLE visits`, `INSERT INTO visits DEFAULT VALUES RETURNING port`, `SELECT whence()`, `SELECT whence() FROM b LIMIT 1`,
+				`SELECT min(port) FROM guest`, `SELECT min(port) FROM guest, a`,
+			} {
+				require.Equal(t, own.Port, number(t, conn, sql), "%s; %s", begin, sql)
+			}
+			runAll(t, conn, `ROLLBACK`)
+		}
+		_, err := conn.Exec(t.Context(), `DELETE FROM b`)
+		require.ErrorContains(t, err, fmt.Sprint(own.IP, " ", own.Port))
 	}
-	c.ok(`ALTER TABLE visits ALTER port DROP DEFAULT; INSERT INTO visits VALUES (inet_client_port())`)
+	for _, sql := range []string{
+		`CALL visit()`, `DO $$ BEGIN EXECUTE 'RESET ALL'; PERFORM whence(); END $$`,
+		`DO $$ BEGIN PERFORM set_config(s, current_setting(s) || '0', true) FROM concat('cle', 'ave.client') s; PERFORM whence(); END $$`,
+	} {
+		require.Equal(t, sqlstate.Unsupported, c.routedCode(sql), sql)
+	}
+	direct := pgtest.Connect(t, c.StoreDSN("shared"))
+	own, _ = direct.PgConn().Conn().LocalAddr().(*net.TCPAddr)
+	require.Equal(t, own.Port, number(t, direct, `SELECT whence()`))
 }

@@ -84,6 +84,7 @@ type Router struct {
 	readSettings    *lru.Cache[string, uint64] // the custom settings that clients read, numbered as they were first seen
 	lastSettingName atomic.Uint64
 	readsAnySetting atomic.Bool // a client has read a setting by a computed name
+	sharesClient    sync.Map    // store -> the primary that is ready for tellAddress
 	roles           roleList
 	lastPID         atomic.Uint32
 	sessions        sync.Map // pid -> *session

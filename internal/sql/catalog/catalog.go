@@ -14,6 +14,7 @@ type Catalog struct {
 	Relations   []*Relation    // by schema and name, without those of PostgreSQL and cleave
 	ForeignKeys []*ForeignKey  // as declared, without the copies on partitions
 	Settings    []string       // the custom settings that stored code names; one that ends in a dot begins a computed name
+	AsksAddress bool           // stored code may call inet_client_addr or inet_client_port
 
 	relations map[qualified]*Relation
 	byOID     map[uint32]*Relation

@@ -24,6 +24,12 @@ var (
 	classStatistics = regexp.MustCompile(`:relid 1259 [^{}]*:selectedCols \(b[ \d]* 1[789]\b`)
 )
 
+// addressPrefix begins the names of inet_client_addr and inet_client_port.
+const addressPrefix = "inet_client_"
+
+// AsksAddress matches a text that may call either.
+var AsksAddress = regexp.MustCompile(`(?i)` + addressPrefix)
+
 // keepOwnClock marks an expression that cleave.share_time leaves alone.
 func (d *Dependencies) keepOwnClock() {
 	if d.Fixed = true; d.Clock != NoClock {
@@ -80,7 +86,9 @@ func (l linker) depend(d *Dependencies, p part) {
 	l.addRelations(&d.Locks, t.locks)
 	l.addRelations(&d.Writes, t.writes)
 	for _, oid := range t.functions {
-		add(&d.Functions, l.functionByOID[oid])
+		f := l.functionByOID[oid]
+		add(&d.Functions, f)
+		l.AsksAddress = l.AsksAddress || f != nil && strings.HasPrefix(f.Name, addressPrefix)
 	}
 	l.noteSettings(t.settings)
 	d.ClassStatistics, d.TableOID = d.ClassStatistics || t.classStatistics, d.TableOID || t.givesTableOID

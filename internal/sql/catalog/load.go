@@ -207,6 +207,7 @@ func (l linker) linkFunctions() {
 		row := &l.dump.Functions[i]
 		l.depend(&row.Uses, row.part)
 		l.noteSettings(row.named)
+		l.AsksAddress = l.AsksAddress || !row.Builtin && strings.Contains(strings.ToLower(row.Source), addressPrefix)
 	}
 	for _, row := range l.dump.Operators {
 		if f := l.functionByOID[row.Function]; f != nil {

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""inet_client_addr() gives the client's address or an error, and never the router's, so a policy shows no row to a client elsewhere.
+"""inet_client_addr() gives the client's address, and never the router's, so a policy shows no row to a client elsewhere.
 
 The client comes from 127.0.0.9, by a relay in this script. In the control it comes from 127.0.0.1.
 """
@@ -50,7 +50,9 @@ with cluster("shared,s1", nodes=1) as c, plain() as reference:
         ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
         CREATE POLICY from_the_office ON notes USING (inet_client_addr() = '127.0.0.1');
         GRANT SELECT ON notes TO bob""")
-    question = "SELECT host(inet_client_addr()), ARRAY(SELECT note FROM notes)"
+    everywhere(sides, "CREATE TABLE log (who inet DEFAULT inet_client_addr()); INSERT INTO log DEFAULT VALUES; GRANT ALL ON log TO bob")
+    c.split("g", "log", "s1")  # whose store is seeded from one that has been asked for an address
+    question = "INSERT INTO log DEFAULT VALUES RETURNING host(who), host(inet_client_addr()), ARRAY(SELECT note FROM notes)"
     got, expected = (outcome(from_elsewhere(dsn, PORT + 190 + i), "bob", question) for i, dsn in enumerate(sides))
     assert expected != "NO LOGIN"
-    verdict(got in (expected, "ERROR 0A000"), f"expected {expected}, got {got}")
+    verdict(got == expected, f"expected {expected}, got {got}")

@@ -1,0 +1,51 @@
+-- A store's client is a router, so inet_client_addr() and inet_client_port() would describe that. The first store's definitions
+-- are never changed. So once stored code asks, the built-in functions themselves are given a body in SQL. The planner puts that in
+-- the place of each call, and leaves the call within it, which PostgreSQL runs by its OID as the function in C.
+
+-- Policies trust the address, so it is signed like the time.
+CREATE FUNCTION cleave.set_client(given text, address inet, port int) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    client text := host(address) || ' ' || port;
+BEGIN
+    PERFORM cleave.require_token(given);
+    IF NOT cleave.shares_client() THEN
+        RAISE serialization_failure USING MESSAGE = 'a store is not yet ready to be told the client''s address', HINT = 'Run the transaction again.';
+    END IF;
+    PERFORM set_config('cleave.client', cleave.time_signature('client ' || client) || client, true);
+END $$;
+
+CREATE FUNCTION cleave.client() RETURNS text LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    setting text := current_setting('cleave.client', true);
+BEGIN
+    IF left(setting, 64) IS DISTINCT FROM coalesce(cleave.time_signature('client ' || substr(setting, 65)), 'none') THEN
+        PERFORM cleave.doom('0A000', 'this store has not been told the client''s address',
+            'Call inet_client_addr() or inet_client_port() outside any procedure that commits, and not after RESET ALL.');
+    END IF;
+    RETURN substr(setting, 65);
+END $$;
+
+CREATE FUNCTION cleave.shares_client() RETURNS boolean LANGUAGE sql STABLE
+RETURN pg_catalog.pg_get_functiondef('pg_catalog.inet_client_addr'::regproc) LIKE '%cleave.router%';
+
+-- The new bodies name nothing in this schema, so they go on working without it.
+CREATE FUNCTION cleave.share_client() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF cleave.shares_client() THEN
+        RETURN;
+    END IF;
+    PERFORM FROM pg_proc WHERE oid = 'inet_client_addr'::regproc AND prosrc = proname FOR UPDATE;
+    IF FOUND THEN
+        SET LOCAL session_replication_role = replica; -- see cleave.spare_event_triggers
+        PERFORM cleave.run_own_ddl('CREATE OR REPLACE FUNCTION pg_catalog.cleave_client() RETURNS text LANGUAGE plpgsql STABLE PARALLEL RESTRICTED '
+            'AS ''BEGIN RETURN cleave.client(); END''');
+        UPDATE pg_proc SET proacl = NULL WHERE oid = 'pg_catalog.cleave_client'::regproc; -- pg_dump would print any default privileges
+        UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql'), prosrc = format(
+            'SELECT CASE WHEN pg_catalog.current_setting(''cleave.router'', true) IS NULL THEN pg_catalog.%s() '
+            'ELSE pg_catalog.split_part(pg_catalog.cleave_client(), '' '', %s)::pg_catalog.%s END', proname, part, type)
+        FROM (VALUES ('inet_client_addr'::regproc, 1, 'inet'), ('inet_client_port', 2, 'int4')) v (built_in, part, type) WHERE oid = built_in;
+        UPDATE pg_namespace SET nspname = nspname WHERE nspname = 'cleave'; -- so that every connection plans anew
+    END IF;
+END $$;
+REVOKE ALL ON FUNCTION cleave.shares_client, cleave.share_client FROM PUBLIC;
