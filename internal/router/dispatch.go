@@ -102,6 +102,7 @@ func (s *session) dispatchOnce(r *request) (tag string, err error) {
 			return "", err
 		}
 	}
+	s.keeper.foreseeResets(r.Statement, r.query.Params)
 	r.alone = r.alone && s.tx.state == noTransaction
 	if s.tx.Connected() {
 		s.tx.NoteStatement(r.Plan)

@@ -73,6 +73,7 @@ func (s *session) parse(f *wire.Fields) error {
 	if err := s.plan(st); err != nil {
 		return err
 	}
+	s.keeper.foreseeResets(st.Statement, nil)
 	// PostgreSQL reports a bad statement now, and fixes the types of a good one. An unnamed one that is bound at once can do without.
 	if next, _, err := s.in.Peek(); isAnalysed(st.Plan) && (st.name != "" || err != nil || next != 'B') {
 		if err := s.beginningNothing(func() error { return s.describeStatement(st) }); err != nil {

@@ -28,7 +28,8 @@ func (s *session) adapt(r *request) error {
 	if err := s.ddl.replan(r); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.followCursors(r), s.keeper.refuseMissedSettings(r), s.executor.refuseHiddenLocks(r), s.ddl.refuseCommittedRoles(r)); err != nil {
+	if err := cmp.Or(s.followCursors(r), s.keeper.refuseMissedSettings(r), s.keeper.refuseLateResets(r),
+		s.executor.refuseHiddenLocks(r), s.ddl.refuseCommittedRoles(r)); err != nil {
 		return err
 	}
 	if r.State.ComputesSetting && runsQuery(r) && r.Kind != analyze.DDL {

@@ -9,6 +9,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/store/pool"
 )
 
 // PostgreSQL ties a session to its roles by OID, but a connection takes a role by name, and names can change hands. So a
@@ -93,6 +94,7 @@ func (k *settingsKeeper) followRoles() error {
 			name := follow(uint32(id), values[setting])
 			if k.startup[setting] == values[setting] {
 				k.startup[setting] = name
+				delete(values, pool.StartsWith+setting)
 			}
 			values[setting] = name
 		}

@@ -79,9 +79,10 @@ type Router struct {
 	life            context.Context
 	stop            context.CancelFunc
 	draining        atomic.Bool
-	sequenceUsers   sync.Map                   // user -> asksRouter or asksStore
-	habits          *lru.Cache[string, *habit] // by the shape of a transaction's first statement
-	readSettings    *lru.Cache[string, uint64] // the custom settings that clients read, numbered as they were first seen
+	sequenceUsers   sync.Map                     // user -> asksRouter or asksStore
+	habits          *lru.Cache[string, *habit]   // by the shape of a transaction's first statement
+	readSettings    *lru.Cache[string, uint64]   // the custom settings that clients read, numbered as they were first seen
+	resetOptions    *lru.Cache[string, struct{}] // the start-up options that clients' statements may reset
 	lastSettingName atomic.Uint64
 	readsAnySetting atomic.Bool // a client has read a setting by a computed name
 	sharesClient    sync.Map    // store -> the primary that is ready for tellAddress
@@ -129,6 +130,7 @@ func New(c *config.Cluster, self config.Router) (*Router, error) {
 	}
 	r.stores = r.tracker.Stores
 	xact.UpgradeStores(r.stores)
+	r.resetOptions, _ = lru.New[string, struct{}](maxSettingNames)
 	r.readSettings, _ = lru.New[string, uint64](maxSettingNames)
 	r.habits, _ = lru.New[string, *habit](maxHabits)
 	r.pools = pool.New(r.life, pool.Size(c), xact.Enlist(r.stores.RouterID()), r.token)

@@ -54,6 +54,7 @@ func TestSessionsKeepTheirOwnState(t *testing.T) {
 	}{
 		{"local settings", localSettingsCostNothing},
 		{"custom settings", customSettingsAreDefinedOnlyWhereSet},
+		{"RESET in a statement", resetsWithinAStatementGiveTheStartupValue},
 		{"hidden settings", hiddenSettingsFollowTheirSession},
 		{"code that no statement shows", unseenCodeLeavesNoMark},
 		{"dynamic SQL", dynamicSQLLeavesNothingBehind},
@@ -150,6 +151,31 @@ func hiddenSettingsFollowTheirSession(t *testing.T, c *compared) {
 	for _, reset := range []string{`RESET ALL`, `RESET work_mem; RESET shop.current`, `SET LOCAL work_mem TO DEFAULT`} {
 		started.ok(`SET work_mem = '9MB'; SET shop.current = 'south'`, `BEGIN`, `SELECT b_run('`+reset+`')`, forEach(show+";"), `COMMIT`, forEach(show+";"))
 	}
+}
+
+func resetsWithinAStatementGiveTheStartupValue(t *testing.T, c *compared) {
+	c.ok(`CREATE ROLE started; GRANT SELECT ON a, b, c TO started`)
+	const options = "&lock_timeout=7s&timezone=Asia/Seoul&reset.tenant=north&role=started&cursor_tuple_fraction=0.5"
+	const show = `concat_ws(' ', current_setting('lock_timeout'), current_setting('timezone'), current_setting('reset.tenant', true), current_user = 'started')`
+	started, other := c.session(t, options), c.session(t, "&lock_timeout=8s")
+	late := c.session(t, options)
+	late.ok(`BEGIN`, `TABLE b`)
+	const block = `DO $$ BEGIN RESET cursor_tuple_fraction; ASSERT current_setting('cursor_tuple_fraction') = '0.5' FROM b LIMIT 1; END $$`
+	if code := late.routedCode(block); code != "" { // unless an earlier test's code resets everything
+		require.Equal(t, sqlstate.Retry, code)
+	}
+	late.ok(`ROLLBACK`, `BEGIN`, `TABLE b`, block, `COMMIT`)
+	for _, reset := range []string{
+		`RESET lock_timeout`, `SET TIME ZONE LOCAL`, `PERFORM set_config('reset.tenant', NULL, true)`, `RESET ROLE`,
+		`SET LOCAL lock_timeout TO DEFAULT`, `EXECUTE 'RESET ' || 'ALL'`,
+	} {
+		c.ok(`CREATE OR REPLACE FUNCTION afresh() RETURNS text LANGUAGE plpgsql AS $$ BEGIN ` + reset + `; RETURN ` + show + `; END $$`)
+		for _, session := range []*compared{started, other} {
+			session.ok(`SET lock_timeout = '9s'`, `BEGIN`, `TABLE b`, forEach(`SELECT afresh() FROM @ LIMIT 1;`), `COMMIT`, `SELECT `+show)
+		}
+	}
+	started.ok(`DISCARD ALL`, `SELECT afresh()`)
+	c.ok(`DROP FUNCTION afresh`)
 }
 
 func unseenCodeLeavesNoMark(t *testing.T, c *compared) {

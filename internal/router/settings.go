@@ -319,7 +319,7 @@ func (k *settingsKeeper) settingsIn(p *txn.Participant, r wire.Result) (values, 
 	values, restored = map[string]string{}, map[string]string{}
 	for _, row := range r.Rows {
 		name, value := string(row[0]), string(row[1])
-		if strings.HasPrefix(name, roleID) || value == "" && !k.settings.Has(name) && p.Conn().Knows(name) {
+		if isOwnSetting(name) || value == "" && !k.settings.Has(name) && p.Conn().Knows(name) {
 			continue
 		}
 		if start, ok := k.startup[name]; ok && start != value && k.notes(p).settings.unknown && k.wasReset(p, name, value, isTrue(row[2])) {

@@ -338,7 +338,7 @@ func (s *session) readAccount(ctx context.Context, user string) (role account, e
 func (k *settingsKeeper) adoptSettings(values map[string]string) error {
 	if k.settings != nil { // DISCARD ALL leaves them defined
 		for _, name := range k.settings.Custom() {
-			if _, kept := values[name]; !kept {
+			if _, kept := values[name]; !kept && !strings.HasPrefix(name, pool.StartsWith) {
 				values[name] = pool.Defined
 			}
 		}

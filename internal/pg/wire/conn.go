@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"io"
+	"maps"
 	"net"
 	"strconv"
 	"sync/atomic"
@@ -54,10 +55,17 @@ type Translator interface {
 
 // Dial connects to the server that target names, and logs in with login in place of target's own user.
 func Dial(ctx context.Context, target *pgconn.Config, login auth.Login) (*Conn, error) {
+	return DialWith(ctx, target, login, nil)
+}
+
+// DialWith is Dial with settings for the start-up message.
+func DialWith(ctx context.Context, target *pgconn.Config, login auth.Login, options map[string]string) (*Conn, error) {
+	params := map[string]string{}
+	maps.Copy(params, options)
 	c := &Conn{Params: map[string]string{}}
 	c.redial = func(ctx context.Context) (net.Conn, error) { return open(ctx, target) }
 	if login.Superuser && login.User == target.User {
-		return c.logInAsSystemUser(ctx, target)
+		return c.logInAsSystemUser(ctx, target, params)
 	}
 	var err error
 	if c.net, err = c.redial(ctx); err != nil {
@@ -65,7 +73,7 @@ func Dial(ctx context.Context, target *pgconn.Config, login auth.Login) (*Conn, 
 	}
 	c.in = NewReader(c.net, MaxMessage)
 	stop := context.AfterFunc(ctx, func() { _ = c.net.Close() })
-	err = c.logIn(target, login)
+	err = c.logIn(target, login, params)
 	if !stop() {
 		err = context.Cause(ctx)
 	}
@@ -103,9 +111,9 @@ func open(ctx context.Context, target *pgconn.Config) (net.Conn, error) {
 
 // logInAsSystemUser serves a superuser who has the name of cleave's own user in the store, as postgres often has.
 // That role keeps its own password in each store, so the client's key would not open it.
-func (c *Conn) logInAsSystemUser(ctx context.Context, target *pgconn.Config) (*Conn, error) {
+func (c *Conn) logInAsSystemUser(ctx context.Context, target *pgconn.Config, params map[string]string) (*Conn, error) {
 	plain := target.Copy()
-	plain.RuntimeParams = map[string]string{}
+	plain.RuntimeParams = params
 	conn, err := pgconn.ConnectConfig(ctx, plain)
 	if err != nil {
 		return nil, err
@@ -123,11 +131,9 @@ func (c *Conn) logInAsSystemUser(ctx context.Context, target *pgconn.Config) (*C
 	return c, nil
 }
 
-func (c *Conn) logIn(target *pgconn.Config, login auth.Login) error {
-	c.out.Encode(&pgproto3.StartupMessage{
-		ProtocolVersion: pgproto3.ProtocolVersion30,
-		Parameters:      map[string]string{"user": login.User, "database": target.Database},
-	})
+func (c *Conn) logIn(target *pgconn.Config, login auth.Login, params map[string]string) error {
+	params["user"], params["database"] = login.User, target.Database
+	c.out.Encode(&pgproto3.StartupMessage{ProtocolVersion: pgproto3.ProtocolVersion30, Parameters: params})
 	a := authentication{Conn: c, login: login, binding: target.ChannelBinding}
 	for {
 		if err := c.flush(); err != nil {

@@ -26,6 +26,6 @@ func TestAStoreMustProveItself(t *testing.T) {
 			_ = server.Flush()
 		}()
 		c := &Conn{net: ours, in: NewReader(ours, MaxMessage)}
-		require.ErrorIs(t, c.logIn(&pgconn.Config{ChannelBinding: "require"}, auth.Login{User: "app"}), errUnbound, name)
+		require.ErrorIs(t, c.logIn(&pgconn.Config{ChannelBinding: "require"}, auth.Login{User: "app"}, map[string]string{}), errUnbound, name)
 	}
 }

@@ -187,7 +187,7 @@ func (a *analysis) do(s scope, n *pg.DoStmt) {
 		return
 	}
 	source := option(n.Args, "as").GetArg().GetString_().GetSval()
-	f := &catalog.Function{Language: "plpgsql", Result: "void", Source: source}
+	f := &catalog.Function{Language: "plpgsql", Result: "void", Source: source, Resets: catalog.ResetsIn(source)}
 	a.stateInFunction(f)
 	a.body(scope{path: s.path, fixed: true}, parseBody(f))
 }

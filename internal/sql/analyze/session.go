@@ -27,6 +27,7 @@ type State struct {
 	Defines       []string // the custom settings in its functions' SET clauses
 	Discards      bool     // a function runs DISCARD SEQUENCES
 	Resets        bool     // a function speaks of RESET
+	ResetNames    []string // the settings that its functions may reset; see catalog.ResetsIn
 	AtCommit      []*Plan  // of its deferrable triggers that use sequences
 	Cascades      []Cascade
 	Folds         bool // a plan for it, or for a function's statement, may keep a value of one session or time

@@ -86,6 +86,7 @@ func (a *analysis) stateInDefinition(f *catalog.Function) {
 	}
 	l.Discards = l.Discards || DiscardsSequences.MatchString(f.Source)
 	l.Resets = l.Resets || resets.MatchString(f.Source)
+	l.ResetNames = slices.Compact(append(l.ResetNames, f.Resets...))
 	if f.Immutable && !f.Builtin && f.Extension == "" {
 		a.first(immutableCall, "")
 		l.Folds = l.Folds || usesRows.MatchString(f.Source)

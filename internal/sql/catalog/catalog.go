@@ -14,6 +14,7 @@ type Catalog struct {
 	Relations   []*Relation    // by schema and name, without those of PostgreSQL and cleave
 	ForeignKeys []*ForeignKey  // as declared, without the copies on partitions
 	Settings    []string       // the custom settings that stored code names; one that ends in a dot begins a computed name
+	Resets      []string       // the settings that it may reset; see ResetsIn
 	AsksAddress bool           // stored code may call inet_client_addr or inet_client_port
 
 	relations map[qualified]*Relation
@@ -175,6 +176,7 @@ type Function struct {
 	Source       string
 	Path         []string     // its own search_path; nil if it runs under the caller's
 	Sets         []string     // the names in its SET clauses
+	Resets       []string     `json:"-"` // see ResetsIn
 	Uses         Dependencies // of a SQL-standard body, of its arguments' defaults, or an aggregate's steps
 }
 

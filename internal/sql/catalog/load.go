@@ -40,6 +40,7 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 	}
 	for i := range d.Functions {
 		d.Functions[i].named = settingsIn(d.Functions[i].Source, usesSettings)
+		d.Functions[i].Resets = ResetsIn(d.Functions[i].Source)
 	}
 	if err := d.complete(cmp.Or(earlier, &Catalog{source: &dump{}}).source); err != nil {
 		return nil, err
@@ -207,6 +208,7 @@ func (l linker) linkFunctions() {
 		row := &l.dump.Functions[i]
 		l.depend(&row.Uses, row.part)
 		l.noteSettings(row.named)
+		l.Resets = slices.Compact(slices.Sorted(slices.Values(append(l.Resets, row.Resets...))))
 		l.AsksAddress = l.AsksAddress || !row.Builtin && strings.Contains(strings.ToLower(row.Source), addressPrefix)
 	}
 	for _, row := range l.dump.Operators {

@@ -38,3 +38,29 @@ func (l linker) noteSettings(names []string) {
 		}
 	}
 }
+
+// AnySetting stands for RESET ALL, and for a name that is computed.
+const AnySetting = "all"
+
+var resetting = regexp.MustCompile(`(?i)\breset\s+(session\s+authorization|time\s+zone|[\w."]+|['%$])` +
+	`|\bset\s+(?:(?:local|session)\s+)??(session\s+authorization|time\s+zone|[\w."%]+)(?:\s+to|\s*=)?\s*(?:default|local\s*(?:;|'|$))` +
+	`|set_config\s*\(\s*(?:'+([\w.]+)'+|[^,]*)\s*,\s*null\b`)
+
+// ResetsIn returns the settings that a text of code may give their start-up values, and some words that only look so.
+func ResetsIn(text string) (names []string) {
+	if lower := strings.ToLower(text); !strings.Contains(lower, "reset") && !strings.Contains(lower, "set_config") &&
+		!strings.Contains(lower, "default") && !strings.Contains(lower, "zone") {
+		return nil
+	}
+	for _, match := range resetting.FindAllStringSubmatch(text, -1) {
+		name := strings.Join(strings.Fields(strings.ToLower(strings.ReplaceAll(match[1]+match[2]+match[3], `"`, ""))), "_")
+		switch {
+		case name == "time_zone":
+			name = "timezone"
+		case name == "" || strings.ContainsAny(name, "'%$") || strings.HasSuffix(name, "."):
+			name = AnySetting
+		}
+		names = append(names, name)
+	}
+	return names
+}

@@ -1,6 +1,10 @@
 package pool
 
-import "cleave/internal/pg/wire"
+import (
+	"maps"
+
+	"cleave/internal/pg/wire"
+)
 
 // Once a custom setting has been set, PostgreSQL keeps it defined, as an empty string, until the connection ends. Where it
 // never was, reading it gives NULL or an error. So a connection remembers which it may have. A session is given those
@@ -57,7 +61,7 @@ func (c *Conn) queueDefinitions(s *Settings) {
 
 // suits says how little must change before a session can use the connection, from 1 to perfect, or 0 if it cannot.
 func (c *Conn) suits(s *Settings) int {
-	if c.Stray(s, c.home.isRead) != "" {
+	if !maps.Equal(c.start, s.start) || c.Stray(s, c.home.isRead) != "" {
 		return 0
 	}
 	score := 1

@@ -27,7 +27,7 @@ func (ps *Pools) openSpares(p *pool, s *store.Store, next *store.Primary) {
 		return
 	}
 	for range min(max(p.count(), int(p.usual.Load())), max(ps.size/32, 2)) {
-		sp, err := logIn(next, *login, ps.defaultsOf(*login, s.Last()))
+		sp, err := logIn(next, *login, ps.defaultsOf(*login, s.Last()), nil)
 		if err != nil {
 			return // whoever needs the store will be told
 		}
@@ -55,10 +55,10 @@ func (p *pool) takeSpare(suits func(*spare) bool) *spare {
 	return sp
 }
 
-func logIn(at *store.Primary, login auth.Login, defaults string) (*spare, error) {
+func logIn(at *store.Primary, login auth.Login, defaults string, start map[string]string) (*spare, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
-	conn, err := wire.Dial(ctx, &at.ConnConfig().Config, login)
+	conn, err := wire.DialWith(ctx, &at.ConnConfig().Config, login, start)
 	if err != nil {
 		if code := sqlstate.Of(err); code == "" || code == sqlstate.CannotConnectNow || code == sqlstate.TooManyConnections { // starting up, or full
 			err = &wire.LostError{Cause: err.Error()}

@@ -57,9 +57,10 @@ type Conn struct {
 	PlannedFor  uint32 // the session whose values its plans may hold
 	PastGuards  bool   // it has waited for the commits that an earlier primary's advisory locks protected
 
-	custom    map[string]bool // the custom settings that it may have defined; true if that is sure
-	proof     wire.Query      // tells the store that the connection is a router's
-	settings  *Settings       // nil if unknown
+	custom    map[string]bool   // the custom settings that it may have defined; true if that is sure
+	start     map[string]string // see StartsWith
+	proof     wire.Query        // tells the store that the connection is a router's
+	settings  *Settings         // nil if unknown
 	home      *pool
 	lentBy    *store.Store // nil while it is free
 	slot      *slots       // nil while it is pinned
@@ -198,7 +199,7 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 			if p.count() > 2*ps.size { // the free ones suit nobody who is waiting
 				p.closeOldest()
 			}
-			return ps.dial(p, s, g.Primary, login, defaults)
+			return ps.dial(p, s, g.Primary, login, defaults, settings.start)
 		})
 		if err != nil || c.Primary == g.Primary && c.defaults == defaults && (time.Since(c.idleSince) < trustedFor || c.Quiet()) {
 			return c, err
@@ -207,11 +208,11 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 	}
 }
 
-func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Login, defaults string) (*Conn, error) {
-	sp := p.takeSpare(func(sp *spare) bool { return sp.at == at && sp.defaults == defaults })
+func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Login, defaults string, start map[string]string) (*Conn, error) {
+	sp := p.takeSpare(func(sp *spare) bool { return start == nil && sp.at == at && sp.defaults == defaults })
 	if sp == nil {
 		var err error
-		if sp, err = logIn(at, login, defaults); err != nil {
+		if sp, err = logIn(at, login, defaults, start); err != nil {
 			return nil, err
 		}
 	}
@@ -222,7 +223,7 @@ func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Log
 	}
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
-	c := &Conn{Conn: conn, Primary: at, home: p, defaults: defaults, custom: map[string]bool{}}
+	c := &Conn{Conn: conn, Primary: at, home: p, defaults: defaults, start: start, custom: map[string]bool{}}
 	if err := ps.greet(ctx, c); err != nil {
 		conn.Close()
 		return nil, err

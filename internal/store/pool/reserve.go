@@ -27,7 +27,7 @@ func (ps *Pools) Reserve(owner, follower *store.Store, login auth.Login) bool {
 	p.keep(wanted, func(c *Conn) bool { return c.Primary == g.Primary && c.defaults == defaults })
 	go func() {
 		for began := time.Now(); p.count() < wanted && time.Since(began) < reserveEvery; {
-			c, err := ps.dial(p, follower, g.Primary, login, defaults)
+			c, err := ps.dial(p, follower, g.Primary, login, defaults, nil)
 			if err != nil {
 				return // whoever needs the store will be told
 			}

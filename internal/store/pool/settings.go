@@ -11,16 +11,28 @@ import (
 // Settings is a session's departures from its user's defaults. It is never changed once made.
 type Settings struct {
 	values map[string]string
-	custom []string // the names with a dot
-	all    string   // equal for equal settings
-	key    string   // the same, without those that are only Defined
-	scope  string   // the same, without what cannot change a statement's meaning
+	custom []string          // the names with a dot
+	all    string            // equal for equal settings
+	key    string            // the same, without those that are only Defined
+	scope  string            // the same, without what cannot change a statement's meaning
+	start  map[string]string // the options that its connections must have been started with
 }
+
+// StartsWith, before a setting's name, gives the value that a connection is started with, and that RESET goes back to.
+const StartsWith = "cleave.start."
 
 // NewSettings takes values by their names in lower case.
 func NewSettings(values map[string]string) *Settings {
 	s := &Settings{values: values}
 	for _, name := range slices.Sorted(maps.Keys(values)) {
+		if option, ok := strings.CutPrefix(name, StartsWith); ok {
+			if s.start == nil {
+				s.start = map[string]string{}
+			}
+			s.start[option] = values[name]
+			s.all += name + "\x00" + values[name] + "\x00"
+			continue
+		}
 		item := name + "\x00" + values[name] + "\x00"
 		if s.all += item; values[name] != Defined {
 			s.key += item
@@ -75,7 +87,7 @@ func Assignments(values map[string]string, local bool) []wire.Query {
 	rank := func(name string) int { return ranks[name] }
 	var queries []wire.Query
 	for _, name := range slices.SortedFunc(maps.Keys(values), func(a, b string) int { return rank(a) - rank(b) }) {
-		if values[name] != Defined {
+		if values[name] != Defined && !strings.HasPrefix(name, StartsWith) {
 			queries = append(queries, wire.Text(sql, name, values[name]))
 		}
 	}
@@ -117,3 +129,9 @@ func (c *Conn) Use(s *Settings) error {
 
 // Unsettle notes that the connection's settings are no longer known.
 func (c *Conn) Unsettle() { c.settings, c.Stamp = nil, 0 }
+
+// StartedWith says whether an option was in the connection's start-up message.
+func (c *Conn) StartedWith(option string) bool {
+	_, ok := c.start[option]
+	return ok
+}

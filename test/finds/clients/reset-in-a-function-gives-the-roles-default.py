@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A function runs RESET of a setting that the client gave at its login. For the rest of that statement the setting has its role's
 default, where PostgreSQL goes back to the client's value.
 
@@ -17,4 +16,4 @@ with cluster("shared", nodes=1, routers=1) as c:
     conn.execute(f"""CREATE FUNCTION afresh() RETURNS text LANGUAGE plpgsql
         AS $$ BEGIN {"" if CONTROL else "RESET work_mem;"} RETURN current_setting('work_mem'); END $$""")
     got = answer(conn, "SELECT afresh()")
-    verdict(got in ([("7MB",)], "ERROR 0A000"), f"expected 7MB, got {got}")
+    verdict(got == [("7MB",)], f"expected 7MB, got {got}")

@@ -1,0 +1,90 @@
+package router
+
+import (
+	"slices"
+	"strings"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store/pool"
+)
+
+// RESET goes back to the value that a connection was started with. After a statement the router can put the client's start-up
+// option in its place, but not within one. So a session's connections are started with those of its options that stored code,
+// or any client's statement so far, may reset. Starting them with all would split the pools for nothing.
+
+// resetsIn returns the session's options that a statement may reset while it runs.
+func (k *settingsKeeper) resetsIn(st analyze.Statement, params [][]byte) []string {
+	if len(k.options) == 0 || st.Plan == nil {
+		return nil
+	}
+	names := st.State.ResetNames
+	if st.State.FreeSQL || st.State.SetsSetting && !st.State.SetsLocally && strings.Contains(strings.ToLower(st.Shape), "set_config") {
+		names = slices.Concat(names, catalog.ResetsIn(st.SQL))
+	}
+	for i := 0; st.State.FreeSQL && i < len(params); i++ {
+		names = slices.Concat(names, catalog.ResetsIn(string(params[i])))
+	}
+	return k.optionsAmong(names)
+}
+
+func (k *settingsKeeper) optionsAmong(names []string) (options []string) {
+	for _, option := range k.options {
+		// The router reads a statement and its replies in one encoding.
+		if option != "client_encoding" && (slices.Contains(names, option) || slices.Contains(names, catalog.AnySetting)) {
+			options = append(options, option)
+		}
+	}
+	return options
+}
+
+// foreseeResets comes before anything borrows a connection for a statement.
+func (k *settingsKeeper) foreseeResets(st analyze.Statement, params [][]byte) {
+	for _, name := range k.resetsIn(st, params) {
+		k.resetOptions.Add(name, struct{}{})
+	}
+	for _, name := range k.optionsAmong(k.tx.View.Catalog.Resets) {
+		k.startWith(name)
+	}
+	if k.resetOptions.Len() > 0 {
+		for _, name := range k.options {
+			if k.resetOptions.Contains(name) {
+				k.startWith(name)
+			}
+		}
+	}
+}
+
+func (k *settingsKeeper) startWith(option string) {
+	k.settings = k.settings.Adding(pool.StartsWith+option, k.startup[option])
+}
+
+// refuseLateResets covers the connections that the session was lent before anyone was known to reset an option.
+func (k *settingsKeeper) refuseLateResets(r *request) error {
+	lacks := func(conn *pool.Conn, name string) bool { return conn != nil && !conn.StartedWith(name) }
+	for _, name := range k.resetsIn(r.Statement, r.query.Params) {
+		homes, err := k.route(r.Plan, nil)
+		if err != nil {
+			return err
+		}
+		for _, at := range homes {
+			switch {
+			case lacks(k.pinned[at], name):
+				e := sqlstate.Errorf(sqlstate.Unsupported, "the statement may reset %s, and this session's connection to store %s was not started with it", name, at.Name)
+				e.Hint = "Send RESET as a statement of its own, or connect again."
+				return e
+			case k.tx.BegunAt(at) && lacks(k.tx.Participant(at).Conn(), name):
+				e := sqlstate.Errorf(sqlstate.Retry, "the statement may reset %s, and the connection to store %s was not started with it", name, at.Name)
+				e.Hint = "Nothing was applied. Run the transaction again, and it will get another connection."
+				return e
+			}
+		}
+	}
+	return nil
+}
+
+// isOwnSetting says whether a name among a session's settings is only the router's note.
+func isOwnSetting(name string) bool {
+	return strings.HasPrefix(name, roleID) || strings.HasPrefix(name, pool.StartsWith)
+}
