@@ -6,7 +6,6 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | --- | --- | --- |
 | K24, K25 | `TestBarrierIsPassedAgainOnANewPrimary` and `TestOneNowInEveryStore` each failed once. | Four runs of each on an overloaded machine passed. No fault was aimed at their windows. |
 | K74-K77 | `TestDemo`, `TestMovesBetweenMajorVersions` and `TestExternalStoresUnderAFlashSale` failed in one run. | No cause is known. They have not been run twenty times, and still allow `40001` for a checkout whose customer is deleted. |
-| New | `TestEveryPairOfOperationsAtOnce` failed in one run of four, on an overloaded machine: all four writers got `40P01` within 0.3 s. | Not traced. The likely cycle: a delete of a parent waits for the children's writers, `ALTER TABLE` of the parent queues behind it, and the writers' probes queue behind that. One PostgreSQL would reorder that queue. |
 | New | Three blind checkouts at 2,000 orders/s, from 384 clients, had 4 retryable failures in one run through a whole split. 4c74281 had about 100. | Two causes are fixed. These four are not traced. |
 | K9, K51, K81, K82 | Fixes with no test of their own | Nothing |
 | K85, K86 | `shop chaos` makes few flips, and does not fail when a command does. Its checker notices a missing barrier only rarely. | `test/finds/record` has the stronger method for single cases. The checker is unchanged. |

@@ -29,7 +29,13 @@ func victimsAfter(t *testing.T, bank *xacttest.Bank, limit time.Duration, waits 
 	for start := time.Now(); len(victims) == 0 && time.Since(start) < limit; time.Sleep(20 * time.Millisecond) {
 		reply, err := d.Handle(t.Context(), request)
 		require.NoError(t, err)
-		require.NoError(t, json.Unmarshal(reply, &victims))
+		var verdicts []deadlock.Verdict
+		require.NoError(t, json.Unmarshal(reply, &verdicts))
+		for _, v := range verdicts {
+			if v.Victim {
+				victims = append(victims, v.Wait)
+			}
+		}
 	}
 	return victims
 }
@@ -92,4 +98,17 @@ func TestCycleWithinOneStoreIsLeftToIt(t *testing.T) {
 	block(a2, xacttest.Add(1, 1))
 	bank.AwaitWaiters("a", "Lock", 2)
 	require.Empty(t, victimsAfter(t, bank, time.Second, waitOf(1, a1, r.Begin("b", 1, 1)), waitOf(2, a2, r.Begin("b", 2, 1))))
+}
+
+func TestCycleThroughAQueueGetsAVictimIfItIsNotReordered(t *testing.T) {
+	bank, r := start(t)
+	a1, b1 := r.Begin("a", 1, 1), r.Connect("b", "BEGIN")
+	a2, b2 := r.Connect("a", "BEGIN"), r.Begin("b", 1, 1)
+	block(r.Connect("a", "BEGIN"), `LOCK accounts`)
+	bank.AwaitWaiters("a", "Lock", 1)
+	block(a2, xacttest.Add(2, 1))
+	block(b1, xacttest.Add(1, 1))
+	waits := []deadlock.Wait{waitOf(1, a1, b1), waitOf(2, a2, b2)}
+	require.Empty(t, victimsAfter(t, bank, 2*time.Second, waits...))
+	require.Equal(t, []uint64{2}, victimsAfter(t, bank, time.Minute, waits...))
 }

@@ -1,6 +1,7 @@
 package deadlock
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"log/slog"
@@ -20,6 +21,8 @@ const (
 	readEvery   = reportEvery + reportEvery/3
 	reportLife  = time.Second
 	readTimeout = time.Second
+	// reorderWithin is how long the stores have to undo a cycle by reordering a queue, before it gets a victim like any other.
+	reorderWithin = 3 * time.Second
 )
 
 var victimsTotal = promauto.NewCounter(prometheus.CounterOpts{
@@ -35,7 +38,8 @@ type Detector struct {
 	reading  bool
 	lastRead time.Time
 	last     map[edge]bool
-	doomed   map[node]bool // victims that their routers still report
+	doomed   map[node]bool        // victims that their routers still report
+	detours  map[detour]time.Time // of the cycles that have no victim, and since when
 }
 
 // NewDetector returns a Detector that has heard from no router.
@@ -43,7 +47,7 @@ func NewDetector(stores *store.Set) *Detector {
 	return &Detector{stores: stores, reports: map[string]report{}, doomed: map[node]bool{}}
 }
 
-// Handle takes a router's report, and answers with its victims.
+// Handle takes a router's report, and answers with its Verdicts.
 func (d *Detector) Handle(ctx context.Context, request []byte) ([]byte, error) {
 	r := report{received: time.Now()}
 	if err := json.Unmarshal(request, &r); err != nil {
@@ -54,13 +58,20 @@ func (d *Detector) Handle(ctx context.Context, request []byte) ([]byte, error) {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	var ids []uint64
+	var verdicts []Verdict
 	for _, w := range r.Waits {
-		if d.doomed[node{router: r.Router, wait: w.ID}] {
-			ids = append(ids, w.ID)
+		n := node{router: r.Router, wait: w.ID}
+		v := Verdict{Wait: w.ID, Victim: d.doomed[n]}
+		for way := range d.detours {
+			if way.end == n {
+				v.Await = append(v.Await, way.start)
+			}
+		}
+		if v.Victim || v.Await != nil {
+			verdicts = append(verdicts, v)
 		}
 	}
-	return json.Marshal(ids)
+	return json.Marshal(verdicts)
 }
 
 // accept records a report. It returns all current ones if the caller is to read the stores now.
@@ -123,10 +134,19 @@ func (d *Detector) judge(reports map[string]report, edges []edge) {
 	confirmed := slices.DeleteFunc(edges, func(e edge) bool {
 		return !d.last[e] || !fresh(e.from) || !fresh(e.to) || d.doomed[e.from]
 	})
-	for _, n := range victims(confirmed, beginnings(reports)) {
+	overdue := slices.ContainsFunc(detours(confirmed), func(way detour) bool {
+		return time.Since(cmp.Or(d.detours[way], time.Now())) > reorderWithin
+	})
+	hard := slices.DeleteFunc(slices.Clone(confirmed), func(e edge) bool { return e.soft && !overdue })
+	for _, n := range victims(hard, beginnings(reports)) {
 		d.doomed[n] = true
 		victimsTotal.Inc()
 		slog.Info("breaking a deadlock across stores", "router", n.router)
+	}
+	before := d.detours
+	d.detours = map[detour]time.Time{}
+	for _, way := range detours(slices.DeleteFunc(confirmed, func(e edge) bool { return d.doomed[e.from] })) {
+		d.detours[way] = cmp.Or(before[way], time.Now())
 	}
 	d.last, d.lastRead, d.reading = seen, time.Now(), false
 }

@@ -16,17 +16,24 @@ type node struct {
 type edge struct {
 	from, to node
 	store    string
-	since    int64 // when the wait began, on the store's clock; it tells one wait from the next
+	pid      uint32 // of the backend that waits
+	since    int64  // when the wait began, on the store's clock; it tells one wait from the next
+	soft     bool   // it only stands behind the other in a queue, which PostgreSQL may reorder
+}
+
+func byWaiter(edges []edge) map[node][]edge {
+	out := map[node][]edge{}
+	for _, e := range edges {
+		out[e.from] = append(out[e.from], e)
+	}
+	return out
 }
 
 // victims chooses reported nodes whose removal leaves no cycle that spans stores, youngest first. Each holds a lock
 // in one store and waits in another: a node that only queues behind the cycle's members would break nothing. Cycles
 // within one store are left to PostgreSQL.
 func victims(edges []edge, began map[node]int64) []node {
-	out := map[node][]edge{}
-	for _, e := range edges {
-		out[e.from] = append(out[e.from], e)
-	}
+	out := byWaiter(edges)
 	var candidates, chosen []node
 	for n := range out {
 		if n.router != "" {
@@ -71,4 +78,55 @@ func bridges(out map[node][]edge, n node) bool {
 		}
 	}
 	return false
+}
+
+// A detour is a part of a cycle that lies in one store. If the node at its end waits there for the backend at its start, the
+// store sees a cycle of its own.
+type detour struct {
+	start Backend
+	since int64
+	end   node
+}
+
+// detours finds those between reported nodes.
+func detours(edges []edge) (found []detour) {
+	out := byWaiter(edges)
+	entered := map[node][]string{}
+	for _, e := range edges {
+		if !slices.Contains(entered[e.to], e.store) {
+			entered[e.to] = append(entered[e.to], e.store)
+		}
+	}
+	beyond := map[node]map[node]bool{}
+	for start, own := range out {
+		first := own[0]
+		if start.router == "" || !slices.ContainsFunc(entered[start], func(store string) bool { return store != first.store }) {
+			continue
+		}
+		for end := range reach(out, start, first.store) {
+			if end == start || end.router == "" || !slices.ContainsFunc(out[end], func(e edge) bool { return e.store != first.store }) {
+				continue
+			}
+			if beyond[end] == nil {
+				beyond[end] = reach(out, end, "")
+			}
+			if beyond[end][start] {
+				found = append(found, detour{Backend{first.store, first.pid}, first.since, end})
+			}
+		}
+	}
+	return found
+}
+
+// reach returns a node and all that it waits for, in one store or with "" in any.
+func reach(out map[node][]edge, from node, store string) map[node]bool {
+	seen := map[node]bool{from: true}
+	for todo := []node{from}; len(todo) > 0; todo = todo[1:] {
+		for _, e := range out[todo[0]] {
+			if (store == "" || e.store == store) && !seen[e.to] {
+				seen[e.to], todo = true, append(todo, e.to)
+			}
+		}
+	}
+	return seen
 }

@@ -3,6 +3,7 @@ package deadlock
 import (
 	"cmp"
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 
@@ -15,20 +16,21 @@ type lockWait struct {
 	PID      uint32
 	Since    int64
 	Blockers []uint32 // zero stands for any prepared transaction
+	Queued   []uint32 // those of them that hold nothing in its way, and are only ahead of it in the lock's queue
 	Prepared []int64  // the serials of the prepared participants in its way
 	Holds    []int64  // its own exclusive advisory locks, among which is its serial if it is preparing
 }
 
 // A prepared transaction has no pid. Its locks share a virtual id, and one of them is on its serial.
 const lockWaitsSQL = `
-WITH locks AS MATERIALIZED (
+WITH every AS MATERIALIZED (SELECT * FROM pg_locks), locks AS MATERIALIZED (
 	SELECT pid, virtualtransaction, granted, waitstart,
 		ROW(locktype, database, relation, page, tuple, virtualxid, transactionid, classid, objid, objsubid)::text AS target,
 		array_position('{AccessShareLock, RowShareLock, RowExclusiveLock, ShareUpdateExclusiveLock, ShareLock,
 			ShareRowExclusiveLock, ExclusiveLock, AccessExclusiveLock}'::text[], mode) AS mode,
 		CASE WHEN locktype = 'advisory' AND objsubid = 1 AND mode = 'ExclusiveLock' AND granted
 			THEN classid::bigint << 32 | objid::bigint END AS key
-	FROM pg_locks WHERE NOT granted OR pid IS NULL OR locktype = 'advisory'
+	FROM every WHERE pid IS NULL OR locktype = 'advisory' OR pid IN (SELECT pid FROM every WHERE NOT granted)
 ), conflicts (mode, others) AS (
 	VALUES (1, '{8}'::int[]), (2, '{7,8}'), (3, '{5,6,7,8}'), (4, '{4,5,6,7,8}'), (5, '{3,4,6,7,8}'),
 		(6, '{3,4,5,6,7,8}'), (7, '{2,3,4,5,6,7,8}'), (8, '{1,2,3,4,5,6,7,8}')
@@ -38,11 +40,18 @@ WITH locks AS MATERIALIZED (
 	JOIN locks held ON held.target = w.target AND held.pid IS NULL AND held.mode = ANY (others)
 	JOIN locks k ON k.virtualtransaction = held.virtualtransaction AND k.pid IS NULL AND k.key IS NOT NULL
 	WHERE NOT w.granted GROUP BY w.pid
+), queued AS (
+	SELECT w.pid, array_agg(rival.pid) AS rivals
+	FROM locks w JOIN conflicts USING (mode)
+	JOIN locks rival ON rival.target = w.target AND NOT rival.granted AND rival.mode = ANY (others)
+	WHERE NOT w.granted AND NOT EXISTS (
+		SELECT FROM locks held WHERE held.pid = rival.pid AND held.target = w.target AND held.granted AND held.mode = ANY (others))
+	GROUP BY w.pid
 ), holds AS (
 	SELECT pid, array_agg(key) AS keys FROM locks WHERE key IS NOT NULL GROUP BY pid
 )
-SELECT pid, (extract(epoch FROM waitstart) * 1e6)::bigint, pg_blocking_pids(pid), serials, keys
-FROM locks LEFT JOIN prepared USING (pid) LEFT JOIN holds USING (pid)
+SELECT pid, (extract(epoch FROM waitstart) * 1e6)::bigint, pg_blocking_pids(pid), rivals, serials, keys
+FROM locks LEFT JOIN queued USING (pid) LEFT JOIN prepared USING (pid) LEFT JOIN holds USING (pid)
 WHERE NOT granted AND waitstart IS NOT NULL`
 
 func lockWaits(ctx context.Context, p *store.Primary) ([]lockWait, error) {
@@ -91,12 +100,12 @@ func join(reports map[string]report, waits map[string][]lockWait) (edges []edge)
 			from := o.of(Backend{store, w.PID})
 			for _, pid := range w.Blockers {
 				if pid != 0 {
-					edges = append(edges, edge{from, o.of(Backend{store, pid}), store, w.Since})
+					edges = append(edges, edge{from, o.of(Backend{store, pid}), store, w.PID, w.Since, slices.Contains(w.Queued, pid)})
 				}
 			}
 			for _, serial := range w.Prepared {
 				if to, ok := o.bySerial[serial]; ok {
-					edges = append(edges, edge{from, to, store, w.Since})
+					edges = append(edges, edge{from, to, store, w.PID, w.Since, false})
 				}
 			}
 		}

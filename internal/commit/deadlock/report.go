@@ -2,6 +2,9 @@
 //
 // Routers say which backends belong to which of their waiting transactions. A coordinator joins that with the stores'
 // lock waits. Those readings are not of one moment, so only waits that are the same in two successive readings count.
+//
+// A cycle in which someone only stands behind another in a lock's queue needs no victim, since PostgreSQL can reorder the queue.
+// It does so for cycles that it sees, so one member is told to wait in that store for a moment as well.
 package deadlock
 
 import (
@@ -17,7 +20,7 @@ import (
 )
 
 // Method is the call by which routers report. It ends with the version of the messages.
-const Method = "deadlock/1"
+const Method = "deadlock/2"
 
 const (
 	// Suspicion is how long a transaction waits before its router reports it.
@@ -39,6 +42,13 @@ type Wait struct {
 	Serial   int64 // of its prepared participants, once it is being decided
 }
 
+// Verdict is what a wait that is part of a cycle is to do.
+type Verdict struct {
+	Wait   uint64
+	Victim bool
+	Await  []Backend // or else to call cleave.await_backend for these, on its own connections to their stores
+}
+
 type report struct {
 	Router string
 	Waits  []Wait
@@ -54,9 +64,9 @@ func Error() *pgconn.PgError {
 	return err
 }
 
-// Watch reports a router's waits until ctx ends. Waiting returns those that have lasted for Suspicion. Abort is
-// given each victim's ID, possibly more than once, and must do nothing if that wait is over.
-func Watch(ctx context.Context, coordinators *rpc.Client, routerID string, waiting func() []Wait, abort func(id uint64)) {
+// Watch reports a router's waits until ctx ends. Waiting returns those that have lasted for Suspicion. Obey is
+// given each Verdict, possibly more than once, and must do nothing if that wait is over.
+func Watch(ctx context.Context, coordinators *rpc.Client, routerID string, waiting func() []Wait, obey func(Verdict)) {
 	for reported := false; ; {
 		select {
 		case <-ctx.Done():
@@ -68,17 +78,17 @@ func Watch(ctx context.Context, coordinators *rpc.Client, routerID string, waiti
 			continue
 		}
 		reported = len(waits) > 0
-		victims, err := send(ctx, coordinators, report{Router: routerID, Waits: waits})
+		verdicts, err := send(ctx, coordinators, report{Router: routerID, Waits: waits})
 		if err != nil {
 			slog.Debug("cannot report waiting transactions", "error", err)
 		}
-		for _, id := range victims {
-			abort(id)
+		for _, v := range verdicts {
+			obey(v)
 		}
 	}
 }
 
-func send(ctx context.Context, coordinators *rpc.Client, r report) (victims []uint64, err error) {
+func send(ctx context.Context, coordinators *rpc.Client, r report) (verdicts []Verdict, err error) {
 	request, err := json.Marshal(r)
 	if err != nil {
 		return nil, err
@@ -87,6 +97,6 @@ func send(ctx context.Context, coordinators *rpc.Client, r report) (victims []ui
 	if err != nil {
 		return nil, err
 	}
-	err = json.Unmarshal(reply, &victims)
-	return victims, err
+	err = json.Unmarshal(reply, &verdicts)
+	return verdicts, err
 }

@@ -5,6 +5,7 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 
@@ -60,10 +61,12 @@ func arrayOf(ids []ID, appendField func([]byte, ID) []byte) []byte {
 const OriginLockClass = 0x636c7672
 
 // Enlist returns the statement that a router runs once on each new connection to a store. It lets a coordinator end
-// the connection's transaction if the router goes silent while that holds others up.
+// the connection's transaction if the router goes silent while that holds others up. Its second lock, on the complement
+// of the backend's pid, is for cleave.await_backend.
 func Enlist(routerID string) wire.Query {
-	return wire.Query{Once: true, SQL: fmt.Sprintf(`SELECT pg_catalog.pg_advisory_lock_shared(%d, '%d')`,
-		OriginLockClass, int32(OriginOf(routerID)))}
+	return wire.Query{Once: true, SQL: fmt.Sprintf(`SELECT pg_catalog.pg_advisory_lock_shared(%d, '%d'),
+		pg_catalog.pg_try_advisory_lock_shared(pg_catalog.int84mi(%d, pg_catalog.pg_backend_pid()))`,
+		OriginLockClass, int32(OriginOf(routerID)), int64(OriginLockClass)<<32|math.MaxUint32)}
 }
 
 // preparedLockClass is the first key of the locks that a prepared participant holds shared: one for each bit of its mask, and

@@ -2,11 +2,14 @@ package txn
 
 import (
 	"cmp"
+	"context"
 	"slices"
+	"strconv"
 	"time"
 
 	"cleave/internal/base/rpc"
 	"cleave/internal/commit/deadlock"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
@@ -18,25 +21,51 @@ type holdings struct {
 	waits      uint32    // counts its waits, to tell one from the next
 	committing bool      // across stores; deferred constraints can wait for locks even then
 	serial     int64     // of its prepared participants
+
+	lendable bool          // a query of the router's would not take a snapshot too early
+	lent     chan struct{} // while awaitBackends uses its resting connections; closed when it has done
 }
 
 type holding struct {
-	store string
-	conn  *pool.Conn
+	store   string
+	conn    *pool.Conn
+	resting bool // its last pipeline has been answered, and no other begun
+}
+
+// noteResting first waits until no connection is lent. The caller holds mu, which this may release for a while.
+func (tx *Tx) noteResting(conn *pool.Conn, resting bool) {
+	for lent := tx.lent; lent != nil; lent = tx.lent {
+		tx.mu.Unlock()
+		<-lent
+		tx.mu.Lock()
+	}
+	for i := range tx.held {
+		if tx.held[i].conn == conn {
+			tx.held[i].resting = resting
+		}
+	}
+}
+
+// claim comes before anything is queued on a connection.
+func (tx *Tx) claim(conn *pool.Conn) {
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	tx.noteResting(conn, false)
 }
 
 func (tx *Tx) noteHeld(at *store.Store, conn *pool.Conn) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	tx.since = tx.Started
-	if h := (holding{at.Name, conn}); !slices.Contains(tx.held, h) {
-		tx.held = append(tx.held, h)
+	if !slices.ContainsFunc(tx.held, func(h holding) bool { return h.conn == conn }) {
+		tx.held = append(tx.held, holding{store: at.Name, conn: conn})
 	}
 }
 
 // GiveBack releases a connection, which no cancel request of this session's can reach afterwards.
 func (tx *Tx) GiveBack(conn *pool.Conn) {
 	tx.mu.Lock()
+	tx.noteResting(conn, false)
 	tx.held = slices.DeleteFunc(tx.held, func(h holding) bool { return h.conn == conn })
 	tx.mu.Unlock()
 	conn.Release()
@@ -72,7 +101,7 @@ func (c *Cluster) watchDeadlocks(coordinators *rpc.Client) {
 			tx.mu.Unlock()
 		}
 		return waits
-	}, c.abortWait)
+	}, c.obey)
 }
 
 func (tx *Tx) describeWait(id uint64) deadlock.Wait {
@@ -83,22 +112,49 @@ func (tx *Tx) describeWait(id uint64) deadlock.Wait {
 	return w
 }
 
-// abortWait fails a victim. A cancel request may hit its PREPARE or COMMIT, which the committer allows for.
-func (c *Cluster) abortWait(victim uint64) {
-	value, _ := c.registered.Load(uint32(victim >> 32))
+func (c *Cluster) obey(v deadlock.Verdict) {
+	value, _ := c.registered.Load(uint32(v.Wait >> 32))
 	tx, found := value.(*Tx)
 	if !found {
 		return
 	}
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
-	if id, ok := tx.waitID(); !ok || id != victim {
-		return
+	switch id, ok := tx.waitID(); {
+	case !ok || id != v.Wait:
+	case v.Victim:
+		tx.abortWait(deadlock.Error())
+	case tx.lendable && !tx.committing && tx.lent == nil:
+		tx.lent = make(chan struct{})
+		go tx.awaitBackends(slices.Clone(tx.held), v.Await)
 	}
-	tx.cancel(deadlock.Error())
+}
+
+// abortWait fails a victim. A cancel request may hit its PREPARE or COMMIT, which the committer allows for. The caller holds mu.
+func (tx *Tx) abortWait(cause error) {
+	tx.cancel(cause)
 	for _, h := range tx.held {
 		if tx.committing && backendIs(h.conn, awaitsNoStandby) || slices.Contains(tx.running, h.conn) {
 			h.conn.Cancel()
 		}
 	}
+}
+
+// awaitBackends repeats in other stores the wait that the session is in, which cannot end before this has.
+func (tx *Tx) awaitBackends(held []holding, backends []deadlock.Backend) {
+	var err error
+	for _, b := range backends {
+		for _, h := range held {
+			if err == nil && h.resting && h.store == b.Store {
+				_, err = h.conn.Exec(context.Background(), wire.Text(`SELECT cleave.await_backend($1)`, strconv.Itoa(int(b.PID))))
+			}
+		}
+	}
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	if err != nil {
+		tx.abortWait(err)
+	}
+	close(tx.lent)
+	tx.lent = nil
 }

@@ -106,8 +106,10 @@ func (tx *Tx) Interruption() error { return context.Cause(tx.ctx) }
 func (tx *Tx) watch(conn *pool.Conn) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
+	tx.noteResting(conn, false)
 	tx.running = append(tx.running, conn)
 	tx.waits++
+	tx.lendable = (tx.Queried || tx.ChangedSchema) && !tx.KeepsSnapshot() || tx.Isolation == RepeatableRead && tx.Frozen != nil
 	tx.chase()
 }
 
@@ -115,6 +117,7 @@ func (tx *Tx) unwatch(conn *pool.Conn) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	tx.running = slices.DeleteFunc(tx.running, func(c *pool.Conn) bool { return c == conn })
+	tx.noteResting(conn, conn.TxStatus == 'T' && conn.Lost() == nil)
 }
 
 // Register shows the transaction to Watch, under an id that no other of the process has, until Close.

@@ -140,7 +140,8 @@ CREATE FUNCTION cleave.show_session(ours int, session int) RETURNS void LANGUAGE
 RETURN pg_catalog.pg_advisory_lock_shared(ours::bigint << 32 | session);
 
 CREATE FUNCTION cleave.session_of(process int) RETURNS int LANGUAGE sql
-RETURN (SELECT min(objid::int) FROM pg_catalog.pg_locks WHERE pid = process AND locktype = 'advisory' AND classid = 1668052594 AND objsubid = 1);
+RETURN (SELECT min(objid::int) FROM pg_catalog.pg_locks WHERE pid = process AND locktype = 'advisory' AND classid = 1668052594 AND objsubid = 1
+    AND objid::int > 0);
 
 -- PostgreSQL's rule for pg_cancel_backend and pg_terminate_backend, given the user of their target.
 CREATE FUNCTION cleave.require_right_to_signal(target name) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
