@@ -20,4 +20,6 @@ with server(PORT + 190) as first, adopted(PG_BIN if CONTROL else newer_bin()) as
         verdict(True, "the change was refused")
     got = {who: [answer(connect(c.router(who)), f"INSERT INTO {table} VALUES (1)") for table in ("stays", "moves")] for who in ("bob", "eve")}
     expected = {"bob": ["ERROR 42501"] * 2, "eve": ["INSERT 0 1"] * 2}
+    if admin.info.server_version >= 160000:  # from then on, a role's INHERIT is only the default for later grants
+        expected = {"bob": expected["eve"], "eve": expected["bob"]}
     verdict(got == expected, f"expected {expected}, got {got}")
