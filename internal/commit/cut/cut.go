@@ -58,6 +58,7 @@ type Cutter struct {
 type reader struct {
 	tables  []xact.Table
 	limit   time.Duration
+	brake   bool          // procedures have spoilt an earlier try
 	frozen  chan struct{} // closed when it may take its snapshots
 	taken   chan struct{} // closed when it has, or has left
 	verdict chan error
@@ -75,23 +76,23 @@ func New(stores *store.Set, b *barrier.Barrier) *Cutter {
 //
 // Commits wait meanwhile, so snapshot should have its connections and table locks already, and do no more than take
 // snapshots. It runs on the caller's goroutine. If the cut cannot be confirmed it is called again, and must then
-// discard what it took before. Do returns snapshot's own error as it is, and 40001 if no cut can be had.
+// discard what it took before. It asks for that with xact.ErrUngated. Do returns its other errors as they are, and 40001 if no cut can be had.
 func (c *Cutter) Do(ctx context.Context, tables []xact.Table, snapshot func(context.Context) error) error {
 	deadline := time.NewTimer(patience)
 	defer deadline.Stop()
 	failure := errors.New("a store does not answer")
-	for limit := shortestLimit; ; {
-		r := &reader{tables, limit, make(chan struct{}), make(chan struct{}), make(chan error, 1)}
+	for limit, brake := shortestLimit, false; ; {
+		r := &reader{tables, limit, brake, make(chan struct{}), make(chan struct{}), make(chan error, 1)}
 		c.enqueue(r)
 		var err error
 		select {
 		case <-r.frozen:
 			err = snapshot(ctx)
 			close(r.taken)
-			if err != nil {
+			if err != nil && !errors.Is(err, xact.ErrUngated) {
 				return err
 			}
-			failure = <-r.verdict
+			failure = cmp.Or(err, <-r.verdict)
 		case failure = <-r.verdict:
 		case <-ctx.Done():
 			close(r.taken)
@@ -103,7 +104,9 @@ func (c *Cutter) Do(ctx context.Context, tables []xact.Table, snapshot func(cont
 		if failure == nil {
 			return nil
 		}
-		if !errors.Is(failure, errMarksChanged) {
+		if errors.Is(failure, xact.ErrUngated) {
+			brake = true
+		} else if !errors.Is(failure, errMarksChanged) {
 			limit = min(2*limit, longestLimit)
 		}
 	}
@@ -194,7 +197,7 @@ func (c *Cutter) take(readers []*reader) (inTime []bool, err error) {
 	start := time.Now()
 	closed, cancel := context.WithTimeout(c.stores.Context(), limit*9/10)
 	defer cancel()
-	if err = gs.freeze(closed, c.barrier, limit); err == nil {
+	if err = gs.freeze(closed, c.barrier, limit, slices.ContainsFunc(readers, func(r *reader) bool { return r.brake })); err == nil {
 		inTime = awaitSnapshots(closed, readers)
 	}
 	opening, cancel := context.WithTimeout(c.stores.Context(), 2*longestLimit)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -27,6 +28,8 @@ type gate struct {
 	grant  *store.Grant // its state names the deciders that the cut allows for
 	conn   *pgxpool.Conn
 	lost   []*store.Store // deciders of its tables whose own gates are out of reach
+
+	ungated [][][]byte // the procedures that were writing those tables when it closed
 }
 
 // gates are in the order of the cluster file. All cuts close them in that order, so none waits for another in a cycle.
@@ -91,7 +94,7 @@ func (g *gate) mark(ctx context.Context, marker *xact.Marker) (err error) {
 }
 
 // freeze stops the tables from changing. A gate opens by itself once it has been closed for limit.
-func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Duration) error {
+func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Duration, brake bool) error {
 	for _, g := range gs {
 		var err error
 		if g.conn, err = g.grant.Pool.Acquire(ctx); err != nil {
@@ -99,16 +102,31 @@ func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Durat
 		}
 	}
 	// One message, so that the server's timer runs whenever it waits for this process.
-	closeGate := fmt.Sprintf(`BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d;
-		LOCK TABLE cleave.gate IN SHARE MODE`, limit.Milliseconds()/2, limit.Milliseconds())
+	begin := fmt.Sprintf(`BEGIN; SET LOCAL lock_timeout = %d; SET LOCAL idle_in_transaction_session_timeout = %d; `,
+		limit.Milliseconds()/2, limit.Milliseconds())
 	for _, g := range gs {
-		statements := []string{closeGate}
+		if brake && len(g.tables) > 0 {
+			if err := g.conn.Conn().PgConn().Exec(ctx, begin+xact.BrakeUngated(g.tables)).Close(); err != nil {
+				return fmt.Errorf("hold back the procedures of store %s: %w", g.store.Name, err)
+			}
+		}
+	}
+	for _, g := range gs {
+		conn, statements := g.conn.Conn().PgConn(), []string{`LOCK TABLE cleave.gate IN SHARE MODE`}
+		if !brake || len(g.tables) == 0 {
+			statements[0] = begin + statements[0]
+		}
 		for _, decider := range g.lost {
 			statements = append(statements, xact.ExcludePrepared(decider, g.tables))
 		}
-		if err := g.conn.Conn().PgConn().Exec(ctx, strings.Join(statements, "; ")).Close(); err != nil {
+		results, err := conn.Exec(ctx, strings.Join(append(statements, xact.ListUngated(g.tables)), "; ")).ReadAll()
+		if err != nil {
 			return fmt.Errorf("close the gate of store %s: %w", g.store.Name, err)
 		}
+		g.ungated = results[len(results)-1].Rows
+	}
+	if !brake && len(slices.DeleteFunc(slices.Clone(gs), func(g *gate) bool { return len(g.ungated) == 0 })) > 1 {
+		return xact.ErrUngated // now, since some readers can take their snapshots only once
 	}
 	crashpoint.Hit("cut/closed")
 	var tickets []barrier.Ticket
@@ -128,17 +146,31 @@ func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Durat
 // open opens every gate. It returns nil if each was still closed, on the true primary, under the marks of the plan.
 func (gs gates) open(ctx context.Context, marker *xact.Marker) error {
 	var all errgroup.Group
+	var stirred atomic.Int32
 	for _, g := range gs {
 		if g.conn != nil {
 			all.Go(func() error {
+				still := g.stoodStill(ctx)
 				if err := g.open(ctx, marker); err != nil {
 					return fmt.Errorf("confirm the gate of store %s: %w", g.store.Name, err)
+				}
+				if !still && stirred.Add(1) > 1 {
+					return xact.ErrUngated
 				}
 				return nil
 			})
 		}
 	}
 	return all.Wait()
+}
+
+// stoodStill says whether no procedure has committed a write to the tables since the gate closed.
+func (g *gate) stoodStill(ctx context.Context) bool {
+	if len(g.ungated) == 0 {
+		return true
+	}
+	results, err := g.conn.Conn().PgConn().Exec(ctx, xact.ListUngated(g.tables)).ReadAll()
+	return err == nil && xact.CommittedBetween(g.ungated, results[0].Rows) == 0
 }
 
 func (g *gate) open(ctx context.Context, marker *xact.Marker) error {

@@ -1,15 +1,18 @@
 package xact
 
 import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
 	"strconv"
-	"strings"
 
 	"cleave/internal/pg/wire"
 )
 
-// A procedure's own commits pass no gate. One snapshot shows each of them whole all the same, but two snapshots in one
-// store could fall on either side of one. So a procedure passes the gate once, and keeps a lock for each table that it
-// may write. A cut that takes several snapshots in a store first waits for those locks.
+// A procedure's own commits pass no gate. So a procedure passes the gate once, and keeps a lock for each table that it may write.
+// A cut looks for those locks before and after its snapshots. It stands if commits can have changed what only one snapshot
+// reads, since it then shows that one's moment.
 
 func ungated(sql string, tables []string) wire.Query {
 	return wire.Query{SQL: sql, Params: [][]byte{lockKeys(0, MaskOf(tables))}}
@@ -23,12 +26,27 @@ func BeginUngated(tables []string) wire.Query {
 // EndUngated returns the one that follows it.
 func EndUngated(tables []string) wire.Query { return ungated(`SELECT cleave.end_ungated($1)`, tables) }
 
-// AwaitUngated returns a statement that goes ahead of a cut's snapshots, while the store's gate is closed. It takes the
-// tables of each snapshot, and waits only if procedures write those of two or more.
-func AwaitUngated(snapshots [][]string) wire.Query {
-	var masks []string
-	for _, tables := range snapshots {
-		masks = append(masks, strconv.FormatInt(int64(MaskOf(tables)), 10))
+// ErrUngated says that procedures have committed between a cut's snapshots.
+var ErrUngated = errors.New("procedures keep committing writes to the same tables")
+
+// ListUngated returns a query for the procedures that may write the tables. It counts only while the store's gate is closed.
+func ListUngated(tables []string) string {
+	return fmt.Sprintf(`SELECT * FROM cleave.ungated('%d')`, int64(MaskOf(tables))) //nolint:gosec // all bits count
+}
+
+// BrakeUngated returns a statement that tries to stop them for the rest of its transaction. It waits for other writers too, so
+// it comes before any gate is closed.
+func BrakeUngated(tables []string) string {
+	return fmt.Sprintf(`SELECT cleave.brake_ungated('%d')`, int64(MaskOf(tables))) //nolint:gosec // all bits count
+}
+
+// CommittedBetween takes the rows of two such listings, and returns the tables that may have changed from one to the other.
+func CommittedBetween(before, after [][][]byte) (changed Mask) {
+	for _, was := range before {
+		if was[1] == nil || !slices.ContainsFunc(after, func(is [][]byte) bool { return bytes.Equal(is[1], was[1]) }) {
+			tables, _ := strconv.ParseInt(string(was[2]), 10, 64)
+			changed |= Mask(tables) //nolint:gosec // all bits count
+		}
 	}
-	return wire.Text(`SELECT cleave.await_ungated($1)`, "{"+strings.Join(masks, ",")+"}")
+	return changed
 }

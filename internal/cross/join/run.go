@@ -8,6 +8,7 @@ import (
 	"errors"
 	"slices"
 	"strconv"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgtype"
 	"github.com/prometheus/client_golang/prometheus"
@@ -219,18 +220,32 @@ func (r *runner) declare(ctx context.Context, p *plan) error {
 			snapshots[f.store] = append(snapshots[f.store], r.tablesOf(f))
 		}
 	}
+	var torn atomic.Bool
 	for store, tables := range snapshots {
+		to, list := pipelineTo(pipelines, store), wire.Text(xact.ListUngated(slices.Concat(tables...)))
+		var before [][][]byte
 		if len(tables) > 1 {
-			pipelineTo(pipelines, store).add(xact.AwaitUngated(tables), nil)
+			to.add(list, func(result wire.Result) error { before = result.Rows; return nil })
 		}
-	}
-	for scan, f := range p.fetches {
-		if f.onCut {
-			pipelineTo(pipelines, f.store).add(r.bind(f.query, &r.fetched[scan]), nil)
+		for scan, f := range p.fetches {
+			if f.onCut && f.store == store {
+				to.add(r.bind(f.query, &r.fetched[scan]), nil)
+			}
+		}
+		if len(tables) > 1 {
+			to.add(list, func(result wire.Result) error {
+				changed := xact.CommittedBetween(before, result.Rows)
+				if len(slices.DeleteFunc(tables, func(read []string) bool { return xact.MaskOf(read)&changed == 0 })) > 1 {
+					torn.Store(true)
+				}
+				return nil
+			})
 		}
 	}
 	err := r.send(ctx, pipelines)
-	r.declared = err == nil
+	if r.declared = err == nil; r.declared && torn.Load() {
+		return xact.ErrUngated
+	}
 	return err
 }
 

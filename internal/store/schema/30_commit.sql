@@ -42,35 +42,48 @@ BEGIN
     LOCK TABLE cleave.gate IN ROW EXCLUSIVE MODE;
 END $$;
 
--- For procedures that commit: see xact.BeginUngated.
+-- For procedures that commit: see xact.BeginUngated. Each holds a lock for every bit of its mask, and lock 64.
 CREATE FUNCTION cleave.begin_ungated(keys int[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS $$
 BEGIN
     PERFORM cleave.pass_gate();
-    PERFORM pg_advisory_lock_shared(1668050471, k) FROM unnest(keys) k;
+    PERFORM pg_advisory_lock_shared(1668050471, k) FROM unnest(keys || 64) k;
 END $$;
 
 CREATE FUNCTION cleave.end_ungated(keys int[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 BEGIN
-    PERFORM pg_advisory_unlock_shared(1668050471, k) FROM unnest(keys) k;
+    PERFORM pg_advisory_unlock_shared(1668050471, k) FROM unnest(keys || 64) k;
 END $$;
 
-CREATE FUNCTION cleave.await_ungated(masks bigint[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '10s' AS $$
-DECLARE
-    busy int[];
+-- Lists those that may write the tables of a mask, with their own masks. A backend's virtual id changes in the very step that
+-- makes its commit visible, and is null between transactions.
+CREATE FUNCTION cleave.ungated(wanted bigint) RETURNS TABLE (process int, virtual_id text, tables bigint) LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    busy := ARRAY(SELECT objid::int FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668050471 AND objsubid = 2 AND mode = 'ShareLock'
-        AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) GROUP BY 1 ORDER BY 1);
-    IF (SELECT count(*) FROM unnest(masks) m WHERE EXISTS (SELECT FROM unnest(busy) k WHERE m >> k & 1 = 1)) < 2 THEN
-        RETURN;
+    IF pg_try_advisory_xact_lock(1668050471, 64) THEN
+        RAISE SQLSTATE 'CL021'; -- which lets go of the lock
     END IF;
-    PERFORM pg_advisory_xact_lock(1668050471, k) FROM unnest(busy) k WHERE EXISTS (SELECT FROM unnest(masks) m WHERE m >> k & 1 = 1);
-    RAISE SQLSTATE 'CL021'; -- which lets go of the locks
-EXCEPTION
-    WHEN SQLSTATE 'CL021' THEN
-        NULL;
-    WHEN lock_not_available THEN
-        RAISE serialization_failure USING MESSAGE = 'could not get one consistent view of the stores while a procedure commits writes to the same tables',
-            HINT = 'Run the transaction again when the procedure has ended, or use REPEATABLE READ.';
+    RETURN QUERY SELECT pid, CASE WHEN bool_and(virtualtransaction NOT LIKE '%/0') THEN min(virtualtransaction) END, bit_or(1::bigint << objid::int)
+    FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668050471 AND objid < 64 AND objsubid = 2 AND mode = 'ShareLock' AND granted
+        AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+    GROUP BY pid HAVING bit_or(1::bigint << objid::int) & wanted <> 0;
+EXCEPTION WHEN SQLSTATE 'CL021' THEN
+    NULL;
+END $$;
+
+-- Tries to stop each of them after its present transaction, and until the caller's ends, by locking a table that it is writing.
+CREATE FUNCTION cleave.brake_ungated(wanted bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '40ms' AS $$
+DECLARE
+    written regclass;
+BEGIN
+    FOR written IN
+        SELECT DISTINCT min(c.oid) FROM cleave.ungated(wanted) u JOIN pg_locks l ON l.pid = u.process JOIN pg_class c ON c.oid = l.relation
+        WHERE l.mode = 'RowExclusiveLock' AND c.relkind = 'r' AND c.relpersistence <> 't' AND c.oid >= 16384 AND c.relnamespace <> 'cleave'::regnamespace
+        GROUP BY l.pid
+    LOOP
+        EXECUTE format('LOCK ONLY %s IN SHARE MODE', written);
+    END LOOP;
+EXCEPTION WHEN lock_not_available OR insufficient_privilege OR undefined_table THEN
+    NULL;
 END $$;
 
 -- Commits the given transactions together with the caller's own.
@@ -149,5 +162,5 @@ BEGIN
     END IF;
 END $$;
 
-REVOKE EXECUTE ON FUNCTION cleave.oldest_era, cleave.advance_era, cleave.resolve, cleave.decided, cleave.mark, cleave.unmark
-    FROM PUBLIC;
+REVOKE EXECUTE ON FUNCTION cleave.oldest_era, cleave.advance_era, cleave.resolve, cleave.decided, cleave.mark, cleave.unmark,
+    cleave.brake_ungated FROM PUBLIC;

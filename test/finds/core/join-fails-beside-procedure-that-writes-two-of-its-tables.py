@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 """A statement that spans stores does not wait for the end of a long procedure that commits writes to two tables which it fetches."""
-# Expected to fail.
 import os
 import pathlib
 import runpy
