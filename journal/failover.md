@@ -152,7 +152,7 @@ for twelve minutes, with no election. The clients, which shared those cores, got
 | The primary is paused or cut off, either way | Failover after 0.6 s without a sign of life. |
 | Its PostgreSQL hangs, and its supervisor still answers | Failover after 1 s. If the kernel shows it as stopped, it is killed after 0.4 s. |
 | Only its supervisor is paused | Writes go on. Failover after 10 s. |
-| Only its postmaster is paused | Open connections go on. Failover after 5 s. |
-| It is alive, but has committed nothing for 5 s | Failover 1 s later. |
+| Only its postmaster is paused | It is killed after 0.4 s. |
+| It is alive, but its log reaches no standby | Failover after 0.7 s, or [after 6 s](bugs/known-k56-stuck-primary-stalls-a-sale.md) while a machine is slow. |
 | Its disk has under 32 MB free | Failover, if the standbys have room. Until then a statement that needs space fails with `53100`. |
 | A standby fails or returns | Nothing, while a majority works. |

@@ -63,7 +63,7 @@ func (a *agent) observe() election.Local {
 	local, state := a.local, a.process.State()
 	local.Answers += state.Answers
 	local.Reading = election.Reading{Position: state.Position, Number: state.Readings}
-	local.Stalled = state.Stalled
+	local.Stalled, local.Stuck, local.Slow = state.Stalled, state.Stuck(), state.Slow()
 	return local
 }
 

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/node"
@@ -50,6 +51,7 @@ var faults = map[string]fault{
 	},
 	"machine paused":    pausing((*group).machine),
 	"PostgreSQL paused": pausing((*group).postgres),
+	"senders paused":    pausing(senders),
 	"cut off": func(g *group, primary int) func() {
 		g.network.partition([]int{primary}, g.except(primary))
 		return g.network.heal
@@ -65,6 +67,13 @@ var faults = map[string]fault{
 	"switchover":                switchingOver,
 	"slow switchover":           slowToShutDown(switchingOver),
 	"supervisor stopped slowly": slowToShutDown(ending(syscall.SIGTERM)),
+}
+
+// senders returns the processes that send a primary's log.
+func senders(g *group, primary int) (pids []int) {
+	conn := pgtest.Connect(g, store.NodeURL(g.cluster, g.nodes[primary].Postgres))
+	require.NoError(g, conn.QueryRow(g.Context(), `SELECT array_agg(pid) FROM pg_stat_replication`).Scan(&pids))
+	return pids
 }
 
 func switchingOver(g *group, _ int) func() {
@@ -240,8 +249,33 @@ func TestNewUnloggedSequencesSurviveAPromotion(t *testing.T) {
 	g, l := startGroup(t, 3, nil)
 	l.exec(`CREATE UNLOGGED SEQUENCE public.tickets START 70; CREATE UNLOGGED TABLE public.scratch (id serial PRIMARY KEY)`)
 	l.exec(`BEGIN; CREATE UNLOGGED SEQUENCE public.late START 5; PREPARE TRANSACTION '-1'`)
-	survive(g, l, faults["machine killed"])
+	l.exec(`CREATE UNLOGGED SEQUENCE public.drawn`)
+	l.exec(`BEGIN; SELECT nextval('public.drawn'); PREPARE TRANSACTION '-2'`)
+	primary := g.healthy()
+	var checkpointers []int // paused, as if they had much to write
+	for _, i := range g.except(primary) {
+		var pid int
+		require.NoError(t, pgtest.Connect(t, store.NodeURL(g.cluster, g.nodes[i].Postgres)).QueryRow(t.Context(),
+			`SELECT pid FROM pg_stat_activity WHERE backend_type = 'checkpointer'`).Scan(&pid))
+		checkpointers = append(checkpointers, pid)
+	}
+	later := send(syscall.SIGSTOP, checkpointers)
+	g.kill(primary)
+	url := store.NodeURL(g.cluster, g.nodes[g.healthy(g.except(primary)...)].Postgres)
+	l.flowing()
+	var readers errgroup.Group
+	for _, sequence := range []string{"tickets", "drawn"} {
+		conn := pgtest.Connect(t, url)
+		readers.Go(func() error {
+			_, err := conn.Exec(t.Context(), `TABLE public.`+sequence)
+			return err
+		})
+	}
+	time.Sleep(300 * time.Millisecond)
+	later(syscall.SIGCONT)
+	require.NoError(t, readers.Wait())
 	l.exec(`COMMIT PREPARED '-1'`)
+	l.exec(`COMMIT PREPARED '-2'`)
 	g.await("the sequences to work", func() bool {
 		_, err := l.store.Last().Pool.Exec(t.Context(), `SELECT FROM public.tickets, public.late, public.scratch_id_seq`)
 		require.NotContains(t, fmt.Sprint(err), "bad magic number")

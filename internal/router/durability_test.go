@@ -107,8 +107,8 @@ func TestLoneWriteIsNotAcknowledgedBeforeItIsReplicated(t *testing.T) {
 		}
 	}
 	runAll(t, direct, `SELECT pg_advisory_unlock(1)`)
-	require.Eventually(t, func() bool { // as an administrator might
-		_, _ = direct.Exec(t.Context(), `SELECT pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid = $1 AND wait_event = 'SyncRep'`, pid)
+	require.Eventually(t, func() bool { // past the guard, as an administrator's kill would be
+		_, _ = direct.Exec(t.Context(), `SELECT pg_toast.pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid = $1 AND wait_event = 'SyncRep'`, pid)
 		return len(done) > 0
 	}, time.Minute, 10*time.Millisecond)
 	require.Equal(t, sqlstate.OutcomeUnknown, sqlstate.Of(<-done))

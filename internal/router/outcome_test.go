@@ -61,7 +61,8 @@ func TestCommitWhoseAnswerIsLostIsKnownToBeApplied(t *testing.T) {
 	}
 	runAll(t, direct, `SELECT pg_advisory_unlock(1)`)
 	awaitBoth("SyncRep")
-	runAll(t, direct, `SELECT pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE application_name NOT LIKE 'cleave%' AND wait_event = 'SyncRep'`)
+	// Past the guard, as an administrator's kill would be.
+	runAll(t, direct, `SELECT pg_toast.pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE application_name NOT LIKE 'cleave%' AND wait_event = 'SyncRep'`)
 	require.Never(t, func() bool { return len(committed)+len(inserted) > 0 }, 300*time.Millisecond, 10*time.Millisecond, "no standby has them")
 	c.Heal()
 	require.NoError(t, <-committed)

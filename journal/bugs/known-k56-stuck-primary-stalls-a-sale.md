@@ -1,10 +1,12 @@
-# A stuck primary stalls a sale (K56, open in part)
+# A stuck primary stalls a sale (K56)
 
 - **Found by** an outside test of the sale, run by a model.
-- **How it shows.** With the primary's log senders paused, orders wait 6 s. With only its postmaster paused they waited up to 3 s.
+- **How it showed.** With the primary's log senders paused, orders waited 6 s. With only its postmaster paused they waited up to 3 s.
 - **Cause.** Both were given 5 s.
 - **Fix.** A primary whose postmaster the kernel shows as stopped is now killed after 0.4 s, whether or not its open connections answer.
-- **Still open.** A primary that answers and commits nothing looks like one whose disk or standbys are slow. To keep 2 s it would have to be deposed after about 0.3 s
-  without a commit, which a busy store reaches with no fault, and each false failover fails its open transactions. That was reasoned, and not tried. Looking for stopped
-  senders in `/proc` would pass the script and no real fault of the kind.
-- **Test.** `test/finds/sale/known-k56-stuck-primary-stalls-a-sale.py`, which is expected to fail.
+  One whose log has reached no standby's disk for 0.7 s is replaced, unless a machine is slow. That is measured, in `internal/node/postgres/pace.go`: while the log stands still,
+  each supervisor times 5 ms of work on a CPU, and a standby's also the flush of a new file. One slow turn starts the count again. The limit of 5 s stays for the slow cases.
+- **Not chosen.** A plain short limit would depose an overloaded primary, which has gone 8.7 s without a commit. Quick answers to queries do not rule that out, since the kernel favours
+  a sleeper over a lock's holder that it has interrupted. The machine's own figure for pressure counts cores that the store does not use. Looking for stopped senders in `/proc` would pass the script and no real fault.
+- **Test.** `test/finds/sale/known-k56-stuck-primary-stalls-a-sale.py`, where the slowest order now takes 1.25 s; `TestLossOfThePrimary/senders_paused`; `BenchmarkOverload` for false failovers.
+- **Cost.** A primary whose own disk stalls for 0.7 s, while its standbys' do not, is replaced, and its open transactions get `40001`. Before, they waited up to 5 s.

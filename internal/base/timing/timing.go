@@ -35,6 +35,9 @@ const (
 	Absence = Lease
 	// Patience takes its place while the primary's supervisor still answers, as it does under mere overload.
 	Patience = time.Second
+	// StuckLimit is how long a primary's log may fail to reach any standby's disk, while no machine is short of CPU and the
+	// standbys' disks are quick.
+	StuckLimit = 700 * time.Millisecond
 	// FrozenLimit is how long a supervisor leaves a primary that the kernel shows as stopped. It is a multiple of 100 ms.
 	FrozenLimit = 400 * time.Millisecond
 	// ResignLimit cuts a primary's clean shutdown short. That ends with a record in the log, which restarts the wait for leases.

@@ -28,6 +28,7 @@ func TestTimersLeaveSlackUnderThePromise(t *testing.T) {
 		"a primary falls silent":              failover(0, ReadEvery+Absence),
 		"a primary cannot hear":               failover(Heartbeat, Heartbeat+ReadEvery+Absence),
 		"its PostgreSQL is stopped":           failover(0, Heartbeat+FrozenLimit),
+		"a primary commits nothing":           failover(Heartbeat, ReadEvery+StuckLimit+Heartbeat),
 		"a primary shuts down":                failover(ResignLimit, ResignLimit),
 		"a router has a transaction open":     2*WatchEvery + SilenceLimit,
 		"a router has a participant prepared": 2*WatchEvery + max(SilenceLimit, DoubtAfter) + WatchEvery,

@@ -113,7 +113,7 @@ func (n *Node) Report() Report {
 		Term: n.term, Informed: n.informed, Voter: n.voter, Suspects: n.suspects(), Sealed: n.sealed(),
 		Vote: n.round.vote, Successor: n.round.successor,
 		Leading: n.round.leader == n.self, Ready: n.local.Reached == Goal{Lead, n.term, n.self},
-		Reading: n.local.Reading, Answers: n.local.Answers, Stalled: n.local.Stalled, Full: n.local.Full,
+		Reading: n.local.Reading, Answers: n.local.Answers, Stalled: n.local.Stalled, Stuck: n.local.Stuck, Full: n.local.Full,
 	}
 	if r.Sealed {
 		r.Disk, r.Quiet = n.local.Disk, n.now-n.local.QuietSince
@@ -178,9 +178,11 @@ func (n *Node) suspects() bool {
 		return false
 	case r.leader != Nobody:
 		leader := n.peers[r.leader]
-		// A full disk needs no patience, once this node has the log that the leader won with.
-		full := leader.Full && n.unfit(leader.Report) && n.local.Reading.Position.Timeline == n.term
-		return full || r.silence >= patience || min(r.silence, r.unheard) >= absence || leader.gone || !leader.Leading
+		// A leader that is full or stuck needs no patience, once this node has the log that it won with, unless this node may be the cause.
+		full := leader.Full && n.unfit(leader.Report)
+		stuck := leader.Stuck && n.now-leader.asked <= fresh && n.voter && !n.local.Full && !n.local.Slow
+		return (full || stuck) && n.local.Reading.Position.Timeline == n.term ||
+			r.silence >= patience || min(r.silence, r.unheard) >= absence || leader.gone || !leader.Leading
 	case r.vote == abstain:
 		return true
 	default:

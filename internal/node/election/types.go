@@ -77,6 +77,8 @@ type Local struct {
 	Reading    Reading
 	Answers    uint64 // rises while PostgreSQL responds
 	Stalled    bool   // a primary's commits have not been completing
+	Stuck      bool   // they have stopped altogether, for less long, on a machine that is not slow
+	Slow       bool   // the machine is short of CPU, or its disk is slow
 	Full       bool   // the disk is nearly full
 }
 
@@ -96,5 +98,6 @@ type Report struct {
 	Reading   Reading       `json:"reading"`
 	Answers   uint64        `json:"answers"`
 	Stalled   bool          `json:"stalled"`
+	Stuck     bool          `json:"stuck"`
 	Full      bool          `json:"full"`
 }

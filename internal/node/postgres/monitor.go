@@ -35,11 +35,12 @@ type State struct {
 	Committed        bool         // a heartbeat has been replicated
 	Stalled          bool         // a heartbeat is overdue
 
-	received, replayed wal.LSN
+	received, replayed wal.LSN   // a primary has the most that any standby has received
 	moved              time.Time // received has not changed since
+	paced, slowed      time.Time // the last turn of watchPace, and the last slow one
 }
 
-// Quiet is how long a standby has received no log.
+// Quiet is how long a standby has received no log, or a primary has heard of none that did.
 func (s State) Quiet() time.Duration { return time.Since(s.moved) }
 
 // monitor watches a PostgreSQL from outside, until it ends.
@@ -96,7 +97,9 @@ func (m *monitor) use(ctx context.Context, do func(*pgx.Conn) error) (err error)
 }
 
 const stateSQL = `
-	SELECT standby, coalesce(pg_last_wal_receive_lsn() - '0/0', 0), coalesce(pg_last_wal_replay_lsn() - '0/0', 0),
+	SELECT standby,
+		coalesce(CASE WHEN standby THEN pg_last_wal_receive_lsn() ELSE (SELECT max(flush_lsn) FROM pg_stat_get_wal_senders()) END - '0/0', 0),
+		coalesce(pg_last_wal_replay_lsn() - '0/0', 0),
 		CASE WHEN standby THEN coalesce(received_tli, 0) ELSE ` + timelineSQL + ` END,
 		coalesce(CASE WHEN standby THEN flushed_lsn ELSE pg_current_wal_flush_lsn() END - '0/0', 0),
 		CASE WHEN standby THEN pg_is_wal_replay_paused() ELSE false END
@@ -190,7 +193,7 @@ func (m *monitor) startHeartbeat() {
 		defer conn.Close(m.ctx)
 		for ; store.Sync(m.ctx, conn) == nil; sleep.For(m.ctx, timing.Heartbeat) {
 			overdue.Reset(stallLimit)
-			m.update(func(s *State) { s.Committed, s.Stalled = true, false })
+			m.update(func(s *State) { s.Committed, s.Stalled, s.moved = true, false, time.Now() })
 		}
 		return nil
 	}

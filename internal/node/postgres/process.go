@@ -22,6 +22,7 @@ import (
 const (
 	pauseCheck  = 100 * time.Millisecond
 	pausedLimit = 5 * time.Second
+	choreWait   = 250 * time.Millisecond // what a failover can spare
 )
 
 // ErrExited reports that PostgreSQL has ended.
@@ -63,6 +64,9 @@ func (s *Server) Start(ctx context.Context, has Contents, upstream *Upstream) (*
 	p := &Process{server: s, cmd: cmd, exited: exited, system: has.System}
 	p.monitor = startMonitor(exited, s.cluster, s.node.Postgres)
 	go p.killIfPaused()
+	if len(s.store.Nodes) > 1 {
+		go p.watchPace()
+	}
 	if upstream != nil {
 		go p.followLog(s.log, has.End)
 	}
@@ -173,7 +177,26 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 	}
 	p.startHeartbeat()
 	p.mendSequences(ctx)
+	p.guardSignals(ctx)
 	return nil
+}
+
+// chore tries a new primary's work until it succeeds, and waits for that only so long.
+func (p *Process) chore(ctx context.Context, wait time.Duration, what string, work func() error) {
+	waiting, done := context.WithTimeout(ctx, wait)
+	go func() {
+		defer done()
+		for pause := time.Second; ; pause = min(2*pause, time.Hour) {
+			err := work()
+			if err == nil {
+				return
+			}
+			if slog.Warn("cannot yet "+what, "error", err); !sleep.For(p.exited, pause) {
+				return
+			}
+		}
+	}()
+	<-waiting.Done()
 }
 
 // PromotionError reports a promotion that did not replay the whole log, or chose another timeline. The node's disk

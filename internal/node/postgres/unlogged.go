@@ -10,17 +10,12 @@ import (
 	"slices"
 	"strings"
 	"time"
-
-	"cleave/internal/base/sleep"
 )
 
 const (
 	blockSize = 8192
 
 	initFork, hiddenFork = "_init", "_init.hidden"
-
-	// mendWait is how long a promotion waits for its sequences. A checkpoint can take much longer than a failover may.
-	mendWait = 250 * time.Millisecond
 )
 
 // keepUnlogged hides the "init" forks of unlogged relations, or brings them back.
@@ -48,28 +43,77 @@ func (s *Server) keepUnlogged(keep bool) error {
 //
 // A promotion resets each unlogged relation by copying the file of its "init" fork. But a standby keeps a new sequence's
 // init fork in memory until its next restartpoint, so the copy is all zeros, and stays so. A checkpoint writes the real
-// page, which can then be copied. Until then the blank file is cut to nothing, so that a reader fails and does not
-// leave the zeros in PostgreSQL's buffers. No router has a lease yet when that is done.
+// page, which can then be copied. That can take much longer than a failover may, so the sequences are locked meanwhile.
+// The blank file is also cut to nothing, so that a reader that gets past does not leave the zeros in PostgreSQL's buffers.
 func (p *Process) mendSequences(ctx context.Context) {
 	blank := p.server.emptyBlankSequences()
 	if len(blank) == 0 {
 		return
 	}
-	waiting, mended := context.WithTimeout(ctx, mendWait)
+	mending, mended := context.WithCancel(p.exited)
 	go func() {
-		defer mended()
-		for ok := true; ok; ok = sleep.For(p.exited, time.Second) {
-			err := p.Checkpoint(p.exited)
-			if err == nil {
-				err = copyInitForks(blank)
-			}
-			if err == nil {
-				return
-			}
-			slog.Warn("cannot yet repair the unlogged sequences", "error", err)
+		if err := p.lockSequences(mending, blank); err != nil && mending.Err() == nil {
+			slog.Warn("cannot lock the unlogged sequences that await repair", "error", err)
 		}
 	}()
-	<-waiting.Done()
+	p.chore(ctx, choreWait, "repair the unlogged sequences", func() error {
+		err := p.awaitInitForks(blank)
+		if err == nil {
+			err = copyInitForks(blank)
+		}
+		if err == nil {
+			mended()
+		}
+		return err
+	})
+}
+
+// lockSequences keeps sequences locked until ctx ends, in a transaction that is rolled back. LOCK does not take sequences.
+// Those that a prepared transaction has used come last: to wait for one keeps its readers out too.
+func (p *Process) lockSequences(ctx context.Context, files []string) error {
+	conn, err := connectTo(ctx, p.cluster, p.addr, p.cluster.Database)
+	if err != nil {
+		return err
+	}
+	defer conn.Close(p.exited)
+	var locks string
+	err = conn.QueryRow(ctx, `SELECT coalesce(string_agg(format('ALTER SEQUENCE %s OWNER TO %s', oid::regclass, relowner::regrole), '; '
+			ORDER BY oid IN (SELECT relation FROM pg_locks WHERE pid IS NULL AND relation IS NOT NULL)), '')
+		FROM pg_class WHERE relkind = 'S' AND relpersistence = 'u' AND $1 || '/' || pg_relation_filepath(oid) = ANY ($2)`, p.server.data, files).Scan(&locks)
+	if err == nil {
+		_, err = conn.Exec(ctx, `SET client_connection_check_interval = '10ms'`)
+	}
+	if err == nil {
+		_, err = conn.Exec(ctx, `BEGIN; DELETE FROM pg_event_trigger; `+locks)
+	}
+	if err == nil {
+		<-ctx.Done()
+	}
+	return err
+}
+
+// awaitInitForks starts a checkpoint, and returns once that has written the sequences' pages.
+func (p *Process) awaitInitForks(files []string) error {
+	ended := make(chan error, 1)
+	go func() { ended <- p.Checkpoint(p.exited) }()
+	for slices.ContainsFunc(files, lacksInitFork) {
+		select {
+		case err := <-ended:
+			return err
+		case <-time.After(10 * time.Millisecond):
+		}
+	}
+	return nil
+}
+
+// lacksInitFork looks at both ends of the page, which may be half written. A sequence has its header at one and its mark at the other.
+func lacksInitFork(file string) bool {
+	block, err := os.ReadFile(file + initFork)
+	return err != nil || len(block) != blockSize || isZero(block[:blockSize/2]) || isZero(block[blockSize/2:])
+}
+
+func isZero(bytes []byte) bool {
+	return !slices.ContainsFunc(bytes, func(b byte) bool { return b != 0 })
 }
 
 // emptyBlankSequences returns their files.
@@ -100,7 +144,7 @@ func isBlankBlock(file string) bool {
 		}
 	}
 	block, err := os.ReadFile(file)
-	return err == nil && !slices.ContainsFunc(block, func(b byte) bool { return b != 0 })
+	return err == nil && isZero(block)
 }
 
 func copyInitForks(files []string) error {

@@ -120,16 +120,20 @@ func requireTimeline(ctx context.Context, conn *pgx.Conn, term uint32) error {
 	return nil
 }
 
-// connect opens a session that no role's or database's defaults can affect.
 func connect(ctx context.Context, c *config.Cluster, addr string) (*pgx.Conn, error) {
+	return connectTo(ctx, c, addr, "postgres")
+}
+
+// connectTo opens a session that no role's or database's defaults can affect.
+func connectTo(ctx context.Context, c *config.Cluster, addr, database string) (*pgx.Conn, error) {
 	cc, err := pgx.ParseConfig(store.NodeURL(c, addr))
 	if err != nil {
 		return nil, err
 	}
-	cc.Database, cc.ConnectTimeout = "postgres", 5*time.Second
+	cc.Database, cc.ConnectTimeout = database, 5*time.Second
 	cc.RuntimeParams = map[string]string{
 		"application_name": "cleave node", "search_path": "pg_catalog", "synchronous_commit": "on", "jit": "off",
-		"statement_timeout": "0", "idle_session_timeout": "0",
+		"statement_timeout": "0", "idle_session_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "role": "none",
 		"default_transaction_isolation": "read committed", "default_transaction_read_only": "off",
 	}
 	return pgx.ConnectConfig(ctx, cc)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """After a failover, a recently created unlogged sequence fails until the new primary has finished a checkpoint. CONTROL=1 makes it a
 logged one.
 """

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 # Judges time.
 """One primary is lost or stuck in a small sale, also in mid-flip, and orders wait over 2 s. K56.
 

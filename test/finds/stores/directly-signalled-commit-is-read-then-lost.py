@@ -2,7 +2,6 @@
 """A row that a read has shown survives a failover, although pg_cancel_backend was called on the store itself, on a writer that
 was waiting for the standbys.
 """
-# Expected to fail, by a race.
 import os
 import pathlib
 import runpy

@@ -1,0 +1,69 @@
+package postgres
+
+import (
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
+)
+
+// A log that stands still is the primary's fault only if no machine is starved. A quick answer does not prove that: the kernel
+// favours a process that sleeps, and not one that it has interrupted with a lock in its hand. So while the log stands still,
+// each supervisor times some work of the kind that a commit needs.
+
+const (
+	probeAfter = 2 * timing.Heartbeat
+	probeWork  = 5 * time.Millisecond // longer than the kernel's time slice
+	slowTurn   = timing.ReadEvery + 150*time.Millisecond
+)
+
+// Slow says whether the machine has lately been short of CPU, paused or, for a standby, slow to flush.
+func (s State) Slow() bool {
+	return time.Since(s.paced) > slowTurn || time.Since(s.slowed) < timing.StuckLimit
+}
+
+// Stuck says whether a primary's log has stopped reaching the standbys' disks, although its machine is not slow.
+func (s State) Stuck() bool {
+	return s.Committed && s.Quiet() >= timing.StuckLimit && s.Quiet() < stallLimit && !s.Slow()
+}
+
+func (p *Process) watchPace() {
+	for sleep.For(p.exited, timing.ReadEvery) {
+		var err error
+		if s := p.State(); s.Quiet() > probeAfter && s.Quiet() < stallLimit && s.Position.Timeline != 0 {
+			if spin(probeWork); s.Standby {
+				err = p.server.probeDisk()
+			}
+		}
+		p.update(func(s *State) {
+			if err != nil || time.Since(s.paced) > slowTurn {
+				s.slowed = time.Now()
+			}
+			s.paced = time.Now()
+		})
+	}
+}
+
+// spin uses a CPU for a time.
+func spin(work time.Duration) {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	var from, now unix.Timespec
+	for err := unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &from); err == nil && now.Nano()-from.Nano() < int64(work); {
+		err = unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now)
+	}
+}
+
+// probeDisk flushes a new file, as the log does for each segment.
+func (s *Server) probeDisk() error {
+	path := s.path("probe")
+	defer os.Remove(path)
+	if err := os.WriteFile(path, []byte{0}, 0o600); err != nil {
+		return err
+	}
+	return syncPath(path)
+}
