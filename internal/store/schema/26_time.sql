@@ -127,7 +127,8 @@ BEGIN
     FROM pg_type WHERE typtype = 'd' AND (NOT only_new OR cleave.is_recent(xmin)) AND typnamespace IN (TABLE schemas) AND cleave.reads_time(typdefaultbin)
     UNION ALL
     SELECT format('ALTER TABLE %s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s NOT VALID; '
-        'UPDATE pg_constraint SET convalidated = %4$L WHERE conrelid = %5$s AND conname = %2$L',
+        'UPDATE pg_catalog.pg_constraint SET convalidated = %4$L '
+        'WHERE conrelid OPERATOR(pg_catalog.=) %5$L::pg_catalog.oid AND conname OPERATOR(pg_catalog.=) %2$L::pg_catalog.name',
         name, conname, pg_get_constraintdef(k.oid), convalidated, r.oid), conbin::text
     FROM rels r, LATERAL (SELECT * FROM pg_constraint WHERE conrelid = r.oid OFFSET 0) k
     WHERE cleave.reads_time(conbin) AND coninhcount = 0 AND NOT relhassubclass AND relkind = 'r'
@@ -155,25 +156,52 @@ CREATE FUNCTION cleave.checked_constant(trees text) RETURNS regtype LANGUAGE sql
     SELECT min(whole) FROM parts JOIN pg_constraint ON contypid = part AND contype = 'c'
 $$;
 
+-- USING, IS DISTINCT FROM, NULLIF and a simple CASE are printed without their operator's schema. So a definition runs with the
+-- schemas of its operators on the path, and must then call what it did before.
+CREATE FUNCTION cleave.define_again(definition text, trees text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    schemas text := (SELECT string_agg(DISTINCT oprnamespace::regnamespace::text, ', ')
+        FROM regexp_matches(trees, ':opno (\d+)', 'g') m JOIN pg_operator o ON o.oid = m[1]::oid WHERE oprnamespace <> 'pg_catalog'::regnamespace);
+    list_calls text := $q$SELECT array_agg(refobjid ORDER BY refobjid) FROM pg_depend d
+        WHERE refclassid IN ('pg_operator'::regclass, 'pg_proc'::regclass)
+            AND NOT EXISTS (SELECT FROM pg_proc p WHERE p.oid = refobjid AND pronamespace = 'cleave'::regnamespace)$q$;
+    before oid[];
+    after  oid[];
+BEGIN
+    IF schemas IS NULL THEN
+        PERFORM cleave.run_own_ddl(definition);
+        RETURN;
+    END IF;
+    EXECUTE list_calls INTO before;
+    PERFORM set_config('search_path', 'pg_catalog, ' || schemas || ', pg_temp', true), cleave.run_own_ddl(definition);
+    SET LOCAL search_path = pg_catalog, pg_temp;
+    EXECUTE list_calls INTO after;
+    IF after IS DISTINCT FROM before THEN
+        RAISE feature_not_supported USING MESSAGE = 'a definition that reads the time would use other operators or functions in this store',
+            DETAIL = left(cleave.unshared(definition), 200), HINT = 'Write its comparisons with =, and cast their arguments.';
+    END IF;
+END $$;
+
 CREATE FUNCTION cleave.share_time(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off SET check_function_bodies = off
 SET extra_float_digits = 3 SET DateStyle = 'ISO' SET IntervalStyle = 'postgres' AS $$
 DECLARE
     definition text;
+    parsed     text;
     checked    regtype;
 BEGIN
     IF (SELECT first FROM cleave.meta) THEN
         RETURN;
     END IF;
-    FOR definition, checked IN
-        SELECT shared, cleave.checked_constant(trees) FROM cleave.time_readers(scope), cleave.shared(original) shared WHERE shared <> original
+    FOR definition, parsed, checked IN
+        SELECT shared, trees, cleave.checked_constant(trees) FROM cleave.time_readers(scope), cleave.shared(original) shared WHERE shared <> original
     LOOP
         IF checked IS NOT NULL THEN
             RAISE feature_not_supported USING
                 MESSAGE = format('a definition that reads the time cannot have a constant of type %s, which holds a domain with checks', checked),
                 DETAIL = left(cleave.unshared(definition), 200), HINT = 'Write the value with ARRAY[...] or ROW(...), and not as a string.';
         END IF;
-        PERFORM cleave.run_own_ddl(definition);
+        PERFORM cleave.define_again(definition, parsed);
     END LOOP;
     -- The extension moddatetime is an updated_at trigger written in C.
     FOR definition IN SELECT oid::regprocedure FROM pg_proc WHERE proname = 'moddatetime' AND probin = '$libdir/moddatetime' AND pg_has_role(proowner, 'USAGE') LOOP
@@ -181,4 +209,4 @@ BEGIN
             'BEGIN RETURN pg_catalog.jsonb_populate_record(NEW, pg_catalog.jsonb_build_object(TG_ARGV[0], cleave.now())); END'));
     END LOOP;
 END $$;
-REVOKE ALL ON FUNCTION cleave.time_readers, cleave.share_time FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.time_readers, cleave.define_again, cleave.share_time FROM PUBLIC;
