@@ -73,5 +73,4 @@ so its checkout's ratio to one PostgreSQL is not known.
 
 ## Still open
 
-- `ORDER BY ... LIMIT ... FOR UPDATE` fetches every row that passes the filters. A guessed top cannot be tested beforehand, as rows may be skipped or change.
-- A `LIMIT` on a `UNION ALL` does not reach its arms, and keys that come out of a set operation or a recursive CTE narrow nothing.
+- Keys that come out of a set operation or a recursive CTE narrow nothing.

@@ -22,6 +22,8 @@ type form struct {
 
 var forms = []form{
 	{name: "sorted subqueries", draw: (*generator).sortedPage, ordered: true},
+	{name: "pages of UNION ALL", draw: (*generator).unionPage, ordered: true},
+	{name: "NOT IN", draw: (*generator).notIn},
 	{name: "grouping sets", draw: (*generator).groupingSets},
 	{name: "names in two schemas", draw: (*generator).namesakes},
 	{name: "temporary views", draw: (*generator).throughTemporaryView, refusable: true, temporary: true},
@@ -76,6 +78,21 @@ func (g *generator) sortedPage() []string {
 		"SELECT * FROM ("+sorted+") q"+page,
 		"WITH q AS ("+sorted+") SELECT s, id FROM q"+page,
 		"SELECT id FROM (SELECT * FROM ("+sorted+") q WHERE id <> "+g.constant()+") r"+page)}
+}
+
+func (g *generator) unionPage() []string {
+	arm := func() string {
+		return g.pick("SELECT x.id, y.a FROM "+g.spanning(), "SELECT DISTINCT x.b, y.a FROM "+g.spanning(), "SELECT id, a FROM "+g.pick("here", "east", "west")+" x") +
+			g.pick("", " WHERE x.a > 2", " WHERE x.s IS NOT NULL")
+	}
+	return []string{fmt.Sprint(arm(), " UNION ALL ", arm(), g.pick("", " UNION ALL "+arm(), " UNION "+arm()),
+		" ORDER BY ", g.pick("1, 2", "2 DESC, 1", "a NULLS FIRST, 1 DESC"), " LIMIT ", g.IntN(4), g.pick("", " OFFSET 2"))}
+}
+
+func (g *generator) notIn() []string {
+	inner := g.pick("west z", "twin.east z", "(SELECT y.* FROM "+g.spanning()+") z")
+	return []string{fmt.Sprintf("SELECT x.id FROM %s WHERE x.id %s AND %s NOT IN (SELECT %s FROM %s%s)", g.spanning(), g.pick("= ", "< ")+g.constant(),
+		g.column([]string{"x", "x", "y"}), g.column([]string{"z"}), inner, g.pick("", " WHERE z.a > 2", " WHERE z.b = x.b", " WHERE z.id > 11"))}
 }
 
 func (g *generator) groupingSets() []string {
@@ -140,6 +157,7 @@ func TestRandomForms(t *testing.T) {
 		})
 	}
 	t.Run("locking subqueries", func(t *testing.T) { p.lockRandomly(t, g) })
+	t.Run("locked pages", func(t *testing.T) { p.lockPages(t, g) })
 	t.Run("DDL between Parse and Execute", func(t *testing.T) { p.alterWhilePrepared(t, g) })
 }
 
@@ -174,6 +192,23 @@ func (p *pair) lockRandomly(t *testing.T, g *generator) {
 			g.pick("", "MATERIALIZED"), table, g.pick("true", "id < 9", "a IS NOT NULL"), g.pick("a < 4", "s = 'p'", "b IN (1, 2, 3)"), other)})
 		rival.compare(t, statement{sql: "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED"})
 		p.same("ROLLBACK")
+	}
+}
+
+// lockPages has a query with LIMIT skip the rows that a rival holds.
+func (p *pair) lockPages(t *testing.T, g *generator) {
+	rival, onlooker := p.session(), p.session()
+	for range drawsOfEachForm {
+		from := g.spanning()
+		table := strings.Fields(from)[0]
+		page := fmt.Sprintf("SELECT x.id FROM %s WHERE %s ORDER BY %s LIMIT %d FOR UPDATE OF x SKIP LOCKED", from,
+			g.pick("true", "y.s IS NULL", "x.a > 1"), g.pick("x.id", "x.a DESC, x.id", "y.id, x.id"), 1+g.IntN(2))
+		rival.same("BEGIN", "SELECT FROM "+table+" WHERE id < "+g.constant()+" FOR UPDATE")
+		p.same(g.pick(modes[1:]...))
+		p.compare(t, statement{sql: g.pick(page, page, "UPDATE "+table+" SET s = 'taken' WHERE id IN ("+page+") RETURNING id")})
+		onlooker.compare(t, statement{sql: "SELECT id FROM " + table + " FOR UPDATE SKIP LOCKED"})
+		p.same("ROLLBACK")
+		rival.same("ROLLBACK")
 	}
 }
 

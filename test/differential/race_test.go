@@ -30,6 +30,7 @@ func TestWriteAfterItsCut(t *testing.T) {
 	p.move("billing", "payments", "east")
 	other := p.cluster.Connect(1)
 	const unpaid = `DELETE FROM orders o WHERE total > (SELECT coalesce(sum(amount), 0) FROM payments WHERE order_id = o.id)`
+	const page = `SELECT FROM orders o LEFT JOIN payments ON order_id = o.id ORDER BY o.id LIMIT 2 FOR UPDATE OF o`
 	const merge = `MERGE INTO orders o USING payments p ON o.payer = p.order_id WHEN MATCHED THEN UPDATE SET total = total + amount`
 	for _, c := range []struct {
 		name, statement, meanwhile string
@@ -58,6 +59,7 @@ func TestWriteAfterItsCut(t *testing.T) {
 			`DELETE FROM orders WHERE id = 2; INSERT INTO orders VALUES (2, 7, 9); INSERT INTO payments VALUES (2, 7)`, answer{Error: sqlstate.Retry}, "1:5 2:7"},
 		{"in a MERGE too", merge, `DELETE FROM orders WHERE id = 1; INSERT INTO orders VALUES (1, 5, 1); DELETE FROM payments`,
 			answer{Error: sqlstate.Retry}, "1:5 2:7"},
+		{"a page fails if one of its rows has a new key", page, `UPDATE orders SET id = 0 WHERE id = 1`, answer{Error: sqlstate.Retry}, "0:5 2:7"},
 		{"but not a deleted row", unpaid, `DELETE FROM orders WHERE id = 2`, answer{Tag: "DELETE 0"}, "1:5"},
 		{"MERGE fails if it would match a new row", merge, `INSERT INTO orders VALUES (3, 5, 1); DELETE FROM payments`,
 			answer{Error: sqlstate.Retry}, "1:5 2:7 3:5"},

@@ -65,6 +65,7 @@ type compiler struct {
 	targets              []*scan // of its writes
 	items                int
 	tested               map[*pg.SelectStmt]pg.SubLinkType // how each subquery in an expression is used
+	pages                map[*pg.SelectStmt]page
 	views                []inlined
 	checks, alike        []wire.Query // see plan
 	rechecks             []recheck
@@ -141,10 +142,11 @@ func compile(ctx context.Context, r *Request, learnt lessons) (*plan, error) {
 		p.misses.Store(maxMisses)
 		return p, nil
 	}
-	identified := slices.DeleteFunc(slices.Clone(c.scans), func(s *scan) bool { return c.Optimistic == nil && (c.Cut == nil || !s.live) })
+	identified := slices.DeleteFunc(slices.Clone(c.scans), func(s *scan) bool { return c.Optimistic == nil && (c.Cut == nil && s.top == nil || !s.live) })
 	if err := c.findAnonymous(ctx, identified...); err != nil {
 		return nil, err
 	}
+	c.dropUnplacedTops()
 	if err := c.findPrivate(ctx); err != nil {
 		return nil, err
 	}

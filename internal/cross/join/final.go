@@ -45,6 +45,8 @@ func (c *compiler) writeFinal(p *plan) {
 	for _, r := range c.rechecks {
 		if c.Cut != nil {
 			c.recheck(r, source)
+		} else {
+			c.keepToTops(r, source)
 		}
 	}
 	if c.err != nil {

@@ -41,6 +41,7 @@ func Foresee(ctx context.Context, r Request, now func(*catalog.Relation) int) (f
 	if err != nil {
 		return f, err
 	}
+	c.dropUnplacedTops()
 	scans := c.tableScans()
 	future := map[*scan]int{}
 	for _, s := range scans {

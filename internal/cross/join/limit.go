@@ -6,6 +6,7 @@ import (
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -46,9 +47,12 @@ type page struct {
 
 // limit finds the tops of a select, if it has any.
 func (c *compiler) limit(p page) {
-	if !c.measure(&p) {
-		return
+	if c.measure(&p) {
+		c.findTops(p)
 	}
+}
+
+func (c *compiler) findTops(p page) {
 	n := p.stmt
 	grouped := n.GroupClause != nil || n.DistinctClause != nil || n.HavingClause != nil
 	driver, t := c.ordering(p)
@@ -59,10 +63,10 @@ func (c *compiler) limit(p page) {
 		driver, drivers = c.preserved(n.FromClause), p.everywhere()
 	}
 	mayLimit := func(to *scan) bool {
-		return to.definition == nil && to.top == nil && (to.within == c.within || c.plainValue(n.LimitCount, "") && c.plainValue(n.LimitOffset, ""))
+		return to.definition == nil && !to.summary && to.top == nil && (to.within == c.within || c.plainValue(n.LimitCount, "") && c.plainValue(n.LimitOffset, ""))
 	}
 	t.ties = grouped || len(t.order) < len(n.SortClause)
-	if driver != nil && mayLimit(driver) && !grouped && c.isExact(p, driver, &t) {
+	if driver != nil && mayLimit(driver) && !grouped && !locksRows(n) && c.isExact(p, driver, &t) {
 		t.count, driver.top = p.count("1"), &t
 		return
 	}
@@ -76,10 +80,53 @@ func (c *compiler) limit(p page) {
 	}
 }
 
+// limitArms finds the tops of the selects in a UNION ALL, none of which gives more rows than the whole does.
+func (c *compiler) limitArms(union *pg.SelectStmt, columns []column) {
+	skipped, plainOffset := c.count(union.LimitOffset)
+	wanted, plainCount := c.count(union.LimitCount)
+	if union.LimitCount == nil || !plainOffset || !plainCount || union.LimitOption != pg.LimitOption_LIMIT_OPTION_COUNT || hasMany(columns) {
+		return
+	}
+	var order []*pg.Node
+	for _, node := range union.SortClause {
+		by := proto.CloneOf(node)
+		i := int(by.GetSortBy().Node.GetAConst().GetIval().GetIval()) - 1
+		if name := bareName(by.GetSortBy().Node); name != "" && !isOpen(columns) {
+			i = indexOf(columns, name)
+		}
+		if i < 0 || i >= len(columns) || columns[i].targets == nil { // which shows that all arms sort it alike
+			return
+		}
+		by.GetSortBy().Node = pg.MakeAConstIntNode(int64(i+1), 0)
+		order = append(order, by)
+	}
+	var visit func(n *pg.SelectStmt)
+	visit = func(n *pg.SelectStmt) {
+		p, plain := c.pages[n]
+		switch {
+		case n != union && (n.LimitCount != nil || n.LimitOffset != nil || n.SortClause != nil || n.LockingClause != nil):
+		case n.Op == pg.SetOperation_SETOP_UNION && n.All:
+			visit(n.Larg)
+			visit(n.Rarg)
+		case plain && c.within == nil:
+			p.stmt = &pg.SelectStmt{ // it shares the parts that are rewritten later
+				DistinctClause: n.DistinctClause, TargetList: n.TargetList, FromClause: n.FromClause, WhereClause: n.WhereClause,
+				GroupClause: n.GroupClause, GroupDistinct: n.GroupDistinct, HavingClause: n.HavingClause, WithClause: n.WithClause,
+				Op: n.Op, SortClause: order, LimitOption: n.LimitOption,
+			}
+			p.wanted, p.skipped = fmt.Sprintf("(least(%s::numeric + coalesce(%s, 0), 1e15)::int8)", wanted, skipped), "NULL::int8"
+			if n.GroupClause == nil && n.WindowClause == nil && n.IntoClause == nil {
+				c.findTops(p)
+			}
+		}
+	}
+	visit(union)
+}
+
 // measure works out which rows of a select matter. It is false if all may.
 func (c *compiler) measure(p *page) (ok bool) {
 	n := p.stmt
-	if p.skipped, ok = c.count(n.LimitOffset); !ok || n.LockingClause != nil {
+	if p.skipped, ok = c.count(n.LimitOffset); !ok || locksRows(n) && !c.mayLockAhead(n) {
 		return false
 	}
 	switch p.wanted = "1"; {
@@ -124,7 +171,30 @@ func (c *compiler) mayGuess(p page) bool {
 	query := &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: p.stmt}}
 	writes := contains(func(cte *pg.CommonTableExpr) bool { return cte.Ctequery.GetSelectStmt() == nil }, query)
 	return !p.correlated && c.within == nil && c.tree.GetCopyStmt() == nil && p.stmt.IntoClause == nil && !writes &&
-		!c.volatile(query) && !contains(locksRows, query)
+		!c.volatile(query) && !contains(func(n *pg.SelectStmt) bool { return n != p.stmt && locksRows(n) }, query)
+}
+
+// mayLockAhead says whether a select that locks rows may do so before its statement runs. The test of its guess does that, so
+// the statement then finds as many rows again, whatever it has to skip.
+func (c *compiler) mayLockAhead(n *pg.SelectStmt) bool {
+	kind := c.Statement.Kind
+	return n.LimitCount != nil && (c.tree.GetSelectStmt() == n || kind == analyze.Update || kind == analyze.Delete || c.isInCTE(n))
+}
+
+// isInCTE says whether a select is part of a write in a query's WITH.
+func (c *compiler) isInCTE(n *pg.SelectStmt) bool {
+	return c.Statement.Kind == analyze.Select && contains(func(cte *pg.CommonTableExpr) bool {
+		return cte.Ctequery.GetSelectStmt() == nil && slices.Contains(find[*pg.SelectStmt](cte.Ctequery), n)
+	}, c.tree)
+}
+
+// dropUnplacedTops leaves a locked table's top only where each of its rows can be told from those beyond it.
+func (c *compiler) dropUnplacedTops() {
+	for _, s := range c.scans {
+		if s.live && (s.identity() == nil || s.table.Kind != catalog.Table) {
+			s.top = nil
+		}
+	}
 }
 
 // isOrdered says whether a subquery gives the rows an order.
@@ -265,7 +335,7 @@ func (c *compiler) writeEnough(p *plan, source arraySource, slots *[]slot) {
 	for _, g := range guesses {
 		query, err := analyze.Print(&pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: g.query}})
 		c.fail(err)
-		tests = append(tests, fmt.Sprintf("CASE WHEN %s THEN true ELSE (SELECT count(*) FROM (%s) r) >= %s END",
+		tests = append(tests, fmt.Sprintf("CASE WHEN %s THEN true ELSE (SELECT count(*) FROM (SELECT FROM (%s) r LIMIT %s) r) >= %[3]s END",
 			strings.Join(whole[g], " AND "), query, g.wanted))
 	}
 	if tests != nil {

@@ -17,7 +17,8 @@ type link struct {
 	keys      []*catalog.Column // of k
 	to        *catalog.Column   // of t, if the condition is an equality with one key
 	condition string
-	exact     bool // the condition is the equality of a unique index
+	exact     bool            // the condition is the equality of a unique index
+	orNull    *catalog.Column // of t, if a NULL there or in the key does in place of the condition, which is their equality
 }
 
 // operand is an expression of one column, which is NULL if the column is.

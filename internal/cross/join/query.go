@@ -150,6 +150,7 @@ func (c *compiler) selectStmt(outer *scope, n *pg.SelectStmt, outside reach) []c
 	switch {
 	case n.Op != pg.SetOperation_SETOP_NONE:
 		columns = combined(c.selectStmt(outer, n.Larg, nil), c.selectStmt(outer, n.Rarg, nil))
+		c.limitArms(n, columns)
 	case n.ValuesLists != nil:
 		c.expressions(outer, n.ValuesLists)
 		c.expressions(outer.enter(from{columns: unknownColumns}), n.SortClause)
@@ -230,7 +231,11 @@ func (c *compiler) plainSelect(border, outer *scope, n *pg.SelectStmt, outside r
 	if n.FromClause == nil {
 		return c.listedTargets(n, exported(s, n, columns))
 	}
-	c.limit(page{scope: s, filtering: filtered, stmt: n, columns: columns, correlated: border.correlated})
+	if c.pages == nil {
+		c.pages = map[*pg.SelectStmt]page{}
+	}
+	c.pages[n] = page{scope: s, filtering: filtered, stmt: n, columns: columns, correlated: border.correlated}
+	c.limit(c.pages[n])
 	c.summarize(s, n, columns, filtered)
 	return exported(s, n, columns)
 }

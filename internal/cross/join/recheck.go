@@ -79,11 +79,25 @@ func (s *scan) useIdentity() {
 			s.used[c] = true
 		}
 	}
+	if s.useKey(); len(s.used) == 0 && s.table.Columns != nil {
+		s.used[s.table.Columns[0]] = true
+	}
+}
+
+func (s *scan) useKey() {
 	for _, c := range s.identity() {
 		s.used[c] = true
 	}
-	if len(s.used) == 0 && s.table.Columns != nil {
-		s.used[s.table.Columns[0]] = true
+}
+
+// keepToTops does for a transaction with one snapshot what the guard does otherwise: the other scans have no rows for those beyond a top.
+func (c *compiler) keepToTops(r recheck, source arraySource) {
+	for _, s := range r.live {
+		if s.top != nil {
+			fetched, err := analyze.ParseExpression(fmt.Sprintf("(%s) IN (SELECT %[1]s FROM %s)", strings.Join(s.references(s.identity()), ", "), s.standIn(source)))
+			c.fail(err)
+			*r.where = and(*r.where, fetched)
+		}
 	}
 }
 
@@ -149,7 +163,9 @@ func (c *compiler) recheck(r recheck, source arraySource) {
 			*r.where = and(*r.where, guard)
 		}
 		var check *pg.Node
-		if s.identity() != nil {
+		if s.top != nil {
+			check, err = topKeysStand(s, source)
+		} else if s.identity() != nil {
 			check, err = keysStand(s, qualified, source)
 		} else if !s.placed { // a new row may look like an old one
 			check, err = noNewMatches(s, source)
@@ -270,6 +286,14 @@ func keysStand(s *scan, qualified string, source arraySource) (*pg.Node, error) 
 		found, foundKey, strings.Join(names, ", n."))
 	return analyze.ParseExpression(fmt.Sprintf("(SELECT CASE WHEN NOT EXISTS (%s) THEN true WHEN EXISTS (%s) THEN %s ELSE true END)",
 		gone, added, s.changed()))
+}
+
+// topKeysStand is keysStand for a scan of which most rows were not fetched: no row has lost its key after an update.
+func topKeysStand(s *scan, source arraySource) (*pg.Node, error) {
+	fetched := s.rowsSQL(append(slices.Clip(s.identity()), place), func(c *catalog.Column) string { return c.Name }, source)
+	return analyze.ParseExpression(fmt.Sprintf("(SELECT CASE WHEN EXISTS (SELECT FROM %s k WHERE CASE WHEN NOT EXISTS (SELECT FROM %s t WHERE (%s) = (%s) OFFSET 0) "+
+		"THEN cleave.latest_place(cleave_place) <> cleave_place END) THEN %s ELSE true END)", fetched, s.table.Qualified,
+		strings.Join(columnsOf("t", s.identity()), ", "), strings.Join(columnsOf("k", s.identity()), ", "), s.changed()))
 }
 
 // noNewMatches returns a condition that fails the statement if its target has a row that the fetch would have returned and did

@@ -14,7 +14,7 @@ import (
 func (c *compiler) where(s *scope, condition *pg.Node, r reach) filtering {
 	parts := conjuncts(condition)
 	for _, part := range parts {
-		if !c.scalarTest(s, part.GetAExpr(), r) && !c.subqueryTest(s, part, r) {
+		if !c.scalarTest(s, part.GetAExpr(), r) && !c.subqueryTest(s, part, r) && !c.exclusionTest(s, part) {
 			c.expression(s, part)
 		}
 	}
@@ -139,6 +139,37 @@ func (c *compiler) subqueryTest(s *scope, condition *pg.Node, r reach) bool {
 	if equality && len(tested) == len(inner.columns) && !hasMany(inner.columns) {
 		for i, expr := range tested {
 			c.equate(c.operand(s, expr), operandOf(inner.columns[i]), r.with(reach{inner: true}, true))
+		}
+	}
+	return true
+}
+
+// exclusionTest reads a condition if it is NOT IN. Of the subquery's rows only those matter that are equal to a tested value or
+// NULL, unless a tested value is itself NULL.
+func (c *compiler) exclusionTest(s *scope, condition *pg.Node) bool {
+	not := condition.GetBoolExpr()
+	if not.GetBoolop() != pg.BoolExprType_NOT_EXPR {
+		return false
+	}
+	sub := not.Args[0].GetSubLink()
+	if sub.GetSubLinkType() != pg.SubLinkType_ANY_SUBLINK || sub.OperName != nil || sub.Testexpr.GetColumnRef() == nil {
+		return false
+	}
+	c.expression(s, sub.Testexpr)
+	first, tested := len(c.scans), s.resolve(sub.Testexpr.GetColumnRef())
+	columns := c.subLink(s, sub, nil)
+	for _, inner := range c.scans[first:] {
+		inner.repeated = inner.links != nil
+	}
+	nullable, own := s.reach[tested.item]
+	if !own || nullable || tested.item.scan == nil || c.within != nil || len(columns) != 1 || columns[0].nullable || columns[0].grouped {
+		return true
+	}
+	for _, to := range columns[0].targets {
+		if key := tested.source.column; to.scan.within == nil && c.exactlyEqual(key, to.column) {
+			to.scan.links = append(to.scan.links, link{
+				from: tested.item.scan, keys: []*catalog.Column{key}, condition: "t." + to.column.Quoted + " = k." + key.Quoted, orNull: to.column,
+			})
 		}
 	}
 	return true

@@ -204,9 +204,17 @@ func whereOf(conditions []string) string {
 func (s *scan) conditions(source arraySource, except *scan) []string {
 	conditions := slices.Clone(s.filters)
 	for _, driver := range s.drivers {
-		if driver != except {
-			condition, keys := s.keysOf(driver, source)
+		if driver == except {
+			continue
+		}
+		if condition, keys := s.keysOf(driver, source); condition != "" {
 			conditions = append(conditions, "EXISTS (SELECT FROM "+keys+" k WHERE "+condition+")")
+		}
+		for _, l := range s.linksFrom(driver) {
+			if l.orNull != nil { // this form is hashed, and one with OR in the subquery is not
+				keys := driver.rowsSQL(l.keys, func(*catalog.Column) string { return "key" }, source)
+				conditions = append(conditions, fmt.Sprintf("(t.%s IN (SELECT DISTINCT k.key FROM %s k)) IS NOT FALSE", l.orNull.Quoted, keys))
+			}
 		}
 	}
 	return conditions
@@ -214,7 +222,7 @@ func (s *scan) conditions(source arraySource, except *scan) []string {
 
 // keysOf returns the condition on a driver's rows, and a query for those.
 func (s *scan) keysOf(driver *scan, source arraySource) (condition, rows string) {
-	condition, keys := matching(s.linksFrom(driver))
+	condition, keys := matching(slices.DeleteFunc(s.linksFrom(driver), func(l link) bool { return l.orNull != nil }))
 	return condition, driver.rowsSQL(keys, func(c *catalog.Column) string { return c.Name }, source)
 }
 

@@ -117,6 +117,8 @@ func (c *compiler) writeFetches(p *plan) {
 	for _, s := range c.scans {
 		if c.Cut != nil && s.live {
 			s.useIdentity()
+		} else if s.live && s.top != nil {
+			s.useKey()
 		}
 	}
 	for _, s := range c.scans {

@@ -76,3 +76,9 @@ UPDATE bill b SET amount = v.n FROM (VALUES (7, 1), (8, 2)) v (id, n), sale s WH
 DELETE FROM refund WHERE bill IN (SELECT b.id FROM bill b JOIN sale s ON s.id = b.sale ORDER BY b.id LIMIT 5)
 INSERT INTO refund SELECT -b.id, b.id FROM bill b LEFT JOIN sale s ON s.id = b.sale WHERE s.id = 7
 SELECT * FROM bill b LEFT JOIN sale s ON s.id = b.sale WHERE s.id = 7 FOR UPDATE OF b
+-- A limit beside a lock or on UNION ALL
+SELECT * FROM bill b JOIN sale s ON s.id = b.sale ORDER BY b.id LIMIT 3 FOR UPDATE OF b SKIP LOCKED
+SELECT * FROM bill b LEFT JOIN sale s ON s.id = b.sale ORDER BY b.id DESC LIMIT 3 FOR UPDATE OF b
+SELECT * FROM bill b JOIN sale s ON s.id = b.sale ORDER BY s.at LIMIT 3 OFFSET 2 FOR SHARE OF b
+UPDATE bill SET amount = 0 WHERE id = (SELECT b.id FROM bill b JOIN sale s ON s.id = b.sale ORDER BY b.id LIMIT 1 FOR UPDATE OF b SKIP LOCKED)
+SELECT id, sale FROM bill UNION ALL SELECT id, sale FROM line UNION ALL SELECT b.id, b.sale FROM bill b JOIN sale s ON s.id = b.sale ORDER BY id DESC, 2 LIMIT 5 OFFSET 3

@@ -20,3 +20,4 @@ SELECT count(*), sum(l.id) FROM ledger l, customers c
 SELECT (SELECT count(filler) FROM ledger) - (SELECT coalesce(sum(total), 0) FROM orders)
 UPDATE customers c SET city = right(l.filler, 3) FROM ledger l WHERE l.id = c.id
 DELETE FROM ledger l USING customers c WHERE l.id = c.id AND filler LIKE '%y' || c.name
+SELECT name FROM customers WHERE id NOT IN (SELECT id FROM ledger WHERE filler <> '') FOR UPDATE

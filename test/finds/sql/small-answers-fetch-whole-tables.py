@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """Some statements with small answers fetch a whole table of another store, and fail with 54000 if that has over 128 MiB:
 LIMIT beside FOR UPDATE, LIMIT on UNION ALL, and NOT IN. The control moves nothing."""
 from pair import pair
