@@ -26,11 +26,16 @@ const twoStores = `
 // A READ COMMITTED write runs later than its cut. Each case commits another transaction in between, and expects what
 // PostgreSQL does when one commits just after a statement has taken its snapshot.
 func TestWriteAfterItsCut(t *testing.T) {
-	p := newPair(t, twoStores+`; CREATE VIEW open_orders AS TABLE orders`)
+	p := newPair(t, twoStores+`; CREATE VIEW open_orders AS TABLE orders;
+		CREATE VIEW sums (amount_due, key) AS SELECT total, id FROM open_orders; CREATE VIEW totals AS SELECT total FROM orders;
+		CREATE VIEW amounts AS SELECT total::numeric FROM orders; CREATE ROLE clerk; GRANT SELECT (id, total), DELETE ON orders TO clerk;
+		GRANT SELECT ON payments TO clerk`)
 	p.move("billing", "payments", "east")
 	other := p.cluster.Connect(1)
 	const unpaid = `DELETE FROM orders o WHERE total > (SELECT coalesce(sum(amount), 0) FROM payments WHERE order_id = o.id)`
 	const page = `SELECT FROM orders o LEFT JOIN payments ON order_id = o.id ORDER BY o.id LIMIT 2 FOR UPDATE OF o`
+	const replace = `DELETE FROM orders WHERE id = 2; INSERT INTO orders VALUES (2, 7, 2); INSERT INTO payments VALUES (2, 7)`
+	retry := answer{Error: sqlstate.Retry}
 	const merge = `MERGE INTO orders o USING payments p ON o.payer = p.order_id WHEN MATCHED THEN UPDATE SET total = total + amount`
 	for _, c := range []struct {
 		name, statement, meanwhile string
@@ -57,6 +62,13 @@ func TestWriteAfterItsCut(t *testing.T) {
 			answer{Error: sqlstate.Retry}, "1:5 2:7"},
 		{"through a view too", strings.Replace(unpaid, "orders", "open_orders", 1),
 			`DELETE FROM orders WHERE id = 2; INSERT INTO orders VALUES (2, 7, 9); INSERT INTO payments VALUES (2, 7)`, answer{Error: sqlstate.Retry}, "1:5 2:7"},
+		{"also if the view shows no difference", `DELETE FROM sums WHERE key NOT IN (SELECT order_id FROM payments)`, replace, retry, "1:5 2:7"},
+		{"or no key", `DELETE FROM totals WHERE total NOT IN (SELECT amount FROM payments)`, replace, retry, "1:5 2:7"},
+		{"or no column as it is", `DELETE FROM amounts WHERE total NOT IN (SELECT amount FROM payments)`, replace, retry, "1:5 2:7"},
+		{"or the role may read only some columns", "clerk " + unpaid, replace, retry, "1:5 2:7"},
+		{"but not for a deleted row of a view", `DELETE FROM sums WHERE key NOT IN (SELECT order_id FROM payments)`,
+			`DELETE FROM orders WHERE id = 1`, answer{Tag: "DELETE 1"}, ""},
+		{"nor for one that was not fetched", "clerk " + unpaid + ` AND id = 2`, `UPDATE orders SET total = 6 WHERE id = 1`, answer{Tag: "DELETE 1"}, "1:6"},
 		{"in a MERGE too", merge, `DELETE FROM orders WHERE id = 1; INSERT INTO orders VALUES (1, 5, 1); DELETE FROM payments`,
 			answer{Error: sqlstate.Retry}, "1:5 2:7"},
 		{"a page fails if one of its rows has a new key", page, `UPDATE orders SET id = 0 WHERE id = 1`, answer{Error: sqlstate.Retry}, "0:5 2:7"},
@@ -68,12 +80,16 @@ func TestWriteAfterItsCut(t *testing.T) {
 		{"a new row with no key fails", `DELETE FROM drafts d WHERE NOT EXISTS (SELECT FROM payments p WHERE p.order_id = d.order_id)`,
 			`INSERT INTO drafts VALUES (3); INSERT INTO payments VALUES (3, 5)`, answer{Error: sqlstate.Retry}, "1:5 2:7"},
 	} {
-		p.must(`DELETE FROM orders; DELETE FROM payments; DELETE FROM drafts;
+		p.must(`RESET ROLE; DELETE FROM orders; DELETE FROM payments; DELETE FROM drafts;
 			INSERT INTO orders VALUES (1, 5, 1), (2, 7, 2); INSERT INTO payments VALUES (1, 5)`)
+		sql, asClerk := strings.CutPrefix(c.statement, "clerk ")
+		if asClerk {
+			p.must(`SET ROLE clerk`)
+		}
 		trap := p.cluster.Arm("join/fetched", clustertest.Pause)
 		done := make(chan answer)
 		go func() {
-			got, _ := p.ask(p.routed, statement{sql: c.statement})
+			got, _ := p.ask(p.routed, statement{sql: sql})
 			done <- got
 		}()
 		router := trap.Wait()
@@ -82,7 +98,7 @@ func TestWriteAfterItsCut(t *testing.T) {
 		p.cluster.Resume(router)
 		assert.Equal(t, c.want, <-done, c.name)
 		var orders string
-		require.NoError(t, other.QueryRow(t.Context(), `SELECT string_agg(id || ':' || total, ' ' ORDER BY id) FROM orders`).Scan(&orders))
+		require.NoError(t, other.QueryRow(t.Context(), `SELECT coalesce(string_agg(id || ':' || total, ' ' ORDER BY id), '') FROM orders`).Scan(&orders))
 		assert.Equal(t, c.orders, orders, c.name)
 	}
 }

@@ -33,6 +33,8 @@ type scan struct {
 	placed       bool     // it is live, and its fetch returns where each row is
 	fenced       bool     // it is in a security_barrier view
 
+	underlying []underlying // if it is live and not placed
+
 	filters    []string                   // conditions on its row, t, that every row that matters meets
 	settled    []*pg.Node                 // parts of the statement that every fetched row meets
 	values     map[*catalog.Column]string // the one value that a filter leaves a column

@@ -305,6 +305,8 @@ func noNewMatches(s *scan, source arraySource) (*pg.Node, error) {
 	if s.placed {
 		added += fmt.Sprintf(" OR EXISTS (SELECT FROM (SELECT %s AS fetched%s OFFSET 0) r WHERE NOT fetched)",
 			s.wasFetched("t", carried, live, source), s.selection(source))
+	} else if s.underlying != nil {
+		added += " OR " + s.hasNewVersions(source)
 	}
 	return analyze.ParseExpression(fmt.Sprintf("(SELECT CASE WHEN %s THEN %s ELSE true END)", added, s.changed()))
 }

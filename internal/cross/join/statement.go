@@ -117,6 +117,7 @@ func (c *compiler) writeFetches(p *plan) {
 	for _, s := range c.scans {
 		if c.Cut != nil && s.live {
 			s.useIdentity()
+			c.findUnderlying(s)
 		} else if s.live && s.top != nil {
 			s.useKey()
 		}
@@ -163,7 +164,7 @@ func (c *compiler) tableFetch(s *scan) *fetch {
 	case s.within != nil:
 		c.seal(f, s, query, &slots)
 	case f.onCut:
-		f.cursor, f.query = s.cursor(), c.statement(s.declare(c.fetchSQL(s, query)))
+		f.cursor, f.query = s.cursor(), c.statement(s.declare(c.fetchSQL(s, query, s.fetchedVersions()...)))
 	default:
 		sql := c.fetchSQL(s, query)
 		f.query = c.statement(sql, slots...)

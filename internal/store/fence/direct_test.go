@@ -119,7 +119,7 @@ func TestTheSchemaIsPrivateWhateverTheDefaultPrivileges(t *testing.T) {
 		"admit_to_shell", "await_backend", "call_stack", "client", "connection_name", "doom", "enable_own_triggers", "hide_parameters",
 		"is_broadcast", "is_maintaining", "is_relay", "is_router", "is_ungrouped_here", "last_disturbance", "last_lock_note",
 		"latest_place", "pass_gate", "pg_current_xact_id", "plans_for_ddl", "refuse", "refuse_partial_dump", "require_replayed",
-		"require_team", "sees_opening", "signed_time",
+		"require_team", "row_versions", "sees_opening", "signed_time",
 	}, names(`SELECT proname::text FROM pg_proc WHERE pronamespace = 'cleave'::regnamespace AND prosecdef
 		AND has_function_privilege('other', oid, 'EXECUTE') AND prorettype <> 'event_trigger'::regtype
 		AND pg_get_functiondef(oid) !~ 'require_token|key_action_call' ORDER BY proname`))

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A DELETE through a view, which reads another store, removes a row that was inserted after it began, if that has replaced an old
 one with the same values in all the columns of the view. A role that may read only some columns of the table gets the same.
 A view that takes a second to read stands for a large table. The control names the table."""

@@ -1,0 +1,34 @@
+-- Tells rows apart for a statement that cannot read their system columns. See internal/cross/join/versions.go.
+
+-- Lets the transaction ask for the versions of a table's rows by some columns, under the name of a setting.
+CREATE FUNCTION cleave.allow_versions(given text, label text, relation regclass, columns name[]) RETURNS void
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    query text;
+BEGIN
+    PERFORM cleave.require_token(given);
+    SELECT format('SELECT array_agg(md5(concat($1, key, places))::uuid ORDER BY key) FROM (SELECT k.key, array_agg(concat(t.tableoid, t.ctid, t.xmin) '
+        'ORDER BY t.tableoid, t.ctid) AS places FROM (SELECT DISTINCT unnest($2)) k (key) LEFT JOIN %s t ON k.key = jsonb_build_array(%s)%s GROUP BY 1) r',
+        relation, string_agg(format('t.%I', attname), ', ' ORDER BY n),
+        string_agg(format(' AND t.%I = (k.key ->> %s)::%s', attname, n - 1, CASE typcategory WHEN 'N' THEN 'int8' WHEN 'S' THEN 'text'
+            WHEN 'D' THEN 'date' ELSE 'uuid' END), '') FILTER (WHERE attnotnull)) INTO query -- for its index
+    FROM unnest(columns) WITH ORDINALITY c (name, n) JOIN pg_attribute ON (attrelid, attname) = (relation, name) JOIN pg_type t ON t.oid = atttypid;
+    IF (SELECT relkind = 'f' FROM pg_class WHERE oid = relation) THEN -- whose rows have no versions
+        query := 'SELECT NULL';
+    END IF;
+    PERFORM set_config(label, cleave.time_signature('versions ' || query) || query, true);
+END $$;
+
+-- Returns a digest for each key of the rows that have it, under the caller's snapshot. It does not show whether there are any.
+CREATE FUNCTION cleave.row_versions(label text, keys jsonb[]) RETURNS uuid[]
+LANGUAGE plpgsql STABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    setting  text := current_setting(label);
+    versions uuid[];
+BEGIN
+    IF left(setting, 64) IS DISTINCT FROM cleave.time_signature('versions ' || substr(setting, 65)) THEN
+        RAISE insufficient_privilege USING MESSAGE = 'only a cleave router may call this function';
+    END IF;
+    EXECUTE substr(setting, 65) INTO versions USING cleave.time_signature('salt'), keys;
+    RETURN coalesce(versions, '{}');
+END $$;
