@@ -42,7 +42,10 @@ func (m *move) judgeFetch(ctx context.Context, ask *planners, f *Finding, seen t
 		f.Detail += " The router fetches the rows that it needs from the other stores. There are too many more frequent statements to estimate them."
 		return
 	}
-	forecast, err := m.foresee(ctx, ask, s)
+	forecast, err := m.foresee(ctx, ask, s, false)
+	if err != nil && !errors.Is(err, errForeignCode) { // a value by itself is taken for text, which the depth in a recursive CTE is not
+		forecast, err = m.foresee(ctx, ask, s, true)
+	}
 	if errors.Is(err, errForeignCode) {
 		f.Detail += " The router fetches the rows that it needs from the other stores. They were not estimated, because " + errForeignCode.Error() + "."
 		return
@@ -94,8 +97,8 @@ func (m *move) spansNow(tables []*catalog.Relation) bool {
 	return slices.ContainsFunc(tables, func(r *catalog.Relation) bool { return m.storeNow(r) != m.storeNow(tables[0]) })
 }
 
-func (m *move) foresee(ctx context.Context, ask *planners, s analyze.Statement) (join.Forecast, error) {
-	sql, params, err := withUnknownValues(s)
+func (m *move) foresee(ctx context.Context, ask *planners, s analyze.Statement, selectsNumbers bool) (join.Forecast, error) {
+	sql, params, err := withUnknownValues(s, selectsNumbers)
 	if err != nil {
 		return join.Forecast{}, err
 	}
@@ -112,7 +115,7 @@ func (m *move) foresee(ctx context.Context, ask *planners, s analyze.Statement) 
 }
 
 // withUnknownValues puts parameters in place of the strings that stand for a revived statement's values.
-func withUnknownValues(s analyze.Statement) (sql string, params int, err error) {
+func withUnknownValues(s analyze.Statement, selectsNumbers bool) (sql string, params int, err error) {
 	tree, err := s.Tree()
 	if err != nil {
 		return "", 0, err
@@ -129,6 +132,11 @@ func withUnknownValues(s analyze.Statement) (sql string, params int, err error) 
 			number(n.LimitOffset, 0)
 			for _, key := range n.GroupClause {
 				number(key, 1)
+			}
+			for _, target := range n.TargetList {
+				if selectsNumbers {
+					number(target.GetResTarget().Val, 1)
+				}
 			}
 		case *pg.SortBy:
 			number(n.Node, 1)

@@ -42,7 +42,7 @@ func testJoinsThatWouldFetchTooMuch(t *testing.T, c *clustertest.Cluster) {
 		{`SELECT b.id` + joined + `ORDER BY b.id LIMIT 1 FOR UPDATE OF b SKIP LOCKED`, 1, check.Costs, "or more"},
 		{`SELECT id FROM bill UNION SELECT id FROM sale ORDER BY 1 LIMIT 1`, 9, check.BlocksFlip, "all of public.bill"},
 		{`WITH RECURSIVE r AS (SELECT 7 AS id UNION SELECT b.sale FROM r JOIN bill b USING (id)) SELECT s.at FROM r JOIN sale s USING (id)`,
-			1, check.BlocksFlip, "all of public.bill"},
+			9, check.BlocksFlip, "all of public.bill"},
 		{`UPDATE sale SET note = ''` + ` FROM bill a JOIN bill b USING (id) JOIN bill c USING (id) JOIN bill d USING (id) JOIN bill e USING (id) ` +
 			`JOIN bill f USING (id) WHERE a.sale = sale.id AND coalesce(a.terms, b.terms, c.terms, d.terms, e.terms, f.terms) IS NULL`, 1, check.BlocksFlip, "MiB"},
 	}
