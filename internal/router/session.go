@@ -191,8 +191,10 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 		return err
 	}
 	if len(statements) == 0 {
-		if err := s.endImplicit(); err != nil { // that of a pipeline with no Sync
-			return err
+		if s.env.reported["server_version"] < "18" { // from then on, a pipeline with no Sync stays open
+			if err := s.endImplicit(); err != nil {
+				return err
+			}
 		}
 		s.out.Message('I', nil)
 	}

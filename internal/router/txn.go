@@ -66,7 +66,7 @@ func (tx *transaction) status() byte {
 	switch {
 	case tx.failed:
 		return 'E'
-	case tx.state == explicit:
+	case tx.state != noTransaction:
 		return 'T'
 	}
 	return 'I'

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""An empty simple query in place of Sync commits the pipeline before it, as in PostgreSQL. CONTROL=1 leaves the empty query out.
+"""An empty simple query in place of Sync commits the pipeline before it, or reports it open, as that PostgreSQL does. CONTROL=1 leaves the empty query out.
 """
 import pathlib
 import sys
