@@ -139,10 +139,10 @@ func (c *Column) assign(value, as string) string {
 	return fmt.Sprintf("(%s)::%s", value, as)
 }
 
-// target finds the table that a statement writes or locks.
+// target finds a table whose rows a statement uses. Under ONLY, a partitioned one has none.
 func target(name *pg.RangeVar, plan *analyze.Plan, cat *catalog.Catalog) *catalog.Relation {
 	rel := cat.Lookup(plan.Path, name.GetSchemaname(), name.GetRelname())
-	if rel == nil || rel.Kind != catalog.Table && rel.Kind != catalog.PartitionedTable {
+	if rel == nil || rel.Kind != catalog.Table && (rel.Kind != catalog.PartitionedTable || !name.GetInh()) {
 		return nil
 	}
 	return rel

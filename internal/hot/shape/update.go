@@ -94,6 +94,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	for _, term := range s.keyTerms {
 		keyTerms = append(keyTerms, w.now(term, func(ref *pg.ColumnRef) string { resolve(ref); return "" }))
 	}
+	passes = "(" + passes + " AND " + w.computes(row) + ")"
 	holds := change.Guard + " AND " + passes
 	w.query.SQL = fmt.Sprintf(`SELECT %s, %s IS TRUE, %s AND %s AND %s, CASE WHEN %[2]s THEN %[6]s ELSE true END,
 		CASE WHEN %[2]s THEN %[7]s END, CASE WHEN %[2]s THEN %[8]s END, CASE WHEN %[2]s THEN NOT %[9]s END, cleave_taken
@@ -109,6 +110,17 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	}
 	w.describeInputs(change, types[len(change.Key):])
 	return p, w.err
+}
+
+// computes returns a condition that is true, unless it fails as one of an image's new values would.
+func (w *writer) computes(row image) string {
+	old, terms := w.table.image(), []string{"true"}
+	for i := range row {
+		if row[i] != old[i] {
+			terms = append(terms, fmt.Sprintf("pg_catalog.num_nulls(%s) >= 0", row[i]))
+		}
+	}
+	return strings.Join(terms, " AND ")
 }
 
 // sources returns an update's table and FROM list as SQL, and how to read its references to columns.
