@@ -12,6 +12,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
 
@@ -95,11 +96,20 @@ func (x *executor) takeLeftovers(r *request, row [][]byte) error {
 		if _, err := x.tx.Exec(p, x.checkTeams()); err != nil {
 			return err
 		}
+	} else if x.hidesFromTeams(r) {
+		if _, err := x.tx.Exec(p, wire.Text(`SELECT cleave.confirm_teams($1)`, x.token)); err != nil {
+			return err
+		}
 	}
 	if err := x.takeRoleWrites(p, string(row[4])); err != nil || string(row[1]) != "on" {
 		return err
 	}
 	return x.ddl.replayHidden(p)
+}
+
+// hidesFromTeams says whether a statement may run DDL on a group that nothing in the store would see.
+func (x *executor) hidesFromTeams(r *request) bool {
+	return r.Opaque && r.SessionState && r.Kind != analyze.DDL && !r.NoTransaction && len(x.tx.View.Catalog.Groups) > 0 && x.ddl.unwatched()
 }
 
 func (x *executor) takeRoleWrites(p *txn.Participant, writes string) error {

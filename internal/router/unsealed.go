@@ -46,6 +46,9 @@ func (x *executor) queueBeforeUses(p *txn.Participant, r *request) {
 	if r.Notifies || passes(r, analyze.QuotesNotify) {
 		p.MustDecide, x.notes(p).notifies = true, true // or its commit would leave no receipt, and might be repeated
 	}
+	if x.hidesFromTeams(r) && (!r.Commits || !r.alone) {
+		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.note_teams($1)`, x.token)))
+	}
 	switch {
 	case x.hidesUses(p, r) && r.Commits && r.alone: // the counts must outlast a commit, so they start from nothing
 		if !x.notes(p).ranOpaque { // runSelfCommitting sends this in a pipeline of its own, and nothing may precede the statement in the next

@@ -7,6 +7,7 @@ import (
 	"net"
 	"net/http"
 	"net/url"
+	"slices"
 
 	"github.com/soheilhy/cmux"
 
@@ -16,21 +17,29 @@ import (
 
 // guard keeps private pages from strangers.
 type guard struct {
-	loopback bool // the process listens on loopback only
-	password string
+	loopback  bool // the process listens on loopback only
+	passwords []string
+	anyUser   bool // of this machine needs no password on loopback; otherwise only the process's own user and root
 }
 
-func newGuard(addr, password string) guard { return guard{store.IsLoopback(addr), password} }
+func newGuard(addr, password string) guard {
+	return guard{loopback: store.IsLoopback(addr), passwords: []string{password}}
+}
+
+// lenient is for the pages that show nothing of the application's data.
+func (g guard) lenient(passwords ...string) guard {
+	return guard{g.loopback, slices.Concat(g.passwords, passwords), true}
+}
 
 func (g guard) admits(r *http.Request) bool {
-	// The Host header must name loopback too, or a web page could reach us by pointing its own name here.
-	host := (&url.URL{Host: r.Host}).Hostname()
-	if g.loopback && store.IsLoopback(net.JoinHostPort(host, "0")) {
+	_, given, _ := r.BasicAuth()
+	matches := func(password string) bool { return subtle.ConstantTimeCompare([]byte(given), []byte(password)) == 1 }
+	if r.TLS != nil && len(r.TLS.VerifiedChains) > 0 || (g.loopback || r.TLS != nil) && slices.ContainsFunc(g.passwords, matches) {
 		return true
 	}
-	_, password, _ := r.BasicAuth()
-	return r.TLS != nil && len(r.TLS.VerifiedChains) > 0 ||
-		(g.loopback || r.TLS != nil) && subtle.ConstantTimeCompare([]byte(password), []byte(g.password)) == 1
+	// The Host header must name loopback too, or a web page could reach us by pointing its own name here.
+	host := (&url.URL{Host: r.Host}).Hostname()
+	return g.loopback && store.IsLoopback(net.JoinHostPort(host, "0")) && (g.anyUser || isFromOwnUser(r))
 }
 
 func (g guard) wrap(h http.Handler) http.Handler {

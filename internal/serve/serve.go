@@ -58,7 +58,7 @@ func Start(c *config.Cluster, role, name string) (*Process, error) {
 	p.stop = stop
 	host, _ := os.Hostname()
 	self := control.Process{Role: role, Name: name, PID: os.Getpid(), Host: host, Version: Version, Started: time.Now()}
-	p.route(self)
+	p.route(self, p.guard.lenient(c.Secret.MetricsPassword()))
 	if member.HTTP != "" {
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.Listen(member.HTTP))
 		if err != nil {
@@ -79,7 +79,7 @@ func Start(c *config.Cluster, role, name string) (*Process, error) {
 // Ready sets what /readyz asks. Check must be quick; nil means always ready.
 func (p *Process) Ready(check func(context.Context) error) { p.ready.Store(&check) }
 
-// Handle adds a private page, which takes TLS and the cluster's HTTP password unless the address is loopback.
+// Handle adds a private page, which takes TLS and the cluster's HTTP password unless its own user asks over loopback.
 func (p *Process) Handle(pattern string, h http.Handler) { p.mux.Handle(pattern, p.guard.wrap(h)) }
 
 // Close withdraws the registration and stops serving.
@@ -90,17 +90,17 @@ func (p *Process) Close() {
 	p.Control.Close()
 }
 
-func (p *Process) route(self control.Process) {
-	p.Handle("GET /metrics", promhttp.Handler())
+func (p *Process) route(self control.Process, watchers guard) {
+	p.mux.Handle("GET /metrics", watchers.wrap(promhttp.Handler()))
 	p.mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, r *http.Request) {
-		if p.guard.admits(r) {
+		if watchers.admits(r) {
 			WriteJSON(w, self)
 		}
 	})
 	p.mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, r *http.Request) {
 		if err := p.checkReady(r.Context()); err != nil {
 			reason := "not ready"
-			if p.guard.admits(r) {
+			if watchers.admits(r) {
 				reason = err.Error()
 			}
 			http.Error(w, reason, http.StatusServiceUnavailable)

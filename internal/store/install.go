@@ -95,8 +95,8 @@ func (s *Store) createSchema(ctx context.Context, tx pgx.Tx) error {
 	if err := run(ctx, tx, readScripts(schemaPattern)); err != nil {
 		return err
 	}
-	_, err := tx.Exec(ctx, `INSERT INTO cleave.meta (format, store, token, first, seeded) VALUES ($1, $2, $3, $4, $4)`,
-		Format, s.Name, s.token, s.Index == 0)
+	_, err := tx.CopyFrom(ctx, pgx.Identifier{"cleave", "meta"}, []string{"format", "store", "token", "first", "seeded"}, // which is not logged
+		pgx.CopyFromRows([][]any{{Format, s.Name, s.token, s.Index == 0, s.Index == 0}}))
 	return err
 }
 

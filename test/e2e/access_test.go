@@ -96,6 +96,8 @@ func TestOutsideLoopbackNothingIsOpen(t *testing.T) {
 			wrong, _ := get("https://"+addr+page, "guess")
 			right, _ := get("https://"+addr+page, c.Config.Secret.HTTPPassword())
 			assert.Equal(t, []int{http.StatusTemporaryRedirect, http.StatusUnauthorized, http.StatusOK}, []int{plain, wrong, right}, page)
+			watcher, _ := get("https://"+addr+page, c.Config.Secret.MetricsPassword())
+			assert.Equal(t, page == "/metrics", watcher == http.StatusOK, page)
 		}
 		status, body := get("http://"+addr+"/healthz", "")
 		assert.Equal(t, http.StatusOK, status)

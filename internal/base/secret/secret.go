@@ -44,6 +44,9 @@ func (s Secret) Token() string { return hex.EncodeToString(s.derive("token")[:16
 // HTTPPassword opens the dashboard and the other private pages. It reveals nothing of the secret.
 func (s Secret) HTTPPassword() string { return hex.EncodeToString(s.derive("http")[:16]) }
 
+// MetricsPassword opens /metrics alone.
+func (s Secret) MetricsPassword() string { return hex.EncodeToString(s.derive("metrics")[:16]) }
+
 // DevPassword is that of the superuser which trials and benchmarks create.
 func (s Secret) DevPassword() string { return hex.EncodeToString(s.derive("dev password")[:16]) }
 

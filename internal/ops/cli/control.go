@@ -50,9 +50,10 @@ func dashboardCommand(a *app) *cobra.Command {
 			if len(urls) == 0 {
 				return errors.New("no control member has an http address; give one in the cluster file")
 			}
-			return a.print(cmd, map[string]any{"urls": urls, "password": c.Secret.HTTPPassword()}, func(w io.Writer) {
+			return a.print(cmd, map[string]any{"urls": urls, "password": c.Secret.HTTPPassword(), "metrics_password": c.Secret.MetricsPassword()}, func(w io.Writer) {
 				fmt.Fprintln(w, strings.Join(urls, "\n"))
-				fmt.Fprintln(w, "Outside loopback, log in with any user name and the password", c.Secret.HTTPPassword())
+				fmt.Fprintln(w, "If it asks, log in with any user name and the password", c.Secret.HTTPPassword())
+				fmt.Fprintln(w, "For Prometheus, one that opens only /metrics:", c.Secret.MetricsPassword())
 			})
 		},
 	}

@@ -30,7 +30,8 @@ type Conn struct {
 	// Encoding is the client_encoding in which the server will read the next statement. Whoever queues a change sets it.
 	Encoding string
 
-	Translator Translator // nil if the server's OIDs are those that clients know
+	Mask       func(*Query) *Query // if set, gives what to send in place of each query
+	Translator Translator          // nil if the server's OIDs are those that clients know
 
 	net       net.Conn
 	in        *Reader

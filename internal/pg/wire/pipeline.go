@@ -69,6 +69,9 @@ func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
 		encoded.Params, s.encoding = convertValues(q.Params, c.Encoding, fromUTF8), c.Encoding
 		q = &encoded
 	}
+	if c.Mask != nil {
+		q = c.Mask(q)
+	}
 	c.out.bind(p.Name, c.prepare(q, &s), q)
 	if p.BindOnly {
 		if s.kind = bound; s.promise != nil {

@@ -228,6 +228,9 @@ func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Log
 		conn.Close()
 		return nil, err
 	}
+	if g := s.Last(); g == nil || !g.State.Watched { // so cleave's user is no superuser
+		c.Mask = masking(ps.token)
+	}
 	c.keepAwake()
 	p.user.Store(&login)
 	p.usual.Store(int64(p.count()))

@@ -64,3 +64,7 @@ BEGIN
     PERFORM set_config(name, '0', false) FROM unnest('{log_parameter_max_length,auto_explain.log_parameter_max_length}'::text[]) name
     WHERE CASE WHEN current_setting(name, true) <> '0' THEN has_parameter_privilege(name, 'SET') AND cleave.is_router() END;
 END $$;
+
+-- Where that is not allowed, they pass it in the last four bytes of some NaNs.
+CREATE FUNCTION cleave.unmask(masks float8[]) RETURNS text LANGUAGE sql STABLE
+RETURN (SELECT string_agg(encode(substr(float8send(mask), 5), 'hex'), '' ORDER BY n) FROM unnest(masks) WITH ORDINALITY m (mask, n));

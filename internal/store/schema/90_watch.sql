@@ -45,21 +45,10 @@ BEGIN
     UPDATE cleave.catalog SET version = version + 1 WHERE polled IS NOT NULL; -- for DDL since the last poll
 END $$;
 
--- Changes with any DDL that routers must know of, and not with temporary objects, TRUNCATE or ANALYZE.
+-- Changes with any DDL that routers must know of, and not with temporary objects.
 CREATE FUNCTION cleave.schema_digest() RETURNS numeric LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     WITH schemas AS (
         SELECT oid, xmin FROM pg_namespace WHERE nspname !~ '^pg_' AND nspname NOT IN ('information_schema', 'cleave')
-    ), rels AS (
-        SELECT oid, concat_ws(' ', oid, relname, relnamespace, relowner, relpersistence, relrowsecurity, reloptions, relacl) AS facts
-        FROM pg_class WHERE relnamespace IN (SELECT oid FROM schemas)
-    ), of_relations (relation, written) AS (
-        SELECT attrelid, xmin FROM pg_attribute WHERE attnum > 0 AND attrelid >= 16384
-        UNION ALL SELECT adrelid, xmin FROM pg_attrdef
-        UNION ALL SELECT indrelid, xmin FROM pg_index
-        UNION ALL SELECT inhrelid, xmin FROM pg_inherits
-        UNION ALL SELECT tgrelid, xmin FROM pg_trigger
-        UNION ALL SELECT ev_class, xmin FROM pg_rewrite
-        UNION ALL SELECT polrelid, xmin FROM pg_policy
     ), of_schemas (schema, written) AS (
         TABLE schemas
         UNION ALL SELECT connamespace, xmin FROM pg_constraint
@@ -68,8 +57,7 @@ CREATE FUNCTION cleave.schema_digest() RETURNS numeric LANGUAGE sql STABLE SET s
         UNION ALL SELECT oprnamespace, xmin FROM pg_operator WHERE oid >= 16384
     )
     SELECT coalesce(sum(hashtextextended(fact, 0)), 0) FROM (
-        SELECT facts FROM rels
-        UNION ALL SELECT written::text FROM of_relations WHERE relation IN (SELECT oid FROM rels)
+        SELECT cleave.relation_facts(ARRAY(SELECT oid FROM pg_class WHERE relnamespace IN (SELECT oid FROM schemas)))
         UNION ALL SELECT written::text FROM of_schemas WHERE schema IN (SELECT oid FROM schemas)
     ) facts (fact)
 $$;
