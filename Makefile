@@ -42,7 +42,7 @@ test: race
 	$(MAKE) finds
 
 finds:
-	scripts/install-test-tools python3-psycopg python3-yaml iproute2 nftables procps
+	scripts/install-test-tools python3-psycopg python3-yaml iproute2 nftables procps faketime
 	$(WITH_POSTGRES) go test -count 1 -parallel $(FINDS_PARALLEL) -timeout 3h $(TESTFLAGS) $(FINDS) -skip TestWaits
 	$(WITH_POSTGRES) go test -count 1 -parallel $(TIMED_PARALLEL) -timeout 1h $(TESTFLAGS) $(FINDS) -run TestWaits
 

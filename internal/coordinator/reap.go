@@ -86,7 +86,7 @@ func (r *reaper) callRoll(ctx context.Context, g *store.Grant) error {
 }
 
 // endTransactions ends all of a router's transactions once one holds someone up. Those that queue for the same rows
-// would otherwise be found only one after another.
+// would otherwise be found only one after another. One that waits for the standbys is spared, or others would see its commit too soon.
 func (r *reaper) endTransactions(ctx context.Context, g *store.Grant, origin uint32) error {
 	rows, _ := g.Pool.Query(ctx, `
 		WITH locks AS MATERIALIZED (SELECT * FROM pg_locks),
@@ -95,7 +95,8 @@ func (r *reaper) endTransactions(ctx context.Context, g *store.Grant, origin uin
 			INTERSECT SELECT pid FROM pg_stat_activity WHERE xact_start IS NOT NULL),
 		doomed AS MATERIALIZED (
 			SELECT pid FROM open WHERE $3 OR EXISTS (SELECT FROM locks WHERE NOT granted AND pg_blocking_pids(pid) && ARRAY(TABLE open)))
-		SELECT pid FROM doomed WHERE pg_terminate_backend(pid)`, xact.OriginLockClass, origin, r.heldUp != nil && r.heldUp(ctx))
+		SELECT pid FROM doomed WHERE CASE WHEN (SELECT wait_event FROM pg_stat_get_activity(doomed.pid)) IS DISTINCT FROM 'SyncRep'
+			THEN pg_terminate_backend(pid) END`, xact.OriginLockClass, origin, r.heldUp != nil && r.heldUp(ctx))
 	pids, err := pgx.CollectRows(rows, pgx.RowTo[int32])
 	if len(pids) > 0 {
 		reapedTotal.WithLabelValues(r.store.Name).Add(float64(len(pids)))

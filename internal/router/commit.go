@@ -1,13 +1,16 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"maps"
 	"slices"
 	"time"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
+	"cleave/internal/store"
 )
 
 // commit ends the transaction, one way or the other.
@@ -18,8 +21,13 @@ func (s *session) commit() error {
 		s.rollback()
 		return err
 	}
+	if err := tx.CommitRest(); err != nil && tx.Outcome != txn.Committed {
+		s.rollback()
+		return err
+	} else if err != nil {
+		s.warn(sqlstate.Of(err), "the transaction's writes are committed, but a store that it only read has failed: "+err.Error())
+	}
 	s.recordCommit()
-	tx.CommitRest()
 	s.keeper.endLocals()
 	s.keepSettings()
 	s.stampNotifications()
@@ -94,16 +102,44 @@ func (x *executor) commitOneByOne(voters []*txn.Participant) error {
 	return nil
 }
 
-func (s *session) rollback() {
+// rollback is for a transaction that has failed, or has shown its client nothing.
+func (s *session) rollback() { _ = s.rollBackKeepingIDs() }
+
+// rollBackKeepingIDs always ends the transaction. Its error says that the ids which it has shown are not safe to store.
+func (s *session) rollBackKeepingIDs() (err error) {
 	if s.tx.state == noTransaction {
 		s.forgetPortals()
-		return
+		return nil
 	}
+	drawn := s.shownDraws()
 	s.tx.RollBack()
 	if s.keeper.setEnv(s.tx.env); s.tx.commitsWithin {
 		s.keepSettings()
 	}
 	s.forget(false)
+	for at, run := range drawn {
+		err = cmp.Or(s.tx.KeepShownDraws(at, run), err)
+	}
+	return err
+}
+
+// shownDraws returns the stores whose ids the client may have seen, and could store in another, each with its server's run.
+func (s *session) shownDraws() map[*store.Store]int64 {
+	if s.tx.Alone || s.tx.View == nil || len(s.tx.View.Seeded) < 2 {
+		return nil
+	}
+	runs := map[*store.Store]int64{}
+	for _, p := range s.tx.Participants() {
+		if p.MayHaveDrawn() && p.Conn() != nil && !p.Lost() {
+			runs[p.Store] = p.Conn().Primary.Run()
+		}
+	}
+	for _, at := range s.stores.All() {
+		if run := s.deferral.seenIn(at).Run; run != 0 {
+			runs[at] = run
+		}
+	}
+	return runs
 }
 
 // forget gives back all that the transaction held.

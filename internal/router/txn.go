@@ -178,7 +178,11 @@ func (s *session) end(r *request) (tag string, err error) {
 		if tag = "ROLLBACK"; r.Kind == analyze.Commit && tx.lostSavepoints != nil { // the client may take the error for handled
 			err = errSavepointLost(tx.lostSavepoints[0])
 		}
-		s.rollback()
+		if tx.failed {
+			s.rollback()
+		} else {
+			err = s.rollBackKeepingIDs()
+		}
 	}
 	if r.Chain && err == nil {
 		s.beginBlock(begin, isolation)

@@ -58,8 +58,10 @@ func (f *Finder) Committed(ctx context.Context, r Receipt, sentTo *store.Primary
 	return outcome == "committed", err
 }
 
+// endBackend lets it finish a wait for the standbys, since others would otherwise see what a failover can still lose.
 func endBackend(ctx context.Context, p *store.Primary, pid uint32) error {
-	tag, err := p.Pool.Exec(ctx, `SELECT pg_terminate_backend(pid) FROM pg_stat_get_activity($1) WHERE backend_type = 'client backend'`, pid)
+	tag, err := p.Pool.Exec(ctx, `SELECT CASE WHEN wait_event IS DISTINCT FROM 'SyncRep' THEN pg_terminate_backend(pid) END
+		FROM pg_stat_get_activity($1) WHERE backend_type = 'client backend'`, pid)
 	if err == nil && tag.RowsAffected() > 0 {
 		return errors.New("its backend has not ended")
 	}

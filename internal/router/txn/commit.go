@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"fmt"
-	"log/slog"
 	"math"
 	"slices"
 	"strings"
@@ -70,6 +69,26 @@ func (tx *Tx) KeepDraws(p *Participant) error {
 		p.conn.Close()
 	}
 	return cmp.Or(err, p.conn.Lost())
+}
+
+// KeepShownDraws follows a rollback. On one PostgreSQL, the commit that stores an id of that transaction would make its draw
+// durable too. So this waits for that, and fails if the run of the server that drew it has ended first.
+func (tx *Tx) KeepShownDraws(at *store.Store, run int64) error {
+	ctx, cancel := context.WithTimeout(tx.cluster.life, store.HoldLimit)
+	defer cancel()
+	kept := make(chan bool, 1)
+	go func() {
+		g, err := at.Refresh(ctx)
+		kept <- err == nil && g.Run() == run
+	}()
+	select {
+	case ok := <-kept:
+		if ok {
+			return nil
+		}
+	case <-at.Down():
+	}
+	return sqlstate.Errorf(sqlstate.Retry, "the transaction is rolled back, and store %s has lost the primary that gave it ids, which may be given again", at.Name)
 }
 
 // beforeCommit is the last statement of a transaction that wrote one store.
@@ -270,8 +289,14 @@ func chooseDecider(voters []*Participant, updated []string) *Participant {
 	})
 }
 
-// CommitRest ends what is still open once the voters have committed.
-func (tx *Tx) CommitRest() { tx.endParticipants((*Participant).commitRead) }
+// CommitRest ends what is still open once the voters have committed. It returns a store's refusal of that, or of EndReaders.
+func (tx *Tx) CommitRest() (refusal error) {
+	tx.endParticipants((*Participant).commitRead)
+	for _, p := range tx.participants {
+		refusal = cmp.Or(refusal, p.refusal)
+	}
+	return refusal
+}
 
 // RollBack ends the transaction in every store. A connection that fails this is closed, which has the same effect.
 func (tx *Tx) RollBack() {
@@ -279,10 +304,10 @@ func (tx *Tx) RollBack() {
 }
 
 // commitRead commits a participant that FindWriters has left without a vote. Its store has said that it has nothing to keep
-// and nothing left to run, so it can lose its connection, and no more.
+// and nothing left to run, so losing its connection loses nothing. It can refuse only a NOTIFY that no plan has shown.
 func (p *Participant) commitRead() {
 	if _, err := p.conn.Exec(context.Background(), commitQuery); err != nil && !IsLost(err) {
-		slog.Error("a store has refused the commit of a participant that only read", "store", p.Store.Name, "error", err)
+		p.refusal = err
 	}
 }
 

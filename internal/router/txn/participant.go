@@ -19,7 +19,8 @@ type Participant struct {
 
 	conn *pool.Conn
 	progress
-	cargo cargo
+	cargo   cargo
+	refusal error // of its commit, if it had no vote
 
 	ticket      *barrier.Ticket // nil if it needs a new barrier
 	snapshotted bool            // its SERIALIZABLE transaction has taken its snapshot

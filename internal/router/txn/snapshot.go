@@ -11,6 +11,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -73,9 +74,7 @@ func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
 		if len(homes) > 1 {
 			other = homes[1]
 		}
-		e := sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot use both store %s and store %s", other.Name, p.Store.Name)
-		e.Hint = "Keep its tables in one store, or use REPEATABLE READ with row locks."
-		return e
+		return errTwoStores(other, p.Store)
 	}
 	if usesTables {
 		tx.SerialAt = p.Store
@@ -84,22 +83,58 @@ func (tx *Tx) keepToOneStore(plan *analyze.Plan, homes []*store.Store) error {
 	if plan.Opaque || plan.Unknown {
 		read = tx.View.Catalog.Relations
 	}
+	if p.serialReads == nil {
+		p.serialReads = map[*catalog.Relation]bool{}
+	}
 	for _, rel := range read {
-		if rel.Group != 0 && tx.View.Place(rel.Group).Store == p.Store && !slices.Contains(p.serialReads, rel.Group) {
-			p.serialReads = append(p.serialReads, rel.Group)
+		if tx.View.Place(rel.Group).Store == p.Store {
+			p.serialReads[rel] = true
 		}
 	}
 	return tx.BeforeSnapshot(p)
 }
 
+func errTwoStores(one, other *store.Store) error {
+	e := sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot use both store %s and store %s", one.Name, other.Name)
+	e.Hint = "Keep its tables in one store, or use REPEATABLE READ with row locks."
+	return e
+}
+
+// confirmOneStore asks a SERIALIZABLE transaction's other stores whether it has read tables that no plan showed, as through a
+// temporary view.
+func (tx *Tx) confirmOneStore() error {
+	for _, p := range tx.participants {
+		if tx.SerialAt == nil || p.Store == tx.SerialAt || !p.begun || !p.obscure {
+			continue
+		}
+		results, err := tx.Exec(p, wire.Query{SQL: `SELECT cleave.has_predicate_locks()`})
+		if err != nil {
+			return err
+		} else if string(results[0].Rows[0][0]) == "t" {
+			return errTwoStores(tx.SerialAt, p.Store)
+		}
+	}
+	return nil
+}
+
 // guardReads fails a SERIALIZABLE writer if a group that it has read has flipped, even there and back. The relay's writes
 // meet no predicate lock.
 func (tx *Tx) guardReads(p *Participant) error {
-	for _, group := range p.serialReads {
+	latest := tx.cluster.tracker.Latest().Catalog
+	for rel := range p.serialReads {
+		group := rel.Group
+		if now := latest.Relation(rel.OID); now != nil && now.Group != group {
+			return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: %s has changed groups since the transaction read it", rel)
+		}
+		if group == 0 {
+			continue
+		}
 		if tx.Frozen != nil && tx.Frozen.Place(group).Epoch != tx.View.Place(group).Epoch {
 			return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: group %s has moved since the transaction read it", tx.View.Catalog.Groups[group])
 		}
-		p.unguarded = append(p.unguarded, group) // the store checks that view
+		if !slices.Contains(p.unguarded, group) {
+			p.unguarded = append(p.unguarded, group) // the store checks that view
+		}
 	}
 	return nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -24,17 +25,22 @@ type Effects struct {
 	Locker     bool     // it holds locks that others rely on
 	MustDecide bool     // it has done something that PREPARE TRANSACTION refuses
 
-	serialReads []int    // the groups that it has read under SERIALIZABLE
-	queried     bool     // it has run a query of the client's
-	obscure     bool     // whose plan does not show all that it runs
-	holds       bool     // its commit runs a cursor WITH HOLD
-	consults    []string // the tables that its deferred checks and triggers may read, or store.AllTables
+	serialReads map[*catalog.Relation]bool // what it has read under SERIALIZABLE
+
+	declared bool     // it has run DECLARE ... WITH HOLD
+	queried  bool     // it has run a query of the client's
+	obscure  bool     // whose plan does not show all that it runs
+	holds    bool     // its commit runs a cursor WITH HOLD
+	consults []string // the tables that its deferred checks and triggers may read, or store.AllTables
 }
 
 // NoteWrite records that it may have changed a table.
 func (p *Participant) NoteWrite(table string) {
 	p.Writer, p.Wrote = true, with(p.Wrote, table)
 }
+
+// MayHaveDrawn is Drew, or else whether it has run code that no plan shows.
+func (p *Participant) MayHaveDrawn() bool { return p.Drew || p.obscure && p.Writer }
 
 func with(tables []string, table string) []string {
 	if slices.Contains(tables, table) {
@@ -57,7 +63,7 @@ func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 	p.Writer = p.Writer || plan.MayWrite || plan.Notifies
 	p.Drew = p.Drew || len(plan.Sequences) > 0 || plan.State.Nextval || plan.State.SetsSequences
 	p.Locker = p.Locker || len(plan.Locks) > 0 || plan.Advisory && !plan.SessionLock
-	p.MustDecide = p.MustDecide || plan.Notifies || plan.Temp || plan.Hold
+	p.MustDecide, p.declared = p.MustDecide || plan.Notifies || plan.Temp || plan.Hold, p.declared || plan.Hold
 	tx.ChangedSettings = tx.ChangedSettings || plan.SessionState
 	tx.SettingsLast = tx.SettingsLast || plan.SessionState && !plan.State.SetsLocally
 }
@@ -82,14 +88,15 @@ func (p *Participant) noteDeferred(rel *catalog.Relation) {
 	}
 }
 
-var (
-	hasID       = wire.Query{SQL: `SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL, false`}
-	hasIDOrHold = wire.Query{SQL: `SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL,
-		EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable AND creation_time OPERATOR(pg_catalog.>=) pg_catalog.now())`}
-)
+// hasIDOrHoldSQL goes by the clock only to rule out the cursors of earlier transactions, and only if none is known to be new.
+const hasIDOrHoldSQL = `SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL,
+	EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable AND ($1 OR creation_time OPERATOR(pg_catalog.>=) pg_catalog.now()))`
 
 // FindWriters comes before a commit, and gives a vote to each participant that needs one although no plan has said so.
 func (tx *Tx) FindWriters() error {
+	if err := tx.confirmOneStore(); err != nil {
+		return err
+	}
 	var asking errgroup.Group
 	var last *Participant
 	for _, p := range tx.participants {
@@ -113,11 +120,7 @@ func (tx *Tx) askIfWritten(p *Participant) error {
 	if ownID && !p.MustDecide {
 		return nil
 	}
-	question := hasID
-	if p.MustDecide {
-		question = hasIDOrHold
-	}
-	results, err := p.conn.Exec(context.Background(), question)
+	results, err := p.conn.Exec(context.Background(), wire.Text(hasIDOrHoldSQL, strconv.FormatBool(p.declared || !p.conn.Pinned())))
 	if err != nil {
 		if IsLost(err) && !p.obscure && !p.MustDecide {
 			return nil

@@ -153,6 +153,13 @@ BEGIN
     RAISE SQLSTATE 'CL009' USING MESSAGE = 'a read has written';
 END $$;
 
+-- Says whether a SERIALIZABLE transaction has read any of the application's permanent tables. Its backend's earlier ones may still have locks.
+CREATE FUNCTION cleave.has_predicate_locks() RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    WITH own AS MATERIALIZED (SELECT * FROM pg_locks WHERE pid = pg_backend_pid())
+    SELECT EXISTS (SELECT FROM own JOIN pg_class c ON c.oid = relation WHERE mode = 'SIReadLock' AND relnamespace <> 'cleave'::regnamespace
+        AND relkind <> 't' AND virtualtransaction IN (SELECT virtualxid FROM own))
+$$;
+
 -- Drops the marks that cover only eras before the given one.
 CREATE FUNCTION cleave.unmark(whose text, era bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN

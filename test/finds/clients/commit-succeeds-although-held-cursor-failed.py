@@ -20,4 +20,9 @@ with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
     c.split("g", "exports", "s1")
     steps = ["BEGIN", "INSERT INTO exports VALUES ('exported')", declare, "COMMIT", "SELECT * FROM exports"]
     wrong |= differs("beside a write in another store", dsn, reference, steps, ["0A000"])
+    for each in (dsn, reference):
+        connect(each).execute(f"""CREATE FUNCTION declares() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN EXECUTE '{declare}'; RETURN true; END $$;
+            CREATE DOMAIN declaring AS int CHECK (declares())""")
+    steps[2] = "SELECT k::declaring FROM items WHERE k = 1"
+    wrong |= differs("declared where no plan shows it", dsn, reference, steps, ["0A000"])
     verdict(not wrong, "expected COMMIT to end as on PostgreSQL")
