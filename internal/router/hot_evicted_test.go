@@ -39,7 +39,7 @@ func TestAnOrderDoesNotWaitForARowThatHasMoved(t *testing.T) {
 		bought <- err
 	}()
 	h.awaitWaiter()
-	h.Run("reverse", "inventory")
+	h.Run("reverse", "inventory", "--evict")
 	stop()
 	want := 95
 	if err := <-bought; err != nil {

@@ -45,6 +45,7 @@ type Plan struct {
 	Source, Target *store.Store
 	Group          int
 	Relay          Relay
+	MayEvict       bool // if the group is never without a slow writer
 	// Check runs shortly before each stall. A RefusalError ends the flip, and any other error delays it.
 	Check func(context.Context) error
 	// Observe is told of each new state, and must not block.
@@ -56,7 +57,7 @@ type Plan struct {
 func Run(ctx context.Context, p Plan) (Flip, error) {
 	r := &run{Plan: p}
 	start := time.Now()
-	f, action := Start()
+	f, action := Start(p.MayEvict)
 	var ev Event
 	for action.Step != Done && action.Step != Refused {
 		p.Observe(f)

@@ -14,7 +14,7 @@ const (
 	Measure  Step = "measure"   // look for slow writers, and time a drain
 	Hold     Step = "hold"      // owner -> holding
 	Await    Step = "await"     // until every router holds the group
-	Evict    Step = "evict"     // only as a last resort: fail the writers that are still open
+	Evict    Step = "evict"     // only if asked, and as a last resort: fail the writers that are still open
 	Fence    Step = "fence"     // holding -> fenced
 	Drain    Step = "drain"     // until the target has every row
 	HandOver Step = "hand-over" // fenced -> handed
@@ -33,7 +33,7 @@ const (
 	lastPatience     = 400 * time.Millisecond
 
 	// A flip waits for the slow writers that it finds. But if others keep taking their place, or it keeps backing off for writers,
-	// it gives them a short grace and then fails them.
+	// one that may evict gives them a short grace and then fails them.
 	evictAfterRelays   = 2
 	evictAfterWaiting  = 5 * time.Second
 	evictAfterBackOffs = 4
@@ -50,6 +50,8 @@ const (
 	pollEvery    = 100 * time.Millisecond
 	longestPause = 5 * time.Second
 )
+
+const evictAdvice = "ask again when such writers pause, or add --evict to roll them back"
 
 // Action asks for a step, after a pause and within a limit. A zero limit is none.
 type Action struct {
@@ -88,12 +90,13 @@ type Flip struct {
 	blocked, dragged time.Duration // how long it has waited for slow writers without a break, and for a quick drain in all
 	measured         time.Duration // when it last looked
 
-	relays, backOffs int  // for slow writers
+	relays, backOffs int // for slow writers
+	mayEvict         bool
 	evicts           bool // in this attempt
 }
 
-// Start returns a new flip and its first action.
-func Start() (Flip, Action) { return Flip{}.ask(Action{Step: Check}) }
+// Start returns a new flip and its first action. Unless it may evict, it fails no client's transaction.
+func Start(mayEvict bool) (Flip, Action) { return Flip{mayEvict: mayEvict}.ask(Action{Step: Check}) }
 
 // Next returns the flip's next state and action.
 func (f Flip) Next(ev Event) (Flip, Action) {
@@ -143,15 +146,18 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 	if ev.Relayed {
 		f.relays++
 	}
-	crowded := f.relays >= evictAfterRelays && ev.At >= evictAfterWaiting
+	crowded := f.mayEvict && f.relays >= evictAfterRelays && ev.At >= evictAfterWaiting
 	waited := ev.At - f.measured
-	if f.measured, f.blocked = ev.At, f.blocked+waited; ev.Blocker == "" || ev.Relayed {
+	f.measured, f.blocked = ev.At, f.blocked+waited
+	if ev.Blocker == "" || ev.Relayed && f.mayEvict {
 		f.blocked = 0
 	}
 	switch {
 	case ev.Err != nil:
 		f.Waiting = ev.Err.Error()
 		return f.ask(Action{Step: Check, Pause: pollEvery})
+	case f.blocked >= giveUpOnWriter && f.relays > 0 && !f.mayEvict:
+		return f.giveUp(fmt.Sprintf("for %v the group was never without a slow writer, such as %s; %s", giveUpOnWriter, ev.Blocker, evictAdvice))
 	case f.blocked >= giveUpOnWriter && !crowded:
 		return f.giveUp(fmt.Sprintf("it has waited %v for %s; end that or let it end, and ask again", giveUpOnWriter, ev.Blocker))
 	case f.dragged >= giveUpOnDrain:
@@ -170,7 +176,7 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 		return f.ask(Action{Step: Check})
 	default:
 		f.Attempts++
-		f.began, f.evicts = ev.At, crowded || f.backOffs >= evictAfterBackOffs
+		f.began, f.evicts = ev.At, crowded || f.mayEvict && f.backOffs >= evictAfterBackOffs
 		return f.ask(Action{Step: Hold, Limit: f.patience()})
 	}
 	return f.ask(Action{Step: Measure, Pause: pollEvery, Limit: measureLimit})
@@ -235,7 +241,10 @@ func (f Flip) afterSettle(ev Event) (Flip, Action) {
 	if f = f.stalledUntil(ev.At); ev.Moved {
 		return f.ask(Action{Step: Retire})
 	}
-	if f.Attempts >= giveUpOnAttempts {
+	switch {
+	case f.backOffs >= giveUpOnAttempts/2 && !f.mayEvict:
+		return f.giveUp(fmt.Sprintf("it has backed off %d times for writers that were still open; %s", f.backOffs, evictAdvice))
+	case f.Attempts >= giveUpOnAttempts:
 		return f.giveUp(fmt.Sprintf("it was tried %d times, and last %s; ask again under less load", f.Attempts, f.Waiting))
 	}
 	// Writers get several times as long to run as they were held.

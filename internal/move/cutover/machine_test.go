@@ -42,7 +42,7 @@ func replay(t *testing.T, transcript string) string {
 	var out strings.Builder
 	var now time.Duration
 	var waiting string
-	f, action := cutover.Start()
+	f, action := cutover.Start(strings.HasPrefix(transcript, "# With --evict."))
 	printAction := func() {
 		fmt.Fprint(&out, "-> ", action.Step)
 		if action.Pause > 0 {
@@ -106,12 +106,14 @@ func parseEvent(t *testing.T, line string) (ev cutover.Event) {
 // Whatever fails and however slowly, a hand-over directly follows a fence and a drain, and its limit ends before the
 // routers' deadline.
 func TestRandomFaultsNeverSkipAStepOrStretchTheStall(t *testing.T) {
-	for seed := range uint64(2000) {
+	for seed := range uint64(4000) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		var now, held time.Duration
 		var succeeded []cutover.Step
-		f, action := cutover.Start()
+		mayEvict := seed%2 == 0
+		f, action := cutover.Start(mayEvict)
 		for action.Step != cutover.Done {
+			require.True(t, mayEvict || action.Step != cutover.Evict, "seed %d", seed)
 			switch action.Step {
 			case cutover.Hold:
 				held, succeeded = now, nil

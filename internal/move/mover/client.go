@@ -182,6 +182,7 @@ func (v *Verdict) Err(name string) error {
 type FlipOptions struct {
 	Reverse  bool // back to the store that the move began in
 	Force    bool // although traffic was seen that would be refused afterwards
+	Evict    bool // roll back slow writers, if the group is never without one
 	Withdraw bool // take back a flip that is waiting
 }
 
@@ -224,9 +225,9 @@ func (j *Job) askFlip(name string, o FlipOptions) error {
 	case j.Flip.Pending && j.Flip.To != to:
 		return fmt.Errorf("a flip to %s is waiting; let it end, or take it back with `cleave flip %s --withdraw`", j.Flip.To, name)
 	case j.Flip.Pending:
-		j.Flip.Force = j.Flip.Force || o.Force
+		j.Flip.Force, j.Flip.Evict = j.Flip.Force || o.Force, j.Flip.Evict || o.Evict
 	default:
-		j.Flip = FlipRequest{Serial: j.Flip.Serial + 1, To: to, Force: o.Force, Pending: true}
+		j.Flip = FlipRequest{Serial: j.Flip.Serial + 1, To: to, Force: o.Force, Evict: o.Evict, Pending: true}
 	}
 	return nil
 }

@@ -73,7 +73,7 @@ func (l *leg) runFlip(ctx context.Context, job Job) error {
 	earlier := l.flip // an error may have ended a run for the same request
 	l.mu.Unlock()
 	_, err := cutover.Run(ctx, cutover.Plan{
-		Stores: l.stores, Source: l.owner, Target: l.follower, Group: l.id, Relay: relay{l.stream},
+		Stores: l.stores, Source: l.owner, Target: l.follower, Group: l.id, Relay: relay{l.stream}, MayEvict: job.Flip.Evict,
 		Check: func(ctx context.Context) error { return l.preflight(ctx, job) },
 		Observe: func(f cutover.Flip) {
 			l.mu.Lock()

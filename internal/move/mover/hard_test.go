@@ -93,7 +93,7 @@ func BenchmarkHardSchema(b *testing.B) {
 		}
 		preparing = append(preparing, time.Since(start).Round(100*time.Millisecond))
 		require.NoError(b, moved())
-		c.Run("flip", name)
+		c.Run("flip", name, "--evict")
 		c.Run("finish", name)
 		require.Zero(b, held.Load())
 		b.Logf("%s: prepared in %v, finished after %v", name, preparing[g], time.Since(start).Round(time.Second))

@@ -67,6 +67,7 @@ type FlipRequest struct {
 	Serial   int     `json:"serial"`
 	To       string  `json:"to"`
 	Force    bool    `json:"force"`
+	Evict    bool    `json:"evict,omitempty"`
 	Pending  bool    `json:"pending"`
 	Withdraw bool    `json:"withdraw"`
 	Refusal  string  `json:"refusal,omitempty"`

@@ -227,7 +227,7 @@ func (c *cluster) slowWriters() (stop func() (int, []error)) {
 func TestAGroupThatIsNeverWithoutASlowWriterMoves(t *testing.T) {
 	c := start(t, clustertest.Options{})
 	l, stop := c.load(), c.slowWriters()
-	for _, command := range []string{"move orders --to orders", "flip orders", "reverse orders", "abort orders"} {
+	for _, command := range []string{"move orders --to orders", "flip orders --evict", "reverse orders --evict", "abort orders"} {
 		c.Run(strings.Fields(command)...)
 	}
 	committed, errs := stop()

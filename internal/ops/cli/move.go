@@ -106,6 +106,7 @@ func (a *app) flipping(reverse bool, use, short string) *cobra.Command {
 	}
 	o := mover.FlipOptions{Reverse: reverse}
 	cmd.Flags().BoolVar(&o.Force, "force", false, "flip although some traffic would be refused afterwards")
+	cmd.Flags().BoolVar(&o.Evict, "evict", false, "roll back slow writers, if the group is never without one")
 	cmd.Flags().BoolVar(&o.Withdraw, "withdraw", false, "take back a flip that is still waiting")
 	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
 		name := args[0]
