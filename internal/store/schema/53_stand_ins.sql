@@ -215,7 +215,11 @@ BEGIN
         END IF;
     WHEN '{2,3}', '{3,2}' THEN -- a statement reads each partition's triggers at another moment, and could take a row from one stage to the other
         IF (SELECT relkind = 'p' FROM pg_class WHERE oid = (cleave.key_of(s)).confrelid) THEN
-            EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', (cleave.key_of(s)).confrelid::regclass);
+            BEGIN
+                EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', (cleave.key_of(s)).confrelid::regclass);
+            EXCEPTION WHEN lock_not_available THEN
+                RAISE lock_not_available USING MESSAGE = SQLERRM, TABLE = (cleave.key_of(s)).confrelid::regclass;
+            END;
         END IF;
     WHEN '{1,0}' THEN
         PERFORM cleave.remove_triggers(ARRAY(SELECT trigger FROM cleave.key_triggers(s) WHERE NOT native));
