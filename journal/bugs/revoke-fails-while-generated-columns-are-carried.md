@@ -8,6 +8,4 @@
   conflicting mode before it changes the catalog, and gives way after 100 ms.
 - **Test:** `test/finds/fixes/revoke-fails-while-generated-columns-are-carried.py`, and `revoke-fails-after-dictionary-changed.py` for a table that must be carried.
 - **Cost:** Only while a table is carried or its checks are lifted: those statements wait for the relay's batch or chunk, and the relay for their transactions, whichever table they name.
-- **What is left:** A `GRANT` in a function or a `DO` block takes its turn where the router repeats it, but not in the store that first runs it. If that is the
-  follower, it can still fail, and applies nothing: `revoke-in-do-block-fails-in-follower.py`. An event trigger at the start of those commands could take the
-  lock. It would also fire for cleave's own grants, and was not tried.
+- **Later:** An event trigger [took the router's part](revoke-in-do-block-fails-in-follower.md).

@@ -5,6 +5,6 @@
 - **Cause:** A store that does not own a sequence keeps it at the end of its range, so that `nextval` fails there. The statement runs in those stores
   too.
 - **Fix:** Before such a statement a router takes the placeholders back to the start, under the statement's own lock. They are used up again before
-  the commit. The same DDL inside a function is not covered, and still gets that error.
+  the commit. For a function's DDL, which a router hears of too late, two event triggers do the same, and take the name from the call stack.
 - **Test:** `test/finds/moves/sequence-range-cannot-be-lowered-after-move.py`.
 - **Cost:** None.

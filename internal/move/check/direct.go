@@ -73,6 +73,9 @@ func (m *move) sampleDirectClients(ctx context.Context, clients map[string]*dire
 			if !strings.HasPrefix(name, "pg_dump ") { // which has a guard of its own
 				use.unguarded = append(use.unguarded, unguarded(s)...)
 			}
+			if s.State.SetsSequences {
+				use.writes = append(use.writes, s.Sequences...)
+			}
 			if s.Notes {
 				use.checked = append(use.checked, s.Writes...)
 			}
@@ -87,9 +90,6 @@ func unguarded(s analyze.Statement) []*catalog.Relation {
 	if tree, err := s.Tree(); err == nil && s.Kind == analyze.CopyOut && tree.GetCopyStmt().GetRelation() != nil {
 		return s.Reads
 	}
-	if s.State.SetsSequences {
-		return s.Sequences
-	}
 	return nil
 }
 
@@ -101,7 +101,7 @@ func (m *move) judgeDirectClient(name string, use *directUse) Finding {
 	} else if i := slices.IndexFunc(use.writes, m.moves); i >= 0 {
 		f.Detail = fmt.Sprintf("It writes %s without a router. The move captures that, and the flip shuts it out.", use.writes[i])
 	} else if i := slices.IndexFunc(use.unguarded, m.moves); i >= 0 {
-		f.Detail = fmt.Sprintf("It uses %s without a router, by COPY TO or setval. After the flip that would reach the old store, with no error.", use.unguarded[i])
+		f.Detail = fmt.Sprintf("It uses %s without a router, by COPY TO. After the flip that would reach the old store, with no error.", use.unguarded[i])
 	} else if i := slices.IndexFunc(use.reads, m.moves); i >= 0 {
 		f.Verdict = Costs // as likely as not someone at a console
 		f.Detail = fmt.Sprintf("It reads %s without a router, which fails after the flip.", use.reads[i])

@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/jackc/pgx/v5"
@@ -205,4 +206,33 @@ func TestAllowsDDL(t *testing.T) {
 	} {
 		require.Equal(t, sqlstate.Unsupported, sqlstate.Of(check(ddl)), ddl)
 	}
+}
+
+func TestTheRelayIsNeverPartOfADeadlock(t *testing.T) {
+	m := newMove(t, `CREATE TABLE p (k int PRIMARY KEY) PARTITION BY LIST (k); CREATE TABLE t PARTITION OF p DEFAULT`, `INSERT INTO p VALUES (1)`)
+	m.follow()
+	_ = m.stop()
+	relay, ddl := m.inside(m.follower), m.inside(m.follower)
+	const open = `BEGIN; SELECT cleave.open_table(relation, version, 'ROW EXCLUSIVE', false) FROM cleave.captured`
+
+	m.exec(ddl, `BEGIN; LOCK ONLY p`)
+	_, err := relay.Exec(t.Context(), open)
+	require.Equal(t, sqlstate.LockNotAvailable, sqlstate.Of(err), "it would wait for the parent later, with the partition in hand")
+	m.exec(relay, `ROLLBACK`)
+
+	m.exec(ddl, `ROLLBACK; BEGIN; LOCK t IN SHARE UPDATE EXCLUSIVE MODE`)
+	m.exec(relay, open)
+	emptied := make(chan error, 1)
+	pid := relay.PgConn().PID()
+	go func() {
+		_, err := relay.Exec(t.Context(), `SELECT cleave.empty_table('t'::regclass)`)
+		emptied <- err
+	}()
+	m.exec(ddl, fmt.Sprintf(`DO $$ BEGIN
+		WHILE EXISTS (SELECT FROM pg_stat_activity WHERE pid = %d AND state !~ 'aborted' AND coalesce(wait_event, '') NOT IN ('relation', 'PgSleep')) LOOP
+			PERFORM pg_stat_clear_snapshot();
+		END LOOP;
+		LOCK t IN SHARE ROW EXCLUSIVE MODE;
+	END $$`, pid))
+	require.Equal(t, sqlstate.LockNotAvailable, sqlstate.Of(<-emptied))
 }

@@ -137,7 +137,8 @@ func restore(ctx context.Context, to *store.Primary, name, stamp, script string,
 		} else if err != nil {
 			return err
 		}
-		if _, err := tx.Exec(ctx, `RESET ALL; `+asReplica+reviveSQL+`; SELECT cleave.watch_ddl(); SELECT cleave.reconcile(); INSERT INTO cleave.split DEFAULT VALUES`); err != nil {
+		if _, err := tx.Exec(ctx, `RESET ALL; `+asReplica+reviveSQL+`; SELECT cleave.watch_ddl(); SELECT cleave.reconcile()`+
+			`; INSERT INTO cleave.split DEFAULT VALUES; SELECT cleave.guard_setval()`); err != nil {
 			return err
 		}
 		copied, err := describeIn(ctx, tx, name, nil)

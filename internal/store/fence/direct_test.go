@@ -3,7 +3,9 @@ package fence_test
 import (
 	osexec "os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/assert"
@@ -61,6 +63,38 @@ func TestAnOpenTransactionCannotReadAnOldCopy(t *testing.T) {
 	exec(t, bystander, `TABLE customers; COMMIT`)
 }
 
+func TestSetvalOnAnOldCopyIsRefused(t *testing.T) {
+	source, target := pair(t)
+	setvals := []string{
+		`SELECT setval('orders_id_seq', 500)`, `SELECT pg_catalog.setval('orders_id_seq', 500, false)`,
+		`SELECT setval(pg_get_serial_sequence('orders', 'id'), (SELECT 500 + random())::int)`, `DO $$ DECLARE n int := setval('orders_id_seq', 500); BEGIN END $$`,
+		`SET jit_above_cost = 0; SELECT setval(oid, 500) FROM pg_class WHERE relname = 'orders_id_seq'`,
+	}
+	early, superuser := source.app(`PREPARE cached AS SELECT setval('orders_id_seq', 7)`, `EXECUTE cached`), pgtest.Connect(t, source.dsn)
+	refused(t, target.app(), setvals...)
+	exec(t, early, strings.Join(setvals, "; ")+`; BEGIN; SELECT setval('orders_id_seq', 41)`)
+	attempt, err := fence.Hold(t.Context(), source.db, 1, 1, "orders")
+	require.NoError(t, err)
+	require.ErrorIs(t, fence.Raise(t.Context(), source.db, 1, attempt, time.Millisecond), fence.ErrWriters)
+	exec(t, early, `COMMIT`)
+	_, err = fence.Reopen(t.Context(), source.db, 1)
+	require.NoError(t, err)
+
+	flip(source, target)
+	refused(t, early, append(setvals, `EXECUTE cached`)...)
+	refused(t, superuser, setvals...)
+	require.EqualValues(t, 42, number(t, target.app(), `SELECT nextval('orders_id_seq')`))
+	exec(t, early, `SELECT setval('customers_id_seq', 9); CREATE TEMP SEQUENCE own; SELECT setval('own', 9), setval(NULL, 9)`)
+	out, err := source.dump("--exclude-schema=cleave", "--exclude-table=orders*", "--exclude-table=events*")
+	require.NoError(t, err, out)
+	require.NotContains(t, out, "cleave_se")
+
+	// It outlives cleave's schema, and can be taken off.
+	exec(t, superuser, `BEGIN; DROP SCHEMA cleave CASCADE; SELECT setval('customers_id_seq', 10); ROLLBACK; SELECT cleave.release_setval()`)
+	require.EqualValues(t, 11, number(t, early, `SELECT setval('customers_id_seq', 11)`))
+	require.Zero(t, number(t, superuser, `SELECT count(*) FROM pg_proc WHERE concat(proname, prosrc) ~ 'cleave_se' AND pronamespace = 'pg_catalog'::regnamespace`))
+}
+
 func TestACyclingSequenceGivesNoValueInAPlaceholder(t *testing.T) {
 	source, target := pair(t)
 	const create = `SELECT cleave.broadcast(token, true) FROM cleave.meta; CREATE SEQUENCE ticket MAXVALUE 9 CYCLE; SELECT cleave.reconcile()`
@@ -116,7 +150,7 @@ func TestTheSchemaIsPrivateWhateverTheDefaultPrivileges(t *testing.T) {
 	assert.Empty(t, names(`SELECT 'create' WHERE has_schema_privilege('other', 'cleave', 'CREATE')`))
 	// Any other function has only its caller's rights, is a trigger, or demands the router's token.
 	assert.Equal(t, []string{
-		"admit_to_shell", "await_backend", "call_stack", "client", "connection_name", "doom", "enable_own_triggers", "hide_parameters",
+		"admit_setval", "admit_to_shell", "await_backend", "call_stack", "client", "connection_name", "doom", "enable_own_triggers", "hide_parameters",
 		"is_broadcast", "is_maintaining", "is_relay", "is_router", "is_ungrouped_here", "last_disturbance", "last_lock_note",
 		"latest_place", "pass_gate", "pg_current_xact_id", "plans_for_ddl", "refuse", "refuse_partial_dump", "require_replayed",
 		"require_team", "row_versions", "sees_opening", "signed_time",

@@ -19,7 +19,7 @@ func Reconcile(ctx context.Context, db *pgxpool.Pool) error {
 // Guard is Reconcile without that wait. It returns the tables that it has changed.
 func Guard(ctx context.Context, db *pgxpool.Pool) (tables []uint32, err error) {
 	err = Gently(ctx, db, "look at the guards", func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, `SELECT cleave.refresh_members(), cleave.exhaust_sequences(), cleave.provide_readers()`); err != nil {
+		if _, err := tx.Exec(ctx, `SELECT cleave.refresh_members(), cleave.exhaust_sequences(), cleave.guard_setval(), cleave.provide_readers()`); err != nil {
 			return err
 		}
 		return tx.QueryRow(ctx, `SELECT array_agg(relation::oid) FROM cleave.repairs()`).Scan(&tables)
@@ -31,6 +31,15 @@ func Guard(ctx context.Context, db *pgxpool.Pool) (tables []uint32, err error) {
 		_, err := tx.Exec(ctx, `SELECT cleave.repair(oid) FROM pg_class WHERE oid = $1`, table)
 		return err
 	})
+}
+
+// DropSpentArrivals takes from the tables what has kept out the snapshots from before their move, once those have ended.
+func DropSpentArrivals(ctx context.Context, db *pgxpool.Pool) error {
+	var spent bool
+	if err := db.QueryRow(ctx, `SELECT cleave.has_spent_arrivals()`).Scan(&spent); err != nil || !spent {
+		return err
+	}
+	return Reconcile(ctx, db)
 }
 
 // ForgetCachedValues readies a follower's sequences for a flip.

@@ -149,9 +149,10 @@ END $$;
 REVOKE ALL ON FUNCTION cleave.create_guard FROM PUBLIC;
 SELECT cleave.create_guard(0);
 
--- Says whether the transaction's snapshot is late enough to show all that the relay wrote before the store opened.
+-- Says whether the transaction's snapshot is late enough to show all that the relay wrote before the store opened. One from an
+-- earlier epoch may be from before the group left and came back.
 CREATE FUNCTION cleave.sees_opening(grp int) RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER
-RETURN EXISTS (SELECT FROM cleave.authority WHERE group_id = grp AND state <> 'follower');
+RETURN EXISTS (SELECT FROM cleave.authority WHERE group_id = grp AND state <> 'follower' AND epoch = abs(cleave.epoch(grp)));
 
 -- Says whether the backend is analyzing a table or building its indexes, both of which fold statistics expressions too.
 CREATE FUNCTION cleave.is_maintaining() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

@@ -157,10 +157,10 @@ BEGIN
     END IF;
     IF cleave.epoch(grp) <> new_epoch THEN
         PERFORM cleave.evict_relay(grp);
-        PERFORM setval(to_regclass(key), (value ->> 0)::bigint, (value ->> 1)::boolean) FROM jsonb_each(sequences);
+        PERFORM cleave.set_sequence(to_regclass(key), (value ->> 0)::bigint, (value ->> 1)::boolean) FROM jsonb_each(sequences);
         PERFORM cleave.set_epoch(grp, new_epoch);
     END IF;
-    UPDATE cleave.authority SET state = 'owner', epoch = new_epoch, sequences = NULL WHERE group_id = grp;
+    UPDATE cleave.authority SET state = 'owner', epoch = new_epoch, sequences = NULL, opened = pg_current_xact_id()::text::bigint WHERE group_id = grp;
     PERFORM cleave.touch();
 END $$;
 

@@ -19,46 +19,6 @@ CREATE FUNCTION cleave.placements_in(scope oid[]) RETURNS SETOF cleave.placement
     SELECT p.* FROM pg_catalog.unnest(scope) wanted, LATERAL (SELECT * FROM cleave.placements WHERE relation OPERATOR(pg_catalog.=) wanted OFFSET 0) p
 $$;
 
--- Sets the sequences of placeholders to their last value, so that nextval fails rather than repeat a value of the owner's.
-CREATE FUNCTION cleave.exhaust_sequences(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql
-SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off AS $$
-DECLARE
-    s record;
-BEGIN
-    scope := ARRAY(SELECT seq FROM unnest(scope) seq WHERE (SELECT true FROM pg_sequence WHERE seqrelid = seq));
-    -- A sequence that cycles has no last value. It never leaves the first store: see cleave.require_no_cycle.
-    IF NOT (SELECT first FROM cleave.meta) THEN
-        UPDATE pg_sequence SET seqcycle = false WHERE seqcycle AND seqrelid = ANY (ARRAY(
-            SELECT relation FROM cleave.placements_in(scope) WHERE (SELECT seqcycle FROM pg_sequence WHERE seqrelid = relation)));
-    END IF;
-    FOR s IN
-        SELECT p.relation, p.group_id, bound FROM cleave.placements_in(scope) p, LATERAL (SELECT * FROM pg_sequence WHERE seqrelid = p.relation OFFSET 0) q,
-            LATERAL (SELECT CASE WHEN q.seqincrement > 0 THEN q.seqmax ELSE q.seqmin END) AS b (bound)
-        WHERE CASE WHEN p.kind = 'S' AND p.guarded AND coalesce(cleave.epoch(p.group_id), 0) = 0
-            THEN pg_sequence_last_value(q.seqrelid) IS DISTINCT FROM bound END
-    LOOP
-        PERFORM pg_advisory_xact_lock_shared(1668050482, s.group_id);
-        IF coalesce(cleave.epoch(s.group_id), 0) = 0 THEN
-            PERFORM setval(s.relation, s.bound);
-        END IF;
-    END LOOP;
-END $$;
-
--- Comes before DDL that may narrow the range of the named sequences, or of the named tables' identities. It takes the placeholders among
--- them to their start, which every range has. That locks out nextval until cleave.reconcile has used them up again.
-CREATE FUNCTION cleave.rewind_placeholders(token text, names text, new_start text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET jit = off AS $$
-BEGIN
-    PERFORM cleave.require_token(token), cleave.hush_capture(true);
-    PERFORM cleave.run_own_ddl(format('ALTER SEQUENCE %s RESTART WITH %s', p.relation,
-        least(greatest(trunc(coalesce(nullif(new_start, '')::numeric, seqstart)), seqmin), seqmax)))
-    FROM cleave.placements_in(ARRAY(
-        SELECT unnest(rel::oid || ARRAY(SELECT objid FROM pg_depend WHERE (refclassid, refobjid, classid, deptype) = ('pg_class'::regclass, rel, 'pg_class'::regclass, 'i')))
-        FROM string_to_table(names, chr(1)) name, to_regclass(name) rel)) p
-    JOIN pg_sequence ON seqrelid = p.relation WHERE p.guarded AND NOT cleave.owns(p.group_id);
-    PERFORM cleave.hush_capture(false);
-END $$;
-
 CREATE FUNCTION cleave.require_no_cycle(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     cycling regclass := (SELECT min(relation) FROM cleave.placements_in(ARRAY(
@@ -153,6 +113,28 @@ BEGIN
     END IF;
 END $$;
 
+-- A snapshot from before a table arrived would find it empty or stale. So when a move ends, and there may still be such a snapshot,
+-- a statistics object on this call takes the seal's place. It names no group, since the table may change groups meanwhile.
+CREATE FUNCTION cleave.arrival(opened bigint) RETURNS int LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT pg_visible_in_snapshot(opened::text::xid8, pg_current_snapshot()) THEN
+        PERFORM cleave.doom('40001', 'could not serialize access: a table has moved since the transaction''s snapshot', 'Run the transaction again.');
+    END IF;
+    RETURN 0;
+END $$;
+
+-- Says whether some snapshot may not show a transaction that has committed.
+CREATE FUNCTION cleave.may_be_unseen(transaction bigint) RETURNS boolean LANGUAGE sql STABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
+    SELECT pg_snapshot_xmax(pg_current_snapshot())::text::bigint - transaction < 2e9 AND EXISTS (
+        SELECT FROM pg_stat_activity
+        WHERE backend_type = 'client backend' AND datname = current_database() AND age(backend_xmin) >= age(transaction::text::xid8::xid))
+$$;
+
+CREATE FUNCTION cleave.has_spent_arrivals() RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT EXISTS (SELECT FROM pg_statistic_ext WHERE stxnamespace = 'cleave'::regnamespace
+        AND NOT cleave.may_be_unseen(substring(stxname FROM '^arrival_[0-9]+_([0-9]+)$')::bigint))
+$$;
+
 -- Returns, for each table whose guard or seal is not as it should be, the statements that put it right.
 CREATE FUNCTION cleave.repairs(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS TABLE (relation regclass, statements text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off AS $$
@@ -168,7 +150,12 @@ BEGIN
                     'SELECT cleave.switch_triggers(cleave.add_triggers(%s::oid, ''CREATE TRIGGER cleave_guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE '
                     'ON cleave.mould FOR EACH STATEMENT EXECUTE FUNCTION cleave.guard_%s()''), ''A'');', w.relation::oid, w.group_id)
             END,
-            (SELECT 'DROP STATISTICS ' || string_agg(name, ', ') || ';' FROM unnest(s.names) name WHERE name IS DISTINCT FROM w.seal),
+            (SELECT 'DROP STATISTICS ' || string_agg(name, ', ') || ';' FROM unnest(s.names) name WHERE name IS DISTINCT FROM w.seal
+                AND cleave.may_be_unseen(substring(name FROM format('^cleave\.arrival_%s_([0-9]+)$', w.relation::oid))::bigint) IS NOT TRUE),
+            CASE WHEN NOT w.guarded AND format('cleave.seal_%s_%s', w.relation::oid, w.group_id) = ANY (s.names) THEN (
+                SELECT format('CREATE STATISTICS %1$s ON (cleave.arrival(%2$s)) FROM %3$s; ALTER STATISTICS %1$s SET STATISTICS 0;', name, opened, w.relation)
+                FROM cleave.authority, format('cleave.arrival_%s_%s', w.relation::oid, opened) name
+                WHERE group_id = w.group_id AND name <> ALL (s.names) AND cleave.may_be_unseen(opened)) END,
             CASE WHEN w.guarded AND (w.seal = ANY (s.names)) IS NOT TRUE THEN format(
                 'CREATE STATISTICS %1$s ON (cleave.seal(%2$s)) FROM %3$s; ALTER STATISTICS %1$s SET STATISTICS 0;',
                 w.seal, w.group_id, w.relation)
@@ -176,8 +163,8 @@ BEGIN
         FROM wanted w
         LEFT JOIN LATERAL (SELECT * FROM pg_trigger WHERE tgrelid = w.relation AND tgname = 'cleave_guard' OFFSET 0) t ON true,
         LATERAL (SELECT array_agg(x.stxnamespace::regnamespace || '.' || quote_ident(x.stxname)) AS names FROM pg_statistic_ext x
-            WHERE stxrelid = w.relation AND 'cleave.seal'::regproc = ANY (ARRAY(
-                SELECT refobjid FROM pg_depend WHERE classid = 'pg_statistic_ext'::regclass AND objid = x.oid))) s
+            WHERE stxrelid = w.relation AND ARRAY['cleave.seal'::regproc, 'cleave.arrival'::regproc]::oid[] && ARRAY(
+                SELECT refobjid FROM pg_depend WHERE classid = 'pg_statistic_ext'::regclass AND objid = x.oid)) s
     )
     SELECT * FROM needed n WHERE n.statements <> '' ORDER BY n.relation;
 END $$;
@@ -220,7 +207,7 @@ BEGIN
     PERFORM cleave.provide_readers();
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.exhaust_sequences, cleave.repairs, cleave.repair FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.may_be_unseen, cleave.has_spent_arrivals, cleave.repairs, cleave.repair FROM PUBLIC;
 
 -- COPY of a table plans nothing, so no seal stops pg_dump. But pg_dump locks the tables that it will dump, and then reads
 -- pg_transform, which hardly anything else does. So that catalog has a seal, which looks at the transaction's locks.

@@ -92,3 +92,10 @@ BEGIN
         DELETE FROM cleave.strays WHERE ctid IN (SELECT ctid FROM cleave.strays ORDER BY at DESC OFFSET 100 FOR UPDATE SKIP LOCKED);
     END IF;
 END $$;
+
+-- The bound of the first partition among some names, in a form that means the same under any settings.
+CREATE FUNCTION cleave.bound_of(names text) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp
+SET DateStyle = ISO SET TimeZone = UTC SET IntervalStyle = postgres SET extra_float_digits = 3 SET standard_conforming_strings = on AS $$
+    SELECT pg_get_expr(relpartbound, 0) FROM string_to_table(names, chr(1)) WITH ORDINALITY t (name, n), parse_ident(name) part
+    JOIN pg_class ON relnamespace = to_regnamespace(quote_ident(part[1])) AND relname = part[2]::name AND relispartition ORDER BY n LIMIT 1
+$$;

@@ -28,7 +28,10 @@ RETURN currtid2(tbl, place) = place;
 CREATE FUNCTION cleave.hush_capture(hush boolean) RETURNS text LANGUAGE sql
 RETURN set_config('cleave.changing_capture', CASE WHEN hush THEN concat(md5(cleave.broadcast_proof(true)), current_setting('cleave.changing_capture', true))
     ELSE substr(current_setting('cleave.changing_capture'), 33) END, true);
-REVOKE ALL ON FUNCTION cleave.hush_capture FROM PUBLIC;
+
+CREATE FUNCTION cleave.is_hushed() RETURNS boolean LANGUAGE sql STABLE
+RETURN starts_with(current_setting('cleave.changing_capture', true), md5(cleave.broadcast_proof(true))) IS TRUE;
+REVOKE ALL ON FUNCTION cleave.hush_capture, cleave.is_hushed FROM PUBLIC;
 
 -- A group's outbox is a ring of tables, cleave.outbox_<group>_<slot>, read through the view cleave.outbox_<group>.
 -- Writers fill one slot while the relay truncates the others. A long transaction pins only the slot that it wrote.
@@ -440,7 +443,7 @@ BEGIN
         IF current_query() ~* 'concurrently' THEN
             PERFORM cleave.await_unconfined(0);
         END IF;
-    ELSIF TG_TAG <> 'REINDEX' AND starts_with(current_setting('cleave.changing_capture', true), md5(cleave.broadcast_proof(true))) IS NOT TRUE
+    ELSIF TG_TAG <> 'REINDEX' AND NOT cleave.is_hushed()
         AND ((SELECT bool_and(schema_name IN ('pg_temp', 'cleave')) FROM pg_event_trigger_ddl_commands()) IS NOT TRUE
             OR TG_TAG LIKE 'ALTER %' AND cleave.locked_relations() && ARRAY(SELECT relation FROM cleave.captured)) -- as by a temporary type
     THEN

@@ -126,9 +126,14 @@ END $$;
 CREATE FUNCTION cleave.open_table(rel oid, version bigint, mode text, confined boolean) RETURNS void
 LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
 DECLARE
-    safe boolean;
+    safe     boolean;
+    ancestor regclass;
 BEGIN
     IF pg_relation_filenode(rel) IS NOT NULL THEN -- else it has been dropped
+        -- A partition's row is checked against its ancestors' keys, and DDL locks those first.
+        FOR ancestor IN SELECT relid FROM pg_partition_ancestors(rel) WITH ORDINALITY a (relid, n) WHERE n > 1 AND mode <> 'ACCESS SHARE' ORDER BY n DESC LOOP
+            EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', ancestor);
+        END LOOP;
         EXECUTE format('LOCK ONLY %s IN %s MODE', rel::regclass, mode);
     END IF;
     safe := confined OR mode NOT IN ('ACCESS SHARE', 'ROW EXCLUSIVE') OR cleave.enter_unconfined(rel, mode = 'ROW EXCLUSIVE');
@@ -140,16 +145,34 @@ BEGIN
     END IF;
 END $$;
 
+-- Takes a table for the mover alone, who has a weaker lock on it already. If it queued for that, DDL that did the same would
+-- be failed at once, as the one that closed a deadlock.
+CREATE FUNCTION cleave.take_table(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    FOR try IN 1..20 LOOP
+        BEGIN
+            EXECUTE format('LOCK ONLY %s NOWAIT', rel::regclass);
+            RETURN;
+        EXCEPTION WHEN lock_not_available THEN
+            PERFORM pg_sleep(0.005);
+        END;
+    END LOOP;
+    RAISE lock_not_available USING MESSAGE = format('table %s is in use', rel::regclass);
+END $$;
+
 -- Comes before a table is read again, so its subscribers must empty theirs too. TRUNCATE refuses a table that a foreign key
 -- references, even in the replica role.
 CREATE FUNCTION cleave.empty_table(rel oid) RETURNS void LANGUAGE plpgsql SET lock_timeout = '100ms' AS $$
+DECLARE
+    failed oid[] := ARRAY(SELECT indexrelid FROM cleave.failed_indexes WHERE indrelid = rel); -- which TRUNCATE makes valid
 BEGIN
     IF pg_relation_size(rel) = 0 THEN
         RETURN;
     ELSIF EXISTS (SELECT FROM pg_constraint WHERE confrelid = rel AND conrelid <> rel) THEN
         PERFORM cleave.as_owner(rel, true, 'DELETE FROM pg_temp.cleave_table');
     ELSE
-        PERFORM cleave.maintain(rel, format('TRUNCATE ONLY %s', rel::regclass));
+        PERFORM cleave.take_table(rel), cleave.maintain(rel, format('TRUNCATE ONLY %s', rel::regclass));
+        PERFORM cleave.invalidate_index(index) FROM unnest(failed) index;
     END IF;
 END $$;
 
@@ -157,10 +180,11 @@ END $$;
 -- the relay in another. Each mode conflicts with the other and not with itself.
 CREATE TABLE cleave.catalog_turns ();
 
-CREATE FUNCTION cleave.begin_grant(token text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.await_turn_to_grant() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.require_token(token);
-    LOCK cleave.catalog_turns IN ROW EXCLUSIVE MODE;
+    IF NOT cleave.is_hushed() THEN
+        LOCK cleave.catalog_turns IN ROW EXCLUSIVE MODE;
+    END IF;
 END $$;
 
 -- The relay gives way, as in cleave.open_table.
@@ -255,12 +279,14 @@ BEGIN
     PERFORM cleave.forget_load(rel);
 END $$;
 
--- Cancels a mover's long statement if someone else waits for one of its table locks, and says whether it did.
+-- Cancels a mover's long statement if someone else waits for one of its table locks, and says whether it did. Whoever waits for
+-- (1668050484, table) holds nobody up.
 CREATE FUNCTION cleave.yield_to_ddl(backend int) RETURNS boolean LANGUAGE sql AS $$
     SELECT CASE WHEN EXISTS (
         SELECT FROM pg_catalog.pg_stat_activity
         WHERE CASE WHEN wait_event IN ('relation', 'advisory', 'transactionid') AND backend_type = 'client backend' AND application_name NOT LIKE 'cleave stream %'
-            THEN backend = ANY (pg_catalog.pg_blocking_pids(pid)) END)
+            THEN backend = ANY (pg_catalog.pg_blocking_pids(pid)) END
+            AND NOT EXISTS (SELECT FROM pg_catalog.pg_locks l WHERE l.pid = pg_stat_activity.pid AND classid = 1668050484))
     THEN pg_catalog.pg_cancel_backend(backend) ELSE false END
 $$;
 

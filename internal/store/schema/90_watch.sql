@@ -42,6 +42,12 @@ BEGIN
     CREATE EVENT TRIGGER cleave_publications ON ddl_command_end WHEN TAG IN ('CREATE PUBLICATION', 'ALTER PUBLICATION')
     EXECUTE FUNCTION cleave.guard_publications();
     ALTER EVENT TRIGGER cleave_publications ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_grant ON ddl_command_start WHEN TAG IN ('GRANT', 'REVOKE', 'DROP OWNED') EXECUTE FUNCTION cleave.await_turn_to_grant();
+    ALTER EVENT TRIGGER cleave_grant ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_range ON ddl_command_start WHEN TAG IN ('ALTER SEQUENCE', 'ALTER TABLE') EXECUTE FUNCTION cleave.around_range_change();
+    CREATE EVENT TRIGGER cleave_range_end ON ddl_command_end WHEN TAG IN ('ALTER SEQUENCE', 'ALTER TABLE') EXECUTE FUNCTION cleave.around_range_change();
+    ALTER EVENT TRIGGER cleave_range ENABLE ALWAYS;
+    ALTER EVENT TRIGGER cleave_range_end ENABLE ALWAYS;
     UPDATE cleave.catalog SET version = version + 1 WHERE polled IS NOT NULL; -- for DDL since the last poll
 END $$;
 

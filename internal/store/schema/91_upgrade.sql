@@ -19,6 +19,7 @@ BEGIN
     IF reader IS NOT NULL OR EXISTS (SELECT FROM cleave.split) THEN
         PERFORM cleave.reconcile();
     END IF;
+    PERFORM cleave.guard_setval();
     DELETE FROM cleave.catalog_copy;
     UPDATE cleave.catalog SET version = version + 1;
     PERFORM cleave.undo_default_privileges(), cleave.touch();

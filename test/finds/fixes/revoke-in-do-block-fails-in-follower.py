@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """GRANT and REVOKE in a DO block work on a group that has flipped and is still reversible, under writes, while the first store takes the owner's
 generated values because their text search configuration has changed. CONTROL=1 leaves it alone."""
 import pathlib

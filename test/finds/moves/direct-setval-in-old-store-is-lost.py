@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A client that bypasses the routers, and calls setval in a store that the sequence has left, succeeds and changes nothing. CONTROL=1
+"""A client that bypasses the routers, and calls setval in a store that the sequence has left, is refused. CONTROL=1
 leaves the move out.
 """
 import pathlib

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The MAXVALUE and the type of a moved sequence can be lowered. CONTROL=1 leaves the move out."""
+"""The MAXVALUE and the type of a moved sequence can be lowered, also by a function. CONTROL=1 leaves the move out."""
 import pathlib
 import sys
 
@@ -9,9 +9,22 @@ from rig import CONTROL, answer, cluster, connect, verdict
 
 with cluster("shared,s1", nodes=1, routers=1) as c:
     db = connect(c.routers()[0])
-    db.execute("CREATE TABLE invoices (id bigint GENERATED ALWAYS AS IDENTITY, total int)")
+    db.execute("CREATE TABLE invoices (id bigint GENERATED ALWAYS AS IDENTITY, total int); CREATE SEQUENCE plain")
     db.execute("INSERT INTO invoices (total) VALUES (1)")
     if not CONTROL:
         c.split("g", "invoices", "s1")
     got = [answer(db, "ALTER TABLE invoices ALTER id SET MAXVALUE 999999"), answer(db, "ALTER TABLE invoices ALTER id TYPE int")]
-    verdict(all(a in ("ALTER TABLE", "ERROR 0A000") for a in got), f"expected ALTER TABLE twice, got {got}")
+    db.execute("CREATE FUNCTION run(ddl text) RETURNS int LANGUAGE plpgsql AS 'BEGIN EXECUTE ddl; RETURN 1; END'")
+    got += [answer(db, sql) for sql in (
+        "DO $$ BEGIN ALTER TABLE invoices ALTER id SET MAXVALUE 99999; END $$",
+        "DO $$ BEGIN ALTER TABLE invoices ALTER id TYPE int, ALTER total TYPE bigint; END $$",
+        """SELECT run('alter sequence if exists public."invoices_id_seq" maxvalue 9999')""",
+        "SELECT run('ALTER SEQUENCE plain AS smallint') FROM invoices",
+        "SELECT run('ALTER TABLE invoices ADD IF NOT EXISTS total int GENERATED ALWAYS AS IDENTITY')",
+        "INSERT INTO invoices (total) VALUES (2) RETURNING id", "SELECT nextval('plain')",
+        "SELECT max_value FROM pg_sequences WHERE schemaname = 'public' ORDER BY 1")]
+    right = ["ALTER TABLE"] * 2 + ["DO"] * 2 + [[(1,)]] * 3 + [[(2,)], [(1,)], [(9999,), (32767,)]]
+    for store, sequence in () if CONTROL else (("shared", "invoices_id_seq"), ("s1", "plain")):
+        got.append(answer(connect(c.primary(store)["dsn"]), f"SELECT nextval('{sequence}')"))
+        right.append("ERROR 2200H")
+    verdict(got == right and c("reconcile"), f"expected {right}, got {got}")
