@@ -4,8 +4,6 @@ import (
 	"cmp"
 	"context"
 	"regexp"
-	"slices"
-	"strings"
 	"time"
 
 	"cleave/internal/commit/xact"
@@ -265,33 +263,4 @@ func (d *ddl) seededStores() ([]*store.Store, error) {
 		}
 	}
 	return seeded, nil
-}
-
-// maintain runs VACUUM, ANALYZE and their like where the named tables are, or everywhere if none is named.
-func (d *ddl) maintain(r *request) (string, error) {
-	rebuilds := len(d.tx.View.Seeded) > 1 && strings.HasPrefix(strings.ToLower(r.Shape), "reindex")
-	if rebuilds && len(r.Writes) > 0 {
-		return d.changeIndexes(r, true)
-	}
-	if len(r.Writes) == 0 && !r.Unknown {
-		d.tx.SurveyOwners()
-		if rebuilds { // the first store goes last, or it could show an index as valid that its owner cannot build
-			return d.runOnEach(slices.Concat(d.tx.View.Owners[1:], d.tx.View.Owners[:1]), r)
-		}
-		return d.runOnEach(d.tx.View.Owners, r)
-	}
-	var homes []*store.Store
-	if r.Unknown || strings.HasPrefix(strings.ToLower(r.Shape), "cluster") { // which the catalog shows
-		homes = append(homes, d.stores.First())
-	}
-	for _, rel := range r.Writes {
-		at, err := d.tx.Locate(rel, false)
-		if err != nil {
-			return "", err
-		}
-		if !slices.Contains(homes, at) {
-			homes = append(homes, at)
-		}
-	}
-	return d.runOnEach(homes, r)
 }

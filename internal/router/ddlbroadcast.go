@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 
@@ -23,6 +24,7 @@ type broadcast struct {
 	guards
 	nested []hiddenDDL
 	born   births
+	valued string // the statement with its partition's bound as the first store has computed it, if any
 }
 
 // anyDDL stands for a schema change at the barrier.
@@ -32,7 +34,7 @@ func (b *broadcast) run() (tag string, err error) {
 	if b.guards, err = b.aroundEvaluation(b.r); err != nil {
 		return "", err
 	}
-	b.before = slices.Concat([]wire.Query{b.broadcasting()}, b.beforeGrant(b.r), b.keys.Before, b.before)
+	b.before = slices.Concat([]wire.Query{b.broadcasting()}, b.keys.Before, b.before)
 	first := b.tx.Participant(b.stores[0])
 	if tag, err = b.changeFirst(first); err != nil {
 		return "", b.explain(first.Store, err)
@@ -87,6 +89,9 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 	if tag, err = b.executor.runInside(p, b.r); err == nil && len(b.after) > 0 {
 		_, err = b.tx.Exec(p, b.after...)
 	}
+	if err == nil && len(b.stores) > 1 {
+		b.valued, err = b.withBoundOf(p, b.r)
+	}
 	if err == nil && reassigns(b.r) {
 		_, err = b.tx.Exec(p, b.checkTeams())
 	}
@@ -122,6 +127,7 @@ func (b *broadcast) changeOther(p *txn.Participant) error {
 	if err != nil {
 		return err
 	}
+	elsewhere.SQL = cmp.Or(b.valued, elsewhere.SQL)
 	queries := []wire.Query{elsewhere}
 	if tree, _ := b.r.Tree(); tree.GetCreateFunctionStmt() != nil && len(b.pins.temporary) > 0 { // which its body may name
 		queries = []wire.Query{{SQL: `SET LOCAL check_function_bodies = off`}, elsewhere}

@@ -60,7 +60,7 @@ func (d *ddl) runsAsItIs(tree *pg.Node) (bool, error) {
 		return false, err
 	}
 	keys, err := d.planKeyChange(r)
-	return err == nil && keys.LeavesAsItIs(r.SQL) && r.Inner == 0 && !d.usesTemporary(r.Plan), err
+	return err == nil && keys.LeavesAsItIs(r.SQL) && r.Inner == 0 && !d.usesTemporary(r.Plan) && !analyze.ComputesBound(tree), err
 }
 
 // changesRoles says whether DDL is of a kind that fires no event trigger, so that a store cannot refuse it.

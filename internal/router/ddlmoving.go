@@ -16,6 +16,7 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/store"
+	"cleave/internal/store/pool"
 )
 
 // admitWhileMoving refuses DDL that would leave a moving table with different rows in its two stores. Other DDL enters its
@@ -43,12 +44,38 @@ func (d *ddl) admitWhileMoving(r *request) error {
 		}
 	}
 	if !d.tx.ChangedSchema {
+		if err := d.awaitCopies(tables); err != nil {
+			return err
+		}
 		d.awaitFollowers(tree, tables)
 	}
 	for _, rel := range r.Writes {
 		if tables[rel.Root.Group] != nil && !r.NoTransaction {
 			if _, err := d.tx.Locate(rel.Root, true); err != nil {
 				return err
+			}
+		}
+	}
+	return nil
+}
+
+// awaitCopies lets a copy that DDL keeps interrupting build its index. A transaction that others may be waiting for goes on at once.
+func (d *ddl) awaitCopies(tables map[int][]string) error {
+	if slices.ContainsFunc(d.tx.Participants(), func(p *txn.Participant) bool { return p.Writer || p.Locker }) {
+		return nil
+	}
+	for group, names := range tables {
+		follower, err := d.stores.Get(d.tx.View.Place(group).Peer)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			err := d.tx.Aside(follower, d.login, d.settings, func(conn *pool.Conn) error {
+				_, err := conn.Exec(d.tx.Context(), wire.Text(replicate.AwaitCopySQL, name))
+				return err
+			})
+			if code := sqlstate.Of(err); code == sqlstate.Canceled || code == sqlstate.LockNotAvailable && !d.tx.BegunAt(follower) {
+				return err // the statement itself will meet any other trouble
 			}
 		}
 	}
@@ -69,16 +96,6 @@ func (d *ddl) awaitFollowers(tree *pg.Node, tables map[int][]string) {
 			slog.Info("a follower did not catch up before a schema change", "group", group, "error", err)
 		}
 	}
-}
-
-// beforeGrant makes a change of privileges take turns with the relay, which may be changing the same rows of a follower's catalog.
-func (d *ddl) beforeGrant(r *request) []wire.Query {
-	tree, _ := r.Tree() // it has been parsed before
-	grants := func(n *pg.Node) bool { return n.GetGrantStmt() != nil || n.GetDropOwnedStmt() != nil }
-	if !d.tx.View.AnyMoving() || !grants(tree) && !slices.ContainsFunc(r.Hidden, grants) {
-		return nil
-	}
-	return []wire.Query{wire.Text(`SELECT cleave.begin_grant($1)`, d.token)}
 }
 
 // blameFollower looks into DDL that the rows of a following copy failed. Only the owner's rows can give the client

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -137,8 +138,12 @@ func (d *ddl) replayStatement(from *store.Store, to *txn.Participant, h hiddenDD
 	if err != nil {
 		return err
 	}
-	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, d.token, r.SQL, h.actor)
-	_, err = d.tx.Exec(to, slices.Concat(d.beforeGrant(r), g.before, []wire.Query{call}, g.after)...)
+	valued, err := d.withBoundOf(d.tx.Participant(from), r)
+	if err != nil {
+		return err
+	}
+	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, d.token, cmp.Or(valued, r.SQL), h.actor)
+	_, err = d.tx.Exec(to, slices.Concat(g.before, []wire.Query{call}, g.after)...)
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (sqlstate.IsRefusal(err) || e.Code == sqlstate.StaleEpoch) {
 		return h.refuse("store " + to.Store.Name + " says: " + e.Message) // and the function might have caught that
 	}

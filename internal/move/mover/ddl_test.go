@@ -4,9 +4,11 @@ import (
 	"strconv"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/move/mover"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/testkit/clustertest"
 )
@@ -91,4 +93,26 @@ func TestPartitionsComeAndGoWhileTheirTableMoves(t *testing.T) {
 	require.EqualValues(t, 2, c.number(conn, `SELECT count(*) FROM later_2`))
 	require.Zero(t, c.number(c.relay("shared"), `SELECT (SELECT count(*) FROM later_2) + (SELECT count(*) FROM order_events)`))
 	require.NoError(t, l.end())
+}
+
+func TestAFlipWaitsForAConcurrentIndexChange(t *testing.T) {
+	c := start(t, clustertest.Options{})
+	c.Run("move", "orders", "--to", "orders")
+	old, conn, built := c.direct("orders"), c.Connect(0), make(chan error, 1)
+	c.exec(old, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`) // the follower's build waits for this
+	go func() {
+		_, err := conn.Exec(t.Context(), `CREATE INDEX CONCURRENTLY ON orders (customer)`)
+		built <- err
+	}()
+	for watch := c.direct("orders"); c.number(watch, `SELECT count(*) FROM pg_stat_progress_create_index WHERE phase ~ 'old snapshots'`) == 0; {
+		require.Empty(t, built)
+		time.Sleep(20 * time.Millisecond)
+	}
+	flipped := c.background("flip", "orders")
+	c.await("the flip to wait", func(s mover.GroupStatus) bool {
+		return strings.Contains(s.Detail, "public.orders are being changed concurrently")
+	})
+	c.exec(old, `COMMIT`)
+	require.NoError(t, <-built)
+	require.NoError(t, flipped())
 }

@@ -187,7 +187,7 @@ func (s *session) copyRows(t *table, l *load) error {
 		return err
 	}
 	s.options.at("backfill/rows-copied")
-	return s.writeYielding(t.openTarget() + s.inserting(t, t.settle(false)) + l.set(`phase = '`+phaseIndexes+`'`))
+	return s.writeYielding(l.Relation, t.openTarget()+s.inserting(t, t.settle(false))+l.set(`phase = '`+phaseIndexes+`'`))
 }
 
 // copyChunks cuts each chunk when its turn comes, to the size that the throttle then allows.
@@ -277,7 +277,7 @@ func (s *session) finishTable(t *table, l *load) error {
 		}
 		builds.Go(func() error {
 			defer done(0)
-			return s.check(s.writeYielding(alone + t.open(t.target, "SHARE") + `SELECT cleave.rebuild_index(` + literal.Text(index) + `); `))
+			return s.check(s.writeYielding(l.Relation, alone+t.open(t.target, "SHARE")+`SELECT cleave.rebuild_index(`+literal.Text(index)+`); `))
 		})
 	}
 	if err := builds.Wait(); err != nil {
@@ -286,10 +286,10 @@ func (s *session) finishTable(t *table, l *load) error {
 	s.options.at("backfill/indexed")
 	open := t.openTarget() + l.require() + fmt.Sprintf(`SELECT cleave.require_indexed(%d); `, l.Relation)
 	// Most of what was parked during the builds is settled first, so that the relay waits only for the rest.
-	if err := s.writeYielding(open + s.inserting(t, t.settle(true))); err != nil {
+	if err := s.writeYielding(l.Relation, open+s.inserting(t, t.settle(true))); err != nil {
 		return err
 	}
-	if err := s.writeYielding(t.openTarget() + analyze(t.Name)); err != nil {
+	if err := s.writeYielding(l.Relation, t.open(t.target, "SHARE UPDATE EXCLUSIVE")+analyze(t.Name)); err != nil {
 		return err
 	}
 	handOver := l.set(`phase = '` + phaseReplay + `'`)
@@ -329,12 +329,15 @@ func (s *session) countRows(loads []*load) error {
 
 // analyzeParents gives partitioned tables the statistics that autovacuum never gathers.
 func (s *session) analyzeParents() error {
-	rows, _ := s.to.pool.Query(s.ctx, `SELECT c.oid::regclass::text FROM cleave.captures g JOIN pg_class c ON c.oid = ANY (g.roots)
+	rows, _ := s.to.pool.Query(s.ctx, `SELECT c.oid, c.oid::regclass::text FROM cleave.captures g JOIN pg_class c ON c.oid = ANY (g.roots)
 		WHERE g.group_id = $1 AND c.relkind = 'p'`, s.group)
-	parents, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	parents, err := pgx.CollectRows(rows, pgx.RowToStructByPos[struct {
+		OID  uint32
+		Name string
+	}])
 	for _, parent := range parents {
 		if err == nil {
-			err = s.writeYielding(analyze(parent))
+			err = s.writeYielding(parent.OID, analyze(parent.Name))
 		}
 	}
 	return err

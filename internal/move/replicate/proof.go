@@ -135,8 +135,8 @@ func (s *session) checkIndexes(relation uint32) (*finding, error) {
 		var flaw []string
 		if err == nil {
 			err = s.withPair(func(_, target *pgx.Conn) error {
-				return s.yielding(s.to, target, func() (err error) {
-					flaw, err = lastRow(s.ctx, target, f.table.open(f.table.target, "ACCESS SHARE")+
+				return s.yielding(s.to, target, f.table.target.OID, func() (err error) {
+					flaw, err = lastRow(s.ctx, target, s.insisting(f.table.target.OID)+f.table.open(f.table.target, "ACCESS SHARE")+
 						fmt.Sprintf(`SELECT cleave.index_flaw(to_regclass(%s))`, literal.Text(index)))
 					return err
 				})

@@ -26,6 +26,7 @@ type session struct {
 	schema   atomic.Pointer[schema]
 	lenient  atomic.Bool   // a row has failed a check, which may be one that is NOT VALID
 	wake     chan struct{} // tells the backfill that there is a new load
+	yields   yieldCounts
 
 	// Whoever holds the turn runs a batch, or changes what batches do. It guards the lead connections and the rest.
 	turn     chan struct{}

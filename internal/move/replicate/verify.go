@@ -257,7 +257,7 @@ func (s *session) compare(sp span) (*finding, error) {
 					return nil
 				}
 				return cmp.Or(s.requireCopied(b), exec(s.ctx, source, beginAt(b.exported)+f.table.openSource()),
-					exec(s.ctx, target, beginReading+f.table.open(f.table.target, "ACCESS SHARE")))
+					exec(s.ctx, target, beginReading+s.insisting(f.table.target.OID)+f.table.open(f.table.target, "ACCESS SHARE")))
 			})
 		})
 		if err != nil || f.table == nil {
@@ -269,7 +269,7 @@ func (s *session) compare(sp span) (*finding, error) {
 		var both errgroup.Group
 		for i, conn := range []*pgx.Conn{source, target} {
 			both.Go(func() error {
-				return s.check(s.yielding([]*side{s.from, s.to}[i], conn, func() error {
+				return s.check(s.yielding([]*side{s.from, s.to}[i], conn, f.table.target.OID, func() error {
 					sums[i] = s.cursor(conn, f.table, []end{f.table.source, f.table.target}[i], `SELECT concat(sum(`+f.table.rowHash()+`)), count(*) `+rows)
 					return sums[i].close()
 				}))

@@ -1,15 +1,16 @@
 package replicate
 
 import (
+	"fmt"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 )
 
-// yielding runs long statements on a connection. DDL that waits for one holds its lock in the source meanwhile, or waits for it
+// yielding runs long statements on a table, known by its OID in the target. DDL that waits for one holds its lock in the source meanwhile, or waits for it
 // there, and the application queues behind it. So they are cancelled as soon as anything but a mover waits for them.
-func (s *session) yielding(in *side, conn *pgx.Conn, statements func() error) error {
+func (s *session) yielding(in *side, conn *pgx.Conn, table uint32, statements func() error) error {
 	done := make(chan struct{})
 	var watching sync.WaitGroup
 	yielded, backend := false, conn.PgConn().PID()
@@ -27,21 +28,52 @@ func (s *session) yielding(in *side, conn *pgx.Conn, statements func() error) er
 	close(done)
 	watching.Wait()
 	if yielded {
+		s.yields.add(table, 1)
 		hangUp(conn) // the cancel may still be on its way
 		return errYielded
 	}
 	return err
 }
 
-// writeYielding is write for long statements.
-func (s *session) writeYielding(sql string) error {
+// A table's copy or verification gives way to DDL this often. From then on DDL waits for its long statements, before it takes any lock.
+const yieldsBeforeInsisting = 2
+
+// AwaitCopySQL is that wait, in the follower. Its parameter names a table that is no partition.
+const AwaitCopySQL = `SELECT pg_catalog.pg_advisory_xact_lock(1668050484, pg_catalog.to_regclass($1)::pg_catalog.oid::pg_catalog.int4)`
+
+// insisting begins the target's transaction for such statements.
+func (s *session) insisting(table uint32) string {
+	if s.yields.add(table, 0) < yieldsBeforeInsisting {
+		return ""
+	}
+	return fmt.Sprintf(`SELECT pg_try_advisory_xact_lock_shared(1668050484, coalesce(pg_partition_root(%d::oid), %[1]d::oid)::int); `, table)
+}
+
+// yieldCounts has how often each of the target's tables has given way.
+type yieldCounts struct {
+	mu sync.Mutex
+	of map[uint32]int
+}
+
+func (y *yieldCounts) add(table uint32, n int) (total int) {
+	y.mu.Lock()
+	defer y.mu.Unlock()
+	if y.of == nil {
+		y.of = map[uint32]int{}
+	}
+	y.of[table] += n
+	return y.of[table]
+}
+
+// writeYielding is write for long statements on one of the target's tables.
+func (s *session) writeYielding(table uint32, sql string) error {
 	conn, err := s.to.pool.Acquire(s.ctx)
 	if err != nil {
 		return err
 	}
 	defer conn.Release()
 	// The commit is not watched: cancelling its wait for the standbys would pass for success.
-	if err := s.yielding(s.to, conn.Conn(), func() error { return exec(s.ctx, conn.Conn(), `BEGIN; `+sql) }); err != nil {
+	if err := s.yielding(s.to, conn.Conn(), table, func() error { return exec(s.ctx, conn.Conn(), `BEGIN; `+s.insisting(table)+sql) }); err != nil {
 		return err
 	}
 	return exec(s.ctx, conn.Conn(), s.commit())

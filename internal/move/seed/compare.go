@@ -12,6 +12,7 @@ import (
 
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
+	"cleave/internal/store/indexstep"
 )
 
 // DriftError reports stores whose schemas differ, or may differ.
@@ -118,8 +119,27 @@ func CompareGroup(ctx context.Context, stores *store.Set, group int, source, tar
 	if compare(ctx, &group, source, target) == nil {
 		return nil
 	}
+	others := slices.DeleteFunc([]*store.Store{source, target}, func(s *store.Store) bool { return s == stores.First() })
+	if err := indexstep.FollowOwners(ctx, append([]*store.Store{stores.First()}, others...)); err != nil {
+		return err
+	}
 	// A router's DDL may have been halfway through its commit.
-	return WithoutDDL(ctx, stores, func(ctx context.Context, _ *store.Grant) error { return compare(ctx, &group, source, target) })
+	return WithoutDDL(ctx, stores, func(ctx context.Context, first *store.Grant) error {
+		return compareSettled(ctx, first, &group, source, target)
+	})
+}
+
+// compareSettled is compare for a caller that keeps DDL out. The stores differ for as long as DDL that began earlier takes them in turn.
+func compareSettled(ctx context.Context, first *store.Grant, group *int, one *store.Store, others ...*store.Store) error {
+	var changing *string
+	if err := first.Pool.QueryRow(ctx, `SELECT min(relation) FROM cleave.index_steps`).Scan(&changing); err != nil {
+		return err
+	}
+	err := compare(ctx, group, one, others...)
+	if err != nil && changing != nil {
+		return fmt.Errorf("the indexes or partitions of %s are being changed concurrently, which must end first", *changing)
+	}
+	return err
 }
 
 // Reconcile forgives the DDL that bypassed the routers, if all seeded stores now have the same schema. It calls
@@ -149,7 +169,10 @@ func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Con
 		if err := strikeMissing(ctx, stores, grants[0], grants); err != nil {
 			return err
 		}
-		if err := compare(ctx, nil, seeded[0], seeded[1:]...); err != nil {
+		if err := indexstep.FollowOwners(ctx, seeded); err != nil {
+			return err
+		}
+		if err := compareSettled(ctx, grants[0], nil, seeded[0], seeded[1:]...); err != nil {
 			return err
 		}
 		for g := range strays {

@@ -67,9 +67,9 @@ func strikeMissing(ctx context.Context, stores *store.Set, first *store.Grant, s
 
 // CompareUpgraded records how the schema of a store that an earlier release seeded differs from the first store's.
 func CompareUpgraded(ctx context.Context, stores *store.Set, s *store.Store) error {
-	return WithoutDDL(ctx, stores, func(ctx context.Context, _ *store.Grant) error {
+	return WithoutDDL(ctx, stores, func(ctx context.Context, first *store.Grant) error {
 		findings := []string{}
-		err := compare(ctx, nil, stores.First(), s)
+		err := compareSettled(ctx, first, nil, stores.First(), s)
 		if drift, ok := errors.AsType[*DriftError](err); ok {
 			findings = drift.Findings
 		} else if err != nil {

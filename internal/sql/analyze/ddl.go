@@ -153,3 +153,11 @@ func (a *analysis) qualified(name []*pg.Node) {
 	schema, _ := SplitName(name)
 	a.schema(schema)
 }
+
+// ComputesBound says whether DDL gives a partition a bound that is more than constants.
+func ComputesBound(tree *pg.Node) bool {
+	computed := func(n *pg.Node) bool { return uncast(n).GetAConst() == nil && n.GetColumnRef() == nil } // MINVALUE is the latter
+	return slices.ContainsFunc(Find[*pg.PartitionBoundSpec](tree), func(b *pg.PartitionBoundSpec) bool {
+		return slices.ContainsFunc(slices.Concat(b.Listdatums, b.Lowerdatums, b.Upperdatums), computed)
+	})
+}

@@ -17,13 +17,13 @@ func Sweep(ctx context.Context, stores *store.Set, first *store.Grant) error {
 	rows, _ := first.Pool.Query(ctx, `SELECT DISTINCT relation FROM cleave.index_steps`)
 	tables, err := pgx.CollectRows(rows, pgx.RowTo[string])
 	for _, table := range tables {
-		err = errors.Join(err, sweepTable(ctx, stores, first, table))
+		err = errors.Join(err, withTable(ctx, first, table, func(conn *pgx.Conn) error { return sweepTable(ctx, stores, conn, table) }))
 	}
 	return err
 }
 
-// sweepTable does nothing while a router works on the table's indexes, and otherwise keeps routers from starting to.
-func sweepTable(ctx context.Context, stores *store.Set, first *store.Grant, table string) error {
+// withTable does nothing while a router works on the table's indexes, and otherwise keeps routers from starting to.
+func withTable(ctx context.Context, first *store.Grant, table string, work func(first *pgx.Conn) error) error {
 	var free bool
 	if err := first.Pool.QueryRow(ctx, `SELECT pg_try_advisory_xact_lock(`+lockKey+`)`, table).Scan(&free); err != nil || !free {
 		return err
@@ -36,6 +36,10 @@ func sweepTable(ctx context.Context, stores *store.Set, first *store.Grant, tabl
 	if err := conn.QueryRow(ctx, `SELECT pg_try_advisory_lock(`+lockKey+`)`, table).Scan(&free); err != nil || !free {
 		return err
 	}
+	return work(conn)
+}
+
+func sweepTable(ctx context.Context, stores *store.Set, conn *pgx.Conn, table string) error {
 	rows, _ := conn.Query(ctx, `SELECT id, kept FROM cleave.index_steps WHERE relation = $1`, table)
 	steps, err := pgx.CollectRows(rows, func(row pgx.CollectableRow) (*Step, error) {
 		s := &Step{conn: conn, table: table}
@@ -59,9 +63,9 @@ const busySQL = `
 		AND coalesce(pg_partition_root(rel), rel) = to_regclass($1))`
 
 // takeSurvey returns nil while DDL on the table is under way in any store.
-func takeSurvey(ctx context.Context, stores *store.Set, table string) (survey, error) {
+func takeSurvey(ctx context.Context, stores []*store.Store, table string) (survey, error) {
 	found := survey{}
-	for _, at := range stores.All() {
+	for _, at := range stores {
 		if g := at.Last(); g != nil && !g.State.Seeded {
 			continue
 		}
@@ -87,12 +91,12 @@ func (s *Step) undo(ctx context.Context, stores *store.Set) error {
 	if err := stores.RequireWhole(stores.First().Last().State); err != nil {
 		return err
 	}
-	found, err := takeSurvey(ctx, stores, s.table)
+	found, err := takeSurvey(ctx, stores.All(), s.table)
 	if found == nil {
 		return err
 	}
 	// Other DDL may have committed between two stores' listings.
-	if again, err := takeSurvey(ctx, stores, s.table); !maps.EqualFunc(found, again, maps.Equal) {
+	if again, err := takeSurvey(ctx, stores.All(), s.table); !maps.EqualFunc(found, again, maps.Equal) {
 		return err
 	}
 	all := map[string]Index{}

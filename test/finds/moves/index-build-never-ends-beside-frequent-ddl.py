@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A copy never ends while DDL on its table comes more often than one of its indexes takes to build. CONTROL=1 leaves the DDL out.
+"""A copy ends although DDL on its table comes more often than one of its indexes takes to build. CONTROL=1 leaves the DDL out.
 """
 import pathlib
 import subprocess

@@ -1,0 +1,95 @@
+package indexstep
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"regexp"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/store"
+)
+
+// Whatever gives a table new files builds its indexes anew, as REINDEX, VACUUM FULL, CLUSTER and TRUNCATE do. That makes a failed index
+// valid in the stores where it runs, and only the owner's rows can say whether it should be.
+
+// FailedTables returns the tables that have a failed index in a store, by their roots.
+func FailedTables(ctx context.Context, at *store.Store) ([]string, error) {
+	g, err := at.AwaitBriefly(ctx)
+	if err != nil {
+		return nil, err
+	}
+	rows, _ := g.Pool.Query(ctx, `SELECT DISTINCT coalesce(pg_partition_root(indrelid), indrelid)::regclass::text FROM cleave.failed_indexes`)
+	return pgx.CollectRows(rows, pgx.RowTo[string])
+}
+
+// FollowOwners makes each index as valid in the given stores as it is in its table's owner, if that is among them. They must
+// be seeded, and begin with the first store. It passes over a table that has a step under way.
+func FollowOwners(ctx context.Context, stores []*store.Store) error {
+	var tables []string
+	for _, at := range stores {
+		some, err := FailedTables(ctx, at)
+		if err != nil {
+			return err
+		}
+		tables = append(tables, some...)
+	}
+	slices.Sort(tables)
+	var errs []error
+	for _, table := range slices.Compact(tables) {
+		errs = append(errs, withTable(ctx, stores[0].Last(), table, func(first *pgx.Conn) error { return followOwner(ctx, first, stores, table) }))
+	}
+	return errors.Join(errs...)
+}
+
+// rebuildsRemnant matches the indexes that an interrupted REINDEX CONCURRENTLY leaves.
+var rebuildsRemnant = regexp.MustCompile(`_cc(new|old)\d*$`)
+
+func followOwner(ctx context.Context, first *pgx.Conn, stores []*store.Store, table string) error {
+	found, err := takeSurvey(ctx, stores, table)
+	if found == nil {
+		return err
+	}
+	var owners map[string]Index
+	for at, indexes := range found {
+		var owns bool
+		if err := at.Last().Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.placements WHERE relation = to_regclass($1) AND cleave.owns(group_id))`,
+			table).Scan(&owns); err != nil {
+			return err
+		} else if owns {
+			owners = indexes
+		}
+	}
+	var errs []error
+	for at, indexes := range found {
+		for name, i := range indexes {
+			lacking := slices.ContainsFunc(slices.Collect(maps.Values(found)), func(other map[string]Index) bool { _, has := other[name]; return !has })
+			switch want, known := owners[name]; {
+			case lacking && i.Failed && rebuildsRemnant.MatchString(i.Name):
+				_, err = at.Last().Pool.Exec(ctx, `DROP INDEX CONCURRENTLY IF EXISTS `+name)
+			case !known || want.Failed == i.Failed:
+				continue
+			default:
+				err = setValidity(ctx, at, name, !want.Failed)
+			}
+			errs = append(errs, err)
+		}
+	}
+	if errs != nil {
+		_, err = first.Exec(ctx, `UPDATE cleave.catalog SET version = version + 1`)
+	}
+	return errors.Join(append(errs, err)...)
+}
+
+func setValidity(ctx context.Context, at *store.Store, index string, valid bool) error {
+	return pgx.BeginFunc(ctx, at.Last().Pool, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `SET LOCAL session_replication_role = replica; SET LOCAL cleave.relay = on`)
+		if err == nil {
+			_, err = tx.Exec(ctx, `SELECT CASE WHEN $2 THEN cleave.rebuild_index(index) ELSE cleave.invalidate_index(index) END
+				FROM to_regclass($1) index WHERE index IS NOT NULL`, index, valid)
+		}
+		return err
+	})
+}

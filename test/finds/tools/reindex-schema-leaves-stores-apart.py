@@ -1,0 +1,41 @@
+#!/usr/bin/python3
+"""An index whose concurrent build failed is as valid in every store as in its owner, after REINDEX SCHEMA or VACUUM FULL, and blocks no flip
+after TRUNCATE. So a backup has each unique index that is enforced.
+
+CONTROL=1 names the tables in the REINDEX, and runs a plain VACUUM and a DELETE.
+"""
+import pathlib
+import sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent))
+from rig import CONTROL, answer, cluster, connect, plain, verdict
+from ops import restore
+
+with cluster("shared,s1,s2", nodes=1, routers=1) as c, plain() as restored, connect(c.routers()[0]) as db:
+    for t in "abv":
+        db.execute(f"CREATE TABLE {t} (id int PRIMARY KEY, n int); INSERT INTO {t} VALUES (1, 0), (2, 0)")
+    c.split("a", "a", "s1")
+    c.split("b", "b", "s2")
+    c.split("h", "v", "s1", finish=False)
+    for t in "ab":
+        answer(db, f"CREATE UNIQUE INDEX CONCURRENTLY {t}_once ON {t} (n)")
+    db.execute("DELETE FROM a WHERE id = 2")
+    for statement in ["REINDEX TABLE a", "REINDEX TABLE b"] if CONTROL else ["REINDEX SCHEMA public"]:
+        answer(db, statement)
+    enforced = answer(db, "INSERT INTO a VALUES (3, 0)") == "ERROR 23505"
+    c("backup", c.dir / "backup.sql")
+    restore(restored, c.dir / "backup.sql").check_returncode()
+    with connect(restored) as copy:
+        kept = answer(copy, "INSERT INTO a VALUES (4, 0)") == "ERROR 23505"
+    answer(db, "CREATE INDEX CONCURRENTLY ON v ((1 / n))")
+    db.execute("UPDATE v SET n = 1")
+    db.execute("VACUUM v" if CONTROL else "VACUUM FULL v")
+    shown = answer(db, "SELECT bool_and(indisvalid) FROM pg_index WHERE indrelid = 'v'::regclass") == [(not CONTROL,)]
+    reversible = c("reverse", "h", check=False).returncode == 0
+    answer(db, "CREATE INDEX CONCURRENTLY ON v ((1 / (n - 1)))")
+    db.execute("DELETE FROM v" if CONTROL else "TRUNCATE v")
+    flips = c("flip", "h", check=False).returncode == 0 and c("reconcile", check=False).returncode == 0
+    verdict(enforced == kept and shown and reversible and flips, f"the unique index is enforced: {enforced}, and after a restore: {kept}; "
+            f"after VACUUM FULL the catalog is right: {shown}, and reverse worked: {reversible}; after TRUNCATE a flip worked: {flips}")
