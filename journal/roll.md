@@ -14,7 +14,7 @@ The entry is made before the store is seeded, and marked as seeded afterwards. S
 empty has lost its disk. The first store's state is read before the other's, or a seeding in between would look like that loss.
 
 A router uses no other store until the first has answered once, which it needs to start in any case. The other roles wait a second, and then go on without the roll.
-They must settle transactions between healthy stores while the first is down.
+They must settle transactions between healthy stores while the first is down. Without it they use only seeded stores, since an empty one may have lost its decisions.
 
 **A way out was needed.** Until then an operator could drop a store that held nothing from the file. `cleave reconcile` now takes it off the roll, if every group has an owner without it.
 Having any router do that was rejected: one with an old file would strike a store that had just been added.

@@ -25,7 +25,7 @@ const rollPatience = time.Second
 var errNoRoll = errors.New("the first store must answer before any other is used")
 
 // awaitFirst returns the first store's last state, or nil if that has never answered. Only a router insists on it, since
-// the other roles must settle and report what they can while the first store is down.
+// the other roles must settle and report what they can in the seeded stores while the first store is down.
 func (s *Store) awaitFirst(ctx context.Context) (*State, error) {
 	if s.Index == 0 {
 		return nil, nil
@@ -47,6 +47,8 @@ func (s *Store) awaitFirst(ctx context.Context) (*State, error) {
 // requireOnRoll compares the store's state with the first store's, which must have been read before it.
 func (s *Store) requireOnRoll(ctx context.Context, first, state *State) error {
 	switch {
+	case first == nil && s.Index > 0 && !state.Seeded: // it may have lost its disks, and with them the decisions that it would be asked for
+		return errNoRoll
 	case first == nil:
 		return nil
 	case !state.Seeded && first.Roll[s.Name].Seeded:

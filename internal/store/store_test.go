@@ -90,3 +90,31 @@ func TestReorderedStoresAreRefused(t *testing.T) {
 		}, time.Minute, time.Millisecond)
 	}
 }
+
+// A coordinator that asked such a store for a decision would be told "aborted", whatever the lost disks say.
+func TestEmptiedStoreGivesNoGrant(t *testing.T) {
+	c := pgtest.Cluster(t, "shared", "kept", "emptied")
+	set, err := store.Open(c, nil)
+	require.NoError(t, err)
+	for _, s := range set.All() {
+		_, err = s.Await(t.Context())
+		require.NoError(t, err)
+	}
+	set.Close()
+	for i, sql := range []string{`INSERT INTO cleave.roll VALUES ('kept', 'a', true), ('emptied', 'b', true)`, `UPDATE cleave.meta SET seeded = true, stamp = 'a'`} {
+		_, err = pgtest.Connect(t, c.Stores[i].External).Exec(t.Context(), sql)
+		require.NoError(t, err)
+	}
+	for _, first := range []string{c.Stores[0].External, "postgres://nobody@" + pgtest.FreeAddr(t)} {
+		c.Stores[0].External = first
+		set, err := store.Open(c, nil)
+		require.NoError(t, err)
+		ctx, cancel := context.WithTimeout(t.Context(), 5*time.Second)
+		_, err = set.All()[2].Await(ctx)
+		cancel()
+		require.Error(t, err, first)
+		_, err = set.All()[1].Await(t.Context())
+		require.NoError(t, err, first)
+		set.Close()
+	}
+}
