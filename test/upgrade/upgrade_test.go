@@ -230,3 +230,49 @@ func TestASchemaThatAReleaseSeededWronglyIsAProblem(t *testing.T) {
 	require.NoError(t, conn.QueryRow(t.Context(), `SELECT count(*) FROM twins`).Scan(&twins))
 	require.Equal(t, 4, twins)
 }
+
+func TestDamageOfAReleaseIsFoundOrMended(t *testing.T) {
+	for format, release := range map[int]string{2: clustertest.ReleaseOfFormat2, 3: clustertest.ReleaseOfFormat3} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			c := clustertest.StartWith(t, clustertest.BuildRelease(t, release)(), []string{"shared", "orders"}, 1)
+			run := func(conn *pgx.Conn, sql string) {
+				_, err := conn.Exec(t.Context(), sql)
+				require.NoError(t, err, sql)
+			}
+			run(c.Connect(0), `CREATE TABLE tenants (id int PRIMARY KEY); INSERT INTO tenants VALUES (1), (2);
+				CREATE FUNCTION add_tenant() RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+					INSERT INTO tenants VALUES (3);
+					CREATE TABLE log (at timestamptz DEFAULT now(), day date DEFAULT current_date CHECK (day <= current_date));
+					CREATE VIEW today AS SELECT at FROM log WHERE day = current_date;
+				END $$`)
+			for _, command := range []string{"group create tenants --owner team --tables tenants", "move tenants --to orders", "flip tenants"} {
+				c.Run(strings.Fields(command)...)
+			}
+			run(c.Connect(0), `SELECT add_tenant()`)
+			c.Run("verify", "tenants")
+			clocks := func() (n int) {
+				require.NoError(t, pgtest.Connect(t, c.StoreDSN("shared")).QueryRow(t.Context(), `SELECT count(*) FROM pg_depend
+					JOIN pg_proc f ON (refclassid, refobjid) = (f.tableoid, f.oid) WHERE pronamespace = 'cleave'::regnamespace
+					AND pg_describe_object(classid, objid, 0) ~ '\m(log|today)$'`).Scan(&n))
+				return n
+			}
+			require.Equal(t, format == 2, clocks() > 0)
+			// The copy loses a row unseen, as it could by several bugs.
+			run(pgtest.Connect(t, c.StoreDSN("shared")), `SET cleave.relay = on; SET session_replication_role = replica; DELETE FROM tenants WHERE id = 1`)
+			require.NoError(t, c.Dev.Down())
+			c.Dev.Binary = clustertest.Binary(t)
+			c.Heal()
+
+			require.Eventually(t, func() bool {
+				status, err := c.Try("status", "--check")
+				return err != nil && regexp.MustCompile(`tenants.*differ|differ.*tenants`).MatchString(status)
+			}, clustertest.Timeout, 250*time.Millisecond)
+			_, err := c.Try("reverse", "tenants")
+			require.ErrorContains(t, err, "differ")
+			require.Zero(t, clocks())
+			require.Equal(t, 4, count(t, c, `SELECT count(*) FROM pg_attrdef WHERE adrelid = 'public.log'::regclass`))
+			require.Equal(t, 2, count(t, c, `SELECT count(*) FROM pg_proc WHERE oid = 'pg_cancel_backend'::regproc AND prosqlbody IS NOT NULL`))
+		})
+	}
+}

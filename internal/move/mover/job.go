@@ -11,6 +11,7 @@ import (
 
 	"cleave/internal/control"
 	"cleave/internal/move/replicate"
+	"cleave/internal/store"
 )
 
 // Stage is how far a job has come.
@@ -57,8 +58,8 @@ type Verdict struct {
 	Proof int  `json:"proof"`
 }
 
-// proof is raised whenever earlier versions of cleave may have called copies equal that were not. Each move is then verified again.
-const proof = 1
+// proof rises with each format, since an earlier version of cleave may have damaged a copy or called it equal. Each move is then verified again.
+const proof = store.Format
 
 func (v *Verdict) isCurrent() bool { return v != nil && v.Proof >= proof }
 
