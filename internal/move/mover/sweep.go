@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"slices"
 	"time"
 
 	"cleave/internal/base/sleep"
@@ -60,7 +61,9 @@ func sweepStore(ctx context.Context, stores *store.Set, l group.Leftover) error 
 		return err
 	}
 	switch s, unlisted := stores.Get(l.Store); {
-	case unlisted != nil: // it has been given up
+	case givenUp(stores, l.Store):
+	case unlisted != nil:
+		return unlisted
 	case s == owner.Store:
 		err = replicate.Remove(ctx, l.Group, s)
 	default:
@@ -70,4 +73,11 @@ func sweepStore(ctx context.Context, stores *store.Set, l group.Leftover) error 
 		return err
 	}
 	return foreignkey.Restore(ctx, stores)
+}
+
+// givenUp says whether a store has been taken out of the cluster. The cluster file alone cannot tell, since it may be an old one.
+func givenUp(stores *store.Set, name string) bool {
+	_, unlisted := stores.Get(name)
+	first := stores.First().Last()
+	return unlisted != nil && first != nil && !slices.Contains(stores.Missing(first.State), name)
 }

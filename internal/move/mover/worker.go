@@ -90,6 +90,9 @@ func (w *worker) giveUp(ctx context.Context, job Job, fault string) {
 func (j Job) sameStage(other Job) bool { return j.Serial == other.Serial && j.Stage == other.Stage }
 
 func (w *worker) runStage(ctx context.Context, job Job) error {
+	if job.Leftover != "" && givenUp(w.stores, job.To) {
+		return w.update(ctx, job.sameStage, func(j *Job) { j.Leftover = "" }) // the sweep does the rest
+	}
 	from, err := w.stores.Get(job.From)
 	if err != nil {
 		return err

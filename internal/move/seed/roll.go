@@ -51,8 +51,12 @@ func strikeMissing(ctx context.Context, stores *store.Set, first *store.Grant, s
 			owned[a.Group] = owned[a.Group] || a.State == store.Owner && !slices.Contains(missing, a.Peer)
 		}
 	}
+	var groups []int // and not the transit groups that have ended, whose records stay
+	if err := first.Pool.QueryRow(ctx, `SELECT ARRAY(SELECT id FROM cleave.groups)`).Scan(&groups); err != nil {
+		return err
+	}
 	for _, a := range first.State.Authority {
-		if !owned[a.Group] {
+		if !owned[a.Group] && slices.Contains(groups, a.Group) {
 			return fmt.Errorf("store %s is not in the cluster file, and may hold a group; use the whole file", missing[0])
 		}
 	}
