@@ -56,7 +56,7 @@ After killing all three, all were ready again in 0.9-4.5 s over 56 rounds, on a 
 - That slow join was probably a livelock. A join had one second for three calls, and each retry began by removing the last one's
   work. Two joiners also undid each other, since etcd refuses to start if the member list changes under it. Three members at
   the lowest priority, on one core beside a busy loop, failed 0, 0, 2 and 19 joins in four starts, which took 55-70 s. Now a retry
-  keeps its identity, and each timeout doubles the next: 1, 1, 1 and 3 failures, in 56-59 s. Three minutes were not reproduced.
+  keeps its identity, and each timeout doubles the next: 1, 1, 1 and 3 failures, in 56-59 s. Three minutes were not reproduced then, but [a later test](bugs/known-k44-control-member-gets-no-vote.md) found a way to them.
 
 ## Movers that took turns
 

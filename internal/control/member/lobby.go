@@ -70,7 +70,7 @@ func namesOfSilent(others []sighting) (names []string) {
 
 // findLive returns a client of another member that has a majority behind it, or nil.
 func (m *Member) findLive(ctx context.Context) *clientv3.Client {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.allowing(probeTimeout))
 	defer cancel()
 	answers := make(chan *clientv3.Client, len(m.clients))
 	for _, client := range m.clients {
@@ -81,16 +81,22 @@ func (m *Member) findLive(ctx context.Context) *clientv3.Client {
 			answers <- client
 		}()
 	}
+	late := 0
 	for range m.clients {
 		if client := <-answers; client != nil {
 			return client
+		} else if ctx.Err() != nil {
+			late++
 		}
+	}
+	if late > len(m.clients)/2 { // they may be a majority that is only slow
+		m.setbacks++
 	}
 	return nil
 }
 
 func (m *Member) survey(ctx context.Context) []sighting {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, m.allowing(probeTimeout))
 	defer cancel()
 	sightings := make([]sighting, len(m.others))
 	var looks sync.WaitGroup

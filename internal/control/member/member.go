@@ -53,7 +53,7 @@ type Member struct {
 	disk    disk
 	voting  atomic.Bool
 
-	setbacks int  // joins that have run out of time since the last vote
+	setbacks int  // joins, and searches for a majority, that have run out of time since the last vote
 	unused   bool // any identity that the cluster has for this member was made for it, and has never run
 }
 

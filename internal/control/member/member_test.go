@@ -3,7 +3,9 @@ package member_test
 import (
 	"context"
 	"errors"
+	"net"
 	"os"
+	"slices"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -14,6 +16,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/control"
+	"cleave/internal/control/member"
 	"cleave/internal/testkit/clustertest"
 )
 
@@ -146,5 +149,48 @@ func TestAllMembersCrashRepeatedly(t *testing.T) {
 		time.Sleep(time.Duration(round) * 150 * time.Millisecond) // so that the crashes fall in different steps of the recovery
 	}
 	c.Heal()
+	c.requireNothingLost()
+}
+
+// slowly passes connections on, with a delay each way.
+func slowly(t *testing.T, to string, delay time.Duration) (addr string) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	t.Cleanup(func() { _ = listener.Close() })
+	pass := func(from, to net.Conn) {
+		defer to.Close()
+		for buffer := make([]byte, 1<<16); ; {
+			n, err := from.Read(buffer)
+			time.Sleep(delay)
+			if _, lost := to.Write(buffer[:n]); err != nil || lost != nil {
+				return
+			}
+		}
+	}
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			if out, err := net.Dial("tcp", to); err == nil {
+				go pass(in, out)
+				go pass(out, in)
+			}
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func TestAMemberGetsAVoteFromOthersThatAreSlowToAnswer(t *testing.T) {
+	c := startLoaded(t)
+	c.Kill("control-1")
+	c.awaitWrites()
+	view := *c.Config
+	view.Control = slices.Clone(view.Control)
+	for i := 1; i < len(view.Control); i++ {
+		view.Control[i].Addr = slowly(t, view.Control[i].Addr, 550*time.Millisecond)
+	}
+	var m member.Member
+	ended := make(chan error)
+	go func() { ended <- m.Run(t.Context(), &view, "control-1") }()
+	t.Cleanup(func() { require.NoError(t, <-ended) })
+	require.Eventually(t, m.Voting, clustertest.Timeout, 100*time.Millisecond)
 	c.requireNothingLost()
 }
