@@ -62,6 +62,14 @@ func (h *Heat) hear(text []byte) error {
 // deferredIn is a name that is hot while updates of a table are deferred. They may outlast its heat, or go with another table's.
 func deferredIn(table string) string { return "\x00" + table }
 
+// Inserted is a table's name for Defer, if what is deferred is an insert.
+func Inserted(table string) string { return "\x00" + table }
+
+// HasDeferredWrites says whether some router is known to have lately deferred an insert or an update of a table.
+func (h *Heat) HasDeferredWrites(table string) bool {
+	return h.Hot(table) || h.Hot(deferredIn(table)) || h.Hot(deferredIn(Inserted(table)))
+}
+
 // Defer counts in, until Undefer, a transaction that has deferred an update of a table.
 func (h *Heat) Defer(table string) {
 	h.mu.Lock()

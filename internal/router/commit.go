@@ -33,6 +33,7 @@ func (s *session) commit() error {
 	s.stampNotifications()
 	s.subscribe()
 	changedSchema := tx.ChangedSchema
+	defer s.deferral.prolongPause()()
 	s.forget(true)
 	if changedSchema {
 		s.tx.AnnounceSchema()

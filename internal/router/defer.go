@@ -42,6 +42,9 @@ func (d *deferral) tryDefer(r *request) (tag string, err error) {
 	if !d.studyHotUse(r) {
 		return "", nil
 	}
+	if ok, err := d.awaitPause(r); !ok {
+		return "", err
+	}
 	a, err := d.rehearse(r)
 	if a.obstacle == errRedefined && err == nil {
 		a, err = d.rehearse(r)

@@ -24,6 +24,7 @@ import (
 //	riders.go   answers such a holder's inserts, and sends them with its commit
 //	disturb.go  makes deferred statements fail that another has not waited for
 //	lockers.go  does so for a row that is locked and left as it was
+//	pause.go    has a schema change wait for them
 //	deferred.go commits: in a batch, if no store has both deferred and other writes of the transaction
 
 // deferral does all that for one session.
@@ -49,8 +50,9 @@ type postponed struct {
 	holding
 	footing    footing
 	committing bool
-	broken     error // an answer has turned out false, which no rollback to a savepoint can mend
-	inside     bool  // the router's door
+	broken     error  // an answer has turned out false, which no rollback to a savepoint can mend
+	inside     bool   // the router's door
+	resume     func() // ends the pause that its schema change has asked for
 
 	counted   []string // rows on which the router's Heat counts it
 	scarce    []string // see shouldYield
@@ -204,6 +206,9 @@ func (d *deferral) endDeferral() {
 	d.cutAtHole()
 	if d.queue.End(); d.inside {
 		d.hot.door.Leave()
+	}
+	if d.resume != nil {
+		d.resume()
 	}
 	for _, row := range d.scarce {
 		d.hot.scarce.Delete(row)

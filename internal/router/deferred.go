@@ -193,7 +193,7 @@ func (d *deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 			} else if step.Matches {
 				told = batch.Matched
 			}
-			work.Steps = append(work.Steps, batch.Step{Spec: item.script.spec.Ref, Row: step.Row, Inputs: step.Inputs, Told: told})
+			work.Steps = append(work.Steps, batch.Step{Spec: item.script.spec.Ref, Row: step.Row, Inputs: step.Inputs, Columns: step.Columns, Told: told})
 		}
 	}
 	return r, stores, specs

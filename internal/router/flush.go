@@ -103,7 +103,9 @@ func (d *deferral) queriesFor(p *txn.Participant, items []*deferred) ([]wire.Que
 		d.footing.noteRun(item)
 		d.keys.watchLateWrites(r.Plan)
 		queries = append(queries, r.query)
-		if check := d.undisturbed(item); !slices.ContainsFunc(checks, func(q wire.Query) bool { return slices.EqualFunc(q.Params, check.Params, slices.Equal) }) {
+		if check := d.undisturbed(item); !slices.ContainsFunc(checks, func(q wire.Query) bool {
+			return q.SQL == check.SQL && slices.EqualFunc(q.Params, check.Params, slices.Equal)
+		}) {
 			checks = append(checks, check)
 		}
 	}
@@ -154,14 +156,15 @@ func (item *deferred) insertQuery() wire.Query {
 
 // undisturbed returns the query that fails unless the item's table is as it was rehearsed. It follows a lock on that.
 func (d *deferral) undisturbed(item *deferred) wire.Query {
-	t := item.table.Target
+	t, digest := item.table.Target, "$4"
 	names := append(rowsOf(item), t.Table)
 	if item.isUpdate() {
 		t = item.script.probe.Spec.Target
+		digest = "CASE WHEN " + shape.CountColumns("$2::pg_catalog.text") + " OPERATOR(pg_catalog.=) " + strconv.Itoa(item.steps[0].Columns) + " THEN $4 ELSE '' END"
 	} else {
 		names = append(names, item.script.insertion.Spec.Sequences...)
 	}
-	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, $4, $5, $6)`,
+	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, `+digest+`, $5, $6)`,
 		d.token, t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(d.seenIn(item.at).Disturbance, 10))
 	q.Params, q.ParamFormats = append(q.Params, batch.ByteArrays(names)), []int16{0, 0, 0, 0, 0, pgtype.BinaryFormatCode}
 	return q

@@ -233,6 +233,7 @@ func (d *deferral) approachTurn(r *request) error {
 
 // takeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
 func (d *deferral) takeTurn(r *request) error {
+	d.pauseDeferring(r)
 	if r.disturbsFirst() || d.reportsFirst(r) {
 		r.alone, d.tx.Alone = false, false
 	}

@@ -25,6 +25,7 @@ type hotRows struct {
 
 	heat         *hot.Heat
 	door         hot.Door
+	pause        *hot.Pause
 	service      *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
 	queue        *batch.Client
 	habits       *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
@@ -47,7 +48,7 @@ func (r *Router) startHotRows(pools *pool.Pools) {
 	}
 	routers := max(len(r.cluster.Routers), 3)
 	h.crowd, h.pipelines = max(24/routers, 3), max(15/routers, 1)
-	h.heat = hot.NewHeat()
+	h.heat, h.pause = hot.NewHeat(), hot.NewPause()
 	committer, barrier := r.transactions.ForBatches()
 	h.service = batch.NewService(batch.Cluster{
 		Stores: r.stores, Committer: committer, Barrier: barrier, Pools: pools, Token: r.token,
@@ -67,6 +68,7 @@ func (r *Router) startHotRows(pools *pool.Pools) {
 func (r *Router) ServeHotRows(server *rpc.Server) {
 	r.hot.service.Serve(server)
 	r.hot.heat.Serve(server)
+	r.hot.pause.Serve(server)
 }
 
 // BatchHeldUp says whether a commit in this process's queue waits for a lock.

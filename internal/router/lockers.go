@@ -40,7 +40,7 @@ func (d *deferral) mayHaveTickets(table *catalog.Relation) bool {
 	return d.hot.heat.MayBeDeferred(table.Qualified) && d.stores.First().Last().State.Watched
 }
 
-// announce has every router report the locks on a table in which the transaction has deferred an update.
+// announce tells every router of a table in which the transaction has deferred a write. After an update, they report its locks.
 func (d *deferral) announce(table string) {
 	if !slices.Contains(d.announced, table) {
 		d.announced = append(d.announced, table)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cleave/internal/cross/foreignkey"
+	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
@@ -196,6 +197,7 @@ func (d *deferral) updates(at *store.Store, key *catalog.ForeignKey, values []st
 // keepInsert defers the rows, and answers.
 func (d *deferral) keepInsert(r *request, item *deferred, rows []shape.Row, ids []int64, hides bool) {
 	in := item.script.insertion
+	d.announce(hot.Inserted(item.table.Table))
 	d.putOff(r, item)
 	for i, slot := range in.Slots {
 		value := ""

@@ -13,7 +13,7 @@ import (
 )
 
 // method carries the version of these messages.
-const method = "hot/4"
+const method = "hot/5"
 
 // Request is what a router asks of the queue for one transaction.
 type Request struct {
@@ -89,11 +89,12 @@ type Parent struct {
 
 // Step is the update of one row.
 type Step struct {
-	_      struct{} `cbor:",toarray"`
-	Spec   Ref
-	Row    string
-	Inputs [][]byte
-	Told   Told
+	_       struct{} `cbor:",toarray"`
+	Spec    Ref
+	Row     string
+	Inputs  [][]byte
+	Columns int // of its table, at its rehearsal
+	Told    Told
 }
 
 // Told is what a client knows of a step.

@@ -100,7 +100,7 @@ func (sh *share) open() error {
 	if len(tables) > 0 {
 		sh.add(wire.Query{SQL: "LOCK " + strings.Join(sorted(tables), ", ") + " IN ROW EXCLUSIVE MODE"}, nil)
 	}
-	digests := wire.Query{SQL: `SELECT cleave.table_digest(name::regclass, width) FROM unnest($1::text[], $2::int[]) t (name, width)`,
+	digests := wire.Query{SQL: `SELECT cleave.table_digest(name::regclass, width), ` + shape.CountColumns("name") + ` FROM unnest($1::text[], $2::int[]) t (name, width)`,
 		Params: [][]byte{textArray(tables), []byte(literal.Array(widths))}, ParamFormats: []int16{pgtype.BinaryFormatCode, 0}}
 	sh.add(digests, sh.checkDigests)
 	disturbed := wire.Text(`SELECT * FROM cleave.disturbed_since($1, $2)`, sh.Token, strconv.FormatInt(sh.oldestSeen(), 10))
@@ -144,20 +144,19 @@ func (sh *share) oldestSeen() int64 {
 }
 
 func (sh *share) checkDigests(r wire.Result) {
-	var changed []shape.Target
 	for i, fields := range r.Rows {
-		if string(fields[0]) != sh.targets[i].Digest {
-			changed = append(changed, sh.targets[i])
+		t := sh.targets[i]
+		columns, _ := strconv.Atoi(string(fields[1]))
+		for _, m := range sh.members {
+			if string(fields[0]) != t.Digest && m.uses(func(spec *shape.Spec) bool { return spec.Target == t }) ||
+				slices.ContainsFunc(m.Deferred.Steps, func(step Step) bool { return step.Columns != columns && m.specs[step.Spec].Target == t }) {
+				m.refuse(fmt.Sprintf("The definition of %s has changed.", t.Table))
+			}
 		}
 	}
 	for _, m := range sh.members {
 		if run := sh.seenBy(m).Run; run != 0 && run != sh.conn.Primary.Run() {
 			m.refuse(fmt.Sprintf("Store %s has lost the primary that gave the transaction an id.", sh.at.Name))
-		}
-		for _, t := range changed {
-			if m.uses(func(spec *shape.Spec) bool { return spec.Target == t }) {
-				m.refuse(fmt.Sprintf("The definition of %s has changed.", t.Table))
-			}
 		}
 	}
 }

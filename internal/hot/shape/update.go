@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"encoding/binary"
 	"fmt"
 	"maps"
 	"slices"
@@ -10,6 +11,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -33,6 +35,7 @@ type Probe struct {
 type Step struct {
 	Row     string
 	Inputs  [][]byte
+	Columns int // how many its table had, which may be more than its definition knows
 	Matches bool
 	Allowed bool // the role may make the update
 	Passes  bool // the checks
@@ -70,7 +73,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	passes = "(" + passes + " AND " + keeps + ")"
 	change := &Change{Guard: "(" + strings.Join(guard, " AND ") + ")", Passes: passes, Sets: map[int]string{}}
 	p := &Probe{Table: t, Spec: &Spec{Target: t.Target, Update: change}, picks: len(s.picks)}
-	if !s.Returns { // it leaves a new column as it finds it, whereas an inserted row would miss that column's backfill
+	if !s.Returns { // a column that was added before its rehearsal is nothing to it, and a Step tells of any later one
 		p.Spec.Target = t.Present
 	}
 	w.describeImage(p, row)
@@ -97,10 +100,10 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	passes = "(" + passes + " AND " + w.computes(row) + ")"
 	holds := change.Guard + " AND " + passes
 	w.query.SQL = fmt.Sprintf(`SELECT %s, %s IS TRUE, %s AND %s AND %s, CASE WHEN %[2]s THEN %[6]s ELSE true END,
-		CASE WHEN %[2]s THEN %[7]s END, CASE WHEN %[2]s THEN %[8]s END, CASE WHEN %[2]s THEN NOT %[9]s END, cleave_taken
+		CASE WHEN %[2]s THEN %[7]s END, CASE WHEN %[2]s THEN %[8]s END, CASE WHEN %[2]s THEN NOT %[9]s END, cleave_taken, %s
 		FROM (SELECT %s FROM %s WHERE %s LIMIT %d) cleave_row`,
 		strings.Join(keys, ", "), change.Guard, mayWrite, t.opens("UPDATE"), may("SELECT", t.Table), passes,
-		w.of(holds, row), w.of(holds, w.afterRivals(row)), keeps, strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
+		w.of(holds, row), w.of(holds, w.afterRivals(row)), keeps, CountColumns(literal.Text(t.Table)), strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
 	if p.Query = w.query; w.err != nil {
 		return nil, w.err
 	}
@@ -110,6 +113,11 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	}
 	w.describeInputs(change, types[len(change.Key):])
 	return p, w.err
+}
+
+// CountColumns returns an expression for the number of a table's last column. It takes one for the table's name.
+func CountColumns(table string) string {
+	return "(SELECT relnatts FROM pg_catalog.pg_class WHERE oid OPERATOR(pg_catalog.=) " + table + "::pg_catalog.regclass::pg_catalog.oid)"
 }
 
 // computes returns a condition that is true, unless it fails as one of an image's new values would.
@@ -394,7 +402,7 @@ func (p *Probe) Read(result wire.Result) []Step {
 	steps := make([]Step, len(result.Rows))
 	for i, fields := range result.Rows {
 		key, inputs, flags := fields[:len(change.Key)], fields[len(change.Key):][:len(change.Inputs)], fields[len(change.Key)+len(change.Inputs):]
-		steps[i] = Step{RowName(p.Table.Store, p.Table.Table, key), inputs,
+		steps[i] = Step{RowName(p.Table.Store, p.Table.Table, key), inputs, int(binary.BigEndian.Uint16(flags[7])),
 			IsTrue(flags[0]), IsTrue(flags[1]), IsTrue(flags[2]), IsTrue(flags[3]), IsTrue(flags[4]), IsTrue(flags[5]), IsTrue(flags[6])}
 		if slices.ContainsFunc(steps[:i], func(other Step) bool { return other.Row == steps[i].Row }) {
 			return nil

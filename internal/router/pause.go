@@ -1,0 +1,72 @@
+package router
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// This file has a schema change wait for the transactions that have deferred writes, as it would for their locks.
+
+// pauseDeferring comes before a statement that runs. If that alters a table with deferred writes, it waits for them.
+func (d *deferral) pauseDeferring(r *request) {
+	if r.Kind != analyze.DDL || r.NoTransaction || d.resume != nil ||
+		!slices.ContainsFunc(r.Writes, func(rel *catalog.Relation) bool {
+			return rel.Root != nil && d.hot.heat.HasDeferredWrites(rel.Root.Qualified)
+		}) {
+		return
+	}
+	alters := func(cmd *pg.Node) bool {
+		return cmd.GetAlterTableCmd().GetSubtype() != pg.AlterTableType_AT_ValidateConstraint
+	}
+	if tree, _ := r.Tree(); !slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), alters) && tree.GetRenameStmt() == nil && tree.GetCreateTrigStmt() == nil {
+		return
+	}
+	if d.inside { // or it would wait for itself
+		d.hot.door.Leave()
+		d.inside = false
+	}
+	ctx, cancel := d.withinLockTimeout()
+	defer cancel()
+	d.resume = d.hot.pause.Begin(ctx)
+}
+
+// prolongPause returns the end of the transaction's pause, which is to last until all routers know of its schema change.
+func (d *deferral) prolongPause() (resume func()) {
+	if resume, d.resume = d.resume, nil; resume == nil {
+		return func() {}
+	}
+	return resume
+}
+
+// awaitPause comes before a rehearsal. It returns false if the statement is no longer one to rehearse.
+func (d *deferral) awaitPause(r *request) (bool, error) {
+	if d.inside || !d.hot.pause.On() || d.blocksHolders() {
+		return true, nil
+	}
+	ctx, cancel := d.withinLockTimeout()
+	defer cancel()
+	d.hot.pause.Await(ctx, d.holdsLocks())
+	if err := d.tx.Interruption(); err != nil || d.tracker.Latest().Catalog == d.tx.View.Catalog {
+		return err == nil, err
+	}
+	var err error
+	if r.Statement, err = d.analyzeAgain(r.Statement); err != nil {
+		return false, err
+	}
+	r.hot = hotUse{}
+	// Its client may have been told of other columns than a star now stands for, which the store can tell.
+	return d.studyHotUse(r) && (!r.hot.Returns || !strings.Contains(r.Shape, "*")), nil
+}
+
+func (d *deferral) withinLockTimeout() (context.Context, context.CancelFunc) {
+	if limit := d.env.timeouts.lock; limit > 0 {
+		return context.WithTimeout(d.tx.Context(), limit)
+	}
+	return context.WithCancel(d.tx.Context())
+}
