@@ -184,6 +184,7 @@ func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func()
 		if err := s.tx.AwaitBarrier(p, cmp.Or(source.Plan, &analyze.Plan{Opaque: true})); err != nil { // its functions read afresh
 			return "", err
 		}
+		more = s.confirmingRereads(source.Plan, more)
 	}
 	if source.Plan == nil || source.State.SetsLocally || s.tx.failed {
 		return more()
@@ -198,6 +199,21 @@ func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func()
 		return "", err
 	}
 	return tag, s.executor.learnSettings(r)
+}
+
+// confirmingRereads has a read of a cursor or portal fail if a flip overtakes its functions.
+func (s *sessionState) confirmingRereads(source *analyze.Plan, more func() (string, error)) func() (string, error) {
+	then := s.pins.opened
+	if source == nil || then.view == nil || !then.in.Equal(s.tx.Started) {
+		return more
+	}
+	return func() (string, error) {
+		tag, err := more()
+		if err == nil {
+			err = s.tx.ConfirmRereads(then.view, source)
+		}
+		return tag, err
+	}
 }
 
 // opening is the view under which a transaction may first have opened a cursor or portal.

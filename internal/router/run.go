@@ -49,7 +49,11 @@ func (x *executor) run(r *request) (string, error) {
 			return "", err
 		}
 		untouched, marked := x.untouched(homes), x.bookmarkRead(r, homes)
+		routed := x.tx.View
 		tag, err := x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
+		if err == nil {
+			err = x.tx.ConfirmRereads(routed, r.Plan)
+		}
 		if err == nil {
 			marked.release()
 			return tag, x.keys.withoutRows(r, start, x.afterStatement(r))

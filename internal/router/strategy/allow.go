@@ -39,7 +39,7 @@ func OnlyReads(p *analyze.Plan) bool {
 
 // PlainRead says whether a statement reads one table, and needs nothing from the router but a connection.
 func PlainRead(p *analyze.Plan) bool {
-	return p != nil && p.Kind == analyze.Select && len(p.Reads) == 1 && p.Only(pipelinedRead) && !p.State.Any()
+	return p != nil && p.Kind == analyze.Select && len(p.Reads) == 1 && len(p.Rereads) == 0 && p.Only(pipelinedRead) && !p.State.Any()
 }
 
 // PlainWrite says whether a statement writes one table, reads no other, and leaves nothing to the router but new children.

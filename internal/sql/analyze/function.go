@@ -115,8 +115,8 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 	if f.Path != nil {
 		s.path = f.Path
 	}
-	s = scope{path: s.path, fixed: f.Extension != ""}
-	if !a.first(f, fmt.Sprintf("%q", s.path)) {
+	s = scope{path: s.path, fixed: f.Extension != "", afresh: s.afresh || f.Volatile}
+	if !a.first(f, fmt.Sprintf("%q %t", s.path, s.afresh)) {
 		return
 	}
 	a.depend(s, f.Uses, false)
@@ -189,5 +189,5 @@ func (a *analysis) do(s scope, n *pg.DoStmt) {
 	source := option(n.Args, "as").GetArg().GetString_().GetSval()
 	f := &catalog.Function{Language: "plpgsql", Result: "void", Source: source, Resets: catalog.ResetsIn(source)}
 	a.stateInFunction(f)
-	a.body(scope{path: s.path, fixed: true}, parseBody(f))
+	a.body(scope{path: s.path, fixed: true, afresh: true}, parseBody(f))
 }

@@ -75,6 +75,9 @@ type Plan struct {
 	Reads, Writes, Locks []*catalog.Relation
 	Sequences            []*catalog.Relation
 
+	// Rereads has those of Reads that a volatile function may read at any time until the statement ends.
+	Rereads []*catalog.Relation
+
 	// Consults has the tables that the application's casts and domains' checks read. Any statement may run those.
 	Consults []*catalog.Relation
 

@@ -50,6 +50,7 @@ type scope struct {
 	fixed  bool // in code that no store rewrites
 	lock   bool // under FOR UPDATE or the like
 
+	afresh   bool // in a volatile function or a DO block, each of whose queries has a snapshot of its own
 	excludes bool // that lock may be FOR UPDATE itself
 }
 

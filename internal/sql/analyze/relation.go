@@ -11,7 +11,7 @@ import (
 
 // read adds a read of r, which may be nil, with or without row locks.
 func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
-	if r == nil || !a.first(r, fmt.Sprint("read ", lock, lock && s.excludes, s.own && !s.stored, s.path)) {
+	if r == nil || !a.first(r, fmt.Sprint("read ", lock, lock && s.excludes, s.own && !s.stored, s.afresh, s.path)) {
 		return
 	}
 	p := a.plan
@@ -26,7 +26,9 @@ func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
 		a.depend(s, r.Query, lock)
 	case !s.own && !lock && a.isReference(r):
 	case r.HasRows():
-		add(&p.Reads, r.Root)
+		if add(&p.Reads, r.Root); s.afresh {
+			add(&p.Rereads, r.Root)
+		}
 		if lock {
 			add(&p.Locks, r.Root)
 		}
