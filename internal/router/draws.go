@@ -29,8 +29,9 @@ const lastValue = ""
 type sequences struct {
 	*sessionState
 	sequenceValues
-	draws    []draw           // of its transaction
-	lastDrew *txn.Participant // of the last of them
+	draws       []draw           // of its transaction
+	lastDrew    *txn.Participant // of the last of them
+	drewOutside bool             // a deferred insert of its transaction has, on no connection of its own
 
 	executor *executor
 }
@@ -202,7 +203,7 @@ func (seq *sequences) missDraws() {
 	for _, trigger := range seq.late {
 		seq.miss(trigger)
 	}
-	seq.late, seq.lastDrew = nil, nil
+	seq.late, seq.lastDrew, seq.drewOutside = nil, nil, false
 	if seq.missPending(); seq.set {
 		seq.set, seq.since = false, time.Now()
 	}

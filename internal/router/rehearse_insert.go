@@ -21,6 +21,9 @@ func (d *deferral) rehearseInsert(r *request, at *store.Store) (answer, error) {
 	if d.tx.HasWritten(at) && !d.ordered() {
 		return answer{obstacle: errWritten}, nil
 	}
+	if d.sequences.storeMayAsk(r.Sequences) {
+		return answer{obstacle: "stored code may ask for its id with currval or lastval"}, nil
+	}
 	sc, obstacle := d.scriptOfWrite(r.hot.template, at)
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
@@ -218,9 +221,20 @@ func (d *deferral) keepInsert(r *request, item *deferred, rows []shape.Row, ids 
 	}
 }
 
+// storeMayAsk says whether a value must be drawn on the transaction's own connection, where alone stored code can find it.
+func (seq *sequences) storeMayAsk(drawn []*catalog.Relation) bool {
+	asks, _ := seq.sequenceUsers.Load(seq.login.User)
+	return len(drawn) > 0 && asks == asksStore || slices.ContainsFunc(drawn, seq.tx.View.Catalog.Recalls)
+}
+
 // noteDeferredDraw keeps what currval and lastval are to give. An empty value is one that the router does not know.
+// What the participants remember is older, so they forget it.
 func (seq *sequences) noteDeferredDraw(sequence *catalog.Relation, value string) {
 	seq.missPending()
+	for _, p := range seq.tx.Participants() {
+		seq.notes(p).ownsSequences = false
+	}
+	seq.drewOutside = true
 	v := &seq.sequenceValues
 	v.put(keyOf(sequence), value)
 	v.put(lastValue, value)

@@ -51,9 +51,9 @@ func (seq *sequences) refuseForgotten(r *request) error {
 		return err
 	}
 	p := seq.tx.Participant(home)
-	if seq.notes(p).noted {
+	if seq.notes(p).noted || seq.drewOutside {
 		seq.sequenceUsers.Store(seq.login.User, asksStore)
-		e := sqlstate.Errorf(sqlstate.Retry, "a function asks for a value that its transaction drew beside a sequence with a CACHE")
+		e := sqlstate.Errorf(sqlstate.Retry, "a function asks for a value that its transaction drew beside a hot row, or a sequence with a CACHE")
 		e.Hint = "Nothing was applied. Run the transaction again, and the store will keep its values apart."
 		return e
 	}

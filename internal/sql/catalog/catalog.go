@@ -23,6 +23,7 @@ type Catalog struct {
 	operators map[string][]*Function
 	source    *dump // as it was before linking
 	standIns  map[int]*ForeignKey
+	recalled  recalled
 }
 
 type qualified struct{ schema, name string }

@@ -91,6 +91,7 @@ func (l linker) depend(d *Dependencies, p part) {
 		l.AsksAddress = l.AsksAddress || f != nil && strings.HasPrefix(f.Name, addressPrefix)
 	}
 	l.noteSettings(t.settings)
+	l.recalled.noteCalls(d)
 	d.ClassStatistics, d.TableOID = d.ClassStatistics || t.classStatistics, d.TableOID || t.givesTableOID
 	if t.readsTime {
 		d.Clock = max(d.Clock, SharedClock)

@@ -208,6 +208,7 @@ func (l linker) linkFunctions() {
 		row := &l.dump.Functions[i]
 		l.depend(&row.Uses, row.part)
 		l.noteSettings(row.named)
+		l.recalled.noteSource(&row.Function)
 		l.Resets = slices.Compact(slices.Sorted(slices.Values(append(l.Resets, row.Resets...))))
 		l.AsksAddress = l.AsksAddress || !row.Builtin && strings.Contains(strings.ToLower(row.Source), addressPrefix)
 	}
