@@ -43,7 +43,7 @@ one build, so it shows no difference either way.
 
 ## What it turned up
 
-- A statement that was found to fail, and then succeeded, cut the output at an offset from before its holes were filled. That could cut a message in two. It was found by reading, and has no test.
+- A statement that was found to fail, and then succeeded, cut the output at an offset from before its holes were filled. That could cut a message in two. It was found by reading. `TestStatementThatFailsToFailLeavesEarlierAnswersWhole` shows it.
 - Turning lists of what to deny into lists of what to allow showed what had been allowed by omission. An insert that could change settings, or that returned a rule's rows,
   could run ahead of the barrier and so run twice. These now pass the barrier first.
 - The readers of a two-phase commit and of a batch were ended by two nearly equal functions. One gave the connections back early, and now both do.

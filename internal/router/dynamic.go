@@ -63,10 +63,10 @@ func errHiddenLock(at *store.Store) error {
 // leftoversQuery follows a statement. Reading pg_locks costs too much to ask of every trigger that fills in a template.
 func (x *executor) leftoversQuery(r *request) wire.Query {
 	const temporary = `SELECT pg_catalog.pg_my_temp_schema() <> 0, pg_catalog.current_setting('cleave.ran_ddl', true), `
-	const roles = `cleave.holds_cursor(), cleave.holds_statement(), cleave.role_writes(), `
+	const roles = `cleave.holds_cursor(), cleave.holds_statement(), cleave.role_writes(), cleave.tables_made(), `
 	switch {
 	case !r.Opaque:
-		return wire.Query{SQL: temporary + `cleave.holds_cursor(), false, 0, false`}
+		return wire.Query{SQL: temporary + `cleave.holds_cursor(), false, 0, NULL, false`}
 	case len(r.Writes) > 0 && !r.State.FreeSQL && !passesLock(r):
 		return wire.Query{SQL: temporary + roles + `false`}
 	case r.ranAt.Store.Index == 0:
@@ -78,7 +78,7 @@ func (x *executor) leftoversQuery(r *request) wire.Query {
 // takeLeftovers takes the row of leftoversQuery.
 func (x *executor) takeLeftovers(r *request, row [][]byte) error {
 	p := r.ranAt
-	temporary, cursor, statement, locks := isTrue(row[0]), isTrue(row[2]), isTrue(row[3]), isTrue(row[5])
+	temporary, cursor, statement, locks := isTrue(row[0]), isTrue(row[2]), isTrue(row[3]), isTrue(row[6])
 	switch { // closing the connection lets go of what would outlast the transaction
 	case locks && p.Store.Index != 0:
 		p.Conn().Close()
@@ -101,10 +101,33 @@ func (x *executor) takeLeftovers(r *request, row [][]byte) error {
 			return err
 		}
 	}
-	if err := x.takeRoleWrites(p, string(row[4])); err != nil || string(row[1]) != "on" {
+	if err := x.takeRoleWrites(p, string(row[4])); err != nil {
 		return err
 	}
-	return x.ddl.replayHidden(p)
+	if string(row[1]) == "on" {
+		if err := x.ddl.replayHidden(p); err != nil {
+			return err
+		}
+	}
+	return x.requireElsewhere(p, row[5])
+}
+
+// requireElsewhere refuses the tables that a participant has made, unless another store has been given them too.
+func (x *executor) requireElsewhere(p *txn.Participant, tables []byte) error {
+	i := slices.IndexFunc(x.tx.View.Seeded, func(at *store.Store) bool { return at != p.Store })
+	if tables == nil || i < 0 {
+		return nil
+	}
+	other := x.tx.Participant(x.tx.View.Seeded[i])
+	if !other.Begun() {
+		return errExplainCreates
+	}
+	missing, err := x.tx.Exec(other, wire.Query{Params: [][]byte{tables},
+		SQL: `SELECT FROM pg_catalog.jsonb_array_elements($1) t WHERE cleave.relation(t OPERATOR(pg_catalog.->>) 0, t OPERATOR(pg_catalog.->>) 1) IS NULL`})
+	if err == nil && len(missing[0].Rows) > 0 {
+		return errExplainCreates
+	}
+	return err
 }
 
 // hidesFromTeams says whether a statement may run DDL on a group that nothing in the store would see.

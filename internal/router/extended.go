@@ -6,6 +6,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/reply"
@@ -303,8 +305,9 @@ func (s *session) execute(f *wire.Fields) error {
 		s.out.Message('I', nil)
 		return nil
 	}
-	r.next, _, _ = s.in.Peek() // the next read reports any error
-	r.alone = r.next == 'S' || st.NoTransaction || st.Commits && s.onlySyncFollows()
+	r.next, _, _ = s.in.Peek()                                               // the next read reports any error
+	early := st.Commits && s.tx.state == noTransaction && s.onlyFollows('H') // its client waits for it, and sends Sync later
+	r.alone = r.next == 'S' || st.NoTransaction || st.Commits && s.onlyFollows('S') || early
 	if r.Commits { // a refusal of its row would come too late
 		r.query.Promise = nil
 	}
@@ -317,8 +320,9 @@ func (s *session) execute(f *wire.Fields) error {
 		c.settle(err)
 		return err
 	}
-	if err == nil && r.alone && st.NoTransaction { // PostgreSQL commits it at once, whatever follows
+	if err == nil && r.alone && (st.NoTransaction || early) { // PostgreSQL commits the former at once, whatever follows
 		err = s.endImplicit()
+		s.committedEarly = s.committedEarly || early
 	}
 	if err == nil {
 		st.runs++
@@ -327,13 +331,20 @@ func (s *session) execute(f *wire.Fields) error {
 	return err
 }
 
-// onlySyncFollows says whether the client has sent a Sync, with nothing ahead of it that could run or fail.
-func (s *session) onlySyncFollows() bool {
+// onlyFollows says whether the client has sent a Sync, or else has stopped at a Flush, with nothing ahead of it that could run or fail.
+func (s *session) onlyFollows(last byte) bool {
 	for unread := (wire.Fields{Rest: s.in.Unread()}); ; {
-		if kind, _ := unread.Message(); kind != 'H' && kind != 'C' {
-			return kind == 'S'
+		if kind, _ := unread.Message(); kind != 'H' && kind != 'C' || len(unread.Rest) == 0 {
+			return kind == last
 		}
 	}
+}
+
+// afterEarlyCommit corrects an error that PostgreSQL would have let undo the end of a procedure, earlier in the pipeline.
+func afterEarlyCommit(e *pgconn.PgError) *pgconn.PgError {
+	partly := sqlstate.Errorf(sqlstate.OutcomeUnknown, "a statement has failed, and all of the procedure before it in the pipeline has been committed")
+	partly.Detail, partly.Hint = e.Error(), "Send Sync after a procedure that commits."
+	return partly
 }
 
 // isFaultOfValues says whether one statement's data or privileges caused err.

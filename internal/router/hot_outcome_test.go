@@ -3,6 +3,7 @@ package router_test
 import (
 	"context"
 	"errors"
+	"fmt"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -77,4 +78,32 @@ func buyInOnePipeline(ctx context.Context, conn *pgx.Conn) error {
 	pipeline.Queue(`INSERT INTO orders VALUES ($1)`, 0)
 	pipeline.Queue(take+` RETURNING available`, 1, 0).QueryRow(func(row pgx.Row) error { return row.Scan(new(int)) })
 	return conn.SendBatch(ctx, &pipeline).Close()
+}
+
+// An insert is found to be a duplicate, and is run for PostgreSQL's own error. It succeeds, as its rival has been deleted meanwhile.
+// Taking its answer back must leave that of the update before it whole, which was filled in later than it was queued.
+func TestStatementThatFailsToFailLeavesEarlierAnswersWhole(t *testing.T) {
+	h := startHotShop(t)
+	conn, rival, direct := h.Connect(0), pgtest.Connect(t, h.StoreDSN("shared")), pgtest.Connect(t, h.StoreDSN("shared"))
+	for id := -1; ; id-- {
+		require.Greater(t, id, -10, "the insert was never rehearsed")
+		h.exec(fmt.Sprintf(`INSERT INTO orders VALUES (%d, 1)`, id))
+		runAll(t, rival, `BEGIN`, `SET LOCAL session_replication_role = replica`, fmt.Sprint(`DELETE FROM orders WHERE id = `, id))
+		var pipeline pgx.Batch
+		available := 0
+		pipeline.Queue(`BEGIN`)
+		pipeline.Queue(take+` RETURNING available`, 1, 1).QueryRow(func(row pgx.Row) error { return row.Scan(&available) })
+		pipeline.Queue(`INSERT INTO orders VALUES ($1, $2)`, id, 1)
+		pipeline.Queue(`COMMIT`)
+		done := make(chan error, 1)
+		go func() { done <- conn.SendBatch(t.Context(), &pipeline).Close() }()
+		awaitBackend(t, direct, `wait_event = 'transactionid' AND query LIKE 'INSERT INTO orders VALUES%'`)
+		runAll(t, rival, `COMMIT`)
+		err := <-done
+		if err != nil { // or else it ran at once, as it may
+			require.Equal(t, sqlstate.Retry, sqlstate.Of(err), err)
+			require.Equal(t, 100+id, available)
+			return
+		}
+	}
 }

@@ -35,6 +35,8 @@ type session struct {
 	unnamed    portal
 	skipping   bool // after an error in the extended protocol, until Sync
 
+	committedEarly bool // a procedure since the last Sync has been committed to its end
+
 	executor  *executor
 	deferral  *deferral
 	clock     *clock
@@ -254,6 +256,9 @@ func (s *session) fail(err error) {
 	err = cmp.Or(s.deferral.fillHoles(), err) // a statement that left a hole came earlier
 	e := s.tx.Explain(err)
 	s.countError(err, e)
+	if s.committedEarly {
+		e = afterEarlyCommit(e)
+	}
 	if e.Code == sqlstate.InvalidPassword && e.Routine == "auth_failed" { // the key from the client's login opens no more connections
 		s.doomed = sqlstate.Errorf(e.Code, "terminating connection because the password of user %q has changed", s.login.User)
 	}
@@ -267,7 +272,7 @@ func (s *sessionState) warn(code, message string) {
 
 func (s *session) ready() error {
 	s.out.Message('Z', []byte{s.tx.status()})
-	s.attempt, s.tx.Outcome = attempt{}, txn.NotApplied
+	s.attempt, s.tx.Outcome, s.committedEarly = attempt{}, txn.NotApplied, false
 	s.reviewPins()
 	return s.out.Flush()
 }

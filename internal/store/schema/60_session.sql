@@ -153,3 +153,16 @@ BEGIN
             DETAIL = 'It takes the privileges of its user or of pg_signal_backend, and a superuser if that is one.';
     END IF;
 END $$;
+
+-- The schemas and names of the lasting tables that the transaction has made, or NULL. EXPLAIN ANALYZE makes one with no event trigger.
+CREATE FUNCTION cleave.tables_made() RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    IF pg_stat_get_xact_tuples_inserted('pg_class'::regclass) = 0 THEN
+        RETURN NULL;
+    END IF;
+    RETURN (SELECT jsonb_agg(ARRAY[nspname, relname]) FROM pg_locks l, LATERAL (
+        SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+        JOIN pg_depend d ON (classid, objid, deptype) = ('pg_type'::regclass, reltype, 'i') -- which no later DDL changes
+        WHERE c.oid = l.relation AND relkind IN ('r', 'm') AND relpersistence <> 't' AND nspname <> 'cleave' AND age(d.xmin) <= 0 OFFSET 0) made
+        WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock');
+END $$;
