@@ -42,6 +42,7 @@ func (x *executor) runAcross(homes []*store.Store, r *request) (string, error) {
 	}
 	var tag string
 	if conn := x.signalled(); conn != nil && a.participants[x.stores.First().Index] == nil && !r.MayWrite && len(r.Writes) == 0 {
+		a.hears = true
 		tag, err = x.hearingSignals(conn, work)
 	} else {
 		tag, err = work()
@@ -89,6 +90,9 @@ func (a *across) run(r *request) (tag string, err error) {
 		}
 		return x.runInside(p, &rewritten)
 	}
+	if conn, plainly := x.signalled(), evaluate; conn != nil && home != x.stores.First().Index && !a.hears && a.proof == nil {
+		evaluate = func() (string, error) { return x.hearingSignals(conn, plainly) }
+	}
 	switch {
 	case a.proof != nil:
 		tag, err = a.besideProof(p, &rewritten, evaluate)
@@ -126,6 +130,7 @@ type across struct {
 
 	mayLoosen, loose bool // each pipeline is a transaction of its own, in the stores where none has begun
 	mayOverlap       bool
+	hears            bool        // all of it runs under hearingSignals
 	holdsAsItGoes    bool        // each pipeline takes the table locks
 	proof            *join.Proof // that is still to be run
 

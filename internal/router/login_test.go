@@ -76,6 +76,19 @@ func sessionsTakeSignalsThroughAnyRouter(t *testing.T, c *compared) {
 	}
 	require.Equal(t, int(pid), number(t, pgtest.Connect(t, c.StoreDSN("shared")),
 		fmt.Sprintf(`SELECT cleave.session_of(%d)`, number(t, target, `SELECT pg_backend_pid()`))))
+	first := pgtest.Connect(t, c.StoreDSN("shared"))
+	backend := number(t, target, `SELECT pg_backend_pid()`)
+	for _, sql := range []string{`SELECT pg_sleep(59) FROM b`, `UPDATE b SET id = id WHERE pg_sleep(59) IS NULL AND EXISTS (TABLE a)`} {
+		for range 3 { // a direct client's cancel, the moment that the statement shows
+			done := make(chan error, 1)
+			go func() { _, err := target.Exec(context.Background(), sql); done <- err }()
+			for number(t, direct, `SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'PgSleep' AND query LIKE '%(59)%'`) == 0 {
+				require.Empty(t, done, sql)
+			}
+			runAll(t, first, fmt.Sprintf(`SELECT pg_cancel_backend(%d)`, backend))
+			require.Equal(t, sqlstate.Canceled, sqlstate.Of(<-done), sql)
+		}
+	}
 	runAll(t, target, `BEGIN`, `LOCK b`)
 	runAll(t, far, fmt.Sprintf(`SELECT pg_terminate_backend(%d)`, pid), `TABLE b`)
 	_, err := target.WaitForNotification(t.Context())

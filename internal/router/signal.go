@@ -6,6 +6,8 @@ import (
 	"strconv"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
+
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/overlay"
@@ -13,13 +15,12 @@ import (
 )
 
 // A session's process id is that of its pinned connection to the first store, and that is where pg_cancel_backend and
-// pg_terminate_backend send their signal. While the session works in another store, that connection sleeps, so that
+// pg_terminate_backend send their signal. While the session works in another store, that connection is put to sleep first, so that
 // the signal has something to hit. That serves direct clients and functions. The connection also shows its session's own id,
 // to which a cancel in a statement's text is sent, and cannot be missed.
 
 const (
-	signalDelay = 20 * time.Millisecond  // a statement runs this long before the sleep begins
-	probeEvery  = 250 * time.Millisecond // for a transaction that is idle
+	probeEvery = 250 * time.Millisecond // for a transaction that is idle
 
 	signalNote = "CL020" // see cleave.signal
 )
@@ -50,30 +51,45 @@ func (s *sessionState) terminated(conn *pool.Conn) error {
 	return s.doomed
 }
 
+// sleeper is the sink of cleave.await_signal, and is closed once that is ready.
+type sleeper chan struct{}
+
+func (sleeper) Message(byte, []byte) error        { return nil }
+func (sleeper) CopyIn([]byte, func([]byte) error) {}
+func (s sleeper) Notice(n *pgconn.Notice) {
+	if n.SeverityUnlocalized == "INFO" {
+		close(s)
+	}
+}
+
 // hearingSignals runs work, which must not use conn, and interrupts it if a signal reaches conn.
 func (s *sessionState) hearingSignals(conn *pool.Conn, work func() (string, error)) (string, error) {
-	if err := s.probe(conn); err != nil {
-		return "", err
-	}
-	finished, awake := make(chan struct{}), make(chan struct{})
+	asleep, finished, awake := make(sleeper), make(chan struct{}), make(chan struct{})
 	inside := conn.TxStatus == 'T'
-	timer := time.AfterFunc(signalDelay, func() {
+	if inside && !s.tx.Queried { // as in a LOCK ahead of the transaction's snapshot, which the sleep would take
+		return work()
+	} else if inside {
+		conn.QueueSilent(&wire.Query{SQL: `SAVEPOINT cleave_signal`})
+	}
+	conn.QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.set_config('statement_timeout', '0', true)`})
+	conn.QueueSilent(&wire.Query{SQL: `SELECT cleave.await_signal()`})
+	conn.QueueSync()
+	go func() {
 		defer close(awake)
-		if inside {
-			conn.QueueSilent(&wire.Query{SQL: `SAVEPOINT cleave_signal`})
-		}
-		_, _ = conn.Exec(context.Background(),
-			wire.Query{SQL: `SELECT pg_catalog.set_config('statement_timeout', '0', true)`}, wire.Query{SQL: `SELECT pg_catalog.pg_sleep('infinity')`})
+		_, _ = conn.Receive(asleep, nil)
 		select {
 		case <-finished:
 		default:
 			s.tx.Interrupt(errCanceled)
 		}
-	})
-	tag, err := work()
-	if close(finished); timer.Stop() {
-		return tag, err
+	}()
+	tag, err := "", error(errCanceled)
+	select {
+	case <-asleep:
+		tag, err = work()
+	case <-awake:
 	}
+	close(finished)
 	wake(conn, awake)
 	if inside {
 		_, lost := conn.Exec(context.Background(), wire.Query{SQL: `ROLLBACK TO cleave_signal`}, wire.Query{SQL: `RELEASE cleave_signal`})
@@ -90,14 +106,22 @@ func (s *sessionState) hearingSignals(conn *pool.Conn, work func() (string, erro
 	return tag, err
 }
 
-// wake cancels the sleep, again and again in case it has not yet begun.
+// wake ends the sleep. A cancel request costs the store a process, so it is only for when a query has not done that.
 func wake(conn *pool.Conn, awake <-chan struct{}) {
-	for pause := time.Duration(0); ; pause += signalDelay {
+	for first := true; ; first = false {
 		select {
 		case <-awake:
 			return
-		case <-time.After(pause):
+		default:
+		}
+		if first {
+			_, _ = conn.Primary.Pool.Exec(conn.Primary.Context(), `SELECT pg_cancel_backend($1)`, conn.PID)
+		} else {
 			conn.Cancel()
+		}
+		select {
+		case <-awake:
+		case <-time.After(probeEvery):
 		}
 	}
 }

@@ -166,3 +166,12 @@ BEGIN
         WHERE c.oid = l.relation AND relkind IN ('r', 'm') AND relpersistence <> 't' AND nspname <> 'cleave' AND age(d.xmin) <= 0 OFFSET 0) made
         WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock');
 END $$;
+
+-- Says when it is ready for a cancel, and returns at the first. PostgreSQL drops one that finds a backend idle.
+CREATE FUNCTION cleave.await_signal() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    RAISE INFO 'waiting for a signal';
+    PERFORM pg_catalog.pg_sleep('infinity');
+EXCEPTION WHEN query_canceled THEN
+    NULL;
+END $$;

@@ -1,0 +1,10 @@
+# A cancel from a function or a direct connection was missed
+
+- **Found by** the project's own records.
+- **How it showed.** A statement in another store went on if the cancel came in its first 20 ms, or if it wrote and read the first store too.
+- **Cause.** Such a cancel goes to the session's connection to the first store. That began to sleep only after 20 ms, and PostgreSQL drops a cancel that finds a backend idle.
+- **Fix.** The statement is sent only once that connection has said that it sleeps, which it also does while another store evaluates a join. It is woken by a query, and catches the cancel, so that costs no process and no line in the log.
+  The sleep could also take a `REPEATABLE READ` transaction's snapshot early, during a `LOCK`. It is left out there.
+- **Test.** "signals" in `TestSessionsKeepTheirOwnState`.
+- **Cost.** A session that has called `pg_backend_pid()` makes one more round trip to the first store for each statement elsewhere.
+- **Left.** While the router fetches rows, that connection is used in between, and is idle in the gaps. A cancel in a statement's own text, or by the protocol, is never missed.
