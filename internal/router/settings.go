@@ -281,7 +281,7 @@ func (x *executor) learnSettings(r *request) error {
 		tx.record(logged{query: q, origin: &setter{by: p, name: string(q.Params[0]), value: string(q.Params[1])}}, p)
 	}
 	if string(results[2].Rows[0][0]) == "on" {
-		tx.record(logged{query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}}, p)
+		tx.record(logged{query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}, mode: true}, p)
 	}
 	if len(restored) > 0 {
 		if results, err = x.tx.Exec(p, append(pool.Assignments(restored, true), x.keeper.envQueries()...)...); err != nil {

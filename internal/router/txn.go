@@ -1,9 +1,13 @@
 package router
 
 import (
+	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 	"time"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/move/traffic"
 	"cleave/internal/pg/sqlstate"
@@ -117,6 +121,9 @@ func (s *session) setTransaction(r *request) (string, error) {
 		if tx.Queried {
 			return "", sqlstate.Errorf(sqlstate.ActiveTransaction, "SET TRANSACTION ISOLATION LEVEL must be called before any query")
 		}
+		if len(tx.savepoints()) > 0 {
+			return "", sqlstate.Errorf(sqlstate.ActiveTransaction, "SET TRANSACTION ISOLATION LEVEL must not be called in a subtransaction")
+		}
 		tx.Isolation = r.Isolation
 	}
 	if strings.Contains(strings.ToLower(r.Shape), "snapshot") && len(s.tx.View.Owners) > 1 {
@@ -166,6 +173,9 @@ func (s *session) end(r *request) (tag string, err error) {
 	begin, isolation := tx.Begin, tx.Isolation
 	var modes []logged
 	if r.Chain {
+		if begin, err = s.chainedBegin(); err != nil {
+			return "", err
+		}
 		modes = slices.DeleteFunc(slices.Clone(tx.log), func(l logged) bool { return !l.mode })
 	}
 	if r.Kind == analyze.Commit && !tx.failed {
@@ -190,6 +200,41 @@ func (s *session) end(r *request) (tag string, err error) {
 	}
 	return tag, err
 }
+
+// chainedBegin returns the transaction's BEGIN with the modes that it took from the session's defaults, if it may have changed those.
+func (s *session) chainedBegin() (string, error) {
+	if !s.tx.SettingsLast {
+		return s.tx.Begin, nil
+	}
+	mode := func(setting, on, off string) string {
+		value, set := s.settings.Values()[setting]
+		if !set {
+			value, _ = s.defaults.Value(setting)
+		}
+		if isOn.MatchString(value) {
+			return on
+		}
+		return off
+	}
+	defaults, err := analyze.Statement{SQL: fmt.Sprintf("BEGIN ISOLATION LEVEL %s, %s, %s", s.tx.env.isolation,
+		mode("default_transaction_read_only", "READ ONLY", "READ WRITE"), mode("default_transaction_deferrable", "DEFERRABLE", "NOT DEFERRABLE"))}.Tree()
+	if err != nil {
+		return "", err
+	}
+	own, err := analyze.Statement{SQL: s.tx.Begin}.Tree()
+	if err != nil {
+		return "", err
+	}
+	begin := own.GetTransactionStmt()
+	for _, option := range defaults.GetTransactionStmt().Options {
+		if !slices.ContainsFunc(begin.Options, func(n *pg.Node) bool { return n.GetDefElem().Defname == option.GetDefElem().Defname }) {
+			begin.Options = append(begin.Options, option)
+		}
+	}
+	return analyze.Print(own)
+}
+
+var isOn = regexp.MustCompile(`(?i)^(on|[ty1])`)
 
 // beginBlock leaves the client in a transaction block, although the stores' transactions have just ended.
 func (s *session) beginBlock(begin, isolation string) {

@@ -169,6 +169,8 @@ func (a *analysis) describe(tree *pg.Node) {
 			p.Isolation = isolationIn(n.Args)
 		} else if p.Name == "transaction_isolation" && len(n.Args) == 1 {
 			p.Isolation, a.pinAll = strings.ToLower(n.Args[0].GetAConst().GetSval().GetSval()), true
+		} else if p.Name == "transaction_isolation" && n.Kind != pg.VariableSetKind_VAR_SET_CURRENT {
+			p.Isolation = "read committed" // whatever the session's default is
 		}
 	case *pg.VariableShowStmt:
 		if n.Name != "all" {
@@ -216,7 +218,10 @@ func option(options []*pg.Node, name string) *pg.DefElem {
 	return nil
 }
 
+// isolationIn returns the last level that is named, as PostgreSQL sets each in turn.
 func isolationIn(options []*pg.Node) string {
+	options = slices.Clone(options)
+	slices.Reverse(options)
 	return option(options, "transaction_isolation").GetArg().GetAConst().GetSval().GetSval()
 }
 
