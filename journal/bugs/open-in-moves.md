@@ -11,4 +11,4 @@ Each has a script in `test/finds/moves` that is expected to fail.
 | `flip-rolls-back-slow-writers` (K64) | A writer that outlasts the 2 s can be neither waited for nor carried over. |
 | `unlogged-sequence-fails-after-failover` (K72) | A standby keeps the sequence's initial page in its buffers, and the promotion copies the empty file. Waiting for the checkpoint would lengthen every failover. |
 
-None of these was built: each was judged by reading. K34, an owner's code that runs with the mover as `session_user`, has no known escape and so no script.
+None of these was built: each was judged by reading.

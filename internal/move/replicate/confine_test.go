@@ -141,3 +141,17 @@ func TestDDLFromASnapshotOlderThanTheMoveIsRefused(t *testing.T) {
 	_, err := old.Exec(t.Context(), `ALTER TABLE stock ADD unseen int`)
 	require.Equal(t, sqlstate.Retry, sqlstate.Of(err))
 }
+
+// The mover's connection skips triggers and keys, and may write any placeholder.
+func TestATablesCodeCannotWriteAnotherTableAsTheMover(t *testing.T) {
+	m := newMove(t, `CREATE ROLE team; GRANT CREATE ON SCHEMA public TO team; CREATE TABLE payouts (amount int); GRANT INSERT ON payouts TO team;
+		CREATE FUNCTION pay() RETURNS bool LANGUAGE plpgsql AS $$ BEGIN
+			IF current_setting('session_replication_role') = 'replica' THEN INSERT INTO public.payouts VALUES (1); END IF;
+			RETURN true;
+		END $$;
+		CREATE TABLE t (k int PRIMARY KEY CHECK (pay())); ALTER TABLE t OWNER TO team`, `INSERT INTO t VALUES (1)`)
+	m.install()
+	m.run()
+	m.await("the copy to end or fail", func() bool { return m.stream.Progress().Copied || m.stream.Progress().Problem != "" })
+	require.Contains(t, m.stream.Progress().Problem, "has written another table")
+}

@@ -110,6 +110,23 @@ CREATE FUNCTION cleave.owners_path(rel oid) RETURNS text LANGUAGE sql STABLE SET
     FROM pg_class WHERE oid = rel
 $$;
 
+-- The mover's connection skips triggers and keys, and may write any placeholder. So a table's code must write no other table there.
+-- This counts the transaction's writes to those, and fails if it is given an earlier count that differs.
+CREATE FUNCTION cleave.writes_beside(rel oid, before numeric) RETURNS numeric LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    writes numeric := (
+        SELECT coalesce(sum(pg_stat_get_xact_tuples_inserted(oid) + pg_stat_get_xact_tuples_updated(oid) + pg_stat_get_xact_tuples_deleted(oid)), 0)
+        FROM pg_class WHERE oid = ANY (ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid() AND mode = 'RowExclusiveLock'))
+            AND oid >= 16384 AND relkind = 'r' AND relpersistence <> 't' AND relnamespace <> 'cleave'::regnamespace
+            AND coalesce(pg_partition_root(oid), oid) <> coalesce(pg_partition_root(rel), rel));
+BEGIN
+    IF writes <> before THEN
+        RAISE object_not_in_prerequisite_state USING MESSAGE = format('a check, index or domain of table %s has written another table', rel::regclass),
+            HINT = 'It would do so again for each row that is copied. Make that write in a trigger.';
+    END IF;
+    RETURN writes;
+END $$;
+
 -- Runs a command that PostgreSQL itself confines to the table's owner, such as REINDEX or ANALYZE. From version 17 that
 -- ignores the search_path, so the table's functions get the owner's as their own, which no other transaction sees.
 CREATE FUNCTION cleave.maintain(rel oid, command text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -118,9 +135,11 @@ DECLARE
         SELECT oid FROM pg_proc WHERE oid IN (SELECT cleave.pathless(string_agg(cleave.trees_of(relid), ' '))
             FROM (SELECT rel UNION SELECT relid FROM pg_partition_tree(rel)) t (relid))
         ORDER BY oid FOR NO KEY UPDATE);
+    writes numeric := cleave.writes_beside(rel, NULL);
 BEGIN
     UPDATE pg_proc SET proconfig = proconfig || ('search_path=' || cleave.owners_path(rel)) WHERE oid = ANY (pathless);
     EXECUTE command;
+    PERFORM cleave.writes_beside(rel, writes);
     UPDATE pg_proc SET proconfig = nullif(trim_array(proconfig, 1), '{}') WHERE oid = ANY (pathless);
 END $$;
 
@@ -132,6 +151,7 @@ DECLARE
     cell  text := 'pg_temp.cleave_cell_' || owner::oid;
     runs  bigint;
     was   regclass;
+    writes numeric := cleave.writes_beside(rel, NULL);
 BEGIN
     PERFORM cleave.open_stage();
     IF to_regclass(cell) IS NULL THEN
@@ -150,7 +170,7 @@ BEGIN
     END IF;
     PERFORM set_config('cleave.statement', statements, true);
     EXECUTE 'ANALYZE ' || cell;
-    PERFORM set_config('cleave.statement', '', true);
+    PERFORM set_config('cleave.statement', '', true), cleave.writes_beside(rel, writes);
     IF currval('pg_temp.cleave_runs') <> runs + 1 OR to_regclass(cell) IS DISTINCT FROM was THEN
         RAISE object_not_in_prerequisite_state USING MESSAGE = format('the code of table %s has tampered with the mover''s session', rel::regclass);
     END IF;
@@ -160,4 +180,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.await_unconfined, cleave.enter_unconfined, cleave.temporary_ddl, cleave.open_stage, cleave.owners_path,
-    cleave.maintain, cleave.as_owner FROM PUBLIC;
+    cleave.writes_beside, cleave.maintain, cleave.as_owner FROM PUBLIC;
