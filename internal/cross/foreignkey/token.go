@@ -12,7 +12,7 @@ import (
 )
 
 // A token is a key's value, in a form that no setting or encoding changes: for each column, x and the hex of its text,
-// joined by dots. The empty token stands for a key that is partly NULL under MATCH FULL.
+// joined by dots (cleave.key_token has one exception). The empty token stands for a key that is partly NULL under MATCH FULL.
 const partlyNull = ""
 
 func tokenOf(values []string) string {

@@ -120,9 +120,9 @@ func (st *Stream) DrainProved(ctx context.Context) error {
 	return err
 }
 
-// checkIndexes looks for each of a table's rows in each of the target's indexes.
+// checkIndexes looks for each of a table's rows in each of the target's indexes, and in those of the source that could be computed otherwise.
 func (s *session) checkIndexes(relation uint32) (*finding, error) {
-	f := &finding{kinds: map[string]string{}, indexes: true}
+	f := &finding{readable: s.readable, kinds: map[string]string{}, indexes: true}
 	err := s.inTurn(func() error { // a session that a fault has just begun knows no table until its first batch
 		return s.relay(func(b *batch) error { f.table = b.tables.bySource[relation]; return nil })
 	})
@@ -131,6 +131,13 @@ func (s *session) checkIndexes(relation uint32) (*finding, error) {
 	}
 	rows, _ := s.to.pool.Query(s.ctx, `SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = $1`, f.table.target.OID)
 	indexes, err := pgx.CollectRows(rows, pgx.RowTo[string])
+	if err == nil && f.table.Confined {
+		err = s.withPair(func(source, _ *pgx.Conn) error {
+			return s.yielding(s.from, source, f.table.target.OID, func() error {
+				return exec(s.ctx, source, f.table.openSource()+fmt.Sprintf(`SELECT cleave.require_stable_indexes(%d)`, f.table.source.OID))
+			})
+		})
+	}
 	for _, index := range indexes {
 		var flaw []string
 		if err == nil {

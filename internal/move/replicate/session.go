@@ -40,6 +40,8 @@ type session struct {
 type side struct {
 	lead *pgx.Conn
 	pool *pgxpool.Pool
+
+	encoding string
 }
 
 // connect starts a new term.
@@ -102,7 +104,7 @@ func (s *session) connectTo(at *store.Store) (*side, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &side{lead: lead}
+	d := &side{lead: lead, encoding: lead.PgConn().ParameterStatus("server_encoding")}
 	if err = config.AfterConnect(s.ctx, lead); err == nil {
 		d.pool, err = pgxpool.NewWithConfig(s.ctx, config)
 	}

@@ -71,10 +71,16 @@ func (t *table) image() string {
 	}) + `]`
 }
 
-// insertImages inserts a row for each one of a relation that has a column named image.
+// insertImages inserts a row for each one of a relation that has a column named image. It ends a statement that goes through asOwner:
+// once every image is read, a confined table's code gets its owner's settings.
 func (t *table) insertImages(images string) string {
-	return fmt.Sprintf(`INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE SELECT %s FROM %s came `, t.relation(), names("", t.stored()),
-		list(t.stored(), ", ", func(i int, c column) string { return fmt.Sprintf(`image[%d]::%s`, i+1, c.Type) }), images)
+	values := fmt.Sprintf(`SELECT %s FROM %s came`,
+		list(t.stored(), ", ", func(i int, c column) string { return fmt.Sprintf(`image[%d]::%s AS %s`, i+1, c.Type, c.Name) }), images)
+	if t.Confined {
+		values = fmt.Sprintf(`WITH typed AS MATERIALIZED (%s) SELECT * FROM typed
+			WHERE (SELECT cleave.set_locally(CASE WHEN count(*) > 0 THEN cleave.owners_settings(%d) END) IS NOT NULL FROM typed)`, values, t.target.OID)
+	}
+	return fmt.Sprintf(`INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE %s`, t.relation(), names("", t.stored()), values)
 }
 
 // keyPart is the value of the key's ith column in an outbox key.
@@ -125,7 +131,7 @@ func (t *table) tally() string {
 					WHERE EXISTS (SELECT FROM net WHERE n < 0)) alike
 				WHERE nth <= -n))
 			RETURNING 1)
-		%[4]s WHERE (SELECT count(*) FROM gone) >= 0; `, // so that the deletes come first
+		%[4]s; `,
 		t.relation(),
 		list(t.stored(), ", ", func(_ int, c column) string {
 			if c.Fill == nil {
@@ -133,7 +139,7 @@ func (t *table) tally() string {
 			}
 			return fmt.Sprintf(`CASE WHEN cardinality(f) < %d THEN %s ELSE f[%[1]d] END`, c.Num, literal.Text(*c.Fill))
 		}),
-		t.image(), t.insertImages(`(SELECT image, generate_series(1, n) FROM net WHERE n > 0)`))
+		t.image(), t.insertImages(`(SELECT image, generate_series(1, n) FROM net WHERE n > 0 AND (SELECT count(*) FROM gone) >= 0)`)) // so that the deletes come first
 }
 
 func (t *table) tallyPiece(p piece) string {

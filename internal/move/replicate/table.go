@@ -76,7 +76,7 @@ func readEnds(ctx context.Context, db querier, group int) (ends []end, stamp str
 		return nil, "", err
 	}
 	rows, _ := db.Query(ctx, `SELECT relation, version,
-			CASE WHEN cleave.runs_code(relation) THEN layout || '{"confined": true}' ELSE layout END, cleave.outbox_key(layout, 't')
+			CASE WHEN cleave.runs_code(relation) THEN layout || '{"confined": true}' ELSE layout END::text, cleave.outbox_key(layout, 't')
 		FROM cleave.captured WHERE group_id = $1`, group)
 	ends, err = pgx.CollectRows(rows, pgx.RowToStructByPos[end])
 	return ends, stamp, err

@@ -56,6 +56,7 @@ type span struct {
 
 // finding is the result for one span.
 type finding struct {
+	readable func(string) string
 	table    *table
 	rows     int64
 	kinds    map[string]string // by key
@@ -148,7 +149,7 @@ func (r *Report) add(f *finding) {
 	r.Rows += f.rows
 	r.Differing += int64(len(f.kinds)) + f.overflow
 	for key, kind := range f.kinds {
-		r.Differences = append(r.Differences, Difference{f.table.Name, key, kind})
+		r.Differences = append(r.Differences, Difference{f.readable(f.table.Name), f.readable(key), kind})
 	}
 	slices.SortFunc(r.Differences, func(a, b Difference) int {
 		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(len(a.Key), len(b.Key)), cmp.Compare(a.Key, b.Key))
@@ -249,7 +250,7 @@ func (s *session) compare(sp span) (*finding, error) {
 	if sp.indexes {
 		return s.checkIndexes(sp.relation)
 	}
-	f := &finding{}
+	f := &finding{readable: s.readable}
 	err := s.withPair(func(source, target *pgx.Conn) error {
 		err := s.inTurn(func() error {
 			return s.relay(func(b *batch) error {

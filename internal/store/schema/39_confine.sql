@@ -90,21 +90,44 @@ CREATE FUNCTION cleave.open_stage() RETURNS void LANGUAGE sql AS $$
     WHERE to_regclass('pg_temp.cleave_stage') IS NULL
 $$;
 
--- The functions in some expressions that look names up on their caller's search_path.
-CREATE FUNCTION cleave.pathless(trees text) RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT p.oid FROM pg_proc p JOIN pg_language l ON l.oid = prolang
+-- The application's own functions in some expressions. Any may depend on settings, whatever it declares.
+CREATE FUNCTION cleave.own_functions(trees text) RETURNS SETOF pg_proc LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT p.* FROM pg_proc p JOIN pg_language l ON l.oid = prolang
     WHERE p.oid = ANY (ARRAY(SELECT call[1]::oid FROM regexp_matches(trees, ':(?:op)?funcid (\d+)', 'g') call)) AND p.oid >= 16384
         AND lanname NOT IN ('c', 'internal') AND pronamespace <> 'cleave'::regnamespace
-        AND NOT EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting LIKE 'search\_path=%')
 $$;
+
+-- Those of them that look names up on their caller's search_path.
+CREATE FUNCTION cleave.pathless(trees text) RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT oid FROM cleave.own_functions(trees) WHERE NOT EXISTS (SELECT FROM unnest(proconfig) setting WHERE setting LIKE 'search\_path=%')
+$$;
+
+-- What ALTER ROLE or ALTER DATABASE gives a setting when the table's owner logs in.
+CREATE FUNCTION cleave.owners_setting(rel oid, name text) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT substr(setting, length(name) + 2) FROM pg_db_role_setting, unnest(setconfig) setting
+    WHERE starts_with(lower(setting), lower(name) || '=') AND setrole IN (0, (SELECT relowner FROM pg_class WHERE oid = rel))
+        AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+    ORDER BY setrole DESC, setdatabase DESC LIMIT 1
+$$;
+
+-- The relay prints values under settings of its own. A table's code must see those of its owner instead, of which null is the server's.
+CREATE FUNCTION cleave.owners_settings(rel oid) RETURNS jsonb LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT jsonb_object_agg(name, cleave.owners_setting(rel, name))
+    FROM unnest('{TimeZone,DateStyle,IntervalStyle,extra_float_digits,bytea_output,lc_monetary,lc_numeric,lc_time,default_text_search_config}'::text[]) name
+$$;
+
+-- Returns the values that the settings had.
+CREATE FUNCTION cleave.set_locally(settings jsonb) RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    were jsonb := (SELECT jsonb_object_agg(name, current_setting(name)) FROM jsonb_object_keys(settings) name);
+BEGIN
+    PERFORM set_config(key, value, true) FROM jsonb_each_text(settings);
+    RETURN were;
+END $$;
 
 -- The search_path with which the table's owner logs in, and then the table's schema.
 CREATE FUNCTION cleave.owners_path(rel oid) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT concat_ws(', ', 'pg_catalog', nullif(coalesce(
-        (SELECT substr(setting, length('search_path=') + 1) FROM pg_db_role_setting, unnest(setconfig) setting
-            WHERE setting LIKE 'search\_path=%' AND setrole IN (0, relowner)
-                AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-            ORDER BY setrole DESC, setdatabase DESC LIMIT 1),
+    SELECT concat_ws(', ', 'pg_catalog', nullif(coalesce(cleave.owners_setting(rel, 'search_path'),
         (SELECT setting FROM pg_file_settings WHERE lower(name) = 'search_path' AND applied),
         '"$user", public'), ''), relnamespace::regnamespace, 'pg_temp')
     FROM pg_class WHERE oid = rel
@@ -136,10 +159,11 @@ DECLARE
             FROM (SELECT rel UNION SELECT relid FROM pg_partition_tree(rel)) t (relid))
         ORDER BY oid FOR NO KEY UPDATE);
     writes numeric := cleave.writes_beside(rel, NULL);
+    ours   jsonb := cleave.set_locally(cleave.owners_settings(rel));
 BEGIN
     UPDATE pg_proc SET proconfig = proconfig || ('search_path=' || cleave.owners_path(rel)) WHERE oid = ANY (pathless);
     EXECUTE command;
-    PERFORM cleave.writes_beside(rel, writes);
+    PERFORM cleave.writes_beside(rel, writes), cleave.set_locally(ours);
     UPDATE pg_proc SET proconfig = nullif(trim_array(proconfig, 1), '{}') WHERE oid = ANY (pathless);
 END $$;
 

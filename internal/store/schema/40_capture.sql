@@ -74,7 +74,7 @@ $$;
 
 -- What the relay must know about a table. The prior layout keeps the key stable and remembers added columns' values.
 -- A table stays confined once it is. An enum in a key confines it, because anyone who owns one can give it a cast from text.
--- A table stays carried too: see cleave.carry_generated.
+-- A table stays carried too: see cleave.carry_generated. One is from the start if a value may depend on its writer's settings.
 CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE sql STABLE AS $$
     WITH key_index AS (
         SELECT i.indexrelid, i.indclass, k.nums
@@ -126,7 +126,9 @@ CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE sql S
         'confined', coalesce(prior->'confined' = 'true', false) OR cleave.runs_code(rel) OR EXISTS (
             SELECT FROM columns WHERE is_enum AND coalesce(attnum = ANY ((SELECT nums FROM key_index)::int2[]), true)),
         'shielded', cleave.shielded(rel),
-        'carried', coalesce(prior->'carried' = 'true', false),
+        'carried', coalesce(prior->'carried' = 'true', false) OR EXISTS (
+            SELECT FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum), cleave.own_functions(adbin::text)
+            WHERE adrelid = rel AND attgenerated = 's'),
         'constrained', EXISTS (
             SELECT FROM pg_index
             WHERE indrelid = rel AND (indisunique OR indisexclusion) AND indexrelid NOT IN (SELECT indexrelid FROM key_index)))

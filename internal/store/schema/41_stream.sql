@@ -51,7 +51,8 @@ CREATE FUNCTION cleave.act_as_relay() RETURNS void LANGUAGE sql AS $$
         SELECT name, value FROM cleave.print_settings
         UNION ALL VALUES
             ('cleave.relay', 'on'), ('session_replication_role', 'replica'), ('lock_timeout', '0'), ('row_security', 'off'),
-            ('array_nulls', 'on'), ('xmloption', 'content'), ('standard_conforming_strings', 'on'), ('client_encoding', 'UTF8'),
+            ('array_nulls', 'on'), ('xmloption', 'content'), ('standard_conforming_strings', 'on'),
+            ('client_encoding', pg_catalog.getdatabaseencoding()), -- no conversion gives every character back
             ('default_transaction_read_only', 'off'), ('random_page_cost', '1'), ('work_mem', '64MB'), ('maintenance_work_mem', '256MB'),
             ('max_parallel_workers_per_gather', '0')) s
 $$;

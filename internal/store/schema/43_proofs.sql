@@ -50,4 +50,18 @@ EXCEPTION
     WHEN undefined_file THEN RETURN NULL;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.drop_doubts, cleave.doubt, cleave.index_flaw FROM PUBLIC;
+-- Runs in the owner. A follower computes its index entries anew, under the settings of the table's owner. If the owner's own entries
+-- are others, their writers had other settings, and would no longer find their rows after a flip.
+CREATE FUNCTION cleave.require_stable_indexes(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    index regclass;
+BEGIN
+    FOR index IN SELECT indexrelid FROM pg_index WHERE indrelid = rel AND EXISTS (SELECT FROM cleave.own_functions(concat(indexprs, indpred))) LOOP
+        IF cleave.index_flaw(index) IS NOT NULL THEN
+            RAISE object_not_in_prerequisite_state USING MESSAGE = format('the functions of index %s no longer give the entries that it has; '
+                'fix the settings that they depend on with ALTER FUNCTION ... SET, and REINDEX it', index);
+        END IF;
+    END LOOP;
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.drop_doubts, cleave.doubt, cleave.require_stable_indexes, cleave.index_flaw FROM PUBLIC;

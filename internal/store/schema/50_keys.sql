@@ -32,10 +32,15 @@ CREATE INDEX ON cleave.key_changes (xact, seq);
 CREATE INDEX ON cleave.key_changes (xact, hashtext(old_key)) WHERE moving;
 
 CREATE FUNCTION cleave.key_part(token text, n int) RETURNS text LANGUAGE sql STABLE
-RETURN convert_from(decode(substr(nullif(split_part(nullif(token, ''), '.', n), '-'), 2), 'hex'), 'UTF8');
+RETURN convert_from(decode(substr(nullif(split_part(nullif(token, ''), '.', n), '-'), 2), 'hex'),
+    CASE left(split_part(token, '.', n), 1) WHEN 'y' THEN getdatabaseencoding() ELSE 'UTF8' END);
 
+-- Some characters have two codes in an EUC encoding, and one in UTF-8. A value with the second stays in its own encoding.
 CREATE FUNCTION cleave.key_token(value anyelement) RETURNS text LANGUAGE sql STABLE AS $$
-    SELECT CASE num_nulls(value) WHEN 1 THEN '-' ELSE 'x' || encode(convert_to(concat(value), 'UTF8'), 'hex') END
+    SELECT CASE WHEN num_nulls(value) = 1 THEN '-'
+        WHEN starts_with(getdatabaseencoding(), 'EUC') AND convert_from(convert_to(concat(value), 'UTF8'), 'UTF8') COLLATE "C" <> concat(value)
+        THEN 'y' || encode(convert_to(concat(value), getdatabaseencoding()), 'hex')
+        ELSE 'x' || encode(convert_to(concat(value), 'UTF8'), 'hex') END
 $$;
 
 -- A setting that holds a number, or 0 if it is unset.
