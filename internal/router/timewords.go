@@ -101,6 +101,10 @@ func (c *clock) watchData(r *request) error {
 	if !nestsWord(r.Plan, &r.query) {
 		return nil
 	}
+	return c.readInHome(r)
+}
+
+func (c *clock) readInHome(r *request) error {
 	home, err := c.mainHome(r)
 	if err != nil {
 		return err
@@ -132,10 +136,20 @@ func (c *clock) timesAmong(r *request, tree *pg.Node, params []int) (constants [
 		if err != nil {
 			return nil, nil, err
 		}
+		var alsoText bool // a text that is also cast to a time must stay as it is
 		params = slices.DeleteFunc(params, func(i int) bool {
-			isCast := slices.ContainsFunc(cast, func(n *pg.Node) bool { return int(n.GetParamRef().GetNumber()) == i+1 })
-			return !isCast && (i >= len(types) || !isTimeType(r, types[i]))
+			if i < len(types) && isTimeType(r, types[i]) {
+				return false
+			}
+			asTime, otherwise := txtime.ParameterUses(tree, i+1)
+			alsoText = alsoText || asTime && otherwise
+			return !asTime || otherwise
 		})
+		if alsoText {
+			if err := c.readInHome(r); err != nil {
+				return nil, nil, err
+			}
+		}
 	}
 	next := len(r.query.Params)
 	for _, n := range txtime.UncastWords(tree) {

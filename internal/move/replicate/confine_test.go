@@ -38,7 +38,7 @@ var spyingTables = map[string]string{
 	"index":            `CREATE TABLE t (k int PRIMARY KEY, v int); CREATE INDEX ON t (spy.peek(v))`,
 	"folded predicate": `CREATE TABLE t (k int PRIMARY KEY, v int); CREATE INDEX ON t (v) WHERE v > spy.peek(1)`,
 	"statistics":       `CREATE TABLE t (k int PRIMARY KEY, v int); CREATE STATISTICS s ON (v + spy.peek(1)) FROM t`,
-	"generated column": `CREATE TABLE t (k int PRIMARY KEY, v int, g int GENERATED ALWAYS AS (spy.peek(v)) STORED)`,
+	"generated column": `CREATE TABLE t (k int PRIMARY KEY, v int, g int GENERATED ALWAYS AS (spy.peek(v)) STORED CHECK (spy.peek(g) = g))`,
 	"domain":           `CREATE DOMAIN d AS int CHECK (spy.peek(VALUE) IS NOT NULL); CREATE TABLE t (k int PRIMARY KEY, v d)`,
 	"no key":           `CREATE TABLE t (k int, v int CHECK (spy.peek(v) IS NOT NULL))`,
 	"partition key": `CREATE TABLE t (k int, v int) PARTITION BY RANGE (spy.peek(k));

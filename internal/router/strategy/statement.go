@@ -134,6 +134,8 @@ func (s *Statement) unrouted() (Strategy, Reason) {
 	switch {
 	case s.HiddenListen:
 		return Refused, "a router does not take LISTEN, UNLISTEN or PREPARE inside a function or DO block; send it by itself"
+	case s.Split && s.Shadowed != "":
+		return Refused, Reason("a split database cannot have " + s.Shadowed + " ahead of pg_catalog on the search_path; call it with its schema")
 	case s.Split && (s.HiddenDDL || s.Kind == analyze.Explain && s.Inner == analyze.DDL):
 		return HiddenDDL, "it runs DDL that every store must have"
 	case (s.Commits && s.Alone || s.Hold) && slices.Contains(s.Settings, "synchronous_commit"):

@@ -112,12 +112,12 @@ func (a *analysis) noteClock(c catalog.Clock) {
 	t.Stored, t.Own = t.Stored || c == catalog.SharedClock, t.Own || c == catalog.OwnClock
 }
 
-// timeInDDL looks for the time in the value that a new column takes in existing rows. A partition's bound is evaluated
+// timeInDDL looks for the time in the value that a new or retyped column takes in existing rows. A partition's bound is evaluated
 // in one store, as a stored expression is.
 func (a *analysis) timeInDDL(s scope, tree *pg.Node) {
 	a.plan.Time.Stored = a.plan.Time.Stored || ComputesBound(tree)
 	for _, cmd := range tree.GetAlterTableStmt().GetCmds() {
-		if cmd.GetAlterTableCmd().GetSubtype() == pg.AlterTableType_AT_AddColumn {
+		if kind := cmd.GetAlterTableCmd().GetSubtype(); kind == pg.AlterTableType_AT_AddColumn || kind == pg.AlterTableType_AT_AlterColumnType {
 			Walk(cmd, func(m message) bool {
 				if readsTime(m) {
 					a.noteTime(s)

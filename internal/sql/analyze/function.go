@@ -18,6 +18,9 @@ func (c *Cache) Routine(f *catalog.Function, path []string) *Plan {
 	return a.plan
 }
 
+// replaced are the built-in functions whose calls cleave rewrites by their name.
+var replaced = []string{"now", "transaction_timestamp", "txid_current", "pg_current_xact_id", "inet_client_addr", "inet_client_port", "currval", "lastval"}
+
 func (a *analysis) call(s scope, n *pg.FuncCall) {
 	schema, name := SplitName(n.Funcname)
 	a.schema(schema)
@@ -30,6 +33,9 @@ func (a *analysis) call(s scope, n *pg.FuncCall) {
 	}
 	for _, f := range overloads {
 		a.function(s, f)
+		if at := slices.Index(s.path, f.Schema); schema == "" && slices.Contains(replaced, name) && at >= 0 && at < slices.Index(s.path, "pg_catalog") {
+			a.plan.Shadowed = f.Schema + "." + name
+		}
 		if f.Builtin && n.Args != nil {
 			a.argument(s, name, n.Args[0])
 			a.stateInCall(s, name, n.Args[0])

@@ -122,6 +122,7 @@ type Plan struct {
 	Settings []string   // those that it names, in lower case
 	Missing  []string   // the names behind Unknown that may be those of temporary relations
 	Hidden   []*pg.Node // the statements behind HiddenDDL
+	Shadowed string     // a function that cleave stands in for, in whose place the search_path puts one of the application's
 
 	SeenToWrite Flag // a store has found that it writes, although nothing here shows that
 

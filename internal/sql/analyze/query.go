@@ -163,9 +163,10 @@ func (a *analysis) expression(s scope, m message) {
 			a.function(s, f)
 		}
 	case *pg.TypeCast:
-		if TimeWord(n) != "" && s.own && !s.stored {
-			a.constant(s, n.Arg)
-			a.noteTime(s)
+		if HasTimeWord(n.GetArg().GetAConst().GetSval().GetSval()) && s.own && !s.stored {
+			if a.constant(s, n.Arg); TimeWord(n) != "" {
+				a.noteTime(s)
+			}
 		}
 	case *pg.CurrentOfExpr:
 		if s.own {

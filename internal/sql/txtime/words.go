@@ -11,10 +11,10 @@ import (
 	"cleave/internal/sql/analyze"
 )
 
-// MeaningsSQL takes a time, and gives what each of analyze.TimeWords means at it.
-const MeaningsSQL = `SELECT pg_catalog.to_char($1, 'YYYY-MM-DD HH24:MI:SS.USOF'), pg_catalog.to_char($1, 'YYYY-MM-DD'),
-	pg_catalog.to_char(pg_catalog.date_pli($1::pg_catalog.date, 1), 'YYYY-MM-DD'),
-	pg_catalog.to_char(pg_catalog.date_mii($1::pg_catalog.date, 1), 'YYYY-MM-DD')`
+// MeaningsSQL takes a time, and gives what each of analyze.TimeWords means at it. A day in this form may follow a time of day, as the word may.
+const MeaningsSQL = `SELECT pg_catalog.to_char($1, 'YYYY-MM-DD HH24:MI:SS.USOF'), pg_catalog.to_char($1, 'Mon DD YYYY'),
+	pg_catalog.to_char(pg_catalog.date_pli($1::pg_catalog.date, 1), 'Mon DD YYYY'),
+	pg_catalog.to_char(pg_catalog.date_mii($1::pg_catalog.date, 1), 'Mon DD YYYY')`
 
 var (
 	letters  = regexp.MustCompile(`[A-Za-z]+`)
@@ -58,6 +58,18 @@ func CastToTime(tree *pg.Node) (values []*pg.Node) {
 		}
 	}
 	return values
+}
+
+// ParameterUses says whether a statement casts parameter n to a time, and whether it uses it in any other way.
+func ParameterUses(tree *pg.Node, n int) (asTime, otherwise bool) {
+	cast := CastToTime(tree)
+	for _, use := range analyze.Find[*pg.ParamRef](tree) {
+		if int(use.GetNumber()) == n {
+			isCast := slices.ContainsFunc(cast, func(value *pg.Node) bool { return value.GetParamRef() == use })
+			asTime, otherwise = asTime || isCast, otherwise || !isCast
+		}
+	}
+	return asTime, otherwise
 }
 
 // WordsByDeclaration returns the constants with one of the words to which a cast or a column's definition gives a time

@@ -48,31 +48,50 @@ END $$;
 -- Returns SQL that calls the functions above. Strings and comments stay as they are, but for a routine's own body.
 CREATE FUNCTION cleave.shared(rest text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $f$
 DECLARE
-    calls    text := '(?:pg_catalog\.)?"?(?:now|transaction_timestamp|txid_current|pg_current_xact_id)"?\s*\(\s*\)';
+    letter   text := '[\w$\x80-\U0010ffff]';
+    calls    text := '"?(?:now|transaction_timestamp|txid_current|pg_current_xact_id)"?\s*\(\s*\)';
+    catalog  text := '"?pg_catalog"?\s*\.\s*';
     keywords text := '(?:current_(?:timestamp|date|time)|localtime(?:stamp)?)';
-    pattern  text := $$--[^\n]*|/\*|\me'(?:[^'\\]|\\.|'')*'|'[^']*'|"[^"]*"|(?<![\w$])\$(?:[a-z_]\w*)?\$|\mas\s+$$ || keywords || '\M'
-        || '|(?<![\w$.]|cleave\. )(?:' || calls || '|' || keywords || '(?![\w$])(?:\s*\()?)';
-    done  text := '';
-    at    int;
-    token text;
+    escaped  text := $$'(?:[^'\\]|\\.|'')*'$$;
+    pattern  text := format($$--[^\n]*|/\*|'[^']*'|"[^"]*"|(?<!%1$s)(?:e%2$s(?:[ \t]*(?:--[^\n]*)?[\n\r](?:\s|--[^\n]*\n)*%2$s)*$$
+        || '|\$(?:(?![\d$])(?:(?!\$)%1$s)+)?\$|(?:%3$s)?%4$s|%5$s(?!%1$s)(?:\s*\()?)', letter, escaped, catalog, calls, keywords);
+    done   text := '';
+    before text := ''; -- how the code before the token ends, without comments
+    at     int;
+    depth  int;
+    token  text;
 BEGIN
     LOOP
         at := regexp_instr(rest, pattern, 1, 1, 0, 'i');
         EXIT WHEN at = 0;
         token := regexp_substr(rest, pattern, 1, 1, 'i');
         done := done || left(rest, at - 1);
+        before := right(regexp_replace(before || left(rest, at - 1), '\s+', ' ', 'g'), 5);
         rest := substr(rest, at + length(token));
-        IF token = '/*' OR token ~ '^\$' AND token !~ '^\$(function|procedure)x*\$$' THEN
-            at := strpos(rest, replace(token, '/*', '*/'));
+        IF token = '/*' THEN
+            depth := 1;
+            WHILE depth > 0 AND rest ~ '/\*|\*/' LOOP
+                at := regexp_instr(rest, '/\*|\*/');
+                depth := depth + CASE substr(rest, at, 1) WHEN '/' THEN 1 ELSE -1 END;
+                token := token || left(rest, at + 1);
+                rest := substr(rest, at + 2);
+            END LOOP;
+        ELSIF token ~ '^\$' AND token !~ '^\$(function|procedure)x*\$$' THEN
+            at := strpos(rest, token);
             at := CASE WHEN at > 0 THEN at + length(token) - 1 ELSE length(rest) END;
             token := token || left(rest, at);
             rest := substr(rest, at + 1);
+        ELSIF before ~ '(?<!\.)\. ?$' THEN
+            NULL; -- another schema's function, or a column
         ELSIF token ~* ('^' || calls) THEN
-            token := 'cleave.' || regexp_replace(token, '^pg_catalog\.', ' ', 'i');
-        ELSIF token ~* ('^' || keywords) THEN
+            token := 'cleave.' || token;
+        ELSIF token ~* ('^' || catalog || calls) THEN
+            token := 'cleave.' || CASE WHEN token ~ '^pg_catalog\.\S' THEN ' ' || substr(token, 12) ELSE regexp_replace(token, '^' || catalog, '/*\&*/', 'i') END;
+        ELSIF token ~* ('^' || keywords) AND before !~* '\mas $' THEN
             token := 'cleave.' || token || CASE WHEN token LIKE '%(' THEN '' ELSE '()' END;
         END IF;
         done := done || token;
+        before := before || CASE WHEN token ~ '^(--|/\*)' THEN ' ' ELSE ';' END;
     END LOOP;
     RETURN done || rest;
 END $f$;
@@ -89,6 +108,7 @@ BEGIN
         sql := regexp_replace(sql, format('cleave\."%s"(\(\))?', keyword), upper(keyword), 'g');
         sql := regexp_replace(sql, format('cleave\.(%s)\M(\(\))?', keyword), '\1', 'gi');
     END LOOP;
+    sql := regexp_replace(sql, 'cleave\./\*("?pg_catalog"?\s*\.\s*)\*/', '\1', 'gi');
     sql := regexp_replace(sql, 'cleave\. (?="?(now|transaction_timestamp|txid_current|pg_current_xact_id)\M)', 'pg_catalog.', 'gi');
     RETURN regexp_replace(sql, 'cleave\.(?="?(now|transaction_timestamp|txid_current|pg_current_xact_id)\M)', '', 'gi');
 END $$;
