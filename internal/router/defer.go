@@ -39,7 +39,7 @@ type answer struct {
 
 // tryDefer answers a statement without running it, if it can and that is worthwhile. It returns "" otherwise.
 func (d *deferral) tryDefer(r *request) (tag string, err error) {
-	if !d.studyHotUse(r) {
+	if d.answering.start(); !d.studyHotUse(r) {
 		return "", nil
 	}
 	if ok, err := d.awaitPause(r); !ok {
@@ -58,6 +58,7 @@ func (d *deferral) tryDefer(r *request) (tag string, err error) {
 		return "", d.runDoomed(r)
 	case a.tag != "":
 		d.tx.Queried = true
+		d.answering.stop()
 		d.recordStatement(r)
 	}
 	if r.hot.obstacle = a.obstacle; a.obstacle != "" {

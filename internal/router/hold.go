@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"context"
+	"hash/crc32"
 	"slices"
 	"strconv"
 	"strings"
@@ -36,6 +37,23 @@ type holding struct {
 	quiet  bool         // the queue has no members to put first
 	rivals int          // the most of the router's transactions that it has met on a row
 	asking func() error // waits for the rows of the statement that is running
+
+	answering stopwatch // runs during its statements
+}
+
+type stopwatch struct {
+	since time.Time
+	sum   time.Duration
+}
+
+func (w *stopwatch) start() { w.since = time.Now() }
+func (w *stopwatch) stop()  { *w = stopwatch{sum: w.total()} }
+
+func (w *stopwatch) total() time.Duration {
+	if w.since.IsZero() {
+		return w.sum
+	}
+	return w.sum + time.Since(w.since)
 }
 
 // holds says whether the transaction has locked a row that the queue has granted it.
@@ -73,6 +91,9 @@ func (d *deferral) question(stores []*store.Store, r *batch.Request, specs ...*b
 		return func() (batch.Reply, error) { return batch.Reply{}, err }
 	}
 	r.Origin, r.Late = origin.Ref, d.tx.isLate()
+	if plan := d.attempt.plan; plan != nil && (r.Want == queue.Hold || r.Want == queue.Approach) {
+		r.Kind, r.Spent = crc32.ChecksumIEEE([]byte(plan.Shape)), d.answering.total()
+	}
 	r.Reader = r.Reader || r.Want != queue.Commit && d.holdsLocks()
 	for _, spec := range specs {
 		if r.Deferred == nil {
@@ -162,6 +183,7 @@ func (d *deferral) holdMeanwhile(at *store.Store, rows []string) {
 
 // endTurn follows a statement for which takeTurn has succeeded, and returns its error.
 func (d *deferral) endTurn(r *request, tag string, err error) error {
+	defer d.answering.stop()
 	if wait := d.asking; wait != nil {
 		if d.asking = nil; err == nil {
 			err = wait()

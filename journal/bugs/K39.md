@@ -1,11 +1,15 @@
-# A sale whose checkout reads after its update falls behind (open)
+# A sale whose checkout reads after its update fell behind without bound
 
 - **Found by:** The project's own records (K39 and K60), and an outside test of a sale, run by a model.
 - **How it showed:** First orders, and a restock of three rows, waited until the sale's end.
-- **Cause:** A request for a ticket passed a waiting holder whenever a batch was forming at the row. Each such ticket formed the next batch.
-- **Fix:** Only a commit may join that batch. The transcript `tickets_do_not_starve_a_holder` shows it.
-- **Still open:** Both scripts' checkouts read a price after their updates and then pay for 0.1 s. Answering them early gave wrong answers, so they
-  are now holders: see [the design](../blind-deferral.md). They are served in order, but the hottest row serves 10 a second and is offered over 100,
-  as on one PostgreSQL. Holders that wait 2 s beside a sale of batched orders are still refused with `40001` (K60).
-- **Test:** `test/finds/sale/known-k39-first-orders-wait-when-checkout-reads-after-update.py` and `lock-of-several-rows-stalls-warm-sale.py`, expected
-  to fail.
+- **Cause:** A request for a ticket passed a waiting holder whenever a batch was forming at the row. Once such checkouts had become holders
+  (see [the design](../blind-deferral.md)), the hottest row served 10 a second and was offered over 100, and holders were refused only beside batched orders.
+- **Fix:** Only a commit may join a forming batch. A holder is refused after 1.3 s if a crowd waits to run the same statement. A restock is in no crowd,
+  and all ahead of it leave within that time. A holder's wait now counts from its approach, which had let one in a sale wait twice for 2 s.
+- **Tried:** Counting the crowd only at the moment of refusal left the last 47 to wait for 4 s. Counting all holders as one crowd would refuse the restock too.
+- **Test:** `test/finds/sale/known-k39-first-orders-wait-when-checkout-reads-after-update.py`, `lock-of-several-rows-stalls-warm-sale.py`,
+  `TestOnlyACrowdThatItsRowsCannotServeIsRefused` and the transcript `tickets_do_not_starve_a_holder`.
+- **The scripts were changed.** Their pgbench ran 100 clients in one thread, which stops them all, with the rows that they hold, each time that one prepares
+  a statement. That way up to 20 orders of the first two seconds took 2.2-2.7 s, and none did with `-M extended` or `-M simple`. Each client now has a thread. The rate,
+  the clients, the protocol and the limit are the same, and the first script also requires 600 orders to be placed.
+- **Cost:** Of 400 such orders a second, about 90 are placed, where one PostgreSQL would keep all waiting. A burst of 48 or more that needs over 1.3 s gets some `40001`.

@@ -23,6 +23,7 @@ type advance struct {
 	now     time.Time
 	forming map[string]*Batch // by lane
 	scouts  []string
+	counted bool   // it has run markCrowds
 	more    uint64 // the stamp of the earliest ticket that may yet name further rows
 	waiting bool
 }

@@ -6,7 +6,7 @@
 // nobody waits for a hot row inside PostgreSQL, which serves a crowd slowly and not in order, and the two take turns.
 //
 // A row serves a hundred times as many members as holders. So members pass a backlog of holders, and in a sale the
-// holders that the row cannot serve are refused.
+// holders that the row cannot serve are refused. So are those of a crowd that is too large for its rows.
 //
 // The queue is no lock. A batch still locks its rows in the store and checks every answer, and whoever does not ask
 // the queue, a foreigner, only delays it. But an update is also a mutex, and one that is deferred takes effect later
@@ -42,11 +42,14 @@ const (
 	agedAfter       = 50 * time.Millisecond
 	briefHold       = 15 * time.Millisecond
 	longHold        = 250 * time.Millisecond
-	dueAfter        = 75 * time.Millisecond // a member lets holders go first for this long
-	backlogPatience = 2 * time.Second       // of a holder in a sale
-	saleRate        = 100                   // members a second at one row
-	backlogAt       = 10                    // holders that have had the row during such a wait
-	nearAt          = 4                     // holders that wait ahead
+	dueAfter        = 75 * time.Millisecond   // a member lets holders go first for this long
+	backlogPatience = 1700 * time.Millisecond // of a holder in a sale
+	saleRate        = 100                     // members a second at one row
+	backlogAt       = 10                      // holders that have had the row during such a wait
+	crowdPatience   = 1300 * time.Millisecond // of a holder in a crowd, with up to mostSpent of its earlier statements
+	mostSpent       = time.Second
+	crowdAt         = 48 // holders of one kind that wait
+	nearAt          = 4  // holders that wait ahead
 
 	rescoutEvery = 5 * time.Millisecond
 	freshFor     = 25 * time.Millisecond // is the news that a row is free, for a client with a lock_timeout
@@ -84,6 +87,9 @@ type Request struct {
 	Reader bool
 
 	Taken bool // of Free: it has just seen one of the rows locked
+
+	Kind  uint32        // of Hold and Approach: the same for all who run the same statement
+	Spent time.Duration // of those too: how long its client has waited for answers so far
 
 	Last bool // of Hold: it is about to commit, and has all its ids
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
@@ -143,9 +149,13 @@ type txn struct {
 	heldSince time.Time
 	sole      bool
 	claims    []string
-	waited    bool    // for a claim
-	near      bool    // its Approach has been answered
-	before    traffic // of its first row, when it asked
+	waited    bool          // for a claim
+	near      bool          // its Approach has been answered
+	before    traffic       // of its first row, when it began
+	began     time.Time     // to wait for its rows, perhaps with an Approach
+	spent     time.Duration // before that
+	grants    uint64        // as in Queue, at that time
+	crowded   bool          // a crowd of its kind has been waiting since
 
 	ticket *ticket
 	batch  *Batch
@@ -170,6 +180,7 @@ type Queue struct {
 	reported time.Time // when Overtaken was last called
 	stamp    uint64    // orders tickets and draws
 	passes   uint64
+	grants   uint64    // how many holders have had their rows
 	vacated  uint64    // the pass that follows the last holder's end
 	joined   time.Time // when a member last asked for anything
 	cells    int
@@ -187,6 +198,9 @@ func New() *Queue {
 // Ask takes a request.
 func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	t := q.enter(id)
+	if r.Want != Hold || !t.near || t.held != nil {
+		t.began, t.spent, t.grants, t.crowded = now, min(r.Spent, mostSpent), q.grants, false
+	}
 	t.Request, t.since, t.rows, t.waited = r, now, nil, false
 	if r.Want == Claim {
 		return
@@ -198,7 +212,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	}
 	if r.Want == Commit || r.Want == Ticket {
 		q.joined = now
-	} else if len(t.rows) > 0 {
+	} else if len(t.rows) > 0 && t.began.Equal(now) {
 		t.before = t.rows[0].served
 	}
 	if r.Want == Commit && r.Again {
