@@ -21,7 +21,11 @@ Checking 30,000 orders took 2.1 s, reading the record and the data included.
 
 The tests plant 28 faults in a real record or its data, and three in a live database. As a test of the traffic, a build
 of cleave with the read barrier removed ran the demo at 100 orders/s: 2 of 13,654 P6 checks failed, and no other
-promise. So the probes do land inside commit windows, but rarely; a short run can miss such a fault.
+promise. So the probes did land inside commit windows, but rarely.
+
+Two things now aim there. The load `chase` reads the orders whose `COMMIT` another router has not yet answered, again and again. The fault `halfway` pauses a
+process just after a decision. With the barrier removed, on a busy machine, the demo at 50 orders/s failed 226 of 9,345 P6 checks, and six `halfway` faults 47 of 13,736.
+Of the 29 series of reads that saw half a commit by themselves, 28 were `chase`'s.
 
 ## What it found in cleave
 

@@ -18,7 +18,7 @@ func (g *group) smallDisks() {
 	for _, n := range g.nodes {
 		require.NoError(g, os.Mkdir(n.Dir, 0o755))
 		if err := syscall.Mount("tmpfs", n.Dir, "tmpfs", 0, "size=400m"); err != nil {
-			g.Skipf("cannot mount a small file system: %v", err)
+			pgtest.Lacks(g, "cannot mount a small file system: "+err.Error())
 		}
 		g.Cleanup(func() { assert.NoError(g, syscall.Unmount(n.Dir, syscall.MNT_DETACH)) })
 	}

@@ -37,12 +37,10 @@ func TestDemo(t *testing.T) {
 
 // Each kind of fault that can take a primary away does so once. Partitions and full disks need root.
 func TestChaos(t *testing.T) {
-	faults := []string{"kill", "pause", "old-disk", "empty-disk"}
-	if os.Geteuid() == 0 {
-		faults = append(faults, "isolate", "partition", "full-disk")
-	}
+	faults := withRoot(t, []string{"kill", "pause", "old-disk", "empty-disk"}, "isolate", "partition", "full-disk")
 	report := runRounds(t, "primary", faults, "--plain")
 	assert.Positive(t, report.Commands["flip"].Done)
+	assert.Positive(t, report.MidFlip)
 	for _, f := range report.Verdict {
 		assert.Positive(t, f.Checks, f.Promise)
 	}
@@ -50,11 +48,17 @@ func TestChaos(t *testing.T) {
 
 // The harness also checks here that the traps spring, and that a lost router's locks go in time.
 func TestChaosOnRouters(t *testing.T) {
-	faults := []string{"crash-point", "pause"}
+	runRounds(t, "router", withRoot(t, []string{"crash-point", "pause", "halfway"}, "mute", "deaf"))
+}
+
+// withRoot adds the faults that need root, or else reports that they are left out.
+func withRoot(t *testing.T, faults []string, more ...string) []string {
+	t.Helper()
 	if os.Geteuid() == 0 {
-		faults = append(faults, "mute", "deaf")
+		return append(faults, more...)
 	}
-	runRounds(t, "router", faults)
+	t.Run(strings.Join(more, ","), func(t *testing.T) { pgtest.Lacks(t, "these faults need root") })
+	return faults
 }
 
 func TestChaosWithSwitchoverAndClockJump(t *testing.T) {

@@ -33,8 +33,12 @@ type Options struct {
 	Pairs   float64 // the share of rounds with two faults
 	Rate    float64 // orders a second
 	Plain   bool    // load the plain shop
+	Sale    bool    // the traffic is a flash sale, the groups only flip and reverse, and every other round strikes in a flip
 	KeepIn  string  // a directory for the logs and the record; empty to keep them only after a failure
 }
+
+// saleProbes is the rate of each probe beside a sale.
+const saleProbes = 5
 
 type harness struct {
 	Options
@@ -48,6 +52,7 @@ type harness struct {
 	traffic *traffic.Generator
 	mover   *mover
 	paired  bool // this round has two faults
+	midFlip int  // rounds so far that began while a flip held writes
 
 	longestDoubt time.Duration // that a participant stayed prepared while one router or coordinator was lost
 }
@@ -78,6 +83,9 @@ func Run(ctx context.Context, log io.Writer, o Options) (report *Report, err err
 		Launch:   dev.Launch{Binary: o.Cleave, Environ: []string{crashpoint.Env + "=" + h.points}},
 		Settings: map[string]string{"shared_buffers": "64MB", "min_wal_size": "32MB", "max_wal_size": "128MB"},
 	}
+	if o.Sale {
+		cluster.Settings = map[string]string{"max_wal_size": "1GB", "max_slot_wal_keep_size": "1GB"} // within a disk's image
+	}
 	var placeErr error
 	if isolated {
 		if h.network, err = newNetwork(scratch); err != nil {
@@ -101,6 +109,9 @@ func Run(ctx context.Context, log io.Writer, o Options) (report *Report, err err
 		}
 		record, playErr := h.play(ctx)
 		report, err = h.judge(ctx, record)
+		if h.Sale {
+			err = errors.Join(err, checkEachOrder(record, r.Names(config.RoleRouter)))
+		}
 		return []*history.Record{record}, errors.Join(playErr, err, checkLimits(record, r.Names(config.RoleRouter)))
 	})
 	if err != nil {
@@ -146,7 +157,9 @@ func (h *harness) load(ctx context.Context) error {
 	size := schema.Default
 	size.Customers, size.Products, size.Orders, size.Tables = 2000, 2000, 2000, 11
 	size.Plain = h.Plain
-	size.Stock = int64(h.Rate) * int64(h.Rounds) / 2 // the hottest products sell out during the run
+	if !h.Sale {
+		size.Stock = int64(h.Rate) * int64(h.Rounds) / 2 // the hottest products sell out during the run
+	}
 	return h.rig.Load(ctx, size)
 }
 
@@ -157,7 +170,7 @@ func (h *harness) trade(ctx context.Context) (err error) {
 			return err
 		}
 	}
-	h.traffic, err = traffic.Start(ctx, traffic.Config{
+	config := traffic.Config{
 		Routers: h.rig.DSNs(), Stores: h.rig.StoreDSNs(), Conns: 64, Seed: h.Seed,
 		// Arrivals that find no connection are dropped soon, so a stall is not followed by a backlog.
 		Patience: 250 * time.Millisecond,
@@ -165,7 +178,11 @@ func (h *harness) trade(ctx context.Context) (err error) {
 			traffic.Load{Name: "flash", Rate: h.Rate * 0.5}, traffic.Load{Name: "flash", Rate: h.Rate * 0.1, Style: "pipeline"},
 			traffic.Load{Name: "uniform", Rate: h.Rate * 0.3}, traffic.Load{Name: "uniform", Rate: h.Rate * 0.1, Style: "for-update"},
 			traffic.Load{Name: "revise", Rate: h.Rate / 4}, traffic.Load{Name: "point-read", Rate: h.Rate / 2}),
-	})
+	}
+	if h.Sale {
+		config.Conns, config.Loads = 12, append(traffic.Probes(saleProbes), traffic.Load{Name: "flash", Rate: h.Rate, Conns: 32 + int(h.Rate/5)})
+	}
+	h.traffic, err = traffic.Start(ctx, config)
 	return err
 }
 
@@ -196,6 +213,9 @@ func (h *harness) play(ctx context.Context) (*history.Record, error) {
 	for r := range plan(h.Seed, h.kinds, h.Targets, h.Pairs) {
 		if played++; played > h.Rounds {
 			break
+		}
+		if h.Sale {
+			r.midFlip = played%2 == 1
 		}
 		if err = h.round(ctx, played, r); err != nil {
 			err = fmt.Errorf("round %d: %w", played, err)

@@ -19,6 +19,7 @@ type kind struct {
 	losesDisk bool
 	needsRoot bool
 	setsTrap  bool
+	trap      string // if set, the trap is always a pause at this point
 	strike    func(h *harness, victim string, choice int) error
 	undo      func(h *harness, victim string) error
 }
@@ -29,6 +30,7 @@ var kinds = []*kind{
 	{name: "pause", targets: everyone, event: history.Loss, strike: func(h *harness, v string, _ int) error { return h.rig.Pause(v) }},
 	{name: "restart", targets: everyone, event: history.Loss, strike: restart},
 	{name: "crash-point", targets: stateless, event: history.Loss, setsTrap: true, strike: arm, undo: disarm},
+	{name: "halfway", targets: []string{config.RoleRouter}, event: history.Loss, setsTrap: true, trap: "commit/decided", strike: arm, undo: disarm},
 	{name: "crash-in-failover", targets: []string{primary}, event: history.Damage, setsTrap: true, strike: armAndKill, undo: disarm},
 	{name: "isolate", targets: everyone, event: history.Loss, needsRoot: true, strike: cutOff(inbound, outbound), undo: reconnect},
 	{name: "deaf", targets: everyone, event: history.Loss, needsRoot: true, strike: cutOff(inbound), undo: reconnect},

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -86,6 +87,25 @@ func checkLimits(r *history.Record, routers []string) error {
 			errs = append(errs, fmt.Errorf("a %s at %s got an error that is not listed: %s", op.Kind, op.End, op.Error))
 		}
 	}
+	return fewOf(errs)
+}
+
+// checkEachOrder requires that no checkout takes longer than the limit with one loss or none, unless its own router is the loss.
+func checkEachOrder(r *history.Record, routers []string) error {
+	var errs []error
+	for i := range r.Ops {
+		op := &r.Ops[i]
+		if took := op.End.Sub(op.Start); op.Kind == history.Checkout && took > judge.StallLimit {
+			loss, sole := soleLoss(r, op.Start, op.End)
+			if sole && loss.Target != routers[op.Via] || len(faultsIn(r, op.Start, op.End)) == 0 {
+				errs = append(errs, fmt.Errorf("with %s, a checkout took %s from %s", cmp.Or(loss.Name, "no fault"), history.Millis(took), op.Start))
+			}
+		}
+	}
+	return fewOf(errs)
+}
+
+func fewOf(errs []error) error {
 	if len(errs) > mostComplaints {
 		errs = append(errs[:mostComplaints], fmt.Errorf("and %d more", len(errs)-mostComplaints))
 	}

@@ -1,6 +1,7 @@
 package chaos
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -48,4 +49,15 @@ func TestPlantedBreachesOfTheLimitsAreCaught(t *testing.T) {
 			require.ErrorContains(t, err, c.says, name)
 		}
 	}
+}
+
+func TestOnlyAFaultExcusesAFailedCommand(t *testing.T) {
+	t.Parallel()
+	record := &history.Record{Events: []history.Event{{Kind: history.Loss, Start: 10, End: 20}, {Kind: history.Cutover, Start: 30, End: 40}}}
+	judged := func(text string, start history.Time) error {
+		return (&mover{failures: []failure{{errors.New(text), start, start + 5}}}).unexcused(record)
+	}
+	require.NoError(t, judged("the store has no primary", 8))
+	require.Error(t, judged("the store has no primary", 32))
+	require.Error(t, judged("direct client shop", 8))
 }

@@ -3,11 +3,14 @@ package chaos
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/jackc/pgx/v5"
 
 	"cleave/examples/shop/history"
 	"cleave/examples/shop/rig"
@@ -17,10 +20,10 @@ import (
 
 const (
 	betweenCommands = 200 * time.Millisecond
-	borderCheck     = 2 * time.Second
+	holdPoll        = time.Millisecond
 )
 
-// Tally counts one command's runs. Faults may make a command fail; the operator then looks again and carries on.
+// Tally counts one command's runs. Only a fault may make a command fail; the operator then looks again and carries on.
 type Tally struct {
 	Done   int `json:"done"`
 	Failed int `json:"failed"`
@@ -31,16 +34,29 @@ type mover struct {
 	*harness
 	random   *rand.Rand
 	stop     chan struct{}
-	flipping chan struct{}
+	flipping chan flip
 	owners   sync.Map // each group's store, as last seen
 	commands map[string]Tally
 	diverged error // a verification found a difference, which no fault excuses
+	failures []failure
+}
+
+// flip is a cutover whose command is about to start.
+type flip struct {
+	from  string          // the store
+	ended <-chan struct{} // closed with the command
+}
+
+// failure is a command that failed.
+type failure struct {
+	err        error
+	start, end history.Time
 }
 
 func newMover(h *harness) *mover {
 	return &mover{
 		harness: h, random: rand.New(rand.NewPCG(h.Seed, 1)),
-		stop: make(chan struct{}), flipping: make(chan struct{}), commands: map[string]Tally{},
+		stop: make(chan struct{}), flipping: make(chan flip), commands: map[string]Tally{},
 	}
 }
 
@@ -58,8 +74,9 @@ func (m *mover) run(ctx context.Context) {
 			for _, g := range status {
 				m.owners.Store(g.Name, g.Store)
 			}
-			if args := m.next(status[groups[turn%len(groups)].Name]); args != nil {
-				m.command(ctx, args)
+			g := status[groups[turn%len(groups)].Name]
+			if args := m.next(g); args != nil {
+				m.command(ctx, g, args)
 			}
 		}
 	}
@@ -78,13 +95,19 @@ func (m *mover) owns(store string) bool {
 // next picks a command that suits the group's phase, or none while it is changing.
 func (m *mover) next(g rig.GroupStatus) []string {
 	var choices []string
-	switch g.Phase {
-	case "declared", "finished":
+	switch {
+	case m.Sale && g.Phase == "declared":
+		return []string{"move", g.Name, "--to", g.Name}
+	case m.Sale && g.Phase == "following":
+		return []string{"flip", g.Name}
+	case m.Sale && g.Phase == "flipped":
+		return []string{"reverse", g.Name}
+	case g.Phase == "declared", g.Phase == "finished":
 		others := slices.DeleteFunc(slices.Clone(m.rig.Config.Stores), func(s config.Store) bool { return s.Name == g.Store })
 		return []string{"move", g.Name, "--to", others[m.random.IntN(len(others))].Name}
-	case "following":
+	case g.Phase == "following":
 		choices = append(slices.Repeat([]string{"flip"}, 14), "verify", "abort")
-	case "flipped":
+	case g.Phase == "flipped":
 		choices = append(slices.Repeat([]string{"reverse"}, 6), "verify", "finish")
 	default:
 		return nil
@@ -92,30 +115,28 @@ func (m *mover) next(g rig.GroupStatus) []string {
 	return []string{choices[m.random.IntN(len(choices))], g.Name}
 }
 
-func (m *mover) command(ctx context.Context, args []string) {
+func (m *mover) command(ctx context.Context, g rig.GroupStatus, args []string) {
 	ctx, cancel := context.WithTimeout(ctx, rig.CommandTime)
 	defer cancel()
 	verb, group := args[0], args[1]
 	cutover := verb == "flip" || verb == "reverse"
 	if verb == "move" {
-		// Direct writers would make cleave refuse the move. They are back for the copy.
-		release := m.traffic.HoldDirect()
-		defer release()
-		defer time.AfterFunc(borderCheck, release).Stop()
+		defer m.holdDirectUntilChecked(ctx, g)()
 	}
 	if cutover {
 		args = append(args, "--force") // the flip is meant to shut the direct writers out
 		defer m.traffic.Mark(history.Cutover, verb, group)()
 		select {
-		case m.flipping <- struct{}{}:
+		case m.flipping <- flip{g.Store, ctx.Done()}:
 		default:
 		}
 	}
-	tally := m.commands[verb]
+	tally, start := m.commands[verb], m.traffic.Now()
 	if _, err := m.rig.Cleave(ctx, args...); err == nil {
 		tally.Done++
 	} else {
 		tally.Failed++
+		m.failures = append(m.failures, failure{err, start, m.traffic.Now()})
 		m.say("      %s", strings.Join(strings.Fields(err.Error()), " "))
 		if strings.Contains(err.Error(), "rows differ") {
 			m.diverged = errors.Join(m.diverged, err)
@@ -127,6 +148,30 @@ func (m *mover) command(ctx context.Context, args []string) {
 	m.commands[verb] = tally
 }
 
+// holdDirectUntilChecked keeps the direct writers away, for whom cleave would refuse a move. They are back for the copy.
+func (m *mover) holdDirectUntilChecked(ctx context.Context, g rig.GroupStatus) (release func()) {
+	release = m.traffic.HoldDirect()
+	go func() {
+		for sleep.For(ctx, betweenCommands) {
+			if status, err := m.rig.Groups(ctx); err == nil && slices.Contains([]string{"preparing", "copying", "verifying"}, status[g.Name].Phase) {
+				release()
+				return
+			}
+		}
+	}()
+	return release
+}
+
+// unexcused returns the failures of the commands that met no fault, and of those that a check refused.
+func (m *mover) unexcused(r *history.Record) (err error) {
+	for _, f := range m.failures {
+		if len(faultsIn(r, f.start, f.end)) == 0 || strings.Contains(f.err.Error(), "direct client") {
+			err = errors.Join(err, fmt.Errorf("no fault explains why a command failed at %s: %w", f.end, f.err))
+		}
+	}
+	return err
+}
+
 func (m *mover) settled(ctx context.Context, group string) bool {
 	status, err := m.rig.Groups(ctx)
 	return err == nil && paired(status[group])
@@ -135,10 +180,34 @@ func (m *mover) settled(ctx context.Context, group string) bool {
 // paired says whether the group has an owner and a copy that follows it.
 func paired(g rig.GroupStatus) bool { return g.Phase == "following" || g.Phase == "flipped" }
 
-func (m *mover) awaitFlip(ctx context.Context, limit time.Duration) {
-	select {
-	case <-m.flipping:
-	case <-ctx.Done():
-	case <-time.After(limit):
+// awaitHold returns while a flip holds writes.
+func (m *mover) awaitHold(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, rig.CommandTime)
+	defer cancel()
+	for {
+		select {
+		case f := <-m.flipping:
+			if m.seesHold(ctx, f) {
+				return nil
+			}
+		case <-ctx.Done():
+			return fmt.Errorf("no flip held writes within %s", rig.CommandTime)
+		}
 	}
+}
+
+func (m *mover) seesHold(ctx context.Context, f flip) (holds bool) {
+	conn, err := pgx.Connect(ctx, m.rig.StoreDSNs()[slices.IndexFunc(m.rig.Config.Stores, func(s config.Store) bool { return s.Name == f.from })])
+	if err != nil {
+		return false
+	}
+	defer conn.Close(ctx)
+	for conn.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.authority WHERE state IN ('holding', 'fenced'))`).Scan(&holds) == nil && !holds {
+		select {
+		case <-f.ended:
+			return false
+		case <-time.After(holdPoll):
+		}
+	}
+	return holds
 }

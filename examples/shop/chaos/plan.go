@@ -43,7 +43,7 @@ func (f fault) event() history.EventKind {
 // round is one fault or two, which strike together and are healed together.
 type round struct {
 	faults  []fault
-	midFlip bool          // wait for a flip to begin
+	midFlip bool          // strike while a flip holds writes
 	delay   time.Duration // before each fault
 	hold    time.Duration
 }
@@ -81,6 +81,9 @@ func plan(seed uint64, kinds []*kind, targets []string, pairs float64) iter.Seq[
 
 func (f fault) aim(random *rand.Rand) fault {
 	f.store, f.choice = random.IntN(1<<16), random.IntN(1<<16)
+	if points := crashPoints[f.target]; f.kind.trap != "" {
+		f.choice = len(points) + slices.Index(points, f.kind.trap) // see trapFor
+	}
 	return f
 }
 

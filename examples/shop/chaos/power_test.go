@@ -9,10 +9,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/ops/dev"
+	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
 )
 
-func TestPowerLossDropsOnlyWhatWasNotSynced(t *testing.T) {
+// newDisk returns a directory that loses its power with the disk "node".
+func newDisk(t *testing.T) (*disks, string) {
+	t.Helper()
 	if _, err := os.Stat("/dev/loop-control"); err != nil || os.Geteuid() != 0 {
 		pgtest.Lacks(t, "it needs root and loop devices")
 	}
@@ -23,7 +26,30 @@ func TestPowerLossDropsOnlyWhatWasNotSynced(t *testing.T) {
 	require.NoError(t, d.save("node"))
 	require.NoError(t, d.mount("node"))
 	t.Cleanup(func() { assert.NoError(t, d.unmount()) })
+	return d, dir
+}
 
+func TestADevClusterComesBackFromAPowerLoss(t *testing.T) {
+	o := dev.Options{
+		Shape:  dev.Shape{Stores: []string{"shared"}, Nodes: 1, Routers: 1, BasePort: dev.AnyPort},
+		Launch: dev.Launch{Binary: clustertest.Binary(t), Attached: true},
+	}
+	d, dir := newDisk(t)
+	dir = filepath.Join(dir, "cluster")
+	before, err := dev.Up(t.Context(), dir, o)
+	require.NoError(t, err)
+	t.Cleanup(func() { assert.NoError(t, before.Destroy()) })
+	for _, name := range before.Names("") {
+		require.NoError(t, before.KillTree(name))
+	}
+	require.NoError(t, d.dropUnsynced("node"))
+	after, err := dev.Up(t.Context(), dir, o)
+	require.NoError(t, err)
+	require.Equal(t, before.RouterDSNs(), after.RouterDSNs())
+}
+
+func TestPowerLossDropsOnlyWhatWasNotSynced(t *testing.T) {
+	d, dir := newDisk(t)
 	require.NoError(t, os.WriteFile(filepath.Join(dir, "unsynced"), []byte("lost"), 0o600))
 	require.NoError(t, run("kept", "dd", "conv=fsync", "of="+filepath.Join(dir, "synced")))
 	require.NoError(t, d.dropUnsynced("node"))

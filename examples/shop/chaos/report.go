@@ -22,6 +22,7 @@ import (
 type Report struct {
 	Seed     uint64                     `json:"seed"`
 	Faults   int                        `json:"faults"`
+	MidFlip  int                        `json:"mid_flip"` // rounds that began while a flip held writes
 	Commands map[string]Tally           `json:"commands"`
 	Stalls   map[string][]time.Duration `json:"stalls_ns"`        // sorted, by kind of fault and target
 	Doubt    time.Duration              `json:"longest_doubt_ns"` // that a participant stayed prepared while one router or coordinator was lost
@@ -33,12 +34,12 @@ type Report struct {
 func (h *harness) judge(ctx context.Context, record *history.Record) (*Report, error) {
 	ctx, cancel := context.WithTimeout(ctx, 2*rig.CommandTime)
 	defer cancel()
-	leftovers := errors.Join(h.mover.diverged, h.awaitSettled(ctx), h.verifyCopies(ctx))
+	leftovers := errors.Join(h.mover.diverged, h.mover.unexcused(record), h.awaitSettled(ctx), h.verifyCopies(ctx))
 	verdict, err := h.rig.Check(ctx, record)
 	if err != nil {
 		return nil, errors.Join(leftovers, err)
 	}
-	report := &Report{Seed: h.Seed, Commands: h.mover.commands, Doubt: h.longestDoubt, Summary: history.Summarize(0, record), Verdict: verdict}
+	report := &Report{Seed: h.Seed, MidFlip: h.midFlip, Commands: h.mover.commands, Doubt: h.longestDoubt, Summary: history.Summarize(0, record), Verdict: verdict}
 	report.addStalls(record)
 	return report, errors.Join(leftovers, verdict.Err())
 }
@@ -107,7 +108,7 @@ func (r *Report) Print(w io.Writer) {
 	if r.Doubt > 0 {
 		fmt.Fprintf(w, "\nLongest time in doubt with a router or coordinator lost: %s\n", history.Millis(r.Doubt))
 	}
-	fmt.Fprintf(w, "\nseed %d: %d faults", r.Seed, r.Faults)
+	fmt.Fprintf(w, "\nseed %d: %d faults, %d aimed at a flip's hold", r.Seed, r.Faults, r.MidFlip)
 	for _, verb := range slices.Sorted(maps.Keys(r.Commands)) {
 		fmt.Fprintf(w, "; %s: %d done, %d failed", verb, r.Commands[verb].Done, r.Commands[verb].Failed)
 	}

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	flipWait     = 5 * time.Second
+	flipDelays   = 10 // a round's delay is this many times shorter in a flip, or it would outlast the hold
 	recoveryTime = time.Minute
 	healthyAfter = 20 // orders
 	poll         = 50 * time.Millisecond
@@ -52,13 +52,20 @@ func (h *harness) round(ctx context.Context, number int, r round) error {
 		}
 	}
 	if r.midFlip {
-		h.mover.awaitFlip(ctx, flipWait)
+		if err := h.mover.awaitHold(ctx); err != nil {
+			return err
+		}
+		h.midFlip++
 	}
 	h.paired = len(strikes) > 1
 	for i := range strikes {
 		s := &strikes[i]
-		sleep.For(ctx, r.delay)
-		h.say("%3d: %s %s (%s) for %s", number, s.kind.name, s.victim, s.target, r.hold)
+		delay, when := r.delay, ""
+		if r.midFlip && i == 0 {
+			delay, when = delay/flipDelays, ", in a flip"
+		}
+		sleep.For(ctx, delay)
+		h.say("%3d: %s %s (%s) for %s%s", number, s.kind.name, s.victim, s.target, r.hold, when)
 		err = errors.Join(err, h.strike(ctx, s, i == 0, r.hold, pids))
 	}
 	if watched != nil {
@@ -75,6 +82,7 @@ func (h *harness) round(ctx context.Context, number int, r round) error {
 	if err := errors.Join(err, ctx.Err(), h.findBystanderDeath(strikes, pids), removeContents(h.points), h.revive(ctx)); err != nil {
 		return err
 	}
+	h.traffic.Recall()
 	goal := h.traffic.Orders() + healthyAfter
 	return await(ctx, "orders do not flow again", func() bool { return h.traffic.Orders() >= goal })
 }
@@ -126,6 +134,9 @@ func (h *harness) aim(ctx context.Context, r round) ([]strike, error) {
 	for _, f := range r.faults {
 		candidates := h.rig.Names(f.target)
 		if slices.Contains(nodes, f.target) {
+			for h.Sale && !h.mover.owns(h.storeOf(f).Name) {
+				f.store++
+			}
 			store := h.storeOf(f)
 			leader, err := h.rig.Primary(ctx, store.Name)
 			if err != nil {

@@ -141,11 +141,14 @@ func Millis(d time.Duration) string {
 	return fmt.Sprintf("%.1f ms", d.Seconds()*1000)
 }
 
-// Failures returns the operations that got no proper answer. Stores must refuse the direct writes, and a checkout whose
-// customer is deleted under it may be told to run again, so those do not count.
+// Failures returns the operations that got no proper answer. Stores must refuse the direct writes, so those do not count. Nor does
+// a checkout that was told to run again because its customer was deleted under it, if it then got the foreign key's refusal.
 func (r *Record) Failures() []Op {
-	deletes := map[int64]Op{}
+	deletes, refused := map[int64]Op{}, map[int64]bool{}
 	for _, op := range r.Ops {
+		if op.Kind == Checkout && op.Code == ForeignKeyViolation {
+			refused[op.Customer] = true
+		}
 		if op.Kind == DeleteCustomer && op.Outcome == Done {
 			deletes[op.Customer] = op
 		}
@@ -153,7 +156,7 @@ func (r *Record) Failures() []Op {
 	var failures []Op
 	for _, op := range r.Ops {
 		rival, deleted := deletes[op.Customer]
-		overtaken := op.Kind == Checkout && op.Code == sqlstate.Retry && deleted && rival.Start < op.End && op.Start < rival.End
+		overtaken := op.Kind == Checkout && op.Code == sqlstate.Retry && deleted && refused[op.Customer] && rival.Start < op.End && op.Start < rival.End
 		if !op.Answered() && op.Kind != Direct && !overtaken {
 			failures = append(failures, op)
 		}

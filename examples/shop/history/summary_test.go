@@ -54,9 +54,11 @@ func TestARetryIsNoFailureOnlyUnderADeleteOfItsCustomer(t *testing.T) {
 		ops := []Op{
 			{Kind: Checkout, Customer: 7, Outcome: Failed, Code: "40001", Start: 10 * ms, End: 20 * ms},
 			{Kind: DeleteCustomer, Customer: 7, Outcome: Done, Start: 12 * ms, End: 25 * ms},
+			{Kind: Checkout, Customer: 7, Outcome: Declined, Code: ForeignKeyViolation, Start: 30 * ms, End: 35 * ms},
 		}
 		c.change(&ops[0], &ops[1])
 		assert.Len(t, (&Record{Ops: ops}).Failures(), c.failures, name)
+		assert.NotEmpty(t, (&Record{Ops: ops[:2]}).Failures(), "%s, and never refused", name)
 	}
 }
 

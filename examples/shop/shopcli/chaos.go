@@ -25,6 +25,7 @@ func chaosCommand() *cobra.Command {
 	flags.StringSliceVar(&o.Targets, "targets", chaos.Targets(), "what the faults strike")
 	flags.Float64Var(&o.Pairs, "pairs", 0.3, "the share of rounds with two faults")
 	flags.Float64Var(&o.Rate, "rate", 150, "orders a second")
+	flags.BoolVar(&o.Sale, "sale", false, "trade a flash sale, only flip and reverse, and hold each order to 2 s")
 	plainFlag(cmd, &o.Plain)
 	flags.StringVar(&o.KeepIn, "keep", "", "keep the logs and the record in this directory, even if the run passes")
 	cmd.RunE = func(cmd *cobra.Command, _ []string) error {

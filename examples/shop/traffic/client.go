@@ -53,12 +53,12 @@ func (c *client) serve() {
 
 // do runs and records one operation on the client's own connection, and reports whether it was done.
 func (c *client) do(op *history.Op, run func(*session) error) bool {
+	c.link.goHome(c.epoch.Add(time.Duration(c.recalled.Load())))
 	c.attempt(c.link, op, run)
 	c.ops = append(c.ops, *op)
 	if c.config.Watch != nil {
 		c.config.Watch(op)
 	}
-	c.link.goHome()
 	return op.Outcome == history.Done
 }
 
@@ -70,11 +70,12 @@ func (c *client) attempt(l *link, op *history.Op, run func(*session) error) {
 		err = l.ensure(time.Now().Add(left))
 	}
 	op.Via, op.Start = l.via, c.Now()
-	s := session{conn: l.conn}
+	s := session{conn: l.conn, link: l, op: op}
 	if err == nil {
 		// A deadline on the socket costs far less than a context for each statement.
 		_ = l.conn.PgConn().Conn().SetDeadline(time.Now().Add(c.config.Timeout))
 		err = run(&s)
+		l.committing.Store(nil)
 		s.tidy(err)
 	}
 	op.End, op.Outcome = c.Now(), outcome(err, s.committing)
@@ -105,7 +106,17 @@ func connectionLost(err error) bool {
 // session sends one operation's statements. Its socket's deadline stands in for a context.
 type session struct {
 	conn       *pgx.Conn
+	link       *link
+	op         *history.Op
 	committing bool // something that can commit has been sent
+}
+
+// beginCommit also tells the clients that chase commits.
+func (s *session) beginCommit() {
+	s.committing = true
+	if s.op.Kind == history.Checkout || s.op.Kind == history.Cancel {
+		s.link.committing.Store(&commit{s.op.Order, s.link.via})
+	}
 }
 
 // tidy leaves the connection idle or closed.
@@ -144,7 +155,7 @@ func (s *session) transaction(body func() error) error {
 	if err := body(); err != nil {
 		return err
 	}
-	s.committing = true
+	s.beginCommit()
 	tag, err := s.conn.Exec(context.Background(), "COMMIT")
 	if err != nil {
 		return err
@@ -158,7 +169,7 @@ func (s *session) pipeline(queue func(*pgx.Batch)) error {
 	batch.Queue("BEGIN")
 	queue(&batch)
 	batch.Queue("COMMIT").Exec(committed)
-	s.committing = true
+	s.beginCommit()
 	return s.conn.SendBatch(context.Background(), &batch).Close()
 }
 
@@ -172,7 +183,7 @@ func committed(tag pgconn.CommandTag) error {
 // oneRow is an operation of one statement that changes one row and commits by itself.
 func oneRow(sql string, args ...any) func(*session) error {
 	return func(s *session) error {
-		s.committing = true
+		s.beginCommit()
 		return s.change(1, sql, args...)
 	}
 }

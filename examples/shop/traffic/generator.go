@@ -60,6 +60,8 @@ type Generator struct {
 	orders  atomic.Int64
 	crowd   crowd
 
+	recalled atomic.Int64 // the time of the last Recall, from epoch
+
 	directGate sync.RWMutex // direct writers hold it shared
 
 	stop    context.CancelFunc
@@ -228,6 +230,10 @@ func (g *Generator) Mark(kind history.EventKind, name, target string) (end func(
 		g.record.Events = append(g.record.Events, history.Event{Kind: kind, Name: name, Target: target, Start: start, End: g.Now()})
 	}
 }
+
+// Recall has each client that has left its own router go back before its next operation. Otherwise all could still be
+// on one router when that is lost in turn.
+func (g *Generator) Recall() { g.recalled.Store(int64(time.Since(g.epoch))) }
 
 // HoldDirect disconnects the direct writers, and drops their arrivals until release is first called.
 func (g *Generator) HoldDirect() (release func()) {

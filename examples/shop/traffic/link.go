@@ -2,6 +2,7 @@ package traffic
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -20,6 +21,14 @@ type link struct {
 	via     int
 	conn    *pgx.Conn
 	since   time.Time
+
+	committing atomic.Pointer[commit] // what it has sent and has no answer to; other clients read this
+}
+
+// commit is a transaction that writes an order's parts in several groups.
+type commit struct {
+	order int64
+	via   int
 }
 
 func parseTargets(dsns []string, literals bool) ([]*pgx.ConnConfig, error) {
@@ -66,9 +75,9 @@ func (l *link) ensure(deadline time.Time) error {
 	return nil
 }
 
-// goHome returns to the link's own target, if it has been away for a while and the target is back.
-func (l *link) goHome() {
-	if l.open() && l.via != l.home && time.Since(l.since) > stayAway {
+// goHome returns to the link's own target, if it has been away for a while or since before a recall, and the target is back.
+func (l *link) goHome(recalled time.Time) {
+	if l.open() && l.via != l.home && (time.Since(l.since) > stayAway || l.since.Before(recalled)) {
 		l.since = time.Now()
 		_ = l.dial(context.Background(), l.home, redialTimeout) // the present connection stays if this fails
 	}

@@ -25,6 +25,7 @@ var loads = map[string]func(*client){
 	"fulfil":      (*client).fulfil,
 	"read-back":   (*client).readBack,
 	"follow":      (*client).follow,
+	"chase":       (*client).chase,
 	"join-key":    (*client).joinKey,
 	"join-newest": (*client).joinNewest,
 	"delete-race": (*client).deleteRace,
@@ -43,7 +44,7 @@ func LoadNames() []string { return slices.Sorted(maps.Keys(loads)) }
 // Probes returns the loads that put every promise to the test, each at the given rate. They need checkouts beside them.
 func Probes(rate float64) []Load {
 	var probes []Load
-	for _, name := range []string{"cancel", "fulfil", "read-back", "follow", "join-key", "join-newest", "delete-race", "break-key", "direct"} {
+	for _, name := range []string{"cancel", "fulfil", "read-back", "follow", "chase", "join-key", "join-newest", "delete-race", "break-key", "direct"} {
 		probes = append(probes, Load{Name: name, Rate: rate})
 	}
 	return probes

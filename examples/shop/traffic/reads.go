@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
@@ -13,6 +14,11 @@ import (
 
 // tablesPerClient keeps a connection to a few padding tables, as one service's connections would.
 const tablesPerClient = 8
+
+const (
+	chaseWait  = 50 * time.Millisecond // for a commit to begin
+	chaseLooks = 32
+)
 
 const (
 	joinColumns = "SELECT o.id, o.status, i.status, count(r.order_id) FROM "
@@ -94,6 +100,31 @@ func (c *client) follow() {
 		return
 	}
 	c.do(op, func(s *session) error { return s.transaction(func() error { return read(s) }) })
+}
+
+// chase reads the orders that other routers are committing, again and again until those are answered. So it reads between
+// a commit's decision and its last participant, which other reads seldom do, and for certain if that router is paused there.
+func (c *client) chase() {
+	for looks, until := 0, time.Now().Add(chaseWait); looks < chaseLooks; {
+		before := looks
+		for _, other := range c.clients {
+			open := other.link.committing.Load()
+			if open == nil || open.via == c.link.via && len(c.link.targets) > 1 || looks == chaseLooks {
+				continue
+			}
+			looks++
+			op := &history.Op{Kind: history.Follow, Order: open.order, Due: c.Now()}
+			if !c.do(op, func(s *session) error { return c.lookEverywhere(s, op) }) {
+				return
+			}
+		}
+		if looks == before {
+			if looks > 0 || time.Now().After(until) {
+				return
+			}
+			time.Sleep(time.Millisecond)
+		}
+	}
 }
 
 func (c *client) lookAtNewest(s *session, op *history.Op, table string) error {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"cleave/examples/shop/history"
+	"cleave/internal/pg/sqlstate"
 )
 
 const longestLead = 20 * time.Millisecond
@@ -81,6 +82,11 @@ func (c *client) deleteRace() {
 	c.place(checkout)
 	race.Wait()
 	c.ops = append(c.ops, remove)
+	if checkout.Code == sqlstate.Retry && remove.Outcome == history.Done { // as the error asks
+		again := c.newCheckout(id, c.anyProduct, 1)
+		again.Due = c.Now()
+		c.place(again)
+	}
 }
 
 // breakKey sends a write that a foreign key between two groups must refuse.

@@ -66,7 +66,7 @@ func writeClusterFile(path string, c *config.Cluster) error {
 		return errors.Join(fmt.Errorf("these options make no valid cluster: %w", err), file.Close(), os.Remove(path))
 	}
 	_, err = file.Write(text)
-	return errors.Join(err, file.Close())
+	return errors.Join(err, file.Sync(), file.Close())
 }
 
 func devJoinCommand(a *app, dir *string) *cobra.Command {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/config"
 	"cleave/internal/node"
@@ -20,23 +21,31 @@ import (
 const (
 	readyTimeout = 3 * time.Minute
 	probeTimeout = 2 * time.Second
+	longestProbe = 16 * time.Second
 	pollEvery    = 50 * time.Millisecond
 )
 
 // AwaitReady returns once every store has a primary and all its nodes vote, and every other process is ready.
 // It fails at once if a process is not running.
 func (c *Cluster) AwaitReady(ctx context.Context) error {
-	return c.await(ctx, c.Names(""), func(ctx context.Context) error {
-		for _, m := range c.Config.Members() {
-			if m.Role == config.RoleNode || m.HTTP == "" {
-				continue
-			}
-			if err := serve.CheckReady(ctx, c.Config, m); err != nil {
-				return fmt.Errorf("%s: %w", m.Name, err)
-			}
+	return c.await(ctx, c.Names(""), c.ready)
+}
+
+// ready asks all members at once. In turn they would share one timeout, which a busy machine uses up however often it is tried.
+func (c *Cluster) ready(ctx context.Context) error {
+	var probes errgroup.Group
+	for _, m := range c.Config.Members() {
+		if m.Role != config.RoleNode && m.HTTP != "" {
+			probes.Go(func() error {
+				if err := serve.CheckReady(ctx, c.Config, m); err != nil {
+					return fmt.Errorf("%s: %w", m.Name, err)
+				}
+				return nil
+			})
 		}
-		return c.storesReady(ctx)
-	})
+	}
+	probes.Go(func() error { return c.storesReady(ctx) })
+	return probes.Wait()
 }
 
 // AwaitRunning returns once a process answers on its HTTP address, and fails if it ends first.
@@ -55,14 +64,17 @@ func (c *Cluster) AwaitRunning(ctx context.Context, name string) error {
 func (c *Cluster) await(ctx context.Context, names []string, check func(context.Context) error) error {
 	ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 	defer cancel()
-	for {
+	for patience := probeTimeout; ; {
 		for _, name := range names {
 			if c.PID(name) == 0 {
 				return fmt.Errorf("%s is not running; the end of %s:\n%s", name, c.LogPath(name), c.LogTail(name, 10))
 			}
 		}
-		probe, cancel := context.WithTimeout(context.WithoutCancel(ctx), probeTimeout)
+		probe, cancel := context.WithTimeout(context.WithoutCancel(ctx), patience)
 		err := check(probe)
+		if probe.Err() != nil { // the machine may be too busy to answer in that time
+			patience = min(2*patience, longestProbe)
+		}
 		cancel()
 		if err == nil {
 			return nil

@@ -76,7 +76,8 @@ func (c *Cluster) own() {
 		}
 		if t.Failed() {
 			for _, name := range c.Dev.Names("") {
-				t.Logf("the end of %s's log:\n%s", name, c.Dev.LogTail(name, 25))
+				// The test's own log is printed when it ends, so the reason for the failure comes after these.
+				fmt.Printf("%s: the end of %s's log:\n%s\n", t.Name(), name, c.Dev.LogTail(name, 25))
 			}
 		}
 		require.NoError(t, c.Dev.Destroy())
