@@ -34,6 +34,8 @@ func abridged(findings []string, storeName string) []string {
 	return append(findings[:most], fmt.Sprintf("and %d more for store %s", len(findings)-most, storeName))
 }
 
+const agreeAdvice = "Connect to each store with `cleave psql STORE`, make them agree, and run `cleave reconcile`."
+
 // compare returns a DriftError if any of the others differs from one: in a group's tables, or for nil in anything.
 func compare(ctx context.Context, group *int, one *store.Store, others ...*store.Store) error {
 	a, err := describe(ctx, one, group)
@@ -51,7 +53,7 @@ func compare(ctx context.Context, group *int, one *store.Store, others ...*store
 	if findings == nil {
 		return nil
 	}
-	advice := "Connect to each store with `cleave psql STORE`, make them agree, and run `cleave reconcile`."
+	advice := agreeAdvice
 	if group != nil {
 		advice += " But if a `cleave group` command was cut short, just repeat it."
 	}
