@@ -67,6 +67,7 @@ func (d description) differences(other description, printed bool) (findings []st
 		x, here := d.objects[name]
 		y, there := other.objects[name]
 		switch {
+		case here != there && strings.HasPrefix(name, supplied):
 		case !here:
 			findings = append(findings, fmt.Sprintf("%s is in store %s but not in store %s", name, other.store, d.store))
 		case !there:

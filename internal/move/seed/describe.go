@@ -101,6 +101,18 @@ const describeSQL = `
 		FROM pg_cast WHERE $1 IS NULL AND oid >= 16384 AND oid NOT IN (TABLE extras) AND NOT EXISTS (
 			SELECT FROM pg_type WHERE oid IN (castsource, casttarget) AND (oid IN (TABLE extras) OR typnamespace::regnamespace::text ~ '^(pg_temp|cleave$)'))
 		UNION ALL
+		SELECT 'collation ' || oid::regcollation, 0, 0, 0, NULL, concat_ws(' ', collprovider, collisdeterministic, collcollate, collctype), ''
+		FROM pg_collation WHERE $1 IS NULL AND collnamespace IN (SELECT oid FROM schemas) AND oid NOT IN (TABLE extras)
+		UNION ALL
+		SELECT concat(CASE WHEN oid < 16384 OR oid IN (TABLE extras) THEN '` + supplied + `' END, 'text search configuration ', oid::regconfig), 0, 0, 0, NULL,
+			concat_ws(' ', (SELECT prsname FROM pg_ts_parser p WHERE p.oid = cfgparser),
+				ARRAY(SELECT (maptokentype, mapdict::regdictionary) FROM pg_ts_config_map WHERE mapcfg = c.oid ORDER BY maptokentype, mapseqno)), ''
+		FROM pg_ts_config c WHERE $1 IS NULL AND cfgnamespace::regnamespace::text !~ '^pg_temp'
+		UNION ALL
+		SELECT concat(CASE WHEN oid < 16384 OR oid IN (TABLE extras) THEN '` + supplied + `' END, 'text search dictionary ', oid::regdictionary), 0, 0, 0, NULL,
+			concat_ws(' ', (SELECT tmplname FROM pg_ts_template t WHERE t.oid = dicttemplate), dictinitoption), ''
+		FROM pg_ts_dict WHERE $1 IS NULL AND dictnamespace::regnamespace::text !~ '^pg_temp'
+		UNION ALL
 		SELECT 'extension ' || extname, 0, 0, 0, NULL, extnamespace::regnamespace::text, '' FROM pg_extension WHERE $1 IS NULL AND extname <> 'pg_prewarm'
 	)
 	SELECT name, concat_ws(' ', facts, used, (
@@ -108,6 +120,9 @@ const describeSQL = `
 			FROM aclexplode(nullif(acl, '{}')) WHERE grantee <> owner AND privilege_type <> 'MAINTAIN')),
 		cleave.unshared(coalesce(printed, ''))
 	FROM objects LEFT JOIN operators ON (classid, objid) = (class, oid)`
+
+// supplied begins the name of an object that comes with PostgreSQL or an extension, and can be altered. Another version may lack it.
+const supplied = "the supplied "
 
 type definition struct{ facts, printed string }
 

@@ -42,7 +42,9 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 	} else if building {
 		return "", errors.New("an index is being built concurrently, or a partition is pending detach, which must end first")
 	}
-	return keys + plainSQL(script.String()) + rest, nil
+	var search string
+	err = conn.QueryRow(ctx, pgdump.AlteredSearchSQL).Scan(&search)
+	return keys + plainSQL(script.String()) + search + rest, err
 }
 
 // undumpedSQL gives the statements for what pg_dump leaves out: the indexes whose concurrent build failed, the foreign

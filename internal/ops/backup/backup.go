@@ -106,15 +106,16 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	defer archive.Remove()
 	crashpoint.Hit("backup/dumped")
 
-	var locale, path string
-	if err := first.conn.QueryRow(ctx, databaseSQL).Scan(&locale, &path); err != nil {
+	var locale, schemas, settings, search string
+	if err := first.conn.QueryRow(ctx, databaseSQL).Scan(&locale, &schemas, &settings, &search); err != nil {
 		return err
 	}
+	path := fmt.Sprintf("SELECT pg_catalog.set_config('search_path', %s, false);\n", literal.Text(schemas))
 	fmt.Fprintf(out, header+"%s", sum.Moment.Format(time.RFC3339), locale, m.encoding(), roles)
 	if err := archive.Script(ctx, out, "--section=pre-data", "--section=data"); err != nil {
 		return err
 	}
-	fmt.Fprint(out, path)
+	fmt.Fprint(out, search, path, settings)
 	for _, r := range relations {
 		switch r.Kind {
 		case sequence:
@@ -129,6 +130,7 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 			sum.Tables, sum.Rows = sum.Tables+1, sum.Rows+tag.RowsAffected()
 		}
 	}
+	archive.Path = schemas
 	if err := archive.Script(ctx, out, "--section=post-data"); err != nil {
 		return err
 	}
@@ -146,12 +148,26 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	return nil
 }
 
-// databaseSQL gives the database's locale, and a search_path for its own functions, which checks and materialized views call.
+// databaseSQL gives the database's locale, and what its checks, generated columns, indexes and materialized views need if they
+// are to come out the same: a search_path for its own functions, the settings that they may read, and its text search.
+// The script's ALTER ROLE reaches only later sessions. The rows' text reads the same under all of them, but for money.
 const databaseSQL = `
+	WITH assigned AS (
+		SELECT DISTINCT ON (1) lower(name) AS name, substr(setting, length(name) + 2) AS value
+		FROM pg_db_role_setting, unnest(setconfig) setting, split_part(setting, '=', 1) name
+		WHERE setrole = 0 AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database())) ORDER BY 1, setdatabase DESC
+	), settings AS (
+		SELECT name, coalesce(value, reset_val) AS value FROM assigned FULL JOIN (SELECT lower(name) AS name, reset_val FROM pg_settings) s USING (name)
+		WHERE name = ANY ('{timezone,datestyle,intervalstyle,extra_float_digits,bytea_output,default_text_search_config}')
+			OR name = 'lc_monetary' AND EXISTS (SELECT FROM pg_attribute WHERE atttypid IN ('money'::regtype, 'money[]'::regtype))
+			OR value IS NOT NULL AND name ~ '\.' AND name !~ '^cleave\.'
+	)
 	SELECT concat('encoding ', pg_encoding_to_char(encoding), ' and locale ', coalesce(j ->> 'datlocale', j ->> 'daticulocale', datcollate),
 			CASE WHEN datlocprovider = 'i' THEN ' (ICU)' END),
-		format(E'SELECT pg_catalog.set_config(''search_path'', %L, false);\n', (
-			SELECT string_agg(quote_ident(nspname), ', ' ORDER BY nspname <> 'public', oid) FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$|cleave$)'))
+		concat_ws(', ', 'pg_catalog', (SELECT nullif(value, '') FROM assigned WHERE name = 'search_path'), (
+			SELECT string_agg(quote_ident(nspname), ', ' ORDER BY nspname <> 'public', oid) FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$|cleave$)')),
+		(SELECT string_agg(format(E'SELECT pg_catalog.set_config(%L, %L, false);\n', name, value), '' ORDER BY name) FROM settings),
+		(` + pgdump.AlteredSearchSQL + `)
 	FROM pg_database d, to_jsonb(d) j WHERE datname = current_database()`
 
 // refreshSQL fills materialized views. One can read another through a function, which the catalog does not show, so each

@@ -29,6 +29,9 @@ var (
 
 // Archive is a dump in a temporary directory.
 type Archive struct {
+	// Path, if set, ends the search_path of the scripts that are written from then on.
+	Path string
+
 	bin     pgbin.Dir
 	dir     string
 	entries []entry
@@ -111,6 +114,7 @@ func (a *Archive) write(ctx context.Context, w io.Writer, entries []entry, optio
 		return err
 	}
 	m := entries[0].mend
+	m.Path = strings.Trim(m.Path+", "+a.Path, ", ")
 	script := &preamble{to: w, path: m.Path}
 	if m.Shape != "" {
 		script.to = &heir
