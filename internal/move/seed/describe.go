@@ -137,8 +137,11 @@ func describe(ctx context.Context, s *store.Store, group *int) (d description, e
 	if err != nil {
 		return d, err
 	}
-	err = pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error { d, err = describeIn(ctx, tx, s.Name, group); return err })
-	return d, err
+	err = pgx.BeginTxFunc(ctx, db, pgx.TxOptions{BeginQuery: `BEGIN; SET LOCAL lock_timeout = '` + TablePatience + `'`}, func(tx pgx.Tx) error {
+		d, err = describeIn(ctx, tx, s.Name, group)
+		return err
+	})
+	return d, StartOverIfLocked(err)
 }
 
 func describeIn(ctx context.Context, tx pgx.Tx, storeName string, group *int) (description, error) {

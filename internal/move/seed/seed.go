@@ -8,10 +8,8 @@ import (
 	"log/slog"
 	"strings"
 	"sync"
-	"time"
 
 	"github.com/jackc/pgx/v5"
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/semaphore"
 
 	"cleave/internal/base/config"
@@ -151,37 +149,4 @@ func restore(ctx context.Context, to *store.Primary, name, stamp, script string,
 		_, err = tx.Exec(ctx, `WITH seeded AS (UPDATE cleave.meta SET seeded = true, stamp = $1, version = version + 1) SELECT pg_notify('cleave', '')`, stamp)
 		return err
 	})
-}
-
-// WithoutDDL runs work while no router can run DDL. The work's context ends if that stops being so. A paused caller
-// loses the lock after a few seconds.
-func WithoutDDL(ctx context.Context, stores *store.Set, work func(context.Context, *store.Grant) error) error {
-	first, err := stores.First().Await(ctx)
-	if err != nil {
-		return err
-	}
-	conn, err := first.Connect(ctx)
-	if err != nil {
-		return err
-	}
-	defer func() { _ = conn.Close(ctx) }()
-	if _, err := conn.Exec(ctx, `SET idle_session_timeout = '5s'; SELECT pg_advisory_lock(hashtextextended('cleave ddl', 0))`); err != nil {
-		return fmt.Errorf("wait for running DDL: %w", err)
-	}
-	locked, ctx := errgroup.WithContext(ctx)
-	done := make(chan struct{})
-	locked.Go(func() error { defer close(done); return work(ctx, first) })
-	locked.Go(func() error {
-		for {
-			select {
-			case <-done:
-				return nil
-			case <-time.After(store.Lease / 4):
-			}
-			if err := conn.Ping(context.WithoutCancel(ctx)); err != nil {
-				return fmt.Errorf("lost the lock that keeps DDL out: %w", err)
-			}
-		}
-	})
-	return locked.Wait()
 }

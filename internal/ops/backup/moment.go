@@ -12,6 +12,7 @@ import (
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/cut"
 	"cleave/internal/commit/xact"
+	"cleave/internal/move/seed"
 	"cleave/internal/pg/literal"
 	"cleave/internal/store"
 )
@@ -86,8 +87,8 @@ func connect(ctx context.Context, stores *store.Set) (m moment, err error) {
 		if _, err := src.conn.Exec(ctx, settingsSQL, m.encoding()); err != nil {
 			return m, err
 		}
-		err = src.conn.QueryRow(ctx, `SELECT concat('BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; ',
-			'LOCK ' || string_agg('ONLY ' || relation::text, ', ') || ' IN ACCESS SHARE MODE') FROM cleave.placements WHERE kind = 'r'`).Scan(&src.begin)
+		err = src.conn.QueryRow(ctx, `SELECT format('BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET LOCAL lock_timeout = %L; %s; SET LOCAL lock_timeout = 0', $1::text,
+			'LOCK ' || string_agg('ONLY ' || relation::text, ', ') || ' IN ACCESS SHARE MODE') FROM cleave.placements WHERE kind = 'r'`, seed.TablePatience).Scan(&src.begin)
 		if err != nil {
 			return m, err
 		}
@@ -137,7 +138,7 @@ func (m moment) take(ctx context.Context, stores *store.Set) error {
 
 func (src *source) beginAnew(ctx context.Context) error {
 	_, err := src.conn.Exec(ctx, "BEGIN; ROLLBACK; "+src.begin)
-	return err
+	return seed.StartOverIfLocked(err)
 }
 
 func (src *source) takeSnapshot(ctx context.Context) error {
