@@ -206,6 +206,10 @@ func (x *executor) queueAhead(p *txn.Participant, r *request) {
 
 func (x *executor) queueStatement(p *txn.Participant, r *request) {
 	x.queueAhead(p, r)
+	x.queueItself(p, r)
+}
+
+func (x *executor) queueItself(p *txn.Participant, r *request) {
 	if r.probe != nil {
 		p.Conn().Queue(&r.probe.Query)
 	}
@@ -239,13 +243,12 @@ func (x *executor) runAlone(p *txn.Participant, r *request) (string, error) {
 // runSelfCommitting runs a statement outside any transaction block. It leaves the statement's outcome to its caller.
 func (x *executor) runSelfCommitting(p *txn.Participant, r *request) (tag string, err error) {
 	err = x.tx.SelfCommitting(p, func() (err error) {
-		if r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
-			x.queueAhead(p, r)
+		if x.queueAhead(p, r); r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
 			if _, err := x.tx.Send(p, nil); err != nil {
 				return err
 			}
 		}
-		x.queueStatement(p, r)
+		x.queueItself(p, r)
 		p.Conn().QueueSync()
 		tag, err = x.relay.receive(p, r)
 		return err
