@@ -195,7 +195,7 @@ func (x *executor) runInside(p *txn.Participant, r *request) (string, error) {
 	return x.relay.receive(p, r)
 }
 
-// queueAhead queues what must precede a statement, unless that has been done.
+// queueAhead queues what must precede a statement.
 func (x *executor) queueAhead(p *txn.Participant, r *request) {
 	r.ranAt, x.tx.last = p, p
 	x.pinFor(p, r)

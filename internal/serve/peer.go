@@ -42,7 +42,7 @@ func socketOwner(from, to netip.AddrPort) (uid int, found bool) {
 	if err != nil {
 		return 0, false
 	}
-	defer unix.Close(fd) //nolint:errcheck // nothing is left to send
+	defer unix.Close(fd)
 	if unix.Sendto(fd, request, 0, &unix.SockaddrNetlink{Family: unix.AF_NETLINK}) != nil {
 		return 0, false
 	}

@@ -163,11 +163,12 @@ func (c *compiler) recheck(r recheck, source arraySource) {
 			*r.where = and(*r.where, guard)
 		}
 		var check *pg.Node
-		if s.top != nil {
+		switch {
+		case s.top != nil:
 			check, err = topKeysStand(s, source)
-		} else if s.identity() != nil {
+		case s.identity() != nil:
 			check, err = keysStand(s, qualified, source)
-		} else if !s.placed { // a new row may look like an old one
+		case !s.placed: // a new row may look like an old one
 			check, err = noNewMatches(s, source)
 		}
 		if c.fail(err); check != nil {

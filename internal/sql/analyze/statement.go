@@ -165,11 +165,12 @@ func (a *analysis) describe(tree *pg.Node) {
 		p.Name, p.Chain, p.Isolation = n.SavepointName, n.Chain, isolationIn(n.Options)
 	case *pg.VariableSetStmt:
 		p.Name, p.Local = strings.ToLower(n.Name), n.IsLocal
-		if p.Name == "transaction" {
+		switch {
+		case p.Name == "transaction":
 			p.Isolation = isolationIn(n.Args)
-		} else if p.Name == "transaction_isolation" && len(n.Args) == 1 {
+		case p.Name == "transaction_isolation" && len(n.Args) == 1:
 			p.Isolation, a.pinAll = strings.ToLower(n.Args[0].GetAConst().GetSval().GetSval()), true
-		} else if p.Name == "transaction_isolation" && n.Kind != pg.VariableSetKind_VAR_SET_CURRENT {
+		case p.Name == "transaction_isolation" && n.Kind != pg.VariableSetKind_VAR_SET_CURRENT:
 			p.Isolation = "read committed" // whatever the session's default is
 		}
 	case *pg.VariableShowStmt:

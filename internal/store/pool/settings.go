@@ -18,7 +18,7 @@ type Settings struct {
 	start  map[string]string // the options that its connections must have been started with
 }
 
-// StartsWith, before a setting's name, gives the value that a connection is started with, and that RESET goes back to.
+// StartsWith goes before a setting's name, for the value that a connection is started with, and that RESET goes back to.
 const StartsWith = "cleave.start."
 
 // NewSettings takes values by their names in lower case.
