@@ -241,8 +241,8 @@ func (s *sessionState) refuseOvertaken(at *store.Store, source *analyze.Plan) er
 		tables = source.Reads
 	}
 	for _, table := range tables {
-		if group := table.Root.Group; then.view.Place(group).Store == at {
-			if now, err := s.tx.Locate(table.Root, false); err != nil {
+		if then.view.Place(then.view.Current(table.Root).Group).Store == at {
+			if now, err := s.tx.Locate(s.tracker.Latest().Current(table.Root), false); err != nil {
 				return err
 			} else if now != at {
 				e := sqlstate.Errorf(sqlstate.Retry, "%s has moved to store %s since the cursor was opened", table.Root, now.Name)

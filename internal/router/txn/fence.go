@@ -1,6 +1,7 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -20,50 +21,86 @@ import (
 // The fence has two halves. In the router, a writer enters a group, and a flip waits for it to leave. In the store, each
 // connection carries the epochs that the router believes in, and a write under an old one is refused.
 
+// An entry is kept for each table, since a table can change groups under a transaction that has no strong lock on it.
 type entry struct {
+	table     uint32
 	group     int
 	store     *store.Store
-	evictions int // the group's, when it was entered
+	evictions int  // the group's, when it was entered
+	first     bool // of its group, and so counted by the tracker
 }
 
 // Locate returns the store that a relation's rows are in, waiting out a flip or a failover. A writer or locker enters
 // the relation's group until its transaction ends, and a flip lets it finish. View is then the latest.
 func (tx *Tx) Locate(rel *catalog.Relation, writer bool) (*store.Store, error) {
+	e, err := tx.enter(rel, writer)
+	if err != nil {
+		return nil, err
+	}
+	known := false
+	for _, earlier := range tx.entered {
+		if earlier.table == rel.OID && rel.OID != 0 && earlier.store != e.store { // a key's validation names its tables without one
+			err = errMovedWhileUsed(rel)
+		}
+		known = known || earlier.table == rel.OID && earlier.group == rel.Group
+	}
+	switch err = cmp.Or(err, tx.checkFrozen(rel, e.store)); {
+	case err != nil && e.first: // or it would seem to belong there, after a rollback to a savepoint
+		tx.cluster.tracker.Leave(rel.Group)
+	case err == nil && writer && !known:
+		tx.entered = append(tx.entered, e)
+	}
+	if err != nil {
+		return nil, err
+	}
+	return e.store, nil
+}
+
+// enter returns the entry that a relation would have. If that is its group's first, the tracker has counted it.
+func (tx *Tx) enter(rel *catalog.Relation, writer bool) (entry, error) {
 	for _, e := range tx.entered {
 		if e.group != rel.Group {
 			continue
 		}
 		if tx.hasLeft(e) {
-			return nil, sqlstate.Errorf(sqlstate.Retry, "%s has moved while the transaction was using it", rel)
+			return e, errMovedWhileUsed(rel)
 		}
-		return e.store, tx.checkEvictions(e)
+		e.table, e.first = rel.OID, false
+		return e, tx.checkEvictions(e)
 	}
 	// Work that waited out an outage with connections to other stores would leave none for work that needs only those.
 	if at := tx.cluster.tracker.Latest().Place(rel.Group).Store; at != nil && !at.Last().Valid() && tx.Connected() {
 		if err := at.AwaitUnlessDown(tx.ctx); err != nil {
-			return nil, err
+			return entry{}, err
 		}
 	}
 	place, err := tx.cluster.tracker.Locate(tx.ctx, rel.Group, writer)
 	if err != nil {
-		return nil, err
+		return entry{}, err
 	}
 	tx.View = tx.cluster.tracker.Latest()
 	if place.Peer != "" {
 		tx.session.Moving(place)
 	}
-	if tx.Frozen != nil {
-		if then := tx.Frozen.Place(rel.Group); then.Store != place.Store || then.Epoch != place.Epoch {
-			if writer { // or it would seem to belong there, after a rollback to a savepoint
-				tx.cluster.tracker.Leave(rel.Group)
-			}
-			return nil, sqlstate.Errorf(sqlstate.Retry, "could not serialize access: %s has moved since the transaction's snapshot", rel)
-		}
+	return entry{table: rel.OID, group: rel.Group, store: place.Store, evictions: place.Evictions, first: writer}, nil
+}
+
+func errMovedWhileUsed(rel *catalog.Relation) error {
+	return sqlstate.Errorf(sqlstate.Retry, "%s has moved while the transaction was using it", rel)
+}
+
+// checkFrozen fails if a relation has moved since the transaction's snapshots. One that has only changed groups has not,
+// unless its new group's guards are up, which those snapshots cannot pass.
+func (tx *Tx) checkFrozen(rel *catalog.Relation, at *store.Store) error {
+	if tx.Frozen == nil {
+		return nil
 	}
-	if writer {
-		tx.entered = append(tx.entered, entry{group: rel.Group, store: place.Store, evictions: place.Evictions})
+	group := tx.Frozen.Current(rel).Group
+	then, now := tx.Frozen.Place(group), tx.View.Place(rel.Group)
+	if then.Store != at || group == rel.Group && then.Epoch != now.Epoch || group != rel.Group && now.Peer != "" {
+		return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: %s has moved since the transaction's snapshot", rel)
 	}
-	return place.Store, nil
+	return nil
 }
 
 // hasLeft says whether a group has moved from under the transaction. A flip does not wait for a router that has lost its lease.
@@ -72,13 +109,15 @@ func (tx *Tx) hasLeft(e entry) bool {
 	return at != nil && at != e.store
 }
 
-// Entered counts the groups that the transaction has entered.
+// Entered counts the transaction's entries.
 func (tx *Tx) Entered() int { return len(tx.entered) }
 
 // LeaveGroups undoes the entries that the transaction made after its first keep.
 func (tx *Tx) LeaveGroups(keep int) {
 	for _, e := range tx.entered[keep:] {
-		tx.cluster.tracker.Leave(e.group)
+		if e.first {
+			tx.cluster.tracker.Leave(e.group)
+		}
 	}
 	tx.entered = tx.entered[:keep]
 }

@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"cmp"
 	"slices"
 
 	"cleave/internal/pg/sqlstate"
@@ -25,7 +24,7 @@ func (tx *Tx) readsUnfenced(table *catalog.Relation) bool {
 func (tx *Tx) ConfirmRereads(routed *view.View, plan *analyze.Plan) error {
 	var asked []int
 	for _, rel := range plan.Rereads {
-		then := routed.Place(rel.Group)
+		then := routed.Place(routed.Current(rel).Group)
 		if then.Store == nil || !tx.readsUnfenced(rel) {
 			continue
 		}
@@ -34,7 +33,7 @@ func (tx *Tx) ConfirmRereads(routed *view.View, plan *analyze.Plan) error {
 			return err
 		}
 		latest := tx.cluster.tracker.Latest()
-		group := cmp.Or(latest.Catalog.Relation(rel.OID), rel).Group
+		group := latest.Current(rel).Group
 		now := latest.Place(group)
 		left := now.Store != then.Store || now.Epoch >= max(then.Epoch, 1)+2 // there and back
 		if !left && now.Peer != "" && !slices.Contains(asked, group) {

@@ -120,10 +120,10 @@ func (tx *Tx) confirmOneStore() error {
 // guardReads fails a SERIALIZABLE writer if a group that it has read has flipped, even there and back. The relay's writes
 // meet no predicate lock.
 func (tx *Tx) guardReads(p *Participant) error {
-	latest := tx.cluster.tracker.Latest().Catalog
+	latest := tx.cluster.tracker.Latest()
 	for rel := range p.serialReads {
 		group := rel.Group
-		if now := latest.Relation(rel.OID); now != nil && now.Group != group {
+		if latest.Current(rel).Group != group {
 			return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: %s has changed groups since the transaction read it", rel)
 		}
 		if group == 0 {

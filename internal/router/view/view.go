@@ -2,6 +2,7 @@
 package view
 
 import (
+	"cmp"
 	"slices"
 	"strconv"
 	"strings"
@@ -41,6 +42,11 @@ func (v *View) Place(group int) Place {
 		return Place{}
 	}
 	return v.places[group]
+}
+
+// Current returns a relation of another view's catalog as this one has it, which may be in another group.
+func (v *View) Current(rel *catalog.Relation) *catalog.Relation {
+	return cmp.Or(v.Catalog.Relation(rel.OID), rel)
 }
 
 // AnyMoving says whether any group is moving or reversible.

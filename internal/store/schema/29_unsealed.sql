@@ -2,19 +2,23 @@
 -- each use, even one that fails or is rolled back. A router compares the counts around a statement that it cannot see into.
 
 CREATE VIEW cleave.unsealed_uses AS
-SELECT * FROM (
+SELECT relation, sum(uses)::bigint AS uses FROM (
     SELECT seqrelid, pg_stat_get_xact_blocks_fetched(seqrelid) FROM pg_sequence
     UNION ALL
     SELECT stxrelid, pg_stat_get_xact_numscans(stxrelid) + CASE WHEN current_setting('cleave.counts_locks', true) = 'true'
         THEN cardinality(array_positions(ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()), stxrelid)) ELSE 0 END
     FROM pg_statistic_ext WHERE stxnamespace = 'cleave'::regnamespace
+    UNION ALL -- a transaction that has a table's lock keeps its plans through a flip, and so meets no seal
+    SELECT indrelid, pg_stat_get_xact_numscans(indexrelid) FROM pg_index
+    WHERE EXISTS (SELECT FROM cleave.authority WHERE peer <> '')
+        AND indrelid IN (SELECT stxrelid FROM pg_statistic_ext WHERE stxnamespace = 'cleave'::regnamespace)
     UNION ALL
     SELECT 'pg_largeobject'::regclass, pg_stat_get_xact_numscans('pg_largeobject_metadata_oid_index'::regclass)
     UNION ALL -- the tables in which extensions keep the application's data
     SELECT t, pg_stat_get_xact_numscans(t) + pg_stat_get_xact_tuples_inserted(t)
         + (SELECT coalesce(sum(pg_stat_get_xact_numscans(indexrelid)), 0)::bigint FROM pg_index WHERE indrelid = t)
     FROM pg_extension, unnest(extconfig) t WHERE extname <> 'postgis'
-) u (relation, uses) WHERE uses > 0;
+) u (relation, uses) WHERE uses > 0 GROUP BY 1;
 
 -- Locks cost far more to count than the rest.
 CREATE FUNCTION cleave.count_uses(token text, locks boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
@@ -49,6 +53,7 @@ BEGIN
     LOOP
         IF cleave.owns(used.grp) THEN
             PERFORM cleave.enter(used.grp) WHERE used.relkind = 'S' AND used.grp <> 0;
+            PERFORM cleave.require_not_handed(token, used.grp) WHERE used.relkind = 'r' AND cleave.epoch(used.grp) < 0;
         ELSIF NOT (cleave.is_being_altered(used.oid) OR cleave.alters_shell()) THEN
             PERFORM cleave.exhaust_sequences() WHERE NOT current_setting('transaction_read_only')::boolean; -- after a setval
             PERFORM cleave.refuse_use(used.grp, CASE used.oid WHEN 'pg_largeobject'::regclass THEN 'large objects' ELSE used.oid::regclass::text END);
