@@ -11,6 +11,9 @@ CREATE TABLE cleave.strays (
 -- Has a row once the schema exists in more than one store. Until then no DDL is stray.
 CREATE TABLE cleave.split (since timestamptz NOT NULL DEFAULT now());
 
+-- No snapshot hides that row from this.
+CREATE FUNCTION cleave.is_split() RETURNS boolean LANGUAGE sql RETURN pg_relation_size('cleave.split') > 0;
+
 -- Fails if the group has a role that the session's user is not in.
 CREATE FUNCTION cleave.require_team(grp int) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -83,11 +86,9 @@ BEGIN
     UPDATE cleave.catalog SET version = version + 1
     WHERE (SELECT first FROM cleave.meta) AND NOT xmin = pg_current_xact_id()::xid;
     PERFORM set_config('cleave.ran_ddl', 'on', true);
-    IF NOT EXISTS (SELECT FROM cleave.split) THEN
-        PERFORM cleave.keep_seeding_out() WHERE cleave.serves_router();
-    ELSIF cleave.serves_router() THEN
-        PERFORM cleave.record_ddl(TG_EVENT, TG_TAG, object, stack);
-    ELSIF NOT cleave.is_broadcast() THEN
+    IF cleave.serves_router() THEN
+        PERFORM CASE WHEN cleave.is_split() THEN cleave.record_ddl(TG_EVENT, TG_TAG, object, stack) ELSE cleave.keep_seeding_out() END;
+    ELSIF NOT cleave.is_broadcast() AND (cleave.is_split() OR NOT cleave.holds_off_seeding()) THEN
         INSERT INTO cleave.strays (command, object) VALUES (TG_TAG, object);
         DELETE FROM cleave.strays WHERE ctid IN (SELECT ctid FROM cleave.strays ORDER BY at DESC OFFSET 100 FOR UPDATE SKIP LOCKED);
     END IF;
