@@ -2,12 +2,15 @@ package router
 
 import (
 	"cmp"
+	"context"
+	"errors"
 	"slices"
 	"sync"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/foreignkey"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -75,7 +78,18 @@ func (b *broadcast) finish() error {
 }
 
 func (b *broadcast) explain(at *store.Store, err error) error {
-	return b.blameFollower(b.r, at, b.keys.Explain(b.explainPlaceholder(at, b.r, err)))
+	return b.explainOutage(at, b.blameFollower(b.r, at, b.keys.Explain(b.explainPlaceholder(at, b.r, err))))
+}
+
+// explainOutage says why DDL needs a store that is down, and what can be done.
+func (d *ddl) explainOutage(at *store.Store, err error) error {
+	if at.Index == 0 || at.Last().Valid() || !errors.Is(err, context.DeadlineExceeded) {
+		return err
+	}
+	e := sqlstate.Errorf(sqlstate.Retry, "%v", err)
+	e.Hint = "Nothing was applied. DDL needs every store that has the schema. Bring that store back, or if it holds no group, " +
+		"take it out of the cluster file and run cleave reconcile."
+	return e
 }
 
 func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {

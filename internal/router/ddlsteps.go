@@ -51,6 +51,7 @@ func (d *ddl) readyStores() ([]*store.Store, error) {
 	stores, err := d.seededStores()
 	for i := 0; err == nil && i < len(stores); i++ {
 		_, err = stores[i].AwaitBriefly(d.tx.Context())
+		err = d.explainOutage(stores[i], err)
 	}
 	return stores, err
 }

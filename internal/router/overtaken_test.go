@@ -67,6 +67,41 @@ func savepointsLostWithAConnection(t *testing.T, c *clustertest.Cluster) {
 	}
 }
 
+// movedFromUnderATransaction has one enter a group and lock nothing there. A flip waits for no router that has lost its lease.
+func movedFromUnderATransaction(t *testing.T, c *clustertest.Cluster) {
+	conn := c.Connect(0)
+	runAll(t, conn, `BEGIN`, `EXPLAIN UPDATE parents SET id = id`)
+	c.Pause("router-1")
+	c.Run("reverse", "family")
+	c.Resume("router-1")
+	runAll(t, c.Connect(0), `UPDATE parents SET id = id`) // so the router knows
+	runAll(t, conn, `TABLE here`)                         // and so does the transaction
+	_, err := conn.Exec(t.Context(), `INSERT INTO parents VALUES (9)`)
+	require.Equal(t, sqlstate.Retry, sqlstate.Of(err), "%v", err)
+	runAll(t, conn, `ROLLBACK`)
+}
+
+// writeThatTheCatalogHides has a function come to write without the routers hearing of it, as one with an old catalog would not.
+func writeThatTheCatalogHides(t *testing.T, c *clustertest.Cluster) {
+	conn := c.Connect(0).PgConn()
+	mustRun(t, conn, `ALTER TABLE there ADD UNIQUE (here_id) INITIALLY DEFERRED; CREATE FUNCTION peek() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'`)
+	mustRun(t, conn, `SELECT peek() FROM there LIMIT 1`)
+	mustRun(t, pgtest.Connect(t, c.StoreDSN("other")).PgConn(), `SET cleave.relay = on; CREATE OR REPLACE FUNCTION peek() RETURNS int LANGUAGE plpgsql
+		AS 'BEGIN INSERT INTO there (here_id) VALUES (7), (7); RETURN 1; END'`)
+	for _, script := range [][]string{
+		{`SELECT peek() FROM there LIMIT 1`},
+		{`BEGIN`, `SELECT peek() FROM there LIMIT 1`, `COMMIT`},
+		{`BEGIN`, `INSERT INTO here (v) VALUES ('half')`, `SELECT peek() FROM there LIMIT 1`, `COMMIT`},
+	} {
+		var told string
+		for _, sql := range script {
+			told += transcript(t.Context(), conn, sql)
+		}
+		assert.Contains(t, told, "error 23505", "%q", script)
+	}
+	require.Empty(t, mustRun(t, conn, `SELECT FROM here WHERE v = 'half'`))
+}
+
 func TestTransactionsMeetChangesInTheStores(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "other"}})
@@ -78,6 +113,7 @@ func TestTransactionsMeetChangesInTheStores(t *testing.T) {
 	}
 	c.Run("flip", "there")
 	t.Run("a flip overtakes reads", func(t *testing.T) { readsOvertakenByAFlip(t, c) })
+	t.Run("a group moves from under a transaction", func(t *testing.T) { movedFromUnderATransaction(t, c) })
 	t.Run("a group moves after a snapshot", func(t *testing.T) {
 		conn := c.Connect(0)
 		runAll(t, conn, `BEGIN ISOLATION LEVEL REPEATABLE READ`, `SELECT FROM pg_class LIMIT 1`, `SAVEPOINT s`)
@@ -91,4 +127,5 @@ func TestTransactionsMeetChangesInTheStores(t *testing.T) {
 		runAll(t, conn, `ROLLBACK`)
 	})
 	t.Run("a connection is lost", func(t *testing.T) { savepointsLostWithAConnection(t, c) })
+	t.Run("a function comes to write", func(t *testing.T) { writeThatTheCatalogHides(t, c) })
 }

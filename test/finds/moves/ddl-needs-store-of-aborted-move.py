@@ -6,7 +6,8 @@ import sys
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
-from rig import CONTROL, answer, cluster, connect, verdict
+import psycopg
+from rig import CONTROL, cluster, connect, verdict
 
 with cluster("shared,s1", nodes=1, routers=1) as c:
     db = connect(c.routers()[0])
@@ -16,6 +17,10 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     c("abort", "g")
     if not CONTROL:
         c.kill("s1-1")
-    got = answer(db, "ALTER TABLE t ADD n int")
+    try:
+        got = db.execute("ALTER TABLE t ADD n int").statusmessage
+    except psycopg.errors.SerializationFailure as error:
+        assert "take it out of the cluster file" in error.diag.message_hint
+        got = "ERROR 40001"
     print("the statement got", got)
     verdict(got == "ALTER TABLE", f"expected ALTER TABLE, got {got}")
