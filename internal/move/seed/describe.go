@@ -2,13 +2,9 @@ package seed
 
 import (
 	"context"
-	"regexp"
-	"strings"
 
 	"github.com/jackc/pgx/v5"
-	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
 
@@ -156,47 +152,4 @@ func describeIn(ctx context.Context, tx pgx.Tx, storeName string, group *int) (d
 	rows, _ := tx.Query(ctx, describeSQL, group)
 	_, err = pgx.ForEachRow(rows, []any{&name, &def.facts, &def.printed}, func() error { d.objects[name] = def; return nil })
 	return d, err
-}
-
-var columnLabel = regexp.MustCompile(` AS [a-z0-9_"?]+`)
-
-// gist is a printed definition without what changes when it is parsed and printed again, as seeding does: brackets, the
-// labels of columns, and where an array's cast stands. Versions of PostgreSQL also differ in which columns they qualify.
-func (d definition) gist(qualified bool) string {
-	statements, err := analyze.Parse(d.printed)
-	if err != nil { // newer syntax
-		return d.printed
-	}
-	var all []string
-	for _, statement := range statements {
-		for _, cast := range analyze.Find[*pg.TypeCast](statement) {
-			castItems(cast)
-		}
-		analyze.Replace(statement, func(n *pg.Node) *pg.Node {
-			if cast := n.GetTypeCast(); len(cast.GetArg().GetAArrayExpr().GetElements()) > 0 {
-				return cast.Arg
-			}
-			return nil
-		})
-		for _, column := range analyze.Find[*pg.ColumnRef](statement) {
-			if !qualified {
-				column.Fields = column.Fields[len(column.Fields)-1:]
-			}
-		}
-		text, err := analyze.Print(statement.Stmt)
-		if err != nil {
-			return d.printed
-		}
-		all = append(all, columnLabel.ReplaceAllString(text, ""))
-	}
-	return strings.Join(all, "; ")
-}
-
-// castItems gives each item of an array the cast that the array has, as the parser does.
-func castItems(cast *pg.TypeCast) {
-	items := cast.GetArg().GetAArrayExpr().GetElements()
-	for i, item := range items {
-		of := &pg.TypeName{Names: cast.TypeName.Names, Typmods: cast.TypeName.Typmods, Typemod: cast.TypeName.Typemod}
-		items[i] = &pg.Node{Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: item, TypeName: of}}}
-	}
 }
