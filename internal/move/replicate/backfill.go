@@ -277,7 +277,7 @@ func (s *session) finishTable(t *table, l *load) error {
 		}
 		builds.Go(func() error {
 			defer done(0)
-			return s.check(s.writeYielding(l.Relation, alone+t.open(t.target, "SHARE")+`SELECT cleave.rebuild_index(`+literal.Text(index)+`); `))
+			return s.check(s.writeYielding(l.Relation, alone+t.open(t.target, "SHARE")+patiently+`SELECT cleave.rebuild_index(`+literal.Text(index)+`); `))
 		})
 	}
 	if err := builds.Wait(); err != nil {
@@ -289,7 +289,7 @@ func (s *session) finishTable(t *table, l *load) error {
 	if err := s.writeYielding(l.Relation, open+s.inserting(t, t.settle(true))); err != nil {
 		return err
 	}
-	if err := s.writeYielding(l.Relation, t.open(t.target, "SHARE UPDATE EXCLUSIVE")+analyze(t.Name)); err != nil {
+	if err := s.writeYielding(l.Relation, t.open(t.target, "SHARE UPDATE EXCLUSIVE")+patiently+analyze(t.Name)); err != nil {
 		return err
 	}
 	handOver := l.set(`phase = '` + phaseReplay + `'`)

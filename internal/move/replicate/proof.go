@@ -143,7 +143,7 @@ func (s *session) checkIndexes(relation uint32) (*finding, error) {
 		if err == nil {
 			err = s.withPair(func(_, target *pgx.Conn) error {
 				return s.yielding(s.to, target, f.table.target.OID, func() (err error) {
-					flaw, err = lastRow(s.ctx, target, s.insisting(f.table.target.OID)+f.table.open(f.table.target, "ACCESS SHARE")+
+					flaw, err = lastRow(s.ctx, target, s.insisting(f.table.target.OID)+f.table.open(f.table.target, "ACCESS SHARE")+patiently+
 						fmt.Sprintf(`SELECT cleave.index_flaw(to_regclass(%s))`, literal.Text(index)))
 					return err
 				})

@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/pg/sqlstate"
@@ -73,6 +74,29 @@ func TestALongTransactionThatKeepsWritingPinsOneSlot(t *testing.T) {
 	}
 	m.exec(long, `COMMIT`)
 	m.requireSame()
+}
+
+func TestAnOutboxThatFourWritersPinStopsGrowingWhenOneEnds(t *testing.T) {
+	m := newMove(t, `CREATE TABLE t (id serial PRIMARY KEY)`, `SELECT`)
+	m.options.rotateBytes = 1
+	m.follow()
+	is := func(condition string) func() bool {
+		return func() bool {
+			return m.strings(m.owner.app, `SELECT (`+condition+`)::text FROM cleave.outbox_1_slot`)[0] == "true"
+		}
+	}
+	var long []*pgx.Conn
+	for i := range 4 {
+		m.await("an empty slot", is(`pg_relation_size('cleave.outbox_1_' || last_value) = 0`))
+		long = append(long, pgtest.Connect(t, m.owner.dsn))
+		m.exec(long[i], `BEGIN; INSERT INTO t DEFAULT VALUES`)
+	}
+	m.write(`INSERT INTO t SELECT generate_series(100, 5000)`)
+	m.requireSame()
+	m.exec(long[0], `COMMIT`)
+	m.await("an empty slot", is(`pg_relation_size('cleave.outbox_1_' || last_value) = 0`))
+	m.exec(long[3], `COMMIT`) // whose slot has the rows
+	m.await("an empty outbox", is(`NOT EXISTS (TABLE cleave.outbox_1)`))
 }
 
 func TestOutboxStaysSmallBesideALongTransaction(t *testing.T) {

@@ -19,11 +19,15 @@ const (
 
 func arrayLiteral(items []string) string { return literal.Text(literal.Array(items)) }
 
+// open also bounds the transaction's later waits, as for an index that DDL has locked. A writer may wait for its fellows too.
 func (t *table) open(in end, mode string) string {
-	return fmt.Sprintf(`SELECT cleave.open_table(%d, %d, '%s', %t); `, in.OID, in.Version, mode, t.Confined)
+	return fmt.Sprintf(`SET LOCAL lock_timeout = '1s'; SELECT cleave.open_table(%d, %d, '%s', %t); `, in.OID, in.Version, mode, t.Confined)
 }
 
-func (t *table) openSource() string { return t.open(t.source, "ACCESS SHARE") }
+func (t *table) openSource() string {
+	return t.open(t.source, "ACCESS SHARE") + `SET LOCAL lock_timeout = '100ms'; `
+}
+
 func (t *table) openTarget() string { return t.open(t.target, "ROW EXCLUSIVE") }
 
 // A transaction that reads a confined table creates temporary ones, so it cannot be READ ONLY from its start.

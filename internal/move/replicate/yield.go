@@ -49,6 +49,9 @@ func (s *session) insisting(table uint32) string {
 	return fmt.Sprintf(`SELECT pg_try_advisory_xact_lock_shared(1668050484, coalesce(pg_partition_root(%d::oid), %[1]d::oid)::int); `, table)
 }
 
+// patiently lets a statement that yields wait its turn behind another table's, which may be using the same function.
+const patiently = `SET LOCAL lock_timeout = 0; `
+
 // yieldCounts has how often each of the target's tables has given way.
 type yieldCounts struct {
 	mu sync.Mutex

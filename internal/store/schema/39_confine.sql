@@ -155,12 +155,11 @@ END $$;
 CREATE FUNCTION cleave.maintain(rel oid, command text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     pathless oid[] := ARRAY(
-        SELECT oid FROM pg_proc WHERE oid IN (SELECT cleave.pathless(string_agg(cleave.trees_of(relid), ' '))
-            FROM (SELECT rel UNION SELECT relid FROM pg_partition_tree(rel)) t (relid))
-        ORDER BY oid FOR NO KEY UPDATE);
+        SELECT cleave.pathless(string_agg(cleave.trees_of(relid), ' ')) FROM (SELECT rel UNION SELECT relid FROM pg_partition_tree(rel)) t (relid));
     writes numeric := cleave.writes_beside(rel, NULL);
     ours   jsonb := cleave.set_locally(cleave.owners_settings(rel));
 BEGIN
+    PERFORM cleave.keep_function_ddl_out(pathless);
     UPDATE pg_proc SET proconfig = proconfig || ('search_path=' || cleave.owners_path(rel)) WHERE oid = ANY (pathless);
     EXECUTE command;
     PERFORM cleave.writes_beside(rel, writes), cleave.set_locally(ours);

@@ -44,6 +44,10 @@ BEGIN
     ALTER EVENT TRIGGER cleave_publications ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_grant ON ddl_command_start WHEN TAG IN ('GRANT', 'REVOKE', 'DROP OWNED') EXECUTE FUNCTION cleave.await_turn_to_grant();
     ALTER EVENT TRIGGER cleave_grant ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_function ON ddl_command_start
+    WHEN TAG IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'ALTER ROUTINE', 'DROP FUNCTION', 'DROP ROUTINE', 'GRANT', 'REVOKE')
+    EXECUTE FUNCTION cleave.await_turn_for_function();
+    ALTER EVENT TRIGGER cleave_function ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_range ON ddl_command_start WHEN TAG IN ('ALTER SEQUENCE', 'ALTER TABLE') EXECUTE FUNCTION cleave.around_range_change();
     CREATE EVENT TRIGGER cleave_range_end ON ddl_command_end WHEN TAG IN ('ALTER SEQUENCE', 'ALTER TABLE') EXECUTE FUNCTION cleave.around_range_change();
     ALTER EVENT TRIGGER cleave_range ENABLE ALWAYS;

@@ -16,7 +16,7 @@ import psycopg
 from common import group, run, until
 from rig import CLEAVE, CONTROL, cluster, connect, plain, verdict
 
-SEED, ROUNDS = int(os.environ.get("SEED", 1)), int(os.environ.get("ROUNDS", 10))
+SEED, ROUNDS = int(os.environ.get("SEED", 2)), int(os.environ.get("ROUNDS", 10))
 TABLES = ["g_keyed", "g_bare", "g_twin", "g_parted"]
 COLUMNS = "k int NOT NULL, v numeric(8, 2), s varchar(20), twice int GENERATED ALWAYS AS (twice(k)) STORED"
 SCHEMA = f"""CREATE FUNCTION twice(n int) RETURNS int IMMUTABLE RETURN n * 2; CREATE SEQUENCE g_keys START 1000;
