@@ -58,11 +58,19 @@ func (d *deferral) disturb(r *request) {
 }
 
 // lockedOutOfSight asks the store which tables the transaction has shut to writers, after a statement that may do so in dynamic SQL.
-func (d *deferral) lockedOutOfSight(r *request) (tables []*catalog.Relation) {
-	if !r.HiddenLock || r.ranAt == nil || r.Commits || r.NoTransaction || !d.stores.First().Last().State.Watched {
+func (d *deferral) lockedOutOfSight(r *request) []*catalog.Relation {
+	if !r.HiddenLock || r.Commits || r.NoTransaction || !d.stores.First().Last().State.Watched {
 		return nil
 	}
-	results, err := d.tx.Exec(r.ranAt, wire.Query{SQL: `SELECT * FROM cleave.shut_tables()`})
+	return d.askLocks(r, `SELECT * FROM cleave.shut_tables()`)
+}
+
+// askLocks returns the tables that a query names, in the store where a statement has run.
+func (d *deferral) askLocks(r *request, sql string) (tables []*catalog.Relation) {
+	if r.ranAt == nil {
+		return nil
+	}
+	results, err := d.tx.Exec(r.ranAt, wire.Query{SQL: sql})
 	if err != nil {
 		slog.Warn("cannot tell deferred statements of a lock", "error", err) // its transaction can no longer commit
 		return nil

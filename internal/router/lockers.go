@@ -28,12 +28,18 @@ func lockedTables(p *analyze.Plan) []*catalog.Relation {
 	if p.Kind == analyze.Lock {
 		return nil
 	}
-	if len(p.Changes) > 0 { // DO UPDATE locks the rows that its condition leaves out
-		if _, action, _ := strings.Cut(strings.ToLower(p.Shape), "do update"); strings.Contains(action, "where") {
-			return slices.Concat(p.Locks, p.Writes)
+	tables := slices.Clip(p.Locks)
+	for _, change := range p.Changes {
+		if change.Skips {
+			tables = append(tables, change.Table.Root)
 		}
 	}
-	return p.Locks
+	return tables
+}
+
+// hidesRowLock says whether a statement's dynamic SQL may do that, in a table that only the store can name.
+func (d *deferral) hidesRowLock(r *request) bool {
+	return r.Opaque && !r.Commits && !r.NoTransaction && (r.State.HidesRowLock || passes(r, analyze.QuotesRowLock)) && d.stores.First().Last().State.Watched
 }
 
 func (d *deferral) mayHaveTickets(table *catalog.Relation) bool {
@@ -50,7 +56,7 @@ func (d *deferral) announce(table string) {
 
 // reportsFirst says whether a statement must keep its locks until they are reported, and so cannot commit in its own pipeline.
 func (d *deferral) reportsFirst(r *request) bool {
-	return r.alone && r.MayWrite && !r.Commits && !r.NoTransaction && slices.ContainsFunc(lockedTables(r.Plan), d.mayHaveTickets)
+	return r.alone && r.MayWrite && !r.Commits && !r.NoTransaction && (slices.ContainsFunc(lockedTables(r.Plan), d.mayHaveTickets) || d.hidesRowLock(r))
 }
 
 // noteLocks follows a statement that has run.
@@ -69,7 +75,11 @@ func (d *deferral) noteLocks(r *request, tag string) {
 			}
 		}
 	}
-	for _, table := range lockedTables(r.Plan) {
+	tables := lockedTables(r.Plan)
+	if d.hidesRowLock(r) {
+		tables = slices.Concat(tables, d.askLocks(r, `SELECT * FROM cleave.tables_with_row_locks()`))
+	}
+	for _, table := range tables {
 		rows := []string{""}
 		if named && u.Kind == shape.Lock && !r.MayWrite && table == u.Table && len(d.bare) < maxDeferred {
 			rows = u.rows

@@ -156,6 +156,7 @@ type Change struct {
 	Table   *catalog.Relation
 	Deleted bool
 	Columns []*catalog.Column
+	Skips   bool // it is an upsert's, whose condition may leave a row locked and unchanged
 }
 
 // Trigger is a trigger with its table.

@@ -274,6 +274,9 @@ func (a *analysis) insert(s scope, n *pg.InsertStmt) {
 		if conflict.TargetList != nil {
 			a.write(s, r, catalog.Update, assigned(conflict.TargetList))
 		}
+		for i, change := range a.plan.Changes {
+			a.plan.Changes[i].Skips = change.Skips || conflict.WhereClause != nil && r != nil && change.Table.Root == r.Root
+		}
 	}
 	a.rest(s, n, n.Relation)
 }

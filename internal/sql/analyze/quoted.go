@@ -3,14 +3,18 @@ package analyze
 import "regexp"
 
 var (
-	quotedLock   = regexp.MustCompile(`(?i)\block\s`)
-	quotedUpdate = regexp.MustCompile(`(?i)\bfor\s+update\b`)
-	quotedMaking = regexp.MustCompile(`(?is)\bexplain\b.*\banaly[sz]e\b.*\bcreate\s+(unlogged\s+)?(table|materialized)\b`)
-	quotedNotify = regexp.MustCompile(`(?i)\b(pg_)?notify\b`)
+	quotedLock    = regexp.MustCompile(`(?i)\block\s`)
+	quotedUpdate  = regexp.MustCompile(`(?i)\bfor\s+update\b`)
+	quotedRowLock = regexp.MustCompile(`(?is)\bfor\s+((no\s+key\s+)?update|share)\b|\bdo\s+update\b.*\bwhere\b`)
+	quotedMaking  = regexp.MustCompile(`(?is)\bexplain\b.*\banaly[sz]e\b.*\bcreate\s+(unlogged\s+)?(table|materialized)\b`)
+	quotedNotify  = regexp.MustCompile(`(?i)\b(pg_)?notify\b`)
 )
 
 // QuotesLock says whether a text that may become dynamic SQL speaks of LOCK.
 func QuotesLock(text string) bool { return quotedLock.MatchString(text) }
+
+// QuotesRowLock does the same for a lock that keeps a row from being updated, and may leave it unchanged.
+func QuotesRowLock(text string) bool { return quotedRowLock.MatchString(text) }
 
 // QuotesNotify does the same for NOTIFY.
 func QuotesNotify(text string) bool { return quotedNotify.MatchString(text) }
@@ -23,6 +27,7 @@ func (a *analysis) quoted(b body) {
 	for _, text := range b.strings {
 		a.plan.HiddenLock = a.plan.HiddenLock || b.opaque && QuotesLock(text)
 		a.plan.State.MakesUnseen = a.plan.State.MakesUnseen || b.opaque && QuotesMaking(text)
+		a.plan.State.HidesRowLock = a.plan.State.HidesRowLock || b.opaque && QuotesRowLock(text)
 		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
 		if b.opaque && quotedUpdate.MatchString(text) {
 			a.excludeAnyParent()

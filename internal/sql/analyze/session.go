@@ -38,6 +38,7 @@ type State struct {
 	ListsChannels bool // it calls pg_listening_channels
 	AsksAddress   bool // it calls inet_client_addr or inet_client_port
 	Calls         bool // it calls a function that may run statements of its own
+	HidesRowLock  bool // its dynamic SQL may lock a row
 	Lastval       bool // it calls lastval, or may do so in dynamic SQL
 	Nextval       bool // it calls nextval, other than for an identity column
 	SetsSequences bool // it calls setval

@@ -24,6 +24,12 @@ CREATE FUNCTION cleave.shut_tables() RETURNS TABLE (schema name, name name) LANG
         AND mode IN ('ShareLock', 'ShareRowExclusiveLock', 'ExclusiveLock', 'AccessExclusiveLock')
 $$;
 
+-- Those in which it may have locked rows.
+CREATE FUNCTION cleave.tables_with_row_locks() RETURNS TABLE (schema name, name name) LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT DISTINCT nspname, relname FROM pg_locks JOIN pg_class c ON c.oid = coalesce(pg_partition_root(relation), relation) JOIN pg_namespace n ON n.oid = relnamespace
+    WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relkind IN ('r', 'p') AND mode IN ('RowShareLock', 'RowExclusiveLock')
+$$;
+
 CREATE FUNCTION cleave.last_disturbance() RETURNS bigint LANGUAGE sql SECURITY DEFINER
 RETURN coalesce(pg_catalog.pg_sequence_last_value('cleave.disturbance'), 0);
 

@@ -1,23 +1,18 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""Ids that are drawn under a hot row's lock show in order, also if one client takes that lock in dynamic SQL and leaves the row unchanged."""
-from typing import Any
+"""Ids that are drawn under a hot row's lock show in order, also if stored code or dynamic SQL takes that lock and leaves the row unchanged."""
+from functools import partial
 
-from crowd import SELL, STOCK, Client, compare
+from crowd import compare
+from outbox import SCHEMA, page
 
-SCHEMA = STOCK + "CREATE TABLE events (id bigserial PRIMARY KEY); INSERT INTO events DEFAULT VALUES"
+UPSERT = "INSERT INTO stock VALUES (1, 0) ON CONFLICT (id) DO UPDATE SET qty = 0 WHERE stock.qty < 0"
+EVENT = "INSERT INTO events DEFAULT VALUES"
+FUNCTIONS = f"""CREATE FUNCTION take() RETURNS void LANGUAGE sql AS '{UPSERT}';
+CREATE FUNCTION run(sql text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE sql; END'"""
 
-
-def play(dsn: str) -> dict[str, Any]:
-    shopper, other, reader = Client(dsn), Client(dsn), Client(dsn)
-    for sql in ("BEGIN", SELL, "INSERT INTO events DEFAULT VALUES RETURNING id"):
-        shopper(sql).result()
-    done = other("DO $$ BEGIN EXECUTE 'SELECT FROM stock WHERE id = 1 FOR UPDATE'; INSERT INTO events DEFAULT VALUES; END $$", 5)
-    page = reader("SELECT id FROM events ORDER BY id").result()
-    shopper("COMMIT").result()  # a 40001 would be right here
-    done.result()
-    page += reader(f"SELECT id FROM events WHERE id > {page[-1][0]}").result()
-    return {"events that the reader has missed": reader("SELECT count(*) FROM events").result()[0][0] - len(page)}
-
-
-compare(SCHEMA, {"an outbox": play})
+compare(SCHEMA + FUNCTIONS, {name: partial(page, rival=rival) for name, rival in {
+    "dynamic SQL": f"DO $$ BEGIN EXECUTE 'SELECT FROM stock WHERE id = 1 FOR UPDATE'; {EVENT}; END $$",
+    "a dynamic upsert": f"DO $$ BEGIN EXECUTE '{UPSERT}'; {EVENT}; END $$",
+    "a function's upsert": f"BEGIN; SELECT take(); {EVENT}; COMMIT",
+    "a text that is passed in": f"BEGIN; SELECT run('SELECT FROM stock WHERE id = 1 FOR SHARE'); {EVENT}; COMMIT",
+}.items()})
