@@ -4,10 +4,8 @@ These rows of the list of known bugs are neither fixed nor disproved.
 
 | Row | What | What has been done |
 | --- | --- | --- |
-| K24, K25 | `TestBarrierIsPassedAgainOnANewPrimary` and `TestOneNowInEveryStore` each failed once. | Four runs of each on an overloaded machine passed. No fault was aimed at their windows. |
 | K74-K77 | `TestDemo`, `TestMovesBetweenMajorVersions` and `TestExternalStoresUnderAFlashSale` failed in one run. | No cause is known. They have not been run twenty times, and still allow `40001` for a checkout whose customer is deleted. |
 | New | Three blind checkouts at 2,000 orders/s, from 384 clients, had 4 retryable failures in one run through a whole split. 4c74281 had about 100. | Two causes are fixed. These four are not traced. |
-| K81 | Fixes with no test of their own | Nothing |
 | K52 | A lost router's slow locks | Nothing |
 | K38, K53-K55, K57-K59, K73, K84, K87 | Stalls at full load, on busy machines and at scale; overload; faults in a sale of every kind | Nothing |
 | K8 | Five nodes, other versions, torn blocks, two lost disks | Outside tests made short fault runs with five nodes and with PostgreSQL 16 and 17, at 4c74281, and found nothing. |

@@ -109,7 +109,7 @@ func (s *session) dispatchOnce(r *request) (tag string, err error) {
 		defer s.tx.NoteStatement(nil)
 	}
 	s.beginImplicit()
-	s.tx.Alone = r.alone
+	s.tx.Alone = r.alone && r.Kind != analyze.Begin
 	if tag, err := s.tryWithoutRunning(r); tag != "" || err != nil {
 		return tag, err
 	}

@@ -128,7 +128,15 @@ func TestReaderNeverMissesWhatItHasLearntOf(t *testing.T) {
 
 // A commit that one primary showed can be prepared again on the next. Here the new primary has such a participant because it
 // was decided after the reader's barrier.
-func TestBarrierIsPassedAgainOnANewPrimary(t *testing.T) {
+func TestBarrierIsPassedAgainOnANewPrimary(t *testing.T) { passesBarrierAgain(t, 0) }
+
+// A client that is slow to follow BEGIN has its transaction begun for it, which must take no connection that others need.
+func TestBarrierIsPassedAgainAfterASlowBegin(t *testing.T) {
+	passesBarrierAgain(t, 200*time.Millisecond)
+}
+
+func passesBarrierAgain(t *testing.T, pause time.Duration) {
+	t.Helper()
 	w := startWindows(t, 3, 1)
 	holder, reader, other := w.Connect(1), w.Connect(1), w.Connect(1)
 	runAll(t, holder, `BEGIN`, `TABLE plain`) // has the pool's one connection
@@ -136,6 +144,7 @@ func TestBarrierIsPassedAgainOnANewPrimary(t *testing.T) {
 	var got int
 	read := make(chan error, 1)
 	runAll(t, reader, `BEGIN`)
+	time.Sleep(pause)
 	go func() {
 		read <- reader.QueryRow(t.Context(), `SELECT n FROM crossed`, pgx.QueryExecModeSimpleProtocol).Scan(&got)
 	}()

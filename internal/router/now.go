@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"context"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -16,6 +17,7 @@ import (
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
+	"cleave/internal/store/pool"
 )
 
 // A transaction has one time. It is that of the store in which the transaction begins, so one that stays there pays
@@ -245,8 +247,12 @@ func (c *clock) awaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 	c.late = true
 	at := cmp.Or(c.lateFor, c.stores.First())
 	unlikely := !c.tx.View.Analyzer.StoresTime() || !c.usedFirst && c.hot.door.Crowded(c.hot.crowd) // or too many would guess at once
-	if len(tx.Participants()) > 0 || c.avoidedFirst && c.lateFor == nil || !at.Last().Valid() ||
-		c.lateFor == nil && unlikely && clientSpeaks(lateLimit/2) {
+	if len(tx.Participants()) > 0 || c.avoidedFirst && c.lateFor == nil || c.lateFor == nil && unlikely && clientSpeaks(lateLimit/2) {
+		return
+	}
+	inTime, cancel := context.WithDeadline(tx.Context(), tx.Started.Add(lateLimit)) // the client's statement waits behind this guess
+	defer cancel()
+	if at.AwaitUnlessDown(inTime) != nil || c.pools.Busy(at, c.login, pool.Starting) {
 		return
 	}
 	p := c.tx.Participant(at)

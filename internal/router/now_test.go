@@ -143,7 +143,8 @@ func TestOneNowInEveryStore(t *testing.T) {
 	oneTime(`INSERT INTO parents VALUES (-1)`, forEach(`INSERT INTO @ (id, parent) VALUES (#, -1);`), `DELETE FROM parents WHERE id = -1`)
 	oneTime(`BEGIN`, `CREATE FUNCTION later() RETURNS timestamptz LANGUAGE sql RETURN now()`, `INSERT INTO b (id) VALUES (#)`,
 		`INSERT INTO c (id, at) VALUES (#, later()), (#, now())`, `INSERT INTO a (id) VALUES (#)`, `COMMIT`)
-	oneTime(`BEGIN`, `SELECT b_dynamic(#)`, `INSERT INTO parents (id) VALUES (#)`, `SELECT c_add(#)`, `COMMIT`)
+	// A store's own time is BEGIN's only if its statement follows at once, which separate messages cannot ensure.
+	oneTime(`BEGIN; SELECT b_dynamic(#)`, `INSERT INTO parents (id) VALUES (#)`, `SELECT c_add(#)`, `COMMIT`)
 	c.ok(`CREATE VIEW spanning AS SELECT b.id, now() FROM b JOIN c USING (id) WHERE b.at = now() AND c.at = CURRENT_TIMESTAMP`,
 		`BEGIN`, `INSERT INTO a (id) VALUES (-5)`, `INSERT INTO b (id) VALUES (-5)`, `INSERT INTO c (id) VALUES (-5)`,
 		`SELECT id, now = now() FROM spanning`, `COMMIT`)
@@ -156,7 +157,14 @@ func TestOneNowInEveryStore(t *testing.T) {
 		late := []string{`BEGIN`, `INSERT INTO c (note) VALUES ('late')`, `SELECT b_dynamic(0)`, `COMMIT`}
 		require.Equal(t, sqlstate.Retry, c.routedCode(late...))
 		require.Empty(t, c.routedCode(late...))
-		require.Equal(t, sqlstate.Unsupported, c.routedCode(`BEGIN`, `SELECT c_dynamic(0)`, `SELECT b_dynamic(0)`))
+		require.Equal(t, sqlstate.Unsupported, c.routedCode(`BEGIN; SELECT c_dynamic(0)`, `SELECT b_dynamic(0)`))
+		slowly := func() string {
+			require.Empty(t, c.routedCode(`BEGIN`))
+			time.Sleep(300 * time.Millisecond)
+			return c.routedCode(`SELECT c_dynamic(0) AS slowly`, `COMMIT`)
+		}
+		require.Equal(t, sqlstate.Retry, slowly())
+		require.Empty(t, slowly())
 	})
 
 	t.Run("a client cannot choose the time", func(t *testing.T) {
@@ -170,6 +178,24 @@ func TestOneNowInEveryStore(t *testing.T) {
 		require.NoError(t, direct.QueryRow(t.Context(), `SELECT cleave.now() = now() FROM set_config('cleave.now', $1, true)`, signed).Scan(&own))
 		require.True(t, own)
 	})
+}
+
+// The transaction chooses its clock while there is one store, and its first statement then runs in another.
+func TestTheFirstFlipLeavesATransactionTheFirstStoresTime(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "b"}, Nodes: 1})
+	conn := c.Connect(0)
+	runAll(t, conn, timedSchema, `INSERT INTO a (id) VALUES (1)`)
+	c.Run("group", "create", "b", "--owner", "team", "--tables", "b_log")
+	c.Run("move", "b", "--to", "b")
+	trap := c.Arm("flip/hand-over", clustertest.Pause) // the router finishes that flip half a second later
+	flipped := make(chan error, 1)
+	go func() { _, err := c.Try("flip", "b"); flipped <- err }()
+	mover := trap.Wait()
+	runAll(t, conn, `BEGIN; INSERT INTO b_log (id) VALUES (1)`, `UPDATE a SET id = id`, `COMMIT`)
+	c.Resume(mover)
+	require.NoError(t, <-flipped)
+	require.Equal(t, 1, number(t, conn, `SELECT count(*) FROM a JOIN b_log USING (at)`))
 }
 
 func TestTimeWordsGiveTheTransactionsTime(t *testing.T) {

@@ -37,6 +37,12 @@ func (ps *Pools) Reserve(owner, follower *store.Store, login auth.Login) bool {
 	return true
 }
 
+// Busy says whether Get would now have to wait for others.
+func (ps *Pools) Busy(s *store.Store, login auth.Login, claim Claim) bool {
+	taken := ps.pool(key{s, login.User, login.ID}).slots[claim].taken
+	return len(taken) == cap(taken)
+}
+
 // count is how many connections the pool has, lent or free.
 func (p *pool) count() int {
 	p.mu.Lock()
