@@ -62,7 +62,7 @@ func TestNoSignalFunctionShowsACommitThatTheStandbysLack(t *testing.T) {
 	require.False(t, ask(reader, `SELECT EXISTS (TABLE public.t)`))
 	time.AfterFunc(100*time.Millisecond, func() { later(syscall.SIGCONT) })
 	require.True(t, ask(operator, `SELECT pg_terminate_backend($1)`, pid))
-	<-done
+	t.Log("the writer was told:", <-done)
 	g.await("the backend to end", func() bool {
 		return ask(reader, `SELECT NOT EXISTS (SELECT FROM pg_stat_activity WHERE pid = $1)`, pid)
 	})
