@@ -184,7 +184,7 @@ func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func()
 		if err := s.tx.AwaitBarrier(p, cmp.Or(source.Plan, &analyze.Plan{Opaque: true})); err != nil { // its functions read afresh
 			return "", err
 		}
-		more = s.confirmingRereads(source.Plan, more)
+		more = s.confirmingRereads(p.Store, source.Plan, more)
 	}
 	if source.Plan == nil || source.State.SetsLocally || s.tx.failed {
 		return more()
@@ -202,15 +202,15 @@ func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func()
 }
 
 // confirmingRereads has a read of a cursor or portal fail if a flip overtakes its functions.
-func (s *sessionState) confirmingRereads(source *analyze.Plan, more func() (string, error)) func() (string, error) {
-	then := s.pins.opened
-	if source == nil || then.view == nil || !then.in.Equal(s.tx.Started) {
-		return more
-	}
+func (s *sessionState) confirmingRereads(at *store.Store, source *analyze.Plan, more func() (string, error)) func() (string, error) {
 	return func() (string, error) {
 		tag, err := more()
-		if err == nil {
-			err = s.tx.ConfirmRereads(then.view, source)
+		switch then := s.pins.opened; {
+		case !mayComeOfRows(err) || then.view == nil || !then.in.Equal(s.tx.Started):
+		case source == nil:
+			err = cmp.Or(s.refuseOvertaken(at, nil), err)
+		default:
+			err = cmp.Or(s.tx.ConfirmRereads(then.view, source), err)
 		}
 		return tag, err
 	}

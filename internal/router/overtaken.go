@@ -2,6 +2,7 @@ package router
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"cleave/internal/pg/sqlstate"
@@ -57,6 +58,12 @@ func (b bookmarks) release() {
 	for _, p := range b {
 		p.Owe(releaseBookmark)
 	}
+}
+
+// mayComeOfRows says whether a statement has succeeded, or has failed in a way that what it read could explain.
+func mayComeOfRows(err error) bool {
+	code := sqlstate.Of(err)
+	return err == nil || code != "" && code != sqlstate.Canceled && code != sqlstate.OutcomeUnknown && !strings.HasPrefix(code, "40") && !strings.HasPrefix(code, "CL")
 }
 
 // takeBack undoes a read that a store has refused, and says whether it could.

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -45,14 +46,17 @@ func (x *executor) run(r *request) (string, error) {
 		if err == nil {
 			err = x.tx.Isolate(r.Plan, r.alone, homes)
 		}
+		for i := 0; err == nil && r.Hold && i < len(r.Rereads); i++ { // they are read inside the commit, too late to be confirmed
+			_, err = x.tx.Locate(r.Rereads[i], true)
+		}
 		if err != nil {
 			return "", err
 		}
 		untouched, marked := x.untouched(homes), x.bookmarkRead(r, homes)
 		routed := x.tx.View
 		tag, err := x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
-		if err == nil {
-			err = x.tx.ConfirmRereads(routed, r.Plan)
+		if mayComeOfRows(err) {
+			err = cmp.Or(x.tx.ConfirmRereads(routed, r.Plan), err)
 		}
 		if err == nil {
 			marked.release()

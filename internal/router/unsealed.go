@@ -31,8 +31,12 @@ func (s *sessionState) confirmUses() wire.Query {
 	return wire.Text(`SELECT cleave.confirm_uses($1)`, s.token)
 }
 
-// hidesUses is also true of a later fetch from such a statement's cursor.
+// hidesUses is also true of a later fetch from such a statement's cursor. A temporary view can hide a function that reads a
+// table through its flip.
 func (x *executor) hidesUses(p *txn.Participant, r *request) bool {
+	if r.Kind >= analyze.Select && r.Kind <= analyze.Merge && x.usesTemporary(r.Plan) && x.tx.View.AnyMoving() && x.tx.Frozen == nil {
+		return true
+	}
 	return len(x.tx.View.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && x.notes(p).ranOpaque)
 }
 

@@ -8,5 +8,8 @@
   and asks the store if they are moving. If not, the statement is run again in the new owner where that can be done unseen, and otherwise gets
   `40001`. Checking after every statement would have failed long reports, whose one snapshot is right. A procedure that has committed by then gets
   `08007`.
+- **What that missed:** An outside test of the fix found four more ways. An error that the function raises is now confirmed too, and so is a
+  cursor that a function has opened. A flip waits for such a cursor `WITH HOLD`. During a move, a statement with temporary relations has its uses
+  counted, as dynamic SQL has.
 - **Test:** `test/finds/stores/running-function-reads-old-copy-after-flip.py`
 - **Cost:** A round trip after such a statement, while its group is moving or reversible. It is no longer pipelined with other reads.
