@@ -131,4 +131,8 @@ func theClientsAddressIsItsOwn(t *testing.T, c *compared) {
 	direct := pgtest.Connect(t, c.StoreDSN("shared"))
 	own, _ = direct.PgConn().Conn().LocalAddr().(*net.TCPAddr)
 	require.Equal(t, own.Port, number(t, direct, `SELECT whence()`))
+	system := pgtest.Connect(t, c.StoreDSN("shared"))
+	runAll(t, system, `BEGIN`, `SET LOCAL application_name = 'cleave'`, `SELECT cleave.release_built_ins()`, `SELECT inet_client_addr()`)
+	require.Zero(t, number(t, system, `SELECT count(*) FROM pg_proc WHERE pronamespace = 'pg_catalog'::regnamespace AND prosrc ~ 'cleave[._](client|setval)'`))
+	runAll(t, system, `ROLLBACK`)
 }

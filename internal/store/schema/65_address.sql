@@ -40,6 +40,7 @@ BEGIN
         SET LOCAL session_replication_role = replica; -- see cleave.spare_event_triggers
         PERFORM cleave.run_own_ddl('CREATE OR REPLACE FUNCTION pg_catalog.cleave_client() RETURNS text LANGUAGE plpgsql STABLE PARALLEL RESTRICTED '
             'AS ''BEGIN RETURN cleave.client(); END''');
+        PERFORM cleave.run_own_ddl('ALTER FUNCTION pg_catalog.cleave_client OWNER TO ' || 10::regrole); -- so that cleave's user can be dropped
         UPDATE pg_proc SET proacl = NULL WHERE oid = 'pg_catalog.cleave_client'::regproc; -- pg_dump would print any default privileges
         UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql'), prosrc = format(
             'SELECT CASE WHEN pg_catalog.current_setting(''cleave.router'', true) IS NULL THEN pg_catalog.%s() '
@@ -48,4 +49,16 @@ BEGIN
         UPDATE pg_namespace SET nspname = nspname WHERE nspname = 'cleave'; -- so that every connection plans anew
     END IF;
 END $$;
-REVOKE ALL ON FUNCTION cleave.shares_client, cleave.share_client FROM PUBLIC;
+
+-- Comes before cleave is removed, and puts back every built-in function that it has given a body.
+CREATE FUNCTION cleave.release_built_ins() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.release_setval();
+    IF cleave.shares_client() THEN
+        UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'internal'), prosrc = proname
+        WHERE oid IN ('inet_client_addr'::regproc, 'inet_client_port'::regproc);
+        PERFORM cleave.run_own_ddl('DROP FUNCTION pg_catalog.cleave_client');
+    END IF;
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.release_built_ins, cleave.shares_client, cleave.share_client FROM PUBLIC;
