@@ -20,14 +20,10 @@ const (
 	coolAfter = 10 * time.Second
 )
 
-// flowsFor is a few batches' time.
-const flowsFor = 50 * time.Millisecond
-
 // Heat counts the transactions of one process that are updating each row, and knows what the others have found.
 type Heat struct {
 	mu     sync.RWMutex
 	rows   map[string]int
-	passed map[string]time.Time // for some of those rows, when a batch last had them
 	tables map[string]*tableHeat
 	met    tally
 
@@ -47,7 +43,7 @@ type tableHeat struct {
 // NewHeat returns a Heat in which nothing is hot.
 func NewHeat() *Heat {
 	return &Heat{
-		rows: map[string]int{}, passed: map[string]time.Time{}, tables: map[string]*tableHeat{}, deferring: map[string]int{},
+		rows: map[string]int{}, tables: map[string]*tableHeat{}, deferring: map[string]int{},
 		news: make(chan struct{}, 1),
 	}
 }
@@ -97,28 +93,8 @@ func (h *Heat) Release(rows ...string) {
 	for _, row := range rows {
 		if h.rows[row]--; h.rows[row] == 0 {
 			delete(h.rows, row)
-			delete(h.passed, row)
 		}
 	}
-}
-
-// Passed notes that a batch has committed a transaction which is counted on these rows.
-func (h *Heat) Passed(rows ...string) {
-	now := time.Now()
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, row := range rows {
-		if h.rows[row] > 1 {
-			h.passed[row] = now
-		}
-	}
-}
-
-// Flows says whether a crowd is on a row, and batches have just been getting through. No client has then held it for long.
-func (h *Heat) Flows(row string) bool {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	return time.Since(h.passed[row]) < flowsFor
 }
 
 // Hot says whether a table is hot.

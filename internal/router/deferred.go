@@ -144,7 +144,7 @@ func (d *deferral) commitDeferred(voters []*txn.Participant) (err error) {
 		return err
 	}
 	d.tx.Outcome = txn.Committed
-	if d.hot.heat.Passed(d.counted...); d.ticket.taken {
+	if d.ticket.taken {
 		d.study.first.Spent(false)
 	}
 	d.recordBatched(len(voters) > 0)

@@ -72,7 +72,7 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 			break
 		}
 		asked := time.Now()
-		if free, err := d.awaitFree(u, item); !free {
+		if free, err := d.awaitFree(item); !free {
 			return answer{obstacle: "a client keeps its row for long"}, err
 		}
 		if time.Since(asked) <= staleAfterWait {
@@ -181,12 +181,11 @@ func sameInputs(a, b []shape.Step) bool {
 }
 
 // awaitFree waits at the statement while a client holds its row, so that a timeout or a cancel finds it there. One with
-// no timeout and no lock of its own does not ask, if its rows are unlocked or in a sale's stream of batches. It returns
+// no timeout and no lock of its own does not ask, if its rows are unlocked or a batch's. It returns
 // false if the statement had better wait in the store.
-func (d *deferral) awaitFree(u *hotUse, item *deferred) (bool, error) {
-	flows := slices.ContainsFunc(u.rows, d.hot.heat.Flows) || u.rows == nil && d.hot.heat.Flows(u.Table.Qualified)
+func (d *deferral) awaitFree(item *deferred) (bool, error) {
 	taken := slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Taken && step.Matches })
-	if t := d.env.timeouts; item.hole || item.matched() == 0 || (flows || !taken) && t.lock == 0 && t.statement == 0 && !d.tx.isLate() {
+	if t := d.env.timeouts; item.hole || item.matched() == 0 || !taken && t.lock == 0 && t.statement == 0 && !d.tx.isLate() {
 		return true, nil
 	}
 	reply, err := d.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Free, Rows: rowsOf(item), Taken: taken}}, item.script.spec)

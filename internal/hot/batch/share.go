@@ -91,7 +91,7 @@ func (sh *share) open() error {
 	}
 	groups = slices.DeleteFunc(sorted(groups), func(group string) bool { return group == "0" })
 	sh.add(wire.Query{SQL: "BEGIN"}, nil)
-	sh.add(wire.Text(`SELECT pg_current_xact_id()::xid::text, cleave.begin_batch($1, $2, $3, $4)`,
+	sh.add(wire.Text(`SELECT pg_current_xact_id()::xid::text, cleave.begin_batch($1, $2, $3, $4), pg_try_advisory_xact_lock(`+shape.BatchLock("pg_current_xact_id()::xid")+`)`,
 		sh.Token, sh.picture.Epochs, strconv.FormatInt(sh.picture.Catalog.Version, 10), literal.Array(groups)),
 		func(r wire.Result) {
 			xid, _ := strconv.ParseUint(string(r.Rows[0][0]), 10, 32)

@@ -42,7 +42,7 @@ type Step struct {
 	Repeats bool // and would do so again
 	Plenty  bool // even after the rivals
 	Rekeys  bool // it changes a unique or a foreign key, or makes a large index entry, which only the statement itself can check
-	Taken   bool // another transaction may have the row locked
+	Taken   bool // another transaction may have the row locked, and is no batch
 }
 
 // splitter is a writer that sets an update's inputs apart.
@@ -90,7 +90,8 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 		return !slices.ContainsFunc(slices.Concat(change.Key, change.Image), func(f Field) bool { return strings.HasSuffix(item, " "+ColumnName(f.Number)) })
 	})
 	// An updater that had locked the row first leaves its own number there.
-	inner = append(inner, fmt.Sprintf("%s.xmax <> 0 AND %[1]s.xmax <> %[1]s.xmin AS cleave_taken", strings.Trim(alias, "()")))
+	inner = append(inner, fmt.Sprintf("CASE WHEN %s.xmax <> 0 AND %[1]s.xmax <> %[1]s.xmin THEN pg_catalog.pg_try_advisory_xact_lock_shared(%s) END AS cleave_taken",
+		strings.Trim(alias, "()"), BatchLock(strings.Trim(alias, "()")+".xmax")))
 	for i, input := range w.inputs {
 		inner, keys = append(inner, input+" AS "+InputName(i)), append(keys, InputName(i))
 	}
@@ -113,6 +114,11 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	}
 	w.describeInputs(change, types[len(change.Key):])
 	return p, w.err
+}
+
+// BatchLock returns the key of the advisory lock by which a batch shows that a transaction id is its own. It takes an expression for that id.
+func BatchLock(xid string) string {
+	return "pg_catalog.hashtextextended(pg_catalog.concat('cleave batch ', " + xid + "), 0)"
 }
 
 // CountColumns returns an expression for the number of a table's last column. It takes one for the table's name.
