@@ -91,7 +91,9 @@ const meaningSQL = `
 	UNION ALL
 	SELECT true, 'index', indexrelid::regclass::text, 'Its concurrent build failed late, so it is invalid and yet refuses duplicates, which a copy of it could not.',
 		'Finish it with REINDEX INDEX CONCURRENTLY, or drop it.'
-	FROM tables t JOIN cleave.failed_indexes ON indrelid = t.oid WHERE enforced
+	FROM tables t JOIN cleave.failed_indexes ON indrelid = t.oid WHERE enforced AND NOT EXISTS ( -- or it is still being built or dropped
+		SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
+		WHERE relation = indrelid AND mode = 'ShareUpdateExclusiveLock' AND backend_type = 'client backend' AND datname = current_database())
 	UNION ALL
 	SELECT true, 'materialized view', oid::regclass::text, 'It lives in the group''s store, and its rows cannot be copied.',
 		'Drop it, and create it again after cleave finish.'

@@ -98,16 +98,18 @@ func TestPartitionsComeAndGoWhileTheirTableMoves(t *testing.T) {
 func TestAFlipWaitsForAConcurrentIndexChange(t *testing.T) {
 	c := start(t, clustertest.Options{})
 	c.Run("move", "orders", "--to", "orders")
-	old, conn, built := c.direct("orders"), c.Connect(0), make(chan error, 1)
-	c.exec(old, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`) // the follower's build waits for this
+	old, conn, built := c.direct("shared"), c.Connect(0), make(chan error, 1)
+	c.exec(old, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`) // the owner's build waits for this
 	go func() {
-		_, err := conn.Exec(t.Context(), `CREATE INDEX CONCURRENTLY ON orders (customer)`)
+		_, err := conn.Exec(t.Context(), `CREATE UNIQUE INDEX CONCURRENTLY ON orders (customer, id)`)
 		built <- err
 	}()
-	for watch := c.direct("orders"); c.number(watch, `SELECT count(*) FROM pg_stat_progress_create_index WHERE phase ~ 'old snapshots'`) == 0; {
+	for watch := c.direct("shared"); c.number(watch, `SELECT count(*) FROM pg_stat_progress_create_index WHERE phase ~ 'old snapshots'`) == 0; {
 		require.Empty(t, built)
 		time.Sleep(20 * time.Millisecond)
 	}
+	report, _ := c.Try("check", "orders", "--to", "orders")
+	require.NotContains(t, report, "failed late")
 	flipped := c.background("flip", "orders")
 	c.await("the flip to wait", func(s mover.GroupStatus) bool {
 		return strings.Contains(s.Detail, "public.orders are being changed concurrently")

@@ -131,30 +131,39 @@ func (s *session) checkIndexes(relation uint32) (*finding, error) {
 	}
 	rows, _ := s.to.pool.Query(s.ctx, `SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = $1`, f.table.target.OID)
 	indexes, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	if err == nil && f.table.Confined {
-		err = s.withPair(func(source, _ *pgx.Conn) error {
-			return s.yielding(s.from, source, f.table.target.OID, func() error {
-				return exec(s.ctx, source, f.table.openSource()+fmt.Sprintf(`SELECT cleave.require_stable_indexes(%d)`, f.table.source.OID))
-			})
-		})
-	}
-	for _, index := range indexes {
-		var flaw []string
-		if err == nil {
-			err = s.withPair(func(_, target *pgx.Conn) error {
-				return s.yielding(s.to, target, f.table.target.OID, func() (err error) {
-					flaw, err = lastRow(s.ctx, target, s.insisting(f.table.target.OID)+f.table.open(f.table.target, "ACCESS SHARE")+patiently+
-						fmt.Sprintf(`SELECT cleave.index_flaw(to_regclass(%s))`, literal.Text(index)))
-					return err
-				})
-			})
-		}
-		if err == nil && flaw[0] != "" {
-			f.kinds[index] = BrokenIndex
-		}
+	if err == nil {
+		err = s.withPair(func(source, target *pgx.Conn) error { return s.findFlaws(f, indexes, source, target) })
 	}
 	if passing(err) { // the relay learns of the DDL, or that the table is being read again
 		err = cmp.Or(s.inTurn(func() error { return s.relay(s.requireCopied) }), err)
 	}
 	return f, err
+}
+
+// findFlaws has one transaction in the target, so that DDL that it insists against does not come between two indexes.
+func (s *session) findFlaws(f *finding, indexes []string, source, target *pgx.Conn) error {
+	t := f.table
+	if err := exec(s.ctx, target, `BEGIN; `+s.insisting(t.target.OID)+`SAVEPOINT unlocked; `+t.open(t.target, "ACCESS SHARE")+patiently); err != nil {
+		return err
+	}
+	var owner errgroup.Group
+	if t.Confined {
+		owner.Go(func() error {
+			return s.yielding(s.from, source, t.target.OID, func() error {
+				return exec(s.ctx, source, t.openSource()+patiently+fmt.Sprintf(`SELECT cleave.require_stable_indexes(%d)`, t.source.OID))
+			})
+		})
+	}
+	err := s.yielding(s.to, target, t.target.OID, func() error {
+		for _, index := range indexes {
+			flaw, err := lastRow(s.ctx, target, fmt.Sprintf(`SELECT cleave.index_flaw(to_regclass(%s))`, literal.Text(index)))
+			if err != nil {
+				return err
+			} else if flaw[0] != "" {
+				f.kinds[index] = BrokenIndex
+			}
+		}
+		return exec(s.ctx, target, `ROLLBACK TO unlocked`) // the owner's check may take longer
+	})
+	return cmp.Or(owner.Wait(), err)
 }

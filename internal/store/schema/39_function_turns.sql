@@ -12,7 +12,7 @@ CREATE FUNCTION cleave.await_turn_for_function() RETURNS event_trigger LANGUAGE 
 DECLARE
     command text;
 BEGIN
-    IF EXISTS (SELECT FROM cleave.authority WHERE state <> 'owner') AND NOT cleave.is_hushed() THEN
+    IF EXISTS (SELECT FROM cleave.authority WHERE state <> 'owner' OR peer <> '') AND NOT cleave.is_hushed() THEN
         command := lower(coalesce(nullif(cleave.call_stack(), ''), current_query()));
         PERFORM pg_advisory_xact_lock_shared(1668050485, hashtext(proname)) FROM pg_proc
         WHERE oid >= 16384 AND pronamespace <> 'cleave'::regnamespace AND CASE WHEN strpos(command, lower(proname)) > 0
