@@ -53,7 +53,8 @@ func (d *Detector) Handle(ctx context.Context, request []byte) ([]byte, error) {
 	if err := json.Unmarshal(request, &r); err != nil {
 		return nil, err
 	}
-	if reports := d.accept(r); reports != nil {
+	d.record(r)
+	if reports := d.due(); reports != nil {
 		d.judge(reports, join(reports, d.read(ctx)))
 	}
 	d.mu.Lock()
@@ -74,11 +75,16 @@ func (d *Detector) Handle(ctx context.Context, request []byte) ([]byte, error) {
 	return json.Marshal(verdicts)
 }
 
-// accept records a report. It returns all current ones if the caller is to read the stores now.
-func (d *Detector) accept(r report) map[string]report {
+func (d *Detector) record(r report) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.reports[r.Router] = r
+}
+
+// due returns the current reports if the caller is to read the stores now.
+func (d *Detector) due() map[string]report {
+	d.mu.Lock()
+	defer d.mu.Unlock()
 	maps.DeleteFunc(d.reports, func(_ string, r report) bool { return time.Since(r.received) > reportLife })
 	began := beginnings(d.reports)
 	maps.DeleteFunc(d.doomed, func(n node, _ bool) bool { _, ok := began[n]; return !ok })

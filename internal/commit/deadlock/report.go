@@ -10,6 +10,7 @@ package deadlock
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"log/slog"
 	"time"
 
@@ -17,6 +18,7 @@ import (
 
 	"cleave/internal/base/rpc"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
 )
 
 // Method is the call by which routers report. It ends with the version of the messages.
@@ -66,7 +68,8 @@ func Error() *pgconn.PgError {
 
 // Watch reports a router's waits until ctx ends. Waiting returns those that have lasted for Suspicion. Obey is
 // given each Verdict, possibly more than once, and must do nothing if that wait is over.
-func Watch(ctx context.Context, coordinators *rpc.Client, routerID string, waiting func() []Wait, obey func(Verdict)) {
+func Watch(ctx context.Context, coordinators *rpc.Client, stores *store.Set, waiting func() []Wait, obey func(Verdict)) {
+	own := &deputy{Detector: NewDetector(stores)}
 	for reported := false; ; {
 		select {
 		case <-ctx.Done():
@@ -78,7 +81,7 @@ func Watch(ctx context.Context, coordinators *rpc.Client, routerID string, waiti
 			continue
 		}
 		reported = len(waits) > 0
-		verdicts, err := send(ctx, coordinators, report{Router: routerID, Waits: waits})
+		verdicts, err := send(ctx, coordinators, own, report{Router: stores.RouterID(), Waits: waits})
 		if err != nil {
 			slog.Debug("cannot report waiting transactions", "error", err)
 		}
@@ -88,12 +91,15 @@ func Watch(ctx context.Context, coordinators *rpc.Client, routerID string, waiti
 	}
 }
 
-func send(ctx context.Context, coordinators *rpc.Client, r report) (verdicts []Verdict, err error) {
+func send(ctx context.Context, coordinators *rpc.Client, own *deputy, r report) (verdicts []Verdict, err error) {
 	request, err := json.Marshal(r)
 	if err != nil {
 		return nil, err
 	}
 	reply, err := coordinators.Call(ctx, rpc.AnyStore, Method, request)
+	if errors.Is(err, rpc.ErrNotSent) {
+		reply, err = own.call(ctx, r.Router, request)
+	}
 	if err != nil {
 		return nil, err
 	}

@@ -88,7 +88,7 @@ func (tx *Tx) waitID() (id uint64, ok bool) {
 // read no clock.
 func (c *Cluster) watchDeadlocks(coordinators *rpc.Client) {
 	firstSeen := map[uint64]time.Time{}
-	deadlock.Watch(c.life, coordinators, c.stores.RouterID(), func() (waits []deadlock.Wait) {
+	deadlock.Watch(c.life, coordinators, c.stores, func() (waits []deadlock.Wait) {
 		now, before := time.Now(), firstSeen
 		firstSeen = make(map[uint64]time.Time, len(before))
 		for tx := range c.transactions {

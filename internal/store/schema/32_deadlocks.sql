@@ -1,3 +1,10 @@
+-- Where routers leave each other their long waits while they reach no coordinator.
+CREATE UNLOGGED TABLE cleave.waits (
+    router text PRIMARY KEY,
+    report bytea NOT NULL,
+    at     timestamptz NOT NULL DEFAULT clock_timestamp()
+);
+
 -- Waits for a router's backend (see xact.Enlist) just long enough for PostgreSQL to look for a deadlock. A transaction that waits
 -- for that backend's in another store thus shows this one the cycle, which PostgreSQL then undoes by reordering a lock's queue.
 CREATE FUNCTION cleave.await_backend(process int) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

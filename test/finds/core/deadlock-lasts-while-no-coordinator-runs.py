@@ -1,7 +1,6 @@
 #!/usr/bin/python3
 """A deadlock between stores is broken although no coordinator runs.
 """
-# Expected to fail.
 import pathlib
 import sys
 import threading
@@ -11,16 +10,16 @@ sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from common import stop
 from rig import answer, cluster, connect, verdict
 
-with cluster("shared,s1", nodes=1, routers=1) as c:
-    one, two = connect(c.routers()[0]), connect(c.routers()[0])
+with cluster("shared,s1", nodes=1) as c:
+    one, two = (connect(dsn) for dsn in c.routers())
     one.execute("CREATE TABLE a (n int); CREATE TABLE b (n int); INSERT INTO a VALUES (0); INSERT INTO b VALUES (0)")
     c.split("g", "b", "s1")
     stop(c, "coordinator-1", "coordinator-2")
-    one.execute("SET statement_timeout = '6s'; BEGIN; UPDATE a SET n = 1")
-    two.execute("SET statement_timeout = '6s'; BEGIN; UPDATE b SET n = 2")
+    one.execute("SET statement_timeout = '15s'; BEGIN; UPDATE a SET n = 1")
+    two.execute("SET statement_timeout = '15s'; BEGIN; UPDATE b SET n = 2")
     got = []
     rival = threading.Thread(target=lambda: got.append(answer(two, "UPDATE a SET n = 2")))
     rival.start()
     got.append(answer(one, "UPDATE b SET n = 1"))
     rival.join()
-    verdict("ERROR 40P01" in got, f"expected one 40P01, got {got}")
+    verdict(sorted(got) == ["ERROR 40P01", "UPDATE 1"], f"expected one 40P01, got {got}")
