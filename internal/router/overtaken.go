@@ -60,6 +60,14 @@ func (b bookmarks) release() {
 	}
 }
 
+// enterForHold has a flip wait for a cursor WITH HOLD whose functions read tables. They do so inside the commit, too late to be confirmed.
+func (x *executor) enterForHold(r *request) (err error) {
+	for i := 0; err == nil && r.Hold && i < len(r.Rereads); i++ {
+		_, err = x.tx.Locate(r.Rereads[i], true)
+	}
+	return err
+}
+
 // mayComeOfRows says whether a statement has succeeded, or has failed in a way that what it read could explain.
 func mayComeOfRows(err error) bool {
 	code := sqlstate.Of(err)

@@ -44,10 +44,7 @@ func (x *executor) run(r *request) (string, error) {
 			}
 		}
 		if err == nil {
-			err = x.tx.Isolate(r.Plan, r.alone, homes)
-		}
-		for i := 0; err == nil && r.Hold && i < len(r.Rereads); i++ { // they are read inside the commit, too late to be confirmed
-			_, err = x.tx.Locate(r.Rereads[i], true)
+			err = cmp.Or(x.tx.Isolate(r.Plan, r.alone, homes), x.enterForHold(r))
 		}
 		if err != nil {
 			return "", err
