@@ -276,3 +276,28 @@ func TestDamageOfAReleaseIsFoundOrMended(t *testing.T) {
 		})
 	}
 }
+
+// A table with no key has whole rows in the outbox, and format 4 prints these two types in another way.
+func TestABacklogThatAReleasePrintedStillApplies(t *testing.T) {
+	t.Parallel()
+	c := clustertest.StartWith(t, clustertest.BuildRelease(t, clustertest.ReleaseOfFormat3)(), []string{"shared", "orders"}, 1)
+	conn := c.Connect(0)
+	_, err := conn.Exec(t.Context(), `CREATE TABLE searches (n int, q tsquery); INSERT INTO searches VALUES (1, 'a & b'), (2, 'a & b');
+		CREATE TABLE pages (n int, body xml); INSERT INTO pages SELECT n, '<?xml version="1.0"?><a/>' FROM searches`)
+	require.NoError(t, err)
+	for _, command := range []string{"group create g --owner team --tables searches,pages", "move g --to orders", "flip g", "pause g"} {
+		c.Run(strings.Fields(command)...)
+	}
+	require.Eventually(t, func() bool { status, _ := c.Try("status"); return strings.Contains(status, "paused") }, clustertest.Timeout, 100*time.Millisecond)
+	_, err = conn.Exec(t.Context(), `DELETE FROM searches WHERE n = 1; DELETE FROM pages WHERE n = 1`)
+	require.NoError(t, err)
+	require.NoError(t, c.Dev.Down())
+	c.Dev.Binary = clustertest.Binary(t)
+	c.Heal()
+
+	c.Run("resume", "g")
+	c.Run("reverse", "g")
+	var left []int
+	require.NoError(t, c.Connect(0).QueryRow(t.Context(), `SELECT ARRAY(SELECT n FROM searches UNION ALL SELECT n FROM pages)`).Scan(&left))
+	require.Equal(t, []int{2, 2}, left)
+}

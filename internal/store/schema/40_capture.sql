@@ -267,7 +267,8 @@ CREATE FUNCTION cleave.reprinted(latest jsonb, prior jsonb) RETURNS boolean LANG
     SELECT EXISTS (
         SELECT FROM jsonb_array_elements(coalesce(nullif(latest->'key', 'null'), latest->'columns')) now
         JOIN jsonb_array_elements(prior->'columns') was ON was->'num' = now->'num'
-        WHERE was->'type' <> now->'type' OR was->'shape' <> now->'shape' OR NOT now->'labels' @> (was->'labels'))
+        WHERE was->'type' <> now->'type' OR was->'shape' <> now->'shape' OR NOT now->'labels' @> (was->'labels')
+            OR coalesce(was->>'print', '%s') <> coalesce(now->>'print', '%s'))
 $$;
 
 -- Says whether the rows got a new column's value from something that differs between stores, such as now().
