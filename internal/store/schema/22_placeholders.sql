@@ -203,7 +203,7 @@ BEGIN
     PERFORM cleave.repair(relation) FROM cleave.repairs(scope);
     PERFORM cleave.require_no_cycle(scope), cleave.require_own_sequences(scope), cleave.require_own_parents(scope);
     PERFORM cleave.exhaust_sequences(scope), cleave.seal_materialized_views(scope);
-    PERFORM cleave.watch_reference_table(), cleave.share_time(scope);
+    PERFORM cleave.watch_reference_table(), cleave.seal_extension_tables(), cleave.share_time(scope);
     PERFORM cleave.provide_readers();
 END $$;
 
