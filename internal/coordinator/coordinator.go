@@ -70,6 +70,7 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 			return indexstep.Sweep(ctx, c.stores, g)
 		})
 	})
+	jobs.Go(func() { repeat(ctx, c.stores.First(), "align failed indexes", (&indexFollower{stores: c.stores}).step) })
 	jobs.Wait()
 	return nil
 }

@@ -15,6 +15,7 @@ import (
 	"cleave/internal/move/seed"
 	"cleave/internal/pg/literal"
 	"cleave/internal/store"
+	"cleave/internal/store/indexstep"
 )
 
 var errFlipped = errors.New("a group flipped at the moment of the backup; run it again")
@@ -120,8 +121,12 @@ func (m moment) each(work func(*source) error) error {
 // take takes the snapshots. The tables are locked first, so that the cut does not wait for that.
 func (m moment) take(ctx context.Context, stores *store.Set) error {
 	var everything []xact.Table
+	var seeded []*store.Store
 	for _, src := range m {
-		everything = append(everything, xact.Table{Store: src.store, Name: store.AllTables})
+		everything, seeded = append(everything, xact.Table{Store: src.store, Name: store.AllTables}), append(seeded, src.store)
+	}
+	if err := indexstep.FollowOwners(ctx, seeded); err != nil { // the script has the indexes that are valid in the first store
+		return err
 	}
 	if err := m.each(func(src *source) error { return src.beginAnew(ctx) }); err != nil {
 		return err

@@ -6,14 +6,18 @@ import (
 	"maps"
 	"regexp"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 )
 
 // Whatever gives a table new files builds its indexes anew, as REINDEX, VACUUM FULL, CLUSTER and TRUNCATE do. That makes a failed index
 // valid in the stores where it runs, and only the owner's rows can say whether it should be.
+
+const rootSQL = `coalesce(pg_partition_root(indrelid), indrelid)::regclass::text`
 
 // FailedTables returns the tables that have a failed index in a store, by their roots.
 func FailedTables(ctx context.Context, at *store.Store) ([]string, error) {
@@ -21,27 +25,56 @@ func FailedTables(ctx context.Context, at *store.Store) ([]string, error) {
 	if err != nil {
 		return nil, err
 	}
-	rows, _ := g.Pool.Query(ctx, `SELECT DISTINCT coalesce(pg_partition_root(indrelid), indrelid)::regclass::text FROM cleave.failed_indexes`)
+	rows, _ := g.Pool.Query(ctx, `SELECT DISTINCT `+rootSQL+` FROM cleave.failed_indexes`)
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 
 // FollowOwners makes each index as valid in the given stores as it is in its table's owner, if that is among them. They must
 // be seeded, and begin with the first store. It passes over a table that has a step under way.
 func FollowOwners(ctx context.Context, stores []*store.Store) error {
-	var tables []string
-	for _, at := range stores {
-		some, err := FailedTables(ctx, at)
-		if err != nil {
-			return err
-		}
-		tables = append(tables, some...)
-	}
-	slices.Sort(tables)
-	var errs []error
-	for _, table := range slices.Compact(tables) {
-		errs = append(errs, withTable(ctx, stores[0].Last(), table, func(first *pgx.Conn) error { return followOwner(ctx, first, stores, table) }))
+	tables, err := disputed(ctx, stores)
+	errs := []error{err}
+	for _, table := range tables {
+		errs = append(errs, followInTurn(ctx, stores, table))
 	}
 	return errors.Join(errs...)
+}
+
+// disputed returns the tables with an index that has failed in only some of the stores, by their roots.
+func disputed(ctx context.Context, stores []*store.Store) (tables []string, err error) {
+	type index struct{ table, name string }
+	failures := map[index]int{}
+	for _, at := range stores {
+		g, err := at.AwaitBriefly(ctx)
+		if err != nil {
+			return nil, err
+		}
+		var i index
+		rows, _ := g.Pool.Query(ctx, `SELECT `+rootSQL+`, indexrelid::regclass::text FROM cleave.failed_indexes`)
+		if _, err := pgx.ForEachRow(rows, []any{&i.table, &i.name}, func() error { failures[i]++; return nil }); err != nil {
+			return nil, err
+		}
+	}
+	for i, n := range failures {
+		if n < len(stores) {
+			tables = append(tables, i.table)
+		}
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables), nil
+}
+
+// followInTurn waits a little for the table, since a coordinator may be doing the same.
+func followInTurn(ctx context.Context, stores []*store.Store, table string) error {
+	for range 10 {
+		ran := false
+		err := withTable(ctx, stores[0].Last(), table, func(first *pgx.Conn) error { ran = true; return followOwner(ctx, first, stores, table) })
+		if ran || err != nil {
+			return err
+		}
+		sleep.For(ctx, 50*time.Millisecond)
+	}
+	return nil
 }
 
 // rebuildsRemnant matches the indexes that an interrupted REINDEX CONCURRENTLY leaves.
