@@ -36,25 +36,25 @@ func abridged(findings []string, storeName string) []string {
 
 const agreeAdvice = "Connect to each store with `cleave psql STORE`, make them agree, and run `cleave reconcile`."
 
-// compare returns a DriftError if any of the others differs from one: in a group's tables, or for nil in anything.
-func compare(ctx context.Context, group *int, one *store.Store, others ...*store.Store) error {
-	a, err := describe(ctx, one, group)
+// compare returns a DriftError if any of the others differs from one.
+func compare(ctx context.Context, in scope, one *store.Store, others ...*store.Store) error {
+	a, err := describe(ctx, one, in)
 	if err != nil {
 		return err
 	}
 	var findings []string
 	for _, other := range others {
-		b, err := describe(ctx, other, group)
+		b, err := describe(ctx, other, in)
 		if err != nil {
 			return err
 		}
-		findings = append(findings, abridged(a.differences(b, true), other.Name)...)
+		findings = append(findings, abridged(a.differences(b, !in.outline), other.Name)...)
 	}
 	if findings == nil {
 		return nil
 	}
 	advice := agreeAdvice
-	if group != nil {
+	if in.group != nil {
 		advice += " But if a `cleave group` command was cut short, just repeat it."
 	}
 	return &DriftError{findings, advice}
@@ -103,7 +103,10 @@ func CheckDrift(ctx context.Context, stores *store.Set, group int, source, targe
 	if findings != nil {
 		return &DriftError{findings, "Run `cleave reconcile`, which lists what differs."}
 	}
-	return CompareGroup(ctx, stores, group, source, target)
+	if err := CompareGroup(ctx, stores, group, source, target); err != nil {
+		return err
+	}
+	return comparePair(ctx, stores, outline, source, target) // not every change leaves a stray: REASSIGN OWNED fires no event trigger
 }
 
 // Strays describes the DDL that reached one store alone and has not been reconciled, oldest first.
@@ -119,7 +122,11 @@ func Strays(ctx context.Context, s *store.Store) ([]string, error) {
 
 // CompareGroup returns a DriftError if a group's tables are defined differently in two stores.
 func CompareGroup(ctx context.Context, stores *store.Set, group int, source, target *store.Store) error {
-	if compare(ctx, &group, source, target) == nil {
+	return comparePair(ctx, stores, scope{group: &group}, source, target)
+}
+
+func comparePair(ctx context.Context, stores *store.Set, in scope, source, target *store.Store) error {
+	if compare(ctx, in, source, target) == nil {
 		return nil
 	}
 	others := slices.DeleteFunc([]*store.Store{source, target}, func(s *store.Store) bool { return s == stores.First() })
@@ -128,17 +135,17 @@ func CompareGroup(ctx context.Context, stores *store.Set, group int, source, tar
 	}
 	// A router's DDL may have been halfway through its commit.
 	return WithoutDDL(ctx, stores, func(ctx context.Context, first *store.Grant) error {
-		return compareSettled(ctx, first, &group, source, target)
+		return compareSettled(ctx, first, in, source, target)
 	})
 }
 
 // compareSettled is compare for a caller that keeps DDL out. The stores differ for as long as DDL that began earlier takes them in turn.
-func compareSettled(ctx context.Context, first *store.Grant, group *int, one *store.Store, others ...*store.Store) error {
+func compareSettled(ctx context.Context, first *store.Grant, in scope, one *store.Store, others ...*store.Store) error {
 	var changing *string
 	if err := first.Pool.QueryRow(ctx, `SELECT min(relation) FROM cleave.index_steps`).Scan(&changing); err != nil {
 		return err
 	}
-	err := compare(ctx, group, one, others...)
+	err := compare(ctx, in, one, others...)
 	if err != nil && changing != nil {
 		return fmt.Errorf("the indexes or partitions of %s are being changed concurrently, which must end first", *changing)
 	}
@@ -175,7 +182,7 @@ func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Con
 		if err := indexstep.FollowOwners(ctx, seeded); err != nil {
 			return err
 		}
-		if err := compareSettled(ctx, grants[0], nil, seeded[0], seeded[1:]...); err != nil {
+		if err := compareSettled(ctx, grants[0], everything, seeded[0], seeded[1:]...); err != nil {
 			return err
 		}
 		for g := range strays {

@@ -10,7 +10,7 @@ import (
 
 // describeSQL lists the application's objects: those of group $1's tables, or all for null. Facts are the same in
 // every version of PostgreSQL. A printed definition is a statement, whose text depends on the version and on how often it
-// has been printed and parsed.
+// has been printed and parsed. Unless $2 is true, it lists no index and prints nothing that takes a lock.
 //
 // Left out is what only tunes a store (storage, statistics, tablespaces), comments, the versions of extensions, and whether an
 // inherited check has been validated, which pg_dump does not keep.
@@ -35,11 +35,11 @@ const describeSQL = `
 		SELECT 'relation ' || name, 'pg_class'::regclass, oid, relowner, relacl, concat_ws(' ', relkind, relowner::regrole, relrowsecurity, relforcerowsecurity,
 				(SELECT array_agg(inhparent::regclass ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = r.oid),
 				(SELECT array_agg(o ORDER BY o) FROM unnest(reloptions) o WHERE relkind = 'v')),
-			concat('CREATE TABLE t PARTITION OF p ' || pg_get_expr(relpartbound, oid) || ';', 'CREATE TABLE t () PARTITION BY ' || pg_get_partkeydef(oid))
+			CASE WHEN $2 THEN concat('CREATE TABLE t PARTITION OF p ' || pg_get_expr(relpartbound, oid) || ';', 'CREATE TABLE t () PARTITION BY ' || pg_get_partkeydef(oid)) END
 		FROM rels r
 		UNION ALL
 		SELECT CASE ev_type WHEN '1' THEN 'query of ' || name ELSE format('rule %I on %s', rulename, name) END, w.tableoid, w.oid, 0, NULL,
-			concat_ws(' ', ev_type, ev_enabled, is_instead), CASE ev_type WHEN '1' THEN pg_get_viewdef(r.oid) ELSE pg_get_ruledef(w.oid) END
+			concat_ws(' ', ev_type, ev_enabled, is_instead), CASE WHEN NOT $2 THEN '' WHEN ev_type = '1' THEN pg_get_viewdef(r.oid) ELSE pg_get_ruledef(w.oid) END
 		FROM rels r JOIN pg_rewrite w ON ev_class = r.oid
 		UNION ALL
 		SELECT 'range of ' || name, 0, 0, 0, NULL, concat_ws(' ', seqincrement, seqmin, seqmax, seqstart, seqtypid::regtype), ''
@@ -48,31 +48,31 @@ const describeSQL = `
 		SELECT format('column %s.%I', name, attname), d.tableoid, d.oid, relowner, attacl,
 			concat_ws(' ', rank() OVER (PARTITION BY r.oid ORDER BY attnum), format_type(atttypid, atttypmod), attnotnull,
 				CASE WHEN NOT relispartition THEN attidentity END, attgenerated, attcollation::regcollation),
-			'SELECT ' || pg_get_expr(adbin, adrelid)
+			CASE WHEN $2 THEN 'SELECT ' || pg_get_expr(adbin, adrelid) END
 		FROM rels r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped
 		LEFT JOIN pg_attrdef d ON adrelid = r.oid AND adnum = attnum
 		UNION ALL
 		SELECT 'index ' || indexrelid::regclass, 'pg_class'::regclass, indexrelid, 0, NULL,
 			concat_ws(' ', name, indisunique, indnatts, indexrelid IN (SELECT indexrelid FROM cleave.failed_indexes)), pg_get_indexdef(indexrelid)
-		FROM rels JOIN pg_index ON indrelid = oid
+		FROM rels JOIN pg_index ON indrelid = oid WHERE $2
 		UNION ALL
 		SELECT format('constraint %I on %s', conname, name), k.tableoid, k.oid, 0, NULL, concat_ws(' ', contype, condeferrable, condeferred),
-			'ALTER TABLE t ADD ' || regexp_replace(pg_get_constraintdef(k.oid), CASE WHEN coninhcount > 0 THEN ' NOT VALID$' ELSE '$' END, '')
+			CASE WHEN $2 THEN 'ALTER TABLE t ADD ' || regexp_replace(pg_get_constraintdef(k.oid), CASE WHEN coninhcount > 0 THEN ' NOT VALID$' ELSE '$' END, '') END
 		FROM rels r JOIN pg_constraint k ON conrelid = r.oid WHERE contype NOT IN ('n', 't') AND conparentid = 0
 		UNION ALL
-		SELECT format('trigger %I on %s', tgname, name), t.tableoid, t.oid, 0, NULL, concat_ws(' ', tgfoid::regproc, tgtype, tgenabled), pg_get_triggerdef(t.oid)
+		SELECT format('trigger %I on %s', tgname, name), t.tableoid, t.oid, 0, NULL, concat_ws(' ', tgfoid::regproc, tgtype, tgenabled), CASE WHEN $2 THEN pg_get_triggerdef(t.oid) END
 		FROM rels r JOIN pg_trigger t ON tgrelid = r.oid JOIN pg_proc f ON f.oid = tgfoid WHERE NOT tgisinternal AND pronamespace <> 'cleave'::regnamespace
 		UNION ALL
 		SELECT format('policy %I on %s', polname, name), p.tableoid, p.oid, 0, NULL,
 			concat_ws(' ', polcmd, polpermissive, (SELECT array_agg(o::regrole::text ORDER BY o::regrole::text) FROM unnest(polroles) o)),
-			concat('ALTER POLICY p ON t', ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')')
+			CASE WHEN $2 THEN concat('ALTER POLICY p ON t', ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')') END
 		FROM rels r JOIN pg_policy p ON polrelid = r.oid
 		UNION ALL
 		SELECT 'function ' || oid::regprocedure, 'pg_proc'::regclass, oid, proowner, coalesce(proacl, acldefault('f', proowner)),
 			concat_ws(' ', md5(cleave.unshared(prosrc)), prorettype::regtype, proretset, prokind, prosecdef, provolatile, proisstrict, proleakproof, proconfig,
 				proowner::regrole, proargnames, pronargdefaults, (SELECT lanname FROM pg_language l WHERE l.oid = prolang),
 				(SELECT concat_ws(' ', aggtransfn, aggfinalfn, agginitval) FROM pg_aggregate WHERE aggfnoid = f.oid)),
-			concat('SELECT ' || pg_get_expr(proargdefaults, 0) || ';', 'CREATE FUNCTION f() RETURNS int ' || pg_get_function_sqlbody(oid))
+			CASE WHEN $2 THEN concat('SELECT ' || pg_get_expr(proargdefaults, 0) || ';', 'CREATE FUNCTION f() RETURNS int ' || pg_get_function_sqlbody(oid)) END
 		FROM functions f
 		UNION ALL
 		SELECT CASE typtype WHEN 'e' THEN 'enum ' WHEN 'd' THEN 'domain ' ELSE 'range type ' END || oid::regtype, 'pg_type'::regclass, oid,
@@ -120,6 +120,19 @@ const describeSQL = `
 // supplied begins the name of an object that comes with PostgreSQL or an extension, and can be altered. Another version may lack it.
 const supplied = "the supplied "
 
+// A scope says how much of a schema to describe.
+type scope struct {
+	group *int // only its tables
+
+	// An outline has only the facts, and no indexes. So it waits for no lock, and a concurrent build does not change it.
+	outline bool
+}
+
+var (
+	everything = scope{}
+	outline    = scope{outline: true}
+)
+
 type definition struct{ facts, printed string }
 
 type description struct {
@@ -128,19 +141,19 @@ type description struct {
 	objects map[string]definition
 }
 
-func describe(ctx context.Context, s *store.Store, group *int) (d description, err error) {
+func describe(ctx context.Context, s *store.Store, in scope) (d description, err error) {
 	db, err := s.Pool(ctx)
 	if err != nil {
 		return d, err
 	}
 	err = pgx.BeginTxFunc(ctx, db, pgx.TxOptions{BeginQuery: `BEGIN; SET LOCAL lock_timeout = '` + TablePatience + `'`}, func(tx pgx.Tx) error {
-		d, err = describeIn(ctx, tx, s.Name, group)
+		d, err = describeIn(ctx, tx, s.Name, in)
 		return err
 	})
 	return d, StartOverIfLocked(err)
 }
 
-func describeIn(ctx context.Context, tx pgx.Tx, storeName string, group *int) (description, error) {
+func describeIn(ctx context.Context, tx pgx.Tx, storeName string, in scope) (description, error) {
 	d := description{store: storeName, objects: map[string]definition{}}
 	err := tx.QueryRow(ctx, `SELECT current_setting('server_version_num')::int / 10000 FROM set_config('search_path', 'pg_catalog, pg_temp', true) p,
 		set_config('TimeZone', 'UTC', true) z, set_config('DateStyle', 'ISO', true) d, set_config('jit', 'off', true) j`).Scan(&d.major)
@@ -149,7 +162,7 @@ func describeIn(ctx context.Context, tx pgx.Tx, storeName string, group *int) (d
 	}
 	var name string
 	var def definition
-	rows, _ := tx.Query(ctx, describeSQL, group)
+	rows, _ := tx.Query(ctx, describeSQL, in.group, !in.outline)
 	_, err = pgx.ForEachRow(rows, []any{&name, &def.facts, &def.printed}, func() error { d.objects[name] = def; return nil })
 	return d, err
 }

@@ -8,20 +8,9 @@ import (
 	"cleave/internal/store"
 )
 
-// RequireFirstDescribes returns a DriftError if DDL that reached one store alone has left the first store's schema unfit
+// RequireFirstDescribes returns a DriftError if a change that reached one store alone has left the first store's schema unfit
 // for another's rows. What only the first store has does no harm, unless it is on a table that the other owns.
 func RequireFirstDescribes(ctx context.Context, stores *store.Set, s *store.Store) error {
-	var strays int
-	for _, s := range []*store.Store{stores.First(), s} {
-		found, err := Strays(ctx, s)
-		if err != nil {
-			return err
-		}
-		strays += len(found)
-	}
-	if strays == 0 {
-		return nil
-	}
 	g, err := s.Await(ctx)
 	if err != nil {
 		return err
@@ -30,21 +19,29 @@ func RequireFirstDescribes(ctx context.Context, stores *store.Set, s *store.Stor
 	if len(owned) == 0 {
 		return nil
 	}
+	in := outline // for the changes that leave no stray
+	for _, s := range []*store.Store{stores.First(), s} {
+		if strays, err := Strays(ctx, s); err != nil {
+			return err
+		} else if len(strays) > 0 {
+			in = everything
+		}
+	}
 	for _, a := range owned {
-		if err := compare(ctx, &a.Group, stores.First(), s); err != nil {
+		if err := compare(ctx, scope{&a.Group, in.outline}, stores.First(), s); err != nil {
 			return err
 		}
 	}
-	first, err := describe(ctx, stores.First(), nil)
+	first, err := describe(ctx, stores.First(), in)
 	if err != nil {
 		return err
 	}
-	other, err := describe(ctx, s, nil)
+	other, err := describe(ctx, s, in)
 	if err != nil {
 		return err
 	}
 	maps.DeleteFunc(first.objects, func(name string, _ definition) bool { _, there := other.objects[name]; return !there })
-	if findings := first.differences(other, true); findings != nil {
+	if findings := first.differences(other, !in.outline); findings != nil {
 		return &DriftError{abridged(findings, s.Name), agreeAdvice}
 	}
 	return nil

@@ -73,7 +73,7 @@ func strikeMissing(ctx context.Context, stores *store.Set, first *store.Grant, s
 func CompareUpgraded(ctx context.Context, stores *store.Set, s *store.Store) error {
 	return WithoutDDL(ctx, stores, func(ctx context.Context, first *store.Grant) error {
 		findings := []string{}
-		err := compareSettled(ctx, first, nil, stores.First(), s)
+		err := compareSettled(ctx, first, everything, stores.First(), s)
 		if drift, ok := errors.AsType[*DriftError](err); ok {
 			findings = drift.Findings
 		} else if err != nil {

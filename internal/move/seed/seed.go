@@ -61,7 +61,7 @@ func copySchema(ctx context.Context, c *config.Cluster, stores *store.Set, targe
 		if err != nil {
 			return err
 		}
-		model, err := describe(ctx, stores.First(), nil)
+		model, err := describe(ctx, stores.First(), everything)
 		if err != nil {
 			return err
 		}
@@ -139,7 +139,7 @@ func restore(ctx context.Context, to *store.Primary, name, stamp, script string,
 			`; INSERT INTO cleave.split DEFAULT VALUES; SELECT cleave.guard_setval()`); err != nil {
 			return err
 		}
-		copied, err := describeIn(ctx, tx, name, nil)
+		copied, err := describeIn(ctx, tx, name, everything)
 		if err != nil {
 			return err
 		}
