@@ -150,7 +150,8 @@ func TestTrafficThatWouldBeRefusedBlocksTheFlip(t *testing.T) {
 	exec(t, direct, `ROLLBACK`)
 
 	for sql, harmless := range map[string]bool{
-		`COPY orders TO STDOUT`: false, `SELECT setval('orders_id_seq', 1000)`: false, `COPY (TABLE orders) TO STDOUT`: true, `COPY customers TO STDOUT`: true,
+		`COPY orders TO STDOUT`: false, `SELECT setval('orders_id_seq', 1000)`: false, `SELECT nextval('orders_id_seq')`: false,
+		`COPY (TABLE orders) TO STDOUT`: true, `COPY customers TO STDOUT`: true,
 	} {
 		exec(t, direct, sql)
 		_, passed = run(t, c, "clean")

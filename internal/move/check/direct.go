@@ -73,7 +73,7 @@ func (m *move) sampleDirectClients(ctx context.Context, clients map[string]*dire
 			if !strings.HasPrefix(name, "pg_dump ") { // which has a guard of its own
 				use.unguarded = append(use.unguarded, unguarded(s)...)
 			}
-			if s.State.SetsSequences {
+			if s.State.SetsSequences || s.State.Nextval {
 				use.writes = append(use.writes, s.Sequences...)
 			}
 			if s.Notes {

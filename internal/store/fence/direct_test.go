@@ -95,6 +95,25 @@ func TestSetvalOnAnOldCopyIsRefused(t *testing.T) {
 	require.Zero(t, number(t, superuser, `SELECT count(*) FROM pg_proc WHERE concat(proname, prosrc) ~ 'cleave_se' AND pronamespace = 'pg_catalog'::regnamespace`))
 }
 
+func TestNoDirectClientDrawsBehindTheFence(t *testing.T) {
+	source, target := pair(t)
+	const draw, body = `SELECT nextval('orders_id_seq')`, `SELECT count(*) FROM pg_proc WHERE proname = 'nextval' AND prosrc = 'nextval_oid'`
+	idle := source.app(`PREPARE cached AS `+draw, `EXECUTE cached`)
+	source.raise()
+	refused(t, idle, `EXECUTE cached`, draw)
+	exec(t, idle, `SELECT nextval('customers_id_seq')`)
+	_, err := fence.Reopen(t.Context(), source.db, 1)
+	require.NoError(t, err)
+	require.EqualValues(t, 1, number(t, source.db, body))
+
+	open := source.app(`BEGIN`, draw)
+	flip(source, target)
+	_, err = open.Exec(t.Context(), draw)
+	require.Error(t, err)
+	require.EqualValues(t, 3, number(t, target.app(), draw))
+	require.EqualValues(t, 1, number(t, source.db, body))
+}
+
 func TestACyclingSequenceGivesNoValueInAPlaceholder(t *testing.T) {
 	source, target := pair(t)
 	const create = `SELECT cleave.broadcast(token, true) FROM cleave.meta; CREATE SEQUENCE ticket MAXVALUE 9 CYCLE; SELECT cleave.reconcile()`

@@ -80,7 +80,7 @@ BEGIN
         RETURN false;
     END IF;
     PERFORM cleave.set_epoch(grp, -at_epoch);
-    PERFORM cleave.drop_plans() WHERE EXISTS (SELECT FROM cleave.direct_clients());
+    PERFORM cleave.guard_nextval(true) WHERE EXISTS (SELECT FROM cleave.direct_clients()); -- which drops their plans
     RETURN true;
 END $$;
 
@@ -114,9 +114,10 @@ BEGIN
     IF NOT FOUND OR cleave.epoch(grp) <> -a.epoch OR EXISTS (SELECT FROM cleave.strays) OR EXISTS (SELECT FROM cleave.lockers(grp)) THEN
         RETURN NULL;
     END IF;
+    PERFORM cleave.evict_readers(grp);
     UPDATE cleave.authority SET state = 'handed', sequences = cleave.sequence_values(grp)
     WHERE group_id = grp RETURNING sequences INTO a.sequences;
-    PERFORM cleave.evict_readers(grp), cleave.touch();
+    PERFORM cleave.touch();
     RETURN a.sequences;
 END $$;
 
@@ -132,7 +133,7 @@ BEGIN
             a.epoch := cleave.set_epoch(grp, a.epoch + 1);
         END IF;
         UPDATE cleave.authority SET state = 'owner', epoch = a.epoch WHERE group_id = grp;
-        PERFORM cleave.touch();
+        PERFORM cleave.touch(), cleave.guard_nextval(false);
     END IF;
     RETURN QUERY SELECT * FROM cleave.authority WHERE group_id = grp;
 END $$;
@@ -172,12 +173,12 @@ BEGIN
         PERFORM cleave.set_epoch(grp, 0), cleave.touch();
         PERFORM pg_terminate_backend(pid) FROM cleave.lockers(grp) WHERE mode = 'RowShareLock'; -- in a statement that will end too late to be refused
         PERFORM cleave.exhaust_sequences();
-        PERFORM cleave.drop_plans();
+        PERFORM cleave.drop_plans(), cleave.guard_nextval(false);
     END IF;
 END $$;
 
 -- A transaction that holds a table's lock already does not hear that its plans are stale. So this ends the direct clients'
--- transactions that have read the group's old copy. It comes after the fence is committed, so no new one can begin.
+-- transactions that have read the group's old copy or drawn from its sequences. It comes after the fence is committed, so no new one can begin.
 CREATE FUNCTION cleave.evict_readers(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     direct int[] := ARRAY(SELECT cleave.direct_clients());
@@ -185,7 +186,7 @@ BEGIN
     IF direct <> '{}' THEN
         PERFORM pg_terminate_backend(pid) FROM (
             SELECT DISTINCT pid FROM pg_locks JOIN cleave.placements USING (relation)
-            WHERE pid = ANY (direct) AND granted AND mode = 'AccessShareLock' AND group_id = grp AND kind <> 'S') readers;
+            WHERE pid = ANY (direct) AND granted AND group_id = grp AND mode = CASE kind WHEN 'S' THEN 'RowExclusiveLock' ELSE 'AccessShareLock' END) readers;
     END IF;
 END $$;
 

@@ -94,6 +94,7 @@ BEGIN
     END IF;
     PERFORM cleave.hush_capture(true), cleave.run_own_ddl(format($ddl$
         CREATE FUNCTION pg_catalog.cleave_setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE internal STRICT AS 'setval3_oid';
+        CREATE FUNCTION pg_catalog.cleave_nextval(regclass) RETURNS bigint LANGUAGE internal STRICT AS 'nextval_oid';
         CREATE FUNCTION pg_catalog.cleave_sequence(regclass) RETURNS regclass LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $body$
         BEGIN
             IF to_regnamespace('cleave') IS NOT NULL AND to_regproc('cleave.admit_setval') IS NOT NULL THEN
@@ -102,13 +103,27 @@ BEGIN
             RETURN $1;
         END $body$;
         ALTER FUNCTION pg_catalog.cleave_setval OWNER TO %1$s;
+        ALTER FUNCTION pg_catalog.cleave_nextval OWNER TO %1$s;
         ALTER FUNCTION pg_catalog.cleave_sequence OWNER TO %1$s $ddl$, 10::regrole)), cleave.hush_capture(false);
-    DELETE FROM pg_shdepend WHERE classid = 'pg_proc'::regclass AND objid IN (to_regproc('cleave_setval'), to_regproc('cleave_sequence'))
+    DELETE FROM pg_shdepend WHERE classid = 'pg_proc'::regclass AND objid IN (to_regproc('cleave_setval'), to_regproc('cleave_nextval'), to_regproc('cleave_sequence'))
         AND dbid = (SELECT oid FROM pg_database WHERE datname = current_database());
-    UPDATE pg_proc SET proacl = NULL WHERE oid IN (to_regproc('cleave_setval'), to_regproc('cleave_sequence')); -- whatever the default privileges
+    UPDATE pg_proc SET proacl = NULL WHERE oid IN (to_regproc('cleave_setval'), to_regproc('cleave_nextval'), to_regproc('cleave_sequence')); -- whatever the default privileges
     UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql'),
         prosrc = format('SELECT pg_catalog.cleave_setval(pg_catalog.cleave_sequence($1), $2, %s)', CASE pronargs WHEN 2 THEN 'true' ELSE '$3' END)
     WHERE proname = 'setval' AND oid < 16384;
+END $$;
+
+-- A flip reads its sequences some time before it uses them up. Meanwhile nextval has such a body too, if the store has direct clients.
+CREATE FUNCTION cleave.guard_nextval(guard boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    body text := CASE WHEN guard THEN 'SELECT pg_catalog.cleave_nextval(pg_catalog.cleave_sequence($1))' ELSE 'nextval_oid' END;
+BEGIN
+    IF guard OR (SELECT prosrc <> body FROM pg_proc WHERE oid = 'nextval(regclass)'::regprocedure) THEN
+        PERFORM cleave.drop_plans(); -- whose lock puts two groups' flips in order
+        UPDATE pg_proc SET prosrc = body, prolang = (SELECT oid FROM pg_language WHERE lanname = CASE WHEN guard THEN 'sql' ELSE 'internal' END)
+        WHERE oid = 'nextval(regclass)'::regprocedure AND prosrc <> body AND to_regproc('cleave_nextval') IS NOT NULL
+            AND guard = EXISTS (SELECT FROM cleave.authority WHERE state IN ('fenced', 'handed'));
+    END IF;
 END $$;
 
 -- Comes before cleave is removed.
@@ -117,7 +132,7 @@ BEGIN
     IF to_regproc('pg_catalog.cleave_setval') IS NOT NULL THEN
         UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'internal'), prosrc = CASE pronargs WHEN 2 THEN 'setval_oid' ELSE 'setval3_oid' END
         WHERE proname = 'setval' AND oid < 16384;
-        PERFORM cleave.run_own_ddl('DROP FUNCTION pg_catalog.cleave_setval, pg_catalog.cleave_sequence');
+        PERFORM cleave.guard_nextval(false), cleave.run_own_ddl('DROP FUNCTION pg_catalog.cleave_setval, pg_catalog.cleave_nextval, pg_catalog.cleave_sequence');
     END IF;
 END $$;
 
@@ -130,4 +145,5 @@ BEGIN
     RETURN cleave_setval(seq, value, called);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.exhaust_sequences, cleave.rewind, cleave.rewind_for_function, cleave.guard_setval, cleave.release_setval, cleave.set_sequence FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.exhaust_sequences, cleave.rewind, cleave.rewind_for_function, cleave.guard_setval, cleave.guard_nextval, cleave.release_setval,
+    cleave.set_sequence FROM PUBLIC;

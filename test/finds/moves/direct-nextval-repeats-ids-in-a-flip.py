@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 """A client that bypasses the routers, and calls nextval while its sequence flips, gets no id that the new owner gives too. CONTROL=1 uses a router."""
 import contextlib
 import pathlib
