@@ -306,7 +306,7 @@ func (tx *Tx) RollBack() {
 // commitRead commits a participant that FindWriters has left without a vote. Its store has said that it has nothing to keep
 // and nothing left to run, so losing its connection loses nothing. It can refuse only a NOTIFY that no plan has shown.
 func (p *Participant) commitRead() {
-	if _, err := p.conn.Exec(context.Background(), commitQuery); err != nil && !IsLost(err) {
+	if _, err := p.conn.Exec(context.Background(), commitQuery); err != nil && !p.Lost() {
 		p.refusal = err
 	}
 }
