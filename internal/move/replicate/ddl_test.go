@@ -225,7 +225,7 @@ func TestTheRelayIsNeverPartOfADeadlock(t *testing.T) {
 	emptied := make(chan error, 1)
 	pid := relay.PgConn().PID()
 	go func() {
-		_, err := relay.Exec(t.Context(), `SELECT cleave.empty_table('t'::regclass)`)
+		_, err := relay.Exec(t.Context(), `SET search_path = pg_catalog; SELECT cleave.empty_table('public.t'::regclass)`)
 		emptied <- err
 	}()
 	m.exec(ddl, fmt.Sprintf(`DO $$ BEGIN
@@ -234,5 +234,6 @@ func TestTheRelayIsNeverPartOfADeadlock(t *testing.T) {
 		END LOOP;
 		LOCK t IN SHARE ROW EXCLUSIVE MODE;
 	END $$`, pid))
-	require.Equal(t, sqlstate.LockNotAvailable, sqlstate.Of(<-emptied))
+	err = <-emptied
+	require.Equal(t, sqlstate.LockNotAvailable, sqlstate.Of(err), "%v", err)
 }

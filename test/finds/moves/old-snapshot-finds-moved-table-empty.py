@@ -25,7 +25,7 @@ def snapshot(level: str = "REPEATABLE READ"):
 def expect(report, sql: str, *right) -> None:
     if (got := answer(report, sql)) not in right:
         wrong.append((sql, got))
-    report.execute("COMMIT")
+    answer(report, "COMMIT")
 
 
 with cluster("shared,s1", nodes=1, routers=1) as c:
