@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"maps"
+	"slices"
 	"strings"
 	"time"
 
@@ -34,6 +35,7 @@ type request struct {
 	// These are set by running it.
 	probe                 *join.Probe // goes ahead of it
 	probeHolds            bool
+	checksKeys            bool // it has run, and its keys are being checked
 	convoy                *convoy
 	watch                 watch
 	ranAt                 *txn.Participant
@@ -54,14 +56,14 @@ func (s *session) dispatch(r *request) (string, error) {
 	asSent, start := *r, s.out.Mark()
 	for failedAt := (time.Time{}); ; *r = asSent {
 		tag, err := s.dispatchOnce(r)
-		if err != nil || !s.commitsAtOnce(r) {
+		if err != nil && failedAt.IsZero() && s.out.Unsent(start) && s.givesWayToChildren(r) {
+			failedAt = time.Now()
+			s.rollback()
+		} else if err != nil || !s.commitsAtOnce(r) {
 			return tag, err
-		}
-		if err = s.commit(); err == nil {
+		} else if err = s.commit(); err == nil {
 			return tag, nil
-		}
-		failedAt = cmp.Or(failedAt, time.Now())
-		if !s.mayRepeat(err) || !s.out.Unsent(start) || !s.tx.PauseSince(failedAt) {
+		} else if failedAt = cmp.Or(failedAt, time.Now()); !s.mayRepeat(err) || !s.out.Unsent(start) || !s.tx.PauseSince(failedAt) {
 			if !r.simple && sqlstate.IsRefusal(err) { // PostgreSQL would have failed the Sync
 				s.sendTag(tag)
 			}
@@ -76,6 +78,12 @@ func (s *session) dispatch(r *request) (string, error) {
 
 func (s *session) commitsAtOnce(r *request) bool {
 	return r.alone && s.tx.state == implicit && r.Kind < analyze.Maintenance && r.ranAt != nil && r.ranAt.Begun() && !s.deferral.any()
+}
+
+// givesWayToChildren says whether a lone statement that removes parents has been a deadlock's victim while it held them and waited for
+// their children's writers, and can start over. On one PostgreSQL it would have held nothing meanwhile.
+func (s *session) givesWayToChildren(r *request) bool {
+	return r.alone && r.checksKeys && slices.ContainsFunc(r.Changes, namesParents) && s.executor.repeatable(r) && len(s.pinned) == 0 && s.tx.Reprieve()
 }
 
 // mayRepeat says whether a commit has lost its store, and is known to have left nothing there.

@@ -79,6 +79,7 @@ func (k *foreignKeys) checkKeysAfter(r *request) error {
 			return err
 		}
 	}
+	r.checksKeys = true
 	k.watchLateWrites(r.Plan)
 	if k.active != nil || r.HiddenTiming {
 		if err := k.enforcer().Ran(k.tx.Context(), r.Plan); err != nil {

@@ -123,6 +123,7 @@ func (c *Cluster) obey(v deadlock.Verdict) {
 	switch id, ok := tx.waitID(); {
 	case !ok || id != v.Wait:
 	case v.Victim:
+		tx.victim = tx.victim || tx.ctx.Err() == nil
 		tx.abortWait(deadlock.Error())
 	case tx.lendable && !tx.committing && tx.lent == nil:
 		tx.lent = make(chan struct{})

@@ -23,6 +23,7 @@ type interrupts struct {
 	cancel   context.CancelCauseFunc
 	running  []*pool.Conn
 	cancelIf string        // a condition on its backend, if the running pipeline commits
+	victim   bool          // ctx was ended by a deadlock, and by nothing else
 	chasing  bool          // see chase
 	underWay *analyze.Plan // the present statement, if its transaction had a connection before it
 	holdings
@@ -33,8 +34,24 @@ func (tx *Tx) Rearm() {
 	if tx.ctx == nil || tx.ctx.Err() != nil {
 		tx.mu.Lock()
 		defer tx.mu.Unlock()
-		tx.ctx, tx.cancel = context.WithCancelCause(tx.cluster.life)
+		tx.rearm()
 	}
+}
+
+func (tx *Tx) rearm() {
+	tx.ctx, tx.cancel = context.WithCancelCause(tx.cluster.life)
+	tx.victim = false
+}
+
+// Reprieve is Rearm for a deadlock's victim that nothing else has interrupted, and says whether this is one.
+func (tx *Tx) Reprieve() bool {
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	if !tx.victim {
+		return false
+	}
+	tx.rearm()
+	return true
 }
 
 // Context ends when the current statement is interrupted.
@@ -44,6 +61,7 @@ func (tx *Tx) Context() context.Context { return tx.ctx }
 func (tx *Tx) Interrupt(cause error) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
+	tx.victim = false
 	tx.cancel(cause)
 	tx.cancelRunning()
 	tx.chase()

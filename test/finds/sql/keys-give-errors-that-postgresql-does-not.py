@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 # Expected to fail.
 """Keys between stores give errors where PostgreSQL succeeds. A transaction that inserts a child and then updates its parent deadlocks
-with a waiting delete. A REPEATABLE READ delete gets 40001 for a child that has gone since its snapshot. SKIP LOCKED gets 40001 for a
+with a delete that waits in a transaction block. A REPEATABLE READ delete gets 40001 for a child that has gone since its snapshot. SKIP LOCKED gets 40001 for a
 parent with a new child. The control keeps each child with its parent."""
 import threading
 import time
@@ -22,6 +22,7 @@ INSERT INTO {CHILD} VALUES (2);
 def update_beside_delete(dsn: str) -> Any:
     writer, deleter = connect(dsn), connect(dsn)
     writer.execute(f"BEGIN; INSERT INTO {CHILD} VALUES (1)")
+    deleter.execute("BEGIN")
     deleted: list[Any] = []
     deleting = threading.Thread(target=lambda: deleted.append(answer(deleter, "DELETE FROM a_orders WHERE id = 1")))
     deleting.start()

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A transaction that stands behind waiting DDL in one store is let past it, as in PostgreSQL, if the DDL waits for someone who waits
-for that transaction in another store. The control keeps all tables in one store."""
+for that transaction in another store. And a lone delete of a parent gives way to a child's writer that updates it. The control keeps all tables in one store."""
 import time
 from concurrent.futures import ThreadPoolExecutor
 from typing import Any
@@ -31,6 +31,15 @@ def play(dsn: str, first: str, waiter: str, then: str) -> Any:
         return [r.result() for r in running]
 
 
+def update_beside_delete(dsn: str) -> Any:
+    writer = connect(dsn)
+    writer.execute(f"BEGIN; INSERT INTO {CHILD} VALUES (2)")
+    with ThreadPoolExecutor(1) as pool:
+        deleted = pool.submit(answer, connect(dsn), "DELETE FROM a_orders WHERE id = 2")
+        time.sleep(0.7)
+        return [answer(writer, "UPDATE a_orders SET id = id WHERE id = 2"), answer(writer, "COMMIT"), deleted.result()]
+
+
 CASES = {
     "rows": (f"SELECT FROM {CHILD} FOR SHARE", f"BEGIN; SELECT FROM a_orders; UPDATE {CHILD} SET n = 1; COMMIT", "SELECT count(*) FROM a_orders"),
     "keys": (f"INSERT INTO {CHILD} VALUES (1)", "DELETE FROM a_orders WHERE id = 1", f"INSERT INTO {CHILD} VALUES (2)"),
@@ -40,4 +49,5 @@ with pair(SCHEMA, s2="") as p:
     for name, case in CASES.items():
         print(name)
         p.judge(name, play(p.dsns[1], *case), play(p.dsns[0], *case))
+    p.judge("update beside delete", update_beside_delete(p.dsns[1]), update_beside_delete(p.dsns[0]))
     p.finish()
