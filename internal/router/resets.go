@@ -1,6 +1,7 @@
 package router
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 
@@ -29,10 +30,21 @@ func (k *settingsKeeper) resetsIn(st analyze.Statement, params [][]byte) []strin
 	return k.optionsAmong(names)
 }
 
+var (
+	startable = regexp.MustCompile(`^(role|search_path|timezone|datestyle|intervalstyle|extra_float_digits|bytea_output|application_name|` +
+		`client_min_messages|lc_(monetary|numeric|time)|default_text_search_config|row_security|jit|plan_cache_mode|cursor_tuple_fraction|` +
+		`(statement|lock)_timeout|(maintenance_)?work_mem|max_parallel_workers_per_gather|enable_\w+|\w+_cost)$`)
+	serversOwn = regexp.MustCompile(`^(cleave|auto_explain|pgaudit|pg_stat_statements)\.`)
+)
+
+// mayStartWith is false for the options that the router overrides or depends on, such as synchronous_commit, which RESET would bring back.
+func mayStartWith(option string) bool {
+	return startable.MatchString(option) || isCustom(option) && !serversOwn.MatchString(option)
+}
+
 func (k *settingsKeeper) optionsAmong(names []string) (options []string) {
 	for _, option := range k.options {
-		// The router reads a statement and its replies in one encoding.
-		if option != "client_encoding" && (slices.Contains(names, option) || slices.Contains(names, catalog.AnySetting)) {
+		if mayStartWith(option) && (slices.Contains(names, option) || slices.Contains(names, catalog.AnySetting)) {
 			options = append(options, option)
 		}
 	}

@@ -7,5 +7,5 @@
   A version that the cut lacks gives 40001. It returns salted digests, and only for a lookup that a router has signed, so it shows nothing of hidden rows.
 - **Test.** `test/finds/sql/replaced-row-is-taken-through-view.py`; `TestWriteAfterItsCut`.
 - **Cost.** Two more lookups of each fetched row, or two scans of the table if the view shows no indexed column. A change of a hidden column in that moment gives 40001 too, and so does any change of the table if the view
-  shows no integer, text, `uuid` or `date` column as it is.
+  shows no column of a plain built-in type as it is.
 - **Rejected.** Counting the cut's surviving rows with `FOR SHARE` would wait for rows that do not match. Comparing `xmin` with the cut's snapshot misses subtransactions.

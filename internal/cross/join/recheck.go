@@ -289,12 +289,19 @@ func keysStand(s *scan, qualified string, source arraySource) (*pg.Node, error) 
 		gone, added, s.changed()))
 }
 
-// topKeysStand is keysStand for a scan of which most rows were not fetched: no row has lost its key after an update.
+// topKeysStand is keysStand for a scan of which most rows were not fetched. No row has lost its key after an update, and none that
+// still matches has another place in the order: the rows beyond the top could then come before it, or before the next.
 func topKeysStand(s *scan, source arraySource) (*pg.Node, error) {
-	fetched := s.rowsSQL(append(slices.Clip(s.identity()), place), func(c *catalog.Column) string { return c.Name }, source)
-	return analyze.ParseExpression(fmt.Sprintf("(SELECT CASE WHEN EXISTS (SELECT FROM %s k WHERE CASE WHEN NOT EXISTS (SELECT FROM %s t WHERE (%s) = (%s) OFFSET 0) "+
-		"THEN cleave.latest_place(cleave_place) <> cleave_place END) THEN %s ELSE true END)", fetched, s.table.Qualified,
-		strings.Join(columnsOf("t", s.identity()), ", "), strings.Join(columnsOf("k", s.identity()), ", "), s.changed()))
+	order := strings.Join(s.top.order, " ")
+	sorted := slices.DeleteFunc(s.carried(), func(c *catalog.Column) bool {
+		return !slices.Contains(s.identity(), c) && !strings.Contains(order, "t."+c.Name) && !strings.Contains(order, `t."`)
+	})
+	fetched := s.rowsSQL(append(slices.Clip(sorted), place), func(c *catalog.Column) string { return c.Name }, source)
+	sameKey := fmt.Sprintf("(%s) = (%s)", strings.Join(columnsOf("t", s.identity()), ", "), strings.Join(columnsOf("k", s.identity()), ", "))
+	moved := append(slices.Clone(s.filters), sameKey, stateOf(sorted, columnsOf("t", sorted))+" <> "+stateOf(sorted, columnsOf("k", sorted)))
+	return analyze.ParseExpression(fmt.Sprintf("(SELECT CASE WHEN EXISTS (SELECT FROM %s k WHERE CASE WHEN NOT EXISTS (SELECT%s WHERE %s OFFSET 0) "+
+		"THEN cleave.latest_place(cleave_place) <> cleave_place ELSE EXISTS (SELECT%[2]s%[4]s OFFSET 0) END) THEN %s ELSE true END)",
+		fetched, s.from(), sameKey, whereOf(moved), s.changed()))
 }
 
 // noNewMatches returns a condition that fails the statement if its target has a row that the fetch would have returned and did

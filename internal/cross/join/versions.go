@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
@@ -26,7 +28,11 @@ func (c *compiler) findUnderlying(s *scan) {
 	if s.placed {
 		return
 	}
-	shown := slices.DeleteFunc(s.carried(), func(col *catalog.Column) bool { return familyOf(col) == "" })
+	shown := slices.DeleteFunc(s.carried(), func(col *catalog.Column) bool {
+		oid := base(col).TypeOID
+		_, plain := carriers[oid]
+		return !plain || oid == pgtype.Float4OID || oid == pgtype.Float8OID // a session may print floats rounded
+	})
 	s.underlying = c.lookBehind(underlying{s.table, shown, shown}, nil)
 	if s.underlying == nil {
 		for _, table := range c.analyze("TABLE " + s.table.Qualified).Reads {
@@ -74,7 +80,7 @@ func (c *compiler) lookBehind(u underlying, views []*catalog.Relation) (tables [
 		inner := underlying{table: from.table}
 		for i, col := range u.columns {
 			source := results[slices.Index(u.table.Columns, col)].source
-			if source != nil && source.scan == from && !from.summary && familyOf(source.column) == familyOf(col) {
+			if source != nil && source.scan == from && !from.summary && base(source.column).TypeOID == base(col).TypeOID {
 				inner.columns, inner.shown = append(inner.columns, source.column), append(inner.shown, u.shown[i])
 			}
 		}

@@ -10,9 +10,8 @@ BEGIN
     SELECT format('SELECT array_agg(md5(concat($1, key, places))::uuid ORDER BY key) FROM (SELECT k.key, array_agg(concat(t.tableoid, t.ctid, t.xmin) '
         'ORDER BY t.tableoid, t.ctid) AS places FROM (SELECT DISTINCT unnest($2)) k (key) LEFT JOIN %s t ON k.key = jsonb_build_array(%s)%s GROUP BY 1) r',
         relation, string_agg(format('t.%I', attname), ', ' ORDER BY n),
-        string_agg(format(' AND t.%I = (k.key ->> %s)::%s', attname, n - 1, CASE typcategory WHEN 'N' THEN 'int8' WHEN 'S' THEN 'text'
-            WHEN 'D' THEN 'date' ELSE 'uuid' END), '') FILTER (WHERE attnotnull)) INTO query -- for its index
-    FROM unnest(columns) WITH ORDINALITY c (name, n) JOIN pg_attribute ON (attrelid, attname) = (relation, name) JOIN pg_type t ON t.oid = atttypid;
+        string_agg(format(' AND t.%I = (k.key ->> %s)::%s', attname, n - 1, format_type(cleave.base_type(atttypid), -1)), '') FILTER (WHERE attnotnull)) INTO query -- for its index
+    FROM unnest(columns) WITH ORDINALITY c (name, n) JOIN pg_attribute ON (attrelid, attname) = (relation, name);
     IF (SELECT relkind = 'f' FROM pg_class WHERE oid = relation) THEN -- whose rows have no versions
         query := 'SELECT NULL';
     END IF;
