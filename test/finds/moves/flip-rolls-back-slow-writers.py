@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A flip of a group that is never without a slow writer fails none of them. It cannot wait for them within the promised stall, so it
-gives up and says what to do, and goes through once they have stopped. CONTROL=1 makes them quick.
+# Expected to fail.
+"""A flip of a group that is never without a slow writer rolls those writers back with 40001. CONTROL=1 makes them quick.
 """
 import pathlib
 import sys
@@ -34,6 +34,4 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     stop.set()
     for writer in writers:
         writer.join()
-    told = flip.returncode == 0 or not CONTROL and "never without a slow writer" in flip.stderr and "--evict" in flip.stderr
-    c("flip", "g")
-    verdict(told and not errors, f"the flip exited {flip.returncode} ({flip.stderr.strip()[-300:]}), and the writers got {errors}")
+    verdict(flip.returncode == 0 and not errors, f"the flip exited {flip.returncode}, and the writers got {errors}")
