@@ -4,7 +4,7 @@ These rows of the list of known bugs are neither fixed nor disproved.
 
 | Row | What | What has been done |
 | --- | --- | --- |
-| K74-K77 | `TestDemo`, `TestMovesBetweenMajorVersions` and `TestExternalStoresUnderAFlashSale` failed in one run. | No cause is known. They have not been run twenty times, and still allow `40001` for a checkout whose customer is deleted. |
+| K74-K76 | `TestDemo`, `TestMovesBetweenMajorVersions` and `TestExternalStoresUnderAFlashSale` failed in one run. | No cause is known. On four cores the last two passed four runs of four. The demo passed three, and fell 10 s behind in a fourth, which shared those cores with another cluster. They have not been run twenty times. |
 | New | Three blind checkouts at 2,000 orders/s, from 384 clients, had 4 retryable failures in one run through a whole split. 4c74281 had about 100. | Two causes are fixed. These four are not traced. |
 | K52 | A lost router's slow locks | Nothing |
 | K38, K53-K55, K57-K59, K73, K84, K87 | Stalls at full load, on busy machines and at scale; overload; faults in a sale of every kind | Nothing |

@@ -8,5 +8,5 @@
   each supervisor times 5 ms of work on a CPU, and a standby's also the flush of a new file. One slow turn starts the count again. The limit of 5 s stays for the slow cases.
 - **Not chosen.** A plain short limit would depose an overloaded primary, which has gone 8.7 s without a commit. Quick answers to queries do not rule that out, since the kernel favours
   a sleeper over a lock's holder that it has interrupted. The machine's own figure for pressure counts cores that the store does not use. Looking for stopped senders in `/proc` would pass the script and no real fault.
-- **Test.** `test/finds/sale/known-k56-stuck-primary-stalls-a-sale.py`, where the slowest order now takes 1.25 s; `TestLossOfThePrimary/senders_paused`; `BenchmarkOverload` for false failovers.
+- **Test.** `test/finds/sale/known-k56-stuck-primary-stalls-a-sale.py`, where the slowest order now takes 1.25 s; `TestLossOfThePrimary/senders_paused`; `BenchmarkOverload` for false failovers. On two cores it had no election in five minutes with 100 busy queries, despite a gap of 10 s, nor in 90 s with 16.
 - **Cost.** A primary whose own disk stalls for 0.7 s, while its standbys' do not, is replaced, and its open transactions get `40001`. Before, they waited up to 5 s.
