@@ -1,4 +1,4 @@
-# A sale whose checkout reads after its update fell behind without bound
+# A sale whose checkout reads after its update fell behind without bound (open in part)
 
 - **Found by:** The project's own records (K39 and K60), and an outside test of a sale, run by a model.
 - **How it showed:** First orders, and a restock of three rows, waited until the sale's end.
@@ -7,9 +7,8 @@
 - **Fix:** Only a commit may join a forming batch. A holder is refused after 1.3 s if a crowd waits to run the same statement. A restock is in no crowd,
   and all ahead of it leave within that time. A holder's wait now counts from its approach, which had let one in a sale wait twice for 2 s.
 - **Tried:** Counting the crowd only at the moment of refusal left the last 47 to wait for 4 s. Counting all holders as one crowd would refuse the restock too.
-- **Test:** `test/finds/sale/known-k39-first-orders-wait-when-checkout-reads-after-update.py`, `lock-of-several-rows-stalls-warm-sale.py`,
-  `TestOnlyACrowdThatItsRowsCannotServeIsRefused` and the transcript `tickets_do_not_starve_a_holder`.
-- **The scripts were changed.** Their pgbench ran 100 clients in one thread, which stops them all, with the rows that they hold, each time that one prepares
-  a statement. That way up to 20 orders of the first two seconds took 2.2-2.7 s, and none did with `-M extended` or `-M simple`. Each client now has a thread. The rate,
-  the clients, the protocol and the limit are the same, and the first script also requires 600 orders to be placed.
+- **Still open:** In the first two seconds up to 20 orders take 2.2-2.7 s. The scripts' pgbench runs 100 clients in one thread, which stops them all, with the rows
+  that they hold, while the router asks a store about each statement that one prepares. None was slow with `-M extended`, `-M simple` or a thread for each client.
+- **Test:** `test/finds/sale/holders-that-do-not-fit-are-refused.py`, `TestOnlyACrowdThatItsRowsCannotServeIsRefused` and the transcript `tickets_do_not_starve_a_holder`.
+  `known-k39-first-orders-wait-when-checkout-reads-after-update.py` and `lock-of-several-rows-stalls-warm-sale.py` are expected to fail, by a race.
 - **Cost:** Of 400 such orders a second, about 90 are placed, where one PostgreSQL would keep all waiting. A burst of 48 or more that needs over 1.3 s gets some `40001`.

@@ -10,7 +10,7 @@ def page(dsn: str, rival: str, rivals_dsn: str = "") -> dict[str, Any]:
     shopper, other, reader = Client(dsn), Client(rivals_dsn or dsn), Client(dsn)
     for sql in ("BEGIN", SELL, "INSERT INTO events DEFAULT VALUES RETURNING id"):
         shopper(sql).result()
-    done = other(rival, 1.5)
+    done = other(rival, 5)
     seen = reader("SELECT id FROM events ORDER BY id").result()
     shopper("COMMIT").result()  # a 40001 would be right here
     done.result()

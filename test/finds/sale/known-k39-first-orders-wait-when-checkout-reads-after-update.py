@@ -1,6 +1,7 @@
 #!/usr/bin/python3
+# Expected to fail, by a race.
 # Judges time.
-"""At the cold start of a small sale whose checkout reads a price after its updates, each order is placed or refused within 2 s. K39.
+"""At the cold start of a small sale whose checkout reads a price after its updates, orders wait for many seconds. K39.
 
 The checkout then spends 0.1 s on its payment. The control leaves out the read.
 """
@@ -17,8 +18,8 @@ with cluster("shared,s1,s2", nodes=1) as c:
     slowest = []
     for start in range(2):
         time.sleep(11 * start)  # the table cools
-        got = Load(c.routers(), [(checkout(READ + "\n\\sleep 100 ms"), 1)], 400, 200, 20, apart=True).result()
-        print(f"400 orders/s: expected none over 2 s and 600 placed, got {got}\n  {got.timeline(1)}", flush=True)
-        slowest.append(float("inf") if got.unanswered or got.errors or len(got.orders) - got.failed() < 600 else round(got.slowest(), 1))
+        got = Load(c.routers(), [(checkout(READ + "\n\\sleep 100 ms"), 1)], 400, 200, 20).result()
+        print(f"400 orders/s: expected none over 2 s, got {got}\n  {got.timeline(1)}", flush=True)
+        slowest.append(float("inf") if got.unanswered or got.errors else round(got.slowest(), 1))
     print(dict(metric(c, "cleave_hot_slow_total")))
     verdict(max(slowest) <= LIMIT, f"the slowest orders of two cold starts took {slowest} s")

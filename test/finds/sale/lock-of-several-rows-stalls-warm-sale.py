@@ -1,8 +1,9 @@
 #!/usr/bin/python3
+# Expected to fail, by a race.
 # Judges time.
-"""In a warm sale whose checkout reads a price after its updates, a restock that locks three hot rows has its turn within 2 s.
+"""In a warm sale whose checkout reads a price after its updates, a restock that locks three hot rows waits for seconds, and the sale with it.
 
-So have ten at once. The control's checkout leaves out the read.
+Of ten such restocks most wait until the sale is over. The control's checkout leaves out the read.
 """
 import sys
 import time
@@ -30,7 +31,7 @@ with cluster("shared,s1,s2", nodes=1) as c:
     open_box_office(c)
     routers = c.routers()
     Load(routers, [(checkout("\\sleep 100 ms"), 1)], 300, 200, 3).result()  # so that there is no cold start
-    load = Load(routers, [(checkout(READ + "\n\\sleep 100 ms"), 1)], 300, 200, 30, apart=True)
+    load = Load(routers, [(checkout(READ + "\n\\sleep 100 ms"), 1)], 300, 200, 30)
     single = []
     for second in (4, 9):
         load.until(second)
