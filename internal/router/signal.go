@@ -65,6 +65,7 @@ func (s sleeper) Notice(n *pgconn.Notice) {
 // hearingSignals runs work, which must not use conn, and interrupts it if a signal reaches conn.
 func (s *sessionState) hearingSignals(conn *pool.Conn, work func() (string, error)) (string, error) {
 	asleep, finished, awake := make(sleeper), make(chan struct{}), make(chan struct{})
+	s.tx.Claim(conn)
 	inside := conn.TxStatus == 'T'
 	if inside && !s.tx.Queried { // as in a LOCK ahead of the transaction's snapshot, which the sleep would take
 		return work()

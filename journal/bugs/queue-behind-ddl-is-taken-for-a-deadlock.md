@@ -8,5 +8,7 @@
   waits there for a moment, for a lock that every router's backend holds on its own pid. The store then sees the cycle, and reorders the queue itself.
   Making the DDL or the delete start over was weighed and left: neither can always be run again.
   A cycle that lasts 3 s more still gets a victim. That is so if the member is committing, has yet to take its snapshot, or is `SERIALIZABLE`.
+- **What that broke:** An outside test of the fix found it hanging for good, when it used a connection that was asleep for `pg_backend_pid()`'s signals.
+  Such a connection is now left alone.
 - **Test:** `test/finds/sql/queue-behind-ddl-is-taken-for-a-deadlock.py`, `TestCycleThroughAQueueGetsAVictimIfItIsNotReordered`
 - **Cost:** One more lock for each connection. The call from routers to coordinators has a new version.

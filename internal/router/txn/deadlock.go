@@ -46,8 +46,8 @@ func (tx *Tx) noteResting(conn *pool.Conn, resting bool) {
 	}
 }
 
-// claim comes before anything is queued on a connection.
-func (tx *Tx) claim(conn *pool.Conn) {
+// Claim comes before anything is queued on a connection that has not just been opened.
+func (tx *Tx) Claim(conn *pool.Conn) {
 	tx.mu.Lock()
 	defer tx.mu.Unlock()
 	tx.noteResting(conn, false)
@@ -147,7 +147,10 @@ func (tx *Tx) awaitBackends(held []holding, backends []deadlock.Backend) {
 	for _, b := range backends {
 		for _, h := range held {
 			if err == nil && h.resting && h.store == b.Store {
-				_, err = h.conn.Exec(context.Background(), wire.Text(`SELECT cleave.await_backend($1)`, strconv.Itoa(int(b.PID))))
+				ctx, cancel := context.WithTimeout(tx.cluster.life, store.HoldLimit)
+				_, err = h.conn.Exec(ctx, wire.Text(`SELECT cleave.await_backend($1)`, strconv.Itoa(int(b.PID))))
+				cancel()
+				tx.session.Answered(h.conn)
 			}
 		}
 	}

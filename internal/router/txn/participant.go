@@ -68,7 +68,7 @@ func (tx *Tx) Connect(p *Participant) error {
 			return err
 		}
 	}
-	tx.claim(p.conn)
+	tx.Claim(p.conn)
 	g, err := p.Store.AwaitBriefly(tx.ctx)
 	if err != nil {
 		return err
