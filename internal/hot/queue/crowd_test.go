@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -44,4 +45,54 @@ func TestOnlyACrowdThatItsRowsCannotServeIsRefused(t *testing.T) {
 	assert.Zero(t, refused, "a crowd that fits")
 	refused, _, _ = serveCrowd(crowdAt-1, 100*time.Millisecond)
 	assert.Zero(t, refused, "too few for a crowd")
+}
+
+// grantedWithin has a holder that others may be waiting for ask for rows a and b. Meanwhile is called every millisecond.
+func grantedWithin(q *Queue, limit time.Duration, meanwhile func(now time.Time, actions []Action)) bool {
+	const id = 1000
+	start := time.Unix(1e9, 0)
+	for now := start; now.Sub(start) < limit; now = now.Add(time.Millisecond) {
+		if now.Sub(start) == 100*time.Millisecond {
+			q.Ask(now, id, Request{Want: Hold, Rows: []string{"a", "b"}, Reader: true})
+		}
+		actions, _ := q.Advance(now)
+		if slices.ContainsFunc(actions, func(action Action) bool { a, ok := action.(Answer); return ok && a.ID == id && a.Verdict == Granted }) {
+			return true
+		}
+		meanwhile(now, actions)
+	}
+	return false
+}
+
+func TestAHolderOfTwoRowsGetsToTheStoresDeadlockDetector(t *testing.T) {
+	t.Parallel()
+	t.Run("while scouts wait in turn behind table locks", func(t *testing.T) {
+		q, ticks, fails := New(), 0, map[string]time.Time{}
+		assert.True(t, grantedWithin(q, time.Second, func(now time.Time, actions []Action) {
+			if ticks++; ticks == 1 || ticks == 25 {
+				q.Ask(now, ID(ticks), Request{Want: Commit, Rows: []string{map[int]string{1: "a", 25: "b"}[ticks]}})
+			}
+			for _, action := range actions {
+				if scout, ok := action.(Scout); ok {
+					fails[scout.Rows[0]] = now.Add(50 * time.Millisecond)
+				}
+			}
+			for row, at := range fails {
+				if at.Equal(now) {
+					q.Unseen(now, row)
+				}
+			}
+		}))
+	})
+	t.Run("while its other row keeps changing hands", func(t *testing.T) {
+		q, last := New(), ID(0)
+		assert.True(t, grantedWithin(q, 2*time.Second, func(now time.Time, _ []Action) {
+			if last == 0 {
+				q.Ask(now, 999, Request{Want: Hold, Rows: []string{"a"}})
+			}
+			q.End(now, 2000+last)
+			last++
+			q.Ask(now, 2000+last, Request{Want: Hold, Rows: []string{"b"}})
+		}))
+	})
 }

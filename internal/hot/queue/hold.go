@@ -16,7 +16,7 @@ func (a *advance) hold(t *txn) {
 	case a.isSurplus(t):
 		a.answer(t, Impatient)
 	case !t.mayBlockOthers() || !a.stalled(t):
-		if slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldLong(t, a.now) }) {
+		if slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldLong(t, a.now) }) && (!t.mayBlockOthers() || !a.isKeptOut(t)) {
 			a.keepPlace(t, func(r *row) bool { return r.heldByOthers(t) }) // its other rows are of use meanwhile
 		} else {
 			a.keepPlace(t, func(r *row) bool { return !slices.Contains(t.held, r) })
@@ -99,10 +99,18 @@ func (a *advance) keepPlace(t *txn, at func(*row) bool) {
 	}
 }
 
-// stalled says whether a holder has waited long, for rows that no longer change hands.
+// stalled says whether a holder has waited long: for a row that one client keeps, or for rows that no longer change hands.
+// It lets a batch end that has its turn, and could miss the holder's lock.
 func (a *advance) stalled(t *txn) bool {
-	return a.now.Sub(t.since) > holderPatience && !slices.ContainsFunc(t.rows, func(r *row) bool {
-		return a.now.Sub(r.seen) < holderPatience && r.state != foreign || r.isTurned()
+	moves := func(r *row) bool { // a look that finds it held again is no such change
+		return a.now.Sub(r.seen) < holderPatience && r.state != foreign && (r.state != scouting || !r.occupied)
+	}
+	return a.now.Sub(t.since) > holderPatience && !slices.ContainsFunc(t.rows, (*row).isTurned) && (a.isKeptOut(t) || !slices.ContainsFunc(t.rows, moves))
+}
+
+func (a *advance) isKeptOut(t *txn) bool {
+	return a.now.Sub(t.since) > holderPatience && slices.ContainsFunc(t.rows, func(r *row) bool {
+		return r.heldByOthers(t) && a.now.Sub(later(r.seen, r.heldSince())) > holderPatience
 	})
 }
 
