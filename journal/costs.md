@@ -1,18 +1,65 @@
 # What the fixes cost
 
-Commits 4c74281 and 6ea062b alternated, three runs each, on a virtual machine with 32 cores, otherwise idle, and PostgreSQL 15.18.
-Each run had a new cluster:
+Commits 4c74281 (before) and 6ec2f30 (after) alternated, three runs each, on a virtual machine with 32 cores, otherwise idle, and PostgreSQL 15.18.
+Each run had a new cluster from `cleave dev up`. No run is left out.
 
-    cleave dev up --dir DIR; eval "$(cleave dev env --dir DIR)"
-    # load 20,000 orders; group create, move, flip and finish orders, inventory and billing; VACUUM ANALYZE
+Checkouts (scripts not in this repository) order two of 300 products, by guarded increments (*blind*) or `FOR UPDATE` (*locking*).
+Their first 2 s count only for failures. The data agreed after every run.
+
+## Through a split
+
+Three spellings of a blind checkout (plain, an ORM's, and with settings) share 2,000 orders/s, over 100,000 earlier orders:
+
+    pgbench -n -M extended -c192 -j16 -R1000 -T47 -l -f PLAIN -f ORM -f SETTINGS    # on each of two routers
+
+After 5 s, orders, inventory and billing each move and flip, inventory is reversed and flipped again, and all finish, with 1 s between steps.
+
+| Each run | Before | After |
+| --- | --- | --- |
+| Failed orders | 46, 16, 116 | 0, 0, 0 |
+| Orders/s | 1,976, 1,971, 1,959 | 1,957, 1,974, 1,963 |
+| p50, ms | 20, 22, 22 | 25, 27, 25 |
+| p99, ms | 88, 64, 84 | 86, 83, 87 |
+| Slowest, ms | Infinite, as orders failed | 190, 207, 201 |
+| Last step done, s | 37, 33, 34 | 37, 42, 37 |
+| CPU-seconds, with set-up | 1,053, 1,016, 1,046 | 1,113, 1,071, 1,115 |
+
+Orders no longer failed with `40001` or `40P01`. The median order costs about 3 ms more, and the run 6% more CPU.
+The second run of each lost 23-25 CPU-seconds to the host, and the others under 6.
+
+## After the split
+
+With 20,000 earlier orders, after `VACUUM ANALYZE`. A statement uses a random key, and its figure is a run's mean.
+
     pgbench -n -c1 -T3 -M prepared -f STATEMENT    # also -M extended
-    pgbench -n -M extended -c128 -j16 -R1000 -T13 -l -f BLIND    # on each of two routers
-    pgbench -n -M extended -c6 -j6 -T8 -l -f LOCKING    # likewise
-
-Statements use a random key. Checkouts (scripts not in this repository) order two of 300 products, by guarded increments or
-`FOR UPDATE`. Their first 3 and 2 s are discarded.
+    pgbench -n -M extended -c6 -j6 -T8 -l -f LOCKING    # on each of two routers
 
 | Median (range), ms | Before | After |
+| --- | --- | --- |
+| Read, prepared | 0.33 (0.30-0.34) | 0.37 (0.34-0.43) |
+| Read, unnamed | 0.34 (0.33-0.35) | 0.49 (0.47-0.54) |
+| Update, prepared | 1.50 (1.33-1.63) | 1.65 (1.61-1.70) |
+| Update, unnamed | 1.53 (1.28-1.68) | 1.81 (1.67-1.96) |
+| Two-store join, prepared | 0.99 (0.89-1.01) | 1.17 (1.11-1.17) |
+| Two-store join, unnamed | 1.03 (0.87-1.08) | 1.20 (1.10-1.24) |
+| Locking, orders/s | 320 (318-350) | 294 (273-302) |
+| Locking, p50 | 23 (22-25) | 27 (25-27) |
+| Locking, p99 | 103 (95-108) | 116 (104-121) |
+| Locking, slowest | 117 (111-138) | 173 (114-180) |
+
+Nothing failed. Unnamed reads cost about 40% more, prepared reads 13% and joins 17%, and locking checkouts place 8% fewer orders.
+The other ranges overlap or touch.
+
+Not measured: `make bench`, peak throughput, failover, DDL and several machines.
+
+## The costs of commit 6ea062b
+
+An earlier comparison, made as under "After the split" but with statements that may differ. Its blind checkouts ran on the split cluster too,
+without their first 3 s:
+
+    pgbench -n -M extended -c128 -j16 -R1000 -T13 -l -f BLIND    # on each of two routers
+
+| Median (range), ms | 4c74281 | 6ea062b |
 | --- | --- | --- |
 | Read, prepared | 0.31 (0.30-0.31) | 0.33 (0.31-0.35) |
 | Read, unnamed | 0.32 (0.32-0.33) | 0.44 (0.43-0.47) |
@@ -28,5 +75,3 @@ Statements use a random key. Checkouts (scripts not in this repository) order tw
 
 Nothing failed, and the data agreed. Unnamed reads cost about 35% more, and joins about 20%, in ranges that do not overlap.
 Smaller differences are uncertain: two runs of 6ea062b lost 22 and 45 CPU-seconds to the host, and the others under 5.
-
-Not measured: `make bench`, peak throughput, moves, flips, failover, DDL and several machines.
