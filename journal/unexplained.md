@@ -8,4 +8,5 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | Three blind checkouts at 2,000 orders/s, from 384 clients, had 4 retryable failures in one run through a whole split. 4c74281 had about 100. | Two causes are fixed. These four are not traced. |
 | K52 | A lost router's slow locks | Nothing |
 | K38, K53-K55, K57-K59, K73, K84, K87 | Stalls at full load, on busy machines and at scale; overload; faults in a sale of every kind | Nothing |
+| New | Under clocks that libfaketime made jump, a lock wait lasted 15 s, and a backup hung beside DDL for 3 minutes. One move under faults took over a minute. | Not traced. PostgreSQL's own timers seem not to have fired. A deadlock of a backup and a migration has been fixed since. |
 | K8 | Five nodes, other versions, torn blocks, two lost disks | Outside tests made short fault runs with five nodes and with PostgreSQL 16 and 17, at 4c74281, and found nothing. |

@@ -21,6 +21,13 @@ func (c *Cache) Routine(f *catalog.Function, path []string) *Plan {
 // replaced are the built-in functions whose calls cleave rewrites by their name.
 var replaced = []string{"now", "transaction_timestamp", "txid_current", "pg_current_xact_id", "inet_client_addr", "inet_client_port", "currval", "lastval"}
 
+// shadows says whether a call of one of those could reach f instead.
+func shadows(f *catalog.Function, path []string) bool {
+	at, first := slices.Index(path, f.Schema), strings.Split(f.Arguments, ",")[0]
+	fits := first == "" || strings.Contains(first, " DEFAULT ") || f.Name == "currval"
+	return fits && slices.Contains(replaced, f.Name) && at >= 0 && at < slices.Index(path, "pg_catalog")
+}
+
 func (a *analysis) call(s scope, n *pg.FuncCall) {
 	schema, name := SplitName(n.Funcname)
 	a.schema(schema)
@@ -33,7 +40,7 @@ func (a *analysis) call(s scope, n *pg.FuncCall) {
 	}
 	for _, f := range overloads {
 		a.function(s, f)
-		if at := slices.Index(s.path, f.Schema); schema == "" && slices.Contains(replaced, name) && at >= 0 && at < slices.Index(s.path, "pg_catalog") {
+		if schema == "" && shadows(f, s.path) {
 			a.plan.Shadowed = f.Schema + "." + name
 		}
 		if f.Builtin && n.Args != nil {

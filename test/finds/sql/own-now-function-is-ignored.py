@@ -14,4 +14,6 @@ with pair(SCHEMA, s1="" if CONTROL else "a_*", s2="") as p:
     p.both("SET search_path = frozen, pg_catalog, public")
     p.compare("SELECT count(*) FROM a_offers, shops WHERE ends > now()")
     p.compare("SELECT open_offers()")
+    p.both("CREATE FUNCTION public.now(days int) RETURNS int RETURN days; SET search_path = public, pg_catalog")
+    p.compare("SELECT now(1), open_offers() FROM a_offers WHERE ends < now()", may_refuse=False)
     p.finish()
