@@ -80,8 +80,8 @@ func bridges(out map[node][]edge, n node) bool {
 	return false
 }
 
-// A detour is a part of a cycle that lies in one store. If the node at its end waits there for the backend at its start, the
-// store sees a cycle of its own.
+// A detour is a part of a cycle that lies in one store, and needs a soft edge. If the node at its end waits there for the
+// backend at its start, the store sees a cycle of its own.
 type detour struct {
 	start Backend
 	since int64
@@ -103,12 +103,13 @@ func detours(edges []edge) (found []detour) {
 		if start.router == "" || !slices.ContainsFunc(entered[start], func(store string) bool { return store != first.store }) {
 			continue
 		}
-		for end := range reach(out, start, first.store) {
-			if end == start || end.router == "" || !slices.ContainsFunc(out[end], func(e edge) bool { return e.store != first.store }) {
+		held := reach(out, start, func(e edge) bool { return e.store == first.store && !e.soft })
+		for end := range reach(out, start, func(e edge) bool { return e.store == first.store }) {
+			if held[end] || end.router == "" || !slices.ContainsFunc(out[end], func(e edge) bool { return e.store != first.store }) {
 				continue
 			}
 			if beyond[end] == nil {
-				beyond[end] = reach(out, end, "")
+				beyond[end] = reach(out, end, func(edge) bool { return true })
 			}
 			if beyond[end][start] {
 				found = append(found, detour{Backend{first.store, first.pid}, first.since, end})
@@ -118,12 +119,12 @@ func detours(edges []edge) (found []detour) {
 	return found
 }
 
-// reach returns a node and all that it waits for, in one store or with "" in any.
-func reach(out map[node][]edge, from node, store string) map[node]bool {
+// reach returns a node and all that it waits for, by the edges that may be followed.
+func reach(out map[node][]edge, from node, follow func(edge) bool) map[node]bool {
 	seen := map[node]bool{from: true}
 	for todo := []node{from}; len(todo) > 0; todo = todo[1:] {
 		for _, e := range out[todo[0]] {
-			if (store == "" || e.store == store) && !seen[e.to] {
+			if follow(e) && !seen[e.to] {
 				seen[e.to], todo = true, append(todo, e.to)
 			}
 		}
