@@ -82,33 +82,45 @@ func groupApplyCommand(a *app) *cobra.Command {
 	})
 }
 
-func moveFlag(cmd *cobra.Command) *bool {
-	return cmd.Flags().Bool("move", false, "move, flip and finish the tables that are not in the store of the group that they join")
+// carrying says whether and how tables may change stores.
+type carrying struct{ asked, evict bool }
+
+func moveFlag(cmd *cobra.Command) *carrying {
+	var move carrying
+	cmd.Flags().BoolVar(&move.asked, "move", false, "move, flip and finish the tables that are not in the store of the group that they join")
+	cmd.Flags().BoolVar(&move.evict, "evict", false, "with --move, roll back slow writers, if those tables are never without one")
+	return &move
 }
 
-func declare(ctx context.Context, c *mover.Client, declarations []group.Declaration, mode group.Mode, move bool) ([]group.Group, error) {
+func declare(ctx context.Context, c *mover.Client, declarations []group.Declaration, mode group.Mode, move carrying) ([]group.Group, error) {
 	for {
 		limited, cancel := context.WithTimeout(ctx, groupTimeout)
 		groups, err := group.Declare(limited, c.Stores, declarations, mode)
 		cancel()
 		elsewhere, ok := errors.AsType[*group.ElsewhereError](err)
-		if !ok || !move {
+		if !ok || !move.asked {
 			return groups, err
 		}
-		if err := carry(ctx, c, elsewhere); err != nil {
+		if err := carry(ctx, c, elsewhere, move.evict); err != nil {
 			return nil, err
 		}
 	}
 }
 
 // carry takes tables to another store, in a group of their own.
-func carry(ctx context.Context, c *mover.Client, trip *group.ElsewhereError) error {
+func carry(ctx context.Context, c *mover.Client, trip *group.ElsewhereError, evict bool) error {
 	name, err := group.Transit(ctx, c.Stores, trip.Members)
 	if err != nil {
 		return err
 	}
+	var flip mover.FlipRequest
 	if _, err = c.Move(ctx, name, trip.To, 0); err == nil {
-		_, err = c.Flip(ctx, name, mover.FlipOptions{})
+		flip, err = c.Flip(ctx, name, mover.FlipOptions{Evict: evict})
+	}
+	if flip.Refusal != "" { // so that the command can be given again
+		if _, failure := c.Abort(ctx, name); failure == nil {
+			return fmt.Errorf("%w\nthe tables rest in group %s until you declare the groups again", err, name)
+		}
 	}
 	if err == nil {
 		_, err = c.Finish(ctx, name, func(mover.Job) error { return nil })
