@@ -180,7 +180,7 @@ func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Con
 			return err
 		}
 		if err := indexstep.FollowOwners(ctx, seeded); err != nil {
-			return err
+			return StartOverIfLocked(err)
 		}
 		if err := compareSettled(ctx, grants[0], everything, seeded[0], seeded[1:]...); err != nil {
 			return err

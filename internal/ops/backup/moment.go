@@ -126,7 +126,7 @@ func (m moment) take(ctx context.Context, stores *store.Set) error {
 		everything, seeded = append(everything, xact.Table{Store: src.store, Name: store.AllTables}), append(seeded, src.store)
 	}
 	if err := indexstep.FollowOwners(ctx, seeded); err != nil { // the script has the indexes that are valid in the first store
-		return err
+		return seed.StartOverIfLocked(err)
 	}
 	if err := m.each(func(src *source) error { return src.beginAnew(ctx) }); err != nil {
 		return err

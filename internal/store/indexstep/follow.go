@@ -101,7 +101,7 @@ func followOwner(ctx context.Context, first *pgx.Conn, stores []*store.Store, ta
 			lacking := slices.ContainsFunc(slices.Collect(maps.Values(found)), func(other map[string]Index) bool { _, has := other[name]; return !has })
 			switch want, known := owners[name]; {
 			case lacking && i.Failed && rebuildsRemnant.MatchString(i.Name):
-				_, err = at.Last().Pool.Exec(ctx, `DROP INDEX CONCURRENTLY IF EXISTS `+name)
+				err = dropRemnant(ctx, at, name)
 			case !known || want.Failed == i.Failed:
 				continue
 			default:
@@ -116,9 +116,24 @@ func followOwner(ctx context.Context, first *pgx.Conn, stores []*store.Store, ta
 	return errors.Join(append(errs, err)...)
 }
 
+// patience bounds each wait for a table: clients queue behind it, and its holder may be waiting for the caller.
+const patience = `lock_timeout = '1s'`
+
+func dropRemnant(ctx context.Context, at *store.Store, index string) error {
+	conn, err := at.Last().Connect(ctx)
+	if err != nil {
+		return err
+	}
+	defer func() { _ = conn.Close(ctx) }()
+	if _, err = conn.Exec(ctx, `SET `+patience); err == nil {
+		_, err = conn.Exec(ctx, `DROP INDEX CONCURRENTLY IF EXISTS `+index)
+	}
+	return err
+}
+
 func setValidity(ctx context.Context, at *store.Store, index string, valid bool) error {
 	return pgx.BeginFunc(ctx, at.Last().Pool, func(tx pgx.Tx) error {
-		_, err := tx.Exec(ctx, `SET LOCAL session_replication_role = replica; SET LOCAL cleave.relay = on`)
+		_, err := tx.Exec(ctx, `SET LOCAL session_replication_role = replica; SET LOCAL cleave.relay = on; SET LOCAL `+patience)
 		if err == nil {
 			_, err = tx.Exec(ctx, `SELECT CASE WHEN $2 THEN cleave.rebuild_index(index) ELSE cleave.invalidate_index(index) END
 				FROM to_regclass($1) index WHERE index IS NOT NULL`, index, valid)

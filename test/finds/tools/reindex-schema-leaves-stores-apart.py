@@ -29,6 +29,11 @@ with cluster("shared,s1,s2", nodes=1, routers=1) as c, plain() as restored, conn
     restore(restored, c.dir / "backup.sql").check_returncode()
     with connect(restored) as copy:
         kept = answer(copy, "INSERT INTO a VALUES (4, 0)") == "ERROR 23505"
+    db.execute("CREATE FUNCTION fails(n int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS "
+               "$$ BEGIN RETURN 1 / coalesce(current_setting('w.divisor', true), '1')::int; END $$; CREATE INDEX ON a (fails(n))")
+    with connect(c.routers()[0]) as failing:
+        failing.execute("SET w.divisor = 0")
+        answer(failing, "REINDEX SCHEMA CONCURRENTLY public")  # which leaves a remnant in the owner of a
     answer(db, "CREATE INDEX CONCURRENTLY ON v ((1 / n))")
     db.execute("UPDATE v SET n = 1")
     db.execute("VACUUM v" if CONTROL else "VACUUM FULL v")
