@@ -6,5 +6,6 @@
   before the split hid that from the event trigger in the same way.
 - **Fix:** A direct connection's DDL holds seeding off too, and is stray if it cannot. Whether the database is split is read from a file's size, which no snapshot
   hides.
+- **A first version** used the lock that a backup takes too, so DDL during a backup counted as stray.
 - **Test:** `test/finds/moves/direct-migration-open-at-first-seeding-is-lost.py`.
 - **Cost:** The first move waits for such a transaction.

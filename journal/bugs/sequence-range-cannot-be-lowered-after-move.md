@@ -6,5 +6,7 @@
   too.
 - **Fix:** Before such a statement a router takes the placeholders back to the start, under the statement's own lock. They are used up again before
   the commit. For a function's DDL, which a router hears of too late, two event triggers do the same, and take the name from the call stack.
+- **A first version** rewound a table's identity for any `ALTER TABLE` with the word `type` in it. An outside test found that a `DO` block that caught its own
+  `duplicate_column` then got `0A000`, for having used the sequence. Only a change of the identity column counts now.
 - **Test:** `test/finds/moves/sequence-range-cannot-be-lowered-after-move.py`.
 - **Cost:** None.

@@ -101,8 +101,11 @@ func install(ctx context.Context, first, target *store.Store, script string, mod
 // asReplica keeps the application's event triggers from firing.
 const asReplica = `SET LOCAL session_replication_role = replica; `
 
+// watchForStrays first waits for the direct connections' DDL that is open, which is no stray.
 func watchForStrays(ctx context.Context, first *store.Grant) error {
-	_, err := first.Pool.Exec(ctx, `SELECT cleave.watch_ddl(); INSERT INTO cleave.split SELECT WHERE NOT EXISTS (SELECT FROM cleave.split)`)
+	_, err := first.Pool.Exec(ctx, `SELECT cleave.watch_ddl();
+		SELECT pg_advisory_xact_lock(hashtextextended('cleave split', 0)) WHERE NOT EXISTS (SELECT FROM cleave.split);
+		INSERT INTO cleave.split SELECT WHERE NOT EXISTS (SELECT FROM cleave.split)`)
 	return err
 }
 

@@ -157,6 +157,15 @@ func TestSeedingWaitsForARoutersDDL(t *testing.T) {
 	require.Equal(t, "late", text(t, second, `SELECT 'late'::regclass::text`))
 }
 
+func TestDirectDDLBeforeTheSplitIsNotStrayWhileRoutersAreKeptOut(t *testing.T) {
+	_, stores, first, _ := start(t)
+	require.NoError(t, seed.WithoutDDL(t.Context(), stores, func(ctx context.Context, _ *store.Grant) error { // as by a backup
+		_, err := first.Exec(ctx, `CREATE TABLE meanwhile ()`)
+		return err
+	}))
+	require.Equal(t, "0", text(t, first, `SELECT count(*)::text FROM cleave.strays`))
+}
+
 func TestStoresThatWaitTogetherAreAllSeededButAnUnfitOne(t *testing.T) {
 	c := pgtest.Cluster(t, "shared", "orders", "billing", "occupied")
 	stores, err := store.Open(c, nil)

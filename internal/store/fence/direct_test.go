@@ -85,9 +85,18 @@ func TestSetvalOnAnOldCopyIsRefused(t *testing.T) {
 	refused(t, superuser, setvals...)
 	require.EqualValues(t, 42, number(t, target.app(), `SELECT nextval('orders_id_seq')`))
 	exec(t, early, `SELECT setval('customers_id_seq', 9); CREATE TEMP SEQUENCE own; SELECT setval('own', 9), setval(NULL, 9)`)
+	exec(t, superuser, `REVOKE EXECUTE ON FUNCTION setval(regclass, bigint, boolean) FROM PUBLIC`)
+	for _, name := range []string{"setval", "cleave_setval"} {
+		_, err = early.Exec(t.Context(), `SELECT `+name+`('customers_id_seq', 9, true)`)
+		require.Equal(t, "42501", sqlstate.Of(err), name)
+	}
+	exec(t, early, `SELECT setval('customers_id_seq', 9)`)
 	out, err := source.dump("--exclude-schema=cleave", "--exclude-table=orders*", "--exclude-table=events*")
 	require.NoError(t, err, out)
 	require.NotContains(t, out, "cleave_se")
+
+	exec(t, superuser, `GRANT EXECUTE ON FUNCTION setval(regclass, bigint, boolean) TO app`)
+	exec(t, early, `SELECT setval('customers_id_seq', 9, true)`)
 
 	// It outlives cleave's schema, and can be taken off.
 	exec(t, superuser, `BEGIN; DROP SCHEMA cleave CASCADE; SELECT setval('customers_id_seq', 10); ROLLBACK; SELECT cleave.release_setval()`)
@@ -112,6 +121,13 @@ func TestNoDirectClientDrawsBehindTheFence(t *testing.T) {
 	require.Error(t, err)
 	require.EqualValues(t, 3, number(t, target.app(), draw))
 	require.EqualValues(t, 1, number(t, source.db, body))
+}
+
+func TestATemporaryTableDoesNotKeepTheSealThatItCopies(t *testing.T) {
+	_, target := pair(t)
+	app := target.app(`CREATE TEMP TABLE staging (LIKE orders INCLUDING ALL)`, `INSERT INTO staging VALUES (1)`)
+	require.EqualValues(t, 1, number(t, app, `SELECT count(*) FROM staging`))
+	refused(t, app, `TABLE orders`)
 }
 
 func TestACyclingSequenceGivesNoValueInAPlaceholder(t *testing.T) {

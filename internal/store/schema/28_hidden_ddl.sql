@@ -61,14 +61,14 @@ BEGIN
     END IF;
 END $$;
 
--- Tries to keep any store from being seeded until the transaction ends. To wait for this lock, with a table's in hand, would keep
--- pg_dump waiting too.
+-- Tries to keep the first seeding waiting until a direct connection's transaction ends. A backup holds the lock below, and not this one.
 CREATE FUNCTION cleave.holds_off_seeding() RETURNS boolean LANGUAGE sql
-RETURN CASE WHEN (SELECT first FROM cleave.meta) THEN pg_try_advisory_xact_lock_shared(hashtextextended('cleave ddl', 0)) ELSE true END;
+RETURN CASE WHEN pg_try_advisory_xact_lock_shared(hashtextextended('cleave split', 0)) THEN NOT cleave.is_split() ELSE false END;
 
+-- To wait for this lock, with a table's in hand, would keep pg_dump waiting too.
 CREATE FUNCTION cleave.keep_seeding_out() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NOT cleave.holds_off_seeding() THEN
+    IF (SELECT first FROM cleave.meta) AND NOT pg_try_advisory_xact_lock_shared(hashtextextended('cleave ddl', 0)) THEN
         PERFORM cleave.doom('40001', 'a store is being given the schema', 'Nothing was applied. Run the transaction again.');
     END IF;
 END $$;

@@ -44,6 +44,10 @@ BEGIN
     ALTER EVENT TRIGGER cleave_publications ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_grant ON ddl_command_start WHEN TAG IN ('GRANT', 'REVOKE', 'DROP OWNED') EXECUTE FUNCTION cleave.await_turn_to_grant();
     ALTER EVENT TRIGGER cleave_grant ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_grant_end ON ddl_command_end WHEN TAG IN ('GRANT', 'REVOKE', 'DROP OWNED') EXECUTE FUNCTION cleave.follow_grant();
+    ALTER EVENT TRIGGER cleave_grant_end ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_temporary ON ddl_command_end WHEN TAG IN ('CREATE TABLE') EXECUTE FUNCTION cleave.unseal_temporary();
+    ALTER EVENT TRIGGER cleave_temporary ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_function ON ddl_command_start
     WHEN TAG IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'ALTER ROUTINE', 'DROP FUNCTION', 'DROP ROUTINE', 'GRANT', 'REVOKE')
     EXECUTE FUNCTION cleave.await_turn_for_function();

@@ -24,6 +24,9 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         "INSERT INTO invoices (total) VALUES (2) RETURNING id", "SELECT nextval('plain')",
         "SELECT max_value FROM pg_sequences WHERE schemaname = 'public' ORDER BY 1")]
     right = ["ALTER TABLE"] * 2 + ["DO"] * 2 + [[(1,)]] * 3 + [[(2,)], [(1,)], [(9999,), (32767,)]]
+    for change in "ADD total int CHECK (total::text <> 'type')", "ALTER total TYPE date":
+        got.append(answer(db, f"DO $$ BEGIN ALTER TABLE invoices {change}; EXCEPTION WHEN duplicate_column OR datatype_mismatch THEN NULL; END $$"))
+        right.append("DO")
     for store, sequence in () if CONTROL else (("shared", "invoices_id_seq"), ("s1", "plain")):
         got.append(answer(connect(c.primary(store)["dsn"]), f"SELECT nextval('{sequence}')"))
         right.append("ERROR 2200H")
