@@ -50,7 +50,23 @@ With 20,000 earlier orders, after `VACUUM ANALYZE`. A statement uses a random ke
 Nothing failed. Unnamed reads cost about 40% more, prepared reads 13% and joins 17%, and locking checkouts place 8% fewer orders.
 The other ranges overlap or touch.
 
-Not measured: `make bench`, peak throughput, failover, DDL and several machines.
+## The sample shop
+
+    make bench ARGS="--rate 3000"    # one run through the split, with no search
+
+| Each run | Before | After |
+| --- | --- | --- |
+| p50, ms | 28, 19, 19 | 26, 22, 21 |
+| p99, ms | 130, 69, 70 | 89, 77, 87 |
+| Slowest, ms | 573, 203, 197 | 244, 226, 246 |
+| Longest stall, ms | 244, 129, 121 | 147, 129, 138 |
+| CPU-seconds, with set-up | 1,276, 922, 913 | 1,025, 1,069, 1,068 |
+
+No order failed, and the promises that this load tests held. The first run of 4c74281 lost 116 CPU-seconds to the host (the others under 6),
+missed the p99 of 100 ms, and was stopped at a limit of 75 s, after it had printed its figures.
+Against the other two, the fixes add 7-20 ms to the p99 and about 16% to the CPU, so the highest rate has probably fallen.
+
+Not measured: the search of `make bench` for that rate, failover, DDL and several machines.
 
 ## The costs of commit 6ea062b
 
