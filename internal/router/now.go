@@ -16,6 +16,7 @@ import (
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/sql/txtime"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
@@ -98,7 +99,7 @@ func (h *habit) guessesInACrowd() bool { return h.retimes.Load() > oftenRetimed 
 
 // timeMemo is kept with a plan.
 type timeMemo struct {
-	rewritten *lru.Cache[string, string]
+	rewritten *lru.Cache[string, txtime.Timed]
 	habit     *habit
 }
 
@@ -108,7 +109,7 @@ func (c *clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
 		return memo
 	}
 	memo = &timeMemo{habit: &habit{}}
-	memo.rewritten, _ = lru.New[string, string](maxPlanVariants)
+	memo.rewritten, _ = lru.New[string, txtime.Timed](maxPlanVariants)
 	memo.habit.ownTime.Store(c.stores.First())
 	if c.tx.View.Analyzer.StoresTime() {
 		memo.habit.left.Store(firstGuesses)
@@ -152,7 +153,7 @@ func (c *clock) shareTime(r *request) error {
 	if r.ownTime = c.from != nil && c.from.Store == home; r.ownTime && t.Cascades == nil && r.Kind != analyze.DDL && c.runsOnlyAt(r.Plan, home) {
 		return nil
 	}
-	return c.giveTime(r)
+	return c.giveTime(r, home)
 }
 
 // spreadsWords says whether a lone statement's words for the time could be parsed in several stores.
@@ -321,12 +322,17 @@ func (c *clock) takeOwnTime(r *request, home *store.Store) error {
 	return nil
 }
 
-// spellsNoDefaults is also true where the role may not be allowed to name the columns that have them.
+// spellsNoDefaults is true of an INSERT that cannot come to run in the first store, as the others' defaults can be told the time.
+// It is also true where the role may not be allowed to name the columns that have them.
 func (c *clock) spellsNoDefaults(r *request) bool {
 	byColumn := func(table *catalog.Relation) bool {
 		return slices.ContainsFunc(table.Columns, func(column *catalog.Column) bool { return column.Granted })
 	}
-	return r.Kind == analyze.Insert && (c.tx.ChangedSchema || slices.ContainsFunc(r.Writes, byColumn))
+	mayBeInFirst := func(table *catalog.Relation) bool {
+		place := c.tx.View.Place(table.Group)
+		return place.Store == nil || place.Store.Index == 0 || place.Peer == c.stores.First().Name
+	}
+	return r.Kind == analyze.Insert && (c.tx.ChangedSchema || slices.ContainsFunc(r.Writes, byColumn) || !slices.ContainsFunc(r.Writes, mayBeInFirst))
 }
 
 func (c *clock) takeTimeOf(at *store.Store) error {

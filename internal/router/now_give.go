@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
@@ -16,7 +17,7 @@ import (
 )
 
 // giveTime brings the transaction's time to a statement that runs in another store than the time is from.
-func (c *clock) giveTime(r *request) error {
+func (c *clock) giveTime(r *request, home *store.Store) error {
 	t := r.Time
 	if !t.Any() {
 		return nil
@@ -34,57 +35,69 @@ func (c *clock) giveTime(r *request) error {
 	case !t.InText || r.Kind == analyze.DDL:
 		return nil
 	case r.Kind < analyze.Select || r.Kind > analyze.Merge || strategy.ReturnsRuleRows(r.Plan, r.simple) || len(r.query.Params) >= analyze.MaxParams:
-		return c.writeTimeIn(r)
+		return c.writeTimeIn(r, home)
 	}
-	return c.passTime(r)
+	return c.passTime(r, home)
 }
 
 // passTime rewrites a statement to take the time as one more parameter.
-func (c *clock) passTime(r *request) error {
+func (c *clock) passTime(r *request, home *store.Store) error {
 	q, ok := parameterized(r)
 	if !ok {
 		return nil
 	}
-	memo := c.timeMemoOf(r.Plan)
-	sql, known := memo.rewritten.Get(q.SQL)
+	memo, key := c.timeMemoOf(r.Plan), q.SQL
+	if r.Kind == analyze.Insert && !c.spellsNoDefaults(r) {
+		key += "\x00" + home.Name
+	}
+	timed, known := memo.rewritten.Get(key)
 	if !known {
 		var err error
-		if sql, err = c.timedSQL(r, q.SQL, txtime.Parameter(len(q.Params)+1)); err != nil {
+		if timed, err = c.timedSQL(r, home, q.SQL, txtime.Parameter(len(q.Params)+1)); err != nil {
 			return err
 		}
 		if !c.tx.ChangedSchema {
-			memo.rewritten.Add(q.SQL, sql)
+			memo.rewritten.Add(key, timed)
 		}
 	}
-	if sql == "" {
+	if timed.SQL == "" {
 		return nil
 	}
 	q = q.Extensible(1)
 	q.Append(c.now, pgtype.TimestamptzOID, pgtype.BinaryFormatCode)
-	q.SQL, r.ownTime = sql, false
-	return c.rewrite(r, q)
+	r.ownTime = false
+	return c.useTimed(r, home, q, timed)
 }
 
 // writeTimeIn is passTime for statements that may take no parameter.
-func (c *clock) writeTimeIn(r *request) (err error) {
+func (c *clock) writeTimeIn(r *request, home *store.Store) error {
 	q := r.query
 	moment := time.UnixMicro(int64(binary.BigEndian.Uint64(c.now)) + postgresEpoch)
-	if q.SQL, err = c.timedSQL(r, q.SQL, txtime.Constant(moment)); q.SQL == "" {
+	timed, err := c.timedSQL(r, home, q.SQL, txtime.Constant(moment))
+	if err != nil || timed.SQL == "" {
 		return err
 	}
 	q.Once = true
+	return c.useTimed(r, home, q, timed)
+}
+
+func (c *clock) useTimed(r *request, home *store.Store, q wire.Query, timed txtime.Timed) error {
+	if q.SQL = timed.SQL; timed.Table != nil {
+		c.tx.Participant(home).OweOnce(wire.Text(`SELECT cleave.require_defaults($1, $2)`, timed.Table.Qualified, literal.Array(timed.Defaults)))
+	}
 	return c.rewrite(r, q)
 }
 
-func (c *clock) timedSQL(r *request, sql, now string) (string, error) {
-	if c.tx.ChangedSchema || c.spellsNoDefaults(r) {
-		return txtime.Rewrite(sql, now)
+func (c *clock) timedSQL(r *request, home *store.Store, sql, now string) (timed txtime.Timed, err error) {
+	if r.Kind != analyze.Insert || c.spellsNoDefaults(r) {
+		timed.SQL, err = txtime.Rewrite(sql, now)
+		return timed, err
 	}
 	ctx, cancel := context.WithTimeout(c.tx.Context(), store.HoldLimit)
 	defer cancel()
-	db, err := c.tracker.AnyStore().Pool(ctx)
+	db, err := home.Pool(ctx)
 	if err != nil {
-		return "", err
+		return timed, err
 	}
 	return txtime.RewriteWithDefaults(ctx, sql, now, r.Path, c.tx.View.Catalog, db)
 }

@@ -73,7 +73,7 @@ func (s *session) releaseSavepoint(r *request) (string, error) {
 		return "", err
 	}
 	tx.Owe(tx.log[at].command("RELEASE"), nil)
-	kept := slices.DeleteFunc(tx.log[at:], func(l logged) bool { return l.savepoint != "" })
+	kept := slices.DeleteFunc(tx.log[at:], func(l logged) bool { return l.savepoint != "" || l.mode }) // READ ONLY ends with its savepoint
 	tx.log = tx.log[:at+len(kept)]
 	s.keys.enforcer().Release(r.Name)
 	return "RELEASE", nil

@@ -27,9 +27,12 @@ func (seq *sequences) supplySequences(r *request) error {
 		if err != nil {
 			return false, err
 		}
+		unseen := drawsUnseen(drawn) && (drawn.Unknown || !seq.insertsPlainRow(r, tree))
 		changed := analyze.ReplaceCalls(tree, func(n *pg.Node) (name, sql string) {
-			if name = valueCall(n); name != "" && err == nil {
-				sql, err = seq.sequenceValue(r, n.GetFuncCall(), drawn)
+			if name = valueCall(n); name != "" && r.Kind == analyze.Declare {
+				err = sqlstate.Errorf(sqlstate.Unsupported, "a cursor cannot call %s, whose value may change before it is read; pass the value in", name)
+			} else if name != "" && err == nil {
+				sql, err = seq.sequenceValue(r, n.GetFuncCall(), drawn, unseen)
 			}
 			if sql == "" {
 				return "", ""
@@ -107,9 +110,41 @@ func (seq *sequences) drawnBy(tree *pg.Node) (*analyze.Plan, error) {
 	return found[0].Plan, nil
 }
 
-// sequenceValue answers one call, or returns "" to leave it to the store.
-func (seq *sequences) sequenceValue(r *request, call *pg.FuncCall, drawn *analyze.Plan) (string, error) {
-	if drawn.Unknown && drawn.State.Nextval {
+// insertsPlainRow says whether a statement inserts one row, and has all its values before any trigger or function could draw.
+func (seq *sequences) insertsPlainRow(r *request, tree *pg.Node) bool {
+	insert := tree.GetInsertStmt()
+	if len(insert.GetSelectStmt().GetSelectStmt().GetValuesLists()) != 1 || insert.WithClause != nil || insert.OnConflictClause != nil {
+		return false
+	}
+	mayDraw := func(n *pg.Node) bool {
+		if n.GetFuncCall() == nil || valueCall(n) != "" {
+			return n.GetSubLink() != nil
+		}
+		schema, name := analyze.SplitName(n.GetFuncCall().Funcname)
+		overloads := seq.tx.View.Catalog.Functions(r.Path, schema, name)
+		return overloads == nil || slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return !f.Builtin || f.Name == "nextval" || f.Name == "setval" })
+	}
+	asksLater := func(target *pg.Node) bool {
+		return slices.ContainsFunc(analyze.Find[*pg.Node](target), func(n *pg.Node) bool { return valueCall(n) != "" })
+	}
+	return !slices.ContainsFunc(analyze.Find[*pg.Node](tree), mayDraw) && !slices.ContainsFunc(insert.ReturningList, asksLater)
+}
+
+// mayDrawUnseen says whether a statement's hidden draws could be from the named sequence. A temporary table's defaults are
+// taken to use temporary ones, and no store draws from another's.
+func (seq *sequences) mayDrawUnseen(r *request, drawn *analyze.Plan, name string) bool {
+	relations := seq.tx.View.Catalog.Relations
+	i := slices.IndexFunc(relations, func(rel *catalog.Relation) bool { return rel.Qualified == name })
+	if i < 0 || !drawn.Opaque {
+		return i < 0
+	}
+	home, err := seq.mainHome(&request{Statement: analyze.Statement{SQL: r.SQL, Plan: drawn}})
+	return err != nil || home == seq.tx.View.Place(relations[i].Group).Store
+}
+
+// sequenceValue answers one call, or returns "" to leave it to the store. Unseen says that a hidden draw may come before it.
+func (seq *sequences) sequenceValue(r *request, call *pg.FuncCall, drawn *analyze.Plan, unseen bool) (string, error) {
+	if drawn.Unknown && drawn.State.Nextval || unseen && len(call.GetArgs()) == 0 {
 		return "", nil
 	}
 	if len(call.GetArgs()) == 0 {
@@ -120,7 +155,8 @@ func (seq *sequences) sequenceValue(r *request, call *pg.FuncCall, drawn *analyz
 		return "", err
 	}
 	oid, name, err := seq.readableSequence(r, argument)
-	if name == "" || slices.ContainsFunc(drawn.Sequences, func(rel *catalog.Relation) bool { return rel.Qualified == name }) {
+	if name == "" || slices.ContainsFunc(drawn.Sequences, func(rel *catalog.Relation) bool { return rel.Qualified == name }) ||
+		unseen && seq.mayDrawUnseen(r, drawn, name) {
 		return "", err
 	}
 	if _, known := seq.values[oid]; !known {

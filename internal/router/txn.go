@@ -129,7 +129,11 @@ func (s *session) setTransaction(r *request) (string, error) {
 	if strings.Contains(strings.ToLower(r.Shape), "snapshot") && len(s.tx.View.Owners) > 1 {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "a snapshot belongs to one store, and cannot be imported through a router")
 	}
-	return "SET", s.runEverywhere(logged{query: r.plain(), mode: true})
+	tag := "SET"
+	if strings.HasPrefix(strings.ToLower(r.Shape), "reset") {
+		tag = "RESET"
+	}
+	return tag, s.runEverywhere(logged{query: r.plain(), mode: true})
 }
 
 func (s *session) setConstraints(r *request) (string, error) {

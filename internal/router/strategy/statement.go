@@ -168,6 +168,8 @@ func (s *Statement) inOneStore() (Strategy, Reason) {
 		return Optimistic, "it reads one crossed table"
 	case ReturnsRuleRows(s.Plan, s.Simple), s.Simple && s.Temporary && !s.Rewritten && s.Kind >= analyze.Insert && s.Kind <= analyze.Delete:
 		return Simple, "only the simple protocol returns a rule's rows"
+	case s.Simple && s.State.ListsCursors && s.Kind == analyze.Select && !s.Rewritten:
+		return Simple, "in the extended protocol it would list its own portal"
 	}
 	switch {
 	case !s.Alone || s.Home.Begun:

@@ -1,8 +1,10 @@
 package txn
 
 import (
+	"bytes"
 	"cmp"
 	"context"
+	"slices"
 	"time"
 
 	"cleave/internal/commit/barrier"
@@ -52,6 +54,13 @@ func (p *Participant) Began() time.Time { return p.began }
 
 // Owe has a query go ahead of the participant's next statement.
 func (p *Participant) Owe(q wire.Query) { p.owed = append(p.owed, q) }
+
+// OweOnce is Owe for a query that need not run twice in a row, as ahead of a pipeline of like statements.
+func (p *Participant) OweOnce(q wire.Query) {
+	if !slices.ContainsFunc(p.owed, func(o wire.Query) bool { return o.SQL == q.SQL && slices.EqualFunc(o.Params, q.Params, bytes.Equal) }) {
+		p.Owe(q)
+	}
+}
 
 // Lost says whether its connection has broken.
 func (p *Participant) Lost() bool { return p.conn != nil && p.conn.Lost() != nil }

@@ -129,11 +129,21 @@ func (a *analysis) timeInDDL(s scope, tree *pg.Node) {
 }
 
 // TakesDefaults says whether the defaults that an INSERT uses can be written into it. A constant changes nothing in
-// a query's grouping, but would be one branch's alone in a UNION.
+// a query's grouping, but would be one branch's alone in a UNION, and its type may have no equality for DISTINCT.
 func TakesDefaults(n *pg.InsertStmt) bool {
 	source := n.GetSelectStmt().GetSelectStmt()
-	return n != nil && n.WithClause == nil && !usesDefault(n.OnConflictClause) &&
-		source.GetLarg() == nil && (source == nil || source.ValuesLists != nil || n.Cols != nil)
+	expands := slices.ContainsFunc(source.GetValuesLists(), func(row *pg.Node) bool { return Find[*pg.A_Star](row) != nil })
+	return n != nil && n.WithClause == nil && !usesDefault(n.OnConflictClause) && !expands &&
+		source.GetLarg() == nil && source.GetDistinctClause() == nil && (source == nil || source.ValuesLists != nil || n.Cols != nil)
+}
+
+// IsSpelled says whether a column's default reads the time, and means the same when it is written into an INSERT: it has one
+// value for the whole statement, whenever it is evaluated, and names nothing that the caller might not be allowed to.
+func IsSpelled(c *catalog.Column) bool {
+	const firstUserOID = 16384
+	d := c.Default
+	return d != nil && d.Clock == catalog.SharedClock && c.TypeOID < firstUserOID && !c.Domain && len(d.Sequences) == 0 &&
+		!slices.ContainsFunc(d.Functions, func(f *catalog.Function) bool { return !f.Builtin || f.Volatile })
 }
 
 // timeInCascade notes a table on which a foreign key's action, which a router runs, reads the time.
@@ -156,7 +166,7 @@ func (a *analysis) timeInCascade(s scope, k *catalog.ForeignKey, action catalog.
 
 var timeWords = regexp.MustCompile(`(?i)\bnow\s*\(|\b(transaction_timestamp|current_(timestamp|date|time)|localtime(stamp)?)\b`)
 
-// StoresTime says whether any function, view, policy or constraint of the schema reads the time.
+// StoresTime says whether any function, view, policy, constraint or default that cannot be spelled out reads the time.
 func (c *Cache) StoresTime() bool { return c.storesTime() }
 
 func storesTime(c *catalog.Catalog) bool {
@@ -164,6 +174,9 @@ func storesTime(c *catalog.Catalog) bool {
 		return f.Extension == "moddatetime" || f.Uses.Clock != catalog.NoClock || timeWords.MatchString(f.Source)
 	}) || slices.ContainsFunc(c.Relations, func(r *catalog.Relation) bool {
 		return max(r.Query.Clock, r.Policies.Clock, r.Rules.Clock) != catalog.NoClock ||
+			slices.ContainsFunc(r.Columns, func(c *catalog.Column) bool {
+				return c.Default != nil && c.Default.Clock == catalog.SharedClock && !c.Domain && !IsSpelled(c)
+			}) ||
 			slices.ContainsFunc(r.Checks, func(check *catalog.Check) bool { return check.Uses.Clock != catalog.NoClock })
 	})
 }

@@ -183,7 +183,7 @@ func (a *analysis) defaults(s scope, r *catalog.Relation, given []string) {
 			continue
 		}
 		d := *c.Default
-		if s.own && r.Root == a.spelled && r.HasRows() && !c.Domain && d.Clock != catalog.NoClock {
+		if s.own && r.Root == a.spelled && r.HasRows() && IsSpelled(c) {
 			a.plan.Time.InText, d.Clock = true, catalog.NoClock
 		}
 		a.depend(s, d, false)

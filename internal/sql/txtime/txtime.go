@@ -33,21 +33,33 @@ func Rewrite(sql, now string) (string, error) {
 	return printReplaced(tree, now)
 }
 
+// Timed is a statement that takes the time as a value.
+type Timed struct {
+	SQL      string            // empty if it needs no change
+	Table    *catalog.Relation // whose defaults have been written into it, if any
+	Defaults []string          // their OIDs, in the store that they were read from
+}
+
 // RewriteWithDefaults is Rewrite for the defaults that the statement inserts as well.
-func RewriteWithDefaults(ctx context.Context, sql, now string, path []string, cat *catalog.Catalog, db catalog.Querier) (string, error) {
+func RewriteWithDefaults(ctx context.Context, sql, now string, path []string, cat *catalog.Catalog, db catalog.Querier) (t Timed, _ error) {
 	tree, err := analyze.Statement{SQL: sql}.Tree()
 	if err != nil {
-		return "", err
+		return t, err
 	}
 	if insert := tree.GetInsertStmt(); analyze.TakesDefaults(insert) {
 		table := cat.Lookup(path, insert.GetRelation().GetSchemaname(), insert.GetRelation().GetRelname())
 		if table != nil && table.HasRows() {
-			if err := spellOutDefaults(ctx, insert, table, db); err != nil {
-				return "", err
+			timed, oids, err := timedDefaults(ctx, table, db)
+			if err != nil {
+				return t, err
+			}
+			for _, name := range spellOutDefaults(insert, table, timed) {
+				t.Table, t.Defaults = table, append(t.Defaults, oids[name])
 			}
 		}
 	}
-	return printReplaced(tree, now)
+	t.SQL, err = printReplaced(tree, now)
+	return t, err
 }
 
 func printReplaced(tree *pg.Node, now string) (string, error) {
@@ -131,13 +143,12 @@ func replace(tree *pg.Node, now string) bool {
 	})
 }
 
-// spellOutDefaults writes the defaults that depend on the time into an INSERT.
-func spellOutDefaults(ctx context.Context, insert *pg.InsertStmt, table *catalog.Relation, db catalog.Querier) error {
-	timed, err := timedDefaults(ctx, table, db)
+// spellOutDefaults writes the defaults that depend on the time into an INSERT, and returns the columns of those that it uses.
+func spellOutDefaults(insert *pg.InsertStmt, table *catalog.Relation, timed map[string]*pg.Node) (used []string) {
 	source := insert.GetSelectStmt().GetSelectStmt()
 	rows := source.GetValuesLists()
-	if err != nil || len(timed) == 0 {
-		return err
+	if len(timed) == 0 {
+		return nil
 	}
 	if source == nil { // DEFAULT VALUES
 		rows = []*pg.Node{pg.MakeListNode(nil)}
@@ -153,39 +164,45 @@ func spellOutDefaults(ctx context.Context, insert *pg.InsertStmt, table *catalog
 	for _, name := range slices.Sorted(maps.Keys(timed)) {
 		at := slices.IndexFunc(insert.GetCols(), func(c *pg.Node) bool { return c.GetResTarget().GetName() == name })
 		if at < 0 {
+			used = append(used, name)
 			insert.Cols = append(insert.Cols, pg.MakeResTargetNodeWithName(name, 0))
 			if len(rows) == 0 {
-				source.TargetList = append(source.TargetList, pg.MakeResTargetNodeWithVal(proto.CloneOf(timed[name]), 0))
+				// Without a name of its own it could take over one in ORDER BY.
+				source.TargetList = append(source.TargetList, pg.MakeResTargetNodeWithNameAndVal("cleave_default", proto.CloneOf(timed[name]), 0))
 			}
 		}
 		for _, row := range rows {
 			if list := row.GetList(); at < 0 {
 				list.Items = append(list.Items, proto.CloneOf(timed[name]))
 			} else if at < len(list.GetItems()) && list.GetItems()[at].GetSetToDefault() != nil {
-				list.Items[at] = proto.CloneOf(timed[name])
+				list.Items[at], used = proto.CloneOf(timed[name]), append(used, name)
 			}
 		}
 	}
-	return nil
+	return slices.Compact(used)
 }
 
-func timedDefaults(ctx context.Context, table *catalog.Relation, db catalog.Querier) (map[string]*pg.Node, error) {
+// timedDefaults returns them and their OIDs, by column.
+func timedDefaults(ctx context.Context, table *catalog.Relation, db catalog.Querier) (timed map[string]*pg.Node, oids map[string]string, _ error) {
 	var texts map[string]string
-	err := db.QueryRow(ctx, `SELECT json_object_agg(attname, cleave.unshared(pg_get_expr(adbin, adrelid)))
-		FROM pg_attrdef JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
-		WHERE adrelid = $1::text::regclass AND attgenerated = ''`, table.Qualified).Scan(&texts)
+	err := db.QueryRow(ctx, `SELECT json_object_agg(attname, cleave.unshared(pg_get_expr(adbin, adrelid))), json_object_agg(attname, d.oid::text)
+		FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+		WHERE adrelid = $1::text::regclass AND attgenerated = ''`, table.Qualified).Scan(&texts, &oids)
 	if err != nil {
-		return nil, fmt.Errorf("read the defaults of %s: %w", table, err)
+		return nil, nil, fmt.Errorf("read the defaults of %s: %w", table, err)
 	}
-	timed := map[string]*pg.Node{}
+	timed = map[string]*pg.Node{}
 	for name, text := range texts {
+		if c := table.Column(name); c == nil || !analyze.IsSpelled(c) {
+			continue
+		}
 		expression, err := analyze.ParseExpression(text)
 		if err != nil {
-			return nil, err
+			return nil, nil, err
 		}
 		if replace(proto.CloneOf(expression), Parameter(1)) {
 			timed[name] = expression
 		}
 	}
-	return timed, nil
+	return timed, oids, nil
 }
