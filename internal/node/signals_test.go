@@ -39,7 +39,7 @@ func TestNoSignalFunctionShowsACommitThatTheStandbysLack(t *testing.T) {
 
 	_, err = operator.Exec(t.Context(), `SET ROLE clerk`)
 	require.NoError(t, err)
-	for _, call := range []string{"pg_cancel_backend", "pg_terminate_backend", "pg_toast.pg_cancel_backend"} {
+	for _, call := range []string{"pg_cancel_backend", "pg_terminate_backend"} {
 		_, err = operator.Exec(t.Context(), `SELECT `+call+`($1)`, pid)
 		require.Equal(t, "42501", sqlstate.Of(err), call)
 	}

@@ -2,6 +2,8 @@ package router_test
 
 import (
 	"context"
+	"fmt"
+	"syscall"
 	"testing"
 	"time"
 
@@ -58,6 +60,16 @@ func endBackends(t *testing.T, c *clustertest.Cluster, store, condition string) 
 	require.NotZero(t, ended)
 }
 
+// killCommitters signals the backends that wait for the standbys and meet the condition, which a managed store's functions would not.
+func killCommitters(t *testing.T, direct *pgx.Conn, signal syscall.Signal, condition string) (pids []int) {
+	t.Helper()
+	require.NoError(t, direct.QueryRow(t.Context(), `SELECT ARRAY(SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND `+condition+`)`).Scan(&pids))
+	for _, pid := range pids {
+		require.NoError(t, syscall.Kill(pid, signal))
+	}
+	return pids
+}
+
 func TestWriteOnASecondConnectionStillCommitsAtomically(t *testing.T) {
 	h := startHotShop(t)
 	conn := h.Connect(0)
@@ -107,8 +119,8 @@ func TestLoneWriteIsNotAcknowledgedBeforeItIsReplicated(t *testing.T) {
 		}
 	}
 	runAll(t, direct, `SELECT pg_advisory_unlock(1)`)
-	require.Eventually(t, func() bool { // past the guard, as an administrator's kill would be
-		_, _ = direct.Exec(t.Context(), `SELECT pg_toast.pg_cancel_backend(pid) FROM pg_stat_activity WHERE pid = $1 AND wait_event = 'SyncRep'`, pid)
+	require.Eventually(t, func() bool { // as an administrator might
+		killCommitters(t, direct, syscall.SIGINT, fmt.Sprint("pid = ", pid))
 		return len(done) > 0
 	}, time.Minute, 10*time.Millisecond)
 	require.Equal(t, sqlstate.OutcomeUnknown, sqlstate.Of(<-done))

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -61,8 +62,9 @@ func TestCommitWhoseAnswerIsLostIsKnownToBeApplied(t *testing.T) {
 	}
 	runAll(t, direct, `SELECT pg_advisory_unlock(1)`)
 	awaitBoth("SyncRep")
-	// Past the guard, as an administrator's kill would be.
-	runAll(t, direct, `SELECT pg_toast.pg_terminate_backend(pid, 10000) FROM pg_stat_activity WHERE application_name NOT LIKE 'cleave%' AND wait_event = 'SyncRep'`)
+	for _, pid := range killCommitters(t, direct, syscall.SIGTERM, `application_name NOT LIKE 'cleave%'`) {
+		require.Eventually(t, func() bool { return syscall.Kill(pid, 0) != nil }, 10*time.Second, 10*time.Millisecond)
+	}
 	require.Never(t, func() bool { return len(committed)+len(inserted) > 0 }, 300*time.Millisecond, 10*time.Millisecond, "no standby has them")
 	c.Heal()
 	require.NoError(t, <-committed)

@@ -9,5 +9,6 @@
   expressions are bound to them, so dumps and comparisons of schemas see no change.
 - **What would not work.** A built-in function is called by its OID, whatever its row in `pg_proc` says, so the row cannot just be given a new body.
   Revoking the functions would break applications, and binds no superuser. Renaming the originals in `pg_catalog` would spoil the dump of a view that calls one.
+- **A bug of the first fix,** which another outside test found: the originals were hidden in `pg_toast`, which `pg_read_all_data` may use, so a `REVOKE` could be passed. No call can now match their signatures.
 - **Test.** `test/finds/stores/directly-signalled-commit-is-read-then-lost.py`, `TestNoSignalFunctionShowsACommitThatTheStandbysLack` and `TestGuardsTakeThePlaceOfTheOriginals`.
 - **Cost.** A look at the list of backends for each signal, and one query in each promotion. A managed store's `pg_catalog` is no longer quite stock.

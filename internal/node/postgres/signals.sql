@@ -22,6 +22,7 @@ BEGIN
         USING format(':funcid %s ', cancel), format(':funcid %s ', terminate);
     END LOOP;
     DROP FUNCTION pg_toast.as_tree;
+    UPDATE pg_class SET relname = relname WHERE oid IN (SELECT ev_class FROM pg_rewrite WHERE ev_action ~ ':funcid 999[12] '); -- so that sessions read them again
 
     -- Waits while a backend writes its log, which may be its commit, and while it waits for the standbys.
     -- It says whether to send the signal. Only a superuser is shown what every backend waits for.
@@ -53,7 +54,7 @@ BEGIN
     DELETE FROM pg_depend WHERE (classid, objid) = ('pg_proc'::regclass, 'pg_toast.await_commit'::regproc);
     UPDATE pg_proc SET oid = 9990, proacl = NULL WHERE oid = 'pg_toast.await_commit'::regproc;
 
-    -- No client can name what is in pg_toast, and no dump has it.
+    -- No dump has what is in pg_toast.
     UPDATE pg_proc SET pronamespace = 'pg_toast'::regnamespace WHERE oid IN (cancel, terminate);
     CREATE FUNCTION pg_catalog.pg_cancel_backend(int) RETURNS boolean LANGUAGE sql STRICT
     RETURN CASE WHEN pg_toast.await_commit($1, false, 0) THEN pg_toast.pg_cancel_backend($1) ELSE true END;
@@ -64,7 +65,9 @@ BEGIN
     UPDATE pg_proc guard SET oid = CASE original.oid WHEN cancel THEN 9991 ELSE 9992 END, proacl = original.proacl
     FROM pg_proc original WHERE original.oid IN (cancel, terminate) AND guard.oid >= 16384
         AND (guard.proname, guard.proargtypes, guard.pronamespace) = (original.proname, original.proargtypes, 'pg_catalog'::regnamespace);
-    UPDATE pg_proc SET proacl = NULL WHERE oid IN (cancel, terminate);
+    -- Whoever may call a guard must be allowed what it calls. It has their OIDs by now, so they get a type that no call can match.
+    UPDATE pg_proc SET proacl = NULL, proargtypes = regexp_replace(proargtypes::text, '^\d+', 'internal'::regtype::oid::text)::oidvector
+    WHERE oid IN (cancel, terminate);
     UPDATE pg_description SET objoid = CASE objoid WHEN cancel THEN 9991 ELSE 9992 END
     WHERE classoid = 'pg_proc'::regclass AND objoid IN (cancel, terminate);
     UPDATE pg_shdepend SET objid = CASE objid WHEN cancel THEN 9991 ELSE 9992 END

@@ -34,4 +34,11 @@ func TestGuardsTakeThePlaceOfTheOriginals(t *testing.T) {
 	_, err = conn.Exec(t.Context(), `TABLE public.v; SELECT public.f(); DO $$ BEGIN
 		ASSERT (SELECT prosqlbody IS NOT NULL FROM pg_proc WHERE oid = 'pg_cancel_backend'::regproc); END $$`)
 	require.NoError(t, err)
+
+	_, err = conn.Exec(t.Context(), `SET ROLE pg_read_all_data`) // which may use every schema
+	require.NoError(t, err)
+	for _, call := range []string{"pg_terminate_backend(0)", "pg_toast.pg_terminate_backend(0)", "pg_toast.pg_terminate_backend('0', 0)"} {
+		_, err = conn.Exec(t.Context(), `SELECT `+call)
+		require.Error(t, err, call)
+	}
 }
