@@ -50,12 +50,6 @@ func (d *Door) Crowded(crowd int) bool {
 	return d.inside > crowd && d.entered[0].Sub(d.entered[min(crowd, rushCount-1)]) < rushWithin
 }
 
-func (d *Door) isEmpty() bool {
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	return d.inside == 0
-}
-
 // Leave undoes Enter.
 func (d *Door) Leave() {
 	d.mu.Lock()

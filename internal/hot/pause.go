@@ -32,6 +32,8 @@ type Pause struct {
 	heard   pauseNews
 	drained time.Time // when it first heard so
 	asked   chan struct{}
+	open    *int      // transactions that defer, but for those that have outlasted a pause
+	since   time.Time // when it began to wait for them
 
 	routers map[string]pauseReport // in a coordinator
 }
@@ -48,7 +50,20 @@ type pauseNews struct{ Paused, Drained bool }
 
 // NewPause returns a Pause that nobody has asked for.
 func NewPause() *Pause {
-	return &Pause{asks: map[*time.Time]bool{}, asked: make(chan struct{}, 1), routers: map[string]pauseReport{}}
+	return &Pause{asks: map[*time.Time]bool{}, asked: make(chan struct{}, 1), open: new(int), routers: map[string]pauseReport{}}
+}
+
+// Enter counts in a transaction that begins to defer, until leave is called.
+func (p *Pause) Enter() (leave func()) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	open := p.open
+	*open++
+	return func() {
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		*open--
+	}
 }
 
 // Begin returns once no router has a transaction that defers, or that has taken too long, or ctx ends. The pause lasts until end is called.
@@ -96,10 +111,10 @@ func (p *Pause) Await(ctx context.Context, holdsLocks bool) {
 }
 
 // Share exchanges a router's state until ctx ends.
-func (p *Pause) Share(ctx context.Context, coordinators *rpc.Client, door *Door) {
+func (p *Pause) Share(ctx context.Context, coordinators *rpc.Client) {
 	for name := rand.Text(); ctx.Err() == nil; {
 		var news pauseNews
-		request, _ := json.Marshal(p.report(name, door)) //nolint:errchkjson // nothing in it can fail
+		request, _ := json.Marshal(p.report(name)) //nolint:errchkjson // nothing in it can fail
 		calling, cancel := context.WithTimeout(ctx, staleAfter)
 		reply, err := coordinators.Call(calling, rpc.AnyStore, pauseMethod, request)
 		if cancel(); err == nil {
@@ -117,11 +132,11 @@ func (p *Pause) Share(ctx context.Context, coordinators *rpc.Client, door *Door)
 	}
 }
 
-func (p *Pause) report(name string, door *Door) pauseReport {
+func (p *Pause) report(name string) pauseReport {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	maps.DeleteFunc(p.asks, func(lapses *time.Time, _ bool) bool { return time.Now().After(*lapses) })
-	return pauseReport{Router: name, Asks: len(p.asks) > 0, Empty: p.heard.Paused && door.isEmpty()}
+	return pauseReport{Router: name, Asks: len(p.asks) > 0, Empty: p.heard.Paused && *p.open == 0}
 }
 
 // hear says whether the router is paused. With no coordinator, nobody is.
@@ -133,7 +148,21 @@ func (p *Pause) hear(news pauseNews, answered bool) bool {
 	}
 	// Those whom lockersLimit lets in do not undo the drain.
 	p.heard = pauseNews{Paused: news.Paused || answered && len(p.asks) > 0, Drained: news.Drained || news.Paused && p.heard.Drained}
+	p.forgetIdlers()
 	return p.heard.Paused
+}
+
+// forgetIdlers stops counting the transactions that a schema change has given up on. An idle client would otherwise stall
+// a sale anew for each step of a migration. A router hears of a pause a little after its start.
+func (p *Pause) forgetIdlers() {
+	if lasted := time.Since(p.since); !p.since.IsZero() && (lasted > drainLimit || !p.heard.Paused && lasted > drainLimit-2*newsEvery) {
+		p.open, p.since = new(int), time.Time{}
+	}
+	if !p.heard.Paused || p.heard.Drained {
+		p.since = time.Time{}
+	} else if p.since.IsZero() {
+		p.since = time.Now()
+	}
 }
 
 // Serve has a coordinator gather the routers' states.

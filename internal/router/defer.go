@@ -226,7 +226,7 @@ func (d *deferral) rehearse(r *request) (answer, error) {
 	case u.Kind == shape.Read:
 		return d.rehearseRead(r)
 	}
-	if d.inside = d.inside || d.hot.door.Enter(); !d.inside {
+	if !d.enterDoor() {
 		return answer{}, sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
 	}
 	d.foreseeFlip(u.Table.Group)

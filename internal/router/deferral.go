@@ -51,7 +51,7 @@ type postponed struct {
 	footing    footing
 	committing bool
 	broken     error  // an answer has turned out false, which no rollback to a savepoint can mend
-	inside     bool   // the router's door
+	inside     func() // counts it out of those that a pause waits for; nil until it has passed the router's door
 	resume     func() // ends the pause that its schema change has asked for
 
 	counted   []string // rows on which the router's Heat counts it
@@ -204,9 +204,8 @@ func (d *deferral) rollBackDeferred(savepoint int) {
 // endDeferral gives back all that a transaction has had for the sake of hot rows.
 func (d *deferral) endDeferral() {
 	d.cutAtHole()
-	if d.queue.End(); d.inside {
-		d.hot.door.Leave()
-	}
+	d.queue.End()
+	d.leaveDoor()
 	if d.resume != nil {
 		d.resume()
 	}

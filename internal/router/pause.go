@@ -13,6 +13,22 @@ import (
 
 // This file has a schema change wait for the transactions that have deferred writes, as it would for their locks.
 
+// enterDoor says whether the transaction may defer.
+func (d *deferral) enterDoor() bool {
+	if d.inside == nil && d.hot.door.Enter() {
+		d.inside = d.hot.pause.Enter()
+	}
+	return d.inside != nil
+}
+
+func (d *deferral) leaveDoor() {
+	if d.inside != nil {
+		d.hot.door.Leave()
+		d.inside()
+		d.inside = nil
+	}
+}
+
 // pauseDeferring comes before a statement that runs. If that alters a table with deferred writes, it waits for them.
 func (d *deferral) pauseDeferring(r *request) {
 	if r.Kind != analyze.DDL || r.NoTransaction || d.resume != nil ||
@@ -27,10 +43,7 @@ func (d *deferral) pauseDeferring(r *request) {
 	if tree, _ := r.Tree(); !slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), alters) && tree.GetRenameStmt() == nil && tree.GetCreateTrigStmt() == nil {
 		return
 	}
-	if d.inside { // or it would wait for itself
-		d.hot.door.Leave()
-		d.inside = false
-	}
+	d.leaveDoor() // or it would wait for itself
 	ctx, cancel := d.withinLockTimeout()
 	defer cancel()
 	d.resume = d.hot.pause.Begin(ctx)
@@ -46,7 +59,7 @@ func (d *deferral) prolongPause() (resume func()) {
 
 // awaitPause comes before a rehearsal. It returns false if the statement is no longer one to rehearse.
 func (d *deferral) awaitPause(r *request) (bool, error) {
-	if d.inside || !d.hot.pause.On() || d.blocksHolders() {
+	if d.inside != nil || !d.hot.pause.On() || d.blocksHolders() {
 		return true, nil
 	}
 	ctx, cancel := d.withinLockTimeout()

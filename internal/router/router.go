@@ -107,7 +107,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 	coordinator.KeepEras(r.life, r.stores, func() bool { return !r.coordinators.Reaches(rpc.AnyStore) })
 	process.Handle("GET "+serve.HotRowsPage, http.HandlerFunc(r.showHotRows))
 	go r.hot.heat.Share(r.life, r.coordinators)
-	go r.hot.pause.Share(r.life, r.coordinators, &r.hot.door)
+	go r.hot.pause.Share(r.life, r.coordinators)
 	process.Handle("GET "+failures.Page, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, r.failures.Report()) }))
 	go r.failures.Run(r.life)
 	process.Ready(r.ready)
