@@ -9,4 +9,4 @@
 - **Tried:** With the new columns in the digest, an order fails also if it only waited for the change's lock. Failing an order only if the new column has
   a value misses a backfill that writes the default. A lock that a router holds for its orders would keep their own batches behind the change.
 - **Test:** `test/finds/hot/backfill-misses-deferred-update.py` and `test/finds/sale/new-column-fails-open-orders.py`.
-- **Cost:** Such a change pauses all deferring transactions, for about 0.2 s, or 1.6 s at most beside one that stays open. A rehearsal reads one row of `pg_class`.
+- **Cost:** Such a change pauses all deferring transactions, for about 0.2 s, or 1.6 s at most beside one that stays open, which later changes then ignore. A rehearsal reads one row of `pg_class`.

@@ -1,20 +1,16 @@
-# Suspected bugs of hot rows: K26, K37, K40, K73, K78 and K83
+# Suspected bugs of hot rows: K26, K37, K38, K40, K73, K78 and K83
 
-The project's own records suspected these. None has a test that shows it.
+The project's own records suspected these. None was reproduced, and none was tried at the peak's rate.
 
-One sale was aimed at the first three. It ran 4,534 orders of five shapes on eight products, with `billing` and `orders` moved and `stock` not.
-The coordinator was paused for 3 s twice, and then every process twice. Its five cores were 98% busy, so its waits say little.
-
-| | Suspicion | What was seen |
+| | Suspicion | What was tried, and seen |
 | --- | --- | --- |
-| K26 | `23503` for the invoice of a checkout's own order | No order got any error but `40001`. A guess of which pending inserts must run first could have caused it, and that guess is deleted. |
-| K37 | A row stays granted to nobody after a freeze | The sale went on after both freezes. The slowest order took 7.3 s, 3 s of them frozen. A grant that outlived its lock was [found elsewhere](idle-client-blocks-row-it-has-not-locked.md). |
-| K40 | A sale does not recover when a coordinator returns | It recovered both times, at 100 orders/s. The peak was not run. |
-| K73 | Overload is not refused quickly | Not tried. Full batches need over 2,000 clients. |
+| K26 | `23503` for the invoice of a checkout's own order | 4,534 orders of five shapes, with `billing` and `orders` moved and `stock` not, through four pauses. None got any error but `40001`. A guess of which pending inserts must run first could have caused it, and is deleted. [A holder's deferred key](deferred-key-misses-holders-insert.md) gave the same error. |
+| K37, K40 | A row stays granted to nobody after a freeze. A sale does not recover when a coordinator returns. | `test/finds/sale/sale-recovers-from-freezes.py` freezes one coordinator, then both, and all routers too, at 300 orders/s with holders. No order failed, and the slowest took 0.2 s longer than its freeze. |
+| K38 | A sale falls behind for good when round trips are slow | The test machine's kernel could not delay packets. So the coordinators were stopped for 30 ms in every 34, for 5 s, at 800 orders/s. The sale fell 0.7 s behind, failed no order, and caught up within a second. That is not the reported load, at which batches are full. |
+| K73 | Overload is not refused quickly | Holders [now are](K39.md). Full batches need over 2,000 clients, and were not tried. |
 | K78 | Generated checkouts pass their limit of retries on a busy machine | The six default seeds passed once on saturated cores. A stall of 1 s passes every ticket, which would explain it. |
-| K83 | Decided batches pile up behind slow standbys | Not tried. |
-
-34 of the orders got `40001`, each within a few seconds of a pause.
+| K83 | Decided batches pile up behind slow standbys | A prepared store's standbys were stopped for 40 ms in every 44, for 5 s, at 800 orders/s. No order failed or took over 0.3 s. |
 
 K79 was that too many checkouts are excused from the check that they do not hold the row. The excuse for `inserts=select` is now narrower.
+Without the one for `ids=currval` when the update comes last, three checkouts of six held the row, so it stays.
 Others [have been added](../blind-deferral.md).
