@@ -161,7 +161,7 @@ func (c *checkout) hasObstacle() bool {
 	return c.is("trigger", "ledger", "version", "raise") || // it does more than stamp its row
 		c.is("role", "policy") ||
 		c.is("trigger", "on-insert") && c.is("order", "stock-first") ||
-		c.is("ids", "currval") && !c.is("order", "stock-last") || // an insert that asks for an earlier id
+		c.is("ids", "currval") || // an insert that asks for an earlier id
 		c.is("inserts", "select") && !c.is("order", "stock-last") || // or that is no list of values
 		c.is("reads", "catalogue-after", "join", "absence") ||
 		c.is("reads", "own-purchase", "own-rows", "revise") && c.writesFirst() || // its rows are then stored ones
@@ -172,7 +172,7 @@ func (c *checkout) hasObstacle() bool {
 
 // writesFirst says whether some of the checkout's inserts really run ahead of its update.
 func (c *checkout) writesFirst() bool {
-	return !c.is("order", "stock-first") && (c.is("trigger", "on-insert") || c.is("savepoints", "released") || c.is("inserts", "select") || c.is("ids", "currval"))
+	return !c.is("order", "stock-first") && (c.is("trigger", "on-insert") || c.is("savepoints", "released") || c.is("inserts", "select"))
 }
 
 // mustNotHold says whether the checkout has round trips, and neither reads the hot row nor uses it as a mutex, nor has an obstacle.
