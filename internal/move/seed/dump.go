@@ -14,14 +14,16 @@ import (
 // restrictKey finds the key of the two psql commands that frame each part of a script.
 var restrictKey = regexp.MustCompile(`(?m)-- PostgreSQL database dump\n--\n\n\\restrict (\w+)$`)
 
-// dump returns the application's schema as a script of plain SQL.
+const unconverted = `SELECT pg_catalog.set_config('client_encoding', pg_catalog.getdatabaseencoding(), false)`
+
+// dump returns the application's schema as a script of plain SQL, in the database's encoding: not every text would survive a conversion.
 func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target string) (string, error) {
 	conn, err := from.Connect(ctx)
 	if err != nil {
 		return "", err
 	}
 	defer func() { _ = conn.Close(ctx) }()
-	if _, err := conn.Exec(ctx, `SET search_path = ''; SET client_encoding = UTF8; BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY`); err != nil {
+	if _, err := conn.Exec(ctx, `BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET search_path = ''; `+unconverted); err != nil {
 		return "", err
 	}
 	archive, err := pgdump.Take(ctx, c, from, conn, "--schema-only", "--no-publications")
@@ -35,9 +37,12 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 	if err := archive.Script(ctx, &script); err != nil {
 		return "", err
 	}
+	if _, err := conn.Exec(ctx, `COMMIT`); err != nil {
+		return "", err
+	}
 	var building bool
 	var keys, rest string
-	if err := from.Pool.QueryRow(ctx, undumpedSQL).Scan(&building, &keys, &rest); err != nil {
+	if err := conn.QueryRow(ctx, undumpedSQL).Scan(&building, &keys, &rest); err != nil {
 		return "", err
 	} else if building {
 		return "", errors.New("an index is being built concurrently, or a partition is pending detach, which must end first")

@@ -130,7 +130,7 @@ func restore(ctx context.Context, to *store.Primary, name, stamp, script string,
 		case occupant != nil:
 			return &UnfitError{name, fmt.Errorf("its database is not empty (it has %s); give it an empty one", *occupant)}
 		}
-		if _, err := tx.Exec(ctx, asReplica+makeInertSQL); err != nil {
+		if _, err := tx.Exec(ctx, asReplica+makeInertSQL+`; `+unconverted); err != nil {
 			return err
 		}
 		if _, err := tx.Exec(ctx, script); sqlstate.IsRefusal(err) {
