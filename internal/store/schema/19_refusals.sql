@@ -15,6 +15,9 @@ BEGIN
             NULL;
         END;
     END IF;
+    IF strpos(stack, 'function "cleave"."') > 0 THEN -- it was compiled under quote_all_identifiers
+        stack := regexp_replace(stack, '^PL/pgSQL function "cleave"\."(\w+)"', 'PL/pgSQL function cleave.\1', 'gn');
+    END IF;
     -- This frame and the caller's go. Between them is one for the caller's expression, unless its plan is simple.
     RETURN regexp_replace(stack, '^[^\n]*\n((SQL|PL/pgSQL) (expression|assignment) [^\n]*\n)?[^\n]*\n?', '');
 END $$;
@@ -23,7 +26,7 @@ END $$;
 CREATE FUNCTION cleave.code_on(stack text) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT concat_ws(' ', stack, current_query(), string_agg(prosrc, ' ')) FROM pg_proc
     WHERE oid >= 16384 AND pronamespace <> 'cleave'::regnamespace
-        AND (strpos(stack, quote_ident(proname) || '(') > 0 OR strpos(stack, '"' || proname || '"') > 0)
+        AND (strpos(stack, proname || '(') > 0 OR strpos(stack, replace(proname, '"', '""') || '"(') > 0 OR strpos(stack, '"' || proname || '"') > 0)
 $$;
 
 -- Raises an error that nothing on the stack catches. WHEN OTHERS lets assert_failure pass, so under a handler that is the

@@ -188,7 +188,7 @@ END $$;
 -- transaction, after cleave.broadcast. There it leaves the tables that the transaction has not used to the mover.
 CREATE FUNCTION cleave.reconcile() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET enable_seqscan = off
-SET plan_cache_mode = force_generic_plan AS $$
+SET plan_cache_mode = force_generic_plan SET quote_all_identifiers = off AS $$
 DECLARE
     scope oid[];
 BEGIN

@@ -70,10 +70,10 @@ BEGIN
         object := 'a role''s objects';
     ELSIF TG_EVENT = 'sql_drop' THEN
         SELECT min(object_identity) INTO object FROM pg_event_trigger_dropped_objects()
-        WHERE original AND NOT is_temporary AND object_identity NOT LIKE '% on pg\_temp%';
+        WHERE original AND NOT is_temporary AND object_identity !~ ' on "?pg_temp';
     ELSE
         SELECT min(coalesce(object_identity, lower(object_type))) INTO object FROM pg_event_trigger_ddl_commands()
-        WHERE schema_name IS DISTINCT FROM 'pg_temp' AND coalesce(object_identity, '') NOT LIKE '% on pg\_temp%';
+        WHERE schema_name IS DISTINCT FROM 'pg_temp' AND coalesce(object_identity, '') !~ ' on "?pg_temp';
     END IF;
     IF object IS NULL THEN
         IF TG_EVENT <> 'sql_drop' AND TG_TAG IN ('CREATE TABLE', 'ALTER TABLE') THEN
