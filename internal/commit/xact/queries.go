@@ -73,6 +73,9 @@ func Enlist(routerID string) wire.Query {
 // its decider. A cut that cannot reach that decider's gate takes them in its place.
 const preparedLockClass = 1668050470
 
+// setOf numbers a decider's locks by its name. Its place differs between processes while a store is taken out of the cluster file.
+func setOf(decider *store.Store) int { return int(hash(decider.Name) >> 7) }
+
 // lockKeys returns an array with a key for each bit of a mask.
 func lockKeys(set int, tables Mask) []byte {
 	keys := []byte{'{'}
@@ -87,7 +90,7 @@ func lockKeys(set int, tables Mask) []byte {
 // ExcludePrepared returns a statement that waits until no participant that has written the tables is prepared for the decider,
 // and lets none be prepared until its own transaction ends.
 func ExcludePrepared(decider *store.Store, tables []string) string {
-	return fmt.Sprintf(`SELECT pg_advisory_xact_lock(%d, k) FROM unnest('%s'::int[]) k`, preparedLockClass, lockKeys(decider.Index, MaskOf(tables)))
+	return fmt.Sprintf(`SELECT pg_advisory_xact_lock(%d, k) FROM unnest('%s'::int[]) k`, preparedLockClass, lockKeys(setOf(decider), MaskOf(tables)))
 }
 
 var lockAndForceSQL = fmt.Sprintf(`SELECT pg_catalog.pg_current_xact_id(), pg_catalog.pg_advisory_xact_lock($1), %s,
@@ -96,7 +99,7 @@ var lockAndForceSQL = fmt.Sprintf(`SELECT pg_catalog.pg_current_xact_id(), pg_ca
 // prepareQueries returns the pipeline that prepares a participant. The participant keeps an advisory lock for barriers to wait on.
 func prepareQueries(gid GID, decider *store.Store) []wire.Query {
 	return []wire.Query{
-		{SQL: lockAndForceSQL, Params: [][]byte{strconv.AppendInt(nil, gid.Serial, 10), lockKeys(decider.Index, gid.Wrote)}},
+		{SQL: lockAndForceSQL, Params: [][]byte{strconv.AppendInt(nil, gid.Serial, 10), lockKeys(setOf(decider), gid.Wrote)}},
 		{SQL: `PREPARE TRANSACTION ` + gid.literal(), Once: true},
 	}
 }
