@@ -182,7 +182,9 @@ func (c *clock) chooseClock(r *request) error {
 	}
 	// A flip could take the statement to another store, whose time it would then read.
 	moving := c.tx.View.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return c.tx.View.Place(rel.Group).Peer != "" })
-	if left := c.habit.left.Load(); (moving || len(c.tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && (left > firstGuesses || left > 0 && !c.late) {
+	left := c.habit.left.Load()
+	inTime := left > 0 && !c.late || left > firstGuesses && c.asked <= lateLimit
+	if (moving || len(c.tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && inTime {
 		c.habit.left.Add(-1)
 		if at := c.habit.ownTime.Load(); at.Last().Valid() && (moving || !c.runsOnlyAt(r.Plan, at)) {
 			c.from = tx.Participant(at)
