@@ -277,10 +277,10 @@ func TestDamageOfAReleaseIsFoundOrMended(t *testing.T) {
 	}
 }
 
-// A table with no key has whole rows in the outbox, and format 4 prints these two types in another way.
+// A table with no key has whole rows in the outbox, and later formats print these two types in another way.
 func TestABacklogThatAReleasePrintedStillApplies(t *testing.T) {
 	t.Parallel()
-	c := clustertest.StartWith(t, clustertest.BuildRelease(t, clustertest.ReleaseOfFormat3)(), []string{"shared", "orders"}, 1)
+	c := clustertest.StartWith(t, clustertest.BuildRelease(t, clustertest.ReleaseOfFormat2)(), []string{"shared", "orders"}, 1)
 	conn := c.Connect(0)
 	_, err := conn.Exec(t.Context(), `CREATE TABLE searches (n int, q tsquery); INSERT INTO searches VALUES (1, 'a & b'), (2, 'a & b');
 		CREATE TABLE pages (n int, body xml); INSERT INTO pages SELECT n, '<?xml version="1.0"?><a/>' FROM searches`)
