@@ -5,7 +5,7 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | Row | What | What has been done |
 | --- | --- | --- |
 | K74-K76 | `TestDemo`, `TestMovesBetweenMajorVersions` and `TestExternalStoresUnderAFlashSale` failed in one run. | No cause is known. On four cores the last two passed four runs of four. The demo passed three, and fell 10 s behind in a fourth, which shared those cores with another cluster. They have not been run twenty times. |
-| New | Three blind checkouts at 2,000 orders/s, from 384 clients, had 4 retryable failures in one run through a whole split. 4c74281 had about 100. | Two causes are fixed. These four are not traced. Three more such runs, and 60 flips and reversals at 400 orders/s on busy cores, failed none. |
+| New | Three blind checkouts at 2,000 orders/s, from 384 clients, had 4 retryable failures in one run through a whole split. 4c74281 had about 100. | Two causes are fixed. These four are not traced. Three runs of 13d586a and three of 6ec2f30 had none. Three more such runs, and 60 flips and reversals at 400 orders/s on busy cores, failed none. |
 | K52 | A lost router's slow locks | The code was read again. A coordinator needs its own lease, and one replicated write, before it ends a transaction, so a store that commits slowly delays it. No fault was aimed at that. |
 | K53-K55, K57-K59, K84, K87 | Stalls at full load, on busy machines and at scale; overload; faults in a sale of every kind | Nothing |
 | New | Under clocks that libfaketime made jump, a lock wait lasted 15 s, and a backup hung beside DDL for 3 minutes. One move under faults took over a minute. | Not traced. PostgreSQL's own timers seem not to have fired. A deadlock of a backup and a migration has been fixed since. |

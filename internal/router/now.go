@@ -182,9 +182,7 @@ func (c *clock) chooseClock(r *request) error {
 	}
 	// A flip could take the statement to another store, whose time it would then read.
 	moving := c.tx.View.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return c.tx.View.Place(rel.Group).Peer != "" })
-	left := c.habit.left.Load()
-	inTime := left > 0 && !c.late || left > firstGuesses && c.asked <= lateLimit
-	if (moving || len(c.tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && inTime {
+	if left := c.habit.left.Load(); (moving || len(c.tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && (left > firstGuesses || left > 0 && !c.late) {
 		c.habit.left.Add(-1)
 		if at := c.habit.ownTime.Load(); at.Last().Valid() && (moving || !c.runsOnlyAt(r.Plan, at)) {
 			c.from = tx.Participant(at)
