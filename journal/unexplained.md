@@ -5,9 +5,10 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | Row | What | What has been done |
 | --- | --- | --- |
 | K74-K76 | `TestDemo`, `TestMovesBetweenMajorVersions` and `TestExternalStoresUnderAFlashSale` failed in one run. | No cause is known. On four cores the last two passed four runs of four. The demo passed three, and fell 10 s behind in a fourth, which shared those cores with another cluster. They have not been run twenty times. |
-| New | Three blind checkouts at 2,000 orders/s, from 384 clients, had 4 retryable failures in one run through a whole split. 4c74281 had about 100. | Two causes are fixed. These four are not traced. Three runs of 13d586a and three of 6ec2f30 had none. Three more such runs, and 60 flips and reversals at 400 orders/s on busy cores, failed none. |
+| New | Three blind checkouts at 2,000 orders/s, from 384 clients, had 4 retryable failures in one run through a whole split. 4c74281 had about 100. | Two causes are fixed. These four are not traced. Three runs of 13d586a and three of 6ec2f30 failed none, and nor did 60 flips and reversals at 400 orders/s on busy cores. |
 | K52 | A lost router's slow locks | The code was read again. A coordinator needs its own lease, and one replicated write, before it ends a transaction, so a store that commits slowly delays it. No fault was aimed at that. |
-| K53-K55, K57-K59, K84, K87 | Stalls at full load, on busy machines and at scale; overload; faults in a sale of every kind | Nothing |
+| K53-K55, K57-K59 | Stalls at full load, on busy machines and at scale | `shop chaos --sale` judges them. It has run only twelve faults at 400 orders/s, with a worst stall of 1.1 s. |
+| New | A control member did not start from a copy of its disk that was taken while it ran. | Seen once, with no log kept. |
 | New | Under clocks that libfaketime made jump, a lock wait lasted 15 s, and a backup hung beside DDL for 3 minutes. One move under faults took over a minute. | Not traced. PostgreSQL's own timers seem not to have fired. A deadlock of a backup and a migration has been fixed since. |
 | K26, K37, K38, K40, K73, K78, K83 | Suspected bugs of hot rows | [Faults were aimed at most](bugs/suspected-of-hot-rows.md), at low rates, and showed none. |
 | K8 | Five nodes, other versions, torn blocks, two lost disks | Outside tests made short fault runs with five nodes and with PostgreSQL 16 and 17, at 4c74281, and found nothing. |
