@@ -4,7 +4,7 @@ These rows of the list of known bugs are neither fixed nor disproved.
 
 | Row | What | What has been done |
 | --- | --- | --- |
-| K74-K76 | `TestDemo`, `TestMovesBetweenMajorVersions` and `TestExternalStoresUnderAFlashSale` failed in one run. | No cause is known. On four cores the last two passed four runs of four. The demo passed three, and fell 10 s behind in a fourth, which shared those cores with another cluster. They have not been run twenty times. |
+| K74-K76 | `TestDemo`, `TestMovesBetweenMajorVersions` and `TestExternalStoresUnderAFlashSale` failed in one run. | No cause is known. The last two passed seven and six runs, with no failure. The demo passed six of nine, and missed P5 in three, each on four cores that other clusters used too. Two of those were a backlog in which no order took 2 s; the load `chase` adds to it. The third, a stall of 2.4 s in a reversal, is not traced. None has been run twenty times. |
 | New | Three blind checkouts at 2,000 orders/s, from 384 clients, had 4 retryable failures in one run through a whole split. 4c74281 had about 100. | Two causes are fixed. These four are not traced. Three runs of 13d586a and three of 6ec2f30 failed none, and nor did 60 flips and reversals at 400 orders/s on busy cores. |
 | K52 | A lost router's slow locks | The code was read again. A coordinator needs its own lease, and one replicated write, before it ends a transaction, so a store that commits slowly delays it. No fault was aimed at that. |
 | K53-K55, K57-K59 | Stalls at full load, on busy machines and at scale | `shop chaos --sale` judges them. It has run only twelve faults at 400 orders/s, with a worst stall of 1.1 s. |
