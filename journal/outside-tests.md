@@ -23,6 +23,7 @@ Pass 4 found its bugs by reading, by comparing with one PostgreSQL, and with ran
 | 1,478 of Django 5.2's query tests on a split cluster, and 447 of its schema tests during a reversible move | None | One bug, and documented refusals |
 
 Pass 5 had half an hour, on PostgreSQL 15 only. Eight of its finds were caused by the fixes, in whole or in part. It also read the tests that the fixes had changed, and found five weakened,
-which were then restored, and one slightly weaker, which stays: see [K25](bugs/late-need-of-the-first-stores-time-gets-40001.md). It did not try the fixes of access to external stores, the wait of schema changes for deferring orders, or whatever came after 3972a9a.
+which were then restored, and one slightly weaker, which stays: see [K25](bugs/late-need-of-the-first-stores-time-gets-40001.md). A second reading found three more, which were restored too. It accepted that `shop chaos` now sends clients back to their own router after each round,
+since a muted router that had them all left none to judge. The pass did not try the fixes of access to external stores, the wait of schema changes for deferring orders, or whatever came after 3972a9a.
 
 Nobody has tried monotonic clocks that drift, a long copy through network cuts, SQLAlchemy, or the dashboard with odd names in a browser.

@@ -96,15 +96,23 @@ func TestPartitionsComeAndGoWhileTheirTableMoves(t *testing.T) {
 }
 
 func TestAFlipWaitsForAConcurrentIndexChange(t *testing.T) {
+	t.Parallel()
+	t.Run("in the owner", func(t *testing.T) {
+		flipBesideABuild(t, "shared", `CREATE UNIQUE INDEX CONCURRENTLY ON orders (customer, id)`)
+	})
+	t.Run("in the follower", func(t *testing.T) { flipBesideABuild(t, "orders", `CREATE INDEX CONCURRENTLY ON orders (customer)`) })
+}
+
+func flipBesideABuild(t *testing.T, stalled, create string) {
 	c := start(t, clustertest.Options{})
 	c.Run("move", "orders", "--to", "orders")
-	old, conn, built := c.direct("shared"), c.Connect(0), make(chan error, 1)
-	c.exec(old, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`) // the owner's build waits for this
+	old, conn, built := c.direct(stalled), c.Connect(0), make(chan error, 1)
+	c.exec(old, `BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT`) // that store's build waits for this
 	go func() {
-		_, err := conn.Exec(t.Context(), `CREATE UNIQUE INDEX CONCURRENTLY ON orders (customer, id)`)
+		_, err := conn.Exec(t.Context(), create)
 		built <- err
 	}()
-	for watch := c.direct("shared"); c.number(watch, `SELECT count(*) FROM pg_stat_progress_create_index WHERE phase ~ 'old snapshots'`) == 0; {
+	for watch := c.direct(stalled); c.number(watch, `SELECT count(*) FROM pg_stat_progress_create_index WHERE phase ~ 'old snapshots'`) == 0; {
 		require.Empty(t, built)
 		time.Sleep(20 * time.Millisecond)
 	}

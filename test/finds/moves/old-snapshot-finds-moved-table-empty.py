@@ -25,7 +25,8 @@ def snapshot(level: str = "REPEATABLE READ"):
 def expect(report, sql: str, *right) -> None:
     if (got := answer(report, sql)) not in right:
         wrong.append((sql, got))
-    answer(report, "COMMIT")
+    if (ended := answer(report, "COMMIT")) not in ("ROLLBACK" if got in REFUSED else "COMMIT", *right):
+        wrong.append((sql, ended))
 
 
 with cluster("shared,s1", nodes=1, routers=1) as c:
