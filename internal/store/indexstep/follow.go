@@ -30,7 +30,7 @@ func FailedTables(ctx context.Context, at *store.Store) ([]string, error) {
 }
 
 // FollowOwners makes each index as valid in the given stores as it is in its table's owner, if that is among them. They must
-// be seeded, and begin with the first store. It passes over a table that has a step under way.
+// be seeded, and begin with the first store. It passes over a table whose step, or other DDL, lasts.
 func FollowOwners(ctx context.Context, stores []*store.Store) error {
 	tables, err := disputed(ctx, stores)
 	errs := []error{err}
@@ -64,27 +64,30 @@ func disputed(ctx context.Context, stores []*store.Store) (tables []string, err 
 	return slices.Compact(tables), nil
 }
 
-// followInTurn waits a little for the table, since a coordinator may be doing the same.
+// followLimit bounds the tries for one table.
+const followLimit = 5 * time.Second
+
+// followInTurn tries again for a while. A coordinator may be doing the same, the table may be locked, and a following copy may
+// still have rows that fail an index which the owner's pass.
 func followInTurn(ctx context.Context, stores []*store.Store, table string) error {
-	for range 10 {
-		ran := false
-		err := withTable(ctx, stores[0].Last(), table, func(first *pgx.Conn) error { ran = true; return followOwner(ctx, first, stores, table) })
-		if ran || err != nil {
+	for start := time.Now(); ; {
+		var found survey
+		err := withTable(ctx, stores[0].Last(), table, func(first *pgx.Conn) (err error) {
+			if found, err = takeSurvey(ctx, stores, table); found == nil {
+				return err
+			}
+			return followOwner(ctx, first, found, table)
+		})
+		if found != nil && err == nil || time.Since(start) > followLimit || !sleep.For(ctx, 100*time.Millisecond) {
 			return err
 		}
-		sleep.For(ctx, 50*time.Millisecond)
 	}
-	return nil
 }
 
 // rebuildsRemnant matches the indexes that an interrupted REINDEX CONCURRENTLY leaves.
 var rebuildsRemnant = regexp.MustCompile(`_cc(new|old)\d*$`)
 
-func followOwner(ctx context.Context, first *pgx.Conn, stores []*store.Store, table string) error {
-	found, err := takeSurvey(ctx, stores, table)
-	if found == nil {
-		return err
-	}
+func followOwner(ctx context.Context, first *pgx.Conn, found survey, table string) (err error) {
 	var owners map[string]Index
 	for at, indexes := range found {
 		var owns bool

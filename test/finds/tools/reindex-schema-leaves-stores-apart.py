@@ -5,12 +5,15 @@ after TRUNCATE. So a backup has each unique index that is enforced.
 CONTROL=1 names the tables in the REINDEX, and runs a plain VACUUM and a DELETE.
 """
 import pathlib
+import signal
 import sys
+import threading
+import time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent))
-from rig import CONTROL, answer, cluster, connect, plain, verdict
+from rig import CONTROL, answer, cluster, connect, plain, send, verdict
 from ops import restore
 
 with cluster("shared,s1,s2", nodes=1, routers=1) as c, plain() as restored, connect(c.routers()[0]) as db:
@@ -35,7 +38,14 @@ with cluster("shared,s1,s2", nodes=1, routers=1) as c, plain() as restored, conn
         failing.execute("SET w.divisor = 0")
         answer(failing, "REINDEX SCHEMA CONCURRENTLY public")  # which leaves a remnant in the owner of a
     answer(db, "CREATE INDEX CONCURRENTLY ON v ((1 / n))")
+    s1 = c.primary("s1")["dsn"]
+    c.paused = [m["pid"] for m in c.status()["movers"]]
+    send(c.paused, signal.SIGSTOP)  # so the follower still has the rows that fail the index
+    threading.Timer(1, c.resume).start()
     db.execute("UPDATE v SET n = 1")
+    with connect(s1) as owner:  # PostgreSQL also indexes the dead rows that any snapshot can see
+        while owner.execute("SELECT FROM pg_stat_activity WHERE age(backend_xmin) >= (SELECT min(age(xmin)) FROM v)").rowcount:
+            time.sleep(0.01)
     db.execute("VACUUM v" if CONTROL else "VACUUM FULL v")
     shown = answer(db, "SELECT bool_and(indisvalid) FROM pg_index WHERE indrelid = 'v'::regclass") == [(not CONTROL,)]
     reversible = c("reverse", "h", check=False).returncode == 0
