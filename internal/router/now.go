@@ -1,8 +1,6 @@
 package router
 
 import (
-	"cmp"
-	"context"
 	"encoding/binary"
 	"slices"
 	"sync/atomic"
@@ -18,7 +16,6 @@ import (
 	"cleave/internal/sql/catalog"
 	"cleave/internal/sql/txtime"
 	"cleave/internal/store"
-	"cleave/internal/store/pool"
 )
 
 // A transaction has one time. It is that of the store in which the transaction begins, so one that stays there pays
@@ -34,6 +31,9 @@ const (
 
 	// lateLimit is the same for a transaction that finds out only later that it needs a store's time.
 	lateLimit = 100 * time.Millisecond
+
+	// pauseLimit leaves time to begin in a store before that.
+	pauseLimit = lateLimit / 2
 
 	firstGuesses = 32   // transactions of a new kind that take the first store's time, in case they need it
 	habitLength  = 4096 // transactions that take a store's time after the last one that needed it
@@ -66,6 +66,9 @@ type moment struct {
 	retimed   bool
 
 	asked time.Duration // after BEGIN, when the present statement came
+
+	paused bool               // its client was still silent at pauseLimit
+	spares []*txn.Participant // begun then, in case it needs their time
 }
 
 // habit is what the transactions that begin with one statement go on to need.
@@ -173,6 +176,7 @@ func runsQuery(r *request) bool {
 func (c *clock) chooseClock(r *request) error {
 	tx := &c.tx
 	c.habit = c.timeMemoOf(r.Plan).habit
+	c.chooseSpare(c.habit.left.Load() > 0 && tx.Isolation != txn.Serializable)
 	if c.from != nil && c.from.Lost() && c.from.OnlyBegun() && len(tx.log) == 0 { // see awaitFirstQuery
 		c.tx.Drop(c.from)
 	}
@@ -184,7 +188,7 @@ func (c *clock) chooseClock(r *request) error {
 	moving := c.tx.View.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return c.tx.View.Place(rel.Group).Peer != "" })
 	if left := c.habit.left.Load(); (moving || len(c.tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && (left > firstGuesses || left > 0 && !c.late) {
 		c.habit.left.Add(-1)
-		if at := c.habit.ownTime.Load(); at.Last().Valid() && (moving || !c.runsOnlyAt(r.Plan, at)) {
+		if at := c.habit.ownTime.Load(); at.Last().Valid() && !c.missed(at) && (moving || !c.runsOnlyAt(r.Plan, at)) {
 			c.from = tx.Participant(at)
 			return c.readClock()
 		}
@@ -203,10 +207,11 @@ func (c *clock) chooseDeferredClock(r *request) error {
 	c.habit, c.deferring = c.timeMemoOf(r.Plan).habit, true
 	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && (c.habit.guessesInACrowd() || !c.hot.door.Crowded(c.hot.crowd))
 	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || guesses
+	c.chooseSpare(needs)
 	if c.from != nil && c.from.OnlyBegun() && (c.from.Lost() || !needs && len(tx.log) == 0) { // see awaitFirstQuery
 		c.tx.Drop(c.from)
 	}
-	if at := c.habit.ownTime.Load(); c.from == nil && needs && at.Last().Valid() {
+	if at := c.habit.ownTime.Load(); c.from == nil && needs && at.Last().Valid() && !c.missed(at) {
 		c.from = tx.Participant(at)
 	}
 	return c.readClock()
@@ -236,32 +241,6 @@ func (c *clock) retime(at *store.Store) error {
 		}
 	}
 	return nil
-}
-
-// awaitFirstQuery notices a client that is slow to follow BEGIN. Its transaction then starts in the first store
-// meanwhile, if it may need that store's time, or in the store for whose time the session's last try came too late.
-func (c *clock) awaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
-	tx := &c.tx
-	if tx.state != explicit || tx.failed || c.habit != nil || c.late || clientSpeaks(clockSlack) {
-		return
-	}
-	c.late = true
-	at := cmp.Or(c.lateFor, c.stores.First())
-	unlikely := !c.tx.View.Analyzer.StoresTime() || !c.usedFirst && c.hot.door.Crowded(c.hot.crowd) // or too many would guess at once
-	if len(tx.Participants()) > 0 || c.avoidedFirst && c.lateFor == nil || c.lateFor == nil && unlikely && clientSpeaks(lateLimit/2) {
-		return
-	}
-	inTime, cancel := context.WithDeadline(tx.Context(), tx.Started.Add(lateLimit)) // the client's statement waits behind this guess
-	defer cancel()
-	if at.AwaitUnlessDown(inTime) != nil || c.pools.Busy(at, c.login, pool.Starting) {
-		return
-	}
-	p := c.tx.Participant(at)
-	if _, err := c.tx.Exec(p); err != nil {
-		c.tx.Drop(p)
-		return
-	}
-	c.from = p
 }
 
 // endClock follows a transaction, and notes whether it had a use for the first store.
@@ -343,12 +322,13 @@ func (c *clock) takeTimeOf(at *store.Store) error {
 		return e
 	}
 	c.habit.ownTime.Store(at)
+	c.neededClocks.LoadOrStore(at, true)
 	if c.habit.left.Store(habitLength); c.deferring && !c.retimed {
 		c.habit.deferring.Store(habitLength)
 	}
 	switch {
 	case c.from == p:
-	case c.read, c.asked > lateLimit && (!p.Begun() || p.Began().Sub(c.tx.Started) > lateLimit):
+	case c.read, c.asked > lateLimit && !c.beganInTime(p):
 		c.lateFor = at
 		e := sqlstate.Errorf(sqlstate.Retry, "the transaction needs the now() of store %s, and began without it", at.Name)
 		e.Hint = "Nothing was applied. Run the transaction again, and it will take its time from that store."

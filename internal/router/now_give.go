@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"time"
@@ -90,7 +91,7 @@ func (c *clock) useTimed(r *request, home *store.Store, q wire.Query, timed txti
 
 func (c *clock) timedSQL(r *request, home *store.Store, sql, now string) (timed txtime.Timed, err error) {
 	if r.Kind != analyze.Insert || c.spellsNoDefaults(r) {
-		timed.SQL, err = txtime.Rewrite(sql, now)
+		timed.SQL, err = txtime.Rewrite(sql, now, cmp.Or(c.tx.analyzer, c.tx.View.Analyzer))
 		return timed, err
 	}
 	ctx, cancel := context.WithTimeout(c.tx.Context(), store.HoldLimit)
@@ -99,7 +100,7 @@ func (c *clock) timedSQL(r *request, home *store.Store, sql, now string) (timed 
 	if err != nil {
 		return timed, err
 	}
-	return txtime.RewriteWithDefaults(ctx, sql, now, r.Path, c.tx.View.Catalog, db)
+	return txtime.RewriteWithDefaults(ctx, sql, now, r.Path, c.tx.View.Analyzer, db)
 }
 
 // ddlElsewhere returns DDL as the stores other than the first run it.

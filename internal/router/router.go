@@ -81,6 +81,7 @@ type Router struct {
 	draining        atomic.Bool
 	sequenceUsers   sync.Map                     // user -> asksRouter or asksStore
 	habits          *lru.Cache[string, *habit]   // by the shape of a transaction's first statement
+	neededClocks    sync.Map                     // the stores whose own time a transaction has needed
 	readSettings    *lru.Cache[string, uint64]   // the custom settings that clients read, numbered as they were first seen
 	resetOptions    *lru.Cache[string, struct{}] // the start-up options that clients' statements may reset
 	lastSettingName atomic.Uint64

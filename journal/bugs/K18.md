@@ -1,9 +1,11 @@
-# 'now' in stored text is the store's own time (open)
+# 'now' in stored text is the store's own time (open for views and functions)
 
 - **Found by:** The project's own records.
 - **Showed as:** A text column with `'now'`, cast to a time, differs from the transaction's `now()`.
 - **Cause:** PostgreSQL parses the word in the store, where the router never sees it.
-- **Fix:** None. Taking the store's time for every cast from text would give ordinary transactions `40001`. Wrapping each cast would miss views and
-  functions.
-- **Test:** `test/finds/core/stored-now-is-the-stores-own-time.py`, which is expected to fail
-- **Cost:** None.
+- **Fix:** A statement that casts what may be a text to a time now counts as reading the time. In a store whose time is not the transaction's, the value
+  goes through `cleave.spelled`, which has a second form that the planner removes for any other type.
+- **What is left:** Casts in views and functions, and of whole arrays. Marking such code as reading its own store's time would give `0A000` for good to
+  any transaction that parses JSON dates in two stores. A cast of cleave's own from `text` needs a superuser, shows in dumps, and misses PL/pgSQL's assignments.
+- **Test:** `test/finds/core/stored-now-is-the-stores-own-time.py`, and `stored-now-in-a-view-is-the-stores-own-time.py`, which is expected to fail.
+- **Cost:** Such a statement fixes its transaction's time, as `now()` does.

@@ -21,7 +21,8 @@ type Cache struct {
 	catalog *catalog.Catalog
 	bodies  sync.Map // *catalog.Function -> body
 
-	storesTime func() bool
+	storesTime  func() bool
+	textColumns func() map[string]bool
 
 	mu         sync.RWMutex
 	young, old map[string]*entry
@@ -43,7 +44,11 @@ type part struct {
 
 // NewCache returns an empty cache.
 func NewCache(c *catalog.Catalog) *Cache {
-	return &Cache{catalog: c, young: map[string]*entry{}, storesTime: sync.OnceValue(func() bool { return storesTime(c) })}
+	return &Cache{
+		catalog: c, young: map[string]*entry{},
+		storesTime:  sync.OnceValue(func() bool { return storesTime(c) }),
+		textColumns: sync.OnceValue(func() map[string]bool { return textColumns(c) }),
+	}
 }
 
 // Catalog returns the catalog that the plans refer to.

@@ -164,7 +164,7 @@ func (a *analysis) timeInCascade(s scope, k *catalog.ForeignKey, action catalog.
 	}
 }
 
-var timeWords = regexp.MustCompile(`(?i)\bnow\s*\(|\b(transaction_timestamp|current_(timestamp|date|time)|localtime(stamp)?)\b`)
+var timeWords = regexp.MustCompile(`(?i)\bnow"?\s*(\(|/\*|--)|\b(transaction_timestamp|current_(timestamp|date|time)|localtime(stamp)?)\b`)
 
 // StoresTime says whether any function, view, policy, constraint or default that cannot be spelled out reads the time.
 func (c *Cache) StoresTime() bool { return c.storesTime() }

@@ -151,7 +151,7 @@ func (a *analysis) rest(s scope, m message, target *pg.RangeVar) {
 func (a *analysis) expression(s scope, m message) {
 	a.stateInExpression(s, m)
 	a.plan.Time.Parses = a.plan.Time.Parses || parsesTime(m)
-	if readsTime(m) {
+	if readsTime(m) || s.own && !s.stored && a.cache.TextMadeTime(m) != nil {
 		a.noteTime(s)
 	}
 	switch n := m.(type) {

@@ -25,12 +25,12 @@ func Constant(t time.Time) string {
 }
 
 // Rewrite returns the statement with the expression now in place of now() and its like, or "" if there are none.
-func Rewrite(sql, now string) (string, error) {
+func Rewrite(sql, now string, analyzer *analyze.Cache) (string, error) {
 	tree, err := analyze.Statement{SQL: sql}.Tree()
 	if err != nil {
 		return "", err
 	}
-	return printReplaced(tree, now)
+	return printReplaced(tree, now, analyzer)
 }
 
 // Timed is a statement that takes the time as a value.
@@ -41,13 +41,13 @@ type Timed struct {
 }
 
 // RewriteWithDefaults is Rewrite for the defaults that the statement inserts as well.
-func RewriteWithDefaults(ctx context.Context, sql, now string, path []string, cat *catalog.Catalog, db catalog.Querier) (t Timed, _ error) {
+func RewriteWithDefaults(ctx context.Context, sql, now string, path []string, analyzer *analyze.Cache, db catalog.Querier) (t Timed, _ error) {
 	tree, err := analyze.Statement{SQL: sql}.Tree()
 	if err != nil {
 		return t, err
 	}
 	if insert := tree.GetInsertStmt(); analyze.TakesDefaults(insert) {
-		table := cat.Lookup(path, insert.GetRelation().GetSchemaname(), insert.GetRelation().GetRelname())
+		table := analyzer.Catalog().Lookup(path, insert.GetRelation().GetSchemaname(), insert.GetRelation().GetRelname())
 		if table != nil && table.HasRows() {
 			timed, oids, err := timedDefaults(ctx, table, db)
 			if err != nil {
@@ -58,13 +58,17 @@ func RewriteWithDefaults(ctx context.Context, sql, now string, path []string, ca
 			}
 		}
 	}
-	t.SQL, err = printReplaced(tree, now)
+	t.SQL, err = printReplaced(tree, now, analyzer)
 	return t, err
 }
 
-func printReplaced(tree *pg.Node, now string) (string, error) {
+func printReplaced(tree *pg.Node, now string, analyzer *analyze.Cache) (string, error) {
+	texts, err := spellTexts(tree, now, analyzer)
+	if err != nil {
+		return "", err
+	}
 	words, err := replaceWords(tree, now)
-	if err != nil || !replace(tree, now) && !words {
+	if err != nil || !replace(tree, now) && !words && !texts {
 		return "", err
 	}
 	return analyze.Print(tree)

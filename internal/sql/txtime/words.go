@@ -19,7 +19,6 @@ const MeaningsSQL = `SELECT pg_catalog.to_char($1, 'YYYY-MM-DD HH24:MI:SS.USOF')
 var (
 	letters  = regexp.MustCompile(`[A-Za-z]+`)
 	timeLike = regexp.MustCompile(`(?i)^(now|today|tomorrow|yesterday|allballs|infinity|[ap]m|[^a-z])+$`)
-	timeType = regexp.MustCompile(`^(date|time(stamp)?(tz)?|(date|ts|tstz)(multi)?range)$`)
 )
 
 // Spell puts the row of MeaningsSQL in place of the words in a value.
@@ -49,7 +48,7 @@ func UncastWords(tree *pg.Node) (constants []*pg.Node) {
 // CastToTime returns the expressions that one cast or several make a time.
 func CastToTime(tree *pg.Node) (values []*pg.Node) {
 	for _, cast := range analyze.Find[*pg.TypeCast](tree) {
-		if _, name := analyze.SplitName(cast.GetTypeName().GetNames()); timeType.MatchString(name) {
+		if _, name := analyze.SplitName(cast.GetTypeName().GetNames()); analyze.IsTimeType(name) {
 			value := cast.GetArg()
 			for value.GetTypeCast() != nil {
 				value = value.GetTypeCast().GetArg()
@@ -78,7 +77,7 @@ func WordsByDeclaration(tree *pg.Node) (constants []*pg.Node, unsure string) {
 	typed := map[*pg.Node]bool{}
 	declare := func(n *pg.Node, as *pg.TypeName) {
 		if _, name := analyze.SplitName(as.GetNames()); hasWord(n) && as != nil {
-			if typed[n] = true; timeType.MatchString(name) {
+			if typed[n] = true; analyze.IsTimeType(name) {
 				constants = append(constants, n)
 			}
 		}

@@ -45,28 +45,34 @@ BEGIN
     END LOOP;
 END $$;
 
--- Returns SQL that calls the functions above. Strings and comments stay as they are, but for a routine's own body.
-CREATE FUNCTION cleave.shared(rest text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $f$
+-- A time type reads 'now' and its like as the store's own time, so a router has this write its transaction's into a text that a
+-- statement casts. It cannot tell every value's type, and any other passes through.
+CREATE FUNCTION cleave.spelled(value text, moment timestamptz) RETURNS text LANGUAGE sql STABLE PARALLEL SAFE STRICT
+RETURN CASE WHEN value COLLATE "C" !~* 'now|day|tomorrow' THEN value COLLATE "C" ELSE
+    regexp_replace(regexp_replace(regexp_replace(regexp_replace(value COLLATE "C",
+        '(?<![a-z])now(?![a-z])', to_char(moment, 'YYYY-MM-DD HH24:MI:SS.USOF'), 'gi'),
+        '(?<![a-z])today(?![a-z])', to_char(moment, 'Mon DD YYYY'), 'gi'),
+        '(?<![a-z])tomorrow(?![a-z])', to_char(moment::date + 1, 'Mon DD YYYY'), 'gi'),
+        '(?<![a-z])yesterday(?![a-z])', to_char(moment::date - 1, 'Mon DD YYYY'), 'gi') END;
+CREATE FUNCTION cleave.spelled(value anyelement, moment timestamptz) RETURNS anyelement LANGUAGE sql IMMUTABLE PARALLEL SAFE AS 'SELECT $1';
+
+-- Returns SQL of the same length, with blanks for its comments and semicolons for its strings. A routine's own body is no string.
+CREATE FUNCTION cleave.bare_code(rest text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $f$
 DECLARE
-    letter   text := '[\w$\x80-\U0010ffff]';
-    calls    text := '"?(?:now|transaction_timestamp|txid_current|pg_current_xact_id)"?\s*\(\s*\)';
-    catalog  text := '"?pg_catalog"?\s*\.\s*';
-    keywords text := '(?:current_(?:timestamp|date|time)|localtime(?:stamp)?)';
-    escaped  text := $$'(?:[^'\\]|\\.|'')*'$$;
-    pattern  text := format($$--[^\n]*|/\*|'[^']*'|"[^"]*"|(?<!%1$s)(?:e%2$s(?:[ \t]*(?:--[^\n]*)?[\n\r](?:\s|--[^\n]*\n)*%2$s)*$$
-        || '|\$(?:(?![\d$])(?:(?!\$)%1$s)+)?\$|(?:%3$s)?%4$s|%5$s(?!%1$s)(?:\s*\()?)', letter, escaped, catalog, calls, keywords);
-    done   text := '';
-    before text := ''; -- how the code before the token ends, without comments
-    at     int;
-    depth  int;
-    token  text;
+    letter  text := '[\w$\x80-\U0010ffff]';
+    escaped text := $$'(?:[^'\\]|\\.|'')*'$$;
+    pattern text := format($$--[^\n]*|/\*|'[^']*'|(?:"[^"]*")+|(?<!%1$s)(?:e%2$s(?:[ \t]*(?:--[^\n]*)?[\n\r](?:\s|--[^\n]*\n)*%2$s)*$$
+        || '|\$(?:(?![\d$])(?:(?!\$)%1$s)+)?\$)', letter, escaped);
+    done  text := '';
+    at    int;
+    depth int;
+    token text;
 BEGIN
     LOOP
         at := regexp_instr(rest, pattern, 1, 1, 0, 'i');
         EXIT WHEN at = 0;
         token := regexp_substr(rest, pattern, 1, 1, 'i');
         done := done || left(rest, at - 1);
-        before := right(regexp_replace(before || left(rest, at - 1), '\s+', ' ', 'g'), 5);
         rest := substr(rest, at + length(token));
         IF token = '/*' THEN
             depth := 1;
@@ -81,17 +87,45 @@ BEGIN
             at := CASE WHEN at > 0 THEN at + length(token) - 1 ELSE length(rest) END;
             token := token || left(rest, at);
             rest := substr(rest, at + 1);
-        ELSIF before ~ '(?<!\.)\. ?$' THEN
-            NULL; -- another schema's function, or a column
-        ELSIF token ~* ('^' || calls) THEN
-            token := 'cleave.' || token;
-        ELSIF token ~* ('^' || catalog || calls) THEN
-            token := 'cleave.' || CASE WHEN token ~ '^pg_catalog\.\S' THEN ' ' || substr(token, 12) ELSE regexp_replace(token, '^' || catalog, '/*\&*/', 'i') END;
-        ELSIF token ~* ('^' || keywords) AND before !~* '\mas $' THEN
-            token := 'cleave.' || token || CASE WHEN token LIKE '%(' THEN '' ELSE '()' END;
         END IF;
-        done := done || token;
-        before := before || CASE WHEN token ~ '^(--|/\*)' THEN ' ' ELSE ';' END;
+        done := done || CASE WHEN token ~ '^(--|/\*)' THEN repeat(' ', length(token))
+            WHEN token ~ '^"(pg_catalog|now|transaction_timestamp|txid_current|pg_current_xact_id)"$' THEN token
+            WHEN token ~ '^"' THEN '"' || repeat('_', length(token) - 2) || '"'
+            ELSE repeat(';', length(token)) END;
+    END LOOP;
+    RETURN done || rest;
+END $f$;
+
+-- Returns SQL that calls the functions of this file. A schema that it takes out stays as a comment.
+CREATE FUNCTION cleave.shared(rest text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $f$
+DECLARE
+    code    text := cleave.bare_code(rest);
+    pattern text := format('(?<![\w$\x80-\U0010ffff])(?:((?:(?:%1$s+|"[^"]+")\s*\.\s*)?"?pg_catalog"?\s*\.\s*)?'
+        '"?(?:now|transaction_timestamp|txid_current|pg_current_xact_id)"?\s*\(\s*\)'
+        '|(?:current_(?:timestamp|date|time)|localtime(?:stamp)?)(?!%1$s)(?:\s*\()?)', '[\w$\x80-\U0010ffff]');
+    done   text := '';
+    at     int;
+    before text;
+    bare   text;
+    token  text;
+    schema text;
+BEGIN
+    LOOP
+        at := regexp_instr(code, pattern, 1, 1, 0, 'i');
+        EXIT WHEN at = 0;
+        bare := regexp_substr(code, pattern, 1, 1, 'i');
+        before := regexp_replace(left(code, at - 1), '\s+$', '');
+        token := substr(rest, at, length(bare));
+        schema := left(token, coalesce(length((regexp_match(bare, pattern, 'i'))[1]), 0));
+        done := done || left(rest, at - 1) || CASE
+            WHEN right(before, 2) ~ '(?<!\.)\.$' THEN token -- another schema's function, or a column
+            WHEN bare LIKE '%)' THEN 'cleave.' || CASE WHEN schema = '' THEN '' WHEN schema = 'pg_catalog.' THEN ' '
+                WHEN schema ~* '^"?pg_catalog"?\s*\.\s*$' THEN '/*' || schema || '*/'
+                ELSE '/*x' || encode(convert_to(schema, 'UTF8'), 'hex') || '*/' END || substr(token, length(schema) + 1)
+            WHEN right(before, 3) ~* '\mas$' THEN token
+            ELSE 'cleave.' || token || CASE WHEN bare LIKE '%(' THEN '' ELSE '()' END END;
+        rest := substr(rest, at + length(bare));
+        code := substr(code, at + length(bare));
     END LOOP;
     RETURN done || rest;
 END $f$;
@@ -100,6 +134,7 @@ END $f$;
 CREATE FUNCTION cleave.unshared(sql text) RETURNS text LANGUAGE plpgsql IMMUTABLE STRICT SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     keyword text;
+    schema  text;
 BEGIN
     IF strpos(sql, 'cleave.') = 0 THEN
         RETURN sql;
@@ -107,6 +142,9 @@ BEGIN
     FOREACH keyword IN ARRAY '{current_timestamp,current_date,current_time,localtimestamp,localtime}'::text[] LOOP
         sql := regexp_replace(sql, format('cleave\."%s"(\(\))?', keyword), upper(keyword), 'g');
         sql := regexp_replace(sql, format('cleave\.(%s)\M(\(\))?', keyword), '\1', 'gi');
+    END LOOP;
+    FOR schema IN SELECT m[1] FROM regexp_matches(sql, 'cleave\./\*x((?:[0-9a-f]{2})+)\*/', 'g') m LOOP
+        sql := replace(sql, 'cleave./*x' || schema || '*/', convert_from(decode(schema, 'hex'), 'UTF8'));
     END LOOP;
     sql := regexp_replace(sql, 'cleave\./\*("?pg_catalog"?\s*\.\s*)\*/', '\1', 'gi');
     sql := regexp_replace(sql, 'cleave\. (?="?(now|transaction_timestamp|txid_current|pg_current_xact_id)\M)', 'pg_catalog.', 'gi');

@@ -1,8 +1,7 @@
 #!/usr/bin/python3
 """now() is the time of BEGIN, although the client is slow to follow it, its last transaction had no use for the first store, and this
-one needs that store's time. 40001 would be right too. CONTROL=1 leaves the earlier transactions out.
+one needs that store's time. CONTROL=1 leaves the earlier transactions out.
 """
-# Expected to fail.
 import pathlib
 import sys
 import time
@@ -24,4 +23,4 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     conn.execute("BEGIN")
     time.sleep(1)
     got = [answer(conn, sql) for sql in ORDER][-1]
-    verdict(got in ([(True,)], "ERROR 40001"), f"a second after BEGIN, the transaction is over half a second old: {got}")
+    verdict(got == [(True,)], f"a second after BEGIN, the transaction is over half a second old: {got}")

@@ -1,0 +1,80 @@
+package router
+
+import (
+	"cmp"
+	"context"
+	"time"
+
+	"cleave/internal/router/txn"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+// A store's time is that at which it hears of BEGIN. So the transaction of a client that is slow to follow BEGIN must start,
+// before its first statement is known, in each store whose time it may need.
+
+// awaitFirstQuery comes while a transaction is idle.
+func (c *clock) awaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
+	tx := &c.tx
+	if tx.state != explicit || tx.failed || c.habit != nil || c.paused {
+		return
+	}
+	pauses := func() bool { return !clientSpeaks(max(time.Until(tx.Started.Add(pauseLimit)), clockSlack)) }
+	if !c.late {
+		if c.late = !clientSpeaks(clockSlack); !c.late {
+			return
+		}
+		unlikely := !tx.View.Analyzer.StoresTime() || !c.usedFirst && c.hot.door.Crowded(c.hot.crowd) // or too many would guess at once
+		if len(tx.Participants()) == 0 && (c.lateFor != nil || !c.avoidedFirst && (!unlikely || pauses())) {
+			c.from = c.beginAhead(cmp.Or(c.lateFor, c.stores.First()))
+		}
+	}
+	for needed := range c.neededClocks.Range {
+		at, _ := needed.(*store.Store)
+		if tx.BegunAt(at) {
+			continue
+		}
+		if c.paused = c.paused || pauses(); !c.paused || time.Since(tx.Started) > lateLimit {
+			return
+		}
+		if p := c.beginAhead(at); p != nil {
+			c.spares = append(c.spares, p)
+		}
+	}
+}
+
+// beginAhead returns nil if the store cannot be had in time.
+func (c *clock) beginAhead(at *store.Store) *txn.Participant {
+	inTime, cancel := context.WithDeadline(c.tx.Context(), c.tx.Started.Add(lateLimit)) // the client's statement waits behind this guess
+	defer cancel()
+	if at.AwaitUnlessDown(inTime) != nil || c.pools.Busy(at, c.login, pool.Starting) {
+		return nil
+	}
+	p := c.tx.Participant(at)
+	if _, err := c.tx.Exec(p); err != nil {
+		c.tx.Drop(p)
+		return nil
+	}
+	return p
+}
+
+// chooseSpare takes the time of the spare that the transaction's habit names, if it is wanted, and gives up the others.
+func (c *clock) chooseSpare(wanted bool) {
+	for _, p := range c.spares {
+		if wanted && p.Store == c.habit.ownTime.Load() && !p.Lost() {
+			c.from = p
+		} else if p.OnlyBegun() {
+			c.tx.Drop(p)
+		}
+	}
+	c.spares = nil
+}
+
+// missed says whether the client's pause has made it too late to take a store's time.
+func (c *clock) missed(at *store.Store) bool {
+	return c.paused && time.Since(c.tx.Started) > lateLimit && !c.tx.BegunAt(at)
+}
+
+func (c *clock) beganInTime(p *txn.Participant) bool {
+	return p.Begun() && p.Began().Sub(c.tx.Started) <= lateLimit
+}
