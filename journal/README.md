@@ -77,6 +77,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [lost-router](lost-router.md) | What does a lost router cost the others? |
 | [control-restart](control-restart.md) | How does a control member return with an old or empty disk? |
 | [checker](checker.md) | How are the promises checked from outside? |
+| [generators](generators.md) | Do the random tests find the bugs that they once missed? |
 | [fault-runs](fault-runs.md) | Which fault runs were made, and with what result? |
 | [stall](stall.md) | Which steps add up to a stall? |
 | [audit](audit.md) | Did the promises hold in an outside audit of 0.2.0? |

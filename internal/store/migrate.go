@@ -18,7 +18,7 @@ const (
 			FOR name IN SELECT evtname FROM pg_event_trigger JOIN pg_proc f ON f.oid = evtfoid WHERE pronamespace = 'cleave'::regnamespace LOOP
 				EXECUTE format(CASE WHEN name ^@ 'cleave_capture' THEN 'ALTER EVENT TRIGGER %I DISABLE' ELSE 'DROP EVENT TRIGGER %I' END, name);
 			END LOOP;
-			DROP STATISTICS cleave.dump_seal;
+			DROP STATISTICS IF EXISTS cleave.dump_seal;
 		END $$`
 	rewatchSQL = `DO $$
 		DECLARE name name;

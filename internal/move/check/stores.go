@@ -18,6 +18,7 @@ type facts struct {
 	Text                  config.Text
 	Sorted                string // a digest of how a sample of text sorts
 	Extensions, Available []string
+	Ordinary              []string // the roles that are no superusers, quoted
 	User                  string // cleave's own, quoted
 	Superuser, Seeded     bool
 	Fsync, Synchronous    bool
@@ -32,6 +33,7 @@ const factsSQL = `
 		'Sorted', (` + sortedSQL + `),
 		'Extensions', (SELECT json_agg(extname) FROM pg_extension),
 		'Available', (SELECT json_agg(name) FROM pg_available_extensions),
+		'Ordinary', (SELECT json_agg(quote_ident(rolname)) FROM pg_roles WHERE NOT rolsuper),
 		'User', quote_ident(current_user),
 		'Superuser', cleave.is_superuser(),
 		'Seeded', (SELECT seeded FROM cleave.meta),
@@ -119,6 +121,10 @@ func (m *move) checkTarget(first, target *facts) {
 			m.addForStore(BlocksMove, target, "Give it a server of its own.",
 				"It is on the same server as store %s. Roles belong to a server, so each change to one would wait for itself.", s.Name)
 		}
+	}
+	if target.Superuser && first.Superuser && slices.Contains(first.Ordinary, target.User) {
+		m.addForStore(BlocksMove, target, "Give cleave a user of another name there, or rename that role.",
+			"cleave's user there is %s, and store %s has an ordinary role of that name, which would become a superuser.", target.User, first.Name)
 	}
 	m.checkText(first, target)
 	for _, name := range first.Extensions {

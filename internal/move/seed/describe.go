@@ -34,7 +34,11 @@ const describeSQL = `
 	), objects (name, class, oid, owner, acl, facts, printed) AS (
 		SELECT 'relation ' || name, 'pg_class'::regclass, oid, relowner, relacl, concat_ws(' ', relkind, relowner::regrole, relrowsecurity, relforcerowsecurity,
 				(SELECT array_agg(inhparent::regclass ORDER BY inhseqno) FROM pg_inherits WHERE inhrelid = r.oid),
-				(SELECT array_agg(o ORDER BY o) FROM unnest(reloptions) o WHERE relkind = 'v')),
+				(SELECT array_agg(o ORDER BY o) FROM unnest(reloptions) o WHERE relkind = 'v'),
+				CASE WHEN relkind = 'c' OR EXISTS ( -- other rows hold values of its type
+					SELECT FROM pg_type t JOIN pg_depend d ON refclassid = t.tableoid AND refobjid IN (t.oid, typarray) AND deptype = 'n'
+					WHERE t.oid = reltype AND (classid = t.tableoid OR classid = 'pg_class'::regclass AND objid IN (SELECT oid FROM rels))
+				) THEN (SELECT count(*) FROM pg_attribute WHERE attrelid = r.oid AND attnum > 0 AND NOT attisdropped) END),
 			CASE WHEN $2 THEN concat('CREATE TABLE t PARTITION OF p ' || pg_get_expr(relpartbound, oid) || ';', 'CREATE TABLE t () PARTITION BY ' || pg_get_partkeydef(oid)) END
 		FROM rels r
 		UNION ALL
@@ -78,6 +82,7 @@ const describeSQL = `
 		SELECT CASE typtype WHEN 'e' THEN 'enum ' WHEN 'd' THEN 'domain ' ELSE 'range type ' END || oid::regtype, 'pg_type'::regclass, oid,
 			typowner, coalesce(typacl, acldefault('T', typowner)),
 			concat_ws(' ', typowner::regrole, format_type(typbasetype, typtypmod), typnotnull, typcollation::regcollation,
+				(SELECT count(*) FROM pg_constraint WHERE contypid = t.oid AND contype = 'c'),
 				(SELECT array_agg(enumlabel ORDER BY enumsortorder) FROM pg_enum WHERE enumtypid = t.oid), (SELECT rngsubtype::regtype FROM pg_range WHERE rngtypid = t.oid)),
 			'SELECT ' || pg_get_expr(typdefaultbin, 0)
 		FROM types t

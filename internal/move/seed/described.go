@@ -9,7 +9,7 @@ import (
 )
 
 // RequireFirstDescribes returns a DriftError if a change that reached one store alone has left the first store's schema unfit
-// for another's rows. What only the first store has does no harm, unless it is on a table that the other owns.
+// for another's rows. What only the first store has does no harm, unless it is on a table that the other owns, or on a type.
 func RequireFirstDescribes(ctx context.Context, stores *store.Set, s *store.Store) error {
 	g, err := s.Await(ctx)
 	if err != nil {

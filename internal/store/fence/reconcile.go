@@ -19,7 +19,7 @@ func Reconcile(ctx context.Context, db *pgxpool.Pool) error {
 // Guard is Reconcile without that wait. It returns the tables that it has changed.
 func Guard(ctx context.Context, db *pgxpool.Pool) (tables []uint32, err error) {
 	err = Gently(ctx, db, "look at the guards", func(tx pgx.Tx) error {
-		if _, err := tx.Exec(ctx, `SELECT cleave.refresh_members(), cleave.exhaust_sequences(), cleave.guard_setval(), cleave.provide_readers()`); err != nil {
+		if _, err := tx.Exec(ctx, `SELECT cleave.refresh_members(), cleave.exhaust_sequences(), cleave.guard_setval(), cleave.seal_dumps(), cleave.provide_readers()`); err != nil {
 			return err
 		}
 		return tx.QueryRow(ctx, `SELECT array_agg(relation::oid) FROM cleave.repairs()`).Scan(&tables)

@@ -208,22 +208,3 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.may_be_unseen, cleave.has_spent_arrivals, cleave.repairs, cleave.repair FROM PUBLIC;
-
--- COPY of a table plans nothing, so no seal stops pg_dump. But pg_dump locks the tables that it will dump, and then reads
--- pg_transform, which hardly anything else does. So that catalog has a seal, which looks at the transaction's locks.
-CREATE FUNCTION cleave.refuse_partial_dump() RETURNS int LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    shell regclass := ( -- pg_dump forbids views such as cleave.placements
-        SELECT min(relation) FROM pg_locks
-            JOIN pg_statistic_ext ON stxrelid = relation AND stxnamespace = 'cleave'::regnamespace,
-            CAST(substring(stxname FROM '^seal_[0-9]+_([0-9]+)$') AS int) grp
-        WHERE pid = pg_backend_pid() AND mode = 'AccessShareLock' AND grp IS NOT NULL
-            AND (coalesce(cleave.epoch(grp), 0) = 0 OR NOT cleave.sees_opening(grp)));
-BEGIN
-    IF shell IS NOT NULL AND NOT (cleave.is_relay() OR cleave.is_router() OR cleave.is_maintaining()) THEN
-        RAISE object_not_in_prerequisite_state USING
-            MESSAGE = format('store "%s" does not own table %s, so a dump of it would lack rows; use cleave backup', (SELECT store FROM cleave.meta), shell),
-            HINT = 'To dump one store, name only the tables that it owns. To dump the schema, connect to a router and pass --exclude-schema=cleave.';
-    END IF;
-    RETURN 0;
-END $$;

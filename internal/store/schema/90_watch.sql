@@ -15,11 +15,7 @@ BEGIN
         RETURN;
     END IF;
     SET LOCAL session_replication_role = replica;
-    PERFORM cleave.undo_default_privileges(), cleave.spare_event_triggers();
-    SET LOCAL allow_system_table_mods = on;
-    CREATE STATISTICS cleave.dump_seal ON (cleave.refuse_partial_dump()) FROM pg_catalog.pg_transform;
-    ALTER STATISTICS cleave.dump_seal SET STATISTICS 0;
-    SET LOCAL allow_system_table_mods = off;
+    PERFORM cleave.undo_default_privileges(), cleave.spare_event_triggers(), cleave.seal_dumps();
     -- They fire by name, and none may come between cleave.note_actor and cleave.notice_ddl.
     CREATE EVENT TRIGGER cleave_command ON ddl_command_end EXECUTE FUNCTION cleave.note_actor();
     CREATE EVENT TRIGGER cleave_command_drop ON sql_drop EXECUTE FUNCTION cleave.note_actor();
@@ -46,8 +42,9 @@ BEGIN
     ALTER EVENT TRIGGER cleave_grant ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_grant_end ON ddl_command_end WHEN TAG IN ('GRANT', 'REVOKE', 'DROP OWNED') EXECUTE FUNCTION cleave.follow_grant();
     ALTER EVENT TRIGGER cleave_grant_end ENABLE ALWAYS;
-    CREATE EVENT TRIGGER cleave_temporary ON ddl_command_end WHEN TAG IN ('CREATE TABLE') EXECUTE FUNCTION cleave.unseal_temporary();
-    ALTER EVENT TRIGGER cleave_temporary ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_like ON ddl_command_end WHEN TAG IN ('CREATE TABLE', 'CREATE FOREIGN TABLE', 'CREATE SCHEMA')
+    EXECUTE FUNCTION cleave.unseal_copy();
+    ALTER EVENT TRIGGER cleave_like ENABLE ALWAYS;
     CREATE EVENT TRIGGER cleave_function ON ddl_command_start
     WHEN TAG IN ('CREATE FUNCTION', 'ALTER FUNCTION', 'ALTER ROUTINE', 'DROP FUNCTION', 'DROP ROUTINE', 'GRANT', 'REVOKE')
     EXECUTE FUNCTION cleave.await_turn_for_function();
