@@ -16,7 +16,7 @@ groups:
         annotations:
           summary: No router is running, so applications cannot connect.
       - alert: CleaveStoreHasNoPrimary
-        expr: max by (store) (cleave_node_primary) == 0
+        expr: max by (store) (cleave_node_primary) == 0 or max by (store) (cleave_store_writable) == 0
         for: 15s
         labels: {severity: critical}
         annotations:
@@ -44,6 +44,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The copy of {{ $labels.group }} is behind, and a flip or a reversal has to wait for it."
+      - alert: CleaveNoMover
+        expr: max(cleave_store_moving_groups) > 0 unless on () cleave_process_info{role="mover"}
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: A group is moving or reversible and no mover is running, so its copy falls behind and its outbox grows.
       - alert: CleaveLongStall
         # increase() would miss a mover's first flip, with which its series begin.
         expr: |

@@ -2,6 +2,29 @@
 rule_files: [alerts.yaml]
 evaluation_interval: 15s
 tests:
+  - name: an external store is down, and then the last mover
+    interval: 15s
+    input_series:
+      - {series: 'cleave_store_writable{store="outside", instance="coordinator-1"}', values: 1x3 0x7 1x80}
+      - {series: 'cleave_store_writable{store="outside", instance="coordinator-2"}', values: 0x11 0x80}
+      - {series: 'cleave_store_moving_groups{store="outside"}', values: 1x69 0x22}
+      - {series: 'cleave_process_info{role="mover"}', values: 1x39 stale}
+    alert_rule_test:
+      - {eval_time: 45s, alertname: CleaveStoreHasNoPrimary}
+      - eval_time: 2m
+        alertname: CleaveStoreHasNoPrimary
+        exp_alerts:
+          - exp_labels: {severity: critical, store: outside}
+            exp_annotations: {summary: Store outside takes no writes. cleave status says which nodes it waits for.}
+      - {eval_time: 9m, alertname: CleaveNoMover}
+      - eval_time: 16m
+        alertname: CleaveNoMover
+        exp_alerts:
+          - exp_labels: {severity: warning}
+            exp_annotations:
+              summary: A group is moving or reversible and no mover is running, so its copy falls behind and its outbox grows.
+      - {eval_time: 19m, alertname: CleaveNoMover}
+
   - name: one refusal after a flip
     interval: 15s
     input_series:

@@ -53,6 +53,8 @@ func TestAlertsFireOnALiveCluster(t *testing.T) {
 		}, clustertest.Timeout, 250*time.Millisecond, query)
 	}
 	await(`up == 1`, len(c.Config.Members()))
+	await(`cleave_store_writable == 1 and cleave_store_moving_groups == 0`, len(c.Config.Coordinators))
+	await(`cleave_process_info{role="mover"}`, len(c.Config.Movers))
 	await(`ALERTS`, 0)
 
 	primary := c.Primary("shared").Name
@@ -61,4 +63,5 @@ func TestAlertsFireOnALiveCluster(t *testing.T) {
 	c.Kill("router-1")
 	await(`ALERTS{alertstate="firing", alertname="CleaveNoRouter"} or ALERTS{alertstate="firing", alertname="CleaveStoreHasNoPrimary", store="shared"}`, 2)
 	await(`ALERTS{alertname="CleaveProcessDown"}`, 3)
+	await(`cleave_store_writable == 0`, len(c.Config.Coordinators))
 }

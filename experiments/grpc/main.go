@@ -52,7 +52,7 @@ func cpu() time.Duration {
 }
 
 func overRPC(s secret.Secret) func() error {
-	server, listener := rpc.NewServer(s, func() []bool { return nil }), listen()
+	server, listener := rpc.NewServer(&config.Cluster{Secret: s}, func() []bool { return nil }), listen()
 	server.Handle("call", func(_ context.Context, request []byte) ([]byte, error) { return request[:32], nil })
 	go server.Serve(context.Background(), listener)
 	client := rpc.Open(&config.Cluster{Secret: s, Coordinators: []config.Process{{Addr: listener.Addr().String()}}})

@@ -41,7 +41,7 @@ func New(c *config.Cluster, stores *store.Set) *Coordinator {
 	for _, s := range stores.All() {
 		co.rosters[s.Name] = &roster{}
 	}
-	co.RPC = rpc.NewServer(c.Secret, co.reaches)
+	co.RPC = rpc.NewServer(c, co.reaches)
 	co.RPC.Handle(deadlock.Method, deadlock.NewDetector(stores).Handle)
 	return co
 }
@@ -54,6 +54,7 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 	}
 	var jobs sync.WaitGroup
 	jobs.Go(func() { c.RPC.Serve(ctx, listener) })
+	jobs.Go(func() { c.gaugeStores(ctx) })
 	for _, s := range c.stores.All() {
 		settler := &settler{Coordinator: c, store: s}
 		reaper := &reaper{store: s, roster: c.rosters[s.Name], heldUp: c.HeldUp}

@@ -94,7 +94,7 @@ func TestRoutersShareNewsThroughACoordinator(t *testing.T) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	cluster := &config.Cluster{Secret: secret.New(), Coordinators: []config.Process{{Name: "one", Addr: listener.Addr().String()}}}
-	server := rpc.NewServer(cluster.Secret, func() []bool { return []bool{true} })
+	server := rpc.NewServer(cluster, func() []bool { return []bool{true} })
 	NewHeat().Serve(server)
 	go server.Serve(t.Context(), listener)
 	finder, other := NewHeat(), NewHeat()

@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"cleave/internal/base/config"
@@ -39,6 +41,8 @@ type Process struct {
 	running sync.WaitGroup
 }
 
+var processInfo = promauto.NewGaugeVec(prometheus.GaugeOpts{Name: "cleave_process_info", Help: "1, with the process's role."}, []string{"role"})
+
 // Start sets up the default logger, serves the member's HTTP address if it has one, and registers the process in the
 // background. It neither waits for the control members nor fails without them. The process is not ready until Ready.
 func Start(c *config.Cluster, role, name string) (*Process, error) {
@@ -58,6 +62,7 @@ func Start(c *config.Cluster, role, name string) (*Process, error) {
 	p.stop = stop
 	host, _ := os.Hostname()
 	self := control.Process{Role: role, Name: name, PID: os.Getpid(), Host: host, Version: Version, Started: time.Now()}
+	processInfo.WithLabelValues(role).Set(1)
 	p.route(self, p.guard.lenient(c.Secret.MetricsPassword()))
 	if member.HTTP != "" {
 		listener, err := new(net.ListenConfig).Listen(ctx, "tcp", config.Listen(member.HTTP))

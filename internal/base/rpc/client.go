@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,8 +49,9 @@ func Open(c *config.Cluster) *Client {
 	ctx, stop := context.WithCancel(context.Background())
 	client := &Client{peers: make([]atomic.Pointer[Peer], len(c.Coordinators)), stop: stop}
 	dialer := &tls.Dialer{Config: tlsConfig(c.Secret)}
+	stores := []byte(strings.Join(storeNames(c), "\n"))
 	for i, coordinator := range c.Coordinators {
-		client.done.Go(func() { follow(ctx, dialer, coordinator, &client.peers[i]) })
+		client.done.Go(func() { follow(ctx, dialer, coordinator, stores, &client.peers[i]) })
 	}
 	return client
 }
@@ -88,13 +90,13 @@ func (p *Peer) Reaches(stores ...int) bool {
 	return !slices.ContainsFunc(stores, func(store int) bool { return store != AnyStore && (store >= len(reach) || reach[store] == 0) })
 }
 
-func follow(ctx context.Context, dialer *tls.Dialer, coordinator config.Process, slot *atomic.Pointer[Peer]) {
+func follow(ctx context.Context, dialer *tls.Dialer, coordinator config.Process, stores []byte, slot *atomic.Pointer[Peer]) {
 	for ctx.Err() == nil {
 		dialing, cancel := context.WithTimeout(ctx, dialTimeout)
 		conn, err := dialer.DialContext(dialing, "tcp", coordinator.Addr)
 		cancel()
 		if err == nil {
-			p := &Peer{link: newLink(conn.(*tls.Conn)), calls: map[uint64]chan frame{}}
+			p := &Peer{link: newLink(conn.(*tls.Conn)), stores: stores, calls: map[uint64]chan frame{}}
 			err = p.run(ctx, func() { slot.Store(p) })
 			if slot.Swap(nil) != nil && ctx.Err() == nil {
 				slog.Warn("lost a coordinator", "coordinator", coordinator.Name, "error", err)
@@ -111,6 +113,7 @@ func follow(ctx context.Context, dialer *tls.Dialer, coordinator config.Process,
 // Peer is one connection to a coordinator. Calls that rely on each other's state stay with one.
 type Peer struct {
 	*link
+	stores     []byte // the body of a ping
 	unanswered atomic.Int32
 	reach      atomic.Pointer[[]byte]
 
@@ -145,7 +148,7 @@ func (p *Peer) run(ctx context.Context, alive func()) error {
 func (p *Peer) ping(ctx context.Context) {
 	defer p.close()
 	for p.unanswered.Add(1) <= maxUnanswered {
-		p.send(kindPing, 0)
+		p.send(kindPing, 0, p.stores)
 		select {
 		case <-ctx.Done():
 			return

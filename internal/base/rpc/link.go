@@ -9,6 +9,7 @@ import (
 	"io"
 	"sync"
 
+	"cleave/internal/base/config"
 	"cleave/internal/base/secret"
 )
 
@@ -22,7 +23,7 @@ const MaxMessage = 64 << 20
 const headerSize = 13
 
 const (
-	kindPing    = 'P' // the answer holds a byte for each store: 1 if the server reaches it
+	kindPing    = 'P' // names a store on each line; the answer holds a byte for each: 1 if the server reaches it
 	kindCall    = 'C' // the method's name, a zero, the request
 	kindReply   = 'R'
 	kindPgError = 'G' // as JSON
@@ -34,6 +35,13 @@ func tlsConfig(s secret.Secret) *tls.Config {
 	c := s.TLS()
 	c.NextProtos = []string{protocol}
 	return c
+}
+
+func storeNames(c *config.Cluster) (names []string) {
+	for _, s := range c.Stores {
+		names = append(names, s.Name)
+	}
+	return names
 }
 
 type frame struct {

@@ -32,7 +32,7 @@ func start(t testing.TB, count int) (*config.Cluster, []*coordinator) {
 	var all []*coordinator
 	for i := range count {
 		name, co := fmt.Sprint(i), &coordinator{entered: make(chan struct{}, 1)}
-		s := rpc.NewServer(c.Secret, func() []bool {
+		s := rpc.NewServer(c, func() []bool {
 			co.frozen.RLock()
 			defer co.frozen.RUnlock()
 			return []bool{!co.cutOff.Load()}
@@ -128,6 +128,23 @@ func TestClientMovesOnAndComesBack(t *testing.T) {
 	name, err := client.Call(t.Context(), rpc.AnyStore, "name", nil)
 	require.NoError(t, err)
 	require.Equal(t, "0", string(name))
+}
+
+func TestStoresAreKnownByNameWhileOneIsTakenOut(t *testing.T) {
+	t.Parallel()
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(t, err)
+	before := &config.Cluster{
+		Secret: secret.New(), Coordinators: []config.Process{{Addr: listener.Addr().String()}},
+		Stores: []config.Store{{Name: "first"}, {Name: "leaving"}, {Name: "last"}},
+	}
+	after := *before
+	after.Stores = []config.Store{{Name: "first"}, {Name: "last"}}
+	go rpc.NewServer(&after, func() []bool { return []bool{true, true} }).Serve(t.Context(), listener)
+	client := open(t, before)
+	require.Eventually(t, func() bool { return client.Reaches(0) }, time.Minute, 5*time.Millisecond)
+	require.False(t, client.Reaches(1))
+	require.True(t, client.Reaches(2))
 }
 
 func TestAnotherClustersRouterIsRefused(t *testing.T) {

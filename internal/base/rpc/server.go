@@ -8,12 +8,14 @@ import (
 	"errors"
 	"log/slog"
 	"net"
+	"slices"
+	"strings"
 	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/base/secret"
+	"cleave/internal/base/config"
 	"cleave/internal/base/sleep"
 )
 
@@ -31,13 +33,14 @@ type Handler func(ctx context.Context, request []byte) ([]byte, error)
 // Server is a coordinator's end.
 type Server struct {
 	tls      *tls.Config
+	stores   []string
 	reaches  func() []bool
 	handlers map[string]Handler
 }
 
 // NewServer returns a server with no methods. Reaches says, by store, whether this process can use it now.
-func NewServer(s secret.Secret, reaches func() []bool) *Server {
-	return &Server{tls: tlsConfig(s), reaches: reaches, handlers: map[string]Handler{}}
+func NewServer(c *config.Cluster, reaches func() []bool) *Server {
+	return &Server{tls: tlsConfig(c.Secret), stores: storeNames(c), reaches: reaches, handlers: map[string]Handler{}}
 }
 
 // Handle adds a method. Call it before Serve.
@@ -77,7 +80,7 @@ func (s *Server) serve(ctx context.Context, conn *tls.Conn) {
 		switch silent.Store(0); {
 		case err != nil:
 		case f.kind == kindPing:
-			l.send(kindPing, 0, s.reach())
+			l.send(kindPing, 0, s.reach(string(f.body)))
 		default:
 			select {
 			case spare <- f:
@@ -104,8 +107,17 @@ func (s *Server) work(ctx context.Context, l *link, f frame, spare <-chan frame)
 	}
 }
 
-func (s *Server) reach() []byte {
+// reach answers in the caller's order, since a store's place differs between processes while one is taken out of the cluster
+// file. An earlier release names no stores.
+func (s *Server) reach(asked string) []byte {
 	reaches := s.reaches()
+	if own := reaches; asked != "" {
+		reaches = nil
+		for name := range strings.SplitSeq(asked, "\n") {
+			i := slices.Index(s.stores, name)
+			reaches = append(reaches, i >= 0 && own[i])
+		}
+	}
 	flags := make([]byte, len(reaches))
 	for i, ok := range reaches {
 		if ok {
