@@ -35,6 +35,7 @@ type Process struct {
 	cmd    *exec.Cmd
 	exited context.Context
 	system uint64
+	pipes  []*os.File // see hideDeath
 }
 
 // Start runs PostgreSQL, and does not wait for it to accept connections. It streams from upstream or, if that is nil,
@@ -158,6 +159,9 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 	if err := p.await(ctx, func(s State) bool { return s.Answers > 0 }); err != nil {
 		return err
 	}
+	if err := p.hideDeath(); err != nil {
+		slog.Warn("if the postmaster alone is killed, a read may show a commit that the standbys lack", "because", err)
+	}
 	if err := errors.Join(p.Admit(), writeFile(filepath.Join(p.server.data, "promote"), "")); err != nil {
 		return err
 	}
@@ -234,6 +238,7 @@ func (p *Process) Kill() {
 	}
 	p.server.killAll()
 	<-p.exited.Done()
+	p.showDeath()
 }
 
 // killAll ends PostgreSQL's programs that work in the node's directory, and waits for them. Each of a server's
