@@ -110,6 +110,11 @@ func (c *Client) show(ctx context.Context, name string, job Job) (moverLives boo
 	return slices.ContainsFunc(processes, func(p control.Process) bool { return p.Role == config.RoleMover })
 }
 
+// Job returns a group's job as it stands.
+func (c *Client) Job(ctx context.Context, name string) (Job, error) {
+	return c.order(ctx, name, func(*Job, group.Group, group.Place) error { return errNothingToDo })
+}
+
 // Move starts to move a group, and returns once it is copied, verified and following. The job is not Active if the
 // group was in that store already.
 func (c *Client) Move(ctx context.Context, name, to string, limit int) (Job, error) {

@@ -97,24 +97,43 @@ func declare(ctx context.Context, c *mover.Client, declarations []group.Declarat
 		limited, cancel := context.WithTimeout(ctx, groupTimeout)
 		groups, err := group.Declare(limited, c.Stores, declarations, mode)
 		cancel()
-		elsewhere, ok := errors.AsType[*group.ElsewhereError](err)
-		if !ok || !move.asked {
+		if elsewhere, ok := errors.AsType[*group.ElsewhereError](err); ok && move.asked {
+			var name string
+			if name, err = group.Transit(ctx, c.Stores, elsewhere.Members); err == nil {
+				err = carry(ctx, c, name, elsewhere.To, move.evict)
+			}
+		} else if left, ok := errors.AsType[*group.TransitError](err); ok && move.asked {
+			err = carryOn(ctx, c, left.Group, move.evict)
+		} else {
 			return groups, err
 		}
-		if err := carry(ctx, c, elsewhere, move.evict); err != nil {
+		if err != nil {
 			return nil, err
 		}
 	}
 }
 
-// carry takes tables to another store, in a group of their own.
-func carry(ctx context.Context, c *mover.Client, trip *group.ElsewhereError, evict bool) error {
-	name, err := group.Transit(ctx, c.Stores, trip.Members)
-	if err != nil {
-		return err
+// carryOn sees through the trip of an earlier command.
+func carryOn(ctx context.Context, c *mover.Client, name string, evict bool) error {
+	job, err := c.Job(ctx, name)
+	switch {
+	case err != nil:
+	case !job.Active():
+		err = fmt.Errorf("group %s is between two stores, and has no move under way; see `cleave status`", name)
+	case job.Stage == mover.Aborting:
+		_, err = c.Abort(ctx, name)
+	case job.Stage == mover.Finishing:
+		_, err = c.Finish(ctx, name, func(mover.Job) error { return nil })
+	default:
+		err = carry(ctx, c, name, job.To, evict)
 	}
+	return err
+}
+
+// carry takes a transit group to another store.
+func carry(ctx context.Context, c *mover.Client, name, to string, evict bool) (err error) {
 	var flip mover.FlipRequest
-	if _, err = c.Move(ctx, name, trip.To, 0); err == nil {
+	if _, err = c.Move(ctx, name, to, 0); err == nil {
 		flip, err = c.Flip(ctx, name, mover.FlipOptions{Evict: evict})
 	}
 	if flip.Refusal != "" { // so that the command can be given again
@@ -126,7 +145,7 @@ func carry(ctx context.Context, c *mover.Client, trip *group.ElsewhereError, evi
 		_, err = c.Finish(ctx, name, func(mover.Job) error { return nil })
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nthe tables are in group %s; finish or abort its move if it has begun, and then declare the groups again", err, name)
+		return fmt.Errorf("%w\nthe tables are in group %s; repeat the command to go on", err, name)
 	}
 	return nil
 }

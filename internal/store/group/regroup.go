@@ -33,6 +33,13 @@ func (e *ElsewhereError) Error() string {
 		strings.Join(e.Members, ", "), e.From, e.To)
 }
 
+// TransitError reports tables that an earlier command has left on their way to another store.
+type TransitError struct{ Group string }
+
+func (e *TransitError) Error() string {
+	return "its move was begun by --move; add --move to see that through"
+}
+
 // A transit group carries tables to the store of their next group. It gives them up to any declaration, and ends once
 // it has none or rests in the first store.
 const transitPrefix = "cleave-transit-"
@@ -252,7 +259,11 @@ func (r *regrouping) checkChanges(ctx context.Context, before map[string]int, gr
 			}
 			checked[id] = true
 			if err := r.requireAtRest(ctx, id); err != nil {
-				return fmt.Errorf("group %s cannot gain or lose %s: %w", groups[slices.IndexFunc(groups, func(g Group) bool { return g.ID == id })].Name, member, err)
+				g := groups[slices.IndexFunc(groups, func(g Group) bool { return g.ID == id })]
+				if g.isTransit() && errors.Is(err, errMoving) {
+					err = &TransitError{g.Name}
+				}
+				return fmt.Errorf("group %s cannot gain or lose %s: %w", g.Name, member, err)
 			}
 		}
 		from, to := r.places[before[member]].Store.Name, r.places[after[member]].Store.Name
