@@ -2,8 +2,11 @@ package foreignkey
 
 import (
 	"context"
+	"time"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -42,12 +45,26 @@ func (p *Prober) Missing(ctx context.Context, c Client, owner *store.Store, key 
 	return d.where(false), err
 }
 
+// peekEvery is how often Peek asks a store that has no primary.
+const peekEvery = 25 * time.Millisecond
+
 // Peek starts to look for a parent, and secures nothing. The function that it returns waits, and says whether it is there.
+// It outwaits a failover, or every order under way would be taken to lack its parent, and would commit by itself.
 func (p *Prober) Peek(ctx context.Context, c Client, owner *store.Store, key *catalog.ForeignKey, values []string) (present func() bool) {
 	tokens := []string{tokenOf(values)}
 	shared := p.join(c, owner, key, tokens)
 	return func() bool {
+		start := time.Now()
 		d, err := shared.await(ctx, tokens)
+		for isOutage(err) && time.Since(start) < probeTimeout && sleep.For(ctx, peekEvery) {
+			d, err = p.probe(ctx, c, owner, key, tokens)
+		}
 		return err == nil && len(d.where(false)) == 0
 	}
+}
+
+// isOutage says whether a probe has failed for want of a primary.
+func isOutage(err error) bool {
+	code := sqlstate.Of(err)
+	return err != nil && (code == "" || code == sqlstate.Retry)
 }
