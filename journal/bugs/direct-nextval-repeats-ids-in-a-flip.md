@@ -3,10 +3,12 @@
 - **Found by:** A reading of the flip's steps, by a model.
 - **How it showed:** A client that bypassed the routers drew ten ids that the new owner then gave again.
 - **Cause:** The hand-over reads the sequences, and they are used up only when the old copy is retired. Nothing fences `nextval` in between.
-- **Fix:** If the store has direct clients, the fence gives `nextval` [a body as `setval` has](direct-setval-in-old-store-is-lost.md), until the flip ends. The
-  hand-over first ends the direct transactions that have drawn. `cleave check` blocks the flip if it sees such a client.
-- **Not chosen:** `ALTER SEQUENCE` in the hand-over would leave no gap, but makes a file for each sequence inside the stall, whenever a monitor is connected.
-- **Test:** `test/finds/moves/direct-nextval-repeats-ids-in-a-flip.py`, and `TestNoDirectClientDrawsBehindTheFence`.
-- **Cost:** Two PL/pgSQL calls for each `nextval` in that store, for the length of the stall.
-- **What is left:** A transaction that was open before the fence and takes no new lock does not hear of the new body. Nor is there one for the store's first
-  direct client, if it connects during the stall.
+- **Fix:** The fence gives `nextval` [a body as `setval` has](direct-setval-in-old-store-is-lost.md), until the flip ends. The hand-over first ends the direct
+  transactions that have drawn. One that is open and has not drawn may not have heard of the body. If there is such a one, the hand-over gives each sequence a
+  new file and uses it up, which a rollback undoes. `cleave check` blocks the flip if it sees a direct client draw.
+- **What failed:** At first there was a body only if the store had direct clients at the fence. That missed one that connected in the stall.
+- **Not chosen:** New files in every hand-over need no body, but a group of many sequences might never fit in a stall, and any open reader of `pg_sequences` would
+  block the flip. A plain `setval` there would outlive a hand-over that fails.
+- **Test:** `test/finds/moves/direct-nextval-repeats-ids-in-a-flip.py`, `TestNoDirectClientDrawsBehindTheFence` and `TestNoDirectClientDrawsAfterTheHandOver`.
+- **Cost:** The old owner's connections plan anew in each stall, in which each `nextval` there costs two PL/pgSQL calls. Beside an open direct transaction,
+  the stall has an `ALTER SEQUENCE` for each sequence.

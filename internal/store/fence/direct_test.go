@@ -1,6 +1,7 @@
 package fence_test
 
 import (
+	"encoding/json"
 	osexec "os/exec"
 	"path/filepath"
 	"strings"
@@ -121,6 +122,42 @@ func TestNoDirectClientDrawsBehindTheFence(t *testing.T) {
 	require.Error(t, err)
 	require.EqualValues(t, 3, number(t, target.app(), draw))
 	require.EqualValues(t, 1, number(t, source.db, body))
+}
+
+func TestNoDirectClientDrawsAfterTheHandOver(t *testing.T) {
+	const draw = `SELECT nextval('orders_id_seq')`
+	handOver := func(t *testing.T, source side, db fence.DB) json.RawMessage {
+		attempt, _ := source.raise()
+		sequences, err := fence.HandOver(t.Context(), db, 1, attempt)
+		require.NoError(t, err)
+		return sequences
+	}
+	t.Run("one that connects only then", func(t *testing.T) {
+		source, _ := pair(t)
+		require.Eventually(t, func() bool { return number(t, source.db, `SELECT count(*) FROM cleave.direct_clients()`) == 0 }, 10*time.Second, 10*time.Millisecond)
+		handOver(t, source, source.db)
+		refused(t, source.app(), draw)
+	})
+	t.Run("one whose transaction is older than the fence", func(t *testing.T) {
+		source, target := pair(t)
+		open := source.app(`PREPARE cached AS `+draw, `EXECUTE cached`)
+		exec(t, open, `BEGIN`)
+		tx, err := source.db.Begin(t.Context())
+		require.NoError(t, err)
+		handOver(t, source, tx)
+		require.NoError(t, tx.Rollback(t.Context()))
+		record, err := fence.Reopen(t.Context(), source.db, 1)
+		require.NoError(t, err)
+		require.EqualValues(t, 2, number(t, source.db, draw), "a hand-over that fails leaves the sequence as it was")
+
+		exec(t, open, `COMMIT; EXECUTE cached`)
+		exec(t, open, `BEGIN`)
+		sequences := handOver(t, source, source.db)
+		_, err = open.Exec(t.Context(), `EXECUTE cached`)
+		require.Error(t, err)
+		require.NoError(t, fence.TakeOver(t.Context(), target.db, 1, record.Epoch, sequences))
+		require.EqualValues(t, 4, number(t, target.app(), draw))
+	})
 }
 
 func TestATemporaryTableDoesNotKeepTheSealThatItCopies(t *testing.T) {

@@ -42,7 +42,8 @@ func DropSpentArrivals(ctx context.Context, db *pgxpool.Pool) error {
 	return Reconcile(ctx, db)
 }
 
-// ForgetCachedValues readies a follower's sequences for a flip.
+// ForgetCachedValues readies a follower's sequences for a flip. Its connections may have values from when it last owned the group, and the
+// owner may have restarted the sequence since.
 func ForgetCachedValues(ctx context.Context, follower *pgxpool.Pool, group int) error {
 	var sequences []uint32
 	if err := follower.QueryRow(ctx, `SELECT array_agg(seqrelid) FROM cleave.members JOIN pg_sequence ON seqrelid = relation

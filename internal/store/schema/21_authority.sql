@@ -79,8 +79,7 @@ BEGIN
     IF at_epoch IS NULL OR cleave.epoch(grp) <> at_epoch THEN
         RETURN false;
     END IF;
-    PERFORM cleave.set_epoch(grp, -at_epoch);
-    PERFORM cleave.guard_nextval(true) WHERE EXISTS (SELECT FROM cleave.direct_clients()); -- which drops their plans
+    PERFORM cleave.set_epoch(grp, -at_epoch), cleave.guard_nextval(true); -- which drops the direct clients' plans
     RETURN true;
 END $$;
 
@@ -98,11 +97,27 @@ BEGIN
             FROM cleave.members m JOIN pg_sequence q ON q.seqrelid = m.relation WHERE m.group_id = grp OFFSET 0) s);
 END $$;
 
--- Comes before a flip to this store. Its connections may still have values cached from when it last owned the group, and the owner may
--- have restarted the sequence since. Only a new file makes them forget those.
+-- Gives a sequence a new file, which alone makes connections forget the values that they have cached. Until the transaction ends nobody
+-- else draws from it, and a rollback undoes a setval.
 CREATE FUNCTION cleave.forget_cached_values(seq regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    EXECUTE format('ALTER SEQUENCE %s CACHE %s', seq, (SELECT seqcache FROM pg_sequence WHERE seqrelid = seq));
+    PERFORM cleave.run_own_ddl(format('ALTER SEQUENCE %s CACHE %s', seq, (SELECT seqcache FROM pg_sequence WHERE seqrelid = seq)));
+END $$;
+
+-- Returns the values of the group's sequences, beyond which this store gives none. A direct client's transaction from before the fence
+-- may not have heard of cleave.guard_nextval. If there is one, they are used up at once, which costs a file for each.
+CREATE FUNCTION cleave.close_sequences(grp int, OUT sequences jsonb) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
+DECLARE
+    at_once pg_sequence[];
+BEGIN
+    IF EXISTS (SELECT FROM cleave.direct_clients() client JOIN pg_locks ON pid = client AND locktype = 'virtualxid') THEN
+        at_once := ARRAY(SELECT q FROM cleave.members JOIN pg_sequence q ON seqrelid = relation WHERE group_id = grp);
+        PERFORM cleave.hush_capture(true);
+        PERFORM cleave.forget_cached_values(seqrelid) FROM unnest(at_once);
+        PERFORM cleave.hush_capture(false);
+    END IF;
+    sequences := cleave.sequence_values(grp);
+    PERFORM cleave.set_sequence(seqrelid, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END, true) FROM unnest(at_once);
 END $$;
 
 -- fenced -> handed: the point of no return. Returns the values of the group's sequences, or null if it lost.
@@ -115,7 +130,7 @@ BEGIN
         RETURN NULL;
     END IF;
     PERFORM cleave.evict_readers(grp);
-    UPDATE cleave.authority SET state = 'handed', sequences = cleave.sequence_values(grp)
+    UPDATE cleave.authority SET state = 'handed', sequences = cleave.close_sequences(grp)
     WHERE group_id = grp RETURNING sequences INTO a.sequences;
     PERFORM cleave.touch();
     RETURN a.sequences;
@@ -191,4 +206,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.set_epoch, cleave.enrol, cleave.hold, cleave.evict_writers, cleave.end_holders, cleave.fence, cleave.uncalled_value, cleave.sequence_values(int), cleave.hand_over,
-    cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy, cleave.drop_plans, cleave.evict_readers FROM PUBLIC;
+    cleave.close_sequences, cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy, cleave.drop_plans, cleave.evict_readers FROM PUBLIC;

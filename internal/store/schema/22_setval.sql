@@ -63,7 +63,7 @@ BEGIN
     WHERE proname = 'setval' AND oid < 16384;
 END $$;
 
--- A flip reads its sequences some time before it uses them up. Meanwhile nextval has such a body too, if the store has direct clients.
+-- A flip reads its sequences some time before it uses them up. Meanwhile nextval has such a body too.
 CREATE FUNCTION cleave.guard_nextval(guard boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     body text := CASE WHEN guard THEN 'SELECT pg_catalog.cleave_nextval(pg_catalog.cleave_sequence($1))' ELSE 'nextval_oid' END;
