@@ -90,14 +90,14 @@ func errMovedWhileUsed(rel *catalog.Relation) error {
 }
 
 // checkFrozen fails if a relation has moved since the transaction's snapshots. One that has only changed groups has not,
-// unless its new group's guards are up, which those snapshots cannot pass.
+// unless there has been a flip since. Then its new group's guards, if they are up, would not let those snapshots pass.
 func (tx *Tx) checkFrozen(rel *catalog.Relation, at *store.Store) error {
 	if tx.Frozen == nil {
 		return nil
 	}
 	group := tx.Frozen.Current(rel).Group
 	then, now := tx.Frozen.Place(group), tx.View.Place(rel.Group)
-	if then.Store != at || group == rel.Group && then.Epoch != now.Epoch || group != rel.Group && now.Peer != "" {
+	if then.Store != at || group == rel.Group && then.Epoch != now.Epoch || group != rel.Group && now.Peer != "" && tx.View.FlippedSince(tx.Frozen) {
 		return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: %s has moved since the transaction's snapshot", rel)
 	}
 	return nil

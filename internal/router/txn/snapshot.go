@@ -122,14 +122,15 @@ func (tx *Tx) confirmOneStore() error {
 func (tx *Tx) guardReads(p *Participant) error {
 	latest := tx.cluster.tracker.Latest()
 	for rel := range p.serialReads {
-		group := rel.Group
-		if latest.Current(rel).Group != group {
+		group := latest.Current(rel).Group
+		regrouped := rel.Group != group || tx.Frozen != nil && tx.Frozen.Current(rel).Group != group
+		if regrouped && (tx.Frozen == nil || latest.FlippedSince(tx.Frozen)) { // any of them may have had the table
 			return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: %s has changed groups since the transaction read it", rel)
 		}
 		if group == 0 {
 			continue
 		}
-		if tx.Frozen != nil && tx.Frozen.Place(group).Epoch != tx.View.Place(group).Epoch {
+		if !regrouped && tx.Frozen != nil && tx.Frozen.Place(group).Epoch != tx.View.Place(group).Epoch {
 			return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: group %s has moved since the transaction read it", tx.View.Catalog.Groups[group])
 		}
 		if !slices.Contains(p.unguarded, group) {

@@ -49,6 +49,16 @@ func (v *View) Current(rel *catalog.Relation) *catalog.Relation {
 	return cmp.Or(v.Catalog.Relation(rel.OID), rel)
 }
 
+// FlippedSince says whether any group has flipped since an older view, or begun to and backed off. A group begins at epoch 1.
+func (v *View) FlippedSince(old *View) bool {
+	for group, p := range v.places {
+		if p.Epoch > max(old.Place(group).Epoch, 1) {
+			return true
+		}
+	}
+	return false
+}
+
 // AnyMoving says whether any group is moving or reversible.
 func (v *View) AnyMoving() bool {
 	return slices.ContainsFunc(v.places, func(p Place) bool { return p.Peer != "" })

@@ -149,10 +149,15 @@ END $$;
 REVOKE ALL ON FUNCTION cleave.create_guard FROM PUBLIC;
 SELECT cleave.create_guard(0);
 
+-- The last transaction that has opened a group here after a flip, which no snapshot hides.
+CREATE SEQUENCE cleave.last_opening;
+SELECT setval('cleave.last_opening', 1);
+
 -- Says whether the transaction's snapshot is late enough to show all that the relay wrote before the store opened. One from an
--- earlier epoch may be from before the group left and came back.
+-- earlier epoch may be from before the group left and came back, unless nothing has arrived here since.
 CREATE FUNCTION cleave.sees_opening(grp int) RETURNS boolean LANGUAGE sql STABLE SECURITY DEFINER
-RETURN EXISTS (SELECT FROM cleave.authority WHERE group_id = grp AND state <> 'follower' AND epoch = abs(cleave.epoch(grp)));
+RETURN EXISTS (SELECT FROM cleave.authority WHERE group_id = grp AND state <> 'follower' AND epoch = abs(cleave.epoch(grp)))
+    OR pg_visible_in_snapshot(pg_sequence_last_value('cleave.last_opening')::text::xid8, pg_current_snapshot());
 
 -- Says whether the backend is analyzing a table or building its indexes, both of which fold statistics expressions too.
 CREATE FUNCTION cleave.is_maintaining() RETURNS boolean LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

@@ -174,6 +174,7 @@ BEGIN
     IF cleave.epoch(grp) <> new_epoch THEN
         PERFORM cleave.evict_relay(grp);
         PERFORM cleave.set_sequence(to_regclass(key), (value ->> 0)::bigint, (value ->> 1)::boolean) FROM jsonb_each(sequences);
+        PERFORM cleave.set_sequence('cleave.last_opening', pg_current_xact_id()::text::bigint, true);
         PERFORM cleave.set_epoch(grp, new_epoch);
     END IF;
     UPDATE cleave.authority SET state = 'owner', epoch = new_epoch, sequences = NULL, opened = pg_current_xact_id()::text::bigint WHERE group_id = grp;

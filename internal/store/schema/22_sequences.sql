@@ -53,6 +53,12 @@ BEGIN
     PERFORM cleave.rewind_for_function(TG_EVENT, pg_catalog.current_schemas(true));
 END $$;
 
+-- Statements without their strings and comments, of which one may have another inside.
+CREATE FUNCTION cleave.bare_words(statements text) RETURNS text LANGUAGE sql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $body$
+    SELECT regexp_replace(statements, concat_ws('|', $$("[^"]*"(?:"[^"]*")*|\m\w+\$[\w$]*)$$, $$\m[eE]'(?:[^'\\]|\\.|'')*'$$, $$'[^']*'$$,
+        $re$\$\w*\$(?:[^$]|\$(?!\w*\$))*\$\w*\$ ?$re$, $$--[^\n\r]*$$, format($$/\*(?:%1$s|/\*(?:%1$s)*\*/)*\*/$$, $$[^*/]|\*(?!/)|/(?!\*)$$)), $$\1 $$, 'g')
+$body$;
+
 CREATE FUNCTION cleave.rewind_for_function(event text, path name[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     stack     text := substring(cleave.call_stack() FROM 'function (?:cleave\.)?around_range_change[^\n]*\n(.*)');
@@ -64,7 +70,7 @@ BEGIN
         RETURN;
     END IF;
     -- Only a sequence that the command itself uses may be touched, since that counts as a use even if the command fails.
-    statement := regexp_replace(statement, '--[^\n]*|/\*([^*]|\*[^/])*\*/', ' ', 'g');
+    statement := cleave.bare_words(statement);
     named := ARRAY(
         SELECT sequence
         FROM regexp_matches(statement, format('\malter\s+(?:table|sequence)\s+(?:if\s+exists\s+)?(?:only\s+)?(%1$s(?:\s*\.\s*%1$s)?)([^;]*)', word), 'gi') m,

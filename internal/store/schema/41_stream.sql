@@ -194,21 +194,27 @@ BEGIN
     LOCK cleave.catalog_turns IN SHARE MODE;
 END $$;
 
--- A row that the owner has may fail a check of its table or domains: one that is NOT VALID, or one that reads the clock. It must
+-- Says whether PostgreSQL vouches that every row passes a check, whenever it is tested and under any settings.
+CREATE FUNCTION cleave.always_holds(k pg_constraint) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT k.convalidated AND k.conbin::text !~ '\{(SQLVALUEFUNCTION|COERCEVIAIO|COERCETODOMAIN|XMLEXPR|JSON\w*EXPR|ROWCOMPARE\w*) ' AND NOT EXISTS (
+        SELECT FROM regexp_matches(k.conbin::text, ':(?:op)?funcid (\d+)', 'g') call JOIN pg_proc ON oid = call[1]::oid WHERE provolatile <> 'i')
+$$;
+
+-- A row that the owner has may fail a check of its table or domains: one that is NOT VALID, or one that reads the clock or a setting. It must
 -- arrive all the same. A transaction lifts the checks for itself alone, and applies them again before it commits. A group's
--- first copy lifts only what is NOT VALID, since the move can still be undone, and the rows put right.
+-- first copy keeps those that should always hold, since the move can still be undone, and the rows put right.
 CREATE FUNCTION cleave.apply_checks(rel oid, apply boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     every boolean := apply OR NOT EXISTS (SELECT FROM cleave.loads JOIN cleave.authority USING (group_id) WHERE relation = rel AND epoch = 0);
 BEGIN
     PERFORM cleave.keep_grants_out();
-    UPDATE pg_class SET relchecks = n FROM (SELECT count(*) FILTER (WHERE apply), bool_and(convalidated)
-        FROM pg_constraint WHERE conrelid = rel AND contype = 'c') c (n, validated)
-    WHERE oid = rel AND relchecks <> n AND (every OR NOT validated);
+    UPDATE pg_class SET relchecks = n FROM (SELECT count(*) FILTER (WHERE apply), bool_and(cleave.always_holds(k))
+        FROM pg_constraint k WHERE conrelid = rel AND contype = 'c') c (n, holds)
+    WHERE oid = rel AND relchecks <> n AND (every OR NOT holds);
     UPDATE pg_attribute SET attnotnull = apply -- which can be NOT VALID from version 18
     WHERE attrelid = rel AND attnum IN (SELECT conkey[1] FROM pg_constraint WHERE conrelid = rel AND contype = 'n' AND NOT convalidated);
-    UPDATE pg_constraint SET contype = CASE WHEN apply THEN 'c' ELSE 't' END::"char" -- a kind that no domain has
-    WHERE contype = CASE WHEN apply THEN 't' ELSE 'c' END::"char" AND (every OR NOT convalidated)
+    UPDATE pg_constraint k SET contype = CASE WHEN apply THEN 'c' ELSE 't' END::"char" -- a kind that no domain has
+    WHERE contype = CASE WHEN apply THEN 't' ELSE 'c' END::"char" AND (every OR NOT cleave.always_holds(k))
         AND contypid = ANY (ARRAY(SELECT cleave.type_parts(atttypid) FROM pg_attribute WHERE attrelid = rel AND atttypid >= 16384));
 END $$;
 

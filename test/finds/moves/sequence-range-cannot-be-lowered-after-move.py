@@ -27,6 +27,14 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     for change in "ADD total int CHECK (total::text <> 'type')", "ALTER total TYPE date":
         got.append(answer(db, f"DO $$ BEGIN ALTER TABLE invoices {change}; EXCEPTION WHEN duplicate_column OR datatype_mismatch THEN NULL; END $$"))
         right.append("DO")
+    for text in ("COMMENT ON TABLE invoices IS '--'; ALTER SEQUENCE plain MAXVALUE 999", "ALTER SEQUENCE /* it's /* a */ b */ plain MAXVALUE 99"):
+        got.append(answer(db, "SELECT run(%s) FROM invoices LIMIT 1", [text]))
+        right.append([(1,)])
+    other = "; ALTER SEQUENCE plain MAXVALUE 9"
+    for text in f"'{other}'", f"E'\\'{other}'", f"$x${other}$x$", f"/* /* */ {other} */ 'x'", f"'x' -- {other}\n":
+        failing = f"ALTER TABLE invoices ADD total text DEFAULT {text}"
+        got.append(answer(db, f"DO $do$ BEGIN PERFORM FROM invoices; {failing}; EXCEPTION WHEN duplicate_column THEN NULL; END $do$"))
+        right.append("DO")
     for store, sequence in () if CONTROL else (("shared", "invoices_id_seq"), ("s1", "plain")):
         got.append(answer(connect(c.primary(store)["dsn"]), f"SELECT nextval('{sequence}')"))
         right.append("ERROR 2200H")
