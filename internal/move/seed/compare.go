@@ -48,7 +48,11 @@ func compare(ctx context.Context, in scope, one *store.Store, others ...*store.S
 		if err != nil {
 			return err
 		}
-		findings = append(findings, abridged(a.differences(b, !in.outline), other.Name)...)
+		found, err := differ(ctx, in, one, other, a, b)
+		if err != nil {
+			return err
+		}
+		findings = append(findings, abridged(found, other.Name)...)
 	}
 	if findings == nil {
 		return nil
@@ -58,6 +62,28 @@ func compare(ctx context.Context, in scope, one *store.Store, others ...*store.S
 		advice += " But if a `cleave group` command was cut short, just repeat it."
 	}
 	return &DriftError{findings, advice}
+}
+
+// differ compares two stores by their descriptions. If outlines agree, it goes on to print what may have changed unseen.
+func differ(ctx context.Context, in scope, one, other *store.Store, a, b description) (findings []string, err error) {
+	findings = a.differences(b, !in.outline)
+	doubted := map[string]bool{}
+	for name, x := range a.objects {
+		if y, there := b.objects[name]; there && (x.unwitnessed || y.unwitnessed) {
+			doubted[name] = true
+		}
+	}
+	if findings != nil || !in.outline || len(doubted) == 0 {
+		return findings, nil
+	}
+	var printed [2]description
+	for i, s := range []*store.Store{one, other} {
+		if printed[i], err = describe(ctx, s, scope{group: in.group}); err != nil {
+			return nil, err
+		}
+		maps.DeleteFunc(printed[i].objects, func(name string, _ definition) bool { return !doubted[name] })
+	}
+	return printed[0].differences(printed[1], true), nil
 }
 
 func (d description) differences(other description, printed bool) (findings []string) {
@@ -106,7 +132,7 @@ func CheckDrift(ctx context.Context, stores *store.Set, group int, source, targe
 	if err := CompareGroup(ctx, stores, group, source, target); err != nil {
 		return err
 	}
-	return comparePair(ctx, stores, outline, source, target) // not every change leaves a stray: REASSIGN OWNED fires no event trigger
+	return comparePair(ctx, stores, outline, source, target) // for REASSIGN OWNED, and for DDL with event triggers off
 }
 
 // Strays describes the DDL that reached one store alone and has not been reconciled, oldest first.
@@ -194,8 +220,8 @@ func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Con
 			return err
 		}
 		for g, at := range strays {
-			if _, err := g.Pool.Exec(ctx, `WITH cleared AS (UPDATE cleave.meta SET drift = '{}' WHERE drift IS DISTINCT FROM '{}')
-				DELETE FROM cleave.strays WHERE at = ANY ($1)`, at); err != nil {
+			if _, err := g.Pool.Exec(ctx, `WITH cleared AS (UPDATE cleave.meta SET drift = '{}' WHERE drift IS DISTINCT FROM '{}'),
+				forgiven AS (DELETE FROM cleave.strays WHERE at = ANY ($1)) SELECT cleave.witness_all()`, at); err != nil {
 				return err
 			}
 		}

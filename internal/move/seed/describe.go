@@ -119,8 +119,8 @@ const describeSQL = `
 	SELECT name, concat_ws(' ', facts, used, (
 			SELECT string_agg(DISTINCT concat_ws(':', grantee::regrole, privilege_type, is_grantable, nullif(grantor, owner)::regrole), ',')
 			FROM aclexplode(nullif(acl, '{}')) WHERE grantee <> owner AND privilege_type <> 'MAINTAIN')),
-		cleave.unshared(coalesce(printed, ''))
-	FROM objects LEFT JOIN operators ON (classid, objid) = (class, oid)`
+		cleave.unshared(coalesce(printed, '')), u.objid IS NOT NULL
+	FROM objects LEFT JOIN operators ON (classid, objid) = (class, oid) LEFT JOIN cleave.unwitnessed u ON (u.classid, u.objid) = (class, oid)`
 
 // supplied begins the name of an object that comes with PostgreSQL or an extension, and can be altered. Another version may lack it.
 const supplied = "the supplied "
@@ -138,7 +138,10 @@ var (
 	outline    = scope{outline: true}
 )
 
-type definition struct{ facts, printed string }
+type definition struct {
+	facts, printed string
+	unwitnessed    bool // no event trigger saw it made
+}
 
 type description struct {
 	store   string
@@ -168,6 +171,6 @@ func describeIn(ctx context.Context, tx pgx.Tx, storeName string, in scope) (des
 	var name string
 	var def definition
 	rows, _ := tx.Query(ctx, describeSQL, in.group, !in.outline)
-	_, err = pgx.ForEachRow(rows, []any{&name, &def.facts, &def.printed}, func() error { d.objects[name] = def; return nil })
+	_, err = pgx.ForEachRow(rows, []any{&name, &def.facts, &def.printed, &def.unwitnessed}, func() error { d.objects[name] = def; return nil })
 	return d, err
 }

@@ -41,8 +41,9 @@ func RequireFirstDescribes(ctx context.Context, stores *store.Set, s *store.Stor
 		return err
 	}
 	maps.DeleteFunc(first.objects, func(name string, _ definition) bool { _, there := other.objects[name]; return !there })
-	if findings := first.differences(other, !in.outline); findings != nil {
+	findings, err := differ(ctx, in, stores.First(), s, first, other)
+	if findings != nil {
 		return &DriftError{abridged(findings, s.Name), agreeAdvice}
 	}
-	return nil
+	return err
 }

@@ -105,6 +105,7 @@ const asReplica = `SET LOCAL session_replication_role = replica; `
 func watchForStrays(ctx context.Context, first *store.Grant) error {
 	_, err := first.Pool.Exec(ctx, `SELECT cleave.watch_ddl();
 		SELECT pg_advisory_xact_lock(hashtextextended('cleave split', 0)) WHERE NOT EXISTS (SELECT FROM cleave.split);
+		SELECT cleave.witness_all() WHERE NOT EXISTS (SELECT FROM cleave.split);
 		INSERT INTO cleave.split SELECT WHERE NOT EXISTS (SELECT FROM cleave.split)`)
 	return err
 }
@@ -139,7 +140,7 @@ func restore(ctx context.Context, to *store.Primary, name, stamp, script string,
 			return err
 		}
 		if _, err := tx.Exec(ctx, `RESET ALL; `+asReplica+reviveSQL+`; SELECT cleave.watch_ddl(); SELECT cleave.reconcile()`+
-			`; INSERT INTO cleave.split DEFAULT VALUES; SELECT cleave.guard_setval()`); err != nil {
+			`; INSERT INTO cleave.split DEFAULT VALUES; SELECT cleave.guard_setval(), cleave.witness_all()`); err != nil {
 			return err
 		}
 		copied, err := describeIn(ctx, tx, name, everything)

@@ -86,6 +86,7 @@ BEGIN
     UPDATE cleave.catalog SET version = version + 1
     WHERE (SELECT first FROM cleave.meta) AND NOT xmin = pg_current_xact_id()::xid;
     PERFORM set_config('cleave.ran_ddl', 'on', true);
+    INSERT INTO cleave.witnessed SELECT WHERE TG_EVENT <> 'sql_drop' AND cleave.is_split();
     IF cleave.serves_router() THEN
         PERFORM CASE WHEN cleave.is_split() THEN cleave.record_ddl(TG_EVENT, TG_TAG, object, stack) ELSE cleave.keep_seeding_out() END;
     ELSIF NOT cleave.is_broadcast() AND (cleave.is_split() OR NOT cleave.holds_off_seeding()) THEN

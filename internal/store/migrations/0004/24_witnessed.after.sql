@@ -1,0 +1,1 @@
+SELECT cleave.witness_all() FROM cleave.split LIMIT 1;

@@ -1,0 +1,2 @@
+-- A store notes the DDL that its event triggers see.
+CREATE TABLE cleave.witnessed (writer xid);
