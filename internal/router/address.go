@@ -15,7 +15,7 @@ import (
 
 // supplyAddress answers inet_client_addr and inet_client_port, since a store's client is the router.
 func (s *session) supplyAddress(r *request) error {
-	if !runsQuery(r) || !s.mayAskAddress(r) {
+	if !runsQuery(r) || !s.mayAskClient(r) {
 		return nil
 	}
 	client, err := netip.ParseAddrPort(s.client.RemoteAddr().String())
@@ -24,7 +24,7 @@ func (s *session) supplyAddress(r *request) error {
 	}
 	client = netip.AddrPortFrom(client.Addr().Unmap().WithZone(""), client.Port())
 	if !r.State.AsksAddress || r.Kind == analyze.DDL && r.Inner == 0 {
-		return s.tellAddress(r, client)
+		return s.tellClient(r, client)
 	}
 	answers := map[string]string{
 		"inet_client_addr": fmt.Sprintf("'%s'::pg_catalog.inet", client.Addr()),
@@ -52,14 +52,14 @@ func (s *session) supplyAddress(r *request) error {
 	if err != nil {
 		return err
 	}
-	return s.tellAddress(r, client)
+	return s.tellClient(r, client)
 }
 
-const tellClient = `SELECT cleave.set_client($1, $2, $3)`
+const setClientSQL = `SELECT cleave.set_client($1, $2, $3, $4)`
 
-// tellAddress gives the client's address to the stored code of every store that the transaction uses.
-func (s *session) tellAddress(r *request, client netip.AddrPort) error {
-	if !s.mayAskAddress(r) {
+// tellClient gives the client's address and statement to the stored code of every store that the transaction uses.
+func (s *session) tellClient(r *request, client netip.AddrPort) error {
+	if !s.mayAskClient(r) {
 		return nil
 	}
 	if s.ddl.unwatched() || r.NoTransaction || r.Commits && r.alone {
@@ -79,13 +79,16 @@ func (s *session) tellAddress(r *request, client netip.AddrPort) error {
 			s.sharesClient.Store(at, g.Primary)
 		}
 	}
-	if r.alone = false; len(s.tx.log) == 0 || s.tx.log[len(s.tx.log)-1].query.SQL != tellClient {
-		s.tx.record(logged{query: wire.Text(tellClient, s.token, client.Addr().String(), strconv.Itoa(int(client.Port())))}, nil)
+	if last := len(s.tx.log) - 1; last >= 0 && s.tx.log[last].query.SQL == setClientSQL {
+		s.tx.log = s.tx.log[:last]
 	}
+	r.alone = false
+	sent, _ := wire.Encode(r.sent, s.env.encoding) // if that has changed since, the store goes by its own text
+	s.tx.record(logged{query: wire.Text(setClientSQL, s.token, client.Addr().String(), strconv.Itoa(int(client.Port())), sent)}, nil)
 	return nil
 }
 
-func (s *session) mayAskAddress(r *request) bool {
+func (s *session) mayAskClient(r *request) bool {
 	hidden := r.Opaque || r.Kind == analyze.DDL && !r.NoTransaction
-	return r.State.AsksAddress || hidden && (s.tx.View.Catalog.AsksAddress || mentions(r, catalog.AsksAddress))
+	return r.State.AsksAddress || r.State.AsksQuery || hidden && (s.tx.View.Catalog.AsksClient || mentions(r, catalog.AsksClient))
 }

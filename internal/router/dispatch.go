@@ -22,6 +22,7 @@ import (
 // request is one execution of one statement.
 type request struct {
 	analyze.Statement
+	sent   string // the client's whole text
 	query  wire.Query
 	portal wire.Portal
 	simple bool // it came in the simple protocol

@@ -216,7 +216,7 @@ func (s *session) bindInStore(p *portal) error {
 	if p.participant != nil || p.tag != "" || st.Plan == nil || st.Kind != analyze.Select || len(st.Writes) > 0 || st.State.SetsLocally {
 		return nil
 	}
-	r := request{Statement: st.Statement, query: p.query, portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
+	r := request{Statement: st.Statement, sent: st.source, query: p.query, portal: wire.Portal{Name: p.storeName(), MaxRows: 1, BindOnly: true}}
 	_, err := s.dispatch(&r)
 	if err == nil {
 		p.participant = r.ranAt
@@ -298,7 +298,7 @@ func (s *session) execute(f *wire.Fields) error {
 		return s.fetchCursor(string(name), maxRows)
 	}
 	st := p.statement
-	r := request{Statement: st.Statement, query: p.query, portal: wire.Portal{Describe: p.describe, MaxRows: maxRows}}
+	r := request{Statement: st.Statement, sent: st.source, query: p.query, portal: wire.Portal{Describe: p.describe, MaxRows: maxRows}}
 	p.describe = false
 	if st.Plan == nil {
 		s.noRows(&r)

@@ -207,7 +207,7 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 			}
 		}
 		r := request{
-			Statement: st, simple: true, alone: len(statements) == 1,
+			Statement: st, sent: sql, simple: true, alone: len(statements) == 1,
 			query: wire.Query{SQL: st.SQL, Once: true}, portal: wire.Portal{Describe: true},
 		}
 		tag, err := s.dispatch(&r)

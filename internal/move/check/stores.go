@@ -19,7 +19,7 @@ type facts struct {
 	Sorted                string // a digest of how a sample of text sorts
 	Extensions, Available []string
 	Ordinary              []string // the roles that are no superusers, quoted
-	User                  string // cleave's own, quoted
+	User                  string   // cleave's own, quoted
 	Superuser, Seeded     bool
 	Fsync, Synchronous    bool
 	Standbys, Lagging     int    // all, and those that commits do not wait for

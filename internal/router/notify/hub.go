@@ -100,11 +100,18 @@ func (h *Hub) covers(channel string) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	return !slices.ContainsFunc(h.stores.All(), func(s *store.Store) bool {
-		return inUse(s) && (h.feeds[s] == nil || !slices.Contains(h.feeds[s].channels, channel))
+		return h.inUse(s) && (h.feeds[s] == nil || !slices.Contains(h.feeds[s].channels, channel))
 	})
 }
 
-func inUse(s *store.Store) bool { return s.Last() != nil && s.Last().State.Seeded }
+// inUse asks the first store's roll about a store that has not answered yet.
+func (h *Hub) inUse(s *store.Store) bool {
+	if g := s.Last(); g != nil && g.State.Seeded {
+		return true
+	}
+	first := h.stores.First().Last()
+	return first == nil || first.State.Roll[s.Name].Seeded
+}
 
 func (h *Hub) follow(ctx context.Context, s *store.Store) {
 	for {
@@ -176,7 +183,7 @@ func (h *Hub) deliver(n *pgconn.Notification) {
 func (h *Hub) lose(s *store.Store) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if f := h.feeds[s]; f != nil && inUse(s) {
+	if f := h.feeds[s]; f != nil && h.inUse(s) {
 		for _, n := range f.heard {
 			h.deliver(n.Notification)
 		}

@@ -102,7 +102,7 @@ func (h *Hub) merge(ctx context.Context) {
 func (h *Hub) askFeeds() (asked []*feed) {
 	var used []*feed
 	for s, f := range h.feeds {
-		if inUse(s) {
+		if h.inUse(s) {
 			used = append(used, f)
 		}
 	}

@@ -128,6 +128,10 @@ func (a *analysis) numbersInExpression(s scope, m message) {
 	if n, ok := m.(*pg.SQLValueFunction); ok && n.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_CATALOG {
 		a.plan.State.NamesDatabase = true
 	}
+	if n, ok := m.(*pg.ColumnRef); ok {
+		_, name := SplitName(n.Fields)
+		a.namesXmin = a.namesXmin || name == "xmin"
+	}
 	if !s.own {
 		a.numbersInCode(m)
 		return
@@ -206,6 +210,9 @@ func (o *catalogOIDs) keep(m message) bool {
 
 // numbersInFunctions comes once they have all been followed.
 func (a *analysis) numbersInFunctions() {
+	if a.namesXmin && a.plan.State.UsesOwnID() {
+		a.needsFirstStore("a row's xmin, beside the transaction's id,")
+	}
 	if a.oids.read && a.oids.passed {
 		a.needsFirstStore("an OID that a function reads from the catalog")
 	}

@@ -28,6 +28,7 @@ type analysis struct {
 	spelled   *catalog.Relation     // the table whose defaults can be written into the statement
 	cascading []*catalog.ForeignKey // the actions that have led here
 
+	namesXmin      bool // it reads that column, in any code
 	readsClass     bool // its own text reads pg_class
 	readsSettings  bool // its own text reads pg_settings
 	listsSequences bool // it reads pg_sequences

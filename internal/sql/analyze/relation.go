@@ -60,6 +60,7 @@ func (a *analysis) policies(s scope, r *catalog.Relation) {
 func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	s.stored = true
 	a.noteClock(d.Clock)
+	a.namesXmin = a.namesXmin || d.Xmin
 	if d.TableOID {
 		a.needsFirstStore("an OID that a view gives")
 	}

@@ -37,6 +37,7 @@ type State struct {
 	ListsCursors  bool // it reads pg_cursors
 	ListsChannels bool // it calls pg_listening_channels
 	AsksAddress   bool // it calls inet_client_addr or inet_client_port
+	AsksQuery     bool // it calls current_query, or a key's action may ask either
 	Calls         bool // it calls a function that may run statements of its own
 	HidesRowLock  bool // its dynamic SQL may lock a row
 	Lastval       bool // it calls lastval, or may do so in dynamic SQL
@@ -121,6 +122,7 @@ func (a *analysis) stateInFunction(f *catalog.Function) {
 		l.Lastval, l.SetsSequences = l.Lastval || f.Name == "lastval", l.SetsSequences || f.Name == "setval"
 		l.ListsChannels = l.ListsChannels || f.Name == "pg_listening_channels"
 		l.AsksAddress = l.AsksAddress || f.Name == "inet_client_addr" || f.Name == "inet_client_port"
+		l.AsksQuery = l.AsksQuery || f.Name == "current_query"
 	case f.Extension == "pg_trgm" && f.Name == "set_limit":
 		a.plan.SessionState = true
 	case f.Extension == "dblink" && strings.HasPrefix(f.Name, "dblink_connect"):

@@ -23,7 +23,8 @@ func (a *analysis) stateInCascade(table *catalog.Relation, action *Plan) {
 		l.Cascades = append(l.Cascades, Cascade{table, action})
 	}
 	l.Cascades = append(l.Cascades, action.State.Cascades...)
-	l.AsksAddress = l.AsksAddress || action.State.AsksAddress || action.Opaque && a.catalog.AsksAddress
+	l.AsksAddress = l.AsksAddress || action.State.AsksAddress
+	l.AsksQuery = l.AsksQuery || action.State.AsksQuery || action.Opaque && a.catalog.AsksClient
 }
 
 // stateInConversions makes any query one that may read, write or change settings, if a cast or a domain's check can. Nothing

@@ -15,7 +15,7 @@ type Catalog struct {
 	ForeignKeys []*ForeignKey  // as declared, without the copies on partitions
 	Settings    []string       // the custom settings that stored code names; one that ends in a dot begins a computed name
 	Resets      []string       // the settings that it may reset; see ResetsIn
-	AsksAddress bool           // stored code may call inet_client_addr or inet_client_port
+	AsksClient  bool           // stored code may call inet_client_addr, inet_client_port or current_query
 
 	relations map[qualified]*Relation
 	byOID     map[uint32]*Relation
@@ -190,6 +190,7 @@ type Dependencies struct {
 	Fixed                bool // cleave.share_time leaves it as it is in every store
 	ClassStatistics      bool // it reads pg_class.reltuples or its like
 	TableOID             bool // it returns the column tableoid
+	Xmin                 bool // it reads the column xmin
 }
 
 // Clock says whether a stored expression reads the transaction's time, and whether a store can give it another's.

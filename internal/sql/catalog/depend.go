@@ -24,11 +24,8 @@ var (
 	classStatistics = regexp.MustCompile(`:relid 1259 [^{}]*:selectedCols \(b[ \d]* 1[789]\b`)
 )
 
-// addressPrefix begins the names of inet_client_addr and inet_client_port.
-const addressPrefix = "inet_client_"
-
-// AsksAddress matches a text that may call either.
-var AsksAddress = regexp.MustCompile(`(?i)` + addressPrefix)
+// AsksClient matches a text that may call inet_client_addr, inet_client_port or current_query.
+var AsksClient = regexp.MustCompile(`(?i)inet_client_|current_query`)
 
 // keepOwnClock marks an expression that cleave.share_time leaves alone.
 func (d *Dependencies) keepOwnClock() {
@@ -43,7 +40,7 @@ type tree struct {
 	reads, locks, writes, functions []uint32
 	settings                        []string
 
-	classStatistics, givesTableOID, readsTime, roundsTime, actionSelects bool
+	classStatistics, givesTableOID, namesXmin, readsTime, roundsTime, actionSelects bool
 }
 
 // UnmarshalText reads the tree as PostgreSQL prints it.
@@ -71,6 +68,7 @@ func (t *tree) UnmarshalText(printed []byte) error {
 	}
 	t.settings, t.readsTime = settingsIn(text, readsSetting), readsTime.MatchString(text)
 	t.classStatistics, t.givesTableOID = classStatistics.MatchString(text), givesTableOID.MatchString(text)
+	t.namesXmin = strings.Contains(text, ":varattno -2 ")
 	t.roundsTime, t.actionSelects = roundsTime.MatchString(text), strings.Contains(text, "{QUERY") && actionSelects.MatchString(text)
 	return nil
 }
@@ -88,11 +86,12 @@ func (l linker) depend(d *Dependencies, p part) {
 	for _, oid := range t.functions {
 		f := l.functionByOID[oid]
 		add(&d.Functions, f)
-		l.AsksAddress = l.AsksAddress || f != nil && strings.HasPrefix(f.Name, addressPrefix)
+		l.AsksClient = l.AsksClient || f != nil && f.Builtin && AsksClient.MatchString(f.Name)
 	}
 	l.noteSettings(t.settings)
 	l.recalled.noteCalls(d)
 	d.ClassStatistics, d.TableOID = d.ClassStatistics || t.classStatistics, d.TableOID || t.givesTableOID
+	d.Xmin = d.Xmin || t.namesXmin
 	if t.readsTime {
 		d.Clock = max(d.Clock, SharedClock)
 	}

@@ -210,7 +210,7 @@ func (l linker) linkFunctions() {
 		l.noteSettings(row.named)
 		l.recalled.noteSource(&row.Function)
 		l.Resets = slices.Compact(slices.Sorted(slices.Values(append(l.Resets, row.Resets...))))
-		l.AsksAddress = l.AsksAddress || !row.Builtin && strings.Contains(strings.ToLower(row.Source), addressPrefix)
+		l.AsksClient = l.AsksClient || !row.Builtin && AsksClient.MatchString(row.Source)
 	}
 	for _, row := range l.dump.Operators {
 		if f := l.functionByOID[row.Function]; f != nil {

@@ -1,0 +1,8 @@
+# current_query() gave the router's text
+
+- **Found by:** An outside test of clients and SQL, run by a model.
+- **How it showed:** An audit trigger stored a statement with `$1` in place of its constants, or one statement of a string.
+- **Cause:** The router prints some statements anew, and sends a string's statements one by one.
+- **Fix:** The store is told the client's text with [its address](../../docs/external.md#built-in-functions-that-cleave-changes), by the same means. Where it cannot be told, it gives its own text, as before.
+- **Test:** `test/finds/sql/audit-trigger-stores-the-routers-query.py`.
+- **Cost:** One more query in the pipeline of each statement whose code asks, and such a statement is not batched.
