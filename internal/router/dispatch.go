@@ -51,8 +51,8 @@ func endsFailure(k analyze.Kind) bool {
 //
 // One that is a whole transaction is committed here, so that it can run again if a failover takes that commit away.
 func (s *session) dispatch(r *request) (string, error) {
-	if !r.alone {
-		return s.dispatchOnce(r)
+	if !r.alone || s.tx.state != noTransaction {
+		return s.dispatchInside(r)
 	}
 	asSent, start := *r, s.out.Mark()
 	for failedAt := (time.Time{}); ; *r = asSent {

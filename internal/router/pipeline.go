@@ -41,6 +41,9 @@ type follower struct {
 
 // convoyFor returns nil if no read can go along with r.
 func (s *session) convoyFor(p *txn.Participant, r *request) *convoy {
+	if s.tx.unkept.any() { // its rows must wait for those draws
+		return nil
+	}
 	c := &convoy{s: s, at: p.Store, marks: p.Store.Last().State}
 	unread, unnamed, mixed := wire.Fields{Rest: s.in.Unread()}, s.statements[""], false
 	for {

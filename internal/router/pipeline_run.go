@@ -164,6 +164,9 @@ func (w *writes) queue(l *leg, steps []*step) {
 // answer sends the answers of the steps before end, and then returns the next one's error.
 func (w *writes) answer(end int, err error) (string, bool, error) {
 	s, first := w.s, w.steps[0].request
+	if lost := w.keepDraws(end); lost != nil {
+		end, err = 0, lost
+	}
 	for _, st := range w.steps[:min(end+1, len(w.steps))] {
 		if st.number > 0 {
 			w.begin()

@@ -44,6 +44,7 @@ type block struct {
 
 	lostSavepoints []string // that went with a participant's connection, which has failed the transaction for good
 
+	unkept        unkept
 	lastSavepoint int
 	commitsWithin bool              // a procedure may have committed changes to settings
 	timed         bool              // it has set transaction_timeout

@@ -1,10 +1,13 @@
-# An id of an open transaction is given twice (open)
+# An id of an open transaction was given twice
 
 - **Found by:** A reading of the code, by a model.
 - **Showed as:** One session inserts a row and leaves its transaction open. Another commits that row's id in another store. The first store fails
   over, and gives the id again. On one PostgreSQL the second commit would have made the draw durable.
-- **Cause:** A draw by `INSERT` becomes durable with its transaction's end, or with the next renewal of a lease, within a fraction of a second.
-- **Fix:** None. Answering each such statement after a replicated write was tried, and passes the test. It took an `INSERT` in a transaction from 0.5
-  ms to 3 ms, and did not cover pipelines or deferred inserts, so it was left out. Only one draw in 32 writes to the log, so waiting only when the
-  sequence's `last_value + log_cnt` has moved would cost far less. That is untried.
-- **Test:** `test/finds/drivers/id-of-open-transaction-is-given-twice.py`, which is expected to fail.
+- **Cause:** A draw by `INSERT` became durable with its transaction's end, or with the next renewal of a lease, within a fraction of a second.
+- **Fix:** Once the database is split, an open transaction is shown no row until its draws would survive a failover, whether the statement ran, was pipelined or was deferred.
+  Only one draw in 32 writes to the log, and that record covers the values up to `last_value + log_cnt`. So the router reads that ceiling, for all its sessions at once,
+  and makes a replicated write only if it has not made one since it first saw that ceiling. After code that it cannot see into, it always makes one.
+- **Tried first:** A replicated write for every such statement. It took an `INSERT` in a transaction from 0.5 ms to 3 ms, also while it held a hot row.
+- **Test:** `test/finds/drivers/id-of-open-transaction-is-given-twice.py`.
+- **Cost:** One more round trip, shared between sessions, for the first statement that returns rows after a draw, and a replicated write for one draw in 32.
+  A batch's transaction whose id is lost in a failover now gets its `40001` at that statement, if not at `COMMIT`.

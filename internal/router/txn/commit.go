@@ -88,7 +88,7 @@ func (tx *Tx) KeepShownDraws(at *store.Store, run int64) error {
 		}
 	case <-at.Down():
 	}
-	return sqlstate.Errorf(sqlstate.Retry, "the transaction is rolled back, and store %s has lost the primary that gave it ids, which may be given again", at.Name)
+	return sqlstate.Errorf(sqlstate.Retry, "the transaction cannot commit, because store %s has lost the primary that gave it ids, which may be given again", at.Name)
 }
 
 // beforeCommit is the last statement of a transaction that wrote one store.

@@ -39,6 +39,7 @@ type Cluster struct {
 	barrier   *barrier.Barrier
 	marker    *xact.Marker
 	cutter    *cut.Cutter
+	ceilings  []*ceilings // by store
 	token     string
 
 	schemaChanges atomic.Uint64 // made through this process, which its catalog may not show yet
@@ -54,6 +55,9 @@ func NewCluster(life context.Context, tracker *view.Tracker, pools *pool.Pools, 
 		barrier: barrier.New(stores), marker: xact.NewMarker(stores),
 	}
 	c.cutter = cut.New(stores, c.barrier)
+	for _, at := range stores.All() {
+		c.ceilings = append(c.ceilings, newCeilings(at))
+	}
 	return c
 }
 

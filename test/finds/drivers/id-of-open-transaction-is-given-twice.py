@@ -1,33 +1,76 @@
 #!/usr/bin/python3
 """An id that RETURNING has shown, and that another session has stored in another store while its transaction was open, is not given
-again after a failover. CONTROL=1 lets the log reach the standbys.
+again after a failover. Nor is one of a pipeline, one that was read back, or one of an insert that is deferred behind a hot row.
+CONTROL=1 lets the log reach the standbys.
 """
-# Expected to fail, by a race.
 import pathlib
 import signal
 import sys
+import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+sys.path[:0] = [str(pathlib.Path(__file__).resolve().parents[1] / folder) for folder in (".", "hot")]
+import psycopg
+from crowd import SELL, STOCK, heat
 from rig import CONTROL, answer, cluster, connect, send, verdict
 
-NEW_CART = "INSERT INTO carts DEFAULT VALUES RETURNING id"
+NEW = "INSERT INTO {} (n) VALUES (1) RETURNING id"
 
-with cluster("shared,s1", routers=1) as c:
-    inserter, logger = connect(c.routers()[0]), connect(c.routers()[0])
-    logger.execute("CREATE TABLE carts (id serial); CREATE TABLE log (cart int)")
+
+def returned(conn: psycopg.Connection, table: str) -> list[tuple[int]]:
+    return conn.execute(NEW.format(table)).fetchall()
+
+
+def pipelined(conn: psycopg.Connection, table: str) -> list[tuple[int]]:
+    with conn.pipeline():
+        cursors = [conn.execute(NEW.format(table)) for _ in range(3)]
+    return cursors[-1].fetchall()
+
+
+def read_back(conn: psycopg.Connection, table: str) -> list[tuple[int]]:
+    conn.execute(f"INSERT INTO {table} (n) VALUES (1)")
+    return conn.execute(f"SELECT max(id) FROM {table}").fetchall()
+
+
+def show(table: str) -> None:
+    logger = loggers[table]
+    try:
+        logger.execute("INSERT INTO log VALUES (%s, %s)", [table, ways[table](inserters[table], table)[0][0]])
+    except psycopg.errors.SerializationFailure as error:
+        print(f"{table}: {error}")
+
+
+ways = {"plain": returned, "pipelined": pipelined, "read_back": read_back, "deferred": returned}
+with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool:
+    dsn = c.routers()[0]
+    app = connect(dsn)
+    app.execute(STOCK + "CREATE TABLE log (name text, id int);" + "".join(f"CREATE TABLE {t} (id serial, n int);" for t in ways))
     c.split("g", "log", "s1")
+    inserters, loggers, store = {t: connect(dsn) for t in ways}, {t: connect(dsn) for t in ways}, connect(c.primary("shared")["dsn"])
     pids = c.pids(c.primary("shared")["name"])
     senders = [p for p in pids if b"walsender" in pathlib.Path(f"/proc/{p}/cmdline").read_bytes()]
-    inserter.execute("BEGIN; SELECT FROM carts")
+    heat(dsn)
+    for table, conn in inserters.items():
+        for _ in range(3):
+            conn.execute("BEGIN"), ways[table](conn, table)
+            if table == "deferred":
+                conn.execute(SELL)
+            conn.execute("COMMIT")
+        loggers[table].execute("INSERT INTO log VALUES (%s, %s)", [table, 0])
+        conn.execute("BEGIN" if table == "deferred" else f"BEGIN; SELECT FROM {table}")
+    heat(dsn)
+    for table in ways:
+        store.execute(f"SELECT setval('{table}_id_seq', 100)")  # so that the next draw needs the log
     if not CONTROL:
         c.paused = senders
         send(senders, signal.SIGSTOP)
-    if isinstance(cart := answer(inserter, NEW_CART), list):
-        logger.execute("INSERT INTO log VALUES (%s)", cart[0])
-    if CONTROL:
-        logger.execute("CREATE TABLE flushes_the_log ()")
+    work = [pool.submit(show, table) for table in ways]
+    wait(work, 0.4)
+    time.sleep(CONTROL)
     send(pids, signal.SIGKILL)
     c.paused = []
-    logged, next_cart = answer(logger, "TABLE log"), answer(connect(c.routers()[0]), NEW_CART)
-    verdict(logged != next_cart, f"cart {logged} is in the log, and the next was {next_cart}")
+    for shown in work:
+        shown.result()
+    twice = [(table, id) for table, id in answer(app, "SELECT * FROM log WHERE id > 0") if returned(app, table)[0][0] <= id]
+    verdict(not twice, f"these ids are in the log, and are given again: {twice}")
