@@ -36,7 +36,7 @@ CREATE VIEW cleave.new_draws AS
 SELECT a.adrelid AS of_table, t.relation, t.group_id, t.guarded, s.relation AS sequence, s.group_id AS sequence_group, s.guarded AS sequence_guarded
 FROM pg_attrdef a,
     LATERAL (SELECT refobjid FROM pg_depend
-        WHERE (classid, objid, refclassid) = ('pg_attrdef'::regclass, a.oid, 'pg_class'::regclass) AND age(a.xmin) <= 0 OFFSET 0) d,
+        WHERE (classid, objid, refclassid) = ('pg_attrdef'::regclass, a.oid, 'pg_class'::regclass) AND cleave.is_recent(a.xmin) OFFSET 0) d,
     LATERAL (SELECT * FROM cleave.placements WHERE relation = d.refobjid AND kind = 'S' OFFSET 0) s,
     LATERAL (SELECT * FROM cleave.placements WHERE relation = a.adrelid OFFSET 0) t;
 
@@ -75,7 +75,7 @@ DECLARE
     apart record;
 BEGIN
     SELECT heir.relation AS heir, parent.relation AS parent INTO apart
-    FROM unnest(scope) tbl, LATERAL (SELECT inhparent FROM pg_inherits WHERE inhrelid = tbl AND age(xmin) <= 0 OFFSET 0) i,
+    FROM unnest(scope) tbl, LATERAL (SELECT inhparent FROM pg_inherits WHERE inhrelid = tbl AND cleave.is_recent(xmin) OFFSET 0) i,
         cleave.placements_in(ARRAY[tbl]) heir, cleave.placements_in(ARRAY[inhparent]) parent
     WHERE heir.group_id <> parent.group_id AND (heir.guarded OR parent.guarded) AND (SELECT first FROM cleave.meta);
     IF FOUND THEN

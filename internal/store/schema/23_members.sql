@@ -63,7 +63,7 @@ BEGIN
             HINT = 'Wait until the move is finished.';
     ELSIF cleave.owns(now) AND NOT EXISTS (SELECT FROM cleave.authority WHERE group_id = now AND peer <> '')
         AND (cleave.owns(was) OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tbl AND tgname = 'cleave_guard')) -- or it is new
-        OR cleave.owns(now) AND (SELECT age(d.xmin) <= 0 FROM pg_class c JOIN pg_depend d ON (classid, objid, deptype) = ('pg_type'::regclass, reltype, 'i')
+        OR cleave.owns(now) AND (SELECT cleave.is_recent(d.xmin) FROM pg_class c JOIN pg_depend d ON (classid, objid, deptype) = ('pg_type'::regclass, reltype, 'i')
             WHERE c.oid = tbl) -- this transaction has made it, so its rows are all here, and the capture has noted them
     THEN
         RETURN;

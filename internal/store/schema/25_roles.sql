@@ -7,7 +7,7 @@ CREATE FUNCTION cleave.new_verifiers(given text) RETURNS jsonb LANGUAGE plpgsql 
 BEGIN
     PERFORM cleave.require_token(given);
     RETURN (SELECT coalesce(jsonb_object_agg(rolname, jsonb_build_object('verifier', rolpassword,
-        'inherit', CASE WHEN current_setting('server_version_num')::int < 160000 THEN rolinherit END)), '{}') FROM pg_authid WHERE age(xmin) <= 0);
+        'inherit', CASE WHEN current_setting('server_version_num')::int < 160000 THEN rolinherit END)), '{}') FROM pg_authid WHERE cleave.is_recent(xmin));
 END $$;
 
 CREATE FUNCTION cleave.adopt_verifiers(given text, verifiers jsonb) RETURNS void
@@ -17,7 +17,7 @@ DECLARE
 BEGIN
     PERFORM cleave.require_token(given);
     FOR r IN SELECT a.oid, rolname, rolpassword, value ->> 'verifier' AS verifier, value ->> 'inherit' AS inherit
-        FROM jsonb_each(verifiers) JOIN pg_authid a ON rolname = key WHERE age(a.xmin) <= 0
+        FROM jsonb_each(verifiers) JOIN pg_authid a ON rolname = key WHERE cleave.is_recent(a.xmin)
     LOOP
         IF r.rolpassword <> r.verifier THEN
             EXECUTE format('ALTER ROLE %I PASSWORD %L', r.rolname, r.verifier);
@@ -58,7 +58,7 @@ END $$;
 CREATE FUNCTION cleave.protect_own_role(given text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.require_token(given);
-    IF cleave.role_writes() > 0 AND EXISTS (SELECT FROM pg_authid WHERE rolname = current_user AND age(xmin) <= 0) THEN
+    IF cleave.role_writes() > 0 AND EXISTS (SELECT FROM pg_authid WHERE rolname = current_user AND cleave.is_recent(xmin)) THEN
         RAISE feature_not_supported USING MESSAGE = 'a router does not alter the role that cleave logs in to a store with',
             HINT = 'Alter it in one store at a time, on a direct connection. A managed store''s own needs no change.';
     END IF;

@@ -17,7 +17,7 @@ $$;
 CREATE FUNCTION cleave.suspend_new_indexes(rel oid) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     WITH changed AS (
         UPDATE pg_index SET indisready = false
-        WHERE indrelid = rel AND indisready AND indisvalid AND age(xmin) <= 0
+        WHERE indrelid = rel AND indisready AND indisvalid AND cleave.is_recent(xmin)
             AND EXISTS (SELECT FROM cleave.loads WHERE relation = rel AND phase IN ('rows', 'indexes'))
         RETURNING indexrelid, indrelid)
     INSERT INTO cleave.suspended TABLE changed ON CONFLICT DO NOTHING

@@ -293,7 +293,8 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_
 BEGIN
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT k.key, c.xmax = '0' FROM cleave.key_{id}_parents($2) k JOIN {child_rows} c ON {child_matches}
-    WHERE age(c.xmin) <= age($4) AND (c.xmax = $3 AND mxid_age(c.xmax) <= 0) IS NOT TRUE LIMIT 1;
+    WHERE age(c.xmin) BETWEEN age(pg_snapshot_xmax(pg_current_snapshot())::xid) AND age($4) -- a frozen row's can seem later still
+        AND (c.xmax = $3 AND mxid_age(c.xmax) <= 0) IS NOT TRUE LIMIT 1;
 END $body$;
 
 -- Runs as the child's owner under the session's search_path. See cleave.act_on_children. The body checks that

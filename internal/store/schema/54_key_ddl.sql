@@ -1,8 +1,5 @@
 -- Keeps stand-ins in step with the DDL that a router runs on every seeded store.
 
--- Whether this transaction, or a later one, wrote a catalog row.
-CREATE FUNCTION cleave.is_recent(written xid) RETURNS boolean LANGUAGE sql STABLE RETURN age(written) <= 0;
-
 -- Only a router can validate a key between stores, so it sets the flag that PostgreSQL's own validation goes by.
 CREATE FUNCTION cleave.mark_key_valid(token text, stand_in int, valid boolean) RETURNS void
 LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

@@ -3,23 +3,12 @@
 -- Says whether a row's xmax may name a transaction that is under way. It could be a transaction's id or a multixact's.
 CREATE FUNCTION cleave.may_be_running(locker xid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    own     xid8 := pg_current_xact_id();
     lockers xid[] := ARRAY[locker];
-    id      bigint;
 BEGIN
     IF mxid_age(locker) BETWEEN 1 AND (SELECT mxid_age(datminmxid) FROM pg_database WHERE datname = current_database()) THEN
         lockers := lockers || ARRAY(SELECT xid FROM pg_get_multixact_members(locker));
     END IF;
-    FOREACH locker IN ARRAY lockers LOOP
-        id := own::text::bigint + age(own::xid) - age(locker);
-        BEGIN
-            IF id > 2 AND pg_xact_status(id::text::xid8) = 'in progress' THEN
-                RETURN true;
-            END IF;
-        EXCEPTION WHEN invalid_parameter_value THEN -- no transaction has had that id yet
-        END;
-    END LOOP;
-    RETURN false;
+    RETURN EXISTS (SELECT FROM unnest(lockers) id WHERE cleave.is_running(id));
 END $$;
 
 CREATE FUNCTION cleave.has_locked_rows(parent regclass) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp

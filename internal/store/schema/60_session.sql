@@ -163,7 +163,7 @@ BEGIN
     RETURN (SELECT jsonb_agg(ARRAY[nspname, relname]) FROM pg_locks l, LATERAL (
         SELECT nspname, relname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
         JOIN pg_depend d ON (classid, objid, deptype) = ('pg_type'::regclass, reltype, 'i') -- which no later DDL changes
-        WHERE c.oid = l.relation AND relkind IN ('r', 'm') AND relpersistence <> 't' AND nspname <> 'cleave' AND age(d.xmin) <= 0 OFFSET 0) made
+        WHERE c.oid = l.relation AND relkind IN ('r', 'm') AND relpersistence <> 't' AND nspname <> 'cleave' AND cleave.is_recent(d.xmin) OFFSET 0) made
         WHERE pid = pg_backend_pid() AND mode = 'AccessExclusiveLock');
 END $$;
 
