@@ -114,6 +114,7 @@ func (a *analysis) stateInExpression(s scope, m message) {
 func (a *analysis) stateInFunction(f *catalog.Function) {
 	l := &a.plan.State
 	a.stateInDefinition(f)
+	l.Stays = l.Stays || keepsState(f)
 	l.Calls = l.Calls || !f.Builtin && (f.Language == "sql" || f.Language == "plpgsql")
 	switch {
 	case f.Builtin:
@@ -125,8 +126,6 @@ func (a *analysis) stateInFunction(f *catalog.Function) {
 		l.AsksQuery = l.AsksQuery || f.Name == "current_query"
 	case f.Extension == "pg_trgm" && f.Name == "set_limit":
 		a.plan.SessionState = true
-	case f.Extension == "dblink" && strings.HasPrefix(f.Name, "dblink_connect"):
-		l.Stays = true
 	case f.Language == "plpgsql":
 		opens, uses := opensCursor.MatchString(f.Source), usesCursor.MatchString(f.Source)
 		l.Cursors = l.Cursors || opens

@@ -116,7 +116,7 @@ SELECT json_build_object(
         confdeltype AS ondelete, confupdtype AS onupdate, confmatchtype = 'f' AS matchfull,
         condeferrable AS deferrable, condeferred AS deferred, convalidated AS validated
     FROM pg_constraint k JOIN app ON app.oid = conrelid
-    WHERE contype = 'f' AND conparentid = 0) x),
+    WHERE contype = 'f' AND conparentid = 0 AND to_jsonb(k) ->> 'conenforced' IS DISTINCT FROM 'false') x),
 
 'Rules', (SELECT json_agg(x) FROM (
     SELECT ev_class::int8 AS relation, ev_type = '1' AS query, concat(ev_qual, ev_action) AS tree, seq.oids AS sequences

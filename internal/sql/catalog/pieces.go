@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"cmp"
+	"fmt"
 	"errors"
 	"slices"
 	"strconv"
@@ -63,7 +64,7 @@ func (d *dump) complete(earlier *dump) error {
 	slices.SortFunc(d.Inherits, func(a, b inheritsRow) int {
 		return cmp.Or(cmp.Compare(a.Child, b.Child), cmp.Compare(a.Parent, b.Parent))
 	})
-	slices.SortFunc(d.ForeignKeys, func(a, b foreignKeyRow) int { return cmp.Compare(a.OID, b.OID) })
+	slices.SortFunc(d.ForeignKeys, func(a, b foreignKeyRow) int { return CompareKeys(a.OID, b.OID) })
 	slices.SortFunc(d.Functions, func(a, b functionRow) int { return cmp.Compare(a.OID, b.OID) })
 	return nil
 }
@@ -95,3 +96,6 @@ func (d *dump) forLinking() *dump {
 	c.Triggers, c.ForeignKeys, c.Functions = slices.Clone(d.Triggers), slices.Clone(d.ForeignKeys), slices.Clone(d.Functions)
 	return &c
 }
+
+// CompareKeys orders foreign keys as PostgreSQL fires their triggers, which is by names that end in an OID.
+func CompareKeys(a, b uint32) int { return cmp.Compare(fmt.Sprint(a), fmt.Sprint(b)) }

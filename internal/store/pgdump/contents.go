@@ -8,6 +8,8 @@ import (
 	"strconv"
 
 	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/sql/catalog"
 )
 
 // An object is known by its catalog and its OID, since a name can pass for any other part of an entry.
@@ -23,13 +25,15 @@ type entry struct {
 // A mend is what one entry needs beyond pg_dump's text, if it is to mean what it does in the first store.
 type mend struct {
 	Own      bool   // it is cleave's, and is left out
-	Siblings string // those that have the same are restored oldest first
+	Siblings string // those that have the same are restored in the order in which PostgreSQL checks them
 	Path     string // the search_path that it needs
 
 	// An heir whose columns pg_dump would put in another order has, for a moment, a first parent with the true one.
 	Heir, Parents    string
 	Shape, MakeShape string // that parent's name, and the statements that create it
 }
+
+const foreignKeys = "foreign keys"
 
 // mendsSQL needs an empty search_path.
 //
@@ -48,7 +52,7 @@ const mendsSQL = `
 		UNION ALL
 		SELECT 'pg_class'::regclass, indexrelid, false, indrelid::text, '', '', '', '' FROM pg_index
 		UNION ALL
-		SELECT tableoid, oid, false, CASE contype WHEN 'f' THEN 'foreign keys' ELSE conrelid::text END, '', '', '', ''
+		SELECT tableoid, oid, false, CASE contype WHEN 'f' THEN '` + foreignKeys + `' ELSE conrelid::text END, '', '', '', ''
 		FROM pg_constraint WHERE contype IN ('f', 'p', 'u', 'x')
 		UNION ALL
 		SELECT e.class, e.oid, false, '', string_agg(DISTINCT oprnamespace::regnamespace::text, ', '), '', '', ''
@@ -110,8 +114,12 @@ func arrange(list string, mends map[object]mend) (entries []entry) {
 			entries = append(entries, e)
 			continue
 		}
+		order := cmp.Compare[uint32]
+		if e.mend.Siblings == foreignKeys {
+			order = catalog.CompareKeys
+		}
 		// All go in the first one's place, ahead of their comments and of the views that rely on them.
-		entries = append(entries, slices.SortedFunc(slices.Values(siblings[e.mend.Siblings]), func(a, b entry) int { return cmp.Compare(a.OID, b.OID) })...)
+		entries = append(entries, slices.SortedFunc(slices.Values(siblings[e.mend.Siblings]), func(a, b entry) int { return order(a.OID, b.OID) })...)
 		delete(siblings, e.mend.Siblings)
 	}
 	return entries
