@@ -7,7 +7,9 @@ import (
 	"slices"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/datadir"
+	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.uber.org/zap"
@@ -82,11 +84,29 @@ func (d disk) commitAll() (bool, error) {
 	if log.end == (position{}) {
 		return false, errors.Join(log.Close(), d.erase())
 	}
+	// In a copy that was taken while the member ran, the database can be ahead of the log. Empty entries stand for what it has applied.
+	var padding []*raftpb.Entry
+	for applied := d.applied(); log.end.Index < applied.Index; {
+		log.end = position{max(log.end.Term, applied.Term), log.end.Index + 1}
+		padding = append(padding, &raftpb.Entry{Term: new(log.end.Term), Index: new(log.end.Index)})
+	}
 	log.state.Commit = &log.end.Index
 	if log.state.GetTerm() < log.end.Term {
 		log.state.Term = &log.end.Term
 	}
-	return true, errors.Join(log.Save(log.state, nil), log.Sync(), log.Close())
+	return true, errors.Join(log.Save(log.state, padding), log.Sync(), log.Close())
+}
+
+// applied returns the last entry that the database holds.
+func (d disk) applied() (last position) {
+	path := datadir.ToBackendFileName(d.dir)
+	if _, err := os.Stat(path); err != nil {
+		return last
+	}
+	db := backend.NewDefaultBackend(zap.NewNop(), path)
+	defer db.Close()
+	last.Index, last.Term = schema.ReadConsistentIndex(db.ReadTx())
+	return last
 }
 
 // erase renames first, so that a crash never leaves part of a directory in place.

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"path/filepath"
 	"slices"
 	"strconv"
 	"sync"
@@ -134,6 +135,25 @@ func TestOneSurvivorRestoresTwoEmptyDisks(t *testing.T) {
 	require.NoError(t, errors.Join(os.RemoveAll(c.Dev.DataDir("control-1")), os.RemoveAll(c.Dev.DataDir("control-2"))))
 	c.Heal()
 	c.requireNothingLost()
+}
+
+func TestACopyWhoseLogIsOlderThanItsDatabaseFoundsTheCluster(t *testing.T) {
+	c := startLoaded(t)
+	saved, log := t.TempDir(), filepath.Join(c.Dev.DataDir("control-1"), "etcd", "member", "wal")
+	c.Pause("control-1")
+	require.NoError(t, os.CopyFS(saved, os.DirFS(log)))
+	c.Resume("control-1")
+	c.awaitWrites()
+	require.NoError(t, c.Dev.Stop("control-1")) // which commits its database
+	c.Kill("control-2")
+	c.Kill("control-3")
+	require.NoError(t, errors.Join(os.RemoveAll(c.Dev.DataDir("control-2")), os.RemoveAll(c.Dev.DataDir("control-3")),
+		os.RemoveAll(log), os.CopyFS(log, os.DirFS(saved))))
+	c.Heal()
+	c.awaitWrites()
+	records, err := c.table.List(t.Context())
+	require.NoError(t, err)
+	require.True(t, slices.ContainsFunc(records, func(r control.Record[int64]) bool { return r.Value < 50 }), "the early writes are there")
 }
 
 func TestAllMembersCrashRepeatedly(t *testing.T) {
