@@ -1,0 +1,27 @@
+#!/usr/bin/python3
+"""An unlogged sequence whose CREATE is prepared at a failover can be used as soon as that is committed, although the new primary is
+slow to write out its buffers. CONTROL=1 commits before the failover.
+"""
+# Expected to fail.
+import signal
+
+from helpers import Background, titled, until
+from rig import CONTROL, cluster, connect, send, verdict
+
+with cluster("shared", routers=1) as c:
+    old = c.primary("shared")
+    with connect(old["dsn"]) as direct:
+        direct.execute("BEGIN; CREATE UNLOGGED SEQUENCE tickets; PREPARE TRANSACTION 'late'")
+        if CONTROL:
+            direct.execute("COMMIT PREPARED 'late'")
+    c.paused = [pid for n in c.nodes("shared") if n["name"] != old["name"] for pid in titled(n["postgres_pid"], "checkpointer")]
+    send(c.paused, signal.SIGSTOP)
+    c.kill(old["name"])
+    direct = connect(until(lambda: [n for n in c.nodes("shared") if n["role"] == "primary"], 30, "no primary")[0]["dsn"])
+    if not CONTROL:
+        direct.execute("COMMIT PREPARED 'late'")
+    draw = Background(lambda: direct.execute("SELECT nextval('tickets')").fetchall())
+    draw.join(1)
+    c.resume()
+    draw.join()
+    verdict(draw.result == [(1,)], f"nextval gave {draw.result} {draw.message}")
