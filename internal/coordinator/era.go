@@ -133,6 +133,9 @@ func release(ctx context.Context, s, decider *store.Store, oldest int64) (int64,
 		prepared, err = xact.Prepared(ctx, conn)
 		return err
 	})
+	if err == nil {
+		err = g.RequireKnows(decider)
+	}
 	if err != nil {
 		return 0, err
 	}

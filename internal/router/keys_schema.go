@@ -87,7 +87,7 @@ func (x *executor) truncateAcross(homes []*store.Store, r *request) (tag string,
 		p := x.tx.Participant(at)
 		for _, rel := range r.Writes {
 			if x.tx.View.Place(rel.Group).Store == at {
-				p.NoteWrite(rel.Qualified)
+				p.NoteTable(rel)
 			}
 		}
 		if r.Opaque {

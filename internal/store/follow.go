@@ -122,6 +122,10 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 			return err
 		}
 	}
+	system, err := s.systemOf(ctx, conn)
+	if err != nil {
+		return err
+	}
 	for {
 		idle, pause := s.activity.idle(), timing.RenewEvery
 		if last := s.Last(); idle && last != nil && !last.givenUp {
@@ -132,6 +136,7 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 		if err != nil {
 			return err
 		}
+		next.System = system
 		if err := s.publish(ctx, node, started, next); err != nil {
 			return err
 		}
@@ -162,6 +167,15 @@ func (s *Store) nextGrant(ctx context.Context, conn *pgx.Conn, node *pgxpool.Con
 		return nil, err
 	}
 	return next, s.requireOnRoll(ctx, first, next.State)
+}
+
+func (s *Store) systemOf(ctx context.Context, conn *pgx.Conn) (system int64, err error) {
+	if !s.External {
+		ctx, cancel := context.WithTimeout(ctx, renewTimeout)
+		defer cancel()
+		err = conn.QueryRow(ctx, `SELECT system_identifier FROM pg_control_system()`).Scan(&system)
+	}
+	return system, err
 }
 
 // listen turns the store's notifications into renewals. Without them a change is still seen, at the next renewal.

@@ -75,7 +75,7 @@ func (s *Store) noteHeir(ctx context.Context, node *pgxpool.Config, seen sightin
 	case h != nil:
 		h.expiry.Reset(heirLife)
 	case seen.standby && s.router != nil && last != nil && !last.givenUp:
-		if p, err := newPrimary(ctx, node, seen.started); err == nil {
+		if p, err := s.newPrimary(ctx, node, seen.started); err == nil {
 			s.heirs[node] = &heir{p, seen.defaults, time.AfterFunc(heirLife, func() { p.end(ErrDeposed) })}
 			s.prepare(last.Primary, p)
 		}
@@ -93,7 +93,7 @@ func (s *Store) succeed(ctx context.Context, last *Grant, node *pgxpool.Config, 
 	}
 	clear(s.heirs)
 	if p == nil {
-		if p, err = newPrimary(ctx, node, started); err != nil {
+		if p, err = s.newPrimary(ctx, node, started); err != nil {
 			return nil, err
 		}
 		if last != nil && !last.givenUp && s.router != nil {

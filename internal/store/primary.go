@@ -18,8 +18,9 @@ var ErrDeposed = errors.New("the store has a new primary")
 // Primary is one node's time as a store's primary, as this process saw it. When it ends, every connection made
 // through it is closed, so that no call waits on a paused or unreachable node.
 type Primary struct {
-	Addr string
-	Pool *pgxpool.Pool
+	Store *Store
+	Addr  string
+	Pool  *pgxpool.Pool
 
 	node    *pgxpool.Config
 	started time.Time     // when its postmaster started; a restart makes a new Primary
@@ -30,8 +31,8 @@ type Primary struct {
 	end     context.CancelCauseFunc
 }
 
-func newPrimary(ctx context.Context, node *pgxpool.Config, started time.Time) (*Primary, error) {
-	p := &Primary{Addr: addrOf(node.ConnConfig), node: node, started: started, elected: make(chan struct{})}
+func (s *Store) newPrimary(ctx context.Context, node *pgxpool.Config, started time.Time) (*Primary, error) {
+	p := &Primary{Store: s, Addr: addrOf(node.ConnConfig), node: node, started: started, elected: make(chan struct{})}
 	p.ctx, p.end = context.WithCancelCause(ctx)
 	poolConfig := node.Copy()
 	poolConfig.ConnConfig = p.ConnConfig()

@@ -67,6 +67,15 @@ func (s *Store) requireOnRoll(ctx context.Context, first, state *State) error {
 		"or it was taken out; check the first store's address and disks, or give this store an empty database"}
 }
 
+// RequireKnows comes before a store is believed about a commit that it shares with another. No roll vouches for the first store, so
+// it gives a grant even if it has started empty. It then lacks the other's stamp.
+func (g *Grant) RequireKnows(other *Store) error {
+	if last := other.Last(); g.Store.Index == 0 && other.Index > 0 && last != nil && last.State.Seeded && g.State.Roll[other.Name].Stamp != last.State.Stamp {
+		return &MismatchError{Store: g.Store.Name, Reason: "it does not know store " + other.Name + "; check its address and disks"}
+	}
+	return nil
+}
+
 // Missing names the stores that are on the first store's roll and not in this process's cluster file.
 func (set *Set) Missing(first *State) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(first.Roll)), func(name string) bool {

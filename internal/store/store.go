@@ -167,6 +167,8 @@ type Grant struct {
 
 	// Since is when the present run of leases began. None has lapsed since.
 	Since time.Time
+	// System is PostgreSQL's identifier, which a managed store's nodes share. One that starts without its disks has another.
+	System int64
 
 	sent    time.Time
 	givenUp bool

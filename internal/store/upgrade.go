@@ -67,7 +67,7 @@ func (s *Store) reach(ctx context.Context, node *pgxpool.Config) (*Primary, int,
 	if err != nil {
 		return nil, 0, err
 	}
-	p, err := newPrimary(ctx, node, time.Time{})
+	p, err := s.newPrimary(ctx, node, time.Time{})
 	return p, format, err
 }
 

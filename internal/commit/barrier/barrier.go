@@ -180,8 +180,8 @@ func paceFor(prepared int) combine.Pace {
 func (b *Barrier) list(s *store.Store, l *listing) (combine.Pace, error) {
 	roundsTotal.WithLabelValues(s.Name).Inc()
 	var prepared []xact.GID
-	err := b.ask(s, func(ctx context.Context, p *store.Primary) (err error) {
-		prepared, err = xact.Prepared(ctx, p.Pool)
+	err := b.ask(s, func(ctx context.Context, g *store.Grant) (err error) {
+		prepared, err = xact.Prepared(ctx, g.Pool)
 		return err
 	})
 	if err != nil {
@@ -216,8 +216,10 @@ func (b *Barrier) list(s *store.Store, l *listing) (combine.Pace, error) {
 // drain waits for those of the participants on s that the decider has committed.
 func (b *Barrier) drain(s, decider *store.Store, prepared []xact.GID) error {
 	var outcomes []xact.Outcome
-	err := b.ask(decider, func(ctx context.Context, p *store.Primary) (err error) {
-		outcomes, err = xact.Outcomes(ctx, p, xact.IDs(prepared))
+	err := b.ask(decider, func(ctx context.Context, g *store.Grant) (err error) {
+		if err = g.RequireKnows(s); err == nil {
+			outcomes, err = xact.Outcomes(ctx, g.Primary, xact.IDs(prepared))
+		}
 		return err
 	})
 	if err != nil {
@@ -233,9 +235,9 @@ func (b *Barrier) drain(s, decider *store.Store, prepared []xact.GID) error {
 	if len(committed) == 0 {
 		return nil
 	}
-	return b.ask(s, func(ctx context.Context, p *store.Primary) error {
-		defer time.AfterFunc(helpAfter, func() { help(ctx, p, decider, committed) }).Stop()
-		_, err := p.Pool.Exec(ctx, `SELECT FROM unnest($1::bigint[]) k WHERE pg_advisory_xact_lock_shared(k) IS NULL`, locks)
+	return b.ask(s, func(ctx context.Context, g *store.Grant) error {
+		defer time.AfterFunc(helpAfter, func() { help(ctx, g.Primary, decider, committed) }).Stop()
+		_, err := g.Pool.Exec(ctx, `SELECT FROM unnest($1::bigint[]) k WHERE pg_advisory_xact_lock_shared(k) IS NULL`, locks)
 		return err
 	})
 }
@@ -265,11 +267,11 @@ func help(ctx context.Context, p *store.Primary, decider *store.Store, committed
 }
 
 // ask runs a query until the store's true primary has answered it.
-func (b *Barrier) ask(s *store.Store, query func(context.Context, *store.Primary) error) error {
+func (b *Barrier) ask(s *store.Store, query func(context.Context, *store.Grant) error) error {
 	return s.Retry(b.stores.Context(), func(g *store.Grant) error {
 		ctx, cancel := context.WithTimeout(b.stores.Context(), attemptTimeout)
 		defer cancel()
-		if err := query(ctx, g.Primary); err != nil {
+		if err := query(ctx, g); err != nil {
 			return err
 		}
 		return s.Vouch(ctx, g)

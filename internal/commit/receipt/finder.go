@@ -73,6 +73,9 @@ func (f *Finder) lookUp(ctx context.Context, r Receipt) (outcome string, err err
 	if err != nil {
 		return "unknown", err
 	}
+	if g.System != r.system {
+		return "unknown", fmt.Errorf("store %s has started without its disks", r.store.Name)
+	}
 	id, err := f.find(ctx, g, r)
 	if outcome = "aborted"; err == nil && id != 0 {
 		err = g.Pool.QueryRow(ctx, `SELECT pg_xact_status($1::text::xid8)`, strconv.FormatUint(id, 10)).Scan(&outcome)

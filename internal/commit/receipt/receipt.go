@@ -34,6 +34,7 @@ var binaryFormat = []int16{1}
 // Receipt names one attempt at a commit. The zero Receipt is that of a commit that left none.
 type Receipt struct {
 	store  *store.Store
+	system int64
 	number uint64
 	after  wal.LSN // it is later in the log than this
 }
@@ -43,7 +44,8 @@ type Receipt struct {
 // A transaction that has written nothing leaves none, since that would make its commit wait for the standbys. Always is
 // for one whose commit may have an effect all the same, as NOTIFY does.
 func Issue(s *store.Store, last wire.Query, always bool) (wire.Query, Receipt) {
-	r := Receipt{store: s, number: rand.Uint64(), after: wal.LSN(s.Last().State.Flushed)} //nolint:gosec // this generator cannot be predicted
+	g := s.Last()
+	r := Receipt{store: s, system: g.System, number: rand.Uint64(), after: wal.LSN(g.State.Flushed)} //nolint:gosec // this generator cannot be predicted
 	item := leaveIfWritten
 	if always {
 		item = leave

@@ -227,7 +227,7 @@ func (t *transaction) conclude(doubt error) error {
 			}
 		}
 		committed.Store(true)
-		if err := each(t.participants, func(p *participant) error { return p.commit(t.life) }); err != nil {
+		if err := each(t.participants, func(p *participant) error { return p.commit(t.life, t.decider) }); err != nil {
 			return t.unknown(err)
 		}
 		crashpoint.Hit("commit/committed")
@@ -271,13 +271,16 @@ func (p *participant) rollBack(ctx context.Context) error {
 	})
 }
 
-func (p *participant) commit(ctx context.Context) error {
+func (p *participant) commit(ctx context.Context, decider *store.Store) error {
 	status := "committed"
 	var follows []ID
 	if p.Follows != nil {
 		follows = p.Follows()
 	}
 	err := p.Store.Retry(ctx, func(g *store.Grant) error {
+		if err := g.RequireKnows(decider); err != nil {
+			return err
+		}
 		gone, err := finish(ctx, g.Primary, p.gid, Committed, follows...)
 		if err == nil && gone {
 			// A barrier or a coordinator was quicker, unless someone has rolled the participant back by hand.

@@ -29,6 +29,11 @@ type inquiry struct {
 func (t *transaction) resolve() (Outcome, error) {
 	mine := &inquiry{id: t.id}
 	err := t.decider.Retry(t.life, func(g *store.Grant) error {
+		for _, p := range t.participants {
+			if err := g.RequireKnows(p.Store); err != nil {
+				return err
+			}
+		}
 		ask := func(all []*inquiry) { resolveAll(t.life, g.Primary, all) }
 		if sqlstate.Of(mine.err) == sqlstate.LockNotAvailable { // one that is still being decided must not hold up the rest
 			ask([]*inquiry{mine})

@@ -74,6 +74,9 @@ func Outcomes(ctx context.Context, decider *store.Primary, ids []ID) ([]Outcome,
 // Settle ends a participant on behalf of its router: it aborts the transaction unless it is decided, and applies the outcome.
 func Settle(ctx context.Context, p *store.Primary, decider *store.Store, participant GID) (Outcome, error) {
 	g, err := decider.Await(ctx)
+	if err == nil {
+		err = g.RequireKnows(p.Store)
+	}
 	if err != nil {
 		return Undecided, err
 	}

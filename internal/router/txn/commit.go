@@ -34,6 +34,7 @@ func (tx *Tx) Voters(voters []*Participant) (_ []*Participant, wrote bool, _ err
 	for _, p := range tx.participants {
 		votes := p.cargo.queries != nil || p.begun && (p.Writer || p.Locker || p.holds || tx.SerialAt == p.Store || p.Drew && p.MustDecide)
 		if votes {
+			tx.followRenames(p)
 			voters, wrote = append(voters, p), wrote || p.Writer
 		}
 		if err := tx.readyToCommit(p, votes); err != nil {
@@ -255,6 +256,9 @@ func (tx *Tx) commitWith(prepared []*Participant, decider *Participant, decide f
 			if err := p.ticket.Wait(ctx); err != nil {
 				return tx.Explain(err)
 			}
+		}
+		if slices.ContainsFunc(prepared, func(p *Participant) bool { return tx.newNames(p) != nil }) {
+			return sqlstate.Errorf(sqlstate.Retry, "a table was renamed while the transaction was committing")
 		}
 		return decide(ctx, id)
 	})

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -25,6 +26,7 @@ type Effects struct {
 	Locker     bool     // it holds locks that others rely on
 	MustDecide bool     // it has done something that PREPARE TRANSACTION refuses
 
+	written     []*catalog.Relation        // those of Wrote that a plan has shown, as they were named then
 	serialReads map[*catalog.Relation]bool // what it has read under SERIALIZABLE
 
 	declared bool     // it has run DECLARE ... WITH HOLD
@@ -37,6 +39,43 @@ type Effects struct {
 // NoteWrite records that it may have changed a table.
 func (p *Participant) NoteWrite(table string) {
 	p.Writer, p.Wrote = true, with(p.Wrote, table)
+}
+
+// NoteTable is NoteWrite for a table of the catalog.
+func (p *Participant) NoteTable(table *catalog.Relation) {
+	if p.NoteWrite(table.Qualified); !slices.Contains(p.written, table) {
+		p.written = append(p.written, table)
+	}
+}
+
+// newNames returns what readers now call the tables that a participant wrote under other names. Marks go by name, and the
+// renaming of a schema or of a partitioned table does not wait for every writer.
+func (tx *Tx) newNames(p *Participant) (names []string) {
+	latest := tx.cluster.tracker.Latest().Catalog
+	for _, was := range p.written {
+		is := latest.Relation(was.OID)
+		if is != nil && is != was && !slices.Contains(p.Wrote, is.Root.Qualified) && !slices.Contains(p.Wrote, store.AllTables) {
+			names = append(names, is.Root.Qualified)
+		}
+	}
+	return names
+}
+
+// followRenames comes before a commit.
+func (tx *Tx) followRenames(p *Participant) {
+	if len(p.written) == 0 {
+		return
+	}
+	if state := p.Store.Last().State; state.Catalog > tx.cluster.tracker.Latest().Catalog.Version && tx.schemaIsChanging() {
+		p.NoteWrite(store.AllTables) // the new names are still being loaded
+	}
+	for _, name := range tx.newNames(p) {
+		p.NoteWrite(name)
+	}
+}
+
+func (tx *Tx) schemaIsChanging() bool {
+	return len(tx.participants) > 1 && slices.ContainsFunc(tx.participants, func(p *Participant) bool { return p.begun && xact.SchemaCrossed(p.Store.Last().State) })
 }
 
 // MayHaveDrawn is Drew, or else whether it has run code that no plan shows.
@@ -52,7 +91,7 @@ func with(tables []string, table string) []string {
 // NoteUse records what a statement may do to a participant.
 func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
 	for _, rel := range plan.Writes {
-		p.NoteWrite(rel.Qualified)
+		p.NoteTable(rel)
 		p.noteDeferred(rel)
 	}
 	obscure := plan.Opaque || plan.Unknown && plan.Kind != analyze.DDL || plan.SeenToWrite.Load()
