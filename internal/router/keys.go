@@ -75,7 +75,8 @@ func (k *foreignKeys) checkKeysAfter(r *request) error {
 		k.forgetParents()
 	}
 	if r.Kind == analyze.Truncate && k.active != nil {
-		if err := k.active.RequireNonePending("TRUNCATE", r.Writes...); err != nil {
+		tree, _ := r.Tree() // it has been parsed before
+		if err := k.active.RequireNonePendingFor(tree, r.Path, r.Writes...); err != nil {
 			return err
 		}
 	}

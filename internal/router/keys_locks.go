@@ -32,15 +32,20 @@ const (
 	asideTries      = 200 // see awaitsSnapshot
 )
 
+// yieldTries is how often a remover starts over. After that it keeps its place, or a stream of children would starve it.
+const yieldTries = 3
+
 // excludingChildren runs a statement, and keeps children in other stores off the parents that it has locked.
 func (x *executor) excludingChildren(homes []*store.Store, r *request, run func() (string, error)) (string, error) {
 	if delete(x.keys.portals, portalName(r)); !excludesChildren(r) {
-		return run()
+		return x.yieldingToChildren(homes, r, run)
 	}
 	stores, err := x.lockStores(homes, r)
 	if err != nil {
 		return "", err
 	}
+	var skipped foreignkey.Skipped
+	defer skipped.Release(x.tx.Context())
 	for start, try := x.out.Mark(), 1; ; try++ {
 		var saved []*txn.Participant
 		for _, p := range x.tx.Begun() {
@@ -57,6 +62,9 @@ func (x *executor) excludingChildren(homes []*store.Store, r *request, run func(
 		again := busy != nil && onlyLocks(r) && x.out.Unsent(start)
 		if again {
 			err = x.awaitChildren(r, busy[0], try, stores, saved)
+			if err == nil && waitPolicy(r) == pg.LockWaitPolicy_LockWaitSkip && skipped.Add(x.tx.Context(), x.keys.enforcer(), busy[0]) != nil {
+				skipped.Release(x.tx.Context()) // the next try begins anew
+			}
 		} else if err == nil {
 			err = x.exclude(r, busy)
 		}
@@ -74,6 +82,44 @@ func (x *executor) excludingChildren(homes []*store.Store, r *request, run func(
 			return tag, x.keys.afterKeyChecks(nil)
 		}
 	}
+}
+
+// yieldingToChildren runs a statement. If that has removed a parent whose child is under way, it gives back its rows, waits, and
+// starts over. One outside a transaction block does so only if it deadlocks.
+func (x *executor) yieldingToChildren(homes []*store.Store, r *request, run func() (string, error)) (string, error) {
+	if !r.Notes || r.alone || len(homes) > 1 || x.tx.KeepsSnapshot() || !slices.ContainsFunc(r.Changes, namesParents) || !x.repeatable(r) {
+		return run()
+	}
+	p, start := x.tx.Participant(homes[0]), x.out.Mark()
+	for range yieldTries {
+		p.Owe(beforeLocks)
+		tag, err := run()
+		if err != nil {
+			return "", err
+		}
+		keys := x.keys.enforcer()
+		busy, err := keys.BusyRemoved(x.tx.Context())
+		if err == nil && (busy == nil || !x.out.Unsent(start)) {
+			p.Owe(keepLocks)
+			return tag, nil
+		}
+		if x.out.Unsent(start) {
+			x.out.Retract(start)
+		}
+		if err == nil {
+			err = x.tx.RollBackTo(p, undoLocks)
+		}
+		if err == nil {
+			p.Owe(keepLocks)
+			x.notes(p).toldTime = false
+			keys.Abandon()
+			err = keys.AwaitChildren(x.tx.Context(), busy)
+		}
+		if err = x.keys.afterKeyChecks(err); err != nil {
+			return "", err
+		}
+	}
+	return run()
 }
 
 // exclude waits for keys' locks, and keeps the rows meanwhile.

@@ -1,8 +1,11 @@
-# Keys between stores give errors that PostgreSQL does not
+# Keys between stores gave errors that PostgreSQL does not
 
-Still open. The project's own manual admitted it.
-
-- **How it shows.** A transaction that inserts a child and then updates its parent deadlocks with a waiting delete. A `REPEATABLE READ` delete gets 40001 for a child that has gone since its snapshot. `SKIP LOCKED` gets 40001 for a parent with a new child. Nothing is applied in any of them.
-- **Cause.** A remover holds the parent's row while it waits for the key's lock, where PostgreSQL has one lock for both. A router cannot look past a snapshot, or make a store skip a row.
-- **What was tried.** A statement that only locks now [gives its rows back](../parent-locks.md) while it waits. A delete outside a transaction block that is the deadlock's victim is rolled back and run again, once, which `test/finds/sql/queue-behind-ddl-is-taken-for-a-deadlock.py` shows. In a block it would need a savepoint in every store, and to take back its notes and cascades, and that was not built.
-- **Test.** `test/finds/sql/keys-give-errors-that-postgresql-does-not.py`, which is expected to fail.
+- **Found by:** The project's own manual.
+- **Showed as:** A transaction that inserts a child and then updates its parent deadlocked with a waiting delete. A `REPEATABLE READ` delete got 40001 for a child that had gone since its snapshot. `SKIP LOCKED` got 40001 for a parent with a new child. Nothing was applied in any of them.
+- **Cause:** A remover holds the parent's row while it waits for the key's lock, where PostgreSQL has one lock for both. The check of children ran on the transaction's snapshot. A new child locks no row that a store could skip.
+- **Fix:** A statement that only locks [gives its rows back](../parent-locks.md) while it waits. So does a remover in a transaction block, under a savepoint, and a lone one that is a deadlock's victim runs again.
+  The check passes over a child that it can no longer lock, and leaves newer rows to the search on a fresh snapshot that already followed it. For `SKIP LOCKED`, another connection locks the busy parents `FOR KEY SHARE` while the statement runs again.
+- **Not chosen:** Taking the keys' locks before the delete, which deadlocks with whoever updates the parent first, and needs the statement's rows in advance.
+- **What is left:** The cases in [the manual](../../docs/foreign-keys.md#extra-waits-and-errors), each an error that applies nothing.
+- **Test:** `test/finds/sql/keys-give-errors-that-postgresql-does-not.py`, and `queue-behind-ddl-is-taken-for-a-deadlock.py` for the lone delete.
+- **Cost:** In a transaction block, removing a parent takes a savepoint, one round trip, and one for each key.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -52,7 +53,7 @@ func (w *written) hasParents(ctx context.Context) bool {
 
 func (e *Enforcer) checkWritten(ctx context.Context, w *written) error {
 	if e.isDeferred(w.key) {
-		e.postpone(check{id: w.key.StandInID, tokens: w.tokens})
+		e.postpone(check{id: w.key.StandInID, tokens: w.tokens, partitions: w.partitions})
 		return nil
 	}
 	allFound := w.hasParents(ctx)
@@ -85,7 +86,7 @@ func (e *Enforcer) checkChildren(ctx context.Context, key *catalog.ForeignKey, t
 			continue
 		}
 		allFound = false
-		rows, err := e.exec(ctx, key.Child, Read, e.call(key, "written", missing))
+		rows, err := e.exec(ctx, key.Child, Read, e.call(key, "written", missing, strconv.FormatBool(!key.Validated)))
 		if err != nil {
 			return false, err
 		}

@@ -35,7 +35,8 @@ type SchemaChange struct {
 	attached []string // the keys that PostgreSQL will validate a new partition against
 
 	detached []*catalog.ForeignKey // NOT VALID keys whose parent loses a partition
-	orphans  map[parent]bool       // that those had before
+	orphans  map[parent]bool       // that those had before, or whose check is deferred
+	left     []*catalog.ForeignKey // keys whose child loses a partition, which keeps a copy of them
 	refers   bool                  // it adds a column with a key between stores
 
 	list    string // what the first store said
@@ -96,7 +97,7 @@ func (c *SchemaChange) MayConcernKeys(next *pg.Node) bool {
 		switch n.GetAlterTableCmd().GetSubtype() { //nolint:exhaustive // PlanSchemaChange ignores the rest
 		case pg.AlterTableType_AT_AddColumn, pg.AlterTableType_AT_AddConstraint:
 			return slices.ContainsFunc(analyze.Find[*pg.Constraint](n), func(added *pg.Constraint) bool { return added.GetPktable() != nil })
-		case pg.AlterTableType_AT_ValidateConstraint, pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_DropColumn:
+		case pg.AlterTableType_AT_ValidateConstraint, pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_SetExpression, pg.AlterTableType_AT_DropColumn:
 			return hasKey
 		case pg.AlterTableType_AT_AttachPartition, pg.AlterTableType_AT_DetachPartition, pg.AlterTableType_AT_DisableTrigAll,
 			pg.AlterTableType_AT_DisableTrig, pg.AlterTableType_AT_EnableReplicaTrig, pg.AlterTableType_AT_EnableAlwaysTrig:
@@ -174,7 +175,7 @@ func (c *SchemaChange) follow(cmd *pg.AlterTableCmd, table *catalog.Relation, l 
 				return refusal("Use DISABLE TRIGGER USER, which leaves foreign keys on, or SET session_replication_role = replica, which switches them off.",
 					"the triggers of foreign key %q cannot be switched, because %s and %s are in two stores or about to be", key.Name, key.Child, key.Parent)
 			}
-		case pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_DropColumn:
+		case pg.AlterTableType_AT_AlterColumnType, pg.AlterTableType_AT_SetExpression, pg.AlterTableType_AT_DropColumn:
 			c.liftFor(key, table, cmd)
 		case pg.AlterTableType_AT_AttachPartition, pg.AlterTableType_AT_DetachPartition:
 			if cmd.GetDef().GetPartitionCmd().GetConcurrent() {
@@ -185,6 +186,9 @@ func (c *SchemaChange) follow(cmd *pg.AlterTableCmd, table *catalog.Relation, l 
 			if attaches == (key.Child == table.Root) && (key.Validated || !attaches) {
 				c.recheck = append(c.recheck, key.StandInID)
 			}
+			if !attaches && key.Child == table.Root {
+				c.left = append(c.left, key)
+			}
 			if !attaches && key.Child != table.Root && !key.Validated {
 				c.detached = append(c.detached, key)
 			}
@@ -193,7 +197,7 @@ func (c *SchemaChange) follow(cmd *pg.AlterTableCmd, table *catalog.Relation, l 
 	return nil
 }
 
-// liftFor takes a stand-in out of the way of a change to one of its columns. A retyped key comes back as a new one.
+// liftFor takes a stand-in out of the way of a change to one of its columns. A retyped or recomputed key comes back as a new one.
 func (c *SchemaChange) liftFor(key *catalog.ForeignKey, table *catalog.Relation, cmd *pg.AlterTableCmd) {
 	column := table.Column(cmd.Name)
 	lift := wire.Text(`SELECT cleave.lift_stand_in($1, $2)`, c.token, strconv.Itoa(key.StandInID))
@@ -202,7 +206,7 @@ func (c *SchemaChange) liftFor(key *catalog.ForeignKey, table *catalog.Relation,
 		return
 	}
 	c.Before = append(c.Before, lift)
-	if cmd.Subtype == pg.AlterTableType_AT_AlterColumnType && (key.Child != table || !slices.Contains(c.dropped, key.Name)) && c.expect(key.Validated) {
+	if cmd.Subtype != pg.AlterTableType_AT_DropColumn && (key.Child != table || !slices.Contains(c.dropped, key.Name)) && c.expect(key.Validated) {
 		c.Before = append(c.Before, c.mark(key.StandInID, false))
 	}
 }
@@ -237,6 +241,7 @@ func (c *SchemaChange) LeavesAsItIs(sql string) bool {
 // Include makes the change finish another as well, which has run as it was.
 func (c *SchemaChange) Include(other *SchemaChange) {
 	c.recheck, c.attached = append(c.recheck, other.recheck...), append(c.attached, other.attached...)
+	c.left = append(c.left, other.left...)
 }
 
 // Explain replaces the errors that only come of the tables being in two stores.

@@ -107,11 +107,12 @@ const (
 
 // written is the parents that the new children of one foreign key refer to.
 type written struct {
-	key    *catalog.ForeignKey
-	tokens []string
-	seen   map[string]struct{} // made when tokens is too long to search
-	nested bool                // some note came from inside a function, which may have rolled back its write and lock
-	probe  *round              // for their parents, if it has begun ahead of their check
+	key        *catalog.ForeignKey
+	tokens     []string
+	seen       map[string]struct{} // made when tokens is too long to search
+	nested     bool                // some note came from inside a function, which may have rolled back its write and lock
+	partitions []string            // a token of the name of each that they are in
+	probe      *round              // for their parents, if it has begun ahead of their check
 
 	early     bool // an application's function wrote a child whose parent it had not added
 	overtaken bool // and the parents changed after that
@@ -155,7 +156,7 @@ func (e *Enforcer) Note(n *pgconn.Notice) {
 	}
 	switch {
 	case kind == "child" && e.known[parent{id, token}] == 0:
-		e.noteChild(key, token, !isDirect(n), calls > 0)
+		e.noteChild(key, token, n.Detail, !isDirect(n), calls > 0)
 	case kind == "parent":
 		e.noteParent(key, parent{id, token}, isDirect(n))
 	case kind == "changed":
@@ -190,11 +191,14 @@ func (e *Enforcer) writtenOf(key *catalog.ForeignKey) *written {
 	return nil
 }
 
-func (e *Enforcer) noteChild(key *catalog.ForeignKey, token string, nested, inFunction bool) {
+func (e *Enforcer) noteChild(key *catalog.ForeignKey, token, partition string, nested, inFunction bool) {
 	w := e.writtenOf(key)
 	if w == nil {
 		w = &written{key: key}
 		e.noted = append(e.noted, w)
+	}
+	if key.Deferrable && partition != "" && !slices.Contains(w.partitions, partition) {
+		w.partitions = append(w.partitions, partition)
 	}
 	_, parentFirst := e.functions.added[parent{key.StandInID, token}]
 	w.nested, w.early = w.nested || nested, w.early || inFunction && !parentFirst

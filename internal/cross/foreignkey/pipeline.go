@@ -164,7 +164,7 @@ func (p *Pipeline) orphan(ctx context.Context, w *written, token string, failed 
 		return err
 	}
 	if !slices.Contains(failed, owner) {
-		rows, err := p.e.exec(ctx, w.key.Child, Read, p.e.call(w.key, "written", []string{token}))
+		rows, err := p.e.exec(ctx, w.key.Child, Read, p.e.call(w.key, "written", []string{token}, strconv.FormatBool(!w.key.Validated)))
 		if err != nil {
 			return err
 		} else if len(rows) > 0 {

@@ -7,8 +7,6 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/pg/sqlstate"
-	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
@@ -25,6 +23,8 @@ type check struct {
 	id       int
 	tokens   []string
 	relation string // empty for children
+
+	partitions []string // as in written
 }
 
 type savepoint struct {
@@ -52,67 +52,6 @@ func (t *timing) postpone(c check) {
 
 // Deferred says whether checks are waiting for the commit.
 func (e *Enforcer) Deferred() bool { return len(e.deferred) > 0 }
-
-// RequireNonePending refuses a command on tables whose writes have a deferred check waiting, as PostgreSQL does.
-func (e *Enforcer) RequireNonePending(command string, tables ...*catalog.Relation) error {
-	for _, c := range e.deferred {
-		key := e.key(c.id)
-		if key == nil {
-			continue
-		}
-		written := key.Child
-		if c.relation != "" {
-			written = key.Parent
-		}
-		if slices.ContainsFunc(tables, func(table *catalog.Relation) bool { return table != nil && table.OID == written.OID }) {
-			return sqlstate.Errorf(sqlstate.ObjectInUse, "cannot %s %q because it has pending trigger events", command, written.Name)
-		}
-	}
-	return nil
-}
-
-// RequireNonePendingFor is RequireNonePending for the tables of a DDL statement.
-func (e *Enforcer) RequireNonePendingFor(tree *pg.Node, path []string) error {
-	table := func(n *pg.RangeVar) *catalog.Relation {
-		return e.tx.Catalog().Lookup(path, n.GetSchemaname(), n.GetRelname())
-	}
-	switch n := analyze.Unwrap(tree).(type) {
-	case *pg.IndexStmt:
-		return e.RequireNonePending("CREATE INDEX", table(n.Relation))
-	case *pg.DropStmt:
-		var tables []*catalog.Relation
-		for i := 0; n.RemoveType == pg.ObjectType_OBJECT_TABLE && i < len(n.Objects); i++ {
-			schema, name := analyze.SplitName(n.Objects[i].GetList().GetItems())
-			tables = append(tables, e.tx.Catalog().Lookup(path, schema, name))
-		}
-		return e.RequireNonePending("DROP TABLE", tables...)
-	case *pg.AlterTableStmt:
-		tables := []*catalog.Relation{table(n.Relation)}
-		for _, key := range e.tx.Catalog().ForeignKeys {
-			if key.Child == tables[0] && slices.ContainsFunc(n.Cmds, func(cmd *pg.Node) bool {
-				return cmd.GetAlterTableCmd().GetSubtype() == pg.AlterTableType_AT_DropConstraint && cmd.GetAlterTableCmd().GetName() == key.Name
-			}) {
-				tables = append(tables, key.Parent)
-			}
-		}
-		return e.RequireNonePending("ALTER TABLE", tables...)
-	}
-	return nil
-}
-
-// ForgetDropped follows DDL. The checks of a key that it has dropped go with that, as in PostgreSQL.
-func (e *Enforcer) ForgetDropped(change *SchemaChange) {
-	if change.list == "" {
-		return
-	}
-	checks := e.deferred
-	e.deferred, e.waiting = nil, 0
-	for _, c := range checks {
-		if slices.ContainsFunc(change.entries, func(k entry) bool { return k.ID == c.id }) {
-			e.postpone(c)
-		}
-	}
-}
 
 // runDeferred runs the checks that are due, with one query for each stretch of like ones.
 func (e *Enforcer) runDeferred(ctx context.Context, due func(*catalog.ForeignKey) bool) error {

@@ -11,12 +11,11 @@ import (
 
 // NoteOrphans comes before a change. A key that is NOT VALID may have orphans already, and those do not fail it.
 func (e *Enforcer) NoteOrphans(ctx context.Context, c *SchemaChange) error {
-	c.orphans = map[parent]bool{}
 	for _, key := range c.detached {
 		err := e.eachInUse(ctx, key, func(tokens []string) error {
 			missing, err := e.missingParents(ctx, key, tokens)
 			for _, token := range missing {
-				c.orphans[parent{key.StandInID, token}] = true
+				c.excuse(key.StandInID, token)
 			}
 			return err
 		})
@@ -27,9 +26,17 @@ func (e *Enforcer) NoteOrphans(ctx context.Context, c *SchemaChange) error {
 	return nil
 }
 
+func (c *SchemaChange) excuse(key int, token string) {
+	if c.orphans == nil {
+		c.orphans = map[parent]bool{}
+	}
+	c.orphans[parent{key, token}] = true
+}
+
 // Validate checks every row against the keys that the change has made valid, or could have broken.
 func (e *Enforcer) Validate(ctx context.Context, c *SchemaChange) error {
 	e.Forget()
+	e.keepPending(c)
 	for _, k := range c.entries {
 		if k.Added && (k.Validated || c.wanted > 0) || slices.Contains(c.recheck, k.ID) {
 			key := k.foreignKey()
@@ -48,7 +55,7 @@ func (e *Enforcer) Validate(ctx context.Context, c *SchemaChange) error {
 // foreignKey returns as much of the key as a check of its children needs. The router's catalog may not have it yet.
 func (k entry) foreignKey() *catalog.ForeignKey {
 	key := &catalog.ForeignKey{
-		Name: k.Name, StandIn: true, StandInID: k.ID,
+		Name: k.Name, StandIn: true, StandInID: k.ID, Validated: true, // so that every row counts
 		Child:  &catalog.Relation{Qualified: k.Child, Schema: k.ChildSchema, Name: k.ChildName, Group: k.ChildGroup},
 		Parent: &catalog.Relation{Qualified: k.Parent, Name: k.ParentName, Group: k.ParentGroup},
 	}

@@ -193,6 +193,9 @@ func (tx *Tx) QueueGuards(p *Participant, plan *analyze.Plan) {
 			p.conn.QueueSilent(&enter)
 		}
 	}
+	for _, key := range plan.Unproven { // see cleave.key_child_template
+		p.conn.QueueSilent(&wire.Query{SQL: "SELECT pg_catalog.set_config('cleave.key_" + strconv.Itoa(key.StandInID) + "_unproven', '1', true)"})
+	}
 	if plan.Kind >= analyze.Select && plan.Kind <= analyze.Explain || plan.Kind == analyze.Declare {
 		for _, q := range tx.ReadGuards(p, plan.Reads) {
 			p.conn.QueueSilent(&q)

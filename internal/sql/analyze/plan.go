@@ -87,6 +87,9 @@ type Plan struct {
 	// Exclusions are those of its locks that keep a foreign key's children off their parents.
 	Exclusions []Exclusion
 
+	// Unproven are the keys between stores that are NOT VALID, and whose children it may update.
+	Unproven []*catalog.ForeignKey
+
 	Changes       []Change  // its deletes and updates, and those of its functions, but not what foreign keys make of them
 	AfterTriggers []Trigger // that it may fire and that cannot be deferred
 

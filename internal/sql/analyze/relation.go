@@ -221,6 +221,9 @@ func (a *analysis) foreignKeys(s scope, r *catalog.Relation, events catalog.Even
 		if k.StandIn && (events&catalog.Insert != 0 || updates && sets(columns, k.ChildColumns)) {
 			a.plan.Notes = true
 		}
+		if k.StandIn && updates && !k.Validated && !slices.Contains(a.plan.Unproven, k) {
+			a.plan.Unproven = append(a.plan.Unproven, k)
+		}
 	}
 	for _, k := range r.ReferencedBy {
 		if events&catalog.Delete != 0 {

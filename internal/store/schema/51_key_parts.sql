@@ -85,6 +85,8 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
         quote_literal(k.conrelid::regclass) AS child_name, quote_literal(k.confrelid::regclass) AS parent_name,
         k.confrelid::regclass AS parent, cleave.key_table(k.confrelid) AS parent_rows,
         (SELECT relkind = 'p' FROM pg_class WHERE oid = k.confrelid) AS partitioned,
+        (SELECT CASE WHEN relkind = 'p' THEN 'cleave.key_token(TG_TABLE_SCHEMA) || ''.'' || cleave.key_token(TG_TABLE_NAME)' ELSE '''''' END
+            FROM pg_class WHERE oid = k.conrelid) AS child_partition,
         count(*) AS width,
         CASE WHEN bool_and(ARRAY[child_type, parent_type] <@ '{int2,int4,int8,numeric,uuid,text,varchar,bpchar,bool}'::regtype[]::oid[])
             THEN '' ELSE 'SET DateStyle = ISO SET IntervalStyle = iso_8601 SET TimeZone = UTC SET extra_float_digits = 3 '

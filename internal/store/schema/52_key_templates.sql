@@ -33,7 +33,7 @@ BEGIN
             unused := set_config('cleave.key_locks', (locks + 1)::text, true) || set_config('cleave.key_{id}_last', wanted::text, true);
         END IF;
     END IF;
-    RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'child {id} ' || CASE nulls WHEN 0 THEN {child_token} ELSE '' END;
+    RAISE INFO SQLSTATE 'CL002' USING MESSAGE = 'child {id} ' || CASE nulls WHEN 0 THEN {child_token} ELSE '' END, DETAIL = {child_partition};
     RETURN NULL;
 END $body$;
 
@@ -102,12 +102,15 @@ BEGIN
 END $body$;
 $template$;
 
--- The triggers, for cleave.add_triggers.
+-- The triggers, for cleave.add_triggers. PostgreSQL also checks an unchanged key if the transaction has written the row before, which
+-- can fail only if the key is NOT VALID. A router says when it is.
 CREATE FUNCTION cleave.key_child_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
 CREATE TRIGGER cleave_key_{rank}_child_insert AFTER INSERT ON cleave.shaped_mould
 FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_child_written();
 CREATE TRIGGER cleave_key_{rank}_child_update AFTER UPDATE ON cleave.shaped_mould
-FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_child}), ROW({new_child}))) EXECUTE FUNCTION cleave.key_{id}_child_written();
+FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_child}), ROW({new_child}))
+    OR current_setting('cleave.key_{id}_unproven', true) IS NOT DISTINCT FROM '1' AND cleave.key_setting('cleave.catalog') > 0 AND cleave.is_recent(OLD.xmin))
+EXECUTE FUNCTION cleave.key_{id}_child_written();
 $template$;
 
 CREATE FUNCTION cleave.key_parent_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
@@ -191,15 +194,17 @@ BEGIN
     WHERE NOT EXISTS (SELECT FROM {parent_rows} p WHERE {same_parent} FOR KEY SHARE);
 END $body$;
 
--- Returns the first of the children's keys that a row still has. The empty token stands for partly NULL keys.
-CREATE FUNCTION cleave.key_{id}_written(text, text[]) RETURNS TABLE (key text, relation oid)
+-- Returns the first of the children's keys that a row still has. The empty token stands for partly NULL keys. With $3 only
+-- the transaction's own rows count, since a key that is NOT VALID may have older orphans.
+CREATE FUNCTION cleave.key_{id}_written(text, text[], boolean DEFAULT false) RETURNS TABLE (key text, relation oid)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
 BEGIN
     PERFORM cleave.require_token($1);
     RETURN QUERY SELECT k.key, c.tableoid FROM cleave.key_{id}_children(array_remove($2, '')) k,
-        LATERAL (SELECT c.tableoid FROM {child_rows} c WHERE {same_child} LIMIT 1) c LIMIT 1;
+        LATERAL (SELECT c.tableoid FROM {child_rows} c WHERE {same_child} AND (NOT $3 OR cleave.is_recent(c.xmin)) LIMIT 1) c LIMIT 1;
     IF NOT FOUND AND '' = ANY ($2) THEN
-        RETURN QUERY SELECT '', c.tableoid FROM {child_rows} c WHERE num_nulls({child_columns}) NOT IN (0, {width}) LIMIT 1;
+        RETURN QUERY SELECT '', c.tableoid FROM {child_rows} c
+        WHERE num_nulls({child_columns}) NOT IN (0, {width}) AND (NOT $3 OR cleave.is_recent(c.xmin)) LIMIT 1;
     END IF;
 END $body$;
 
@@ -276,13 +281,46 @@ BEGIN
     END IF;
 END $body$;
 
--- Returns the first of the parents' keys that has a child.
-CREATE FUNCTION cleave.key_{id}_referenced(text, text[]) RETURNS SETOF text
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
+-- Returns those of the parents' keys that have a child under way, unless a writer of many holds them all.
+CREATE FUNCTION cleave.key_{id}_busy(text, text[]) RETURNS SETOF text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+    busy text[];
 BEGIN
     PERFORM cleave.require_token($1);
-    RETURN QUERY SELECT k.key FROM cleave.key_{id}_parents($2) k
-    WHERE EXISTS (SELECT FROM {child_rows} c WHERE {child_matches} FOR KEY SHARE) LIMIT 1;
+    BEGIN
+        busy := ARRAY(SELECT k.key FROM cleave.key_{id}_parents($2[:16 * cleave.max_locks()]) k
+            WHERE NOT pg_try_advisory_xact_lock(hash_record_extended(ROW({parent_hashed}), {id})));
+        RAISE no_data_found; -- gives back the others
+    EXCEPTION WHEN no_data_found THEN
+        RETURN QUERY SELECT unnest(busy);
+    END;
+END $body$;
+
+-- Returns the first of the parents' keys that has a child. At REPEATABLE READ, a child that has gone since the snapshot does not
+-- count, as in PostgreSQL. If it has only changed, the next function finds it.
+CREATE FUNCTION cleave.key_{id}_referenced(text, text[]) RETURNS SETOF text
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off AS $body$
+#variable_conflict use_variable
+DECLARE
+    cleave_seen record;
+BEGIN
+    PERFORM cleave.require_token($1);
+    IF current_setting('transaction_isolation') <> 'repeatable read' THEN
+        RETURN QUERY SELECT k.key FROM cleave.key_{id}_parents($2) k
+        WHERE EXISTS (SELECT FROM {child_rows} c WHERE {child_matches} FOR KEY SHARE) LIMIT 1;
+        RETURN;
+    END IF;
+    FOR cleave_seen IN SELECT k.key, c.* FROM cleave.key_{id}_parents($2) k,
+        LATERAL (SELECT c.tableoid AS part, c.ctid AS place FROM {child_rows} c WHERE {child_matches} OFFSET 0) c
+    LOOP
+        BEGIN
+            PERFORM FROM {child_rows} c WHERE c.tableoid = cleave_seen.part AND c.ctid = cleave_seen.place FOR KEY SHARE;
+            RETURN NEXT cleave_seen.key;
+            RETURN;
+        EXCEPTION WHEN serialization_failure THEN
+        END;
+    END LOOP;
 END $body$;
 
 -- Runs on a fresh snapshot, for a REPEATABLE READ transaction ($3) that sees no child of these parents. A row that is

@@ -38,3 +38,12 @@ BEGIN
 EXCEPTION WHEN lock_not_available THEN
     RETURN false;
 END $$;
+
+-- Returns some of the parents that the running statement has removed, and leaves them to be taken.
+CREATE FUNCTION cleave.removed_keys(token text) RETURNS TABLE (stand_in int, keys text[])
+LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
+    SELECT cleave.require_token(token);
+    SELECT stand_in, array_agg(old_key) FROM (
+        SELECT * FROM cleave.key_changes WHERE xact = (SELECT pg_current_xact_id()) AND NOT moving LIMIT 8 * cleave.max_locks()) c
+    GROUP BY 1 ORDER BY 1;
+$$;
