@@ -34,7 +34,6 @@ func (tx *Tx) Voters(voters []*Participant) (_ []*Participant, wrote bool, _ err
 	for _, p := range tx.participants {
 		votes := p.cargo.queries != nil || p.begun && (p.Writer || p.Locker || p.holds || tx.SerialAt == p.Store || p.Drew && p.MustDecide)
 		if votes {
-			tx.followRenames(p)
 			voters, wrote = append(voters, p), wrote || p.Writer
 		}
 		if err := tx.readyToCommit(p, votes); err != nil {
@@ -46,6 +45,9 @@ func (tx *Tx) Voters(voters []*Participant) (_ []*Participant, wrote bool, _ err
 
 // readyToCommit does what a participant must before any write is committed.
 func (tx *Tx) readyToCommit(p *Participant, votes bool) (err error) {
+	if err := tx.followSchema(p); err != nil {
+		return err
+	}
 	if p.Writer && tx.SerialAt == p.Store {
 		if err := tx.guardReads(p); err != nil {
 			return err
@@ -95,7 +97,11 @@ func (tx *Tx) KeepShownDraws(at *store.Store, run int64) error {
 // beforeCommit is the last statement of a transaction that wrote one store.
 func (tx *Tx) beforeCommit(p *Participant) wire.Query {
 	state := p.Store.Last().State
-	return tx.cluster.committer.BeforeCommit(slices.ContainsFunc(p.Wrote, func(table string) bool { return xact.Joined(state, table) }))
+	wrote := p.Wrote
+	if xact.SchemaCrossed(state) { // its plans may be out of date
+		wrote = WholeStore
+	}
+	return tx.cluster.committer.BeforeCommit(slices.ContainsFunc(wrote, func(table string) bool { return xact.Joined(state, table) }))
 }
 
 // CommitOne commits a voter that needs no other.

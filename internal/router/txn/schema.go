@@ -1,12 +1,15 @@
 package txn
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 )
@@ -52,4 +55,42 @@ func (tx *Tx) ShareSchemaVersion() error {
 		}
 	}
 	return nil
+}
+
+// followSchema comes before a commit. A participant's marks name the tables of its plans, and a schema change that has overtaken
+// those may have added a trigger, or renamed a table.
+func (tx *Tx) followSchema(p *Participant) error {
+	if !p.Writer || p.planned == 0 || slices.Contains(p.Wrote, store.AllTables) {
+		return nil
+	}
+	g := p.Store.Last()
+	version := g.State.Catalog
+	changing := func(p *Participant) bool { return p.begun && xact.SchemaCrossed(p.Store.Last().State) }
+	if version <= p.planned && len(tx.participants) > 1 && slices.ContainsFunc(tx.participants, changing) { // so lately that no lease has told of it
+		ctx, cancel := context.WithTimeout(tx.ctx, store.HoldLimit)
+		defer cancel()
+		if err := g.Pool.QueryRow(ctx, `SELECT version FROM cleave.catalog`).Scan(&version); err != nil {
+			return cmp.Or(tx.Interruption(), error(sqlstate.Errorf(sqlstate.Retry, "store %s could not be reached: %v", p.Store.Name, err)))
+		}
+	}
+	if version > p.planned {
+		p.NoteWrite(store.AllTables)
+	}
+	for _, name := range tx.newNames(p) {
+		p.NoteWrite(name)
+	}
+	return nil
+}
+
+// newNames returns what readers now call the tables that a participant wrote under other names. The renaming of a schema or of a
+// partitioned table does not wait for every writer.
+func (tx *Tx) newNames(p *Participant) (names []string) {
+	latest := tx.cluster.tracker.Latest().Catalog
+	for _, was := range p.written {
+		is := latest.Relation(was.OID)
+		if is != nil && is != was && !slices.Contains(p.Wrote, is.Root.Qualified) && !slices.Contains(p.Wrote, store.AllTables) {
+			names = append(names, is.Root.Qualified)
+		}
+	}
+	return names
 }

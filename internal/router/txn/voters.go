@@ -8,7 +8,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"cleave/internal/commit/xact"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -27,6 +26,7 @@ type Effects struct {
 	MustDecide bool     // it has done something that PREPARE TRANSACTION refuses
 
 	written     []*catalog.Relation        // those of Wrote that a plan has shown, as they were named then
+	planned     int64                      // the version of the catalog when it ran its first statement
 	serialReads map[*catalog.Relation]bool // what it has read under SERIALIZABLE
 
 	declared bool     // it has run DECLARE ... WITH HOLD
@@ -48,36 +48,6 @@ func (p *Participant) NoteTable(table *catalog.Relation) {
 	}
 }
 
-// newNames returns what readers now call the tables that a participant wrote under other names. Marks go by name, and the
-// renaming of a schema or of a partitioned table does not wait for every writer.
-func (tx *Tx) newNames(p *Participant) (names []string) {
-	latest := tx.cluster.tracker.Latest().Catalog
-	for _, was := range p.written {
-		is := latest.Relation(was.OID)
-		if is != nil && is != was && !slices.Contains(p.Wrote, is.Root.Qualified) && !slices.Contains(p.Wrote, store.AllTables) {
-			names = append(names, is.Root.Qualified)
-		}
-	}
-	return names
-}
-
-// followRenames comes before a commit.
-func (tx *Tx) followRenames(p *Participant) {
-	if len(p.written) == 0 {
-		return
-	}
-	if state := p.Store.Last().State; state.Catalog > tx.cluster.tracker.Latest().Catalog.Version && tx.schemaIsChanging() {
-		p.NoteWrite(store.AllTables) // the new names are still being loaded
-	}
-	for _, name := range tx.newNames(p) {
-		p.NoteWrite(name)
-	}
-}
-
-func (tx *Tx) schemaIsChanging() bool {
-	return len(tx.participants) > 1 && slices.ContainsFunc(tx.participants, func(p *Participant) bool { return p.begun && xact.SchemaCrossed(p.Store.Last().State) })
-}
-
 // MayHaveDrawn is Drew, or else whether it has run code that no plan shows.
 func (p *Participant) MayHaveDrawn() bool { return p.Drew || p.obscure && p.Writer }
 
@@ -90,6 +60,7 @@ func with(tables []string, table string) []string {
 
 // NoteUse records what a statement may do to a participant.
 func (tx *Tx) NoteUse(p *Participant, plan *analyze.Plan) {
+	p.planned = cmp.Or(p.planned, tx.View.Catalog.Version)
 	for _, rel := range plan.Writes {
 		p.NoteTable(rel)
 		p.noteDeferred(rel)
