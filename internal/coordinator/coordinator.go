@@ -37,13 +37,18 @@ type Coordinator struct {
 
 // New returns a coordinator that has not started.
 func New(c *config.Cluster, stores *store.Set) *Coordinator {
-	co := &Coordinator{stores: stores, rosters: map[string]*roster{}}
-	for _, s := range stores.All() {
-		co.rosters[s.Name] = &roster{}
-	}
+	co := withRosters(stores)
 	co.RPC = rpc.NewServer(c, co.reaches)
 	co.RPC.Handle(deadlock.Method, deadlock.NewDetector(stores).Handle)
 	return co
+}
+
+func withRosters(stores *store.Set) *Coordinator {
+	c := &Coordinator{stores: stores, rosters: map[string]*roster{}}
+	for _, s := range stores.All() {
+		c.rosters[s.Name] = &roster{}
+	}
+	return c
 }
 
 // Run works until ctx ends. Routers call it at addr.

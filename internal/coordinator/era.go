@@ -4,14 +4,12 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 
-	"cleave/internal/base/sleep"
 	"cleave/internal/commit/xact"
 	"cleave/internal/store"
 )
@@ -44,26 +42,6 @@ func (c *eraClock) step(ctx context.Context, g *store.Grant) error {
 		return err
 	}
 	return Drop(ctx, c.stores, c.store)
-}
-
-// KeepEras advances the eras and drops old decisions whenever absent says that no coordinator does, until ctx ends. It is
-// for routers, whose commits would otherwise pile decisions up. It leaves alone a store on which the router has no lease.
-func KeepEras(ctx context.Context, stores *store.Set, absent func() bool) {
-	for _, s := range stores.All() {
-		go func() {
-			for clock := (eraClock{stores: stores, store: s}); sleep.For(ctx, eraLength/2); {
-				if !absent() {
-					continue
-				}
-				stores.Rouse(ctx) // this is work too
-				if g := s.Last(); g.Valid() {
-					if err := clock.step(ctx, g); err != nil {
-						slog.Debug("cannot advance the era", "store", s.Name, "error", err)
-					}
-				}
-			}
-		}()
-	}
 }
 
 func oldestEra(ctx context.Context, db xact.Querier) (era int64, err error) {

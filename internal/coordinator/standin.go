@@ -1,0 +1,54 @@
+package coordinator
+
+import (
+	"context"
+	"log/slog"
+	"time"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/store"
+)
+
+// standInEvery is slower than a coordinator's pace, since every router may stand in at once.
+const standInEvery = 250 * time.Millisecond
+
+// StandIn does the work that cannot wait for a coordinator, whenever absent says that there is none, until ctx ends. It is for
+// routers. They would otherwise pile decisions up, and wait for good for the locks of one that is lost. It leaves alone a store
+// on which the router has no lease.
+func StandIn(ctx context.Context, stores *store.Set, absent func() bool) {
+	c := withRosters(stores)
+	for _, s := range stores.All() {
+		settler := &settler{Coordinator: c, store: s}
+		settle := func(ctx context.Context, g *store.Grant) error {
+			if waits, err := waitsForPrepared(ctx, g); !waits {
+				return err
+			}
+			return settler.step(ctx, g)
+		}
+		reaper, clock := &reaper{store: s, roster: c.rosters[s.Name]}, &eraClock{stores: stores, store: s}
+		for _, step := range []func(context.Context, *store.Grant) error{reaper.step, settle, clock.step} {
+			go func() {
+				for sleep.For(ctx, standInEvery) {
+					if !absent() {
+						continue
+					}
+					stores.Rouse(ctx) // this is work too
+					if g := s.Last(); g.Valid() {
+						if err := step(ctx, g); err != nil {
+							slog.Debug("cannot stand in for a coordinator", "store", s.Name, "error", err)
+						}
+					}
+				}
+			}()
+		}
+	}
+}
+
+// waitsForPrepared says whether a prepared transaction holds a backend up.
+func waitsForPrepared(ctx context.Context, g *store.Grant) (waits bool, err error) {
+	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
+	defer cancel()
+	err = g.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_prepared_xact())
+		AND EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE CASE WHEN wait_event_type = 'Lock' THEN 0 = ANY (pg_blocking_pids(pid)) END)`).Scan(&waits)
+	return waits, err
+}
