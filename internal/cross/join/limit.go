@@ -174,20 +174,6 @@ func (c *compiler) mayGuess(p page) bool {
 		!c.volatile(query) && !contains(func(n *pg.SelectStmt) bool { return n != p.stmt && locksRows(n) }, query)
 }
 
-// mayLockAhead says whether a select that locks rows may do so before its statement runs. The test of its guess does that, so
-// the statement then finds as many rows again, whatever it has to skip.
-func (c *compiler) mayLockAhead(n *pg.SelectStmt) bool {
-	kind := c.Statement.Kind
-	return n.LimitCount != nil && (c.tree.GetSelectStmt() == n || kind == analyze.Update || kind == analyze.Delete || c.isInCTE(n))
-}
-
-// isInCTE says whether a select is part of a write in a query's WITH.
-func (c *compiler) isInCTE(n *pg.SelectStmt) bool {
-	return c.Statement.Kind == analyze.Select && contains(func(cte *pg.CommonTableExpr) bool {
-		return cte.Ctequery.GetSelectStmt() == nil && slices.Contains(find[*pg.SelectStmt](cte.Ctequery), n)
-	}, c.tree)
-}
-
 // dropUnplacedTops leaves a locked table's top only where each of its rows can be told from those beyond it.
 func (c *compiler) dropUnplacedTops() {
 	for _, s := range c.scans {
