@@ -41,11 +41,16 @@ func (x *executor) runAcross(homes []*store.Store, r *request) (string, error) {
 		return tag, err
 	}
 	var tag string
-	if conn := x.signalled(); conn != nil && a.participants[x.stores.First().Index] == nil && !r.MayWrite && len(r.Writes) == 0 {
+	switch conn := x.signalled(); {
+	case conn == nil:
+		tag, err = work()
+	case a.participants[x.stores.First().Index] == nil && !r.MayWrite && len(r.Writes) == 0:
 		a.hears = true
 		tag, err = x.hearingSignals(conn, work)
-	} else {
+	default:
+		a.listener, a.mayOverlap = &listener{session: x.sessionState, conn: conn}, false
 		tag, err = work()
+		err = a.listener.explain(err)
 	}
 	if err != nil {
 		a.dropSnapshots()
@@ -90,7 +95,7 @@ func (a *across) run(r *request) (tag string, err error) {
 		}
 		return x.runInside(p, &rewritten)
 	}
-	if conn, plainly := x.signalled(), evaluate; conn != nil && home != x.stores.First().Index && !a.hears && a.proof == nil {
+	if conn, plainly := x.signalled(), evaluate; conn != nil && home != x.stores.First().Index && !a.hears {
 		evaluate = func() (string, error) { return x.hearingSignals(conn, plainly) }
 	}
 	switch {
@@ -131,6 +136,7 @@ type across struct {
 	mayLoosen, loose bool // each pipeline is a transaction of its own, in the stores where none has begun
 	mayOverlap       bool
 	hears            bool        // all of it runs under hearingSignals
+	listener         *listener   // or else its fetches have this, if the session can be signalled
 	holdsAsItGoes    bool        // each pipeline takes the table locks
 	proof            *join.Proof // that is still to be run
 
@@ -271,6 +277,7 @@ func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.
 }
 
 func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {
+	defer a.listener.use(at)()
 	x, p := a.x, a.participants[at]
 	if a.proof == nil && (!a.loose || p.Begun()) { // a proof only follows up, and leaves the session to the statement beside it
 		return x.tx.Exec(p, queries...)
@@ -285,6 +292,7 @@ func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {
 }
 
 func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, error) {
+	defer a.listener.use(at)()
 	p := a.participants[at]
 	if err := a.x.tx.Open(p); err != nil {
 		return nil, err

@@ -23,6 +23,7 @@ func (a *across) hold() error {
 	var all errgroup.Group
 	for at, p := range a.participants {
 		all.Go(func() error {
+			defer a.listener.use(at)()
 			results, err := a.x.tx.Exec(p, a.holdQuery(at))
 			if err != nil {
 				return err

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -105,6 +106,70 @@ func (s *sessionState) hearingSignals(conn *pool.Conn, work func() (string, erro
 		}
 	}
 	return tag, err
+}
+
+// listener is hearingSignals for work in several stores at once, which may need the connection itself. That sleeps whenever only others work.
+type listener struct {
+	session *sessionState
+	conn    *pool.Conn
+
+	mu            sync.Mutex
+	first, others int    // pipelines under way
+	stop          func() // is set during the sleep
+}
+
+// use comes before a pipeline to the store of that index, and returns what follows it. The listener may be nil.
+func (l *listener) use(at int) (done func()) {
+	if l == nil {
+		return func() {}
+	}
+	l.count(at, 1)
+	return func() { l.count(at, -1) }
+}
+
+func (l *listener) count(at, n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if at == 0 {
+		l.first += n
+	} else {
+		l.others += n
+	}
+	switch wanted := l.first == 0 && l.others > 0; {
+	case !wanted && l.stop != nil:
+		l.stop()
+		l.stop = nil
+	case wanted && l.stop == nil && l.conn.Lost() == nil && l.conn.TxStatus != 'E':
+		l.sleep()
+	}
+}
+
+func (l *listener) sleep() {
+	asleep, enough, awake := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(awake)
+		_, _ = l.session.hearingSignals(l.conn, func() (string, error) { // it interrupts the session itself
+			close(asleep)
+			<-enough
+			return "", nil
+		})
+	}()
+	select {
+	case <-asleep:
+	case <-awake:
+	}
+	l.stop = func() {
+		close(enough)
+		<-awake
+	}
+}
+
+// explain takes the error of the work.
+func (l *listener) explain(err error) error {
+	if l.conn.Lost() != nil && l.session.doomed != nil && err != nil {
+		return l.session.doomed
+	}
+	return err
 }
 
 // wake ends the sleep. A cancel request costs the store a process, so it is only for when a query has not done that.

@@ -1,0 +1,53 @@
+#!/usr/bin/python3
+"""A function's pg_cancel_backend of a session's pg_backend_pid() stops a statement that spans stores, while that waits in another store.
+
+The control calls it in a statement's own text.
+"""
+import pathlib
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+from rig import CONTROL, answer, cluster, connect, verdict
+
+CASES = [
+    ("SELECT 1", "SELECT * FROM here JOIN slow USING (id)"),
+    ("BEGIN", "SELECT * FROM here JOIN slow USING (id)"),
+    ("BEGIN", "INSERT INTO here SELECT id FROM slow"),
+    ("BEGIN ISOLATION LEVEL REPEATABLE READ", "UPDATE here SET id = slow.id FROM slow"),
+    ("SELECT 1", "DELETE FROM here USING locked"),
+]
+
+with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor() as pool:
+    dsn = c.routers()[0]
+    admin = connect(dsn)
+    admin.execute("""CREATE TABLE here AS SELECT 1 AS id; CREATE TABLE there AS TABLE here; CREATE TABLE locked AS TABLE here;
+        CREATE VIEW slow AS SELECT id FROM there WHERE pg_sleep(4) IS NOT NULL;
+        CREATE FUNCTION stop(pid int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN pg_cancel_backend(pid); END $$""")
+    c.split("g", "there,locked", "s1")
+    store, got = connect(c.primary("s1")["dsn"]), {}
+
+    def settle(pid: int) -> None:
+        """Gives the router a second to finish its own queries in the first store."""
+        deadline = time.monotonic() + 1
+        while answer(admin, f"SELECT wait_event FROM pg_stat_activity WHERE pid = {pid}") != [("PgSleep",)] and time.monotonic() < deadline:
+            time.sleep(0.02)
+
+    for opening, sql in CASES:
+        with connect(dsn) as client, connect(dsn) as locker:
+            pid = answer(client, "SELECT pg_backend_pid()")[0][0]
+            locker.execute("BEGIN; LOCK locked")
+            client.execute("SET lock_timeout = '4s'")
+            client.execute(opening)
+            running = pool.submit(answer, client, sql)
+            while not running.done() and not answer(store, "SELECT pid FROM pg_stat_activity WHERE wait_event IN ('PgSleep', 'relation')"):
+                time.sleep(0.02)
+            settle(pid)
+            admin.execute(f"SELECT {'pg_cancel_backend' if CONTROL else 'stop'}({pid})")
+            told = running.result()
+            for conn in (locker, client):
+                conn.execute("ROLLBACK")
+            got[f"{opening}; {sql}"] = [told, answer(client, "SELECT id FROM here JOIN there USING (id)")]
+    verdict(all(told == ["ERROR 57014", [(1,)]] for told in got.values()), f"expected each to be cancelled, and its session to go on: {got}")
