@@ -55,14 +55,12 @@ func (s *session) supplyAddress(r *request) error {
 	return s.tellClient(r, client)
 }
 
-const setClientSQL = `SELECT cleave.set_client($1, $2, $3, $4)`
-
 // tellClient gives the client's address and statement to the stored code of every store that the transaction uses.
 func (s *session) tellClient(r *request, client netip.AddrPort) error {
 	if !s.mayAskClient(r) {
 		return nil
 	}
-	if s.ddl.unwatched() || r.NoTransaction || r.Commits && r.alone {
+	if !s.canTellBuiltIns(r) {
 		if !r.State.AsksAddress || r.Kind == analyze.DDL && r.Inner == 0 {
 			return nil
 		}
@@ -70,21 +68,9 @@ func (s *session) tellClient(r *request, client netip.AddrPort) error {
 		e.Hint = "That takes a transaction that no procedure ends, and cleave's user must be a superuser."
 		return e
 	}
-	for _, at := range s.tx.View.Seeded {
-		g := at.Last()
-		if ready, _ := s.sharesClient.Load(at); !g.Valid() || ready == g.Primary {
-			continue
-		}
-		if _, err := g.Pool.Exec(s.tx.Context(), `SELECT cleave.share_client()`); err == nil { // or the store refuses, if it is used
-			s.sharesClient.Store(at, g.Primary)
-		}
-	}
-	if last := len(s.tx.log) - 1; last >= 0 && s.tx.log[last].query.SQL == setClientSQL {
-		s.tx.log = s.tx.log[:last]
-	}
-	r.alone = false
 	sent, _ := wire.Encode(r.sent, s.env.encoding) // if that has changed since, the store goes by its own text
-	s.tx.record(logged{query: wire.Text(setClientSQL, s.token, client.Addr().String(), strconv.Itoa(int(client.Port())), sent)}, nil)
+	s.tellBuiltIns(r, `SELECT cleave.share_client()`,
+		wire.Text(`SELECT cleave.set_client($1, $2, $3, $4)`, s.token, client.Addr().String(), strconv.Itoa(int(client.Port())), sent))
 	return nil
 }
 

@@ -22,6 +22,7 @@ type attempt struct {
 	plan   *analyze.Plan       // nil outside a statement
 	before traffic.Transaction // what its transaction had used
 	copied *txtime.CopyScanner // reads its COPY input, if that may spell a time
+	heard  string              // the routine whose notices another store has sent already
 }
 
 // countError records an error that the client is about to be told, as told.

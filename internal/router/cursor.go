@@ -186,6 +186,9 @@ func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func()
 		}
 		more = s.confirmingRereads(p.Store, source.Plan, more)
 	}
+	if source.Plan == nil && !s.tx.failed {
+		s.sequences.noteFetch(p)
+	}
 	if source.Plan == nil || source.State.SetsLocally || s.tx.failed {
 		return more()
 	}

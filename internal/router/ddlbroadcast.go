@@ -27,6 +27,7 @@ type broadcast struct {
 	guards
 	nested []hiddenDDL
 	born   births
+	draws  bool   // it may fill a column from a sequence
 	valued string // the statement with its partition's bound as the first store has computed it, if any
 }
 
@@ -38,6 +39,12 @@ func (b *broadcast) run() (tag string, err error) {
 		return "", err
 	}
 	b.before = slices.Concat([]wire.Query{b.broadcasting()}, b.keys.Before, b.before)
+	if b.draws = fillsColumn(b.r); b.draws {
+		if err := b.executor.sequences.beforeFill(b.stores); err != nil {
+			return "", err
+		}
+		b.before = append(b.before, discardSequences)
+	}
 	first := b.tx.Participant(b.stores[0])
 	if tag, err = b.changeFirst(first); err != nil {
 		return "", b.explain(first.Store, err)
@@ -64,7 +71,7 @@ func (b *broadcast) finish() error {
 				errs[i] = b.finishStore(p, b.stores, b.keys)
 			}
 		})
-		if b.evaluates || b.r.HiddenDDL || b.nested != nil {
+		if b.evaluates || b.draws || b.r.HiddenDDL || b.nested != nil {
 			if working.Wait(); errs[i] != nil {
 				break
 			}
@@ -154,9 +161,12 @@ func (b *broadcast) changeOther(p *txn.Participant) error {
 	return b.follow(p)
 }
 
-// follow deals with what the statement has brought about in a store: further DDL, and new tables.
+// follow deals with what the statement has brought about in a store: draws, further DDL, and new tables.
 func (b *broadcast) follow(p *txn.Participant) (err error) {
-	if len(b.stores) > 1 {
+	if b.draws {
+		err = b.executor.sequences.afterFill(p)
+	}
+	if err == nil && len(b.stores) > 1 {
 		err = b.followNested(p, b.r, b.keys, &b.nested)
 	}
 	if err == nil && len(b.tx.View.Catalog.Groups) > 0 {

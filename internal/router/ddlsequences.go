@@ -1,6 +1,8 @@
 package router
 
 import (
+	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -8,7 +10,9 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
 )
 
 // meanings lists the relations that a name in DDL may stand for, as cleave's functions take them.
@@ -46,4 +50,39 @@ func (d *ddl) rewindPlaceholders(r *request, tree *pg.Node) []wire.Query {
 		}
 	}
 	return []wire.Query{wire.Text(`SELECT cleave.rewind_placeholders($1, $2, $3)`, d.token, meanings(r, name), start)}
+}
+
+var serialType = regexp.MustCompile(`^(small|big)?serial[248]?$`)
+
+// fillsColumn says whether ALTER TABLE may draw from a sequence for the rows that exist.
+func fillsColumn(r *request) bool {
+	tree, _ := r.Tree() // it has been parsed before
+	return slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), func(cmd *pg.Node) bool {
+		column := cmd.GetAlterTableCmd().GetDef().GetColumnDef()
+		if column == nil {
+			return false
+		}
+		schema, name := analyze.SplitName(column.GetTypeName().GetNames())
+		identity := func(c *pg.Node) bool { return c.GetConstraint().GetContype() == pg.ConstrType_CONSTR_IDENTITY }
+		return schema == "" && serialType.MatchString(name) || slices.ContainsFunc(column.Constraints, identity) || len(analyze.Find[*pg.FuncCall](cmd)) > 0
+	})
+}
+
+// beforeFill saves the values that such DDL has its stores forget.
+func (seq *sequences) beforeFill(stores []*store.Store) error {
+	err := seq.readBackDraws()
+	for _, at := range stores {
+		notes := seq.notes(seq.tx.Participant(at))
+		notes.ownsSequences, notes.noted = false, false
+	}
+	return err
+}
+
+// afterFill reads back what it has drawn in a store, before cleave uses up the placeholders' sequences there.
+func (seq *sequences) afterFill(p *txn.Participant) error {
+	results, err := seq.tx.Exec(p, wire.Query{SQL: `SELECT * FROM cleave.sequence_values('', true)`})
+	if err == nil {
+		seq.storeDrawn(draw{at: p, plan: anyDraw}, results[0])
+	}
+	return err
 }

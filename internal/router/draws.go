@@ -25,11 +25,17 @@ import (
 // lastValue is the key of lastval among those of the sequences.
 const lastValue = ""
 
+var (
+	discardSequences = wire.Query{SQL: "DISCARD SEQUENCES"}
+	anyDraw          = &analyze.Plan{Opaque: true}
+)
+
 // sequences answers currval and lastval for a session.
 type sequences struct {
 	*sessionState
 	sequenceValues
 	draws       []draw           // of its transaction
+	opened      []draw           // those of them that may have left a cursor, which draws as it is read
 	lastDrew    *txn.Participant // of the last of them
 	drewOutside bool             // a deferred insert of its transaction has, on no connection of its own
 
@@ -43,7 +49,7 @@ type sequenceValues struct {
 	role   string            // that could read lastval,
 	schema uint64            // under this schema
 	since  time.Time         // it must not be given values that were cached before this
-	late   []*analyze.Plan   // of the triggers that may draw when its transaction commits
+	late   []*analyze.Plan   // of the triggers and cursors that may draw when its transaction commits
 	set    bool              // its transaction may have called setval
 }
 
@@ -69,6 +75,9 @@ func drawsUnseen(plan *analyze.Plan) bool {
 
 // queueSequenceReset goes ahead of a statement.
 func (seq *sequences) queueSequenceReset(p *txn.Participant, r *request) {
+	if r.State.TakesCursor {
+		seq.noteFetch(p)
+	}
 	if !draws(r.Plan) && !r.LastValue || r.NoTransaction {
 		return
 	}
@@ -81,7 +90,7 @@ func (seq *sequences) queueSequenceReset(p *txn.Participant, r *request) {
 		if seq.notes(p).noted = seq.keepsCache(p, r); seq.notes(p).noted {
 			p.Conn().QueueSilent(new(aboutSequences(`SELECT cleave.note_drawn($1, $2)`, r.Plan)))
 		} else {
-			p.Conn().QueueSilent(&wire.Query{SQL: "DISCARD SEQUENCES"})
+			p.Conn().QueueSilent(&discardSequences)
 			p.Conn().CachedSince = time.Time{}
 		}
 		seq.notes(p).ownsSequences, seq.notes(p).readBack = !seq.notes(p).noted, false
@@ -91,6 +100,33 @@ func (seq *sequences) queueSequenceReset(p *txn.Participant, r *request) {
 	}
 	seq.set = seq.set || r.State.SetsSequences
 	seq.noteDraw(p, r.Plan)
+	if d := (draw{at: p, plan: r.Plan}); draws(r.Plan) && (r.Kind == analyze.Declare || r.State.Cursors || r.Opaque) && !slices.Contains(seq.opened, d) {
+		seq.opened = append(seq.opened, d)
+	}
+	if r.Hold && draws(r.Plan) { // the commit reads it to its end
+		seq.late = append(seq.late, r.Plan)
+	}
+}
+
+// noteFetch comes before a read of a cursor whose query is not known.
+func (seq *sequences) noteFetch(p *txn.Participant) {
+	for _, d := range seq.opened {
+		if d.at == p {
+			seq.noteDraw(p, d.plan)
+		}
+	}
+}
+
+// missEarlyTriggers comes before deferred triggers may be fired ahead of the commit.
+func (seq *sequences) missEarlyTriggers() error {
+	if seq.late == nil {
+		return nil
+	}
+	err := seq.readBackDraws()
+	for _, trigger := range seq.late {
+		seq.miss(trigger)
+	}
+	return err
 }
 
 // keepsCache says whether a statement can run on what the participant's connection remembers of sequences.
@@ -203,7 +239,7 @@ func (seq *sequences) missDraws() {
 	for _, trigger := range seq.late {
 		seq.miss(trigger)
 	}
-	seq.late, seq.lastDrew, seq.drewOutside = nil, nil, false
+	seq.late, seq.opened, seq.lastDrew, seq.drewOutside = nil, nil, nil, false
 	if seq.missPending(); seq.set {
 		seq.set, seq.since = false, time.Now()
 	}

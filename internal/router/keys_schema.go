@@ -103,6 +103,7 @@ func (x *executor) truncateAcross(homes []*store.Store, r *request) (tag string,
 		} else if err != nil {
 			return "", err
 		}
+		x.attempt.heard = "ExecuteTruncateGuts" // "truncate cascades to ..."
 		// RESTART IDENTITY revives the sequences of placeholders.
 		if _, err := x.tx.Exec(p, wire.Query{SQL: `SELECT cleave.reconcile()`}, wire.Query{SQL: `SET LOCAL cleave.ddl = ''`}); err != nil {
 			return "", err

@@ -17,10 +17,10 @@ import (
 func (x *executor) translateOIDs(r *request) error {
 	l := &r.State
 	translates := (l.OIDs || l.TableOID || l.ReadsCatalog) && len(r.Reads)+len(r.Writes)+len(r.Locks) > 0
-	if !translates && l.FirstOnly == "" && !l.NamesDatabase && !l.RowPlace || !runsQuery(r) || r.Kind == analyze.DDL {
+	if !translates && l.FirstOnly == "" && !l.NamesDatabase && !l.KeysByPID && !l.RowPlace || !runsQuery(r) || r.Kind == analyze.DDL {
 		return nil
 	}
-	if l.FirstOnly != "" || l.TableOID || l.RowPlace && !r.alone || l.OIDs && !l.ReadsCatalog {
+	if l.FirstOnly != "" || l.KeysByPID || l.TableOID || l.RowPlace && !r.alone || l.OIDs && !l.ReadsCatalog {
 		for _, rel := range r.Reads { // what follows is true only until a flip, which must therefore wait
 			if _, err := x.tx.Locate(rel, true); err != nil {
 				return err

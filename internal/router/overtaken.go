@@ -68,6 +68,22 @@ func (x *executor) enterForHold(r *request) (err error) {
 	return err
 }
 
+// enterForHiddenReads has a flip wait for a procedure that commits, if its dynamic SQL could call a function that reads the group.
+// What that SQL reads by itself is planned afresh, and so meets the table's guard.
+func (x *executor) enterForHiddenReads(r *request, home *store.Store) error {
+	if !r.Commits || !r.Opaque || !x.tx.View.AnyMoving() {
+		return nil
+	}
+	for _, rel := range x.tx.View.Analyzer.ReadByFunctions(r.Path) {
+		if place := x.tx.View.Place(rel.Group); place.Store == home && place.Peer != "" {
+			if _, err := x.tx.Locate(rel, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
 // mayComeOfRows says whether a statement has succeeded, or has failed in a way that what it read could explain.
 func mayComeOfRows(err error) bool {
 	code := sqlstate.Of(err)

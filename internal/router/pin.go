@@ -3,6 +3,7 @@ package router
 import (
 	"context"
 	"encoding/json"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -27,6 +28,7 @@ type pinState struct {
 	forGood   bool // it holds something that the router cannot see the end of
 	functions map[string]tempFunction
 	toldPID   bool // the client knows the process id of its connection to the first store
+	lentPID   bool // it may have stored the id of a pooled one
 }
 
 // pin keeps the participant's connection while it holds something of the session.
@@ -63,7 +65,8 @@ func (s *sessionState) checkPinned() error {
 
 // pinFor pins the participant's connection if the statement leaves something of the session there.
 func (x *executor) pinFor(p *txn.Participant, r *request) {
-	asksPID := r.BackendPID && len(r.Reads)+len(r.Writes)+len(r.Locks) == 0 && !r.SystemCatalog
+	asksPID := p.Store.Index == 0 && x.needsOwnPID(r)
+	x.pins.lentPID = x.pins.lentPID || r.BackendPID && len(r.Writes) > 0 && p.Store.Index == 0 && !asksPID && !x.pins.toldPID
 	if asksPID && !x.pins.toldPID {
 		x.pins.toldPID = true
 		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.show_session($1, $2)`, routersLock, strconv.Itoa(int(x.pid)))))
@@ -164,4 +167,27 @@ func (s *sessionState) refuseShadows(r *request) error {
 		}
 	}
 	return nil
+}
+
+// refuseUnseenTemporary refuses a statement that may look for one of the session's temporary relations in a store that lacks it.
+func (s *sessionState) refuseUnseenTemporary(r *request) error {
+	i := slices.IndexFunc(s.pins.temporary, func(name string) bool {
+		return r.MaySeek(name) || (r.Opaque || analyze.LooksUpNames.MatchString(r.Shape)) && quotes(r, name)
+	})
+	if i < 0 || r.Kind == analyze.DDL || !runsQuery(r) || s.usesTemporary(r.Plan) && len(r.Writes) == 0 {
+		return nil
+	}
+	home, err := s.mainHome(r)
+	if err != nil || home.Index == 0 {
+		return err
+	}
+	e := sqlstate.Errorf(sqlstate.Unsupported, "the statement may look for temporary relation %q in store %s, and it is in the first store", s.pins.temporary[i], home.Name)
+	e.Hint = "Pass such values in a custom setting."
+	return e
+}
+
+// quotes says whether a statement has a name in a string of code, or as a value.
+func quotes(r *request, name string) bool {
+	quoted := regexp.QuoteMeta(name)
+	return mentions(r, regexp.MustCompile(`(?i)(^|')(pg_temp\.)?`+quoted+`('|$)|\b(from|join|table|into|update)\s+(pg_temp\.)?`+quoted+`\b`))
 }

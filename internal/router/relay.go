@@ -64,6 +64,9 @@ func (rl *relay) Notice(n *pgconn.Notice) {
 		s.tx.signals = append(s.tx.signals, n.Message)
 		return
 	}
+	if n.Routine != "" && n.Routine == s.attempt.heard {
+		return
+	}
 	if store.Unreplicated(n) { // of a statement that commits by itself, after which the router waits again
 		return
 	}

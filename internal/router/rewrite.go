@@ -28,8 +28,8 @@ func (s *session) adapt(r *request) error {
 	if err := s.ddl.replan(r); err != nil {
 		return err
 	}
-	if err := cmp.Or(s.followCursors(r), s.keeper.refuseMissedSettings(r), s.keeper.refuseLateResets(r),
-		s.executor.refuseHiddenLocks(r), s.ddl.refuseCommittedRoles(r)); err != nil {
+	if err := cmp.Or(s.sequences.guardRecalls(r), s.followCursors(r), s.keeper.refuseMissedSettings(r), s.keeper.refuseLateResets(r),
+		s.executor.refuseHiddenLocks(r), s.ddl.refuseCommittedRoles(r), s.refuseLentPID(r), s.refuseUnseenTemporary(r)); err != nil {
 		return err
 	}
 	if r.State.ComputesSetting && runsQuery(r) && r.Kind != analyze.DDL {
@@ -37,7 +37,7 @@ func (s *session) adapt(r *request) error {
 			return err
 		}
 	}
-	if err := cmp.Or(s.supplyAddress(r), s.mapOwnTypes(r)); err != nil {
+	if err := cmp.Or(s.supplyAddress(r), s.supplyPID(r), s.mapOwnTypes(r)); err != nil {
 		return err
 	}
 	if err := s.clock.shareTime(r); err != nil {

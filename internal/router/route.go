@@ -17,7 +17,7 @@ func (s *sessionState) route(plan *analyze.Plan, homes []*store.Store) ([]*store
 	}
 	for i, relations := range [...][]*catalog.Relation{plan.Writes, plan.Locks, plan.Sequences, plan.Reads} {
 		for _, rel := range relations {
-			at, err := s.tx.Locate(rel, i < 3)
+			at, err := s.tx.Locate(rel, i < 3 || plan.Commits)
 			if err != nil {
 				return nil, err
 			}

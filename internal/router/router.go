@@ -86,7 +86,8 @@ type Router struct {
 	resetOptions    *lru.Cache[string, struct{}] // the start-up options that clients' statements may reset
 	lastSettingName atomic.Uint64
 	readsAnySetting atomic.Bool // a client has read a setting by a computed name
-	sharesClient    sync.Map    // store -> the primary that is ready for tellAddress
+	pidUsers        sync.Map    // the users whose statements have looked rows up by pg_backend_pid
+	bodies          sync.Map    // givenBody -> the primary on which it has run
 	roles           roleList
 	lastPID         atomic.Uint32
 	sessions        sync.Map // pid -> *session

@@ -44,7 +44,7 @@ func (x *executor) run(r *request) (string, error) {
 			}
 		}
 		if err == nil {
-			err = cmp.Or(x.tx.Isolate(r.Plan, r.alone, homes), x.enterForHold(r))
+			err = cmp.Or(x.tx.Isolate(r.Plan, r.alone, homes), x.enterForHold(r), x.enterForHiddenReads(r, homes[0]))
 		}
 		if err != nil {
 			return "", err
@@ -63,7 +63,7 @@ func (x *executor) run(r *request) (string, error) {
 			failedAt = time.Now()
 		}
 		passing, err := x.diagnose(r, err, homes, planned)
-		if passing && r.Commits && r.alone {
+		if passing && r.Commits && r.alone && r.ranAt != nil {
 			return "", txn.OutcomeUnknown(homes[0], err)
 		}
 		if !passing || !x.out.Unsent(start) || !untouched && !x.takeBack(marked, err) || !x.tx.PauseSince(failedAt) {
@@ -243,7 +243,7 @@ func (x *executor) runAlone(p *txn.Participant, r *request) (string, error) {
 
 // runSelfCommitting runs a statement outside any transaction block. It leaves the statement's outcome to its caller.
 func (x *executor) runSelfCommitting(p *txn.Participant, r *request) (tag string, err error) {
-	err = x.tx.SelfCommitting(p, func() (err error) {
+	err = x.tx.SelfCommitting(p, r.Commits, func() (err error) {
 		if x.queueAhead(p, r); r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
 			if _, err := x.tx.Send(p, nil); err != nil {
 				return err

@@ -2,15 +2,20 @@ package router
 
 import (
 	"errors"
+	"fmt"
+	"maps"
 	"slices"
 	"strconv"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -37,7 +42,7 @@ func (seq *sequences) supplySequences(r *request) error {
 			if sql == "" {
 				return "", ""
 			}
-			return name, "'" + sql + "'::int8"
+			return name, sql
 		})
 		return changed, err
 	})
@@ -60,15 +65,50 @@ func (seq *sequences) refuseForgotten(r *request) error {
 		e.Hint = "Nothing was applied. Run the transaction again, and the store will keep its values apart."
 		return e
 	}
+	if mayDraw := r.Opaque || r.State.Nextval || r.MayWrite && len(r.Sequences) > 0; !mayDraw && seq.lacks(p, r) {
+		return errForgotten()
+	}
+	return nil
+}
+
+// lacks says whether a statement may ask a participant for a value that the session has, and it has not.
+func (seq *sequences) lacks(p *txn.Participant, r *request) bool {
 	_, missing := seq.values[lastValue]
 	missing = missing && r.State.Lastval && seq.lastDrew != p
 	for _, sequence := range r.Sequences {
 		_, has := seq.values[keyOf(sequence)]
 		missing = missing || has && !seq.notes(p).ownsSequences
 	}
-	if mayDraw := r.Opaque || r.State.Nextval || r.MayWrite && len(r.Sequences) > 0; missing && !mayDraw {
-		return errForgotten() // the store's own error could be caught
+	return missing
+}
+
+// guardRecalls comes before a statement whose stored code could catch a store's error for such a value, and go on as if there were none.
+func (seq *sequences) guardRecalls(r *request) error {
+	asks, catches := seq.currentCatalog().RecallsAny()
+	if !r.State.HidesLack && (!r.Opaque || !catches) || !runsQuery(r) || !r.LastValue && (!r.Opaque || !asks && !mentions(r, catalog.RecallCall)) {
+		return nil
 	}
+	if err := seq.readBackDraws(); err != nil || len(seq.values) == 0 {
+		return err
+	}
+	if !seq.canTellBuiltIns(r) {
+		home, err := seq.mainHome(r)
+		if err == nil && (!r.LastValue || seq.lacks(seq.tx.Participant(home), r)) {
+			err = errForgotten()
+		}
+		return err
+	}
+	names := []string{"lastval"}
+	for _, rel := range seq.currentCatalog().Relations {
+		if rel.Kind != catalog.Sequence {
+			continue
+		}
+		if _, has := seq.values[keyOf(rel)]; has {
+			names = append(names, rel.Qualified)
+		}
+	}
+	names = append(names, slices.Sorted(maps.Keys(seq.values))...) // of sequences that the catalog lacked
+	seq.tellBuiltIns(r, `SELECT cleave.guard_recalls()`, wire.Text(`SELECT cleave.note_recallable($1)`, strings.Join(names, "\n")))
 	return nil
 }
 
@@ -176,7 +216,7 @@ func (seq *sequences) lastval(r *request, drawn *analyze.Plan) (string, error) {
 			return "", err
 		}
 		if name == "" {
-			return "", errUndefined("lastval")
+			return undefined("lastval"), nil
 		}
 	}
 	return v.get(lastValue, "lastval")
@@ -197,19 +237,21 @@ func (seq *sequences) readableSequence(r *request, expression string) (oid, name
 	return string(row[0]), name, err
 }
 
+// get returns a value as an expression.
 func (v *sequenceValues) get(key, what string) (string, error) {
 	switch value, ok := v.values[key]; {
 	case !ok:
-		return "", errUndefined(what)
+		return undefined(what), nil
 	case value == "":
 		e := sqlstate.Errorf(sqlstate.Unsupported, "the router did not keep %s from an earlier statement", what)
 		e.Hint = "It keeps this user's values from now on, if the role that draws them may read them. RETURNING needs no such care."
 		return "", e
 	default:
-		return value, nil
+		return "'" + value + "'::int8", nil
 	}
 }
 
-func errUndefined(what string) error {
-	return sqlstate.Errorf(sqlstate.NotInState, "%s is not yet defined in this session", what)
+// undefined returns an expression that fails if it is evaluated, which in a CASE or with no rows it may never be.
+func undefined(what string) string {
+	return fmt.Sprintf("cleave.fail('%s', %s, 'Call nextval first.')::int4::int8", sqlstate.NotInState, literal.Text(what+" is not yet defined in this session"))
 }

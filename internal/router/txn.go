@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"fmt"
 	"regexp"
 	"slices"
@@ -44,7 +45,9 @@ type block struct {
 
 	lostSavepoints []string // that went with a participant's connection, which has failed the transaction for good
 
-	unkept        unkept
+	unkept   unkept
+	fallback *modes // what an error takes it back to, if not the session's defaults
+
 	lastSavepoint int
 	commitsWithin bool              // a procedure may have committed changes to settings
 	timed         bool              // it has set transaction_timeout
@@ -53,6 +56,21 @@ type block struct {
 	uses          traffic.Transaction
 	cursorAt      *store.Store // has the cursor that a statement passes to a function
 	signals       []string     // that a statement has left to the router
+}
+
+// modes are what AND CHAIN carries over.
+type modes struct {
+	begin, isolation string
+	set              []logged
+}
+
+// modes leaves out those that were set under a savepoint, unless the transaction commits.
+func (tx *transaction) modes(commits bool) *modes {
+	log := tx.log
+	if at := tx.savepoints(); at != nil && !commits {
+		log = log[:at[0]]
+	}
+	return &modes{tx.Begin, tx.Isolation, slices.DeleteFunc(slices.Clone(log), func(l logged) bool { return !l.mode })}
 }
 
 type logged struct {
@@ -64,6 +82,7 @@ type logged struct {
 	locals       []string      // the settings that it gives values until the transaction ends, if it does no more
 	value        *string       // of the one, if the router has answered it
 	mode         bool          // it is a SET TRANSACTION, which AND CHAIN carries over
+	told         bool          // by tellBuiltIns
 	origin       *setter       // if it may change settings for longer than the transaction
 }
 
@@ -130,6 +149,11 @@ func (s *session) setTransaction(r *request) (string, error) {
 	if strings.Contains(strings.ToLower(r.Shape), "snapshot") && len(s.tx.View.Owners) > 1 {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "a snapshot belongs to one store, and cannot be imported through a router")
 	}
+	if len(tx.savepoints()) > 0 && len(tx.Begun()) == 0 { // some store must say which modes may still change
+		if _, err := tx.Exec(tx.Participant(s.tracker.AnyStore())); err != nil {
+			return "", err
+		}
+	}
 	tag := "SET"
 	if strings.HasPrefix(strings.ToLower(r.Shape), "reset") {
 		tag = "RESET"
@@ -146,7 +170,7 @@ func (s *session) setConstraints(r *request) (string, error) {
 			return "", err
 		}
 	}
-	if err := s.tx.AwaitBarrierForConstraints(); err != nil {
+	if err := cmp.Or(s.sequences.missEarlyTriggers(), s.tx.AwaitBarrierForConstraints()); err != nil {
 		return "", err
 	}
 	if err := s.runEverywhere(logged{query: r.plain()}); err != nil {
@@ -175,18 +199,19 @@ func (s *session) end(r *request) (tag string, err error) {
 		}
 		s.warn(sqlstate.NoActiveTransaction, "there is no transaction in progress")
 	}
-	begin, isolation := tx.Begin, tx.Isolation
-	var modes []logged
+	commits := r.Kind == analyze.Commit && !tx.failed
+	var chained *modes
 	if r.Chain {
-		if begin, err = s.chainedBegin(); err != nil {
+		chained = tx.modes(commits)
+		if chained.begin, err = s.chainedBegin(); err != nil {
 			return "", err
 		}
-		modes = slices.DeleteFunc(slices.Clone(tx.log), func(l logged) bool { return !l.mode })
 	}
-	if r.Kind == analyze.Commit && !tx.failed {
+	if commits {
+		fallback := tx.fallback
 		s.deferral.outputCut = false
 		if tag, err = "COMMIT", s.commit(); s.deferral.outputCut { // the client sees an earlier statement fail
-			s.beginBlock("BEGIN", "")
+			s.beginBlock(fallback)
 			tx.failed = true
 		}
 	} else {
@@ -200,8 +225,8 @@ func (s *session) end(r *request) (tag string, err error) {
 		}
 	}
 	if r.Chain && err == nil {
-		s.beginBlock(begin, isolation)
-		tx.Started, tx.failed, tx.log = time.Now(), false, modes
+		s.beginBlock(chained)
+		tx.Started, tx.failed = time.Now(), false
 	}
 	return tag, err
 }
@@ -242,9 +267,13 @@ func (s *session) chainedBegin() (string, error) {
 var isOn = regexp.MustCompile(`(?i)^(on|[ty1])`)
 
 // beginBlock leaves the client in a transaction block, although the stores' transactions have just ended.
-func (s *session) beginBlock(begin, isolation string) {
+// With no modes it has the session's defaults.
+func (s *session) beginBlock(m *modes) {
 	tx := &s.tx
-	tx.state, tx.Begin, tx.Isolation, tx.env = explicit, begin, isolation, s.env
+	tx.state, tx.Begin, tx.Isolation, tx.env, tx.fallback = explicit, "BEGIN", s.env.isolation, s.env, m
+	if m != nil {
+		tx.Begin, tx.Isolation, tx.log = m.begin, m.isolation, slices.Clone(m.set)
+	}
 }
 
 func (s *session) endImplicit() error {
@@ -258,7 +287,7 @@ func (s *session) endImplicit() error {
 	return nil
 }
 
-// abort follows an error. As in PostgreSQL, locks go at once unless a savepoint may bring the transaction back.
+// abort follows an error. As in PostgreSQL, locks and modes go at once unless a savepoint may bring the transaction back.
 func (s *session) abort() {
 	tx := &s.tx
 	if tx.state != explicit {
@@ -266,12 +295,12 @@ func (s *session) abort() {
 		return
 	}
 	if len(tx.savepoints()) == 0 || slices.ContainsFunc(tx.Participants(), (*txn.Participant).Lost) {
-		begin, isolation, lost := tx.Begin, tx.Isolation, tx.lostSavepoints
+		kept, lost := tx.fallback, tx.lostSavepoints
 		for _, at := range tx.savepoints() {
-			lost = append(lost, tx.log[at].savepoint)
+			kept, lost = tx.modes(false), append(lost, tx.log[at].savepoint)
 		}
 		s.rollback()
-		s.beginBlock(begin, isolation)
+		s.beginBlock(kept)
 		tx.lostSavepoints = lost
 	}
 	s.tx.Revealed(nil) // an error tells the client something too, such as that a key is taken

@@ -17,7 +17,7 @@ func (x *executor) queueUnseen(p *txn.Participant, r *request) {
 	}
 	if r.State.Discards || r.State.FreeSQL && mentions(r, analyze.DiscardsSequences) {
 		x.sequences.missPending()
-		x.sequences.miss(&analyze.Plan{Opaque: true})
+		x.sequences.miss(anyDraw)
 	}
 	for _, name := range r.State.Defines {
 		if !isPrivateSetting(name) {

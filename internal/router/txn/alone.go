@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"strconv"
 
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
@@ -31,7 +32,9 @@ func (p *Participant) CloseRead() {
 
 // SelfCommitting runs a statement whose commits are its own, such as a procedure's or those of VACUUM. They wait for the
 // standbys whatever the session has set, and fail if they would leave a key unchecked.
-func (tx *Tx) SelfCommitting(p *Participant, run func() error) error {
+//
+// A procedure's reads cannot be confirmed before its commits, so it keeps its groups from flipping until it ends.
+func (tx *Tx) SelfCommitting(p *Participant, procedure bool, run func() error) error {
 	if err := tx.AwaitBarrierToCommit(p); err != nil {
 		return err
 	}
@@ -40,8 +43,15 @@ func (tx *Tx) SelfCommitting(p *Participant, run func() error) error {
 	}
 	conn := p.conn
 	shown, err := conn.Exec(context.Background(), wire.Query{SQL: `SHOW synchronous_commit`}, wire.Query{SQL: `SET cleave.catalog = ` + noCatalog})
-	if p.stamp, conn.Stamp = 0, 0; err == nil && len(p.Wrote) > 0 {
-		_, err = conn.Exec(context.Background(), xact.BeginUngated(p.Wrote))
+	var before, after []wire.Query
+	if procedure {
+		before, after = tx.stayQueries(p)
+	}
+	if len(p.Wrote) > 0 {
+		before, after = append(before, xact.BeginUngated(p.Wrote)), append(after, xact.EndUngated(p.Wrote))
+	}
+	if p.stamp, conn.Stamp = 0, 0; err == nil && before != nil {
+		_, err = conn.Exec(context.Background(), before...)
 	}
 	if err != nil {
 		conn.Close() // with any lock that it has taken
@@ -61,12 +71,8 @@ func (tx *Tx) SelfCommitting(p *Participant, run func() error) error {
 		tx.Outcome = max(tx.Outcome, Unknown)
 		return OutcomeUnknown(p.Store, err)
 	}
-	var after []wire.Query
 	if weak {
 		after = append(after, wire.Query{SQL: `SET synchronous_commit = ` + own})
-	}
-	if len(p.Wrote) > 0 {
-		after = append(after, xact.EndUngated(p.Wrote))
 	}
 	if _, err := conn.Exec(context.Background(), after...); err != nil {
 		conn.Close()
@@ -76,4 +82,15 @@ func (tx *Tx) SelfCommitting(p *Participant, run func() error) error {
 		tx.Outcome = max(tx.Outcome, Unknown)
 	}
 	return err
+}
+
+// stayQueries enter the transaction's groups in a store, for longer than one transaction there, and leave them again.
+func (tx *Tx) stayQueries(p *Participant) (enter, leave []wire.Query) {
+	for _, e := range tx.entered {
+		if group := strconv.Itoa(e.group); e.first && e.group != 0 && e.store == p.Store {
+			enter = append(enter, wire.Text(`SELECT pg_catalog.pg_advisory_lock_shared(1668050481, $1) FROM cleave.enter($1)`, group))
+			leave = append(leave, wire.Text(`SELECT pg_catalog.pg_advisory_unlock_shared(1668050481, $1)`, group))
+		}
+	}
+	return enter, leave
 }

@@ -22,6 +22,7 @@ type Cache struct {
 	bodies  sync.Map // *catalog.Function -> body
 
 	storesTime  func() bool
+	keysByPID   func() bool
 	textColumns func() map[string]bool
 
 	mu         sync.RWMutex
@@ -44,11 +45,13 @@ type part struct {
 
 // NewCache returns an empty cache.
 func NewCache(c *catalog.Catalog) *Cache {
-	return &Cache{
+	cache := &Cache{
 		catalog: c, young: map[string]*entry{},
 		storesTime:  sync.OnceValue(func() bool { return storesTime(c) }),
 		textColumns: sync.OnceValue(func() map[string]bool { return textColumns(c) }),
 	}
+	cache.keysByPID = sync.OnceValue(cache.findKeysByPID)
+	return cache
 }
 
 // Catalog returns the catalog that the plans refer to.

@@ -18,6 +18,17 @@ func (c *Cache) Routine(f *catalog.Function, path []string) *Plan {
 	return a.plan
 }
 
+// ReadByFunctions returns the tables that the application's functions are seen to read.
+func (c *Cache) ReadByFunctions(path []string) []*catalog.Relation {
+	a := newAnalysis(c, path)
+	for _, f := range c.catalog.AllFunctions() {
+		if !f.Builtin && f.Extension == "" && f.Schema != "cleave" {
+			a.function(scope{path: path}, f)
+		}
+	}
+	return a.plan.Reads
+}
+
 // replaced are the built-in functions whose calls cleave rewrites by their name.
 var replaced = []string{"now", "transaction_timestamp", "txid_current", "pg_current_xact_id", "inet_client_addr", "inet_client_port", "currval", "lastval"}
 
@@ -138,7 +149,7 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 	}
 	switch {
 	case f.Language == "sql" || f.Language == "plpgsql":
-		a.body(s, a.cache.body(f))
+		a.body(s, f, a.cache.body(f))
 	case f.Aggregate || f.Immutable || slices.Contains(harmless, f.Extension):
 	case f.Volatile:
 		a.plan.State.FreeSQL = a.plan.State.FreeSQL || f.Language != "c" && f.Language != "internal"
@@ -157,7 +168,7 @@ func (a *analysis) builtin(name string) {
 	case has("pg_advisory_", "pg_try_advisory_"):
 		p.Advisory, p.State.TriesLocks = true, p.State.TriesLocks || has("pg_try_")
 		p.SessionLock = p.SessionLock || !strings.Contains(name, "_xact_")
-	case name == "pg_backend_pid":
+	case name == backendPID:
 		p.BackendPID = true
 	case name == "pg_cancel_backend" || name == "pg_terminate_backend" || name == "pg_blocking_pids":
 		p.SystemCatalog = true // a process id means the first store's
@@ -179,17 +190,19 @@ func (a *analysis) builtin(name string) {
 	}
 }
 
-func (a *analysis) body(s scope, b body) {
+func (a *analysis) body(s scope, f *catalog.Function, b body) {
 	if b.opaque {
 		a.opaque()
 	}
 	a.dynamicSQL(b)
 	a.quoted(b)
+	a.noteSought(f, b)
 	a.plan.Commits = a.plan.Commits || b.commits
 	a.plan.Catches = a.plan.Catches || b.catches
 	for _, tree := range b.statements {
 		a.statement(s, tree)
 	}
+	a.plan.State.KeysByPID = a.plan.State.KeysByPID || a.plan.BackendPID && keysByPID(b.statements, f.Result == "trigger")
 }
 
 func (a *analysis) do(s scope, n *pg.DoStmt) {
@@ -202,5 +215,5 @@ func (a *analysis) do(s scope, n *pg.DoStmt) {
 	source := option(n.Args, "as").GetArg().GetString_().GetSval()
 	f := &catalog.Function{Language: "plpgsql", Result: "void", Source: source, Resets: catalog.ResetsIn(source)}
 	a.stateInFunction(f)
-	a.body(scope{path: s.path, fixed: true, afresh: true}, parseBody(f))
+	a.body(scope{path: s.path, fixed: true, afresh: true}, f, parseBody(f))
 }

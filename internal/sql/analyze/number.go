@@ -90,6 +90,8 @@ func (s *State) Unlike(sameDatabaseName bool) string {
 	switch {
 	case s.FirstOnly != "" && !s.UsesOwnID():
 		return s.FirstOnly
+	case s.KeysByPID:
+		return "the session's process id"
 	case s.NamesDatabase && !sameDatabaseName:
 		return "the database's name"
 	}

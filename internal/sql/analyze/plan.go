@@ -78,6 +78,9 @@ type Plan struct {
 	// Rereads has those of Reads that a volatile function may read at any time until the statement ends.
 	Rereads []*catalog.Relation
 
+	// Sought is for MaySeek. An empty word stands for any name.
+	Sought []string
+
 	// Consults has the tables that the application's casts and domains' checks read. Any statement may run those.
 	Consults []*catalog.Relation
 

@@ -53,6 +53,7 @@ func (a *analysis) exclude(e Exclusion) {
 func (a *analysis) policies(s scope, r *catalog.Relation) {
 	if r.RowSecurity {
 		a.depend(s, r.Policies, false)
+		a.plan.State.KeysByPID = a.plan.State.KeysByPID || callsPID(r.Policies)
 	}
 }
 
@@ -61,6 +62,7 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	s.stored = true
 	a.noteClock(d.Clock)
 	a.namesXmin = a.namesXmin || d.Xmin
+	a.plan.State.KeysByPID = a.plan.State.KeysByPID || queriesByPID(d)
 	if d.TableOID {
 		a.needsFirstStore("an OID that a view gives")
 	}

@@ -38,9 +38,11 @@ type State struct {
 	ListsChannels bool // it calls pg_listening_channels
 	AsksAddress   bool // it calls inet_client_addr or inet_client_port
 	AsksQuery     bool // it calls current_query, or a key's action may ask either
+	KeysByPID     bool // it may look rows up by pg_backend_pid
 	Calls         bool // it calls a function that may run statements of its own
 	HidesRowLock  bool // its dynamic SQL may lock a row
 	Lastval       bool // it calls lastval, or may do so in dynamic SQL
+	HidesLack     bool // it may catch the error that currval or lastval raises for a value that is not defined
 	Nextval       bool // it calls nextval, other than for an identity column
 	SetsSequences bool // it calls setval
 	WritesInCast  bool // a cast or a domain's check that it may run can write
@@ -115,6 +117,7 @@ func (a *analysis) stateInFunction(f *catalog.Function) {
 	l := &a.plan.State
 	a.stateInDefinition(f)
 	l.Stays = l.Stays || keepsState(f)
+	l.HidesLack = l.HidesLack || f.CatchesUndefined()
 	l.Calls = l.Calls || !f.Builtin && (f.Language == "sql" || f.Language == "plpgsql")
 	switch {
 	case f.Builtin:
@@ -149,6 +152,7 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 	l.Facts = l.Facts || a.readsSettings && a.plan.Kind != DDL && (mayRead(tree, "source") || mayRead(tree, "reset_val"))
 	l.SetsLocally = a.onlySetsLocally(tree.GetSelectStmt())
 	l.Folds = l.Folds || a.folds()
+	l.KeysByPID = l.KeysByPID || a.plan.BackendPID && a.plan.Kind != DDL && keysByPID([]*pg.Node{tree}, false)
 	a.numbersInFunctions()
 	a.stateInConversions()
 	a.stateAtCommit()
@@ -229,6 +233,9 @@ func (a *analysis) dynamicSQL(b body) {
 		p.State.ComputesRead = p.State.ComputesRead || strings.Contains(lower, "current_setting")
 		p.State.Deallocates = p.State.Deallocates || strings.Contains(lower, "deallocate")
 		p.State.Seeds = p.State.Seeds || strings.Contains(lower, "setseed")
+		if strings.Contains(lower, backendPID) {
+			p.BackendPID, p.State.KeysByPID = true, p.State.KeysByPID || !strings.Contains(strings.Replace(lower, backendPID, "", 1), "pg_") && strings.Contains(lower, "where")
+		}
 		p.State.Lastval = p.State.Lastval || strings.Contains(lower, "lastval")
 		p.State.SetsSequences = p.State.SetsSequences || strings.Contains(lower, "setval")
 		p.State.QuotesRoles = p.State.QuotesRoles || quotedRoles.MatchString(text)

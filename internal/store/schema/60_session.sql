@@ -6,7 +6,9 @@ CREATE FUNCTION cleave.sequence_values(names text, everything boolean, OUT name 
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     wanted text[] := string_to_array(names, E'\n');
+    recallable text := coalesce(current_setting('cleave.recallable', true), '');
 BEGIN
+    PERFORM set_config('cleave.recallable', '', true) WHERE recallable <> '';
     IF everything THEN
         wanted := ARRAY(SELECT format('%s.%I', relnamespace::regnamespace, relname) FROM pg_sequence JOIN pg_class c ON c.oid = seqrelid
             WHERE NOT pg_is_other_temp_schema(relnamespace) AND relnamespace <> 'cleave'::regnamespace
@@ -23,6 +25,7 @@ BEGIN
                 RETURN NEXT;
         END;
     END LOOP;
+    PERFORM set_config('cleave.recallable', recallable, true) WHERE recallable <> '';
 END $$;
 
 -- Comes before a statement on a connection that has values from other sessions.

@@ -65,7 +65,7 @@ END $$;
 -- Comes before cleave is removed, and puts back every built-in function that it has given a body.
 CREATE FUNCTION cleave.release_built_ins() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.release_setval();
+    PERFORM cleave.release_setval(), cleave.release_recalls();
     IF cleave.shares_client() THEN
         UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'internal'), prosrc = proname
         WHERE oid IN ('inet_client_addr'::regproc, 'inet_client_port'::regproc, 'current_query'::regproc);

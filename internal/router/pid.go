@@ -1,0 +1,56 @@
+package router
+
+import (
+	"cmp"
+	"fmt"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
+)
+
+// A session's pg_backend_pid() is that of a pinned connection to the first store. Most sessions need none, and go without.
+
+// needsOwnPID says whether a statement's pg_backend_pid() must be the session's for good. One that is only logged need not, as
+// long as nothing is known to look it up.
+func (s *sessionState) needsOwnPID(r *request) bool {
+	switch {
+	case !r.BackendPID:
+		return false
+	case len(r.Reads)+len(r.Writes)+len(r.Locks) == 0:
+		return !r.SystemCatalog
+	}
+	_, seen := s.pidUsers.Load(s.login.User)
+	return r.State.KeysByPID || len(r.Writes) > 0 && (seen || cmp.Or(s.tx.analyzer, s.tx.View.Analyzer).KeysByPID())
+}
+
+// refuseLentPID refuses a search by the process id, if the session may have stored another.
+func (s *sessionState) refuseLentPID(r *request) error {
+	if !r.State.KeysByPID || len(r.Reads)+len(r.Writes) == 0 || !runsQuery(r) {
+		return nil
+	}
+	if s.pidUsers.Store(s.login.User, true); !s.pins.lentPID {
+		return nil
+	}
+	e := sqlstate.Errorf(sqlstate.Unsupported, "the session has stored the pg_backend_pid() of a pooled connection, which is not its own")
+	e.Hint = "Connect again: the router now keeps this user's connections. To be sure of that, begin each session with SELECT pg_backend_pid()."
+	return e
+}
+
+// supplyPID writes the id that the client knows into a statement that may run in another store.
+func (s *sessionState) supplyPID(r *request) error {
+	conn := s.signalled()
+	if conn == nil || !r.BackendPID || r.State.KeysByPID || r.SystemCatalog || r.Kind < analyze.Select || r.Kind > analyze.Merge ||
+		len(r.Reads)+len(r.Writes) == 0 || len(s.tx.View.Seeded) < 2 {
+		return nil
+	}
+	return s.rewriteTree(r, func(tree *pg.Node) (bool, error) {
+		return analyze.ReplaceCalls(tree, func(n *pg.Node) (name, sql string) {
+			if _, name = analyze.SplitName(n.GetFuncCall().GetFuncname()); name != "pg_backend_pid" {
+				return "", ""
+			}
+			return name, fmt.Sprintf("'%d'::pg_catalog.int4", conn.PID)
+		}), nil
+	})
+}

@@ -1,0 +1,10 @@
+# A session keyed by its process id read another's rows
+
+- **Found by** an outside test of clients and SQL, run by a model.
+- **How it showed.** A policy looked its user up in a table by `pg_backend_pid()`. Ann read Bob's rows, and so did a session that never logged in.
+- **Cause.** The call pinned a connection only in a statement that uses no table.
+- **Fix.** A statement that may look rows up by the id pins, and is refused outside the first store, where a move is blocked for it. One that stores the id pins if any stored code looks it up, or the router has seen that user do so. A session that stored a pooled connection's id before then is refused its search.
+- **Rejected.** Pinning for every call would take pooling from each application whose audit trigger logs the id.
+- **Left.** If only the application's own statements search, rows that were stored before a router saw the first search keep pooled connections' ids.
+- **Test.** `test/finds/sql/session-keyed-by-pid-reads-another-tenants-rows.py`.
+- **Cost.** A connection for each such session, which a failover ends.
