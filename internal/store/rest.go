@@ -98,7 +98,10 @@ func (s *Store) giveUpLease(conn *pgx.Conn, idle bool) {
 	s.mu.Unlock()
 	ctx, cancel := context.WithTimeout(context.Background(), timing.RenewEvery)
 	defer cancel()
-	_, _ = conn.Exec(ctx, `DELETE FROM cleave.leases WHERE router = $1`, s.router.ID())
+	var beat int64 // or a request that the network holds up could end a later lease
+	if conn.QueryRow(ctx, `SELECT beat FROM cleave.leases WHERE router = $1`, s.router.ID()).Scan(&beat) == nil {
+		_, _ = conn.Exec(ctx, revokeSQL, s.router.ID(), beat)
+	}
 }
 
 // rest returns when the store is needed again.

@@ -88,3 +88,50 @@ func TestIdleRouterHoldsNoLeaseUntilItIsRoused(t *testing.T) {
 	require.Equal(t, version, set.First().Last().State.Version)
 	require.Equal(t, 2, leases())
 }
+
+func TestALeaseThatIsGivenUpLateDoesNotEndTheNextOne(t *testing.T) {
+	t.Parallel()
+	ctx, c := t.Context(), pgtest.Cluster(t, "shared", "orders")
+	system, err := store.Open(c, nil)
+	require.NoError(t, err)
+	defer system.Close()
+	db, err := system.All()[1].Await(ctx)
+	require.NoError(t, err)
+	// The first DELETE is held, as a network can hold it, until the router has given up on it and has a new lease.
+	_, err = db.Pool.Exec(ctx, `CREATE SEQUENCE public.deletes; CREATE TABLE public.ended (leases bigint);
+		CREATE FUNCTION public.hold() RETURNS trigger LANGUAGE plpgsql AS $$
+		DECLARE
+			was bigint := (SELECT beat FROM cleave.leases);
+		BEGIN
+			PERFORM nextval('public.deletes');
+			WHILE was = (SELECT beat FROM cleave.leases) LOOP
+				BEGIN
+					PERFORM pg_sleep(0.05) FROM generate_series(1, 20);
+				EXCEPTION WHEN query_canceled THEN
+				END;
+			END LOOP;
+			RETURN NULL;
+		END $$;
+		CREATE FUNCTION public.note() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO public.ended SELECT count(*) FROM gone; RETURN NULL; END';
+		CREATE TRIGGER hold BEFORE DELETE ON cleave.leases EXECUTE FUNCTION public.hold();
+		CREATE TRIGGER note AFTER DELETE ON cleave.leases REFERENCING OLD TABLE gone EXECUTE FUNCTION public.note();
+		UPDATE cleave.meta SET seeded = true`)
+	require.NoError(t, err)
+	set, err := store.Open(c, &router{})
+	require.NoError(t, err)
+	defer set.Close()
+
+	var held bool
+	require.Eventually(t, func() bool {
+		if db.Pool.QueryRow(ctx, `SELECT is_called FROM public.deletes`).Scan(&held) != nil || !held && set.All()[1].Resting() {
+			set.WakeAll() // it may have run out of time before the DELETE
+		}
+		return held
+	}, time.Minute, time.Second)
+	var ended int
+	require.Eventually(t, func() bool {
+		set.WakeAll()
+		return db.Pool.QueryRow(ctx, `SELECT leases FROM public.ended LIMIT 1`).Scan(&ended) == nil
+	}, time.Minute, 10*time.Millisecond)
+	require.Zero(t, ended)
+}

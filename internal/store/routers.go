@@ -23,9 +23,11 @@ func (p *Primary) Leases(ctx context.Context) ([]RouterLease, error) {
 	return pgx.CollectRows(rows, pgx.RowToStructByPos[RouterLease])
 }
 
+const revokeSQL = `DELETE FROM cleave.leases WHERE router = $1 AND beat = $2`
+
 // Revoke removes a lease unless it has been renewed. The caller must have seen it stand still for LeaseWait.
 func (p *Primary) Revoke(ctx context.Context, l RouterLease) error {
-	_, err := p.Pool.Exec(ctx, `DELETE FROM cleave.leases WHERE router = $1 AND beat = $2`, l.Router, l.Beat)
+	_, err := p.Pool.Exec(ctx, revokeSQL, l.Router, l.Beat)
 	return err
 }
 

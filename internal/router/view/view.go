@@ -80,7 +80,7 @@ func (v *View) locate(stores []*store.Store, states []*store.State, old *View) {
 	v.places = []Place{{Store: stores[0], Open: true}}
 	var unheard []*store.Store
 	for i, state := range states {
-		if state == nil && states[0] != nil && states[0].Roll[stores[i].Name].Seeded {
+		if (state == nil || !state.Seeded) && states[0] != nil && states[0].Roll[stores[i].Name].Seeded {
 			v.Seeded, unheard = append(v.Seeded, stores[i]), append(unheard, stores[i])
 		}
 		if state == nil {
