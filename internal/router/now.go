@@ -138,6 +138,9 @@ func (c *clock) shareTime(r *request) error {
 	if err := c.spellTimeWords(r); err != nil {
 		return err
 	}
+	if err := c.shareWithBlock(r); err != nil {
+		return err
+	}
 	t := r.Time
 	if !t.Any() && !c.usesTemporary(r.Plan) {
 		return nil
@@ -318,7 +321,7 @@ func (c *clock) takeTimeOf(at *store.Store) error {
 	p := c.tx.Participant(at)
 	if c.read && c.from != p && c.own {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "the transaction would see one now() in store %s and another in store %s", c.from.Store.Name, at.Name)
-		e.Hint = "Dynamic SQL, DO blocks and rules read their own store's time. Pass now() to them as a value, as with EXECUTE ... USING."
+		e.Hint = "Dynamic SQL and rules read their own store's time. Pass now() to them as a value, as with EXECUTE ... USING."
 		return e
 	}
 	c.habit.ownTime.Store(at)
@@ -328,7 +331,7 @@ func (c *clock) takeTimeOf(at *store.Store) error {
 	}
 	switch {
 	case c.from == p:
-	case c.read, c.asked > lateLimit && !c.beganInTime(p):
+	case c.tooLateFor(p):
 		c.lateFor = at
 		e := sqlstate.Errorf(sqlstate.Retry, "the transaction needs the now() of store %s, and began without it", at.Name)
 		e.Hint = "Nothing was applied. Run the transaction again, and it will take its time from that store."

@@ -75,6 +75,7 @@ func (c *clock) missed(at *store.Store) bool {
 	return c.paused && time.Since(c.tx.Started) > lateLimit && !c.tx.BegunAt(at)
 }
 
-func (c *clock) beganInTime(p *txn.Participant) bool {
-	return p.Begun() && p.Began().Sub(c.tx.Started) <= lateLimit
+// tooLateFor says whether a participant's own time can no longer become the transaction's.
+func (c *clock) tooLateFor(p *txn.Participant) bool {
+	return c.from != p && (c.read || c.asked > lateLimit && (!p.Begun() || p.Began().Sub(c.tx.Started) > lateLimit))
 }

@@ -4,15 +4,18 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/sql/txtime"
 	"cleave/internal/store"
 )
@@ -27,10 +30,7 @@ func (c *clock) giveTime(r *request, home *store.Store) error {
 		return err
 	}
 	if t.Stored || t.Cascades != nil || c.tx.ChangedSchema || c.spellsNoDefaults(r) || r.Kind == analyze.DDL {
-		c.told = true
-		for _, p := range c.tx.Participants() { // a rollback to a savepoint, or RESET ALL, may have taken it away
-			c.notes(p).toldTime = false
-		}
+		c.tellStores()
 	}
 	switch {
 	case !t.InText || r.Kind == analyze.DDL:
@@ -39,6 +39,54 @@ func (c *clock) giveTime(r *request, home *store.Store) error {
 		return c.writeTimeIn(r, home)
 	}
 	return c.passTime(r, home)
+}
+
+func (c *clock) tellStores() {
+	c.told = true
+	for _, p := range c.tx.Participants() { // a rollback to a savepoint, or RESET ALL, may have taken it away
+		c.notes(p).toldTime = false
+	}
+}
+
+// shareWithBlock rewrites a DO block whose store's own time can no longer be the transaction's. Whatever that misses still counts
+// as reading the store's own.
+func (c *clock) shareWithBlock(r *request) error {
+	if r.Kind != analyze.Do || !r.Time.Own || len(r.Hidden) > 0 {
+		return nil
+	}
+	home, err := c.mainHome(r)
+	if err != nil {
+		return err
+	}
+	p := c.tx.Participant(home)
+	if !c.tooLateFor(p) || home.Index == 0 && r.Opaque && c.schemaReadsTime() { // no plan shows what dynamic SQL reaches there
+		return nil
+	}
+	if err := c.readClock(); err != nil {
+		return err
+	}
+	c.read, c.loose = true, false
+	c.tellStores()
+	if err := c.tx.BeforeSnapshot(p); err != nil {
+		return err
+	}
+	return c.rewriteTree(r, func(tree *pg.Node) (bool, error) {
+		return txtime.ShareBlock(tree, func(code string) (string, error) {
+			results, err := c.tx.Exec(p, wire.Text(`SELECT cleave.shared($1)`, code))
+			if err != nil {
+				return "", err
+			}
+			return string(results[0].Rows[0][0]), nil
+		})
+	})
+}
+
+func (c *clock) schemaReadsTime() bool {
+	timed := func(column *catalog.Column) bool {
+		return column.Default != nil && column.Default.Clock != catalog.NoClock
+	}
+	return c.tx.ChangedSchema || len(c.pins.temporary) > 0 || c.tx.View.Analyzer.StoresTime() ||
+		slices.ContainsFunc(c.tx.View.Catalog.Relations, func(table *catalog.Relation) bool { return slices.ContainsFunc(table.Columns, timed) })
 }
 
 // passTime rewrites a statement to take the time as one more parameter.

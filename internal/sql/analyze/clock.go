@@ -166,6 +166,9 @@ func (a *analysis) timeInCascade(s scope, k *catalog.ForeignKey, action catalog.
 
 var timeWords = regexp.MustCompile(`(?i)\bnow"?\s*(\(|/\*|--)|\b(transaction_timestamp|current_(timestamp|date|time)|localtime(stamp)?)\b`)
 
+// sharedTime is how cleave.shared writes those.
+var sharedTime = regexp.MustCompile(`\bcleave\. ?"?\w+`)
+
 // StoresTime says whether any function, view, policy, constraint or default that cannot be spelled out reads the time.
 func (c *Cache) StoresTime() bool { return c.storesTime() }
 

@@ -224,7 +224,7 @@ func (a *analysis) dynamicSQL(b body) {
 	for _, text := range b.strings {
 		word := slices.Contains(TimeWords, strings.ToLower(strings.Trim(text, "'")))
 		p.State.Folds = p.State.Folds || word
-		p.Time.Own = p.Time.Own || text == "'now'" || b.opaque && timeWords.MatchString(text)
+		p.Time.Own = p.Time.Own || text == "'now'" || b.opaque && timeWords.MatchString(sharedTime.ReplaceAllString(text, ""))
 		if !b.opaque {
 			continue
 		}

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
-"""A READ COMMITTED transaction that has read now() in one store, and then runs dynamic SQL that reads it in another, succeeds at its
-first try.
+"""A READ COMMITTED transaction that has read now() in one store, and then calls a function that reads it in
+the first, succeeds at its first try.
 """
 # Expected to fail.
 import pathlib
@@ -13,7 +13,11 @@ from rig import answer, cluster, connect, verdict
 with cluster("shared,s1", nodes=1, routers=1) as c:
     conn = connect(c.routers()[0])
     conn.execute("CREATE TABLE far (n int); INSERT INTO far VALUES (1)")
+    conn.execute("CREATE TABLE near (n int); CREATE FUNCTION stamp() RETURNS timestamptz LANGUAGE sql AS 'SELECT now() FROM (SELECT count(*) FROM near) n'")
     c.split("g", "far", "s1")
-    conn.execute("BEGIN; SELECT now() FROM far")
-    got = answer(conn, "DO $$ BEGIN EXECUTE 'SELECT now()'; END $$")
-    verdict(got == "DO", f"expected DO, got {got}")
+    for _ in range(40):
+        conn.execute("BEGIN; SELECT now() FROM far; COMMIT")
+    conn.execute("BEGIN")
+    now = answer(conn, "SELECT now() FROM far")
+    got = answer(conn, "SELECT stamp()")
+    verdict(got == now, f"expected {now}, got {got}")
