@@ -177,6 +177,7 @@ func errCursorTwice(name string) error {
 
 // goOn has more run a query that has begun earlier, and follows what that may do to the session.
 func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func() (string, error)) (string, error) {
+	more = s.keepingDraws(source.Plan, more)
 	if !s.tx.failed && (source.Plan == nil || source.State.Calls || source.Opaque) {
 		if err := s.refuseOvertaken(p.Store, source.Plan); err != nil {
 			return "", err

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 
 	"cleave/internal/router/strategy"
@@ -56,6 +57,22 @@ func (s *session) dispatchInside(r *request) (string, error) {
 		s.out.RetractRows(start)
 	}
 	return "", err
+}
+
+// keepingDraws does the same for each read of a cursor or a portal, whose query draws as it goes. Source is nil if a function has opened it.
+func (s *session) keepingDraws(source *analyze.Plan, more func() (string, error)) func() (string, error) {
+	return func() (string, error) {
+		start := s.out.Mark()
+		tag, err := more()
+		if err != nil {
+			return "", err
+		}
+		s.tx.unkept.note(cmp.Or(source, &analyze.Plan{Opaque: true}))
+		if err = s.keepDraws(); err != nil {
+			s.out.RetractRows(start)
+		}
+		return tag, err
+	}
 }
 
 // keepDraws is the same for the steps before end. If it fails, so has the first.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """An id that RETURNING has shown, and that another session has stored in another store while its transaction was open, is not given
-again after a failover. Nor is one of a pipeline, one that was read back, or one of an insert that is deferred behind a hot row.
-CONTROL=1 lets the log reach the standbys.
+again after a failover. Nor is one of a pipeline, one that was read back, one of an insert that is deferred behind a hot row, or one that
+a cursor or dynamic SQL has drawn. CONTROL=1 lets the log reach the standbys.
 """
 import pathlib
 import signal
@@ -33,6 +33,14 @@ def read_back(conn: psycopg.Connection, table: str) -> list[tuple[int]]:
     return conn.execute(f"SELECT max(id) FROM {table}").fetchall()
 
 
+def fetched(conn: psycopg.Connection, table: str) -> list[tuple[int]]:
+    return conn.execute("FETCH ids").fetchall()
+
+
+def dynamic(conn: psycopg.Connection, table: str) -> list[tuple[int]]:
+    return conn.execute("SELECT draw('dynamic_id_seq')").fetchall()
+
+
 def show(table: str) -> None:
     logger = loggers[table]
     try:
@@ -41,11 +49,13 @@ def show(table: str) -> None:
         print(f"{table}: {error}")
 
 
-ways = {"plain": returned, "pipelined": pipelined, "read_back": read_back, "deferred": returned}
+ways = {"plain": returned, "pipelined": pipelined, "read_back": read_back, "deferred": returned, "fetched": fetched, "dynamic": dynamic}
 with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool:
     dsn = c.routers()[0]
     app = connect(dsn)
     app.execute(STOCK + "CREATE TABLE log (name text, id int);" + "".join(f"CREATE TABLE {t} (id serial, n int);" for t in ways))
+    app.execute("""CREATE FUNCTION draw(name text, OUT id int) LANGUAGE plpgsql
+        AS $$ BEGIN EXECUTE format('SELECT nextval(%L)', name) INTO id; END $$""")
     c.split("g", "log", "s1")
     inserters, loggers, store = {t: connect(dsn) for t in ways}, {t: connect(dsn) for t in ways}, connect(c.primary("shared")["dsn"])
     pids = c.pids(c.primary("shared")["name"])
@@ -53,12 +63,13 @@ with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool
     heat(dsn)
     for table, conn in inserters.items():
         for _ in range(3):
-            conn.execute("BEGIN"), ways[table](conn, table)
+            conn.execute("BEGIN"), returned(conn, table)
             if table == "deferred":
                 conn.execute(SELL)
             conn.execute("COMMIT")
         loggers[table].execute("INSERT INTO log VALUES (%s, %s)", [table, 0])
         conn.execute("BEGIN" if table == "deferred" else f"BEGIN; SELECT FROM {table}")
+    inserters["fetched"].execute("DECLARE ids CURSOR FOR SELECT nextval('fetched_id_seq') FROM generate_series(1, 2); FETCH ids")
     heat(dsn)
     for table in ways:
         store.execute(f"SELECT setval('{table}_id_seq', 100)")  # so that the next draw needs the log
