@@ -55,7 +55,7 @@ the ticket's client thought; that one showed as a failure of the new test on a s
 | Option | Why not |
 | --- | --- |
 | Fail the commit if the report fails, and tell every coordinator | A router's own queue cannot be told, and one lost coordinator would fail every locker. |
-| Compare the row's `xmax` | Scouts and foreign keys' share locks change it too, and it cannot be read and locked in one step. |
+| Compare the row's `xmax` | Foreign keys' share locks change it too. It now serves for [those who cannot report](bugs/ids-out-of-order-after-direct-lock.md). |
 | Update the row to itself | Clients see `xmin`, and triggers would fire. The router does not always know the rows. |
 | Count such locks in the store, against each member's first rehearsal | A locker that was in the queue ahead of a member would fail it. And a lock from before the rehearsal may still be held. |
 | **A note in the store that names the queue that was told** | Chosen. |
@@ -64,8 +64,7 @@ A batch or holder that relies on a ticket reads the notes under its row's lock, 
 report. A locker pays one more round trip, with no wait for a standby, and only if it writes and is not known to have updated the rows that it locked.
 None of this was timed.
 
-Routers now tell each other of every table with a deferred update. That news takes up to 0.1 s, which leaves a gap. Closing it would take a round trip from every
-transaction that locks a row, or a wait from a sale's first tickets.
+Routers now tell each other of every table with a deferred update. Until all must have heard, any stranger in a row's `xmax` passes its tickets.
 
 ## Errors are reads too
 

@@ -56,10 +56,10 @@ func (x *executor) commitWrites() error {
 	if err := x.deferral.readyDeferred(); err != nil {
 		return err
 	}
-	if err := x.deferral.reportLocks(); err != nil {
+	if err := x.runLateWork(); err != nil {
 		return err
 	}
-	if err := x.runLateWork(); err != nil {
+	if err := x.deferral.reportLocks(); err != nil {
 		return err
 	}
 	if err := x.guardLocks(); err != nil {

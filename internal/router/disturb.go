@@ -7,6 +7,7 @@ import (
 
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -62,15 +63,15 @@ func (d *deferral) lockedOutOfSight(r *request) []*catalog.Relation {
 	if !r.HiddenLock || r.Commits || r.NoTransaction || !d.stores.First().Last().State.Watched {
 		return nil
 	}
-	return d.askLocks(r, `SELECT * FROM cleave.shut_tables()`)
+	return d.askLocks(r.ranAt, `SELECT * FROM cleave.shut_tables()`)
 }
 
-// askLocks returns the tables that a query names, in the store where a statement has run.
-func (d *deferral) askLocks(r *request, sql string) (tables []*catalog.Relation) {
-	if r.ranAt == nil {
+// askLocks returns the tables that a query names in a participant, if there is one.
+func (d *deferral) askLocks(p *txn.Participant, sql string) (tables []*catalog.Relation) {
+	if p == nil {
 		return nil
 	}
-	results, err := d.tx.Exec(r.ranAt, wire.Query{SQL: sql})
+	results, err := d.tx.Exec(p, wire.Query{SQL: sql})
 	if err != nil {
 		slog.Warn("cannot tell deferred statements of a lock", "error", err) // its transaction can no longer commit
 		return nil

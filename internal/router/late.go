@@ -12,8 +12,8 @@ import (
 )
 
 // A deferred trigger runs inside COMMIT or PREPARE, after the commit's safeguards. There it could turn synchronous_commit off,
-// use what is another store's, or write a key that nobody would check. So one that may is fired beforehand. The rest are
-// left to the commit, because a trigger that is fired early can no longer defer a constraint.
+// use what is another store's, write a key that nobody would check, or lock a hot row unreported. So one that may is fired
+// beforehand. The rest are left to the commit, because a trigger that is fired early can no longer defer a constraint.
 
 var (
 	fireDeferred = wire.Query{SQL: `SELECT cleave.fire_deferred_triggers()`}
@@ -30,17 +30,30 @@ func (x *executor) firesLate(plan *analyze.Plan) bool {
 	case plan.Opaque, plan.State.WritesInCast, plan.SeenToWrite.Load():
 		return slices.ContainsFunc(x.tx.View.Catalog.Relations, x.defersUnruly)
 	}
-	return plan.SessionState && slices.ContainsFunc(plan.Writes, strategy.HasDeferrableTrigger)
+	return plan.SessionState && slices.ContainsFunc(plan.Writes, strategy.HasDeferrableTrigger) ||
+		len(lockedTables(plan)) > 0 && slices.ContainsFunc(plan.Writes, x.defersLock)
+}
+
+// lateTriggers returns what the deferrable triggers of a table and its partitions do.
+func (x *executor) lateTriggers(rel *catalog.Relation) (plans []*analyze.Plan) {
+	for _, t := range rel.Triggers {
+		if t.Deferrable {
+			plans = append(plans, x.tx.View.Analyzer.Routine(t.Function, x.env.path))
+		}
+	}
+	for _, child := range rel.Children {
+		plans = append(plans, x.lateTriggers(child)...)
+	}
+	return plans
+}
+
+func (x *executor) defersLock(rel *catalog.Relation) bool {
+	return slices.ContainsFunc(x.lateTriggers(rel), func(does *analyze.Plan) bool { return len(lockedTables(does)) > 0 })
 }
 
 func (x *executor) defersUnruly(rel *catalog.Relation) bool {
-	return slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool {
-		if !t.Deferrable {
-			return false
-		}
-		does := x.tx.View.Analyzer.Routine(t.Function, x.env.path)
-		return does.Opaque || does.Unknown || does.SessionState || does.Notes
-	})
+	return x.defersLock(rel) ||
+		slices.ContainsFunc(x.lateTriggers(rel), func(does *analyze.Plan) bool { return does.Opaque || does.Unknown || does.SessionState || does.Notes })
 }
 
 // runLateWork comes before a commit. It fires those triggers and checks every key, each of which can call for the other.
@@ -82,7 +95,7 @@ func (x *executor) fireLate(p *txn.Participant) error {
 		_, err = x.tx.Diagnose(x.explainPlaceholder(p.Store, &request{Statement: analyze.Statement{Plan: &analyze.Plan{}}}, err), []*store.Store{p.Store}, x.tx.View)
 		return err
 	}
-	if x.keys.active == nil {
+	if x.deferral.noteLateLocks(p); x.keys.active == nil {
 		return nil
 	}
 	return x.keys.active.Ran(x.tx.Context(), &analyze.Plan{Catches: x.keys.catches})

@@ -1,18 +1,21 @@
 package router
 
 import (
+	"context"
 	"slices"
 	"strconv"
 	"strings"
 
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
 
-// A row that was locked and not changed shows no trace of that, so a deferred update cannot tell that it has been
+// A row that was locked and not changed has no new version, so a deferred update cannot tell that it has been
 // overtaken. This file keeps a transaction's locks of that kind, and reports them before it commits.
 
 // bareLock is a lock on a row that the transaction is not known to have changed.
@@ -39,7 +42,7 @@ func lockedTables(p *analyze.Plan) []*catalog.Relation {
 
 // hidesRowLock says whether a statement's dynamic SQL may do that, in a table that only the store can name.
 func (d *deferral) hidesRowLock(r *request) bool {
-	return r.Opaque && !r.Commits && !r.NoTransaction && (r.State.HidesRowLock || passes(r, analyze.QuotesRowLock)) && d.stores.First().Last().State.Watched
+	return r.Opaque && (r.State.HidesRowLock || passes(r, analyze.QuotesRowLock)) && d.stores.First().Last().State.Watched
 }
 
 func (d *deferral) mayHaveTickets(table *catalog.Relation) bool {
@@ -76,8 +79,8 @@ func (d *deferral) noteLocks(r *request, tag string) {
 		}
 	}
 	tables := lockedTables(r.Plan)
-	if d.hidesRowLock(r) {
-		tables = slices.Concat(tables, d.askLocks(r, `SELECT * FROM cleave.tables_with_row_locks()`))
+	if d.hidesRowLock(r) && !r.NoTransaction && (!r.Commits || !r.alone) {
+		tables = slices.Concat(tables, d.askLocks(r.ranAt, rowLocksSQL))
 	}
 	for _, table := range tables {
 		rows := []string{""}
@@ -85,11 +88,57 @@ func (d *deferral) noteLocks(r *request, tag string) {
 			rows = u.rows
 		}
 		for _, row := range rows {
-			if l := (bareLock{table: table, row: row, exact: row != "" && u.exact}); !slices.Contains(d.bare, l) {
-				d.bare = append(d.bare, l)
+			d.keepBare(bareLock{table: table, row: row, exact: row != "" && u.exact})
+		}
+	}
+}
+
+const rowLocksSQL = `SELECT * FROM cleave.tables_with_row_locks()`
+
+func (d *deferral) keepBare(l bareLock) {
+	if !slices.Contains(d.bare, l) {
+		d.bare = append(d.bare, l)
+	}
+}
+
+// noteLateLocks follows the deferred triggers that a participant has fired ahead of its commit.
+func (d *deferral) noteLateLocks(p *txn.Participant) {
+	var tables []*catalog.Relation
+	hidden := false
+	for _, rel := range d.tx.View.Catalog.Relations {
+		if len(rel.Triggers) > 0 && (slices.Contains(p.Wrote, store.AllTables) || slices.Contains(p.Wrote, rel.Root.Qualified)) {
+			for _, does := range d.executor.lateTriggers(rel) {
+				tables, hidden = append(tables, lockedTables(does)...), hidden || does.State.HidesRowLock
 			}
 		}
 	}
+	if hidden && d.stores.First().Last().State.Watched {
+		tables = append(tables, d.askLocks(p, rowLocksSQL)...)
+	}
+	for _, table := range tables {
+		d.keepBare(bareLock{table: table})
+	}
+}
+
+// asOutsider runs a statement that commits by itself. If it may lock rows, which no report could follow in time, its
+// store counts it among the outsiders: see cleave.outsiders.
+func (d *deferral) asOutsider(p *txn.Participant, r *request, run func() error) error {
+	if !r.Commits || !r.MayWrite || len(lockedTables(r.Plan)) == 0 && !d.hidesRowLock(r) {
+		return run()
+	}
+	conn := p.Conn()
+	defer func() {
+		if _, err := conn.Exec(context.Background(), wire.Query{SQL: `SELECT cleave.be_outsider(false)`}); err != nil {
+			conn.Close()
+		}
+	}()
+	if _, err := conn.Exec(context.Background(), wire.Query{SQL: `SELECT cleave.be_outsider(true)`}); err != nil {
+		return err
+	}
+	if err := d.tell(p.Store, noteSQL, []byte("\x00outsider")); err != nil {
+		return errOtherwise("Its locks on rows could not be noted: " + err.Error())
+	}
+	return run()
 }
 
 // bareAgain follows a rollback to a savepoint, which may undo an update and keep the lock from before it.
@@ -100,6 +149,9 @@ func (d *deferral) bareAgain(savepoint int) {
 		}
 	}
 }
+
+// noteSQL does not wait for the standbys. The transaction's own commit in that store makes the note durable.
+const noteSQL = `SELECT pg_catalog.set_config('synchronous_commit', 'off', true), cleave.disturb($1)`
 
 // reportLocks comes before a commit. A transaction that writes nothing can be taken to have come first.
 func (d *deferral) reportLocks() error {
@@ -123,9 +175,7 @@ func (d *deferral) reportLocks() error {
 		if at == nil {
 			return errOtherwise("Table " + table.Qualified + " has no owner.")
 		}
-		// The transaction's own commit in that store makes the note durable.
-		const sql = `SELECT pg_catalog.set_config('synchronous_commit', 'off', true), cleave.disturb($1)`
-		if err := d.tell(at, sql, d.hot.queue.Report(d.tx.Context(), &d.queue, at.Index, locked)); err != nil {
+		if err := d.tell(at, noteSQL, d.hot.queue.Report(d.tx.Context(), &d.queue, at.Index, locked)); err != nil {
 			return errOtherwise("Its lock on a hot row could not be noted: " + err.Error())
 		}
 	}

@@ -243,7 +243,7 @@ func (x *executor) runAlone(p *txn.Participant, r *request) (string, error) {
 
 // runSelfCommitting runs a statement outside any transaction block. It leaves the statement's outcome to its caller.
 func (x *executor) runSelfCommitting(p *txn.Participant, r *request) (tag string, err error) {
-	err = x.tx.SelfCommitting(p, r.Commits, func() (err error) {
+	run := func() (err error) {
 		if x.queueAhead(p, r); r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
 			if _, err := x.tx.Send(p, nil); err != nil {
 				return err
@@ -253,7 +253,8 @@ func (x *executor) runSelfCommitting(p *txn.Participant, r *request) (tag string
 		p.Conn().QueueSync()
 		tag, err = x.relay.receive(p, r)
 		return err
-	})
+	}
+	err = x.tx.SelfCommitting(p, r.Commits, func() error { return x.deferral.asOutsider(p, r, run) })
 	return tag, err
 }
 

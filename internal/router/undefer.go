@@ -1,12 +1,8 @@
 package router
 
 import (
-	"encoding/binary"
 	"slices"
 
-	"github.com/jackc/pgx/v5/pgtype"
-
-	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/strategy"
@@ -208,19 +204,13 @@ func (d *deferral) holdDeferred() error {
 func (d *deferral) lockRows(item *deferred) (versions []uint32, own uint32, err error) {
 	p := d.tx.Participant(item.at)
 	p.Locker = true
-	results, err := d.tx.Exec(p, txn.EnterQuery(item.table.Group), batch.VersionQuery(item.script.probe.Spec, rowsOf(item)),
-		wire.Query{SQL: `SELECT pg_catalog.xid(pg_catalog.pg_current_xact_id())`, ResultFormats: []int16{pgtype.BinaryFormatCode}},
-		d.queue.NoteQuery(item.table.Table))
+	spec, rows := item.script.probe.Spec, rowsOf(item)
+	results, err := d.tx.Exec(p, append([]wire.Query{txn.EnterQuery(item.table.Group)}, d.queue.LockQueries(d.token, spec, rows)...)...)
 	if err != nil {
 		return nil, 0, answeredEarly(err)
 	}
-	d.queue.TakeNote(item.table.Target, p.Conn(), results[3])
-	versions = make([]uint32, len(item.steps))
-	for i, fields := range results[1].Rows {
-		if fields[0] == nil {
-			return nil, 0, errPassed
-		}
-		versions[i] = binary.BigEndian.Uint32(fields[0])
+	if versions, own = d.queue.TakeLocks(spec, rows, p.Conn(), results[1:]); slices.Contains(versions, 0) {
+		return nil, 0, errPassed
 	}
-	return versions, binary.BigEndian.Uint32(results[2].Rows[0][0]), nil
+	return versions, own, nil
 }

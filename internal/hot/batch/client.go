@@ -42,8 +42,9 @@ type Txn struct {
 	id queue.ID
 	at endpoint
 
-	queue string // the name of the one that has last answered
-	notes []Note // for its next request
+	queue  string   // the name of the one that has last answered
+	notes  []Note   // for its next request
+	traces []Traced // likewise
 
 	granted time.Time     // when it was first granted rows to hold
 	had     time.Duration // rows, once it has given them up
@@ -90,7 +91,7 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 			}
 		}
 		if reply, err = c.ask(ctx, *t, stores, r, known); err == nil {
-			t.queue, t.notes = reply.Queue, nil
+			t.queue, t.notes, t.traces = reply.Queue, nil, nil
 			if reply.Verdict == queue.Granted {
 				t.noteGranted(r.Want, &reply, time.Since(asked))
 			}
@@ -134,7 +135,7 @@ func (c *Client) ask(ctx context.Context, t Txn, stores []int, r *Request, known
 		}
 	})()
 	defer time.AfterFunc(reachEvery*5, func() { c.watchReach(calling, t.at, stores, stop) }).Stop()
-	for r.Txn, r.Notes, r.Bodies = t.id, t.notes, nil; ; {
+	for r.Txn, r.Notes, r.Traces, r.Bodies = t.id, t.notes, t.traces, nil; ; {
 		text, err := t.at.Call(calling, method, encode(r))
 		if reply = (Reply{}); err == nil {
 			err = decoding.Unmarshal(text, &reply)

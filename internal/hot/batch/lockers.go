@@ -105,14 +105,6 @@ func readNote(t shape.Target, conn *pool.Conn, r wire.Result) Note {
 	return Note{Of: Noted{Store: t.Store, Table: t.Table, Run: conn.Primary.Run()}, Number: int64(binary.BigEndian.Uint64(r.Rows[0][0]))}
 }
 
-// NoteQuery follows a holder's lock on rows that its ticket covers. Its result is for TakeNote.
-func (t *Txn) NoteQuery(table string) wire.Query { return noteQuery(lastNote, table, t.queue) }
-
-// TakeNote has the transaction's next request pass on what a NoteQuery has found.
-func (t *Txn) TakeNote(table shape.Target, conn *pool.Conn, r wire.Result) {
-	t.notes = append(t.notes, readNote(table, conn, r))
-}
-
 // checkNotes adds the statement that spoils the batch if a table has a note that the queue had not heeded when it began.
 func (sh *share) checkNotes(t shape.Target) {
 	heeded := sh.known[Noted{Store: t.Store, Table: t.Table, Run: sh.conn.Primary.Run()}]

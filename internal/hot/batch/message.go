@@ -13,22 +13,30 @@ import (
 )
 
 // method carries the version of these messages.
-const method = "hot/5"
+const method = "hot/6"
 
 // Request is what a router asks of the queue for one transaction.
 type Request struct {
 	_ struct{} `cbor:",toarray"`
 	queue.Request
 	Txn      queue.ID
-	End      bool    // in place of a request
-	Abandons bool    // of End: its last request may be yet to arrive, and nobody waits for the answer
-	Locked   *Locked // in place of a request
-	Notes    []Note  // that it has found under its locks
+	End      bool     // in place of a request
+	Abandons bool     // of End: its last request may be yet to arrive, and nobody waits for the answer
+	Locked   *Locked  // in place of a request
+	Notes    []Note   // that it has found under its locks
+	Traces   []Traced // likewise
 	Origin   Ref
 	Tables   []Ref     // Specs by which the rows can be looked at
 	Draws    []Draw    // of a ticket
 	Deferred *Deferred // of a commit
 	Bodies   map[Ref][]byte
+}
+
+// Traced is a holder's lock on a row.
+type Traced struct {
+	_     struct{} `cbor:",toarray"`
+	Row   string
+	Trace queue.Trace
 }
 
 // Origin is who a transaction's statements were rehearsed as.

@@ -1,7 +1,6 @@
 package batch
 
 import (
-	"encoding/binary"
 	"fmt"
 	"slices"
 	"strings"
@@ -14,7 +13,7 @@ import (
 	"cleave/internal/pg/wire"
 )
 
-// This file writes the statements that lock and update a batch's rows. They take arrays in binary format.
+// This file writes the statements that update a batch's rows. They take arrays in binary format.
 //
 // PostgreSQL spends most of an update on the statement and on the row's new version. So each row is read once, taken
 // through its steps in order by a recursive query, and written once. Each step's condition and checks see the row as
@@ -66,55 +65,6 @@ func byKey(key []shape.Field, alias string, more ...string) (from, where string)
 		calls, names = append(calls, fmt.Sprintf("unnest($%d::int4[])", len(key)+i+1)), append(names, name)
 	}
 	return fmt.Sprintf("ROWS FROM (%s) r (%s)", strings.Join(calls, ", "), strings.Join(names, ", ")), strings.Join(terms, " AND ")
-}
-
-// lockQuery locks those of the rows that are free, and returns a row for each. It spoils the batch if any is not, or is
-// missing, or is not in the version that is expected of it.
-func lockQuery(spec *shape.Spec, rows []string, expected map[string]uint32) wire.Query {
-	from, where := byKey(spec.Update.Key, "r", "expected")
-	versions := array{ItemType: pgtype.Int4OID}
-	for _, row := range rows {
-		if version, ok := expected[row]; ok {
-			versions.AddInt(int(version))
-		} else {
-			versions.Add(nil)
-		}
-	}
-	return arrayQuery(fmt.Sprintf(`SELECT l.xmin, CASE WHEN l.xmin IS NULL THEN (SELECT xmin FROM %[1]s t WHERE %[3]s) END,
-		CASE WHEN l.xmin IS NULL OR xidsend(l.xmin) <> int4send(r.expected) THEN cleave.spoil_batch() END
-		FROM %[2]s LEFT JOIN LATERAL (SELECT xmin FROM %[1]s t WHERE %[3]s FOR NO KEY UPDATE SKIP LOCKED) l ON true`, spec.Table, from, where),
-		append(keyArrays(spec.Update.Key, rows), versions))
-}
-
-// awaitQuery waits for a row's lock.
-func awaitQuery(spec *shape.Spec, row string) wire.Query {
-	from, where := byKey(spec.Update.Key, "r")
-	return arrayQuery(fmt.Sprintf(`SELECT FROM %s, LATERAL (SELECT FROM %s t WHERE %s FOR NO KEY UPDATE) l`, from, spec.Table, where),
-		keyArrays(spec.Update.Key, []string{row}))
-}
-
-// sighting is what a lockQuery has found of a row. One that is missing has version 0.
-type sighting struct {
-	version uint32
-	held    bool
-}
-
-func readSightings(rows []string, result wire.Result) map[string]sighting {
-	found := make(map[string]sighting, len(rows))
-	for i, fields := range result.Rows {
-		if fields[0] != nil {
-			found[rows[i]] = sighting{version: binary.BigEndian.Uint32(fields[0])}
-		} else if fields[1] != nil {
-			found[rows[i]] = sighting{binary.BigEndian.Uint32(fields[1]), true}
-		}
-	}
-	return found
-}
-
-// VersionQuery locks rows of one table, and returns the version of each as 4 bytes, or NULL.
-func VersionQuery(spec *shape.Spec, rows []string) wire.Query {
-	from, where := byKey(spec.Update.Key, "r")
-	return arrayQuery(fmt.Sprintf(`SELECT (SELECT xmin FROM %s t WHERE %s FOR NO KEY UPDATE) FROM %s`, spec.Table, where, from), keyArrays(spec.Update.Key, rows))
 }
 
 // fold is a batch's updates of one table.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
 	"strconv"
 	"sync"
@@ -63,7 +64,7 @@ type run struct {
 	turns     chan queue.Turn
 	awaitTurn func() error
 	ended     chan struct{} // closed once it can lock no more rows
-	expected  map[string]uint32
+	turn      queue.Turn
 	known     map[Noted]int64 // the notes that the queue had heeded when it began
 	reported  bool
 	cause     error // why it was not decided
@@ -79,7 +80,7 @@ type run struct {
 func (s *Service) newRun(b *queue.Batch) *run {
 	r := &run{
 		Service: s, batch: b, known: s.heeded, picture: s.Picture(), turns: make(chan queue.Turn, 1), ended: make(chan struct{}), last: time.Now(),
-		outcome: queue.Outcome{Found: map[string]uint32{}, Left: map[string]uint32{}}, stages: map[string]time.Duration{},
+		outcome: queue.Outcome{Found: map[string]uint32{}, Traces: map[string]queue.Trace{}, Left: map[string]uint32{}}, stages: map[string]time.Duration{},
 	}
 	for _, id := range b.Members {
 		r.all = append(r.all, &member{call: s.calls[id]})
@@ -303,7 +304,7 @@ func (r *run) askForTurn() error {
 	r.post(func(now time.Time) { r.queue.Ready(now, r.batch) })
 	select {
 	case turn := <-r.turns:
-		if r.expected, r.turned = turn.Versions, time.Now(); turn.Go {
+		if r.turn, r.turned = turn, time.Now(); turn.Go {
 			return nil
 		}
 		return errSpoilt
@@ -323,13 +324,14 @@ func (r *run) seize() error {
 	if _, err := r.decider.send(wire.Query{SQL: `SELECT pg_advisory_xact_lock(hashtextextended('cleave hot', 0))`}); err != nil {
 		return err
 	}
+	defer maps.Copy(r.turn.Traces, r.outcome.Traces) // for its second look
 	return r.eachShare(func(sh *share) error {
 		sh.add(wire.Query{SQL: "SET LOCAL lock_timeout = 100"}, nil)
 		if i := slices.IndexFunc(sh.folds, func(f *fold) bool { return f.steps[r.batch.Seize] != nil }); i >= 0 {
-			sh.add(awaitQuery(sh.folds[i].specs[0], r.batch.Seize), nil)
+			sh.add(awaitQuery(sh.folds[i].specs[0], r.batch.Seize), func(found wire.Result) { sh.seizedFrom = readXID(found.Rows[0][1]) })
 			sh.calls[len(sh.calls)-1].fail = func(*pgconn.PgError) { r.outcome.Held = append(r.outcome.Held, r.batch.Seize) }
 		}
-		sh.lockRows(r.expected)
+		sh.lockRows()
 		_, err := sh.send(wire.Query{SQL: "SET LOCAL cleave.batch_spoilt = off"})
 		return err
 	})
@@ -394,7 +396,7 @@ func (r *run) decide(id xact.ID, place *place) error {
 	for _, m := range r.members {
 		ids = append(ids, m.Deferred.ID)
 	}
-	r.decider.updateRows(r.expected)
+	r.decider.updateRows()
 	results, err := r.decider.send(wire.Query{SQL: "SET LOCAL lock_timeout = 2000"}, r.Committer.Decide(ids...), wire.Query{SQL: "COMMIT"}) // it may wait for a cut
 	if err = xact.CheckCommit(results, 2, err); err == nil {
 		crashpoint.Hit("hot/decided")

@@ -3,6 +3,7 @@ package batch
 import (
 	"context"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync/atomic"
 	"time"
@@ -19,9 +20,13 @@ import (
 type scout struct {
 	*Service
 	means  atomic.Pointer[means]
-	rounds combine.Queue[[]string]
+	rounds combine.Queue[map[string]queue.Trace]
+	oldest atomic.Uint32 // horizon
 
-	horizons []horizon // oldest first; only the queue's goroutine uses them
+	// Only the queue's goroutine uses these.
+	horizons   []horizon // oldest first
+	outsiders  int64     // as in the last trace
+	quietSince time.Time // when that number first showed
 }
 
 // horizon is a time by which all transactions before xmin had ended.
@@ -39,6 +44,7 @@ const (
 func (sc *scout) noteHorizon(h horizon) {
 	if n := len(sc.horizons); n == 0 || h.at.Sub(sc.horizons[n-1].at) >= horizonEvery {
 		sc.horizons = append(sc.horizons[max(n+1-maxHorizons, 0):], h)
+		sc.oldest.Store(sc.horizons[0].xmin)
 	}
 }
 
@@ -52,6 +58,14 @@ func (sc *scout) settled(version uint32, now time.Time) time.Time {
 	return now
 }
 
+// ended returns the earliest time by which any outsider who has left a trace is known to have ended.
+func (sc *scout) ended(t queue.Trace, now time.Time) time.Time {
+	if t.Own != 0 && t.Outsiders != sc.outsiders {
+		sc.outsiders, sc.quietSince = t.Outsiders, now
+	}
+	return slices.MinFunc([]time.Time{sc.quietSince, sc.settled(t.Last, now)}, time.Time.Compare)
+}
+
 // means is how the table's last update was rehearsed.
 type means struct {
 	spec   *shape.Spec
@@ -60,7 +74,7 @@ type means struct {
 
 func (s *Service) scoutFor(table string) *scout {
 	if s.tables[table] == nil {
-		s.tables[table] = &scout{Service: s, rounds: combine.Queue[[]string]{Width: 2}}
+		s.tables[table] = &scout{Service: s, rounds: combine.Queue[map[string]queue.Trace]{Width: 2}}
 	}
 	return s.tables[table]
 }
@@ -71,10 +85,15 @@ func (sc *scout) learn(spec *shape.Spec, o *origin) {
 	}
 }
 
-func (sc *scout) look(rows []string) {
-	sc.rounds.Do(rows, func(all [][]string) {
-		rows := slices.Concat(all...)
-		found, xmin, err := sc.query(rows)
+// look takes rows with their last traces.
+func (sc *scout) look(some map[string]queue.Trace) {
+	sc.rounds.Do(some, func(all []map[string]queue.Trace) {
+		traces := map[string]queue.Trace{}
+		for _, more := range all {
+			maps.Copy(traces, more)
+		}
+		rows := slices.Collect(maps.Keys(traces))
+		found, xmin, err := sc.query(rows, traces)
 		passing := err != nil && sc.mayPass(err)
 		sc.post(func(now time.Time) {
 			if xmin != 0 {
@@ -85,7 +104,7 @@ func (sc *scout) look(rows []string) {
 					sc.queue.Unseen(now, row)
 				} else { // a batch meets any lasting error too, and refuses those whom it concerns
 					s := found[row]
-					sc.queue.Seen(now, row, queue.Sighting{Version: s.version, Settled: sc.settled(s.version, now), Held: s.held})
+					sc.queue.Seen(now, row, queue.Sighting{Version: s.version, Settled: sc.settled(s.version, now), Held: s.held, Trace: s.trace, Ended: sc.ended(s.trace, now)})
 				}
 			}
 		})
@@ -99,7 +118,7 @@ func (sc *scout) mayPass(err error) bool {
 	return (code == "" || isWait(code) || isPassing(code)) && (at == nil || at.Name == spec.Store)
 }
 
-func (sc *scout) query(rows []string) (found map[string]sighting, xmin uint32, err error) {
+func (sc *scout) query(rows []string, traces map[string]queue.Trace) (found map[string]sighting, xmin uint32, err error) {
 	m := sc.means.Load()
 	if m == nil {
 		return nil, 0, nil
@@ -115,12 +134,13 @@ func (sc *scout) query(rows []string) (found map[string]sighting, xmin uint32, e
 	defer conn.Release()
 	begin := wire.Text(`SELECT pg_snapshot_xmin(pg_current_snapshot())::xid, cleave.begin_rehearsals('')`)
 	begin.ResultFormats = binaryFormat
-	results, err := conn.Exec(context.Background(), begin, noteQuery(lastNote, m.spec.Table, sc.name), lockQuery(m.spec, rows, nil))
+	lock, read := sc.censuses[at.Index].lockQuery(m.spec, rows, queue.Turn{Traces: traces}, sc.oldest.Load())
+	results, err := conn.Exec(context.Background(), begin, noteQuery(lastNote, m.spec.Table, sc.name), lock)
 	if err != nil {
 		return nil, 0, err
 	}
 	if n := readNote(m.spec.Target, conn, results[1]); n.Number > 0 { // or an old one would pass the first tickets
 		sc.post(func(now time.Time) { sc.heed(now, n) })
 	}
-	return readSightings(rows, results[2]), binary.BigEndian.Uint32(results[0].Rows[0][0]), nil
+	return read(results[2]), binary.BigEndian.Uint32(results[0].Rows[0][0]), nil
 }

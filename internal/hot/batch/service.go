@@ -58,14 +58,15 @@ type Cluster struct {
 // Service is a queue with all that carries out its actions. One goroutine owns the queue, and runs events.
 type Service struct {
 	Cluster
-	name    string // of this queue, and of no other
-	order   order
-	others  *barrier.Barrier // for all but its own batches
-	prober  *foreignkey.Prober
-	drawers []*drawer // by store
-	specs   *lru.Cache[Ref, *shape.Spec]
-	origins *lru.Cache[Ref, *origin]
-	events  chan func(now time.Time)
+	name     string // of this queue, and of no other
+	order    order
+	others   *barrier.Barrier // for all but its own batches
+	prober   *foreignkey.Prober
+	drawers  []*drawer // by store
+	censuses []*census // likewise
+	specs    *lru.Cache[Ref, *shape.Spec]
+	origins  *lru.Cache[Ref, *origin]
+	events   chan func(now time.Time)
 
 	queue   *queue.Queue
 	calls   map[queue.ID]*call
@@ -111,7 +112,7 @@ func NewService(c Cluster) *Service {
 	s.abandoned, _ = lru.New[queue.ID, struct{}](maxKnown)
 	s.origins, _ = lru.New[Ref, *origin](maxKnown)
 	for _, at := range c.Stores.All() {
-		s.drawers = append(s.drawers, &drawer{at: at})
+		s.drawers, s.censuses = append(s.drawers, &drawer{at: at}), append(s.censuses, &census{token: c.Token})
 	}
 	s.queue.Fits = func(leader, other queue.ID) bool {
 		o, c := s.calls[leader].origin, s.calls[other]
@@ -269,6 +270,9 @@ func (s *Service) ask(now time.Time, c *call) {
 	for _, n := range c.Notes {
 		s.heed(now, n)
 	}
+	for _, t := range c.Traces {
+		s.queue.Traced(now, t.Row, t.Trace)
+	}
 	s.queue.Ask(now, c.Txn, c.Request.Request)
 }
 
@@ -306,12 +310,15 @@ func (s *Service) perform(action queue.Action) {
 			}
 		}()
 	case queue.Scout:
-		byTable := map[*scout][]string{}
-		for _, row := range a.Rows {
+		byTable := map[*scout]map[string]queue.Trace{}
+		for i, row := range a.Rows {
 			table, _ := shape.SplitRowName(row)
 			at, _, _ := strings.Cut(row, "\x00")
 			sc := s.scoutFor(at + "\x00" + table)
-			byTable[sc] = append(byTable[sc], row)
+			if byTable[sc] == nil {
+				byTable[sc] = map[string]queue.Trace{}
+			}
+			byTable[sc][row] = a.Traces[i]
 		}
 		for sc, rows := range byTable {
 			go sc.look(rows)

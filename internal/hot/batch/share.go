@@ -35,15 +35,16 @@ var checkBatch = wire.Query{SQL: `SELECT cleave.check_batch()`}
 // share is a batch's work in one store.
 type share struct {
 	*run
-	at      *store.Store
-	conn    *pool.Conn
-	targets []shape.Target
-	keys    []*keyCheck
-	calls   []statement // of the pipeline that is being made
-	xid     uint32
-	folds   []*fold
-	wrote   []string
-	err     error // why it could not be prepared
+	at         *store.Store
+	conn       *pool.Conn
+	targets    []shape.Target
+	keys       []*keyCheck
+	calls      []statement // of the pipeline that is being made
+	xid        uint32
+	seizedFrom uint32 // the last locker of the row that a careful batch has waited for
+	folds      []*fold
+	wrote      []string
+	err        error // why it could not be prepared
 }
 
 // statement is one of a pipeline's, with what to do about its outcome.
@@ -232,19 +233,26 @@ func (sh *share) planFolds() {
 }
 
 // lockRows adds the statements that lock the rows, and that note what stands in the way.
-func (sh *share) lockRows(expected map[string]uint32) {
+func (sh *share) lockRows() {
 	for _, f := range sh.folds {
-		sh.add(lockQuery(f.specs[0], f.rows, expected), func(r wire.Result) {
-			found := readSightings(f.rows, r)
+		lock, read := sh.censuses[sh.at.Index].lockQuery(f.specs[0], f.rows, sh.turn, 0)
+		sh.add(lock, func(r wire.Result) {
+			found := read(r)
 			for _, row := range f.rows {
-				sh.sight(row, found[row], expected, f.steps[row])
+				sh.sight(row, found[row], f.steps[row])
 			}
 		})
 	}
 }
 
-func (sh *share) sight(row string, found sighting, expected map[string]uint32, steps []foldStep) {
-	version, fixed := expected[row]
+func (sh *share) sight(row string, found sighting, steps []foldStep) {
+	version, fixed := sh.turn.Versions[row]
+	if sh.outcome.Traces[row].Own == 0 { // a careful batch looks twice
+		if row == sh.batch.Seize {
+			found.trace.Last = sh.seizedFrom
+		}
+		sh.outcome.Traces[row] = found.trace
+	}
 	if found.held {
 		sh.outcome.Held = append(sh.outcome.Held, row)
 	} else {
@@ -254,20 +262,20 @@ func (sh *share) sight(row string, found sighting, expected map[string]uint32, s
 		switch {
 		case found.version == 0:
 			step.owner.refuse("A row that it updates has gone.")
-		case found.held || fixed && version != found.version && step.owner.Ticketed:
+		case found.held || fixed && (version != found.version || !found.trace.Follows(sh.turn.Traces[row])) && step.owner.Ticketed:
 			step.owner.spare()
 		}
 	}
 }
 
 // updateRows adds the statements that lock and update the rows, and stops the pipeline unless all is as answered.
-func (sh *share) updateRows(expected map[string]uint32) {
+func (sh *share) updateRows() {
 	if len(sh.folds) == 0 {
 		return
 	}
-	sh.lockRows(expected)
+	sh.lockRows()
 	for _, f := range sh.folds {
-		if slices.ContainsFunc(f.rows, func(row string) bool { _, vouched := expected[row]; return vouched }) {
+		if slices.ContainsFunc(f.rows, func(row string) bool { _, vouched := sh.turn.Versions[row]; return vouched }) {
 			sh.checkNotes(f.specs[0].Target)
 		}
 	}
@@ -308,7 +316,7 @@ func (sh *share) Exec(_ context.Context, prepare ...wire.Query) ([]wire.Result, 
 		if sh.err != nil {
 			return nil, sh.err
 		}
-		sh.updateRows(sh.expected)
+		sh.updateRows()
 	}
 	results, err := sh.send(prepare...)
 	sh.err = err

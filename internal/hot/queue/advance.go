@@ -54,7 +54,11 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 	}
 	a.startBatches()
 	if a.scouts != nil {
-		q.actions = append(q.actions, Scout{a.scouts})
+		traces := make([]Trace, len(a.scouts))
+		for i, name := range a.scouts {
+			traces[i] = q.rows[name].trace
+		}
+		q.actions = append(q.actions, Scout{a.scouts, traces})
 	}
 	if now.Sub(q.swept) > keptFor {
 		q.sweep(now)

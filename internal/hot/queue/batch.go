@@ -43,12 +43,14 @@ type Turn struct {
 	Go bool // if not, the batch must fail
 	// Versions has those rows that no foreigner may have changed. A change of any other is only to be reported.
 	Versions map[string]uint32
+	Traces   map[string]Trace // that the batch's own must follow, in those rows
 }
 
 // Outcome is how a batch has ended.
 type Outcome struct {
 	Decided  bool              // it is committed, or may be: its members are done
 	Found    map[string]uint32 // the versions in which it found the rows that it has locked
+	Traces   map[string]Trace  // of those locks
 	Left     map[string]uint32 // the versions that it gave to rows
 	Doubt    bool              // those are unknown
 	Held     []string          // rows that others had locked
@@ -198,7 +200,10 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 	}
 	if turn.Go {
 		b.lane.reckon(now)
-		b.turned, turn.Versions = now, map[string]uint32{}
+		b.turned, turn.Versions, turn.Traces = now, map[string]uint32{}, map[string]Trace{}
+		for _, r := range b.rows {
+			turn.Traces[r.name] = r.lastTrace()
+		}
 		for _, t := range b.members {
 			for _, r := range t.rows {
 				if t.ticket != nil && t.ticket.covers(r) || t.IDs && !b.Careful {
@@ -223,8 +228,9 @@ func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 		}
 	}
 	for _, r := range b.rows {
+		alone := r.follow(o.Traces[r.name], o.Found[r.name], now)
 		r.batches = without(r.batches, b)
-		r.learn(now, b, o)
+		r.learn(now, b, o, alone)
 	}
 	for i, t := range b.members {
 		switch t.batch = nil; {
@@ -252,8 +258,8 @@ func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 	}
 }
 
-// learn takes what a batch has found of a row.
-func (r *row) learn(now time.Time, b *Batch, o Outcome) {
+// learn takes what a batch has found of a row. Alone says that no rival has only locked it.
+func (r *row) learn(now time.Time, b *Batch, o Outcome, alone bool) {
 	found, locked := o.Found[r.name]
 	left, known := o.Left[r.name]
 	switch {
@@ -264,7 +270,7 @@ func (r *row) learn(now time.Time, b *Batch, o Outcome) {
 			r.strike(now)
 		}
 	case locked:
-		if r.known && r.version == found {
+		if r.known && r.version == found && alone {
 			r.strikes = max(r.strikes-1, 0)
 		}
 		r.observe(found, now)

@@ -20,8 +20,8 @@
 //     has had that row since.
 //
 // A foreigner shows in the row's version, which the queue knows before it grants a ticket, and which each batch
-// compares under the row's lock. One that only locks the row must report to Overtaken. models/queue.pml checks the
-// order of ids on one row, and the simulation in this package's tests checks all the rules.
+// compares under the row's lock. One that only locks the row reports to Overtaken, or shows in a Trace.
+// models/queue.pml checks the order of ids on one row, and the simulation in this package's tests checks the other rules.
 package queue
 
 import (
@@ -98,6 +98,8 @@ type Request struct {
 
 	IDs  bool // of Ticket and Commit: it draws ids now
 	More bool // of Ticket: it is likely to update further rows
+	// Early, of those too, says that some router may not yet report the locks on its rows.
+	Early bool
 
 	Lane     string // of Commit: its decider
 	Ticketed bool   // of Commit and Hold: it relies on a ticket
@@ -135,7 +137,10 @@ type Answer struct {
 }
 
 // Scout asks for a look at rows, to be reported to Seen.
-type Scout struct{ Rows []string }
+type Scout struct {
+	Rows   []string
+	Traces []Trace // the last of each
+}
 
 // troubled is the cell of the members that have met a lock, or may meet one of their own.
 const troubled = -1
@@ -158,6 +163,7 @@ type txn struct {
 	crowded   bool          // a crowd of its kind has been waiting since
 
 	ticket *ticket
+	early  bool // as any of its requests has said
 	batch  *Batch
 	ended  bool      // while it was in a batch
 	cell   int       // it shares a batch only with members of the same one
@@ -201,7 +207,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	if r.Want != Hold || !t.near || t.held != nil {
 		t.began, t.spent, t.grants, t.crowded = now, min(r.Spent, mostSpent), q.grants, false
 	}
-	t.Request, t.since, t.rows, t.waited = r, now, nil, false
+	t.Request, t.since, t.rows, t.waited, t.early = r, now, nil, false, t.early || r.Early
 	if r.Want == Claim {
 		return
 	}

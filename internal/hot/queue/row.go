@@ -24,6 +24,7 @@ type row struct {
 	version uint32 // its xmin when it was last seen
 	heir    uint32 // a version that is no foreigner's either: that of a holder which kept to the tickets' order
 	known   bool   // nobody whom the queue has let in can have changed it since
+	trace   Trace  // of the last lock that was taken for the queue
 	strikes int    // foreigners since a batch last found it as expected
 
 	contestedSince, struck time.Time // the first and the last of a run of those
@@ -59,6 +60,8 @@ type Sighting struct {
 	Version uint32    // 0 if the row does not exist
 	Settled time.Time // by when that version is known to have been committed
 	Held    bool
+	Trace   Trace
+	Ended   time.Time // by when any outsider's lock had
 }
 
 // Seen answers a Scout.
@@ -67,6 +70,7 @@ func (q *Queue) Seen(now time.Time, name string, s Sighting) {
 	if r == nil || r.state != scouting {
 		return
 	}
+	r.follow(s.Trace, s.Version, s.Ended)
 	r.observe(s.Version, s.Settled)
 	if r.foundFree(now); s.Held {
 		r.foundHeld(now)

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """Ids that are drawn under a hot row's lock show in order, also if a direct connection takes that lock and leaves the row unchanged."""
 from crowd import heat
 from outbox import SCHEMA, page
