@@ -7,6 +7,7 @@
 package shape
 
 import (
+	"bytes"
 	"context"
 	_ "embed"
 	"encoding/json"
@@ -95,6 +96,9 @@ func LoadTable(ctx context.Context, db catalog.Querier, rel *catalog.Relation, s
 	}
 	if !slices.EqualFunc(t.Columns, rel.Columns, func(a *Column, b *catalog.Column) bool { return a.Name == b.Name }) {
 		t.Obstacle = "its table is being changed"
+	}
+	if t.Obstacle == "" && bytes.Contains(text, []byte("'::money")) {
+		t.Obstacle = "its table's definition has an amount of money, which is read by lc_monetary"
 	}
 	return t, nil
 }

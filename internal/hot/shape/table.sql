@@ -102,4 +102,4 @@ SELECT json_build_object(
             SELECT FROM pg_proc WHERE proname IN ('now', 'transaction_timestamp') AND pronamespace::regnamespace::text NOT IN ('pg_catalog', 'cleave')))
         THEN lanname END AS language
     FROM triggers t JOIN pg_language l ON l.oid = prolang WHERE tgrelid = c.oid) x))
-FROM pg_class c WHERE c.oid = $1::text::regclass
+FROM cleave.print_exactly(), pg_class c WHERE c.oid = $1::text::regclass

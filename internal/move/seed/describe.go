@@ -164,7 +164,7 @@ func describe(ctx context.Context, s *store.Store, in scope) (d description, err
 func describeIn(ctx context.Context, tx pgx.Tx, storeName string, in scope) (description, error) {
 	d := description{store: storeName, objects: map[string]definition{}}
 	err := tx.QueryRow(ctx, `SELECT current_setting('server_version_num')::int / 10000 FROM set_config('search_path', 'pg_catalog, pg_temp', true) p,
-		set_config('TimeZone', 'UTC', true) z, set_config('DateStyle', 'ISO', true) d, set_config('jit', 'off', true) j`).Scan(&d.major)
+		set_config('TimeZone', 'UTC', true) z, cleave.print_exactly() d, set_config('jit', 'off', true) j`).Scan(&d.major)
 	if err != nil {
 		return d, err
 	}

@@ -59,7 +59,7 @@ const undumpedSQL = `
 		OR EXISTS (SELECT FROM cleave.index_steps) OR EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending),
 		(` + keyFunctionsSQL + `), concat(
 		(SELECT string_agg(format('%s; SELECT cleave.invalidate_index(%L);', pg_get_indexdef(indexrelid), indexrelid::regclass), '')
-			FROM cleave.failed_indexes),
+			FROM cleave.print_exactly(), cleave.failed_indexes),
 		(SELECT string_agg(format('UPDATE pg_catalog.pg_trigger t SET tgenabled = %L FROM pg_catalog.pg_constraint k '
 				'WHERE k.oid = tgconstraint AND (tgrelid, tgfoid, conrelid, conname) = (%L::regclass, %s, %L::regclass, %L);',
 				tgenabled, tgrelid::regclass, tgfoid::oid, conrelid::regclass, conname), '')

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -189,9 +190,10 @@ func spellOutDefaults(insert *pg.InsertStmt, table *catalog.Relation, timed map[
 // timedDefaults returns them and their OIDs, by column.
 func timedDefaults(ctx context.Context, table *catalog.Relation, db catalog.Querier) (timed map[string]*pg.Node, oids map[string]string, _ error) {
 	var texts map[string]string
-	err := db.QueryRow(ctx, `SELECT json_object_agg(attname, cleave.unshared(pg_get_expr(adbin, adrelid))), json_object_agg(attname, d.oid::text)
-		FROM pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
-		WHERE adrelid = $1::text::regclass AND attgenerated = ''`, table.Qualified).Scan(&texts, &oids)
+	var monetary string
+	err := db.QueryRow(ctx, `SELECT json_object_agg(attname, cleave.unshared(pg_get_expr(adbin, adrelid))), json_object_agg(attname, d.oid::text),
+		current_setting('lc_monetary') FROM cleave.print_exactly(), pg_attrdef d JOIN pg_attribute ON attrelid = adrelid AND attnum = adnum
+		WHERE adrelid = $1::text::regclass AND attgenerated = ''`, table.Qualified).Scan(&texts, &oids, &monetary)
 	if err != nil {
 		return nil, nil, fmt.Errorf("read the defaults of %s: %w", table, err)
 	}
@@ -206,7 +208,27 @@ func timedDefaults(ctx context.Context, table *catalog.Relation, db catalog.Quer
 		}
 		if replace(proto.CloneOf(expression), Parameter(1)) {
 			timed[name] = expression
+			steadyConstants(expression, monetary)
 		}
 	}
 	return timed, oids, nil
+}
+
+// steadyConstants has those constants read as they were printed that a session's lc_monetary or array_nulls would change.
+func steadyConstants(expression *pg.Node, monetary string) {
+	analyze.Replace(expression, func(n *pg.Node) *pg.Node {
+		cast := n.GetTypeCast()
+		constant := cast.GetArg().GetAConst().GetSval()
+		if constant == nil {
+			return nil
+		}
+		_, name := analyze.SplitName(cast.GetTypeName().GetNames())
+		if name != "money" && (cast.GetTypeName().GetArrayBounds() == nil || !strings.Contains(constant.GetSval(), "NULL")) {
+			return nil
+		}
+		null := &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Isnull: true}}}
+		return pg.MakeFuncCallNode([]*pg.Node{pg.MakeStrNode("cleave"), pg.MakeStrNode("read_constant")}, []*pg.Node{
+			cast.GetArg(), pg.MakeAConstStrNode(monetary, 0), {Node: &pg.Node_TypeCast{TypeCast: &pg.TypeCast{Arg: null, TypeName: cast.GetTypeName()}}},
+		}, 0)
+	})
 }

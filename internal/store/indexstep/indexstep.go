@@ -26,7 +26,7 @@ type Index struct {
 const listSQL = `
 	SELECT indexrelid::regclass::text, relname::text, indrelid::regclass::text, pg_get_indexdef(indexrelid),
 		indexrelid IN (SELECT indexrelid FROM cleave.failed_indexes)
-	FROM pg_index JOIN pg_class c ON c.oid = indexrelid
+	FROM cleave.print_exactly(), pg_index JOIN pg_class c ON c.oid = indexrelid
 	WHERE relkind = 'i' AND coalesce(pg_partition_root(indrelid), indrelid) = to_regclass($1)
 		AND indexrelid NOT IN (SELECT index_relid FROM pg_stat_progress_create_index WHERE index_relid IS NOT NULL)`
 

@@ -72,3 +72,19 @@ CREATE FUNCTION cleave.printable(base oid) RETURNS text LANGUAGE sql STABLE SET 
             SELECT FROM cleave.type_parts(base) part, LATERAL (SELECT typoutput FROM pg_type WHERE oid = part OFFSET 0) t
             WHERE (SELECT prosrc FROM pg_proc WHERE oid = typoutput) IN ('xml_out', 'tsqueryout', 'seg_out')) THEN '%s' END
 $$;
+
+-- Goes in the FROM list of a query that prints definitions. Their constants then read back the same in any session, but for
+-- amounts of money and the nulls in arrays, which take cleave.read_constant. It lasts until the transaction's end.
+CREATE FUNCTION cleave.print_exactly() RETURNS void LANGUAGE plpgsql AS $$
+BEGIN
+    SET LOCAL DateStyle = ISO;
+    SET LOCAL IntervalStyle = postgres;
+    SET LOCAL extra_float_digits = 3;
+END $$;
+
+CREATE FUNCTION cleave.read_constant(printed text, monetary text, of_type anyelement) RETURNS anyelement LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp SET array_nulls = on SET lc_monetary = 'C' AS $$
+BEGIN
+    PERFORM set_config('lc_monetary', monetary, true);
+    RETURN printed;
+END $$;
