@@ -78,7 +78,7 @@ func (s *session) dispatch(r *request) (string, error) {
 }
 
 func (s *session) commitsAtOnce(r *request) bool {
-	return r.alone && s.tx.state == implicit && r.Kind < analyze.Maintenance && r.ranAt != nil && r.ranAt.Begun() && !s.deferral.any()
+	return s.tx.Alone && s.tx.state == implicit && r.Kind < analyze.Maintenance && r.ranAt != nil && r.ranAt.Begun() && !s.deferral.any()
 }
 
 // givesWayToChildren says whether a lone statement that removes parents has been a deadlock's victim while it held them and waited for

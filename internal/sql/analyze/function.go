@@ -139,8 +139,8 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 	if f.Path != nil {
 		s.path = f.Path
 	}
-	s = scope{path: s.path, fixed: f.Extension != "", afresh: s.afresh || f.Volatile}
-	if !a.first(f, fmt.Sprintf("%q %t", s.path, s.afresh)) {
+	s = scope{path: s.path, fixed: f.Extension != "", afresh: s.afresh || f.Volatile, fired: s.fired}
+	if !a.first(f, fmt.Sprintf("%q %t %t", s.path, s.afresh, s.fired)) {
 		return
 	}
 	a.depend(s, f.Uses, false)

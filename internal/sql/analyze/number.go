@@ -131,8 +131,9 @@ func (a *analysis) numbersInExpression(s scope, m message) {
 		a.plan.State.NamesDatabase = true
 	}
 	if n, ok := m.(*pg.ColumnRef); ok {
-		_, name := SplitName(n.Fields)
-		a.namesXmin = a.namesXmin || name == "xmin"
+		if _, name := SplitName(n.Fields); name == "xmin" {
+			a.xmin.read(s)
+		}
 	}
 	if !s.own {
 		a.numbersInCode(m)
@@ -210,9 +211,17 @@ func (o *catalogOIDs) keep(m message) bool {
 	return true
 }
 
+// ownRows follows xmin, which code compares with its transaction's id to tell its own rows. An id that only a trigger or a
+// default asks for, as an audit's does, cannot meet the xmin of the query itself.
+type ownRows struct{ inQuery, inFired, idInQuery bool }
+
+func (o *ownRows) read(s scope) { o.inQuery, o.inFired = o.inQuery || !s.fired, o.inFired || s.fired }
+
+func (o *ownRows) mayMeetID() bool { return o.inFired || o.inQuery && o.idInQuery }
+
 // numbersInFunctions comes once they have all been followed.
 func (a *analysis) numbersInFunctions() {
-	if a.namesXmin && a.plan.State.UsesOwnID() {
+	if a.xmin.mayMeetID() && a.plan.State.UsesOwnID() {
 		a.needsFirstStore("a row's xmin, beside the transaction's id,")
 	}
 	if a.oids.read && a.oids.passed {
@@ -227,6 +236,7 @@ func (a *analysis) numbersInCall(s scope, function string, first *pg.Node) {
 	switch l := &a.plan.State; {
 	case IsOwnID(function) && !s.fixed:
 		a.needsFirstStore(cmp.Or(l.FirstOnly, ownID))
+		a.xmin.idInQuery = a.xmin.idInQuery || !s.fired
 		a.plan.MayWrite = true // so that the id's transaction has the outcome of the whole
 	case transactionID.MatchString(function):
 		a.needsFirstStore("a transaction id or snapshot")

@@ -28,7 +28,7 @@ type analysis struct {
 	spelled   *catalog.Relation     // the table whose defaults can be written into the statement
 	cascading []*catalog.ForeignKey // the actions that have led here
 
-	namesXmin      bool // it reads that column, in any code
+	xmin           ownRows
 	readsClass     bool // its own text reads pg_class
 	readsSettings  bool // its own text reads pg_settings
 	listsSequences bool // it reads pg_sequences
@@ -49,6 +49,7 @@ type scope struct {
 	own    bool // in the client's text, not in a function
 	stored bool // in a view, default or the like
 	fixed  bool // in code that no store rewrites
+	fired  bool // in a trigger or a default, or in what those call
 	lock   bool // under FOR UPDATE or the like
 
 	afresh   bool // in a volatile function or a DO block, each of whose queries has a snapshot of its own

@@ -61,7 +61,9 @@ func (a *analysis) policies(s scope, r *catalog.Relation) {
 func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	s.stored = true
 	a.noteClock(d.Clock)
-	a.namesXmin = a.namesXmin || d.Xmin
+	if d.Xmin {
+		a.xmin.read(s)
+	}
 	a.plan.State.KeysByPID = a.plan.State.KeysByPID || queriesByPID(d)
 	if d.TableOID {
 		a.needsFirstStore("an OID that a view gives")
@@ -189,12 +191,14 @@ func (a *analysis) defaults(s scope, r *catalog.Relation, given []string) {
 		if s.own && r.Root == a.spelled && r.HasRows() && IsSpelled(c) {
 			a.plan.Time.InText, d.Clock = true, catalog.NoClock
 		}
+		s.fired = true
 		a.depend(s, d, false)
 	}
 }
 
 // triggers adds the triggers that may fire, and says whether one of them can change the new row.
 func (a *analysis) triggers(s scope, r *catalog.Relation, events catalog.Event, columns []string) (rewrites bool) {
+	s.fired = true
 	for _, t := range r.Triggers {
 		fired := t.Events & events
 		if fired == 0 || fired == catalog.Update && t.Columns != nil && !sets(columns, t.Columns) {

@@ -2,8 +2,8 @@ package catalog
 
 import (
 	"cmp"
-	"fmt"
 	"errors"
+	"fmt"
 	"slices"
 	"strconv"
 )
