@@ -312,6 +312,7 @@ func (s *Store) publish(ctx context.Context, node *pgxpool.Config, started time.
 	}
 	s.failure = nil
 	s.endOutage()
+	s.set.reach.note(false)
 	if next.givenUp {
 		s.woke.Store(nil)
 	}

@@ -49,6 +49,7 @@ type Set struct {
 	done   sync.WaitGroup
 
 	activity activity
+	reach    reach
 	outdated chan struct{}
 	installs bool // cleave's schema, where it is missing
 }
@@ -67,7 +68,7 @@ func Inspect(c *config.Cluster) (*Set, error) { return open(c, nil, false) }
 
 func open(c *config.Cluster, router Router, installs bool) (*Set, error) {
 	ctx, stop := context.WithCancel(context.Background())
-	set := &Set{ctx: ctx, stop: stop, installs: installs, outdated: make(chan struct{}, 1)}
+	set := &Set{ctx: ctx, stop: stop, installs: installs, outdated: make(chan struct{}, 1), reach: reach{lost: make(chan struct{})}}
 	for i, sc := range c.Stores {
 		nodes, err := nodeConfigs(c, sc)
 		if err != nil {
@@ -94,6 +95,9 @@ func open(c *config.Cluster, router Router, installs bool) (*Set, error) {
 				s.follow(ctx, node)
 			})
 		}
+	}
+	if router != nil {
+		set.done.Go(func() { set.watchReach(ctx) })
 	}
 	return set, nil
 }
@@ -219,7 +223,8 @@ func (s *Store) renewedSince(ctx context.Context, moment time.Time) (*Grant, err
 
 func (s *Store) await(ctx context.Context, good func(*Grant) bool) (*Grant, error) {
 	var impatient <-chan time.Time
-	for {
+	var cutOff <-chan struct{}
+	for _, limited := ctx.Deadline(); ; {
 		s.mu.Lock()
 		g, changed := s.Want(), s.changed
 		s.mu.Unlock()
@@ -229,8 +234,13 @@ func (s *Store) await(ctx context.Context, good func(*Grant) bool) (*Grant, erro
 		if s.router == nil { // a command is told of a wrong store or format, and does not wait for it
 			impatient = time.After(mismatchPatience)
 		}
+		if limited { // any other wait is not a client's
+			cutOff = s.set.CutOff()
+		}
 		select {
 		case <-changed:
+		case <-cutOff:
+			return nil, ErrCutOff
 		case <-impatient:
 			if mismatch := s.mismatch(); mismatch != nil {
 				return nil, mismatch

@@ -56,6 +56,14 @@ const (
 	DoubtAfter = 500 * time.Millisecond
 )
 
+// A router that is cut off, as it sees itself.
+const (
+	// SuspectAfter is the silence of all its stores after which it calls their servers.
+	SuspectAfter = 300 * time.Millisecond
+	// UnansweredLimit is how long it then waits for any of them, before it fails its clients' work.
+	UnansweredLimit = time.Second
+)
+
 // A flip.
 const (
 	// FlipDeadline is how long a group may be without an open owner before anyone may finish or undo its flip.

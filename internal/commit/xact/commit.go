@@ -149,7 +149,7 @@ func (c *Committer) begin(ctx context.Context, participants []Participant, decid
 			return nil, err
 		}
 	}
-	t := &transaction{life: c.stores.Context(), decider: decider, doubts: c.doubts[decider.Index]}
+	t := &transaction{life: c.stores.Context(), cutOff: c.stores.CutOff(), decider: decider, doubts: c.doubts[decider.Index]}
 	t.id = ID{Decider: decider.Name, Era: g.State.Era, Serial: c.serial.Add(1)}
 	names := make([]string, 0, len(participants))
 	for _, p := range participants {
@@ -176,6 +176,7 @@ func notApplied(cause error) error {
 
 type transaction struct {
 	life         context.Context // work that a client no longer waits for goes on until this ends
+	cutOff       <-chan struct{}
 	id           ID
 	decider      *store.Store
 	doubts       *inquiries
@@ -214,13 +215,13 @@ func (t *transaction) abandon() {
 			go func() { _, _ = t.resolve() }()
 		}
 	}
-	_, _ = within(rollbackPatience, func() error { known.Wait(); return nil })
+	_, _ = t.within(rollbackPatience, func() error { known.Wait(); return nil })
 }
 
 // conclude finishes the participants after a decision that succeeded, or that ended in doubt.
 func (t *transaction) conclude(doubt error) error {
 	var committed atomic.Bool
-	done, err := within(patience, func() error {
+	done, err := t.within(patience, func() error {
 		if doubt != nil {
 			if err := t.settleDoubt(doubt); err != nil {
 				return err
@@ -315,8 +316,8 @@ func each(participants []*participant, work func(*participant) error) error {
 	return errors.Join(errs...)
 }
 
-// within waits for work, but no longer than limit. Work that is late goes on.
-func within(limit time.Duration, work func() error) (done bool, err error) {
+// within waits for work, but no longer than limit, nor once the router is cut off. Work that is late goes on.
+func (t *transaction) within(limit time.Duration, work func() error) (done bool, err error) {
 	result := make(chan error, 1)
 	go func() { result <- work() }()
 	timer := time.NewTimer(limit)
@@ -325,6 +326,7 @@ func within(limit time.Duration, work func() error) (done bool, err error) {
 	case err := <-result:
 		return true, err
 	case <-timer.C:
-		return false, nil
+	case <-t.cutOff:
 	}
+	return false, nil
 }

@@ -154,6 +154,7 @@ func (tx *Tx) Close() {
 func (c *Cluster) Watch(coordinators *rpc.Client) {
 	go c.watchDeadlocks(coordinators)
 	go c.watchOutages()
+	go c.watchReach()
 }
 
 func (c *Cluster) transactions(yield func(*Tx) bool) {

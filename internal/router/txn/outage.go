@@ -1,10 +1,14 @@
 package txn
 
 import (
+	"context"
+	"errors"
 	"slices"
 	"time"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
+	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -49,4 +53,45 @@ func (tx *Tx) giveUpOn(at *store.Store) {
 	if slices.ContainsFunc(slices.Concat(tx.underWay.Reads, tx.underWay.Writes, tx.underWay.Locks, tx.underWay.Sequences), there) {
 		tx.cancel(sqlstate.Errorf(sqlstate.Retry, "store %s has no primary", at.Name))
 	}
+}
+
+// watchReach ends every wait of a client's for as long as the router is cut off. Its connections to the stores are closed by then.
+func (c *Cluster) watchReach() {
+	const every = 50 * time.Millisecond
+	cause := sqlstate.Errorf(sqlstate.Retry, "%v", store.ErrCutOff)
+	cause.Hint = "Run the transaction again, through another router."
+	ended := make([]*store.Primary, len(c.stores.All()))
+	for sleep.For(c.life, every) {
+		select {
+		case <-c.stores.CutOff():
+			for i, at := range c.stores.All() {
+				if g := at.Last(); g != nil && g.Primary != ended[i] && errors.Is(context.Cause(g.Context()), store.ErrCutOff) {
+					ended[i] = g.Primary
+					go c.endLeftovers(at, time.Now().Add(-timing.UnansweredLimit/2))
+				}
+			}
+			for tx := range c.transactions {
+				tx.mu.Lock()
+				tx.cancel(cause)
+				tx.mu.Unlock()
+			}
+		default:
+		}
+	}
+}
+
+// endLeftovers ends this router's backends from before a cut, once it is back. Their store may not hear for seconds that their
+// connections are closed, and no coordinator frees the locks of a router that has a lease.
+func (c *Cluster) endLeftovers(at *store.Store, before time.Time) {
+	_ = at.Retry(c.life, func(g *store.Grant) error { // it fails only when the router stops
+		_, err := g.Pool.Exec(c.life, `
+			SELECT CASE WHEN wait_event IS DISTINCT FROM 'SyncRep' THEN pg_terminate_backend(pid) END FROM pg_stat_activity
+			WHERE backend_start < now() - $3::interval AND datname = current_database()
+				AND pid IN (SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = $1 AND objid = $2 AND objsubid = 2)`,
+			xact.OriginLockClass, uint32(xact.OriginOf(c.stores.RouterID())), time.Since(before))
+		if sqlstate.Of(err) != "" { // such as for want of the right
+			return nil
+		}
+		return err
+	})
 }

@@ -1,0 +1,124 @@
+package store
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
+)
+
+// Work waits out a failover, since the standbys answer meanwhile. A router that hears from no server at all is cut off itself, which
+// nobody will mend in a moment. So it fails its clients' work in time for them to turn to another.
+
+const (
+	mostCalled  = 9
+	callEvery   = timing.UnansweredLimit / 4
+	silenceStep = 50 * time.Millisecond
+)
+
+// ErrCutOff ends the work of such a router.
+var ErrCutOff = errors.New("this router is cut off from the stores")
+
+type reach struct {
+	mu   sync.Mutex
+	lost chan struct{}
+	is   bool
+}
+
+// CutOff returns a channel that is closed once this router is cut off.
+func (set *Set) CutOff() <-chan struct{} {
+	set.reach.mu.Lock()
+	defer set.reach.mu.Unlock()
+	return set.reach.lost
+}
+
+func (r *reach) note(cutOff bool) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	switch {
+	case cutOff && !r.is:
+		slog.Warn("no store answers, so work is refused until one does")
+		close(r.lost)
+	case !cutOff && r.is:
+		r.lost = make(chan struct{})
+	}
+	r.is = cutOff
+}
+
+func (set *Set) watchReach(ctx context.Context) {
+	for sleep.For(ctx, silenceStep) {
+		if !set.silent() {
+			continue
+		}
+		if set.anyAnswers(ctx) || !set.silent() {
+			set.reach.note(false)
+			sleep.For(ctx, callEvery)
+			continue
+		}
+		set.reach.note(true)
+		for _, s := range set.stores {
+			if g := s.Last(); g != nil && s.silence() >= timing.SuspectAfter {
+				g.end(ErrCutOff)
+			}
+		}
+	}
+}
+
+// silent says whether every store that the router wants has kept it waiting.
+func (set *Set) silent() bool {
+	return set.First().Last() != nil && set.First().silence() >= timing.SuspectAfter &&
+		!slices.ContainsFunc(set.stores, func(s *Store) bool { return s.Last().Valid() })
+}
+
+// anyAnswers is also true if there is only one server, whose silence may as well be its own, or if this process has stood still.
+func (set *Set) anyAnswers(ctx context.Context) bool {
+	var servers []*pgconn.Config
+	for _, s := range set.stores {
+		for _, node := range s.nodes.all() {
+			servers = append(servers, &node.ConnConfig.Config)
+		}
+	}
+	if len(servers) < 2 {
+		return true
+	}
+	ctx, answered := context.WithCancel(ctx)
+	defer answered()
+	for range timing.UnansweredLimit / callEvery {
+		for _, server := range servers[:min(len(servers), mostCalled)] {
+			go func() {
+				if answers(ctx, server) {
+					answered()
+				}
+			}()
+		}
+		if start := time.Now(); !sleep.For(ctx, callEvery) || time.Since(start) > 2*callEvery {
+			return true
+		}
+	}
+	return ctx.Err() != nil
+}
+
+// answers asks what needs no login. A machine that refuses the connection has answered too.
+func answers(ctx context.Context, server *pgconn.Config) bool {
+	network, addr := pgconn.NetworkAddress(server.Host, server.Port)
+	conn, err := new(net.Dialer).DialContext(ctx, network, addr)
+	if err != nil {
+		return errors.Is(err, syscall.ECONNREFUSED) || errors.Is(err, syscall.ENOENT)
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
+	request, _ := new(pgproto3.SSLRequest).Encode(nil)
+	_, _ = conn.Write(request) // the read fails too
+	_, err = conn.Read(make([]byte, 1))
+	return !errors.Is(err, net.ErrClosed)
+}
