@@ -5,5 +5,11 @@
 - **Cause:** A writer passes the whole store's barrier, since its client may have seen that commit on the decider.
 - **Fix:** The cuts in this script are [mended](healthy-stores-fail-while-a-third-is-down.md). The writers are not. One could skip the commit in doubt
   only if no reader that passed it as undecided has yet to take its snapshot, and no store knows that. Skipping it blindly would break P6.
+- **Why the script cannot pass:** It also reads other rows of the table in doubt. No query can see whether a prepared transaction has inserted a row that a
+  filter would match, so that read can only wait, or risk P6.
+- **Designs for the writers, none of them coded:** Let a writer skip a commit that shares no table with it, and
+  - have readers mark crossed tables as watched too. That frees only tables that nobody reads with another, and misses a write that checks two parents, which marks nothing;
+  - or announce the skip, and fail the statements under way. A procedure that commits, and a `SERIALIZABLE` snapshot, cannot be failed afterwards;
+  - or wait out the store's older statements. A paused router may not have sent its own yet.
 - **Test:** `test/finds/record/outage-stops-work-in-other-stores.py`, which is expected to fail
 - **Cost:** None.

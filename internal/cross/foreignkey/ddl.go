@@ -181,20 +181,23 @@ func (c *SchemaChange) follow(cmd *pg.AlterTableCmd, table *catalog.Relation, l 
 			if cmd.GetDef().GetPartitionCmd().GetConcurrent() {
 				return refusal("Leave out CONCURRENTLY.", "a partition of %s cannot be detached concurrently, because routers enforce foreign key %q", table, key.Name)
 			}
-			c.attached = append(c.attached, key.Name)
-			attaches := cmd.Subtype == pg.AlterTableType_AT_AttachPartition
-			if attaches == (key.Child == table.Root) && (key.Validated || !attaches) {
-				c.recheck = append(c.recheck, key.StandInID)
-			}
-			if !attaches && key.Child == table.Root {
-				c.left = append(c.left, key)
-			}
-			if !attaches && key.Child != table.Root && !key.Validated {
-				c.detached = append(c.detached, key)
-			}
+			c.followPartition(key, table, cmd.Subtype == pg.AlterTableType_AT_AttachPartition)
 		}
 	}
 	return nil
+}
+
+func (c *SchemaChange) followPartition(key *catalog.ForeignKey, table *catalog.Relation, attaches bool) {
+	ofChild := key.Child == table.Root
+	c.attached = append(c.attached, key.Name)
+	if attaches == ofChild && (key.Validated || !attaches) {
+		c.recheck = append(c.recheck, key.StandInID)
+	}
+	if !attaches && ofChild {
+		c.left = append(c.left, key)
+	} else if !attaches && !key.Validated {
+		c.detached = append(c.detached, key)
+	}
 }
 
 // liftFor takes a stand-in out of the way of a change to one of its columns. A retyped or recomputed key comes back as a new one.
