@@ -85,9 +85,9 @@ func (x *executor) excludingChildren(homes []*store.Store, r *request, run func(
 }
 
 // yieldingToChildren runs a statement. If that has removed a parent whose child is under way, it gives back its rows, waits, and
-// starts over. One outside a transaction block does so only if it deadlocks.
+// starts over.
 func (x *executor) yieldingToChildren(homes []*store.Store, r *request, run func() (string, error)) (string, error) {
-	if !r.Notes || r.alone || len(homes) > 1 || x.tx.KeepsSnapshot() || !slices.ContainsFunc(r.Changes, namesParents) || !x.repeatable(r) {
+	if !r.Notes || len(homes) > 1 || x.tx.KeepsSnapshot() || !slices.ContainsFunc(r.Changes, namesParents) || !x.repeatable(r) {
 		return run()
 	}
 	p, start := x.tx.Participant(homes[0]), x.out.Mark()
