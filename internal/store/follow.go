@@ -26,6 +26,9 @@ const (
 	crowd = 32
 )
 
+// probeSoon ends the wait for a node that has lost its power and come back. It has forgotten the connection, and says so only when asked.
+var probeSoon = net.KeepAliveConfig{Enable: true, Idle: time.Second, Interval: time.Second, Count: 15}
+
 var errStandby = errors.New("the node is a standby")
 
 // follow tries one node whenever the store's lease is getting old, and renews there for as long as that works.
@@ -210,7 +213,7 @@ func (s *Store) connectIfPrimary(ctx context.Context, node *pgxpool.Config) (con
 	dialing, cancel := context.WithTimeout(ctx, loginTimeout)
 	defer cancel()
 	c := node.ConnConfig.Copy()
-	c.DialFunc = (&net.Dialer{Timeout: connectTimeout}).DialContext
+	c.DialFunc = (&net.Dialer{Timeout: connectTimeout, KeepAliveConfig: probeSoon}).DialContext
 	c.OnNotification = func(*pgconn.PgConn, *pgconn.Notification) { s.Kick() }
 	if conn, err = pgx.ConnectConfig(dialing, c); err != nil {
 		return nil, started, err
