@@ -23,6 +23,7 @@ type attempt struct {
 	before traffic.Transaction // what its transaction had used
 	copied *txtime.CopyScanner // reads its COPY input, if that may spell a time
 	heard  string              // the routine whose notices another store has sent already
+	told   bool                // its client has been given a notice, which may show an id
 }
 
 // countError records an error that the client is about to be told, as told.

@@ -214,6 +214,7 @@ func (rec *recorder) Notice(n *pgconn.Notice) {
 	if st := rec.current(); n.Code == sqlstate.KeyNote {
 		rec.keys.Note(st.number, n)
 	} else {
+		rec.s.attempt.told = true
 		st.answer.Notice((*pgconn.Notice)(wire.Encoded((*pgconn.PgError)(n), rec.s.env.encoding)))
 	}
 }

@@ -70,6 +70,7 @@ func (rl *relay) Notice(n *pgconn.Notice) {
 	if store.Unreplicated(n) { // of a statement that commits by itself, after which the router waits again
 		return
 	}
+	s.attempt.told = true
 	s.out.Notice((*pgconn.Notice)(wire.Encoded((*pgconn.PgError)(n), s.env.encoding)))
 	_ = s.out.Flush() // a client that has gone is noticed at the next read
 }

@@ -10,7 +10,7 @@ import (
 )
 
 // A client may store an id in another store while the transaction that drew it is still open. On one PostgreSQL that commit would make
-// the draw durable too. So an open transaction is shown no row until its draws would survive a failover.
+// the draw durable too. So a statement that gives an open transaction rows or notices ends only once its draws would survive a failover.
 
 // unkept is what a transaction has drawn since it was last shown a row.
 type unkept struct {
@@ -47,7 +47,7 @@ func (s *session) dispatchInside(r *request) (string, error) {
 	if s.tx.state == noTransaction || r.convoy != nil { // see runWrites and convoyFor
 		return tag, err
 	}
-	if s.tx.unkept.note(r.Plan); err != nil || !showsRows(r.Plan) {
+	if s.tx.unkept.note(r.Plan); err != nil || !showsRows(r.Plan) && !s.attempt.told {
 		return tag, err
 	}
 	if err = s.keepDraws(); err == nil {
@@ -80,7 +80,7 @@ func (w *writes) keepDraws(end int) error {
 	for _, st := range w.steps {
 		w.s.tx.unkept.note(st.Plan)
 	}
-	if !slices.ContainsFunc(w.steps[:end], func(st *step) bool { return showsRows(st.Plan) }) {
+	if !slices.ContainsFunc(w.steps[:end], func(st *step) bool { return showsRows(st.Plan) || w.s.attempt.told }) {
 		return nil
 	}
 	return w.s.keepDraws()

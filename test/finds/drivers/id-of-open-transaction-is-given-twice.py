@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """An id that RETURNING has shown, and that another session has stored in another store while its transaction was open, is not given
 again after a failover. Nor is one of a pipeline, one that was read back, one of an insert that is deferred behind a hot row, or one that
-a cursor or dynamic SQL has drawn. CONTROL=1 lets the log reach the standbys.
+a cursor or dynamic SQL has drawn, or a notice has shown. CONTROL=1 lets the log reach the standbys.
 """
 import pathlib
 import signal
@@ -41,6 +41,13 @@ def dynamic(conn: psycopg.Connection, table: str) -> list[tuple[int]]:
     return conn.execute("SELECT draw('dynamic_id_seq')").fetchall()
 
 
+def noticed(conn: psycopg.Connection, table: str) -> list[tuple[int]]:
+    told = []
+    conn.add_notice_handler(lambda notice: told.append((int(notice.message_primary),)))
+    conn.execute(f"DO $$ DECLARE i int; BEGIN {NEW.format(table)} INTO i; RAISE NOTICE '%', i; END $$")
+    return told
+
+
 def show(table: str) -> None:
     logger = loggers[table]
     try:
@@ -49,7 +56,7 @@ def show(table: str) -> None:
         print(f"{table}: {error}")
 
 
-ways = {"plain": returned, "pipelined": pipelined, "read_back": read_back, "deferred": returned, "fetched": fetched, "dynamic": dynamic}
+ways = {"plain": returned, "pipelined": pipelined, "read_back": read_back, "deferred": returned, "fetched": fetched, "dynamic": dynamic, "noticed": noticed}
 with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool:
     dsn = c.routers()[0]
     app = connect(dsn)

@@ -2,6 +2,7 @@
 """An order stays deferred when the store of its parent fails over. Hundreds that each lock the hot row and commit alone take
 seconds. CONTROL=1 leaves the primary alone.
 """
+# Judges time.
 import signal
 
 from crowd import SELL, STOCK, heat
@@ -21,7 +22,7 @@ with cluster(routers=1) as c:
         buyer.execute("BEGIN"), buyer.execute(SELL)
         send(primary * fault, signal.SIGKILL)
         buyer.execute("INSERT INTO orders VALUES (1)")
-        free = answer(store, "SELECT xmax::text = '0' OR pg_xact_status(xmax::text::xid8) <> 'in progress' FROM stock WHERE id = 1")
+        free = answer(store, "SELECT count(*) = 0 FROM pg_locks WHERE relation = 'stock'::regclass AND mode = 'RowExclusiveLock'")
         buyer.execute("COMMIT")
         return free == [(True,)]
 
