@@ -1,6 +1,7 @@
 package router
 
 import (
+	"bytes"
 	"slices"
 
 	"cleave/internal/pg/wire"
@@ -32,10 +33,26 @@ func (s *sessionState) tellBuiltIns(r *request, give string, tell wire.Query) {
 		}
 	}
 	r.alone = false
-	for i := len(s.tx.log) - 1; i >= 0 && s.tx.log[i].told; i-- {
-		if s.tx.log[i].query.SQL == tell.SQL {
-			s.tx.log = slices.Delete(s.tx.log, i, i+1)
+	s.tx.tell(tell)
+}
+
+// tell logs a query in place of its like, unless something that may undo that has come since. A long text is kept once.
+func (tx *transaction) tell(q wire.Query) {
+	holds := true
+	for i, l := range slices.Backward(tx.log) {
+		if holds = holds && l.told; l.query.SQL != q.SQL {
+			continue
 		}
+		same := slices.EqualFunc(l.query.Params, q.Params, bytes.Equal)
+		switch {
+		case same && holds:
+			return
+		case same:
+			q = l.query
+		case holds:
+			tx.log = slices.Delete(tx.log, i, i+1)
+		}
+		break
 	}
-	s.tx.record(logged{query: tell, told: true}, nil)
+	tx.record(logged{query: q, told: true}, nil)
 }
