@@ -99,6 +99,37 @@ func TestAnOutboxThatFourWritersPinStopsGrowingWhenOneEnds(t *testing.T) {
 	m.await("an empty outbox", is(`NOT EXISTS (TABLE cleave.outbox_1)`))
 }
 
+func TestOutboxStaysSmallBesideManyLongWriters(t *testing.T) {
+	m := newMove(t, `CREATE TABLE t (id serial PRIMARY KEY, n int); CREATE TABLE bare (n int)`, `SELECT`)
+	m.options.rotateBytes = 1
+	m.follow()
+	awaitEmptySlot := func() {
+		m.await("an empty slot", func() bool {
+			return m.number(m.owner.app, `SELECT pg_relation_size('cleave.outbox_1_' || last_value) FROM cleave.outbox_1_slot`) == 0
+		})
+	}
+	var long []*pgx.Conn
+	for i := range 5 {
+		long = append(long, pgtest.Connect(t, m.owner.dsn))
+		m.exec(long[i], `BEGIN; INSERT INTO t DEFAULT VALUES; INSERT INTO bare VALUES (0)`)
+		awaitEmptySlot()
+	}
+	for range 3 {
+		m.write(`INSERT INTO t (n) SELECT generate_series(1, 500); UPDATE t SET id = -id WHERE n = 1; DELETE FROM t WHERE n = 2;
+			INSERT INTO bare SELECT generate_series(1, 500); UPDATE bare SET n = -n WHERE n = 1; DELETE FROM bare WHERE n = 2`)
+		m.await("an empty outbox", func() bool { return m.number(m.owner.app, `SELECT count(*) FROM cleave.outbox_1`) == 0 })
+		m.requireSame()
+	}
+	for _, conn := range long {
+		m.exec(conn, `COMMIT`)
+	}
+	m.requireSame()
+	_ = m.stop()
+	m.pair(m.owner, "")
+	require.NoError(t, Remove(t.Context(), 1, m.owner.Store))
+	require.Zero(t, m.number(m.owner.app, `SELECT count(*) FROM pg_class WHERE relname ~ '^outbox_'`))
+}
+
 func TestOutboxStaysSmallBesideALongTransaction(t *testing.T) {
 	m := newMove(t, stockSchema, stockRows)
 	m.options.rotateBytes = 1

@@ -38,6 +38,22 @@ REVOKE ALL ON FUNCTION cleave.hush_capture, cleave.is_hushed FROM PUBLIC;
 CREATE FUNCTION cleave.outbox_slots() RETURNS SETOF int LANGUAGE sql IMMUTABLE
 BEGIN ATOMIC SELECT generate_series(0, 3); END;
 
+-- Those, and the ones that a group has been given while long transactions pinned the others. These are heirs of slot 0.
+CREATE FUNCTION cleave.slots_of(group_id int) RETURNS SETOF int LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT generate_series(0, max(s) + (SELECT count(*)::int FROM pg_inherits WHERE inhparent = format('cleave.outbox_%s_0', group_id)::regclass))
+    FROM cleave.outbox_slots() s
+$$;
+
+-- Only a table with no key fills n (1 for a row that came, -1 for one that went) and place. A B-tree would make all
+-- writers queue for its last page. This index costs them little, and matters only if a slot grows large.
+CREATE FUNCTION cleave.create_slot(group_id int, slot int) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning AS $$
+    SELECT cleave.hush_capture(true), cleave.run_own_ddl(format(
+        'CREATE TABLE cleave.outbox_%1$s_%2$s (xid bigint NOT NULL, relation oid NOT NULL, key text COLLATE "C", n int2, place tid) %3$s
+        WITH (autovacuum_enabled = off); CREATE INDEX ON cleave.outbox_%1$s_%2$s USING brin (xid) WITH (pages_per_range = 16)',
+        group_id, slot, CASE WHEN slot NOT IN (SELECT cleave.outbox_slots()) THEN format('INHERITS (cleave.outbox_%s_0)', group_id) END)), cleave.hush_capture(false)
+$$;
+REVOKE ALL ON FUNCTION cleave.create_slot FROM PUBLIC;
+
 -- The slot for the transaction's next entry: the one that it has written before, or else the current one. Any slot is safe.
 CREATE FUNCTION cleave.outbox_slot(setting text, counter regclass) RETURNS bigint LANGUAGE sql
 RETURN coalesce(nullif(current_setting(setting, true), ''), set_config(setting, pg_sequence_last_value(counter)::text, true))::bigint;
@@ -174,17 +190,19 @@ CREATE FUNCTION cleave.outbox_key(layout jsonb, of_row text) RETURNS text LANGUA
     ) END
 $$;
 
--- The statements that note one row, or all that a statement has inserted, in whichever slot is current. If none is, CASE fails the write.
+-- The statements that note one row, or all that a statement has inserted, in whichever slot is current. If none is, the write fails.
+-- Only the usual slots have a plan that is kept.
 CREATE FUNCTION cleave.capture_statement(group_id int, rel oid, layout jsonb, of_row text) RETURNS text
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT 'CASE ' || string_agg(format(
-        'WHEN capture.slot OPERATOR(pg_catalog.=) %s THEN INSERT INTO cleave.outbox_%s_%1$s '
-        'SELECT pg_catalog.pg_current_xact_id()::pg_catalog.text::pg_catalog.int8, ''%3$s'', %4$s%5$s;',
-        slot, group_id, rel, cleave.outbox_key(layout, of_row), CASE
-            WHEN of_row = 'cleave_inserted' THEN ' FROM cleave_inserted'
-            WHEN layout->'key' = 'null' THEN format(', %s, %s.ctid', CASE of_row WHEN 'NEW' THEN 1 ELSE -1 END, of_row) END),
-        E'\n') || ' END CASE;'
-    FROM cleave.outbox_slots() slot
+    SELECT format('CASE %s ELSE EXECUTE pg_catalog.concat(%L, capture.slot, %L) %s; END CASE;',
+        (SELECT string_agg(format('WHEN capture.slot OPERATOR(pg_catalog.=) %s THEN %2$s%1$s%3$s%4$s;', slot, head, entry, fields), E'\n') FROM cleave.outbox_slots() slot),
+        head, entry || CASE WHEN bulk THEN fields WHEN keyless THEN '$1, $2, $3' ELSE '$1' END, CASE WHEN NOT bulk THEN 'USING ' || fields END)
+    FROM (VALUES (of_row = 'cleave_inserted', layout->'key' = 'null')) kind (bulk, keyless),
+        format('INSERT INTO cleave.outbox_%s_', group_id) head,
+        format(' SELECT pg_catalog.pg_current_xact_id()::pg_catalog.text::pg_catalog.int8, ''%s'', ', rel) entry,
+        concat(cleave.outbox_key(layout, of_row), CASE
+            WHEN bulk THEN ' FROM cleave_inserted'
+            WHEN keyless THEN format(', %s, %s.ctid', CASE of_row WHEN 'NEW' THEN 1 ELSE -1 END, of_row) END) fields
 $$;
 
 -- Each table has a function of its own, so that its plans are cached.
@@ -474,7 +492,6 @@ END $$;
 CREATE FUNCTION cleave.begin_capture(group_id int, roots regclass[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     outbox text := format('cleave.outbox_%s', group_id);
-    slot   int;
 BEGIN
     LOCK cleave.captures IN SHARE ROW EXCLUSIVE MODE;
     INSERT INTO cleave.captures VALUES (group_id, roots) ON CONFLICT DO NOTHING;
@@ -484,12 +501,7 @@ BEGIN
     PERFORM cleave.require_named_sequences(group_id);
     UPDATE cleave.last_captured SET at = now();
     EXECUTE format('CREATE SEQUENCE %1$s_slot MINVALUE 0; SELECT setval(''%1$s_slot'', 0)', outbox);
-    FOR slot IN SELECT cleave.outbox_slots() LOOP
-        -- Only a table with no key fills n (1 for a row that came, -1 for one that went) and place. A B-tree would make all
-        -- writers queue for its last page. This index costs them little, and matters only if a slot grows large.
-        EXECUTE format('CREATE TABLE %1$s_%2$s (xid bigint NOT NULL, relation oid NOT NULL, key text COLLATE "C", n int2, place tid)
-            WITH (autovacuum_enabled = off); CREATE INDEX ON %1$s_%2$s USING brin (xid) WITH (pages_per_range = 16)', outbox, slot);
-    END LOOP;
+    PERFORM cleave.create_slot(group_id, slot) FROM cleave.outbox_slots() slot;
     EXECUTE format('CREATE VIEW %s AS %s', outbox,
         (SELECT string_agg(format('TABLE %s_%s', outbox, s), ' UNION ALL ') FROM cleave.outbox_slots() s));
     IF NOT EXISTS (SELECT FROM pg_event_trigger WHERE evtname = 'cleave_capture') THEN
@@ -518,7 +530,7 @@ BEGIN
         DROP EVENT TRIGGER cleave_capture, cleave_capture_rewrite, cleave_capture_index;
     END IF;
     EXECUTE format('DROP VIEW %1$s; DROP SEQUENCE %1$s_slot; DROP TABLE %2$s', outbox,
-        (SELECT string_agg(format('%s_%s', outbox, s), ', ') FROM cleave.outbox_slots() s));
+        (SELECT string_agg(format('%s_%s', outbox, s), ', ') FROM cleave.slots_of(group_id) s));
 END $$;
 
 -- The condition for the outbox entries that a snapshot does not show.
@@ -526,6 +538,7 @@ CREATE FUNCTION cleave.unseen_by(s pg_snapshot) RETURNS text LANGUAGE sql IMMUTA
 RETURN format('(xid >= %L OR xid = ANY (%L))', pg_snapshot_xmax(s), ARRAY(SELECT pg_snapshot_xip(s)));
 
 -- Truncates the slots that the follower has applied, and moves the writers on to an empty one. It waits for nobody.
+-- If writers pin every other slot, it makes one more for its next call.
 CREATE FUNCTION cleave.trim_outbox(group_id int, applied pg_snapshot, rotate_at bigint) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET enable_seqscan = off SET jit = off AS $$
 DECLARE
@@ -534,25 +547,31 @@ DECLARE
     slot    int;
     needed  boolean;
     leaving int;
+    slots   int[] := ARRAY(SELECT cleave.slots_of(group_id));
+    filled  boolean := pg_relation_size(outbox || current) >= rotate_at;
     -- Chosen first, because a slot that is truncated below stays locked until the commit.
-    empty   int := (SELECT min(s) FROM cleave.outbox_slots() s WHERE pg_relation_size(outbox || s) = 0);
+    empty   int := (SELECT min(s) FROM unnest(slots) s WHERE pg_relation_size(outbox || s) = 0);
 BEGIN
-    FOR slot IN SELECT s FROM cleave.outbox_slots() s WHERE s <> current AND pg_relation_size(outbox || s) > 0 LOOP
+    FOR slot IN SELECT s FROM unnest(slots) s WHERE s <> current AND pg_relation_size(outbox || s) > 0 LOOP
         BEGIN
-            EXECUTE format('LOCK %s%s NOWAIT', outbox, slot);
-            EXECUTE format('SELECT EXISTS (SELECT FROM %s%s WHERE %s)', outbox, slot, cleave.unseen_by(applied)) INTO needed;
+            EXECUTE format('LOCK ONLY %s%s NOWAIT', outbox, slot);
+            EXECUTE format('SELECT EXISTS (SELECT FROM ONLY %s%s WHERE %s)', outbox, slot, cleave.unseen_by(applied)) INTO needed;
             IF NOT needed THEN
-                EXECUTE format('TRUNCATE %s%s', outbox, slot);
+                EXECUTE format('TRUNCATE ONLY %s%s', outbox, slot);
             END IF;
         EXCEPTION WHEN lock_not_available THEN
             CONTINUE;
         END;
     END LOOP;
-    IF empty IS NOT NULL AND pg_relation_size(outbox || current) >= rotate_at THEN
+    IF filled AND empty IS NOT NULL THEN
         PERFORM setval(outbox || 'slot', empty);
         leaving := current;
+    ELSIF filled AND ARRAY(SELECT (outbox || s)::regclass::oid FROM unnest(slots) s WHERE s <> current) <@ ARRAY(
+        SELECT relation FROM pg_locks WHERE mode = 'RowExclusiveLock' AND database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+    THEN
+        PERFORM cleave.create_slot(group_id, cardinality(slots));
     END IF;
     -- A batch reads every page that has no summary, so a slot that someone has pinned must get them.
-    PERFORM brin_summarize_new_values(format('%s%s_xid_idx', outbox, s)) FROM cleave.outbox_slots() s
+    PERFORM brin_summarize_new_values(format('%s%s_xid_idx', outbox, s)) FROM unnest(slots) s
     WHERE s IS DISTINCT FROM leaving AND pg_relation_size(outbox || s) > 4 * rotate_at;
 END $$;
