@@ -42,6 +42,7 @@ const (
 	// A flip gives up, and says why, rather than wait without end.
 	giveUpOnWriter   = 30 * time.Second
 	giveUpOnDrain    = 5 * time.Minute // that is never quick enough, though there is no backlog
+	giveUpOnChanges  = time.Minute     // that keep coming between its check and its stall
 	giveUpOnAttempts = 50
 
 	stallLimit   = Deadline - 50*time.Millisecond // so that the mover gives up before a router steps in
@@ -90,6 +91,7 @@ type Flip struct {
 	blocked, dragged time.Duration // how long it has waited for slow writers without a break, and for a quick drain in all
 	measured         time.Duration // when it last looked
 
+	unmeasured       int // how often a look has failed, as it does after DDL
 	relays, backOffs int // for slow writers
 	mayEvict         bool
 	evicts           bool // in this attempt
@@ -153,7 +155,10 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 		f.blocked = 0
 	}
 	switch {
+	case ev.Err != nil && f.unmeasured >= giveUpOnAttempts && ev.At >= giveUpOnChanges:
+		return f.giveUp(fmt.Sprintf("it has had to begin again %d times, last because %v; put that right or hold it back, and ask again", f.unmeasured, ev.Err))
 	case ev.Err != nil:
+		f.unmeasured++
 		f.Waiting = ev.Err.Error()
 		return f.ask(Action{Step: Check, Pause: pollEvery})
 	case f.blocked >= giveUpOnWriter && f.relays > 0 && !f.mayEvict:

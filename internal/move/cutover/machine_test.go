@@ -103,6 +103,20 @@ func parseEvent(t *testing.T, line string) (ev cutover.Event) {
 	return ev
 }
 
+func TestAFlipGivesUpIfItsTablesNeverStopChanging(t *testing.T) {
+	var now time.Duration
+	f, action := cutover.Start(false)
+	for ; action.Step != cutover.Refused; now += action.Pause + 200*time.Millisecond {
+		require.Less(t, now, 2*time.Minute)
+		ev := cutover.Event{At: now}
+		if action.Step == cutover.Measure {
+			ev.Err = errors.New("a table has been changed")
+		}
+		f, action = f.Next(ev)
+	}
+	require.Contains(t, f.Waiting, "a table has been changed")
+}
+
 // Whatever fails and however slowly, a hand-over directly follows a fence and a drain, and its limit ends before the
 // routers' deadline.
 func TestRandomFaultsNeverSkipAStepOrStretchTheStall(t *testing.T) {

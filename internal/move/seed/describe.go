@@ -154,7 +154,8 @@ func describe(ctx context.Context, s *store.Store, in scope) (d description, err
 	if err != nil {
 		return d, err
 	}
-	err = pgx.BeginTxFunc(ctx, db, pgx.TxOptions{BeginQuery: `BEGIN; SET LOCAL lock_timeout = '` + TablePatience + `'`}, func(tx pgx.Tx) error {
+	const begin = `BEGIN; SET LOCAL idle_in_transaction_session_timeout = '10s'; SET LOCAL lock_timeout = '` + TablePatience + `'` // a paused caller keeps no lock
+	err = pgx.BeginTxFunc(ctx, db, pgx.TxOptions{BeginQuery: begin}, func(tx pgx.Tx) error {
 		d, err = describeIn(ctx, tx, s.Name, in)
 		return err
 	})
