@@ -37,7 +37,8 @@ right for the child, whose check only takes a lock. So the child first takes bot
 child drops the old lock. Each pair of neighbouring stages shares a lock. That costs three waits, so up to 9 s beside writers of 3 s.
 
 A statement reads each partition's triggers at another moment, so a row that moves between partitions could miss both actions. A partitioned
-parent therefore still gets the strong lock for that one step, and a slow writer that is always there keeps it out.
+parent first got the strong lock for that one step, which a slow writer that is always there kept out. Now
+[the statement finds out, and fails](bugs/k45-move-never-set-up-beside-slow-writers.md).
 
 Triggers are switched off, waited out, and only then removed. One that a cascade has queued is looked up again when it fires, and PostgreSQL
 skips it if it has gone.

@@ -1,22 +1,18 @@
 package foreignkey
 
 import (
-	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/base/sleep"
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
 	"cleave/internal/store/fence"
 	"cleave/internal/store/group"
@@ -224,33 +220,19 @@ func climb(ctx context.Context, db *pgxpool.Pool, keys []listed, goal int) (miss
 		if err := fence.AwaitWriters(ctx, db, what, unsettled); err != nil {
 			return nil, err
 		}
-		tried := map[int]time.Time{} // since when
 		err = fence.Each(ctx, db, what, keys, func(tx pgx.Tx, k listed) error {
 			var taken bool
-			tried[k.ID] = cmp.Or(tried[k.ID], time.Now())
 			err := tx.QueryRow(ctx, `SELECT cleave.step_stand_in($1, $2, $3, $4, $5)`, k.ID, goal, now[k.ID].Changed, k.Since, k.groups()).Scan(&taken)
 			if err == nil && !taken {
 				missed = append(missed, k)
 			}
-			return k.blame(giveUpOnParent(err, tried[k.ID]))
+			return k.blame(err)
 		})
 		if err != nil {
 			return nil, err
 		}
 		crashpoint.Hit("keys/installed")
 	}
-}
-
-// parentPatience is how long a step tries for a moment in which a partitioned parent has no writer. Each try holds its writers.
-const parentPatience = 10 * time.Second
-
-func giveUpOnParent(err error, began time.Time) error {
-	e, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok || e.Code != sqlstate.LockNotAvailable || e.TableName == "" || time.Since(began) < parentPatience {
-		return err
-	}
-	return sqlstate.Errorf(sqlstate.Unsupported,
-		"it refers to partitioned table %s, which is never without a slow writer; stop the writers that take over a second for a moment", e.TableName)
 }
 
 // standings reads in a step of its own, so every backend has been told of the stages that it sees.

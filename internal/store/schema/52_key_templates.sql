@@ -102,6 +102,24 @@ BEGIN
 END $body$;
 $template$;
 
+-- A row that changes partitions gets PostgreSQL's action from the triggers of the statement's table, and the stand-in's from those of its
+-- partition. A statement reads the two an instant apart, so in that instant the key may go from stage 2 to 3 or back, and the row would get
+-- both actions or none. So in those stages each has a trigger that tells its stage, and the statement fails if they disagree.
+CREATE FUNCTION cleave.key_stage_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
+CREATE OR REPLACE FUNCTION cleave.key_{id}_at_stage() RETURNS trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+DECLARE
+    stages text := coalesce(current_setting('cleave.key_{id}_stages', true), ''); -- of the statements under way
+BEGIN
+    IF TG_LEVEL = 'STATEMENT' THEN
+        PERFORM set_config('cleave.key_{id}_stages', CASE TG_WHEN WHEN 'BEFORE' THEN stages || TG_ARGV[0] ELSE left(stages, -1) END, true);
+        RETURN NULL;
+    ELSIF replace(stages, TG_ARGV[0], '') <> '' THEN
+        PERFORM cleave.doom('40001', 'a foreign key changed hands while the statement began', 'Run the transaction again.');
+    END IF;
+    RETURN NEW;
+END $body$;
+$template$;
+
 -- The triggers, for cleave.add_triggers. PostgreSQL also checks an unchanged key if the transaction has written the row before, which
 -- can fail only if the key is NOT VALID. A router says when it is.
 CREATE FUNCTION cleave.key_child_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
@@ -130,6 +148,17 @@ $template$;
 CREATE FUNCTION cleave.key_partition_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
 CREATE TRIGGER "~cleave_key_{rank}_parent_move" BEFORE UPDATE ON cleave.shaped_mould
 FOR EACH ROW EXECUTE FUNCTION cleave.key_{id}_parent_changed();
+CREATE TRIGGER "~cleave_key_{rank}_row_at_2" BEFORE UPDATE ON cleave.shaped_mould
+FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_parent}), ROW({new_parent}))) EXECUTE FUNCTION cleave.key_{id}_at_stage(2);
+CREATE TRIGGER "~cleave_key_{rank}_row_at_3" BEFORE UPDATE ON cleave.shaped_mould
+FOR EACH ROW WHEN (NOT record_image_eq(ROW({old_parent}), ROW({new_parent}))) EXECUTE FUNCTION cleave.key_{id}_at_stage(3);
+$template$;
+
+CREATE FUNCTION cleave.key_partitioned_template() RETURNS text LANGUAGE sql IMMUTABLE RETURN $template$
+CREATE TRIGGER cleave_key_{rank}_begun_at_2 BEFORE UPDATE ON cleave.mould EXECUTE FUNCTION cleave.key_{id}_at_stage(2);
+CREATE TRIGGER cleave_key_{rank}_ended_at_2 AFTER UPDATE ON cleave.mould EXECUTE FUNCTION cleave.key_{id}_at_stage(2);
+CREATE TRIGGER cleave_key_{rank}_begun_at_3 BEFORE UPDATE ON cleave.mould EXECUTE FUNCTION cleave.key_{id}_at_stage(3);
+CREATE TRIGGER cleave_key_{rank}_ended_at_3 AFTER UPDATE ON cleave.mould EXECUTE FUNCTION cleave.key_{id}_at_stage(3);
 $template$;
 
 -- Planning a query runs the functions in its table's indexes and statistics. So cleave.build_key_queries gives each function

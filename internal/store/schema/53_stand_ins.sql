@@ -13,7 +13,7 @@ LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET enable_seqscan
 BEGIN
     RETURN QUERY SELECT oid, true, tgfoid IN ('"RI_FKey_check_ins"'::regproc, '"RI_FKey_check_upd"'::regproc) FROM pg_trigger
     WHERE tgconstraint = ANY (ARRAY(SELECT cleave.key_constraints(k.oid) FROM pg_constraint k WHERE conrelid = s.child AND conname = s.name));
-    RETURN QUERY SELECT objid, false, job = 'child_written' FROM unnest('{child_written,parent_added,parent_changed,note_remover}'::text[]) job,
+    RETURN QUERY SELECT objid, false, job = 'child_written' FROM unnest('{child_written,parent_added,parent_changed,note_remover,at_stage}'::text[]) job,
         LATERAL (SELECT * FROM pg_depend WHERE refclassid = 'pg_proc'::regclass AND refobjid = to_regproc(format('cleave.key_%s_%s', s.id, job)) OFFSET 0) d
     WHERE classid = 'pg_trigger'::regclass;
 END $$;
@@ -22,8 +22,11 @@ END $$;
 CREATE FUNCTION cleave.align_key_triggers(s cleave.stand_ins) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.switch_triggers(array_agg(trigger), CASE WHEN wanted THEN 'O' ELSE 'D' END::"char") FROM (
-        SELECT trigger, native <> (s.stage >= CASE WHEN NOT on_child THEN 3 WHEN native THEN 4 ELSE 2 END) AS wanted
-        FROM cleave.key_triggers(s) WHERE s.stage >= 2 OR NOT native) t
+        SELECT trigger, CASE
+            WHEN tgnargs > 0 THEN get_byte(tgargs, 0) = ascii(s.stage::text)
+            WHEN tgparentid <> 0 AND tgname ~ '^cleave_key_.*_parent_insert$' THEN s.stage >= 2 -- a row may come from a partition that was read at stage 3
+            ELSE native <> (s.stage >= CASE WHEN NOT on_child THEN 3 WHEN native THEN 4 ELSE 2 END) END AS wanted
+        FROM cleave.key_triggers(s), LATERAL (SELECT * FROM pg_trigger WHERE oid = trigger OFFSET 0) g WHERE s.stage >= 2 OR NOT native) t
     GROUP BY wanted;
 END $$;
 
@@ -141,13 +144,15 @@ DECLARE
     parts  jsonb := cleave.key_parts(s, k);
     is_new boolean := to_regproc(format('cleave.key_%s_child_written', s.id)) IS NULL;
 BEGIN
-    EXECUTE cleave.expand(cleave.key_trigger_template(), parts);
+    EXECUTE cleave.expand(concat(cleave.key_trigger_template(), CASE WHEN (parts -> 'partitioned')::boolean THEN cleave.key_stage_template() END), parts);
     PERFORM cleave.add_triggers(relation, cleave.expand(template, parts),
         ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = relation AND attnum = ANY (numbers)))
     FROM (VALUES
         (k.conrelid, k.conkey, cleave.key_child_template()),
         (k.confrelid, k.confkey, concat(cleave.key_parent_template(), CASE WHEN (parts -> 'partitioned')::boolean THEN cleave.key_partition_template() END))
     ) side (relation, numbers, template) WHERE is_new;
+    PERFORM cleave.add_triggers(relid, cleave.expand(cleave.key_partitioned_template(), parts)) FROM pg_partition_tree(k.confrelid)
+    WHERE is_new AND NOT isleaf;
 END $$;
 
 -- Makes a stand-in at its stage, or remakes it. Its triggers change only if DDL has made the key or lifted the stand-in, and so has
@@ -212,14 +217,6 @@ BEGIN
         IF EXISTS (SELECT FROM cleave.key_triggers(s) JOIN pg_trigger t ON t.oid = trigger WHERE native AND tgenabled <> 'O') THEN
             RAISE feature_not_supported USING MESSAGE = format(
                 'foreign key "%s" of %s is switched off; drop it, or run ALTER TABLE ... ENABLE TRIGGER ALL on its tables', s.name, s.child);
-        END IF;
-    WHEN '{2,3}', '{3,2}' THEN -- a statement reads each partition's triggers at another moment, and could take a row from one stage to the other
-        IF (SELECT relkind = 'p' FROM pg_class WHERE oid = (cleave.key_of(s)).confrelid) THEN
-            BEGIN
-                EXECUTE format('LOCK %s IN SHARE ROW EXCLUSIVE MODE', (cleave.key_of(s)).confrelid::regclass);
-            EXCEPTION WHEN lock_not_available THEN
-                RAISE lock_not_available USING MESSAGE = SQLERRM, TABLE = (cleave.key_of(s)).confrelid::regclass;
-            END;
         END IF;
     WHEN '{1,0}' THEN
         PERFORM cleave.remove_triggers(ARRAY(SELECT trigger FROM cleave.key_triggers(s) WHERE NOT native));

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
-"""Known, K45: a move is never set up if another group refers to a partitioned table that always has a slow writer.
+"""A move is set up although another group refers to a partitioned table that always has a slow writer.
 
 CONTROL=1 leaves the writers out.
 """
