@@ -33,6 +33,11 @@ func (d *ddl) changeIndexes(r *request, rebuilds bool) (string, error) {
 		}
 		defer step.Close(d.life)
 	}
+	if r.Kind == analyze.DDL && d.tx.View.Place(table.Group).Peer != "" { // a fence would refuse it at its very end
+		if owner, err = d.tx.Locate(table, true); err != nil {
+			return "", err
+		}
+	}
 	stores, err := d.seededStores()
 	if err != nil {
 		return "", err

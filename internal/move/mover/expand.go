@@ -97,6 +97,9 @@ func (w *worker) mirror(ctx context.Context, to *store.Store) (g group.Group, er
 			return err
 		}
 		db, err := to.Pool(ctx)
+		if err == nil {
+			err = seed.AwaitCommits(ctx, to)
+		}
 		if err != nil {
 			return err
 		}

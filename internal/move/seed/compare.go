@@ -171,6 +171,9 @@ func compareSettled(ctx context.Context, first *store.Grant, in scope, one *stor
 	if err := first.Pool.QueryRow(ctx, `SELECT min(relation) FROM cleave.index_steps`).Scan(&changing); err != nil {
 		return err
 	}
+	if err := AwaitCommits(ctx, slices.Concat(others, []*store.Store{one})...); err != nil {
+		return err
+	}
 	err := compare(ctx, in, one, others...)
 	if err != nil && changing != nil {
 		return fmt.Errorf("the indexes or partitions of %s are being changed concurrently, which must end first", *changing)

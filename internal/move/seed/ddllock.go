@@ -36,6 +36,21 @@ func WithoutDDL(ctx context.Context, stores *store.Set, work func(context.Contex
 	}
 }
 
+// AwaitCommits is for work under WithoutDDL. DDL lets go of that lock when the first store commits it, and may be prepared in the others
+// for a while longer. There it has the lock that keeps a move's steps out.
+func AwaitCommits(ctx context.Context, stores ...*store.Store) error {
+	for _, s := range stores {
+		db, err := s.Pool(ctx)
+		if err == nil {
+			_, err = db.Exec(ctx, `SET LOCAL lock_timeout = '`+TablePatience+`'; SELECT pg_advisory_xact_lock(hashtextextended('cleave steps', 0))`)
+		}
+		if err != nil {
+			return StartOverIfLocked(err)
+		}
+	}
+	return nil
+}
+
 func holdDDLLock(ctx context.Context, stores *store.Set, work func(context.Context, *store.Grant) error) error {
 	first, err := stores.First().Await(ctx)
 	if err != nil {

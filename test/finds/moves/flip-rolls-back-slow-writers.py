@@ -1,37 +1,15 @@
 #!/usr/bin/python3
 # Expected to fail.
-"""A flip of a group that is never without a slow writer rolls those writers back with 40001. CONTROL=1 makes them quick.
+"""A flip of a group that is never without a slow writer goes through, and fails none of them. CONTROL=1 makes them quick.
 """
 import pathlib
 import sys
-import threading
 
 sys.dont_write_bytecode = True
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
-from rig import CONTROL, answer, cluster, connect, verdict
-
-stop, errors = threading.Event(), []
-
-
-def write(dsn: str, delay: float) -> None:
-    with connect(dsn) as conn:
-        stop.wait(delay)
-        while not stop.is_set() and not errors:
-            got = answer(conn, f"BEGIN; INSERT INTO t VALUES (1); SELECT pg_sleep({0.01 if CONTROL else 3}); COMMIT")
-            if str(got).startswith("ERROR"):
-                errors.append(got)
-
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent))
+from common import flip_beside_slow_writers
+from rig import cluster, verdict
 
 with cluster("shared,s1", nodes=1, routers=1) as c:
-    connect(c.routers()[0]).execute("CREATE TABLE t (k int)")
-    c("group", "create", "g", "--owner", "g", "--tables", "t")
-    c("move", "g", "--to", "s1")
-    writers = [threading.Thread(target=write, args=[c.routers()[0], n]) for n in range(3)]
-    for writer in writers:
-        writer.start()
-    stop.wait(3)
-    flip = c("flip", "g", check=False)
-    stop.set()
-    for writer in writers:
-        writer.join()
+    flip, errors = flip_beside_slow_writers(c)
     verdict(flip.returncode == 0 and not errors, f"the flip exited {flip.returncode}, and the writers got {errors}")
