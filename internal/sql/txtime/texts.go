@@ -1,10 +1,10 @@
 package txtime
 
 import (
-	"cmp"
 	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"cleave/internal/sql/analyze"
 )
@@ -29,7 +29,13 @@ func spellTexts(tree *pg.Node, now string, analyzer *analyze.Cache) (changed boo
 		if err != nil {
 			return false, err
 		}
-		call.GetFuncCall().Args[0].Node, value.Node = value.Node, call.Node
+		call.GetFuncCall().Args[0].Node = value.Node
+		if name, _ := resultName(value); name == ofSubquery { // a CASE has the name of its ELSE, which the planner drops
+			always := &pg.Node{Node: &pg.Node_AConst{AConst: &pg.A_Const{Val: &pg.A_Const_Boolval{Boolval: &pg.Boolean{Boolval: true}}}}}
+			call = pg.MakeCaseExprNode(nil, []*pg.Node{pg.MakeCaseWhenNode(always, call, 0)}, 0)
+			call.GetCaseExpr().Defresult = proto.CloneOf(value)
+		}
+		value.Node = call.Node
 	}
 	for target, was := range names {
 		if is, _ := resultName(target.Val); target.Name == "" && is != was {
@@ -38,6 +44,9 @@ func spellTexts(tree *pg.Node, now string, analyzer *analyze.Cache) (changed boo
 	}
 	return true, nil
 }
+
+// ofSubquery stands for the name of a subquery's column, which only a store can always tell.
+const ofSubquery = "\x00"
 
 // resultName is PostgreSQL's FigureColname, for the expressions that can be cast to a time. A cast keeps a firm name.
 func resultName(value *pg.Node) (name string, firm bool) {
@@ -67,10 +76,7 @@ func resultName(value *pg.Node) (name string, firm bool) {
 		}
 		return name, firm
 	case *pg.SubLink:
-		if targets := n.GetSubselect().GetSelectStmt().GetTargetList(); n.SubLinkType == pg.SubLinkType_EXPR_SUBLINK && targets != nil {
-			name, _ = resultName(targets[0].GetResTarget().GetVal())
-			name = cmp.Or(targets[0].GetResTarget().GetName(), name, "?column?")
-		}
+		name = ofSubquery
 	case *pg.CoalesceExpr:
 		name = "coalesce"
 	case *pg.MinMaxExpr:

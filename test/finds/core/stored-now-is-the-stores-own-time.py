@@ -14,7 +14,8 @@ SCHEMA = """CREATE TABLE near (n int, said text); INSERT INTO near VALUES (1, 'n
     INSERT INTO far VALUES (1, 'now', ' NOW', 'now', '{"at": "now"}', '{now}', '2001-02-03 04:05Z', '2002-03-04');
     CREATE UNIQUE INDEX ON far (((at AT TIME ZONE 'UTC')::date))"""
 NOW = ["word", "short", "fixed", "(doc ->> 'at')", "words[1]", "unnest(words)", "lower('NO' || 'W')", "(SELECT word)", "coalesce(word, day)", "nullif(word, '')",
-       "CASE n WHEN 1 THEN word END", "CASE n WHEN 0 THEN day ELSE word END", "max(word)", "word::varchar"]
+       "CASE n WHEN 1 THEN word END", "CASE n WHEN 0 THEN day ELSE word END", "max(word)", "word::varchar",
+       "(SELECT short FROM far UNION SELECT short FROM far)", "(SELECT * FROM (SELECT word FROM far) f)", "(VALUES (word))", "(SELECT words)[1]"]
 QUERIES = [f"SELECT {value}::timestamptz FROM far" for value in NOW] + [
     "SELECT timestamptz(word) FROM far", "SELECT w::timestamptz FROM (SELECT word AS w FROM far) f GROUP BY w::timestamptz",
     "SELECT word::timestamptz FROM far JOIN near USING (n) WHERE word::timestamptz = said::timestamptz",
