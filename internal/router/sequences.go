@@ -28,13 +28,13 @@ func (seq *sequences) supplySequences(r *request) error {
 		return err
 	}
 	err := seq.rewriteTree(r, func(tree *pg.Node) (bool, error) {
-		drawn, err := seq.drawnBy(tree)
+		drawn, err := seq.drawnBy(r, tree)
 		if err != nil {
 			return false, err
 		}
 		unseen := drawsUnseen(drawn) && (drawn.Unknown || !seq.insertsPlainRow(r, tree))
 		changed := analyze.ReplaceCalls(tree, func(n *pg.Node) (name, sql string) {
-			if name = valueCall(n); name != "" && r.Kind == analyze.Declare {
+			if name = seq.valueCall(r, n); name != "" && r.Kind == analyze.Declare {
 				err = sqlstate.Errorf(sqlstate.Unsupported, "a cursor cannot call %s, whose value may change before it is read; pass the value in", name)
 			} else if name != "" && err == nil {
 				sql, err = seq.sequenceValue(r, n.GetFuncCall(), drawn, unseen)
@@ -127,18 +127,42 @@ func errForgotten() error {
 	return e
 }
 
-func valueCall(n *pg.Node) string {
-	call := n.GetFuncCall()
-	if _, name := analyze.SplitName(call.GetFuncname()); name == "currval" && len(call.GetArgs()) == 1 || name == "lastval" {
+// valueCall returns "currval" or "lastval" for a call that surely means the built-in function, with one value for all rows.
+func (seq *sequences) valueCall(r *request, n *pg.Node) string {
+	schema, name := analyze.SplitName(n.GetFuncCall().GetFuncname())
+	switch args := n.GetFuncCall().GetArgs(); {
+	case schema != "" && schema != "pg_catalog":
+	case name == "lastval" && len(args) == 0:
 		return name
+	case name == "currval" && len(args) == 1 && !usesRow(args[0]):
+		_, cast := analyze.SplitName(args[0].GetTypeCast().GetTypeName().GetNames())
+		if cast == "regclass" || !slices.ContainsFunc(seq.currentCatalog().Functions(r.Path, schema, name), rivalsCurrval) {
+			return name
+		}
 	}
 	return ""
 }
 
+// rivalsCurrval says whether PostgreSQL may prefer a namesake for its argument's type. One with the same type goes by the search_path.
+func rivalsCurrval(f *catalog.Function) bool {
+	return !f.Builtin && f.Arguments != "" && !strings.HasSuffix(f.Arguments, "regclass")
+}
+
+// usesRow says whether an expression names a column outside a query with a FROM of its own.
+func usesRow(expression *pg.Node) (uses bool) {
+	analyze.Walk(expression, func(m proto.Message) bool {
+		_, column := m.(*pg.ColumnRef)
+		query, _ := m.(*pg.SelectStmt)
+		uses = uses || column
+		return query.GetFromClause() == nil
+	})
+	return uses
+}
+
 // drawnBy returns the plan that a statement would have without its calls of currval and lastval.
-func (seq *sequences) drawnBy(tree *pg.Node) (*analyze.Plan, error) {
+func (seq *sequences) drawnBy(r *request, tree *pg.Node) (*analyze.Plan, error) {
 	without := proto.CloneOf(tree)
-	analyze.ReplaceCalls(without, func(n *pg.Node) (name, sql string) { return valueCall(n), "0" })
+	analyze.ReplaceCalls(without, func(n *pg.Node) (name, sql string) { return seq.valueCall(r, n), "0" })
 	sql, err := analyze.Print(without)
 	if err != nil {
 		return nil, err
@@ -157,7 +181,7 @@ func (seq *sequences) insertsPlainRow(r *request, tree *pg.Node) bool {
 		return false
 	}
 	mayDraw := func(n *pg.Node) bool {
-		if n.GetFuncCall() == nil || valueCall(n) != "" {
+		if n.GetFuncCall() == nil || seq.valueCall(r, n) != "" {
 			return n.GetSubLink() != nil
 		}
 		schema, name := analyze.SplitName(n.GetFuncCall().Funcname)
@@ -165,7 +189,7 @@ func (seq *sequences) insertsPlainRow(r *request, tree *pg.Node) bool {
 		return overloads == nil || slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return !f.Builtin || f.Name == "nextval" || f.Name == "setval" })
 	}
 	asksLater := func(target *pg.Node) bool {
-		return slices.ContainsFunc(analyze.Find[*pg.Node](target), func(n *pg.Node) bool { return valueCall(n) != "" })
+		return slices.ContainsFunc(analyze.Find[*pg.Node](target), func(n *pg.Node) bool { return seq.valueCall(r, n) != "" })
 	}
 	return !slices.ContainsFunc(analyze.Find[*pg.Node](tree), mayDraw) && !slices.ContainsFunc(insert.ReturningList, asksLater)
 }
@@ -226,7 +250,11 @@ func (seq *sequences) lastval(r *request, drawn *analyze.Plan) (string, error) {
 func (seq *sequences) readableSequence(r *request, expression string) (oid, name string, _ error) {
 	row, err := seq.executor.evaluate(r, `SELECT oid, pg_catalog.format('%s.%I', relnamespace::regnamespace, relname), relname,
 			pg_catalog.has_sequence_privilege(oid, 'USAGE, SELECT')
-		FROM pg_catalog.pg_class WHERE oid = (`+expression+`)::regclass AND relkind = 'S' UNION ALL SELECT NULL, NULL, NULL, true LIMIT 1`)
+		FROM (SELECT (`+expression+`)::regclass) given (named), pg_catalog.pg_class WHERE oid = named AND relkind = 'S'
+		UNION ALL SELECT NULL, NULL, NULL, true LIMIT 1`)
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (e.Routine == "errorMissingColumn" || e.Routine == "errorMissingRTE") {
+		return "", "", sqlstate.Errorf(sqlstate.Unsupported, "a router cannot evaluate the argument of currval by itself: %s", e.Message)
+	}
 	if err != nil {
 		return "", "", err
 	}

@@ -50,6 +50,9 @@ func (a *analysis) call(s scope, n *pg.FuncCall) {
 		a.opaque()
 	}
 	for _, f := range overloads {
+		if f.Builtin && name == "lastval" && n.Args != nil {
+			continue
+		}
 		a.function(s, f)
 		if schema == "" && shadows(f, s.path) {
 			a.plan.Shadowed = f.Schema + "." + name

@@ -1,6 +1,11 @@
 package analyze
 
-import "regexp"
+import (
+	"regexp"
+	"strings"
+
+	"cleave/internal/sql/catalog"
+)
 
 var (
 	quotedLock    = regexp.MustCompile(`(?i)\block\s`)
@@ -8,6 +13,12 @@ var (
 	quotedRowLock = regexp.MustCompile(`(?is)\bfor\s+((no\s+key\s+)?update|share)\b|\bdo\s+update\b.*\bwhere\b`)
 	quotedMaking  = regexp.MustCompile(`(?is)\bexplain\b.*\banaly[sz]e\b.*\bcreate\s+(unlogged\s+)?(table|materialized)\b`)
 	quotedNotify  = regexp.MustCompile(`(?i)\b(pg_)?notify\b`)
+
+	quotedStatement = regexp.MustCompile(`(?i)(?:^|['$;])\s*(?:explain\b[^;']*?|create\b[^;']*?\bas\s+)?\b(?:execute|deallocate(?:\s+prepare)?|prepare)\s+` +
+		`(?:all\b|("[^"]+"|\w*))|pg_prepared_statements`)
+	quotedCursor      = regexp.MustCompile(`(?i)['$;]\s*(fetch|move|close)\s|\bcurrent\s+of\b`)
+	quotedLargeObject = regexp.MustCompile(`(?i)\bpg_largeobject`)
+	catchesNoCursor   = regexp.MustCompile(`(?i)\binvalid_cursor_name\b|'34000'`)
 )
 
 // QuotesLock says whether a text that may become dynamic SQL speaks of LOCK.
@@ -22,6 +33,29 @@ func QuotesNotify(text string) bool { return quotedNotify.MatchString(text) }
 // QuotesMaking does the same for a relation that is made under EXPLAIN ANALYZE, which fires no event trigger.
 func QuotesMaking(text string) bool { return quotedMaking.MatchString(text) }
 
+// QuotedStatements returns how the names begin of the prepared statements that such a text speaks of. It may be completed when it runs.
+func QuotedStatements(text string) (names []string) {
+	for _, m := range quotedStatement.FindAllStringSubmatch(text, -1) {
+		names = append(names, strings.Join(catalog.SplitName(m[1]), "."))
+	}
+	return names
+}
+
+// cursorNames gives State.CursorNames for a PL/pgSQL body, whose own statements may use a cursor.
+func cursorNames(source string, uses bool) (names []string) {
+	for _, text := range stringsOf(source) {
+		if quotedCursor.MatchString(text) {
+			names = append(names, words.FindAllString(strings.ToLower(text), -1)...)
+		} else if name := strings.Trim(text, "'"); uses && name != "" {
+			names = append(names, strings.ToLower(name))
+		}
+	}
+	if catchesNoCursor.MatchString(source) {
+		names = append(names, "")
+	}
+	return names
+}
+
 // quoted adds what a function's dynamic SQL may do that leaves no row and passes no seal.
 func (a *analysis) quoted(b body) {
 	for _, text := range b.strings {
@@ -29,6 +63,10 @@ func (a *analysis) quoted(b body) {
 		a.plan.State.MakesUnseen = a.plan.State.MakesUnseen || b.opaque && QuotesMaking(text)
 		a.plan.State.HidesRowLock = a.plan.State.HidesRowLock || b.opaque && QuotesRowLock(text)
 		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
+		a.plan.LargeObjects = a.plan.LargeObjects || b.opaque && quotedLargeObject.MatchString(text)
+		if b.opaque {
+			a.plan.State.Statements = append(a.plan.State.Statements, QuotedStatements(text)...)
+		}
 		if b.opaque && quotedUpdate.MatchString(text) {
 			a.excludeAnyParent()
 		}

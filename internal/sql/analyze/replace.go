@@ -1,6 +1,7 @@
 package analyze
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -44,6 +45,20 @@ func Replace(tree proto.Message, with func(*pg.Node) *pg.Node) {
 // call gives its result column, which the column keeps, and the expression; or "" to leave a node alone.
 func ReplaceCalls(tree *pg.Node, with func(*pg.Node) (name, sql string)) (changed bool) {
 	NameResults(tree, func(n *pg.Node) string { name, _ := with(n); return name })
+	for _, from := range Find[*pg.RangeFunction](tree) {
+		if len(from.Functions) != 1 {
+			continue
+		}
+		item := from.Functions[0].GetList().GetItems()
+		name, sql := with(item[0])
+		if name == "" {
+			continue
+		}
+		if expression, _ := ParseExpression(sql); expression.GetFuncCall() == nil { // FROM takes only what looks like a call
+			item[0] = &pg.Node{Node: &pg.Node_CoalesceExpr{CoalesceExpr: &pg.CoalesceExpr{Args: []*pg.Node{item[0]}}}}
+			from.Alias = cmp.Or(from.Alias, &pg.Alias{Aliasname: name})
+		}
+	}
 	Replace(tree, func(n *pg.Node) *pg.Node {
 		name, sql := with(n)
 		if name == "" {
@@ -77,13 +92,22 @@ func Find[T proto.Message](tree proto.Message) (found []T) {
 }
 
 // NameResults writes out the name that a result column has from its expression, so that it outlasts a rewrite.
-// NameOf is given the expression without its casts, and returns "" to leave the column alone.
+// NameOf is given the part of the expression that names it, and returns "" to leave the column alone.
 func NameResults(tree *pg.Node, nameOf func(*pg.Node) string) {
 	for _, target := range Find[*pg.ResTarget](tree) {
 		if target.Name == "" && target.Val != nil {
-			target.Name = nameOf(uncast(target.Val))
+			target.Name = nameOf(namingPart(target.Val))
 		}
 	}
+}
+
+// namingPart looks through what passes a name on, as PostgreSQL's FigureColname does.
+func namingPart(n *pg.Node) *pg.Node {
+	inner := cmp.Or(n.GetTypeCast().GetArg(), n.GetCollateClause().GetArg(), n.GetCaseExpr().GetDefresult())
+	if inner == nil {
+		return n
+	}
+	return namingPart(inner)
 }
 
 // Results returns the columns that a statement gives its client.

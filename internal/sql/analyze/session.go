@@ -24,6 +24,9 @@ type State struct {
 	ComputesRead    bool     // it or a function reads a setting by a computed name
 	AsksSetting     bool     // it reads some setting, perhaps in a view, default or policy
 
+	Statements  []string // how the names begin of the prepared statements that its functions may use
+	CursorNames []string // of the cursors that its functions may use by a constant; "" if one catches the lack of a cursor
+
 	Defines       []string // the custom settings in its functions' SET clauses
 	Discards      bool     // a function runs DISCARD SEQUENCES
 	Resets        bool     // a function speaks of RESET
@@ -133,6 +136,7 @@ func (a *analysis) stateInFunction(f *catalog.Function) {
 		opens, uses := opensCursor.MatchString(f.Source), usesCursor.MatchString(f.Source)
 		l.Cursors = l.Cursors || opens
 		l.TakesCursor = l.TakesCursor || uses && (!opens || takesCursor.MatchString(f.Arguments))
+		l.CursorNames = append(l.CursorNames, cursorNames(f.Source, uses)...)
 	}
 }
 
@@ -162,6 +166,10 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 func (a *analysis) stateInRelation(s scope, r *catalog.Relation) {
 	l := &a.plan.State
 	l.ListsCursors = l.ListsCursors || r.Name == "pg_cursors"
+	a.plan.LargeObjects = a.plan.LargeObjects || strings.HasPrefix(r.Name, "pg_largeobject")
+	if r.Name == "pg_prepared_statements" && (!s.own || s.stored) {
+		l.Statements = append(l.Statements, "")
+	}
 	a.oids.read = a.oids.read || !s.own && !s.stored && strings.HasPrefix(r.Name, "pg_")
 	switch {
 	case s.own && !s.stored:

@@ -1,0 +1,63 @@
+package router
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+)
+
+// A function finds none of the session's prepared statements, nor its cursors in other stores. It could catch the store's error
+// and go on as if there were none, so the router refuses before it runs.
+
+func (s *session) refuseUnseenStatement(r *request) error {
+	if len(s.statements) == 0 || !runsQuery(r) {
+		return nil
+	}
+	sought := r.State.Statements
+	if r.State.FreeSQL {
+		sought = slices.Concat(sought, analyze.QuotedStatements(r.SQL))
+		for _, param := range r.query.Params {
+			sought = append(sought, analyze.QuotedStatements(string(param))...)
+		}
+	}
+	for _, start := range sought {
+		for name, st := range s.statements {
+			if name != "" && (name == start || st.fromSQL && strings.HasPrefix(name, start)) {
+				e := sqlstate.Errorf(sqlstate.Unsupported, "a function may use prepared statement %q, which only the router has", name)
+				e.Hint = "Send EXECUTE and DEALLOCATE from the client, or give the function the query itself."
+				return e
+			}
+		}
+	}
+	return nil
+}
+
+// refuseUnseenCursor is for the cursors whose names the statement does not give. followCursors has the rest.
+func (s *session) refuseUnseenCursor(r *request) error {
+	hidesLack := r.State.TakesCursor && r.State.HidesLack || slices.Contains(r.State.CursorNames, "")
+	if r.State.CursorNames == nil && !hidesLack || len(s.cursors) == 0 && !s.unseenCursors || !runsQuery(r) || r.Kind == analyze.DDL {
+		return nil
+	}
+	home, err := s.mainHome(r)
+	if err != nil || !slices.ContainsFunc(s.cursorHolders(), func(p *txn.Participant) bool { return p.Store != home }) {
+		return err
+	}
+	if err := s.surveyCursors(); err != nil {
+		return err
+	}
+	for name := range s.cursors {
+		hidesLack = hidesLack && !strings.Contains(r.SQL, "'"+name+"'") && !slices.ContainsFunc(r.query.Params, func(p []byte) bool { return bytes.Equal(p, []byte(name)) })
+	}
+	for name, c := range s.cursors {
+		if c.store != home && (hidesLack || slices.Contains(r.State.CursorNames, strings.ToLower(name))) {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "a function may use cursor %q, which is in store %s, and it runs in another", name, c.store.Name)
+			e.Hint = "Pass the cursor's name as an argument, and keep the function's tables with the cursor's."
+			return e
+		}
+	}
+	return nil
+}
