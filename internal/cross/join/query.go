@@ -56,8 +56,12 @@ func (c *compiler) with(s *scope, with *pg.WithClause, owner proto.Message) *sco
 			s.ctes[node.GetCommonTableExpr().Ctename] = unknownColumns
 		}
 	}
+	unplanned := c.unplanned(with, mentions)
 	for _, node := range with.Ctes {
 		cte := node.GetCommonTableExpr()
+		if slices.Contains(unplanned, cte.Ctequery) {
+			cte.Ctequery, cte.Aliascolnames = selectOf(nil, nil), nil
+		}
 		columns := renamed(c.query(s, cte.Ctequery, nil), cte.Aliascolnames)
 		if mentions[cte.Ctename] > 1 || c.volatile(cte.Ctequery) {
 			withoutTargets(columns)
@@ -70,6 +74,20 @@ func (c *compiler) with(s *scope, with *pg.WithClause, owner proto.Message) *sco
 		}
 	}
 	return s
+}
+
+// unplanned returns the queries in a WITH that PostgreSQL neither plans nor asks a privilege for: those that nothing names,
+// and those that it would put in line in one of these.
+func (c *compiler) unplanned(with *pg.WithClause, mentions map[string]int) (queries []*pg.Node) {
+	for _, node := range slices.Backward(with.Ctes) {
+		cte := node.GetCommonTableExpr()
+		names := func(n *pg.RangeVar) bool { return n.Schemaname == "" && n.Relname == cte.Ctename }
+		if cte.Ctequery.GetSelectStmt() != nil && (mentions[cte.Ctename] == 0 || mentions[cte.Ctename] == 1 && contains(names, queries...) &&
+			cte.Ctematerialized != pg.CTEMaterialize_CTEMaterializeAlways && !c.volatile(cte.Ctequery) && !contains(locksRows, cte.Ctequery)) {
+			queries = append(queries, cte.Ctequery)
+		}
+	}
+	return queries
 }
 
 func withoutTargets(columns []column) {

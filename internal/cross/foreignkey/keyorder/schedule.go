@@ -115,7 +115,7 @@ func (s *Schedule[Job]) Waiting() bool { return len(s.waiting) > 0 }
 // Next takes the first job in PostgreSQL's order whose store would not get ahead of another job, or else the first of all.
 func (s *Schedule[Job]) Next() Job {
 	slices.SortStableFunc(s.waiting, func(a, b *step[Job]) int {
-		return cmp.Or(cmp.Compare(a.head.first, b.head.first), cmp.Compare(a.head.Key.OID, b.head.Key.OID))
+		return cmp.Or(cmp.Compare(a.head.first, b.head.first), catalog.CompareKeys(a.head.Key.OID, b.head.Key.OID))
 	})
 	ready := slices.DeleteFunc(slices.Clone(s.waiting), func(st *step[Job]) bool { return slices.ContainsFunc(s.waiting, st.follows) })
 	i := slices.IndexFunc(ready, func(st *step[Job]) bool { return !slices.ContainsFunc(s.waiting, st.overtakes) })

@@ -60,3 +60,15 @@ func TestKeysThatMeetAreServedRowByRowInFewSteps(t *testing.T) {
 	}
 	require.False(t, schedule.Waiting())
 }
+
+// PostgreSQL fires a table's triggers in the order of their names, which end in their OIDs.
+func TestKeysAreServedInTheOrderOfTheirNames(t *testing.T) {
+	var s schema
+	users, posts, files := s.table(), s.table(), s.table()
+	s.oids = 99_998
+	older, newer := s.key(posts, users, catalog.Cascade), s.key(files, users, catalog.Cascade)
+	schedule := New[uint32]([]analyze.Change{{Table: users, Deleted: true}}, func(*catalog.ForeignKey) bool { return false })
+	schedule.Add(older, older.Key.OID, 1, false)
+	schedule.Add(newer, newer.Key.OID, 1, false)
+	require.Equal(t, []uint32{100_000, 99_999}, []uint32{schedule.Next(), schedule.Next()})
+}
