@@ -3,6 +3,7 @@ package check
 import (
 	"fmt"
 	"slices"
+	"strings"
 
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
@@ -120,7 +121,7 @@ func (s *schema) routines() []*catalog.Function {
 
 func (s *schema) ownFunctions() []*catalog.Function {
 	return slices.DeleteFunc(s.AllFunctions(), func(f *catalog.Function) bool {
-		return f.Builtin || f.Extension != "" || f.Schema == "information_schema"
+		return f.Builtin || f.Extension != "" || f.Schema == "information_schema" || f.Schema == "pg_catalog" && strings.HasPrefix(f.Name, "cleave_")
 	})
 }
 

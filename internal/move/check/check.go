@@ -33,6 +33,7 @@ func Run(ctx context.Context, stores *store.Set, groupName, target string) (*Rep
 	}
 	m.checkBonds()
 	m.checkFunctions()
+	m.checkUnread()
 	m.checkNumbers()
 	m.checkViews()
 	for _, step := range []func(context.Context) error{

@@ -130,7 +130,7 @@ func (c *Client) Move(ctx context.Context, name, to string, limit int) (Job, err
 			return j.requireUnderWay(name)
 		case place.Peer == "" && next.From == to:
 			return errNothingToDo
-		case len(g.Tables)+len(g.Sequences) == 0:
+		case len(g.Tables)+len(g.Sequences) == 0 && to != c.Stores.First().Name: // to which every group must be able to return
 			return fmt.Errorf("the tables of group %s have been dropped; declare it again with `cleave group create --replace`", name)
 		case place.Peer == "":
 			if err := c.checkMove(ctx, name, to); err != nil {

@@ -21,6 +21,7 @@ type body struct {
 	catches    bool     // it has a handler for the violation of a foreign key
 	freeSQL    bool     // some of its dynamic SQL starts with no constant
 	strings    []string // its string constants, with their quotes
+	unread     []string // the parts that could not be parsed
 }
 
 func (c *Cache) body(f *catalog.Function) body {
@@ -32,6 +33,21 @@ func (c *Cache) body(f *catalog.Function) body {
 	return b
 }
 
+// UnreadNames returns the words and quoted names in those parts of a function that could not be parsed, such as newer syntax.
+func (c *Cache) UnreadNames(f *catalog.Function) (names []string) {
+	if f.Language != "sql" && f.Language != "plpgsql" {
+		return nil
+	}
+	for _, text := range c.body(f).unread {
+		for t := next(text, 0); t.kind != endToken; t = next(text, t.end) {
+			if t.kind == wordToken || text[t.start] == '"' {
+				names = append(names, catalog.SplitName(text[t.start:t.end])...)
+			}
+		}
+	}
+	return names
+}
+
 var rowType = regexp.MustCompile(`(?i)[\w."]+\s*%\s*rowtype`)
 
 func parseBody(f *catalog.Function) (b body) {
@@ -41,7 +57,7 @@ func parseBody(f *catalog.Function) (b body) {
 	}
 	b.catches = catchesViolation(f.Source)
 	if tooDeep(f.Source) || nesting(f.Source) > maxDepth {
-		return body{opaque: true, catches: b.catches}
+		return body{opaque: true, catches: b.catches, unread: []string{f.Source}}
 	}
 	header := fmt.Sprintf("FUNCTION f(%s) RETURNS %s", f.Arguments, f.Result)
 	if f.Result == "" {
@@ -52,7 +68,7 @@ func parseBody(f *catalog.Function) (b body) {
 	text, err := pg.ParsePlPgSqlToJSON("CREATE " + header + " LANGUAGE plpgsql AS '" + source + "'")
 	var tree any
 	if err != nil || json.Unmarshal([]byte(text), &tree) != nil {
-		return body{opaque: true, catches: b.catches}
+		return body{opaque: true, catches: b.catches, unread: []string{f.Source}}
 	}
 	b.collect(tree)
 	b.strings = stringsOf(f.Source)
@@ -115,7 +131,9 @@ func nesting(source string) (n int) {
 
 func (b *body) add(sql string) {
 	trees, err := Parse(sql)
-	b.opaque = b.opaque || err != nil
+	if err != nil {
+		b.opaque, b.unread = true, append(b.unread, sql)
+	}
 	for _, tree := range trees {
 		b.statements = append(b.statements, tree.Stmt)
 	}
