@@ -6,12 +6,14 @@ import (
 	"net/http"
 	"net/url"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
+	"cleave/internal/node/postgres"
 )
 
 // Handover is the result of a switchover.
@@ -23,8 +25,17 @@ type Handover struct {
 }
 
 // Switchover makes another node the primary of a store: the named one, or else the furthest standby. It returns once
-// that node is replicated.
+// that node is replicated. It refuses a store with unlogged tables or sequences, whose contents only the primary has.
 func Switchover(ctx context.Context, c *config.Cluster, storeName, to string) (*Handover, error) {
+	return switchOver(ctx, c, storeName, to, false)
+}
+
+// SwitchoverDiscardingUnlogged does the same, and leaves those as a crash would.
+func SwitchoverDiscardingUnlogged(ctx context.Context, c *config.Cluster, storeName, to string) (*Handover, error) {
+	return switchOver(ctx, c, storeName, to, true)
+}
+
+func switchOver(ctx context.Context, c *config.Cluster, storeName, to string, discard bool) (*Handover, error) {
 	i := slices.IndexFunc(c.Stores, func(sc config.Store) bool { return sc.Name == storeName })
 	if i < 0 {
 		return nil, fmt.Errorf("there is no store %q in the cluster file", storeName)
@@ -56,6 +67,11 @@ func Switchover(ctx context.Context, c *config.Cluster, storeName, to string) (*
 		return nil, fmt.Errorf("%s is not a standby with a vote; wait for it to catch up", to)
 	}
 	from := sc.Nodes[slices.Index(members(sc), primary.Name)]
+	if !discard {
+		if err := refuseUnlogged(ctx, c, from); err != nil {
+			return nil, err
+		}
+	}
 	if _, err := client.call(ctx, http.MethodPost, from, handOverPath+"?to="+url.QueryEscape(to)); err != nil {
 		return nil, fmt.Errorf("the switchover may or may not have begun; see cleave status: %w", err)
 	}
@@ -67,6 +83,21 @@ func Switchover(ctx context.Context, c *config.Cluster, storeName, to string) (*
 		return nil, fmt.Errorf("%s became the primary instead of %s, which lacked part of the log or did not answer; nothing was lost", next.Name, to)
 	}
 	return &Handover{sc.Name, from.Name, to, next.Term}, nil
+}
+
+// refuseUnlogged counts empty tables too, since they can be written until the primary stops.
+func refuseUnlogged(ctx context.Context, c *config.Cluster, primary config.Node) error {
+	ctx, cancel := context.WithTimeout(ctx, prepareLimit)
+	defer cancel()
+	names, err := postgres.Unlogged(ctx, c, primary)
+	switch {
+	case err != nil:
+		return fmt.Errorf("cannot tell whether %s has unlogged tables, which a switchover empties; add --discard-unlogged to go on: %w", primary.Name, err)
+	case len(names) > 0:
+		return fmt.Errorf("only %s has the contents of unlogged %s, so a switchover would lose them; use ALTER ... SET LOGGED first, or add --discard-unlogged",
+			primary.Name, strings.Join(names, ", "))
+	}
+	return nil
 }
 
 // survey returns the primary of the latest term, and its standbys that have a vote.

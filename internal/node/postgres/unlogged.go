@@ -10,6 +10,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"cleave/internal/base/config"
 )
 
 const (
@@ -17,6 +19,24 @@ const (
 
 	initFork, hiddenFork = "_init", "_init.hidden"
 )
+
+// Unlogged returns the application's unlogged tables and sequences that a primary's store owns.
+func Unlogged(ctx context.Context, c *config.Cluster, primary config.Node) (names []string, _ error) {
+	conn, err := connectTo(ctx, c, primary.Postgres, c.Database)
+	if err != nil {
+		return nil, err
+	}
+	defer conn.Close(ctx)
+	var installed bool
+	err = conn.QueryRow(ctx, `SELECT to_regclass('cleave.placements') IS NOT NULL, ARRAY(SELECT c.oid::regclass::text
+		FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+		WHERE relpersistence = 'u' AND relkind IN ('r', 'S') AND nspname <> 'cleave' ORDER BY 1)`).Scan(&installed, &names)
+	if err == nil && installed { // the others are placeholders
+		err = conn.QueryRow(ctx, `SELECT ARRAY(SELECT relation::text FROM cleave.placements
+			WHERE relation::text = ANY ($1) AND cleave.owns(group_id) ORDER BY 1)`, names).Scan(&names)
+	}
+	return names, err
+}
 
 // keepUnlogged hides the "init" forks of unlogged relations, or brings them back.
 //

@@ -25,6 +25,7 @@ func nodeCommand(a *app) *cobra.Command {
 
 func switchoverCommand(a *app) *cobra.Command {
 	var to string
+	var discard bool
 	cmd := &cobra.Command{
 		Use:   "switchover STORE",
 		Short: "Make another node the primary of a store",
@@ -34,7 +35,11 @@ func switchoverCommand(a *app) *cobra.Command {
 			if err != nil {
 				return err
 			}
-			done, err := node.Switchover(cmd.Context(), c, args[0], to)
+			switchover := node.Switchover
+			if discard {
+				switchover = node.SwitchoverDiscardingUnlogged
+			}
+			done, err := switchover(cmd.Context(), c, args[0], to)
 			if err != nil {
 				return err
 			}
@@ -44,5 +49,6 @@ func switchoverCommand(a *app) *cobra.Command {
 		},
 	}
 	cmd.Flags().StringVar(&to, "to", "", "the node to make the primary (default: the furthest standby)")
+	cmd.Flags().BoolVar(&discard, "discard-unlogged", false, "go on although the store's unlogged tables will be emptied")
 	return cmd
 }
