@@ -21,8 +21,8 @@ func (s *sessionState) canTellBuiltIns(r *request) bool {
 	return s.stores.First().Last().State.Watched && !r.NoTransaction && (!r.Commits || !r.alone)
 }
 
-// tellBuiltIns runs give once in each store, and tell in every store that the transaction uses.
-func (s *sessionState) tellBuiltIns(r *request, give string, tell wire.Query) {
+// giveBodies runs a query once in each store.
+func (s *sessionState) giveBodies(give string) {
 	for _, at := range s.tx.View.Seeded {
 		g := at.Last()
 		if ready, _ := s.bodies.Load(givenBody{at, give}); !g.Valid() || ready == g.Primary {
@@ -32,6 +32,11 @@ func (s *sessionState) tellBuiltIns(r *request, give string, tell wire.Query) {
 			s.bodies.Store(givenBody{at, give}, g.Primary)
 		}
 	}
+}
+
+// tellBuiltIns is giveBodies, and runs tell in every store that the transaction uses.
+func (s *sessionState) tellBuiltIns(r *request, give string, tell wire.Query) {
+	s.giveBodies(give)
 	r.alone = false
 	s.tx.tell(tell)
 }

@@ -95,9 +95,11 @@ func (d *ddl) changeTemporary(r *request) (string, error) {
 	if !r.Temp && len(r.Writes) > 0 && len(d.tx.View.Seeded) > 1 && tree.GetViewStmt() == nil {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "one DDL statement cannot name both a temporary relation and %s", r.Writes[0])
 	}
-	if fillsColumn(r) {
-		d.executor.sequences.missPending()
-		d.executor.sequences.miss(anyDraw)
+	if fromNew, byCall := d.fillsColumn(r); fromNew || byCall {
+		if err := d.executor.sequences.readBackDraws(); err != nil {
+			return "", err
+		}
+		d.executor.sequences.miss(&analyze.Plan{Opaque: byCall})
 	}
 	tag, err := d.executor.runAt(d.tx.Participant(d.stores.First()), r)
 	if err != nil {

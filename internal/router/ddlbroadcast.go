@@ -39,7 +39,8 @@ func (b *broadcast) run() (tag string, err error) {
 		return "", err
 	}
 	b.before = slices.Concat([]wire.Query{b.broadcasting()}, b.keys.Before, b.before)
-	if b.draws = fillsColumn(b.r); b.draws {
+	fromNew, byCall := b.fillsColumn(b.r)
+	if b.draws = fromNew || byCall; b.draws {
 		if err := b.executor.sequences.beforeFill(b.stores); err != nil {
 			return "", err
 		}

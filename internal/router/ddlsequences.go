@@ -12,6 +12,7 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -54,18 +55,23 @@ func (d *ddl) rewindPlaceholders(r *request, tree *pg.Node) []wire.Query {
 
 var serialType = regexp.MustCompile(`^(small|big)?serial[248]?$`)
 
-// fillsColumn says whether ALTER TABLE may draw from a sequence for the rows that exist.
-func fillsColumn(r *request) bool {
+// fillsColumn says whether ALTER TABLE may draw for the rows that exist: from a new sequence, or by a call.
+func (d *ddl) fillsColumn(r *request) (fromNew, byCall bool) {
 	tree, _ := r.Tree() // it has been parsed before
-	return slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), func(cmd *pg.Node) bool {
-		column := cmd.GetAlterTableCmd().GetDef().GetColumnDef()
-		if column == nil {
-			return false
+	identity := func(c *pg.Node) bool { return c.GetConstraint().GetContype() == pg.ConstrType_CONSTR_IDENTITY }
+	mayDraw := func(call *pg.FuncCall) bool {
+		schema, name := analyze.SplitName(call.Funcname)
+		overloads := d.currentCatalog().Functions(r.Path, schema, name)
+		return overloads == nil || name == "nextval" || slices.ContainsFunc(overloads, func(f *catalog.Function) bool { return !f.Builtin && f.Volatile })
+	}
+	for _, cmd := range tree.GetAlterTableStmt().GetCmds() {
+		if column := cmd.GetAlterTableCmd().GetDef().GetColumnDef(); column != nil {
+			schema, name := analyze.SplitName(column.GetTypeName().GetNames())
+			fromNew = fromNew || schema == "" && serialType.MatchString(name) || slices.ContainsFunc(column.Constraints, identity)
+			byCall = byCall || slices.ContainsFunc(analyze.Find[*pg.FuncCall](cmd), mayDraw)
 		}
-		schema, name := analyze.SplitName(column.GetTypeName().GetNames())
-		identity := func(c *pg.Node) bool { return c.GetConstraint().GetContype() == pg.ConstrType_CONSTR_IDENTITY }
-		return schema == "" && serialType.MatchString(name) || slices.ContainsFunc(column.Constraints, identity) || len(analyze.Find[*pg.FuncCall](cmd)) > 0
-	})
+	}
+	return fromNew, byCall
 }
 
 // beforeFill saves the values that such DDL has its stores forget.

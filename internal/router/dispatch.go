@@ -29,9 +29,10 @@ type request struct {
 	alone  bool // nothing follows it before the client's Sync
 	next   byte // the type of the message after its Execute
 
-	hot       hotUse
-	ownTime   bool // it reads the time of the store that runs it
-	rewritten bool // its query is no longer the client's text
+	hot        hotUse
+	recallable string // see guardRecalls
+	ownTime    bool   // it reads the time of the store that runs it
+	rewritten  bool   // its query is no longer the client's text
 
 	// These are set by running it.
 	probe                 *join.Probe // goes ahead of it

@@ -3,7 +3,6 @@ package router
 import (
 	"context"
 	"encoding/json"
-	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -172,7 +171,7 @@ func (s *sessionState) refuseShadows(r *request) error {
 // refuseUnseenTemporary refuses a statement that may look for one of the session's temporary relations in a store that lacks it.
 func (s *sessionState) refuseUnseenTemporary(r *request) error {
 	i := slices.IndexFunc(s.pins.temporary, func(name string) bool {
-		return r.MaySeek(name) || (r.Opaque || analyze.LooksUpNames.MatchString(r.Shape)) && quotes(r, name)
+		return r.MaySeek(name) || (r.State.Seeks && len(r.Writes) == 0 || analyze.LooksUpNames.MatchString(r.Shape)) && quotes(r, name)
 	})
 	if i < 0 || r.Kind == analyze.DDL || !runsQuery(r) || s.usesTemporary(r.Plan) && len(r.Writes) == 0 {
 		return nil
@@ -188,6 +187,6 @@ func (s *sessionState) refuseUnseenTemporary(r *request) error {
 
 // quotes says whether a statement has a name in a string of code, or as a value.
 func quotes(r *request, name string) bool {
-	quoted := regexp.QuoteMeta(name)
-	return mentions(r, regexp.MustCompile(`(?i)(^|')(pg_temp\.)?`+quoted+`('|$)|\b(from|join|table|into|update)\s+(pg_temp\.)?`+quoted+`\b`))
+	in := func(text string) bool { return slices.Contains(analyze.QuotedRelations(text), strings.ToLower(name)) }
+	return in(r.SQL) || slices.ContainsFunc(r.query.Params, func(param []byte) bool { return in("'" + string(param) + "'") })
 }

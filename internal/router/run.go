@@ -202,6 +202,7 @@ func (x *executor) queueAhead(p *txn.Participant, r *request) {
 	x.pinFor(p, r)
 	x.tx.QueueGuards(p, r.Plan)
 	x.sequences.queueSequenceReset(p, r)
+	queueRecallable(p, r)
 	x.queueBeforeUses(p, r)
 }
 
@@ -244,6 +245,7 @@ func (x *executor) runAlone(p *txn.Participant, r *request) (string, error) {
 // runSelfCommitting runs a statement outside any transaction block. It leaves the statement's outcome to its caller.
 func (x *executor) runSelfCommitting(p *txn.Participant, r *request) (tag string, err error) {
 	run := func() (err error) {
+		defer forgetRecallable(p, r)
 		if x.queueAhead(p, r); r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
 			if _, err := x.tx.Send(p, nil); err != nil {
 				return err

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"maps"
@@ -91,9 +92,9 @@ func (seq *sequences) guardRecalls(r *request) error {
 	if err := seq.readBackDraws(); err != nil || len(seq.values) == 0 {
 		return err
 	}
-	if !seq.canTellBuiltIns(r) {
+	if !seq.stores.First().Last().State.Watched {
 		home, err := seq.mainHome(r)
-		if err == nil && (!r.LastValue || seq.lacks(seq.tx.Participant(home), r)) {
+		if err == nil && r.LastValue && seq.lacks(seq.tx.Participant(home), r) {
 			err = errForgotten()
 		}
 		return err
@@ -108,8 +109,32 @@ func (seq *sequences) guardRecalls(r *request) error {
 		}
 	}
 	names = append(names, slices.Sorted(maps.Keys(seq.values))...) // of sequences that the catalog lacked
-	seq.tellBuiltIns(r, `SELECT cleave.guard_recalls()`, wire.Text(`SELECT cleave.note_recallable($1)`, strings.Join(names, "\n")))
+	const give = `SELECT cleave.guard_recalls()`
+	if seq.canTellBuiltIns(r) {
+		seq.tellBuiltIns(r, give, wire.Text(`SELECT cleave.note_recallable($1)`, strings.Join(names, "\n")))
+	} else {
+		seq.giveBodies(give)
+		r.recallable = strings.Join(names, "\n")
+	}
 	return nil
+}
+
+// queueRecallable goes ahead of a procedure that commits, and so outlasts what a transaction is told.
+func queueRecallable(p *txn.Participant, r *request) {
+	if r.recallable != "" {
+		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.note_recallable($1), pg_catalog.set_config('cleave.recallable', $1, $2)`,
+			r.recallable, strconv.FormatBool(p.Begun()))))
+	}
+}
+
+// forgetRecallable follows it.
+func forgetRecallable(p *txn.Participant, r *request) {
+	if r.recallable == "" {
+		return
+	}
+	if _, err := p.Conn().Exec(context.Background(), wire.Query{SQL: `SET cleave.recallable = ''`}); err != nil {
+		p.Conn().Close()
+	}
 }
 
 // explainSequences corrects a store that takes a value for undefined, when the session has drawn it elsewhere.

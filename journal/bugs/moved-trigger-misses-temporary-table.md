@@ -6,3 +6,4 @@
 - **Fix.** Outside the first store, a statement is refused if it has dynamic SQL or looks names up, and it or its functions quote one of the session's temporary relations, or the temporary schema.
 - **Test.** `test/finds/sql/moved-trigger-misses-temporary-table.py`.
 - **Cost.** None for a session with no temporary relation. `cleave check` cannot foresee it.
+- **The first fix,** as an outside test of it found, took any word of a function's strings, and any value, for a name. Now the function must ask the catalog or catch the error, and the word must stand where a name could. Test: `test/finds/sql/new-refusals-spare-harmless-code.py`.

@@ -8,3 +8,4 @@
 - **Left.** If only the application's own statements search, rows that were stored before a router saw the first search keep pooled connections' ids.
 - **Test.** `test/finds/sql/session-keyed-by-pid-reads-another-tenants-rows.py`.
 - **Cost.** A connection for each such session, which a failover ends.
+- **The first fix,** as an outside test of it found, took all but a few uses for lookups, and so refused audit triggers and upserts that log the id. A lookup is now a comparison, a join or a call of a `STABLE` function, with the id itself, a variable that has it or a function that gives it. Test: `test/finds/sql/new-refusals-spare-harmless-code.py`.

@@ -22,7 +22,7 @@ type Cache struct {
 	bodies  sync.Map // *catalog.Function -> body
 
 	storesTime  func() bool
-	keysByPID   func() bool
+	pidUses     func() pidUses
 	textColumns func() map[string]bool
 
 	mu         sync.RWMutex
@@ -50,7 +50,7 @@ func NewCache(c *catalog.Catalog) *Cache {
 		storesTime:  sync.OnceValue(func() bool { return storesTime(c) }),
 		textColumns: sync.OnceValue(func() map[string]bool { return textColumns(c) }),
 	}
-	cache.keysByPID = sync.OnceValue(cache.findKeysByPID)
+	cache.pidUses = sync.OnceValue(cache.findPIDUses)
 	return cache
 }
 

@@ -205,7 +205,7 @@ func (a *analysis) body(s scope, f *catalog.Function, b body) {
 	for _, tree := range b.statements {
 		a.statement(s, tree)
 	}
-	a.plan.State.KeysByPID = a.plan.State.KeysByPID || a.plan.BackendPID && keysByPID(b.statements, f.Result == "trigger")
+	a.notePIDs(f.Source, b.statements)
 }
 
 func (a *analysis) do(s scope, n *pg.DoStmt) {

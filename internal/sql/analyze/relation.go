@@ -53,7 +53,7 @@ func (a *analysis) exclude(e Exclusion) {
 func (a *analysis) policies(s scope, r *catalog.Relation) {
 	if r.RowSecurity {
 		a.depend(s, r.Policies, false)
-		a.plan.State.KeysByPID = a.plan.State.KeysByPID || callsPID(r.Policies)
+		a.plan.State.KeysByPID = a.plan.State.KeysByPID || a.plan.BackendPID && a.cache.pidUses().calls(r.Policies)
 	}
 }
 
@@ -64,7 +64,9 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	if d.Xmin {
 		a.xmin.read(s)
 	}
-	a.plan.State.KeysByPID = a.plan.State.KeysByPID || queriesByPID(d)
+	defer func() {
+		a.plan.State.KeysByPID = a.plan.State.KeysByPID || a.plan.BackendPID && a.cache.pidUses().queries(d)
+	}()
 	if d.TableOID {
 		a.needsFirstStore("an OID that a view gives")
 	}

@@ -41,6 +41,7 @@ type State struct {
 	ListsChannels bool // it calls pg_listening_channels
 	AsksAddress   bool // it calls inet_client_addr or inet_client_port
 	AsksQuery     bool // it calls current_query, or a key's action may ask either
+	Seeks         bool // a function may find out, with no error, that a relation does not exist
 	KeysByPID     bool // it may look rows up by pg_backend_pid
 	Calls         bool // it calls a function that may run statements of its own
 	HidesRowLock  bool // its dynamic SQL may lock a row
@@ -156,7 +157,9 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 	l.Facts = l.Facts || a.readsSettings && a.plan.Kind != DDL && (mayRead(tree, "source") || mayRead(tree, "reset_val"))
 	l.SetsLocally = a.onlySetsLocally(tree.GetSelectStmt())
 	l.Folds = l.Folds || a.folds()
-	l.KeysByPID = l.KeysByPID || a.plan.BackendPID && a.plan.Kind != DDL && keysByPID([]*pg.Node{tree}, false)
+	if a.plan.Kind != DDL {
+		a.notePIDs("", []*pg.Node{tree})
+	}
 	a.numbersInFunctions()
 	a.stateInConversions()
 	a.stateAtCommit()
