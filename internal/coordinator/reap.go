@@ -37,8 +37,9 @@ func (r *reaper) step(ctx context.Context, g *store.Grant) error {
 	}
 	var origins, active []uint32
 	sweep := time.Now()
-	err := g.Pool.QueryRow(ctx, `SELECT array_agg(DISTINCT objid), array_agg(DISTINCT objid) FILTER (WHERE virtualtransaction NOT LIKE '%/0')
-		FROM pg_locks WHERE `+originLock, xact.OriginLockClass).Scan(&origins, &active)
+	err := g.Pool.QueryRow(ctx, `WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
+		SELECT array_agg(DISTINCT objid), array_agg(DISTINCT objid) FILTER (WHERE virtualtransaction NOT LIKE '%/0' OR pid IN (`+inGroups+`))
+		FROM locks WHERE `+originLock, xact.OriginLockClass).Scan(&origins, &active)
 	if err != nil {
 		return err
 	}
@@ -64,6 +65,9 @@ func (r *reaper) step(ctx context.Context, g *store.Grant) error {
 
 const originLock = `locktype = 'advisory' AND classid = $1 AND objsubid = 2 AND granted
 	AND database = (SELECT oid FROM pg_database WHERE datname = current_database())`
+
+// inGroups lists the backends that hold a fence's lock. After a procedure that commits, an idle one does until its router says otherwise.
+const inGroups = `SELECT pid FROM locks WHERE locktype = 'advisory' AND classid = 1668050481 AND objsubid = 2 AND granted`
 
 // callRoll also removes the leases of silent routers, which spares the next announcement the wait for them.
 func (r *reaper) callRoll(ctx context.Context, g *store.Grant) error {
@@ -92,7 +96,7 @@ func (r *reaper) endTransactions(ctx context.Context, g *store.Grant, origin uin
 		WITH locks AS MATERIALIZED (SELECT * FROM pg_locks),
 		open AS MATERIALIZED (
 			SELECT pid FROM locks WHERE `+originLock+` AND objid = $2
-			INTERSECT SELECT pid FROM pg_stat_activity WHERE xact_start IS NOT NULL),
+			INTERSECT (SELECT pid FROM pg_stat_activity WHERE xact_start IS NOT NULL UNION `+inGroups+`)),
 		doomed AS MATERIALIZED (
 			SELECT pid FROM open WHERE $3 OR EXISTS (SELECT FROM locks WHERE NOT granted AND pg_blocking_pids(pid) && ARRAY(TABLE open)))
 		SELECT pid FROM doomed WHERE CASE WHEN (SELECT wait_event FROM pg_stat_get_activity(doomed.pid)) IS DISTINCT FROM 'SyncRep'
