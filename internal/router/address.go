@@ -3,19 +3,21 @@ package router
 import (
 	"fmt"
 	"net/netip"
+	"slices"
 	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/strategy"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
 // supplyAddress answers inet_client_addr and inet_client_port, since a store's client is the router.
 func (s *session) supplyAddress(r *request) error {
-	if !runsQuery(r) || !s.mayAskClient(r) {
+	if !s.mayAskClient(r) {
 		return nil
 	}
 	client, err := netip.ParseAddrPort(s.client.RemoteAddr().String())
@@ -55,6 +57,8 @@ func (s *session) supplyAddress(r *request) error {
 	return s.tellClient(r, client)
 }
 
+const setClientSQL = `SELECT cleave.set_client($1, $2, $3, $4)`
+
 // tellClient gives the client's address and statement to the stored code of every store that the transaction uses.
 func (s *session) tellClient(r *request, client netip.AddrPort) error {
 	if !s.mayAskClient(r) {
@@ -68,13 +72,22 @@ func (s *session) tellClient(r *request, client netip.AddrPort) error {
 		e.Hint = "That takes a transaction that no procedure ends, and cleave's user must be a superuser."
 		return e
 	}
+	s.tx.AsksLate = s.tx.AsksLate || r.State.AsksQuery && slices.ContainsFunc(r.Writes, strategy.HasDeferrableTrigger)
 	sent, _ := wire.Encode(r.sent, s.env.encoding) // if that has changed since, the store goes by its own text
 	s.tellBuiltIns(r, `SELECT cleave.share_client()`,
-		wire.Text(`SELECT cleave.set_client($1, $2, $3, $4)`, s.token, client.Addr().String(), strconv.Itoa(int(client.Port())), sent))
+		wire.Text(setClientSQL, s.token, client.Addr().String(), strconv.Itoa(int(client.Port())), sent))
 	return nil
 }
 
 func (s *session) mayAskClient(r *request) bool {
+	switch {
+	case r.Kind == analyze.Commit || r.Kind == analyze.SetConstraints: // these run the code of earlier statements
+		return s.tx.AsksLate && !s.tx.failed
+	case r.Kind == analyze.Fetch:
+		return slices.ContainsFunc(s.tx.log, func(l logged) bool { return l.query.SQL == setClientSQL })
+	case !runsQuery(r):
+		return false
+	}
 	hidden := r.Opaque || r.Kind == analyze.DDL && !r.NoTransaction
 	return r.State.AsksAddress || r.State.AsksQuery || hidden && (s.tx.View.Catalog.AsksClient || mentions(r, catalog.AsksClient))
 }

@@ -123,6 +123,7 @@ type Traits struct {
 	ChangedSettings bool // in a store
 	SettingsLast    bool // some of those changes may outlast it
 	SetLocally      bool // the router has answered some by itself
+	AsksLate        bool // a deferred trigger may ask for the text of its COMMIT
 	ResetAll        bool // which takes the router's own settings too, in each participant that replays it
 
 	catalog *catalog.Catalog // its own, once it has added a key between stores

@@ -130,10 +130,8 @@ func (a *analysis) numbersInExpression(s scope, m message) {
 	if n, ok := m.(*pg.SQLValueFunction); ok && n.Op == pg.SQLValueFunctionOp_SVFOP_CURRENT_CATALOG {
 		a.plan.State.NamesDatabase = true
 	}
-	if n, ok := m.(*pg.ColumnRef); ok {
-		if _, name := SplitName(n.Fields); name == "xmin" {
-			a.xmin.read(s)
-		}
+	if namesWriter(m) {
+		a.xmin.read(s)
 	}
 	if !s.own {
 		a.numbersInCode(m)
@@ -211,9 +209,20 @@ func (o *catalogOIDs) keep(m message) bool {
 	return true
 }
 
-// ownRows follows xmin, which code compares with its transaction's id to tell its own rows. An id that only a trigger or a
+// ownRows follows xmin and xmax, which code compares with its transaction's id to tell its own rows. An id that only a trigger or a
 // default asks for, as an audit's does, cannot meet the xmin of the query itself.
 type ownRows struct{ inQuery, inFired, idInQuery bool }
+
+func namesWriter(m message) bool {
+	var name string
+	switch n := m.(type) {
+	case *pg.ColumnRef:
+		_, name = SplitName(n.Fields)
+	case *pg.A_Indirection:
+		_, name = SplitName(n.Indirection)
+	}
+	return name == "xmin" || name == "xmax"
+}
 
 func (o *ownRows) read(s scope) { o.inQuery, o.inFired = o.inQuery || !s.fired, o.inFired || s.fired }
 
@@ -222,7 +231,7 @@ func (o *ownRows) mayMeetID() bool { return o.inFired || o.inQuery && o.idInQuer
 // numbersInFunctions comes once they have all been followed.
 func (a *analysis) numbersInFunctions() {
 	if a.xmin.mayMeetID() && a.plan.State.UsesOwnID() {
-		a.needsFirstStore("a row's xmin, beside the transaction's id,")
+		a.needsFirstStore("a row's xmin or xmax, beside the transaction's id,")
 	}
 	if a.oids.read && a.oids.passed {
 		a.needsFirstStore("an OID that a function reads from the catalog")

@@ -190,7 +190,7 @@ type Dependencies struct {
 	Fixed                bool // cleave.share_time leaves it as it is in every store
 	ClassStatistics      bool // it reads pg_class.reltuples or its like
 	TableOID             bool // it returns the column tableoid
-	Xmin                 bool // it reads the column xmin
+	Xmin                 bool // it reads the column xmin or xmax
 }
 
 // Clock says whether a stored expression reads the transaction's time, and whether a store can give it another's.

@@ -68,7 +68,7 @@ func (t *tree) UnmarshalText(printed []byte) error {
 	}
 	t.settings, t.readsTime = settingsIn(text, readsSetting), readsTime.MatchString(text)
 	t.classStatistics, t.givesTableOID = classStatistics.MatchString(text), givesTableOID.MatchString(text)
-	t.namesXmin = strings.Contains(text, ":varattno -2 ")
+	t.namesXmin = strings.Contains(text, ":varattno -2 ") || strings.Contains(text, ":varattno -4 ")
 	t.roundsTime, t.actionSelects = roundsTime.MatchString(text), strings.Contains(text, "{QUERY") && actionSelects.MatchString(text)
 	return nil
 }

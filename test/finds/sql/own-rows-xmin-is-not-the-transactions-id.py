@@ -20,8 +20,9 @@ CREATE TRIGGER versioning BEFORE UPDATE ON versioned FOR EACH ROW EXECUTE FUNCTI
 
 with pair(SCHEMA, "" if CONTROL else "a_*", "") as p:
     p.both("CREATE VIEW stamped AS SELECT sku, xmin AS stamp FROM a_prices")
-    for sql in ("DELETE FROM a_prices WHERE NOT xmin = pg_current_xact_id()::xid", "SELECT sku FROM stamped WHERE stamp = pg_current_xact_id()::xid"):
-        p.both("BEGIN; INSERT INTO a_prices VALUES (3, 30)")
+    for sql in ("DELETE FROM a_prices WHERE NOT xmin = pg_current_xact_id()::xid", "SELECT sku FROM stamped WHERE stamp = pg_current_xact_id()::xid",
+                *(f"SELECT count(*) FROM a_prices p WHERE {column} = pg_current_xact_id()::xid" for column in ("(p).xmin", "xmax"))):
+        p.both("BEGIN; INSERT INTO a_prices VALUES (3, 30); SELECT FROM a_prices FOR UPDATE")
         p.compare(sql)
         p.both("ROLLBACK")
     if not CONTROL:
