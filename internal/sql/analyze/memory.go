@@ -8,7 +8,7 @@ import (
 )
 
 // sharesMemory matches the ways in which code in Perl, Python, Tcl or JavaScript keeps a value for its backend's later calls.
-var sharesMemory = regexp.MustCompile(`_SHARED|\b([GS]D|our|state|global|globalThis|upvar)\b|\$\w*::\w|\bplv8\.\w+\s*=[^=]`)
+var sharesMemory = regexp.MustCompile(`_SHARED|\b([GS]D|globalThis|upvar)\b|\b(our|state)\s+[$@%(]|(?m:^\s*global\s)|\$[A-Za-z_]*::\w|\bplv8\.\w+\s*=[^=]`)
 
 // keepsState says whether a function may leave something in its backend's memory that changes a later answer.
 func keepsState(f *catalog.Function) bool {

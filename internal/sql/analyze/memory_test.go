@@ -19,6 +19,8 @@ func TestFunctionsThatKeepState(t *testing.T) {
 		{"plperl", `my $n = $_[0]; return $n + 1`, false},
 		{"plpython3u", `GD["tenant"] = name`, true},
 		{"plpython3u", `return name.lower()`, false},
+		{"plpython3u", `return plpy.execute("SELECT state FROM our_orders WHERE id = $1::int")`, false},
+		{"plpython3u", "  global tenant\n  tenant = name", true},
 		{"pltcl", `set GD(tenant) $1`, true},
 		{"plv8", `plv8.tenant = name`, true},
 		{"plv8", `return plv8.version == name`, false},
