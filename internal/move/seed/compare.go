@@ -78,7 +78,11 @@ func differ(ctx context.Context, in scope, one, other *store.Store, a, b descrip
 	}
 	var printed [2]description
 	for i, s := range []*store.Store{one, other} {
-		if printed[i], err = describe(ctx, s, scope{group: in.group}); err != nil {
+		in.print = nil
+		for name := range doubted {
+			in.print = append(in.print, []description{a, b}[i].objects[name].oid)
+		}
+		if printed[i], err = describe(ctx, s, in); err != nil {
 			return nil, err
 		}
 		maps.DeleteFunc(printed[i].objects, func(name string, _ definition) bool { return !doubted[name] })

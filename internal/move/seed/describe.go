@@ -10,7 +10,7 @@ import (
 
 // describeSQL lists the application's objects: those of group $1's tables, or all for null. Facts are the same in
 // every version of PostgreSQL. A printed definition is a statement, whose text depends on the version and on how often it
-// has been printed and parsed. Unless $2 is true, it lists no index and prints nothing that takes a lock.
+// has been printed and parsed. Unless $2 is true, it lists no index and prints nothing that takes a lock, but for the objects $3.
 //
 // Left out is what only tunes a store (storage, statistics, tablespaces), comments, the versions of extensions, and whether an
 // inherited check has been validated, which pg_dump does not keep.
@@ -43,7 +43,7 @@ const describeSQL = `
 		FROM rels r
 		UNION ALL
 		SELECT CASE ev_type WHEN '1' THEN 'query of ' || name ELSE format('rule %I on %s', rulename, name) END, w.tableoid, w.oid, 0, NULL,
-			concat_ws(' ', ev_type, ev_enabled, is_instead), CASE WHEN NOT $2 THEN '' WHEN ev_type = '1' THEN pg_get_viewdef(r.oid) ELSE pg_get_ruledef(w.oid) END
+			concat_ws(' ', ev_type, ev_enabled, is_instead), CASE WHEN NOT ($2 OR w.oid = ANY ($3::oid[])) THEN '' WHEN ev_type = '1' THEN pg_get_viewdef(r.oid) ELSE pg_get_ruledef(w.oid) END
 		FROM rels r JOIN pg_rewrite w ON ev_class = r.oid
 		UNION ALL
 		SELECT 'range of ' || name, 0, 0, 0, NULL, concat_ws(' ', seqincrement, seqmin, seqmax, seqstart, seqtypid::regtype), ''
@@ -52,7 +52,7 @@ const describeSQL = `
 		SELECT format('column %s.%I', name, attname), d.tableoid, d.oid, relowner, attacl,
 			concat_ws(' ', rank() OVER (PARTITION BY r.oid ORDER BY attnum), format_type(atttypid, atttypmod), attnotnull,
 				CASE WHEN NOT relispartition THEN attidentity END, attgenerated, attcollation::regcollation),
-			CASE WHEN $2 THEN 'SELECT ' || pg_get_expr(adbin, adrelid) END
+			CASE WHEN $2 OR d.oid = ANY ($3) THEN 'SELECT ' || pg_get_expr(adbin, adrelid) END
 		FROM rels r JOIN pg_attribute ON attrelid = r.oid AND attnum > 0 AND NOT attisdropped
 		LEFT JOIN pg_attrdef d ON adrelid = r.oid AND adnum = attnum
 		UNION ALL
@@ -61,22 +61,22 @@ const describeSQL = `
 		FROM rels JOIN pg_index ON indrelid = oid WHERE $2
 		UNION ALL
 		SELECT format('constraint %I on %s', conname, name), k.tableoid, k.oid, 0, NULL, concat_ws(' ', contype, condeferrable, condeferred),
-			CASE WHEN $2 THEN 'ALTER TABLE t ADD ' || regexp_replace(pg_get_constraintdef(k.oid), CASE WHEN coninhcount > 0 THEN ' NOT VALID$' ELSE '$' END, '') END
+			CASE WHEN $2 OR k.oid = ANY ($3) THEN 'ALTER TABLE t ADD ' || regexp_replace(pg_get_constraintdef(k.oid), CASE WHEN coninhcount > 0 THEN ' NOT VALID$' ELSE '$' END, '') END
 		FROM rels r JOIN pg_constraint k ON conrelid = r.oid WHERE contype NOT IN ('n', 't') AND conparentid = 0
 		UNION ALL
-		SELECT format('trigger %I on %s', tgname, name), t.tableoid, t.oid, 0, NULL, concat_ws(' ', tgfoid::regproc, tgtype, tgenabled), CASE WHEN $2 THEN pg_get_triggerdef(t.oid) END
+		SELECT format('trigger %I on %s', tgname, name), t.tableoid, t.oid, 0, NULL, concat_ws(' ', tgfoid::regproc, tgtype, tgenabled), CASE WHEN $2 OR t.oid = ANY ($3) THEN pg_get_triggerdef(t.oid) END
 		FROM rels r JOIN pg_trigger t ON tgrelid = r.oid JOIN pg_proc f ON f.oid = tgfoid WHERE NOT tgisinternal AND pronamespace <> 'cleave'::regnamespace
 		UNION ALL
 		SELECT format('policy %I on %s', polname, name), p.tableoid, p.oid, 0, NULL,
 			concat_ws(' ', polcmd, polpermissive, (SELECT array_agg(o::regrole::text ORDER BY o::regrole::text) FROM unnest(polroles) o)),
-			CASE WHEN $2 THEN concat('ALTER POLICY p ON t', ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')') END
+			CASE WHEN $2 OR p.oid = ANY ($3) THEN concat('ALTER POLICY p ON t', ' USING (' || pg_get_expr(polqual, polrelid) || ')', ' WITH CHECK (' || pg_get_expr(polwithcheck, polrelid) || ')') END
 		FROM rels r JOIN pg_policy p ON polrelid = r.oid
 		UNION ALL
 		SELECT 'function ' || oid::regprocedure, 'pg_proc'::regclass, oid, proowner, coalesce(proacl, acldefault('f', proowner)),
 			concat_ws(' ', md5(cleave.unshared(prosrc)), prorettype::regtype, proretset, prokind, prosecdef, provolatile, proisstrict, proleakproof, proconfig,
 				proowner::regrole, proargnames, pronargdefaults, (SELECT lanname FROM pg_language l WHERE l.oid = prolang),
 				(SELECT concat_ws(' ', aggtransfn, aggfinalfn, agginitval) FROM pg_aggregate WHERE aggfnoid = f.oid)),
-			CASE WHEN $2 THEN concat('SELECT ' || pg_get_expr(proargdefaults, 0) || ';', 'CREATE FUNCTION f() RETURNS int ' || pg_get_function_sqlbody(oid)) END
+			CASE WHEN $2 OR oid = ANY ($3) THEN concat('SELECT ' || pg_get_expr(proargdefaults, 0) || ';', 'CREATE FUNCTION f() RETURNS int ' || pg_get_function_sqlbody(oid)) END
 		FROM functions f
 		UNION ALL
 		SELECT CASE typtype WHEN 'e' THEN 'enum ' WHEN 'd' THEN 'domain ' ELSE 'range type ' END || oid::regtype, 'pg_type'::regclass, oid,
@@ -119,7 +119,7 @@ const describeSQL = `
 	SELECT name, concat_ws(' ', facts, used, (
 			SELECT string_agg(DISTINCT concat_ws(':', grantee::regrole, privilege_type, is_grantable, nullif(grantor, owner)::regrole), ',')
 			FROM aclexplode(nullif(acl, '{}')) WHERE grantee <> owner AND privilege_type <> 'MAINTAIN')),
-		cleave.unshared(coalesce(printed, '')), u.objid IS NOT NULL
+		cleave.unshared(coalesce(printed, '')), coalesce(oid, 0), u.objid IS NOT NULL
 	FROM objects LEFT JOIN operators ON (classid, objid) = (class, oid) LEFT JOIN cleave.unwitnessed u ON (u.classid, u.objid) = (class, oid)`
 
 // supplied begins the name of an object that comes with PostgreSQL or an extension, and can be altered. Another version may lack it.
@@ -131,6 +131,7 @@ type scope struct {
 
 	// An outline has only the facts, and no indexes. So it waits for no lock, and a concurrent build does not change it.
 	outline bool
+	print   []uint32 // these all the same
 }
 
 var (
@@ -140,6 +141,7 @@ var (
 
 type definition struct {
 	facts, printed string
+	oid            uint32
 	unwitnessed    bool // no event trigger saw it made
 }
 
@@ -171,7 +173,7 @@ func describeIn(ctx context.Context, tx pgx.Tx, storeName string, in scope) (des
 	}
 	var name string
 	var def definition
-	rows, _ := tx.Query(ctx, describeSQL, in.group, !in.outline)
-	_, err = pgx.ForEachRow(rows, []any{&name, &def.facts, &def.printed, &def.unwitnessed}, func() error { d.objects[name] = def; return nil })
+	rows, _ := tx.Query(ctx, describeSQL, in.group, !in.outline, append([]uint32{}, in.print...))
+	_, err = pgx.ForEachRow(rows, []any{&name, &def.facts, &def.printed, &def.oid, &def.unwitnessed}, func() error { d.objects[name] = def; return nil })
 	return d, err
 }

@@ -27,8 +27,16 @@ func RequireFirstDescribes(ctx context.Context, stores *store.Set, s *store.Stor
 			in = everything
 		}
 	}
+	var building bool // so that the stores' indexes differ for now
+	db, err := stores.First().Pool(ctx)
+	if err == nil {
+		err = db.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.index_steps)`).Scan(&building)
+	}
+	if err != nil {
+		return err
+	}
 	for _, a := range owned {
-		if err := compare(ctx, scope{&a.Group, in.outline}, stores.First(), s); err != nil {
+		if err := compare(ctx, scope{group: &a.Group, outline: in.outline && building}, stores.First(), s); err != nil {
 			return err
 		}
 	}

@@ -105,16 +105,23 @@ BEGIN
 END $$;
 
 -- Returns the values of the group's sequences, beyond which this store gives none. A direct client's transaction from before the fence
--- may not have heard of cleave.guard_nextval. If there is one, they are used up at once, which costs a file for each.
-CREATE FUNCTION cleave.close_sequences(grp int, OUT sequences jsonb) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '100ms' AS $$
+-- may not have heard of cleave.guard_nextval. If there is one, they are used up at once, which costs a file for each. If an open reader of
+-- their values stands in the way of that, the direct transactions are ended.
+CREATE FUNCTION cleave.close_sequences(grp int, OUT sequences jsonb) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '50ms' AS $$
 DECLARE
+    unaware int[] := ARRAY(SELECT pid FROM cleave.direct_clients() client JOIN pg_locks ON pid = client AND locktype = 'virtualxid');
     at_once pg_sequence[];
 BEGIN
-    IF EXISTS (SELECT FROM cleave.direct_clients() client JOIN pg_locks ON pid = client AND locktype = 'virtualxid') THEN
-        at_once := ARRAY(SELECT q FROM cleave.members JOIN pg_sequence q ON seqrelid = relation WHERE group_id = grp);
-        PERFORM cleave.hush_capture(true);
-        PERFORM cleave.forget_cached_values(seqrelid) FROM unnest(at_once);
-        PERFORM cleave.hush_capture(false);
+    IF unaware <> '{}' THEN
+        BEGIN
+            at_once := ARRAY(SELECT q FROM cleave.members JOIN pg_sequence q ON seqrelid = relation WHERE group_id = grp);
+            PERFORM cleave.hush_capture(true);
+            PERFORM cleave.forget_cached_values(seqrelid) FROM unnest(at_once);
+            PERFORM cleave.hush_capture(false);
+        EXCEPTION WHEN lock_not_available THEN
+            at_once := NULL;
+            PERFORM pg_terminate_backend(pid) FROM unnest(unaware) pid;
+        END;
     END IF;
     sequences := cleave.sequence_values(grp);
     PERFORM cleave.set_sequence(seqrelid, CASE WHEN seqincrement > 0 THEN seqmax ELSE seqmin END, true) FROM unnest(at_once);

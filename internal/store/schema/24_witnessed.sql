@@ -1,7 +1,7 @@
 -- A superuser can switch event triggers off, and change a definition in one store with no stray. To print and compare them all for each
 -- flip would wait for locks, and two versions print some alike only in meaning. So a store notes the DDL that it sees, and the rest is compared.
 --
--- A definition is told by the (sub)transaction that wrote its dependencies. A new text rewrites those, and a grant or a new name does not.
+-- A definition is told by the (sub)transaction that wrote its dependencies. A new text rewrites them all, and a grant or a new name does not.
 
 -- A row with no value stands for the one that wrote it.
 CREATE TABLE cleave.witnessed (writer xid);
@@ -11,7 +11,8 @@ SELECT classid, objid, xmin AS writer FROM pg_depend
 WHERE objid >= 16384 AND classid = ANY ('{pg_rewrite,pg_proc,pg_attrdef,pg_constraint,pg_trigger,pg_policy,pg_type}'::regclass[]::oid[]);
 
 CREATE VIEW cleave.unwitnessed AS
-SELECT DISTINCT classid, objid FROM cleave.definitions d WHERE NOT EXISTS (SELECT FROM cleave.witnessed w WHERE coalesce(w.writer, w.xmin) = d.writer);
+SELECT classid, objid FROM cleave.definitions d LEFT JOIN cleave.witnessed w ON coalesce(w.writer, w.xmin) = d.writer
+GROUP BY classid, objid HAVING count(w.xmin) = 0;
 
 -- Is for when the stores are known to agree.
 CREATE FUNCTION cleave.witness_all() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$

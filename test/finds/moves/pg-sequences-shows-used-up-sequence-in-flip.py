@@ -1,0 +1,44 @@
+#!/usr/bin/python3
+"""A statement gives PostgreSQL's answer or an error (T1). In a flip away from the first store, pg_sequences shows last_value = 2147483647.
+
+Cause: the router lets a read of pg_sequences go to the first store until it hears that the group has left, and enters no group for it.
+The sequence is used up there before that. 13e622e has widened the window from an instant to the whole hand-over (cleave.close_sequences),
+if a direct client has any transaction open. CONTROL=1 reads the sequence itself.
+"""
+import pathlib
+import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+import psycopg
+from rig import CONTROL, cluster, connect, verdict
+
+
+def watch() -> list[int]:
+    conn, wrong = connect(c.routers()[0]), []
+    while not ended.is_set():
+        try:
+            wrong += [n for n, in conn.execute(f"SELECT last_value FROM {'t_id_seq' if CONTROL else 'pg_sequences'}" +
+                                               ("" if CONTROL else " WHERE sequencename = 't_id_seq'")) if n != 1]
+        except psycopg.errors.FeatureNotSupported:
+            pass
+    return wrong
+
+
+ended = threading.Event()
+with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor(1) as pool:
+    connect(c.routers()[0]).execute("CREATE TABLE t (id serial); INSERT INTO t DEFAULT VALUES")
+    c("group", "create", "g", "--owner", "g", "--tables", "t")
+    c("move", "g", "--to", "s1")
+    direct = connect(c.primary("shared")["dsn"])
+    direct.execute("BEGIN; SELECT 1")
+    watcher = pool.submit(watch)
+    try:
+        for _ in range(3):
+            c("flip", "g", "--force"), c("reverse", "g")
+    finally:
+        ended.set()
+    wrong = watcher.result()
+    verdict(not wrong, f"last_value is 1, and {len(wrong)} reads gave {set(wrong)}")

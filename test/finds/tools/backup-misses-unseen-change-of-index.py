@@ -1,0 +1,30 @@
+#!/usr/bin/python3
+"""Each backup finds DDL that ran with event triggers off (docs/moving.md). It misses a change to an index, and writes a file that does not restore.
+
+Cause: RequireFirstDescribes in internal/move/seed/described.go compares outlines, which list no index, and cleave.definitions has no pg_class.
+CONTROL=1 leaves the event triggers on, and the backup is refused.
+"""
+import pathlib
+import subprocess
+import sys
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+from rig import CONTROL, cluster, connect, plain, verdict
+
+with cluster("shared,s1", nodes=1, routers=1) as c, plain() as restored:
+    db = connect(c.routers()[0])
+    db.execute("CREATE TABLE t (email text, gone bool); CREATE UNIQUE INDEX once ON t (email)")
+    c.split("g", "t", "s1")
+    with connect(c.primary("s1")["dsn"]) as admin:
+        names = [] if CONTROL else [name for name, in admin.execute("SELECT evtname FROM pg_event_trigger WHERE evtenabled = 'A'")]
+        off, on = ("".join(f"ALTER EVENT TRIGGER {name} {how};" for name in names) for how in ("DISABLE", "ENABLE ALWAYS"))
+        if admin.info.server_version >= 170000 and not CONTROL:
+            off, on = "SET event_triggers = off;", ""
+        admin.execute(f"{off} DROP INDEX once; CREATE UNIQUE INDEX once ON t (email) WHERE NOT gone; {on}")
+    db.execute("INSERT INTO t VALUES ('a', true), ('a', false)")
+    done = c("backup", c.dir / "backup.sql", check=False)
+    if done.returncode:
+        verdict(True, f"the backup is refused: {' '.join(done.stderr.split())[:200]}")
+    loaded = subprocess.run(["psql", restored, "-qv", "ON_ERROR_STOP=1", "-f", c.dir / "backup.sql"], capture_output=True, text=True)
+    verdict(loaded.returncode == 0, f"the backup was written, and its restore said: {' '.join(loaded.stderr.split())[:200]}")
