@@ -26,6 +26,11 @@ func (s *sessionState) route(plan *analyze.Plan, homes []*store.Store) ([]*store
 			}
 		}
 	}
+	if plan.SequenceList {
+		if err := s.awaitMovingSequences(); err != nil {
+			return nil, err
+		}
+	}
 	if plan.SequenceList && len(s.tx.View.Owners) > 1 {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "the catalog lacks the values of sequences in other stores")
 		e.Hint = "Select last_value from the sequence itself. For a dump, use cleave backup."
@@ -76,4 +81,16 @@ func (s *sessionState) nearestStore() *store.Store {
 		}
 	}
 	return s.tracker.AnyStore()
+}
+
+// awaitMovingSequences waits out their flips, which use them up in the old owner.
+func (s *sessionState) awaitMovingSequences() error {
+	for _, rel := range s.tx.View.Catalog.Relations {
+		if rel.Kind == catalog.Sequence && s.tx.View.Place(rel.Group).Peer != "" {
+			if _, err := s.tx.Locate(rel, false); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
