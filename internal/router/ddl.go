@@ -258,6 +258,15 @@ func (d *ddl) seededStores() ([]*store.Store, error) {
 	var seeded []*store.Store
 	for _, at := range d.stores.All() {
 		g := at.Last()
+		if g != nil && !g.State.Seeded { // a store is put on the roll before it is seeded, so one that is not there need not be up
+			first, err := d.stores.First().Refresh(ctx)
+			if err != nil {
+				return nil, err
+			}
+			if _, enrolled := first.State.Roll[at.Name]; !enrolled && at.Index > 0 {
+				continue
+			}
+		}
 		if g == nil || !g.State.Seeded {
 			var err error
 			if g, err = at.Refresh(ctx); err != nil {
