@@ -12,8 +12,8 @@ import (
 )
 
 // A deferred trigger runs inside COMMIT or PREPARE, after the commit's safeguards. There it could turn synchronous_commit off,
-// use what is another store's, write a key that nobody would check, or lock a hot row unreported. So one that may is fired
-// beforehand. The rest are left to the commit, because a trigger that is fired early can no longer defer a constraint.
+// use what is another store's, or write a key that nobody would check. So one that may is fired beforehand. The rest are
+// left to the commit, because a trigger that is fired early can no longer defer a constraint.
 
 var (
 	fireDeferred = wire.Query{SQL: `SELECT cleave.fire_deferred_triggers()`}
@@ -30,8 +30,7 @@ func (x *executor) firesLate(plan *analyze.Plan) bool {
 	case plan.Opaque, plan.State.WritesInCast, plan.SeenToWrite.Load():
 		return slices.ContainsFunc(x.tx.View.Catalog.Relations, x.defersUnruly)
 	}
-	return plan.SessionState && slices.ContainsFunc(plan.Writes, strategy.HasDeferrableTrigger) ||
-		len(lockedTables(plan)) > 0 && slices.ContainsFunc(plan.Writes, x.defersLock)
+	return plan.SessionState && slices.ContainsFunc(plan.Writes, strategy.HasDeferrableTrigger)
 }
 
 // lateTriggers returns what the deferrable triggers of a table and its partitions do.
@@ -47,13 +46,8 @@ func (x *executor) lateTriggers(rel *catalog.Relation) (plans []*analyze.Plan) {
 	return plans
 }
 
-func (x *executor) defersLock(rel *catalog.Relation) bool {
-	return slices.ContainsFunc(x.lateTriggers(rel), func(does *analyze.Plan) bool { return len(lockedTables(does)) > 0 })
-}
-
 func (x *executor) defersUnruly(rel *catalog.Relation) bool {
-	return x.defersLock(rel) ||
-		slices.ContainsFunc(x.lateTriggers(rel), func(does *analyze.Plan) bool { return does.Opaque || does.Unknown || does.SessionState || does.Notes })
+	return slices.ContainsFunc(x.lateTriggers(rel), func(does *analyze.Plan) bool { return does.Opaque || does.Unknown || does.SessionState || does.Notes })
 }
 
 // runLateWork comes before a commit. It fires those triggers and checks every key, each of which can call for the other.

@@ -101,10 +101,8 @@ func (d *deferral) keepBare(l bareLock) {
 	}
 }
 
-// noteLateLocks follows the deferred triggers that a participant has fired ahead of its commit.
-func (d *deferral) noteLateLocks(p *txn.Participant) {
-	var tables []*catalog.Relation
-	hidden := false
+// lateLocks returns the tables in which a participant's deferred triggers may lock rows, and whether their dynamic SQL may.
+func (d *deferral) lateLocks(p *txn.Participant) (tables []*catalog.Relation, hidden bool) {
 	for _, rel := range d.tx.View.Catalog.Relations {
 		if len(rel.Triggers) > 0 && (slices.Contains(p.Wrote, store.AllTables) || slices.Contains(p.Wrote, rel.Root.Qualified)) {
 			for _, does := range d.executor.lateTriggers(rel) {
@@ -112,6 +110,12 @@ func (d *deferral) noteLateLocks(p *txn.Participant) {
 			}
 		}
 	}
+	return tables, hidden
+}
+
+// noteLateLocks follows the deferred triggers that a participant has fired ahead of its commit.
+func (d *deferral) noteLateLocks(p *txn.Participant) {
+	tables, hidden := d.lateLocks(p)
 	if hidden && d.stores.First().Last().State.Watched {
 		tables = append(tables, d.askLocks(p, rowLocksSQL)...)
 	}
@@ -120,10 +124,31 @@ func (d *deferral) noteLateLocks(p *txn.Participant) {
 	}
 }
 
+// commitAsOutsider has a store count a participant among the outsiders, if its commit may fire a trigger that locks a hot row.
+func (d *deferral) commitAsOutsider(p *txn.Participant) error {
+	if !p.Writer || !p.Begun() || d.bare == nil && !slices.Contains(p.Wrote, store.AllTables) {
+		return nil
+	}
+	if tables, _ := d.lateLocks(p); !slices.ContainsFunc(tables, d.mayHaveTickets) {
+		return nil
+	}
+	if _, err := d.tx.Exec(p, wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock_shared(1668050493, 0)`}); err != nil {
+		return err
+	}
+	return d.noteOutsider(p)
+}
+
+func (d *deferral) noteOutsider(p *txn.Participant) error {
+	if err := d.tell(p.Store, noteSQL, []byte("\x00outsider")); err != nil {
+		return errOtherwise("Its locks on rows could not be noted: " + err.Error())
+	}
+	return nil
+}
+
 // asOutsider runs a statement that commits by itself. If it may lock rows, which no report could follow in time, its
 // store counts it among the outsiders: see cleave.outsiders.
 func (d *deferral) asOutsider(p *txn.Participant, r *request, run func() error) error {
-	if !r.Commits || !r.MayWrite || len(lockedTables(r.Plan)) == 0 && !d.hidesRowLock(r) {
+	if !r.Commits || !r.MayWrite || !slices.ContainsFunc(lockedTables(r.Plan), d.mayHaveTickets) && !d.hidesRowLock(r) {
 		return run()
 	}
 	conn := p.Conn()
@@ -135,8 +160,8 @@ func (d *deferral) asOutsider(p *txn.Participant, r *request, run func() error) 
 	if _, err := conn.Exec(context.Background(), wire.Query{SQL: `SELECT cleave.be_outsider(true)`}); err != nil {
 		return err
 	}
-	if err := d.tell(p.Store, noteSQL, []byte("\x00outsider")); err != nil {
-		return errOtherwise("Its locks on rows could not be noted: " + err.Error())
+	if err := d.noteOutsider(p); err != nil {
+		return err
 	}
 	return run()
 }
@@ -155,6 +180,11 @@ const noteSQL = `SELECT pg_catalog.set_config('synchronous_commit', 'off', true)
 
 // reportLocks comes before a commit. A transaction that writes nothing can be taken to have come first.
 func (d *deferral) reportLocks() error {
+	for _, p := range d.tx.Participants() {
+		if err := d.commitAsOutsider(p); err != nil {
+			return err
+		}
+	}
 	if d.bare == nil || !d.any() && !slices.ContainsFunc(d.tx.Participants(), func(p *txn.Participant) bool { return p.Writer }) {
 		return nil
 	}

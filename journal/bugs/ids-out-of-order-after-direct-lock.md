@@ -1,4 +1,4 @@
-# Ids showed out of order after a lock that no router reported
+# Ids showed out of order after a lock that no router reported (open in part)
 
 - **Found by:** The project's own records (K10 and K11).
 - **How it showed:** A checkout is shown an id after its deferred update. A rival locks the row, leaves it unchanged, draws a later id and commits
@@ -6,14 +6,17 @@
 - **Cause:** Only the rival's router told the queue of such a lock. A direct client has none. A deferred trigger locked after the report, and a procedure
   committed before it. And a router reports only the tables that it has heard to be deferred.
 - **Fix:** Each scout, batch and holder reads the row's `xmax` as it locks it, and the queue knows the id that the last of them has left there. Any other id passes
-  the row's tickets, if someone who cannot report may have been at work since: a direct client, a procedure that commits and may lock rows, or any client
-  until all routers have heard of the table. A deferred trigger that may lock a row is fired before the report.
-- **Why not any other id:** A foreign key's check leaves its own, SQL shows no lock's mode, and the check overwrites a rival's trace. Every new review of a product
-  would fail its open orders.
+  the row's tickets, if someone who cannot report may have been at work since: a direct client, a committing procedure or a deferred trigger that may lock such rows,
+  or any client until all routers have heard of the table.
+- **Still open:** A direct client, or a router that has not heard, in a table that a foreign key refers to. The key's check leaves its own id, SQL shows no lock's mode, and the check
+  overwrites a rival's trace. Counting those too was built: `SELECT 1` from a direct client beside inserts into carts then failed 349 orders of 425.
+  `ids-out-of-order-after-direct-lock-of-a-parent.py` is expected to fail.
+- **Also undone:** Firing a trigger that locks ahead of the report. It could then defer no constraint, and stored other totals. The same outside test found both.
 - **Other options:** Counting only strangers who drew from the ticket's sequences needs no list of outsiders, but ordinary holders do both. A report of every lock,
   deferred or not, would cost each job queue two round trips. A standing share lock would keep all traces in multixacts, and block every `FOR UPDATE`.
-- **Test:** `test/finds/hot/ids-out-of-order-after-direct-lock.py`, and `ids-out-of-order-after-unreported-lock.py`, whose ten cases all failed before.
+- **Test:** `test/finds/hot/ids-out-of-order-after-direct-lock.py`, and `ids-out-of-order-after-unreported-lock.py`, whose nine cases all failed before. For the two mistakes,
+  `sale-fails-beside-cart-inserts-and-direct-reader.py` and `test/finds/sql/deferred-trigger-that-locks-fires-in-another-order.py`.
 - **Cost:** The queue reads the store's lists of backends and locks, which takes 2 ms, ten times a second and whenever it finds a stranger's id. When each scout did, a sale on
-  busy cores ran a third slower. A procedure that commits and may lock rows takes three more round trips. Beside such outsiders, or a new connection, a key's check fails the orders that have been shown an id.
+  busy cores ran a third slower. A procedure that commits and may lock rows takes three more round trips.
 - **Not seen:** A rival that locks, writes and commits between the read of `xmax` and the lock, which are one statement. A background worker. And, by reading, a lone statement
   that began before its table was hot and locks the row over 0.5 s after: its report comes just after its commit.

@@ -21,11 +21,16 @@ const lastLocker = `nullif(xmax, xmin) AS xmax`
 // censusEvery keeps an outsider of long ago from making a rival of a key's check.
 const censusEvery = 100 * time.Millisecond
 
-// census is what a store has last said of its outsiders. To ask takes far longer than to lock a row.
+// census is what a store has last said of a table's outsiders. To ask takes far longer than to lock a row.
 type census struct {
 	token string
 	last  atomic.Int64
 	asked atomic.Pointer[time.Time]
+}
+
+func (s *Service) censusOf(t shape.Target) *census {
+	c, _ := s.censuses.LoadOrStore([2]string{t.Store, t.Table}, &census{token: s.Token})
+	return c.(*census) //nolint:forcetypeassert // the map holds nothing else
 }
 
 func (c *census) isDue() bool {
@@ -54,16 +59,16 @@ func (c *census) lockQuery(spec *shape.Spec, rows []string, turn queue.Turn, hor
 				coalesce(xidsend(l.xmax) NOT IN (int4send(0), int4send(locker)) AND (locker <> 0 OR age(l.xmax) <= age($%[7]d::xid)), false) AS strange
 			FROM %[2]s LEFT JOIN LATERAL (SELECT xmin, `+lastLocker+` FROM %[1]s t WHERE %[3]s FOR NO KEY UPDATE SKIP LOCKED) l ON true
 		), o AS MATERIALIZED (
-			SELECT pg_current_xact_id_if_assigned()::xid AS own, CASE WHEN bool_or(strange) OR $%[6]d::bool THEN cleave.outsiders($%[5]d) END AS outsiders FROM l)
+			SELECT pg_current_xact_id_if_assigned()::xid AS own, CASE WHEN bool_or(strange) OR $%[6]d::bool THEN cleave.outsiders($%[5]d, $%[8]d) END AS outsiders FROM l)
 		SELECT l.xmin, held, l.xmax, own, outsiders, CASE WHEN l.xmin IS NULL OR xidsend(l.xmin) <> int4send(expected)
 			OR expected IS NOT NULL AND strange AND outsiders <> ($%[4]d::int8[])[place] THEN cleave.spoil_batch() END
-		FROM l, o ORDER BY place`, spec.Table, from, where, len(key)+4, len(key)+5, len(key)+6, len(key)+7),
+		FROM l, o ORDER BY place`, spec.Table, from, where, len(key)+4, len(key)+5, len(key)+6, len(key)+7, len(key)+8),
 		append(keyArrays(key, rows), places, versions, lockers, outsiders))
 	due, before := []byte{0}, c.last.Load()
 	if c.isDue() {
 		due[0] = 1
 	}
-	q.Params = append(q.Params, []byte(c.token), due, binary.BigEndian.AppendUint32(nil, horizon))
+	q.Params = append(q.Params, []byte(c.token), due, binary.BigEndian.AppendUint32(nil, horizon), []byte(spec.Table))
 	return q, func(result wire.Result) map[string]sighting { return c.readSightings(rows, result, before) }
 }
 
@@ -106,7 +111,7 @@ func awaitQuery(spec *shape.Spec, rows ...string) wire.Query {
 
 // LockQueries lock, for a holder, rows that its ticket covers. Their results are for TakeLocks.
 func (t *Txn) LockQueries(token string, spec *shape.Spec, rows []string) []wire.Query {
-	own := wire.Text(`SELECT pg_catalog.xid(pg_catalog.pg_current_xact_id()), cleave.outsiders($1)`, token)
+	own := wire.Text(`SELECT pg_catalog.xid(pg_catalog.pg_current_xact_id()), cleave.outsiders($1, $2)`, token, spec.Table)
 	own.ResultFormats = binaryFormat
 	return []wire.Query{awaitQuery(spec, rows...), own, noteQuery(lastNote, spec.Table, t.queue)}
 }

@@ -134,7 +134,7 @@ func (sc *scout) query(rows []string, traces map[string]queue.Trace) (found map[
 	defer conn.Release()
 	begin := wire.Text(`SELECT pg_snapshot_xmin(pg_current_snapshot())::xid, cleave.begin_rehearsals('')`)
 	begin.ResultFormats = binaryFormat
-	lock, read := sc.censuses[at.Index].lockQuery(m.spec, rows, queue.Turn{Traces: traces}, sc.oldest.Load())
+	lock, read := sc.censusOf(m.spec.Target).lockQuery(m.spec, rows, queue.Turn{Traces: traces}, sc.oldest.Load())
 	results, err := conn.Exec(context.Background(), begin, noteQuery(lastNote, m.spec.Table, sc.name), lock)
 	if err != nil {
 		return nil, 0, err

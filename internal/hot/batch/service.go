@@ -14,6 +14,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -63,7 +64,7 @@ type Service struct {
 	others   *barrier.Barrier // for all but its own batches
 	prober   *foreignkey.Prober
 	drawers  []*drawer // by store
-	censuses []*census // likewise
+	censuses sync.Map  // by store and table
 	specs    *lru.Cache[Ref, *shape.Spec]
 	origins  *lru.Cache[Ref, *origin]
 	events   chan func(now time.Time)
@@ -112,7 +113,7 @@ func NewService(c Cluster) *Service {
 	s.abandoned, _ = lru.New[queue.ID, struct{}](maxKnown)
 	s.origins, _ = lru.New[Ref, *origin](maxKnown)
 	for _, at := range c.Stores.All() {
-		s.drawers, s.censuses = append(s.drawers, &drawer{at: at}), append(s.censuses, &census{token: c.Token})
+		s.drawers = append(s.drawers, &drawer{at: at})
 	}
 	s.queue.Fits = func(leader, other queue.ID) bool {
 		o, c := s.calls[leader].origin, s.calls[other]

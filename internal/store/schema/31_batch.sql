@@ -61,6 +61,10 @@ BEGIN
         WHERE name >= prefix AND name < prefix || decode('ff', 'hex') AND name <> prefix || queue);
 END $$;
 
+CREATE FUNCTION cleave.is_referenced(rel regclass) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND (confrelid = rel OR confrelid IN (SELECT relid FROM pg_partition_tree(rel))))
+$$;
+
 -- A procedure that commits can report none of its locks in time. It calls this before and after, and leaves a note in between.
 CREATE FUNCTION cleave.be_outsider(begins boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
 BEGIN
@@ -72,19 +76,22 @@ BEGIN
 END $$;
 
 -- Two calls give the same number only if no such procedure, and no direct client, has run between them. A client that has come and
--- gone shows in the count of sessions, which is up to date before it leaves the list.
-CREATE FUNCTION cleave.outsiders(token text) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER
+-- gone shows in the count of sessions, which is up to date before it leaves the list. Direct clients are left out for a table that
+-- a key refers to, or each check of that key would pass for their lock.
+CREATE FUNCTION cleave.outsiders(token text, rel text) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     clients text;
 BEGIN
     PERFORM cleave.require_token(token), pg_stat_clear_snapshot();
-    SELECT string_agg(concat(pid, ' ', extract(epoch FROM CASE state WHEN 'idle' THEN state_change ELSE clock_timestamp() END)), ' ' ORDER BY pid)
-    INTO clients FROM cleave.direct_clients() c, pg_stat_get_activity(c);
+    IF NOT cleave.is_referenced(rel::regclass) THEN
+        SELECT string_agg(concat(pid, ' ', extract(epoch FROM CASE state WHEN 'idle' THEN state_change ELSE clock_timestamp() END)), ' ' ORDER BY pid)
+        INTO clients FROM cleave.direct_clients() c, pg_stat_get_activity(c);
+        clients := concat(clients, '/', (SELECT pg_stat_get_db_sessions(oid) FROM pg_database WHERE datname = current_database()));
+    END IF;
     RETURN hashtextextended(concat_ws('/', clients,
         (SELECT min(clock_timestamp()) FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668050493),
-        (SELECT number FROM cleave.disturbances WHERE name = decode('00', 'hex') || 'outsider'::bytea),
-        (SELECT pg_stat_get_db_sessions(oid) FROM pg_database WHERE datname = current_database())), 0);
+        (SELECT number FROM cleave.disturbances WHERE name = decode('00', 'hex') || 'outsider'::bytea)), 0);
 END $$;
 
 -- Draws for an identity column, which takes no privilege on its sequence.

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """Ids that are drawn under a hot row's lock show in order, also if no router can report that lock in time: it is a direct client's,
-a deferred trigger's or a committing procedure's, or its router has not heard of the table. A key's check leaves the same trace, and fails no order.
+a deferred trigger's or a committing procedure's, or its router has not heard of the table.
 """
 import time
 from collections.abc import Callable
@@ -12,9 +12,9 @@ from outbox import SCHEMA
 from rig import cluster, connect, verdict
 
 EVENT = "INSERT INTO events DEFAULT VALUES"
-SELL, RIVAL, REVIEW = "UPDATE {table} SET qty = qty - 1 WHERE id = {n}", "SELECT FROM {table} WHERE id = {n} FOR UPDATE; " + EVENT, "INSERT INTO reviews VALUES ({n})"
+SELL, RIVAL = "UPDATE {table} SET qty = qty - 1 WHERE id = {n}", "SELECT FROM {table} WHERE id = {n} FOR UPDATE; " + EVENT
 CODE = f"""INSERT INTO stock SELECT generate_series(2, 30), 1000; CREATE TABLE coupons (LIKE stock INCLUDING ALL); INSERT INTO coupons TABLE stock;
-CREATE TABLE reviews (product int REFERENCES stock); CREATE TABLE plain (n int); CREATE TABLE dynamic (n int);
+CREATE TABLE plain (n int); CREATE TABLE dynamic (n int);
 CREATE FUNCTION plain() RETURNS trigger LANGUAGE plpgsql AS $$
     BEGIN PERFORM pg_sleep(1); PERFORM FROM stock WHERE id = NEW.n FOR UPDATE; {EVENT}; RETURN NULL; END $$;
 CREATE FUNCTION dynamic() RETURNS trigger LANGUAGE plpgsql AS $$
@@ -52,11 +52,9 @@ with cluster("shared", nodes=1) as c:
     other(RIVAL.format(table="coupons", n=0)).result()
     heat(routers[0])
     time.sleep(0.5)  # until then any stranger's lock would count
-    outcomes = [play((other, REVIEW))[1] for _ in range(10)]  # a router that opens a connection just then looks like an outsider
     for name, case in {
         "a direct client": lambda: play((outsider, RIVAL)),
         "one that comes and goes": lambda: play((visitor, RIVAL)),
-        "one whose trace a key's check overwrites": lambda: play((outsider, RIVAL), (other, REVIEW)),
         "one whose trace another order overwrites": lambda: play((outsider, RIVAL), (other, SELL)),
         "a deferred trigger": lambda: play(earlier="INSERT INTO plain VALUES ({n})"),
         "its dynamic SQL": lambda: play((other, "INSERT INTO dynamic VALUES ({n})")),
@@ -70,4 +68,4 @@ with cluster("shared", nodes=1) as c:
         print(f"{name}: {deferred(c) - before} statements deferred, {missed} events missed, and the order got {outcome}", flush=True)
         if missed:
             wrong.append(name)
-    verdict(not wrong and outcomes.count("COMMIT") >= 5, f"ids were out of order after {wrong}; beside a key's check the orders got {outcomes}")
+    verdict(not wrong, f"ids were out of order after {wrong}")
