@@ -50,6 +50,13 @@ func (d *Door) Crowded(crowd int) bool {
 	return d.inside > crowd && d.entered[0].Sub(d.entered[min(crowd, rushCount-1)]) < rushWithin
 }
 
+// Inside returns how many have entered and not left.
+func (d *Door) Inside() int {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return d.inside
+}
+
 // Leave undoes Enter.
 func (d *Door) Leave() {
 	d.mu.Lock()

@@ -15,6 +15,7 @@ const (
 	probeEvery  = 16 // of the transactions that are kept from tickets, one gets one, in case its kind has changed
 	mostWasted  = 0.25
 	pioneerWait = 400 * time.Millisecond
+	rushWait    = time.Second // in its place, on a router whose every step is slow and cold
 )
 
 // Habit is what the transactions that run one statement go on to do. It only guides guesses.
@@ -85,8 +86,8 @@ func (h *Habit) Learn(s Sequel) {
 }
 
 // Await lets one transaction go on to find out what its kind does, and keeps the others waiting a while for that.
-// They would all guess wrong together.
-func (h *Habit) Await(ctx context.Context) {
+// They would all guess wrong together. To one that must guess, it returns for how long others are to wait for it at its rows.
+func (h *Habit) Await(ctx context.Context, rush bool) time.Duration {
 	h.mu.Lock()
 	known := h.known
 	if h.count > 0 {
@@ -94,14 +95,25 @@ func (h *Habit) Await(ctx context.Context) {
 	} else if known == nil {
 		h.known = make(chan struct{})
 	}
+	learnt, wait := h.count > 0, pioneerWait
 	h.mu.Unlock()
-	if known != nil {
-		select {
-		case <-known:
-		case <-ctx.Done():
-		case <-time.After(pioneerWait):
+	if rush {
+		wait = rushWait
+	}
+	if learnt {
+		return 0
+	} else if known == nil {
+		return wait
+	}
+	select {
+	case <-known:
+	case <-ctx.Done():
+	case <-time.After(wait):
+		if rush {
+			return wait
 		}
 	}
+	return 0
 }
 
 // Spent notes what has become of a ticket. It is wasted if its transaction has had to lock the row before it was ready to commit.

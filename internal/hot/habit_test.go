@@ -57,7 +57,7 @@ func TestOthersWaitAWhileForThePioneer(t *testing.T) {
 		var h Habit
 		wait := func() time.Duration {
 			start := time.Now()
-			h.Await(t.Context())
+			h.Await(t.Context(), false)
 			return time.Since(start)
 		}
 		require.Zero(t, wait())

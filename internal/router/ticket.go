@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 	"strconv"
+	"time"
 
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
@@ -21,13 +22,14 @@ import (
 
 // ticket is what the queue has granted a transaction.
 type ticket struct {
-	taken  bool
-	drew   bool
-	denied bool // to be extended, for no fault of the transaction's
-	stored bool // some of its ids are in the transaction's own participants, which no batch could make show in order
-	rows   []string
-	ids    map[string][]int64 // that it has yet to use
-	runs   []batch.Seen       // of the servers that drew them
+	taken   bool
+	drew    bool
+	denied  bool          // to be extended, for no fault of the transaction's
+	stored  bool          // some of its ids are in the transaction's own participants, which no batch could make show in order
+	pioneer time.Duration // as in queue.Request
+	rows    []string
+	ids     map[string][]int64 // that it has yet to use
+	runs    []batch.Seen       // of the servers that drew them
 }
 
 var errPassed = errOtherwise("Another transaction has had a hot row between its update of that row and its commit.")
@@ -44,7 +46,7 @@ func (d *deferral) extendTicket(draws map[string]int, more bool) (bool, error) {
 	if !k.taken && (d.study.straggles || d.study.first.ShunsTicket()) {
 		return false, nil
 	}
-	r := &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: rows, IDs: draws != nil, More: more, Ticketed: k.taken}}
+	r := &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: rows, IDs: draws != nil, More: more, Pioneer: k.pioneer, Ticketed: k.taken}}
 	stores, specs := d.places()
 	sequences := slices.Collect(maps.Keys(draws))
 	for _, sequence := range sequences {
@@ -111,7 +113,7 @@ func (d *deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 	}
 	var draws map[string]int
 	if !k.taken {
-		d.study.first.Await(d.tx.Context())
+		k.pioneer = d.study.first.Await(d.tx.Context(), d.hot.door.Inside() > d.hot.crowd)
 	}
 	expected := d.study.first.Expect()
 	if !k.taken {

@@ -98,7 +98,9 @@ type Request struct {
 
 	IDs  bool // of Ticket and Commit: it draws ids now
 	More bool // of Ticket: it is likely to update further rows
-	// Early, of those too, says that some router may not yet report the locks on its rows.
+	// Pioneer, of Ticket, is for how long nobody is to draw after it. It cannot tell which ids it will need, and a rival's between two of its draws would pass it.
+	Pioneer time.Duration
+	// Early, of Ticket and Commit, says that some router may not yet report the locks on its rows.
 	Early bool
 
 	Lane     string // of Commit: its decider

@@ -37,6 +37,7 @@ type row struct {
 	relayed time.Time // when a holder last left it to another
 	slow    bool      // since one left it to a second, each holder has kept it for longer than briefHold
 
+	pioneer *txn // the last to have drawn here
 	holders []*txn
 	tickets []*txn   // by their places
 	batches []*Batch // that have yet to release it, in order

@@ -12,9 +12,10 @@ type ticket struct {
 	rows        []*row
 	number      uint64 // the stamp of its issue
 	issued      time.Time
-	first, last uint64    // the stamps of its first and last draw; 0 if it has none
-	drew        time.Time // the oldest ids that its transaction may have in hand; zero if it has none
-	more        bool      // it is likely to name further rows
+	first, last uint64        // the stamps of its first and last draw; 0 if it has none
+	drew        time.Time     // the oldest ids that its transaction may have in hand; zero if it has none
+	alone       time.Duration // as its Pioneer
+	more        bool          // it is likely to name further rows
 
 	passed bool
 	turned bool // it has had its turn, so those who have theirs now come after it
@@ -60,7 +61,7 @@ func (a *advance) issue(t *txn) {
 			r.state = unsure
 		}
 	}
-	if !a.allClear(t) || t.IDs && t.drawsTooSoon() {
+	if !a.allClear(t) || t.IDs && (t.drawsTooSoon() || a.followsPioneer(t)) {
 		return
 	}
 	if a.stamp++; k == nil {
@@ -75,6 +76,11 @@ func (a *advance) issue(t *txn) {
 	}
 	if t.IDs && verdict == Granted {
 		t.draw(a.now, a.stamp)
+		for _, r := range k.rows {
+			if k.alone = t.Pioneer; k.alone > 0 {
+				r.pioneer = t
+			}
+		}
 	}
 	if k.more = t.More; !k.holds() {
 		verdict = Passed
@@ -103,6 +109,18 @@ func (t *txn) drawsTooSoon() bool {
 		return k.first == 0 && (slices.ContainsFunc(t.rows, forming) || slices.ContainsFunc(k.rows, forming))
 	}
 	return slices.ContainsFunc(t.rows, func(r *row) bool { return forming(r) || r.drawAhead })
+}
+
+// followsPioneer says whether a ticket's first ids would come between those of one that may draw again.
+func (a *advance) followsPioneer(t *txn) bool {
+	draws := func(r *row) bool {
+		p := r.pioneer
+		return p != nil && p.ticket != nil && p.Want != Commit && a.now.Sub(p.ticket.issued) < p.ticket.alone && a.inForce(p)
+	}
+	if k := t.ticket; k != nil {
+		return k.first == 0 && (slices.ContainsFunc(t.rows, draws) || slices.ContainsFunc(k.rows, draws))
+	}
+	return slices.ContainsFunc(t.rows, draws)
 }
 
 // cover extends a ticket to a row, behind those who have had their turn there.

@@ -118,6 +118,9 @@ func (s *story) ask(t *testing.T, d *datadriven.TestData, id queue.ID) {
 	if r.Want == 0 {
 		d.Fatalf(t, "unknown command")
 	}
+	if d.HasArg("pioneer") {
+		r.Pioneer = 400 * time.Millisecond
+	}
 	if d.HasArg("leaves") {
 		r.Leaves = []uint32{version(t, d, "leaves")}
 	}
