@@ -48,6 +48,8 @@ type Plan struct {
 	MayEvict       bool // if the group is never without a slow writer
 	// Check runs shortly before each stall. A RefusalError ends the flip, and any other error delays it.
 	Check func(context.Context) error
+	// Dragged is how long earlier runs for the same request have waited for a quick drain.
+	Dragged time.Duration
 	// Observe is told of each new state, and must not block.
 	Observe func(Flip)
 }
@@ -58,6 +60,7 @@ func Run(ctx context.Context, p Plan) (Flip, error) {
 	r := &run{Plan: p}
 	start := time.Now()
 	f, action := Start(p.MayEvict)
+	f.Dragged = p.Dragged
 	var ev Event
 	for action.Step != Done && action.Step != Refused {
 		p.Observe(f)

@@ -83,13 +83,14 @@ type Flip struct {
 	Attempts int           // stalls begun
 	Stall    time.Duration // of the last attempt
 	Longest  time.Duration // of any attempt
+	Dragged  time.Duration // how long it has waited for a quick drain in all
 	Waiting  string        // why the flip has not gone through, for the operator
 
 	checked time.Duration // when Check last passed
 	began   time.Duration // when the current stall began
 
-	blocked, dragged time.Duration // how long it has waited for slow writers without a break, and for a quick drain in all
-	measured         time.Duration // when it last looked
+	blocked  time.Duration // how long it has waited for slow writers without a break
+	measured time.Duration // when it last looked
 
 	unmeasured       int // how often a look has failed, as it does after DDL
 	relays, backOffs int // for slow writers
@@ -165,7 +166,7 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 		return f.giveUp(fmt.Sprintf("for %v the group was never without a slow writer, such as %s; %s", giveUpOnWriter, ev.Blocker, evictAdvice))
 	case f.blocked >= giveUpOnWriter && !crowded:
 		return f.giveUp(fmt.Sprintf("it has waited %v for %s; end that or let it end, and ask again", giveUpOnWriter, ev.Blocker))
-	case f.dragged >= giveUpOnDrain:
+	case f.Dragged >= giveUpOnDrain:
 		return f.giveUp(fmt.Sprintf("no drain took under %v in %v; give a key to any busy table that has none, or ask again under less load", budget, giveUpOnDrain))
 	case ev.Blocker != "" && !crowded:
 		f.Waiting = "waiting for " + ev.Blocker
@@ -175,7 +176,7 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 			f.Waiting += fmt.Sprintf(", in about %v", ev.Drain.Round(time.Second))
 		}
 	case ev.Drain > budget:
-		f.dragged += waited
+		f.Dragged += waited
 		f.Waiting = fmt.Sprintf("waiting for a drain under %v; the last took %v", budget.Round(time.Millisecond), ev.Drain.Round(time.Millisecond))
 	case ev.At-f.checked > checkLasts:
 		return f.ask(Action{Step: Check})

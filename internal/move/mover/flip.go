@@ -74,7 +74,7 @@ func (l *leg) runFlip(ctx context.Context, job Job) error {
 	l.mu.Unlock()
 	_, err := cutover.Run(ctx, cutover.Plan{
 		Stores: l.stores, Source: l.owner, Target: l.follower, Group: l.id, Relay: relay{l.stream}, MayEvict: job.Flip.Evict,
-		Check: func(ctx context.Context) error { return l.preflight(ctx, job) },
+		Check: func(ctx context.Context) error { return l.preflight(ctx, job) }, Dragged: earlier.Dragged,
 		Observe: func(f cutover.Flip) {
 			l.mu.Lock()
 			defer l.mu.Unlock()

@@ -117,6 +117,10 @@ type Progress struct {
 	RowsTotal     int64     `json:"rows_total"`
 	RowsPerSecond float64   `json:"rows_per_second"`
 	LagMS         *float64  `json:"lag_ms"` // nil if unknown
+
+	// How long the flip with this serial has waited for a quick drain, for the mover that takes over.
+	FlipSerial int           `json:"flip_serial,omitempty"`
+	Dragged    time.Duration `json:"dragged,omitempty"`
 }
 
 const (

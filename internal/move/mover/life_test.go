@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/control"
 	"cleave/internal/move/mover"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/testkit/clustertest"
@@ -241,4 +242,26 @@ func TestSchemaChangesCannotStrandRowsOrSequenceValues(t *testing.T) {
 	c.Run("flip", "orders")
 	require.EqualValues(t, 1, c.number(conn, `SELECT day FROM day_1`))
 	require.EqualValues(t, 71, c.number(conn, `INSERT INTO order_log VALUES (2) RETURNING n`))
+}
+
+func TestNextMoverGoesOnWithAFlipsClock(t *testing.T) {
+	c := start(t, clustertest.Options{})
+	c.Run("move", "orders", "--to", "orders")
+	slow := c.Connect(0)
+	c.exec(slow, `SET application_name = 'nightly'`)
+	c.exec(slow, `BEGIN; INSERT INTO order_totals VALUES (-1, 0)`)
+	flipped := c.background("flip", "orders")
+	c.await("the blocker's name", func(s mover.GroupStatus) bool { return strings.Contains(s.Detail, `"nightly"`) })
+	for _, name := range c.movers() {
+		c.Kill(name)
+	}
+	_, err := control.NewTable[mover.Progress](c.control, "progress", 1).Update(t.Context(), "orders", func(p *mover.Progress, _ bool) error {
+		p.Dragged = 5 * time.Minute
+		return nil
+	})
+	require.NoError(t, err)
+	c.exec(slow, `COMMIT`)
+	c.Restart(c.movers()[0])
+	require.ErrorContains(t, flipped(), "no drain took under")
+	c.Run("flip", "orders")
 }

@@ -50,6 +50,7 @@ type worker struct {
 
 // work does what the job's stage calls for, again and again, until ctx ends.
 func (w *worker) work(ctx context.Context) {
+	w.inheritFlip(ctx)
 	var reporter sync.WaitGroup
 	defer reporter.Wait()
 	reporter.Go(func() { w.report(ctx) })
@@ -241,10 +242,26 @@ func (w *worker) report(ctx context.Context) {
 	}
 }
 
+// inheritFlip takes over the clock of a pending flip from the last report, so that faults cannot put off its end for ever.
+func (w *worker) inheritFlip(ctx context.Context) {
+	job, last := w.current(), control.Record[Progress]{}
+	if job.Flip.Pending {
+		brief, cancel := context.WithTimeout(ctx, time.Second)
+		defer cancel()
+		last, _ = progressTable(w.control).Get(brief, w.name) // or the clock starts again
+	}
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.flip.Dragged = 0; last.Value.Serial == job.Serial && last.Value.FlipSerial == job.Flip.Serial {
+		w.flip.Dragged = last.Value.Dragged
+	}
+}
+
 func (w *worker) progress() Progress {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	p := Progress{Serial: w.job.Value.Serial, At: time.Now(), Mover: w.mover, Detail: w.detail}
+	p.FlipSerial, p.Dragged = w.job.Value.Flip.Serial, w.flip.Dragged
 	if w.stream == nil {
 		return p
 	}
