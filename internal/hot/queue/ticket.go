@@ -76,11 +76,6 @@ func (a *advance) issue(t *txn) {
 	}
 	if t.IDs && verdict == Granted {
 		t.draw(a.now, a.stamp)
-		for _, r := range k.rows {
-			if k.alone = t.Pioneer; k.alone > 0 {
-				r.pioneer = t
-			}
-		}
 	}
 	if k.more = t.More; !k.holds() {
 		verdict = Passed
@@ -147,6 +142,11 @@ func (t *txn) draw(now time.Time, stamp uint64) {
 	}
 	if k.drew.IsZero() {
 		k.drew = now
+	}
+	if k.alone = t.Pioneer; k.alone > 0 {
+		for _, r := range k.rows {
+			r.pioneer = t
+		}
 	}
 }
 
