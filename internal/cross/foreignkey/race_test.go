@@ -39,7 +39,7 @@ func routedStage(t *testing.T, c *clustertest.Cluster) stage {
 func (s stage) someoneWaits() bool {
 	for _, server := range s.servers {
 		if count(s.t, server, `SELECT count(*) FROM pg_stat_activity
-			WHERE wait_event_type = 'Lock' AND application_name <> 'cleave' AND pg_blocking_pids(pid) <> '{}'
+			WHERE wait_event_type = 'Lock' AND wait_event <> 'extend' AND application_name NOT LIKE 'cleave%' AND pg_blocking_pids(pid) <> '{}'
 				AND query !~ 'try_exclude'`) > 0 {
 			return true
 		}
