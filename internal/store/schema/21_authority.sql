@@ -105,18 +105,25 @@ BEGIN
 END $$;
 
 -- Returns the values of the group's sequences, beyond which this store gives none. A direct client's transaction from before the fence
--- may not have heard of cleave.guard_nextval. If there is one, they are used up at once, which costs a file for each. If an open reader of
--- their values stands in the way of that, the direct transactions are ended.
+-- may not have heard of cleave.guard_nextval. If there is one, they are used up at once, which costs a file for each. If that would take too
+-- long, because they are many or someone has read their values and is still open, the direct transactions are ended.
 CREATE FUNCTION cleave.close_sequences(grp int, OUT sequences jsonb) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '50ms' AS $$
 DECLARE
     unaware int[] := ARRAY(SELECT pid FROM cleave.direct_clients() client JOIN pg_locks ON pid = client AND locktype = 'virtualxid');
     at_once pg_sequence[];
+    seq     oid;
+    until   timestamptz := clock_timestamp() + interval '50 ms';
 BEGIN
     IF unaware <> '{}' THEN
         BEGIN
             at_once := ARRAY(SELECT q FROM cleave.members JOIN pg_sequence q ON seqrelid = relation WHERE group_id = grp);
             PERFORM cleave.hush_capture(true);
-            PERFORM cleave.forget_cached_values(seqrelid) FROM unnest(at_once);
+            FOR seq IN SELECT seqrelid FROM unnest(at_once) LOOP
+                IF cardinality(at_once) > 10 AND clock_timestamp() > until THEN
+                    RAISE lock_not_available;
+                END IF;
+                PERFORM cleave.forget_cached_values(seq);
+            END LOOP;
             PERFORM cleave.hush_capture(false);
         EXCEPTION WHEN lock_not_available THEN
             at_once := NULL;
