@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 sys.dont_write_bytecode = True
 sys.path[:0] = [str(pathlib.Path(__file__).resolve().parents[1] / folder) for folder in (".", "hot")]
 import psycopg
-from crowd import SELL, STOCK, heat
+from crowd import SELL, STOCK, deferred, heat
 from rig import CONTROL, answer, cluster, connect, send, verdict
 
 NEW = "INSERT INTO {} (n) VALUES (1) RETURNING id"
@@ -80,6 +80,7 @@ with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool
     heat(dsn)
     for table in ways:
         store.execute(f"SELECT setval('{table}_id_seq', 100)")  # so that the next draw needs the log
+    before = deferred(c)
     if not CONTROL:
         c.paused = senders
         send(senders, signal.SIGSTOP)
@@ -90,5 +91,6 @@ with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool
     c.paused = []
     for shown in work:
         shown.result()
+    assert deferred(c) > before, "no insert was deferred"
     twice = [(table, id) for table, id in answer(app, "SELECT * FROM log WHERE id > 0") if returned(app, table)[0][0] <= id]
     verdict(not twice, f"these ids are in the log, and are given again: {twice}")
