@@ -8,7 +8,7 @@
   new file and uses it up, which a rollback undoes. `cleave check` blocks the flip if it sees a direct client draw.
 - **What failed:** At first there was a body only if the store had direct clients at the fence. That missed one that connected in the stall.
 - **Three faults of the second fix** were found by an outside test. An open reader of `pg_sequences` kept the hand-over from its locks, and many sequences did not fit in
-  a stall. After 50 ms of either the direct transactions are ended instead (`flip-backs-off-for-reader-of-pg-sequences.py`, `flip-of-many-sequences-gives-up-beside-direct-client.py`).
+  a stall. After 50 ms of either the direct transactions are ended instead (`flip-backs-off-for-reader-of-pg-sequences.py`, `flip-of-many-sequences-backs-off-beside-direct-client.py`).
   And that view showed the used-up value; a router now holds such a read through a flip, as it
   does any other (`pg-sequences-shows-used-up-sequence-in-flip.py`).
 - **Not chosen:** New files in every hand-over need no body, but a group of many sequences might never fit in a stall, and any open reader of `pg_sequences` would

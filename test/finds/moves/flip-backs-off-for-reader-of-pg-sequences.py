@@ -1,18 +1,13 @@
 #!/usr/bin/python3
-"""A flip waits only for those who use its group, and names them. Since 13e622e it backs off at the hand-over with a bare lock timeout, again and
-again until it gives up, while some direct client has any transaction open and a router's transaction has once read pg_sequences.
-Each try stalls the group's writers.
-
-Cause: cleave.close_sequences in 21_authority.sql runs ALTER SEQUENCE, which needs a lock that pg_sequence_last_value conflicts with.
+"""A flip succeeds while a direct client has a transaction open, and a router's has read pg_sequences and stays open. The latter is not failed.
 CONTROL=1 leaves the direct client's transaction out.
 """
 import pathlib
 import sys
-import threading
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
-from rig import CONTROL, cluster, connect, verdict
+from rig import CONTROL, answer, cluster, connect, verdict
 
 with cluster("shared,s1", nodes=1, routers=1) as c:
     report, direct = connect(c.routers()[0]), connect(c.primary("shared")["dsn"])
@@ -22,8 +17,5 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     if not CONTROL:
         direct.execute("BEGIN; SELECT 1")
     report.execute("BEGIN; TABLE pg_sequences")
-    ending = threading.Timer(8, report.execute, ["COMMIT"])
-    ending.start()
     done = c("flip", "g", "--force", check=False)
-    ending.cancel()
-    verdict(done.returncode == 0 and "backed off" not in done.stderr + done.stdout, f"the flip said: {(done.stdout + done.stderr[-300:]).strip()}")
+    verdict(done.returncode == 0 and answer(report, "COMMIT") == "COMMIT", f"the flip said: {(done.stdout + done.stderr[-300:]).strip()}")

@@ -1,9 +1,6 @@
 #!/usr/bin/python3
-"""A statement gives PostgreSQL's answer or an error (T1). In a flip away from the first store, pg_sequences shows last_value = 2147483647.
-
-Cause: the router lets a read of pg_sequences go to the first store until it hears that the group has left, and enters no group for it.
-The sequence is used up there before that. 13e622e has widened the window from an instant to the whole hand-over (cleave.close_sequences),
-if a direct client has any transaction open. CONTROL=1 reads the sequence itself.
+"""In a flip away from the first store, pg_sequences gives a sequence's true value or an error, and never shows it used up.
+CONTROL=1 reads the sequence itself.
 """
 import pathlib
 import sys

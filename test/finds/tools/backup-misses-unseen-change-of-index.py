@@ -1,8 +1,5 @@
 #!/usr/bin/python3
-"""Each backup finds DDL that ran with event triggers off (docs/moving.md). It misses a change to an index, and writes a file that does not restore.
-
-Cause: RequireFirstDescribes in internal/move/seed/described.go compares outlines, which list no index, and cleave.definitions has no pg_class.
-CONTROL=1 leaves the event triggers on, and the backup is refused.
+"""A backup is refused, or restores, after an index was changed in one store with event triggers off. CONTROL=1 leaves them on.
 """
 import pathlib
 import subprocess
