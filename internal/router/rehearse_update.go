@@ -31,8 +31,8 @@ func (d *deferral) canWait(r *request) bool {
 // staleAfterWait is a wait for a holder after which an update is rehearsed again.
 const staleAfterWait = 50 * time.Millisecond
 
-// reserveLeft is how many like updates a row must have left after the rivals that the router sees. Those at other routers could take
-// them while a client pays.
+// reserveLeft is how many like updates a row must have left, whatever rivals the router sees. Those at other routers could take
+// fewer while a client pays.
 const reserveLeft = 16
 
 func (item *deferred) matched() (n int) {
@@ -75,9 +75,6 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 		if free, err := d.awaitFree(item); !free {
 			return answer{obstacle: "a client keeps its row for long"}, err
 		}
-		if err := d.keepPlace(item); err != nil {
-			return answer{}, err
-		}
 		if time.Since(asked) <= staleAfterWait {
 			break
 		}
@@ -98,7 +95,7 @@ func (d *deferral) foresee(r *request, item *deferred) (answer, error) {
 	for start, barred, sole := time.Now(), false, false; ; {
 		rivals := (u.rivals + 1) * len(d.cluster.Routers)
 		if !item.hole {
-			rivals += reserveLeft
+			rivals = max(rivals, reserveLeft)
 		}
 		earlier, a, err := d.probeUpdate(r, item, rivals)
 		if a != (answer{}) || err != nil {

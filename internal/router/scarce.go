@@ -5,8 +5,6 @@ import (
 	"time"
 
 	"cleave/internal/base/sleep"
-	"cleave/internal/hot/batch"
-	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/store"
 )
@@ -50,17 +48,4 @@ func (d *deferral) yieldToRivals(u *hotUse, item *deferred, pause time.Duration)
 		}
 	}
 	return slept
-}
-
-// keepPlace takes a ticket for a row that is running low, so that the holders who take the last of it wait for this
-// transaction. It does not rely on that ticket, and so loses nothing if it is passed.
-func (d *deferral) keepPlace(item *deferred) error {
-	if item.hole || d.ticket.taken || d.held != nil || d.env.timeouts.lock > 0 ||
-		!slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Matches && !step.Ample }) {
-		return nil
-	}
-	stores, specs := d.places()
-	_, err := d.askQueue(append(stores, item.at), &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: append(d.updatedRows(), rowsOf(item)...)}},
-		append(specs, item.script.spec)...)
-	return err
 }
