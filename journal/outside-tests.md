@@ -11,6 +11,8 @@ D stops the sale; E is another wrong answer; F another guard; G a crash, hang or
 | 3 | 7fbbefd | The fixes, in two groups | 0 | 0 | 0 | 0 | 3 | 0 | 0 | 9 | 12 |
 | 4 | 13d586a | The core under faults, clients and SQL, and the operator's tools | 9 | 12 | 1 | 2 | 15 | 0 | 0 | 3 | 42 |
 | 5 | d485840 to 3972a9a | The fixes, in two groups | 1 | 3 | 1 | 0 | 1 | 0 | 2 | 3 | 11 |
+| 6 | 5f4c1fc | The core under faults, clients and SQL, and the operator's tools | 7 | 7 | 4 | 2 | 7 | 0 | 0 | 4 | 31 |
+| 7 | 1a51c3c to 0d260a6 | The fixes, in two groups | 1 | 1 | 0 | 2 | 5 | 1 | 5 | 3 | 18 |
 
 Pass 2 tried the ground that pass 1 had left. Pass 3 had half an hour on an overloaded machine, and tried no fault, no upgrade and none of the fixes of nodes. Ten of its finds were caused by the fixes.
 
@@ -26,4 +28,23 @@ Pass 5 had half an hour, on PostgreSQL 15 only. Eight of its finds were caused b
 which were then restored, and one slightly weaker, which stays: see [K25](bugs/late-need-of-the-first-stores-time-gets-40001.md). A second reading found three more, which were restored too. It accepted that `shop chaos` now sends clients back to their own router after each round,
 since a muted router that had them all left none to judge. The pass did not try the fixes of access to external stores, the wait of schema changes for deferring orders, or whatever came after 3972a9a.
 
-Nobody has tried monotonic clocks that drift, a long copy through network cuts, SQLAlchemy, or the dashboard with odd names in a browser.
+Pass 6 found its bugs by reading, and by comparing with one PostgreSQL. Its cores were saturated, so it judged no stall. These found nothing:
+
+| Load | Faults |
+| --- | --- |
+| 103,155 recorded operations on PostgreSQL 15 and 18, in five runs. Three had all thirteen checkouts. The checker caught planted faults. | 371, with 49 power losses, 16 empty disks and 11 old ones, and 117 flips and reversals |
+| 6,129 orders from SQLAlchemy, ActiveRecord and node-postgres, on 18 | 11 flips and reversals, each with a primary or a router killed or paused |
+| 17 files of PostgreSQL's regression SQL in mid-move on 18, and 4 on a split 15, without their catalog queries. Four files were cut at 100 s. | None |
+| 5,619 orders through upgrades from each earlier format | A store down, and then killed in mid-upgrade |
+| A copy of 250,000 rows from 15 to 18, and four backups of it | 28 cuts, freezes and crashes |
+| The removal SQL, growing a store and replacing a node, two live alerts, and the dashboard with odd names | None |
+
+Pass 7 had half an hour. Fifteen of its finds were caused by the fixes. Three fault runs, of 94,983 operations and 63 flips on stores of both versions, found nothing.
+It only read the fixes of `pg_upgrade`, wrapped transaction ids, `LISTEN` and a killed postmaster. It did not try those of a slow `BEGIN`, a late `DO` block, a router that is cut off, joins or an empty first store,
+nor what came after 0d260a6.
+
+After the fix of [frozen rows](bugs/frozen-rows-are-taken-for-new-ones.md), the tests of routers, moves, keys, commits and hot rows, and six folders of `test/finds`, ran once on stores whose `initdb` had been
+followed by `pg_resetwal`. Half of those began at id 2.5 billion of a later epoch, and half just before the ids wrap. One script's own check failed, and nothing else.
+At 0596af5, all untimed scripts of `test/finds` passed on PostgreSQL 18, but for one that needs PostGIS, which that build lacked.
+
+Nobody has tried monotonic clocks that drift, or most of the regression SQL.
