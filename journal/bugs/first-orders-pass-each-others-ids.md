@@ -7,4 +7,5 @@
 - **Fix:** Nobody draws at the rows of such a pioneer until it is to commit, for up to 0.4 s. In a rush that is 1 s, as is the wait for its habit.
 - **Other causes, from the code:** A flip waits for open orders, so none finds its table moved, and a move changes nothing that a table's digest covers. An order that is shown an id
   and stalls for 1 s is passed, as the manual says. One whose connection to the first store opens over 0.1 s after its `BEGIN` lacks that store's `now()`, which is a known issue.
-- **Test:** The transcript `a_pioneer_draws_alone`. Sixteen cold starts on busy cores then had this failure in one, where the machine all but stood still.
+- **Test:** The transcript `a_pioneer_draws_alone`. Seventeen cold starts on busy cores then had this failure in one, where the machine all but stood still.
+  So did 2 of 12,000 orders in a split that ran 14 s behind. Neither was traced.

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail.
+# Expected to fail, by a race.
 """Ids that are drawn under a hot row's lock show in order, also if a direct connection takes that lock in a table that a key refers to."""
 from crowd import heat
 from outbox import SCHEMA, page

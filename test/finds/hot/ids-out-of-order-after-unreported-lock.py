@@ -52,6 +52,7 @@ with cluster("shared", nodes=1) as c:
     other(RIVAL.format(table="coupons", n=0)).result()
     heat(routers[0])
     time.sleep(0.5)  # until then any stranger's lock would count
+    whole = 0
     for name, case in {
         "a direct client": lambda: play((outsider, RIVAL)),
         "one that comes and goes": lambda: play((visitor, RIVAL)),
@@ -66,6 +67,8 @@ with cluster("shared", nodes=1) as c:
         heat(routers[0])
         before, (missed, outcome) = deferred(c), case()
         print(f"{name}: {deferred(c) - before} statements deferred, {missed} events missed, and the order got {outcome}", flush=True)
+        whole += deferred(c) - before >= 3
         if missed:
             wrong.append(name)
+    assert whole, "no order was deferred"
     verdict(not wrong, f"ids were out of order after {wrong}")

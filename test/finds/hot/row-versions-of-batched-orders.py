@@ -19,8 +19,9 @@ def stale(dsn: str) -> Any:
 def two_editors(dsn: str) -> Any:
     first, second = Client(dsn), Client(dsn)
     edit = f"{SELL} AND xmin = '{first(VERSION).result()[0][0]}'"
-    answers = [client(sql, 0.2) for sql in ("BEGIN", edit, "COMMIT") for client in (first, second)]
-    return [a.result() for a in answers]
+    answers = [first("BEGIN").result(), first(edit).result()]
+    rest = [second("BEGIN"), second(edit), first("COMMIT"), second("COMMIT")]
+    return answers + [a.result() for a in rest]
 
 
 def crowd(dsn: str) -> Any:
@@ -48,4 +49,4 @@ compare(SCHEMA, {
     "one asked for before it": own(["SELECT txid_current()", SELL], 0, VERSION),
     "one that may not be assigned": own([SELL, "SELECT txid_current_if_assigned()"], 1, VERSION),
     "one that is stored": ["BEGIN", SELL, "INSERT INTO outbox DEFAULT VALUES", "COMMIT", "SELECT made::xid = xmin, txid::text = xmin::text FROM outbox"],
-})
+}, defers=True)

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """A sale goes on while shoppers put the hot product in their carts and one direct client reads. The control has no direct client."""
 import collections
 import time
