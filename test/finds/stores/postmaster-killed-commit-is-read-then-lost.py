@@ -2,6 +2,7 @@
 """A row that a read has shown survives a failover, although the primary's postmaster alone was killed, as by the OOM killer, while
 its writer was waiting for the standbys. CONTROL=1 kills all of the node's processes, backends first.
 """
+# Judges time.
 import pathlib
 import signal
 import sys
@@ -18,13 +19,15 @@ with cluster("shared", routers=1) as c:
     writer.execute("""CREATE TABLE t (v int); INSERT INTO t VALUES (0);
         CREATE FUNCTION busy(rounds int) RETURNS int LANGUAGE plpgsql AS $$
         BEGIN FOR i IN 1..rounds LOOP EXIT WHEN (SELECT v FROM t) = 1; END LOOP; RETURN (SELECT v FROM t); END $$""")
-    primary = Isolation(c, "shared")
+    primary, watcher = Isolation(c, "shared"), connect(c.primary("shared")["dsn"])
     reader.execute("BEGIN; SELECT busy(1)"), writer.execute("BEGIN; UPDATE t SET v = 1")
     read = Background(lambda: reader.execute("SELECT busy(3000000)").fetchall())
     time.sleep(0.1)
     primary.cut()  # its log no longer gets out
     commit = Background(lambda: writer.execute("COMMIT").statusmessage)
-    time.sleep(0.15)
+    while not watcher.execute("SELECT FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND usename = 'app'").rowcount:
+        assert commit.is_alive(), "the commit never waited for the standbys"
+    assert read.is_alive(), "the read has ended too soon"
     send(children(primary.postmaster)[::-1] * CONTROL + [primary.postmaster], signal.SIGKILL)
     read.join(), commit.join()
     final = answer(connect(dsn), "TABLE t")

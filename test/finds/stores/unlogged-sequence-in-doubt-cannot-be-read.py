@@ -17,11 +17,15 @@ with cluster("shared", routers=1) as c:
     c.paused = [pid for n in c.nodes("shared") if n["name"] != old["name"] for pid in titled(n["postgres_pid"], "checkpointer")]
     send(c.paused, signal.SIGSTOP)
     c.kill(old["name"])
-    direct = connect(until(lambda: [n for n in c.nodes("shared") if n["role"] == "primary"], 30, "no primary")[0]["dsn"])
+    new = until(lambda: [n for n in c.nodes("shared") if n["role"] == "primary"], 30, "no primary")[0]
+    direct = connect(new["dsn"])
+    pid = direct.info.backend_pid
     if not CONTROL:
         direct.execute("COMMIT PREPARED 'late'")
     draw = Background(lambda: direct.execute("SELECT nextval('tickets')").fetchall())
-    draw.join(1)
+    with connect(new["dsn"]) as watcher:
+        waits = f"SELECT FROM pg_locks WHERE NOT granted AND pid = {pid}"
+        until(lambda: not draw.is_alive() or watcher.execute(waits).rowcount, 30, "the draw neither ends nor waits")
     c.resume()
     draw.join()
     verdict(draw.result == [(1,)], f"nextval gave {draw.result} {draw.message}")
