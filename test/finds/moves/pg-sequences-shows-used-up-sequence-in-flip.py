@@ -14,14 +14,14 @@ from rig import CONTROL, cluster, connect, verdict
 
 
 def watch() -> list[int]:
-    conn, wrong = connect(c.routers()[0]), []
+    conn, values = connect(c.routers()[0]), []
     while not ended.is_set():
         try:
-            wrong += [n for n, in conn.execute(f"SELECT last_value FROM {'t_id_seq' if CONTROL else 'pg_sequences'}" +
-                                               ("" if CONTROL else " WHERE sequencename = 't_id_seq'")) if n != 1]
+            values += [n for n, in conn.execute(f"SELECT last_value FROM {'t_id_seq' if CONTROL else 'pg_sequences'}" +
+                                               ("" if CONTROL else " WHERE sequencename = 't_id_seq'"))]
         except psycopg.errors.FeatureNotSupported:
             pass
-    return wrong
+    return values
 
 
 ended = threading.Event()
@@ -37,5 +37,5 @@ with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor(1) as poo
             c("flip", "g", "--force"), c("reverse", "g")
     finally:
         ended.set()
-    wrong = watcher.result()
-    verdict(not wrong, f"last_value is 1, and {len(wrong)} reads gave {set(wrong)}")
+    values = watcher.result()
+    verdict(set(values) == {1}, f"last_value is 1, and {len(values)} reads gave {set(values)}")

@@ -22,6 +22,6 @@ with cluster("shared,s1", nodes=1, routers=1) as c, plain() as restored:
     db.execute("INSERT INTO t VALUES ('a', true), ('a', false)")
     done = c("backup", c.dir / "backup.sql", check=False)
     if done.returncode:
-        verdict(True, f"the backup is refused: {' '.join(done.stderr.split())[:200]}")
+        verdict("index public.once differs" in done.stderr, f"the backup is refused: {' '.join(done.stderr.split())[:200]}")
     loaded = subprocess.run(["psql", restored, "-qv", "ON_ERROR_STOP=1", "-f", c.dir / "backup.sql"], capture_output=True, text=True)
     verdict(loaded.returncode == 0, f"the backup was written, and its restore said: {' '.join(loaded.stderr.split())[:200]}")
