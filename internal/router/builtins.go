@@ -21,15 +21,26 @@ func (s *sessionState) canTellBuiltIns(r *request) bool {
 	return s.stores.First().Last().State.Watched && !r.NoTransaction && (!r.Commits || !r.alone)
 }
 
-// giveBodies runs a query once in each store.
+// giveBodies has a query run, once, in each store that the transaction uses.
 func (s *sessionState) giveBodies(give string) {
-	for _, at := range s.tx.View.Seeded {
-		g := at.Last()
-		if ready, _ := s.bodies.Load(givenBody{at, give}); !g.Valid() || ready == g.Primary {
+	if !slices.Contains(s.tx.gives, give) {
+		s.tx.gives = append(s.tx.gives, give)
+	}
+	for _, p := range s.tx.Participants() {
+		if conn := p.Conn(); conn != nil {
+			s.giveBodiesIn(p.Store, conn.Primary)
+		}
+	}
+}
+
+// giveBodiesIn leaves a failure to the store, which then refuses to be told.
+func (s *sessionState) giveBodiesIn(at *store.Store, primary *store.Primary) {
+	for _, give := range s.tx.gives {
+		if ready, _ := s.bodies.Load(givenBody{at, give}); ready == primary {
 			continue
 		}
-		if _, err := g.Pool.Exec(s.tx.Context(), give); err == nil { // or the store refuses, if it is used
-			s.bodies.Store(givenBody{at, give}, g.Primary)
+		if _, err := primary.Pool.Exec(s.tx.Context(), give); err == nil {
+			s.bodies.Store(givenBody{at, give}, primary)
 		}
 	}
 }

@@ -42,6 +42,7 @@ func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, er
 	if err != nil {
 		return conn, err
 	}
+	s.giveBodiesIn(at, conn.Primary)
 	return conn, s.keepDefaults(conn)
 }
 

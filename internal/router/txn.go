@@ -48,6 +48,8 @@ type block struct {
 	unkept   unkept
 	fallback *modes // what an error takes it back to, if not the session's defaults
 
+	gives []string // see giveBodies
+
 	lastSavepoint int
 	commitsWithin bool              // a procedure may have committed changes to settings
 	timed         bool              // it has set transaction_timeout

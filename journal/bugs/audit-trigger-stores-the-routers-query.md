@@ -6,3 +6,5 @@
 - **Fix:** The store is told the client's text with [its address](../../docs/external.md#built-in-functions-that-cleave-changes), by the same means. Where it cannot be told, it gives its own text, as before.
 - **Test:** `test/finds/sql/audit-trigger-stores-the-routers-query.py`.
 - **Cost:** One more query in the pipeline of each statement whose code asks, and such a statement is not batched.
+- **What failed:** The bodies were given only to stores on which the router held a lease, so the first such statement of a router that had been idle got `40001`. A CI run showed that.
+  Each store now gets them when a transaction first borrows a connection there.

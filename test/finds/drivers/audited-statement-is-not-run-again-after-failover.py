@@ -30,4 +30,5 @@ with cluster("shared", routers=1) as c, ThreadPoolExecutor(8) as pool:
     send(pids, signal.SIGKILL)
     c.paused = []
     got = [w.result() for w in work]
-    verdict(got == ["INSERT 0 1"] * 4, f"the inserts got {got}, and the table has {answer(db, 'SELECT count(*) FROM t WHERE n = 1')}")
+    kept = answer(db, "SELECT count(*) FROM t WHERE n = 1")
+    verdict(got == ["INSERT 0 1"] * 4 and kept == [(4,)], f"the inserts got {got}, and the table has {kept}")

@@ -9,7 +9,7 @@ import subprocess
 import time
 
 from helpers import until
-from rig import CONTROL, answer, cluster, connect, send, verdict
+from rig import CONTROL, PG_BIN, answer, cluster, connect, send, verdict
 
 
 def start(name: str) -> None:
@@ -26,10 +26,11 @@ with cluster("shared,s1", nodes=1) as c:
     for name in ["router-2"] if CONTROL else ["s1-1", "router-2"]:
         c("dev", "stop", name, "--dir", c.dir)
     start("router-2")
+    until(lambda: subprocess.run([f"{PG_BIN}/pg_isready", "-qd", dsns[1]]).returncode == 0, 60, "the router did not start")
     worker, heard = connect(dsns[1]), []
     worker.add_notify_handler(lambda n: heard.append(n.payload))
-    if answer(worker, "LISTEN jobs") != "LISTEN":
-        verdict(True, "LISTEN was refused while the store was down")
+    if (got := answer(worker, "LISTEN jobs")) != "LISTEN":
+        verdict(got == "ERROR 40001" and not CONTROL, f"LISTEN got {got} while the store was down")
     c.paused = [int((c.dir / "pids" / "router-2").read_text().split()[0])]
     send(c.paused, signal.SIGSTOP)
     if not CONTROL:

@@ -25,11 +25,11 @@ with cluster("shared,s1", nodes=1, routers=1) as c, plain() as spare:
     ]):
         router.execute("SELECT" if CONTROL else write)
         (router if CONTROL else direct).execute(change)
-        if c("backup", c.dir / "backup.sql", check=False).returncode == 0:
+        if (backup := c("backup", c.dir / "backup.sql", check=False)).returncode == 0:
             connect(spare).execute(f"CREATE DATABASE restored{i}")
             done = restore(f"{spare.rpartition('/')[0]}/restored{i}", c.dir / "backup.sql")
             failures += [line.partition("ERROR:")[2].strip() for line in done.stderr.splitlines() if "ERROR:" in line]
         else:
-            assert not CONTROL
+            assert not CONTROL and "drifted" in backup.stderr, backup.stderr
         (router if CONTROL else direct).execute(undo)
     verdict(not failures, f"backups that exited 0 and do not restore: {failures}")
