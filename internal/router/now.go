@@ -47,6 +47,7 @@ type clock struct {
 	avoidedFirst bool         // its last transaction block had no use for the first store
 	usedFirst    bool         // it had one; neither is set in a new session
 	lateFor      *store.Store // a transaction of its own has begun too late for this store's time
+	lastNeeded   *store.Store // its last transaction block needed this store's time
 
 	deferral *deferral
 }
@@ -258,6 +259,11 @@ func (c *clock) endClock() {
 	} else if tx.state == explicit && tx.last != nil && c.habit != nil {
 		c.avoidedFirst = tx.last.Store.Index != 0 && c.habit.left.Load() <= 0
 		c.usedFirst = !c.avoidedFirst
+	}
+	if c.tx.state == explicit && c.habit != nil {
+		if c.lastNeeded = nil; c.own && c.from != nil && !c.deferring {
+			c.lastNeeded = c.from.Store
+		}
 	}
 	c.moment = moment{}
 }

@@ -26,7 +26,7 @@ func (c *clock) awaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 		}
 		unlikely := !tx.View.Analyzer.StoresTime() || !c.usedFirst && c.hot.door.Crowded(c.hot.crowd) // or too many would guess at once
 		if len(tx.Participants()) == 0 && (c.lateFor != nil || !c.avoidedFirst && (!unlikely || pauses())) {
-			c.from = c.beginAhead(cmp.Or(c.lateFor, c.stores.First()))
+			c.from = c.beginAhead(cmp.Or(c.lateFor, c.stores.First()), false)
 		}
 	}
 	for needed := range c.neededClocks.Range {
@@ -34,20 +34,24 @@ func (c *clock) awaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 		if tx.BegunAt(at) {
 			continue
 		}
-		if c.paused = c.paused || pauses(); !c.paused || time.Since(tx.Started) > lateLimit {
+		if c.paused = c.paused || pauses(); !c.paused {
 			return
 		}
-		if p := c.beginAhead(at); p != nil {
+		likely := at == c.lateFor || at == c.lastNeeded
+		if !likely && tx.last != nil && time.Since(tx.Started) > lateLimit { // a LOCK has waited; any other delay is the router's own
+			continue
+		}
+		if p := c.beginAhead(at, likely); p != nil {
 			c.spares = append(c.spares, p)
 		}
 	}
 }
 
-// beginAhead returns nil if the store cannot be had in time.
-func (c *clock) beginAhead(at *store.Store) *txn.Participant {
-	inTime, cancel := context.WithDeadline(c.tx.Context(), c.tx.Started.Add(lateLimit)) // the client's statement waits behind this guess
+// beginAhead returns nil if the store cannot be had in time. Only a likely need is worth a wait for a connection.
+func (c *clock) beginAhead(at *store.Store, likely bool) *txn.Participant {
+	inTime, cancel := context.WithTimeout(c.tx.Context(), max(time.Until(c.tx.Started.Add(lateLimit)), pauseLimit)) // the client's statement waits behind this guess
 	defer cancel()
-	if at.AwaitUnlessDown(inTime) != nil || c.pools.Busy(at, c.login, pool.Starting) {
+	if at.AwaitUnlessDown(inTime) != nil || !likely && c.pools.Busy(at, c.login, pool.Starting) {
 		return nil
 	}
 	p := c.tx.Participant(at)

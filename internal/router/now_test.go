@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/base/config"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/testkit/clustertest"
 	"cleave/internal/testkit/pgtest"
@@ -236,6 +237,34 @@ func TestNowIsTheTimeOfBegin(t *testing.T) {
 			require.Contains(t, c.same(`SELECT at = now(), at < '`+after+`' FROM `+table), `[["t" "t"]]`)
 			c.ok(`COMMIT`)
 		}
+	}
+}
+
+// The client is slow to follow BEGIN, and its statement then waits long for a connection.
+func TestAWaitForAConnectionLeavesATransactionItsStoresTime(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Nodes: 1, Edit: func(c *config.Cluster) { c.Pool.Size = 1 }})
+	holder := c.Connect(0)
+	runAll(t, holder, timedSchema, `INSERT INTO a (id) VALUES (1)`)
+	play := func(client *pgx.Conn, pause time.Duration, kind int) string {
+		runAll(t, holder, `BEGIN; TABLE a`)
+		runAll(t, client, `BEGIN`)
+		time.Sleep(pause)
+		done := start(client, fmt.Sprintf(`SELECT 1 AS kind%d FROM b`, kind))
+		time.Sleep(300 * time.Millisecond)
+		runAll(t, holder, `ROLLBACK`)
+		require.NoError(t, <-done)
+		_, err := client.Exec(t.Context(), `UPDATE a SET id = id`)
+		runAll(t, client, `ROLLBACK`)
+		return sqlstate.Of(err)
+	}
+	for kind := 1; play(c.Connect(0), 20*time.Millisecond, kind) != ""; kind++ {
+		require.Less(t, kind, 20) // a busy machine can stretch a pause past the limit
+	}
+	slow := c.Connect(0)
+	require.Contains(t, []string{"", sqlstate.Retry}, play(slow, 500*time.Millisecond, 0))
+	for range 2 {
+		require.Empty(t, play(slow, 500*time.Millisecond, 0), "the next try succeeds, however busy the pool stays")
 	}
 }
 

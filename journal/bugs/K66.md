@@ -7,6 +7,6 @@
   The check passes over a child that it can no longer lock, and leaves newer rows to the search on a fresh snapshot that already followed it. For `SKIP LOCKED`, another connection locks the busy parents `FOR KEY SHARE` while the statement runs again.
 - **What failed:** A lone delete at first only ran again as a deadlock's victim. On busy cores it could take the row back before the writer had woken, and deadlock again.
 - **Not chosen:** Taking the keys' locks before the delete, which deadlocks with whoever updates the parent first, and needs the statement's rows in advance.
-- **What is left:** The cases in [the manual](../../docs/foreign-keys.md#extra-waits-and-errors), each an error that applies nothing.
+- **What is left:** The cases in [the manual](../../docs/foreign-keys.md#extra-waits-and-errors), each an error that applies nothing. `cascade-gets-40001-for-a-child-that-has-gone.py` shows one, and is expected to fail.
 - **Test:** `test/finds/sql/keys-give-errors-that-postgresql-does-not.py`, and `queue-behind-ddl-is-taken-for-a-deadlock.py` for the lone delete.
 - **Cost:** Removing a parent takes a savepoint, one round trip, and one for each key.

@@ -6,8 +6,6 @@
 - **Cause:** Marks and a participant's mask have the names of the tables in its plans. Readers asked for others.
 - **Fix:** A participant counts as having written all tables if its store's catalog has changed since its first plan. For ten seconds after DDL a commit
   across stores asks the store that, and otherwise goes by its lease. If a name changes between then and the decision, it gets `40001`.
-- **What is left:** A rename that begins its commit after a participant's last check, and ends it and is used by a reader before that participant's
-  `COMMIT PREPARED`. It takes a slow decider and then a paused router. Having the rename lock its tables would close that, at the price of waits and
-  deadlocks that PostgreSQL does not have.
+- **What is left:** [A rename inside the decider's commit](rename-inside-a-commit-hides-its-half.md).
 - **Test:** `test/finds/stores/join-sees-half-after-table-gets-another-name.py`
 - **Cost:** That query, and marks on whole stores for ten seconds after a transaction that spans a schema change.

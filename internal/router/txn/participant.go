@@ -49,7 +49,7 @@ func (p *Participant) Begun() bool { return p.begun }
 // OnlyBegun says whether it has run nothing since the pipeline that opened its transaction.
 func (p *Participant) OnlyBegun() bool { return p.opened <= 1 }
 
-// Began returns when that was opened.
+// Began returns when that was asked for, which is before any wait for a connection.
 func (p *Participant) Began() time.Time { return p.began }
 
 // Owe has a query go ahead of the participant's next statement.
@@ -127,6 +127,9 @@ func (tx *Tx) borrow(p *Participant) (err error) {
 
 // Open starts a pipeline with all that the participant must run before the transaction's next statement there.
 func (tx *Tx) Open(p *Participant) error {
+	if !p.begun {
+		p.began = time.Now()
+	}
 	if err := tx.Connect(p); err != nil {
 		return err
 	}
@@ -142,7 +145,7 @@ func (tx *Tx) Open(p *Participant) error {
 	p.opened++
 	replays := len(p.owed) > 0 || !p.begun
 	if !p.begun {
-		p.begun, p.began = true, time.Now()
+		p.begun = true
 		p.conn.QueueSilent(&wire.Query{SQL: tx.Begin})
 		tx.session.CatchUp(p)
 	}

@@ -19,7 +19,8 @@ BLOCKS = [
 KINDS = itertools.count()  # a router remembers what each first statement has needed
 
 with cluster("shared,s1", nodes=1, routers=1) as c:
-    conn, wrong = connect(c.routers()[0]), []
+    conn = connect(c.routers()[0])
+    wrong: list[object] = []
     conn.execute("CREATE TABLE near (at timestamptz, note text); CREATE TABLE far (LIKE near)")
     c.split("g", "far", "s1")
 
@@ -32,6 +33,10 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         if got not in ([(True, r"\n")], *right):
             wrong.append((table, block, got))
 
+    conn.execute("BEGIN; SELECT now() FROM far")
+    if (got := answer(conn, "DO $$ BEGIN EXECUTE 'SELECT now()'; END $$")) != "DO":
+        wrong.append(("no table", got))
+    conn.execute("ROLLBACK")
     for block in BLOCKS:
         play("far", "near", block)
         play("near", "far", block)

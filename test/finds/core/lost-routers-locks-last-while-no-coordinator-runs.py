@@ -2,6 +2,7 @@
 """The locks of a router that hangs are freed although no coordinator runs: those of an open transaction, and those of a commit that it has
 left undecided. CONTROL=1 leaves the coordinators running.
 """
+# Judges time.
 import threading
 
 from common import stop, until

@@ -2,6 +2,7 @@
 """now() is the time of BEGIN, although the client is slow to follow it, its last transaction had no use for the first store, and this
 one needs that store's time. CONTROL=1 leaves the earlier transactions out.
 """
+# Judges time.
 import pathlib
 import sys
 import time

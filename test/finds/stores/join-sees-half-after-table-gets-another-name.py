@@ -45,4 +45,4 @@ with cluster("shared,s1", nodes=1) as c:
         seen.append(answer(reader, join))
         c.resume()
         commit.join()
-    verdict([(1, 0)] not in seen, f"the joins counted (orders, other half): {seen}")
+    verdict(all(got in ([(0, 0)], [(1, 1)]) for got in seen), f"the joins counted (orders, other half): {seen}")
