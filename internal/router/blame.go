@@ -65,7 +65,7 @@ func causedByCleave(cause error, told *pgconn.PgError) bool {
 	case byStore && !strings.Contains(raisedBy, " cleave."):
 		return false
 	case told.Code == sqlstate.NotInState:
-		return byStore // a router's own are PostgreSQL's, about portals and currval
+		return byStore && !strings.Contains(raisedBy, " cleave.fail(") // a router's own are PostgreSQL's, about portals and currval
 	}
 	switch told.Code {
 	case sqlstate.Retry, sqlstate.OutcomeUnknown, sqlstate.Unsupported, sqlstate.TooLarge, sqlstate.SessionLost:
