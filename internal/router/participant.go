@@ -37,7 +37,13 @@ func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, er
 	if conn = s.pinned[at]; conn != nil {
 		err = conn.Use(s.settings)
 	} else {
-		conn, err = s.pools.Get(s.tx.Context(), at, s.login, s.settings, claim)
+		for {
+			if conn, err = s.pools.Get(s.tx.Context(), at, s.login, s.settings, claim); err != nil || !s.shuns(conn) {
+				break
+			}
+			conn.Close()
+			conn.Release()
+		}
 	}
 	if err != nil {
 		return conn, err

@@ -8,6 +8,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/store/pool"
 )
 
 // A session's pg_backend_pid() is that of a pinned connection to the first store. Most sessions need none, and go without.
@@ -25,17 +26,28 @@ func (s *sessionState) needsOwnPID(r *request) bool {
 	return r.State.KeysByPID || len(r.Writes) > 0 && (seen || cmp.Or(s.tx.analyzer, s.tx.View.Analyzer).KeysByPID())
 }
 
-// refuseLentPID refuses a search by the process id, if the session may have stored another.
+// refuseLentPID refuses a search by the process id, if the session may have stored another, or another session this one.
 func (s *sessionState) refuseLentPID(r *request) error {
 	if !r.State.KeysByPID || len(r.Reads)+len(r.Writes) == 0 || !runsQuery(r) {
 		return nil
 	}
-	if s.pidUsers.Store(s.login.User, true); !s.pins.lentPID {
-		return nil
+	s.pidUsers.Store(s.login.User, true)
+	first := s.tx.Participant(s.stores.First())
+	if err := s.tx.Connect(first); err != nil || !s.pins.lentPID && !first.Conn().StoredPID {
+		return err
 	}
-	e := sqlstate.Errorf(sqlstate.Unsupported, "the session has stored the pg_backend_pid() of a pooled connection, which is not its own")
+	e := sqlstate.Errorf(sqlstate.Unsupported, "rows may have been stored under a pg_backend_pid() that this session has shared with others")
 	e.Hint = "Connect again: the router now keeps this user's connections. To be sure of that, begin each session with SELECT pg_backend_pid()."
 	return e
+}
+
+// shuns says whether a pooled connection must be closed and not lent, since its user looks rows up by ids, and some may have its own.
+func (s *sessionState) shuns(conn *pool.Conn) bool {
+	if !conn.StoredPID {
+		return false
+	}
+	_, seen := s.pidUsers.Load(s.login.User)
+	return seen
 }
 
 // supplyPID writes the id that the client knows into a statement that may run in another store.

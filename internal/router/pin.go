@@ -65,7 +65,9 @@ func (s *sessionState) checkPinned() error {
 // pinFor pins the participant's connection if the statement leaves something of the session there.
 func (x *executor) pinFor(p *txn.Participant, r *request) {
 	asksPID := p.Store.Index == 0 && x.needsOwnPID(r)
-	x.pins.lentPID = x.pins.lentPID || r.BackendPID && len(r.Writes) > 0 && p.Store.Index == 0 && !asksPID && !x.pins.toldPID
+	if r.BackendPID && len(r.Writes) > 0 && p.Store.Index == 0 && !asksPID && !x.pins.toldPID {
+		x.pins.lentPID, p.Conn().StoredPID = true, true
+	}
 	if asksPID && !x.pins.toldPID {
 		x.pins.toldPID = true
 		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.show_session($1, $2)`, routersLock, strconv.Itoa(int(x.pid)))))

@@ -55,6 +55,7 @@ type Conn struct {
 	// CachedSince is when it last forgot its sequences, if it may hold values that one with a CACHE has given it.
 	CachedSince time.Time
 	PlannedFor  uint32 // the session whose values its plans may hold
+	StoredPID   bool   // a session may have stored its process id, which is then no other's to look rows up by
 	PastGuards  bool   // it has waited for the commits that an earlier primary's advisory locks protected
 
 	custom    map[string]bool   // the custom settings that it may have defined; true if that is sure

@@ -24,27 +24,23 @@ with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor() as pool
     dsn = c.routers()[0]
     admin = connect(dsn)
     admin.execute("""CREATE TABLE here AS SELECT 1 AS id; CREATE TABLE there AS TABLE here; CREATE TABLE locked AS TABLE here;
-        CREATE VIEW slow AS SELECT id FROM there WHERE pg_sleep(4) IS NOT NULL;
+        CREATE VIEW slow AS SELECT id FROM there WHERE pg_sleep(20) IS NOT NULL;
         CREATE FUNCTION stop(pid int) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN pg_cancel_backend(pid); END $$""")
     c.split("g", "there,locked", "s1")
     store, got = connect(c.primary("s1")["dsn"]), {}
 
-    def settle(pid: int) -> None:
-        """Gives the router a second to finish its own queries in the first store."""
-        deadline = time.monotonic() + 1
-        while answer(admin, f"SELECT wait_event FROM pg_stat_activity WHERE pid = {pid}") != [("PgSleep",)] and time.monotonic() < deadline:
-            time.sleep(0.02)
+    def stands(conn, condition: str) -> bool:
+        return bool(conn.execute(f"SELECT FROM pg_stat_activity WHERE {condition} AND query_start < now() - interval '0.5 s'").rowcount)
 
     for opening, sql in CASES:
         with connect(dsn) as client, connect(dsn) as locker:
             pid = answer(client, "SELECT pg_backend_pid()")[0][0]
             locker.execute("BEGIN; LOCK locked")
-            client.execute("SET lock_timeout = '4s'")
+            client.execute("SET lock_timeout = '20s'")
             client.execute(opening)
             running = pool.submit(answer, client, sql)
-            while not running.done() and not answer(store, "SELECT pid FROM pg_stat_activity WHERE wait_event IN ('PgSleep', 'relation')"):
+            while not running.done() and not (stands(store, "wait_event IN ('PgSleep', 'relation')") and stands(admin, f"pid = {pid} AND wait_event = 'PgSleep'")):
                 time.sleep(0.02)
-            settle(pid)
             admin.execute(f"SELECT {'pg_cancel_backend' if CONTROL else 'stop'}({pid})")
             told = running.result()
             for conn in (locker, client):

@@ -4,8 +4,8 @@ has a word in common with a temporary table. What does look rows up by that id i
 
 The control leaves the tables in the first store.
 """
-from pair import REFUSED, pair
-from rig import CONTROL, answer, connect
+from pair import REFUSED, Pair
+from rig import CONTROL, answer, cluster, connect, plain
 
 SCHEMA = """CREATE TABLE a_orders (id int PRIMARY KEY, t text); CREATE TABLE a_audit (pid int, who text); CREATE TABLE a_staff (login text, name text);
 CREATE TABLE a_notes (source text); CREATE TABLE a_notes_history (data jsonb); CREATE TABLE runs (id serial); CREATE TABLE steps (run int);
@@ -45,7 +45,11 @@ CREATE FUNCTION taken() RETURNS text LANGUAGE plpgsql AS 'DECLARE mine int; BEGI
 SEARCHES = ["SELECT FROM a_audit WHERE pid = me()", "SELECT who(pg_backend_pid())", "SELECT kept()", "SELECT taken()",
             "SELECT FROM a_audit JOIN (SELECT pg_backend_pid() AS pid) me USING (pid)"]
 
-with pair(SCHEMA, "" if CONTROL else "a_*", "") as p:
+with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
+    p = Pair(c, reference)
+    p.both(SCHEMA)
+    if not CONTROL:
+        c.split("ga", "a_*", "s1")  # which must not be blocked
     for statements in HARMLESS:
         p.ours, p.theirs = p.connect()
         for sql in statements:

@@ -4,8 +4,8 @@
 An application that does not trust custom settings keeps who has logged in in a table keyed by pg_backend_pid(), and its policy looks there.
 In the control each session first sends SELECT pg_backend_pid().
 """
-from pair import REFUSED, pair
-from rig import CONTROL, answer, connect
+from pair import REFUSED, Pair
+from rig import CONTROL, answer, cluster, connect, plain
 
 SCHEMA = """CREATE ROLE web LOGIN PASSWORD 'web';
 CREATE TABLE logins (pid int PRIMARY KEY, name text);
@@ -31,17 +31,21 @@ def play(dsn):
 
 
 def by_hand(dsn):
-    """The same in the application's own statements, whose first says nothing of what follows."""
+    """The same in the application's own statements, whose first says nothing of what follows. Returns what a stranger finds, and what ann does."""
     ann, bob = connect(dsn), connect(dsn)
     for conn, name in ((ann, "ann"), (bob, "bob")):
         conn.execute("INSERT INTO visits VALUES (pg_backend_pid(), %s)", [name])
-    return answer(ann, "SELECT name FROM visits WHERE pid = pg_backend_pid()")
+    search = "SELECT name FROM visits WHERE pid = pg_backend_pid()"
+    return answer(connect(dsn), search), answer(ann, search)
 
 
-with pair("CREATE TABLE visits (pid int, name text); CREATE TABLE a_log (pid int DEFAULT pg_backend_pid())", s2="") as p:
-    p.judge("before the router has seen a search", True, by_hand(p.dsns[0]) in ([("ann",)], REFUSED))
+with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
+    p = Pair(c, reference)
+    p.both("CREATE TABLE visits (pid int, name text); CREATE TABLE a_log (pid int DEFAULT pg_backend_pid())")
+    c.split("ga", "a_*", "s1")  # which must not be blocked
+    p.judge("before the router has seen a search", True, by_hand(p.dsns[0]) in (([], [("ann",)]), ([], REFUSED)))
     p.both("DELETE FROM visits")
-    p.judge("after that", [("ann",)], by_hand(p.dsns[0]))
+    p.judge("after that", ([], [("ann",)]), by_hand(p.dsns[0]))
     p.compare("INSERT INTO a_log DEFAULT VALUES", may_refuse=False)
     p.judge("a search in another store", REFUSED, answer(p.ours, "DELETE FROM a_log WHERE pid = pg_backend_pid()"))
     p.judge("an id that is stored there", answer(p.ours, "SELECT pg_backend_pid()"), answer(p.ours, "INSERT INTO a_log VALUES (pg_backend_pid()) RETURNING pid"))
