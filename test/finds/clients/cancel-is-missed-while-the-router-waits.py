@@ -15,7 +15,7 @@ from rig import CONTROL, answer, cluster, connect, verdict
 
 with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor() as pool:
     admin, client = (connect(c.routers()[0]) for _ in range(2))
-    admin.execute("CREATE TABLE there (); CREATE FUNCTION stop(pid int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN pg_cancel_backend(pid); END'")
+    admin.execute("CREATE TABLE there (n int); CREATE FUNCTION stop(pid int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN pg_cancel_backend(pid); END'")
     c.split("g", "there", "s1")
     pid = answer(client, "SELECT pg_backend_pid()")[0][0]
     c.kill("s1-1")

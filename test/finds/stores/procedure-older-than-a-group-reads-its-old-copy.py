@@ -16,7 +16,7 @@ from rig import CONTROL, answer, cluster, connect, verdict
 with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor() as pool:
     db, first = connect(c.routers()[0]), connect(c.primary("shared")["dsn"])
     db.execute("""CREATE TABLE price (id int PRIMARY KEY, n int); INSERT INTO price VALUES (1, 1); CREATE TABLE seen (n int); CREATE TABLE stop ();
-        CREATE TABLE other ()""")
+        CREATE TABLE other (n int)""")
     c.split("h", "other", "s1")
     running = pool.submit(answer, connect(c.routers()[0]), """DO $$ DECLARE last bool; latest int; BEGIN
         COMMIT;
