@@ -8,3 +8,4 @@
 - **Test.** `test/finds/sql/caught-currval-error-draws-another-id.py`.
 - **Cost.** One more query in such a statement's pipeline. From then on each call of either function in that database goes through PL/pgSQL.
 - **The first fix,** as an outside test of it found, refused every procedure that commits and may catch the error. Its connection is now told for as long as it runs. `ALTER TABLE` on a temporary table also took any call for a draw. Test: `test/finds/sql/new-refusals-spare-harmless-code.py`.
+- **Also:** an outside test of the first fix wrote `procedure-that-reads-its-own-currval-is-refused`, a case of `new-refusals-spare-harmless-code.py`.

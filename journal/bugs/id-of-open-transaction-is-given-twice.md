@@ -12,3 +12,4 @@
 - **Test:** `test/finds/drivers/id-of-open-transaction-is-given-twice.py`.
 - **Cost:** One more round trip, shared between sessions, for the first statement that returns rows after a draw, and a replicated write for one draw in 32. That write follows each statement or fetch that may run dynamic SQL.
   A batch's transaction whose id is lost in a failover now gets its `40001` at that statement, if not at `COMMIT`.
+- **Also:** an outside test of the first fix wrote `fetched-id-is-given-twice`, whose cursor and notice are cases of that script.

@@ -9,3 +9,4 @@
 - **What is left:** [A rename inside the decider's commit](rename-inside-a-commit-hides-its-half.md).
 - **Test:** `test/finds/stores/join-sees-half-after-table-gets-another-name.py`
 - **Cost:** That query, and marks on whole stores for ten seconds after a transaction that spans a schema change.
+- **The same cause:** that test's scripts `orphan-after-parent-gets-another-name` and `join-sees-half-of-write-that-waited-for-migration`.

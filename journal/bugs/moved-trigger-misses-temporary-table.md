@@ -7,3 +7,4 @@
 - **Test.** `test/finds/sql/moved-trigger-misses-temporary-table.py`.
 - **Cost.** None for a session with no temporary relation. `cleave check` cannot foresee it.
 - **The first fix,** as an outside test of it found, took any word of a function's strings, and any value, for a name. Now the function must ask the catalog or catch the error, and the word must stand where a name could. Test: `test/finds/sql/new-refusals-spare-harmless-code.py`.
+- **Also:** an outside test of the first fix wrote `unrelated-temporary-table-refuses-writes`, a case of `new-refusals-spare-harmless-code.py`.

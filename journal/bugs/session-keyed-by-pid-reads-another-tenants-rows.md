@@ -9,3 +9,4 @@
 - **Test.** `test/finds/sql/session-keyed-by-pid-reads-another-tenants-rows.py`.
 - **Cost.** A connection for each such session, which a failover ends.
 - **The first fix,** as an outside test of it found, took all but a few uses for lookups, and so refused audit triggers and upserts that log the id. A lookup is now a comparison, a join or a call of a `STABLE` function, with the id itself, a variable that has it or a function that gives it. Test: `test/finds/sql/new-refusals-spare-harmless-code.py`.
+- **Also:** this covers that test's script `pinned-session-gets-pooled-pid-beside-moved-table`. An outside test of the first fix wrote `audit-trigger-that-logs-pid-is-refused`, a case of `new-refusals-spare-harmless-code.py`.
