@@ -68,6 +68,53 @@ Against the other two, the fixes add 7-20 ms to the p99 and about 16% to the CPU
 
 Not measured: the search of `make bench` for that rate, failover, DDL and several machines.
 
+## The highest rate, at commit 75a6cbc
+
+Commits 4c74281 (before) and 75a6cbc (after) alternated, three runs each, on a virtual machine with 32 cores, otherwise idle, and PostgreSQL 15.18.
+No run is left out.
+
+    make bench ARGS="--only through --from 2500"    # a search of six runs through the split
+
+| Each search | Before | After |
+| --- | --- | --- |
+| Highest rate at a p99 of 100 ms, orders/s | 4,782, 5,935, 5,938 | 2,613, 2,298, 3,248 |
+| Slowest order at that rate, ms | 272, 295, 247 | 230, 252, 292 |
+| Longest stall at that rate, ms | 144, 132, 122 | 134, 162, 134 |
+| CPU-seconds lost to the host, of 5,100-6,700 used | 160, 11, 18 | 21, 38, 24 |
+
+**The highest rate fell by 56%**, from a median of 5,935 to 2,613. No order failed in the 36 runs, and the promises that this load tests held.
+These are the runs, each as the orders/s offered and its p99 in ms:
+
+| Search | Kept 100 ms | Missed it |
+| --- | --- | --- |
+| Before, 1 | 2,500: 86; 3,536: 67; 4,205: 95; 4,585: 86; 4,788: 95 | 5,000: 112 |
+| Before, 2 | 2,500: 62; 5,000: 85; 5,946: 86 | 6,484: 112; 7,071: 123; 10,000: 162 |
+| Before, 3 | 2,500: 66; 5,000: 92; 5,946: 85 | 6,484: 104; 7,071: 121; 10,000: 261 |
+| After, 1 | 2,500: 93; 2,611: 99 | 2,726: 101; 2,973: 100.1; 3,536: 105; 5,000: 129 |
+| After, 2 | 625: 81; 1,250: 89; 1,768: 77; 2,102: 88; 2,292: 97 | 2,500: 107 |
+| After, 3 | 2,500: 92; 2,973: 88; 3,242: 97 | 3,386: 109; 3,536: 111; 5,000: 129 |
+
+The p99 rises slowly with the rate, so about 30 ms more of it halves the figure. The cluster still kept up with 5,000 orders/s, at a p99 of 129 ms.
+A run stops early once it cannot keep its p99, as those at 10,000 did, and one of the two at 5,000 after the fixes may have.
+Earlier searches of 4c74281 started at 1,000 and found 3,671-5,649, so compare only figures taken in turn.
+
+    make bench ARGS="--rate 3000"    # one run through the split, with no search
+
+| Each run | Before | After |
+| --- | --- | --- |
+| p50, ms | 25, 19, 18 | 29, 26, 24 |
+| p99, ms | 107, 73, 74 | 109, 101, 93 |
+| Slowest, ms | 304, 204, 201 | 298, 304, 250 |
+| Longest stall, ms | 158, 129, 123 | 164, 139, 144 |
+| Length of the run, s | 46, 41, 40 | 47, 46, 45 |
+| CPU-seconds, with set-up | 1,029, 917, 929 | 1,086, 1,109, 1,099 |
+| CPU-seconds lost to the host | 55, 2, 1 | 6, 3, 1 |
+
+No order failed, and P1, P3, P5 and P7 held; this load does not test the others. Two runs of 75a6cbc missed the p99 of 100 ms, as did the run of 4c74281 that lost most to the host.
+By the medians, the fixes add 7 ms to the p50, 27 ms to the p99 and 18% to the CPU.
+
+Not measured: the `unsplit` and `split` sides, which fix costs what, failover, DDL and several machines.
+
 ## The costs of commit 6ea062b
 
 An earlier comparison, made as under "After the split" but with statements that may differ. Its blind checkouts ran on the split cluster too,
