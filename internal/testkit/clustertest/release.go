@@ -17,6 +17,7 @@ const (
 	ReleaseOfFormat1 = "9a54f80"
 	ReleaseOfFormat2 = "4c74281"
 	ReleaseOfFormat3 = "13d586a"
+	ReleaseOfFormat4 = "20b8578"
 )
 
 //go:embed releases
