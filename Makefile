@@ -20,7 +20,7 @@ FINDS_PARALLEL ?= $(shell echo $$(( ($(CORES) * 3 + 7) / 8 )))
 CLUSTERED = $(TIMED) cleave/internal/node cleave/internal/move/replicate $(shell go list -f '{{.ImportPath}} {{.TestImports}} {{.XTestImports}}' ./... | \
 	awk '/testkit.clustertest|ops.dev/ {print $$1}')
 # These take longest, so they start first.
-LONGEST := $(addprefix cleave/,internal/router internal/move/mover internal/cross/foreignkey test/differential internal/move/replicate)
+LONGEST := $(addprefix cleave/,internal/router internal/move/mover internal/cross/foreignkey test/differential internal/move/replicate test/upgrade internal/node test/checkouts)
 RACED_SALE := TestHotRowSellsOutExactly
 
 # Runs a command with PostgreSQL's programs at hand, installing them if need be.
@@ -32,7 +32,7 @@ build:
 	go build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
 
 race:
-	$(WITH_POSTGRES) go test -race -p $(PACKAGES) -parallel $(PARALLEL) -timeout 30m $(TESTFLAGS) $(filter-out $(CLUSTERED),$(shell go list ./...))
+	$(WITH_POSTGRES) go test -race -p $$((2 * $(PACKAGES))) -parallel $(PARALLEL) -timeout 30m $(TESTFLAGS) $(filter-out $(CLUSTERED),$(shell go list ./...))
 	go test -race ./internal/router -list '^$(RACED_SALE)$$' | grep $(RACED_SALE)
 	$(WITH_POSTGRES) go test -race $(TESTFLAGS) ./internal/router -run '^$(RACED_SALE)$$'
 
