@@ -178,7 +178,7 @@ func errCursorTwice(name string) error {
 // goOn has more run a query that has begun earlier, and follows what that may do to the session.
 func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func() (string, error)) (string, error) {
 	more = s.keepingDraws(source.Plan, more)
-	if !s.tx.failed && (source.Plan == nil || source.State.Calls || source.Opaque) {
+	if !s.tx.failed && (source.Plan == nil || source.State.Calls || source.Opaque || source.SequenceList) {
 		if err := s.refuseOvertaken(p.Store, source.Plan); err != nil {
 			return "", err
 		}
@@ -242,7 +242,7 @@ func (s *sessionState) refuseOvertaken(at *store.Store, source *analyze.Plan) er
 	}
 	tables := then.view.Catalog.Relations
 	if source != nil && !source.Opaque {
-		tables = source.Reads
+		tables = slices.Concat(source.Reads, txn.Rereads(then.view, source))
 	}
 	for _, table := range tables {
 		if then.view.Place(then.view.Current(table.Root).Group).Store == at {

@@ -60,12 +60,17 @@ func (b bookmarks) release() {
 	}
 }
 
-// enterForHold has a flip wait for a cursor WITH HOLD whose functions read tables. They do so inside the commit, too late to be confirmed.
-func (x *executor) enterForHold(r *request) (err error) {
-	for i := 0; err == nil && r.Hold && i < len(r.Rereads); i++ {
-		_, err = x.tx.Locate(r.Rereads[i], true)
+// enterForHold has a flip wait for a cursor WITH HOLD that reads past its snapshot. It does so inside the commit, too late to be confirmed.
+func (x *executor) enterForHold(r *request) error {
+	if !r.Hold {
+		return nil
 	}
-	return err
+	for _, rel := range txn.Rereads(x.tx.View, r.Plan) {
+		if _, err := x.tx.Locate(rel, true); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // enterForHiddenReads has a flip wait for a procedure that commits, if its dynamic SQL could call a function that reads the group.

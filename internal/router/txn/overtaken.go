@@ -19,13 +19,21 @@ func (tx *Tx) readsUnfenced(table *catalog.Relation) bool {
 	return !tx.KeepsSnapshot() && !slices.ContainsFunc(tx.entered, func(e entry) bool { return e.group == table.Group })
 }
 
+// Rereads returns what a statement reads past its snapshot: the tables of its functions, and the sequences that it may find in the catalog.
+func Rereads(v *view.View, plan *analyze.Plan) []*catalog.Relation {
+	if !plan.SequenceList {
+		return plan.Rereads
+	}
+	return append(slices.DeleteFunc(slices.Clone(v.Catalog.Relations), func(rel *catalog.Relation) bool { return rel.Kind != catalog.Sequence }), plan.Rereads...)
+}
+
 // ConfirmRereads follows a statement that was routed by a view, and fails if its functions may have read a copy after it was
 // handed over. They keep their plans, so no guard of the table's stops them.
 func (tx *Tx) ConfirmRereads(routed *view.View, plan *analyze.Plan) error {
 	var asked []int
-	for _, rel := range plan.Rereads {
+	for _, rel := range Rereads(routed, plan) {
 		then := routed.Place(routed.Current(rel).Group)
-		if then.Store == nil || !tx.readsUnfenced(rel) {
+		if then.Store == nil || rel.Kind != catalog.Sequence && !tx.readsUnfenced(rel) {
 			continue
 		}
 		g, err := then.Store.AwaitBriefly(tx.ctx) // with a lease, the router knows of every flip that is over
@@ -41,7 +49,7 @@ func (tx *Tx) ConfirmRereads(routed *view.View, plan *analyze.Plan) error {
 			err = g.Pool.QueryRow(tx.ctx, `SELECT EXISTS (SELECT FROM cleave.authority WHERE group_id = $1 AND state IN ('handed', 'follower'))`, group).Scan(&left)
 		}
 		if left {
-			return sqlstate.Errorf(sqlstate.StaleEpoch, "%s has moved while a function was reading it", rel)
+			return sqlstate.Errorf(sqlstate.StaleEpoch, "%s has moved while the statement was reading it", rel)
 		} else if err != nil {
 			return err
 		}
