@@ -79,6 +79,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [checker](checker.md) | How are the promises checked from outside? |
 | [generators](generators.md) | Do the random tests find the bugs that they once missed? |
 | [fault-runs](fault-runs.md) | Which fault runs were made, and with what result? |
+| [unlogged](unlogged.md) | How do unlogged tables outlive their primary's restart? |
 | [stall](stall.md) | Which steps add up to a stall? |
 | [audit](audit.md) | Did the promises hold in an outside audit of 0.2.0? |
 | [unexplained](unexplained.md) | What failed once with no known cause, and what has not been tried? |

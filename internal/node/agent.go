@@ -28,8 +28,10 @@ type agent struct {
 	server  *postgres.Server
 	started time.Time // the election's clock starts here
 	voter   atomic.Bool
+	leaving atomic.Uint32 // the term whose primary it is shutting down, to hand over its unlogged tables
 	fatal   func(error)
-	changed func() // there is news for the election
+	fetch   func(context.Context, *postgres.Process, wal.Position) // gets those tables from a node that offers them
+	changed func()                                                 // there is news for the election
 
 	// Only the goroutine that pursues a goal uses these.
 	has       postgres.Contents // as of the last seal or rebuild
@@ -64,7 +66,20 @@ func (a *agent) observe() election.Local {
 	local.Answers += state.Answers
 	local.Reading = election.Reading{Position: state.Position, Number: state.Readings}
 	local.Stalled, local.Stuck, local.Slow = state.Stalled, state.Stuck(), state.Slow()
+	if a.leaving.Load() != 0 { // the others must wait for the end of its log
+		a.local.Answers++
+		local.Stalled, local.Stuck = false, false
+	}
 	return local
+}
+
+// resign ends the node's term as the primary, if it still has that.
+func (a *agent) resign() {
+	a.note(func(l *election.Local) {
+		if l.Reached.Task == election.Lead {
+			l.Failed = l.Reached
+		}
+	})
 }
 
 func (a *agent) note(change func(*election.Local)) {
@@ -200,12 +215,17 @@ func (a *agent) loseVote() {
 
 // lead promotes the sealed log, and returns when its PostgreSQL has ended.
 func (a *agent) lead(ctx context.Context, goal election.Goal) error {
+	if a.leaving.Load() != 0 { // its disk stays at rest
+		<-ctx.Done()
+		return nil
+	}
 	crashpoint.Hit("failover/won")
 	p, err := a.candidate(ctx)
 	if err != nil {
 		return err
 	}
 	a.promoting = true
+	a.fetch(ctx, p, a.has.End)
 	if err := p.Promote(ctx, a.has.End, goal.Term); err != nil {
 		if _, ok := errors.AsType[*postgres.PromotionError](err); ok {
 			a.fatal(err)

@@ -32,6 +32,7 @@ const quietLimit = time.Second
 const (
 	statusPath   = "/v1/status"
 	handOverPath = "/v1/hand-over"
+	unloggedPath = "/v1/unlogged"
 )
 
 // Report is what a node says of itself.
@@ -51,6 +52,7 @@ type peerReport struct {
 	Report
 	Members  []string        `json:"members"`
 	Election election.Report `json:"election"`
+	Offer    uint32          `json:"offer,omitempty"` // see supervisor.offer
 }
 
 func members(sc config.Store) []string {
@@ -75,6 +77,7 @@ func (s *supervisor) listen() (*http.Server, error) {
 			http.Error(w, err.Error(), http.StatusConflict)
 		}
 	})
+	mux.HandleFunc("GET "+unloggedPath, s.sendUnlogged)
 	server := &http.Server{
 		Handler: mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute,
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
@@ -117,7 +120,7 @@ func (s *supervisor) report() peerReport {
 	case r.Role == Joining && s.agent.trouble != nil:
 		r.Detail = s.agent.trouble.Error()
 	}
-	return peerReport{r, members(s.store), e}
+	return peerReport{r, members(s.store), e, s.offer(e)}
 }
 
 // handOver stops the primary cleanly, so that its standbys have equal logs and the named one wins the next election.
@@ -148,7 +151,7 @@ func (s *supervisor) hurryHandOver(p *postgres.Process, to string) {
 		_, standbys := s.client.survey(p.Context(), s.store)
 		i := slices.IndexFunc(standbys, func(r *peerReport) bool { return r.Name == to })
 		if i >= 0 && !slices.ContainsFunc(standbys, func(r *peerReport) bool { return r.Position > standbys[i].Position }) {
-			s.agent.note(func(l *election.Local) { l.Failed = l.Reached })
+			s.agent.resign()
 			return
 		}
 	}

@@ -2,6 +2,7 @@ package node
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"net"
 	"net/http"
 	"slices"
+	"time"
 
 	"cleave/internal/base/config"
 )
@@ -28,6 +30,15 @@ func newClient(c *config.Cluster) *client {
 func (c *client) close() { c.transport.CloseIdleConnections() }
 
 func (c *client) call(ctx context.Context, method string, n config.Node, path string) ([]byte, error) {
+	body, err := c.open(ctx, method, n, path)
+	if err != nil {
+		return nil, err
+	}
+	defer body.Close()
+	return io.ReadAll(body)
+}
+
+func (c *client) open(ctx context.Context, method string, n config.Node, path string) (io.ReadCloser, error) {
 	req, err := http.NewRequestWithContext(ctx, method, "https://"+n.Addr+path, nil)
 	if err != nil {
 		return nil, err
@@ -36,12 +47,33 @@ func (c *client) call(ctx context.Context, method string, n config.Node, path st
 	if err != nil {
 		return nil, fmt.Errorf("node %s: %w", n.Name, err)
 	}
+	if resp.StatusCode == http.StatusOK {
+		return resp.Body, nil
+	}
 	defer resp.Body.Close()
 	body, err := io.ReadAll(resp.Body)
-	if err == nil && resp.StatusCode != http.StatusOK {
-		err = fmt.Errorf("node %s: %s", n.Name, bytes.TrimSpace(body))
-	}
-	return body, err
+	return nil, cmp.Or(err, fmt.Errorf("node %s: %s", n.Name, bytes.TrimSpace(body)))
+}
+
+// stream gets an answer of any length, and fails if the node falls silent.
+func (c *client) stream(ctx context.Context, n config.Node, path string, silence time.Duration) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	watch := time.AfterFunc(silence, cancel)
+	defer watch.Stop()
+	body, err := c.open(ctx, http.MethodGet, n, path)
+	return watched{body, watch, silence}, err
+}
+
+type watched struct {
+	io.ReadCloser
+	watch   *time.Timer
+	silence time.Duration
+}
+
+func (w watched) Read(into []byte) (int, error) {
+	w.watch.Reset(w.silence)
+	defer w.watch.Stop()
+	return w.ReadCloser.Read(into)
 }
 
 // status asks a node of a store for its report.

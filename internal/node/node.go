@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"syscall"
 	"time"
@@ -46,7 +47,8 @@ type supervisor struct {
 
 	mu       sync.Mutex
 	election *election.Node
-	calmAt   time.Time // the last step at which the node knew a working primary
+	heard    []*peerReport // the last of each peer, unless it has ended since
+	calmAt   time.Time     // the last step at which the node knew a working primary
 }
 
 // Run supervises the named node until ctx ends, and then shuts its PostgreSQL down.
@@ -69,9 +71,9 @@ func Run(ctx context.Context, c *config.Cluster, name string, options Options) e
 	defer stop(nil)
 	s := &supervisor{
 		cluster: c, store: sc, self: self, client: newClient(c), news: make(chan struct{}, 1),
-		election: election.New(self, len(sc.Nodes), term), calmAt: time.Now(),
+		election: election.New(self, len(sc.Nodes), term), calmAt: time.Now(), heard: make([]*peerReport, len(sc.Nodes)),
 	}
-	s.agent = &agent{store: sc, server: server, started: time.Now(), trusted: options.TrustDisk, fatal: stop, changed: s.wake}
+	s.agent = &agent{store: sc, server: server, started: time.Now(), trusted: options.TrustDisk, fatal: stop, fetch: s.fetchUnlogged, changed: s.wake}
 	api, err := s.listen()
 	if err != nil {
 		return err
@@ -178,8 +180,10 @@ func (s *supervisor) ask(ctx context.Context, peer int, hurry <-chan struct{}) {
 		s.mu.Lock()
 		if err == nil {
 			s.election.Hear(peer, report.Election, asked, s.clock())
+			s.heard[peer] = report
 		} else if errors.Is(err, syscall.ECONNREFUSED) {
 			s.election.Refused(peer)
+			s.heard[peer] = nil
 		}
 		s.mu.Unlock()
 		if errors.Is(err, errMismatch) && err.Error() != lastMismatch {
@@ -196,14 +200,26 @@ func (s *supervisor) ask(ctx context.Context, peer int, hurry <-chan struct{}) {
 	}
 }
 
+// peers returns their last reports.
+func (s *supervisor) peers() []*peerReport {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(s.heard), func(r *peerReport) bool { return r == nil })
+}
+
 // prepareToStop has a primary write out its buffers while it still serves.
 func (s *supervisor) prepareToStop(ctx context.Context) {
-	if p := s.agent.running(); p != nil && p.State().Primary {
-		ctx, cancel := context.WithTimeout(ctx, prepareLimit)
-		defer cancel()
-		if err := p.Checkpoint(ctx); err != nil {
-			slog.Warn("no checkpoint before the shutdown", "error", err)
-		}
+	p := s.agent.running()
+	if p == nil || !p.State().Primary {
+		return
+	}
+	limited, cancel := context.WithTimeout(ctx, prepareLimit)
+	defer cancel()
+	if err := p.Checkpoint(limited); err != nil {
+		slog.Warn("no checkpoint before the shutdown", "error", err)
+	}
+	if p == s.agent.running() && s.hasUnlogged(ctx) {
+		s.handOverUnlogged(ctx, p)
 	}
 }
 

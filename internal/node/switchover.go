@@ -94,7 +94,7 @@ func refuseUnlogged(ctx context.Context, c *config.Cluster, primary config.Node)
 	case err != nil:
 		return fmt.Errorf("cannot tell whether %s has unlogged tables, which a switchover empties; add --discard-unlogged to go on: %w", primary.Name, err)
 	case len(names) > 0:
-		return fmt.Errorf("only %s has the contents of unlogged %s, so a switchover would lose them; use ALTER ... SET LOGGED first, or add --discard-unlogged",
+		return fmt.Errorf("only %s has the contents of unlogged %s, so a switchover would lose them; stop that node instead, which hands them over, or add --discard-unlogged",
 			primary.Name, strings.Join(names, ", "))
 	}
 	return nil

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"fmt"
 	"syscall"
 	"testing"
 
@@ -26,4 +27,56 @@ func TestUnloggedRowsSurviveACleanRestartAndNoCrash(t *testing.T) {
 	require.EqualValues(t, 2, run(addAndFind))
 	g.kill(0)
 	require.EqualValues(t, 1, run(addAndFind))
+}
+
+// Each round stops the primary in another state of the store, and then adds to every kind of relation.
+func TestUnloggedRowsOutliveTheirPrimary(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, nil)
+	g.start(g.all()...)
+	exec := func(primary int, sql string) {
+		t.Helper()
+		_, err := pgtest.Connect(t, store.NodeURL(g.cluster, g.nodes[primary].Postgres)).Exec(t.Context(), `SET statement_timeout = '1min'; `+sql)
+		require.NoError(t, err)
+	}
+	rows := 0
+	addAndFind := func(primary int) {
+		t.Helper()
+		rows += 5000
+		exec(primary, `INSERT INTO scratch (at) SELECT point(random(), random()) FROM generate_series(1, 5000)`)
+		exec(primary, fmt.Sprintf(`SET enable_seqscan = off; SET enable_bitmapscan = off; DO $$ BEGIN
+			ASSERT (SELECT count(*) FROM scratch WHERE id > 0) = %[1]d;
+			ASSERT (SELECT count(*) FROM scratch WHERE at <@ box '(0,0),(1,1)') = %[1]d;
+			ASSERT (SELECT length(body) FROM notes) = 320000; END $$`, rows))
+	}
+	stop := func(i int) { require.NoError(t, g.end(i, syscall.SIGTERM)) }
+	primary := g.healthy()
+	exec(primary, `CREATE UNLOGGED TABLE scratch (id serial PRIMARY KEY, at point); CREATE INDEX ON scratch USING gist (at);
+		CREATE UNLOGGED TABLE notes AS SELECT string_agg(md5(n::text), '') body FROM generate_series(1, 10000) n`)
+	addAndFind(primary)
+
+	stop(primary) // and it stays away
+	addAndFind(g.healthy(g.except(primary)...))
+	g.start(primary)
+
+	primary = g.healthy() // whose shutdown would wait for a paused standby
+	later := send(syscall.SIGSTOP, g.machine(g.except(primary)[0]))
+	stop(primary)
+	later(syscall.SIGCONT)
+	addAndFind(g.healthy(g.except(primary)...))
+
+	stop(g.healthy(g.except(primary)...)) // with one standby
+	for i, running := range g.running {
+		if running == nil {
+			g.start(i)
+		}
+	}
+	primary = g.healthy()
+	addAndFind(primary)
+
+	for _, i := range append(g.except(primary), primary) { // with none
+		stop(i)
+	}
+	g.start(g.all()...)
+	addAndFind(g.healthy())
 }

@@ -21,7 +21,7 @@ import (
 // spareRoom is the free space below which a disk counts as full.
 const spareRoom = 32 << 20
 
-// Server is a node's directory. Only Full may be called while another method runs.
+// Server is a node's directory. Only Full and those for an offer of unlogged relations may be called while another method runs.
 type Server struct {
 	cluster *config.Cluster
 	store   config.Store

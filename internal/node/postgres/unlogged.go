@@ -14,11 +14,7 @@ import (
 	"cleave/internal/base/config"
 )
 
-const (
-	blockSize = 8192
-
-	initFork, hiddenFork = "_init", "_init.hidden"
-)
+const initFork, hiddenFork = "_init", "_init.hidden"
 
 // Unlogged returns the application's unlogged tables and sequences that a primary's store owns.
 func Unlogged(ctx context.Context, c *config.Cluster, primary config.Node) (names []string, _ error) {
@@ -44,13 +40,25 @@ func Unlogged(ctx context.Context, c *config.Cluster, primary config.Node) (name
 // written them all out, and has no log to replay if it is promoted again, so they are hidden until then. Any other start
 // brings them back first.
 func (s *Server) keepUnlogged(keep bool) error {
-	from, to := hiddenFork, initFork
 	if keep {
-		from, to = to, from
+		return hideInitForks(s.withFork(initFork))
 	}
+	return renameForks(s.withFork(hiddenFork), hiddenFork, initFork)
+}
+
+func hideInitForks(files []string) error {
+	for _, file := range files {
+		if err := restampGist(file); err != nil {
+			return err
+		}
+	}
+	return renameForks(files, initFork, hiddenFork)
+}
+
+func renameForks(files []string, from, to string) error {
 	dirs := map[string]bool{}
 	var err error
-	for _, file := range s.withFork(from) {
+	for _, file := range files {
 		err, dirs[filepath.Dir(file)] = errors.Join(err, os.Rename(file+from, file+to)), true
 	}
 	for dir := range dirs {

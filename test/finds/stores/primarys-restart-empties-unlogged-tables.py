@@ -1,6 +1,5 @@
 #!/usr/bin/python3
 """One PostgreSQL keeps an unlogged table's rows over a clean restart. CONTROL=1 restarts a standby."""
-# Expected to fail.
 import os
 import signal
 

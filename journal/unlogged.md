@@ -1,0 +1,19 @@
+# How do unlogged tables outlive their primary's restart?
+
+One PostgreSQL keeps them over a clean restart. In a store, `SIGTERM` to the primary elects a standby, which has none of their rows.
+
+| Option | Verdict |
+| --- | --- |
+| `ALTER TABLE ... SET LOGGED` before the stop | Run by hand. It shut a table of 377 MB for 6.6 s, and changed the application's schema in one store, which blocked flips. |
+| The standbys wait for the old primary to return | Not built. With no limit, a retired machine stops the store for good. With one, a reboot both stalls the store and loses the rows. |
+| The winner copies the files from the old primary | **Chosen.** The node may stay away, the schema is untouched, and the election is unchanged. |
+
+The files hold transaction ids, so they are good only with the very log that they were written with. The old primary therefore finishes its shutdown,
+and keeps the standbys patient until a quorum has its last record. It serves only a winner whose log ends there. The winner hides the init forks
+for its promotion, as a restarting store of one does. It first takes a restartpoint, because PostgreSQL panics if a file that it must flush is missing.
+Whatever goes wrong, the tables are all kept or all emptied.
+
+A first draft let any restarted node offer its files if it had shut down cleanly. A quick restart would then have cost a store with no unlogged
+table that restartpoint, so the node notes on its disk that it has something to offer.
+
+We had assumed that the files alone were enough. [A GiST index also needs a counter](bugs/unlogged-gist-index-hangs-after-a-restart.md).
