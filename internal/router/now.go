@@ -298,7 +298,7 @@ func (c *clock) takeOwnTime(r *request, home *store.Store) error {
 	t, first := r.Time, c.stores.First()
 	// A temporary table's defaults are unknown, and those of a table that the transaction has changed cannot be read.
 	stored := t.Stored || t.InText && c.spellsNoDefaults(r) || r.Kind == analyze.Insert && c.usesTemporary(r.Plan)
-	if t.Own || home == first && (stored || t.InText && r.Kind == analyze.DDL) {
+	if t.Own || home == first && (stored || t.InText && r.Kind == analyze.DDL && !c.fillsElsewhere(r)) {
 		if err := c.takeTimeOf(home); err != nil {
 			return err
 		}
@@ -316,11 +316,28 @@ func (c *clock) spellsNoDefaults(r *request) bool {
 	byColumn := func(table *catalog.Relation) bool {
 		return slices.ContainsFunc(table.Columns, func(column *catalog.Column) bool { return column.Granted })
 	}
-	mayBeInFirst := func(table *catalog.Relation) bool {
-		place := c.tx.View.Place(table.Group)
-		return place.Store == nil || place.Store.Index == 0 || place.Peer == c.stores.First().Name
+	return r.Kind == analyze.Insert && (c.tx.ChangedSchema || slices.ContainsFunc(r.Writes, byColumn) || !slices.ContainsFunc(r.Writes, c.mayBeInFirst))
+}
+
+func (c *clock) mayBeInFirst(table *catalog.Relation) bool {
+	place := c.tx.View.Place(table.Group)
+	return place.Store == nil || place.Store.Index == 0 || place.Peer == c.stores.First().Name
+}
+
+// fillsElsewhere is true of an ALTER TABLE that is too late for the first store's time, and has no rows there to fill.
+func (c *clock) fillsElsewhere(r *request) bool {
+	tree, _ := r.Tree() // it has been parsed before
+	named := tree.GetAlterTableStmt().GetRelation()
+	if named == nil || c.usesTemporary(r.Plan) || !c.tooLateFor(c.tx.Participant(c.stores.First())) {
+		return false
 	}
-	return r.Kind == analyze.Insert && (c.tx.ChangedSchema || slices.ContainsFunc(r.Writes, byColumn) || !slices.ContainsFunc(r.Writes, mayBeInFirst))
+	if c.tx.ChangedSchema {
+		if _, err := c.catalogInTransaction(); err != nil {
+			return false
+		}
+	}
+	table := c.currentCatalog().Lookup(r.Path, named.Schemaname, named.Relname)
+	return table != nil && !c.mayBeInFirst(table)
 }
 
 func (c *clock) takeTimeOf(at *store.Store) error {

@@ -312,3 +312,17 @@ func TestOneNowInAHotBatch(t *testing.T) {
 	require.NoError(t, c.routed.QueryRow(t.Context(), `SELECT array_agg(at ORDER BY at) FROM c_log`).Scan(&stored))
 	require.Equal(t, slices.SortedFunc(slices.Values(slices.Concat(told...)), time.Time.Compare), stored)
 }
+
+func TestLateDDLFillsAMovedTableWithTheTransactionsTime(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared", "b"}, Nodes: 1})
+	conn := c.Connect(0)
+	runAll(t, conn, `CREATE TABLE far (at timestamptz)`)
+	c.Run("group", "create", "b", "--owner", "team", "--tables", "far")
+	c.Run("move", "b", "--to", "b")
+	c.Run("flip", "b")
+	c.Run("finish", "b", "--yes")
+	runAll(t, conn, `BEGIN; INSERT INTO far VALUES (now())`, `ALTER TABLE far ADD one timestamptz DEFAULT now()`,
+		`ALTER TABLE far ADD two timestamptz DEFAULT CURRENT_TIMESTAMP`, `COMMIT`)
+	require.Equal(t, 1, number(t, conn, `SELECT count(*) FROM far WHERE one = at AND two = at`))
+}

@@ -1,0 +1,8 @@
+# A migration got `40001` for a time that it did not need
+
+- **Found by:** A test of migrations by a model saw it once.
+- **How it showed:** `BEGIN`, a write to a moved table, and over 100 ms later `ALTER TABLE ... ADD ... DEFAULT now()`.
+- **Cause:** DDL that fills a column with the time took the first store's, even for a table that has no rows there.
+- **Fix:** If it is too late for that store's time, and the table is elsewhere, its owner is told the transaction's. A table in the first store still [gets the error](late-need-of-the-first-stores-time-gets-40001.md).
+- **Test:** `TestLateDDLFillsAMovedTableWithTheTransactionsTime`.
+- **Cost:** None.
