@@ -32,15 +32,20 @@ func (s *sessionState) guardLocks() error {
 		return nil
 	}
 	p := tx.Participant(s.stores.First())
-	queries := []wire.Query{readOnlyQuery}
 	decides := !slices.ContainsFunc(tx.Participants(), func(other *txn.Participant) bool { return other != p && other.CannotPrepare() })
+	if s.mayEndReadOnly() {
+		readOnly, hasID, err := tx.AskMode(slices.DeleteFunc(tx.Begun(), func(p *txn.Participant) bool { return !s.outlivesLocks(p) }))
+		if err != nil || !hasID {
+			return err
+		}
+		decides = decides && !readOnly
+	}
+	var queries []wire.Query
 	if !decides {
 		queries = append(queries, guardQuery)
 	}
-	results, err := s.tx.Exec(p, queries...)
-	if err == nil && string(results[0].Rows[0][0]) == "off" {
-		p.Locker, p.MustDecide = true, p.MustDecide || decides
-	}
+	_, err := tx.Exec(p, queries...)
+	p.Locker, p.MustDecide = true, p.MustDecide || decides
 	return err
 }
 

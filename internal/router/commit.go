@@ -5,6 +5,7 @@ import (
 	"errors"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"cleave/internal/pg/sqlstate"
@@ -59,6 +60,9 @@ func (x *executor) commitWrites() error {
 	if err := x.runLateWork(); err != nil {
 		return err
 	}
+	if err := x.awaitRenamed(); err != nil {
+		return err
+	}
 	if err := x.deferral.reportLocks(); err != nil {
 		return err
 	}
@@ -82,12 +86,46 @@ func (x *executor) commitWrites() error {
 			}
 		}
 	case strategy.TwoPhase:
-		err = tx.CommitAcross(slices.Clone(voters), x.deferral.study.tables, x.deferral.queue.End)
+		err = x.commitAcross(slices.Clone(voters))
 	default:
 		return x.commitOneByOne(voters)
 	}
 	crossStoreSeconds.Observe(time.Since(tx.Started).Seconds())
 	return err
+}
+
+func (x *executor) commitAcross(voters []*txn.Participant) error {
+	tx := &x.tx
+	if x.mayEndReadOnly() {
+		switch readOnly, hasID, err := tx.AskMode(voters); {
+		case err != nil:
+			return err
+		case readOnly && !hasID:
+			return x.commitOneByOne(voters)
+		case readOnly && !slices.ContainsFunc(voters, (*txn.Participant).CannotPrepare):
+			return tx.CommitReadOnly(voters)
+		}
+	}
+	return tx.CommitAcross(voters, x.deferral.study.tables, x.deferral.queue.End)
+}
+
+// mayEndReadOnly is false for most transactions that are not READ ONLY.
+func (s *sessionState) mayEndReadOnly() bool {
+	const byDefault = "default_transaction_read_only"
+	return strings.Contains(strings.ToLower(s.tx.Begin), "only") || s.env.reported[byDefault] == "on" || s.tx.env.reported[byDefault] == "on" ||
+		slices.ContainsFunc(s.tx.log, func(l logged) bool { return l.mode && strings.Contains(strings.ToLower(l.query.SQL), "only") })
+}
+
+// awaitRenamed keeps a table's new name from hiding half of another commit.
+func (x *executor) awaitRenamed() error {
+	if !x.tx.MayHaveRenamed || len(x.tx.View.Seeded) < 2 {
+		return nil
+	}
+	changed, err := x.catalogInTransaction()
+	if err != nil {
+		return err
+	}
+	return x.tx.AwaitRenamed(changed)
 }
 
 func (x *executor) commitOneByOne(voters []*txn.Participant) error {

@@ -21,6 +21,8 @@ var replication = regexp.MustCompile(`(?i)^(create|alter|drop|comment\s+on)\s+(p
 
 var eventTrigger = regexp.MustCompile(`(?i)^(create|alter)\s+event\s+trigger\b`)
 
+var renames = regexp.MustCompile(`(?i)\b(rename|set\s+schema)\b`)
+
 // ddl runs a session's schema changes in every store.
 type ddl struct {
 	*sessionState
@@ -125,6 +127,7 @@ func (d *ddl) broadcast(stores []*store.Store, r *request, keys *foreignkey.Sche
 	if tag, err = b.run(); err != nil {
 		return "", err
 	}
+	d.tx.MayHaveRenamed = d.tx.MayHaveRenamed || r.HiddenDDL || b.nested != nil || renames.MatchString(r.Shape)
 	if err := d.shareVerifiers(stores, r); err != nil {
 		return "", err
 	}

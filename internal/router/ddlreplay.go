@@ -19,7 +19,7 @@ import (
 
 // replayHidden follows a statement whose functions have run DDL in its store.
 func (d *ddl) replayHidden(origin *txn.Participant) error {
-	d.tx.ChangedSchema, d.tx.analyzer = true, nil
+	d.tx.ChangedSchema, d.tx.MayHaveRenamed, d.tx.analyzer = true, true, nil
 	stores, err := d.schemaHolders()
 	if err != nil {
 		return err

@@ -153,6 +153,9 @@ func (c *Committer) begin(ctx context.Context, participants []Participant, decid
 	t.id = ID{Decider: decider.Name, Era: g.State.Era, Serial: c.serial.Add(1)}
 	names := make([]string, 0, len(participants))
 	for _, p := range participants {
+		if g := p.Store.Last(); g != nil {
+			p.Wrote = withNewNames(g.State, p.Wrote)
+		}
 		if err := c.marker.Ensure(ctx, p.Store, p.Wrote, decider.Name, t.id.Era); err != nil {
 			return nil, fmt.Errorf("mark tables: %w", err)
 		}
@@ -199,7 +202,7 @@ func (p *participant) prepare(ctx context.Context, decider *store.Store) error {
 	}
 	p.xid = string(results[0].Rows[0][0])
 	crashpoint.Hit("commit/preparing")
-	return nil
+	return p.confirmNames(ctx)
 }
 
 // abandon rolls back a transaction that this process has not decided and never will.

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/commit/xact"
@@ -174,6 +175,24 @@ var schedules = []struct {
 	{"only a router may decide", "42501", untouched, func(t *testing.T, x transfer) error {
 		s := x.a.Stall(x.b, x.c)
 		return s.Resume(x.a.CommitAfter(t.Context(), xact.NewCommitter(x.System, "guess").Decide(s.ID)))
+	}},
+	{"a table is renamed during a PREPARE", sqlstate.Retry, untouched, func(t *testing.T, x transfer) error {
+		participant := x.c.Participant()
+		participant.Conn = execFunc(func(ctx context.Context, queries ...wire.Query) ([]wire.Result, error) {
+			waits, err := xact.NewMarker(x.System).AnnounceRenames(ctx, x.System.All()[2], map[string]string{xacttest.Accounts: "new.accounts"})
+			assert.NoError(t, err)
+			assert.Empty(t, waits)
+			return x.c.Exec(ctx, queries...)
+		})
+		return x.router.Commit(t.Context(), []xact.Participant{x.b.Participant(), participant}, x.a.Store, x.a.Decide)
+	}},
+	{"a table was renamed before", "", applied, func(t *testing.T, x transfer) error {
+		_, err := xact.NewMarker(x.System).AnnounceRenames(t.Context(), x.System.All()[1], map[string]string{xacttest.Accounts: "newer.accounts"})
+		require.NoError(t, err)
+		return x.router.Commit(t.Context(), []xact.Participant{x.b.Participant(), x.c.Participant()}, x.a.Store, func(ctx context.Context, id xact.ID) error {
+			assert.Equal(t, xact.MaskOf([]string{xacttest.Accounts, "newer.accounts"}), x.participants(t, x.b.Store.Name)[0].Wrote)
+			return x.a.Decide(ctx, id)
+		})
 	}},
 }
 

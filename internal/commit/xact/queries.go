@@ -3,12 +3,14 @@ package xact
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 	"strconv"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/pg/sqlstate"
@@ -44,6 +46,18 @@ func (c *Committer) Decide(ids ...ID) wire.Query {
 			arrayOf(ids, func(b []byte, id ID) []byte { return append(append(append(b, '"'), id.Prepared...), '"') }),
 		},
 	}
+}
+
+// DecideAlone commits a transaction that has no participant left unprepared.
+func (c *Committer) DecideAlone(ctx context.Context, decider *store.Store, id ID) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	g, err := decider.Await(ctx)
+	if err != nil {
+		return err
+	}
+	q := c.Decide(id)
+	return g.Durably(ctx, func(conn *pgx.Conn) error { return conn.PgConn().ExecParams(ctx, q.SQL, q.Params, nil, nil, nil).Read().Err })
 }
 
 func arrayOf(ids []ID, appendField func([]byte, ID) []byte) []byte {

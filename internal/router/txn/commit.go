@@ -263,9 +263,6 @@ func (tx *Tx) commitWith(prepared []*Participant, decider *Participant, decide f
 				return tx.Explain(err)
 			}
 		}
-		if slices.ContainsFunc(prepared, func(p *Participant) bool { return tx.newNames(p) != nil }) {
-			return sqlstate.Errorf(sqlstate.Retry, "a table was renamed while the transaction was committing")
-		}
 		return decide(ctx, id)
 	})
 	tx.noteCommitReply(true, err)

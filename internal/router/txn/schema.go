@@ -11,6 +11,7 @@ import (
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -57,6 +58,45 @@ func (tx *Tx) ShareSchemaVersion() error {
 	return nil
 }
 
+// AwaitRenamed comes before a commit, with the catalog as the transaction has changed it. It waits for the commits that know a
+// table only by a name which this one takes from it.
+func (tx *Tx) AwaitRenamed(changed *catalog.Catalog) error {
+	latest := tx.cluster.tracker.Latest()
+	names := map[string]string{}
+	var homes []string
+	for _, was := range latest.Catalog.Relations {
+		is := changed.Relation(was.OID)
+		if is == nil || !was.HasRows() || was.Root != was || is.Qualified == was.Qualified || is.Schema == was.Schema && was.Children == nil {
+			continue // a plain table's own renaming has locked its writers out
+		}
+		names[was.Qualified] = is.Qualified
+		if place := latest.Place(was.Group); place.Store != nil {
+			homes = append(homes, place.Store.Name, place.Peer)
+		}
+	}
+	ctx, cancel := context.WithTimeout(tx.ctx, store.HoldLimit)
+	defer cancel()
+	var all errgroup.Group
+	for _, p := range tx.Begun() {
+		if !slices.Contains(homes, p.Store.Name) {
+			continue
+		}
+		all.Go(func() error {
+			waits, err := tx.cluster.marker.AnnounceRenames(ctx, p.Store, names)
+			if err != nil {
+				return cmp.Or(tx.Interruption(), errUnreached(p.Store, err))
+			}
+			_, err = tx.Exec(p, waits...)
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+func errUnreached(at *store.Store, cause error) error {
+	return sqlstate.Errorf(sqlstate.Retry, "store %s could not be reached: %v", at.Name, cause)
+}
+
 // followSchema comes before a commit. A participant's marks name the tables of its plans, and a schema change that has overtaken
 // those may have added a trigger, or renamed a table.
 func (tx *Tx) followSchema(p *Participant) error {
@@ -70,7 +110,7 @@ func (tx *Tx) followSchema(p *Participant) error {
 		ctx, cancel := context.WithTimeout(tx.ctx, store.HoldLimit)
 		defer cancel()
 		if err := g.Pool.QueryRow(ctx, `SELECT version FROM cleave.catalog`).Scan(&version); err != nil {
-			return cmp.Or(tx.Interruption(), error(sqlstate.Errorf(sqlstate.Retry, "store %s could not be reached: %v", p.Store.Name, err)))
+			return cmp.Or(tx.Interruption(), errUnreached(p.Store, err))
 		}
 	}
 	if version > p.planned {

@@ -120,6 +120,7 @@ type Traits struct {
 
 	Untranslated    bool // for now it sends and reads no OID, so it need not wait for a store's map of them
 	ChangedSchema   bool
+	MayHaveRenamed  bool // by those changes
 	ChangedSettings bool // in a store
 	SettingsLast    bool // some of those changes may outlast it
 	SetLocally      bool // the router has answered some by itself

@@ -2,7 +2,6 @@
 """A client that has seen a transaction's order sees its invoice (P6), although the invoices' schema was renamed while the decider was committing,
 and the router then hung. CONTROL=1 renames first.
 """
-# Expected to fail.
 import threading
 
 from common import stop, until
