@@ -47,6 +47,9 @@ func (s *session) adapt(r *request) error {
 	if err := s.executor.translateOIDs(r); err != nil {
 		return err
 	}
+	if err := s.executor.keepIDFromXmin(r); err != nil {
+		return err
+	}
 	if err := s.supplyFacts(r); err != nil {
 		return err
 	}

@@ -52,6 +52,7 @@ type block struct {
 
 	lastSavepoint int
 	commitsWithin bool              // a procedure may have committed changes to settings
+	selectedID    bool              // its client may know its id
 	timed         bool              // it has set transaction_timeout
 	shown         map[string]string // the values of the local settings that a store has answered, as far as they are known
 	analyzer      *analyze.Cache    // of the schema as it has changed it, once a statement has needed that

@@ -57,7 +57,9 @@ func (c *Committer) DecideAlone(ctx context.Context, decider *store.Store, id ID
 		return err
 	}
 	q := c.Decide(id)
-	return g.Durably(ctx, func(conn *pgx.Conn) error { return conn.PgConn().ExecParams(ctx, q.SQL, q.Params, nil, nil, nil).Read().Err })
+	return g.Durably(ctx, func(conn *pgx.Conn) error {
+		return conn.PgConn().ExecParams(ctx, q.SQL, q.Params, nil, nil, nil).Read().Err
+	})
 }
 
 func arrayOf(ids []ID, appendField func([]byte, ID) []byte) []byte {

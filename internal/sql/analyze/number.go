@@ -133,6 +133,7 @@ func (a *analysis) numbersInExpression(s scope, m message) {
 	if namesWriter(m) {
 		a.xmin.read(s)
 	}
+	a.xmin.compare(m)
 	if !s.own {
 		a.numbersInCode(m)
 		return
@@ -209,28 +210,9 @@ func (o *catalogOIDs) keep(m message) bool {
 	return true
 }
 
-// ownRows follows xmin and xmax, which code compares with its transaction's id to tell its own rows. An id that only a trigger or a
-// default asks for, as an audit's does, cannot meet the xmin of the query itself.
-type ownRows struct{ inQuery, inFired, idInQuery bool }
-
-func namesWriter(m message) bool {
-	var name string
-	switch n := m.(type) {
-	case *pg.ColumnRef:
-		_, name = SplitName(n.Fields)
-	case *pg.A_Indirection:
-		_, name = SplitName(n.Indirection)
-	}
-	return name == "xmin" || name == "xmax"
-}
-
-func (o *ownRows) read(s scope) { o.inQuery, o.inFired = o.inQuery || !s.fired, o.inFired || s.fired }
-
-func (o *ownRows) mayMeetID() bool { return o.inFired || o.inQuery && o.idInQuery }
-
 // numbersInFunctions comes once they have all been followed.
 func (a *analysis) numbersInFunctions() {
-	if a.xmin.mayMeetID() && a.plan.State.UsesOwnID() {
+	if a.xmin.mayMeetID() && a.plan.State.UsesOwnID() || a.xmin.comparedWith != nil && a.xmin.meetsStoredID(slices.Concat(a.plan.Reads, a.plan.Writes)) {
 		a.needsFirstStore("a row's xmin or xmax, beside the transaction's id,")
 	}
 	if a.oids.read && a.oids.passed {

@@ -131,6 +131,7 @@ func (a *analysis) query(s scope, root message) {
 			inner := s
 			inner.lock, inner.excludes = false, false
 			a.oids.keep(n)
+			a.xmin.compare(n)
 			a.rest(inner, n, nil)
 		case *pg.WithClause, *pg.IntoClause, *pg.LockingClause:
 		default:
