@@ -152,7 +152,7 @@ func (c *compiler) isExact(p page, driver *scan, t *top) bool {
 		c.calls(func(f *catalog.Function) bool { return f.ReturnsSet }, slices.Concat(n.TargetList, n.SortClause)...) {
 		return false
 	}
-	if len(rest) > 0 && (len(p.items) > 1 || driver.within != nil || !p.correlated && p.distinct == nil) {
+	if len(rest) > 0 && (n.FromClause[0] != driver.node || driver.within != nil || !p.correlated && p.distinct == nil) {
 		return false
 	}
 	for _, ref := range find[*pg.ColumnRef](rest...) {
