@@ -6,4 +6,4 @@
 - **Fix:** So do those two functions, and any in another language whose source uses that language's globals.
 - **Test:** `test/finds/sql/state-kept-in-a-backend-reaches-next-session.py`, and `TestFunctionsThatKeepState`.
 - **Cost:** Such a session holds a pooled connection until it ends.
-- **What is left:** A router cannot read code in C. Pinning for every unknown volatile function would let a default such as `uuid_generate_v7()` use up the pool, so the manual asks for `LOAD` there.
+- **Missed at first:** code in C, which a router cannot read. Any volatile function in C or an unknown language now pins, unless its extension is on a list. One that returns a `uuid` does not, since a default such as `uuid_generate_v7()` would give every writer a connection. Each language also has its own pattern now: Python's `state % 2` had matched Perl's.

@@ -9,6 +9,8 @@ from rig import CONTROL, answer
 SCHEMA = "CREATE EXTENSION isn; CREATE TABLE books (isbn isbn13); SELECT pg_replication_origin_create('importer');"
 CASES = [("SELECT pg_replication_origin_session_setup('importer')", "SELECT pg_replication_origin_session_is_setup()"),
          ("SELECT isn_weak(true)", "INSERT INTO books VALUES ('978-0-393-04002-1')")]
+UNKNOWN = """CREATE FUNCTION tolerate(bool) RETURNS bool LANGUAGE c AS '$libdir/isn', 'accept_weak_input';
+CREATE FUNCTION tolerates() RETURNS bool STABLE LANGUAGE c AS '$libdir/isn', 'weak_input_status'"""
 PERL = """CREATE EXTENSION plperl;
 CREATE FUNCTION set_tenant(text) RETURNS text LANGUAGE plperl AS '$_SHARED{tenant} = $_[0]';
 CREATE FUNCTION tenant() RETURNS text STABLE LANGUAGE plperl AS 'return $_SHARED{tenant}';
@@ -24,4 +26,9 @@ with pair(SCHEMA, "", "") as p:
     for keep, use in CASES:
         if p.compare(keep):
             p.judge(use, answer(others[1], use), answer(others[0], use))
+    p.both(UNKNOWN)
+    setter, reader = p.connect(), p.connect()
+    for conn in setter:
+        conn.execute("LOAD 'plpgsql'; SELECT tolerate(true)" if CONTROL else "SELECT tolerate(true)")
+    p.judge("unknown code in C", *([answer(conns[i], "SELECT tolerates()") for conns in (reader, setter)] for i in (1, 0)))
     p.finish()
