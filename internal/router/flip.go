@@ -46,13 +46,20 @@ func (d *deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Quer
 	if err != nil || unknown != nil || !follower.Last().Valid() {
 		return
 	}
-	login, setUp := d.login, wire.Text(beginRehearsals, d.tx.View.Epochs)
+	login, setUp, schema := d.login, wire.Text(beginRehearsals, d.tx.View.Epochs), d.tx.SchemaStamp()
 	go func() {
 		_ = d.consult(follower, func(ctx context.Context, conn *pgxpool.Conn) error { // it may yet lack indexes, so none is kept
 			_, err := shape.LoadTable(ctx, conn, table, peer)
 			return err
 		})
+		var oids wire.Translator
+		if follower.Index > 0 {
+			if oids, err = d.oids.Get(d.life, follower, schema); err != nil {
+				return
+			}
+		}
 		d.pools.Warm(d.life, follower, login, settings, d.hot.pipelines+2, func(conn *pool.Conn) {
+			conn.Translator = oids
 			conn.QueueSilent(&setUp)
 			conn.QueueDescribe(&wire.Query{SQL: q.SQL, ParamOIDs: q.ParamOIDs, Once: true})
 			conn.QueueSync()
