@@ -1,8 +1,8 @@
-# A procedure that is older than a group reads its old copy (open)
+# A procedure that was older than a group read its old copy
 
-- **Found by** reading [the fix for other procedures](procedure-commits-what-it-read-in-old-copy.md), by a model.
-- **How it shows.** It stores a stale value, and its client gets no error.
-- **Cause.** It holds the fences of the groups that it read when it began, and the table was then in none.
-- **Fix.** Not yet in. A trial had the procedure hold an advisory lock for each of its tables, which `cleave.lockers` counted as a lock on that table. The flip then waited, and one run of this case was right.
-  It changes what every flip runs, and has had no other test. The same gap is open for a table that changes groups, or that only dynamic SQL reaches and whose move begins later.
-- **Test.** `test/finds/stores/procedure-older-than-a-group-reads-its-old-copy.py`, which is expected to fail.
+- **Found by:** reading [the fix for other procedures](procedure-commits-what-it-read-in-old-copy.md), by a model.
+- **How it showed:** It stored a stale value, and its client got no error.
+- **Cause:** It held the fences of the groups that it read when it began, and the table was then in none. Its plans outlived the flip.
+- **Fix:** It holds a lock for each table that it is known to use, and one that marks it as a procedure. `cleave.lockers` counts the first, and every lock of a marked backend, so a flip waits for whatever its dynamic SQL has really touched, in whichever group that is by then. A later transaction of it plans afresh, and the seal refuses it a frozen copy. `cleave.lockers` also left out whoever waited for the fence of *another* group.
+- **Test:** `test/finds/stores/procedure-older-than-a-group-reads-its-old-copy.py`. Its first version needed the flip to overtake the procedure. This one lets it wait, and demands the new value and no error.
+- **Cost:** A query for each table, in the round trips before and after such a procedure. A flip waits for it.

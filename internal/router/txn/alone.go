@@ -85,8 +85,19 @@ func (tx *Tx) SelfCommitting(p *Participant, procedure bool, run func() error) e
 }
 
 // stayQueries enter the transaction's groups in a store, for longer than one transaction there, and leave them again.
+// Its tables may join other groups meanwhile, and its dynamic SQL may reach any: see cleave.lockers and cleave.seal.
 func (tx *Tx) stayQueries(p *Participant) (enter, leave []wire.Query) {
+	enter, leave = []wire.Query{{SQL: `SET cleave.procedure = on`}}, []wire.Query{{SQL: `RESET cleave.procedure`}}
+	hold := func(table uint32) {
+		key := strconv.Itoa(int(int32(table))) //nolint:gosec // the key has the OID's bits
+		enter = append(enter, wire.Text(`SELECT pg_catalog.pg_advisory_lock_shared(1668050486, $1)`, key))
+		leave = append(leave, wire.Text(`SELECT pg_catalog.pg_advisory_unlock_shared(1668050486, $1)`, key))
+	}
+	hold(0)
 	for _, e := range tx.entered {
+		if e.table != 0 && e.store == p.Store && p.Store.Index == 0 { // the OID is that store's
+			hold(e.table)
+		}
 		if group := strconv.Itoa(e.group); e.first && e.group != 0 && e.store == p.Store {
 			enter = append(enter, wire.Text(`SELECT pg_catalog.pg_advisory_lock_shared(1668050481, $1) FROM cleave.enter($1)`, group))
 			leave = append(leave, wire.Text(`SELECT pg_catalog.pg_advisory_unlock_shared(1668050481, $1)`, group))

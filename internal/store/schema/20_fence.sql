@@ -206,10 +206,11 @@ END $$;
 
 -- The seal. Each guarded table has a statistics object on this call, and the planner folds it whenever it plans a
 -- scan of the table, because it is declared immutable. It is not: cleave.drop_plans sees to that. A frozen copy is
--- for routers only, since no other client can tell whether the target has opened.
+-- for routers only, since no other client can tell whether the target has opened. Nor can a procedure that commits.
 CREATE FUNCTION cleave.seal(grp int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$
 BEGIN
-    IF (cleave.epoch(grp) OPERATOR(pg_catalog.>) 0 OR cleave.epoch(grp) OPERATOR(pg_catalog.<) 0 AND cleave.is_router()) AND (
+    IF (cleave.epoch(grp) OPERATOR(pg_catalog.>) 0 OR cleave.epoch(grp) OPERATOR(pg_catalog.<) 0 AND cleave.is_router()
+        AND (pg_catalog.current_setting('cleave.procedure', true) OPERATOR(pg_catalog.=) 'on') IS NOT TRUE) AND (
         pg_catalog.current_setting('transaction_isolation') OPERATOR(pg_catalog.=) 'read committed' OR cleave.sees_opening(grp))
     THEN
         RETURN grp;

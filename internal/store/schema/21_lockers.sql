@@ -1,16 +1,21 @@
 -- A lock on a row or a table fires no trigger, so it enters its group only if a router has seen it coming. A flip must wait for
 -- the others too: one in dynamic SQL, a direct client's, and one from before the table joined the group.
+--
+-- A procedure that commits keeps its plans, and its reads cannot be confirmed before it has stored them. It holds (1668050486, 0),
+-- which makes any of its locks count, and (1668050486, table) for each table that it is known to use.
 
 -- Their locks. Whoever has locked a row has a transaction id, and whoever waits for the fence has yet to lock one.
 CREATE FUNCTION cleave.lockers(grp int) RETURNS SETOF pg_locks LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 BEGIN
-    RETURN QUERY WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE mode NOT IN ('AccessShareLock', 'RowExclusiveLock', 'ShareUpdateExclusiveLock', 'SIReadLock'))
-    SELECT * FROM locks l
-    WHERE granted AND relation >= 16384 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
-        AND (SELECT group_id FROM cleave.placed p WHERE p.relation = l.relation::regclass) = grp
-        AND (mode <> 'RowShareLock' OR virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE locktype = 'transactionid' AND granted))
-        AND virtualtransaction NOT IN (SELECT virtualtransaction FROM locks WHERE classid = 1668050481 AND NOT granted);
+    RETURN QUERY WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE mode <> 'SIReadLock')
+    SELECT l.* FROM locks l, coalesce(l.relation, CASE WHEN l.classid = 1668050486 AND l.objsubid = 2 THEN l.objid END) locked
+    WHERE granted AND locked >= 16384 AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
+        AND (mode NOT IN ('AccessShareLock', 'RowShareLock', 'RowExclusiveLock', 'ShareUpdateExclusiveLock')
+            OR mode = 'RowShareLock' AND virtualtransaction IN (SELECT virtualtransaction FROM locks WHERE locktype = 'transactionid' AND granted)
+            OR pid IN (SELECT pid FROM locks WHERE classid = 1668050486 AND objsubid = 2 AND objid = 0))
+        AND (SELECT group_id FROM cleave.placed p WHERE p.relation = locked::regclass) = grp
+        AND virtualtransaction NOT IN (SELECT virtualtransaction FROM locks WHERE classid = 1668050481 AND objid = grp::oid AND NOT granted);
 END $$;
 
 CREATE FUNCTION cleave.await_lockers(grp int, until timestamptz, evicting boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
