@@ -33,6 +33,7 @@ type request struct {
 	recallable string // see guardRecalls
 	ownTime    bool   // it reads the time of the store that runs it
 	rewritten  bool   // its query is no longer the client's text
+	decoys     decoys
 
 	// These are set by running it.
 	probe                 *join.Probe // goes ahead of it

@@ -14,6 +14,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/notify"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
@@ -137,6 +138,27 @@ func (s *session) stampNotifications() {
 	}
 }
 
+// claimNotifications comes before the participants commit, and returns what follows that. A session that listens will know
+// what they have sent by the process id that it was told last.
+func (s *sessionState) claimNotifications(participants ...*txn.Participant) (release func()) {
+	var releases []func()
+	for _, p := range participants {
+		if len(s.channels) == 0 || p.Conn() == nil || !s.notes(p).notifies {
+			continue
+		}
+		known := s.pid
+		if conn := s.signalled(); conn != nil {
+			known = conn.PID
+		}
+		releases = append(releases, s.hub.Claim(p.Store, p.Conn().PID, known))
+	}
+	return func() {
+		for _, release := range releases {
+			release()
+		}
+	}
+}
+
 // subscription is a LISTEN or UNLISTEN, which takes effect when its transaction commits.
 type subscription struct {
 	channel string
@@ -164,7 +186,9 @@ func (s *session) listening(commit func() error) (err error) {
 		}
 	}
 	if err == nil {
+		release := s.claimNotifications(s.tx.Participants()...)
 		err = commit()
+		release()
 	}
 	for err != nil && len(s.channels) > had {
 		s.unlisten(s.channels[had])

@@ -8,6 +8,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
 )
 
 // A function finds none of the session's prepared statements, nor its cursors in other stores. It could catch the store's error
@@ -42,11 +43,8 @@ func (s *session) refuseUnseenCursor(r *request) error {
 	if r.State.CursorNames == nil && !hidesLack || len(s.cursors) == 0 && !s.unseenCursors || !runsQuery(r) || r.Kind == analyze.DDL {
 		return nil
 	}
-	home, err := s.mainHome(r)
-	if err != nil || !slices.ContainsFunc(s.cursorHolders(), func(p *txn.Participant) bool { return p.Store != home }) {
-		return err
-	}
-	if err := s.surveyCursors(); err != nil {
+	home, err := s.surveyIfAway(r)
+	if home == nil || err != nil {
 		return err
 	}
 	for name := range s.cursors {
@@ -60,4 +58,13 @@ func (s *session) refuseUnseenCursor(r *request) error {
 		}
 	}
 	return nil
+}
+
+// surveyIfAway returns the store that a statement runs in, if another could have a cursor. The session's cursors are then up to date.
+func (s *session) surveyIfAway(r *request) (*store.Store, error) {
+	home, err := s.mainHome(r)
+	if err != nil || !slices.ContainsFunc(s.cursorHolders(), func(p *txn.Participant) bool { return p.Store != home }) {
+		return nil, err
+	}
+	return home, s.surveyCursors()
 }

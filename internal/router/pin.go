@@ -18,8 +18,9 @@ import (
 
 // pinState is what a session knows of its pinned connections.
 type pinState struct {
-	temporary []string // the names of its temporary relations, and of those that its transaction has dropped
-	changed   bool     // a statement may have changed what the connections hold
+	temporary []string                  // the names of its temporary relations, and of those that its transaction has dropped
+	elsewhere map[*store.Store][]string // the same in other stores, where only dynamic SQL makes any
+	changed   bool                      // a statement may have changed what the connections hold
 	seed      seed
 	opened    opening // these two are of its transaction's connections
 	types     ownTypes
@@ -96,11 +97,10 @@ var (
 
 // noteTemporary learns the names of the temporary relations that a statement has made.
 func (s *sessionState) noteTemporary(r *request) error {
-	first := s.stores.First()
 	if r.Advisory && r.ranAt != nil && r.ranAt.Conn() != nil {
 		r.ranAt.Conn().PastGuards = true
 	}
-	if s.pinned[first] == nil || r.ranAt == nil || r.ranAt.Store != first || !r.Temp && !r.Opaque && r.Kind != analyze.DDL {
+	if r.ranAt == nil || s.pinned[r.ranAt.Store] == nil || !r.Opaque && (r.ranAt.Store.Index != 0 || !r.Temp && r.Kind != analyze.DDL) {
 		return nil
 	}
 	results, err := s.tx.Exec(r.ranAt, holdingsQuery)
@@ -109,9 +109,20 @@ func (s *sessionState) noteTemporary(r *request) error {
 	}
 	var names []string
 	err = json.Unmarshal(results[0].Rows[0][0], &names)
-	s.pins.temporary = slices.Compact(slices.Sorted(slices.Values(append(names, s.pins.temporary...))))
-	s.pins.changed = true
+	at := r.ranAt.Store
+	if s.pins.changed = true; at.Index == 0 {
+		s.pins.temporary = slices.Compact(slices.Sorted(slices.Values(append(names, s.pins.temporary...))))
+	} else {
+		s.pins.noteElsewhere(at, slices.Compact(slices.Sorted(slices.Values(append(names, s.pins.elsewhere[at]...)))))
+	}
 	return err
+}
+
+func (p *pinState) noteElsewhere(at *store.Store, names []string) {
+	if p.elsewhere == nil {
+		p.elsewhere = map[*store.Store][]string{}
+	}
+	p.elsewhere[at] = names
 }
 
 // reviewPins gives back, between transactions, the connections that no longer hold anything of the session.
@@ -128,6 +139,8 @@ func (s *sessionState) reviewPins() {
 		row := results[0].Rows[0]
 		if at.Index == 0 {
 			s.pins.locked = isTrue(row[3])
+		} else if names := []string(nil); json.Unmarshal(row[0], &names) == nil {
+			s.pins.noteElsewhere(at, names)
 		}
 		if at.Index == 0 && (json.Unmarshal(row[0], &s.pins.temporary) != nil || s.pins.toldPID) || s.pins.forGood {
 			continue
@@ -185,6 +198,26 @@ func (s *sessionState) refuseUnseenTemporary(r *request) error {
 	e := sqlstate.Errorf(sqlstate.Unsupported, "the statement may look for temporary relation %q in store %s, and it is in the first store", s.pins.temporary[i], home.Name)
 	e.Hint = "Pass such values in a custom setting."
 	return e
+}
+
+// refuseTemporaryElsewhere refuses a statement that names a temporary relation which another store than its own has.
+func (s *sessionState) refuseTemporaryElsewhere(r *request) error {
+	for at, names := range s.pins.elsewhere {
+		i := slices.IndexFunc(names, func(name string) bool {
+			return !r.Temp && slices.Contains(r.Missing, name) || (r.Kind == analyze.DDL || analyze.LooksUpNames.MatchString(r.Shape)) && quotes(r, name)
+		})
+		if i < 0 {
+			continue
+		}
+		if home, err := s.mainHome(r); err != nil {
+			return err
+		} else if home != at {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "dynamic SQL has made temporary relation %q in store %s, and the statement runs in another", names[i], at.Name)
+			e.Hint = "Use it only in statements on that store's tables. DISCARD TEMP drops it."
+			return e
+		}
+	}
+	return nil
 }
 
 // quotes says whether a statement has a name in a string of code, or as a value.

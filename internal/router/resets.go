@@ -20,6 +20,10 @@ func (k *settingsKeeper) resetsIn(st analyze.Statement, params [][]byte) []strin
 	if len(k.options) == 0 || st.Plan == nil {
 		return nil
 	}
+	return k.optionsAmong(resetNames(st, params))
+}
+
+func resetNames(st analyze.Statement, params [][]byte) []string {
 	names := st.State.ResetNames
 	if st.State.FreeSQL || st.State.SetsSetting && !st.State.SetsLocally && strings.Contains(strings.ToLower(st.Shape), "set_config") {
 		names = slices.Concat(names, catalog.ResetsIn(st.SQL))
@@ -27,7 +31,7 @@ func (k *settingsKeeper) resetsIn(st analyze.Statement, params [][]byte) []strin
 	for i := 0; st.State.FreeSQL && i < len(params); i++ {
 		names = slices.Concat(names, catalog.ResetsIn(string(params[i])))
 	}
-	return k.optionsAmong(names)
+	return names
 }
 
 var (
@@ -37,14 +41,20 @@ var (
 	serversOwn = regexp.MustCompile(`^(cleave|auto_explain|pgaudit|pg_stat_statements)\.`)
 )
 
-// mayStartWith is false for the options that the router overrides or depends on, such as synchronous_commit, which RESET would bring back.
+// mayStartWith is false for the options that the router overrides or depends on, which RESET ALL would bring back.
 func mayStartWith(option string) bool {
 	return startable.MatchString(option) || isCustom(option) && !serversOwn.MatchString(option)
 }
 
+const synchronousCommit = "synchronous_commit"
+
+func mayReset(names []string, setting string) bool {
+	return slices.Contains(names, setting) || slices.Contains(names, catalog.AnySetting)
+}
+
 func (k *settingsKeeper) optionsAmong(names []string) (options []string) {
 	for _, option := range k.options {
-		if mayStartWith(option) && (slices.Contains(names, option) || slices.Contains(names, catalog.AnySetting)) {
+		if mayStartWith(option) && mayReset(names, option) || option == synchronousCommit && slices.Contains(names, option) { // see refuseWeakReset
 			options = append(options, option)
 		}
 	}
@@ -94,6 +104,24 @@ func (k *settingsKeeper) refuseLateResets(r *request) error {
 		}
 	}
 	return nil
+}
+
+// refuseWeakReset is for a statement whose code has the last word before a commit. RESET there could bring back a value of
+// synchronous_commit that waits for no standby.
+func (k *settingsKeeper) refuseWeakReset(r *request) error {
+	if !r.Hold && (!r.Commits || !r.alone) || !mayReset(resetNames(r.Statement, r.query.Params), synchronousCommit) {
+		return nil
+	}
+	value, _ := k.defaults.Value(synchronousCommit)
+	if k.settings.Has(pool.StartsWith + synchronousCommit) {
+		value = k.startup[synchronousCommit]
+	}
+	if slices.Contains([]string{"on", "true", "yes", "1", "remote_apply"}, strings.ToLower(value)) {
+		return nil
+	}
+	e := sqlstate.Errorf(sqlstate.Unsupported, "a procedure that commits, or a cursor WITH HOLD, cannot reset synchronous_commit to %s", value)
+	e.Hint = "Others could read what a failover then loses. Reset other settings by name, or leave this one's default on."
+	return e
 }
 
 // isOwnSetting says whether a name among a session's settings is only the router's note.

@@ -37,7 +37,9 @@ func (x *executor) run(r *request) (string, error) {
 	for {
 		var buf [4]*store.Store
 		planned := x.tx.View // routing and running may each move on to a later one
+		waited := x.awaitingStores()
 		homes, err := x.route(r.Plan, buf[:0])
+		err = waited(err)
 		if err == nil && x.tx.View.Stamp != planned.Stamp { // the plan, or the route of its first tables, is out of date
 			if r.Statement, err = x.analyzeAgain(r.Statement); err == nil {
 				continue
@@ -208,6 +210,7 @@ func (x *executor) queueAhead(p *txn.Participant, r *request) {
 
 func (x *executor) queueStatement(p *txn.Participant, r *request) {
 	x.queueAhead(p, r)
+	x.queueDecoys(p, r)
 	x.queueItself(p, r)
 }
 
@@ -216,6 +219,7 @@ func (x *executor) queueItself(p *txn.Participant, r *request) {
 		p.Conn().Queue(&r.probe.Query)
 	}
 	p.Conn().QueueRelay(&r.query, r.portal)
+	x.queueAfterDecoys(p, r)
 	x.queueAfterUses(p, r)
 	if r.readsTime = r.Kind != analyze.CopyIn && x.clock.startClock(p, r); r.readsTime {
 		p.Conn().Queue(&nowQuery)
@@ -246,11 +250,13 @@ func (x *executor) runAlone(p *txn.Participant, r *request) (string, error) {
 func (x *executor) runSelfCommitting(p *txn.Participant, r *request) (tag string, err error) {
 	run := func() (err error) {
 		defer forgetRecallable(p, r)
-		if x.queueAhead(p, r); r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
+		x.queueAhead(p, r)
+		if x.queueDecoys(p, r); r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
 			if _, err := x.tx.Send(p, nil); err != nil {
 				return err
 			}
 		}
+		defer x.claimNotifications(p)()
 		x.queueItself(p, r)
 		p.Conn().QueueSync()
 		tag, err = x.relay.receive(p, r)

@@ -28,7 +28,6 @@ type session struct {
 	in        *wire.Reader
 	mail      mailbox
 	cancelKey [4]byte
-	channels  []string // that it listens on
 
 	statements map[string]*statement
 	portals    map[string]*portal
@@ -59,6 +58,7 @@ type sessionState struct {
 	defaults *pool.Defaults    // as of its login
 	env      *env
 	custom   customState
+	channels []string // that it listens on
 
 	tx      transaction
 	attempt attempt

@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"strconv"
@@ -22,6 +23,7 @@ import (
 
 const (
 	probeEvery = 250 * time.Millisecond // for a transaction that is idle
+	sleepAfter = 10 * time.Millisecond  // for a wait of the router's own
 
 	signalNote = "CL020" // see cleave.signal
 )
@@ -161,6 +163,24 @@ func (l *listener) sleep() {
 	l.stop = func() {
 		close(enough)
 		<-awake
+	}
+}
+
+// awaitingStores comes before a wait of the router's own, which uses no connection, and returns what takes that wait's error.
+// Most are over at once, so the sleep begins only after a moment.
+func (s *sessionState) awaitingStores() (done func(error) error) {
+	conn := s.signalled()
+	if conn == nil {
+		return func(err error) error { return err }
+	}
+	l, sleeping := &listener{session: s, conn: conn}, make(chan func(), 1)
+	timer := time.AfterFunc(sleepAfter, func() { sleeping <- l.use(1) })
+	return func(err error) error {
+		if !timer.Stop() {
+			(<-sleeping)()
+			err = cmp.Or(err, s.tx.Interruption())
+		}
+		return l.explain(err)
 	}
 }
 

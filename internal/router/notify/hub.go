@@ -37,6 +37,10 @@ type Hub struct {
 type feed struct {
 	channels []string // that its connection listens on
 	wake     context.CancelFunc
+	lost     chan struct{}
+
+	senders map[uint32]uint32 // see Claim
+	changes []func()          // see onceHeard
 
 	heard          []heard
 	asked, flushed int   // rounds
@@ -119,10 +123,11 @@ func (h *Hub) follow(ctx context.Context, s *store.Store) {
 		if err != nil {
 			return
 		}
-		c, f := g.ConnConfig(), &feed{}
+		c, f := g.ConnConfig(), &feed{lost: make(chan struct{}), senders: map[uint32]uint32{}}
 		c.OnNotification = func(_ *pgconn.PgConn, n *pgconn.Notification) { h.hear(f, n) }
 		if conn, err := pgx.ConnectConfig(ctx, c); err == nil {
 			h.feed(ctx, s, f, conn)
+			close(f.lost)
 			_ = conn.Close(ctx)
 			h.lose(s)
 		}
@@ -142,7 +147,7 @@ func (h *Hub) feed(ctx context.Context, s *store.Store, f *feed, conn *pgx.Conn)
 		}
 		f.channels = slices.DeleteFunc(slices.Clone(have), func(channel string) bool { return h.listeners[channel] == nil })
 		h.feeds[s], f.wake = f, wake
-		round, isAsked := f.asked, f.flushed < f.asked
+		round, isAsked, changes := f.asked, f.flushed < f.asked, len(f.changes)
 		h.mu.Unlock()
 		var err error
 		switch {
@@ -151,6 +156,8 @@ func (h *Hub) feed(ctx context.Context, s *store.Store, f *feed, conn *pgx.Conn)
 			have = want
 		case isAsked:
 			err = h.flush(ctx, f, conn, round)
+		case changes > 0:
+			err = h.hearOut(ctx, f, conn, changes)
 		default:
 			for err == nil {
 				err = conn.PgConn().WaitForNotification(waiting)

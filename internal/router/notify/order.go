@@ -33,21 +33,23 @@ var Stamp = wire.Query{SQL: `SELECT pg_catalog.pg_notify('` + stampChannel + `',
 // heard is a notification that waits for its turn.
 type heard struct {
 	*pgconn.Notification
-	stamp int64 // in microseconds by its store's clock, or 0
-	round int   // the last that had begun when it came
+	process uint32 // in its store
+	stamp   int64  // in microseconds by its store's clock, or 0
+	round   int    // the last that had begun when it came
 }
 
 func (h *Hub) hear(f *feed, n *pgconn.Notification) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
 	if n.Channel != stampChannel {
-		f.heard = append(f.heard, heard{Notification: n, round: h.round})
+		f.heard = append(f.heard, heard{Notification: n, process: n.PID, round: h.round})
+		n.PID = cmp.Or(f.senders[n.PID], n.PID)
 		signal(h.news)
 		return
 	}
 	stamp, _ := strconv.ParseInt(n.Payload, 10, 64)
 	for i := range f.heard {
-		if f.heard[i].PID == n.PID && f.heard[i].stamp == 0 {
+		if f.heard[i].process == n.PID && f.heard[i].stamp == 0 {
 			f.heard[i].stamp = stamp
 		}
 	}

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """A function's pg_cancel_backend of a session's pg_backend_pid() stops a statement that waits in the router for a store.
 
 The control calls it in a statement's own text.
