@@ -258,20 +258,14 @@ func (d *ddl) seededStores() ([]*store.Store, error) {
 	if err := d.stores.RequireWhole(d.stores.First().Last().State); err != nil {
 		return nil, sqlstate.Errorf(sqlstate.NotInState, "%v", err)
 	}
+	used, err := d.stores.InUse(ctx)
+	if err != nil {
+		return nil, err
+	}
 	var seeded []*store.Store
-	for _, at := range d.stores.All() {
+	for _, at := range used {
 		g := at.Last()
-		if g != nil && !g.State.Seeded { // a store is put on the roll before it is seeded, so one that is not there need not be up
-			first, err := d.stores.First().Refresh(ctx)
-			if err != nil {
-				return nil, err
-			}
-			if _, enrolled := first.State.Roll[at.Name]; !enrolled && at.Index > 0 {
-				continue
-			}
-		}
 		if g == nil || !g.State.Seeded {
-			var err error
 			if g, err = at.Refresh(ctx); err != nil {
 				return nil, err
 			}

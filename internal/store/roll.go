@@ -76,6 +76,47 @@ func (g *Grant) RequireKnows(other *Store) error {
 	return nil
 }
 
+// The first store's stamp is empty, unless it is older than its roll.
+const (
+	stampUpgraded = "upgraded" // the roll may lack a store that has yet to be upgraded
+	stampEnrolled = "enrolled" // it has them all
+)
+
+// IsSpare says whether the store has never been given the schema, and so need not be up. A store is put on the roll before it is seeded.
+func (s *Store) IsSpare(ctx context.Context) (bool, error) {
+	if s.Index == 0 || s.Last() != nil && s.Last().State.Seeded {
+		return false, nil
+	}
+	first, err := s.set.First().Refresh(ctx)
+	if err != nil {
+		return false, err
+	}
+	if _, enrolled := first.State.Roll[s.Name]; enrolled {
+		return false, nil
+	}
+	if s.Last() == nil && s.router == nil { // one that is up may know better than a first store that has lost its data
+		brief, cancel := context.WithTimeout(ctx, rollPatience)
+		defer cancel()
+		_, _ = s.Await(brief)
+	}
+	if last := s.Last(); last != nil {
+		return !last.State.Seeded, nil
+	}
+	return first.State.Stamp != stampUpgraded && s.mismatch() == nil, nil
+}
+
+// InUse returns the stores that are not spare, the first store first.
+func (set *Set) InUse(ctx context.Context) (used []*Store, _ error) {
+	for _, s := range set.stores {
+		if spare, err := s.IsSpare(ctx); err != nil {
+			return nil, err
+		} else if !spare {
+			used = append(used, s)
+		}
+	}
+	return used, nil
+}
+
 // Missing names the stores that are on the first store's roll and not in this process's cluster file.
 func (set *Set) Missing(first *State) []string {
 	return slices.DeleteFunc(slices.Sorted(maps.Keys(first.Roll)), func(name string) bool {

@@ -99,7 +99,11 @@ func (set *Set) Upgrade(ctx context.Context, settle func(*Primary) error) error 
 				return fmt.Errorf("no store was changed: %w", err)
 			}
 		}
-		return set.eachOther(func(s *Store) error { return s.upgrade(ctx, settle, false) })
+		if err := set.eachOther(func(s *Store) error { return s.upgrade(ctx, settle, false) }); err != nil {
+			return err
+		}
+		_, err = first.Pool.Exec(ctx, `UPDATE cleave.meta SET stamp = $2 WHERE stamp = $1`, stampUpgraded, stampEnrolled)
+		return err
 	})
 }
 
@@ -154,12 +158,12 @@ func (s *Store) upgrade(ctx context.Context, settle func(*Primary) error, trial 
 // enrolUpgraded puts a store that was seeded before there was a roll on it, unless the first store is newer than that.
 func (s *Store) enrolUpgraded(ctx context.Context, tx pgx.Tx) error {
 	var stamp string
-	if err := tx.QueryRow(ctx, `SELECT stamp FROM cleave.meta`).Scan(&stamp); err != nil || stamp == "" || s.Index == 0 {
+	if err := tx.QueryRow(ctx, `SELECT stamp FROM cleave.meta`).Scan(&stamp); err != nil || stamp != stampUpgraded || s.Index == 0 {
 		return err
 	}
 	return s.set.First().Visit(ctx, func(first *Primary, _ int) error {
 		_, err := first.Pool.Exec(ctx, `WITH added AS (
-			INSERT INTO cleave.roll SELECT $1, stamp, true FROM cleave.meta WHERE stamp = $2 ON CONFLICT DO NOTHING) SELECT cleave.touch()`, s.Name, stamp)
+			INSERT INTO cleave.roll SELECT $1, $2, true FROM cleave.meta WHERE stamp <> '' ON CONFLICT DO NOTHING) SELECT cleave.touch()`, s.Name, stamp)
 		return err
 	})
 }

@@ -281,6 +281,9 @@ func eachSeeded(ctx context.Context, stores []*store.Store, visit func(*pgxpool.
 	var visits errgroup.Group
 	for _, s := range stores {
 		visits.Go(func() error {
+			if spare, err := s.IsSpare(ctx); spare || err != nil {
+				return err
+			}
 			g, err := s.Refresh(ctx)
 			if err == nil && g.State.Seeded {
 				if err = visit(g.Pool); err == nil {

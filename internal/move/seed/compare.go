@@ -195,7 +195,11 @@ func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Con
 		strays := map[*store.Grant][]time.Time{} // the strays that were there before the comparison
 		var seeded []*store.Store
 		var grants []*store.Grant
-		for _, s := range stores.All() {
+		used, err := stores.InUse(ctx)
+		if err != nil {
+			return err
+		}
+		for _, s := range used {
 			g, err := s.Refresh(ctx)
 			if err != nil {
 				return err

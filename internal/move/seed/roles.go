@@ -135,7 +135,11 @@ func Roles(ctx context.Context, stores *store.Set, target *store.Store) error {
 
 // shareRoles calls Roles for every seeded store.
 func shareRoles(ctx context.Context, stores *store.Set) error {
-	for _, s := range stores.All() {
+	used, err := stores.InUse(ctx)
+	if err != nil {
+		return err
+	}
+	for _, s := range used {
 		g, err := s.Refresh(ctx)
 		if err == nil && g.State.Seeded {
 			err = Roles(ctx, stores, s)

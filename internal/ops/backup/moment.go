@@ -67,7 +67,11 @@ type source struct {
 type moment []*source
 
 func connect(ctx context.Context, stores *store.Set) (m moment, err error) {
-	for _, s := range stores.All() {
+	used, err := stores.InUse(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range used {
 		if _, err := s.AwaitBriefly(ctx); err != nil {
 			return m, err
 		}

@@ -66,7 +66,9 @@ const busySQL = `
 func takeSurvey(ctx context.Context, stores []*store.Store, table string) (survey, error) {
 	found := survey{}
 	for _, at := range stores {
-		if g := at.Last(); g != nil && !g.State.Seeded {
+		if spare, err := at.IsSpare(ctx); err != nil {
+			return nil, err
+		} else if spare {
 			continue
 		}
 		g, err := at.AwaitBriefly(ctx)
