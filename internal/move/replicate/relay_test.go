@@ -245,6 +245,14 @@ func TestAWokenMoverChangesNothing(t *testing.T) {
 	}
 }
 
+func TestAFlipIsNoProblemOfTheStream(t *testing.T) {
+	m := newMove(t, stockSchema, stockRows)
+	m.follow()
+	m.handOver()
+	m.await("the stream to end", func() bool { return errors.Is(m.stream.Drain(t.Context()), ErrNotFollower) })
+	require.Empty(t, m.stream.Progress().Problem)
+}
+
 func TestTheWayBackMissesNothingIfTheMoverDiesAtTheFlip(t *testing.T) {
 	m := newMove(t, stockSchema, stockRows)
 	m.follow()

@@ -91,7 +91,10 @@ func (st *Stream) publish(s *session, ended error) {
 }
 
 func (st *Stream) report(err error) {
-	if st.meter.noteProblem(err) && !passing(err) && !errors.Is(named(err), ErrNotFollower) {
+	if errors.Is(named(err), ErrNotFollower) { // every flip ends the stream so
+		err = nil
+	}
+	if st.meter.noteProblem(err) && !passing(err) {
 		slog.Warn("the stream is held up", "group", st.group, "source", st.source.Name, "target", st.target.Name, "error", err)
 	}
 }
