@@ -14,7 +14,11 @@ import (
 )
 
 // A sequence writes to the log for one draw in 32, and that record covers its values up to a ceiling. So a draw survives a
-// failover if its sequence's ceiling is still one that was read before a replicated write.
+// failover if its sequence's ceiling is still one that was read before a replicated write, and no setval has come between.
+
+// lastSetvalSQL changes with each setval. In a store that cannot guard those, it changes each time.
+const lastSetvalSQL = `CASE WHEN to_regproc('pg_catalog.cleave_sequence') IS NULL THEN gen_random_uuid()::text
+	ELSE pg_sequence_last_value('cleave.last_setval')::text END`
 
 const ceilingTimeout = time.Second
 
@@ -40,8 +44,8 @@ func (r reading) fill(g *store.Grant) error {
 	defer cancel()
 	var selects []string
 	for name := range r {
-		selects = append(selects, fmt.Sprintf(`SELECT %[1]s, concat_ws(' ', pg_relation_filenode(seqrelid), last_value + log_cnt::numeric * seqincrement)
-			FROM %[2]s, pg_sequence WHERE seqrelid = %[1]s::regclass`, literal.Text(name), name))
+		selects = append(selects, fmt.Sprintf(`SELECT %[1]s, concat_ws(' ', pg_relation_filenode(seqrelid), last_value + log_cnt::numeric * seqincrement, %[3]s)
+			FROM %[2]s, pg_sequence WHERE seqrelid = %[1]s::regclass`, literal.Text(name), name, lastSetvalSQL))
 	}
 	conn, err := g.Pool.Acquire(ctx)
 	if err != nil {

@@ -1,11 +1,16 @@
 -- Puts a direct client's setval, and during a flip its nextval, behind the fence.
 
+-- The log's position at the last setval, after which a sequence may come to a value for the second time. See txn/draws.go.
+CREATE SEQUENCE cleave.last_setval;
+
 -- A direct client's setval enters the sequence's group as a write does. A router has cleave.confirm_uses do that.
 CREATE FUNCTION cleave.admit_setval(seq regclass) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF NOT (cleave.serves_router() OR cleave.is_relay()) THEN
         PERFORM cleave.enter(group_id) FROM cleave.placements_in(ARRAY[seq::oid]) WHERE kind = 'S' AND (guarded OR NOT cleave.owns(group_id));
     END IF;
+    PERFORM cleave.set_sequence('cleave.last_setval', (pg_current_wal_insert_lsn() - '0/0')::bigint, true) FROM pg_class
+    WHERE oid = seq AND relpersistence = 'p' AND relnamespace <> 'cleave'::regnamespace AND NOT current_setting('transaction_read_only')::boolean;
 END $$;
 
 -- What cleave.guard_setval has added to pg_catalog.

@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """An id that RETURNING has shown, and that another session has stored in another store while its transaction was open, is not given
 again after a failover. Nor is one of a pipeline, one that was read back, one of an insert that is deferred behind a hot row, or one that
-a cursor or dynamic SQL has drawn, or a notice has shown. CONTROL=1 lets the log reach the standbys.
+a cursor or dynamic SQL has drawn, or a notice has shown, or one that follows a setval back to the start. CONTROL=1 lets the log reach the standbys.
 """
 import pathlib
 import signal
@@ -56,7 +56,8 @@ def show(table: str) -> None:
         print(f"{table}: {error}")
 
 
-ways = {"plain": returned, "pipelined": pipelined, "read_back": read_back, "deferred": returned, "fetched": fetched, "dynamic": dynamic, "noticed": noticed}
+ways = {"plain": returned, "pipelined": pipelined, "read_back": read_back, "deferred": returned, "fetched": fetched, "dynamic": dynamic, "noticed": noticed,
+        "rewound": returned}
 with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool:
     dsn = c.routers()[0]
     app = connect(dsn)
@@ -80,6 +81,7 @@ with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool
     heat(dsn)
     for table in ways:
         store.execute(f"SELECT setval('{table}_id_seq', 100)")  # so that the next draw needs the log
+    store.execute("SELECT setval('rewound_id_seq', 1, false)")  # and reaches the ceiling that the first one did
     before = deferred(c)
     if not CONTROL:
         c.paused = senders
