@@ -43,20 +43,19 @@ func isFinal(err error) bool {
 }
 
 func (w *worker) expand(ctx context.Context, job Job, from, to *store.Store) error {
-	var g group.Group
 	id, asked := job.Group, w.stillAsked(ctx, job)
 	return w.runSteps(ctx, []step{
 		{"seeded", "copying the schema", func() error { return seed.Store(ctx, w.cluster, w.stores, to) }},
 		{"cleared", "removing what an earlier move left", func() error { return w.clear(ctx, id, from, to) }},
 		{"guarded", "guarding the tables in " + from.Name, func() error { return pair(ctx, id, from, store.Owner, to.Name, asked) }},
-		{"mirrored", "declaring the group in " + to.Name, func() (err error) { g, err = w.mirror(ctx, to); return err }},
+		{"mirrored", "declaring the group in " + to.Name, func() error { return w.mirror(ctx, to) }},
 		{"paired", "guarding the tables in " + to.Name, func() error { return pair(ctx, id, to, store.Follower, from.Name, asked) }},
 		{"compared", "comparing the schemas", func() error { return seed.CompareGroup(ctx, w.stores, id, from, to) }},
 		{"captured", "capturing changes, and standing in for foreign keys", func() error {
 			both, ctx := errgroup.WithContext(ctx) // each spends its time waiting out writers
 			both.Go(func() error { return foreignkey.StandIn(ctx, w.stores, id) })
 			both.Go(func() error { return awaitKeyLocks(ctx, id, from) })
-			both.Go(func() error { return replicate.Install(ctx, id, g.Tables, from, to) })
+			both.Go(func() error { return replicate.Install(ctx, id, from, to) })
 			return both.Wait()
 		}},
 	})
@@ -91,9 +90,10 @@ func (w *worker) runSteps(ctx context.Context, steps []step) error {
 	return nil
 }
 
-func (w *worker) mirror(ctx context.Context, to *store.Store) (g group.Group, err error) {
-	err = seed.WithoutDDL(ctx, w.stores, func(ctx context.Context, _ *store.Grant) error {
-		if g, err = group.Get(ctx, w.stores, w.name); err != nil || to == w.stores.First() {
+func (w *worker) mirror(ctx context.Context, to *store.Store) error {
+	return seed.WithoutDDL(ctx, w.stores, func(ctx context.Context, _ *store.Grant) error {
+		g, err := group.Get(ctx, w.stores, w.name)
+		if err != nil || to == w.stores.First() {
 			return err
 		}
 		db, err := to.Pool(ctx)
@@ -105,7 +105,6 @@ func (w *worker) mirror(ctx context.Context, to *store.Store) (g group.Group, er
 		}
 		return group.Mirror(ctx, db, g)
 	})
-	return g, err
 }
 
 // clear does what is left of the last move's end, unless this move has begun.

@@ -181,7 +181,7 @@ func TestAnIndexBuildGivesWayToDDL(t *testing.T) {
 func TestTriggersOfTheReplicaRoleAreRefused(t *testing.T) {
 	m := newMove(t, stockSchema+`; CREATE TRIGGER eager BEFORE UPDATE ON stock FOR EACH ROW EXECUTE FUNCTION suppress_redundant_updates_trigger();
 		ALTER TABLE stock ENABLE ALWAYS TRIGGER eager`, stockRows)
-	require.ErrorContains(t, Install(t.Context(), 1, m.tables, m.owner.Store, m.follower.Store), "trigger eager on public.stock")
+	require.ErrorContains(t, Install(t.Context(), 1, m.owner.Store, m.follower.Store), "trigger eager on public.stock")
 }
 
 func TestAllowsDDL(t *testing.T) {

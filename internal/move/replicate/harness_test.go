@@ -179,7 +179,7 @@ func (m *move) stallAt(point string) (reach, resume func()) {
 }
 
 func (m *move) install() {
-	require.NoError(m.t, Install(m.t.Context(), 1, m.tables, m.owner.Store, m.follower.Store))
+	require.NoError(m.t, Install(m.t.Context(), 1, m.owner.Store, m.follower.Store))
 }
 
 // run starts another mover.

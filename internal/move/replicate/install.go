@@ -12,10 +12,10 @@ import (
 )
 
 // Install puts capture on both stores, plans the copy from source to target, and readies the way back. The stores must
-// be paired, with the target as follower. Tables are qualified and quoted. Install can be repeated, and changes nothing once done.
-func Install(ctx context.Context, group int, tables []string, source, target *store.Store) error {
+// be paired, with the target as follower. Install can be repeated, and changes nothing once done.
+func Install(ctx context.Context, group int, source, target *store.Store) error {
 	for _, s := range []*store.Store{target, source} {
-		if err := installCapture(ctx, group, tables, s); err != nil {
+		if err := installCapture(ctx, group, s); err != nil {
 			return fmt.Errorf("install capture in store %s: %w", s.Name, err)
 		}
 	}
@@ -28,10 +28,11 @@ func Install(ctx context.Context, group int, tables []string, source, target *st
 	return nil
 }
 
-// installCapture returns once every write to the tables is captured, and passes any guard that was up before the call.
-func installCapture(ctx context.Context, group int, tables []string, s *store.Store) error {
+// installCapture returns once every write to the group's tables is captured, and passes any guard that was up before the call.
+func installCapture(ctx context.Context, group int, s *store.Store) error {
 	c := setup{s, group, true}
-	if err := c.run(ctx, `SELECT cleave.begin_capture($1, $2::text[]::regclass[])`, group, tables); err != nil {
+	if err := c.run(ctx, `SELECT cleave.begin_capture($1, ARRAY(
+		SELECT relation FROM cleave.members JOIN pg_class ON oid = relation WHERE group_id = $1 AND relkind IN ('r', 'p')))`, group); err != nil {
 		return err
 	}
 	if err := c.runForEach(ctx, "cleave.to_capture", `cleave.capture_table(group_id, relation)`); err != nil {

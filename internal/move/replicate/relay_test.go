@@ -303,7 +303,7 @@ func TestRemoveLeavesTheStoresAsTheyWere(t *testing.T) {
 	}
 	resume()
 	m.await("the mover to stop", func() bool { return errors.Is(m.stream.Drain(t.Context()), ErrNotInstalled) })
-	require.ErrorContains(t, Install(t.Context(), 1, m.tables, m.owner.Store, m.follower.Store), "not being moved")
+	require.ErrorContains(t, Install(t.Context(), 1, m.owner.Store, m.follower.Store), "not being moved")
 	require.ErrorIs(t, Empty(t.Context(), 1, m.owner.Store), ErrNotFollower)
 	require.NoError(t, Empty(t.Context(), 1, m.follower.Store))
 	require.Equal(t, before, m.strings(m.owner.app, objects))
@@ -337,7 +337,7 @@ func TestCaptureComesAndGoesBesideAnOpenWriterAndHoldsNobody(t *testing.T) {
 	m := newMove(t, stockSchema, stockRows)
 	long := pgtest.Connect(t, m.owner.dsn)
 	m.exec(long, `BEGIN; UPDATE stock SET qty = 0 WHERE id = 1`)
-	installed := m.behind(func(ctx context.Context) error { return Install(ctx, 1, m.tables, m.owner.Store, m.follower.Store) })
+	installed := m.behind(func(ctx context.Context) error { return Install(ctx, 1, m.owner.Store, m.follower.Store) })
 	m.impatient(`UPDATE stock SET qty = 0 WHERE id = 2`)
 	m.exec(long, `UPDATE stock SET qty = 0 WHERE id = 3; COMMIT`)
 	installed()
