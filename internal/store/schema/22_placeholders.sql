@@ -47,12 +47,14 @@ BEGIN
     PERFORM cleave.join_group(relation, min(sequence_group))
     FROM unnest(scope) tbl, LATERAL (SELECT * FROM cleave.new_draws JOIN pg_class c ON c.oid = relation WHERE of_table = tbl OFFSET 0) new_draws
         JOIN cleave.authority a ON a.group_id = sequence_group AND (sequence_guarded OR NOT (SELECT first FROM cleave.meta))
-    WHERE new_draws.group_id = 0 AND pg_relation_size(relation) = 0 AND NOT relispartition AND NOT relhassubclass
+    WHERE (new_draws.group_id = 0 OR cleave.gives_way(new_draws.group_id, sequence_group))
+        AND pg_relation_size(relation) = 0 AND NOT relispartition AND NOT relhassubclass
     GROUP BY relation;
 END $$;
 
 -- A default must draw from a sequence in its table's store. An empty table that draws from a partitioned one's is let through,
 -- since that is how tools make a partition before they attach it. Until then a draw in the wrong store is refused.
+-- That is not for a table of a group, which a store that does not know the group would give to the sequence's.
 -- Only the first store knows every group: another would take a sequence of some other group for one of none.
 CREATE FUNCTION cleave.require_own_sequences(scope oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -61,6 +63,7 @@ BEGIN
     SELECT d.* INTO apart FROM unnest(scope) tbl, LATERAL (SELECT * FROM cleave.new_draws WHERE of_table = tbl OFFSET 0) d
     WHERE group_id <> sequence_group AND (cleave.owns(group_id) OR sequence_group <> 0 AND (SELECT first FROM cleave.meta)) AND (guarded OR sequence_guarded)
         AND NOT (pg_relation_size(relation) = 0
+            AND (group_id = 0 OR NOT sequence_guarded OR (SELECT relispartition OR relhassubclass FROM pg_class WHERE oid = d.relation))
             AND EXISTS (SELECT FROM cleave.table_sequences t JOIN pg_partitioned_table ON partrelid = t.relation WHERE t.sequence = d.sequence));
     IF FOUND THEN
         RAISE feature_not_supported USING

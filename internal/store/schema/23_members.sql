@@ -54,6 +54,14 @@ CREATE TABLE cleave.placed (relation regclass PRIMARY KEY, group_id int NOT NULL
 CREATE FUNCTION cleave.owns(grp int) RETURNS boolean LANGUAGE sql
 RETURN coalesce(cleave.epoch(grp) <> 0, cleave.is_ungrouped_here(grp));
 
+-- A store is not told of changes to a group that it neither owns nor follows, so its record of the members may be out of date.
+-- There it gives way to what DDL implies. The first store refuses such DDL if the record is right.
+CREATE FUNCTION cleave.gives_way(was int, now int) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT NOT first AND ARRAY(SELECT group_id FROM cleave.authority WHERE group_id IN (was, now) AND (state <> 'follower' OR peer <> '')) = ARRAY[now]
+        AND was <> now
+    FROM cleave.meta
+$$;
+
 CREATE FUNCTION cleave.regroup_table(tbl regclass, was int, now int) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -108,18 +116,18 @@ BEGIN
     SELECT * FROM (TABLE cleave.placed EXCEPT TABLE cleave.members OFFSET 0) p WHERE (SELECT NOT relispartition FROM pg_class WHERE oid = p.relation)
     ON CONFLICT DO NOTHING;
     LOOP
-        INSERT INTO cleave.members
-        SELECT heir, group_id FROM unnest(scope) heir, LATERAL (
+        INSERT INTO cleave.members AS m
+        SELECT DISTINCT ON (heir) heir, group_id FROM unnest(scope) heir, LATERAL (
             SELECT (SELECT group_id FROM cleave.members WHERE relation = inhparent) FROM pg_inherits
             JOIN pg_class c ON c.oid = inhrelid AND NOT c.relispartition AND c.relpersistence <> 't' WHERE inhrelid = heir OFFSET 0) parent (group_id)
         WHERE group_id IS NOT NULL
-        ON CONFLICT DO NOTHING;
+        ON CONFLICT (relation) DO UPDATE SET group_id = excluded.group_id WHERE cleave.gives_way(m.group_id, excluded.group_id);
         EXIT WHEN NOT FOUND;
     END LOOP;
     PERFORM cleave.follow_sequences(scope);
     PERFORM cleave.join_named_sequences() WHERE NOT cleave.is_broadcast() AND (SELECT first FROM cleave.meta);
-    INSERT INTO cleave.members -- as by cleave.table_sequences; the casts leave the planner only the index that has the sequence
-    SELECT seq, group_id FROM (SELECT r FROM unnest(scope) r WHERE (SELECT true FROM pg_sequence WHERE seqrelid = r) OFFSET 0) sequences (seq), LATERAL (
+    INSERT INTO cleave.members AS known -- as by cleave.table_sequences; the casts leave the planner only the index that has the sequence
+    SELECT seq, group_id FROM (SELECT DISTINCT r FROM unnest(scope) r WHERE (SELECT true FROM pg_sequence WHERE seqrelid = r) OFFSET 0) sequences (seq), LATERAL (
         SELECT min(group_id) AS group_id FROM (
             SELECT refobjid FROM pg_depend
             WHERE (classid, objid) = ('pg_class'::regclass, seq) AND refclassid::int8 = 'pg_class'::regclass::int8 AND deptype IN ('a', 'i')
@@ -128,7 +136,7 @@ BEGIN
             WHERE (refclassid, refobjid) = ('pg_class'::regclass, seq) AND classid::int8 = 'pg_attrdef'::regclass::int8) u (tbl)
         LEFT JOIN LATERAL (SELECT group_id FROM cleave.members WHERE relation = coalesce((SELECT pg_partition_root(tbl)), tbl) OFFSET 0) m ON true
         HAVING count(DISTINCT group_id) = 1 AND every(group_id IS NOT NULL)) users
-    ON CONFLICT DO NOTHING;
+    ON CONFLICT (relation) DO UPDATE SET group_id = excluded.group_id WHERE cleave.gives_way(known.group_id, excluded.group_id);
 
     PERFORM CASE kind
         WHEN 'S' THEN cleave.regroup_sequence(relation, was, group_id)

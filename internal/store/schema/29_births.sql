@@ -53,7 +53,7 @@ $$;
 
 CREATE FUNCTION cleave.join_group(rel regclass, grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    INSERT INTO cleave.members SELECT rel, id FROM cleave.groups WHERE id = grp;
+    INSERT INTO cleave.members SELECT rel, id FROM cleave.groups WHERE id = grp ON CONFLICT (relation) DO UPDATE SET group_id = grp;
     PERFORM cleave.capture_table(grp, relation) FROM cleave.to_capture WHERE relation = rel;
 END $$;
 
@@ -80,7 +80,8 @@ BEGIN
         ORDER BY c.oid
     LOOP
         IF (CASE born.relkind WHEN 'm' THEN born.state = 'follower' AND born.peer = ''
-            ELSE born.state = 'owner' AND born.peer = '' OR NOT cleave.is_tied_here(born.relation, born.group_id) END)
+            ELSE born.state = 'owner' AND born.peer = '' AND NOT EXISTS (SELECT FROM cleave.new_draws WHERE of_table = born.relation AND sequence_guarded)
+                OR NOT cleave.is_tied_here(born.relation, born.group_id) END)
         THEN
             PERFORM cleave.join_group(born.relation, born.group_id);
             INSERT INTO cleave.unlisted VALUES (born.relation) ON CONFLICT DO NOTHING;
