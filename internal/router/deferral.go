@@ -79,6 +79,7 @@ type deferred struct {
 	request request // of an update
 	steps   []shape.Step
 	tag     string
+	place   int // among the open transactions at a row that runs low, from 1; see keepPlace
 }
 
 // ownRow is a row whose insert is deferred.

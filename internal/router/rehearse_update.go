@@ -64,6 +64,9 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 		}
 		item.tag = "UPDATE " + strconv.Itoa(item.matched())
 		if item.matched() == 0 && !wait && !d.any() { // as in PostgreSQL, it has locked nothing
+			if item.place > 0 {
+				d.giveBack()
+			}
 			d.describeRehearsed(r, sc)
 			d.tx.Revealed(nil)
 			return answer{tag: item.tag}, nil
@@ -75,7 +78,10 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 		if free, err := d.awaitFree(item); !free {
 			return answer{obstacle: "a client keeps its row for long"}, err
 		}
-		if time.Since(asked) <= staleAfterWait {
+		if err := d.keepPlace(item); err != nil {
+			return answer{}, err
+		}
+		if time.Since(asked) <= staleAfterWait && item.place <= 1 {
 			break
 		}
 	}
@@ -95,7 +101,7 @@ func (d *deferral) foresee(r *request, item *deferred) (answer, error) {
 	for start, barred, sole := time.Now(), false, false; ; {
 		rivals := (u.rivals + 1) * len(d.cluster.Routers)
 		if !item.hole {
-			rivals = max(rivals, reserveLeft)
+			rivals = max(rivals, reserveLeft, item.place)
 		}
 		earlier, a, err := d.probeUpdate(r, item, rivals)
 		if a != (answer{}) || err != nil {

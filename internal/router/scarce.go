@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/store"
 )
@@ -20,6 +22,9 @@ const (
 // shouldYield says whether an update should go on waiting. Of a router's that have waited long, or that want the last of
 // the stock, one at a time locks the row. So does any whose rivals could be waiting for it.
 func (d *deferral) shouldYield(item *deferred, since time.Time) bool {
+	if item.place > 0 { // holders would wait for its ticket meanwhile
+		return false
+	}
 	waited := time.Since(since)
 	last := slices.IndexFunc(item.steps, func(step shape.Step) bool { return step.Matches && !step.Repeats })
 	if last < 0 && waited < scarceWait {
@@ -48,4 +53,18 @@ func (d *deferral) yieldToRivals(u *hotUse, item *deferred, pause time.Duration)
 		}
 	}
 	return slept
+}
+
+// keepPlace takes a ticket for a row that is running low, so that the holders who take the last of it wait for this
+// transaction. It does not rely on that ticket, and so loses nothing if it is passed. It also learns of its rivals at other routers.
+func (d *deferral) keepPlace(item *deferred) error {
+	if item.hole || d.ticket.taken || d.held != nil || d.env.timeouts.lock > 0 ||
+		!slices.ContainsFunc(item.steps, func(step shape.Step) bool { return step.Matches && !step.Ample }) {
+		return nil
+	}
+	stores, specs := d.places()
+	ticket := queue.Request{Want: queue.Ticket, Rows: append(d.updatedRows(), rowsOf(item)...), Counts: true}
+	reply, err := d.askQueue(append(stores, item.at), &batch.Request{Request: ticket}, append(specs, item.script.spec)...)
+	item.place = reply.Ahead + 1
+	return err
 }

@@ -123,6 +123,7 @@ type Reply struct {
 	Verdict  queue.Verdict
 	Versions []uint32
 	Quiet    bool
+	Ahead    int
 	Drawn    []Drawn  // by Draw
 	Refusal  string   // why a commit has applied nothing
 	Outcomes []Result // of the steps whose client was told Nothing

@@ -96,8 +96,9 @@ type Request struct {
 	// Further, of Hold, says that it has locked a hot row already. Another holder may be waiting for that in the store.
 	Further bool
 
-	IDs  bool // of Ticket and Commit: it draws ids now
-	More bool // of Ticket: it is likely to update further rows
+	IDs    bool // of Ticket and Commit: it draws ids now
+	More   bool // of Ticket: it is likely to update further rows
+	Counts bool // of Ticket: it asks how many are ahead
 	// Pioneer, of Ticket, is for how long nobody is to draw after it. It cannot tell which ids it will need, and a rival's between two of its draws would pass it.
 	Pioneer time.Duration
 	// Early, of Ticket and Commit, says that some router may not yet report the locks on its rows.
@@ -132,6 +133,7 @@ type Action any
 type Answer struct {
 	ID       ID
 	Verdict  Verdict
+	Ahead    int      // of a Ticket that Counts: the most others at one of its rows that have a ticket or are to commit
 	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show
 	// Quiet, of Hold, says that no member has come lately. The holder may then lock further rows while it asks for them.
 	// It must still have them granted before it commits.

@@ -80,7 +80,24 @@ func (a *advance) issue(t *txn) {
 	if k.more = t.More; !k.holds() {
 		verdict = Passed
 	}
-	a.answer(t, verdict)
+	t.Want = nothing
+	a.actions = append(a.actions, Answer{ID: t.id, Verdict: verdict, Ahead: a.countAhead(t)})
+}
+
+func (a *advance) countAhead(t *txn) (most int) {
+	if !t.Counts {
+		return 0
+	}
+	for _, r := range t.rows {
+		n := len(r.tickets) - 1
+		for _, other := range a.line {
+			if other.Want == Commit && other.ticket == nil && slices.Contains(other.rows, r) {
+				n++
+			}
+		}
+		most = max(most, n)
+	}
+	return most
 }
 
 // hasCalmed says whether a contested row has been left alone for a while, and has it watched otherwise. A sale begins

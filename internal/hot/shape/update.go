@@ -43,7 +43,10 @@ type Step struct {
 	Plenty  bool // even after the rivals
 	Rekeys  bool // it changes a unique or a foreign key, or makes a large index entry, which only the statement itself can check
 	Taken   bool // another transaction may have the row locked, and is no batch
+	Ample   bool // even after ampleAt times as many
 }
+
+const ampleAt = 4
 
 // splitter is a writer that sets an update's inputs apart.
 type splitter struct {
@@ -101,10 +104,10 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	passes = "(" + passes + " AND " + w.computes(row) + ")"
 	holds := change.Guard + " AND " + passes
 	w.query.SQL = fmt.Sprintf(`SELECT %s, %s IS TRUE, %s AND %s AND %s, CASE WHEN %[2]s THEN %[6]s ELSE true END,
-		CASE WHEN %[2]s THEN %[7]s END, CASE WHEN %[2]s THEN %[8]s END, CASE WHEN %[2]s THEN NOT %[9]s END, cleave_taken, %s
+		CASE WHEN %[2]s THEN %[7]s END, CASE WHEN %[2]s THEN %[8]s END, CASE WHEN %[2]s THEN NOT %[9]s END, cleave_taken, %s, CASE WHEN %[2]s THEN %[11]s END
 		FROM (SELECT %s FROM %s WHERE %s LIMIT %d) cleave_row`,
 		strings.Join(keys, ", "), change.Guard, mayWrite, t.opens("UPDATE"), may("SELECT", t.Table), passes,
-		w.of(holds, row), w.of(holds, w.afterRivals(row)), keeps, CountColumns(literal.Text(t.Table)), strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
+		w.of(holds, row), w.of(holds, w.afterRivals(row, 1)), keeps, CountColumns(literal.Text(t.Table)), w.of(holds, w.afterRivals(row, ampleAt)), strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
 	if p.Query = w.query; w.err != nil {
 		return nil, w.err
 	}
@@ -296,11 +299,11 @@ func (w *splitter) split(n *pg.Node, resolve columns, target *Column) string {
 const errNotPlain Obstacle = "it does more with its row than arithmetic and comparisons"
 
 // afterRivals is the row after some like updates: each number moves as far again, and the rest is set.
-func (w *splitter) afterRivals(row image) image {
+func (w *splitter) afterRivals(row image, times int) image {
 	after := slices.Clone(row)
 	for i, c := range w.table.Columns {
 		if name := ColumnName(c.Number); c.Category == "N" && row[i] != name && (c.Generated || strings.Contains(row[i], name)) {
-			after[i] = fmt.Sprintf("(%s + (%s::pg_catalog.numeric - %[1]s) * %[3]s)", name, row[i], w.need(Need{Kind: Rivals}))
+			after[i] = fmt.Sprintf("(%s + (%s::pg_catalog.numeric - %[1]s) * %[3]s * %d)", name, row[i], w.need(Need{Kind: Rivals}), times)
 		}
 	}
 	return after
@@ -409,7 +412,7 @@ func (p *Probe) Read(result wire.Result) []Step {
 	for i, fields := range result.Rows {
 		key, inputs, flags := fields[:len(change.Key)], fields[len(change.Key):][:len(change.Inputs)], fields[len(change.Key)+len(change.Inputs):]
 		steps[i] = Step{RowName(p.Table.Store, p.Table.Table, key), inputs, int(binary.BigEndian.Uint16(flags[7])),
-			IsTrue(flags[0]), IsTrue(flags[1]), IsTrue(flags[2]), IsTrue(flags[3]), IsTrue(flags[4]), IsTrue(flags[5]), IsTrue(flags[6])}
+			IsTrue(flags[0]), IsTrue(flags[1]), IsTrue(flags[2]), IsTrue(flags[3]), IsTrue(flags[4]), IsTrue(flags[5]), IsTrue(flags[6]), IsTrue(flags[8])}
 		if slices.ContainsFunc(steps[:i], func(other Step) bool { return other.Row == steps[i].Row }) {
 			return nil
 		}

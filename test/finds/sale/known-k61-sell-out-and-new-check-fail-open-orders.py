@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
 # Judges time.
 """An order that was told "UPDATE 1" is placed although others want the last seats, or a check is added that its rows pass.
 
