@@ -49,8 +49,8 @@ func (s *slots) take(ctx context.Context) error {
 	defer timeout.Stop()
 	select {
 	case s.taken <- struct{}{}:
-		since := time.Duration(s.queuedAt.Load())
-		if s.sheds && since != 0 && arrived-since > timing.OverloadAfter && time.Since(processStart)-arrived > overloadWait {
+		since, now := time.Duration(s.queuedAt.Load()), time.Since(processStart)
+		if s.sheds && since != 0 && now-since > timing.OverloadAfter+overloadWait && now-arrived > overloadWait {
 			s.shedding.Store(true)
 		}
 		return nil

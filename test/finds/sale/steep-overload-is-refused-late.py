@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
+# Judges time.
 """Once a queue for connections has stood for 3 s and its wait has passed 0.5 s, what does not fit is refused, also if that is most of the load."""
 import re
 import time
