@@ -38,8 +38,6 @@ type tableHeat struct {
 	countFrom time.Time
 	ownUntil  time.Time // by this process's own transactions
 	until     time.Time
-
-	heardSince, heardUntil time.Time // in the coordinator's news without a break
 }
 
 // NewHeat returns a Heat in which nothing is hot.

@@ -51,10 +51,6 @@ func (h *Heat) hear(text []byte) error {
 		if until.After(t.until) {
 			t.until = until
 		}
-		if now.After(t.heardUntil) || now.Sub(h.heard) > staleAfter {
-			t.heardSince = now
-		}
-		t.heardUntil = until
 		h.mu.Unlock()
 	}
 	if err == nil {
@@ -110,17 +106,6 @@ func (h *Heat) MayBeDeferred(table string) bool {
 	stale := time.Since(h.heard) > staleAfter
 	h.mu.RUnlock()
 	return stale || h.Hot(table) || h.Hot(deferredIn(table))
-}
-
-// KnownToAll says whether MayBeDeferred is true in every router: each has by now heard of the table, or has no news.
-func (h *Heat) KnownToAll(table string) bool {
-	h.mu.RLock()
-	defer h.mu.RUnlock()
-	now := time.Now()
-	known := func(t *tableHeat) bool {
-		return t != nil && now.Before(t.heardUntil) && now.Sub(t.heardSince) > staleAfter
-	}
-	return now.Sub(h.heard) <= staleAfter && (known(h.tables[table]) || known(h.tables[deferredIn(table)]))
 }
 
 // Serve has a coordinator gather the routers' news.

@@ -91,9 +91,6 @@ func (d *deferral) question(stores []*store.Store, r *batch.Request, specs ...*b
 		return func() (batch.Reply, error) { return batch.Reply{}, err }
 	}
 	r.Origin, r.Late = origin.Ref, d.tx.isLate()
-	r.Early = d.has(func(item *deferred) bool {
-		return item.isUpdate() && !item.table.Referenced && !d.hot.heat.KnownToAll(item.table.Table)
-	})
 	if plan := d.attempt.plan; plan != nil && (r.Want == queue.Hold || r.Want == queue.Approach) {
 		r.Kind, r.Spent = crc32.ChecksumIEEE([]byte(plan.Shape)), d.answering.total()
 	}

@@ -202,7 +202,7 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 		b.lane.reckon(now)
 		b.turned, turn.Versions, turn.Traces = now, map[string]uint32{}, map[string]Trace{}
 		for _, r := range b.rows {
-			turn.Traces[r.name] = r.lastTrace()
+			turn.Traces[r.name] = r.trace
 		}
 		for _, t := range b.members {
 			for _, r := range t.rows {

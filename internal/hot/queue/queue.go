@@ -101,8 +101,6 @@ type Request struct {
 	Counts bool // of Ticket: it asks how many are ahead
 	// Pioneer, of Ticket, is for how long nobody is to draw after it. It cannot tell which ids it will need, and a rival's between two of its draws would pass it.
 	Pioneer time.Duration
-	// Early, of Ticket and Commit, says that some router may not yet report the locks on its rows.
-	Early bool
 
 	Lane     string // of Commit: its decider
 	Ticketed bool   // of Commit and Hold: it relies on a ticket
@@ -167,7 +165,6 @@ type txn struct {
 	crowded   bool          // a crowd of its kind has been waiting since
 
 	ticket *ticket
-	early  bool // as any of its requests has said
 	batch  *Batch
 	ended  bool      // while it was in a batch
 	cell   int       // it shares a batch only with members of the same one
@@ -211,7 +208,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	if r.Want != Hold || !t.near || t.held != nil {
 		t.began, t.spent, t.grants, t.crowded = now, min(r.Spent, mostSpent), q.grants, false
 	}
-	t.Request, t.since, t.rows, t.waited, t.early = r, now, nil, false, t.early || r.Early
+	t.Request, t.since, t.rows, t.waited = r, now, nil, false
 	if r.Want == Claim {
 		return
 	}

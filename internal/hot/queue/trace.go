@@ -1,16 +1,13 @@
 package queue
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Some who only lock a row cannot report that: a direct client, stored code that locks as it commits, and a client whose
 // router has yet to hear of the table. Each leaves its id in the row's xmax, until the next lock. So all who lock a row for
 // the queue tell it what they have found there, and what they have left.
 //
-// A foreign key's check leaves the same trace, and is no rival. So a stranger's id counts only if such an outsider may have
-// been at work in the store since the row was last looked at.
+// A foreign key's check leaves the same trace, and is no rival. So in a table that a key refers to, a stranger's id counts only
+// if an outsider is known to have been at work in the store since the row was last looked at. In any other it always does.
 
 // Trace is what a lock has found of the locks before it. The zero Trace tells nothing.
 type Trace struct {
@@ -32,21 +29,12 @@ func (q *Queue) Traced(now time.Time, name string, t Trace) {
 	}
 }
 
-// lastTrace is what the next must follow. Until all routers have heard of the row's table, any client may be an outsider.
-func (r *row) lastTrace() Trace {
-	early := func(t *txn) bool { return t.early }
-	if slices.ContainsFunc(r.tickets, early) || slices.ContainsFunc(r.batches, func(b *Batch) bool { return slices.ContainsFunc(b.members, early) }) {
-		return Trace{Own: r.trace.Own}
-	}
-	return r.trace
-}
-
 // follow notes a trace, and returns false if a rival may have had the row, at some time before ended.
 func (r *row) follow(t Trace, version uint32, ended time.Time) bool {
 	if t.Own == 0 {
 		return true
 	}
-	follows := t.Follows(r.lastTrace())
+	follows := t.Follows(r.trace)
 	if !follows {
 		if r.known && version == r.version {
 			r.strike(ended)

@@ -33,17 +33,16 @@ func (o Obstacle) Error() string { return string(o) }
 // Table is a table as one store defines it.
 type Table struct {
 	Target
-	Present    Target // whose digest leaves out any columns that are added later
-	Relation   *catalog.Relation
-	Obstacle   Obstacle
-	Files      string      // that hold its rows. TRUNCATE and VACUUM FULL change them, and no catalog tells of that.
-	Stale      atomic.Bool // a rehearsal has found other files
-	Referenced bool        // by a foreign key, whose checks lock its rows
-	Columns    []*Column
-	Checks     []string
-	Uniques    []Unique
-	Indexes    []Index
-	Triggers   []Trigger
+	Present  Target // whose digest leaves out any columns that are added later
+	Relation *catalog.Relation
+	Obstacle Obstacle
+	Files    string      // that hold its rows. TRUNCATE and VACUUM FULL change them, and no catalog tells of that.
+	Stale    atomic.Bool // a rehearsal has found other files
+	Columns  []*Column
+	Checks   []string
+	Uniques  []Unique
+	Indexes  []Index
+	Triggers []Trigger
 	// PlainParents are the tables that it refers to and that run none of the application's code.
 	PlainParents []string
 }

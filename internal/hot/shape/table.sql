@@ -23,7 +23,6 @@ SELECT json_build_object(
 'Digest', cleave.table_digest(c.oid, 32767),
 'Present', json_build_object('Width', relnatts, 'Digest', cleave.table_digest(c.oid, relnatts)),
 'Files', cleave.table_files(c.oid),
-'Referenced', cleave.is_referenced(c.oid),
 
 'Obstacle', CASE
     WHEN relkind NOT IN ('r', 'p') OR relpersistence <> 'p' OR relispartition

@@ -75,21 +75,16 @@ BEGIN
     END IF;
 END $$;
 
--- Two calls give the same number only if no such procedure, and no direct client, has run between them. A client that has come and
--- gone shows in the count of sessions, which is up to date before it leaves the list. Direct clients are left out for a table that
--- a key refers to, or each check of that key would pass for their lock.
+-- Two calls give the same number only if no such procedure has run between them, and a key refers to the table. In any other
+-- table no key's check can pass for a rival's lock, so anyone may be an outsider.
 CREATE FUNCTION cleave.outsiders(token text, rel text) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
-DECLARE
-    clients text;
 BEGIN
-    PERFORM cleave.require_token(token), pg_stat_clear_snapshot();
+    PERFORM cleave.require_token(token);
     IF NOT cleave.is_referenced(rel::regclass) THEN
-        SELECT string_agg(concat(pid, ' ', extract(epoch FROM CASE state WHEN 'idle' THEN state_change ELSE clock_timestamp() END)), ' ' ORDER BY pid)
-        INTO clients FROM cleave.direct_clients() c, pg_stat_get_activity(c);
-        clients := concat(clients, '/', (SELECT pg_stat_get_db_sessions(oid) FROM pg_database WHERE datname = current_database()));
+        RETURN hashtextextended(extract(epoch FROM clock_timestamp())::text, 0);
     END IF;
-    RETURN hashtextextended(concat_ws('/', clients,
+    RETURN hashtextextended(concat_ws('/',
         (SELECT min(clock_timestamp()) FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668050493),
         (SELECT number FROM cleave.disturbances WHERE name = decode('00', 'hex') || 'outsider'::bytea)), 0);
 END $$;

@@ -9,6 +9,7 @@ from typing import Any
 
 from crowd import Client, deferred, heat, run
 from outbox import SCHEMA
+from psycopg.conninfo import make_conninfo
 from rig import cluster, connect, verdict
 
 EVENT = "INSERT INTO events DEFAULT VALUES"
@@ -49,12 +50,14 @@ with cluster("shared", nodes=1) as c:
     routers, direct = c.routers(), c.primary("shared")["dsn"]
     connect(routers[0]).execute(SCHEMA + CODE)
     shopper, reader, other, outsider, wrong = Client(routers[0]), Client(routers[0]), Client(routers[1]), Client(direct), []
+    worker = Client(make_conninfo(direct, application_name="pg_dump"))
     other(RIVAL.format(table="coupons", n=0)).result()
     heat(routers[0])
     time.sleep(0.5)  # until then any stranger's lock would count
     whole = 0
     for name, case in {
         "a direct client": lambda: play((outsider, RIVAL)),
+        "one that, like a background worker, is not counted among the direct clients": lambda: play((worker, RIVAL)),
         "one that comes and goes": lambda: play((visitor, RIVAL)),
         "one whose trace another order overwrites": lambda: play((outsider, RIVAL), (other, SELL)),
         "a deferred trigger": lambda: play(earlier="INSERT INTO plain VALUES ({n})"),
