@@ -8,4 +8,4 @@
 - **Other causes, from the code:** A flip waits for open orders, so none finds its table moved, and a move changes nothing that a table's digest covers. An order that is shown an id
   and stalls for 1 s is passed, as the manual says. One whose connection to the first store opens over 0.1 s after its `BEGIN` lacks that store's `now()`, which is a known issue.
 - **Test:** The transcript `a_pioneer_draws_alone`. Seventeen cold starts on busy cores then had this failure in one, where the machine all but stood still.
-  So did 2 of 12,000 orders in a split that ran 14 s behind. Neither was traced.
+  So did 2 of 12,000 orders in a split that ran 14 s behind. [That has been traced](slow-stores-use-up-a-tickets-second.md).

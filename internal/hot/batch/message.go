@@ -13,7 +13,7 @@ import (
 )
 
 // method carries the version of these messages.
-const method = "hot/6"
+const method = "hot/7"
 
 // Request is what a router asks of the queue for one transaction.
 type Request struct {

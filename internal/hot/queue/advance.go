@@ -137,7 +137,7 @@ func (a *advance) clear(t *txn, r *row) bool {
 // isFree says whether no foreigner is known to hold a row. If that is in doubt, it has the row scouted.
 func (a *advance) isFree(r *row) bool {
 	if len(r.batches) == 0 && r.batch == nil && (r.state == unsure || r.state == foreign && a.now.Sub(r.seen) >= rescoutEvery) {
-		r.state, r.doubted, a.scouts = scouting, false, append(a.scouts, r.name)
+		r.state, r.doubted, r.scouted, a.scouts = scouting, false, a.now, append(a.scouts, r.name)
 	}
 	return r.state == free
 }

@@ -72,6 +72,7 @@ type lane struct {
 	draining bool
 	pace     time.Duration // how long the serial step takes
 	lead     time.Duration // how long a batch takes to get ready for it
+	slow     bool          // the last serial step took over slowStep
 	free     time.Time     // when all the batches under way should be through it
 }
 
@@ -84,6 +85,14 @@ func (l *lane) reckon(now time.Time) {
 
 // isDue says whether a batch that starts now would not have to wait for its turn.
 func (l *lane) isDue(now time.Time) bool { return !now.Add(l.lead).Before(l.free) }
+
+// depth is how many batches may be undecided. Where the serial step is slow, a store would end those that stood idle behind several.
+func (l *lane) depth() int {
+	if l.slow {
+		return slowDepth
+	}
+	return maxDepth
+}
 
 func smooth(mean, sample time.Duration) time.Duration {
 	return min(max(mean+(sample-mean)/8, minPace), maxPace)
@@ -136,7 +145,7 @@ func (a *advance) batchFor(t *txn) *Batch {
 		l = &lane{pace: minPace}
 		a.lanes[t.Lane] = l
 	}
-	if l.undecided >= maxDepth || l.undecided > 0 && (l.draining || !l.isDue(a.now)) {
+	if l.undecided >= l.depth() || l.undecided > 0 && (l.draining || !l.isDue(a.now)) {
 		return nil
 	}
 	if a.forming == nil {
@@ -185,6 +194,7 @@ func (b *Batch) drawsAfter(stamp uint64, r *row) bool {
 func (q *Queue) Ready(now time.Time, b *Batch) {
 	if b.ready = true; !b.Careful {
 		b.lane.lead = smooth(b.lane.lead, now.Sub(b.started))
+		q.tempo.note(now, now.Sub(b.started))
 	}
 	q.offerTurn(now, b)
 }
@@ -194,7 +204,7 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 		return
 	}
 	b.ready = false
-	turn := Turn{Batch: b, Go: (b.Careful || !b.stale) && !slices.ContainsFunc(b.members, func(t *txn) bool { return !t.inOrder(now) })}
+	turn := Turn{Batch: b, Go: (b.Careful || !b.stale) && !slices.ContainsFunc(b.members, func(t *txn) bool { return !q.inOrder(t, now) })}
 	for i := 0; turn.Go && i < len(b.members); i++ {
 		turn.Go = b.members[i].turn()
 	}
@@ -219,7 +229,7 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 	b.lane.undecided--
 	if o.Decided && !b.turned.IsZero() {
-		b.lane.pace = smooth(b.lane.pace, now.Sub(b.turned))
+		b.lane.pace, b.lane.slow = smooth(b.lane.pace, now.Sub(b.turned)), now.Sub(b.turned) > slowStep
 	}
 	for _, t := range b.members {
 		if k := t.ticket; k != nil && !o.commits(t) {
@@ -247,7 +257,7 @@ func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 		case o.Locked:
 			t.delays++
 		default:
-			t.resume = now.Add(o.Postpone)
+			t.resume, t.stranded = now.Add(o.Postpone), o.Postpone > 0
 		}
 	}
 	q.cells += 2

@@ -102,8 +102,12 @@ func (a *advance) keepPlace(t *txn, at func(*row) bool) {
 // stalled says whether a holder has waited long: for a row that one client keeps, or for rows that no longer change hands.
 // It lets a batch end that has its turn, and could miss the holder's lock.
 func (a *advance) stalled(t *txn) bool {
-	moves := func(r *row) bool { // a look that finds it held again is no such change
-		return a.now.Sub(r.seen) < holderPatience && r.state != foreign && (r.state != scouting || !r.occupied)
+	patience := holderPatience
+	if slices.ContainsFunc(t.rows, func(r *row) bool { return len(r.ahead(t)) > 0 }) { // it would pass those tickets
+		patience += (a.tempo.patience(a.now) - ticketPatience) / 2
+	}
+	moves := func(r *row) bool {                                            // a look that finds it held again is no such change
+		return a.now.Sub(r.seen) < patience && r.state != foreign && (r.state != scouting || !r.occupied)
 	}
 	return a.now.Sub(t.since) > holderPatience && !slices.ContainsFunc(t.rows, (*row).isTurned) && (a.isKeptOut(t) || !slices.ContainsFunc(t.rows, moves))
 }

@@ -31,7 +31,7 @@ import (
 
 // The bounds of waits. None of them is needed for a right answer.
 const (
-	ticketPatience = time.Second           // others wait this long for a ticket's client to commit
+	ticketPatience = time.Second           // others wait this long for a ticket's client to commit, unless the stores are slow
 	morePatience   = 50 * time.Millisecond // and this long for it to name further rows
 	holderPatience = 500 * time.Millisecond
 	// A wait here is no edge for a deadlock detector. So a transaction that others may be waiting for gives up.
@@ -56,9 +56,11 @@ const (
 	keptFor      = time.Second           // is what is known of a row that nobody wants, and a claim that has ended
 	contestedAt  = 3                     // foreigners in a row, after which batches lock first and draw afterwards
 
-	maxDepth = 4 // undecided batches of one lane
-	minPace  = time.Millisecond
-	maxPace  = 80 * time.Millisecond
+	maxDepth  = 4 // undecided batches of one lane
+	slowDepth = 2
+	slowStep  = 120 * time.Millisecond // maxDepth of these are about as long as a batch may stand idle in a store
+	minPace   = time.Millisecond
+	maxPace   = 80 * time.Millisecond
 )
 
 // ID names a transaction.
@@ -164,12 +166,13 @@ type txn struct {
 	grants    uint64        // as in Queue, at that time
 	crowded   bool          // a crowd of its kind has been waiting since
 
-	ticket *ticket
-	batch  *Batch
-	ended  bool      // while it was in a batch
-	cell   int       // it shares a batch only with members of the same one
-	resume time.Time // it starts no batch before
-	delays int
+	ticket   *ticket
+	batch    *Batch
+	ended    bool      // while it was in a batch
+	cell     int       // it shares a batch only with members of the same one
+	resume   time.Time // it starts no batch before
+	delays   int
+	stranded bool // its last batch has failed for want of a store
 }
 
 // Queue is the state of all rows that one process orders. The zero value is not usable.
@@ -190,6 +193,7 @@ type Queue struct {
 	grants   uint64    // how many holders have had their rows
 	vacated  uint64    // the pass that follows the last holder's end
 	joined   time.Time // when a member last asked for anything
+	tempo    tempo
 	cells    int
 	actions  []Action
 }

@@ -18,6 +18,7 @@ type row struct {
 	name     string
 	state    rowState
 	doubted  bool      // someone may have locked it since the last Scout was sent
+	scouted  time.Time // when that was
 	occupied bool      // a foreigner held it when it was last seen
 	seen     time.Time // when state last changed, or it last changed hands
 
@@ -71,6 +72,7 @@ func (q *Queue) Seen(now time.Time, name string, s Sighting) {
 	if r == nil || r.state != scouting {
 		return
 	}
+	q.tempo.raise(now, now.Sub(r.scouted))
 	r.follow(s.Trace, s.Version, s.Ended)
 	r.observe(s.Version, s.Settled)
 	if r.foundFree(now); s.Held {

@@ -29,14 +29,18 @@ func (k *ticket) place() uint64 { return max(k.number, k.first) }
 
 // worthWaiting says whether a transaction's ticket is likely to have its turn soon. One that waits for a row which is
 // held for long is not, or that row would stop all others.
-func (t *txn) worthWaiting(now time.Time) bool {
+func (q *Queue) worthWaiting(t *txn, now time.Time) bool {
 	stuck := t.Want != nothing && now.Sub(t.since) > agedAfter &&
 		slices.ContainsFunc(t.rows, func(r *row) bool { return r.occupied || r.heldLong(t, now) })
-	return t.ticket.holds() && now.Sub(t.ticket.issued) < ticketPatience && !stuck
+	patience := q.tempo.patience(now)
+	if t.Want == Commit && t.delays == 0 && !t.stranded { // its client has done its part
+		patience = mostPatience
+	}
+	return t.ticket.holds() && now.Sub(t.ticket.issued) < patience && !stuck
 }
 
 // inForce says whether those who come after a transaction's ticket should stay out of a batch for now.
-func (a *advance) inForce(t *txn) bool { return t.batch == nil && t.worthWaiting(a.now) }
+func (a *advance) inForce(t *txn) bool { return t.batch == nil && a.worthWaiting(t, a.now) }
 
 func (a *advance) issue(t *txn) {
 	k := t.ticket
@@ -225,11 +229,11 @@ func (a *advance) followsTicket(t *txn) bool {
 }
 
 // inOrder is false if a member is to wait for a ticket after all, because that one's batch has failed.
-func (t *txn) inOrder(now time.Time) bool {
+func (q *Queue) inOrder(t *txn, now time.Time) bool {
 	return !slices.ContainsFunc(t.rows, func(r *row) bool {
 		return slices.ContainsFunc(r.before(t.drawn()), func(other *txn) bool {
 			k := other.ticket
-			return other.batch != t.batch && other.Want == Commit && k.first != 0 && !k.turned && other.worthWaiting(now)
+			return other.batch != t.batch && other.Want == Commit && k.first != 0 && !k.turned && q.worthWaiting(other, now)
 		})
 	})
 }

@@ -19,6 +19,7 @@ import (
 //	end NAME
 //	run N          batch N asks for its turn, and when it has that, commits if the store lets it
 //	turn N         it only asks
+//	decide N       it commits, some time after it has had its turn
 //	fail N [halve] it fails before its turn
 //	store ROW [version=N] [held]   what someone else has made of a row
 //	overtaken      a foreigner reports that it has locked rows
@@ -69,6 +70,8 @@ func (s *story) play(t *testing.T, d *datadriven.TestData) string {
 	case "run", "turn":
 		s.running[s.batches[number-1]] = d.Cmd == "run"
 		s.Ready(s.now, s.batches[number-1])
+	case "decide":
+		s.decide(queue.Turn{Batch: s.batches[number-1]})
 	case "fail":
 		s.Done(s.now, s.batches[number-1], queue.Outcome{Halve: d.HasArg("halve")})
 	case "store":
