@@ -5,9 +5,11 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -51,10 +53,26 @@ func (d *ddl) planKeyChange(r *request) (*foreignkey.SchemaChange, error) {
 // finishKeyChange validates the keys that DDL has made, and lets the rest of the transaction write their tables.
 func (d *ddl) finishKeyChange(change *foreignkey.SchemaChange) error {
 	d.keys.enforcer().ForgetDropped(change)
+	if err := d.shareKeyOrder(); err != nil {
+		return err
+	}
 	if err := d.keys.enforcer().Validate(d.tx.Context(), change); err != nil || !change.Outdates(d.tx.View.Catalog) && d.tx.OwnCatalog() == nil {
 		return err
 	}
 	return d.keys.useOwnCatalog()
+}
+
+// shareKeyOrder has each store's own keys fire in the first store's order.
+func (d *ddl) shareKeyOrder() error {
+	others := slices.DeleteFunc(d.tx.Begun(), func(p *txn.Participant) bool { return p.Store.Index == 0 || !slices.Contains(p.Wrote, xact.Schema) })
+	if len(others) == 0 {
+		return nil
+	}
+	results, err := d.tx.Exec(d.tx.Participant(d.stores.First()), wire.Text(`SELECT cleave.key_order($1)`, d.token))
+	for i := 0; err == nil && results[0].Rows[0][0] != nil && i < len(others); i++ {
+		_, err = d.tx.Exec(others[i], wire.Text(`SELECT cleave.adopt_key_order($1, $2)`, d.token, string(results[0].Rows[0][0])))
+	}
+	return err
 }
 
 func (k *foreignKeys) useOwnCatalog() error {

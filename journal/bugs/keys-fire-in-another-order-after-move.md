@@ -6,4 +6,4 @@
 - **Fix:** They compare the OIDs as text.
 - **Test:** `test/finds/tools/keys-fire-in-another-order-after-move.py`.
 - **Cost:** None.
-- **What is left:** A key that is added after seeding has each store's own OID. If only one store's has grown a digit, the two order it differently, as a dump and restore of one PostgreSQL can.
+- **What it left:** [A key that is added after seeding](added-key-fires-in-another-order.md), since fixed.
