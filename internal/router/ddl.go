@@ -138,14 +138,6 @@ func (d *ddl) broadcast(stores []*store.Store, r *request, keys *foreignkey.Sche
 	return tag, d.finishKeyChange(keys)
 }
 
-// reconcile ends a store's share of a broadcast.
-func (d *ddl) reconcile(p *txn.Participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
-	if err := d.listKeys(p, keys); err != nil {
-		return err
-	}
-	return d.finishStore(p, stores, keys)
-}
-
 // listKeys learns from the first store which keys are between stores now.
 func (d *ddl) listKeys(p *txn.Participant, keys *foreignkey.SchemaChange) error {
 	if p.Store.Index != 0 || len(d.tx.View.Catalog.Groups) == 0 {
@@ -163,6 +155,7 @@ func (d *ddl) lastListed() *foreignkey.SchemaChange {
 	return d.listed
 }
 
+// finishStore ends a store's share of a broadcast.
 func (d *ddl) finishStore(p *txn.Participant, stores []*store.Store, keys *foreignkey.SchemaChange) error {
 	if len(stores) > 1 { // whoever has seen the commit in one store must find the new schema in all
 		p.NoteWrite(store.AllTables)

@@ -47,13 +47,16 @@ func (d *ddl) replayHidden(origin *txn.Participant) error {
 			return err
 		}
 	}
+	if err := d.listKeys(d.tx.Participant(stores[0]), keys); err != nil { // which must be the first to see a table change groups
+		return keys.Explain(err)
+	}
 	if len(stores) > 1 {
 		if _, err := d.tx.Exec(origin, wire.Text(`SELECT cleave.require_nothing_stranded($1)`, d.token)); err != nil {
 			return err
 		}
 	}
 	for _, at := range stores {
-		if err := d.reconcile(d.tx.Participant(at), stores, keys); err != nil {
+		if err := d.finishStore(d.tx.Participant(at), stores, keys); err != nil {
 			return keys.Explain(err)
 		}
 	}

@@ -18,23 +18,33 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 $$;
 
 -- In the first store, after DDL: follows keys that were renamed or dropped, and lists new ones that may join two stores.
+-- The keys of a table that has changed groups count as dropped and made anew.
 CREATE FUNCTION cleave.relist_stand_ins(token text) RETURNS json
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     known int[];
     scope oid[] := cleave.ddl_scope();
+    before cleave.placed[] := ARRAY(SELECT p FROM cleave.placed p WHERE relation::oid = ANY (scope));
+    regrouped oid[];
+    renewed oid[];
 BEGIN
     PERFORM cleave.require_token(token);
     PERFORM cleave.refresh_members(scope); -- a detached partition must be in its group by now
+    regrouped := ARRAY(SELECT relation FROM unnest(before) was FULL JOIN (SELECT * FROM cleave.placed WHERE relation::oid = ANY (scope)) now USING (relation)
+        WHERE was.group_id IS DISTINCT FROM now.group_id);
+    renewed := ARRAY(SELECT tgconstraint FROM unnest(regrouped) rel, LATERAL (SELECT tgconstraint FROM pg_trigger WHERE tgrelid = rel OFFSET 0) t
+        WHERE (SELECT contype = 'f' FROM pg_constraint WHERE oid = tgconstraint));
     UPDATE cleave.stand_ins s SET name = k.conname FROM pg_constraint k
     WHERE k.oid = s.key AND k.conrelid = s.child AND k.conname <> s.name AND cleave.is_recent(k.xmin);
     PERFORM cleave.remove_stand_in(s) FROM cleave.stand_ins s WHERE NOT EXISTS (
         SELECT FROM pg_constraint k
-        WHERE (k.conrelid, k.conname, k.contype) = (s.child, s.name, 'f') AND (k.oid = s.key OR NOT cleave.is_recent(k.xmin)));
+        WHERE (k.conrelid, k.conname, k.contype) = (s.child, s.name, 'f') AND (k.oid = s.key OR NOT cleave.is_recent(k.xmin))
+            AND k.oid <> ALL (renewed));
     known := ARRAY(SELECT id FROM cleave.stand_ins);
     INSERT INTO cleave.stand_ins (child, name, key, since)
     SELECT f.child, f.name, f.oid, (SELECT version FROM cleave.catalog)
-    FROM unnest(scope) rel, LATERAL (SELECT oid FROM pg_constraint WHERE conrelid = rel AND contype = 'f' AND cleave.is_recent(xmin) OFFSET 0) k,
+    FROM (SELECT k.oid FROM unnest(scope) rel, LATERAL (SELECT oid FROM pg_constraint WHERE conrelid = rel AND contype = 'f' AND cleave.is_recent(xmin) OFFSET 0) k
+        UNION SELECT unnest(renewed)) k,
         LATERAL (SELECT * FROM cleave.foreign_keys WHERE oid = k.oid OFFSET 0) f
     WHERE f.child_group <> f.parent_group AND cleave.key_ends_at_rest(ARRAY[child_group, parent_group], false) IS DISTINCT FROM 2
         AND NOT EXISTS (SELECT FROM cleave.stand_ins s WHERE (s.child, s.name) = (f.child, f.name))
