@@ -60,14 +60,15 @@ func errHiddenLock(at *store.Store) error {
 	return e
 }
 
-// leftoversQuery follows a statement. Reading pg_locks costs too much to ask of every trigger that fills in a template.
+// leftoversQuery follows a statement. Reading pg_locks costs too much to ask of every trigger that fills in a template,
+// unless there is a function for it to call that takes a lock.
 func (x *executor) leftoversQuery(r *request) wire.Query {
 	const temporary = `SELECT pg_catalog.pg_my_temp_schema() <> 0, pg_catalog.current_setting('cleave.ran_ddl', true), `
 	const roles = `cleave.holds_cursor(), cleave.holds_statement(), cleave.role_writes(), cleave.tables_made(), `
 	switch {
 	case !r.Opaque:
 		return wire.Query{SQL: temporary + `cleave.holds_cursor(), false, 0, NULL, false`}
-	case len(r.Writes) > 0 && !r.State.FreeSQL && !passesLock(r):
+	case len(r.Writes) > 0 && !r.State.FreeSQL && !passesLock(r) && !x.tx.View.Catalog.TakesLocks:
 		return wire.Query{SQL: temporary + roles + `false`}
 	case r.ranAt.Store.Index == 0:
 		return wire.Text(temporary+roles+`cleave.holds_lock($1)`, routersLock)

@@ -122,10 +122,9 @@ func (k *settingsKeeper) settingNames(r *request) []string {
 	if r.Kind == analyze.DDL {
 		return append(names, k.tx.View.Catalog.Settings...)
 	}
-	if !r.State.HidesSetting {
+	if !r.State.HidesSetting && !r.Opaque { // dynamic SQL can call any function
 		return names
 	}
-	k.custom.tried = k.lastSettingName.Load() + 1
 	for _, name := range k.tx.View.Catalog.Settings {
 		if !strings.HasSuffix(name, ".") {
 			names = append(names, name)
@@ -135,6 +134,10 @@ func (k *settingsKeeper) settingNames(r *request) []string {
 			names = append(names, name+word)
 		}
 	}
+	if !r.State.HidesSetting {
+		return names
+	}
+	k.custom.tried = k.lastSettingName.Load() + 1
 	return append(names, k.readSettings.Keys()...)
 }
 

@@ -142,6 +142,9 @@ func (c *clock) shareTime(r *request) error {
 	if err := c.shareWithBlock(r); err != nil {
 		return err
 	}
+	if err := c.shareWithDynamicSQL(r); err != nil {
+		return err
+	}
 	t := r.Time
 	if !t.Any() && !c.usesTemporary(r.Plan) {
 		return nil

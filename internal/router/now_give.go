@@ -81,6 +81,37 @@ func (c *clock) shareWithBlock(r *request) error {
 	})
 }
 
+// shareWithDynamicSQL is for the stored code and defaults that it may reach, which no plan shows. Mostly it reaches none, so
+// a transaction that has not read its time yet is not failed for being too late for the first store's.
+func (c *clock) shareWithDynamicSQL(r *request) error {
+	if !r.Opaque || r.Kind == analyze.DDL || r.Time.Own || len(c.tx.View.Seeded) < 2 || !c.schemaReadsTime() {
+		return nil
+	}
+	home, err := c.mainHome(r)
+	if err != nil {
+		return err
+	}
+	p := c.tx.Participant(home)
+	switch {
+	case c.from == p:
+	case home.Index == 0 && !c.read && c.tooLateFor(p):
+		return nil
+	case home.Index == 0:
+		if err := c.takeTimeOf(home); err != nil {
+			return err
+		}
+	case c.from == nil && c.now == nil:
+		c.from = p
+	default:
+		if err := c.readClock(); err != nil {
+			return err
+		}
+		c.tellStores()
+	}
+	c.read, c.loose = true, false
+	return nil
+}
+
 func (c *clock) schemaReadsTime() bool {
 	timed := func(column *catalog.Column) bool {
 		return column.Default != nil && column.Default.Clock != catalog.NoClock

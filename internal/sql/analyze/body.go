@@ -1,8 +1,6 @@
 package analyze
 
 import (
-	"encoding/json"
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -20,7 +18,7 @@ type body struct {
 	commits    bool
 	catches    bool     // it has a handler for the violation of a foreign key
 	freeSQL    bool     // some of its dynamic SQL starts with no constant
-	strings    []string // its string constants, with their quotes
+	strings    []string // its string constants, with their quotes, and what is unread
 	unread     []string // the parts that could not be parsed
 }
 
@@ -48,51 +46,30 @@ func (c *Cache) UnreadNames(f *catalog.Function) (names []string) {
 	return names
 }
 
-var rowType = regexp.MustCompile(`(?i)[\w."]+\s*%\s*rowtype`)
-
 func parseBody(f *catalog.Function) (b body) {
 	if f.Language == "sql" {
 		b.add(f.Source)
 		return b
 	}
 	b.catches = catchesViolation(f.Source)
-	if tooDeep(f.Source) || nesting(f.Source) > maxDepth {
-		return body{opaque: true, catches: b.catches, unread: []string{f.Source}}
+	if tree := parsePLpgSQL(f); tree != nil {
+		b.collect(tree)
+	} else {
+		b.leaveUnread(f.Source)
+		b.freeSQL, b.commits = runsDynamicSQL.MatchString(f.Source), endsTransaction.MatchString(f.Source)
 	}
-	header := fmt.Sprintf("FUNCTION f(%s) RETURNS %s", f.Arguments, f.Result)
-	if f.Result == "" {
-		header = fmt.Sprintf("PROCEDURE f(%s)", f.Arguments)
-	}
-	// The parser has no catalog, so it knows a variable to have fields only if it is a record.
-	source := strings.ReplaceAll(rowType.ReplaceAllString(withCursors(f), "record"), "'", "''")
-	text, err := pg.ParsePlPgSqlToJSON("CREATE " + header + " LANGUAGE plpgsql AS '" + source + "'")
-	var tree any
-	if err != nil || json.Unmarshal([]byte(text), &tree) != nil {
-		return body{opaque: true, catches: b.catches, unread: []string{f.Source}}
-	}
-	b.collect(tree)
-	b.strings = stringsOf(f.Source)
+	b.strings = append(b.strings, stringsOf(f.Source)...)
 	return b
 }
 
-var cursorArgument = regexp.MustCompile(`(?:^|, )(?:(?:IN|OUT|INOUT) )?("[^"]+"|\w+) refcursor\b`)
+var (
+	runsDynamicSQL  = regexp.MustCompile(`(?i)\bexecute\b`)
+	endsTransaction = regexp.MustCompile(`(?i)\b(commit|rollback)(\s+and\s+(no\s+)?chain)?\s*;`)
+)
 
-// withCursors declares a function's refcursor arguments again in a block around it, where the parser knows their type.
-func withCursors(f *catalog.Function) string {
-	var declarations strings.Builder
-	for _, m := range cursorArgument.FindAllStringSubmatch(f.Arguments, -1) {
-		declarations.WriteString(m[1] + " refcursor; ")
-	}
-	if declarations.Len() == 0 || strings.HasPrefix(strings.TrimSpace(f.Source), "#") {
-		return f.Source
-	}
-	end := 0
-	for t := next(f.Source, 0); t.kind != endToken; t = next(f.Source, t.end) {
-		if end = t.end; f.Source[t.start] == ';' {
-			end = t.start
-		}
-	}
-	return "DECLARE " + declarations.String() + "BEGIN " + f.Source[:end] + "; END"
+// leaveUnread has a text that cannot be parsed searched as dynamic SQL is.
+func (b *body) leaveUnread(text string) {
+	b.opaque, b.unread, b.strings = true, append(b.unread, text), append(b.strings, text)
 }
 
 var violationConditions = []string{
@@ -118,21 +95,10 @@ func catchesViolation(source string) bool {
 	return false
 }
 
-// nesting bounds how deep the blocks of a PL/pgSQL body go.
-func nesting(source string) (n int) {
-	for t := next(source, 0); t.kind != endToken; t = next(source, t.end) {
-		switch strings.ToLower(source[t.start:t.end]) {
-		case "begin", "if", "loop", "case":
-			n++
-		}
-	}
-	return n
-}
-
 func (b *body) add(sql string) {
 	trees, err := Parse(sql)
 	if err != nil {
-		b.opaque, b.unread = true, append(b.unread, sql)
+		b.leaveUnread(sql)
 	}
 	for _, tree := range trees {
 		b.statements = append(b.statements, tree.Stmt)

@@ -160,6 +160,16 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 	case f.Language != "c" && f.Language != "internal" || f.Extension == "tablefunc":
 		a.plan.Opaque = true
 	}
+	if !slices.Contains([]string{"sql", "plpgsql", "c", "internal"}, f.Language) && !f.Immutable {
+		a.foreignCode(f.Source)
+	}
+}
+
+// foreignCode searches a source in another language as dynamic SQL is searched.
+func (a *analysis) foreignCode(source string) {
+	b := body{opaque: true, strings: []string{source}}
+	a.dynamicSQL(b)
+	a.quoted(b)
 }
 
 func (a *analysis) builtin(name string) {
@@ -211,11 +221,13 @@ func (a *analysis) body(s scope, f *catalog.Function, b body) {
 func (a *analysis) do(s scope, n *pg.DoStmt) {
 	a.pinAll = a.pinAll || s.own
 	a.plan.SessionState = true
-	if language := option(n.Args, "language"); language != nil && language.Arg.GetString_().GetSval() != "plpgsql" {
+	source := option(n.Args, "as").GetArg().GetString_().GetSval()
+	if language := option(n.Args, "language").GetArg().GetString_().GetSval(); language != "" && language != "plpgsql" {
 		a.opaque()
+		a.foreignCode(source)
+		a.stateInFunction(&catalog.Function{Language: language, Source: source, Volatile: true, Resets: catalog.ResetsIn(source)})
 		return
 	}
-	source := option(n.Args, "as").GetArg().GetString_().GetSval()
 	f := &catalog.Function{Language: "plpgsql", Result: "void", Source: source, Resets: catalog.ResetsIn(source)}
 	a.stateInFunction(f)
 	a.body(scope{path: s.path, fixed: true, afresh: true}, f, parseBody(f))

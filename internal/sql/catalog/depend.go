@@ -27,6 +27,8 @@ var (
 // AsksClient matches a text that may call inet_client_addr, inet_client_port or current_query.
 var AsksClient = regexp.MustCompile(`(?i)inet_client_|current_query`)
 
+var advisory = regexp.MustCompile(`(?i)_advisory_`)
+
 // keepOwnClock marks an expression that cleave.share_time leaves alone.
 func (d *Dependencies) keepOwnClock() {
 	if d.Fixed = true; d.Clock != NoClock {

@@ -1,0 +1,8 @@
+# A function that dynamic SQL called was not followed
+
+- **Found by:** An outside test of clients and SQL, run by a model. The time was found by the test for that.
+- **How it showed:** After `EXECUTE format('SELECT %I($1)', handler)`, the handler's custom setting was lost, its advisory lock was taken in another store than the first, and its `now()` was that store's own.
+- **Cause:** Only the caller's own strings were searched.
+- **Fix:** After any dynamic SQL the router reads back the settings that stored code names, and looks for locks if any function takes one. If the schema reads the time, the store is told the transaction's, or the transaction takes the first store's.
+- **Test:** `test/finds/sql/function-that-is-hard-to-read-keeps-its-effects.py`.
+- **Cost:** A read of `pg_locks` after a trigger's dynamic SQL. The first store's dynamic SQL can give `40001` once, as its triggers can.
