@@ -244,7 +244,7 @@ func (c *compiler) loadParamTypes(ctx context.Context) error {
 	return c.err
 }
 
-// functions returns those that the statement may call, by name or by an operator.
+// functions returns those that the statement may call, by name, by an operator, as a field or by a cast.
 func (c *compiler) functions() (all []*catalog.Function) {
 	for _, call := range find[*pg.FuncCall](c.tree) {
 		all = append(all, c.overloads(call)...)
@@ -253,7 +253,7 @@ func (c *compiler) functions() (all []*catalog.Function) {
 		_, op := analyze.SplitName(e.Name)
 		all = append(all, c.catalog.Operators(op)...)
 	}
-	return all
+	return append(all, c.Cache.CalledUnseen(c.tree, c.Statement.Plan)...)
 }
 
 // requiredHome returns the store of the tables that cannot be fetched, or Anywhere.

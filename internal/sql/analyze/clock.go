@@ -140,7 +140,6 @@ func TakesDefaults(n *pg.InsertStmt) bool {
 // IsSpelled says whether a column's default reads the time, and means the same when it is written into an INSERT: it has one
 // value for the whole statement, whenever it is evaluated, and names nothing that the caller might not be allowed to.
 func IsSpelled(c *catalog.Column) bool {
-	const firstUserOID = 16384
 	d := c.Default
 	return d != nil && d.Clock == catalog.SharedClock && c.TypeOID < firstUserOID && !c.Domain && len(d.Sequences) == 0 &&
 		!slices.ContainsFunc(d.Functions, func(f *catalog.Function) bool { return !f.Builtin || f.Volatile })

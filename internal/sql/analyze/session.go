@@ -151,6 +151,9 @@ var (
 func (a *analysis) stateInStatement(tree *pg.Node) {
 	l := &a.plan.State
 	l.Stays = l.Stays || tree.GetLoadStmt() != nil
+	if p := a.plan; l.Calls && p.Kind != DDL && slices.Contains(p.Settings, "search_path") && (p.Unknown || len(p.Reads)+len(p.Writes) > 0) {
+		a.opaque() // its functions' names may mean other tables by then
+	}
 	if a.plan.Kind == DDL {
 		a.plan.Time.Words = slices.ContainsFunc(Find[*pg.A_Const](tree), func(n *pg.A_Const) bool { return HasTimeWord(n.GetSval().GetSval()) })
 	}

@@ -1,0 +1,8 @@
+# A join with a computed column saw half a transaction
+
+- **Found by:** An outside test of clients and SQL, run by a model.
+- **How it showed:** One answer in four was torn, if a `STABLE` function that reads a table was called as `a.balance` or `a::int`.
+- **Cause:** The join looked for functions only in calls and operators, so this one read at a later moment than the fetches.
+- **Fix:** It also counts fields, and the casts from a type of its tables or to a type that it names.
+- **Test:** `test/finds/sql/join-with-computed-column-sees-half-a-transaction.py`.
+- **Cost:** Such a join is refused where the plain call is.
