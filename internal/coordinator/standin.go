@@ -14,18 +14,18 @@ const standInEvery = 250 * time.Millisecond
 
 // StandIn does the work that cannot wait for a coordinator, whenever absent says that there is none, until ctx ends. It is for
 // routers. They would otherwise pile decisions up, and wait for good for the locks of one that is lost. It leaves alone a store
-// on which the router has no lease.
-func StandIn(ctx context.Context, stores *store.Set, absent func() bool) {
+// on which the router has no lease. HeldUp is as in Coordinator.
+func StandIn(ctx context.Context, stores *store.Set, absent func() bool, heldUp func(context.Context) bool) {
 	c := withRosters(stores)
 	for _, s := range stores.All() {
 		settler := &settler{Coordinator: c, store: s}
 		settle := func(ctx context.Context, g *store.Grant) error {
-			if waits, err := waitsForPrepared(ctx, g); !waits {
+			if waits, err := waitsForPrepared(ctx, g, heldUp(ctx)); !waits {
 				return err
 			}
 			return settler.step(ctx, g)
 		}
-		reaper, clock := &reaper{store: s, roster: c.rosters[s.Name]}, &eraClock{stores: stores, store: s}
+		reaper, clock := &reaper{store: s, roster: c.rosters[s.Name], heldUp: heldUp}, &eraClock{stores: stores, store: s}
 		for _, step := range []func(context.Context, *store.Grant) error{reaper.step, settle, clock.step} {
 			go func() {
 				for sleep.For(ctx, standInEvery) {
@@ -44,11 +44,11 @@ func StandIn(ctx context.Context, stores *store.Set, absent func() bool) {
 	}
 }
 
-// waitsForPrepared says whether a prepared transaction holds a backend up.
-func waitsForPrepared(ctx context.Context, g *store.Grant) (waits bool, err error) {
+// waitsForPrepared says whether a prepared transaction holds a backend up, or could be the cause of a wait that no store shows.
+func waitsForPrepared(ctx context.Context, g *store.Grant, unseen bool) (waits bool, err error) {
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
 	defer cancel()
 	err = g.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM pg_prepared_xact())
-		AND EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE CASE WHEN wait_event_type = 'Lock' THEN 0 = ANY (pg_blocking_pids(pid)) END)`).Scan(&waits)
+		AND ($1 OR EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE CASE WHEN wait_event_type = 'Lock' THEN 0 = ANY (pg_blocking_pids(pid)) END))`, unseen).Scan(&waits)
 	return waits, err
 }

@@ -106,7 +106,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 		return errors.Join(err, listener.Close())
 	}
 	r.orders = orders
-	coordinator.StandIn(r.life, r.stores, func() bool { return !r.coordinators.Reaches(rpc.AnyStore) })
+	coordinator.StandIn(r.life, r.stores, func() bool { return !r.coordinators.Reaches(rpc.AnyStore) }, r.BatchHeldUp)
 	process.Handle("GET "+serve.HotRowsPage, http.HandlerFunc(r.showHotRows))
 	go r.hot.heat.Share(r.life, r.coordinators)
 	go r.hot.pause.Share(r.life, r.coordinators)
