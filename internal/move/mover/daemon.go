@@ -25,6 +25,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, jobs *control.Clie
 	defer running.Wait()
 	running.Go(func() { sweep(ctx, stores, jobs) })
 	running.Go(func() { sweepArrivals(ctx, stores) })
+	running.Go(func() { sweepWitnessed(ctx, stores) })
 	workers := map[string]*worker{}
 	for records := range jobTable(jobs).Watch(ctx) {
 		for _, r := range records {
