@@ -15,6 +15,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
@@ -52,6 +53,21 @@ func (d *ddl) admitWhileMoving(r *request) error {
 	for _, rel := range r.Writes {
 		if tables[rel.Root.Group] != nil && !r.NoTransaction {
 			if _, err := d.tx.Locate(rel.Root, true); err != nil {
+				return err
+			}
+		}
+	}
+	return d.enterForRename(tree.GetRenameStmt())
+}
+
+// enterForRename enters the moving groups that have a sequence in a schema which is renamed, since a hand-over names those.
+func (d *ddl) enterForRename(rename *pg.RenameStmt) error {
+	if rename.GetRenameType() != pg.ObjectType_OBJECT_SCHEMA {
+		return nil
+	}
+	for _, rel := range d.tx.View.Catalog.Relations {
+		if rel.Kind == catalog.Sequence && rel.Schema == rename.Subname && d.tx.View.Place(rel.Group).Peer != "" {
+			if _, err := d.tx.Locate(rel, true); err != nil {
 				return err
 			}
 		}

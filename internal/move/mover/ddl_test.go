@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/move/mover"
@@ -93,6 +94,35 @@ func TestPartitionsComeAndGoWhileTheirTableMoves(t *testing.T) {
 	require.EqualValues(t, 2, c.number(conn, `SELECT count(*) FROM later_2`))
 	require.Zero(t, c.number(c.relay("shared"), `SELECT (SELECT count(*) FROM later_2) + (SELECT count(*) FROM order_events)`))
 	require.NoError(t, l.end())
+}
+
+func TestASchemasRenameWaitsOutAFlip(t *testing.T) {
+	c := start(t, clustertest.Options{})
+	conn := c.Connect(0)
+	c.exec(conn, `CREATE SCHEMA one; ALTER SEQUENCE tickets SET SCHEMA one`)
+	c.Run("move", "orders", "--to", "orders")
+	trap := c.Arm("flip/hand-over", clustertest.Pause)
+	flipped := c.background("flip", "orders")
+	paused := trap.Wait()
+	c.exec(conn, `ALTER SCHEMA one RENAME TO two`)
+	c.Resume(paused)
+	require.NoError(t, flipped())
+	require.EqualValues(t, 1, c.number(conn, `INSERT INTO orders DEFAULT VALUES RETURNING ticket`))
+}
+
+func TestNotesOfOldDDLAreDropped(t *testing.T) {
+	c := start(t, clustertest.Options{})
+	c.Run("move", "orders", "--to", "orders")
+	const notes = `SELECT count(*) FROM cleave.witnessed`
+	conn, first, other := c.Connect(0), c.direct("shared"), c.direct("orders")
+	limit := c.number(first, notes) + c.number(other, notes) + 100
+	for range 100 {
+		c.exec(conn, `CREATE OR REPLACE VIEW latest AS SELECT max(id) FROM customers`)
+	}
+	c.await("the notes to be dropped", func(mover.GroupStatus) bool { return c.number(first, notes)+c.number(other, notes) < limit })
+	for _, store := range []*pgx.Conn{first, other} {
+		require.Zero(t, c.number(store, `SELECT count(*) FROM cleave.unwitnessed JOIN pg_rewrite ON oid = objid AND ev_class = 'latest'::regclass`))
+	}
 }
 
 func TestAFlipWaitsForAConcurrentIndexChange(t *testing.T) {

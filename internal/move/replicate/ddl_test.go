@@ -3,12 +3,14 @@ package replicate
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	"github.com/stretchr/testify/require"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store/fence"
 )
 
 const pastSeals = `SELECT cleave.broadcast(token, true) FROM cleave.meta; `
@@ -236,4 +238,24 @@ func TestTheRelayIsNeverPartOfADeadlock(t *testing.T) {
 	END $$`, pid))
 	err = <-emptied
 	require.Equal(t, sqlstate.LockNotAvailable, sqlstate.Of(err), "%v", err)
+}
+
+// A hand-over names the sequences.
+func TestASchemaWithASequenceIsNotRenamedInAFlip(t *testing.T) {
+	m := newMove(t, `CREATE SCHEMA ids; CREATE SEQUENCE ids.t; CREATE TABLE t (id int PRIMARY KEY DEFAULT nextval('ids.t'))`, `INSERT INTO t DEFAULT VALUES`)
+	m.follow()
+	ctx, source := t.Context(), m.system(m.owner)
+	const rename = `ALTER SCHEMA ids RENAME TO numbers`
+	open, err := m.owner.app.Begin(ctx)
+	require.NoError(t, err)
+	defer func() { _ = open.Rollback(ctx) }()
+	_, err = open.Exec(ctx, rename)
+	require.NoError(t, err)
+	attempt, err := fence.Hold(ctx, source, 1, 1, m.follower.Name)
+	require.NoError(t, err)
+	require.Error(t, fence.Raise(ctx, source, 1, attempt, 50*time.Millisecond))
+	require.NoError(t, open.Rollback(ctx))
+	require.NoError(t, fence.Raise(ctx, source, 1, attempt, patience))
+	_, err = m.owner.app.Exec(ctx, rename)
+	require.Equal(t, sqlstate.StaleEpoch, sqlstate.Of(err))
 }

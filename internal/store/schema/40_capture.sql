@@ -440,7 +440,8 @@ DECLARE
             JOIN pg_depend d ON d.refclassid = 'pg_type'::regclass AND d.refobjid IN (t.oid, t.typarray) AND d.deptype = 'n'
             WHERE c.oid = ANY (locked));
 BEGIN
-    PERFORM cleave.enter_for_ddl(locked);
+    PERFORM cleave.enter_for_ddl(locked || CASE tag WHEN 'ALTER SCHEMA' THEN ARRAY( -- which locks nothing, and a hand-over names the sequences
+        SELECT c.oid FROM pg_event_trigger_ddl_commands() JOIN pg_class c ON relnamespace = objid AND relkind = 'S') END);
     IF narrow AND NOT locked && ARRAY(SELECT relation FROM cleave.to_capture UNION ALL SELECT relation FROM cleave.captured) THEN
         RETURN;
     END IF;
