@@ -128,10 +128,16 @@ func (c *clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
 
 // shareTime makes a statement see its transaction's time.
 func (c *clock) shareTime(r *request) error {
+	if err := c.equateStatementTime(r); err != nil {
+		return err
+	}
 	if !runsQuery(r) || r.alone && r.Time.Cascades == nil && r.Kind != analyze.DDL && !c.spreadsWords(r) {
 		return nil
 	}
 	if c.asked = time.Since(c.tx.Started); c.habit == nil {
+		if c.tx.Alone || c.tx.state == implicit && !c.tx.Connected() { // the delay is the router's own, and there was no BEGIN to be true to
+			c.asked = 0
+		}
 		if err := c.chooseClock(r); err != nil {
 			return err
 		}

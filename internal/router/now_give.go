@@ -112,6 +112,25 @@ func (c *clock) shareWithDynamicSQL(r *request) error {
 	return nil
 }
 
+// equateStatementTime is for a simple query that is a whole transaction and reads both times. On PostgreSQL they are equal, and clients
+// tell by that whether they are in a block. In a store it follows the router's BEGIN. A write is left alone, so that its text and its
+// table's defaults agree.
+func (c *clock) equateStatementTime(r *request) error {
+	const function = "statement_timestamp"
+	if !r.simple || !r.alone || !r.Time.Clock || !r.Time.InText || r.Kind != analyze.Select || len(r.Writes) > 0 {
+		return nil
+	}
+	return c.rewriteTree(r, func(tree *pg.Node) (bool, error) {
+		return analyze.ReplaceCalls(tree, func(n *pg.Node) (string, string) {
+			call := n.GetFuncCall()
+			if schema, name := analyze.SplitName(call.GetFuncname()); name != function || schema != "" && schema != "pg_catalog" || call.Args != nil {
+				return "", ""
+			}
+			return function, "CURRENT_TIMESTAMP"
+		}), nil
+	})
+}
+
 func (c *clock) schemaReadsTime() bool {
 	timed := func(column *catalog.Column) bool {
 		return column.Default != nil && column.Default.Clock != catalog.NoClock
