@@ -19,6 +19,7 @@ func (s *session) commit() error {
 	tx := &s.tx
 	s.deferral.teachHabits()
 	if err := s.listening(s.executor.commitWrites); err != nil {
+		err = s.concealLostIDs(err)
 		s.rollback()
 		return err
 	}
@@ -150,7 +151,10 @@ func (s *session) rollBackKeepingIDs() (err error) {
 		s.forgetPortals()
 		return nil
 	}
-	drawn := s.shownDraws()
+	var drawn map[*store.Store]int64
+	if !s.tx.Alone { // which has kept what it has shown
+		drawn = s.shownDraws()
+	}
 	s.tx.RollBack()
 	if s.keeper.setEnv(s.tx.env); s.tx.commitsWithin {
 		s.keepSettings()
@@ -164,7 +168,7 @@ func (s *session) rollBackKeepingIDs() (err error) {
 
 // shownDraws returns the stores whose ids the client may have seen, and could store in another, each with its server's run.
 func (s *session) shownDraws() map[*store.Store]int64 {
-	if s.tx.Alone || s.tx.View == nil || len(s.tx.View.Seeded) < 2 {
+	if s.tx.View == nil || len(s.tx.View.Seeded) < 2 {
 		return nil
 	}
 	runs := map[*store.Store]int64{}

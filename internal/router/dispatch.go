@@ -69,6 +69,8 @@ func (s *session) dispatch(r *request) (string, error) {
 		} else if failedAt = cmp.Or(failedAt, time.Now()); !s.mayRepeat(err) || !s.out.Unsent(start) || !s.tx.PauseSince(failedAt) {
 			if !r.simple && sqlstate.IsRefusal(err) { // PostgreSQL would have failed the Sync
 				s.sendTag(tag)
+			} else if !sqlstate.IsRefusal(err) && draws(r.Plan) { // those ids may be given again
+				s.out.RetractRows(start)
 			}
 			return "", err
 		}

@@ -16,12 +16,16 @@ type relay struct {
 	simple  bool
 	convoy  *convoy    // set while a pipeline has followers
 	copying chan error // set while a goroutine reads the client's COPY data
+
+	drawing *drawing // set while it receives an answer that may show ids
 }
 
 // receive sends the participant's pipeline, in which one step is relayed, and returns that step's tag.
 func (rl *relay) receive(p *txn.Participant, r *request) (string, error) {
 	rl.simple = r.simple
+	rl.drawing = rl.session.beginDrawing(p)
 	results, err := rl.session.tx.Receive(p, rl)
+	err, rl.drawing = rl.drawing.end(err), nil
 	if rl.copying != nil {
 		if copyErr := <-rl.copying; err == nil {
 			err = copyErr
@@ -50,12 +54,17 @@ func (rl *relay) Message(kind byte, body []byte) error {
 	if kind == 'n' && rl.simple || rl.convoy != nil && !rl.convoy.admit(kind) {
 		return nil
 	}
-	s.out.Message(kind, body)
+	if s.out.Message(kind, body); rl.drawing != nil {
+		return rl.drawing.flushIfDue()
+	}
 	return s.out.FlushIfFull()
 }
 
 func (rl *relay) Notice(n *pgconn.Notice) {
 	s := rl.session
+	if rl.drawing != nil {
+		defer func() { _ = rl.drawing.flushIfDue() }()
+	}
 	if n.Code == sqlstate.KeyNote {
 		s.keys.noteKey(n)
 		return
@@ -72,13 +81,22 @@ func (rl *relay) Notice(n *pgconn.Notice) {
 	}
 	s.attempt.told = true
 	s.out.Notice((*pgconn.Notice)(wire.Encoded((*pgconn.PgError)(n), s.env.encoding)))
-	_ = s.out.Flush() // a client that has gone is noticed at the next read
+	if rl.drawing != nil {
+		rl.drawing.told = true
+	} else if !s.mayShowIDs() { // or it follows once the statement has ended
+		_ = s.out.Flush() // a client that has gone is noticed at the next read
+	}
 }
 
 func (rl *relay) CopyIn(response []byte, send func([]byte) error) {
 	s := rl.session
 	s.out.Message('G', response)
+	safe := s.out.Safe // nothing has been drawn yet, and the client must be asked
+	s.out.Safe = nil
 	_ = s.out.Flush() // the read below fails too
+	if s.out.Safe = safe; rl.drawing != nil {
+		rl.drawing.unsent = s.out.Mark()
+	}
 	done := make(chan error, 1)
 	rl.copying = done
 	go func() { done <- feedCopy(s.in, s.attempt.copied, send) }()

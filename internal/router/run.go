@@ -181,6 +181,7 @@ func (x *executor) runInSeveral(homes []*store.Store, r *request) (string, error
 // noteUse records what a statement may do to a participant.
 func (x *executor) noteUse(p *txn.Participant, r *request) {
 	x.tx.NoteUse(p, r.Plan)
+	x.tx.unkept.note(r.Plan)
 	x.deferral.footing.noteStatement(r)
 	p.MustDecide = p.MustDecide || x.usesTemporary(r.Plan)
 	x.notes(p).firesLate = x.notes(p).firesLate || x.firesLate(r.Plan)

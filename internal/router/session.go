@@ -254,7 +254,7 @@ func shiftPosition(err error, by int) error {
 // fail reports an error, which ends an implicit transaction and dooms an explicit one.
 func (s *session) fail(err error) {
 	err = cmp.Or(s.deferral.fillHoles(), err) // a statement that left a hole came earlier
-	e := s.tx.Explain(err)
+	e := s.tx.Explain(s.concealLostIDs(err))
 	s.countError(err, e)
 	if s.committedEarly {
 		e = afterEarlyCommit(e)

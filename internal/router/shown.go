@@ -63,11 +63,11 @@ func (s *session) dispatchInside(r *request) (string, error) {
 func (s *session) keepingDraws(source *analyze.Plan, more func() (string, error)) func() (string, error) {
 	return func() (string, error) {
 		start := s.out.Mark()
+		s.tx.unkept.note(cmp.Or(source, anyDraw))
 		tag, err := more()
 		if err != nil {
 			return "", err
 		}
-		s.tx.unkept.note(cmp.Or(source, &analyze.Plan{Opaque: true}))
 		if err = s.keepDraws(); err != nil {
 			s.out.RetractRows(start)
 		}
@@ -80,7 +80,7 @@ func (w *writes) keepDraws(end int) error {
 	for _, st := range w.steps {
 		w.s.tx.unkept.note(st.Plan)
 	}
-	if !slices.ContainsFunc(w.steps[:end], func(st *step) bool { return showsRows(st.Plan) || w.s.attempt.told }) {
+	if !w.s.attempt.told && !slices.ContainsFunc(w.steps[:end], func(st *step) bool { return showsRows(st.Plan) }) {
 		return nil
 	}
 	return w.s.keepDraws()

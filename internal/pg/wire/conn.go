@@ -227,6 +227,9 @@ func RequestCancel(ctx context.Context, conn net.Conn, request *pgproto3.CancelR
 // MayBeCancelled says whether Cancel has given up on a request, which could yet stop any later statement.
 func (c *Conn) MayBeCancelled() bool { return c.cancelled.Load() }
 
+// Awaited says whether a reply that is being received has no further message that has arrived.
+func (c *Conn) Awaited() bool { return !c.in.HasMessage() && c.Quiet() }
+
 // Quiet says whether an idle connection is intact and has nothing to read. A server writes to one only to end it.
 func (c *Conn) Quiet() (quiet bool) {
 	socket := c.net

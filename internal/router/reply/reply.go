@@ -21,6 +21,7 @@ type Output struct {
 	To       io.Writer
 	HasHoles func() bool // says whether an answer is still to be inserted; nothing is sent until it is
 	Stands   func() bool // is set while the answer depends on a proof; it is sent only if this is true
+	Safe     func() bool // is set while the answer may show ids; it waits until they would survive a failover, or says that they will not
 
 	flushes int
 }
@@ -83,9 +84,9 @@ func (o *Output) FlushIfFull() error {
 	return o.Flush()
 }
 
-// Flush sends the output, unless it has holes or does not stand.
+// Flush sends the output, unless it has holes, does not stand or is not safe.
 func (o *Output) Flush() error {
-	if o.Empty() || o.HasHoles() || o.Stands != nil && !o.Stands() {
+	if o.Empty() || o.HasHoles() || o.Stands != nil && !o.Stands() || o.Safe != nil && !o.Safe() {
 		return nil
 	}
 	o.flushes++

@@ -2,7 +2,6 @@
 """An id that a statement has shown without succeeding, in its error or in a notice ahead of its end, and that another session has
 stored in another store, is not given again after a failover. CONTROL=1 lets the log reach the standbys.
 """
-# Expected to fail, by a race.
 import contextlib
 import pathlib
 import signal

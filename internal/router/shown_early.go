@@ -1,0 +1,91 @@
+package router
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/reply"
+	"cleave/internal/router/txn"
+)
+
+// A statement can show an id without succeeding: in a notice, in the first rows of a long answer, or in its error. So these wait for
+// its draws too. See shown.go.
+
+// drawingFlushAt takes the place of reply.FlushAt, since each flush may cost a replicated write.
+const drawingFlushAt = 256 << 10
+
+// drawing holds back the answer of a statement that is running, each time until the draws so far are safe.
+type drawing struct {
+	s      *session
+	at     *txn.Participant
+	unsent reply.Mark // where its part of the output begins
+	told   bool       // that has a notice
+	lost   bool
+}
+
+func (s *session) mayShowIDs() bool { return s.tx.unkept.any() && len(s.shownDraws()) > 0 }
+
+// beginDrawing returns nil if the transaction has no draws to wait for.
+func (s *session) beginDrawing(p *txn.Participant) *drawing {
+	if !s.mayShowIDs() {
+		return nil
+	}
+	d := &drawing{s: s, at: p, unsent: s.out.Mark()}
+	s.out.Safe = d.keep
+	return d
+}
+
+// keep gives the statement's connection up if it fails, since only that stops the statement wherever it is.
+func (d *drawing) keep() bool {
+	pending := d.s.tx.unkept
+	if d.lost = d.lost || d.s.keepDraws() != nil; d.lost {
+		d.at.Conn().Close()
+	}
+	d.s.tx.unkept = pending // it goes on drawing
+	return !d.lost
+}
+
+// flushIfDue sends a notice as soon as the store has nothing more to say, so that a burst of them shares one wait.
+func (d *drawing) flushIfDue() error {
+	out := &d.s.out
+	if len(out.Buffer) < drawingFlushAt && (!d.told || !d.at.Conn().Awaited()) {
+		return nil
+	}
+	err := out.Flush()
+	if !out.Unsent(d.unsent) {
+		d.unsent, d.told = out.Mark(), false
+	}
+	return err
+}
+
+// end takes the statement's error. It sees to what is unsent, unless that is rows and their statement has succeeded.
+func (d *drawing) end(err error) error {
+	if d == nil {
+		return err
+	}
+	out := &d.s.out
+	switch {
+	case txn.IsLost(err):
+	case d.told:
+		_ = out.Flush()
+	case err != nil && out.Mark() != d.unsent && sqlstate.IsRefusal(err):
+		d.keep()
+	}
+	if out.Safe = nil; d.lost || txn.IsLost(err) {
+		out.Retract(d.unsent)
+		return cmp.Or(d.at.Conn().Lost(), err)
+	}
+	return err
+}
+
+// concealLostIDs returns once the ids that an error's text may have are safe. If they never will be, it leaves only the error's code.
+func (s *session) concealLostIDs(err error) error {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || !sqlstate.IsRefusal(err) || s.keepDraws() == nil {
+		return err
+	}
+	return sqlstate.Errorf(e.Code, "the text of this error is withheld, because a store has lost the primary that gave the transaction its ids")
+}
