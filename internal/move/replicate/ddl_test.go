@@ -259,3 +259,20 @@ func TestASchemaWithASequenceIsNotRenamedInAFlip(t *testing.T) {
 	_, err = m.owner.app.Exec(ctx, rename)
 	require.Equal(t, sqlstate.StaleEpoch, sqlstate.Of(err))
 }
+
+func TestAnExtensionsScriptDoesNotReviewEveryTableForEachCommand(t *testing.T) {
+	m := newMove(t, stockSchema, stockRows)
+	m.follow()
+	var functions, reviews int
+	require.NoError(t, pgx.BeginFunc(t.Context(), m.owner.app, func(tx pgx.Tx) error {
+		if _, err := tx.Exec(t.Context(), `SET LOCAL track_functions = pl; CREATE EXTENSION btree_gist`); err != nil {
+			return err
+		}
+		return tx.QueryRow(t.Context(), `SELECT count(*), pg_stat_get_xact_function_calls('cleave.recapture'::regproc) FROM pg_proc WHERE proname ^@ 'gbt_'`).
+			Scan(&functions, &reviews)
+	}))
+	t.Log(functions, "functions,", reviews, "reviews")
+	require.Less(t, reviews, functions/2)
+	m.write(`INSERT INTO history VALUES (-1)`)
+	m.requireSame()
+}

@@ -465,6 +465,10 @@ BEGIN
         IF current_query() ~* 'concurrently' THEN
             PERFORM cleave.await_unconfined(0);
         END IF;
+    ELSIF (SELECT bool_and(in_extension AND classid = ANY ('{pg_proc,pg_operator,pg_opclass,pg_opfamily,pg_cast}'::regclass[]::oid[]))
+        FROM pg_event_trigger_ddl_commands())
+    THEN
+        NULL; -- a script has hundreds of these, and the command that runs it comes here afterwards
     ELSIF TG_TAG <> 'REINDEX' AND NOT cleave.is_hushed()
         AND ((SELECT bool_and(schema_name IN ('pg_temp', 'cleave')) FROM pg_event_trigger_ddl_commands()) IS NOT TRUE
             OR TG_TAG LIKE 'ALTER %' AND cleave.locked_relations() && ARRAY(SELECT relation FROM cleave.captured)) -- as by a temporary type
