@@ -270,6 +270,11 @@ func (c *compiler) requiredHome() int {
 				f.Name, cmp.Or(names(reads), "by dynamic SQL")))
 		}
 	}
+	if p.Steady != nil && c.Cut != nil {
+		c.fail(refusal(hintRepeatable,
+			"a default, check, rule or view that the statement writes through reads %s, and under READ COMMITTED would not see the same moment as the other stores",
+			names(p.Steady)))
+	}
 	switch stores := c.owners(fixed); {
 	case len(stores) > 1 && p.Writes == nil && len(c.owners(p.Locks)) > 1:
 		c.fail(refusal("Name one store's tables with FOR UPDATE OF, and lock the others in a statement of their own.",

@@ -78,6 +78,9 @@ type Plan struct {
 	// Rereads has those of Reads that a volatile function may read at any time until the statement ends.
 	Rereads []*catalog.Relation
 
+	// Steady has those of Reads that its targets' defaults, checks, rules and views read, under the statement's own snapshot.
+	Steady []*catalog.Relation
+
 	// Sought is for MaySeek. An empty word stands for any name.
 	Sought []string
 

@@ -120,6 +120,7 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 	a.plan.SessionState = a.plan.SessionState || a.isReference(r) // which makes a router look for what it must repeat
 	a.plan.RuleSelects = a.plan.RuleSelects || r.RuleSelects && s.own
 	a.depend(s, r.Rules, false)
+	a.noteSteady(s, r.Rules, r)
 	a.policies(s, r)
 	if events&catalog.Insert != 0 {
 		a.defaults(s, r, columns)
@@ -139,6 +140,7 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 	}
 	for _, check := range r.Checks {
 		a.depend(s, check.Uses, false)
+		a.noteSteady(s, check.Uses, nil)
 	}
 	if !s.acting {
 		a.noteChanges(r, events, columns)
@@ -151,6 +153,20 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 		for _, child := range r.Children {
 			a.write(s, child, events, columns)
 		}
+	}
+}
+
+// noteSteady adds to Plan.Steady what a stored part of a write reads, other than the rows that are written.
+func (a *analysis) noteSteady(s scope, d catalog.Dependencies, written *catalog.Relation) {
+	reads := slices.DeleteFunc(slices.Clone(d.Reads), func(r *catalog.Relation) bool { return r == written || slices.Contains(d.Writes, r) })
+	functions := slices.DeleteFunc(slices.Clone(d.Functions), func(f *catalog.Function) bool { return f.Builtin || f.Volatile })
+	if s.afresh || s.acting || !s.own || len(reads)+len(functions) == 0 {
+		return
+	}
+	inner := newAnalysis(a.cache, s.path)
+	inner.depend(scope{path: s.path}, catalog.Dependencies{Reads: reads, Functions: functions}, false)
+	for _, r := range inner.plan.Reads {
+		add(&a.plan.Steady, r)
 	}
 }
 
@@ -175,6 +191,11 @@ func (a *analysis) writeView(s scope, r *catalog.Relation, events catalog.Event,
 		return
 	}
 	a.depend(s, r.Query, false)
+	if len(r.Query.Reads) == 1 {
+		a.noteSteady(s, r.Query, r.Query.Reads[0])
+	} else {
+		a.noteSteady(s, r.Query, nil)
+	}
 	for _, base := range r.Query.Reads {
 		a.write(s, base, events, nil)
 	}
@@ -195,6 +216,7 @@ func (a *analysis) defaults(s scope, r *catalog.Relation, given []string) {
 		}
 		s.fired = true
 		a.depend(s, d, false)
+		a.noteSteady(s, d, nil)
 	}
 }
 

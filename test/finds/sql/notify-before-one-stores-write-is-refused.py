@@ -1,0 +1,16 @@
+#!/usr/bin/python3
+# Expected to fail.
+"""A transaction may send NOTIFY and then write one moved table whose trigger notifies too (S14). CONTROL=1 swaps the statements.
+"""
+from pair import pair
+from rig import CONTROL
+
+SCHEMA = """CREATE TABLE a_jobs (id int);
+CREATE FUNCTION wake() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NOTIFY jobs; RETURN NULL; END $$;
+CREATE TRIGGER wake AFTER INSERT ON a_jobs EXECUTE FUNCTION wake()"""
+STEPS = ["NOTIFY cache", "INSERT INTO a_jobs VALUES (1)"]
+
+with pair(SCHEMA, s2="") as p:
+    for sql in ["BEGIN", *(STEPS[::-1] if CONTROL else STEPS), "COMMIT"]:
+        p.compare(sql, may_refuse=False)
+    p.finish()
