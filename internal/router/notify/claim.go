@@ -1,10 +1,7 @@
 package notify
 
 import (
-	"context"
 	"time"
-
-	"github.com/jackc/pgx/v5"
 
 	"cleave/internal/store"
 )
@@ -39,18 +36,4 @@ func (h *Hub) onceHeard(f *feed, change func()) {
 	case <-f.lost:
 	case <-time.After(patience):
 	}
-}
-
-// hearOut makes the feed's first n changes.
-func (h *Hub) hearOut(ctx context.Context, f *feed, conn *pgx.Conn, n int) error {
-	if err := conn.Ping(ctx); err != nil {
-		return err
-	}
-	h.mu.Lock()
-	defer h.mu.Unlock()
-	for _, change := range f.changes[:n] {
-		change()
-	}
-	f.changes = f.changes[n:]
-	return nil
 }

@@ -154,10 +154,8 @@ func (h *Hub) feed(ctx context.Context, s *store.Store, f *feed, conn *pgx.Conn)
 		case !slices.Equal(have, want):
 			_, err = conn.Exec(ctx, script("UNLISTEN ", have, want)+script("LISTEN ", want, have))
 			have = want
-		case isAsked:
-			err = h.flush(ctx, f, conn, round)
-		case changes > 0:
-			err = h.hearOut(ctx, f, conn, changes)
+		case isAsked || changes > 0:
+			err = h.flush(ctx, f, conn, round, changes)
 		default:
 			for err == nil {
 				err = conn.PgConn().WaitForNotification(waiting)

@@ -62,9 +62,9 @@ func signal(c chan struct{}) {
 	}
 }
 
-// flush returns once the feed has all that its store had committed when the round began. The store's clock counts as right
-// unless the round trip proves it wrong, and is then corrected by no more than that proves.
-func (h *Hub) flush(ctx context.Context, f *feed, conn *pgx.Conn, round int) error {
+// flush returns once the feed has all that its store had committed when the round began, and has made its first changes.
+// The store's clock counts as right unless the round trip proves it wrong, and is then corrected by no more than that proves.
+func (h *Hub) flush(ctx context.Context, f *feed, conn *pgx.Conn, round, changes int) error {
 	var theirs int64
 	sent := time.Now().UnixMicro()
 	if err := conn.QueryRow(ctx, `SELECT `+clockSQL).Scan(&theirs); err != nil {
@@ -73,6 +73,10 @@ func (h *Hub) flush(ctx context.Context, f *feed, conn *pgx.Conn, round int) err
 	answered := time.Now().UnixMicro()
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	for _, change := range f.changes[:changes] {
+		change()
+	}
+	f.changes = f.changes[changes:]
 	f.flushed, f.ahead = round, theirs-min(max(theirs, sent), answered)
 	signal(h.flushed)
 	return nil

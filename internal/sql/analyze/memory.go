@@ -26,7 +26,7 @@ var stateless = slices.Concat(harmless, []string{
 // keepsState says whether a function may leave something in its backend's memory that changes a later answer.
 func keepsState(f *catalog.Function) bool {
 	switch {
-	case f.Language == "sql" || f.Language == "plpgsql":
+	case f.Language == "sql" || f.Language == "plpgsql" || f.Language == "": // a temporary one with a standard body names none
 		return false
 	case f.Language != "c" && f.Language != "internal":
 		for language, pattern := range sharesMemory {

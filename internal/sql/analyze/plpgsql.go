@@ -20,7 +20,7 @@ const maxFields = 2000
 
 var (
 	rowType       = regexp.MustCompile(`(?i)[\w."]+\s*%\s*rowtype`)
-	typedArgument = regexp.MustCompile(`(?:^|, |TABLE\()(?:(?:IN|OUT|INOUT|VARIADIC) )?("[^"]+"|\w+) (refcursor\b|(?:"[^"]+"|\w+)\.)`)
+	typedArgument = regexp.MustCompile(`(?:^|, |TABLE\()(?:(?:IN|OUT|INOUT|VARIADIC) )?("[^"]+"|[a-z_][a-z_0-9]*) (refcursor\b|(?:"[^"]+"|\w+)\.)`)
 	unknownField  = regexp.MustCompile(`^"(.+)" is not a known variable`)
 )
 
@@ -38,7 +38,7 @@ func parsePLpgSQL(f *catalog.Function) (tree any) {
 		if m[2] != "refcursor" {
 			m[2] = "text" // a type with a schema would be taken for a row's
 		}
-		arguments.WriteString(m[1] + " " + m[2] + "; ")
+		arguments.WriteString(`"` + strings.Trim(m[1], `"`) + `" ` + m[2] + "; ")
 	}
 	block := keepInitialValues(rowType.ReplaceAllString(outerBlock(f.Source), "record"))
 	if arguments.Len() > 0 {
