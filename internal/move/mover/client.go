@@ -258,12 +258,13 @@ func (c *Client) Verify(ctx context.Context, name string, repair bool) (*Verdict
 // Finish empties the old copy of a flipped group, if confirm agrees. There is no way back afterwards, so it waits for a
 // verification that is under way, and keeps an old copy that differs.
 func (c *Client) Finish(ctx context.Context, name string, confirm func(Job) error) (Job, error) {
-	flipped := false
+	flipped, alone := false, false // a store that is being taken out has no copy to compare
 	job, err := c.order(ctx, name, func(j *Job, _ group.Group, place group.Place) error {
-		flipped = j.Stage == Moving && place.Store.Name == j.To
+		_, unlisted := c.Stores.Get(j.From)
+		flipped, alone = j.Stage == Moving && place.Store.Name == j.To, unlisted != nil
 		return errNothingToDo
 	})
-	if err == nil && flipped {
+	if err == nil && flipped && !alone {
 		job, err = c.wait(ctx, name, job, func(j Job) bool { return j.isJudged() || j.Paused || j.Stage != Moving })
 	}
 	if err != nil {
@@ -278,7 +279,7 @@ func (c *Client) Finish(ctx context.Context, name string, confirm func(Job) erro
 		case j.Verdict != nil && !j.Verdict.Equal:
 			return fmt.Errorf("%d rows differ between the copies, and the one in %s may be right. `cleave verify %s` names them. "+
 				"Put them right through a router if need be, and run `cleave verify %[3]s --repair`", j.Verdict.Differing, j.From, name)
-		case !j.isJudged():
+		case !j.isJudged() && !alone:
 			return fmt.Errorf("the copies have yet to be compared; run `cleave resume %s` if the move is paused, and try again", name)
 		}
 		return confirm(j)

@@ -19,13 +19,17 @@ import (
 const abortPatience = 20 * time.Second
 
 // end leaves the group in keeper and empties the other store's copy.
-func (w *worker) end(ctx context.Context, job Job, keeper, other *store.Store, outcome Stage) error {
+func (w *worker) end(ctx context.Context, job Job, keeperName, other string, outcome Stage) error {
+	keeper, err := w.stores.Get(keeperName)
+	if err != nil {
+		return err
+	}
 	record, err := cutover.Conclude(ctx, w.stores, keeper, job.Group)
 	if err != nil {
 		return err
 	}
 	if record.State != store.Owner {
-		return w.advance(ctx, job, Moving, fmt.Sprintf("a flip has taken the group to %s meanwhile", other.Name))
+		return w.advance(ctx, job, Moving, fmt.Sprintf("a flip has taken the group to %s meanwhile", other))
 	}
 	tidying := ctx
 	if outcome == Aborted {
@@ -44,7 +48,7 @@ func (w *worker) end(ctx context.Context, job Job, keeper, other *store.Store, o
 }
 
 // tidy does what an abort has left.
-func (w *worker) tidy(ctx context.Context, job Job, keeper, other *store.Store) error {
+func (w *worker) tidy(ctx context.Context, job Job, keeper *store.Store, other string) error {
 	if err := w.contract(ctx, job, keeper, other); err != nil {
 		return err
 	}
@@ -52,13 +56,13 @@ func (w *worker) tidy(ctx context.Context, job Job, keeper, other *store.Store) 
 }
 
 // contract is done with the keeper first, so that it stops paying for the move even if the other store is gone.
-func (w *worker) contract(ctx context.Context, job Job, keeper, other *store.Store) error {
+func (w *worker) contract(ctx context.Context, job Job, keeper *store.Store, other string) error {
 	id := job.Group
 	first, err := w.stores.First().Pool(ctx)
 	if err != nil {
 		return err
 	}
-	left, err := group.NoteLeftovers(ctx, first, id, keeper.Name, other.Name)
+	left, err := group.NoteLeftovers(ctx, first, id, keeper.Name, other)
 	if err != nil {
 		return err
 	}
@@ -67,7 +71,7 @@ func (w *worker) contract(ctx context.Context, job Job, keeper, other *store.Sto
 		// No flip can begin after this step, and it fails if one has.
 		{"unpaired", "removing the guards in " + keeper.Name, func() error { return pair(ctx, id, keeper, store.Owner, "", w.stillAsked(ctx, job)) }},
 		{"released", "ending the capture in " + keeper.Name, func() error { return replicate.Remove(ctx, id, keeper) }},
-		{"emptied", "emptying the copy in " + other.Name, func() error { return discard(ctx, w.stores, id, keeper, other) }},
+		{"emptied", "emptying the copy in " + other, func() error { return discard(ctx, w.stores, id, keeper, other) }},
 		{"restored", "restoring foreign keys", func() error { return foreignkey.Restore(ctx, w.stores) }},
 	})
 	for _, l := range left {
@@ -78,8 +82,16 @@ func (w *worker) contract(ctx context.Context, job Job, keeper, other *store.Sto
 	return err
 }
 
-// discard empties a store's copy. A new move pairs the keeper before that store, so a mover that wakes late leaves its copy alone.
-func discard(ctx context.Context, stores *store.Set, id int, keeper, s *store.Store) error {
+// discard empties a store's copy, unless the store has been taken out of the cluster. A new move pairs the keeper before that store,
+// so a mover that wakes late leaves its copy alone.
+func discard(ctx context.Context, stores *store.Set, id int, keeper *store.Store, name string) error {
+	if givenUp(stores, name) {
+		return nil
+	}
+	s, err := stores.Get(name)
+	if err != nil {
+		return err
+	}
 	if _, err := cutover.Conclude(ctx, stores, s, id); errors.Is(err, fence.ErrUnknown) {
 		return nil // no move ever got that far
 	} else if err != nil {

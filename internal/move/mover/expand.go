@@ -117,7 +117,7 @@ func (w *worker) clear(ctx context.Context, id int, from, to *store.Store) error
 	if err := replicate.Remove(ctx, id, from); err != nil {
 		return err
 	}
-	return discard(ctx, w.stores, id, from, to)
+	return discard(ctx, w.stores, id, from, to.Name)
 }
 
 // stillAsked is a check for pair. It keeps a mover that wakes late from ending the next move, or from starting one that has ended.

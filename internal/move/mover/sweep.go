@@ -60,14 +60,10 @@ func sweepStore(ctx context.Context, stores *store.Set, l group.Leftover) error 
 	if err != nil {
 		return err
 	}
-	switch s, unlisted := stores.Get(l.Store); {
-	case givenUp(stores, l.Store):
-	case unlisted != nil:
-		return unlisted
-	case s == owner.Store:
-		err = replicate.Remove(ctx, l.Group, s)
-	default:
-		err = discard(ctx, stores, l.Group, owner.Store, s)
+	if l.Store == owner.Store.Name {
+		err = replicate.Remove(ctx, l.Group, owner.Store)
+	} else {
+		err = discard(ctx, stores, l.Group, owner.Store, l.Store)
 	}
 	if err != nil {
 		return err

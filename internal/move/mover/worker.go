@@ -91,7 +91,12 @@ func (w *worker) giveUp(ctx context.Context, job Job, fault string) {
 func (j Job) sameStage(other Job) bool { return j.Serial == other.Serial && j.Stage == other.Stage }
 
 func (w *worker) runStage(ctx context.Context, job Job) error {
-	if job.Leftover != "" && givenUp(w.stores, job.To) {
+	switch { // these can do without the other store
+	case job.Stage == Finishing:
+		return w.end(ctx, job, job.To, job.From, Finished)
+	case job.Stage == Aborting:
+		return w.end(ctx, job, job.From, job.To, Aborted)
+	case job.Leftover != "" && givenUp(w.stores, job.To):
 		return w.update(ctx, job.sameStage, func(j *Job) { j.Leftover = "" }) // the sweep does the rest
 	}
 	from, err := w.stores.Get(job.From)
@@ -107,14 +112,10 @@ func (w *worker) runStage(ctx context.Context, job Job) error {
 		return w.prepare(ctx, job, from, to)
 	case Moving:
 		return w.follow(ctx, job, from, to)
-	case Finishing:
-		return w.end(ctx, job, to, from, Finished)
-	case Aborting:
-		return w.end(ctx, job, from, to, Aborted)
 	default:
 	}
 	if job.Leftover != "" {
-		return w.tidy(ctx, job, from, to)
+		return w.tidy(ctx, job, from, job.To)
 	}
 	<-ctx.Done()
 	return nil
