@@ -61,7 +61,7 @@ holds an election up, and checks that a backend from before it is admitted.
 
 One run left a lost router's transactions open for 2.5 s. The count of its silence began again whenever the coordinator's own lease lapsed,
 which a busy store makes happen often. That is the only path in the code that I found to so long a wait, and I did not reproduce the run.
-A lapse now leaves each router 240 ms to show that it lives. Only a new primary starts the count again.
+A lapse now leaves each router 240 ms to show that it lives, [twice at most](bugs/slow-store-keeps-a-lost-routers-locks.md). Only a new primary starts the count again.
 
 ## Idle routers
 

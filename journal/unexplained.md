@@ -6,7 +6,6 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | --- | --- | --- |
 | K74-K76 | `TestDemo`, `TestMovesBetweenMajorVersions` and `TestExternalStoresUnderAFlashSale` failed in one run. | That run left no cause. Each has since passed twenty times in a row, on eight cores of a busy machine with the data in memory, most beside other clusters. Before that, on a shared disk and mostly with three clusters on those cores, they failed 1 of 4, 2 of 3 and 3 of 3 runs. Each of those six was a backlog: 16 clients, whose orders took 100-400 ms, fell up to 10 s behind. One cluster of the last test takes 3.5 cores. |
 | New | Three blind checkouts at 2,000 orders/s, from 384 clients, had 4 retryable failures in one run through a whole split. 4c74281 had about 100. | Two causes are fixed. These four are not traced. Three runs of 13d586a and three of 6ec2f30 failed none, and nor did 60 flips and reversals at 400 orders/s on busy cores. |
-| K52 | A lost router's slow locks | The code was read again. A coordinator needs its own lease, and one replicated write, before it ends a transaction, so a store that commits slowly delays it. No fault was aimed at that. |
 | K53-K55, K57-K59 | Stalls at full load, on busy machines and at scale | `shop chaos --sale` judges them. In one run of 50 faults at 2,000 orders/s (seed 1, disks in memory), the four power losses stalled for up to 2.01 s, and 751 checkouts took over 2 s. [One cause is fixed](bugs/failover-of-parents-store-unbatches-orders.md), and the same run then held P5, at 760f2bc. No other seed or higher rate has been run. |
 | New | `TestDemo` had a stall of 2.4 s in a reversal, and a flip under faults took over 90 s. | Both were on saturated cores. The stall is not traced. The flip has [a likely cause](bugs/flip-never-ends-beside-steady-ddl.md). |
 | New | Under clocks that libfaketime made jump, a lock wait lasted 15 s, and a backup hung beside DDL for 3 minutes. One move under faults took over a minute. | Not traced. PostgreSQL's own timers seem not to have fired. A deadlock of a backup and a migration has been fixed since. |

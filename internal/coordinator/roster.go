@@ -11,7 +11,7 @@ import (
 
 // A roster tells which routers one store still hears from. A store that stalls or fails over must condemn no router. So the
 // count of silence starts again under a new primary, and a break in this process's own leases leaves each router some grace.
-// It must not start again then too, or a busy store would keep a lost router's locks for as long as it is busy.
+// It must not start again then too, nor be given without end, or a slow store would keep a lost router's locks for as long as it is slow.
 type roster struct {
 	mu      sync.Mutex
 	primary *store.Primary
@@ -22,8 +22,12 @@ type roster struct {
 
 type sighting struct {
 	store.RouterLease
-	at time.Time // when this beat was first seen, or later
+	at     time.Time // when this beat was first seen, or later
+	breaks int       // in this process's leases since then
 }
+
+// forgivenBreaks is how many of those leave a router grace. Each has ended with a write that the store took, and the router made none.
+const forgivenBreaks = 2
 
 // observe takes the leases that a primary showed, under an unbroken run of leases, between start and end,
 // and returns those that have gone silent.
@@ -32,12 +36,16 @@ func (r *roster) observe(g *store.Grant, leases []store.RouterLease, start, end 
 	defer r.mu.Unlock()
 	if !g.Since.Equal(r.since) {
 		old, earliest := r.heard, end
-		if g.Primary == r.primary {
+		samePrimary := g.Primary == r.primary
+		if samePrimary {
 			earliest = end.Add(timing.StallGrace - timing.SilenceLimit)
 		}
 		r.primary, r.since, r.heard = g.Primary, g.Since, map[xact.Origin]sighting{}
 		for origin, s := range old {
-			if s.at.Before(earliest) {
+			if s.breaks++; !samePrimary {
+				s.breaks = 0
+			}
+			if s.at.Before(earliest) && s.breaks <= forgivenBreaks {
 				s.at = earliest
 			}
 			r.heard[origin] = s
@@ -47,7 +55,7 @@ func (r *roster) observe(g *store.Grant, leases []store.RouterLease, start, end 
 	for _, l := range leases {
 		origin := xact.OriginOf(l.Router)
 		if s, ok := r.heard[origin]; !ok || s.Beat != l.Beat {
-			r.heard[origin] = sighting{l, end}
+			r.heard[origin] = sighting{RouterLease: l, at: end}
 		}
 	}
 	for _, s := range r.heard {

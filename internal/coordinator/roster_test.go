@@ -25,3 +25,18 @@ func TestSilenceOutlastsAStallButNotAFailover(t *testing.T) {
 		require.True(t, silent(next, back, back+wait+time.Millisecond))
 	}
 }
+
+// A store whose commits take half a lease breaks every run of leases before the grace is over.
+func TestSilenceOutlastsSlowCommits(t *testing.T) {
+	var r roster
+	at, primary := time.Now(), &store.Primary{}
+	for round := range forgivenBreaks + 2 {
+		at = at.Add(timing.Lease)
+		silent := r.observe(&store.Grant{Primary: primary, Since: at}, []store.RouterLease{{Router: "lost"}, {Router: "live", Beat: int64(round)}}, at, at)
+		if round <= forgivenBreaks {
+			require.Empty(t, silent)
+		} else {
+			require.Equal(t, []store.RouterLease{{Router: "lost"}}, silent)
+		}
+	}
+}
