@@ -97,7 +97,7 @@ func (tx *Tx) checkFrozen(rel *catalog.Relation, at *store.Store) error {
 	}
 	group := tx.Frozen.Current(rel).Group
 	then, now := tx.Frozen.Place(group), tx.View.Place(rel.Group)
-	if then.Store != at || group == rel.Group && then.Epoch != now.Epoch || group != rel.Group && now.Peer != "" && tx.View.FlippedSince(tx.Frozen) {
+	if then.Store != at || group == rel.Group && then.Epoch != now.Epoch || group != rel.Group && now.Peer != "" && tx.View.FlipsSince(tx.Frozen) > 0 {
 		return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: %s has moved since the transaction's snapshot", rel)
 	}
 	return nil

@@ -121,10 +121,13 @@ func (tx *Tx) confirmOneStore() error {
 // meet no predicate lock.
 func (tx *Tx) guardReads(p *Participant) error {
 	latest := tx.cluster.tracker.Latest()
+	if len(p.serialReads) > 0 && tx.Frozen != nil && latest.Catalog.Version != tx.Frozen.Catalog.Version && latest.FlipsSince(tx.Frozen) > 1 {
+		return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: a table may have left its store and its group, and come back, since the transaction read it")
+	}
 	for rel := range p.serialReads {
 		group := latest.Current(rel).Group
 		regrouped := rel.Group != group || tx.Frozen != nil && tx.Frozen.Current(rel).Group != group
-		if regrouped && (tx.Frozen == nil || latest.FlippedSince(tx.Frozen)) { // any of them may have had the table
+		if regrouped && (tx.Frozen == nil || latest.FlipsSince(tx.Frozen) > 0) { // any of them may have had the table
 			return sqlstate.Errorf(sqlstate.Retry, "could not serialize access: %s has changed groups since the transaction read it", rel)
 		}
 		if group == 0 {

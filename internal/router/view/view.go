@@ -49,14 +49,13 @@ func (v *View) Current(rel *catalog.Relation) *catalog.Relation {
 	return cmp.Or(v.Catalog.Relation(rel.OID), rel)
 }
 
-// FlippedSince says whether any group has flipped since an older view, or begun to and backed off. A group begins at epoch 1.
-func (v *View) FlippedSince(old *View) bool {
+// FlipsSince counts the flips since an older view, and those that have backed off. A group begins at epoch 1, and its stores
+// keep its epoch when it is dropped.
+func (v *View) FlipsSince(old *View) (flips int64) {
 	for group, p := range v.places {
-		if p.Epoch > max(old.Place(group).Epoch, 1) {
-			return true
-		}
+		flips += max(p.Epoch-max(old.Place(group).Epoch, 1), 0)
 	}
-	return false
+	return flips
 }
 
 // AnyMoving says whether any group is moving or reversible.
