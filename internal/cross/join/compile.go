@@ -253,6 +253,10 @@ func (c *compiler) functions() (all []*catalog.Function) {
 		_, op := analyze.SplitName(e.Name)
 		all = append(all, c.catalog.Operators(op)...)
 	}
+	for _, link := range find[*pg.SubLink](c.tree) {
+		_, op := analyze.SplitName(link.OperName)
+		all = append(all, c.catalog.Operators(op)...)
+	}
 	return append(all, c.Cache.CalledUnseen(c.tree, c.Statement.Plan)...)
 }
 

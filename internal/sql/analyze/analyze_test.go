@@ -239,3 +239,15 @@ func BenchmarkHit(b *testing.B) {
 		}
 	}
 }
+
+func TestOperatorsOutsideExpressionsAreFollowed(t *testing.T) {
+	t.Parallel()
+	cat, _ := catalogtest.Load(t, `CREATE TABLE ranks (n int);
+		CREATE FUNCTION outranks(int, int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT $1 > $2 FROM ranks';
+		CREATE OPERATOR >>> (LEFTARG = int, RIGHTARG = int, FUNCTION = outranks)`)
+	for _, sql := range []string{`SELECT 1 >>> ANY (SELECT 2)`, `SELECT 1 ORDER BY 1 USING >>>`} {
+		s, err := NewCache(cat).Get(sql, public)
+		require.NoError(t, err)
+		assert.Len(t, s[0].Reads, 1, sql)
+	}
+}

@@ -137,17 +137,21 @@ func (b *body) collect(node any) {
 	}
 }
 
-// assignedValue returns the right side of "target := value".
+// assignedValue returns the right side of "target := value", after any subscripts of the left.
 func assignedValue(assignment string) string {
-	brackets := 0
+	brackets, opened, subscripts := 0, 0, ""
 	for t := next(assignment, 0); t.kind != endToken; t = next(assignment, t.end) {
 		switch c := assignment[t.start]; {
 		case c == '[':
-			brackets++
+			if brackets++; brackets == 1 {
+				opened = t.start
+			}
 		case c == ']':
-			brackets--
+			if brackets--; brackets == 0 {
+				subscripts += "target" + assignment[opened:t.end] + ", "
+			}
 		case c == '=' && brackets == 0:
-			return assignment[t.end:]
+			return subscripts + assignment[t.end:]
 		}
 	}
 	return assignment

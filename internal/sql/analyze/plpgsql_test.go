@@ -19,6 +19,7 @@ func TestBodiesAreParsedWithoutACatalog(t *testing.T) {
 			<<top>> DECLARE u users; BEGIN top.u.id := sought(); GET DIAGNOSTICS u.n = ROW_COUNT; END top`},
 		{"", "void", `DECLARE u t.c%TYPE; BEGIN FOR u.a, u.b IN SELECT 1, sought() LOOP u.update := 1; UPDATE t SET a = 1; END LOOP; END`},
 		{"", "void", `DECLARE u users; BEGIN u.query := 1; u.message := 2; u.table := 3; u.next := 4; RAISE USING MESSAGE = sought(); END`},
+		{"", "void", `DECLARE a int[]; BEGIN a[1][sought():] := n FROM t; END`},
 		{"u users", "void", `BEGIN u.id := sought(); END`},
 		{"IN app.users, IN loop app.mood, IN refcursor", "", `BEGIN PERFORM sought(); COMMIT; END`},
 		{"users", "void", `BEGIN $1.id := sought(); END`},

@@ -130,6 +130,7 @@ func (a *analysis) query(s scope, root message) {
 		case *pg.SubLink:
 			inner := s
 			inner.lock, inner.excludes = false, false
+			a.operator(s, n.OperName)
 			a.oids.keep(n)
 			a.xmin.compare(n)
 			a.rest(inner, n, nil)
@@ -161,10 +162,9 @@ func (a *analysis) expression(s scope, m message) {
 	case *pg.FuncCall:
 		a.call(s, n)
 	case *pg.A_Expr:
-		_, name := SplitName(n.Name)
-		for _, f := range a.catalog.Operators(name) {
-			a.function(s, f)
-		}
+		a.operator(s, n.Name)
+	case *pg.SortBy:
+		a.operator(s, n.UseOp)
 	case *pg.TypeCast:
 		if HasTimeWord(n.GetArg().GetAConst().GetSval().GetSval()) && s.own && !s.stored {
 			if a.constant(s, n.Arg); TimeWord(n) != "" {
@@ -178,6 +178,14 @@ func (a *analysis) expression(s scope, m message) {
 	case *pg.TypeName:
 		if _, name := SplitName(n.Names); slices.Contains(objectTypes, name) {
 			a.plan.SystemCatalog = true
+		}
+	}
+}
+
+func (a *analysis) operator(s scope, parts []*pg.Node) {
+	if _, name := SplitName(parts); name != "" {
+		for _, f := range a.catalog.Operators(name) {
+			a.function(s, f)
 		}
 	}
 }

@@ -64,6 +64,18 @@ func TestAnOpenTransactionCannotReadAnOldCopy(t *testing.T) {
 	exec(t, bystander, `TABLE customers; COMMIT`)
 }
 
+func TestAProcedureThatCommitsCannotReadAFrozenCopy(t *testing.T) {
+	source, _ := pair(t)
+	var token string
+	require.NoError(t, source.db.QueryRow(t.Context(), `SELECT token FROM cleave.meta`).Scan(&token))
+	asRouter := `SELECT set_config('cleave.router', encode(sha256(convert_to(cleave.connection_name() || ' ` + token + `', 'UTF8')), 'hex'), false)`
+	reader := source.app(asRouter)
+	procedure := source.app(asRouter, `SET cleave.procedure = on`, `PREPARE cached AS TABLE orders`, `EXECUTE cached`)
+	source.raise()
+	exec(t, reader, `TABLE orders`)
+	refused(t, procedure, `EXECUTE cached`, `TABLE orders`)
+}
+
 func TestSetvalOnAnOldCopyIsRefused(t *testing.T) {
 	source, target := pair(t)
 	setvals := []string{
