@@ -54,8 +54,7 @@ func restampSegment(name string, first uint32) (more bool, _ error) {
 			continue
 		}
 		clear(p[gistSpecial : gistSpecial+8])
-		native.PutUint32(p[:], 0)
-		native.PutUint32(p[4:], gistBuildLSN)
+		p.setLSN(gistBuildLSN)
 		p.setChecksum(first + i)
 		if _, err := f.WriteAt(p[:], int64(i)*blockSize); err != nil {
 			return false, err

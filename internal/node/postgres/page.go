@@ -1,13 +1,17 @@
 package postgres
 
-import "encoding/binary"
+import (
+	"encoding/binary"
+
+	"cleave/internal/node/wal"
+)
 
 // A relation's pages, from bufpage.h and checksum_impl.h. They are the same in PostgreSQL 15 to 18.
 const (
 	blockSize        = 8192
 	blocksPerSegment = 1 << 30 / blockSize
 
-	checksumAt, specialAt = 8, 16
+	checksumAt, lowerAt, upperAt, specialAt, versionAt, itemsAt = 8, 12, 14, 16, 18, 24
 )
 
 var native = binary.NativeEndian
@@ -20,6 +24,26 @@ var checksumOffsets = [32]uint32{
 }
 
 type page [blockSize]byte
+
+// sequencePage is the one that PostgreSQL makes when it replays the record.
+func sequencePage(s wal.NewSequence) *page {
+	const special, magic, layout, inUse = blockSize - 8, 0x1717, 4, 1 << 15
+	p, upper := new(page), (special-len(s.Row))&^7
+	p.setLSN(s.End)
+	for at, value := range map[int]int{lowerAt: itemsAt + 4, upperAt: upper, specialAt: special, versionAt: blockSize | layout} {
+		native.PutUint16(p[at:], uint16(value))
+	}
+	native.PutUint32(p[itemsAt:], uint32(upper|inUse|len(s.Row)<<17))
+	copy(p[upper:], s.Row)
+	native.PutUint32(p[special:], magic)
+	p.setChecksum(0)
+	return p
+}
+
+func (p *page) setLSN(lsn wal.LSN) {
+	native.PutUint32(p[:], uint32(lsn>>32))
+	native.PutUint32(p[4:], uint32(lsn))
+}
 
 // setChecksum does so for the page's place in its relation, and says whether it was right already.
 func (p *page) setChecksum(block uint32) bool {

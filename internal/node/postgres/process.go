@@ -180,7 +180,7 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 		return &PromotionError{end, wal.Position{Timeline: got.Timeline, LSN: history.Start().LSN}, term}
 	}
 	p.startHeartbeat()
-	p.mendSequences(ctx)
+	p.mendSequences(ctx, end)
 	p.guardSignals(ctx)
 	return nil
 }

@@ -3,6 +3,7 @@ package postgres
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"os"
@@ -12,6 +13,7 @@ import (
 	"time"
 
 	"cleave/internal/base/config"
+	"cleave/internal/node/wal"
 )
 
 const initFork, hiddenFork = "_init", "_init.hidden"
@@ -70,10 +72,10 @@ func renameForks(files []string, from, to string) error {
 // mendSequences repairs the unlogged sequences that a promotion has left blank.
 //
 // A promotion resets each unlogged relation by copying the file of its "init" fork. But a standby keeps a new sequence's
-// init fork in memory until its next restartpoint, so the copy is all zeros, and stays so. A checkpoint writes the real
-// page, which can then be copied. That can take much longer than a failover may, so the sequences are locked meanwhile.
+// init fork in memory until its next restartpoint, so the copy is all zeros, and stays so. The real page is made again from
+// the log, or failing that a checkpoint writes it. Either can take longer than a failover may, so the sequences are locked meanwhile.
 // The blank file is also cut to nothing, so that a reader that gets past does not leave the zeros in PostgreSQL's buffers.
-func (p *Process) mendSequences(ctx context.Context) {
+func (p *Process) mendSequences(ctx context.Context, end wal.Position) {
 	blank := p.server.emptyBlankSequences()
 	if len(blank) == 0 {
 		return
@@ -85,15 +87,35 @@ func (p *Process) mendSequences(ctx context.Context) {
 		}
 	}()
 	p.chore(ctx, choreWait, "repair the unlogged sequences", func() error {
-		err := p.awaitInitForks(blank)
+		left, err := p.server.mendFromLog(blank, end)
+		if err == nil && len(left) > 0 {
+			err = p.awaitInitForks(left)
+		}
 		if err == nil {
-			err = copyInitForks(blank)
+			err = copyInitForks(left)
 		}
 		if err == nil {
 			mended()
 		}
 		return err
 	})
+}
+
+// mendFromLog returns the files that it has no record for. It begins with the newest, since a sequence whose creation is still in doubt cannot be locked.
+func (s *Server) mendFromLog(files []string, end wal.Position) ([]string, error) {
+	files = slices.Clone(files)
+	for sequence := range s.log.NewSequences(end) {
+		name := fmt.Sprintf("/%d/%d", sequence.Database, sequence.File)
+		if i := slices.IndexFunc(files, func(file string) bool { return strings.HasSuffix(file, name) }); i >= 0 {
+			if err := fillBlank(files[i], sequencePage(sequence)[:]); err != nil && !errors.Is(err, fs.ErrNotExist) {
+				return nil, err
+			}
+			if files = slices.Delete(files, i, i+1); len(files) == 0 {
+				break
+			}
+		}
+	}
+	return files, nil
 }
 
 // lockSequences keeps sequences locked until ctx ends, in a transaction that is rolled back. LOCK does not take sequences.
@@ -189,6 +211,10 @@ func copyInitFork(file string) error {
 	if err != nil {
 		return err
 	}
+	return fillBlank(file, block)
+}
+
+func fillBlank(file string, block []byte) error {
 	f, err := os.OpenFile(file, os.O_WRONLY, 0)
 	if err != nil {
 		return err

@@ -2,7 +2,6 @@
 """An unlogged sequence whose CREATE is prepared at a failover can be used as soon as that is committed, although the new primary is
 slow to write out its buffers. CONTROL=1 commits before the failover.
 """
-# Expected to fail.
 import signal
 
 from helpers import Background, titled, until
