@@ -194,6 +194,7 @@ func upgradeInMidMove(t *testing.T, format int, release func() string) {
 		c.Heal()
 	}
 	c.Run("finish", "orders")
+	require.Zero(t, count(t, c, `SELECT count(*) FROM cleave.meta WHERE first AND stamp = 'upgraded'`), "the roll is trusted")
 	_, err = conn.Exec(ctx, `DELETE FROM customers WHERE id = 1; DELETE FROM notes WHERE body = 'for 1'`)
 	require.NoError(t, err)
 	requireBuyers(t, conn, buyers[1:]...)
