@@ -120,7 +120,7 @@ func keepInitialValues(source string) string {
 			place = 0
 		default:
 			// The parser takes any start of that word for it.
-			if place == 1 && strings.HasPrefix("record", word) && at(source, next(source, t.end).start) != ';' && at(source, t.end) != '.' {
+			if place == 1 && strings.HasPrefix("record", word) && at(source, next(source, t.end).start) != ';' && at(source, t.end) != '.' { //nolint:gocritic // that order is meant
 				out.WriteString(source[copied:t.start] + "text")
 				copied = t.end
 			}
