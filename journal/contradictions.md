@@ -6,7 +6,7 @@ A model read the documents of 0.2.0 against each other, and found 24 places. Eac
 | --- | --- | --- |
 | X91, X92, X114 | The rule allows no other answer than one PostgreSQL's, yet pages listed some as harmless. | The guarantees list the differences that are no bugs, each with its reason. Any other is fixed or a known issue. |
 | X93 | `check` finds all refusals, or most. | The text. It finds those of the schema and of the traffic that it has seen. |
-| X94 | Where P5 ends | The text. P5 covers one lost node, as designed. A process that is cut off from some stores only is no exception, and is a known issue. |
+| X94 | Where P5 ends | The text. P5 covers one lost node, as designed. A process that is cut off from some stores only is no exception. [One case of that](bugs/router-cut-off-from-a-primary-keeps-its-locks.md) is a known issue. |
 | X95 | A lost primary stalls writes for 1-2 s, or 5-6 s if it is stuck. | The system: K56. |
 | X96 | A flip gives no error, or `40001`. | The system: K64. |
 | X97 | A stall in a sale is at most 0.6 s, or was 10.5 s. | The text. The bound is for a sale that the cluster keeps up with. K38 is the rest. |

@@ -56,11 +56,14 @@ func (r *reach) note(cutOff bool) {
 }
 
 func (set *Set) watchReach(ctx context.Context) {
+	for _, s := range set.stores {
+		go s.watchReach(ctx)
+	}
 	for sleep.For(ctx, silenceStep) {
 		if !set.silent() {
 			continue
 		}
-		if set.anyAnswers(ctx) || !set.silent() {
+		if anyAnswers(ctx, set.stores...) || !set.silent() {
 			set.reach.note(false)
 			sleep.For(ctx, callEvery)
 			continue
@@ -74,6 +77,18 @@ func (set *Set) watchReach(ctx context.Context) {
 	}
 }
 
+// watchReach does the same for one store. Work that waits for it may hold locks in others, where this router's lease keeps them.
+func (s *Store) watchReach(ctx context.Context) {
+	for sleep.For(ctx, silenceStep) {
+		if g := s.Last(); g != nil && s.silence() >= timing.SuspectAfter {
+			if !anyAnswers(ctx, s) {
+				s.giveUpOn(g)
+			}
+			sleep.For(ctx, callEvery)
+		}
+	}
+}
+
 // silent says whether every store that the router wants has kept it waiting.
 func (set *Set) silent() bool {
 	return set.First().Last() != nil && set.First().silence() >= timing.SuspectAfter &&
@@ -81,9 +96,9 @@ func (set *Set) silent() bool {
 }
 
 // anyAnswers is also true if there is only one server, whose silence may as well be its own, or if this process has stood still.
-func (set *Set) anyAnswers(ctx context.Context) bool {
+func anyAnswers(ctx context.Context, stores ...*Store) bool {
 	var servers []*pgconn.Config
-	for _, s := range set.stores {
+	for _, s := range stores {
 		for _, node := range s.nodes.all() {
 			servers = append(servers, &node.ConnConfig.Config)
 		}

@@ -58,6 +58,19 @@ func (s *Store) watchOutages(ctx context.Context) {
 	}
 }
 
+// giveUpOn takes the store to be down, and closes its connections, unless it has been heard from since a grant.
+func (s *Store) giveUpOn(g *Grant) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.Last() != g {
+		return
+	}
+	if g.end(ErrCutOff); s.outage < downAfter {
+		s.outage = downAfter
+		close(*s.down.Load())
+	}
+}
+
 // endOutage follows each renewal. The caller holds the lock.
 func (s *Store) endOutage() {
 	if s.outage >= downAfter || s.down.Load() == nil {

@@ -16,3 +16,5 @@ Between the signal and the commit's showing, the backend does one thing that ano
 | Pad each log line beyond the pipe's size, and stop reading | Not built. It has both faults, and would also block the WAL sender whose answer is awaited. |
 | A library that blocks both signals from before the commit until after it | Not built. It would be whole, but it is C code in every backend, for each major version, and stores would no longer be stock PostgreSQL. |
 | End every read with a replicated write | Not built. Every point read would take as long as a commit, and a direct reader would still see the row. |
+| Hold the sender's `kill` by seccomp, for a direct client's cancel, until the supervisor has looked at the target | Not built. A backend's own `lock_timeout` makes the same call, and a filter cannot tell them apart, so a paused supervisor would again keep rows locked. |
+| Drop cancel requests with a filter on the listening socket | Not built. No direct client could cancel anything, and from PostgreSQL 17 a request can be encrypted. |

@@ -144,10 +144,10 @@ func (c *Committer) begin(ctx context.Context, participants []Participant, decid
 	if !g.Valid() {
 		waiting, cancel := context.WithTimeout(ctx, patience)
 		defer cancel()
-		var err error
-		if g, err = decider.Await(waiting); err != nil {
+		if err := decider.AwaitUnlessDown(waiting); err != nil {
 			return nil, err
 		}
+		g = decider.Last()
 	}
 	t := &transaction{life: c.stores.Context(), cutOff: c.stores.CutOff(), decider: decider, doubts: c.doubts[decider.Index]}
 	t.id = ID{Decider: decider.Name, Era: g.State.Era, Serial: c.serial.Add(1)}

@@ -147,6 +147,13 @@ func (m *Marker) Ensure(ctx context.Context, s *store.Store, tables []string, de
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
+	go func() { // the caller may hold locks in other stores
+		select {
+		case <-s.Down():
+			cancel()
+		case <-ctx.Done():
+		}
+	}()
 	select {
 	case turn <- struct{}{}:
 		defer func() { <-turn }()

@@ -62,14 +62,14 @@ func (c *Cluster) watchReach() {
 	cause.Hint = "Run the transaction again, through another router."
 	ended := make([]*store.Primary, len(c.stores.All()))
 	for sleep.For(c.life, every) {
+		for i, at := range c.stores.All() {
+			if g := at.Last(); g != nil && g.Primary != ended[i] && errors.Is(context.Cause(g.Context()), store.ErrCutOff) {
+				ended[i] = g.Primary
+				go c.endLeftovers(at, time.Now().Add(-timing.UnansweredLimit/2))
+			}
+		}
 		select {
 		case <-c.stores.CutOff():
-			for i, at := range c.stores.All() {
-				if g := at.Last(); g != nil && g.Primary != ended[i] && errors.Is(context.Cause(g.Context()), store.ErrCutOff) {
-					ended[i] = g.Primary
-					go c.endLeftovers(at, time.Now().Add(-timing.UnansweredLimit/2))
-				}
-			}
 			for tx := range c.transactions {
 				tx.mu.Lock()
 				tx.cancel(cause)

@@ -1,0 +1,9 @@
+#!/usr/bin/python3
+"""A router that is cut off from one store's primary, and not from its standbys, does not keep its locks in another for over 2 s (P5)."""
+# Expected to fail.
+import os
+import pathlib
+import runpy
+
+os.environ["HOW"] = "primary"
+runpy.run_path(str(pathlib.Path(__file__).with_name("router-cut-off-from-one-store-keeps-its-locks.py")))
