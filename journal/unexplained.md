@@ -12,3 +12,6 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | Under clocks that libfaketime made jump, a lock wait lasted 15 s, and a backup hung beside DDL for 3 minutes. One move under faults took over a minute. | Not traced. PostgreSQL's own timers seem not to have fired. A deadlock of a backup and a migration has been fixed since. |
 | K26, K37, K38, K40, K73, K78, K83 | Suspected bugs of hot rows | [Faults were aimed at most](bugs/suspected-of-hot-rows.md), at low rates, and showed none. |
 | K8 | Five nodes, other versions, torn blocks, two lost disks | Outside tests made short fault runs with five nodes and with PostgreSQL 16 and 17, at 4c74281, and found nothing. |
+| New | `TestRouterIsReadyForAFailoverAndCostsNothingWhenIdle` once hung after its failover, on an overloaded machine. | The logs show a failover of 0.8 s and no error, and 19 more runs passed. It may have been waiting for the use of a connection that was still being warmed when its one client opened another. |
+| New | After a whole store lost power, checkouts once waited 10.6 s, although it had a primary after 4.5 s. | Not reproduced. That is the time for which a router kept a silent store's connections, which [is now 1.3 s](bugs/router-cut-off-from-one-store-keeps-its-locks.md) if no node answers. |
+| New | A cut that healed just as the election began gave a stall of 2.01 s, in a flip on a saturated machine. | Read, and not changed. The log that then arrives may renew a lease, so the wait for leases must start again. |

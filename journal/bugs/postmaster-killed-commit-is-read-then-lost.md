@@ -11,3 +11,4 @@
   from outside in the sense of [the open bug](killed-backends-commit-is-read-then-lost.md).
 - **Test.** `test/finds/stores/postmaster-killed-commit-is-read-then-lost.py`.
 - **Cost.** One open file.
+- **Disproved by reading.** `killIfPaused` and `Kill` signal the postmaster before its backends, which was suspected of the same. The pipes stay open until `Kill` has ended them all.
