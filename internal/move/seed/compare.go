@@ -192,26 +192,18 @@ func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Con
 		return err
 	}
 	return WithoutDDL(ctx, stores, func(ctx context.Context, _ *store.Grant) error {
-		strays := map[*store.Grant][]time.Time{} // the strays that were there before the comparison
-		var seeded []*store.Store
-		var grants []*store.Grant
-		used, err := stores.InUse(ctx)
+		grants, err := seededGrants(ctx, stores)
 		if err != nil {
 			return err
 		}
-		for _, s := range used {
-			g, err := s.Refresh(ctx)
-			if err != nil {
-				return err
-			}
-			if !g.State.Seeded {
-				continue
-			}
+		strays := map[*store.Grant][]time.Time{} // the strays that were there before the comparison
+		var seeded []*store.Store
+		for _, g := range grants {
 			rows, _ := g.Pool.Query(ctx, `SELECT at FROM cleave.strays`)
 			if strays[g], err = pgx.CollectRows(rows, pgx.RowTo[time.Time]); err != nil {
 				return err
 			}
-			seeded, grants = append(seeded, s), append(grants, g)
+			seeded = append(seeded, g.Store)
 		}
 		if err := strikeMissing(ctx, stores, grants[0], grants); err != nil {
 			return err

@@ -135,16 +135,12 @@ func Roles(ctx context.Context, stores *store.Set, target *store.Store) error {
 
 // shareRoles calls Roles for every seeded store.
 func shareRoles(ctx context.Context, stores *store.Set) error {
-	used, err := stores.InUse(ctx)
+	grants, err := seededGrants(ctx, stores)
 	if err != nil {
 		return err
 	}
-	for _, s := range used {
-		g, err := s.Refresh(ctx)
-		if err == nil && g.State.Seeded {
-			err = Roles(ctx, stores, s)
-		}
-		if err != nil {
+	for _, g := range grants {
+		if err := Roles(ctx, stores, g.Store); err != nil {
 			return err
 		}
 	}

@@ -38,6 +38,22 @@ const (
 	strikeSQL     = `DELETE FROM cleave.roll WHERE store = $1`
 )
 
+// seededGrants returns a fresh grant of each seeded store, the first store first.
+func seededGrants(ctx context.Context, stores *store.Set) (grants []*store.Grant, _ error) {
+	used, err := stores.InUse(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, s := range used {
+		if g, err := s.Refresh(ctx); err != nil {
+			return nil, err
+		} else if g.State.Seeded {
+			grants = append(grants, g)
+		}
+	}
+	return grants, nil
+}
+
 // strikeMissing takes the stores that the cluster file lacks off the roll, if every group is at rest or moving without them.
 // They can only come back empty.
 func strikeMissing(ctx context.Context, stores *store.Set, first *store.Grant, seeded []*store.Grant) error {
