@@ -8,5 +8,6 @@
   holds for heirs, for sequences, and for a table that follows its sequence.
 - **Test:** `test/finds/moves/stale-member-makes-moved-table-unreadable.py`.
 - **Cost:** None.
-- **What failed:** On paper, two other ways. To forget the members when a move ends lets a mover that wakes late undo the next move's declaration. To tell every
+- **What failed:** The first fix left the choice to `ON CONFLICT`, which locks a row even if it keeps it, so an idle reconcile wrote. `TestSchemaChangesAfterASplit` showed that.
+  On paper, two other ways. To forget the members when a move ends lets a mover that wakes late undo the next move's declaration. To tell every
   store of each declaration needs them all to be up.

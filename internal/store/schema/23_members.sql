@@ -116,17 +116,17 @@ BEGIN
     SELECT * FROM (TABLE cleave.placed EXCEPT TABLE cleave.members OFFSET 0) p WHERE (SELECT NOT relispartition FROM pg_class WHERE oid = p.relation)
     ON CONFLICT DO NOTHING;
     LOOP
-        INSERT INTO cleave.members AS m
+        INSERT INTO cleave.members
         SELECT DISTINCT ON (heir) heir, group_id FROM unnest(scope) heir, LATERAL (
             SELECT (SELECT group_id FROM cleave.members WHERE relation = inhparent) FROM pg_inherits
             JOIN pg_class c ON c.oid = inhrelid AND NOT c.relispartition AND c.relpersistence <> 't' WHERE inhrelid = heir OFFSET 0) parent (group_id)
-        WHERE group_id IS NOT NULL
-        ON CONFLICT (relation) DO UPDATE SET group_id = excluded.group_id WHERE cleave.gives_way(m.group_id, excluded.group_id);
+        WHERE group_id IS NOT NULL AND (SELECT cleave.gives_way(m.group_id, parent.group_id) FROM cleave.members m WHERE relation = heir) IS NOT FALSE
+        ON CONFLICT (relation) DO UPDATE SET group_id = excluded.group_id WHERE cleave.gives_way(members.group_id, excluded.group_id);
         EXIT WHEN NOT FOUND;
     END LOOP;
     PERFORM cleave.follow_sequences(scope);
     PERFORM cleave.join_named_sequences() WHERE NOT cleave.is_broadcast() AND (SELECT first FROM cleave.meta);
-    INSERT INTO cleave.members AS known -- as by cleave.table_sequences; the casts leave the planner only the index that has the sequence
+    INSERT INTO cleave.members -- as by cleave.table_sequences; the casts leave the planner only the index that has the sequence
     SELECT seq, group_id FROM (SELECT DISTINCT r FROM unnest(scope) r WHERE (SELECT true FROM pg_sequence WHERE seqrelid = r) OFFSET 0) sequences (seq), LATERAL (
         SELECT min(group_id) AS group_id FROM (
             SELECT refobjid FROM pg_depend
@@ -136,7 +136,8 @@ BEGIN
             WHERE (refclassid, refobjid) = ('pg_class'::regclass, seq) AND classid::int8 = 'pg_attrdef'::regclass::int8) u (tbl)
         LEFT JOIN LATERAL (SELECT group_id FROM cleave.members WHERE relation = coalesce((SELECT pg_partition_root(tbl)), tbl) OFFSET 0) m ON true
         HAVING count(DISTINCT group_id) = 1 AND every(group_id IS NOT NULL)) users
-    ON CONFLICT (relation) DO UPDATE SET group_id = excluded.group_id WHERE cleave.gives_way(known.group_id, excluded.group_id);
+    WHERE (SELECT cleave.gives_way(m.group_id, users.group_id) FROM cleave.members m WHERE relation = seq) IS NOT FALSE -- a conflict would lock the row
+    ON CONFLICT (relation) DO UPDATE SET group_id = excluded.group_id WHERE cleave.gives_way(members.group_id, excluded.group_id);
 
     PERFORM CASE kind
         WHEN 'S' THEN cleave.regroup_sequence(relation, was, group_id)
