@@ -44,6 +44,9 @@ func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, er
 			conn.Close()
 			conn.Release()
 		}
+		if v := s.tx.View; err == nil && v != nil && v.Catalog != nil {
+			err = conn.UseUnder(v.Catalog.Version, s.settings)
+		}
 	}
 	if err != nil {
 		return conn, err

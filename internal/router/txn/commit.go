@@ -48,6 +48,9 @@ func (tx *Tx) readyToCommit(p *Participant, votes bool) (err error) {
 	if err := tx.followSchema(p); err != nil {
 		return err
 	}
+	if tx.ChangedSchema { // a statement that waits for it may come to read tables whose barrier it has not passed
+		p.RetireBarrier()
+	}
 	if p.Writer && tx.SerialAt == p.Store {
 		if err := tx.guardReads(p); err != nil {
 			return err

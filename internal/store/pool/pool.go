@@ -62,6 +62,7 @@ type Conn struct {
 	start     map[string]string // see StartsWith
 	proof     wire.Query        // tells the store that the connection is a router's
 	settings  *Settings         // nil if unknown
+	catalog   int64             // its version, for the last transaction
 	home      *pool
 	lentBy    *store.Store // nil while it is free
 	slot      *slots       // nil while it is pinned

@@ -127,6 +127,17 @@ func (c *Conn) Use(s *Settings) error {
 	return nil
 }
 
+// UseUnder sets them afresh if the catalog has changed since its last use. A statement that the change overtook may have run
+// new code, whose settings no plan showed.
+func (c *Conn) UseUnder(catalog int64, s *Settings) error {
+	was := c.catalog
+	if c.catalog = catalog; was == 0 || was >= catalog {
+		return nil
+	}
+	c.Unsettle()
+	return c.Use(s)
+}
+
 // Unsettle notes that the connection's settings are no longer known.
 func (c *Conn) Unsettle() { c.settings, c.Stamp = nil, 0 }
 
