@@ -24,7 +24,7 @@ const (
 	restLimit    = 30 * time.Second // for that shutdown
 	carryLimit   = time.Minute      // for the election and the copy
 	carrySilence = 3 * time.Second  // of the node that is copied from
-	winnerLimit  = 5 * time.Second  // for an election to have a winner
+	winnerLimit  = 10 * time.Second // for an election to have a winner
 )
 
 // hasUnlogged says whether this node, as the primary, has such tables and standbys that could replace it.
