@@ -149,7 +149,7 @@ func (c *Committer) begin(ctx context.Context, participants []Participant, decid
 		}
 		g = decider.Last()
 	}
-	t := &transaction{life: c.stores.Context(), cutOff: c.stores.CutOff(), decider: decider, doubts: c.doubts[decider.Index]}
+	t := &transaction{life: c.stores.Context(), cutOff: c.stores.CutOff(), decider: decider, began: g, doubts: c.doubts[decider.Index]}
 	t.id = ID{Decider: decider.Name, Era: g.State.Era, Serial: c.serial.Add(1)}
 	names := make([]string, 0, len(participants))
 	for _, p := range participants {
@@ -182,6 +182,7 @@ type transaction struct {
 	cutOff       <-chan struct{}
 	id           ID
 	decider      *store.Store
+	began        *store.Grant // the decider's
 	doubts       *inquiries
 	participants []*participant
 }

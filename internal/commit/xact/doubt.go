@@ -29,6 +29,9 @@ type inquiry struct {
 func (t *transaction) resolve() (Outcome, error) {
 	mine := &inquiry{id: t.id}
 	err := t.decider.Retry(t.life, func(g *store.Grant) error {
+		if g.System != t.began.System { // a batch may have no participant for it to know
+			return &store.MismatchError{Store: t.decider.Name, Reason: "it is not the database that was to decide; check its address and disks"}
+		}
 		for _, p := range t.participants {
 			if err := g.RequireKnows(p.Store); err != nil {
 				return err
