@@ -7,7 +7,10 @@
   only if no reader that passed it as undecided has yet to take its snapshot, and no store knows that. Skipping it blindly would break P6.
 - **Why the script cannot pass:** It also reads other rows of the table in doubt. No query can see whether a prepared transaction has inserted a row that a
   filter would match, so that read can only wait, or risk P6.
-- **Designs for the writers, none of them coded:** Let a writer skip a commit that shares no table with it, and
+- **What failed:** `experiments/outage/skip-in-doubt.patch` lets a writer pass a commit in doubt that shares no table with it, once the store has no transaction from before the outage.
+  Both of the script's writers then succeeded. But `experiments/outage/late_reader.py` pauses a backend between a reader's barrier and its statement, and that reader found a note without
+  the invoice that had caused it. Without the patch the note's writer gets `40001`, and P6 holds. So it was not kept.
+- **Designs for the writers, of which that was the last:** Let a writer skip a commit that shares no table with it, and
   - have readers mark crossed tables as watched too. That frees only tables that nobody reads with another, and misses a write that checks two parents, which marks nothing;
   - or announce the skip, and fail the statements under way. A procedure that commits, and a `SERIALIZABLE` snapshot, cannot be failed afterwards;
   - or wait out the store's older statements. A paused router may not have sent its own yet.
