@@ -81,8 +81,8 @@ func (c *clock) shareWithBlock(r *request) error {
 	})
 }
 
-// shareWithDynamicSQL is for the stored code and defaults that it may reach, which no plan shows. Mostly it reaches none, so
-// a transaction that has not read its time yet is not failed for being too late for the first store's.
+// shareWithDynamicSQL is for the stored code and defaults that it may reach, which no plan shows. Mostly it reaches none, so this
+// guess refuses nothing. If it is too late for the first store's time, only later transactions of its kind take that.
 func (c *clock) shareWithDynamicSQL(r *request) error {
 	if !r.Opaque || r.Kind == analyze.DDL || r.Time.Own || len(c.tx.View.Seeded) < 2 || !c.schemaReadsTime() {
 		return nil
@@ -92,13 +92,15 @@ func (c *clock) shareWithDynamicSQL(r *request) error {
 		return err
 	}
 	p := c.tx.Participant(home)
+	if home.Index == 0 && !c.own && (c.habit.ownTime.Load() == home || c.habit.left.Load() <= 0) {
+		c.habit.ownTime.Store(home)
+		c.habit.left.Store(habitLength)
+	}
 	switch {
 	case c.from == p:
-	case home.Index == 0 && !c.read && c.tooLateFor(p):
-		return nil
 	case home.Index == 0:
-		if err := c.takeTimeOf(home); err != nil {
-			return err
+		if !c.tooLateFor(p) {
+			c.from, c.now = p, nil
 		}
 	case c.from == nil && c.now == nil:
 		c.from = p
@@ -106,9 +108,9 @@ func (c *clock) shareWithDynamicSQL(r *request) error {
 		if err := c.readClock(); err != nil {
 			return err
 		}
+		c.read, c.loose = true, false
 		c.tellStores()
 	}
-	c.read, c.loose = true, false
 	return nil
 }
 

@@ -5,4 +5,5 @@
 - **Cause:** Only the caller's own strings were searched.
 - **Fix:** After any dynamic SQL the router reads back the settings that stored code names, and looks for locks if any function takes one. If the schema reads the time, the store is told the transaction's, or the transaction takes the first store's.
 - **Test:** `test/finds/sql/function-that-is-hard-to-read-keeps-its-effects.py`.
-- **Cost:** A read of `pg_locks` after a trigger's dynamic SQL. The first store's dynamic SQL can give `40001` once, as its triggers can.
+- **Cost:** A read of `pg_locks` after a trigger's dynamic SQL.
+- **What failed:** Demanding the first store's time for its dynamic SQL. A second outside test showed that this refused transactions whose dynamic SQL reads no time (`test/finds/sql/dynamic-sql-that-reads-no-time-is-refused.py`). So the first transaction of a kind that is too late for it goes on.

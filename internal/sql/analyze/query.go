@@ -268,6 +268,7 @@ func (a *analysis) modify(s scope, stmt message, target *pg.RangeVar, event cata
 	a.read(s, r, false)
 	if event == catalog.Update && usesDefault(stmt) {
 		a.defaults(s, r, nil)
+		a.noteSteadyDefaults(s, r, nil, 0)
 	}
 	a.rest(s, stmt, target)
 }
@@ -276,10 +277,14 @@ func (a *analysis) insert(s scope, n *pg.InsertStmt) {
 	a.plan.MayWrite = true
 	r := a.resolve(s, n.Relation)
 	given := assigned(n.Cols)
+	width := 0
 	if usesDefault(n) || n.Override == pg.OverridingKind_OVERRIDING_USER_VALUE {
 		given = nil
+	} else if n.Cols == nil {
+		width = widthOf(n.SelectStmt.GetSelectStmt())
 	}
 	a.write(s, r, catalog.Insert, given)
+	a.noteSteadyDefaults(s, r, given, width)
 	if conflict := n.OnConflictClause; conflict != nil {
 		a.read(s, r, false)
 		if conflict.TargetList != nil {
@@ -308,7 +313,11 @@ func (a *analysis) merge(s scope, n *pg.MergeStmt) {
 	for _, node := range n.MergeWhenClauses {
 		switch when := node.GetMergeWhenClause(); when.CommandType {
 		case pg.CmdType_CMD_INSERT:
-			a.write(s, r, catalog.Insert, nil)
+			if a.write(s, r, catalog.Insert, nil); when.TargetList != nil {
+				a.noteSteadyDefaults(s, r, assigned(when.TargetList), 0)
+			} else {
+				a.noteSteadyDefaults(s, r, nil, len(when.Values))
+			}
 		case pg.CmdType_CMD_UPDATE:
 			a.write(s, r, catalog.Update, assigned(when.TargetList))
 			if usesDefault(when) {
@@ -316,6 +325,9 @@ func (a *analysis) merge(s scope, n *pg.MergeStmt) {
 			}
 		case pg.CmdType_CMD_DELETE:
 			a.write(s, r, catalog.Delete, nil)
+		}
+		if usesDefault(node) {
+			a.noteSteadyDefaults(s, r, nil, 0)
 		}
 	}
 }

@@ -2,6 +2,7 @@ package analyze
 
 import (
 	"fmt"
+	"math"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -120,7 +121,9 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 	a.plan.SessionState = a.plan.SessionState || a.isReference(r) // which makes a router look for what it must repeat
 	a.plan.RuleSelects = a.plan.RuleSelects || r.RuleSelects && s.own
 	a.depend(s, r.Rules, false)
-	a.noteSteady(s, r.Rules, r)
+	if r.RuleEvents&events != 0 {
+		a.noteSteady(s, r.Rules, r)
+	}
 	a.policies(s, r)
 	if events&catalog.Insert != 0 {
 		a.defaults(s, r, columns)
@@ -139,8 +142,9 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 		columns = nil
 	}
 	for _, check := range r.Checks {
-		a.depend(s, check.Uses, false)
-		a.noteSteady(s, check.Uses, nil)
+		if a.depend(s, check.Uses, false); events != catalog.Delete {
+			a.noteSteady(s, check.Uses, nil)
+		}
 	}
 	if !s.acting {
 		a.noteChanges(r, events, columns)
@@ -168,6 +172,39 @@ func (a *analysis) noteSteady(s scope, d catalog.Dependencies, written *catalog.
 	for _, r := range inner.plan.Reads {
 		add(&a.plan.Steady, r)
 	}
+}
+
+// noteSteadyDefaults does so for the defaults that a write uses. With no columns named, it gives the first width.
+func (a *analysis) noteSteadyDefaults(s scope, r *catalog.Relation, given []string, width int) {
+	if r == nil {
+		return
+	}
+	for i, c := range r.Columns {
+		if c.Default != nil && !slices.Contains(given, c.Name) && (given != nil || i >= width) {
+			a.noteSteady(s, *c.Default, nil)
+		}
+	}
+	if r.Kind == catalog.View && len(r.Query.Reads) == 1 {
+		for _, c := range r.Columns[:min(width, len(r.Columns))] {
+			given = append(given, c.Name)
+		}
+		a.noteSteadyDefaults(s, r.Query.Reads[0], given, 0)
+	}
+}
+
+// widthOf returns how many columns a query gives. A star is taken for all that are wanted.
+func widthOf(query *pg.SelectStmt) int {
+	if query.GetLarg() != nil {
+		return widthOf(query.Larg)
+	}
+	columns := query.GetTargetList()
+	if rows := query.GetValuesLists(); rows != nil {
+		columns = rows[0].GetList().GetItems()
+	}
+	if slices.ContainsFunc(columns, func(n *pg.Node) bool { return Find[*pg.A_Star](n) != nil }) {
+		return math.MaxInt
+	}
+	return len(columns)
 }
 
 func (a *analysis) noteChanges(r *catalog.Relation, events catalog.Event, columns []string) {
@@ -216,7 +253,6 @@ func (a *analysis) defaults(s scope, r *catalog.Relation, given []string) {
 		}
 		s.fired = true
 		a.depend(s, d, false)
-		a.noteSteady(s, d, nil)
 	}
 }
 

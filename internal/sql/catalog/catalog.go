@@ -70,7 +70,8 @@ type Relation struct {
 	Rules           Dependencies // of the rules on writes
 	Policies        Dependencies
 	HasRules        bool
-	RuleSelects     bool // an action of one is a query
+	RuleEvents      Event // that they are on
+	RuleSelects     bool  // an action of one is a query
 	SecurityInvoker bool
 	SecurityBarrier bool
 }

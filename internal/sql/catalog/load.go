@@ -123,6 +123,7 @@ type (
 		ChildNumbers, ParentNumbers, SetNumbers []int
 	}
 	ruleRow struct {
+		Event string // as in ev_type
 		part
 		Query bool
 	}
@@ -306,6 +307,7 @@ func (l linker) linkRules() {
 			r.Query.Reads = slices.DeleteFunc(r.Query.Reads, func(read *Relation) bool { return read == r })
 		} else {
 			r.HasRules, r.RuleSelects = true, r.RuleSelects || row.Tree.actionSelects
+			r.RuleEvents |= map[string]Event{"2": Update, "3": Insert, "4": Delete}[row.Event]
 			l.depend(&r.Rules, row.part)
 			r.Rules.keepOwnClock()
 		}

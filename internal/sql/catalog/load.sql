@@ -119,7 +119,7 @@ SELECT json_build_object(
     WHERE contype = 'f' AND conparentid = 0 AND to_jsonb(k) ->> 'conenforced' IS DISTINCT FROM 'false') x),
 
 'Rules', (SELECT json_agg(x) FROM (
-    SELECT ev_class::int8 AS relation, ev_type = '1' AS query, concat(ev_qual, ev_action) AS tree, seq.oids AS sequences
+    SELECT ev_class::int8 AS relation, ev_type = '1' AS query, ev_type AS event, concat(ev_qual, ev_action) AS tree, seq.oids AS sequences
     FROM pg_rewrite w JOIN app ON app.oid = ev_class
     LEFT JOIN seq ON (classid, objid) = ('pg_rewrite'::regclass, w.oid)) x),
 

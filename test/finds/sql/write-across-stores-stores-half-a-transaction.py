@@ -42,5 +42,10 @@ with pair(SCHEMA, s2="") as p:
     for sql in WRITES:
         conn.execute(f"BEGIN ISOLATION LEVEL REPEATABLE READ; {sql}; COMMIT")
     conn.execute("INSERT INTO quotes (how, price, rate) SELECT 'no default', version, version FROM a_prices")
+    conn.execute("""CREATE TABLE spared (id int CHECK (id >= rate() * 0), v int DEFAULT rate());
+        CREATE RULE keep AS ON UPDATE TO spared WHERE old.v > rate() DO INSTEAD NOTHING""")
+    conn.execute("DELETE FROM spared USING a_prices p WHERE p.id = spared.id")  # none of these runs what reads
+    conn.execute("ALTER TABLE spared DROP CONSTRAINT spared_id_check")
+    conn.execute("INSERT INTO spared SELECT id, version FROM a_prices; INSERT INTO spared TABLE a_prices")
     counts = conn.execute("SELECT how, count(*) FILTER (WHERE price <> rate), count(*) FROM quotes GROUP BY 1 ORDER BY 1").fetchall()
     verdict(not false_errors and not any(torn for _, torn, _ in counts), f"expected no quote of two versions; (how, torn, all): {counts}; false errors: {false_errors}")
