@@ -244,19 +244,23 @@ func TestTheRelayIsNeverPartOfADeadlock(t *testing.T) {
 func TestASchemaWithASequenceIsNotRenamedInAFlip(t *testing.T) {
 	m := newMove(t, `CREATE SCHEMA ids; CREATE SEQUENCE ids.t; CREATE TABLE t (id int PRIMARY KEY DEFAULT nextval('ids.t'))`, `INSERT INTO t DEFAULT VALUES`)
 	m.follow()
-	ctx, source := t.Context(), m.system(m.owner)
-	const rename = `ALTER SCHEMA ids RENAME TO numbers`
+	m.requireFenceKeepsOut(`ALTER SCHEMA ids RENAME TO numbers`)
+}
+
+// requireFenceKeepsOut sees that a fence waits for DDL that is open, and refuses it afterwards.
+func (m *move) requireFenceKeepsOut(ddl string) {
+	t, ctx, source := m.t, m.t.Context(), m.system(m.owner)
 	open, err := m.owner.app.Begin(ctx)
 	require.NoError(t, err)
 	defer func() { _ = open.Rollback(ctx) }()
-	_, err = open.Exec(ctx, rename)
+	_, err = open.Exec(ctx, ddl)
 	require.NoError(t, err)
 	attempt, err := fence.Hold(ctx, source, 1, 1, m.follower.Name)
 	require.NoError(t, err)
 	require.Error(t, fence.Raise(ctx, source, 1, attempt, 50*time.Millisecond))
 	require.NoError(t, open.Rollback(ctx))
 	require.NoError(t, fence.Raise(ctx, source, 1, attempt, patience))
-	_, err = m.owner.app.Exec(ctx, rename)
+	_, err = m.owner.app.Exec(ctx, ddl)
 	require.Equal(t, sqlstate.StaleEpoch, sqlstate.Of(err))
 }
 
@@ -275,4 +279,11 @@ func TestAnExtensionsScriptDoesNotReviewEveryTableForEachCommand(t *testing.T) {
 	require.Less(t, reviews, functions/2)
 	m.write(`INSERT INTO history VALUES (-1)`)
 	m.requireSame()
+}
+
+// A hand-over would miss its value, and the follower has used up its own copy.
+func TestAFlipWaitsForANewSequenceOfItsGroup(t *testing.T) {
+	m := newMove(t, `CREATE TABLE t (id int PRIMARY KEY)`, `INSERT INTO t VALUES (1)`)
+	m.follow()
+	m.requireFenceKeepsOut(pastSeals + `CREATE SEQUENCE ids OWNED BY t.id; SELECT cleave.reconcile()`)
 }

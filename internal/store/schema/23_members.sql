@@ -106,6 +106,8 @@ END $$;
 
 CREATE FUNCTION cleave.refresh_members(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql
 SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
+DECLARE
+    joined oid[];
 BEGIN
     -- Two refreshes would write the same rows.
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave members', 0));
@@ -146,7 +148,10 @@ BEGIN
     WHERE was <> group_id AND (group_id = 0 OR cleave.is_broadcast() OR group_id IN (SELECT group_id FROM cleave.placed)); -- else it is just declared
     DELETE FROM cleave.placed WHERE relation = ANY (ARRAY(SELECT r FROM unnest(scope) r
         WHERE (SELECT group_id IS DISTINCT FROM (SELECT group_id FROM cleave.placements WHERE relation = r) FROM cleave.placed WHERE relation = r)));
-    INSERT INTO cleave.placed SELECT relation, group_id FROM cleave.placements_in(scope) WHERE group_id <> 0 ON CONFLICT DO NOTHING;
+    WITH placed AS (
+        INSERT INTO cleave.placed SELECT relation, group_id FROM cleave.placements_in(scope) WHERE group_id <> 0 ON CONFLICT DO NOTHING RETURNING relation)
+    SELECT array_agg(relation::oid) INTO joined FROM placed;
+    PERFORM cleave.enter_for_ddl(joined) WHERE joined IS NOT NULL AND cleave.is_broadcast(); -- or a flip could miss a new sequence
 END $$;
 
 -- Gives a group other members. It must be at rest in this store, or be an empty placeholder here.
