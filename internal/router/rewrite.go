@@ -30,6 +30,7 @@ func (s *session) adapt(r *request) error {
 	}
 	if err := cmp.Or(s.sequences.guardRecalls(r), s.followCursors(r), s.keeper.refuseMissedSettings(r), s.keeper.refuseLateResets(r),
 		s.executor.refuseHiddenLocks(r), s.ddl.refuseCommittedRoles(r), s.refuseLentPID(r), s.refuseUnseenTemporary(r), s.refuseTemporaryElsewhere(r),
+		s.refuseTemporarySetters(r),
 		s.refuseUnseenStatement(r), s.refuseUnseenCursor(r), s.listDecoys(r), s.keeper.refuseWeakReset(r)); err != nil {
 		return err
 	}

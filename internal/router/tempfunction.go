@@ -35,6 +35,32 @@ func (s *sessionState) tempFunctionsIn(st analyze.Statement) (named []tempFuncti
 	return named, tree
 }
 
+// refuseTemporarySetters refuses a temporary view, or a trigger on a temporary table, whose function changes settings. They are in
+// no catalog, so no plan would show that, and the other stores would miss the change.
+func (s *sessionState) refuseTemporarySetters(r *request) error {
+	if r.Kind != analyze.DDL || !r.Temp && !s.usesTemporary(r.Plan) || len(s.tx.View.Seeded) < 2 {
+		return nil
+	}
+	tree, _ := r.Tree() // it has been parsed before
+	names := [][]*pg.Node{tree.GetCreateTrigStmt().GetFuncname()}
+	if tree.GetViewStmt() != nil {
+		for _, call := range analyze.Find[*pg.FuncCall](tree) {
+			names = append(names, call.Funcname)
+		}
+	}
+	for _, parts := range names {
+		schema, name := analyze.SplitName(parts)
+		for _, f := range s.tx.View.Catalog.Functions(r.Path, schema, name) {
+			if does := s.tx.View.Analyzer.Routine(f, r.Path); does.State.SetsSetting || does.State.HidesSetting || does.SessionState && does.Settings != nil {
+				e := sqlstate.Errorf(sqlstate.Unsupported, "a temporary relation cannot call %s, since other stores would miss the settings that it changes", name)
+				e.Hint = "Call it in a statement's own text."
+				return e
+			}
+		}
+	}
+	return nil
+}
+
 // planTempCalls gives a statement the tables of the temporary functions that it calls.
 func (d *ddl) planTempCalls(r *request) error {
 	named, tree := d.tempFunctionsIn(r.Statement)

@@ -129,6 +129,19 @@ func (c *compiler) unaggregated(n *pg.SelectStmt, table string) map[string]bool 
 	return named
 }
 
+// refuseAggregateAsField refuses t.count for count(t), which nothing else here would take for an aggregate.
+func (c *compiler) refuseAggregateAsField(s *scope, ref *pg.ColumnRef) {
+	table, name := analyze.SplitName(ref.Fields)
+	if table == "" || name == "" {
+		return
+	}
+	it := s.item(table)
+	if it != nil && !isOpen(it.columns) && indexOf(it.columns, name) < 0 &&
+		slices.ContainsFunc(c.catalog.Functions(c.path, "", name), func(f *catalog.Function) bool { return f.Aggregate }) {
+		c.fail(refusal("Write it as a call.", "aggregate %s is written as a field of %s", name, table))
+	}
+}
+
 func (c *compiler) isAggregate(call *pg.FuncCall) bool {
 	return slices.ContainsFunc(c.overloads(call), func(f *catalog.Function) bool { return f.Aggregate })
 }

@@ -297,6 +297,7 @@ func (c *compiler) targetList(s *scope, list []*pg.Node) (columns []column) {
 			continue
 		case ref != nil:
 			c.shorten(s, ref)
+			c.refuseAggregateAsField(s, ref)
 			if col = s.resolve(ref); target.Name != "" {
 				col.name = target.Name
 			} else {
@@ -341,6 +342,7 @@ func (c *compiler) expression(s *scope, root proto.Message) {
 		case *pg.ColumnRef:
 			c.shorten(s, n)
 			s.resolve(n)
+			c.refuseAggregateAsField(s, n)
 		case *pg.SubLink:
 			c.expression(s, n.Testexpr)
 			first := len(c.scans)

@@ -2,6 +2,7 @@ package analyze
 
 import (
 	"fmt"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -57,12 +58,26 @@ func (a *analysis) call(s scope, n *pg.FuncCall) {
 		if schema == "" && shadows(f, s.path) {
 			a.plan.Shadowed = f.Schema + "." + name
 		}
+		if n.Args != nil && (f.Builtin || f.Extension != "") && usesPages.MatchString(name) {
+			a.pagesOf(s, n.Args[0])
+		}
 		if f.Builtin && n.Args != nil {
 			a.argument(s, name, n.Args[0])
 			a.stateInCall(s, name, n.Args[0])
 		} else if f.Builtin {
 			a.stateInCall(s, name, nil)
 		}
+	}
+}
+
+// usesPages matches the functions that work on the pages of a table or index, which is their first argument. No seal sees them.
+var usesPages = regexp.MustCompile(`^(brin_(de)?summarize_\w+|gin_clean_pending_list|pg_prewarm|pgstat(tuple(_approx)?|(gin|hash)?index)|pg_relpages|` +
+	`pgrowlocks|pg_freespace|pg_visibility\w*|pg_check_(frozen|visible)|bt_index_(parent_)?check|verify_heapam|get_raw_page)$`)
+
+// pagesOf takes such a function to the owner of a relation that it names.
+func (a *analysis) pagesOf(s scope, arg *pg.Node) {
+	if r := a.named(s, arg); r != nil {
+		a.read(s, r.Root, false)
 	}
 }
 
@@ -199,7 +214,7 @@ func (a *analysis) builtin(name string) {
 	case name == "pg_trigger_depth":
 		p.TriggerDepth = true
 	case has("query_to_xml", "table_to_xml", "schema_to_xml", "database_to_xml", "cursor_to_xml", "ts_stat"):
-		p.Opaque = true
+		p.Opaque, p.SessionState = true, true
 	}
 }
 
