@@ -7,7 +7,8 @@
 - **Fix:** Only a commit may join a forming batch. A holder is refused after 1.3 s if a crowd waits to run the same statement. A restock is in no crowd,
   and all ahead of it leave within that time. A holder's wait now counts from its approach, which had let one in a sale wait twice for 2 s.
 - **Tried:** Counting the crowd only at the moment of refusal left the last 47 to wait for 4 s. Counting all holders as one crowd would refuse the restock too.
-  Counting the 1.3 s from `BEGIN`, with the client's own pauses, gave slowest orders of 1.4 and 1.5 s against 2.0 and 1.4, in one run each. That is too few to tell, and it is not yet kept.
+  Counting the 1.3 s from `BEGIN`, with the client's own pauses, does not mend the cold start: its slowest order took 2.1 s against 2.5 on six cores, and 5.5 s on three. It would also refuse a slow client
+  after 0.3 s in a crowd, so it is not kept.
 - **Still open:** In the first two seconds up to 20 orders take 2.2-2.7 s. The scripts' pgbench runs 100 clients in one thread, which stops them all, with the rows
   that they hold, while the router asks a store about each statement that one prepares. None was slow with `-M extended`, `-M simple` or a thread for each client.
 - **Test:** `test/finds/sale/holders-that-do-not-fit-are-refused.py`, `TestOnlyACrowdThatItsRowsCannotServeIsRefused` and the transcript `tickets_do_not_starve_a_holder`.
