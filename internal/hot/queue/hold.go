@@ -106,7 +106,8 @@ func (a *advance) stalled(t *txn) bool {
 	if slices.ContainsFunc(t.rows, func(r *row) bool { return len(r.ahead(t)) > 0 }) { // it would pass those tickets
 		patience += (a.tempo.patience(a.now) - ticketPatience) / 2
 	}
-	moves := func(r *row) bool {                                            // a look that finds it held again is no such change
+	// A look that finds a row held again is no such change.
+	moves := func(r *row) bool {
 		return a.now.Sub(r.seen) < patience && r.state != foreign && (r.state != scouting || !r.occupied)
 	}
 	return a.now.Sub(t.since) > holderPatience && !slices.ContainsFunc(t.rows, (*row).isTurned) && (a.isKeptOut(t) || !slices.ContainsFunc(t.rows, moves))
