@@ -180,7 +180,9 @@ var schedules = []struct {
 		participant := x.c.Participant()
 		participant.Conn = execFunc(func(ctx context.Context, queries ...wire.Query) ([]wire.Result, error) {
 			waits, err := xact.NewMarker(x.System).AnnounceRenames(ctx, x.System.All()[2], map[string]string{xacttest.Accounts: "new.accounts"})
-			assert.NoError(t, err)
+			if err != nil {
+				return nil, sqlstate.Errorf(sqlstate.NotInState, "cannot announce: %v", err)
+			}
 			assert.Empty(t, waits)
 			return x.c.Exec(ctx, queries...)
 		})
