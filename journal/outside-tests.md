@@ -13,6 +13,8 @@ D stops the sale; E is another wrong answer; F another guard; G a crash, hang or
 | 5 | d485840 to 3972a9a | The fixes, in two groups | 1 | 3 | 1 | 0 | 1 | 0 | 2 | 3 | 11 |
 | 6 | 5f4c1fc | The core under faults, clients and SQL, and the operator's tools | 7 | 7 | 4 | 2 | 7 | 0 | 0 | 4 | 31 |
 | 7 | 1a51c3c to 0d260a6 | The fixes, in two groups | 1 | 1 | 0 | 2 | 5 | 1 | 5 | 3 | 18 |
+| 8 | 20b8578 | The core under faults, clients and SQL, and the operator's tools | 10 | 3 | 1 | 4 | 3 | 0 | 2 | 4 | 27 |
+| 9 | 36f30df | The fixes, in two groups | 0 | 0 | 0 | 1 | 0 | 0 | 0 | 2 | 3 |
 
 Pass 2 tried the ground that pass 1 had left. Pass 3 had half an hour on an overloaded machine, and tried no fault, no upgrade and none of the fixes of nodes. Ten of its finds were caused by the fixes.
 
@@ -47,4 +49,15 @@ After the fix of [frozen rows](bugs/frozen-rows-are-taken-for-new-ones.md), the 
 followed by `pg_resetwal`. Half of those began at id 2.5 billion of a later epoch, and half just before the ids wrap. One script's own check failed, and nothing else.
 At 0596af5, all untimed scripts of `test/finds` passed on PostgreSQL 18, but for one that needs PostGIS, which that build lacked.
 
-Nobody has tried monotonic clocks that drift, or most of the regression SQL.
+Pass 8 ran on saturated cores, mostly on PostgreSQL 15, and judged no stall. Five of its finds had one cause, a function's body that could not be parsed. A find with two severities counts under the first.
+
+| Load | Faults | Result |
+| --- | --- | --- |
+| 38,284 recorded operations in five runs. The checker caught 16 of 16 planted faults. | 178, with cuts between clients and routers, absent coordinators and stores that start empty, and 60 flips | [One find](bugs/batch-gets-40001-from-first-store-that-starts-empty.md). Six `26000` after a failed pipeline were put down to the driver, by reading it. |
+| 8,405 statements from 14 files of the regression SQL on three stores, without those that were refused, and 1,498 of its queries inside a join | None | No wrong row in a user's table |
+| 3,778 transactions and 67 backups, beside DDL | 42 moves, 34 flips, 6 switchovers and 70 killed commands | Nothing was lost, and each backup restored. |
+
+Pass 9 had under 20 minutes, on PostgreSQL 15. All three of its finds were caused by the fixes. Its fault run, of 11,747 operations, 40 faults and 75 flips, found no wrong data, and two stalls of 2.1 and 2.5 s on cores that were 98% busy.
+It did not try the fixes of keys, the shedding of overload, pinning for functions in C, or a store that was never used. Nobody has tried what came after 36f30df.
+
+**Every pass found new bugs, so more are to be expected.** No record of 500 faults has been made after the last fix. Nobody has tried monotonic clocks that drift.
