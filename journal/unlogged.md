@@ -13,6 +13,9 @@ and keeps the standbys patient until a quorum has its last record. It serves onl
 for its promotion, as a restarting store of one does. It first takes a restartpoint, because PostgreSQL panics if a file that it must flush is missing.
 Whatever goes wrong, the tables are all kept or all emptied.
 
+A backend that ignores the shutdown holds the store up for 30 s at most, as it would one PostgreSQL. To cut that short would lose the rows.
+If the standbys lack the last record and the old primary wins its own election, it just leaves. That takes a second fault, and the tables are emptied unless it is back first.
+
 A first draft let any restarted node offer its files if it had shut down cleanly. A quick restart would then have cost a store with no unlogged
 table that restartpoint, so the node notes on its disk that it has something to offer.
 

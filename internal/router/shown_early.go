@@ -3,6 +3,7 @@ package router
 import (
 	"cmp"
 	"errors"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -23,7 +24,7 @@ type drawing struct {
 	at     *txn.Participant
 	unsent reply.Mark // where its part of the output begins
 	told   bool       // that has a notice
-	lost   bool
+	lost   error      // says that the draws are; the rest of the answer is then dropped
 }
 
 func (s *session) mayShowIDs() bool { return s.tx.unkept.any() && len(s.shownDraws()) > 0 }
@@ -38,19 +39,27 @@ func (s *session) beginDrawing(p *txn.Participant) *drawing {
 	return d
 }
 
-// keep gives the statement's connection up if it fails, since only that stops the statement wherever it is.
+// keep gives up the connection of a lone statement whose draws are lost, so that it runs again. One that has a session's state is
+// spared, unless the statement commits by itself. So is any other transaction's, which may be to a healthy store.
 func (d *drawing) keep() bool {
 	pending := d.s.tx.unkept
-	if d.lost = d.lost || d.s.keepDraws() != nil; d.lost {
+	if d.lost == nil {
+		d.lost = d.s.keepDraws()
+	}
+	if d.lost != nil && d.s.tx.Alone && (!d.at.Conn().Pinned() || !d.at.Begun()) {
 		d.at.Conn().Close()
 	}
 	d.s.tx.unkept = pending // it goes on drawing
-	return !d.lost
+	return d.lost == nil
 }
 
 // flushIfDue sends a notice as soon as the store has nothing more to say, so that a burst of them shares one wait.
 func (d *drawing) flushIfDue() error {
 	out := &d.s.out
+	if d.lost != nil {
+		out.Retract(d.unsent)
+		return nil
+	}
 	if len(out.Buffer) < drawingFlushAt && (!d.told || !d.at.Conn().Awaited()) {
 		return nil
 	}
@@ -71,12 +80,15 @@ func (d *drawing) end(err error) error {
 	case txn.IsLost(err):
 	case d.told:
 		_ = out.Flush()
-	case err != nil && out.Mark() != d.unsent && sqlstate.IsRefusal(err):
+	case err == nil || out.Mark() == d.unsent:
+	case sqlstate.IsRefusal(err):
 		d.keep()
+	default: // such as a timeout, which must not wait
+		out.RetractRows(d.unsent)
 	}
-	if out.Safe = nil; d.lost || txn.IsLost(err) {
+	if out.Safe = nil; d.lost != nil || txn.IsLost(err) {
 		out.Retract(d.unsent)
-		return cmp.Or(d.at.Conn().Lost(), err)
+		return cmp.Or(d.at.Conn().Lost(), d.lost, err)
 	}
 	return err
 }
@@ -84,7 +96,8 @@ func (d *drawing) end(err error) error {
 // concealLostIDs returns once the ids that an error's text may have are safe. If they never will be, it leaves only the error's code.
 func (s *session) concealLostIDs(err error) error {
 	e, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok || !sqlstate.IsRefusal(err) || s.keepDraws() == nil {
+	raised := ok && e.Routine == "exec_stmt_raise" && !strings.Contains(e.Where, "function cleave.") // with whatever code its author chose
+	if !ok || !raised && !sqlstate.IsRefusal(err) || s.keepDraws() == nil {
 		return err
 	}
 	return sqlstate.Errorf(e.Code, "the text of this error is withheld, because a store has lost the primary that gave the transaction its ids")

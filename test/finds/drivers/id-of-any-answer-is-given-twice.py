@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """An id that another session has stored in another store is not given again after a failover, however it was shown: by the first rows
-of a long answer, by the error of a lone statement, of a commit or after a savepoint, by a portal, a join, or a lone draw in dynamic SQL that
+of a long answer or of one that times out, by the error of a lone statement, of a commit or after a savepoint, by a portal, a join, or a lone draw in dynamic SQL that
 writes no log of its own. CONTROL=1 lets the log reach the standbys.
 """
 import pathlib
@@ -31,6 +31,8 @@ ways = {  # what prepares it, and what shows the id
     "streamed": ("SELECT", query(f"SELECT {SHOWN.format('streamed')}, repeat('x', 400000), pg_sleep(n / 3) FROM generate_series(1, 3) n")),
     "lone": ("SELECT", query(f"SELECT ({SHOWN.format('lone')})::int")),
     "saved": ("BEGIN; SELECT FROM t; SAVEPOINT s", query(f"SELECT ({SHOWN.format('saved')})::int")),
+    "timed": ("SET statement_timeout = 200", query(f"SELECT {SHOWN.format('timed')}, pg_sleep(n - 1) FROM generate_series(1, 2) n")),
+    "coded": ("SELECT", query(f"DO $$ BEGIN RAISE '%', {SHOWN.format('coded')} USING ERRCODE = '55000'; END $$")),
     "late": ("SELECT", query("INSERT INTO late VALUES (1)")),
     "portal": ("BEGIN", ONE_ROW),
     "joined": ("BEGIN", query(f"SELECT {SHOWN.format('joined')} FROM t, (TABLE log LIMIT 1) l")),
@@ -75,7 +77,7 @@ with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool
         wire.settimeout(60)
         loggers[way].execute("INSERT INTO log VALUES (%s, %s)", [way, 0])
         exchange(wire, query(ways[way][0]))
-        if way in ("lone", "late", "joined", "dynamic"):  # their first runs have other waits
+        if way in ("lone", "coded", "late", "joined", "dynamic"):  # their first runs have other waits
             exchange(wire, ways[way][1])
     rows = f"SELECT {SHOWN.format('portal')} FROM generate_series(1, 3)".encode()
     exchange(wires["portal"], message(b"P", b"\0" + rows + b"\0\0\0") + message(b"B", b"p\0\0" + bytes(6)) + ONE_ROW)
@@ -93,7 +95,7 @@ with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool
     send(pids, signal.SIGKILL)
     c.paused = []
     unshown = [way for way, shown in work.items() if not shown.result()]
-    assert not (CONTROL and unshown), unshown
+    assert not CONTROL or set(unshown) <= {"timed"}, unshown
     for conn in clients.values():
         conn.close()
     twice = [(way, id) for way, id in answer(app, "SELECT * FROM log WHERE id > 0") if answer(app, f"SELECT nextval('{way}_ids')")[0][0] <= id]
