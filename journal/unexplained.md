@@ -16,3 +16,5 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | `TestRouterIsReadyForAFailoverAndCostsNothingWhenIdle` once hung after its failover, on an overloaded machine. | The logs show a failover of 0.8 s and no error, and 19 more runs passed. It may have been waiting for the use of a connection that was still being warmed when its one client opened another. |
 | New | After a whole store lost power, checkouts once waited 10.6 s, although it had a primary after 4.5 s. | Not reproduced. That is the time for which a router kept a silent store's connections, which [is now 1.3 s](bugs/router-cut-off-from-one-store-keeps-its-locks.md) if no node answers. |
 | New | A cut that healed just as the election began gave a stall of 2.01 s, in a flip on a saturated machine. | Read, and not changed. The log that then arrives may renew a lease, so the wait for leases must start again. |
+| New | A backend that ignores `SIGTERM` should hold up a store with unlogged tables for up to 30 s, when its primary is stopped. Before, those tables were emptied after a stall of 1 s. | Read, and not reproduced. It is kept as [the price of the rows](unlogged.md). |
+| New | A stopping primary that wins its own election, because a standby is slow just then, leaves without handing over its unlogged tables. | Read, and not reproduced. |
