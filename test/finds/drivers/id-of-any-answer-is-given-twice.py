@@ -46,7 +46,8 @@ def show(way):
     while not (found := re.search(rb"<(\d+)>", heard)) and b"Z\0\0\0\5" not in heard and (more := wire.recv(1 << 16)):
         heard += more
     if found:
-        loggers[way].execute("INSERT INTO log VALUES (%s, %s)", [way, int(found[1])])
+        stored = answer(loggers[way], f"INSERT INTO log VALUES ('{way}', {int(found[1])})")
+        assert stored in ("INSERT 0 1", "ERROR 40001"), stored  # the kill can overtake it
     return bool(found)
 
 

@@ -20,6 +20,13 @@ from rig import CONTROL, cluster, connect, family, send, verdict
 
 NODES = ["shared-1", "shared-2", "shared-3"]
 
+
+def kill(pids: list[int]) -> None:
+    send(pids, signal.SIGKILL)
+    while any(pathlib.Path(f"/proc/{p}/cwd").exists() for p in pids):
+        time.sleep(0.01)
+
+
 with cluster("shared") as c, ThreadPoolExecutor(3) as pool:
     def pids() -> list[int]:
         return [p for n in NODES for p in family(int((c.dir / "pids" / n).read_text().split()[0]))]
@@ -35,20 +42,18 @@ with cluster("shared") as c, ThreadPoolExecutor(3) as pool:
     doomed = pids()
     send(paused, signal.SIGSTOP)  # the commit reaches the primary's disk, and its answer waits
     commit = buyer("COMMIT", 0.35)
-    send(doomed, signal.SIGKILL)
-    time.sleep(0.3)
+    kill(doomed)
     if not CONTROL:
         for n in NODES:
             (data / n).rename(data / f"{n}.volume")
     list(pool.map(c.start, NODES))
     told = commit.result(40)
     if not CONTROL:
-        send(pids(), signal.SIGKILL)
-        time.sleep(0.5)
+        kill(pids())
         for n in NODES:
             shutil.rmtree(data / n)
             (data / f"{n}.volume").rename(data / n)
         list(pool.map(c.start, NODES))
-    whole(c, 30)
+    whole(c)
     left = connect(c.primary("shared")["dsn"]).execute("SELECT qty FROM stock WHERE id = 1").fetchone()[0]
     verdict(told != "ERROR 40001" or left == 1000, f"COMMIT gave {told}, and {1000 - left} was sold")

@@ -1,4 +1,5 @@
 #!/usr/bin/python3
+# Judges time.
 """While no coordinator runs, routers free a lost router's lock on a hot row, also if a prepared transaction has it. The control makes no table hot."""
 import time
 from concurrent.futures import wait
@@ -31,9 +32,9 @@ with cluster("shared,s1", nodes=1) as c:
         rival.execute("ROLLBACK" if case == "prepared" else "SELECT")
         start = time.monotonic()
         answers = [shopper(sql, 0) for sql in ("BEGIN", SELL, "COMMIT")]
-        late += [case] * bool(wait(answers, 8).not_done)
+        late += [case] * bool(wait(answers, 8).not_done or answers[-1].result() != "COMMIT")
         print(case, [a.result() if a.done() else "still waiting" for a in answers], f"after {time.monotonic() - start:.1f} s", flush=True)
         c.resume()
         holder("ROLLBACK", 3)
         wait(answers, 2)
-    verdict(not late, f"checkouts that still waited for the lost router's row after 8 s: {late}")
+    verdict(not late, f"checkouts that had not bought the lost router's row after 8 s: {late}")

@@ -3,11 +3,10 @@
 
 A group is moved back to the first store. While that is being set up, the application rotates one of its tables: ALTER TABLE log RENAME TO log_old;
 CREATE TABLE log (LIKE log_old). The new table is in no group, so it lives in the first store, and takes rows there. The move must leave it alone.
-A nightly backup makes the window wide: the mover and the rotation both queue behind it, in that order.
+A backup makes the window wide: the mover and the rotation both queue behind its lock, in that order. The script holds that lock itself.
 CONTROL=1 rotates after the move has been set up.
 """
 import pathlib
-import signal
 import subprocess
 import sys
 import threading
@@ -25,17 +24,15 @@ with cluster(nodes=1, routers=1) as c:
     db, watcher = connect(c.routers()[0]), connect(c.primary("shared")["dsn"])
 
     def await_queue(length: int) -> None:
-        deadline = time.monotonic() + 20
+        deadline = time.monotonic() + 60
         while watcher.execute(DDL_LOCK).fetchone()[0] < length:
             assert time.monotonic() < deadline, f"no queue of {length}"
             time.sleep(0.005)
 
     db.execute("CREATE TABLE log (id int PRIMARY KEY); INSERT INTO log VALUES (1)")
     c.split("g", "log", "s1")
-    backup = subprocess.Popen([CLEAVE, "backup", c.dir / "b.sql"], env=c.env)
-    await_queue(1)
-    backup.send_signal(signal.SIGSTOP)  # for a second or two, in place of a large database
-    try:
+    with connect(c.primary("shared")["dsn"]) as backup:
+        backup.execute("SELECT pg_advisory_lock(hashtextextended('cleave ddl', 0))")
         move = subprocess.Popen([CLEAVE, "move", "g", "--to", "shared"], env=c.env, stderr=subprocess.DEVNULL)
         await_queue(2)
         rotated = []
@@ -43,9 +40,7 @@ with cluster(nodes=1, routers=1) as c:
         if not CONTROL:
             rotation.start()
             await_queue(3)
-    finally:
-        backup.send_signal(signal.SIGCONT)
-    print("backup:", backup.wait(), "move:", move.wait(60))
+    print("move:", move.wait(60))
     if CONTROL:
         rotation.start()
     rotation.join()
