@@ -11,13 +11,14 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 )
 
 // Listener is one client. Its methods must not block or call the hub.
 type Listener interface {
 	Notify(n *pgconn.Notification)
-	// Missed says that notifications may have been lost, because a store's connection was.
+	// Missed says that notifications may have been lost, because a store's connection was, or was not there in time.
 	Missed(s *store.Store)
 }
 
@@ -29,8 +30,9 @@ type Hub struct {
 	news, flushed chan struct{} // wake merge
 
 	mu        sync.Mutex
-	listeners map[string]map[Listener]bool // by channel
+	listeners map[string]map[Listener]bool // by channel; true once Listen has returned
 	feeds     map[*store.Store]*feed
+	spare     map[*store.Store]bool // not in use when last asked, so listeners have not waited for them
 	round     int
 }
 
@@ -51,26 +53,31 @@ type feed struct {
 func NewHub(stores *store.Set) *Hub {
 	return &Hub{
 		stores: stores, news: make(chan struct{}, 1), flushed: make(chan struct{}, 1),
-		listeners: map[string]map[Listener]bool{}, feeds: map[*store.Store]*feed{},
+		listeners: map[string]map[Listener]bool{}, feeds: map[*store.Store]*feed{}, spare: map[*store.Store]bool{},
 	}
 }
 
-// Listen returns once l will hear of whatever commits later in any store that has the schema.
+// sparePatience is how long Listen waits for a connection to a store that is not in use.
+const sparePatience = 100 * time.Millisecond
+
+// Listen returns once l will hear of whatever commits later in any store, or else be told that it has missed some.
 func (h *Hub) Listen(ctx context.Context, channel string, l Listener) error {
 	h.mu.Lock()
 	if h.listeners[channel] == nil {
 		h.listeners[channel] = map[Listener]bool{}
 	}
-	h.listeners[channel][l] = true
+	h.listeners[channel][l] = false
 	h.wakeFeeds()
 	h.mu.Unlock()
 	h.start.Do(func() {
 		go h.merge(h.stores.Context())
+		go h.watchSpares(h.stores.Context())
 		for _, s := range h.stores.All() {
 			go h.follow(h.stores.Context(), s)
 		}
 	})
-	for pause := 200 * time.Microsecond; !h.covers(channel); pause = min(2*pause, 50*time.Millisecond) {
+	began := time.Now()
+	for pause := 200 * time.Microsecond; !h.admit(channel, l, time.Since(began) < sparePatience); pause = min(2*pause, 50*time.Millisecond) {
 		select {
 		case <-ctx.Done():
 			return context.Cause(ctx)
@@ -100,16 +107,57 @@ func (h *Hub) wakeFeeds() {
 	}
 }
 
-func (h *Hub) covers(channel string) bool {
+// admit counts l as listening, if the channel is heard in every store in use and, while patient, in the others that are connected.
+func (h *Hub) admit(channel string, l Listener, patient bool) bool {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	return !slices.ContainsFunc(h.stores.All(), func(s *store.Store) bool {
-		return h.inUse(s) && (h.feeds[s] == nil || !slices.Contains(h.feeds[s].channels, channel))
-	})
+	for _, s := range h.stores.All() {
+		if (h.inUse(s) || patient && h.feeds[s] != nil) && !h.hears(s, channel) {
+			return false
+		}
+	}
+	if _, ok := h.listeners[channel][l]; ok {
+		h.listeners[channel][l] = true
+	}
+	return true
 }
 
-// inUse asks the first store's roll about a store that has not answered yet.
+func (h *Hub) hears(s *store.Store, channel string) bool {
+	return h.feeds[s] != nil && slices.Contains(h.feeds[s].channels, channel)
+}
+
+// inUse says whether the store has the schema. If it has just got it, those who listen and do not hear it are told.
 func (h *Hub) inUse(s *store.Store) bool {
+	if !h.isSeeded(s) {
+		h.spare[s] = true
+		return false
+	}
+	if h.spare[s] {
+		delete(h.spare, s)
+		for channel, listeners := range h.listeners {
+			for l, admitted := range listeners {
+				if admitted && !h.hears(s, channel) {
+					l.Missed(s)
+				}
+			}
+		}
+	}
+	return true
+}
+
+// watchSpares notices that a store which this router cannot reach has come into use.
+func (h *Hub) watchSpares(ctx context.Context) {
+	for ; ctx.Err() == nil; sleep.For(ctx, store.Lease/2) {
+		h.mu.Lock()
+		for s := range h.spare {
+			h.inUse(s)
+		}
+		h.mu.Unlock()
+	}
+}
+
+// isSeeded asks the first store's roll about a store that has not answered yet.
+func (h *Hub) isSeeded(s *store.Store) bool {
 	if g := s.Last(); g != nil && g.State.Seeded {
 		return true
 	}
@@ -141,6 +189,7 @@ func (h *Hub) feed(ctx context.Context, s *store.Store, f *feed, conn *pgx.Conn)
 	for ctx.Err() == nil && !conn.IsClosed() {
 		waiting, wake := context.WithCancel(ctx)
 		h.mu.Lock()
+		h.inUse(s) // before it hears more, which may be too late
 		want := slices.Sorted(maps.Keys(h.listeners))
 		if want != nil {
 			want = append(want, stampChannel)
