@@ -99,7 +99,7 @@ func declare(ctx context.Context, c *mover.Client, declarations []group.Declarat
 		cancel()
 		if elsewhere, ok := errors.AsType[*group.ElsewhereError](err); ok && move.asked {
 			var name string
-			if name, err = group.Transit(ctx, c.Stores, elsewhere.Members); err == nil {
+			if name, err = group.Transit(ctx, c.Stores, elsewhere); err == nil {
 				err = carry(ctx, c, name, elsewhere.To, move.evict)
 			}
 		} else if left, ok := errors.AsType[*group.TransitError](err); ok && move.asked {
@@ -145,7 +145,7 @@ func carry(ctx context.Context, c *mover.Client, name, to string, evict bool) (e
 		_, err = c.Finish(ctx, name, func(mover.Job) error { return nil })
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nthe tables are in group %s; repeat the command to go on", err, name)
+		return fmt.Errorf("%w\nthe tables are in group %s; repeat the command to go on, or declare the groups as they were", err, name)
 	}
 	return nil
 }

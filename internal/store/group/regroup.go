@@ -26,6 +26,8 @@ import (
 type ElsewhereError struct {
 	Members  []string
 	From, To string
+
+	groups []string // that lose or gain them
 }
 
 func (e *ElsewhereError) Error() string {
@@ -40,16 +42,40 @@ func (e *TransitError) Error() string {
 	return "its move was begun by --move; add --move to see that through"
 }
 
-// A transit group carries tables to the store of their next group. It gives them up to any declaration, and ends once
-// it has none or rests in the first store.
-const transitPrefix = "cleave-transit-"
+// A transit group carries tables to the store of their next group. It gives any declaration those that it lists, and gives up
+// all to a declaration of a group that it serves. It ends once it has none or rests in the first store.
+const (
+	transitPrefix = "cleave-transit-"
+	transitOwner  = "cleave:" // and the groups that it serves, separated by commas
+)
 
 func (g Group) isTransit() bool { return strings.HasPrefix(g.Name, transitPrefix) }
 
-// Transit puts tables of one store into a group that can be moved by itself, and returns its name.
-func Transit(ctx context.Context, stores *store.Set, members []string) (string, error) {
+// serves names the groups that a transit group's tables have left or are to join. Any other group serves itself.
+func (g Group) serves() []string {
+	if !g.isTransit() {
+		return []string{g.Name}
+	}
+	if names, ok := strings.CutPrefix(g.Owner, transitOwner); ok {
+		return strings.Split(names, ",")
+	}
+	return nil
+}
+
+func servedBy(groups []Group, ids ...int) (names []string) {
+	for _, g := range groups {
+		if slices.Contains(ids, g.ID) {
+			names = append(names, g.serves()...)
+		}
+	}
+	return names
+}
+
+// Transit puts tables that are elsewhere into a group that can be moved by itself, and returns its name.
+func Transit(ctx context.Context, stores *store.Set, elsewhere *ElsewhereError) (string, error) {
+	members, owner := elsewhere.Members, transitOwner+strings.Join(slices.Compact(slices.Sorted(slices.Values(elsewhere.groups))), ",")
 	groups, err := regroup(ctx, stores, false, func(ctx context.Context, r *regrouping) error {
-		r.wanted = []Group{{Name: transitPrefix + strings.ToLower(rand.Text()[:6]), Owner: "cleave", Tables: members}}
+		r.wanted = []Group{{Name: transitPrefix + strings.ToLower(rand.Text()[:6]), Owner: owner, Tables: members}}
 		for _, g := range r.existing {
 			if rest := g.without(members); len(rest.members()) < len(g.members()) {
 				r.wanted = append(r.wanted, rest)
@@ -66,7 +92,8 @@ func Transit(ctx context.Context, stores *store.Set, members []string) (string, 
 
 // unload returns what is left of a transit group once other groups have taken their members.
 func (r *regrouping) unload(transit Group, taken []string) Group {
-	if place := r.places[transit.ID]; place.Store == r.stores.First() && place.Peer == "" {
+	served := slices.ContainsFunc(r.wanted, func(g Group) bool { return slices.Contains(transit.serves(), g.Name) })
+	if place := r.places[transit.ID]; served || place.Store == r.stores.First() && place.Peer == "" {
 		taken = transit.members()
 	}
 	rest := transit.without(taken)
@@ -272,6 +299,7 @@ func (r *regrouping) checkChanges(ctx context.Context, before map[string]int, gr
 		}
 		if elsewhere != nil && elsewhere.From == from && elsewhere.To == to {
 			elsewhere.Members = append(elsewhere.Members, member)
+			elsewhere.groups = append(elsewhere.groups, servedBy(groups, before[member], after[member])...)
 		}
 	}
 	if elsewhere != nil {
