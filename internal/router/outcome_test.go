@@ -3,6 +3,7 @@ package router_test
 import (
 	"context"
 	"fmt"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -144,4 +145,21 @@ func TestRouterReconnectsToANewPrimaryUnasked(t *testing.T) {
 	c.Kill(old)
 	require.Eventually(t, func() bool { return c.Primary("shared").Name != old }, clustertest.Timeout, 10*time.Millisecond)
 	awaitBackend(t, pgtest.Connect(t, c.StoreDSN("shared")), `usename = 'app' AND pid <> pg_backend_pid()`)
+}
+
+// It falls idle during the election, and the new primary cannot yet commit the end of its lease.
+func TestRouterThatFallsIdleInAFailoverStillFollows(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Nodes: 3})
+	conn, old := c.Connect(0), c.Primary("shared").Name
+	won, promoted := c.Arm("failover/won", clustertest.Pause), c.Arm("failover/promoted", clustertest.Pause)
+	runAll(t, conn, `SELECT 1`)
+	c.Kill(old)
+	winner := won.Wait()
+	time.Sleep(2500 * time.Millisecond) // the fault's length: longer than a router takes to fall idle
+	c.Resume(winner)
+	winner = promoted.Wait()
+	time.Sleep(500 * time.Millisecond) // and longer than it waits to give a lease up
+	c.Resume(winner)
+	require.Eventually(t, func() bool { return strings.Contains(c.Dev.LogTail("router-1", 50), "following a new primary") }, 20*time.Second, 10*time.Millisecond)
 }

@@ -132,7 +132,9 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 	for {
 		idle, pause := s.activity.idle(), timing.RenewEvery
 		if last := s.Last(); idle && last != nil && !last.givenUp {
-			s.giveUpLease(conn, true)
+			if s.giveUpLease(conn, true); last.node != node {
+				s.endRest() // or nobody would look for the new primary again, if this try fails
+			}
 			continue // work that came meanwhile may have seen the lease still run
 		}
 		next, err := s.nextGrant(ctx, conn, node, started, idle)
