@@ -140,8 +140,8 @@ func insertOnce(t *testing.T, conn *pgx.Conn, n int64, alone bool) bool {
 func TestRouterReconnectsToANewPrimaryUnasked(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Nodes: 3})
-	runAll(t, c.Connect(0), `SELECT 1`)
 	old := c.Primary("shared").Name
+	runAll(t, c.Connect(0), `SELECT 1`)
 	c.Kill(old)
 	require.Eventually(t, func() bool { return c.Primary("shared").Name != old }, clustertest.Timeout, 10*time.Millisecond)
 	awaitBackend(t, pgtest.Connect(t, c.StoreDSN("shared")), `usename = 'app' AND pid <> pg_backend_pid()`)

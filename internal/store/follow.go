@@ -132,10 +132,11 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 	for {
 		idle, pause := s.activity.idle(), timing.RenewEvery
 		if last := s.Last(); idle && last != nil && !last.givenUp {
-			if s.giveUpLease(conn, true); last.node != node {
-				s.endRest() // or nobody would look for the new primary again, if this try fails
+			if last.node == node {
+				s.giveUpLease(conn, true)
+				continue // work that came meanwhile may have seen the lease still run
 			}
-			continue // work that came meanwhile may have seen the lease still run
+			idle = false // until the new primary is followed, since only a failure of the last grant's node ends a rest
 		}
 		next, err := s.nextGrant(ctx, conn, node, started, idle)
 		if err != nil {
