@@ -201,7 +201,7 @@ func (c *clock) chooseClock(r *request) error {
 	moving := c.tx.View.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return c.tx.View.Place(rel.Group).Peer != "" })
 	if left := c.habit.left.Load(); (moving || len(c.tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && (left > firstGuesses || left > 0 && !c.late) {
 		c.habit.left.Add(-1)
-		if at := c.habit.ownTime.Load(); at.Last().Valid() && !c.missed(at) && (moving || !c.runsOnlyAt(r.Plan, at)) {
+		if at := c.habit.ownTime.Load(); at.Last().Valid() && !c.missed(at) && (moving || !c.runsOnlyAt(r.Plan, at) || r.Opaque && at.Index != 0) {
 			c.from = tx.Participant(at)
 			return c.readClock()
 		}

@@ -92,14 +92,15 @@ func (c *clock) shareWithDynamicSQL(r *request) error {
 		return err
 	}
 	p := c.tx.Participant(home)
-	if home.Index == 0 && !c.own && (c.habit.ownTime.Load() == home || c.habit.left.Load() <= 0) {
+	free := !c.own && (c.habit.ownTime.Load() == home || c.habit.left.Load() <= 0) // of a real need for another store's
+	if home.Index == 0 && free {
 		c.habit.ownTime.Store(home)
 		c.habit.left.Store(habitLength)
 	}
 	switch {
 	case c.from == p:
 	case home.Index == 0:
-		if !c.tooLateFor(p) {
+		if free && !c.tooLateFor(p) {
 			c.from, c.now = p, nil
 		}
 	case c.from == nil && c.now == nil:

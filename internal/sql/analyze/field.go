@@ -1,8 +1,10 @@
 package analyze
 
 import (
+	"cmp"
 	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -58,12 +60,19 @@ func (c *Cache) CalledUnseen(tree *pg.Node, p *Plan) (all []*catalog.Function) {
 	})
 	for _, f := range c.catalog.Operators(catalog.Conversions) {
 		from := firstArgument.FindStringSubmatch(f.Arguments)
-		if targets != nil && from != nil && !f.Builtin && (slices.Contains(targets, typeName(f.Result)) || hasOwnType(p.Reads, typeName(from[1]))) {
+		if targets == nil || from == nil || f.Builtin {
+			continue
+		}
+		named := strings.Contains(f.Result, " ") || slices.Contains(targets, cmp.Or(parsedNames[f.Result], typeName(f.Result)))
+		if named && (hasOwnType(p.Reads, typeName(from[1])) || slices.Contains(scalarTypes, from[1])) { // one of the two types is the application's
 			all = append(all, f)
 		}
 	}
 	return all
 }
+
+// parsedNames are the parser's for the built-in types that the catalog spells in one other word.
+var parsedNames = map[string]string{"smallint": "int2", "integer": "int4", "bigint": "int8", "real": "float4", "boolean": "bool", "character": "bpchar"}
 
 func typeName(written string) string {
 	parts := append([]string{""}, catalog.SplitName(written)...)

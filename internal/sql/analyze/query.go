@@ -281,7 +281,7 @@ func (a *analysis) insert(s scope, n *pg.InsertStmt) {
 	if usesDefault(n) || n.Override == pg.OverridingKind_OVERRIDING_USER_VALUE {
 		given = nil
 	} else if n.Cols == nil {
-		width = widthOf(n.SelectStmt.GetSelectStmt())
+		width = a.widthOf(s, n.SelectStmt.GetSelectStmt())
 	}
 	a.write(s, r, catalog.Insert, given)
 	a.noteSteadyDefaults(s, r, given, width)

@@ -1,8 +1,8 @@
 package analyze
 
 import (
+	"cmp"
 	"fmt"
-	"math"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -192,19 +192,33 @@ func (a *analysis) noteSteadyDefaults(s scope, r *catalog.Relation, given []stri
 	}
 }
 
-// widthOf returns how many columns a query gives. A star is taken for all that are wanted.
-func widthOf(query *pg.SelectStmt) int {
+// widthOf returns how many columns a query gives at least.
+func (a *analysis) widthOf(s scope, query *pg.SelectStmt) (width int) {
 	if query.GetLarg() != nil {
-		return widthOf(query.Larg)
+		return a.widthOf(s, query.Larg)
 	}
 	columns := query.GetTargetList()
 	if rows := query.GetValuesLists(); rows != nil {
 		columns = rows[0].GetList().GetItems()
 	}
-	if slices.ContainsFunc(columns, func(n *pg.Node) bool { return Find[*pg.A_Star](n) != nil }) {
-		return math.MaxInt
+	for _, column := range columns {
+		fields := column.GetResTarget().GetVal().GetColumnRef().GetFields()
+		if len(fields) == 0 || fields[len(fields)-1].GetAStar() == nil {
+			width++
+			continue
+		}
+		var star int
+		for _, from := range Find[*pg.RangeVar](query) {
+			name := cmp.Or(from.GetAlias().GetAliasname(), from.Relname)
+			meant := len(fields) == 1 && slices.ContainsFunc(query.FromClause, func(n *pg.Node) bool { return n.GetRangeVar() == from }) ||
+				len(fields) == 2 && fields[0].GetString_().GetSval() == name
+			if r := a.catalog.Lookup(s.path, from.Schemaname, from.Relname); meant && r != nil {
+				star = len(r.Columns)
+			}
+		}
+		width += max(star, 1)
 	}
-	return len(columns)
+	return width
 }
 
 func (a *analysis) noteChanges(r *catalog.Relation, events catalog.Event, columns []string) {

@@ -152,7 +152,12 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 	l := &a.plan.State
 	l.Stays = l.Stays || tree.GetLoadStmt() != nil
 	if p := a.plan; l.Calls && p.Kind != DDL && slices.Contains(p.Settings, "search_path") && (p.Unknown || len(p.Reads)+len(p.Writes) > 0) {
-		a.opaque() // its functions' names may mean other tables by then
+		// Its functions' names may mean other tables by then. A procedure must stay free to commit, and a store refuses the keys that it writes.
+		if p.Commits {
+			p.Opaque = p.Opaque || len(p.Writes) > 0
+		} else {
+			a.opaque()
+		}
 	}
 	if a.plan.Kind == DDL {
 		a.plan.Time.Words = slices.ContainsFunc(Find[*pg.A_Const](tree), func(n *pg.A_Const) bool { return HasTimeWord(n.GetSval().GetSval()) })

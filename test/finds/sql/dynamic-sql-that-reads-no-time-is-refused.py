@@ -3,7 +3,7 @@
 import time
 
 from pair import pair
-from rig import CONTROL
+from rig import CONTROL, answer
 
 COUNT = "SELECT count(*) INTO n FROM config" if CONTROL else "EXECUTE format('SELECT count(*) FROM %I', t) INTO n"
 SCHEMA = f"""CREATE TABLE config (k text); CREATE TABLE a_orders (id int, at timestamptz DEFAULT now());
@@ -22,4 +22,9 @@ with pair(SCHEMA, s2="") as p:
         time.sleep(pause)
         p.compare(second, may_refuse=False)
         p.both("ROLLBACK")
+    for _ in range(2):  # a real need for another store's time is learnt at the first try
+        p.ours.execute("BEGIN")
+        got = [answer(p.ours, sql) for sql in (count + ", 1", "SELECT now()", invoice)][-1]
+        p.ours.execute("ROLLBACK")
+    p.judge("the second try", "INSERT 0 1", got)
     p.finish()

@@ -12,6 +12,8 @@ BEGIN SELECT id, tenant INTO u.id, u.tenant FROM users WHERE id = who; PERFORM s
 CREATE FUNCTION greet(who int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE u users%ROWTYPE := act_as(who); BEGIN RETURN u.tenant; END $$;
 CREATE FUNCTION dispatch(handler text, who int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SELECT %I($1)', handler) USING who; END $$;
 CREATE PROCEDURE add_user(who int) LANGUAGE plpgsql AS $$ DECLARE u users; BEGIN u.id := who; INSERT INTO users VALUES (u.*); COMMIT; END $$;
+CREATE PROCEDURE add_there(who int) LANGUAGE plpgsql AS $$ BEGIN SET search_path = public; INSERT INTO users VALUES (who); COMMIT; END $$;
+CREATE TABLE plans (id int PRIMARY KEY); CREATE TABLE a_members (plan int REFERENCES plans);
 CREATE TABLE orders (at timestamptz DEFAULT now()); CREATE TABLE a_invoices (id int); CREATE TABLE a_audit (at timestamptz, tx bigint);
 CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE r a_audit;
 BEGIN r.at := now(); r.tx := txid_current(); INSERT INTO a_audit VALUES (r.*); RETURN NULL; END $$;
@@ -28,6 +30,7 @@ with pair(SCHEMA, s2="") as p:
         p.compare(sql, may_refuse=False)
         p.compare("SELECT current_setting('app.tenant', true), count(*) FROM a_invoices", may_refuse=False)
     p.compare("CALL add_user(4)", may_refuse=False)
+    p.compare("CALL add_there(5)", may_refuse=False)
     for sql in "INSERT INTO a_invoices VALUES (1)", "INSERT INTO a_bookings VALUES (7, 'stamp')":
         p.both("BEGIN; INSERT INTO orders DEFAULT VALUES")
         time.sleep(0.2)

@@ -24,6 +24,9 @@ def write(dsn, stop):
 
 
 with pair(SCHEMA, s2="") as p:
+    p.both("""CREATE TYPE mood AS ENUM ('calm'); CREATE FUNCTION label(mood) RETURNS text LANGUAGE sql STABLE AS 'SELECT note FROM accounts';
+        CREATE CAST (mood AS text) WITH FUNCTION label(mood)""")
+    p.both("BEGIN; SELECT t.n::text FROM accounts JOIN a_totals t USING (id); COMMIT")  # which is neither cast
     stop, torn = threading.Event(), {}
     writer = threading.Thread(target=write, args=(p.dsns[0], stop))
     writer.start()

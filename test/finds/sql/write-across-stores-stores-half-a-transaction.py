@@ -7,7 +7,7 @@ import time
 
 import psycopg
 from pair import pair
-from rig import CONTROL, connect, verdict
+from rig import CONTROL, answer, connect, verdict
 
 SCHEMA = """CREATE TABLE rates (id int PRIMARY KEY, version int); INSERT INTO rates VALUES (1, 0);
 CREATE TABLE a_prices (id int PRIMARY KEY, version int); INSERT INTO a_prices VALUES (1, 0);
@@ -47,5 +47,8 @@ with pair(SCHEMA, s2="") as p:
     conn.execute("DELETE FROM spared USING a_prices p WHERE p.id = spared.id")  # none of these runs what reads
     conn.execute("ALTER TABLE spared DROP CONSTRAINT spared_id_check")
     conn.execute("INSERT INTO spared SELECT id, version FROM a_prices; INSERT INTO spared TABLE a_prices")
+    conn.execute("ALTER TABLE spared ADD w int DEFAULT rate()")
+    if not CONTROL and answer(conn, "INSERT INTO spared SELECT p.* FROM a_prices p") != "ERROR 0A000":
+        verdict(False, "a star that leaves a column to its default was not refused")
     counts = conn.execute("SELECT how, count(*) FILTER (WHERE price <> rate), count(*) FROM quotes GROUP BY 1 ORDER BY 1").fetchall()
     verdict(not false_errors and not any(torn for _, torn, _ in counts), f"expected no quote of two versions; (how, torn, all): {counts}; false errors: {false_errors}")
