@@ -115,6 +115,55 @@ By the medians, the fixes add 7 ms to the p50, 27 ms to the p99 and 18% to the C
 
 Not measured: the `unsplit` and `split` sides, which fix costs what, failover, DDL and several machines.
 
+## The costs of commit e4b52a5
+
+Commits 4c74281 (before) and e4b52a5 (after) alternated, three runs each, on a virtual machine with 32 cores, otherwise idle, and PostgreSQL 15.18.
+No run is left out.
+
+    make bench ARGS="--rate 3000"    # one run through the split, with no search
+
+| Each run | Before | After |
+| --- | --- | --- |
+| p50, ms | 25, 20, 20 | 31, 30, 29 |
+| p99, ms | 106, 76, 77 | 114, 123, 105 |
+| Slowest, ms | 339, 217, 212 | 260, 350, 279 |
+| Longest stall, ms | 189, 131, 130 | 149, 167, 156 |
+| Length of the run, s | 47, 41, 42 | 46, 47, 47 |
+| CPU-seconds, with set-up | 1,042, 937, 980 | 1,090, 1,146, 1,150 |
+| CPU-seconds lost to the host | 41, 5, 8 | 6, 7, 7 |
+
+No order failed, and P1, P3, P5 and P7 held; this load does not test the others.
+**All three runs of e4b52a5 missed the p99 of 100 ms**, as did the run of 4c74281 that lost most to the host.
+By the medians, the fixes add 10 ms to the p50, 38 ms to the p99 and 17% to the CPU.
+
+The next runs were made as under "After the split", on another such machine, with statements that may differ:
+a read and an update of one order by its key, and a join of that order with its bill.
+
+    pgbench -n -c1 -T3 -M prepared -f STATEMENT    # also -M extended
+    pgbench -n -M extended -c6 -j6 -T8 -l -f LOCKING    # on each of two routers
+
+| Each run, ms | Before | After |
+| --- | --- | --- |
+| Read, prepared | 0.40, 0.45, 0.43 | 0.59, 0.54, 0.43 |
+| Read, unnamed | 0.44, 0.44, 0.40 | 0.74, 0.70, 0.53 |
+| Update, prepared | 2.09, 2.14, 1.81 | 2.95, 3.32, 1.88 |
+| Update, unnamed | 2.20, 2.48, 1.72 | 2.87, 3.39, 2.05 |
+| Two-store join, prepared | 1.43, 1.41, 1.16 | 1.56, 1.84, 1.29 |
+| Two-store join, unnamed | 1.53, 1.29, 1.09 | 1.83, 1.52, 1.27 |
+| Locking, orders/s | 137, 192, 230 | 108, 149, 248 |
+| Locking, p50 | 63, 47, 33 | 79, 57, 31 |
+| Locking, p99 | 290, 160, 140 | 304, 237, 141 |
+| Locking, slowest | 391, 179, 172 | 371, 295, 163 |
+| CPU-seconds, with set-up | 319, 289, 280 | 301, 303, 299 |
+| CPU-seconds lost to the host | 266, 152, 70 | 197, 141, 23 |
+
+Nothing failed, and the data agreed. **The host was busy, so these figures are rough**, and cannot be compared with those of other sections:
+4c74281 placed 137-230 locking orders/s here, and 311-350 there.
+Only unnamed reads have ranges that do not overlap. They cost 58% more by the medians, and 33% more in the last and quietest pair of runs.
+Every statement was slower after the fixes in each pair, though prepared reads and updates by under 4% in the last. The cost to locking checkouts is not settled.
+
+Not measured: the blind checkouts through a split, the search for the highest rate, which fix costs what, failover, DDL and several machines.
+
 ## The costs of commit 6ea062b
 
 An earlier comparison, made as under "After the split" but with statements that may differ. Its blind checkouts ran on the split cluster too,
