@@ -108,17 +108,18 @@ func TestLoneWriteIsNotAcknowledgedBeforeItIsReplicated(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Nodes: 3})
 	conn, direct, primary := c.Connect(0), pgtest.Connect(t, c.StoreDSN("shared")), c.Primary("shared")
-	runAll(t, conn, `CREATE TABLE t (n int)`, `SET synchronous_commit = off`)
-	runAll(t, direct, `SELECT pg_advisory_lock(1)`)
-	done := start(conn, `INSERT INTO t SELECT 1 FROM pg_advisory_xact_lock(1)`)
-	awaitBackend(t, direct, `wait_event = 'advisory'`)
-	pid := number(t, direct, `SELECT pid FROM pg_stat_activity WHERE wait_event = 'advisory'`)
+	// It waits inside its commit. Before that, the router would rightly refuse it once the pause had ended the lease.
+	runAll(t, conn, `CREATE TABLE t (n int UNIQUE DEFERRABLE INITIALLY DEFERRED)`, `SET synchronous_commit = off`)
+	runAll(t, direct, `BEGIN`, `INSERT INTO t VALUES (1)`)
+	done := start(conn, `INSERT INTO t VALUES (1)`)
+	awaitBackend(t, direct, `wait_event = 'transactionid'`)
+	pid := number(t, direct, `SELECT pid FROM pg_stat_activity WHERE wait_event = 'transactionid'`)
 	for _, n := range c.Config.Stores[0].Nodes {
 		if n.Name != primary.Name {
 			c.Pause(n.Name)
 		}
 	}
-	runAll(t, direct, `SELECT pg_advisory_unlock(1)`)
+	runAll(t, direct, `ROLLBACK`)
 	require.Eventually(t, func() bool { // as an administrator might
 		killCommitters(t, direct, syscall.SIGINT, fmt.Sprint("pid = ", pid))
 		return len(done) > 0
