@@ -54,6 +54,6 @@ with cluster("shared") as c, ThreadPoolExecutor(3) as pool:
             shutil.rmtree(data / n)
             (data / f"{n}.volume").rename(data / n)
         list(pool.map(c.start, NODES))
-    whole(c)
+    whole(c, 30)
     left = connect(c.primary("shared")["dsn"]).execute("SELECT qty FROM stock WHERE id = 1").fetchone()[0]
     verdict(told != "ERROR 40001" or left == 1000, f"COMMIT gave {told}, and {1000 - left} was sold")

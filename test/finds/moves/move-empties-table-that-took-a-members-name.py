@@ -24,7 +24,7 @@ with cluster(nodes=1, routers=1) as c:
     db, watcher = connect(c.routers()[0]), connect(c.primary("shared")["dsn"])
 
     def await_queue(length: int) -> None:
-        deadline = time.monotonic() + 60
+        deadline = time.monotonic() + 20
         while watcher.execute(DDL_LOCK).fetchone()[0] < length:
             assert time.monotonic() < deadline, f"no queue of {length}"
             time.sleep(0.005)
