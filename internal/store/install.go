@@ -10,7 +10,7 @@ import (
 )
 
 // Format is the version of the cleave schema in a store.
-const Format = 5
+const Format = 6
 
 //go:embed schema/*.sql migrations
 var sqlFiles embed.FS

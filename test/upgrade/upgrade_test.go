@@ -103,7 +103,7 @@ func without(all, others []string) []string {
 }
 
 func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
-	for format, release := range map[int]string{1: clustertest.ReleaseOfFormat1, 2: clustertest.ReleaseOfFormat2, 3: clustertest.ReleaseOfFormat3, 4: clustertest.ReleaseOfFormat4} {
+	for format, release := range map[int]string{1: clustertest.ReleaseOfFormat1, 2: clustertest.ReleaseOfFormat2, 3: clustertest.ReleaseOfFormat3, 4: clustertest.ReleaseOfFormat4, 5: clustertest.ReleaseOfFormat5} {
 		t.Run(release, func(t *testing.T) {
 			t.Parallel()
 			upgradeInMidMove(t, format, clustertest.BuildRelease(t, release))

@@ -18,6 +18,7 @@ const (
 	ReleaseOfFormat2 = "4c74281"
 	ReleaseOfFormat3 = "13d586a"
 	ReleaseOfFormat4 = "20b8578"
+	ReleaseOfFormat5 = "ba62834"
 )
 
 //go:embed releases
