@@ -5,8 +5,12 @@ import (
 	"embed"
 	"fmt"
 	"io/fs"
+	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/store/catalogedit"
 )
 
 // Format is the version of the cleave schema in a store.
@@ -19,13 +23,16 @@ const schemaPattern = "schema/*.sql"
 
 type script struct{ name, sql string }
 
-// readScripts returns the files that match, in the order of their names.
+// readScripts returns the files that match, here or among the edits of PostgreSQL's catalogs, in the order of their names.
 func readScripts(pattern string) (scripts []script) {
-	names, _ := fs.Glob(sqlFiles, pattern)
-	for _, name := range names {
-		text, _ := sqlFiles.ReadFile(name)
-		scripts = append(scripts, script{name, string(text)})
+	for _, files := range []embed.FS{sqlFiles, catalogedit.Files} {
+		names, _ := fs.Glob(files, pattern)
+		for _, name := range names {
+			text, _ := files.ReadFile(name)
+			scripts = append(scripts, script{name, string(text)})
+		}
 	}
+	slices.SortFunc(scripts, func(a, b script) int { return strings.Compare(a.name, b.name) })
 	return scripts
 }
 

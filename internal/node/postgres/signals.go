@@ -2,18 +2,16 @@ package postgres
 
 import (
 	"context"
-	_ "embed"
 	"errors"
 	"time"
 
 	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/store/catalogedit"
 )
 
 // A cancel or a terminate ends a backend's wait for its standbys, and so shows others a commit that a failover can lose.
 // No setting prevents that. So in each database the two functions that send them are replaced by ones that wait for the commit.
-
-//go:embed signals.sql
-var guardSignalsSQL string
 
 // foundingWait takes the place of choreWait in a new store, which nobody is waiting to use again.
 const foundingWait = time.Minute
@@ -45,6 +43,6 @@ func (p *Process) guardSignalsIn(database string) error {
 		return err
 	}
 	defer conn.Close(p.exited)
-	_, err = conn.Exec(p.exited, `SET synchronous_commit = local; SET lock_timeout = '1s';`+guardSignalsSQL) // the next primary would look again
+	_, err = conn.Exec(p.exited, `SET synchronous_commit = local; SET lock_timeout = '1s';`+catalogedit.GuardSignals) // the next primary would look again
 	return err
 }

@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/store/catalogedit"
 	"cleave/internal/testkit/pgtest"
 )
 
@@ -27,7 +28,7 @@ func TestGuardsTakeThePlaceOfTheOriginals(t *testing.T) {
 	}
 	before := describe()
 	for range 2 {
-		_, err = conn.Exec(t.Context(), guardSignalsSQL)
+		_, err = conn.Exec(t.Context(), catalogedit.GuardSignals)
 		require.NoError(t, err)
 		require.Equal(t, before, describe())
 	}

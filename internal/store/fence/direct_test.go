@@ -112,7 +112,7 @@ func TestSetvalOnAnOldCopyIsRefused(t *testing.T) {
 	exec(t, early, `SELECT setval('customers_id_seq', 9, true)`)
 
 	// It outlives cleave's schema, and can be taken off.
-	exec(t, superuser, `BEGIN; DROP SCHEMA cleave CASCADE; SELECT setval('customers_id_seq', 10); ROLLBACK; SELECT cleave.release_setval()`)
+	exec(t, superuser, `BEGIN; DROP SCHEMA cleave CASCADE; SELECT setval('customers_id_seq', 10); ROLLBACK; SELECT cleave.release_built_ins()`)
 	require.EqualValues(t, 11, number(t, early, `SELECT setval('customers_id_seq', 11)`))
 	require.Zero(t, number(t, superuser, `SELECT count(*) FROM pg_proc WHERE concat(proname, prosrc) ~ 'cleave_se' AND pronamespace = 'pg_catalog'::regnamespace`))
 }

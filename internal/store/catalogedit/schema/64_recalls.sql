@@ -1,10 +1,10 @@
 -- A pooled connection lacks the currval and lastval of its session's earlier transactions, and stored code could catch the error
--- that it raises for them. So once such code runs, both functions are given a body, as in 65_address.sql, that fails for good instead.
+-- that it raises for them. So once such code runs, both functions are given a body that fails for good instead.
 
 -- Takes the sequences of which the session has a value, one a line, and lastval.
 CREATE FUNCTION cleave.note_recallable(names text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NOT EXISTS (SELECT FROM pg_proc WHERE oid = 'lastval'::regproc AND prosrc <> proname) THEN
+    IF NOT cleave.has_body('lastval()') THEN
         RAISE serialization_failure USING MESSAGE = 'a store is not yet ready to be told of the session''s sequences', HINT = 'Run the transaction again.';
     END IF;
     PERFORM set_config('cleave.recallable', names, true);
@@ -28,32 +28,17 @@ END $$;
 -- The planner puts a body in place of a strict function's call only if that body is strict too, hence the sum.
 CREATE FUNCTION cleave.guard_recalls() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM FROM pg_proc WHERE oid = 'lastval'::regproc AND prosrc = proname FOR UPDATE;
-    IF FOUND THEN
-        SET LOCAL session_replication_role = replica; -- see cleave.spare_event_triggers
-        PERFORM cleave.run_own_ddl($ddl$CREATE OR REPLACE FUNCTION pg_catalog.cleave_recall(regclass) RETURNS regclass LANGUAGE plpgsql STRICT AS $body$
+    IF cleave.claim_built_in('lastval()') THEN
+        PERFORM cleave.add_helpers($ddl$CREATE OR REPLACE FUNCTION pg_catalog.cleave_recall(regclass) RETURNS regclass LANGUAGE plpgsql STRICT AS $body$
         BEGIN
             IF pg_catalog.current_setting('cleave.recallable', true) OPERATOR(pg_catalog.<>) '' THEN
                 PERFORM cleave.admit_recall($1);
             END IF;
             RETURN $1;
         END $body$ $ddl$);
-        PERFORM cleave.run_own_ddl('ALTER FUNCTION pg_catalog.cleave_recall OWNER TO ' || 10::regrole);
-        UPDATE pg_proc SET proacl = NULL WHERE oid = 'pg_catalog.cleave_recall'::regproc;
-        UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'sql'), prosrc = body FROM (VALUES
-            ('currval'::regproc, 'SELECT pg_catalog.currval(pg_catalog.cleave_recall($1))'),
-            ('lastval', 'SELECT pg_catalog.int8pl(pg_catalog.cleave_recall(0)::pg_catalog.int8, pg_catalog.lastval())')) v (built_in, body) WHERE oid = built_in;
-        UPDATE pg_namespace SET nspname = nspname WHERE nspname = 'cleave'; -- so that every connection plans anew
+        PERFORM cleave.give_body('currval(regclass)', 'SELECT pg_catalog.currval(pg_catalog.cleave_recall($1))'),
+            cleave.give_body('lastval()', 'SELECT pg_catalog.int8pl(pg_catalog.cleave_recall(0)::pg_catalog.int8, pg_catalog.lastval())'), cleave.replan();
     END IF;
 END $$;
 
-CREATE FUNCTION cleave.release_recalls() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-BEGIN
-    IF to_regproc('pg_catalog.cleave_recall') IS NOT NULL THEN
-        UPDATE pg_proc SET prolang = (SELECT oid FROM pg_language WHERE lanname = 'internal'), prosrc = routine
-        FROM (VALUES ('currval'::regproc, 'currval_oid'), ('lastval', 'lastval')) v (built_in, routine) WHERE oid = built_in;
-        PERFORM cleave.run_own_ddl('DROP FUNCTION pg_catalog.cleave_recall');
-    END IF;
-END $$;
-
-REVOKE ALL ON FUNCTION cleave.guard_recalls, cleave.release_recalls FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.guard_recalls FROM PUBLIC;

@@ -1,4 +1,4 @@
--- Puts pg_cancel_backend and pg_terminate_backend behind a guard, in one database. See signals.go.
+-- Puts pg_cancel_backend and pg_terminate_backend behind a guard, in one database. See node/postgres/signals.go.
 DO $guard$
 DECLARE
     triggers pg_event_trigger[] := ARRAY(SELECT t FROM pg_event_trigger t);

@@ -1,0 +1,15 @@
+// Package catalogedit has every statement by which cleave writes PostgreSQL's own catalogs, where no command or hook would do.
+// docs/catalog-edits.md lists them, with what undoes each.
+package catalogedit
+
+import "embed"
+
+// Files has the scripts that make such edits from inside a store. They run among the store's own, in the order of their names.
+//
+//go:embed schema/*.sql migrations
+var Files embed.FS
+
+// GuardSignals puts pg_cancel_backend and pg_terminate_backend behind a guard, in one database of a managed store.
+//
+//go:embed signals.sql
+var GuardSignals string

@@ -1,0 +1,57 @@
+-- Puts a direct client's setval, and during a flip its nextval, behind the fence.
+
+-- The log's position at the last setval, after which a sequence may come to a value for the second time. See txn/draws.go.
+CREATE SEQUENCE cleave.last_setval;
+
+-- A direct client's setval enters the sequence's group as a write does. A router has cleave.confirm_uses do that.
+CREATE FUNCTION cleave.admit_setval(seq regclass) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF NOT (cleave.serves_router() OR cleave.is_relay()) THEN
+        PERFORM cleave.enter(group_id) FROM cleave.placements_in(ARRAY[seq::oid]) WHERE kind = 'S' AND (guarded OR NOT cleave.owns(group_id));
+    END IF;
+    PERFORM cleave.set_sequence('cleave.last_setval', (pg_current_wal_insert_lsn() - '0/0')::bigint, true) FROM pg_class
+    WHERE oid = seq AND relpersistence = 'p' AND relnamespace <> 'cleave'::regnamespace AND NOT current_setting('transaction_read_only')::boolean;
+END $$;
+
+-- setval has no hook, so its two forms are given a body that asks cleave.admit_setval first.
+CREATE FUNCTION cleave.guard_setval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF to_regproc('pg_catalog.cleave_sequence') IS NOT NULL OR NOT (cleave.is_superuser() AND EXISTS (SELECT FROM cleave.split)) THEN
+        RETURN;
+    END IF;
+    PERFORM cleave.add_helpers($ddl$
+        CREATE FUNCTION pg_catalog.cleave_setval(regclass, bigint) RETURNS bigint LANGUAGE internal STRICT AS 'setval_oid';
+        CREATE FUNCTION pg_catalog.cleave_setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE internal STRICT AS 'setval3_oid';
+        CREATE FUNCTION pg_catalog.cleave_nextval(regclass) RETURNS bigint LANGUAGE internal STRICT AS 'nextval_oid';
+        CREATE FUNCTION pg_catalog.cleave_sequence(regclass) RETURNS regclass LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $body$
+        BEGIN
+            IF to_regnamespace('cleave') IS NOT NULL AND to_regproc('cleave.admit_setval') IS NOT NULL THEN
+                PERFORM cleave.admit_setval($1);
+            END IF;
+            RETURN $1;
+        END $body$ $ddl$);
+    PERFORM cleave.give_body('setval(regclass, bigint)', 'SELECT pg_catalog.cleave_setval(pg_catalog.cleave_sequence($1), $2)'),
+        cleave.give_body('setval(regclass, bigint, boolean)', 'SELECT pg_catalog.cleave_setval(pg_catalog.cleave_sequence($1), $2, $3)');
+END $$;
+
+-- A flip reads its sequences some time before it uses them up. Meanwhile nextval has such a body too.
+CREATE FUNCTION cleave.guard_nextval(guard boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF guard OR (SELECT prosrc <> 'nextval_oid' FROM pg_proc WHERE oid = 'nextval(regclass)'::regprocedure) THEN
+        PERFORM cleave.drop_plans(); -- whose lock puts two groups' flips in order
+        PERFORM CASE WHEN guard THEN cleave.give_body('nextval(regclass)', 'SELECT pg_catalog.cleave_nextval(pg_catalog.cleave_sequence($1))')
+            ELSE cleave.restore_body('nextval(regclass)') END
+        WHERE to_regproc('pg_catalog.cleave_sequence') IS NOT NULL AND guard = EXISTS (SELECT FROM cleave.authority WHERE state IN ('fenced', 'handed'));
+    END IF;
+END $$;
+
+-- cleave's own setval, which passes that guard.
+CREATE FUNCTION cleave.set_sequence(seq regclass, value bigint, called boolean) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF to_regproc('pg_catalog.cleave_sequence') IS NULL THEN
+        RETURN setval(seq, value, called);
+    END IF;
+    RETURN cleave_setval(seq, value, called);
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.guard_setval, cleave.guard_nextval, cleave.set_sequence FROM PUBLIC;

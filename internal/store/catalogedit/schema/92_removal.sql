@@ -1,0 +1,9 @@
+-- Comes before cleave is removed, and undoes each edit that dropping its schema would leave behind.
+CREATE FUNCTION cleave.release_built_ins() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.restore_body(oid) FROM pg_proc WHERE prosrc ^@ '-- cleave replaces ';
+    PERFORM cleave.replan();
+    PERFORM cleave.run_own_ddl('DROP FUNCTION ' || string_agg(oid::regprocedure::text, ', ')) FROM cleave.helpers HAVING count(*) > 0;
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.release_built_ins FROM PUBLIC;
