@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"crypto/subtle"
-	"crypto/tls"
 	"net"
 	"strconv"
 	"time"
@@ -124,12 +123,8 @@ func (s *sessionState) forwardSignal(addr string, pid uint32, terminate bool) er
 // terminate ends a session from another goroutine. Its next read finds the end of the stream.
 func (s *session) terminate() {
 	s.mail.end(errTerminated)
-	s.tx.Interrupt(errTerminated)
-	socket := s.client
-	if encrypted, ok := socket.(*tls.Conn); ok {
-		socket = encrypted.NetConn()
-	}
-	if tcp, ok := socket.(*net.TCPConn); ok {
+	s.kill(errTerminated)
+	if tcp, ok := s.lookout.socket.(*net.TCPConn); ok {
 		_ = tcp.CloseRead()
 	}
 }

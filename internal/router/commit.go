@@ -15,8 +15,11 @@ import (
 )
 
 // commit ends the transaction, one way or the other.
-func (s *session) commit() error {
+func (s *session) commit() (err error) {
 	tx := &s.tx
+	if limit := s.timeLeft(); limit > 0 { // for its waits and deferred triggers
+		defer s.interruptAfter(limit, &err)()
+	}
 	s.deferral.teachHabits()
 	if err := s.listening(s.executor.commitWrites); err != nil {
 		err = s.concealLostIDs(err)
@@ -189,6 +192,9 @@ func (s *session) shownDraws() map[*store.Store]int64 {
 func (s *session) forget(committed bool) {
 	tx := &s.tx
 	for _, p := range tx.Participants() {
+		if !committed && p.Conn() != nil {
+			s.noticeTimeout(p.Conn())
+		}
 		tx.Release(p)
 	}
 	s.clock.endClock()

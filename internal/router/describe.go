@@ -37,8 +37,7 @@ func (d *description) Message(kind byte, body []byte) error {
 	return nil
 }
 
-func (*description) Notice(*pgconn.Notice)             {}
-func (*description) CopyIn([]byte, func([]byte) error) {}
+func (*description) Notice(*pgconn.Notice) {}
 
 func (d *description) fields() []pgproto3.FieldDescription { return wire.Columns(d.rows) }
 

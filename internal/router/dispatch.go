@@ -93,7 +93,7 @@ func (s *session) givesWayToChildren(r *request) bool {
 
 // mayRepeat says whether a commit has lost its store, and is known to have left nothing there.
 func (s *session) mayRepeat(err error) bool {
-	return (txn.IsLost(err) || errors.Is(err, store.ErrUnreplicated)) && s.tx.Outcome == txn.NotApplied && len(s.pinned) == 0
+	return (txn.IsLost(err) || errors.Is(err, store.ErrUnreplicated)) && s.tx.Outcome == txn.NotApplied && len(s.pinned) == 0 && s.death() == nil
 }
 
 func (s *session) dispatchOnce(r *request) (tag string, err error) {
@@ -107,7 +107,7 @@ func (s *session) dispatchOnce(r *request) (tag string, err error) {
 	if r.Private && (r.Name != barrierSetting || r.Kind != analyze.Set && r.Kind != analyze.Show) {
 		return "", errPrivate
 	}
-	if limit := s.statementLimit(); limit > 0 && r.Kind != analyze.Commit {
+	if limit := s.limitFor(r); limit > 0 {
 		defer s.interruptAfter(limit, &err)()
 	}
 	if s.tx.state == noTransaction {
@@ -139,7 +139,10 @@ func (s *session) dispatchOnce(r *request) (tag string, err error) {
 	if err := s.refuseShadows(r); err != nil {
 		return "", err
 	}
-	tag, err = s.perform(r)
+	before := s.env
+	if tag, err = s.perform(r); err == nil {
+		err = s.retime(r, before)
+	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && r.rewritten && e.Position != 0 {
 		e.Position = 0
 	}

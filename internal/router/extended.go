@@ -305,7 +305,9 @@ func (s *session) execute(f *wire.Fields) error {
 		s.out.Message('I', nil)
 		return nil
 	}
-	r.next, _, _ = s.in.Peek()                                               // the next read reports any error
+	if st.Kind != analyze.CopyIn { // whose data comes first, and makes a Sync ahead of it void
+		r.next, _, _ = s.in.Peek() // the next read reports any error
+	}
 	early := st.Commits && s.tx.state == noTransaction && s.onlyFollows('H') // its client waits for it, and sends Sync later
 	r.alone = r.next == 'S' || st.NoTransaction || st.Commits && s.onlyFollows('S') || early
 	if r.Commits { // a refusal of its row would come too late
@@ -379,7 +381,7 @@ func (s *session) runPortal(p *portal, r *request) (tag string, err error) {
 		more := func() (string, error) {
 			return s.executor.resume(p.participant, wire.Portal{Name: p.storeName(), MaxRows: r.portal.MaxRows})
 		}
-		if limit := s.statementLimit(); limit > 0 {
+		if limit := s.limitFor(r); limit > 0 {
 			defer s.interruptAfter(limit, &err)()
 		}
 		if err = s.deferral.makeWay(r); err == nil {

@@ -2,7 +2,6 @@ package router
 
 import (
 	"context"
-	"errors"
 	"slices"
 	"sync"
 	"time"
@@ -64,12 +63,6 @@ func (m *mailbox) end(reason error) {
 	defer m.lock.Unlock()
 	m.fatal = reason
 	m.wake()
-}
-
-func (m *mailbox) isTerminated() bool {
-	m.lock.Lock()
-	defer m.lock.Unlock()
-	return errors.Is(m.fatal, errTerminated)
 }
 
 func (m *mailbox) wake() {

@@ -72,7 +72,11 @@ func (b borrower) Opened(p *txn.Participant) {
 	}
 }
 
-func (b borrower) Answered(conn *pool.Conn)       { b.s.keepAwake(conn) }
+func (b borrower) Answered(conn *pool.Conn) {
+	b.s.noticeTimeout(conn)
+	b.s.keepAwake(conn)
+}
+
 func (b borrower) Executed(results []wire.Result) { b.s.keys.noteKeys(results) }
 func (b borrower) Moving(place view.Place)        { b.s.readyForFlip(place) }
 func (b borrower) Settle(p *txn.Participant)      { b.s.keeper.settle(p) }

@@ -218,5 +218,3 @@ func (rec *recorder) Notice(n *pgconn.Notice) {
 		st.answer.Notice((*pgconn.Notice)(wire.Encoded((*pgconn.PgError)(n), rec.s.env.encoding)))
 	}
 }
-
-func (*recorder) CopyIn([]byte, func([]byte) error) {}

@@ -1,16 +1,17 @@
 package router
 
 import (
+	"cmp"
+
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
-	"cleave/internal/sql/txtime"
 	"cleave/internal/store"
 )
 
-// relay passes a store's replies on to the client. It is a wire.Sink.
+// relay passes a store's replies on to the client. It is a wire.Sink and a wire.Feeder.
 type relay struct {
 	session *session
 	simple  bool
@@ -27,10 +28,7 @@ func (rl *relay) receive(p *txn.Participant, r *request) (string, error) {
 	results, err := rl.session.tx.Receive(p, rl)
 	err, rl.drawing = rl.drawing.end(err), nil
 	if rl.copying != nil {
-		if copyErr := <-rl.copying; err == nil {
-			err = copyErr
-		}
-		if rl.copying = nil; err == nil && rl.session.attempt.copied.Found() {
+		if err = cmp.Or(err, rl.endFeeding()); err == nil && rl.session.attempt.copied.Found() {
 			err = rl.session.clock.readIn(p.Store)
 		}
 	}
@@ -84,50 +82,6 @@ func (rl *relay) Notice(n *pgconn.Notice) {
 	if rl.drawing != nil {
 		rl.drawing.told = true
 	} else if !s.mayShowIDs() { // or it follows once the statement has ended
-		_ = s.out.Flush() // a client that has gone is noticed at the next read
+		_ = s.out.Flush() // the lookout hears of a failure
 	}
-}
-
-func (rl *relay) CopyIn(response []byte, send func([]byte) error) {
-	s := rl.session
-	s.out.Message('G', response)
-	safe := s.out.Safe // nothing has been drawn yet, and the client must be asked
-	s.out.Safe = nil
-	_ = s.out.Flush() // the read below fails too
-	if s.out.Safe = safe; rl.drawing != nil {
-		rl.drawing.unsent = s.out.Mark()
-	}
-	done := make(chan error, 1)
-	rl.copying = done
-	go func() { done <- feedCopy(s.in, s.attempt.copied, send) }()
-}
-
-// feedCopy passes the client's COPY data to a store. It reads to the end of the data even if the store has stopped.
-func feedCopy(client *wire.Reader, words *txtime.CopyScanner, send func([]byte) error) (sendErr error) {
-	var batch wire.Buffer
-	for done := false; !done; {
-		kind, body, err := client.Next()
-		switch {
-		case err == nil && kind == 'd':
-			words.Scan(body)
-			batch.Message(kind, body)
-		case err == nil && (kind == 'c' || kind == 'f'):
-			batch.Message(kind, body)
-			done = true
-		case err == nil && (kind == 'S' || kind == 'H'):
-		default:
-			batch.Strings('f', "the client broke off")
-			done = true
-		}
-		if done {
-			batch.Message('S', nil)
-		}
-		if done || len(batch) >= 64<<10 {
-			if sendErr == nil {
-				sendErr = send(batch)
-			}
-			batch = batch[:0]
-		}
-	}
-	return sendErr
 }

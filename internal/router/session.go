@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"net"
+	"sync/atomic"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -27,6 +28,7 @@ type session struct {
 	client    net.Conn // the socket, or TLS over it
 	in        *wire.Reader
 	mail      mailbox
+	lookout   lookout
 	cancelKey [4]byte
 
 	statements map[string]*statement
@@ -63,7 +65,8 @@ type sessionState struct {
 	tx      transaction
 	attempt attempt
 	out     reply.Output
-	doomed  error // ends the session at its next message
+	doomed  error                          // ends the session at its next message
+	killed  atomic.Pointer[pgconn.PgError] // ends it at once; see kill
 
 	pinned         map[*store.Store]*pool.Conn // connections that hold its temporary objects, locks or cursors
 	pins           pinState
@@ -86,12 +89,14 @@ func newSession(r *Router, conn net.Conn) *session {
 		sessionState: state, deferral: d, clock: s.clock, ddl: s.ddl, keys: s.keys, sequences: s.sequences, keeper: s.keeper,
 		relay: relay{session: s}, followers: s.convoyFor,
 	}
-	s.mail.setDeadline, s.out.To, s.out.HasHoles = conn.SetReadDeadline, conn, d.hasHoles
+	s.lookout.socket, s.lookout.gone = conn, func() { s.kill(errClientGone) }
+	s.mail.setDeadline, s.out.To, s.out.HasHoles = conn.SetReadDeadline, s.lookout.writer(conn), d.hasHoles
 	s.tx.Tx, s.tx.notes = r.transactions.New(borrower{s}, &x.relay), make([]notes, len(r.stores.All()))
 	return s
 }
 
 func (s *session) close() {
+	s.lookout.watch(0)
 	_ = s.client.Close()
 	if s.pid != 0 {
 		s.sessions.Delete(s.pid)
@@ -109,19 +114,21 @@ var errShutdown = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connectio
 func (s *session) serve() error {
 	for midway := false; ; {
 		if !s.in.HasMessage() && s.out.Empty() {
+			s.lookout.watch(0)
 			if err := s.idle(); err != nil {
 				return err
 			}
 		}
 		kind, body, err := s.in.Next()
+		if !midway { // as in PostgreSQL, a cancel means nothing while the session waits for its client
+			s.tx.Rearm()
+		}
 		// An error would deny a commit whose client has yet to get its ReadyForQuery.
 		if err == nil && (s.tx.Outcome != txn.Committed || !endsExecution(kind)) {
-			err = s.checkPinned()
+			err = cmp.Or(s.death(), s.checkPinned())
 		}
 		if err == nil {
-			if !midway { // as in PostgreSQL, a cancel means nothing while the session waits for its client
-				s.tx.Rearm()
-			}
+			s.lookout.watch(s.env.timeouts.clientCheck)
 			err = s.handle(kind, body)
 			midway = extendedHandlers[kind] != nil && !s.skipping && s.in.Buffered() > 0
 		}
@@ -142,23 +149,24 @@ func (s *session) handle(kind byte, body []byte) error {
 		return io.EOF
 	case kind == 'S':
 		s.skipping = false
-		if err := cmp.Or(s.endImplicit(), s.deferral.fillHoles()); err != nil {
-			s.fail(err)
+		if err := cmp.Or(s.endImplicit(), s.deferral.fillHoles()); err != nil && s.fail(err) {
+			return s.death()
 		}
 		return s.ready()
 	case s.skipping, kind == 'd', kind == 'c', kind == 'f': // the rest of a COPY that has failed
 		return nil
 	case kind == 'H' || kind == 'Q' && s.deferral.hasHoles():
 		if err := s.deferral.fillHoles(); err != nil {
-			s.fail(err)
-			s.skipping = true
+			if s.skipping = true; s.fail(err) {
+				return s.death()
+			}
 		} else if kind == 'Q' {
 			return s.handle(kind, body)
 		}
 		return s.out.Flush()
 	case kind == 'Q' || kind == 'F':
-		if err := s.query(kind, &f); err != nil {
-			s.fail(err)
+		if err := s.query(kind, &f); err != nil && s.fail(err) {
+			return s.death()
 		}
 		return s.ready()
 	}
@@ -170,8 +178,9 @@ func (s *session) handle(kind byte, body []byte) error {
 		s.attempt, s.tx.Outcome = attempt{}, txn.NotApplied
 	}
 	if err := handler(s, &f); err != nil {
-		s.fail(err)
-		s.skipping = true
+		if s.skipping = true; s.fail(err) {
+			return s.death()
+		}
 		return s.out.Flush()
 	}
 	return s.out.FlushIfFull()
@@ -206,6 +215,7 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 				return err
 			}
 		}
+		s.lookout.watch(s.env.timeouts.clientCheck)
 		r := request{
 			Statement: st, sent: sql, simple: true, alone: len(statements) == 1,
 			query: wire.Query{SQL: st.SQL, Once: true}, portal: wire.Portal{Describe: true},
@@ -251,8 +261,9 @@ func shiftPosition(err error, by int) error {
 	return err
 }
 
-// fail reports an error, which ends an implicit transaction and dooms an explicit one.
-func (s *session) fail(err error) {
+// fail reports an error, which ends an implicit transaction and dooms an explicit one. If the session has been killed,
+// that is all that its client will be told, and fatal is true.
+func (s *session) fail(err error) (fatal bool) {
 	err = cmp.Or(s.deferral.fillHoles(), err) // a statement that left a hole came earlier
 	e := s.tx.Explain(s.concealLostIDs(err))
 	s.countError(err, e)
@@ -262,8 +273,24 @@ func (s *session) fail(err error) {
 	if e.Code == sqlstate.InvalidPassword && e.Routine == "auth_failed" { // the key from the client's login opens no more connections
 		s.doomed = sqlstate.Errorf(e.Code, "terminating connection because the password of user %q has changed", s.login.User)
 	}
+	start, committed := s.out.Mark(), s.tx.Outcome == txn.Committed
 	s.out.Error(wire.Encoded(e, s.env.encoding))
 	s.abort()
+	return s.death() != nil && !committed && s.out.Retract(start)
+}
+
+// kill stops the present statement, and lets no other run. Any goroutine may call it.
+func (s *sessionState) kill(cause *pgconn.PgError) {
+	s.killed.CompareAndSwap(nil, cause)
+	s.tx.Interrupt(cause)
+}
+
+// death returns why the session has been killed, or nil.
+func (s *sessionState) death() error {
+	if cause := s.killed.Load(); cause != nil {
+		return cause
+	}
+	return nil
 }
 
 func (s *sessionState) warn(code, message string) {

@@ -68,11 +68,12 @@ var envQueries = []wire.Query{
 	{SQL: "SHOW statement_timeout"}, {SQL: "SHOW idle_in_transaction_session_timeout"}, {SQL: "SHOW idle_session_timeout"},
 	{SQL: "SHOW lock_timeout"}, {SQL: "SHOW timezone_abbreviations"},
 	{SQL: "SHOW transform_null_equals"}, {SQL: "SHOW array_nulls"}, {SQL: "SHOW lc_monetary"}, {SQL: "SHOW xmloption"}, // which steer the parser too
+	{SQL: "SHOW client_connection_check_interval"},
 }
 
 // envQueries adds transaction_timeout once the session has named it, or has it by default, since older servers lack it.
 func (k *settingsKeeper) envQueries() []wire.Query {
-	const name = "transaction_timeout"
+	const name = transactionTimeout
 	if value, _ := k.defaults.Value(name); value != "" && value != "0" || k.settings.Has(name) || k.tx.timed {
 		return append(slices.Clip(envQueries), wire.Query{SQL: "SHOW " + name})
 	}
@@ -112,7 +113,10 @@ func makeEnv(conn *pool.Conn, shown []wire.Result, noBarrier bool) (*env, error)
 		return nil, err
 	}
 	e.role = role
-	e.timeouts = timeouts{parseTimeout(value(5)), parseTimeout(value(6)), parseTimeout(value(7)), parseTimeout(value(8)), 0}
+	e.timeouts = timeouts{
+		statement: parseTimeout(value(5)), idleInTransaction: parseTimeout(value(6)), idle: parseTimeout(value(7)),
+		lock: parseTimeout(value(8)), clientCheck: parseTimeout(value(14)),
+	}
 	if len(shown) > len(envQueries) {
 		e.timeouts.transaction = parseTimeout(value(len(envQueries)))
 	}
@@ -167,9 +171,6 @@ func (s *session) set(r *request) (string, error) {
 		}
 	}
 	tx.ChangedSettings, tx.SettingsLast = true, tx.SettingsLast || !r.Local
-	if _, exists := s.defaults.Value(r.Name); exists && r.Name == "transaction_timeout" {
-		tx.timed = true
-	}
 	results, err := s.tx.Exec(p, slices.Concat(queries, s.keeper.envQueries())...)
 	if err != nil {
 		return "", err

@@ -57,8 +57,7 @@ func (s *sessionState) terminated(conn *pool.Conn) error {
 // sleeper is the sink of cleave.await_signal, and is closed once that is ready.
 type sleeper chan struct{}
 
-func (sleeper) Message(byte, []byte) error        { return nil }
-func (sleeper) CopyIn([]byte, func([]byte) error) {}
+func (sleeper) Message(byte, []byte) error { return nil }
 func (s sleeper) Notice(n *pgconn.Notice) {
 	if n.SeverityUnlocalized == "INFO" {
 		close(s)

@@ -50,10 +50,7 @@ func (r *Router) serveClient(conn net.Conn) {
 		_ = conn.SetDeadline(time.Time{})
 		err = s.serve()
 	}
-	if s.mail.isTerminated() {
-		err = errTerminated
-	}
-	if !errors.Is(err, io.EOF) {
+	if err = cmp.Or(s.death(), err); !errors.Is(err, io.EOF) {
 		fatal := *s.tx.Explain(err)
 		if fatal.Code == sqlstate.SessionLost {
 			s.countError(err, &fatal)
@@ -158,7 +155,7 @@ func (s *session) answerEncryption(wantsTLS bool) error {
 	s.out.Append('S')
 	err := s.out.Flush()
 	s.client = tls.Server(s.client, s.tls)
-	s.in, s.out.To = wire.NewReader(s.client, startupLimit), s.client
+	s.in, s.out.To = wire.NewReader(s.client, startupLimit), s.lookout.writer(s.client)
 	return err
 }
 

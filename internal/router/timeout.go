@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/store/pool"
 )
 
@@ -15,7 +17,7 @@ import (
 // keeps the session's timeouts.
 
 // timeouts are a session's settings. Zero is no limit.
-type timeouts struct{ statement, idleInTransaction, idle, lock, transaction time.Duration }
+type timeouts struct{ statement, idleInTransaction, idle, lock, transaction, clientCheck time.Duration }
 
 var (
 	errStatementTimeout = sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to statement timeout")
@@ -33,13 +35,12 @@ func parseTimeout(shown string) time.Duration {
 	return time.Duration(n) * timeUnits[unit]
 }
 
-// timeLeft returns how long the transaction may still take, or 0 if there is no limit.
-func (s *sessionState) timeLeft() time.Duration {
-	limit := s.env.timeouts.transaction
-	if limit == 0 || s.tx.Started.IsZero() {
-		return limit
+// unlessLonger returns a timeout, or 0 if PostgreSQL ignores it because transaction_timeout is no longer.
+func (t timeouts) unlessLonger(limit time.Duration) time.Duration {
+	if t.transaction > 0 && limit >= t.transaction {
+		return 0
 	}
-	return max(limit-time.Since(s.tx.Started), 1)
+	return limit
 }
 
 // soonest returns the shorter of two limits.
@@ -51,13 +52,24 @@ func soonest(a, b time.Duration) time.Duration {
 }
 
 func (s *sessionState) statementLimit() time.Duration {
-	return soonest(s.env.timeouts.statement, s.timeLeft())
+	return soonest(s.env.timeouts.unlessLonger(s.env.timeouts.statement), s.timeLeft())
 }
 
-// interruptAfter times a statement, until the function that it returns is called. That names the timeout in *err.
+// limitFor returns how long the router lets a statement run, or 0 if it sets no limit.
+func (s *sessionState) limitFor(r *request) time.Duration {
+	if r.Kind == analyze.Commit {
+		return 0
+	}
+	if s.leavesTimingToStore(r) {
+		return s.env.timeouts.unlessLonger(s.env.timeouts.statement)
+	}
+	return s.statementLimit()
+}
+
+// interruptAfter times a statement or a commit, until the function that it returns is called. That names the timeout in *err.
 func (s *sessionState) interruptAfter(limit time.Duration, err *error) (stop func()) {
 	done, cause := make(chan struct{}), errStatementTimeout
-	if limit != s.env.timeouts.statement {
+	if limit != s.env.timeouts.unlessLonger(s.env.timeouts.statement) {
 		cause = errLongTransaction
 	}
 	timer := time.AfterFunc(limit, func() {
@@ -68,13 +80,15 @@ func (s *sessionState) interruptAfter(limit time.Duration, err *error) (stop fun
 		if timer.Stop() {
 			return
 		}
-		if <-done; cause == errLongTransaction {
-			s.doomed = cause
-		}
-		if *err != nil && sqlstate.Of(s.tx.Explain(*err)) == sqlstate.Retry {
-			*err = cause // a wait of the router's own was cut short
-		} else if *err == nil {
+		<-done
+		switch ended := s.tx.Outcome == txn.Committed || *err == nil && s.tx.state == noTransaction; {
+		case cause == errLongTransaction && !ended:
+			s.kill(cause)
+			*err = cause
+		case *err == nil:
 			s.tx.Rearm()
+		case sqlstate.Of(s.tx.Explain(*err)) == sqlstate.Retry:
+			*err = cause // a wait of the router's own was cut short
 		}
 	}
 }
@@ -98,8 +112,13 @@ func (s *session) idle() error {
 		return s.awaitClient()
 	}
 	s.clock.awaitFirstQuery(s.clientSpeaks)
-	limit, conn := soonest(s.env.timeouts.idleInTransaction, s.timeLeft()), s.signalled()
-	if s.tx.state != explicit || limit == 0 && conn == nil {
+	var idleLimit time.Duration
+	var conn *pool.Conn
+	if s.tx.state == explicit {
+		idleLimit, conn = s.env.timeouts.unlessLonger(s.env.timeouts.idleInTransaction), s.signalled()
+	}
+	limit := soonest(idleLimit, s.timeLeft())
+	if limit == 0 && conn == nil {
 		return nil
 	}
 	for start := time.Now(); limit == 0 || time.Since(start) < limit; {
@@ -114,7 +133,7 @@ func (s *session) idle() error {
 			return s.doomed
 		}
 	}
-	if limit != s.env.timeouts.idleInTransaction {
+	if limit != idleLimit {
 		return errLongTransaction
 	}
 	return errIdleTransaction

@@ -53,7 +53,8 @@ type block struct {
 	lastSavepoint int
 	commitsWithin bool              // a procedure may have committed changes to settings
 	selectedID    bool              // its client may know its id
-	timed         bool              // it has set transaction_timeout
+	timed         bool              // it may have set transaction_timeout
+	deadline      time.Time         // when that runs out, if the router times it
 	shown         map[string]string // the values of the local settings that a store has answered, as far as they are known
 	analyzer      *analyze.Cache    // of the schema as it has changed it, once a statement has needed that
 	uses          traffic.Transaction
@@ -111,6 +112,7 @@ func (r *request) plain() wire.Query { return wire.Query{SQL: r.SQL, Once: true}
 func (s *sessionState) beginImplicit() {
 	if tx := &s.tx; tx.state == noTransaction {
 		tx.state, tx.Started, tx.Begin, tx.Isolation, tx.env = implicit, time.Now(), "BEGIN", s.env.isolation, s.env
+		s.startTimer()
 	}
 }
 
@@ -230,6 +232,7 @@ func (s *session) end(r *request) (tag string, err error) {
 	if r.Chain && err == nil {
 		s.beginBlock(chained)
 		tx.Started, tx.failed = time.Now(), false
+		s.startTimer()
 	}
 	return tag, err
 }
@@ -306,6 +309,6 @@ func (s *session) abort() {
 		s.beginBlock(kept)
 		tx.lostSavepoints = lost
 	}
-	s.tx.Revealed(nil) // an error tells the client something too, such as that a key is taken
-	tx.failed = true
+	s.tx.Revealed(nil)                         // an error tells the client something too, such as that a key is taken
+	tx.failed, tx.deadline = true, time.Time{} // any error stops PostgreSQL's timers
 }

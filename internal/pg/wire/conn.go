@@ -188,13 +188,18 @@ func (c *Conn) Lost() error { return c.lost }
 func (c *Conn) Close() { _ = c.lose(net.ErrClosed) }
 
 // LostError reports that a connection broke. Whatever was in flight may or may not have run.
-type LostError struct{ Cause string }
+type LostError struct {
+	Cause string
+	Code  string // of the error with which the server has ended it, if any
+}
 
 func (e *LostError) Error() string { return "the connection to the store was lost: " + e.Cause }
 
 func (c *Conn) lose(cause error) error {
 	if c.lost == nil {
-		c.lost = &LostError{cause.Error()}
+		if c.lost = cause; !errors.As(cause, new(*LostError)) {
+			c.lost = &LostError{Cause: cause.Error()}
+		}
 		_ = c.net.Close()
 	}
 	return c.lost

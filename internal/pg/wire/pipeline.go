@@ -15,9 +15,15 @@ type Sink interface {
 	// Message takes a description, a row or COPY data. The body is valid during the call only.
 	Message(kind byte, body []byte) error
 	Notice(n *pgconn.Notice)
-	// CopyIn starts to feed COPY FROM through send, from another goroutine, ending with CopyDone or CopyFail and
-	// then Sync. Receive does not wait for that goroutine.
-	CopyIn(response []byte, send func([]byte) error)
+}
+
+// Feeder is a Sink that has the rows for a COPY FROM.
+type Feeder interface {
+	// Feed starts to pass them to send, from another goroutine, ending with CopyDone or CopyFail and then Sync. Receive does
+	// not wait for that goroutine.
+	Feed(response []byte, send func([]byte) error)
+	// StopFeeding says that the COPY has failed, so that end is due at once.
+	StopFeeding()
 }
 
 // Portal says how a relayed statement runs.

@@ -16,6 +16,7 @@ import (
 type reception struct {
 	*Conn
 	sink       Sink
+	feeder     Feeder // once a COPY FROM has begun
 	todo       []step
 	current    Result
 	results    []Result
@@ -53,12 +54,12 @@ func (r *reception) take(kind byte, body []byte) error {
 		if s.fed {
 			return nil
 		}
-		if !r.awaitsCopy {
+		if r.feeder, _ = r.sink.(Feeder); r.feeder == nil || !r.awaitsCopy {
 			return errors.New("COPY FROM began unexpectedly")
 		}
 		r.awaitsCopy = false
 		conn := r.net
-		r.sink.CopyIn(body, func(b []byte) error {
+		r.feeder.Feed(body, func(b []byte) error {
 			_, err := conn.Write(b)
 			return err
 		})
@@ -176,7 +177,10 @@ func (r *reception) complete(kind byte, body []byte) error {
 
 func (r *reception) fail(e *pgconn.PgError) error {
 	if e.SeverityUnlocalized != "ERROR" {
-		return errors.New(e.Message)
+		return &LostError{Cause: e.Message, Code: e.Code}
+	}
+	if r.feeder != nil {
+		r.feeder.StopFeeding()
 	}
 	if unmask(e); r.refusal == nil {
 		r.refusal = e

@@ -28,6 +28,7 @@ type State struct {
 	CursorNames []string // of the cursors that its functions may use by a constant; "" if one catches the lack of a cursor
 
 	Defines       []string // the custom settings in its functions' SET clauses
+	Retimes       bool     // one of those clauses sets transaction_timeout
 	Discards      bool     // a function runs DISCARD SEQUENCES
 	Resets        bool     // a function speaks of RESET
 	ResetNames    []string // the settings that its functions may reset; see catalog.ResetsIn

@@ -81,6 +81,7 @@ func (a *analysis) stateInDefinition(f *catalog.Function) {
 		if name = strings.ToLower(name); strings.Contains(name, ".") && !slices.Contains(l.Defines, name) {
 			l.Defines = append(l.Defines, name)
 		}
+		l.Retimes = l.Retimes || name == "transaction_timeout"
 	}
 	if relaxesCommit.MatchString(f.Source) { // perhaps in dynamic SQL
 		a.setting("synchronous_commit")
