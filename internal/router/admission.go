@@ -86,10 +86,10 @@ func (s *session) visitOnce(all []*visit) {
 	}
 }
 
-func (r *Router) visitFirst(login auth.Login, look func(context.Context, *wire.Conn) error) error {
-	ctx, cancel := context.WithTimeout(r.life, store.HoldLimit)
+func (r *server) visitFirst(login auth.Login, look func(context.Context, *wire.Conn) error) error {
+	ctx, cancel := context.WithTimeout(r.router.life, store.HoldLimit)
 	defer cancel()
-	g, err := r.stores.First().Await(ctx)
+	g, err := r.router.stores.First().Await(ctx)
 	if err != nil {
 		return err
 	}
@@ -104,16 +104,16 @@ func (r *Router) visitFirst(login auth.Login, look func(context.Context, *wire.C
 }
 
 // readLoginSettings finds the custom ones among those that stored code names.
-func (s *session) readLoginSettings(settings *map[string]string) func(context.Context, *wire.Conn) error {
+func (s *session) readLoginSettings(found *map[string]string) func(context.Context, *wire.Conn) error {
 	return func(ctx context.Context, conn *wire.Conn) error {
 		results, err := conn.Exec(ctx, wire.Text(`SELECT * FROM cleave.login_settings($1)`, strings.Join(s.tx.View.Catalog.Settings, ",")))
 		if err != nil {
 			return err
 		}
-		*settings = map[string]string{}
+		*found = map[string]string{}
 		for _, row := range results[0].Rows {
 			if name := string(row[0]); !isPrivateSetting(name) {
-				(*settings)[name] = string(row[1])
+				(*found)[name] = string(row[1])
 			}
 		}
 		return nil

@@ -14,7 +14,7 @@ func (x *executor) runAhead(p *txn.Participant, r *request) (string, error) {
 	release := wire.Query{SQL: "RELEASE cleave_ahead"}
 	x.tx.StartBarrier(p)
 	x.noteUse(p, r)
-	x.notes(p).ranAhead++
+	x.conns.of(p).ranAhead++
 	p.Owe(wire.Query{SQL: "SAVEPOINT cleave_ahead"})
 	start := x.out.Mark()
 	tag, err := x.runInside(p, r)

@@ -7,6 +7,8 @@ import (
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"cleave/internal/move/traffic"
 	"cleave/internal/pg/sqlstate"
@@ -73,3 +75,7 @@ func causedByCleave(cause error, told *pgconn.PgError) bool {
 	}
 	return false
 }
+
+var errorsSent = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "cleave_router_errors_total", Help: "Errors sent to clients.",
+}, []string{"sqlstate"})

@@ -19,14 +19,11 @@ import (
 // So any router can pass on a cancel request for it, or a call of pg_cancel_backend or pg_terminate_backend.
 
 const (
-	sessionPID  = 1 << 30
 	sessionBits = 19
 
 	forwardLimit = 5 * time.Second
 	forwarder    = "cleave signal" // the application_name of a session that passes a signal on
 )
-
-var errCanceled = sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to user request")
 
 // register gives the session a process id and a key.
 func (s *session) register() {
@@ -38,27 +35,27 @@ func (s *session) register() {
 }
 
 // routerOf returns the address of the router that has given out a process id, if that is another.
-func (r *Router) routerOf(pid uint32) (addr string, other bool) {
+func (r *server) routerOf(pid uint32) (addr string, other bool) {
 	i := int(pid^sessionPID) >> sessionBits
-	if i == r.index || i >= len(r.cluster.Routers) {
+	if i == r.index || i >= len(r.router.cluster.Routers) {
 		return "", false
 	}
-	return r.cluster.Routers[i].Addr, true
+	return r.router.cluster.Routers[i].Addr, true
 }
 
-func (r *Router) session(pid uint32) *session {
+func (r *server) session(pid uint32) *session {
 	found, _ := r.sessions.Load(pid)
 	s, _ := found.(*session)
 	return s
 }
 
 // cancelSession serves a cancel request. One that has been passed on has a byte after its key, and goes no further.
-func (r *Router) cancelSession(pid uint32, key []byte) {
+func (r *server) cancelSession(pid uint32, key []byte) {
 	const size = len(session{}.cancelKey)
 	if s := r.session(pid); s != nil && len(key) >= size && subtle.ConstantTimeCompare(s.cancelKey[:], key[:size]) == 1 {
 		s.tx.Interrupt(errCanceled)
 	} else if addr, other := r.routerOf(pid); other && len(key) == size {
-		ctx, cancel := context.WithTimeout(r.life, forwardLimit)
+		ctx, cancel := context.WithTimeout(r.router.life, forwardLimit)
 		defer cancel()
 		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr); err == nil {
 			wire.RequestCancel(ctx, conn, &pgproto3.CancelRequest{ProcessID: pid, SecretKey: append(key[:size:size], 0)})
@@ -67,7 +64,7 @@ func (r *Router) cancelSession(pid uint32, key []byte) {
 }
 
 // signalSession does for a session's process id what pg_cancel_backend or pg_terminate_backend does.
-func (s *sessionState) signalSession(pid uint32, terminate bool) error {
+func (s *session) signalSession(pid uint32, terminate bool) error {
 	if addr, other := s.routerOf(pid); other && s.env.reported["application_name"] != forwarder {
 		return s.forwardSignal(addr, pid, terminate)
 	}
@@ -89,8 +86,8 @@ func (s *sessionState) signalSession(pid uint32, terminate bool) error {
 }
 
 // userOf returns the present name of the role that another session has logged in as.
-func (s *sessionState) userOf(other *session) string {
-	_, names := (&settingsKeeper{sessionState: s}).knownRoles()
+func (s *session) userOf(other *session) string {
+	_, names := s.keeper.knownRoles()
 	if name, known := names[other.mail.account.id]; known {
 		return name
 	}
@@ -98,7 +95,7 @@ func (s *sessionState) userOf(other *session) string {
 }
 
 // forwardSignal makes the same call through another router, as the same user and role.
-func (s *sessionState) forwardSignal(addr string, pid uint32, terminate bool) error {
+func (s *session) forwardSignal(addr string, pid uint32, terminate bool) error {
 	ctx, cancel := context.WithTimeout(s.tx.Context(), forwardLimit)
 	defer cancel()
 	target, err := pgconn.ParseConfig("postgres://" + addr + "?sslmode=require")

@@ -3,7 +3,6 @@ package router
 import (
 	"log/slog"
 
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 )
@@ -19,7 +18,7 @@ func (x *executor) choose(r *request, s strategy.Statement) (strategy.Strategy, 
 	s.Session = strategy.Session{
 		Catalog: tx.View.Catalog, Split: len(tx.View.Seeded) > 1,
 		KeepsSnapshot: tx.KeepsSnapshot(), Frozen: tx.Frozen != nil, ChangedSchema: tx.ChangedSchema,
-		Deferring: x.deferral.any(), KeysPending: x.keys.active != nil && x.keys.active.Pending(),
+		Deferring: x.deferral.any(), KeysPending: x.keys.hasPending(),
 		Pinned: len(x.pinned) > 0, Timed: x.env.timeouts.statement > 0, NoBarrier: tx.NoBarrier,
 	}
 	how, why := strategy.Choose(&s)
@@ -31,12 +30,10 @@ func (x *executor) choose(r *request, s strategy.Statement) (strategy.Strategy, 
 
 // chooseAt is choose for a statement whose tables are all in one store.
 func (x *executor) chooseAt(p *txn.Participant, r *request, declined strategy.Strategy) strategy.Strategy {
-	home := strategy.Home{Begun: p.Begun(), Wrote: p.Wrote, Savepoints: x.notes(p).ranAhead}
+	home := strategy.Home{Begun: p.Begun(), Wrote: p.Wrote, Savepoints: x.conns.of(p).ranAhead}
 	if g := p.Store.Last(); g != nil {
 		home.State = g.State
 	}
 	how, _ := x.choose(r, strategy.Statement{Stores: 1, Home: home, Declined: declined})
 	return how
 }
-
-func errRefused(why strategy.Reason) error { return sqlstate.Errorf(sqlstate.Unsupported, "%s", why) }

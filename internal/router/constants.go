@@ -16,9 +16,6 @@ import (
 // PostgreSQL reads a prepared statement's constants once, but a store reads them whenever it parses the text. So once
 // the session has changed how times are read, the router writes them out in a form that all settings read alike.
 
-// timeReading is the settings that decide what the text of a time means.
-type timeReading struct{ zone, abbreviations, dateStyle, intervalStyle string }
-
 var (
 	mayBeTime = regexp.MustCompile(`(?i)\d[-/.:]\d|\d{4}|\b(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec)[a-z]*\W+\d|^\s*-\s*\d.*\s`)
 	// signedInterval matches the only intervals whose meaning depends on IntervalStyle.

@@ -9,28 +9,28 @@ import (
 
 // Feed asks the client for its COPY data, and passes that on from another goroutine.
 func (rl *relay) Feed(response []byte, send func([]byte) error) {
-	s := rl.session
-	s.out.Message('G', response)
-	safe := s.out.Safe // nothing has been drawn yet, and the client must be asked
-	s.out.Safe = nil
-	_ = s.out.Flush() // the read below fails too
-	if s.out.Safe = safe; rl.drawing != nil {
-		rl.drawing.unsent = s.out.Mark()
+	x := rl.x
+	x.out.Message('G', response)
+	safe := x.out.Safe // nothing has been drawn yet, and the client must be asked
+	x.out.Safe = nil
+	_ = x.out.Flush() // the read below fails too
+	if x.out.Safe = safe; rl.drawing != nil {
+		rl.drawing.flushed()
 	}
 	done := make(chan error, 1)
 	rl.copying = done
-	go func() { done <- feedCopy(s.in, s.attempt.copied, send) }()
+	go func() { done <- feedCopy(x.client.reader(), x.attempt.copied, send) }()
 }
 
 // StopFeeding cuts the wait for the client short. The session drops the rest of the data, as PostgreSQL does.
-func (rl *relay) StopFeeding() { _ = rl.session.client.SetReadDeadline(time.Now()) }
+func (rl *relay) StopFeeding() { _ = rl.x.client.setReadDeadline(time.Now()) }
 
 // endFeeding takes the client's messages back from Feed.
 func (rl *relay) endFeeding() error {
 	rl.StopFeeding()
 	err := <-rl.copying
 	rl.copying = nil
-	_ = rl.session.client.SetReadDeadline(time.Time{})
+	_ = rl.x.client.setReadDeadline(time.Time{})
 	return err
 }
 

@@ -33,7 +33,7 @@ func (s *session) describeCopy(r *request) error {
 		r.query.Copies, err = analyze.Print(n.GetQuery())
 		return err
 	}
-	table := s.clock.currentCatalog().Lookup(r.Path, n.GetRelation().GetSchemaname(), n.GetRelation().GetRelname())
+	table := s.currentCatalog().Lookup(r.Path, n.GetRelation().GetSchemaname(), n.GetRelation().GetRelname())
 	if table == nil { // it is in the first store, if anywhere
 		return nil
 	}

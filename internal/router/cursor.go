@@ -5,27 +5,16 @@ import (
 	"cmp"
 	"slices"
 	"strings"
-	"time"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
-	"cleave/internal/router/view"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
 
 // The router sees where a DECLARE runs. Once a function may have opened a cursor, it asks the stores for theirs, but only
 // when a statement needs one and more than one store could have it.
-
-// cursor is where an open cursor is.
-type cursor struct {
-	store    *store.Store
-	held     bool
-	twice    bool              // functions have opened one of this name in another store too
-	declared time.Time         // when its transaction started
-	source   analyze.Statement // its DECLARE, if the client sent that
-}
 
 var cursorsQuery = wire.Text(`SELECT name, is_holdable FROM pg_catalog.pg_cursors WHERE name OPERATOR(pg_catalog.<>) ''`)
 
@@ -93,7 +82,9 @@ func (s *session) surveyCursors() error {
 // useCursor handles FETCH, MOVE and CLOSE.
 func (s *session) useCursor(r *request) (string, error) {
 	closes := r.Kind == analyze.CloseCursor
-	s.pins.changed = s.pins.changed || closes
+	if closes {
+		s.doubtPins()
+	}
 	if r.Name == "" {
 		return s.closeCursors(r)
 	}
@@ -177,7 +168,7 @@ func errCursorTwice(name string) error {
 
 // goOn has more run a query that has begun earlier, and follows what that may do to the session.
 func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func() (string, error)) (string, error) {
-	more = s.keepingDraws(source.Plan, more)
+	more = s.sequences.keepingDraws(source.Plan, more)
 	if !s.tx.failed && (source.Plan == nil || source.State.Calls || source.Opaque || source.SequenceList) {
 		if err := s.refuseOvertaken(p.Store, source.Plan); err != nil {
 			return "", err
@@ -202,60 +193,7 @@ func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func()
 	if err != nil {
 		return "", err
 	}
-	return tag, s.executor.learnSettings(r)
-}
-
-// confirmingRereads has a read of a cursor or portal fail if a flip overtakes its functions.
-func (s *sessionState) confirmingRereads(at *store.Store, source *analyze.Plan, more func() (string, error)) func() (string, error) {
-	return func() (string, error) {
-		tag, err := more()
-		switch then := s.pins.opened; {
-		case !mayComeOfRows(err) || then.view == nil || !then.in.Equal(s.tx.Started):
-		case source == nil:
-			err = cmp.Or(s.refuseOvertaken(at, nil), err)
-		default:
-			err = cmp.Or(s.tx.ConfirmRereads(then.view, source), err)
-		}
-		return tag, err
-	}
-}
-
-// opening is the view under which a transaction may first have opened a cursor or portal.
-type opening struct {
-	view *view.View
-	in   time.Time // the start of that transaction
-}
-
-// noteOpening comes before a statement.
-func (s *sessionState) noteOpening(r *request) {
-	if (r.Kind == analyze.Declare || r.portal.Name != "" || r.Opaque || r.State.Cursors) && !s.pins.opened.in.Equal(s.tx.Started) {
-		s.pins.opened = opening{s.tx.View, s.tx.Started}
-	}
-}
-
-// refuseOvertaken refuses to go on with a cursor if a flip has taken from its store a table that it may use. Its query keeps
-// the old copy's snapshot, but its functions would read that copy afresh.
-func (s *sessionState) refuseOvertaken(at *store.Store, source *analyze.Plan) error {
-	then := s.pins.opened
-	if then.view == nil || !then.in.Equal(s.tx.Started) {
-		return nil
-	}
-	tables := then.view.Catalog.Relations
-	if source != nil && !source.Opaque {
-		tables = slices.Concat(source.Reads, txn.Rereads(then.view, source))
-	}
-	for _, table := range tables {
-		if then.view.Place(then.view.Current(table.Root).Group).Store == at {
-			if now, err := s.tx.Locate(s.tracker.Latest().Current(table.Root), false); err != nil {
-				return err
-			} else if now != at {
-				e := sqlstate.Errorf(sqlstate.Retry, "%s has moved to store %s since the cursor was opened", table.Root, now.Name)
-				e.Hint = "Nothing was applied. Run the transaction again."
-				return e
-			}
-		}
-	}
-	return nil
+	return tag, s.executor.followSessionState(r)
 }
 
 // followCursors comes before a statement whose functions may use a cursor that they are given, or that lists cursors.
@@ -309,10 +247,7 @@ func (s *session) describeCursor(name string) error {
 	if err != nil {
 		return err
 	}
-	p.Conn().QueueDescribePortal(name)
-	s.executor.relay.simple = false
-	_, err = s.tx.Send(p, &s.executor.relay)
-	return err
+	return s.executor.describePortal(p, name)
 }
 
 func (s *session) fetchCursor(name string, maxRows uint32) error {

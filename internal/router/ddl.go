@@ -12,7 +12,6 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
-	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -27,14 +26,37 @@ var renames = regexp.MustCompile(`(?i)\b(rename|set\s+schema)\b`)
 type ddl struct {
 	*sessionState
 
-	executor *executor
-	keys     *foreignKeys
+	executor   runner
+	sequences  *sequences
+	roleWrites byStore[string] // what cleave.role_writes gave after the participant's last DDL
+	keys       *foreignKeys
 
 	listed   *foreignkey.SchemaChange // the last to have listed the keys between stores
 	listedIn time.Time                // the start of its transaction
 
 	finalized []*store.Store // where the partition that a FINALIZE names is detached already
 }
+
+// runner runs statements in the stores.
+type runner interface {
+	run(*request) (string, error)
+	runAt(*txn.Participant, *request) (string, error)
+	runInside(*txn.Participant, *request) (string, error)
+	runSelfCommitting(*txn.Participant, *request) (string, error)
+	afterStatement(*request) error
+	translateOIDs(*request) error
+}
+
+// newDDL returns a session's.
+func newDDL(s *sessionState, x runner, k *foreignKeys, seq *sequences) *ddl {
+	return &ddl{sessionState: s, executor: x, keys: k, sequences: seq, roleWrites: newByStore[string](s)}
+}
+
+// dropped implements state.Part.
+func (d *ddl) dropped(p *txn.Participant) { d.roleWrites.forget(p) }
+
+// end implements state.Part.
+func (d *ddl) end(bool) { clear(d.roleWrites) }
 
 // changeSchema runs a DDL statement.
 func (d *ddl) changeSchema(r *request) (string, error) {
@@ -98,10 +120,10 @@ func (d *ddl) changeTemporary(r *request) (string, error) {
 		return "", sqlstate.Errorf(sqlstate.Unsupported, "one DDL statement cannot name both a temporary relation and %s", r.Writes[0])
 	}
 	if fromNew, byCall := d.fillsColumn(r); fromNew || byCall {
-		if err := d.executor.sequences.readBackDraws(); err != nil {
+		if err := d.sequences.readBackDraws(); err != nil {
 			return "", err
 		}
-		d.executor.sequences.miss(&analyze.Plan{Opaque: byCall})
+		d.sequences.miss(&analyze.Plan{Opaque: byCall})
 	}
 	tag, err := d.executor.runAt(d.tx.Participant(d.stores.First()), r)
 	if err != nil {
@@ -207,32 +229,6 @@ func (d *ddl) replan(r *request) error {
 		}
 	}
 	return d.planTempCalls(r)
-}
-
-// currentCatalog is the latest that the transaction has loaded.
-func (s *sessionState) currentCatalog() *catalog.Catalog {
-	return cmp.Or(s.tx.analyzer, s.tx.View.Analyzer).Catalog()
-}
-
-// catalogInTransaction returns the schema as the transaction has changed it.
-func (s *sessionState) catalogInTransaction() (*catalog.Catalog, error) {
-	if s.tx.analyzer == nil {
-		results, err := s.tx.Exec(s.tx.Participant(s.stores.First()), wire.Text(catalog.LoadSQL, s.token, s.tx.View.Catalog.Stamps()))
-		if err != nil {
-			return nil, err
-		}
-		changed, err := catalog.Decode(results[0].Rows[0][0], s.tx.View.Catalog)
-		if err != nil {
-			return nil, err
-		}
-		s.tx.analyzer = analyze.NewCache(changed)
-	}
-	return s.tx.analyzer.Catalog(), nil
-}
-
-// broadcasting tells a store that the transaction's next statements run on every store that they concern.
-func (s *sessionState) broadcasting() wire.Query {
-	return wire.Text(`SELECT cleave.broadcast($1, true)`, s.token)
 }
 
 // schemaHolders returns the seeded stores, the first store first. No other can be seeded until the transaction ends.

@@ -41,7 +41,7 @@ func (b *broadcast) run() (tag string, err error) {
 	b.before = slices.Concat([]wire.Query{b.broadcasting()}, b.keys.Before, b.before)
 	fromNew, byCall := b.fillsColumn(b.r)
 	if b.draws = fromNew || byCall; b.draws {
-		if err := b.executor.sequences.beforeFill(b.stores); err != nil {
+		if err := b.sequences.beforeFill(b.stores); err != nil {
 			return "", err
 		}
 		b.before = append(b.before, discardSequences)
@@ -127,8 +127,8 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 }
 
 // checkTeams holds DDL that no event trigger sees to the roles of the groups whose tables it has locked.
-func (s *sessionState) checkTeams() wire.Query {
-	return wire.Text(`SELECT cleave.check_teams($1)`, s.token)
+func (d *ddl) checkTeams() wire.Query {
+	return wire.Text(`SELECT cleave.check_teams($1)`, d.token)
 }
 
 // reassigns says whether a statement may change tables' owners, which fires no event trigger.
@@ -151,7 +151,7 @@ func (b *broadcast) changeOther(p *txn.Participant) error {
 	}
 	elsewhere.SQL = cmp.Or(b.valued, elsewhere.SQL)
 	queries := []wire.Query{elsewhere}
-	if tree, _ := b.r.Tree(); tree.GetCreateFunctionStmt() != nil && len(b.pins.temporary) > 0 { // which its body may name
+	if tree, _ := b.r.Tree(); tree.GetCreateFunctionStmt() != nil && b.hasTemporary() { // which its body may name
 		queries = []wire.Query{{SQL: `SET LOCAL check_function_bodies = off`}, elsewhere}
 	} else if detachOf(tree) != nil && slices.Contains(b.finalized, p.Store) {
 		queries = nil
@@ -165,7 +165,7 @@ func (b *broadcast) changeOther(p *txn.Participant) error {
 // follow deals with what the statement has brought about in a store: draws, further DDL, and new tables.
 func (b *broadcast) follow(p *txn.Participant) (err error) {
 	if b.draws {
-		err = b.executor.sequences.afterFill(p)
+		err = b.sequences.afterFill(p)
 	}
 	if err == nil && len(b.stores) > 1 {
 		err = b.followNested(p, b.r, b.keys, &b.nested)

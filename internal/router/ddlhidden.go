@@ -4,9 +4,13 @@ import (
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
 )
 
 // runHiddenDDL runs a DO block or a call that has DDL in it. As a rule one store runs it, and the others replay its DDL.
@@ -102,4 +106,82 @@ func errHiddenRoles() error {
 	e := sqlstate.Errorf(sqlstate.Unsupported, "a change to roles would reach one store only")
 	e.Hint = "Make it a statement of its own, or a DO block that has no dynamic SQL and uses no rows of any table."
 	return e
+}
+
+// noteRoleWrites follows DDL, whose changes to roles have reached every store.
+func (d *ddl) noteRoleWrites(stores []*store.Store) error {
+	var asking errgroup.Group
+	for _, at := range stores {
+		p, queries := d.tx.Participant(at), []wire.Query{{SQL: `SELECT cleave.role_writes()`}}
+		if at.Index == 0 {
+			queries = append(queries, d.noteRoles())
+		} else {
+			queries = append(queries, wire.Text(`SELECT cleave.protect_own_role($1)`, d.token))
+		}
+		asking.Go(func() error {
+			results, err := d.tx.Exec(p, queries...)
+			if err == nil && len(stores) > 1 {
+				*d.roleWrites.of(p) = string(results[0].Rows[0][0])
+			}
+			return err
+		})
+	}
+	return asking.Wait()
+}
+
+func (d *ddl) takeRoleWrites(p *txn.Participant, writes string) error {
+	switch {
+	case writes == "0" || writes == *d.roleWrites.of(p):
+		return nil
+	case len(d.tx.View.Seeded) > 1:
+		return errHiddenRoles()
+	}
+	_, err := d.tx.Exec(p, d.noteRoles())
+	return err
+}
+
+// requireElsewhere refuses the tables that a participant has made, unless another store has been given them too.
+func (d *ddl) requireElsewhere(p *txn.Participant, tables []byte) error {
+	i := slices.IndexFunc(d.tx.View.Seeded, func(at *store.Store) bool { return at != p.Store })
+	if tables == nil || i < 0 {
+		return nil
+	}
+	other := d.tx.Participant(d.tx.View.Seeded[i])
+	if !other.Begun() {
+		return errExplainCreates
+	}
+	missing, err := d.tx.Exec(other, wire.Query{Params: [][]byte{tables},
+		SQL: `SELECT FROM pg_catalog.jsonb_array_elements($1) t WHERE cleave.relation(t OPERATOR(pg_catalog.->>) 0, t OPERATOR(pg_catalog.->>) 1) IS NULL`})
+	if err == nil && len(missing[0].Rows) > 0 {
+		return errExplainCreates
+	}
+	return err
+}
+
+// followHidden follows a statement whose dynamic SQL may have changed roles, run DDL or made tables.
+func (d *ddl) followHidden(r *request, roleWrites string, ranDDL bool, tables []byte) error {
+	p := r.ranAt
+	if r.HiddenDDL && d.unwatched() {
+		if _, err := d.tx.Exec(p, d.checkTeams()); err != nil {
+			return err
+		}
+	} else if d.hidesFromTeams(r) {
+		if _, err := d.tx.Exec(p, wire.Text(`SELECT cleave.confirm_teams($1)`, d.token)); err != nil {
+			return err
+		}
+	}
+	if err := d.takeRoleWrites(p, roleWrites); err != nil {
+		return err
+	}
+	if ranDDL {
+		if err := d.replayHidden(p); err != nil {
+			return err
+		}
+	}
+	return d.requireElsewhere(p, tables)
+}
+
+// hidesFromTeams says whether a statement may run DDL on a group that nothing in the store would see.
+func (d *ddl) hidesFromTeams(r *request) bool {
+	return r.Opaque && r.SessionState && r.Kind != analyze.DDL && !r.NoTransaction && len(d.tx.View.Catalog.Groups) > 0 && d.unwatched()
 }

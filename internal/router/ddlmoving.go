@@ -156,3 +156,15 @@ func (d *ddl) broadcastAlone(p *txn.Participant, r *request) (string, error) {
 	}
 	return tag, d.blameFollower(r, p.Store, err)
 }
+
+// refuseOwnIDs is for DDL that would fill a table with the transaction id of a store other than the first.
+func (d *ddl) refuseOwnIDs(r *request) error {
+	for _, rel := range r.Writes {
+		if place := d.tx.View.Place(rel.Root.Group); r.State.FillsWithID && (place.Store != d.stores.First() || place.Peer != "") {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "the rows of %s would get their own store's transaction id, and clients know only the first store's", rel)
+			e.Hint = "Add the column, set its default, and fill it with UPDATE."
+			return e
+		}
+	}
+	return nil
+}

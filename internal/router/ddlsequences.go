@@ -10,10 +10,8 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/wire"
-	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
-	"cleave/internal/store"
 )
 
 // meanings lists the relations that a name in DDL may stand for, as cleave's functions take them.
@@ -72,23 +70,4 @@ func (d *ddl) fillsColumn(r *request) (fromNew, byCall bool) {
 		}
 	}
 	return fromNew, byCall
-}
-
-// beforeFill saves the values that such DDL has its stores forget.
-func (seq *sequences) beforeFill(stores []*store.Store) error {
-	err := seq.readBackDraws()
-	for _, at := range stores {
-		notes := seq.notes(seq.tx.Participant(at))
-		notes.ownsSequences, notes.noted = false, false
-	}
-	return err
-}
-
-// afterFill reads back what it has drawn in a store, before cleave uses up the placeholders' sequences there.
-func (seq *sequences) afterFill(p *txn.Participant) error {
-	results, err := seq.tx.Exec(p, wire.Query{SQL: `SELECT * FROM cleave.sequence_values('', true)`})
-	if err == nil {
-		seq.storeDrawn(draw{at: p, plan: anyDraw}, results[0])
-	}
-	return err
 }

@@ -8,7 +8,6 @@ import (
 
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
-	"cleave/internal/sql/analyze"
 )
 
 // Dynamic SQL whose text comes from a table may name any prepared statement or cursor of the session, and no text shows which.
@@ -16,34 +15,6 @@ import (
 
 const refuseDecoy = `SELECT cleave.doom('0A000', 'dynamic SQL has used a prepared statement or cursor of the session that its store does not have',
 	'Send that command from the client.')`
-
-// decoys are the names of a session's statements and cursors.
-type decoys struct{ statements, cursors []string }
-
-// listDecoys comes before a statement.
-func (s *session) listDecoys(r *request) error {
-	r.decoys = decoys{}
-	if !r.State.FreeSQL || !runsQuery(r) || r.Kind == analyze.DDL || r.Kind == analyze.CopyIn {
-		return nil
-	}
-	for name, st := range s.statements {
-		if st.fromSQL {
-			r.decoys.statements = append(r.decoys.statements, name)
-		}
-	}
-	if r.Commits && r.alone || len(s.cursors) == 0 && (!s.unseenCursors || !r.State.HidesLack) {
-		return nil
-	}
-	if home, err := s.surveyIfAway(r); home == nil || err != nil {
-		return err
-	}
-	for name, c := range s.cursors {
-		if !c.twice {
-			r.decoys.cursors = append(r.decoys.cursors, name)
-		}
-	}
-	return nil
-}
 
 // decoyCursors returns those that a participant lacks. Only a transaction block can have them.
 func (x *executor) decoyCursors(p *txn.Participant, r *request) []string {

@@ -8,28 +8,28 @@ import (
 
 // keepDefaults shields a session from what ALTER ROLE or ALTER DATABASE has set since its login. A connection that was
 // opened later has the new values, so the session takes the old ones as settings of its own.
-func (s *sessionState) keepDefaults(conn *pool.Conn) error {
-	s.noteDefaults(conn.Defaults)
-	return conn.Use(s.settings)
+func (k *settingsKeeper) keepDefaults(conn *pool.Conn) error {
+	k.noteDefaults(conn.Defaults)
+	return conn.Use(k.settings)
 }
 
 // noteDefaults takes a connection's defaults, and says whether the session has had to take further settings.
-func (s *sessionState) noteDefaults(its *pool.Defaults) bool {
-	before := s.settings
-	for _, name := range s.defaults.Changed(its) {
-		if _, kept := s.startup[name]; kept {
+func (k *settingsKeeper) noteDefaults(its *pool.Defaults) bool {
+	before := k.settings
+	for _, name := range k.defaults.Changed(its) {
+		if _, kept := k.startup[name]; kept {
 			continue
 		}
-		value, had := s.defaults.Value(name)
-		if s.startup[name] = value; s.settings.Has(name) && s.settings.Values()[name] != pool.Defined {
+		value, had := k.defaults.Value(name)
+		if k.startup[name] = value; k.settings.Has(name) && k.settings.Values()[name] != pool.Defined {
 			continue
 		}
-		if !had && !s.settings.Has(name) && !slices.Contains(s.custom.late, name) {
-			s.custom.late = append(s.custom.late, name)
+		if !had && !k.settings.Has(name) && !slices.Contains(k.custom.late, name) {
+			k.custom.late = append(k.custom.late, name)
 		}
-		values := s.settings.Values()
+		values := k.settings.Values()
 		values[name] = value
-		s.settings = pool.NewSettings(values)
+		k.settings = pool.NewSettings(values)
 	}
-	return s.settings != before
+	return k.settings != before
 }

@@ -59,20 +59,20 @@ func (d *deferral) tryDefer(r *request) (tag string, err error) {
 	case a.tag != "":
 		d.tx.Queried = true
 		d.answering.stop()
-		d.recordStatement(r)
+		d.recordStatement(r, "")
 	}
-	if r.hot.obstacle = a.obstacle; a.obstacle != "" {
+	if d.use.obstacle = a.obstacle; a.obstacle != "" {
 		slog.Debug("a statement runs at once", "statement", r.Shape, "why", a.obstacle)
 	}
 	return a.tag, nil
 }
 
-// studyHotUse fills in r.hot, and says whether the statement is worth a rehearsal.
+// studyHotUse fills in d.use, and says whether the statement is worth a rehearsal.
 func (d *deferral) studyHotUse(r *request) bool {
 	if r.Kind < analyze.Select || r.Kind > analyze.Delete || r.Kind == analyze.Select && len(r.Locks) == 0 && len(d.items) == 0 || d.tx.ChangedSchema {
 		return false
 	}
-	u := &r.hot
+	u := &d.use
 	if u.template, u.query = d.recognize(r); u.template == nil {
 		return false
 	}
@@ -183,15 +183,15 @@ func (d *deferral) obstacle(r *request) shape.Obstacle {
 		return "its transaction is not READ COMMITTED"
 	case len(d.pinned) > 0 || r.Unknown:
 		return "its session has temporary tables, held cursors or advisory locks"
-	case !d.hasPlainSettings() || d.mayBeReadOnly() || d.env.reported["client_encoding"] != "UTF8":
+	case !d.keeper.hasPlainSettings() || d.mayBeReadOnly() || d.env.reported["client_encoding"] != "UTF8":
 		return "its transaction has modes or settings that cannot be carried"
-	case r.Time.Clock && (r.hot.Kind == shape.Update || d.ordered()):
+	case r.Time.Clock && (d.use.Kind == shape.Update || d.ordered()):
 		return errClock
 	case nestsWord(r.Plan, &r.query):
 		return "it may spell a time as a word"
-	case r.portal.MaxRows > 0 && r.hot.Returns:
+	case r.portal.MaxRows > 0 && d.use.Returns:
 		return "its client fetches a few rows at a time"
-	case len(d.items) >= maxDeferred || size(r.hot.query.Params) > maxDeferredSize:
+	case len(d.items) >= maxDeferred || size(d.use.query.Params) > maxDeferredSize:
 		return "its transaction is too large"
 	}
 	return ""
@@ -211,7 +211,7 @@ func size(values [][]byte) (n int) {
 }
 
 func (d *deferral) rehearse(r *request) (answer, error) {
-	u := &r.hot
+	u := &d.use
 	if obstacle := d.obstacle(r); obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
@@ -229,7 +229,7 @@ func (d *deferral) rehearse(r *request) (answer, error) {
 	if !d.enterDoor() {
 		return answer{}, sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
 	}
-	d.foreseeFlip(u.Table.Group)
+	d.hot.foreseeFlip(u.Table.Group)
 	at, err := d.tx.Locate(u.Table, true)
 	if err != nil {
 		return answer{}, err
@@ -253,20 +253,20 @@ const (
 // bindRehearsal returns one execution of a rehearsal. More supplies the needs that are not the session's.
 // Loosely says that the statement can later be given another time.
 func (d *deferral) bindRehearsal(r *request, rehearsal *shape.Query, loosely bool, more func(shape.Need) []byte) (q wire.Query, obstacle shape.Obstacle, err error) {
-	if rehearsal.SpellsTime(&r.hot.query) {
+	if rehearsal.SpellsTime(&d.use.query) {
 		return q, "it may spell a time as a word", nil
 	}
 	if rehearsal.SortedIDs && d.ordered() {
 		return q, errSortedIDs, nil
 	}
-	if err := d.startDeferredClock(r, rehearsal.ReadsTime(), loosely); err != nil {
+	if err := d.clock.startDeferredClock(r, rehearsal.ReadsTime(), loosely); err != nil {
 		return q, "", err
 	}
-	locals, err := d.localSettings()
-	return rehearsal.Bind(&r.hot.query, func(need shape.Need) []byte {
+	locals, err := d.keeper.localSettings()
+	return rehearsal.Bind(&d.use.query, func(need shape.Need) []byte {
 		switch need.Kind { //nolint:exhaustive // the rest are the statement's
 		case shape.Time:
-			return d.clock.now
+			return d.clock.time()
 		case shape.Token:
 			return []byte(d.token)
 		case shape.Setting:
@@ -277,23 +277,6 @@ func (d *deferral) bindRehearsal(r *request, rehearsal *shape.Query, loosely boo
 		}
 		return more(need)
 	}), "", err
-}
-
-// startDeferredClock is shareTime for a statement that is rehearsed.
-func (d *deferral) startDeferredClock(r *request, reads, loosely bool) error {
-	c := d.clock
-	if c.habit == nil && r.alone {
-		c.habit = d.clock.timeMemoOf(r.Plan).habit
-	} else if c.habit == nil {
-		if err := d.clock.chooseDeferredClock(r); err != nil {
-			return err
-		}
-	}
-	if !reads {
-		return nil
-	}
-	c.read, c.loose = c.read || !r.alone, loosely && (c.loose || !c.read)
-	return d.clock.readClock()
 }
 
 // rehearseIn runs a rehearsal where it sees the transaction's own writes. An error that it meets is left for the statement itself.
@@ -369,13 +352,6 @@ func withResults(q *wire.Query, r *request, width, n int) {
 	}
 }
 
-func resultFormat(r *request, column int) int16 {
-	if formats := r.query.ResultFormats; len(formats) > 0 {
-		return formats[min(column, len(formats)-1)]
-	}
-	return 0
-}
-
 // runDoomed runs a statement whose rehearsal has found a duplicate or a failed check, for the sake of PostgreSQL's own error.
 func (d *deferral) runDoomed(r *request) error {
 	if err := d.fillHoles(); err != nil {
@@ -383,7 +359,7 @@ func (d *deferral) runDoomed(r *request) error {
 	}
 	start, alone := d.out.Mark(), r.alone
 	r.alone = false
-	_, err := d.executor.run(r)
+	_, err := d.run(r)
 	if r.alone = alone; err != nil {
 		return err
 	}

@@ -31,10 +31,13 @@ import (
 type deferral struct {
 	*sessionState
 	postponed
+	hot       *hotRows
+	running   *request // the client's present statement
+	use       hotUse   // of that
 	origin    origin
 	outputCut bool // at a hole that could not be filled
 
-	executor  *executor
+	run       func(*request) (string, error) // the executor's
 	clock     *clock
 	keys      *foreignKeys
 	sequences *sequences
@@ -189,11 +192,6 @@ func (d *deferral) seenIn(at *store.Store) batch.Seen {
 	return batch.Seen{}
 }
 
-// isLate says whether another transaction could be waiting for one of this one's rows.
-func (tx *transaction) isLate() bool {
-	return slices.ContainsFunc(tx.Participants(), func(p *txn.Participant) bool { return tx.HasWritten(p.Store) })
-}
-
 // rollBackDeferred follows a rollback to a savepoint. A savepoint runs all that is pending, so what is pending now is later.
 func (d *deferral) rollBackDeferred(savepoint int) {
 	d.items = nil
@@ -202,8 +200,8 @@ func (d *deferral) rollBackDeferred(savepoint int) {
 	d.giveBack()
 }
 
-// endDeferral gives back all that a transaction has had for the sake of hot rows.
-func (d *deferral) endDeferral() {
+// end gives back all that a transaction has had for the sake of hot rows.
+func (d *deferral) end(bool) {
 	d.cutAtHole()
 	d.queue.End()
 	d.leaveDoor()
@@ -233,7 +231,7 @@ type origin struct {
 }
 
 func (d *deferral) queueOrigin() (*batch.Interned, error) {
-	settings, err := d.rehearsalSettings()
+	settings, err := d.keeper.rehearsalSettings()
 	if err != nil {
 		return nil, err
 	}
@@ -248,3 +246,11 @@ func (d *deferral) queueOrigin() (*batch.Interned, error) {
 	}
 	return d.origin.Interned, nil
 }
+
+// start readies a session's. Run is for a statement that must run after all.
+func (d *deferral) start(s *sessionState, rows *hotRows, run func(*request) (string, error), k *settingsKeeper, c *clock, seq *sequences, keys *foreignKeys) {
+	*d = deferral{sessionState: s, hot: rows, run: run, keeper: k, clock: c, sequences: seq, keys: keys}
+}
+
+// dropped keeps what is deferred, which is on no connection.
+func (*deferral) dropped(*txn.Participant) {}

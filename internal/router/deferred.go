@@ -25,7 +25,7 @@ import (
 func (d *deferral) readyDeferred() error {
 	shared := func(item *deferred) bool { return d.tx.HasWritten(item.at) }
 	for d.committing = true; d.broken == nil && d.any(); {
-		if d.isRiding() && !d.checksKeysLate() && len(d.pinned) == 0 {
+		if d.isRiding() && !d.keys.checksLate() && len(d.pinned) == 0 {
 			return d.boardRiders()
 		}
 		path, why := strategy.ChooseCommit(strategy.Commit{
@@ -47,14 +47,9 @@ func (d *deferral) readyDeferred() error {
 
 func (d *deferral) unpreparable() bool {
 	decider := d.deciderOfDeferred()
-	return d.isRiding() || d.checksKeysLate() || len(d.pinned) > 0 || !d.hasPlainSettings() || d.mayReadLate() ||
+	return d.isRiding() || d.keys.checksLate() || len(d.pinned) > 0 || !d.keeper.hasPlainSettings() || d.mayReadLate() ||
 		slices.ContainsFunc(d.tx.Participants(), func(p *txn.Participant) bool { return p.MustDecide || (p.Writer || p.Locker) && p.CannotPrepare() }) ||
 		d.has(func(item *deferred) bool { return item.at != decider && !item.at.Last().State.CanPrepare })
-}
-
-// checksKeysLate says whether the commit will check keys between stores, which must find all of the transaction's rows.
-func (d *deferral) checksKeysLate() bool {
-	return d.keys.late || d.keys.active != nil && d.keys.active.Deferred()
 }
 
 // mayReadLate says whether the commit may fire a deferred trigger, which must run after the pending statements as any query does.

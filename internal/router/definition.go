@@ -21,18 +21,18 @@ type tableKey struct {
 
 type definition = lazy[*shape.Table]
 
-func (r *Router) definition(rel *catalog.Relation, at *store.Store) (*shape.Table, error) {
+func (h *hotRows) definition(rel *catalog.Relation, at *store.Store) (*shape.Table, error) {
 	def := &definition{}
-	if earlier, found, _ := r.hot.tables.PeekOrAdd(tableKey{rel, at}, def); found {
+	if earlier, found, _ := h.tables.PeekOrAdd(tableKey{rel, at}, def); found {
 		if known := earlier.value.Load(); known != nil && (*known).Stale.Load() {
-			r.hot.tables.Add(tableKey{rel, at}, def)
+			h.tables.Add(tableKey{rel, at}, def)
 		} else {
 			def = earlier
 		}
 	}
 	return def.get(func() (*shape.Table, error) {
 		var table *shape.Table
-		err := r.consult(at, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
+		err := h.consult(at, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
 			table, err = shape.LoadTable(ctx, conn, rel, at.Name)
 			return err
 		})
@@ -42,13 +42,13 @@ func (r *Router) definition(rel *catalog.Relation, at *store.Store) (*shape.Tabl
 
 // consult lends one of cleave's own connections for a query of the catalogs. Such queries take turns if they can, since
 // a backend that is new to them takes ten times as long.
-func (r *Router) consult(at *store.Store, query func(context.Context, *pgxpool.Conn) error) error {
+func (h *hotRows) consult(at *store.Store, query func(context.Context, *pgxpool.Conn) error) error {
 	select {
-	case r.hot.studying[at.Index] <- struct{}{}:
-		defer func() { <-r.hot.studying[at.Index] }()
+	case h.studying[at.Index] <- struct{}{}:
+		defer func() { <-h.studying[at.Index] }()
 	case <-time.After(definitionWait / 8):
 	}
-	ctx, cancel := context.WithTimeout(r.life, definitionWait)
+	ctx, cancel := context.WithTimeout(h.life, definitionWait)
 	defer cancel()
 	db, err := at.Pool(ctx)
 	if err != nil {
@@ -58,26 +58,26 @@ func (r *Router) consult(at *store.Store, query func(context.Context, *pgxpool.C
 }
 
 // foreseeDefinition starts to read a definition that is about to be needed.
-func (r *Router) foreseeDefinition(rel *catalog.Relation, at *store.Store) {
-	if !r.hot.tables.Contains(tableKey{rel, at}) {
-		go r.definition(rel, at) //nolint:errcheck // its use would try again
+func (h *hotRows) foreseeDefinition(rel *catalog.Relation, at *store.Store) {
+	if !h.tables.Contains(tableKey{rel, at}) {
+		go h.definition(rel, at) //nolint:errcheck // its use would try again
 	}
 }
 
 // foreseeFlip reads from a group's follower the definitions that are in use, while a flip holds their statements.
-func (r *Router) foreseeFlip(group int) {
-	v := r.tracker.Latest()
+func (h *hotRows) foreseeFlip(group int) {
+	v := h.tracker.Latest()
 	place := v.Place(group)
 	if place.Open || place.Peer == "" {
 		return
 	}
-	follower, err := r.stores.Get(place.Peer)
+	follower, err := h.stores.Get(place.Peer)
 	if err != nil {
 		return
 	}
-	for _, key := range r.hot.tables.Keys() {
+	for _, key := range h.tables.Keys() {
 		if key.store == place.Store && key.table.Group == group && slices.Contains(v.Catalog.Relations, key.table) {
-			r.foreseeDefinition(key.table, follower)
+			h.foreseeDefinition(key.table, follower)
 		}
 	}
 }

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/jackc/pgx/v5/pgtype"
 
@@ -16,44 +15,7 @@ import (
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
-	"cleave/internal/store/pool"
 )
-
-// description is a store's answer to Describe. It is a wire.Sink.
-type description struct {
-	params []byte
-	rows   []byte // nil if the statement returns none
-	schema uint64 // the schema that it is true of
-	path   string // and the search_path
-}
-
-func (d *description) Message(kind byte, body []byte) error {
-	switch kind {
-	case 't':
-		d.params = bytes.Clone(body)
-	case 'T':
-		d.rows = bytes.Clone(body)
-	}
-	return nil
-}
-
-func (*description) Notice(*pgconn.Notice) {}
-
-func (d *description) fields() []pgproto3.FieldDescription { return wire.Columns(d.rows) }
-
-func (d *description) sendRows(out *wire.Buffer, formats []int16) {
-	if d.rows == nil {
-		out.Message('n', nil)
-		return
-	}
-	fields := d.fields()
-	for i := range fields {
-		if len(formats) > 0 {
-			fields[i].Format = formats[min(i, len(formats)-1)]
-		}
-	}
-	out.Encode(&pgproto3.RowDescription{Fields: fields})
-}
 
 // describeStatement has a store check the statement and describe it, unless that is done.
 func (s *session) describeStatement(st *statement) error {
@@ -147,7 +109,7 @@ func (s *session) askDescription(st *statement) (*description, error) {
 		key.moment = time.Now().UnixNano() / int64(sharedFor)
 	}
 	shared := &lazy[*description]{}
-	if earlier, found, _ := s.hot.descriptions.PeekOrAdd(key, shared); found {
+	if earlier, found, _ := s.descriptions.PeekOrAdd(key, shared); found {
 		shared = earlier
 	}
 	if d, err := shared.get(ask); !errors.Is(err, errNotMyTurn) {
@@ -200,13 +162,4 @@ func (s *session) describeInside(p *txn.Participant, st *statement, q *wire.Quer
 	p.Conn().QueueDescribe(q)
 	_, err := s.tx.Send(p, d)
 	return err
-}
-
-func (s *sessionState) describeAside(at *store.Store, q *wire.Query, d *description) error {
-	return s.tx.Aside(at, s.login, s.settings, func(conn *pool.Conn) error {
-		conn.QueueDescribe(q)
-		conn.QueueSync()
-		_, err := conn.Receive(d, nil)
-		return err
-	})
 }

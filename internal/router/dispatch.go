@@ -10,44 +10,12 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/cross/join"
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
-
-// request is one execution of one statement.
-type request struct {
-	analyze.Statement
-	sent   string // the client's whole text
-	query  wire.Query
-	portal wire.Portal
-	simple bool // it came in the simple protocol
-	alone  bool // nothing follows it before the client's Sync
-	next   byte // the type of the message after its Execute
-
-	hot        hotUse
-	recallable string // see guardRecalls
-	ownTime    bool   // it reads the time of the store that runs it
-	rewritten  bool   // its query is no longer the client's text
-	decoys     decoys
-
-	// These are set by running it.
-	probe                 *join.Probe // goes ahead of it
-	probeHolds            bool
-	checksKeys            bool // it has run, and its keys are being checked
-	convoy                *convoy
-	watch                 watch
-	ranAt                 *txn.Participant
-	readsTime, readsDrawn bool // its pipeline ends with nowQuery, and then with drawnQuery
-}
-
-func endsFailure(k analyze.Kind) bool {
-	return k == analyze.Commit || k == analyze.Rollback || k == analyze.RollbackTo
-}
 
 // dispatch runs a statement, sends its description and rows to the client, and returns its tag.
 //
@@ -123,6 +91,7 @@ func (s *session) dispatchOnce(r *request) (tag string, err error) {
 	}
 	s.beginImplicit()
 	s.tx.Alone = r.alone && r.Kind != analyze.Begin
+	s.deferral.meet(r)
 	if tag, err := s.tryWithoutRunning(r); tag != "" || err != nil {
 		return tag, err
 	}
@@ -157,7 +126,7 @@ func (s *session) dispatchOnce(r *request) (tag string, err error) {
 // tryWithoutRunning returns "" for a statement that a store must run.
 func (s *session) tryWithoutRunning(r *request) (tag string, err error) {
 	if r.Kind == analyze.Set || r.State.SetsLocally {
-		return s.trySetLocally(r)
+		return s.keeper.trySetLocally(r, s.deferral.rereads)
 	}
 	return s.deferral.tryDefer(r)
 }
@@ -178,7 +147,7 @@ func (s *session) perform(r *request) (string, error) {
 		case strategy.HiddenDDL:
 			return s.ddl.runHiddenDDL(r)
 		case strategy.Setting:
-			return s.set(r)
+			return s.keeper.set(r, s.executor.runInside)
 		case strategy.DDL:
 			s.temporaryRules = s.temporaryRules || s.usesTemporary(r.Plan) && strings.Contains(strings.ToLower(r.Shape), " rule ")
 			return s.ddl.changeSchema(r)
@@ -216,13 +185,6 @@ var ownStatements = map[analyze.Kind]func(*session, *request) (string, error){
 	analyze.Discard:        (*session).discard,
 }
 
-// noRows answers a Describe that came with a statement which the router answers itself.
-func (s *sessionState) noRows(r *request) {
-	if r.portal.Describe && !r.simple {
-		s.out.Message('n', nil)
-	}
-}
-
 func (s *session) deallocate(r *request) (string, error) {
 	if r.Name == "" {
 		s.forgetStatements()
@@ -241,14 +203,10 @@ func (s *session) forgetStatements() {
 
 func (s *session) discard(r *request) (string, error) {
 	if r.Name == "sequences" {
-		s.sequences.draws = nil
-		s.sequences.forget()
-		for _, p := range s.tx.Participants() {
-			s.notes(p).ownsSequences = false
-		}
+		s.sequences.discard()
 	}
 	if r.Name != "" {
-		s.pins.changed = true
+		s.doubtPins()
 		if err := s.ddl.discardTempElsewhere(r); err != nil {
 			return "", err
 		}
@@ -265,7 +223,25 @@ func (s *session) discard(r *request) (string, error) {
 	s.unpinAll()
 	s.unlistenAll()
 	s.sequences.forget()
-	s.custom.tried, s.custom.obscure = 0, false
 	s.forgetStatements()
-	return "DISCARD ALL", s.keeper.adoptSettings(maps.Clone(s.startup))
+	return "DISCARD ALL", s.keeper.discard()
+}
+
+// dispatchInside is dispatch for a statement that is not a whole transaction.
+func (s *session) dispatchInside(r *request) (string, error) {
+	start, shifts := s.out.Mark(), s.deferral.hasHoles()
+	tag, err := s.dispatchOnce(r)
+	if s.tx.state == noTransaction || r.convoy != nil { // see runWrites and convoyFor
+		return tag, err
+	}
+	if s.sequences.noteUnkept(r.Plan); err != nil || !showsRows(r.Plan) && !s.attempt.told {
+		return tag, err
+	}
+	if err = s.sequences.keepDraws(); err == nil {
+		return tag, nil
+	}
+	if !shifts {
+		s.out.RetractRows(start)
+	}
+	return "", err
 }

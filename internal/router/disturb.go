@@ -16,7 +16,7 @@ import (
 // A deferred statement holds no lock. This file reports the statements that would have waited for one.
 
 // disturbsFirst says whether a statement must keep its locks until disturb has run, and so cannot commit in its own pipeline.
-func (r *request) disturbsFirst() bool {
+func disturbsFirst(r *request) bool {
 	return r.Kind != analyze.Lock && !r.Commits && !r.NoTransaction &&
 		(r.HiddenLock || slices.ContainsFunc(r.Disturbs, func(rel *catalog.Relation) bool { return rel.Kind != catalog.Sequence }))
 }
@@ -44,13 +44,13 @@ func (d *deferral) disturb(r *request) {
 			note(rel, rel.Qualified)
 		}
 	}
-	if u := &r.hot; u.template != nil && u.ChangesKey && u.exact && d.hot.heat.Hot(u.Table.Qualified) {
+	if u := &d.use; u.template != nil && u.ChangesKey && u.exact && d.hot.heat.Hot(u.Table.Qualified) {
 		note(u.Table, u.rows...)
 		return
 	}
 	for _, change := range r.Changes {
 		// A plan lists every column if a trigger could change any.
-		if len(change.Columns) > 0 && (len(change.Columns) < len(change.Table.Columns) || r.hot.template != nil && r.hot.ChangesKey) &&
+		if len(change.Columns) > 0 && (len(change.Columns) < len(change.Table.Columns) || d.use.template != nil && d.use.ChangesKey) &&
 			d.hot.heat.Hot(change.Table.Qualified) &&
 			slices.ContainsFunc(change.Columns, func(c *catalog.Column) bool { return slices.Contains(shape.RowKey(change.Table), c) }) {
 			note(change.Table, change.Table.Qualified)

@@ -4,12 +4,14 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"time"
 
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
 
 // What currval and lastval return belongs to a session, but PostgreSQL keeps it with the connection. So a participant forgets
@@ -26,21 +28,67 @@ import (
 const lastValue = ""
 
 var (
+	// discardSequences makes a connection forget its values.
 	discardSequences = wire.Query{SQL: "DISCARD SEQUENCES"}
-	anyDraw          = &analyze.Plan{Opaque: true}
+	// anyDraw stands for a statement that may draw from any sequence.
+	anyDraw = &analyze.Plan{Opaque: true}
 )
 
 // sequences answers currval and lastval for a session.
 type sequences struct {
 	*sessionState
+	*sequencesShared
 	sequenceValues
 	draws       []draw           // of its transaction
 	opened      []draw           // those of them that may have left a cursor, which draws as it is read
 	lastDrew    *txn.Participant // of the last of them
 	drewOutside bool             // a deferred insert of its transaction has, on no connection of its own
 
-	executor *executor
+	conns    byStore[connSequences]
+	unkept   unkept
+	evaluate func(r *request, sql string) ([][]byte, error)
+	deferral drawer
 }
+
+// connSequences is what a participant's present connection remembers of sequences.
+type connSequences struct {
+	ownsSequences bool // it has no currval from another transaction
+	noted         bool // it may have one, and has noted it before its last draw
+	readBack      bool // the session has its lastval
+}
+
+// drawer has the statements that a transaction has deferred.
+type drawer interface {
+	// drewOn returns the run of the store's server that has given them ids, or 0.
+	drewOn(at *store.Store) int64
+	// willDraw says whether one of them has yet to draw.
+	willDraw() bool
+}
+
+// sequencesShared is what a router has learnt about its users.
+type sequencesShared struct {
+	sequenceUsers sync.Map // user -> asksRouter or asksStore
+}
+
+// newSequences returns a session's. Evaluate runs a query of one row, made from pieces of a request.
+func newSequences(s *sessionState, all *sequencesShared, evaluate func(*request, string) ([][]byte, error), d drawer) *sequences {
+	return &sequences{sessionState: s, sequencesShared: all, conns: newByStore[connSequences](s), evaluate: evaluate, deferral: d}
+}
+
+// dropped implements state.Part.
+func (seq *sequences) dropped(p *txn.Participant) { seq.conns.forget(p) }
+
+// discard is DISCARD SEQUENCES.
+func (seq *sequences) discard() {
+	seq.draws = nil
+	seq.forget()
+	for _, p := range seq.tx.Participants() {
+		seq.conns.of(p).ownsSequences = false
+	}
+}
+
+// doubtOrder says that the latest draw may have come before an earlier one in another store.
+func (seq *sequences) doubtOrder() { seq.draws[len(seq.draws)-1].doubtful = true }
 
 // sequenceValues is what currval and lastval would give a session.
 type sequenceValues struct {
@@ -83,17 +131,17 @@ func (seq *sequences) queueSequenceReset(p *txn.Participant, r *request) {
 	}
 	// A lastval that has been read back must not be read again, after another store has drawn a later one.
 	overtaken := (r.State.Lastval || r.State.FreeSQL) && seq.lastDrew != p
-	if seq.notes(p).noted = false; !seq.notes(p).ownsSequences || seq.notes(p).readBack && !r.LastValue || overtaken {
-		if seq.notes(p).ownsSequences && slices.ContainsFunc(seq.draws, func(d draw) bool { return d.at == p }) {
+	if seq.conns.of(p).noted = false; !seq.conns.of(p).ownsSequences || seq.conns.of(p).readBack && !r.LastValue || overtaken {
+		if seq.conns.of(p).ownsSequences && slices.ContainsFunc(seq.draws, func(d draw) bool { return d.at == p }) {
 			seq.missPending()
 		}
-		if seq.notes(p).noted = seq.keepsCache(p, r); seq.notes(p).noted {
+		if seq.conns.of(p).noted = seq.keepsCache(p, r); seq.conns.of(p).noted {
 			p.Conn().QueueSilent(new(aboutSequences(`SELECT cleave.note_drawn($1, $2)`, r.Plan)))
 		} else {
 			p.Conn().QueueSilent(&discardSequences)
 			p.Conn().CachedSince = time.Time{}
 		}
-		seq.notes(p).ownsSequences, seq.notes(p).readBack = !seq.notes(p).noted, false
+		seq.conns.of(p).ownsSequences, seq.conns.of(p).readBack = !seq.conns.of(p).noted, false
 	}
 	if p.Conn().CachedSince.IsZero() && seq.drawsCached(r.Plan) {
 		p.Conn().CachedSince = time.Now()
@@ -167,7 +215,7 @@ func (seq *sequences) asksForSequences() bool {
 // readsBackAtOnce says whether a statement's pipeline should end with drawnQuery.
 func (seq *sequences) readsBackAtOnce(r *request) bool {
 	return draws(r.Plan) && r.Kind != analyze.CopyIn && !r.NoTransaction &&
-		(seq.notes(r.ranAt).noted || r.alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || seq.asksForSequences())
+		(seq.conns.of(r.ranAt).noted || r.alone && !strings.Contains(strings.ToLower(r.Shape), "returning") || seq.asksForSequences())
 }
 
 func drawnQuery(plan *analyze.Plan) wire.Query {
@@ -192,7 +240,7 @@ func (seq *sequences) keepDrawn(r wire.Result) {
 }
 
 func (seq *sequences) storeDrawn(d draw, r wire.Result) {
-	seq.notes(d.at).readBack = true
+	seq.conns.of(d.at).readBack = true
 	v, last := &seq.sequenceValues, []byte(nil)
 	for _, row := range r.Rows { // lastval comes first
 		if len(row[0]) == 0 {
@@ -231,11 +279,13 @@ func (v *sequenceValues) put(key, value string) {
 	v.values[key] = value
 }
 
-// forget is DISCARD SEQUENCES.
+// forget starts anew, as at a login.
 func (v *sequenceValues) forget() { *v = sequenceValues{since: time.Now()} }
 
-// missDraws gives up on the values that have not been read back.
-func (seq *sequences) missDraws() {
+// end gives up on the values that have not been read back.
+func (seq *sequences) end(bool) {
+	clear(seq.conns)
+	seq.unkept = unkept{}
 	for _, trigger := range seq.late {
 		seq.miss(trigger)
 	}
@@ -269,7 +319,7 @@ func (seq *sequences) miss(plan *analyze.Plan) {
 func (seq *sequences) readBackDraws() error {
 	for ; len(seq.draws) > 0; seq.draws = seq.draws[1:] {
 		d := seq.draws[0]
-		if d.at == nil || !seq.notes(d.at).ownsSequences {
+		if d.at == nil || !seq.conns.of(d.at).ownsSequences {
 			seq.miss(d.plan)
 			continue
 		}
@@ -280,4 +330,43 @@ func (seq *sequences) readBackDraws() error {
 		seq.storeDrawn(d, results[0])
 	}
 	return nil
+}
+
+// beforeFill saves the values that such DDL has its stores forget.
+func (seq *sequences) beforeFill(stores []*store.Store) error {
+	err := seq.readBackDraws()
+	for _, at := range stores {
+		notes := seq.conns.of(seq.tx.Participant(at))
+		notes.ownsSequences, notes.noted = false, false
+	}
+	return err
+}
+
+// afterFill reads back what it has drawn in a store, before cleave uses up the placeholders' sequences there.
+func (seq *sequences) afterFill(p *txn.Participant) error {
+	results, err := seq.tx.Exec(p, wire.Query{SQL: `SELECT * FROM cleave.sequence_values('', true)`})
+	if err == nil {
+		seq.storeDrawn(draw{at: p, plan: anyDraw}, results[0])
+	}
+	return err
+}
+
+// storeMayAsk says whether a value must be drawn on the transaction's own connection, where alone stored code can find it.
+func (seq *sequences) storeMayAsk(drawn []*catalog.Relation) bool {
+	asks, _ := seq.sequenceUsers.Load(seq.login.User)
+	return len(drawn) > 0 && asks == asksStore || slices.ContainsFunc(drawn, seq.tx.View.Catalog.Recalls)
+}
+
+// noteDeferredDraw keeps what currval and lastval are to give. An empty value is one that the router does not know.
+// What the participants remember is older, so they forget it.
+func (seq *sequences) noteDeferredDraw(sequence *catalog.Relation, value string) {
+	seq.missPending()
+	for _, p := range seq.tx.Participants() {
+		seq.conns.of(p).ownsSequences = false
+	}
+	seq.drewOutside = true
+	v := &seq.sequenceValues
+	v.put(keyOf(sequence), value)
+	v.put(lastValue, value)
+	v.last, v.role, v.schema, seq.lastDrew = keyOf(sequence), "", 0, nil
 }

@@ -53,7 +53,7 @@ func (d *deferral) canEcho(at *store.Store, sc *script) (key modelKey, ok bool) 
 }
 
 func (d *deferral) modelKey() (modelKey, error) {
-	settings, err := d.rehearsalSettings()
+	settings, err := d.keeper.rehearsalSettings()
 	if err != nil {
 		return modelKey{}, err
 	}
@@ -78,7 +78,7 @@ func (d *deferral) echo(r *request, at *store.Store, sc *script, ids []int64) []
 	if !ok || m == nil || !m.serves(d.tx.Started) {
 		return nil
 	}
-	rows := sc.echoes.Rows(m.rows, &m.query, &r.hot.query, d.clock.now, ids)
+	rows := sc.echoes.Rows(m.rows, &m.query, &d.use.query, d.clock.time(), ids)
 	if rows == nil || slices.ContainsFunc(rows, func(row shape.Row) bool { return !d.restsOnOwnRows(at, sc.insertion.Table, row) }) {
 		return nil
 	}
@@ -105,15 +105,15 @@ func (d *deferral) restsOnOwnRows(at *store.Store, t *shape.Table, row shape.Row
 // keepModel follows a rehearsal.
 func (d *deferral) keepModel(r *request, at *store.Store, sc *script, rows []shape.Row, seen batch.Seen, began time.Time) {
 	if key, ok := d.canEcho(at, sc); ok {
-		sc.echoes.keep(key, r, rows, seen, began)
+		sc.echoes.keep(key, &d.use.query, rows, seen, began)
 	}
 }
 
-func (e *echoes) keep(key modelKey, r *request, rows []shape.Row, seen batch.Seen, began time.Time) {
+func (e *echoes) keep(key modelKey, q *wire.Query, rows []shape.Row, seen batch.Seen, began time.Time) {
 	if slices.ContainsFunc(rows, func(row shape.Row) bool { return !row.Allowed || !row.Passes }) {
 		return
 	}
-	m := &model{query: r.hot.query.Clone(), seen: seen, began: began}
+	m := &model{query: q.Clone(), seen: seen, began: began}
 	for _, row := range rows { // the transaction may go on to change its own
 		m.rows = append(m.rows, shape.Row{Values: slices.Clone(row.Values)})
 	}

@@ -3,7 +3,6 @@ package router
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -95,15 +94,6 @@ func (s *session) keep(st *statement, source string) {
 	if st.name != "" {
 		st.made = time.Now()
 	}
-}
-
-// isAnalysed says whether PostgreSQL does more with a statement at Parse than to check its grammar.
-func isAnalysed(plan *analyze.Plan) bool {
-	if plan == nil || executes(plan) {
-		return false
-	}
-	k := plan.Kind
-	return analyze.Select <= k && k <= analyze.Merge || k == analyze.Call || k == analyze.Explain || k == analyze.Declare || k == analyze.DDL && plan.Inner != 0
 }
 
 // beginningNothing asks the stores about a statement, and ends a transaction that only this has begun. Or else the
@@ -244,9 +234,6 @@ func (st *statement) mayStayPrepared() bool {
 	return st.name != "" && st.Plan != nil && !st.Time.Words && !st.State.Folds // which a plan would keep
 }
 
-// hasOwnSchema says whether the session sees relations whose changes the schema's stamp does not show.
-func (s *sessionState) hasOwnSchema() bool { return s.tx.ChangedSchema || len(s.pins.temporary) > 0 }
-
 func (s *session) portal(name []byte) *portal {
 	if len(name) == 0 && s.unnamed.statement != nil {
 		return &s.unnamed
@@ -317,9 +304,8 @@ func (s *session) execute(f *wire.Fields) error {
 		r.portal.Name = p.storeName()
 	}
 	tag, err := s.runPortal(p, &r)
-	if c := r.convoy; c != nil && c.begun > 0 {
+	if c := r.convoy; c != nil && c.settle(err) {
 		st.runs++
-		c.settle(err)
 		return err
 	}
 	if err == nil && r.alone && (st.NoTransaction || early) { // PostgreSQL commits the former at once, whatever follows
@@ -348,15 +334,6 @@ func afterEarlyCommit(e *pgconn.PgError) *pgconn.PgError {
 	partly.Detail, partly.Hint = e.Error(), "Send Sync after a procedure that commits."
 	return partly
 }
-
-// isFaultOfValues says whether one statement's data or privileges caused err.
-func isFaultOfValues(err error) bool {
-	code := sqlstate.Of(err)
-	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "42")
-}
-
-// sentTag stands for a tag that the client has been sent already.
-const sentTag = "\x00sent"
 
 func (s *session) sendTag(tag string) {
 	switch tag {
@@ -435,7 +412,7 @@ func (s *session) closeDeclared(name string, at *store.Store) {
 		conn.QueueClosePortal(name)
 	}
 	delete(s.cursors, name)
-	s.pins.changed = true
+	s.doubtPins()
 }
 
 func (s *session) closePortal(p *portal) {

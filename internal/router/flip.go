@@ -16,17 +16,17 @@ import (
 )
 
 // readyForFlip gets what the session's work would need in a moving group's other store. It does not wait.
-func (s *sessionState) readyForFlip(place view.Place) {
-	follower, err := s.stores.Get(place.Peer)
-	if err == nil && s.pools.Reserve(place.Store, follower, s.login) && follower.Index > 0 {
-		go s.oids.Get(s.life, follower, s.tx.SchemaStamp()) //nolint:errcheck // the first use would try again
+func (d *deferral) readyForFlip(place view.Place) {
+	follower, err := d.stores.Get(place.Peer)
+	if err == nil && d.pools.Reserve(place.Store, follower, d.login) && follower.Index > 0 {
+		go d.oids.Get(d.life, follower, d.tx.SchemaStamp()) //nolint:errcheck // the first use would try again
 	}
 }
 
 // readyForFlips keeps a lease and connections on each store that follows one of a store's groups. It does not wait.
-func (r *Router) readyForFlips(pools *pool.Pools, owner *store.Store, login auth.Login) {
-	for _, name := range r.tracker.Latest().Followers(owner) {
-		if follower, err := r.stores.Get(name); err == nil {
+func (h *hotRows) readyForFlips(pools *pool.Pools, owner *store.Store, login auth.Login) {
+	for _, name := range h.tracker.Latest().Followers(owner) {
+		if follower, err := h.stores.Get(name); err == nil {
 			follower.Want()
 			pools.Reserve(owner, follower, login)
 		}
@@ -42,13 +42,13 @@ func (d *deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Quer
 		return
 	}
 	follower, err := d.stores.Get(peer)
-	settings, unknown := d.rehearsalSettings()
+	settings, unknown := d.keeper.rehearsalSettings()
 	if err != nil || unknown != nil || !follower.Last().Valid() {
 		return
 	}
 	login, setUp, schema := d.login, wire.Text(beginRehearsals, d.tx.View.Epochs), d.tx.SchemaStamp()
 	go func() {
-		_ = d.consult(follower, func(ctx context.Context, conn *pgxpool.Conn) error { // it may yet lack indexes, so none is kept
+		_ = d.hot.consult(follower, func(ctx context.Context, conn *pgxpool.Conn) error { // it may yet lack indexes, so none is kept
 			_, err := shape.LoadTable(ctx, conn, table, peer)
 			return err
 		})

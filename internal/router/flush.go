@@ -21,7 +21,7 @@ func (d *deferral) runDeferred(items []*deferred) error {
 	if len(items) == 0 {
 		return nil
 	}
-	for d.clock.loose = false; len(items) > 0; {
+	for d.clock.fix(); len(items) > 0; {
 		n := 1
 		for n < len(items) && items[n].at == items[0].at {
 			n++

@@ -196,7 +196,7 @@ func (d *deferral) endTurn(r *request, tag string, err error) error {
 		return err
 	}
 	d.noteLocks(r, tag)
-	u := &r.hot
+	u := &d.use
 	found, unknown := strconv.Atoi(tag[strings.LastIndexByte(tag, ' ')+1:])
 	if u.queued && unknown == nil && found < len(u.rows) {
 		d.giveBack()
@@ -238,11 +238,11 @@ func (d *deferral) hasBeenGranted(rows []string) bool {
 
 // approachTurn comes before what is deferred runs ahead of a statement, which may be about to lock hot rows.
 func (d *deferral) approachTurn(r *request) error {
-	at, rows, err := d.placeInLine(&r.hot)
+	at, rows, err := d.placeInLine(&d.use)
 	if rows == nil || d.isRiding() {
 		return err
 	}
-	if len(r.hot.Table.Triggers) > 0 {
+	if len(d.use.Table.Triggers) > 0 {
 		if err := d.clock.retime(at); err != nil {
 			return err
 		}
@@ -256,10 +256,10 @@ func (d *deferral) approachTurn(r *request) error {
 // takeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
 func (d *deferral) takeTurn(r *request) error {
 	d.pauseDeferring(r)
-	if r.disturbsFirst() || d.reportsFirst(r) {
+	if disturbsFirst(r) || d.reportsFirst(r) {
 		r.alone, d.tx.Alone = false, false
 	}
-	u := &r.hot
+	u := &d.use
 	if u.template == nil || u.rows == nil {
 		for _, table := range slices.Concat(r.Locks, r.Writes) {
 			if !r.Blind && d.hot.heat.Hot(table.Qualified) {

@@ -19,65 +19,66 @@ import (
 
 // hotRows is what a router's sessions share for the sake of hot rows.
 type hotRows struct {
+	*shared
+
 	// A store feels all routers together, so each has its share of these.
 	crowd     int // transactions at once that make a rush, in which a connection for each would be felt
 	pipelines int // of one shuttle at once, which spare a passenger the wait for a whole round trip before its own
 
-	heat         *hot.Heat
-	door         hot.Door
-	pause        *hot.Pause
-	service      *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
-	queue        *batch.Client
-	habits       *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
-	tables       *lru.Cache[tableKey, *definition]
-	learning     sync.Mutex      // a new template
-	studying     []chan struct{} // by store; see consult
-	descriptions *lru.Cache[descriptionKey, *lazy[*description]]
-	scarce       sync.Map // its keys are the rows that a session has stopped yielding on
-	shuttles     sync.Map // shuttleKey -> *shuttle
-	prefixes     sync.Map // of custom settings -> whether no module defines it
+	heat     *hot.Heat
+	door     hot.Door
+	pause    *hot.Pause
+	service  *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
+	queue    *batch.Client
+	habits   *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
+	tables   *lru.Cache[tableKey, *definition]
+	learning sync.Mutex      // a new template
+	studying []chan struct{} // by store; see consult
+	scarce   sync.Map        // its keys are the rows that a session has stopped yielding on
+	shuttles sync.Map        // shuttleKey -> *shuttle
 }
 
-func (r *Router) startHotRows(pools *pool.Pools) {
-	h := &r.hot
-	h.habits, _ = lru.New[string, *hot.Habit](maxHabits)
-	h.tables, _ = lru.New[tableKey, *definition](maxHabits)
-	h.descriptions, _ = lru.New[descriptionKey, *lazy[*description]](maxHabits)
-	for range r.stores.All() {
+// newHotRows returns a router's. Batches take their connections from pools.
+func newHotRows(r *shared, pools *pool.Pools, coordinators *rpc.Client) *hotRows {
+	h := &hotRows{shared: r}
+	h.habits, _ = lru.New[string, *hot.Habit](maxShapes)
+	h.tables, _ = lru.New[tableKey, *definition](maxShapes)
+	for range h.stores.All() {
 		h.studying = append(h.studying, make(chan struct{}, 1))
 	}
-	routers := max(len(r.cluster.Routers), 3)
+	routers := max(len(h.cluster.Routers), 3)
 	h.crowd, h.pipelines = max(24/routers, 3), max(15/routers, 1)
 	h.heat, h.pause = hot.NewHeat(), hot.NewPause()
-	committer, barrier := r.transactions.ForBatches()
+	committer, barrier := h.transactions.ForBatches()
 	h.service = batch.NewService(batch.Cluster{
-		Stores: r.stores, Committer: committer, Barrier: barrier, Pools: pools, Token: r.token,
-		Using: func(at *store.Store, login auth.Login) { r.readyForFlips(pools, at, login) },
+		Stores: h.stores, Committer: committer, Barrier: barrier, Pools: pools, Token: h.token,
+		Using: func(at *store.Store, login auth.Login) { h.readyForFlips(pools, at, login) },
 		Picture: func() batch.Picture {
-			v := r.tracker.Latest()
+			v := h.tracker.Latest()
 			return batch.Picture{Catalog: v.Catalog, Epochs: v.Epochs, Owner: func(group int) (*store.Store, bool) {
 				return v.Place(group).Store, v.Place(group).Open
 			}, Follower: func(group int) string { return v.Place(group).Peer }}
 		},
 	})
-	h.queue = batch.NewClient(r.coordinators, h.service)
+	h.queue = batch.NewClient(coordinators, h.service)
+	return h
 }
 
-// ServeHotRows has a coordinator's server keep the routers' queue. Its batches are cross-store transactions like any
+// serveQueue has a coordinator's server keep the routers' queue. Its batches are cross-store transactions like any
 // other, so it takes a router, with leases of its own, to run them.
-func (r *Router) ServeHotRows(server *rpc.Server) {
-	r.hot.service.Serve(server)
-	r.hot.heat.Serve(server)
-	r.hot.pause.Serve(server)
+func (h *hotRows) serveQueue(server *rpc.Server) {
+	h.service.Serve(server)
+	h.heat.Serve(server)
+	h.pause.Serve(server)
 }
 
-// BatchHeldUp says whether a commit in this process's queue waits for a lock.
-func (r *Router) BatchHeldUp(ctx context.Context) bool { return r.hot.service.HeldUp(ctx) }
+// heldUp says whether a commit in this process's queue waits for a lock.
+func (h *hotRows) heldUp(ctx context.Context) bool { return h.service.HeldUp(ctx) }
 
 // showHotRows serves how often transactions met on each row in the last second.
-func (r *Router) showHotRows(w http.ResponseWriter, _ *http.Request) {
-	shown, cat := map[string]int{}, r.tracker.Latest().Catalog
-	for row, n := range r.hot.heat.Rows() {
+func (h *hotRows) showHotRows(w http.ResponseWriter, _ *http.Request) {
+	shown, cat := map[string]int{}, h.tracker.Latest().Catalog
+	for row, n := range h.heat.Rows() {
 		table, _ := shape.SplitRowName(row)
 		for _, rel := range cat.Relations {
 			if rel.Qualified == table {
@@ -86,4 +87,13 @@ func (r *Router) showHotRows(w http.ResponseWriter, _ *http.Request) {
 		}
 	}
 	serve.WriteJSON(w, shown)
+}
+
+// maxShapes bounds what is kept by a statement's shape, or by a table.
+const maxShapes = 4096
+
+// share exchanges news of hot tables and pauses with the other routers, until the router is closed.
+func (h *hotRows) share(coordinators *rpc.Client) {
+	go h.heat.Share(h.life, coordinators)
+	go h.pause.Share(h.life, coordinators)
 }

@@ -48,7 +48,7 @@ func (x *executor) runAcross(homes []*store.Store, r *request) (string, error) {
 		a.hears = true
 		tag, err = x.hearingSignals(conn, work)
 	default:
-		a.listener, a.mayOverlap = &listener{session: x.sessionState, conn: conn}, false
+		a.listener, a.mayOverlap = &listener{session: x, conn: conn}, false
 		tag, err = work()
 		err = a.listener.explain(err)
 	}

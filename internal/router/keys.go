@@ -4,13 +4,10 @@ import (
 	"cmp"
 	"context"
 	"slices"
-	"strconv"
-	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/cross/foreignkey"
-	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/reply"
@@ -26,13 +23,53 @@ type foreignKeys struct {
 	*sessionState
 	keyChecks
 
-	executor *executor
+	prober   *foreignkey.Prober
+	executor actor
+}
+
+// actor runs what a key asks of the store at its other end.
+type actor interface {
+	// cascade runs a key's action on a table.
+	cascade(p *txn.Participant, table *catalog.Relation, access foreignkey.Access, queries []wire.Query) error
+	// readForKey runs queries that read a table, wherever that is by then.
+	readForKey(p *txn.Participant, table *catalog.Relation, queries []wire.Query) ([]wire.Result, error)
+}
+
+// newForeignKeys returns a session's.
+func newForeignKeys(s *sessionState, prober *foreignkey.Prober, x actor) *foreignKeys {
+	return &foreignKeys{sessionState: s, prober: prober, executor: x}
+}
+
+// dropped keeps the notes, which the statement that runs again abandons.
+func (*foreignKeys) dropped(*txn.Participant) {}
+
+// end implements state.Part.
+func (k *foreignKeys) end(bool) { k.keyChecks = keyChecks{} }
+
+// hasPending says whether a note waits for its check.
+func (k *foreignKeys) hasPending() bool { return k.active != nil && k.active.Pending() }
+
+// hasDeferred says whether one waits for the commit.
+func (k *foreignKeys) hasDeferred() bool { return k.active != nil && k.active.Deferred() }
+
+// checksLate says whether the commit will check keys, which must find all of the transaction's rows.
+func (k *foreignKeys) checksLate() bool { return k.late || k.hasDeferred() }
+
+// firedLate follows deferred triggers that have been fired ahead of the commit.
+func (k *foreignKeys) firedLate() error {
+	if k.active == nil {
+		return nil
+	}
+	return k.active.Ran(k.tx.Context(), &analyze.Plan{Catches: k.catches})
+}
+
+// peek starts to look for a parent outside the transaction.
+func (k *foreignKeys) peek(at *store.Store, key *catalog.ForeignKey, values []string) func() bool {
+	return k.prober.Peek(k.tx.Context(), keyTx{k}.Client(), at, key, values)
 }
 
 // keyChecks is a transaction's record of what the stand-ins have asked it to check.
 type keyChecks struct {
-	portals map[string]*lockingPortal
-
 	active  *foreignkey.Enforcer // nil until it is needed
 	checked bool                 // a check has gone to a store since afterKeyChecks
 	late    bool                 // a deferred trigger may write a key as the transaction commits
@@ -133,11 +170,6 @@ func (k *foreignKeys) checkKeys() error {
 	return nil
 }
 
-// isStale says whether a table comes from an older catalog than the one that the stores are told of.
-func (s *sessionState) isStale(table *catalog.Relation) bool {
-	return s.tx.View.Catalog.Relation(table.OID) != table
-}
-
 // checkKeysToCommit comes before any participant is prepared or committed.
 func (k *foreignKeys) checkKeysToCommit() error {
 	if err := k.checkKeys(); err != nil {
@@ -225,7 +257,7 @@ func (k keyTx) Exec(ctx context.Context, table *catalog.Relation, access foreign
 	}
 	if access == foreignkey.Read {
 		guards := k.tx.ReadGuards(p, []*catalog.Relation{table})
-		results, err := k.readForKey(p, table, append(guards, queries...))
+		results, err := k.executor.readForKey(p, table, append(guards, queries...))
 		return results[min(len(guards), len(results)):], err
 	}
 	p.Locker = true
@@ -237,64 +269,20 @@ func (k keyTx) Exec(ctx context.Context, table *catalog.Relation, access foreign
 	return nil, k.executor.cascade(p, table, access, queries)
 }
 
-// cascade runs a foreign key's action as if it were a statement of the client's, with all that it can reach.
-func (x *executor) cascade(p *txn.Participant, table *catalog.Relation, access foreignkey.Access, queries []wire.Query) error {
-	if at := x.tx.SerialAt; at != nil && at != p.Store {
-		return sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot cascade from store %s to %s in store %s", at.Name, table, p.Store.Name)
-	}
-	like, err := x.tx.View.Analyzer.Get(cascadeLike(table, access), x.env.path)
+func (k *foreignKeys) useOwnCatalog() error {
+	own, err := k.catalogInTransaction()
 	if err != nil {
 		return err
 	}
-	r := &request{Statement: like[0]}
-	homes, err := x.route(r.Plan, nil)
-	if err != nil {
-		return err
-	}
-	if len(homes) > 1 {
-		return sqlstate.Errorf(sqlstate.Unsupported, "a cascade to %s fires triggers that use both store %s and store %s", table, homes[0].Name, homes[1].Name)
-	}
-	if err := x.tx.AwaitBarrier(p, r.Plan); err != nil {
-		return err
-	}
-	x.noteUse(p, r)
-	x.keys.watchLateWrites(r.Plan)
-	if table.RowSecurity {
-		queries = append([]wire.Query{x.requireActorUnseen(table, r.Plan)}, queries...)
-	}
-	if err := x.tx.Open(p); err != nil {
-		return err
-	}
-	x.queueBeforeUses(p, r)
-	for i := range queries {
-		p.Conn().QueueSilent(&queries[i])
-	}
-	x.queueAfterUses(p, r)
-	if _, err = x.tx.Send(p, &x.relay); err != nil {
-		return err
-	}
-	return x.keys.enforcer().Ran(x.tx.Context(), r.Plan)
+	k.tx.UseCatalog(own)
+	k.late = true // the plans of its statements do not know the new keys
+	return nil
 }
 
-// requireActorUnseen fails a cascade that cannot run as its table's owner, if the triggers in its plan could tell.
-func (x *executor) requireActorUnseen(table *catalog.Relation, plan *analyze.Plan) wire.Query {
-	var reached []string
-	for _, rel := range slices.Concat(plan.Reads, plan.Writes) {
-		reached = append(reached, rel.Qualified)
+// rolledBackTo follows a rollback to a savepoint, which may have undone changes to keys.
+func (k *foreignKeys) rolledBackTo(name string) error {
+	if k.enforcer().RollbackTo(name); k.tx.OwnCatalog() == nil {
+		return nil
 	}
-	return wire.Text(`SELECT cleave.require_actor_unseen($1, $2, $3, $4)`, x.token, table.Qualified, literal.Array(reached), strconv.FormatBool(plan.Opaque))
-}
-
-// cascadeLike returns a statement that can do all that an action on the table can.
-func cascadeLike(table *catalog.Relation, access foreignkey.Access) string {
-	if access == foreignkey.Delete {
-		return "DELETE FROM " + table.Qualified
-	}
-	var sets []string
-	for _, key := range table.ForeignKeys {
-		for _, c := range key.ChildColumns {
-			sets = append(sets, c.Quoted+" = DEFAULT")
-		}
-	}
-	return "UPDATE " + table.Qualified + " SET " + strings.Join(sets, ", ")
+	return k.useOwnCatalog()
 }

@@ -37,7 +37,7 @@ const yieldTries = 3
 
 // excludingChildren runs a statement, and keeps children in other stores off the parents that it has locked.
 func (x *executor) excludingChildren(homes []*store.Store, r *request, run func() (string, error)) (string, error) {
-	if delete(x.keys.portals, portalName(r)); !excludesChildren(r) {
+	if delete(x.portals, portalName(r)); !excludesChildren(r) {
 		return x.yieldingToChildren(homes, r, run)
 	}
 	stores, err := x.lockStores(homes, r)
@@ -78,7 +78,7 @@ func (x *executor) excludingChildren(homes []*store.Store, r *request, run func(
 			p.Owe(keepLocks)
 		}
 		if !again {
-			x.keys.noteLockingPortal(homes, r)
+			x.noteLockingPortal(homes, r)
 			return tag, x.keys.afterKeyChecks(nil)
 		}
 	}
@@ -111,7 +111,7 @@ func (x *executor) yieldingToChildren(homes []*store.Store, r *request, run func
 		}
 		if err == nil {
 			p.Owe(keepLocks)
-			x.notes(p).toldTime = false
+			x.clock.undone(p)
 			keys.Abandon()
 			err = keys.AwaitChildren(x.tx.Context(), busy)
 		}
@@ -153,31 +153,31 @@ func portalName(r *request) string {
 	return r.portal.Name
 }
 
-func (k *foreignKeys) noteLockingPortal(homes []*store.Store, r *request) {
+func (x *executor) noteLockingPortal(homes []*store.Store, r *request) {
 	if portalName(r) == "" {
 		return
 	}
-	if k.portals == nil {
-		k.portals = map[string]*lockingPortal{}
+	if x.portals == nil {
+		x.portals = map[string]*lockingPortal{}
 	}
 	portal := &lockingPortal{homes: slices.Clone(homes), request: request{Statement: r.Statement, query: r.query}}
 	portal.query.Params = nil
 	for _, value := range r.query.Params {
 		portal.query.Params = append(portal.query.Params, bytes.Clone(value))
 	}
-	k.portals[portalName(r)] = portal
+	x.portals[portalName(r)] = portal
 }
 
 // excludeForPortal follows each later read of a portal.
 func (x *executor) excludeForPortal(name string) error {
-	portal := x.keys.portals[name]
+	portal := x.portals[name]
 	if portal == nil {
 		return nil
 	}
 	portal.reads++
 	exact := portal.reads < exactReads || portal.State.TriesLocks
 	if !exact {
-		delete(x.keys.portals, name)
+		delete(x.portals, name)
 	}
 	busy, err := x.tryExclusions(portal.homes, &portal.request, exact)
 	if err == nil {
@@ -294,7 +294,7 @@ func (x *executor) awaitChildren(r *request, busy *foreignkey.Held, try int, sto
 				if err := x.tx.RollBackTo(p, undoLocks); err != nil {
 					return err
 				}
-				x.notes(p).toldTime = false
+				x.clock.undone(p)
 			} else if slices.Contains(stores, p.Store) {
 				x.tx.Drop(p)
 			}

@@ -3,16 +3,10 @@ package router
 import (
 	"slices"
 
-	pg "github.com/pganalyze/pg_query_go/v6"
-
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/foreignkey"
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
-	"cleave/internal/sql/analyze"
-	"cleave/internal/sql/catalog"
-	"cleave/internal/store"
 )
 
 // planKeyChange works out what DDL means for foreign keys between stores, and may give the request another text.
@@ -21,8 +15,8 @@ func (d *ddl) planKeyChange(r *request) (*foreignkey.SchemaChange, error) {
 	if err != nil {
 		return nil, err
 	}
-	if e := d.keys.active; e != nil && e.Deferred() {
-		if err := e.RequireNonePendingFor(tree, r.Path); err != nil {
+	if d.keys.hasDeferred() {
+		if err := d.keys.enforcer().RequireNonePendingFor(tree, r.Path); err != nil {
 			return nil, err
 		}
 	}
@@ -73,107 +67,4 @@ func (d *ddl) shareKeyOrder() error {
 		_, err = d.tx.Exec(others[i], wire.Text(`SELECT cleave.adopt_key_order($1, $2)`, d.token, string(results[0].Rows[0][0])))
 	}
 	return err
-}
-
-func (k *foreignKeys) useOwnCatalog() error {
-	own, err := k.catalogInTransaction()
-	if err != nil {
-		return err
-	}
-	k.tx.UseCatalog(own)
-	k.late = true // the plans of its statements do not know the new keys
-	return nil
-}
-
-// rolledBackTo follows a rollback to a savepoint, which may have undone changes to keys.
-func (k *foreignKeys) rolledBackTo(name string) error {
-	if k.enforcer().RollbackTo(name); k.tx.OwnCatalog() == nil {
-		return nil
-	}
-	return k.useOwnCatalog()
-}
-
-// truncateAcross runs a TRUNCATE of tables in several stores. PostgreSQL truncates a table only together with those
-// that refer to it, so a store also gets the empty placeholders of those.
-func (x *executor) truncateAcross(homes []*store.Store, r *request) (tag string, err error) {
-	for i, at := range homes {
-		share := *r
-		if share.query, err = x.truncateShare(at, r); err != nil {
-			return "", err
-		}
-		share.portal.Describe = r.portal.Describe && i == 0
-		p := x.tx.Participant(at)
-		for _, rel := range r.Writes {
-			if x.tx.View.Place(rel.Group).Store == at {
-				p.NoteTable(rel)
-			}
-		}
-		if r.Opaque {
-			p.NoteWrite(store.AllTables)
-		}
-		if _, err := x.tx.Exec(p, x.broadcasting()); err != nil {
-			return "", err
-		}
-		if tag, err = x.runInside(p, &share); sqlstate.Of(err) == sqlstate.StaleEpoch && x.keepsCopy(at, r) {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "store %s cannot truncate these tables while it keeps a copy of one for a move", at.Name)
-			e.Hint = "Use DELETE, or finish the move first."
-			return "", e
-		} else if err != nil {
-			return "", err
-		}
-		x.attempt.heard = "ExecuteTruncateGuts" // "truncate cascades to ..."
-		// RESTART IDENTITY revives the sequences of placeholders.
-		if _, err := x.tx.Exec(p, wire.Query{SQL: `SELECT cleave.reconcile()`}, wire.Query{SQL: `SET LOCAL cleave.ddl = ''`}); err != nil {
-			return "", err
-		}
-		if r.ranAt = p; r.SessionState && i < len(homes)-1 { // what its triggers have left; afterStatement looks in the last store
-			if err := x.learnSettings(r); err != nil {
-				return "", err
-			}
-		}
-	}
-	return tag, nil
-}
-
-// keepsCopy says whether a store follows the owner of a table that the statement writes.
-func (x *executor) keepsCopy(at *store.Store, r *request) bool {
-	return slices.ContainsFunc(r.Writes, func(rel *catalog.Relation) bool { return x.tx.View.Place(rel.Group).Peer == at.Name })
-}
-
-// truncateShare returns the statement without the tables that a store neither owns nor needs.
-func (x *executor) truncateShare(at *store.Store, r *request) (wire.Query, error) {
-	tree, err := r.Tree()
-	if err != nil || tree.GetTruncateStmt().GetBehavior() == pg.DropBehavior_DROP_CASCADE {
-		return r.query, err
-	}
-	resolve := func(n *pg.Node) *catalog.Relation {
-		name := n.GetRangeVar()
-		if rel := x.tx.View.Catalog.Lookup(r.Path, name.Schemaname, name.Relname); rel != nil {
-			return rel.Root
-		}
-		return &catalog.Relation{}
-	}
-	stmt := tree.GetTruncateStmt()
-	var needed []*catalog.Relation
-	for _, n := range stmt.Relations {
-		if rel := resolve(n); x.tx.View.Place(rel.Group).Store == at {
-			needed = append(needed, rel)
-		}
-	}
-	for i := 0; i < len(needed); i++ {
-		for _, key := range needed[i].ReferencedBy {
-			if !slices.Contains(needed, key.Child.Root) {
-				needed = append(needed, key.Child.Root)
-			}
-		}
-	}
-	stmt.Relations = slices.DeleteFunc(stmt.Relations, func(n *pg.Node) bool {
-		rel := resolve(n)
-		return x.tx.View.Place(rel.Group).Store != at && !slices.Contains(needed, rel)
-	})
-	if len(stmt.Relations) == 0 {
-		return wire.Query{}, sqlstate.Errorf(sqlstate.Unsupported, "a trigger on TRUNCATE cannot use a table of store %s", at.Name)
-	}
-	sql, err := analyze.Print(tree)
-	return wire.Query{SQL: sql, Once: true}, err
 }

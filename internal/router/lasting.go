@@ -12,18 +12,6 @@ import (
 // The participants of a transaction can end it with different values of one setting: each keeps what was set there, but
 // follows the others only until the commit. So the session takes each setting from where it was last changed for good.
 
-// setter is where a logged change of a setting was made.
-type setter struct {
-	by    *txn.Participant
-	name  string // empty for RESET ALL
-	sure  bool   // it is a SET or RESET. Any other was only seen after a statement, and may be local or no change at all.
-	value string // that was seen
-}
-
-func (o *setter) covers(name string) bool {
-	return o != nil && (o.name == name || o.name == "" && !slices.Contains(roleSettings, name) || o.sure && o.name == "session_authorization" && name == "role")
-}
-
 // dropOverridden takes the settings that each participant has after the commit, and drops those that another changed later.
 func (k *settingsKeeper) dropOverridden(lasting map[*txn.Participant]map[string]string) {
 	if len(lasting) < 2 {
@@ -46,7 +34,7 @@ func (k *settingsKeeper) lastToChange(name string, lasting map[*txn.Participant]
 	before := strings.TrimPrefix(k.settings.Values()[name], pool.Defined)
 	for _, l := range k.tx.log {
 		o := l.origin
-		if !o.covers(name) {
+		if !covers(o, name) {
 			continue
 		}
 		value, kept := lasting[o.by][name]
@@ -57,4 +45,8 @@ func (k *settingsKeeper) lastToChange(name string, lasting map[*txn.Participant]
 		previous = o
 	}
 	return last
+}
+
+func covers(o *setter, name string) bool {
+	return o != nil && (o.name == name || o.name == "" && !slices.Contains(roleSettings, name) || o.sure && o.name == "session_authorization" && name == "role")
 }

@@ -13,7 +13,6 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/notify"
-	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
@@ -125,41 +124,10 @@ func (s *session) awaitClient() error {
 // stampNotifications comes between a commit and its acknowledgment, so that listeners can order it among other stores'.
 func (s *session) stampNotifications() {
 	for _, p := range s.tx.Participants() {
-		if s.notes(p).notifies && p.Conn() != nil && len(s.tx.View.Seeded) > 1 {
+		if *s.tx.notifies.of(p) && p.Conn() != nil && len(s.tx.View.Seeded) > 1 {
 			_, _ = p.Conn().Exec(s.life, notify.Stamp) // if the store is lost, so are its listeners
 		}
 	}
-}
-
-// claimNotifications comes before the participants commit, and returns what follows that. A session that listens will know
-// what they have sent by the process id that it was told last.
-func (s *sessionState) claimNotifications(participants ...*txn.Participant) (release func()) {
-	var releases []func()
-	for _, p := range participants {
-		if len(s.channels) == 0 || p.Conn() == nil || !s.notes(p).notifies {
-			continue
-		}
-		known := s.pid
-		if conn := s.signalled(); conn != nil {
-			known = conn.PID
-		}
-		releases = append(releases, s.hub.Claim(p.Store, p.Conn().PID, known))
-	}
-	return func() {
-		for _, release := range releases {
-			release()
-		}
-	}
-}
-
-// subscription is a LISTEN or UNLISTEN, which takes effect when its transaction commits.
-type subscription struct {
-	channel string
-	listen  bool
-}
-
-func (sub subscription) covers(channel string) bool {
-	return sub.channel == "" || sub.channel == channel
 }
 
 func (s *session) listen(r *request) (string, error) {

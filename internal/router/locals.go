@@ -35,49 +35,50 @@ func isInert(name string) bool {
 	return slices.Contains(timeLimits, name) || name == "application_name" || customName.MatchString(name) && !strings.HasPrefix(name, "cleave.")
 }
 
-// trySetLocally answers SET LOCAL or set_config of inert settings. It returns "" if a store must.
-func (s *session) trySetLocally(r *request) (string, error) {
-	if r.Kind == analyze.Set && !r.Local || r.alone || s.tx.state != explicit || r.portal.MaxRows > 0 || s.tx.KeepsSnapshot() ||
-		s.env.reported["client_encoding"] != "UTF8" || len(s.pinned) > 0 {
+// trySetLocally answers SET LOCAL or set_config of inert settings. It returns "" if a store must, as it does
+// for a setting that a deferred statement rereads.
+func (k *settingsKeeper) trySetLocally(r *request, rereads func(setting string) bool) (string, error) {
+	if r.Kind == analyze.Set && !r.Local || r.alone || k.tx.state != explicit || r.portal.MaxRows > 0 || k.tx.KeepsSnapshot() ||
+		k.env.reported["client_encoding"] != "UTF8" || len(k.pinned) > 0 {
 		return "", nil
 	}
-	names, values, ok := s.keeper.localValues(r)
-	if !ok || slices.ContainsFunc(names, s.deferral.rereads) {
+	names, values, ok := k.localValues(r)
+	if !ok || slices.ContainsFunc(names, rereads) {
 		return "", nil
 	}
-	e := *s.env
+	e := *k.env
 	for i, name := range names {
-		if values[i], ok = s.keeper.applyLocal(&e, name, values[i]); !ok {
+		if values[i], ok = k.applyLocal(&e, name, values[i]); !ok {
 			return "", nil
 		}
 	}
 	row, fields := make([][]byte, len(names)), make([]pgproto3.FieldDescription, len(names))
 	for i, name := range names {
-		s.keeper.define(name)
-		for _, p := range s.tx.Participants() {
+		k.define(name)
+		for _, p := range k.tx.Participants() {
 			if p.Conn() != nil && isCustom(name) {
 				p.Conn().MayDefine(name)
 			}
 		}
 		// Unlike set_config, SET takes no snapshot, so SET TRANSACTION may still follow it.
 		set := "SET LOCAL " + `"` + strings.ReplaceAll(name, ".", `"."`) + `" = E'` + escapes.Replace(values[i]) + "'"
-		s.tx.record(logged{query: wire.Query{SQL: set, Once: true}, locals: []string{name}, value: &values[i]}, nil)
+		k.tx.record(logged{query: wire.Query{SQL: set, Once: true}, locals: []string{name}, value: &values[i]}, nil)
 		row[i] = append([]byte{}, values[i]...)
 	}
-	s.tx.SetLocally = true
-	s.keeper.setEnv(&e)
+	k.tx.SetLocally = true
+	k.setEnv(&e)
 	if r.Kind == analyze.Set {
-		s.noRows(r)
+		k.noRows(r)
 		return "SET", nil
 	}
 	for i, column := range r.LocalMemo.Load().(*localCalls).columns { //nolint:forcetypeassert // localValues has stored it
 		fields[i] = pgproto3.FieldDescription{Name: []byte(column), DataTypeOID: pgtype.TextOID, DataTypeSize: -1, TypeModifier: -1, Format: resultFormat(r, i)}
 	}
 	if r.portal.Describe {
-		s.out.Encode(&pgproto3.RowDescription{Fields: fields})
+		k.out.Encode(&pgproto3.RowDescription{Fields: fields})
 	}
-	s.out.Row(row)
-	s.tx.Queried = true
+	k.out.Row(row)
+	k.tx.Queried = true
 	return "SELECT 1", nil
 }
 
@@ -108,16 +109,16 @@ func (k *settingsKeeper) applyLocal(e *env, name, value string) (shown string, o
 }
 
 // takesAnyValue says whether a custom setting takes any value, because no module of the stores' can define it.
-func (s *sessionState) takesAnyValue(name string) bool {
+func (k *settingsKeeper) takesAnyValue(name string) bool {
 	prefix, _, _ := strings.Cut(name, ".")
-	found, ok := s.hot.prefixes.Load(prefix)
+	found, ok := k.prefixes.Load(prefix)
 	if !ok {
-		found, _ = s.hot.prefixes.LoadOrStore(prefix, &lazy[bool]{})
+		found, _ = k.prefixes.LoadOrStore(prefix, &lazy[bool]{})
 	}
 	free, err := found.(*lazy[bool]).get(func() (free bool, _ error) { //nolint:forcetypeassert // the map holds nothing else
-		db, err := s.tracker.AnyStore().Pool(s.tx.Context())
+		db, err := k.tracker.AnyStore().Pool(k.tx.Context())
 		if err == nil {
-			err = db.QueryRow(s.tx.Context(), `SELECT NOT EXISTS (SELECT FROM pg_settings WHERE starts_with(name, $1 || '.'))
+			err = db.QueryRow(k.tx.Context(), `SELECT NOT EXISTS (SELECT FROM pg_settings WHERE starts_with(name, $1 || '.'))
 				AND NOT EXISTS (SELECT FROM pg_available_extensions WHERE name = $1) AND $1 <> 'auto_explain'`, prefix).Scan(&free)
 		}
 		return free, err
@@ -208,8 +209,8 @@ func (k *settingsKeeper) endLocals() {
 }
 
 // hasPlainSettings says whether the transaction has done nothing to its settings but give named ones values until it ends.
-func (s *sessionState) hasPlainSettings() bool {
-	return !s.tx.SettingsLast && !slices.ContainsFunc(s.tx.log, func(l logged) bool {
+func (k *settingsKeeper) hasPlainSettings() bool {
+	return !k.tx.SettingsLast && !slices.ContainsFunc(k.tx.log, func(l logged) bool {
 		return l.savepoint == "" && (l.locals == nil || slices.ContainsFunc(l.locals, func(name string) bool {
 			return strings.HasPrefix(name, "transaction") || strings.HasPrefix(name, "cleave.") || name == "session_replication_role"
 		}))
@@ -217,9 +218,9 @@ func (s *sessionState) hasPlainSettings() bool {
 }
 
 // localSettings returns those values. It asks a store for the ones that it has not set itself.
-func (s *sessionState) localSettings() (values map[string]string, err error) {
-	for i := range s.tx.log {
-		l := &s.tx.log[i]
+func (k *settingsKeeper) localSettings() (values map[string]string, err error) {
+	for i := range k.tx.log {
+		l := &k.tx.log[i]
 		for _, name := range l.locals {
 			if values == nil {
 				values = map[string]string{}
@@ -229,29 +230,29 @@ func (s *sessionState) localSettings() (values map[string]string, err error) {
 				continue
 			}
 			// A later entry has the same name if it has changed it, so its present value is all that matters.
-			if _, known := s.tx.shown[name]; !known {
-				results, err := s.tx.Exec(s.tx.Participant(s.nearestStore()), wire.Text(`SELECT pg_catalog.current_setting($1)`, name))
+			if _, known := k.tx.shown[name]; !known {
+				results, err := k.tx.Exec(k.tx.Participant(k.nearestStore()), wire.Text(`SELECT pg_catalog.current_setting($1)`, name))
 				if err != nil {
 					return nil, err
 				}
-				if s.tx.shown == nil {
-					s.tx.shown = map[string]string{}
+				if k.tx.shown == nil {
+					k.tx.shown = map[string]string{}
 				}
-				s.tx.shown[name] = string(results[0].Rows[0][0])
+				k.tx.shown[name] = string(results[0].Rows[0][0])
 			}
-			values[name] = s.tx.shown[name]
+			values[name] = k.tx.shown[name]
 		}
 	}
 	return values, nil
 }
 
 // rehearsalSettings are the session's, with those of the transaction's that are not inert.
-func (s *sessionState) rehearsalSettings() (*pool.Settings, error) {
-	locals, err := s.localSettings()
-	if maps.DeleteFunc(locals, func(name, _ string) bool { return isInert(name) && (!isCustom(name) || s.takesAnyValue(name)) }); len(locals) == 0 {
-		return s.settings, err
+func (k *settingsKeeper) rehearsalSettings() (*pool.Settings, error) {
+	locals, err := k.localSettings()
+	if maps.DeleteFunc(locals, func(name, _ string) bool { return isInert(name) && (!isCustom(name) || k.takesAnyValue(name)) }); len(locals) == 0 {
+		return k.settings, err
 	}
-	values := s.settings.Values()
+	values := k.settings.Values()
 	maps.Copy(values, locals)
 	return pool.NewSettings(values), err
 }

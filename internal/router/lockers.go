@@ -69,7 +69,7 @@ func (d *deferral) noteLocks(r *request, tag string) {
 			d.lockedIn = append(d.lockedIn, table.Qualified)
 		}
 	}
-	u := &r.hot
+	u := &d.use
 	named := u.template != nil && u.rows != nil
 	if named && r.MayWrite && d.bare != nil && strings.HasSuffix(tag, " "+strconv.Itoa(len(u.rows))) {
 		for i, l := range d.bare {
@@ -105,7 +105,7 @@ func (d *deferral) keepBare(l bareLock) {
 func (d *deferral) lateLocks(p *txn.Participant) (tables []*catalog.Relation, hidden bool) {
 	for _, rel := range d.tx.View.Catalog.Relations {
 		if len(rel.Triggers) > 0 && (slices.Contains(p.Wrote, store.AllTables) || slices.Contains(p.Wrote, rel.Root.Qualified)) {
-			for _, does := range d.executor.lateTriggers(rel) {
+			for _, does := range d.lateTriggers(rel) {
 				tables, hidden = append(tables, lockedTables(does)...), hidden || does.State.HidesRowLock
 			}
 		}

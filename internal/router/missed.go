@@ -60,6 +60,31 @@ func (s *session) refuseUnseenCursor(r *request) error {
 	return nil
 }
 
+// listDecoys comes before a statement.
+func (s *session) listDecoys(r *request) error {
+	r.decoys = decoys{}
+	if !r.State.FreeSQL || !runsQuery(r) || r.Kind == analyze.DDL || r.Kind == analyze.CopyIn {
+		return nil
+	}
+	for name, st := range s.statements {
+		if st.fromSQL {
+			r.decoys.statements = append(r.decoys.statements, name)
+		}
+	}
+	if r.Commits && r.alone || len(s.cursors) == 0 && (!s.unseenCursors || !r.State.HidesLack) {
+		return nil
+	}
+	if home, err := s.surveyIfAway(r); home == nil || err != nil {
+		return err
+	}
+	for name, c := range s.cursors {
+		if !c.twice {
+			r.decoys.cursors = append(r.decoys.cursors, name)
+		}
+	}
+	return nil
+}
+
 // surveyIfAway returns the store that a statement runs in, if another could have a cursor. The session's cursors are then up to date.
 func (s *session) surveyIfAway(r *request) (*store.Store, error) {
 	home, err := s.mainHome(r)

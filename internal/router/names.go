@@ -46,7 +46,7 @@ func (k *settingsKeeper) define(name string) {
 // noteObscure comes before a statement that may change settings.
 func (k *settingsKeeper) noteObscure(p *txn.Participant, r *request) {
 	if l := &r.State; l.HidesSetting && (l.ObscuresSetting || len(r.Reads)+len(r.Writes) > 0) {
-		k.notes(p).settings.obscure = true
+		k.changed.of(p).obscure = true
 	}
 }
 
@@ -55,24 +55,24 @@ func (k *settingsKeeper) noteCustom(p *txn.Participant) {
 	for _, name := range k.settings.Custom() {
 		p.Conn().MayDefine(name)
 	}
-	for _, name := range k.notes(p).settings.names {
-		if k.notes(p).settings.unread && isCustom(name) {
+	for _, name := range k.changed.of(p).names {
+		if k.changed.of(p).unread && isCustom(name) {
 			p.Conn().MayDefine(name)
 		}
 	}
-	if k.notes(p).settings.obscure {
+	if k.changed.of(p).obscure {
 		p.Conn().MayDefine(obscureMark + strconv.FormatUint(k.custom.tried, 10))
 	}
 }
 
 // isRead says whether stored code or any client is known to read a custom setting.
-func (r *Router) isRead(name string) bool {
+func (all *settingsShared) isRead(name string) bool {
 	if untried, ok := strings.CutPrefix(name, obscureMark); ok {
 		n, _ := strconv.ParseUint(untried, 10, 64)
-		return r.lastSettingName.Load() >= n
+		return all.lastSettingName.Load() >= n
 	}
 	return !isPrivateSetting(name) &&
-		(r.readsAnySetting.Load() || r.readSettings.Contains(name) || namedIn(r.tracker.Latest().Catalog, name))
+		(all.readsAnySetting.Load() || all.readSettings.Contains(name) || namedIn(all.router.tracker.Latest().Catalog, name))
 }
 
 func namedIn(c *catalog.Catalog, name string) bool {
@@ -195,7 +195,7 @@ func (k *settingsKeeper) refuseObscure(r *request) error {
 	k.lastSettingName.Add(1) // it may read a name that no connection has been asked for
 	homes, err := k.route(r.Plan, nil)
 	elsewhere := func(p *txn.Participant) bool {
-		return k.notes(p).settings.obscure && (len(homes) > 1 || p.Store != homes[0])
+		return k.changed.of(p).obscure && (len(homes) > 1 || p.Store != homes[0])
 	}
 	if err != nil || !k.custom.obscure && !slices.ContainsFunc(k.tx.Participants(), elsewhere) {
 		return err
@@ -231,5 +231,5 @@ func (k *settingsKeeper) refuseStrays(r *request) error {
 
 func (k *settingsKeeper) follows(name string) bool {
 	return k.settings.Has(name) || isPrivateSetting(name) || name == barrierSetting || slices.Contains(k.tx.View.Catalog.Settings, name) ||
-		slices.ContainsFunc(k.tx.Participants(), func(p *txn.Participant) bool { return slices.Contains(k.notes(p).settings.names, name) })
+		slices.ContainsFunc(k.tx.Participants(), func(p *txn.Participant) bool { return slices.Contains(k.changed.of(p).names, name) })
 }

@@ -3,6 +3,7 @@ package router
 import (
 	"encoding/binary"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -38,19 +39,67 @@ const (
 	firstGuesses = 32   // transactions of a new kind that take the first store's time, in case they need it
 	habitLength  = 4096 // transactions that take a store's time after the last one that needed it
 	maxHabits    = 4096
+	maxTexts     = 64 // of one plan, that differ even without their literals
 )
 
 // clock gives each of a session's transactions one time.
 type clock struct {
 	*sessionState
+	*clockShared
 	moment
 	avoidedFirst bool         // its last transaction block had no use for the first store
 	usedFirst    bool         // it had one; neither is set in a new session
 	lateFor      *store.Store // a transaction of its own has begun too late for this store's time
 	lastNeeded   *store.Store // its last transaction block needed this store's time
 
-	deferral *deferral
+	toldTime byStore[bool] // the participant's stored code has the transaction's time
+	deferral postponer
 }
+
+// postponer has the statements that a transaction has deferred.
+type postponer interface {
+	// crowded says whether so many transactions defer that a connection for each would be felt.
+	crowded() bool
+	// setTime gives the deferred rows another time.
+	setTime(now []byte)
+}
+
+// clockShared is what a router's sessions have learnt about their transactions' need for a time.
+type clockShared struct {
+	habits       *lru.Cache[string, *habit] // by the shape of a transaction's first statement
+	neededClocks sync.Map                   // the stores whose own time a transaction has needed
+}
+
+// newClockShared returns a router's.
+func newClockShared() *clockShared {
+	all := &clockShared{}
+	all.habits, _ = lru.New[string, *habit](maxHabits)
+	return all
+}
+
+// newClock returns a session's.
+func newClock(s *sessionState, all *clockShared, d postponer) *clock {
+	return &clock{sessionState: s, clockShared: all, toldTime: newByStore[bool](s), deferral: d}
+}
+
+// dropped implements state.Part.
+func (c *clock) dropped(p *txn.Participant) {
+	if c.undone(p); c.from == p {
+		c.from, c.own = nil, false
+	}
+}
+
+// undone follows a rollback to a savepoint of the router's own, which may take away what a participant has been told.
+func (c *clock) undone(p *txn.Participant) { c.toldTime.forget(p) }
+
+// time returns the transaction's, in binary format, or nil until that is known.
+func (c *clock) time() []byte { return c.now }
+
+// takeTime takes the result of nowQuery.
+func (c *clock) takeTime(r wire.Result) { c.now = r.Rows[0][0] }
+
+// fix says that deferred statements can no longer be given another time.
+func (c *clock) fix() { c.loose = false }
 
 // moment is a transaction's time.
 type moment struct {
@@ -113,7 +162,7 @@ func (c *clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
 		return memo
 	}
 	memo = &timeMemo{habit: &habit{}}
-	memo.rewritten, _ = lru.New[string, txtime.Timed](maxPlanVariants)
+	memo.rewritten, _ = lru.New[string, txtime.Timed](maxTexts)
 	memo.habit.ownTime.Store(c.stores.First())
 	if c.tx.View.Analyzer.StoresTime() {
 		memo.habit.left.Store(firstGuesses)
@@ -181,10 +230,6 @@ func (c *clock) spreadsWords(r *request) bool {
 	return len(homes) > 1
 }
 
-func runsQuery(r *request) bool {
-	return r.Kind <= analyze.Truncate && r.Kind != analyze.Lock || r.Kind == analyze.Declare || r.Kind == analyze.DDL && !r.NoTransaction
-}
-
 // chooseClock comes before a transaction's first statement.
 func (c *clock) chooseClock(r *request) error {
 	tx := &c.tx
@@ -218,7 +263,7 @@ func (c *clock) chooseClock(r *request) error {
 func (c *clock) chooseDeferredClock(r *request) error {
 	tx := &c.tx
 	c.habit, c.deferring = c.timeMemoOf(r.Plan).habit, true
-	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && (c.habit.guessesInACrowd() || !c.hot.door.Crowded(c.hot.crowd))
+	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && (c.habit.guessesInACrowd() || !c.deferral.crowded())
 	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || guesses
 	c.chooseSpare(needs)
 	if c.from != nil && c.from.OnlyBegun() && (c.from.Lost() || !needs && len(tx.log) == 0) { // see awaitFirstQuery
@@ -248,16 +293,12 @@ func (c *clock) retime(at *store.Store) error {
 	if err := c.readClock(); err != nil {
 		return err
 	}
-	for item := range c.deferral.pending {
-		for n, row := range item.rows {
-			item.script.insertion.SetTime(n, row.values, c.now)
-		}
-	}
+	c.deferral.setTime(c.now)
 	return nil
 }
 
-// endClock follows a transaction, and notes whether it had a use for the first store.
-func (c *clock) endClock() {
+// end follows a transaction, and notes whether it had a use for the first store.
+func (c *clock) end(bool) {
 	if c.habit != nil && c.habit.left.Load() <= 0 {
 		c.lateFor = nil
 	}
@@ -275,6 +316,7 @@ func (c *clock) endClock() {
 		}
 	}
 	c.moment = moment{}
+	clear(c.toldTime)
 }
 
 // startClock notes a transaction's first statement, and says whether its pipeline should end with nowQuery.
@@ -284,22 +326,6 @@ func (c *clock) startClock(p *txn.Participant, r *request) bool {
 	}
 	c.from = p
 	return txn.TakesSnapshot(r.Kind) && c.habit.askedFor.Load()
-}
-
-// mainHome returns the store that runs a statement's functions. For a read of several it is the first, if that is one.
-func (s *sessionState) mainHome(r *request) (*store.Store, error) {
-	if r.Kind == analyze.DDL {
-		return s.stores.First(), nil
-	}
-	var buf [4]*store.Store
-	homes, err := s.route(r.Plan, buf[:0])
-	if err != nil {
-		return nil, err
-	}
-	if first := s.stores.First(); len(r.Writes)+len(r.Locks) == 0 && slices.Contains(homes, first) {
-		return first, nil
-	}
-	return homes[0], nil
 }
 
 // takeOwnTime makes the transaction's time that of any store in which the statement could see no other.
@@ -375,11 +401,6 @@ func (c *clock) takeTimeOf(at *store.Store) error {
 	return nil
 }
 
-func (s *sessionState) runsOnlyAt(plan *analyze.Plan, at *store.Store) bool {
-	elsewhere := func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Store != at }
-	return !slices.ContainsFunc(plan.Reads, elsewhere) && !slices.ContainsFunc(plan.Writes, elsewhere)
-}
-
 const postgresEpoch = 946684800e6
 
 func binaryTime(t time.Time) []byte {
@@ -407,4 +428,20 @@ func (c *clock) readClock() error {
 		c.from, c.now = from, results[0].Rows[0][0]
 	}
 	return nil
+}
+
+// startDeferredClock is shareTime for a statement that is rehearsed.
+func (c *clock) startDeferredClock(r *request, reads, loosely bool) error {
+	if c.habit == nil && r.alone {
+		c.habit = c.timeMemoOf(r.Plan).habit
+	} else if c.habit == nil {
+		if err := c.chooseDeferredClock(r); err != nil {
+			return err
+		}
+	}
+	if !reads {
+		return nil
+	}
+	c.read, c.loose = c.read || !r.alone, loosely && (c.loose || !c.read)
+	return c.readClock()
 }

@@ -24,7 +24,7 @@ func (c *clock) awaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 		if c.late = !clientSpeaks(clockSlack); !c.late {
 			return
 		}
-		unlikely := !tx.View.Analyzer.StoresTime() || !c.usedFirst && c.hot.door.Crowded(c.hot.crowd) // or too many would guess at once
+		unlikely := !tx.View.Analyzer.StoresTime() || !c.usedFirst && c.deferral.crowded() // or too many would guess at once
 		if len(tx.Participants()) == 0 && (c.lateFor != nil || !c.avoidedFirst && (!unlikely || pauses())) {
 			c.from = c.beginAhead(cmp.Or(c.lateFor, c.stores.First()), false)
 		}

@@ -44,7 +44,7 @@ func (c *clock) giveTime(r *request, home *store.Store) error {
 func (c *clock) tellStores() {
 	c.told = true
 	for _, p := range c.tx.Participants() { // a rollback to a savepoint, or RESET ALL, may have taken it away
-		c.notes(p).toldTime = false
+		*c.toldTime.of(p) = false
 	}
 }
 
@@ -138,7 +138,7 @@ func (c *clock) schemaReadsTime() bool {
 	timed := func(column *catalog.Column) bool {
 		return column.Default != nil && column.Default.Clock != catalog.NoClock
 	}
-	return c.tx.ChangedSchema || len(c.pins.temporary) > 0 || c.tx.View.Analyzer.StoresTime() ||
+	return c.tx.ChangedSchema || c.hasTemporary() || c.tx.View.Analyzer.StoresTime() ||
 		slices.ContainsFunc(c.tx.View.Catalog.Relations, func(table *catalog.Relation) bool { return slices.ContainsFunc(table.Columns, timed) })
 }
 
@@ -219,8 +219,8 @@ func ddlElsewhere(r *request) (wire.Query, error) {
 
 // queueTime goes ahead of a participant's statements.
 func (c *clock) queueTime(p *txn.Participant) {
-	if c.told && !c.notes(p).toldTime && c.from != p {
-		c.notes(p).toldTime = true
+	if c.told && !*c.toldTime.of(p) && c.from != p {
+		*c.toldTime.of(p) = true
 		p.Conn().QueueSilent(c.setTime())
 	}
 }

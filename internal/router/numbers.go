@@ -106,8 +106,8 @@ func (x *executor) keepToFirstStore(r *request, homes []*store.Store) error {
 
 // keepIDFromXmin refuses a statement that names xmin outside the first store, and has the id that its transaction has selected.
 func (x *executor) keepIDFromXmin(r *request) error {
-	known := x.tx.selectedID
-	if x.tx.selectedID = known || r.Kind == analyze.Select && r.State.UsesOwnID(); !known || !r.State.RowVersion || !runsQuery(r) || r.Kind == analyze.DDL {
+	known := x.selectedID
+	if x.selectedID = known || r.Kind == analyze.Select && r.State.UsesOwnID(); !known || !r.State.RowVersion || !runsQuery(r) || r.Kind == analyze.DDL {
 		return nil
 	}
 	homes, err := x.route(r.Plan, nil)
@@ -142,18 +142,6 @@ func hasID(q *wire.Query, id uint64) bool {
 		numbers = append(numbers, wholeNumber.FindAllString(string(value), -1)...)
 	}
 	return slices.Contains(numbers, fmt.Sprint(id)) || slices.Contains(numbers, fmt.Sprint(id&math.MaxUint32))
-}
-
-// refuseOwnIDs is for DDL that would fill a table with the transaction id of a store other than the first.
-func (d *ddl) refuseOwnIDs(r *request) error {
-	for _, rel := range r.Writes {
-		if place := d.tx.View.Place(rel.Root.Group); r.State.FillsWithID && (place.Store != d.stores.First() || place.Peer != "") {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "the rows of %s would get their own store's transaction id, and clients know only the first store's", rel)
-			e.Hint = "Add the column, set its default, and fill it with UPDATE."
-			return e
-		}
-	}
-	return nil
 }
 
 // shareID gives a statement's stores the id that its transaction has in the first, which thereby takes part in the commit.

@@ -123,6 +123,6 @@ func (x *executor) revive(home *txn.Participant) error {
 		return err
 	}
 	home.Owe(keepProved)
-	x.notes(home).toldTime = false
+	x.clock.undone(home)
 	return nil
 }

@@ -2,7 +2,6 @@ package router
 
 import (
 	"slices"
-	"strings"
 	"time"
 
 	"cleave/internal/pg/sqlstate"
@@ -89,12 +88,6 @@ func (x *executor) enterForHiddenReads(r *request, home *store.Store) error {
 	return nil
 }
 
-// mayComeOfRows says whether a statement has succeeded, or has failed in a way that what it read could explain.
-func mayComeOfRows(err error) bool {
-	code := sqlstate.Of(err)
-	return err == nil || code != "" && code != sqlstate.Canceled && code != sqlstate.OutcomeUnknown && !strings.HasPrefix(code, "40") && !strings.HasPrefix(code, "CL")
-}
-
 // takeBack undoes a read that a store has refused, and says whether it could.
 func (x *executor) takeBack(b bookmarks, refusal error) bool {
 	if b == nil || sqlstate.Of(refusal) != sqlstate.StaleEpoch {
@@ -104,7 +97,7 @@ func (x *executor) takeBack(b bookmarks, refusal error) bool {
 		if _, err := x.tx.Exec(p, backToBookmark, releaseBookmark); err != nil {
 			return false
 		}
-		x.notes(p).toldTime = false
+		x.clock.undone(p)
 		p.ForgetGuards()
 	}
 	return true
@@ -120,26 +113,26 @@ func (x *executor) dropUnmarked(homes []*store.Store, b bookmarks) {
 }
 
 // readForKey runs a foreign key's queries in the transaction, wherever the table is by then.
-func (k keyTx) readForKey(p *txn.Participant, table *catalog.Relation, queries []wire.Query) ([]wire.Result, error) {
-	for start := time.Now(); k.tx.MayBeOvertaken(table); {
+func (x *executor) readForKey(p *txn.Participant, table *catalog.Relation, queries []wire.Query) ([]wire.Result, error) {
+	for start := time.Now(); x.tx.MayBeOvertaken(table); {
 		homes := []*store.Store{p.Store}
-		planned, untouched, b := k.tx.View, k.executor.untouched(homes), bookmarks(nil).add(p)
-		results, err := k.tx.Exec(p, queries...)
+		planned, untouched, b := x.tx.View, x.untouched(homes), bookmarks(nil).add(p)
+		results, err := x.tx.Exec(p, queries...)
 		if err == nil {
 			b.release()
 		}
 		if sqlstate.Of(err) != sqlstate.StaleEpoch {
 			return results, err
 		}
-		if passing, _ := k.tx.Diagnose(err, homes, planned); !passing || !untouched && !k.executor.takeBack(b, err) || !k.tx.PauseSince(start) {
+		if passing, _ := x.tx.Diagnose(err, homes, planned); !passing || !untouched && !x.takeBack(b, err) || !x.tx.PauseSince(start) {
 			return nil, err
 		}
-		k.executor.dropUnmarked(homes, b)
-		at, err := k.tx.Locate(table, false)
+		x.dropUnmarked(homes, b)
+		at, err := x.tx.Locate(table, false)
 		if err != nil {
 			return nil, err
 		}
-		p = k.tx.Participant(at)
+		p = x.tx.Participant(at)
 	}
-	return k.tx.Exec(p, queries...)
+	return x.tx.Exec(p, queries...)
 }

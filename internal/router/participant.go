@@ -8,27 +8,6 @@ import (
 	"cleave/internal/store/pool"
 )
 
-// notes are what the router's mechanisms know of one participant.
-type notes struct {
-	settings changes
-	notifies bool // it may have sent a notification
-	connectionNotes
-}
-
-// connectionNotes last only as long as the participant's present connection.
-type connectionNotes struct {
-	ranAhead      int    // inserts that did not wait for the barrier
-	roleWrites    string // what cleave.role_writes gave after its last DDL
-	ranOpaque     bool   // it has run a statement whose tables are not all known
-	firesLate     bool   // it may have a deferred trigger that must not wait for the commit
-	toldTime      bool   // its stored code has the transaction's time
-	ownsSequences bool   // its connection has no currval from another transaction
-	noted         bool   // it may have one, and has noted it before its last draw
-	readBack      bool   // the session has that connection's lastval
-}
-
-func (s *sessionState) notes(p *txn.Participant) *notes { return &s.tx.notes[p.Store.Index] }
-
 // borrower is a session as a txn.Session.
 type borrower struct{ s *session }
 
@@ -52,7 +31,7 @@ func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, er
 		return conn, err
 	}
 	s.giveBodiesIn(at, conn.Primary)
-	return conn, s.keepDefaults(conn)
+	return conn, s.keeper.keepDefaults(conn)
 }
 
 func (b borrower) Pinned(at *store.Store) bool { return b.s.pinned[at] != nil }
@@ -78,12 +57,11 @@ func (b borrower) Answered(conn *pool.Conn) {
 }
 
 func (b borrower) Executed(results []wire.Result) { b.s.keys.noteKeys(results) }
-func (b borrower) Moving(place view.Place)        { b.s.readyForFlip(place) }
+func (b borrower) Moving(place view.Place)        { b.s.deferral.readyForFlip(place) }
 func (b borrower) Settle(p *txn.Participant)      { b.s.keeper.settle(p) }
 
 func (b borrower) Dropped(p *txn.Participant) {
-	b.s.notes(p).connectionNotes = connectionNotes{}
-	if c := b.s.clock; c.from == p {
-		c.from, c.own = nil, false
+	for _, part := range b.s.all {
+		part.dropped(p)
 	}
 }

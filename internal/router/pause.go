@@ -72,9 +72,9 @@ func (d *deferral) awaitPause(r *request) (bool, error) {
 	if r.Statement, err = d.analyzeAgain(r.Statement); err != nil {
 		return false, err
 	}
-	r.hot = hotUse{}
+	d.use = hotUse{}
 	// Its client may have been told of other columns than a star now stands for, which the store can tell.
-	return d.studyHotUse(r) && (!r.hot.Returns || !strings.Contains(r.Shape, "*")), nil
+	return d.studyHotUse(r) && (!d.use.Returns || !strings.Contains(r.Shape, "*")), nil
 }
 
 func (d *deferral) withinLockTimeout() (context.Context, context.CancelFunc) {

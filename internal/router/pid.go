@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"context"
 	"fmt"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -66,3 +67,34 @@ func (s *sessionState) supplyPID(r *request) error {
 		}), nil
 	})
 }
+
+var errTerminated = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connection due to administrator command")
+
+var errCanceled = sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to user request")
+
+// signalled returns the connection whose process id the client knows, if it knows one.
+func (s *sessionState) signalled() *pool.Conn {
+	if !s.pins.toldPID {
+		return nil
+	}
+	return s.pinned[s.stores.First()]
+}
+
+// probe finds out whether the session's process has been ended.
+func (s *sessionState) probe(conn *pool.Conn) error {
+	if _, err := conn.Exec(context.Background()); err != nil {
+		return s.terminated(conn)
+	}
+	s.keepAwake(conn)
+	return nil
+}
+
+func (s *sessionState) terminated(conn *pool.Conn) error {
+	if s.doomed = errTerminated; conn.Primary.Context().Err() != nil {
+		s.doomed = errSessionLost(s.stores.First())
+	}
+	return s.doomed
+}
+
+// sessionPID is set in every process id that a login tells its client, and in none of a store's.
+const sessionPID = 1 << 30

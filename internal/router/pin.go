@@ -64,29 +64,24 @@ func (s *sessionState) checkPinned() error {
 }
 
 // pinFor pins the participant's connection if the statement leaves something of the session there.
-func (x *executor) pinFor(p *txn.Participant, r *request) {
-	asksPID := p.Store.Index == 0 && x.needsOwnPID(r)
-	if r.BackendPID && len(r.Writes) > 0 && p.Store.Index == 0 && !asksPID && !x.pins.toldPID {
-		x.pins.lentPID, p.Conn().StoredPID = true, true
+func (s *sessionState) pinFor(p *txn.Participant, r *request) {
+	asksPID := p.Store.Index == 0 && s.needsOwnPID(r)
+	if r.BackendPID && len(r.Writes) > 0 && p.Store.Index == 0 && !asksPID && !s.pins.toldPID {
+		s.pins.lentPID, p.Conn().StoredPID = true, true
 	}
-	if asksPID && !x.pins.toldPID {
-		x.pins.toldPID = true
-		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.show_session($1, $2)`, routersLock, strconv.Itoa(int(x.pid)))))
+	if asksPID && !s.pins.toldPID {
+		s.pins.toldPID = true
+		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.show_session($1, $2)`, routersLock, strconv.Itoa(int(s.pid)))))
 	}
 	if r.State.Seeds {
-		x.noteSeed(p, r)
+		s.noteSeed(p, r)
 	}
-	if r.SessionState || r.Kind == analyze.DDL && !r.NoTransaction { // which event triggers and defaults may be behind
-		x.keeper.riskSettings(p, r)
-	}
-	x.noteOpening(r)
-	x.useOwnTypes(p)
-	x.queueUnseen(p, r)
-	x.queueGuardWait(p, r)
-	x.unseenCursors = x.unseenCursors || r.Opaque || r.State.Cursors
-	x.pins.locked, x.pins.forGood = x.pins.locked || r.SessionLock, x.pins.forGood || r.State.Stays
+	s.noteOpening(r)
+	s.useOwnTypes(p)
+	s.unseenCursors = s.unseenCursors || r.Opaque || r.State.Cursors
+	s.pins.locked, s.pins.forGood = s.pins.locked || r.SessionLock, s.pins.forGood || r.State.Stays
 	if r.Temp || r.SessionLock || r.Hold || asksPID || r.State.Stays {
-		x.pin(p)
+		s.pin(p)
 	}
 }
 
@@ -225,3 +220,18 @@ func quotes(r *request, name string) bool {
 	in := func(text string) bool { return slices.Contains(analyze.QuotedRelations(text), strings.ToLower(name)) }
 	return in(r.SQL) || slices.ContainsFunc(r.query.Params, func(param []byte) bool { return in("'" + string(param) + "'") })
 }
+
+// pinLeftovers pins a participant's connection, if dynamic SQL has left objects or advisory locks there.
+func (s *sessionState) pinLeftovers(p *txn.Participant, objects, locks bool) {
+	if objects || locks || s.pinned[p.Store] != nil {
+		s.pin(p)
+		p.MustDecide, p.Locker = p.MustDecide || objects, p.Locker || locks
+		s.pins.locked = s.pins.locked || locks
+	}
+}
+
+// doubtPins follows a statement that may have changed what the pinned connections hold.
+func (s *sessionState) doubtPins() { s.pins.changed = true }
+
+// hasTemporary says whether the session has temporary relations in the first store.
+func (s *sessionState) hasTemporary() bool { return len(s.pins.temporary) > 0 }

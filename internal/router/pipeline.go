@@ -40,8 +40,8 @@ type follower struct {
 }
 
 // convoyFor returns nil if no read can go along with r.
-func (s *session) convoyFor(p *txn.Participant, r *request) *convoy {
-	if s.tx.unkept.any() { // its rows must wait for those draws
+func (s *session) convoyFor(p *txn.Participant, r *request) followers {
+	if s.sequences.hasUnkept() { // its rows must wait for those draws
 		return nil
 	}
 	c := &convoy{s: s, at: p.Store, marks: p.Store.Last().State}
@@ -102,31 +102,6 @@ func (s *session) mayFollow(st *statement) bool {
 		(st.description == nil || s.isCurrent(st.description) && !s.mayMisread(st))
 }
 
-// runConvoy sends the client the answers of r and of its followers, tags included.
-func (x *executor) runConvoy(p *txn.Participant, r *request, c *convoy) (_ string, err error) {
-	if err := x.tx.AwaitBarrier(p, r.Plan); err != nil {
-		return "", err
-	}
-	x.relay.convoy, r.portal.Tagged = c, true
-	if tx := &x.tx; c.closed && tx.state == implicit && !p.Begun() && len(tx.Participants()) == 1 && len(tx.log) == 0 {
-		_, err = x.runAlone(p, r)
-	} else {
-		_, err = x.runInside(p, r)
-	}
-	x.relay.convoy, r.portal.Tagged = nil, false
-	r.convoy = c
-	switch {
-	case err == nil:
-		return sentTag, nil
-	case c.complete && c.begun < len(c.followers):
-		c.begin()
-	}
-	if c.cut && !txn.IsLost(err) { // the fault was in an answer that does not count, and has ended the transaction all the same
-		err = txn.ErrMarksChanged
-	}
-	return "", err
-}
-
 func (c *convoy) queue(conn *wire.Conn) {
 	for i := range c.followers {
 		f := &c.followers[i]
@@ -159,7 +134,10 @@ func (c *convoy) begin() {
 }
 
 // settle leaves the session as if the followers whose answers have begun had run one by one. The last ended with err.
-func (c *convoy) settle(err error) {
+func (c *convoy) settle(err error) bool {
+	if c.begun == 0 {
+		return false
+	}
 	s := c.s
 	for i := range c.begun {
 		f := &c.followers[i]
@@ -168,7 +146,7 @@ func (c *convoy) settle(err error) {
 		}
 		if i < c.begun-1 || err == nil {
 			r := request{Statement: f.statement.Statement, ranAt: s.tx.last}
-			s.recordStatement(&r)
+			s.recordStatement(&r, "")
 			s.tx.NoteLearnt(r.ranAt, r.Plan)
 			f.statement.runs++
 		}
@@ -177,4 +155,17 @@ func (c *convoy) settle(err error) {
 	s.in.Skip(last.end)
 	s.closePortal(&s.unnamed)
 	s.unnamed, s.unnamed.describe, s.unnamed.tag = last.portal, false, sentTag
+	return true
+}
+
+func (c *convoy) endsWithSync() bool { return c.closed }
+
+func (c *convoy) failed(err error) error {
+	if c.complete && c.begun < len(c.followers) {
+		c.begin()
+	}
+	if c.cut && !txn.IsLost(err) { // the fault was in an answer that does not count, and has ended the transaction all the same
+		return txn.ErrMarksChanged
+	}
+	return err
 }

@@ -120,12 +120,7 @@ func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 		if err != nil {
 			return "", err
 		}
-		if whole.readsTime {
-			s.clock.now = results[len(steps)].Rows[0][0]
-		}
-		if whole.readsDrawn {
-			s.sequences.keepDrawn(results[len(results)-1])
-		}
+		s.executor.takeReadBacks(whole, results[len(steps):])
 		return "", nil
 	})
 	if errors.Is(err, txn.ErrMarksChanged) {
@@ -138,10 +133,10 @@ func (w *writes) queue(l *leg, steps []*step) {
 	s, p, whole := w.s, l.Participant, &l.whole
 	s.executor.queueAhead(p, whole)
 	if l.reorder && draws(whole.Plan) {
-		s.sequences.draws[len(s.sequences.draws)-1].doubtful = true
+		s.sequences.doubtOrder()
 	}
 	if l.parents {
-		s.notes(p).ranAhead++
+		s.executor.countSavepoint(p)
 		p.Conn().QueueSilent(&beforeLeg)
 		p.Conn().QueueSilent(&foreignkey.TellAllParents)
 	}
@@ -149,12 +144,7 @@ func (w *writes) queue(l *leg, steps []*step) {
 		st.ranAt = p
 		p.Conn().QueueRelay(&st.query, wire.Portal{Describe: st.portal.Describe, Tagged: true})
 	}
-	if whole.readsTime = s.clock.startClock(p, whole); whole.readsTime {
-		p.Conn().Queue(&nowQuery)
-	}
-	if whole.readsDrawn = s.sequences.readsBackAtOnce(whole); whole.readsDrawn {
-		p.Conn().Queue(new(drawnQuery(whole.Plan)))
-	}
+	s.executor.queueReadBacks(p, whole)
 	if l.parents {
 		p.Conn().QueueSilent(&foreignkey.TellFewParents)
 		p.Conn().QueueSilent(&keepLeg)
@@ -181,7 +171,7 @@ func (w *writes) answer(end int, err error) (string, bool, error) {
 		return sentTag, true, nil
 	}
 	if end > 0 {
-		s.recordStatement(first)
+		s.recordStatement(first, s.deferral.obstacleOf(first))
 	}
 	s.attempt.plan, first.rewritten = w.steps[end].Plan, w.steps[end].rewritten
 	s.sequences.missPending()
@@ -217,4 +207,15 @@ func (rec *recorder) Notice(n *pgconn.Notice) {
 		rec.s.attempt.told = true
 		st.answer.Notice((*pgconn.Notice)(wire.Encoded((*pgconn.PgError)(n), rec.s.env.encoding)))
 	}
+}
+
+// keepDraws is the same for the steps before end. If it fails, so has the first.
+func (w *writes) keepDraws(end int) error {
+	for _, st := range w.steps {
+		w.s.sequences.noteUnkept(st.Plan)
+	}
+	if !w.s.attempt.told && !slices.ContainsFunc(w.steps[:end], func(st *step) bool { return showsRows(st.Plan) }) {
+		return nil
+	}
+	return w.s.sequences.keepDraws()
 }

@@ -115,7 +115,7 @@ func (w *writes) follow(f *follower) bool {
 		return false
 	}
 	at := w.storeFor(r)
-	if at == nil || !w.admits(r.Writes[0], at) || s.deferral.studyHotUse(r) || s.adapt(r) != nil { // by itself it will meet the same error
+	if at == nil || !w.admits(r.Writes[0], at) || s.deferral.wants(r) || s.adapt(r) != nil { // by itself it will meet the same error
 		return false
 	}
 	w.add(r, at)
@@ -125,7 +125,7 @@ func (w *writes) follow(f *follower) bool {
 // storeFor enters the group of a statement's table and returns its store, or nil if the statement must run by itself.
 func (w *writes) storeFor(r *request) *store.Store {
 	s, table := w.s, r.Writes[0]
-	if at := s.tx.View.Place(table.Group).Store; at == nil || !at.Last().Valid() || !r.Blind && s.hot.heat.Hot(table.Qualified) {
+	if at := s.tx.View.Place(table.Group).Store; at == nil || !at.Last().Valid() || !r.Blind && s.deferral.isHot(table) {
 		return nil
 	}
 	at, err := s.tx.Locate(table, true)
@@ -145,7 +145,7 @@ func (w *writes) admits(table *catalog.Relation, at *store.Store) bool {
 	if len(w.legs) == 1 && w.legs[0].Store == at {
 		return true
 	}
-	if w.legs[len(w.legs)-1].Store != at && w.legOf(at) != nil && w.s.sequences.asksForSequences() || w.s.notes(w.s.tx.Participant(at)).ranAhead >= maxSavepoints {
+	if w.legs[len(w.legs)-1].Store != at && w.legOf(at) != nil && w.s.sequences.asksForSequences() || w.s.executor.ownSavepoints(w.s.tx.Participant(at)) >= maxSavepoints {
 		return false
 	}
 	inexact := func(child, parent *catalog.Relation) bool {
@@ -154,7 +154,7 @@ func (w *writes) admits(table *catalog.Relation, at *store.Store) bool {
 		})
 	}
 	return !slices.ContainsFunc(w.legs, func(l *leg) bool {
-		return w.s.notes(l.Participant).ranAhead >= maxSavepoints ||
+		return w.s.executor.ownSavepoints(l.Participant) >= maxSavepoints ||
 			slices.ContainsFunc(l.whole.Writes, func(other *catalog.Relation) bool { return inexact(table, other) || inexact(other, table) })
 	})
 }

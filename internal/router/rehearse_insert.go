@@ -24,7 +24,7 @@ func (d *deferral) rehearseInsert(r *request, at *store.Store) (answer, error) {
 	if d.sequences.storeMayAsk(r.Sequences) {
 		return answer{obstacle: "stored code may ask for its id with currval or lastval"}, nil
 	}
-	sc, obstacle := d.scriptOfWrite(r.hot.template, at)
+	sc, obstacle := d.scriptOfWrite(d.use.template, at)
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
@@ -179,7 +179,7 @@ func (d *deferral) findParent(child *store.Store, key *catalog.ForeignKey, paren
 		}
 		return true, "", err
 	}
-	*peeks = append(*peeks, d.prober.Peek(d.tx.Context(), keyTx{d.keys}.Client(), at, key, parent.Values))
+	*peeks = append(*peeks, d.keys.peek(at, key, parent.Values))
 	return false, "", nil
 }
 
@@ -219,24 +219,4 @@ func (d *deferral) keepInsert(r *request, item *deferred, rows []shape.Row, ids 
 			d.out.Row(row.Returning)
 		}
 	}
-}
-
-// storeMayAsk says whether a value must be drawn on the transaction's own connection, where alone stored code can find it.
-func (seq *sequences) storeMayAsk(drawn []*catalog.Relation) bool {
-	asks, _ := seq.sequenceUsers.Load(seq.login.User)
-	return len(drawn) > 0 && asks == asksStore || slices.ContainsFunc(drawn, seq.tx.View.Catalog.Recalls)
-}
-
-// noteDeferredDraw keeps what currval and lastval are to give. An empty value is one that the router does not know.
-// What the participants remember is older, so they forget it.
-func (seq *sequences) noteDeferredDraw(sequence *catalog.Relation, value string) {
-	seq.missPending()
-	for _, p := range seq.tx.Participants() {
-		seq.notes(p).ownsSequences = false
-	}
-	seq.drewOutside = true
-	v := &seq.sequenceValues
-	v.put(keyOf(sequence), value)
-	v.put(lastValue, value)
-	v.last, v.role, v.schema, seq.lastDrew = keyOf(sequence), "", 0, nil
 }

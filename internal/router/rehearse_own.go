@@ -24,7 +24,7 @@ func (d *deferral) concerns(table *catalog.Relation) bool {
 }
 
 func (d *deferral) rehearseAmendment(r *request, at *store.Store, def *shape.Table, row *ownRow) (answer, error) {
-	u := &r.hot
+	u := &d.use
 	if def.Relation != u.Table {
 		return answer{obstacle: "its table is being changed"}, nil
 	}
@@ -44,7 +44,7 @@ func (d *deferral) rehearseAmendment(r *request, at *store.Store, def *shape.Tab
 	if obstacle != "" || err != nil {
 		return answer{obstacle: obstacle}, err
 	}
-	d.clock.loose = false
+	d.clock.fix()
 	width := len(row.values)
 	withResults(&q, r, width+1+sc.amendment.Returns, sc.amendment.Returns)
 	result, obstacle, err := d.rehearseIn(at, sc, q, false)
@@ -62,7 +62,7 @@ func (d *deferral) rehearseAmendment(r *request, at *store.Store, def *shape.Tab
 }
 
 func (d *deferral) rehearseRead(r *request) (answer, error) {
-	u := &r.hot
+	u := &d.use
 	owns := func(table *catalog.Relation, column *catalog.Column, value string) bool {
 		return d.owns(table, []*catalog.Column{column}, []string{value})
 	}
@@ -98,7 +98,8 @@ func (d *deferral) rehearseRead(r *request) (answer, error) {
 	if obstacle != "" || err != nil {
 		return answer{obstacle: obstacle}, err
 	}
-	d.clock.loose, q.ResultFormats = false, r.query.ResultFormats
+	d.clock.fix()
+	q.ResultFormats = r.query.ResultFormats
 	p := d.ride(at, wire.Query{SQL: u.reading.MayReadSQL()}, q)
 	if p.err != nil || string(p.results[0].Rows[0][0]) != "t" {
 		logRehearsal(q, p.err)
@@ -122,7 +123,7 @@ func (d *deferral) readerOfOwn(table *catalog.Relation) *store.Store {
 func (d *deferral) writeReading(t *template, sc *script, counts []int) (err error) {
 	defs := make([]*shape.Table, len(counts))
 	for i, table := range t.reading.Tables {
-		if defs[i], err = d.definition(table, d.readerOfOwn(table)); err != nil {
+		if defs[i], err = d.hot.definition(table, d.readerOfOwn(table)); err != nil {
 			return err
 		}
 		if slices.ContainsFunc(defs[i].Columns, func(c *shape.Column) bool { return !c.Portable }) {

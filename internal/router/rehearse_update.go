@@ -25,7 +25,7 @@ func (d *deferral) canWait(r *request) bool {
 	if r.simple {
 		return r.alone
 	}
-	return r.next != 'H' && (d.tx.state == implicit || r.next != 'S' && (r.hot.Returns || d.hasHoles()))
+	return r.next != 'H' && (d.tx.state == implicit || r.next != 'S' && (d.use.Returns || d.hasHoles()))
 }
 
 // staleAfterWait is a wait for a holder after which an update is rehearsed again.
@@ -46,7 +46,7 @@ func (item *deferred) matched() (n int) {
 
 // rehearseUpdate defers an update if its answer is all but certain, or if the client can wait for the real one.
 func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
-	u, wait := &r.hot, d.canWait(r)
+	u, wait := &d.use, d.canWait(r)
 	if u.Returns && !wait {
 		return answer{obstacle: errReturns}, nil
 	}
@@ -97,7 +97,7 @@ func (d *deferral) rehearseUpdate(r *request, at *store.Store) (answer, error) {
 // foresee gives the item its steps. When the rivals under way might take what is left, it lets them finish first, so
 // that selling out costs a wait rather than an abort.
 func (d *deferral) foresee(r *request, item *deferred) (answer, error) {
-	u := &r.hot
+	u := &d.use
 	for start, barred, sole := time.Now(), false, false; ; {
 		rivals := (u.rivals + 1) * len(d.cluster.Routers)
 		if !item.hole {
@@ -166,7 +166,7 @@ func (d *deferral) probeUpdate(r *request, item *deferred, rivals int) (earlier 
 		if other.table.Table != item.table.Table {
 			continue
 		}
-		if !other.isUpdate() && r.hot.rows == nil {
+		if !other.isUpdate() && d.use.rows == nil {
 			return false, answer{obstacle: errTwice}, nil
 		}
 		if !slices.ContainsFunc(other.steps, func(a shape.Step) bool {

@@ -36,22 +36,18 @@ func (d *deferral) isRiding() bool {
 	return d.holds() && !d.has(func(item *deferred) bool { return !item.rides })
 }
 
-// endsPipeline says whether a statement would have a round trip to itself.
-func (r *request) endsPipeline() bool { return r.simple || r.next == 'S' }
-
 // keepsKeys says whether a statement changes nothing but other columns of rows that it picks by their key.
-func (r *request) keepsKeys() bool {
-	u := &r.hot
+func (d *deferral) keepsKeys(r *request) bool {
+	u := &d.use
 	return u.template != nil && u.Kind == shape.Update && !u.ChangesKey && len(r.Writes) == 1 && len(r.Changes) == 1
 }
 
-// noteStatement comes before a statement runs that was not deferred.
-func (f *footing) noteStatement(r *request) {
+func (f *footing) noteStatement(r *request, keepsKeys bool) {
 	if f.locked == nil && f.stored == nil {
 		return
 	}
 	adds := r.Kind == analyze.Insert && len(r.Reads)+len(r.Changes) == 0
-	f.lost = f.lost || r.Opaque && r.MayWrite || len(r.Writes) > 0 && !adds && !r.keepsKeys()
+	f.lost = f.lost || r.Opaque && r.MayWrite || len(r.Writes) > 0 && !adds && !keepsKeys
 	for _, rel := range r.Writes {
 		if !slices.Contains(f.written, rel.Qualified) {
 			f.written = append(f.written, rel.Qualified)
@@ -83,15 +79,15 @@ func (d *deferral) startFooting() {
 // tryRiding answers a holder's insert, if it can be a rider. That never takes more round trips than running it.
 func (d *deferral) tryRiding(r *request) (answer, error) {
 	f := &d.footing
-	if f.lost || f.locked == nil || slices.Contains(f.written, r.hot.Table.Qualified) || slices.Contains(f.written, store.AllTables) ||
+	if f.lost || f.locked == nil || slices.Contains(f.written, d.use.Table.Qualified) || slices.Contains(f.written, store.AllTables) ||
 		!r.endsPipeline() || len(r.Sequences) > 0 && d.sequences.asksForSequences() {
 		return answer{obstacle: errHolds}, nil
 	}
-	at, err := d.tx.Locate(r.hot.Table, true)
+	at, err := d.tx.Locate(d.use.Table, true)
 	if err != nil {
 		return answer{}, err
 	}
-	sc, obstacle := d.scriptOfWrite(r.hot.template, at)
+	sc, obstacle := d.scriptOfWrite(d.use.template, at)
 	if obstacle != "" || sc.echoes.Echo == nil {
 		return answer{obstacle: errHolds}, nil
 	}
@@ -125,7 +121,7 @@ func (d *deferral) foretell(r *request, at *store.Store, sc *script, rehearsal w
 		return nil, err
 	}
 	if m := sc.echoes.model(key); m != nil {
-		item := d.riderOf(at, sc, sc.echoes.Rows(m.rows, &m.query, &r.hot.query, d.clock.now, nil))
+		item := d.riderOf(at, sc, sc.echoes.Rows(m.rows, &m.query, &d.use.query, d.clock.time(), nil))
 		if item == nil {
 			return nil, nil
 		}
@@ -141,7 +137,7 @@ func (d *deferral) foretell(r *request, at *store.Store, sc *script, rehearsal w
 		return nil, err
 	}
 	rows := sc.insertion.Read(p.results[0])
-	sc.echoes.keep(key, r, rows, p.seen, began)
+	sc.echoes.keep(key, &d.use.query, rows, p.seen, began)
 	return d.riderOf(at, sc, rows), nil
 }
 
@@ -192,8 +188,8 @@ func (d *deferral) mayHaveTaken(item *deferred, c shape.Claim, next *ownRow) boo
 
 // overtakesRiders says whether a statement only locks or updates, by their key, rows of a table in which nothing rides.
 func (d *deferral) overtakesRiders(r *request) bool {
-	u := &r.hot
-	return d.isRiding() && u.template != nil && (r.keepsKeys() || u.Kind == shape.Lock && !r.MayWrite) && !d.concerns(u.Table) &&
+	u := &d.use
+	return d.isRiding() && u.template != nil && (d.keepsKeys(r) || u.Kind == shape.Lock && !r.MayWrite) && !d.concerns(u.Table) &&
 		!slices.ContainsFunc(slices.Concat(r.Reads, r.Locks), func(rel *catalog.Relation) bool { return rel != u.Table })
 }
 

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/store/pool"
 )
 
@@ -17,9 +16,6 @@ import (
 // among its settings, which tells a connection that has another role of the same name from one that needs no change.
 
 const rolesTimeout = 2 * time.Second
-
-// roleSettings are those that name a role. Each has its OID under roleID and its name.
-var roleSettings = []string{"session_authorization", "role"}
 
 const roleID = "cleave.id_of_"
 
@@ -112,7 +108,5 @@ func (k *settingsKeeper) followRoles() error {
 	return k.doomed
 }
 
-// noteRoles follows a change to roles, and has every router look their names up again if need be.
-func (s *sessionState) noteRoles() wire.Query {
-	return wire.Text(`SELECT cleave.note_roles($1)`, s.token)
-}
+// roleSettings are those that name a role. Each has its OID under roleID and its name.
+var roleSettings = []string{"session_authorization", "role"}

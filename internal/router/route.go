@@ -94,3 +94,24 @@ func (s *sessionState) awaitMovingSequences() error {
 	}
 	return nil
 }
+
+// mainHome returns the store that runs a statement's functions. For a read of several it is the first, if that is one.
+func (s *sessionState) mainHome(r *request) (*store.Store, error) {
+	if r.Kind == analyze.DDL {
+		return s.stores.First(), nil
+	}
+	var buf [4]*store.Store
+	homes, err := s.route(r.Plan, buf[:0])
+	if err != nil {
+		return nil, err
+	}
+	if first := s.stores.First(); len(r.Writes)+len(r.Locks) == 0 && slices.Contains(homes, first) {
+		return first, nil
+	}
+	return homes[0], nil
+}
+
+func (s *sessionState) runsOnlyAt(plan *analyze.Plan, at *store.Store) bool {
+	elsewhere := func(rel *catalog.Relation) bool { return s.tx.View.Place(rel.Group).Store != at }
+	return !slices.ContainsFunc(plan.Reads, elsewhere) && !slices.ContainsFunc(plan.Writes, elsewhere)
+}

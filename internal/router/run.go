@@ -15,20 +15,6 @@ import (
 	"cleave/internal/store"
 )
 
-// executor runs statements in the stores, and commits their writes.
-type executor struct {
-	*sessionState
-	relay     relay
-	followers func(*txn.Participant, *request) *convoy // returns the client's next reads, if they can go along with one
-
-	deferral  *deferral
-	clock     *clock
-	ddl       *ddl
-	keys      *foreignKeys
-	sequences *sequences
-	keeper    *settingsKeeper
-}
-
 // run runs a statement where its tables are. If a flip or a failover gets in the way before the statement's store has
 // anything of the transaction to lose, and the client has seen nothing, it runs it again.
 func (x *executor) run(r *request) (string, error) {
@@ -129,7 +115,7 @@ func (x *executor) runAt(p *txn.Participant, r *request) (string, error) {
 		case strategy.Ahead:
 			return x.runAhead(p, r)
 		case strategy.PipelinedReads:
-			if c := x.followers(p, r); c != nil {
+			if c := x.client.convoyFor(p, r); c != nil {
 				return x.runConvoy(p, r, c)
 			}
 		case strategy.Optimistic:
@@ -181,10 +167,10 @@ func (x *executor) runInSeveral(homes []*store.Store, r *request) (string, error
 // noteUse records what a statement may do to a participant.
 func (x *executor) noteUse(p *txn.Participant, r *request) {
 	x.tx.NoteUse(p, r.Plan)
-	x.tx.unkept.note(r.Plan)
-	x.deferral.footing.noteStatement(r)
+	x.sequences.noteUnkept(r.Plan)
+	x.deferral.noteStatement(r)
 	p.MustDecide = p.MustDecide || x.usesTemporary(r.Plan)
-	x.notes(p).firesLate = x.notes(p).firesLate || x.firesLate(r.Plan)
+	x.conns.of(p).firesLate = x.conns.of(p).firesLate || x.firesLate(r.Plan)
 }
 
 // runInside runs a statement in the participant's transaction, and relays its results.
@@ -203,6 +189,11 @@ func (x *executor) runInside(p *txn.Participant, r *request) (string, error) {
 func (x *executor) queueAhead(p *txn.Participant, r *request) {
 	r.ranAt, x.tx.last = p, p
 	x.pinFor(p, r)
+	if r.SessionState || r.Kind == analyze.DDL && !r.NoTransaction { // which event triggers and defaults may be behind
+		x.keeper.riskSettings(p, r)
+	}
+	x.queueUnseen(p, r)
+	x.queueGuardWait(p, r)
 	x.tx.QueueGuards(p, r.Plan)
 	x.sequences.queueSequenceReset(p, r)
 	queueRecallable(p, r)
@@ -222,13 +213,7 @@ func (x *executor) queueItself(p *txn.Participant, r *request) {
 	p.Conn().QueueRelay(&r.query, r.portal)
 	x.queueAfterDecoys(p, r)
 	x.queueAfterUses(p, r)
-	if r.readsTime = r.Kind != analyze.CopyIn && x.clock.startClock(p, r); r.readsTime {
-		p.Conn().Queue(&nowQuery)
-	}
-	if r.readsDrawn = x.sequences.readsBackAtOnce(r); r.readsDrawn {
-		drawn := drawnQuery(r.Plan)
-		p.Conn().Queue(&drawn)
-	}
+	x.queueReadBacks(p, r)
 	if c := x.relay.convoy; c != nil {
 		c.queue(p.Conn().Conn)
 	}
@@ -269,13 +254,13 @@ func (x *executor) runSelfCommitting(p *txn.Participant, r *request) (tag string
 
 // afterStatement does what a statement that has succeeded leaves to the router.
 func (x *executor) afterStatement(r *request) error {
-	x.recordStatement(r)
+	x.recordStatement(r, x.deferral.obstacleOf(r))
 	x.tx.NoteLearnt(r.ranAt, r.Plan)
 	if err := x.confirmCopy(r); err != nil {
 		return err
 	}
 	if r.SessionState {
-		if err := x.learnSettings(r); err != nil {
+		if err := x.followSessionState(r); err != nil {
 			return err
 		}
 	}
@@ -310,4 +295,25 @@ func (x *executor) resume(p *txn.Participant, portal wire.Portal) (string, error
 		return "", err
 	}
 	return tag, x.keys.checkKeys()
+}
+
+// queueReadBacks ends a statement's pipeline with the queries for its time and its draws, if those are wanted.
+func (x *executor) queueReadBacks(p *txn.Participant, r *request) {
+	if r.readsTime = r.Kind != analyze.CopyIn && x.clock.startClock(p, r); r.readsTime {
+		p.Conn().Queue(&nowQuery)
+	}
+	if r.readsDrawn = x.sequences.readsBackAtOnce(r); r.readsDrawn {
+		drawn := drawnQuery(r.Plan)
+		p.Conn().Queue(&drawn)
+	}
+}
+
+// takeReadBacks takes the results that follow the statement's own.
+func (x *executor) takeReadBacks(r *request, results []wire.Result) {
+	if r.readsTime {
+		x.clock.takeTime(results[0])
+	}
+	if r.readsDrawn {
+		x.sequences.keepDrawn(results[len(results)-1])
+	}
 }

@@ -61,7 +61,7 @@ func (s *session) takeSeat(role account) (leave func(), err error) {
 	return leave, nil
 }
 
-func (r *Router) countSitters(id uint32, more int, seen *account) sitters {
+func (r *server) countSitters(id uint32, more int, seen *account) sitters {
 	r.seats.mu.Lock()
 	defer r.seats.mu.Unlock()
 	if r.seats.roles[id] == nil {
@@ -75,7 +75,7 @@ func (r *Router) countSitters(id uint32, more int, seen *account) sitters {
 	if now.last.isCounted() && now.last.limit >= 0 {
 		most = now.open
 	}
-	r.pools.KeepAtMost(id, most)
+	r.router.pools.KeepAtMost(id, most)
 	r.batchPools.KeepAtMost(id, most)
 	return *now
 }
@@ -85,14 +85,14 @@ const seatsSQL = `SELECT count(*) FILTER (WHERE classid = $1), count(*) FROM pg_
 		AND pid IN (SELECT pid FROM pg_stat_activity WHERE usename = session_user AND datname = current_database())`
 
 // showSeats has the first store hold a seat for each session that counts, and then run what ask adds.
-func (r *Router) showSeats(ask func(*pgx.Batch)) (err error) {
-	b, first := &r.seats, r.stores.First()
+func (r *server) showSeats(ask func(*pgx.Batch)) (err error) {
+	b, first := &r.seats, r.router.stores.First()
 	if !first.Last().Valid() && !first.Resting() {
 		return sqlstate.Errorf(sqlstate.Retry, "store %s is down", first.Name)
 	}
 	b.turn.Lock()
 	defer b.turn.Unlock()
-	ctx, cancel := context.WithTimeout(r.life, rolesTimeout)
+	ctx, cancel := context.WithTimeout(r.router.life, rolesTimeout)
 	defer cancel()
 	if b.conn == nil || b.conn.IsClosed() {
 		g, err := first.Await(ctx)
@@ -132,8 +132,8 @@ func (b *seats) changes() *pgx.Batch {
 }
 
 // keepSeats takes the seats again after a failover, and gives up those whose sessions ended during an outage.
-func (r *Router) keepSeats() {
-	for ; r.life.Err() == nil; sleep.For(r.life, store.HoldLimit/5) {
+func (r *server) keepSeats() {
+	for ; r.router.life.Err() == nil; sleep.For(r.router.life, store.HoldLimit/5) {
 		r.seats.turn.Lock()
 		seated := false
 		for _, n := range r.seats.held {

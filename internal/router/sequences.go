@@ -60,7 +60,7 @@ func (seq *sequences) refuseForgotten(r *request) error {
 		return err
 	}
 	p := seq.tx.Participant(home)
-	if seq.notes(p).noted || seq.drewOutside {
+	if seq.conns.of(p).noted || seq.drewOutside {
 		seq.sequenceUsers.Store(seq.login.User, asksStore)
 		e := sqlstate.Errorf(sqlstate.Retry, "a function asks for a value that its transaction drew beside a hot row, or a sequence with a CACHE")
 		e.Hint = "Nothing was applied. Run the transaction again, and the store will keep its values apart."
@@ -78,7 +78,7 @@ func (seq *sequences) lacks(p *txn.Participant, r *request) bool {
 	missing = missing && r.State.Lastval && seq.lastDrew != p
 	for _, sequence := range r.Sequences {
 		_, has := seq.values[keyOf(sequence)]
-		missing = missing || has && !seq.notes(p).ownsSequences
+		missing = missing || has && !seq.conns.of(p).ownsSequences
 	}
 	return missing
 }
@@ -273,7 +273,7 @@ func (seq *sequences) lastval(r *request, drawn *analyze.Plan) (string, error) {
 
 // readableSequence finds the sequence that an expression names, if there is one, and checks the right to its value.
 func (seq *sequences) readableSequence(r *request, expression string) (oid, name string, _ error) {
-	row, err := seq.executor.evaluate(r, `SELECT oid, pg_catalog.format('%s.%I', relnamespace::regnamespace, relname), relname,
+	row, err := seq.evaluate(r, `SELECT oid, pg_catalog.format('%s.%I', relnamespace::regnamespace, relname), relname,
 			pg_catalog.has_sequence_privilege(oid, 'USAGE, SELECT')
 		FROM (SELECT (`+expression+`)::regclass) given (named), pg_catalog.pg_class WHERE oid = named AND relkind = 'S'
 		UNION ALL SELECT NULL, NULL, NULL, true LIMIT 1`)

@@ -5,25 +5,22 @@ import (
 	"errors"
 	"io"
 	"net"
-	"sync/atomic"
+	"time"
 	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
-	"cleave/internal/pg/auth"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
-	"cleave/internal/router/reply"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
-	"cleave/internal/store"
-	"cleave/internal/store/pool"
 )
 
 // session speaks the protocol with one client, and hands its statements to the mechanisms that serve them. Other
 // goroutines only interrupt its transaction, and send it mail.
 type session struct {
 	sessionState
+	*server
 
 	client    net.Conn // the socket, or TLS over it
 	in        *wire.Reader
@@ -38,62 +35,32 @@ type session struct {
 
 	committedEarly bool // a procedure since the last Sync has been committed to its end
 
-	executor  *executor
-	deferral  *deferral
-	clock     *clock
-	ddl       *ddl
-	keys      *foreignKeys
-	sequences *sequences
-	keeper    *settingsKeeper
+	executor *executor
+	parts
+	all []part // in the order in which they hear of a transaction's end
 }
 
-// sessionState is all that a mechanism sees of its session. It has no way to the client's messages, nor to another
-// mechanism: one that needs another has a field for it, which newSession fills in.
-type sessionState struct {
-	*Router
-
-	pid      uint32
-	login    auth.Login
-	startup  map[string]string // the settings that RESET goes back to
-	options  []string          // those of them that the client gave
-	settings *pool.Settings    // as of the last commit
-	defaults *pool.Defaults    // as of its login
-	env      *env
-	custom   customState
-	channels []string // that it listens on
-
-	tx      transaction
-	attempt attempt
-	out     reply.Output
-	doomed  error                          // ends the session at its next message
-	killed  atomic.Pointer[pgconn.PgError] // ends it at once; see kill
-
-	pinned         map[*store.Store]*pool.Conn // connections that hold its temporary objects, locks or cursors
-	pins           pinState
-	cursors        map[string]cursor
-	temporaryRules bool // it has made a rule on a temporary relation
-	unseenCursors  bool // a function may have opened or closed a cursor
-}
-
-func newSession(r *Router, conn net.Conn) *session {
-	s := &session{client: conn, in: wire.NewReader(conn, startupLimit), statements: map[string]*statement{}}
-	state, x, d := &s.sessionState, &executor{}, &deferral{}
-	s.Router, s.env, s.executor, s.deferral = r, &env{}, x, d
-	s.keeper = &settingsKeeper{sessionState: state}
-	s.clock = &clock{sessionState: state, deferral: d}
-	s.keys = &foreignKeys{sessionState: state, executor: x}
-	s.sequences = &sequences{sessionState: state, executor: x}
-	s.ddl = &ddl{sessionState: state, executor: x, keys: s.keys}
-	*d = deferral{sessionState: state, executor: x, clock: s.clock, keys: s.keys, sequences: s.sequences, keeper: s.keeper}
-	*x = executor{
-		sessionState: state, deferral: d, clock: s.clock, ddl: s.ddl, keys: s.keys, sequences: s.sequences, keeper: s.keeper,
-		relay: relay{session: s}, followers: s.convoyFor,
-	}
+func newSession(r *server, conn net.Conn) *session {
+	s := &session{server: r, client: conn, in: wire.NewReader(conn, startupLimit), statements: map[string]*statement{}}
+	own, x, d := &s.sessionState, &executor{}, &deferral{}
+	own.start(r.router, borrower{s}, x.sink())
+	s.executor, s.deferral = x, d
+	s.keeper = newKeeper(own, r.common.settings)
+	s.clock = newClock(own, r.common.clock, d)
+	s.sequences = newSequences(own, r.common.sequences, x.evaluate, d)
+	s.keys = newForeignKeys(own, r.common.prober, x)
+	s.ddl = newDDL(own, x, s.keys, s.sequences)
+	d.start(own, r.common.hot, x.run, s.keeper, s.clock, s.sequences, s.keys)
+	x.start(own, s.parts, s, r.common.joins)
+	s.all = []part{s.clock, d, s.sequences, s.keeper, s.keys, s.ddl, x}
 	s.lookout.socket, s.lookout.gone = conn, func() { s.kill(errClientGone) }
 	s.mail.setDeadline, s.out.To, s.out.HasHoles = conn.SetReadDeadline, s.lookout.writer(conn), d.hasHoles
-	s.tx.Tx, s.tx.notes = r.transactions.New(borrower{s}, &x.relay), make([]notes, len(r.stores.All()))
 	return s
 }
+
+func (s *session) reader() *wire.Reader { return s.in }
+
+func (s *session) setReadDeadline(t time.Time) error { return s.client.SetReadDeadline(t) }
 
 func (s *session) close() {
 	s.lookout.watch(0)
@@ -232,26 +199,6 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 	return nil
 }
 
-func (s *sessionState) analyze(sql string) ([]analyze.Statement, error) {
-	var err error
-	if s.tx.View, err = s.tracker.Current(s.tx.Context()); err != nil {
-		return nil, err
-	}
-	found, err := cmp.Or(s.tx.analyzer, s.tx.View.Analyzer).Get(sql, s.env.path)
-	for i := range found {
-		found[i].Converted = wire.NeedsConverting(found[i].SQL, s.env.encoding)
-	}
-	return found, err
-}
-
-func (s *sessionState) analyzeAgain(st analyze.Statement) (analyze.Statement, error) {
-	again, err := s.analyze(st.SQL)
-	if err == nil {
-		st.Plan, st.Converted = again[0].Plan, again[0].Converted
-	}
-	return st, err
-}
-
 func shiftPosition(err error, by int) error {
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.Position > 0 {
 		shifted := *e
@@ -265,7 +212,7 @@ func shiftPosition(err error, by int) error {
 // that is all that its client will be told, and fatal is true.
 func (s *session) fail(err error) (fatal bool) {
 	err = cmp.Or(s.deferral.fillHoles(), err) // a statement that left a hole came earlier
-	e := s.tx.Explain(s.concealLostIDs(err))
+	e := s.tx.Explain(s.sequences.concealLostIDs(err))
 	s.countError(err, e)
 	if s.committedEarly {
 		e = afterEarlyCommit(e)
@@ -277,24 +224,6 @@ func (s *session) fail(err error) (fatal bool) {
 	s.out.Error(wire.Encoded(e, s.env.encoding))
 	s.abort()
 	return s.death() != nil && !committed && s.out.Retract(start)
-}
-
-// kill stops the present statement, and lets no other run. Any goroutine may call it.
-func (s *sessionState) kill(cause *pgconn.PgError) {
-	s.killed.CompareAndSwap(nil, cause)
-	s.tx.Interrupt(cause)
-}
-
-// death returns why the session has been killed, or nil.
-func (s *sessionState) death() error {
-	if cause := s.killed.Load(); cause != nil {
-		return cause
-	}
-	return nil
-}
-
-func (s *sessionState) warn(code, message string) {
-	s.out.Notice(&pgconn.Notice{Severity: "WARNING", SeverityUnlocalized: "WARNING", Code: code, Message: message})
 }
 
 func (s *session) ready() error {

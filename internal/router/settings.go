@@ -8,10 +8,15 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store/pool"
 )
@@ -23,21 +28,51 @@ import (
 // settingsKeeper follows what a session's statements do to its settings and roles.
 type settingsKeeper struct {
 	*sessionState
+	*settingsShared
+
+	custom    customState
 	rolesAsOf uint64 // the schema's stamp when it last looked its roles up
+
+	changed byStore[changes] // by its transaction
 }
 
-// env is what the router must know of the settings in force. It is never changed once made.
-type env struct {
-	searchPath string
-	path       []string // its schemas
-	role       string
-	isolation  string
-	encoding   string
-	noBarrier  bool
-	timeouts   timeouts
-	reported   map[string]string // what PostgreSQL tells clients of
-	scope      string            // see wire.Conn.Scope
-	reading    timeReading
+// settingsShared is what a router's sessions have learnt about settings and roles.
+type settingsShared struct {
+	router          *shared
+	readSettings    *lru.Cache[string, uint64]   // the custom settings that clients read, numbered as they were first seen
+	resetOptions    *lru.Cache[string, struct{}] // the start-up options that clients' statements may reset
+	lastSettingName atomic.Uint64
+	readsAnySetting atomic.Bool // a client has read a setting by a computed name
+	prefixes        sync.Map    // of custom settings -> whether no module defines it
+	roles           roleList
+}
+
+// newSettingsShared also keeps the router's pools from lending a connection that has another session's setting.
+func newSettingsShared(r *shared) *settingsShared {
+	all := &settingsShared{router: r}
+	all.resetOptions, _ = lru.New[string, struct{}](maxSettingNames)
+	all.readSettings, _ = lru.New[string, uint64](maxSettingNames)
+	r.pools.AvoidStrays(all.isRead)
+	return all
+}
+
+// newKeeper returns a session's.
+func newKeeper(s *sessionState, all *settingsShared) *settingsKeeper {
+	return &settingsKeeper{sessionState: s, settingsShared: all, changed: newByStore[changes](s)}
+}
+
+// dropped keeps what a participant may have changed, since the commit reads it back.
+func (*settingsKeeper) dropped(*txn.Participant) {}
+
+// end implements state.Part.
+func (k *settingsKeeper) end(bool) {
+	clear(k.changed)
+}
+
+// discard is DISCARD ALL.
+func (k *settingsKeeper) discard() error {
+	k.custom.tried, k.custom.obscure = 0, false
+	return k.adoptSettings(maps.Clone(k.startup))
 }
 
 // changes says which settings a participant may have changed.
@@ -149,33 +184,33 @@ var (
 	resetting = regexp.MustCompile(`(?is)\breset\s|set_config\s*\([^,]*,\s*null\b`)
 )
 
-// set handles SET and RESET.
-func (s *session) set(r *request) (string, error) {
-	tx := &s.tx
+// set handles SET and RESET. Inside runs one that is an ordinary statement.
+func (k *settingsKeeper) set(r *request, inside func(*txn.Participant, *request) (string, error)) (string, error) {
+	tx := &k.tx
 	if r.Local && r.alone {
-		s.warn(sqlstate.NoActiveTransaction, "SET LOCAL can only be used in transaction blocks")
+		k.warn(sqlstate.NoActiveTransaction, "SET LOCAL can only be used in transaction blocks")
 	}
 	queries := []wire.Query{r.plain()}
 	if resets.MatchString(r.Shape) { // a pooled connection does not know the client's start-up values
-		back := maps.Clone(s.startup)
+		back := maps.Clone(k.startup)
 		maps.DeleteFunc(back, func(name, _ string) bool { return r.Name != "" && name != r.Name })
 		queries = append(queries, pool.Assignments(back, r.Local)...)
 	}
-	p := tx.Participant(s.nearestStore())
+	p := tx.Participant(k.nearestStore())
 	if r.Name == "seed" {
-		return s.executor.runInside(p, r)
+		return inside(p, r)
 	}
 	if len(queries) > 1 { // unlike SET, the assignments take a snapshot
-		if err := s.tx.BeforeSnapshot(p); err != nil {
+		if err := k.tx.BeforeSnapshot(p); err != nil {
 			return "", err
 		}
 	}
 	tx.ChangedSettings, tx.SettingsLast = true, tx.SettingsLast || !r.Local
-	results, err := s.tx.Exec(p, slices.Concat(queries, s.keeper.envQueries())...)
+	results, err := k.tx.Exec(p, slices.Concat(queries, k.envQueries())...)
 	if err != nil {
 		return "", err
 	}
-	s.keeper.noteSet(p, r)
+	k.noteSet(p, r)
 	for _, q := range queries {
 		l := logged{query: q, locals: []string{r.Name}}
 		if !r.Local {
@@ -183,9 +218,9 @@ func (s *session) set(r *request) (string, error) {
 		}
 		tx.record(l, p)
 	}
-	noBarrier := s.env.noBarrier && r.Name != ""
+	noBarrier := k.env.noBarrier && r.Name != ""
 	if r.Name == barrierSetting {
-		barrier, err := s.tx.Exec(p, barrierQuery)
+		barrier, err := k.tx.Exec(p, barrierQuery)
 		if err != nil {
 			return "", err
 		}
@@ -195,8 +230,8 @@ func (s *session) set(r *request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	s.keeper.setEnv(e)
-	s.noRows(r)
+	k.setEnv(e)
+	k.noRows(r)
 	return results[0].Tag, nil
 }
 
@@ -205,15 +240,15 @@ func (k *settingsKeeper) noteSet(p *txn.Participant, r *request) {
 	tx := &k.tx
 	switch {
 	case r.Name == "" || strings.Contains(strings.ToLower(r.Shape), "characteristics"):
-		k.notes(p).settings.unknown, tx.SettingsLast, tx.ResetAll = true, true, tx.ResetAll || r.Name == ""
+		k.changed.of(p).unknown, tx.SettingsLast, tx.ResetAll = true, true, tx.ResetAll || r.Name == ""
 		for _, other := range tx.Participants() { // RESET ALL takes the epochs too
 			other.ForgetEpochs()
 		}
 	case !r.Local:
-		k.notes(p).settings.names = append(k.notes(p).settings.names, r.Name)
+		k.changed.of(p).names = append(k.changed.of(p).names, r.Name)
 	}
 	for _, other := range tx.Participants() {
-		delete(k.notes(other).settings.wasReset, r.Name)
+		delete(k.changed.of(other).wasReset, r.Name)
 	}
 	k.define(r.Name)
 }
@@ -230,10 +265,10 @@ func (k *settingsKeeper) riskSettings(p *txn.Participant, r *request) {
 	}
 	k.tx.ChangedSettings, k.tx.SettingsLast = true, true
 	k.tx.commitsWithin = k.tx.commitsWithin || r.Commits && r.alone
-	c := &k.notes(p).settings
+	c := k.changed.of(p)
 	c.unknown, c.unread, c.opaque = true, true, c.opaque || r.Opaque
 	c.resets = c.resets || r.State.Resets || mentions(r, resetting)
-	k.notes(p).settings.note(k.settingNames(r)...)
+	k.changed.of(p).note(k.settingNames(r)...)
 	k.noteObscure(p, r)
 	forgetDeallocated(p, r)
 }
@@ -256,26 +291,24 @@ func (k *settingsKeeper) logLocalSettings(r *request) error {
 	return k.takeEnv(r.ranAt, results)
 }
 
-// learnSettings follows a statement that may have changed settings out of the router's sight.
-func (x *executor) learnSettings(r *request) error {
-	if r.State.SetsLocally {
-		return x.keeper.logLocalSettings(r)
-	}
-	tx, p := &x.tx, r.ranAt
+// learnSettings follows a statement that may have changed settings out of the router's sight. It asks for the
+// statement's other leftovers in the same pipeline, and hands their row to take.
+func (k *settingsKeeper) learnSettings(r *request, leftovers wire.Query, take func(row [][]byte) error) error {
+	tx, p := &k.tx, r.ranAt
 	p.ForgetEpochs()
 	forgetDeallocated(p, r)
-	results, err := x.tx.Exec(p, append([]wire.Query{x.keeper.settingsQuery(p), x.leftoversQuery(r), readOnlyQuery}, x.keeper.envQueries()...)...)
+	results, err := k.tx.Exec(p, append([]wire.Query{k.settingsQuery(p), leftovers, readOnlyQuery}, k.envQueries()...)...)
 	if err != nil {
 		return err
 	}
-	found, restored := x.keeper.settingsIn(p, results[0])
+	found, restored := k.settingsIn(p, results[0])
 	for name := range found {
-		if x.keeper.define(name); r.State.ComputesSetting {
-			x.notes(p).settings.note(name)
+		if k.define(name); r.State.ComputesSetting {
+			k.changed.of(p).note(name)
 		}
 	}
-	x.notes(p).settings.unread = false
-	if err := x.takeLeftovers(r, results[1].Rows[0]); err != nil {
+	k.changed.of(p).unread = false
+	if err := take(results[1].Rows[0]); err != nil {
 		return err
 	}
 	for _, q := range pool.Assignments(found, true) {
@@ -285,11 +318,11 @@ func (x *executor) learnSettings(r *request) error {
 		tx.record(logged{query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}, mode: true}, p)
 	}
 	if len(restored) > 0 {
-		if results, err = x.tx.Exec(p, append(pool.Assignments(restored, true), x.keeper.envQueries()...)...); err != nil {
+		if results, err = k.tx.Exec(p, append(pool.Assignments(restored, true), k.envQueries()...)...); err != nil {
 			return err
 		}
 	}
-	return x.keeper.takeEnv(p, results[len(results)-len(x.keeper.envQueries()):])
+	return k.takeEnv(p, results[len(results)-len(k.envQueries()):])
 }
 
 // takeEnv takes the results of envQueries.
@@ -303,10 +336,10 @@ func (k *settingsKeeper) takeEnv(p *txn.Participant, shown []wire.Result) error 
 
 // settingsQuery reads the settings that the session had, or that the participant may have changed, and whether each was set.
 func (k *settingsKeeper) settingsQuery(p *txn.Participant) wire.Query {
-	names := slices.Concat(k.notes(p).settings.names, slices.Collect(maps.Keys(k.settings.Values())), roleSettings)
+	names := slices.Concat(k.changed.of(p).names, slices.Collect(maps.Keys(k.settings.Values())), roleSettings)
 	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name,
 		false AS own`
-	if k.notes(p).settings.unknown {
+	if k.changed.of(p).unknown {
 		sql += ` UNION SELECT lower(name), true FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction\_%'
 			AND (name, setting) <> ('log_parameter_max_length', '0')` // pool.HideParameters set that, and the role may not
 	}
@@ -323,7 +356,7 @@ func (k *settingsKeeper) settingsIn(p *txn.Participant, r wire.Result) (values, 
 		if isOwnSetting(name) || value == "" && !k.settings.Has(name) && p.Conn().Knows(name) {
 			continue
 		}
-		if start, ok := k.startup[name]; ok && start != value && k.notes(p).settings.unknown && k.wasReset(p, name, value, isTrue(row[2])) {
+		if start, ok := k.startup[name]; ok && start != value && k.changed.of(p).unknown && k.wasReset(p, name, value, isTrue(row[2])) {
 			value, restored[name] = start, start
 		}
 		values[name] = value
@@ -334,57 +367,57 @@ func (k *settingsKeeper) settingsIn(p *txn.Participant, r wire.Result) (values, 
 // wasReset goes by the value for the settings whose source PostgreSQL does not list.
 func (k *settingsKeeper) wasReset(p *txn.Participant, name, value string, set bool) bool {
 	if !isCustom(name) && !slices.Contains(roleSettings, name) {
-		if c := &k.notes(p).settings; !set {
+		if c := k.changed.of(p); !set {
 			if c.wasReset == nil {
 				c.wasReset = map[string]string{}
 			}
 			c.wasReset[name] = value
 		}
-		was, ok := k.notes(p).settings.wasReset[name]
+		was, ok := k.changed.of(p).wasReset[name]
 		return ok && was == value
 	}
 	plain, _ := p.Conn().Defaults.Value(name)
-	return k.notes(p).settings.resets && value == plain
+	return k.changed.of(p).resets && value == plain
 }
 
 // keepSettings makes what a committed transaction changed the session's own. A session that cannot find that out
 // is closed, because its later statements would run under the wrong settings.
-func (s *session) keepSettings() {
-	e := s.tx.env
-	defer func() { s.keeper.setEnv(e) }()
-	if !s.tx.SettingsLast {
+func (k *settingsKeeper) keepSettings(hangUp func() error) {
+	e := k.tx.env
+	defer func() { k.setEnv(e) }()
+	if !k.tx.SettingsLast {
 		return
 	}
-	after, lasting, sources := s.settings.Values(), map[*txn.Participant]map[string]string{}, 0
+	after, lasting, sources := k.settings.Values(), map[*txn.Participant]map[string]string{}, 0
 	var last *txn.Participant
-	for _, p := range s.tx.Participants() {
+	for _, p := range k.tx.Participants() {
 		// Code that runs inside COMMIT, such as a deferred trigger, has the last word on synchronous_commit.
-		if p.Begun() && p.Writer && s.notes(p).settings.unknown && s.tx.AwaitStandbys(p) != nil {
-			_ = s.client.Close() // which tells the client that the outcome is unknown
+		if p.Begun() && p.Writer && k.changed.of(p).unknown && k.tx.AwaitStandbys(p) != nil {
+			_ = hangUp() // which tells the client that the outcome is unknown
 		}
-		s.custom.obscure = s.custom.obscure || s.notes(p).settings.obscure
-		if p.Conn() == nil || s.notes(p).settings.names == nil && !s.notes(p).settings.unknown {
+		k.custom.obscure = k.custom.obscure || k.changed.of(p).obscure
+		if p.Conn() == nil || k.changed.of(p).names == nil && !k.changed.of(p).unknown {
 			continue
 		}
-		read, results, err := s.keeper.readEnv(p.Conn(), append([]wire.Query{s.keeper.settingsQuery(p)}, s.keeper.residueQueries(p)...)...)
+		read, results, err := k.readEnv(p.Conn(), append([]wire.Query{k.settingsQuery(p)}, k.residueQueries(p)...)...)
 		if err != nil {
-			s.doomed = errSessionLost(p.Store)
+			k.doomed = errSessionLost(p.Store)
 			return
 		}
-		found, restored := s.keeper.settingsIn(p, results[0])
+		found, restored := k.settingsIn(p, results[0])
 		lasting[p] = found
-		s.keeper.takeResidue(p, results[1:])
-		s.notes(p).settings.unread = false
+		k.takeResidue(p, results[1:])
+		k.changed.of(p).unread = false
 		e, last, sources = read, p, sources+1+len(restored)
 	}
-	s.keeper.dropOverridden(lasting)
-	for _, p := range s.tx.Participants() {
-		s.keeper.noteLasting(p, lasting[p], after)
+	k.dropOverridden(lasting)
+	for _, p := range k.tx.Participants() {
+		k.noteLasting(p, lasting[p], after)
 	}
-	s.keeper.identifyRoles(after)
-	if s.settings = pool.NewSettings(after); sources > 1 { // no connection has all the changes
-		if merged, err := s.keeper.envOn(last.Conn()); err != nil {
-			s.doomed = errSessionLost(last.Store)
+	k.identifyRoles(after)
+	if k.settings = pool.NewSettings(after); sources > 1 { // no connection has all the changes
+		if merged, err := k.envOn(last.Conn()); err != nil {
+			k.doomed = errSessionLost(last.Store)
 		} else {
 			e = merged
 		}
@@ -412,7 +445,7 @@ func (k *settingsKeeper) noteLasting(p *txn.Participant, found, after map[string
 		_, atStart := k.startup[name]
 		switch {
 		case had && old == value, !had && namesRole && value == plain:
-		case old == pool.Defined && value == "" && !slices.Contains(k.notes(p).settings.names, name):
+		case old == pool.Defined && value == "" && !slices.Contains(k.changed.of(p).names, name):
 		case namesRole && value == plain && !atStart: // so that it shares connections with sessions that never left it
 			delete(after, name)
 		default:
@@ -435,7 +468,49 @@ func (k *settingsKeeper) settle(p *txn.Participant) {
 		}
 		k.takeResidue(p, results)
 	}
-	if k.notes(p).settings.spoilt {
+	if k.changed.of(p).spoilt {
 		p.Conn().Close()
 	}
+}
+
+// adoptSettings makes values the session's settings, outside a transaction. The store judges them even if the connection
+// has them already, as it may have taken them under rights that have been revoked.
+func (k *settingsKeeper) adoptSettings(values map[string]string) error {
+	if k.settings != nil { // DISCARD ALL leaves them defined
+		for _, name := range k.settings.Custom() {
+			if _, kept := values[name]; !kept && !strings.HasPrefix(name, pool.StartsWith) {
+				values[name] = pool.Defined
+			}
+		}
+	}
+	k.identifyRoles(values)
+	settings := pool.NewSettings(values)
+	return k.tx.WithRetries(func() error {
+		conn, err := k.pools.Get(k.tx.Context(), k.tracker.AnyStore(), k.login, settings, pool.Alone)
+		if err != nil {
+			return err
+		}
+		defer conn.Release()
+		k.defaults, k.settings = cmp.Or(k.defaults, conn.Defaults), settings
+		if err := k.keepDefaults(conn); err != nil {
+			return err
+		}
+		var e *env
+		if slices.ContainsFunc(roleSettings, k.settings.Has) { // under which the others could not be set
+			e, err = k.envOn(conn)
+		} else {
+			e, _, err = k.readEnv(conn, pool.Assignments(values, true)...)
+		}
+		if err == nil {
+			k.setEnv(e)
+		}
+		return err
+	})
+}
+
+// riskCascade comes before a foreign key's action that may change settings.
+func (k *settingsKeeper) riskCascade(p *txn.Participant, action *analyze.Plan) {
+	c := k.changed.of(p)
+	k.tx.ChangedSettings, k.tx.SettingsLast, c.unknown, c.unread, c.opaque = true, true, true, true, c.opaque || action.Opaque
+	c.note(slices.Concat(action.Settings, k.tx.View.Catalog.Settings)...)
 }

@@ -7,6 +7,7 @@ import (
 	"cleave/internal/router/strategy"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
 
 // A client may store an id in another store while the transaction that drew it is still open. On one PostgreSQL that commit would make
@@ -40,75 +41,70 @@ func showsRows(plan *analyze.Plan) bool {
 	return false
 }
 
-// dispatchInside is dispatch for a statement that is not a whole transaction.
-func (s *session) dispatchInside(r *request) (string, error) {
-	start, shifts := s.out.Mark(), s.deferral.hasHoles()
-	tag, err := s.dispatchOnce(r)
-	if s.tx.state == noTransaction || r.convoy != nil { // see runWrites and convoyFor
-		return tag, err
-	}
-	if s.tx.unkept.note(r.Plan); err != nil || !showsRows(r.Plan) && !s.attempt.told {
-		return tag, err
-	}
-	if err = s.keepDraws(); err == nil {
-		return tag, nil
-	}
-	if !shifts {
-		s.out.RetractRows(start)
-	}
-	return "", err
-}
-
 // keepingDraws does the same for each read of a cursor or a portal, whose query draws as it goes. Source is nil if a function has opened it.
-func (s *session) keepingDraws(source *analyze.Plan, more func() (string, error)) func() (string, error) {
+func (seq *sequences) keepingDraws(source *analyze.Plan, more func() (string, error)) func() (string, error) {
 	return func() (string, error) {
-		start := s.out.Mark()
-		s.tx.unkept.note(cmp.Or(source, anyDraw))
+		start := seq.out.Mark()
+		seq.unkept.note(cmp.Or(source, anyDraw))
 		tag, err := more()
 		if err != nil {
 			return "", err
 		}
-		if err = s.keepDraws(); err != nil {
-			s.out.RetractRows(start)
+		if err = seq.keepDraws(); err != nil {
+			seq.out.RetractRows(start)
 		}
 		return tag, err
 	}
 }
 
-// keepDraws is the same for the steps before end. If it fails, so has the first.
-func (w *writes) keepDraws(end int) error {
-	for _, st := range w.steps {
-		w.s.tx.unkept.note(st.Plan)
-	}
-	if !w.s.attempt.told && !slices.ContainsFunc(w.steps[:end], func(st *step) bool { return showsRows(st.Plan) }) {
-		return nil
-	}
-	return w.s.keepDraws()
-}
-
-func (s *session) keepDraws() error {
-	u := &s.tx.unkept
+func (seq *sequences) keepDraws() error {
+	u := &seq.unkept
 	if !u.any() {
 		return nil
 	}
-	for at, run := range s.shownDraws() {
+	for at, run := range seq.shownDraws() {
 		var names []string
 		for _, sequence := range u.sequences {
-			if s.tx.View.Place(sequence.Group).Store == at {
+			if seq.tx.View.Place(sequence.Group).Store == at {
 				names = append(names, sequence.Qualified)
 			}
 		}
-		if u.unseen || s.tx.ChangedSchema {
+		if u.unseen || seq.tx.ChangedSchema {
 			names = nil
 		} else if names == nil {
 			continue
 		}
-		if err := s.tx.KeepDrawsOf(at, run, names); err != nil {
+		if err := seq.tx.KeepDrawsOf(at, run, names); err != nil {
 			return err
 		}
 	}
-	if !s.deferral.has(func(item *deferred) bool { return item.rides || hidesIDs(item) }) { // which have yet to draw
+	if !seq.deferral.willDraw() {
 		*u = unkept{}
 	}
 	return nil
 }
+
+// shownDraws returns the stores whose ids the client may have seen, and could store in another, each with its server's run.
+func (seq *sequences) shownDraws() map[*store.Store]int64 {
+	if seq.tx.View == nil || len(seq.tx.View.Seeded) < 2 {
+		return nil
+	}
+	runs := map[*store.Store]int64{}
+	for _, p := range seq.tx.Participants() {
+		if p.MayHaveDrawn() && p.Conn() != nil && !p.Lost() {
+			runs[p.Store] = p.Conn().Primary.Run()
+		}
+	}
+	for _, at := range seq.stores.All() {
+		if run := seq.deferral.drewOn(at); run != 0 {
+			runs[at] = run
+		}
+	}
+	return runs
+}
+
+// noteUnkept records what a statement may draw.
+func (seq *sequences) noteUnkept(plan *analyze.Plan) { seq.unkept.note(plan) }
+
+// hasUnkept says whether the transaction has drawn since it was last shown a row.
+func (seq *sequences) hasUnkept() bool { return seq.unkept.any() }

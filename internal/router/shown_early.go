@@ -20,36 +20,36 @@ const drawingFlushAt = 256 << 10
 
 // drawing holds back the answer of a statement that is running, each time until the draws so far are safe.
 type drawing struct {
-	s      *session
+	s      *sequences
 	at     *txn.Participant
 	unsent reply.Mark // where its part of the output begins
 	told   bool       // that has a notice
 	lost   error      // says that the draws are; the rest of the answer is then dropped
 }
 
-func (s *session) mayShowIDs() bool { return s.tx.unkept.any() && len(s.shownDraws()) > 0 }
+func (seq *sequences) mayShowIDs() bool { return seq.unkept.any() && len(seq.shownDraws()) > 0 }
 
 // beginDrawing returns nil if the transaction has no draws to wait for.
-func (s *session) beginDrawing(p *txn.Participant) *drawing {
-	if !s.mayShowIDs() {
+func (seq *sequences) beginDrawing(p *txn.Participant) *drawing {
+	if !seq.mayShowIDs() {
 		return nil
 	}
-	d := &drawing{s: s, at: p, unsent: s.out.Mark()}
-	s.out.Safe = d.keep
+	d := &drawing{s: seq, at: p, unsent: seq.out.Mark()}
+	seq.out.Safe = d.keep
 	return d
 }
 
 // keep gives up the connection of a lone statement whose draws are lost, so that it runs again. One that has a session's state is
 // spared, unless the statement commits by itself. So is any other transaction's, which may be to a healthy store.
 func (d *drawing) keep() bool {
-	pending := d.s.tx.unkept
+	pending := d.s.unkept
 	if d.lost == nil {
 		d.lost = d.s.keepDraws()
 	}
 	if d.lost != nil && d.s.tx.Alone && (!d.at.Conn().Pinned() || !d.at.Begun()) {
 		d.at.Conn().Close()
 	}
-	d.s.tx.unkept = pending // it goes on drawing
+	d.s.unkept = pending // it goes on drawing
 	return d.lost == nil
 }
 
@@ -94,11 +94,17 @@ func (d *drawing) end(err error) error {
 }
 
 // concealLostIDs returns once the ids that an error's text may have are safe. If they never will be, it leaves only the error's code.
-func (s *session) concealLostIDs(err error) error {
+func (seq *sequences) concealLostIDs(err error) error {
 	e, ok := errors.AsType[*pgconn.PgError](err)
 	raised := ok && e.Routine == "exec_stmt_raise" && !strings.Contains(e.Where, "function cleave.") // with whatever code its author chose
-	if !ok || !raised && !sqlstate.IsRefusal(err) || s.keepDraws() == nil {
+	if !ok || !raised && !sqlstate.IsRefusal(err) || seq.keepDraws() == nil {
 		return err
 	}
 	return sqlstate.Errorf(e.Code, "the text of this error is withheld, because a store has lost the primary that gave the transaction its ids")
 }
+
+// noteNotice follows a notice that has been added to the output.
+func (d *drawing) noteNotice() { d.told = true }
+
+// flushed follows a flush that did not wait for the draws.
+func (d *drawing) flushed() { d.unsent = d.s.out.Mark() }

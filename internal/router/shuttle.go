@@ -38,7 +38,7 @@ type passenger struct {
 // rows themselves.
 func (d *deferral) ride(at *store.Store, queries ...wire.Query) *passenger {
 	for start := time.Now(); ; {
-		settings, err := d.rehearsalSettings()
+		settings, err := d.keeper.rehearsalSettings()
 		if err != nil {
 			return &passenger{err: err}
 		}
@@ -51,7 +51,7 @@ func (d *deferral) ride(at *store.Store, queries ...wire.Query) *passenger {
 		if sh.Do(me, func(aboard []*passenger) { d.sendShuttle(at, settings, aboard) }); sh.Idle() {
 			d.hot.shuttles.CompareAndDelete(key, sh)
 		}
-		if me.err == nil && d.noteDefaults(me.defaults) {
+		if me.err == nil && d.keeper.noteDefaults(me.defaults) {
 			continue
 		}
 		if sqlstate.Of(me.err) != sqlstate.LockNotAvailable && !wire.IsStalePlan(me.err) || !d.mayOutwait(start) {

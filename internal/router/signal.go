@@ -28,32 +28,6 @@ const (
 	signalNote = "CL020" // see cleave.signal
 )
 
-var errTerminated = sqlstate.Errorf(sqlstate.AdminShutdown, "terminating connection due to administrator command")
-
-// signalled returns the connection whose process id the client knows, if it knows one.
-func (s *sessionState) signalled() *pool.Conn {
-	if !s.pins.toldPID {
-		return nil
-	}
-	return s.pinned[s.stores.First()]
-}
-
-// probe finds out whether the session's process has been ended.
-func (s *sessionState) probe(conn *pool.Conn) error {
-	if _, err := conn.Exec(context.Background()); err != nil {
-		return s.terminated(conn)
-	}
-	s.keepAwake(conn)
-	return nil
-}
-
-func (s *sessionState) terminated(conn *pool.Conn) error {
-	if s.doomed = errTerminated; conn.Primary.Context().Err() != nil {
-		s.doomed = errSessionLost(s.stores.First())
-	}
-	return s.doomed
-}
-
 // sleeper is the sink of cleave.await_signal, and is closed once that is ready.
 type sleeper chan struct{}
 
@@ -65,11 +39,11 @@ func (s sleeper) Notice(n *pgconn.Notice) {
 }
 
 // hearingSignals runs work, which must not use conn, and interrupts it if a signal reaches conn.
-func (s *sessionState) hearingSignals(conn *pool.Conn, work func() (string, error)) (string, error) {
+func (x *executor) hearingSignals(conn *pool.Conn, work func() (string, error)) (string, error) {
 	asleep, finished, awake := make(sleeper), make(chan struct{}), make(chan struct{})
-	s.tx.Claim(conn)
+	x.tx.Claim(conn)
 	inside := conn.TxStatus == 'T'
-	if inside && !s.tx.Queried { // as in a LOCK ahead of the transaction's snapshot, which the sleep would take
+	if inside && !x.tx.Queried { // as in a LOCK ahead of the transaction's snapshot, which the sleep would take
 		return work()
 	} else if inside {
 		conn.QueueSilent(&wire.Query{SQL: `SAVEPOINT cleave_signal`})
@@ -83,7 +57,7 @@ func (s *sessionState) hearingSignals(conn *pool.Conn, work func() (string, erro
 		select {
 		case <-finished:
 		default:
-			s.tx.Interrupt(errCanceled)
+			x.tx.Interrupt(errCanceled)
 		}
 	}()
 	tag, err := "", error(errCanceled)
@@ -100,8 +74,8 @@ func (s *sessionState) hearingSignals(conn *pool.Conn, work func() (string, erro
 			conn.Close()
 		}
 	}
-	if s.keepAwake(conn); conn.Lost() != nil {
-		ended := s.terminated(conn)
+	if x.keepAwake(conn); conn.Lost() != nil {
+		ended := x.terminated(conn)
 		if sqlstate.Of(err) == sqlstate.Canceled {
 			err = ended
 		}
@@ -111,7 +85,7 @@ func (s *sessionState) hearingSignals(conn *pool.Conn, work func() (string, erro
 
 // listener is hearingSignals for work in several stores at once, which may need the connection itself. That sleeps whenever only others work.
 type listener struct {
-	session *sessionState
+	session *executor
 	conn    *pool.Conn
 
 	mu            sync.Mutex
@@ -167,17 +141,17 @@ func (l *listener) sleep() {
 
 // awaitingStores comes before a wait of the router's own, which uses no connection, and returns what takes that wait's error.
 // Most are over at once, so the sleep begins only after a moment.
-func (s *sessionState) awaitingStores() (done func(error) error) {
-	conn := s.signalled()
+func (x *executor) awaitingStores() (done func(error) error) {
+	conn := x.signalled()
 	if conn == nil {
 		return func(err error) error { return err }
 	}
-	l, sleeping := &listener{session: s, conn: conn}, make(chan func(), 1)
+	l, sleeping := &listener{session: x, conn: conn}, make(chan func(), 1)
 	timer := time.AfterFunc(sleepAfter, func() { sleeping <- l.use(1) })
 	return func(err error) error {
 		if !timer.Stop() {
 			(<-sleeping)()
-			err = cmp.Or(err, s.tx.Interruption())
+			err = cmp.Or(err, x.tx.Interruption())
 		}
 		return l.explain(err)
 	}
@@ -212,21 +186,21 @@ func wake(conn *pool.Conn, awake <-chan struct{}) {
 }
 
 // sendSignals makes the calls that a statement has left to the router, as their processes are sessions or in other stores.
-func (s *sessionState) sendSignals() error {
-	notes := s.tx.signals
-	s.tx.signals = nil
+func (x *executor) sendSignals() error {
+	notes := x.signals
+	x.signals = nil
 	for _, note := range notes {
 		var terminate bool
 		var pid, timeout int
-		stores := s.stores.All()
+		stores := x.stores.All()
 		_, malformed := fmt.Sscan(note, &terminate, &pid, &timeout)
 		var err error
 		switch {
 		case malformed != nil || pid < 0:
 		case pid&sessionPID != 0:
-			err = s.signalSession(uint32(pid), terminate)
+			err = x.client.signalSession(uint32(pid), terminate)
 		case pid>>overlay.PIDBits < len(stores):
-			_, err = s.tx.Exec(s.tx.Participant(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
+			_, err = x.tx.Exec(x.tx.Participant(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
 				strconv.FormatBool(terminate), strconv.Itoa(pid%(1<<overlay.PIDBits)), strconv.Itoa(timeout)))
 		}
 		if err != nil {

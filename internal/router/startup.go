@@ -23,7 +23,6 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/order"
-	"cleave/internal/store/pool"
 )
 
 const (
@@ -35,7 +34,7 @@ const (
 	gssRequest    = 80877104
 )
 
-func (r *Router) serveClient(conn net.Conn) {
+func (r *server) serveClient(conn net.Conn) {
 	s, leave := newSession(r, conn), func() {}
 	defer func() { leave() }()
 	defer s.close()
@@ -45,7 +44,7 @@ func (r *Router) serveClient(conn net.Conn) {
 		}
 	}()
 	_ = conn.SetDeadline(time.Now().Add(startupTimeout))
-	err := s.start(&leave)
+	err := s.logIn(&leave)
 	if err == nil {
 		_ = conn.SetDeadline(time.Time{})
 		err = s.serve()
@@ -61,8 +60,8 @@ func (r *Router) serveClient(conn net.Conn) {
 	}
 }
 
-// start runs the start-up phase, and sets what must follow the session. It returns io.EOF if the connection has served its purpose.
-func (s *session) start(leave *func()) error {
+// logIn runs the start-up phase, and sets what must follow the session. It returns io.EOF if the connection has served its purpose.
+func (s *session) logIn(leave *func()) error {
 	params, err := s.readStartup()
 	if err != nil {
 		return err
@@ -182,7 +181,7 @@ var (
 
 // startupSettings returns the settings in a start-up message, those in its "options" included.
 func startupSettings(params map[string]string) (map[string]string, error) {
-	settings := map[string]string{}
+	given := map[string]string{}
 	for _, word := range optionWord.FindAllString(params["options"], -1) {
 		if word == "-c" {
 			continue
@@ -191,13 +190,13 @@ func startupSettings(params map[string]string) (map[string]string, error) {
 		if !ok {
 			return nil, sqlstate.Errorf(sqlstate.SyntaxError, "invalid command-line argument for server process: %s", word)
 		}
-		settings[strings.ToLower(strings.ReplaceAll(name, "-", "_"))] = escaped.ReplaceAllString(value, "$1")
+		given[strings.ToLower(strings.ReplaceAll(name, "-", "_"))] = escaped.ReplaceAllString(value, "$1")
 	}
-	maps.Copy(settings, params)
+	maps.Copy(given, params)
 	for _, name := range []string{"user", "database", "options"} {
-		delete(settings, name)
+		delete(given, name)
 	}
-	for name := range settings {
+	for name := range given {
 		if name == "replication" {
 			return nil, sqlstate.Errorf(sqlstate.Unsupported, "a router takes no replication connections; connect to a store")
 		}
@@ -205,7 +204,7 @@ func startupSettings(params map[string]string) (map[string]string, error) {
 			return nil, errPrivate
 		}
 	}
-	return settings, nil
+	return given, nil
 }
 
 func (s *session) authenticate(user string) (account, error) {
@@ -328,39 +327,4 @@ func (s *session) readAccount(ctx context.Context, user string) (role account, e
 		return err
 	})
 	return role, err
-}
-
-// adoptSettings makes values the session's settings, outside a transaction. The store judges them even if the connection
-// has them already, as it may have taken them under rights that have been revoked.
-func (k *settingsKeeper) adoptSettings(values map[string]string) error {
-	if k.settings != nil { // DISCARD ALL leaves them defined
-		for _, name := range k.settings.Custom() {
-			if _, kept := values[name]; !kept && !strings.HasPrefix(name, pool.StartsWith) {
-				values[name] = pool.Defined
-			}
-		}
-	}
-	k.identifyRoles(values)
-	settings := pool.NewSettings(values)
-	return k.tx.WithRetries(func() error {
-		conn, err := k.pools.Get(k.tx.Context(), k.tracker.AnyStore(), k.login, settings, pool.Alone)
-		if err != nil {
-			return err
-		}
-		defer conn.Release()
-		k.defaults, k.settings = cmp.Or(k.defaults, conn.Defaults), settings
-		if err := k.keepDefaults(conn); err != nil {
-			return err
-		}
-		var e *env
-		if slices.ContainsFunc(roleSettings, k.settings.Has) { // under which the others could not be set
-			e, err = k.envOn(conn)
-		} else {
-			e, _, err = k.readEnv(conn, pool.Assignments(values, true)...)
-		}
-		if err == nil {
-			k.setEnv(e)
-		}
-		return err
-	})
 }

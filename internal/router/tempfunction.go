@@ -15,52 +15,6 @@ import (
 
 // A function in pg_temp is created in the store that has its tables, and is in no catalog but the session's.
 
-// tempFunction is the last that the session has created by its name. It may since have been dropped or rolled back.
-type tempFunction struct {
-	*catalog.Function
-	store *store.Store
-}
-
-// tempFunctionsIn returns those that a statement names.
-func (s *sessionState) tempFunctionsIn(st analyze.Statement) (named []tempFunction, tree *pg.Node) {
-	if len(s.pins.functions) == 0 || !strings.Contains(strings.ToLower(st.SQL), "pg_temp") {
-		return nil, nil
-	}
-	tree, _ = st.Tree() // it has been parsed before
-	for _, name := range analyze.TemporaryNames(tree) {
-		if f, ok := s.pins.functions[name]; ok {
-			named = append(named, f)
-		}
-	}
-	return named, tree
-}
-
-// refuseTemporarySetters refuses a temporary view, or a trigger on a temporary table, whose function changes settings. They are in
-// no catalog, so no plan would show that, and the other stores would miss the change.
-func (s *sessionState) refuseTemporarySetters(r *request) error {
-	if r.Kind != analyze.DDL || !r.Temp && !s.usesTemporary(r.Plan) || len(s.tx.View.Seeded) < 2 {
-		return nil
-	}
-	tree, _ := r.Tree() // it has been parsed before
-	names := [][]*pg.Node{tree.GetCreateTrigStmt().GetFuncname()}
-	if tree.GetViewStmt() != nil {
-		for _, call := range analyze.Find[*pg.FuncCall](tree) {
-			names = append(names, call.Funcname)
-		}
-	}
-	for _, parts := range names {
-		schema, name := analyze.SplitName(parts)
-		for _, f := range s.tx.View.Catalog.Functions(r.Path, schema, name) {
-			if does := s.tx.View.Analyzer.Routine(f, r.Path); does.State.SetsSetting || does.State.HidesSetting || does.SessionState && does.Settings != nil {
-				e := sqlstate.Errorf(sqlstate.Unsupported, "a temporary relation cannot call %s, since other stores would miss the settings that it changes", name)
-				e.Hint = "Call it in a statement's own text."
-				return e
-			}
-		}
-	}
-	return nil
-}
-
 // planTempCalls gives a statement the tables of the temporary functions that it calls.
 func (d *ddl) planTempCalls(r *request) error {
 	named, tree := d.tempFunctionsIn(r.Statement)
@@ -108,12 +62,10 @@ func (d *ddl) changeTempFunction(r *request) (tag string, done bool, err error) 
 		at = named[0].store
 	}
 	p := d.tx.Participant(at)
-	p.MustDecide, d.pins.changed = true, true
+	p.MustDecide = true
+	d.doubtPins()
 	if tag, err = d.executor.runAt(p, r); err == nil && created != nil {
-		if d.pins.functions == nil {
-			d.pins.functions = map[string]tempFunction{}
-		}
-		d.pins.functions[created.Name] = tempFunction{created, at}
+		d.keepTempFunction(created, at)
 	}
 	return tag, true, err
 }
@@ -132,15 +84,15 @@ func (d *ddl) homeOfTemp(r *request, tree *pg.Node, f *catalog.Function) (*store
 	if len(homes) == 1 && len(slices.Concat(plan.Reads, plan.Writes, plan.Locks, plan.Sequences)) > 0 {
 		at = homes[0]
 	}
-	earlier, ok := d.pins.functions[f.Name]
-	if !ok || earlier.store == at || d.pinned[earlier.store] == nil {
+	earlier := d.homeOfTempFunction(f.Name)
+	if earlier == nil || earlier == at || d.pinned[earlier] == nil {
 		return at, nil
 	}
 	// Functions of one name stay together, so that PostgreSQL can replace one or choose among them.
-	results, err := d.tx.Exec(d.tx.Participant(earlier.store), wire.Text(
+	results, err := d.tx.Exec(d.tx.Participant(earlier), wire.Text(
 		`SELECT FROM pg_catalog.pg_proc WHERE pronamespace = pg_catalog.pg_my_temp_schema() AND proname = $1`, f.Name))
 	if err == nil && len(results[0].Rows) > 0 {
-		at = earlier.store
+		at = earlier
 	}
 	return at, err
 }

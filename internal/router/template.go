@@ -80,35 +80,6 @@ type scriptKey struct {
 	own    string // if it works on the transaction's own rows: how many each table has
 }
 
-// lazy is a value that one session works out while the others wait. In a rush, all who did not would queue for the hot row.
-type lazy[T any] struct {
-	value atomic.Pointer[T]
-	once  sync.Once
-	turn  chan struct{}
-}
-
-var errNotMyTurn = errors.New("another session is slow to work it out")
-
-func (l *lazy[T]) get(work func() (T, error)) (value T, err error) {
-	if known := l.value.Load(); known != nil {
-		return *known, nil
-	}
-	l.once.Do(func() { l.turn = make(chan struct{}, 1) })
-	select {
-	case l.turn <- struct{}{}:
-		defer func() { <-l.turn }()
-	case <-time.After(definitionWait): // the other session may be waiting for a schema change that waits for this one
-		return value, errNotMyTurn
-	}
-	if known := l.value.Load(); known != nil {
-		return *known, nil
-	}
-	if value, err = work(); err == nil {
-		l.value.Store(&value)
-	}
-	return value, err
-}
-
 // variants are the templates of one plan. Each new one makes a new list.
 type variants []*template
 
@@ -186,7 +157,7 @@ const (
 
 func (d *deferral) writeScript(t *template, at *store.Store, write func(*script) error) (sc *script, err error) {
 	if t.Table != nil {
-		d.foreseeDefinition(t.Table, at)
+		d.hot.foreseeDefinition(t.Table, at)
 	}
 	sc = &script{}
 	if sc.described, err = d.describeFor(t, at, t.SQL, t.declared); err != nil {
@@ -216,7 +187,7 @@ func (d *deferral) describeFor(t *template, at *store.Store, sql string, oids []
 // describeElsewhere describes a statement on a connection like those of rehearsals.
 func (d *deferral) describeElsewhere(at *store.Store, sql string, oids []uint32) (*described, error) {
 	told := &description{params: []byte{0, 0}}
-	settings, err := d.rehearsalSettings()
+	settings, err := d.keeper.rehearsalSettings()
 	if err != nil {
 		return nil, err
 	}
@@ -233,7 +204,7 @@ func (d *deferral) describeElsewhere(at *store.Store, sql string, oids []uint32)
 // scriptOfWrite returns the script of an insert or an update.
 func (d *deferral) scriptOfWrite(t *template, at *store.Store) (*script, shape.Obstacle) {
 	return d.script(t, at, "", func(sc *script) error {
-		table, err := d.definition(t.Table, at)
+		table, err := d.hot.definition(t.Table, at)
 		if err != nil {
 			return err
 		}
@@ -266,7 +237,7 @@ func (d *deferral) scriptOfWrite(t *template, at *store.Store) (*script, shape.O
 func (d *deferral) checkFold(t *template, at *store.Store, spec *shape.Spec) error {
 	sql := batch.FoldSQL(spec)
 	_, err := t.ask(sql, func() (*described, error) {
-		return nil, d.consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
+		return nil, d.hot.consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
 			_, err := conn.Conn().PgConn().Prepare(ctx, "", sql, nil)
 			return err
 		})

@@ -3,23 +3,10 @@ package router
 import (
 	"cleave/internal/hot/shape"
 	"cleave/internal/move/traffic"
-	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 )
 
 // This file tells `cleave check` what a split would cut through, and how statements get hot rows.
-
-func (s *sessionState) recordStatement(r *request) {
-	s.traffic.Statement(&s.tx.uses, s.application(), r.Plan, s.pins.temporary)
-	if !r.alone && s.tx.isLate() {
-		s.tx.uses.Ran(r.Plan, string(r.hot.obstacle))
-	}
-}
-
-func (s *session) recordCommit() {
-	s.failures.Committed()
-	s.traffic.Committed(&s.tx.uses, s.application(), s.tx.Isolation == txn.Serializable, s.deferral.queue.Held())
-}
 
 // recordHolder notes that a statement takes a hot table's rows for its transaction, because of the one under way.
 func (d *deferral) recordHolder(statement *analyze.Plan, table string, reason shape.Obstacle) {
@@ -49,11 +36,4 @@ func (d *deferral) recordBatched(late bool) {
 			d.tx.uses.Takes(t)
 		}
 	}
-}
-
-func (s *sessionState) application() string {
-	if name := s.env.reported["application_name"]; name != "" {
-		return name
-	}
-	return s.login.User
 }

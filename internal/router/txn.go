@@ -10,111 +10,10 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
-	"cleave/internal/move/traffic"
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
-	"cleave/internal/store"
 )
-
-type txState int
-
-const (
-	noTransaction txState = iota
-	implicit              // ends with the client's Sync or query string
-	explicit
-)
-
-// transaction is a client's transaction: the stores' side of it, and what its client and the router's mechanisms have made of it.
-type transaction struct {
-	*txn.Tx
-	block
-	notes []notes // by the index of the participant's store
-}
-
-// block is cleared when a transaction ends.
-type block struct {
-	state  txState
-	failed bool
-	env    *env // the session's, before the transaction
-
-	// log is what a store must run after BEGIN to catch up: settings and open savepoints, in order.
-	log  []logged
-	last *txn.Participant // where the last statement ran
-
-	lostSavepoints []string // that went with a participant's connection, which has failed the transaction for good
-
-	unkept   unkept
-	fallback *modes // what an error takes it back to, if not the session's defaults
-
-	gives []string // see giveBodies
-
-	lastSavepoint int
-	commitsWithin bool              // a procedure may have committed changes to settings
-	selectedID    bool              // its client may know its id
-	timed         bool              // it may have set transaction_timeout
-	deadline      time.Time         // when that runs out, if the router times it
-	shown         map[string]string // the values of the local settings that a store has answered, as far as they are known
-	analyzer      *analyze.Cache    // of the schema as it has changed it, once a statement has needed that
-	uses          traffic.Transaction
-	cursorAt      *store.Store // has the cursor that a statement passes to a function
-	signals       []string     // that a statement has left to the router
-}
-
-// modes are what AND CHAIN carries over.
-type modes struct {
-	begin, isolation string
-	set              []logged
-}
-
-// modes leaves out those that were set under a savepoint, unless the transaction commits.
-func (tx *transaction) modes(commits bool) *modes {
-	log := tx.log
-	if at := tx.savepoints(); at != nil && !commits {
-		log = log[:at[0]]
-	}
-	return &modes{tx.Begin, tx.Isolation, slices.DeleteFunc(slices.Clone(log), func(l logged) bool { return !l.mode })}
-}
-
-type logged struct {
-	query        wire.Query
-	savepoint    string        // if it makes one
-	number       int           // of that savepoint
-	env          *env          // the session's, at that savepoint
-	subscription *subscription // in place of a query
-	locals       []string      // the settings that it gives values until the transaction ends, if it does no more
-	value        *string       // of the one, if the router has answered it
-	mode         bool          // it is a SET TRANSACTION, which AND CHAIN carries over
-	told         bool          // by tellBuiltIns
-	origin       *setter       // if it may change settings for longer than the transaction
-}
-
-func (tx *transaction) status() byte {
-	switch {
-	case tx.failed:
-		return 'E'
-	case tx.state != noTransaction:
-		return 'T'
-	}
-	return 'I'
-}
-
-// record logs a statement, and has the participants other than ranAt run it before their next one.
-func (tx *transaction) record(l logged, ranAt *txn.Participant) {
-	tx.log, tx.shown = append(tx.log, l), nil
-	tx.Owe(l.query, ranAt)
-}
-
-// plain returns a statement without parameters, for keeping.
-func (r *request) plain() wire.Query { return wire.Query{SQL: r.SQL, Once: true} }
-
-func (s *sessionState) beginImplicit() {
-	if tx := &s.tx; tx.state == noTransaction {
-		tx.state, tx.Started, tx.Begin, tx.Isolation, tx.env = implicit, time.Now(), "BEGIN", s.env.isolation, s.env
-		s.startTimer()
-	}
-}
 
 func (s *session) begin(r *request) (string, error) {
 	tx, tag := &s.tx, "BEGIN"
@@ -184,17 +83,6 @@ func (s *session) setConstraints(r *request) (string, error) {
 	return "SET CONSTRAINTS", s.keys.constraintsSet(r)
 }
 
-// runEverywhere runs a statement, which may fire deferred triggers, in the participants that have begun, and logs it for those that will.
-func (s *sessionState) runEverywhere(l logged) error {
-	for _, p := range s.tx.Begun() {
-		if _, err := s.tx.Exec(p, append([]wire.Query{l.query}, hideToken...)...); err != nil {
-			return err
-		}
-	}
-	s.tx.log = append(s.tx.log, l)
-	return nil
-}
-
 // end handles COMMIT and ROLLBACK.
 func (s *session) end(r *request) (tag string, err error) {
 	tx := &s.tx
@@ -214,8 +102,9 @@ func (s *session) end(r *request) (tag string, err error) {
 	}
 	if commits {
 		fallback := tx.fallback
-		s.deferral.outputCut = false
-		if tag, err = "COMMIT", s.commit(); s.deferral.outputCut { // the client sees an earlier statement fail
+		var cut bool
+		tag = "COMMIT"
+		if cut, err = s.deferral.cutsOutput(s.commit); cut { // the client sees an earlier statement fail
 			s.beginBlock(fallback)
 			tx.failed = true
 		}

@@ -31,8 +31,8 @@ func (d *deferral) makeWay(r *request) error {
 			d.standByAnswers()
 		}
 		return nil
-	case r.hot.obstacle != "" && r.hot.obstacle != errNotOwn: // which is the root cause
-		reason = "a later statement cannot be deferred: " + r.hot.obstacle
+	case d.use.obstacle != "" && d.use.obstacle != errNotOwn: // which is the root cause
+		reason = "a later statement cannot be deferred: " + d.use.obstacle
 	}
 	if err := d.approachTurn(r); err != nil {
 		return err

@@ -1,8 +1,6 @@
 package router
 
 import (
-	"slices"
-
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
@@ -34,9 +32,7 @@ func (x *executor) queueUnseen(p *txn.Participant, r *request) {
 			x.sequences.miss(action.Plan)
 		}
 		if action.SessionState { // the commit reads back what has lasted
-			c := &x.notes(x.tx.Participant(at)).settings
-			x.tx.ChangedSettings, x.tx.SettingsLast, c.unknown, c.unread, c.opaque = true, true, true, true, c.opaque || action.Opaque
-			x.notes(x.tx.Participant(at)).settings.note(slices.Concat(action.Settings, x.tx.View.Catalog.Settings)...)
+			x.keeper.riskCascade(x.tx.Participant(at), action.Plan)
 		}
 	}
 }

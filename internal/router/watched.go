@@ -50,15 +50,9 @@ func (x *executor) toWatch(at *store.Store, state *store.State, r *request) (tab
 	return tables
 }
 
-// watch is what one run of a statement relies on.
-type watch struct {
-	state  *store.State // by which its tables were marked; nil if it needs none in any state
-	tables []string
-}
-
 // watching runs a statement in the store that evaluates it, under the marks that it needs.
 func (x *executor) watching(p *txn.Participant, r *request, run func() (string, error)) (string, error) {
-	if r.watch = (watch{}); !x.mayNeedWatch(r) {
+	if !x.mayNeedWatch(r) {
 		tag, err := run()
 		return tag, x.tx.ConfirmSnapshot(p, err)
 	}
@@ -67,17 +61,17 @@ func (x *executor) watching(p *txn.Participant, r *request, run func() (string, 
 		if err != nil {
 			return "", err
 		}
-		r.watch = watch{g.State, x.toWatch(p.Store, g.State, r)}
-		if err := x.tx.MarkWatched(p, g.State, r.watch.tables); err != nil {
+		w := watch{g.State, x.toWatch(p.Store, g.State, r)}
+		if err := x.tx.MarkWatched(p, g.State, w.tables); err != nil {
 			return "", err
 		}
-		if len(r.watch.tables) > 0 && p.Store.Last().State.Version != g.State.Version {
+		if len(w.tables) > 0 && p.Store.Last().State.Version != g.State.Version {
 			continue // the store would take those marks for news
 		}
-		stop := x.tx.KeepWatched(p.Store, r.watch.tables)
+		stop := x.tx.KeepWatched(p.Store, w.tables)
 		tag, err := run()
 		stop()
-		if r.Commits || err != nil && sqlstate.Of(err) != sqlstate.ForeignKeyViolation || x.stillWatched(p.Store, r) {
+		if r.Commits || err != nil && sqlstate.Of(err) != sqlstate.ForeignKeyViolation || x.stillWatched(p.Store, r, w) {
 			return tag, err
 		}
 		p.RetireBarrier()
@@ -93,10 +87,16 @@ func (x *executor) watching(p *txn.Participant, r *request, run func() (string, 
 
 // stillWatched says whether the marks that a statement has run under were enough. A table is not written by a decided
 // transaction before its mark shows in every lease that runs.
-func (x *executor) stillWatched(at *store.Store, r *request) bool {
+func (x *executor) stillWatched(at *store.Store, r *request, w watch) bool {
 	g, err := at.AwaitBriefly(x.tx.Context())
-	return err == nil && (g.State.Version == r.watch.state.Version ||
+	return err == nil && (g.State.Version == w.state.Version ||
 		!slices.ContainsFunc(x.toWatch(at, g.State, r), func(table string) bool {
-			return !slices.Contains(r.watch.tables, table) || !xact.Watched(g.State, table)
+			return !slices.Contains(w.tables, table) || !xact.Watched(g.State, table)
 		}))
+}
+
+// watch is what one run of a statement relies on.
+type watch struct {
+	state  *store.State // by which its tables were marked
+	tables []string
 }

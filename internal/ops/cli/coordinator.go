@@ -16,7 +16,7 @@ func init() { commands = append(commands, coordinatorCommand) }
 func coordinatorCommand(a *app) *cobra.Command {
 	const short = "Run a coordinator, which settles in-doubt transactions and breaks deadlocks across stores"
 	return a.roleCommand(config.RoleCoordinator, short, func(ctx context.Context, r role) error {
-		batches, err := router.New(r.cluster, config.Router{Name: r.name})
+		batches, err := router.New(r.cluster, r.name)
 		if err != nil {
 			return err
 		}
