@@ -68,12 +68,27 @@ linters:
           deny: [{pkg: cleave/, desc: "is in a higher layer"}]
         router:
           list-mode: lax
-          files: ["**/internal/router/*.go", "!$test"]
+          files: ["**/internal/router/**", "!**/internal/router/txn/**", "!$test"]
           deny:
             - {pkg: cleave/internal/commit/barrier, desc: "is reached through router/txn"}
             - {pkg: cleave/internal/commit/cut, desc: "is reached through router/txn"}
             - {pkg: cleave/internal/commit/receipt, desc: "is reached through router/txn"}
             - {pkg: cleave/internal/commit/deadlock, desc: "is reached through router/txn"}
+        router-parts: # a part's state is private, and it calls only the parts below it
+          list-mode: lax
+          files: ["**/internal/router/*/*.go", "!**/internal/router/{front,exec,ddl,deferral}/*.go", "!$test"]
+          deny:
+            - {pkg: cleave/internal/router/settings, desc: "is beside or above it; declare an interface"}
+            - {pkg: cleave/internal/router/clock, desc: "is beside or above it; declare an interface"}
+            - {pkg: cleave/internal/router/sequences, desc: "is beside or above it; declare an interface"}
+            - {pkg: cleave/internal/router/keys, desc: "is beside or above it; declare an interface"}
+        router-upper-parts:
+          list-mode: lax
+          files: ["**/internal/router/*/*.go", "!**/internal/router/{front,exec}/*.go", "!$test"]
+          deny:
+            - {pkg: cleave/internal/router/ddl, desc: "is beside or above it; declare an interface"}
+            - {pkg: cleave/internal/router/deferral, desc: "is beside or above it; declare an interface"}
+            - {pkg: cleave/internal/router/exec, desc: "is above it; declare an interface"}
         roles:
           list-mode: lax
           files: ["**/internal/**", "!**/internal/ops/**", "!**/internal/testkit/**", "!$test", "!**/*test/*.go"]

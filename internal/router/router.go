@@ -20,8 +20,11 @@ import (
 	"cleave/internal/base/config"
 	"cleave/internal/base/rpc"
 	"cleave/internal/coordinator"
+	"cleave/internal/router/deferral"
 	"cleave/internal/router/failures"
+	"cleave/internal/router/front"
 	"cleave/internal/router/order"
+	"cleave/internal/router/state"
 	"cleave/internal/serve"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -30,8 +33,8 @@ import (
 // Router follows a cluster's stores, and can commit batches in them.
 type Router struct {
 	ballast      []byte // its heap is small and turns over quickly; these untouched pages space the collections out
-	shared       *shared
-	hot          *hotRows
+	shared       *state.Shared
+	hot          *deferral.HotRows
 	batchPools   *pool.Pools
 	coordinators *rpc.Client
 	stop         context.CancelFunc
@@ -50,47 +53,47 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 		return err
 	}
 	defer r.Close()
-	clients, err := newServer(r.shared, self, r.hot, r.batchPools, orders)
+	clients, err := front.NewServer(r.shared, self, r.hot, r.batchPools, orders)
 	if err != nil {
 		return err
 	}
-	life, failed := r.shared.life, &r.shared.failures
+	life, failed := r.shared.Life, &r.shared.Failures
 	coordinator.StandIn(life, r.Stores(), func() bool { return !r.coordinators.Reaches(rpc.AnyStore) }, r.BatchHeldUp)
-	r.hot.share(r.coordinators)
+	r.hot.Share(r.coordinators)
 	go failed.Run(life)
-	process.Handle("GET "+serve.HotRowsPage, http.HandlerFunc(r.hot.showHotRows))
+	process.Handle("GET "+serve.HotRowsPage, http.HandlerFunc(r.hot.ShowHotRows))
 	process.Handle("GET "+failures.Page, http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { serve.WriteJSON(w, failed.Report()) }))
-	process.Ready(clients.ready)
-	clients.accept(ctx, listener)
+	process.Ready(clients.Ready)
+	clients.Serve(ctx, listener)
 	return nil
 }
 
 // New starts to follow the cluster's stores, under a member's name. It takes no clients.
 func New(c *config.Cluster, name string) (*Router, error) {
 	life, stop := context.WithCancel(context.Background())
-	all, err := newShared(life, c, name)
+	all, err := state.NewShared(life, c, name)
 	if err != nil {
 		stop()
 		return nil, err
 	}
-	r := &Router{ballast: make([]byte, 64<<20), shared: all, batchPools: all.newPools(), coordinators: rpc.Open(c), stop: stop}
-	all.transactions.Watch(r.coordinators)
-	r.hot = newHotRows(all, r.batchPools, r.coordinators)
+	r := &Router{ballast: make([]byte, 64<<20), shared: all, batchPools: all.NewPools(), coordinators: rpc.Open(c), stop: stop}
+	all.Transactions.Watch(r.coordinators)
+	r.hot = deferral.NewHotRows(all, r.batchPools, r.coordinators)
 	return r, nil
 }
 
 // Stores are those that the router follows, until it is closed.
-func (r *Router) Stores() *store.Set { return r.shared.stores }
+func (r *Router) Stores() *store.Set { return r.shared.Stores }
 
 // ServeHotRows has a coordinator's server keep the routers' queue.
-func (r *Router) ServeHotRows(server *rpc.Server) { r.hot.serveQueue(server) }
+func (r *Router) ServeHotRows(server *rpc.Server) { r.hot.ServeQueue(server) }
 
 // BatchHeldUp says whether a commit in this process's queue waits for a lock.
-func (r *Router) BatchHeldUp(ctx context.Context) bool { return r.hot.heldUp(ctx) }
+func (r *Router) BatchHeldUp(ctx context.Context) bool { return r.hot.HeldUp(ctx) }
 
 // Close ends the router's work in the stores.
 func (r *Router) Close() {
 	r.stop()
 	r.coordinators.Close()
-	r.shared.stores.Close()
+	r.shared.Stores.Close()
 }

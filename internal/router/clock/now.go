@@ -1,0 +1,450 @@
+// Package clock gives a transaction one time in every store.
+package clock
+
+import (
+	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/sql/txtime"
+	"cleave/internal/store"
+)
+
+// A transaction has one time. It is that of the store in which the transaction begins, so one that stays there pays
+// nothing. It is the router's if BEGIN came too long before, or if statements are deferred.
+//
+// Any other store is given it. A statement takes it as a parameter, and functions and stored expressions through
+// cleave.set_time. The first store's have not been rewritten for that, and dynamic SQL cannot be. A transaction that
+// runs such code must take its time from the store that runs it, which the router foresees by habit.
+
+const (
+	// clockSlack is how long after BEGIN a store's time still counts as BEGIN's.
+	clockSlack = 5 * time.Millisecond
+
+	// lateLimit is the same for a transaction that finds out only later that it needs a store's time.
+	lateLimit = 100 * time.Millisecond
+
+	// pauseLimit leaves time to begin in a store before that.
+	pauseLimit = lateLimit / 2
+
+	firstGuesses = 32   // transactions of a new kind that take the first store's time, in case they need it
+	habitLength  = 4096 // transactions that take a store's time after the last one that needed it
+	maxHabits    = 4096
+	maxTexts     = 64 // of one plan, that differ even without their literals
+)
+
+// Clock gives each of a session's transactions one time.
+type Clock struct {
+	*state.Session
+	*Shared
+	moment
+	avoidedFirst bool         // its last transaction block had no use for the first store
+	usedFirst    bool         // it had one; neither is set in a new session
+	lateFor      *store.Store // a transaction of its own has begun too late for this store's time
+	lastNeeded   *store.Store // its last transaction block needed this store's time
+
+	toldTime state.ByStore[bool] // the participant's stored code has the transaction's time
+	deferral Deferral
+}
+
+// Deferral has the statements that a transaction has deferred.
+type Deferral interface {
+	// crowded says whether so many transactions defer that a connection for each would be felt.
+	Crowded() bool
+	// SetTime gives the deferred rows another time.
+	SetTime(now []byte)
+}
+
+// Shared is what a router's sessions have learnt about their transactions' need for a time.
+type Shared struct {
+	habits       *lru.Cache[string, *habit] // by the shape of a transaction's first statement
+	neededClocks sync.Map                   // the stores whose own time a transaction has needed
+}
+
+// NewShared returns a router's.
+func NewShared() *Shared {
+	all := &Shared{}
+	all.habits, _ = lru.New[string, *habit](maxHabits)
+	return all
+}
+
+// New returns a session's.
+func New(s *state.Session, all *Shared, d Deferral) *Clock {
+	return &Clock{Session: s, Shared: all, toldTime: state.NewByStore[bool](s), deferral: d}
+}
+
+// Dropped implements state.Part.
+func (c *Clock) Dropped(p *txn.Participant) {
+	if c.Undone(p); c.from == p {
+		c.from, c.own = nil, false
+	}
+}
+
+// Undone follows a rollback to a savepoint of the router's own, which may take away what a participant has been told.
+func (c *Clock) Undone(p *txn.Participant) { c.toldTime.Forget(p) }
+
+// Time returns the transaction's, in binary format, or nil until that is known.
+func (c *Clock) Time() []byte { return c.now }
+
+// TakeTime takes the result of NowQuery.
+func (c *Clock) TakeTime(r wire.Result) { c.now = r.Rows[0][0] }
+
+// Fix says that deferred statements can no longer be given another time.
+func (c *Clock) Fix() { c.loose = false }
+
+// moment is a transaction's time.
+type moment struct {
+	from  *txn.Participant // whose now() it is; nil if it is the router's
+	now   []byte           // in binary format, once it is known
+	late  bool             // its client was slow to follow BEGIN
+	read  bool             // a statement has used it, so it can no longer change
+	own   bool             // a statement could see no other store's
+	told  bool             // the other participants need it for their stored code
+	habit *habit           // nil before the first statement
+
+	deferring bool // that statement was rehearsed
+	loose     bool // only deferred statements have read it, and they can still be given another
+	retimed   bool
+
+	asked time.Duration // after BEGIN, when the present statement came
+
+	paused bool               // its client was still silent at pauseLimit
+	spares []*txn.Participant // begun then, in case it needs their time
+}
+
+// habit is what the transactions that begin with one statement go on to need.
+type habit struct {
+	askedFor  atomic.Bool // their time, in another store
+	ownTime   atomic.Pointer[store.Store]
+	left      atomic.Int32 // transactions that will take their time from OwnTime
+	deferring atomic.Int32 // and those that will although they begin by deferring
+	retimes   atomic.Int32 // rises with each of those that has locked a row after all, and falls with the others
+}
+
+// A kind of which more than one in retimeWeight goes on to lock a row keeps guessing in a crowd, which for such a mix is
+// more likely a stall than a sale. It would be too late for the store's time afterwards.
+const (
+	retimeWeight = 8
+	oftenRetimed = 4 * retimeWeight
+	maxRetimes   = 4 * oftenRetimed
+)
+
+// noteDeferring follows a transaction that began by deferring. A lost update only delays the habit.
+func (h *habit) noteDeferring(tookTime bool) {
+	if n := h.retimes.Load(); tookTime {
+		h.retimes.Store(min(n+retimeWeight-1, maxRetimes))
+	} else if n > 0 {
+		h.retimes.Store(n - 1)
+	}
+}
+
+// guessesInACrowd says whether its deferring transactions have lately needed a store's time often.
+func (h *habit) guessesInACrowd() bool { return h.retimes.Load() > oftenRetimed }
+
+// timeMemo is kept with a plan.
+type timeMemo struct {
+	rewritten *lru.Cache[string, txtime.Timed]
+	habit     *habit
+}
+
+func (c *Clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
+	memo, ok := plan.TimeMemo.Load().(*timeMemo)
+	if ok {
+		return memo
+	}
+	memo = &timeMemo{habit: &habit{}}
+	memo.rewritten, _ = lru.New[string, txtime.Timed](maxTexts)
+	memo.habit.ownTime.Store(c.Stores.First())
+	if c.Tx.View.Analyzer.StoresTime() {
+		memo.habit.left.Store(firstGuesses)
+	}
+	if known, ok, _ := c.habits.PeekOrAdd(plan.Shape, memo.habit); ok && known.left.Load() >= memo.habit.left.Load() {
+		memo.habit = known // it outlasts a schema change
+	}
+	c.habits.Add(plan.Shape, memo.habit)
+	plan.TimeMemo.Store(memo)
+	return memo
+}
+
+// ShareTime makes a statement see its transaction's time.
+func (c *Clock) ShareTime(r *state.Request) error {
+	if err := c.equateStatementTime(r); err != nil {
+		return err
+	}
+	if !state.RunsQuery(r) || r.Alone && r.Time.Cascades == nil && r.Kind != analyze.DDL && !c.spreadsWords(r) {
+		return nil
+	}
+	if c.asked = time.Since(c.Tx.Started); c.habit == nil {
+		if c.Tx.Alone || c.Tx.State == state.Implicit && !c.Tx.Connected() { // the delay is the router's own, and there was no BEGIN to be true to
+			c.asked = 0
+		}
+		if err := c.chooseClock(r); err != nil {
+			return err
+		}
+	}
+	if err := c.spellTimeWords(r); err != nil {
+		return err
+	}
+	if err := c.shareWithBlock(r); err != nil {
+		return err
+	}
+	if err := c.shareWithDynamicSQL(r); err != nil {
+		return err
+	}
+	t := r.Time
+	if !t.Any() && !c.UsesTemporary(r.Plan) {
+		return nil
+	}
+	home, err := c.MainHome(r)
+	if err == nil {
+		err = c.takeOwnTime(r, home)
+	}
+	if err != nil {
+		return err
+	}
+	if c.from == nil && c.now == nil {
+		c.from = c.Tx.Participant(home)
+	}
+	c.read, c.loose = true, false
+	if r.OwnTime = c.from != nil && c.from.Store == home; r.OwnTime && t.Cascades == nil && r.Kind != analyze.DDL && c.RunsOnlyAt(r.Plan, home) {
+		return nil
+	}
+	return c.giveTime(r, home)
+}
+
+// spreadsWords says whether a lone statement's words for the time could be parsed in several stores.
+func (c *Clock) spreadsWords(r *state.Request) bool {
+	if !r.Time.Words && wordParams(&r.Query) == nil {
+		return false
+	}
+	homes, _ := c.Route(r.Plan, nil) // running it reports any error
+	return len(homes) > 1
+}
+
+// chooseClock comes before a transaction's first statement.
+func (c *Clock) chooseClock(r *state.Request) error {
+	tx := &c.Tx
+	c.habit = c.timeMemoOf(r.Plan).habit
+	c.chooseSpare(c.habit.left.Load() > 0 && tx.Isolation != txn.Serializable)
+	if c.from != nil && c.from.Lost() && c.from.OnlyBegun() && len(tx.Log) == 0 { // see AwaitFirstQuery
+		c.Tx.Drop(c.from)
+	}
+	if c.from != nil {
+		c.habit.left.Add(-min(c.habit.left.Load(), 1))
+		return nil
+	}
+	// A flip could take the statement to another store, whose time it would then read.
+	moving := c.Tx.View.AnyMoving() && slices.ContainsFunc(slices.Concat(r.Reads, r.Writes), func(rel *catalog.Relation) bool { return c.Tx.View.Place(rel.Group).Peer != "" })
+	if left := c.habit.left.Load(); (moving || len(c.Tx.View.Owners) > 1) && tx.Isolation != txn.Serializable && (left > firstGuesses || left > 0 && !c.late) {
+		c.habit.left.Add(-1)
+		if at := c.habit.ownTime.Load(); at.Last().Valid() && !c.missed(at) && (moving || !c.RunsOnlyAt(r.Plan, at) || r.Opaque && at.Index != 0) {
+			c.from = tx.Participant(at)
+			return c.readClock()
+		}
+	}
+	if c.late {
+		c.now = binaryTime(tx.Started)
+	}
+	return nil
+}
+
+// chooseDeferredClock is chooseClock for a first statement that is rehearsed. Its transaction needs no store's time unless
+// its statements run after all. So in a crowd, where each guess would cost a new connection, only what its kind has needed
+// while deferring counts.
+func (c *Clock) chooseDeferredClock(r *state.Request) error {
+	tx := &c.Tx
+	c.habit, c.deferring = c.timeMemoOf(r.Plan).habit, true
+	guesses := c.habit.left.Load() > 0 && c.habit.left.Add(-1) >= 0 && (c.habit.guessesInACrowd() || !c.deferral.Crowded())
+	needs := c.habit.deferring.Load() > 0 && c.habit.deferring.Add(-1) >= 0 || guesses
+	c.chooseSpare(needs)
+	if c.from != nil && c.from.OnlyBegun() && (c.from.Lost() || !needs && len(tx.Log) == 0) { // see AwaitFirstQuery
+		c.Tx.Drop(c.from)
+	}
+	if at := c.habit.ownTime.Load(); c.from == nil && needs && at.Last().Valid() && !c.missed(at) {
+		c.from = tx.Participant(at)
+	}
+	return c.readClock()
+}
+
+// Retime comes before a deferring transaction locks a hot row of the first store, whose triggers see no other time than
+// that store's. It takes that time, if nobody can tell.
+func (c *Clock) Retime(at *store.Store) error {
+	p := c.Tx.Participant(at)
+	if c.habit == nil || at.Index != 0 || c.read && !c.loose || !c.Tx.View.Analyzer.StoresTime() {
+		return nil
+	}
+	if c.retimed = true; c.from == p {
+		return nil
+	}
+	if time.Since(c.Tx.Started) > lateLimit && !p.Begun() {
+		c.retimed = false
+		return nil
+	}
+	c.from, c.now = p, nil
+	if err := c.readClock(); err != nil {
+		return err
+	}
+	c.deferral.SetTime(c.now)
+	return nil
+}
+
+// End follows a transaction, and notes whether it had a use for the first store.
+func (c *Clock) End(bool) {
+	if c.habit != nil && c.habit.left.Load() <= 0 {
+		c.lateFor = nil
+	}
+	if tx := &c.Tx; c.deferring {
+		c.habit.noteDeferring(c.own)
+		c.avoidedFirst = c.habit.deferring.Load() <= 0 && !c.habit.guessesInACrowd()
+		c.usedFirst = !c.avoidedFirst
+	} else if tx.State == state.Explicit && tx.Last != nil && c.habit != nil {
+		c.avoidedFirst = tx.Last.Store.Index != 0 && c.habit.left.Load() <= 0
+		c.usedFirst = !c.avoidedFirst
+	}
+	if c.Tx.State == state.Explicit && c.habit != nil {
+		if c.lastNeeded = nil; c.own && c.from != nil && !c.deferring {
+			c.lastNeeded = c.from.Store
+		}
+	}
+	c.moment = moment{}
+	clear(c.toldTime)
+}
+
+// StartClock notes a transaction's first statement, and says whether its pipeline should end with NowQuery.
+func (c *Clock) StartClock(p *txn.Participant, r *state.Request) bool {
+	if c.habit == nil || c.now != nil || c.from != nil && c.from != p {
+		return false
+	}
+	c.from = p
+	return txn.TakesSnapshot(r.Kind) && c.habit.askedFor.Load()
+}
+
+// takeOwnTime makes the transaction's time that of any store in which the statement could see no other.
+func (c *Clock) takeOwnTime(r *state.Request, home *store.Store) error {
+	t, first := r.Time, c.Stores.First()
+	// A temporary table's defaults are unknown, and those of a table that the transaction has changed cannot be read.
+	stored := t.Stored || t.InText && c.spellsNoDefaults(r) || r.Kind == analyze.Insert && c.UsesTemporary(r.Plan)
+	if t.Own || home == first && (stored || t.InText && r.Kind == analyze.DDL && !c.fillsElsewhere(r)) {
+		if err := c.takeTimeOf(home); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(t.Cascades, func(rel *catalog.Relation) bool { return c.Tx.View.Place(rel.Group).Store == first }) {
+		c.read = c.read || t.Own
+		return c.takeTimeOf(first)
+	}
+	return nil
+}
+
+// spellsNoDefaults is true of an INSERT that cannot come to run in the first store, as the others' defaults can be told the time.
+// It is also true where the role may not be allowed to name the columns that have them.
+func (c *Clock) spellsNoDefaults(r *state.Request) bool {
+	byColumn := func(table *catalog.Relation) bool {
+		return slices.ContainsFunc(table.Columns, func(column *catalog.Column) bool { return column.Granted })
+	}
+	return r.Kind == analyze.Insert && (c.Tx.ChangedSchema || slices.ContainsFunc(r.Writes, byColumn) || !slices.ContainsFunc(r.Writes, c.mayBeInFirst))
+}
+
+func (c *Clock) mayBeInFirst(table *catalog.Relation) bool {
+	place := c.Tx.View.Place(table.Group)
+	return place.Store == nil || place.Store.Index == 0 || place.Peer == c.Stores.First().Name
+}
+
+// fillsElsewhere is true of an ALTER TABLE that is too late for the first store's time, and has no rows there to fill.
+func (c *Clock) fillsElsewhere(r *state.Request) bool {
+	tree, _ := r.Tree() // it has been parsed before
+	named := tree.GetAlterTableStmt().GetRelation()
+	if named == nil || c.UsesTemporary(r.Plan) || !c.tooLateFor(c.Tx.Participant(c.Stores.First())) {
+		return false
+	}
+	if c.Tx.ChangedSchema {
+		if _, err := c.CatalogInTransaction(); err != nil {
+			return false
+		}
+	}
+	table := c.CurrentCatalog().Lookup(r.Path, named.Schemaname, named.Relname)
+	return table != nil && !c.mayBeInFirst(table)
+}
+
+func (c *Clock) takeTimeOf(at *store.Store) error {
+	p := c.Tx.Participant(at)
+	if c.read && c.from != p && c.own {
+		e := sqlstate.Errorf(sqlstate.Unsupported, "the transaction would see one now() in store %s and another in store %s", c.from.Store.Name, at.Name)
+		e.Hint = "Dynamic SQL and rules read their own store's time. Pass now() to them as a value, as with EXECUTE ... USING."
+		return e
+	}
+	c.habit.ownTime.Store(at)
+	c.neededClocks.LoadOrStore(at, true)
+	if c.habit.left.Store(habitLength); c.deferring && !c.retimed {
+		c.habit.deferring.Store(habitLength)
+	}
+	switch {
+	case c.from == p:
+	case c.tooLateFor(p):
+		c.lateFor = at
+		e := sqlstate.Errorf(sqlstate.Retry, "the transaction needs the now() of store %s, and began without it", at.Name)
+		e.Hint = "Nothing was applied. Run the transaction again, and it will take its time from that store."
+		return e
+	default:
+		c.from, c.now = p, nil
+	}
+	c.own = true
+	return nil
+}
+
+const postgresEpoch = 946684800e6
+
+func binaryTime(t time.Time) []byte {
+	return binary.BigEndian.AppendUint64(nil, uint64(t.UnixMicro()-postgresEpoch))
+}
+
+// NowQuery reads a store's time.
+var NowQuery = wire.Query{SQL: `SELECT pg_catalog.now()`, ResultFormats: []int16{pgtype.BinaryFormatCode}}
+
+func (c *Clock) readClock() error {
+	switch from := c.from; {
+	case c.now != nil:
+	case from == nil:
+		c.now = binaryTime(c.Tx.Started)
+	default:
+		if from.Begun() {
+			c.habit.askedFor.Store(true)
+		}
+		if err := c.Tx.BeforeSnapshot(from); err != nil {
+			return err
+		}
+		results, err := c.Tx.Exec(from, NowQuery)
+		if err != nil {
+			return err
+		}
+		c.from, c.now = from, results[0].Rows[0][0]
+	}
+	return nil
+}
+
+// StartDeferredClock is ShareTime for a statement that is rehearsed.
+func (c *Clock) StartDeferredClock(r *state.Request, reads, loosely bool) error {
+	if c.habit == nil && r.Alone {
+		c.habit = c.timeMemoOf(r.Plan).habit
+	} else if c.habit == nil {
+		if err := c.chooseDeferredClock(r); err != nil {
+			return err
+		}
+	}
+	if !reads {
+		return nil
+	}
+	c.read, c.loose = c.read || !r.Alone, loosely && (c.loose || !c.read)
+	return c.readClock()
+}

@@ -1,0 +1,63 @@
+package ddl
+
+import (
+	"log/slog"
+	"regexp"
+	"slices"
+	"strings"
+
+	"cleave/internal/router/state"
+	"cleave/internal/store"
+	"cleave/internal/store/indexstep"
+)
+
+// Maintain runs VACUUM, ANALYZE and their like where the named tables are, or everywhere if none is named.
+func (d *Runner) Maintain(r *state.Request) (string, error) {
+	rebuilds := len(d.Tx.View.Seeded) > 1 && strings.HasPrefix(strings.ToLower(r.Shape), "reindex")
+	if rebuilds && len(r.Writes) > 0 {
+		return d.changeIndexes(r, true)
+	}
+	if len(r.Writes) == 0 && !r.Unknown {
+		d.Tx.SurveyOwners()
+		if rebuilds { // the first store goes last, or it could show an index as valid that its owner cannot build
+			return d.maintainIn(slices.Concat(d.Tx.View.Owners[1:], d.Tx.View.Owners[:1]), r)
+		}
+		return d.maintainIn(d.Tx.View.Owners, r)
+	}
+	var homes []*store.Store
+	if r.Unknown || strings.HasPrefix(strings.ToLower(r.Shape), "cluster") { // which the catalog shows
+		homes = append(homes, d.Stores.First())
+	}
+	for _, rel := range r.Writes {
+		at, err := d.Tx.Locate(rel, false)
+		if err != nil {
+			return "", err
+		}
+		if !slices.Contains(homes, at) {
+			homes = append(homes, at)
+		}
+	}
+	return d.maintainIn(homes, r)
+}
+
+var buildsIndexes = regexp.MustCompile(`(?is)^(reindex|cluster|vacuum\b.*\bfull)\b`)
+
+// maintainIn runs the statement in some stores. The others then follow what it has made of any failed index.
+func (d *Runner) maintainIn(stores []*store.Store, r *state.Request) (string, error) {
+	if len(d.Tx.View.Seeded) < 2 || len(stores) == 0 || !r.Alone || !buildsIndexes.MatchString(r.Shape) {
+		return d.runOnEach(stores, r)
+	}
+	failed, err := indexstep.FailedTables(d.Tx.Context(), stores[0])
+	if err != nil {
+		return "", err
+	}
+	tag, failure := d.runOnEach(stores, r)
+	if len(failed) == 0 && failure == nil {
+		return tag, nil
+	}
+	if err := indexstep.FollowOwners(d.Life, d.Tx.View.Seeded); err != nil {
+		slog.Warn("the stores may disagree on a table's indexes; run cleave reconcile", "error", err)
+	}
+	d.Tx.AnnounceSchema()
+	return tag, failure
+}

@@ -1,0 +1,171 @@
+package ddl
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/move/replicate"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+// admitWhileMoving refuses DDL that would leave a moving table with different rows in its two stores. Other DDL enters its
+// groups as a write does. Before a transaction's first DDL, which may lock the relay out, it lets the followers catch up.
+func (d *Runner) admitWhileMoving(r *state.Request) error {
+	if !d.Tx.ChangedSchema && len(d.Tx.View.Seeded) > 1 {
+		d.Tx.SurveyOwners() // a store that the router rests on tells it of no move
+	}
+	if !d.Tx.View.AnyMoving() {
+		return nil
+	}
+	tree, err := r.Tree()
+	if err != nil {
+		return err
+	}
+	tables := map[int][]string{}
+	for _, rel := range r.Writes {
+		if group := rel.Root.Group; d.Tx.View.Place(group).Peer != "" {
+			tables[group] = append(tables[group], rel.Root.Qualified)
+		}
+	}
+	if len(tables) > 0 || tree.GetAlterEnumStmt() != nil || tree.GetAlterTableStmt().GetObjtype() == pg.ObjectType_OBJECT_TYPE {
+		if err := replicate.AllowsDDL(tree); err != nil {
+			return err
+		}
+	}
+	if !d.Tx.ChangedSchema {
+		if err := d.awaitCopies(tables); err != nil {
+			return err
+		}
+		d.awaitFollowers(tree, tables)
+	}
+	for _, rel := range r.Writes {
+		if tables[rel.Root.Group] != nil && !r.NoTransaction {
+			if _, err := d.Tx.Locate(rel.Root, true); err != nil {
+				return err
+			}
+		}
+	}
+	return d.enterForRename(tree.GetRenameStmt())
+}
+
+// enterForRename enters the moving groups that have a sequence in a schema which is renamed, since a hand-over names those.
+func (d *Runner) enterForRename(rename *pg.RenameStmt) error {
+	if rename.GetRenameType() != pg.ObjectType_OBJECT_SCHEMA {
+		return nil
+	}
+	for _, rel := range d.Tx.View.Catalog.Relations {
+		if rel.Kind == catalog.Sequence && rel.Schema == rename.Subname && d.Tx.View.Place(rel.Group).Peer != "" {
+			if _, err := d.Tx.Locate(rel, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// awaitCopies lets a copy that DDL keeps interrupting build its index. A transaction that others may be waiting for goes on at once.
+func (d *Runner) awaitCopies(tables map[int][]string) error {
+	if slices.ContainsFunc(d.Tx.Participants(), func(p *txn.Participant) bool { return p.Writer || p.Locker }) {
+		return nil
+	}
+	for group, names := range tables {
+		follower, err := d.Stores.Get(d.Tx.View.Place(group).Peer)
+		if err != nil {
+			return err
+		}
+		for _, name := range names {
+			err := d.Tx.Aside(follower, d.Login, d.Settings, func(conn *pool.Conn) error {
+				_, err := conn.Exec(d.Tx.Context(), wire.Text(replicate.AwaitCopySQL, name))
+				return err
+			})
+			if code := sqlstate.Of(err); code == sqlstate.Canceled || code == sqlstate.LockNotAvailable && !d.Tx.BegunAt(follower) {
+				return err // the statement itself will meet any other trouble
+			}
+		}
+	}
+	return nil
+}
+
+func (d *Runner) awaitFollowers(tree *pg.Node, tables map[int][]string) {
+	for group, names := range tables {
+		if !replicate.ChecksRows(tree) {
+			names = nil
+		}
+		place := d.Tx.View.Place(group)
+		follower, err := d.Stores.Get(place.Peer)
+		if err == nil {
+			err = replicate.CatchUp(d.Tx.Context(), group, names, place.Store, follower)
+		}
+		if err != nil { // the DDL may well succeed without
+			slog.Info("a follower did not catch up before a schema change", "group", group, "error", err)
+		}
+	}
+}
+
+// blameFollower looks into DDL that the rows of a following copy failed. Only the owner's rows can give the client
+// PostgreSQL's own answer.
+func (d *Runner) blameFollower(r *state.Request, at *store.Store, err error) error {
+	failure, ok := errors.AsType[*pgconn.PgError](err)
+	if !ok || !strings.HasPrefix(failure.Code, "22") && !strings.HasPrefix(failure.Code, "23") {
+		return err
+	}
+	for _, rel := range r.Writes {
+		place := d.Tx.View.Place(rel.Root.Group)
+		if place.Peer != at.Name {
+			continue
+		}
+		if place.Store.Index > at.Index { // it has not had its turn
+			p := d.Tx.Participant(place.Store)
+			p.Writer = true
+			if _, err := d.Tx.Exec(p, d.Broadcasting(), r.Query); err != nil {
+				return err
+			}
+		}
+		e := sqlstate.Errorf(sqlstate.Unsupported, "the copy of %s in store %s is not ready for this change", rel.Root, at.Name)
+		e.Detail = fmt.Sprintf("It still has rows that the owner has changed: %s.", failure.Message)
+		e.Hint = "Commit changes to the rows first, in a transaction of their own. Then try again when cleave status shows the copy caught up."
+		return e
+	}
+	return err
+}
+
+// broadcastAlone runs DDL that cannot be in a transaction in one store, marked as a router's.
+func (d *Runner) broadcastAlone(p *txn.Participant, r *state.Request) (string, error) {
+	if err := d.Tx.Connect(p); err != nil {
+		return "", err
+	}
+	conn := p.Conn()
+	if _, err := conn.Exec(context.Background(), wire.Text(`SELECT cleave.broadcast($1, false)`, d.Token)); err != nil {
+		return "", err
+	}
+	tag, err := d.executor.RunSelfCommitting(p, r)
+	if _, err := conn.Exec(context.Background(), wire.Query{SQL: `RESET cleave.ddl`}); err != nil || !conn.Pinned() {
+		conn.Close() // the statement may have read the mark, which is good for as long as the connection
+	}
+	return tag, d.blameFollower(r, p.Store, err)
+}
+
+// refuseOwnIDs is for DDL that would fill a table with the transaction id of a store other than the first.
+func (d *Runner) refuseOwnIDs(r *state.Request) error {
+	for _, rel := range r.Writes {
+		if place := d.Tx.View.Place(rel.Root.Group); r.State.FillsWithID && (place.Store != d.Stores.First() || place.Peer != "") {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "the rows of %s would get their own store's transaction id, and clients know only the first store's", rel)
+			e.Hint = "Add the column, set its default, and fill it with UPDATE."
+			return e
+		}
+	}
+	return nil
+}

@@ -1,0 +1,376 @@
+package deferral
+
+import (
+	"log/slog"
+	"slices"
+	"strings"
+
+	"cleave/internal/hot"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/clock"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
+)
+
+const (
+	maxDeferred     = 256 // statements
+	maxDeferredSize = 64 << 10
+)
+
+// hotUse is what the hot-row path has found out about a request.
+type hotUse struct {
+	*template
+	query    wire.Query // with parameters in place of its literals
+	rows     []string   // that its key picks, if its parameters tell
+	exact    bool       // those are the names that the queue knows
+	rivals   int        // the router's other transactions on them
+	obstacle shape.Obstacle
+	queued   bool // it has asked the queue for them
+}
+
+// answer is the outcome of an attempt to answer a statement without running it. With no tag it runs after all.
+type answer struct {
+	tag      string
+	obstacle shape.Obstacle
+	doomed   bool // it is sure to fail, so nothing need run ahead of it
+}
+
+// TryDefer answers a statement without running it, if it can and that is worthwhile. It returns "" otherwise.
+func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
+	if d.answering.start(); !d.studyHotUse(r) {
+		return "", nil
+	}
+	if ok, err := d.awaitPause(r); !ok {
+		return "", err
+	}
+	a, err := d.rehearse(r)
+	if a.obstacle == errRedefined && err == nil {
+		a, err = d.rehearse(r)
+	}
+	switch {
+	case err != nil:
+		return "", err
+	case a.doomed && len(d.Tx.Savepoints()) > 0: // the client could catch the error, and go on with what it has learnt
+		a.obstacle = "it fails under a savepoint"
+	case a.doomed:
+		return "", d.runDoomed(r)
+	case a.tag != "":
+		d.Tx.Queried = true
+		d.answering.stop()
+		d.RecordStatement(r, "")
+	}
+	if d.use.obstacle = a.obstacle; a.obstacle != "" {
+		slog.Debug("a statement runs at once", "statement", r.Shape, "why", a.obstacle)
+	}
+	return a.tag, nil
+}
+
+// studyHotUse fills in d.use, and says whether the statement is worth a rehearsal.
+func (d *Deferral) studyHotUse(r *state.Request) bool {
+	if r.Kind < analyze.Select || r.Kind > analyze.Delete || r.Kind == analyze.Select && len(r.Locks) == 0 && len(d.items) == 0 || d.Tx.ChangedSchema {
+		return false
+	}
+	u := &d.use
+	if u.template, u.query = d.recognize(r); u.template == nil {
+		return false
+	}
+	if u.Kind == shape.Read {
+		return u.reading != nil && slices.ContainsFunc(u.reading.Tables, d.concerns)
+	}
+	table := u.Table.Qualified
+	if slices.Contains(d.Cluster.HotRows.Off, u.Table.Name) || slices.Contains(d.Cluster.HotRows.Off, table) {
+		u.template = nil
+		return false
+	}
+	if u.Kind == shape.Insert {
+		d.study.inserted(u, r.Plan)
+	} else {
+		d.studyUpdate(u, r.Alone)
+	}
+	if u.Kind == shape.Lock {
+		return false
+	}
+	// The first few of a rush began before there was one. They would hold their rows while all is still cold and slow.
+	rushed := func(habit *hot.Habit) bool { return habit.Rushed(d.hot.crowd) }
+	contended := u.Kind == shape.Update && (d.hot.heat.Hot(table) || d.study.straggles && slices.ContainsFunc(d.study.leading, rushed))
+	rider := u.Kind == shape.Insert && r.EndsPipeline() && d.holds()
+	worth := d.Any() || contended || rider || !r.Alone && !d.study.isHot(d.hot.heat) && u.habit.Leads(d.hot.heat, d.hot.crowd)
+	d.study.straggles = d.study.straggles || !worth && u.Kind == shape.Insert && d.study.first == nil
+	return worth
+}
+
+// studyUpdate notes an update or a lock. In a flip or a failover the router may know of no owner yet. The update then
+// waits for one, and may still be deferred.
+func (d *Deferral) studyUpdate(u *hotUse, alone bool) {
+	if at := d.Tx.View.Place(u.Table.Group).Store; at != nil {
+		d.countOnRows(u, at)
+	}
+	d.study.updated(u, alone)
+}
+
+func (d *Deferral) countOnRows(u *hotUse, at *store.Store) {
+	u.rows, u.exact = u.Rows(at.Name, &u.query)
+	names := u.rows
+	if names == nil {
+		names = []string{u.Table.Qualified}
+	}
+	for _, name := range names {
+		if !slices.Contains(d.counted, name) && len(d.counted) < maxDeferred {
+			u.rivals, d.counted = max(u.rivals, d.hot.heat.Claim(u.Table.Qualified, name)), append(d.counted, name)
+		}
+	}
+	d.rivals = max(d.rivals, u.rivals)
+}
+
+func (st *study) inserted(u *hotUse, plan *analyze.Plan) {
+	if st.lead(u.habit); st.first == nil {
+		return
+	}
+	st.sequel.Write(u.Table.Qualified)
+	for _, sequence := range plan.Sequences {
+		if st.sequel.Draws == nil {
+			st.sequel.Draws = map[string]int{}
+		}
+		st.sequel.Draws[sequence.Qualified] += u.RowCount()
+	}
+}
+
+func (st *study) updated(u *hotUse, alone bool) {
+	if !slices.Contains(st.tables, u.Table.Qualified) {
+		st.tables = append(st.tables, u.Table.Qualified)
+	}
+	for _, habit := range st.leading {
+		if habit != u.habit && u.Kind == shape.Update {
+			habit.Precedes(u.Table.Qualified)
+		}
+	}
+	if st.sequel.More = st.sequel.Draws != nil; st.first == nil {
+		st.first = u.habit
+	} else {
+		st.sequel.Write(u.Table.Qualified)
+	}
+	if !alone && u.Kind == shape.Update {
+		st.lead(u.habit)
+	}
+}
+
+func (st *study) lead(habit *hot.Habit) {
+	if len(st.leading) < maxDeferred && !slices.Contains(st.leading, habit) {
+		st.leading = append(st.leading, habit)
+		habit.Enter()
+	}
+}
+
+// isHot says whether the transaction has already updated or locked a row of a hot table.
+func (st *study) isHot(heat *hot.Heat) bool { return slices.ContainsFunc(st.tables, heat.Hot) }
+
+// TeachHabits comes before a commit.
+func (d *Deferral) TeachHabits() {
+	if st := &d.study; st.first != nil {
+		st.first.Learn(st.sequel)
+	}
+}
+
+// obstacle says why a transaction cannot defer a statement, whatever that does.
+func (d *Deferral) obstacle(r *state.Request) shape.Obstacle {
+	tx := &d.Tx
+	switch {
+	case !d.Stores.First().Last().State.Watched:
+		return "cleave's user is not a superuser"
+	case tx.KeepsSnapshot():
+		return "its transaction is not READ COMMITTED"
+	case len(d.Pinned) > 0 || r.Unknown:
+		return "its session has temporary tables, held cursors or advisory locks"
+	case !d.keeper.HasPlainSettings() || d.mayBeReadOnly() || d.Env.Reported["client_encoding"] != "UTF8":
+		return "its transaction has modes or settings that cannot be carried"
+	case r.Time.Clock && (d.use.Kind == shape.Update || d.ordered()):
+		return errClock
+	case clock.NestsWord(r.Plan, &r.Query):
+		return "it may spell a time as a word"
+	case r.Portal.MaxRows > 0 && d.use.Returns:
+		return "its client fetches a few rows at a time"
+	case len(d.items) >= maxDeferred || size(d.use.query.Params) > maxDeferredSize:
+		return "its transaction is too large"
+	}
+	return ""
+}
+
+// mayBeReadOnly says whether the transaction could have another mode than that of a rehearsal, which begins under its settings.
+func (d *Deferral) mayBeReadOnly() bool {
+	return strings.Contains(strings.ToLower(d.Tx.Begin), "only") ||
+		slices.ContainsFunc(d.Tx.Log, func(l state.Logged) bool { return slices.Contains(l.Locals, "default_transaction_read_only") })
+}
+
+func size(values [][]byte) (n int) {
+	for _, v := range values {
+		n += len(v)
+	}
+	return n
+}
+
+func (d *Deferral) rehearse(r *state.Request) (answer, error) {
+	u := &d.use
+	if obstacle := d.obstacle(r); obstacle != "" {
+		return answer{obstacle: obstacle}, nil
+	}
+	if err := d.keeper.RefuseMissedSettings(r); err != nil {
+		return answer{}, err
+	}
+	switch riding := d.isRiding(); {
+	case riding && u.Kind == shape.Insert:
+		return d.tryRiding(r)
+	case riding && d.Any(), u.Kind == shape.Update && d.mayHaveLocked(u.Table):
+		return answer{obstacle: errHolds}, nil
+	case u.Kind == shape.Read:
+		return d.rehearseRead(r)
+	}
+	if !d.enterDoor() {
+		return answer{}, sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
+	}
+	d.hot.foreseeFlip(u.Table.Group)
+	at, err := d.Tx.Locate(u.Table, true)
+	if err != nil {
+		return answer{}, err
+	}
+	if u.Kind == shape.Insert {
+		return d.rehearseInsert(r, at)
+	}
+	if rows, def := d.ownRows(u.Table.Qualified); rows != nil {
+		if i := slices.IndexFunc(rows, func(row *ownRow) bool { return u.Picks(&u.query, def, row.values) }); i >= 0 {
+			return d.rehearseAmendment(r, at, def, rows[i])
+		}
+	}
+	return d.rehearseUpdate(r, at)
+}
+
+const (
+	errSortedIDs shape.Obstacle = "it is given an id that sorts by the clock"
+	errRedefined shape.Obstacle = "its table is being changed"
+)
+
+// bindRehearsal returns one execution of a rehearsal. More supplies the needs that are not the session's.
+// Loosely says that the statement can later be given another time.
+func (d *Deferral) bindRehearsal(r *state.Request, rehearsal *shape.Query, loosely bool, more func(shape.Need) []byte) (q wire.Query, obstacle shape.Obstacle, err error) {
+	if rehearsal.SpellsTime(&d.use.query) {
+		return q, "it may spell a time as a word", nil
+	}
+	if rehearsal.SortedIDs && d.ordered() {
+		return q, errSortedIDs, nil
+	}
+	if err := d.clock.StartDeferredClock(r, rehearsal.ReadsTime(), loosely); err != nil {
+		return q, "", err
+	}
+	locals, err := d.keeper.LocalSettings()
+	return rehearsal.Bind(&d.use.query, func(need shape.Need) []byte {
+		switch need.Kind { //nolint:exhaustive // the rest are the statement's
+		case shape.Time:
+			return d.clock.Time()
+		case shape.Token:
+			return []byte(d.Token)
+		case shape.Setting:
+			if value, ok := locals[need.Name]; ok {
+				return append([]byte{}, value...)
+			}
+			return nil
+		}
+		return more(need)
+	}), "", err
+}
+
+// rehearseIn runs a rehearsal where it sees the transaction's own writes. An error that it meets is left for the statement itself.
+func (d *Deferral) rehearseIn(at *store.Store, sc *script, q wire.Query, drew bool) (result wire.Result, obstacle shape.Obstacle, err error) {
+	p, obstacle, err := d.sendRehearsal(at, sc, q, drew)
+	if p != nil {
+		result = p.results[0]
+	}
+	return result, obstacle, err
+}
+
+func (d *Deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew bool) (p *passenger, obstacle shape.Obstacle, err error) {
+	if d.Tx.HasWritten(at) {
+		p, err = d.rehearseInside(d.Tx.Participant(at), q)
+	} else {
+		p = d.ride(at, q)
+		if table := sc.written(); table != nil {
+			d.warmFollower(table.Relation, sc, q)
+		}
+	}
+	switch {
+	case err != nil:
+		return nil, "", err
+	case p.err == nil:
+		d.noteSeen(p.seen, drew)
+		return p, "", nil
+	case shape.IsOutdated(p.err):
+		sc.written().Stale.Store(true)
+		return nil, errRedefined, nil
+	case sqlstate.Of(p.err) == sqlstate.InsufficientPrivilege:
+		sc.denied.Store(d.Env.Role, true)
+	}
+	logRehearsal(q, p.err)
+	return nil, errUnrehearsed, d.Tx.Interruption()
+}
+
+func (d *Deferral) rehearseInside(p *txn.Participant, q wire.Query) (*passenger, error) {
+	undo, release := wire.Query{SQL: "ROLLBACK TO cleave_rehearsal"}, wire.Query{SQL: "RELEASE cleave_rehearsal"} // it keeps no lock, like any other
+	results, err := d.Tx.Exec(p, wire.Query{SQL: "SAVEPOINT cleave_rehearsal"}, q, undo, release, wire.Query{SQL: `SELECT cleave.last_disturbance()`})
+	if err == nil {
+		p.Drew = true
+		return &passenger{results: results[1:2], seen: seenBy(p.Store, p.Conn(), results[4])}, nil
+	}
+	if len(results) != 1 || !state.IsFaultOfValues(err) && !strings.HasPrefix(sqlstate.Of(err), "23") && !shape.IsOutdated(err) {
+		return nil, err
+	}
+	_, undone := d.Tx.Exec(p, undo, release)
+	return &passenger{err: err}, undone
+}
+
+// putOff adds a statement whose description, and nothing else of its answer, is to go to the client.
+func (d *Deferral) putOff(r *state.Request, item *deferred) {
+	d.describeRehearsed(r, item.script)
+	item.mark = d.Out.Mark()
+	d.items = append(d.items, item)
+	deferredTotal.WithLabelValues(item.table.Table).Inc()
+}
+
+func (d *Deferral) describeRehearsed(r *state.Request, sc *script) {
+	if r.Portal.Describe && (!r.Simple || sc.Rows != nil) {
+		sc.SendRows(&d.Out.Buffer, r.Query.ResultFormats)
+	}
+}
+
+// withResults has a rehearsal return its last n columns as the client asks.
+func withResults(q *wire.Query, r *state.Request, width, n int) {
+	if n == 0 {
+		return
+	}
+	q.ResultFormats = slices.Repeat([]int16{1}, width)
+	for i := range n {
+		q.ResultFormats[width-n+i] = state.ResultFormat(r, i)
+	}
+}
+
+// runDoomed runs a statement whose rehearsal has found a duplicate or a failed check, for the sake of PostgreSQL's own error.
+func (d *Deferral) runDoomed(r *state.Request) error {
+	if err := d.FillHoles(); err != nil {
+		return err
+	}
+	start, alone := d.Out.Mark(), r.Alone
+	r.Alone = false
+	_, err := d.run(r)
+	if r.Alone = alone; err != nil {
+		return err
+	}
+	d.Out.Retract(start)
+	return errOtherwise("A statement that was found to fail has succeeded.")
+}
+
+func errOtherwise(detail string) error {
+	e := sqlstate.Errorf(sqlstate.Retry, "could not serialize access due to concurrent update")
+	e.Detail, e.Hint = detail, "Nothing was applied. Run the transaction again."
+	return e
+}

@@ -1,0 +1,276 @@
+package deferral
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"strconv"
+	"time"
+
+	"cleave/internal/base/rpc"
+	"cleave/internal/commit/xact"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/queue"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/state"
+	"cleave/internal/router/strategy"
+	"cleave/internal/router/txn"
+	"cleave/internal/store"
+)
+
+// This file commits a transaction that has deferred statements. They go in a batch, which carries its decision, once its
+// other writes are prepared.
+
+// ReadyDeferred runs, ahead of a commit, whatever cannot go in a batch.
+func (d *Deferral) ReadyDeferred() error {
+	shared := func(item *deferred) bool { return d.Tx.HasWritten(item.at) }
+	for d.committing = true; d.broken == nil && d.Any(); {
+		if d.isRiding() && !d.keys.ChecksLate() && len(d.Pinned) == 0 {
+			return d.boardRiders()
+		}
+		path, why := strategy.ChooseCommit(strategy.Commit{
+			Deferred: true, Unpreparable: d.unpreparable(), StoredIDs: d.ticket.stored && d.ordered(), SharesStore: d.has(shared),
+			NeedsRows: d.has(func(item *deferred) bool { return shared(item) && (item.isUpdate() || d.HasHoles()) }),
+		})
+		switch path { //nolint:exhaustive // the others are for a transaction that has deferred nothing
+		case strategy.Batch:
+			return nil
+		case strategy.RunDeferred:
+			return d.TurnHolder(shape.Obstacle(why))
+		}
+		if err := d.runDeferredInserts(shared); err != nil {
+			return err
+		}
+	}
+	return d.broken
+}
+
+func (d *Deferral) unpreparable() bool {
+	decider := d.deciderOfDeferred()
+	return d.isRiding() || d.keys.ChecksLate() || len(d.Pinned) > 0 || !d.keeper.HasPlainSettings() || d.mayReadLate() ||
+		slices.ContainsFunc(d.Tx.Participants(), func(p *txn.Participant) bool { return p.MustDecide || (p.Writer || p.Locker) && p.CannotPrepare() }) ||
+		d.has(func(item *deferred) bool { return item.at != decider && !item.at.Last().State.CanPrepare })
+}
+
+// mayReadLate says whether the commit may fire a deferred trigger, which must run after the pending statements as any query does.
+func (d *Deferral) mayReadLate() bool {
+	return slices.ContainsFunc(d.Tx.Participants(), func(p *txn.Participant) bool {
+		return slices.ContainsFunc(p.Wrote, func(table string) bool {
+			if table == store.AllTables {
+				return true
+			}
+			rel := d.relationNamed(table)
+			return rel == nil || strategy.HasDeferrableTrigger(rel)
+		})
+	})
+}
+
+// deciderOfDeferred is the store of the first update of a hot table, since the decider's rows are locked for the least time.
+// But a store that cannot prepare must decide.
+func (d *Deferral) deciderOfDeferred() *store.Store {
+	var best *deferred
+	rank := func(item *deferred) int {
+		switch {
+		case !item.at.Last().State.CanPrepare:
+			return 3
+		case !item.isUpdate():
+			return 0
+		case d.hot.heat.Hot(item.table.Table):
+			return 2
+		}
+		return 1
+	}
+	for item := range d.pending {
+		if best == nil || rank(item) > rank(best) {
+			best = item
+		}
+	}
+	return best.at
+}
+
+// ErrAlone says that a batch has applied nothing, and that the statements must run by themselves for their answers.
+var ErrAlone = sqlstate.Errorf("CL003", "the transaction cannot run in a batch")
+
+// CommitDeferred prepares the voters, and has a batch commit the rest.
+func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
+	if slices.ContainsFunc(voters, (*txn.Participant).CannotPrepare) { // the commit's own checks have given a reader a vote
+		return ErrAlone
+	}
+	if limit := d.StatementLimit(); limit > 0 && d.HasHoles() {
+		defer d.InterruptAfter(limit, &err)()
+	}
+	r, stores, specs := d.commitRequest()
+	if err := d.confirmDraws(stores); err != nil {
+		return err
+	}
+	if len(d.Cursors) == 0 && !d.mayRunAlone() { // a schema change that waited for a reader would keep the batch waiting
+		defer d.Tx.EndReaders(voters)()
+	} else {
+		r.Reader = d.holdsLocks()
+	}
+	decider := d.deciderOfDeferred()
+	r.Lane = decider.Name
+	var reply batch.Reply
+	for start := time.Now(); ; r.Again = true {
+		lost := false
+		err = d.Tx.CommitThrough(voters, decider, func(_ context.Context, id xact.ID) (err error) {
+			r.Deferred.ID = id
+			if reply, err = d.askQueue(stores, r, specs...); sqlstate.Of(err) == "" && err != nil {
+				if lost = true; !errors.Is(err, rpc.ErrNotSent) {
+					return err
+				}
+			}
+			return d.refusalOf(reply, err, len(voters) == 0)
+		})
+		if lost && err == nil {
+			err = d.awaitBatch(stores)
+		}
+		if err != nil && reply.Verdict == queue.Impatient && r.Reader && len(voters) == 0 { // it waits in the store, where a deadlock can be seen
+			return ErrAlone
+		}
+		// A transaction that has nothing else can wait on, or go to the next coordinator.
+		again := lost && sqlstate.Of(err) == sqlstate.Retry && !d.ticket.taken && d.Tx.PauseSince(start) ||
+			err != nil && reply.Verdict == queue.Impatient && !slices.ContainsFunc(stores, func(at *store.Store) bool { return !at.Last().Valid() })
+		if !again || len(voters) > 0 || d.Tx.RequireNotEvicted() != nil {
+			break
+		}
+	}
+	if err != nil {
+		return err
+	}
+	d.Tx.Outcome = txn.Committed
+	if d.ticket.taken {
+		d.study.first.Spent(false)
+	}
+	d.recordBatched(len(voters) > 0)
+	d.hot.door.Note(reply.Backlog)
+	return d.takeOutcomes(reply.Outcomes)
+}
+
+// refusalOf returns the error for a commit that the queue has not granted.
+func (d *Deferral) refusalOf(reply batch.Reply, err error, whole bool) error {
+	switch {
+	case errors.Is(err, errLockTimeout) && !d.HasHoles():
+		return errOtherwise("A hot row was held for longer than lock_timeout.")
+	case err != nil:
+		return d.Tx.Explain(err)
+	case reply.Verdict == queue.Passed:
+		return errPassed
+	case reply.Verdict != queue.Granted:
+		return errOtherwise("A hot row or a table was held for too long.")
+	case reply.Refusal == "":
+		return nil
+	case whole && !d.ticket.taken && d.mayRunAlone():
+		return ErrAlone
+	}
+	return errOtherwise(reply.Refusal)
+}
+
+// commitRequest returns the request for a commit, with the stores and specs that it involves.
+func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, specs []*batch.Interned) {
+	work := &batch.Deferred{Stores: d.seen}
+	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Ticketed: d.ticket.taken}}
+	for item := range d.pending {
+		if !slices.Contains(stores, item.at) {
+			stores = append(stores, item.at)
+		}
+		if !slices.Contains(specs, item.script.spec) {
+			specs = append(specs, item.script.spec)
+		}
+		for _, row := range item.rows {
+			work.Inserts = append(work.Inserts, d.batchRow(item, row))
+			r.IDs = r.IDs || len(row.hidden) > 0
+		}
+		for _, step := range item.steps {
+			told := batch.Missed
+			if item.hole {
+				told = batch.Nothing
+			} else if step.Matches {
+				told = batch.Matched
+			}
+			work.Steps = append(work.Steps, batch.Step{Spec: item.script.spec.Ref, Row: step.Row, Inputs: step.Inputs, Columns: step.Columns, Told: told})
+		}
+	}
+	return r, stores, specs
+}
+
+func (d *Deferral) batchRow(item *deferred, row *ownRow) batch.Insert {
+	t := item.table
+	insert := batch.Insert{Spec: item.script.spec.Ref, Values: t.Stored(row.values), Parents: row.parents}
+	for _, slot := range row.hidden {
+		insert.Hidden = append(insert.Hidden, batch.Hidden{Value: t.StoredIndex(slot.Column), Sequence: slot.Sequence.Qualified, Type: t.Columns[slot.Column].BaseOID})
+	}
+	for i, parent := range row.parents {
+		key := t.Relation.ForeignKeys[parent.Reference]
+		if at := d.Tx.View.Place(key.Parent.Group).Store; !parent.Secured && at != nil {
+			row.parents[i].Secured = d.updates(at, key, parent.Values)
+		}
+	}
+	return insert
+}
+
+// confirmDraws makes durable the ids of rows that were rolled back to a savepoint, which the client may have stored elsewhere.
+func (d *Deferral) confirmDraws(written []*store.Store) error {
+	for _, seen := range d.seen {
+		if at, err := d.Stores.Get(seen.Store); err == nil && seen.Run != 0 && !slices.Contains(written, at) && !d.Tx.HasWritten(at) {
+			if g, err := at.Refresh(d.Tx.Context()); err != nil || g.Run() != seen.Run {
+				return errOtherwise("Store " + at.Name + " has lost the primary that gave the transaction an id.")
+			}
+		}
+	}
+	return nil
+}
+
+// mayRunAlone says whether the client has yet to be sent any answer to a deferred statement.
+func (d *Deferral) mayRunAlone() bool {
+	return !d.has(func(item *deferred) bool { return !d.Out.Unsent(item.mark) })
+}
+
+// awaitBatch waits for the prepared participants of a batch whose decision the router has had to look up.
+func (d *Deferral) awaitBatch(stores []*store.Store) error {
+	ctx, cancel := context.WithTimeout(d.Life, store.HoldLimit)
+	defer cancel()
+	for _, at := range stores { // a barrier gives up sooner than a commit should
+		if err := at.Retry(ctx, func(*store.Grant) error { return d.Tx.AwaitBarrierAt(ctx, at, txn.WholeStore) }); err != nil {
+			return txn.OutcomeUnknown(at, err)
+		}
+	}
+	return nil
+}
+
+// takeOutcomes fills the holes of a transaction that is committed.
+func (d *Deferral) takeOutcomes(outcomes []batch.Result) error {
+	for item := range d.pending {
+		if !item.hole {
+			continue
+		}
+		if len(outcomes) < len(item.steps) {
+			return txn.ErrResultsLost
+		}
+		var rows [][][]byte
+		matched := 0
+		for _, outcome := range outcomes[:len(item.steps)] {
+			if !outcome.Matched {
+				continue
+			}
+			if matched++; outcome.Values != nil {
+				rows = append(rows, item.returned(outcome.Values))
+			}
+		}
+		outcomes = outcomes[len(item.steps):]
+		d.fillHole(item, rows, "UPDATE "+strconv.Itoa(matched))
+	}
+	d.items = nil
+	return nil
+}
+
+// returned gives an update's results the formats that the client has asked for.
+func (item *deferred) returned(values [][]byte) [][]byte {
+	for i, field := range item.script.Fields() {
+		if text, ok := shape.Text(field.DataTypeOID, values[i]); ok && state.ResultFormat(&item.request, i) == 0 {
+			values[i] = append([]byte{}, text...)
+		}
+	}
+	return values
+}

@@ -1,0 +1,172 @@
+package deferral
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgtype"
+
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+)
+
+// runDeferred runs statements on the transaction's own connections, in their order.
+func (d *Deferral) runDeferred(items []*deferred) error {
+	if len(items) == 0 {
+		return nil
+	}
+	for d.clock.Fix(); len(items) > 0; {
+		n := 1
+		for n < len(items) && items[n].at == items[0].at {
+			n++
+		}
+		if err := d.runDeferredAt(d.Tx.Participant(items[0].at), items[:n]); err != nil {
+			return d.doom(err)
+		}
+		items = items[n:]
+	}
+	d.items = slices.DeleteFunc(d.items, func(item *deferred) bool { return item.ran })
+	d.Tx.Revealed(nil)
+	return d.doom(answeredEarly(d.keys.CheckKeys()))
+}
+
+// answeredEarly turns an error of a statement that the client has had an answer to into one that asks for a retry.
+func answeredEarly(err error) error {
+	if isStatementsOwn(err) {
+		return errOtherwise("A statement has failed after it was answered: " + err.Error())
+	}
+	return err
+}
+
+// isStatementsOwn is false for the errors that tell of waits, sessions and servers. A trigger may raise any other.
+func isStatementsOwn(err error) bool {
+	code := sqlstate.Of(err)
+	return len(code) > 2 && !slices.Contains([]string{"08", "0A", "25", "40", "53", "54", "55", "57", "58", "CL", "XX"}, code[:2])
+}
+
+// runDeferredAt runs statements in one pipeline.
+func (d *Deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
+	queries, err := d.queriesFor(p, items)
+	if err != nil {
+		return err
+	}
+	if !items[0].rides { // whose parents need no barrier
+		err = d.Tx.PassBarrier(p)
+	}
+	if err := cmp.Or(err, d.Tx.Connect(p)); err != nil {
+		return err
+	}
+	if run := d.seenIn(p.Store).Run; run != 0 && run != p.Conn().Primary.Run() {
+		return errOtherwise("Store " + p.Store.Name + " has lost the primary that gave the transaction an id.")
+	}
+	if err := d.followDraws(p, items); err != nil {
+		return err
+	}
+	results, err := d.Tx.Exec(p, queries...)
+	for i, result := range results[:min(len(results), len(items))] {
+		if item := items[i]; item.hole {
+			d.fillHole(item, result.Rows, result.Tag)
+		} else if item.isUpdate() && result.Tag != item.tag {
+			return errOtherwise("An update was answered with " + item.tag + ", and its result was " + result.Tag + ".")
+		}
+	}
+	if err != nil && len(results) < len(items) && d.retract(items[len(results)]) && !items[len(results)].skips() {
+		return err
+	} else if err != nil {
+		return answeredEarly(err)
+	}
+	for _, item := range items {
+		item.ran, item.rides = true, false
+	}
+	return nil
+}
+
+// skips says whether a duplicate is no error of the statement's own. Its answer has counted the row, so it runs without ON CONFLICT.
+func (item *deferred) skips() bool { return !item.isUpdate() && item.script.insertion.Skips }
+
+// queriesFor returns a query for each statement, and then their checks. It notes that the participant is to run them.
+func (d *Deferral) queriesFor(p *txn.Participant, items []*deferred) ([]wire.Query, error) {
+	var queries, checks []wire.Query
+	d.startFooting()
+	for _, item := range items {
+		r, err := d.requestFor(item)
+		if err != nil {
+			return nil, err
+		}
+		d.Tx.NoteUse(p, r.Plan)
+		d.footing.noteRun(item)
+		d.keys.WatchLateWrites(r.Plan)
+		queries = append(queries, r.Query)
+		if check := d.undisturbed(item); !slices.ContainsFunc(checks, func(q wire.Query) bool {
+			return q.SQL == check.SQL && slices.EqualFunc(q.Params, check.Params, slices.Equal)
+		}) {
+			checks = append(checks, check)
+		}
+	}
+	return append(queries, checks...), nil
+}
+
+// requestFor returns a statement that has a deferred one's effect, ready to run.
+func (d *Deferral) requestFor(item *deferred) (*state.Request, error) {
+	r := &state.Request{Statement: item.request.Statement, Query: item.request.Query, Alone: d.Tx.Alone}
+	if !item.isUpdate() {
+		r.Query = item.insertQuery()
+		found, err := d.Analyze(r.Query.SQL)
+		if err != nil {
+			return nil, answeredEarly(err)
+		}
+		r.Statement = found[0]
+	}
+	if len(r.Writes) == 0 {
+		return nil, errOtherwise("Table " + item.table.Table + " has gone.")
+	}
+	return r, d.clock.ShareTime(r)
+}
+
+// insertQuery returns the insert of the item's rows. It draws the ids that are still hidden.
+func (item *deferred) insertQuery() wire.Query {
+	q := wire.Query{ParamFormats: []int16{pgtype.BinaryFormatCode}}
+	lists := make([]string, len(item.rows))
+	for i, row := range item.rows {
+		var values []string
+		for column, c := range item.table.Columns {
+			at := slices.IndexFunc(row.hidden, func(slot shape.Slot) bool { return slot.Column == column })
+			switch {
+			case c.Generated:
+			case at >= 0 && c.Identity:
+				values = append(values, "DEFAULT")
+			case at >= 0:
+				values = append(values, "pg_catalog.nextval("+literal.Text(row.hidden[at].Sequence.Qualified)+")")
+			default:
+				q.Params = append(q.Params, row.values[column])
+				values = append(values, "$"+strconv.Itoa(len(q.Params)))
+			}
+		}
+		lists[i] = "(" + strings.Join(values, ", ") + ")"
+	}
+	q.SQL = "INSERT INTO " + item.table.Table + " (" + strings.Join(item.script.insertion.Spec.Columns, ", ") + ") OVERRIDING SYSTEM VALUE VALUES " + strings.Join(lists, ", ")
+	return q
+}
+
+// undisturbed returns the query that fails unless the item's table is as it was rehearsed. It follows a lock on that.
+func (d *Deferral) undisturbed(item *deferred) wire.Query {
+	t, digest := item.table.Target, "$4"
+	names := append(rowsOf(item), t.Table)
+	if item.isUpdate() {
+		t = item.script.probe.Spec.Target
+		digest = "CASE WHEN " + shape.CountColumns("$2::pg_catalog.text") + " OPERATOR(pg_catalog.=) " + strconv.Itoa(item.steps[0].Columns) + " THEN $4 ELSE '' END"
+	} else {
+		names = append(names, item.script.insertion.Spec.Sequences...)
+	}
+	q := wire.Text(`SELECT cleave.require_undisturbed($1, $2::pg_catalog.text::pg_catalog.regclass, $3, `+digest+`, $5, $6)`,
+		d.Token, t.Table, strconv.Itoa(t.Width), t.Digest, strconv.FormatInt(d.seenIn(item.at).Disturbance, 10))
+	q.Params, q.ParamFormats = append(q.Params, batch.ByteArrays(names)), []int16{0, 0, 0, 0, 0, pgtype.BinaryFormatCode}
+	return q
+}

@@ -1,0 +1,282 @@
+package deferral
+
+import (
+	"cmp"
+	"context"
+	"hash/crc32"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/queue"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+var errLockTimeout = sqlstate.Errorf(sqlstate.LockNotAvailable, "canceling statement due to lock timeout")
+
+// minLockTimeout keeps a short lock_timeout from taking the queue's own delays for a client's lock.
+const minLockTimeout = 100 * time.Millisecond
+
+// approachAt is how many of a router's transactions on one row make it worth a round trip to wait without a connection.
+const approachAt = 4
+
+const errHolds shape.Obstacle = "its transaction holds a hot row"
+
+var errBacklog = sqlstate.Errorf(sqlstate.Retry, "a hot row is overloaded: more transactions want to lock it than it can serve")
+
+// holding is a transaction's standing as a holder.
+type holding struct {
+	held   []string     // rows that the queue has granted it
+	sole   bool         // it has locked none of them
+	quiet  bool         // the queue has no members to put first
+	rivals int          // the most of the router's transactions that it has met on a row
+	asking func() error // waits for the rows of the statement that is running
+
+	answering stopwatch // runs during its statements
+}
+
+type stopwatch struct {
+	since time.Time
+	sum   time.Duration
+}
+
+func (w *stopwatch) start() { w.since = time.Now() }
+func (w *stopwatch) stop()  { *w = stopwatch{sum: w.total()} }
+
+func (w *stopwatch) total() time.Duration {
+	if w.since.IsZero() {
+		return w.sum
+	}
+	return w.sum + time.Since(w.since)
+}
+
+// holds says whether the transaction has locked a row that the queue has granted it.
+func (d *Deferral) holds() bool { return d.held != nil && !d.sole }
+
+// mayHaveLocked says whether a store may have rows of a table locked for the transaction. A rehearsal cannot tell such a lock from a rival's.
+func (d *Deferral) mayHaveLocked(table *catalog.Relation) bool {
+	return slices.Contains(d.lockedIn, table.Qualified) || d.hasReallyWritten(table)
+}
+
+// blocksHolders says whether other holders could be waiting in a store for the transaction, which need not have asked the queue.
+func (d *Deferral) blocksHolders() bool {
+	isHot := func(table string) bool { return table == store.AllTables || d.hot.heat.Hot(table) }
+	return d.holds() || slices.ContainsFunc(d.lockedIn, isHot) ||
+		slices.ContainsFunc(d.Tx.Participants(), func(p *txn.Participant) bool { return slices.ContainsFunc(p.Wrote, isHot) })
+}
+
+// giveBack leaves the queue, for a transaction that may have no lock on a row that it was granted. Its locks still hold.
+func (d *Deferral) giveBack() {
+	d.queue.End()
+	if d.ticket = (ticket{}); !d.Any() {
+		d.held, d.sole = nil, false
+	}
+}
+
+// askQueue makes a request that may wait as a lock would.
+func (d *Deferral) askQueue(stores []*store.Store, r *batch.Request, specs ...*batch.Interned) (batch.Reply, error) {
+	return d.question(stores, r, specs...)()
+}
+
+// question returns the rest of askQueue, which touches nothing of the session but its dealings with the queue.
+func (d *Deferral) question(stores []*store.Store, r *batch.Request, specs ...*batch.Interned) func() (batch.Reply, error) {
+	origin, err := d.queueOrigin()
+	if err != nil {
+		return func() (batch.Reply, error) { return batch.Reply{}, err }
+	}
+	r.Origin, r.Late = origin.Ref, d.Tx.IsLate()
+	if plan := d.Attempt.Plan; plan != nil && (r.Want == queue.Hold || r.Want == queue.Approach) {
+		r.Kind, r.Spent = crc32.ChecksumIEEE([]byte(plan.Shape)), d.answering.total()
+	}
+	r.Reader = r.Reader || r.Want != queue.Commit && d.holdsLocks()
+	for _, spec := range specs {
+		if r.Deferred == nil {
+			r.Tables = append(r.Tables, spec.Ref)
+		}
+	}
+	indexes := make([]int, len(stores))
+	for i, at := range stores {
+		indexes[i] = at.Index
+	}
+	ctx, limit := d.Tx.Context(), d.Env.Timeouts.Lock
+	return func() (batch.Reply, error) {
+		if limit > 0 {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeoutCause(ctx, max(limit, minLockTimeout), errLockTimeout)
+			defer cancel()
+		}
+		if r.Want != queue.Claim && len(r.Rows) > 0 {
+			table, _ := shape.SplitRowName(r.Rows[0])
+			waiting := hotWaiting.WithLabelValues(table)
+			waiting.Inc()
+			defer waiting.Dec()
+		}
+		reply, err := d.hot.queue.Ask(ctx, &d.queue, indexes, r, append(slices.Clip(specs), origin))
+		if err == nil && reply.Verdict == queue.Withdrawn && ctx.Err() != nil {
+			err = context.Cause(ctx)
+		}
+		return reply, err
+	}
+}
+
+// approach comes before a transaction runs what it has deferred in order to hold rows. In a crowd it first waits to be
+// near their turn, or that crowd would take all of the pools' connections from the orders for other rows.
+func (d *Deferral) approach(stores []*store.Store, rows []string) error {
+	if d.rivals < approachAt || d.held != nil || d.ticket.taken || d.Tx.IsLate() || d.Env.Timeouts.Lock > 0 {
+		return nil
+	}
+	reply, err := d.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Approach, Rows: rows}})
+	if err == nil && reply.Verdict == queue.Impatient {
+		return errBacklog
+	}
+	return err
+}
+
+// hold waits until the queue grants the transaction rows that it is about to lock. It returns their versions, if it has a ticket.
+func (d *Deferral) hold(stores []*store.Store, rows []string, leaves ...uint32) ([]uint32, error) {
+	if !d.ticket.taken && d.hasBeenGranted(rows) {
+		return nil, nil
+	}
+	reply, err := d.askQueue(stores, d.holdRequest(rows, leaves))
+	return reply.Versions, d.granted(rows, reply, err)
+}
+
+func (d *Deferral) holdRequest(rows []string, leaves []uint32) *batch.Request {
+	return &batch.Request{Request: queue.Request{
+		Want: queue.Hold, Rows: rows, Ticketed: d.ticket.taken, Last: d.isLast(), Further: d.blocksHolders(), Leaves: leaves,
+	}}
+}
+
+// granted takes the answer to a holdRequest.
+func (d *Deferral) granted(rows []string, reply batch.Reply, err error) error {
+	switch {
+	case err != nil:
+	case reply.Verdict == queue.Impatient:
+		return d.doom(errBacklog)
+	case reply.Verdict == queue.Passed:
+		err = errPassed
+	}
+	d.held, d.sole, d.quiet = append(d.held, rows...), false, reply.Quiet
+	return err
+}
+
+// holdMeanwhile asks for further rows while the statement locks them.
+func (d *Deferral) holdMeanwhile(at *store.Store, rows []string) {
+	ask, answered := d.question([]*store.Store{at}, d.holdRequest(rows, nil)), make(chan struct{})
+	var reply batch.Reply
+	var err error
+	go func() {
+		defer close(answered)
+		reply, err = ask()
+	}()
+	d.asking = func() error {
+		<-answered
+		return d.granted(rows, reply, err)
+	}
+}
+
+// EndTurn follows a statement for which TakeTurn has succeeded, and returns its error.
+func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
+	defer d.answering.stop()
+	if wait := d.asking; wait != nil {
+		if d.asking = nil; err == nil {
+			err = wait()
+		} else {
+			_ = wait() // the statement's own error says more
+		}
+	}
+	if err != nil {
+		d.giveBack()
+		return err
+	}
+	d.noteLocks(r, tag)
+	u := &d.use
+	found, unknown := strconv.Atoi(tag[strings.LastIndexByte(tag, ' ')+1:])
+	if u.queued && unknown == nil && found < len(u.rows) {
+		d.giveBack()
+	}
+	if !r.Alone && u.template != nil && u.exact && !u.ChangesKey && found == len(u.rows) && len(d.footing.locked) < maxDeferred {
+		d.startFooting()
+		d.footing.locked = append(d.footing.locked, u.rows...)
+	}
+	return nil
+}
+
+// holdSole waits until the transaction has an update's rows to itself, without locking them.
+func (d *Deferral) holdSole(item *deferred) (bool, error) {
+	reply, err := d.askQueue([]*store.Store{item.at}, &batch.Request{Request: queue.Request{Want: queue.Hold, Rows: rowsOf(item), Sole: true}})
+	if err != nil || reply.Verdict != queue.Granted {
+		return false, err
+	}
+	d.recordHolder(d.Attempt.Plan, item.table.Table, errScarce)
+	d.held, d.sole = append(d.held, rowsOf(item)...), true
+	return true, nil
+}
+
+// placeInLine returns the store and the names of the hot rows that a statement is about to lock by a key, if the queue has yet to grant them.
+func (d *Deferral) placeInLine(u *hotUse) (at *store.Store, rows []string, err error) {
+	if u.template == nil || u.Kind == shape.Insert || u.Kind == shape.Read || u.rows == nil ||
+		!d.hot.heat.Hot(u.Table.Qualified) || !d.Stores.First().Last().State.Watched || d.hasBeenGranted(u.rows) {
+		return nil, nil, nil
+	}
+	if at, err = d.Tx.Locate(u.Table, true); err != nil { // it must not hold the row while it waits for a flip
+		return nil, nil, err
+	}
+	u.rows, _ = u.Rows(at.Name, &u.query)
+	return at, u.rows, nil
+}
+
+func (d *Deferral) hasBeenGranted(rows []string) bool {
+	return !d.sole && !slices.ContainsFunc(rows, func(row string) bool { return !slices.Contains(d.held, row) })
+}
+
+// approachTurn comes before what is deferred runs ahead of a statement, which may be about to lock hot rows.
+func (d *Deferral) approachTurn() error {
+	at, rows, err := d.placeInLine(&d.use)
+	if rows == nil || d.isRiding() {
+		return err
+	}
+	if len(d.use.Table.Triggers) > 0 {
+		if err := d.clock.Retime(at); err != nil {
+			return err
+		}
+	}
+	if d.ordered() {
+		return nil
+	}
+	return d.doom(d.approach([]*store.Store{at}, rows))
+}
+
+// TakeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
+func (d *Deferral) TakeTurn(r *state.Request) error {
+	d.pauseDeferring(r)
+	if disturbsFirst(r) || d.reportsFirst(r) {
+		r.Alone, d.Tx.Alone = false, false
+	}
+	u := &d.use
+	if u.template == nil || u.rows == nil {
+		for _, table := range slices.Concat(r.Locks, r.Writes) {
+			if !r.Blind && d.hot.heat.Hot(table.Qualified) {
+				d.recordHolder(r.Plan, table.Qualified, "it locks rows that no key names")
+			}
+		}
+	}
+	at, rows, err := d.placeInLine(u)
+	if rows == nil {
+		return err
+	}
+	d.recordHolder(r.Plan, u.Table.Qualified, cmp.Or(u.obstacle, "it locks or deletes the row"))
+	if u.queued = true; d.quiet && d.holds() && !d.ticket.taken && d.Env.Timeouts.Lock == 0 && r.EndsPipeline() {
+		d.holdMeanwhile(at, rows)
+		return nil
+	}
+	_, err = d.hold([]*store.Store{at}, rows)
+	return err
+}

@@ -1,0 +1,86 @@
+package deferral
+
+import (
+	"context"
+	"slices"
+	"strings"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/router/state"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// This file has a schema change wait for the transactions that have deferred writes, as it would for their locks.
+
+// enterDoor says whether the transaction may defer.
+func (d *Deferral) enterDoor() bool {
+	if d.inside == nil && d.hot.door.Enter() {
+		d.inside = d.hot.pause.Enter()
+	}
+	return d.inside != nil
+}
+
+func (d *Deferral) leaveDoor() {
+	if d.inside != nil {
+		d.hot.door.Leave()
+		d.inside()
+		d.inside = nil
+	}
+}
+
+// pauseDeferring comes before a statement that runs. If that alters a table with deferred writes, it waits for them.
+func (d *Deferral) pauseDeferring(r *state.Request) {
+	if r.Kind != analyze.DDL || r.NoTransaction || d.resume != nil ||
+		!slices.ContainsFunc(r.Writes, func(rel *catalog.Relation) bool {
+			return rel.Root != nil && d.hot.heat.HasDeferredWrites(rel.Root.Qualified)
+		}) {
+		return
+	}
+	alters := func(cmd *pg.Node) bool {
+		return cmd.GetAlterTableCmd().GetSubtype() != pg.AlterTableType_AT_ValidateConstraint
+	}
+	if tree, _ := r.Tree(); !slices.ContainsFunc(tree.GetAlterTableStmt().GetCmds(), alters) && tree.GetRenameStmt() == nil && tree.GetCreateTrigStmt() == nil {
+		return
+	}
+	d.leaveDoor() // or it would wait for itself
+	ctx, cancel := d.withinLockTimeout()
+	defer cancel()
+	d.resume = d.hot.pause.Begin(ctx)
+}
+
+// ProlongPause returns the end of the transaction's pause, which is to last until all routers know of its schema change.
+func (d *Deferral) ProlongPause() (resume func()) {
+	if resume, d.resume = d.resume, nil; resume == nil {
+		return func() {}
+	}
+	return resume
+}
+
+// awaitPause comes before a rehearsal. It returns false if the statement is no longer one to rehearse.
+func (d *Deferral) awaitPause(r *state.Request) (bool, error) {
+	if d.inside != nil || !d.hot.pause.On() || d.blocksHolders() {
+		return true, nil
+	}
+	ctx, cancel := d.withinLockTimeout()
+	defer cancel()
+	d.hot.pause.Await(ctx, d.holdsLocks())
+	if err := d.Tx.Interruption(); err != nil || d.Tracker.Latest().Catalog == d.Tx.View.Catalog {
+		return err == nil, err
+	}
+	var err error
+	if r.Statement, err = d.AnalyzeAgain(r.Statement); err != nil {
+		return false, err
+	}
+	d.use = hotUse{}
+	// Its client may have been told of other columns than a star now stands for, which the store can tell.
+	return d.studyHotUse(r) && (!d.use.Returns || !strings.Contains(r.Shape, "*")), nil
+}
+
+func (d *Deferral) withinLockTimeout() (context.Context, context.CancelFunc) {
+	if limit := d.Env.Timeouts.Lock; limit > 0 {
+		return context.WithTimeout(d.Tx.Context(), limit)
+	}
+	return context.WithCancel(d.Tx.Context())
+}

@@ -1,0 +1,74 @@
+package deferral
+
+import (
+	"time"
+
+	"cleave/internal/router/state"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// This file is what the rest of the router asks and tells.
+
+// Meet comes before anything else is done with one of the client's statements.
+func (d *Deferral) Meet(r *state.Request) { d.running, d.use = r, hotUse{} }
+
+// Wants says whether a statement that the client has sent behind the present one is worth a rehearsal.
+func (d *Deferral) Wants(r *state.Request) bool {
+	present := d.use
+	defer func() { d.use = present }()
+	d.use = hotUse{}
+	return d.studyHotUse(r)
+}
+
+// ObstacleOf says why a statement was not deferred, if that was tried.
+func (d *Deferral) ObstacleOf(r *state.Request) string {
+	if r != d.running {
+		return ""
+	}
+	return string(d.use.obstacle)
+}
+
+// NoteStatement comes before a statement runs that was not deferred.
+func (d *Deferral) NoteStatement(r *state.Request) {
+	d.footing.noteStatement(r, r == d.running && d.keepsKeys(r))
+}
+
+// IsHot says whether transactions meet on a table's rows.
+func (d *Deferral) IsHot(table *catalog.Relation) bool { return d.hot.heat.Hot(table.Qualified) }
+
+// Crowded says whether so many transactions defer that a connection for each would be felt.
+func (d *Deferral) Crowded() bool { return d.hot.door.Crowded(d.hot.crowd) }
+
+// SetTime gives the pending rows another time.
+func (d *Deferral) SetTime(now []byte) {
+	for item := range d.pending {
+		for n, row := range item.rows {
+			item.script.insertion.SetTime(n, row.values, now)
+		}
+	}
+}
+
+// DrewOn returns the run of the store's server that has given the transaction's deferred rows ids, or 0.
+func (d *Deferral) DrewOn(at *store.Store) int64 { return d.seenIn(at).Run }
+
+// WillDraw says whether a pending statement has yet to draw.
+func (d *Deferral) WillDraw() bool {
+	return d.has(func(item *deferred) bool { return item.rides || hidesIDs(item) })
+}
+
+// UpdatedTables are those that the transaction has updated by key.
+func (d *Deferral) UpdatedTables() []string { return d.study.tables }
+
+// LeaveQueue hands on the rows that the queue has granted, once the commit is decided.
+func (d *Deferral) LeaveQueue() { d.queue.End() }
+
+// HeldFor returns how long the transaction has had hot rows.
+func (d *Deferral) HeldFor() time.Duration { return d.queue.Held() }
+
+// CutsOutput runs a commit, and says whether that has taken back the answer of an earlier statement.
+func (d *Deferral) CutsOutput(commit func() error) (bool, error) {
+	d.outputCut = false
+	err := commit()
+	return d.outputCut, err
+}

@@ -1,0 +1,143 @@
+package deferral
+
+import (
+	"fmt"
+	"slices"
+
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// This file answers the statements that concern only rows whose inserts the transaction has deferred.
+
+const errNotOwn shape.Obstacle = "it may read other rows than its transaction's own"
+
+// concerns says whether a table has pending rows, or could refer to one.
+func (d *Deferral) concerns(table *catalog.Relation) bool {
+	return d.has(func(item *deferred) bool {
+		return item.table.Table == table.Qualified ||
+			slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return key.Parent.Qualified == item.table.Table })
+	})
+}
+
+func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *shape.Table, row *ownRow) (answer, error) {
+	u := &d.use
+	if def.Relation != u.Table {
+		return answer{obstacle: "its table is being changed"}, nil
+	}
+	sc, obstacle := d.script(u.template, at, "amendment", func(sc *script) (err error) {
+		sc.amendment, err = u.RehearseAmendment(def, sc.paramOIDs)
+		return err
+	})
+	if obstacle != "" {
+		return answer{obstacle: obstacle}, nil
+	}
+	if len(row.hidden) > 0 {
+		if ok, err := d.revealIDs(); !ok {
+			return answer{obstacle: errNoTicket}, err
+		}
+	}
+	q, obstacle, err := d.bindRehearsal(r, &sc.amendment.Query, false, func(need shape.Need) []byte { return row.values[need.Index] })
+	if obstacle != "" || err != nil {
+		return answer{obstacle: obstacle}, err
+	}
+	d.clock.Fix()
+	width := len(row.values)
+	withResults(&q, r, width+1+sc.amendment.Returns, sc.amendment.Returns)
+	result, obstacle, err := d.rehearseIn(at, sc, q, false)
+	if obstacle != "" || err != nil {
+		return answer{obstacle: obstacle}, err
+	}
+	if len(result.Rows) == 0 || !shape.IsTrue(result.Rows[0][width]) {
+		return answer{obstacle: "it changes a key of its transaction's own row, misses it, or fails a check"}, nil
+	}
+	d.describeRehearsed(r, sc)
+	if row.values = result.Rows[0][:width:width]; u.Returns {
+		d.Out.Row(result.Rows[0][width+1:])
+	}
+	return answer{tag: "UPDATE 1"}, nil
+}
+
+func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
+	u := &d.use
+	owns := func(table *catalog.Relation, column *catalog.Column, value string) bool {
+		return d.owns(table, []*catalog.Column{column}, []string{value})
+	}
+	// A transaction that has written a store may have left stored rows there that refer to a pending one.
+	if r.Opaque || r.MayWrite || slices.ContainsFunc(r.Reads, func(rel *catalog.Relation) bool { return !slices.Contains(u.reading.Tables, rel) }) ||
+		d.Tx.IsLate() || !u.reading.Confined(&u.query, owns) {
+		return answer{obstacle: errNotOwn}, nil
+	}
+	var rows []*ownRow
+	var counts []int
+	for _, table := range u.reading.Tables {
+		own, def := d.ownRows(table.Qualified)
+		if def != nil && def.Relation != table {
+			return answer{obstacle: "its table is being changed"}, nil
+		}
+		rows, counts = append(rows, own...), append(counts, len(own))
+	}
+	at := d.readerOfOwn(u.reading.Tables[0])
+	sc, obstacle := d.script(u.template, at, fmt.Sprint(counts), func(sc *script) (err error) { return d.writeReading(u.template, sc, counts) })
+	if obstacle != "" {
+		return answer{obstacle: obstacle}, nil
+	}
+	if slices.ContainsFunc(rows, func(row *ownRow) bool { return len(row.hidden) > 0 }) {
+		if ok, err := d.revealIDs(); !ok {
+			return answer{obstacle: errNoTicket}, err
+		}
+	}
+	var values [][]byte
+	for _, row := range rows {
+		values = append(values, row.values...)
+	}
+	q, obstacle, err := d.bindRehearsal(r, sc.reading, false, func(need shape.Need) []byte { return values[need.Index] })
+	if obstacle != "" || err != nil {
+		return answer{obstacle: obstacle}, err
+	}
+	d.clock.Fix()
+	q.ResultFormats = r.Query.ResultFormats
+	p := d.ride(at, wire.Query{SQL: u.reading.MayReadSQL()}, q)
+	if p.err != nil || string(p.results[0].Rows[0][0]) != "t" {
+		logRehearsal(q, p.err)
+		return answer{obstacle: errUnrehearsed}, d.Tx.Interruption()
+	}
+	d.describeRehearsed(r, sc)
+	for _, row := range p.results[1].Rows {
+		d.Out.Row(row)
+	}
+	return answer{tag: p.results[1].Tag}, nil
+}
+
+// readerOfOwn is the store that evaluates such a query. Any could.
+func (d *Deferral) readerOfOwn(table *catalog.Relation) *store.Store {
+	if at := d.Tx.View.Place(table.Group).Store; at != nil {
+		return at
+	}
+	return d.Tracker.AnyStore()
+}
+
+func (d *Deferral) writeReading(t *template, sc *script, counts []int) (err error) {
+	defs := make([]*shape.Table, len(counts))
+	for i, table := range t.reading.Tables {
+		if defs[i], err = d.hot.definition(table, d.readerOfOwn(table)); err != nil {
+			return err
+		}
+		if slices.ContainsFunc(defs[i].Columns, func(c *shape.Column) bool { return !c.Portable }) {
+			return shape.Obstacle("a value is of a type that cannot be carried")
+		}
+	}
+	sc.reading, err = t.reading.Rehearse(defs, counts, sc.paramOIDs)
+	return err
+}
+
+// hasReallyWritten says whether a store may have rows of the transaction's in a table.
+func (d *Deferral) hasReallyWritten(table *catalog.Relation) bool {
+	return slices.ContainsFunc(d.Tx.Participants(), func(p *txn.Participant) bool {
+		return slices.Contains(p.Wrote, table.Qualified) || slices.Contains(p.Wrote, store.AllTables)
+	})
+}

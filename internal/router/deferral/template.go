@@ -1,0 +1,248 @@
+package deferral
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"cleave/internal/hot"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/lazy"
+	"cleave/internal/router/state"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+// maxPlanVariants bounds what is kept for the statements of one plan whose texts differ even without their literals.
+const maxPlanVariants = 64
+
+// definitionWait bounds the reading of a table's definition, which queues behind a schema change.
+const definitionWait = 500 * time.Millisecond
+
+// template is a statement that the hot-row path knows.
+type template struct {
+	*shape.Statement
+	declared []uint32 // the parameter types that it came with
+	habit    *hot.Habit
+	reading  *shape.Reading // of a Read
+
+	described sync.Map // the text of the statement, or of a query made from it -> *lazy[*described]
+	scripts   sync.Map // scriptKey -> *lazy[*script]
+}
+
+// described is what a store says of a statement.
+type described struct {
+	*state.Description
+	paramOIDs []uint32
+}
+
+// script is how a statement is rehearsed. One of its parts is set, or else the obstacle.
+type script struct {
+	*described
+	obstacle  shape.Obstacle
+	spec      *batch.Interned
+	insertion *shape.Insertion
+	echoes    echoes
+	probe     *shape.Probe
+	amendment *shape.Amendment
+	reading   *shape.Query
+	warmed    atomic.Int64 // when a follower last was, in Unix seconds
+	denied    sync.Map     // its keys are the roles that may not read what the rehearsal does
+}
+
+// written returns the table of an insert or of an update of stored rows.
+func (sc *script) written() *shape.Table {
+	switch {
+	case sc.insertion != nil:
+		return sc.insertion.Table
+	case sc.probe != nil:
+		return sc.probe.Table
+	}
+	return nil
+}
+
+func isStale(l *lazy.Value[*script]) bool {
+	sc := l.Value.Load()
+	return sc != nil && (*sc).written() != nil && (*sc).written().Stale.Load()
+}
+
+// scriptKey has what a script depends on, besides the catalog.
+type scriptKey struct {
+	epochs string
+	own    string // if it works on the transaction's own rows: how many each table has
+}
+
+// variants are the templates of one plan. Each new one makes a new list.
+type variants []*template
+
+// recognize returns a statement's template, or nil, and the statement with its literals turned into parameters.
+func (d *Deferral) recognize(r *state.Request) (*template, wire.Query) {
+	known, _ := r.HotMemo.Load().(variants)
+	if len(known) > 0 && known[0] == nil {
+		return nil, r.Query
+	}
+	q, ok := state.Parameterized(r)
+	if !ok {
+		return nil, q
+	}
+	for _, t := range known {
+		if t.SQL == q.SQL && slices.Equal(t.declared, q.ParamOIDs) {
+			return t, q
+		}
+	}
+	if len(known) >= maxPlanVariants {
+		return nil, q
+	}
+	var t *template
+	if st := shape.Recognize(q.SQL, r.Plan, d.Tx.View.Catalog); st != nil {
+		t = &template{Statement: st, declared: slices.Clone(q.ParamOIDs), habit: &hot.Habit{}}
+		if earlier, found, _ := d.hot.habits.PeekOrAdd(r.Shape, t.habit); found {
+			t.habit = earlier
+		}
+		if st.Kind == shape.Read {
+			t.reading = st.Reading()
+		}
+	} else if known != nil {
+		return nil, q
+	}
+	d.hot.learning.Lock()
+	now, _ := r.HotMemo.Load().(variants)
+	if len(now) == len(known) {
+		r.HotMemo.Store(append(slices.Clip(known), t))
+	}
+	if d.hot.learning.Unlock(); len(now) != len(known) { // another session was quicker, and may be preparing it
+		return d.recognize(r)
+	}
+	return t, q
+}
+
+// script returns a template's script for the present owners. It outwaits a schema change that cannot be waiting for this session.
+func (d *Deferral) script(t *template, at *store.Store, own string, write func(*script) error) (sc *script, obstacle shape.Obstacle) {
+	key := scriptKey{d.Tx.View.Epochs, own}
+	found, ok := t.scripts.Load(key)
+	if ok && isStale(found.(*lazy.Value[*script])) { //nolint:forcetypeassert // the map holds nothing else
+		t.scripts.CompareAndDelete(key, found)
+		ok = false
+	}
+	if !ok {
+		found, _ = t.scripts.LoadOrStore(key, &lazy.Value[*script]{})
+	}
+	for start := time.Now(); ; {
+		sc, err := found.(*lazy.Value[*script]).Get(func() (*script, error) { return d.writeScript(t, at, write) }) //nolint:forcetypeassert // the map holds nothing else
+		if err == nil {
+			if _, denied := sc.denied.Load(d.Env.Role); denied {
+				return nil, errDenied
+			}
+			return sc, sc.obstacle
+		}
+		if state.IsFaultOfValues(err) || !d.mayOutwait(start) {
+			slog.Debug("cannot prepare a rehearsal", "statement", t.SQL, "error", err) // running it finds any fault that matters
+			return nil, errUnrehearsed
+		}
+	}
+}
+
+const (
+	errDenied      shape.Obstacle = "its role may not read or lock all that it refers to"
+	errUnrehearsed shape.Obstacle = "its rehearsal has failed"
+)
+
+func (d *Deferral) writeScript(t *template, at *store.Store, write func(*script) error) (sc *script, err error) {
+	if t.Table != nil {
+		d.hot.foreseeDefinition(t.Table, at)
+	}
+	sc = &script{}
+	if sc.described, err = d.describeFor(t, at, t.SQL, t.declared); err != nil {
+		return nil, err
+	}
+	err = write(sc)
+	if code := sqlstate.Of(err); state.IsFaultOfValues(err) && code != sqlstate.InsufficientPrivilege {
+		slog.Debug("a store refuses a rehearsal", "statement", t.SQL, "error", err)
+		err = errUnrehearsed
+	}
+	if errors.As(err, &sc.obstacle) {
+		return sc, nil
+	}
+	return sc, err
+}
+
+// ask puts a question about a text to a store once. Every store gives the same answer, so it outlasts a flip.
+func (t *template) ask(sql string, question func() (*described, error)) (*described, error) {
+	found, _ := t.described.LoadOrStore(sql, &lazy.Value[*described]{})
+	return found.(*lazy.Value[*described]).Get(question) //nolint:forcetypeassert // the map holds nothing else
+}
+
+func (d *Deferral) describeFor(t *template, at *store.Store, sql string, oids []uint32) (*described, error) {
+	return t.ask(sql, func() (*described, error) { return d.describeElsewhere(at, sql, oids) })
+}
+
+// describeElsewhere describes a statement on a connection like those of rehearsals.
+func (d *Deferral) describeElsewhere(at *store.Store, sql string, oids []uint32) (*described, error) {
+	told := &state.Description{Params: []byte{0, 0}}
+	settings, err := d.keeper.RehearsalSettings()
+	if err != nil {
+		return nil, err
+	}
+	err = d.Tx.Outside(at, d.Login, settings, func(conn *pool.Conn) error {
+		conn.QueueSilent(new(wire.Text(beginRehearsals, d.Tx.View.Epochs)))
+		conn.QueueDescribe(&wire.Query{SQL: sql, ParamOIDs: oids, Once: true})
+		conn.QueueSync()
+		_, err := conn.Receive(told, nil)
+		return err
+	})
+	return &described{told, (&wire.Fields{Rest: told.Params}).OIDs()}, err
+}
+
+// scriptOfWrite returns the script of an insert or an update.
+func (d *Deferral) scriptOfWrite(t *template, at *store.Store) (*script, shape.Obstacle) {
+	return d.script(t, at, "", func(sc *script) error {
+		table, err := d.hot.definition(t.Table, at)
+		if err != nil {
+			return err
+		}
+		if t.Kind == shape.Insert {
+			together := func(rel *catalog.Relation) bool { return d.Tx.View.Place(rel.Group).Store == at }
+			if sc.insertion, err = t.RehearseInsert(table, sc.paramOIDs, together); err == nil {
+				sc.spec, sc.echoes.Echo = batch.Intern(sc.insertion.Spec), t.Echo(sc.insertion, sc.paramOIDs)
+			}
+			return err
+		}
+		sc.probe, err = t.RehearseUpdate(table, sc.paramOIDs, func(sql string, oids []uint32) (types []uint32, err error) {
+			told, err := d.describeFor(t, at, sql, oids)
+			if err != nil {
+				return nil, err
+			}
+			for _, field := range told.Fields() {
+				types = append(types, field.DataTypeOID)
+			}
+			return types, nil
+		})
+		if err != nil {
+			return err
+		}
+		sc.spec = batch.Intern(sc.probe.Spec)
+		return d.checkFold(t, at, sc.probe.Spec)
+	})
+}
+
+// checkFold has a store parse what a batch would run, with nothing but PostgreSQL's own operators in sight.
+func (d *Deferral) checkFold(t *template, at *store.Store, spec *shape.Spec) error {
+	sql := batch.FoldSQL(spec)
+	_, err := t.ask(sql, func() (*described, error) {
+		return nil, d.hot.consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
+			_, err := conn.Conn().PgConn().Prepare(ctx, "", sql, nil)
+			return err
+		})
+	})
+	return err
+}

@@ -1,0 +1,39 @@
+package deferral
+
+import (
+	"cleave/internal/hot/shape"
+	"cleave/internal/move/traffic"
+	"cleave/internal/sql/analyze"
+)
+
+// This file tells `cleave check` what a split would cut through, and how statements get hot rows.
+
+// recordHolder notes that a statement takes a hot table's rows for its transaction, because of the one under way.
+func (d *Deferral) recordHolder(statement *analyze.Plan, table string, reason shape.Obstacle) {
+	slowTotal.WithLabelValues(table, string(reason)).Inc()
+	t := traffic.Taking{Table: table, Way: traffic.Holder, Reason: string(reason), Statement: statement}
+	if d.committing || d.Tx.Alone {
+		t.Way = traffic.Last
+	} else if reason != errReturns {
+		t.Cause = d.Attempt.Plan
+	}
+	if d.hot.heat.Hot(table) {
+		d.Tx.Uses.Takes(t)
+	}
+}
+
+// recordBatched notes the updates that a batch has committed. Late says that the transaction had other writes.
+func (d *Deferral) recordBatched(late bool) {
+	t := traffic.Taking{Way: traffic.Batched}
+	if late {
+		t.Way, t.Reason = traffic.Late, "its transaction has writes in other stores that are not deferred"
+	} else if d.ticket.taken {
+		t.Reason = "its transaction reads or is given ids after it, and so takes a ticket and commits in that order"
+	}
+	for item := range d.pending {
+		if item.isUpdate() && d.hot.heat.Hot(item.table.Table) {
+			t.Table, t.Statement = item.table.Table, item.request.Plan
+			d.Tx.Uses.Takes(t)
+		}
+	}
+}

@@ -1,0 +1,218 @@
+package deferral
+
+import (
+	"slices"
+
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/settings"
+	"cleave/internal/router/state"
+	"cleave/internal/router/strategy"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+)
+
+// A transaction defers only while it is blind. All that it has been told of its deferred statements is checked when they
+// are applied, so it is as if they had been sent then. That is not so of a statement that really runs: its answer may rest
+// on any lock that they would have taken. So they run first.
+
+const (
+	errClock     shape.Obstacle = "it or a later statement reads the clock, whose values must follow the order of the row's updates"
+	errSavepoint shape.Obstacle = "its transaction goes on to make a savepoint, or to roll back to one"
+)
+
+// MakeWay comes before a statement that runs, and runs the deferred ones unless it can tell nothing of them.
+func (d *Deferral) MakeWay(r *state.Request) error {
+	if !d.Any() || r.Kind == analyze.Commit {
+		return nil
+	}
+	reason := d.needsTheRows(r)
+	switch {
+	case reason == "":
+		if r.Kind == analyze.Release || r.Kind == analyze.Prepare || r.Kind == analyze.Deallocate {
+			d.standByAnswers()
+		}
+		return nil
+	case d.use.obstacle != "" && d.use.obstacle != errNotOwn: // which is the root cause
+		reason = "a later statement cannot be deferred: " + d.use.obstacle
+	}
+	if err := d.approachTurn(); err != nil {
+		return err
+	}
+	return d.TurnHolder(reason)
+}
+
+// needsTheRows says why a statement cannot run until the deferred ones have, or "" if it can.
+func (d *Deferral) needsTheRows(r *state.Request) shape.Obstacle {
+	draws := r.LastValue || len(r.Sequences) > 0
+	switch {
+	case d.HasHoles():
+		return errReturns
+	case r.Kind == analyze.Savepoint || r.Kind == analyze.RollbackTo && !d.Tx.Failed:
+		// If they ran under a later savepoint, a rollback to that would unlock their rows. One to an earlier savepoint would leave
+		// their answers unchecked.
+		return errSavepoint
+	case d.isBookkeeping(r):
+		return ""
+	case !strategy.Transparent(r.Plan):
+		return "it is followed by a statement that the router cannot see through"
+	case draws && (d.ordered() || d.isRiding()):
+		return "it is followed by a statement that draws an id and cannot be deferred"
+	case r.Time.Clock && d.ordered():
+		return errClock
+	case len(r.Reads)+len(r.Locks)+len(r.Writes) > 0 && !d.overtakesRiders(r):
+		return "its transaction goes on to read or write a table"
+	}
+	return ""
+}
+
+// isBookkeeping says whether a statement can tell nothing of what is deferred, and changes nothing of what that means.
+func (d *Deferral) isBookkeeping(r *state.Request) bool {
+	matters := func(setting string) bool { return !settings.IsInert(setting) || d.Rereads(setting) }
+	switch r.Kind { //nolint:exhaustive // no other is
+	case analyze.Rollback, analyze.Release, analyze.RollbackTo, analyze.Show, analyze.Deallocate, analyze.Prepare:
+		return true
+	case analyze.Set:
+		return !matters(r.Name)
+	}
+	return r.State.SetsLocally && !slices.ContainsFunc(r.Settings, matters)
+}
+
+// TurnHolder runs all that is deferred, and says why in the metrics.
+func (d *Deferral) TurnHolder(reason shape.Obstacle) error {
+	for item := range d.pending {
+		if item.isUpdate() {
+			d.recordHolder(item.request.Plan, item.table.Table, reason)
+			break
+		}
+	}
+	return d.runAllDeferred()
+}
+
+func hidesIDs(item *deferred) bool {
+	return slices.ContainsFunc(item.rows, func(row *ownRow) bool { return len(row.hidden) > 0 })
+}
+
+// runDeferredInserts runs the inserts that pick chooses, and those of their parents. The updates stay deferred, if they can.
+func (d *Deferral) runDeferredInserts(pick func(*deferred) bool) error {
+	var chosen []*deferred
+	for _, item := range slices.Backward(d.items) {
+		if !item.ran && !item.isUpdate() && (pick(item) || slices.ContainsFunc(chosen, func(later *deferred) bool { return later.follows(item) })) {
+			chosen = append(chosen, item)
+		}
+	}
+	if slices.ContainsFunc(chosen, hidesIDs) && d.ordered() {
+		if ok, err := d.revealIDs(); err != nil {
+			return err
+		} else if !ok {
+			return d.TurnHolder(errNoTicket)
+		}
+	}
+	if first := slices.IndexFunc(d.items, func(item *deferred) bool { return !item.ran && item.isUpdate() }); first >= 0 {
+		d.ticket.stored = d.ticket.stored || slices.ContainsFunc(chosen, func(item *deferred) bool {
+			return len(item.script.insertion.Slots) > 0 && slices.Index(d.items, item) > first
+		})
+	}
+	slices.Reverse(chosen)
+	return d.runDeferred(chosen)
+}
+
+// runAllDeferred makes the transaction an ordinary one. It locks its hot rows as late as it can.
+func (d *Deferral) runAllDeferred() error {
+	if d.isRiding() {
+		return d.runDeferred(slices.Collect(d.pending))
+	}
+	for item := range d.pending {
+		if item.isUpdate() && item.request.Time.Stored {
+			if err := d.clock.Retime(item.at); err != nil {
+				return err
+			}
+		}
+	}
+	var ahead, locked []*deferred
+	for item := range d.pending {
+		if d.HasHoles() || item.isUpdate() || hidesIDs(item) || slices.ContainsFunc(locked, item.follows) {
+			locked = append(locked, item)
+		} else {
+			ahead = append(ahead, item)
+		}
+	}
+	if ahead != nil && d.ordered() {
+		stores, _ := d.places()
+		if err := d.doom(d.approach(stores, d.updatedRows())); err != nil {
+			return err
+		}
+	}
+	if err := d.runDeferred(ahead); err != nil {
+		return err
+	}
+	if d.ordered() {
+		if err := d.doom(d.holdDeferred()); err != nil {
+			return err
+		}
+	}
+	return d.runDeferred(locked)
+}
+
+// follows says whether an insert must not overtake an earlier statement. Ahead of its parent's update it would share a
+// lock that no other client could have had then, and two such transactions could deadlock.
+func (item *deferred) follows(earlier *deferred) bool {
+	return item.table.Table == earlier.table.Table ||
+		slices.ContainsFunc(item.script.insertion.Spec.References, func(ref shape.Reference) bool { return ref.Parent == earlier.table.Table })
+}
+
+// holdDeferred gets the pending updates' rows from the queue. Under their locks they must be as a ticket has vouched for.
+func (d *Deferral) holdDeferred() error {
+	stores, _ := d.places()
+	rows := d.updatedRows()
+	if d.ticket.taken && !d.ticket.denied {
+		d.study.first.Spent(!d.isLast())
+	}
+	vouched, err := d.hold(stores, rows)
+	if err != nil {
+		return err
+	}
+	leaves := make([]uint32, len(rows))
+	for item := range d.pending {
+		isCovered := func(step shape.Step) bool { return slices.Contains(d.ticket.rows, step.Row) }
+		if !slices.ContainsFunc(item.steps, isCovered) {
+			continue
+		}
+		versions, own, err := d.lockRows(item)
+		if err != nil {
+			return err
+		}
+		for i, step := range item.steps {
+			if !isCovered(step) {
+				continue
+			}
+			at := slices.Index(rows, step.Row)
+			if len(vouched) != len(rows) || versions[i] != vouched[at] {
+				return errPassed
+			}
+			leaves[at] = own
+		}
+	}
+	if d.ticket.taken { // no version shows a foreigner that has only locked a row, so it asks again
+		if _, err := d.hold(stores, rows, leaves...); err != nil {
+			return err
+		}
+	}
+	d.ticket = ticket{}
+	return nil
+}
+
+// lockRows returns the versions of an update's rows, and the one that the transaction will give them outside a savepoint.
+func (d *Deferral) lockRows(item *deferred) (versions []uint32, own uint32, err error) {
+	p := d.Tx.Participant(item.at)
+	p.Locker = true
+	spec, rows := item.script.probe.Spec, rowsOf(item)
+	results, err := d.Tx.Exec(p, append([]wire.Query{txn.EnterQuery(item.table.Group)}, d.queue.LockQueries(d.Token, spec, rows)...)...)
+	if err != nil {
+		return nil, 0, answeredEarly(err)
+	}
+	if versions, own = d.queue.TakeLocks(spec, rows, p.Conn(), results[1:]); slices.Contains(versions, 0) {
+		return nil, 0, errPassed
+	}
+	return versions, own, nil
+}

@@ -1,0 +1,78 @@
+package exec
+
+import (
+	"slices"
+	"strconv"
+	"strings"
+
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// Cascade runs a foreign key's action as if it were a statement of the client's, with all that it can reach.
+func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access foreignkey.Access, queries []wire.Query) error {
+	if at := x.Tx.SerialAt; at != nil && at != p.Store {
+		return sqlstate.Errorf(sqlstate.Unsupported, "a SERIALIZABLE transaction cannot cascade from store %s to %s in store %s", at.Name, table, p.Store.Name)
+	}
+	like, err := x.Tx.View.Analyzer.Get(cascadeLike(table, access), x.Env.Path)
+	if err != nil {
+		return err
+	}
+	r := &state.Request{Statement: like[0]}
+	homes, err := x.Route(r.Plan, nil)
+	if err != nil {
+		return err
+	}
+	if len(homes) > 1 {
+		return sqlstate.Errorf(sqlstate.Unsupported, "a cascade to %s fires triggers that use both store %s and store %s", table, homes[0].Name, homes[1].Name)
+	}
+	if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
+		return err
+	}
+	x.NoteUse(p, r)
+	x.Keys.WatchLateWrites(r.Plan)
+	if table.RowSecurity {
+		queries = append([]wire.Query{x.requireActorUnseen(table, r.Plan)}, queries...)
+	}
+	if err := x.Tx.Open(p); err != nil {
+		return err
+	}
+	x.queueBeforeUses(p, r)
+	for i := range queries {
+		p.Conn().QueueSilent(&queries[i])
+	}
+	x.queueAfterUses(p, r)
+	if _, err = x.Tx.Send(p, &x.relay); err != nil {
+		return err
+	}
+	return x.Keys.Enforcer().Ran(x.Tx.Context(), r.Plan)
+}
+
+// requireActorUnseen fails a cascade that cannot run as its table's owner, if the triggers in its plan could tell.
+func (x *Executor) requireActorUnseen(table *catalog.Relation, plan *analyze.Plan) wire.Query {
+	var reached []string
+	for _, rel := range slices.Concat(plan.Reads, plan.Writes) {
+		reached = append(reached, rel.Qualified)
+	}
+	return wire.Text(`SELECT cleave.require_actor_unseen($1, $2, $3, $4)`, x.Token, table.Qualified, literal.Array(reached), strconv.FormatBool(plan.Opaque))
+}
+
+// cascadeLike returns a statement that can do all that an action on the table can.
+func cascadeLike(table *catalog.Relation, access foreignkey.Access) string {
+	if access == foreignkey.Delete {
+		return "DELETE FROM " + table.Qualified
+	}
+	var sets []string
+	for _, key := range table.ForeignKeys {
+		for _, c := range key.ChildColumns {
+			sets = append(sets, c.Quoted+" = DEFAULT")
+		}
+	}
+	return "UPDATE " + table.Qualified + " SET " + strings.Join(sets, ", ")
+}

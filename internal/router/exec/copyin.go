@@ -1,0 +1,65 @@
+package exec
+
+import (
+	"time"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/txtime"
+)
+
+// Feed asks the client for its COPY data, and passes that on from another goroutine.
+func (rl *relay) Feed(response []byte, send func([]byte) error) {
+	x := rl.x
+	x.Out.Message('G', response)
+	safe := x.Out.Safe // nothing has been drawn yet, and the client must be asked
+	x.Out.Safe = nil
+	_ = x.Out.Flush() // the read below fails too
+	if x.Out.Safe = safe; rl.drawing != nil {
+		rl.drawing.Flushed()
+	}
+	done := make(chan error, 1)
+	rl.copying = done
+	go func() { done <- feedCopy(x.client.Reader(), x.Attempt.Copied, send) }()
+}
+
+// StopFeeding cuts the wait for the client short. The session drops the rest of the data, as PostgreSQL does.
+func (rl *relay) StopFeeding() { _ = rl.x.client.SetReadDeadline(time.Now()) }
+
+// endFeeding takes the client's messages back from Feed.
+func (rl *relay) endFeeding() error {
+	rl.StopFeeding()
+	err := <-rl.copying
+	rl.copying = nil
+	_ = rl.x.client.SetReadDeadline(time.Time{})
+	return err
+}
+
+// feedCopy passes the client's COPY data to a store, without a Sync or Flush that comes before its end.
+func feedCopy(client *wire.Reader, words *txtime.CopyScanner, send func([]byte) error) error {
+	var batch wire.Buffer
+	for done := false; !done; {
+		kind, body, err := client.Next()
+		switch {
+		case err == nil && kind == 'd':
+			words.Scan(body)
+			batch.Message(kind, body)
+		case err == nil && (kind == 'c' || kind == 'f'):
+			batch.Message(kind, body)
+			done = true
+		case err == nil && (kind == 'S' || kind == 'H'):
+		default:
+			batch.Strings('f', "the client broke off")
+			done = true
+		}
+		if done {
+			batch.Message('S', nil)
+		}
+		if len(batch) > 0 && (done || !client.HasMessage()) {
+			if err := send(batch); err != nil {
+				return err
+			}
+			batch = batch[:0]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,95 @@
+// Package exec runs a statement in the stores that own its tables, and commits a transaction's writes.
+//
+// run.go is the way of every statement, and commit.go that of every commit. Each other file is one strategy, or one guard.
+package exec
+
+import (
+	"time"
+
+	"cleave/internal/cross/join"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/clock"
+	"cleave/internal/router/ddl"
+	"cleave/internal/router/deferral"
+	"cleave/internal/router/keys"
+	"cleave/internal/router/sequences"
+	"cleave/internal/router/settings"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+)
+
+// Executor runs statements in the stores, and commits their writes.
+type Executor struct {
+	*state.Session
+	Parts
+
+	client     Client
+	relay      relay
+	joinMemory *join.Memory
+
+	// These last as long as a transaction.
+	conns      state.ByStore[connNotes]
+	portals    map[string]*lockingPortal
+	selectedID bool     // its client may know its id
+	signals    []string // that a statement has left to the router
+}
+
+// Parts are a session's mechanisms. Each may use those above it.
+type Parts struct {
+	Keeper    *settings.Keeper
+	Clock     *clock.Clock
+	Sequences *sequences.Tracker
+	Keys      *keys.Checker
+	DDL       *ddl.Runner
+	Deferral  *deferral.Deferral
+}
+
+// Client is the side of a session that speaks with its client.
+type Client interface {
+	// reader has the client's messages, for COPY.
+	Reader() *wire.Reader
+	// SetReadDeadline cuts a wait for them short.
+	SetReadDeadline(time.Time) error
+	// ConvoyFor returns the client's next reads if they can go along with one, or nil.
+	ConvoyFor(*txn.Participant, *state.Request) state.Followers
+	// SignalSession does for a session's process id what pg_cancel_backend or pg_terminate_backend does.
+	SignalSession(pid uint32, terminate bool) error
+}
+
+// connNotes last only as long as a participant's present connection.
+type connNotes struct {
+	ranAhead  int  // savepoints that the router has made there for itself
+	ranOpaque bool // it has run a statement whose tables are not all known
+	firesLate bool // it may have a deferred trigger that must not wait for the commit
+}
+
+// Init readies a session's.
+func (x *Executor) Init(s *state.Session, all Parts, client Client, memory *join.Memory) {
+	*x = Executor{Session: s, Parts: all, client: client, relay: relay{x: x}, joinMemory: memory, conns: state.NewByStore[connNotes](s)}
+}
+
+// Sink passes a store's replies on to the client.
+func (x *Executor) Sink() wire.Sink { return &x.relay }
+
+// Dropped implements state.Part.
+func (x *Executor) Dropped(p *txn.Participant) { x.conns.Forget(p) }
+
+// End implements state.Part.
+func (x *Executor) End(bool) {
+	clear(x.conns)
+	x.portals, x.selectedID, x.signals = nil, false, nil
+}
+
+// OwnSavepoints counts those that the router has made for itself in a participant.
+func (x *Executor) OwnSavepoints(p *txn.Participant) int { return x.conns.Of(p).ranAhead }
+
+// CountSavepoint adds one.
+func (x *Executor) CountSavepoint(p *txn.Participant) { x.conns.Of(p).ranAhead++ }
+
+// DescribePortal has a participant describe one of its portals to the client.
+func (x *Executor) DescribePortal(p *txn.Participant, name string) error {
+	p.Conn().QueueDescribePortal(name)
+	x.relay.simple = false
+	_, err := x.Tx.Send(p, &x.relay)
+	return err
+}

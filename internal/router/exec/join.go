@@ -1,0 +1,313 @@
+package exec
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cleave/internal/base/crashpoint"
+	"cleave/internal/commit/xact"
+	"cleave/internal/cross/join"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/strategy"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// errMoved reports a cut that may have been taken on a store that had already handed a table over.
+var errMoved = errors.New("a table moved while the statement took its snapshots")
+
+// runAcross runs a statement whose tables are in several stores. Homes lists those that it writes or locks first.
+func (x *Executor) runAcross(homes []*store.Store, r *state.Request) (string, error) {
+	a, err := x.newAcross(homes, r)
+	if err != nil {
+		return "", err
+	}
+	a.mayOverlap = r.Portal.Name == "" && r.Portal.MaxRows == 0 && x.onlyAnswers(r)
+	work := func() (string, error) {
+		tag, err := a.run(r)
+		if errors.Is(err, errDisproved) {
+			a.mayOverlap = false
+			return a.run(r)
+		}
+		return tag, err
+	}
+	var tag string
+	switch conn := x.Signalled(); {
+	case conn == nil:
+		tag, err = work()
+	case a.participants[x.Stores.First().Index] == nil && !r.MayWrite && len(r.Writes) == 0:
+		a.hears = true
+		tag, err = x.hearingSignals(conn, work)
+	default:
+		a.listener, a.mayOverlap = &listener{session: x, conn: conn}, false
+		tag, err = work()
+		err = a.listener.explain(err)
+	}
+	if err != nil {
+		a.dropSnapshots()
+	}
+	if errors.Is(err, errOutdated) {
+		if err := a.replan(r); err != nil {
+			return "", err
+		}
+		return x.Run(r)
+	}
+	if errors.Is(err, errMoved) {
+		return x.Run(r)
+	}
+	x.Tx.Revealed(nil)
+	for _, p := range a.participants {
+		if !p.Begun() && !r.Alone && err == nil {
+			x.Tx.Release(p)
+		}
+	}
+	return tag, err
+}
+
+// onlyAnswers says whether a read has no effect but its answer.
+func (x *Executor) onlyAnswers(r *state.Request) bool {
+	return r.Kind == analyze.Select && !r.Advisory && !r.Notifies && !strategy.NeedsFollowUp(r.Plan, len(x.Pinned) > 0)
+}
+
+func (a *across) run(r *state.Request) (tag string, err error) {
+	x := a.x
+	defer a.memory.Release()
+	home, query, err := a.rewrite(r)
+	if err != nil {
+		return "", err
+	}
+	crashpoint.Hit("join/fetched")
+	p := a.participants[home]
+	rewritten := *r
+	rewritten.Query, r.RanAt = query, p
+	evaluate := func() (string, error) {
+		if x.NoteUse(p, r); a.loose && !p.Begun() {
+			return x.runAlone(p, &rewritten)
+		}
+		return x.RunInside(p, &rewritten)
+	}
+	if conn, plainly := x.Signalled(), evaluate; conn != nil && home != x.Stores.First().Index && !a.hears {
+		evaluate = func() (string, error) { return x.hearingSignals(conn, plainly) }
+	}
+	switch {
+	case a.proof != nil:
+		tag, err = a.besideProof(p, &rewritten, evaluate)
+	case len(r.Writes) == 0:
+		tag, err = evaluate()
+	default: // its triggers and constraints read after the cut
+		tag, err = x.Watching(p, r, func() (string, error) {
+			if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
+				return "", err
+			}
+			return evaluate()
+		})
+	}
+	for i := 0; i < len(a.afterwards) && err == nil && p.Begun(); i++ {
+		p.Owe(a.afterwards[i])
+	}
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok {
+		e.Position = 0 // is not in the client's text
+	}
+	return tag, err
+}
+
+// across is one statement's use of several stores. It implements join.Stores.
+type across struct {
+	x            *Executor
+	participants map[int]*txn.Participant // by the index of the store
+	owners       map[int]int              // the index of each group's store
+	epochs       map[int]int64
+	tables       []xact.Table // that it reads
+	plan         *analyze.Plan
+	cache        *analyze.Cache // of the catalog that it was planned by
+	newer        atomic.Int64   // a later version of that, which a store has shown
+	memory       join.Reservation
+	afterwards   []wire.Query // for its home
+
+	mayLoosen, loose bool // each pipeline is a transaction of its own, in the stores where none has begun
+	mayOverlap       bool
+	hears            bool        // all of it runs under hearingSignals
+	listener         *listener   // or else its fetches have this, if the session can be signalled
+	holdsAsItGoes    bool        // each pipeline takes the table locks
+	proof            *join.Proof // that is still to be run
+
+	snapshotted []*txn.Participant // by takeSnapshots
+	ownBegin    string             // the transaction's, from before that
+}
+
+func (x *Executor) newAcross(homes []*store.Store, r *state.Request) (*across, error) {
+	a := &across{x: x, participants: map[int]*txn.Participant{}, owners: map[int]int{}, epochs: map[int]int64{}, plan: r.Plan}
+	a.memory.Memory, a.cache = x.joinMemory, cmp.Or(x.Tx.Analyzer, x.Tx.View.Analyzer)
+	for i, rel := range slices.Concat(r.Reads, r.Writes, r.Locks, r.Sequences) {
+		at, err := x.Tx.Locate(rel, false)
+		if err != nil {
+			return nil, err
+		}
+		if !slices.Contains(homes, at) {
+			homes = append(homes, at)
+		}
+		a.owners[rel.Group], a.epochs[rel.Group] = at.Index, x.Tx.View.Place(rel.Group).Epoch
+		if i < len(r.Reads) {
+			a.tables = append(a.tables, xact.Table{Store: at, Name: rel.Qualified})
+		}
+	}
+	if first := x.Stores.First(); runsInFirst(r.Plan) && !slices.Contains(homes, first) {
+		homes = append(homes, first)
+	}
+	// Connections are taken in one order, and before commits are held for the cut.
+	slices.SortFunc(homes, func(x, y *store.Store) int { return x.Index - y.Index })
+	for _, at := range homes {
+		a.participants[at.Index] = x.Tx.Participant(at)
+		if err := x.Tx.Connect(a.participants[at.Index]); err != nil {
+			return nil, err
+		}
+	}
+	return a, nil
+}
+
+// runsInFirst says whether a statement needs what only the first store has: the session's advisory locks and temporary
+// tables, or the catalog whose OIDs clients know.
+func runsInFirst(p *analyze.Plan) bool {
+	free := len(p.Writes)+len(p.Locks)+len(p.Sequences) == 0
+	return p.Advisory || p.Temp || p.LargeObjects || p.Unknown || free && (p.SystemCatalog || len(p.Reads) == 0)
+}
+
+func (a *across) request(cache *analyze.Cache, r *state.Request) join.Request {
+	return join.Request{
+		Cache: cache, Statement: r.Statement, Query: r.Query, Role: a.x.Env.Role, Token: a.x.Token,
+		Stores: a, Owner: a.owner, Home: join.Anywhere, Limit: join.DefaultLimit, Memory: &a.memory,
+	}
+}
+
+func (a *across) rewrite(r *state.Request) (home int, query wire.Query, err error) {
+	x, tx, request := a.x, &a.x.Tx, a.request(a.cache, r)
+	if runsInFirst(r.Plan) {
+		request.Home = x.Stores.First().Index
+	}
+	if tx.Frozen == nil && !tx.KeepsSnapshot() && !r.MayWrite && !r.Opaque && len(r.Locks) == 0 {
+		first := request
+		first.Optimistic, a.mayLoosen = a, r.Alone && x.onlyAnswers(r)
+		a.holdsAsItGoes = true
+		home, query, err = join.Rewrite(x.Tx.Context(), first)
+		if a.holdsAsItGoes = false; !errors.Is(err, join.ErrNeedsCut) {
+			return home, query, err
+		}
+		err, a.loose = nil, false
+	}
+	switch {
+	case tx.Frozen != nil:
+	case r.Alone && (tx.Isolation == txn.RepeatableRead || !r.MayWrite && !r.Advisory && len(r.Locks) == 0):
+		err = a.takeSnapshots()
+	default:
+		request.Cut, request.Afterwards = a.cut, func(queries []wire.Query) { a.afterwards = queries }
+	}
+	if err == nil {
+		err = a.hold()
+	}
+	if err != nil {
+		return 0, query, err
+	}
+	return join.Rewrite(x.Tx.Context(), request)
+}
+
+// takeSnapshots makes a statement that is a whole transaction REPEATABLE READ, which it cannot tell from READ
+// COMMITTED. Its home can then read its own tables as of the cut.
+func (a *across) takeSnapshots() error {
+	x := a.x
+	a.ownBegin, x.Tx.Begin = x.Tx.Begin, "BEGIN ISOLATION LEVEL REPEATABLE READ"
+	for _, p := range a.participants {
+		a.snapshotted = append(a.snapshotted, p)
+	}
+	return a.cut(x.Tx.Context(), func(context.Context) error { return x.Tx.SnapshotAnew(a.snapshotted) })
+}
+
+// dropSnapshots undoes takeSnapshots after an error. The statement may run again, and under one snapshot the second pass
+// of an optimistic read would prove nothing.
+func (a *across) dropSnapshots() {
+	for _, p := range a.snapshotted {
+		a.x.Tx.Drop(p)
+		a.x.Tx.Begin = a.ownBegin
+	}
+}
+
+func (a *across) cut(ctx context.Context, snapshot func(context.Context) error) error {
+	if err := a.x.Tx.Cut(ctx, a.tables, snapshot); err != nil {
+		return err
+	}
+	return a.confirmOwners()
+}
+
+func (a *across) confirmOwners() error {
+	for _, rel := range a.plan.Reads {
+		at, err := a.x.Tx.Locate(rel, false)
+		if err != nil {
+			return err
+		}
+		if at.Index != a.owners[rel.Group] || a.x.Tx.View.Place(rel.Group).Epoch != a.epochs[rel.Group] {
+			return errMoved
+		}
+	}
+	return nil
+}
+
+func (a *across) owner(rel *catalog.Relation) int { return a.owners[rel.Group] }
+
+func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.Result, error) {
+	if !a.holdsAsItGoes {
+		return a.exec(at, queries)
+	}
+	results, err := a.exec(at, append([]wire.Query{a.holdQuery(at)}, queries...))
+	if len(results) == 0 || len(results[0].Rows) == 0 {
+		return nil, err
+	}
+	outdated := a.checkHeld(results[0])
+	if outdated != nil && err != nil && a.participants[at].Begun() { // the old plan has failed the transaction
+		return nil, sqlstate.Errorf(sqlstate.Retry, "%v", outdated)
+	}
+	return results[1:], cmp.Or(outdated, err)
+}
+
+func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {
+	defer a.listener.use(at)()
+	x, p := a.x, a.participants[at]
+	if a.proof == nil && (!a.loose || p.Begun()) { // a proof only follows up, and leaves the session to the statement beside it
+		return x.Tx.Exec(p, queries...)
+	}
+	if err := x.Tx.OpenAlone(p); err != nil {
+		return nil, err
+	}
+	for i := range queries {
+		p.Conn().Queue(&queries[i])
+	}
+	return x.Tx.Send(p, nil)
+}
+
+func (a *across) ParamTypes(_ context.Context, at int, q wire.Query) ([]uint32, error) {
+	defer a.listener.use(at)()
+	p := a.participants[at]
+	if err := a.x.Tx.Open(p); err != nil {
+		return nil, err
+	}
+	q.Once = true
+	p.Conn().QueueDescribe(&q)
+	var d state.Description
+	if _, err := a.x.Tx.Send(p, &d); err != nil {
+		return nil, err
+	}
+	var types pgproto3.ParameterDescription
+	err := types.Decode(d.Params)
+	for i := 0; i < len(types.ParameterOIDs) && p.Conn().Translator != nil; i++ {
+		types.ParameterOIDs[i] = p.Conn().Translator.ToStore(types.ParameterOIDs[i])
+	}
+	return types.ParameterOIDs, err
+}

@@ -1,0 +1,80 @@
+package exec
+
+import (
+	"errors"
+	"slices"
+	"strconv"
+
+	"golang.org/x/sync/errgroup"
+
+	"cleave/internal/pg/literal"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/sql/catalog"
+)
+
+// PostgreSQL takes a statement's table locks, then reads the schema, and then takes its snapshot. A statement that spans stores
+// is planned first. So it takes those locks ahead of its fetches, and starts over if what it has waited for has outdated it.
+
+// errOutdated reports a plan or a snapshot that is older than the statement's locks.
+var errOutdated = errors.New("a table changed while the statement waited for its locks")
+
+// hold takes the statement's table locks in all its stores.
+func (a *across) hold() error {
+	var all errgroup.Group
+	for at, p := range a.participants {
+		all.Go(func() error {
+			defer a.listener.use(at)()
+			results, err := a.x.Tx.Exec(p, a.holdQuery(at))
+			if err != nil {
+				return err
+			}
+			return a.checkHeld(results[0])
+		})
+	}
+	return all.Wait()
+}
+
+func (a *across) holdQuery(at int) wire.Query {
+	var tables, modes []string
+	add := func(mode string, relations []*catalog.Relation) {
+		for _, rel := range relations {
+			if a.owner(rel) == at && (rel.Kind == catalog.Table || rel.Kind == catalog.PartitionedTable) && !slices.Contains(tables, rel.Qualified) {
+				tables, modes = append(tables, rel.Qualified), append(modes, mode)
+			}
+		}
+	}
+	add("ROW EXCLUSIVE", a.plan.Writes)
+	add("ROW SHARE", a.plan.Locks)
+	add("ACCESS SHARE", a.plan.Reads)
+	if a.snapshotted != nil {
+		return wire.Text(`SELECT cleave.hold_snapshot($1, $2)`, a.x.Token, literal.Array(tables))
+	}
+	return wire.Text(`SELECT cleave.hold_tables($1, $2, $3)`, a.x.Token, literal.Array(tables), literal.Array(modes))
+}
+
+// checkHeld takes the result of a holdQuery. It is called for different stores at once.
+func (a *across) checkHeld(result wire.Result) error {
+	version, err := strconv.ParseInt(string(result.Rows[0][0]), 10, 64)
+	if err != nil {
+		return errOutdated
+	}
+	if version > a.cache.Catalog().Version && !a.x.Tx.ChangedSchema {
+		a.newer.Store(version)
+		return errOutdated
+	}
+	return nil
+}
+
+// replan follows errOutdated.
+func (a *across) replan(r *state.Request) (err error) {
+	x := a.x
+	if version := a.newer.Load(); version != 0 {
+		x.Stores.First().Kick()
+		if _, err := x.Tracker.AwaitCatalog(x.Tx.Context(), version); err != nil {
+			return err
+		}
+	}
+	r.Statement, err = x.AnalyzeAgain(r.Statement)
+	return err
+}

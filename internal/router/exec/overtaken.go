@@ -1,0 +1,139 @@
+package exec
+
+import (
+	"slices"
+	"time"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/strategy"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// A flip waits for no reader, so it can overtake a read that is on its way to the old owner, or waits for a lock there.
+// The store refuses that read, which would undo all that the transaction has done there. So while a table may flip,
+// a statement with such a read runs under a savepoint, and again in the new owner if it is refused.
+
+var (
+	setBookmark     = wire.Query{SQL: "SAVEPOINT cleave_read"}
+	backToBookmark  = wire.Query{SQL: "ROLLBACK TO cleave_read"}
+	releaseBookmark = wire.Query{SQL: "RELEASE cleave_read"}
+)
+
+// bookmarks are the participants that have a savepoint just before a read. They are nil if it cannot be repeated that way.
+type bookmarks []*txn.Participant
+
+func (x *Executor) bookmarkRead(r *state.Request, homes []*store.Store) (b bookmarks) {
+	if !x.Repeatable(r) || r.OwnTime || !slices.ContainsFunc(r.Reads, x.Tx.MayBeOvertaken) ||
+		slices.ContainsFunc(homes, func(at *store.Store) bool { return x.Pinned[at] != nil && !x.Tx.BegunAt(at) }) {
+		return nil
+	}
+	for _, at := range homes {
+		b = b.add(x.Tx.Participant(at))
+	}
+	return b
+}
+
+// Repeatable says whether a rollback to a savepoint takes back all that a statement has done, but for gaps in sequences.
+func (x *Executor) Repeatable(r *state.Request) bool {
+	if r.Kind >= analyze.Insert && r.Kind <= analyze.Merge {
+		return strategy.Transparent(r.Plan) && !r.State.SetsSequences
+	}
+	return x.onlyAnswers(r) && !r.MayWrite && len(r.Locks)+len(r.Sequences) == 0
+}
+
+func (b bookmarks) add(p *txn.Participant) bookmarks {
+	if !p.Begun() {
+		return b
+	}
+	p.Owe(setBookmark)
+	return append(b, p)
+}
+
+func (b bookmarks) release() {
+	for _, p := range b {
+		p.Owe(releaseBookmark)
+	}
+}
+
+// enterForHold has a flip wait for a cursor WITH HOLD that reads past its snapshot. It does so inside the commit, too late to be confirmed.
+func (x *Executor) enterForHold(r *state.Request) error {
+	if !r.Hold {
+		return nil
+	}
+	for _, rel := range txn.Rereads(x.Tx.View, r.Plan) {
+		if _, err := x.Tx.Locate(rel, true); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// enterForHiddenReads has a flip wait for a procedure that commits, if its dynamic SQL could call a function that reads the group.
+// What that SQL reads by itself is planned afresh, and so meets the table's guard.
+func (x *Executor) enterForHiddenReads(r *state.Request, home *store.Store) error {
+	if !r.Commits || !r.Opaque || !x.Tx.View.AnyMoving() {
+		return nil
+	}
+	for _, rel := range x.Tx.View.Analyzer.ReadByFunctions(r.Path) {
+		if place := x.Tx.View.Place(rel.Group); place.Store == home && place.Peer != "" {
+			if _, err := x.Tx.Locate(rel, true); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// takeBack undoes a read that a store has refused, and says whether it could.
+func (x *Executor) takeBack(b bookmarks, refusal error) bool {
+	if b == nil || sqlstate.Of(refusal) != sqlstate.StaleEpoch {
+		return false
+	}
+	for _, p := range b {
+		if _, err := x.Tx.Exec(p, backToBookmark, releaseBookmark); err != nil {
+			return false
+		}
+		x.Clock.Undone(p)
+		p.ForgetGuards()
+	}
+	return true
+}
+
+// dropUnmarked gives up the participants that a failed statement has begun.
+func (x *Executor) dropUnmarked(homes []*store.Store, b bookmarks) {
+	for _, at := range homes {
+		if p := x.Tx.Participant(at); !slices.Contains(b, p) {
+			x.Tx.Drop(p)
+		}
+	}
+}
+
+// ReadForKey runs a foreign key's queries in the transaction, wherever the table is by then.
+func (x *Executor) ReadForKey(p *txn.Participant, table *catalog.Relation, queries []wire.Query) ([]wire.Result, error) {
+	for start := time.Now(); x.Tx.MayBeOvertaken(table); {
+		homes := []*store.Store{p.Store}
+		planned, untouched, b := x.Tx.View, x.Untouched(homes), bookmarks(nil).add(p)
+		results, err := x.Tx.Exec(p, queries...)
+		if err == nil {
+			b.release()
+		}
+		if sqlstate.Of(err) != sqlstate.StaleEpoch {
+			return results, err
+		}
+		if passing, _ := x.Tx.Diagnose(err, homes, planned); !passing || !untouched && !x.takeBack(b, err) || !x.Tx.PauseSince(start) {
+			return nil, err
+		}
+		x.dropUnmarked(homes, b)
+		at, err := x.Tx.Locate(table, false)
+		if err != nil {
+			return nil, err
+		}
+		p = x.Tx.Participant(at)
+	}
+	return x.Tx.Exec(p, queries...)
+}

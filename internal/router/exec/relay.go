@@ -1,0 +1,84 @@
+package exec
+
+import (
+	"cmp"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/sequences"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/store"
+)
+
+// relay passes a store's replies on to the client. It is a wire.Sink and a wire.Feeder.
+type relay struct {
+	x       *Executor
+	simple  bool
+	convoy  state.Followers // set while a pipeline has followers
+	copying chan error      // set while a goroutine reads the client's COPY data
+
+	drawing *sequences.Drawing // set while it receives an answer that may show ids
+}
+
+// receive sends the participant's pipeline, in which one step is relayed, and returns that step's tag.
+func (rl *relay) receive(p *txn.Participant, r *state.Request) (string, error) {
+	rl.simple = r.Simple
+	rl.drawing = rl.x.Sequences.BeginDrawing(p)
+	results, err := rl.x.Tx.Receive(p, rl)
+	err, rl.drawing = rl.drawing.End(err), nil
+	if rl.copying != nil {
+		if err = cmp.Or(err, rl.endFeeding()); err == nil && rl.x.Attempt.Copied.Found() {
+			err = rl.x.Clock.ReadIn(p.Store)
+		}
+	}
+	if r.Probe != nil && len(results) > 0 {
+		r.ProbeHolds, results = r.Probe.Holds(results[0]), results[1:]
+	}
+	if err != nil {
+		return "", err
+	}
+	rl.x.TakeReadBacks(r, results[1:])
+	return results[0].Tag, nil
+}
+
+func (rl *relay) Message(kind byte, body []byte) error {
+	x := rl.x
+	if kind == 'n' && rl.simple || rl.convoy != nil && !rl.convoy.Admit(kind) {
+		return nil
+	}
+	if x.Out.Message(kind, body); rl.drawing != nil {
+		return rl.drawing.FlushIfDue()
+	}
+	return x.Out.FlushIfFull()
+}
+
+func (rl *relay) Notice(n *pgconn.Notice) {
+	x := rl.x
+	if rl.drawing != nil {
+		defer func() { _ = rl.drawing.FlushIfDue() }()
+	}
+	if n.Code == sqlstate.KeyNote {
+		x.Keys.NoteKey(n)
+		return
+	}
+	if n.Code == signalNote {
+		x.signals = append(x.signals, n.Message)
+		return
+	}
+	if n.Routine != "" && n.Routine == x.Attempt.Heard {
+		return
+	}
+	if store.Unreplicated(n) { // of a statement that commits by itself, after which the router waits again
+		return
+	}
+	x.Attempt.Told = true
+	x.Out.Notice((*pgconn.Notice)(wire.Encoded((*pgconn.PgError)(n), x.Env.Encoding)))
+	if rl.drawing != nil {
+		rl.drawing.NoteNotice()
+	} else if !x.Sequences.MayShowIDs() { // or it follows once the statement has ended
+		_ = x.Out.Flush() // the lookout hears of a failure
+	}
+}

@@ -1,0 +1,322 @@
+package exec
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/clock"
+	"cleave/internal/router/sequences"
+	"cleave/internal/router/state"
+	"cleave/internal/router/strategy"
+	"cleave/internal/router/txn"
+	"cleave/internal/router/view"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
+)
+
+// Run runs a statement where its tables are. If a flip or a failover gets in the way before the statement's store has
+// anything of the transaction to lose, and the client has seen nothing, it runs it again.
+func (x *Executor) Run(r *state.Request) (string, error) {
+	start, entered := x.Out.Mark(), x.Tx.Entered()
+	var failedAt time.Time
+	for {
+		var buf [4]*store.Store
+		planned := x.Tx.View // routing and running may each move on to a later one
+		waited := x.awaitingStores()
+		homes, err := x.Route(r.Plan, buf[:0])
+		err = waited(err)
+		if err == nil && x.Tx.View.Stamp != planned.Stamp { // the plan, or the route of its first tables, is out of date
+			if r.Statement, err = x.AnalyzeAgain(r.Statement); err == nil {
+				continue
+			}
+		}
+		if err == nil {
+			err = cmp.Or(x.Tx.Isolate(r.Plan, r.Alone, homes), x.enterForHold(r), x.enterForHiddenReads(r, homes[0]))
+		}
+		if err != nil {
+			return "", err
+		}
+		untouched, marked := x.Untouched(homes), x.bookmarkRead(r, homes)
+		routed := x.Tx.View
+		tag, err := x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
+		if state.MayComeOfRows(err) {
+			err = cmp.Or(x.Tx.ConfirmRereads(routed, r.Plan), err)
+		}
+		if err == nil {
+			marked.release()
+			return tag, x.Keys.WithoutRows(r, start, x.AfterStatement(r))
+		}
+		if failedAt.IsZero() {
+			failedAt = time.Now()
+		}
+		passing, err := x.diagnose(r, err, homes, planned)
+		if passing && r.Commits && r.Alone && r.RanAt != nil {
+			return "", txn.OutcomeUnknown(homes[0], err)
+		}
+		if !passing || !x.Out.Unsent(start) || !untouched && !x.takeBack(marked, err) || !x.Tx.PauseSince(failedAt) {
+			return "", x.Keys.ExplainViolation(r, x.ExplainPlaceholder(homes[0], r, err))
+		}
+		x.dropUnmarked(homes, marked)
+		x.Tx.LeaveGroups(entered)
+		x.Keys.ForgetParents()
+		x.Out.Retract(start)
+		r.Convoy = nil
+		wrote := r.SeenToWrite.Load()
+		if r.Statement, err = x.AnalyzeAgain(r.Statement); err != nil {
+			return "", err
+		}
+		if wrote {
+			r.SeenToWrite.Store(true)
+		}
+	}
+}
+
+func (x *Executor) runIn(homes []*store.Store, r *state.Request) (string, error) {
+	switch {
+	case len(homes) > 1:
+		return x.runInSeveral(slices.Clone(homes), r)
+	case homes[0].Index != 0 && x.Signalled() != nil:
+		p := x.Tx.Participant(homes[0])
+		return x.hearingSignals(x.Signalled(), func() (string, error) { return x.runWatched(p, r) })
+	}
+	return x.runWatched(x.Tx.Participant(homes[0]), r)
+}
+
+// diagnose says whether a statement that has failed may succeed if its stores begin again.
+func (x *Executor) diagnose(r *state.Request, err error, homes []*store.Store, planned *view.View) (passing bool, _ error) {
+	switch {
+	case sqlstate.Of(err) == sqlstate.Wrote:
+		r.SeenToWrite.Store(true)
+		x.Keys.Enforcer().Abandon()
+		return true, errWrote
+	case errors.Is(err, txn.ErrMarksChanged):
+		return x.Tx.Frozen == nil && len(x.Pinned) == 0, err
+	}
+	return x.Tx.Diagnose(err, homes, planned)
+}
+
+var errWrote = sqlstate.Errorf(sqlstate.Retry, "the query was taken for a read, and has been rolled back because it writes; run it again")
+
+// Untouched says whether the stores hold nothing of this session.
+func (x *Executor) Untouched(homes []*store.Store) bool {
+	return !slices.ContainsFunc(homes, func(at *store.Store) bool { return x.Tx.Participant(at).Begun() || x.Pinned[at] != nil })
+}
+
+// runWatched is RunAt under the marks that the statement needs.
+func (x *Executor) runWatched(p *txn.Participant, r *state.Request) (string, error) {
+	return x.Watching(p, r, func() (string, error) { return x.RunAt(p, r) })
+}
+
+// RunAt runs a statement whose tables are all in one store.
+func (x *Executor) RunAt(p *txn.Participant, r *state.Request) (string, error) {
+	for how := strategy.Strategy(0); ; {
+		switch how = x.chooseAt(p, r, how); how { //nolint:exhaustive // runPlainly has the rest
+		case strategy.Ahead:
+			return x.runAhead(p, r)
+		case strategy.PipelinedReads:
+			if c := x.client.ConvoyFor(p, r); c != nil {
+				return x.runConvoy(p, r, c)
+			}
+		case strategy.Optimistic:
+			if tag, done, err := x.runProbed(p, r); done {
+				return tag, err
+			}
+		default:
+			if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
+				return "", err
+			}
+			return x.runPlainly(p, r, how)
+		}
+	}
+}
+
+// runPlainly sends a statement that is past the barrier, or needs none.
+func (x *Executor) runPlainly(p *txn.Participant, r *state.Request, how strategy.Strategy) (string, error) {
+	switch x.NoteUse(p, r); how { //nolint:exhaustive // no other comes here
+	case strategy.Simple:
+		return x.runSimple(p, r)
+	case strategy.Alone:
+		return x.runAlone(p, r)
+	case strategy.SelfCommitting:
+		tag, err := x.RunSelfCommitting(p, r)
+		if err == nil {
+			x.Tx.Outcome = txn.Committed
+		}
+		return tag, err
+	}
+	tag, err := x.RunInside(p, r)
+	if err == nil && r.State.Nextval && len(r.Writes) == 0 && !r.Alone && len(x.Tx.View.Seeded) > 1 {
+		err = x.Tx.KeepDraws(p)
+	}
+	return tag, err
+}
+
+func (x *Executor) runInSeveral(homes []*store.Store, r *state.Request) (string, error) {
+	switch how, why := x.Choose(r, strategy.Statement{Stores: len(homes)}); how { //nolint:exhaustive // no other comes here
+	case strategy.Refused:
+		return "", state.ErrRefused(why)
+	case strategy.LockAcross:
+		return x.lockAcross(r)
+	case strategy.TruncateAcross:
+		return x.truncateAcross(homes, r)
+	}
+	return x.runAcross(homes, r)
+}
+
+// NoteUse records what a statement may do to a participant.
+func (x *Executor) NoteUse(p *txn.Participant, r *state.Request) {
+	x.Tx.NoteUse(p, r.Plan)
+	x.Sequences.NoteUnkept(r.Plan)
+	x.Deferral.NoteStatement(r)
+	p.MustDecide = p.MustDecide || x.UsesTemporary(r.Plan)
+	x.conns.Of(p).firesLate = x.conns.Of(p).firesLate || x.firesLate(r.Plan)
+}
+
+// RunInside runs a statement in the participant's transaction, and relays its results.
+func (x *Executor) RunInside(p *txn.Participant, r *state.Request) (string, error) {
+	if err := x.Tx.Open(p); err != nil {
+		return "", err
+	}
+	x.queueStatement(p, r)
+	if r.Kind != analyze.CopyIn {
+		p.Conn().QueueSync()
+	}
+	return x.relay.receive(p, r)
+}
+
+// QueueAhead queues what must precede a statement.
+func (x *Executor) QueueAhead(p *txn.Participant, r *state.Request) {
+	r.RanAt, x.Tx.Last = p, p
+	x.PinFor(p, r)
+	if r.SessionState || r.Kind == analyze.DDL && !r.NoTransaction { // which event triggers and defaults may be behind
+		x.Keeper.RiskSettings(p, r)
+	}
+	x.queueUnseen(p, r)
+	x.QueueGuardWait(p, r)
+	x.Tx.QueueGuards(p, r.Plan)
+	x.Sequences.QueueSequenceReset(p, r)
+	sequences.QueueRecallable(p, r)
+	x.queueBeforeUses(p, r)
+}
+
+func (x *Executor) queueStatement(p *txn.Participant, r *state.Request) {
+	x.QueueAhead(p, r)
+	x.queueDecoys(p, r)
+	x.queueItself(p, r)
+}
+
+func (x *Executor) queueItself(p *txn.Participant, r *state.Request) {
+	if r.Probe != nil {
+		p.Conn().Queue(&r.Probe.Query)
+	}
+	p.Conn().QueueRelay(&r.Query, r.Portal)
+	x.queueAfterDecoys(p, r)
+	x.queueAfterUses(p, r)
+	x.QueueReadBacks(p, r)
+	if c := x.relay.convoy; c != nil {
+		c.Queue(p.Conn().Conn)
+	}
+}
+
+// runAlone runs a read that is a whole transaction, in one pipeline.
+func (x *Executor) runAlone(p *txn.Participant, r *state.Request) (string, error) {
+	if !strategy.OnlyReads(r.Plan) {
+		return x.RunInside(p, r)
+	}
+	if err := x.Tx.OpenAlone(p); err != nil {
+		return "", err
+	}
+	x.queueStatement(p, r)
+	p.CloseRead()
+	return x.relay.receive(p, r)
+}
+
+// RunSelfCommitting runs a statement outside any transaction block. It leaves the statement's outcome to its caller.
+func (x *Executor) RunSelfCommitting(p *txn.Participant, r *state.Request) (tag string, err error) {
+	run := func() (err error) {
+		defer sequences.ForgetRecallable(p, r)
+		x.QueueAhead(p, r)
+		if x.queueDecoys(p, r); r.Commits { // from PostgreSQL 18, a procedure can commit only if it comes first in its pipeline
+			if _, err := x.Tx.Send(p, nil); err != nil {
+				return err
+			}
+		}
+		defer x.ClaimNotifications(p)()
+		x.queueItself(p, r)
+		p.Conn().QueueSync()
+		tag, err = x.relay.receive(p, r)
+		return err
+	}
+	err = x.Tx.SelfCommitting(p, r.Commits, func() error { return x.Deferral.AsOutsider(p, r, run) })
+	return tag, err
+}
+
+// AfterStatement does what a statement that has succeeded leaves to the router.
+func (x *Executor) AfterStatement(r *state.Request) error {
+	x.RecordStatement(r, x.Deferral.ObstacleOf(r))
+	x.Tx.NoteLearnt(r.RanAt, r.Plan)
+	if err := x.confirmCopy(r); err != nil {
+		return err
+	}
+	if r.SessionState {
+		if err := x.FollowSessionState(r); err != nil {
+			return err
+		}
+	}
+	if err := x.sendSignals(); err != nil {
+		return err
+	}
+	if err := x.NoteTemporary(r); err != nil {
+		return err
+	}
+	return x.Keys.CheckKeysAfter(r)
+}
+
+// Resume asks an open portal for more rows.
+func (x *Executor) Resume(p *txn.Participant, portal wire.Portal) (string, error) {
+	if x.Tx.Failed {
+		return "", state.ErrAborted
+	}
+	if err := x.Tx.Open(p); err != nil {
+		return "", err
+	}
+	fetch := &state.Request{Statement: analyze.Statement{Plan: &analyze.Plan{Kind: analyze.Fetch}}}
+	x.queueBeforeUses(p, fetch)
+	p.Conn().QueueResume(portal)
+	x.queueAfterUses(p, fetch)
+	p.Conn().QueueSync()
+	tag, err := x.relay.receive(p, &state.Request{})
+	if err != nil {
+		return "", err
+	}
+	x.Tx.Revealed(nil) // a portal that locks rows, or calls functions, sees past its snapshot
+	if err := x.ExcludeForPortal(portal.Name); err != nil {
+		return "", err
+	}
+	return tag, x.Keys.CheckKeys()
+}
+
+// QueueReadBacks ends a statement's pipeline with the queries for its time and its draws, if those are wanted.
+func (x *Executor) QueueReadBacks(p *txn.Participant, r *state.Request) {
+	if r.ReadsTime = r.Kind != analyze.CopyIn && x.Clock.StartClock(p, r); r.ReadsTime {
+		p.Conn().Queue(&clock.NowQuery)
+	}
+	if r.ReadsDrawn = x.Sequences.ReadsBackAtOnce(r); r.ReadsDrawn {
+		drawn := sequences.DrawnQuery(r.Plan)
+		p.Conn().Queue(&drawn)
+	}
+}
+
+// TakeReadBacks takes the results that follow the statement's own.
+func (x *Executor) TakeReadBacks(r *state.Request, results []wire.Result) {
+	if r.ReadsTime {
+		x.Clock.TakeTime(results[0])
+	}
+	if r.ReadsDrawn {
+		x.Sequences.KeepDrawn(results[len(results)-1])
+	}
+}

@@ -1,0 +1,213 @@
+package exec
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"strconv"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/sql/overlay"
+	"cleave/internal/store/pool"
+)
+
+// A session's process id is that of its pinned connection to the first store, and that is where pg_cancel_backend and
+// pg_terminate_backend send their signal. While the session works in another store, that connection is put to sleep first, so that
+// the signal has something to hit. That serves direct clients and functions. The connection also shows its session's own id,
+// to which a cancel in a statement's text is sent, and cannot be missed.
+
+const (
+	// ProbeEvery is how often an idle transaction looks for a signal.
+	ProbeEvery = 250 * time.Millisecond // for a transaction that is idle
+	sleepAfter = 10 * time.Millisecond  // for a wait of the router's own
+
+	signalNote = "CL020" // see cleave.signal
+)
+
+// sleeper is the sink of cleave.await_signal, and is closed once that is ready.
+type sleeper chan struct{}
+
+func (sleeper) Message(byte, []byte) error { return nil }
+func (s sleeper) Notice(n *pgconn.Notice) {
+	if n.SeverityUnlocalized == "INFO" {
+		close(s)
+	}
+}
+
+// hearingSignals runs work, which must not use conn, and interrupts it if a signal reaches conn.
+func (x *Executor) hearingSignals(conn *pool.Conn, work func() (string, error)) (string, error) {
+	asleep, finished, awake := make(sleeper), make(chan struct{}), make(chan struct{})
+	x.Tx.Claim(conn)
+	inside := conn.TxStatus == 'T'
+	if inside && !x.Tx.Queried { // as in a LOCK ahead of the transaction's snapshot, which the sleep would take
+		return work()
+	} else if inside {
+		conn.QueueSilent(&wire.Query{SQL: `SAVEPOINT cleave_signal`})
+	}
+	conn.QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.set_config('statement_timeout', '0', true)`})
+	conn.QueueSilent(&wire.Query{SQL: `SELECT cleave.await_signal()`})
+	conn.QueueSync()
+	go func() {
+		defer close(awake)
+		_, _ = conn.Receive(asleep, nil)
+		select {
+		case <-finished:
+		default:
+			x.Tx.Interrupt(state.ErrCanceled)
+		}
+	}()
+	tag, err := "", error(state.ErrCanceled)
+	select {
+	case <-asleep:
+		tag, err = work()
+	case <-awake:
+	}
+	close(finished)
+	wake(conn, awake)
+	if inside {
+		_, lost := conn.Exec(context.Background(), wire.Query{SQL: `ROLLBACK TO cleave_signal`}, wire.Query{SQL: `RELEASE cleave_signal`})
+		if lost != nil {
+			conn.Close()
+		}
+	}
+	if x.KeepAwake(conn); conn.Lost() != nil {
+		ended := x.Terminated(conn)
+		if sqlstate.Of(err) == sqlstate.Canceled {
+			err = ended
+		}
+	}
+	return tag, err
+}
+
+// listener is hearingSignals for work in several stores at once, which may need the connection itself. That sleeps whenever only others work.
+type listener struct {
+	session *Executor
+	conn    *pool.Conn
+
+	mu            sync.Mutex
+	first, others int    // pipelines under way
+	stop          func() // is set during the sleep
+}
+
+// use comes before a pipeline to the store of that index, and returns what follows it. The listener may be nil.
+func (l *listener) use(at int) (done func()) {
+	if l == nil {
+		return func() {}
+	}
+	l.count(at, 1)
+	return func() { l.count(at, -1) }
+}
+
+func (l *listener) count(at, n int) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if at == 0 {
+		l.first += n
+	} else {
+		l.others += n
+	}
+	switch wanted := l.first == 0 && l.others > 0; {
+	case !wanted && l.stop != nil:
+		l.stop()
+		l.stop = nil
+	case wanted && l.stop == nil && l.conn.Lost() == nil && l.conn.TxStatus != 'E':
+		l.sleep()
+	}
+}
+
+func (l *listener) sleep() {
+	asleep, enough, awake := make(chan struct{}), make(chan struct{}), make(chan struct{})
+	go func() {
+		defer close(awake)
+		_, _ = l.session.hearingSignals(l.conn, func() (string, error) { // it interrupts the session itself
+			close(asleep)
+			<-enough
+			return "", nil
+		})
+	}()
+	select {
+	case <-asleep:
+	case <-awake:
+	}
+	l.stop = func() {
+		close(enough)
+		<-awake
+	}
+}
+
+// awaitingStores comes before a wait of the router's own, which uses no connection, and returns what takes that wait's error.
+// Most are over at once, so the sleep begins only after a moment.
+func (x *Executor) awaitingStores() (done func(error) error) {
+	conn := x.Signalled()
+	if conn == nil {
+		return func(err error) error { return err }
+	}
+	l, sleeping := &listener{session: x, conn: conn}, make(chan func(), 1)
+	timer := time.AfterFunc(sleepAfter, func() { sleeping <- l.use(1) })
+	return func(err error) error {
+		if !timer.Stop() {
+			(<-sleeping)()
+			err = cmp.Or(err, x.Tx.Interruption())
+		}
+		return l.explain(err)
+	}
+}
+
+// explain takes the error of the work.
+func (l *listener) explain(err error) error {
+	if l.conn.Lost() != nil && l.session.Doomed != nil && err != nil {
+		return l.session.Doomed
+	}
+	return err
+}
+
+// wake ends the sleep. A cancel request costs the store a process, so it is only for when a query has not done that.
+func wake(conn *pool.Conn, awake <-chan struct{}) {
+	for first := true; ; first = false {
+		select {
+		case <-awake:
+			return
+		default:
+		}
+		if first {
+			_, _ = conn.Primary.Pool.Exec(conn.Primary.Context(), `SELECT pg_cancel_backend($1)`, conn.PID)
+		} else {
+			conn.Cancel()
+		}
+		select {
+		case <-awake:
+		case <-time.After(ProbeEvery):
+		}
+	}
+}
+
+// sendSignals makes the calls that a statement has left to the router, as their processes are sessions or in other stores.
+func (x *Executor) sendSignals() error {
+	notes := x.signals
+	x.signals = nil
+	for _, note := range notes {
+		var terminate bool
+		var pid, timeout int
+		stores := x.Stores.All()
+		_, malformed := fmt.Sscan(note, &terminate, &pid, &timeout)
+		var err error
+		switch {
+		case malformed != nil || pid < 0:
+		case pid&state.SessionPID != 0:
+			err = x.client.SignalSession(uint32(pid), terminate)
+		case pid>>overlay.PIDBits < len(stores):
+			_, err = x.Tx.Exec(x.Tx.Participant(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
+				strconv.FormatBool(terminate), strconv.Itoa(pid%(1<<overlay.PIDBits)), strconv.Itoa(timeout)))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

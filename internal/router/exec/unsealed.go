@@ -1,0 +1,70 @@
+package exec
+
+import (
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+)
+
+// No seal or guard sees a sequence, a large object, LOCK or COPY TO. So where a statement may use what it does not name, its
+// store counts those uses before and after it, in the same pipeline, and refuses any of what is another store's.
+
+// hidesUses is also true of a later fetch from such a statement's cursor. A temporary view can hide a function that reads a
+// table through its flip.
+func (x *Executor) hidesUses(p *txn.Participant, r *state.Request) bool {
+	if r.Kind >= analyze.Select && r.Kind <= analyze.Merge && x.UsesTemporary(r.Plan) && x.Tx.View.AnyMoving() && x.Tx.Frozen == nil {
+		return true
+	}
+	return len(x.Tx.View.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && x.conns.Of(p).ranOpaque)
+}
+
+// queueBeforeUses goes ahead of a statement.
+func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
+	if r.Notifies || state.Passes(r, analyze.QuotesNotify) {
+		p.MustDecide, *x.Tx.Notifies.Of(p) = true, true // or its commit would leave no receipt, and might be repeated
+	}
+	if x.DDL.HidesFromTeams(r) && (!r.Commits || !r.Alone) {
+		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.note_teams($1)`, x.Token)))
+	}
+	switch {
+	case x.hidesUses(p, r) && r.Commits && r.Alone: // the counts must outlast a commit, so they start from nothing
+		if !x.conns.Of(p).ranOpaque { // RunSelfCommitting sends this in a pipeline of its own, and nothing may precede the statement in the next
+			p.Conn().QueueSilent(&wire.Query{SQL: `SELECT pg_catalog.pg_stat_force_next_flush()`})
+		}
+		x.conns.Of(p).ranOpaque = true
+	case x.hidesUses(p, r):
+		count := x.CountUses(r.HiddenLock || state.Passes(r, analyze.QuotesLock))
+		p.Conn().QueueSilent(&count)
+		x.conns.Of(p).ranOpaque = true
+	}
+	if r.Kind == analyze.CopyOut && r.Inner == 0 && len(r.Reads) > 0 && r.Reads[0].Group != 0 {
+		tree, _ := r.Tree() // it has been parsed before
+		name := tree.GetCopyStmt().GetRelation()
+		// This passes the seal, and takes the lock that keeps a copy from being emptied.
+		p.Conn().QueueSilent(&wire.Query{SQL: `SELECT FROM ONLY ` + state.QuotedName(name) + ` LIMIT 0`, Once: true})
+	}
+}
+
+// queueAfterUses follows it.
+func (x *Executor) queueAfterUses(p *txn.Participant, r *state.Request) {
+	if state.QueueGuardWaitAfter(p, r); r.Kind == analyze.CopyIn || !x.hidesUses(p, r) {
+		return
+	}
+	if !p.Begun() && len(r.Writes) > 0 { // it commits in this pipeline
+		p.Conn().QueueSilent(&fireDeferred)
+	}
+	if r.State.Resets || r.State.FreeSQL {
+		p.HideToken()
+	}
+	confirm := x.ConfirmUses()
+	p.Conn().QueueSilent(&confirm)
+}
+
+// confirmCopy is queueAfterUses for COPY FROM, which ends its pipeline.
+func (x *Executor) confirmCopy(r *state.Request) (err error) {
+	if r.Kind == analyze.CopyIn && x.hidesUses(r.RanAt, r) {
+		_, err = x.Tx.Exec(r.RanAt, x.ConfirmUses())
+	}
+	return err
+}

@@ -1,0 +1,53 @@
+package exec
+
+import (
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/sequences"
+	"cleave/internal/router/settings"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+)
+
+// queueUnseen goes ahead of a statement, for the marks that it leaves on connections without a call that shows it.
+func (x *Executor) queueUnseen(p *txn.Participant, r *state.Request) {
+	if r.State.Folds && p.Conn().PlannedFor != x.PID {
+		p.Conn().PlannedFor = x.PID
+		p.Conn().QueueSilent(&wire.Query{SQL: `DISCARD PLANS`})
+	}
+	if r.State.Discards || r.State.FreeSQL && state.Mentions(r, analyze.DiscardsSequences) {
+		x.Sequences.MissPending()
+		x.Sequences.Miss(sequences.AnyDraw)
+	}
+	for _, name := range r.State.Defines {
+		if !settings.IsPrivateSetting(name) {
+			p.Conn().MayDefine(name)
+			x.Keeper.Define(name)
+		}
+	}
+	for _, action := range r.State.Cascades {
+		at := x.Tx.View.Place(action.Table.Group).Store
+		if at == nil {
+			continue
+		}
+		if sequences.Draws(action.Plan) {
+			x.Sequences.Miss(action.Plan)
+		}
+		if action.SessionState { // the commit reads back what has lasted
+			x.Keeper.RiskCascade(x.Tx.Participant(at), action.Plan)
+		}
+	}
+}
+
+// refuseCascadedLocks comes before a statement.
+func (x *Executor) refuseCascadedLocks(r *state.Request) error {
+	for _, action := range r.State.Cascades {
+		if at := x.Tx.View.Place(action.Table.Group).Store; action.Advisory && (action.SessionLock || at != x.Stores.First()) {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "a foreign key's action on %s would take an advisory lock out of the router's sight", action.Table)
+			e.Hint = "Delete or update the children in a statement of their own, or keep them in their parent's store."
+			return e
+		}
+	}
+	return nil
+}

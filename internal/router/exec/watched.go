@@ -1,0 +1,103 @@
+package exec
+
+import (
+	"slices"
+
+	"cleave/internal/commit/xact"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// A barrier covers what was visible before it began. Just after it, a client can see a transaction on its decider and
+// then write a table here. A statement that reads both that table and one of the transaction's would show the effect
+// without its cause. So it first marks the table as watched, and a watched table's writers pass a barrier before they
+// commit, as a crossed table's do.
+//
+// A table can also become crossed while a statement runs that had nothing to mark. Such a statement is run again, or
+// fails. models/watch.pml checks both rules.
+
+// mayNeedWatch is false for a statement that needs no marks, whichever tables are crossed.
+func (x *Executor) mayNeedWatch(r *state.Request) bool {
+	if x.Env.NoBarrier || len(x.Tx.View.Seeded) < 2 || x.Tx.Frozen != nil {
+		return false
+	}
+	other := func(rel *catalog.Relation) bool { return rel != r.Reads[0] }
+	return r.Opaque || len(r.Reads) > 1 || len(r.Reads) == 1 && (slices.ContainsFunc(r.Writes, other) ||
+		len(r.Writes) > 0 && len(r.Writes[0].ForeignKeys) > 0)
+}
+
+// toWatch returns the tables that must be watched while a statement runs in a store.
+func (x *Executor) toWatch(at *store.Store, state *store.State, r *state.Request) (tables []string) {
+	// While all tables are crossed, none needs watching. That mark is left out, as it may end at any moment.
+	crossed := func(table string) bool { return xact.CrossedByName(state, table) }
+	cannotRunAgain := r.Commits
+	if r.Opaque && (cannotRunAgain || crossed(store.AllTables)) {
+		return txn.WholeStore
+	}
+	reads := cannotRunAgain || slices.ContainsFunc(txn.CrossedReads(state, r.Plan), crossed)
+	for _, rel := range r.Reads {
+		// A statement that commits by itself passes its one barrier before it reads.
+		passesOn := r.Alone && slices.ContainsFunc(r.Writes, func(to *catalog.Relation) bool {
+			return to != rel && (crossed(to.Qualified) || xact.Watched(state, to.Qualified))
+		})
+		if (reads || passesOn) && !crossed(rel.Qualified) && x.Tx.View.Place(rel.Group).Store == at {
+			tables = append(tables, rel.Qualified)
+		}
+	}
+	return tables
+}
+
+// Watching runs a statement in the store that evaluates it, under the marks that it needs.
+func (x *Executor) Watching(p *txn.Participant, r *state.Request, run func() (string, error)) (string, error) {
+	if !x.mayNeedWatch(r) {
+		tag, err := run()
+		return tag, x.Tx.ConfirmSnapshot(p, err)
+	}
+	for start := x.Out.Mark(); ; x.Out.Retract(start) {
+		g, err := p.Store.AwaitBriefly(x.Tx.Context())
+		if err != nil {
+			return "", err
+		}
+		w := watch{g.State, x.toWatch(p.Store, g.State, r)}
+		if err := x.Tx.MarkWatched(p, g.State, w.tables); err != nil {
+			return "", err
+		}
+		if len(w.tables) > 0 && p.Store.Last().State.Version != g.State.Version {
+			continue // the store would take those marks for news
+		}
+		stop := x.Tx.KeepWatched(p.Store, w.tables)
+		tag, err := run()
+		stop()
+		if r.Commits || err != nil && sqlstate.Of(err) != sqlstate.ForeignKeyViolation || x.stillWatched(p.Store, r, w) {
+			return tag, err
+		}
+		p.RetireBarrier()
+		harmless := err == nil && r.Kind == analyze.Select && !r.MayWrite && !r.Advisory && len(r.Locks)+len(r.Sequences) == 0 && r.Portal.Name == ""
+		if !harmless || !x.Out.Unsent(start) {
+			return "", txn.ErrMarksChanged
+		}
+		if _, err := p.Store.Refresh(x.Tx.Context()); err != nil {
+			return "", err
+		}
+	}
+}
+
+// stillWatched says whether the marks that a statement has run under were enough. A table is not written by a decided
+// transaction before its mark shows in every lease that runs.
+func (x *Executor) stillWatched(at *store.Store, r *state.Request, w watch) bool {
+	g, err := at.AwaitBriefly(x.Tx.Context())
+	return err == nil && (g.State.Version == w.state.Version ||
+		!slices.ContainsFunc(x.toWatch(at, g.State, r), func(table string) bool {
+			return !slices.Contains(w.tables, table) || !xact.Watched(g.State, table)
+		}))
+}
+
+// watch is what one run of a statement relies on.
+type watch struct {
+	state  *store.State // by which its tables were marked
+	tables []string
+}

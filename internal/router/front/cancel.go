@@ -1,0 +1,128 @@
+package front
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/subtle"
+	"net"
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+)
+
+// The process id that a login tells its client is above those of all stores, and has the router's place in the cluster file.
+// So any router can pass on a cancel request for it, or a call of pg_cancel_backend or pg_terminate_backend.
+
+const (
+	sessionBits = 19
+
+	forwardLimit = 5 * time.Second
+	forwarder    = "cleave signal" // the application_name of a session that passes a signal on
+)
+
+// register gives the session a process id and a key.
+func (s *session) register() {
+	_, _ = rand.Read(s.cancelKey[:])
+	for taken := true; taken; {
+		s.PID = state.SessionPID | uint32(s.index)<<sessionBits | s.lastPID.Add(1)%(1<<sessionBits)
+		_, taken = s.sessions.LoadOrStore(s.PID, s)
+	}
+}
+
+// routerOf returns the address of the router that has given out a process id, if that is another.
+func (r *server) routerOf(pid uint32) (addr string, other bool) {
+	i := int(pid^state.SessionPID) >> sessionBits
+	if i == r.index || i >= len(r.router.Cluster.Routers) {
+		return "", false
+	}
+	return r.router.Cluster.Routers[i].Addr, true
+}
+
+func (r *server) session(pid uint32) *session {
+	found, _ := r.sessions.Load(pid)
+	s, _ := found.(*session)
+	return s
+}
+
+// cancelSession serves a cancel request. One that has been passed on has a byte after its key, and goes no further.
+func (r *server) cancelSession(pid uint32, key []byte) {
+	const size = len(session{}.cancelKey)
+	if s := r.session(pid); s != nil && len(key) >= size && subtle.ConstantTimeCompare(s.cancelKey[:], key[:size]) == 1 {
+		s.Tx.Interrupt(state.ErrCanceled)
+	} else if addr, other := r.routerOf(pid); other && len(key) == size {
+		ctx, cancel := context.WithTimeout(r.router.Life, forwardLimit)
+		defer cancel()
+		if conn, err := new(net.Dialer).DialContext(ctx, "tcp", addr); err == nil {
+			wire.RequestCancel(ctx, conn, &pgproto3.CancelRequest{ProcessID: pid, SecretKey: append(key[:size:size], 0)})
+		}
+	}
+}
+
+// SignalSession does for a session's process id what pg_cancel_backend or pg_terminate_backend does.
+func (s *session) SignalSession(pid uint32, terminate bool) error {
+	if addr, other := s.routerOf(pid); other && s.Env.Reported["application_name"] != forwarder {
+		return s.forwardSignal(addr, pid, terminate)
+	}
+	target := s.session(pid)
+	if target == nil {
+		s.Warn("01000", "PID "+strconv.Itoa(int(pid))+" is not a PostgreSQL backend process")
+		return nil
+	}
+	_, err := s.Tx.Exec(s.Tx.Participant(s.NearestStore()), wire.Text(`SELECT cleave.require_right_to_signal($1)`, s.userOf(target)))
+	switch {
+	case err != nil:
+		return err
+	case terminate:
+		target.terminate()
+	default:
+		target.Tx.Interrupt(state.ErrCanceled)
+	}
+	return nil
+}
+
+// userOf returns the present name of the role that another session has logged in as.
+func (s *session) userOf(other *session) string {
+	_, names := s.Keeper.KnownRoles()
+	if name, known := names[other.mail.account.id]; known {
+		return name
+	}
+	return other.mail.account.name
+}
+
+// forwardSignal makes the same call through another router, as the same user and role.
+func (s *session) forwardSignal(addr string, pid uint32, terminate bool) error {
+	ctx, cancel := context.WithTimeout(s.Tx.Context(), forwardLimit)
+	defer cancel()
+	target, err := pgconn.ParseConfig("postgres://" + addr + "?sslmode=require")
+	if err != nil {
+		return err
+	}
+	target.User, target.Database = "", s.Cluster.Database
+	conn, err := wire.Dial(ctx, target, s.Login)
+	if err != nil {
+		return sqlstate.Errorf(sqlstate.Retry, "the router of process %d, at %s, cannot be reached: %v", pid, addr, err)
+	}
+	defer conn.Close()
+	call := `SELECT pg_catalog.pg_cancel_backend($1::int)`
+	if terminate {
+		call = `SELECT pg_catalog.pg_terminate_backend($1::int)`
+	}
+	_, err = conn.Exec(ctx, wire.Text(`SELECT pg_catalog.set_config('application_name', $1, true), pg_catalog.set_config('role', $2, true)`, forwarder, s.Env.Role),
+		wire.Text(call, strconv.Itoa(int(pid))))
+	return err
+}
+
+// terminate ends a session from another goroutine. Its next read finds the end of the stream.
+func (s *session) terminate() {
+	s.mail.end(state.ErrTerminated)
+	s.Kill(state.ErrTerminated)
+	if tcp, ok := s.lookout.socket.(*net.TCPConn); ok {
+		_ = tcp.CloseRead()
+	}
+}

@@ -1,0 +1,237 @@
+package front
+
+import (
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgproto3"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/notify"
+	"cleave/internal/router/state"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
+)
+
+// maxUndelivered is how many bytes of notifications may wait for a client that is in a transaction, or not reading.
+// The sessions that wait for the same notification share one copy.
+const maxUndelivered = 256 << 20
+
+// mailbox is how other goroutines reach a session that is waiting for its client. It is a notify.Listener.
+type mailbox struct {
+	setDeadline func(time.Time) error // of the session's reads
+	account     account               // as of its login
+
+	lock    sync.Mutex
+	idle    bool
+	woken   bool
+	pending []*pgconn.Notification
+	size    int
+	fatal   error
+}
+
+func (m *mailbox) Notify(n *pgconn.Notification) {
+	m.lock.Lock()
+	defer m.lock.Unlock()
+	if m.size += len(n.Channel) + len(n.Payload) + 64; m.size > maxUndelivered {
+		m.fatal = sqlstate.Errorf(sqlstate.TooLarge, "terminating connection because too many notifications are waiting for it")
+	} else {
+		m.pending = append(m.pending, n)
+	}
+	m.wake()
+}
+
+// drop forgets the notifications of channels that the session has left.
+func (m *mailbox) drop(left state.Subscription) {
+	m.lock.Lock()
+	defer m.lock.Unlock()
+	m.pending = slices.DeleteFunc(m.pending, func(n *pgconn.Notification) bool { return left.Covers(n.Channel) })
+}
+
+func (m *mailbox) Missed(at *store.Store) {
+	m.end(sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because notifications from store %s may have been lost", at.Name))
+}
+
+// end closes the session as soon as it is outside a transaction.
+func (m *mailbox) end(reason error) {
+	m.lock.Lock()
+	defer m.lock.Unlock()
+	m.fatal = reason
+	m.wake()
+}
+
+func (m *mailbox) wake() {
+	if m.idle && !m.woken {
+		m.woken = true
+		_ = m.setDeadline(time.Now())
+	}
+}
+
+// collect takes what has arrived. If nothing has, the session counts as idle until rouse.
+func (m *mailbox) collect() ([]*pgconn.Notification, error) {
+	m.lock.Lock()
+	defer m.lock.Unlock()
+	pending := m.pending
+	m.pending, m.size, m.idle = nil, 0, len(pending) == 0 && m.fatal == nil
+	return pending, m.fatal
+}
+
+// rouse reports whether the session's read was cut short on purpose.
+func (m *mailbox) rouse() (woken bool) {
+	m.lock.Lock()
+	defer m.lock.Unlock()
+	if woken = m.woken; woken {
+		_ = m.setDeadline(time.Time{})
+	}
+	m.idle, m.woken = false, false
+	return woken
+}
+
+// awaitClient waits for a message between transactions, and meanwhile passes notifications on.
+func (s *session) awaitClient() error {
+	for {
+		pending, err := s.mail.collect()
+		for _, n := range pending {
+			channel, _ := wire.Encode(n.Channel, s.Env.Encoding) // the client named it
+			payload, ok := wire.Encode(n.Payload, s.Env.Encoding)
+			if !ok {
+				return sqlstate.Errorf(sqlstate.UntranslatableCharacter, "a notification has a character with no equivalent in encoding %q", s.Env.Encoding)
+			}
+			s.Out.Encode(&pgproto3.NotificationResponse{PID: n.PID, Channel: channel, Payload: payload})
+			if err := s.Out.FlushIfFull(); err != nil {
+				return err
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if len(pending) > 0 {
+			if err := s.Out.Flush(); err != nil {
+				return err
+			}
+			continue
+		}
+		if _, _, err := s.in.Peek(); !s.mail.rouse() || err == nil {
+			return err
+		}
+	}
+}
+
+// stampNotifications comes between a commit and its acknowledgment, so that listeners can order it among other stores'.
+func (s *session) stampNotifications() {
+	for _, p := range s.Tx.Participants() {
+		if *s.Tx.Notifies.Of(p) && p.Conn() != nil && len(s.Tx.View.Seeded) > 1 {
+			_, _ = p.Conn().Exec(s.Life, notify.Stamp) // if the store is lost, so are its listeners
+		}
+	}
+}
+
+func (s *session) listen(r *state.Request) (string, error) {
+	s.Tx.Log = append(s.Tx.Log, state.Logged{Subscription: &state.Subscription{Channel: r.Name, Listen: r.Kind == analyze.Listen}})
+	if r.Kind == analyze.Listen {
+		return "LISTEN", nil
+	}
+	return "UNLISTEN", nil
+}
+
+// listening has the session on the transaction's channels while it commits, so that it hears its own notifications.
+func (s *session) listening(commit func() error) (err error) {
+	had := len(s.Channels)
+	for _, l := range s.Tx.Log {
+		if sub := l.Subscription; sub != nil && sub.Listen && err == nil {
+			err = s.listenOn(sub.Channel)
+		}
+	}
+	if err == nil {
+		release := s.ClaimNotifications(s.Tx.Participants()...)
+		err = commit()
+		release()
+	}
+	for err != nil && len(s.Channels) > had {
+		s.unlisten(s.Channels[had])
+	}
+	return err
+}
+
+func (s *session) listenOn(channel string) error {
+	if slices.Contains(s.Channels, channel) {
+		return nil
+	}
+	s.Channels = append(s.Channels, channel)
+	ctx, cancel := context.WithTimeout(s.Life, store.HoldLimit)
+	defer cancel()
+	if s.Hub.Listen(ctx, channel, &s.mail) != nil {
+		return sqlstate.Errorf(sqlstate.Retry, "a store is down, and LISTEN cannot take effect")
+	}
+	return nil
+}
+
+// subscribe acts on a committed transaction's subscriptions, of which the last for each channel counts.
+func (s *session) subscribe() {
+	var wanted []string
+	changed := false
+	for _, l := range s.Tx.Log {
+		sub := l.Subscription
+		if sub == nil {
+			continue
+		}
+		if !changed {
+			wanted, changed = slices.Clone(s.Channels), true
+		}
+		if wanted = slices.DeleteFunc(wanted, sub.Covers); sub.Listen {
+			wanted = append(wanted, sub.Channel)
+		}
+	}
+	if !changed {
+		return
+	}
+	for _, channel := range slices.Clone(s.Channels) {
+		if !slices.Contains(wanted, channel) {
+			s.unlisten(channel)
+		}
+	}
+	for _, channel := range wanted {
+		if s.listenOn(channel) != nil { // dynamic SQL has asked for it
+			s.mail.end(sqlstate.Errorf(sqlstate.SessionLost, "terminating connection because a store is down, and LISTEN cannot take effect"))
+		}
+	}
+}
+
+// unlisten takes the session off a channel, or off all if that is empty.
+func (s *session) unlisten(channel string) {
+	if s.Channels != nil {
+		sub := state.Subscription{Channel: channel}
+		s.Channels = slices.DeleteFunc(s.Channels, sub.Covers)
+		s.Hub.Unlisten(channel, &s.mail)
+		s.mail.drop(sub)
+	}
+}
+
+func (s *session) unlistenAll() { s.unlisten("") }
+
+// supplyChannels answers pg_listening_channels, since the router listens in place of the connection.
+func (s *session) supplyChannels(r *state.Request) error {
+	if !r.State.ListsChannels || len(s.Channels) == 0 || !state.RunsQuery(r) {
+		return nil
+	}
+	err := s.RewriteTree(r, func(tree *pg.Node) (bool, error) {
+		for _, call := range analyze.Find[*pg.FuncCall](tree) {
+			if _, name := analyze.SplitName(call.Funcname); name == "pg_listening_channels" && r.Kind != analyze.DDL {
+				call.Funcname = []*pg.Node{pg.MakeStrNode("cleave"), pg.MakeStrNode(name)}
+				for _, channel := range s.Channels {
+					call.Args = append(call.Args, pg.MakeAConstStrNode(channel, 0))
+				}
+			}
+		}
+		return true, nil
+	})
+	if err == nil && r.State.ListsChannels {
+		return sqlstate.Errorf(sqlstate.Unsupported, "a router answers pg_listening_channels only in a query's own text")
+	}
+	return err
+}

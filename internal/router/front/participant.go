@@ -1,0 +1,67 @@
+package front
+
+import (
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
+	"cleave/internal/router/view"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+// borrower is a session as a txn.Session.
+type borrower struct{ s *session }
+
+func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, err error) {
+	s := b.s
+	if conn = s.Pinned[at]; conn != nil {
+		err = conn.Use(s.Settings)
+	} else {
+		for {
+			if conn, err = s.Pools.Get(s.Tx.Context(), at, s.Login, s.Settings, claim); err != nil || !s.Shuns(conn) {
+				break
+			}
+			conn.Close()
+			conn.Release()
+		}
+		if v := s.Tx.View; err == nil && v != nil && v.Catalog != nil {
+			err = conn.UseUnder(v.Catalog.Version, s.Settings)
+		}
+	}
+	if err != nil {
+		return conn, err
+	}
+	s.GiveBodiesIn(at, conn.Primary)
+	return conn, s.Keeper.KeepDefaults(conn)
+}
+
+func (b borrower) Pinned(at *store.Store) bool { return b.s.Pinned[at] != nil }
+
+func (b borrower) CatchUp(p *txn.Participant) {
+	for _, l := range b.s.Tx.Log {
+		if l.Subscription == nil {
+			p.Conn().QueueSilent(&l.Query)
+		}
+	}
+}
+
+func (b borrower) Opened(p *txn.Participant) {
+	s := b.s
+	if s.Clock.QueueTime(p); s.Tx.ChangedSettings {
+		p.Conn().Scope, p.Conn().Encoding = s.Env.Scope, s.Env.Encoding
+	}
+}
+
+func (b borrower) Answered(conn *pool.Conn) {
+	b.s.NoticeTimeout(conn)
+	b.s.KeepAwake(conn)
+}
+
+func (b borrower) Executed(results []wire.Result) { b.s.Keys.NoteKeys(results) }
+func (b borrower) Moving(place view.Place)        { b.s.Deferral.ReadyForFlip(place) }
+func (b borrower) Settle(p *txn.Participant)      { b.s.Keeper.Settle(p) }
+
+func (b borrower) Dropped(p *txn.Participant) {
+	for _, part := range b.s.all {
+		part.Dropped(p)
+	}
+}

@@ -1,0 +1,59 @@
+package front
+
+import (
+	"slices"
+
+	"cleave/internal/router/state"
+)
+
+// Every participant has every open savepoint: one that begins late makes them from the log.
+
+func (s *session) savepoint(r *state.Request) (string, error) {
+	if s.Tx.State != state.Explicit {
+		return "", state.OutsideBlock("SAVEPOINT")
+	}
+	if err := s.Keys.CheckKeys(); err != nil { // a rollback to it would drop their notes
+		return "", err
+	}
+	s.Tx.LastSavepoint++
+	l := state.Logged{Savepoint: r.Name, Number: s.Tx.LastSavepoint, Env: s.Env}
+	l.Query = l.Command("SAVEPOINT")
+	s.Tx.Record(l, nil)
+	s.Keys.Enforcer().Savepoint(r.Name)
+	return "SAVEPOINT", nil
+}
+
+func (s *session) releaseSavepoint(r *state.Request) (string, error) {
+	tx := &s.Tx
+	at, err := tx.FindSavepoint("RELEASE SAVEPOINT", r.Name)
+	if err != nil {
+		return "", err
+	}
+	tx.Owe(tx.Log[at].Command("RELEASE"), nil)
+	kept := slices.DeleteFunc(tx.Log[at:], func(l state.Logged) bool { return l.Savepoint != "" || l.Mode }) // READ ONLY ends with its savepoint
+	tx.Log = tx.Log[:at+len(kept)]
+	s.Keys.Enforcer().Release(r.Name)
+	return "RELEASE", nil
+}
+
+func (s *session) rollbackToSavepoint(r *state.Request) (string, error) {
+	tx := &s.Tx
+	at, err := tx.FindSavepoint("ROLLBACK TO SAVEPOINT", r.Name)
+	if err != nil {
+		return "", err
+	}
+	for _, p := range tx.Begun() {
+		if err := tx.RollBackTo(p, tx.Log[at].Command("ROLLBACK TO")); err != nil {
+			return "", err
+		}
+	}
+	s.Keeper.SetEnv(tx.Log[at].Env)
+	s.dropPortalsSince(tx.Log[at].Number)
+	tx.Log, tx.Failed, tx.Analyzer = tx.Log[:at+1], false, nil
+	if err := s.Keys.RolledBackTo(r.Name); err != nil {
+		return "", err
+	}
+	tx.Shown = nil
+	s.Deferral.RollBackDeferred(tx.Log[at].Number)
+	return "ROLLBACK", nil
+}

@@ -1,0 +1,519 @@
+// Package settings follows a session's settings and roles, and gives them to each connection that it borrows.
+package settings
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store/pool"
+)
+
+// A setting is changed in one store, by the client's own statement, so that PostgreSQL judges it. The transaction's
+// other participants follow through its log. After a commit the router reads back what has lasted, and from then on gives
+// that to every connection that the session borrows. If it has seen that all the changes were local, nothing has lasted.
+
+// Keeper follows what a session's statements do to its settings and roles.
+type Keeper struct {
+	*state.Session
+	*Shared
+
+	custom    customState
+	rolesAsOf uint64 // the schema's stamp when it last looked its roles up
+
+	changed state.ByStore[changes] // by its transaction
+}
+
+// Shared is what a router's sessions have learnt about settings and roles.
+type Shared struct {
+	router          *state.Shared
+	readSettings    *lru.Cache[string, uint64]   // the custom settings that clients read, numbered as they were first seen
+	resetOptions    *lru.Cache[string, struct{}] // the start-up options that clients' statements may reset
+	lastSettingName atomic.Uint64
+	readsAnySetting atomic.Bool // a client has read a setting by a computed name
+	prefixes        sync.Map    // of custom settings -> whether no module defines it
+	roles           roleList
+}
+
+// NewShared also keeps the router's pools from lending a connection that has another session's setting.
+func NewShared(r *state.Shared) *Shared {
+	all := &Shared{router: r}
+	all.resetOptions, _ = lru.New[string, struct{}](maxSettingNames)
+	all.readSettings, _ = lru.New[string, uint64](maxSettingNames)
+	r.Pools.AvoidStrays(all.isRead)
+	return all
+}
+
+// New returns a session's.
+func New(s *state.Session, all *Shared) *Keeper {
+	return &Keeper{Session: s, Shared: all, changed: state.NewByStore[changes](s)}
+}
+
+// Dropped keeps what a participant may have changed, since the commit reads it back.
+func (*Keeper) Dropped(*txn.Participant) {}
+
+// End implements state.Part.
+func (k *Keeper) End(bool) {
+	clear(k.changed)
+}
+
+// Discard is DISCARD ALL.
+func (k *Keeper) Discard() error {
+	k.custom.tried, k.custom.obscure = 0, false
+	return k.AdoptSettings(maps.Clone(k.Startup))
+}
+
+// changes says which settings a participant may have changed.
+type changes struct {
+	names    []string
+	wasReset map[string]string // what RESET made of start-up values, which a commit then shows as set
+	unknown  bool              // any built-in one too
+	unread   bool              // its last such statement has failed, so nobody knows which of the names it defined
+	opaque   bool              // it has run code that could leave anything on the connection
+	obscure  bool              // a name may have escaped the router
+	resets   bool              // its code may have run RESET
+	spoilt   bool              // the connection has something that no other session may find
+}
+
+// BarrierSetting lets a session or role give up P6 for quicker reads.
+const BarrierSetting = "cleave.barrier"
+
+var unsafeEncodings = []string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB"}
+
+// IsPrivateSetting says whether a setting is cleave's own, which no client may use.
+func IsPrivateSetting(name string) bool {
+	return strings.HasPrefix(name, "cleave.") && name != BarrierSetting
+}
+
+// envQueries take no snapshot, so SET TRANSACTION may still follow them.
+var envQueries = []wire.Query{
+	{SQL: "SHOW search_path"}, {SQL: "SHOW role"}, {SQL: "SHOW default_transaction_isolation"},
+	{SQL: "SHOW log_parameter_max_length_on_error"}, {SQL: "SHOW debug_print_plan"},
+	{SQL: "SHOW statement_timeout"}, {SQL: "SHOW idle_in_transaction_session_timeout"}, {SQL: "SHOW idle_session_timeout"},
+	{SQL: "SHOW lock_timeout"}, {SQL: "SHOW timezone_abbreviations"},
+	{SQL: "SHOW transform_null_equals"}, {SQL: "SHOW array_nulls"}, {SQL: "SHOW lc_monetary"}, {SQL: "SHOW xmloption"}, // which steer the parser too
+	{SQL: "SHOW client_connection_check_interval"},
+}
+
+// envQueries adds transaction_timeout once the session has named it, or has it by default, since older servers lack it.
+func (k *Keeper) envQueries() []wire.Query {
+	const name = state.TransactionTimeout
+	if value, _ := k.Defaults.Value(name); value != "" && value != "0" || k.Settings.Has(name) || k.Tx.Timed {
+		return append(slices.Clip(envQueries), wire.Query{SQL: "SHOW " + name})
+	}
+	return envQueries
+}
+
+var barrierQuery = wire.Text(`SELECT coalesce(nullif(pg_catalog.current_setting($1, true), '')::bool, true)`, BarrierSetting)
+
+// readEnv reads the settings of a connection that is in no transaction, after other queries, whose results it returns.
+func (k *Keeper) readEnv(conn *pool.Conn, first ...wire.Query) (*state.Env, []wire.Result, error) {
+	results, err := conn.Exec(context.Background(), slices.Concat(first, []wire.Query{barrierQuery}, k.envQueries())...)
+	if err != nil {
+		return nil, nil, err
+	}
+	n := len(first)
+	e, err := makeEnv(conn, results[n+1:], string(results[n].Rows[0][0]) == "f")
+	return e, results[:n], err
+}
+
+func makeEnv(conn *pool.Conn, shown []wire.Result, noBarrier bool) (*state.Env, error) {
+	value := func(i int) string { return string(shown[i].Rows[0][0]) }
+	e := &state.Env{SearchPath: value(0), Isolation: value(2), NoBarrier: noBarrier, Reported: maps.Clone(conn.Params)}
+	if e.Encoding = e.Reported["client_encoding"]; e.Reported["standard_conforming_strings"] != "on" || slices.Contains(unsafeEncodings, e.Encoding) {
+		return nil, sqlstate.Errorf(sqlstate.Unsupported,
+			"a router needs standard_conforming_strings = on, and a client_encoding that a server could use, such as UTF8")
+	}
+	if value(3) != "0" || value(4) != "off" { // they would print the token, which is a parameter of the router's queries
+		return nil, sqlstate.Errorf(sqlstate.Unsupported, "a router needs log_parameter_max_length_on_error = 0 and debug_print_plan = off")
+	}
+	role := value(1)
+	if role == "none" {
+		role = e.Reported["session_authorization"]
+	}
+	role, badRole := wire.Decode(role, e.Encoding)
+	path, badPath := wire.Decode(value(0), e.Encoding)
+	if err := cmp.Or(badRole, badPath); err != nil {
+		return nil, err
+	}
+	e.Role = role
+	e.Timeouts = state.Timeouts{
+		Statement: state.ParseTimeout(value(5)), IdleInTransaction: state.ParseTimeout(value(6)), Idle: state.ParseTimeout(value(7)),
+		Lock: state.ParseTimeout(value(8)), ClientCheck: state.ParseTimeout(value(14)),
+	}
+	if len(shown) > len(envQueries) {
+		e.Timeouts.Transaction = state.ParseTimeout(value(len(envQueries)))
+	}
+	for _, item := range catalog.SplitPath(path) {
+		if item == "$user" {
+			item = role
+		}
+		e.Path = append(e.Path, item)
+	}
+	e.Reading = state.TimeReading{Zone: e.Reported["TimeZone"], Abbreviations: value(9), DateStyle: e.Reported["DateStyle"], IntervalStyle: e.Reported["IntervalStyle"]}
+	e.Scope = fmt.Sprintf("%q", []any{value(0), role, e.Encoding, e.Reading, value(10), value(11), value(12), value(13)})
+	return e, nil
+}
+
+// SetEnv tells the client of each reported setting that changes.
+func (k *Keeper) SetEnv(e *state.Env) {
+	if e == k.Env {
+		return
+	}
+	for name, value := range e.Reported {
+		if old, ok := k.Env.Reported[name]; !ok || old != value {
+			k.Out.Strings('S', name, value)
+		}
+	}
+	k.Env, k.Tx.NoBarrier = e, e.NoBarrier
+}
+
+var (
+	resets    = regexp.MustCompile(`(?is)^reset\b|\b(default|local)\s*$`)
+	resetting = regexp.MustCompile(`(?is)\breset\s|set_config\s*\([^,]*,\s*null\b`)
+)
+
+// Set handles SET and RESET. Inside runs one that is an ordinary statement.
+func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Request) (string, error)) (string, error) {
+	tx := &k.Tx
+	if r.Local && r.Alone {
+		k.Warn(sqlstate.NoActiveTransaction, "SET LOCAL can only be used in transaction blocks")
+	}
+	queries := []wire.Query{r.Plain()}
+	if resets.MatchString(r.Shape) { // a pooled connection does not know the client's start-up values
+		back := maps.Clone(k.Startup)
+		maps.DeleteFunc(back, func(name, _ string) bool { return r.Name != "" && name != r.Name })
+		queries = append(queries, pool.Assignments(back, r.Local)...)
+	}
+	p := tx.Participant(k.NearestStore())
+	if r.Name == "seed" {
+		return inside(p, r)
+	}
+	if len(queries) > 1 { // unlike SET, the assignments take a snapshot
+		if err := k.Tx.BeforeSnapshot(p); err != nil {
+			return "", err
+		}
+	}
+	tx.ChangedSettings, tx.SettingsLast = true, tx.SettingsLast || !r.Local
+	results, err := k.Tx.Exec(p, slices.Concat(queries, k.envQueries())...)
+	if err != nil {
+		return "", err
+	}
+	k.noteSet(p, r)
+	for _, q := range queries {
+		l := state.Logged{Query: q, Locals: []string{r.Name}}
+		if !r.Local {
+			l.Origin = &state.Setter{By: p, Name: r.Name, Sure: true}
+		}
+		tx.Record(l, p)
+	}
+	noBarrier := k.Env.NoBarrier && r.Name != ""
+	if r.Name == BarrierSetting {
+		barrier, err := k.Tx.Exec(p, barrierQuery)
+		if err != nil {
+			return "", err
+		}
+		noBarrier = string(barrier[0].Rows[0][0]) == "f"
+	}
+	e, err := makeEnv(p.Conn(), results[len(queries):], noBarrier)
+	if err != nil {
+		return "", err
+	}
+	k.SetEnv(e)
+	k.NoRows(r)
+	return results[0].Tag, nil
+}
+
+// noteSet notes which settings a SET or RESET has changed.
+func (k *Keeper) noteSet(p *txn.Participant, r *state.Request) {
+	tx := &k.Tx
+	switch {
+	case r.Name == "" || strings.Contains(strings.ToLower(r.Shape), "characteristics"):
+		k.changed.Of(p).unknown, tx.SettingsLast, tx.ResetAll = true, true, tx.ResetAll || r.Name == ""
+		for _, other := range tx.Participants() { // RESET ALL takes the epochs too
+			other.ForgetEpochs()
+		}
+	case !r.Local:
+		k.changed.Of(p).names = append(k.changed.Of(p).names, r.Name)
+	}
+	for _, other := range tx.Participants() {
+		delete(k.changed.Of(other).wasReset, r.Name)
+	}
+	k.Define(r.Name)
+}
+
+// RiskSettings comes before a statement that may change settings, which leaves its traces even if it fails.
+func (k *Keeper) RiskSettings(p *txn.Participant, r *state.Request) {
+	if r.State.SetsLocally {
+		for _, name := range r.Settings {
+			if IsCustom(name) {
+				p.Conn().MayDefine(name)
+			}
+		}
+		return
+	}
+	k.Tx.ChangedSettings, k.Tx.SettingsLast = true, true
+	k.Tx.CommitsWithin = k.Tx.CommitsWithin || r.Commits && r.Alone
+	c := k.changed.Of(p)
+	c.unknown, c.unread, c.opaque = true, true, c.opaque || r.Opaque
+	c.resets = c.resets || r.State.Resets || state.Mentions(r, resetting)
+	k.changed.Of(p).note(k.settingNames(r)...)
+	k.noteObscure(p, r)
+	forgetDeallocated(p, r)
+}
+
+// LogLocalSettings follows a statement that only gives settings values for the transaction. Other participants can repeat it.
+func (k *Keeper) LogLocalSettings(r *state.Request) error {
+	k.Tx.Record(state.Logged{Query: r.Query.Clone(), Locals: r.Settings}, r.RanAt)
+	builtIn := false
+	for _, name := range r.Settings {
+		k.Define(name)
+		builtIn = builtIn || !IsCustom(name)
+	}
+	if !builtIn {
+		return nil
+	}
+	results, err := k.Tx.Exec(r.RanAt, k.envQueries()...)
+	if err != nil {
+		return err
+	}
+	return k.takeEnv(r.RanAt, results)
+}
+
+// LearnSettings follows a statement that may have changed settings out of the router's sight. It asks for the
+// statement's other leftovers in the same pipeline, and hands their row to take.
+func (k *Keeper) LearnSettings(r *state.Request, leftovers wire.Query, take func(row [][]byte) error) error {
+	tx, p := &k.Tx, r.RanAt
+	p.ForgetEpochs()
+	forgetDeallocated(p, r)
+	results, err := k.Tx.Exec(p, append([]wire.Query{k.settingsQuery(p), leftovers, state.ReadOnlyQuery}, k.envQueries()...)...)
+	if err != nil {
+		return err
+	}
+	found, restored := k.settingsIn(p, results[0])
+	for name := range found {
+		if k.Define(name); r.State.ComputesSetting {
+			k.changed.Of(p).note(name)
+		}
+	}
+	k.changed.Of(p).unread = false
+	if err := take(results[1].Rows[0]); err != nil {
+		return err
+	}
+	for _, q := range pool.Assignments(found, true) {
+		tx.Record(state.Logged{Query: q, Origin: &state.Setter{By: p, Name: string(q.Params[0]), Value: string(q.Params[1])}}, p)
+	}
+	if string(results[2].Rows[0][0]) == "on" {
+		tx.Record(state.Logged{Query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}, Mode: true}, p)
+	}
+	if len(restored) > 0 {
+		if results, err = k.Tx.Exec(p, append(pool.Assignments(restored, true), k.envQueries()...)...); err != nil {
+			return err
+		}
+	}
+	return k.takeEnv(p, results[len(results)-len(k.envQueries()):])
+}
+
+// takeEnv takes the results of envQueries.
+func (k *Keeper) takeEnv(p *txn.Participant, shown []wire.Result) error {
+	e, err := makeEnv(p.Conn(), shown, k.Env.NoBarrier)
+	if err == nil {
+		k.SetEnv(e)
+	}
+	return err
+}
+
+// settingsQuery reads the settings that the session had, or that the participant may have changed, and whether each was set.
+func (k *Keeper) settingsQuery(p *txn.Participant) wire.Query {
+	names := slices.Concat(k.changed.Of(p).names, slices.Collect(maps.Keys(k.Settings.Values())), RoleSettings)
+	sql := `SELECT pg_catalog.unnest(pg_catalog.string_to_array(pg_catalog.concat_ws(',', $1::text, nullif(pg_catalog.current_setting('cleave.named', true), '')), ',')) AS name,
+		false AS own`
+	if k.changed.Of(p).unknown {
+		sql += ` UNION SELECT lower(name), true FROM pg_catalog.pg_settings WHERE source = 'session' AND name NOT LIKE 'transaction\_%'
+			AND (name, setting) <> ('log_parameter_max_length', '0')` // pool.HideParameters set that, and the role may not
+	}
+	return wire.Text(`SELECT name, value, pg_catalog.bool_or(own) FROM (`+sql+`) n, pg_catalog.current_setting(name, true) value
+		WHERE value IS NOT NULL AND name <> 'seed' GROUP BY 1, 2`, strings.Join(names, ","))
+}
+
+// settingsIn takes the result of settingsQuery, without the settings that only another session has defined. A connection
+// does not know the session's start-up values, so those are restored where code has run RESET.
+func (k *Keeper) settingsIn(p *txn.Participant, r wire.Result) (values, restored map[string]string) {
+	values, restored = map[string]string{}, map[string]string{}
+	for _, row := range r.Rows {
+		name, value := string(row[0]), string(row[1])
+		if isOwnSetting(name) || value == "" && !k.Settings.Has(name) && p.Conn().Knows(name) {
+			continue
+		}
+		if start, ok := k.Startup[name]; ok && start != value && k.changed.Of(p).unknown && k.wasReset(p, name, value, state.IsTrue(row[2])) {
+			value, restored[name] = start, start
+		}
+		values[name] = value
+	}
+	return values, restored
+}
+
+// wasReset goes by the value for the settings whose source PostgreSQL does not list.
+func (k *Keeper) wasReset(p *txn.Participant, name, value string, set bool) bool {
+	if !IsCustom(name) && !slices.Contains(RoleSettings, name) {
+		if c := k.changed.Of(p); !set {
+			if c.wasReset == nil {
+				c.wasReset = map[string]string{}
+			}
+			c.wasReset[name] = value
+		}
+		was, ok := k.changed.Of(p).wasReset[name]
+		return ok && was == value
+	}
+	plain, _ := p.Conn().Defaults.Value(name)
+	return k.changed.Of(p).resets && value == plain
+}
+
+// KeepSettings makes what a committed transaction changed the session's own. A session that cannot find that out
+// is closed, because its later statements would run under the wrong settings.
+func (k *Keeper) KeepSettings(hangUp func() error) {
+	e := k.Tx.Env
+	defer func() { k.SetEnv(e) }()
+	if !k.Tx.SettingsLast {
+		return
+	}
+	after, lasting, sources := k.Settings.Values(), map[*txn.Participant]map[string]string{}, 0
+	var last *txn.Participant
+	for _, p := range k.Tx.Participants() {
+		// Code that runs inside COMMIT, such as a deferred trigger, has the last word on synchronous_commit.
+		if p.Begun() && p.Writer && k.changed.Of(p).unknown && k.Tx.AwaitStandbys(p) != nil {
+			_ = hangUp() // which tells the client that the outcome is unknown
+		}
+		k.custom.obscure = k.custom.obscure || k.changed.Of(p).obscure
+		if p.Conn() == nil || k.changed.Of(p).names == nil && !k.changed.Of(p).unknown {
+			continue
+		}
+		read, results, err := k.readEnv(p.Conn(), append([]wire.Query{k.settingsQuery(p)}, k.residueQueries(p)...)...)
+		if err != nil {
+			k.Doomed = state.ErrSessionLost(p.Store)
+			return
+		}
+		found, restored := k.settingsIn(p, results[0])
+		lasting[p] = found
+		k.takeResidue(p, results[1:])
+		k.changed.Of(p).unread = false
+		e, last, sources = read, p, sources+1+len(restored)
+	}
+	k.dropOverridden(lasting)
+	for _, p := range k.Tx.Participants() {
+		k.noteLasting(p, lasting[p], after)
+	}
+	k.identifyRoles(after)
+	if k.Settings = pool.NewSettings(after); sources > 1 { // no connection has all the changes
+		if merged, err := k.envOn(last.Conn()); err != nil {
+			k.Doomed = state.ErrSessionLost(last.Store)
+		} else {
+			e = merged
+		}
+	}
+}
+
+// envOn gives a connection the session's settings, and reads them.
+func (k *Keeper) envOn(conn *pool.Conn) (*state.Env, error) {
+	conn.Unsettle()
+	if err := conn.Use(k.Settings); err != nil {
+		return nil, err
+	}
+	e, _, err := k.readEnv(conn)
+	return e, err
+}
+
+// noteLasting adds to after those of a participant's settings that the session did not have before the transaction.
+func (k *Keeper) noteLasting(p *txn.Participant, found, after map[string]string) {
+	before := k.Settings.Values()
+	role, _ := k.Defaults.Value("role")
+	unset := map[string]string{"role": role, "session_authorization": k.Login.User}
+	for name, value := range found {
+		old, had := before[name]
+		plain, namesRole := unset[name]
+		_, atStart := k.Startup[name]
+		switch {
+		case had && old == value, !had && namesRole && value == plain:
+		case old == pool.Defined && value == "" && !slices.Contains(k.changed.Of(p).names, name):
+		case namesRole && value == plain && !atStart: // so that it shares connections with sessions that never left it
+			delete(after, name)
+		default:
+			after[name] = value
+		}
+	}
+}
+
+// Settle notes on a participant's connection what the transaction has done to its settings, before it goes back.
+func (k *Keeper) Settle(p *txn.Participant) {
+	if k.Tx.SettingsLast {
+		p.Conn().Unsettle()
+	}
+	k.noteCustom(p)
+	if queries := k.residueQueries(p); queries != nil && p.Conn().Lost() == nil && p.Conn().TxStatus == 'I' { // it has rolled back
+		results, err := p.Conn().Exec(context.Background(), queries...)
+		if err != nil {
+			p.Conn().Close()
+			return
+		}
+		k.takeResidue(p, results)
+	}
+	if k.changed.Of(p).spoilt {
+		p.Conn().Close()
+	}
+}
+
+// AdoptSettings makes values the session's settings, outside a transaction. The store judges them even if the connection
+// has them already, as it may have taken them under rights that have been revoked.
+func (k *Keeper) AdoptSettings(values map[string]string) error {
+	if k.Settings != nil { // DISCARD ALL leaves them defined
+		for _, name := range k.Settings.Custom() {
+			if _, kept := values[name]; !kept && !strings.HasPrefix(name, pool.StartsWith) {
+				values[name] = pool.Defined
+			}
+		}
+	}
+	k.identifyRoles(values)
+	settings := pool.NewSettings(values)
+	return k.Tx.WithRetries(func() error {
+		conn, err := k.Pools.Get(k.Tx.Context(), k.Tracker.AnyStore(), k.Login, settings, pool.Alone)
+		if err != nil {
+			return err
+		}
+		defer conn.Release()
+		k.Defaults, k.Settings = cmp.Or(k.Defaults, conn.Defaults), settings
+		if err := k.KeepDefaults(conn); err != nil {
+			return err
+		}
+		var e *state.Env
+		if slices.ContainsFunc(RoleSettings, k.Settings.Has) { // under which the others could not be set
+			e, err = k.envOn(conn)
+		} else {
+			e, _, err = k.readEnv(conn, pool.Assignments(values, true)...)
+		}
+		if err == nil {
+			k.SetEnv(e)
+		}
+		return err
+	})
+}
+
+// RiskCascade comes before a foreign key's action that may change settings.
+func (k *Keeper) RiskCascade(p *txn.Participant, action *analyze.Plan) {
+	c := k.changed.Of(p)
+	k.Tx.ChangedSettings, k.Tx.SettingsLast, c.unknown, c.unread, c.opaque = true, true, true, true, c.opaque || action.Opaque
+	c.note(slices.Concat(action.Settings, k.Tx.View.Catalog.Settings)...)
+}

@@ -1,0 +1,82 @@
+package state
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"time"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/txn"
+	"cleave/internal/router/view"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
+)
+
+// Cursor is where an open cursor is.
+type Cursor struct {
+	Store    *store.Store
+	Held     bool
+	Twice    bool              // functions have opened one of this name in another store too
+	Declared time.Time         // when its transaction started
+	Source   analyze.Statement // its DECLARE, if the client sent that
+}
+
+// opening is the view under which a transaction may first have opened a cursor or portal.
+type opening struct {
+	view *view.View
+	in   time.Time // the start of that transaction
+}
+
+// noteOpening comes before a statement.
+func (s *Session) noteOpening(r *Request) {
+	if (r.Kind == analyze.Declare || r.Portal.Name != "" || r.Opaque || r.State.Cursors) && !s.pins.opened.in.Equal(s.Tx.Started) {
+		s.pins.opened = opening{s.Tx.View, s.Tx.Started}
+	}
+}
+
+// ConfirmingRereads has a read of a cursor or portal fail if a flip overtakes its functions.
+func (s *Session) ConfirmingRereads(at *store.Store, source *analyze.Plan, more func() (string, error)) func() (string, error) {
+	return func() (string, error) {
+		tag, err := more()
+		switch then := s.pins.opened; {
+		case !MayComeOfRows(err) || then.view == nil || !then.in.Equal(s.Tx.Started):
+		case source == nil:
+			err = cmp.Or(s.RefuseOvertaken(at, nil), err)
+		default:
+			err = cmp.Or(s.Tx.ConfirmRereads(then.view, source), err)
+		}
+		return tag, err
+	}
+}
+
+// RefuseOvertaken refuses to go on with a cursor if a flip has taken from its store a table that it may use. Its query keeps
+// the old copy's snapshot, but its functions would read that copy afresh.
+func (s *Session) RefuseOvertaken(at *store.Store, source *analyze.Plan) error {
+	then := s.pins.opened
+	if then.view == nil || !then.in.Equal(s.Tx.Started) {
+		return nil
+	}
+	tables := then.view.Catalog.Relations
+	if source != nil && !source.Opaque {
+		tables = slices.Concat(source.Reads, txn.Rereads(then.view, source))
+	}
+	for _, table := range tables {
+		if then.view.Place(then.view.Current(table.Root).Group).Store == at {
+			if now, err := s.Tx.Locate(s.Tracker.Latest().Current(table.Root), false); err != nil {
+				return err
+			} else if now != at {
+				e := sqlstate.Errorf(sqlstate.Retry, "%s has moved to store %s since the cursor was opened", table.Root, now.Name)
+				e.Hint = "Nothing was applied. Run the transaction again."
+				return e
+			}
+		}
+	}
+	return nil
+}
+
+// MayComeOfRows says whether a statement has succeeded, or has failed in a way that what it read could explain.
+func MayComeOfRows(err error) bool {
+	code := sqlstate.Of(err)
+	return err == nil || code != "" && code != sqlstate.Canceled && code != sqlstate.OutcomeUnknown && !strings.HasPrefix(code, "40") && !strings.HasPrefix(code, "CL")
+}

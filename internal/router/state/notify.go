@@ -1,0 +1,26 @@
+package state
+
+import (
+	"cleave/internal/router/txn"
+)
+
+// ClaimNotifications comes before the participants commit, and returns what follows that. A session that listens will know
+// what they have sent by the process id that it was told last.
+func (s *Session) ClaimNotifications(participants ...*txn.Participant) (release func()) {
+	var releases []func()
+	for _, p := range participants {
+		if len(s.Channels) == 0 || p.Conn() == nil || !*s.Tx.Notifies.Of(p) {
+			continue
+		}
+		known := s.PID
+		if conn := s.Signalled(); conn != nil {
+			known = conn.PID
+		}
+		releases = append(releases, s.Hub.Claim(p.Store, p.Conn().PID, known))
+	}
+	return func() {
+		for _, release := range releases {
+			release()
+		}
+	}
+}

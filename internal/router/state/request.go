@@ -1,0 +1,103 @@
+package state
+
+import (
+	"regexp"
+	"slices"
+
+	"cleave/internal/cross/join"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+)
+
+// Request is one execution of one statement.
+type Request struct {
+	analyze.Statement
+	Sent   string // the client's whole text
+	Query  wire.Query
+	Portal wire.Portal
+	Simple bool // it came in the simple protocol
+	Alone  bool // nothing follows it before the client's Sync
+	Next   byte // the type of the message after its Execute
+
+	Recallable string // see GuardRecalls
+	OwnTime    bool   // it reads the time of the store that runs it
+	Rewritten  bool   // its query is no longer the client's text
+	Decoys     Decoys
+
+	// These are set by running it.
+	Probe                 *join.Probe // goes ahead of it
+	ProbeHolds            bool
+	ChecksKeys            bool // it has run, and its keys are being checked
+	Convoy                Followers
+	RanAt                 *txn.Participant
+	ReadsTime, ReadsDrawn bool // its pipeline ends with NowQuery, and then with DrawnQuery
+}
+
+// Plain returns a statement without parameters, for keeping.
+func (r *Request) Plain() wire.Query { return wire.Query{SQL: r.SQL, Once: true} }
+
+// EndsPipeline says whether a statement would have a round trip to itself.
+func (r *Request) EndsPipeline() bool { return r.Simple || r.Next == 'S' }
+
+// RunsQuery says whether a statement evaluates expressions, and so may call functions.
+func RunsQuery(r *Request) bool {
+	return r.Kind <= analyze.Truncate && r.Kind != analyze.Lock || r.Kind == analyze.Declare || r.Kind == analyze.DDL && !r.NoTransaction
+}
+
+// IsAnalysed says whether PostgreSQL does more with a statement at Parse than to check its grammar.
+func IsAnalysed(plan *analyze.Plan) bool {
+	if plan == nil || Executes(plan) {
+		return false
+	}
+	k := plan.Kind
+	return analyze.Select <= k && k <= analyze.Merge || k == analyze.Call || k == analyze.Explain || k == analyze.Declare || k == analyze.DDL && plan.Inner != 0
+}
+
+// Executes says whether a statement is an EXECUTE, alone or inside another.
+func Executes(plan *analyze.Plan) bool {
+	return plan.Kind == analyze.Execute || plan.Inner == analyze.Execute
+}
+
+// Mentions says whether a statement's text or parameters have something that it may hand to dynamic SQL.
+func Mentions(r *Request, what *regexp.Regexp) bool {
+	return what.MatchString(r.SQL) || slices.ContainsFunc(r.Query.Params, what.Match)
+}
+
+// Passes says whether a statement may hand a function the text of some command.
+func Passes(r *Request, quotes func(string) bool) bool {
+	return r.State.FreeSQL && (quotes(r.SQL) || slices.ContainsFunc(r.Query.Params, func(param []byte) bool { return quotes(string(param)) }))
+}
+
+// ResultFormat returns the format in which the client wants a column.
+func ResultFormat(r *Request, column int) int16 {
+	if formats := r.Query.ResultFormats; len(formats) > 0 {
+		return formats[min(column, len(formats)-1)]
+	}
+	return 0
+}
+
+// Decoys are the names of a session's statements and cursors.
+type Decoys struct{ Statements, Cursors []string }
+
+// SentTag stands for a tag that the client has been sent already.
+const SentTag = "\x00sent"
+
+// Followers are the client's next statements, when they go in a request's pipeline.
+type Followers interface {
+	// EndsWithSync says whether the client's Sync follows the last.
+	EndsWithSync() bool
+	// queue adds them to the pipeline.
+	Queue(*wire.Conn)
+	// admit says whether a message from the store goes to the client.
+	Admit(kind byte) bool
+	// failed takes the pipeline's error, and returns the one that counts.
+	Failed(error) error
+	// settle leaves the session as if they had run one by one, the last ending with err. It returns false if none has begun.
+	Settle(err error) bool
+}
+
+// EndsFailure says whether a statement may run in a transaction that has failed.
+func EndsFailure(k analyze.Kind) bool {
+	return k == analyze.Commit || k == analyze.Rollback || k == analyze.RollbackTo
+}

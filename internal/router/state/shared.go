@@ -1,0 +1,55 @@
+package state
+
+import (
+	"context"
+	"sync"
+
+	"cleave/internal/base/config"
+	"cleave/internal/commit/xact"
+	"cleave/internal/cross/oidmap"
+	"cleave/internal/move/traffic"
+	"cleave/internal/router/failures"
+	"cleave/internal/router/notify"
+	"cleave/internal/router/txn"
+	"cleave/internal/router/view"
+	"cleave/internal/store"
+	"cleave/internal/store/pool"
+)
+
+// Shared is what every part of a router has in common with all its sessions.
+type Shared struct {
+	Life         context.Context // ends when the router is closed
+	Cluster      *config.Cluster
+	Token        string
+	Tracker      *view.Tracker
+	Stores       *store.Set
+	Pools        *pool.Pools
+	Transactions *txn.Cluster
+	OIDs         *oidmap.Maps
+	Hub          *notify.Hub
+	Traffic      *traffic.Recorder
+	Failures     failures.Log
+
+	pidUsers sync.Map // the users whose statements have looked rows up by pg_backend_pid
+	bodies   sync.Map // givenBody -> the primary on which it has run
+}
+
+// NewShared starts to follow the cluster's stores for the router of that name, until life ends.
+func NewShared(life context.Context, c *config.Cluster, name string) (*Shared, error) {
+	tracker, err := view.Follow(life, c, name)
+	if err != nil {
+		return nil, err
+	}
+	r := &Shared{Life: life, Cluster: c, Token: c.Secret.Token(), Tracker: tracker, Stores: tracker.Stores}
+	xact.UpgradeStores(r.Stores)
+	r.Pools, r.Hub, r.OIDs = r.NewPools(), notify.NewHub(r.Stores), oidmap.New(r.Stores)
+	r.Transactions = txn.NewCluster(life, r.Tracker, r.Pools, r.OIDs, r.Token)
+	r.Traffic = traffic.NewRecorder()
+	go r.Traffic.Run(life, r.Stores.First())
+	return r, nil
+}
+
+// NewPools returns a further set of connections to the stores.
+func (r *Shared) NewPools() *pool.Pools {
+	return pool.New(r.Life, pool.Size(r.Cluster), xact.Enlist(r.Stores.RouterID()), r.Token)
+}
