@@ -11,10 +11,14 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/storage/wal"
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/secret"
 )
+
+// etcd allocates two files of its log in advance, of 64 MB each by default. A cluster's records fill few.
+func init() { wal.SegmentSizeBytes = 4 << 20 }
 
 func peerURL(m config.Control) string { return "https://" + m.Peer }
 
