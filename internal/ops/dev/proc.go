@@ -68,15 +68,20 @@ func (ps procs) alive() procs {
 	return alive
 }
 
-// postgresIn keeps the PostgreSQL processes whose data directory is under dir.
-func (ps procs) postgresIn(dir string) procs {
-	dir, err := filepath.EvalSymlinks(dir)
+// postgresIn keeps the PostgreSQL processes whose data directory is under one of dirs.
+func (ps procs) postgresIn(dirs []string) procs {
+	var resolved []string
+	for _, dir := range dirs {
+		if dir, err := filepath.EvalSymlinks(dir); err == nil {
+			resolved = append(resolved, dir+"/")
+		}
+	}
 	return slices.DeleteFunc(slices.Clone(ps), func(p proc) bool {
-		if err != nil || p.program != "postgres" {
+		if len(resolved) == 0 || p.program != "postgres" {
 			return true
 		}
 		cwd, _ := os.Readlink(fmt.Sprintf("/proc/%d/cwd", p.pid))
-		return !strings.HasPrefix(cwd, dir+"/")
+		return !slices.ContainsFunc(resolved, func(dir string) bool { return strings.HasPrefix(cwd, dir) })
 	})
 }
 

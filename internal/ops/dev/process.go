@@ -99,9 +99,17 @@ func (c *Cluster) self(name string) procs {
 }
 
 // tree returns the named process, its descendants, and any PostgreSQL process that an earlier run left in its directory.
-func (c *Cluster) tree(name string) procs {
+func (c *Cluster) tree(name string) procs { return c.trees([]string{name}) }
+
+// trees lists the machine's processes only once, since that takes a while.
+func (c *Cluster) trees(names []string) procs {
+	var roots procs
+	var dirs []string
+	for _, name := range names {
+		roots, dirs = append(roots, c.self(name)...), append(dirs, c.DataDir(name))
+	}
 	all := allProcs()
-	return all.withDescendants(append(c.self(name), all.postgresIn(c.DataDir(name))...))
+	return all.withDescendants(append(roots, all.postgresIn(dirs)...))
 }
 
 // PID is 0 if the process is not running. A paused process counts as running.
@@ -133,26 +141,30 @@ func (c *Cluster) Kill(name string) error { return c.kill(name, c.self) }
 // KillTree sends SIGKILL to the process and to all of its PostgreSQL, as if its machine had crashed.
 func (c *Cluster) KillTree(name string) error { return c.kill(name, c.tree) }
 
-// discard is KillTree for a process that will not start again. Its PostgreSQL gets a moment to free its shared memory,
+// discard is KillTree for processes that will not start again. Their PostgreSQL gets a moment to free its shared memory,
 // of which the kernel allows only a few thousand segments.
-func (c *Cluster) discard(name string) error {
-	if err := c.Kill(name); err != nil {
+func (c *Cluster) discard(names []string) error {
+	if err := each(names, c.Kill); err != nil {
 		return err
 	}
-	orphans := c.tree(name)
+	orphans := c.trees(names)
 	orphans.signal(syscall.SIGCONT)
 	orphans.awaitEnd(2 * time.Second)
-	return c.KillTree(name)
+	return killAll("the cluster's PostgreSQL", func() procs { return c.trees(names) })
 }
 
 func (c *Cluster) kill(name string, find func(string) procs) error {
 	if _, err := c.Config.Member("", name); err != nil {
 		return err
 	}
-	for left := find(name); len(left) > 0; left = find(name) {
+	return killAll(name, func() procs { return find(name) })
+}
+
+func killAll(what string, find func() procs) error {
+	for left := find(); len(left) > 0; left = find() {
 		left.signal(syscall.SIGKILL)
 		if !left.awaitEnd(killTimeout) {
-			return fmt.Errorf("%s does not end, even after SIGKILL", name)
+			return fmt.Errorf("%s does not end, even after SIGKILL", what)
 		}
 	}
 	return nil

@@ -157,7 +157,7 @@ func (c *Cluster) stopAll(names []string) error {
 
 // Destroy kills every process and deletes the cluster's files. It removes the directory if nothing else is in it.
 func (c *Cluster) Destroy() error {
-	if err := each(c.Names(""), c.discard); err != nil {
+	if err := c.discard(c.Names("")); err != nil {
 		return err
 	}
 	if c.releasePorts != nil {
