@@ -4,6 +4,7 @@ package finds_test
 
 import (
 	"context"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
@@ -23,6 +24,8 @@ import (
 )
 
 const portsOfAScript = 200
+
+var onlyNames = flag.Bool("names", false, "print the names of the scripts' tests, and run none")
 
 type script struct{ path, text string }
 
@@ -103,7 +106,11 @@ func (s script) run(t *testing.T) {
 
 func runAll(t *testing.T, timed bool) {
 	for _, s := range scripts(t) {
-		if s.timed() == timed {
+		switch {
+		case s.timed() != timed:
+		case *onlyNames:
+			fmt.Println(t.Name() + "/" + s.name())
+		default:
 			t.Run(s.name(), func(t *testing.T) {
 				t.Parallel()
 				s.run(t)

@@ -3,7 +3,6 @@ package dev
 import (
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"net"
 	"strconv"
 )
@@ -12,7 +11,7 @@ import (
 const (
 	firstBlock = 16020
 	blockSize  = 20
-	blocks     = 399
+	blocks     = 600
 )
 
 const loopbackHost = "127.0.0.1"
@@ -39,12 +38,14 @@ func ReservePorts(count int) (base int, release func(), err error) {
 		}
 		claims = nil
 	}
-	for try := 0; try < 1000 && need < blocks; try++ {
-		base = firstBlock + blockSize*rand.IntN(blocks-need)
+	for first := 0; first+need <= blocks; first++ { // from the bottom, which leaves room for long ranges
+		base = firstBlock + blockSize*first
 		for i := range need {
-			if l, err := net.Listen("unix", "@cleave-ports-"+strconv.Itoa(base+i*blockSize)); err == nil {
-				claims = append(claims, l)
+			l, err := net.Listen("unix", "@cleave-ports-"+strconv.Itoa(base+i*blockSize))
+			if err != nil {
+				break
 			}
+			claims = append(claims, l)
 		}
 		if len(claims) == need && checkPorts(base, count) == nil {
 			return base, release, nil

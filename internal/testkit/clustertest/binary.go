@@ -1,6 +1,7 @@
 package clustertest
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -23,8 +24,21 @@ func Binary(t testing.TB) string {
 	return path
 }
 
+const builtEnv = "CLEAVE_TEST_BINARY"
+
+// ShareBinary builds the program once for all the tests that this process will start.
+func ShareBinary() error {
+	path, err := build()
+	return errors.Join(err, os.Setenv(builtEnv, path))
+}
+
 // build leaves the program in Go's build cache, which test packages share safely and which cleans up after itself.
 var build = sync.OnceValues(func() (string, error) {
+	info, _ := debug.ReadBuildInfo()
+	raced := slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+	if path := os.Getenv(builtEnv); path != "" && !raced {
+		return path, nil
+	}
 	root, err := goCommand("list", "-m", "-f", "{{.Dir}}")
 	if err != nil {
 		return "", err
@@ -39,7 +53,7 @@ var build = sync.OnceValues(func() (string, error) {
 			return "", err
 		}
 	}
-	if info, _ := debug.ReadBuildInfo(); slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"}) {
+	if raced {
 		path := filepath.Join(root, "bin", "race", "cleave") // `go tool` ignores -race
 		_, err := goCommand("build", "-race", "-o", path, "cleave/cmd/cleave")
 		return path, err

@@ -2,10 +2,15 @@ package clustertest
 
 import (
 	"bytes"
+	"context"
+	"crypto/sha256"
 	"embed"
+	"errors"
 	"fmt"
+	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -27,33 +32,41 @@ var releases embed.FS
 // BuildRelease starts to build a release, and returns a function that waits for the program. That gets today's crash
 // points, because on a busy machine the release could run past its own.
 func BuildRelease(t testing.TB, release string) func() string {
-	dir := t.TempDir()
-	source, err := releases.ReadFile("releases/" + release + ".tar.gz")
-	require.NoError(t, err)
-	points, err := goCommand("list", "-f", "{{.Dir}}", "cleave/internal/base/crashpoint")
-	require.NoError(t, err)
-	theirs := "internal/base/crashpoint"
-	if release == ReleaseOfFormat1 {
-		theirs = "internal/crashpoint"
-	}
+	var program string
 	var build errgroup.Group
-	build.Go(func() error {
-		for _, args := range [][]string{
-			{"tar", "-xz"},
-			{"cp", filepath.Join(points, "crashpoint.go"), theirs},
-			{"go", "build", "-buildvcs=false", "./cmd/cleave"},
-		} {
-			cmd := exec.CommandContext(t.Context(), args[0], args[1:]...)
-			cmd.Dir, cmd.Stdin = dir, bytes.NewReader(source)
-			if out, err := cmd.CombinedOutput(); err != nil {
-				return fmt.Errorf("%s: %w\n%s", args[0], err, out)
-			}
-		}
-		return nil
+	build.Go(func() (err error) {
+		program, err = buildRelease(t.Context(), release)
+		return err
 	})
 	t.Cleanup(func() { _ = build.Wait() })
 	return func() string {
 		require.NoError(t, build.Wait())
-		return filepath.Join(dir, "cleave")
+		return program
 	}
+}
+
+// buildRelease keeps the program in the checkout's .run, under a name that changes with what it is built from.
+func buildRelease(ctx context.Context, release string) (string, error) {
+	root, err := goCommand("list", "-m", "-f", "{{.Dir}}")
+	if err != nil {
+		return "", err
+	}
+	const ours = "internal/base/crashpoint/crashpoint.go"
+	source, sourceErr := releases.ReadFile("releases/" + release + ".tar.gz")
+	points, err := os.ReadFile(filepath.Join(root, ours))
+	dir := filepath.Join(root, ".run", "releases", fmt.Sprintf("%s-%.4x", release, sha256.Sum256(slices.Concat(source, points))))
+	if err = errors.Join(sourceErr, err, os.MkdirAll(dir, 0o755)); err != nil {
+		return "", err
+	}
+	theirs := ours
+	if release == ReleaseOfFormat1 {
+		theirs = "internal/crashpoint"
+	}
+	const script = `[ -x cleave ] || { tar -xz && cp "$1" "$2" && go build -buildvcs=false -ldflags=-w -o built ./cmd/cleave && mv built cleave; }`
+	cmd := exec.CommandContext(ctx, "flock", ".", "sh", "-c", script, "sh", filepath.Join(root, ours), theirs)
+	cmd.Dir, cmd.Stdin = dir, bytes.NewReader(source)
+	if out, err := cmd.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("build release %s: %w\n%s", release, err, out)
+	}
+	return filepath.Join(dir, "cleave"), nil
 }

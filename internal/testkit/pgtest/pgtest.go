@@ -155,7 +155,7 @@ func Dir(t testing.TB) string {
 func FreeAddr(t testing.TB) string {
 	t.Helper()
 	for range 1000 {
-		addr := fmt.Sprintf("127.0.0.1:%d", 24000+rand.IntN(8000))
+		addr := fmt.Sprintf("127.0.0.1:%d", 28100+rand.IntN(4600))
 		claim, err := net.Listen("unix", "@cleave-test-"+addr)
 		if err != nil {
 			continue

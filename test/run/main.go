@@ -1,0 +1,93 @@
+// Run runs the project's tests from one queue, each in a process of its own. It never tries a test twice.
+//
+//	scripts/with-postgres go run ./test/run [-race] [PATTERN]
+//
+// A test's name is its package's folder, a colon and what `go test -run` calls it. PATTERN is a regular expression for names.
+package main
+
+import (
+	"context"
+	"errors"
+	"flag"
+	"fmt"
+	"os"
+	"os/signal"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"syscall"
+	"time"
+)
+
+// outDir takes the test programs, each test's output, and the times of the last run.
+const outDir = ".run"
+
+var (
+	onlyRaced = flag.Bool("race", false, "run only the tests that have the race detector")
+	memoryDir = flag.String("memory", "/dev/shm", "where the tests that do not judge time keep their data")
+)
+
+func main() {
+	flag.Parse()
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	passed, err := run(ctx, flag.Arg(0))
+	stop()
+	if err != nil {
+		fmt.Fprintln(os.Stderr, err)
+	}
+	if err != nil || !passed {
+		os.Exit(1)
+	}
+}
+
+func run(ctx context.Context, pattern string) (passed bool, err error) {
+	began := time.Now()
+	wanted, err := regexp.Compile(pattern)
+	if err != nil {
+		return false, err
+	}
+	usual, err := readTimes(usualTimes)
+	if err != nil {
+		return false, err
+	}
+	prefix, _ := wanted.LiteralPrefix()
+	tests, err := build(ctx, prefix)
+	if err != nil {
+		return false, err
+	}
+	tests = slices.DeleteFunc(tests, func(t test) bool { return !wanted.MatchString(t.String()) || *onlyRaced && !t.raced })
+	if len(tests) == 0 {
+		return false, fmt.Errorf("no test's name matches %q", pattern)
+	}
+	fmt.Printf("built %d tests in %.0f s\n", len(tests), time.Since(began).Seconds())
+
+	cores, err := ownCores()
+	if err != nil {
+		return false, err
+	}
+	var results []result
+	err = newQueue(tests, usual, cores).drain(ctx, func(r result) {
+		results = append(results, r)
+		r.print(time.Since(began))
+	})
+	err = errors.Join(err, writeTimes(filepath.Join(outDir, "times.txt"), results))
+	return summarise(results), err
+}
+
+func (r result) print(at time.Duration) {
+	fmt.Printf("%4.0f %s %s (%.1f s, %.1f s of CPU)\n", at.Seconds(), r.verdict, r.test, r.wall.Seconds(), r.cpu.Seconds())
+	if r.verdict == failed {
+		fmt.Printf("%s\n", r.output)
+	}
+}
+
+func summarise(results []result) bool {
+	count := map[verdict]int{}
+	for _, r := range results {
+		if count[r.verdict]++; r.verdict == failed {
+			fmt.Printf("failed, with its output in %s:\n\tmake test ONLY='%s'\n", r.test.logPath(), r.test)
+		}
+	}
+	fmt.Printf("%d passed, %d failed, %d skipped\n", count[passed], count[failed], count[skipped])
+	return count[failed] == 0
+}
