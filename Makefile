@@ -6,7 +6,7 @@ LDFLAGS := -X cleave/internal/serve.Version=$(VERSION)
 # Runs a command with PostgreSQL's programs at hand, installing them if need be.
 WITH_POSTGRES := scripts/with-postgres
 
-.PHONY: build race test finds clients lint demo bench chaos dist clean
+.PHONY: build race test finds clients lint vet golangci-lint pyflakes demo bench chaos dist clean
 
 build:
 	go build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -26,9 +26,15 @@ clients:
 	scripts/install-clients
 	PATH="$(CURDIR)/bin:$$PATH" $(WITH_POSTGRES) go test ./test/clients -v -count 1 -parallel 2 -timeout 30m -all
 
-lint:
+lint: vet golangci-lint pyflakes
+
+vet:
 	go vet ./...
+
+golangci-lint:
 	go tool -modfile=tools/go.mod golangci-lint run ./...
+
+pyflakes:
 	scripts/install-test-tools pyflakes3
 	pyflakes3 test/finds
 

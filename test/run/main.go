@@ -1,6 +1,6 @@
 // Run runs the project's tests from one queue, each in a process of its own. It never tries a test twice.
 //
-//	scripts/with-postgres go run ./test/run [-race] [PATTERN]
+//	scripts/with-postgres go run ./test/run [FLAGS] [PATTERN]
 //
 // A test's name is its package's folder, a colon and what `go test -run` calls it. PATTERN is a regular expression for names.
 package main
@@ -24,6 +24,7 @@ const outDir = ".run"
 
 var (
 	onlyRaced = flag.Bool("race", false, "run only the tests that have the race detector")
+	onlyBuild = flag.Bool("build", false, "build the tests, and run none")
 	memoryDir = flag.String("memory", "/dev/shm", "where the tests that do not judge time keep their data")
 )
 
@@ -62,8 +63,8 @@ func run(ctx context.Context, pattern string) (passed bool, err error) {
 	fmt.Printf("built %d tests in %.0f s\n", len(tests), time.Since(began).Seconds())
 
 	cores, err := ownCores()
-	if err != nil {
-		return false, err
+	if err != nil || *onlyBuild {
+		return true, err
 	}
 	var results []result
 	err = newQueue(tests, usual, cores).drain(ctx, func(r result) {
