@@ -111,8 +111,10 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 	if _, err := b.Tx.Exec(p, b.before...); err != nil {
 		return "", err
 	}
+	routed := b.Tx.View
 	if tag, err = b.executor.RunInside(p, b.r); err == nil && len(b.after) > 0 {
 		_, err = b.Tx.Exec(p, b.after...)
+		err = b.Tx.Confirm(txn.Run{At: p.Store, Routed: routed, Plan: txn.AnyCode}, err)
 	}
 	if err == nil && len(b.stores) > 1 {
 		b.valued, err = b.withBoundOf(p, b.r)

@@ -129,8 +129,9 @@ func (d *Runner) changeTemporary(r *state.Request) (string, error) {
 		}
 		d.sequences.Miss(&analyze.Plan{Opaque: byCall})
 	}
-	tag, err := d.executor.RunAt(d.Tx.Participant(d.Stores.First()), r)
-	if err != nil {
+	run := txn.Run{At: d.Stores.First(), Routed: d.Tx.View, Plan: txn.AnyCode}
+	tag, err := d.executor.RunAt(d.Tx.Participant(run.At), r)
+	if err = d.Tx.Confirm(run, err); err != nil {
 		return "", err
 	}
 	return tag, d.NoteTemporary(r)

@@ -48,7 +48,8 @@ func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access f
 		p.Conn().QueueSilent(&queries[i])
 	}
 	x.queueAfterUses(p, r)
-	if _, err = x.Tx.Send(p, &x.relay); err != nil {
+	_, err = x.Tx.Send(p, &x.relay)
+	if err = x.Tx.Confirm(txn.Run{At: p.Store, Routed: x.Tx.View, Plan: r.Plan}, err); err != nil {
 		return err
 	}
 	return x.Keys.Enforcer().Ran(x.Tx.Context(), r.Plan)

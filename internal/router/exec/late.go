@@ -33,6 +33,17 @@ func (x *Executor) defersUnruly(rel *catalog.Relation) bool {
 	return slices.ContainsFunc(x.LateTriggers(rel), func(does *analyze.Plan) bool { return does.Opaque || does.Unknown || does.SessionState || does.Notes })
 }
 
+// readsLate says whether a statement may leave a trigger pending that reads tables.
+func (x *Executor) readsLate(plan *analyze.Plan) bool {
+	tables := plan.Writes
+	if plan.Opaque || plan.SeenToWrite.Load() {
+		tables = x.Tx.View.Catalog.Relations
+	}
+	return slices.ContainsFunc(tables, func(rel *catalog.Relation) bool {
+		return slices.ContainsFunc(x.LateTriggers(rel), func(does *analyze.Plan) bool { return len(does.Reads) > 0 })
+	})
+}
+
 // runLateWork comes before a commit. It fires those triggers and checks every key, each of which can call for the other.
 func (x *Executor) runLateWork() error {
 	pending := func(p *txn.Participant) bool { return x.conns.Of(p).firesLate && p.Writer && p.Begun() }
@@ -68,7 +79,8 @@ func (x *Executor) fireLate(p *txn.Participant) error {
 	for i := range queries {
 		p.Conn().QueueSilent(&queries[i])
 	}
-	if _, err := x.Tx.Send(p, &x.relay); err != nil {
+	_, err := x.Tx.Send(p, &x.relay)
+	if err = x.Tx.Confirm(txn.Run{At: p.Store, Routed: x.Tx.View, Plan: txn.AnyCode}, err); err != nil {
 		_, err = x.Tx.Diagnose(x.ExplainPlaceholder(p.Store, &state.Request{Statement: analyze.Statement{Plan: &analyze.Plan{}}}, err), []*store.Store{p.Store}, x.Tx.View)
 		return err
 	}

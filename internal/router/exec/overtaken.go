@@ -9,6 +9,7 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
+	"cleave/internal/router/view"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -60,7 +61,29 @@ func (b bookmarks) release() {
 	}
 }
 
-// enterForHold has a flip wait for a cursor WITH HOLD that reads past its snapshot. It does so inside the commit, too late to be confirmed.
+// confirm returns a statement's outcome, unless a flip has overtaken it.
+func (x *Executor) confirm(r *state.Request, homes []*store.Store, routed *view.View, outcome error) error {
+	run := txn.Run{Routed: routed, Plan: r.Plan, Direct: len(homes) == 1}
+	if r.Convoy != nil {
+		run.Later = r.Convoy.Tables()
+	}
+	for _, run.At = range homes {
+		outcome = x.Tx.Confirm(run, outcome)
+	}
+	return outcome
+}
+
+// queueStay goes ahead of a statement. A cursor WITH HOLD reads past its snapshot inside the commit, too late to be confirmed.
+func (x *Executor) queueStay(p *txn.Participant, r *state.Request) {
+	if !r.Hold {
+		return
+	}
+	if used := slices.Concat(txn.Rereads(x.Tx.View, r.Plan), r.Sequences); len(used) > 0 || r.Opaque || r.Unknown {
+		p.Conn().QueueSilent(new(x.Tx.StayQuery(p, used...)))
+	}
+}
+
+// enterForHold keeps such a cursor from beginning during a flip, which would refuse it.
 func (x *Executor) enterForHold(r *state.Request) error {
 	if !r.Hold {
 		return nil
@@ -74,7 +97,7 @@ func (x *Executor) enterForHold(r *state.Request) error {
 }
 
 // enterForHiddenReads has a flip wait for a procedure that commits, if its dynamic SQL could call a function that reads the group.
-// What that SQL reads by itself is planned afresh, and so meets the table's guard.
+// That spares it the refusal of its next transaction.
 func (x *Executor) enterForHiddenReads(r *state.Request, home *store.Store) error {
 	if !r.Commits || !r.Opaque || !x.Tx.View.AnyMoving() {
 		return nil
@@ -118,7 +141,7 @@ func (x *Executor) ReadForKey(p *txn.Participant, table *catalog.Relation, queri
 	for start := time.Now(); x.Tx.MayBeOvertaken(table); {
 		homes := []*store.Store{p.Store}
 		planned, untouched, b := x.Tx.View, x.Untouched(homes), bookmarks(nil).add(p)
-		results, err := x.Tx.Exec(p, queries...)
+		results, err := x.Tx.ExecRead(p, table, queries)
 		if err == nil {
 			b.release()
 		}
@@ -135,5 +158,5 @@ func (x *Executor) ReadForKey(p *txn.Participant, table *catalog.Relation, queri
 		}
 		p = x.Tx.Participant(at)
 	}
-	return x.Tx.Exec(p, queries...)
+	return x.Tx.ExecRead(p, table, queries)
 }

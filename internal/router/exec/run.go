@@ -43,9 +43,7 @@ func (x *Executor) Run(r *state.Request) (string, error) {
 		untouched, marked := x.Untouched(homes), x.bookmarkRead(r, homes)
 		routed := x.Tx.View
 		tag, err := x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
-		if state.MayComeOfRows(err) {
-			err = cmp.Or(x.Tx.ConfirmRereads(routed, r.Plan), err)
-		}
+		err = x.confirm(r, homes, routed, err)
 		if err == nil {
 			marked.release()
 			return tag, x.Keys.WithoutRows(r, start, x.AfterStatement(r))
@@ -174,6 +172,7 @@ func (x *Executor) NoteUse(p *txn.Participant, r *state.Request) {
 	x.Deferral.NoteStatement(r)
 	p.MustDecide = p.MustDecide || x.UsesTemporary(r.Plan)
 	x.conns.Of(p).firesLate = x.conns.Of(p).firesLate || x.firesLate(r.Plan)
+	p.ReadsLate = p.ReadsLate || x.readsLate(r.Plan)
 }
 
 // RunInside runs a statement in the participant's transaction, and relays its results.
@@ -198,6 +197,7 @@ func (x *Executor) QueueAhead(p *txn.Participant, r *state.Request) {
 	x.queueUnseen(p, r)
 	x.QueueGuardWait(p, r)
 	x.Tx.QueueGuards(p, r.Plan)
+	x.queueStay(p, r)
 	x.Sequences.QueueSequenceReset(p, r)
 	sequences.QueueRecallable(p, r)
 	x.queueBeforeUses(p, r)

@@ -10,10 +10,10 @@ import (
 // No seal or guard sees a sequence, a large object, LOCK or COPY TO. So where a statement may use what it does not name, its
 // store counts those uses before and after it, in the same pipeline, and refuses any of what is another store's.
 
-// hidesUses is also true of a later fetch from such a statement's cursor. A temporary view can hide a function that reads a
-// table through its flip.
+// hidesUses is also true of a later fetch from such a statement's cursor. During a move, the counts also clear a statement
+// on temporary relations of what its connection has read before: see txn.Confirm.
 func (x *Executor) hidesUses(p *txn.Participant, r *state.Request) bool {
-	if r.Kind >= analyze.Select && r.Kind <= analyze.Merge && x.UsesTemporary(r.Plan) && x.Tx.View.AnyMoving() && x.Tx.Frozen == nil {
+	if x.UsesTemporary(r.Plan) && r.Kind != analyze.DDL && txn.TakesSnapshot(r.Kind) && !r.NoTransaction && x.Tx.View.AnyMoving() {
 		return true
 	}
 	return len(x.Tx.View.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && x.conns.Of(p).ranOpaque)
@@ -38,7 +38,7 @@ func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
 		p.Conn().QueueSilent(&count)
 		x.conns.Of(p).ranOpaque = true
 	}
-	if r.Kind == analyze.CopyOut && r.Inner == 0 && len(r.Reads) > 0 && r.Reads[0].Group != 0 {
+	if r.Kind == analyze.CopyOut && r.Inner == 0 && len(r.Reads) > 0 && (r.Reads[0].Group != 0 || len(x.Tx.View.Seeded) > 1 || x.Tx.KeepsSnapshot()) {
 		tree, _ := r.Tree() // it has been parsed before
 		name := tree.GetCopyStmt().GetRelation()
 		// This passes the seal, and takes the lock that keeps a copy from being emptied.

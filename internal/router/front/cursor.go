@@ -177,8 +177,8 @@ func (s *session) goOn(p *txn.Participant, source analyze.Statement, more func()
 		if err := s.Tx.AwaitBarrier(p, cmp.Or(source.Plan, &analyze.Plan{Opaque: true})); err != nil { // its functions read afresh
 			return "", err
 		}
-		more = s.ConfirmingRereads(p.Store, source.Plan, more)
 	}
+	more = s.ConfirmingFetch(p.Store, source.Plan, more)
 	if source.Plan == nil && !s.Tx.Failed {
 		s.Sequences.NoteFetch(p)
 	}

@@ -10,6 +10,7 @@ import (
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -102,6 +103,15 @@ func (s *session) readFollower(unread *wire.Fields, unnamed *statement, plain fu
 func (s *session) mayFollow(st *statement) bool {
 	return st.analyzer == s.Tx.View.Analyzer && slices.Equal(st.Path, s.Env.Path) &&
 		(st.description == nil || s.isCurrent(st.description) && !s.mayMisread(st))
+}
+
+func (c *convoy) Tables() (read []*catalog.Relation) {
+	for i := range c.followers {
+		if table := c.followers[i].statement.Reads[0]; !slices.Contains(read, table) {
+			read = append(read, table)
+		}
+	}
+	return read
 }
 
 func (c *convoy) Queue(conn *wire.Conn) {

@@ -3,7 +3,6 @@ package state
 import (
 	"cmp"
 	"slices"
-	"strings"
 	"time"
 
 	"cleave/internal/pg/sqlstate"
@@ -35,18 +34,15 @@ func (s *Session) noteOpening(r *Request) {
 	}
 }
 
-// ConfirmingRereads has a read of a cursor or portal fail if a flip overtakes its functions.
-func (s *Session) ConfirmingRereads(at *store.Store, source *analyze.Plan, more func() (string, error)) func() (string, error) {
+// ConfirmingFetch has a read of a cursor or portal fail if a flip has overtaken its functions.
+func (s *Session) ConfirmingFetch(at *store.Store, source *analyze.Plan, more func() (string, error)) func() (string, error) {
+	then := s.pins.opened
+	if s.Tx.Failed || then.view == nil || !then.in.Equal(s.Tx.Started) {
+		return more
+	}
 	return func() (string, error) {
 		tag, err := more()
-		switch then := s.pins.opened; {
-		case !MayComeOfRows(err) || then.view == nil || !then.in.Equal(s.Tx.Started):
-		case source == nil:
-			err = cmp.Or(s.RefuseOvertaken(at, nil), err)
-		default:
-			err = cmp.Or(s.Tx.ConfirmRereads(then.view, source), err)
-		}
-		return tag, err
+		return tag, s.Tx.Confirm(txn.Run{At: at, Routed: then.view, Plan: cmp.Or(source, txn.AnyCode)}, err)
 	}
 }
 
@@ -73,10 +69,4 @@ func (s *Session) RefuseOvertaken(at *store.Store, source *analyze.Plan) error {
 		}
 	}
 	return nil
-}
-
-// MayComeOfRows says whether a statement has succeeded, or has failed in a way that what it read could explain.
-func MayComeOfRows(err error) bool {
-	code := sqlstate.Of(err)
-	return err == nil || code != "" && code != sqlstate.Canceled && code != sqlstate.OutcomeUnknown && !strings.HasPrefix(code, "40") && !strings.HasPrefix(code, "CL")
 }

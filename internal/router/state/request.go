@@ -8,6 +8,7 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // Request is one execution of one statement.
@@ -85,6 +86,8 @@ const SentTag = "\x00sent"
 
 // Followers are the client's next statements, when they go in a request's pipeline.
 type Followers interface {
+	// Tables returns what they read.
+	Tables() []*catalog.Relation
 	// EndsWithSync says whether the client's Sync follows the last.
 	EndsWithSync() bool
 	// queue adds them to the pipeline.

@@ -94,6 +94,8 @@ func (tx *Tx) stayQueries(p *Participant) (enter, leave []wire.Query) {
 		leave = append(leave, wire.Text(`SELECT pg_catalog.pg_advisory_unlock_shared(1668050486, $1)`, key))
 	}
 	hold(0)
+	p.version = tx.View.Version(p.Store)
+	enter = append(enter, tx.StayQuery(p))
 	for _, e := range tx.entered {
 		if e.table != 0 && e.store == p.Store && p.Store.Index == 0 { // the OID is that store's
 			hold(e.table)

@@ -50,6 +50,6 @@ func (c carrier) Exec(ctx context.Context, queries ...wire.Query) ([]wire.Result
 	if err := c.tx.load(c.p); err != nil {
 		return nil, err
 	}
-	c.p.conn.QueueSilent(&refuseKeyWrites)
+	c.tx.queueBeforeEnd(c.p)
 	return c.p.unload(c.p.conn.Exec(ctx, queries...))
 }

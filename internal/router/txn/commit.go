@@ -24,7 +24,7 @@ var (
 	rollbackQuery = wire.Query{SQL: "ROLLBACK"}
 	syncQuery     = wire.Query{SQL: store.SyncSQL}
 
-	// refuseKeyWrites goes ahead of every COMMIT and PREPARE, where nobody would answer a key trigger's note.
+	// refuseKeyWrites is for COMMIT and PREPARE, where nobody would answer a key trigger's note.
 	refuseKeyWrites = wire.Query{SQL: "SET LOCAL cleave.catalog = " + noCatalog}
 )
 
@@ -174,7 +174,7 @@ func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
 	if tx.ChangedSettings {
 		p.HideToken()
 	}
-	p.conn.QueueSilent(&refuseKeyWrites)
+	tx.queueBeforeEnd(p)
 	for i := range queries {
 		p.conn.QueueSilent(&queries[i])
 	}
@@ -188,6 +188,14 @@ func (tx *Tx) sendCommit(p *Participant, queries ...wire.Query) error {
 		tx.notices.Notice(n)
 	}
 	return nil
+}
+
+// queueBeforeEnd goes ahead of every COMMIT and PREPARE.
+func (tx *Tx) queueBeforeEnd(p *Participant) {
+	if p.ReadsLate {
+		p.conn.QueueSilent(new(tx.StayQuery(p)))
+	}
+	p.conn.QueueSilent(&refuseKeyWrites)
 }
 
 // AwaitStandbys returns once all that the participant's connection has committed survives a failover.

@@ -1,22 +1,34 @@
 package txn
 
 import (
+	"cmp"
+	"encoding/json"
 	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/view"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
 
-// MayBeOvertaken says whether a flip could take the table away without waiting for the transaction, and the
-// transaction go on in the new owner.
-func (tx *Tx) MayBeOvertaken(table *catalog.Relation) bool {
-	return tx.View.Place(table.Group).Peer != "" && tx.readsUnfenced(table)
-}
+// A flip waits for no reader, and a transaction that has a table's lock keeps its plans, so it meets no read guard. Whoever overlaps
+// a hand-over is therefore caught in one of three ways, none of which goes by a table's group. See 21_departures.sql.
+//
+//   - A statement that begins after it is planned afresh (queueReplan).
+//   - One that runs during it asks the old owner afterwards (Confirm).
+//   - Work that commits before it can ask has the hand-over wait for it (StayQuery).
 
-func (tx *Tx) readsUnfenced(table *catalog.Relation) bool {
-	return !tx.KeepsSnapshot() && !slices.ContainsFunc(tx.entered, func(e entry) bool { return e.group == table.Group })
+// MayBeOvertaken says whether a flip is likely to take the table away without waiting for the transaction, and the
+// transaction go on in the new owner. Only the saving of an error rests on it.
+func (tx *Tx) MayBeOvertaken(table *catalog.Relation) bool {
+	return tx.View.Place(table.Group).Peer != "" && !tx.KeepsSnapshot() &&
+		!slices.ContainsFunc(tx.entered, func(e entry) bool { return e.group == table.Group })
 }
 
 // Rereads returns what a statement reads past its snapshot: the tables of its functions, and the sequences that it may find in the catalog.
@@ -27,32 +39,127 @@ func Rereads(v *view.View, plan *analyze.Plan) []*catalog.Relation {
 	return append(slices.DeleteFunc(slices.Clone(v.Catalog.Relations), func(rel *catalog.Relation) bool { return rel.Kind != catalog.Sequence }), plan.Rereads...)
 }
 
-// ConfirmRereads follows a statement that was routed by a view, and fails if its functions may have read a copy after it was
-// handed over. They keep their plans, so no guard of the table's stops them.
-func (tx *Tx) ConfirmRereads(routed *view.View, plan *analyze.Plan) error {
-	var asked []int
-	for _, rel := range Rereads(routed, plan) {
-		then := routed.Place(routed.Current(rel).Group)
-		if then.Store == nil || rel.Kind != catalog.Sequence && !tx.readsUnfenced(rel) {
-			continue
-		}
-		g, err := then.Store.AwaitBriefly(tx.ctx) // with a lease, the router knows of every flip that is over
-		if err != nil {
-			return err
-		}
-		latest := tx.cluster.tracker.Latest()
-		group := latest.Current(rel).Group
-		now := latest.Place(group)
-		left := now.Store != then.Store || now.Epoch >= max(then.Epoch, 1)+2 // there and back
-		if !left && now.Peer != "" && !slices.Contains(asked, group) {
-			asked = append(asked, group)
-			err = g.Pool.QueryRow(tx.ctx, `SELECT EXISTS (SELECT FROM cleave.authority WHERE group_id = $1 AND state IN ('handed', 'follower'))`, group).Scan(&left)
-		}
-		if left {
-			return sqlstate.Errorf(sqlstate.StaleEpoch, "%s has moved while the statement was reading it", rel)
-		} else if err != nil {
-			return err
+// queueReplan goes ahead of each of a participant's pipelines. A new transaction drops its stale plans by itself.
+func (tx *Tx) queueReplan(p *Participant) {
+	version := tx.View.Version(p.Store)
+	if p.begun && p.queried && version != p.version && !tx.KeepsSnapshot() && tx.cluster.tracker.MayHaveHanded(p.Store, p.version) {
+		p.conn.QueueSilent(&wire.Query{SQL: `DISCARD PLANS`})
+	}
+	p.version = version
+}
+
+// StayQuery has flips wait for what the participant's transaction uses from now on, and for some relations that it has yet to use.
+func (tx *Tx) StayQuery(p *Participant, relations ...*catalog.Relation) wire.Query {
+	names := []string{}
+	for _, rel := range relations {
+		names = append(names, rel.Qualified)
+	}
+	list, _ := json.Marshal(names) // strings cannot fail
+	return wire.Text(`SELECT cleave.stay($1, $2, $3)`, tx.cluster.token, strconv.FormatInt(p.version, 10), string(list))
+}
+
+// departure is a row of cleave.departed.
+type departure struct {
+	OID          uint32
+	Schema, Name string
+	Sequence     bool
+	Handed       bool // or else only fenced
+	WasReading   bool // the backend had its statement's snapshot by then
+}
+
+// A Run is a statement, or a read of a cursor, that has ended in a store.
+type Run struct {
+	At     *store.Store
+	Routed *view.View // when it began, or its cursor was opened
+	Plan   *analyze.Plan
+	Direct bool                // it is all one query of the participant's, with a new snapshot
+	Later  []*catalog.Relation // what the statements behind it in its pipeline have read
+}
+
+// AnyCode is the plan of work that the router cannot see into.
+var AnyCode = &analyze.Plan{Opaque: true}
+
+// Confirm returns a run's outcome, unless it has used a table or a sequence that its store had given up.
+func (tx *Tx) Confirm(run Run, outcome error) error {
+	if outcome != nil && !mayComeOfRows(sqlstate.Of(outcome)) {
+		return outcome
+	}
+	return cmp.Or(tx.askOldOwner(run, outcome != nil), outcome)
+}
+
+// mayComeOfRows says whether what a statement has read could explain its error.
+func mayComeOfRows(code string) bool {
+	return code != "" && code != sqlstate.Canceled && code != sqlstate.OutcomeUnknown && !strings.HasPrefix(code, "40") && !strings.HasPrefix(code, "CL")
+}
+
+func (tx *Tx) askOldOwner(run Run, failed bool) error {
+	plan, tracker := run.Plan, tx.cluster.tracker
+	hidden := plan.Opaque || plan.Unknown || plan.State.TakesCursor
+	rereads := hidden || plan.SequenceList || len(plan.Rereads)+len(run.Later) > 0
+	// A move that was known has its own guards: see QueueGuards.
+	unguarded := (run.Direct && len(plan.Reads) > 0 || len(plan.Sequences) > 0) && !tracker.KnewMoves(run.Routed, run.At)
+	if !rereads && !unguarded {
+		return nil
+	}
+	g, err := run.At.AwaitBriefly(tx.ctx)
+	since := run.Routed.Version(run.At)
+	if err != nil || !tracker.MayHaveHanded(run.At, since) {
+		return err
+	}
+	p, pid := tx.Participant(run.At), uint32(0)
+	if p.conn != nil {
+		pid = p.conn.PID
+	}
+	rows, _ := g.Pool.Query(tx.ctx, `SELECT * FROM cleave.departed($1, $2)`, since, pid)
+	departures, err := pgx.CollectRows(rows, pgx.RowToStructByPos[departure])
+	if err != nil {
+		return err
+	}
+	var suspects []uint32
+	for _, d := range departures {
+		switch {
+		case tx.mayHaveUsed(run, d, unguarded):
+			return errOvertaken(d)
+		case !hidden || !p.begun:
+		case !failed:
+			suspects = append(suspects, d.OID)
+		case d.Handed && !tx.KeepsSnapshot(): // its counts have gone with its transaction
+			return errOvertaken(d)
 		}
 	}
-	return nil
+	if suspects != nil {
+		list, _ := json.Marshal(suspects) // numbers cannot fail
+		p.HideToken()
+		_, err = tx.Exec(p, wire.Text(`SELECT cleave.refuse_stale_uses($1, $2, $3)`, tx.cluster.token, strconv.FormatInt(since, 10), string(list)))
+	}
+	return err
+}
+
+// ExecRead is Exec for queries that read a table, and confirms them.
+func (tx *Tx) ExecRead(p *Participant, table *catalog.Relation, queries []wire.Query) ([]wire.Result, error) {
+	routed := tx.View
+	results, err := tx.Exec(p, queries...)
+	if err == nil && !tx.cluster.tracker.KnewMoves(routed, p.Store) {
+		err = tx.askOldOwner(Run{At: p.Store, Routed: routed, Plan: &analyze.Plan{Reads: []*catalog.Relation{table}}, Direct: true}, false)
+	}
+	return results, err
+}
+
+// mayHaveUsed says whether a run's plan shows a use that can have come after a departure.
+func (tx *Tx) mayHaveUsed(run Run, d departure, unguarded bool) bool {
+	latest := tx.cluster.tracker.Latest()
+	isIt := func(rel *catalog.Relation) bool {
+		now := latest.Current(rel)
+		return run.Routed.Place(run.Routed.Current(rel).Group).Store == run.At &&
+			(rel.Schema == d.Schema && rel.Name == d.Name || now.Schema == d.Schema && now.Name == d.Name)
+	}
+	if d.Sequence {
+		return d.Handed && run.Plan.SequenceList || slices.ContainsFunc(run.Plan.Sequences, isIt)
+	}
+	return !tx.KeepsSnapshot() && (slices.ContainsFunc(run.Plan.Rereads, isIt) || slices.ContainsFunc(run.Later, isIt) ||
+		unguarded && run.Direct && !d.WasReading && slices.ContainsFunc(run.Plan.Reads, isIt))
+}
+
+func errOvertaken(d departure) error {
+	return sqlstate.Errorf(sqlstate.StaleEpoch, "%s.%s has moved while the statement was using it", d.Schema, d.Name)
 }

@@ -36,6 +36,7 @@ type progress struct {
 	opened    int          // pipelines
 	owed      []wire.Query // to run before its next statement
 	stamp     uint64       // of the view whose epochs are in force there
+	version   int64        // of the store's state, at its last pipeline
 	guarded   []int        // the groups for which it calls cleave.enter
 	unguarded []int        // those of them for which the call is still to come
 }
@@ -142,6 +143,7 @@ func (tx *Tx) Open(p *Participant) error {
 	if err := tx.queueEpochs(p); err != nil {
 		return err
 	}
+	tx.queueReplan(p)
 	p.opened++
 	replays := len(p.owed) > 0 || !p.begun
 	if !p.begun {

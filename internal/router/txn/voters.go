@@ -23,6 +23,7 @@ type Effects struct {
 	Writer     bool     // it may have changed something
 	Drew       bool     // it may have moved a sequence
 	Locker     bool     // it holds locks that others rely on
+	ReadsLate  bool     // a deferred trigger may read tables inside its commit
 	MustDecide bool     // it has done something that PREPARE TRANSACTION refuses
 
 	written     []*catalog.Relation        // those of Wrote that a plan has shown, as they were named then

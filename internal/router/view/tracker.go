@@ -26,6 +26,8 @@ type Tracker struct {
 	reload  chan struct{}
 	writers sync.Map // group -> *atomic.Int64: transactions that have entered it
 
+	histories []history // by store index
+
 	mu       sync.Mutex
 	states   []*store.State // by store index
 	seen     []int64        // likewise
@@ -37,9 +39,9 @@ type Tracker struct {
 func Follow(ctx context.Context, c *config.Cluster, name string) (*Tracker, error) {
 	t := &Tracker{
 		id: name + "/" + rand.Text()[:8], reload: make(chan struct{}, 1),
-		states: make([]*store.State, len(c.Stores)), seen: make([]int64, len(c.Stores)),
+		states: make([]*store.State, len(c.Stores)), seen: make([]int64, len(c.Stores)), histories: make([]history, len(c.Stores)),
 	}
-	t.current.Store(&View{replaced: make(chan struct{})})
+	t.current.Store(&View{versions: make([]int64, len(c.Stores)), replaced: make(chan struct{})})
 	t.blind.Store(true)
 	t.mu.Lock() // no observation before Stores is set
 	defer t.mu.Unlock()
@@ -62,6 +64,7 @@ func (t *Tracker) Observe(s *store.Store, state *store.State, lapsed bool) {
 	defer t.mu.Unlock()
 	previous := t.states[s.Index]
 	t.states[s.Index] = state
+	t.histories[s.Index].observe(previous, state, lapsed)
 	t.compareCatalogs()
 	if s.Index == 0 && t.catalogIsOld() {
 		if lapsed {
@@ -136,6 +139,7 @@ func (t *Tracker) Ack(s *store.Store) (seen int64, held []int32) {
 		idle := t.count(group).Load() == 0
 		if idle && !p.Open || p.Evicting {
 			held = append(held, int32(group))
+			t.histories[s.Index].yielded.Store(stillYielding)
 		}
 		if !idle {
 			s.Want() // a writer may have deferred all its statements, and so hold no connection

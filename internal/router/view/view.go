@@ -33,6 +33,7 @@ type View struct {
 	Seeded   []*store.Store
 
 	places   []Place       // by group
+	versions []int64       // of the stores' states, by index
 	replaced chan struct{} // closed when there is a newer view
 }
 
@@ -76,7 +77,7 @@ func (v *View) Followers(owner *store.Store) (names []string) {
 // locate works out each group's place from what the stores last said. States that are out of date are harmless: a
 // higher epoch wins, and a store that wrongly seems to be the owner grants no lease without correcting that.
 func (v *View) locate(stores []*store.Store, states []*store.State, old *View) {
-	v.places = []Place{{Store: stores[0], Open: true}}
+	v.places, v.versions = []Place{{Store: stores[0], Open: true}}, make([]int64, len(states))
 	var unheard []*store.Store
 	for i, state := range states {
 		if (state == nil || !state.Seeded) && states[0] != nil && states[0].Roll[stores[i].Name].Seeded {
@@ -85,7 +86,7 @@ func (v *View) locate(stores []*store.Store, states []*store.State, old *View) {
 		if state == nil {
 			continue
 		}
-		if state.Seeded {
+		if v.versions[i] = state.Version; state.Seeded {
 			v.Seeded = append(v.Seeded, stores[i])
 		}
 		for _, a := range state.Authority {

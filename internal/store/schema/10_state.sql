@@ -59,7 +59,7 @@ CREATE TABLE cleave.authority (
     peer      text   NOT NULL DEFAULT '', -- the other store, while the group is moving or reversible
     attempt   bigint NOT NULL DEFAULT 0,  -- the version at which the last flip began here
     evicting  boolean NOT NULL DEFAULT false, -- that flip fails the writers that it has waited for in vain
-    sequences jsonb,                      -- the values that go with a hand-over
+    sequences jsonb,                      -- their values at the fence, and then those that go with the hand-over
     opened    bigint                      -- the transaction that last took the group over
 );
 

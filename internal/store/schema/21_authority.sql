@@ -79,7 +79,8 @@ BEGIN
     IF at_epoch IS NULL OR cleave.epoch(grp) <> at_epoch THEN
         RETURN false;
     END IF;
-    PERFORM cleave.set_epoch(grp, -at_epoch), cleave.guard_nextval(true); -- which drops the direct clients' plans
+    PERFORM cleave.set_epoch(grp, -at_epoch), cleave.guard_nextval(true); -- which drops every plan
+    UPDATE cleave.authority SET sequences = cleave.sequence_values(grp) WHERE group_id = grp;
     RETURN true;
 END $$;
 
@@ -97,6 +98,17 @@ BEGIN
             FROM cleave.members m JOIN pg_sequence q ON q.seqrelid = m.relation WHERE m.group_id = grp OFFSET 0) s);
 END $$;
 
+-- Says whether a router's statement from before the fence is still drawing from the group's sequences, which had these values then.
+-- It would be refused, but only at its end, and may have sent its client rows by then.
+CREATE FUNCTION cleave.is_drawn_from(grp int, fenced_at jsonb) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    moved oid[] := ARRAY(SELECT to_regclass(key)::oid FROM jsonb_each(cleave.sequence_values(grp)) WHERE value <> fenced_at -> key);
+BEGIN
+    RETURN CASE WHEN moved = '{}' THEN false ELSE EXISTS (
+        SELECT pid FROM pg_locks WHERE relation = ANY (moved) AND pid <> pg_backend_pid()
+        INTERSECT SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668052594) END;
+END $$;
+
 -- Gives a sequence a new file, which alone makes connections forget the values that they have cached. Until the transaction ends nobody
 -- else draws from it, and a rollback undoes a setval.
 CREATE FUNCTION cleave.forget_cached_values(seq regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -105,7 +117,7 @@ BEGIN
 END $$;
 
 -- Returns the values of the group's sequences, beyond which this store gives none. A direct client's transaction from before the fence
--- may not have heard of cleave.guard_nextval. If there is one, they are used up at once, which costs a file for each. If that would take too
+-- may not have heard of cleave.guard_nextval, nor may one that commits unasked (cleave.stay). If there is one, they are used up at once, which costs a file for each. If that would take too
 -- long, because they are many or someone has read their values and is still open, the direct transactions are ended.
 CREATE FUNCTION cleave.close_sequences(grp int, OUT sequences jsonb) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '50ms' AS $$
 DECLARE
@@ -114,7 +126,7 @@ DECLARE
     seq     oid;
     until   timestamptz := clock_timestamp() + interval '50 ms';
 BEGIN
-    IF unaware <> '{}' THEN
+    IF unaware <> '{}' OR EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668050486 AND objid = 0) THEN
         BEGIN
             at_once := ARRAY(SELECT q FROM cleave.members JOIN pg_sequence q ON seqrelid = relation WHERE group_id = grp);
             PERFORM cleave.hush_capture(true);
@@ -140,10 +152,12 @@ DECLARE
     a cleave.authority;
 BEGIN
     SELECT * INTO a FROM cleave.authority WHERE group_id = grp AND state = 'fenced' AND attempt = of_attempt FOR UPDATE;
-    IF NOT FOUND OR cleave.epoch(grp) <> -a.epoch OR EXISTS (SELECT FROM cleave.strays) OR EXISTS (SELECT FROM cleave.lockers(grp)) THEN
+    IF NOT FOUND OR cleave.epoch(grp) <> -a.epoch OR EXISTS (SELECT FROM cleave.strays) OR EXISTS (SELECT FROM cleave.lockers(grp))
+        OR cleave.is_drawn_from(grp, a.sequences)
+    THEN
         RETURN NULL;
     END IF;
-    PERFORM cleave.evict_readers(grp);
+    PERFORM cleave.evict_readers(grp), cleave.depart(grp);
     UPDATE cleave.authority SET state = 'handed', sequences = cleave.close_sequences(grp)
     WHERE group_id = grp RETURNING sequences INTO a.sequences;
     PERFORM cleave.touch();
@@ -201,6 +215,7 @@ BEGIN
     UPDATE cleave.authority SET state = 'follower', epoch = epoch + 1 WHERE group_id = grp AND state = 'handed' AND epoch = at_epoch;
     IF FOUND THEN
         PERFORM cleave.set_epoch(grp, 0), cleave.touch();
+        UPDATE cleave.departures SET version = (SELECT version FROM cleave.meta) WHERE group_id = grp AND version = 9223372036854775807;
         PERFORM pg_terminate_backend(pid) FROM cleave.lockers(grp) WHERE mode = 'RowShareLock'; -- in a statement that will end too late to be refused
         PERFORM cleave.exhaust_sequences();
         PERFORM cleave.drop_plans(), cleave.guard_nextval(false);
@@ -221,4 +236,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.set_epoch, cleave.enrol, cleave.hold, cleave.evict_writers, cleave.end_holders, cleave.fence, cleave.uncalled_value, cleave.sequence_values(int), cleave.hand_over,
-    cleave.close_sequences, cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy, cleave.drop_plans, cleave.evict_readers FROM PUBLIC;
+    cleave.is_drawn_from, cleave.close_sequences, cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy, cleave.drop_plans, cleave.evict_readers FROM PUBLIC;

@@ -2,7 +2,7 @@
 -- the others too: one in dynamic SQL, a direct client's, and one from before the table joined the group.
 --
 -- A procedure that commits keeps its plans, and its reads cannot be confirmed before it has stored them. It holds (1668050486, 0),
--- which makes any of its locks count, and (1668050486, table) for each table that it is known to use.
+-- which makes any of its locks count, and (1668050486, table) for each table that it is known to use. So does whoever calls cleave.stay.
 
 -- Their locks. Whoever has locked a row has a transaction id, and whoever waits for the fence has yet to lock one.
 CREATE FUNCTION cleave.lockers(grp int) RETURNS SETOF pg_locks LANGUAGE plpgsql

@@ -5,13 +5,10 @@ CREATE VIEW cleave.unsealed_uses AS
 SELECT relation, sum(uses)::bigint AS uses FROM (
     SELECT seqrelid, pg_stat_get_xact_blocks_fetched(seqrelid) FROM pg_sequence
     UNION ALL
-    SELECT stxrelid, pg_stat_get_xact_numscans(stxrelid) + CASE WHEN current_setting('cleave.counts_locks', true) = 'true'
+    SELECT stxrelid, CASE WHEN stxrelid IN (SELECT relation FROM cleave.authority JOIN cleave.placed USING (group_id) WHERE peer <> '')
+        THEN cleave.reads_of(stxrelid) ELSE pg_stat_get_xact_numscans(stxrelid) END + CASE WHEN current_setting('cleave.counts_locks', true) = 'true'
         THEN cardinality(array_positions(ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()), stxrelid)) ELSE 0 END
     FROM pg_statistic_ext WHERE stxnamespace = 'cleave'::regnamespace
-    UNION ALL -- a transaction that has a table's lock keeps its plans through a flip, and so meets no seal
-    SELECT indrelid, pg_stat_get_xact_numscans(indexrelid) FROM pg_index
-    WHERE EXISTS (SELECT FROM cleave.authority WHERE peer <> '')
-        AND indrelid IN (SELECT stxrelid FROM pg_statistic_ext WHERE stxnamespace = 'cleave'::regnamespace)
     UNION ALL
     SELECT 'pg_largeobject'::regclass, pg_stat_get_xact_numscans('pg_largeobject_metadata_oid_index'::regclass)
     UNION ALL -- the tables in which extensions keep the application's data
@@ -53,7 +50,6 @@ BEGIN
     LOOP
         IF cleave.owns(used.grp) THEN
             PERFORM cleave.enter(used.grp) WHERE used.relkind = 'S' AND used.grp <> 0;
-            PERFORM cleave.require_not_handed(token, used.grp) WHERE used.relkind = 'r' AND cleave.epoch(used.grp) < 0;
         ELSIF NOT (cleave.is_being_altered(used.oid) OR cleave.alters_shell()) THEN
             PERFORM cleave.exhaust_sequences() WHERE NOT current_setting('transaction_read_only')::boolean; -- after a setval
             PERFORM cleave.refuse_use(used.grp, CASE used.oid WHEN 'pg_largeobject'::regclass THEN 'large objects' ELSE used.oid::regclass::text END);

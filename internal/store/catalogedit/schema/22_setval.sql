@@ -1,12 +1,15 @@
--- Puts a direct client's setval, and during a flip its nextval, behind the fence.
+-- Puts a direct client's setval, and during a flip everyone's nextval, behind the fence.
 
 -- The log's position at the last setval, after which a sequence may come to a value for the second time. See txn/draws.go.
 CREATE SEQUENCE cleave.last_setval;
 
--- A direct client's setval enters the sequence's group as a write does. A router has cleave.confirm_uses do that.
+-- A direct client's setval enters the sequence's group as a write does. A router has cleave.confirm_uses do that, and is
+-- stopped here only behind the fence.
 CREATE FUNCTION cleave.admit_setval(seq regclass) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF NOT (cleave.serves_router() OR cleave.is_relay()) THEN
+    IF cleave.serves_router() THEN
+        PERFORM cleave.refuse(group_id) FROM (SELECT group_id FROM cleave.placed WHERE relation = seq OFFSET 0) p WHERE cleave.epoch(group_id) < 0;
+    ELSIF NOT cleave.is_relay() THEN
         PERFORM cleave.enter(group_id) FROM cleave.placements_in(ARRAY[seq::oid]) WHERE kind = 'S' AND (guarded OR NOT cleave.owns(group_id));
     END IF;
     PERFORM cleave.set_sequence('cleave.last_setval', (pg_current_wal_insert_lsn() - '0/0')::bigint, true) FROM pg_class
