@@ -34,6 +34,9 @@ type functions struct {
 // toldParents is how many new parents the stand-ins tell a transaction of.
 const toldParents = 256
 
+// frame begins the line that a function of any procedural language has in a notice's context.
+const frame = "PL/"
+
 var actionFrame = regexp.MustCompile(`cleave\.key_\d+_act`)
 
 // depth counts the application's functions between a note's stand-in and the statement of the client or of an action.
@@ -43,9 +46,9 @@ func depth(n *pgconn.Notice) int {
 		return 0
 	}
 	if at := actionFrame.FindStringIndex(n.Where); at != nil {
-		return max(strings.Count(n.Where[:at[0]], "PL/pgSQL")-2, 0)
+		return max(strings.Count(n.Where[:at[0]], frame)-2, 0)
 	}
-	return max(strings.Count(n.Where, "PL/pgSQL")-1, 1)
+	return max(strings.Count(n.Where, frame)-1, 1)
 }
 
 func (f *functions) noteAdded(p parent) {

@@ -180,8 +180,9 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 	}
 }
 
-// foreignCode searches a source in another language as dynamic SQL is searched.
+// foreignCode searches a source in another language as dynamic SQL is searched. Any code that it imports may have a handler.
 func (a *analysis) foreignCode(source string) {
+	a.plan.Catches = true
 	b := body{opaque: true, strings: []string{source}}
 	a.dynamicSQL(b)
 	a.quoted(b)

@@ -51,3 +51,11 @@ func TestCodeThatCannotBeParsedIsSearched(t *testing.T) {
 		assert.True(t, p.Opaque && p.State.HidesSetting && p.Advisory && p.Time.Own, language)
 	}
 }
+
+func TestCodeInAnotherLanguageMayCatchAViolation(t *testing.T) {
+	const source = `helpers.insert_or_skip(plpy, "INSERT INTO child VALUES (9)")`
+	cache := NewCache(new(catalog.Catalog))
+	assert.True(t, cache.Routine(&catalog.Function{Language: "plpython3u", Result: "void", Volatile: true, Source: source}, nil).Catches)
+	block, err := cache.Get(`DO LANGUAGE plperl $$ eval { spi_exec_query('INSERT INTO child VALUES (9)') } $$`, nil)
+	assert.True(t, err == nil && block[0].Catches)
+}
