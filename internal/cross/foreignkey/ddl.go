@@ -47,7 +47,8 @@ type SchemaChange struct {
 type entry struct {
 	ID          int      `json:"id"`
 	Name        string   `json:"name"`
-	Added       bool     `json:"added"`
+	Added       bool     `json:"added"` // to the list
+	Made        bool     `json:"made"`  // and is not an older key, whose table has changed groups
 	Validated   bool     `json:"validated"`
 	Child       string   `json:"child"`
 	ChildSchema string   `json:"child_schema"`
@@ -296,7 +297,7 @@ func (c *SchemaChange) After() []wire.Query {
 	}
 	queries := []wire.Query{wire.Text(`SELECT cleave.refresh_stand_ins($1, $2)`, c.token, c.list)}
 	for _, k := range c.entries {
-		if c.wanted > 0 && k.Added && !k.Validated {
+		if c.wanted > 0 && k.Made && !k.Validated {
 			queries = append(queries, c.mark(k.ID, true))
 		}
 	}

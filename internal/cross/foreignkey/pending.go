@@ -1,11 +1,14 @@
 package foreignkey
 
 import (
+	"context"
 	"slices"
+	"strconv"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
@@ -104,16 +107,35 @@ func (e *Enforcer) keepPending(change *SchemaChange) {
 	}
 }
 
-// ForgetDropped follows DDL. The checks of a key that it has dropped go with that, as in PostgreSQL.
-func (e *Enforcer) ForgetDropped(change *SchemaChange) {
+// ForgetDropped follows DDL. The checks of a key that it has dropped go with that, as in PostgreSQL. A key that only loses its
+// stand-in, because a table has changed groups, could not be checked any more.
+func (e *Enforcer) ForgetDropped(ctx context.Context, change *SchemaChange, first wire.Execer) error {
 	if change.list == "" {
-		return
+		return nil
 	}
-	checks := e.deferred
+	checks, dropped := e.deferred, map[int]bool{}
 	e.deferred, e.waiting = nil, 0
 	for _, c := range checks {
 		if slices.ContainsFunc(change.entries, func(k entry) bool { return k.ID == c.id }) {
 			e.postpone(c)
+		} else if !dropped[c.id] {
+			if err := requireDropped(ctx, e.key(c.id), first); err != nil {
+				return err
+			}
+			dropped[c.id] = true
 		}
 	}
+	return nil
+}
+
+func requireDropped(ctx context.Context, key *catalog.ForeignKey, first wire.Execer) error {
+	if key == nil {
+		return errKeyChanged()
+	}
+	results, err := first.Exec(ctx, wire.Text(`SELECT FROM pg_catalog.pg_constraint WHERE oid OPERATOR(pg_catalog.=) $1`, strconv.FormatUint(uint64(key.OID), 10)))
+	if err != nil || len(results[0].Rows) == 0 {
+		return err
+	}
+	return refusal("Run SET CONSTRAINTS ALL IMMEDIATE first, or change the schema before the rows.",
+		"%s or %s would change groups while foreign key %q has deferred checks", key.Child, key.Parent, key.Name)
 }

@@ -38,7 +38,7 @@ func (e *Enforcer) Validate(ctx context.Context, c *SchemaChange) error {
 	e.Forget()
 	e.keepPending(c)
 	for _, k := range c.entries {
-		if k.Added && (k.Validated || c.wanted > 0) || slices.Contains(c.recheck, k.ID) {
+		if k.Made && (k.Validated || c.wanted > 0) || slices.Contains(c.recheck, k.ID) {
 			key := k.foreignKey()
 			err := e.eachInUse(ctx, key, func(tokens []string) error {
 				_, err := e.checkChildren(ctx, key, slices.DeleteFunc(tokens, func(token string) bool { return c.orphans[parent{k.ID, token}] }))

@@ -47,7 +47,9 @@ func (d *Runner) planKeyChange(r *state.Request) (*foreignkey.SchemaChange, erro
 
 // finishKeyChange validates the keys that DDL has made, and lets the rest of the transaction write their tables.
 func (d *Runner) finishKeyChange(change *foreignkey.SchemaChange) error {
-	d.keys.Enforcer().ForgetDropped(change)
+	if err := d.keys.Enforcer().ForgetDropped(d.Tx.Context(), change, d.Tx.Execer(d.Tx.Participant(d.Stores.First()))); err != nil {
+		return err
+	}
 	if err := d.shareKeyOrder(); err != nil {
 		return err
 	}

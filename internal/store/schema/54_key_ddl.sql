@@ -18,7 +18,7 @@ LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 $$;
 
 -- In the first store, after DDL: follows keys that were renamed or dropped, and lists new ones that may join two stores.
--- The keys of a table that has changed groups count as dropped and made anew.
+-- The keys of a table that has changed groups get new stand-ins.
 CREATE FUNCTION cleave.relist_stand_ins(token text) RETURNS json
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
@@ -51,6 +51,7 @@ BEGIN
     ORDER BY f.oid;
     RETURN (SELECT coalesce(json_agg(json_build_object(
             'id', s.id, 'name', s.name, 'since', s.since, 'child', s.child, 'added', s.id <> ALL (known), 'validated', k.convalidated,
+            'made', s.id <> ALL (known) AND cleave.is_recent(k.xmin),
             'child_schema', n.nspname, 'child_name', c.relname, 'child_group', f.child_group,
             'parent', f.parent, 'parent_name', p.relname, 'parent_group', f.parent_group,
             'deferrable', k.condeferrable, 'deferred', k.condeferred,
