@@ -17,6 +17,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [slack](slack.md) | What if a failover falls in a flip? |
 | [catalog-pieces](catalog-pieces.md) | How does a router learn of DDL without reading the whole schema? |
 | [hidden-work](hidden-work.md) | How does a refusal get past a function's handlers, and its DDL to the other stores? |
+| [overtaken-statements](overtaken-statements.md) | How does a router learn that a migration has overtaken a statement? |
 | [shells](shells.md) | How does a read of a placeholder fail, when PostgreSQL has no trigger on `SELECT`? |
 | [owners-code](owners-code.md) | How does the mover run a table's code without lending it a superuser's rights? |
 | [proofs](proofs.md) | How does a flip know that its copy is whole, after DDL or a reload? |

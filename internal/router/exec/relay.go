@@ -64,6 +64,10 @@ func (rl *relay) Notice(n *pgconn.Notice) {
 		x.Keys.NoteKey(n)
 		return
 	}
+	if n.Code == sqlstate.Outplanned {
+		x.Attempt.Outplanned = true
+		return
+	}
 	if n.Code == signalNote {
 		x.signals = append(x.signals, n.Message)
 		return

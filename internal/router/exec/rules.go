@@ -25,5 +25,5 @@ func (x *Executor) runSimple(p *txn.Participant, r *state.Request) (string, erro
 	if err == nil && x.hidesUses(p, r) {
 		_, err = x.Tx.Exec(p, x.ConfirmUses())
 	}
-	return tag, err
+	return tag, x.checkSchemaAfter(p, r, err)
 }

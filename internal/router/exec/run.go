@@ -46,6 +46,9 @@ func (x *Executor) Run(r *state.Request) (string, error) {
 		err = x.confirm(r, homes, routed, err)
 		if err == nil {
 			marked.release()
+			if err := x.catchUpRouted(r); err != nil {
+				return "", x.undoOutplanned(r, err, homes, untouched, start, entered)
+			}
 			return tag, x.Keys.WithoutRows(r, start, x.AfterStatement(r))
 		}
 		if failedAt.IsZero() {
@@ -181,26 +184,34 @@ func (x *Executor) RunInside(p *txn.Participant, r *state.Request) (string, erro
 		return "", err
 	}
 	x.queueStatement(p, r)
-	if r.Kind != analyze.CopyIn {
-		p.Conn().QueueSync()
+	if r.Kind == analyze.CopyIn {
+		tag, err := x.relay.receive(p, r)
+		return tag, x.checkSchemaAfter(p, r, err)
 	}
+	x.QueueSchemaCheck(p, r)
+	p.Conn().QueueSync()
 	return x.relay.receive(p, r)
 }
 
 // QueueAhead queues what must precede a statement.
 func (x *Executor) QueueAhead(p *txn.Participant, r *state.Request) {
 	r.RanAt, x.Tx.Last = p, p
-	x.PinFor(p, r)
-	if r.SessionState || r.Kind == analyze.DDL && !r.NoTransaction { // which event triggers and defaults may be behind
-		x.Keeper.RiskSettings(p, r)
-	}
-	x.queueUnseen(p, r)
+	x.noteLasting(p, r)
 	x.QueueGuardWait(p, r)
 	x.Tx.QueueGuards(p, r.Plan)
 	x.queueStay(p, r)
 	x.Sequences.QueueSequenceReset(p, r)
 	sequences.QueueRecallable(p, r)
 	x.queueBeforeUses(p, r)
+}
+
+// noteLasting takes note of what a statement may leave on its connection.
+func (x *Executor) noteLasting(p *txn.Participant, r *state.Request) {
+	x.PinFor(p, r)
+	if r.SessionState || r.Kind == analyze.DDL && !r.NoTransaction { // which event triggers and defaults may be behind
+		x.Keeper.RiskSettings(p, r)
+	}
+	x.queueUnseen(p, r)
 }
 
 func (x *Executor) queueStatement(p *txn.Participant, r *state.Request) {
@@ -231,7 +242,7 @@ func (x *Executor) runAlone(p *txn.Participant, r *state.Request) (string, error
 		return "", err
 	}
 	x.queueStatement(p, r)
-	p.CloseRead()
+	p.CloseRead(r.Version)
 	return x.relay.receive(p, r)
 }
 
@@ -247,6 +258,7 @@ func (x *Executor) RunSelfCommitting(p *txn.Participant, r *state.Request) (tag 
 		}
 		defer x.ClaimNotifications(p)()
 		x.queueItself(p, r)
+		x.QueueSchemaCheck(p, r)
 		p.Conn().QueueSync()
 		tag, err = x.relay.receive(p, r)
 		return err

@@ -19,11 +19,15 @@ func (x *Executor) hidesUses(p *txn.Participant, r *state.Request) bool {
 	return len(x.Tx.View.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && x.conns.Of(p).ranOpaque)
 }
 
-// queueBeforeUses goes ahead of a statement.
-func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
+func (x *Executor) noteNotifies(p *txn.Participant, r *state.Request) {
 	if r.Notifies || state.Passes(r, analyze.QuotesNotify) {
 		p.MustDecide, *x.Tx.Notifies.Of(p) = true, true // or its commit would leave no receipt, and might be repeated
 	}
+}
+
+// queueBeforeUses goes ahead of a statement.
+func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
+	x.noteNotifies(p, r)
 	if x.DDL.HidesFromTeams(r) && (!r.Commits || !r.Alone) {
 		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.note_teams($1)`, x.Token)))
 	}

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/exec"
 	"cleave/internal/router/keys"
 	"cleave/internal/router/sequences"
 	"cleave/internal/router/settings"
@@ -106,14 +107,8 @@ func (s *session) dispatchOnce(r *state.Request) (tag string, err error) {
 		return "", err
 	}
 	defer func() { err = s.Deferral.EndTurn(r, tag, err) }()
-	if err := s.adapt(r); err != nil {
-		return "", err
-	}
-	if err := s.RefuseShadows(r); err != nil {
-		return "", err
-	}
 	before := s.Env
-	if tag, err = s.perform(r); err == nil {
+	if tag, err = s.adaptAndPerform(r); err == nil {
 		err = s.Retime(r, before)
 	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && r.Rewritten && e.Position != 0 {
@@ -133,6 +128,24 @@ func (s *session) tryWithoutRunning(r *state.Request) (tag string, err error) {
 		return s.Keeper.TrySetLocally(r, s.Deferral.Rereads)
 	}
 	return s.Deferral.TryDefer(r)
+}
+
+// adaptAndPerform runs a statement, and again if a schema change makes it start over.
+func (s *session) adaptAndPerform(r *state.Request) (tag string, err error) {
+	for asSent := *r; ; *r = asSent {
+		if err = s.adapt(r); err == nil {
+			err = s.RefuseShadows(r)
+		}
+		if err == nil {
+			tag, err = s.perform(r)
+		}
+		if _, again := errors.AsType[exec.StartOverError](err); !again {
+			return tag, err
+		}
+		if asSent.Statement, err = s.AnalyzeAgain(asSent.Statement); err != nil {
+			return "", err
+		}
+	}
 }
 
 func (s *session) perform(r *state.Request) (string, error) {

@@ -121,6 +121,14 @@ func (c *convoy) Queue(conn *wire.Conn) {
 	}
 }
 
+// Requests returns the followers.
+func (c *convoy) Requests() (followers []*state.Request) {
+	for i := range c.followers {
+		followers = append(followers, &state.Request{Statement: c.followers[i].statement.Statement, Query: c.followers[i].query})
+	}
+	return followers
+}
+
 // Admit says whether a message from the store goes to the client.
 func (c *convoy) Admit(kind byte) bool {
 	if c.complete && !c.cut {

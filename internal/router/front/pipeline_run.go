@@ -11,6 +11,7 @@ import (
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/exec"
 	"cleave/internal/router/sequences"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -43,7 +44,14 @@ func (s *session) runWrites(r *state.Request) (tag string, done bool, err error)
 	for i, l := range w.legs {
 		stopped, refusal := w.send(l, end, keys)
 		if refusal == nil {
-			continue
+			outplanned := w.catchUp(l, end)
+			if outplanned == nil {
+				continue
+			} else if !errors.Is(outplanned, exec.ErrOutplanned) || !w.undo(w.legs[:i+1]) {
+				return w.answer(0, outplanned)
+			}
+			s.Tx.LeaveGroups(entered)
+			return "", true, exec.StartOverError{Cause: outplanned}
 		}
 		passing, refusal := s.Tx.Diagnose(refusal, []*store.Store{l.Store}, planned)
 		if passing && w.undo(w.legs[:i+1]) {
@@ -65,6 +73,20 @@ func (s *session) runWrites(r *state.Request) (tag string, done bool, err error)
 		return w.answer(0, err)
 	}
 	return w.answer(end, nil)
+}
+
+// catchUp follows a leg's steps before end, which have succeeded.
+func (w *writes) catchUp(l *leg, end int) error {
+	if !w.s.Attempt.Outplanned {
+		return nil
+	}
+	var ran []*state.Request
+	for _, st := range l.steps {
+		if st.number < end {
+			ran = append(ran, st.Request)
+		}
+	}
+	return w.s.executor.CatchUp(l.Participant, ran, w.steps[0].Request)
 }
 
 func (w *writes) markParents() {
@@ -151,6 +173,7 @@ func (w *writes) queue(l *leg, steps []*step) {
 		p.Conn().QueueSilent(&foreignkey.TellFewParents)
 		p.Conn().QueueSilent(&keepLeg)
 	}
+	s.executor.QueueSchemaCheck(p, steps[0].Request)
 }
 
 // answer sends the answers of the steps before end, and then returns the next one's error.
@@ -205,6 +228,8 @@ func (rec *recorder) Message(kind byte, body []byte) error {
 func (rec *recorder) Notice(n *pgconn.Notice) {
 	if st := rec.current(); n.Code == sqlstate.KeyNote {
 		rec.keys.Note(st.number, n)
+	} else if n.Code == sqlstate.Outplanned {
+		rec.s.Attempt.Outplanned = true
 	} else {
 		rec.s.Attempt.Told = true
 		st.answer.Notice((*pgconn.Notice)(wire.Encoded((*pgconn.PgError)(n), rec.s.Env.Encoding)))

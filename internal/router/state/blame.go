@@ -26,6 +26,8 @@ type Attempt struct {
 	Copied *txtime.CopyScanner // reads its COPY input, if that may spell a time
 	Heard  string              // the routine whose notices another store has sent already
 	Told   bool                // its client has been given a notice, which may show an id
+
+	Outplanned bool // its store may have run it under a later schema than its plan's
 }
 
 // CountError records an error that the client is about to be told, as told.

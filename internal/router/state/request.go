@@ -96,6 +96,8 @@ type Followers interface {
 	Admit(kind byte) bool
 	// failed takes the pipeline's error, and returns the one that counts.
 	Failed(error) error
+	// Requests returns them.
+	Requests() []*Request
 	// settle leaves the session as if they had run one by one, the last ending with err. It returns false if none has begun.
 	Settle(err error) bool
 }

@@ -13,7 +13,10 @@ import (
 // Two kinds of statement run outside a transaction block of the router's: a plain read, to save a round trip, and one
 // that PostgreSQL takes in no block. Any other is committed by a step of its own (commit.go).
 
-var requireNoWrite = wire.Query{SQL: `SELECT cleave.refuse_write() WHERE pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL`}
+const (
+	hasWritten = `pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL`
+	endReadSQL = `SELECT CASE WHEN ` + hasWritten + ` THEN cleave.refuse_write() ELSE cleave.note_overtaken($1) END WHERE ` + hasWritten + ` OR ` + schemaIsLater
+)
 
 // OpenAlone is Open for a pipeline that is a transaction by itself.
 func (tx *Tx) OpenAlone(p *Participant) error {
@@ -24,9 +27,9 @@ func (tx *Tx) OpenAlone(p *Participant) error {
 }
 
 // CloseRead ends the pipeline of a read that is a whole transaction. If it has written after all, it fails with
-// sqlstate.Wrote, and nothing is applied.
-func (p *Participant) CloseRead() {
-	p.conn.QueueSilent(&requireNoWrite)
+// sqlstate.Wrote, and nothing is applied. It includes QueueSchemaCheck.
+func (p *Participant) CloseRead(planned int64) {
+	p.conn.QueueSilent(withVersion(endReadSQL, planned))
 	p.conn.QueueSync()
 }
 

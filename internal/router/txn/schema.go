@@ -5,6 +5,7 @@ import (
 	"context"
 	"log/slog"
 	"slices"
+	"strconv"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,6 +19,17 @@ import (
 // SchemaStamp differs after every schema change that the process knows of.
 func (tx *Tx) SchemaStamp() uint64 {
 	return uint64(tx.View.Catalog.Version) + tx.cluster.schemaChanges.Load()
+}
+
+const schemaIsLater = `pg_catalog.pg_sequence_last_value('cleave.schema_clock') OPERATOR(pg_catalog.>) $1::pg_catalog.int8`
+
+// QueueSchemaCheck follows a statement. The store sends a note, sqlstate.Outplanned, if it may have run it under a later catalog.
+func (p *Participant) QueueSchemaCheck(planned int64) {
+	p.conn.QueueSilent(withVersion(`SELECT cleave.note_overtaken($1) WHERE `+schemaIsLater, planned))
+}
+
+func withVersion(sql string, version int64) *wire.Query {
+	return &wire.Query{SQL: sql, Params: [][]byte{strconv.AppendInt(nil, version, 10)}}
 }
 
 // AnnounceSchema returns once every router knows of a committed schema change.

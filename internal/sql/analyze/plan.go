@@ -138,7 +138,8 @@ type Plan struct {
 	// Memos let other packages keep work with the plan.
 	Memo, HotMemo, LocalMemo, JoinMemo, TimeMemo atomic.Value
 
-	Path []string // the search_path that names were resolved by
+	Path    []string // the search_path that names were resolved by
+	Version int64    // of the catalog
 
 	values []int // which of the statement's literals a parameter can replace
 }

@@ -58,7 +58,7 @@ type scope struct {
 
 func newAnalysis(c *Cache, path []string) *analysis {
 	return &analysis{
-		cache: c, catalog: c.catalog, plan: &Plan{Path: path},
+		cache: c, catalog: c.catalog, plan: &Plan{Path: path, Version: c.catalog.Version},
 		seen: map[visit]bool{}, pinned: map[int]bool{}, values: map[int]bool{},
 	}
 }

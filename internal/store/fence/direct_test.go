@@ -229,14 +229,14 @@ func TestTheSchemaIsPrivateWhateverTheDefaultPrivileges(t *testing.T) {
 		return names
 	}
 
-	assert.Equal(t, []string{"epoch_1 SELECT"}, names(`SELECT DISTINCT relname || ' ' || privilege_type FROM pg_class, aclexplode(relacl)
+	assert.Equal(t, []string{"epoch_1 SELECT", "schema_clock SELECT"}, names(`SELECT DISTINCT relname || ' ' || privilege_type FROM pg_class, aclexplode(relacl)
 		WHERE relnamespace = 'cleave'::regnamespace AND grantee <> relowner`))
 	assert.Empty(t, names(`SELECT 'create' WHERE has_schema_privilege('other', 'cleave', 'CREATE')`))
 	// Any other function has only its caller's rights, is a trigger, or demands the router's token.
 	assert.Equal(t, []string{
 		"admit_setval", "admit_to_shell", "await_backend", "call_stack", "client", "client_query", "connection_name", "doom", "enable_own_triggers", "hide_parameters",
 		"is_broadcast", "is_maintaining", "is_relay", "is_router", "is_ungrouped_here", "last_disturbance", "last_lock_note",
-		"latest_place", "pass_gate", "pg_current_xact_id", "plans_for_ddl", "refuse", "refuse_partial_dump", "require_replayed",
+		"latest_place", "note_overtaken", "pass_gate", "pg_current_xact_id", "plans_for_ddl", "refuse", "refuse_partial_dump", "require_replayed",
 		"require_team", "row_versions", "sees_opening", "signed_time",
 	}, names(`SELECT proname::text FROM pg_proc WHERE pronamespace = 'cleave'::regnamespace AND prosecdef
 		AND has_function_privilege('other', oid, 'EXECUTE') AND prorettype <> 'event_trigger'::regtype

@@ -24,7 +24,7 @@ BEGIN
         SELECT format('REVOKE %s ON %s FROM %s', privilege_type, oid::regclass, CASE grantee WHEN 0 THEN 'PUBLIC' ELSE grantee::regrole::text END)
         FROM pg_class, aclexplode(relacl) WHERE relnamespace = 'cleave'::regnamespace AND grantee <> relowner
             AND grantee IN (SELECT (aclexplode(defaclacl)).grantee FROM pg_default_acl WHERE defaclobjtype <> 'f')
-            AND NOT (relname ~ '^epoch_' AND grantee = 0 AND privilege_type = 'SELECT')
+            AND NOT (relname ~ '^(epoch_|schema_clock)' AND grantee = 0 AND privilege_type = 'SELECT')
         UNION
         SELECT format('REVOKE ALL ON ROUTINE %s FROM %s', oid::regprocedure, grantee::regrole)
         FROM pg_proc, aclexplode(proacl) WHERE pronamespace = 'cleave'::regnamespace AND grantee NOT IN (0, proowner)

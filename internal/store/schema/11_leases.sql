@@ -2,6 +2,9 @@
 -- Whoever changes the state reads the leases afterwards, so one of the two sees the other.
 CREATE PROCEDURE cleave.renew(reads int, who text, acted_on bigint, holds int[], known bigint, OUT state json) LANGUAGE plpgsql AS $$
 BEGIN
+    IF pg_catalog.pg_sequence_last_value('cleave.schema_clock') <> (SELECT version FROM cleave.catalog) THEN
+        PERFORM cleave.rewind_schema_clock();
+    END IF;
     IF who IS NULL THEN
         PERFORM pg_catalog.pg_logical_emit_message(true, 'cleave', '');
     ELSE

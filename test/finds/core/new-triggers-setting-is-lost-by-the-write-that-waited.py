@@ -1,20 +1,85 @@
 #!/usr/bin/python3
-"""A write waits for CREATE TRIGGER and then fires it. Its session keeps the setting that the trigger makes. CONTROL=1 migrates first."""
-# Expected to fail.
+"""A statement waits for a migration, and then runs its new trigger or view. Its session keeps the settings, locks and temporary tables that
+those make, and no other session gets them. CONTROL=1 migrates first.
+"""
 import threading
+from collections.abc import Callable
+from typing import Any
 
+import psycopg
 from common import until
 from rig import CONTROL, answer, cluster, connect, verdict
 
-with cluster("shared", nodes=1, routers=1) as c:
-    client, migration, store = connect(c.routers()[0]), connect(c.routers()[0]), connect(c.primary("shared")["dsn"])
-    client.execute("""CREATE TABLE logins (n int);
-        CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.tenant', '7', false); RETURN NULL; END $$""")
-    migration.execute("BEGIN; CREATE TRIGGER enter AFTER INSERT ON logins EXECUTE FUNCTION enter()" + "; COMMIT" * CONTROL)
-    write = threading.Thread(target=client.execute, args=("INSERT INTO logins VALUES (1)",))
-    write.start()
-    until(lambda: not write.is_alive() or store.execute("SELECT FROM pg_locks WHERE locktype = 'relation' AND NOT granted").rowcount, 30, "nothing waits")
-    migration.execute("COMMIT")
-    write.join()
-    got = answer(client, "SELECT current_setting('app.tenant', true) FROM logins")
-    verdict(got == [("7",)], f"expected tenant 7, got {got}")
+SET, TENANT = "PERFORM set_config('app.tenant', '7', false)", "SELECT coalesce(current_setting('app.tenant', true), '') FROM # LIMIT 1"
+TRIGGER, VIEW = "CREATE TRIGGER enter AFTER INSERT ON # EXECUTE FUNCTION #_enter()", "CREATE OR REPLACE VIEW #_view AS SELECT n FROM # WHERE #_asks()"
+INSERT, READ = "INSERT INTO # VALUES (1)", "TABLE #_view"
+Step = Callable[[psycopg.Connection, str], Any]
+
+
+def sql(*statements: str) -> Step:
+    return lambda conn, table: [answer(conn, s.replace("#", table)) for s in statements][-1]
+
+
+def pipelined(statement: str) -> Step:
+    def run(conn: psycopg.Connection, table: str) -> None:
+        with conn.pipeline():
+            for _ in range(3):
+                conn.execute(statement.replace("#", table))
+    return run
+
+
+def copy(conn: psycopg.Connection, table: str) -> None:
+    with conn.cursor().copy(f"COPY {table} FROM STDIN") as rows:
+        rows.write("1\n")
+
+
+# The table, the new code, the migration, the statement that waits, a question, and its answers in that session and in another.
+SETS = (sql(TENANT), [("7",)], [("",)])
+CASES: list[tuple[str, str, str, Step, Step, Any, Any]] = [
+    ("write", SET, TRIGGER, sql(INSERT), *SETS),
+    ("direct", SET, TRIGGER, sql(INSERT), *SETS),
+    ("late", SET, TRIGGER, sql("BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT FROM other", INSERT, "COMMIT"), *SETS),
+    ("read", SET, VIEW, sql(READ), *SETS),
+    ("writes", SET, TRIGGER, pipelined(INSERT), *SETS),
+    ("reads", SET, VIEW, pipelined(READ), *SETS),
+    ("copied", SET, TRIGGER, copy, *SETS),
+    ("locks", "PERFORM pg_advisory_lock(1)", TRIGGER, sql(INSERT), sql("SELECT pg_advisory_unlock(1)"), [(True,)], [(False,)]),
+    ("reader", "PERFORM pg_advisory_lock(2)", VIEW, sql(READ), sql("SELECT pg_advisory_unlock(2)"), [(True,)], [(False,)]),
+    ("temp", "CREATE TEMP TABLE made AS SELECT 5", TRIGGER, sql(INSERT), sql("TABLE made"), [(5,)], "ERROR 42P01"),
+]
+SPLIT_CASES: list[tuple[str, str, str, Step, Step, Any, Any]] = [
+    ("a_write", SET, TRIGGER, sql(INSERT), *SETS),
+    ("a_read", SET, VIEW, sql(READ), *SETS),
+    ("a_late", SET, TRIGGER, sql("BEGIN", "SELECT FROM a_log", INSERT, "COMMIT"), *SETS),
+    ("a_timed", "INSERT INTO a_log VALUES (now())", TRIGGER, sql("BEGIN", "INSERT INTO other VALUES (now())", INSERT, "COMMIT"),
+     sql("SELECT count(*) FROM other JOIN a_log USING (at)"), [(1,)], [(1,)]),
+]
+
+with cluster("shared,s1", nodes=1, routers=1) as c:
+    dsn, wrong = c.routers()[0], []
+    setup = connect(dsn)
+    setup.execute("CREATE TABLE other (at timestamptz); CREATE TABLE a_log (at timestamptz);" + "".join(f"""
+        CREATE TABLE # AS SELECT 0 AS n; CREATE VIEW #_view AS TABLE #;
+        CREATE FUNCTION #_enter() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {code}; RETURN NULL; END $$;
+        CREATE FUNCTION #_asks() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN {code}; RETURN true; END $$;
+    """.replace("#", table) for table, code, *_ in CASES + SPLIT_CASES))
+
+    def play(home: str, table: str, ddl: str, waiter: Step, ask: Step, *expected: Any) -> None:
+        store = c.primary(home)["dsn"]
+        with connect(dsn) as client, connect(dsn) as stranger, connect(store if table == "direct" else dsn) as migration, connect(store) as watcher:
+            migration.execute("BEGIN; " + ddl.replace("#", table) + "; COMMIT" * CONTROL)
+            thread = threading.Thread(target=waiter, args=(client, table))
+            thread.start()
+            until(lambda: not thread.is_alive() or watcher.execute("SELECT FROM pg_locks WHERE locktype = 'relation' AND NOT granted").rowcount, 30, "nothing waits")
+            migration.execute("COMMIT")
+            thread.join()
+            theirs = ask(stranger, table)
+            if (got := (ask(client, table), theirs)) != expected:
+                wrong.append(f"{table}: expected {expected}, got {got}")
+
+    for table, _, *case in CASES:
+        play("shared", table, *case)
+    c.split("g", "a_*", "s1")
+    for table, _, *case in SPLIT_CASES:
+        play("s1", table, *case)
+    verdict(not wrong, f"in the session and in another: {wrong or 'all as on one PostgreSQL'}")
