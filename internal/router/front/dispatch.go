@@ -97,29 +97,47 @@ func (s *session) dispatchOnce(r *state.Request) (tag string, err error) {
 	s.BeginImplicit()
 	s.Tx.Alone = r.Alone && r.Kind != analyze.Begin
 	s.Deferral.Meet(r)
+	hot := !r.Alone || planOf(r.Plan).mayBeHot
+	if hot {
+		if tag, err := s.answerOrQueue(r); tag != "" || err != nil {
+			return tag, err
+		}
+	}
+	if tag, err = s.follow(r); !hot && !planOf(r.Plan).mayBeHot { // a schema change may have given it another plan
+		return tag, err
+	}
+	if err == nil {
+		s.Deferral.Disturb(r)
+	}
+	return tag, s.Deferral.EndTurn(r, tag, err)
+}
+
+// answerOrQueue answers a statement early if it can. Otherwise it returns "", once what must not stay deferred has run, and
+// the statement has its turn on its hot rows.
+func (s *session) answerOrQueue(r *state.Request) (string, error) {
 	if tag, err := s.tryWithoutRunning(r); tag != "" || err != nil {
 		return tag, err
 	}
 	if err := s.Deferral.MakeWay(r); err != nil {
 		return "", err
 	}
-	if err := s.Deferral.TakeTurn(r); err != nil {
-		return "", err
-	}
-	defer func() { err = s.Deferral.EndTurn(r, tag, err) }()
+	return "", s.Deferral.TakeTurn(r)
+}
+
+// follow runs a statement by its plan.
+func (s *session) follow(r *state.Request) (string, error) {
 	before := s.Env
-	if tag, err = s.adaptAndPerform(r); err == nil {
+	tag, err := s.stepAndPerform(r)
+	if err == nil {
 		err = s.Retime(r, before)
 	}
+	if err == nil {
+		return tag, nil
+	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && r.Rewritten && e.Position != 0 {
-		e.Position = 0
+		e.Position = 0 // is not in the client's text
 	}
-	if err != nil {
-		err = s.Sequences.ExplainSequences(err)
-	} else {
-		s.Deferral.Disturb(r)
-	}
-	return tag, err
+	return tag, s.Sequences.ExplainSequences(err)
 }
 
 // tryWithoutRunning returns "" for a statement that a store must run.
@@ -130,13 +148,10 @@ func (s *session) tryWithoutRunning(r *state.Request) (tag string, err error) {
 	return s.Deferral.TryDefer(r)
 }
 
-// adaptAndPerform runs a statement, and again if a schema change makes it start over.
-func (s *session) adaptAndPerform(r *state.Request) (tag string, err error) {
+// stepAndPerform runs a statement, and again if a schema change makes it start over.
+func (s *session) stepAndPerform(r *state.Request) (tag string, err error) {
 	for asSent := *r; ; *r = asSent {
-		if err = s.adapt(r); err == nil {
-			err = s.RefuseShadows(r)
-		}
-		if err == nil {
+		if err = s.takeSteps(r); err == nil {
 			tag, err = s.perform(r)
 		}
 		if _, again := errors.AsType[exec.StartOverError](err); !again {

@@ -24,9 +24,6 @@ import (
 
 // supplyFacts gives a statement the sizes, statistics and processes that its own store does not know.
 func (s *session) supplyFacts(r *state.Request) error {
-	if err := s.supplyChannels(r); err != nil {
-		return err
-	}
 	if !r.State.Facts && r.State.HiddenFact == "" || !state.RunsQuery(r) {
 		return nil
 	}

@@ -63,7 +63,6 @@ func (s *session) refuseUnseenCursor(r *state.Request) error {
 
 // listDecoys comes before a statement.
 func (s *session) listDecoys(r *state.Request) error {
-	r.Decoys = state.Decoys{}
 	if !r.State.FreeSQL || !state.RunsQuery(r) || r.Kind == analyze.DDL || r.Kind == analyze.CopyIn {
 		return nil
 	}

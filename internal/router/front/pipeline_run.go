@@ -125,7 +125,7 @@ func (w *writes) revive(l *leg) (err error) {
 // send runs a leg's steps before end. With an error it returns the number of the step that has failed.
 func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 	s, p, whole := w.s, l.Participant, &l.whole
-	steps := slices.DeleteFunc(slices.Clone(l.steps), func(st *step) bool { return st.number >= end })
+	steps := slices.DeleteFunc(slices.Clone(l.steps), func(st *write) bool { return st.number >= end })
 	if len(steps) == 0 {
 		return end, nil
 	}
@@ -153,7 +153,7 @@ func (w *writes) send(l *leg, end int, keys *foreignkey.Pipeline) (int, error) {
 	return sink.current().number, err
 }
 
-func (w *writes) queue(l *leg, steps []*step) {
+func (w *writes) queue(l *leg, steps []*write) {
 	s, p, whole := w.s, l.Participant, &l.whole
 	s.executor.QueueAhead(p, whole)
 	if l.reorder && sequences.Draws(whole.Plan) {
@@ -212,11 +212,11 @@ func (w *writes) answer(end int, err error) (string, bool, error) {
 type recorder struct {
 	s     *session
 	keys  *foreignkey.Pipeline
-	steps []*step
+	steps []*write
 	done  int
 }
 
-func (rec *recorder) current() *step { return rec.steps[min(rec.done, len(rec.steps)-1)] }
+func (rec *recorder) current() *write { return rec.steps[min(rec.done, len(rec.steps)-1)] }
 
 func (rec *recorder) Message(kind byte, body []byte) error {
 	if rec.current().answer.Message(kind, body); kind == 'C' {
@@ -241,7 +241,7 @@ func (w *writes) keepDraws(end int) error {
 	for _, st := range w.steps {
 		w.s.Sequences.NoteUnkept(st.Plan)
 	}
-	if !w.s.Attempt.Told && !slices.ContainsFunc(w.steps[:end], func(st *step) bool { return sequences.ShowsRows(st.Plan) }) {
+	if !w.s.Attempt.Told && !slices.ContainsFunc(w.steps[:end], func(st *write) bool { return sequences.ShowsRows(st.Plan) }) {
 		return nil
 	}
 	return w.s.Sequences.KeepDraws()

@@ -32,14 +32,14 @@ const (
 // writes is a client's write with its followers.
 type writes struct {
 	convoy
-	steps []*step // the first write, and then each follower's
-	legs  []*leg  // in the order of their first steps
+	steps []*write // the first write, and then each follower's
+	legs  []*leg   // in the order of their first steps
 
 	mixed bool // some step is not blind
 }
 
-// step is one of the statements.
-type step struct {
+// write is one of the statements.
+type write struct {
 	*state.Request
 	number int
 	answer wire.Buffer
@@ -48,7 +48,7 @@ type step struct {
 // leg is the statements of one store.
 type leg struct {
 	*txn.Participant
-	steps   []*step
+	steps   []*write
 	whole   state.Request // does all that they do
 	parents bool          // the store has parents for another leg's keys
 	reorder bool          // its steps have moved past an earlier leg's
@@ -116,7 +116,7 @@ func (w *writes) follow(f *follower) bool {
 		return false
 	}
 	at := w.storeFor(r)
-	if at == nil || !w.admits(r.Writes[0], at) || s.Deferral.Wants(r) || s.adapt(r) != nil { // by itself it will meet the same error
+	if at == nil || !w.admits(r.Writes[0], at) || s.Deferral.Wants(r) || s.takeSteps(r) != nil { // by itself it will meet the same error
 		return false
 	}
 	w.add(r, at)
@@ -177,7 +177,7 @@ func (w *writes) add(r *state.Request, at *store.Store) {
 	for _, later := range w.legs[slices.Index(w.legs, l)+1:] {
 		later.reorder = true
 	}
-	st := &step{Request: r, number: len(w.steps)}
+	st := &write{Request: r, number: len(w.steps)}
 	w.steps, l.steps, w.mixed = append(w.steps, st), append(l.steps, st), w.mixed || !r.Blind
 	p := l.whole.Plan
 	p.Reads, p.Writes, p.Sequences = union(p.Reads, r.Reads), union(p.Writes, r.Writes), union(p.Sequences, r.Sequences)

@@ -236,3 +236,8 @@ func (s *Session) DoubtPins() { s.pins.changed = true }
 
 // HasTemporary says whether the session has temporary relations in the first store.
 func (s *Session) HasTemporary() bool { return len(s.pins.temporary) > 0 }
+
+// HasOwnObjects says whether the session may see relations, functions or types that the router's catalog lacks.
+func (s *Session) HasOwnObjects() bool {
+	return s.HasOwnSchema() || len(s.pins.elsewhere)+len(s.pins.functions) > 0
+}
