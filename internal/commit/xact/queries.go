@@ -22,7 +22,8 @@ import (
 // whatever the client has set. It runs under the client's search_path.
 const replicate = `pg_catalog.set_config('synchronous_commit', 'on', true),
 	CASE WHEN pg_catalog.current_setting('client_min_messages') OPERATOR(pg_catalog.=) 'error'
-	THEN pg_catalog.set_config('client_min_messages', 'warning', true) END`
+		OR pg_catalog.current_setting('log_min_messages') OPERATOR(pg_catalog.<>) 'warning'
+		OR pg_catalog.current_setting('log_error_verbosity') OPERATOR(pg_catalog.=) 'terse' THEN cleave.heed_warnings() END`
 
 // BeforeCommit returns the last statement of a single-store transaction that wrote. It returns one row.
 // Gate is for a transaction that wrote a joined table. Send the commit in the same pipeline. The statement is a select

@@ -13,7 +13,8 @@ import (
 
 // hideDeath keeps the backends from learning of the postmaster's death, until Kill has ended them. One that learns of it stops
 // waiting for the standbys, and its commit shows to any reader that is still at work. They learn of it when a pipe has no
-// writer left, so the supervisor becomes a second writer of the postmaster's pipes.
+// writer left, so each of the postmaster's pipes gets a second writer. That lies unread in a socket which every backend has
+// inherited, and so outlasts the supervisor too.
 func (p *Process) hideDeath() error {
 	dir := fmt.Sprintf("/proc/%d/fd", p.PID())
 	entries, err := os.ReadDir(dir)
@@ -28,7 +29,7 @@ func (p *Process) hideDeath() error {
 		if strings.HasPrefix(target, "pipe:") {
 			var pipe *os.File
 			if pipe, failure = os.OpenFile(path, os.O_WRONLY|syscall.O_NONBLOCK, 0); failure == nil {
-				p.pipes = append(p.pipes, pipe)
+				failure = errors.Join(syscall.Sendmsg(int(p.keeper.Fd()), []byte{0}, syscall.UnixRights(int(pipe.Fd())), nil, 0), pipe.Close())
 			}
 		}
 		if !errors.Is(failure, fs.ErrNotExist) { // a client's socket comes and goes
@@ -38,10 +39,12 @@ func (p *Process) hideDeath() error {
 	return err
 }
 
-// showDeath undoes hideDeath.
-func (p *Process) showDeath() {
-	for _, pipe := range p.pipes {
-		_ = pipe.Close()
+// makeKeeper returns the end of that socket which PostgreSQL is to inherit.
+func (p *Process) makeKeeper() (*os.File, error) {
+	ends, err := syscall.Socketpair(syscall.AF_UNIX, syscall.SOCK_STREAM|syscall.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
 	}
-	p.pipes = nil
+	p.keeper = os.NewFile(uintptr(ends[0]), "keeper")
+	return os.NewFile(uintptr(ends[1]), "keeper"), nil
 }

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -35,7 +36,9 @@ type Process struct {
 	cmd    *exec.Cmd
 	exited context.Context
 	system uint64
-	pipes  []*os.File // see hideDeath
+	keeper *os.File // see hideDeath
+
+	stopping atomic.Bool // the postmaster has been told to end every session
 }
 
 // Start runs PostgreSQL, and does not wait for it to accept connections. It streams from upstream or, if that is nil,
@@ -58,24 +61,51 @@ func (s *Server) Start(ctx context.Context, has Contents, upstream *Upstream) (*
 	cmd := s.command(context.Background(), "postgres", s.arguments(settings)...)
 	cmd.Stderr = os.Stderr
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGQUIT // unlike SIGKILL, the postmaster passes it on
-	if err := cmd.Start(); err != nil {
-		return nil, err
-	}
 	exited, exit := context.WithCancelCause(context.Background())
 	p := &Process{server: s, cmd: cmd, exited: exited, system: has.System}
-	p.monitor = startMonitor(exited, s.cluster, s.node.Postgres)
-	go p.killIfPaused()
-	if len(s.store.Nodes) > 1 {
-		go p.watchPace()
+	started := make(chan error)
+	go func() {
+		err := p.launch()
+		if started <- err; err == nil {
+			_ = cmd.Wait()
+		}
+		exit(fmt.Errorf("%w (%v)", ErrExited, cmd.ProcessState))
+		_ = p.keeper.Close()
+	}()
+	if err := <-started; err != nil {
+		return nil, err
 	}
+	go p.killIfPaused()
 	if upstream != nil {
 		go p.followLog(s.log, has.End)
 	}
-	go func() {
-		_ = cmd.Wait()
-		exit(fmt.Errorf("%w (%v)", ErrExited, cmd.ProcessState))
-	}()
 	return p, nil
+}
+
+// launch starts the postmaster, and what watches it. The goroutine must last as long as the postmaster, whose parent is its thread.
+func (p *Process) launch() error {
+	s := p.server
+	kept, err := p.makeKeeper()
+	if err != nil {
+		return err
+	}
+	defer kept.Close()
+	p.cmd.ExtraFiles = []*os.File{kept}
+	var held *turnstile
+	if s.replicated() {
+		held, err = startHeld(p.cmd)
+	} else {
+		err = p.cmd.Start()
+	}
+	if err != nil {
+		return err
+	}
+	p.monitor = startMonitor(p.exited, s.cluster, s.node.Postgres)
+	if s.replicated() {
+		go p.releaseSignalled(held)
+		go p.watchPace()
+	}
+	return nil
 }
 
 // killIfPaused ends a postmaster that stays paused while the supervisor runs. It takes no new connections, which the
@@ -87,7 +117,7 @@ func (p *Process) killIfPaused() {
 		if paused += pauseCheck; !bytes.Contains(status, []byte("State:\tT")) {
 			paused = 0
 		}
-		if paused == pausedLimit || paused == timing.FrozenLimit && p.State().Primary && len(p.server.store.Nodes) > 1 {
+		if paused == pausedLimit || paused == timing.FrozenLimit && p.State().Primary && p.server.replicated() {
 			slog.Warn("killing PostgreSQL, whose postmaster is paused")
 			p.signal(syscall.SIGKILL)
 		}
@@ -181,13 +211,12 @@ func (p *Process) Promote(ctx context.Context, end wal.Position, term uint32) er
 	}
 	p.startHeartbeat()
 	p.mendSequences(ctx, end)
-	p.guardSignals(ctx)
 	return nil
 }
 
 // chore tries a new primary's work until it succeeds, and waits for that only so long.
-func (p *Process) chore(ctx context.Context, wait time.Duration, what string, work func() error) {
-	waiting, done := context.WithTimeout(ctx, wait)
+func (p *Process) chore(ctx context.Context, what string, work func() error) {
+	waiting, done := context.WithTimeout(ctx, choreWait)
 	go func() {
 		defer done()
 		for pause := time.Second; ; pause = min(2*pause, time.Hour) {
@@ -222,6 +251,7 @@ func (p *Process) Checkpoint(ctx context.Context) error {
 // Stop shuts PostgreSQL down cleanly, unless ctx ends first. A primary sends its whole log to its standbys.
 func (p *Process) Stop(ctx context.Context) {
 	p.signal(syscall.SIGINT)
+	p.stopping.Store(true)
 	select {
 	case <-p.exited.Done():
 	case <-ctx.Done():
@@ -238,7 +268,6 @@ func (p *Process) Kill() {
 	}
 	p.server.killAll()
 	<-p.exited.Done()
-	p.showDeath()
 }
 
 // killAll ends PostgreSQL's programs that work in the node's directory, and waits for them. Each of a server's

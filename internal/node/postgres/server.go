@@ -84,6 +84,8 @@ func (s *Server) Close() error {
 
 func (s *Server) path(name string) string { return filepath.Join(s.dir, name) }
 
+func (s *Server) replicated() bool { return len(s.store.Nodes) > 1 }
+
 // Full says whether the disk is nearly full.
 func (s *Server) Full() bool {
 	var fs syscall.Statfs_t

@@ -178,6 +178,9 @@ func quote(value string) string {
 // arguments returns the server's command line: the fixed settings, and those of one run.
 func (s *Server) arguments(run map[string]string) []string {
 	settings := s.fixed()
+	if s.replicated() {
+		maps.Copy(settings, loudEnough(s.store.Settings))
+	}
 	maps.Copy(settings, run)
 	args := []string{"-D", s.dir}
 	for _, name := range slices.Sorted(maps.Keys(settings)) {

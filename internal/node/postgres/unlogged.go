@@ -86,7 +86,7 @@ func (p *Process) mendSequences(ctx context.Context, end wal.Position) {
 			slog.Warn("cannot lock the unlogged sequences that await repair", "error", err)
 		}
 	}()
-	p.chore(ctx, choreWait, "repair the unlogged sequences", func() error {
+	p.chore(ctx, "repair the unlogged sequences", func() error {
 		left, err := p.server.mendFromLog(blank, end)
 		if err == nil && len(left) > 0 {
 			err = p.awaitInitForks(left)

@@ -8,8 +8,3 @@ import "embed"
 //
 //go:embed schema/*.sql migrations
 var Files embed.FS
-
-// GuardSignals puts pg_cancel_backend and pg_terminate_backend behind a guard, in one database of a managed store.
-//
-//go:embed signals.sql
-var GuardSignals string

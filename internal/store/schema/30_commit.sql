@@ -28,6 +28,19 @@ BEGIN
     RETURN true;
 END $$;
 
+-- If a signal ends a commit's wait for the standbys, the router must get the warning. A managed store must also log it, with its
+-- detail, since that is where the node holds the commit back. This sees to both until the transaction ends.
+CREATE FUNCTION cleave.heed_warnings() RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('client_min_messages') = 'error' THEN
+        PERFORM set_config('client_min_messages', 'warning', true);
+    END IF;
+    IF current_setting('cleave.nodes', true) <> '' THEN
+        PERFORM set_config('log_min_messages', 'warning', true) WHERE current_setting('log_min_messages') IN ('error', 'log', 'fatal', 'panic');
+        PERFORM set_config('log_error_verbosity', 'default', true) WHERE current_setting('log_error_verbosity') = 'terse';
+    END IF;
+END $$;
+
 -- The last step before a commit that cuts must see in order. The commit will wait for the standbys, and will warn
 -- if that wait is cancelled. It needs no token: a slow deferred trigger holds the gate just as well.
 CREATE FUNCTION cleave.pass_gate() RETURNS void LANGUAGE plpgsql
@@ -36,8 +49,8 @@ DECLARE
     ignored text;
 BEGIN
     ignored := set_config('synchronous_commit', 'on', true);
-    IF current_setting('client_min_messages') = 'error' THEN
-        ignored := set_config('client_min_messages', 'warning', true);
+    IF current_setting('client_min_messages') = 'error' OR current_setting('log_min_messages') <> 'warning' OR current_setting('log_error_verbosity') = 'terse' THEN
+        PERFORM cleave.heed_warnings();
     END IF;
     LOCK TABLE cleave.gate IN ROW EXCLUSIVE MODE;
 END $$;

@@ -2,7 +2,6 @@
 """A row that a read has shown survives a failover, although SIGINT was sent from the store's machine to a writer that
 was waiting for the standbys.
 """
-# Expected to fail, by a race.
 import os
 import pathlib
 import runpy
