@@ -11,6 +11,7 @@ import (
 	"cleave/internal/base/config"
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 	"cleave/internal/node/election"
 	"cleave/internal/node/postgres"
 	"cleave/internal/node/wal"
@@ -57,7 +58,7 @@ func (a *agent) observe() election.Local {
 	full := a.server.Full()
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	a.local.Full = full
+	a.local.Full, a.local.Leaving = full, a.leaving.Load() != 0
 	if a.process == nil {
 		a.local.Answers++ // nothing is expected to answer
 		return a.local
@@ -66,7 +67,7 @@ func (a *agent) observe() election.Local {
 	local.Answers += state.Answers
 	local.Reading = election.Reading{Position: state.Position, Number: state.Readings}
 	local.Stalled, local.Stuck, local.Slow = state.Stalled, state.Stuck(), state.Slow()
-	if a.leaving.Load() != 0 { // the others must wait for the end of its log
+	if local.Leaving { // the others must wait for the end of its log
 		a.local.Answers++
 		local.Stalled, local.Stuck = false, false
 	}
@@ -215,9 +216,10 @@ func (a *agent) loseVote() {
 
 // lead promotes the sealed log, and returns when its PostgreSQL has ended.
 func (a *agent) lead(ctx context.Context, goal election.Goal) error {
-	if a.leaving.Load() != 0 { // its disk stays at rest
-		<-ctx.Done()
-		return nil
+	for a.leaving.Load() != 0 { // its disk stays at rest, unless the supervisor tries again
+		if !sleep.For(ctx, timing.StepEvery) {
+			return nil
+		}
 	}
 	crashpoint.Hit("failover/won")
 	p, err := a.candidate(ctx)

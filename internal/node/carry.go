@@ -18,13 +18,15 @@ import (
 )
 
 // Only a primary has the rows of unlogged tables. One that is told to stop shuts down cleanly, however long that takes, and stays
-// to offer them. The winner of the election fetches them before it is promoted. The election itself knows nothing of this.
+// to offer them. The winner of the election fetches them before it is promoted. They are of use only with the whole log, so the
+// voters wait for that node. If no other has its last record, it wins itself, keeps them, and tries again.
 
 const (
-	restLimit    = 30 * time.Second // for that shutdown
+	restLimit    = 30 * time.Second // for that shutdown, and again for an election to have a winner
+	sendLimit    = time.Second      // for the shutdown's record to reach a majority
 	carryLimit   = time.Minute      // for the election and the copy
 	carrySilence = 3 * time.Second  // of the node that is copied from
-	winnerLimit  = 10 * time.Second // for an election to have a winner
+	retryLimit   = time.Minute      // after which it stops, although no other node can take them
 )
 
 // hasUnlogged says whether this node, as the primary, has such tables and standbys that could replace it.
@@ -41,31 +43,60 @@ func (s *supervisor) hasUnlogged(ctx context.Context) bool {
 	return len(names) > 0
 }
 
-// handOverUnlogged stops the primary, and returns once its successor has been promoted, or none is in sight.
+// handOverUnlogged stops the primary, and returns once another has been promoted, or none is in sight.
 func (s *supervisor) handOverUnlogged(ctx context.Context, p *postgres.Process) {
-	term := p.State().Position.Timeline
-	slog.Info("handing over the unlogged tables")
-	if err := s.agent.server.NoteOffer(term); err != nil {
-		slog.Warn("the unlogged tables will not be offered after a restart", "error", err)
+	for began := time.Now(); p != nil; p = s.resume(ctx) {
+		term := p.State().Position.Timeline
+		slog.Info("handing over the unlogged tables")
+		if err := s.agent.server.NoteOffer(term); err != nil {
+			slog.Warn("the unlogged tables will not be offered after a restart", "error", err)
+		}
+		s.checkpointStandbys(ctx)
+		s.agent.leaving.Store(term)
+		s.rest(ctx, p)
+		if won := s.awaitWinner(ctx, term); !won || time.Since(began) > retryLimit {
+			return
+		}
 	}
-	s.checkpointStandbys(ctx)
-	s.agent.leaving.Store(term)
-	s.rest(ctx, p)
+}
+
+// awaitWinner says whether this node has won the election after its term. It returns once any other winner has been promoted.
+func (s *supervisor) awaitWinner(ctx context.Context, term uint32) (won bool) {
 	ctx, cancel := context.WithTimeout(ctx, carryLimit)
 	defer cancel()
-	for hoped := time.Now(); time.Since(hoped) < winnerLimit && sleep.For(ctx, timing.StepEvery); {
+	for hoped := time.Now(); time.Since(hoped) < restLimit && sleep.For(ctx, timing.StepEvery); {
 		peers, own := s.peers(), s.report().Election
-		if len(peers) < len(s.store.Nodes)/2 || own.Term > term && own.Leading {
-			return
+		if len(peers) < len(s.store.Nodes)/2 {
+			return false
+		} else if own.Term > term && own.Leading {
+			return true
 		}
 		for _, r := range peers {
 			if e := r.Election; e.Term > term && e.Ready {
-				return
+				return false
 			} else if e.Term >= own.Term && e.Leading {
 				hoped = time.Now()
 			}
 		}
 	}
+	return false
+}
+
+// resume lets the node be promoted again. It returns the primary once the standbys are with it, or nil if it is not the primary.
+func (s *supervisor) resume(ctx context.Context) *postgres.Process {
+	slog.Warn("no other node has the end of the log, so this one serves again before it hands over the unlogged tables")
+	s.agent.leaving.Store(0)
+	ctx, cancel := context.WithTimeout(ctx, restLimit)
+	defer cancel()
+	for sleep.For(ctx, timing.StepEvery) && s.report().Election.Leading && len(s.peers()) >= len(s.store.Nodes)/2 {
+		if p := s.agent.running(); p != nil && p.State().Committed {
+			break
+		}
+	}
+	if p := s.agent.running(); p != nil && p.State().Primary {
+		return p
+	}
+	return nil
 }
 
 // checkpointStandbys shortens the checkpoint that the winner takes while the store waits.
@@ -81,16 +112,22 @@ func (s *supervisor) checkpointStandbys(ctx context.Context) {
 	all.Wait()
 }
 
-// rest shuts the primary down, and ends its term. PostgreSQL would wait for every standby to get its last record, and this waits for a quorum.
+// rest shuts the primary down, and ends its term. PostgreSQL would wait for every standby to get its last record, and this waits
+// for a quorum, or a moment.
 func (s *supervisor) rest(ctx context.Context, p *postgres.Process) {
 	ctx, cancel := context.WithTimeout(ctx, restLimit)
 	defer cancel()
 	go p.Stop(ctx)
-	for ctx.Err() == nil && sleep.For(p.Context(), timing.ResignLimit) {
+	for sending := time.Duration(0); sending < sendLimit && ctx.Err() == nil && sleep.For(p.Context(), timing.ResignLimit); {
 		last, rested := p.Rested(ctx)
-		if rested && len(slices.DeleteFunc(s.peers(), func(r *peerReport) bool { return r.Position <= uint64(last) })) >= len(s.store.Nodes)/2 {
+		if !rested {
+			p.PassStuckBackends()
+			continue
+		}
+		if len(slices.DeleteFunc(s.peers(), func(r *peerReport) bool { return r.Position <= uint64(last) })) >= len(s.store.Nodes)/2 {
 			break
 		}
+		sending += timing.ResignLimit
 	}
 	s.agent.resign()
 }

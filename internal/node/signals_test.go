@@ -140,8 +140,10 @@ func TestNoSignalShowsACommitThatTheStandbysLack(t *testing.T) {
 	conn := pgtest.Connect(t, store.NodeURL(g.cluster, g.nodes[primary].Postgres))
 	later := send(syscall.SIGSTOP, g.supervisor(primary))
 	_, err := conn.Exec(t.Context(), `DO $$ BEGIN FOR i IN 1..1000 LOOP RAISE WARNING 'canceling statement due to user request'; END LOOP; END $$`)
+	_, ended := conn.Exec(t.Context(), `SELECT pg_terminate_backend(pg_backend_pid())`)
 	later(syscall.SIGCONT)
 	require.NoError(t, err)
+	require.Equal(t, "57P01", sqlstate.Of(ended))
 }
 
 func TestTheDeathOfPostmasterAndSupervisorShowsNoCommit(t *testing.T) {

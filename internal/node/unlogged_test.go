@@ -1,9 +1,14 @@
 package node_test
 
 import (
+	"bytes"
 	"fmt"
+	"os"
+	"slices"
+	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -74,9 +79,58 @@ func TestUnloggedRowsOutliveTheirPrimary(t *testing.T) {
 	primary = g.healthy()
 	addAndFind(primary)
 
-	for _, i := range append(g.except(primary), primary) { // with none
+	primary = stopWhileUnheard(g, primary)
+	addAndFind(primary)
+
+	// A session that ends drops its temporary tables, and that commit waits for the standbys.
+	for _, atOnce := range []bool{false, true} {
+		primary = g.healthy()
+		exec(primary, `CREATE TEMP TABLE open ()`)
+		closed := pgtest.Connect(t, store.NodeURL(g.cluster, g.nodes[primary].Postgres))
+		_, err := closed.Exec(t.Context(), `CREATE TEMP TABLE closed ()`)
+		require.NoError(t, err)
+		began := time.Now()
+		for _, i := range g.all() {
+			if atOnce {
+				send(syscall.SIGTERM, g.supervisor(i))
+			}
+		}
+		for _, i := range g.except(primary) {
+			stop(i)
+		}
+		_ = closed.Close(t.Context())
+		stop(primary) // with no standby
+		require.Less(t, time.Since(began), 25*time.Second)
+		g.start(g.all()...)
+		addAndFind(g.healthy())
+	}
+
+	primary = g.healthy()
+	for _, i := range append(g.except(primary), primary) { // and with no such session
 		stop(i)
 	}
 	g.start(g.all()...)
 	addAndFind(g.healthy())
+}
+
+// stopWhileUnheard stops a primary whose standbys get no log just then, and returns the next.
+func stopWhileUnheard(g *group, primary int) int {
+	var receivers []int
+	for _, i := range g.except(primary) {
+		receivers = append(receivers, slices.DeleteFunc(g.postgres(i), func(pid int) bool {
+			title, _ := os.ReadFile(fmt.Sprintf("/proc/%d/cmdline", pid))
+			return !bytes.Contains(title, []byte("walreceiver"))
+		})...)
+	}
+	const begun = "handing over the unlogged tables"
+	before := strings.Count(g.log(primary), begun)
+	send(syscall.SIGTERM, g.supervisor(primary))
+	for end := time.Now().Add(longWait); strings.Count(g.log(primary), begun) == before; {
+		require.True(g, time.Now().Before(end))
+	}
+	send(syscall.SIGSTOP, receivers) // their supervisors end them at the next election
+	require.NoError(g, g.end(primary, 0))
+	next := g.healthy(g.except(primary)...)
+	g.start(primary)
+	return next
 }

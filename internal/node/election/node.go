@@ -114,6 +114,7 @@ func (n *Node) Report() Report {
 		Vote: n.round.vote, Successor: n.round.successor,
 		Leading: n.round.leader == n.self, Ready: n.local.Reached == Goal{Lead, n.term, n.self},
 		Reading: n.local.Reading, Answers: n.local.Answers, Stalled: n.local.Stalled, Stuck: n.local.Stuck, Full: n.local.Full,
+		Leaving: n.local.Leaving,
 	}
 	if r.Sealed {
 		r.Disk, r.Quiet = n.local.Disk, n.now-n.local.QuietSince
@@ -126,7 +127,7 @@ func (n *Node) sealed() bool {
 	if !n.informed || goal.Task != Seal || n.local.Reached != goal {
 		return false
 	}
-	return n.local.Disk.Warm || !n.voter || n.now-n.round.began >= holdBack
+	return n.local.Disk.Warm || n.local.Leaving || !n.voter || n.now-n.round.began >= holdBack
 }
 
 func (n *Node) observe(now time.Duration, local Local) {

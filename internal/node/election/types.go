@@ -80,6 +80,7 @@ type Local struct {
 	Stuck      bool   // they have stopped altogether, for less long, on a machine that is not slow
 	Slow       bool   // the machine is short of CPU, or its disk is slow
 	Full       bool   // the disk is nearly full
+	Leaving    bool   // it is shutting a primary down whose unlogged tables are of use only with the very end of its log
 }
 
 // Report is what a node tells its peers.
@@ -100,4 +101,5 @@ type Report struct {
 	Stalled   bool          `json:"stalled"`
 	Stuck     bool          `json:"stuck"`
 	Full      bool          `json:"full"`
+	Leaving   bool          `json:"leaving"` // no vote is cast without it
 }

@@ -61,9 +61,11 @@ func (n *Node) castVote() {
 		return
 	}
 	successor := n.round.successor
-	if successor != Nobody && n.now-n.round.began < successorWait &&
-		!slices.ContainsFunc(sealed, func(m member) bool { return m.index == successor }) {
-		return
+	for i, p := range n.peers {
+		awaited := i == successor && n.now-n.round.began < successorWait || p.Leaving && !p.gone && n.now-p.asked <= fresh
+		if awaited && !slices.ContainsFunc(sealed, func(m member) bool { return m.index == i }) {
+			return
+		}
 	}
 	best := slices.MaxFunc(sealed, func(a, b member) int {
 		return cmp.Or(

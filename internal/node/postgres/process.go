@@ -38,7 +38,8 @@ type Process struct {
 	system uint64
 	keeper *os.File // see hideDeath
 
-	stopping atomic.Bool // the postmaster has been told to end every session
+	stopping    atomic.Bool // the postmaster has been told to end every session
+	stuckBefore bool        // see PassStuckBackends
 }
 
 // Start runs PostgreSQL, and does not wait for it to accept connections. It streams from upstream or, if that is nil,

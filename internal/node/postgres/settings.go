@@ -180,6 +180,7 @@ func (s *Server) arguments(run map[string]string) []string {
 	settings := s.fixed()
 	if s.replicated() {
 		maps.Copy(settings, loudEnough(s.store.Settings))
+		settings["update_process_title"] = "on" // for PassStuckBackends
 	}
 	maps.Copy(settings, run)
 	args := []string{"-D", s.dir}

@@ -16,7 +16,7 @@ import (
 // heldLines are the ends of those lines: the warning after a cancel, the one after a terminate, and their detail.
 var heldLines = []string{
 	"synchronous replication due to user request",
-	"and terminating connection due to administrator command",
+	"replication and terminating connection due to administrator command",
 	"might not have been replicated to the standby.",
 }
 
@@ -115,7 +115,7 @@ func (t *turnstile) empty() {
 func endingIn(ends []string) (filter []bpf.Instruction) {
 	for _, end := range ends {
 		for _, text := range []string{end, end + "\n"} {
-			text = text[len(text)%4:]
+			text = text[len(text)%4:] // whole words
 			check := []bpf.Instruction{bpf.RetConstant{Val: 1}} // built backwards, so that each mismatch can skip the rest
 			for at := len(text) - 4; at >= 0; at -= 4 {
 				check = append([]bpf.Instruction{
