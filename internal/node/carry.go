@@ -22,10 +22,11 @@ import (
 // voters wait for that node. If no other has its last record, it wins itself, keeps them, and tries again.
 
 const (
-	restLimit    = 30 * time.Second // for that shutdown, and again for an election to have a winner
+	restLimit    = 30 * time.Second // for that shutdown
 	sendLimit    = time.Second      // for the shutdown's record to reach a majority
 	carryLimit   = time.Minute      // for the election and the copy
 	carrySilence = 3 * time.Second  // of the node that is copied from
+	winnerLimit  = 10 * time.Second // for an election to have a winner
 	retryLimit   = time.Minute      // after which it stops, although no other node can take them
 )
 
@@ -64,7 +65,7 @@ func (s *supervisor) handOverUnlogged(ctx context.Context, p *postgres.Process) 
 func (s *supervisor) awaitWinner(ctx context.Context, term uint32) (won bool) {
 	ctx, cancel := context.WithTimeout(ctx, carryLimit)
 	defer cancel()
-	for hoped := time.Now(); time.Since(hoped) < restLimit && sleep.For(ctx, timing.StepEvery); {
+	for hoped := time.Now(); time.Since(hoped) < winnerLimit && sleep.For(ctx, timing.StepEvery); {
 		peers, own := s.peers(), s.report().Election
 		if len(peers) < len(s.store.Nodes)/2 {
 			return false

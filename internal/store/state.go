@@ -43,6 +43,10 @@ type State struct {
 	Authority  []Authority `json:"authority"`
 	Marks      Marks       `json:"marks"`
 
+	// Replicated is a transaction id before which every commit is on the standbys. Only an external store with synchronous
+	// standbys has one, since there a signal can make a commit show before it is.
+	Replicated string `json:"replicated"`
+
 	Stamp      string               `json:"stamp"`
 	Roll       map[string]Enrolment `json:"roll"`       // in the first store, by name
 	Uncompared bool                 `json:"uncompared"` // with the first store, since an earlier release seeded it

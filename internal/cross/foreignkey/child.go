@@ -168,7 +168,15 @@ func (e *Enforcer) sharedProbe(ctx context.Context, key *catalog.ForeignKey, tok
 
 func (e *Enforcer) ownProbe(ctx context.Context, key *catalog.ForeignKey, tokens []string) (doubts, error) {
 	probes.WithLabelValues("own").Inc()
-	rows, err := e.exec(ctx, key.Parent, Read, e.call(key, "probe", tokens, "false"))
+	owner, err := e.tx.Owner(ctx, key.Parent)
+	if err != nil {
+		return doubts{}, err
+	}
+	before := owner.Last()
+	rows, err := e.exec(ctx, key.Parent, Read, e.call(key, "probe", tokens, "false", before.State.Replicated))
+	if err == nil {
+		rows, err = awaitYoungParents(ctx, owner, before, rows)
+	}
 	var d doubts
 	for _, row := range rows {
 		d.keys, d.settled = append(d.keys, doubt{string(row[0]), isTrue(row[1])}), isTrue(row[2])

@@ -119,7 +119,7 @@ func (p *Prober) lane(s *store.Store, key *catalog.ForeignKey, user string) *com
 	defer p.mu.Unlock()
 	way := route{s, key.StandInID, user}
 	if p.lanes[way] == nil {
-		sql := callSQL(key, "probe", 3)
+		sql := callSQL(key, "probe", 4)
 		p.lanes[way] = &combine.Lane[sharedProbe]{Width: probesAtOnce, Run: func(shared *sharedProbe) (combine.Pace, error) {
 			return combine.Pace{}, p.run(shared, s, sql)
 		}}
@@ -131,7 +131,14 @@ func (p *Prober) run(shared *sharedProbe, s *store.Store, sql string) error {
 	ctx, cancel := context.WithTimeout(context.Background(), probeTimeout)
 	defer cancel()
 	probes.WithLabelValues("shared").Inc()
-	rows, err := p.query(ctx, shared.client, s, wire.Text(sql, p.token, literal.Array(shared.tokens), "true"))
+	before, err := s.Await(ctx)
+	if err != nil {
+		return err
+	}
+	rows, err := p.query(ctx, shared.client, s, wire.Text(sql, p.token, literal.Array(shared.tokens), "true", before.State.Replicated))
+	if err == nil {
+		rows, err = awaitYoungParents(ctx, s, before, rows)
+	}
 	for _, row := range rows {
 		shared.doubtful[string(row[0])], shared.settled = isTrue(row[1]), isTrue(row[2])
 	}

@@ -1,9 +1,14 @@
 -- Makes a replicated write, which is a router's lease if it is named, and reads the state once that has committed.
 -- Whoever changes the state reads the leases afterwards, so one of the two sees the other.
 CREATE PROCEDURE cleave.renew(reads int, who text, acted_on bigint, holds int[], known bigint, OUT state json) LANGUAGE plpgsql AS $$
+DECLARE
+    replicated xid; -- see State.Replicated
 BEGIN
     IF pg_catalog.pg_sequence_last_value('cleave.schema_clock') <> (SELECT version FROM cleave.catalog) THEN
         PERFORM cleave.rewind_schema_clock();
+    END IF;
+    IF pg_catalog.current_setting('synchronous_standby_names') <> '' AND pg_catalog.current_setting('cleave.nodes', true) IS NULL THEN
+        replicated := pg_catalog.pg_snapshot_xmin(pg_catalog.pg_current_snapshot())::xid;
     END IF;
     IF who IS NULL THEN
         PERFORM pg_catalog.pg_logical_emit_message(true, 'cleave', '');
@@ -16,6 +21,9 @@ BEGIN
     END IF;
     COMMIT;
     state := cleave.state(known);
+    IF replicated IS NOT NULL THEN
+        state := state::jsonb || pg_catalog.jsonb_build_object('replicated', replicated::text);
+    END IF;
 END $$;
 
 REVOKE EXECUTE ON PROCEDURE cleave.renew FROM PUBLIC;

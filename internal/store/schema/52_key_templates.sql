@@ -182,7 +182,9 @@ END $body$;
 
 -- Returns the children's keys whose parent is missing, or present but touched by another transaction. With no
 -- transaction prepared before the rows are read, nothing can be committed elsewhere and unseen here, and so settled.
-CREATE FUNCTION cleave.key_{id}_probe(text, text[], shared boolean) RETURNS TABLE (key text, present boolean, settled boolean)
+-- Given a transaction id, it also says which parents are as young as that, with a null key if they are in no other doubt.
+CREATE FUNCTION cleave.key_{id}_probe(text, text[], shared boolean, replicated text DEFAULT '')
+RETURNS TABLE (key text, present boolean, settled boolean, young boolean)
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET row_security = off SET plan_cache_mode = force_generic_plan AS $body$
 #variable_conflict use_column
 BEGIN
@@ -196,10 +198,13 @@ BEGIN
     EXCEPTION WHEN no_data_found THEN
     END;
     settled := current_setting('transaction_isolation') = 'read committed' AND NOT EXISTS (SELECT FROM pg_prepared_xact());
-    FOR key, present IN
-        SELECT k.key, p.xmax IS NOT NULL FROM cleave.key_{id}_children($2) k
-            LEFT JOIN LATERAL (SELECT p.xmax FROM {parent_rows} p WHERE {parent_matches} LIMIT 1) p ON true
-        WHERE p.xmax IS DISTINCT FROM '0'
+    FOR key, present, young IN
+        SELECT CASE WHEN p.xmax IS DISTINCT FROM '0' THEN k.key END, p.xmax IS NOT NULL, p.young FROM cleave.key_{id}_children($2) k
+            LEFT JOIN LATERAL (
+                SELECT p.xmax, CASE WHEN $4 <> '' THEN -- a frozen id can seem to lie in the future
+                    age(p.xmin) <= age($4::xid) AND age(p.xmin) > age(pg_snapshot_xmax(pg_current_snapshot())::xid) END AS young
+                FROM {parent_rows} p WHERE {parent_matches} LIMIT 1) p ON true
+        WHERE p.xmax IS DISTINCT FROM '0' OR p.young
     LOOP
         RETURN NEXT;
     END LOOP;
