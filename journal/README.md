@@ -80,6 +80,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [checker](checker.md) | How are the promises checked from outside? |
 | [generators](generators.md) | Do the random tests find the bugs that they once missed? |
 | [fault-runs](fault-runs.md) | Which fault runs were made, and with what result? |
+| [signals](signals.md) | How is a commit kept from showing when a signal ends its wait for the standbys? |
 | [unlogged](unlogged.md) | How do unlogged tables outlive their primary's restart? |
 | [stall](stall.md) | Which steps add up to a stall? |
 | [audit](audit.md) | Did the promises hold in an outside audit of 0.2.0? |

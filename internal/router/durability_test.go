@@ -60,7 +60,16 @@ func endBackends(t *testing.T, c *clustertest.Cluster, store, condition string) 
 	require.NotZero(t, ended)
 }
 
-// killCommitters signals the backends that wait for the standbys and meet the condition, which a managed store's functions would not.
+// letSignalsThrough has a signal end these sessions' waits for the standbys at once, as it does in an external store.
+func letSignalsThrough(t *testing.T, direct *pgx.Conn, sessions ...*pgx.Conn) {
+	t.Helper()
+	runAll(t, direct, `UPDATE pg_proc SET prosrc = 'BEGIN END' WHERE oid = 'cleave.heed_warnings'::regproc`)
+	for _, conn := range sessions {
+		runAll(t, conn, `SET log_min_messages = error`)
+	}
+}
+
+// killCommitters signals the backends that wait for the standbys and meet the condition.
 func killCommitters(t *testing.T, direct *pgx.Conn, signal syscall.Signal, condition string) (pids []int) {
 	t.Helper()
 	require.NoError(t, direct.QueryRow(t.Context(), `SELECT ARRAY(SELECT pid FROM pg_stat_activity WHERE wait_event = 'SyncRep' AND `+condition+`)`).Scan(&pids))
@@ -108,6 +117,7 @@ func TestLoneWriteIsNotAcknowledgedBeforeItIsReplicated(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Nodes: 3})
 	conn, direct, primary := c.Connect(0), pgtest.Connect(t, c.StoreDSN("shared")), c.Primary("shared")
+	letSignalsThrough(t, direct, conn)
 	// It waits inside its commit. Before that, the router would rightly refuse it once the pause had ended the lease.
 	runAll(t, conn, `CREATE TABLE t (n int UNIQUE DEFERRABLE INITIALLY DEFERRED)`, `SET synchronous_commit = off`)
 	runAll(t, direct, `BEGIN`, `INSERT INTO t VALUES (1)`)

@@ -47,6 +47,7 @@ func TestCommitWhoseAnswerIsLostIsKnownToBeApplied(t *testing.T) {
 	t.Parallel()
 	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Nodes: 3})
 	block, lone, direct, primary := c.Connect(0), c.Connect(0), pgtest.Connect(t, c.StoreDSN("shared")), c.Primary("shared")
+	letSignalsThrough(t, direct, block, lone)
 	runAll(t, block, slowTable, `BEGIN`, `SAVEPOINT open`, `INSERT INTO slow VALUES (1)`)
 	runAll(t, direct, `SELECT pg_advisory_lock(1)`)
 	committed, inserted := start(block, `COMMIT`), start(lone, `INSERT INTO slow VALUES (10)`)

@@ -7,8 +7,7 @@
 - **Fix.** A backend learns of that death when a pipe has no writer left. Before a promotion the supervisor opens the postmaster's pipes for writing, through `/proc`.
   So the writer goes on waiting until the supervisor has killed every backend (`internal/node/postgres/orphans.go`).
 - **Not chosen.** A look at the lease after each read would not do: the lease still runs in those milliseconds.
-- **What is left.** If the supervisor and the postmaster both get `SIGKILL` in one instant and the backends do not, the pipe closes. That is a signal
-  from outside in the sense of [the open bug](killed-backends-commit-is-read-then-lost.md).
+- **A gap of that fix.** If the supervisor and the postmaster both got `SIGKILL` in one instant, the pipe closed. Now [the backends keep it open themselves](../signals.md#the-postmasters-death).
 - **Test.** `test/finds/stores/postmaster-killed-commit-is-read-then-lost.py`.
 - **Cost.** One open file.
 - **Disproved by reading.** `killIfPaused` and `Kill` signal the postmaster before its backends, which was suspected of the same. The pipes stay open until `Kill` has ended them all.

@@ -1,0 +1,3 @@
+# A child outlived a parent whose commit had been signalled
+
+See [the same bug for a read](killed-backends-commit-is-read-then-lost.md). The test is `test/finds/stores/child-of-a-signalled-commit-is-an-orphan.py`.
