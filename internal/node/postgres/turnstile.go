@@ -107,7 +107,7 @@ func (t *turnstile) turn() {
 
 // empty lets in as many lines as the queue holds.
 func (t *turnstile) empty() {
-	for t.take() == nil { //nolint:revive // the condition does the work
+	for t.take() == nil {
 	}
 }
 
@@ -115,7 +115,7 @@ func (t *turnstile) empty() {
 func endingIn(ends []string) (filter []bpf.Instruction) {
 	for _, end := range ends {
 		for _, text := range []string{end, end + "\n"} {
-			text = text[len(text)%4:] // whole words
+			text = text[len(text)%4:]                           // whole words
 			check := []bpf.Instruction{bpf.RetConstant{Val: 1}} // built backwards, so that each mismatch can skip the rest
 			for at := len(text) - 4; at >= 0; at -= 4 {
 				check = append([]bpf.Instruction{
