@@ -32,6 +32,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [commit](commit.md) | How does a transaction commit in several stores? |
 | [commit-step](commit-step.md) | Why is a commit a step of its own, and who votes in it? |
 | [transaction](transaction.md) | Where do a router's rules live, so that a new path cannot forget one? |
+| [router-layout](router-layout.md) | How is the router divided, so that several people can change it at once? |
 | [receipts](receipts.md) | How does a router learn the outcome of a commit whose reply was lost? |
 | [barrier](barrier.md) | How is a reader kept from seeing half of a commit? |
 | [cut](cut.md) | How do several stores show one moment? |

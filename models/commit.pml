@@ -5,13 +5,13 @@
  * any reply to it may be lost while the request still arrives later.
  *
  * Left out: other transactions, which have other keys; marks; and time, since a step that may come at any moment
- * covers every timeout. Eras are one bit: whether the transaction's is too old.
+ * covers every timeout. Decision epochs are one bit: whether the transaction's is too old.
  *
  * BROKEN              recovery rolls back without recording the abort
- * BROKEN_ERA_FIRST    the decider checks the era before it inserts
+ * BROKEN_EPOCH_FIRST  the decider checks the decision epoch before it inserts
  * BROKEN_UNSYNCED     recovery acts on a decision that it only read
  * BROKEN_DROP_EARLY   decisions are dropped on a listing that is not replicated
- * BROKEN_FORGOTTEN    an abort of an old era is reported as "not applied"
+ * BROKEN_FORGOTTEN    an abort of an old decision epoch is reported as "not applied"
  */
 #define PARTS 2
 mtype = { open, prepared, committed, aborted, none, forgotten };
@@ -52,11 +52,11 @@ end: atomic { prepare_sent[i] && part[i] == open && part_term[i] == 0 -> part[i]
 active proctype decide() {
     byte term;
 end: atomic { decide_sent -> term = decider_term }
-#ifdef BROKEN_ERA_FIRST
+#ifdef BROKEN_EPOCH_FIRST
     if :: old -> goto refuse :: else fi;
 #endif
     atomic { if :: row == none && term == decider_term -> inserting = true :: else -> goto refuse fi }
-#ifndef BROKEN_ERA_FIRST
+#ifndef BROKEN_EPOCH_FIRST
     if :: old -> goto refuse :: else fi;
 #endif
     atomic { if :: inserting -> inserting = false; row = committed; applied = true :: true -> goto refuse fi }

@@ -1,4 +1,4 @@
-/* One statement never sees an effect without its cause (internal/router/watched.go).
+/* One statement never sees an effect without its cause (internal/router/exec/watched.go).
  *
  * A transaction writes a table here and is decided elsewhere. A witness sees it there, and then writes a second table
  * here, which is never crossed. A statement reads both from one snapshot, at any time after its barrier. Nothing is

@@ -63,10 +63,10 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 	for _, s := range c.stores.All() {
 		settler := &settler{Coordinator: c, store: s}
 		reaper := &reaper{store: s, roster: c.rosters[s.Name], heldUp: c.HeldUp}
-		clock := &eraClock{stores: c.stores, store: s}
+		clock := &epochClock{stores: c.stores, store: s}
 		jobs.Go(func() { repeat(ctx, s, "watch routers", reaper.step) })
 		jobs.Go(func() { repeat(ctx, s, "settle transactions", settler.step) })
-		jobs.Go(func() { repeat(ctx, s, "advance the era", clock.step) })
+		jobs.Go(func() { repeat(ctx, s, "advance the decision epoch", clock.step) })
 	}
 	jobs.Go(func() { repeat(ctx, c.stores.First(), "poll for DDL", new(ddlPoller).step) })
 	jobs.Go(func() { repeat(ctx, c.stores.First(), "share its settings", (&settingsSharer{stores: c.stores}).step) })

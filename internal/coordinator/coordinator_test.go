@@ -57,7 +57,7 @@ func TestSilentRoutersTransactionsAreSettledAndALiveOnesAreNot(t *testing.T) {
 	}
 }
 
-func TestErasAdvanceAndEndWhatALiveRouterHasForgotten(t *testing.T) {
+func TestDecisionEpochsAdvanceAndEndWhatALiveRouterHasForgotten(t *testing.T) {
 	t.Parallel()
 	bank := xacttest.Start(t, "a", "b")
 	r := bank.Router()
@@ -90,10 +90,10 @@ func TestDecisionsAndMarksStayWhileAStoreMayNeedThem(t *testing.T) {
 	decider := r.Begin("a", 2, -1)
 	stalled := decider.Stall(r.Begin("c", 2, 1))
 	require.NoError(t, decider.Decide(t.Context(), stalled.ID))
-	expect(bank.System, 2, 1, "the era is recent")
+	expect(bank.System, 2, 1, "the decision epoch is recent")
 
 	bank.Age("a", 1000)
-	expect(bank.System, 2, 1, "a participant of the era is prepared")
+	expect(bank.System, 2, 1, "a participant of the decision epoch is prepared")
 
 	cutOff := *bank.Config
 	cutOff.Stores = slices.Clone(cutOff.Stores)

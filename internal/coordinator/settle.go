@@ -82,7 +82,7 @@ func (s *settler) settle(ctx context.Context, p *store.Primary, decider *store.S
 	if err != nil {
 		return err
 	}
-	oldest, err := oldestEra(ctx, g.Pool)
+	oldest, err := oldestEpoch(ctx, g.Pool)
 	if err != nil {
 		return err
 	}
@@ -91,7 +91,7 @@ func (s *settler) settle(ctx context.Context, p *store.Primary, decider *store.S
 	for i, participant := range participants {
 		// A router that is cut from this store alone may be waiting to hear that the participant is prepared.
 		gone := s.rosters[decider.Name].gone(participant.Origin, firstSeen[participant]) || s.rosters[s.store.Name].gone(participant.Origin, firstSeen[participant])
-		if !due(outcomes[i], gone, participant.Era < oldest) {
+		if !due(outcomes[i], gone, participant.DecisionEpoch < oldest) {
 			continue
 		}
 		all.Go(func() error {

@@ -25,7 +25,7 @@ func StandIn(ctx context.Context, stores *store.Set, absent func() bool, heldUp 
 			}
 			return settler.step(ctx, g)
 		}
-		reaper, clock := &reaper{store: s, roster: c.rosters[s.Name], heldUp: heldUp}, &eraClock{stores: stores, store: s}
+		reaper, clock := &reaper{store: s, roster: c.rosters[s.Name], heldUp: heldUp}, &epochClock{stores: stores, store: s}
 		for _, step := range []func(context.Context, *store.Grant) error{reaper.step, settle, clock.step} {
 			go func() {
 				for sleep.For(ctx, standInEvery) {

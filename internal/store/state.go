@@ -32,16 +32,16 @@ type Marks map[string][]string
 
 // State is what a store tells those who follow it. It is never changed once published.
 type State struct {
-	Version    int64       `json:"version"`
-	Catalog    int64       `json:"catalog"`
-	Era        int64       `json:"era"`
-	Flushed    uint64      `json:"flushed"` // how far the log went
-	Seeded     bool        `json:"seeded"`
-	Watched    bool        `json:"watched"` // event triggers report its DDL; otherwise coordinators poll for it
-	CanPrepare bool        `json:"can_prepare"`
-	Defaults   string      `json:"defaults"` // changes with the settings that it has been given from the first store
-	Authority  []Authority `json:"authority"`
-	Marks      Marks       `json:"marks"`
+	Version       int64       `json:"version"`
+	Catalog       int64       `json:"catalog"`
+	DecisionEpoch int64       `json:"era"`
+	Flushed       uint64      `json:"flushed"` // how far the log went
+	Seeded        bool        `json:"seeded"`
+	Watched       bool        `json:"watched"` // event triggers report its DDL; otherwise coordinators poll for it
+	CanPrepare    bool        `json:"can_prepare"`
+	Defaults      string      `json:"defaults"` // changes with the settings that it has been given from the first store
+	Authority     []Authority `json:"authority"`
+	Marks         Marks       `json:"marks"`
 
 	// Replicated is a transaction id before which every commit is on the standbys. Only an external store with synchronous
 	// standbys has one, since there a signal can make a commit show before it is.

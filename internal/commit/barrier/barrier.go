@@ -92,8 +92,8 @@ func Ignoring(stores *store.Set, ignores func(xact.ID) bool) *Barrier {
 	return b
 }
 
-// Ticket is a barrier under way. It may be waited for any number of times, or never. The zero Ticket is complete.
-type Ticket struct {
+// Passage is a barrier under way. It may be waited for any number of times, or never. The zero Passage is complete.
+type Passage struct {
 	store  *store.Store
 	grant  *store.Grant // the latest when it started, if any
 	lane   *combine.Lane[listing]
@@ -103,7 +103,7 @@ type Ticket struct {
 
 // Covers says whether the barrier counts on a primary. A commit that an earlier one showed before it was replicated
 // can be prepared again on the next.
-func (t Ticket) Covers(p *store.Primary) bool {
+func (t Passage) Covers(p *store.Primary) bool {
 	return t.round == nil || t.grant != nil && t.grant.Primary == p
 }
 
@@ -113,26 +113,26 @@ func (b *Barrier) Wait(ctx context.Context, s *store.Store, tables []string) err
 }
 
 // Start begins a barrier and does not block. Tables may include store.AllTables.
-func (b *Barrier) Start(s *store.Store, tables []string) Ticket {
+func (b *Barrier) Start(s *store.Store, tables []string) Passage {
 	// Only a router's lease vouches for the absence of a mark.
 	if g := s.Last(); g.Valid() && b.leased &&
 		!slices.ContainsFunc(tables, func(t string) bool { return xact.Crossed(g.State, t) }) {
-		return Ticket{}
+		return Passage{}
 	}
-	t := Ticket{store: s, grant: s.Last(), lane: b.listings[s.Index], wanted: xact.MaskOf(tables)}
+	t := Passage{store: s, grant: s.Last(), lane: b.listings[s.Index], wanted: xact.MaskOf(tables)}
 	t.round = t.lane.Join(func(l *listing) { l.wanted |= t.wanted })
 	return t
 }
 
 // Wait returns once the tables show every transaction that was visible anywhere before Start.
-func (t Ticket) Wait(ctx context.Context) error { return t.wait(ctx, t.wanted) }
+func (t Passage) Wait(ctx context.Context) error { return t.wait(ctx, t.wanted) }
 
-// WaitFor is Wait for some of the ticket's tables. It does not wait for a decider that has written only others.
-func (t Ticket) WaitFor(ctx context.Context, tables []string) error {
+// WaitFor is Wait for some of the passage's tables. It does not wait for a decider that has written only others.
+func (t Passage) WaitFor(ctx context.Context, tables []string) error {
 	return t.wait(ctx, xact.MaskOf(tables))
 }
 
-func (t Ticket) wait(ctx context.Context, wanted xact.Mask) error {
+func (t Passage) wait(ctx context.Context, wanted xact.Mask) error {
 	if t.round == nil {
 		return nil
 	}

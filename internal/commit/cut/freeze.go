@@ -86,7 +86,7 @@ func (g *gate) mark(ctx context.Context, marker *xact.Marker) (err error) {
 	if g.grant, err = g.store.Await(ctx); err != nil {
 		return err
 	}
-	if err := marker.Ensure(ctx, g.store, g.tables, xact.JoinedMark, g.grant.State.Era); err != nil {
+	if err := marker.Ensure(ctx, g.store, g.tables, xact.JoinedMark, g.grant.State.DecisionEpoch); err != nil {
 		return fmt.Errorf("mark tables on store %s: %w", g.store.Name, err)
 	}
 	g.grant, err = g.store.Await(ctx)
@@ -129,13 +129,13 @@ func (gs gates) freeze(ctx context.Context, b *barrier.Barrier, limit time.Durat
 		return xact.ErrUngated // now, since some readers can take their snapshots only once
 	}
 	crashpoint.Hit("cut/closed")
-	var tickets []barrier.Ticket
+	var passages []barrier.Passage
 	for _, g := range gs {
 		if len(g.tables) > 0 {
-			tickets = append(tickets, b.Start(g.store, g.tables))
+			passages = append(passages, b.Start(g.store, g.tables))
 		}
 	}
-	for _, t := range tickets {
+	for _, t := range passages {
 		if err := t.Wait(ctx); err != nil {
 			return err
 		}
@@ -185,8 +185,8 @@ func (g *gate) open(ctx context.Context, marker *xact.Marker) error {
 	}
 	row := results[1].Rows[0]
 	version, _ := strconv.ParseInt(string(row[0]), 10, 64)
-	era, _ := strconv.ParseInt(string(row[1]), 10, 64)
-	if len(g.tables) > 0 && (version != g.grant.State.Version || !marker.Covers(g.store, g.tables, xact.JoinedMark, era)) {
+	epoch, _ := strconv.ParseInt(string(row[1]), 10, 64)
+	if len(g.tables) > 0 && (version != g.grant.State.Version || !marker.Covers(g.store, g.tables, xact.JoinedMark, epoch)) {
 		_, err := g.store.Refresh(ctx)
 		return errors.Join(errMarksChanged, err)
 	}

@@ -32,7 +32,7 @@ func BenchmarkStoreCPU(b *testing.B) {
 		ids := make([]xact.ID, n)
 		for i := range ids {
 			serial++
-			ids[i] = xact.ID{Era: 1, Serial: serial, Prepared: "orders,billing"}
+			ids[i] = xact.ID{DecisionEpoch: 1, Serial: serial, Prepared: "orders,billing"}
 		}
 		return r.Decide(ids...)
 	}

@@ -8,7 +8,7 @@
 //     that the participant's tables are crossed.
 //   - A participant is committed only on a replicated commit row. It is rolled back only on a replicated abort row, or by
 //     the one process that could have decided, when that knows it has not.
-//   - A decider refuses ids of old eras. Decisions are dropped only for such eras, and only when no participant of them is
+//   - A decider refuses ids of old decision epochs. Decisions are dropped only for such decision epochs, and only when no participant of them is
 //     prepared anywhere. So a missing row means "undecided" for as long as a participant is prepared.
 //
 // models/commit.pml checks these rules against crashes, recovery and dropping.
@@ -134,7 +134,7 @@ func (c *Committer) commit(ctx context.Context, participants []Participant, deci
 // Mark does ahead of time what the first commit would have to wait for that prepares these tables for this decider.
 func (c *Committer) Mark(ctx context.Context, at *store.Store, tables []string, decider *store.Store) {
 	if g := decider.Last(); g.Valid() {
-		_ = c.marker.Ensure(ctx, at, tables, decider.Name, g.State.Era) // a commit would try again
+		_ = c.marker.Ensure(ctx, at, tables, decider.Name, g.State.DecisionEpoch) // a commit would try again
 	}
 }
 
@@ -150,13 +150,13 @@ func (c *Committer) begin(ctx context.Context, participants []Participant, decid
 		g = decider.Last()
 	}
 	t := &transaction{life: c.stores.Context(), cutOff: c.stores.CutOff(), decider: decider, began: g, doubts: c.doubts[decider.Index]}
-	t.id = ID{Decider: decider.Name, Era: g.State.Era, Serial: c.serial.Add(1)}
+	t.id = ID{Decider: decider.Name, DecisionEpoch: g.State.DecisionEpoch, Serial: c.serial.Add(1)}
 	names := make([]string, 0, len(participants))
 	for _, p := range participants {
 		if g := p.Store.Last(); g != nil {
 			p.Wrote = withNewNames(g.State, p.Wrote)
 		}
-		if err := c.marker.Ensure(ctx, p.Store, p.Wrote, decider.Name, t.id.Era); err != nil {
+		if err := c.marker.Ensure(ctx, p.Store, p.Wrote, decider.Name, t.id.DecisionEpoch); err != nil {
 			return nil, fmt.Errorf("mark tables: %w", err)
 		}
 		t.participants = append(t.participants, &participant{Participant: p, gid: GID{t.id, c.origin, MaskOf(p.Wrote), p.Store.Index}})

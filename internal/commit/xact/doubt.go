@@ -59,7 +59,7 @@ func resolveAll(ctx context.Context, decider *store.Primary, all []*inquiry) {
 	slices.SortFunc(all, func(a, b *inquiry) int { return cmp.Compare(a.id.Serial, b.id.Serial) })
 	var questions pgx.Batch
 	for _, d := range all {
-		questions.Queue(`SELECT cleave.resolve($1, $2)`, d.id.Era, d.id.Serial).QueryRow(func(row pgx.Row) error { return row.Scan(&d.outcome) })
+		questions.Queue(`SELECT cleave.resolve($1, $2)`, d.id.DecisionEpoch, d.id.Serial).QueryRow(func(row pgx.Row) error { return row.Scan(&d.outcome) })
 	}
 	err := decider.Durably(ctx, func(conn *pgx.Conn) error { return conn.SendBatch(ctx, &questions).Close() })
 	for _, d := range all {

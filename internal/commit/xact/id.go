@@ -12,15 +12,15 @@ import (
 
 // ID names a cross-store transaction.
 type ID struct {
-	Decider string
-	Era     int64 // the decider's, when the commit began
-	Serial  int64 // unique in the cluster, and the key of the advisory lock that each prepared participant holds
+	Decider       string
+	DecisionEpoch int64 // the decider's, when the commit began
+	Serial        int64 // unique in the cluster, and the key of the advisory lock that each prepared participant holds
 	// Prepared names the prepared stores, separated by commas. It goes into the decision, which a store that is down
 	// then keeps from being dropped only if it has a participant. A GID leaves it out.
 	Prepared string
 }
 
-func (id ID) String() string { return fmt.Sprintf("%s/%d/%x", id.Decider, id.Era, id.Serial) }
+func (id ID) String() string { return fmt.Sprintf("%s/%d/%x", id.Decider, id.DecisionEpoch, id.Serial) }
 
 // Serials lie far above the advisory lock keys that applications commonly use.
 const firstSerial = 1 << 62
@@ -68,7 +68,7 @@ const gidPrefix = "cleave:1:"
 
 func (g GID) String() string {
 	b := append(make([]byte, 0, 96), gidPrefix...)
-	for _, n := range [...]uint64{uint64(g.Era), uint64(g.Serial), uint64(g.Origin), uint64(g.Wrote), uint64(g.Store)} {
+	for _, n := range [...]uint64{uint64(g.DecisionEpoch), uint64(g.Serial), uint64(g.Origin), uint64(g.Wrote), uint64(g.Store)} {
 		b = append(strconv.AppendUint(b, n, 16), ':')
 	}
 	return string(append(b, g.Decider...))
@@ -90,7 +90,7 @@ func ParseGID(name string) (GID, bool) {
 	if !ok {
 		return GID{}, false
 	}
-	return GID{ID{Decider: rest, Era: int64(n[0]), Serial: int64(n[1])}, Origin(n[2]), Mask(n[3]), int(n[4])}, true
+	return GID{ID{Decider: rest, DecisionEpoch: int64(n[0]), Serial: int64(n[1])}, Origin(n[2]), Mask(n[3]), int(n[4])}, true
 }
 
 // IDs returns the transactions that the participants belong to.

@@ -13,7 +13,7 @@ import (
 
 func TestGIDSurvivesItsNameAndFitsPostgreSQL(t *testing.T) {
 	gid := xact.GID{
-		ID:     xact.ID{Decider: strings.Repeat("s", 40), Era: math.MaxInt64, Serial: math.MaxInt64},
+		ID:     xact.ID{Decider: strings.Repeat("s", 40), DecisionEpoch: math.MaxInt64, Serial: math.MaxInt64},
 		Origin: math.MaxUint32, Wrote: xact.MaskOf([]string{store.AllTables}), Store: 999,
 	}
 	require.Less(t, len(gid.String()), 200)

@@ -95,16 +95,16 @@ func marked(state *store.State, table string, match func(decider string) bool) b
 	return false
 }
 
-// How many eras a mark lasts after its last use, at most. A mark on all tables, which DDL makes, taxes every read of
+// How many decision epochs a mark lasts after its last use, at most. A mark on all tables, which DDL makes, taxes every read of
 // the store and so goes sooner.
 const (
-	markEras      = 600
-	wholeMarkEras = 10
+	markEpochs      = 600
+	wholeMarkEpochs = 10
 )
 
 // Marker puts marks on tables, and remembers those that every router knows.
 //
-// A mark covers the eras up to a stated one, and is dropped only when those are over and settled. So what a Marker
+// A mark covers the decision epochs up to a stated one, and is dropped only when those are over and settled. So what a Marker
 // remembers stays true without any word from the store. That a mark shows in a store's state proves nothing, since
 // other routers may not have seen it yet.
 type Marker struct {
@@ -129,10 +129,10 @@ func NewMarker(stores *store.Set) *Marker {
 	return m
 }
 
-// Ensure returns once every router knows marks on the tables that cover the era. The era is the decider's or, for
+// Ensure returns once every router knows marks on the tables that cover the decision epoch. The decision epoch is the decider's or, for
 // the other marks, the store's own. A mark in steady use is extended in the background.
-func (m *Marker) Ensure(ctx context.Context, s *store.Store, tables []string, decider string, era int64) error {
-	covered, ageing := m.check(s, tables, decider, era)
+func (m *Marker) Ensure(ctx context.Context, s *store.Store, tables []string, decider string, epoch int64) error {
+	covered, ageing := m.check(s, tables, decider, epoch)
 	turn := m.turns[s.Index]
 	switch {
 	case !ageing:
@@ -140,7 +140,7 @@ func (m *Marker) Ensure(ctx context.Context, s *store.Store, tables []string, de
 	case covered:
 		select {
 		case turn <- struct{}{}:
-			go m.extend(s, slices.Clone(tables), decider, era)
+			go m.extend(s, slices.Clone(tables), decider, epoch)
 		default:
 		}
 		return nil
@@ -160,23 +160,23 @@ func (m *Marker) Ensure(ctx context.Context, s *store.Store, tables []string, de
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	if covered, _ = m.check(s, tables, decider, era); covered {
+	if covered, _ = m.check(s, tables, decider, epoch); covered {
 		return nil
 	}
-	return m.mark(ctx, s, tables, decider, era)
+	return m.mark(ctx, s, tables, decider, epoch)
 }
 
-// Covers says whether Ensure has made marks that cover the era.
-func (m *Marker) Covers(s *store.Store, tables []string, decider string, era int64) bool {
-	covered, _ := m.check(s, tables, decider, era)
+// Covers says whether Ensure has made marks that cover the decision epoch.
+func (m *Marker) Covers(s *store.Store, tables []string, decider string, epoch int64) bool {
+	covered, _ := m.check(s, tables, decider, epoch)
 	return covered
 }
 
-func (m *Marker) check(s *store.Store, tables []string, decider string, era int64) (covered, ageing bool) {
+func (m *Marker) check(s *store.Store, tables []string, decider string, epoch int64) (covered, ageing bool) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	for _, t := range tables {
-		left := m.until[markKey{Table{s, t}, decider}] - era
+		left := m.until[markKey{Table{s, t}, decider}] - epoch
 		if left < 0 {
 			return false, true
 		}
@@ -187,22 +187,22 @@ func (m *Marker) check(s *store.Store, tables []string, decider string, era int6
 
 func lifetime(tables ...string) int64 {
 	if slices.Contains(tables, store.AllTables) || slices.Contains(tables, Schema) {
-		return wholeMarkEras
+		return wholeMarkEpochs
 	}
-	return markEras
+	return markEpochs
 }
 
-func (m *Marker) extend(s *store.Store, tables []string, decider string, era int64) {
+func (m *Marker) extend(s *store.Store, tables []string, decider string, epoch int64) {
 	defer func() { <-m.turns[s.Index] }()
 	ctx, cancel := context.WithTimeout(m.stores.Context(), patience)
 	defer cancel()
-	if err := m.mark(ctx, s, tables, decider, era); err != nil {
+	if err := m.mark(ctx, s, tables, decider, epoch); err != nil {
 		slog.Debug("cannot extend marks", "store", s.Name, "error", err)
 	}
 }
 
-func (m *Marker) mark(ctx context.Context, s *store.Store, tables []string, decider string, era int64) error {
-	until := era + lifetime(tables...)
+func (m *Marker) mark(ctx context.Context, s *store.Store, tables []string, decider string, epoch int64) error {
+	until := epoch + lifetime(tables...)
 	err := s.Retry(ctx, func(g *store.Grant) error {
 		var version int64
 		err := g.Durably(ctx, func(conn *pgx.Conn) error {

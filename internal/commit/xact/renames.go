@@ -29,7 +29,7 @@ func (m *Marker) AnnounceRenames(ctx context.Context, at *store.Store, names map
 	}
 	g, err := at.AwaitBriefly(ctx)
 	if err == nil {
-		err = m.Ensure(ctx, at, marks, WatchedMark, g.State.Era)
+		err = m.Ensure(ctx, at, marks, WatchedMark, g.State.DecisionEpoch)
 	}
 	if err != nil {
 		return nil, err

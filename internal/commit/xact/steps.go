@@ -20,7 +20,7 @@ const (
 	Undecided Outcome = "undecided"
 	Committed Outcome = "committed"
 	Aborted   Outcome = "aborted"
-	// Forgotten says that the era is so old that a commit may have been dropped. That happens only when no participant is
+	// Forgotten says that the decision epoch is so old that a commit may have been dropped. That happens only when no participant is
 	// left prepared, so any that remains must be rolled back. But a client cannot be told that nothing was applied.
 	Forgotten Outcome = "forgotten"
 )
@@ -49,12 +49,12 @@ func Prepared(ctx context.Context, db Querier) ([]GID, error) {
 
 // Outcomes reads the decisions that a decider shows now. They may not be replicated yet, so act only through Settle.
 func Outcomes(ctx context.Context, decider *store.Primary, ids []ID) ([]Outcome, error) {
-	eras, serials := make([]int64, len(ids)), make([]int64, len(ids))
+	epochs, serials := make([]int64, len(ids)), make([]int64, len(ids))
 	for i, id := range ids {
-		eras[i], serials[i] = id.Era, id.Serial
+		epochs[i], serials[i] = id.DecisionEpoch, id.Serial
 	}
 	var decided pgtype.FlatArray[pgtype.Bool]
-	if err := decider.Pool.QueryRow(ctx, `SELECT cleave.decided($1, $2)`, eras, serials).Scan(&decided); err != nil {
+	if err := decider.Pool.QueryRow(ctx, `SELECT cleave.decided($1, $2)`, epochs, serials).Scan(&decided); err != nil {
 		return nil, fmt.Errorf("read decisions: %w", err)
 	}
 	outcomes := make([]Outcome, len(ids))

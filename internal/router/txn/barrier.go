@@ -26,13 +26,13 @@ func (tx *Tx) AwaitBarrier(p *Participant, plan *analyze.Plan) error {
 	}
 	state := g.State
 	if readsAnything(plan) {
-		p.ticket = nil // another client may have seen a transaction since the last one began
+		p.passage = nil // another client may have seen a transaction since the last one began
 		return tx.PassBarrier(p)
 	}
 	if read := CrossedReads(state, plan); len(read) > 0 {
-		p.ticket = nil
+		p.passage = nil
 		tx.StartBarrier(p)
-		return p.ticket.WaitFor(tx.ctx, read)
+		return p.passage.WaitFor(tx.ctx, read)
 	}
 	if slices.ContainsFunc(plan.Writes, func(rel *catalog.Relation) bool { return xact.Ordered(state, rel.Qualified) }) {
 		tx.StartBarrier(p)
@@ -58,12 +58,12 @@ func (tx *Tx) AwaitBarrierForConstraints() error {
 			return err
 		}
 		if slices.ContainsFunc(p.consults, func(table string) bool { return xact.Crossed(g.State, table) }) {
-			p.ticket, waiting = nil, append(waiting, p)
+			p.passage, waiting = nil, append(waiting, p)
 			tx.StartBarrier(p)
 		}
 	}
 	for _, p := range waiting {
-		if err := p.ticket.WaitFor(tx.ctx, p.consults); err != nil {
+		if err := p.passage.WaitFor(tx.ctx, p.consults); err != nil {
 			return err
 		}
 	}
@@ -119,26 +119,26 @@ func CrossedReads(state *store.State, plan *analyze.Plan) (tables []string) {
 
 // StartBarrier begins a barrier for the participant, unless it has one that still counts.
 func (tx *Tx) StartBarrier(p *Participant) {
-	if p.ticket == nil {
-		ticket := tx.cluster.barrier.Start(p.Store, WholeStore)
-		p.ticket = &ticket
+	if p.passage == nil {
+		passage := tx.cluster.barrier.Start(p.Store, WholeStore)
+		p.passage = &passage
 	}
 }
 
 // PassBarrier waits for that too.
 func (tx *Tx) PassBarrier(p *Participant) error {
 	tx.StartBarrier(p)
-	return p.ticket.Wait(tx.ctx)
+	return p.passage.Wait(tx.ctx)
 }
 
 // BarrierFor begins a barrier for each table. They are no participant's, so nothing retires them.
 func (tx *Tx) BarrierFor(tables []xact.Table) (wait func(context.Context) error) {
-	tickets := make([]barrier.Ticket, len(tables))
+	passages := make([]barrier.Passage, len(tables))
 	for i, table := range tables {
-		tickets[i] = tx.cluster.barrier.Start(table.Store, []string{table.Name})
+		passages[i] = tx.cluster.barrier.Start(table.Store, []string{table.Name})
 	}
 	return func(ctx context.Context) error {
-		for _, t := range tickets {
+		for _, t := range passages {
 			if err := t.Wait(ctx); err != nil {
 				return err
 			}
@@ -185,13 +185,13 @@ func allCrossed(state *store.State, tables []*catalog.Relation) bool {
 func (tx *Tx) Revealed(from *Participant) {
 	for _, p := range tx.participants {
 		if p != from {
-			p.ticket = nil
+			p.passage = nil
 		}
 	}
 }
 
 // RetireBarrier makes the participant's next statement or commit pass a new one.
-func (p *Participant) RetireBarrier() { p.ticket = nil }
+func (p *Participant) RetireBarrier() { p.passage = nil }
 
 // watchEvery keeps the marks of a long statement from running out.
 const watchEvery = 2 * time.Second
@@ -204,8 +204,8 @@ func (tx *Tx) MarkWatched(p *Participant, state *store.State, tables []string) e
 	if len(tables) == 0 {
 		return nil
 	}
-	err := tx.cluster.marker.Ensure(tx.ctx, p.Store, tables, xact.WatchedMark, state.Era)
-	p.ticket = nil
+	err := tx.cluster.marker.Ensure(tx.ctx, p.Store, tables, xact.WatchedMark, state.DecisionEpoch)
+	p.passage = nil
 	return err
 }
 
@@ -217,7 +217,7 @@ func (tx *Tx) KeepWatched(at *store.Store, tables []string) (stop func()) {
 	ctx, cancel := context.WithCancel(tx.cluster.life)
 	timer := time.AfterFunc(watchEvery, func() {
 		for ; ctx.Err() == nil; sleep.For(ctx, watchEvery) {
-			_ = tx.cluster.marker.Ensure(ctx, at, tables, xact.WatchedMark, at.Last().State.Era) // stillWatched finds a mark that is lost
+			_ = tx.cluster.marker.Ensure(ctx, at, tables, xact.WatchedMark, at.Last().State.DecisionEpoch) // stillWatched finds a mark that is lost
 		}
 	})
 	return func() { timer.Stop(); cancel() }

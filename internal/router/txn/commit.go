@@ -270,7 +270,7 @@ func (tx *Tx) commitWith(prepared []*Participant, decider *Participant, decide f
 	err := tx.cluster.committer.Commit(tx.cluster.life, participants, decider.Store, func(ctx context.Context, id xact.ID) error {
 		tx.noteCommit(true, id.Serial)
 		for _, p := range waits {
-			if err := p.ticket.Wait(ctx); err != nil {
+			if err := p.passage.Wait(ctx); err != nil {
 				return tx.Explain(err)
 			}
 		}

@@ -24,9 +24,9 @@ type Participant struct {
 	cargo   cargo
 	refusal error // of its commit, if it had no vote
 
-	ticket      *barrier.Ticket // nil if it needs a new barrier
-	snapshotted bool            // its SERIALIZABLE transaction has taken its snapshot
-	unwatched   bool            // and did so when no table was crossed, which is yet to be confirmed
+	passage     *barrier.Passage // nil if it needs a new barrier
+	snapshotted bool             // its SERIALIZABLE transaction has taken its snapshot
+	unwatched   bool             // and did so when no table was crossed, which is yet to be confirmed
 }
 
 // progress is what a participant has done on its present connection.
@@ -119,8 +119,8 @@ func (tx *Tx) borrow(p *Participant) (err error) {
 		return err
 	}
 	p.stamp = p.conn.Stamp
-	if p.ticket != nil && !p.ticket.Covers(p.conn.Primary) {
-		p.ticket = nil
+	if p.passage != nil && !p.passage.Covers(p.conn.Primary) {
+		p.passage = nil
 		return tx.PassBarrier(p)
 	}
 	return nil

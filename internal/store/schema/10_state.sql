@@ -67,7 +67,7 @@ CREATE TABLE cleave.marks (
     relation text NOT NULL,              -- a qualified table name, or * for all
     decider  text NOT NULL,              -- crossed by transactions decided there; empty for joined, + for watched
     since    bigint NOT NULL,            -- the version that first shows it
-    until    bigint NOT NULL,            -- the last era that it covers: the decider's, or else this store's
+    until    bigint NOT NULL,            -- the last decision epoch that it covers: the decider's, or else this store's
     PRIMARY KEY (relation, decider)
 );
 

@@ -12,14 +12,14 @@ CREATE TABLE cleave.decisions (
 -- Only ever locked: in ROW EXCLUSIVE mode by commits, and in SHARE mode by cuts.
 CREATE TABLE cleave.gate ();
 
--- The oldest era that may still commit. It is read outside MVCC, so no snapshot can show an earlier one.
+-- The oldest decision epoch that may still commit. It is read outside MVCC, so no snapshot can show an earlier one.
 CREATE FUNCTION cleave.oldest_era() RETURNS bigint LANGUAGE sql
     RETURN pg_catalog.pg_sequence_last_value('cleave.era') - 60;
 
--- Returns whether this call was the one that ended the era.
+-- Returns whether this call was the one that ended the decision epoch.
 CREATE FUNCTION cleave.advance_era(seen bigint) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    -- setval has no compare-and-set of its own, and the era must never go back.
+    -- setval has no compare-and-set of its own, and the decision epoch must never go back.
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave era', 0));
     IF pg_sequence_last_value('cleave.era') <> seen THEN
         RETURN false;
@@ -115,7 +115,7 @@ BEGIN
         RAISE serialization_failure USING MESSAGE = 'the transaction was rolled back because its router was out of touch',
             HINT = 'Run the transaction again.';
     END IF;
-    -- Only now: had the era been checked first, an abort could have been dropped before the insert looked for it.
+    -- Only now: had the decision epoch been checked first, an abort could have been dropped before the insert looked for it.
     IF cleave.oldest_era() > ANY (eras) THEN
         RAISE serialization_failure USING MESSAGE = 'the transaction was rolled back because its commit took over a minute',
             HINT = 'Run it again. If it has slow deferred constraints, run SET CONSTRAINTS ALL IMMEDIATE before COMMIT.';
@@ -173,7 +173,7 @@ CREATE FUNCTION cleave.has_predicate_locks() RETURNS boolean LANGUAGE sql SET se
         AND relkind <> 't' AND virtualtransaction IN (SELECT virtualxid FROM own))
 $$;
 
--- Drops the marks that cover only eras before the given one.
+-- Drops the marks that cover only decision epochs before the given one.
 CREATE FUNCTION cleave.unmark(whose text, era bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     DELETE FROM cleave.marks WHERE decider = whose AND until < era;

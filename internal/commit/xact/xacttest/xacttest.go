@@ -141,9 +141,9 @@ func (b *Bank) AwaitWaiters(name, wait string, n int64) {
 	})
 }
 
-// Age takes a store past the eras in which anything under way could commit.
-func (b *Bank) Age(name string, eras int) {
-	b.Exec(name, `SELECT setval('cleave.era', last_value + `+strconv.Itoa(eras)+`) FROM cleave.era`)
+// Age takes a store past the decision epochs in which anything under way could commit.
+func (b *Bank) Age(name string, epochs int) {
+	b.Exec(name, `SELECT setval('cleave.era', last_value + `+strconv.Itoa(epochs)+`) FROM cleave.era`)
 }
 
 // Router stands in for a router: it holds leases and commits.

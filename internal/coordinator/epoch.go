@@ -15,49 +15,49 @@ import (
 )
 
 const (
-	eraLength   = time.Second
-	dropEvery   = 5 // eras
+	epochLength = time.Second
+	dropEvery   = 5 // decision epochs
 	dropTimeout = time.Minute
 )
 
-// An eraClock ends each of a store's eras once it has itself seen it last, so more coordinators make time go no faster.
-type eraClock struct {
+// An epochClock ends each of a store's decision epochs once it has itself seen it last, so more coordinators make time go no faster.
+type epochClock struct {
 	stores *store.Set
 	store  *store.Store
-	era    int64
+	epoch  int64
 	since  time.Time
 }
 
-func (c *eraClock) step(ctx context.Context, g *store.Grant) error {
-	if g.State.Era != c.era {
-		c.era, c.since = g.State.Era, time.Now()
+func (c *epochClock) step(ctx context.Context, g *store.Grant) error {
+	if g.State.DecisionEpoch != c.epoch {
+		c.epoch, c.since = g.State.DecisionEpoch, time.Now()
 	}
-	if time.Since(c.since) < eraLength {
+	if time.Since(c.since) < epochLength {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, dropTimeout)
 	defer cancel()
 	var won bool
-	if err := g.Pool.QueryRow(ctx, `SELECT cleave.advance_era($1)`, c.era).Scan(&won); err != nil || !won || c.era%dropEvery != 0 {
+	if err := g.Pool.QueryRow(ctx, `SELECT cleave.advance_era($1)`, c.epoch).Scan(&won); err != nil || !won || c.epoch%dropEvery != 0 {
 		return err
 	}
 	return Drop(ctx, c.stores, c.store)
 }
 
-func oldestEra(ctx context.Context, db xact.Querier) (era int64, err error) {
-	err = db.QueryRow(ctx, `SELECT cleave.oldest_era()`).Scan(&era)
-	return era, err
+func oldestEpoch(ctx context.Context, db xact.Querier) (epoch int64, err error) {
+	err = db.QueryRow(ctx, `SELECT cleave.oldest_era()`).Scan(&epoch)
+	return epoch, err
 }
 
 // Drop removes those of a decider's decisions, and of the marks that name it, that nothing can need any more.
 //
-// The order is the argument. First it reads, durably, the oldest era that the decider will commit. Then it lists each
-// store's prepared participants, durably. A participant of an older era that is not listed has ended for good, or has yet to be
+// The order is the argument. First it reads, durably, the oldest decision epoch that the decider will commit. Then it lists each
+// store's prepared participants, durably. A participant of an older decision epoch that is not listed has ended for good, or has yet to be
 // prepared and then can never commit. A store that cannot be listed keeps the decisions that name it.
 func Drop(ctx context.Context, stores *store.Set, decider *store.Store) error {
 	var oldest int64
 	g, err := readDurably(ctx, decider, func(ctx context.Context, conn *pgx.Conn) (err error) {
-		oldest, err = oldestEra(ctx, conn)
+		oldest, err = oldestEpoch(ctx, conn)
 		return err
 	})
 	if err != nil {
@@ -77,11 +77,11 @@ func Drop(ctx context.Context, stores *store.Set, decider *store.Store) error {
 			continue
 		}
 		lists.Go(func() {
-			era, err := release(ctx, s, decider, oldest)
+			epoch, err := release(ctx, s, decider, oldest)
 			mu.Lock()
 			defer mu.Unlock()
 			if errs = append(errs, err); err == nil {
-				listed, needed = append(listed, s.Name), min(needed, era)
+				listed, needed = append(listed, s.Name), min(needed, epoch)
 			}
 		})
 	}
@@ -104,7 +104,7 @@ func mayHaveMark(s, decider *store.Store) bool {
 	return g == nil || slices.Contains(xact.Deciders(g.State, store.AllTables), decider.Name)
 }
 
-// release returns the first of the decider's eras that s may still need, and drops its marks for earlier ones.
+// release returns the first of the decider's decision epochs that s may still need, and drops its marks for earlier ones.
 func release(ctx context.Context, s, decider *store.Store, oldest int64) (int64, error) {
 	var prepared []xact.GID
 	g, err := readDurably(ctx, s, func(ctx context.Context, conn *pgx.Conn) (err error) {
@@ -119,7 +119,7 @@ func release(ctx context.Context, s, decider *store.Store, oldest int64) (int64,
 	}
 	for _, participant := range prepared {
 		if participant.Decider == decider.Name {
-			oldest = min(oldest, participant.Era)
+			oldest = min(oldest, participant.DecisionEpoch)
 		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, stepTimeout)
