@@ -11,6 +11,7 @@ import (
 
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/sql/dialect"
 	"cleave/internal/store"
 	"cleave/internal/store/group"
 )
@@ -90,6 +91,9 @@ func plan(ctx context.Context, stores *store.Set, groupName, target string) (*mo
 func loadCatalog(ctx context.Context, stores *store.Set) (*catalog.Catalog, error) {
 	db, err := stores.First().Pool(ctx)
 	if err != nil {
+		return nil, err
+	}
+	if err := dialect.Learn(ctx, db); err != nil {
 		return nil, err
 	}
 	return catalog.Load(ctx, db)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"cleave/internal/base/config"
+	"cleave/internal/sql/dialect"
 	"cleave/internal/store"
 )
 
@@ -76,7 +77,21 @@ func (m *move) checkStores(ctx context.Context) error {
 	}
 	m.checkTarget(all[m.stores.First()], all[m.target])
 	m.checkPreparing()
-	return nil
+	return m.checkKeywords(ctx, all[m.stores.First()], all[m.target])
+}
+
+func (m *move) checkKeywords(ctx context.Context, first, target *facts) error {
+	words := dialect.Disputed(first.Major, target.Major)
+	if words == nil {
+		return nil
+	}
+	var clashes *string
+	err := first.Retry(ctx, func(g *store.Grant) error { return g.Pool.QueryRow(ctx, dialect.ClashesSQL, words).Scan(&clashes) })
+	if clashes != nil {
+		m.addForStore(BlocksMove, target, "Rename them, or move to a store of the first store's version.",
+			"It runs PostgreSQL %d, and store %s runs %d. These use a word that is a keyword in only one of the two: %s.", target.Major, first.Name, first.Major, *clashes)
+	}
+	return err
 }
 
 func (m *move) addForStore(v Verdict, f *facts, action, format string, args ...any) {

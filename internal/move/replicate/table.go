@@ -152,7 +152,9 @@ func pairTables(sources, targets []end, s *schema) (*schema, error) {
 func differ(owner, follower layout) string {
 	only := func(who string, a, b []column) string {
 		for _, c := range a {
-			same := func(d column) bool { return c.Name == d.Name && c.Declared == d.Declared && c.Generated == d.Generated }
+			same := func(d column) bool { // versions of PostgreSQL differ in what they quote
+				return strings.Trim(c.Name, `"`) == strings.Trim(d.Name, `"`) && c.Declared == d.Declared && c.Generated == d.Generated
+			}
 			if !slices.ContainsFunc(b, same) {
 				return fmt.Sprintf("only the %s has column %s %s", who, c.Name, c.Declared)
 			}

@@ -5,12 +5,14 @@ import (
 
 	"github.com/jackc/pgx/v5"
 
+	"cleave/internal/sql/dialect"
 	"cleave/internal/store"
 )
 
 // describeSQL lists the application's objects: those of group $1's tables, or all for null. Facts are the same in
 // every version of PostgreSQL. A printed definition is a statement, whose text depends on the version and on how often it
 // has been printed and parsed. Unless $2 is true, it lists no index and prints nothing that takes a lock, but for the objects $3.
+// $4 has the words that only some versions would quote.
 //
 // Left out is what only tunes a store (storage, statistics, tablespaces), comments, the versions of extensions, and whether an
 // inherited check has been validated, which pg_dump does not keep.
@@ -49,7 +51,7 @@ const describeSQL = `
 		SELECT 'range of ' || name, 0, 0, 0, NULL, concat_ws(' ', seqincrement, seqmin, seqmax, seqstart, seqtypid::regtype), ''
 		FROM rels JOIN pg_sequence ON seqrelid = oid
 		UNION ALL
-		SELECT format('column %s.%I', name, attname), d.tableoid, d.oid, relowner, attacl,
+		SELECT format(CASE WHEN attname = ANY ($4::name[]) THEN 'column %s.%s' ELSE 'column %s.%I' END, name, attname), d.tableoid, d.oid, relowner, attacl,
 			concat_ws(' ', rank() OVER (PARTITION BY r.oid ORDER BY attnum), format_type(atttypid, atttypmod), attnotnull,
 				CASE WHEN NOT relispartition THEN attidentity END, attgenerated, attcollation::regcollation),
 			CASE WHEN $2 OR d.oid = ANY ($3) THEN 'SELECT ' || pg_get_expr(adbin, adrelid) END
@@ -173,7 +175,7 @@ func describeIn(ctx context.Context, tx pgx.Tx, storeName string, in scope) (des
 	}
 	var name string
 	var def definition
-	rows, _ := tx.Query(ctx, describeSQL, in.group, !in.outline, append([]uint32{}, in.print...))
+	rows, _ := tx.Query(ctx, describeSQL, in.group, !in.outline, append([]uint32{}, in.print...), dialect.Words())
 	_, err = pgx.ForEachRow(rows, []any{&name, &def.facts, &def.printed, &def.oid, &def.unwitnessed}, func() error { d.objects[name] = def; return nil })
 	return d, err
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
 	"net"
@@ -179,6 +180,12 @@ func (c *Conn) flush() error {
 	_, err := c.net.Write(c.out)
 	c.out = c.out[:0]
 	return err
+}
+
+// Major returns the server's major version.
+func (c *Conn) Major() (major int) {
+	_, _ = fmt.Sscanf(c.Params["server_version"], "%d", &major)
+	return major
 }
 
 // Lost returns the reason why the connection can no longer be used, or nil.

@@ -32,6 +32,7 @@ type step struct {
 // steps are in the order in which they run. One that rewrites a statement changes which of the later ones it needs.
 var steps = []step{
 	{"execute", state.Executes, (*session).expandExecute},
+	{"keywords", func(p *analyze.Plan) bool { return p.State.Respell }, (*session).quoteNames},
 	{"name sequences", isOpaque, func(s *session, r *state.Request) error { return s.Sequences.NameSequences(r) }},
 	{"currval", func(p *analyze.Plan) bool { return p.LastValue && p.Kind != analyze.DDL && p.Kind != analyze.Prepare },
 		func(s *session, r *state.Request) error { return s.Sequences.SupplySequences(r) }},
@@ -135,6 +136,16 @@ func mayAskClient(p *analyze.Plan) bool {
 func usesNumbers(p *analyze.Plan) bool {
 	l := &p.State
 	return l.OIDs || l.TableOID || l.ReadsCatalog || l.FirstOnly != "" || l.NamesDatabase || l.KeysByPID || l.RowPlace
+}
+
+// quoteNames keeps a newer store than the first from taking them for keywords.
+func (s *session) quoteNames(r *state.Request) error {
+	if len(s.Tx.View.Seeded) < 2 {
+		return nil
+	}
+	q := r.Query
+	q.SQL = analyze.Respell(q.SQL)
+	return s.Rewrite(r, q)
 }
 
 func (s *session) noteComputedNames(r *state.Request) error {

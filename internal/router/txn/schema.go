@@ -10,9 +10,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/commit/xact"
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/sql/dialect"
 	"cleave/internal/store"
 )
 
@@ -55,6 +57,9 @@ func (tx *Tx) ShareSchemaVersion() error {
 	if !tx.ChangedSchema || !tx.BegunAt(first) || len(tx.Begun()) == 1 {
 		return nil
 	}
+	if err := tx.refuseDisputedWords(tx.Participant(first)); err != nil {
+		return err
+	}
 	results, err := tx.Exec(tx.Participant(first), wire.Text(`SELECT cleave.catalog_version($1)`, tx.cluster.token))
 	if err != nil {
 		return err
@@ -68,6 +73,26 @@ func (tx *Tx) ShareSchemaVersion() error {
 		}
 	}
 	return nil
+}
+
+// refuseDisputedWords keeps out of the schema what its stores' versions would read differently.
+func (tx *Tx) refuseDisputedWords(first *Participant) error {
+	var majors []int
+	for _, p := range tx.Begun() {
+		majors = append(majors, p.conn.Major())
+	}
+	words := dialect.Disputed(majors...)
+	if words == nil {
+		return nil
+	}
+	results, err := tx.Exec(first, wire.Text(dialect.ClashesSQL, literal.Array(words)))
+	if err != nil || results[0].Rows[0][0] == nil {
+		return err
+	}
+	e := sqlstate.Errorf(sqlstate.Unsupported, "the stores run PostgreSQL %d and %d, and these use a word that is a keyword in only one of the two: %s",
+		slices.Min(majors), slices.Max(majors), results[0].Rows[0][0])
+	e.Hint = "Give them other names, all in one transaction."
+	return e
 }
 
 // AwaitRenamed comes before a commit, with the catalog as the transaction has changed it. It waits for the commits that know a

@@ -12,6 +12,7 @@ import (
 	"cleave/internal/base/config"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/sql/dialect"
 	"cleave/internal/store"
 )
 
@@ -173,6 +174,9 @@ func (t *Tracker) loadCatalog(ctx context.Context) error {
 	first := t.Stores.First()
 	g, err := first.Await(ctx)
 	if err != nil {
+		return err
+	}
+	if err := dialect.Learn(ctx, g.Pool); err != nil {
 		return err
 	}
 	loaded, err := sharedCatalog(ctx, g.Pool, g.State.Catalog, t.Latest().Catalog)

@@ -15,7 +15,7 @@ import (
 // maxDepth keeps the parser, which recurses on the C stack and ends the process if that runs out, well inside it.
 const maxDepth = 3000
 
-// Parse is PostgreSQL's parser behind guards on size and depth. Its errors are *pgconn.PgError.
+// Parse is PostgreSQL's parser behind guards on size and depth, with the keywords of the first store's version. Its errors are *pgconn.PgError.
 func Parse(sql string) ([]*pg.RawStmt, error) {
 	done, err := makeRoom(sql)
 	if err != nil {
@@ -27,14 +27,17 @@ func Parse(sql string) ([]*pg.RawStmt, error) {
 		err.Hint = "Split long chains of operators, joins or set operations into parts."
 		return nil, err
 	}
-	tree, err := pg.Parse(sql)
+	text := respell(sql)
+	tree, err := pg.Parse(text.sql)
 	if syntax, ok := errors.AsType[*parser.Error](err); ok {
 		err := sqlstate.Errorf(sqlstate.SyntaxError, "%s", syntax.Message)
 		err.Position = int32(syntax.Cursorpos)
+		text.restoreError(sql, err)
 		return nil, err
 	} else if err != nil {
 		return nil, sqlstate.Errorf(sqlstate.TooComplex, "statement is too complex: %v", err)
 	}
+	text.restore(tree)
 	return tree.Stmts, nil
 }
 

@@ -40,13 +40,13 @@ func parsePLpgSQL(f *catalog.Function) (tree any) {
 		}
 		arguments.WriteString(`"` + strings.Trim(m[1], `"`) + `" ` + m[2] + "; ")
 	}
-	block := keepInitialValues(rowType.ReplaceAllString(outerBlock(f.Source), "record"))
+	block := Respell(keepInitialValues(rowType.ReplaceAllString(outerBlock(f.Source), "record")))
 	if arguments.Len() > 0 {
 		block = "DECLARE " + arguments.String() + "BEGIN " + block + "; END"
 	}
 	var fields [][]string
 	for range maxFields {
-		text, err := pg.ParsePlPgSqlToJSON("CREATE " + header + " LANGUAGE plpgsql AS '" + strings.ReplaceAll(withFields(block, fields), "'", "''") + "'")
+		text, err := pg.ParsePlPgSqlToJSON("CREATE " + Respell(header) + " LANGUAGE plpgsql AS '" + strings.ReplaceAll(withFields(block, fields), "'", "''") + "'")
 		if err == nil {
 			if json.Unmarshal([]byte(text), &tree) != nil {
 				return nil

@@ -6,6 +6,7 @@ import (
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
 
 	"cleave/internal/pg/sqlstate"
 )
@@ -82,9 +83,9 @@ func isOperation(m proto.Message) bool {
 // normalized drops from a tree what does not affect its meaning.
 func normalized(tree *pg.Node) *pg.Node {
 	Walk(tree, func(m proto.Message) bool {
-		r := m.ProtoReflect()
-		if location := r.Descriptor().Fields().ByName("location"); location != nil {
-			r.Clear(location)
+		locations(m, func(field protoreflect.FieldDescriptor, _ int) { m.ProtoReflect().Clear(field) })
+		if table, ok := m.(*pg.JsonTable); ok {
+			table.Lateral = false // it is so with or without the word, which the printer drops
 		}
 		if b, ok := m.(*pg.BoolExpr); ok && b.Boolop != pg.BoolExprType_NOT_EXPR {
 			b.Args = Operands(b.Boolop, b.Args...)

@@ -54,6 +54,7 @@ type State struct {
 	TriesLocks    bool // it may find out, without waiting, whether a lock is held
 
 	FreeSQL     bool // it runs dynamic SQL that starts with no constant, and so could be anything
+	Respell     bool // a newer store would take one of its names for a keyword
 	Deallocates bool // its dynamic SQL speaks of DEALLOCATE
 	MakesUnseen bool // a function may make a relation under EXPLAIN ANALYZE
 	QuotesRoles bool // its dynamic SQL speaks of changing a role
