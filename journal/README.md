@@ -37,6 +37,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [barrier](barrier.md) | How is a reader kept from seeing half of a commit? |
 | [cut](cut.md) | How do several stores show one moment? |
 | [joins](joins.md) | How does a statement run whose tables live apart? |
+| [keywords](keywords.md) | How does one parser read the SQL of four versions of PostgreSQL? |
 | [narrowing](narrowing.md) | How does a join fetch no more rows than PostgreSQL would read? |
 | [looks](looks.md) | When can a read do without the barrier or a cut? |
 | [foreign-keys](foreign-keys.md) | How is a foreign key enforced between stores? |
