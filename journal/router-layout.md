@@ -39,6 +39,20 @@ shapes that each concerns. The set is kept with the shape's analysis, so it last
 Five steps depend on the session's temporary objects or its own schema changes, which no shape shows. They run only while it has some.
 A step that rewrites a statement gives it another analysis, so the set is looked up again after each.
 
+## One loop
+
+A statement could run again in five places: a loop for flips and failovers, one for marks that had changed, one for a lone statement's lost commit, one for
+a migration, and a recursion for an outdated join. Each try now undoes what it must, and returns an `AgainError`. `Executor.Retry` takes back the
+output, waits, and plans the statement again.
+
+| Option | Verdict |
+| --- | --- |
+| Every try begins with the statement as it was sent | Rejected. It would evaluate `EXECUTE`'s arguments twice at each flip, and give back a holder's place in its row's queue. The error says which kind of try is next. |
+| One call of the loop, around the commit too | Rejected for the same reason. A statement that is a whole transaction enters the loop twice: once for the transaction, and once for itself. |
+
+A store's connection is now given back before the pause, and not after it. The tries of a statement that locks parents, which wait for
+children in between, stay in `exec/keys_locks.go`, since they keep savepoints and locks from one try to the next.
+
 ## How the traffic was compared
 
 `TestStoresGetTheRecordedTraffic` puts a tap between a router and two external stores, and prints each round trip on the client's connections.

@@ -43,6 +43,7 @@ type Runner struct {
 
 // Executor runs statements in the stores.
 type Executor interface {
+	Try(*state.Request) (string, error)
 	Run(*state.Request) (string, error)
 	RunAt(*txn.Participant, *state.Request) (string, error)
 	RunInside(*txn.Participant, *state.Request) (string, error)
@@ -114,7 +115,7 @@ func (d *Runner) unwatched() bool { return !d.Stores.First().Last().State.Watche
 // changeTemporary runs DDL on temporary objects, which the first store alone has.
 func (d *Runner) changeTemporary(r *state.Request) (string, error) {
 	if r.Inner != 0 {
-		return d.executor.Run(r)
+		return d.executor.Try(r)
 	}
 	tree, err := r.Tree()
 	if err != nil {

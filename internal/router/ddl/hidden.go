@@ -34,7 +34,7 @@ func (d *Runner) RunHiddenDDL(r *state.Request) (string, error) {
 	case roles && !onlyDDL:
 		return "", errHiddenRoles()
 	case !onlyDDL, r.Kind == analyze.Do && !roles && !slices.ContainsFunc(r.Hidden, analyze.IsMaintenance):
-		return d.executor.Run(r)
+		return d.executor.Try(r)
 	}
 	stores, err := d.schemaHolders()
 	if err != nil {

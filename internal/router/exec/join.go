@@ -56,14 +56,8 @@ func (x *Executor) runAcross(homes []*store.Store, r *state.Request) (string, er
 	if err != nil {
 		a.dropSnapshots()
 	}
-	if errors.Is(err, errOutdated) {
-		if err := a.replan(r); err != nil {
-			return "", err
-		}
-		return x.Run(r)
-	}
-	if errors.Is(err, errMoved) {
-		return x.Run(r)
+	if errors.Is(err, errOutdated) || errors.Is(err, errMoved) {
+		return "", cmp.Or[error](a.awaitNewer(), &AgainError{Cause: err})
 	}
 	x.Tx.Revealed(nil)
 	for _, p := range a.participants {

@@ -9,7 +9,6 @@ import (
 
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
-	"cleave/internal/router/state"
 	"cleave/internal/sql/catalog"
 )
 
@@ -66,15 +65,11 @@ func (a *across) checkHeld(result wire.Result) error {
 	return nil
 }
 
-// replan follows errOutdated.
-func (a *across) replan(r *state.Request) (err error) {
-	x := a.x
+// awaitNewer returns once the router has any later catalog that a store has shown.
+func (a *across) awaitNewer() (err error) {
 	if version := a.newer.Load(); version != 0 {
-		x.Stores.First().Kick()
-		if _, err := x.Tracker.AwaitCatalog(x.Tx.Context(), version); err != nil {
-			return err
-		}
+		a.x.Stores.First().Kick()
+		_, err = a.x.Tracker.AwaitCatalog(a.x.Tx.Context(), version)
 	}
-	r.Statement, err = x.AnalyzeAgain(r.Statement)
 	return err
 }

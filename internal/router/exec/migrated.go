@@ -23,12 +23,6 @@ import (
 // ErrOutplanned fails such a statement.
 var ErrOutplanned = sqlstate.Errorf(sqlstate.Retry, "could not serialize access: a schema change gave the statement other code to run while it was under way")
 
-// StartOverError is ErrOutplanned for a statement that has been undone.
-type StartOverError struct{ Cause error }
-
-func (e StartOverError) Error() string { return e.Cause.Error() }
-func (e StartOverError) Unwrap() error { return e.Cause }
-
 // mayBeOutplanned is false in a transaction that has changed the schema, which keeps other changes out.
 func (x *Executor) mayBeOutplanned(r *state.Request) bool {
 	return state.RunsQuery(r) && r.Kind != analyze.DDL && !r.NoTransaction && !x.Tx.ChangedSchema
@@ -164,5 +158,5 @@ func (x *Executor) undoOutplanned(r *state.Request, err error, homes []*store.St
 	x.dropUnmarked(homes, nil)
 	x.Tx.LeaveGroups(entered)
 	x.Keys.Enforcer().Abandon()
-	return StartOverError{err}
+	return &AgainError{Cause: err, AsSent: true}
 }

@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"errors"
 	"slices"
-	"time"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -18,62 +17,48 @@ import (
 	"cleave/internal/store"
 )
 
-// Run runs a statement where its tables are. If a flip or a failover gets in the way before the statement's store has
-// anything of the transaction to lose, and the client has seen nothing, it runs it again.
-func (x *Executor) Run(r *state.Request) (string, error) {
+// Try runs a statement once, where its tables are. If a flip or a failover gets in the way before the statement's store has
+// anything of the transaction to lose, and the client has seen nothing, it returns an AgainError.
+func (x *Executor) Try(r *state.Request) (string, error) {
+	var buf [4]*store.Store
 	start, entered := x.Out.Mark(), x.Tx.Entered()
-	var failedAt time.Time
-	for {
-		var buf [4]*store.Store
-		planned := x.Tx.View // routing and running may each move on to a later one
-		waited := x.awaitingStores()
-		homes, err := x.Route(r.Plan, buf[:0])
-		err = waited(err)
-		if err == nil && x.Tx.View.Stamp != planned.Stamp { // the plan, or the route of its first tables, is out of date
-			if r.Statement, err = x.AnalyzeAgain(r.Statement); err == nil {
-				continue
-			}
-		}
-		if err == nil {
-			err = cmp.Or(x.Tx.Isolate(r.Plan, r.Alone, homes), x.enterForHold(r), x.enterForHiddenReads(r, homes[0]))
-		}
-		if err != nil {
-			return "", err
-		}
-		untouched, marked := x.Untouched(homes), x.bookmarkRead(r, homes)
-		routed := x.Tx.View
-		tag, err := x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
-		err = x.confirm(r, homes, routed, err)
-		if err == nil {
-			marked.release()
-			if err := x.catchUpRouted(r); err != nil {
-				return "", x.undoOutplanned(r, err, homes, untouched, start, entered)
-			}
-			return tag, x.Keys.WithoutRows(r, start, x.AfterStatement(r))
-		}
-		if failedAt.IsZero() {
-			failedAt = time.Now()
-		}
-		passing, err := x.diagnose(r, err, homes, planned)
-		if passing && r.Commits && r.Alone && r.RanAt != nil {
-			return "", txn.OutcomeUnknown(homes[0], err)
-		}
-		if !passing || !x.Out.Unsent(start) || !untouched && !x.takeBack(marked, err) || !x.Tx.PauseSince(failedAt) {
-			return "", x.Keys.ExplainViolation(r, x.ExplainPlaceholder(homes[0], r, err))
-		}
-		x.dropUnmarked(homes, marked)
-		x.Tx.LeaveGroups(entered)
-		x.Keys.ForgetParents()
-		x.Out.Retract(start)
-		r.Convoy = nil
-		wrote := r.SeenToWrite.Load()
-		if r.Statement, err = x.AnalyzeAgain(r.Statement); err != nil {
-			return "", err
-		}
-		if wrote {
-			r.SeenToWrite.Store(true)
-		}
+	planned := x.Tx.View // routing and running may each move on to a later one
+	waited := x.awaitingStores()
+	homes, err := x.Route(r.Plan, buf[:0])
+	if err = waited(err); err != nil {
+		return "", err
 	}
+	if x.Tx.View.Stamp != planned.Stamp { // the plan, or the route of its first tables, is out of date
+		return "", &AgainError{Cause: errOutdated}
+	}
+	if err := cmp.Or(x.Tx.Isolate(r.Plan, r.Alone, homes), x.enterForHold(r), x.enterForHiddenReads(r, homes[0])); err != nil {
+		return "", err
+	}
+	untouched, marked := x.Untouched(homes), x.bookmarkRead(r, homes)
+	routed := x.Tx.View
+	tag, err := x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
+	if _, again := errors.AsType[*AgainError](err); again {
+		marked.release()
+		return "", err
+	}
+	if err = x.confirm(r, homes, routed, err); err == nil {
+		marked.release()
+		if err := x.catchUpRouted(r); err != nil {
+			return "", x.undoOutplanned(r, err, homes, untouched, start, entered)
+		}
+		return tag, x.Keys.WithoutRows(r, start, x.AfterStatement(r))
+	}
+	passing, err := x.diagnose(r, err, homes, planned)
+	if passing && r.Commits && r.Alone && r.RanAt != nil {
+		return "", txn.OutcomeUnknown(homes[0], err)
+	}
+	if !passing || !x.Out.Unsent(start) || !untouched && !x.takeBack(marked, err) {
+		return "", x.Keys.ExplainViolation(r, x.ExplainPlaceholder(homes[0], r, err))
+	}
+	x.dropUnmarked(homes, marked)
+	x.Tx.LeaveGroups(entered)
+	x.Keys.ForgetParents()
+	return "", &AgainError{Cause: x.ExplainPlaceholder(homes[0], r, err), Waits: true}
 }
 
 func (x *Executor) runIn(homes []*store.Store, r *state.Request) (string, error) {

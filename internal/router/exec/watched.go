@@ -57,31 +57,38 @@ func (x *Executor) Watching(p *txn.Participant, r *state.Request, run func() (st
 		tag, err := run()
 		return tag, x.Tx.ConfirmSnapshot(p, err)
 	}
-	for start := x.Out.Mark(); ; x.Out.Retract(start) {
+	w, err := x.markWatched(p, r)
+	if err != nil {
+		return "", err
+	}
+	start, stop := x.Out.Mark(), x.Tx.KeepWatched(p.Store, w.tables)
+	tag, err := run()
+	stop()
+	if r.Commits || err != nil && sqlstate.Of(err) != sqlstate.ForeignKeyViolation || x.stillWatched(p.Store, r, w) {
+		return tag, err
+	}
+	p.RetireBarrier()
+	harmless := err == nil && r.Kind == analyze.Select && !r.MayWrite && !r.Advisory && len(r.Locks)+len(r.Sequences) == 0 && r.Portal.Name == ""
+	if !harmless || !x.Out.Unsent(start) {
+		return "", txn.ErrMarksChanged
+	}
+	if _, err := p.Store.Refresh(x.Tx.Context()); err != nil {
+		return "", err
+	}
+	return "", &AgainError{Cause: txn.ErrMarksChanged}
+}
+
+// markWatched returns once the store's state has those marks.
+func (x *Executor) markWatched(p *txn.Participant, r *state.Request) (watch, error) {
+	for {
 		g, err := p.Store.AwaitBriefly(x.Tx.Context())
 		if err != nil {
-			return "", err
+			return watch{}, err
 		}
 		w := watch{g.State, x.toWatch(p.Store, g.State, r)}
-		if err := x.Tx.MarkWatched(p, g.State, w.tables); err != nil {
-			return "", err
-		}
-		if len(w.tables) > 0 && p.Store.Last().State.Version != g.State.Version {
-			continue // the store would take those marks for news
-		}
-		stop := x.Tx.KeepWatched(p.Store, w.tables)
-		tag, err := run()
-		stop()
-		if r.Commits || err != nil && sqlstate.Of(err) != sqlstate.ForeignKeyViolation || x.stillWatched(p.Store, r, w) {
-			return tag, err
-		}
-		p.RetireBarrier()
-		harmless := err == nil && r.Kind == analyze.Select && !r.MayWrite && !r.Advisory && len(r.Locks)+len(r.Sequences) == 0 && r.Portal.Name == ""
-		if !harmless || !x.Out.Unsent(start) {
-			return "", txn.ErrMarksChanged
-		}
-		if _, err := p.Store.Refresh(x.Tx.Context()); err != nil {
-			return "", err
+		err = x.Tx.MarkWatched(p, g.State, w.tables)
+		if err != nil || len(w.tables) == 0 || p.Store.Last().State.Version == g.State.Version { // or the store would take them for news
+			return w, err
 		}
 	}
 }

@@ -31,7 +31,7 @@ func (s *session) declare(r *state.Request) (string, error) {
 	if _, known := s.Cursors[r.Name]; known || s.portals[r.Name] != nil {
 		return "", errCursorExists(r.Name)
 	}
-	tag, err := s.executor.Run(r)
+	tag, err := s.executor.Try(r)
 	if err == nil {
 		if s.Cursors == nil {
 			s.Cursors = map[string]state.Cursor{}

@@ -1,12 +1,10 @@
 package front
 
 import (
-	"cmp"
 	"errors"
 	"maps"
 	"slices"
 	"strings"
-	"time"
 
 	"github.com/jackc/pgx/v5/pgconn"
 
@@ -29,29 +27,35 @@ func (s *session) dispatch(r *state.Request) (string, error) {
 	if !r.Alone || s.Tx.State != state.NoTransaction {
 		return s.dispatchInside(r)
 	}
-	asSent, start := *r, s.Out.Mark()
-	for failedAt := (time.Time{}); ; *r = asSent {
-		tag, err := s.dispatchOnce(r)
-		if err != nil && failedAt.IsZero() && s.Out.Unsent(start) && s.givesWayToChildren(r) {
-			failedAt = time.Now()
-			s.rollback()
-		} else if err != nil || !s.commitsAtOnce(r) {
-			return tag, err
-		} else if err = s.commit(); err == nil {
-			return tag, nil
-		} else if failedAt = cmp.Or(failedAt, time.Now()); !s.mayRepeat(err) || !s.Out.Unsent(start) || !s.Tx.PauseSince(failedAt) {
-			if !r.Simple && sqlstate.IsRefusal(err) { // PostgreSQL would have failed the Sync
-				s.sendTag(tag)
-			} else if !sqlstate.IsRefusal(err) && sequences.Draws(r.Plan) { // those ids may be given again
-				s.Out.RetractRows(start)
-			}
-			return "", err
-		}
-		s.Out.Retract(start)
-		if asSent.Statement, err = s.AnalyzeAgain(asSent.Statement); err != nil {
-			return "", err
-		}
+	tries := 0
+	return s.executor.Retry(r, nil, func(r *state.Request) (string, error) {
+		tries++
+		return s.dispatchAlone(r, tries == 1)
+	})
+}
+
+// dispatchAlone is one try of a statement that is a whole transaction.
+func (s *session) dispatchAlone(r *state.Request, first bool) (string, error) {
+	start := s.Out.Mark()
+	tag, err := s.dispatchOnce(r)
+	if err != nil && first && s.Out.Unsent(start) && s.givesWayToChildren(r) {
+		s.rollback()
+		return "", &exec.AgainError{Cause: err, AsSent: true}
 	}
+	if err != nil || !s.commitsAtOnce(r) {
+		return tag, err
+	}
+	switch err = s.commit(); {
+	case err == nil:
+		return tag, nil
+	case s.mayRepeat(err) && s.Out.Unsent(start):
+		return "", &exec.AgainError{Cause: err, AsSent: true, Waits: true}
+	case sqlstate.IsRefusal(err) && !r.Simple: // PostgreSQL would have failed the Sync
+		s.sendTag(tag)
+	case !sqlstate.IsRefusal(err) && sequences.Draws(r.Plan): // those ids may be given again
+		s.Out.RetractRows(start)
+	}
+	return "", err
 }
 
 func (s *session) commitsAtOnce(r *state.Request) bool {
@@ -127,7 +131,7 @@ func (s *session) answerOrQueue(r *state.Request) (string, error) {
 // follow runs a statement by its plan.
 func (s *session) follow(r *state.Request) (string, error) {
 	before := s.Env
-	tag, err := s.stepAndPerform(r)
+	tag, err := s.executor.Retry(r, s.takeSteps, s.perform)
 	if err == nil {
 		err = s.Retime(r, before)
 	}
@@ -146,21 +150,6 @@ func (s *session) tryWithoutRunning(r *state.Request) (tag string, err error) {
 		return s.Keeper.TrySetLocally(r, s.Deferral.Rereads)
 	}
 	return s.Deferral.TryDefer(r)
-}
-
-// stepAndPerform runs a statement, and again if a schema change makes it start over.
-func (s *session) stepAndPerform(r *state.Request) (tag string, err error) {
-	for asSent := *r; ; *r = asSent {
-		if err = s.takeSteps(r); err == nil {
-			tag, err = s.perform(r)
-		}
-		if _, again := errors.AsType[exec.StartOverError](err); !again {
-			return tag, err
-		}
-		if asSent.Statement, err = s.AnalyzeAgain(asSent.Statement); err != nil {
-			return "", err
-		}
-	}
 }
 
 func (s *session) perform(r *state.Request) (string, error) {
@@ -195,7 +184,7 @@ func (s *session) perform(r *state.Request) (string, error) {
 			}
 			declined = how
 		default:
-			return s.executor.Run(r)
+			return s.executor.Try(r)
 		}
 	}
 }

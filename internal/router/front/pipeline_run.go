@@ -51,7 +51,7 @@ func (s *session) runWrites(r *state.Request) (tag string, done bool, err error)
 				return w.answer(0, outplanned)
 			}
 			s.Tx.LeaveGroups(entered)
-			return "", true, exec.StartOverError{Cause: outplanned}
+			return "", true, &exec.AgainError{Cause: outplanned, AsSent: true}
 		}
 		passing, refusal := s.Tx.Diagnose(refusal, []*store.Store{l.Store}, planned)
 		if passing && w.undo(w.legs[:i+1]) {
