@@ -11,7 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
-from rig import CONTROL, answer, cluster, connect, send, verdict
+from rig import CONTROL, answer, cluster, connect, having_title, send, verdict
 
 with cluster("shared", routers=1) as c, ThreadPoolExecutor(8) as pool:
     dsn = c.routers()[0]
@@ -23,7 +23,7 @@ with cluster("shared", routers=1) as c, ThreadPoolExecutor(8) as pool:
     clients = [connect(dsn) for _ in range(4)]
     list(pool.map(lambda conn: conn.execute("INSERT INTO t SELECT 0 FROM pg_sleep(0.3)"), clients))
     pids = c.pids(c.primary("shared")["name"])
-    c.paused = [p for p in pids if b"walsender" in pathlib.Path(f"/proc/{p}/cmdline").read_bytes()]
+    c.paused = having_title(pids, "walsender")
     send(c.paused, signal.SIGSTOP)  # so that the commits are under way, and lost
     work = [pool.submit(answer, conn, "INSERT INTO t VALUES (1)") for conn in clients]
     time.sleep(0.2)

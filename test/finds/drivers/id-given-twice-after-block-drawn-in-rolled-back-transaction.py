@@ -11,7 +11,7 @@ import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-from rig import CONTROL, answer, cluster, connect, send, verdict
+from rig import CONTROL, answer, cluster, connect, having_title, send, verdict
 
 NEW_CART = "INSERT INTO carts DEFAULT VALUES RETURNING id"
 
@@ -21,7 +21,7 @@ with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(1) as pool:
     c.split("g", "orders", "s1")
     conn.execute("INSERT INTO orders VALUES (0)")
     pids = c.pids(c.primary("shared")["name"])
-    senders = [p for p in pids if b"walsender" in pathlib.Path(f"/proc/{p}/cmdline").read_bytes()]
+    senders = having_title(pids, "walsender")
     inserter.execute("BEGIN; SELECT FROM carts")
     if not CONTROL:  # its log no longer gets out, as when its network goes just before it does
         c.paused = senders

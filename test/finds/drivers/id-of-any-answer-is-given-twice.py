@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
-from rig import CONTROL, answer, cluster, connect, send, verdict
+from rig import CONTROL, answer, cluster, connect, having_title, send, verdict
 
 
 def message(kind, body=b""):
@@ -73,7 +73,7 @@ with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool
     wires = {way: socket.fromfd(conn.fileno(), socket.AF_INET, socket.SOCK_STREAM) for way, conn in clients.items()}
     store = connect(c.primary("shared")["dsn"])
     pids = c.pids(c.primary("shared")["name"])
-    senders = [p for p in pids if b"walsender" in pathlib.Path(f"/proc/{p}/cmdline").read_bytes()]
+    senders = having_title(pids, "walsender")
     for way, wire in wires.items():
         wire.settimeout(60)
         loggers[way].execute("INSERT INTO log VALUES (%s, %s)", [way, 0])

@@ -13,7 +13,7 @@ sys.dont_write_bytecode = True
 sys.path[:0] = [str(pathlib.Path(__file__).resolve().parents[1] / folder) for folder in (".", "hot")]
 import psycopg
 from crowd import SELL, STOCK, deferred, heat
-from rig import CONTROL, answer, cluster, connect, send, verdict
+from rig import CONTROL, answer, cluster, connect, having_title, send, verdict
 
 NEW = "INSERT INTO {} (n) VALUES (1) RETURNING id"
 
@@ -67,7 +67,7 @@ with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(len(ways)) as pool
     c.split("g", "log", "s1")
     inserters, loggers, store = {t: connect(dsn) for t in ways}, {t: connect(dsn) for t in ways}, connect(c.primary("shared")["dsn"])
     pids = c.pids(c.primary("shared")["name"])
-    senders = [p for p in pids if b"walsender" in pathlib.Path(f"/proc/{p}/cmdline").read_bytes()]
+    senders = having_title(pids, "walsender")
     heat(dsn)
     for table, conn in inserters.items():
         for _ in range(3):

@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 import psycopg
-from rig import CONTROL, answer, cluster, connect, send, verdict
+from rig import CONTROL, answer, cluster, connect, having_title, send, verdict
 
 
 def show(level: str) -> None:
@@ -36,7 +36,7 @@ with cluster("shared,s1", routers=1) as c, ThreadPoolExecutor(2) as pool:
     c.split("g", "log", "s1")
     drawers, loggers = {level: connect(dsn) for level in levels}, {level: connect(dsn) for level in levels}
     pids = c.pids(c.primary("shared")["name"])
-    senders = [p for p in pids if b"walsender" in pathlib.Path(f"/proc/{p}/cmdline").read_bytes()]
+    senders = having_title(pids, "walsender")
     for level in levels:
         loggers[level].execute("INSERT INTO log VALUES (%s, %s)", [level, 0])
         drawers[level].execute("BEGIN; SELECT FROM t")
