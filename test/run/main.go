@@ -17,6 +17,8 @@ import (
 	"slices"
 	"syscall"
 	"time"
+
+	"cleave/internal/testkit/clustertest"
 )
 
 // outDir takes the test programs, each test's output, and the times of the last run.
@@ -66,6 +68,12 @@ func run(ctx context.Context, pattern string) (passed bool, err error) {
 	if err != nil || *onlyBuild {
 		return true, err
 	}
+	root, _ := filepath.Abs(outDir)
+	templates, err := os.MkdirTemp(root, "templates-")
+	if err = errors.Join(err, os.Setenv(clustertest.TemplatesEnv, templates)); err != nil {
+		return false, err
+	}
+	defer os.RemoveAll(templates)
 	var results []result
 	err = newQueue(tests, usual, cores).drain(ctx, func(r result) {
 		results = append(results, r)

@@ -41,6 +41,7 @@ func needsSubcommand(cmd *cobra.Command, _ []string) error {
 
 func devUpCommand(a *app, dir *string) *cobra.Command {
 	var shape dev.Shape
+	var templates string
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Create an empty cluster, or start what is not running of an existing one; return when it is ready",
@@ -49,7 +50,7 @@ func devUpCommand(a *app, dir *string) *cobra.Command {
 			if err := checkShapeFlags(cmd); err != nil {
 				return err
 			}
-			c, err := dev.Up(cmd.Context(), *dir, dev.Options{Shape: shape})
+			c, err := dev.Up(cmd.Context(), *dir, dev.Options{Templates: templates, Shape: shape})
 			if err != nil {
 				return err
 			}
@@ -65,6 +66,8 @@ func devUpCommand(a *app, dir *string) *cobra.Command {
 		},
 	}
 	shapeFlags(cmd, &shape)
+	cmd.Flags().StringVar(&templates, "templates", "", "for cleave's own tests: where new stores are kept, to be copied")
+	_ = cmd.Flags().MarkHidden("templates")
 	return cmd
 }
 

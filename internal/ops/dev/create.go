@@ -100,6 +100,7 @@ func create(dir string, o Options) (c *Cluster, err error) {
 	if o.Edit != nil {
 		o.Edit(c.Config)
 	}
+	c.template = adoptTemplate(o.Templates, c.Config)
 	return c, c.save()
 }
 

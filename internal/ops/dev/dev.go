@@ -45,6 +45,7 @@ type Cluster struct {
 	user         string // the applications' superuser
 	configPath   string
 	releasePorts func()
+	template     *template // only while it is being made
 }
 
 // Launch says how processes are started.

@@ -21,6 +21,10 @@ type Options struct {
 	Launch
 	Settings map[string]string     // PostgreSQL settings for every store of a new cluster
 	Edit     func(*config.Cluster) // changes a new cluster's file before it is written
+
+	// Templates is a directory in which clusters of one build of cleave keep their new stores, for the next of their kind to copy.
+	// Those then have one secret, so this is for tests.
+	Templates string
 }
 
 // Up creates a cluster in dir unless there is one, starts whatever is not running, and returns once all is ready.
@@ -83,6 +87,9 @@ func (c *Cluster) bringUp(ctx context.Context) error {
 			return err
 		}
 		return c.AwaitJoined(ctx)
+	}
+	if err := c.template.fill(ctx, c); err != nil {
+		return err
 	}
 	base := slices.Concat(c.Names(config.RoleControl), c.Names(config.RoleNode))
 	if err := c.startAll(base); err != nil {

@@ -8,7 +8,9 @@ import (
 	"fmt"
 	"maps"
 	"os"
+	"path"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -57,11 +59,27 @@ func Start(t testing.TB, o Options) *Cluster {
 	c.Dev, err = dev.Up(t.Context(), pgtest.Dir(t), dev.Options{
 		Shape:    dev.Shape{Stores: o.Stores, Nodes: max(o.Nodes, 1), Routers: max(o.Routers, 1), BasePort: dev.AnyPort},
 		Launch:   dev.Launch{Binary: Binary(t), Attached: true, Environ: []string{crashpoint.Env + "=" + c.points}},
-		Settings: settings, Edit: o.Edit,
+		Settings: settings, Edit: o.Edit, Templates: templates(t),
 	})
 	require.NoError(t, err)
 	c.own()
 	return c
+}
+
+// TemplatesEnv names the directory for dev.Options.Templates. Without it, each cluster is made afresh.
+const TemplatesEnv = "CLEAVE_TEST_TEMPLATES"
+
+var copied sync.Map // the names of the tests that have had a cluster from a template
+
+// templates is for a test's first cluster only, because a second one must have a secret and system identifiers of its own.
+func templates(t testing.TB) string {
+	for name := t.Name(); name != "."; name = path.Dir(name) {
+		if _, has := copied.Load(name); has {
+			return ""
+		}
+	}
+	copied.Store(t.Name(), true)
+	return os.Getenv(TemplatesEnv)
 }
 
 // own ends the cluster with its test.
