@@ -21,7 +21,7 @@ import (
 	"cleave/internal/testkit/clustertest"
 )
 
-// outDir takes the test programs, each test's output, and the times of the last run.
+// outDir takes the test programs, each test's output, and the last run's times and summary.
 const outDir = ".run"
 
 var (
@@ -79,8 +79,10 @@ func run(ctx context.Context, pattern string) (passed bool, err error) {
 		results = append(results, r)
 		r.print(time.Since(began))
 	})
-	err = errors.Join(err, writeTimes(filepath.Join(outDir, "times.txt"), results))
-	return summarise(results), err
+	summary, passed := summarise(results)
+	fmt.Print(summary)
+	return passed, errors.Join(err, writeTimes(filepath.Join(outDir, "times.txt"), results),
+		os.WriteFile(filepath.Join(outDir, "summary.txt"), []byte(summary), 0o644))
 }
 
 func (r result) print(at time.Duration) {
@@ -90,13 +92,12 @@ func (r result) print(at time.Duration) {
 	}
 }
 
-func summarise(results []result) bool {
+func summarise(results []result) (text string, allPassed bool) {
 	count := map[verdict]int{}
 	for _, r := range results {
 		if count[r.verdict]++; r.verdict == failed {
-			fmt.Printf("failed, with its output in %s:\n\tmake test ONLY='%s'\n", r.test.logPath(), r.test)
+			text += fmt.Sprintf("failed, with its output in %s:\n\tmake test ONLY='%s'\n", r.test.logPath(), r.test)
 		}
 	}
-	fmt.Printf("%d passed, %d failed, %d skipped\n", count[passed], count[failed], count[skipped])
-	return count[failed] == 0
+	return text + fmt.Sprintf("%d passed, %d failed, %d skipped\n", count[passed], count[failed], count[skipped]), count[failed] == 0
 }
