@@ -105,28 +105,8 @@ const eventTriggersSQL = `
 		'Use plain ALTER EVENT TRIGGER ... ENABLE.'
 	FROM pg_event_trigger JOIN pg_proc p ON p.oid = evtfoid WHERE evtenabled IN ('A', 'R') AND p.pronamespace <> 'cleave'::regnamespace`
 
-// replicationSQL finds the logical replication that carries changes to or from the tables of group $1 in this store.
-// A slot whose plugin is not pgoutput goes by no publication, and may decode every table.
-const replicationSQL = `
-	WITH tables AS (SELECT relation FROM cleave.placements WHERE group_id = $1)
-	SELECT 'publication', pubname::text, 'It publishes tables of the group. Its subscribers would stop getting their changes, with no error.',
-		'Publish those tables from the target too, subscribe there, and flip with --force. Or take them out of the publication.'
-	FROM pg_publication_tables JOIN tables ON relation = format('%I.%I', schemaname, tablename)::regclass GROUP BY pubname
-	UNION ALL
-	SELECT 'replication slot', slot_name::text, format('It decodes this database with %s, and would stop getting the group''s changes, with no error.', plugin),
-		'Read them from a slot in the target too, and flip with --force. Do that also if its reader has no use for these tables.'
-	FROM pg_replication_slots WHERE database = current_database() AND plugin <> 'pgoutput'
-	UNION ALL
-	SELECT 'subscription', subname::text, 'It writes to tables of the group in this store, which would refuse it.',
-		'Disable it, flip with --force, and create it in the target from the same slot, with copy_data off.'
-	FROM pg_subscription s WHERE oid IN (SELECT srsubid FROM pg_subscription_rel JOIN tables ON relation = srrelid)
-	ORDER BY 1, 2`
-
-func (m *move) checkReplication(ctx context.Context) error {
-	if err := m.addRows(ctx, m.stores.First(), BlocksMove, eventTriggersSQL); err != nil {
-		return err
-	}
-	return m.addRows(ctx, m.source, BlocksFlip, replicationSQL, m.group)
+func (m *move) checkEventTriggers(ctx context.Context) error {
+	return m.addRows(ctx, m.stores.First(), BlocksMove, eventTriggersSQL)
 }
 
 // addRows adds a finding for each row of a query.

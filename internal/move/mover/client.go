@@ -23,6 +23,8 @@ type Client struct {
 	Control *control.Client
 	// Show is told how a job is doing while a call waits for it.
 	Show func(Job, Progress)
+	// EndFeeds lets Finish and Abort empty a copy that logical replication reads.
+	EndFeeds bool
 }
 
 // LeftError reports a call that stopped waiting for an order that stands.
@@ -282,6 +284,9 @@ func (c *Client) Finish(ctx context.Context, name string, confirm func(Job) erro
 		case !j.isJudged() && !alone:
 			return fmt.Errorf("the copies have yet to be compared; run `cleave resume %s` if the move is paused, and try again", name)
 		}
+		if err := c.spareFeeds(ctx, j, j.From, name); err != nil {
+			return err
+		}
 		return confirm(j)
 	})
 }
@@ -292,8 +297,26 @@ func (c *Client) Abort(ctx context.Context, name string) (Job, error) {
 		if owner != j.From {
 			return fmt.Errorf("group %s has flipped to %s; run `cleave reverse %[1]s` first, or `cleave finish %[1]s`", name, owner)
 		}
-		return nil
+		return c.spareFeeds(ctx, j, j.To, name)
 	})
+}
+
+// feedPatience is how long the end of a move waits to hear of the other store's feeds. It can do without that store.
+const feedPatience = 3 * time.Second
+
+// spareFeeds fails if emptying a store's copy would end logical replication from it.
+func (c *Client) spareFeeds(ctx context.Context, j Job, follower, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, feedPatience)
+	defer cancel()
+	var feeds string
+	if at, err := c.Stores.Get(follower); err == nil && !c.EndFeeds && j.Stage == Moving {
+		feeds, _ = check.FeedsOfCopy(ctx, at, j.Group) // `cleave status` warns once the store is back
+	}
+	if feeds == "" {
+		return nil
+	}
+	return fmt.Errorf("store %s feeds the changes of its copy of group %s to %s, which would get no more, with no error. "+
+		"Have the readers use the group's owner, and then take the tables out of each publication, or add --force", follower, name, feeds)
 }
 
 func (c *Client) end(ctx context.Context, name string, during, after Stage, allow func(j Job, owner string) error) (Job, error) {

@@ -137,13 +137,18 @@ func (l *leg) checkFlip(ctx context.Context, asked Job) error {
 	if stored := l.current(); stored.Round != asked.Round || stored.Stage != Moving {
 		return errOvertaken
 	}
-	// The way back is never blocked by what applications do.
-	if asked.Flip.Force || asked.Flip.To == asked.From {
+	if asked.Flip.Force {
 		return nil
 	}
-	err := check.Flip(ctx, l.stores, l.name, l.follower.Name)
+	var err error
+	command := "flip"
+	if asked.Flip.To == asked.From { // the way back is never blocked by applications' traffic
+		command, err = "reverse", check.Reverse(ctx, l.id, l.name, l.owner, l.follower)
+	} else {
+		err = check.Flip(ctx, l.stores, l.name, l.follower.Name)
+	}
 	if _, blocked := errors.AsType[*check.BlockedError](err); blocked {
-		return &cutover.RefusalError{Err: fmt.Errorf("%w\n`cleave flip %s --force` flips all the same", err, l.name)}
+		return &cutover.RefusalError{Err: fmt.Errorf("%w\n`cleave %s %s --force` flips all the same", err, command, l.name)}
 	}
 	return err
 }

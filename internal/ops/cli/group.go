@@ -137,6 +137,7 @@ func carry(ctx context.Context, c *mover.Client, name, to string, evict bool) (e
 		flip, err = c.Flip(ctx, name, mover.FlipOptions{Evict: evict})
 	}
 	if flip.Refusal != "" { // so that the command can be given again
+		c.EndFeeds = true // the target has never owned the tables
 		if _, failure := c.Abort(ctx, name); failure == nil {
 			return fmt.Errorf("%w\nthe tables rest in group %s until you declare the groups again", err, name)
 		}

@@ -105,7 +105,7 @@ func (a *app) flipping(reverse bool, use, short string) *cobra.Command {
 			"It goes on waiting if you interrupt the command; --withdraw takes it back.",
 	}
 	o := mover.FlipOptions{Reverse: reverse}
-	cmd.Flags().BoolVar(&o.Force, "force", false, "flip although some traffic would be refused afterwards")
+	cmd.Flags().BoolVar(&o.Force, "force", false, "flip although some traffic would be refused afterwards, or logical replication be left behind")
 	cmd.Flags().BoolVar(&o.Evict, "evict", false, "roll back slow writers, if the group is never without one")
 	cmd.Flags().BoolVar(&o.Withdraw, "withdraw", false, "take back a flip that is still waiting")
 	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
@@ -145,10 +145,14 @@ func verifyCommand(a *app) *cobra.Command {
 	})
 }
 
+const endFeedsUsage = "empty the other copy although logical replication reads it"
+
 func finishCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "finish GROUP", Short: "End a flipped group's move and empty the old copy, for good", Args: cobra.ExactArgs(1)}
 	cmd.Flags().BoolP("yes", "y", false, "do not ask; a script without a terminal is never asked")
+	force := cmd.Flags().Bool("force", false, endFeedsUsage)
 	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
+		c.EndFeeds = *force
 		job, err := c.Finish(ctx, args[0], func(j mover.Job) error {
 			if a.caller != nil {
 				return nil // asked before the order was sent
@@ -185,7 +189,9 @@ func confirmFinish(cmd *cobra.Command, name, from string) error {
 
 func abortCommand(a *app) *cobra.Command {
 	cmd := &cobra.Command{Use: "abort GROUP", Short: "Undo a move that has not flipped, or has been reversed", Args: cobra.ExactArgs(1)}
+	force := cmd.Flags().Bool("force", false, endFeedsUsage)
 	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
+		c.EndFeeds = *force
 		job, err := c.Abort(ctx, args[0])
 		if err != nil {
 			return nil, err

@@ -15,6 +15,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/control"
+	"cleave/internal/move/check"
 	"cleave/internal/move/mover"
 	"cleave/internal/move/seed"
 	"cleave/internal/node"
@@ -68,9 +69,10 @@ type Store struct {
 	Nodes    []Node `json:"nodes"`
 
 	strays  []string
-	drift   []string // found after an upgrade
-	partial error    // the cluster file lacks a store that this one lists
-	demoted bool     // it takes part in a split, and cleave's user is no longer a superuser there
+	feeds   []check.Feed // of tables that it does not own
+	drift   []string     // found after an upgrade
+	partial error        // the cluster file lacks a store that this one lists
+	demoted bool         // it takes part in a split, and cleave's user is no longer a superuser there
 }
 
 // Node is a node's own report. Its pid is its supervisor's.
@@ -186,6 +188,7 @@ func (src Source) store(ctx context.Context, index int) Store {
 	} else {
 		s.Primary = grant.Addr
 		s.strays, _ = seed.Strays(ctx, src.Stores.All()[index]) // a flip asks for itself
+		s.feeds, _ = check.StrandedFeeds(ctx, src.Stores.All()[index])
 		s.drift, _ = seed.Drift(ctx, grant)
 		s.partial = src.Stores.RequireWhole(grant.State)
 		_ = grant.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.split) AND NOT cleave.is_superuser()`).Scan(&s.demoted)
@@ -273,6 +276,9 @@ func (s *Status) warnings() []string {
 	for _, st := range s.Stores {
 		if len(st.strays) > 0 {
 			warnings = append(warnings, st.strays[0]+"; flips are refused until `cleave reconcile`")
+		}
+		for _, f := range st.feeds {
+			warnings = append(warnings, fmt.Sprintf("%s reads tables of group %s from store %s, which does not own them, so it misses changes; read them from their owner", f, f.GroupName, st.Name))
 		}
 	}
 	for _, g := range s.Groups {

@@ -69,6 +69,10 @@ BEGIN
         RAISE feature_not_supported USING
             MESSAGE = format('table %s is moving, so it cannot be given a parent in another group', tbl),
             HINT = 'Wait until the move is finished.';
+    ELSIF cleave.owns(was) AND NOT cleave.owns(now) AND EXISTS (SELECT FROM pg_publication_rel WHERE prrelid = tbl) THEN
+        RAISE feature_not_supported USING
+            MESSAGE = format('table %s would pass to another store, and its publication would get no more changes', tbl),
+            HINT = 'Take it out of the publication first, and then publish it in the store that owns it.';
     ELSIF cleave.owns(now) AND NOT EXISTS (SELECT FROM cleave.authority WHERE group_id = now AND peer <> '')
         AND (cleave.owns(was) OR NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = tbl AND tgname = 'cleave_guard')) -- or it is new
         OR cleave.owns(now) AND (SELECT cleave.is_recent(d.xmin) FROM pg_class c JOIN pg_depend d ON (classid, objid, deptype) = ('pg_type'::regclass, reltype, 'i')

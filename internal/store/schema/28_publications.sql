@@ -1,10 +1,12 @@
 -- Publications and subscriptions are each store's own, since their other ends connect to one store. Those of a router's
 -- clients are the first store's.
 
--- Refuses a publication whose subscribers would get cleave's own tables, or silently none of a table's rows.
+-- Refuses a publication whose subscribers would get cleave's own tables, or not each change of a table. A direct client may
+-- make one ready in a follower, for after the flip.
 CREATE FUNCTION cleave.guard_publications() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    added record;
+    added   record;
+    follows boolean;
 BEGIN
     FOR added IN
         SELECT pubname, c.oid::regclass AS relation, c.relnamespace = 'cleave'::regnamespace AS own FROM pg_class c JOIN (
@@ -19,9 +21,14 @@ BEGIN
         IF added.own THEN
             RAISE feature_not_supported USING MESSAGE = format('publication %I would publish cleave''s own tables, and stop its subscribers', added.pubname),
                 HINT = 'Use FOR TABLES IN SCHEMA with your own schemas, or a list of tables.';
-        ELSIF EXISTS (SELECT FROM cleave.placements p LEFT JOIN cleave.authority a USING (group_id)
-            WHERE relation = added.relation AND NOT cleave.owns(group_id) AND coalesce(a.peer, '') = '')
-        THEN
+        END IF;
+        SELECT coalesce(a.peer, '') <> '' INTO follows FROM cleave.placements p LEFT JOIN cleave.authority a USING (group_id)
+        WHERE relation = added.relation AND NOT cleave.owns(group_id);
+        CONTINUE WHEN NOT FOUND;
+        IF follows AND NOT cleave.serves_router() THEN
+            RAISE WARNING 'store "%" only follows table %, and publishes merged changes of it until it is the owner', (SELECT store FROM cleave.meta), added.relation
+            USING HINT = 'Make the slot or subscription after the flip.';
+        ELSE
             RAISE feature_not_supported USING
                 MESSAGE = format('store "%s" does not own table %s, so it cannot publish it', (SELECT store FROM cleave.meta), added.relation),
                 HINT = 'Connect to the store that owns it with cleave psql STORE, publish it there, and subscribe there.';
