@@ -71,6 +71,9 @@ type Request struct {
 // there in its place. After an error, other than Cut's own, the transactions must roll back at least to a savepoint.
 func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error) {
 	if len(r.Query.Params) < r.Statement.Params {
+		if r.Statement.Kind == analyze.Explain { // as with GENERIC_PLAN
+			return 0, q, refusal("Give the values.", "the plan of a statement that spans stores depends on the values of its parameters")
+		}
 		return 0, q, sqlstate.Errorf(sqlstate.UndefinedParameter, "there is no parameter $%d", len(r.Query.Params)+1)
 	}
 	r.Query.SQL = r.Statement.SQL

@@ -3,6 +3,7 @@ package wire
 import (
 	"bytes"
 	"encoding/binary"
+	"unicode/utf8"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -231,4 +232,17 @@ func (f *Fields) Values(into [][]byte) [][]byte {
 		into = append(into, value)
 	}
 	return into
+}
+
+// Name reads that of a statement or a portal.
+func (f *Fields) Name() []byte { return CutName(f.CString()) }
+
+// CutName returns as much of a name as PostgreSQL keeps.
+func CutName(name []byte) []byte {
+	const longest = 63
+	end := min(len(name), longest)
+	for end < len(name) && end > longest-utf8.UTFMax+1 && !utf8.RuneStart(name[end]) {
+		end--
+	}
+	return name[:end]
 }

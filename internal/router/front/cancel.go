@@ -22,13 +22,15 @@ import (
 const (
 	sessionBits = 19
 
+	shortKey, longKey = 4, 32 // bytes, by the version of the protocol; both are even
+
 	forwardLimit = 5 * time.Second
 	forwarder    = "cleave signal" // the application_name of a session that passes a signal on
 )
 
 // register gives the session a process id and a key.
 func (s *session) register() {
-	_, _ = rand.Read(s.cancelKey[:])
+	_, _ = rand.Read(s.cancelKey)
 	for taken := true; taken; {
 		s.PID = state.SessionPID | uint32(s.index)<<sessionBits | s.lastPID.Add(1)%(1<<sessionBits)
 		_, taken = s.sessions.LoadOrStore(s.PID, s)
@@ -52,8 +54,8 @@ func (r *server) session(pid uint32) *session {
 
 // cancelSession serves a cancel request. One that has been passed on has a byte after its key, and goes no further.
 func (r *server) cancelSession(pid uint32, key []byte) {
-	const size = len(session{}.cancelKey)
-	if s := r.session(pid); s != nil && len(key) >= size && subtle.ConstantTimeCompare(s.cancelKey[:], key[:size]) == 1 {
+	size := len(key) &^ 1
+	if s := r.session(pid); s != nil && subtle.ConstantTimeCompare(s.cancelKey, key[:size]) == 1 {
 		s.Tx.Interrupt(state.ErrCanceled)
 	} else if addr, other := r.routerOf(pid); other && len(key) == size {
 		ctx, cancel := context.WithTimeout(r.router.Life, forwardLimit)

@@ -57,7 +57,7 @@ type portal struct {
 }
 
 func readParse(f *wire.Fields) *statement {
-	return &statement{name: string(f.CString()), text: string(f.CString()), oids: f.OIDs()}
+	return &statement{name: string(f.Name()), text: string(f.CString()), oids: f.OIDs()}
 }
 
 func (s *session) parse(f *wire.Fields) error {
@@ -154,7 +154,7 @@ func (s *session) statement(name []byte) (*statement, error) {
 
 func (s *session) bind(f *wire.Fields) error {
 	p := &s.unnamed
-	if name := string(f.CString()); name != "" {
+	if name := string(f.Name()); name != "" {
 		if _, declared := s.Cursors[name]; declared {
 			if err := s.surveyCursors(); err != nil {
 				return err
@@ -220,7 +220,7 @@ func (s *session) bindInStore(p *portal) error {
 func (p *portal) readArguments(f *wire.Fields) (name []byte) {
 	p.message = append(p.message[:0], f.Rest...)
 	f.Rest = p.message
-	name = f.CString()
+	name = f.Name()
 	q := &p.query
 	q.ParamFormats, q.Params, q.ResultFormats = f.Formats(q.ParamFormats[:0]), f.Values(q.Params[:0]), f.Formats(q.ResultFormats[:0])
 	return name
@@ -244,7 +244,7 @@ func (s *session) portal(name []byte) *portal {
 }
 
 func (s *session) describe(f *wire.Fields) error {
-	object, name := f.Uint(1), f.CString()
+	object, name := f.Uint(1), f.Name()
 	if err := f.Err(); err != nil {
 		return err
 	}
@@ -278,7 +278,7 @@ func (s *session) describe(f *wire.Fields) error {
 }
 
 func (s *session) execute(f *wire.Fields) error {
-	name, maxRows := f.CString(), f.Uint(4)
+	name, maxRows := f.Name(), f.Uint(4)
 	if err := f.Err(); err != nil {
 		return err
 	}
@@ -389,7 +389,7 @@ func (p *portal) storeName() string {
 }
 
 func (s *session) closeObject(f *wire.Fields) error {
-	object, name := f.Uint(1), f.CString()
+	object, name := f.Uint(1), f.Name()
 	if err := f.Err(); err != nil {
 		return err
 	}

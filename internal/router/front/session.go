@@ -38,7 +38,7 @@ type session struct {
 	in        *wire.Reader
 	mail      mailbox
 	lookout   lookout
-	cancelKey [4]byte
+	cancelKey []byte
 
 	statements map[string]*statement
 	portals    map[string]*portal

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"maps"
 	"net"
-	"regexp"
 	"runtime/debug"
 	"slices"
 	"strings"
@@ -23,8 +22,6 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/order"
-	"cleave/internal/router/settings"
-	"cleave/internal/router/state"
 )
 
 const (
@@ -34,6 +31,8 @@ const (
 	cancelRequest = 80877102
 	sslRequest    = 80877103
 	gssRequest    = 80877104
+
+	newestMinor = 2 // of the protocol; 3.2 has only a longer cancel key
 )
 
 func (r *server) serveClient(conn net.Conn) {
@@ -68,7 +67,7 @@ func (s *session) logIn(leave *func()) error {
 	if err != nil {
 		return err
 	}
-	user, database := params["user"], params["database"]
+	user, database := string(wire.CutName([]byte(params["user"]))), string(wire.CutName([]byte(params["database"])))
 	if database == "" {
 		database = user
 	}
@@ -118,11 +117,14 @@ func (s *session) logIn(leave *func()) error {
 	if s.draining.Load() {
 		return errShutdown
 	}
-	s.Out.Encode(&pgproto3.BackendKeyData{ProcessID: s.PID, SecretKey: s.cancelKey[:]})
+	s.Out.Encode(&pgproto3.BackendKeyData{ProcessID: s.PID, SecretKey: s.cancelKey})
 	return s.ready()
 }
 
 func (s *session) readStartup() (map[string]string, error) {
+	if err := s.acceptDirectTLS(); err != nil {
+		return nil, err
+	}
 	for {
 		body, err := s.in.NextUntyped()
 		if err != nil {
@@ -155,8 +157,7 @@ func (s *session) answerEncryption(wantsTLS bool) error {
 	}
 	s.Out.Append('S')
 	err := s.Out.Flush()
-	s.client = tls.Server(s.client, s.tls)
-	s.in, s.Out.To = wire.NewReader(s.client, startupLimit), s.lookout.writer(s.client)
+	s.encrypt(s.client)
 	return err
 }
 
@@ -170,43 +171,13 @@ func (s *session) startupParameters(f *wire.Fields, minor uint32) (map[string]st
 			params[strings.ToLower(name)] = value
 		}
 	}
-	if minor > 0 || len(unknown) > 0 {
-		s.Out.Encode(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: unknown})
+	if s.cancelKey = make([]byte, shortKey); minor >= newestMinor {
+		s.cancelKey = make([]byte, longKey)
+	}
+	if minor > newestMinor || len(unknown) > 0 {
+		s.Out.Encode(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30 + min(minor, newestMinor), UnrecognizedOptions: unknown})
 	}
 	return params, f.Err()
-}
-
-var (
-	optionWord = regexp.MustCompile(`(?s)(?:\\.|[^\\\s])+`)
-	escaped    = regexp.MustCompile(`(?s)\\(.)`)
-)
-
-// startupSettings returns the settings in a start-up message, those in its "options" included.
-func startupSettings(params map[string]string) (map[string]string, error) {
-	given := map[string]string{}
-	for _, word := range optionWord.FindAllString(params["options"], -1) {
-		if word == "-c" {
-			continue
-		}
-		name, value, ok := strings.Cut(strings.TrimPrefix(strings.TrimPrefix(word, "-c"), "--"), "=")
-		if !ok {
-			return nil, sqlstate.Errorf(sqlstate.SyntaxError, "invalid command-line argument for server process: %s", word)
-		}
-		given[strings.ToLower(strings.ReplaceAll(name, "-", "_"))] = escaped.ReplaceAllString(value, "$1")
-	}
-	maps.Copy(given, params)
-	for _, name := range []string{"user", "database", "options"} {
-		delete(given, name)
-	}
-	for name := range given {
-		if name == "replication" {
-			return nil, sqlstate.Errorf(sqlstate.Unsupported, "a router takes no replication connections; connect to a store")
-		}
-		if settings.IsPrivateSetting(name) {
-			return nil, state.ErrPrivate
-		}
-	}
-	return given, nil
 }
 
 func (s *session) authenticate(user string) (account, error) {

@@ -170,6 +170,8 @@ func (s *Statement) inOneStore() (Strategy, Reason) {
 		return Simple, "only the simple protocol returns a rule's rows"
 	case s.Simple && s.State.ListsCursors && s.Kind == analyze.Select && !s.Rewritten:
 		return Simple, "in the extended protocol it would list its own portal"
+	case s.Simple && s.Params > 0 && s.Kind != analyze.DDL && !s.Rewritten:
+		return Simple, "in the extended protocol it would need values for its parameters"
 	}
 	switch {
 	case !s.Alone || s.Home.Begun:
