@@ -30,6 +30,10 @@ func (l *leg) serveFlips(ctx context.Context) error {
 		case record.State != store.Owner:
 			return errTurned
 		case job.Flip.To == l.owner.Name:
+			select {
+			case <-l.guarded:
+			case <-time.After(guardPatience):
+			}
 			err = l.answer(ctx, job, record.Epoch, "")
 		case job.Flip.Withdraw:
 			err = l.answer(ctx, job, record.Epoch, "the flip was withdrawn")
@@ -43,6 +47,23 @@ func (l *leg) serveFlips(ctx context.Context) error {
 			return err
 		}
 	}
+}
+
+// guardPatience is how long the answer to a flip waits for guardDirectReads, which DDL may hold up.
+const guardPatience = 3 * time.Second
+
+func (l *leg) guardDirectReads(ctx context.Context) error {
+	defer close(l.guarded)
+	for _, s := range []*store.Store{l.follower, l.owner} {
+		db, err := s.Pool(ctx)
+		if err == nil {
+			err = fence.GuardDirectReads(ctx, db, l.id)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (l *leg) answer(ctx context.Context, job Job, epoch int64, refusal string) error {

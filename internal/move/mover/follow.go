@@ -27,6 +27,7 @@ type leg struct {
 	verifying       replicate.Streak // guarded by mu
 	proving         replicate.Streak // for the flip under way
 	longProofs      int              // likewise
+	guarded         chan struct{}    // closed once the follower refuses every read by a direct client
 }
 
 // follow runs one leg: it copies, relays, verifies when asked, and returns after a flip.
@@ -42,6 +43,7 @@ func (w *worker) follow(ctx context.Context, job Job, from, to *store.Store) err
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return l.relay(ctx) })
 	tasks.Go(func() error { return l.serveVerifications(ctx) })
+	tasks.Go(func() error { return l.guardDirectReads(ctx) })
 	tasks.Go(func() error { return l.serveFlips(ctx) })
 	tasks.Go(func() error { return l.reportFaults(ctx, job) })
 	tasks.Go(func() error {
@@ -71,7 +73,7 @@ func (w *worker) beginLeg(ctx context.Context, id int, a, b *store.Store) (*leg,
 			return nil, err
 		}
 		if record.State == store.Owner {
-			l.worker, l.id = w, id
+			l.worker, l.id, l.guarded = w, id, make(chan struct{})
 			return l, l.follower.Announce(ctx)
 		}
 	}

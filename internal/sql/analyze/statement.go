@@ -32,6 +32,7 @@ func (a *analysis) top(tree *pg.Node) {
 	}
 	p.SequenceList = p.SequenceList || a.listsSequences && mayRead(tree, "last_value")
 	p.State.Facts = p.State.Facts || a.readsClass && slices.ContainsFunc(ClassStatistics, func(name string) bool { return mayRead(tree, name) })
+	p.State.Facts = p.State.Facts || a.readsClass && p.Kind != DDL && mayRead(tree, "relam")
 	a.stateInStatement(tree)
 	plain := p.Kind == CopyIn || p.Kind == Insert && isPlainInsert(tree.GetInsertStmt())
 	p.Blind = plain && len(p.Reads)+len(p.Locks) == 0 &&

@@ -36,11 +36,7 @@ func (w *rewriter) relation(n *pg.Node) {
 func (w *rewriter) query(relation string) string {
 	switch {
 	case relation == "pg_class":
-		facts := append([]string{"relispopulated"}, analyze.ClassStatistics...)
-		if !w.mentions[""] && !slices.ContainsFunc(facts, func(name string) bool { return w.mentions[name] }) {
-			return ""
-		}
-		return w.amended(relation, "oid", func(name string) bool { return slices.Contains(facts, name) })
+		return w.classes()
 	case relation == "pg_matviews":
 		return w.materializedViews()
 	case relation == "pg_settings":
@@ -61,11 +57,35 @@ func (w *rewriter) query(relation string) string {
 	return ""
 }
 
+// classes gives pg_class.
+func (w *rewriter) classes() (sql string) {
+	facts := append([]string{"relispopulated"}, analyze.ClassStatistics...)
+	if w.mentions[""] || slices.ContainsFunc(facts, func(name string) bool { return w.mentions[name] }) {
+		sql = w.amended("pg_class", "oid", func(name string) bool { return slices.Contains(facts, name) })
+	}
+	if sql != "" || !w.mentions[""] && !w.mentions["relam"] || len(w.catalog.Groups) == 0 {
+		return sql
+	}
+	var results []string
+	for _, c := range w.columns("pg_class") {
+		results = append(results, c.shown())
+	}
+	return `SELECT ` + strings.Join(results, ", ") + ` FROM pg_catalog.pg_class r`
+}
+
+// shown selects a column of r. A placeholder's access method is cleave's, and stands for the heap.
+func (c column) shown() string {
+	if c.Name == "relam" {
+		return `CASE r.relam WHEN 9993 THEN 2 ELSE r.relam END AS relam`
+	}
+	return "r." + c.Name
+}
+
 // amended returns a relation's rows, with some columns as the owner has them of the relation that key names.
 func (w *rewriter) amended(relation, key string, isFact func(column string) bool) string {
 	var pairs, results []string
 	for _, c := range w.columns(relation) {
-		result := "r." + c.Name
+		result := c.shown()
 		if isFact(c.Name) {
 			pairs = append(pairs, fmt.Sprintf("'%s', %[1]s", c.Name))
 			result = fmt.Sprintf("CASE WHEN facts IS NULL THEN r.%s ELSE (facts ->> '%[1]s')::%s END AS %[1]s", c.Name, c.Type)

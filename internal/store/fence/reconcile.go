@@ -2,6 +2,7 @@ package fence
 
 import (
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -16,21 +17,37 @@ func Reconcile(ctx context.Context, db *pgxpool.Pool) error {
 	return AwaitWriters(ctx, db, "guard the tables", changed)
 }
 
-// Guard is Reconcile without that wait. It returns the tables that it has changed.
+// Guard is Reconcile without that wait. It returns the tables whose triggers or seals it has changed.
 func Guard(ctx context.Context, db *pgxpool.Pool) (tables []uint32, err error) {
+	var relations []uint32
 	err = Gently(ctx, db, "look at the guards", func(tx pgx.Tx) error {
 		if _, err := tx.Exec(ctx, `SELECT cleave.refresh_members(), cleave.exhaust_sequences(), cleave.guard_setval(), cleave.seal_dumps(), cleave.provide_readers()`); err != nil {
 			return err
 		}
-		return tx.QueryRow(ctx, `SELECT array_agg(relation::oid) FROM cleave.repairs()`).Scan(&tables)
+		return tx.QueryRow(ctx, `SELECT ARRAY(SELECT relation::oid FROM cleave.repairs()), ARRAY(SELECT relation::oid FROM cleave.misguarded(cleave.ddl_scope()))`).
+			Scan(&tables, &relations)
 	})
 	if err != nil {
 		return nil, err
 	}
-	return tables, Each(ctx, db, "guard the tables", tables, func(tx pgx.Tx, table uint32) error {
-		_, err := tx.Exec(ctx, `SELECT cleave.repair(oid) FROM pg_class WHERE oid = $1`, table)
+	return tables, repair(ctx, db, slices.Compact(slices.Sorted(slices.Values(slices.Concat(tables, relations)))))
+}
+
+func repair(ctx context.Context, db *pgxpool.Pool, relations []uint32) error {
+	return Each(ctx, db, "guard the tables", relations, func(tx pgx.Tx, relation uint32) error {
+		_, err := tx.Exec(ctx, `SELECT cleave.repair(oid) FROM pg_class WHERE oid = $1`, relation)
 		return err
 	})
+}
+
+// GuardDirectReads follows a flip, in both of its stores. It closes the old copy to COPY TO and to reads of its sequences, and takes those guards off the new.
+func GuardDirectReads(ctx context.Context, db *pgxpool.Pool, group int) error {
+	var relations []uint32
+	if err := db.QueryRow(ctx, `SELECT array_agg(relation::oid) FROM cleave.misguarded(ARRAY(
+		SELECT relation::oid FROM cleave.placements WHERE group_id = $1))`, group).Scan(&relations); err != nil {
+		return err
+	}
+	return repair(ctx, db, relations)
 }
 
 // DropSpentArrivals takes from the tables what has kept out the snapshots from before their move, once those have ended.

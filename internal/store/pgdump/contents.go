@@ -27,6 +27,7 @@ type mend struct {
 	Own      bool   // it is cleave's, and is left out
 	Siblings string // those that have the same are restored in the order in which PostgreSQL checks them
 	Path     string // the search_path that it needs
+	Method   bool   // its access method is named; the other tables' is the heap, or stands for that in a placeholder
 
 	// An heir whose columns pg_dump would put in another order has, for a moment, a first parent with the true one.
 	Heir, Parents    string
@@ -45,10 +46,14 @@ const foreignKeys = "foreign keys"
 //
 // Shape: INHERITS puts a parent's columns first, also those that the parent got after the heir had some of its own.
 const mendsSQL = `
-	SELECT class, oid, bool_or(own), max(siblings), max(path), oid::regclass::text, max(parents), max(shape), max(make_shape) FROM (
+	WITH methods AS (SELECT oid FROM pg_class WHERE relkind IN ('r', 'm') AND relam NOT IN (2, 9993) OR relkind = 'p' AND relam <> 0)
+	SELECT class, oid, bool_or(own), max(siblings), max(path), oid::regclass::text, max(parents), max(shape), max(make_shape),
+		class = 'pg_class'::regclass AND oid IN (TABLE methods) FROM (
 		SELECT t.tableoid, t.oid, true, '', '', '', '', '' FROM pg_trigger t JOIN pg_proc f ON f.oid = tgfoid WHERE pronamespace = 'cleave'::regnamespace
 		UNION ALL
 		SELECT t.tableoid, t.oid, true, '', '', '', '', '' FROM pg_event_trigger t JOIN pg_proc f ON f.oid = evtfoid WHERE pronamespace = 'cleave'::regnamespace
+		UNION ALL
+		SELECT 'pg_class'::regclass, oid, false, '', '', '', '', '' FROM methods
 		UNION ALL
 		SELECT 'pg_class'::regclass, indexrelid, false, indrelid::text, '', '', '', '' FROM pg_index
 		UNION ALL
@@ -90,7 +95,7 @@ func readMends(ctx context.Context, conn *pgx.Conn) (map[object]mend, error) {
 	var o object
 	var m mend
 	rows, _ := conn.Query(ctx, mendsSQL)
-	_, err := pgx.ForEachRow(rows, []any{&o.Class, &o.OID, &m.Own, &m.Siblings, &m.Path, &m.Heir, &m.Parents, &m.Shape, &m.MakeShape},
+	_, err := pgx.ForEachRow(rows, []any{&o.Class, &o.OID, &m.Own, &m.Siblings, &m.Path, &m.Heir, &m.Parents, &m.Shape, &m.MakeShape, &m.Method},
 		func() error { mends[o] = m; return nil })
 	return mends, err
 }

@@ -93,7 +93,7 @@ func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Prim
 func (a *Archive) Script(ctx context.Context, w io.Writer, options ...string) error {
 	for rest := a.entries; len(rest) > 0; {
 		m, n := rest[0].mend, 1
-		for n < len(rest) && m.Shape == "" && rest[n].mend.Shape == "" && rest[n].mend.Path == m.Path {
+		for n < len(rest) && m.Shape == "" && rest[n].mend.Shape == "" && rest[n].mend.Path == m.Path && rest[n].mend.Method == m.Method {
 			n++
 		}
 		if err := a.write(ctx, w, rest[:n], options); err != nil {
@@ -119,6 +119,9 @@ func (a *Archive) write(ctx context.Context, w io.Writer, entries []entry, optio
 	if m.Shape != "" {
 		script.to = &heir
 	}
+	if !m.Method {
+		options = append(slices.Clip(options), "--no-table-access-method")
+	}
 	err := run(a.command(ctx, script, "pg_restore", slices.Concat(options, []string{"--use-list", a.path("list"), "--file=-", a.path("archive")})...))
 	if err == nil && !script.passed {
 		err = fmt.Errorf("%w: this pg_restore's scripts begin in an unknown way", ErrSetup)
@@ -137,7 +140,7 @@ func setPath(path string) string {
 	return fmt.Sprintf("\nSELECT pg_catalog.set_config('search_path', %s, false);\n", literal.Text(path))
 }
 
-// preamble passes on a script of pg_restore's, with another search_path. It also drops a setting that servers before 17 lack,
+// preamble passes on a script of pg_restore's, with another search_path and the heap as the default. It also drops a setting that servers before 17 lack,
 // and one that would let a paused mover keep its transaction open.
 type preamble struct {
 	to     io.Writer
@@ -155,7 +158,7 @@ func (p *preamble) Write(text []byte) (_ int, err error) {
 	p.held += string(text)
 	if settings, rest, found := strings.Cut(p.held, setPath("")); found {
 		p.passed = true
-		_, err = io.WriteString(p.to, timeouts.Replace(settings)+setPath(p.path)+rest)
+		_, err = io.WriteString(p.to, timeouts.Replace(settings)+"\nSET default_table_access_method = heap;"+setPath(p.path)+rest)
 	}
 	return len(text), err
 }

@@ -11,7 +11,7 @@ import (
 // greet opens a new connection's session, and makes the statement that satisfies cleave.is_router there. The token is
 // not sent, since the user's default settings could have the server log it.
 func (ps *Pools) greet(ctx context.Context, c *Conn) error {
-	results, err := c.Exec(ctx, ps.greeting, wire.Query{SQL: `SELECT cleave.connection_name()`, Once: true}, defaultsQuery)
+	results, err := c.Exec(ctx, ps.greeting, wire.Query{SQL: `SELECT cleave.connection_name()`, Once: true}, defaultsQuery, markPooled)
 	if err != nil {
 		return err
 	}
@@ -20,6 +20,9 @@ func (ps *Pools) greet(ctx context.Context, c *Conn) error {
 	c.Defaults = readDefaults(results[2])
 	return nil
 }
+
+// markPooled lets the connection open placeholders, as it must to describe a statement. No RESET takes a custom setting away.
+var markPooled = wire.Query{SQL: `SET cleave.pooled = on`, Once: true}
 
 // QueueProof tells the store that the connection is a router's. It must follow any RESET ALL.
 func (c *Conn) QueueProof() { c.QueueSilent(&c.proof) }

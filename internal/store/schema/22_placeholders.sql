@@ -172,10 +172,16 @@ BEGIN
     SELECT * FROM needed n WHERE n.statements <> '' ORDER BY n.relation;
 END $$;
 
+CREATE FUNCTION cleave.in_disrepair(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS SETOF regclass LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY SELECT relation FROM cleave.repairs(scope) UNION SELECT relation FROM cleave.misguarded(scope) ORDER BY 1;
+END $$;
+
 CREATE FUNCTION cleave.repair(tbl regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.lock_definition(tbl), cleave.require_no_temporary_heir(ARRAY[tbl]);
+    PERFORM cleave.lock_definition(tbl), cleave.require_no_temporary_heir(ARRAY[tbl]) FROM pg_class WHERE oid = tbl AND relkind <> 'S';
     EXECUTE coalesce((SELECT statements FROM cleave.repairs(ARRAY[tbl::oid])), '');
+    PERFORM cleave.guard_direct_reads(tbl);
 END $$;
 
 -- From version 17 a superuser can switch event triggers off, and with them all that keeps the stores and a move in step with DDL.
@@ -203,11 +209,11 @@ BEGIN
     PERFORM cleave.require_event_triggers() WHERE cleave.is_broadcast();
     scope := cleave.ddl_scope();
     PERFORM cleave.silence_event_triggers(), cleave.refresh_members(scope);
-    PERFORM cleave.repair(relation) FROM cleave.repairs(scope);
+    PERFORM cleave.repair(relation) FROM cleave.in_disrepair(scope) relation;
     PERFORM cleave.require_no_cycle(scope), cleave.require_own_sequences(scope), cleave.require_own_parents(scope);
     PERFORM cleave.exhaust_sequences(scope), cleave.seal_materialized_views(scope);
     PERFORM cleave.watch_reference_table(), cleave.seal_extension_tables(), cleave.share_time(scope);
     PERFORM cleave.provide_readers();
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.may_be_unseen, cleave.has_spent_arrivals, cleave.repairs, cleave.repair FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.may_be_unseen, cleave.has_spent_arrivals, cleave.repairs, cleave.in_disrepair, cleave.repair FROM PUBLIC;

@@ -53,6 +53,8 @@ BEGIN
     CREATE EVENT TRIGGER cleave_range_end ON ddl_command_end WHEN TAG IN ('ALTER SEQUENCE', 'ALTER TABLE') EXECUTE FUNCTION cleave.around_range_change();
     ALTER EVENT TRIGGER cleave_range ENABLE ALWAYS;
     ALTER EVENT TRIGGER cleave_range_end ENABLE ALWAYS;
+    CREATE EVENT TRIGGER cleave_detach ON ddl_command_start WHEN TAG IN ('ALTER TABLE') EXECUTE FUNCTION cleave.open_before_detach();
+    ALTER EVENT TRIGGER cleave_detach ENABLE ALWAYS;
     UPDATE cleave.catalog SET version = version + 1 WHERE polled IS NOT NULL; -- for DDL since the last poll
 END $$;
 

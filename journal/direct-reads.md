@@ -1,0 +1,33 @@
+# Refusing a direct COPY TO of a placeholder
+
+**Problem.** An export job that stayed on the old store got an empty file and exit status 0. `COPY table TO` plans nothing and fires no trigger.
+From `DoCopy` and `BeginCopyTo`, it consults privileges, row security, the relation's kind and its file, and for an empty table calls one function that a
+catalog names: the handler of its access method, when the backend first opens it.
+
+| Option | Result |
+| --- | --- |
+| Row security, or no privilege | Binds no superuser, and every client sees it in the first store's catalog. `experiments/fence/copy_of_placeholder.py` |
+| Another kind of relation, or no file | Refuses everyone, and then DDL through a router fails. |
+| Refuse the direct logins of roles that may read a moved table | Ends direct use of the tables that stayed, which the manual allows. |
+| A handler that refuses only a `COPY` | Misses every connection that has opened the table before, even by a query that was refused. |
+| A handler that refuses every direct open | No hole, and it was the plan. But the manual has operators run DDL on placeholders, and the tests showed `REINDEX`, sizes and `pg_get_expr` there. `information_schema.columns` and a plain `VACUUM` open every table, in every store. |
+| **A handler that refuses all but DDL, upkeep and questions about the catalog** | Chosen. It leaves [one hole](bugs/direct-copy-after-a-look-at-the-placeholder-is-empty.md). |
+
+**Closing that hole** needs the backend to forget the table after an allowed open. An invalidation that arrives while the entry is built only makes PostgreSQL
+build it again. One that is left pending needs a write to the catalog, which a standby, a read-only transaction and `VACUUM` cannot make. This was reasoned, not built.
+
+**The handler is volatile SQL.** It runs wherever a table is opened. Logical decoding has no snapshot there, so a stable SQL function crashed the WAL sender, and PL/pgSQL raises an error.
+But a volatile one advances the command counter, in the middle of whatever command opens the table. To see what that breaks, PostgreSQL's regression tests ran with
+every table on such a method, beside a run with a plain alias of the heap:
+
+| Run | 15.18, 217 tests | 18.6, 231 tests |
+| --- | --- | --- |
+| As they are | `foreign_key` differs | `foreign_key` differs: `DETACH PARTITION` gets `could not find tuple for parent` |
+| With the relation cache emptied before each DDL command, and the keys' tables opened before a `DETACH` | No difference | No difference |
+
+Three more tests print the handler's name, and about 22 fail in both runs, which lacked the suite's C library. Hence `cleave.open_before_detach`.
+
+**Only a store that does not own a table gives it the method,** so no live table runs the handler, and `pgstattuple` and `amcheck`, which insist on the heap, go on working.
+Changing it takes a lock for each table, which does not belong in a stall. So the handler admits everyone to a group that is open, and the mover puts both stores right after the flip.
+
+**Wrong guess.** The handler first knew a router's connection by `cleave.catalog`. A connection that only describes a statement has not set that yet, so a fresh one was refused.
