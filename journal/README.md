@@ -20,6 +20,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [overtaken-statements](overtaken-statements.md) | How does a router learn that a migration has overtaken a statement? |
 | [shells](shells.md) | How does a read of a placeholder fail, when PostgreSQL has no trigger on `SELECT`? |
 | [direct-reads](direct-reads.md) | How is a direct `COPY TO` of a placeholder refused, when it plans nothing? |
+| [xmin](xmin.md) | Which uses of `xmin` can be right, when batches share one and stores count their own? |
 | [owners-code](owners-code.md) | How does the mover run a table's code without lending it a superuser's rights? |
 | [proofs](proofs.md) | How does a flip know that its copy is whole, after DDL or a reload? |
 | [mends](mends.md) | What does `pg_dump` not carry, and how do seeding and backups make up for it? |

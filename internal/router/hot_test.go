@@ -320,7 +320,9 @@ func TestOrdersStayInBatchesBehindASchemaChange(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, buying.Wait())
 	require.Equal(t, 100-buyers, h.count(`SELECT available FROM stock WHERE id = 1`))
-	require.Less(t, h.count(`SELECT count(DISTINCT xmin::text) FROM reservations WHERE product = 1`), buyers)
+	var commits int
+	require.NoError(t, locker.QueryRow(t.Context(), `SELECT count(DISTINCT xmin::text) FROM reservations WHERE product = 1`).Scan(&commits))
+	require.Less(t, commits, buyers)
 }
 
 // awaitWaiter waits until an order has been in the queue for a while, with nobody else there.

@@ -23,6 +23,7 @@ type Cluster struct {
 	Control      []Control     `yaml:"control"`
 	Pool         Pool          `yaml:"pool,omitempty"`
 	HotRows      HotRows       `yaml:"hot_rows,omitempty"`
+	RowVersions  []string      `yaml:"row_versions,omitempty"` // patterns for the tables whose xmin is only a row's version
 }
 
 // Store is a managed group of nodes, or an external database with its own failover.

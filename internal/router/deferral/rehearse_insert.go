@@ -25,7 +25,7 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 	if d.sequences.StoreMayAsk(r.Sequences) {
 		return answer{obstacle: "stored code may ask for its id with currval or lastval"}, nil
 	}
-	sc, obstacle := d.scriptOfWrite(d.use.template, at)
+	sc, obstacle := d.scriptForBatch(r, at)
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}

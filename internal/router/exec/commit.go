@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -32,7 +33,7 @@ func (x *Executor) CommitWrites() error {
 	if err := x.runLateWork(); err != nil {
 		return err
 	}
-	if err := x.awaitRenamed(); err != nil {
+	if err := cmp.Or(x.awaitRenamed(), x.claimIdentified()); err != nil {
 		return err
 	}
 	if err := x.Deferral.ReportLocks(); err != nil {

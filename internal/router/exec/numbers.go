@@ -1,14 +1,8 @@
 package exec
 
 import (
-	"encoding/binary"
-	"fmt"
-	"math"
-	"regexp"
 	"slices"
-	"strconv"
 
-	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/cross/oidmap"
@@ -103,46 +97,6 @@ func (x *Executor) keepToFirstStore(r *state.Request, homes []*store.Store) erro
 		}
 	}
 	return nil
-}
-
-// KeepIDFromXmin refuses a statement that names xmin outside the first store, and has the id that its transaction has selected.
-func (x *Executor) KeepIDFromXmin(r *state.Request) error {
-	known := x.selectedID
-	if x.selectedID = known || r.Kind == analyze.Select && r.State.UsesOwnID(); !known || !r.State.RowVersion || !state.RunsQuery(r) || r.Kind == analyze.DDL {
-		return nil
-	}
-	homes, err := x.Route(r.Plan, nil)
-	first := x.Stores.First()
-	if err != nil || !slices.ContainsFunc(homes, func(at *store.Store) bool { return at != first }) {
-		return err
-	}
-	results, err := x.Tx.Exec(x.Tx.Participant(first), wire.Query{SQL: `SELECT pg_catalog.pg_current_xact_id_if_assigned()`})
-	if err != nil {
-		return err
-	}
-	if id, _ := strconv.ParseUint(string(results[0].Rows[0][0]), 10, 64); id == 0 || !hasID(&r.Query, id) {
-		return nil
-	}
-	e := sqlstate.Errorf(sqlstate.Unsupported, "the transaction's id is the first store's, and would not match the xmin of its rows in another")
-	e.Hint = "Keep the id in a column, and compare with that."
-	return e
-}
-
-var wholeNumber = regexp.MustCompile(`\b\d+\b`)
-
-// hasID says whether a query's text or parameters have a transaction's id, in its long or its short form.
-func hasID(q *wire.Query, id uint64) bool {
-	numbers := wholeNumber.FindAllString(q.SQL, -1)
-	for i, value := range q.Params {
-		switch {
-		case q.ParamFormat(i) == pgtype.BinaryFormatCode && len(value) == 2:
-			numbers = append(numbers, fmt.Sprint(binary.BigEndian.Uint16(value)))
-		case q.ParamFormat(i) == pgtype.BinaryFormatCode && (len(value) == 4 || len(value) == 8):
-			numbers = append(numbers, fmt.Sprint(binary.BigEndian.Uint32(value[len(value)-4:])))
-		}
-		numbers = append(numbers, wholeNumber.FindAllString(string(value), -1)...)
-	}
-	return slices.Contains(numbers, fmt.Sprint(id)) || slices.Contains(numbers, fmt.Sprint(id&math.MaxUint32))
 }
 
 // shareID gives a statement's stores the id that its transaction has in the first, which thereby takes part in the commit.

@@ -11,6 +11,7 @@ import (
 	"cleave/internal/router/failures"
 	"cleave/internal/router/notify"
 	"cleave/internal/router/txn"
+	"cleave/internal/router/versions"
 	"cleave/internal/router/view"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -29,6 +30,7 @@ type Shared struct {
 	Hub          *notify.Hub
 	Traffic      *traffic.Recorder
 	Failures     failures.Log
+	Versions     versions.Claims
 
 	pidUsers sync.Map // the users whose statements have looked rows up by pg_backend_pid
 	bodies   sync.Map // givenBody -> the primary on which it has run
@@ -44,7 +46,7 @@ func NewShared(life context.Context, c *config.Cluster, name string) (*Shared, e
 	xact.UpgradeStores(r.Stores)
 	r.Pools, r.Hub, r.OIDs = r.NewPools(), notify.NewHub(r.Stores), oidmap.New(r.Stores)
 	r.Transactions = txn.NewCluster(life, r.Tracker, r.Pools, r.OIDs, r.Token)
-	r.Traffic = traffic.NewRecorder()
+	r.Traffic, r.Versions.Declared = traffic.NewRecorder(), c.RowVersions
 	go r.Traffic.Run(life, r.Stores.First())
 	return r, nil
 }

@@ -49,6 +49,9 @@ func (p *Participant) NoteTable(table *catalog.Relation) {
 	}
 }
 
+// Written returns the tables that NoteTable has been given.
+func (p *Participant) Written() []*catalog.Relation { return p.written }
+
 // MayHaveDrawn is Drew, or else whether it has run code that no plan shows.
 func (p *Participant) MayHaveDrawn() bool { return p.Drew || p.obscure && p.Writer }
 

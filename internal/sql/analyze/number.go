@@ -133,6 +133,9 @@ func (a *analysis) numbersInExpression(s scope, m message) {
 	if namesWriter(m) {
 		a.xmin.read(s)
 	}
+	if l := &a.plan.State; fieldName(m) == "xmin" {
+		l.RowVersion, l.HidesXmin = l.RowVersion || s.own, l.HidesXmin || !s.own && !s.fired
+	}
 	a.xmin.compare(m)
 	if !s.own {
 		a.numbersInCode(m)
@@ -142,7 +145,7 @@ func (a *analysis) numbersInExpression(s scope, m message) {
 	switch n := m.(type) {
 	case *pg.ColumnRef:
 		_, name := SplitName(n.Fields)
-		l.TableOID, l.RowVersion = l.TableOID || name == "tableoid", l.RowVersion || name == "xmin"
+		l.TableOID = l.TableOID || name == "tableoid"
 	case *pg.TypeCast:
 		_, fromObject := IsObject(n.Arg)
 		_, to := SplitName(n.TypeName.Names)

@@ -64,6 +64,7 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	a.noteClock(d.Clock)
 	if d.Xmin {
 		a.xmin.read(s)
+		a.plan.State.HidesXmin = a.plan.State.HidesXmin || !s.fired && slices.ContainsFunc(d.Reads, func(r *catalog.Relation) bool { return !r.System })
 	}
 	defer func() {
 		a.plan.State.KeysByPID = a.plan.State.KeysByPID || a.plan.BackendPID && a.cache.pidUses().queries(d)

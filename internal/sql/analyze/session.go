@@ -59,11 +59,16 @@ type State struct {
 	MakesUnseen bool // a function may make a relation under EXPLAIN ANALYZE
 	QuotesRoles bool // its dynamic SQL speaks of changing a role
 
+	RowVersion bool                // its own text names the column xmin
+	HidesXmin  bool                // a view or a function does, other than for a trigger
+	Xmin       []*catalog.Relation // the tables whose xmin that may be
+	ListsXmin  bool                // and perhaps of several rows
+	ShowsID    bool                // it may tell its client the transaction's id
+
 	ReadsCatalog  bool   // its own text reads a system relation
 	TableOID      bool   // its own text names the column tableoid
 	OIDs          bool   // its own text may turn an object into its OID, or back
 	GivesOID      bool   // its own text gives a number to a function that looks it up in the catalog
-	RowVersion    bool   // its own text names the column xmin
 	RowPlace      bool   // it names the column ctid
 	FirstOnly     string // a number that it uses and that only the first store can give, such as a transaction id
 	FillsWithID   bool   // it is DDL that gives existing rows a transaction id
@@ -171,6 +176,7 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 		a.notePIDs("", []*pg.Node{tree})
 	}
 	a.numbersInFunctions()
+	a.noteXmin(tree)
 	a.stateInConversions()
 	a.stateAtCommit()
 }

@@ -25,9 +25,9 @@ func namesWriter(m message) bool {
 func fieldName(m message) (name string) {
 	switch n := m.(type) {
 	case *pg.ColumnRef:
-		_, name = SplitName(n.Fields)
+		_, name = SplitName(n.GetFields())
 	case *pg.A_Indirection:
-		_, name = SplitName(n.Indirection)
+		_, name = SplitName(n.GetIndirection())
 	}
 	return name
 }

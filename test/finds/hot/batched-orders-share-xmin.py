@@ -1,26 +1,47 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""The rows of different transactions have different values of xmin, also if they wait for one hot row and commit together."""
-from typing import Any
+"""The rows of different transactions never show one xmin to a client that lists them: a table that has been batched refuses that, and one
+that has been listed is not batched. A table under row_versions allows both."""
+from crowd import SELL, STOCK, Client, heat
+from rig import answer, cluster, connect, verdict
 
-from crowd import SELL, STOCK, Client, compare
+TABLES, ORDERS, REFUSED = ("orders", "listed", "declared"), 8, "ERROR 0A000"
+SCHEMA = STOCK + "".join(f"CREATE TABLE {table} (id int PRIMARY KEY);" for table in TABLES) + """CREATE VIEW stamped AS SELECT xmin AS stamp FROM orders;
+    CREATE FUNCTION writers() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(DISTINCT xmin::text) FROM orders); END'"""
+SHARED = "SELECT count(*) > count(DISTINCT xmin::text) FROM {}"
 
-SCHEMA = STOCK + "CREATE TABLE orders (id int)"
-ORDERS = 8
 
-
-def play(dsn: str) -> dict[str, Any]:
+def crowd(dsn: str, table: str) -> None:
+    """The orders wait behind a holder, and then commit together if they may."""
+    heat(dsn)
     holder, shoppers = Client(dsn), [Client(dsn) for _ in range(ORDERS)]
     for n, shopper in enumerate(shoppers):
-        for sql in ("BEGIN", SELL, f"INSERT INTO orders VALUES ({n})"):
+        for sql in ("BEGIN", SELL, f"INSERT INTO {table} VALUES ({n})"):
             shopper(sql, 0.2)
     holder("BEGIN")
     holder("SELECT FROM stock WHERE id = 1 FOR UPDATE")
     commits = [shopper("COMMIT", 0.05) for shopper in shoppers]
     holder("ROLLBACK").result()
-    for commit in commits:
-        commit.result()
-    return {"orders that share an xmin": holder("SELECT count(*) > count(DISTINCT xmin::text) FROM orders").result()}
+    assert [commit.result() for commit in commits] == ["COMMIT"] * ORDERS
 
 
-compare(SCHEMA, {"a crowd behind a holder": play})
+with cluster("shared", nodes=1) as c:
+    with (c.dir / "cluster.yaml").open("a") as file:
+        file.write("row_versions: [public.decl*]\n")
+    for name in ("router-1", "router-2"):
+        c("dev", "stop", name, "--dir", c.dir)
+        c.start(name)
+    seller, reader = c.routers()
+    connect(seller).execute(SCHEMA)
+    db, direct = connect(reader), connect(c.primary("shared")["dsn"])
+    db.execute("SELECT id, xmin FROM listed; SELECT id, xmin FROM declared")
+    for table in TABLES:
+        crowd(seller, table)
+    assert answer(direct, SHARED.format("orders")) == [(True,)], "nothing was batched"
+    wanted = {
+        SHARED.format("orders"): REFUSED, "SELECT xmin FROM orders": REFUSED, "SELECT (o).xmin FROM orders o WHERE id IN (1, 2)": REFUSED,
+        "TABLE stamped": REFUSED, "SELECT writers()": REFUSED, "SELECT a.id FROM orders a JOIN orders b ON a.xmin = b.xmin WHERE a.id = 1": REFUSED,
+        "SELECT count(l.xmin) FROM listed l JOIN orders USING (id)": [(ORDERS,)], "SELECT count(xmin) FROM orders WHERE id = 1": [(1,)],
+        SHARED.format("listed"): [(False,)], SHARED.format("declared"): [(True,)],
+    }
+    wrong = {sql: got for sql, right in wanted.items() if (got := answer(db, sql)) != right}
+    verdict(not wrong, f"wrong answers: {wrong}")

@@ -1,15 +1,28 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A client reads its transaction's id and its new row's xmin, and finds them equal. 0A000 would be right too. CONTROL=1 moves nothing."""
+"""A client cannot have both its transaction's id and the xmin of the rows that it wrote in a moved table, in whichever order it asks."""
 from pair import REFUSED, pair
-from rig import CONTROL, answer, verdict
+from rig import answer
 
-with pair("CREATE TABLE a_p (k int)", "" if CONTROL else "a_*", "") as p:
-    for attempt in range(2):  # the stores' ids could be equal once by chance
-        p.ours.execute("SELECT txid_current()")
-        p.ours.execute("BEGIN")
-        own, xmin = (answer(p.ours, sql) for sql in ("SELECT pg_current_xact_id()::xid", "INSERT INTO a_p VALUES (1) RETURNING xmin"))
+ID = "SELECT pg_current_xact_id()::xid"
+CASES = {  # each is refused at its last statement, and no sooner
+    "a_returned": ["BEGIN", ID, "INSERT INTO {} VALUES (1) RETURNING xmin"],
+    "a_read": ["BEGIN", ID, "INSERT INTO {} VALUES (1)", "SELECT xmin FROM {} WHERE k = 1"],
+    "a_viewed": ["BEGIN", ID, "INSERT INTO {} VALUES (1)", "TABLE stamped"],
+    "a_backwards": ["BEGIN", "INSERT INTO {} VALUES (1) RETURNING xmin", ID],
+    "a_later": ["BEGIN", ID, "INSERT INTO {} VALUES (1)", "COMMIT", "SELECT xmin FROM {} WHERE k = 1"],
+    "a_at_once": ["INSERT INTO {} VALUES (1) RETURNING txid_current()", "SELECT xmin FROM {}"],
+    "a_versioned": ["INSERT INTO {} VALUES (1) RETURNING xmin", "BEGIN", "INSERT INTO {} VALUES (2)", ID, "COMMIT"],
+}
+SCHEMA = "".join(f"CREATE TABLE {table} (k int PRIMARY KEY);" for table in [*CASES, "here"]) + "CREATE VIEW stamped AS SELECT xmin AS stamp FROM a_viewed"
+
+with pair(SCHEMA, s2="") as p:
+    for table, statements in CASES.items():
+        refused = [answer(p.ours, sql.format(table)) == REFUSED for sql in statements]
+        p.judge(table, [False] * (len(statements) - 1) + [True], refused)
         p.ours.execute("ROLLBACK")
-        if xmin not in (own, REFUSED):
-            verdict(False, f"the id is {own}, and xmin {xmin}")
-    verdict(True, "they are equal")
+    p.judge("a refused commit applies nothing", [(1,)], answer(p.ours, "TABLE a_versioned"))
+    p.ours.execute("BEGIN")
+    p.judge("in the first store they are equal", answer(p.ours, ID), answer(p.ours, "INSERT INTO here VALUES (1) RETURNING xmin"))
+    p.judge("beside another table's version", 1, len(answer(p.ours, "SELECT xmin FROM a_versioned")))
+    p.judge("and that commits", "COMMIT", answer(p.ours, "COMMIT"))
+    p.finish()

@@ -1,0 +1,22 @@
+package deferral
+
+import (
+	"cleave/internal/hot/shape"
+	"cleave/internal/router/state"
+	"cleave/internal/router/versions"
+	"cleave/internal/store"
+)
+
+// scriptForBatch is scriptOfWrite for a statement whose rows will share their xmin with those of other transactions.
+func (d *Deferral) scriptForBatch(r *state.Request, at *store.Store) (*script, shape.Obstacle) {
+	sc, obstacle := d.scriptOfWrite(d.use.template, at)
+	if obstacle != "" {
+		return nil, obstacle
+	}
+	for _, table := range r.Writes {
+		if granted, _ := d.Versions.Claim(d.Tx.Context(), at, table, versions.Batched); !granted {
+			return nil, "a client may have listed its table's xmin, which is not under row_versions"
+		}
+	}
+	return sc, ""
+}

@@ -1,0 +1,102 @@
+package exec
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/router/versions"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// shown is what a transaction's client has been told, of two things that would match on one PostgreSQL.
+type shown struct {
+	id   bool
+	xmin []*catalog.Relation // of these tables, outside the first store
+}
+
+// GuardXmin refuses a statement that could show how a table's xmin differs from one PostgreSQL's.
+func (x *Executor) GuardXmin(r *state.Request) error {
+	if !r.State.ShowsID && r.State.Xmin == nil || !state.RunsQuery(r) || r.Kind == analyze.DDL {
+		return nil
+	}
+	if x.shown.id = x.shown.id || r.State.ShowsID; r.State.ShowsID {
+		if i := slices.IndexFunc(x.shown.xmin, x.hasWritten); i >= 0 {
+			return unlikeID(x.shown.xmin[i])
+		}
+	}
+	var elsewhere []*store.Store
+	for _, table := range slices.DeleteFunc(slices.Clone(r.State.Xmin), x.Versions.Exempts) {
+		at, err := x.Tx.Locate(table, false)
+		if err == nil && r.State.ListsXmin {
+			err = x.claim(at, table, versions.Listed, sharedXmin)
+		}
+		if err == nil && at.Index != 0 {
+			err = x.claim(at, table, versions.Read, unlikeID)
+			elsewhere, x.shown.xmin = append(elsewhere, at), append(x.shown.xmin, table)
+		}
+		if err != nil {
+			return err
+		}
+		if at.Index != 0 && x.shown.id && r.State.HidesXmin {
+			return unlikeID(table)
+		}
+	}
+	if elsewhere == nil || !x.shown.id {
+		return nil
+	}
+	if err := x.shareID(r, elsewhere); err != nil {
+		return err
+	}
+	return x.RewriteTree(r, func(tree *pg.Node) (bool, error) { return analyze.WrapXmin(tree, "cleave", "other_xmin"), nil })
+}
+
+// claimIdentified comes before a commit, since the client may keep its id and meet the rows later.
+func (x *Executor) claimIdentified() error {
+	for _, p := range x.Tx.Participants() {
+		if !x.shown.id || p.Store.Index == 0 {
+			continue
+		}
+		for _, table := range p.Written() {
+			if err := x.claim(p.Store, table, versions.Identified, unlikeID); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func (x *Executor) hasWritten(table *catalog.Relation) bool {
+	return slices.ContainsFunc(x.Tx.Participants(), func(p *txn.Participant) bool {
+		return slices.ContainsFunc(p.Written(), func(written *catalog.Relation) bool { return written.Root.OID == table.Root.OID })
+	})
+}
+
+func (x *Executor) claim(at *store.Store, table *catalog.Relation, use versions.Use, refusal func(*catalog.Relation) error) error {
+	switch granted, err := x.Versions.Claim(x.Tx.Context(), at, table, use); {
+	case err != nil:
+		return sqlstate.Errorf(sqlstate.Retry, "could not ask store %s about the xmin of %s: %v", at.Name, table, err)
+	case !granted:
+		return refusal(table)
+	}
+	return nil
+}
+
+const declareVersions = "If xmin is only a row's version, list the table under row_versions in the cluster file, and restart the routers."
+
+func sharedXmin(table *catalog.Relation) error {
+	e := sqlstate.Errorf(sqlstate.Unsupported, "rows of %s that different transactions wrote may share an xmin, since they were committed in a batch", table)
+	e.Hint = declareVersions
+	return e
+}
+
+func unlikeID(table *catalog.Relation) error {
+	e := sqlstate.Errorf(sqlstate.Unsupported, "clients cannot have both the xmin of %s and the ids of its writers, which are the first store's and would not match", table)
+	e.Hint = "Keep the id in a column, and compare with that. " + declareVersions
+	return e
+}

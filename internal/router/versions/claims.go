@@ -1,0 +1,78 @@
+// Package versions keeps apart the uses of a table's xmin that cannot both be right.
+//
+// A batch is one transaction, so its rows share an xmin, which shows to whoever lists them. And outside the first store, a row's xmin
+// is not the id that its transaction was given. So the first use of a table claims it, in its store and for good, and the other is not allowed.
+package versions
+
+import (
+	"context"
+	"path"
+	"slices"
+	"sync"
+
+	"cleave/internal/router/lazy"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// Use is something that is done to a table, and that excludes its rival.
+type Use struct {
+	name, rival string
+	writes      bool
+}
+
+// The two pairs of rivals.
+var (
+	Listed  = Use{"listed", "batched", false} // a statement may read the xmin of several rows
+	Batched = Use{"batched", "listed", true}
+
+	Read       = Use{"read", "identified", false} // a statement reads xmin outside the first store
+	Identified = Use{"identified", "read", true}  // a transaction writes there whose client has been told its id
+)
+
+// Claims remembers the outcome of a router's claims, which never changes.
+type Claims struct {
+	Declared []string // patterns for the tables whose xmin is only a row's version
+	outcomes sync.Map // claim -> *lazy.Value[bool]
+}
+
+type claim struct {
+	store *store.Store
+	table uint32
+	use   Use
+}
+
+// Exempts says whether the cluster file allows a table every use.
+func (c *Claims) Exempts(table *catalog.Relation) bool {
+	return slices.ContainsFunc(c.Declared, func(pattern string) bool {
+		bare, _ := path.Match(pattern, table.Root.Name)
+		qualified, _ := path.Match(pattern, table.Root.Schema+"."+table.Root.Name)
+		return bare || qualified
+	})
+}
+
+// Claim says whether a table may be used so in a store. An exempt table's writers leave their claim all the same, since the cluster file may change.
+func (c *Claims) Claim(ctx context.Context, at *store.Store, table *catalog.Relation, use Use) (bool, error) {
+	key := claim{at, table.Root.OID, use}
+	outcome, known := c.outcomes.Load(key)
+	if !known {
+		outcome, _ = c.outcomes.LoadOrStore(key, new(lazy.Value[bool]))
+	}
+	ask := func() (granted bool, _ error) {
+		exempt := c.Exempts(table)
+		if exempt && !use.writes {
+			return true, nil
+		}
+		db, err := at.Pool(ctx)
+		if err != nil {
+			return false, err
+		}
+		err = db.QueryRow(ctx, `SELECT cleave.claim_xmin($1, $2, $3, $4)`, table.Root.Qualified, use.name, use.rival, exempt).Scan(&granted)
+		return granted, err
+	}
+	granted, err := outcome.(*lazy.Value[bool]).Get(ask)
+	if err == lazy.ErrNotMyTurn { //nolint:errorlint // it is not wrapped
+		return ask()
+	}
+	return granted, err
+}

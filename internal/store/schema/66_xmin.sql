@@ -1,0 +1,26 @@
+-- Which of two rival uses each table's xmin has had in this store. See router/versions.
+CREATE TABLE cleave.xmin_claims (
+    relation regclass,
+    pair     text,
+    use      text NOT NULL,
+    PRIMARY KEY (relation, pair)
+);
+
+-- It always writes, so its answer is durable. A table that is not committed yet has no rows to go wrong.
+CREATE FUNCTION cleave.claim_xmin(name text, wanted text, rival text, overriding boolean) RETURNS boolean LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    INSERT INTO cleave.xmin_claims AS held SELECT relation, least(wanted, rival), wanted FROM to_regclass(name) relation WHERE relation IS NOT NULL
+    ON CONFLICT (relation, pair) DO UPDATE SET use = CASE WHEN overriding THEN wanted ELSE held.use END;
+    SELECT NOT EXISTS (SELECT FROM cleave.xmin_claims WHERE relation = to_regclass(name) AND use = rival);
+$$;
+
+-- Goes around xmin outside the first store, once the client has been told its transaction's id.
+CREATE FUNCTION cleave.other_xmin(version anyelement) RETURNS anyelement LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF version::text IN (pg_current_xact_id_if_assigned()::xid::text, cleave.pg_current_xact_id()::xid::text) THEN
+        PERFORM cleave.doom('0A000', 'the transaction''s id is the first store''s, and would not match the xmin of its rows in another',
+            'Keep the id in a column, and compare with that. If xmin is only a row''s version, list the table in row_versions.');
+    END IF;
+    RETURN version;
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.claim_xmin FROM PUBLIC;

@@ -1,0 +1,24 @@
+# What a client may do with xmin
+
+**Problem.** Two things differ from one PostgreSQL, and gave no error. The rows of a batch share an `xmin`, so whoever groups rows by it merges transactions.
+Outside the first store, `xmin` comes from another counter than the id that clients are given. Meanwhile the common use, a row's version as in Entity Framework, is right in both cases.
+
+| Option | Result |
+| --- | --- |
+| A savepoint for each member of a batch | 14-16% fewer orders, and a member's updated rows still get another `xmin` than its inserted ones. |
+| Nested savepoints, released under the hot row's lock | Exact in a simulation of 6,400 orders, but it holds the lock 2.5-3 times longer, and overflows past 64 members. |
+| Translate `xmin` to the first store's id | Needs a record of every such transaction, for as long as its rows live. Not built. |
+| Refuse `xmin` on moved and batched tables unless declared | The plainest. It stops every application that uses a row's version, and three tests that hold cleave to that. |
+| Refuse by the statement's form, such as `GROUP BY xmin` | A client can group a list by itself. |
+| **The first use of a table claims it, and its rival is not allowed** | Chosen. |
+
+An application that lists versions claims its tables long before a sale, so it keeps working, unbatched, and `row_versions` gives it the batches back. A claim never changes,
+so a router asks once for each table and store, and no checkout pays for it. Claims belong to a store, since a flip gives every row a new `xmin` anyway.
+
+Within one transaction the claims are not enough, because it may never commit. Once its client has the id, `xmin` passes through `cleave.other_xmin`, which refuses its own rows.
+That replaced a search of each statement's text and parameters for the id.
+
+**Wrong guess.** A table was first claimed before its statement was known to be deferrable. One whose default stores the transaction's id was then refused a list, though it can never be batched.
+
+**What is left.** Rows of one batch that are read one by one share an `xmin`, and an id that a trigger has stored can be compared with `xmin` by the client. Neither can be told from
+the use as a version. Tables that an earlier release batched have no claim.
