@@ -2,7 +2,6 @@ package analyze
 
 import (
 	"fmt"
-	"regexp"
 	"slices"
 	"strings"
 
@@ -54,12 +53,14 @@ func (a *analysis) call(s scope, n *pg.FuncCall) {
 		if f.Builtin && name == "lastval" && n.Args != nil {
 			continue
 		}
+		hidden := a.plan.State.HiddenPages
 		a.function(s, f)
 		if schema == "" && shadows(f, s.path) {
 			a.plan.Shadowed = f.Schema + "." + name
 		}
-		if n.Args != nil && (f.Builtin || f.Extension != "") && usesPages.MatchString(name) {
-			a.pagesOf(s, n.Args[0])
+		if usesPages(f) {
+			a.plan.State.HiddenPages = hidden // its own body passes the argument on
+			a.pagesOf(s, f, n.Args)
 		}
 		if f.Builtin && n.Args != nil {
 			a.argument(s, name, n.Args[0])
@@ -67,17 +68,6 @@ func (a *analysis) call(s scope, n *pg.FuncCall) {
 		} else if f.Builtin {
 			a.stateInCall(s, name, nil)
 		}
-	}
-}
-
-// usesPages matches the functions that work on the pages of a table or index, which is their first argument. No seal sees them.
-var usesPages = regexp.MustCompile(`^(brin_(de)?summarize_\w+|gin_clean_pending_list|pg_prewarm|pgstat(tuple(_approx)?|(gin|hash)?index)|pg_relpages|` +
-	`pgrowlocks|pg_freespace|pg_visibility\w*|pg_check_(frozen|visible)|bt_index_(parent_)?check|verify_heapam|get_raw_page)$`)
-
-// pagesOf takes such a function to the owner of a relation that it names.
-func (a *analysis) pagesOf(s scope, arg *pg.Node) {
-	if r := a.named(s, arg); r != nil {
-		a.read(s, r.Root, false)
 	}
 }
 

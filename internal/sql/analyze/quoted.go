@@ -1,6 +1,7 @@
 package analyze
 
 import (
+	"cmp"
 	"regexp"
 	"strings"
 
@@ -65,6 +66,7 @@ func (a *analysis) quoted(b body) {
 		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
 		a.plan.LargeObjects = a.plan.LargeObjects || b.opaque && quotedLargeObject.MatchString(text)
 		if b.opaque {
+			a.plan.State.HiddenPages = cmp.Or(a.plan.State.HiddenPages, quotedPages.FindString(text))
 			a.plan.State.Statements = append(a.plan.State.Statements, QuotedStatements(text)...)
 		}
 		if b.opaque && quotedUpdate.MatchString(text) {

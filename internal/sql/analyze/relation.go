@@ -93,6 +93,9 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 		add(&a.plan.Sequences, r)
 	}
 	for _, f := range d.Functions {
+		if usesPages(f) {
+			a.plan.State.HiddenPages = f.Name
+		}
 		if f.Builtin && takesSequence(f.Name) && d.Sequences == nil {
 			a.plan.Opaque = true
 		}

@@ -76,6 +76,8 @@ type State struct {
 	AsksIfWrote   bool   // it asks for its transaction's id only if that has one
 	Facts         bool   // its own text may ask for sizes, statistics, processes, prepared statements or where settings came from
 	HiddenFact    string // a size or statistic that a function or view asks for, of tables that are not known
+	UsesPages     bool   // it calls a function on the pages or statistics of a relation that it names
+	HiddenPages   string // such a function, whose relation is not known
 }
 
 // Any says whether the statement has to do with any of it, other than by a call, or a policy's or view's read of a setting.

@@ -163,24 +163,25 @@ type ForeignKey struct {
 
 // Function is a function, procedure or aggregate.
 type Function struct {
-	OID          uint32
-	Schema, Name string
-	Language     string
-	Extension    string
-	Builtin      bool
-	Volatile     bool
-	Immutable    bool
-	Aggregate    bool // or a window function
-	ReturnsSet   bool
-	Strict       bool
-	Variadic     bool
-	Arguments    string // as in CREATE FUNCTION
-	Result       string // likewise; empty for a procedure
-	Source       string
-	Path         []string     // its own search_path; nil if it runs under the caller's
-	Sets         []string     // the names in its SET clauses
-	Resets       []string     `json:"-"` // see ResetsIn
-	Uses         Dependencies // of a SQL-standard body, of its arguments' defaults, or an aggregate's steps
+	OID           uint32
+	Schema, Name  string
+	Language      string
+	Extension     string
+	Builtin       bool
+	Volatile      bool
+	Immutable     bool
+	Aggregate     bool // or a window function
+	ReturnsSet    bool
+	Strict        bool
+	Variadic      bool
+	TakesRelation bool   // its first argument is a regclass
+	Arguments     string // as in CREATE FUNCTION
+	Result        string // likewise; empty for a procedure
+	Source        string
+	Path          []string     // its own search_path; nil if it runs under the caller's
+	Sets          []string     // the names in its SET clauses
+	Resets        []string     `json:"-"` // see ResetsIn
+	Uses          Dependencies // of a SQL-standard body, of its arguments' defaults, or an aggregate's steps
 }
 
 // Dependencies is what an expression or query that PostgreSQL stores in parsed form refers to.

@@ -130,7 +130,7 @@ SELECT json_build_object(
 'Functions', (SELECT json_agg(x) FROM (
     SELECT p.oid::int8, nspname AS schema, proname AS name, lanname AS language, e.extname AS extension, builtin,
         provolatile = 'v' AS volatile, provolatile = 'i' AS immutable, prokind IN ('a', 'w') AS aggregate,
-        proretset AS returnsset, proisstrict AS strict, provariadic <> 0 AS variadic,
+        proretset AS returnsset, proisstrict AS strict, provariadic <> 0 AS variadic, proargtypes[0] = 'regclass'::regtype AS takesrelation,
         proconfig AS settings, seq.oids AS sequences,
         CASE WHEN NOT builtin THEN pg_get_function_arguments(p.oid) END AS arguments,
         CASE WHEN NOT builtin THEN pg_get_function_result(p.oid) END AS result,
