@@ -67,6 +67,7 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 		jobs.Go(func() { repeat(ctx, s, "watch routers", reaper.step) })
 		jobs.Go(func() { repeat(ctx, s, "settle transactions", settler.step) })
 		jobs.Go(func() { repeat(ctx, s, "advance the decision epoch", clock.step) })
+		jobs.Go(func() { repeat(ctx, s, "renew frozen rows", new(renewer).step) })
 	}
 	jobs.Go(func() { repeat(ctx, c.stores.First(), "poll for DDL", new(ddlPoller).step) })
 	jobs.Go(func() { repeat(ctx, c.stores.First(), "share its settings", (&settingsSharer{stores: c.stores}).step) })

@@ -10,5 +10,8 @@ EXCEPTION WHEN invalid_parameter_value THEN -- no transaction has had that id ye
     RETURN false;
 END $$;
 
--- Whether this transaction, or one of its subtransactions, wrote a row that it can see.
+-- Whether an id is one that a transaction is still to get, as that of a visible row can be only if the row is frozen.
+CREATE FUNCTION cleave.is_unborn(id xid) RETURNS boolean LANGUAGE sql STABLE RETURN age(id) <= age(pg_snapshot_xmax(pg_current_snapshot())::xid);
+
+-- Whether this transaction, or one of its subtransactions, wrote a row that it can see. A catalog must be known to cleave.renew_frozen_rows.
 CREATE FUNCTION cleave.is_recent(written xid) RETURNS boolean LANGUAGE sql STABLE RETURN age(written) <= 0 AND cleave.is_running(written);

@@ -1,5 +1,4 @@
 #!/usr/bin/python3
-# Expected to fail.
 """After the ids have wrapped, a reload with triggers off keeps the children, although its transaction has the id that once made their key.
 
 CONTROL=1 reloads a table whose key another id made. 40001 would be right too.
