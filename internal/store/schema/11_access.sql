@@ -2,12 +2,14 @@
 -- demands the router's token, or tells a connection about itself. internal/store/fence tests that.
 
 -- Members of pg_read_all_data and pg_write_all_data need no grant. Row security with no policy leaves them no row of a
--- table, and a view then acts with their rights.
+-- table, and a view then acts with their rights. A sequence that holds a state gets a step that nextval cannot take.
 CREATE FUNCTION cleave.shut_out_readers(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     statement text := (SELECT CASE
             WHEN relkind IN ('r', 'p') AND NOT relrowsecurity THEN format('ALTER TABLE %s ENABLE ROW LEVEL SECURITY', oid::regclass)
             WHEN relkind = 'v' AND reloptions IS NULL THEN format('ALTER VIEW %s SET (security_invoker)', oid::regclass)
+            WHEN relkind = 'S' AND relname ~ '^(era|last_\w+|schema_clock|epoch_\d+|outbox_\d+_slot)$'
+                THEN format('ALTER SEQUENCE %s INCREMENT 9223372036854775807 MAXVALUE 4611686018427387904', oid::regclass)
         END FROM pg_class WHERE oid = rel);
 BEGIN
     IF statement IS NOT NULL THEN

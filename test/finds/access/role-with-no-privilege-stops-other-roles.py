@@ -1,38 +1,47 @@
 #!/usr/bin/python3
-# Expected to fail.
-"""A role with no privilege at all uses the locks of cleave through a router, in a transaction that it leaves open. (1) Dynamic SQL
-reaches schema cleave, and cleave.pass_gate() stops the REPEATABLE READ reads of every other role. (2) An advisory lock on a key of
-cleave stops all DDL.
-
-The control calls a built-in function, and locks another key.
+"""A role with no privilege can hold one of cleave's locks, and so stall the reads and the DDL of others. It can do as much to one
+PostgreSQL, which docs/guarantees.md relies on. In both, the work goes on once that role's session has ended.
 """
 import pathlib
 import sys
+import threading
+import time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent))
-import psycopg
 from roles import PASSWORD, everywhere, login
-from rig import CONTROL, answer, cluster, connect, verdict
+from rig import answer, cluster, connect, plain, verdict
 
-CALL = "DO $$ BEGIN EXECUTE format('SELECT %I.%I()', " + ("'pg_catalog', 'pi'" if CONTROL else "'cleave', 'pass_gate'") + "); END $$"
-LOCK = "SELECT pg_advisory_xact_lock(hashtextextended(" + ("'marker'" if CONTROL else "'cleave ddl'") + ", 0))"
-CASES = {"a read": (CALL, "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM a JOIN b USING (id); COMMIT"), "DDL": (LOCK, "CREATE TABLE another ()")}
+SCHEMA = f"CREATE ROLE guest LOGIN PASSWORD '{PASSWORD}'; CREATE TABLE a (id int); CREATE TABLE b (id int)"
+READ, DDL = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT * FROM a JOIN b USING (id); COMMIT", "CREATE TABLE another ()"
+GATE = "DO $$ BEGIN EXECUTE format('SELECT %I.%I()', 'cleave', 'pass_gate'); END $$"
+LOCK = "SELECT pg_advisory_xact_lock(hashtextextended('cleave ddl', 0))"
 
-with cluster("shared,s1", nodes=1) as c:
+
+def stalls(dsn: str, work: str, hold: str, queue: str = "") -> bool:
+    """A second connection of the role may queue for a lock, which PostgreSQL asks for before it checks the privilege."""
+    done = []
+    with login(dsn, "guest") as holder, login(dsn, "guest") as waiter, connect(dsn) as other:
+        holder.execute(f"BEGIN; {hold}")
+        waiting = threading.Thread(target=lambda: answer(waiter, queue))
+        waiting.start()
+        while queue and not answer(other, "SELECT FROM pg_locks WHERE NOT granted"):
+            time.sleep(0.01)
+        worker = threading.Thread(target=lambda: done.append(answer(other, work)))
+        worker.start()
+        worker.join(1)
+        stalled = not done
+        holder.execute("ROLLBACK")
+        worker.join()
+        waiting.join()
+    return stalled and "ERROR" not in str(done)
+
+
+with cluster("shared,s1", nodes=1, routers=1) as c, plain() as alone:
     router = c.routers()[0]
-    everywhere([router], f"CREATE ROLE guest LOGIN PASSWORD '{PASSWORD}'; CREATE TABLE a (id int); CREATE TABLE b (id int)")
+    everywhere([router, alone], SCHEMA)
     c.split("g", "b", "s1")
-    got = {}
-    for name, (hold, work) in CASES.items():
-        with login(router, "guest") as guest, connect(router) as other:
-            guest.execute("BEGIN")
-            answer(guest, hold)
-            other.execute("SET statement_timeout = '15s'")
-            try:
-                other.execute(work)
-                got[name] = "done"
-            except psycopg.Error as error:
-                got[name] = f"ERROR {error.sqlstate}"
-            guest.execute("ROLLBACK")
-    verdict(set(got.values()) == {"done"}, f"expected the work of another role to be done within 15 s, got {got}")
+    got = {"cleave": [stalls(router, READ, GATE), stalls(router, DDL, LOCK)],
+           "one PostgreSQL": [stalls(alone, work, f"PREPARE p AS TABLE {table}", f"CREATE RULE r AS ON INSERT TO {table} DO NOTHING")
+                              for work, table in ((READ, "a"), (DDL, "pg_depend"))]}
+    verdict(all(map(all, got.values())), f"expected each to wait and then succeed, got {got}")

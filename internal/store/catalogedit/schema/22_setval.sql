@@ -16,19 +16,25 @@ BEGIN
     WHERE oid = seq AND relpersistence = 'p' AND relnamespace <> 'cleave'::regnamespace AND NOT current_setting('transaction_read_only')::boolean;
 END $$;
 
--- setval has no hook, so its two forms are given a body that asks cleave.admit_setval first.
 CREATE FUNCTION cleave.guard_setval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF to_regproc('pg_catalog.cleave_sequence') IS NOT NULL OR NOT (cleave.is_superuser() AND EXISTS (SELECT FROM cleave.split)) THEN
-        RETURN;
-    END IF;
+    PERFORM cleave.replace_setval() WHERE to_regproc('pg_catalog.cleave_sequence') IS NULL AND cleave.is_superuser();
+END $$;
+
+-- setval has no hook, so its two forms are given a body that asks cleave.admit_setval first. It also keeps cleave's own
+-- sequences from the members of pg_write_all_data, who need no grant.
+CREATE FUNCTION cleave.replace_setval() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
     PERFORM cleave.add_helpers($ddl$
-        CREATE FUNCTION pg_catalog.cleave_setval(regclass, bigint) RETURNS bigint LANGUAGE internal STRICT AS 'setval_oid';
-        CREATE FUNCTION pg_catalog.cleave_setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE internal STRICT AS 'setval3_oid';
-        CREATE FUNCTION pg_catalog.cleave_nextval(regclass) RETURNS bigint LANGUAGE internal STRICT AS 'nextval_oid';
-        CREATE FUNCTION pg_catalog.cleave_sequence(regclass) RETURNS regclass LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $body$
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_setval(regclass, bigint) RETURNS bigint LANGUAGE internal STRICT AS 'setval_oid';
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_setval(regclass, bigint, boolean) RETURNS bigint LANGUAGE internal STRICT AS 'setval3_oid';
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_nextval(regclass) RETURNS bigint LANGUAGE internal STRICT AS 'nextval_oid';
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_sequence(regclass) RETURNS regclass LANGUAGE plpgsql STRICT SET search_path = pg_catalog, pg_temp AS $body$
         BEGIN
             IF to_regnamespace('cleave') IS NOT NULL AND to_regproc('cleave.admit_setval') IS NOT NULL THEN
+                IF (SELECT relnamespace = to_regnamespace('cleave') AND NOT pg_has_role(relowner, 'USAGE') FROM pg_class WHERE oid = $1) THEN
+                    RAISE insufficient_privilege USING MESSAGE = format('permission denied for sequence %s', $1);
+                END IF;
                 PERFORM cleave.admit_setval($1);
             END IF;
             RETURN $1;
@@ -57,4 +63,4 @@ BEGIN
     RETURN cleave_setval(seq, value, called);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.guard_setval, cleave.guard_nextval, cleave.set_sequence FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.guard_setval, cleave.replace_setval, cleave.guard_nextval, cleave.set_sequence FROM PUBLIC;

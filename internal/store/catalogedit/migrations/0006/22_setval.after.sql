@@ -1,0 +1,1 @@
+SELECT cleave.replace_setval() WHERE cleave.is_superuser();
