@@ -1,8 +1,10 @@
-# A member of pg_write_all_data can set cleave's sequences (open)
+# A member of pg_write_all_data could set cleave's sequences
 
 - **Found by** the fix of [the same hole in tables](all-data-roles-reach-cleaves-tables.md).
-- **How it shows.** `setval` in dynamic SQL, or on a direct connection, changes an epoch.
+- **How it showed.** `setval` in dynamic SQL, or on a direct connection, changed an epoch. So would a loader that resets every sequence.
 - **Cause.** That role may update every sequence outside the system's own schemas, and a sequence has no row security. The fence needs sequences, since it must read outside MVCC.
-- **What failed.** A sequence in `pg_toast` does refuse that role; this was tried on PostgreSQL 15. But only a superuser with `allow_system_table_mods` can make one there, which an adopted database need not have, none can be moved there, and `pg_dump`, and so `pg_upgrade`, leaves it out.
-  A check after the statement comes too late, since no rollback undoes `setval`. Refusing that role all dynamic SQL would break ordinary use, and miss direct clients.
-- **Test.** `test/finds/access/all-data-writer-sets-cleaves-sequences.py`, which is expected to fail.
+- **Fix.** `setval` gets its body as soon as cleave's user is a superuser, and that refuses cleave's sequences to other roles. Those that hold a state have a step so large that `nextval` fails.
+- **Not chosen.** A sequence whose `pg_class` row is moved to `pg_toast` refuses that role in every way. But `pg_dump` and `pg_upgrade` leave it out while they keep the functions that name it,
+  and each would have one name under a superuser and another before. A body for `nextval` would slow every insert.
+- **What is left.** A call that the planner does not replace: the fast-path protocol, an aggregate built on `setval`, or the helper `cleave_setval`. None happens by accident, and that role can already overwrite every table.
+- **Test.** `test/finds/access/all-data-writer-sets-cleaves-sequences.py`.

@@ -8,4 +8,4 @@
 - **Fix:** `cleave.is_recent` also asks PostgreSQL whether that id is in progress, and every such test goes through it. A child counts as too new only if its id has been given out.
 - **Test:** `test/finds/tools/frozen-rows-are-taken-for-new-ones.py`.
 - **Cost:** A caught error for each old row that DDL looks at and that seems to be in the future.
-- **What is left:** SQL cannot see that a row is frozen. So one whose old `xmin` equals a running transaction's id is still taken for new, about once in 4 billion for each such transaction.
+- **Later:** [A frozen row whose id recurs](frozen-row-with-the-running-id-is-taken-for-new.md).
