@@ -78,6 +78,7 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 		})
 	})
 	jobs.Go(func() { repeat(ctx, c.stores.First(), "align failed indexes", (&indexFollower{stores: c.stores}).step) })
+	jobs.Go(func() { repeat(ctx, c.stores.First(), "compare the schemas", (&driftSurveyor{stores: c.stores}).step) })
 	jobs.Wait()
 	return nil
 }

@@ -50,6 +50,7 @@ type State struct {
 	Stamp      string               `json:"stamp"`
 	Roll       map[string]Enrolment `json:"roll"`       // in the first store, by name
 	Uncompared bool                 `json:"uncompared"` // with the first store, since an earlier release seeded it
+	Unsurveyed bool                 `json:"unsurveyed"` // DDL has bypassed the routers, who cannot know yet what it has changed
 }
 
 // Group returns the store's record of a group.

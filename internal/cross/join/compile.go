@@ -136,6 +136,9 @@ func compile(ctx context.Context, r *Request, learnt lessons) (*plan, error) {
 	if err != nil {
 		return nil, err
 	}
+	if c.checkDrift(); c.err != nil {
+		return nil, c.err
+	}
 	c.lessons = learnt
 	p := &plan{made: time.Now(), harmless: c.isHarmless(), values: r.digest(), factor: learnt.factor(), listTypes: c.listTypes}
 	if c.Optimistic != nil && !c.mayBeOptimistic() {

@@ -85,7 +85,7 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 	if !known && general.lists == nil {
 		// A mistake in the statement is reported from the client's own text, unless that is long.
 		if _, err := r.Stores.ParamTypes(ctx, r.anyStore(), r.Query); err != nil {
-			return 0, q, err
+			return 0, q, r.explainDrift(err)
 		}
 	}
 	var learnt lessons
@@ -93,7 +93,7 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 		if p == nil || learnt != nil || !p.suits(&general) {
 			last := p
 			if p, err = compile(ctx, &general, learnt); err != nil {
-				return 0, q, withoutPosition(err)
+				return 0, q, r.explainDrift(withoutPosition(err))
 			}
 			p.follow(last)
 			plans.Add(key, p)

@@ -97,6 +97,9 @@ func LoadTable(ctx context.Context, db catalog.Querier, rel *catalog.Relation, s
 	if !slices.EqualFunc(t.Columns, rel.Columns, func(a *Column, b *catalog.Column) bool { return a.Name == b.Name }) {
 		t.Obstacle = "its table is being changed"
 	}
+	if rel.Drift != nil && (rel.Drift.Columns != nil || rel.Drift.Rows || rel.Drift.Code) {
+		t.Obstacle = "its table was changed on a direct connection"
+	}
 	if t.Obstacle == "" && bytes.Contains(text, []byte("'::money")) {
 		t.Obstacle = "its table's definition has an amount of money, which is read by lc_monetary"
 	}

@@ -232,9 +232,16 @@ func Reconcile(ctx context.Context, stores *store.Set, distrust func(context.Con
 	})
 }
 
-// guardAnew gives what stray DDL has made the guards and the shared time that a router would have given it.
+// guardAnew gives what stray DDL has made the guards, key triggers and shared time that a router would have given it.
 func guardAnew(ctx context.Context, g *store.Grant) error {
 	if err := fence.Reconcile(ctx, g.Pool); err != nil {
+		return err
+	}
+	err := fence.Gently(ctx, g.Pool, "remake the key triggers", func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `SELECT cleave.build_stand_in(s) FROM cleave.stand_ins s WHERE made_from <> cleave.key_digest(s)`)
+		return err
+	})
+	if err != nil {
 		return err
 	}
 	return fence.ShareTime(ctx, g.Pool)

@@ -49,6 +49,8 @@ const (
 	UndefinedObject         = "42704"
 	WrongObjectType         = "42809"
 	UndefinedTable          = "42P01"
+	UndefinedColumn         = "42703"
+	UndefinedFunction       = "42883"
 	UndefinedParameter      = "42P02"
 	DuplicateCursor         = "42P03"
 	DuplicateStatement      = "42P05"

@@ -125,6 +125,7 @@ type across struct {
 	plan         *analyze.Plan
 	cache        *analyze.Cache // of the catalog that it was planned by
 	newer        atomic.Int64   // a later version of that, which a store has shown
+	unsurveyed   atomic.Bool    // a store has had direct DDL, which no version shows yet
 	memory       join.Reservation
 	afterwards   []wire.Query // for its home
 

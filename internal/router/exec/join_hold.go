@@ -1,13 +1,16 @@
 package exec
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 )
@@ -58,6 +61,10 @@ func (a *across) checkHeld(result wire.Result) error {
 	if err != nil {
 		return errOutdated
 	}
+	if version == 0 {
+		a.unsurveyed.Store(true)
+		return errOutdated
+	}
 	if version > a.cache.Catalog().Version && !a.x.Tx.ChangedSchema {
 		a.newer.Store(version)
 		return errOutdated
@@ -67,9 +74,36 @@ func (a *across) checkHeld(result wire.Result) error {
 
 // awaitNewer returns once the router has any later catalog that a store has shown.
 func (a *across) awaitNewer() (err error) {
+	if a.unsurveyed.Load() {
+		if err := a.awaitSurvey(); err != nil {
+			return err
+		}
+	}
 	if version := a.newer.Load(); version != 0 {
 		a.x.Stores.First().Kick()
 		_, err = a.x.Tracker.AwaitCatalog(a.x.Tx.Context(), version)
 	}
 	return err
+}
+
+// awaitSurvey waits until a coordinator has found what DDL on a direct connection has done to the statement's tables.
+func (a *across) awaitSurvey() error {
+	errUnsurveyed := sqlstate.Errorf(sqlstate.Retry, "a table has just been changed by DDL that bypassed the routers")
+	var tables []string
+	for _, rel := range slices.Concat(a.plan.Writes, a.plan.Locks, a.plan.Reads) {
+		tables = append(tables, rel.Qualified)
+	}
+	tx, start := &a.x.Tx, time.Now()
+	for _, p := range a.participants {
+		for version := 0; version == 0; {
+			err := p.Store.Last().Pool.QueryRow(tx.Context(), `SELECT cleave.version_for($1)`, tables).Scan(&version)
+			if err != nil || version == 0 && !tx.PauseSince(start) {
+				return cmp.Or[error](tx.Interruption(), errUnsurveyed)
+			}
+		}
+	}
+	if tx.Frozen != nil { // its snapshots will never show the survey
+		return errUnsurveyed
+	}
+	return nil
 }

@@ -16,6 +16,7 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -138,6 +139,12 @@ func (s *session) describer(st *statement) *store.Store {
 	}
 	if st.Unknown || s.Tx.ChangedSchema {
 		return s.Stores.First()
+	}
+	for _, rel := range slices.Concat(st.Writes, st.Reads) {
+		drifted := slices.ContainsFunc(st.Drifted, func(d *catalog.Relation) bool { return d.Root == rel || d.Kind == catalog.View })
+		if owner := s.Tx.View.Place(rel.Root.Group).Store; drifted && owner != nil {
+			return owner
+		}
 	}
 	for _, rel := range slices.Concat(st.Writes, st.Reads) {
 		if owner := s.Tx.View.Place(rel.Root.Group).Store; s.Tx.BegunAt(owner) {

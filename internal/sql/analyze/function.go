@@ -151,7 +151,11 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 	if !a.first(f, fmt.Sprintf("%q %t %t", s.path, s.afresh, s.fired)) {
 		return
 	}
-	a.depend(s, f.Uses, false)
+	if a.depend(s, f.Uses, false); f.Drifted && f.Volatile {
+		a.opaque()
+	} else if f.Drifted {
+		a.plan.Opaque = true
+	}
 	if f.Extension == "moddatetime" {
 		a.noteClock(catalog.SharedClock)
 	}

@@ -81,6 +81,9 @@ type Plan struct {
 	// Steady has those of Reads that its targets' defaults, checks, rules and views read, under the statement's own snapshot.
 	Steady []*catalog.Relation
 
+	// Drifted has the tables and views that it uses and that differ between stores.
+	Drifted []*catalog.Relation
+
 	// Sought is for MaySeek. An empty word stands for any name.
 	Sought []string
 

@@ -16,7 +16,7 @@ func (a *analysis) read(s scope, r *catalog.Relation, lock bool) {
 		return
 	}
 	p := a.plan
-	switch {
+	switch a.drifted(r, false); {
 	case r.System:
 		p.SystemCatalog = true
 		a.stateInRelation(s, r)
@@ -119,7 +119,7 @@ func (a *analysis) write(s scope, r *catalog.Relation, events catalog.Event, col
 		a.plan.SessionState = a.plan.SessionState || r.Name == "pg_settings"
 		return
 	}
-	if r.HasRows() {
+	if a.drifted(r, true); r.HasRows() {
 		add(&a.plan.Writes, r.Root)
 	}
 	a.plan.SessionState = a.plan.SessionState || a.isReference(r) // which makes a router look for what it must repeat

@@ -65,6 +65,7 @@ type Relation struct {
 	ForeignKeys  []*ForeignKey
 	ReferencedBy []*ForeignKey
 	RowSecurity  bool
+	Drift        *Drift // nil if it is the same in every store
 
 	Query           Dependencies // of a view or materialized view
 	Rules           Dependencies // of the rules on writes
@@ -174,6 +175,7 @@ type Function struct {
 	ReturnsSet    bool
 	Strict        bool
 	Variadic      bool
+	Drifted       bool   // some store has other code for it
 	TakesRelation bool   // its first argument is a regclass
 	Arguments     string // as in CREATE FUNCTION
 	Result        string // likewise; empty for a procedure

@@ -61,6 +61,7 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 	l.linkConstraints()
 	l.linkTriggers()
 	l.linkRules()
+	l.linkDrift()
 	return c, nil
 }
 
@@ -70,6 +71,7 @@ type dump struct {
 		Version           int64
 		Groups            map[int]string
 		Members, StandIns map[uint32]int
+		Drift             []Drift
 	}
 	Pieces []piece
 	Stamps []int64

@@ -90,6 +90,7 @@ BEGIN
         'seeded', m.seeded,
         'stamp', m.stamp,
         'uncompared', m.drift IS NULL,
+        'unsurveyed', EXISTS (SELECT FROM cleave.strays WHERE NOT surveyed),
         'roll', CASE WHEN m.version <> known THEN (
             SELECT json_object_agg(r.store, json_build_object('stamp', r.stamp, 'seeded', r.seeded)) FROM cleave.roll r) END,
         'watched', cleave.is_watched(),

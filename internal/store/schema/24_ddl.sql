@@ -5,7 +5,8 @@ CREATE TABLE cleave.strays (
     at      timestamptz NOT NULL DEFAULT clock_timestamp(),
     role    text NOT NULL DEFAULT session_user,
     command text NOT NULL,
-    object  text NOT NULL
+    object  text NOT NULL,
+    surveyed boolean NOT NULL DEFAULT false -- routers can know what it has changed
 );
 
 -- Has a row once the schema exists in more than one store. Until then no DDL is stray.
@@ -91,7 +92,7 @@ BEGIN
         PERFORM CASE WHEN cleave.is_split() THEN cleave.record_ddl(TG_EVENT, TG_TAG, object, stack) ELSE cleave.keep_seeding_out() END;
     ELSIF NOT cleave.is_broadcast() AND (cleave.is_split() OR NOT cleave.holds_off_seeding()) THEN
         INSERT INTO cleave.strays (command, object) VALUES (TG_TAG, object);
-        DELETE FROM cleave.strays WHERE ctid IN (SELECT ctid FROM cleave.strays ORDER BY at DESC OFFSET 100 FOR UPDATE SKIP LOCKED);
+        DELETE FROM cleave.strays WHERE ctid IN (SELECT ctid FROM cleave.strays ORDER BY surveyed, at DESC OFFSET 100 FOR UPDATE SKIP LOCKED);
     END IF;
 END $$;
 

@@ -18,7 +18,7 @@ CREATE FUNCTION cleave.require_not_handed(token text, grp int) RETURNS void LANG
     SELECT cleave.refuse(grp) FROM cleave.authority WHERE group_id = grp AND state IN ('handed', 'follower');
 $$;
 
--- Takes the locks that PostgreSQL would before a statement's snapshot, and returns the catalog's version.
+-- Takes the locks that PostgreSQL would before a statement's snapshot, and returns cleave.version_for.
 CREATE FUNCTION cleave.hold_tables(token text, tables text[], modes text[]) RETURNS bigint
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -28,7 +28,7 @@ BEGIN
             EXECUTE format('LOCK ONLY %s IN %s MODE', tables[i], modes[i]);
         END IF;
     END LOOP;
-    RETURN (SELECT version FROM cleave.catalog);
+    RETURN cleave.version_for(tables);
 END $$;
 
 -- The same for a read that has taken its snapshot. Returns NULL if that is too old, because the read has had to wait, or a table
@@ -54,5 +54,5 @@ BEGIN
             RETURN NULL;
         END IF;
     END LOOP;
-    RETURN (SELECT version FROM cleave.catalog);
+    RETURN cleave.version_for(tables);
 END $$;

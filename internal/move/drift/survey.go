@@ -1,0 +1,127 @@
+// Package drift tells routers what DDL on a direct connection has made of their picture of the schema.
+//
+// Routers plan by the first store's catalog. While a store has such DDL on record, its catalog is compared with that one after each
+// schema change, and the differences become part of what routers load. They then refuse a statement between stores that could tell, and
+// take no shortcut through code that they do not know.
+package drift
+
+import (
+	"context"
+	"errors"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// ErrOvertaken reports a survey during which the schema has changed.
+var ErrOvertaken = errors.New("a schema change has overtaken the comparison of the stores")
+
+// Survey compares the first store with those others that are given, and records the differences.
+func Survey(ctx context.Context, first *store.Grant, others []*store.Grant) error {
+	grants := append([]*store.Grant{first}, others...)
+	before := make([]standing, len(grants))
+	for i, g := range grants {
+		if err := before[i].read(ctx, g); err != nil {
+			return err
+		}
+	}
+	var ours *schema
+	found := map[string][]catalog.Drift{}
+	for i, g := range others {
+		if found[g.Store.Name] = []catalog.Drift{}; !before[0].strayed && !before[i+1].strayed {
+			continue
+		}
+		var err error
+		if ours == nil {
+			if ours, err = load(ctx, first); err != nil {
+				return err
+			}
+		}
+		differences, err := ours.compareWith(ctx, g, before[i+1])
+		if err != nil {
+			return err
+		}
+		found[g.Store.Name] = append(found[g.Store.Name], differences...)
+	}
+	news := slices.ContainsFunc(before, func(s standing) bool { return len(s.unsurveyed) > 0 })
+	var version *int64
+	if err := first.Pool.QueryRow(ctx, `SELECT cleave.record_drift($1, $2, $3)`, before[0].version, found, news).Scan(&version); err != nil {
+		return err
+	} else if version == nil {
+		return ErrOvertaken
+	}
+	for i, g := range grants {
+		if len(before[i].unsurveyed) > 0 {
+			if _, err := g.Pool.Exec(ctx, `SELECT cleave.note_surveyed($1, $2)`, before[i].unsurveyed, version); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// standing is where a store's schema stands.
+type standing struct {
+	version, clock int64 // the clock is ahead while a router's DDL commits
+	strayed        bool
+	unsurveyed     []time.Time
+}
+
+func (s *standing) read(ctx context.Context, g *store.Grant) error {
+	return g.Pool.QueryRow(ctx, `SELECT version, coalesce(pg_sequence_last_value('cleave.schema_clock'), version), EXISTS (SELECT FROM cleave.strays),
+		ARRAY(SELECT at FROM cleave.strays WHERE NOT surveyed) FROM cleave.catalog`).Scan(&s.version, &s.clock, &s.strayed, &s.unsurveyed)
+}
+
+type schema struct {
+	*catalog.Catalog
+	functions map[string]function // the application's, by signature
+}
+
+type function struct {
+	oid  uint32
+	code string
+}
+
+func load(ctx context.Context, g *store.Grant) (s *schema, err error) {
+	s = &schema{functions: map[string]function{}}
+	if s.Catalog, err = catalog.Load(ctx, g.Pool); err != nil {
+		return nil, err
+	}
+	var signature string
+	var f function
+	rows, _ := g.Pool.Query(ctx, `SELECT oid::regprocedure::text, oid, concat(md5(cleave.unshared(prosrc)), provolatile, prorettype::regtype) FROM pg_proc f
+		WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^(pg_|cleave$)'
+			AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (f.tableoid, f.oid, 'e'))`)
+	_, err = pgx.ForEachRow(rows, []any{&signature, &f.oid, &f.code}, func() error { s.functions[signature] = f; return nil })
+	return s, err
+}
+
+// compareWith fails if it may have seen a router's DDL in only one of the two stores.
+func (ours *schema) compareWith(ctx context.Context, g *store.Grant, before standing) ([]catalog.Drift, error) {
+	theirs, err := load(ctx, g)
+	if err != nil {
+		return nil, err
+	}
+	var after standing
+	if err := after.read(ctx, g); err != nil {
+		return nil, err
+	} else if after.clock != before.version || after.version != before.version || before.version > ours.Version {
+		return nil, ErrOvertaken
+	}
+	found := compare(ours.Catalog, theirs.Catalog, func(group int) bool {
+		a, known := g.State.Group(group)
+		return known && a.State != store.Follower
+	})
+	for _, signature := range slices.Sorted(maps.Keys(ours.functions)) {
+		f := ours.functions[signature]
+		if other, there := theirs.functions[signature]; there && other.code != f.code {
+			found = append(found, catalog.Drift{OID: f.oid, Function: true})
+		}
+	}
+	return found, nil
+}
