@@ -2,7 +2,9 @@ package mover
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"time"
 
 	"cleave/internal/base/sleep"
 	"cleave/internal/store"
@@ -15,11 +17,22 @@ func sweepArrivals(ctx context.Context, stores *store.Set) {
 		for _, s := range stores.All() {
 			if g := s.Last(); g.Valid() && g.State.Seeded {
 				brief, cancel := context.WithTimeout(ctx, abortPatience)
-				if err := fence.DropSpentArrivals(brief, g.Pool); err != nil {
+				if err := errors.Join(fence.DropSpentArrivals(brief, g.Pool), dropSpentSeals(brief, s)); err != nil {
 					slog.Debug("a table keeps out old snapshots for longer than it must", "store", s.Name, "error", err)
 				}
 				cancel()
 			}
 		}
 	}
+}
+
+// sealPatience is how long a spent seal's readers are waited for, before it is left to the next sweep.
+const sealPatience = time.Second
+
+func dropSpentSeals(ctx context.Context, s *store.Store) error {
+	db, err := s.Pool(ctx)
+	if err != nil {
+		return err
+	}
+	return fence.DropSpentSeals(ctx, db, sealPatience)
 }

@@ -72,6 +72,7 @@ func (w *worker) contract(ctx context.Context, job Job, keeper *store.Store, oth
 		{"unpaired", "removing the guards in " + keeper.Name, func() error { return pair(ctx, id, keeper, store.Owner, "", w.stillAsked(ctx, job)) }},
 		{"released", "ending the capture in " + keeper.Name, func() error { return replicate.Remove(ctx, id, keeper) }},
 		{"emptied", "emptying the copy in " + other, func() error { return discard(ctx, w.stores, id, keeper, other) }},
+		{"unsealed", "removing the guards in " + keeper.Name, func() error { return dropSpentSeals(ctx, keeper) }},
 		{"restored", "restoring foreign keys", func() error { return foreignkey.Restore(ctx, w.stores) }},
 	})
 	for _, l := range left {

@@ -3,6 +3,7 @@ package fence
 import (
 	"context"
 	"slices"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -57,6 +58,28 @@ func DropSpentArrivals(ctx context.Context, db *pgxpool.Pool) error {
 		return err
 	}
 	return Reconcile(ctx, db)
+}
+
+// DropSpentSeals drops the seals that have been taken off their tables, once no transaction is left that could look for them.
+// If that takes longer than patience, it leaves them.
+func DropSpentSeals(ctx context.Context, db *pgxpool.Pool, patience time.Duration) error {
+	var names *string
+	var tables []uint32
+	err := db.QueryRow(ctx, `SELECT string_agg(name, ', '), array_agg(relation::oid) FROM cleave.spent_seals`).Scan(&names, &tables)
+	if err != nil || names == nil {
+		return err
+	}
+	brief, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	if err := awaitHolders(brief, db, "drop the seals", anyLockSQL, tables); brief.Err() != nil {
+		return ctx.Err()
+	} else if err != nil {
+		return err
+	}
+	return Gently(ctx, db, "drop the seals", func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, `DROP STATISTICS IF EXISTS `+*names)
+		return err
+	})
 }
 
 // ForgetCachedValues readies a follower's sequences for a flip. Its connections may have values from when it last owned the group, and the

@@ -21,6 +21,7 @@ const holdersSQL = `
 // any other advisory lock.
 const (
 	writesSQL  = `l.mode = 'RowExclusiveLock' AND l.relation IN (TABLE tables)`
+	anyLockSQL = `l.relation = ANY ($1) AND l.mode <> 'SIReadLock'`
 	keyLockSQL = `l.locktype = 'advisory' AND l.objsubid = 1 AND l.mode = 'ExclusiveLock' AND l.virtualtransaction NOT LIKE '%/0'
 		AND EXISTS (SELECT FROM cleave.stand_ins WHERE child::oid IN (TABLE tables))`
 )

@@ -153,7 +153,7 @@ BEGIN
                     'SELECT cleave.switch_triggers(cleave.add_triggers(%s::oid, ''CREATE TRIGGER cleave_guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE '
                     'ON cleave.mould FOR EACH STATEMENT EXECUTE FUNCTION cleave.guard_%s()''), ''A'');', w.relation::oid, w.group_id)
             END,
-            (SELECT 'DROP STATISTICS ' || string_agg(name, ', ') || ';' FROM unnest(s.names) name WHERE name IS DISTINCT FROM w.seal
+            (SELECT 'SELECT cleave.retire_seals(''' || array_agg(id)::text || ''');' FROM unnest(s.names, s.ids) x (name, id) WHERE name IS DISTINCT FROM w.seal
                 AND cleave.may_be_unseen(substring(name FROM format('^cleave\.arrival_%s_([0-9]+)$', w.relation::oid))::bigint) IS NOT TRUE),
             CASE WHEN NOT w.guarded AND format('cleave.seal_%s_%s', w.relation::oid, w.group_id) = ANY (s.names) THEN (
                 SELECT format('CREATE STATISTICS %1$s ON (cleave.arrival(%2$s)) FROM %3$s; ALTER STATISTICS %1$s SET STATISTICS 0;', name, opened, w.relation)
@@ -165,7 +165,7 @@ BEGIN
             END) AS statements
         FROM wanted w
         LEFT JOIN LATERAL (SELECT * FROM pg_trigger WHERE tgrelid = w.relation AND tgname = 'cleave_guard' OFFSET 0) t ON true,
-        LATERAL (SELECT array_agg(x.stxnamespace::regnamespace || '.' || quote_ident(x.stxname)) AS names FROM pg_statistic_ext x
+        LATERAL (SELECT array_agg(x.stxnamespace::regnamespace || '.' || quote_ident(x.stxname)) AS names, array_agg(x.oid) AS ids FROM pg_statistic_ext x
             WHERE stxrelid = w.relation AND ARRAY['cleave.seal'::regproc, 'cleave.arrival'::regproc]::oid[] && ARRAY(
                 SELECT refobjid FROM pg_depend WHERE classid = 'pg_statistic_ext'::regclass AND objid = x.oid)) s
     )

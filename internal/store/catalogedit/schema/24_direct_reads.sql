@@ -82,7 +82,7 @@ BEGIN
         WHERE oid = ANY (ARRAY[rel::oid, (SELECT reltoastrelid FROM pg_class WHERE oid = rel AND wanted.owned)]);
     ELSIF wanted.kind = 'S' THEN
         PERFORM cleave.hush_capture(true);
-        PERFORM cleave.run_own_ddl(format('DROP STATISTICS cleave.%I', stxname)) FROM pg_statistic_ext WHERE stxrelid = rel;
+        PERFORM cleave.retire_seals(ARRAY(SELECT oid FROM pg_statistic_ext WHERE stxrelid = rel));
         IF NOT wanted.owned THEN
             PERFORM cleave.run_own_ddl(format('CREATE STATISTICS cleave.%I ON (cleave.seal(%s)) FROM cleave.mould', wanted.name, wanted.group_id));
             UPDATE pg_statistic_ext SET stxrelid = rel WHERE (stxname, stxnamespace) = (wanted.name::name, 'cleave'::regnamespace) RETURNING oid INTO seal;
