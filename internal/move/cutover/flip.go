@@ -87,6 +87,7 @@ type run struct {
 	attempt   int64
 	sequences json.RawMessage
 	awaited   []fence.Writer // the slow writers that the flip is waiting for
+	lostOnce  bool           // a hand-over has been refused, as it is beside a long statement that draws ids
 	took      []slog.Attr    // each step's time, since the last measurement
 }
 
@@ -162,6 +163,7 @@ func (r *run) do(ctx context.Context, a Action) (ev Event) {
 			r.sequences, err = fence.HandOver(ctx, conn, r.Group, r.attempt)
 			return err
 		})
+		r.lostOnce = r.lostOnce || errors.Is(ev.Err, fence.ErrLost)
 	case TakeOver:
 		ev.Err = takeOver(ctx, r.Target, r.Group, r.epoch, r.sequences)
 	case Settle:
@@ -202,7 +204,15 @@ func (r *run) check(ctx context.Context) (err error) {
 }
 
 func (r *run) measure(ctx context.Context) (ev Event) {
-	blockers, err := r.blockers(ctx)
+	crowded, err := fence.IsCrowded(ctx, r.source.Pool, r.Group)
+	if err != nil {
+		return Event{Err: err}
+	}
+	age := lastPatience
+	if ev.Crowded = crowded; crowded {
+		age = crowdsAge
+	}
+	blockers, err := r.blockers(ctx, age)
 	if err != nil {
 		return Event{Err: err}
 	}
@@ -223,13 +233,13 @@ func (r *run) measure(ctx context.Context) (ev Event) {
 
 // blockers returns the writers that a hold would not drain. Where writers queue for a row, the one whose turn it is may be
 // old too, but it is gone by a second look.
-func (r *run) blockers(ctx context.Context) ([]fence.Writer, error) {
-	before, err := fence.SlowWriters(ctx, r.source.Pool, r.Group, lastPatience)
+func (r *run) blockers(ctx context.Context, age time.Duration) ([]fence.Writer, error) {
+	before, err := fence.SlowWriters(ctx, r.source.Pool, r.Group, age, r.lostOnce)
 	if err != nil || len(before) == 0 {
 		return nil, err
 	}
 	time.Sleep(pollEvery)
-	after, err := fence.SlowWriters(ctx, r.source.Pool, r.Group, lastPatience)
+	after, err := fence.SlowWriters(ctx, r.source.Pool, r.Group, age, r.lostOnce)
 	return stillOpen(before, after), err
 }
 

@@ -32,6 +32,8 @@ const (
 	firstPatience    = 200 * time.Millisecond // for open writers
 	lastPatience     = 400 * time.Millisecond
 
+	crowdsAge = 5 * time.Second // a writer that is younger than this may only be queueing in a crowd
+
 	// A flip waits for the slow writers that it finds. But if others keep taking their place, or it keeps backing off for writers,
 	// one that may evict gives them a short grace and then fails them.
 	evictAfterRelays   = 2
@@ -68,6 +70,7 @@ type Event struct {
 	Refusal bool          // Check: waiting will not help
 	Blocker string        // Measure: a writer that has been open for longer than any stall may last
 	Relayed bool          // Measure: the blockers that were last waited for have all ended
+	Crowded bool          // Measure: the routers will refuse the writers that queue for a hot row
 	Drain   time.Duration // Measure: how long the drain took, or would take if Backlog
 	Backlog bool          // Measure: the drain did not end within the limit
 	Moved   bool          // Settle: the hand-over had won
@@ -95,10 +98,10 @@ type Flip struct {
 	unmeasured       int // how often a look has failed, as it does after DDL
 	relays, backOffs int // for slow writers
 	mayEvict         bool
-	evicts           bool // in this attempt
+	evicts, sheds    bool // in this attempt
 }
 
-// Start returns a new flip and its first action. Unless it may evict, it fails no client's transaction.
+// Start returns a new flip and its first action. Unless it may evict, it fails no client's transaction but in an overloaded queue.
 func Start(mayEvict bool) (Flip, Action) { return Flip{mayEvict: mayEvict}.ask(Action{Step: Check}) }
 
 // Next returns the flip's next state and action.
@@ -182,6 +185,7 @@ func (f Flip) afterMeasure(ev Event) (Flip, Action) {
 		return f.ask(Action{Step: Check})
 	default:
 		f.Attempts++
+		f.sheds = ev.Crowded
 		f.began, f.evicts = ev.At, crowded || f.mayEvict && f.backOffs >= evictAfterBackOffs
 		return f.ask(Action{Step: Hold, Limit: f.patience()})
 	}
@@ -194,7 +198,7 @@ func (f Flip) giveUp(why string) (Flip, Action) {
 }
 
 func (f Flip) patience() time.Duration {
-	if f.evicts {
+	if f.evicts || f.sheds {
 		return lastPatience
 	}
 	return min(time.Duration(f.Attempts)*firstPatience, lastPatience)

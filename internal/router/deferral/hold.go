@@ -106,7 +106,18 @@ func (d *Deferral) question(stores []*store.Store, r *batch.Request, specs ...*b
 		indexes[i] = at.Index
 	}
 	ctx, limit := d.Tx.Context(), d.Env.Timeouts.Lock
-	return func() (batch.Reply, error) {
+	var moving []int
+	if (r.Want == queue.Hold || r.Want == queue.Approach) && d.held == nil {
+		moving = d.Tx.MovingGroups()
+	}
+	return func() (reply batch.Reply, err error) {
+		if moving != nil {
+			var refuse context.CancelCauseFunc
+			ctx, refuse = context.WithCancelCause(ctx)
+			defer refuse(nil)
+			done := d.Tracker.Queueing(moving, func() { refuse(errBacklog) })
+			defer func() { done(err == nil && reply.Verdict == queue.Impatient) }()
+		}
 		if limit > 0 {
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeoutCause(ctx, max(limit, minLockTimeout), errLockTimeout)
@@ -118,7 +129,7 @@ func (d *Deferral) question(stores []*store.Store, r *batch.Request, specs ...*b
 			waiting.Inc()
 			defer waiting.Dec()
 		}
-		reply, err := d.hot.queue.Ask(ctx, &d.queue, indexes, r, append(slices.Clip(specs), origin))
+		reply, err = d.hot.queue.Ask(ctx, &d.queue, indexes, r, append(slices.Clip(specs), origin))
 		if err == nil && reply.Verdict == queue.Withdrawn && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}

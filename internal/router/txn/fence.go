@@ -112,6 +112,16 @@ func (tx *Tx) hasLeft(e entry) bool {
 // Entered counts the transaction's entries.
 func (tx *Tx) Entered() int { return len(tx.entered) }
 
+// MovingGroups returns the groups that it has entered, and that a flip could be waiting for.
+func (tx *Tx) MovingGroups() (groups []int) {
+	for _, e := range tx.entered {
+		if e.first && tx.View.Place(e.group).Peer != "" {
+			groups = append(groups, e.group)
+		}
+	}
+	return groups
+}
+
 // LeaveGroups undoes the entries that the transaction made after its first keep.
 func (tx *Tx) LeaveGroups(keep int) {
 	for _, e := range tx.entered[keep:] {

@@ -141,7 +141,7 @@ func (t *Tracker) hold(ctx context.Context, ready func(*View) bool, why func(*Vi
 	}
 }
 
-// rescueFlips finishes or undoes any flip that has kept a group closed past its deadline.
+// rescueFlips finishes or undoes any flip that has kept a group closed past its deadline. Its ticks also serve tendCrowds.
 func (t *Tracker) rescueFlips(ctx context.Context) {
 	type closure struct {
 		since    time.Time
@@ -152,6 +152,7 @@ func (t *Tracker) rescueFlips(ctx context.Context) {
 	defer tick.Stop()
 	for ctx.Err() == nil {
 		<-tick.C
+		t.tendCrowds(ctx)
 		for group, p := range t.Latest().places {
 			c, known := closed[group]
 			switch {

@@ -28,6 +28,7 @@ type Tracker struct {
 	writers sync.Map // group -> *atomic.Int64: transactions that have entered it
 
 	histories []history // by store index
+	crowds    crowds
 
 	mu       sync.Mutex
 	states   []*store.State // by store index
@@ -41,6 +42,7 @@ func Follow(ctx context.Context, c *config.Cluster, name string) (*Tracker, erro
 	t := &Tracker{
 		id: name + "/" + rand.Text()[:8], reload: make(chan struct{}, 1),
 		states: make([]*store.State, len(c.Stores)), seen: make([]int64, len(c.Stores)), histories: make([]history, len(c.Stores)),
+		crowds: crowds{waits: map[*wait]bool{}, byGroup: map[int]*crowd{}},
 	}
 	t.current.Store(&View{versions: make([]int64, len(c.Stores)), replaced: make(chan struct{})})
 	t.blind.Store(true)

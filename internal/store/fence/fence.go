@@ -146,8 +146,9 @@ type Writer struct {
 }
 
 // SlowWriters returns the group's writers that are older than the given age, oldest first. It leaves out those that wait
-// for a lock: they are slow because others keep coming, which a hold stops.
-func SlowWriters(ctx context.Context, db DB, group int, age time.Duration) (writers []Writer, err error) {
+// for a lock: they are slow because others keep coming, which a hold stops. Drawers adds whoever has locked one of its sequences
+// and is in a long statement, although reading a sequence takes the same lock.
+func SlowWriters(ctx context.Context, db DB, group int, age time.Duration, drawers bool) (writers []Writer, err error) {
 	err = db.QueryRow(ctx, `
 		WITH locks AS MATERIALIZED (SELECT * FROM pg_locks)
 		SELECT json_agg(json_build_object('ID', l.virtualtransaction,
@@ -156,6 +157,8 @@ func SlowWriters(ctx context.Context, db DB, group int, age time.Duration) (writ
 			SELECT virtualtransaction, pid FROM locks WHERE locktype = 'advisory' AND classid = 1668050481 AND objid = $1::int::oid AND objsubid = 2
 				AND granted AND database = (SELECT oid FROM pg_database WHERE datname = current_database())
 			UNION SELECT virtualtransaction, pid FROM cleave.lockers($1)
+			UNION SELECT virtualtransaction, pid FROM locks JOIN cleave.placed p ON p.relation = locks.relation JOIN pg_sequence ON seqrelid = p.relation
+			WHERE $3 AND group_id = $1 AND pid IN (SELECT pid FROM pg_stat_activity WHERE state = 'active' AND query_start < now() - $2::interval)
 		) l, LATERAL (
 			SELECT `+backendSQL+`, xact_start
 			FROM pg_stat_activity WHERE pid = l.pid
@@ -163,6 +166,6 @@ func SlowWriters(ctx context.Context, db DB, group int, age time.Duration) (writ
 			SELECT format('prepared transaction %L', gid), prepared FROM pg_prepared_xacts p
 			JOIN locks x ON x.transactionid = p.transaction AND x.pid IS NULL AND x.virtualtransaction = l.virtualtransaction
 		) w (who, since)
-		WHERE since < now() - $2::interval AND l.virtualtransaction NOT IN (SELECT virtualtransaction FROM locks WHERE NOT granted)`, group, age).Scan(&writers)
+		WHERE since < now() - $2::interval AND l.virtualtransaction NOT IN (SELECT virtualtransaction FROM locks WHERE NOT granted)`, group, age, drawers).Scan(&writers)
 	return writers, err
 }

@@ -173,7 +173,7 @@ func TestFenceWaitsForOpenAndPreparedWriters(t *testing.T) {
 	require.ErrorIs(t, fence.Raise(t.Context(), source.db, 1, attempt, 20*time.Millisecond), fence.ErrWriters)
 	exec(t, writer, `PREPARE TRANSACTION 'p'`)
 	require.ErrorIs(t, fence.Raise(t.Context(), source.db, 1, attempt, 20*time.Millisecond), fence.ErrWriters)
-	slow, err := fence.SlowWriters(t.Context(), source.db, 1, 0)
+	slow, err := fence.SlowWriters(t.Context(), source.db, 1, 0, false)
 	require.NoError(t, err)
 	require.Len(t, slow, 1)
 	require.Contains(t, slow[0].Description, "prepared transaction 'p'")
