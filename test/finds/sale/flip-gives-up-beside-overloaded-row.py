@@ -1,0 +1,68 @@
+#!/usr/bin/python3
+"""A flip and a reversal go through, with no --evict, while far more checkouts want to lock a hot row than it can serve. Orders may
+be refused, but no statement waits for over 2 s (P5), and none that was acknowledged is lost. CONTROL=1 has two clients.
+"""
+# Judges time.
+import pathlib
+import sys
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
+import psycopg
+from rig import CONTROL, cluster, connect, verdict
+
+CLIENTS = 2 if CONTROL else 100
+
+
+def shop() -> list[tuple[float, float]]:
+    """Returns when each of its statements began and ended."""
+    times = []
+
+    def run(sql: str) -> None:
+        began = time.monotonic()
+        try:
+            conn.execute(sql)
+        finally:
+            times.append((began, time.monotonic()))
+
+    with connect(dsn) as conn:
+        while not done.is_set():
+            try:
+                for sql in ("BEGIN", "INSERT INTO orders DEFAULT VALUES RETURNING id", "SELECT sold FROM stock WHERE id = 1 FOR UPDATE"):
+                    run(sql)
+                time.sleep(0.02)
+                run("UPDATE stock SET sold = sold + 1 WHERE id = 1")
+                run("COMMIT")
+                placed.append(1)
+            except psycopg.errors.SerializationFailure:
+                conn.execute("ROLLBACK")
+                refused.set()
+    return times
+
+
+with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor(CLIENTS) as pool:
+    dsn, done, refused, placed = c.routers()[0], threading.Event(), threading.Event(), []
+    db = connect(dsn)
+    db.execute("CREATE TABLE orders (id bigserial PRIMARY KEY); CREATE TABLE stock (id int PRIMARY KEY, sold int); INSERT INTO stock VALUES (1, 0)")
+    for group in ("orders", "stock"):
+        c("group", "create", group, "--owner", group, "--tables", group)
+        c("move", group, "--to", "s1")
+    clients, failed = [pool.submit(shop) for _ in range(CLIENTS)], []
+    try:
+        assert CONTROL or refused.wait(30), "the row is not overloaded"
+        start = time.monotonic()
+        for command in ("flip orders", "flip stock", "reverse stock", "reverse orders"):
+            ran = c(*command.split(), check=False)
+            print(command, ran.stdout.strip(), f"after {time.monotonic() - start:.1f} s")
+            if ran.returncode:
+                failed.append((command, ran.stderr.strip().splitlines()[-1]))
+                break
+    finally:
+        done.set()
+    longest = max(ended - began for client in clients for began, ended in client.result() if began > start)
+    counts = db.execute("SELECT (SELECT count(*) FROM orders), sold FROM stock").fetchone()
+    verdict(not failed and longest <= 2 and counts == (len(placed), len(placed)),
+            f"failed commands: {failed}; the longest statement took {longest:.2f} s; {len(placed)} orders were placed, and the tables have {counts}")
