@@ -222,6 +222,7 @@ func (a *analysis) body(s scope, f *catalog.Function, b body) {
 	a.noteSought(f, b)
 	a.plan.Commits = a.plan.Commits || b.commits
 	a.plan.Catches = a.plan.Catches || b.catches
+	s.records = f.Result == "trigger"
 	for _, tree := range b.statements {
 		a.statement(s, tree)
 	}

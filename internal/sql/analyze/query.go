@@ -46,12 +46,14 @@ type scope struct {
 	acting bool // in a foreign key's action
 	path   []string
 	ctes   []string
-	own    bool // in the client's text, not in a function
-	stored bool // in a view, default or the like
-	fixed  bool // in code that no store rewrites
-	fired  bool // in a trigger or a default, or in what those call
-	lock   bool // under FOR UPDATE or the like
+	within *pg.Node // the statement
+	own    bool     // in the client's text, not in a function
+	stored bool     // in a view, default or the like
+	fixed  bool     // in code that no store rewrites
+	fired  bool     // in a trigger or a default, or in what those call
+	lock   bool     // under FOR UPDATE or the like
 
+	records  bool // in a trigger's function, which has NEW and OLD
 	afresh   bool // in a volatile function or a DO block, each of whose queries has a snapshot of its own
 	excludes bool // that lock may be FOR UPDATE itself
 }

@@ -109,18 +109,18 @@ func (a *analysis) stateInExpression(s scope, m message) {
 	a.numbersInExpression(s, m)
 	switch n := m.(type) {
 	case *pg.ColumnRef:
-		_, name := SplitName(n.Fields)
+		row, name := SplitName(n.Fields)
 		if slices.Contains(ClassStatistics, name) && !s.own {
 			a.plan.State.HiddenFact = name
 		}
 		if a.plan.State.RowPlace = a.plan.State.RowPlace || name == "ctid"; len(n.Fields) > 1 {
-			a.fieldCall(s, name, nil)
+			a.fieldCall(s, row, name, nil)
 		}
 	case *pg.A_Const:
 		a.plan.Time.Words = a.plan.Time.Words || s.own && HasTimeWord(n.GetSval().GetSval())
 	case *pg.A_Indirection:
 		for _, step := range n.Indirection {
-			a.fieldCall(s, step.GetString_().GetSval(), n.Arg)
+			a.fieldCall(s, "", step.GetString_().GetSval(), n.Arg)
 		}
 	}
 }

@@ -255,7 +255,7 @@ func needsOwnTransaction(tree *pg.Node) bool {
 // statement adds what a statement does, be it the client's or one in a function.
 func (a *analysis) statement(s scope, tree *pg.Node) {
 	p := a.plan
-	switch n := Unwrap(tree).(type) {
+	switch s.within = tree; n := Unwrap(tree).(type) {
 	case *pg.ExplainStmt:
 		p.State.MakesUnseen = p.State.MakesUnseen || !s.own && kindOf(n.Query) == DDL && !createsTemp(n.Query)
 		a.statement(s, n.Query)
