@@ -9,10 +9,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 	"google.golang.org/grpc"
 	"google.golang.org/grpc/backoff"
+	"google.golang.org/grpc/codes"
+	"google.golang.org/grpc/status"
 
 	"cleave/internal/base/config"
 	"cleave/internal/base/secret"
@@ -98,8 +101,8 @@ func (c *Client) do(ctx context.Context, call func(context.Context, *clientv3.Cl
 		attempt, cancel := context.WithTimeout(clientv3.WithRequireLeader(ctx), attemptTimeout)
 		err := call(attempt, c.members[i])
 		cancel()
-		if err == nil {
-			return nil
+		if err == nil || isTooLarge(err) {
+			return err
 		}
 		if !errors.Is(ctx.Err(), context.Canceled) {
 			c.preferred.CompareAndSwap(i, (i+1)%int32(len(c.members)))
@@ -108,6 +111,11 @@ func (c *Client) do(ctx context.Context, call func(context.Context, *clientv3.Cl
 			return fmt.Errorf("%w (%w)", ErrUnavailable, err)
 		}
 	}
+}
+
+// isTooLarge says whether etcd or the call's own transport has refused a request, as every member would.
+func isTooLarge(err error) bool {
+	return errors.Is(err, rpctypes.ErrRequestTooLarge) || status.Code(err) == codes.ResourceExhausted
 }
 
 func (c *Client) get(ctx context.Context, key string, opts ...clientv3.OpOption) (resp *clientv3.GetResponse, err error) {

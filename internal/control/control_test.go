@@ -2,6 +2,7 @@ package control_test
 
 import (
 	"context"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -40,6 +41,15 @@ func TestSwapRefusesAStaleRevision(t *testing.T) {
 	require.NoError(t, table.Delete(t.Context(), "k"))
 	_, err = table.Get(t.Context(), "k")
 	require.ErrorIs(t, err, control.ErrNotFound)
+}
+
+func TestARecordThatIsTooLargeIsNoOutage(t *testing.T) {
+	_, client := start(t)
+	for _, size := range []int{1600 << 10, 3 << 20} { // over etcd's limit, and over the transport's
+		err := control.NewTable[string](client, "words", 1).Put(t.Context(), "k", strings.Repeat("a", size))
+		require.Error(t, err)
+		require.NotErrorIs(t, err, control.ErrUnavailable)
+	}
 }
 
 func TestConcurrentUpdatesAllCountAndAreWatched(t *testing.T) {

@@ -25,7 +25,7 @@ const (
 	BrokenIndex = "broken index" // the follower's lacks rows
 )
 
-// Difference names one row. For a table with no key, Key is the whole row, and for an index it is its name.
+// Difference names one row. For a table with no key, Key is the whole row, and for an index it is its name. A long one is cut.
 type Difference struct {
 	Table string `json:"table"`
 	Key   string `json:"key"`
@@ -41,9 +41,10 @@ type Report struct {
 }
 
 const (
-	reportedKeys = 100
-	keptKeys     = 100_000 // of one span; if more differ, repair reloads the table
-	spanChunks   = 2       // a span is this many of the backfill's chunks
+	reportedKeys  = 100
+	reportedBytes = 500     // of each
+	keptKeys      = 100_000 // of one span; if more differ, repair reloads the table
+	spanChunks    = 2       // a span is this many of the backfill's chunks
 )
 
 // span is a part of a table that is compared at one time.
@@ -149,12 +150,20 @@ func (r *Report) add(f *finding) {
 	r.Rows += f.rows
 	r.Differing += int64(len(f.kinds)) + f.overflow
 	for key, kind := range f.kinds {
-		r.Differences = append(r.Differences, Difference{f.readable(f.table.Name), f.readable(key), kind})
+		r.Differences = append(r.Differences, Difference{f.readable(f.table.Name), abridged(f.readable(key)), kind})
 	}
 	slices.SortFunc(r.Differences, func(a, b Difference) int {
 		return cmp.Or(cmp.Compare(a.Table, b.Table), cmp.Compare(len(a.Key), len(b.Key)), cmp.Compare(a.Key, b.Key))
 	})
 	r.Differences = r.Differences[:min(len(r.Differences), reportedKeys)]
+}
+
+// abridged keeps a report small enough for a job's record.
+func abridged(key string) string {
+	if len(key) <= reportedBytes {
+		return key
+	}
+	return strings.ToValidUTF8(key[:reportedBytes], "") + "..."
 }
 
 func (t *table) keyFormat() string {
@@ -241,9 +250,19 @@ func (t *table) within(sp span) string {
 	return strings.Join(where, " AND ")
 }
 
-// rowHash covers the generated columns too.
+// rowHash covers all that is stored, generated or not. A virtual column could fail when it is read, and so could the text of a row
+// whose long values were not hashed first, by passing 1 GB.
 func (t *table) rowHash() string {
-	return fmt.Sprintf(`hashtextextended(concat(ROW(%s)) COLLATE "C", 0)`, printed(t.Columns))
+	kept := slices.DeleteFunc(slices.Clone(t.Columns), func(c column) bool { return c.Virtual })
+	return fmt.Sprintf(`hashtextextended(concat(ROW(%s)) COLLATE "C", 0)`, list(kept, ", ", func(_ int, c column) string {
+		switch c.Type {
+		case "bytea":
+			return fmt.Sprintf(`CASE WHEN octet_length(t.%s) > 1024 THEN sha256(t.%[1]s) ELSE t.%[1]s END`, c.Name)
+		case "text", "character varying", "json", "jsonb":
+			return fmt.Sprintf(`hashtextextended(concat(t.%s) COLLATE "C", 0), t.%[1]s IS NULL`, c.Name)
+		}
+		return c.printed()
+	}))
 }
 
 func (s *session) compare(sp span) (*finding, error) {
