@@ -3,7 +3,6 @@
 package store
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,7 +10,6 @@ import (
 	"net"
 	"net/url"
 	"strconv"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -303,21 +301,6 @@ func NodeURL(c *config.Cluster, addr string) string {
 	return u.String()
 }
 
-// URL is the system user's connection URL for the primary of a store, without the password, for PostgreSQL's programs.
-func (p *Primary) URL(c *config.Cluster, sc config.Store) (string, error) {
-	u, err := url.Parse(cmp.Or(sc.External, NodeURL(c, p.Addr)))
-	if err != nil || u.Scheme == "" {
-		return "", fmt.Errorf("the address of store %s must be a postgres:// URL", sc.Name)
-	}
-	query := u.Query()
-	query.Del("password")
-	u.User, u.RawQuery = url.User(p.node.ConnConfig.User), strings.ReplaceAll(query.Encode(), "+", "%20")
-	if u.Host != "" {
-		u.Host = p.Addr
-	}
-	return u.String(), nil
-}
-
 // IsLoopback says whether host:port names this machine's loopback interface.
 func IsLoopback(addr string) bool {
 	host, _, _ := net.SplitHostPort(addr)
@@ -335,7 +318,7 @@ func nodeConfigs(c *config.Cluster, sc config.Store) ([]*pgxpool.Config, error) 
 	}
 	var nodes []*pgxpool.Config
 	for _, u := range urls {
-		parsed, err := pgxpool.ParseConfig(u)
+		parsed, err := ParseURL(u)
 		if err != nil {
 			return nil, err
 		}

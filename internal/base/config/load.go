@@ -38,7 +38,7 @@ func Parse(path string, text []byte) (*Cluster, error) {
 		root.Key("version").Errorf("this cleave reads version %d of the cluster file; write `version: %[1]d`", Version)
 		return nil, root.Mistakes()
 	}
-	if err := c.resolvePaths(filepath.Dir(path)); err != nil {
+	if err := c.resolvePaths(root, filepath.Dir(path)); err != nil {
 		return nil, err
 	}
 	c.readSecrets(root, readableByAll(path))
@@ -49,25 +49,31 @@ func Parse(path string, text []byte) (*Cluster, error) {
 	return c, nil
 }
 
-func (c *Cluster) resolvePaths(dir string) error {
+func (c *Cluster) resolvePaths(root yamlfile.Place, dir string) error {
 	dir, err := filepath.Abs(dir)
-	paths := []*string{&c.SecretFile, &c.PGBin}
-	for i, s := range c.Stores {
-		paths = append(paths, &c.Stores[i].PasswordFile)
-		for j := range s.Nodes {
-			paths = append(paths, &s.Nodes[j].Dir)
+	resolve := func(in yamlfile.Place, key string, path *string) {
+		if strings.HasPrefix(*path, "~") || strings.HasPrefix(*path, "$") {
+			in.Key(key).Errorf("no shell reads this file, so write %s in full; or write ./%[1]s if a folder here has that name", *path)
 		}
-	}
-	for i := range c.Routers {
-		paths = append(paths, &c.Routers[i].TLSCert, &c.Routers[i].TLSKey)
-	}
-	for i := range c.Control {
-		paths = append(paths, &c.Control[i].Dir)
-	}
-	for _, path := range paths {
 		if *path != "" && !filepath.IsAbs(*path) {
 			*path = filepath.Join(dir, *path)
 		}
+	}
+	resolve(root, "secret_file", &c.SecretFile)
+	resolve(root, "pg_bin", &c.PGBin)
+	for i, s := range c.Stores {
+		at := root.Key("stores").Item(i)
+		resolve(at, "password_file", &c.Stores[i].PasswordFile)
+		for j := range s.Nodes {
+			resolve(at.Key("nodes").Item(j), "dir", &s.Nodes[j].Dir)
+		}
+	}
+	for i := range c.Routers {
+		resolve(root.Key("routers").Item(i), "tls_cert", &c.Routers[i].TLSCert)
+		resolve(root.Key("routers").Item(i), "tls_key", &c.Routers[i].TLSKey)
+	}
+	for i := range c.Control {
+		resolve(root.Key("control").Item(i), "dir", &c.Control[i].Dir)
 	}
 	return err
 }
@@ -95,8 +101,8 @@ func (c *Cluster) readSecrets(root yamlfile.Place, public bool) {
 }
 
 func (s *Store) readPassword(at yamlfile.Place, public bool) {
-	u, err := url.Parse(s.External)
-	if err != nil || s.External == "" {
+	u, err := ParseURL(s.External)
+	if err != nil {
 		return // validate reports it
 	}
 	_, inline := u.User.Password()
@@ -130,17 +136,4 @@ func readPrivate(at yamlfile.Place, path string) string {
 func readableByAll(path string) bool {
 	info, err := os.Stat(path)
 	return err == nil && info.Mode()&0o004 != 0
-}
-
-// WithoutPassword returns an external store's URL in a form that may be shown.
-func WithoutPassword(external string) string {
-	u, err := url.Parse(external)
-	if err != nil || external == "" {
-		return ""
-	}
-	query := u.Query()
-	query.Del("password")
-	query.Del("sslpassword")
-	u.User, u.RawQuery = url.User(u.User.Username()), strings.ReplaceAll(query.Encode(), "+", "%20")
-	return u.String()
 }

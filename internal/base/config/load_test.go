@@ -38,9 +38,11 @@ func TestSecretsComeFromTheirFiles(t *testing.T) {
 }
 
 func TestAnExternalStoreMayListSeveralHosts(t *testing.T) {
-	c, err := config.Load(example(t, "db.example.com:5432", "db1.example.com:5432,db2.example.com:5433"))
-	require.NoError(t, err)
-	require.Contains(t, c.Stores[0].External, "word@db1.example.com:5432,db2.example.com:5433/shop")
+	for _, hosts := range []string{"db1.example.com:5432,db2.example.com:5433", "a:5433,b", "a,b:5433", "[fd00::1]:5433,[fd00::2]", "a,[fd00::2]:5433"} {
+		c, err := config.Load(example(t, "postgres://cleave@db.example.com:5432/shop?sslmode=verify-full", "'postgres://cleave@"+hosts+"/shop'"))
+		require.NoError(t, err)
+		require.Equal(t, "postgres://cleave:p%40ss%20word@"+hosts+"/shop", c.Stores[0].External)
+	}
 }
 
 func TestSettingsKeepTheirSpelling(t *testing.T) {
@@ -65,6 +67,11 @@ func TestEachMistakeIsReportedWithItsLine(t *testing.T) {
 		{"secret_file: secret", "secret: " + testSecret, ":4: every user can read this file"},
 		{"secret_file: secret", "secret_file: shared.password", ":4: the secret must have at least"},
 		{"secret_file: secret", "secret_file: absent", ":4: open "},
+		{"secret_file: secret", "secret_file: ~/secret", ":4: no shell reads this file"},
+		{"dir: /", "dir: $HOME/", ":14: no shell reads this file"},
+		{"database: shop", "database: shop\npool: {size: 040}", ":4: YAML reads 040 as 32"},
+		{"db.example.com:5432", "%2Fvar%2Frun%2Fpostgresql", ":8: external names a Unix socket"},
+		{"db.example.com:5432/shop?", "/shop?host=/tmp&", ":8: external names a Unix socket"},
 		{"routers:", "router:", `:18: unknown key "router"; here the keys are version, database,`},
 		{"  - name: orders", "\t- name: orders", ":10: found a tab character that violates indentation; line 10 is indented with a tab"},
 		{"version: 1", "version:\u00a01", ":3: mapping values are not allowed in this context; line 2 has a no-break space"},

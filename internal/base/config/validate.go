@@ -2,7 +2,6 @@ package config
 
 import (
 	"net"
-	"net/url"
 	"path/filepath"
 	"regexp"
 	"strconv"
@@ -59,8 +58,10 @@ func (c *Cluster) validate(root yamlfile.Place) {
 		v.called(at.Key("peer"), m.Peer)
 		v.dir(at.Key("dir"), v.called(at.Key("addr"), m.Addr), m.Dir)
 	}
-	if c.Pool.Size < 0 {
-		root.Key("pool").Key("size").Errorf("the pool's size cannot be negative")
+	if at := root.Key("pool").Key("size"); c.Pool.Size < 0 {
+		at.Errorf("the pool's size cannot be negative")
+	} else if c.Pool.Size > 0 && strings.HasPrefix(strings.TrimPrefix(at.Text(), "+"), "0") {
+		at.Errorf("YAML reads %s as %d; write the size without a leading zero", at.Text(), c.Pool.Size)
 	}
 	if v.firstLocal != nil && v.firstRemote != nil {
 		v.firstLocal.Errorf("the machine on line %d cannot call a loopback address; give this machine's name or address", v.firstRemote.Line)
@@ -91,11 +92,13 @@ func (v *validator) store(at yamlfile.Place, s Store) {
 	}
 }
 
-// external never quotes the URL, which may hold a password.
 func (v *validator) external(at yamlfile.Place, text string) {
-	u, err := url.Parse(text)
-	if err != nil || u.Scheme != "postgres" && u.Scheme != "postgresql" || u.User.Username() == "" || u.Host == "" || len(u.Path) < 2 {
-		at.Errorf("external must look like postgres://USER@HOST:PORT/DATABASE, with special characters percent-encoded")
+	u, err := ParseURL(text)
+	if err == nil && (u.User.Username() == "" || u.Host == "" || len(u.Path) < 2) {
+		err = errURL
+	}
+	if err != nil {
+		at.Errorf("external %v", err)
 		return
 	}
 	v.once(at, "database", u.Host+u.Path)

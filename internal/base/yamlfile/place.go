@@ -69,6 +69,14 @@ func (p Place) Item(i int) Place {
 	return Place{p.file, nil, p.Name, p.Line}
 }
 
+// Text is a single value as it is written, or "".
+func (p Place) Text() string {
+	if p.node == nil {
+		return ""
+	}
+	return p.node.Value
+}
+
 // Errorf notes a mistake, for Mistakes.
 func (p Place) Errorf(format string, args ...any) {
 	p.file.report(p.Line, fmt.Sprintf(format, args...))

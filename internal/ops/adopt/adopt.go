@@ -41,13 +41,17 @@ type Result struct {
 // Init looks at the database, and writes the cluster file at path with its private files beside it.
 // It overwrites nothing. The layout's stores are the new ones.
 func Init(ctx context.Context, databaseURL, path string, layout config.Layout) (*Result, error) {
-	external, err := url.Parse(databaseURL)
-	if err != nil || !strings.HasPrefix(external.Scheme, "postgres") {
-		return nil, errors.New("name the database as postgres://USER@HOST:PORT/DATABASE, with special characters percent-encoded")
+	external, err := config.ParseURL(databaseURL)
+	if err != nil {
+		return nil, fmt.Errorf("the database's URL %w", err)
 	}
-	login, err := pgx.ParseConfig(databaseURL)
+	parsed, err := store.ParseURL(databaseURL)
 	if err != nil {
 		return nil, err
+	}
+	login := parsed.ConnConfig
+	if config.IsSocket(login.Host) { // by default, or from the environment
+		return nil, errors.New("give the database's host in its URL, such as 127.0.0.1: cleave's processes reach a store over TCP, and not by a Unix socket")
 	}
 	login.RuntimeParams["client_encoding"] = "UTF8"
 	db, err := inspect(ctx, login)
@@ -85,10 +89,16 @@ func Init(ctx context.Context, databaseURL, path string, layout config.Layout) (
 // spellOut returns the URL without its password, and with what the environment supplied.
 func spellOut(u *url.URL, login *pgx.ConnConfig, database string) string {
 	u.User, u.Path = url.User(login.User), database
-	if !strings.Contains(u.Host, ",") && !strings.HasPrefix(login.Host, "/") {
-		u.Host = net.JoinHostPort(login.Host, strconv.Itoa(int(login.Port)))
-	}
 	query := u.Query()
+	if !query.Has("hostaddr") || u.Host == "" { // or the host is a name for TLS
+		hosts := []string{net.JoinHostPort(login.Host, strconv.Itoa(int(login.Port)))}
+		for _, other := range login.Fallbacks {
+			hosts = append(hosts, net.JoinHostPort(other.Host, strconv.Itoa(int(other.Port))))
+		}
+		u.Host = strings.Join(slices.Compact(hosts), ",")
+		query.Del("host")
+		query.Del("port")
+	}
 	for key, variable := range map[string]string{"sslmode": "PGSSLMODE", "sslrootcert": "PGSSLROOTCERT", "sslcert": "PGSSLCERT", "sslkey": "PGSSLKEY"} {
 		if value := os.Getenv(variable); value != "" && !query.Has(key) {
 			query.Set(key, value)

@@ -168,10 +168,11 @@ func (c *Cluster) connectToPrimary(ctx context.Context, s config.Store) (*pgx.Co
 		}
 		dsn = strings.Replace(store.NodeURL(c.Config, addrs[0]), addrs[0], strings.Join(addrs, ","), 1)
 	}
-	target, err := pgx.ParseConfig(dsn)
+	parsed, err := store.ParseURL(dsn)
 	if err != nil {
 		return nil, err
 	}
+	target := parsed.ConnConfig
 	target.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsReadWrite
 	return pgx.ConnectConfig(ctx, target)
 }

@@ -17,6 +17,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"cleave/internal/pg/auth"
+	"cleave/internal/pg/sqlstate"
 )
 
 // Conn is a connection to a store, logged in as an application's user. One goroutine uses it at a time.
@@ -64,12 +65,34 @@ func Dial(ctx context.Context, target *pgconn.Config, login auth.Login) (*Conn, 
 func DialWith(ctx context.Context, target *pgconn.Config, login auth.Login, options map[string]string) (*Conn, error) {
 	params := map[string]string{}
 	maps.Copy(params, options)
-	c := &Conn{Params: map[string]string{}}
-	c.redial = func(ctx context.Context) (net.Conn, error) { return open(ctx, target) }
 	if login.Superuser && login.User == target.User {
-		return c.logInAsSystemUser(ctx, target, params)
+		return logInAsSystemUser(ctx, target, params)
 	}
-	var err error
+	c, err := dial(ctx, target, target.TLSConfig, login, params)
+	if len(target.Fallbacks) == 0 || !dependsOnTLS(err) {
+		return c, err
+	}
+	c, again := dial(ctx, target, target.Fallbacks[0].TLSConfig, login, params) // as sslmode prefer and allow do
+	if dependsOnTLS(again) {
+		return nil, err
+	}
+	return c, again
+}
+
+var errHandshake = errors.New("TLS failed")
+
+// dependsOnTLS says whether a login may succeed without TLS if it failed with it, or the other way round.
+func dependsOnTLS(err error) bool {
+	e, refused := errors.AsType[*pgconn.PgError](err)
+	return errors.Is(err, errHandshake) || refused && e.Code == sqlstate.InvalidAuthorization && e.Routine == "ClientAuthentication"
+}
+
+func newConn(target *pgconn.Config, security *tls.Config) *Conn {
+	return &Conn{Params: map[string]string{}, redial: func(ctx context.Context) (net.Conn, error) { return open(ctx, target, security) }}
+}
+
+func dial(ctx context.Context, target *pgconn.Config, security *tls.Config, login auth.Login, params map[string]string) (c *Conn, err error) {
+	c = newConn(target, security)
 	if c.net, err = c.redial(ctx); err != nil {
 		return nil, err
 	}
@@ -86,10 +109,10 @@ func DialWith(ctx context.Context, target *pgconn.Config, login auth.Login, opti
 	return c, nil
 }
 
-// open connects, with TLS as the target's sslmode asks.
-func open(ctx context.Context, target *pgconn.Config) (net.Conn, error) {
+// open connects, with TLS unless security is nil, or the server has none and the target's sslmode allows that.
+func open(ctx context.Context, target *pgconn.Config, security *tls.Config) (net.Conn, error) {
 	conn, err := target.DialFunc(ctx, "tcp", net.JoinHostPort(target.Host, strconv.Itoa(int(target.Port))))
-	if err != nil || target.TLSConfig == nil {
+	if err != nil || security == nil {
 		return conn, err
 	}
 	defer context.AfterFunc(ctx, func() { _ = conn.Close() })()
@@ -101,11 +124,15 @@ func open(ctx context.Context, target *pgconn.Config) (net.Conn, error) {
 	}
 	switch optional := len(target.Fallbacks) > 0 && target.Fallbacks[0].TLSConfig == nil; {
 	case err == nil && answer[0] == 'S':
-		return tls.Client(conn, target.TLSConfig), nil
+		encrypted := tls.Client(conn, security)
+		if err = encrypted.HandshakeContext(ctx); err == nil {
+			return encrypted, nil
+		}
+		err = fmt.Errorf("%w: %w", errHandshake, err)
 	case err == nil && optional:
 		return conn, nil
 	case err == nil:
-		err = errors.New("the server does not offer TLS")
+		err = fmt.Errorf("%w: the server does not offer it", errHandshake)
 	}
 	_ = conn.Close()
 	return nil, err
@@ -113,7 +140,7 @@ func open(ctx context.Context, target *pgconn.Config) (net.Conn, error) {
 
 // logInAsSystemUser serves a superuser who has the name of cleave's own user in the store, as postgres often has.
 // That role keeps its own password in each store, so the client's key would not open it.
-func (c *Conn) logInAsSystemUser(ctx context.Context, target *pgconn.Config, params map[string]string) (*Conn, error) {
+func logInAsSystemUser(ctx context.Context, target *pgconn.Config, params map[string]string) (*Conn, error) {
 	plain := target.Copy()
 	plain.RuntimeParams = params
 	conn, err := pgconn.ConnectConfig(ctx, plain)
@@ -127,6 +154,7 @@ func (c *Conn) logInAsSystemUser(ctx context.Context, target *pgconn.Config, par
 	if err != nil {
 		return nil, errors.Join(err, conn.Close(ctx))
 	}
+	c := newConn(target, taken.TLSConfig)
 	c.net, c.in = taken.Conn, NewReader(taken.Conn, MaxMessage)
 	c.PID, c.cancelKey, c.Params, c.TxStatus = taken.PID, taken.SecretKey, taken.ParameterStatuses, taken.TxStatus
 	c.Encoding, c.reported = c.Params["client_encoding"], c.Params["client_encoding"]
