@@ -65,7 +65,7 @@ func members(sc config.Store) []string {
 
 // listen serves the node's peers and the command line, which must know the cluster secret.
 func (s *supervisor) listen() (*http.Server, error) {
-	addr := s.store.Nodes[s.self].Addr
+	addr := config.Bound(s.store.Nodes[s.self].Addr)
 	l, err := tls.Listen("tcp", config.Listen(addr), s.cluster.Secret.TLS())
 	if err != nil {
 		return nil, err

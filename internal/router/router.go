@@ -43,7 +43,7 @@ type Router struct {
 // Run serves the router of that name until ctx ends. Orders carries out the commands of teams.
 func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Process, orders order.Handler) error {
 	self := c.Routers[slices.IndexFunc(c.Routers, func(r config.Router) bool { return r.Name == name })]
-	listener, err := net.Listen("tcp", self.Addr)
+	listener, err := net.Listen("tcp", config.Bound(self.Addr))
 	if err != nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package config
 import (
 	"fmt"
 	"net"
+	"os"
 	"strings"
 )
 
@@ -74,4 +75,15 @@ func Listen(addr string) string {
 		return addr
 	}
 	return net.JoinHostPort("0.0.0.0", port)
+}
+
+// ListenHostEnv names a host that a member listens on in place of 127.0.0.1, because another process passes its connections on.
+const ListenHostEnv = "CLEAVE_LISTEN_HOST"
+
+// Bound returns where this process's own address is on its machine. It is not for http addresses.
+func Bound(addr string) string {
+	if host, port, _ := net.SplitHostPort(addr); host == "127.0.0.1" && os.Getenv(ListenHostEnv) != "" {
+		return net.JoinHostPort(os.Getenv(ListenHostEnv), port)
+	}
+	return addr
 }

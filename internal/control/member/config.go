@@ -26,8 +26,8 @@ func (m *Member) etcdConfig() *embed.Config {
 	cfg := embed.NewConfig()
 	cfg.Name, cfg.Dir = m.self.Name, m.disk.dir
 	cfg.InitialCluster = m.self.Name + "=" + peerURL(m.self)
-	cfg.ListenClientUrls = []url.URL{{Scheme: "https", Host: config.Listen(m.self.Addr)}}
-	cfg.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.Listen(m.self.Peer)}}
+	cfg.ListenClientUrls = []url.URL{{Scheme: "https", Host: config.Listen(config.Bound(m.self.Addr))}}
+	cfg.ListenPeerUrls = []url.URL{{Scheme: "https", Host: config.Listen(config.Bound(m.self.Peer))}}
 	cfg.AdvertiseClientUrls = []url.URL{{Scheme: "https", Host: m.self.Addr}}
 	cfg.AdvertisePeerUrls = []url.URL{{Scheme: "https", Host: m.self.Peer}}
 	cfg.ClientTLSInfo, cfg.PeerTLSInfo = m.tls, m.tls

@@ -30,7 +30,7 @@ func (m *Member) waitInLobby(ctx context.Context) (*clientv3.Client, error) {
 		}
 		slog.Warn("this member's log is unreadable, and counts as lost", "error", err)
 	}
-	listener, err := tls.Listen("tcp", config.Listen(m.self.Peer), m.cluster.Secret.TLS())
+	listener, err := tls.Listen("tcp", config.Listen(config.Bound(m.self.Peer)), m.cluster.Secret.TLS())
 	if err != nil {
 		return nil, err
 	}

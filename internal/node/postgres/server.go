@@ -50,6 +50,7 @@ func Open(ctx context.Context, c *config.Cluster, sc config.Store, n config.Node
 	if err != nil {
 		return nil, err
 	}
+	n.Postgres = config.Bound(n.Postgres)
 	s := &Server{cluster: c, store: sc, node: n, bin: bin, dir: dir, data: filepath.Join(dir, "data")}
 	s.log = wal.Dir(filepath.Join(s.data, "pg_wal"))
 	if s.lock, err = os.Open(dir); err != nil {

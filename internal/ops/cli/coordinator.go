@@ -26,6 +26,6 @@ func coordinatorCommand(a *app) *cobra.Command {
 		co.HeldUp = batches.BatchHeldUp
 		r.Ready(nil)
 		self := slices.IndexFunc(r.cluster.Coordinators, func(p config.Process) bool { return p.Name == r.name })
-		return co.Run(ctx, r.cluster.Coordinators[self].Addr)
+		return co.Run(ctx, config.Bound(r.cluster.Coordinators[self].Addr))
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -15,7 +16,7 @@ func init() { commands = append(commands, devCommand) }
 func devCommand(a *app) *cobra.Command {
 	var dir string
 	cmd := &cobra.Command{Use: "dev", Short: "Run a trial cluster, on this machine or on several", Args: cobra.NoArgs, RunE: needsSubcommand}
-	cmd.AddCommand(devUpCommand(a, &dir), devJoinCommand(a, &dir), devEnvCommand(a, &dir), devDownCommand(a, &dir),
+	cmd.AddCommand(devUpCommand(a, &dir), devJoinCommand(a, &dir), devEnvCommand(a, &dir), devDownCommand(a, &dir), devNetworkCommand(&dir),
 		devProcessCommand(a, &dir, "start", "Start one process", "running", func(cmd *cobra.Command, c *dev.Cluster, name string) error {
 			if err := c.Start(name); err != nil {
 				return err
@@ -42,6 +43,7 @@ func needsSubcommand(cmd *cobra.Command, _ []string) error {
 func devUpCommand(a *app, dir *string) *cobra.Command {
 	var shape dev.Shape
 	var templates string
+	var roundTrip func() *time.Duration
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR",
 		Short: "Create an empty cluster, or start what is not running of an existing one; return when it is ready",
@@ -50,7 +52,7 @@ func devUpCommand(a *app, dir *string) *cobra.Command {
 			if err := checkShapeFlags(cmd); err != nil {
 				return err
 			}
-			c, err := dev.Up(cmd.Context(), *dir, dev.Options{Templates: templates, Shape: shape})
+			c, err := dev.Up(cmd.Context(), *dir, dev.Options{Templates: templates, Shape: shape, RoundTrip: roundTrip()})
 			if err != nil {
 				return err
 			}
@@ -60,11 +62,15 @@ func devUpCommand(a *app, dir *string) *cobra.Command {
 				for _, m := range c.Config.Control[:min(1, len(c.Config.Control))] {
 					fmt.Fprintf(w, "  dashboard:  http://%s/\n", m.HTTP)
 				}
+				if c.RoundTrip() != 0 {
+					fmt.Fprintf(w, "  round trip: %v\n", c.RoundTrip())
+				}
 				fmt.Fprintf(w, "  data:       %s\n", c.DataDir(""))
 				fmt.Fprintf(w, "  stop it:    cleave dev down --dir %s\n", shellQuote(*dir))
 			})
 		},
 	}
+	roundTrip = roundTripFlag(cmd)
 	shapeFlags(cmd, &shape)
 	cmd.Flags().StringVar(&templates, "templates", "", "for cleave's own tests: where new stores are kept, to be copied")
 	_ = cmd.Flags().MarkHidden("templates")

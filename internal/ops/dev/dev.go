@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"cleave/internal/base/config"
 	"cleave/internal/store"
@@ -69,6 +70,8 @@ type state struct {
 	Verifier string `json:"verifier"`
 	DataDir  string `json:"data_dir"`
 	Home     string `json:"home,omitempty"` // where the cluster was made; without it, the directory that holds its data
+
+	RoundTrip time.Duration `json:"round_trip_ns,omitempty"`
 
 	Joined    bool     `json:"joined,omitempty"`    // it was made from a cluster file, not from a shape
 	Elsewhere []string `json:"elsewhere,omitempty"` // the processes that run on other machines

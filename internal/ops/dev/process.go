@@ -25,26 +25,34 @@ func (c *Cluster) pidPath(name string) string { return c.path("pids", name) }
 // Start runs a process unless it is running, and does not wait for it to be ready.
 func (c *Cluster) Start(name string) error {
 	m, err := c.Config.Member("", name)
+	if err == nil {
+		err = c.startNetwork()
+	}
 	if err != nil || c.PID(name) != 0 {
 		return err
 	}
 	if slices.Contains(c.state.Elsewhere, name) {
 		return fmt.Errorf("%s runs on another machine", name)
 	}
-	log, err := os.OpenFile(c.LogPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
-	if err != nil {
-		return err
-	}
-	defer log.Close()
 	cmd, err := c.Command(context.Background(), m.Role, "--name", name)
 	if err != nil {
 		return err
 	}
 	cmd.Env = slices.Insert(cmd.Env, 0, "GOMAXPROCS="+strconv.Itoa(c.threads(m.Role))) // the caller's own setting wins
+	cmd.Env = append(cmd.Env, c.listenHost())
 	if c.Prefix != nil {
 		cmd.Args = append(c.Prefix(name), cmd.Args...)
 		cmd.Path, cmd.Err = exec.LookPath(cmd.Args[0])
 	}
+	return c.spawn(name, cmd)
+}
+
+func (c *Cluster) spawn(name string, cmd *exec.Cmd) error {
+	log, err := os.OpenFile(c.LogPath(name), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return err
+	}
+	defer log.Close()
 	cmd.Dir, cmd.Stdout, cmd.Stderr = "/", log, log
 	cmd.SysProcAttr.Setsid = true
 	if err := cmd.Start(); err != nil {
@@ -118,6 +126,10 @@ func (c *Cluster) PID(name string) int {
 		return p.pid
 	}
 	return 0
+}
+
+func (c *Cluster) anyRuns() bool {
+	return slices.ContainsFunc(c.Names(""), func(name string) bool { return c.PID(name) != 0 })
 }
 
 // Paused says whether a process has been stopped by a signal.

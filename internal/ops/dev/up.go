@@ -10,6 +10,7 @@ import (
 	"strings"
 	"sync"
 	"syscall"
+	"time"
 
 	"cleave/internal/base/config"
 	"cleave/internal/store"
@@ -19,6 +20,8 @@ import (
 type Options struct {
 	Shape
 	Launch
+	RoundTrip *time.Duration // nil keeps the cluster's last
+
 	Settings map[string]string     // PostgreSQL settings for every store of a new cluster
 	Edit     func(*config.Cluster) // changes a new cluster's file before it is written
 
@@ -30,6 +33,9 @@ type Options struct {
 // Up creates a cluster in dir unless there is one, starts whatever is not running, and returns once all is ready.
 // If it fails, it stops what it started.
 func Up(ctx context.Context, dir string, o Options) (*Cluster, error) {
+	if err := checkRoundTrip(o.RoundTrip); err != nil {
+		return nil, err
+	}
 	dir, lock, err := claimDir(dir)
 	if err != nil {
 		return nil, err
@@ -45,6 +51,9 @@ func Up(ctx context.Context, dir string, o Options) (*Cluster, error) {
 		return nil, err
 	}
 	c.Launch = o.Launch
+	if err := c.setRoundTrip(o.RoundTrip); err != nil {
+		return nil, err
+	}
 	stopped := slices.DeleteFunc(c.Names(""), func(name string) bool { return c.PID(name) != 0 })
 	if err := c.bringUp(ctx); err != nil {
 		return nil, errors.Join(err, c.stopAll(stopped))
@@ -159,19 +168,23 @@ func (c *Cluster) stopAll(names []string) error {
 			rest = append(rest, name)
 		}
 	}
-	return errors.Join(each(rest, c.Stop), each(base, c.Stop))
+	err := errors.Join(each(rest, c.Stop), each(base, c.Stop))
+	if !c.anyRuns() {
+		err = errors.Join(err, c.stopNetwork())
+	}
+	return err
 }
 
 // Destroy kills every process and deletes the cluster's files. It removes the directory if nothing else is in it.
 func (c *Cluster) Destroy() error {
-	if err := c.discard(c.Names("")); err != nil {
+	if err := errors.Join(c.discard(c.Names("")), c.stopNetwork()); err != nil {
 		return err
 	}
 	if c.releasePorts != nil {
 		c.releasePorts()
 	}
 	own := []string{c.state.DataDir, c.path("data"), c.ConfigPath(), c.path(stateFile)}
-	for _, name := range c.Names("") {
+	for _, name := range append(c.Names(""), networkName) {
 		own = append(own, c.LogPath(name), c.pidPath(name))
 	}
 	err := each(own, os.RemoveAll)
