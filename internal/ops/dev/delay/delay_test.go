@@ -71,8 +71,9 @@ func TestManyConnectionsGetTheRoundTrip(t *testing.T) {
 			for round := range rounds {
 				began := time.Now()
 				_, _ = conn.Write([]byte{1})
-				_, err := conn.Read([]byte{0})
-				assert.NoError(t, err)
+				if _, err := conn.Read([]byte{0}); !assert.NoError(t, err) {
+					return
+				}
 				took[i*rounds+round] = time.Since(began)
 			}
 		})
