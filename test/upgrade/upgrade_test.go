@@ -4,6 +4,7 @@ package upgrade_test
 import (
 	"context"
 	"fmt"
+	"io"
 	"maps"
 	"regexp"
 	"slices"
@@ -175,6 +176,14 @@ func upgradeInMidMove(t *testing.T, format int, release func() string) {
 		assert.Empty(t, without(found, slices.Concat(slices.Collect(maps.Values(wanted))...)), "left over in store %s", store)
 	}
 
+	t.Log("the release's placeholders have the new guards")
+	for store, table := range map[string]string{"shared": "orders", "billing": "invoices", "orders": "customers"} {
+		_, err = pgtest.Connect(t, c.StoreDSN(store)).PgConn().CopyTo(ctx, io.Discard, `COPY public.`+table+` TO STDOUT`)
+		require.Equal(t, "CL001", sqlstate.Of(err), "%s in %s", table, store)
+	}
+	_, err = pgtest.Connect(t, c.StoreDSN("shared")).Exec(ctx, `SELECT last_value FROM public.orders_id_seq`)
+	require.Equal(t, "CL001", sqlstate.Of(err))
+
 	t.Log("both moves go on")
 	for _, name := range append(c.Dev.Names(config.RoleMover), "router-2") {
 		c.Kill(name)
@@ -199,6 +208,19 @@ func upgradeInMidMove(t *testing.T, format int, release func() string) {
 	require.NoError(t, err)
 	requireBuyers(t, conn, buyers[1:]...)
 	c.Run("status", "--check-members")
+	requireBuiltInsRestored(t, c)
+}
+
+// requireBuiltInsRestored compares the built-in functions, as removal would leave them, with those of a server that cleave has never seen.
+func requireBuiltInsRestored(t *testing.T, c *clustertest.Cluster) {
+	const builtIns = `SELECT md5(string_agg(p::text, '' ORDER BY oid)) FROM pg_proc p WHERE pronamespace IN ('pg_catalog'::regnamespace, 'pg_toast'::regnamespace)`
+	var wanted, found string
+	require.NoError(t, pgtest.Connect(t, pgtest.Start(t).DSN).QueryRow(t.Context(), builtIns).Scan(&wanted))
+	conn := pgtest.Connect(t, c.StoreDSN("orders"))
+	_, err := conn.Exec(t.Context(), `BEGIN; SET LOCAL cleave.relay = on; SELECT cleave.release_built_ins(); SELECT pg_cancel_backend(0)`)
+	require.NoError(t, err)
+	require.NoError(t, conn.QueryRow(t.Context(), builtIns).Scan(&found))
+	require.Equal(t, wanted, found)
 }
 
 func TestASchemaThatAReleaseSeededWronglyIsAProblem(t *testing.T) {
@@ -273,7 +295,6 @@ func TestDamageOfAReleaseIsFoundOrMended(t *testing.T) {
 			require.ErrorContains(t, err, "differ")
 			require.Zero(t, clocks())
 			require.Equal(t, 4, count(t, c, `SELECT count(*) FROM pg_attrdef WHERE adrelid = 'public.log'::regclass`))
-			require.Equal(t, 2, count(t, c, `SELECT count(*) FROM pg_proc WHERE oid = 'pg_cancel_backend'::regproc AND prosqlbody IS NOT NULL`))
 		})
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/store"
+	"cleave/internal/store/catalogedit"
 	"cleave/internal/store/pgdump"
 )
 
@@ -48,7 +49,7 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 		return "", errors.New("an index is being built concurrently, or a partition is pending detach, which must end first")
 	}
 	var search string
-	err = conn.QueryRow(ctx, pgdump.AlteredSearchSQL).Scan(&search)
+	err = conn.QueryRow(ctx, catalogedit.AlteredSearch).Scan(&search)
 	return keys + plainSQL(script.String()) + search + rest, err
 }
 
@@ -57,16 +58,10 @@ func dump(ctx context.Context, c *config.Cluster, from *store.Primary, target st
 const undumpedSQL = `
 	SELECT EXISTS (SELECT FROM pg_stat_progress_create_index WHERE datname = current_database() AND command ~ 'CONCURRENTLY')
 		OR EXISTS (SELECT FROM cleave.index_steps) OR EXISTS (SELECT FROM pg_inherits WHERE inhdetachpending),
-		(` + keyFunctionsSQL + `), concat(
+		(` + catalogedit.KeyFunctions + `), concat(
 		(SELECT string_agg(format('%s; SELECT cleave.invalidate_index(%L);', pg_get_indexdef(indexrelid), indexrelid::regclass), '')
 			FROM cleave.print_exactly(), cleave.failed_indexes),
-		(SELECT string_agg(format('UPDATE pg_catalog.pg_trigger t SET tgenabled = %L FROM pg_catalog.pg_constraint k '
-				'WHERE k.oid = tgconstraint AND (tgrelid, tgfoid, conrelid, conname) = (%L::regclass, %s, %L::regclass, %L);',
-				tgenabled, tgrelid::regclass, tgfoid::oid, conrelid::regclass, conname), '')
-			FROM pg_trigger JOIN pg_constraint k ON k.oid = tgconstraint WHERE tgisinternal AND tgenabled <> 'O' AND k.oid NOT IN (
-				SELECT cleave.key_constraints(c.oid) FROM cleave.stand_ins s JOIN pg_constraint c ON (c.conrelid, c.conname) = (s.child, s.name))),
-		(SELECT string_agg(format('UPDATE pg_catalog.pg_extension SET extowner = %L::regrole WHERE extname = %L;', extowner::regrole, extname), '')
-			FROM pg_extension WHERE oid >= 16384),
+		` + catalogedit.Undumped + `,
 		(SELECT format('SELECT cleave.adopt_reference_rows(token, %L) FROM cleave.meta;', cleave.reference_rows(token))
 			FROM cleave.meta WHERE cleave.reference_table() IS NOT NULL))`
 

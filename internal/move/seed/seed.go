@@ -16,6 +16,7 @@ import (
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
+	"cleave/internal/store/catalogedit"
 )
 
 // UnfitError reports a store that trying again will not seed.
@@ -131,7 +132,7 @@ func restore(ctx context.Context, to *store.Primary, name, stamp, script string,
 		case occupant != nil:
 			return &UnfitError{name, fmt.Errorf("its database is not empty (it has %s); give it an empty one", *occupant)}
 		}
-		if _, err := tx.Exec(ctx, asReplica+makeInertSQL+`; `+unconverted); err != nil {
+		if _, err := tx.Exec(ctx, asReplica+catalogedit.MakeInert+`; `+unconverted); err != nil {
 			return err
 		}
 		if _, err := tx.Exec(ctx, script); sqlstate.IsRefusal(err) {
@@ -139,7 +140,7 @@ func restore(ctx context.Context, to *store.Primary, name, stamp, script string,
 		} else if err != nil {
 			return err
 		}
-		if _, err := tx.Exec(ctx, `RESET ALL; `+asReplica+reviveSQL+`; SELECT cleave.watch_ddl(); SELECT cleave.reconcile()`+
+		if _, err := tx.Exec(ctx, `RESET ALL; `+asReplica+catalogedit.Revive+`; SELECT cleave.watch_ddl(); SELECT cleave.reconcile()`+
 			`; INSERT INTO cleave.split DEFAULT VALUES; SELECT cleave.guard_setval(), cleave.witness_all()`); err != nil {
 			return err
 		}

@@ -14,6 +14,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/node/wal"
+	"cleave/internal/store/catalogedit"
 )
 
 const initFork, hiddenFork = "_init", "_init.hidden"
@@ -134,7 +135,7 @@ func (p *Process) lockSequences(ctx context.Context, files []string) error {
 		_, err = conn.Exec(ctx, `SET client_connection_check_interval = '10ms'`)
 	}
 	if err == nil {
-		_, err = conn.Exec(ctx, `BEGIN; DELETE FROM pg_event_trigger; `+locks)
+		_, err = conn.Exec(ctx, `BEGIN; `+catalogedit.MuteEventTriggers+locks)
 	}
 	if err == nil {
 		<-ctx.Done()

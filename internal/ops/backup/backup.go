@@ -17,6 +17,7 @@ import (
 	"cleave/internal/move/seed"
 	"cleave/internal/pg/literal"
 	"cleave/internal/store"
+	"cleave/internal/store/catalogedit"
 	"cleave/internal/store/pgdump"
 )
 
@@ -167,7 +168,7 @@ const databaseSQL = `
 		concat_ws(', ', 'pg_catalog', (SELECT nullif(value, '') FROM assigned WHERE name = 'search_path'), (
 			SELECT string_agg(quote_ident(nspname), ', ' ORDER BY nspname <> 'public', oid) FROM pg_namespace WHERE nspname !~ '^(pg_|information_schema$|cleave$)')),
 		(SELECT string_agg(format(E'SELECT pg_catalog.set_config(%L, %L, false);\n', name, value), '' ORDER BY name) FROM settings),
-		(` + pgdump.AlteredSearchSQL + `)
+		(` + catalogedit.AlteredSearch + `)
 	FROM pg_database d, to_jsonb(d) j WHERE datname = current_database()`
 
 // refreshSQL fills materialized views. One can read another through a function, which the catalog does not show, so each

@@ -8,3 +8,6 @@ import "embed"
 //
 //go:embed schema/*.sql migrations
 var Files embed.FS
+
+// MuteEventTriggers keeps every event trigger from firing in a transaction, which must then be rolled back.
+const MuteEventTriggers = `DELETE FROM pg_event_trigger;`

@@ -7,11 +7,7 @@ DECLARE
     s record;
 BEGIN
     scope := ARRAY(SELECT seq FROM unnest(scope) seq WHERE (SELECT true FROM pg_sequence WHERE seqrelid = seq));
-    -- A sequence that cycles has no last value. It never leaves the first store: see cleave.require_no_cycle.
-    IF NOT (SELECT first FROM cleave.meta) THEN
-        UPDATE pg_sequence SET seqcycle = false WHERE seqcycle AND seqrelid = ANY (ARRAY(
-            SELECT relation FROM cleave.placements_in(scope) WHERE (SELECT seqcycle FROM pg_sequence WHERE seqrelid = relation)));
-    END IF;
+    PERFORM cleave.stop_cycling(scope) WHERE NOT (SELECT first FROM cleave.meta);
     FOR s IN
         SELECT p.relation, p.group_id, bound FROM cleave.placements_in(scope) p, LATERAL (SELECT * FROM pg_sequence WHERE seqrelid = p.relation OFFSET 0) q,
             LATERAL (SELECT CASE WHEN q.seqincrement > 0 THEN q.seqmax ELSE q.seqmin END) AS b (bound)

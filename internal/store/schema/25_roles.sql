@@ -10,24 +10,6 @@ BEGIN
         'inherit', CASE WHEN current_setting('server_version_num')::int < 160000 THEN rolinherit END)), '{}') FROM pg_authid WHERE cleave.is_recent(xmin));
 END $$;
 
-CREATE FUNCTION cleave.adopt_verifiers(given text, verifiers jsonb) RETURNS void
-LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    r record;
-BEGIN
-    PERFORM cleave.require_token(given);
-    FOR r IN SELECT a.oid, rolname, rolpassword, value ->> 'verifier' AS verifier, value ->> 'inherit' AS inherit
-        FROM jsonb_each(verifiers) JOIN pg_authid a ON rolname = key WHERE cleave.is_recent(a.xmin)
-    LOOP
-        IF r.rolpassword <> r.verifier THEN
-            EXECUTE format('ALTER ROLE %I PASSWORD %L', r.rolname, r.verifier);
-        END IF;
-        IF r.inherit IS NOT NULL AND current_setting('server_version_num')::int >= 160000 THEN
-            UPDATE pg_auth_members SET inherit_option = r.inherit::boolean WHERE member = r.oid AND inherit_option <> r.inherit::boolean;
-        END IF;
-    END LOOP;
-END $$;
-
 -- Changes to roles fire no event trigger. This is 0 if the transaction has made none, and grows with each. The counters
 -- are cheap to read but can include earlier transactions', which is why the locks confirm them.
 CREATE FUNCTION cleave.role_writes() RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$

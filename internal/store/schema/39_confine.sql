@@ -150,22 +150,6 @@ BEGIN
     RETURN writes;
 END $$;
 
--- Runs a command that PostgreSQL itself confines to the table's owner, such as REINDEX or ANALYZE. From version 17 that
--- ignores the search_path, so the table's functions get the owner's as their own, which no other transaction sees.
-CREATE FUNCTION cleave.maintain(rel oid, command text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
-DECLARE
-    pathless oid[] := ARRAY(
-        SELECT cleave.pathless(string_agg(cleave.trees_of(relid), ' ')) FROM (SELECT rel UNION SELECT relid FROM pg_partition_tree(rel)) t (relid));
-    writes numeric := cleave.writes_beside(rel, NULL);
-    ours   jsonb := cleave.set_locally(cleave.owners_settings(rel));
-BEGIN
-    PERFORM cleave.keep_function_ddl_out(pathless);
-    UPDATE pg_proc SET proconfig = proconfig || ('search_path=' || cleave.owners_path(rel)) WHERE oid = ANY (pathless);
-    EXECUTE command;
-    PERFORM cleave.writes_beside(rel, writes), cleave.set_locally(ours);
-    UPDATE pg_proc SET proconfig = nullif(trim_array(proconfig, 1), '{}') WHERE oid = ANY (pathless);
-END $$;
-
 -- Runs statements as a table's owner. With a view, they find every row of it in pg_temp.cleave_table.
 CREATE FUNCTION cleave.as_owner(rel oid, with_view boolean, statements text) RETURNS void
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -203,4 +187,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.await_unconfined, cleave.enter_unconfined, cleave.temporary_ddl, cleave.open_stage, cleave.owners_path,
-    cleave.writes_beside, cleave.maintain, cleave.as_owner FROM PUBLIC;
+    cleave.writes_beside, cleave.as_owner FROM PUBLIC;

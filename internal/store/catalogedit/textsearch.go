@@ -1,11 +1,11 @@
-package pgdump
+package catalogedit
 
-// AlteredSearchSQL gives the statements that repeat what has been done to the text search configurations and dictionaries of
+// AlteredSearch gives the statements that repeat what has been done to the text search configurations and dictionaries of
 // PostgreSQL and of extensions, which pg_dump leaves out. They go after the schema and before any rows. It needs an empty search_path.
 //
 // An extension's are all repeated. initdb makes the others before it installs plpgsql, and maps 19 kinds of token in each
 // configuration, so a younger row or another count shows a change. ALTER cannot give a dictionary exactly a list of options.
-const AlteredSearchSQL = `
+const AlteredSearch = `
 	WITH initdb (last) AS (SELECT xmin::text::bigint FROM pg_extension WHERE extname = 'plpgsql'),
 	members AS (SELECT classid, objid FROM pg_depend WHERE deptype = 'e')
 	SELECT concat(

@@ -52,4 +52,9 @@ CREATE FUNCTION cleave.invalidate_index(index regclass) RETURNS void LANGUAGE sq
     UPDATE pg_index SET indisvalid = false, indisready = false WHERE indexrelid = index AND indisvalid;
 $$;
 
-REVOKE ALL ON FUNCTION cleave.rebuild_index, cleave.invalidate_index FROM PUBLIC;
+-- Stops the upkeep of an index that cannot be built. A unique one stays valid, as a foreign key may need it.
+CREATE FUNCTION cleave.shelve_index(index regclass) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    UPDATE pg_index SET indisready = false, indisvalid = indisvalid AND indisunique WHERE indexrelid = index
+$$;
+
+REVOKE ALL ON FUNCTION cleave.shelve_index, cleave.rebuild_index, cleave.invalidate_index FROM PUBLIC;

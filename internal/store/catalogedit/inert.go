@@ -1,4 +1,4 @@
-package seed
+package catalogedit
 
 // A schema is restored by a superuser, and PostgreSQL runs some of its code meanwhile: it folds calls of immutable
 // functions, and tests constants and partition bounds against their domains' checks. It keeps no result of either, since
@@ -6,7 +6,7 @@ package seed
 // ends, each such function returns a constant and each such check is hidden, from the moment that it is created. The
 // constant is null, unless a partition key calls the function: that must not fold to a constant as a whole.
 const (
-	makeInertSQL = `
+	MakeInert = `
 		CREATE TEMP TABLE cleave_functions (function oid, language oid, source text) ON COMMIT DROP;
 		CREATE TEMP TABLE cleave_key_functions (name text) ON COMMIT DROP;
 		CREATE FUNCTION pg_temp.cleave_make_inert() RETURNS event_trigger LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -32,12 +32,12 @@ const (
 			EXECUTE FUNCTION pg_temp.cleave_make_inert();
 		ALTER EVENT TRIGGER cleave_inert ENABLE ALWAYS`
 
-	// keyFunctionsSQL gives, in the first store, the statement that names those functions.
-	keyFunctionsSQL = `
+	// KeyFunctions gives, in the first store, the statement that names those functions.
+	KeyFunctions = `
 		SELECT format('INSERT INTO pg_temp.cleave_key_functions SELECT pg_catalog.unnest(%L::text[]);', array_agg(refobjid::regprocedure))
 		FROM pg_depend JOIN pg_partitioned_table ON (classid, objid) = ('pg_class'::regclass, partrelid) WHERE refclassid = 'pg_proc'::regclass`
 
-	reviveSQL = `
+	Revive = `
 		DROP EVENT TRIGGER cleave_inert;
 		UPDATE pg_catalog.pg_proc SET prolang = language, prosrc = source FROM pg_temp.cleave_functions WHERE oid = function;
 		UPDATE pg_catalog.pg_constraint SET contype = 'c' WHERE contypid <> 0 AND contype = 't'`
