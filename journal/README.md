@@ -67,6 +67,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [rush](rush.md) | What makes a sale stall at its start, at a failover and as it sells out? |
 | [blind-deferral](blind-deferral.md) | Why is a write deferred only while its transaction reads nothing? |
 | [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |
+| [outsiders](outsiders.md) | How is a direct client's lock on a hot row told from a foreign key's check? |
+| [no-failed-orders](no-failed-orders.md) | Where can a `40001` come from with no fault, and which of those did a sale meet? |
 | [lockers](lockers.md) | What can be done for clients that lock the hot row? |
 | [holders](holders.md) | How fast can checkouts be that lock the hot row? |
 | [small-pools](small-pools.md) | Why did a small sale stall on a stock PostgreSQL? |

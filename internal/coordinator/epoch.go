@@ -89,7 +89,7 @@ func Drop(ctx context.Context, stores *store.Set, decider *store.Store) error {
 	tag, err := g.Pool.Exec(ctx, `DELETE FROM cleave.decisions WHERE era < $1 AND string_to_array(parts, ',') <@ $2`, needed, listed)
 	droppedTotal.WithLabelValues(decider.Name).Add(float64(tag.RowsAffected()))
 	if err == nil {
-		_, err = g.Pool.Exec(ctx, `SELECT cleave.unmark($1, $3), cleave.unmark($2, $3)`, xact.JoinedMark, xact.WatchedMark, oldest)
+		_, err = g.Pool.Exec(ctx, `SELECT cleave.unmark(unnest($1::text[]), $2)`, []string{xact.JoinedMark, xact.WatchedMark, xact.QueuedMark}, oldest)
 	}
 	if err = errors.Join(append(errs, err)...); err != nil {
 		return fmt.Errorf("drop old decisions: %w", err)

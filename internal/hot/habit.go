@@ -86,34 +86,28 @@ func (h *Habit) Learn(s Sequel) {
 }
 
 // Await lets one transaction go on to find out what its kind does, and keeps the others waiting a while for that.
-// They would all guess wrong together. To one that must guess, it returns for how long others are to wait for it at its rows.
-func (h *Habit) Await(ctx context.Context, rush bool) time.Duration {
+// They would all guess wrong together. It returns true to one that must still guess.
+func (h *Habit) Await(ctx context.Context, rush bool) (guesses bool) {
 	h.mu.Lock()
-	known := h.known
-	if h.count > 0 {
-		known = nil
-	} else if known == nil {
+	known, learnt := h.known, h.count > 0
+	if !learnt && known == nil {
 		h.known = make(chan struct{})
 	}
-	learnt, wait := h.count > 0, pioneerWait
 	h.mu.Unlock()
+	if learnt || known == nil {
+		return !learnt
+	}
+	wait := pioneerWait
 	if rush {
 		wait = rushWait
 	}
-	if learnt {
-		return 0
-	} else if known == nil {
-		return wait
-	}
 	select {
 	case <-known:
+		return false
 	case <-ctx.Done():
 	case <-time.After(wait):
-		if rush {
-			return wait
-		}
 	}
-	return 0
+	return true
 }
 
 // Spent notes what has become of a ticket. It is wasted if its transaction has had to lock the row before it was ready to commit.

@@ -29,8 +29,7 @@ type Heat struct {
 
 	deferring map[string]int // transactions, by table
 
-	news  chan struct{}
-	heard time.Time // when a coordinator last gave its own
+	news chan struct{}
 }
 
 type tableHeat struct {

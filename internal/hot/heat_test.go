@@ -110,25 +110,22 @@ func TestADeferredUpdateIsNewsForAsLongAsItLasts(t *testing.T) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		here, there := NewHeat(), NewHeat()
-		require.True(t, there.MayBeDeferred("bin"), "with no news")
 		exchange := func() {
 			here.renewDeferring()
 			require.NoError(t, there.hear(here.report(false)))
 		}
 		exchange()
-		require.False(t, there.MayBeDeferred("bin"))
+		require.False(t, there.HasDeferredWrites("bin"))
 
 		here.Defer("bin")
 		time.Sleep(2 * coolAfter)
 		exchange()
-		require.True(t, there.MayBeDeferred("bin"))
+		require.True(t, there.HasDeferredWrites("bin"))
 		require.False(t, there.Hot("bin"))
 
 		here.Undefer("bin")
 		time.Sleep(coolAfter)
 		exchange()
-		require.False(t, there.MayBeDeferred("bin"))
-		time.Sleep(2 * staleAfter)
-		require.True(t, there.MayBeDeferred("bin"), "once the news is old")
+		require.False(t, there.HasDeferredWrites("bin"))
 	})
 }

@@ -53,26 +53,18 @@ func (h *Heat) hear(text []byte) error {
 		}
 		h.mu.Unlock()
 	}
-	if err == nil {
-		h.mu.Lock()
-		h.heard = time.Now()
-		h.mu.Unlock()
-	}
 	return err
 }
 
-// deferredIn is a name that is hot while updates of a table are deferred. They may outlast its heat, or go with another table's.
+// deferredIn is a name that is hot while writes of a table are deferred. They may outlast its heat, or go with another table's.
 func deferredIn(table string) string { return "\x00" + table }
-
-// Inserted is a table's name for Defer, if what is deferred is an insert.
-func Inserted(table string) string { return "\x00" + table }
 
 // HasDeferredWrites says whether some router is known to have lately deferred an insert or an update of a table.
 func (h *Heat) HasDeferredWrites(table string) bool {
-	return h.Hot(table) || h.Hot(deferredIn(table)) || h.Hot(deferredIn(Inserted(table)))
+	return h.Hot(table) || h.Hot(deferredIn(table))
 }
 
-// Defer counts in, until Undefer, a transaction that has deferred an update of a table.
+// Defer counts in, until Undefer, a transaction that has deferred a write of a table.
 func (h *Heat) Defer(table string) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -98,14 +90,6 @@ func (h *Heat) renewDeferring() {
 	for table := range h.deferring {
 		h.kindle(h.table(deferredIn(table)), time.Now())
 	}
-}
-
-// MayBeDeferred says whether some router may have deferred an update of a table. With no news, any may have.
-func (h *Heat) MayBeDeferred(table string) bool {
-	h.mu.RLock()
-	stale := time.Since(h.heard) > staleAfter
-	h.mu.RUnlock()
-	return stale || h.Hot(table) || h.Hot(deferredIn(table))
 }
 
 // Serve has a coordinator gather the routers' news.

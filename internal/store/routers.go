@@ -3,6 +3,7 @@ package store
 import (
 	"context"
 	"fmt"
+	"hash/crc32"
 	"slices"
 	"time"
 
@@ -14,8 +15,12 @@ type RouterLease struct {
 	Router string
 	Beat   int64
 	Seen   int64
-	Held   []int32
+	Held   []int32 // groups, and what Unqueued gives
 }
+
+// Unqueued is what a lease holds while its router runs a statement that may lock rows of a table, and that began before the table
+// was marked as having a queue. No group has that number.
+func Unqueued(table string) int32 { return ^int32(crc32.ChecksumIEEE([]byte(table)) >> 1) }
 
 // Leases reads every router's lease.
 func (p *Primary) Leases(ctx context.Context) ([]RouterLease, error) {

@@ -138,6 +138,11 @@ func (c *Committer) Mark(ctx context.Context, at *store.Store, tables []string, 
 	}
 }
 
+// MarkQueued returns once every router knows of a QueuedMark on a table.
+func (c *Committer) MarkQueued(ctx context.Context, at *store.Store, g *store.Grant, table string) error {
+	return c.marker.Ensure(ctx, at, []string{table}, QueuedMark, g.State.DecisionEpoch)
+}
+
 // begin names the transaction and marks its tables.
 func (c *Committer) begin(ctx context.Context, participants []Participant, decider *store.Store) (*transaction, error) {
 	g := decider.Last()

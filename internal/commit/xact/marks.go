@@ -17,10 +17,11 @@ type Table struct {
 	Name  string // qualified, or store.AllTables
 }
 
-// These stand where a crossed mark has its decider. Neither can be a store's name.
+// These stand where a crossed mark has its decider. None can be a store's name.
 const (
 	JoinedMark  = ""  // cuts read the table
 	WatchedMark = "+" // statements read the table together with a crossed one
+	QueuedMark  = "=" // ids are drawn in the order of a queue for its rows, which all who lock those must ask
 )
 
 // NoTable is marked for a participant that has changed no table's rows, so that a barrier on the whole store waits for its
@@ -35,7 +36,9 @@ func SchemaCrossed(state *store.State) bool {
 	return slices.ContainsFunc(state.Marks[Schema], isDecider)
 }
 
-func isDecider(mark string) bool { return mark != JoinedMark && mark != WatchedMark }
+func isDecider(mark string) bool {
+	return mark != JoinedMark && mark != WatchedMark && mark != QueuedMark
+}
 
 // Joined says whether a commit that wrote the table must take the gate.
 func Joined(state *store.State, table string) bool {
@@ -65,9 +68,14 @@ func Watched(state *store.State, table string) bool {
 	return marked(state, table, func(decider string) bool { return decider == WatchedMark })
 }
 
+// Queued says whether the table has a QueuedMark.
+func Queued(state *store.State, table string) bool {
+	return slices.Contains(state.Marks[table], QueuedMark)
+}
+
 // Ordered says whether a commit that wrote the table must first pass a barrier.
 func Ordered(state *store.State, table string) bool {
-	return marked(state, table, func(decider string) bool { return decider != JoinedMark })
+	return marked(state, table, func(decider string) bool { return decider != JoinedMark && decider != QueuedMark })
 }
 
 // Deciders returns the stores that may decide a prepared transaction that wrote the table, possibly with repeats.
@@ -96,7 +104,7 @@ func marked(state *store.State, table string, match func(decider string) bool) b
 }
 
 // How many decision epochs a mark lasts after its last use, at most. A mark on all tables, which DDL makes, taxes every read of
-// the store and so goes sooner.
+// the store, and a QueuedMark every update of its table, so those go sooner.
 const (
 	markEpochs      = 600
 	wholeMarkEpochs = 10
@@ -180,13 +188,13 @@ func (m *Marker) check(s *store.Store, tables []string, decider string, epoch in
 		if left < 0 {
 			return false, true
 		}
-		ageing = ageing || left < lifetime(t)/2
+		ageing = ageing || left < lifetime(decider, t)/2
 	}
 	return true, ageing
 }
 
-func lifetime(tables ...string) int64 {
-	if slices.Contains(tables, store.AllTables) || slices.Contains(tables, Schema) {
+func lifetime(decider string, tables ...string) int64 {
+	if decider == QueuedMark || slices.Contains(tables, store.AllTables) || slices.Contains(tables, Schema) {
 		return wholeMarkEpochs
 	}
 	return markEpochs
@@ -202,7 +210,7 @@ func (m *Marker) extend(s *store.Store, tables []string, decider string, epoch i
 }
 
 func (m *Marker) mark(ctx context.Context, s *store.Store, tables []string, decider string, epoch int64) error {
-	until := epoch + lifetime(tables...)
+	until := epoch + lifetime(decider, tables...)
 	err := s.Retry(ctx, func(g *store.Grant) error {
 		var version int64
 		err := g.Durably(ctx, func(conn *pgx.Conn) error {

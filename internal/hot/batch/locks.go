@@ -23,14 +23,8 @@ const censusEvery = 100 * time.Millisecond
 
 // census is what a store has last said of a table's outsiders. To ask takes far longer than to lock a row.
 type census struct {
-	token string
 	last  atomic.Int64
 	asked atomic.Pointer[time.Time]
-}
-
-func (s *Service) censusOf(t shape.Target) *census {
-	c, _ := s.censuses.LoadOrStore([2]string{t.Store, t.Table}, &census{token: s.Token})
-	return c.(*census) //nolint:forcetypeassert // the map holds nothing else
 }
 
 func (c *census) isDue() bool {
@@ -38,10 +32,19 @@ func (c *census) isDue() bool {
 	return c.last.Load() == 0 || (asked == nil || time.Since(*asked) > censusEvery) && c.asked.CompareAndSwap(asked, new(time.Now()))
 }
 
+// An outsider could lock a row, insert and commit between the reading of that row's xmax and its lock. So the statement keeps
+// outsiders' inserts from ending: see cleave.note_insert. If it fails, unlockAll must follow.
+const (
+	shutOut = `pg_advisory_lock_shared(1668050493, 1)`
+	letIn   = `pg_advisory_unlock_shared(1668050493, 1)`
+)
+
+var unlockAll = wire.Query{SQL: `SELECT pg_advisory_unlock_all()`}
+
 // lockQuery locks those of the rows that are free. It spoils the batch if any is not, or is missing, or is not as the turn
 // expects. It asks about outsiders if it finds a stranger's lock, unless that is in a row with no trace, and older than horizon.
-func (c *census) lockQuery(spec *shape.Spec, rows []string, turn queue.Turn, horizon uint32) (wire.Query, func(wire.Result) map[string]sighting) {
-	key := spec.Update.Key
+func (w *watch) lockQuery(spec *shape.Spec, rows []string, turn queue.Turn, horizon uint32) (wire.Query, func(wire.Result) map[string]sighting) {
+	key, mask := spec.Update.Key, w.mask()
 	from, where := byKey(key, "r", "place", "expected", "locker")
 	places, versions, lockers, outsiders := array{ItemType: pgtype.Int4OID}, array{ItemType: pgtype.Int4OID}, array{ItemType: pgtype.Int4OID}, array{ItemType: pgtype.Int8OID}
 	for i, row := range rows {
@@ -52,24 +55,26 @@ func (c *census) lockQuery(spec *shape.Spec, rows []string, turn queue.Turn, hor
 		}
 		places.AddInt(i + 1)
 		lockers.AddInt(int(turn.Traces[row].Own))
-		outsiders.Add(binary.BigEndian.AppendUint64(nil, uint64(turn.Traces[row].Outsiders)))
+		outsiders.Add(binary.BigEndian.AppendUint64(nil, uint64(turn.Traces[row].Outsiders^mask)))
 	}
 	q := arrayQuery(fmt.Sprintf(`WITH l AS MATERIALIZED (
 			SELECT place, expected, l.*, CASE WHEN l.xmin IS NULL THEN (SELECT xmin FROM %[1]s t WHERE %[3]s) END AS held,
 				coalesce(xidsend(l.xmax) NOT IN (int4send(0), int4send(locker)) AND (locker <> 0 OR age(l.xmax) <= age($%[7]d::xid)), false) AS strange
 			FROM %[2]s LEFT JOIN LATERAL (SELECT xmin, `+lastLocker+` FROM %[1]s t WHERE %[3]s FOR NO KEY UPDATE SKIP LOCKED) l ON true
+			WHERE (SELECT `+shutOut+`) IS NOT NULL
 		), o AS MATERIALIZED (
-			SELECT pg_current_xact_id_if_assigned()::xid AS own, CASE WHEN bool_or(strange) OR $%[6]d::bool THEN cleave.outsiders($%[5]d, $%[8]d) END AS outsiders FROM l)
+			SELECT pg_current_xact_id_if_assigned()::xid AS own, CASE WHEN bool_or(strange) OR $%[6]d::bool THEN cleave.outsiders($%[5]d, $%[8]d) END AS outsiders,
+				`+letIn+` FROM l)
 		SELECT l.xmin, held, l.xmax, own, outsiders, CASE WHEN l.xmin IS NULL OR xidsend(l.xmin) <> int4send(expected)
 			OR expected IS NOT NULL AND strange AND outsiders <> ($%[4]d::int8[])[place] THEN cleave.spoil_batch() END
 		FROM l, o ORDER BY place`, spec.Table, from, where, len(key)+4, len(key)+5, len(key)+6, len(key)+7, len(key)+8),
 		append(keyArrays(key, rows), places, versions, lockers, outsiders))
-	due, before := []byte{0}, c.last.Load()
-	if c.isDue() {
+	due, before := []byte{0}, w.last.Load()
+	if w.isDue() {
 		due[0] = 1
 	}
-	q.Params = append(q.Params, []byte(c.token), due, binary.BigEndian.AppendUint32(nil, horizon), []byte(spec.Table))
-	return q, func(result wire.Result) map[string]sighting { return c.readSightings(rows, result, before) }
+	q.Params = append(q.Params, []byte(w.Token), due, binary.BigEndian.AppendUint32(nil, horizon), []byte(spec.Table))
+	return q, func(result wire.Result) map[string]sighting { return w.readSightings(rows, result, before, mask) }
 }
 
 // sighting is what a lockQuery has found of a row. One that is missing has version 0.
@@ -79,7 +84,7 @@ type sighting struct {
 	trace   queue.Trace
 }
 
-func (c *census) readSightings(rows []string, result wire.Result, outsiders int64) map[string]sighting {
+func (c *census) readSightings(rows []string, result wire.Result, outsiders, mask int64) map[string]sighting {
 	found := make(map[string]sighting, len(rows))
 	for i, fields := range result.Rows {
 		if fields[4] != nil {
@@ -87,7 +92,7 @@ func (c *census) readSightings(rows []string, result wire.Result, outsiders int6
 			c.last.Store(outsiders)
 		}
 		if fields[0] != nil {
-			found[rows[i]] = sighting{version: readXID(fields[0]), trace: queue.Trace{Last: readXID(fields[2]), Own: readXID(fields[3]), Outsiders: outsiders}}
+			found[rows[i]] = sighting{version: readXID(fields[0]), trace: queue.Trace{Last: readXID(fields[2]), Own: readXID(fields[3]), Outsiders: outsiders ^ mask}}
 		} else if fields[1] != nil {
 			found[rows[i]] = sighting{version: readXID(fields[1]), held: true}
 		}
@@ -103,9 +108,11 @@ func readXID(field []byte) uint32 {
 }
 
 // awaitQuery waits for the locks on rows of one table, and returns the version and the last locker of each, or NULLs.
+// It cannot shut out those whom it may have to wait for, so it names a stranger if an outsider has inserted meanwhile.
 func awaitQuery(spec *shape.Spec, rows ...string) wire.Query {
 	from, where := byKey(spec.Update.Key, "r")
-	return arrayQuery(fmt.Sprintf(`SELECT l.* FROM %s LEFT JOIN LATERAL (SELECT xmin, `+lastLocker+` FROM %s t WHERE %s FOR NO KEY UPDATE) l ON true`,
+	return arrayQuery(fmt.Sprintf(`SELECT l.xmin, CASE WHEN l.inserts OPERATOR(pg_catalog.<>) cleave.last_insert() THEN '1' ELSE l.xmax END
+		FROM %s LEFT JOIN LATERAL (SELECT cleave.last_insert() AS inserts, xmin, `+lastLocker+` FROM %s t WHERE %s FOR NO KEY UPDATE) l ON true`,
 		from, spec.Table, where), keyArrays(spec.Update.Key, rows))
 }
 

@@ -13,7 +13,7 @@ import (
 )
 
 // method carries the version of these messages.
-const method = "hot/7"
+const method = "hot/8"
 
 // Request is what a router asks of the queue for one transaction.
 type Request struct {
@@ -28,6 +28,7 @@ type Request struct {
 	Origin   Ref
 	Tables   []Ref     // Specs by which the rows can be looked at
 	Draws    []Draw    // of a ticket
+	Into     []Feed    // likewise
 	Deferred *Deferred // of a commit
 	Bodies   map[Ref][]byte
 }
@@ -50,6 +51,12 @@ type Draw struct {
 	_               struct{} `cbor:",toarray"`
 	Store, Sequence string
 	Group, Count    int
+}
+
+// Feed is a sequence that a transaction draws from after an update, or a table that such ids go to.
+type Feed struct {
+	_               struct{} `cbor:",toarray"`
+	Store, Relation string
 }
 
 // Deferred is all that a transaction has deferred.

@@ -134,9 +134,10 @@ func (sc *scout) query(rows []string, traces map[string]queue.Trace) (found map[
 	defer conn.Release()
 	begin := wire.Text(`SELECT pg_snapshot_xmin(pg_current_snapshot())::xid, cleave.begin_rehearsals('')`)
 	begin.ResultFormats = binaryFormat
-	lock, read := sc.censusOf(m.spec.Target).lockQuery(m.spec, rows, queue.Turn{Traces: traces}, sc.oldest.Load())
+	lock, read := sc.watchOf(m.spec.Name()).lockQuery(m.spec, rows, queue.Turn{Traces: traces}, sc.oldest.Load())
 	results, err := conn.Exec(context.Background(), begin, noteQuery(lastNote, m.spec.Table, sc.name), lock)
 	if err != nil {
+		_, _ = conn.Exec(context.Background(), unlockAll) // or the connection is lost
 		return nil, 0, err
 	}
 	if n := readNote(m.spec.Target, conn, results[1]); n.Number > 0 { // or an old one would pass the first tickets

@@ -13,7 +13,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"strings"
 	"sync"
 	"time"
 
@@ -59,15 +58,15 @@ type Cluster struct {
 // Service is a queue with all that carries out its actions. One goroutine owns the queue, and runs events.
 type Service struct {
 	Cluster
-	name     string // of this queue, and of no other
-	order    order
-	others   *barrier.Barrier // for all but its own batches
-	prober   *foreignkey.Prober
-	drawers  []*drawer // by store
-	censuses sync.Map  // by store and table
-	specs    *lru.Cache[Ref, *shape.Spec]
-	origins  *lru.Cache[Ref, *origin]
-	events   chan func(now time.Time)
+	name    string // of this queue, and of no other
+	order   order
+	others  *barrier.Barrier // for all but its own batches
+	prober  *foreignkey.Prober
+	drawers []*drawer // by store
+	watches sync.Map  // by store and table
+	specs   *lru.Cache[Ref, *shape.Spec]
+	origins *lru.Cache[Ref, *origin]
+	events  chan func(now time.Time)
 
 	queue   *queue.Queue
 	calls   map[queue.ID]*call
@@ -119,6 +118,7 @@ func NewService(c Cluster) *Service {
 		o, c := s.calls[leader].origin, s.calls[other]
 		return o == c.origin || !slices.ContainsFunc(c.rights, func(r right) bool { return !o.rights[r] })
 	}
+	s.queue.TableOf = shape.TableOfRow
 	go s.loop()
 	return s
 }
@@ -166,6 +166,7 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 	case !s.resolve(c):
 		return encode(&Reply{Unknown: true}), nil
 	default:
+		s.awaitWatches(c)
 		s.post(func(now time.Time) { s.ask(now, c) })
 	}
 	select {
@@ -265,13 +266,14 @@ func (s *Service) ask(now time.Time, c *call) {
 	}
 	for _, spec := range c.specs {
 		if spec.Update != nil {
-			s.scoutFor(spec.Store+"\x00"+spec.Table).learn(spec, c.origin)
+			s.scoutFor(spec.Name()).learn(spec, c.origin)
 		}
 	}
 	for _, n := range c.Notes {
 		s.heed(now, n)
 	}
 	for _, t := range c.Traces {
+		t.Trace.Outsiders ^= s.watchOf(shape.TableOfRow(t.Row)).mask()
 		s.queue.Traced(now, t.Row, t.Trace)
 	}
 	s.queue.Ask(now, c.Txn, c.Request.Request)
@@ -313,9 +315,7 @@ func (s *Service) perform(action queue.Action) {
 	case queue.Scout:
 		byTable := map[*scout]map[string]queue.Trace{}
 		for i, row := range a.Rows {
-			table, _ := shape.SplitRowName(row)
-			at, _, _ := strings.Cut(row, "\x00")
-			sc := s.scoutFor(at + "\x00" + table)
+			sc := s.scoutFor(shape.TableOfRow(row))
 			if byTable[sc] == nil {
 				byTable[sc] = map[string]queue.Trace{}
 			}

@@ -235,7 +235,7 @@ func (sh *share) planFolds() {
 // lockRows adds the statements that lock the rows, and that note what stands in the way.
 func (sh *share) lockRows() {
 	for _, f := range sh.folds {
-		lock, read := sh.censusOf(f.specs[0].Target).lockQuery(f.specs[0], f.rows, sh.turn, 0)
+		lock, read := sh.watchOf(f.specs[0].Name()).lockQuery(f.specs[0], f.rows, sh.turn, 0)
 		sh.add(lock, func(r wire.Result) {
 			found := read(r)
 			for _, row := range f.rows {
@@ -328,7 +328,7 @@ func (sh *share) release() {
 		return
 	}
 	if sh.conn.TxStatus != 'I' && sh.conn.Lost() == nil {
-		_, _ = sh.conn.Exec(context.Background(), wire.Query{SQL: "ROLLBACK"}) // Release closes it otherwise
+		_, _ = sh.conn.Exec(context.Background(), wire.Query{SQL: "ROLLBACK"}, unlockAll) // Release closes it otherwise
 	}
 	sh.conn.Release()
 	sh.conn = nil

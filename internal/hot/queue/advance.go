@@ -20,12 +20,14 @@ type pass struct {
 // advance is one walk along the line.
 type advance struct {
 	*Queue
-	now     time.Time
-	forming map[string]*Batch // by lane
-	scouts  []string
-	counted bool   // it has run markCrowds
-	more    uint64 // the stamp of the earliest ticket that may yet name further rows
-	waiting bool
+	now      time.Time
+	forming  map[string]*Batch // by lane
+	tables   map[string]*roaming
+	ticketed map[string]bool // what hasTickets has found since the last ticket
+	scouts   []string
+	counted  bool   // it has run markCrowds
+	more     uint64 // the stamp of the earliest ticket that may yet name further rows
+	waiting  bool
 }
 
 // Advance grants what can be granted. If anything still waits, it must be called again soon even without an event.
@@ -39,6 +41,9 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 	for _, t := range q.line {
 		if k := t.ticket; k != nil && k.more && k.first != 0 && k.holds() && t.Want != Commit && now.Sub(k.issued) < morePatience && (a.more == 0 || k.first < a.more) {
 			a.more = k.first
+		}
+		if t.roams != nil {
+			a.noteRoamer(t)
 		}
 	}
 	for _, t := range q.line {
@@ -93,6 +98,8 @@ func (a *advance) serve(t *txn) {
 		a.hold(t)
 	case Approach:
 		a.approach(t)
+	case Roam:
+		a.roam(t)
 	case Free:
 		a.awaitFree(t)
 	case Ticket:

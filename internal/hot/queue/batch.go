@@ -110,6 +110,9 @@ func (a *advance) admit(t *txn) {
 		t.batch, b.members = b, append(b.members, t)
 		a.forming[t.Lane] = b
 		for _, r := range t.rows {
+			if r.isIdle() && a.now.Sub(r.seen) > freshFor { // its table may even have been in another store
+				r.unwatched = a.now
+			}
 			if r.served.members++; r.batch == nil {
 				r.batch, b.rows = b, append(b.rows, r)
 			}
@@ -283,6 +286,7 @@ func (r *row) learn(now time.Time, b *Batch, o Outcome, alone bool) {
 		if r.known && r.version == found && alone {
 			r.strikes = max(r.strikes-1, 0)
 		}
+		r.looked = b.turned
 		r.observe(found, now)
 		r.foundFree(now)
 	}

@@ -78,6 +78,13 @@ var kinds = map[string]func(*client) bool{
 			c.pause(c.sim.hop()) && (c.chance(50) && c.hide() || c.show(0, false)) && c.commit()
 	},
 	"foreigner": func(c *client) bool { return c.update() && c.lockAll() && c.work() },
+	"restock": func(c *client) bool { // its statement names no row
+		c.update()
+		granted := c.ask(Request{Want: Roam, Rows: []string{""}}, nil).verdict == Granted && c.lockAll()
+		c.sleep(c.sim.hop())
+		c.end()
+		return granted && c.work()
+	},
 	"squatter": func(c *client) bool {
 		c.rows = []string{"0"}
 		return c.lockAll() && c.pause(3*time.Second) && c.work()

@@ -23,6 +23,8 @@ func (a *advance) hold(t *txn) {
 		}
 	case t.Sole:
 		a.answer(t, Denied)
+	case slices.ContainsFunc(t.rows, func(r *row) bool { return a.wouldPass(t, r) }): // they do not wait for it, and will soon be done
+		a.keepPlace(t, func(r *row) bool { return !slices.Contains(t.held, r) })
 	default: // it waits in the store, where a deadlock can be seen
 		t.Last = false
 		a.grant(t)
@@ -102,15 +104,15 @@ func (a *advance) keepPlace(t *txn, at func(*row) bool) {
 // stalled says whether a holder has waited long: for a row that one client keeps, or for rows that no longer change hands.
 // It lets a batch end that has its turn, and could miss the holder's lock.
 func (a *advance) stalled(t *txn) bool {
-	patience := holderPatience
-	if slices.ContainsFunc(t.rows, func(r *row) bool { return len(r.ahead(t)) > 0 }) { // it would pass those tickets
-		patience += (a.tempo.patience(a.now) - ticketPatience) / 2
-	}
 	// A look that finds a row held again is no such change.
 	moves := func(r *row) bool {
-		return a.now.Sub(r.seen) < patience && r.state != foreign && (r.state != scouting || !r.occupied)
+		return a.now.Sub(r.seen) < holderPatience && r.state != foreign && (r.state != scouting || !r.occupied)
 	}
 	return a.now.Sub(t.since) > holderPatience && !slices.ContainsFunc(t.rows, (*row).isTurned) && (a.isKeptOut(t) || !slices.ContainsFunc(t.rows, moves))
+}
+
+func (a *advance) wouldPass(t *txn, r *row) bool {
+	return !slices.Contains(t.held, r) && slices.ContainsFunc(r.ahead(t), a.wouldBePassed)
 }
 
 func (a *advance) isKeptOut(t *txn) bool {

@@ -15,7 +15,7 @@
 //   - Ids are drawn in the order of tickets, and members that share a row are decided in that order. Ids that no client
 //     has seen are drawn as their batch starts, which is when it is given its place in that order.
 //   - A ticket is passed, and its transaction refused, if a later id, a holder or a foreigner gets to one of its rows
-//     first. Others wait for it in order to spare it that, within bounds.
+//     first. Others wait for it in order to spare it that, within bounds. So do roamers, which cannot name their rows.
 //   - A ticket that is extended to a further row keeps the ids that it has reserved only if no holder or foreigner
 //     has had that row since.
 //
@@ -78,12 +78,13 @@ const (
 	Claim         // values of unique keys, until End
 	Commit        // a place in a batch
 	Approach      // an answer once few holders are ahead of it. It keeps its place for a Hold.
+	Roam          // that some tables have no tickets, until End
 )
 
 // Request is an event from a transaction.
 type Request struct {
 	Want Want
-	Rows []string // or the values of a Claim
+	Rows []string // or the values of a Claim, or the tables of Roam
 	Late bool     // it has written or locked rows in a store
 	// Reader says that it may hold any other lock there, as on a table that it has read, or an advisory one.
 	Reader bool
@@ -101,8 +102,8 @@ type Request struct {
 	IDs    bool // of Ticket and Commit: it draws ids now
 	More   bool // of Ticket: it is likely to update further rows
 	Counts bool // of Ticket: it asks how many are ahead
-	// Pioneer, of Ticket, is for how long nobody is to draw after it. It cannot tell which ids it will need, and a rival's between two of its draws would pass it.
-	Pioneer time.Duration
+	// Pioneer, of Ticket, says that nobody is to draw after it. It cannot tell which ids it will need, and a rival's between two of its draws would pass it.
+	Pioneer bool
 
 	Lane     string // of Commit: its decider
 	Ticketed bool   // of Commit and Hold: it relies on a ticket
@@ -157,6 +158,7 @@ type txn struct {
 	held      []*row
 	heldSince time.Time
 	sole      bool
+	roams     []string // tables, since heldSince
 	claims    []string
 	waited    bool          // for a claim
 	near      bool          // its Approach has been answered
@@ -179,6 +181,8 @@ type txn struct {
 type Queue struct {
 	// Fits says whether two members can share a batch that the first one leads.
 	Fits func(leader, other ID) bool
+	// TableOf names a row's table, as Roam does.
+	TableOf func(row string) string
 
 	txns     map[ID]*txn
 	line     []*txn // those that want or have anything, in order of arrival
@@ -201,7 +205,8 @@ type Queue struct {
 // New returns an empty queue.
 func New() *Queue {
 	return &Queue{
-		Fits: func(ID, ID) bool { return true }, txns: map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
+		Fits: func(ID, ID) bool { return true }, TableOf: func(string) string { return "" },
+		txns: map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
 		claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
 	}
 }
@@ -213,7 +218,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 		t.began, t.spent, t.grants, t.crowded = now, min(r.Spent, mostSpent), q.grants, false
 	}
 	t.Request, t.since, t.rows, t.waited = r, now, nil, false
-	if r.Want == Claim {
+	if r.Want == Claim || r.Want == Roam {
 		return
 	}
 	for _, name := range r.Rows {
@@ -266,6 +271,7 @@ func (q *Queue) End(now time.Time, id ID) {
 	}
 	delete(q.txns, id)
 	q.dropTicket(t)
+	q.endRoaming(now, t)
 	for _, r := range t.held {
 		if r.holders[0] == t {
 			r.slow = (r.slow || len(r.holders) > 1) && now.Sub(r.heldSince()) > briefHold

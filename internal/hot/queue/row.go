@@ -16,11 +16,15 @@ const (
 
 type row struct {
 	name     string
+	table    string
 	state    rowState
 	doubted  bool      // someone may have locked it since the last Scout was sent
 	scouted  time.Time // when that was
 	occupied bool      // a foreigner held it when it was last seen
 	seen     time.Time // when state last changed, or it last changed hands
+
+	looked    time.Time // when the last look began that has found it free, a scout's or a batch's
+	unwatched time.Time // a foreigner may have had it until then, so a ticket needs a later look
 
 	version uint32 // its xmin when it was last seen
 	heir    uint32 // a version that is no foreigner's either: that of a holder which kept to the tickets' order
@@ -52,7 +56,7 @@ type traffic struct{ holders, members int }
 // row returns a row's state. One that the queue has forgotten may have been anyone's until it was.
 func (q *Queue) row(now time.Time, name string) *row {
 	if q.rows[name] == nil {
-		q.rows[name] = &row{name: name, strayed: later(q.reported, now.Add(-keptFor))}
+		q.rows[name] = &row{name: name, table: q.TableOf(name), strayed: later(q.reported, now.Add(-keptFor))}
 	}
 	return q.rows[name]
 }
@@ -73,10 +77,13 @@ func (q *Queue) Seen(now time.Time, name string, s Sighting) {
 		return
 	}
 	q.tempo.raise(now, now.Sub(r.scouted))
+	r.known = r.known && !r.looked.Before(r.unwatched) // a roamer's version is no surprise
 	r.follow(s.Trace, s.Version, s.Ended)
 	r.observe(s.Version, s.Settled)
 	if r.foundFree(now); s.Held {
 		r.foundHeld(now)
+	} else {
+		r.looked = r.scouted
 	}
 }
 
@@ -112,6 +119,9 @@ func (r *row) strike(now time.Time) {
 	}
 	r.struck = now
 }
+
+// isIdle says whether nothing is ordered on the row, and so nobody is about to look at it.
+func (r *row) isIdle() bool { return len(r.batches)+len(r.tickets) == 0 && r.batch == nil }
 
 // isTurned says whether a batch has its turn at the row.
 func (r *row) isTurned() bool { return len(r.batches) > 0 && !r.batches[0].turned.IsZero() }

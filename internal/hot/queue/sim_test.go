@@ -175,6 +175,8 @@ func TestProgress(t *testing.T) {
 		{"members among holders", rates{"holder": 600, "hidden": 20, "shown": 20}, 4, "", 0, 300 * ms},
 		{"holders of several rows", rates{"wide": 20, "climber": 10, "shown": 500, "hidden": 500}, 4, "", 0, 300 * ms},
 		{"tickets that turn holder", rates{"last": 60, "shown": 200, "hidden": 100}, 3, "", 0, 300 * ms},
+		{"restocks among tickets", rates{"restock": 20, "shown": 500, "hidden": 500, "holder": 20}, 4, "", 0, 300 * ms},
+		{"a stream of restocks", rates{"restock": 300, "shown": 200}, 4, "", 0, 300 * ms},
 		{"a stream of foreigners", rates{"foreigner": 300, "hidden": 300, "blind": 100}, 1, "", 0, 300 * ms},
 		{"a stream of lockers", rates{"locker": 200, "hidden": 300}, 2, "", 0, 300 * ms},
 		{"a row held for 3 s", rates{"hidden": 200, "shown": 200, "holder": 20, "wide": 10}, 6, "sleeper", 0, 400 * ms},

@@ -12,10 +12,10 @@ type ticket struct {
 	rows        []*row
 	number      uint64 // the stamp of its issue
 	issued      time.Time
-	first, last uint64        // the stamps of its first and last draw; 0 if it has none
-	drew        time.Time     // the oldest ids that its transaction may have in hand; zero if it has none
-	alone       time.Duration // as its Pioneer
-	more        bool          // it is likely to name further rows
+	first, last uint64    // the stamps of its first and last draw; 0 if it has none
+	drew        time.Time // the oldest ids that its transaction may have in hand; zero if it has none
+	alone       bool      // it is a Pioneer
+	more        bool      // it is likely to name further rows
 
 	passed bool
 	turned bool // it has had its turn, so those who have theirs now come after it
@@ -60,12 +60,13 @@ func (a *advance) issue(t *txn) {
 	if k != nil {
 		t.rows = slices.DeleteFunc(t.rows, k.covers)
 	}
-	for _, r := range t.rows { // or a foreigner who was done before the request would pass its ticket
-		if r.state == free && len(r.batches)+len(r.tickets) == 0 && r.batch == nil && r.seen.Before(t.since) {
-			r.state = unsure
+	if a.goBeforeRoamers(t); a.followsRoamer(t) {
+		for _, r := range t.rows {
+			a.isFree(r) // or one that was last seen held would seem to stay so
 		}
+		return
 	}
-	if !a.allClear(t) || t.IDs && (t.drawsTooSoon() || a.followsPioneer(t)) {
+	if seen := a.seeAnew(t); !a.allClear(t) || !seen || t.IDs && (t.drawsTooSoon() || a.followsPioneer(t)) {
 		return
 	}
 	if a.stamp++; k == nil {
@@ -73,6 +74,7 @@ func (a *advance) issue(t *txn) {
 		t.ticket = k
 	}
 	verdict := Granted
+	clear(a.ticketed)
 	for _, r := range t.rows {
 		if t.cover(r); !k.drew.IsZero() && !r.strayed.Before(k.drew) {
 			verdict, k.drew = Recheck, time.Time{}
@@ -86,6 +88,19 @@ func (a *advance) issue(t *txn) {
 	}
 	t.Want = nothing
 	a.actions = append(a.actions, Answer{ID: t.id, Verdict: verdict, Ahead: a.countAhead(t)})
+}
+
+// seeAnew has a ticket's rows looked at, or a foreigner who was done before the request would pass it. It is false until they have been.
+func (a *advance) seeAnew(t *txn) bool {
+	seen := true
+	for _, r := range t.rows {
+		stale := r.looked.Before(r.unwatched)
+		if r.state == free && len(r.batches) == 0 && r.batch == nil && (stale || r.isIdle() && r.seen.Before(t.since)) {
+			r.state = unsure
+		}
+		seen = seen && !stale
+	}
+	return seen
 }
 
 func (a *advance) countAhead(t *txn) (most int) {
@@ -131,7 +146,7 @@ func (t *txn) drawsTooSoon() bool {
 func (a *advance) followsPioneer(t *txn) bool {
 	draws := func(r *row) bool {
 		p := r.pioneer
-		return p != nil && p.ticket != nil && p.Want != Commit && a.now.Sub(p.ticket.issued) < p.ticket.alone && a.inForce(p)
+		return p != nil && p.ticket != nil && p.Want != Commit && p.ticket.alone && a.inForce(p)
 	}
 	if k := t.ticket; k != nil {
 		return k.first == 0 && (slices.ContainsFunc(t.rows, draws) || slices.ContainsFunc(k.rows, draws))
@@ -164,7 +179,7 @@ func (t *txn) draw(now time.Time, stamp uint64) {
 	if k.drew.IsZero() {
 		k.drew = now
 	}
-	if k.alone = t.Pioneer; k.alone > 0 {
+	if k.alone = t.Pioneer; k.alone {
 		for _, r := range k.rows {
 			r.pioneer = t
 		}

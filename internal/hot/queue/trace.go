@@ -2,12 +2,12 @@ package queue
 
 import "time"
 
-// Some who only lock a row cannot report that: a direct client, stored code that locks as it commits, and a client whose
-// router has yet to hear of the table. Each leaves its id in the row's xmax, until the next lock. So all who lock a row for
+// Some who only lock a row cannot report that: a direct client, a background worker, and stored code that locks
+// as it commits. Each leaves its id in the row's xmax, until the next lock. So all who lock a row for
 // the queue tell it what they have found there, and what they have left.
 //
 // A foreign key's check leaves the same trace, and is no rival. So in a table that a key refers to, a stranger's id counts only
-// if an outsider is known to have been at work in the store since the row was last looked at. In any other it always does.
+// if such an outsider may have drawn ids in the store since the row was last looked at. In any other it always does.
 
 // Trace is what a lock has found of the locks before it. The zero Trace tells nothing.
 type Trace struct {

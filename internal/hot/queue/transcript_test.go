@@ -16,6 +16,7 @@ import (
 // TestTranscripts plays the stories in testdata. Each command is followed by all that the queue then does.
 //
 //	ticket|hold|commit|claim|free|approach NAME [rows=(..)] [leaves=N] [ids more late reader last sole ticketed further]
+//	roam NAME      all rows are of one table
 //	end NAME
 //	run N          batch N asks for its turn, and when it has that, commits if the store lets it
 //	turn N         it only asks
@@ -43,7 +44,7 @@ type story struct {
 }
 
 var (
-	wants    = map[string]queue.Want{"free": queue.Free, "ticket": queue.Ticket, "hold": queue.Hold, "claim": queue.Claim, "commit": queue.Commit, "approach": queue.Approach}
+	wants    = map[string]queue.Want{"free": queue.Free, "ticket": queue.Ticket, "hold": queue.Hold, "claim": queue.Claim, "commit": queue.Commit, "approach": queue.Approach, "roam": queue.Roam}
 	verdicts = []string{"granted", "recheck", "denied", "passed", "impatient", "withdrawn"}
 )
 
@@ -115,14 +116,14 @@ func (s *story) ask(t *testing.T, d *datadriven.TestData, id queue.ID) {
 		return nil
 	}
 	r := queue.Request{
-		Want: wants[d.Cmd], Rows: list("rows"), IDs: d.HasArg("ids"), More: d.HasArg("more"),
+		Want: wants[d.Cmd], Rows: list("rows"), IDs: d.HasArg("ids"), More: d.HasArg("more"), Pioneer: d.HasArg("pioneer"),
 		Late: d.HasArg("late"), Reader: d.HasArg("reader"), Last: d.HasArg("last"), Sole: d.HasArg("sole"), Further: d.HasArg("further"), Ticketed: d.HasArg("ticketed"),
+	}
+	if r.Want == queue.Roam {
+		r.Rows = []string{""}
 	}
 	if r.Want == 0 {
 		d.Fatalf(t, "unknown command")
-	}
-	if d.HasArg("pioneer") {
-		r.Pioneer = 400 * time.Millisecond
 	}
 	if d.HasArg("leaves") {
 		r.Leaves = []uint32{version(t, d, "leaves")}

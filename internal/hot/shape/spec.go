@@ -74,6 +74,16 @@ func RowName(store, table string, key [][]byte) string {
 	return string(name)
 }
 
+// Name is the RowName with no key.
+func (t Target) Name() string { return RowName(t.Store, t.Table, nil) }
+
+// TableOfRow returns the Name of a row's table.
+func TableOfRow(row string) string {
+	store, _, _ := strings.Cut(row, "\x00")
+	table, _ := SplitRowName(row)
+	return RowName(store, table, nil)
+}
+
 // NameParent returns the RowName of a foreign key's parent, or "" if the key does not refer to the RowKey.
 func NameParent(store string, key *catalog.ForeignKey, values []string) string {
 	if !slices.Equal(key.ParentColumns, RowKey(key.Parent)) {

@@ -7,6 +7,7 @@
 //	undefer.go  runs deferred statements after all, ahead of any other that uses a table
 //	flush.go    is how they then run
 //	hold.go     queues a statement that locks a hot row for itself
+//	unqueued.go queues one that names no row, and has the first ticket wait for any that has not queued
 //	riders.go   answers such a holder's inserts, and sends them with its commit
 //	disturb.go  makes deferred statements fail that another has not waited for
 //	lockers.go  does so for a row that is locked and left as it was
@@ -40,6 +41,7 @@ type Deferral struct {
 	hot       *HotRows
 	running   *state.Request // the client's present statement
 	use       hotUse         // of that
+	unqueued  unqueued
 	origin    origin
 	outputCut bool // at a hole that could not be filled
 
@@ -211,6 +213,7 @@ func (d *Deferral) RollBackDeferred(savepoint int) {
 func (d *Deferral) End(bool) {
 	d.cutAtHole()
 	d.queue.End()
+	d.endUnqueued()
 	d.leaveDoor()
 	if d.resume != nil {
 		d.resume()

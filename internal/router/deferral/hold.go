@@ -82,11 +82,11 @@ func (d *Deferral) giveBack() {
 
 // askQueue makes a request that may wait as a lock would.
 func (d *Deferral) askQueue(stores []*store.Store, r *batch.Request, specs ...*batch.Interned) (batch.Reply, error) {
-	return d.question(stores, r, specs...)()
+	return d.question(&d.queue, stores, r, specs...)()
 }
 
 // question returns the rest of askQueue, which touches nothing of the session but its dealings with the queue.
-func (d *Deferral) question(stores []*store.Store, r *batch.Request, specs ...*batch.Interned) func() (batch.Reply, error) {
+func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Request, specs ...*batch.Interned) func() (batch.Reply, error) {
 	origin, err := d.queueOrigin()
 	if err != nil {
 		return func() (batch.Reply, error) { return batch.Reply{}, err }
@@ -129,7 +129,7 @@ func (d *Deferral) question(stores []*store.Store, r *batch.Request, specs ...*b
 			waiting.Inc()
 			defer waiting.Dec()
 		}
-		reply, err = d.hot.queue.Ask(ctx, &d.queue, indexes, r, append(slices.Clip(specs), origin))
+		reply, err = d.hot.queue.Ask(ctx, t, indexes, r, append(slices.Clip(specs), origin))
 		if err == nil && reply.Verdict == queue.Withdrawn && ctx.Err() != nil {
 			err = context.Cause(ctx)
 		}
@@ -180,7 +180,7 @@ func (d *Deferral) granted(rows []string, reply batch.Reply, err error) error {
 
 // holdMeanwhile asks for further rows while the statement locks them.
 func (d *Deferral) holdMeanwhile(at *store.Store, rows []string) {
-	ask, answered := d.question([]*store.Store{at}, d.holdRequest(rows, nil)), make(chan struct{})
+	ask, answered := d.question(&d.queue, []*store.Store{at}, d.holdRequest(rows, nil)), make(chan struct{})
 	var reply batch.Reply
 	var err error
 	go func() {
@@ -196,6 +196,7 @@ func (d *Deferral) holdMeanwhile(at *store.Store, rows []string) {
 // EndTurn follows a statement for which TakeTurn has succeeded, and returns its error.
 func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
 	defer d.answering.stop()
+	d.endUnqueued()
 	if wait := d.asking; wait != nil {
 		if d.asking = nil; err == nil {
 			err = wait()
@@ -233,8 +234,7 @@ func (d *Deferral) holdSole(item *deferred) (bool, error) {
 
 // placeInLine returns the store and the names of the hot rows that a statement is about to lock by a key, if the queue has yet to grant them.
 func (d *Deferral) placeInLine(u *hotUse) (at *store.Store, rows []string, err error) {
-	if u.template == nil || u.Kind == shape.Insert || u.Kind == shape.Read || u.rows == nil ||
-		!d.hot.heat.Hot(u.Table.Qualified) || !d.Stores.First().Last().State.Watched || d.hasBeenGranted(u.rows) {
+	if u.template == nil || u.Kind == shape.Insert || u.Kind == shape.Read || u.rows == nil || !d.hasQueue(u.Table) || d.hasBeenGranted(u.rows) {
 		return nil, nil, nil
 	}
 	if at, err = d.Tx.Locate(u.Table, true); err != nil { // it must not hold the row while it waits for a flip
@@ -268,10 +268,10 @@ func (d *Deferral) approachTurn() error {
 // TakeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
 func (d *Deferral) TakeTurn(r *state.Request) error {
 	d.pauseDeferring(r)
+	u, unnamed := &d.use, d.queuedTables(r)
 	if disturbsFirst(r) || d.reportsFirst(r) {
 		r.Alone, d.Tx.Alone = false, false
 	}
-	u := &d.use
 	if u.template == nil || u.rows == nil {
 		for _, table := range slices.Concat(r.Locks, r.Writes) {
 			if !r.Blind && d.hot.heat.Hot(table.Qualified) {
@@ -279,12 +279,25 @@ func (d *Deferral) TakeTurn(r *state.Request) error {
 			}
 		}
 	}
+	err := d.holdNamed(r)
+	if err == nil {
+		err = d.roam(slices.DeleteFunc(unnamed, func(table *catalog.Relation) bool { return u.exact && table == u.Table }))
+	}
+	if err != nil {
+		d.endUnqueued()
+	}
+	return err
+}
+
+// holdNamed queues a statement for the rows that its key names.
+func (d *Deferral) holdNamed(r *state.Request) error {
+	u := &d.use
 	at, rows, err := d.placeInLine(u)
 	if rows == nil {
 		return err
 	}
 	d.recordHolder(r.Plan, u.Table.Qualified, cmp.Or(u.obstacle, "it locks or deletes the row"))
-	if u.queued = true; d.quiet && d.holds() && !d.ticket.taken && d.Env.Timeouts.Lock == 0 && r.EndsPipeline() {
+	if u.queued = true; d.quiet && d.holds() && !d.ticket.taken && d.Env.Timeouts.Lock == 0 && r.EndsPipeline() && d.enterUnqueued(u.Table) {
 		d.holdMeanwhile(at, rows)
 		return nil
 	}

@@ -46,21 +46,9 @@ func (d *Deferral) hidesRowLock(r *state.Request) bool {
 	return r.Opaque && (r.State.HidesRowLock || state.Passes(r, analyze.QuotesRowLock)) && d.Stores.First().Last().State.Watched
 }
 
-func (d *Deferral) mayHaveTickets(table *catalog.Relation) bool {
-	return d.hot.heat.MayBeDeferred(table.Qualified) && d.Stores.First().Last().State.Watched
-}
-
-// announce tells every router of a table in which the transaction has deferred a write. After an update, they report its locks.
-func (d *Deferral) announce(table string) {
-	if !slices.Contains(d.announced, table) {
-		d.announced = append(d.announced, table)
-		d.hot.heat.Defer(table)
-	}
-}
-
 // reportsFirst says whether a statement must keep its locks until they are reported, and so cannot commit in its own pipeline.
 func (d *Deferral) reportsFirst(r *state.Request) bool {
-	return r.Alone && r.MayWrite && !r.Commits && !r.NoTransaction && (slices.ContainsFunc(lockedTables(r.Plan), d.mayHaveTickets) || d.hidesRowLock(r))
+	return r.Alone && r.MayWrite && !r.Commits && !r.NoTransaction && (slices.ContainsFunc(lockedTables(r.Plan), d.hasQueue) || d.hidesRowLock(r))
 }
 
 // noteLocks follows a statement that has run.
@@ -130,10 +118,10 @@ func (d *Deferral) commitAsOutsider(p *txn.Participant) error {
 	if !p.Writer || !p.Begun() || d.bare == nil && !slices.Contains(p.Wrote, store.AllTables) {
 		return nil
 	}
-	if tables, _ := d.lateLocks(p); !slices.ContainsFunc(tables, d.mayHaveTickets) {
+	if tables, _ := d.lateLocks(p); !d.Stores.First().Last().State.Watched || !slices.ContainsFunc(tables, d.MustQueue) {
 		return nil
 	}
-	if _, err := d.Tx.Exec(p, wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock_shared(1668050493, 0)`}); err != nil {
+	if _, err := d.Tx.Exec(p, wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock_shared(1668050493, 0), pg_catalog.set_config('cleave.outsider', 'on', true)`}); err != nil {
 		return err
 	}
 	return d.noteOutsider(p)
@@ -149,7 +137,7 @@ func (d *Deferral) noteOutsider(p *txn.Participant) error {
 // AsOutsider runs a statement that commits by itself. If it may lock rows, which no report could follow in time, its
 // store counts it among the outsiders: see cleave.outsiders.
 func (d *Deferral) AsOutsider(p *txn.Participant, r *state.Request, run func() error) error {
-	if !r.Commits || !r.MayWrite || !slices.ContainsFunc(lockedTables(r.Plan), d.mayHaveTickets) && !d.hidesRowLock(r) {
+	if !r.Commits || !r.MayWrite || !slices.ContainsFunc(lockedTables(r.Plan), d.hasQueue) && !d.hidesRowLock(r) {
 		return run()
 	}
 	conn := p.Conn()
@@ -189,7 +177,7 @@ func (d *Deferral) ReportLocks() error {
 	if d.bare == nil || !d.Any() && !slices.ContainsFunc(d.Tx.Participants(), func(p *txn.Participant) bool { return p.Writer }) {
 		return nil
 	}
-	d.bare = slices.DeleteFunc(d.bare, func(l bareLock) bool { return l.changed != 0 || !d.mayHaveTickets(l.table) })
+	d.bare = slices.DeleteFunc(d.bare, func(l bareLock) bool { return l.changed != 0 || !d.hasQueue(l.table) })
 	for len(d.bare) > 0 {
 		table, named := d.bare[0].table, true
 		locked := batch.Locked{Table: table.Qualified}

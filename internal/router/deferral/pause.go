@@ -30,6 +30,14 @@ func (d *Deferral) leaveDoor() {
 	}
 }
 
+// announce tells every router of a table in which the transaction has deferred a write.
+func (d *Deferral) announce(table string) {
+	if !slices.Contains(d.announced, table) {
+		d.announced = append(d.announced, table)
+		d.hot.heat.Defer(table)
+	}
+}
+
 // pauseDeferring comes before a statement that runs. If that alters a table with deferred writes, it waits for them.
 func (d *Deferral) pauseDeferring(r *state.Request) {
 	if r.Kind != analyze.DDL || r.NoTransaction || d.resume != nil ||

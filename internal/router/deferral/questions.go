@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"cleave/internal/router/state"
-	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -33,9 +32,6 @@ func (d *Deferral) ObstacleOf(r *state.Request) string {
 func (d *Deferral) NoteStatement(r *state.Request) {
 	d.footing.noteStatement(r, r == d.running && d.keepsKeys(r))
 }
-
-// IsHot says whether transactions meet on a table's rows.
-func (d *Deferral) IsHot(table *catalog.Relation) bool { return d.hot.heat.Hot(table.Qualified) }
 
 // Crowded says whether so many transactions defer that a connection for each would be felt.
 func (d *Deferral) Crowded() bool { return d.hot.door.Crowded(d.hot.crowd) }

@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"cleave/internal/cross/foreignkey"
-	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
@@ -34,6 +33,7 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 	var ids []int64
 	if d.ordered() && !hides && len(in.Slots) > 0 {
 		var err error
+		d.feed(in.Table.Relation)
 		if ids, err = d.takeIDs(in.Slots); ids == nil {
 			return answer{obstacle: errNoTicket}, err
 		}
@@ -201,7 +201,7 @@ func (d *Deferral) updates(at *store.Store, key *catalog.ForeignKey, values []st
 // keepInsert defers the rows, and answers.
 func (d *Deferral) keepInsert(r *state.Request, item *deferred, rows []shape.Row, ids []int64, hides bool) {
 	in := item.script.insertion
-	d.announce(hot.Inserted(item.table.Table))
+	d.announce(item.table.Table)
 	d.putOff(r, item)
 	for i, slot := range in.Slots {
 		value := ""

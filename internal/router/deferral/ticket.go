@@ -6,7 +6,6 @@ import (
 	"math"
 	"slices"
 	"strconv"
-	"time"
 
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
@@ -24,10 +23,11 @@ import (
 type ticket struct {
 	taken   bool
 	drew    bool
-	denied  bool          // to be extended, for no fault of the transaction's
-	stored  bool          // some of its ids are in the transaction's own participants, which no batch could make show in order
-	pioneer time.Duration // as in queue.Request
+	denied  bool // to be extended, for no fault of the transaction's
+	stored  bool // some of its ids are in the transaction's own participants, which no batch could make show in order
+	pioneer bool // as in queue.Request
 	rows    []string
+	into    []batch.Feed
 	ids     map[string][]int64 // that it has yet to use
 	runs    []batch.Seen       // of the servers that drew them
 }
@@ -59,7 +59,9 @@ func (d *Deferral) extendTicket(draws map[string]int, more bool) (bool, error) {
 			return false, err
 		}
 		r.Draws = append(r.Draws, batch.Draw{Store: at.Name, Sequence: sequence, Group: rel.Group, Count: draws[sequence]})
+		d.feed(rel)
 	}
+	r.Into = k.into
 	reply, err := d.askQueue(stores, r, specs...)
 	if k.denied = reply.Verdict == queue.Denied; err != nil || k.denied {
 		return false, err
@@ -78,6 +80,16 @@ func (d *Deferral) extendTicket(draws map[string]int, more bool) (bool, error) {
 		k.runs = append(k.runs, batch.Seen{Store: r.Draws[i].Store, Run: drawn.Run})
 	}
 	return true, nil
+}
+
+// feed notes a sequence that the ticket draws from, or a table that its ids may go to.
+func (d *Deferral) feed(rel *catalog.Relation) {
+	if rel == nil {
+		return
+	}
+	if at := d.Tx.View.Place(rel.Group).Store; at != nil && !slices.Contains(d.ticket.into, batch.Feed{Store: at.Name, Relation: rel.Qualified}) {
+		d.ticket.into = append(d.ticket.into, batch.Feed{Store: at.Name, Relation: rel.Qualified})
+	}
 }
 
 // places returns the stores and the specs of the pending updates.
@@ -102,7 +114,10 @@ func (d *Deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 			}
 		}
 	}
-	hidden(func(_ *deferred, _ *ownRow, slot shape.Slot) { needed[slot.Sequence.Qualified]++ })
+	hidden(func(item *deferred, _ *ownRow, slot shape.Slot) {
+		needed[slot.Sequence.Qualified]++
+		d.feed(item.table.Relation)
+	})
 	for _, slot := range slots {
 		needed[slot.Sequence.Qualified]++
 	}
@@ -119,6 +134,7 @@ func (d *Deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 	if !k.taken {
 		for _, table := range expected.Writes {
 			d.enterAhead(table)
+			d.feed(d.relationNamed(table))
 		}
 	}
 	if rest := missing(); len(rest) > 0 || !k.drew && len(expected.Draws) > 0 && d.commitsAlone() {

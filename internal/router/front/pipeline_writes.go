@@ -126,7 +126,7 @@ func (w *writes) follow(f *follower) bool {
 // storeFor enters the group of a statement's table and returns its store, or nil if the statement must run by itself.
 func (w *writes) storeFor(r *state.Request) *store.Store {
 	s, table := w.s, r.Writes[0]
-	if at := s.Tx.View.Place(table.Group).Store; at == nil || !at.Last().Valid() || !r.Blind && s.Deferral.IsHot(table) {
+	if at := s.Tx.View.Place(table.Group).Store; at == nil || !at.Last().Valid() || !r.Blind && s.Deferral.MustQueue(table) {
 		return nil
 	}
 	at, err := s.Tx.Locate(table, true)

@@ -148,7 +148,7 @@ func (t *Tracker) Ack(s *store.Store) (seen int64, held []int32) {
 			s.Want() // a writer may have deferred all its statements, and so hold no connection
 		}
 	}
-	return t.seen[s.Index], held
+	return t.seen[s.Index], append(held, t.unqueued(s)...)
 }
 
 func (t *Tracker) loadCatalogs(ctx context.Context) {

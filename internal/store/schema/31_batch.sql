@@ -61,34 +61,6 @@ BEGIN
         WHERE name >= prefix AND name < prefix || decode('ff', 'hex') AND name <> prefix || queue);
 END $$;
 
-CREATE FUNCTION cleave.is_referenced(rel regclass) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND (confrelid = rel OR confrelid IN (SELECT relid FROM pg_partition_tree(rel))))
-$$;
-
--- A procedure that commits can report none of its locks in time. It calls this before and after, and leaves a note in between.
-CREATE FUNCTION cleave.be_outsider(begins boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = error AS $$
-BEGIN
-    IF begins THEN
-        PERFORM pg_advisory_lock_shared(1668050493, 0);
-    ELSE
-        PERFORM pg_advisory_unlock_shared(1668050493, 0);
-    END IF;
-END $$;
-
--- Two calls give the same number only if no such procedure has run between them, and a key refers to the table. In any other
--- table no key's check can pass for a rival's lock, so anyone may be an outsider.
-CREATE FUNCTION cleave.outsiders(token text, rel text) RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
-BEGIN
-    PERFORM cleave.require_token(token);
-    IF NOT cleave.is_referenced(rel::regclass) THEN
-        RETURN hashtextextended(extract(epoch FROM clock_timestamp())::text, 0);
-    END IF;
-    RETURN hashtextextended(concat_ws('/',
-        (SELECT min(clock_timestamp()) FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668050493),
-        (SELECT number FROM cleave.disturbances WHERE name = decode('00', 'hex') || 'outsider'::bytea)), 0);
-END $$;
-
 -- Draws for an identity column, which takes no privilege on its sequence.
 CREATE FUNCTION cleave.draw(token text, sequence regclass) RETURNS bigint LANGUAGE plpgsql
 SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$

@@ -1,0 +1,107 @@
+package deferral
+
+import (
+	"slices"
+
+	"cleave/internal/commit/xact"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/queue"
+	"cleave/internal/hot/shape"
+	"cleave/internal/router/state"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// A statement that locked a row without asking the queue would pass the row's tickets. So none is issued until its table is marked,
+// and every router has ended the statements that began before it knew. From then on they all ask: for their rows, or for the whole
+// table if no key names those.
+
+// unqueued is what the present statement has of that.
+type unqueued struct {
+	leaves  []func() // count it out of those that a mark waits for
+	roaming batch.Txn
+}
+
+// lockableTables returns those in which a statement may lock rows that are there already.
+func lockableTables(p *analyze.Plan) (tables []*catalog.Relation) {
+	if p.Kind == analyze.Lock || p.Kind == analyze.DDL || p.Kind == analyze.Prepare {
+		return nil
+	}
+	tables = slices.Clip(p.Locks)
+	for _, change := range p.Changes {
+		if !slices.Contains(tables, change.Table.Root) {
+			tables = append(tables, change.Table.Root)
+		}
+	}
+	return tables
+}
+
+// hasQueue says whether a table is hot or marked.
+func (d *Deferral) hasQueue(table *catalog.Relation) bool {
+	at := d.Tracker.Latest().Place(table.Group).Store
+	return d.Stores.First().Last().State.Watched && (at == nil || xact.Queued(at.Last().State, table.Qualified) || d.hot.heat.Hot(table.Qualified))
+}
+
+// MustQueue is hasQueue for a statement that is about to lock rows. If it need not, a mark waits for its end.
+func (d *Deferral) MustQueue(table *catalog.Relation) bool {
+	return d.hot.heat.Hot(table.Qualified) || !d.enterUnqueued(table)
+}
+
+// enterUnqueued is false if the table is marked.
+func (d *Deferral) enterUnqueued(table *catalog.Relation) bool {
+	at := d.Tracker.Latest().Place(table.Group).Store
+	if at == nil || !at.Last().Valid() { // it may have been marked meanwhile
+		var err error
+		if at, err = d.Tx.Locate(table, false); err != nil {
+			return true // the statement will meet that error too
+		}
+	}
+	leave := d.Tracker.EnterUnqueued(at, table.Qualified)
+	if leave != nil {
+		d.unqueued.leaves = append(d.unqueued.leaves, leave)
+	}
+	return leave != nil
+}
+
+// roam waits until the queue has no tickets in these tables. That only spares those a failure, so the statement goes on if it cannot.
+func (d *Deferral) roam(tables []*catalog.Relation) error {
+	if len(tables) == 0 {
+		return nil
+	}
+	r := &batch.Request{Request: queue.Request{Want: queue.Roam}}
+	stores := make([]*store.Store, len(tables))
+	for i, table := range tables {
+		var err error
+		if stores[i], err = d.Tx.Locate(table, true); err != nil {
+			return err
+		}
+		r.Rows = append(r.Rows, shape.RowName(stores[i].Name, table.Qualified, nil))
+	}
+	if _, err := d.question(&d.unqueued.roaming, stores, r)(); err != nil {
+		return d.Tx.Interruption()
+	}
+	return nil
+}
+
+// queuedTables returns those of a statement's lockable tables for which it must ask the queue.
+func (d *Deferral) queuedTables(r *state.Request) (tables []*catalog.Relation) {
+	if !d.Stores.First().Last().State.Watched {
+		return nil
+	}
+	for _, table := range lockableTables(r.Plan) {
+		if d.MustQueue(table) {
+			tables = append(tables, table)
+		}
+	}
+	return tables
+}
+
+// endUnqueued follows a statement, which has its locks by now.
+func (d *Deferral) endUnqueued() {
+	d.unqueued.roaming.End()
+	for _, leave := range d.unqueued.leaves {
+		leave()
+	}
+	d.unqueued.leaves = d.unqueued.leaves[:0]
+}
