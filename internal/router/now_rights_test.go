@@ -16,20 +16,20 @@ func TestSharingTheTimeRunsNoCodeAsSuperuser(t *testing.T) {
 			ASSERT current_user = 'tenant', 'runs as ' || current_user; RETURN true; END $$`,
 		`CREATE DOMAIN guarded AS int CHECK (public.as_tenant())`, `CREATE TYPE pair AS (x guarded, y int)`, `CREATE TYPE plain AS (x int, y int)`)
 
-	c.ok(`CREATE TABLE checked (at timestamptz CHECK (public.as_tenant() AND at <= now()))`,
-		`ALTER TABLE checked ADD CONSTRAINT later CHECK (at > now() - interval '1 day') NOT VALID`,
-		`CREATE VIEW harmless AS SELECT now(), '(1,2)'::plain, '1'::guarded, ARRAY[1]::guarded[], NULL::pair`)
+	c.ok(`CREATE TABLE checked (at timestamptz CHECK (public.as_tenant() AND at <= CURRENT_TIMESTAMP))`,
+		`ALTER TABLE checked ADD CONSTRAINT later CHECK (at > CURRENT_TIMESTAMP - interval '1 day') NOT VALID`,
+		`CREATE VIEW harmless AS SELECT CURRENT_TIMESTAMP, '(1,2)'::plain, '1'::guarded, ARRAY[1]::guarded[], NULL::pair`)
 	for _, sql := range []string{
-		`CREATE VIEW v AS SELECT now(), '{1}'::guarded[]`,
-		`CREATE TABLE t (v text DEFAULT now()::text || ('(1,2)'::pair).y)`,
-		`CREATE FUNCTION f(p pair[] DEFAULT '{"(1,2)"}') RETURNS timestamptz LANGUAGE sql AS 'SELECT now()'`,
+		`CREATE VIEW v AS SELECT CURRENT_TIMESTAMP, '{1}'::guarded[]`,
+		`CREATE TABLE t (v text DEFAULT CURRENT_TIMESTAMP::text || ('(1,2)'::pair).y)`,
+		`CREATE FUNCTION f(p pair[] DEFAULT '{"(1,2)"}') RETURNS timestamptz LANGUAGE sql AS 'SELECT CURRENT_TIMESTAMP'`,
 	} {
 		require.Equal(t, sqlstate.Unsupported, c.routedCode(sql), sql)
 	}
 	c.Run("reconcile")
 
 	t.Run("a role that may insert some columns gets the time in the others", func(*testing.T) {
-		c.ok(`RESET ROLE`, `ALTER TABLE a_log ADD at timestamptz DEFAULT now(); ALTER TABLE b_log ADD at timestamptz, ALTER at SET DEFAULT now();
+		c.ok(`RESET ROLE`, `ALTER TABLE a_log ADD at timestamptz DEFAULT CURRENT_TIMESTAMP; ALTER TABLE b_log ADD at timestamptz, ALTER at SET DEFAULT CURRENT_TIMESTAMP;
 			GRANT SELECT, INSERT (id) ON a_log, b_log TO tenant`, `SET ROLE tenant`,
 			`BEGIN`, `INSERT INTO a_log (id) VALUES (1)`, `INSERT INTO b_log (id) VALUES (1)`, `COMMIT`,
 			`BEGIN`, `INSERT INTO b_log (id) VALUES (2)`, `INSERT INTO a_log (id) VALUES (2)`, `COMMIT`,
@@ -52,7 +52,7 @@ func TestTemporaryObjectsCannotStandInForTheCatalog(t *testing.T) {
 
 // A function whose arguments fit exactly wins over a built-in one that takes any type, wherever it is on the path.
 func TestCleavesOwnConnectionsCallNoFunctionOfTheApplication(t *testing.T) {
-	c := compare(t, plainSchema+`ALTER TABLE b_log ADD at timestamptz DEFAULT now(); CREATE ROLE tenant; GRANT CREATE ON SCHEMA public TO tenant`)
+	c := compare(t, plainSchema+`ALTER TABLE b_log ADD at timestamptz DEFAULT CURRENT_TIMESTAMP; CREATE ROLE tenant; GRANT CREATE ON SCHEMA public TO tenant`)
 	c.ok(`SET ROLE tenant`, `CREATE FUNCTION json_object_agg(name, text) RETURNS json LANGUAGE plpgsql AS $$ BEGIN
 			RAISE 'runs as %', current_user; END $$`,
 		`RESET ROLE`, `BEGIN`, `INSERT INTO a_log VALUES (1)`, `INSERT INTO b_log (id) VALUES (1)`, `COMMIT`)

@@ -101,7 +101,9 @@ var timedSchema = `CREATE EXTENSION moddatetime; CREATE DOMAIN moment AS timesta
 	CREATE VIEW @_fresh WITH (security_barrier) AS SELECT id, CURRENT_TIMESTAMP, CURRENT_DATE FROM @ WHERE at = now();
 	CREATE FUNCTION @_add(n int) RETURNS void LANGUAGE sql SET search_path = public AS 'INSERT INTO @ (id) VALUES (n)';
 	CREATE FUNCTION @_dynamic(n int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
-		DELETE FROM @ WHERE false; EXECUTE 'INSERT INTO @ (id, at) VALUES ($1, now())' USING n; END $$;
+		DELETE FROM @ WHERE false; EXECUTE 'INSERT INTO @ (id, at) VALUES ($1, now()), ($1, CURRENT_TIMESTAMP)' USING n; END $$;
+	CREATE FUNCTION @_own(n int) RETURNS void LANGUAGE plpgsql AS $$ BEGIN
+		INSERT INTO @ (id) VALUES (n); PERFORM query_to_xml('SELECT CURRENT_TIMESTAMP', true, true, ''); END $$;
 	CREATE PROCEDURE @_put(n int, t timestamptz) BEGIN ATOMIC INSERT INTO @ (id, at) VALUES (n, t), (n, now()); END;`)
 
 func TestOneNowInEveryStore(t *testing.T) {
@@ -123,6 +125,7 @@ func TestOneNowInEveryStore(t *testing.T) {
 		`INSERT INTO @_log (id) VALUES (#) RETURNING since = at`,
 		`INSERT INTO @_log VALUES (#, NULL); UPDATE @_log SET id = id WHERE id = #`,
 		`SELECT @_add(#)`,
+		`SELECT @_dynamic(#)`,
 		`CALL @_put(#, now())`,
 		`INSERT INTO @ (id) SELECT # UNION SELECT #`,
 		`WITH w AS (INSERT INTO @ (id) VALUES (#)) SELECT`,
@@ -155,14 +158,14 @@ func TestOneNowInEveryStore(t *testing.T) {
 	c.Run("reconcile")
 
 	t.Run("code that reads its own store's time", func(t *testing.T) {
-		late := []string{`BEGIN`, `INSERT INTO c (note) VALUES ('late')`, `SELECT b_dynamic(0)`, `COMMIT`}
+		late := []string{`BEGIN`, `INSERT INTO c (note) VALUES ('late')`, `SELECT b_own(0)`, `COMMIT`}
 		require.Equal(t, sqlstate.Retry, c.routedCode(late...))
 		require.Empty(t, c.routedCode(late...))
-		require.Equal(t, sqlstate.Unsupported, c.routedCode(`BEGIN; SELECT c_dynamic(0)`, `SELECT b_dynamic(0)`))
+		require.Equal(t, sqlstate.Unsupported, c.routedCode(`BEGIN; SELECT c_own(0)`, `SELECT b_own(0)`))
 		slowly := func() string {
 			require.Empty(t, c.routedCode(`BEGIN`))
 			time.Sleep(300 * time.Millisecond)
-			return c.routedCode(`SELECT c_dynamic(0) AS slowly`, `COMMIT`)
+			return c.routedCode(`SELECT c_own(0) AS slowly`, `COMMIT`)
 		}
 		require.Equal(t, sqlstate.Retry, slowly())
 		require.Empty(t, slowly())
@@ -176,7 +179,7 @@ func TestOneNowInEveryStore(t *testing.T) {
 		c.ok(`COMMIT`)
 		require.NotEmpty(t, signed)
 		var own bool
-		require.NoError(t, direct.QueryRow(t.Context(), `SELECT cleave.now() = now() FROM set_config('cleave.now', $1, true)`, signed).Scan(&own))
+		require.NoError(t, direct.QueryRow(t.Context(), `SELECT now() = CURRENT_TIMESTAMP FROM set_config('cleave.now', $1, true)`, signed).Scan(&own))
 		require.True(t, own)
 	})
 }

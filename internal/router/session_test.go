@@ -375,9 +375,7 @@ func timeWordsAreTheTransactionsTime(t *testing.T, c *compared) {
 	require.Equal(t, sqlstate.Unsupported, c.routedCode(`ALTER TABLE dated ALTER at SET DEFAULT 'now'`))
 
 	c.ok(`CREATE FUNCTION b_now() RETURNS void LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM b; EXECUTE 'SELECT now()'; END $$`)
-	late := []string{`BEGIN`, `SELECT pg_sleep(0.2), 'unforeseen' FROM c WHERE id = 1`, `SELECT b_now()`, `COMMIT`}
-	require.Equal(t, sqlstate.Retry, c.routedCode(late...))
-	require.Empty(t, c.routedCode(late...))
+	require.Empty(t, c.routedCode(`BEGIN`, `SELECT pg_sleep(0.2), 'unforeseen' FROM c WHERE id = 1`, `SELECT b_now()`, `COMMIT`))
 }
 
 func timeWordsInDataAreTheTransactionsTime(t *testing.T, c *compared) {

@@ -1,6 +1,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"regexp"
@@ -38,7 +39,7 @@ func (m *move) checkHidden(ctx context.Context) error {
 				"Take the COMMIT out, and commit from the client.")
 		}
 	}
-	if err := m.checkCounts(ctx); err != nil {
+	if err := cmp.Or(m.checkLogins(ctx), m.checkCounts(ctx)); err != nil {
 		return err
 	}
 	db, err := m.source.Pool(ctx)
@@ -72,4 +73,25 @@ func (m *move) checkCounts(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+// checkLogins finds the login triggers that a router would have refused.
+func (m *move) checkLogins(ctx context.Context) error {
+	db, err := m.stores.First().Pool(ctx)
+	if err != nil {
+		return err
+	}
+	var name string
+	var function uint32
+	rows, _ := db.Query(ctx, analyze.LoginTriggersSQL)
+	_, err = pgx.ForEachRow(rows, []any{&name, &function}, func() error {
+		if m.analyzer.CountsPooledLogins(function, m.path) {
+			m.add(Finding{
+				Verdict: BlocksMove, Kind: "event trigger", Subject: name,
+				Detail: "It writes at each login, and so for each of the routers' pooled connections too.", Action: analyze.SparePooled,
+			})
+		}
+		return nil
+	})
+	return err
 }

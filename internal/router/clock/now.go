@@ -24,9 +24,9 @@ import (
 // A transaction has one time. It is that of the store in which the transaction begins, so one that stays there pays
 // nothing. It is the router's if BEGIN came too long before, or if statements are deferred.
 //
-// Any other store is given it. A statement takes it as a parameter, and functions and stored expressions through
-// cleave.set_time. The first store's have not been rewritten for that, and dynamic SQL cannot be. A transaction that
-// runs such code must take its time from the store that runs it, which the router foresees by habit.
+// Any other store is given it: a statement takes it as a parameter, and stored code through cleave.set_time. That misses a keyword
+// such as CURRENT_TIMESTAMP in the first store's definitions, which stay as clients wrote them. A transaction that runs such code
+// must take its time from that store, which the router foresees by habit.
 
 const (
 	// clockSlack is how long after BEGIN a store's time still counts as BEGIN's.
@@ -53,8 +53,11 @@ type Clock struct {
 	usedFirst    bool         // it had one; neither is set in a new session
 	lateFor      *store.Store // a transaction of its own has begun too late for this store's time
 	lastNeeded   *store.Store // its last transaction block needed this store's time
+	defined      bool         // its own DDL has had a keyword, which the router's catalog may lack
 
-	toldTime state.ByStore[bool] // the participant's stored code has the transaction's time
+	message  message
+	wants    state.ByStore[bool] // the participant's stored code reads the transaction's time
+	heard    state.ByStore[heard]
 	deferral Deferral
 }
 
@@ -81,7 +84,7 @@ func NewShared() *Shared {
 
 // New returns a session's.
 func New(s *state.Session, all *Shared, d Deferral) *Clock {
-	return &Clock{Session: s, Shared: all, toldTime: state.NewByStore[bool](s), deferral: d}
+	return &Clock{Session: s, Shared: all, wants: state.NewByStore[bool](s), heard: state.NewByStore[heard](s), deferral: d}
 }
 
 // Dropped implements state.Part.
@@ -92,7 +95,7 @@ func (c *Clock) Dropped(p *txn.Participant) {
 }
 
 // Undone follows a rollback to a savepoint of the router's own, which may take away what a participant has been told.
-func (c *Clock) Undone(p *txn.Participant) { c.toldTime.Forget(p) }
+func (c *Clock) Undone(p *txn.Participant) { c.heard.Forget(p) }
 
 // Time returns the transaction's, in binary format, or nil until that is known.
 func (c *Clock) Time() []byte { return c.now }
@@ -110,8 +113,8 @@ type moment struct {
 	late  bool             // its client was slow to follow BEGIN
 	read  bool             // a statement has used it, so it can no longer change
 	own   bool             // a statement could see no other store's
-	told  bool             // the other participants need it for their stored code
-	habit *habit           // nil before the first statement
+	told  telling
+	habit *habit // nil before the first statement
 
 	deferring bool // that statement was rehearsed
 	loose     bool // only deferred statements have read it, and they can still be given another
@@ -166,7 +169,7 @@ func (c *Clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
 	memo = &timeMemo{habit: &habit{}}
 	memo.rewritten, _ = lru.New[string, txtime.Timed](maxTexts)
 	memo.habit.ownTime.Store(c.Stores.First())
-	if c.Tx.View.Analyzer.StoresTime() {
+	if c.mayNeedOwnTime() {
 		memo.habit.left.Store(firstGuesses)
 	}
 	if known, ok, _ := c.habits.PeekOrAdd(plan.Shape, memo.habit); ok && known.left.Load() >= memo.habit.left.Load() {
@@ -179,11 +182,13 @@ func (c *Clock) timeMemoOf(plan *analyze.Plan) *timeMemo {
 
 // ShareTime makes a statement see its transaction's time.
 func (c *Clock) ShareTime(r *state.Request) error {
-	if err := c.equateStatementTime(r); err != nil {
-		return err
-	}
-	if !state.RunsQuery(r) || r.Alone && r.Time.Cascades == nil && r.Kind != analyze.DDL && !c.spreadsWords(r) {
+	if !state.RunsQuery(r) {
 		return nil
+	}
+	c.defined = c.defined || (r.Kind == analyze.DDL || r.HiddenDDL || r.Temp) && state.Mentions(r, analyze.TimeKeyword)
+	timed := c.NeedsStatementTime(r)
+	if !timed && r.Alone && r.Time.Cascades == nil && r.Kind != analyze.DDL && !c.spreadsWords(r) {
+		return c.equateStatementTime(r)
 	}
 	if c.asked = time.Since(c.Tx.Started); c.habit == nil {
 		if c.Tx.Alone || c.Tx.State == state.Implicit && !c.Tx.Connected() { // the delay is the router's own, and there was no BEGIN to be true to
@@ -193,41 +198,93 @@ func (c *Clock) ShareTime(r *state.Request) error {
 			return err
 		}
 	}
-	if err := c.spellTimeWords(r); err != nil {
+	hidden, err := c.spellTimeWords(r)
+	if err != nil {
 		return err
 	}
-	if err := c.shareWithBlock(r); err != nil {
-		return err
+	if t := c.timeIn(r, hidden); t.Any() {
+		err = c.bringTime(r, &t)
 	}
-	if err := c.shareWithDynamicSQL(r); err != nil {
-		return err
+	if err == nil && timed {
+		err = c.tellStatementTime(r)
 	}
-	t := r.Time
-	if !t.Any() && !c.UsesTemporary(r.Plan) {
-		return nil
+	return err
+}
+
+// timeIn adds to a statement's plan what only its session and its values show. Hidden says that those have a word such as 'now'.
+func (c *Clock) timeIn(r *state.Request, hidden bool) analyze.Time {
+	t, temporary := r.Time, c.UsesTemporary(r.Plan)
+	unseen := temporary || r.Opaque || c.Tx.ChangedSchema && t.Any()
+	t.Spells, t.Stored = t.Spells || hidden, t.Stored || hidden || unseen
+	if t.Defaults && c.spellsNoDefaults(r) || t.Stored && !c.canTell() ||
+		unseen && c.defined && r.Kind != analyze.DDL && (len(c.Pinned) > 0 || c.Tx.ChangedSchema) ||
+		t.Dynamic() && c.Tx.View.Analyzer.KeywordOn(c.mayBeInFirst, true) ||
+		temporary && r.Kind == analyze.Insert && c.Tx.View.Analyzer.KeywordOn(anyTable, true) { // as after CREATE TEMP TABLE ... LIKE
+		t.Note(catalog.KeywordClock)
 	}
+	if t.Given != catalog.NoClock && state.Mentions(r, analyze.TimeKeyword) || t.Fetched && !givesStatement(r) {
+		t.Note(t.Given)
+	}
+	// RESET ALL makes a store forget what it was told, and a block's DDL would store a keyword's replacement.
+	if r.Time.Stored && slices.Contains(r.State.ResetNames, catalog.AnySetting) || t.Block && len(r.Hidden) > 0 {
+		t.Note(catalog.OwnClock)
+	}
+	return t
+}
+
+func anyTable(*catalog.Relation) bool { return true }
+
+func givesStatement(r *state.Request) bool {
+	return analyze.QuotedStatement.MatchString(r.SQL) ||
+		slices.ContainsFunc(r.Query.Params, func(value []byte) bool { return analyze.QuotedStatement.Match(append([]byte("'"), value...)) })
+}
+
+func (c *Clock) bringTime(r *state.Request, t *analyze.Time) error {
 	home, err := c.MainHome(r)
 	if err == nil {
-		err = c.takeOwnTime(r, home)
+		err = c.takeOwnTime(r, t, home)
 	}
 	if err != nil {
 		return err
 	}
+	if t.Spells && c.from == nil && !c.tooLateFor(c.Tx.Participant(home)) { // which spares the store cleave.share_time_words
+		c.now = nil
+	}
+	c.fixTime(home)
+	only := t.Cascades == nil && r.Kind != analyze.DDL && c.RunsOnlyAt(r.Plan, home)
+	if r.OwnTime = c.from != nil && c.from.Store == home; r.OwnTime && only {
+		return nil
+	}
+	if err := c.readClock(); err != nil {
+		return err
+	}
+	if t.Stored && only {
+		c.tellTime(t.Spells, c.Tx.Participant(home))
+	} else if t.Stored || t.Cascades != nil {
+		c.tellTime(t.Spells, nil)
+	}
+	return c.giveTime(r, t, home)
+}
+
+// fixTime comes before a statement reads the time. If that is still open, it is the home's.
+func (c *Clock) fixTime(home *store.Store) {
 	if c.from == nil && c.now == nil {
 		c.from = c.Tx.Participant(home)
 	}
 	c.read, c.loose = true, false
-	if r.OwnTime = c.from != nil && c.from.Store == home; r.OwnTime && t.Cascades == nil && r.Kind != analyze.DDL && c.RunsOnlyAt(r.Plan, home) {
-		return nil
-	}
-	return c.giveTime(r, home)
+}
+
+// mayNeedOwnTime says whether the first store may run code that could not be told another store's time.
+func (c *Clock) mayNeedOwnTime() bool {
+	return c.Tx.View.Analyzer.KeywordOn(c.mayBeInFirst, false) || !c.canTell()
 }
 
 // spreadsWords says whether a lone statement's words for the time could be parsed in several stores.
 func (c *Clock) spreadsWords(r *state.Request) bool {
-	if !r.Time.Words && wordParams(&r.Query) == nil {
-		return false
-	}
+	return (r.Time.Words || r.Time.Spells || r.Time.Parses && r.Time.InText || wordParams(&r.Query) != nil) && c.spansStores(r)
+}
+
+func (c *Clock) spansStores(r *state.Request) bool {
 	homes, _ := c.Route(r.Plan, nil) // running it reports any error
 	return len(homes) > 1
 }
@@ -242,6 +299,10 @@ func (c *Clock) chooseClock(r *state.Request) error {
 	}
 	if c.from != nil {
 		c.habit.left.Add(-min(c.habit.left.Load(), 1))
+		return nil
+	}
+	if c.message.time != nil && c.habit.left.Load() <= firstGuesses { // an earlier transaction of the same query string has used it
+		c.now = c.message.time
 		return nil
 	}
 	// A flip could take the statement to another store, whose time it would then read.
@@ -277,11 +338,11 @@ func (c *Clock) chooseDeferredClock(r *state.Request) error {
 	return c.readClock()
 }
 
-// Retime comes before a deferring transaction locks a hot row of the first store, whose triggers see no other time than
+// Retime comes before a deferring transaction locks a hot row of the first store, whose triggers may see no other time than
 // that store's. It takes that time, if nobody can tell.
 func (c *Clock) Retime(at *store.Store) error {
 	p := c.Tx.Participant(at)
-	if c.habit == nil || at.Index != 0 || c.read && !c.loose || !c.Tx.View.Analyzer.StoresTime() {
+	if c.habit == nil || at.Index != 0 || c.read && !c.loose || !c.mayNeedOwnTime() {
 		return nil
 	}
 	if c.retimed = true; c.from == p {
@@ -318,7 +379,8 @@ func (c *Clock) End(bool) {
 		}
 	}
 	c.moment = moment{}
-	clear(c.toldTime)
+	clear(c.wants)
+	clear(c.heard)
 }
 
 // StartClock notes a transaction's first statement, and says whether its pipeline should end with NowQuery.
@@ -331,18 +393,21 @@ func (c *Clock) StartClock(p *txn.Participant, r *state.Request) bool {
 }
 
 // takeOwnTime makes the transaction's time that of any store in which the statement could see no other.
-func (c *Clock) takeOwnTime(r *state.Request, home *store.Store) error {
-	t, first := r.Time, c.Stores.First()
-	// A temporary table's defaults are unknown, and those of a table that the transaction has changed cannot be read.
-	stored := t.Stored || t.InText && c.spellsNoDefaults(r) || r.Kind == analyze.Insert && c.UsesTemporary(r.Plan)
-	if t.Own || home == first && (stored || t.InText && r.Kind == analyze.DDL && !c.fillsElsewhere(r)) {
-		if err := c.takeTimeOf(home); err != nil {
+func (c *Clock) takeOwnTime(r *state.Request, t *analyze.Time, home *store.Store) error {
+	needsOwn := func(kind catalog.Clock, at *store.Store) bool {
+		return kind == catalog.OwnClock || kind == catalog.KeywordClock && at.Index == 0
+	}
+	if needsOwn(t.Needs(), home) && (r.Kind != analyze.DDL || !c.fillsElsewhere(r)) {
+		if err := c.ReadIn(home); err != nil {
 			return err
 		}
 	}
-	if slices.ContainsFunc(t.Cascades, func(rel *catalog.Relation) bool { return c.Tx.View.Place(rel.Group).Store == first }) {
-		c.read = c.read || t.Own
-		return c.takeTimeOf(first)
+	for _, cascade := range t.Cascades {
+		if at := c.Tx.View.Place(cascade.Table.Group).Store; at != nil && needsOwn(cascade.Clock, at) {
+			if err := c.ReadIn(at); err != nil {
+				return err
+			}
+		}
 	}
 	return nil
 }
@@ -377,11 +442,12 @@ func (c *Clock) fillsElsewhere(r *state.Request) bool {
 	return table != nil && !c.mayBeInFirst(table)
 }
 
-func (c *Clock) takeTimeOf(at *store.Store) error {
+// ReadIn notes that a store reads its own time, or has.
+func (c *Clock) ReadIn(at *store.Store) error {
 	p := c.Tx.Participant(at)
 	if c.read && c.from != p && c.own {
 		e := sqlstate.Errorf(sqlstate.Unsupported, "the transaction would see one now() in store %s and another in store %s", c.from.Store.Name, at.Name)
-		e.Hint = "Dynamic SQL and rules read their own store's time. Pass now() to them as a value, as with EXECUTE ... USING."
+		e.Hint = "Some code reads its own store's time, by CURRENT_TIMESTAMP or its like. Write now() there."
 		return e
 	}
 	c.habit.ownTime.Store(at)
@@ -394,12 +460,13 @@ func (c *Clock) takeTimeOf(at *store.Store) error {
 	case c.tooLateFor(p):
 		c.lateFor = at
 		e := sqlstate.Errorf(sqlstate.Retry, "the transaction needs the now() of store %s, and began without it", at.Name)
-		e.Hint = "Nothing was applied. Run the transaction again, and it will take its time from that store."
+		e.Hint = "Nothing was applied. Run the transaction again, and it will take its time from that store. " +
+			"Stored code that calls now() in place of CURRENT_TIMESTAMP and its like never needs that."
 		return e
 	default:
 		c.from, c.now = p, nil
 	}
-	c.own = true
+	c.own, c.read, c.loose = true, true, false
 	return nil
 }
 
@@ -410,7 +477,7 @@ func binaryTime(t time.Time) []byte {
 }
 
 // NowQuery reads a store's time.
-var NowQuery = wire.Query{SQL: `SELECT pg_catalog.now()`, ResultFormats: []int16{pgtype.BinaryFormatCode}}
+var NowQuery = wire.Query{SQL: `SELECT CURRENT_TIMESTAMP`, ResultFormats: []int16{pgtype.BinaryFormatCode}}
 
 func (c *Clock) readClock() error {
 	switch from := c.from; {

@@ -25,7 +25,7 @@ func (c *Clock) AwaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 		if c.late = !clientSpeaks(clockSlack); !c.late {
 			return
 		}
-		unlikely := !tx.View.Analyzer.StoresTime() || !c.usedFirst && c.deferral.Crowded() // or too many would guess at once
+		unlikely := !c.mayNeedOwnTime() || !c.usedFirst && c.deferral.Crowded() // or too many would guess at once
 		if len(tx.Participants()) == 0 && (c.lateFor != nil || !c.avoidedFirst && (!unlikely || pauses())) {
 			c.from = c.beginAhead(cmp.Or(c.lateFor, c.Stores.First()), false)
 		}

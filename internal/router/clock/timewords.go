@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"regexp"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgtype"
@@ -13,7 +14,6 @@ import (
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/sql/txtime"
-	"cleave/internal/store"
 )
 
 // A time type reads 'now', 'today' and their like as the time of the store that parses them, in a constant or a parameter,
@@ -47,33 +47,34 @@ func NestsWord(plan *analyze.Plan, q *wire.Query) bool {
 	return plan.Time.Parses && (txtime.HasNestedWord([]byte(q.SQL)) || slices.ContainsFunc(q.Params, txtime.HasNestedWord))
 }
 
-// spellTimeWords comes before a statement that shares its transaction with others.
-func (c *Clock) spellTimeWords(r *state.Request) error {
-	if err := c.watchData(r); err != nil {
-		return err
+// spellTimeWords comes before a statement that shares its transaction with others. Hidden says that it leaves such a word for a
+// store to find.
+func (c *Clock) spellTimeWords(r *state.Request) (hidden bool, _ error) {
+	if err := c.watchCopy(r); err != nil {
+		return false, err
 	}
-	params := wordParams(&r.Query)
-	if params == nil && !r.Time.Words || !state.ParamsFit(r) {
-		return nil
+	hidden, params := NestsWord(r.Plan, &r.Query), wordParams(&r.Query)
+	if hidden = hidden || r.Opaque && state.Mentions(r, quotedWord); params == nil && !r.Time.Words || !state.ParamsFit(r) {
+		return hidden, nil
 	}
 	tree, err := r.Tree()
 	if err != nil {
-		return err
+		return false, err
 	}
-	constants, params, err := c.timesAmong(r, tree, params)
-	if err != nil || len(constants)+len(params) == 0 {
-		return err
+	constants, params, alsoText, err := c.timesAmong(r, tree, params)
+	if hidden = hidden || alsoText; err != nil || len(constants)+len(params) == 0 {
+		return hidden, err
 	}
 	spell, err := c.timeSpeller(r)
 	if err != nil {
-		return err
+		return false, err
 	}
 	r.Query.Params = slices.Clone(r.Query.Params)
 	for _, i := range params {
 		r.Query.Params[i] = []byte(spell(string(r.Query.Params[i])))
 	}
 	if len(constants) == 0 {
-		return nil
+		return hidden, nil
 	}
 	for _, n := range constants {
 		text := n.GetAConst().GetSval()
@@ -81,64 +82,49 @@ func (c *Clock) spellTimeWords(r *state.Request) error {
 	}
 	q := r.Query
 	if q.SQL, err = analyze.Print(tree); err != nil {
-		return err
+		return false, err
 	}
 	q.Once = true
-	return c.Rewrite(r, q)
+	return hidden, c.Rewrite(r, q)
 }
 
-// watchData is for the words in what a store takes apart by itself, and reads as its own time. The transaction must then
-// have that store's time.
-func (c *Clock) watchData(r *state.Request) error {
-	if r.Kind == analyze.CopyIn && len(r.Writes) > 0 {
-		tree, err := r.Tree()
-		if err != nil {
-			return err
-		}
-		named := tree.GetCopyStmt().GetRelation()
-		if table := c.CurrentCatalog().Lookup(r.Path, named.GetSchemaname(), named.GetRelname()); table != nil {
-			c.Attempt.Copied = txtime.ScanCopy(tree.GetCopyStmt(), table, func(column *catalog.Column) bool { return IsTimeType(r, column.TypeOID) })
-		}
-	}
-	if !NestsWord(r.Plan, &r.Query) {
+// quotedWord matches a value that dynamic SQL may make a time.
+var quotedWord = regexp.MustCompile(`(?i)(^|')\s*(now|today|tomorrow|yesterday)[\s\d:]*('|$)`)
+
+// watchCopy is for the words in COPY's input, which are seen too late to tell a store. The transaction must then have that store's time.
+func (c *Clock) watchCopy(r *state.Request) error {
+	if r.Kind != analyze.CopyIn || len(r.Writes) == 0 {
 		return nil
 	}
-	return c.readInHome(r)
-}
-
-func (c *Clock) readInHome(r *state.Request) error {
-	home, err := c.MainHome(r)
+	tree, err := r.Tree()
 	if err != nil {
 		return err
 	}
-	return c.ReadIn(home)
-}
-
-// ReadIn notes that a store reads its own time, or has.
-func (c *Clock) ReadIn(at *store.Store) error {
-	err := c.takeTimeOf(at)
-	c.read, c.loose = true, false
-	return err
+	named := tree.GetCopyStmt().GetRelation()
+	if table := c.CurrentCatalog().Lookup(r.Path, named.GetSchemaname(), named.GetRelname()); table != nil {
+		c.Attempt.Copied = txtime.ScanCopy(tree.GetCopyStmt(), table, func(column *catalog.Column) bool { return IsTimeType(r, column.TypeOID) })
+	}
+	return nil
 }
 
 // timesAmong returns the statement's constants with such a word that are of a time type, and those of params that are.
-func (c *Clock) timesAmong(r *state.Request, tree *pg.Node, params []int) (constants []*pg.Node, _ []int, err error) {
+// A text that is also cast to a time must stay as it is.
+func (c *Clock) timesAmong(r *state.Request, tree *pg.Node, params []int) (constants []*pg.Node, _ []int, alsoText bool, err error) {
 	if r.Kind == analyze.DDL || r.Kind == analyze.CopyIn || r.Kind == analyze.CopyOut { // which take no parameters
 		constants, unsure := txtime.WordsByDeclaration(tree)
 		if unsure != "" && len(c.Tx.View.Seeded) > 1 {
 			e := sqlstate.Errorf(sqlstate.Unsupported, "'%s' may be a time here, of which each store has its own", unsure)
 			e.Hint = "Cast it to its type."
-			return nil, nil, e
+			return nil, nil, false, e
 		}
-		return constants, nil, nil
+		return constants, nil, false, nil
 	}
 	cast := txtime.CastToTime(tree)
 	if params != nil {
 		types, err := c.ParameterTypes(r, r.Query.SQL)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, false, err
 		}
-		var alsoText bool // a text that is also cast to a time must stay as it is
 		params = slices.DeleteFunc(params, func(i int) bool {
 			if i < len(types) && IsTimeType(r, types[i]) {
 				return false
@@ -147,11 +133,6 @@ func (c *Clock) timesAmong(r *state.Request, tree *pg.Node, params []int) (const
 			alsoText = alsoText || asTime && otherwise
 			return !asTime || otherwise
 		})
-		if alsoText {
-			if err := c.readInHome(r); err != nil {
-				return nil, nil, err
-			}
-		}
 	}
 	next := len(r.Query.Params)
 	for _, n := range txtime.UncastWords(tree) {
@@ -163,17 +144,17 @@ func (c *Clock) timesAmong(r *state.Request, tree *pg.Node, params []int) (const
 		n.Node = pg.MakeParamRefNode(int32(next+1), 0).Node
 		sql, err := analyze.Print(tree)
 		if n.Node = constant; err != nil {
-			return nil, nil, err
+			return nil, nil, false, err
 		}
 		types, err := c.ParameterTypes(r, sql)
 		if err != nil {
-			return nil, nil, err
+			return nil, nil, false, err
 		}
 		if next < len(types) && IsTimeType(r, types[next]) {
 			constants = append(constants, n)
 		}
 	}
-	return constants, params, nil
+	return constants, params, alsoText, nil
 }
 
 // IsTimeType says whether a type is a time's, or may be a domain over one.
@@ -221,10 +202,7 @@ func (c *Clock) timeSpeller(r *state.Request) (func(string) string, error) {
 		return nil, err
 	}
 	p := c.Tx.Participant(home)
-	if c.from == nil && c.now == nil {
-		c.from = p
-	}
-	c.read = true
+	c.fixTime(home)
 	if err := c.readClock(); err != nil {
 		return nil, err
 	}

@@ -106,7 +106,11 @@ func (d *Runner) ChangeSchema(r *state.Request) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	return d.broadcast(stores, r, keys)
+	tag, err := d.broadcast(stores, r, keys)
+	if err != nil {
+		return "", err
+	}
+	return tag, d.refuseCountedLogins(r)
 }
 
 // unwatched says whether cleave's user is too weak for event triggers, which leaves their checks to the router.

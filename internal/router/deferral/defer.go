@@ -189,6 +189,8 @@ func (d *Deferral) obstacle(r *state.Request) shape.Obstacle {
 		return "its transaction has modes or settings that cannot be carried"
 	case r.Time.Clock && (d.use.Kind == shape.Update || d.ordered()):
 		return errClock
+	case d.clock.NeedsStatementTime(r):
+		return "its statement_timestamp() is that of several statements"
 	case clock.NestsWord(r.Plan, &r.Query):
 		return "it may spell a time as a word"
 	case r.Portal.MaxRows > 0 && d.use.Returns:

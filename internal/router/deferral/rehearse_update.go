@@ -132,7 +132,7 @@ func (d *Deferral) foresee(r *state.Request, item *deferred) (answer, error) {
 			}
 		case item.hole:
 			return answer{}, nil
-		case r.Time.Stored && item.at.Index == 0 && (len(d.held) == 0 || d.sole):
+		case r.Time.Keyword && item.at.Index == 0 && (len(d.held) == 0 || d.sole):
 			// Its trigger could not be given the transaction's time. It has the row to itself instead, and stays deferred.
 			if sole, err = d.holdSole(item); !sole {
 				return answer{obstacle: errScarce}, err

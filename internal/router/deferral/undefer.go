@@ -123,7 +123,7 @@ func (d *Deferral) runAllDeferred() error {
 		return d.runDeferred(slices.Collect(d.pending))
 	}
 	for item := range d.pending {
-		if item.isUpdate() && item.request.Time.Stored {
+		if item.isUpdate() && item.request.Time.Keyword {
 			if err := d.clock.Retime(item.at); err != nil {
 				return err
 			}

@@ -31,6 +31,7 @@ func (x *Executor) runAhead(p *txn.Participant, r *state.Request) (string, error
 	if _, err := x.Tx.Exec(p, wire.Query{SQL: "ROLLBACK TO cleave_ahead"}, release); err != nil {
 		return "", err
 	}
+	x.Clock.Undone(p)
 	x.Keys.ForgetParents()
 	if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
 		return "", err

@@ -53,7 +53,7 @@ type Client interface {
 	// ConvoyFor returns the client's next reads if they can go along with one, or nil.
 	ConvoyFor(*txn.Participant, *state.Request) state.Followers
 	// SignalSession does for a session's process id what pg_cancel_backend or pg_terminate_backend does.
-	SignalSession(pid uint32, terminate bool) error
+	SignalSession(pid uint32, terminate bool) (found bool, _ error)
 }
 
 // connNotes last only as long as a participant's present connection.

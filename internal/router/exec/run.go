@@ -264,7 +264,7 @@ func (x *Executor) AfterStatement(r *state.Request) error {
 			return err
 		}
 	}
-	if err := x.sendSignals(); err != nil {
+	if err := x.sendSignals(r); err != nil {
 		return err
 	}
 	if err := x.NoteTemporary(r); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -188,26 +189,37 @@ func wake(conn *pool.Conn, awake <-chan struct{}) {
 }
 
 // sendSignals makes the calls that a statement has left to the router, as their processes are sessions or in other stores.
-func (x *Executor) sendSignals() error {
+// Each has been answered with true. That is right for a process which has only just ended, and so for one that is known to have existed.
+func (x *Executor) sendSignals(r *state.Request) error {
 	notes := x.signals
 	x.signals = nil
 	for _, note := range notes {
 		var terminate bool
 		var pid, timeout int
-		stores := x.Stores.All()
-		_, malformed := fmt.Sscan(note, &terminate, &pid, &timeout)
-		var err error
-		switch {
-		case malformed != nil || pid < 0:
-		case pid&state.SessionPID != 0:
-			err = x.client.SignalSession(uint32(pid), terminate)
-		case pid>>overlay.PIDBits < len(stores):
-			_, err = x.Tx.Exec(x.Tx.Participant(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
-				strconv.FormatBool(terminate), strconv.Itoa(pid%(1<<overlay.PIDBits)), strconv.Itoa(timeout)))
+		if _, malformed := fmt.Sscan(note, &terminate, &pid, &timeout); malformed != nil || pid < 0 {
+			continue
 		}
+		done, err := x.sendSignal(terminate, pid, timeout)
 		if err != nil {
 			return err
 		}
+		if !done && (timeout > 0 || !strings.Contains(strings.ToLower(r.Sent), "pg_stat_activity")) {
+			e := sqlstate.Errorf(sqlstate.Unsupported, "the signal to process %d was answered with true, but there is no such process, or it did not end in time", pid)
+			e.Hint = "Give the process id as a constant or a parameter, or take it from pg_stat_activity."
+			return e
+		}
 	}
 	return nil
+}
+
+func (x *Executor) sendSignal(terminate bool, pid, timeout int) (done bool, _ error) {
+	stores := x.Stores.All()
+	if pid&state.SessionPID != 0 {
+		return x.client.SignalSession(uint32(pid), terminate)
+	} else if pid>>overlay.PIDBits >= len(stores) {
+		return false, nil
+	}
+	results, err := x.Tx.Exec(x.Tx.Participant(stores[pid>>overlay.PIDBits]), wire.Text(`SELECT cleave.signal($1, $2, $3)`,
+		strconv.FormatBool(terminate), strconv.Itoa(pid%(1<<overlay.PIDBits)), strconv.Itoa(timeout)))
+	return err == nil && state.IsTrue(results[0].Rows[0][0]), err
 }

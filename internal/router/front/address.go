@@ -66,6 +66,9 @@ func (s *session) tellClient(r *state.Request, client netip.AddrPort) error {
 		return nil
 	}
 	if !s.CanTellBuiltIns(r) {
+		if r.State.AsksQuery && r.Alone && !r.Rewritten { // it differs only by its semicolon and comments
+			r.Query.SQL, r.Query.Once = r.Sent, true
+		}
 		if !r.State.AsksAddress || r.Kind == analyze.DDL && r.Inner == 0 {
 			return nil
 		}

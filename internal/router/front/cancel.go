@@ -26,6 +26,7 @@ const (
 
 	forwardLimit = 5 * time.Second
 	forwarder    = "cleave signal" // the application_name of a session that passes a signal on
+	prober       = "cleave probe"  // and of one that only asks whether its process exists
 )
 
 // register gives the session a process id and a key.
@@ -66,26 +67,39 @@ func (r *server) cancelSession(pid uint32, key []byte) {
 	}
 }
 
+// lacksSession says whether no session has a process id. A router that cannot be reached is left to the signal.
+func (s *session) lacksSession(pid uint32) bool {
+	if addr, other := s.routerOf(pid); other && !s.isForwarder() {
+		found, err := s.forwardSignal(addr, prober, pid, false)
+		return err == nil && !found
+	}
+	return s.session(pid) == nil
+}
+
+func (s *session) isForwarder() bool {
+	name := s.Env.Reported["application_name"]
+	return name == forwarder || name == prober
+}
+
 // SignalSession does for a session's process id what pg_cancel_backend or pg_terminate_backend does.
-func (s *session) SignalSession(pid uint32, terminate bool) error {
-	if addr, other := s.routerOf(pid); other && s.Env.Reported["application_name"] != forwarder {
-		return s.forwardSignal(addr, pid, terminate)
+func (s *session) SignalSession(pid uint32, terminate bool) (found bool, _ error) {
+	if addr, other := s.routerOf(pid); other && !s.isForwarder() {
+		return s.forwardSignal(addr, forwarder, pid, terminate)
 	}
 	target := s.session(pid)
-	if target == nil {
-		s.Warn("01000", "PID "+strconv.Itoa(int(pid))+" is not a PostgreSQL backend process")
-		return nil
+	if target == nil || s.Env.Reported["application_name"] == prober {
+		return target != nil, nil
 	}
 	_, err := s.Tx.Exec(s.Tx.Participant(s.NearestStore()), wire.Text(`SELECT cleave.require_right_to_signal($1)`, s.userOf(target)))
 	switch {
 	case err != nil:
-		return err
+		return false, err
 	case terminate:
 		target.terminate()
 	default:
 		target.Tx.Interrupt(state.ErrCanceled)
 	}
-	return nil
+	return true, nil
 }
 
 // userOf returns the present name of the role that another session has logged in as.
@@ -98,26 +112,26 @@ func (s *session) userOf(other *session) string {
 }
 
 // forwardSignal makes the same call through another router, as the same user and role.
-func (s *session) forwardSignal(addr string, pid uint32, terminate bool) error {
+func (s *session) forwardSignal(addr, as string, pid uint32, terminate bool) (found bool, _ error) {
 	ctx, cancel := context.WithTimeout(s.Tx.Context(), forwardLimit)
 	defer cancel()
 	target, err := pgconn.ParseConfig("postgres://" + addr + "?sslmode=require")
 	if err != nil {
-		return err
+		return false, err
 	}
 	target.User, target.Database = "", s.Cluster.Database
 	conn, err := wire.Dial(ctx, target, s.Login)
 	if err != nil {
-		return sqlstate.Errorf(sqlstate.Retry, "the router of process %d, at %s, cannot be reached: %v", pid, addr, err)
+		return false, sqlstate.Errorf(sqlstate.Retry, "the router of process %d, at %s, cannot be reached: %v", pid, addr, err)
 	}
 	defer conn.Close()
 	call := `SELECT pg_catalog.pg_cancel_backend($1::int)`
 	if terminate {
 		call = `SELECT pg_catalog.pg_terminate_backend($1::int)`
 	}
-	_, err = conn.Exec(ctx, wire.Text(`SELECT pg_catalog.set_config('application_name', $1, true), pg_catalog.set_config('role', $2, true)`, forwarder, s.Env.Role),
+	results, err := conn.Exec(ctx, wire.Text(`SELECT pg_catalog.set_config('application_name', $1, true), pg_catalog.set_config('role', $2, true)`, as, s.Env.Role),
 		wire.Text(call, strconv.Itoa(int(pid))))
-	return err
+	return err == nil && state.IsTrue(results[1].Rows[0][0]), err
 }
 
 // terminate ends a session from another goroutine. Its next read finds the end of the stream.

@@ -24,6 +24,9 @@ import (
 //
 // One that is a whole transaction is committed here, so that it can run again if a failover takes that commit away.
 func (s *session) dispatch(r *state.Request) (string, error) {
+	if !r.Simple {
+		s.Clock.NextMessage(1)
+	}
 	if !r.Alone || s.Tx.State != state.NoTransaction {
 		return s.dispatchInside(r)
 	}

@@ -1,6 +1,8 @@
 package front
 
 import (
+	"cmp"
+	"encoding/binary"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -104,6 +106,37 @@ func (f *factSources) Home(sql, relation string) (string, error) {
 	return strings.Join(answers, ""), err
 }
 
+// Lacks looks only for a process id that is given as a constant or a parameter.
+func (f *factSources) Lacks(process *pg.Node) (bool, error) {
+	s, pid := f.s, numberIn(process, &f.r.Query)
+	switch stores := s.Stores.All(); {
+	case pid < 1<<overlay.PIDBits: // the statement's store will know
+		return false, nil
+	case pid&state.SessionPID != 0:
+		return s.lacksSession(uint32(pid)), nil
+	case int(pid>>overlay.PIDBits) >= len(stores) || !slices.Contains(s.Tx.View.Seeded, stores[pid>>overlay.PIDBits]):
+		return true, nil
+	default:
+		found, err := f.ask(nil, stores[pid>>overlay.PIDBits], `SELECT (SELECT pid FROM pg_catalog.pg_stat_get_activity($1))`, strconv.Itoa(int(pid%(1<<overlay.PIDBits))))
+		return found == nil, err
+	}
+}
+
+// numberIn returns the value of an integer constant or parameter, or else 0.
+func numberIn(n *pg.Node, q *wire.Query) (value int32) {
+	for n.GetTypeCast() != nil {
+		n = n.GetTypeCast().GetArg()
+	}
+	text := n.GetAConst().GetSval().GetSval()
+	if i := int(n.GetParamRef().GetNumber()) - 1; i >= 0 && i < len(q.Params) {
+		if text = string(q.Params[i]); q.ParamFormat(i) == pgtype.BinaryFormatCode && len(text) >= 4 {
+			return int32(binary.BigEndian.Uint32(q.Params[i][len(text)-4:]))
+		}
+	}
+	number, _ := strconv.ParseInt(strings.TrimSpace(text), 10, 32)
+	return cmp.Or(n.GetAConst().GetIval().GetIval(), int32(number))
+}
+
 // ask appends a store's answer, unless that is null.
 func (f *factSources) ask(answers []string, at *store.Store, sql, param string) ([]string, error) {
 	p := f.s.Tx.Participant(at)
@@ -146,7 +179,9 @@ func (f *factSources) Startup() (string, error) {
 		}
 		for i, row := range results[len(results)-1].Rows {
 			name, source := string(row[0]), string(results[0].Rows[i][2])
-			if slices.Contains(s.Options, strings.ToLower(name)) {
+			if s.Keeper.WasSet(name) {
+				source = "session"
+			} else if slices.Contains(s.Options, strings.ToLower(name)) {
 				source = "client"
 			}
 			rows[name] = map[string]string{"setting": string(row[1]), "source": source}
@@ -172,7 +207,7 @@ func (f *factSources) Prepared() string {
 			}
 		}
 		row["parameter_types"], row["result_types"] = append([]uint32{}, params...), results
-		if len(params) == 0 {
+		if len(params) == 0 || f.s.Settings.Values()["plan_cache_mode"] == "force_generic_plan" {
 			row["generic_plans"] = st.runs
 		} else {
 			row["custom_plans"] = st.runs

@@ -56,7 +56,7 @@ var steps = []step{
 	{"weak reset", mayReset, func(s *session, r *state.Request) error { return s.Keeper.RefuseWeakReset(r) }},
 	{"computed names", func(p *analyze.Plan) bool { return p.State.ComputesSetting }, (*session).noteComputedNames},
 	{"address", mayAskClient, (*session).supplyAddress},
-	{"process id", func(p *analyze.Plan) bool { return p.BackendPID }, (*session).SupplyPID},
+	{"process id", func(p *analyze.Plan) bool { return p.BackendPID || p.Opaque }, (*session).SupplyPID},
 	{"own types", nil, (*session).MapOwnTypes},
 	{"time", func(p *analyze.Plan) bool { return !isControl(p) }, func(s *session, r *state.Request) error { return s.Clock.ShareTime(r) }},
 	{"xmin", func(p *analyze.Plan) bool { return p.State.ShowsID || p.State.Xmin != nil },

@@ -188,6 +188,7 @@ func (s *session) query(kind byte, f *wire.Fields) error {
 		}
 		s.Out.Message('I', nil)
 	}
+	s.Clock.NextMessage(len(statements))
 	for i, st := range statements {
 		if i > 0 && st.Kind != analyze.Commit && st.Kind != analyze.Rollback { // an earlier statement may have changed what names mean
 			if st, err = s.AnalyzeAgain(st); err != nil {

@@ -1,39 +1,49 @@
 package notify
 
 import (
-	"time"
+	"context"
+	"fmt"
 
 	"cleave/internal/store"
 )
 
-// A notification has the id of the process that sent it, which serves one session after another. The hub tells their turns
-// apart by hearing the store out before and after a commit.
+// A notification has the id of the process that sent it, which serves one session after another. So before a commit that may notify,
+// a router announces whose turn it is, and every hub hears that first. It does so on another connection, since a transaction that has
+// notified cannot be prepared.
 
-// Claim has what a store's process commits from now on come from another id, until release. Both calls wait for the store.
+const senderChannel = "cleave.sender"
+
+// claim says that a process sends under another id. With none it ends the claim of that number, which a later one may have overtaken.
+type claim struct{ process, number, as uint32 }
+
+// Claim has what a store's process commits from now on come from another id, until release. It waits for the store, and release does not.
 func (h *Hub) Claim(s *store.Store, process, as uint32) (release func()) {
-	h.mu.Lock()
-	f := h.feeds[s]
-	h.mu.Unlock()
-	if f == nil {
-		return func() {}
-	}
-	h.onceHeard(f, func() { f.senders[process] = as })
-	return func() { h.onceHeard(f, func() { delete(f.senders, process) }) }
+	number := h.lastClaim.Add(1)
+	send := func(c claim) { h.claims[s.Index].Do(c, func(all []claim) { h.announce(s, all) }) }
+	send(claim{process, number, as})
+	return func() { go send(claim{process, number, 0}) }
 }
 
-// onceHeard runs change under the lock, as soon as the feed has all that its store has committed so far.
-func (h *Hub) onceHeard(f *feed, change func()) {
-	done := make(chan struct{})
-	h.mu.Lock()
-	f.changes = append(f.changes, func() {
-		change()
-		close(done)
-	})
-	f.wake()
-	h.mu.Unlock()
-	select {
-	case <-done:
-	case <-f.lost:
-	case <-time.After(patience):
+// announce leaves a store's failure to the commits that follow. It writes no log, and so waits for no standby.
+func (h *Hub) announce(s *store.Store, claims []claim) {
+	ctx, cancel := context.WithTimeout(h.stores.Context(), patience)
+	defer cancel()
+	payloads := make([]string, len(claims))
+	for i, c := range claims {
+		payloads[i] = fmt.Sprint(c.process, c.number, c.as)
+	}
+	if g := s.Last(); g != nil {
+		_, _ = g.Pool.Exec(ctx, `SELECT pg_notify($1, payload) FROM unnest($2::text[]) payload`, senderChannel, payloads)
+	}
+}
+
+func (f *feed) hearClaim(payload string) {
+	var c claim
+	switch _, err := fmt.Sscan(payload, &c.process, &c.number, &c.as); {
+	case err != nil:
+	case c.as != 0:
+		f.senders[c.process] = c
+	case f.senders[c.process].number == c.number:
+		delete(f.senders, c.process)
 	}
 }

@@ -6,11 +6,13 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 
+	"cleave/internal/base/combine"
 	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 )
@@ -29,6 +31,9 @@ type Hub struct {
 
 	news, flushed chan struct{} // wake merge
 
+	claims    []combine.Queue[claim] // by store
+	lastClaim atomic.Uint32
+
 	mu        sync.Mutex
 	listeners map[string]map[Listener]bool // by channel; true once Listen has returned
 	feeds     map[*store.Store]*feed
@@ -41,8 +46,7 @@ type feed struct {
 	wake     context.CancelFunc
 	lost     chan struct{}
 
-	senders map[uint32]uint32 // see Claim
-	changes []func()          // see onceHeard
+	senders map[uint32]claim // by process
 
 	heard          []heard
 	asked, flushed int   // rounds
@@ -51,8 +55,12 @@ type feed struct {
 
 // NewHub returns a hub with no listeners.
 func NewHub(stores *store.Set) *Hub {
+	claims := make([]combine.Queue[claim], len(stores.All()))
+	for i := range claims {
+		claims[i].Width = 1
+	}
 	return &Hub{
-		stores: stores, news: make(chan struct{}, 1), flushed: make(chan struct{}, 1),
+		stores: stores, claims: claims, news: make(chan struct{}, 1), flushed: make(chan struct{}, 1),
 		listeners: map[string]map[Listener]bool{}, feeds: map[*store.Store]*feed{}, spare: map[*store.Store]bool{},
 	}
 }
@@ -171,7 +179,7 @@ func (h *Hub) follow(ctx context.Context, s *store.Store) {
 		if err != nil {
 			return
 		}
-		c, f := g.ConnConfig(), &feed{lost: make(chan struct{}), senders: map[uint32]uint32{}}
+		c, f := g.ConnConfig(), &feed{lost: make(chan struct{}), senders: map[uint32]claim{}}
 		c.OnNotification = func(_ *pgconn.PgConn, n *pgconn.Notification) { h.hear(f, n) }
 		if conn, err := pgx.ConnectConfig(ctx, c); err == nil {
 			h.feed(ctx, s, f, conn)
@@ -192,19 +200,23 @@ func (h *Hub) feed(ctx context.Context, s *store.Store, f *feed, conn *pgx.Conn)
 		h.inUse(s) // before it hears more, which may be too late
 		want := slices.Sorted(maps.Keys(h.listeners))
 		if want != nil {
-			want = append(want, stampChannel)
+			want = append(want, stampChannel, senderChannel)
 		}
 		f.channels = slices.DeleteFunc(slices.Clone(have), func(channel string) bool { return h.listeners[channel] == nil })
 		h.feeds[s], f.wake = f, wake
-		round, isAsked, changes := f.asked, f.flushed < f.asked, len(f.changes)
+		round, isAsked := f.asked, f.flushed < f.asked
 		h.mu.Unlock()
 		var err error
 		switch {
 		case !slices.Equal(have, want):
 			_, err = conn.Exec(ctx, script("UNLISTEN ", have, want)+script("LISTEN ", want, have))
-			have = want
-		case isAsked || changes > 0:
-			err = h.flush(ctx, f, conn, round, changes)
+			if have = want; want == nil { // it will miss the ends of its claims
+				h.mu.Lock()
+				clear(f.senders)
+				h.mu.Unlock()
+			}
+		case isAsked:
+			err = h.flush(ctx, f, conn, round)
 		default:
 			for err == nil {
 				err = conn.PgConn().WaitForNotification(waiting)

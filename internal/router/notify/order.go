@@ -41,9 +41,13 @@ type heard struct {
 func (h *Hub) hear(f *feed, n *pgconn.Notification) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	if n.Channel == senderChannel {
+		f.hearClaim(n.Payload)
+		return
+	}
 	if n.Channel != stampChannel {
 		f.heard = append(f.heard, heard{Notification: n, process: n.PID, round: h.round})
-		n.PID = cmp.Or(f.senders[n.PID], n.PID)
+		n.PID = cmp.Or(f.senders[n.PID].as, n.PID)
 		signal(h.news)
 		return
 	}
@@ -62,9 +66,9 @@ func signal(c chan struct{}) {
 	}
 }
 
-// flush returns once the feed has all that its store had committed when the round began, and has made its first changes.
+// flush returns once the feed has all that its store had committed when the round began.
 // The store's clock counts as right unless the round trip proves it wrong, and is then corrected by no more than that proves.
-func (h *Hub) flush(ctx context.Context, f *feed, conn *pgx.Conn, round, changes int) error {
+func (h *Hub) flush(ctx context.Context, f *feed, conn *pgx.Conn, round int) error {
 	var theirs int64
 	sent := time.Now().UnixMicro()
 	if err := conn.QueryRow(ctx, `SELECT `+clockSQL).Scan(&theirs); err != nil {
@@ -73,10 +77,6 @@ func (h *Hub) flush(ctx context.Context, f *feed, conn *pgx.Conn, round, changes
 	answered := time.Now().UnixMicro()
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	for _, change := range f.changes[:changes] {
-		change()
-	}
-	f.changes = f.changes[changes:]
 	f.flushed, f.ahead = round, theirs-min(max(theirs, sent), answered)
 	signal(h.flushed)
 	return nil

@@ -83,6 +83,29 @@ func (k *Keeper) startWith(option string) {
 	k.Settings = k.Settings.Adding(pool.StartsWith+option, k.Startup[option])
 }
 
+// unfelt matches the options that make no difference to the rest of a statement, unless it reads them.
+var unfelt = regexp.MustCompile(`^(synchronous_commit|client_encoding|default_transaction_\w+|(idle_\w+|transaction)_timeout|tcp_\w+|client_connection_check_interval|cleave\..*)$`)
+
+// refuseWrongResets covers the options that no connection is started with. RESET gives those their role's default until the statement ends.
+func (k *Keeper) refuseWrongResets(r *state.Request) error {
+	names := resetNames(r.Statement, r.Query.Params)
+	for _, option := range k.Options {
+		if usual, _ := k.Defaults.Value(option); !mayReset(names, option) || usual == k.Startup[option] || mayStartWith(option) || k.Settings.Has(pool.StartsWith+option) {
+			continue
+		}
+		named := func(text string) bool { return strings.Contains(strings.ToLower(text), option) }
+		if unfelt.MatchString(option) && !named(r.SQL) && !slices.ContainsFunc(k.Tx.View.Catalog.AllFunctions(), func(f *catalog.Function) bool { return named(f.Source) && readsSetting.MatchString(f.Source) }) {
+			continue
+		}
+		e := sqlstate.Errorf(sqlstate.Unsupported, "the statement may reset %s, which a pooled connection cannot take back to this session's start-up option", option)
+		e.Hint = "Send RESET as a statement of its own, reset other settings by name, or give the option with SET."
+		return e
+	}
+	return nil
+}
+
+var readsSetting = regexp.MustCompile(`(?i)current_setting|pg_settings|\bshow\b`)
+
 // RefuseLateResets covers the connections that the session was lent before anyone was known to reset an option.
 func (k *Keeper) RefuseLateResets(r *state.Request) error {
 	lacks := func(conn *pool.Conn, name string) bool { return conn != nil && !conn.StartedWith(name) }
@@ -104,7 +127,7 @@ func (k *Keeper) RefuseLateResets(r *state.Request) error {
 			}
 		}
 	}
-	return nil
+	return k.refuseWrongResets(r)
 }
 
 // RefuseWeakReset is for a statement whose code has the last word before a commit. RESET there could bring back a value of

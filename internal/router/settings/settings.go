@@ -33,7 +33,8 @@ type Keeper struct {
 	*Shared
 
 	custom    customState
-	rolesAsOf uint64 // the schema's stamp when it last looked its roles up
+	named     []string // the settings that SET has given a value since any RESET, as of its last commit
+	rolesAsOf uint64   // the schema's stamp when it last looked its roles up
 
 	changed state.ByStore[changes] // by its transaction
 }
@@ -67,13 +68,16 @@ func New(s *state.Session, all *Shared) *Keeper {
 func (*Keeper) Dropped(*txn.Participant) {}
 
 // End implements state.Part.
-func (k *Keeper) End(bool) {
+func (k *Keeper) End(committed bool) {
+	if committed && k.Tx.SettingsLast {
+		k.named = k.namedBySet(false)
+	}
 	clear(k.changed)
 }
 
 // Discard is DISCARD ALL.
 func (k *Keeper) Discard() error {
-	k.custom.tried, k.custom.obscure = 0, false
+	k.custom.tried, k.custom.obscure, k.named = 0, false, nil
 	return k.AdoptSettings(maps.Clone(k.Startup))
 }
 
@@ -215,7 +219,7 @@ func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Requ
 	}
 	k.noteSet(p, r)
 	for _, q := range queries {
-		l := state.Logged{Query: q, Locals: []string{r.Name}}
+		l := state.Logged{Query: q, Locals: []string{r.Name}, Resets: resets.MatchString(r.Shape)}
 		if !r.Local {
 			l.Origin = &state.Setter{By: p, Name: r.Name, Sure: true}
 		}

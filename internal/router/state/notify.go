@@ -4,12 +4,12 @@ import (
 	"cleave/internal/router/txn"
 )
 
-// ClaimNotifications comes before the participants commit, and returns what follows that. A session that listens will know
-// what they have sent by the process id that it was told last.
+// ClaimNotifications comes before the participants commit, and returns what follows that. Listeners will know
+// what they have sent by the process id that the session was told last.
 func (s *Session) ClaimNotifications(participants ...*txn.Participant) (release func()) {
 	var releases []func()
 	for _, p := range participants {
-		if len(s.Channels) == 0 || p.Conn() == nil || !*s.Tx.Notifies.Of(p) {
+		if p.Conn() == nil || !*s.Tx.Notifies.Of(p) {
 			continue
 		}
 		known := s.PID

@@ -8,6 +8,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store/pool"
 )
@@ -51,11 +52,17 @@ func (s *Session) Shuns(conn *pool.Conn) bool {
 	return seen
 }
 
-// SupplyPID writes the id that the client knows into a statement that may run in another store.
+// SupplyPID gives the id that the client knows to a statement that may run in another store, and to the stored code there.
 func (s *Session) SupplyPID(r *Request) error {
 	conn := s.Signalled()
-	if conn == nil || !r.BackendPID || r.State.KeysByPID || r.SystemCatalog || r.Kind < analyze.Select || r.Kind > analyze.Merge ||
-		len(r.Reads)+len(r.Writes) == 0 || len(s.Tx.View.Seeded) < 2 {
+	if conn == nil || r.State.KeysByPID || !RunsQuery(r) || r.Kind == analyze.DDL || len(r.Reads)+len(r.Writes) == 0 || len(s.Tx.View.Seeded) < 2 {
+		return nil
+	}
+	if s.CanTellBuiltIns(r) {
+		r.Alone = false
+		s.Tx.tell(wire.Text(`SELECT cleave.set_process_id($1, $2)`, s.Token, fmt.Sprint(conn.PID)))
+	}
+	if !r.BackendPID || r.SystemCatalog || r.Kind < analyze.Select || r.Kind > analyze.Merge {
 		return nil
 	}
 	return s.RewriteTree(r, func(tree *pg.Node) (bool, error) {

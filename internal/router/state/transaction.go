@@ -78,6 +78,7 @@ type Logged struct {
 	Subscription *Subscription // in place of a query
 	Locals       []string      // the settings that it gives values until the transaction ends, if it does no more
 	Value        *string       // of the one, if the router has answered it
+	Resets       bool          // it is part of a RESET
 	Mode         bool          // it is a SET TRANSACTION, which AND CHAIN carries over
 	told         bool          // by TellBuiltIns
 	Origin       *Setter       // if it may change settings for longer than the transaction

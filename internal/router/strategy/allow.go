@@ -11,9 +11,9 @@ import (
 // The traits that each shortcut allows.
 const (
 	// harmless traits leave nothing behind, and need nothing of the router.
-	harmless = analyze.TriggerDepth | analyze.TimeInWords | analyze.TimeParses | analyze.TimeClock
+	harmless = analyze.TriggerDepth | analyze.TimeInWords | analyze.TimeParses | analyze.TimeClock | analyze.TimeOfStatement
 	// timed ones need only the transaction's time, which the statement is given before it is sent.
-	timed   = analyze.TimeInText | analyze.TimeStored
+	timed   = analyze.TimeInText | analyze.TimeInDefaults | analyze.TimeStored | analyze.TimeSpells | analyze.TimeInKeyword
 	writing = analyze.MayWrite | analyze.Blind | analyze.Notes | analyze.Sequences
 
 	// A statement that goes along with another gets nothing from the router but a connection.

@@ -104,7 +104,7 @@ func (p *Participant) noteDeferred(rel *catalog.Relation) {
 
 // hasIDOrHoldSQL goes by the clock only to rule out the cursors of earlier transactions, and only if none is known to be new.
 const hasIDOrHoldSQL = `SELECT pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL,
-	EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable AND ($1 OR creation_time OPERATOR(pg_catalog.>=) pg_catalog.now()))`
+	EXISTS (SELECT FROM pg_catalog.pg_cursors WHERE is_holdable AND ($1 OR creation_time OPERATOR(pg_catalog.>=) CURRENT_TIMESTAMP))`
 
 // FindWriters comes before a commit, and gives a vote to each participant that needs one although no plan has said so.
 func (tx *Tx) FindWriters() error {

@@ -21,9 +21,9 @@ type Cache struct {
 	catalog *catalog.Catalog
 	bodies  sync.Map // *catalog.Function -> body
 
-	storesTime  func() bool
+	storedTime  func() storedTime
 	pidUses     func() pidUses
-	textColumns func() map[string]bool
+	columnNames func() map[string]holdings
 
 	mu         sync.RWMutex
 	young, old map[string]*entry
@@ -47,10 +47,9 @@ type part struct {
 func NewCache(c *catalog.Catalog) *Cache {
 	cache := &Cache{
 		catalog: c, young: map[string]*entry{},
-		storesTime:  sync.OnceValue(func() bool { return storesTime(c) }),
-		textColumns: sync.OnceValue(func() map[string]bool { return textColumns(c) }),
+		columnNames: sync.OnceValue(func() map[string]holdings { return columnNames(c) }),
 	}
-	cache.pidUses = sync.OnceValue(cache.findPIDUses)
+	cache.pidUses, cache.storedTime = sync.OnceValue(cache.findPIDUses), sync.OnceValue(cache.findStoredTime)
 	return cache
 }
 

@@ -3,7 +3,6 @@ package analyze
 import (
 	"regexp"
 	"slices"
-	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -11,117 +10,162 @@ import (
 )
 
 // Time says where a statement reads its transaction's time, which decides how it can be given another store's.
+// A keyword is CURRENT_TIMESTAMP or one of its like. Unlike now(), those heed no time that a store is told.
 type Time struct {
-	InText   bool                // in the statement, or in a default that can be written into it
-	Stored   bool                // in functions or stored expressions, which every store but the first can give any time
-	Own      bool                // in code that sees only the time of the store that runs it
-	Parses   bool                // it may make a time of a text that it computes, or takes from JSON
-	Clock    bool                // it reads the clock itself, which needs no sharing
-	Words    bool                // a constant of the statement has one of TimeWords, which may be only text
-	Cascades []*catalog.Relation // in what a foreign key's action fires on these tables
+	InText    bool // in the statement, or in a default that can be written into it
+	Defaults  bool // in such a default
+	Stored    bool // in code that heeds the time which its store is told
+	Spells    bool // such code may make a time of a text, which could be one of TimeWords
+	Keyword   bool // some of that code has a keyword, which every store but the first has replaced
+	Block     bool // it is a DO block that may run a keyword, which can be replaced before it is sent
+	Fetched   bool // its dynamic SQL runs a whole statement that none of its code has, so one from a table could have a keyword
+	Own       bool // in a keyword that no store replaces
+	Parses    bool // it may make a time of a text that it computes, or takes from JSON
+	Clock     bool // it reads the clock itself, which needs no sharing
+	Statement bool // it may call statement_timestamp
+	Words     bool // a constant of the statement has one of TimeWords, which may be only text
+
+	Given    catalog.Clock // what a keyword comes to, if its dynamic SQL is given one
+	Cascades []TimedCascade
+}
+
+// TimedCascade is a table on which a foreign key's action, which a router runs, reads the time.
+type TimedCascade struct {
+	Table *catalog.Relation
+	Clock catalog.Clock
 }
 
 // Any says whether the statement reads the time at all.
 func (t *Time) Any() bool { return t.InText || t.Stored || t.Own || t.Cascades != nil }
 
-// readsTime says whether an expression is now() or one of its like.
-func readsTime(m message) bool {
+// Dynamic says whether the statement may run dynamic SQL.
+func (t *Time) Dynamic() bool { return t.Given != catalog.NoClock || t.Block }
+
+// Note adds stored code that reads the time.
+func (t *Time) Note(c catalog.Clock) {
+	t.Stored, t.Keyword, t.Own = t.Stored || c != catalog.NoClock, t.Keyword || c == catalog.KeywordClock, t.Own || c == catalog.OwnClock
+}
+
+// Needs returns the most demanding kind of such code.
+func (t *Time) Needs() catalog.Clock {
+	switch {
+	case t.Own:
+		return catalog.OwnClock
+	case t.Keyword:
+		return catalog.KeywordClock
+	case t.Stored:
+		return catalog.SharedClock
+	}
+	return catalog.NoClock
+}
+
+// TimeKeyword matches a text that may have a keyword.
+var TimeKeyword = regexp.MustCompile(`(?i)\b(current_(timestamp|date|time)|localtime(stamp)?)\b`)
+
+// StatementTime matches a text that may call statement_timestamp.
+var StatementTime = regexp.MustCompile(`(?i)statement_timestamp`)
+
+// clockOf says whether an expression is now() or one of its like, or a keyword.
+func clockOf(m message) catalog.Clock {
 	switch n := m.(type) {
 	case *pg.FuncCall:
-		schema, name := SplitName(n.Funcname)
-		return (name == "now" || name == "transaction_timestamp") && (schema == "" || schema == "pg_catalog") && n.Args == nil
+		if schema, name := SplitName(n.Funcname); (name == "now" || name == "transaction_timestamp") && (schema == "" || schema == "pg_catalog") && n.Args == nil {
+			return catalog.SharedClock
+		}
 	case *pg.SQLValueFunction:
-		return n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N
-	}
-	return false
-}
-
-// TimeWords are the words that a time type reads as its transaction's time or day.
-var TimeWords = []string{"now", "today", "tomorrow", "yesterday"}
-
-// timeWordMark follows a string with such a word in a shape key, so that it shares no plan with a fixed time.
-const timeWordMark = "\x04"
-
-// longestTime is more than any time or range takes. An array of times can be longer.
-const longestTime = 128
-
-func mayBeTimeWord(literal string) bool {
-	literal = strings.TrimLeft(literal, "eE'$")
-	return HasTimeWord(strings.TrimRight(literal, "'$"))
-}
-
-// HasTimeWord says whether a value has one of TimeWords, and is short enough for a time or looks like an array.
-func HasTimeWord[T string | []byte](value T) bool {
-	if len(value) > longestTime && (value[0] != '{' || value[len(value)-1] != '}' || value[1] == '"' && isLetter(value[2])) {
-		return false
-	}
-	for start, i := 0, 0; i <= len(value); i++ {
-		if i < len(value) && value[i]|0x20 >= 'a' && value[i]|0x20 <= 'z' {
-			continue
+		if n.Op <= pg.SQLValueFunctionOp_SVFOP_LOCALTIMESTAMP_N {
+			return catalog.KeywordClock
 		}
-		for _, word := range TimeWords {
-			if i-start == len(word) && value[start]|0x20 == word[0] && strings.EqualFold(string(value[start:i]), word) {
-				return true
-			}
-		}
-		start = i + 1
 	}
-	return false
+	return catalog.NoClock
 }
 
-// TimeWord returns the word of a cast such as 'now'::timestamp or date 'today', in lower case, or else "".
-func TimeWord(n *pg.TypeCast) string {
-	word := strings.ToLower(strings.Trim(n.GetArg().GetAConst().GetSval().GetSval(), " "))
-	schema, name := SplitName(n.GetTypeName().GetNames())
-	if !slices.Contains(TimeWords, word) || schema != "" && schema != "pg_catalog" || n.GetTypeName().GetArrayBounds() != nil {
-		return ""
-	}
-	if name == "date" || name == "timestamp" || name == "timestamptz" || word == "now" && (name == "time" || name == "timetz") {
-		return word
-	}
-	return ""
-}
-
-// parsesTime says whether an expression may read a time from something other than a constant or a parameter.
-func parsesTime(m message) bool {
-	switch n := m.(type) {
-	case *pg.TypeCast:
-		_, to := SplitName(n.GetTypeName().GetNames())
-		from := uncast(n.GetArg())
-		return (to == "date" || strings.HasPrefix(to, "time")) && from.GetAConst() == nil && from.GetParamRef() == nil
-	case *pg.FuncCall:
-		_, name := SplitName(n.GetFuncname())
-		return strings.HasPrefix(name, "json") && strings.Contains(name, "_record")
-	}
-	return false
-}
-
-func (a *analysis) noteTime(s scope) {
-	switch t := &a.plan.Time; {
-	case s.own:
+func (a *analysis) timeInExpression(s scope, m message) {
+	t, parses := &a.plan.Time, parsesTime(m)
+	t.Parses = t.Parses || parses
+	a.noteTime(s, clockOf(m))
+	if cast := a.cache.TextMadeTime(m) != nil; cast && s.own && !s.stored {
 		t.InText = true
-	case s.fixed:
-		t.Own = true
-	default:
-		t.Stored = true
+	} else if cast || a.cache.hidesTextMadeTime(m, s.own) {
+		t.Stored, t.Spells = true, true
 	}
 }
 
-func (a *analysis) noteClock(c catalog.Clock) {
-	t := &a.plan.Time
-	t.Stored, t.Own = t.Stored || c == catalog.SharedClock, t.Own || c == catalog.OwnClock
+func (a *analysis) noteTime(s scope, c catalog.Clock) {
+	switch t := &a.plan.Time; {
+	case c == catalog.NoClock:
+	case s.own:
+		if t.InText = true; a.plan.Kind == DDL { // whose text the first store keeps
+			t.Note(c)
+		}
+	case c == catalog.KeywordClock && s.block:
+		t.Stored, t.Block = true, true
+	case c == catalog.KeywordClock && s.fixed:
+		t.Note(catalog.OwnClock)
+	default:
+		t.Note(c)
+	}
 }
 
-// timeInDDL looks for the time in the value that a new or retyped column takes in existing rows. A partition's bound is evaluated
-// in one store, as a stored expression is.
+// QuotedStatement matches a text that has a constant which begins a statement.
+var QuotedStatement = regexp.MustCompile(`(?i)['$]\s*(select|insert|update|delete|merge|with|values|table|call|do|create|alter|drop|truncate|refresh|set|lock)\s`)
+
+var defines = regexp.MustCompile(`(?i)(^e?'|\$|;)\s*(create|alter)\b`)
+
+// timeInStrings looks at a function's constants, which may become times or parts of its dynamic SQL.
+func (a *analysis) timeInStrings(s scope, b body) {
+	t := &a.plan.Time
+	for _, text := range b.strings {
+		if isTimeWord(text) || b.opaque && spellsTime.MatchString(text) {
+			t.Stored, t.Spells = true, true
+		}
+		a.quotesSQL = a.quotesSQL || QuotedStatement.MatchString(text)
+		t.Statement = t.Statement || b.opaque && StatementTime.MatchString(text)
+	}
+	if !b.opaque {
+		a.quotesKeyword = a.quotesKeyword || slices.ContainsFunc(b.strings, TimeKeyword.MatchString)
+		return
+	}
+	if slices.ContainsFunc(b.strings, defines.MatchString) { // see cleave.shared_query
+		s.fixed, s.block = true, false
+	}
+	switch {
+	case s.block:
+		t.Block = true
+	case s.fixed:
+		t.Given = catalog.OwnClock
+	default:
+		t.Given = max(t.Given, catalog.KeywordClock)
+	}
+	if t.Fetched = t.Fetched || b.freeSQL && !s.fixed; slices.ContainsFunc(b.strings, TimeKeyword.MatchString) {
+		a.noteTime(s, catalog.KeywordClock)
+	}
+}
+
+// timeOutOfSight adds the stored code that a statement may reach unseen, as by dynamic SQL. For a keyword in that, see Cache.KeywordOn.
+func (a *analysis) timeOutOfSight() {
+	t := &a.plan.Time
+	if t.Fetched = t.Fetched && !a.quotesSQL; !a.plan.Opaque || a.plan.Kind == DDL {
+		return
+	}
+	if a.quotesKeyword {
+		t.Note(t.Given)
+	}
+	if t.Dynamic() {
+		stored := a.cache.storedTime()
+		t.Own, t.Spells, t.Statement = t.Own || stored.own, t.Spells || stored.spells, t.Statement || stored.statement
+	}
+}
+
+// timeInDDL looks for the time in the value that a new or retyped column takes in existing rows, and in a partition's bound.
 func (a *analysis) timeInDDL(s scope, tree *pg.Node) {
-	a.plan.Time.Stored = a.plan.Time.Stored || ComputesBound(tree)
+	if ComputesBound(tree) { // which is evaluated in one store, as a stored expression is
+		a.plan.Time.Note(catalog.KeywordClock)
+	}
 	for _, cmd := range tree.GetAlterTableStmt().GetCmds() {
 		if kind := cmd.GetAlterTableCmd().GetSubtype(); kind == pg.AlterTableType_AT_AddColumn || kind == pg.AlterTableType_AT_AlterColumnType {
 			Walk(cmd, func(m message) bool {
-				if readsTime(m) {
-					a.noteTime(s)
-				}
+				a.noteTime(s, clockOf(m))
 				return true
 			})
 		}
@@ -137,11 +181,11 @@ func TakesDefaults(n *pg.InsertStmt) bool {
 		source.GetLarg() == nil && source.GetDistinctClause() == nil && (source == nil || source.ValuesLists != nil || n.Cols != nil)
 }
 
-// IsSpelled says whether a column's default reads the time, and means the same when it is written into an INSERT: it has one
+// IsSpelled says whether a column's default has a keyword, and means the same when it is written into an INSERT: it has one
 // value for the whole statement, whenever it is evaluated, and names nothing that the caller might not be allowed to.
 func IsSpelled(c *catalog.Column) bool {
 	d := c.Default
-	return d != nil && d.Clock == catalog.SharedClock && c.TypeOID < firstUserOID && !c.Domain && len(d.Sequences) == 0 &&
+	return d != nil && d.Clock == catalog.KeywordClock && c.TypeOID < firstUserOID && !c.Domain && len(d.Sequences) == 0 &&
 		!slices.ContainsFunc(d.Functions, func(f *catalog.Function) bool { return !f.Builtin || f.Volatile })
 }
 
@@ -154,31 +198,18 @@ func (a *analysis) timeInCascade(s scope, k *catalog.ForeignKey, action catalog.
 	inner.cascading = append(slices.Clip(a.cascading), k)
 	inner.actNatively(scope{path: s.path}, k, action, event)
 	a.stateInCascade(k.Child.Root, inner.plan)
-	t := &inner.plan.Time
-	if t.Stored || t.Own {
-		add(&a.plan.Time.Cascades, k.Child.Root)
+	inner.timeOutOfSight()
+	t, its := &a.plan.Time, &inner.plan.Time
+	if its.Fetched || its.Dynamic() && a.cache.KeywordOn(func(*catalog.Relation) bool { return true }, true) {
+		its.Note(catalog.KeywordClock)
 	}
-	for _, table := range t.Cascades {
-		add(&a.plan.Time.Cascades, table)
+	if its.Stored || its.Statement || inner.plan.Opaque {
+		its.Cascades = append(its.Cascades, TimedCascade{k.Child.Root, its.Needs()})
 	}
-}
-
-var timeWords = regexp.MustCompile(`(?i)\bnow"?\s*(\(|/\*|--)|\b(transaction_timestamp|current_(timestamp|date|time)|localtime(stamp)?)\b`)
-
-// sharedTime is how cleave.shared writes those.
-var sharedTime = regexp.MustCompile(`\bcleave\. ?"?\w+`)
-
-// StoresTime says whether any function, view, policy, constraint or default that cannot be spelled out reads the time.
-func (c *Cache) StoresTime() bool { return c.storesTime() }
-
-func storesTime(c *catalog.Catalog) bool {
-	return slices.ContainsFunc(c.AllFunctions(), func(f *catalog.Function) bool {
-		return f.Extension == "moddatetime" || f.Uses.Clock != catalog.NoClock || timeWords.MatchString(f.Source)
-	}) || slices.ContainsFunc(c.Relations, func(r *catalog.Relation) bool {
-		return max(r.Query.Clock, r.Policies.Clock, r.Rules.Clock) != catalog.NoClock ||
-			slices.ContainsFunc(r.Columns, func(c *catalog.Column) bool {
-				return c.Default != nil && c.Default.Clock == catalog.SharedClock && !c.Domain && !IsSpelled(c)
-			}) ||
-			slices.ContainsFunc(r.Checks, func(check *catalog.Check) bool { return check.Uses.Clock != catalog.NoClock })
-	})
+	for _, cascade := range its.Cascades {
+		if !slices.Contains(t.Cascades, cascade) {
+			t.Cascades = append(t.Cascades, cascade)
+		}
+	}
+	t.Spells, t.Statement = t.Spells || its.Spells, t.Statement || its.Statement
 }

@@ -157,7 +157,7 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 		a.plan.Opaque = true
 	}
 	if f.Extension == "moddatetime" {
-		a.noteClock(catalog.SharedClock)
+		a.plan.Time.Note(catalog.KeywordClock)
 	}
 	switch {
 	case f.Language == "sql" || f.Language == "plpgsql":
@@ -180,6 +180,7 @@ func (a *analysis) foreignCode(source string) {
 	b := body{opaque: true, strings: []string{source}}
 	a.dynamicSQL(b)
 	a.quoted(b)
+	a.timeInStrings(scope{fixed: true}, b)
 }
 
 func (a *analysis) builtin(name string) {
@@ -196,7 +197,7 @@ func (a *analysis) builtin(name string) {
 	case name == "pg_cancel_backend" || name == "pg_terminate_backend" || name == "pg_blocking_pids":
 		p.SystemCatalog = true // a process id means the first store's
 	case name == "clock_timestamp" || name == "statement_timestamp" || name == "timeofday":
-		p.Time.Clock = true
+		p.Time.Clock, p.Time.Statement = true, p.Time.Statement || name == "statement_timestamp"
 	case name == "pg_notify":
 		p.Notifies = true
 	case name == "set_config" || name == "setseed":
@@ -209,7 +210,7 @@ func (a *analysis) builtin(name string) {
 	case name == "pg_trigger_depth":
 		p.TriggerDepth = true
 	case has("query_to_xml", "table_to_xml", "schema_to_xml", "database_to_xml", "cursor_to_xml", "ts_stat"):
-		p.Opaque, p.SessionState = true, true
+		p.Opaque, p.SessionState, p.Time.Given = true, true, catalog.OwnClock
 	}
 }
 
@@ -219,6 +220,9 @@ func (a *analysis) body(s scope, f *catalog.Function, b body) {
 	}
 	a.dynamicSQL(b)
 	a.quoted(b)
+	if a.timeInStrings(s, b); a.cache.mayAssignText(f, b) {
+		a.plan.Time.Stored, a.plan.Time.Spells = true, true
+	}
 	a.noteSought(f, b)
 	a.plan.Commits = a.plan.Commits || b.commits
 	a.plan.Catches = a.plan.Catches || b.catches
@@ -241,5 +245,5 @@ func (a *analysis) do(s scope, n *pg.DoStmt) {
 	}
 	f := &catalog.Function{Language: "plpgsql", Result: "void", Source: source, Resets: catalog.ResetsIn(source)}
 	a.stateInFunction(f)
-	a.body(scope{path: s.path, fixed: true, afresh: true}, f, parseBody(f))
+	a.body(scope{path: s.path, fixed: true, block: s.own, afresh: true}, f, parseBody(f))
 }

@@ -41,14 +41,14 @@ func TestBodiesAreParsedWithoutACatalog(t *testing.T) {
 }
 
 func TestCodeThatCannotBeParsedIsSearched(t *testing.T) {
-	const work = `set_config('app.a', '1', false), pg_advisory_lock(1), now()`
+	const work = `set_config('app.a', '1', false), pg_advisory_lock(1), current_date`
 	for language, source := range map[string]string{
 		"plpgsql":    `BEGIN unknown := ` + work + `; END`,
 		"sql":        `SELECT ` + work + ` IN A NEWER SYNTAX`,
 		"plpython3u": `plpy.execute("SELECT ` + work + `")`,
 	} {
 		p := NewCache(new(catalog.Catalog)).Routine(&catalog.Function{Language: language, Result: "void", Volatile: true, Source: source}, nil)
-		assert.True(t, p.Opaque && p.State.HidesSetting && p.Advisory && p.Time.Own, language)
+		assert.True(t, p.Opaque && p.State.HidesSetting && p.Advisory && p.Time.Needs() >= catalog.KeywordClock, language)
 	}
 }
 

@@ -25,8 +25,10 @@ type analysis struct {
 	pinAll bool
 	values map[int]bool // parameters can replace them
 
-	spelled   *catalog.Relation     // the table whose defaults can be written into the statement
-	cascading []*catalog.ForeignKey // the actions that have led here
+	spelled       *catalog.Relation     // the table whose defaults can be written into the statement
+	quotesKeyword bool                  // a function may hand dynamic SQL a constant with CURRENT_TIMESTAMP or its like
+	quotesSQL     bool                  // some code has a constant that begins a statement
+	cascading     []*catalog.ForeignKey // the actions that have led here
 
 	xmin           ownRows
 	readsClass     bool // its own text reads pg_class
@@ -50,6 +52,7 @@ type scope struct {
 	own    bool     // in the client's text, not in a function
 	stored bool     // in a view, default or the like
 	fixed  bool     // in code that no store rewrites
+	block  bool     // in the client's DO block, which is such code
 	fired  bool     // in a trigger or a default, or in what those call
 	lock   bool     // under FOR UPDATE or the like
 
@@ -156,10 +159,7 @@ func (a *analysis) rest(s scope, m message, target *pg.RangeVar) {
 
 func (a *analysis) expression(s scope, m message) {
 	a.stateInExpression(s, m)
-	a.plan.Time.Parses = a.plan.Time.Parses || parsesTime(m)
-	if readsTime(m) || s.own && !s.stored && a.cache.TextMadeTime(m) != nil {
-		a.noteTime(s)
-	}
+	a.timeInExpression(s, m)
 	switch n := m.(type) {
 	case *pg.FuncCall:
 		a.call(s, n)
@@ -170,7 +170,7 @@ func (a *analysis) expression(s scope, m message) {
 	case *pg.TypeCast:
 		if HasTimeWord(n.GetArg().GetAConst().GetSval().GetSval()) && s.own && !s.stored {
 			if a.constant(s, n.Arg); TimeWord(n) != "" {
-				a.noteTime(s)
+				a.noteTime(s, catalog.SharedClock)
 			}
 		}
 	case *pg.CurrentOfExpr:

@@ -61,7 +61,9 @@ func (a *analysis) policies(s scope, r *catalog.Relation) {
 // depend adds what a stored expression or query does.
 func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	s.stored = true
-	a.noteClock(d.Clock)
+	if a.plan.Time.Note(d.Clock); d.Spells {
+		a.plan.Time.Stored, a.plan.Time.Spells = true, true
+	}
 	if d.Xmin {
 		a.xmin.read(s)
 		a.plan.State.HidesXmin = a.plan.State.HidesXmin || !s.fired && slices.ContainsFunc(d.Reads, func(r *catalog.Relation) bool { return !r.System })
@@ -267,7 +269,7 @@ func (a *analysis) defaults(s scope, r *catalog.Relation, given []string) {
 		}
 		d := *c.Default
 		if s.own && r.Root == a.spelled && r.HasRows() && IsSpelled(c) {
-			a.plan.Time.InText, d.Clock = true, catalog.NoClock
+			a.plan.Time.InText, a.plan.Time.Defaults, d.Clock = true, true, catalog.NoClock
 		}
 		s.fired = true
 		a.depend(s, d, false)

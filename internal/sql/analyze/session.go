@@ -251,9 +251,7 @@ func (a *analysis) dynamicSQL(b body) {
 	p := a.plan
 	p.State.FreeSQL = p.State.FreeSQL || b.freeSQL
 	for _, text := range b.strings {
-		word := slices.Contains(TimeWords, strings.ToLower(strings.Trim(text, "'")))
-		p.State.Folds = p.State.Folds || word
-		p.Time.Own = p.Time.Own || text == "'now'" || b.opaque && timeWords.MatchString(sharedTime.ReplaceAllString(text, ""))
+		p.State.Folds = p.State.Folds || isTimeWord(text)
 		if !b.opaque {
 			continue
 		}

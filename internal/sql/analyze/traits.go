@@ -40,7 +40,13 @@ const (
 	RuleSelects
 	BackendPID
 	TimeInText
+	TimeInDefaults
 	TimeStored
+	TimeSpells
+	TimeInKeyword
+	TimeInBlock
+	TimeFetched
+	TimeOfStatement
 	TimeOwn
 	TimeInWords
 	TimeCascades
@@ -70,6 +76,8 @@ func (p *Plan) Traits() Traits {
 		TriggerDepth.when(p.TriggerDepth) | RuleSelects.when(p.RuleSelects) | BackendPID.when(p.BackendPID) |
 		TimeInText.when(p.Time.InText) | TimeStored.when(p.Time.Stored) | TimeOwn.when(p.Time.Own) |
 		TimeInWords.when(p.Time.Words) | TimeCascades.when(p.Time.Cascades != nil) | TimeParses.when(p.Time.Parses) | TimeClock.when(p.Time.Clock) |
+		TimeInDefaults.when(p.Time.Defaults) | TimeSpells.when(p.Time.Spells) | TimeInKeyword.when(p.Time.Keyword) |
+		TimeInBlock.when(p.Time.Block) | TimeFetched.when(p.Time.Fetched) | TimeOfStatement.when(p.Time.Statement) |
 		Consults.when(len(p.Consults) > 0) | SeenToWrite.when(p.SeenToWrite.Load())
 }
 

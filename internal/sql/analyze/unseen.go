@@ -23,7 +23,7 @@ func (a *analysis) stateInCascade(table *catalog.Relation, action *Plan) {
 		l.Cascades = append(l.Cascades, Cascade{table, action})
 	}
 	l.Cascades = append(l.Cascades, action.State.Cascades...)
-	l.AsksAddress = l.AsksAddress || action.State.AsksAddress
+	l.AsksAddress, a.plan.BackendPID = l.AsksAddress || action.State.AsksAddress, a.plan.BackendPID || action.BackendPID
 	l.AsksQuery = l.AsksQuery || action.State.AsksQuery || action.Opaque && a.catalog.AsksClient
 }
 

@@ -22,7 +22,8 @@ type Catalog struct {
 	byOID     map[uint32]*Relation
 	functions map[string][]*Function
 	operators map[string][]*Function
-	source    *dump // as it was before linking
+	timeless  map[string]bool // types, by name
+	source    *dump           // as it was before linking
 	standIns  map[int]*ForeignKey
 	recalled  recalled
 }
@@ -192,6 +193,7 @@ type Dependencies struct {
 	Sequences            []*Relation
 	Functions            []*Function
 	Clock                Clock
+	Spells               bool // it may make a time of a text, which could be 'now'
 	Fixed                bool // cleave.share_time leaves it as it is in every store
 	ClassStatistics      bool // it reads pg_class.reltuples or its like
 	TableOID             bool // it returns the column tableoid
@@ -203,10 +205,14 @@ type Clock int
 
 // The clocks.
 const (
-	NoClock     Clock = iota
-	SharedClock       // cleave.share_time rewrites it, in every store but the first
-	OwnClock
+	NoClock      Clock = iota
+	SharedClock        // now(), which heeds the time that its store is told
+	KeywordClock       // CURRENT_TIMESTAMP or its like, which cleave.share_time replaces in every store but the first
+	OwnClock           // such a keyword that it leaves
 )
+
+// MayHoldTime says whether a value of the type of that name may be a time, or be made of one.
+func (c *Catalog) MayHoldTime(typeName string) bool { return !c.timeless[typeName] }
 
 // Lookup resolves a relation's name as PostgreSQL does, given the effective search_path. Schema may be empty.
 // It returns nil if there is no such relation.

@@ -14,8 +14,12 @@ const (
 )
 
 var (
-	readsTime  = regexp.MustCompile(`:funcid (1299|2647) |SQLVALUEFUNCTION :op [0-8] `)
-	roundsTime = regexp.MustCompile(`SQLVALUEFUNCTION :op [2468] `)
+	readsTime   = regexp.MustCompile(`:funcid (1299|2647) `)
+	timeKeyword = regexp.MustCompile(`SQLVALUEFUNCTION :op [0-8] `)
+	// The end of a conversion through text, and a table function's columns.
+	madeOfText   = regexp.MustCompile(`\} :resulttype (\d+) :resultcollid \d+ :coerceformat |TABLEFUNC .*? :coltypes \(o([ \d]*)\)|JSONEXPR .*? :typid (\d+) `)
+	parsesByType = regexp.MustCompile(`^(jsonb?_(populate|to)_record(set)?|populate_record|(date|time(stamp)?(tz)?|array|record|(multi)?range|domain)_in)$`)
+	roundsTime   = regexp.MustCompile(`SQLVALUEFUNCTION :op [2468] `)
 	// A result column that is a bare tableoid.
 	givesTableOID = regexp.MustCompile(`TARGETENTRY :expr \{VAR :varno \d+ :varattno -6 [^{}]*\} [^{}]*:resjunk false`)
 	// A query in a rule's list of actions, and not a subquery.
@@ -29,9 +33,12 @@ var AsksClient = regexp.MustCompile(`(?i)inet_client_|current_query`)
 
 var advisory = regexp.MustCompile(`(?i)_advisory_`)
 
+// ParsesByType says whether the function of that name may give a text to any type's input function.
+func ParsesByType(function string) bool { return parsesByType.MatchString(function) }
+
 // keepOwnClock marks an expression that cleave.share_time leaves alone.
 func (d *Dependencies) keepOwnClock() {
-	if d.Fixed = true; d.Clock != NoClock {
+	if d.Fixed = true; d.Clock == KeywordClock {
 		d.Clock = OwnClock
 	}
 }
@@ -39,10 +46,10 @@ func (d *Dependencies) keepOwnClock() {
 // tree is what a pg_node_tree refers to. Unlike pg_depend, the tree also names built-in functions and tells reads from
 // writes. It is read once, as it is loaded, however many catalogs it goes into.
 type tree struct {
-	reads, locks, writes, functions []uint32
-	settings                        []string
+	reads, locks, writes, functions, parsed []uint32
+	settings                                []string
 
-	classStatistics, givesTableOID, namesXmin, readsTime, roundsTime, actionSelects bool
+	classStatistics, givesTableOID, namesXmin, readsTime, timeKeyword, roundsTime, actionSelects bool
 }
 
 // UnmarshalText reads the tree as PostgreSQL prints it.
@@ -69,6 +76,14 @@ func (t *tree) UnmarshalText(printed []byte) error {
 		field = word
 	}
 	t.settings, t.readsTime = settingsIn(text, readsSetting), readsTime.MatchString(text)
+	t.timeKeyword = timeKeyword.MatchString(text)
+	if strings.Contains(text, "{COERCEVIAIO") || strings.Contains(text, "{TABLEFUNC") || strings.Contains(text, "{JSONEXPR") {
+		for _, m := range madeOfText.FindAllStringSubmatch(text, -1) {
+			for word := range strings.FieldsSeq(m[1] + m[2] + m[3]) {
+				t.parsed = append(t.parsed, number(word))
+			}
+		}
+	}
 	t.classStatistics, t.givesTableOID = classStatistics.MatchString(text), givesTableOID.MatchString(text)
 	t.namesXmin = strings.Contains(text, ":varattno -2 ") || strings.Contains(text, ":varattno -4 ")
 	t.roundsTime, t.actionSelects = roundsTime.MatchString(text), strings.Contains(text, "{QUERY") && actionSelects.MatchString(text)
@@ -88,6 +103,7 @@ func (l linker) depend(d *Dependencies, p part) {
 	for _, oid := range t.functions {
 		f := l.functionByOID[oid]
 		add(&d.Functions, f)
+		d.Spells = d.Spells || f != nil && ParsesByType(f.Name)
 		l.AsksClient = l.AsksClient || f != nil && f.Builtin && AsksClient.MatchString(f.Name)
 	}
 	l.noteSettings(t.settings)
@@ -97,6 +113,10 @@ func (l linker) depend(d *Dependencies, p part) {
 	if t.readsTime {
 		d.Clock = max(d.Clock, SharedClock)
 	}
+	if t.timeKeyword {
+		d.Clock = max(d.Clock, KeywordClock)
+	}
+	d.Spells = d.Spells || slices.ContainsFunc(t.parsed, func(oid uint32) bool { return l.dump.Timeless[oid] == "" })
 }
 
 func (l linker) addRelations(set *[]*Relation, oids []uint32) {

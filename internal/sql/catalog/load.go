@@ -53,6 +53,10 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 		byOID:     make(map[uint32]*Relation, len(d.Relations)),
 		functions: make(map[string][]*Function, len(d.Functions)),
 		operators: map[string][]*Function{},
+		timeless:  make(map[string]bool, len(d.Timeless)),
+	}
+	for _, name := range d.Timeless {
+		c.timeless[name] = true
 	}
 	l := linker{Catalog: c, dump: d.forLinking(), functionByOID: make(map[uint32]*Function, len(d.Functions))}
 	l.linkRelations()
@@ -87,6 +91,7 @@ type dump struct {
 	Rules       []ruleRow
 	Policies    []part
 	Functions   []functionRow
+	Timeless    map[uint32]string // the types that have no time in them
 	Operators   []struct {
 		Name     string
 		Function uint32

@@ -146,6 +146,9 @@ SELECT json_build_object(
     WHERE nspname <> 'cleave' AND nspname NOT LIKE 'pg\_temp\_%'
         AND CASE WHEN builtin THEN 1 ELSE p.oid::int8 * 2 + 1 END IN (SELECT piece FROM wanted WHERE loaded)) x),
 
+'Timeless', (SELECT json_object_agg(t.oid, t.typname) FROM pg_type t LEFT JOIN pg_type e ON e.oid = t.typelem AND t.typcategory = 'A'
+    WHERE coalesce(e.typcategory, t.typcategory) NOT IN ('A', 'C', 'D', 'R')),
+
 'Operators', (SELECT json_agg(x) FROM (
     SELECT oprname AS name, oprcode::oid::int8 AS function FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT '::', castfunc::int8 FROM pg_cast WHERE oid >= 16384

@@ -25,6 +25,8 @@ type Sources interface {
 	Running(sql string) ([]string, error)
 	// Home runs a query about a system relation, whose name is $1, in the statement's store.
 	Home(sql, relation string) (string, error)
+	// Lacks says whether an expression is known to give the id of no process in any other store, and of no session.
+	Lacks(process *pg.Node) (bool, error)
 	// Prepared returns the session's rows of pg_prepared_statements, as a JSON array.
 	Prepared() string
 	// Startup returns the setting and source that pg_settings would have shown as the session began, as a JSON object by name.
@@ -89,6 +91,9 @@ func signals(function string) bool {
 func (w *rewriter) call(n *pg.Node) {
 	switch name, call := builtin(n), n.GetFuncCall(); {
 	case signals(name):
+		if lacks, err := w.Lacks(call.Args[0]); !w.ok(err) || lacks { // the built-in function then gives its own warning
+			return
+		}
 		terminate, _ := analyze.ParseExpression(fmt.Sprint(name == "pg_terminate_backend"))
 		call.Funcname = []*pg.Node{pg.MakeStrNode("cleave"), pg.MakeStrNode("signal")}
 		call.Args, w.changed = append([]*pg.Node{terminate}, call.Args...), true

@@ -91,11 +91,11 @@ func replaceWords(tree *pg.Node, now string) (changed bool, err error) {
 	return changed, nil
 }
 
-// Share changes DDL as cleave.share_time would change what it defines, and reports whether it reads the time.
+// Share changes DDL as cleave.share_time would change what it defines, and reports whether it has a keyword.
 func Share(tree *pg.Node) bool {
 	return analyze.ReplaceCalls(tree, func(n *pg.Node) (name, sql string) {
 		switch r, ok := readingOf(n); {
-		case !ok:
+		case !ok || n.GetFuncCall() != nil:
 			return "", ""
 		case r.precision >= 0:
 			return r.name, fmt.Sprintf("cleave.%s(%d)", r.name, r.precision)

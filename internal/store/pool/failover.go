@@ -2,6 +2,7 @@ package pool
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"time"
 
@@ -58,7 +59,9 @@ func (p *pool) takeSpare(suits func(*spare) bool) *spare {
 func logIn(at *store.Primary, login auth.Login, defaults string, start map[string]string) (*spare, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
-	conn, err := wire.DialWith(ctx, &at.ConnConfig().Config, login, start)
+	options := map[string]string{"cleave.pooled": "on"} // for login triggers
+	maps.Copy(options, start)
+	conn, err := wire.DialWith(ctx, &at.ConnConfig().Config, login, options)
 	if err != nil {
 		if code := sqlstate.Of(err); code == "" || code == sqlstate.CannotConnectNow || code == sqlstate.TooManyConnections { // starting up, or full
 			err = &wire.LostError{Cause: err.Error()}

@@ -21,7 +21,7 @@ CREATE FUNCTION cleave.broadcast_proof(local boolean) RETURNS text LANGUAGE plpg
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
     RETURN (SELECT encode(sha256(convert_to(concat_ws(' ', local, pg_backend_pid(),
-        extract(epoch FROM CASE WHEN local THEN now() ELSE (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid())) END), token), 'UTF8')), 'hex')
+        extract(epoch FROM CASE WHEN local THEN CURRENT_TIMESTAMP ELSE (SELECT backend_start FROM pg_stat_get_activity(pg_backend_pid())) END), token), 'UTF8')), 'hex')
     FROM cleave.meta);
 END $$;
 REVOKE ALL ON FUNCTION cleave.broadcast_proof FROM PUBLIC;

@@ -20,6 +20,7 @@ BEGIN
         PERFORM cleave.reconcile();
     END IF;
     PERFORM cleave.guard_setval();
+    PERFORM cleave.share_clock() FROM cleave.split;
     PERFORM cleave.doubt(relation) FROM cleave.captured; -- an earlier version's bug may have damaged the copy
     DELETE FROM cleave.catalog_copy;
     UPDATE cleave.catalog SET version = version + 1;

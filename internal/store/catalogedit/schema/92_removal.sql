@@ -27,7 +27,7 @@ CREATE FUNCTION cleave.release_built_ins() RETURNS void LANGUAGE plpgsql SET sea
 BEGIN
     PERFORM cleave.release_signals();
     PERFORM cleave.restore_body(oid) FROM pg_proc WHERE prosrc ^@ '-- cleave replaces ';
-    PERFORM cleave.replan();
+    PERFORM cleave.release_time_words(), cleave.replan();
     UPDATE pg_class SET relam = 2 WHERE relam = 9993;
     DELETE FROM pg_am WHERE oid = 9993;
     PERFORM cleave.run_own_ddl('DROP FUNCTION ' || string_agg(oid::regprocedure::text, ', ')) FROM cleave.helpers HAVING count(*) > 0;

@@ -1,0 +1,141 @@
+package clock
+
+import (
+	"strconv"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgtype"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
+	"cleave/internal/router/view"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// A store's now() and statement_timestamp() give what cleave.set_time has told its transaction.
+
+const (
+	shareClock = `SELECT cleave.share_clock()`
+	shareWords = `SELECT cleave.share_time_words()`
+)
+
+// telling is what a transaction's participants are told.
+type telling struct {
+	all       bool       // need its time, and not only those that are known to want it
+	under     *view.View // in which those were chosen; a flip could take a statement to another
+	words     bool       // the time types must heed it
+	statement bool       // they have been told a statement's time, which must not outlast it
+}
+
+// heard is what a participant's present connection has been told.
+type heard struct{ time, statement bool }
+
+// message is the client's present query string or Execute.
+type message struct {
+	came    time.Time
+	several bool   // statements
+	time    []byte // its statement_timestamp(), if the stores must be told that
+}
+
+// canTell is false until cleave's user is a superuser, and so only while nothing has moved.
+func (c *Clock) canTell() bool { return c.Stores.First().Last().State.Watched }
+
+// tellTime has a participant told the transaction's time, or all for nil. Words says that the time types must heed it too.
+func (c *Clock) tellTime(words bool, p *txn.Participant) {
+	if !c.canTell() {
+		return
+	}
+	if c.GiveBodies(shareClock); words && !c.told.words {
+		c.GiveBodies(shareWords)
+		c.told.words = true
+		clear(c.heard)
+	}
+	if p != nil {
+		*c.wants.Of(p) = true
+	}
+	if c.told.all = c.told.all || p == nil; c.told.under == nil {
+		c.told.under = c.Tx.View
+	}
+	if len(c.Tx.Log) > 0 || c.Tx.ChangedSettings { // a rollback to a savepoint, or RESET ALL, may have taken it away
+		clear(c.heard)
+	}
+}
+
+// QueueTime goes ahead of a participant's statements.
+func (c *Clock) QueueTime(p *txn.Participant) {
+	set := func(setting string, moment []byte, words bool) {
+		p.Conn().QueueSilent(&wire.Query{
+			SQL:          `SELECT cleave.set_time($1, $2, $3, $4)`,
+			Params:       [][]byte{[]byte(c.Token), moment, []byte(setting), strconv.AppendBool(nil, words)},
+			ParamFormats: []int16{0, pgtype.BinaryFormatCode, 0, 0},
+		})
+	}
+	heard, told := c.heard.Of(p), &c.told
+	if wants := told.all || *c.wants.Of(p) || told.under != nil && told.under.Stamp != c.Tx.View.Stamp; wants && !heard.time && c.from != p {
+		heard.time = true
+		set("cleave.now", c.now, told.words)
+	}
+	if told.statement && !heard.statement {
+		heard.statement = true
+		set("cleave.statement", c.message.time, false)
+	}
+}
+
+// NextMessage comes before the statements of a query string, and before an Execute.
+func (c *Clock) NextMessage(statements int) {
+	if c.message = (message{came: time.Now(), several: statements > 1}); c.told.statement {
+		clear(c.heard)
+	}
+}
+
+// NeedsStatementTime says whether a store's own statement_timestamp() would be wrong. That is the time at which the store gets one
+// statement, after the router's BEGIN. PostgreSQL's is that of the whole query string, and of any transaction that begins in it.
+func (c *Clock) NeedsStatementTime(r *state.Request) bool {
+	if !r.Time.Statement && (r.Time.Given == catalog.NoClock || !state.Mentions(r, analyze.StatementTime)) || !c.CanTellBuiltIns(r) {
+		return false
+	}
+	return c.message.several || r.Simple && r.Alone && (r.Time.Any() || r.Time.Words) || r.Time.Cascades != nil || r.Kind == analyze.DDL || c.spansStores(r)
+}
+
+func (c *Clock) tellStatementTime(r *state.Request) error {
+	switch {
+	case c.message.time != nil:
+	case r.Simple && !c.Tx.Started.Before(c.message.came):
+		home, err := c.MainHome(r)
+		if err != nil {
+			return err
+		}
+		c.fixTime(home)
+		if err := c.readClock(); err != nil {
+			return err
+		}
+		c.message.time = c.now
+	default:
+		c.message.time = binaryTime(c.message.came)
+	}
+	c.GiveBodies(shareClock)
+	c.told.statement, r.Alone = true, r.Alone && r.Kind == analyze.DDL
+	clear(c.heard)
+	return nil
+}
+
+// equateStatementTime does what can be done for a lone query that reads both times, if no store can be told. Clients compare
+// them to learn whether they are in a block. A write is left alone, so that its text and its table's defaults agree.
+func (c *Clock) equateStatementTime(r *state.Request) error {
+	const function = "statement_timestamp"
+	if !r.Simple || !r.Time.Statement || !r.Time.InText || r.Kind != analyze.Select || len(r.Writes) > 0 {
+		return nil
+	}
+	return c.RewriteTree(r, func(tree *pg.Node) (bool, error) {
+		return analyze.ReplaceCalls(tree, func(n *pg.Node) (string, string) {
+			call := n.GetFuncCall()
+			if schema, name := analyze.SplitName(call.GetFuncname()); name != function || schema != "" && schema != "pg_catalog" || call.Args != nil {
+				return "", ""
+			}
+			return function, "CURRENT_TIMESTAMP"
+		}), nil
+	})
+}

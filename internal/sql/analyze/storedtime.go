@@ -1,0 +1,96 @@
+package analyze
+
+import (
+	"slices"
+
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/sql/catalog"
+)
+
+// storedTime is how the whole schema's code reads the time. Its flags are as in Time.
+type storedTime struct {
+	own, spells, statement bool
+
+	anywhere          bool                // code that has a keyword may run in any store
+	tables, defaulted []*catalog.Relation // those beside which such code runs, and those that have one in a default that IsSpelled
+}
+
+// KeywordOn says whether a keyword such as CURRENT_TIMESTAMP may run in the store that has some of the tables. Defaults says whether
+// those count that can be written into an INSERT.
+func (c *Cache) KeywordOn(has func(*catalog.Relation) bool, defaults bool) bool {
+	stored := c.storedTime()
+	return stored.anywhere || slices.ContainsFunc(stored.tables, has) || defaults && slices.ContainsFunc(stored.defaulted, has)
+}
+
+func (c *Cache) findStoredTime() (found storedTime) {
+	note := func(d catalog.Dependencies) (keyword bool) {
+		found.own, found.spells = found.own || d.Clock == catalog.OwnClock, found.spells || d.Spells
+		found.statement = found.statement || slices.ContainsFunc(d.Functions, func(f *catalog.Function) bool { return f.Name == "statement_timestamp" })
+		return d.Clock >= catalog.KeywordClock
+	}
+	for _, f := range c.catalog.AllFunctions() {
+		if !f.Builtin && f.Schema != "pg_catalog" {
+			if note(f.Uses) || f.Result != "trigger" && c.hasKeyword(f) {
+				found.add(c.namedBy(f))
+			}
+			found.spells, found.statement = found.spells || spellsTime.MatchString(f.Source), found.statement || StatementTime.MatchString(f.Source)
+		}
+	}
+	for _, r := range c.catalog.Relations {
+		keywords := []bool{note(r.Policies), note(r.Rules), r.Kind == catalog.View && note(r.Query)}
+		for _, column := range r.Columns {
+			if IsSpelled(column) {
+				found.defaulted = append(found.defaulted, r.Root)
+			} else if column.Default != nil {
+				keywords = append(keywords, note(*column.Default))
+			}
+		}
+		for _, check := range r.Checks {
+			keywords = append(keywords, note(check.Uses))
+		}
+		for _, trigger := range r.Triggers {
+			keywords = append(keywords, note(trigger.When), c.hasKeyword(trigger.Function))
+		}
+		if keyword := slices.Contains(keywords, true); keyword && r.Kind == catalog.View {
+			found.add(r.Query.Reads)
+		} else if keyword {
+			found.add([]*catalog.Relation{r})
+		}
+	}
+	return found
+}
+
+// add takes the relations of some code that has a keyword, and runs where they are.
+func (t *storedTime) add(relations []*catalog.Relation) {
+	for _, r := range relations {
+		t.tables, t.anywhere = append(t.tables, r.Root), t.anywhere || r.Kind == catalog.View
+	}
+	t.anywhere = t.anywhere || len(relations) == 0
+}
+
+// namedBy returns the relations that a function's own statements may name, under any search_path.
+func (c *Cache) namedBy(f *catalog.Function) []*catalog.Relation {
+	names := map[string]bool{}
+	if f.Language == "sql" || f.Language == "plpgsql" {
+		for _, tree := range c.body(f).statements {
+			for _, n := range Find[*pg.RangeVar](tree) {
+				names[n.Relname] = true
+			}
+		}
+	}
+	named := slices.DeleteFunc(slices.Clone(c.catalog.Relations), func(r *catalog.Relation) bool { return !names[r.Name] })
+	return slices.Concat(named, f.Uses.Reads, f.Uses.Writes)
+}
+
+func (c *Cache) hasKeyword(f *catalog.Function) bool {
+	if !TimeKeyword.MatchString(f.Source) {
+		return f.Extension == "moddatetime"
+	} else if f.Language != "sql" && f.Language != "plpgsql" {
+		return true
+	}
+	b := c.body(f)
+	return slices.ContainsFunc(b.strings, TimeKeyword.MatchString) || slices.ContainsFunc(b.statements, func(tree *pg.Node) bool {
+		return slices.ContainsFunc(Find[*pg.SQLValueFunction](tree), func(n *pg.SQLValueFunction) bool { return clockOf(n) != catalog.NoClock })
+	})
+}

@@ -1,0 +1,1 @@
+DROP FUNCTION IF EXISTS cleave.set_time(text, timestamptz), cleave.shared(text);
