@@ -57,6 +57,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [first-figures](first-figures.md) | What did 0.1.0 measure, and which targets did it miss? |
 | [whole-run](whole-run.md) | What does the benchmark measure, and how is it repeated on several machines? |
 | [checkouts](checkouts.md) | How is the hot-row path shown to suit checkouts that nobody tuned it for? |
+| [round-trip](round-trip.md) | How does one machine get a network's round trip? |
 | [proxy](proxy.md) | What does a router cost a small query? |
 | [every-statement](every-statement.md) | Which statements are slowest through a router, beside one PostgreSQL? |
 | [ordinary-round-trips](ordinary-round-trips.md) | How many round trips do a batch of writes and a checkout without rivals need? |
