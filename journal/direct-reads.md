@@ -30,4 +30,6 @@ Three more tests print the handler's name, and about 22 fail in both runs, which
 **Only a store that does not own a table gives it the method,** so no live table runs the handler, and `pgstattuple` and `amcheck`, which insist on the heap, go on working.
 Changing it takes a lock for each table, which does not belong in a stall. So the handler admits everyone to a group that is open, and the mover puts both stores right after the flip.
 
-**Wrong guess.** The handler first knew a router's connection by `cleave.catalog`. A connection that only describes a statement has not set that yet, so a fresh one was refused.
+**Wrong guesses.** Decoding was first recognised in a PL/pgSQL function, which passed the plain tests. But each of its queries sets the active snapshot's command id, and in decoding that is the
+historic snapshot itself. After a `TRUNCATE` and an insert in one transaction, every slot stopped for good with `could not map filenode`. The one query of an SQL function sets nothing.
+`test/finds/moves/placeholder-is-decoded-and-vacuumed.py` holds that. The handler also first knew a router's connection by `cleave.catalog`. A connection that only describes a statement has not set that yet, so a fresh one was refused.

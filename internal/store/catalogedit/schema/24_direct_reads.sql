@@ -5,23 +5,24 @@
 -- cleave's, whose handler may refuse and otherwise returns the heap's. Its OID makes it built in, and no release uses that.
 --
 -- A handler returns an address, so nobody may call either function. It must be volatile and in SQL: no other kind takes its own
--- snapshot, and logical decoding has none. Who is let through at once has no query, decodes, or is guarded in another way.
+-- snapshot, and logical decoding has none. Decoding must not get past its one query: another would set the historic snapshot's command id.
+-- The others whom that lets through have no query, or are guarded in another way.
 CREATE FUNCTION cleave.add_guard_method() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.add_helpers($ddl$
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_heap() RETURNS bigint LANGUAGE internal AS 'heap_tableam_handler';
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_admission() RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
         BEGIN
-            IF to_regnamespace('cleave') IS NOT NULL AND (current_query() ~* '^\s*copy\M'
-                OR NOT EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pg_backend_pid()))
-            THEN
+            IF to_regnamespace('cleave') IS NOT NULL THEN
                 PERFORM cleave.admit_direct_open();
             END IF;
             RETURN cleave_own_heap();
         END $body$;
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_handler() RETURNS bigint LANGUAGE sql SECURITY DEFINER RETURN CASE
             WHEN current_setting('cleave.pooled', true) IS NOT NULL OR current_setting('application_name') ~ '^(cleave( |$)|pg_dump$)'
-                OR current_query() IS NULL THEN cleave_own_heap()
+                OR current_query() IS NULL
+                OR current_query() !~* '^\s*copy\s+[^(\s]' AND EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pg_backend_pid())
+            THEN cleave_own_heap()
             ELSE cleave_own_admission() END $ddl$);
     INSERT INTO pg_am VALUES (9993, 'cleave_guard', 'cleave_own_handler'::regproc, 't');
 END $$;
