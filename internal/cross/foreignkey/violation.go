@@ -2,7 +2,9 @@ package foreignkey
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -16,6 +18,18 @@ import (
 
 func errKeyChanged() error {
 	return sqlstate.Errorf(sqlstate.Retry, "a foreign key changed during the transaction")
+}
+
+// ownObject matches the name of a stand-in's function or lock table.
+var ownObject = regexp.MustCompile(`\bcleave\.key_\d+_`)
+
+// ExplainDropped replaces the error of a check whose stand-in a schema change has dropped under it.
+func ExplainDropped(err error) error {
+	e, _ := errors.AsType[*pgconn.PgError](err)
+	if e != nil && (e.Code == sqlstate.UndefinedTable || e.Code == sqlstate.UndefinedFunction) && ownObject.MatchString(e.Message) {
+		return errKeyChanged()
+	}
+	return err
 }
 
 // description is how PostgreSQL would name a row's key to the session's user.

@@ -209,7 +209,7 @@ func (k *Checker) AfterKeyChecks(err error) error {
 			k.Tx.StartBarrier(p)
 		}
 	}
-	return err
+	return foreignkey.ExplainDropped(err)
 }
 
 // ConstraintsSet follows SET CONSTRAINTS.
