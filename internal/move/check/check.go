@@ -38,7 +38,7 @@ func Run(ctx context.Context, stores *store.Set, groupName, target string) (*Rep
 	m.checkNumbers()
 	m.checkViews()
 	for _, step := range []func(context.Context) error{
-		m.checkForeignKeys, m.checkTables, m.checkHidden, m.checkEventTriggers, m.checkStores, m.checkFeeds, m.checkTraffic, m.checkHot,
+		m.checkForeignKeys, m.checkTables, m.checkHidden, m.checkDispatchedLocks, m.checkEventTriggers, m.checkStores, m.checkFeeds, m.checkTraffic, m.checkHot,
 		m.checkDirectClients, m.estimate,
 	} {
 		if err := step(ctx); err != nil {

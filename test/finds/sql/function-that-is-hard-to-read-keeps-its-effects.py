@@ -19,12 +19,12 @@ CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS $$ DECLARE r a_audit
 BEGIN r.at := now(); r.tx := txid_current(); INSERT INTO a_audit VALUES (r.*); RETURN NULL; END $$;
 CREATE TRIGGER audit AFTER INSERT ON a_invoices FOR EACH ROW EXECUTE FUNCTION audit();
 CREATE TABLE a_bookings (room int, handler text);
-CREATE FUNCTION lock_room(room int) RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_xact_lock(room)';
 CREATE FUNCTION stamp(room int) RETURNS void LANGUAGE sql AS 'INSERT INTO a_audit VALUES (now())';
 CREATE FUNCTION book() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM dispatch(NEW.handler, NEW.room); RETURN NEW; END $$;
 CREATE TRIGGER book BEFORE INSERT ON a_bookings FOR EACH ROW EXECUTE FUNCTION book()"""
 
 with pair(SCHEMA, s2="") as p:
+    p.both("CREATE FUNCTION lock_room(room int) RETURNS void LANGUAGE sql AS 'SELECT pg_advisory_xact_lock(room)'")  # which would have blocked the move
     for sql in "SELECT act_as(1)", "SELECT greet(2)", "SELECT dispatch('act_as', 3)":
         p.ours, p.theirs = p.connect()
         p.compare(sql, may_refuse=False)
