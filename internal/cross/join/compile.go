@@ -35,6 +35,8 @@ type plan struct {
 	enough    *statement              // tells whether they were enough
 	setters   []statement             // of the settings that the final statement reads
 	final     statement
+	fallible  bool        // a fetch may have a filter that isFallible
+	steady    *steadiness // nil if no policy needs it
 
 	// For doing without a cut.
 	harmless  bool              // see isHarmless
@@ -71,6 +73,7 @@ type compiler struct {
 	rechecks             []recheck
 	groupings            []grouping
 	readsBehindFunctions bool
+	fallible             bool
 	within               *scan    // the sealed view whose query is being read
 	assigned             *pg.Node // the source of the latest SET (a, b) = ...
 	err                  error    // the first
@@ -161,6 +164,10 @@ func compile(ctx context.Context, r *Request, learnt lessons) (*plan, error) {
 	}
 	p.home = c.schedule(home)
 	p.sizes.Store(new(make([]int64, len(c.scans))))
+	if err := c.findSteady(ctx, p); err != nil {
+		return nil, err
+	}
+	p.fallible = c.fallible
 	c.writeFetches(p)
 	c.writeFinal(p)
 	if c.Optimistic != nil && c.err == nil {

@@ -38,7 +38,9 @@ func (c *compiler) writeFinal(p *plan) {
 		case s.within != nil:
 			c.replace(s, c.asParams(slotsOf[s.within]))
 		default:
-			c.replace(s, source)
+			if c.replace(s, source); p.steady != nil {
+				c.requireSteady(s.node)
+			}
 		}
 		s.dropSettled()
 	}

@@ -63,6 +63,14 @@ type Request struct {
 	// Optimistic is set in place of Cut for a first try at a statement that only reads.
 	Optimistic Optimistic
 
+	// Mark comes before fetches whose error MayBeNeedless. With throughout, the final statement's may be IsUnsteady too.
+	Mark func(throughout bool)
+	// Careful follows such an error of a fetch, and Unsteady counts those of the final statement.
+	Careful  bool
+	Unsteady int
+	// Hold keeps the writers of some tables out until the statement ends. It returns the id of the transaction that does so, or "".
+	Hold func(ctx context.Context, store int, tables []string) string
+
 	blind bool  // the values are unknown
 	lists []int // the parameters, from 0, that stand for a long list
 }
@@ -174,6 +182,9 @@ func (r *Request) key() string {
 	}
 	if r.Optimistic != nil {
 		key = append(key, 'l')
+	}
+	if r.Careful {
+		key = append(key, 'f')
 	}
 	for _, oid := range r.Query.ParamOIDs {
 		key = binary.BigEndian.AppendUint32(key, oid)

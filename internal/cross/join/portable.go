@@ -65,6 +65,9 @@ func (c *compiler) portable(expr *pg.Node) bool {
 		}
 		return ok
 	})
+	if ok && isFallible(expr) {
+		c.fallible, ok = true, !c.Careful
+	}
 	return ok
 }
 

@@ -253,7 +253,9 @@ func (c *compiler) plainSelect(border, outer *scope, n *pg.SelectStmt, outside r
 		c.pages = map[*pg.SelectStmt]page{}
 	}
 	c.pages[n] = page{scope: s, filtering: filtered, stmt: n, columns: columns, correlated: border.correlated}
-	c.limit(c.pages[n])
+	if !c.Careful || !isFallible(n.WhereClause) { // to tell whether a top is enough takes the whole condition
+		c.limit(c.pages[n])
+	}
 	c.summarize(s, n, columns, filtered)
 	return exported(s, n, columns)
 }

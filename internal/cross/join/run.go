@@ -52,6 +52,9 @@ type runner struct {
 	spent    int64      // by the fetches so far
 	fetched  []fetching // by scan
 	declared bool       // the cursors are open
+
+	holder     string // see steady.go
+	steadyOpen bool
 }
 
 // fetching is one run of one fetch.
@@ -69,6 +72,10 @@ func (p *plan) run(ctx context.Context, req *Request) (home int, _ wire.Query, _
 	if p.mayRead != nil && r.answerVoid(p) {
 		return r.Optimistic.Nearest(), r.final(p), nil
 	}
+	if p.fallible && !r.Careful || p.steady != nil {
+		r.Mark(p.steady != nil)
+	}
+	r.holdSteady(ctx, p)
 	if err := r.begin(ctx, p); err != nil {
 		return 0, wire.Query{}, err
 	}
@@ -87,6 +94,9 @@ func (p *plan) run(ctx context.Context, req *Request) (home int, _ wire.Query, _
 	pipelines := map[int]*pipeline{}
 	for _, set := range p.setters {
 		pipelineTo(pipelines, p.home).add(r.bind(set, nil), nil)
+	}
+	if p.steady != nil {
+		r.expectSteady(p, pipelineTo(pipelines, p.home))
 	}
 	if left := r.closings(p, p.steps)[p.home]; left != nil {
 		r.Afterwards(left.queries)
@@ -242,6 +252,9 @@ func (r *runner) declare(ctx context.Context, p *plan) error {
 			})
 		}
 	}
+	if r.steadyOpen = r.scansSteady(p); r.steadyOpen {
+		pipelineTo(pipelines, p.home).add(r.declareSteady(p), nil)
+	}
 	err := r.send(ctx, pipelines)
 	if r.declared = err == nil; r.declared && torn.Load() {
 		return xact.ErrUngated
@@ -267,6 +280,9 @@ func (r *runner) closings(p *plan, step int) map[int]*pipeline {
 		if r.declared && f.onCut && (f.step >= step || f.lingers) {
 			pipelineTo(pipelines, f.store).add(wire.Text("CLOSE "+f.cursor), nil)
 		}
+	}
+	if r.declared && r.steadyOpen {
+		pipelineTo(pipelines, p.home).add(wire.Text("CLOSE "+steadyCursor), nil)
 	}
 	return pipelines
 }

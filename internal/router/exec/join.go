@@ -32,6 +32,7 @@ func (x *Executor) runAcross(homes []*store.Store, r *state.Request) (string, er
 	if err != nil {
 		return "", err
 	}
+	a.begun, a.start = x.Tx.Begun(), x.Out.Mark()
 	a.mayOverlap = r.Portal.Name == "" && r.Portal.MaxRows == 0 && x.onlyAnswers(r)
 	work := func() (string, error) {
 		tag, err := a.run(r)
@@ -53,8 +54,12 @@ func (x *Executor) runAcross(homes []*store.Store, r *state.Request) (string, er
 		tag, err = work()
 		err = a.listener.explain(err)
 	}
-	if err != nil {
+	if a.letGo(); err != nil {
 		a.dropSnapshots()
+		err = a.startOver(r, err)
+	}
+	if err == nil || errors.Is(err, errOutdated) || errors.Is(err, errMoved) {
+		a.unmark()
 	}
 	if errors.Is(err, errOutdated) || errors.Is(err, errMoved) {
 		return "", cmp.Or[error](a.awaitNewer(), &AgainError{Cause: err})
@@ -76,11 +81,15 @@ func (x *Executor) onlyAnswers(r *state.Request) bool {
 func (a *across) run(r *state.Request) (tag string, err error) {
 	x := a.x
 	defer a.memory.Release()
+	a.evaluating = false
 	home, query, err := a.rewrite(r)
 	if err != nil {
 		return "", err
 	}
 	crashpoint.Hit("join/fetched")
+	if a.evaluating = true; !a.throughout {
+		a.unmark()
+	}
 	p := a.participants[home]
 	rewritten := *r
 	rewritten.Query, r.RanAt = query, p
@@ -128,6 +137,7 @@ type across struct {
 	unsurveyed   atomic.Bool    // a store has had direct DDL, which no version shows yet
 	memory       join.Reservation
 	afterwards   []wire.Query // for its home
+	again
 
 	mayLoosen, loose bool // each pipeline is a transaction of its own, in the stores where none has begun
 	mayOverlap       bool
@@ -181,6 +191,7 @@ func (a *across) request(cache *analyze.Cache, r *state.Request) join.Request {
 	return join.Request{
 		Cache: cache, Statement: r.Statement, Query: r.Query, Role: a.x.Env.Role, Token: a.x.Token,
 		Stores: a, Owner: a.owner, Home: join.Anywhere, Limit: join.DefaultLimit, Memory: &a.memory,
+		Mark: a.mark, Hold: a.holdStill, Careful: r.Join.Failure != nil, Unsteady: r.Join.Unsteady,
 	}
 }
 

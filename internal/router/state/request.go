@@ -30,6 +30,7 @@ type Request struct {
 	Probe                 *join.Probe // goes ahead of it
 	ProbeHolds            bool
 	ChecksKeys            bool // it has run, and its keys are being checked
+	Join                  JoinTries
 	Convoy                Followers
 	RanAt                 *txn.Participant
 	ReadsTime, ReadsDrawn bool // its pipeline ends with NowQuery, and then with DrawnQuery
@@ -83,6 +84,12 @@ type Decoys struct{ Statements, Cursors []string }
 
 // SentTag stands for a tag that the client has been sent already.
 const SentTag = "\x00sent"
+
+// JoinTries is what the earlier tries of a statement that spans stores have met.
+type JoinTries struct {
+	Failure  error // of a fetch's filter
+	Unsteady int   // changes to its policies' tables
+}
 
 // Followers are the client's next statements, when they go in a request's pipeline.
 type Followers interface {

@@ -1,6 +1,5 @@
 #!/usr/bin/python3
-# Expected to fail, by a race.
-"""The policy of a table that INSERT ... SELECT writes sees the same moment as the rows that it fetches from another store (P4).
+"""The policy of a table that a statement writes sees the same moment as the rows that it fetches from another store (P4).
 
 An ordinary policy, which looks its user up in a table, must not be refused. CONTROL=1 runs the same against one PostgreSQL.
 """
@@ -14,7 +13,19 @@ SCHEMA = """CREATE TABLE rates (version int); INSERT INTO rates VALUES (0); CREA
 CREATE TABLE quotes (version int); CREATE POLICY fresh ON quotes USING (version = (TABLE rates)); ALTER TABLE quotes ENABLE ROW LEVEL SECURITY;
 CREATE TABLE members AS SELECT 'clerk'::name AS who; CREATE TABLE notes (version int); ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
 CREATE POLICY member ON notes USING (current_user IN (TABLE members));
-CREATE ROLE clerk; GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk"""
+CREATE TABLE offers AS SELECT 1 AS id, 0 AS version; ALTER TABLE offers ADD PRIMARY KEY (id), ENABLE ROW LEVEL SECURITY;
+CREATE TABLE bids (version int); ALTER TABLE bids ENABLE ROW LEVEL SECURITY;
+CREATE ROLE clerk; GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk;
+CREATE TABLE secret AS TABLE rates; CREATE FUNCTION rate() RETURNS int STABLE SECURITY DEFINER LANGUAGE sql AS 'TABLE secret';
+CREATE POLICY fresh ON offers USING (true) WITH CHECK (version = rate());
+CREATE TABLE large AS SELECT i AS id, 0 AS version, repeat('x', 1800) AS filler FROM generate_series(1, 10000) i; CREATE INDEX ON large (id); GRANT SELECT ON large TO clerk;
+CREATE POLICY fresh ON bids USING (version = (SELECT version FROM large WHERE id = 1))"""
+PUBLISH = "; ".join(f"UPDATE {table} SET version = version + 1{where}" for table, where in (("rates", ""), ("secret", ""), ("large", " WHERE id = 1"), ("a_prices", "")))
+WRITES = {
+    "INSERT INTO quotes TABLE a_prices": "INSERT 0 1",
+    "UPDATE offers SET version = p.version FROM a_prices p": "UPDATE 1",
+    "INSERT INTO bids TABLE a_prices": "INSERT 0 1",
+}
 
 with pair(SCHEMA, s2="") as p:
     conn, stop = p.theirs if CONTROL else p.ours, threading.Event()
@@ -22,15 +33,20 @@ with pair(SCHEMA, s2="") as p:
     def publish() -> None:
         with connect(p.dsns[CONTROL]) as publisher:
             while not stop.is_set():
-                publisher.execute("UPDATE rates SET version = version + 1; UPDATE a_prices SET version = version + 1")
+                publisher.execute(PUBLISH)
 
     conn.execute("SET ROLE clerk")
-    answers = {answer(conn, "INSERT INTO notes TABLE a_prices")}
+    wrong, blocks = {answer(conn, "INSERT INTO notes TABLE a_prices")} - {"INSERT 0 1"}, 0
     writer = threading.Thread(target=publish)
     writer.start()
     until = time.time() + 4
-    while time.time() < until and answers == {"INSERT 0 1"}:
-        answers.add(answer(conn, "INSERT INTO quotes TABLE a_prices"))
+    while time.time() < until and not wrong:
+        for sql, tag in WRITES.items():
+            wrong |= {answer(conn, sql)} - {tag}
+            conn.execute("BEGIN; INSERT INTO notes VALUES (-1)")
+            wrong |= {answer(conn, sql)} - {tag}
+            blocks += answer(conn, "COMMIT") == "COMMIT"
     stop.set()
     writer.join()
-    verdict(answers == {"INSERT 0 1"}, f"expected every insert to pass its policy, got {answers}")
+    kept = answer(conn, "SELECT count(*) FROM notes WHERE version = -1")
+    verdict(not wrong and kept == [(blocks,)], f"expected every write to pass its policy, got {wrong or 'that'}; of {blocks} earlier writes in their transactions, {kept} are kept")

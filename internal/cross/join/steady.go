@@ -1,0 +1,139 @@
+package join
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	pg "github.com/pganalyze/pg_query_go/v6"
+
+	"cleave/internal/pg/literal"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+// Under READ COMMITTED, the policies of a table that is written or locked run inside the final statement, later than the cut. That
+// makes no difference if the tables which they read have not changed. So before it uses any fetched row, the statement proves that:
+// by a digest of those tables on the cut and under its own snapshot, or by finding that another transaction has kept their writers out.
+
+const (
+	steadyCursor   = "cleave_join_steady"
+	expectSteadily = `SELECT cleave.expect_steady($1, $2, $3)`
+)
+
+// steadiness is what a plan must prove.
+type steadiness struct {
+	tables     []string
+	betterHeld bool
+}
+
+// IsUnsteady says whether a final statement has failed that proof, before it had any effect but its statement triggers'.
+func IsUnsteady(err error) bool {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && e.ConstraintName == "cleave_steady"
+}
+
+// findSteady comes before writeFinal.
+func (c *compiler) findSteady(ctx context.Context, p *plan) error {
+	if c.Cut == nil || c.Statement.Kind == analyze.Declare { // whose rows are judged as they are fetched
+		return nil
+	}
+	var bound, tables []string
+	for _, root := range slices.Concat(c.Statement.Writes, c.Statement.Locks) {
+		for _, table := range withPartitions(root) {
+			for _, read := range c.policyReads(table) {
+				bound, tables = append(bound, table.Qualified), append(tables, read.Qualified)
+			}
+		}
+	}
+	if tables == nil {
+		return nil
+	}
+	tables = slices.Compact(slices.Sorted(slices.Values(tables)))
+	results, err := c.Stores.Exec(ctx, p.home, wire.Text(`SELECT cleave.is_better_held($1, $2)`, c.Token, literal.Array(tables)),
+		wire.Text(`SELECT pg_catalog.bool_or(pg_catalog.row_security_active(cleave.relation(n[1], n[2])))
+			FROM pg_catalog.unnest($1::pg_catalog.text[]) t, pg_catalog.parse_ident(t) n`, literal.Array(bound)))
+	if err != nil {
+		return err
+	}
+	throughView := contains(func(n *pg.RangeVar) bool { // whose owner's policies apply
+		named := c.catalog.Lookup(c.path, n.Schemaname, n.Relname)
+		return named != nil && named.Kind == catalog.View
+	}, c.tree)
+	if isTrue(results[1]) || throughView {
+		p.steady = &steadiness{tables, isTrue(results[0])}
+	}
+	return nil
+}
+
+func withPartitions(table *catalog.Relation) []*catalog.Relation {
+	all := []*catalog.Relation{table}
+	for i := 0; i < len(table.Children) && table.Kind == catalog.PartitionedTable; i++ {
+		all = append(all, withPartitions(table.Children[i])...)
+	}
+	return all
+}
+
+// policyReads leaves out what volatile functions read, since PostgreSQL gives those snapshots of their own.
+func (c *compiler) policyReads(table *catalog.Relation) (reads []*catalog.Relation) {
+	if !table.RowSecurity {
+		return nil
+	}
+	for _, r := range table.Policies.Reads {
+		if !r.System {
+			reads = append(reads, c.analyze("TABLE "+r.Qualified).Reads...)
+		}
+	}
+	for _, f := range table.Policies.Functions {
+		if !f.Builtin && !f.Volatile {
+			reads = append(reads, c.Cache.Routine(f, c.path).Reads...)
+		}
+	}
+	return slices.DeleteFunc(reads, func(r *catalog.Relation) bool { return r.Kind == catalog.ForeignTable })
+}
+
+// requireSteady puts the proof ahead of the fetched rows in a scan's stand-in.
+func (c *compiler) requireSteady(standIn *pg.Node) {
+	proof, err := analyze.ParseExpression("(SELECT cleave.is_steady())")
+	c.fail(err)
+	for _, rows := range find[*pg.SelectStmt](standIn) {
+		if from := rows.FromClause; len(from) == 1 && from[0].GetRangeFunction().GetAlias().GetAliasname() == "u" {
+			rows.WhereClause = proof
+		}
+	}
+}
+
+// holdSteady comes before the cut. The tries take turns with the two proofs, since the writers may be kept out in vain.
+func (r *runner) holdSteady(ctx context.Context, p *plan) {
+	if p.steady != nil && p.steady.betterHeld == (r.Unsteady%2 == 0) {
+		r.holder = r.Hold(ctx, p.home, p.steady.tables)
+	}
+}
+
+// scansSteady says whether the proof is a digest, which has a cursor on the cut.
+func (r *runner) scansSteady(p *plan) bool { return p.steady != nil && r.holder == "" }
+
+func (r *runner) expectation(p *plan, sql string) wire.Query {
+	q := wire.Text(sql, r.Token, literal.Array(p.steady.tables), r.holder)
+	if r.holder == "" {
+		q.Params[2] = nil
+	}
+	return q
+}
+
+func (r *runner) declareSteady(p *plan) wire.Query {
+	return r.expectation(p, "DECLARE "+steadyCursor+" NO SCROLL CURSOR FOR "+expectSteadily)
+}
+
+// expectSteady follows the fetches.
+func (r *runner) expectSteady(p *plan, to *pipeline) {
+	if r.holder != "" {
+		to.add(r.expectation(p, expectSteadily), nil)
+		return
+	}
+	to.add(wire.Query{SQL: "FETCH " + steadyCursor, Once: true}, nil)
+	to.add(wire.Text("CLOSE "+steadyCursor), nil)
+	r.steadyOpen = false
+}
