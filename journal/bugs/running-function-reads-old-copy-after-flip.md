@@ -13,3 +13,4 @@
   counted, as dynamic SQL has.
 - **Test:** `test/finds/stores/running-function-reads-old-copy-after-flip.py`
 - **Cost:** A round trip after such a statement, while its group is moving or reversible. It is no longer pipelined with other reads.
+- **Since replaced** by [departures](../departures.md), which go by the table and not by its group.

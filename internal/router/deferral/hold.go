@@ -117,6 +117,9 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 			defer refuse(nil)
 			done := d.Tracker.Queueing(moving, func() { refuse(errBacklog) })
 			defer func() { done(err == nil && reply.Verdict == queue.Impatient) }()
+			if ctx.Err() != nil {
+				return reply, context.Cause(ctx)
+			}
 		}
 		if limit > 0 {
 			var cancel context.CancelFunc

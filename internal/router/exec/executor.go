@@ -60,6 +60,7 @@ type Client interface {
 type connNotes struct {
 	ranAhead  int  // savepoints that the router has made there for itself
 	ranOpaque bool // it has run a statement whose tables are not all known
+	hidReads  bool // or one that may have opened a cursor on temporary relations
 	firesLate bool // it may have a deferred trigger that must not wait for the commit
 }
 

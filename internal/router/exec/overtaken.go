@@ -73,6 +73,17 @@ func (x *Executor) confirm(r *state.Request, homes []*store.Store, routed *view.
 	return outcome
 }
 
+// queueReadCounts goes ahead of a statement, so that a flip does not fail it for what its connection has read earlier.
+func (x *Executor) queueReadCounts(p *txn.Participant, r *state.Request) {
+	hidden := txn.HidesReads(r.Plan) || r.Temp || r.Kind == analyze.Fetch && x.conns.Of(p).hidReads
+	if !hidden || !p.Begun() || !txn.TakesSnapshot(r.Kind) {
+		return
+	}
+	if x.conns.Of(p).hidReads = true; x.Tx.View.AnyMoving() {
+		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.count_reads($1)`, x.Token)))
+	}
+}
+
 // queueStay goes ahead of a statement. A cursor WITH HOLD reads past its snapshot inside the commit, too late to be confirmed.
 func (x *Executor) queueStay(p *txn.Participant, r *state.Request) {
 	if !r.Hold {

@@ -10,12 +10,8 @@ import (
 // No seal or guard sees a sequence, a large object, LOCK or COPY TO. So where a statement may use what it does not name, its
 // store counts those uses before and after it, in the same pipeline, and refuses any of what is another store's.
 
-// hidesUses is also true of a later fetch from such a statement's cursor. During a move, the counts also clear a statement
-// on temporary relations of what its connection has read before: see txn.Confirm.
+// hidesUses is also true of a later fetch from such a statement's cursor.
 func (x *Executor) hidesUses(p *txn.Participant, r *state.Request) bool {
-	if x.UsesTemporary(r.Plan) && r.Kind != analyze.DDL && txn.TakesSnapshot(r.Kind) && !r.NoTransaction && x.Tx.View.AnyMoving() {
-		return true
-	}
 	return len(x.Tx.View.Seeded) > 1 && !r.NoTransaction && (r.Opaque || r.HiddenDDL || r.Kind == analyze.Fetch && x.conns.Of(p).ranOpaque)
 }
 
@@ -41,6 +37,8 @@ func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
 		count := x.CountUses(r.HiddenLock || state.Passes(r, analyze.QuotesLock))
 		p.Conn().QueueSilent(&count)
 		x.conns.Of(p).ranOpaque = true
+	default:
+		x.queueReadCounts(p, r)
 	}
 	if r.Kind == analyze.CopyOut && r.Inner == 0 && len(r.Reads) > 0 && (r.Reads[0].Group != 0 || len(x.Tx.View.Seeded) > 1 || x.Tx.KeepsSnapshot()) {
 		tree, _ := r.Tree() // it has been parsed before

@@ -79,6 +79,11 @@ type Run struct {
 // AnyCode is the plan of work that the router cannot see into.
 var AnyCode = &analyze.Plan{Opaque: true}
 
+// HidesReads says whether only the store's counts can tell what a statement has read.
+func HidesReads(plan *analyze.Plan) bool {
+	return plan.Opaque || plan.Unknown || plan.State.TakesCursor || plan.SeenToWrite.Load()
+}
+
 // Confirm returns a run's outcome, unless it has used a table or a sequence that its store had given up.
 func (tx *Tx) Confirm(run Run, outcome error) error {
 	if outcome != nil && !mayComeOfRows(sqlstate.Of(outcome)) {
@@ -94,8 +99,8 @@ func mayComeOfRows(code string) bool {
 
 func (tx *Tx) askOldOwner(run Run, failed bool) error {
 	plan, tracker := run.Plan, tx.cluster.tracker
-	hidden := plan.Opaque || plan.Unknown || plan.State.TakesCursor
-	rereads := hidden || plan.SequenceList || len(plan.Rereads)+len(run.Later) > 0
+	hidden := HidesReads(plan)
+	rereads := hidden || plan.SequenceList || len(plan.Rereads)+len(plan.Consults)+len(run.Later) > 0
 	// A move that was known has its own guards: see QueueGuards.
 	unguarded := (run.Direct && len(plan.Reads) > 0 || len(plan.Sequences) > 0) && !tracker.KnewMoves(run.Routed, run.At)
 	if !rereads && !unguarded {
@@ -156,7 +161,7 @@ func (tx *Tx) mayHaveUsed(run Run, d departure, unguarded bool) bool {
 	if d.Sequence {
 		return d.Handed && run.Plan.SequenceList || slices.ContainsFunc(run.Plan.Sequences, isIt)
 	}
-	return !tx.KeepsSnapshot() && (slices.ContainsFunc(run.Plan.Rereads, isIt) || slices.ContainsFunc(run.Later, isIt) ||
+	return d.Handed && !tx.KeepsSnapshot() && (slices.ContainsFunc(slices.Concat(run.Plan.Rereads, run.Plan.Consults, run.Later), isIt) ||
 		unguarded && run.Direct && !d.WasReading && slices.ContainsFunc(run.Plan.Reads, isIt))
 }
 

@@ -172,6 +172,24 @@ func TestNoDirectClientDrawsAfterTheHandOver(t *testing.T) {
 	})
 }
 
+func TestAProcedureFromBeforeTheFenceDrawsNothingAfterTheHandOver(t *testing.T) {
+	source, _ := pair(t)
+	const asRouter = `SELECT pg_advisory_lock_shared(1668052594, 1)`
+	procedure := source.app(asRouter, `SELECT pg_advisory_lock_shared(1668050486, 0)`, `PREPARE cached AS SELECT nextval('orders_id_seq')`, `EXECUTE cached`)
+	reader := source.app(asRouter)
+	exec(t, procedure, `BEGIN`)
+	exec(t, reader, `BEGIN; TABLE pg_sequences`)
+	attempt, _ := source.raise()
+	_, err := fence.HandOver(t.Context(), source.db, 1, attempt)
+	require.Equal(t, sqlstate.LockNotAvailable, sqlstate.Of(err))
+
+	exec(t, reader, `COMMIT`)
+	_, err = fence.HandOver(t.Context(), source.db, 1, attempt)
+	require.NoError(t, err)
+	_, err = procedure.Exec(t.Context(), `EXECUTE cached`)
+	require.Error(t, err)
+}
+
 func TestATemporaryTableDoesNotKeepTheSealThatItCopies(t *testing.T) {
 	_, target := pair(t)
 	app := target.app(`CREATE TEMP TABLE staging (LIKE orders INCLUDING ALL)`, `INSERT INTO staging VALUES (1)`)

@@ -116,28 +116,33 @@ BEGIN
     PERFORM cleave.run_own_ddl(format('ALTER SEQUENCE %s CACHE %s', seq, (SELECT seqcache FROM pg_sequence WHERE seqrelid = seq)));
 END $$;
 
--- Returns the values of the group's sequences, beyond which this store gives none. A direct client's transaction from before the fence
--- may not have heard of cleave.guard_nextval, nor may one that commits unasked (cleave.stay). If there is one, they are used up at once, which costs a file for each. If that would take too
--- long, because they are many or someone has read their values and is still open, the direct transactions are ended.
+-- Returns the values of the group's sequences, beyond which this store gives none. A transaction from before the fence may not have heard of
+-- cleave.guard_nextval. If there is one that no router will confirm (a direct client's, or see cleave.stay), they are used up at once, which
+-- costs a file for each. If that would take too long, because they are many or someone has read their values and is still open, the direct
+-- transactions are ended. For a router's, the flip backs off.
 CREATE FUNCTION cleave.close_sequences(grp int, OUT sequences jsonb) LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '50ms' AS $$
 DECLARE
     unaware int[] := ARRAY(SELECT pid FROM cleave.direct_clients() client JOIN pg_locks ON pid = client AND locktype = 'virtualxid');
+    staying boolean := EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668050486 AND objid = 0);
     at_once pg_sequence[];
     seq     oid;
     until   timestamptz := clock_timestamp() + interval '50 ms';
 BEGIN
-    IF unaware <> '{}' OR EXISTS (SELECT FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668050486 AND objid = 0) THEN
+    IF unaware <> '{}' OR staying THEN
         BEGIN
             at_once := ARRAY(SELECT q FROM cleave.members JOIN pg_sequence q ON seqrelid = relation WHERE group_id = grp);
             PERFORM cleave.hush_capture(true);
             FOR seq IN SELECT seqrelid FROM unnest(at_once) LOOP
-                IF cardinality(at_once) > 10 AND clock_timestamp() > until THEN
+                IF cardinality(at_once) > 10 AND clock_timestamp() > until AND NOT staying THEN
                     RAISE lock_not_available;
                 END IF;
                 PERFORM cleave.forget_cached_values(seq);
             END LOOP;
             PERFORM cleave.hush_capture(false);
         EXCEPTION WHEN lock_not_available THEN
+            IF staying THEN
+                RAISE lock_not_available USING MESSAGE = 'an open transaction has read the group''s sequences, which must be closed while a procedure runs';
+            END IF;
             at_once := NULL;
             PERFORM pg_terminate_backend(pid) FROM unnest(unaware) pid;
         END;

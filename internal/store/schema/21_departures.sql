@@ -19,7 +19,7 @@ BEGIN
         INTERSECT SELECT pid FROM pg_locks WHERE relation = ANY (leaving));
 END $$;
 
--- The relations that have left since a version, and the sequences that a hand-over may be reading just now.
+-- The relations that have left since a version, and those behind a fence, whose hand-over may be under way.
 CREATE FUNCTION cleave.departed(since bigint, backend bigint)
 RETURNS TABLE (relation oid, schema text, name text, is_sequence boolean, handed boolean, was_reading boolean)
 LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
@@ -29,34 +29,47 @@ BEGIN
         UNION ALL
         SELECT p.relation, false, false FROM cleave.authority a JOIN cleave.placed p USING (group_id)
         WHERE peer <> '' AND (state = 'fenced' OR state = 'holding' AND cleave.epoch(a.group_id) < 0)
-    ) l (rel, handed, was_reading), LATERAL (SELECT * FROM pg_class WHERE oid = rel OFFSET 0) c JOIN pg_namespace n ON n.oid = relnamespace
-    WHERE l.handed OR relkind = 'S';
+    ) l (rel, handed, was_reading), LATERAL (SELECT * FROM pg_class WHERE oid = rel OFFSET 0) c JOIN pg_namespace n ON n.oid = relnamespace;
 END $$;
 
--- Refuses a transaction that has used one of those since cleave.count_uses, or without that, lately. A snapshot that does
--- not show a table's departure is older, and rightly reads the old copy.
+-- Counts this connection's recent uses of each relation, also those that have been rolled back, and some of its earlier transactions'.
+CREATE FUNCTION cleave.recent_reads(relations oid[]) RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    RETURN (SELECT coalesce(jsonb_object_agg(rel, reads), '{}') FROM (
+        SELECT rel, sum(reads) FROM (
+            SELECT rel, pg_stat_get_xact_numscans(rel) + pg_stat_get_xact_blocks_fetched(rel) FROM unnest(relations) rel
+            UNION ALL
+            SELECT indrelid, pg_stat_get_xact_numscans(indexrelid) FROM pg_index WHERE indrelid = ANY (relations)) each_part (rel, reads)
+        WHERE reads > 0 GROUP BY rel) whole (rel, reads));
+END $$;
+
+-- Comes before a statement, and clears it of what its connection has read of the moving groups so far.
+CREATE FUNCTION cleave.count_reads(token text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    PERFORM cleave.require_token(token);
+    PERFORM set_config('cleave.reads', cleave.recent_reads(array_agg(relation::oid))::text, true)
+    FROM cleave.authority JOIN cleave.placed USING (group_id) WHERE peer <> '' HAVING count(*) > 0;
+END $$;
+
+-- Refuses a transaction that has used one of the departed since then. A snapshot that does not show a table's departure is older,
+-- and rightly reads the old copy.
 CREATE FUNCTION cleave.refuse_stale_uses(token text, since bigint, suspects jsonb) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
-    before jsonb := CASE current_setting('cleave.counts_locks', true) WHEN 'false' THEN nullif(current_setting('cleave.uses', true), '') END;
+    relations_asked oid[] := ARRAY(SELECT jsonb_array_elements_text(suspects)::oid);
+    before jsonb := nullif(current_setting('cleave.reads', true), '');
+    after  jsonb := cleave.recent_reads(relations_asked);
     used   regclass;
 BEGIN
-    PERFORM cleave.require_token(token);
-    SELECT rel INTO used FROM (SELECT jsonb_array_elements_text(suspects)::oid) s (rel),
-        LATERAL (SELECT EXISTS (SELECT FROM pg_sequence WHERE seqrelid = rel)) k (is_sequence)
-    WHERE (is_sequence OR EXISTS (SELECT FROM cleave.departures WHERE version > since AND rel = ANY (relations))) AND (
-        NOT current_setting('track_counts')::boolean
-        OR CASE WHEN is_sequence THEN pg_stat_get_xact_blocks_fetched(rel) ELSE cleave.reads_of(rel) END > coalesce((before ->> rel::text)::bigint, 0));
+    PERFORM cleave.require_token(token), cleave.refuse_frozen_locks();
+    SELECT rel INTO used FROM unnest(relations_asked) rel
+    WHERE ((after ->> rel::text)::bigint > coalesce((before ->> rel::text)::bigint, 0) OR NOT current_setting('track_counts')::boolean)
+        AND (EXISTS (SELECT FROM pg_sequence WHERE seqrelid = rel) OR EXISTS (SELECT FROM cleave.departures WHERE version > since AND rel = ANY (relations)));
     IF FOUND THEN
         DISCARD SEQUENCES; -- or the connection would go on giving the values that it has cached
         PERFORM cleave.doom('CL001', format('%s has moved while the statement was using it', used), 'Nothing was applied. Run the transaction again.');
     END IF;
 END $$;
-
--- Counts a table's reads by this connection of late, also those that have been rolled back.
-CREATE FUNCTION cleave.reads_of(tbl oid) RETURNS bigint LANGUAGE sql
-RETURN pg_stat_get_xact_numscans(tbl) + pg_stat_get_xact_blocks_fetched(tbl)
-    + (SELECT coalesce(sum(pg_stat_get_xact_numscans(indexrelid)), 0)::bigint FROM pg_index WHERE indrelid = tbl);
 
 -- Comes before work that commits before it could ask. From here on a hand-over waits for the transaction's locks and for the named
 -- relations (cleave.lockers), and it cannot plan on a frozen copy (cleave.seal). The fence freezes first, and the hand-over looks for

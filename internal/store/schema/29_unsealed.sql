@@ -5,10 +5,9 @@ CREATE VIEW cleave.unsealed_uses AS
 SELECT relation, sum(uses)::bigint AS uses FROM (
     SELECT seqrelid, pg_stat_get_xact_blocks_fetched(seqrelid) FROM pg_sequence
     UNION ALL
-    SELECT stxrelid, CASE WHEN stxrelid IN (SELECT relation FROM cleave.authority JOIN cleave.placed USING (group_id) WHERE peer <> '')
-        THEN cleave.reads_of(stxrelid) ELSE pg_stat_get_xact_numscans(stxrelid) END + CASE WHEN current_setting('cleave.counts_locks', true) = 'true'
+    SELECT stxrelid, pg_stat_get_xact_numscans(stxrelid) + CASE WHEN current_setting('cleave.counts_locks', true) = 'true'
         THEN cardinality(array_positions(ARRAY(SELECT relation FROM pg_locks WHERE pid = pg_backend_pid()), stxrelid)) ELSE 0 END
-    FROM pg_statistic_ext WHERE stxnamespace = 'cleave'::regnamespace
+    FROM pg_statistic_ext WHERE stxnamespace = 'cleave'::regnamespace AND NOT starts_with(stxname, 'sequence_')
     UNION ALL
     SELECT 'pg_largeobject'::regclass, pg_stat_get_xact_numscans('pg_largeobject_metadata_oid_index'::regclass)
     UNION ALL -- the tables in which extensions keep the application's data
@@ -21,7 +20,7 @@ SELECT relation, sum(uses)::bigint AS uses FROM (
 CREATE FUNCTION cleave.count_uses(token text, locks boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-    PERFORM cleave.require_token(token), set_config('cleave.counts_locks', locks::text, true);
+    PERFORM cleave.count_reads(token), set_config('cleave.counts_locks', locks::text, true);
     IF NOT current_setting('track_counts')::boolean THEN
         RAISE feature_not_supported USING MESSAGE = 'cleave cannot see which sequences dynamic SQL uses while track_counts is off';
     END IF;
@@ -41,7 +40,7 @@ DECLARE
     before jsonb := nullif(current_setting('cleave.uses', true), '');
     used   record;
 BEGIN
-    PERFORM cleave.require_token(token), cleave.refuse_frozen_locks();
+    PERFORM cleave.require_token(token);
     FOR used IN
         SELECT c.* FROM cleave.unsealed_uses u, LATERAL (
             SELECT oid, relkind, coalesce((SELECT group_id FROM cleave.members WHERE relation = coalesce(pg_partition_root(oid), oid)), 0) AS grp

@@ -1,0 +1,41 @@
+# A flip beside an overloaded row
+
+## Problem
+
+`locking-long` was offered 1,500 orders/s from 384 clients, where its rows serve about 245. Every client then waits in the hot rows' queue for up to 1.3 s,
+after it has inserted its order. A flip saw writers that were older than 400 ms and waited for no lock of PostgreSQL's, and gave up after 30 s. Where the
+orders were only deferred it saw nobody, held the group, and backed off 25 times in 115 s.
+
+## Options
+
+| Option | Verdict |
+| --- | --- |
+| Hold until the queue has drained | 1.3 s of hold and a failover pass the 2 s of P5. Not built. |
+| Narrow the group's door beforehand, so that orders wait outside it | It fails nobody, but the router cannot tell at an order's first statement that it will queue. Every other writer of the group would wait too. Not built. |
+| Shorten the queue's patience while a flip waits | Refused clients come straight back, so the stores would do several times the work for as long as that lasts. Not built. |
+| Let open orders cross the flip | [Weighed before](rush.md#flips), and too large for this. |
+| **Refuse the waiters, once, in the hold** | Chosen. The queue was refusing two orders in seven anyway. |
+
+A flip must fail nobody in a cluster that keeps up. So a router calls it a crowd only if long waits keep ending, which rules out a backlog behind one slow
+client, and the queue has refused someone in the last 5 s or the waits have stood for 10 s. It notes that in the owner's store, because the mover cannot
+tell a queueing transaction from a slow one.
+
+## Measurements
+
+Three runs on an idle machine with 32 cores, with three nodes for each store. Each has three moves, five flips and three finishes under that load.
+
+| | Result |
+| --- | --- |
+| Commands that failed | None |
+| Attempts for each of the 15 flips | 1 |
+| Stall of `orders`, `inventory`, `billing`, ms | 170-186, 196-330, 96-109 |
+| Orders placed a second | 241-246 |
+
+With 100 clients on one row and four busy cores, the longest statement took 1.65 s.
+
+On four starved cores a flip still took up to seven attempts, because the transactions that already had their rows needed most of the 400 ms.
+I first blamed a grace of 20 ms, in which a free row was granted again. Taking it out did not change that, and was not timed by itself.
+
+## What is left
+
+A queue inside PostgreSQL, as for a row that no key names or a table in `hot_rows.off`, is not refused. If it takes over 400 ms to drain, the flip still gives up.
