@@ -20,7 +20,7 @@ const (
 	HandOver Step = "hand-over" // fenced -> handed
 	TakeOver Step = "take-over" // the target opens
 	Settle   Step = "settle"    // after any doubt: reopen the source, or if it is too late open the target
-	Retire   Step = "retire"    // seal the old copy, and wait until every router knows
+	Retire   Step = "retire"    // guard the old copy against reads, and wait until every router knows
 	Done     Step = "done"
 	Refused  Step = "refused"
 )

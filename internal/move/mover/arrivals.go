@@ -26,13 +26,13 @@ func sweepArrivals(ctx context.Context, stores *store.Set) {
 	}
 }
 
-// sealPatience is how long a spent seal's readers are waited for, before it is left to the next sweep.
-const sealPatience = time.Second
+// spentPatience is how long a spent read guard's readers are waited for, before it is left to the next sweep.
+const spentPatience = time.Second
 
 func dropSpentSeals(ctx context.Context, s *store.Store) error {
 	db, err := s.Pool(ctx)
 	if err != nil {
 		return err
 	}
-	return fence.DropSpentSeals(ctx, db, sealPatience)
+	return fence.DropSpentGuards(ctx, db, spentPatience)
 }

@@ -13,7 +13,7 @@ import (
 	"cleave/internal/store/fence"
 )
 
-const pastSeals = `SELECT cleave.broadcast(token, true) FROM cleave.meta; `
+const pastGuards = `SELECT cleave.broadcast(token, true) FROM cleave.meta; `
 
 // migrate runs DDL as a router does: it holds its locks in one store while it takes them in the other.
 func (m *move) migrate(ddl string) {
@@ -25,7 +25,7 @@ func (m *move) migrate(ddl string) {
 		tx, err := p.app.Begin(ctx)
 		require.NoError(m.t, err)
 		defer func() { _ = tx.Rollback(ctx) }()
-		m.exec(tx, pastSeals+ddl+`; SELECT cleave.reconcile()`)
+		m.exec(tx, pastGuards+ddl+`; SELECT cleave.reconcile()`)
 		open = append(open, tx)
 	}
 	for _, tx := range open {
@@ -140,13 +140,13 @@ func TestDDLInOneStoreBlocksTheDrainUntilBothHaveIt(t *testing.T) {
 		`ALTER TABLE stock ADD at timestamptz DEFAULT now()`, `ALTER TABLE stock ADD luck float8 DEFAULT random()`, `ALTER TABLE stock DROP id`,
 	} {
 		places := []*place{m.owner, m.follower}
-		m.exec(places[i%2].app, pastSeals+ddl)
+		m.exec(places[i%2].app, pastGuards+ddl)
 		m.write(`UPDATE stock SET qty = 1 WHERE sku = 'sku1'`)
 		var differs *SchemaError
 		require.ErrorAs(t, m.stream.Drain(t.Context()), &differs)
 		require.Equal(t, "public.stock", differs.Table)
 		m.await("the problem to show", func() bool { return m.stream.Progress().Problem == differs.Error() })
-		m.exec(places[1-i%2].app, pastSeals+ddl)
+		m.exec(places[1-i%2].app, pastGuards+ddl)
 		m.requireSame()
 	}
 }
@@ -285,5 +285,5 @@ func TestAnExtensionsScriptDoesNotReviewEveryTableForEachCommand(t *testing.T) {
 func TestAFlipWaitsForANewSequenceOfItsGroup(t *testing.T) {
 	m := newMove(t, `CREATE TABLE t (id int PRIMARY KEY)`, `INSERT INTO t VALUES (1)`)
 	m.follow()
-	m.requireFenceKeepsOut(pastSeals + `CREATE SEQUENCE ids OWNED BY t.id; SELECT cleave.reconcile()`)
+	m.requireFenceKeepsOut(pastGuards + `CREATE SEQUENCE ids OWNED BY t.id; SELECT cleave.reconcile()`)
 }

@@ -23,7 +23,7 @@ func (m *move) backlog(changes, ddl string) {
 	_ = m.stop()
 	m.write(changes)
 	for _, p := range []*place{m.owner, m.follower} {
-		m.exec(p.app, pastSeals+ddl)
+		m.exec(p.app, pastGuards+ddl)
 	}
 	m.run()
 }

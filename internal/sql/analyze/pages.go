@@ -9,7 +9,7 @@ import (
 	"cleave/internal/sql/catalog"
 )
 
-// This file follows the functions in C that work on a relation's pages or statistics. No seal sees them, so they must run in its owner.
+// This file follows the functions in C that work on a relation's pages or statistics. No read guard sees them, so they must run in its owner.
 
 // namesOtherwise lists those that do not take it as a regclass, or have a form that does not, or that dynamic SQL is searched for.
 const namesOtherwise = `brin_(de)?summarize_\w+|gin_clean_pending_list|pg_prewarm|pgstat(tuple(_approx)?|(gin|hash)?index)|pg_relpages|pgrowlocks|pg_freespace|` +

@@ -57,7 +57,7 @@ func cursorNames(source string, uses bool) (names []string) {
 	return names
 }
 
-// quoted adds what a function's dynamic SQL may do that leaves no row and passes no seal.
+// quoted adds what a function's dynamic SQL may do that leaves no row and passes no read guard.
 func (a *analysis) quoted(b body) {
 	for _, text := range b.strings {
 		a.plan.HiddenLock = a.plan.HiddenLock || b.opaque && QuotesLock(text)

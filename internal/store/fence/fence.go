@@ -131,10 +131,10 @@ func TakeOver(ctx context.Context, target DB, group int, handedAt int64, sequenc
 	return nil
 }
 
-// RetireCopy seals the source's copy, once the target has opened. It is safe to repeat at any later time.
+// RetireCopy guards the source's copy against reads, once the target has opened. It is safe to repeat at any later time.
 func RetireCopy(ctx context.Context, source DB, group int, handedAt int64) error {
 	if _, err := source.Exec(ctx, `SELECT cleave.retire_copy($1, $2)`, group, handedAt); err != nil {
-		return fmt.Errorf("seal the old copy: %w", err)
+		return fmt.Errorf("guard the old copy: %w", err)
 	}
 	return nil
 }

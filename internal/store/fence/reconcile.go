@@ -18,7 +18,7 @@ func Reconcile(ctx context.Context, db *pgxpool.Pool) error {
 	return AwaitWriters(ctx, db, "guard the tables", changed)
 }
 
-// Guard is Reconcile without that wait. It returns the tables whose triggers or seals it has changed.
+// Guard is Reconcile without that wait. It returns the tables whose triggers or read guards it has changed.
 func Guard(ctx context.Context, db *pgxpool.Pool) (tables []uint32, err error) {
 	var relations []uint32
 	err = Gently(ctx, db, "look at the guards", func(tx pgx.Tx) error {
@@ -61,9 +61,9 @@ func DropSpentArrivals(ctx context.Context, db *pgxpool.Pool) error {
 	return Reconcile(ctx, db)
 }
 
-// DropSpentSeals drops the seals that have been taken off their tables, once no transaction is left that could look for them.
+// DropSpentGuards drops the read guards that have been taken off their tables, once no transaction is left that could look for them.
 // If that takes longer than patience, it leaves them.
-func DropSpentSeals(ctx context.Context, db *pgxpool.Pool, patience time.Duration) error {
+func DropSpentGuards(ctx context.Context, db *pgxpool.Pool, patience time.Duration) error {
 	var names *string
 	var tables []uint32
 	err := db.QueryRow(ctx, `SELECT string_agg(name, ', '), array_agg(relation::oid) FROM cleave.spent_seals`).Scan(&names, &tables)

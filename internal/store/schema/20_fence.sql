@@ -204,7 +204,7 @@ BEGIN
     RETURN false;
 END $$;
 
--- The seal. Each guarded table has a statistics object on this call, and the planner folds it whenever it plans a
+-- The read guard. Each guarded table has a statistics object on this call, and the planner folds it whenever it plans a
 -- scan of the table, because it is declared immutable. It is not: cleave.drop_plans sees to that. A frozen copy is
 -- for routers only, since no other client can tell whether the target has opened. Nor can a procedure that commits.
 CREATE FUNCTION cleave.seal(grp int) RETURNS int LANGUAGE plpgsql IMMUTABLE AS $$

@@ -214,7 +214,7 @@ BEGIN
     PERFORM cleave.touch();
 END $$;
 
--- handed -> follower, once the target has opened: seals the old copy and uses up its sequences.
+-- handed -> follower, once the target has opened: guards the old copy against reads and uses up its sequences.
 CREATE FUNCTION cleave.retire_copy(grp int, at_epoch bigint) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     UPDATE cleave.authority SET state = 'follower', epoch = epoch + 1 WHERE group_id = grp AND state = 'handed' AND epoch = at_epoch;

@@ -1,4 +1,4 @@
--- CREATE TABLE (LIKE ... INCLUDING STATISTICS) copies a seal into the new table's schema. This takes it off.
+-- CREATE TABLE (LIKE ... INCLUDING STATISTICS) copies a read guard into the new table's schema. This takes it off.
 CREATE FUNCTION cleave.unseal_copy() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     copies text := (

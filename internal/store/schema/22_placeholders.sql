@@ -1,4 +1,4 @@
--- Keeps each table's guard and seal in step with the store's standing.
+-- Keeps each table's two guards in step with the store's standing.
 
 -- The application's tables, partitions and sequences. Group 0 stands for every group that the store has no record of.
 -- A relation is guarded while it is a placeholder or may become one, so a group at rest in its owner pays nothing.
@@ -117,7 +117,7 @@ BEGIN
 END $$;
 
 -- A snapshot from before a table arrived would find it empty or stale. So when a move ends, and there may still be such a snapshot,
--- a statistics object on this call takes the seal's place. It names no group, since the table may change groups meanwhile.
+-- a statistics object on this call takes the read guard's place. It names no group, since the table may change groups meanwhile.
 CREATE FUNCTION cleave.arrival(opened bigint) RETURNS int LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF NOT pg_visible_in_snapshot(opened::text::xid8, pg_current_snapshot()) THEN
@@ -138,7 +138,7 @@ CREATE FUNCTION cleave.has_spent_arrivals() RETURNS boolean LANGUAGE sql STABLE 
         AND NOT cleave.may_be_unseen(substring(stxname FROM '^arrival_[0-9]+_([0-9]+)$')::bigint))
 $$;
 
--- Returns, for each table whose guard or seal is not as it should be, the statements that put it right.
+-- Returns, for each table whose guards are not as they should be, the statements that put them right.
 CREATE FUNCTION cleave.repairs(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS TABLE (relation regclass, statements text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off AS $$
 BEGIN
@@ -193,7 +193,7 @@ BEGIN
     END IF;
 END $$;
 
--- Gives every table the guard and seal that the store's standing calls for. A router calls it last in each DDL
+-- Gives every table the two guards that the store's standing calls for. A router calls it last in each DDL
 -- transaction, after cleave.broadcast. There it leaves the tables that the transaction has not used to the mover.
 CREATE FUNCTION cleave.reconcile() RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off SET enable_seqscan = off

@@ -1,4 +1,4 @@
--- Keeps a sequence from being used in a store that does not own it. No trigger or seal sees one.
+-- Keeps a sequence from being used in a store that does not own it. No trigger or read guard sees one.
 
 -- Sets the sequences of placeholders to their last value, so that nextval fails rather than repeat a value of the owner's.
 CREATE FUNCTION cleave.exhaust_sequences(scope oid[] DEFAULT cleave.ddl_scope()) RETURNS void LANGUAGE plpgsql

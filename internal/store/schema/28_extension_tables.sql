@@ -1,5 +1,5 @@
 -- An extension may keep the application's data in tables of its own. Those rows are the first store's, and any other has only
--- what the extension's script put there. A function in C could read that unseen, so such a table has a seal too.
+-- what the extension's script put there. A function in C could read that unseen, so such a table has a read guard too.
 
 -- PostGIS's is left out, since every store has its rows.
 CREATE VIEW cleave.extension_tables AS

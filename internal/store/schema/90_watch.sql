@@ -7,7 +7,7 @@ RETURN (SELECT rolsuper FROM pg_catalog.pg_roles WHERE rolname = current_user);
 CREATE FUNCTION cleave.is_watched() RETURNS boolean LANGUAGE sql STABLE
 RETURN EXISTS (SELECT FROM pg_catalog.pg_event_trigger WHERE evtname = 'cleave_ddl');
 
--- Creates the event triggers and pg_dump's seal, unless they exist.
+-- Creates the event triggers and pg_dump's read guard, unless they exist.
 CREATE FUNCTION cleave.watch_ddl() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM pg_advisory_xact_lock(hashtextextended('cleave watch', 0));

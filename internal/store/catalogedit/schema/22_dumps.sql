@@ -7,8 +7,8 @@ EXCEPTION WHEN cant_change_runtime_param THEN
     RETURN false;
 END $$;
 
--- COPY of a table plans nothing, so no seal stops pg_dump. But pg_dump locks the tables that it will dump, and then reads
--- pg_transform, which hardly anything else does. So that catalog has a seal, which looks at the transaction's locks.
+-- COPY of a table plans nothing, so no read guard stops pg_dump. But pg_dump locks the tables that it will dump, and then reads
+-- pg_transform, which hardly anything else does. So that catalog has a read guard, which looks at the transaction's locks.
 CREATE FUNCTION cleave.refuse_partial_dump() RETURNS int LANGUAGE plpgsql IMMUTABLE SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     shell regclass := ( -- pg_dump forbids views such as cleave.placements
@@ -32,7 +32,7 @@ BEGIN
     RETURN 0;
 END $$;
 
--- pg_upgrade does not carry the seal, so each move puts it back.
+-- pg_upgrade does not carry the read guard, so each move puts it back.
 CREATE FUNCTION cleave.seal_dumps() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF cleave.is_superuser() AND NOT EXISTS (SELECT FROM pg_statistic_ext WHERE (stxname, stxnamespace) = ('dump_seal', 'cleave'::regnamespace)) THEN

@@ -1,4 +1,4 @@
--- Keeps a direct client from the two reads of a placeholder that no seal stops: COPY TO, which plans nothing, and the row of a
+-- Keeps a direct client from the two reads of a placeholder that no read guard stops: COPY TO, which plans nothing, and the row of a
 -- sequence, for which PostgreSQL makes no statistics object. A relation has these guards only while the store does not own it.
 
 -- Opening a table calls one function that a catalog names, the handler of its access method. So a placeholder has a method of
@@ -70,7 +70,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET enab
             IS DISTINCT FROM CASE WHEN NOT owned THEN format('sequence_%s_%s', relation::oid, group_id) END END
 $$;
 
--- A sequence's seal is made on cleave.mould and handed over, as a trigger is. It is the write to pg_attribute that makes every backend see it.
+-- A sequence's read guard is made on cleave.mould and handed over, as a trigger is. It is the write to pg_attribute that makes every backend see it.
 CREATE FUNCTION cleave.guard_direct_reads(rel regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     wanted record;

@@ -1,4 +1,4 @@
--- Sequences, large objects, LOCK and COPY TO need neither a plan nor a trigger, so no seal or guard sees them. But PostgreSQL counts
+-- Sequences, large objects, LOCK and COPY TO need neither a plan nor a trigger, so no guard sees them. But PostgreSQL counts
 -- each use, even one that fails or is rolled back. A router compares the counts around a statement that it cannot see into.
 
 CREATE VIEW cleave.unsealed_uses AS

@@ -7,7 +7,7 @@ import (
 	"cleave/internal/sql/analyze"
 )
 
-// No seal or guard sees a sequence, a large object, LOCK or COPY TO. So where a statement may use what it does not name, its
+// No guard sees a sequence, a large object, LOCK or COPY TO. So where a statement may use what it does not name, its
 // store counts those uses before and after it, in the same pipeline, and refuses any of what is another store's.
 
 // hidesUses is also true of a later fetch from such a statement's cursor.
@@ -43,7 +43,7 @@ func (x *Executor) queueBeforeUses(p *txn.Participant, r *state.Request) {
 	if r.Kind == analyze.CopyOut && r.Inner == 0 && len(r.Reads) > 0 && (r.Reads[0].Group != 0 || len(x.Tx.View.Seeded) > 1 || x.Tx.KeepsSnapshot()) {
 		tree, _ := r.Tree() // it has been parsed before
 		name := tree.GetCopyStmt().GetRelation()
-		// This passes the seal, and takes the lock that keeps a copy from being emptied.
+		// This passes the read guard, and takes the lock that keeps a copy from being emptied.
 		p.Conn().QueueSilent(&wire.Query{SQL: `SELECT FROM ONLY ` + state.QuotedName(name) + ` LIMIT 0`, Once: true})
 	}
 }
