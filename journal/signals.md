@@ -29,7 +29,7 @@ A commit showed 3-42 ms after the standbys were back (twelve tries, on an overlo
 - **Syslog has no setting for its socket.** A mount namespace would need root. A seccomp filter makes `socket` return 0, which is standard input, and no process stands behind it.
 - **A wrong guess:** that "terminating connection due to administrator command" was a safe end to match. Every backend logs that as it is ended, the supervisor's own too, and each shutdown hung.
 
-A superuser can still turn a session's log down. Routers undo that in the statement that already precedes each commit. Translations are switched off, since the filter knows only English.
+A superuser can still turn a session's log down. Routers undo that in the statement that already precedes each commit, and around a procedure. Translations are switched off, since the filter knows only English.
 
 ## The postmaster's death
 

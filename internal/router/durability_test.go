@@ -180,3 +180,43 @@ func TestRollbackNeverReachesAnOlderSavepointOfTheSameName(t *testing.T) {
 	require.Equal(t, sqlstate.Retry, errorCode(t, conn, `COMMIT`))
 	require.Equal(t, number(t, conn, `SELECT count(*) FROM here`), number(t, conn, `SELECT count(*) FROM there`))
 }
+
+func TestSignalledCommitIsHeldAlthoughItsRoleLogsNothing(t *testing.T) {
+	t.Parallel()
+	c := clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Nodes: 3, Routers: 1})
+	direct, primary := pgtest.Connect(t, c.StoreDSN("shared")), c.Primary("shared")
+	runAll(t, c.Connect(0), slowTable, `CREATE PROCEDURE add() LANGUAGE plpgsql AS $$ BEGIN INSERT INTO slow VALUES (1); COMMIT; END $$`,
+		`CREATE ROLE quiet LOGIN PASSWORD 'secret'`, `GRANT ALL ON slow TO quiet`,
+		`ALTER ROLE quiet SET log_min_messages = panic`, `ALTER ROLE quiet SET log_error_verbosity = terse`)
+	runAll(t, direct, `SELECT pg_advisory_lock(1)`)
+	config := c.Connect(0).Config()
+	config.User, config.Password = "quiet", "secret"
+	var conns []*pgx.Conn
+	var done []<-chan error
+	for _, sql := range []string{`CALL add()`, `INSERT INTO slow VALUES (10)`} {
+		conn, err := pgx.ConnectConfig(t.Context(), config)
+		require.NoError(t, err)
+		defer conn.Close(t.Context())
+		conns, done = append(conns, conn), append(done, start(conn, sql))
+	}
+	awaitBoth := func(wait string) {
+		awaitBackend(t, direct, `2 = (SELECT count(*) FROM pg_stat_activity WHERE usename = 'quiet' AND wait_event = '`+wait+`')`)
+	}
+	awaitBoth("advisory")
+	for _, n := range c.Config.Stores[0].Nodes {
+		if n.Name != primary.Name {
+			c.Pause(n.Name)
+		}
+	}
+	runAll(t, direct, `SELECT pg_advisory_unlock(1)`)
+	awaitBoth("SyncRep")
+	killCommitters(t, direct, syscall.SIGINT, `usename = 'quiet'`)
+	time.Sleep(200 * time.Millisecond)
+	require.Zero(t, number(t, direct, `SELECT coalesce(sum(n), 0) FROM slow`))
+	c.Heal()
+	for i, conn := range conns {
+		require.NoError(t, <-done[i])
+		require.Equal(t, 2, number(t, conn, `SELECT count(*) FROM pg_settings WHERE (name, setting, source) IN
+			(('log_min_messages', 'panic', 'user'), ('log_error_verbosity', 'terse', 'user'))`))
+	}
+}

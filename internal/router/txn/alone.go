@@ -3,6 +3,7 @@ package txn
 import (
 	"cmp"
 	"context"
+	"slices"
 	"strconv"
 
 	"cleave/internal/commit/xact"
@@ -45,13 +46,17 @@ func (tx *Tx) SelfCommitting(p *Participant, procedure bool, run func() error) e
 		return err
 	}
 	conn := p.conn
-	shown, err := conn.Exec(context.Background(), wire.Query{SQL: `SHOW synchronous_commit`}, wire.Query{SQL: `SET cleave.catalog = ` + noCatalog})
+	shown, err := conn.Exec(context.Background(), wire.Query{SQL: commitSettingsSQL}, wire.Query{SQL: `SET cleave.catalog = ` + noCatalog})
 	var before, after []wire.Query
 	if procedure {
 		before, after = tx.stayQueries(p)
 	}
 	if len(p.Wrote) > 0 {
 		before, after = append(before, xact.BeginUngated(p.Wrote)), append(after, xact.EndUngated(p.Wrote))
+	}
+	if err == nil && !p.Store.External {
+		up, down := tx.turnLogUp(shown[0].Rows[0][1:])
+		before, after = append(up, before...), append(after, down...) // first, since the gate turns it up for a moment too
 	}
 	if p.stamp, conn.Stamp = 0, 0; err == nil && before != nil {
 		_, err = conn.Exec(context.Background(), before...)
@@ -85,6 +90,24 @@ func (tx *Tx) SelfCommitting(p *Participant, procedure bool, run func() error) e
 		tx.Outcome = max(tx.Outcome, Unknown)
 	}
 	return err
+}
+
+const commitSettingsSQL = `SELECT pg_catalog.current_setting('synchronous_commit'),
+	pg_catalog.current_setting('log_min_messages'), pg_catalog.current_setting('log_error_verbosity')`
+
+// turnLogUp does for a statement's own commits what cleave.heed_warnings does for one transaction.
+func (tx *Tx) turnLogUp(own [][]byte) (up, down []wire.Query) {
+	turn := func(name, from, to string) {
+		const sql = `SELECT cleave.turn_log($1, $2, $3, $4)`
+		up, down = append(up, wire.Text(sql, tx.cluster.token, name, from, to)), append(down, wire.Text(sql, tx.cluster.token, name, to, from))
+	}
+	if level := string(own[0]); slices.Contains([]string{"error", "log", "fatal", "panic"}, level) {
+		turn("log_min_messages", level, "warning")
+	}
+	if string(own[1]) == "terse" {
+		turn("log_error_verbosity", "terse", "default")
+	}
+	return up, down
 }
 
 // stayQueries enter the transaction's groups in a store, for longer than one transaction there, and leave them again.

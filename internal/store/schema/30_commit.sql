@@ -41,6 +41,18 @@ BEGIN
     END IF;
 END $$;
 
+-- Changes one of those settings for the session, unless its own code has. A default is restored as a default.
+CREATE FUNCTION cleave.turn_log(token text, setting text, was text, becomes text) RETURNS void LANGUAGE plpgsql
+    SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token);
+    IF current_setting(setting) = was THEN
+        IF set_config(setting, NULL, false) <> becomes THEN
+            PERFORM set_config(setting, becomes, false);
+        END IF;
+    END IF;
+END $$;
+
 -- The last step before a commit that cuts must see in order. The commit will wait for the standbys, and will warn
 -- if that wait is cancelled. It needs no token: a slow deferred trigger holds the gate just as well.
 CREATE FUNCTION cleave.pass_gate() RETURNS void LANGUAGE plpgsql
