@@ -218,8 +218,7 @@ BEGIN
     FROM pg_type WHERE typtype = 'd' AND (NOT only_new OR cleave.is_recent(xmin)) AND typnamespace IN (TABLE schemas) AND cleave.reads_time(typdefaultbin)
     UNION ALL
     SELECT format('ALTER TABLE %s DROP CONSTRAINT %2$I, ADD CONSTRAINT %2$I %3$s NOT VALID; '
-        'UPDATE pg_catalog.pg_constraint SET convalidated = %4$L '
-        'WHERE conrelid OPERATOR(pg_catalog.=) %5$L::pg_catalog.oid AND conname OPERATOR(pg_catalog.=) %2$L::pg_catalog.name',
+        'SELECT cleave.mark_check_valid(%5$L, %2$L, %4$L)',
         name, conname, pg_get_constraintdef(k.oid), convalidated, r.oid), conbin::text
     FROM rels r, LATERAL (SELECT * FROM pg_constraint WHERE conrelid = r.oid OFFSET 0) k
     WHERE cleave.reads_time(conbin) AND coninhcount = 0 AND NOT relhassubclass AND relkind = 'r'
