@@ -1,5 +1,5 @@
 -- DROP STATISTICS does not wait for a table's readers, and one that is planning just then fails with "cache lookup failed". So a read guard is
--- first handed to cleave.mould, where such a reader still finds it. fence.DropSpentSeals drops it once they have ended.
+-- first handed to cleave.mould, where such a reader still finds it. fence.DropSpentGuards drops it once they have ended.
 CREATE FUNCTION cleave.retire_seals(seals oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     UPDATE pg_attribute SET attname = attname -- which makes every backend list the table's statistics again
