@@ -68,7 +68,7 @@ func keysOf(r *catalog.Relation) (keys []string) {
 
 // sourcesOf describes what a read of a relation reaches.
 func sourcesOf(r *catalog.Relation) []string {
-	facts := []string{fmt.Sprint(r.Kind, r.RowSecurity, r.SecurityInvoker, r.SecurityBarrier), namesIn(r.Query), namesIn(r.Policies)}
+	facts := []string{fmt.Sprint(r.Kind, r.RowSecurity, r.SecurityInvoker, r.SecurityBarrier), namesIn(r, r.Query), namesIn(r, r.Policies)}
 	for i := 0; i < len(r.Children) && r.Kind == catalog.Table; i++ {
 		facts = append(facts, r.Children[i].Qualified)
 	}
@@ -78,9 +78,9 @@ func sourcesOf(r *catalog.Relation) []string {
 
 // codeOf describes what a write runs besides.
 func codeOf(r *catalog.Relation) []string {
-	facts := []string{fmt.Sprint(r.RuleEvents, r.RuleSelects, namesIn(r.Rules))}
+	facts := []string{fmt.Sprint(r.RuleEvents, r.RuleSelects, namesIn(r, r.Rules))}
 	note := func(d catalog.Dependencies) {
-		if names := namesIn(d); names != "[]" {
+		if names := namesIn(r, d); names != "[]" {
 			facts = append(facts, names)
 		}
 	}
@@ -93,7 +93,7 @@ func codeOf(r *catalog.Relation) []string {
 		note(check.Uses)
 	}
 	for _, t := range r.Triggers {
-		facts = append(facts, fmt.Sprint(t.Events, len(t.Columns), t.Row, t.Before, t.Deferrable, namesIn(catalog.Dependencies{Functions: []*catalog.Function{t.Function}})))
+		facts = append(facts, fmt.Sprint(t.Events, len(t.Columns), t.Row, t.Before, t.Deferrable, namesIn(r, catalog.Dependencies{Functions: []*catalog.Function{t.Function}})))
 		note(t.When)
 	}
 	for _, key := range slices.Concat(r.ForeignKeys, r.ReferencedBy) {
@@ -103,11 +103,14 @@ func codeOf(r *catalog.Relation) []string {
 	return facts
 }
 
-// namesIn leaves out the functions that differ between stores by design: PostgreSQL's, and those of cleave's that stand in for them.
-func namesIn(d catalog.Dependencies) string {
+// namesIn leaves out what differs between stores by design: PostgreSQL's functions, those of cleave's that stand in for them, and
+// the relation itself, which a view's query names only before version 16.
+func namesIn(of *catalog.Relation, d catalog.Dependencies) string {
 	var names []string
 	for _, r := range slices.Concat(d.Reads, d.Locks, d.Writes, d.Sequences) {
-		names = append(names, r.Qualified)
+		if r != of {
+			names = append(names, r.Qualified)
+		}
 	}
 	for _, f := range d.Functions {
 		if f != nil && !f.Builtin && f.Schema != "cleave" {

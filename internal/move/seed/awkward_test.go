@@ -111,6 +111,11 @@ func TestAnAwkwardDatabaseMovesWithItsMeaning(t *testing.T) {
 	}
 	exec(t, routed, `DROP INDEX one_code; DROP PUBLICATION feed; SET ROLE intern; DROP EXTENSION tablefunc; RESET ROLE`)
 
+	side := pgtest.Connect(t, store.NodeURL(c.Config, c.Primary("side").Postgres))
+	exec(t, side, `SET application_name = 'team'; COMMENT ON TABLE t_unchecked IS 'changed in one store'`)
+	require.Eventually(t, func() bool { return text(t, side, `SELECT count(*)::text FROM cleave.strays WHERE surveyed`) == "1" }, time.Minute, 50*time.Millisecond)
+	require.Empty(t, text(t, direct, `SELECT coalesce(min(drift::text), '') FROM cleave.drifts`), "what differs by design is no drift")
+
 	configure(t, server, direct, "depot.region = 'south'\n")
 	require.Eventually(t, func() bool {
 		fresh := pgtest.Connect(t, routed.Config().ConnString())

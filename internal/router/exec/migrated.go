@@ -96,19 +96,32 @@ func (x *Executor) awaitSchemaOf(at *store.Store, planned int64) (bool, error) {
 
 func (x *Executor) planAgain(p *txn.Participant, r *state.Request) (err error) {
 	earlier := r.Plan
-	if r.Statement, err = x.AnalyzeAgain(r.Statement); err != nil {
+	if r.Statement, err = x.AnalyzeAgain(r.Statement); err == nil {
+		err = x.DDL.Replan(r)
+	}
+	if err != nil {
 		return abandon(p, err)
 	}
 	gain, split := r.GainOver(earlier), len(x.Tx.View.Seeded) > 1
+	if !gain.Any() && !r.Opaque { // whose settings are sought among all that the schema names
+		r.Plan = earlier
+		return nil
+	}
 	r.RanAt = p
 	x.NoteUse(p, r)
-	if committed := earlier.Commits && r.Alone; !committed && (strategy.NeedsForesight(gain, split) || split && !x.staysIn(p.Store, gain, r.Plan)) {
+	committed := earlier.Commits && r.Alone
+	if !committed && (strategy.NeedsForesight(gain, split) || split && (!x.staysIn(p.Store, gain) || x.missedBarrier(p.Store, gain, earlier))) {
 		if x.Keeper.RiskSettings(p, r); r.SessionLock || r.Opaque || r.State.Stays {
 			return abandon(p, ErrOutplanned)
 		}
 		return ErrOutplanned
 	}
-	if gain.Sequences || gain.Traits&(analyze.Opaque|analyze.Unknown) != 0 {
+	if earlier.SessionState && !r.SessionState { // the change may have come just after it ran
+		if err := x.FollowSessionState(&state.Request{Statement: analyze.Statement{SQL: r.SQL, Plan: earlier}, Query: r.Query, RanAt: p}); err != nil {
+			return err
+		}
+	}
+	if len(gain.Sequences) > 0 || gain.Traits&(analyze.Opaque|analyze.Unknown) != 0 {
 		x.Sequences.MissPending()
 		x.Sequences.Miss(r.Plan)
 	}
@@ -126,16 +139,21 @@ func (x *Executor) planAgain(p *txn.Participant, r *state.Request) (err error) {
 }
 
 // staysIn says whether all that a statement has gained belongs in the store that has run it, and enters those groups.
-func (x *Executor) staysIn(at *store.Store, gain analyze.Gain, plan *analyze.Plan) bool {
+func (x *Executor) staysIn(at *store.Store, gain analyze.Gain) bool {
 	if at.Index != 0 && gain.Traits&(analyze.Advisory|analyze.Temp|analyze.Unknown|analyze.SystemCatalog) != 0 {
 		return false
 	}
-	for _, rel := range slices.Concat(plan.Writes, plan.Sequences) {
+	for _, rel := range slices.Concat(gain.Writes, gain.Sequences) {
 		if owner, err := x.Tx.Locate(rel, true); err != nil || owner != at {
 			return false
 		}
 	}
 	return true
+}
+
+// missedBarrier says whether a statement has come to read tables in which it may have seen half of a commit.
+func (x *Executor) missedBarrier(at *store.Store, gain analyze.Gain, earlier *analyze.Plan) bool {
+	return len(gain.Reads) > 0 && len(at.Last().State.Marks) > 0 && x.Tx.Frozen == nil && !earlier.Opaque && !earlier.Unknown
 }
 
 // abandon closes a pooled connection on which a statement may have left what no rollback undoes.

@@ -13,13 +13,13 @@ const (
 )
 
 // NeedsForesight says whether a schema change has given a statement something that must be readied before it is sent,
-// such as a barrier, the transaction's time, or the session's lastval.
+// such as the transaction's time or the session's lastval.
 func NeedsForesight(g analyze.Gain, split bool) bool {
 	s := g.State
 	s.SetsSetting, s.HidesSetting, s.ObscuresSetting, s.ReadsSettings, s.Defines = false, false, false, nil, nil
 	s.Stays, s.Cursors, s.Nextval, s.AtCommit = false, false, false, nil
 	if split {
-		return g.Traits&^afterwards != 0 || g.Reads || s.Any()
+		return g.Traits&^afterwards != 0 || s.Any()
 	}
 	s.FreeSQL, s.TriesLocks, s.Random = false, false, false
 	return g.Traits&^afterwardsUnsplit != 0 || s.Any()

@@ -51,13 +51,14 @@ SPLIT_CASES: list[tuple[str, str, str, Step, Step, Any, Any]] = [
     ("a_write", SET, TRIGGER, sql(INSERT), *SETS),
     ("a_read", SET, VIEW, sql(READ), *SETS),
     ("a_late", SET, TRIGGER, sql("BEGIN", "SELECT FROM a_log", INSERT, "COMMIT"), *SETS),
+    ("a_emptied", SET, "ALTER TABLE # ADD m int", sql("BEGIN", "SELECT FROM a_log", "TRUNCATE other, #", "COMMIT"), sql("TABLE #"), [], []),
     ("a_timed", "INSERT INTO a_log VALUES (now())", TRIGGER, sql("BEGIN", "INSERT INTO other VALUES (now())", INSERT, "COMMIT"),
      sql("SELECT count(*) FROM other JOIN a_log USING (at)"), [(1,)], [(1,)]),
 ]
 
 with cluster("shared,s1", nodes=1, routers=1) as c:
     dsn, wrong = c.routers()[0], []
-    setup = connect(dsn)
+    setup, first = connect(dsn), connect(c.primary("shared")["dsn"])
     setup.execute("CREATE TABLE other (at timestamptz); CREATE TABLE a_log (at timestamptz);" + "".join(f"""
         CREATE TABLE # AS SELECT 0 AS n; CREATE VIEW #_view AS TABLE #;
         CREATE FUNCTION #_enter() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {code}; RETURN NULL; END $$;
@@ -66,11 +67,11 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
 
     def play(home: str, table: str, ddl: str, waiter: Step, ask: Step, *expected: Any) -> None:
         store = c.primary(home)["dsn"]
-        with connect(dsn) as client, connect(dsn) as stranger, connect(store if table == "direct" else dsn) as migration, connect(store) as watcher:
+        with connect(dsn) as client, connect(dsn) as stranger, connect(store if table == "direct" else dsn) as migration, connect(store) as home_store:
             migration.execute("BEGIN; " + ddl.replace("#", table) + "; COMMIT" * CONTROL)
             thread = threading.Thread(target=waiter, args=(client, table))
             thread.start()
-            until(lambda: not thread.is_alive() or watcher.execute("SELECT FROM pg_locks WHERE locktype = 'relation' AND NOT granted").rowcount, 30, "nothing waits")
+            until(lambda: not thread.is_alive() or any(s.execute("SELECT FROM pg_locks WHERE NOT granted").rowcount for s in (home_store, first)), 30, "nothing waits")
             migration.execute("COMMIT")
             thread.join()
             theirs = ask(stranger, table)
