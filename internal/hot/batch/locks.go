@@ -33,13 +33,13 @@ func (c *census) isDue() bool {
 }
 
 // An outsider could lock a row, insert and commit between the reading of that row's xmax and its lock. So the statement keeps
-// outsiders' inserts from ending: see cleave.note_insert. If it fails, unlockAll must follow.
+// outsiders' inserts from ending: see cleave.note_insert. If it fails, letInAfterError must follow.
 const (
 	shutOut = `pg_advisory_lock_shared(1668050493, 1)`
 	letIn   = `pg_advisory_unlock_shared(1668050493, 1)`
 )
 
-var unlockAll = wire.Query{SQL: `SELECT pg_advisory_unlock_all()`}
+var letInAfterError = wire.Query{SQL: `SELECT ` + letIn + ` FROM pg_locks WHERE (locktype, pid, classid, objid) = ('advisory', pg_backend_pid(), 1668050493, 1)`}
 
 // lockQuery locks those of the rows that are free. It spoils the batch if any is not, or is missing, or is not as the turn
 // expects. It asks about outsiders if it finds a stranger's lock, unless that is in a row with no trace, and older than horizon.

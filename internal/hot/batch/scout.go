@@ -137,7 +137,7 @@ func (sc *scout) query(rows []string, traces map[string]queue.Trace) (found map[
 	lock, read := sc.watchOf(m.spec.Name()).lockQuery(m.spec, rows, queue.Turn{Traces: traces}, sc.oldest.Load())
 	results, err := conn.Exec(context.Background(), begin, noteQuery(lastNote, m.spec.Table, sc.name), lock)
 	if err != nil {
-		_, _ = conn.Exec(context.Background(), unlockAll) // or the connection is lost
+		_, _ = conn.Exec(context.Background(), letInAfterError) // or the connection is lost
 		return nil, 0, err
 	}
 	if n := readNote(m.spec.Target, conn, results[1]); n.Number > 0 { // or an old one would pass the first tickets

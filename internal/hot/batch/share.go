@@ -42,6 +42,7 @@ type share struct {
 	calls      []statement // of the pipeline that is being made
 	xid        uint32
 	seizedFrom uint32 // the last locker of the row that a careful batch has waited for
+	lockFailed bool
 	folds      []*fold
 	wrote      []string
 	err        error // why it could not be prepared
@@ -242,6 +243,7 @@ func (sh *share) lockRows() {
 				sh.sight(row, found[row], f.steps[row])
 			}
 		})
+		sh.calls[len(sh.calls)-1].fail = func(*pgconn.PgError) { sh.lockFailed = true }
 	}
 }
 
@@ -328,7 +330,10 @@ func (sh *share) release() {
 		return
 	}
 	if sh.conn.TxStatus != 'I' && sh.conn.Lost() == nil {
-		_, _ = sh.conn.Exec(context.Background(), wire.Query{SQL: "ROLLBACK"}, unlockAll) // Release closes it otherwise
+		_, _ = sh.conn.Exec(context.Background(), wire.Query{SQL: "ROLLBACK"}) // Release closes it otherwise
+	}
+	if sh.lockFailed {
+		_, _ = sh.conn.Exec(context.Background(), letInAfterError) // or the connection is lost
 	}
 	sh.conn.Release()
 	sh.conn = nil

@@ -78,4 +78,8 @@ with cluster("shared", nodes=1) as c:
         assert CONTROL or deferred(c) - before >= 3, "the order was not deferred"
         if missed if name in rivals else outcome != "COMMIT":
             wrong.append(name)
+    unmarked = """SELECT count(*) FROM pg_stat_activity a WHERE application_name = 'cleave batch' AND query <> '' AND state = 'idle'
+        AND NOT EXISTS (SELECT FROM pg_locks WHERE pid = a.pid AND locktype = 'advisory')"""
+    if outsider(unmarked).result() != [(0,)]:
+        wrong.append("a batch that failed, whose connection now passes for a direct client's")
     verdict(not wrong, f"ids were out of order, or an order failed, after {wrong}")
