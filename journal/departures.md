@@ -19,7 +19,7 @@ The hand-over records its relations, by OID, with the version of the store's sta
 | A statement or fetch that runs meanwhile | It asks the old owner what has left since it was routed. A plan says what its functions may have read. Where it cannot, the backend's own counts do, which outlast a rolled-back block. | None |
 | What commits before it can ask: a procedure, a cursor `WITH HOLD`, a deferred trigger | It marks itself (`cleave.stay`), and the hand-over waits for its locks. | One pipelined call for these alone |
 | A new `nextval` behind the fence | Its body refuses routers too. | None |
-| A statement that was drawing before the fence | The hand-over backs off if a sequence has moved since the fence, and a router's backend has it locked. | Two more reads of the sequences in the stall |
+| A statement that was drawing before the fence | The hand-over backs off if a router's backend has a sequence locked, and that has moved since the fence or the backend waits to send rows. | Two more reads of the sequences in the stall |
 
 Asking costs nothing at other times because of the lease. A store hands over only after a router has said that it holds the group, or has lost its
 lease. So two numbers for each store rule out nearly every statement (`view/overlap.go`). The number changes when the router *acknowledges* the hold,

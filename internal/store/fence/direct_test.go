@@ -190,6 +190,22 @@ func TestAProcedureFromBeforeTheFenceDrawsNothingAfterTheHandOver(t *testing.T) 
 	require.Error(t, err)
 }
 
+func TestAHandOverWaitsForIDsThatAClientIsSlowToTake(t *testing.T) {
+	source, _ := pair(t)
+	stream := source.app(`SELECT pg_advisory_lock_shared(1668052594, 1)`)
+	stream.PgConn().Exec(t.Context(), `SELECT nextval('orders_id_seq'), repeat('x', 20000000), generate_series(1, 1000)`)
+	require.Eventually(t, func() bool {
+		return number(t, source.db, `SELECT count(*) FROM pg_stat_activity WHERE wait_event = 'ClientWrite' AND datname = current_database()`) == 1
+	}, 10*time.Second, 10*time.Millisecond)
+	attempt, _ := source.raise()
+	_, err := fence.HandOver(t.Context(), source.db, 1, attempt)
+	require.ErrorIs(t, err, fence.ErrLost)
+	slow, err := fence.SlowWriters(t.Context(), source.db, 1, 0, true)
+	require.NoError(t, err)
+	require.Len(t, slow, 1)
+	require.NoError(t, stream.PgConn().Conn().Close())
+}
+
 func TestATemporaryTableDoesNotKeepTheSealThatItCopies(t *testing.T) {
 	_, target := pair(t)
 	app := target.app(`CREATE TEMP TABLE staging (LIKE orders INCLUDING ALL)`, `INSERT INTO staging VALUES (1)`)

@@ -98,14 +98,16 @@ BEGIN
             FROM cleave.members m JOIN pg_sequence q ON q.seqrelid = m.relation WHERE m.group_id = grp OFFSET 0) s);
 END $$;
 
--- Says whether a router's statement from before the fence is still drawing from the group's sequences, which had these values then.
--- It would be refused, but only at its end, and may have sent its client rows by then.
+-- Says whether a router's statement from before the fence is still drawing from the group's sequences, which had these values then,
+-- or only waits for its client. It would be refused, but only at its end, and may have sent its client rows by then.
 CREATE FUNCTION cleave.is_drawn_from(grp int, fenced_at jsonb) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    moved oid[] := ARRAY(SELECT to_regclass(key)::oid FROM jsonb_each(cleave.sequence_values(grp)) WHERE value <> fenced_at -> key);
+    moved   oid[] := ARRAY(SELECT to_regclass(key)::oid FROM jsonb_each(cleave.sequence_values(grp)) WHERE value <> fenced_at -> key);
+    stalled int[] := ARRAY(SELECT pid FROM pg_stat_get_activity(NULL) WHERE wait_event = 'ClientWrite');
 BEGIN
-    RETURN CASE WHEN moved = '{}' THEN false ELSE EXISTS (
-        SELECT pid FROM pg_locks WHERE relation = ANY (moved) AND pid <> pg_backend_pid()
+    RETURN CASE WHEN moved = '{}' AND stalled = '{}' THEN false ELSE EXISTS (
+        SELECT pid FROM pg_locks JOIN cleave.members USING (relation) JOIN pg_sequence ON seqrelid = relation
+        WHERE group_id = grp AND (relation = ANY (moved) OR pid = ANY (stalled) AND mode = 'RowExclusiveLock') AND pid <> pg_backend_pid()
         INTERSECT SELECT pid FROM pg_locks WHERE locktype = 'advisory' AND classid = 1668052594) END;
 END $$;
 
