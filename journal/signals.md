@@ -27,6 +27,8 @@ A commit showed 3-42 ms after the standbys were back (twelve tries, on an overlo
 - **A shutdown takes no connections.** Once the postmaster refuses one with `57P03`, it has signalled every backend, so none can answer with what it sees. The turnstile is then left open.
 - **Queued lines count against their sender's buffer,** which all backends share, and the kernel checks that before the filter. So each turn also replaces the queue's lines by the supervisor's own.
 - **Syslog has no setting for its socket.** A mount namespace would need root. A seccomp filter makes `socket` return 0, which is standard input, and no process stands behind it.
+- **A held backend keeps its connection.** A driver cancels what it gives up on, which used to free that. With both standbys down, cleave's own renewals then took two more connections a second,
+  and a returning standby would have found none. Now renewals wait while eight are held, and a standby asks for its slot as a WAL sender, which needs none.
 - **A wrong guess:** that "terminating connection due to administrator command" was a safe end to match. Every backend logs that as it is ended, the supervisor's own too, and each shutdown hung.
 
 A superuser can still turn a session's log down. Routers undo that in the statement that already precedes each commit, and around a procedure. Translations are switched off, since the filter knows only English.

@@ -1,6 +1,7 @@
 package node_test
 
 import (
+	"context"
 	"syscall"
 	"testing"
 	"time"
@@ -144,6 +145,30 @@ func TestNoSignalShowsACommitThatTheStandbysLack(t *testing.T) {
 	later(syscall.SIGCONT)
 	require.NoError(t, err)
 	require.Equal(t, "57P01", sqlstate.Of(ended))
+}
+
+func TestStandbysReturnToAPrimaryThatIsFullOfHeldCommits(t *testing.T) {
+	t.Parallel()
+	g := newGroup(t, 3, map[string]string{"max_connections": "30"})
+	g.start(g.all()...)
+	primary := g.healthy()
+	term := g.status(primary).Term
+	g.kill(g.except(primary)...)
+	g.await("the connections to run out", func() bool {
+		conn, err := pgx.Connect(t.Context(), store.NodeURL(g.cluster, g.nodes[primary].Postgres))
+		if err == nil {
+			impatient, cancel := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			defer cancel()
+			require.Error(t, store.Sync(impatient, conn))
+		}
+		return sqlstate.Of(err) == sqlstate.TooManyConnections
+	})
+	g.start(g.except(primary)...)
+	require.Equal(t, term, g.status(g.healthy()).Term)
+	g.await("a free connection", func() bool {
+		conn, err := pgx.Connect(t.Context(), store.NodeURL(g.cluster, g.nodes[primary].Postgres))
+		return err == nil && conn.Close(t.Context()) == nil
+	})
 }
 
 func TestTheDeathOfPostmasterAndSupervisorShowsNoCommit(t *testing.T) {

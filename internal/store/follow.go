@@ -21,6 +21,7 @@ const (
 	connectTimeout = time.Second
 	loginTimeout   = 10 * time.Second // a server that is slow to log a crowd in only gets slower if they start again
 	renewTimeout   = 2 * time.Second
+	maxAbandoned   = 8
 
 	// crowd is how many routers a node can have searching at full pace. More of them search that much less often.
 	crowd = 32
@@ -125,6 +126,9 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 			return err
 		}
 	}
+	if err := s.awaitAbandoned(ctx, conn); err != nil {
+		return err
+	}
 	system, err := s.systemOf(ctx, conn)
 	if err != nil {
 		return err
@@ -173,6 +177,28 @@ func (s *Store) nextGrant(ctx context.Context, conn *pgx.Conn, node *pgxpool.Con
 		return nil, err
 	}
 	return next, s.requireOnRoll(ctx, first, next.State)
+}
+
+// awaitAbandoned waits while many renewals that were given up are still in a managed store. It keeps those until its standbys are
+// back, so each further one would take another connection.
+func (s *Store) awaitAbandoned(ctx context.Context, conn *pgx.Conn) error {
+	if s.External {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, renewTimeout)
+	defer cancel()
+	for {
+		var few bool
+		err := conn.QueryRow(ctx, `SELECT count(*) < $1 FROM pg_stat_get_activity(NULL)
+			WHERE query ^@ 'CALL cleave.renew(' AND state = 'active' AND wait_event IS NULL AND query_start < CURRENT_TIMESTAMP - $2::interval`,
+			maxAbandoned, renewTimeout).Scan(&few)
+		if err != nil || few {
+			return err
+		}
+		if !sleep.For(ctx, s.amongOthers(timing.RenewEvery)) {
+			return errors.New("commits are waiting for standbys")
+		}
+	}
 }
 
 func (s *Store) systemOf(ctx context.Context, conn *pgx.Conn) (system int64, err error) {

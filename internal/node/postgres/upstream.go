@@ -58,7 +58,14 @@ type Offer struct {
 func (u *Upstream) Reserve(ctx context.Context, evict bool) (Offer, error) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
-	conn, err := connect(ctx, u.cluster, u.addr)
+	cc, err := sessionConfig(u.cluster, u.addr, "postgres")
+	if err != nil {
+		return Offer{}, err
+	}
+	// A WAL sender needs none of the connections, all of which may be waiting for this standby.
+	cc.RuntimeParams["replication"], cc.DefaultQueryExecMode = "database", pgx.QueryExecModeSimpleProtocol
+	cc.RuntimeParams["client_encoding"], cc.RuntimeParams["standard_conforming_strings"] = "UTF8", "on" // which that protocol needs
+	conn, err := pgx.ConnectConfig(ctx, cc)
 	if err != nil {
 		return Offer{}, err
 	}
@@ -124,8 +131,16 @@ func connect(ctx context.Context, c *config.Cluster, addr string) (*pgx.Conn, er
 	return connectTo(ctx, c, addr, "postgres")
 }
 
-// connectTo opens a session that no role's or database's defaults can affect.
 func connectTo(ctx context.Context, c *config.Cluster, addr, database string) (*pgx.Conn, error) {
+	cc, err := sessionConfig(c, addr, database)
+	if err != nil {
+		return nil, err
+	}
+	return pgx.ConnectConfig(ctx, cc)
+}
+
+// sessionConfig is for a session that no role's or database's defaults can affect.
+func sessionConfig(c *config.Cluster, addr, database string) (*pgx.ConnConfig, error) {
 	cc, err := pgx.ParseConfig(store.NodeURL(c, addr))
 	if err != nil {
 		return nil, err
@@ -136,5 +151,5 @@ func connectTo(ctx context.Context, c *config.Cluster, addr, database string) (*
 		"statement_timeout": "0", "idle_session_timeout": "0", "lock_timeout": "0", "idle_in_transaction_session_timeout": "0", "role": "none",
 		"default_transaction_isolation": "read committed", "default_transaction_read_only": "off",
 	}
-	return pgx.ConnectConfig(ctx, cc)
+	return cc, nil
 }
