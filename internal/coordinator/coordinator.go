@@ -102,9 +102,6 @@ func repeat(ctx context.Context, s *store.Store, what string, step func(context.
 			slog.Warn("cannot "+what, "store", s.Name, "error", err)
 		}
 		failing = err != nil
-		select {
-		case <-ctx.Done():
-		case <-time.After(timing.WatchEvery):
-		}
+		sleep.ToBeat(ctx, timing.WatchEvery)
 	}
 }

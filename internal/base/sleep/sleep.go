@@ -15,3 +15,11 @@ func For(ctx context.Context, d time.Duration) bool {
 		return true
 	}
 }
+
+var firstBeat = time.Now()
+
+// ToBeat is For, until the next multiple of period on a clock that the whole process shares. Loops that poll with it wake
+// together, and waking is most of what an idle process costs.
+func ToBeat(ctx context.Context, period time.Duration) bool {
+	return For(ctx, period-time.Since(firstBeat)%period)
+}

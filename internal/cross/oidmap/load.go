@@ -45,7 +45,7 @@ func New(stores *store.Set) *Maps {
 	ms := &Maps{first: stores.First(), latest: make([]atomic.Pointer[loaded], len(stores.All()))}
 	seeded := func(s *store.Store) bool { g := s.Last(); return g != nil && g.State.Seeded }
 	go func() {
-		for ctx := stores.Context(); sleep.For(ctx, readAheadEvery); {
+		for ctx := stores.Context(); sleep.ToBeat(ctx, readAheadEvery); {
 			if (ms.first.Last().Valid() || ms.first.Resting()) && slices.ContainsFunc(stores.All()[1:], seeded) {
 				ms.mu.Lock()
 				_ = ms.readFirst(ctx) // Get reports a failure that lasts
@@ -56,7 +56,7 @@ func New(stores *store.Set) *Maps {
 	return ms
 }
 
-const readAheadEvery = 25 * time.Millisecond
+const readAheadEvery = 20 * time.Millisecond
 
 func (ms *Maps) readFirst(ctx context.Context) error {
 	g := ms.first.Last()

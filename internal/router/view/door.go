@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
 	"cleave/internal/move/cutover"
 	"cleave/internal/pg/sqlstate"
@@ -148,10 +149,7 @@ func (t *Tracker) rescueFlips(ctx context.Context) {
 		rescuing *atomic.Bool
 	}
 	closed := map[int]closure{}
-	tick := time.NewTicker(timing.RescueEvery)
-	defer tick.Stop()
-	for ctx.Err() == nil {
-		<-tick.C
+	for sleep.ToBeat(ctx, timing.RescueEvery) {
 		t.tendCrowds(ctx)
 		for group, p := range t.Latest().places {
 			c, known := closed[group]
