@@ -11,6 +11,8 @@ import (
 	"strings"
 	"syscall"
 	"time"
+
+	"cleave/internal/testkit/clustertest"
 )
 
 type verdict string
@@ -69,6 +71,9 @@ func (r *result) execute(ctx context.Context) error {
 	cmd := exec.CommandContext(ctx, args[0], args[1:]...)
 	cmd.Dir, cmd.Stdout, cmd.Stderr = r.test.dir, log, log
 	cmd.Env = append(cmd.Environ(), "TMPDIR="+tmp)
+	if r.test.timed() { // its clusters are made and manned as a user's are
+		cmd.Env = append(cmd.Env, clustertest.TemplatesEnv+"=")
+	}
 	cmd.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	if err = cmd.Run(); cmd.ProcessState != nil {
 		r.cpu = cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()

@@ -34,7 +34,7 @@ type loaded struct {
 func startLoaded(t *testing.T) *loaded {
 	t.Helper()
 	t.Parallel()
-	c := &loaded{t: t, Cluster: clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, Edit: func(c *config.Cluster) {
+	c := &loaded{t: t, Cluster: clustertest.Start(t, clustertest.Options{Stores: []string{"shared"}, AllControl: true, Edit: func(c *config.Cluster) {
 		c.Routers, c.Coordinators, c.Movers = nil, nil, nil
 	}})}
 	var err error

@@ -122,7 +122,7 @@ func TestAFlipOutlastsEitherStoresPrimary(t *testing.T) {
 }
 
 func TestAMoveOutlastsTheControlMembersAndItsOwnJob(t *testing.T) {
-	c := start(t, clustertest.Options{})
+	c := start(t, clustertest.Options{AllControl: true})
 	l := c.load()
 	c.Run("move", "orders", "--to", "orders")
 	c.Run("flip", "orders")

@@ -43,6 +43,7 @@ func needsSubcommand(cmd *cobra.Command, _ []string) error {
 func devUpCommand(a *app, dir *string) *cobra.Command {
 	var shape dev.Shape
 	var templates string
+	var oneControl bool
 	var roundTrip func() *time.Duration
 	cmd := &cobra.Command{
 		Use:   "up --dir DIR",
@@ -52,7 +53,7 @@ func devUpCommand(a *app, dir *string) *cobra.Command {
 			if err := checkShapeFlags(cmd); err != nil {
 				return err
 			}
-			c, err := dev.Up(cmd.Context(), *dir, dev.Options{Templates: templates, Shape: shape, RoundTrip: roundTrip()})
+			c, err := dev.Up(cmd.Context(), *dir, dev.Options{Templates: templates, OneControl: oneControl, Shape: shape, RoundTrip: roundTrip()})
 			if err != nil {
 				return err
 			}
@@ -73,7 +74,8 @@ func devUpCommand(a *app, dir *string) *cobra.Command {
 	roundTrip = roundTripFlag(cmd)
 	shapeFlags(cmd, &shape)
 	cmd.Flags().StringVar(&templates, "templates", "", "for cleave's own tests: where new stores are kept, to be copied")
-	_ = cmd.Flags().MarkHidden("templates")
+	cmd.Flags().BoolVar(&oneControl, "one-control", false, "for cleave's own tests: one control member in place of three")
+	_, _ = cmd.Flags().MarkHidden("templates"), cmd.Flags().MarkHidden("one-control")
 	return cmd
 }
 

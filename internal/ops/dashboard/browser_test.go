@@ -61,7 +61,7 @@ func TestTheDashboardInABrowser(t *testing.T) {
 	if err != nil {
 		pgtest.Lacks(t, "chromium is not installed")
 	}
-	c := clustertest.Start(t, clustertest.Options{})
+	c := clustertest.Start(t, clustertest.Options{AllControl: true})
 	_, err = c.Connect(0).Exec(t.Context(), `CREATE TABLE customers (id int PRIMARY KEY);
 		CREATE TABLE orders (id int PRIMARY KEY, customer int REFERENCES customers)`)
 	require.NoError(t, err)

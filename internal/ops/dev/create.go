@@ -97,6 +97,9 @@ func create(dir string, o Options) (c *Cluster, err error) {
 	for i := range c.Config.Stores {
 		c.Config.Stores[i].Settings = o.Settings
 	}
+	if o.OneControl {
+		c.Config.Control = c.Config.Control[:1]
+	}
 	if o.Edit != nil {
 		o.Edit(c.Config)
 	}

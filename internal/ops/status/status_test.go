@@ -13,7 +13,7 @@ import (
 )
 
 func TestStatusShowsWhatIsLeftDuringAnOutage(t *testing.T) {
-	c := clustertest.Start(t, clustertest.Options{})
+	c := clustertest.Start(t, clustertest.Options{AllControl: true})
 	_, err := c.Connect(0).Exec(t.Context(), `CREATE TABLE orders (id int PRIMARY KEY)`)
 	require.NoError(t, err)
 	c.Run("group", "create", "sales", "--owner", "checkout", "--tables", "orders")

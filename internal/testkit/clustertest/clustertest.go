@@ -28,11 +28,12 @@ const Timeout = 2 * time.Minute
 
 // Options shape a test's cluster. The zero value is the stores "shared" and "orders" of one node each, and one router.
 type Options struct {
-	Stores   []string
-	Nodes    int // in each store
-	Routers  int
-	Settings map[string]string     // PostgreSQL settings
-	Edit     func(*config.Cluster) // changes the cluster file before anything starts
+	Stores     []string
+	Nodes      int // in each store
+	Routers    int
+	AllControl bool                  // keeps three control members, where TemplatesEnv would leave one
+	Settings   map[string]string     // PostgreSQL settings
+	Edit       func(*config.Cluster) // changes the cluster file before anything starts
 }
 
 // Cluster is a running cluster that ends with its test. Its methods fail that test, so call them from its goroutine;
@@ -59,14 +60,16 @@ func Start(t testing.TB, o Options) *Cluster {
 	c.Dev, err = dev.Up(t.Context(), pgtest.Dir(t), dev.Options{
 		Shape:    dev.Shape{Stores: o.Stores, Nodes: max(o.Nodes, 1), Routers: max(o.Routers, 1), BasePort: dev.AnyPort},
 		Launch:   dev.Launch{Binary: Binary(t), Attached: true, Environ: []string{crashpoint.Env + "=" + c.points}},
-		Settings: settings, Edit: o.Edit, Templates: templates(t),
+		Settings: settings, Edit: o.Edit,
+		Templates: templates(t), OneControl: os.Getenv(TemplatesEnv) != "" && o.Nodes <= 1 && !o.AllControl,
 	})
 	require.NoError(t, err)
 	c.own()
 	return c
 }
 
-// TemplatesEnv names the directory for dev.Options.Templates. Without it, each cluster is made afresh.
+// TemplatesEnv names the directory for dev.Options.Templates. With it, stores of one node are copied from there, and come
+// with one control member.
 const TemplatesEnv = "CLEAVE_TEST_TEMPLATES"
 
 var copied sync.Map // the names of the tests that have had a cluster from a template

@@ -9,7 +9,7 @@ import time
 from helpers import whole
 from rig import CONTROL, cluster, connect, verdict
 
-with cluster("shared,s1", nodes=1) as c:
+with cluster("shared,s1", nodes=1, all_control=True) as c:
     conn = connect(c.routers()[0])
     conn.execute("CREATE TABLE t (k int PRIMARY KEY); INSERT INTO t SELECT generate_series(1, 100)")
     c("group", "create", "g", "--owner", "g", "--tables", "t")

@@ -9,7 +9,7 @@ import urllib.request
 
 from rig import CONTROL, cluster, verdict
 
-with cluster("shared", nodes=1, routers=1) as c:
+with cluster("shared", nodes=1, routers=1, all_control=True) as c:
     status = c.status()
     wrong = []
     for role in ("routers",) if CONTROL else ("routers", "coordinators", "movers", "control"):
