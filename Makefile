@@ -6,7 +6,7 @@ LDFLAGS := -X cleave/internal/serve.Version=$(VERSION)
 # Runs a command with PostgreSQL's programs at hand, installing them if need be.
 WITH_POSTGRES := scripts/with-postgres
 
-.PHONY: build race test finds clients lint vet golangci-lint pyflakes demo bench chaos dist clean
+.PHONY: build build-tests race test finds clients lint vet golangci-lint pyflakes demo bench chaos dist clean
 
 build:
 	go build -ldflags '$(LDFLAGS)' -o bin/ ./cmd/...
@@ -15,6 +15,9 @@ build:
 test:
 	scripts/install-test-tools python3-psycopg python3-yaml iproute2 nftables procps faketime
 	$(WITH_POSTGRES) go run ./test/run $(TESTFLAGS) '$(value ONLY)'
+
+build-tests:
+	go run ./test/run -build
 
 race:
 	$(MAKE) test TESTFLAGS=-race

@@ -26,7 +26,7 @@ const outDir = ".run"
 
 var (
 	onlyRaced = flag.Bool("race", false, "run only the tests that have the race detector")
-	onlyBuild = flag.Bool("build", false, "build the tests, and run none")
+	onlyBuild = flag.Bool("build", false, "build the tests and the earlier releases, and run none")
 	memoryDir = flag.String("memory", "/dev/shm", "where the tests that do not judge time keep their data")
 )
 
@@ -63,10 +63,13 @@ func run(ctx context.Context, pattern string) (passed bool, err error) {
 		return false, fmt.Errorf("no test's name matches %q", pattern)
 	}
 	fmt.Printf("built %d tests in %.0f s\n", len(tests), time.Since(began).Seconds())
+	if *onlyBuild {
+		return true, clustertest.BuildReleases(ctx)
+	}
 
 	cores, err := ownCores()
-	if err != nil || *onlyBuild {
-		return true, err
+	if err != nil {
+		return false, err
 	}
 	root, _ := filepath.Abs(outDir)
 	templates, err := os.MkdirTemp(root, "templates-")

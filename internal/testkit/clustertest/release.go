@@ -11,6 +11,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -43,6 +44,19 @@ func BuildRelease(t testing.TB, release string) func() string {
 		require.NoError(t, build.Wait())
 		return program
 	}
+}
+
+// BuildReleases builds them all now, so that no test need wait for one.
+func BuildReleases(ctx context.Context) error {
+	files, err := releases.ReadDir("releases")
+	var builds errgroup.Group
+	for _, file := range files {
+		builds.Go(func() error {
+			_, err := buildRelease(ctx, strings.TrimSuffix(file.Name(), ".tar.gz"))
+			return err
+		})
+	}
+	return errors.Join(err, builds.Wait())
 }
 
 // buildRelease keeps the program in the checkout's .run, under a name that changes with what it is built from.
