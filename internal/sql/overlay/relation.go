@@ -73,10 +73,10 @@ func (w *rewriter) classes() (sql string) {
 	return `SELECT ` + strings.Join(results, ", ") + ` FROM pg_catalog.pg_class r`
 }
 
-// shown selects a column of r. A placeholder's access method is cleave's, and stands for the heap.
+// shown selects a column of r. A placeholder's access method is cleave's, and its name has the OID of the table's own.
 func (c column) shown() string {
 	if c.Name == "relam" {
-		return `CASE r.relam WHEN 9993 THEN 2 ELSE r.relam END AS relam`
+		return `coalesce((SELECT pg_catalog.substr(amname, 14)::pg_catalog.oid FROM pg_catalog.pg_am g WHERE g.oid = r.relam AND amname ^@ 'cleave_guard_'), r.relam) AS relam`
 	}
 	return "r." + c.Name
 }

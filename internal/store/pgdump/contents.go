@@ -27,7 +27,8 @@ type mend struct {
 	Own      bool   // it is cleave's, and is left out
 	Siblings string // those that have the same are restored in the order in which PostgreSQL checks them
 	Path     string // the search_path that it needs
-	Method   bool   // its access method is named; the other tables' is the heap, or stands for that in a placeholder
+	Method   string // its access method, if not the heap; pg_dump would name a placeholder's guard
+	Passes   bool   // it is partitioned, and passes a method on to its partitions
 
 	// An heir whose columns pg_dump would put in another order has, for a moment, a first parent with the true one.
 	Heir, Parents    string
@@ -46,9 +47,12 @@ const foreignKeys = "foreign keys"
 //
 // Shape: INHERITS puts a parent's columns first, also those that the parent got after the heir had some of its own.
 const mendsSQL = `
-	WITH methods AS (SELECT oid FROM pg_class WHERE relkind IN ('r', 'm') AND relam NOT IN (2, 9993) OR relkind = 'p' AND relam <> 0)
+	WITH methods AS (
+		SELECT c.oid, relkind = 'p' AS passes, quote_ident(amname) AS method FROM pg_class c LEFT JOIN cleave.guard_methods ON guard = relam
+		JOIN pg_am a ON a.oid = coalesce(original, relam) WHERE relkind IN ('r', 'm') AND a.oid <> 2 OR relkind = 'p')
 	SELECT class, oid, bool_or(own), max(siblings), max(path), oid::regclass::text, max(parents), max(shape), max(make_shape),
-		class = 'pg_class'::regclass AND oid IN (TABLE methods) FROM (
+		coalesce((SELECT method FROM methods t WHERE (class, t.oid) = ('pg_class'::regclass, m.oid)), ''),
+		class = 'pg_class'::regclass AND oid IN (SELECT oid FROM methods WHERE passes) FROM (
 		SELECT t.tableoid, t.oid, true, '', '', '', '', '' FROM pg_trigger t JOIN pg_proc f ON f.oid = tgfoid WHERE pronamespace = 'cleave'::regnamespace
 		UNION ALL
 		SELECT t.tableoid, t.oid, true, '', '', '', '', '' FROM pg_event_trigger t JOIN pg_proc f ON f.oid = evtfoid WHERE pronamespace = 'cleave'::regnamespace
@@ -95,7 +99,7 @@ func readMends(ctx context.Context, conn *pgx.Conn) (map[object]mend, error) {
 	var o object
 	var m mend
 	rows, _ := conn.Query(ctx, mendsSQL)
-	_, err := pgx.ForEachRow(rows, []any{&o.Class, &o.OID, &m.Own, &m.Siblings, &m.Path, &m.Heir, &m.Parents, &m.Shape, &m.MakeShape, &m.Method},
+	_, err := pgx.ForEachRow(rows, []any{&o.Class, &o.OID, &m.Own, &m.Siblings, &m.Path, &m.Heir, &m.Parents, &m.Shape, &m.MakeShape, &m.Method, &m.Passes},
 		func() error { mends[o] = m; return nil })
 	return mends, err
 }

@@ -2,6 +2,7 @@
 package pgdump
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -93,7 +94,7 @@ func (a *Archive) fill(ctx context.Context, c *config.Cluster, first *store.Prim
 func (a *Archive) Script(ctx context.Context, w io.Writer, options ...string) error {
 	for rest := a.entries; len(rest) > 0; {
 		m, n := rest[0].mend, 1
-		for n < len(rest) && m.Shape == "" && rest[n].mend.Shape == "" && rest[n].mend.Path == m.Path && rest[n].mend.Method == m.Method {
+		for n < len(rest) && m.Shape == "" && rest[n].mend.Shape == "" && rest[n].mend.Path == m.Path && rest[n].mend.Method == m.Method && rest[n].mend.Passes == m.Passes {
 			n++
 		}
 		if err := a.write(ctx, w, rest[:n], options); err != nil {
@@ -115,11 +116,11 @@ func (a *Archive) write(ctx context.Context, w io.Writer, entries []entry, optio
 	}
 	m := entries[0].mend
 	m.Path = strings.Trim(m.Path+", "+a.Path, ", ")
-	script := &preamble{to: w, path: m.Path}
+	script := &preamble{to: w, path: m.Path, method: cmp.Or(m.Method, "heap")}
 	if m.Shape != "" {
 		script.to = &heir
 	}
-	if !m.Method {
+	if !m.Passes {
 		options = append(slices.Clip(options), "--no-table-access-method")
 	}
 	err := run(a.command(ctx, script, "pg_restore", slices.Concat(options, []string{"--use-list", a.path("list"), "--file=-", a.path("archive")})...))
@@ -140,11 +141,12 @@ func setPath(path string) string {
 	return fmt.Sprintf("\nSELECT pg_catalog.set_config('search_path', %s, false);\n", literal.Text(path))
 }
 
-// preamble passes on a script of pg_restore's, with another search_path and the heap as the default. It also drops a setting that servers before 17 lack,
+// preamble passes on a script of pg_restore's, with another search_path and access method. It also drops a setting that servers before 17 lack,
 // and one that would let a paused mover keep its transaction open.
 type preamble struct {
 	to     io.Writer
 	path   string
+	method string
 	held   string
 	passed bool
 }
@@ -158,7 +160,7 @@ func (p *preamble) Write(text []byte) (_ int, err error) {
 	p.held += string(text)
 	if settings, rest, found := strings.Cut(p.held, setPath("")); found {
 		p.passed = true
-		_, err = io.WriteString(p.to, timeouts.Replace(settings)+"\nSET default_table_access_method = heap;"+setPath(p.path)+rest)
+		_, err = io.WriteString(p.to, timeouts.Replace(settings)+"\nSET default_table_access_method = "+p.method+";"+setPath(p.path)+rest)
 	}
 	return len(text), err
 }

@@ -13,7 +13,7 @@ from rig import CONTROL, PG_BIN, answer, cluster, connect, verdict
 
 SCHEMA = """CREATE TABLE t (k serial PRIMARY KEY); INSERT INTO t DEFAULT VALUES; CREATE TABLE other AS SELECT 1 k;
     CREATE TABLE events (k int PRIMARY KEY) PARTITION BY LIST (k); CREATE TABLE events_1 PARTITION OF events DEFAULT; INSERT INTO events VALUES (1);
-    CREATE TABLE notes (event int REFERENCES events);
+    CREATE ACCESS METHOD pile TYPE TABLE HANDLER heap_tableam_handler; CREATE TABLE notes (event int REFERENCES events) USING pile; INSERT INTO notes VALUES (1);
     CREATE ROLE reader LOGIN PASSWORD 'reader' IN ROLE pg_read_all_data;
     CREATE FUNCTION export() RETURNS int LANGUAGE plpgsql AS $$ BEGIN COPY t TO '/dev/null'; RETURN 1; END $$"""
 REFUSED, wrong = "ERROR CL001", []
@@ -36,8 +36,8 @@ def reads(when: str, store: str, owns: bool) -> None:
     """On a connection that has been open all along, and on new ones."""
     for conn in (kept[store], connect(dsns[store]), connect(dsns[store], user="reader", password="reader")):
         got = [answer(conn, "SELECT k FROM t"), export(conn), export(conn, "t (k) TO STDOUT"), export(conn, "events_1 TO STDOUT"),
-               answer(conn, "SELECT last_value FROM t_k_seq")]
-        expect(f"{when}, in {store}", got, [[(1,)], 1, 1, 1, [(1,)]] if owns else [REFUSED] * 5)
+               export(conn, "notes TO STDOUT"), answer(conn, "SELECT last_value FROM t_k_seq")]
+        expect(f"{when}, in {store}", got, [[(1,)], 1, 1, 1, 1, [(1,)]] if owns else [REFUSED] * 6)
     expect(f"{when}, in a function in {store}", answer(connect(dsns[store]), "SELECT pg_catalog.abs(export())"), [(1,)] if owns else REFUSED)
 
 
@@ -75,7 +75,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
 
     expect("through a router", [export(db), answer(db, "SELECT last_value FROM t_k_seq"), answer(db, "SELECT relam FROM pg_class WHERE relname = 't'")], [1, [(1,)], [(2,)]])
     c("backup", c.dir / "backup.sql")
-    for tool, text in (("psql", program("psql", router, "-Xc", r"\d+ t")), ("backup", (c.dir / "backup.sql").read_text()),
+    for tool, text in (("psql", program("psql", router, "-Xc", r"\d+ t", "-c", r"\d+ notes")), ("backup", (c.dir / "backup.sql").read_text()),
                        ("pg_dump", program("pg_dump", router, "--schema-only", "--exclude-schema=cleave"))):
-        expect(f"the access methods in {tool}", {line.rstrip(";").split()[-1] for line in text.splitlines() if "method" in line}, {"heap"})
+        expect(f"the access methods in {tool}", {line.rstrip(";").split()[-1] for line in text.splitlines() if "method" in line}, {"heap", "pile"})
     verdict(not wrong, "\n".join(wrong))

@@ -2,29 +2,31 @@
 -- sequence, for which PostgreSQL makes no statistics object. A relation has these guards only while the store does not own it.
 
 -- Opening a table calls one function that a catalog names, the handler of its access method. So a placeholder has a method of
--- cleave's, whose handler may refuse and otherwise returns the heap's. Its OID makes it built in, and no release uses that.
---
--- A handler returns an address, so nobody may call either function. It must be volatile and in SQL: no other kind takes its own
+-- cleave's, whose handler may refuse and otherwise returns the original's. Its OID makes it built in, and no release uses those.
+CREATE VIEW cleave.guard_methods AS SELECT oid AS guard, substr(amname, 14)::oid AS original FROM pg_am WHERE amname ^@ 'cleave_guard_';
+
+-- A handler returns an address, so nobody may call these functions. It must be volatile and in SQL: no other kind takes its own
 -- snapshot, and logical decoding has none. Decoding must not get past its one query: another would set the historic snapshot's command id.
 -- The others whom that lets through have no query, or are guarded in another way.
-CREATE FUNCTION cleave.add_guard_method() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.add_guard_method(method oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.add_helpers($ddl$
-        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_heap() RETURNS bigint LANGUAGE internal AS 'heap_tableam_handler';
-        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_admission() RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+    PERFORM cleave.add_helpers(format($ddl$
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_admission() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
         BEGIN
             IF to_regnamespace('cleave') IS NOT NULL THEN
                 PERFORM cleave.admit_direct_open();
             END IF;
-            RETURN cleave_own_heap();
+            RETURN true;
         END $body$;
-        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_handler() RETURNS bigint LANGUAGE sql SECURITY DEFINER RETURN CASE
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_method_%1$s() RETURNS bigint LANGUAGE %2$I AS %3$s;
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_handler_%1$s() RETURNS bigint LANGUAGE sql SECURITY DEFINER RETURN CASE
             WHEN current_setting('cleave.pooled', true) IS NOT NULL OR current_setting('application_name') ~ '^(cleave( |$)|pg_dump$)'
                 OR current_query() IS NULL
                 OR current_query() !~* '^\s*copy\s+[^(\s]' AND EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pg_backend_pid())
-            THEN cleave_own_heap()
-            ELSE cleave_own_admission() END $ddl$);
-    INSERT INTO pg_am VALUES (9993, 'cleave_guard', 'cleave_own_handler'::regproc, 't');
+            THEN cleave_own_method_%1$s()
+            WHEN cleave_own_admission() THEN cleave_own_method_%1$s() END $ddl$, method, lanname, concat_ws(', ', quote_literal(probin), quote_literal(prosrc))))
+    FROM pg_am a JOIN pg_proc p ON p.oid = amhandler JOIN pg_language l ON l.oid = prolang WHERE a.oid = method;
+    INSERT INTO pg_am SELECT coalesce(min(guard)::int, 9994) - 1, 'cleave_guard_' || method, ('cleave_own_handler_' || method)::regproc, 't' FROM cleave.guard_methods;
 END $$;
 
 -- A connection asks the handler once, and keeps the answer until the table's definition changes. So whatever would be refused
@@ -35,7 +37,7 @@ CREATE FUNCTION cleave.admit_direct_open() RETURNS void LANGUAGE plpgsql SET sea
 DECLARE
     statements text := concat_ws(';', cleave.bare_words(current_query()), (
         SELECT string_agg(cleave.bare_words(regexp_replace(frame, '"\n(PL/pgSQL|SQL) function .*', '')), ';')
-        FROM regexp_split_to_table(substring(cleave.call_stack() FROM '"cleave_own_handler"[^\n]*(.*)'), '\nSQL statement "') frame));
+        FROM regexp_split_to_table(substring(cleave.call_stack() FROM '"cleave_own_handler_[^\n]*(.*)'), '\nSQL statement "') frame));
     groups int[];
 BEGIN
     IF cleave.is_relay() OR statements !~* '(^|;)\s*copy\M' AND statements
@@ -44,7 +46,7 @@ BEGIN
         RETURN;
     END IF;
     groups := ARRAY(SELECT group_id FROM cleave.placements_in(ARRAY(
-        SELECT oid FROM pg_class WHERE oid = ANY (cleave.locked_relations(false)) AND relam = 9993)));
+        SELECT oid FROM pg_class WHERE oid = ANY (cleave.locked_relations(false)) AND relam IN (SELECT guard FROM cleave.guard_methods))));
     PERFORM cleave.refuse(grp) FROM unnest(groups) grp WHERE NOT coalesce(cleave.epoch(grp) > 0, cleave.is_ungrouped_here(grp));
     PERFORM cleave.refuse(0) WHERE groups = '{}'; -- the snapshot is older than the guard
 END $$;
@@ -54,7 +56,7 @@ END $$;
 CREATE FUNCTION cleave.open_before_detach() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF current_query() || cleave.call_stack() ~* '\mdetach\s' THEN
-        PERFORM pg_relation_size(oid) FROM pg_class WHERE relam = 9993 AND oid IN (
+        PERFORM pg_relation_size(oid) FROM pg_class WHERE relam IN (SELECT guard FROM cleave.guard_methods) AND oid IN (
             SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint JOIN pg_class p ON p.oid = confrelid WHERE relkind = 'p' OR relispartition);
     END IF;
 END $$;
@@ -65,7 +67,7 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET enab
     SELECT relation, kind, group_id, owned
     FROM (SELECT *, cleave.owns(group_id) AS owned FROM cleave.placements_in(scope) WHERE kind <> 'p' OFFSET 0) p
     WHERE CASE kind
-        WHEN 'r' THEN (SELECT relam FROM pg_class WHERE oid = relation) = CASE WHEN owned THEN 9993 ELSE 2 END::oid
+        WHEN 'r' THEN owned = ((SELECT relam FROM pg_class WHERE oid = relation) = ANY (ARRAY(SELECT guard FROM cleave.guard_methods)))
         ELSE (SELECT min(stxname::text) FROM pg_statistic_ext WHERE stxrelid = relation)
             IS DISTINCT FROM CASE WHEN NOT owned THEN format('sequence_%s_%s', relation::oid, group_id) END END
 $$;
@@ -77,10 +79,12 @@ DECLARE
     seal   oid;
 BEGIN
     SELECT *, format('sequence_%s_%s', rel::oid, group_id) AS name INTO wanted FROM cleave.misguarded(ARRAY[rel::oid]);
-    IF wanted.kind = 'r' THEN
-        PERFORM cleave.add_guard_method() WHERE NOT EXISTS (SELECT FROM pg_am WHERE oid = 9993);
-        UPDATE pg_class SET relam = CASE WHEN wanted.owned THEN 2 ELSE 9993 END
-        WHERE oid = ANY (ARRAY[rel::oid, (SELECT reltoastrelid FROM pg_class WHERE oid = rel AND wanted.owned)]);
+    IF wanted.kind = 'r' AND wanted.owned THEN
+        UPDATE pg_class SET relam = original FROM cleave.guard_methods
+        WHERE oid = ANY (ARRAY[rel::oid, (SELECT reltoastrelid FROM pg_class WHERE oid = rel)]) AND relam = guard;
+    ELSIF wanted.kind = 'r' THEN
+        PERFORM cleave.add_guard_method(relam) FROM pg_class WHERE oid = rel AND relam NOT IN (SELECT original FROM cleave.guard_methods);
+        UPDATE pg_class SET relam = guard FROM cleave.guard_methods WHERE oid = rel AND relam = original;
     ELSIF wanted.kind = 'S' THEN
         PERFORM cleave.hush_capture(true);
         PERFORM cleave.retire_seals(ARRAY(SELECT oid FROM pg_statistic_ext WHERE stxrelid = rel));

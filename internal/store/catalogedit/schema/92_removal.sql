@@ -28,8 +28,8 @@ BEGIN
     PERFORM cleave.release_signals();
     PERFORM cleave.restore_body(oid) FROM pg_proc WHERE prosrc ^@ '-- cleave replaces ';
     PERFORM cleave.release_time_words(), cleave.replan();
-    UPDATE pg_class SET relam = 2 WHERE relam = 9993;
-    DELETE FROM pg_am WHERE oid = 9993;
+    UPDATE pg_class SET relam = original FROM cleave.guard_methods WHERE relam = guard;
+    DELETE FROM pg_am WHERE oid IN (SELECT guard FROM cleave.guard_methods);
     PERFORM cleave.run_own_ddl('DROP FUNCTION ' || string_agg(oid::regprocedure::text, ', ')) FROM cleave.helpers HAVING count(*) > 0;
 END $$;
 
