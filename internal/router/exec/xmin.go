@@ -22,7 +22,7 @@ type shown struct {
 
 // GuardXmin refuses a statement that could show how a table's xmin differs from one PostgreSQL's.
 func (x *Executor) GuardXmin(r *state.Request) error {
-	if !r.State.ShowsID && r.State.Xmin == nil || !state.RunsQuery(r) || r.Kind == analyze.DDL {
+	if !state.RunsQuery(r) || r.Kind == analyze.DDL {
 		return nil
 	}
 	if x.shown.id = x.shown.id || r.State.ShowsID; r.State.ShowsID {
@@ -30,11 +30,17 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 			return unlikeID(x.shown.xmin[i])
 		}
 	}
+	if err := x.claimStoredIDs(r); err != nil {
+		return err
+	}
 	var elsewhere []*store.Store
 	for _, table := range slices.DeleteFunc(slices.Clone(r.State.Xmin), x.Versions.Exempts) {
 		at, err := x.Tx.Locate(table, false)
-		if err == nil && r.State.ListsXmin {
-			err = x.claim(at, table, versions.Listed, sharedXmin)
+		if err == nil && at.Index != 0 && analyze.HoldsIDs(table) {
+			err = unlikeID(table)
+		}
+		if err == nil && (r.State.RowVersion || r.State.HidesXmin) {
+			err = x.claim(at, table, versions.Seen, sharedXmin)
 		}
 		if err == nil && at.Index != 0 {
 			err = x.claim(at, table, versions.Read, unlikeID)
@@ -54,6 +60,20 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 		return err
 	}
 	return x.RewriteTree(r, func(tree *pg.Node) (bool, error) { return analyze.WrapXmin(tree, "cleave", "other_xmin"), nil })
+}
+
+// claimStoredIDs is for a read of the ids that other tables' triggers have stored.
+func (x *Executor) claimStoredIDs(r *state.Request) error {
+	for _, table := range r.State.IDsOf {
+		at, err := x.Tx.Locate(table, false)
+		if err == nil && at.Index != 0 {
+			err = x.claim(at, table, versions.Identified, unlikeID)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // claimIdentified comes before a commit, since the client may keep its id and meet the rows later.

@@ -1,6 +1,6 @@
 // Package versions keeps apart the uses of a table's xmin that cannot both be right.
 //
-// A batch is one transaction, so its rows share an xmin, which shows to whoever lists them. And outside the first store, a row's xmin
+// A batch is one transaction, so its rows share an xmin, which shows to whoever compares them. And outside the first store, a row's xmin
 // is not the id that its transaction was given. So the first use of a table claims it, in its store and for good, and the other is not allowed.
 package versions
 
@@ -23,11 +23,11 @@ type Use struct {
 
 // The two pairs of rivals.
 var (
-	Listed  = Use{"listed", "batched", false} // a statement may read the xmin of several rows
-	Batched = Use{"batched", "listed", true}
+	Seen    = Use{"seen", "batched", false} // a statement reads xmin
+	Batched = Use{"batched", "seen", true}
 
 	Read       = Use{"read", "identified", false} // a statement reads xmin outside the first store
-	Identified = Use{"identified", "read", true}  // a transaction writes there whose client has been told its id
+	Identified = Use{"identified", "read", true}  // a client is told the id of a transaction that writes there
 )
 
 // Claims remembers the outcome of a router's claims, which never changes.

@@ -23,6 +23,7 @@ type Cache struct {
 
 	storedTime  func() storedTime
 	pidUses     func() pidUses
+	idSources   func() map[*catalog.Relation][]*catalog.Relation
 	columnNames func() map[string]holdings
 
 	mu         sync.RWMutex
@@ -49,6 +50,7 @@ func NewCache(c *catalog.Catalog) *Cache {
 		catalog: c, young: map[string]*entry{},
 		columnNames: sync.OnceValue(func() map[string]holdings { return columnNames(c) }),
 	}
+	cache.idSources = sync.OnceValue(cache.findIDSources)
 	cache.pidUses, cache.storedTime = sync.OnceValue(cache.findPIDUses), sync.OnceValue(cache.findStoredTime)
 	return cache
 }

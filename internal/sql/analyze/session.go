@@ -61,8 +61,8 @@ type State struct {
 
 	RowVersion bool                // its own text names the column xmin
 	HidesXmin  bool                // a view or a function does, other than for a trigger
-	Xmin       []*catalog.Relation // the tables whose xmin that may be
-	ListsXmin  bool                // and perhaps of several rows
+	Xmin       []*catalog.Relation // the tables whose xmin that may be, or whose xmax its own text reads
+	IDsOf      []*catalog.Relation // those whose writers' ids it may read where their triggers have stored them
 	ShowsID    bool                // it may tell its client the transaction's id
 
 	ReadsCatalog  bool   // its own text reads a system relation

@@ -16,7 +16,7 @@ func (a *analysis) noteXmin(tree *pg.Node) {
 	var tables []*catalog.Relation
 	if l.HidesXmin {
 		tables = slices.Concat(p.Reads, p.Writes)
-	} else if l.RowVersion {
+	} else if a.xmin.inQuery {
 		tables = a.ownersOfXmin(tree)
 	}
 	for _, table := range tables {
@@ -24,17 +24,19 @@ func (a *analysis) noteXmin(tree *pg.Node) {
 			add(&l.Xmin, table)
 		}
 	}
-	l.ListsXmin = l.Xmin != nil && (l.HidesXmin || !showsOneVersion(tree, l.Xmin[0]))
+	if p.Kind == Select || p.Kind == CopyOut {
+		for _, table := range p.Reads {
+			l.IDsOf = append(l.IDsOf, a.cache.idSources()[table]...)
+		}
+	}
 }
 
 // ownersOfXmin takes a column with no table's name before it for that of every table.
 func (a *analysis) ownersOfXmin(tree *pg.Node) (tables []*catalog.Relation) {
 	var qualifiers []string
-	for _, n := range Find[*pg.Node](tree) {
-		if ref := n.GetColumnRef(); isXmin(n) {
-			qualifier, _ := SplitName(ref.GetFields())
-			qualifiers = append(qualifiers, qualifier)
-		}
+	for _, n := range writerColumns(tree) {
+		qualifier, _ := SplitName(n.GetColumnRef().GetFields())
+		qualifiers = append(qualifiers, qualifier)
 	}
 	for _, from := range Find[*pg.RangeVar](tree) {
 		if slices.Contains(qualifiers, "") || slices.Contains(qualifiers, cmp.Or(from.Alias.GetAliasname(), from.Relname)) ||
@@ -45,38 +47,61 @@ func (a *analysis) ownersOfXmin(tree *pg.Node) (tables []*catalog.Relation) {
 	return tables
 }
 
-func isXmin(n *pg.Node) bool {
-	return fieldName(n.GetColumnRef()) == "xmin" || fieldName(n.GetAIndirection()) == "xmin"
-}
-
-// showsOneVersion says whether a statement uses a single table, and inserts there or picks a row by a unique key.
-func showsOneVersion(tree *pg.Node, table *catalog.Relation) bool {
-	if len(Find[*pg.RangeVar](tree)) > 1 {
-		return false
-	}
-	var given []string
-	where := cmp.Or(tree.GetSelectStmt().GetWhereClause(), tree.GetUpdateStmt().GetWhereClause(), tree.GetDeleteStmt().GetWhereClause())
-	for _, term := range Operands(pg.BoolExprType_AND_EXPR, where) {
-		e := term.GetAExpr()
-		if _, operator := SplitName(e.GetName()); e.GetKind() != pg.A_Expr_Kind_AEXPR_OP || operator != "=" {
-			continue
-		}
+// writerColumns returns a statement's uses of xmin, and those of xmax but for a comparison with 0, by which an upsert tells what it did.
+func writerColumns(tree *pg.Node) []*pg.Node {
+	var harmless []*pg.Node
+	for _, e := range Find[*pg.A_Expr](tree) {
 		for _, sides := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
-			if value := uncast(sides[1]); value.GetAConst() != nil || value.GetParamRef() != nil {
-				given = append(given, fieldName(sides[0].GetColumnRef()))
+			if c := uncast(sides[1]).GetAConst(); c.GetIval() != nil && c.GetIval().Ival == 0 || c.GetSval().GetSval() == "0" {
+				harmless = append(harmless, uncast(sides[0]))
 			}
 		}
 	}
-	return tree.GetInsertStmt() != nil || slices.ContainsFunc(table.UniqueKeys, func(key *catalog.UniqueKey) bool {
-		return key.Plain && !slices.ContainsFunc(key.Columns, func(c *catalog.Column) bool { return !slices.Contains(given, c.Name) })
+	return slices.DeleteFunc(Find[*pg.Node](tree), func(n *pg.Node) bool {
+		name := writerName(n)
+		return name == "" || name == "xmax" && slices.Contains(harmless, n)
 	})
 }
 
-// WrapXmin passes each xmin in a statement through a function, and reports whether there were any.
+// writerName returns xmin or xmax if a node is that column.
+func writerName(n *pg.Node) string {
+	if name := cmp.Or(fieldName(n.GetColumnRef()), fieldName(n.GetAIndirection()), fieldName(n.GetFuncCall())); name == "xmin" || name == "xmax" {
+		return name
+	}
+	return ""
+}
+
+// HoldsIDs says whether a default or a trigger stores its writers' ids in one of a table's own columns.
+func HoldsIDs(table *catalog.Relation) bool {
+	return slices.ContainsFunc(table.Columns, func(c *catalog.Column) bool { return mayHoldID(table, c) })
+}
+
+// findIDSources gives, for a table such as an audit's, the others whose triggers may store their writers' ids there.
+func (c *Cache) findIDSources() map[*catalog.Relation][]*catalog.Relation {
+	sources := map[*catalog.Relation][]*catalog.Relation{}
+	asked := slices.ContainsFunc(c.catalog.AllFunctions(), func(f *catalog.Function) bool { return !f.Builtin && givesID(f) }) ||
+		slices.ContainsFunc(c.catalog.Relations, HoldsIDs)
+	for _, table := range c.catalog.Relations {
+		if !asked || table.Triggers == nil {
+			continue
+		}
+		a := newAnalysis(c, []string{"pg_catalog", table.Schema, "public"})
+		a.write(scope{path: a.plan.Path}, table, catalog.Insert|catalog.Update|catalog.Delete, nil)
+		for _, written := range a.plan.Writes {
+			if written != table.Root && a.plan.State.UsesOwnID() {
+				sources[written] = append(sources[written], table.Root)
+			}
+		}
+	}
+	return sources
+}
+
+// WrapXmin passes each xmin and xmax in a statement through a function, and reports whether there were any.
 func WrapXmin(tree *pg.Node, schema, function string) (changed bool) {
-	NameResults(tree, func(n *pg.Node) string { return map[bool]string{true: "xmin"}[isXmin(n)] })
+	columns := writerColumns(tree)
+	NameResults(tree, writerName)
 	Replace(tree, func(n *pg.Node) *pg.Node {
-		if !isXmin(n) {
+		if !slices.Contains(columns, n) {
 			return nil
 		}
 		changed = true

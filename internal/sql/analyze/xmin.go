@@ -28,6 +28,10 @@ func fieldName(m message) (name string) {
 		_, name = SplitName(n.GetFields())
 	case *pg.A_Indirection:
 		_, name = SplitName(n.GetIndirection())
+	case *pg.FuncCall: // xmin(t) is t.xmin
+		if len(n.GetArgs()) == 1 && len(n.GetFuncname()) == 1 && n.Args[0].GetColumnRef() != nil {
+			_, name = SplitName(n.Funcname)
+		}
 	}
 	return name
 }
@@ -81,11 +85,12 @@ func (o *ownRows) meetsStoredID(tables []*catalog.Relation) bool {
 	})
 }
 
+func givesID(f *catalog.Function) bool {
+	source := strings.ToLower(f.Source)
+	return IsOwnID(f.Name) || strings.Contains(source, "txid_current") || strings.Contains(source, "pg_current_xact_id")
+}
+
 func mayHoldID(table *catalog.Relation, c *catalog.Column) bool {
-	givesID := func(f *catalog.Function) bool {
-		source := strings.ToLower(f.Source)
-		return IsOwnID(f.Name) || strings.Contains(source, "txid_current") || strings.Contains(source, "pg_current_xact_id")
-	}
 	fills := func(t *catalog.Trigger) bool {
 		return t.Before && givesID(t.Function) && strings.Contains(strings.ToLower(t.Function.Source), "new."+strings.ToLower(c.Quoted))
 	}

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""The rows of different transactions never show one xmin to a client that lists them: a table that has been batched refuses that, and one
+"""The rows of different transactions never show one xmin to a client: a table that has been batched refuses that, and one
 that has been listed is not batched. A table under row_versions allows both."""
 from crowd import SELL, STOCK, Client, heat
 from rig import answer, cluster, connect, verdict
@@ -25,22 +25,18 @@ def crowd(dsn: str, table: str) -> None:
 
 
 with cluster("shared", nodes=1) as c:
-    with (c.dir / "cluster.yaml").open("a") as file:
-        file.write("row_versions: [public.decl*]\n")
-    for name in ("router-1", "router-2"):
-        c("dev", "stop", name, "--dir", c.dir)
-        c.start(name)
+    c.declare_row_versions("public.decl*")
     seller, reader = c.routers()
     connect(seller).execute(SCHEMA)
     db, direct = connect(reader), connect(c.primary("shared")["dsn"])
-    db.execute("SELECT id, xmin FROM listed; SELECT id, xmin FROM declared")
+    db.execute("SELECT xmin FROM listed WHERE id = 1; SELECT id, xmin FROM declared")
     for table in TABLES:
         crowd(seller, table)
     assert answer(direct, SHARED.format("orders")) == [(True,)], "nothing was batched"
     wanted = {
         SHARED.format("orders"): REFUSED, "SELECT xmin FROM orders": REFUSED, "SELECT (o).xmin FROM orders o WHERE id IN (1, 2)": REFUSED,
         "TABLE stamped": REFUSED, "SELECT writers()": REFUSED, "SELECT a.id FROM orders a JOIN orders b ON a.xmin = b.xmin WHERE a.id = 1": REFUSED,
-        "SELECT count(l.xmin) FROM listed l JOIN orders USING (id)": [(ORDERS,)], "SELECT count(xmin) FROM orders WHERE id = 1": [(1,)],
+        "SELECT count(l.xmin) FROM listed l JOIN orders USING (id)": [(ORDERS,)], "SELECT xmin FROM orders WHERE id = 1": REFUSED,
         SHARED.format("listed"): [(False,)], SHARED.format("declared"): [(True,)],
     }
     wrong = {sql: got for sql, right in wanted.items() if (got := answer(db, sql)) != right}

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A client that uses xmin as a row's version, or asks for its transaction's id, gets PostgreSQL's answers from a hot table."""
+"""A client that uses xmin as a row's version, or asks for its transaction's id, gets PostgreSQL's answers from a hot table that is under row_versions."""
 from typing import Any
 
 from crowd import SELL, STOCK, Client, compare, run
@@ -49,4 +49,4 @@ compare(SCHEMA, {
     "one asked for before it": own(["SELECT txid_current()", SELL], 0, VERSION),
     "one that may not be assigned": own([SELL, "SELECT txid_current_if_assigned()"], 1, VERSION),
     "one that is stored": ["BEGIN", SELL, "INSERT INTO outbox DEFAULT VALUES", "COMMIT", "SELECT made::xid = xmin, txid::text = xmin::text FROM outbox"],
-}, defers=True)
+}, defers=True, row_versions="*")

@@ -12,8 +12,18 @@ CASES = {  # each is refused at its last statement, and no sooner
     "a_later": ["BEGIN", ID, "INSERT INTO {} VALUES (1)", "COMMIT", "SELECT xmin FROM {} WHERE k = 1"],
     "a_at_once": ["INSERT INTO {} VALUES (1) RETURNING txid_current()", "SELECT xmin FROM {}"],
     "a_versioned": ["INSERT INTO {} VALUES (1) RETURNING xmin", "BEGIN", "INSERT INTO {} VALUES (2)", ID, "COMMIT"],
+    "a_called": ["BEGIN", ID, "INSERT INTO {} VALUES (1)", "SELECT xmin(t) FROM {} t"],
+    "a_locked": ["BEGIN", ID, "INSERT INTO {} VALUES (1) RETURNING xmax = 0", "SELECT FROM {} FOR UPDATE", "SELECT xmax FROM {}"],
+    "a_audited": ["INSERT INTO {} VALUES (1)", "TABLE a_audit", "SELECT xmin FROM {}"],
+    "a_watched": ["INSERT INTO {} VALUES (1) RETURNING xmin", "TABLE a_watch"],
+    "a_stamped": ["INSERT INTO {} VALUES (1)", "SELECT xmin FROM {}"],
 }
-SCHEMA = "".join(f"CREATE TABLE {table} (k int PRIMARY KEY);" for table in [*CASES, "here"]) + "CREATE VIEW stamped AS SELECT xmin AS stamp FROM a_viewed"
+SCHEMA = "".join(f"CREATE TABLE {table} (k int PRIMARY KEY);" for table in [*CASES, "here"]) + """CREATE VIEW stamped AS SELECT xmin AS stamp FROM a_viewed;
+    ALTER TABLE a_stamped ADD tx bigint DEFAULT txid_current(); CREATE TABLE a_audit (tx bigint); CREATE TABLE a_watch (tx bigint DEFAULT txid_current());
+    CREATE FUNCTION audit() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO a_audit VALUES (txid_current()); RETURN NULL; END';
+    CREATE FUNCTION watch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO a_watch DEFAULT VALUES; RETURN NULL; END';
+    CREATE TRIGGER audit AFTER INSERT ON a_audited FOR EACH ROW EXECUTE FUNCTION audit();
+    CREATE TRIGGER watch AFTER INSERT ON a_watched FOR EACH ROW EXECUTE FUNCTION watch()"""
 
 with pair(SCHEMA, s2="") as p:
     for table, statements in CASES.items():
