@@ -28,7 +28,12 @@ An error in place of the notice would have been simpler, since it undoes the sta
 On PostgreSQL 15, on shared cores, a prepared point read took 27-35 µs of its backend's CPU, and 34-39 µs with the check as one more statement. One that is a whole transaction took 34-40 µs before, and 38-43 µs now.
 `COPY FROM`, and a write whose rule returns rows, end their pipelines, so they pay a round trip. A deferred statement pays nothing.
 
-## What is left
+## Code that runs after the check
 
-A statement that fails ends its pipeline before the check, so a session lock that its new code has taken stays on the pooled connection. A function that is replaced
-between a statement and its deferred trigger, or a cursor's later `FETCH`, is not checked either.
+A statement that fails ends its pipeline before the check, and a deferred trigger or a cursor's later `FETCH` runs after it. Their connection is checked once more as it is released, which costs them
+a round trip. If the schema has changed it is closed, so no other session finds what was left. If the new plan could have left a lock or a setting, the session is ended too. To keep those for it would
+take a check before the commit, which a replacement could still follow.
+
+## Direct DDL in another store
+
+That raises no version. So it runs the sequence far ahead, until [a coordinator has compared the stores](bugs/join-rounds-after-owners-own-migration.md) and raised one.

@@ -67,14 +67,15 @@ func Survey(ctx context.Context, first *store.Grant, others []*store.Grant) erro
 
 // standing is where a store's schema stands.
 type standing struct {
-	version, clock int64 // the clock is ahead while a router's DDL commits
-	strayed        bool
-	unsurveyed     []time.Time
+	version    int64
+	changing   bool // a router's DDL is committing
+	strayed    bool
+	unsurveyed []time.Time
 }
 
 func (s *standing) read(ctx context.Context, g *store.Grant) error {
-	return g.Pool.QueryRow(ctx, `SELECT version, coalesce(pg_sequence_last_value('cleave.schema_clock'), version), EXISTS (SELECT FROM cleave.strays),
-		ARRAY(SELECT at FROM cleave.strays WHERE NOT surveyed) FROM cleave.catalog`).Scan(&s.version, &s.clock, &s.strayed, &s.unsurveyed)
+	return g.Pool.QueryRow(ctx, `SELECT version, cleave.is_running(xmax), EXISTS (SELECT FROM cleave.strays),
+		ARRAY(SELECT at FROM cleave.strays WHERE NOT surveyed) FROM cleave.catalog`).Scan(&s.version, &s.changing, &s.strayed, &s.unsurveyed)
 }
 
 type schema struct {
@@ -110,7 +111,7 @@ func (ours *schema) compareWith(ctx context.Context, g *store.Grant, before stan
 	var after standing
 	if err := after.read(ctx, g); err != nil {
 		return nil, err
-	} else if after.clock != before.version || after.version != before.version || before.version > ours.Version {
+	} else if before.changing || after.changing || after.version != before.version || before.version > ours.Version {
 		return nil, ErrOvertaken
 	}
 	found := compare(ours.Catalog, theirs.Catalog, func(group int) bool {

@@ -28,10 +28,11 @@ type Executor struct {
 	joinMemory *join.Memory
 
 	// These last as long as a transaction.
-	conns   state.ByStore[connNotes]
-	portals map[string]*lockingPortal
-	shown   shown
-	signals []string // that a statement has left to the router
+	conns     state.ByStore[connNotes]
+	unchecked []unchecked
+	portals   map[string]*lockingPortal
+	shown     shown
+	signals   []string // that a statement has left to the router
 }
 
 // Parts are a session's mechanisms. Each may use those above it.
@@ -77,6 +78,7 @@ func (x *Executor) Dropped(p *txn.Participant) { x.conns.Forget(p) }
 
 // End implements state.Part.
 func (x *Executor) End(bool) {
+	x.reviewUnchecked()
 	clear(x.conns)
 	x.portals, x.shown, x.signals = nil, shown{}, nil
 }

@@ -2,17 +2,17 @@ package exec
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"slices"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/pg/literal"
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
 
 // PostgreSQL takes a statement's table locks, then reads the schema, and then takes its snapshot. A statement that spans stores
@@ -75,7 +75,7 @@ func (a *across) checkHeld(result wire.Result) error {
 // awaitNewer returns once the router has any later catalog that a store has shown.
 func (a *across) awaitNewer() (err error) {
 	if a.unsurveyed.Load() {
-		if err := a.awaitSurvey(); err != nil {
+		if err := a.awaitSurveys(); err != nil {
 			return err
 		}
 	}
@@ -86,20 +86,13 @@ func (a *across) awaitNewer() (err error) {
 	return err
 }
 
-// awaitSurvey waits until a coordinator has found what DDL on a direct connection has done to the statement's tables.
-func (a *across) awaitSurvey() error {
-	errUnsurveyed := sqlstate.Errorf(sqlstate.Retry, "a table has just been changed by DDL that bypassed the routers")
-	var tables []string
-	for _, rel := range slices.Concat(a.plan.Writes, a.plan.Locks, a.plan.Reads) {
-		tables = append(tables, rel.Qualified)
-	}
-	tx, start := &a.x.Tx, time.Now()
+func (a *across) awaitSurveys() error {
+	tx := &a.x.Tx
+	ctx, cancel := context.WithTimeout(tx.Context(), store.HoldLimit)
+	defer cancel()
 	for _, p := range a.participants {
-		for version := 0; version == 0; {
-			err := p.Store.Last().Pool.QueryRow(tx.Context(), `SELECT cleave.version_for($1)`, tables).Scan(&version)
-			if err != nil || version == 0 && !tx.PauseSince(start) {
-				return cmp.Or[error](tx.Interruption(), errUnsurveyed)
-			}
+		if _, err := awaitSurvey(ctx, p.Store, a.plan); err != nil {
+			return cmp.Or(tx.Interruption(), err)
 		}
 	}
 	if tx.Frozen != nil { // its snapshots will never show the survey

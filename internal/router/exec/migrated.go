@@ -1,12 +1,14 @@
 package exec
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 
+	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/router/reply"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
@@ -63,12 +65,15 @@ func (x *Executor) CatchUp(p *txn.Participant, requests []*state.Request, leader
 	if x.Attempt.Outplanned = false; len(requests) == 0 {
 		return nil
 	}
-	if newer, err := x.awaitSchemaOf(p.Store, requests[0].Version); err != nil {
-		return abandon(p, err)
-	} else if !newer {
-		return nil
-	}
-	for _, r := range requests {
+	for i, r := range requests {
+		if i == 0 || r.Plan != requests[i-1].Plan && p.Store.Last().State.Unsurveyed {
+			if _, err := x.awaitSchemaOf(x.Tx.Context(), p.Store, r.Plan); err != nil {
+				return abandon(p, cmp.Or(x.Tx.Interruption(), err))
+			}
+		}
+		if x.Tracker.Latest().Catalog.Version <= r.Version {
+			continue
+		}
 		if err := x.planAgain(p, r); err != nil {
 			return err
 		}
@@ -81,17 +86,44 @@ func (x *Executor) CatchUp(p *txn.Participant, requests []*state.Request, leader
 	return nil
 }
 
-// awaitSchemaOf says whether a store has a later schema than some version, and returns once the router has that too.
-func (x *Executor) awaitSchemaOf(at *store.Store, planned int64) (bool, error) {
-	ctx, cancel := context.WithTimeout(x.Tx.Context(), store.HoldLimit)
+// awaitSchemaOf says whether a store has a later schema than a plan's, and returns once the router has that too.
+func (x *Executor) awaitSchemaOf(ctx context.Context, at *store.Store, plan *analyze.Plan) (bool, error) {
+	ctx, cancel := context.WithTimeout(ctx, store.HoldLimit)
 	defer cancel()
 	g, err := at.Refresh(ctx)
-	if err != nil || g.State.Catalog <= planned {
+	if err != nil {
 		return false, err
 	}
+	version := g.State.Catalog
+	if g.State.Unsurveyed && at.Index != 0 { // the first store's own changes are in its catalog
+		if version, err = awaitSurvey(ctx, at, plan); err != nil {
+			return false, err
+		}
+	}
+	if version <= plan.Version {
+		return false, nil
+	}
 	x.Stores.First().Kick()
-	_, err = x.Tracker.AwaitCatalog(ctx, g.State.Catalog)
+	_, err = x.Tracker.AwaitCatalog(ctx, version)
 	return true, err
+}
+
+var errUnsurveyed = sqlstate.Errorf(sqlstate.Retry, "a table or function has just been changed by DDL that bypassed the routers")
+
+// awaitSurvey waits until a coordinator has found what DDL on a direct connection has done to a statement, and returns the store's version then.
+func awaitSurvey(ctx context.Context, at *store.Store, plan *analyze.Plan) (version int64, _ error) {
+	tables := []string{}
+	for _, rel := range slices.Concat(plan.Writes, plan.Locks, plan.Reads) {
+		tables = append(tables, rel.Qualified)
+	}
+	for {
+		err := at.Last().Pool.QueryRow(ctx, `SELECT cleave.version_for($1)`, tables).Scan(&version)
+		if err == nil && version > 0 {
+			return version, nil
+		} else if err != nil || !sleep.For(ctx, timing.WatchEvery/4) {
+			return 0, errUnsurveyed
+		}
+	}
 }
 
 func (x *Executor) planAgain(p *txn.Participant, r *state.Request) (err error) {
@@ -156,12 +188,8 @@ func (x *Executor) missedBarrier(at *store.Store, gain analyze.Gain, earlier *an
 	return len(gain.Reads) > 0 && len(at.Last().State.Marks) > 0 && x.Tx.Frozen == nil && !earlier.Opaque && !earlier.Unknown
 }
 
-// abandon closes a pooled connection on which a statement may have left what no rollback undoes.
 func abandon(p *txn.Participant, err error) error {
-	if conn := p.Conn(); conn != nil && !conn.Pinned() {
-		_, _ = conn.Exec(context.Background(), wire.Query{SQL: `SELECT pg_catalog.pg_advisory_unlock_all()`, Once: true}) // closing does that later
-		conn.Close()
-	}
+	p.Abandon()
 	return err
 }
 

@@ -46,6 +46,7 @@ func (x *Executor) Try(r *state.Request) (string, error) {
 		if err := x.catchUpRouted(r); err != nil {
 			return "", x.undoOutplanned(r, err, homes, untouched, start, entered)
 		}
+		x.noteLaterCode(r)
 		return tag, x.Keys.WithoutRows(r, start, x.AfterStatement(r))
 	}
 	passing, err := x.diagnose(r, err, homes, planned)
@@ -53,6 +54,7 @@ func (x *Executor) Try(r *state.Request) (string, error) {
 		return "", txn.OutcomeUnknown(homes[0], err)
 	}
 	if !passing || !x.Out.Unsent(start) || !untouched && !x.takeBack(marked, err) {
+		x.NoteFailed(r.RanAt, r)
 		return "", x.Keys.ExplainViolation(r, x.ExplainPlaceholder(homes[0], r, err))
 	}
 	x.dropUnmarked(homes, marked)
@@ -76,7 +78,9 @@ func (x *Executor) runIn(homes []*store.Store, r *state.Request) (string, error)
 func (x *Executor) diagnose(r *state.Request, err error, homes []*store.Store, planned *view.View) (passing bool, _ error) {
 	switch {
 	case sqlstate.Of(err) == sqlstate.Wrote:
-		r.SeenToWrite.Store(true)
+		if r.SeenToWrite.Store(true); r.RanAt != nil {
+			r.RanAt.CheckSchemaAtEnd(r.Version) // new code may be why
+		}
 		x.Keys.Enforcer().Abandon()
 		return true, errWrote
 	case errors.Is(err, txn.ErrMarksChanged):

@@ -53,6 +53,9 @@ func (s *session) runWrites(r *state.Request) (tag string, done bool, err error)
 			s.Tx.LeaveGroups(entered)
 			return "", true, &exec.AgainError{Cause: outplanned, AsSent: true}
 		}
+		for _, st := range l.steps {
+			s.executor.NoteFailed(l.Participant, st.Request)
+		}
 		passing, refusal := s.Tx.Diagnose(refusal, []*store.Store{l.Store}, planned)
 		if passing && w.undo(w.legs[:i+1]) {
 			s.Tx.LeaveGroups(entered)

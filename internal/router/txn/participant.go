@@ -19,6 +19,9 @@ type Participant struct {
 	Store *store.Store
 	Effects
 
+	Outplanned bool  // its connection was released under a later catalog than unchecked
+	unchecked  int64 // see CheckSchemaAtEnd
+
 	conn *pool.Conn
 	progress
 	cargo   cargo
@@ -260,7 +263,7 @@ func (tx *Tx) Release(p *Participant) {
 	if tx.ChangedSettings {
 		tx.session.Settle(p)
 	}
-	if !p.conn.Pinned() {
+	if p.closeIfOutplanned(); !p.conn.Pinned() {
 		tx.GiveBack(p.conn)
 	}
 	p.conn = nil

@@ -23,11 +23,41 @@ func (tx *Tx) SchemaStamp() uint64 {
 	return uint64(tx.View.Catalog.Version) + tx.cluster.schemaChanges.Load()
 }
 
-const schemaIsLater = `pg_catalog.pg_sequence_last_value('cleave.schema_clock') OPERATOR(pg_catalog.>) $1::pg_catalog.int8`
+const (
+	schemaIsLater  = `pg_catalog.pg_sequence_last_value('cleave.schema_clock') OPERATOR(pg_catalog.>) $1::pg_catalog.int8`
+	schemaCheckSQL = `SELECT cleave.note_overtaken($1) WHERE ` + schemaIsLater
+)
 
 // QueueSchemaCheck follows a statement. The store sends a note, sqlstate.Outplanned, if it may have run it under a later catalog.
 func (p *Participant) QueueSchemaCheck(planned int64) {
-	p.conn.QueueSilent(withVersion(`SELECT cleave.note_overtaken($1) WHERE `+schemaIsLater, planned))
+	p.conn.QueueSilent(withVersion(schemaCheckSQL, planned))
+}
+
+// CheckSchemaAtEnd has that check run as the connection is released, for code of a plan that none has followed.
+func (p *Participant) CheckSchemaAtEnd(planned int64) {
+	p.unchecked = min(cmp.Or(p.unchecked, planned), planned)
+}
+
+// closeIfOutplanned keeps from other sessions whatever such code has left under a later catalog.
+func (p *Participant) closeIfOutplanned() {
+	planned := p.unchecked
+	if p.unchecked = 0; planned == 0 || p.Lost() || p.conn.TxStatus != 'I' {
+		return
+	}
+	results, err := p.conn.Exec(context.Background(), *withVersion(schemaCheckSQL, planned))
+	if err == nil && len(results[0].Notices) == 0 {
+		return
+	}
+	p.Outplanned = p.Outplanned || err == nil
+	p.Abandon()
+}
+
+// Abandon closes a pooled connection on which a statement may have left what no rollback undoes.
+func (p *Participant) Abandon() {
+	if p.conn != nil && !p.conn.Pinned() {
+		_, _ = p.conn.Exec(context.Background(), wire.Query{SQL: `SELECT pg_catalog.pg_advisory_unlock_all()`, Once: true}) // closing does that later
+		p.conn.Close()
+	}
 }
 
 func withVersion(sql string, version int64) *wire.Query {

@@ -92,6 +92,7 @@ BEGIN
         PERFORM CASE WHEN cleave.is_split() THEN cleave.record_ddl(TG_EVENT, TG_TAG, object, stack) ELSE cleave.keep_seeding_out() END;
     ELSIF NOT cleave.is_broadcast() AND (cleave.is_split() OR NOT cleave.holds_off_seeding()) THEN
         INSERT INTO cleave.strays (command, object) VALUES (TG_TAG, object);
+        PERFORM cleave.run_schema_clock_out() FROM cleave.meta WHERE NOT first;
         DELETE FROM cleave.strays WHERE ctid IN (SELECT ctid FROM cleave.strays ORDER BY surveyed, at DESC OFFSET 100 FOR UPDATE SKIP LOCKED);
     END IF;
 END $$;

@@ -1,14 +1,15 @@
 -- A schema change can commit after a router has planned a statement, and before the store has read the definitions. So the statement's
 -- pipeline ends by comparing its plan's version with this sequence, which is far cheaper to read than a table, and which no snapshot hides.
 
--- The latest version that a transaction has given the catalog, whether or not that has committed.
+-- The latest version that a transaction has given the catalog, whether or not that has committed. It is later than any from
+-- DDL that bypasses the routers, in another store than the first, until that has been surveyed.
 CREATE SEQUENCE cleave.schema_clock;
 SELECT setval('cleave.schema_clock', 1);
 GRANT SELECT ON cleave.schema_clock TO PUBLIC;
 
 CREATE FUNCTION cleave.advance_schema_clock() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM setval('cleave.schema_clock', NEW.version);
+    PERFORM setval('cleave.schema_clock', greatest(NEW.version, pg_sequence_last_value('cleave.schema_clock')));
     RETURN NULL;
 END $$;
 
@@ -17,15 +18,20 @@ DO $$ BEGIN
     ALTER TABLE cleave.catalog ENABLE ALWAYS TRIGGER advance;
 END $$;
 
--- Takes back what a transaction that rolled back has left, which would send every statement to cleave.note_overtaken.
+CREATE FUNCTION cleave.run_schema_clock_out() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM setval('cleave.schema_clock', 1::bigint << 53);
+END $$;
+
+-- Takes back that, or what a transaction that rolled back has left, which would send every statement to cleave.note_overtaken.
 CREATE FUNCTION cleave.rewind_schema_clock() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    LOCK cleave.catalog IN SHARE MODE NOWAIT;
-    PERFORM setval('cleave.schema_clock', version) FROM cleave.catalog;
+    LOCK cleave.catalog, cleave.strays IN SHARE MODE NOWAIT;
+    PERFORM setval('cleave.schema_clock', version) FROM cleave.catalog WHERE NOT EXISTS (SELECT FROM cleave.strays WHERE NOT surveyed);
 EXCEPTION WHEN lock_not_available THEN
     NULL;
 END $$;
-REVOKE ALL ON FUNCTION cleave.advance_schema_clock, cleave.rewind_schema_clock FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.advance_schema_clock, cleave.run_schema_clock_out, cleave.rewind_schema_clock FROM PUBLIC;
 
 -- Tells the router that a later version has committed, or that the transaction's snapshot cannot tell.
 CREATE FUNCTION cleave.note_overtaken(planned bigint) RETURNS void
@@ -33,7 +39,7 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit 
 BEGIN
     IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
         RAISE INFO SQLSTATE 'CL040';
-    ELSIF (SELECT version > planned FROM cleave.catalog) THEN
+    ELSIF (SELECT version > planned FROM cleave.catalog) OR EXISTS (SELECT FROM cleave.strays WHERE NOT surveyed) THEN
         RAISE INFO SQLSTATE 'CL040';
     END IF;
 END $$;

@@ -83,4 +83,19 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     c.split("g", "a_*", "s1")
     for table, _, *case in SPLIT_CASES:
         play("s1", table, *case)
+
+    # Code that runs after a statement's own check: the session keeps its lock or is ended, and no other session gets that.
+    LOCKING = "CREATE OR REPLACE FUNCTION {}() RETURNS {} LANGUAGE plpgsql AS $$ BEGIN {}; RETURN NULL; END $$"
+    setup.execute(f"""CREATE TABLE failed (n int CHECK (n > 0)); CREATE TABLE deferred_work (n int); {LOCKING.format("late", "trigger", "NULL")};
+        CREATE CONSTRAINT TRIGGER late AFTER INSERT ON deferred_work INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION late(); {LOCKING.format("fetched", "int", "NULL")};
+        {LOCKING.format("refuses", "trigger", "PERFORM pg_advisory_lock(3); RAISE check_violation")}""")
+    OWN, ENDED = "SELECT pg_advisory_unlock({})", "ERROR None"
+    play("shared", "failed", "CREATE TRIGGER refuses AFTER INSERT ON # EXECUTE FUNCTION refuses()", sql(INSERT), sql(OWN.format(3)), [(True,)] if CONTROL else ENDED, [(False,)])
+    for key, before, function, after in (4, "INSERT INTO deferred_work VALUES (1)", ("late", "trigger"), "SELECT"), (5, "DECLARE c CURSOR FOR SELECT fetched()", ("fetched", "int"), "FETCH c"):
+        with connect(dsn) as client, connect(dsn) as stranger:
+            client.execute(f"BEGIN; {before}")
+            setup.execute(LOCKING.format(*function, f"PERFORM pg_advisory_lock({key})"))
+            client.execute(f"{after}; COMMIT")
+            if (got := [answer(conn, OWN.format(key)) for conn in (stranger, client)]) not in ([[(False,)], [(True,)]], [[(False,)], ENDED]):
+                wrong.append(f"{before}: another session and its own unlock {got}")
     verdict(not wrong, f"in the session and in another: {wrong or 'all as on one PostgreSQL'}")

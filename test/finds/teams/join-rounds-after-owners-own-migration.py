@@ -42,7 +42,6 @@ with pair(SCHEMA, s2="") as p:
         p.judge("a description", *((c.pgconn.prepare(b"", sql).status, c.pgconn.describe_prepared(b"").nfields) for c in (p.theirs, p.ours)))
 
     migrate("CREATE TRIGGER enter AFTER INSERT ON a_log EXECUTE FUNCTION enter(); CREATE OR REPLACE FUNCTION tax(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END'")
-    p.compare(JOIN.format("r.id", "a_log"), may_refuse=False)  # which waits until the routers know
     p.both("INSERT INTO a_log VALUES (1)")
     p.compare("SELECT current_setting('app.tenant', true) FROM bill LIMIT 1", may_refuse=False)
     p.compare(JOIN.format("tax(net)", "a_note"))
