@@ -128,12 +128,14 @@ BEGIN
         RAISE feature_not_supported USING MESSAGE = format('foreign key "%s" of %s cannot be enforced between stores: %s',
             s.name, s.child, coalesce(cleave.key_obstacle(k.oid), 'a name contains $body$'));
     END IF;
+    PERFORM cleave.hush_capture(true); -- or each command would search all functions, while the key's tables are locked
     PERFORM cleave.drop_key_functions(s.id, false);
     EXECUTE cleave.expand(cleave.key_query_template(), parts);
     FOREACH job IN ARRAY '{act,written,in_use,referenced,unseen,probe,pin,gone,held}'::text[] LOOP
         EXECUTE format('ALTER FUNCTION cleave.key_%s_%s OWNER TO %s', s.id, job,
             CASE WHEN job IN ('probe', 'pin', 'gone', 'held') THEN cleave.key_actor(k.confrelid) ELSE actor END);
     END LOOP;
+    PERFORM cleave.hush_capture(false);
     UPDATE cleave.stand_ins SET made_from = cleave.key_digest(s) WHERE id = s.id;
 END $$;
 
@@ -144,7 +146,9 @@ DECLARE
     parts  jsonb := cleave.key_parts(s, k);
     is_new boolean := to_regproc(format('cleave.key_%s_child_written', s.id)) IS NULL;
 BEGIN
+    PERFORM cleave.hush_capture(true);
     EXECUTE cleave.expand(concat(cleave.key_trigger_template(), CASE WHEN (parts -> 'partitioned')::boolean THEN cleave.key_stage_template() END), parts);
+    PERFORM cleave.hush_capture(false);
     PERFORM cleave.add_triggers(relation, cleave.expand(template, parts),
         ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = relation AND attnum = ANY (numbers)))
     FROM (VALUES
