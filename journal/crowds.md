@@ -22,16 +22,16 @@ tell a queueing transaction from a slow one.
 
 ## Measurements
 
-Three runs on an idle machine with 32 cores, with three nodes for each store. Each has three moves, five flips and three finishes under that load.
+Six runs on an idle machine with 32 cores, with three nodes for each store. Each has three moves, five flips and three finishes under that load.
+In the last three, a waiter that is refused as it arrives no longer asks the queue, and twelve more clients timed their own waits for the two hottest rows.
 
-| | Result |
-| --- | --- |
-| Commands that failed | None |
-| Attempts for each of the 15 flips | 1 |
-| Stall of `orders`, `inventory`, `billing`, ms | 170-186, 196-330, 96-109 |
-| Orders placed a second | 241-246 |
-
-With 100 clients on one row and four busy cores, the longest statement took 1.65 s.
+| | First three runs | Last three |
+| --- | --- | --- |
+| Commands that failed | None | None |
+| Attempts for each of the 15 flips | 1 | 1 |
+| Stall of `orders`, `inventory`, `billing`, ms | 170-186, 196-330, 96-109 | 143-157, 195-256, 93-111 |
+| Orders placed a second | 241-246 | 242-252 |
+| Longest time from `BEGIN` until locked or refused, s | | 1.50-1.66 |
 
 On four starved cores a flip still took up to seven attempts, because the transactions that already had their rows needed most of the 400 ms.
 I first blamed a grace of 20 ms, in which a free row was granted again. Taking it out did not change that, and was not timed by itself.
