@@ -16,9 +16,8 @@ const (
 	leastApart, mostApart = 4, 8 // cores that a test which judges time has to itself
 
 	lookEvery    = 250 * time.Millisecond
-	rampUp       = 2 * time.Second // until a new test's load shows, it counts as one busy core
-	leastIdle    = 0.5             // cores that must be idle for another test to start
-	testsPerCore = 2               // at most, since tests that wait may all wake at once
+	leastIdle    = 0.5 // cores that must be idle for another test to start
+	testsPerCore = 2   // at most, since tests that wait may all wake at once
 )
 
 // queue hands out tests in order. Half of the cores, or all of a small machine's, are kept for the tests that judge time,
@@ -55,8 +54,7 @@ func newQueue(tests []test, usual times, cores []int) *queue {
 
 // needs is twice the cores that a test keeps busy, on average.
 func (q *queue) needs(t test) int {
-	usual := q.usual.of(t)
-	return min(max(2*int(math.Ceil(usual.cpu/max(usual.wall, 1))), leastApart), q.mostApart)
+	return min(max(2*int(math.Ceil(q.usual.of(t).busy())), leastApart), q.mostApart)
 }
 
 // next returns what to start now, given the share of its time that each core has lately been idle.
@@ -77,12 +75,11 @@ func (q *queue) next(now time.Time, idle map[int]float64) (starts []start) {
 	for _, core := range q.shared {
 		room += idle[core]
 	}
-	for _, since := range q.sharing {
-		if now.Sub(since) < rampUp {
-			room--
-		}
+	for t, since := range q.sharing {
+		room -= q.usual.of(t).unseen(now.Sub(since))
 	}
-	for ; len(q.rest) > 0 && len(q.sharing) < testsPerCore*len(q.shared) && (room >= leastIdle || len(q.sharing) == 0); room-- {
+	for len(q.rest) > 0 && len(q.sharing) < testsPerCore*len(q.shared) && (room >= leastIdle || len(q.sharing) == 0) {
+		room -= q.usual.of(q.rest[0]).unseen(0)
 		q.sharing[q.rest[0]] = now
 		starts, q.rest = append(starts, start{q.rest[0], q.shared}), q.rest[1:]
 	}

@@ -52,10 +52,10 @@ func TestEachTestRunsOnceAndTimedOnesShareNoCore(t *testing.T) {
 func TestATestStartsOnlyIfThereIsRoom(t *testing.T) {
 	q, now := newQueue(some("internal/router", 100), nil, []int{0, 1, 2, 3}), time.Now()
 	assert.Len(t, q.next(now, nil), 1, "one always runs")
-	assert.Len(t, q.next(now, idleCores(4)), 3)
-	assert.Empty(t, q.next(now.Add(rampUp/2), idleCores(4)), "their load does not show yet")
-	assert.Empty(t, q.next(now.Add(rampUp), nil))
-	assert.Len(t, q.next(now.Add(rampUp), idleCores(2)), 2)
+	assert.Len(t, q.next(now, idleCores(4)), 2)
+	assert.Empty(t, q.next(now.Add(lookEvery), idleCores(4)), "their load does not show yet")
+	assert.Empty(t, q.next(now.Add(time.Minute), nil))
+	assert.Len(t, q.next(now.Add(time.Minute), idleCores(3)), 2)
 }
 
 func TestOnlyATestsOwnVerdictCounts(t *testing.T) {
