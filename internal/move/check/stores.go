@@ -132,7 +132,8 @@ func (m *move) checkTarget(first, target *facts) {
 		m.addForStore(BlocksMove, target, "Give it an empty database.", "Its database is not empty: it has %s.", target.Occupant)
 	}
 	for _, s := range m.stores.All() {
-		if g := s.Last(); s != target.Store && g != nil && g.State.Seeded && g.Run() == target.Last().Run() {
+		// A server is known by when it started. Two managed stores never share one, but may start in the same microsecond.
+		if g := s.Last(); s != target.Store && (s.External || target.External) && g != nil && g.State.Seeded && g.Run() == target.Last().Run() {
 			m.addForStore(BlocksMove, target, "Give it a server of its own.",
 				"It is on the same server as store %s. Roles belong to a server, so each change to one would wait for itself.", s.Name)
 		}
