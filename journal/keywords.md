@@ -20,11 +20,11 @@ The printer needed nothing, as it quotes all that 17 would.
 
 ## Stores of two versions
 
-A client's alias `system_user` is quoted before the statement goes to any store of a split database. Stored code is not rewritten, since its dynamic SQL could not be. Instead one
+A client's alias `system_user`, or a `DO` block's variable, is quoted before the statement goes to any store of a split database. Stored code is not rewritten, since its dynamic SQL could not be. Instead one
 query lists the objects that the two versions would read differently. It blocks a move, and a later DDL's commit.
 
 The first guess was that only `system_user`, functions and types needed that. But a move of a table with a column `json` failed, first in the comparison of the schemas
 and then in the relay, because 18 prints that name in quotes and 15 does not. Such a column is ordinary, so both comparisons were mended. A table of such a name is rare, and its
 printed name is a key in many places, so it is on the list.
 
-Left: a `DO` block with a variable `system_user`, sent to a newer store than the first, and that word in SQL that a function puts together.
+Left: an alias of that name in SQL that a `DO` block holds in a string, or that a function is passed, if that runs in a newer store than the first.

@@ -144,6 +144,9 @@ func (s *session) quoteNames(r *state.Request) error {
 	if len(s.Tx.View.Seeded) < 2 {
 		return nil
 	}
+	if r.Kind == analyze.Do {
+		return s.RewriteTree(r, analyze.RespellBlock)
+	}
 	q := r.Query
 	q.SQL = analyze.Respell(q.SQL)
 	return s.Rewrite(r, q)

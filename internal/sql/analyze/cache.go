@@ -176,7 +176,7 @@ func (c *Cache) analyze(sql string, path []string) (parts []part, pinned []int, 
 
 		text := sql[start:end]
 		fixed := truisms(text)
-		p.plan.Shape, p.plan.State.Respell = shapeOf(text, fixed), namesSystemUser(text)
+		p.plan.Shape, p.plan.State.Respell = shapeOf(text, fixed), p.plan.State.Respell || namesSystemUser(text)
 		for n, t := range literalsOf(text) {
 			if a.pinAll || a.pinned[start+t.start] || slices.Contains(fixed, t.start) {
 				pinned = append(pinned, literals)

@@ -244,6 +244,7 @@ func (a *analysis) do(s scope, n *pg.DoStmt) {
 		return
 	}
 	f := &catalog.Function{Language: "plpgsql", Result: "void", Source: source, Resets: catalog.ResetsIn(source)}
+	a.plan.State.Respell = a.plan.State.Respell || s.own && namesSystemUser(source)
 	a.stateInFunction(f)
 	a.body(scope{path: s.path, fixed: true, block: s.own, afresh: true}, f, parseBody(f))
 }

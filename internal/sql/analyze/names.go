@@ -59,6 +59,13 @@ func lowerASCII(c rune) rune {
 // Respell returns the application's SQL in a form that newer versions read as the first store does.
 func Respell(sql string) string { return respell(sql).sql }
 
+// RespellBlock does that to a DO block's code.
+func RespellBlock(tree *pg.Node) (changed bool, _ error) {
+	source := option(tree.GetDoStmt().GetArgs(), "as").GetArg().GetString_()
+	source.Sval = Respell(source.Sval)
+	return true, nil
+}
+
 // namesSystemUser says whether a newer store would take one of a text's names for that function.
 func namesSystemUser(sql string) bool {
 	return slices.ContainsFunc(respell(sql).names, func(t token) bool { return strings.EqualFold(sql[t.start:t.end], dialect.SystemUser) })

@@ -58,6 +58,8 @@ with server(PORT + 190) as first, adopted(newer_bin()) as c:
     c("move", "g", "--to", "s1", timeout=40)
     c("flip", "g")
     expect("an alias", answer(ours, "SELECT system_user, json, json_value FROM login l (system_user)"), [("web", 1, 2)])
+    ours.execute("DO $$ DECLARE system_user text := 'batch'; BEGIN UPDATE login SET who = system_user; END $$")
+    expect("a block's variable", answer(ours, "SELECT who FROM login"), [("batch",)])
     ours.execute("UPDATE login SET json_value = 3; ALTER TABLE login ADD json_query int DEFAULT 4")
     c("reverse", "g")
     expect("the way back", answer(ours, "SELECT json_value, json_query FROM login"), [(3, 4)])
