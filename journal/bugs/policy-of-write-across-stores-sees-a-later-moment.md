@@ -8,6 +8,6 @@
 - **Why both:** The cut holds back the very commit that then lands before the final statement, so beside a steady writer a digest alone nearly always fails. The lock alone cannot be had
   beside a long writer, or once the transaction has written the table itself.
 - **What failed:** Refusing it as defaults are. That also refused the usual policy, which looks its user up in a table.
-- **What is left:** The tables of a policy's dynamic SQL are not known. A cursor `FOR UPDATE` has no proof.
+- **Still refused:** A policy with dynamic SQL, whose tables are not known, and a cursor `FOR UPDATE`, which cannot start over.
 - **Test:** `test/finds/sql/policy-of-write-across-stores-sees-a-later-moment.py`.
 - **Cost:** For such statements only: a round trip, and two scans of the policy's tables or one new connection.

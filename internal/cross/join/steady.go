@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
@@ -37,18 +38,23 @@ func IsUnsteady(err error) bool {
 
 // findSteady comes before writeFinal.
 func (c *compiler) findSteady(ctx context.Context, p *plan) error {
-	if c.Cut == nil || c.Statement.Kind == analyze.Declare { // whose rows are judged as they are fetched
+	if c.Cut == nil {
 		return nil
 	}
 	var bound, tables []string
+	unknown := false
 	for _, root := range slices.Concat(c.Statement.Writes, c.Statement.Locks) {
 		for _, table := range withPartitions(root) {
-			for _, read := range c.policyReads(table) {
-				bound, tables = append(bound, table.Qualified), append(tables, read.Qualified)
+			reads, opaque := c.policyReads(table)
+			if unknown = unknown || opaque; opaque || len(reads) > 0 {
+				bound = append(bound, table.Qualified)
+			}
+			for _, read := range reads {
+				tables = append(tables, read.Qualified)
 			}
 		}
 	}
-	if tables == nil {
+	if bound == nil {
 		return nil
 	}
 	tables = slices.Compact(slices.Sorted(slices.Values(tables)))
@@ -62,7 +68,12 @@ func (c *compiler) findSteady(ctx context.Context, p *plan) error {
 		named := c.catalog.Lookup(c.path, n.Schemaname, n.Relname)
 		return named != nil && named.Kind == catalog.View
 	}, c.tree)
-	if isTrue(results[1]) || throughView {
+	switch {
+	case !isTrue(results[1]) && !throughView:
+	case unknown || c.Statement.Kind == analyze.Declare: // whose rows are judged as they are fetched, too late to start over
+		return refusal(hintRepeatable, "a policy of %s reads tables by dynamic SQL or for a cursor, and under READ COMMITTED would not see "+
+			"the same moment as the other stores", strings.Join(bound, ", "))
+	default:
 		p.steady = &steadiness{tables, isTrue(results[0])}
 	}
 	return nil
@@ -77,9 +88,9 @@ func withPartitions(table *catalog.Relation) []*catalog.Relation {
 }
 
 // policyReads leaves out what volatile functions read, since PostgreSQL gives those snapshots of their own.
-func (c *compiler) policyReads(table *catalog.Relation) (reads []*catalog.Relation) {
+func (c *compiler) policyReads(table *catalog.Relation) (reads []*catalog.Relation, opaque bool) {
 	if !table.RowSecurity {
-		return nil
+		return nil, false
 	}
 	for _, r := range table.Policies.Reads {
 		if !r.System {
@@ -88,10 +99,11 @@ func (c *compiler) policyReads(table *catalog.Relation) (reads []*catalog.Relati
 	}
 	for _, f := range table.Policies.Functions {
 		if !f.Builtin && !f.Volatile {
-			reads = append(reads, c.Cache.Routine(f, c.path).Reads...)
+			routine := c.Cache.Routine(f, c.path)
+			reads, opaque = append(reads, routine.Reads...), opaque || routine.Opaque
 		}
 	}
-	return slices.DeleteFunc(reads, func(r *catalog.Relation) bool { return r.Kind == catalog.ForeignTable })
+	return slices.DeleteFunc(reads, func(r *catalog.Relation) bool { return r.Kind == catalog.ForeignTable }), opaque
 }
 
 // requireSteady puts the proof ahead of the fetched rows in a scan's stand-in.

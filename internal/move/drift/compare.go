@@ -9,7 +9,7 @@ import (
 )
 
 // compare returns how the first store's relations differ in another store. Of those that it does not own, only the columns matter.
-func compare(first, other *catalog.Catalog, owns func(group int) bool) (found []catalog.Drift) {
+func compare(first, other *catalog.Catalog, rewritten []string, owns func(group int) bool) (found []catalog.Drift) {
 	for _, ours := range first.Relations {
 		if ours.Kind == catalog.Sequence {
 			continue
@@ -21,7 +21,8 @@ func compare(first, other *catalog.Catalog, owns func(group int) bool) (found []
 		d.RowType = !slices.EqualFunc(ours.Columns, theirs.Columns, func(a, b *catalog.Column) bool { return a.Name == b.Name && typeOf(a) == typeOf(b) })
 		if uses(ours, owns) {
 			d.Columns = changedColumns(ours, theirs)
-			d.Rows = !slices.Equal(sourcesOf(ours), sourcesOf(theirs)) || slices.ContainsFunc(keysOf(ours), func(key string) bool { return !slices.Contains(keysOf(theirs), key) })
+			d.Rows = slices.Contains(rewritten, ours.Qualified) || !slices.Equal(sourcesOf(ours), sourcesOf(theirs)) ||
+				slices.ContainsFunc(keysOf(ours), func(key string) bool { return !slices.Contains(keysOf(theirs), key) })
 			d.Code = !slices.Equal(codeOf(ours), codeOf(theirs))
 		}
 		if d.RowType || d.Columns != nil || d.Rows || d.Code {

@@ -42,7 +42,7 @@ func Survey(ctx context.Context, first *store.Grant, others []*store.Grant) erro
 				return err
 			}
 		}
-		differences, err := ours.compareWith(ctx, g, before[i+1])
+		differences, err := ours.compareWith(ctx, g, before[i+1], slices.Concat(before[0].views, before[i+1].views))
 		if err != nil {
 			return err
 		}
@@ -71,15 +71,20 @@ type standing struct {
 	changing   bool // a router's DDL is committing
 	strayed    bool
 	unsurveyed []time.Time
+	views      []string // that such DDL may have replaced: all, once the record is full
 }
 
 func (s *standing) read(ctx context.Context, g *store.Grant) error {
 	return g.Pool.QueryRow(ctx, `SELECT version, cleave.is_running(xmax), EXISTS (SELECT FROM cleave.strays),
-		ARRAY(SELECT at FROM cleave.strays WHERE NOT surveyed) FROM cleave.catalog`).Scan(&s.version, &s.changing, &s.strayed, &s.unsurveyed)
+		ARRAY(SELECT at FROM cleave.strays WHERE NOT surveyed),
+		ARRAY(SELECT name FROM pg_class, format('%s.%I', relnamespace::regnamespace, relname) name WHERE relkind = 'v' AND oid >= 16384
+			AND (SELECT count(*) >= 100 OR bool_or(command IN ('CREATE VIEW', 'CREATE RULE') AND strpos(object, name) > 0) FROM cleave.strays))
+		FROM cleave.catalog`).Scan(&s.version, &s.changing, &s.strayed, &s.unsurveyed, &s.views)
 }
 
 type schema struct {
 	*catalog.Catalog
+	from      *store.Grant
 	functions map[string]function // the application's, by signature
 }
 
@@ -89,7 +94,7 @@ type function struct {
 }
 
 func load(ctx context.Context, g *store.Grant) (s *schema, err error) {
-	s = &schema{functions: map[string]function{}}
+	s = &schema{from: g, functions: map[string]function{}}
 	if s.Catalog, err = catalog.Load(ctx, g.Pool); err != nil {
 		return nil, err
 	}
@@ -102,10 +107,30 @@ func load(ctx context.Context, g *store.Grant) (s *schema, err error) {
 	return s, err
 }
 
+// rewritten returns those of some views whose text is not the same in another store. Reading a view's text waits for its tables' DDL.
+func (ours *schema) rewritten(ctx context.Context, other *store.Grant, views []string) (differ []string, err error) {
+	var texts [2][]string
+	for i, g := range []*store.Grant{ours.from, other} {
+		const sql = `SELECT ARRAY(SELECT coalesce(cleave.unshared(pg_get_viewdef(to_regclass(v))), '') FROM unnest($1::text[]) v)`
+		if err := g.Pool.QueryRow(ctx, sql, views).Scan(&texts[i]); err != nil {
+			return nil, err
+		}
+	}
+	for i, view := range views {
+		if texts[0][i] != texts[1][i] {
+			differ = append(differ, view)
+		}
+	}
+	return differ, nil
+}
+
 // compareWith fails if it may have seen a router's DDL in only one of the two stores.
-func (ours *schema) compareWith(ctx context.Context, g *store.Grant, before standing) ([]catalog.Drift, error) {
+func (ours *schema) compareWith(ctx context.Context, g *store.Grant, before standing, views []string) ([]catalog.Drift, error) {
 	theirs, err := load(ctx, g)
 	if err != nil {
+		return nil, err
+	}
+	if views, err = ours.rewritten(ctx, g, views); err != nil {
 		return nil, err
 	}
 	var after standing
@@ -114,7 +139,7 @@ func (ours *schema) compareWith(ctx context.Context, g *store.Grant, before stan
 	} else if before.changing || after.changing || after.version != before.version || before.version > ours.Version {
 		return nil, ErrOvertaken
 	}
-	found := compare(ours.Catalog, theirs.Catalog, func(group int) bool {
+	found := compare(ours.Catalog, theirs.Catalog, views, func(group int) bool {
 		a, known := g.State.Group(group)
 		return known && a.State != store.Follower
 	})

@@ -15,6 +15,10 @@ CREATE TABLE members AS SELECT 'clerk'::name AS who; CREATE TABLE notes (version
 CREATE POLICY member ON notes USING (current_user IN (TABLE members));
 CREATE TABLE offers AS SELECT 1 AS id, 0 AS version; ALTER TABLE offers ADD PRIMARY KEY (id), ENABLE ROW LEVEL SECURITY;
 CREATE TABLE bids (version int); ALTER TABLE bids ENABLE ROW LEVEL SECURITY;
+CREATE TABLE asks (version int); ALTER TABLE asks ENABLE ROW LEVEL SECURITY;
+CREATE FUNCTION asked() RETURNS int STABLE LANGUAGE plpgsql AS $$ DECLARE v int; BEGIN EXECUTE 'TABLE ra' || lower('TES') INTO v; RETURN v; END $$;
+CREATE POLICY fresh ON asks USING (version = asked());
+CREATE TABLE slots AS SELECT 1 AS id; ALTER TABLE slots ADD PRIMARY KEY (id), ENABLE ROW LEVEL SECURITY; CREATE POLICY even ON slots USING ((TABLE rates) % 2 = 0);
 CREATE ROLE clerk; GRANT ALL ON ALL TABLES IN SCHEMA public TO clerk;
 CREATE TABLE secret AS TABLE rates; CREATE FUNCTION rate() RETURNS int STABLE SECURITY DEFINER LANGUAGE sql AS 'TABLE secret';
 CREATE POLICY fresh ON offers USING (true) WITH CHECK (version = rate());
@@ -46,6 +50,11 @@ with pair(SCHEMA, s2="") as p:
             conn.execute("BEGIN; INSERT INTO notes VALUES (-1)")
             wrong |= {answer(conn, sql)} - {tag}
             blocks += answer(conn, "COMMIT") == "COMMIT"
+        wrong |= {answer(conn, "INSERT INTO asks TABLE a_prices")} - {"INSERT 0 1", "ERROR 0A000"}
+        conn.execute("BEGIN")
+        declared = answer(conn, "DECLARE c CURSOR FOR SELECT p.version % 2 FROM slots s, a_prices p FOR UPDATE OF s")
+        wrong |= {str(answer(conn, "FETCH c")) if declared == "DECLARE CURSOR" else declared} - {"[]", "[(0,)]", "ERROR 0A000"}
+        conn.execute("ROLLBACK")
     stop.set()
     writer.join()
     kept = answer(conn, "SELECT count(*) FROM notes WHERE version = -1")

@@ -16,6 +16,7 @@ SCHEMA = """CREATE TABLE a_rate (id int PRIMARY KEY, factor numeric(10,2), code 
     CREATE TABLE a_note (id int PRIMARY KEY); INSERT INTO a_note VALUES (1); CREATE TABLE a_log (id int);
     CREATE TABLE customer (id int PRIMARY KEY); INSERT INTO customer VALUES (1), (2);
     CREATE TABLE a_order (customer int CONSTRAINT fk REFERENCES customer ON DELETE CASCADE); INSERT INTO a_order VALUES (1), (2);
+    CREATE VIEW billed AS SELECT b.id, net FROM bill b JOIN a_log l ON l.id = b.id;
     CREATE FUNCTION tax(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
     CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.tenant', '7', false); RETURN NULL; END $$; ANALYZE"""
 WIDEN, JOIN = "ALTER TABLE a_rate ALTER factor TYPE numeric(12,4)", "SELECT {} FROM bill b JOIN {} r ON r.id = b.rate WHERE b.id = 1"
@@ -45,6 +46,10 @@ with pair(SCHEMA, s2="") as p:
     p.both("INSERT INTO a_log VALUES (1)")
     p.compare("SELECT current_setting('app.tenant', true) FROM bill LIMIT 1", may_refuse=False)
     p.compare(JOIN.format("tax(net)", "a_note"))
+
+    p.compare("TABLE billed", may_refuse=False)
+    migrate("CREATE OR REPLACE VIEW billed AS SELECT b.id, net + 1 AS net FROM bill b JOIN a_log l ON l.id = b.id")
+    p.compare("TABLE billed")
 
     p.compare("DELETE FROM customer WHERE id = 1", may_refuse=False)
     migrate("ALTER TABLE a_order DROP CONSTRAINT fk")
