@@ -13,6 +13,7 @@ import (
 func TestACutWaitsForAParticipantWhoseRouterHasAnotherClusterFile(t *testing.T) {
 	conn := pgtest.Connect(t, pgtest.Start(t).DSN).PgConn()
 	tables := []string{"public.orders"}
+	require.NoError(t, conn.Exec(t.Context(), `CREATE SCHEMA cleave; CREATE FUNCTION cleave.heed_warnings() RETURNS void LANGUAGE sql AS ''`).Close())
 	require.NoError(t, conn.Exec(t.Context(), `BEGIN`).Close())
 	for _, q := range prepareQueries(GID{Wrote: MaskOf(tables)}, &store.Store{Name: "billing", Index: 2}) {
 		require.NoError(t, conn.ExecParams(t.Context(), q.SQL, q.Params, nil, nil, nil).Read().Err)
