@@ -9,8 +9,8 @@ SETTINGS = ["TimeZone = 'Asia/Kolkata'"] + ([] if CONTROL else ["DateStyle = 'SQ
 COLUMNS = "id int PRIMARY KEY, day date DEFAULT {}, lead interval DEFAULT {}, until timestamptz DEFAULT {}, share float8 DEFAULT {}"
 VALUES = ["'2090-02-03'::date", "'-1 day -2 hours'::interval", "'2090-01-01 00:00Z'::timestamptz", "'0.12345678901234'::float8"]
 SCHEMA = f"""{STOCK} CREATE TABLE a_runs (at timestamptz); CREATE TABLE deferred ({COLUMNS.format(*VALUES)});
-CREATE TABLE timed ({COLUMNS.format(*(f"CASE WHEN now() > 'epoch' THEN {value} END" for value in VALUES))},
-    tags text[] DEFAULT CASE WHEN now() > 'epoch' THEN '{{a,NULL}}'::text[] END, fee money DEFAULT CASE WHEN now() > 'epoch' THEN '1.50'::money END)"""
+CREATE TABLE timed ({COLUMNS.format(*(f"CASE WHEN CURRENT_TIMESTAMP > 'epoch' THEN {value} END" for value in VALUES))},
+    tags text[] DEFAULT CASE WHEN CURRENT_TIMESTAMP > 'epoch' THEN '{{a,NULL}}'::text[] END, fee money DEFAULT CASE WHEN CURRENT_TIMESTAMP > 'epoch' THEN '1.50'::money END)"""
 
 
 def play(dsn, hot):

@@ -7,10 +7,10 @@ from pair import pair
 from rig import CONTROL
 
 SCHEMA = """CREATE TABLE a_runs (id int); CREATE TABLE b_orders (customer int, timezone text); INSERT INTO b_orders VALUES (1, 'z'), (1, 'z'), (2, 'a');
-CREATE SEQUENCE b_numbers; CREATE TABLE b_invoices (customer int, number text DEFAULT to_char(now(), 'YYYY-') || nextval('b_numbers'));
-CREATE TABLE b_mails (customer int, at timestamp DEFAULT timezone('utc', now()));
+CREATE SEQUENCE b_numbers; CREATE TABLE b_invoices (customer int, number text DEFAULT to_char(CURRENT_DATE, 'YYYY-') || nextval('b_numbers'));
+CREATE TABLE b_mails (customer int, at timestamp DEFAULT timezone('utc', CURRENT_TIMESTAMP));
 CREATE TABLE orders AS TABLE b_orders; CREATE SEQUENCE numbers; CREATE TABLE mails (LIKE b_mails INCLUDING ALL);
-CREATE TABLE invoices (customer int, number text DEFAULT to_char(now(), 'YYYY-') || nextval('numbers'));"""
+CREATE TABLE invoices (customer int, number text DEFAULT to_char(CURRENT_DATE, 'YYYY-') || nextval('numbers'));"""
 
 with pair(SCHEMA) as p:
     for sql, check in [

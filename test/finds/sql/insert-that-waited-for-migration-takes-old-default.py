@@ -10,7 +10,7 @@ from pair import pair
 from rig import CONTROL, answer, connect
 
 CASES = [
-    ("ALTER expires SET DEFAULT now() + interval '30 days'", "expires > now() + interval '2 days'"),
+    ("ALTER expires SET DEFAULT CURRENT_TIMESTAMP + interval '30 days'", "expires > now() + interval '2 days'"),
     ("ALTER expires DROP DEFAULT", "expires IS NULL"),
     ("DROP expires", "id"),
 ]
@@ -28,7 +28,7 @@ def play(dsn: str, table: str, change: str, result: str) -> list[object]:
 
 
 TABLES = [(f"{prefix}_{n}", *case) for prefix in ("b", "first") for n, case in enumerate(CASES)]
-with pair("CREATE TABLE a_runs (id int);" + "".join(f"CREATE TABLE {t[0]} (id int, expires timestamptz DEFAULT now() + interval '1 day');" for t in TABLES)) as p:
+with pair("CREATE TABLE a_runs (id int);" + "".join(f"CREATE TABLE {t[0]} (id int, expires timestamptz DEFAULT CURRENT_TIMESTAMP + interval '1 day');" for t in TABLES)) as p:
     for table, change, result in TABLES:
         print(table, change)
         got, expected = (play(dsn, table, change, result) for dsn in p.dsns)

@@ -7,7 +7,7 @@ from pair import pair
 from rig import CONTROL
 
 SCHEMA = """CREATE ROLE clerk; CREATE SCHEMA private; CREATE FUNCTION private.due(timestamptz) RETURNS date LANGUAGE sql STABLE AS 'SELECT $1::date + 30';
-CREATE TABLE a_orders (id int); CREATE TABLE b_invoices (id int, due date DEFAULT private.due(now())); GRANT INSERT ON a_orders, b_invoices TO clerk"""
+CREATE TABLE a_orders (id int); CREATE TABLE b_invoices (id int, due date DEFAULT private.due(CURRENT_TIMESTAMP)); GRANT INSERT ON a_orders, b_invoices TO clerk"""
 
 with pair(SCHEMA) as p:
     p.both("SET ROLE clerk")
