@@ -56,7 +56,7 @@ type Clock struct {
 	defined      bool         // its own DDL has had a keyword, which the router's catalog may lack
 
 	message  message
-	wants    state.ByStore[bool] // the participant's stored code reads the transaction's time
+	wants    state.ByStore[wants]
 	heard    state.ByStore[heard]
 	deferral Deferral
 }
@@ -84,7 +84,7 @@ func NewShared() *Shared {
 
 // New returns a session's.
 func New(s *state.Session, all *Shared, d Deferral) *Clock {
-	return &Clock{Session: s, Shared: all, wants: state.NewByStore[bool](s), heard: state.NewByStore[heard](s), deferral: d}
+	return &Clock{Session: s, Shared: all, wants: state.NewByStore[wants](s), heard: state.NewByStore[heard](s), deferral: d}
 }
 
 // Dropped implements state.Part.
@@ -241,10 +241,13 @@ func givesStatement(r *state.Request) bool {
 
 func (c *Clock) bringTime(r *state.Request, t *analyze.Time) error {
 	home, err := c.MainHome(r)
-	if err == nil {
-		err = c.takeOwnTime(r, t, home)
-	}
 	if err != nil {
+		return err
+	}
+	if t.Dynamic() && c.Tx.View.Analyzer.OwnClockOn(func(table *catalog.Relation) bool { return c.Tx.View.Place(table.Group).Store == home }) {
+		t.Note(catalog.OwnClock)
+	}
+	if err := c.takeOwnTime(r, t, home); err != nil {
 		return err
 	}
 	if t.Spells && c.from == nil && !c.tooLateFor(c.Tx.Participant(home)) { // which spares the store cleave.share_time_words
@@ -258,10 +261,11 @@ func (c *Clock) bringTime(r *state.Request, t *analyze.Time) error {
 	if err := c.readClock(); err != nil {
 		return err
 	}
-	if t.Stored && only {
-		c.tellTime(t.Spells, c.Tx.Participant(home))
-	} else if t.Stored || t.Cascades != nil {
-		c.tellTime(t.Spells, nil)
+	if t.Stored || t.Cascades != nil {
+		c.tellTime(c.Tx.Participant(home), !only)
+	}
+	if t.Spells {
+		c.tellWords(r, t)
 	}
 	return c.giveTime(r, t, home)
 }

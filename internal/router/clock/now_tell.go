@@ -1,6 +1,7 @@
 package clock
 
 import (
+	"cmp"
 	"strconv"
 	"time"
 
@@ -26,8 +27,13 @@ const (
 type telling struct {
 	all       bool       // need its time, and not only those that are known to want it
 	under     *view.View // in which those were chosen; a flip could take a statement to another
-	words     bool       // the time types must heed it
 	statement bool       // they have been told a statement's time, which must not outlast it
+}
+
+// wants is what a participant's stored code needs.
+type wants struct {
+	time  bool
+	words bool // the time types must heed it
 }
 
 // heard is what a participant's present connection has been told.
@@ -43,24 +49,35 @@ type message struct {
 // canTell is false until cleave's user is a superuser, and so only while nothing has moved.
 func (c *Clock) canTell() bool { return c.Stores.First().Last().State.Watched }
 
-// tellTime has a participant told the transaction's time, or all for nil. Words says that the time types must heed it too.
-func (c *Clock) tellTime(words bool, p *txn.Participant) {
+// tellTime has a participant told the transaction's time, and perhaps all the others.
+func (c *Clock) tellTime(p *txn.Participant, all bool) {
 	if !c.canTell() {
 		return
 	}
-	if c.GiveBodies(shareClock); words && !c.told.words {
-		c.GiveBodies(shareWords)
-		c.told.words = true
-		clear(c.heard)
-	}
-	if p != nil {
-		*c.wants.Of(p) = true
-	}
-	if c.told.all = c.told.all || p == nil; c.told.under == nil {
-		c.told.under = c.Tx.View
-	}
+	c.GiveBodies(shareClock)
+	c.wants.Of(p).time, c.told.all, c.told.under = true, c.told.all || all, cmp.Or(c.told.under, c.Tx.View)
 	if len(c.Tx.Log) > 0 || c.Tx.ChangedSettings { // a rollback to a savepoint, or RESET ALL, may have taken it away
 		clear(c.heard)
+	}
+}
+
+// tellWords has the time types heed that time in the stores where a statement's code runs. It spares all others, since that has a price.
+func (c *Clock) tellWords(r *state.Request, t *analyze.Time) {
+	stores, _ := c.Route(r.Plan, nil) // running it reports any error
+	for _, cascade := range t.Cascades {
+		stores = append(stores, c.Tx.View.Place(cascade.Table.Group).Store)
+	}
+	for _, at := range stores {
+		if at == nil || !c.canTell() || c.from != nil && c.from.Store == at {
+			continue
+		}
+		if g, err := at.AwaitBriefly(c.Tx.Context()); err == nil {
+			c.GiveBodyIn(at, g.Primary, shareWords)
+		}
+		if p := c.Tx.Participant(at); !c.wants.Of(p).words {
+			c.wants.Of(p).words = true
+			c.heard.Forget(p)
+		}
 	}
 }
 
@@ -74,9 +91,9 @@ func (c *Clock) QueueTime(p *txn.Participant) {
 		})
 	}
 	heard, told := c.heard.Of(p), &c.told
-	if wants := told.all || *c.wants.Of(p) || told.under != nil && told.under.Stamp != c.Tx.View.Stamp; wants && !heard.time && c.from != p {
+	if wanted := told.all || c.wants.Of(p).time || told.under != nil && told.under.Stamp != c.Tx.View.Stamp; wanted && !heard.time && c.from != p {
 		heard.time = true
-		set("cleave.now", c.now, told.words)
+		set("cleave.now", c.now, c.wants.Of(p).words)
 	}
 	if told.statement && !heard.statement {
 		heard.statement = true

@@ -33,15 +33,20 @@ func (s *Session) GiveBodies(give string) {
 	}
 }
 
-// GiveBodiesIn leaves a failure to the store, which then refuses to be told.
+// GiveBodiesIn follows the borrowing of a connection.
 func (s *Session) GiveBodiesIn(at *store.Store, primary *store.Primary) {
 	for _, give := range s.Tx.gives {
-		if ready, _ := s.bodies.Load(givenBody{at, give}); ready == primary {
-			continue
-		}
-		if _, err := primary.Pool.Exec(s.Tx.Context(), give); err == nil {
-			s.bodies.Store(givenBody{at, give}, primary)
-		}
+		s.GiveBodyIn(at, primary, give)
+	}
+}
+
+// GiveBodyIn is GiveBodies for one store. It leaves a failure to the store, which then refuses to be told.
+func (s *Session) GiveBodyIn(at *store.Store, primary *store.Primary, give string) {
+	if ready, _ := s.bodies.Load(givenBody{at, give}); ready == primary {
+		return
+	}
+	if _, err := primary.Pool.Exec(s.Tx.Context(), give); err == nil {
+		s.bodies.Store(givenBody{at, give}, primary)
 	}
 }
 

@@ -153,7 +153,7 @@ func (a *analysis) timeOutOfSight() {
 	}
 	if t.Dynamic() {
 		stored := a.cache.storedTime()
-		t.Own, t.Spells, t.Statement = t.Own || stored.own, t.Spells || stored.spells, t.Statement || stored.statement
+		t.Spells, t.Statement = t.Spells || stored.spells, t.Statement || stored.statement
 	}
 }
 

@@ -10,7 +10,8 @@ import (
 
 // storedTime is how the whole schema's code reads the time. Its flags are as in Time.
 type storedTime struct {
-	own, spells, statement bool
+	spells, statement bool
+	own               []*catalog.Relation // whose own code has a keyword that no store replaces
 
 	anywhere          bool                // code that has a keyword may run in any store
 	tables, defaulted []*catalog.Relation // those beside which such code runs, and those that have one in a default that IsSpelled
@@ -23,39 +24,50 @@ func (c *Cache) KeywordOn(has func(*catalog.Relation) bool, defaults bool) bool 
 	return stored.anywhere || slices.ContainsFunc(stored.tables, has) || defaults && slices.ContainsFunc(stored.defaulted, has)
 }
 
+// OwnClockOn is KeywordOn for the keywords that no store replaces.
+func (c *Cache) OwnClockOn(has func(*catalog.Relation) bool) bool {
+	return slices.ContainsFunc(c.storedTime().own, has)
+}
+
 func (c *Cache) findStoredTime() (found storedTime) {
-	note := func(d catalog.Dependencies) (keyword bool) {
-		found.own, found.spells = found.own || d.Clock == catalog.OwnClock, found.spells || d.Spells
+	note := func(d catalog.Dependencies) catalog.Clock {
+		found.spells = found.spells || d.Spells
 		found.statement = found.statement || slices.ContainsFunc(d.Functions, func(f *catalog.Function) bool { return f.Name == "statement_timestamp" })
-		return d.Clock >= catalog.KeywordClock
+		return d.Clock
 	}
 	for _, f := range c.catalog.AllFunctions() {
 		if !f.Builtin && f.Schema != "pg_catalog" {
-			if note(f.Uses) || f.Result != "trigger" && c.hasKeyword(f) {
+			if note(f.Uses) >= catalog.KeywordClock || f.Result != "trigger" && c.hasKeyword(f) {
 				found.add(c.namedBy(f))
 			}
 			found.spells, found.statement = found.spells || spellsTime.MatchString(f.Source), found.statement || StatementTime.MatchString(f.Source)
 		}
 	}
 	for _, r := range c.catalog.Relations {
-		keywords := []bool{note(r.Policies), note(r.Rules), r.Kind == catalog.View && note(r.Query)}
+		clock, tables := max(note(r.Policies), note(r.Rules)), []*catalog.Relation{r}
+		if r.Kind == catalog.View {
+			clock, tables = max(clock, note(r.Query)), r.Query.Reads
+		}
 		for _, column := range r.Columns {
 			if IsSpelled(column) {
 				found.defaulted = append(found.defaulted, r.Root)
 			} else if column.Default != nil {
-				keywords = append(keywords, note(*column.Default))
+				clock = max(clock, note(*column.Default))
 			}
 		}
 		for _, check := range r.Checks {
-			keywords = append(keywords, note(check.Uses))
+			clock = max(clock, note(check.Uses))
 		}
 		for _, trigger := range r.Triggers {
-			keywords = append(keywords, note(trigger.When), c.hasKeyword(trigger.Function))
+			if clock = max(clock, note(trigger.When)); c.hasKeyword(trigger.Function) {
+				clock = max(clock, catalog.KeywordClock)
+			}
 		}
-		if keyword := slices.Contains(keywords, true); keyword && r.Kind == catalog.View {
-			found.add(r.Query.Reads)
-		} else if keyword {
-			found.add([]*catalog.Relation{r})
+		if clock >= catalog.KeywordClock {
+			found.add(tables)
+		}
+		for i := 0; clock == catalog.OwnClock && i < len(tables); i++ {
+			found.own = append(found.own, tables[i].Root)
 		}
 	}
 	return found

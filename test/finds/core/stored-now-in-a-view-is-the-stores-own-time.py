@@ -35,6 +35,12 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     direct = connect(c.primary("s1")["dsn"])
     if (got := answer(direct, INPUT)) != [("date_in",)]:
         wrong.append(("changed with no need", got))
+    conn.execute("BEGIN; SET LOCAL statement_timeout = '20s'; SELECT now() FROM near; CREATE TABLE fresh (n int)")  # whose locks must not hold the change up
+    if (got := answer(conn, "SELECT word = now() FROM far_times")) != [(True,)]:
+        wrong.append(("after DDL", got))
+    conn.execute("ROLLBACK")
+    if (got := answer(connect(c.primary("shared")["dsn"]), INPUT)) != [("date_in",)]:
+        wrong.append(("changed in the store whose time it was", got))
     for first, table in ("near", "far"), ("far", "near"):
         for form in FORMS:
             conn.execute("BEGIN")
