@@ -19,7 +19,8 @@ A wrong guess cost `40001`: 6-18 orders in the first 2 s of a cold sale, with no
 | Always take the first store's time | Puts that store on every transaction's path, and cannot serve such code in two stores. |
 | Give `now()` a body in SQL, which the planner puts in place of each call | **Chosen.** It reaches views, rules, defaults and dynamic SQL, and changes no definition. It had been rejected because it edits PostgreSQL's catalog, which `setval` has since needed anyway. |
 
-A store is told the time only if a statement there may read it and the time is from elsewhere, once for each transaction. So a transaction in one store pays nothing.
+A store is told the time only if a statement there may read it and the time is from elsewhere, once for each transaction. So a transaction in one store pays only about 8 µs more to plan a call.
+These figures are from one run each, on a busy machine.
 
 ## What the body cannot reach
 
@@ -43,7 +44,7 @@ The router spells it out in constants and parameters. A text from a table is see
 | Option | Outcome |
 | --- | --- |
 | A wrapper in `pg_type.typinput`, always | Would let the router forget the words. But only C can report a soft error, so from PostgreSQL 16 it breaks `pg_input_is_valid`, `ON_ERROR` and `JSON_VALUE` for times. |
-| The same, from when stored code first needs it | **Chosen.** The break is [a known issue](../README.md#known-issues) of those stores alone. |
+| The same, from when stored code first needs it | **Chosen.** A time value then takes 1.3 µs longer to read. The break is [a known issue](../README.md#known-issues) of those stores alone. |
 | Bodies for `textout` and the input functions, which the planner then puts in place of a cast | Tried on 15 and 18, with `cstring` made a base type. It keeps soft errors, and reached views and PL/pgSQL's assignments. But `date_in` has too few arguments to be inlined, arrays and JSON stay out of reach, and every cast from text changed its plan and took 3 µs longer to plan. |
 | Take that store's time | Refused a date read from JSON in each of two stores. |
 
@@ -51,7 +52,7 @@ The router spells it out in constants and parameters. A text from a table is see
 
 A plain `cleave.now` would let any role backdate an audit trigger or pass `expires_at > now()` in a policy. The value
 carries a hash of the token and the store's own time, so it is good for one transaction. The hash is checked at each
-call, and only while the setting is there, so a statement's own `now()` is still passed as a parameter. Folding the token into a cached plan would be quicker,
+call, and only while the setting is there. That takes about 6 µs: a bulk insert with a default of `now()` goes from 0.7 to 7 µs a row. So a statement's own `now()` is still passed as a parameter. Folding the token into a cached plan would be quicker,
 but `debug_print_plan` shows plans to anyone.
 
 ## BEGIN

@@ -186,6 +186,9 @@ func (c *Clock) ShareTime(r *state.Request) error {
 		return nil
 	}
 	c.defined = c.defined || (r.Kind == analyze.DDL || r.HiddenDDL || r.Temp) && state.Mentions(r, analyze.TimeKeyword)
+	if err := c.refuseComparedTimes(r); err != nil {
+		return err
+	}
 	timed := c.NeedsStatementTime(r)
 	if !timed && r.Alone && r.Time.Cascades == nil && r.Kind != analyze.DDL && !c.spreadsWords(r) {
 		return c.equateStatementTime(r)

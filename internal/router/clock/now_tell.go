@@ -8,6 +8,7 @@ import (
 	"github.com/jackc/pgx/v5/pgtype"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
@@ -137,6 +138,16 @@ func (c *Clock) tellStatementTime(r *state.Request) error {
 	c.told.statement, r.Alone = true, r.Alone && r.Kind == analyze.DDL
 	clear(c.heard)
 	return nil
+}
+
+// refuseComparedTimes is for stored code that would take a transaction's first query for a later one, as its store cannot be told.
+func (c *Clock) refuseComparedTimes(r *state.Request) error {
+	if !r.State.ComparesTimes || c.CanTellBuiltIns(r) || !r.Simple || c.Tx.Started.Before(c.message.came) {
+		return nil
+	}
+	e := sqlstate.Errorf(sqlstate.Unsupported, "statement_timestamp() would differ from now() in this transaction's first query")
+	e.Hint = "To compare them takes a transaction that no procedure ends, and cleave's user must be a superuser."
+	return e
 }
 
 // equateStatementTime does what can be done for a lone query that reads both times, if no store can be told. Clients compare

@@ -26,6 +26,11 @@ import (
 
 // supplyFacts gives a statement the sizes, statistics and processes that its own store does not know.
 func (s *session) supplyFacts(r *state.Request) error {
+	if r.State.HidesSource && state.RunsQuery(r) {
+		e := sqlstate.Errorf(sqlstate.Unsupported, "in a function or view, the source and reset_val of pg_settings would describe a pooled connection")
+		e.Hint = "Read pg_settings in the statement itself."
+		return e
+	}
 	if !r.State.Facts && r.State.HiddenFact == "" || !state.RunsQuery(r) {
 		return nil
 	}

@@ -84,11 +84,19 @@ func (a *analysis) timeInExpression(s scope, m message) {
 	t, parses := &a.plan.Time, parsesTime(m)
 	t.Parses = t.Parses || parses
 	a.noteTime(s, clockOf(m))
+	if n, ok := m.(*pg.A_Expr); ok && !s.own {
+		a.plan.State.ComparesTimes = a.plan.State.ComparesTimes || areBothTimes(n.Lexpr, n.Rexpr) || areBothTimes(n.Rexpr, n.Lexpr)
+	}
 	if cast := a.cache.TextMadeTime(m) != nil; cast && s.own && !s.stored {
 		t.InText = true
 	} else if cast || a.cache.hidesTextMadeTime(m, s.own) {
 		t.Stored, t.Spells = true, true
 	}
+}
+
+func areBothTimes(statement, transaction *pg.Node) bool {
+	_, name := SplitName(statement.GetFuncCall().GetFuncname())
+	return name == "statement_timestamp" && transaction != nil && clockOf(Unwrap(transaction)) != catalog.NoClock
 }
 
 func (a *analysis) noteTime(s scope, c catalog.Clock) {

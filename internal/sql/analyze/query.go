@@ -32,6 +32,8 @@ type analysis struct {
 
 	xmin           ownRows
 	readsClass     bool // its own text reads pg_class
+	hidesSettings  bool // a function or view reads pg_settings
+	namesSource    bool // some code names one of its columns that differ on a pooled connection
 	readsSettings  bool // its own text reads pg_settings
 	listsSequences bool // it reads pg_sequences
 	oids           catalogOIDs

@@ -51,6 +51,7 @@ type State struct {
 	Nextval       bool // it calls nextval, other than for an identity column
 	SetsSequences bool // it calls setval
 	WritesInCast  bool // a cast or a domain's check that it may run can write
+	ComparesTimes bool // a function compares statement_timestamp() with the transaction's time
 	TriesLocks    bool // it may find out, without waiting, whether a lock is held
 
 	FreeSQL     bool // it runs dynamic SQL that starts with no constant, and so could be anything
@@ -76,6 +77,7 @@ type State struct {
 	AsksIfWrote   bool   // it asks for its transaction's id only if that has one
 	Facts         bool   // its own text may ask for sizes, statistics, processes, prepared statements or where settings came from
 	HiddenFact    string // a size or statistic that a function or view asks for, of tables that are not known
+	HidesSource   bool   // it may read where settings came from, through a function or view
 	UsesPages     bool   // it calls a function on the pages or statistics of a relation that it names
 	HiddenPages   string // such a function, whose relation is not known
 }
@@ -110,6 +112,7 @@ func (a *analysis) stateInExpression(s scope, m message) {
 	switch n := m.(type) {
 	case *pg.ColumnRef:
 		row, name := SplitName(n.Fields)
+		a.namesSource = a.namesSource || name == "source" || name == "reset_val"
 		if slices.Contains(ClassStatistics, name) && !s.own {
 			a.plan.State.HiddenFact = name
 		}
@@ -172,6 +175,7 @@ func (a *analysis) stateInStatement(tree *pg.Node) {
 		a.plan.Time.Words = slices.ContainsFunc(Find[*pg.A_Const](tree), func(n *pg.A_Const) bool { return HasTimeWord(n.GetSval().GetSval()) })
 	}
 	l.Facts = l.Facts || a.readsSettings && a.plan.Kind != DDL && (mayRead(tree, "source") || mayRead(tree, "reset_val"))
+	l.HidesSource = a.hidesSettings && a.namesSource && a.plan.Kind != DDL
 	l.SetsLocally = a.onlySetsLocally(tree.GetSelectStmt())
 	l.Folds = l.Folds || a.folds()
 	if a.plan.Kind != DDL {
@@ -199,6 +203,8 @@ func (a *analysis) stateInRelation(s scope, r *catalog.Relation) {
 		l.Facts = l.Facts || IsStatisticsView(r.Name) || r.Name == "pg_stat_activity" || r.Name == "pg_matviews" || r.Name == "pg_prepared_statements"
 	case IsStatisticsView(r.Name):
 		l.HiddenFact = r.Name
+	case r.Name == "pg_settings":
+		a.hidesSettings = true
 	}
 }
 

@@ -15,6 +15,7 @@ SCHEMA = """CREATE TABLE logins (who name); CREATE ROLE ann LOGIN PASSWORD 'pw';
     CREATE FUNCTION asks(OUT pid int) LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM a_log; EXECUTE 'SELECT pg_backend_pid()' INTO pid; END $$;
     CREATE FUNCTION at_start() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RESET ALL; RETURN current_setting('synchronous_commit'); END $$;
     CREATE FUNCTION resets() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RESET ALL; RETURN ('{NULL}'::text[])[1]; END $$;
+    CREATE FUNCTION origin() RETURNS text LANGUAGE sql AS $$ SELECT source FROM pg_settings WHERE name = 'work_mem' $$;
     CREATE TABLE said (q text); CREATE PROCEDURE says() LANGUAGE plpgsql AS 'BEGIN INSERT INTO said VALUES (current_query()); COMMIT; END'"""
 NOTES = """CREATE OR REPLACE FUNCTION note_login() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
     BEGIN {} INSERT INTO public.logins VALUES (session_user); END $$"""
@@ -82,6 +83,7 @@ with cluster("shared,s1", nodes=1, routers=2) as c, plain() as reference:
         p.judge(case.__name__, case([reference] * 2), case(c.routers()))
     p.judge("a computed id of no process", REFUSED, answer(p.ours, "SELECT pg_cancel_backend(5000000 + n) FROM generate_series(1, 1) n"))
     for option, sql, right in [("synchronous_commit=off", "SELECT at_start()", REFUSED), ("array_nulls=off", "SELECT resets()", REFUSED),
+                               ("work_mem=5MB", "SELECT origin()", REFUSED),
                                ("idle_session_timeout=1h", "SELECT at_start()", [("on",)])]:
         p.judge(option, right, answer(connect(p.dsns[0], options=f"-c {option}"), sql))
     p.finish()

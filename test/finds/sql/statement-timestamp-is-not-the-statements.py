@@ -10,6 +10,7 @@ from rig import CONTROL, cluster, plain
 IN_BLOCK = "SELECT statement_timestamp() <> transaction_timestamp()"
 SCHEMA = """CREATE TABLE log (at timestamptz DEFAULT statement_timestamp(), began timestamptz DEFAULT now()); CREATE TABLE a_log (LIKE log INCLUDING ALL);
 CREATE FUNCTION in_block() RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN statement_timestamp() <> CURRENT_TIMESTAMP; END';
+CREATE PROCEDURE commits() LANGUAGE plpgsql AS 'BEGIN ASSERT NOT in_block(); COMMIT; END';
 CREATE FUNCTION runs(q text) RETURNS void LANGUAGE plpgsql AS 'BEGIN EXECUTE q; END'"""
 HERE, THERE = "INSERT INTO log DEFAULT VALUES", "INSERT INTO a_log DEFAULT VALUES"
 
@@ -32,6 +33,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
         for sql in ["DELETE FROM log", "DELETE FROM a_log"] + messages:
             p.both(sql)
         p.compare(f"SELECT count(DISTINCT at), count(DISTINCT began), count(*) FILTER (WHERE at = began) FROM (TABLE log UNION ALL TABLE a_log) l -- {messages}", may_refuse=False)
+    p.compare("CALL commits()")
     for step in "SELECT", "BEGIN":
         p.both(step)
         p.compare("SELECT in_block()", may_refuse=False)
