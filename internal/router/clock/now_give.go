@@ -23,7 +23,7 @@ func (c *Clock) giveTime(r *state.Request, t *analyze.Time, home *store.Store) e
 	switch {
 	case t.Block && !r.OwnTime:
 		return c.shareWithBlock(r, c.Tx.Participant(home))
-	case !t.InText || r.Kind == analyze.DDL:
+	case !t.InText || r.Kind == analyze.DDL || !state.ParamsFit(r): // which fails, or is only explained
 		return nil
 	case r.Kind < analyze.Select || r.Kind > analyze.Merge || strategy.ReturnsRuleRows(r.Plan, r.Simple) || len(r.Query.Params) >= analyze.MaxParams:
 		return c.writeTimeIn(r, home)

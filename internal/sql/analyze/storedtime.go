@@ -30,38 +30,19 @@ func (c *Cache) OwnClockOn(has func(*catalog.Relation) bool) bool {
 }
 
 func (c *Cache) findStoredTime() (found storedTime) {
-	note := func(d catalog.Dependencies) catalog.Clock {
-		found.spells = found.spells || d.Spells
-		found.statement = found.statement || slices.ContainsFunc(d.Functions, func(f *catalog.Function) bool { return f.Name == "statement_timestamp" })
-		return d.Clock
-	}
 	for _, f := range c.catalog.AllFunctions() {
-		if !f.Builtin && f.Schema != "pg_catalog" {
-			if note(f.Uses) >= catalog.KeywordClock || f.Result != "trigger" && c.hasKeyword(f) {
-				found.add(c.namedBy(f))
-			}
-			found.spells, found.statement = found.spells || spellsTime.MatchString(f.Source), found.statement || StatementTime.MatchString(f.Source)
+		if f.Builtin || f.Schema == "pg_catalog" {
+			continue
 		}
+		if found.note(f.Uses) >= catalog.KeywordClock || f.Result != "trigger" && c.hasKeyword(f) {
+			found.add(c.namedBy(f))
+		}
+		found.spells, found.statement = found.spells || spellsTime.MatchString(f.Source), found.statement || StatementTime.MatchString(f.Source)
 	}
 	for _, r := range c.catalog.Relations {
-		clock, tables := max(note(r.Policies), note(r.Rules)), []*catalog.Relation{r}
+		clock, tables := c.clockOn(r, &found), []*catalog.Relation{r}
 		if r.Kind == catalog.View {
-			clock, tables = max(clock, note(r.Query)), r.Query.Reads
-		}
-		for _, column := range r.Columns {
-			if IsSpelled(column) {
-				found.defaulted = append(found.defaulted, r.Root)
-			} else if column.Default != nil {
-				clock = max(clock, note(*column.Default))
-			}
-		}
-		for _, check := range r.Checks {
-			clock = max(clock, note(check.Uses))
-		}
-		for _, trigger := range r.Triggers {
-			if clock = max(clock, note(trigger.When)); c.hasKeyword(trigger.Function) {
-				clock = max(clock, catalog.KeywordClock)
-			}
+			clock, tables = max(clock, found.note(r.Query)), r.Query.Reads
 		}
 		if clock >= catalog.KeywordClock {
 			found.add(tables)
@@ -71,6 +52,33 @@ func (c *Cache) findStoredTime() (found storedTime) {
 		}
 	}
 	return found
+}
+
+// clockOn notes a relation's own code, and returns the most demanding way in which that reads the time.
+func (c *Cache) clockOn(r *catalog.Relation, found *storedTime) catalog.Clock {
+	clock := max(found.note(r.Policies), found.note(r.Rules))
+	for _, column := range r.Columns {
+		if IsSpelled(column) {
+			found.defaulted = append(found.defaulted, r.Root)
+		} else if column.Default != nil {
+			clock = max(clock, found.note(*column.Default))
+		}
+	}
+	for _, check := range r.Checks {
+		clock = max(clock, found.note(check.Uses))
+	}
+	for _, trigger := range r.Triggers {
+		if clock = max(clock, found.note(trigger.When)); c.hasKeyword(trigger.Function) {
+			clock = max(clock, catalog.KeywordClock)
+		}
+	}
+	return clock
+}
+
+func (t *storedTime) note(d catalog.Dependencies) catalog.Clock {
+	t.spells = t.spells || d.Spells
+	t.statement = t.statement || slices.ContainsFunc(d.Functions, func(f *catalog.Function) bool { return f.Name == "statement_timestamp" })
+	return d.Clock
 }
 
 // add takes the relations of some code that has a keyword, and runs where they are.

@@ -17,7 +17,8 @@ with cluster(nodes=1, routers=1) as c, plain() as reference:
         connect(dsn).execute("CREATE TABLE near (id int PRIMARY KEY); CREATE TABLE far (id int PRIMARY KEY, at timestamptz DEFAULT now()); ANALYZE far")
     c.split("g", "far", "s1")
     plans = [EXPLAIN + sql for sql in ("SELECT * FROM near WHERE id = $1", "SELECT * FROM far WHERE id = $1 AND at < $2", "DELETE FROM far WHERE id = $1",
-                                       "INSERT INTO far VALUES ($1)", "SELECT now(), pg_backend_pid() FROM near WHERE id = $1")]
+                                       "INSERT INTO far VALUES ($1)", "SELECT now(), pg_backend_pid() FROM near WHERE id = $1",
+                                       "SELECT FROM far WHERE id = $1 AND CURRENT_DATE IS NULL")]
     wrong = differs("plans", router, reference, [*plans, "BEGIN", "INSERT INTO near SELECT 1 WHERE now() > '2000-01-01'", *plans, "ROLLBACK",
                                                  "EXPLAIN SELECT * FROM far WHERE id = $1"])
     across = answer(connect(router), EXPLAIN + "SELECT * FROM near JOIN far USING (id) WHERE id = $1")
