@@ -104,16 +104,7 @@ func without(all, others []string) []string {
 }
 
 func TestReleasedClusterIsUpgradedInMidMove(t *testing.T) {
-	for format, release := range map[int]string{1: clustertest.ReleaseOfFormat1, 2: clustertest.ReleaseOfFormat2, 3: clustertest.ReleaseOfFormat3, 4: clustertest.ReleaseOfFormat4, 5: clustertest.ReleaseOfFormat5} {
-		t.Run(release, func(t *testing.T) {
-			t.Parallel()
-			upgradeInMidMove(t, format, clustertest.BuildRelease(t, release))
-		})
-	}
-}
-
-func upgradeInMidMove(t *testing.T, format int, release func() string) {
-	ctx, options := t.Context(), clustertest.Options{Stores: []string{"shared", "orders", "billing"}, Routers: 3}
+	options := clustertest.Options{Stores: []string{"shared", "orders", "billing"}, Routers: 3}
 	fresh := clustertest.Start(t, options)
 	beginMoves(t, fresh)
 	wanted := map[string][]string{}
@@ -122,6 +113,17 @@ func upgradeInMidMove(t *testing.T, format int, release func() string) {
 	}
 	require.NoError(t, fresh.Dev.Down())
 
+	for format, release := range map[int]string{1: clustertest.ReleaseOfFormat1, 2: clustertest.ReleaseOfFormat2, 3: clustertest.ReleaseOfFormat3, 4: clustertest.ReleaseOfFormat4, 5: clustertest.ReleaseOfFormat5} {
+		t.Run(release, func(t *testing.T) {
+			t.Parallel()
+			upgradeInMidMove(t, format, clustertest.BuildRelease(t, release), options, wanted)
+		})
+	}
+}
+
+// upgradeInMidMove expects each store to end up with the wanted objects, which are those of a fresh cluster.
+func upgradeInMidMove(t *testing.T, format int, release func() string, options clustertest.Options, wanted map[string][]string) {
+	ctx := t.Context()
 	c := clustertest.StartWith(t, release(), options.Stores, options.Routers)
 	beginMoves(t, c)
 
