@@ -89,6 +89,10 @@ func (s start) command() []string {
 		cores = append(cores, strconv.Itoa(core))
 	}
 	args := []string{"taskset", "-c", strings.Join(cores, ",")}
+	if !s.test.timed() {
+		// Idle members wake thousands of times a second. That costs less if they may be a millisecond late and interrupt nobody.
+		args = append(args, "chrt", "--batch", "0", "sh", "-c", `echo 1000000 >/proc/self/timerslack_ns && exec "$@"`, "sh")
+	}
 	if os.Geteuid() == 0 {
 		// With process ids and shared memory of its own, a test cannot signal another's process or leave anything behind.
 		// The shell adopts its daemons, so that their CPU time counts.

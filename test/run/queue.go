@@ -52,9 +52,9 @@ func newQueue(tests []test, usual times, cores []int) *queue {
 	return q
 }
 
-// needs is twice the cores that a test keeps busy, on average.
+// needs is half as many cores again as a test keeps busy, on average.
 func (q *queue) needs(t test) int {
-	return min(max(2*int(math.Ceil(q.usual.of(t).busy())), leastApart), q.mostApart)
+	return min(max(int(math.Ceil(1.5*q.usual.of(t).busy())), leastApart), q.mostApart)
 }
 
 // next returns what to start now, given the share of its time that each core has lately been idle.
