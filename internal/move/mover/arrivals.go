@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"log/slog"
+	"sync"
 	"time"
 
 	"cleave/internal/base/sleep"
@@ -11,28 +12,47 @@ import (
 	"cleave/internal/store/fence"
 )
 
-// sweepArrivals does the part of a move's end that has to wait for old snapshots. Nothing else waits for it.
+// sweepArrivals does the part of a move's end that has to wait for old snapshots and readers. Nothing else waits for it.
 func sweepArrivals(ctx context.Context, stores *store.Set) {
-	for sleep.For(ctx, sweepEvery) {
-		for _, s := range stores.All() {
-			if g := s.Last(); g.Valid() && g.State.Seeded {
-				brief, cancel := context.WithTimeout(ctx, abortPatience)
-				if err := errors.Join(fence.DropSpentArrivals(brief, g.Pool), dropSpentSeals(brief, s)); err != nil {
-					slog.Debug("a table keeps out old snapshots for longer than it must", "store", s.Name, "error", err)
+	var each sync.WaitGroup
+	for _, s := range stores.All() {
+		each.Go(func() {
+			for sleep.For(ctx, sweepEvery) {
+				if g := s.Last(); g.Valid() && g.State.Seeded {
+					brief, cancel := context.WithTimeout(ctx, abortPatience)
+					if err := errors.Join(fence.DropSpentArrivals(brief, g.Pool), fence.DropSpentGuards(brief, g.Pool)); err != nil {
+						slog.Debug("a move's read guards stay for longer than they must", "store", s.Name, "error", err)
+					}
+					cancel()
 				}
-				cancel()
 			}
-		}
+		})
 	}
+	each.Wait()
 }
 
-// spentPatience is how long a spent read guard's readers are waited for, before it is left to the next sweep.
+// spentPatience is how much longer a move's end waits for its spent read guards to be dropped, before it leaves them to the sweep.
 const spentPatience = time.Second
 
-func dropSpentSeals(ctx context.Context, s *store.Store) error {
-	db, err := s.Pool(ctx)
-	if err != nil {
-		return err
+// dropSpentGuards starts to wait for their readers, so that later ones do not count. It returns the rest of that wait.
+func dropSpentGuards(ctx context.Context, s *store.Store) (finish func() error) {
+	ctx, cancel := context.WithCancel(fence.OnWait(ctx, func(string) {}))
+	dropped := make(chan error, 1)
+	go func() {
+		defer cancel()
+		db, err := s.Pool(ctx)
+		if err == nil {
+			err = fence.DropSpentGuards(ctx, db)
+		}
+		dropped <- err
+	}()
+	return func() error {
+		defer cancel()
+		select {
+		case err := <-dropped:
+			return err
+		case <-time.After(spentPatience):
+			return nil
+		}
 	}
-	return fence.DropSpentGuards(ctx, db, spentPatience)
 }

@@ -67,13 +67,19 @@ func (w *worker) contract(ctx context.Context, job Job, keeper *store.Store, oth
 		return err
 	}
 	crashpoint.Hit("move/ending")
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	var dropped func() error
 	err = w.runSteps(ctx, []step{
 		// No flip can begin after this step, and it fails if one has.
 		{"unpaired", "removing the guards in " + keeper.Name, func() error { return pair(ctx, id, keeper, store.Owner, "", w.stillAsked(ctx, job)) }},
-		{"released", "ending the capture in " + keeper.Name, func() error { return replicate.Remove(ctx, id, keeper) }},
+		{"released", "ending the capture in " + keeper.Name, func() error {
+			dropped = dropSpentGuards(ctx, keeper)
+			return replicate.Remove(ctx, id, keeper)
+		}},
 		{"emptied", "emptying the copy in " + other, func() error { return discard(ctx, w.stores, id, keeper, other) }},
-		{"unsealed", "removing the guards in " + keeper.Name, func() error { return dropSpentSeals(ctx, keeper) }},
 		{"restored", "restoring foreign keys", func() error { return foreignkey.Restore(ctx, w.stores) }},
+		{"unsealed", "removing the guards in " + keeper.Name, func() error { return dropped() }},
 	})
 	for _, l := range left {
 		if err == nil {

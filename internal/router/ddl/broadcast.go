@@ -16,6 +16,7 @@ import (
 	"cleave/internal/router/sequences"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
+	"cleave/internal/router/view"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/store"
 )
@@ -114,8 +115,8 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 	routed := b.Tx.View
 	if tag, err = b.executor.RunInside(p, b.r); err == nil && len(b.after) > 0 {
 		_, err = b.Tx.Exec(p, b.after...)
-		err = b.Tx.Confirm(txn.Run{At: p.Store, Routed: routed, Plan: txn.AnyCode}, err)
 	}
+	err = b.confirm(b.Tx.Tx, p, routed, err)
 	if err == nil && len(b.stores) > 1 {
 		b.valued, err = b.withBoundOf(p, b.r)
 	}
@@ -161,7 +162,7 @@ func (b *broadcast) changeOther(p *txn.Participant) error {
 	} else if detachOf(tree) != nil && slices.Contains(b.finalized, p.Store) {
 		queries = nil
 	}
-	if _, err = b.Tx.Exec(p, slices.Concat(b.before, queries, b.after)...); err != nil {
+	if err = b.exec(b.Tx.Tx, p, queries...); err != nil {
 		return err
 	}
 	return b.follow(p)
@@ -185,6 +186,21 @@ func (b *broadcast) follow(p *txn.Participant) (err error) {
 type guards struct {
 	before, after []wire.Query
 	evaluates     bool // it may call the application's functions
+}
+
+// exec runs queries between the guards.
+func (g guards) exec(tx *txn.Tx, p *txn.Participant, queries ...wire.Query) error {
+	routed := tx.View
+	_, err := tx.Exec(p, slices.Concat(g.before, queries, g.after)...)
+	return g.confirm(tx, p, routed, err)
+}
+
+// confirm returns the statement's outcome, unless a flip has overtaken its functions.
+func (g guards) confirm(tx *txn.Tx, p *txn.Participant, routed *view.View, outcome error) error {
+	if !g.evaluates {
+		return outcome
+	}
+	return tx.Confirm(txn.Run{At: p.Store, Routed: routed, Plan: txn.AnyCode}, outcome)
 }
 
 // aroundEvaluation returns what goes before and after DDL that may evaluate functions, which must not take a placeholder for its table.

@@ -147,7 +147,7 @@ func (d *Runner) replayStatement(from *store.Store, to *txn.Participant, h hidde
 		return err
 	}
 	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, d.Token, cmp.Or(valued, r.SQL), h.actor)
-	_, err = d.Tx.Exec(to, slices.Concat(g.before, []wire.Query{call}, g.after)...)
+	err = g.exec(d.Tx.Tx, to, call)
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (sqlstate.IsRefusal(err) || e.Code == sqlstate.StaleEpoch) {
 		return h.refuse("store " + to.Store.Name + " says: " + e.Message) // and the function might have caught that
 	}

@@ -3,7 +3,6 @@ package fence
 import (
 	"context"
 	"slices"
-	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgxpool"
@@ -62,22 +61,17 @@ func DropSpentArrivals(ctx context.Context, db *pgxpool.Pool) error {
 }
 
 // DropSpentGuards drops the read guards that have been taken off their tables, once no transaction is left that could look for them.
-// If that takes longer than patience, it leaves them.
-func DropSpentGuards(ctx context.Context, db *pgxpool.Pool, patience time.Duration) error {
+func DropSpentGuards(ctx context.Context, db *pgxpool.Pool) error {
 	var names *string
 	var tables []uint32
 	err := db.QueryRow(ctx, `SELECT string_agg(name, ', '), array_agg(relation::oid) FROM cleave.spent_seals`).Scan(&names, &tables)
 	if err != nil || names == nil {
 		return err
 	}
-	brief, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	if err := awaitHolders(brief, db, "drop the seals", anyLockSQL, tables); brief.Err() != nil {
-		return ctx.Err()
-	} else if err != nil {
+	if err := awaitHolders(ctx, db, "drop the read guards", anyLockSQL, tables); err != nil {
 		return err
 	}
-	return Gently(ctx, db, "drop the seals", func(tx pgx.Tx) error {
+	return Gently(ctx, db, "drop the read guards", func(tx pgx.Tx) error {
 		_, err := tx.Exec(ctx, `DROP STATISTICS IF EXISTS `+*names)
 		return err
 	})

@@ -64,7 +64,8 @@ BEGIN
     PERFORM cleave.require_token(token), cleave.refuse_frozen_locks();
     SELECT rel INTO used FROM unnest(relations_asked) rel
     WHERE ((after ->> rel::text)::bigint > coalesce((before ->> rel::text)::bigint, 0) OR NOT current_setting('track_counts')::boolean)
-        AND (EXISTS (SELECT FROM pg_sequence WHERE seqrelid = rel) OR EXISTS (SELECT FROM cleave.departures WHERE version > since AND rel = ANY (relations)));
+        AND (EXISTS (SELECT FROM pg_sequence WHERE seqrelid = rel) OR EXISTS (SELECT FROM cleave.departures WHERE version > since AND rel = ANY (relations)))
+        AND NOT cleave.is_being_altered(rel);
     IF FOUND THEN
         DISCARD SEQUENCES; -- or the connection would go on giving the values that it has cached
         PERFORM cleave.doom('CL001', format('%s has moved while the statement was using it', used), 'Nothing was applied. Run the transaction again.');

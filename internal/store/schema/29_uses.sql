@@ -20,7 +20,7 @@ SELECT relation, sum(uses)::bigint AS uses FROM (
 CREATE FUNCTION cleave.count_uses(token text, locks boolean) RETURNS void LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
-    PERFORM cleave.count_reads(token), set_config('cleave.counts_locks', locks::text, true);
+    PERFORM cleave.require_token(token), cleave.count_reads(token), set_config('cleave.counts_locks', locks::text, true);
     IF NOT current_setting('track_counts')::boolean THEN
         RAISE feature_not_supported USING MESSAGE = 'cleave cannot see which sequences dynamic SQL uses while track_counts is off';
     END IF;
