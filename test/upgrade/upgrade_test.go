@@ -215,14 +215,16 @@ func upgradeInMidMove(t *testing.T, format int, release func() string, options c
 
 // requireBuiltInsRestored compares the built-in functions, as removal would leave them, with those of a server that cleave has never seen.
 func requireBuiltInsRestored(t *testing.T, c *clustertest.Cluster) {
-	const builtIns = `SELECT md5(string_agg(p::text, '' ORDER BY oid)) FROM pg_proc p WHERE pronamespace IN ('pg_catalog'::regnamespace, 'pg_toast'::regnamespace)`
-	var wanted, found string
+	const builtIns = `SELECT array_agg(concat(to_jsonb(p) - 'proacl', ARRAY(SELECT aclexplode(proacl)))) -- the two servers' first users have other names
+		FROM pg_proc p WHERE pronamespace IN ('pg_catalog'::regnamespace, 'pg_toast'::regnamespace)`
+	var wanted, found []string
 	require.NoError(t, pgtest.Connect(t, pgtest.Start(t).DSN).QueryRow(t.Context(), builtIns).Scan(&wanted))
 	conn := pgtest.Connect(t, c.StoreDSN("orders"))
 	_, err := conn.Exec(t.Context(), `BEGIN; SET LOCAL cleave.relay = on; SELECT cleave.release_built_ins(); SELECT pg_cancel_backend(0)`)
 	require.NoError(t, err)
 	require.NoError(t, conn.QueryRow(t.Context(), builtIns).Scan(&found))
-	require.Equal(t, wanted, found)
+	assert.Empty(t, without(wanted, found), "not restored")
+	assert.Empty(t, without(found, wanted), "left over")
 }
 
 func TestASchemaThatAReleaseSeededWronglyIsAProblem(t *testing.T) {
