@@ -11,7 +11,7 @@ catalog names: the handler of its access method, when the backend first opens it
 | Refuse the direct logins of roles that may read a moved table | Ends direct use of the tables that stayed, which the manual allows. |
 | A handler that refuses only a `COPY` | Misses every connection that has opened the table before, even by a query that was refused. |
 | A handler that refuses every direct open | No hole, and it was the plan. But the manual has operators run DDL on placeholders, and the tests showed `REINDEX`, sizes and `pg_get_expr` there. `information_schema.columns` and a plain `VACUUM` open every table, in every store. |
-| **A handler that refuses all but DDL, upkeep and questions about the catalog** | Chosen. It leaves [one hole](bugs/direct-copy-after-a-look-at-the-placeholder-is-empty.md). |
+| **A handler that refuses all but DDL, upkeep and questions about the catalog** | Chosen. It leaves one hole: a backend asks once, so such a connection's later `COPY TO` passes. |
 
 **Closing that hole** needs the backend to forget the table after an allowed open. An invalidation that arrives while the entry is built only makes PostgreSQL
 build it again. One that is left pending needs a write to the catalog, which a standby, a read-only transaction and `VACUUM` cannot make. This was reasoned, not built.

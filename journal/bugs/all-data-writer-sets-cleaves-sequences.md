@@ -6,5 +6,5 @@
 - **Fix.** `setval` gets its body as soon as cleave's user is a superuser, and that refuses cleave's sequences to other roles. Those that hold a state have a step so large that `nextval` fails.
 - **Not chosen.** A sequence whose `pg_class` row is moved to `pg_toast` refuses that role in every way. But `pg_dump` and `pg_upgrade` leave it out while they keep the functions that name it,
   and each would have one name under a superuser and another before. A body for `nextval` would slow every insert.
-- **What is left.** A call that the planner does not replace: the fast-path protocol, an aggregate built on `setval`, or the helper `cleave_setval`. None happens by accident, and that role can already overwrite every table.
+- **What is left.** A call that the planner does not replace: the fast-path protocol, an aggregate built on `setval`, or the helper `cleave_setval`. None happens by accident, and that role can already overwrite every table, so it is a limit in `docs/guarantees.md`.
 - **Test.** `test/finds/access/all-data-writer-sets-cleaves-sequences.py`.

@@ -1,0 +1,42 @@
+#!/usr/bin/python3
+"""Two rows of "Where they end" in docs/guarantees.md, with no cleave. It exits 0 if plain PostgreSQL does as they say.
+
+A table is copied to a second server by logical replication, and the application is cut over. A client that has stayed on the first gets stale
+rows, and none once the table is emptied. And a member of pg_write_all_data sets a sequence, which stops the writes of others, and removes them.
+
+Run it from the project's root: CLEAVE=unused PORT=20000 /usr/bin/python3 experiments/fence/one_postgres_after_a_cut_over.py
+"""
+import sys
+import time
+
+sys.dont_write_bytecode = True
+sys.path.insert(0, "test/finds")
+import psycopg
+from rig import PORT, answer, connect, plain, verdict
+
+
+def export(conn: psycopg.Connection) -> int:
+    with conn.cursor().copy("COPY t TO STDOUT") as copy:
+        return len(list(copy.rows()))
+
+
+with plain(PORT, "-c wal_level=logical") as old_dsn, plain(PORT + 1) as new_dsn:
+    old, new = connect(old_dsn), connect(new_dsn)
+    for conn in (old, new):
+        conn.execute("CREATE TABLE t (k serial PRIMARY KEY)")
+    old.execute("INSERT INTO t DEFAULT VALUES; CREATE PUBLICATION p FOR TABLE t")
+    new.execute(f"CREATE SUBSCRIPTION s CONNECTION '{old_dsn}' PUBLICATION p")
+    while export(new) < 1:
+        time.sleep(0.1)
+    new.execute("DROP SUBSCRIPTION s")
+    new.execute("SELECT setval('t_k_seq', 1); INSERT INTO t DEFAULT VALUES")
+    stayed = [export(old), answer(old, "SELECT last_value FROM pg_sequences")]
+    old.execute("TRUNCATE t")
+    stayed.append(export(old))
+    print(f"the table has {export(new)} rows; the client that stayed gets {stayed}")
+
+    new.execute("CREATE ROLE loader LOGIN IN ROLE pg_write_all_data")
+    loader = connect(new_dsn, user="loader")
+    harm = [answer(loader, "SELECT setval('t_k_seq', 2147483647)"), answer(new, "INSERT INTO t DEFAULT VALUES"), answer(loader, "DELETE FROM t")]
+    print("the member's setval, another's insert, and the member's delete:", harm)
+    verdict(stayed == [1, [(1,)], 0] and harm[1:] == ["ERROR 2200H", "DELETE 2"], "")
