@@ -26,6 +26,7 @@ SCHEMA = "".join(f"CREATE TABLE {table} (k int PRIMARY KEY);" for table in [*CAS
     CREATE TRIGGER watch AFTER INSERT ON a_watched FOR EACH ROW EXECUTE FUNCTION watch()"""
 
 with pair(SCHEMA, s2="") as p:
+    p.outrun_other_stores()
     for table, statements in CASES.items():
         refused = [answer(p.ours, sql.format(table)) == REFUSED for sql in statements]
         p.judge(table, [False] * (len(statements) - 1) + [True], refused)

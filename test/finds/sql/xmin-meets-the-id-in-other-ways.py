@@ -9,6 +9,7 @@ CREATE TRIGGER stamp BEFORE INSERT ON a_p FOR EACH ROW EXECUTE FUNCTION stamp();
 CREATE TABLE a_q (k int PRIMARY KEY, tx bigint, x float8); INSERT INTO a_q VALUES (1, 1, 1)"""
 
 with pair(SCHEMA, s2="") as p:
+    p.outrun_other_stores()
     p.both("INSERT INTO a_p (k, x) VALUES (1, 1)")
     for test in ("xmin::text::bigint = tx % 4294967296", "NOT made::text IS DISTINCT FROM xmin::text", "xmin::text IN (SELECT tx::text FROM a_p)"):
         p.compare(f"SELECT count(*) FROM a_p WHERE {test}")
