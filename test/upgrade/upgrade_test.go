@@ -94,7 +94,9 @@ var oid = regexp.MustCompile(`(_|')[0-9]{5,}`)
 // ownObjects lists what cleave has made in a store, with the application's OIDs blanked.
 func ownObjects(t *testing.T, c *clustertest.Cluster, store string) (all []string) {
 	for name, definition := range pgtest.OwnObjects(t, pgtest.Connect(t, c.StoreDSN(store))) {
-		all = append(all, oid.ReplaceAllString(name+": "+definition, "${1}OID"))
+		if !strings.HasPrefix(name, "statistics spent_") { // a mover is about to drop it
+			all = append(all, oid.ReplaceAllString(name+": "+definition, "${1}OID"))
+		}
 	}
 	return all
 }
@@ -179,12 +181,15 @@ func upgradeInMidMove(t *testing.T, format int, release func() string, options c
 	}
 
 	t.Log("the release's placeholders have the new guards")
-	for store, table := range map[string]string{"shared": "orders", "billing": "invoices", "orders": "customers"} {
-		_, err = pgtest.Connect(t, c.StoreDSN(store)).PgConn().CopyTo(ctx, io.Discard, `COPY public.`+table+` TO STDOUT`)
-		require.Equal(t, "CL001", sqlstate.Of(err), "%s in %s", table, store)
+	for _, read := range [][2]string{
+		{"shared", `COPY public.orders TO STDOUT`}, {"shared", `SELECT last_value FROM public.orders_id_seq`},
+		{"billing", `COPY public.invoices TO STDOUT`}, {"orders", `COPY public.customers TO STDOUT`},
+	} {
+		direct := pgtest.Connect(t, c.StoreDSN(read[0]))
+		_, err = direct.PgConn().CopyTo(ctx, io.Discard, read[1])
+		require.Equal(t, "CL001", sqlstate.Of(err), read)
+		require.NoError(t, direct.Close(ctx)) // it would block a flip
 	}
-	_, err = pgtest.Connect(t, c.StoreDSN("shared")).Exec(ctx, `SELECT last_value FROM public.orders_id_seq`)
-	require.Equal(t, "CL001", sqlstate.Of(err))
 
 	t.Log("both moves go on")
 	for _, name := range append(c.Dev.Names(config.RoleMover), "router-2") {

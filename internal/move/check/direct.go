@@ -101,7 +101,7 @@ func (m *move) judgeDirectClient(name string, use *directUse) Finding {
 	} else if i := slices.IndexFunc(use.writes, m.moves); i >= 0 {
 		f.Detail = fmt.Sprintf("It writes %s without a router. The move captures that, and the flip shuts it out.", use.writes[i])
 	} else if i := slices.IndexFunc(use.unguarded, m.moves); i >= 0 {
-		f.Detail = fmt.Sprintf("It uses %s without a router, by COPY TO. After the flip that would reach the old store, with no error.", use.unguarded[i])
+		f.Detail = fmt.Sprintf("It uses %s without a router, by COPY TO. After the flip that fails, or may find the old copy.", use.unguarded[i])
 	} else if i := slices.IndexFunc(use.reads, m.moves); i >= 0 {
 		f.Verdict = Costs // as likely as not someone at a console
 		f.Detail = fmt.Sprintf("It reads %s without a router, which fails after the flip.", use.reads[i])

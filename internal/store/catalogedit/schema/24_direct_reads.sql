@@ -46,7 +46,7 @@ BEGIN
         RETURN;
     END IF;
     groups := ARRAY(SELECT group_id FROM cleave.placements_in(ARRAY(
-        SELECT oid FROM pg_class WHERE oid = ANY (cleave.locked_relations(false)) AND relam IN (SELECT guard FROM cleave.guard_methods))));
+        SELECT rel FROM unnest(cleave.locked_relations(false)) rel WHERE (SELECT relam FROM pg_class WHERE oid = rel) IN (SELECT guard FROM cleave.guard_methods))));
     PERFORM cleave.refuse(grp) FROM unnest(groups) grp WHERE NOT coalesce(cleave.epoch(grp) > 0, cleave.is_ungrouped_here(grp));
     PERFORM cleave.refuse(0) WHERE groups = '{}'; -- the snapshot is older than the guard
 END $$;
