@@ -3,8 +3,8 @@ package exec
 import (
 	"time"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
-	"cleave/internal/sql/txtime"
 )
 
 // Feed asks the client for its COPY data, and passes that on from another goroutine.
@@ -19,7 +19,7 @@ func (rl *relay) Feed(response []byte, send func([]byte) error) {
 	}
 	done := make(chan error, 1)
 	rl.copying = done
-	go func() { done <- feedCopy(x.client.Reader(), x.Attempt.Copied, send) }()
+	go func() { done <- x.feedCopy(send) }()
 }
 
 // StopFeeding cuts the wait for the client short. The session drops the rest of the data, as PostgreSQL does.
@@ -35,7 +35,8 @@ func (rl *relay) endFeeding() error {
 }
 
 // feedCopy passes the client's COPY data to a store, without a Sync or Flush that comes before its end.
-func feedCopy(client *wire.Reader, words *txtime.CopyScanner, send func([]byte) error) error {
+func (x *Executor) feedCopy(send func([]byte) error) error {
+	client, words := x.client.Reader(), x.Attempt.Copied
 	var batch wire.Buffer
 	for done := false; !done; {
 		kind, body, err := client.Next()
@@ -48,6 +49,9 @@ func feedCopy(client *wire.Reader, words *txtime.CopyScanner, send func([]byte) 
 			done = true
 		case err == nil && (kind == 'S' || kind == 'H'):
 		default:
+			if err == nil {
+				x.Kill(sqlstate.Errorf(sqlstate.ProtocolViolation, "unexpected message type 0x%02X during COPY from stdin", kind))
+			}
 			batch.Strings('f', "the client broke off")
 			done = true
 		}

@@ -47,6 +47,9 @@ func assignments(options string) (all []string, _ error) {
 	}
 	for len(words) > 0 {
 		word := next()
+		if word == "--" && len(words) == 0 {
+			break
+		}
 		invalid := sqlstate.Errorf(sqlstate.SyntaxError, "invalid command-line argument for server process: %s", word)
 		letters, ok := strings.CutPrefix(word, "-")
 		if !ok || letters == "" {

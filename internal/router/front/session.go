@@ -156,7 +156,11 @@ func (s *session) handle(kind byte, body []byte) error {
 	if !endsExecution(kind) {
 		s.Attempt, s.Tx.Outcome = state.Attempt{}, txn.NotApplied
 	}
+	if s.Env.Timeouts.Transaction > 0 && kind != 'E' && kind != 'C' {
+		defer s.timeFrom(cmp.Or(s.Parsing, time.Now()))
+	}
 	if err := handler(s, &f); err != nil {
+		s.Parsing = time.Time{}
 		if s.skipping = true; s.fail(err) {
 			return s.Death()
 		}
@@ -240,6 +244,7 @@ func (s *session) fail(err error) (fatal bool) {
 }
 
 func (s *session) ready() error {
+	s.Parsing = time.Time{}
 	s.Out.Message('Z', []byte{s.Tx.Status()})
 	s.Attempt, s.Tx.Outcome, s.committedEarly = state.Attempt{}, txn.NotApplied, false
 	s.ReviewPins()

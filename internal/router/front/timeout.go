@@ -15,7 +15,7 @@ import (
 
 // idle waits for the client's next message.
 func (s *session) idle() error {
-	if s.Tx.State == state.NoTransaction {
+	if s.Tx.State == state.NoTransaction && s.Parsing.IsZero() {
 		if limit := s.Env.Timeouts.Idle; limit > 0 {
 			for _, conn := range s.Pinned {
 				s.KeepAwake(conn)
@@ -24,7 +24,9 @@ func (s *session) idle() error {
 		}
 		return s.awaitClient()
 	}
-	s.Clock.AwaitFirstQuery(s.clientSpeaks)
+	if s.Tx.State != state.NoTransaction {
+		s.Clock.AwaitFirstQuery(s.clientSpeaks)
+	}
 	var idleLimit time.Duration
 	var conn *pool.Conn
 	if s.Tx.State == state.Explicit {
@@ -50,6 +52,13 @@ func (s *session) idle() error {
 		return state.ErrLongTransaction
 	}
 	return state.ErrIdleTransaction
+}
+
+// timeFrom follows a Parse, Bind or Describe that came at a moment, since in PostgreSQL each begins a transaction.
+func (s *session) timeFrom(moment time.Time) {
+	if s.Tx.State == state.NoTransaction && !s.skipping {
+		s.Parsing = moment
+	}
 }
 
 // clientSpeaks says whether a whole message arrives within limit. An error of the connection is left for the next read.

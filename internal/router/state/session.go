@@ -9,6 +9,7 @@ import (
 	"maps"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -41,6 +42,7 @@ type Session struct {
 	Attempt Attempt
 	Out     reply.Output
 	Doomed  error                          // ends the session at its next message
+	Parsing time.Time                      // when a Parse or Bind began what is not yet a transaction here, if that is timed
 	killed  atomic.Pointer[pgconn.PgError] // ends it at once; see kill
 
 	Pinned         map[*store.Store]*pool.Conn // connections that hold its temporary objects, locks or cursors

@@ -1,6 +1,7 @@
 package state
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -23,15 +24,19 @@ const TransactionTimeout = "transaction_timeout"
 // StartTimer starts the transaction's, if the session has the timeout.
 func (s *Session) StartTimer() {
 	if limit := s.Env.Timeouts.Transaction; limit > 0 {
-		s.Tx.Deadline = time.Now().Add(limit)
+		s.Tx.Deadline, s.Parsing = cmp.Or(s.Parsing, time.Now()).Add(limit), time.Time{}
 	}
 }
 
 // TimeLeft returns how long the transaction, or the one that is about to begin, may still take, or 0 if there is no limit.
 func (s *Session) TimeLeft() time.Duration {
-	switch {
+	switch limit := s.Env.Timeouts.Transaction; {
+	case limit == 0: // also after a rollback to a savepoint, which leaves the timer running
+		return 0
+	case s.Tx.State == NoTransaction && s.Parsing.IsZero():
+		return limit
 	case s.Tx.State == NoTransaction:
-		return s.Env.Timeouts.Transaction
+		return max(limit-time.Since(s.Parsing), 1)
 	case s.Tx.Deadline.IsZero():
 		return 0
 	}

@@ -7,7 +7,7 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from compare import differs
 from rig import cluster, connect, plain, verdict
-from wire import FLUSH, SYNC, Client, message, run
+from wire import FLUSH, SYNC, Client, message, query, run
 
 COPY, ROW, DONE = run("COPY reading FROM STDIN"), message("d", b"1\n"), message("c")
 BAD, COUNT = run("INSERT INTO other VALUES (NULL)"), "SELECT count(*) FROM reading"
@@ -23,5 +23,6 @@ with cluster(nodes=1, routers=1) as c, plain() as reference:
         COPY + SYNC + ROW + DONE + COPY + SYNC + ROW + message("f", b"no\0") + SYNC,
         COPY + SYNC + ROW + DONE + run("ROLLBACK") + SYNC,
         COPY + SYNC + ROW + DONE + SYNC) for step in (sent, COUNT)])
-    got, expected = (Client(dsn, timeout=5).ask(COPY, until="G") for dsn in (router, reference))
-    verdict(not wrong and got == expected, f"with no Sync or Flush, expected {expected}, got {got}")
+    clients = [Client(dsn, timeout=5) for dsn in (router, reference)]
+    got, expected = (client.ask(COPY, until="G") + client.ask(ROW + query("SELECT"))[-2:] for client in clients)
+    verdict(not wrong and got == expected, f"with no Sync or Flush, and then a query, expected {expected}, got {got}")

@@ -10,7 +10,7 @@ sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 from compare import transcript
 from rig import cluster, connect, plain, verdict
-from wire import FLUSH, Client, run
+from wire import FLUSH, SYNC, Client, bind, execute, parse, run
 
 SCHEMA = """CREATE TABLE near (id int); CREATE TABLE far (id int); CREATE TABLE late (id int); INSERT INTO near VALUES (0); INSERT INTO far VALUES (0);
     CREATE TABLE step (run int);
@@ -36,6 +36,9 @@ CASES = {  # a number is a pause
     "failed": [LIMIT, "BEGIN", "SELECT 1 / 0", 4, "ROLLBACK"],
     "failed under a savepoint": [LIMIT, "BEGIN", "SAVEPOINT s", "SELECT 1 / 0", "ROLLBACK TO s", 4, "COMMIT"],
     "in a commit": [LIMIT, "BEGIN", FAR, "INSERT INTO late VALUES (1)", "COMMIT"],
+    "set under a savepoint": ["BEGIN", "SAVEPOINT s", LOCAL + "'3s'", "ROLLBACK TO s", 4, NEAR, "COMMIT"],
+    "from a Parse": [LIMIT, parse(FAR) + FLUSH],
+    "from a Parse that has ended": [LIMIT, parse(FAR, "later") + SYNC, 2, bind(name="later") + execute() + SYNC],
     "in an open pipeline": [LIMIT, run(FAR) + FLUSH],
 }
 

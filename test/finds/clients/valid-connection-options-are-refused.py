@@ -16,7 +16,7 @@ SHOW = "SELECT current_setting(name) FROM unnest('{datestyle,work_mem,enable_seq
 ALIKE = [  # each is the connection's parameters, and PGDATESTYLE
     ("min_protocol_version=3.2", ""), ("replication=false", ""), ("replication=0", ""), ("options=-e", ""), ("options=-e", "SQL"),
     ("options='-c datestyle=german'", "ISO"), ("options='-c datestyle=sql,ymd -e'", ""), ("options='-eS 2048 -fs -f h -E'", ""),
-    (r"options='-cwork_mem=3MB --enable-seqscan=off -c a.b=c\\ d'", ""), ("options=-x", ""), ("options=work_mem=3MB", ""), ("options=-fz", "")]
+    (r"options='-cwork_mem=3MB --enable-seqscan=off -c a.b=c\\ d'", ""), ("options=--", ""), ("options=-x", ""), ("options=work_mem=3MB", ""), ("options=-fz", "")]
 
 
 def psql(dsn: str, parameters: str, sql: str, datestyle: str = "") -> subprocess.Popen:
