@@ -2,6 +2,8 @@ package clock
 
 import (
 	"cmp"
+	"regexp"
+	"slices"
 	"strconv"
 	"time"
 
@@ -57,10 +59,31 @@ func (c *Clock) tellTime(p *txn.Participant, all bool) {
 	}
 	c.GiveBodies(shareClock)
 	c.wants.Of(p).time, c.told.all, c.told.under = true, c.told.all || all, cmp.Or(c.told.under, c.Tx.View)
-	if len(c.Tx.Log) > 0 || c.Tx.ChangedSettings { // a rollback to a savepoint, or RESET ALL, may have taken it away
+}
+
+// TellAgain follows a statement that has succeeded, since a rollback to a savepoint or RESET ALL takes away what the stores were told.
+// After the latter they are told at once, as a cursor or a deferred trigger may be the next to ask.
+func (c *Clock) TellAgain(r *state.Request) error {
+	if c.told.under == nil && !c.told.statement {
+		return nil
+	}
+	resets := r.Kind == analyze.Set && r.Name == "" || slices.Contains(r.State.ResetNames, catalog.AnySetting) ||
+		r.Opaque && state.Mentions(r, resetAll)
+	if resets || r.Kind == analyze.RollbackTo || r.State.FreeSQL {
 		clear(c.heard)
 	}
+	if !resets {
+		return nil
+	}
+	for _, p := range c.Tx.Begun() {
+		if _, err := c.Tx.Exec(p); err != nil {
+			return err
+		}
+	}
+	return nil
 }
+
+var resetAll = regexp.MustCompile(`(?i)\breset\s+all\b`)
 
 // tellWords has the time types heed that time in the stores where a statement's code runs. It spares all others, since that has a price.
 func (c *Clock) tellWords(r *state.Request, t *analyze.Time) {

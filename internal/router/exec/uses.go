@@ -18,6 +18,8 @@ func (x *Executor) hidesUses(p *txn.Participant, r *state.Request) bool {
 func (x *Executor) noteNotifies(p *txn.Participant, r *state.Request) {
 	if r.Notifies || state.Passes(r, analyze.QuotesNotify) {
 		p.MustDecide, *x.Tx.Notifies.Of(p) = true, true // or its commit would leave no receipt, and might be repeated
+	} else if r.Time.Dynamic() && x.Tx.View.Catalog.Notifies { // its dynamic SQL may call that function
+		*x.Tx.Notifies.Of(p) = true
 	}
 }
 

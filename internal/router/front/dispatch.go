@@ -139,6 +139,9 @@ func (s *session) follow(r *state.Request) (string, error) {
 		err = s.Retime(r, before)
 	}
 	if err == nil {
+		err = s.Clock.TellAgain(r)
+	}
+	if err == nil {
 		return tag, nil
 	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && r.Rewritten && e.Position != 0 {

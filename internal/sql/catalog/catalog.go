@@ -16,6 +16,7 @@ type Catalog struct {
 	Settings    []string       // the custom settings that stored code names; one that ends in a dot begins a computed name
 	Resets      []string       // the settings that it may reset; see ResetsIn
 	AsksClient  bool           // stored code may call inet_client_addr, inet_client_port or current_query
+	Notifies    bool           // a function of the application's may send a notification
 	TakesLocks  bool           // a function of the application's may take an advisory lock
 
 	relations map[qualified]*Relation

@@ -31,7 +31,10 @@ var (
 // AsksClient matches a text that may call inet_client_addr, inet_client_port or current_query.
 var AsksClient = regexp.MustCompile(`(?i)inet_client_|current_query`)
 
-var advisory = regexp.MustCompile(`(?i)_advisory_`)
+var (
+	advisory = regexp.MustCompile(`(?i)_advisory_`)
+	notifies = regexp.MustCompile(`(?i)\b(pg_)?notify\b`)
+)
 
 // ParsesByType says whether the function of that name may give a text to any type's input function.
 func ParsesByType(function string) bool { return parsesByType.MatchString(function) }

@@ -219,6 +219,7 @@ func (l linker) linkFunctions() {
 		l.recalled.noteSource(&row.Function)
 		l.Resets = slices.Compact(slices.Sorted(slices.Values(append(l.Resets, row.Resets...))))
 		l.AsksClient = l.AsksClient || !row.Builtin && AsksClient.MatchString(row.Source)
+		l.Notifies = l.Notifies || notifies.MatchString(row.Source)
 		l.TakesLocks = l.TakesLocks || !row.Builtin && row.Schema != "cleave" && advisory.MatchString(row.Source)
 	}
 	for _, row := range l.dump.Operators {

@@ -16,9 +16,11 @@ SCHEMA = """CREATE TABLE @ (n int, at timestamptz DEFAULT now()); INSERT INTO @ 
     CREATE FUNCTION @_touch() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.at := transaction_timestamp(); RETURN NEW; END';
     CREATE TRIGGER touch BEFORE UPDATE ON @ FOR EACH ROW EXECUTE FUNCTION @_touch();
     CREATE FUNCTION @_runs(q text, OUT t timestamptz) LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM @; EXECUTE '' || q INTO t; END $$;
+    CREATE FUNCTION @_late() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN INSERT INTO @ VALUES (3, now()); RETURN NULL; END';
+    CREATE CONSTRAINT TRIGGER late AFTER INSERT ON @ INITIALLY DEFERRED FOR EACH ROW WHEN (NEW.n = 9) EXECUTE FUNCTION @_late();
     CREATE VIEW @_fresh AS SELECT now() FROM @ LIMIT 1;
     CREATE RULE r AS ON INSERT TO @_fresh DO INSTEAD INSERT INTO @ VALUES (2, now()) RETURNING at;"""
-FORMS = ["SELECT @_stamp()", "UPDATE @ SET n = n RETURNING at", "INSERT INTO @ SELECT 2 UNION SELECT 2 RETURNING at", "TABLE @_fresh", "INSERT INTO @_fresh DEFAULT VALUES RETURNING now",
+FORMS = ["SELECT @_stamp()", "UPDATE @ SET n = n WHERE n = 1 RETURNING at", "INSERT INTO @ SELECT 2 UNION SELECT 2 RETURNING at", "TABLE @_fresh", "INSERT INTO @_fresh DEFAULT VALUES RETURNING now",
          "SELECT @_runs('SELECT @_stamp()')", "SELECT @_runs('INSERT INTO @ DEFAULT VALUES RETURNING at')", "SELECT @_runs('SELECT n' || 'ow()')"]
 KINDS = itertools.count()  # a router remembers what each first statement has needed
 
@@ -29,7 +31,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
     wrong: list[object] = []
 
     def play(first: str, *steps: str, pause: float = 0) -> None:
-        start = f"SELECT now() FROM {first} AS kind{next(KINDS)}"
+        start = f"SELECT now() FROM {first} AS kind{next(KINDS)} LIMIT 1"
         for _ in range(40):
             conn.execute(f"BEGIN; {start}; COMMIT")
         conn.execute("BEGIN")
@@ -44,7 +46,10 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
             play(first, form.replace("@", table))
         play(first, f"SELECT {table}_stamp()", pause=0.2)
         play(first, "SAVEPOINT s", f"SELECT {table}_stamp()", "ROLLBACK TO s", f"SELECT {table}_stamp()")
+        play(first, "SAVEPOINT s", f"SELECT {table}_stamp()", "ROLLBACK TO s", "RELEASE s", f"SELECT {table}_stamp()")
         play(first, f"SELECT {table}_stamp()", "RESET ALL", f"SELECT {table}_stamp()")
+        play(first, f"DECLARE k CURSOR FOR TABLE {table}_fresh", "RESET ALL", "FETCH k")
+        play(first, f"INSERT INTO {table} VALUES (9, NULL)", "RESET ALL", "COMMIT", f"SELECT max(at) FROM {table}")
     conn.execute("""CREATE FUNCTION far_from(OUT t timestamptz) LANGUAGE plpgsql AS $$ BEGIN
             FOR t IN EXECUTE max('SELECT current_' || CASE n WHEN 1 THEN 'timestamp' END) FROM far -- with no SELECT
             LOOP RETURN; END LOOP; END $$""")

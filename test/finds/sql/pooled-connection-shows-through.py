@@ -16,6 +16,8 @@ SCHEMA = """CREATE TABLE logins (who name); CREATE ROLE ann LOGIN PASSWORD 'pw';
     CREATE FUNCTION at_start() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RESET ALL; RETURN current_setting('synchronous_commit'); END $$;
     CREATE FUNCTION resets() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RESET ALL; RETURN ('{NULL}'::text[])[1]; END $$;
     CREATE FUNCTION origin() RETURNS text LANGUAGE sql AS $$ SELECT source FROM pg_settings WHERE name = 'work_mem' $$;
+    CREATE FUNCTION tells() RETURNS void LANGUAGE sql AS 'NOTIFY news';
+    CREATE FUNCTION calls(f text) RETURNS void LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SELECT %I()', f); END $$;
     CREATE TABLE said (q text); CREATE PROCEDURE says() LANGUAGE plpgsql AS 'BEGIN INSERT INTO said VALUES (current_query()); COMMIT; END'"""
 NOTES = """CREATE OR REPLACE FUNCTION note_login() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
     BEGIN {} INSERT INTO public.logins VALUES (session_user); END $$"""
@@ -39,7 +41,8 @@ with cluster("shared,s1", nodes=1, routers=2) as c, plain() as reference:
         conn, others, senders, sent = connect(dsns[0]), [connect(dsn) for dsn in dsns], [], []
         conn.add_notify_handler(lambda n: senders.append(n.pid))
         conn.execute("LISTEN news")
-        for sql in "NOTIFY news", "INSERT INTO a_log DEFAULT VALUES", "BEGIN; DELETE FROM said; INSERT INTO a_log DEFAULT VALUES; COMMIT", "DO $$ BEGIN NOTIFY news; COMMIT; END $$":
+        for sql in ("NOTIFY news", "INSERT INTO a_log DEFAULT VALUES", "BEGIN; DELETE FROM said; INSERT INTO a_log DEFAULT VALUES; COMMIT",
+                    "DO $$ BEGIN NOTIFY news; COMMIT; END $$", "SELECT calls('tells')"):
             for other in others:
                 other.execute(sql)
                 sent.append(other.info.backend_pid)
