@@ -1,6 +1,7 @@
 package deferral
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -116,7 +117,7 @@ func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
 		lost := false
 		err = d.Tx.CommitThrough(voters, decider, func(_ context.Context, id xact.ID) (err error) {
 			r.Deferred.ID = id
-			if reply, err = d.askQueue(stores, r, specs...); sqlstate.Of(err) == "" && err != nil {
+			if reply, err = d.awaitPlace(voters, stores, r, specs); sqlstate.Of(err) == "" && err != nil {
 				if lost = true; !errors.Is(err, rpc.ErrNotSent) {
 					return err
 				}
@@ -146,6 +147,28 @@ func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
 	d.recordBatched(len(voters) > 0)
 	d.hot.door.Note(reply.Backlog)
 	return d.takeOutcomes(reply.Outcomes)
+}
+
+// awaitPlace asks for a commit. The queue soon turns away one that has locks, since its wait is no edge for a deadlock detector.
+// But there is no deadlock while nobody waits for those locks, so it asks again.
+func (d *Deferral) awaitPlace(voters []*txn.Participant, stores []*store.Store, r *batch.Request, specs []*batch.Interned) (batch.Reply, error) {
+	limit := cmp.Or(min(d.Env.Timeouts.Lock, store.HoldLimit), store.HoldLimit)
+	for start := time.Now(); ; r.Again = true {
+		reply, err := d.askQueue(stores, r, specs...)
+		if err != nil || reply.Verdict != queue.Impatient || len(voters) == 0 || r.Reader || time.Since(start) > limit ||
+			d.Tx.RequireNotEvicted() != nil || slices.ContainsFunc(voters, d.mayBlockOthers) {
+			return reply, err
+		}
+	}
+}
+
+// blockedSQL takes any prepared transaction for the caller's, but not one that is soon over. A blocker of process 0 is such a one.
+const blockedSQL = `SELECT EXISTS (SELECT FROM pg_locks WHERE NOT granted AND waitstart < clock_timestamp() - interval '100 ms' AND 0 = ANY (pg_blocking_pids(pid)))`
+
+// mayBlockOthers says whether someone could be waiting in its store for a participant that is prepared.
+func (d *Deferral) mayBlockOthers(p *txn.Participant) (blocks bool) {
+	g := p.Store.Last()
+	return !g.Valid() || g.Pool.QueryRow(d.Tx.Context(), blockedSQL).Scan(&blocks) != nil || blocks
 }
 
 // refusalOf returns the error for a commit that the queue has not granted.
