@@ -269,9 +269,18 @@ func (d *Deferral) approachTurn() error {
 }
 
 // TakeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
-func (d *Deferral) TakeTurn(r *state.Request) error {
+func (d *Deferral) TakeTurn(r *state.Request) (err error) {
 	d.pauseDeferring(r)
-	u, unnamed := &d.use, d.queuedTables(r)
+	defer func() {
+		if err != nil {
+			d.endUnqueued()
+		}
+	}()
+	u := &d.use
+	queued, err := d.queuedTables(r)
+	if err != nil {
+		return err
+	}
 	if disturbsFirst(r) || d.reportsFirst(r) {
 		r.Alone, d.Tx.Alone = false, false
 	}
@@ -282,14 +291,10 @@ func (d *Deferral) TakeTurn(r *state.Request) error {
 			}
 		}
 	}
-	err := d.holdNamed(r)
-	if err == nil {
-		err = d.roam(slices.DeleteFunc(unnamed, func(table *catalog.Relation) bool { return u.exact && table == u.Table }))
+	if err := d.holdNamed(r); err != nil {
+		return err
 	}
-	if err != nil {
-		d.endUnqueued()
-	}
-	return err
+	return d.roam(slices.DeleteFunc(queued, func(table *catalog.Relation) bool { return u.exact && table == u.Table }))
 }
 
 // holdNamed queues a statement for the rows that its key names.

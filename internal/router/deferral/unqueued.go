@@ -40,7 +40,8 @@ func lockableTables(p *analyze.Plan) (tables []*catalog.Relation) {
 // hasQueue says whether a table is hot or marked.
 func (d *Deferral) hasQueue(table *catalog.Relation) bool {
 	at := d.Tracker.Latest().Place(table.Group).Store
-	return d.Stores.First().Last().State.Watched && (at == nil || xact.Queued(at.Last().State, table.Qualified) || d.hot.heat.Hot(table.Qualified))
+	return d.Stores.First().Last().State.Watched &&
+		(at == nil || at.Last() == nil || xact.Queued(at.Last().State, table.Qualified) || d.hot.heat.Hot(table.Qualified))
 }
 
 // MustQueue is hasQueue for a statement that is about to lock rows. If it need not, a mark waits for its end.
@@ -48,14 +49,11 @@ func (d *Deferral) MustQueue(table *catalog.Relation) bool {
 	return d.hot.heat.Hot(table.Qualified) || !d.enterUnqueued(table)
 }
 
-// enterUnqueued is false if the table is marked.
+// enterUnqueued is false if the table may be marked.
 func (d *Deferral) enterUnqueued(table *catalog.Relation) bool {
 	at := d.Tracker.Latest().Place(table.Group).Store
-	if at == nil || !at.Last().Valid() { // it may have been marked meanwhile
-		var err error
-		if at, err = d.Tx.Locate(table, false); err != nil {
-			return true // the statement will meet that error too
-		}
+	if at == nil || !at.Last().Valid() {
+		return false
 	}
 	leave := d.Tracker.EnterUnqueued(at, table.Qualified)
 	if leave != nil {
@@ -85,16 +83,21 @@ func (d *Deferral) roam(tables []*catalog.Relation) error {
 }
 
 // queuedTables returns those of a statement's lockable tables for which it must ask the queue.
-func (d *Deferral) queuedTables(r *state.Request) (tables []*catalog.Relation) {
+func (d *Deferral) queuedTables(r *state.Request) (tables []*catalog.Relation, err error) {
 	if !d.Stores.First().Last().State.Watched {
-		return nil
+		return nil, nil
 	}
 	for _, table := range lockableTables(r.Plan) {
+		if at := d.Tracker.Latest().Place(table.Group).Store; at == nil || !at.Last().Valid() { // only a lease shows the marks
+			if _, err := d.Tx.Locate(table, false); err != nil {
+				return nil, err
+			}
+		}
 		if d.MustQueue(table) {
 			tables = append(tables, table)
 		}
 	}
-	return tables
+	return tables, nil
 }
 
 // endUnqueued follows a statement, which has its locks by now.

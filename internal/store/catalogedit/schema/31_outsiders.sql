@@ -52,11 +52,12 @@ BEGIN
     RETURN lacking <> '{}';
 END $$;
 
--- The transactions that are writing those tables, among some that were, or any.
+-- The transactions that are writing those tables past the routers, among some that were, or any.
 CREATE FUNCTION cleave.feeders(names text[], among text[]) RETURNS text[] LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    SELECT ARRAY(SELECT DISTINCT virtualtransaction FROM pg_locks WHERE mode = 'RowExclusiveLock' AND pid IS NOT NULL
-        AND database = (SELECT oid FROM pg_database WHERE datname = current_database()) AND relation IN (SELECT cleave.fed_tables(names))
-        AND (among IS NULL OR virtualtransaction = ANY (among)))
+    WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()))
+    SELECT ARRAY(SELECT DISTINCT virtualtransaction FROM locks
+        WHERE mode = 'RowExclusiveLock' AND relation IN (SELECT cleave.fed_tables(names)) AND (among IS NULL OR virtualtransaction = ANY (among))
+            AND pid IN (SELECT pid FROM locks EXCEPT SELECT pid FROM locks WHERE locktype = 'advisory' AND classid = 1668052594)) -- a router's has this
 $$;
 
 REVOKE ALL ON FUNCTION cleave.note_insert, cleave.fed_tables, cleave.watch_inserts, cleave.feeders FROM PUBLIC;
