@@ -41,9 +41,7 @@ func (s *Service) readyForFlips(c *call) {
 	if len(followers) == 0 {
 		return
 	}
-	if c.IDs || c.Ticketed {
-		go s.markFollowers(c, picture)
-	}
+	go s.markFollowers(c, picture)
 	for at, names := range followers {
 		go s.Pools.Warm(s.Stores.Context(), at, c.origin.login, c.origin.settings, warmConns, func(conn *pool.Conn) {
 			conn.Queue(new(wire.Text(`SELECT cleave.begin_batch($1, '', '', '{}')`, s.Token)))
@@ -67,7 +65,7 @@ func (s *Service) readyForFlips(c *call) {
 // markFollowers spares a member's watches the wait for their marks after a flip.
 func (s *Service) markFollowers(c *call, picture Picture) {
 	for _, spec := range c.specs {
-		if at, err := s.Stores.Get(picture.Follower(spec.Group)); err == nil && spec.Update != nil && at.Last().Valid() {
+		if at, err := s.Stores.Get(picture.Follower(spec.Group)); err == nil && spec.Update != nil && (c.IDs || c.Ticketed) && at.Last().Valid() {
 			_ = s.Committer.MarkQueued(s.Stores.Context(), at, at.Last(), spec.Table) // a watch would try again
 		}
 	}
