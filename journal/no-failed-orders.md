@@ -11,6 +11,7 @@ The load was stock pgbench with `--verbose-errors`, and the queue logged where e
 | A holder of two rows had waited 0.5 s for one, and was sent to wait in the store. That passed the fresh tickets of its other row. | 2 to 24 when holders queued | It waits for those tickets, and no further ones are issued. |
 | When a sale opened, a router that had yet to hear of the table let an update go straight to the store. | 1 | No ticket until [every router knows](outsiders.md), and has ended its older statements. |
 | A transaction that began by deferring had to lock a row whose trigger calls `now()`, in the first store. | 6 to 18, in the first 2 s | See [time](time.md). |
+| An order with prepared writes gave up after 1 s behind holders, because its wait is no edge for a deadlock detector. | 6, on four saturated cores | It [asks its stores](bugs/order-with-writes-fails-behind-a-slow-client.md) whether it blocks anyone, and otherwise waits on. |
 | Holders were refused because the hottest row could not serve them. | Hundreds, on 14 cores; none on 32 | None: that is [overload](../docs/hot-rows.md#overload). |
 
 I first blamed the restock, which names its row in a `FROM (VALUES ...)`. It is deferred like any update, and passes nobody.
@@ -32,7 +33,7 @@ Each needs something that the sale does not do.
 | A client that keeps a ticket for over 1 s while others want its row, or a roamer that runs for over 0.5 s | `queue/ticket.go`, `queue/roam.go` |
 | A ticket that goes on to read a table, or to draw more than its kind ever has, while later ones are open | `queue/hold.go`, `isInterleaved` |
 | A direct client, a cascade or a deferred trigger that changes a row with tickets | `queue/row.go` |
-| A transaction with writes of its own whose row is held for over 1 s at its commit | `queue/batch.go` |
+| A transaction with writes of its own whose row is held at its commit for 10 s, or for 1 s while it blocks another | `deferral/deferred.go` |
 | A sell-out, a deleted parent, a schema change or a table lock that makes an answer false | `batch/share.go`, `deferral/flush.go` |
 | Overload of a row, the batches or a pool | `queue/hold.go`, `hot/door.go`, `store/pool` |
 | A flip with `--evict`, or a snapshot that is older than a flip | `router/txn` |
