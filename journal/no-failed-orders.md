@@ -12,6 +12,7 @@ The load was stock pgbench with `--verbose-errors`, and the queue logged where e
 | When a sale opened, a router that had yet to hear of the table let an update go straight to the store. | 1 | No ticket until [every router knows](outsiders.md), and has ended its older statements. |
 | A transaction that began by deferring had to lock a row whose trigger calls `now()`, in the first store. | 6 to 18, in the first 2 s | See [time](time.md). |
 | An order with prepared writes gave up after 1 s behind holders, because its wait is no edge for a deadlock detector. | 6, on four saturated cores | It [asks its stores](bugs/order-with-writes-fails-behind-a-slow-client.md) whether it blocks anyone, and otherwise waits on. |
+| A checkout was shown an id and then turned holder, which passed the tickets behind it. Such a kind gets a ticket only now and then, in case it has changed, but two of those met. | 7, with a function in a later insert's default | No ticket is issued behind one whose kind has wasted its tickets, or has yet to keep one. |
 | Holders were refused because the hottest row could not serve them. | Hundreds, on 14 cores; none on 32 | None: that is [overload](../docs/hot-rows.md#overload). |
 
 I first blamed the restock, which names its row in a `FROM (VALUES ...)`. It is deferred like any update, and passes nobody.
@@ -31,7 +32,7 @@ Each needs something that the sale does not do.
 | It takes | Where |
 | --- | --- |
 | A client that keeps a ticket for over 1 s while others want its row, or a roamer that runs for over 0.5 s | `queue/ticket.go`, `queue/roam.go` |
-| A ticket that goes on to read a table, or to draw more than its kind ever has, while later ones are open | `queue/hold.go`, `isInterleaved` |
+| A ticket that goes on to read a table, which its kind seldom does, or to draw more than its kind ever has, while later ones are open | `queue/hold.go`, `isInterleaved` |
 | A direct client, a cascade or a deferred trigger that changes a row with tickets | `queue/row.go` |
 | A transaction with writes of its own whose row is held at its commit for 10 s, or for 1 s while it blocks another | `deferral/deferred.go` |
 | A sell-out, a deleted parent, a schema change or a table lock that makes an answer false | `batch/share.go`, `deferral/flush.go` |

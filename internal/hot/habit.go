@@ -29,14 +29,16 @@ type Habit struct {
 	known chan struct{} // made for the first transaction that needs a Sequel, and closed once there is one
 
 	tickets, shunned int
+	kept             bool    // one has come to its commit with a ticket
 	wasted           float64 // the recent share of tickets whose transactions went on to lock their rows
 }
 
 // Sequel is what a transaction does after its first update. It outlasts catalogs, so it has only qualified names.
 type Sequel struct {
-	Draws  map[string]int // by sequence
-	Writes []string       // tables
-	More   bool           // it updates a further row after it has drawn
+	Draws    map[string]int // by sequence
+	Writes   []string       // tables
+	More     bool           // it updates a further row after it has drawn
+	Ticketed bool           // it still has its ticket
 }
 
 // Precedes notes that a transaction has gone on to update a table by key. An empty name says that it has ended.
@@ -77,6 +79,7 @@ func (h *Habit) Leave() { h.underWay.Add(-1) }
 func (h *Habit) Learn(s Sequel) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
+	h.kept = h.kept || s.Ticketed
 	if h.count++; h.count%habitPeriod == 0 {
 		h.after = [2]Sequel{{}, h.after[0]}
 	}
@@ -131,11 +134,18 @@ func (h *Habit) ShunsTicket() bool {
 	return h.shunned%probeEvery != 0
 }
 
+// MayWasteTicket says whether a transaction's ticket is likely enough to be wasted that no later one should be issued meanwhile.
+func (h *Habit) MayWasteTicket() bool {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return !h.kept || h.wasted > mostWasted
+}
+
 // Expect returns the most that such a transaction has lately done.
 func (h *Habit) Expect() Sequel {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	most := Sequel{maps.Clone(h.after[0].Draws), slices.Clone(h.after[0].Writes), h.after[0].More}
+	most := Sequel{Draws: maps.Clone(h.after[0].Draws), Writes: slices.Clone(h.after[0].Writes), More: h.after[0].More}
 	most.take(h.after[1])
 	return most
 }

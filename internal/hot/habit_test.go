@@ -92,3 +92,13 @@ func TestAKindThatWastesItsTicketsGetsFew(t *testing.T) {
 	}
 	require.Equal(t, 4*probeEvery, granted())
 }
+
+func TestATicketIsInDoubtUntilItsKindHasKeptOne(t *testing.T) {
+	var h Habit
+	h.Learn(Sequel{})
+	require.True(t, h.MayWasteTicket())
+	h.Learn(Sequel{Ticketed: true})
+	require.False(t, h.MayWasteTicket())
+	h.Spent(true)
+	require.True(t, h.MayWasteTicket())
+}

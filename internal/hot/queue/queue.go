@@ -102,7 +102,8 @@ type Request struct {
 	IDs    bool // of Ticket and Commit: it draws ids now
 	More   bool // of Ticket: it is likely to update further rows
 	Counts bool // of Ticket: it asks how many are ahead
-	// Pioneer, of Ticket, says that nobody is to draw after it. It cannot tell which ids it will need, and a rival's between two of its draws would pass it.
+	// Pioneer, of Ticket, says that nobody is to draw after it. It may draw again, and a rival's id in between would
+	// pass it. Or it may turn holder, and would pass the rival.
 	Pioneer bool
 
 	Lane     string // of Commit: its decider

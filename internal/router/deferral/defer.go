@@ -171,6 +171,7 @@ func (st *study) isHot(heat *hot.Heat) bool { return slices.ContainsFunc(st.tabl
 // TeachHabits comes before a commit.
 func (d *Deferral) TeachHabits() {
 	if st := &d.study; st.first != nil {
+		st.sequel.Ticketed = d.ticket.taken
 		st.first.Learn(st.sequel)
 	}
 }

@@ -128,7 +128,7 @@ func (d *Deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 	}
 	var draws map[string]int
 	if !k.taken {
-		k.pioneer = d.study.first.Await(d.Tx.Context(), d.hot.door.Inside() > d.hot.crowd)
+		k.pioneer = d.study.first.Await(d.Tx.Context(), d.hot.door.Inside() > d.hot.crowd) || d.study.first.MayWasteTicket()
 	}
 	expected := d.study.first.Expect()
 	if !k.taken {
