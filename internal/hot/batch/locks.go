@@ -33,7 +33,7 @@ func (c *census) isDue() bool {
 }
 
 // An outsider could lock a row, insert and commit between the reading of that row's xmax and its lock. So the statement keeps
-// outsiders' inserts from ending: see cleave.note_insert. If it fails, letInAfterError must follow.
+// outsiders' inserts from ending: see cleave.count_insert. If it fails, letInAfterError must follow.
 const (
 	shutOut = `pg_advisory_lock_shared(1668050493, 1)`
 	letIn   = `pg_advisory_unlock_shared(1668050493, 1)`

@@ -2,17 +2,24 @@
 -- commits. See internal/hot/batch/watch.go.
 
 -- Counts their inserts into the tables that get ids from a queue.
-CREATE SEQUENCE cleave.inserts;
+CREATE SEQUENCE cleave.last_insert;
 
 CREATE FUNCTION cleave.last_insert() RETURNS bigint LANGUAGE sql SECURITY DEFINER
-RETURN coalesce(pg_catalog.pg_sequence_last_value('cleave.inserts'), 0);
+RETURN coalesce(pg_catalog.pg_sequence_last_value('cleave.last_insert'), 0);
 
 -- It waits for any statement that is reading hot rows' last lockers and locking them, which thus finds this one's locks still held.
-CREATE FUNCTION cleave.note_insert() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS $$
+CREATE FUNCTION cleave.count_insert() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = 0 AS $$
 BEGIN
-    PERFORM nextval('cleave.inserts'), pg_advisory_xact_lock(1668050493, 1);
+    PERFORM pg_advisory_xact_lock(1668050493, 1);
+    PERFORM cleave.set_sequence('cleave.last_insert', cleave.last_insert() + 1, true);
     RAISE SQLSTATE 'CL021'; -- which lets go of the lock
 EXCEPTION WHEN SQLSTATE 'CL021' THEN
+    NULL;
+END $$;
+
+CREATE FUNCTION cleave.note_insert() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.count_insert();
     RETURN NULL;
 END $$;
 
@@ -40,7 +47,7 @@ BEGIN
     FOREACH rel IN ARRAY lacking LOOP
         PERFORM set_config('deadlock_timeout', '10', true), cleave.keep_steps_out();
         IF EXISTS (SELECT FROM pg_trigger WHERE (tgrelid, tgname) = (rel, 'cleave_watch')) THEN -- it has been off
-            PERFORM nextval('cleave.inserts');
+            PERFORM cleave.count_insert();
         END IF;
         PERFORM cleave.run_own_ddl(format('SELECT cleave.add_triggers(%s::oid, %L)', rel, $trigger$
             CREATE TRIGGER cleave_watch AFTER INSERT ON cleave.mould FOR EACH STATEMENT
@@ -60,7 +67,7 @@ CREATE FUNCTION cleave.feeders(names text[], among text[]) RETURNS text[] LANGUA
             AND pid IN (SELECT pid FROM locks EXCEPT SELECT pid FROM locks WHERE locktype = 'advisory' AND classid = 1668052594)) -- a router's has this
 $$;
 
-REVOKE ALL ON FUNCTION cleave.note_insert, cleave.fed_tables, cleave.watch_inserts, cleave.feeders FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.count_insert, cleave.note_insert, cleave.fed_tables, cleave.watch_inserts, cleave.feeders FROM PUBLIC;
 
 CREATE FUNCTION cleave.is_referenced(rel regclass) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND (confrelid = rel OR confrelid IN (SELECT relid FROM pg_partition_tree(rel))))

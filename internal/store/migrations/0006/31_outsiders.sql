@@ -1,1 +1,1 @@
-CREATE SEQUENCE cleave.inserts;
+CREATE SEQUENCE cleave.last_insert;
