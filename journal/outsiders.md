@@ -22,6 +22,9 @@ The same trigger closes the gap. The statement that reads and locks holds an adv
 A rival in the gap is then still holding its row when the lock is tried. I first meant to compare the counter before and after each row instead. With 100 direct inserts a second
 that would have failed an innocent order every few seconds, by arithmetic. Only the statements that wait for a row do that, since they could deadlock with the trigger.
 
+No SQL can widen the gap, so it was shown once by hand: a debugger stopped the batch's backend at `heap_lock_tuple` while a direct rival ran. The last release then showed ids out of order.
+Now the rival waits in the trigger, and the order gets `40001`.
+
 Routers used to hear of a table through a coordinator, within 0.1 s, and nothing waited for that. It is now a mark in the store. A router's lease also says whether it still runs a
 statement that began before it knew. That took the place of the rule that a router with no news suspects every table.
 

@@ -5,10 +5,8 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | Row | What | What has been done |
 | --- | --- | --- |
 | K74-K76 | `TestDemo`, `TestMovesBetweenMajorVersions` and `TestExternalStoresUnderAFlashSale` failed in one run. | That run left no cause. Each has since passed twenty times in a row, on eight cores of a busy machine with the data in memory, most beside other clusters. Before that, on a shared disk and mostly with three clusters on those cores, they failed 1 of 4, 2 of 3 and 3 of 3 runs. Each of those six was a backlog: 16 clients, whose orders took 100-400 ms, fell up to 10 s behind. One cluster of the last test takes 3.5 cores. |
-| New | Three blind checkouts at 2,000 orders/s, from 384 clients, had 4 retryable failures in one run through a whole split. 4c74281 had about 100. | Two causes are fixed. These four are not traced. Three runs of 13d586a and three of 6ec2f30 failed none, and nor did 60 flips and reversals at 400 orders/s on busy cores. |
 | K53-K55, K57-K59 | Stalls at full load, on busy machines and at scale | `shop chaos --sale` judges them. In one run of 50 faults at 2,000 orders/s (seed 1, disks in memory), the four power losses stalled for up to 2.01 s, and 751 checkouts took over 2 s. [One cause is fixed](bugs/failover-of-parents-store-unbatches-orders.md), and the same run then held P5, at 760f2bc. No other seed or higher rate has been run. |
 | New | In that run at 760f2bc, 5% of checkouts failed: 26,168 operations found no free connection in the load generator, and 8,766 got `40001`. | No bug was found. The generator has 432 connections for checkouts, of which about 240 are always busy, and drops what has waited 0.25 s. The 36 stalls of primaries, routers and coordinators add up to about 25 s, so they alone would drop about that many. About 1,170 of the `40001` are the probe that deletes a customer under its order. The rest are about 210 for each of those faults, which is the orders then under way. Both sums are estimates, since that run's record is gone. In two runs of 18 faults, at 60 and 300 orders/s, every checkout's `40001` came within 2.5 s of the loss of a router or a primary, and none at any other time. Those ran on six saturated cores, so they could not tell when arrivals are dropped. Both broke P5, with stalls of up to 2.7 s, and so did ac3e7d6 on the same cores, with 2.3 s. |
-| New | The thirteen checkouts, mixed at 30 orders/s through a split, failed 1, 8 and 1 orders with `40001` in three runs with no fault. | All ran on six cores of a machine whose other work took its load to 90-250, and their p99 was 1.7-2.8 s. ac3e7d6 failed 3 there in one run. Five were orders with writes of their own that waited 1 s for a row, and three lacked the first store's `now()`; the manual lists both. Two lost their ticket, and the one that was logged did so to a version of its row that the queue had not expected. That is not traced. None of this has been repeated on an idle machine. |
 | New | `TestDemo` had a stall of 2.4 s in a reversal, and a flip under faults took over 90 s. | Both were on saturated cores. The stall is not traced. The flip has [a likely cause](bugs/flip-never-ends-beside-steady-ddl.md). |
 | New | Under clocks that libfaketime made jump, a lock wait lasted 15 s, and a backup hung beside DDL for 3 minutes. One move under faults took over a minute. | Not traced. PostgreSQL's own timers seem not to have fired. A deadlock of a backup and a migration has been fixed since. |
 | K26, K37, K38, K40, K73, K78, K83 | Suspected bugs of hot rows | [Faults were aimed at most](bugs/suspected-of-hot-rows.md), at low rates, and showed none. |
