@@ -44,6 +44,7 @@ run each on a busy machine, and includes other changes.
 - I took the counts to be the transaction's own, as their name says. They are the backend's unflushed ones.
 - A check after the statement seemed enough for ids. But a long statement has streamed its rows by then: the released build gave 21 ids twice that way
   before the statement failed.
+- `SET CONSTRAINTS` looked like a statement that runs no code. It fires deferred triggers, and a later test stored a stale price that way.
 - A test that waits on a table's lock cannot show these bugs, since taking that lock drops the stale plans. The tests wait for a file.
 
 ## What is left

@@ -87,3 +87,22 @@ func (x *Executor) fireLate(p *txn.Participant) error {
 	x.Deferral.NoteLateLocks(p)
 	return x.Keys.FiredLate()
 }
+
+// FireEarly runs the client's SET CONSTRAINTS, and confirms what the triggers that it may fire have used.
+func (x *Executor) FireEarly(set func() error) error {
+	firing := slices.DeleteFunc(x.Tx.Begun(), func(p *txn.Participant) bool { return !p.Writer || !p.ReadsLate && !x.conns.Of(p).firesLate })
+	routed, split := x.Tx.View, len(x.Tx.View.Seeded) > 1
+	for _, p := range firing {
+		if split {
+			p.Owe(x.CountUses(x.conns.Of(p).ranOpaque))
+		}
+	}
+	err := set()
+	for _, p := range firing {
+		if err == nil && split && x.conns.Of(p).firesLate {
+			_, err = x.Tx.Exec(p, x.ConfirmUses())
+		}
+		err = x.Tx.Confirm(txn.Run{At: p.Store, Routed: routed, Plan: txn.AnyCode}, err)
+	}
+	return err
+}

@@ -78,7 +78,7 @@ func (s *session) setConstraints(r *state.Request) (string, error) {
 	if err := cmp.Or(s.Sequences.MissEarlyTriggers(), s.Tx.AwaitBarrierForConstraints()); err != nil {
 		return "", err
 	}
-	if err := s.RunEverywhere(state.Logged{Query: r.Plain()}); err != nil {
+	if err := s.executor.FireEarly(func() error { return s.RunEverywhere(state.Logged{Query: r.Plain()}) }); err != nil {
 		return "", err
 	}
 	return "SET CONSTRAINTS", s.Keys.ConstraintsSet(r)

@@ -29,7 +29,10 @@ CREATE FUNCTION checked_price(OUT n int) LANGUAGE plpgsql AS $$ BEGIN n := late_
 CREATE FUNCTION rate(OUT n int) LANGUAGE plpgsql AS $$ BEGIN SELECT cents INTO n FROM rates; END $$;
 CREATE FUNCTION late_rate() RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM rate(), gate(); RETURN rate(); END $$;
 CREATE FUNCTION run(name text, OUT n int) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SELECT %I()', name) INTO n; END $$;
-CREATE FUNCTION quote() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO notes SELECT late_rate(); RETURN NULL; END $$"""
+CREATE FUNCTION quote() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO notes SELECT late_rate(); RETURN NULL; END $$;
+CREATE TABLE bids (id int); CREATE TABLE offers (cents int);
+CREATE FUNCTION bid() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO offers SELECT run('late_' || 'price'); RETURN NULL; END $$;
+CREATE CONSTRAINT TRIGGER bid AFTER INSERT ON bids INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION bid()"""
 REFUSED = ["ERROR 40001", "ERROR 0A000"]
 FRESH, READ = [[(200,)], *REFUSED], ["BEGIN", "SELECT price()"]
 OVERTAKEN = {
@@ -40,6 +43,8 @@ OVERTAKEN = {
     "a temporary view": (["CREATE TEMP VIEW v AS SELECT late_price()", "TABLE v"], FRESH),
     "a temporary default": (["CREATE TEMP TABLE t (id int, n int DEFAULT late_price())", "INSERT INTO t VALUES (1)", "SELECT n FROM t"], FRESH),
     "a cursor": (["BEGIN", "DECLARE c CURSOR FOR SELECT late_price()", "FETCH c"], FRESH),
+    "a trigger fired early": (["BEGIN", "INSERT INTO bids VALUES (1)", "SET CONSTRAINTS ALL IMMEDIATE", "TABLE offers"], FRESH),
+    "a trigger fired late": (["INSERT INTO bids VALUES (1)", "TABLE offers"], FRESH),
     "a long report": (["BEGIN", "SELECT cents + gate() FROM prices WHERE id = 1"], [[(100,)]]),
     "a snapshot": (["BEGIN ISOLATION LEVEL REPEATABLE READ", "SELECT late_price()"], [[(100,)]]),
     "another table": ([*READ, "SELECT late_rate()", "SELECT run('ra' || 'te')"], [[(100,)]]),
