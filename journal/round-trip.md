@@ -29,8 +29,10 @@ More threads were worse, since each then sends fewer messages for each time that
 
 Three quarters of the proxy's time is the kernel's TCP send, and about 6% is its own code. A prototype in C also carried 35,000 round trips a second on a core. Idle, the default cluster's heartbeats cost it 0.2 cores.
 
-A whole split at 150 orders/s saturated those four cores, and a probe's median rose to 1.2-1.5 ms. It made about 6,000 round trips a second, with the heartbeats.
-So 5,000 orders/s should take the proxy five cores or fewer, which has not been measured.
+A whole split at 150 orders/s saturated those four cores. A probe with real-time priority sent empty queries to a primary for 72 s meanwhile, in turn through the proxy and past it. In each 12 s they
+took a mean of 1.21-1.26 ms and 0.21-0.23 ms, so the proxy added 1.00-1.04 ms. Its p99 was 1.6-2.9 ms. An ordinary client saw a median of 1.2-1.5 ms, with its own waits for a core.
+
+That sale made about 6,000 round trips a second, of which 1,500 are heartbeats. So 5,000 orders/s should take the proxy five cores or fewer, which has not been measured.
 
 ## What it took
 
