@@ -6,3 +6,4 @@
 - **Fix:** So is a change of type.
 - **Test:** `test/finds/sql/text-parameter-has-its-words-replaced.py`.
 - **Cost:** None.
+- **Again:** Only the statement's own text was looked at, so a function, a domain's default or a text cast to a time still gave the store's. See `test/finds/core/new-column-is-filled-with-another-time.py`.

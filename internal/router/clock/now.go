@@ -219,6 +219,11 @@ func (c *Clock) timeIn(r *state.Request, hidden bool) analyze.Time {
 	t, temporary := r.Time, c.UsesTemporary(r.Plan)
 	unseen := temporary || r.Opaque || c.Tx.ChangedSchema && t.Any()
 	t.Spells, t.Stored = t.Spells || hidden, t.Stored || hidden || unseen
+	if r.Alone && r.Kind == analyze.DDL && t.Spells && !t.InText {
+		if tree, _ := r.Tree(); tree.GetAlterTableStmt() != nil { // only its table's owner reads the time, and is spared cleave.share_time_words
+			t.Spells = hidden
+		}
+	}
 	if t.Defaults && c.spellsNoDefaults(r) || t.Stored && !c.canTell() ||
 		unseen && c.defined && r.Kind != analyze.DDL && (len(c.Pinned) > 0 || c.Tx.ChangedSchema) ||
 		t.Dynamic() && c.Tx.View.Analyzer.KeywordOn(c.mayBeInFirst, true) ||

@@ -176,8 +176,38 @@ func (a *analysis) timeInDDL(s scope, tree *pg.Node) {
 				a.noteTime(s, clockOf(m))
 				return true
 			})
+			a.timeInFilling(s, cmd.GetAlterTableCmd().GetDef().GetColumnDef())
 		}
 	}
+}
+
+// timeInFilling adds the stored code behind such a value: a domain's default, functions, and casts of the rows' texts.
+func (a *analysis) timeInFilling(s scope, column *pg.ColumnDef) {
+	inner := newAnalysis(a.cache, s.path)
+	fill := func(value *pg.Node) {
+		Walk(value, func(m message) bool {
+			if clockOf(m) == catalog.NoClock {
+				inner.expression(scope{path: s.path}, m)
+			}
+			return true
+		})
+	}
+	if column.GetRawDefault() != nil {
+		fill(column.RawDefault)
+	}
+	for _, n := range column.GetConstraints() {
+		if c := n.GetConstraint(); c.Contype == pg.ConstrType_CONSTR_DEFAULT {
+			fill(c.RawExpr)
+		}
+	}
+	inner.timeOutOfSight()
+	t, its := &a.plan.Time, &inner.plan.Time
+	if its.Dynamic() {
+		its.Note(catalog.KeywordClock)
+	}
+	_, typeName := SplitName(column.GetTypeName().GetNames())
+	t.Note(max(its.Needs(), a.catalog.DefaultClock(typeName)))
+	t.Stored, t.Spells, t.Statement = t.Stored || inner.plan.Opaque, t.Spells || its.Spells, t.Statement || its.Statement
 }
 
 // TakesDefaults says whether the defaults that an INSERT uses can be written into it. A constant changes nothing in

@@ -24,7 +24,8 @@ type Catalog struct {
 	functions map[string][]*Function
 	operators map[string][]*Function
 	timeless  map[string]bool // types, by name
-	source    *dump           // as it was before linking
+	domains   map[string]Clock
+	source    *dump // as it was before linking
 	standIns  map[int]*ForeignKey
 	recalled  recalled
 }
@@ -214,6 +215,9 @@ const (
 
 // MayHoldTime says whether a value of the type of that name may be a time, or be made of one.
 func (c *Catalog) MayHoldTime(typeName string) bool { return !c.timeless[typeName] }
+
+// DefaultClock says how the default of a domain of that name may read the time.
+func (c *Catalog) DefaultClock(typeName string) Clock { return c.domains[typeName] }
 
 // Lookup resolves a relation's name as PostgreSQL does, given the effective search_path. Schema may be empty.
 // It returns nil if there is no such relation.

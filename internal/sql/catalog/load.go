@@ -54,6 +54,7 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 		functions: make(map[string][]*Function, len(d.Functions)),
 		operators: map[string][]*Function{},
 		timeless:  make(map[string]bool, len(d.Timeless)),
+		domains:   d.Domains,
 	}
 	for _, name := range d.Timeless {
 		c.timeless[name] = true
@@ -92,6 +93,7 @@ type dump struct {
 	Policies    []part
 	Functions   []functionRow
 	Timeless    map[uint32]string // the types that have no time in them
+	Domains     map[string]Clock  // those whose default may read the time
 	Operators   []struct {
 		Name     string
 		Function uint32

@@ -149,6 +149,10 @@ SELECT json_build_object(
 'Timeless', (SELECT json_object_agg(t.oid, t.typname) FROM pg_type t LEFT JOIN pg_type e ON e.oid = t.typelem AND t.typcategory = 'A'
     WHERE coalesce(e.typcategory, t.typcategory) NOT IN ('A', 'C', 'D', 'R')),
 
+'Domains', (SELECT json_object_agg(typname, clock) FROM (
+    SELECT typname, max(CASE WHEN typdefaultbin::text ~ 'SQLVALUEFUNCTION :op [0-8] |funcid \d{5}' THEN 2 ELSE 1 END) AS clock
+    FROM pg_type WHERE typdefaultbin::text ~ 'SQLVALUEFUNCTION :op [0-8] |funcid (1299|2647|2648|\d{5,}) ' GROUP BY 1) x),
+
 'Operators', (SELECT json_agg(x) FROM (
     SELECT oprname AS name, oprcode::oid::int8 AS function FROM pg_operator WHERE oid >= 16384
     UNION ALL SELECT '::', castfunc::int8 FROM pg_cast WHERE oid >= 16384
