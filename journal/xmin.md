@@ -24,4 +24,4 @@ That replaced a search of each statement's text and parameters for the id.
 An id can also reach a client through a column. A moved table that has such a column gives no `xmin`. If its triggers store ids elsewhere, as an audit's do, it is the read of that other table that
 claims it, so that optimistic locking goes on beside an audit which nobody reads through a router.
 
-**What is left.** Tables that an earlier release batched have no claim.
+**What is left.** Dynamic SQL is judged by its strings and the statement's values, so a name that it pieces together is missed. Tables that an earlier release batched have no claim.

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/router/versions"
@@ -33,13 +34,17 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 	if err := x.claimStoredIDs(r); err != nil {
 		return err
 	}
+	tables, hidden := slices.Clone(r.State.Xmin), r.State.HidesXmin
+	if r.Opaque && (r.Kind < analyze.Insert || r.Kind > analyze.Delete) && passesXmin(&r.Query) { // a write's values are data
+		tables, hidden = slices.Concat(r.Reads, r.Writes), true
+	}
 	var elsewhere []*store.Store
-	for _, table := range slices.DeleteFunc(slices.Clone(r.State.Xmin), x.Versions.Exempts) {
+	for _, table := range slices.DeleteFunc(tables, x.Versions.Exempts) {
 		at, err := x.Tx.Locate(table, false)
 		if err == nil && at.Index != 0 && analyze.HoldsIDs(table) {
 			err = unlikeID(table)
 		}
-		if err == nil && (r.State.RowVersion || r.State.HidesXmin) {
+		if err == nil && (r.State.RowVersion || hidden) {
 			err = x.claim(at, table, versions.Seen, sharedXmin)
 		}
 		if err == nil && at.Index != 0 {
@@ -49,7 +54,7 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 		if err != nil {
 			return err
 		}
-		if at.Index != 0 && x.shown.id && r.State.HidesXmin {
+		if at.Index != 0 && x.shown.id && hidden {
 			return unlikeID(table)
 		}
 	}
@@ -60,6 +65,11 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 		return err
 	}
 	return x.RewriteTree(r, func(tree *pg.Node) (bool, error) { return analyze.WrapXmin(tree, "cleave", "other_xmin"), nil })
+}
+
+// passesXmin says whether a query could give dynamic SQL the column's name.
+func passesXmin(q *wire.Query) bool {
+	return analyze.QuotesXmin(q.SQL) || slices.ContainsFunc(q.Params, func(value []byte) bool { return analyze.QuotesXmin(string(value)) })
 }
 
 // claimStoredIDs is for a read of the ids that other tables' triggers have stored.

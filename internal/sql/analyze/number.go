@@ -133,9 +133,7 @@ func (a *analysis) numbersInExpression(s scope, m message) {
 	if namesWriter(m) {
 		a.xmin.read(s)
 	}
-	if l := &a.plan.State; fieldName(m) == "xmin" {
-		l.RowVersion, l.HidesXmin = l.RowVersion || s.own, l.HidesXmin || !s.own && !s.fired
-	}
+	a.noteWriter(s, m)
 	a.xmin.compare(m)
 	if !s.own {
 		a.numbersInCode(m)

@@ -63,6 +63,7 @@ func (a *analysis) quoted(b body) {
 		a.plan.HiddenLock = a.plan.HiddenLock || b.opaque && QuotesLock(text)
 		a.plan.State.MakesUnseen = a.plan.State.MakesUnseen || b.opaque && QuotesMaking(text)
 		a.plan.State.HidesRowLock = a.plan.State.HidesRowLock || b.opaque && QuotesRowLock(text)
+		a.plan.State.HidesXmin = a.plan.State.HidesXmin || b.opaque && QuotesXmin(text)
 		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
 		a.plan.LargeObjects = a.plan.LargeObjects || b.opaque && quotedLargeObject.MatchString(text)
 		if b.opaque {

@@ -66,7 +66,7 @@ func (a *analysis) depend(s scope, d catalog.Dependencies, lock bool) {
 	}
 	if d.Xmin {
 		a.xmin.read(s)
-		a.plan.State.HidesXmin = a.plan.State.HidesXmin || !s.fired && slices.ContainsFunc(d.Reads, func(r *catalog.Relation) bool { return !r.System })
+		a.plan.State.HidesXmin = a.plan.State.HidesXmin || slices.ContainsFunc(d.Reads, func(r *catalog.Relation) bool { return !r.System })
 	}
 	defer func() {
 		a.plan.State.KeysByPID = a.plan.State.KeysByPID || a.plan.BackendPID && a.cache.pidUses().queries(d)

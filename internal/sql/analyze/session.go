@@ -61,7 +61,7 @@ type State struct {
 	QuotesRoles bool // its dynamic SQL speaks of changing a role
 
 	RowVersion bool                // its own text names the column xmin
-	HidesXmin  bool                // a view or a function does, other than for a trigger
+	HidesXmin  bool                // a view or a function does, or reads xmax
 	Xmin       []*catalog.Relation // the tables whose xmin that may be, or whose xmax its own text reads
 	IDsOf      []*catalog.Relation // those whose writers' ids it may read where their triggers have stored them
 	ShowsID    bool                // it may tell its client the transaction's id

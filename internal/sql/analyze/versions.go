@@ -2,12 +2,44 @@ package analyze
 
 import (
 	"cmp"
+	"regexp"
 	"slices"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/sql/catalog"
 )
+
+var (
+	quotedWriter   = regexp.MustCompile(`(?i)\bxm(in|ax)\b`)
+	quotedZeroTest = regexp.MustCompile(`(?i)\bxmax(::\w+)*\s*[=<>!]+\s*'*0\b`)
+)
+
+// QuotesXmin says whether a text that may become dynamic SQL speaks of xmin, or of xmax other than for a comparison with 0.
+func QuotesXmin(text string) bool {
+	return quotedWriter.MatchString(text) && quotedWriter.MatchString(quotedZeroTest.ReplaceAllString(text, ""))
+}
+
+// noteWriter is given each part of an expression after the whole.
+func (a *analysis) noteWriter(s scope, m message) {
+	if e, ok := m.(*pg.A_Expr); ok && !s.own && zeroTested(e).GetColumnRef() != nil {
+		a.xmin.zeroTested = append(a.xmin.zeroTested, zeroTested(e).GetColumnRef())
+	}
+	l, name := &a.plan.State, fieldName(m)
+	column, _ := m.(*pg.ColumnRef)
+	l.RowVersion = l.RowVersion || s.own && name == "xmin"
+	l.HidesXmin = l.HidesXmin || !s.own && (name == "xmin" || name == "xmax" && !slices.Contains(a.xmin.zeroTested, column))
+}
+
+// zeroTested returns what an expression compares with 0, if anything. So an upsert tells from xmax what it did.
+func zeroTested(e *pg.A_Expr) *pg.Node {
+	for _, sides := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
+		if c := uncast(sides[1]).GetAConst(); c.GetIval() != nil && c.GetIval().Ival == 0 || c.GetSval().GetSval() == "0" {
+			return uncast(sides[0])
+		}
+	}
+	return nil
+}
 
 // noteXmin works out whose xmin a statement may give away, and whether it tells its client the transaction's id.
 func (a *analysis) noteXmin(tree *pg.Node) {
@@ -47,15 +79,11 @@ func (a *analysis) ownersOfXmin(tree *pg.Node) (tables []*catalog.Relation) {
 	return tables
 }
 
-// writerColumns returns a statement's uses of xmin, and those of xmax but for a comparison with 0, by which an upsert tells what it did.
+// writerColumns returns a statement's uses of xmin, and those of xmax but for a comparison with 0.
 func writerColumns(tree *pg.Node) []*pg.Node {
 	var harmless []*pg.Node
 	for _, e := range Find[*pg.A_Expr](tree) {
-		for _, sides := range [][2]*pg.Node{{e.Lexpr, e.Rexpr}, {e.Rexpr, e.Lexpr}} {
-			if c := uncast(sides[1]).GetAConst(); c.GetIval() != nil && c.GetIval().Ival == 0 || c.GetSval().GetSval() == "0" {
-				harmless = append(harmless, uncast(sides[0]))
-			}
-		}
+		harmless = append(harmless, zeroTested(e))
 	}
 	return slices.DeleteFunc(Find[*pg.Node](tree), func(n *pg.Node) bool {
 		name := writerName(n)

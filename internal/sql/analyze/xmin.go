@@ -14,7 +14,8 @@ import (
 // default asks for, as an audit's does, can meet the xmin of the query itself only in the column that it has filled.
 type ownRows struct {
 	inQuery, inFired, idInQuery bool
-	comparedWith                []string // the names of columns
+	comparedWith                []string        // the names of columns
+	zeroTested                  []*pg.ColumnRef // in functions; see zeroTested
 }
 
 func namesWriter(m message) bool {
