@@ -59,7 +59,9 @@ var steps = []step{
 	{"process id", func(p *analyze.Plan) bool { return p.BackendPID || p.Opaque }, (*session).SupplyPID},
 	{"own types", nil, (*session).MapOwnTypes},
 	{"time", func(p *analyze.Plan) bool { return !isControl(p) }, func(s *session, r *state.Request) error { return s.Clock.ShareTime(r) }},
-	{"xmin", func(p *analyze.Plan) bool { return p.State.ShowsID || p.State.Xmin != nil || p.State.IDsOf != nil || p.Opaque },
+	{"xmin", func(p *analyze.Plan) bool {
+		return p.State.ShowsID || p.State.Xmin != nil || p.State.IDsOf != nil || p.Opaque
+	},
 		func(s *session, r *state.Request) error { return s.executor.GuardXmin(r) }},
 	{"numbers", usesNumbers, func(s *session, r *state.Request) error { return s.executor.TranslateOIDs(r) }},
 	{"channels", func(p *analyze.Plan) bool { return p.State.ListsChannels }, (*session).supplyChannels},
