@@ -70,7 +70,7 @@ func Watched(state *store.State, table string) bool {
 
 // Queued says whether the table has a QueuedMark.
 func Queued(state *store.State, table string) bool {
-	return slices.Contains(state.Marks[table], QueuedMark)
+	return marked(state, table, func(decider string) bool { return decider == QueuedMark })
 }
 
 // Ordered says whether a commit that wrote the table must first pass a barrier.

@@ -121,7 +121,7 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 				return reply, context.Cause(ctx)
 			}
 		}
-		if limit > 0 {
+		if limit > 0 && r.Want != queue.Roam { // which may be waiting for no row of its own
 			var cancel context.CancelFunc
 			ctx, cancel = context.WithTimeoutCause(ctx, max(limit, minLockTimeout), errLockTimeout)
 			defer cancel()

@@ -6,6 +6,7 @@ import (
 	"strconv"
 	"strings"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
@@ -121,7 +122,7 @@ func (d *Deferral) commitAsOutsider(p *txn.Participant) error {
 	if tables, _ := d.lateLocks(p); !d.Stores.First().Last().State.Watched || !slices.ContainsFunc(tables, d.MustQueue) {
 		return nil
 	}
-	if _, err := d.Tx.Exec(p, wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock_shared(1668050493, 0), pg_catalog.set_config('cleave.outsider', 'on', true)`}); err != nil {
+	if _, err := d.Tx.Exec(p, wire.Query{SQL: `SELECT pg_catalog.pg_advisory_xact_lock_shared(1668050493, 0), ` + beOutsider}); err != nil {
 		return err
 	}
 	return d.noteOutsider(p)
@@ -134,10 +135,24 @@ func (d *Deferral) noteOutsider(p *txn.Participant) error {
 	return nil
 }
 
+// hasUnseenLocks says whether a statement's dynamic SQL could lock rows that have tickets, although none of its texts shows that.
+func hasUnseenLocks(p *txn.Participant, r *state.Request) bool {
+	return r.Opaque && txn.TakesSnapshot(r.Kind) && !r.NoTransaction && xact.Queued(p.Store.Last().State, store.AllTables)
+}
+
+// QueueOutsider goes ahead of such a statement. From then on the store counts the transaction's inserts as it does a direct client's.
+func QueueOutsider(p *txn.Participant, r *state.Request) {
+	if hasUnseenLocks(p, r) && !r.Commits {
+		p.Conn().QueueSilent(&wire.Query{SQL: `SELECT ` + beOutsider})
+	}
+}
+
+const beOutsider = `pg_catalog.set_config('cleave.outsider', 'on', true)`
+
 // AsOutsider runs a statement that commits by itself. If it may lock rows, which no report could follow in time, its
 // store counts it among the outsiders: see cleave.outsiders.
 func (d *Deferral) AsOutsider(p *txn.Participant, r *state.Request, run func() error) error {
-	if !r.Commits || !r.MayWrite || !slices.ContainsFunc(lockedTables(r.Plan), d.hasQueue) && !d.hidesRowLock(r) {
+	if !r.Commits || !r.MayWrite || !slices.ContainsFunc(lockedTables(r.Plan), d.hasQueue) && !d.hidesRowLock(r) && !hasUnseenLocks(p, r) {
 		return run()
 	}
 	conn := p.Conn()

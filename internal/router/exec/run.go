@@ -8,6 +8,7 @@ import (
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/clock"
+	"cleave/internal/router/deferral"
 	"cleave/internal/router/sequences"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
@@ -189,6 +190,7 @@ func (x *Executor) QueueAhead(p *txn.Participant, r *state.Request) {
 	x.QueueGuardWait(p, r)
 	x.Tx.QueueGuards(p, r.Plan)
 	x.queueStay(p, r)
+	deferral.QueueOutsider(p, r)
 	x.Sequences.QueueSequenceReset(p, r)
 	sequences.QueueRecallable(p, r)
 	x.queueBeforeUses(p, r)

@@ -13,7 +13,7 @@ from rig import CONTROL, cluster, connect, verdict
 SCHEMA = STOCK + """INSERT INTO stock SELECT generate_series(2, 40), 1000;
 CREATE TABLE coupons (LIKE stock INCLUDING ALL); INSERT INTO coupons TABLE stock;
 CREATE TABLE carts (id serial, product int REFERENCES stock, coupon int REFERENCES coupons);
-CREATE TABLE events (id bigserial PRIMARY KEY);
+CREATE TABLE events (id bigserial PRIMARY KEY, seen boolean);
 CREATE TABLE notes (id bigint PRIMARY KEY DEFAULT nextval('events_id_seq'));
 CREATE TABLE lines (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY);
 CREATE TABLE log (id bigserial PRIMARY KEY) PARTITION BY RANGE (id); CREATE TABLE log_1 PARTITION OF log DEFAULT;
@@ -38,7 +38,7 @@ def play(*meanwhile: tuple[Callable[..., Any], str], earlier: str = "", then: st
     outcome = [shopper(sql).result() for sql in (then, "COMMIT")][-1]
     wait(filter(None, rivals))
     seen += reader(f"{series} AND id > {max(seen, default=[0])[0]}").result()
-    return len(reader(series).result()) - len(seen), outcome
+    return len(set(reader(series).result()) - set(seen)), outcome
 
 
 def visitor(sql: str, _: float) -> None:
@@ -57,6 +57,8 @@ with cluster("shared", nodes=1) as c:
         "an upsert": lambda: play((outsider, "INSERT INTO stock VALUES ({n}, 0) ON CONFLICT (id) DO UPDATE SET qty = 0 WHERE false; " + EVENT)),
         "one statement": lambda: play((outsider, "INSERT INTO events SELECT nextval('events_id_seq') FROM (SELECT FROM stock WHERE id = {n} FOR NO KEY UPDATE) s")),
         "a replica's session": lambda: play((visitor, "SET session_replication_role = replica; " + LOCK + EVENT)),
+        "an update that draws": lambda: play((outsider, LOCK + "UPDATE events SET id = DEFAULT WHERE id = 1")),
+        "a router's dynamic SQL": lambda: play((other, "DO $$ BEGIN EXECUTE 'SELECT FROM stock WHERE id = {n} FOR ' || 'UPDATE'; " + EVENT + "; END $$")),
         "another table of the sequence": lambda: play((outsider, LOCK + "INSERT INTO notes DEFAULT VALUES")),
         "an identity column": lambda: play((outsider, LOCK + "INSERT INTO lines DEFAULT VALUES"), into="lines"),
         "a partition": lambda: play((outsider, LOCK + "INSERT INTO log_1 DEFAULT VALUES"), into="log"),
@@ -67,6 +69,7 @@ with cluster("shared", nodes=1) as c:
     bystanders: dict[str, Callable[[], tuple[int, Any]]] = {
         "a cart, a router's insert and a direct query": lambda: play((other, CART), (other, EVENT), (visitor, "SELECT count(*) FROM stock")),
         "a direct client's cart": lambda: play((outsider, CART)),
+        "a cart and a direct update": lambda: play((other, CART), (outsider, "UPDATE events SET seen = true")),
         "a direct insert under no lock": lambda: play((outsider, EVENT)),
     }
     wrong = []
@@ -78,6 +81,8 @@ with cluster("shared", nodes=1) as c:
         assert CONTROL or deferred(c) - before >= 3, "the order was not deferred"
         if missed if name in rivals else outcome != "COMMIT":
             wrong.append(name)
+    if outsider(EVENT + " RETURNING id").result() != outsider("SELECT lastval()").result():
+        wrong.append("a direct insert, whose lastval is another")
     unmarked = """SELECT count(*) FROM pg_stat_activity a WHERE application_name = 'cleave batch' AND query <> '' AND state = 'idle'
         AND NOT EXISTS (SELECT FROM pg_locks WHERE pid = a.pid AND locktype = 'advisory')"""
     if outsider(unmarked).result() != [(0,)]:

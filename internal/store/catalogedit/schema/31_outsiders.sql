@@ -1,5 +1,5 @@
 -- An outsider is a session whose locks on hot rows no queue hears of: one that passes no router, or a router's while its stored code
--- commits. See internal/hot/batch/watch.go.
+-- commits or runs dynamic SQL. See internal/hot/batch/watch.go.
 
 -- Counts their inserts into the tables that get ids from a queue.
 CREATE SEQUENCE cleave.last_insert;
@@ -35,8 +35,8 @@ CREATE FUNCTION cleave.fed_tables(names text[]) RETURNS SETOF oid LANGUAGE sql S
     WHERE relkind IN ('r', 'p') AND relpersistence <> 't'
 $$;
 
--- Gives those tables the trigger, and says whether any lacked it. It is internal, so that no dump has it. Waiting for deadlock_timeout
--- is what cancels an autovacuum.
+-- Gives those tables the trigger, and says whether any lacked it. It is internal, so that no dump has it. An update of a column that
+-- gets ids counts as an insert. Waiting for deadlock_timeout is what cancels an autovacuum.
 CREATE FUNCTION cleave.watch_inserts(names text[]) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '200ms' AS $$
 DECLARE
     lacking oid[] := ARRAY(SELECT rel FROM cleave.fed_tables(names) rel
@@ -50,10 +50,13 @@ BEGIN
             PERFORM cleave.count_insert();
         END IF;
         PERFORM cleave.run_own_ddl(format('SELECT cleave.add_triggers(%s::oid, %L)', rel, $trigger$
-            CREATE TRIGGER cleave_watch AFTER INSERT ON cleave.mould FOR EACH STATEMENT
+            CREATE TRIGGER cleave_watch AFTER INSERT OR UPDATE ON cleave.mould FOR EACH STATEMENT
             WHEN (current_setting('cleave.epochs', true) IS NULL AND current_setting('cleave.relay', true) IS NULL OR current_setting('cleave.outsider', true) = 'on')
             EXECUTE FUNCTION cleave.note_insert()$trigger$));
-        UPDATE pg_trigger SET tgisinternal = true WHERE (tgrelid, tgname) = (rel, 'cleave_watch') RETURNING oid INTO added;
+        UPDATE pg_trigger SET tgisinternal = true, tgattr = array_to_string(ARRAY(
+            SELECT attnum FROM pg_attribute WHERE attrelid = rel AND attnum > 0 AND NOT attisdropped AND (attidentity <> ''
+                OR pg_get_expr((SELECT adbin FROM pg_attrdef WHERE (adrelid, adnum) = (rel, attnum)), rel) ~ 'nextval')), ' ')::int2vector
+        WHERE (tgrelid, tgname) = (rel, 'cleave_watch') RETURNING oid INTO added;
         PERFORM cleave.switch_triggers(ARRAY[added], 'A');
     END LOOP;
     RETURN lacking <> '{}';
