@@ -6,7 +6,6 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
-	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/router/versions"
@@ -23,7 +22,7 @@ type shown struct {
 
 // GuardXmin refuses a statement that could show how a table's xmin differs from one PostgreSQL's.
 func (x *Executor) GuardXmin(r *state.Request) error {
-	if !state.RunsQuery(r) || r.Kind == analyze.DDL {
+	if !state.RunsQuery(r) || r.Kind == analyze.DDL && r.State.Xmin == nil {
 		return nil
 	}
 	if x.shown.id = x.shown.id || r.State.ShowsID; r.State.ShowsID {
@@ -35,8 +34,8 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 		return err
 	}
 	tables, hidden := slices.Clone(r.State.Xmin), r.State.HidesXmin
-	if r.Opaque && (r.Kind < analyze.Insert || r.Kind > analyze.Delete) && passesXmin(&r.Query) { // a write's values are data
-		tables, hidden = slices.Concat(r.Reads, r.Writes), true
+	if texts := passingXmin(r); texts != nil {
+		tables, hidden = slices.Concat(tables, r.Reads, r.Writes, analyze.TablesNamedIn(x.Tx.View.Catalog, texts...)), true
 	}
 	var elsewhere []*store.Store
 	for _, table := range slices.DeleteFunc(tables, x.Versions.Exempts) {
@@ -67,9 +66,19 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 	return x.RewriteTree(r, func(tree *pg.Node) (bool, error) { return analyze.WrapXmin(tree, "cleave", "other_xmin"), nil })
 }
 
-// passesXmin says whether a query could give dynamic SQL the column's name.
-func passesXmin(q *wire.Query) bool {
-	return analyze.QuotesXmin(q.SQL) || slices.ContainsFunc(q.Params, func(value []byte) bool { return analyze.QuotesXmin(string(value)) })
+// passingXmin returns a statement's text and values, if they could give dynamic SQL the column's name. A write's values are data.
+func passingXmin(r *state.Request) []string {
+	if !r.Opaque || analyze.Insert <= r.Kind && r.Kind <= analyze.Merge {
+		return nil
+	}
+	texts := []string{r.Query.SQL}
+	for _, value := range r.Query.Params {
+		texts = append(texts, string(value))
+	}
+	if !slices.ContainsFunc(texts, analyze.QuotesXmin) {
+		return nil
+	}
+	return texts
 }
 
 // claimStoredIDs is for a read of the ids that other tables' triggers have stored.

@@ -3,6 +3,7 @@ package analyze
 import (
 	"cmp"
 	"regexp"
+	"slices"
 	"strings"
 
 	"cleave/internal/sql/catalog"
@@ -59,11 +60,13 @@ func cursorNames(source string, uses bool) (names []string) {
 
 // quoted adds what a function's dynamic SQL may do that leaves no row and passes no read guard.
 func (a *analysis) quoted(b body) {
+	if b.opaque && slices.ContainsFunc(b.strings, QuotesXmin) {
+		a.plan.State.HidesXmin, a.xmin.quoted = true, append(a.xmin.quoted, b.strings...)
+	}
 	for _, text := range b.strings {
 		a.plan.HiddenLock = a.plan.HiddenLock || b.opaque && QuotesLock(text)
 		a.plan.State.MakesUnseen = a.plan.State.MakesUnseen || b.opaque && QuotesMaking(text)
 		a.plan.State.HidesRowLock = a.plan.State.HidesRowLock || b.opaque && QuotesRowLock(text)
-		a.plan.State.HidesXmin = a.plan.State.HidesXmin || b.opaque && QuotesXmin(text)
 		a.plan.Notifies = a.plan.Notifies || b.opaque && QuotesNotify(text)
 		a.plan.LargeObjects = a.plan.LargeObjects || b.opaque && quotedLargeObject.MatchString(text)
 		if b.opaque {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"regexp"
 	"slices"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -18,6 +19,17 @@ var (
 // QuotesXmin says whether a text that may become dynamic SQL speaks of xmin, or of xmax other than for a comparison with 0.
 func QuotesXmin(text string) bool {
 	return quotedWriter.MatchString(text) && quotedWriter.MatchString(quotedZeroTest.ReplaceAllString(text, ""))
+}
+
+// TablesNamedIn returns the tables whose names are words of some texts.
+func TablesNamedIn(c *catalog.Catalog, texts ...string) []*catalog.Relation {
+	if texts == nil {
+		return nil
+	}
+	names := words.FindAllString(strings.ToLower(strings.Join(texts, " ")), -1)
+	return slices.DeleteFunc(slices.Clone(c.Relations), func(r *catalog.Relation) bool {
+		return r.System || !r.HasRows() || !slices.Contains(names, strings.ToLower(r.Name))
+	})
 }
 
 // noteWriter is given each part of an expression after the whole.
@@ -46,9 +58,14 @@ func (a *analysis) noteXmin(tree *pg.Node) {
 	l, p := &a.plan.State, a.plan
 	l.ShowsID = l.UsesOwnID() && (p.Kind == Select || a.xmin.idInQuery && (len(Results(tree)) > 0 || tree.GetCallStmt() != nil))
 	var tables []*catalog.Relation
-	if l.HidesXmin {
-		tables = slices.Concat(p.Reads, p.Writes)
-	} else if a.xmin.inQuery {
+	switch view := tree.GetViewStmt().GetView(); {
+	case p.Kind == DDL && p.Inner != Select && view.GetRelpersistence() != "t" && view.GetSchemaname() != "pg_temp": // its uses will be seen
+	case l.HidesXmin:
+		tables = slices.Concat(p.Reads, p.Writes, TablesNamedIn(a.catalog, a.xmin.quoted...))
+	case p.Kind == DDL:
+		tables = a.ownersOfXmin(tree)
+		l.HidesXmin = tables != nil
+	case a.xmin.inQuery:
 		tables = a.ownersOfXmin(tree)
 	}
 	for _, table := range tables {

@@ -16,6 +16,7 @@ type ownRows struct {
 	inQuery, inFired, idInQuery bool
 	comparedWith                []string        // the names of columns
 	zeroTested                  []*pg.ColumnRef // in functions; see zeroTested
+	quoted                      []string        // the strings of those whose dynamic SQL may read it
 }
 
 func namesWriter(m message) bool {

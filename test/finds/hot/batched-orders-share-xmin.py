@@ -6,7 +6,8 @@ from rig import answer, cluster, connect, verdict
 
 TABLES, ORDERS, REFUSED = ("orders", "listed", "declared"), 8, "ERROR 0A000"
 SCHEMA = STOCK + "".join(f"CREATE TABLE {table} (id int PRIMARY KEY);" for table in TABLES) + """CREATE VIEW stamped AS SELECT xmin AS stamp FROM orders;
-    CREATE FUNCTION writers() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(DISTINCT xmin::text) FROM orders); END'"""
+    CREATE FUNCTION writers() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(DISTINCT xmin::text) FROM orders); END';
+    CREATE FUNCTION dynamic(OUT n bigint) LANGUAGE plpgsql AS $$ BEGIN EXECUTE 'SELECT count(DISTINCT xmin::text) FROM orders' INTO n; END $$"""
 SHARED = "SELECT count(*) > count(DISTINCT xmin::text) FROM {}"
 
 
@@ -37,7 +38,10 @@ with cluster("shared", nodes=1) as c:
         SHARED.format("orders"): REFUSED, "SELECT xmin FROM orders": REFUSED, "SELECT (o).xmin FROM orders o WHERE id IN (1, 2)": REFUSED,
         "TABLE stamped": REFUSED, "SELECT writers()": REFUSED, "SELECT a.id FROM orders a JOIN orders b ON a.xmin = b.xmin WHERE a.id = 1": REFUSED,
         "SELECT count(l.xmin) FROM listed l JOIN orders USING (id)": [(ORDERS,)], "SELECT xmin FROM orders WHERE id = 1": REFUSED,
-        SHARED.format("listed"): [(False,)], SHARED.format("declared"): [(True,)],
+        "SELECT dynamic()": REFUSED, "SELECT query_to_xml('SELECT xmin FROM orders', true, true, '')": REFUSED,
+        "CREATE TABLE kept AS SELECT xmin AS v FROM orders": REFUSED, "CREATE TEMP VIEW mine AS SELECT xmin AS v FROM orders": REFUSED,
+        "SELECT xmin AS v INTO TEMP kept FROM orders": REFUSED, "CREATE TEMP TABLE ids AS SELECT id FROM orders": f"SELECT {ORDERS}",
+        "CREATE TABLE kept AS TABLE stamped": REFUSED, SHARED.format("listed"): [(False,)], SHARED.format("declared"): [(True,)],
     }
     wrong = {sql: got for sql, right in wanted.items() if (got := answer(db, sql)) != right}
     verdict(not wrong, f"wrong answers: {wrong}")
