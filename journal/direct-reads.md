@@ -16,6 +16,9 @@ catalog names: the handler of its access method, when the backend first opens it
 **Closing that hole** needs the backend to forget the table after an allowed open. An invalidation that arrives while the entry is built only makes PostgreSQL
 build it again. One that is left pending needs a write to the catalog, which a standby, a read-only transaction and `VACUUM` cannot make. This was reasoned, not built.
 
+It was proposed as a limit, since after a move by logical replication every read of the old server is as wrong (`experiments/fence/one_postgres_after_a_cut_over.py`). A model that
+checked that disagreed: those are two servers, and one PostgreSQL gives the rows. So it stays a known issue.
+
 **The handler is volatile SQL.** It runs wherever a table is opened. Logical decoding has no snapshot there, so a stable SQL function crashed the WAL sender, and PL/pgSQL raises an error.
 But a volatile one advances the command counter, in the middle of whatever command opens the table. To see what that breaks, PostgreSQL's regression tests ran with
 every table on such a method, beside a run with a plain alias of the heap:

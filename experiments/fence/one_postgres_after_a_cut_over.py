@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""Two rows of "Where they end" in docs/guarantees.md, with no cleave. It exits 0 if plain PostgreSQL does as they say.
+"""What plain PostgreSQL does in two cases that cleave cannot guard. It exits 0 if that is as follows.
 
 A table is copied to a second server by logical replication, and the application is cut over. A client that has stayed on the first gets stale
 rows, and none once the table is emptied. And a member of pg_write_all_data sets a sequence, which stops the writes of others, and removes them.
