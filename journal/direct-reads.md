@@ -14,7 +14,8 @@ catalog names: the handler of its access method, when the backend first opens it
 | **A handler that refuses all but DDL, upkeep and questions about the catalog** | Chosen. It leaves one hole: a backend asks once, so such a connection's later `COPY TO` passes. |
 
 **Closing that hole** needs the backend to forget the table after an allowed open. An invalidation that arrives while the entry is built only makes PostgreSQL
-build it again. One that is left pending needs a write to the catalog, which a standby, a read-only transaction and `VACUUM` cannot make. This was reasoned, not built.
+build it again. Untried: the handler's last statement, in an SQL function, could write and remove a `pg_attribute` row, which leaves one pending until the command ends. But a standby, a read-only
+transaction and `VACUUM` cannot write, and would have to be refused, and a command that fails discards its pending invalidations.
 
 It was proposed as a limit, since after a move by logical replication every read of the old server is as wrong (`experiments/fence/one_postgres_after_a_cut_over.py`). A model that
 checked that disagreed: those are two servers, and one PostgreSQL gives the rows. So it stays a known issue.
