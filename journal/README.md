@@ -109,3 +109,4 @@ One entry for each design decision: the problem, the options with their numbers,
 | [privileges](privileges.md) | How much privilege does cleave need? |
 | [teams](teams.md) | How does a team move its own group without the cluster's secret? |
 | [systemd](systemd.md) | Do the units work under a real systemd? |
+| [test-queue](test-queue.md) | How do all the tests run in a quarter of an hour? |
