@@ -17,11 +17,11 @@ The figures below come from a machine that others were using, where CPU times va
 | A process namespace for each test | `dev` and the scripts list `/proc` to find a member's processes. With thousands there, that was 9-10% of a short test's CPU time, and is now under 1%. No test can signal a stranger under a reused id. |
 | `dev down --delete` lists processes once for all members | The same cost, for users and for `go test` |
 | Single-node stores are copied from a stopped template | `dev up` takes 1.6 s in place of 2.5, and a short script 12% less CPU. The first cluster of each kind pays 1 s to make it. |
-| Those clusters have one control member | A quarter less idle time in cleave's own processes |
+| Those clusters have one control member | The other two were 15% of the idle time of cleave's own processes. |
 | A coordinator's and a router's loops poll on one beat | A coordinator idles on 49 ms a second in place of 72, but untouched nodes gained 25% in the same runs, so the gain is nearer 10%. |
 | Untimed tests run as `SCHED_BATCH`, with 1 ms of timer slack | 6% and 5% of a short test's CPU time |
 | etcd allocates 8 MB of log in place of 128 | 1% of all CPU time, and 360 MB for each cluster in memory |
-| Each earlier release is built once, beside the linters | Nine builds less. One took 120 CPU seconds with a cold cache. |
+| Each earlier release is built once, beside the linters | Six builds fewer. One took 120 CPU seconds with a cold cache. |
 | The upgrade test makes its fresh cluster once | Four of its ten clusters |
 | Compiling and linting overlap with installing | With empty Go caches all of that takes 80 s. |
 

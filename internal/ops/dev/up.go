@@ -28,7 +28,7 @@ type Options struct {
 	// Templates is a directory in which clusters of one build of cleave keep their new stores, for the next of their kind to copy.
 	// Those then have one secret, so this is for tests.
 	Templates string
-	// OneControl leaves out two of a new cluster's control members, which take a fifth of the CPU time of an idle one.
+	// OneControl leaves out two of a new cluster's control members, which take a seventh of the CPU time of an idle one.
 	OneControl bool
 }
 
