@@ -36,6 +36,7 @@ where the stages gave it 8 or all. Those cores are idle half of the time, which 
 | `GOGC=400`, `GOMAXPROCS=2`, huge pages for `malloc` | Within 5% |
 | `GOMAXPROCS=1` | 8%, but a router's races would no longer be tried. |
 | Share clusters between scripts | After templates, a start is 2.5 of a script's 18 CPU seconds. Scripts change roles, settings and built-in functions, so one's failure could be another's doing. |
+| Pass on two cores | Not reached. On two cores of a busy machine, `TestChaos` stalled for 10 s, and the sale on external stores fell 10 s behind. They keep 5.4 and 3.5 cores busy, and only a lighter load or a cheaper product would fit. The other tests were not tried there. |
 | Templates for stores of three nodes | Those are the fault tests, and a copy would begin in a later term. |
 | Replace the scripts' long sleeps | They add up to about 300 s of idle clusters, which is 7 s of the run, and most give a timer in the product its time. |
 
