@@ -33,6 +33,8 @@ In the last three, a waiter that is refused as it arrives no longer asks the que
 | Orders placed a second | 241-246 | 242-252 |
 | Longest time from `BEGIN` until locked or refused, s | | 1.50-1.66 |
 
+Four other locking checkouts also flipped five times each, in one run with 160 clients on four cores.
+
 On four starved cores a flip still took up to seven attempts, because the transactions that already had their rows needed most of the 400 ms.
 I first blamed a grace of 20 ms, in which a free row was granted again. Taking it out did not change that, and was not timed by itself.
 
