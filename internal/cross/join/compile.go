@@ -276,7 +276,7 @@ func (c *compiler) requiredHome() int {
 	fixed := slices.Concat(p.Writes, p.Locks, p.Sequences)
 	for _, f := range c.functions() {
 		routine := c.Cache.Routine(f, c.path)
-		reads, dynamic := routine.Reads, routine.Opaque && f.Language == "plpgsql"
+		reads, dynamic := routine.Reads, routine.Opaque && f.Language == "plpgsql" && !f.Drifted
 		fixed, c.readsBehindFunctions = append(fixed, reads...), c.readsBehindFunctions || reads != nil
 		if (reads != nil || dynamic) && !f.Volatile && c.Cut != nil {
 			c.fail(refusal(hintRepeatable,

@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 )
 
@@ -35,6 +36,11 @@ func (c *compiler) checkDrift() {
 			c.fail(errDrift(v.view))
 		}
 	}
+	for _, t := range find[*pg.TypeName](c.tree) {
+		if _, name := analyze.SplitName(t.Names); slices.Contains(c.catalog.DriftedTypes, name) {
+			c.fail(errDrift("type " + name))
+		}
+	}
 	for _, f := range c.functions() {
 		if f.Drifted {
 			c.fail(errDrift("function " + f.Name))
@@ -44,7 +50,7 @@ func (c *compiler) checkDrift() {
 
 // meetsColumns says whether the statement names a column that has drifted, or takes the scan's columns without naming them.
 func (c *compiler) meetsColumns(s *scan, d *catalog.Drift) bool {
-	if d.Columns == nil {
+	if d.Columns == nil && !d.Order {
 		return false
 	}
 	drifted := func(name string) bool { return slices.Contains(d.Columns, name) }

@@ -13,20 +13,32 @@ import (
 // A fetch tests its filters on rows that PostgreSQL may never come to, as in a subquery under CASE or for another row's key. If one
 // fails there, the statement starts over without such filters, and its home then meets the error only where PostgreSQL would.
 
-// infallible are the functions that filters often call, and that fail on no value.
-var infallible = []string{"lower", "upper", "length", "btrim", "concat", "now", "date_trunc", "date_part", "extract"}
+// The functions and operators that filters often call, and that fail on no value. Some must be given a constant unit or pattern.
+var (
+	infallible = []string{"lower", "upper", "length", "btrim", "concat", "now"}
+	takeUnit   = []string{"date_trunc", "date_part", "extract"}
 
-// isFallible says whether an expression may fail on some values and not on others. It ignores overflow.
+	infallibleOperators = []string{"=", "<>", "<", "<=", ">", ">=", "BETWEEN", "NOT BETWEEN", "->", "->>", "#>", "#>>", "?", "@>", "<@", "&&"}
+	takePattern         = []string{"~~", "~~*", "!~~", "!~~*"}
+)
+
+// isFallible says whether an expression may fail on some values and not on others.
 func isFallible(expr *pg.Node) bool {
 	return contains(func(n *pg.TypeCast) bool {
 		_, name := analyze.SplitName(n.TypeName.Names)
 		return n.Arg.GetAConst() == nil && n.Arg.GetParamRef() == nil && n.Arg.GetAArrayExpr() == nil && name != "text"
 	}, expr) || contains(func(n *pg.FuncCall) bool {
 		_, name := analyze.SplitName(n.Funcname)
-		return !slices.Contains(infallible, name)
+		return !slices.Contains(infallible, name) && (!slices.Contains(takeUnit, name) || len(n.Args) == 0 || n.Args[0].GetAConst() == nil)
 	}, expr) || contains(func(n *pg.A_Expr) bool {
 		_, op := analyze.SplitName(n.Name)
-		return slices.Contains([]string{"/", "%", "^", "~", "~*", "!~", "!~*"}, op)
+		switch {
+		case slices.Contains(takePattern, op):
+			return find[*pg.ColumnRef](n.Rexpr) != nil
+		case op == "+" || op == "-": // of constants, as in now() - interval '1 day'
+			return find[*pg.ColumnRef](n.Lexpr, n.Rexpr) != nil
+		}
+		return !slices.Contains(infallibleOperators, op)
 	}, expr)
 }
 

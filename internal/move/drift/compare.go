@@ -9,7 +9,7 @@ import (
 )
 
 // compare returns how the first store's relations differ in another store. Of those that it does not own, only the columns matter.
-func compare(first, other *catalog.Catalog, rewritten []string, owns func(group int) bool) (found []catalog.Drift) {
+func compare(first, other *catalog.Catalog, rewritten []string, retyped map[uint32]string, owns func(group int) bool) (found []catalog.Drift) {
 	for _, ours := range first.Relations {
 		if ours.Kind == catalog.Sequence {
 			continue
@@ -21,9 +21,15 @@ func compare(first, other *catalog.Catalog, rewritten []string, owns func(group 
 		d.RowType = !slices.EqualFunc(ours.Columns, theirs.Columns, func(a, b *catalog.Column) bool { return a.Name == b.Name && typeOf(a) == typeOf(b) })
 		if uses(ours, owns) {
 			d.Columns = changedColumns(ours, theirs)
+			d.Order = !slices.Equal(columnsAlsoIn(ours, theirs), columnsAlsoIn(theirs, ours))
 			d.Rows = slices.Contains(rewritten, ours.Qualified) || !slices.Equal(sourcesOf(ours), sourcesOf(theirs)) ||
 				slices.ContainsFunc(keysOf(ours), func(key string) bool { return !slices.Contains(keysOf(theirs), key) })
 			d.Code = !slices.Equal(codeOf(ours), codeOf(theirs))
+		}
+		for _, c := range ours.Columns { // in whichever store, since rows are carried to it as its own types
+			if retyped[c.TypeOID] != "" {
+				d.Columns, d.RowType = append(d.Columns, c.Name), true
+			}
 		}
 		if d.RowType || d.Columns != nil || d.Rows || d.Code {
 			found = append(found, d)
@@ -51,6 +57,15 @@ func changedColumns(ours, theirs *catalog.Relation) []string {
 		}
 	}
 	return slices.Sorted(maps.Keys(changed))
+}
+
+func columnsAlsoIn(r, other *catalog.Relation) (names []string) {
+	for _, c := range r.Columns {
+		if other.Column(c.Name) != nil {
+			names = append(names, c.Name)
+		}
+	}
+	return names
 }
 
 // keysOf describes the unique keys by which routers find rows.

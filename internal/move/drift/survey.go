@@ -31,6 +31,10 @@ func Survey(ctx context.Context, first *store.Grant, others []*store.Grant) erro
 		}
 	}
 	var ours *schema
+	var bodies []string
+	for _, s := range before {
+		bodies = append(bodies, s.bodies...)
+	}
 	found := map[string][]catalog.Drift{}
 	for i, g := range others {
 		if found[g.Store.Name] = []catalog.Drift{}; !before[0].strayed && !before[i+1].strayed {
@@ -38,7 +42,7 @@ func Survey(ctx context.Context, first *store.Grant, others []*store.Grant) erro
 		}
 		var err error
 		if ours == nil {
-			if ours, err = load(ctx, first); err != nil {
+			if ours, err = load(ctx, first, bodies); err != nil {
 				return err
 			}
 		}
@@ -72,38 +76,51 @@ type standing struct {
 	strayed    bool
 	unsurveyed []time.Time
 	views      []string // that such DDL may have replaced: all, once the record is full
+	bodies     []string // the same for functions with a standard body
 }
 
 func (s *standing) read(ctx context.Context, g *store.Grant) error {
 	return g.Pool.QueryRow(ctx, `SELECT version, cleave.is_running(xmax), EXISTS (SELECT FROM cleave.strays),
 		ARRAY(SELECT at FROM cleave.strays WHERE NOT surveyed),
 		ARRAY(SELECT name FROM pg_class, format('%s.%I', relnamespace::regnamespace, relname) name WHERE relkind = 'v' AND oid >= 16384
-			AND (SELECT count(*) >= 100 OR bool_or(command IN ('CREATE VIEW', 'CREATE RULE') AND strpos(object, name) > 0) FROM cleave.strays))
-		FROM cleave.catalog`).Scan(&s.version, &s.changing, &s.strayed, &s.unsurveyed, &s.views)
+			AND (SELECT count(*) >= 100 OR bool_or(command IN ('CREATE VIEW', 'CREATE RULE') AND strpos(object, name) > 0) FROM cleave.strays)),
+		ARRAY(SELECT proname::text FROM pg_proc WHERE oid >= 16384 AND prosqlbody IS NOT NULL
+			AND (SELECT count(*) >= 100 OR bool_or(strpos(object, '.' || quote_ident(proname) || '(') > 0) FROM cleave.strays))
+		FROM cleave.catalog`).Scan(&s.version, &s.changing, &s.strayed, &s.unsurveyed, &s.views, &s.bodies)
 }
 
 type schema struct {
 	*catalog.Catalog
 	from      *store.Grant
 	functions map[string]function // the application's, by signature
+	bodies    []string            // the functions whose standard body counts; versions of PostgreSQL print one differently
+	types     map[string]userType // by qualified name
 }
 
 type function struct {
-	oid  uint32
-	code string
+	oid   uint32
+	code  string
+	types []uint32
 }
 
-func load(ctx context.Context, g *store.Grant) (s *schema, err error) {
-	s = &schema{from: g, functions: map[string]function{}}
+func load(ctx context.Context, g *store.Grant, bodies []string) (s *schema, err error) {
+	s = &schema{from: g, bodies: bodies, functions: map[string]function{}}
 	if s.Catalog, err = catalog.Load(ctx, g.Pool); err != nil {
+		return nil, err
+	}
+	if s.types, err = loadTypes(ctx, g); err != nil {
 		return nil, err
 	}
 	var signature string
 	var f function
-	rows, _ := g.Pool.Query(ctx, `SELECT oid::regprocedure::text, oid, concat(md5(cleave.unshared(prosrc)), provolatile, prorettype::regtype) FROM pg_proc f
+	rows, _ := g.Pool.Query(ctx, `SELECT oid::regprocedure::text, oid,
+			md5(cleave.unshared(concat(prosrc, CASE WHEN proname = ANY ($1) THEN pg_get_function_sqlbody(oid) END, pg_get_function_arguments(oid),
+				ROW(provolatile, prorettype::regtype, proconfig, prosecdef, proisstrict)))),
+			prorettype || proargtypes::oid[]
+		FROM pg_proc f
 		WHERE oid >= 16384 AND pronamespace::regnamespace::text !~ '^(pg_|cleave$)'
-			AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (f.tableoid, f.oid, 'e'))`)
-	_, err = pgx.ForEachRow(rows, []any{&signature, &f.oid, &f.code}, func() error { s.functions[signature] = f; return nil })
+			AND NOT EXISTS (SELECT FROM pg_depend WHERE (classid, objid, deptype) = (f.tableoid, f.oid, 'e'))`, bodies)
+	_, err = pgx.ForEachRow(rows, []any{&signature, &f.oid, &f.code, &f.types}, func() error { s.functions[signature] = f; return nil })
 	return s, err
 }
 
@@ -126,7 +143,7 @@ func (ours *schema) rewritten(ctx context.Context, other *store.Grant, views []s
 
 // compareWith fails if it may have seen a router's DDL in only one of the two stores.
 func (ours *schema) compareWith(ctx context.Context, g *store.Grant, before standing, views []string) ([]catalog.Drift, error) {
-	theirs, err := load(ctx, g)
+	theirs, err := load(ctx, g, ours.bodies)
 	if err != nil {
 		return nil, err
 	}
@@ -139,15 +156,19 @@ func (ours *schema) compareWith(ctx context.Context, g *store.Grant, before stan
 	} else if before.changing || after.changing || after.version != before.version || before.version > ours.Version {
 		return nil, ErrOvertaken
 	}
-	found := compare(ours.Catalog, theirs.Catalog, views, func(group int) bool {
+	retyped := compareTypes(ours.types, theirs.types)
+	found := compare(ours.Catalog, theirs.Catalog, views, retyped, func(group int) bool {
 		a, known := g.State.Group(group)
 		return known && a.State != store.Follower
 	})
 	for _, signature := range slices.Sorted(maps.Keys(ours.functions)) {
 		f := ours.functions[signature]
-		if other, there := theirs.functions[signature]; there && other.code != f.code {
+		if other, there := theirs.functions[signature]; there && (other.code != f.code || slices.ContainsFunc(f.types, func(t uint32) bool { return retyped[t] != "" })) {
 			found = append(found, catalog.Drift{OID: f.oid, Function: true})
 		}
+	}
+	for _, name := range slices.Sorted(maps.Values(retyped)) {
+		found = append(found, catalog.Drift{Type: name})
 	}
 	return found, nil
 }

@@ -24,7 +24,7 @@ func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access f
 	if err != nil {
 		return err
 	}
-	r := &state.Request{Statement: like[0]}
+	r := &state.Request{Statement: like[0], Query: wire.Query{SQL: like[0].SQL}}
 	homes, err := x.Route(r.Plan, nil)
 	if err != nil {
 		return err
@@ -48,10 +48,20 @@ func (x *Executor) Cascade(p *txn.Participant, table *catalog.Relation, access f
 		p.Conn().QueueSilent(&queries[i])
 	}
 	x.queueAfterUses(p, r)
+	x.QueueSchemaCheck(p, r)
+	defer func(ofStatement bool) { x.Attempt.Outplanned = ofStatement }(x.Attempt.Outplanned)
+	x.Attempt.Outplanned = false
 	_, err = x.Tx.Send(p, &x.relay)
 	if err = x.Tx.Confirm(txn.Run{At: p.Store, Routed: x.Tx.View, Plan: r.Plan}, err); err != nil {
+		x.NoteFailed(p, r)
 		return err
 	}
+	if r.RanAt = p; x.Attempt.Outplanned {
+		if err := x.CatchUp(p, []*state.Request{r}, nil); err != nil {
+			return err
+		}
+	}
+	x.noteLaterCode(r)
 	return x.Keys.Enforcer().Ran(x.Tx.Context(), r.Plan)
 }
 

@@ -19,6 +19,8 @@ type Catalog struct {
 	Notifies    bool           // a function of the application's may send a notification
 	TakesLocks  bool           // a function of the application's may take an advisory lock
 
+	DriftedTypes []string // that some store defines otherwise, by name
+
 	relations map[qualified]*Relation
 	byOID     map[uint32]*Relation
 	functions map[string][]*Function

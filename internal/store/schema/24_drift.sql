@@ -29,7 +29,7 @@ CREATE FUNCTION cleave.note_surveyed(made timestamptz[], shown_at bigint) RETURN
     UPDATE cleave.strays SET surveyed = true WHERE at = ANY (made);
 $$;
 
--- The catalog's version for a statement that has locked its tables, or 0 if DDL may have changed one, or a view or function, since the last survey.
+-- The catalog's version for a statement that has locked its tables, or 0 if DDL may have changed one, or a view, function or type, since the last survey.
 CREATE FUNCTION cleave.version_for(tables text[]) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     IF pg_relation_size('cleave.strays') = 0 THEN
@@ -37,7 +37,7 @@ BEGIN
     END IF;
     RETURN (SELECT CASE WHEN EXISTS (
         SELECT FROM cleave.strays LEFT JOIN unnest(tables) t ON true
-        WHERE NOT surveyed AND (command ~ '^DROP INDEX|^CREATE (FUNCTION|PROCEDURE|VIEW)$' OR strpos(object, t) > 0
+        WHERE NOT surveyed AND (command ~ '^DROP INDEX|^CREATE VIEW$| (FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN)$' OR strpos(object, t) > 0
             OR command = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass(t))))
         THEN 0 ELSE version END FROM cleave.catalog);
 END $$;

@@ -51,6 +51,7 @@ SPLIT_CASES: list[tuple[str, str, str, Step, Step, Any, Any]] = [
     ("a_write", SET, TRIGGER, sql(INSERT), *SETS),
     ("a_read", SET, VIEW, sql(READ), *SETS),
     ("a_late", SET, TRIGGER, sql("BEGIN", "SELECT FROM a_log", INSERT, "COMMIT"), *SETS),
+    ("a_child", SET, TRIGGER.replace("INSERT", "DELETE"), sql("DELETE FROM parent"), *SETS),
     ("a_emptied", SET, "ALTER TABLE # ADD m int", sql("BEGIN", "SELECT FROM a_log", "TRUNCATE other, #", "COMMIT"), sql("TABLE #"), [], []),
     ("a_timed", "INSERT INTO a_log VALUES (now())", TRIGGER, sql("BEGIN", "INSERT INTO other VALUES (now())", INSERT, "COMMIT"),
      sql("SELECT count(*) FROM other JOIN a_log USING (at)"), [(1,)], [(1,)]),
@@ -64,6 +65,8 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         CREATE FUNCTION #_enter() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN {code}; RETURN NULL; END $$;
         CREATE FUNCTION #_asks() RETURNS boolean LANGUAGE plpgsql AS $$ BEGIN {code}; RETURN true; END $$;
     """.replace("#", table) for table, code, *_ in CASES + SPLIT_CASES))
+    setup.execute("""CREATE TABLE parent (n int PRIMARY KEY); INSERT INTO parent VALUES (0), (1); INSERT INTO a_child VALUES (NULL);
+        ALTER TABLE a_child ADD FOREIGN KEY (n) REFERENCES parent ON DELETE CASCADE""")
 
     def play(home: str, table: str, ddl: str, waiter: Step, ask: Step, *expected: Any) -> None:
         store = c.primary(home)["dsn"]

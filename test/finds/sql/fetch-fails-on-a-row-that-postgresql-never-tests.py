@@ -10,6 +10,8 @@ STATEMENTS = [
     "SELECT (SELECT value FROM a_values WHERE item = id AND value::int > 5) FROM items ORDER BY id",
     "SELECT id FROM items WHERE kind = 'text' OR EXISTS (SELECT FROM a_values WHERE to_date(value, 'YYYY') > '2000-01-01') ORDER BY id",
     "SELECT id FROM items WHERE kind = 'number' AND id + 0 < (SELECT max(item) FROM a_values WHERE value::int > 5)",
+    *(f"SELECT CASE WHEN kind = 'number' THEN (SELECT count(*) FROM a_values WHERE {test}) END FROM items WHERE id = 1"
+      for test in ("item * 100000000 > 0", "date_part(value, date '2000-01-01') > 0", "to_jsonb(item) - 'a' = '{}'")),
     "INSERT INTO found SELECT CASE WHEN kind = 'number' THEN (SELECT count(*) FROM a_values WHERE value::int > 5) END FROM items",
     "SELECT (SELECT count(*) FROM a_values WHERE value::int > 5) FROM items",  # which fails in both
 ]

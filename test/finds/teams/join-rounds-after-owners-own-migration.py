@@ -16,6 +16,8 @@ SCHEMA = """CREATE TABLE a_rate (id int PRIMARY KEY, factor numeric(10,2), code 
     CREATE TABLE a_note (id int PRIMARY KEY); INSERT INTO a_note VALUES (1); CREATE TABLE a_log (id int);
     CREATE TABLE customer (id int PRIMARY KEY); INSERT INTO customer VALUES (1), (2);
     CREATE TABLE a_order (customer int CONSTRAINT fk REFERENCES customer ON DELETE CASCADE); INSERT INTO a_order VALUES (1), (2);
+    CREATE DOMAIN amount AS numeric(10,0); CREATE TYPE level AS ENUM ('low', 'high'); CREATE TABLE a_kind (id int, v amount, vs amount[], l level); INSERT INTO a_kind VALUES (1, 1, '{1}', 'low');
+    CREATE TABLE a_pair AS SELECT 1 AS id, 10 AS p, 20 AS q; CREATE FUNCTION fee(v int) RETURNS int IMMUTABLE RETURN v; CREATE FUNCTION cut(v int, by int DEFAULT 1) RETURNS int IMMUTABLE RETURN v / by;
     CREATE VIEW billed AS SELECT b.id, net FROM bill b JOIN a_log l ON l.id = b.id;
     CREATE FUNCTION tax(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN $1; END';
     CREATE FUNCTION enter() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM set_config('app.tenant', '7', false); RETURN NULL; END $$; ANALYZE"""
@@ -46,6 +48,15 @@ with pair(SCHEMA, s2="") as p:
     p.both("INSERT INTO a_log VALUES (1)")
     p.compare("SELECT current_setting('app.tenant', true) FROM bill LIMIT 1", may_refuse=False)
     p.compare(JOIN.format("tax(net)", "a_note"))
+
+    migrate("""ALTER DOMAIN amount RENAME TO old_amount; CREATE DOMAIN amount AS numeric(14,4); ALTER TYPE level RENAME TO old_level; CREATE TYPE level AS ENUM ('high', 'low');
+        ALTER TABLE a_kind ALTER v TYPE amount, ALTER vs TYPE amount[], ALTER l TYPE level USING l::text::level; UPDATE a_kind SET v = 1.25, vs = '{1.25}';
+        ALTER TABLE a_pair RENAME p TO t; ALTER TABLE a_pair RENAME q TO p; ALTER TABLE a_pair RENAME t TO q;
+        CREATE OR REPLACE FUNCTION fee(v int) RETURNS int IMMUTABLE RETURN 2 * v; CREATE OR REPLACE FUNCTION cut(v int, by int DEFAULT 2) RETURNS int IMMUTABLE RETURN v / by""")
+    for table, columns in (*(("a_kind", c) for c in ("v::text", "vs::text", "l < 'high'", "net::amount::text", "fee(net)", "cut(net)")), ("a_pair", "r.*")):
+        p.compare(f"UPDATE bill b SET rate = 1 FROM {table} r WHERE r.id = b.id RETURNING {columns}")
+    p.compare(JOIN.format("r.id", "a_kind"), may_refuse=False)
+    p.compare(JOIN.format("p, q", "a_pair"), may_refuse=False)
 
     p.compare("TABLE billed", may_refuse=False)
     migrate("CREATE OR REPLACE VIEW billed AS SELECT b.id, net + 1 AS net FROM bill b JOIN a_log l ON l.id = b.id")
