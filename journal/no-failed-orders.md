@@ -25,6 +25,17 @@ I first blamed the restock, which names its row in a `FROM (VALUES ...)`. It is 
 | A holder locked its second row before it was granted that, if no member had come for a second. | Not in a marked table. |
 | The first of a kind cannot tell which ids it will need, so others were kept from drawing, but only for 400 ms. Those who had tired of waiting for it guessed with no such cover. | All who guess are covered for as long as their tickets are waited for. Later tickets could not have committed before them anyway. |
 
+## Result
+
+`bf33359` on an idle machine with 32 cores, with three nodes for each store and 384 clients. Each run is a minute from a cold start, with three moves, five flips and three finishes.
+
+| Load | Failed, in three runs | Orders' p99, ms | The slowest of any kind, ms |
+| --- | --- | --- | --- |
+| Three blind checkouts, 2,000 orders/s | 0, 0, 0 | 171, 166, 183 | 350, 566, 501 |
+| A sale day's mix, 500 orders/s | 0, 0, 0 | 322, 160, 195 | 847, 422, 495 |
+
+One earlier run, on a machine whose host was withholding its cores, failed 85 orders: routers took the stalled coordinator for lost. That is a pause, and still costs the open tickets.
+
 ## Those that remain
 
 Each needs something that the sale does not do.

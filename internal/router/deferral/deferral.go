@@ -70,7 +70,8 @@ type postponed struct {
 	study     study
 	announced []string // tables
 	bare      []bareLock
-	lockedIn  []string // tables that it has locked, or locked rows of
+	unseenIn  []*txn.Participant // see hasUnseenLocks
+	lockedIn  []string           // tables that it has locked, or locked rows of
 }
 
 // deferred is one statement.

@@ -1,6 +1,7 @@
 package deferral
 
 import (
+	"cmp"
 	"context"
 	"slices"
 	"strconv"
@@ -58,6 +59,9 @@ func (d *Deferral) noteLocks(r *state.Request, tag string) {
 		if !slices.Contains(d.lockedIn, table.Qualified) {
 			d.lockedIn = append(d.lockedIn, table.Qualified)
 		}
+	}
+	if p := r.RanAt; p != nil && hasUnseenLocks(p, r) && !slices.Contains(d.unseenIn, p) {
+		d.unseenIn = append(d.unseenIn, p)
 	}
 	u := &d.use
 	named := u.template != nil && u.rows != nil
@@ -182,10 +186,18 @@ func (d *Deferral) bareAgain(savepoint int) {
 // noteSQL does not wait for the standbys. The transaction's own commit in that store makes the note durable.
 const noteSQL = `SELECT pg_catalog.set_config('synchronous_commit', 'off', true), cleave.disturb($1)`
 
+// noteUnseenLocks counts a participant among the outsiders if it may have such locks, and ids that its store has not counted.
+func (d *Deferral) noteUnseenLocks(p *txn.Participant) error {
+	if !slices.Contains(d.unseenIn, p) || !d.Any() && !slices.ContainsFunc(d.Tx.Participants(), func(other *txn.Participant) bool { return other != p && other.Writer }) {
+		return nil
+	}
+	return d.noteOutsider(p)
+}
+
 // ReportLocks comes before a commit. A transaction that writes nothing can be taken to have come first.
 func (d *Deferral) ReportLocks() error {
 	for _, p := range d.Tx.Participants() {
-		if err := d.commitAsOutsider(p); err != nil {
+		if err := cmp.Or(d.commitAsOutsider(p), d.noteUnseenLocks(p)); err != nil {
 			return err
 		}
 	}
