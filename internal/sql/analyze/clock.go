@@ -124,7 +124,7 @@ var defines = regexp.MustCompile(`(?i)(^e?'|\$|;)\s*(create|alter)\b`)
 func (a *analysis) timeInStrings(s scope, b body) {
 	t := &a.plan.Time
 	for _, text := range b.strings {
-		if isTimeWord(text) || b.opaque && spellsTime.MatchString(text) {
+		if isTimeWord(text) || b.opaque && (spellsTime.MatchString(text) || castsToTime.MatchString(text)) {
 			t.Stored, t.Spells = true, true
 		}
 		a.quotesSQL = a.quotesSQL || QuotedStatement.MatchString(text)

@@ -78,6 +78,9 @@ func isTimeWord(literal string) bool {
 // spellsTime matches code that may make a time of one of TimeWords.
 var spellsTime = regexp.MustCompile(`(?i)'(now|today|tomorrow|yesterday)'|(->>\s*'+\w+'+\s*\)|text|varchar)\s*::\s*(date|time)`)
 
+// castsToTime matches a part of dynamic SQL, whose operands cannot be told from texts.
+var castsToTime = regexp.MustCompile(`(?i)::\s*(date|time)|\bas\s+(date|time)[\w\s]*\)|\b(date|time\w*)\s+%L`)
+
 var timeType = regexp.MustCompile(`^(date|time(stamp)?(tz)?|(date|ts|tstz)(multi)?range)$`)
 
 // IsTimeType says whether the type of that name reads TimeWords.

@@ -19,8 +19,9 @@ SCHEMA = """CREATE TABLE @ (word text, doc jsonb, at timestamptz); INSERT INTO @
     CREATE FUNCTION @_into() RETURNS timestamptz LANGUAGE plpgsql AS $$ DECLARE t timestamptz; BEGIN SELECT word INTO t FROM @; RETURN t; END $$;
     CREATE FUNCTION @_stamps() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.at = NEW.word; RETURN NEW; END $$;
     CREATE TRIGGER stamps BEFORE UPDATE ON @ FOR EACH ROW EXECUTE FUNCTION @_stamps();
+    CREATE FUNCTION @_quotes(OUT t text) LANGUAGE plpgsql AS $$ BEGIN EXECUTE format('SELECT %L::timestamptz', (SELECT word FROM @)) INTO t; END $$;
     CREATE FUNCTION @_runs(q text, OUT t timestamptz) LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM @; EXECUTE q INTO t; END $$;"""
-FORMS = ["TABLE @_times", "TABLE @_arrays", "TABLE @_records", "TABLE @_xml", "SELECT @_casts()", "SELECT @_assigns()", "SELECT @_into()", "UPDATE @ SET doc = doc RETURNING at",
+FORMS = ["TABLE @_times", "SELECT @_quotes()::timestamptz", "TABLE @_arrays", "TABLE @_records", "TABLE @_xml", "SELECT @_casts()", "SELECT @_assigns()", "SELECT @_into()", "UPDATE @ SET doc = doc RETURNING at",
          "SELECT @_runs('TABLE @_times')", "SELECT (('{' || word || '}')::timestamptz[])[1] FROM @", "SELECT (jsonb_populate_record(NULL::@, doc)).at FROM @",
          "SELECT r.at FROM @, jsonb_to_record(doc) r (at timestamptz)", "SELECT timestamptz_in(textout(word), 0, -1) FROM @",
          "SELECT word::moment FROM @", "SELECT lower(('[' || word || ',)')::tstzrange) FROM @", "SELECT @_times.word FROM @_times, (SELECT count(*) FROM near, far) n"]
