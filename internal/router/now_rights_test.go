@@ -1,6 +1,8 @@
 package router_test
 
 import (
+	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -16,24 +18,39 @@ func TestSharingTheTimeRunsNoCodeAsSuperuser(t *testing.T) {
 			ASSERT current_user = 'tenant', 'runs as ' || current_user; RETURN true; END $$`,
 		`CREATE DOMAIN guarded AS int CHECK (public.as_tenant())`, `CREATE TYPE pair AS (x guarded, y int)`, `CREATE TYPE plain AS (x int, y int)`)
 
-	c.ok(`CREATE TABLE checked (at timestamptz CHECK (public.as_tenant() AND at <= CURRENT_TIMESTAMP))`,
-		`ALTER TABLE checked ADD CONSTRAINT later CHECK (at > CURRENT_TIMESTAMP - interval '1 day') NOT VALID`,
-		`CREATE VIEW harmless AS SELECT CURRENT_TIMESTAMP, '(1,2)'::plain, '1'::guarded, ARRAY[1]::guarded[], NULL::pair`)
-	for _, sql := range []string{
-		`CREATE VIEW v AS SELECT CURRENT_TIMESTAMP, '{1}'::guarded[]`,
-		`CREATE TABLE t (v text DEFAULT CURRENT_TIMESTAMP::text || ('(1,2)'::pair).y)`,
-		`CREATE FUNCTION f(p pair[] DEFAULT '{"(1,2)"}') RETURNS timestamptz LANGUAGE sql AS 'SELECT CURRENT_TIMESTAMP'`,
-	} {
+	definitions := func(now string) (harmless, checked []string) {
+		spell := func(all ...string) []string {
+			for i := range all {
+				all[i] = strings.NewReplacer("@", now, "#", now[:3]).Replace(all[i])
+			}
+			return all
+		}
+		return spell(`CREATE TABLE checked_# (at timestamptz CHECK (public.as_tenant() AND at <= @))`,
+				`ALTER TABLE checked_# ADD CONSTRAINT later CHECK (at > @ - interval '1 day') NOT VALID`,
+				`CREATE VIEW harmless_# AS SELECT @, '(1,2)'::plain, '1'::guarded, ARRAY[1]::guarded[], NULL::pair`),
+			spell(`CREATE VIEW v AS SELECT @, '{1}'::guarded[]`,
+				`CREATE TABLE t (v text DEFAULT @::text || ('(1,2)'::pair).y)`,
+				`CREATE FUNCTION f(p pair[] DEFAULT '{"(1,2)"}') RETURNS timestamptz LANGUAGE sql AS 'SELECT @'`)
+	}
+	harmless, checked := definitions("CURRENT_TIMESTAMP")
+	c.ok(harmless...)
+	for _, sql := range checked {
 		require.Equal(t, sqlstate.Unsupported, c.routedCode(sql), sql)
 	}
+	harmless, checked = definitions("now()") // which are not defined again
+	c.ok(slices.Concat(harmless, checked)...)
 	c.Run("reconcile")
 
 	t.Run("a role that may insert some columns gets the time in the others", func(*testing.T) {
-		c.ok(`RESET ROLE`, `ALTER TABLE a_log ADD at timestamptz DEFAULT CURRENT_TIMESTAMP; ALTER TABLE b_log ADD at timestamptz, ALTER at SET DEFAULT CURRENT_TIMESTAMP;
-			GRANT SELECT, INSERT (id) ON a_log, b_log TO tenant`, `SET ROLE tenant`,
-			`BEGIN`, `INSERT INTO a_log (id) VALUES (1)`, `INSERT INTO b_log (id) VALUES (1)`, `COMMIT`,
-			`BEGIN`, `INSERT INTO b_log (id) VALUES (2)`, `INSERT INTO a_log (id) VALUES (2)`, `COMMIT`,
-			`SELECT id, a.at = b.at FROM a_log a JOIN b_log b USING (id) ORDER BY 1`)
+		c.ok(`RESET ROLE`, `ALTER TABLE a_log ADD at timestamptz DEFAULT now(); ALTER TABLE b_log ADD at timestamptz, ALTER at SET DEFAULT now();
+			GRANT SELECT, INSERT (id) ON a_log, b_log TO tenant`)
+		for _, now := range []string{"now()", "CURRENT_TIMESTAMP"} {
+			c.ok(`RESET ROLE`, `DELETE FROM a_log; DELETE FROM b_log`, `ALTER TABLE a_log ALTER at SET DEFAULT `+now, `ALTER TABLE b_log ALTER at SET DEFAULT `+now,
+				`SET ROLE tenant`,
+				`BEGIN`, `INSERT INTO a_log (id) VALUES (1)`, `INSERT INTO b_log (id) VALUES (1)`, `COMMIT`,
+				`BEGIN`, `INSERT INTO b_log (id) VALUES (2)`, `INSERT INTO a_log (id) VALUES (2)`, `COMMIT`,
+				`SELECT id, a.at = b.at FROM a_log a JOIN b_log b USING (id) ORDER BY 1`)
+		}
 	})
 }
 

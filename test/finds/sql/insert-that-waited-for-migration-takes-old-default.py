@@ -10,7 +10,7 @@ from pair import pair
 from rig import CONTROL, answer, connect
 
 CASES = [
-    ("ALTER expires SET DEFAULT CURRENT_TIMESTAMP + interval '30 days'", "expires > now() + interval '2 days'"),
+    ("ALTER expires SET DEFAULT {} + interval '30 days'", "expires > now() + interval '2 days'"),
     ("ALTER expires DROP DEFAULT", "expires IS NULL"),
     ("DROP expires", "id"),
 ]
@@ -27,9 +27,10 @@ def play(dsn: str, table: str, change: str, result: str) -> list[object]:
     return [inserted.result(), answer(client, "COMMIT"), answer(migration, f"SELECT {result} FROM {table}")]
 
 
-TABLES = [(f"{prefix}_{n}", *case) for prefix in ("b", "first") for n, case in enumerate(CASES)]
-with pair("CREATE TABLE a_runs (id int);" + "".join(f"CREATE TABLE {t[0]} (id int, expires timestamptz DEFAULT CURRENT_TIMESTAMP + interval '1 day');" for t in TABLES)) as p:
-    for table, change, result in TABLES:
+TABLES = [(f"{prefix}_{n}_{len(now)}", change.format(now), result, now)
+          for prefix in ("b", "first") for n, (change, result) in enumerate(CASES) for now in ("now()", "CURRENT_TIMESTAMP")]
+with pair("CREATE TABLE a_runs (id int);" + "".join(f"CREATE TABLE {t[0]} (id int, expires timestamptz DEFAULT {t[3]} + interval '1 day');" for t in TABLES)) as p:
+    for table, change, result, _ in TABLES:
         print(table, change)
         got, expected = (play(dsn, table, change, result) for dsn in p.dsns)
         if not table.startswith("first") or got != ["ERROR 40001", "ROLLBACK", []]:
