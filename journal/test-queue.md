@@ -9,6 +9,14 @@ on four cores, and 17 to 25 as one of four. Starting more tests than the cores c
 
 **Decision.** One queue, `test/run`. It starts a test only when it sees idle cores, and counts the load that a young test has yet to show.
 
+| Run of all tests | Tests | CPU seconds | Cores busy |
+| --- | --- | --- | --- |
+| With half of the tests' times unknown | 990 s | 22,600 | 71% |
+| With their times, `SCHED_BATCH` and timer slack, and fewer cores kept apart | 738 s | 17,800 | 75% |
+
+The second was a whole `.ci/run` of 825 s, with empty Go caches, and with the packages and modules already on the machine. Each was one run. The first gave away cores too fast
+while its longest tests began, and two comparisons of foreign keys then took 270 s each, against 40 s in the second.
+
 The figures below come from a machine that others were using, where CPU times varied by a quarter. So each is a share of a profile, or from variants that ran side by side.
 
 | Change | Its own gain |
