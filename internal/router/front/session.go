@@ -247,6 +247,7 @@ func (s *session) ready() error {
 	s.Parsing = time.Time{}
 	s.Out.Message('Z', []byte{s.Tx.Status()})
 	s.Attempt, s.Tx.Outcome, s.committedEarly = state.Attempt{}, txn.NotApplied, false
+	s.Deferral.Meet(nil) // or an idle session would keep its last statement in memory
 	s.ReviewPins()
 	return s.Out.Flush()
 }
