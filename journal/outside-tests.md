@@ -60,4 +60,19 @@ Pass 8 ran on saturated cores, mostly on PostgreSQL 15, and judged no stall. Fiv
 Pass 9 had under 20 minutes, on PostgreSQL 15. All three of its finds were caused by the fixes. Its fault run, of 11,747 operations, 40 faults and 75 flips, found no wrong data, and two stalls of 2.1 and 2.5 s on cores that were 98% busy.
 It did not try the fixes of keys, the shedding of overload, pinning for functions in C, or a store that was never used. Nobody has tried what came after 36f30df.
 
+Pass 10 tried ba62834, and its 30 scripts are in `test/finds`, but for three that are still to be fixed: a slow disk, `reverse` after DDL, and an estimate of `cleave check`.
+Pass 11 tried those fixes for about 20 minutes, on saturated cores and mostly on PostgreSQL 15. Each area's tester was the model that had written another area. It made no fault run.
+
+| Fixes of | Finds | Wrong answers | Still open |
+| --- | --- | --- | --- |
+| Signals and unlogged tables | 0 | 0 | 0 |
+| Hand-overs | 1 | 1 | 0 |
+| The clock and pooled connections | 3 | 3 | 0 |
+| The protocol and keywords | 5 | 1 | 2 |
+| Hot rows | 7 | 4 | 3 |
+| Keys, joins and migrations | 7 | 6 | 0 |
+| Placeholders and `xmin` | 11 | 7 | 5 |
+
+The worst was caused by a fix: a counter of direct inserts drew from a sequence, which changed `lastval()`. The repairs after that pass were only tried again by their finders.
+
 **Every pass found new bugs, so more are to be expected.** No record of 500 faults has been made after the last fix. Nobody has tried monotonic clocks that drift.

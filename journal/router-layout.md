@@ -63,6 +63,8 @@ builds alike. It had been recorded while the router still guessed that a new kin
 
 It plays one client, so it has no batch, flip or failover. The router's 209 other tests passed after the split, unchanged.
 
+A second reader found one difference. The hot-row path kept a pointer to the present statement, so an idle session held its last one in memory.
+
 ## What is left
 
 `state` exports about 250 names, half of them fields. That is what all the mechanisms really share, but any of them can write there.

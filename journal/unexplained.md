@@ -17,3 +17,4 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | A backend that ignores `SIGTERM` should hold up a store with unlogged tables for up to 30 s, when its primary is stopped. Before, those tables were emptied after a stall of 1 s. | Read, and not reproduced. It is kept as [the price of the rows](unlogged.md). |
 | New | A stopping primary that wins its own election, because a standby is slow just then, leaves without handing over its unlogged tables. | Read, and not reproduced. |
 | New | `TestAFlipDuringABackupNeverSpoilsIt` failed once, and `TestExternalStoresUnderAFlashSale` found no free connection, with three clusters on three cores. | The first one's error was not kept, and four more runs passed. By reading, its paused backup loses the lock on DDL if the flip takes over 5 s. |
+| New | On two busy cores, where `TestChaos` cannot keep up, a checkout got `08007`: committed, with its results lost. The judge does not allow that error. | Not traced, and not seen with four cores or more. |
