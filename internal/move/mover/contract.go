@@ -62,6 +62,9 @@ func (w *worker) contract(ctx context.Context, job Job, keeper *store.Store, oth
 	if err != nil {
 		return err
 	}
+	if err := w.stillAsked(ctx, job)(); err != nil { // or it would note as untidy what another mover has just tidied
+		return err
+	}
 	left, err := group.NoteLeftovers(ctx, first, id, keeper.Name, other)
 	if err != nil {
 		return err
