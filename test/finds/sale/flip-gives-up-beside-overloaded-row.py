@@ -3,6 +3,8 @@
 be refused, but no statement waits for over 2 s (P5), and none that was acknowledged is lost. CONTROL=1 has two clients.
 """
 # Judges time.
+# Expected to fail, by a race.
+import os
 import pathlib
 import sys
 import threading
@@ -60,6 +62,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c, ThreadPoolExecutor(CLIENTS) 
             if ran.returncode:
                 failed.append((command, ran.stderr.strip().splitlines()[-1]))
                 break
+        time.sleep(float(os.environ.get("OUTLAST", 0)))
     finally:
         done.set()
     longest = max(ended - began for client in clients for began, ended in client.result() if began > start)
