@@ -18,3 +18,4 @@ These rows of the list of known bugs are neither fixed nor disproved.
 | New | A stopping primary that wins its own election, because a standby is slow just then, leaves without handing over its unlogged tables. | Read, and not reproduced. |
 | New | `TestAFlipDuringABackupNeverSpoilsIt` failed once, and `TestExternalStoresUnderAFlashSale` found no free connection, with three clusters on three cores. | The first one's error was not kept, and four more runs passed. By reading, its paused backup loses the lock on DDL if the flip takes over 5 s. |
 | New | On two busy cores, where `TestChaos` cannot keep up, a checkout got `08007`: committed, with its results lost. The judge does not allow that error. | Not traced, and not seen with four cores or more. |
+| New | `TestPowerLoss` stalled for 2,063 ms after a primary's power loss, in one of four runs on eight cores, five of them busy. | Not traced, and its logs were not kept. It used to have the whole machine, so the busiest tests that judge time now get half of it. That is not shown to be the cause. |

@@ -14,6 +14,7 @@ import (
 
 const (
 	leastApart, mostApart = 4, 8 // cores that a test which judges time has to itself
+	busiest               = 4    // cores that such a test keeps busy, above which it gets more
 
 	lookEvery    = 250 * time.Millisecond
 	leastIdle    = 0.5 // cores that must be idle for another test to start
@@ -27,6 +28,7 @@ type queue struct {
 	timed, rest []test
 	apart       []int // those that no test has at present
 	mostApart   int
+	allApart    int
 	shared      []int
 	sharing     map[test]time.Time // since when
 	running     int
@@ -40,7 +42,7 @@ type start struct {
 // newQueue puts the longest tests first.
 func newQueue(tests []test, usual times, cores []int) *queue {
 	n := max(len(cores)/2, min(len(cores), mostApart))
-	q := &queue{usual: usual, apart: slices.Clone(cores[:n]), mostApart: min(n, mostApart), shared: cores[n:], sharing: map[test]time.Time{}}
+	q := &queue{usual: usual, apart: slices.Clone(cores[:n]), mostApart: min(n, mostApart), allApart: n, shared: cores[n:], sharing: map[test]time.Time{}}
 	slices.SortStableFunc(tests, func(a, b test) int { return cmp.Compare(usual.of(b).wall, usual.of(a).wall) })
 	for _, t := range tests {
 		if t.timed() {
@@ -52,8 +54,12 @@ func newQueue(tests []test, usual times, cores []int) *queue {
 	return q
 }
 
-// needs is half as many cores again as a test keeps busy, on average.
+// needs is half as many cores again as a test keeps busy, on average. The busiest fail over under load, which takes
+// far more for a moment, so they get all that are kept apart.
 func (q *queue) needs(t test) int {
+	if q.usual.of(t).busy() > busiest {
+		return q.allApart
+	}
 	return min(max(int(math.Ceil(1.5*q.usual.of(t).busy())), leastApart), q.mostApart)
 }
 
