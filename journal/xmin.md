@@ -24,4 +24,7 @@ That replaced a search of each statement's text and parameters for the id.
 An id can also reach a client through a column. A moved table that has such a column gives no `xmin`. If its triggers store ids elsewhere, as an audit's do, it is the read of that other table that
 claims it, so that optimistic locking goes on beside an audit which nobody reads through a router.
 
-**What is left.** Dynamic SQL is judged by its strings and the statement's values, so a name that it pieces together is missed. Tables that an earlier release batched have no claim.
+**What is left.** Dynamic SQL is judged by its strings, alone and put together, and by the statement's values. A name that it reads from a table or computes is missed.
+PostgreSQL cannot be made to tell: the parser knows system columns by a built-in list, so a rename in `pg_attribute` does nothing; privileges on columns only add to those on the table;
+and `debug_print_parse` would copy each dynamic statement to the server's log. To refuse all dynamic SQL on a batched table would stop ordinary applications.
+Tables that an earlier release batched have no claim, and nothing in their rows shows it.

@@ -43,6 +43,9 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 		if err == nil && at.Index != 0 && analyze.HoldsIDs(table) {
 			err = unlikeID(table)
 		}
+		if err == nil && (!r.State.HidesXmin || r.Kind == analyze.Do || r.Kind == analyze.DDL) { // a stored view or function may lend its owner's rights
+			err = x.Versions.RequireRight(x.Tx.Context(), at, table, x.Login.User)
+		}
 		if err == nil && (r.State.RowVersion || hidden) {
 			err = x.claim(at, table, versions.Seen, sharedXmin)
 		}

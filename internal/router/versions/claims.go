@@ -10,6 +10,7 @@ import (
 	"slices"
 	"sync"
 
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/router/lazy"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -34,12 +35,18 @@ var (
 type Claims struct {
 	Declared []string // patterns for the tables whose xmin is only a row's version
 	outcomes sync.Map // claim -> *lazy.Value[bool]
+	entitled sync.Map // its keys are the rights that RequireRight has found
 }
 
 type claim struct {
 	store *store.Store
 	table uint32
 	use   Use
+}
+
+type right struct {
+	table uint32
+	user  string
 }
 
 // Exempts says whether the cluster file allows a table every use.
@@ -75,4 +82,27 @@ func (c *Claims) Claim(ctx context.Context, at *store.Store, table *catalog.Rela
 		return ask()
 	}
 	return granted, err
+}
+
+const mayUseSQL = `SELECT relation IS NULL OR EXISTS (SELECT FROM pg_roles WHERE pg_has_role($2::text::name, oid, 'MEMBER')
+	AND (has_any_column_privilege(oid, relation, 'SELECT, INSERT, UPDATE') OR has_table_privilege(oid, relation, 'DELETE'))) FROM to_regclass($1) relation`
+
+// RequireRight comes before a reader's first claim, so that a user who can do nothing with a table cannot keep it from being batched.
+func (c *Claims) RequireRight(ctx context.Context, at *store.Store, table *catalog.Relation, user string) error {
+	key, allowed := right{table.OID, user}, false
+	if _, known := c.entitled.Load(key); known {
+		return nil
+	}
+	db, err := at.Pool(ctx)
+	if err == nil {
+		err = db.QueryRow(ctx, mayUseSQL, table.Qualified, user).Scan(&allowed)
+	}
+	switch {
+	case err != nil:
+		return sqlstate.Errorf(sqlstate.Retry, "could not ask store %s who may use %s: %v", at.Name, table, err)
+	case !allowed:
+		return sqlstate.Errorf(sqlstate.InsufficientPrivilege, "permission denied for table %s", table.Name)
+	}
+	c.entitled.Store(key, true)
+	return nil
 }

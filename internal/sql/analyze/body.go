@@ -13,6 +13,7 @@ import (
 
 // body is the SQL in a function. An expression is there as a SELECT.
 type body struct {
+	source     string // if it is in PL/pgSQL
 	statements []*pg.Node
 	opaque     bool // it has dynamic SQL, or a part that could not be parsed
 	commits    bool
@@ -51,7 +52,7 @@ func parseBody(f *catalog.Function) (b body) {
 		b.add(f.Source)
 		return b
 	}
-	b.catches = catchesViolation(f.Source)
+	b.source, b.catches = f.Source, catchesViolation(f.Source)
 	if tree := parsePLpgSQL(f); tree != nil {
 		b.collect(tree)
 	} else {

@@ -3,7 +3,6 @@ package analyze
 import (
 	"cmp"
 	"regexp"
-	"slices"
 	"strings"
 
 	"cleave/internal/sql/catalog"
@@ -60,7 +59,7 @@ func cursorNames(source string, uses bool) (names []string) {
 
 // quoted adds what a function's dynamic SQL may do that leaves no row and passes no read guard.
 func (a *analysis) quoted(b body) {
-	if b.opaque && slices.ContainsFunc(b.strings, QuotesXmin) {
+	if b.opaque && b.piecesXmin() {
 		a.plan.State.HidesXmin, a.xmin.quoted = true, append(a.xmin.quoted, b.strings...)
 	}
 	for _, text := range b.strings {

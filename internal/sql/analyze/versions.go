@@ -11,14 +11,25 @@ import (
 	"cleave/internal/sql/catalog"
 )
 
+// joint is what may stand between two strings that are put together.
+const joint = `('+(::\w+)?\s*(\|\|)?\s*'+)?`
+
 var (
-	quotedWriter   = regexp.MustCompile(`(?i)\bxm(in|ax)\b`)
+	quotedWriter   = regexp.MustCompile(`(?i)\bx` + joint + `m` + joint + `(i` + joint + `n|a` + joint + `x)\b|\bxm[ia]?('+\s*\|\||%s)|\bx%s.*'m(in|ax)'`)
+	listsColumns   = regexp.MustCompile(`(?is)\battname\b.*\bpg_attribute\b`)
+	picksColumns   = regexp.MustCompile(`(?i)\battnum\b|\batt(name|typid)\s*(=|in\b)`)
 	quotedZeroTest = regexp.MustCompile(`(?i)\bxmax(::\w+)*\s*[=<>!]+\s*'*0\b`)
 )
 
 // QuotesXmin says whether a text that may become dynamic SQL speaks of xmin, or of xmax other than for a comparison with 0.
 func QuotesXmin(text string) bool {
 	return quotedWriter.MatchString(text) && quotedWriter.MatchString(quotedZeroTest.ReplaceAllString(text, ""))
+}
+
+// piecesXmin says whether a function's dynamic SQL may get that name from its strings, or from a list of all of a table's columns.
+func (b *body) piecesXmin() bool {
+	return slices.ContainsFunc(b.strings, QuotesXmin) || QuotesXmin(strings.Join(b.strings, "||")+"||") ||
+		listsColumns.MatchString(b.source) && !picksColumns.MatchString(b.source)
 }
 
 // TablesNamedIn returns the tables whose names are words of some texts.
