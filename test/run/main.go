@@ -15,6 +15,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"time"
 
@@ -95,11 +96,22 @@ func (r result) print(at time.Duration) {
 	}
 }
 
+// ownLines are those that a test has logged, as against its servers' logs.
+var ownLines = regexp.MustCompile(`(?m)^    .{0,300}`)
+
+const reasonLines = 25
+
+// reason is the end of what a failed test has said.
+func (r result) reason() string {
+	lines := ownLines.FindAllString(r.output, -1)
+	return strings.Join(append(lines[max(0, len(lines)-reasonLines):], ""), "\n")
+}
+
 func summarise(results []result) (text string, allPassed bool) {
 	count := map[verdict]int{}
 	for _, r := range results {
 		if count[r.verdict]++; r.verdict == failed {
-			text += fmt.Sprintf("failed, with its output in %s:\n\tmake test ONLY='%s'\n", r.test.logPath(), r.test)
+			text += fmt.Sprintf("failed, with its output in %s:\n\tmake test ONLY='%s'\n%s", r.test.logPath(), r.test, r.reason())
 		}
 	}
 	return text + fmt.Sprintf("%d passed, %d failed, %d skipped\n", count[passed], count[failed], count[skipped]), count[failed] == 0
