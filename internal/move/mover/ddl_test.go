@@ -9,6 +9,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
+	"cleave/internal/base/config"
 	"cleave/internal/move/mover"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/testkit/clustertest"
@@ -108,6 +109,18 @@ func TestASchemasRenameWaitsOutAFlip(t *testing.T) {
 	c.Resume(paused)
 	require.NoError(t, flipped())
 	require.EqualValues(t, 1, c.number(conn, `INSERT INTO orders DEFAULT VALUES RETURNING ticket`))
+}
+
+func TestDDLRunsAsSoonAsTheNewOwnerIsOpen(t *testing.T) {
+	c := start(t, clustertest.Options{Edit: func(c *config.Cluster) { c.Movers = c.Movers[:1] }})
+	c.Run("move", "orders", "--to", "orders")
+	trap := c.Arm("flip/take-over", clustertest.Pause)
+	flipped := c.background("flip", "orders")
+	paused, conn := trap.Wait(), c.Connect(0)
+	c.exec(conn, `ALTER TABLE orders ADD extra int DEFAULT 7`)
+	c.Resume(paused)
+	require.NoError(t, flipped())
+	require.EqualValues(t, 7, c.number(conn, `INSERT INTO orders DEFAULT VALUES RETURNING extra`))
 }
 
 func TestNotesOfOldDDLAreDropped(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
+	"cleave/internal/move/cutover"
 	"cleave/internal/move/replicate"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -53,12 +54,40 @@ func (d *Runner) admitWhileMoving(r *state.Request) error {
 	}
 	for _, rel := range r.Writes {
 		if tables[rel.Root.Group] != nil && !r.NoTransaction {
-			if _, err := d.Tx.Locate(rel.Root, true); err != nil {
+			if err := d.enterBothCopies(rel.Root); err != nil {
 				return err
 			}
 		}
 	}
 	return d.enterForRename(tree.GetRenameStmt())
+}
+
+// enterBothCopies enters a relation's group. A flip opens the new owner before the old one will take DDL, so this finishes it.
+func (d *Runner) enterBothCopies(rel *catalog.Relation) error {
+	if _, err := d.Tx.Locate(rel, true); err != nil {
+		return err
+	}
+	place := d.Tx.View.Place(rel.Group)
+	if place.Peer == "" {
+		return nil
+	}
+	old, err := d.Stores.Get(place.Peer)
+	if err != nil || follows(old, rel.Group, place.Epoch) {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(d.Tx.Context(), store.HoldLimit)
+	defer cancel()
+	_, err = cutover.Conclude(ctx, d.Stores, old, rel.Group)
+	return d.explainOutage(old, err)
+}
+
+func follows(at *store.Store, group int, epoch int64) bool {
+	g := at.Last()
+	if g == nil {
+		return false
+	}
+	a, _ := g.State.Group(group)
+	return a.State == store.Follower && a.Epoch == epoch
 }
 
 // enterForRename enters the moving groups that have a sequence in a schema which is renamed, since a hand-over names those.
@@ -68,7 +97,7 @@ func (d *Runner) enterForRename(rename *pg.RenameStmt) error {
 	}
 	for _, rel := range d.Tx.View.Catalog.Relations {
 		if rel.Kind == catalog.Sequence && rel.Schema == rename.Subname && d.Tx.View.Place(rel.Group).Peer != "" {
-			if _, err := d.Tx.Locate(rel, true); err != nil {
+			if err := d.enterBothCopies(rel); err != nil {
 				return err
 			}
 		}

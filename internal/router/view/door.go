@@ -21,13 +21,12 @@ const searchAfter = 50 * time.Millisecond
 // Latest returns the newest view, whose catalog is nil before the first has been loaded.
 func (t *Tracker) Latest() *View { return t.current.Load() }
 
-// ChangedSince says whether a group has moved or closed, or the schema has changed, since v.
+// ChangedSince says whether a group has moved or is in a flip, or the schema has changed, since v.
 func (t *Tracker) ChangedSince(v *View) bool {
-	now := t.Latest()
-	closed := slices.ContainsFunc(now.places, func(p Place) bool { return p.Store != nil && !p.Open })
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	return closed || now.Stamp != v.Stamp || t.catalogIsOld()
+	flipping := func(s *store.State) bool { return s != nil && slices.ContainsFunc(s.Authority, inFlip) }
+	return slices.ContainsFunc(t.states, flipping) || t.Latest().Stamp != v.Stamp || t.catalogIsOld()
 }
 
 // Current returns the newest view, once its catalog can be trusted.

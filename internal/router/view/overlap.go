@@ -19,12 +19,13 @@ type history struct {
 
 const stillYielding = math.MaxInt64
 
+func inFlip(a store.Authority) bool { return a.State != store.Owner && a.State != store.Follower }
+
 // observe comes before the state's view is published.
 func (h *history) observe(previous, state *store.State, lapsed bool) {
 	if lapsed {
 		h.yielded.Store(stillYielding)
 	}
-	inFlip := func(a store.Authority) bool { return a.State != store.Owner && a.State != store.Follower }
 	if h.yielded.Load() == stillYielding && !slices.ContainsFunc(state.Authority, inFlip) {
 		h.yielded.Store(state.Version - 1)
 	}
