@@ -20,7 +20,9 @@ type RouterLease struct {
 
 // Unqueued is what a lease holds while its router runs a statement that may lock rows of a table, and that began before the table
 // was marked as having a queue. No group has that number.
-func Unqueued(table string) int32 { return ^int32(crc32.ChecksumIEEE([]byte(table)) >> 1) }
+func (s *Store) Unqueued(table string) int32 {
+	return ^int32(crc32.ChecksumIEEE([]byte(s.Name+" "+table)) >> 1)
+}
 
 // Leases reads every router's lease.
 func (p *Primary) Leases(ctx context.Context) ([]RouterLease, error) {

@@ -160,7 +160,9 @@ func (w *watch) establish(relations, fresh []string) error {
 	if err != nil {
 		return err
 	}
-	return g.AwaitRouters(ctx, func(l store.RouterLease) bool { return !slices.Contains(l.Held, store.Unqueued(w.table)) })
+	return g.AwaitRouters(ctx, func(l store.RouterLease) bool {
+		return !slices.Contains(l.Held, at.Unqueued(w.table)) && !slices.Contains(l.Held, at.Unqueued(store.AllTables))
+	})
 }
 
 // watchInserts gives tables their triggers, and waits out the transactions that may be writing them with none.

@@ -215,6 +215,7 @@ func (d *Deferral) End(bool) {
 	d.cutAtHole()
 	d.queue.End()
 	d.endUnqueued()
+	d.endUnseen()
 	d.leaveDoor()
 	if d.resume != nil {
 		d.resume()

@@ -30,6 +30,7 @@ func (d *Deferral) ObstacleOf(r *state.Request) string {
 
 // NoteStatement comes before a statement runs that was not deferred.
 func (d *Deferral) NoteStatement(r *state.Request) {
+	d.enterUnseen(r)
 	d.footing.noteStatement(r, r == d.running && d.keepsKeys(r))
 }
 

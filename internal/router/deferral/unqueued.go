@@ -8,6 +8,7 @@ import (
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/router/state"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -21,6 +22,29 @@ import (
 type unqueued struct {
 	leaves  []func() // count it out of those that a mark waits for
 	roaming batch.Txn
+
+	unseen []func() // as leaves, for the whole transaction; by participant, and nil where there was a mark
+}
+
+// enterUnseen has a store's first mark wait for a transaction whose dynamic SQL came before it, and so did not make it an outsider.
+// That may lock any row, and later than its statement: by a cursor, or by a deferred trigger.
+func (d *Deferral) enterUnseen(r *state.Request) {
+	if !r.Opaque || !txn.TakesSnapshot(r.Kind) || r.NoTransaction {
+		return
+	}
+	u := &d.unqueued
+	for _, p := range d.Tx.Participants()[len(u.unseen):] {
+		u.unseen = append(u.unseen, d.Tracker.EnterUnqueued(p.Store, store.AllTables))
+	}
+}
+
+func (d *Deferral) endUnseen() {
+	for _, leave := range d.unqueued.unseen {
+		if leave != nil {
+			leave()
+		}
+	}
+	d.unqueued.unseen = nil
 }
 
 // lockableTables returns those in which a statement may lock rows that are there already.
