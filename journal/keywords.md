@@ -27,4 +27,4 @@ The first guess was that only `system_user`, functions and types needed that. Bu
 and then in the relay, because 18 prints that name in quotes and 15 does not. Such a column is ordinary, so both comparisons were mended. A table of such a name is rare, and its
 printed name is a key in many places, so it is on the list.
 
-Left: an alias of that name in SQL that a `DO` block holds in a string, or that a function is passed, if that runs in a newer store than the first.
+No router sees an alias of that name in dynamic SQL, so [the newer store's function refuses](bugs/alias-system-user-in-dynamic-sql-is-misread.md).

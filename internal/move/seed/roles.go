@@ -107,6 +107,9 @@ func Roles(ctx context.Context, stores *store.Set, target *store.Store) error {
 	if err := defaults.GiveTo(ctx, target.Name, to); err != nil {
 		return err
 	}
+	if err := shareKeywords(ctx, from, to); err != nil {
+		return err
+	}
 	if undo, lacking, err := roleChanges(ctx, from, to, to.Pool); err != nil || undo == nil && lacking == nil {
 		return err
 	}

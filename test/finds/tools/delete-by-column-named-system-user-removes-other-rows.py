@@ -60,6 +60,10 @@ with server(PORT + 190) as first, adopted(newer_bin()) as c:
     expect("an alias", answer(ours, "SELECT system_user, json, json_value FROM login l (system_user)"), [("web", 1, 2)])
     ours.execute("DO $$ DECLARE system_user text := 'batch'; BEGIN UPDATE login SET who = system_user; END $$")
     expect("a block's variable", answer(ours, "SELECT who FROM login"), [("batch",)])
+    dynamic = """DO $$ BEGIN PERFORM FROM login; EXECUTE 'UPDATE login SET who = (SELECT upper({0}system' || '_user{0}) FROM (SELECT who AS system_user) l)';
+        EXCEPTION WHEN OTHERS THEN NULL; END $$"""
+    expect("an alias in dynamic SQL", (answer(ours, dynamic.format("")), answer(ours, "SELECT who FROM login")), ("ERROR 0A000", [("batch",)]))
+    expect("the same in quotes", (answer(ours, dynamic.format('"')), answer(ours, "SELECT who FROM login")), ("DO", [("BATCH",)]))
     ours.execute("UPDATE login SET json_value = 3; ALTER TABLE login ADD json_query int DEFAULT 4")
     c("reverse", "g")
     expect("the way back", answer(ours, "SELECT json_value, json_query FROM login"), [(3, 4)])
