@@ -50,4 +50,4 @@ run each on a busy machine, and includes other changes.
 ## What is left
 
 - While any procedure that commits is running, an open transaction that has read the group's sequences makes the flip back off.
-- Rows that a function has streamed before its statement is refused may be from the old copy. The client gets the error after them.
+- Dynamic SQL that overlaps a hand-over is sent no more of its answer until it ends, and gets `40001` if 64 MB gather meanwhile.

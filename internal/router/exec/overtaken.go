@@ -1,6 +1,7 @@
 package exec
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -9,7 +10,6 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
-	"cleave/internal/router/view"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -61,16 +61,19 @@ func (b bookmarks) release() {
 	}
 }
 
-// confirm returns a statement's outcome, unless a flip has overtaken it.
-func (x *Executor) confirm(r *state.Request, homes []*store.Store, routed *view.View, outcome error) error {
-	run := txn.Run{Routed: routed, Plan: r.Plan, Direct: len(homes) == 1}
-	if r.Convoy != nil {
-		run.Later = r.Convoy.Tables()
+// runsOf returns what is to be confirmed of a statement that has just been routed.
+func (x *Executor) runsOf(r *state.Request, homes []*store.Store) []txn.Run {
+	later := func() []*catalog.Relation {
+		if c := cmp.Or(r.Convoy, x.relay.convoy); c != nil {
+			return c.Tables()
+		}
+		return nil
 	}
-	for _, run.At = range homes {
-		outcome = x.Tx.Confirm(run, outcome)
+	runs := make([]txn.Run, len(homes))
+	for i, at := range homes {
+		runs[i] = txn.Run{At: at, Routed: x.Tx.View, Plan: r.Plan, Direct: len(homes) == 1, Later: later}
 	}
-	return outcome
+	return runs
 }
 
 // queueReadCounts goes ahead of a statement, so that a flip does not fail it for what its connection has read earlier.

@@ -36,13 +36,14 @@ func (x *Executor) Try(r *state.Request) (string, error) {
 		return "", err
 	}
 	untouched, marked := x.Untouched(homes), x.bookmarkRead(r, homes)
-	routed := x.Tx.View
-	tag, err := x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
+	tag, err := x.Confirming(x.runsOf(r, homes), func() (string, error) {
+		return x.excludingChildren(homes, r, func() (string, error) { return x.runIn(homes, r) })
+	})
 	if _, again := errors.AsType[*AgainError](err); again {
 		marked.release()
 		return "", err
 	}
-	if err = x.confirm(r, homes, routed, err); err == nil {
+	if err == nil {
 		marked.release()
 		if err := x.catchUpRouted(r); err != nil {
 			return "", x.undoOutplanned(r, err, homes, untouched, start, entered)

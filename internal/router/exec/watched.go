@@ -62,9 +62,22 @@ func (x *Executor) Watching(p *txn.Participant, r *state.Request, run func() (st
 		return "", err
 	}
 	start, stop := x.Out.Mark(), x.Tx.KeepWatched(p.Store, w.tables)
-	tag, err := run()
-	stop()
-	if r.Commits || err != nil && sqlstate.Of(err) != sqlstate.ForeignKeyViolation || x.stillWatched(p.Store, r, w) {
+	tag, enough := "", true
+	holds := func(int) (bool, error) {
+		if enough = enough && (r.Commits || x.stillWatched(p.Store, r, w)); !enough {
+			return false, txn.ErrMarksChanged
+		}
+		return true, nil
+	}
+	_ = x.Out.Provided(holds, func() (bool, error) { // enough has its outcome
+		tag, err = run()
+		if stop(); err != nil && sqlstate.Of(err) != sqlstate.ForeignKeyViolation {
+			enough = true
+			return true, nil
+		}
+		return holds(0)
+	})
+	if enough {
 		return tag, err
 	}
 	p.RetireBarrier()

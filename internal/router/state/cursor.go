@@ -41,8 +41,7 @@ func (s *Session) ConfirmingFetch(at *store.Store, source *analyze.Plan, more fu
 		return more
 	}
 	return func() (string, error) {
-		tag, err := more()
-		return tag, s.Tx.Confirm(txn.Run{At: at, Routed: then.view, Plan: cmp.Or(source, txn.AnyCode)}, err)
+		return s.Confirming([]txn.Run{{At: at, Routed: then.view, Plan: cmp.Or(source, txn.AnyCode)}}, more)
 	}
 }
 

@@ -21,7 +21,7 @@ import (
 // a hand-over is therefore caught in one of three ways, none of which goes by a table's group. See 21_departures.sql.
 //
 //   - A statement that begins after it is planned afresh (queueReplan).
-//   - One that runs during it asks the old owner afterwards (Confirm).
+//   - One that runs during it asks the old owner afterwards (Confirm), and before each part of its answer is sent (ConfirmSoFar).
 //   - Work that commits before it can ask has the hand-over wait for it (StayQuery).
 
 // MayBeOvertaken says whether a flip is likely to take the table away without waiting for the transaction, and the
@@ -67,13 +67,23 @@ type departure struct {
 	WasReading   bool // the backend had its statement's snapshot by then
 }
 
-// A Run is a statement, or a read of a cursor, that has ended in a store.
+// A Run is a statement, or a read of a cursor, in one store.
 type Run struct {
 	At     *store.Store
 	Routed *view.View // when it began, or its cursor was opened
 	Plan   *analyze.Plan
-	Direct bool                // it is all one query of the participant's, with a new snapshot
-	Later  []*catalog.Relation // what the statements behind it in its pipeline have read
+	Direct bool                       // it is all one query of the participant's, with a new snapshot
+	Later  func() []*catalog.Relation // what the statements behind it in its pipeline have read; may be nil
+
+	cleared int64      // the version of the store's state up to which nothing that has left concerns it
+	doubt   *departure // that only its backend can clear it of, once it has ended
+}
+
+func (run *Run) later() []*catalog.Relation {
+	if run.Later == nil {
+		return nil
+	}
+	return run.Later()
 }
 
 // AnyCode is the plan of work that the router cannot see into.
@@ -86,10 +96,38 @@ func HidesReads(plan *analyze.Plan) bool {
 
 // Confirm returns a run's outcome, unless it has used a table or a sequence that its store had given up.
 func (tx *Tx) Confirm(run Run, outcome error) error {
+	_, err := tx.ConfirmAnswer(run, outcome)
+	return err
+}
+
+// ConfirmAnswer is Confirm, and says whether the rows and notices that come ahead of an error may be sent.
+func (tx *Tx) ConfirmAnswer(run Run, outcome error) (fresh bool, _ error) {
 	if outcome != nil && !mayComeOfRows(sqlstate.Of(outcome)) {
-		return outcome
+		exposed, _ := tx.exposure(&run)
+		return !exposed || run.At.Last().Valid() && !tx.cluster.tracker.MayHaveHanded(run.At, run.Routed.Version(run.At)), outcome
 	}
-	return cmp.Or(tx.askOldOwner(run, outcome != nil), outcome)
+	err := tx.askOldOwner(run, outcome != nil)
+	return err == nil, cmp.Or(err, outcome)
+}
+
+// maxInDoubt bounds the answer that gathers while only its statement's end can tell whether it is stale.
+const maxInDoubt = 64 << 20
+
+// ConfirmSoFar says whether what a run has answered until now may be sent. It fails once the run is bound to.
+func (tx *Tx) ConfirmSoFar(run *Run, unsent int) (bool, error) {
+	if run.doubt == nil {
+		version := run.At.Last().State.Version
+		suspects, err := tx.suspects(run)
+		if err != nil || len(suspects) == 0 {
+			run.cleared = version
+			return err == nil, err
+		}
+		run.doubt = &suspects[0]
+	}
+	if unsent > maxInDoubt {
+		return false, errOvertaken(*run.doubt)
+	}
+	return false, nil
 }
 
 // mayComeOfRows says whether what a statement has read could explain its error.
@@ -97,19 +135,24 @@ func mayComeOfRows(code string) bool {
 	return code != "" && code != sqlstate.Canceled && code != sqlstate.OutcomeUnknown && !strings.HasPrefix(code, "40") && !strings.HasPrefix(code, "CL")
 }
 
-func (tx *Tx) askOldOwner(run Run, failed bool) error {
-	plan, tracker := run.Plan, tx.cluster.tracker
-	hidden := HidesReads(plan)
-	rereads := hidden || plan.SequenceList || len(plan.Rereads)+len(plan.Consults)+len(run.Later) > 0
+// exposure says whether a hand-over could concern a run, and whether that goes for what its own snapshot shows too.
+func (tx *Tx) exposure(run *Run) (exposed, unguarded bool) {
+	plan := run.Plan
 	// A move that was known has its own guards: see QueueGuards.
-	unguarded := (run.Direct && len(plan.Reads) > 0 || len(plan.Sequences) > 0) && !tracker.KnewMoves(run.Routed, run.At)
-	if !rereads && !unguarded {
-		return nil
+	unguarded = (run.Direct && len(plan.Reads) > 0 || len(plan.Sequences) > 0) && !tx.cluster.tracker.KnewMoves(run.Routed, run.At)
+	return unguarded || HidesReads(plan) || plan.SequenceList || len(plan.Rereads)+len(plan.Consults)+len(run.later()) > 0, unguarded
+}
+
+// suspects fails if a run's plan shows a use of what has left its store. It returns the departures that only the backend's counts can tell of.
+func (tx *Tx) suspects(run *Run) ([]departure, error) {
+	exposed, unguarded := tx.exposure(run)
+	if !exposed {
+		return nil, nil
 	}
 	g, err := run.At.AwaitBriefly(tx.ctx)
 	since := run.Routed.Version(run.At)
-	if err != nil || !tracker.MayHaveHanded(run.At, since) {
-		return err
+	if err != nil || !tx.cluster.tracker.MayHaveHanded(run.At, max(since, run.cleared)) {
+		return nil, err
 	}
 	p, pid := tx.Participant(run.At), uint32(0)
 	if p.conn != nil {
@@ -118,24 +161,34 @@ func (tx *Tx) askOldOwner(run Run, failed bool) error {
 	rows, _ := g.Pool.Query(tx.ctx, `SELECT * FROM cleave.departed($1, $2)`, since, pid)
 	departures, err := pgx.CollectRows(rows, pgx.RowToStructByPos[departure])
 	if err != nil {
-		return err
+		return nil, err
 	}
-	var suspects []uint32
 	for _, d := range departures {
-		switch {
-		case tx.mayHaveUsed(run, d, unguarded):
-			return errOvertaken(d)
-		case !hidden || !p.begun:
-		case !failed:
-			suspects = append(suspects, d.OID)
-		case d.Handed && !tx.KeepsSnapshot(): // its counts have gone with its transaction
+		if tx.mayHaveUsed(run, d, unguarded) {
+			return nil, errOvertaken(d)
+		}
+	}
+	if !HidesReads(run.Plan) || !p.begun {
+		return nil, nil
+	}
+	return departures, nil
+}
+
+func (tx *Tx) askOldOwner(run Run, failed bool) error {
+	suspects, err := tx.suspects(&run)
+	var oids []uint32
+	for _, d := range suspects {
+		if !failed {
+			oids = append(oids, d.OID)
+		} else if d.Handed && !tx.KeepsSnapshot() { // its counts have gone with its transaction
 			return errOvertaken(d)
 		}
 	}
-	if suspects != nil {
-		list, _ := json.Marshal(suspects) // numbers cannot fail
+	if oids != nil {
+		list, _ := json.Marshal(oids) // numbers cannot fail
+		p := tx.Participant(run.At)
 		p.HideToken()
-		_, err = tx.Exec(p, wire.Text(`SELECT cleave.refuse_stale_uses($1, $2, $3)`, tx.cluster.token, strconv.FormatInt(since, 10), string(list)))
+		_, err = tx.Exec(p, wire.Text(`SELECT cleave.refuse_stale_uses($1, $2, $3)`, tx.cluster.token, strconv.FormatInt(run.Routed.Version(run.At), 10), string(list)))
 	}
 	return err
 }
@@ -151,7 +204,7 @@ func (tx *Tx) ExecRead(p *Participant, table *catalog.Relation, queries []wire.Q
 }
 
 // mayHaveUsed says whether a run's plan shows a use that can have come after a departure.
-func (tx *Tx) mayHaveUsed(run Run, d departure, unguarded bool) bool {
+func (tx *Tx) mayHaveUsed(run *Run, d departure, unguarded bool) bool {
 	latest := tx.cluster.tracker.Latest()
 	isIt := func(rel *catalog.Relation) bool {
 		now := latest.Current(rel)
@@ -161,7 +214,7 @@ func (tx *Tx) mayHaveUsed(run Run, d departure, unguarded bool) bool {
 	if d.Sequence {
 		return d.Handed && run.Plan.SequenceList || slices.ContainsFunc(run.Plan.Sequences, isIt)
 	}
-	return d.Handed && !tx.KeepsSnapshot() && (slices.ContainsFunc(slices.Concat(run.Plan.Rereads, run.Plan.Consults, run.Later), isIt) ||
+	return d.Handed && !tx.KeepsSnapshot() && (slices.ContainsFunc(slices.Concat(run.Plan.Rereads, run.Plan.Consults, run.later()), isIt) ||
 		unguarded && run.Direct && !d.WasReading && slices.ContainsFunc(run.Plan.Reads, isIt))
 }
 
