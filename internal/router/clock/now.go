@@ -230,7 +230,7 @@ func (c *Clock) timeIn(r *state.Request, hidden bool) analyze.Time {
 		temporary && r.Kind == analyze.Insert && c.Tx.View.Analyzer.KeywordOn(anyTable, true) { // as after CREATE TEMP TABLE ... LIKE
 		t.Note(catalog.KeywordClock)
 	}
-	if t.Given != catalog.NoClock && state.Mentions(r, analyze.TimeKeyword) || t.Fetched && !givesStatement(r) {
+	if t.Given != catalog.NoClock && state.Mentions(r, analyze.TimeKeyword) {
 		t.Note(t.Given)
 	}
 	// RESET ALL makes a store forget what it was told, and a block's DDL would store a keyword's replacement.
@@ -241,11 +241,6 @@ func (c *Clock) timeIn(r *state.Request, hidden bool) analyze.Time {
 }
 
 func anyTable(*catalog.Relation) bool { return true }
-
-func givesStatement(r *state.Request) bool {
-	return analyze.QuotedStatement.MatchString(r.SQL) ||
-		slices.ContainsFunc(r.Query.Params, func(value []byte) bool { return analyze.QuotedStatement.Match(append([]byte("'"), value...)) })
-}
 
 func (c *Clock) bringTime(r *state.Request, t *analyze.Time) error {
 	home, err := c.MainHome(r)

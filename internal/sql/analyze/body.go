@@ -19,6 +19,7 @@ type body struct {
 	commits    bool
 	catches    bool     // it has a handler for the violation of a foreign key
 	freeSQL    bool     // some of its dynamic SQL starts with no constant
+	pieces     pieces   // what that may be made of
 	strings    []string // its string constants, with their quotes, and what is unread
 	unread     []string // the parts that could not be parsed
 }
@@ -54,7 +55,7 @@ func parseBody(f *catalog.Function) (b body) {
 	}
 	b.source, b.catches = f.Source, catchesViolation(f.Source)
 	if tree := parsePLpgSQL(f); tree != nil {
-		b.collect(tree)
+		b.collect(f, tree)
 	} else {
 		b.leaveUnread(f.Source)
 		b.freeSQL, b.commits = runsDynamicSQL.MatchString(f.Source), endsTransaction.MatchString(f.Source)
@@ -112,11 +113,11 @@ const (
 	parseExpression = 2
 )
 
-func (b *body) collect(node any) {
+func (b *body) collect(f *catalog.Function, node any) {
 	switch n := node.(type) {
 	case []any:
 		for _, item := range n {
-			b.collect(item)
+			b.collect(f, item)
 		}
 	case map[string]any:
 		if query, ok := n["query"].(string); ok {
@@ -130,12 +131,19 @@ func (b *body) collect(node any) {
 			}
 		}
 		for _, key := range slices.Sorted(maps.Keys(n)) {
-			b.opaque = b.opaque || key == "dynquery" || strings.HasPrefix(key, "PLpgSQL_stmt_dyn")
-			b.freeSQL = b.freeSQL || key == "dynquery" && isFree(n[key]) || strings.HasPrefix(key, "PLpgSQL_stmt_dyn") && isFree(field(n[key], "query"))
+			if key == "dynquery" {
+				b.addDynamic(f, n[key])
+			} else if strings.HasPrefix(key, "PLpgSQL_stmt_dyn") {
+				b.addDynamic(f, field(n[key], "query"))
+			}
 			b.commits = b.commits || key == "PLpgSQL_stmt_commit" || key == "PLpgSQL_stmt_rollback"
-			b.collect(n[key])
+			b.collect(f, n[key])
 		}
 	}
+}
+
+func (b *body) addDynamic(f *catalog.Function, expression any) {
+	b.opaque, b.freeSQL, b.pieces = true, b.freeSQL || isFree(expression), max(b.pieces, piecesIn(f, expression))
 }
 
 // assignedValue returns the right side of "target := value", after any subscripts of the left.

@@ -18,7 +18,6 @@ type Time struct {
 	Spells    bool // such code may make a time of a text, which could be one of TimeWords
 	Keyword   bool // some of that code has a keyword, which every store but the first has replaced
 	Block     bool // it is a DO block that may run a keyword, which can be replaced before it is sent
-	Fetched   bool // its dynamic SQL runs a whole statement that none of its code has, so one from a table could have a keyword
 	Own       bool // in a keyword that no store replaces
 	Parses    bool // it may make a time of a text that it computes, or takes from JSON
 	Clock     bool // it reads the clock itself, which needs no sharing
@@ -115,9 +114,6 @@ func (a *analysis) noteTime(s scope, c catalog.Clock) {
 	}
 }
 
-// QuotedStatement matches a text that has a constant which begins a statement.
-var QuotedStatement = regexp.MustCompile(`(?i)['$]\s*(select|insert|update|delete|merge|with|values|table|call|do|create|alter|drop|truncate|refresh|set|lock)\s`)
-
 var defines = regexp.MustCompile(`(?i)(^e?'|\$|;)\s*(create|alter)\b`)
 
 // timeInStrings looks at a function's constants, which may become times or parts of its dynamic SQL.
@@ -127,7 +123,6 @@ func (a *analysis) timeInStrings(s scope, b body) {
 		if isTimeWord(text) || b.opaque && (spellsTime.MatchString(text) || castsToTime.MatchString(text)) {
 			t.Stored, t.Spells = true, true
 		}
-		a.quotesSQL = a.quotesSQL || QuotedStatement.MatchString(text)
 		t.Statement = t.Statement || b.opaque && StatementTime.MatchString(text)
 	}
 	if !b.opaque {
@@ -145,7 +140,10 @@ func (a *analysis) timeInStrings(s scope, b body) {
 	default:
 		t.Given = max(t.Given, catalog.KeywordClock)
 	}
-	if t.Fetched = t.Fetched || b.freeSQL && !s.fixed; slices.ContainsFunc(b.strings, TimeKeyword.MatchString) {
+	if b.pieces >= quotedValues {
+		t.Stored, t.Spells = true, true
+	}
+	if b.pieces == anyText || b.pieces == arguments && !s.given || slices.ContainsFunc(b.strings, TimeKeyword.MatchString) {
 		a.noteTime(s, catalog.KeywordClock)
 	}
 }
@@ -153,7 +151,7 @@ func (a *analysis) timeInStrings(s scope, b body) {
 // timeOutOfSight adds the stored code that a statement may reach unseen, as by dynamic SQL. For a keyword in that, see Cache.KeywordOn.
 func (a *analysis) timeOutOfSight() {
 	t := &a.plan.Time
-	if t.Fetched = t.Fetched && !a.quotesSQL; !a.plan.Opaque || a.plan.Kind == DDL {
+	if !a.plan.Opaque || a.plan.Kind == DDL {
 		return
 	}
 	if a.quotesKeyword {
@@ -238,7 +236,7 @@ func (a *analysis) timeInCascade(s scope, k *catalog.ForeignKey, action catalog.
 	a.stateInCascade(k.Child.Root, inner.plan)
 	inner.timeOutOfSight()
 	t, its := &a.plan.Time, &inner.plan.Time
-	if its.Fetched || its.Dynamic() && a.cache.KeywordOn(func(*catalog.Relation) bool { return true }, true) {
+	if its.Dynamic() && a.cache.KeywordOn(func(*catalog.Relation) bool { return true }, true) {
 		its.Note(catalog.KeywordClock)
 	}
 	if its.Stored || its.Statement || inner.plan.Opaque {

@@ -53,8 +53,9 @@ func (a *analysis) call(s scope, n *pg.FuncCall) {
 		if f.Builtin && name == "lastval" && n.Args != nil {
 			continue
 		}
-		hidden := a.plan.State.HiddenPages
-		a.function(s, f)
+		hidden, calling := a.plan.State.HiddenPages, s
+		calling.gives = areGiven(s, n.Args)
+		a.function(calling, f)
 		if schema == "" && shadows(f, s.path) {
 			a.plan.Shadowed = f.Schema + "." + name
 		}
@@ -147,8 +148,8 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 	if f.Path != nil {
 		s.path = f.Path
 	}
-	s = scope{path: s.path, fixed: f.Extension != "", afresh: s.afresh || f.Volatile, fired: s.fired}
-	if !a.first(f, fmt.Sprintf("%q %t %t", s.path, s.afresh, s.fired)) {
+	s = scope{path: s.path, fixed: f.Extension != "", afresh: s.afresh || f.Volatile, fired: s.fired, given: s.gives}
+	if !a.first(f, fmt.Sprintf("%q %t %t %t", s.path, s.afresh, s.fired, s.given)) {
 		return
 	}
 	if a.depend(s, f.Uses, false); f.Drifted && f.Volatile {

@@ -27,7 +27,6 @@ type analysis struct {
 
 	spelled       *catalog.Relation     // the table whose defaults can be written into the statement
 	quotesKeyword bool                  // a function may hand dynamic SQL a constant with CURRENT_TIMESTAMP or its like
-	quotesSQL     bool                  // some code has a constant that begins a statement
 	cascading     []*catalog.ForeignKey // the actions that have led here
 
 	xmin           ownRows
@@ -56,6 +55,8 @@ type scope struct {
 	fixed  bool     // in code that no store rewrites
 	block  bool     // in the client's DO block, which is such code
 	fired  bool     // in a trigger or a default, or in what those call
+	gives  bool     // at a call whose arguments come from no table
+	given  bool     // in a function that is called so
 	lock   bool     // under FOR UPDATE or the like
 
 	records  bool // in a trigger's function, which has NEW and OLD

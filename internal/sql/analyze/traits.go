@@ -45,7 +45,6 @@ const (
 	TimeSpells
 	TimeInKeyword
 	TimeInBlock
-	TimeFetched
 	TimeOfStatement
 	TimeOwn
 	TimeInWords
@@ -77,7 +76,7 @@ func (p *Plan) Traits() Traits {
 		TimeInText.when(p.Time.InText) | TimeStored.when(p.Time.Stored) | TimeOwn.when(p.Time.Own) |
 		TimeInWords.when(p.Time.Words) | TimeCascades.when(p.Time.Cascades != nil) | TimeParses.when(p.Time.Parses) | TimeClock.when(p.Time.Clock) |
 		TimeInDefaults.when(p.Time.Defaults) | TimeSpells.when(p.Time.Spells) | TimeInKeyword.when(p.Time.Keyword) |
-		TimeInBlock.when(p.Time.Block) | TimeFetched.when(p.Time.Fetched) | TimeOfStatement.when(p.Time.Statement) |
+		TimeInBlock.when(p.Time.Block) | TimeOfStatement.when(p.Time.Statement) |
 		Consults.when(len(p.Consults) > 0) | SeenToWrite.when(p.SeenToWrite.Load())
 }
 
