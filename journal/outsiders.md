@@ -30,4 +30,4 @@ statement that began before it knew. That took the place of the rule that a rout
 
 Until all that is in place, for at most a second, requests wait. After that the watch is lax and every stranger counts, which can fail an order but not give a wrong answer.
 
-What it does not see is a direct `nextval` whose value goes only to some other table.
+A direct `nextval` whose value goes to some other table passes no such trigger, so [`nextval` counts too](bugs/ids-out-of-order-after-direct-draw-for-another-table.md).

@@ -19,7 +19,7 @@ import (
 // apart, the queue sets a watch before it draws the first id for a table's rows:
 //
 //   - It marks the table, so that routers ask it before they lock those rows, or report that afterwards.
-//   - It has the store count the inserts that pass no router, into the tables that the ids go to.
+//   - It has the store count the draws from those sequences that pass no router, and such inserts into the tables that the ids go to.
 //
 // While that is not in place, the watch is lax, and takes every stranger for a rival.
 

@@ -43,13 +43,28 @@ BEGIN
         cleave.give_body('setval(regclass, bigint, boolean)', 'SELECT pg_catalog.cleave_setval(pg_catalog.cleave_sequence($1), $2, $3)');
 END $$;
 
+-- What nextval's body does: whether it asks the fence, and whose draws it counts since when (see cleave.watch_draws).
+CREATE VIEW cleave.nextval_body AS
+SELECT prosrc ~ 'cleave_sequence' AS fenced, substring(prosrc FROM '\{[0-9,]*\}')::oid[] AS watched, substring(prosrc FROM '-- since ([0-9.]+)')::numeric AS since
+FROM pg_proc WHERE proname = 'nextval' AND oid < 16384;
+
+CREATE FUNCTION cleave.write_nextval(fenced boolean, watched oid[], since numeric) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    sequence text := CASE WHEN fenced THEN 'pg_catalog.cleave_sequence($1)' ELSE '$1' END;
+BEGIN
+    PERFORM CASE
+        WHEN watched IS NOT NULL THEN cleave.give_body('nextval(regclass)',
+            format('SELECT pg_catalog.cleave_nextval(pg_catalog.cleave_watched(%s, %L)) -- since %s', sequence, watched, since))
+        WHEN fenced THEN cleave.give_body('nextval(regclass)', format('SELECT pg_catalog.cleave_nextval(%s)', sequence))
+        ELSE cleave.restore_body('nextval(regclass)') END;
+END $$;
+
 -- A flip reads its sequences some time before it uses them up. Meanwhile nextval has such a body too.
 CREATE FUNCTION cleave.guard_nextval(guard boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF guard OR (SELECT prosrc <> 'nextval_oid' FROM pg_proc WHERE oid = 'nextval(regclass)'::regprocedure) THEN
+    IF guard OR (SELECT fenced FROM cleave.nextval_body) THEN
         PERFORM cleave.drop_plans(); -- whose lock puts two groups' flips in order
-        PERFORM CASE WHEN guard THEN cleave.give_body('nextval(regclass)', 'SELECT pg_catalog.cleave_nextval(pg_catalog.cleave_sequence($1))')
-            ELSE cleave.restore_body('nextval(regclass)') END
+        PERFORM cleave.write_nextval(guard, watched, since) FROM cleave.nextval_body
         WHERE to_regproc('pg_catalog.cleave_sequence') IS NOT NULL AND guard = EXISTS (SELECT FROM cleave.authority WHERE state IN ('fenced', 'handed'));
     END IF;
 END $$;
@@ -63,4 +78,4 @@ BEGIN
     RETURN cleave_setval(seq, value, called);
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.guard_setval, cleave.replace_setval, cleave.guard_nextval, cleave.set_sequence FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.guard_setval, cleave.replace_setval, cleave.write_nextval, cleave.guard_nextval, cleave.set_sequence FROM PUBLIC;

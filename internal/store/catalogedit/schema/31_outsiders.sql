@@ -1,7 +1,7 @@
 -- An outsider is a session whose locks on hot rows no queue hears of: one that passes no router, or a router's while its stored code
 -- commits or runs dynamic SQL. See internal/hot/batch/watch.go.
 
--- Counts their inserts into the tables that get ids from a queue.
+-- Counts their draws from the sequences that a queue draws from, and their inserts into the tables that get those ids.
 CREATE SEQUENCE cleave.last_insert;
 
 CREATE FUNCTION cleave.last_insert() RETURNS bigint LANGUAGE sql SECURITY DEFINER
@@ -21,6 +21,36 @@ CREATE FUNCTION cleave.note_insert() RETURNS trigger LANGUAGE plpgsql SECURITY D
 BEGIN
     PERFORM cleave.count_insert();
     RETURN NULL;
+END $$;
+
+CREATE FUNCTION cleave.note_draw() RETURNS void LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cleave.count_insert() WHERE NOT current_setting('transaction_read_only')::boolean
+$$;
+
+-- Has nextval count the outsiders' draws from the sequences among these relations, and says whether any is new. One that has no
+-- transaction id has locked no row. The list is in the body, where no old snapshot can miss it. An identity column calls no function.
+CREATE FUNCTION cleave.watch_draws(names text[]) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    wanted oid[] := ARRAY(SELECT rel::oid FROM unnest(names) name, to_regclass(name) rel WHERE (SELECT true FROM pg_sequence WHERE seqrelid = rel));
+BEGIN
+    IF wanted <@ (SELECT coalesce(watched, '{}') FROM cleave.nextval_body) THEN
+        RETURN false;
+    END IF;
+    PERFORM cleave.keep_steps_out(), pg_advisory_xact_lock(hashtextextended('cleave plans', 0)), cleave.guard_setval(), cleave.add_helpers($ddl$
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_watched(regclass, oid[]) RETURNS regclass LANGUAGE plpgsql STRICT AS $body$
+        BEGIN
+            IF (pg_catalog.current_setting('cleave.epochs', true) IS NULL AND pg_catalog.current_setting('cleave.relay', true) IS NULL
+                    OR pg_catalog.current_setting('cleave.outsider', true) OPERATOR(pg_catalog.=) 'on')
+                AND $1::pg_catalog.oid OPERATOR(pg_catalog.=) ANY ($2) AND pg_catalog.pg_current_xact_id_if_assigned() IS NOT NULL
+                AND pg_catalog.to_regnamespace('cleave') IS NOT NULL
+            THEN
+                PERFORM cleave.note_draw();
+            END IF;
+            RETURN $1;
+        END $body$ $ddl$);
+    PERFORM cleave.write_nextval(fenced, ARRAY(SELECT seqrelid FROM pg_sequence WHERE seqrelid = ANY (watched || wanted)), extract(epoch FROM clock_timestamp())),
+        cleave.replan() FROM cleave.nextval_body;
+    RETURN true;
 END $$;
 
 -- The tables among these relations, those that have a column filled from one of the sequences, and all their partitions.
@@ -59,18 +89,21 @@ BEGIN
         WHERE (tgrelid, tgname) = (rel, 'cleave_watch') RETURNING oid INTO added;
         PERFORM cleave.switch_triggers(ARRAY[added], 'A');
     END LOOP;
-    RETURN lacking <> '{}';
+    RETURN CASE WHEN cleave.watch_draws(names) THEN true ELSE lacking <> '{}' END;
 END $$;
 
--- The transactions that are writing those tables past the routers, among some that were, or any.
+-- The transactions that are writing those tables past the routers, or that may draw by a plan from before nextval's body. They are
+-- among some that were, or any.
 CREATE FUNCTION cleave.feeders(names text[], among text[]) RETURNS text[] LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     WITH locks AS MATERIALIZED (SELECT * FROM pg_locks WHERE database = (SELECT oid FROM pg_database WHERE datname = current_database()))
     SELECT ARRAY(SELECT DISTINCT virtualtransaction FROM locks
-        WHERE mode = 'RowExclusiveLock' AND relation IN (SELECT cleave.fed_tables(names)) AND (among IS NULL OR virtualtransaction = ANY (among))
+        WHERE (mode = 'RowExclusiveLock' AND relation IN (SELECT cleave.fed_tables(names)) OR mode IN ('RowExclusiveLock', 'RowShareLock') AND pid IN (
+                SELECT pid FROM pg_stat_get_activity(NULL), cleave.nextval_body WHERE extract(epoch FROM xact_start) < since + 1 INTERSECT SELECT cleave.direct_clients()))
+            AND (among IS NULL OR virtualtransaction = ANY (among))
             AND pid IN (SELECT pid FROM locks EXCEPT SELECT pid FROM locks WHERE locktype = 'advisory' AND classid = 1668052594)) -- a router's has this
 $$;
 
-REVOKE ALL ON FUNCTION cleave.count_insert, cleave.note_insert, cleave.fed_tables, cleave.watch_inserts, cleave.feeders FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.count_insert, cleave.note_insert, cleave.watch_draws, cleave.fed_tables, cleave.watch_inserts, cleave.feeders FROM PUBLIC;
 
 CREATE FUNCTION cleave.is_referenced(rel regclass) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT EXISTS (SELECT FROM pg_constraint WHERE contype = 'f' AND (confrelid = rel OR confrelid IN (SELECT relid FROM pg_partition_tree(rel))))
