@@ -9,12 +9,12 @@ import (
 
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 	"cleave/internal/node/election"
 	"cleave/internal/node/postgres"
 )
 
 const (
-	watchEvery   = 20 * time.Millisecond
 	reserveEvery = 2 * time.Second // while a standby is not streaming
 	crashLimit   = 4               // exits in a row, after which a standby is cloned again
 )
@@ -124,7 +124,7 @@ func (a *agent) replace(ctx context.Context, upstream *postgres.Upstream, how me
 // watch returns when a standby needs more than time to get the primary's log.
 func (a *agent) watch(ctx context.Context, p *postgres.Process, upstream *postgres.Upstream) error {
 	needs, admitted, lastStreamed := a.has.End.LSN, false, time.Now()
-	for ; ctx.Err() == nil; sleep.For(ctx, watchEvery) {
+	for ; ctx.Err() == nil; sleep.ToBeat(ctx, timing.ReadEvery) {
 		switch state := p.State(); {
 		case p.Context().Err() != nil:
 			return context.Cause(p.Context())

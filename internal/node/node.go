@@ -23,6 +23,7 @@ import (
 
 const (
 	askCalmly    = 100 * time.Millisecond
+	askSeldom    = 4 * askCalmly // a standby, while the primary works
 	urgentFor    = 5 * time.Second
 	askLimit     = time.Second
 	stopLimit    = 5 * time.Second // for a clean shutdown
@@ -125,10 +126,9 @@ func (s *supervisor) steer(ctx context.Context) {
 	var current election.Goal
 	abandon, ended := func() {}, make(chan struct{})
 	close(ended)
-	tick := time.NewTicker(timing.StepEvery)
-	defer tick.Stop()
 	for {
-		if goal := s.step(); goal != current {
+		goal, pace := s.step()
+		if goal != current {
 			slog.Info("new goal", "task", goal.Task, "term", goal.Term)
 			abandon()
 			work, cancel := context.WithCancel(ctx)
@@ -145,19 +145,20 @@ func (s *supervisor) steer(ctx context.Context) {
 			abandon()
 			<-ended
 			return
-		case <-tick.C:
+		case <-sleep.Beat(pace):
 		case <-s.news:
 		}
 	}
 }
 
-func (s *supervisor) step() election.Goal {
+// step also returns the pace of steps that no news prompts.
+func (s *supervisor) step() (election.Goal, time.Duration) {
 	local := s.agent.observe()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	goal := s.election.Step(s.clock(), local)
 	report := s.election.Report()
-	if goal.Task != election.Seal && !report.Suspects {
+	if goal.Task != election.Seal && !report.Suspects && !report.Leaving {
 		s.calmAt = time.Now()
 	} else if time.Since(s.calmAt) < urgentFor {
 		for _, hurry := range s.hurry {
@@ -166,7 +167,10 @@ func (s *supervisor) step() election.Goal {
 	}
 	s.agent.voter.Store(report.Voter)
 	publishMetrics(report)
-	return goal
+	if s.election.Settled() {
+		return goal, timing.ReadEvery
+	}
+	return goal, timing.StepEvery
 }
 
 // ask keeps asking one peer for its report.
@@ -185,17 +189,22 @@ func (s *supervisor) ask(ctx context.Context, peer int, hurry <-chan struct{}) {
 			s.election.Refused(peer)
 			s.heard[peer] = nil
 		}
+		pace := askCalmly
+		if err == nil && !report.Election.Leading && s.election.Settled() {
+			pace = askSeldom
+		}
 		s.mu.Unlock()
 		if errors.Is(err, errMismatch) && err.Error() != lastMismatch {
 			lastMismatch = err.Error()
 			slog.Error("ignoring a peer", "error", err)
 		}
 		s.wake()
-		sleep.For(ctx, timing.AskUrgently)
+		answered := time.Now()
 		select {
 		case <-ctx.Done():
 		case <-hurry:
-		case <-time.After(askCalmly - timing.AskUrgently):
+			sleep.For(ctx, timing.AskUrgently-time.Since(answered))
+		case <-sleep.Beat(pace):
 		}
 	}
 }

@@ -59,7 +59,7 @@ func (set *Set) watchReach(ctx context.Context) {
 	for _, s := range set.stores {
 		go s.watchReach(ctx)
 	}
-	for sleep.For(ctx, silenceStep) {
+	for set.Tick(ctx, silenceStep) {
 		if !set.silent() {
 			continue
 		}
@@ -79,7 +79,7 @@ func (set *Set) watchReach(ctx context.Context) {
 
 // watchReach does the same for one store. Work that waits for it may hold locks in others, where this router's lease keeps them.
 func (s *Store) watchReach(ctx context.Context) {
-	for sleep.For(ctx, silenceStep) {
+	for s.set.Tick(ctx, silenceStep) {
 		if g := s.Last(); g != nil && s.silence() >= timing.SuspectAfter {
 			if !anyAnswers(ctx, s) {
 				s.giveUpOn(g)

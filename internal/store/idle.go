@@ -6,6 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
 )
 
@@ -76,6 +77,25 @@ func (set *Set) Rouse(ctx context.Context) {
 			return
 		}
 	}
+}
+
+// Tick is sleep.ToBeat for a loop that watches over clients' work. While the router has none, it returns only when some comes, or
+// after a second.
+func (set *Set) Tick(ctx context.Context, period time.Duration) bool {
+	first := set.First()
+	first.mu.Lock()
+	g, changed, asleep := first.Last(), first.changed, first.woke.Load() == nil
+	first.mu.Unlock()
+	if g == nil || !g.idle || !asleep {
+		return sleep.ToBeat(ctx, period)
+	}
+	select {
+	case <-ctx.Done():
+		return false
+	case <-changed:
+	case <-sleep.Beat(time.Second):
+	}
+	return true
 }
 
 func (s *Store) countAsleep(g *Grant, n int32) {

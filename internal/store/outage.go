@@ -44,7 +44,7 @@ func (s *Store) AwaitUnlessDown(ctx context.Context) error {
 // A primary that is paused, or has lost its majority, closes no connection and may have no successor. So after HoldLimit
 // a router closes them itself, and the work in flight there lets go of its locks in other stores.
 func (s *Store) watchOutages(ctx context.Context) {
-	for sleep.For(ctx, outageCheck) {
+	for sleep.ToBeat(ctx, outageCheck) {
 		s.mu.Lock()
 		s.outage += outageCheck
 		if g := s.Last(); g != nil && g.givenUp && s.woke.Load() == nil {

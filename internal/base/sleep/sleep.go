@@ -21,5 +21,10 @@ var firstBeat = time.Now()
 // ToBeat is For, until the next multiple of period on a clock that the whole process shares. Loops that poll with it wake
 // together, and waking is most of what an idle process costs.
 func ToBeat(ctx context.Context, period time.Duration) bool {
-	return For(ctx, period-time.Since(firstBeat)%period)
+	return For(ctx, untilBeat(period))
 }
+
+// Beat is ToBeat for a select.
+func Beat(period time.Duration) <-chan time.Time { return time.After(untilBeat(period)) }
+
+func untilBeat(period time.Duration) time.Duration { return period - time.Since(firstBeat)%period }

@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cleave/internal/base/sleep"
 	"cleave/internal/store"
 )
 
@@ -45,7 +44,7 @@ func New(stores *store.Set) *Maps {
 	ms := &Maps{first: stores.First(), latest: make([]atomic.Pointer[loaded], len(stores.All()))}
 	seeded := func(s *store.Store) bool { g := s.Last(); return g != nil && g.State.Seeded }
 	go func() {
-		for ctx := stores.Context(); sleep.ToBeat(ctx, readAheadEvery); {
+		for ctx := stores.Context(); stores.Tick(ctx, readAheadEvery); {
 			if (ms.first.Last().Valid() || ms.first.Resting()) && slices.ContainsFunc(stores.All()[1:], seeded) {
 				ms.mu.Lock()
 				_ = ms.readFirst(ctx) // Get reports a failure that lasts

@@ -122,6 +122,13 @@ func (n *Node) Report() Report {
 	return r
 }
 
+// Settled says whether the node works with a primary that shows signs of life, so that nothing is about to happen.
+func (n *Node) Settled() bool {
+	goal := n.goal()
+	return goal.Task != Seal && n.local.Reached == goal && n.voter && !n.local.Leaving && n.handOver == Nobody &&
+		(goal.Task == Lead || n.round.silence < absence/2 && !n.suspects())
+}
+
 func (n *Node) sealed() bool {
 	goal := n.goal()
 	if !n.informed || goal.Task != Seal || n.local.Reached != goal {

@@ -58,7 +58,7 @@ func startMonitor(ctx context.Context, c *config.Cluster, addr string) *monitor 
 	m := &monitor{ctx: ctx, cluster: c, addr: addr, conn: make(chan *pgx.Conn, 1), state: State{moved: time.Now()}}
 	m.conn <- nil
 	go func() {
-		for ok := true; ok; ok = sleep.For(ctx, timing.ReadEvery) {
+		for ok := true; ok; ok = sleep.ToBeat(ctx, timing.ReadEvery) {
 			_, _ = m.read(ctx) // a failure shows as a lack of answers
 		}
 		_ = m.use(context.Background(), func(conn *pgx.Conn) error { return conn.Close(ctx) })
@@ -191,7 +191,7 @@ func (m *monitor) startHeartbeat() {
 			return err
 		}
 		defer conn.Close(m.ctx)
-		for ; store.Sync(m.ctx, conn) == nil; sleep.For(m.ctx, timing.Heartbeat) {
+		for ; store.Sync(m.ctx, conn) == nil; sleep.ToBeat(m.ctx, timing.Heartbeat) {
 			overdue.Reset(stallLimit)
 			m.update(func(s *State) { s.Committed, s.Stalled, s.moved = true, false, time.Now() })
 		}

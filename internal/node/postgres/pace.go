@@ -32,7 +32,7 @@ func (s State) Stuck() bool {
 }
 
 func (p *Process) watchPace() {
-	for sleep.For(p.exited, timing.ReadEvery) {
+	for sleep.ToBeat(p.exited, timing.ReadEvery) {
 		var err error
 		if s := p.State(); s.Quiet() > probeAfter && s.Quiet() < stallLimit && s.Position.Timeline != 0 {
 			if spin(probeWork); s.Standby {

@@ -113,7 +113,7 @@ func (p *Process) launch() error {
 // open ones never show. Timing a new connection instead would also end a postmaster that is only short of CPU.
 func (p *Process) killIfPaused() {
 	var paused time.Duration // counted in checks, in case the supervisor was paused too
-	for sleep.For(p.exited, pauseCheck) {
+	for sleep.ToBeat(p.exited, pauseCheck) {
 		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", p.PID()))
 		if paused += pauseCheck; !bytes.Contains(status, []byte("State:\tT")) {
 			paused = 0

@@ -11,11 +11,12 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"cleave/internal/base/sleep"
+	"cleave/internal/base/timing"
 	"cleave/internal/pg/sqlstate"
 )
 
 // turnEvery is how often the turnstile is looked at.
-const turnEvery = 10 * time.Millisecond
+const turnEvery = timing.ReadEvery
 
 // loudEnough returns the settings by which the heldLines reach the turnstile. They depart from the store's own only where they must.
 func loudEnough(own map[string]string) map[string]string {
@@ -54,7 +55,7 @@ func startHeld(cmd *exec.Cmd) (*turnstile, error) {
 // is on this disk. So by the turn that lets its second line in, a majority has that commit.
 func (p *Process) releaseSignalled(t *turnstile) {
 	defer t.close()
-	for pause := turnEvery; sleep.For(p.exited, pause); pause = min(2*pause, turnEvery) {
+	for pause := turnEvery; sleep.ToBeat(p.exited, pause); pause = min(2*pause, turnEvery) {
 		if !t.full() {
 			continue
 		}
@@ -62,7 +63,7 @@ func (p *Process) releaseSignalled(t *turnstile) {
 		err := p.awaitStandbys(p.exited)
 		if err == nil {
 			t.turn()
-			pause = turnEvery / 100
+			pause = turnEvery / 500
 		} else if stopping && sqlstate.Of(err) == sqlstate.CannotConnectNow {
 			// The postmaster has told every backend to end, so none will answer a query that sees these commits.
 			for t.empty(); sleep.For(p.exited, time.Millisecond); {

@@ -69,7 +69,7 @@ func (c *Cluster) threads(role string) int {
 	cores := runtime.GOMAXPROCS(0)
 	switch {
 	case role == config.RoleNode || role == config.RoleControl:
-		return min(cores, 2)
+		return 1
 	case len(c.state.Elsewhere) > 0:
 		return cores
 	}

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
@@ -28,7 +27,7 @@ func (tx *Tx) NoteStatement(plan *analyze.Plan) {
 }
 
 func (c *Cluster) watchOutages() {
-	for sleep.For(c.life, outageCheck) {
+	for c.stores.Tick(c.life, outageCheck) {
 		for _, at := range c.stores.All() {
 			select {
 			case <-at.Down():
@@ -61,7 +60,7 @@ func (c *Cluster) watchReach() {
 	cause := sqlstate.Errorf(sqlstate.Retry, "%v", store.ErrCutOff)
 	cause.Hint = "Run the transaction again, through another router."
 	ended := make([]*store.Primary, len(c.stores.All()))
-	for sleep.For(c.life, every) {
+	for c.stores.Tick(c.life, every) {
 		for i, at := range c.stores.All() {
 			if g := at.Last(); g != nil && g.Primary != ended[i] && errors.Is(context.Cause(g.Context()), store.ErrCutOff) {
 				ended[i] = g.Primary

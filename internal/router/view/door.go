@@ -8,7 +8,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
 	"cleave/internal/move/cutover"
 	"cleave/internal/pg/sqlstate"
@@ -148,7 +147,7 @@ func (t *Tracker) rescueFlips(ctx context.Context) {
 		rescuing *atomic.Bool
 	}
 	closed := map[int]closure{}
-	for sleep.ToBeat(ctx, timing.RescueEvery) {
+	for t.Stores.Tick(ctx, timing.RescueEvery) {
 		t.tendCrowds(ctx)
 		for group, p := range t.Latest().places {
 			c, known := closed[group]
