@@ -68,8 +68,8 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 		jobs.Go(func() { repeat(ctx, s, "settle transactions", settler.step) })
 		jobs.Go(func() { repeat(ctx, s, "advance the decision epoch", clock.step) })
 		jobs.Go(func() { repeat(ctx, s, "renew frozen rows", new(renewer).step) })
+		jobs.Go(func() { repeat(ctx, s, "poll for DDL", new(ddlPoller).step) })
 	}
-	jobs.Go(func() { repeat(ctx, c.stores.First(), "poll for DDL", new(ddlPoller).step) })
 	jobs.Go(func() { repeat(ctx, c.stores.First(), "share its settings", (&settingsSharer{stores: c.stores}).step) })
 	jobs.Go(func() {
 		repeat(ctx, c.stores.First(), "tidy up after lost routers' indexes", func(ctx context.Context, g *store.Grant) error {

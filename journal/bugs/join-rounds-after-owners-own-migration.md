@@ -8,6 +8,5 @@
   unknown code counts as dynamic SQL. Such a statement asks its stores, under its table locks, whether a comparison is still to come, so there is no window. A cascade compares its key in the store itself.
 - **Not chosen:** Refusing the DDL would leave no way to make the stores agree. Refusing every join of a changed table would turn a direct `ADD COLUMN` into an outage. Judging by the command,
   without a comparison, could not tell when the stores agree again.
-- **What is left:** DDL with event triggers off starts no comparison.
 - **Test:** `test/finds/teams/join-rounds-after-owners-own-migration.py`.
 - **Cost:** One look at the size of `cleave.strays` for each store of a join. While that has rows, each schema change loads the catalogs of the stores concerned.

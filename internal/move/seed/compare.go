@@ -146,7 +146,7 @@ func Strays(ctx context.Context, s *store.Store) ([]string, error) {
 		return nil, err
 	}
 	rows, _ := db.Query(ctx, `SELECT format('%s %s, by %s at %s, reached only store %s', command, object, role, date_trunc('second', at), $1::text)
-		FROM cleave.strays ORDER BY at`, s.Name)
+		FROM cleave.strays WHERE doubt IS NULL ORDER BY at`, s.Name)
 	return pgx.CollectRows(rows, pgx.RowTo[string])
 }
 

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	"github.com/jackc/pgx/v5/pgconn"
@@ -135,6 +136,7 @@ type across struct {
 	cache        *analyze.Cache // of the catalog that it was planned by
 	newer        atomic.Int64   // a later version of that, which a store has shown
 	unsurveyed   atomic.Bool    // a store has had direct DDL, which no version shows yet
+	traced       sync.Map       // its keys are the indexes of the stores where no event trigger saw that
 	memory       join.Reservation
 	afterwards   []wire.Query // for its home
 	again
@@ -276,7 +278,7 @@ func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.
 	if len(results) == 0 || len(results[0].Rows) == 0 {
 		return nil, err
 	}
-	outdated := a.checkHeld(results[0])
+	outdated := a.checkHeld(at, results[0])
 	if outdated != nil && err != nil && a.participants[at].Begun() { // the old plan has failed the transaction
 		return nil, sqlstate.Errorf(sqlstate.Retry, "%v", outdated)
 	}

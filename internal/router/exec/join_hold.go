@@ -31,32 +31,42 @@ func (a *across) hold() error {
 			if err != nil {
 				return err
 			}
-			return a.checkHeld(results[0])
+			return a.checkHeld(at, results[0])
 		})
 	}
 	return all.Wait()
 }
 
-func (a *across) holdQuery(at int) wire.Query {
-	var tables, modes []string
+// held returns, as arrays, the statement's tables in a store and their lock modes, and what cleave.traces is to check.
+func (a *across) held(at int) (tableList, modeList, outlineList, nameList string) {
+	var tables, modes, outlines []string
 	add := func(mode string, relations []*catalog.Relation) {
 		for _, rel := range relations {
 			if a.owner(rel) == at && (rel.Kind == catalog.Table || rel.Kind == catalog.PartitionedTable) && !slices.Contains(tables, rel.Qualified) {
-				tables, modes = append(tables, rel.Qualified), append(modes, mode)
+				tables, modes, outlines = append(tables, rel.Qualified), append(modes, mode), append(outlines, rel.Outline)
 			}
 		}
 	}
 	add("ROW EXCLUSIVE", a.plan.Writes)
 	add("ROW SHARE", a.plan.Locks)
 	add("ACCESS SHARE", a.plan.Reads)
-	if a.snapshotted != nil {
-		return wire.Text(`SELECT cleave.hold_snapshot($1, $2)`, a.x.Token, literal.Array(tables))
+	names := a.plan.Stored
+	if a.x.Tx.ChangedSchema {
+		outlines, names = nil, nil
 	}
-	return wire.Text(`SELECT cleave.hold_tables($1, $2, $3)`, a.x.Token, literal.Array(tables), literal.Array(modes))
+	return literal.Array(tables), literal.Array(modes), literal.Array(outlines), literal.Array(names)
+}
+
+func (a *across) holdQuery(at int) wire.Query {
+	tables, modes, outlines, names := a.held(at)
+	if a.snapshotted != nil {
+		return wire.Text(`SELECT cleave.hold_snapshot($1, $2), cleave.has_traces($1, $2, $3, $4)`, a.x.Token, tables, outlines, names)
+	}
+	return wire.Text(`SELECT cleave.hold_tables($1, $2, $5), cleave.has_traces($1, $2, $3, $4)`, a.x.Token, tables, outlines, names, modes)
 }
 
 // checkHeld takes the result of a holdQuery. It is called for different stores at once.
-func (a *across) checkHeld(result wire.Result) error {
+func (a *across) checkHeld(at int, result wire.Result) error {
 	version, err := strconv.ParseInt(string(result.Rows[0][0]), 10, 64)
 	if err != nil {
 		return errOutdated
@@ -67,6 +77,11 @@ func (a *across) checkHeld(result wire.Result) error {
 	}
 	if version > a.cache.Catalog().Version && !a.x.Tx.ChangedSchema {
 		a.newer.Store(version)
+		return errOutdated
+	}
+	if string(result.Rows[0][1]) == "t" {
+		a.traced.Store(at, nil)
+		a.unsurveyed.Store(true)
 		return errOutdated
 	}
 	return nil
@@ -90,7 +105,13 @@ func (a *across) awaitSurveys() error {
 	tx := &a.x.Tx
 	ctx, cancel := context.WithTimeout(tx.Context(), store.HoldLimit)
 	defer cancel()
-	for _, p := range a.participants {
+	for at, p := range a.participants {
+		if _, traced := a.traced.Load(at); traced {
+			tables, _, outlines, names := a.held(at)
+			if _, err := p.Store.Last().Pool.Exec(ctx, `SELECT cleave.note_traces($1, $2, $3)`, tables, outlines, names); err != nil {
+				return cmp.Or[error](tx.Interruption(), errUnsurveyed)
+			}
+		}
 		if _, err := awaitSurvey(ctx, p.Store, a.plan); err != nil {
 			return cmp.Or(tx.Interruption(), err)
 		}

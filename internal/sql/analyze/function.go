@@ -152,6 +152,9 @@ func (a *analysis) function(s scope, f *catalog.Function) {
 	if !a.first(f, fmt.Sprintf("%q %t %t %t", s.path, s.afresh, s.fired, s.given)) {
 		return
 	}
+	if f.Extension == "" {
+		add(&a.plan.Stored, f.Name)
+	}
 	if a.depend(s, f.Uses, false); f.Drifted && f.Volatile {
 		a.opaque()
 	} else if f.Drifted {

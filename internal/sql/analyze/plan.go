@@ -84,6 +84,9 @@ type Plan struct {
 	// Drifted has the tables and views that it uses and that differ between stores.
 	Drifted []*catalog.Relation
 
+	// Stored has the unqualified names of the application's views and functions that it reaches.
+	Stored []string
+
 	// Sought is for MaySeek. An empty word stands for any name.
 	Sought []string
 

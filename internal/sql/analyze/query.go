@@ -80,7 +80,7 @@ func (a *analysis) first(object any, how string) bool {
 	return true
 }
 
-func add(set *[]*catalog.Relation, r *catalog.Relation) {
+func add[T comparable](set *[]T, r T) {
 	if !slices.Contains(*set, r) {
 		*set = append(*set, r)
 	}

@@ -70,6 +70,7 @@ type Relation struct {
 	ForeignKeys  []*ForeignKey
 	ReferencedBy []*ForeignKey
 	RowSecurity  bool
+	Outline      string // a table's cleave.outline
 	Drift        *Drift // nil if it is the same in every store
 
 	Query           Dependencies // of a view or materialized view

@@ -9,6 +9,7 @@ WITH RECURSIVE shared (stamp) AS ( -- of what many pieces name
         UNION ALL SELECT hash_record_extended(ROW(oid, rolname), 3) FROM pg_roles
         UNION ALL SELECT hash_record_extended(ROW(xmin, ctid), 4) FROM pg_type WHERE oid = ANY (ARRAY(
             SELECT DISTINCT refobjid FROM pg_depend WHERE refclassid = 'pg_type'::regclass AND refobjid >= 16384 AND deptype = 'n'))
+        UNION ALL SELECT hash_record_extended(ROW(xmin, ctid), 6) FROM pg_enum
         UNION ALL SELECT hash_record_extended(ROW(pg_postmaster_start_time()), 5) -- after a failover, other rows can have those places
     ) h (hash)
 ), pieces AS (
@@ -62,7 +63,8 @@ SELECT json_build_object(
         replace(relkind::text, 'I', 'i') AS kind, pg_get_userbyid(relowner) AS owner, system,
         r.oid IN (SELECT seqrelid FROM pg_sequence WHERE seqcache > 1) AS cached,
         relpersistence = 'u' AS unlogged, relrowsecurity AS rowsecurity, relispartition AS partition,
-        i.indrelid::int8 AS indexof, reloptions AS options
+        i.indrelid::int8 AS indexof, reloptions AS options,
+        CASE WHEN relkind IN ('r', 'p') AND NOT system THEN cleave.outline(r.oid) END AS outline
     FROM rel r LEFT JOIN pg_index i ON i.indexrelid = r.oid) x),
 
 'Inherits', (SELECT json_agg(x) FROM (

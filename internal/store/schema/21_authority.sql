@@ -159,7 +159,7 @@ DECLARE
     a cleave.authority;
 BEGIN
     SELECT * INTO a FROM cleave.authority WHERE group_id = grp AND state = 'fenced' AND attempt = of_attempt FOR UPDATE;
-    IF NOT FOUND OR cleave.epoch(grp) <> -a.epoch OR EXISTS (SELECT FROM cleave.strays) OR EXISTS (SELECT FROM cleave.lockers(grp))
+    IF NOT FOUND OR cleave.epoch(grp) <> -a.epoch OR EXISTS (SELECT FROM cleave.strays WHERE doubt IS NULL) OR EXISTS (SELECT FROM cleave.lockers(grp))
         OR cleave.is_drawn_from(grp, a.sequences)
     THEN
         RETURN NULL;

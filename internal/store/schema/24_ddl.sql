@@ -6,7 +6,8 @@ CREATE TABLE cleave.strays (
     role    text NOT NULL DEFAULT session_user,
     command text NOT NULL,
     object  text NOT NULL,
-    surveyed boolean NOT NULL DEFAULT false -- routers can know what it has changed
+    surveyed boolean NOT NULL DEFAULT false, -- routers can know what it has changed
+    doubt   text                             -- if no event trigger saw it, the trace that it left; see cleave.traces
 );
 
 -- Has a row once the schema exists in more than one store. Until then no DDL is stray.

@@ -112,7 +112,9 @@ DECLARE
     before  boolean;
 BEGIN
     PERFORM cleave.require_token(token);
-    IF EXISTS (SELECT FROM cleave.strays) THEN
+    IF EXISTS (SELECT FROM cleave.strays) OR NOT EXISTS ( -- as after DDL with event triggers off
+        SELECT FROM cleave.stand_ins s JOIN pg_constraint c ON (c.conrelid, c.conname) = (s.child, s.name) WHERE s.id = stand_in)
+    THEN
         PERFORM cleave.fail('0A000', format('DDL that bypassed the routers has changed foreign key "%s" of %s in one store', name, child),
             'Undo that change, or make it through a router too, and run cleave reconcile.')
         FROM cleave.stand_ins s WHERE id = stand_in AND made_from IS DISTINCT FROM cleave.key_digest(s);

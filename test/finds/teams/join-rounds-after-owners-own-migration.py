@@ -26,6 +26,9 @@ PRICE = "UPDATE bill b SET total = net * factor FROM a_rate r WHERE r.id = b.rat
 
 with pair(SCHEMA, s2="") as p:
     owner = p.ours if CONTROL else connect(p.cluster.primary("s1")["dsn"])
+    unseen = __name__ == "unseen" and not CONTROL
+    if unseen:
+        owner.execute("SET event_triggers = off")
 
     def migrate(ddl: str) -> None:
         for conn in (owner, p.theirs):
@@ -45,6 +48,9 @@ with pair(SCHEMA, s2="") as p:
         p.judge("a description", *((c.pgconn.prepare(b"", sql).status, c.pgconn.describe_prepared(b"").nfields) for c in (p.theirs, p.ours)))
 
     migrate("CREATE TRIGGER enter AFTER INSERT ON a_log EXECUTE FUNCTION enter(); CREATE OR REPLACE FUNCTION tax(int) RETURNS int IMMUTABLE LANGUAGE plpgsql AS 'BEGIN RETURN 2 * $1; END'")
+    deadline = time.monotonic() + 90  # a statement in one store looks for no such DDL, which a coordinator must find
+    while unseen and answer(owner, "SELECT 1 FROM cleave.strays WHERE object ~ 'a_log'") == [] and time.monotonic() < deadline:
+        time.sleep(0.1)
     p.both("INSERT INTO a_log VALUES (1)")
     p.compare("SELECT current_setting('app.tenant', true) FROM bill LIMIT 1", may_refuse=False)
     p.compare(JOIN.format("tax(net)", "a_note"))

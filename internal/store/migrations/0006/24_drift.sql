@@ -1,4 +1,4 @@
-ALTER TABLE cleave.strays ADD surveyed boolean NOT NULL DEFAULT false;
+ALTER TABLE cleave.strays ADD surveyed boolean NOT NULL DEFAULT false, ADD doubt text;
 
 CREATE TABLE cleave.drifts (
     store text  PRIMARY KEY,

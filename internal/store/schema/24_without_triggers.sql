@@ -1,0 +1,62 @@
+-- DDL that runs with event triggers off leaves no stray. So a statement between stores looks for its traces in what it uses, and
+-- coordinators look in the whole schema. A trace is noted as a stray with a doubt: it has the stores compared, and blocks nothing by itself.
+
+-- How a table's rows are carried and found. It is the same in all stores that agree.
+CREATE FUNCTION cleave.outline(rel oid) RETURNS text LANGUAGE plpgsql STABLE
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET quote_all_identifiers = off AS $$
+BEGIN
+    RETURN md5(concat(
+        ARRAY(SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), attcollation::regcollation, CASE WHEN atttypid >= 16384 THEN (
+                SELECT concat(format_type(typbasetype, typtypmod), ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder))
+                FROM pg_type t WHERE t.oid = (SELECT coalesce(nullif(typelem, 0), oid) FROM pg_type WHERE oid = atttypid)) END)
+            FROM pg_attribute WHERE attrelid = rel AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
+        (SELECT count(*) FROM pg_constraint WHERE conrelid = rel AND contype IN ('p', 'u'))));
+END $$;
+
+-- The traces that are not noted yet: tables that lack the outlines which a router expects, and views and functions of some names that no
+-- event trigger saw made. With no list of names, it looks at all the application's definitions.
+CREATE FUNCTION cleave.traces(tables text[], outlines text[], names name[]) RETURNS TABLE (command text, object text, doubt text)
+LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+BEGIN
+    IF pg_sequence_last_value('cleave.schema_clock') <> (SELECT version FROM cleave.catalog) THEN
+        RETURN; -- DDL that has been seen is committing, or is later than the snapshot
+    END IF;
+    command := 'ALTER TABLE';
+    FOR i IN 1 .. cardinality(outlines) LOOP
+        object := tables[i];
+        doubt := cleave.outline(to_regclass(object));
+        CONTINUE WHEN doubt = outlines[i];
+        doubt := md5(concat(doubt, outlines[i], ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = to_regclass(object) ORDER BY attnum)));
+        RETURN QUERY SELECT command, object, doubt EXCEPT SELECT s.command, s.object, s.doubt FROM cleave.strays s;
+    END LOOP;
+    IF names IS DISTINCT FROM '{}' THEN
+        RETURN QUERY
+        SELECT CASE WHEN o.type = 'rule' THEN 'CREATE VIEW' ELSE 'CREATE ' || upper(o.type) END, o.identity, min(d.writer::text)
+        FROM (SELECT classid, objid FROM cleave.unwitnessed WHERE names IS NULL
+            UNION ALL SELECT tableoid, oid FROM pg_proc WHERE proname = ANY (names)
+            UNION ALL SELECT r.tableoid, r.oid FROM pg_class c JOIN pg_rewrite r ON ev_class = c.oid WHERE relname = ANY (names)) used
+            JOIN cleave.definitions d USING (classid, objid), pg_identify_object(classid, objid, 0) o
+        WHERE o.identity !~ '^"?[~ !]*cleave[._]|(^| )(cleave|pg_temp\w*)\.'
+        GROUP BY 1, 2 HAVING bool_and(d.writer NOT IN (SELECT coalesce(writer, xmin) FROM cleave.witnessed))
+        EXCEPT SELECT s.command, s.object, s.doubt FROM cleave.strays s;
+    END IF;
+END $$;
+
+-- For a statement that has locked its tables.
+CREATE FUNCTION cleave.has_traces(token text, tables text[], outlines text[], names name[]) RETURNS boolean
+LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token);
+    RETURN EXISTS (SELECT FROM cleave.traces(tables, outlines, names));
+END $$;
+
+CREATE FUNCTION cleave.note_traces(tables text[], outlines text[], names name[]) RETURNS void
+LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF EXISTS (SELECT FROM cleave.traces(tables, outlines, names)) THEN
+        INSERT INTO cleave.strays (command, object, doubt) SELECT * FROM cleave.traces(tables, outlines, names);
+        PERFORM cleave.run_schema_clock_out() FROM cleave.meta WHERE NOT first;
+    END IF;
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.traces, cleave.note_traces FROM PUBLIC;
