@@ -14,7 +14,7 @@ BEGIN
 END $$;
 
 -- The traces that are not noted yet: tables that lack the outlines which a router expects, and views and functions of some names that no
--- event trigger saw made. With no list of names, it looks at all the application's definitions.
+-- event trigger saw made. With no list of names, it looks at all the application's code.
 CREATE FUNCTION cleave.traces(tables text[], outlines text[], names name[]) RETURNS TABLE (command text, object text, doubt text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
@@ -32,11 +32,11 @@ BEGIN
     IF names IS DISTINCT FROM '{}' THEN
         RETURN QUERY
         SELECT CASE WHEN o.type = 'rule' THEN 'CREATE VIEW' ELSE 'CREATE ' || upper(o.type) END, o.identity, min(d.writer::text)
-        FROM (SELECT classid, objid FROM cleave.unwitnessed WHERE names IS NULL
+        FROM (SELECT classid, objid FROM cleave.unwitnessed WHERE names IS NULL AND classid NOT IN ('pg_constraint'::regclass, 'pg_type'::regclass)
             UNION ALL SELECT tableoid, oid FROM pg_proc WHERE proname = ANY (names)
             UNION ALL SELECT r.tableoid, r.oid FROM pg_class c JOIN pg_rewrite r ON ev_class = c.oid WHERE relname = ANY (names)) used
             JOIN cleave.definitions d USING (classid, objid), pg_identify_object(classid, objid, 0) o
-        WHERE o.identity !~ '^"?[~ !]*cleave[._]|(^| )(cleave|pg_temp\w*)\.'
+        WHERE o.identity !~ 'cleave[._]|\mpg_temp|^"RI_'
         GROUP BY 1, 2 HAVING bool_and(d.writer NOT IN (SELECT coalesce(writer, xmin) FROM cleave.witnessed))
         EXCEPT SELECT s.command, s.object, s.doubt FROM cleave.strays s;
     END IF;
