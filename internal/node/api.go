@@ -104,6 +104,7 @@ func (s *supervisor) report() peerReport {
 	defer s.agent.mu.Unlock()
 	if p := s.agent.process; p != nil {
 		r.PostgresPID = p.PID()
+		e.Slow = p.State().Slow() // as of now, so that an answer which this process has held up is not blamed on the network
 		// After a network fault, TCP can keep an open stream waiting for as long again. The store cannot count on it yet.
 		if r.Role == Standby && p.State().Quiet() > quietLimit {
 			r.Role, r.Detail = Joining, cmp.Or(r.Detail, "no log is arriving from the primary")

@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"slices"
 	"strconv"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -19,9 +20,14 @@ import (
 // BenchmarkFailover reports the longest time without an acknowledged write, from each fault until the lost node has
 // rejoined. The writers do not pause. Run it with -benchtime 5x.
 func BenchmarkFailover(b *testing.B) {
+	faults := maps.Clone(faults)
+	for _, ms := range []int{160, 400, 550, 900, 2000} {
+		faults["slow network/"+strconv.Itoa(ms)] = delaying(time.Duration(ms) * time.Millisecond)
+	}
 	for _, name := range slices.Sorted(maps.Keys(faults)) {
 		b.Run(name, func(b *testing.B) {
-			g, l := groupFor(b, name)
+			kind, _, _ := strings.Cut(name, "/")
+			g, l := groupFor(b, kind)
 			l.pause.Store(0)
 			var stalls []time.Duration
 			for b.Loop() {

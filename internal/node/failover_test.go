@@ -38,6 +38,13 @@ func ending(sig syscall.Signal) fault {
 	}
 }
 
+func delaying(by time.Duration) fault {
+	return func(g *group, primary int) func() {
+		g.network.slow.Store(primary, by)
+		return g.network.heal
+	}
+}
+
 var faults = map[string]fault{
 	"machine killed": func(g *group, primary int) func() {
 		g.kill(primary)
@@ -64,6 +71,7 @@ var faults = map[string]fault{
 		g.network.block(g.except(primary), []int{primary})
 		return g.network.heal
 	},
+	"slow network":              delaying(250 * time.Millisecond),
 	"switchover":                switchingOver,
 	"slow switchover":           slowToShutDown(switchingOver),
 	"supervisor stopped slowly": slowToShutDown(ending(syscall.SIGTERM)),
@@ -95,7 +103,7 @@ func slowToShutDown(inflict fault) fault {
 // groupFor connects the nodes directly, unless a fault needs links to cut.
 func groupFor(t testing.TB, fault string) (*group, *load) {
 	g := newGroup(t, 3, nil)
-	g.network.direct = !slices.Contains([]string{"cut off", "cannot send", "cannot hear"}, fault)
+	g.network.direct = !slices.Contains([]string{"cut off", "cannot send", "cannot hear", "slow network"}, fault)
 	return g.underLoad()
 }
 

@@ -14,6 +14,7 @@ import (
 type network struct {
 	t      testing.TB
 	cut    sync.Map // [2]int{from, to}
+	slow   sync.Map // a node -> how late what it sends arrives
 	resets atomic.Int64
 	direct bool // there are no links to cut, and a dead node refuses connections
 }
@@ -38,7 +39,10 @@ func (n *network) partition(a, b []int) {
 	n.block(b, a)
 }
 
-func (n *network) heal() { n.cut.Clear() }
+func (n *network) heal() {
+	n.cut.Clear()
+	n.slow.Clear()
+}
 
 // reset heals the network, and drops the connections that have bytes held back.
 func (n *network) reset() {
@@ -87,6 +91,9 @@ func (n *network) relay(source, sink net.Conn, from, to int) {
 	buffer := make([]byte, 64<<10)
 	for {
 		size, err := source.Read(buffer)
+		if delay, ok := n.slow.Load(from); ok {
+			time.Sleep(delay.(time.Duration)) //nolint:forcetypeassert // the map holds nothing else
+		}
 		if !n.pass(from, to) {
 			return
 		}

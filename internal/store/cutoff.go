@@ -81,12 +81,38 @@ func (set *Set) watchReach(ctx context.Context) {
 func (s *Store) watchReach(ctx context.Context) {
 	for s.set.Tick(ctx, silenceStep) {
 		if g := s.Last(); g != nil && s.silence() >= timing.SuspectAfter {
-			if !anyAnswers(ctx, s) {
+			standbys := make(chan bool, 1)
+			go func() { standbys <- anyAnswers(ctx, s) }()
+			if !isAnswered(ctx, &g.node.ConnConfig.Config) && (!<-standbys || s.flow.steady()) {
 				s.giveUpOn(g)
 			}
 			sleep.For(ctx, callEvery)
 		}
 	}
+}
+
+// flow follows the log that reaches the standbys while the primary is silent. No failover is coming for as long as that goes on,
+// and each leaves a gap of a lease in it.
+type flow struct {
+	mu          sync.Mutex
+	since, last time.Time
+}
+
+const flowGap = Lease * 2 / 3
+
+func (f *flow) note() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if time.Since(f.last) > flowGap {
+		f.since = time.Now()
+	}
+	f.last = time.Now()
+}
+
+func (f *flow) steady() bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return time.Since(f.last) < flowGap && f.last.Sub(f.since) > Lease
 }
 
 // silent says whether every store that the router wants has kept it waiting.
@@ -95,7 +121,7 @@ func (set *Set) silent() bool {
 		!slices.ContainsFunc(set.stores, func(s *Store) bool { return s.Last().Valid() })
 }
 
-// anyAnswers is also true if there is only one server, whose silence may as well be its own, or if this process has stood still.
+// anyAnswers is also true if there is only one server, whose silence may as well be its own.
 func anyAnswers(ctx context.Context, stores ...*Store) bool {
 	var servers []*pgconn.Config
 	for _, s := range stores {
@@ -103,9 +129,11 @@ func anyAnswers(ctx context.Context, stores ...*Store) bool {
 			servers = append(servers, &node.ConnConfig.Config)
 		}
 	}
-	if len(servers) < 2 {
-		return true
-	}
+	return len(servers) < 2 || isAnswered(ctx, servers...)
+}
+
+// isAnswered calls servers for timing.UnansweredLimit. It is also true if this process has stood still.
+func isAnswered(ctx context.Context, servers ...*pgconn.Config) bool {
 	ctx, answered := context.WithCancel(ctx)
 	defer answered()
 	for range timing.UnansweredLimit / callEvery {

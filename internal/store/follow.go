@@ -255,10 +255,13 @@ func (s *Store) connectIfPrimary(ctx context.Context, node *pgxpool.Config) (con
 	}
 	for seen := (sighting{standby: true}); seen.standby && err == nil; started = seen.started {
 		var nodes string
-		if err = conn.QueryRow(ctx, sightingSQL, s.External).Scan(&seen.standby, &seen.started, &seen.defaults, &nodes); err != nil {
+		before := seen.received
+		if err = conn.QueryRow(ctx, sightingSQL, s.External).Scan(&seen.standby, &seen.started, &seen.defaults, &nodes, &seen.received); err != nil {
 			break
 		}
-		s.learnNodes(nodes)
+		if s.learnNodes(nodes); seen.standby && before != "" && before != seen.received {
+			s.flow.note()
+		}
 		if seen.standby && s.silence() < timing.SearchAfter {
 			err = errStandby
 		} else {

@@ -21,13 +21,14 @@ const (
 type sighting struct {
 	standby  bool
 	started  time.Time
+	received string // the end of a standby's log
 	defaults string // changes with the roles' default settings, which a connection reads only when it starts
 }
 
 // sightingSQL is told whether the store is external. Its postmaster then outlives a backend's crash, which no other process does.
 const sightingSQL = `SELECT pg_is_in_recovery(),
 	CASE WHEN $1 THEN (SELECT backend_start FROM pg_stat_activity WHERE backend_type = 'checkpointer') ELSE pg_postmaster_start_time() END,
-	(SELECT concat(array_agg(xmin)) FROM pg_db_role_setting), concat(current_setting('` + NodesSetting + `', true))`
+	(SELECT concat(array_agg(xmin)) FROM pg_db_role_setting), concat(current_setting('` + NodesSetting + `', true)), concat(pg_last_wal_receive_lsn())`
 
 type heir struct {
 	*Primary

@@ -147,6 +147,7 @@ type Store struct {
 	kick    chan struct{}
 	grant   atomic.Pointer[Grant]
 	wanted  atomic.Bool // since the last renewal
+	flow    flow
 	down    atomic.Pointer[chan struct{}]
 
 	mu      sync.Mutex

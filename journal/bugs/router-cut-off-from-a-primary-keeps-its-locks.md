@@ -1,8 +1,8 @@
-# A router that is cut off from a primary alone keeps its locks in other stores for 10 s (open)
+# A router that was cut off from a primary alone kept its locks in other stores for 10 s
 
 - **Found by:** a model, as a sibling of [the cut from a whole store](router-cut-off-from-one-store-keeps-its-locks.md).
-- **How it shows:** Another router's writes wait for those rows. Nothing is lost.
-- **Cause:** The standbys answer, as they do in a failover, so the router waits for one. A store of one node has nobody else to ask.
-- **What failed:** That fix was built and run against this too, and cannot tell the two apart.
-- **Not built:** The router could log in to a standby, and ask whether it still gets log from the silent primary. Merely to give up sooner would fail the work that a slow failover now only holds.
-- **Test:** `test/finds/stores/router-cut-off-from-a-primary-keeps-its-locks.py`, which is expected to fail.
+- **How it showed:** Another router's writes waited for those rows. Nothing was lost.
+- **Cause:** The standbys answer, as they do in a failover, so the router waited for one.
+- **Fix:** The router is logged in to the standbys by then, and sees whether log still reaches them. A failover leaves a gap of a lease in that. With no gap, and no answer from the primary's port, it gives the store up after 1.3 s.
+- **What is left:** A store of one node has nobody else to ask, and its silence may be its own. To give up sooner would fail the work that a short stall now only holds.
+- **Test:** `test/finds/stores/router-cut-off-from-a-primary-keeps-its-locks.py`.

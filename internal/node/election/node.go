@@ -19,7 +19,10 @@
 package election
 
 import (
+	"cmp"
 	"time"
+
+	"cleave/internal/base/timing"
 )
 
 // Node is one node's part in its store's elections, from the start of its supervisor to the end.
@@ -55,6 +58,7 @@ type peer struct {
 	known        bool
 	gone         bool // nothing listens at its address
 	asked, heard time.Duration
+	distantAt    time.Duration // when the present run of late answers will have lasted too long; 0 if there is none
 }
 
 // New returns node self of size nodes. Its clock starts at zero. Term is the newest on its disk.
@@ -73,7 +77,11 @@ func (n *Node) Hear(from int, r Report, asked, now time.Duration) {
 	if from == n.round.leader {
 		n.round.unheard = 0
 	}
-	*p = peer{Report: r, known: true, asked: asked, heard: now}
+	var distantAt time.Duration
+	if now-asked >= far && !r.Slow { // it takes two
+		distantAt = cmp.Or(p.distantAt, max(asked+timing.StuckLimit, now+2*far))
+	}
+	*p = peer{Report: r, known: true, asked: asked, heard: now, distantAt: distantAt}
 }
 
 // Refused notes that a peer's machine answered, and that no supervisor listens there.
@@ -114,7 +122,7 @@ func (n *Node) Report() Report {
 		Vote: n.round.vote, Successor: n.round.successor,
 		Leading: n.round.leader == n.self, Ready: n.local.Reached == Goal{Lead, n.term, n.self},
 		Reading: n.local.Reading, Answers: n.local.Answers, Stalled: n.local.Stalled, Stuck: n.local.Stuck, Full: n.local.Full,
-		Leaving: n.local.Leaving,
+		Slow: n.local.Slow, Leaving: n.local.Leaving,
 	}
 	if r.Sealed {
 		r.Disk, r.Quiet = n.local.Disk, n.now-n.local.QuietSince
@@ -188,7 +196,7 @@ func (n *Node) suspects() bool {
 		leader := n.peers[r.leader]
 		// A leader that is full or stuck needs no patience, once this node has the log that it won with, unless this node may be the cause.
 		full := leader.Full && n.unfit(leader.Report)
-		stuck := leader.Stuck && n.now-leader.asked <= fresh && n.voter && !n.local.Full && !n.local.Slow
+		stuck := (leader.Stuck && n.now-leader.asked <= fresh || n.isDistant(leader)) && n.voter && !n.local.Full && !n.local.Slow
 		return (full || stuck) && n.local.Reading.Position.Timeline == n.term ||
 			r.silence >= patience || min(r.silence, r.unheard) >= absence || leader.gone || !leader.Leading
 	case r.vote == abstain:
@@ -196,6 +204,17 @@ func (n *Node) suspects() bool {
 	default:
 		return r.silence >= patience && r.doubt == ""
 	}
+}
+
+// isDistant says whether a peer's network is slow. It is not this node's, if a majority answers promptly.
+func (n *Node) isDistant(p peer) bool {
+	near := 1
+	for _, other := range n.peers {
+		if other.known && other.heard-other.asked < far && n.now-other.asked <= fresh {
+			near++
+		}
+	}
+	return p.distantAt != 0 && n.now >= p.distantAt && near >= n.majority()
 }
 
 func (n *Node) findLeader() {

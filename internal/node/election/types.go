@@ -16,6 +16,8 @@ const (
 	fresh = 500 * time.Millisecond
 	// patience and absence are how long a node waits for a sign of life from the primary.
 	patience, absence = timing.Patience, timing.Absence
+	// far is a round trip to the primary at which a router's two renewals, of two round trips each, no longer fit in a lease.
+	far = timing.Lease / 4
 	// longestStep caps what one step adds to that wait, so that a node that was not running blames nobody for it.
 	longestStep = 100 * time.Millisecond
 	// unsupervised is how long a primary that still sends its log may go without a word from its supervisor.
@@ -77,7 +79,7 @@ type Local struct {
 	Reading    Reading
 	Answers    uint64 // rises while PostgreSQL responds
 	Stalled    bool   // a primary's commits have not been completing
-	Stuck      bool   // they have stopped altogether, for less long, on a machine that is not slow
+	Stuck      bool   // they have stopped or its disk slows them all, for less long, on a machine that is not slow
 	Slow       bool   // the machine is short of CPU, or its disk is slow
 	Full       bool   // the disk is nearly full
 	Leaving    bool   // it is shutting a primary down whose unlogged tables are of use only with the very end of its log
@@ -100,6 +102,7 @@ type Report struct {
 	Answers   uint64        `json:"answers"`
 	Stalled   bool          `json:"stalled"`
 	Stuck     bool          `json:"stuck"`
+	Slow      bool          `json:"slow"`
 	Full      bool          `json:"full"`
 	Leaving   bool          `json:"leaving"` // no vote is cast without it
 }

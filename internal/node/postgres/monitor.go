@@ -37,6 +37,8 @@ type State struct {
 
 	received, replayed wal.LSN   // a primary has the most that any standby has received
 	moved              time.Time // received has not changed since
+	brisk              time.Time // when a heartbeat last committed within slowCommit
+	flush              flush
 	paced, slowed      time.Time // the last turn of watchPace, and the last slow one
 }
 
@@ -102,14 +104,17 @@ const stateSQL = `
 		coalesce(pg_last_wal_replay_lsn() - '0/0', 0),
 		CASE WHEN standby THEN coalesce(received_tli, 0) ELSE ` + timelineSQL + ` END,
 		coalesce(CASE WHEN standby THEN flushed_lsn ELSE pg_current_wal_flush_lsn() END - '0/0', 0),
-		CASE WHEN standby THEN pg_is_wal_replay_paused() ELSE false END
+		CASE WHEN standby THEN pg_is_wal_replay_paused() ELSE false END,
+		CASE WHEN standby THEN coalesce(written_lsn > flushed_lsn, false)
+			WHEN $1 THEN EXISTS (SELECT FROM pg_stat_get_activity(NULL) WHERE lower(wait_event) = 'walsync') ELSE false END
 	FROM pg_is_in_recovery() standby LEFT JOIN pg_stat_wal_receiver ON status = 'streaming'`
 
 func (m *monitor) read(ctx context.Context) (state State, err error) {
 	err = m.use(ctx, func(conn *pgx.Conn) error {
 		var now State
-		err := conn.QueryRow(ctx, stateSQL).
-			Scan(&now.Standby, &now.received, &now.replayed, &now.Position.Timeline, &now.Position.LSN, &now.Paused)
+		var flushing bool
+		err := conn.QueryRow(ctx, stateSQL, m.State().drags()).
+			Scan(&now.Standby, &now.received, &now.replayed, &now.Position.Timeline, &now.Position.LSN, &now.Paused, &flushing)
 		if err != nil {
 			return err
 		}
@@ -117,6 +122,7 @@ func (m *monitor) read(ctx context.Context) (state State, err error) {
 			if now.received != s.received {
 				s.moved = time.Now()
 			}
+			s.flush.observe(flushing, now.Position.LSN, time.Now())
 			s.Primary, s.Standby, s.Paused = !now.Standby, now.Standby, now.Paused
 			s.Position, s.received, s.replayed = now.Position, now.received, now.replayed
 			s.Readings++
@@ -191,9 +197,15 @@ func (m *monitor) startHeartbeat() {
 			return err
 		}
 		defer conn.Close(m.ctx)
-		for ; store.Sync(m.ctx, conn) == nil; sleep.ToBeat(m.ctx, timing.Heartbeat) {
+		for sent := time.Now(); store.Sync(m.ctx, conn) == nil; sent = time.Now() {
 			overdue.Reset(stallLimit)
-			m.update(func(s *State) { s.Committed, s.Stalled, s.moved = true, false, time.Now() })
+			m.update(func(s *State) {
+				if time.Since(sent) < slowCommit || !s.Committed {
+					s.brisk = time.Now()
+				}
+				s.Committed, s.Stalled, s.moved = true, false, time.Now()
+			})
+			sleep.ToBeat(m.ctx, timing.Heartbeat)
 		}
 		return nil
 	}

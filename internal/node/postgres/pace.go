@@ -9,6 +9,7 @@ import (
 
 	"cleave/internal/base/sleep"
 	"cleave/internal/base/timing"
+	"cleave/internal/node/wal"
 )
 
 // A log that stands still is the primary's fault only if no machine is starved. A quick answer does not prove that: the kernel
@@ -19,22 +20,51 @@ const (
 	probeAfter = 2 * timing.Heartbeat
 	probeWork  = 5 * time.Millisecond // longer than the kernel's time slice
 	slowTurn   = timing.ReadEvery + 150*time.Millisecond
+
+	// slowCommit is well short of what leaves routers with no lease, which two renewals in a row must fit in.
+	slowCommit = timing.Lease / 3
 )
+
+// flush times the log's flushes, by the readings that find the same one under way. PostgreSQL's own are what count: its log can
+// have a disk to itself.
+type flush struct {
+	from       wal.LSN
+	since      time.Time // zero if the last reading found none
+	long, slow time.Time // when one was last seen to span two readings, and three
+}
+
+func (f *flush) observe(underWay bool, flushed wal.LSN, now time.Time) {
+	switch {
+	case !underWay:
+		f.since = time.Time{}
+	case f.since.IsZero() || f.from != flushed:
+		f.from, f.since = flushed, now
+	case now.Sub(f.since) > timing.ReadEvery*3/2:
+		f.long, f.slow = now, now
+	case now.Sub(f.since) > timing.ReadEvery/2:
+		f.long = now
+	}
+}
+
+// drags says whether a primary's heartbeats are slow.
+func (s State) drags() bool { return s.Committed && time.Since(s.brisk) > probeAfter }
 
 // Slow says whether the machine has lately been short of CPU, paused or, for a standby, slow to flush.
 func (s State) Slow() bool {
-	return time.Since(s.paced) > slowTurn || time.Since(s.slowed) < timing.StuckLimit
+	return time.Since(s.paced) > slowTurn || time.Since(s.slowed) < timing.StuckLimit || s.Standby && time.Since(s.flush.long) < 2*timing.StuckLimit
 }
 
-// Stuck says whether a primary's log has stopped reaching the standbys' disks, although its machine is not slow.
+// Stuck says whether a primary's log has stopped reaching the standbys' disks, or its own disk makes every commit slow,
+// although its machine is not.
 func (s State) Stuck() bool {
-	return s.Committed && s.Quiet() >= timing.StuckLimit && s.Quiet() < stallLimit && !s.Slow()
+	lame := time.Since(s.brisk) >= timing.StuckLimit && time.Since(s.flush.slow) < timing.StuckLimit
+	return s.Committed && (lame || s.Quiet() >= timing.StuckLimit) && s.Quiet() < stallLimit && !s.Slow()
 }
 
 func (p *Process) watchPace() {
 	for sleep.ToBeat(p.exited, timing.ReadEvery) {
 		var err error
-		if s := p.State(); s.Quiet() > probeAfter && s.Quiet() < stallLimit && s.Position.Timeline != 0 {
+		if s := p.State(); (s.Quiet() > probeAfter || s.drags()) && s.Quiet() < stallLimit && s.Position.Timeline != 0 {
 			if spin(probeWork); s.Standby {
 				err = p.server.probeDisk()
 			}

@@ -1,6 +1,6 @@
 #!/usr/bin/python3
 """A router that is cut off from one store's primary, and not from its standbys, does not keep its locks in another for over 2 s (P5)."""
-# Expected to fail.
+# Judges time.
 import os
 import pathlib
 import runpy
