@@ -44,7 +44,7 @@ func (t *trial) compare(plain *site) {
 	}
 }
 
-// dump returns each attempt's rows by its number, and the other tables' by their names. It reads one table at a time.
+// dump returns each attempt's rows by its number, and the other tables' by their names. It reads one store at a time.
 func (s *site) dump() map[string][]string {
 	rows, attemptOf := map[string][]string{}, map[string]string{}
 	for _, row := range s.must("SELECT attempt, id, * FROM @purchase").rows {
@@ -57,9 +57,12 @@ func (s *site) dump() map[string][]string {
 		}
 	}
 	for name, sql := range map[string]string{
-		"stock":   "SELECT product, available, reserved, version, changed_at IS NULL FROM @stock ORDER BY 1",
-		"product": "SELECT * FROM @product ORDER BY 1",
-		"ledger":  "SELECT product, change::bigint, who, tenant, count(*) FROM @ledger GROUP BY 1, 2, 3, 4 ORDER BY 1, 2, 3, 4",
+		"stock":                          "SELECT product, available, reserved, version, changed_at IS NULL FROM @stock ORDER BY 1",
+		"product":                        "SELECT * FROM @product ORDER BY 1",
+		"ledger":                         "SELECT product, change::bigint, who, tenant, zone, count(*) FROM @ledger GROUP BY 1, 2, 3, 4, 5 ORDER BY 1, 2, 3, 4, 5",
+		"ledger, out of its row's order": `SELECT count(*) FROM (SELECT was <> lag(was + change) OVER (PARTITION BY product ORDER BY id) AS leaps FROM @ledger) l WHERE leaps`,
+		"ledger, with another time than its order": `SELECT count(*) FROM @reservation r WHERE EXISTS (TABLE @ledger)
+			AND NOT EXISTS (SELECT FROM @ledger l WHERE (l.product, l.made_at) = (r.product, r.made_at))`,
 	} {
 		for _, row := range s.must(sql).rows {
 			rows[name] = append(rows[name], fmt.Sprint(row))

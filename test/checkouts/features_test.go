@@ -24,7 +24,7 @@ var traits = []trait{
 	{"stock-key", []string{"id", "composite", "text"}},
 	{"counter", []string{"bigint", "numeric", "domain"}},
 	{"stock-extra", []string{"none", "product-key", "generated", "partial-index", "no-check"}},
-	{"trigger", []string{"none", "touch", "version", "ledger", "raise", "on-insert"}},
+	{"trigger", []string{"none", "touch", "version", "ledger", "raise", "on-insert", "clock", "audit", "guarded", "skips"}},
 	{"keys", []string{"immediate", "none", "cascade", "deferred"}},
 	{"unique", []string{"text", "uuid", "partial", "expression"}},
 	{"types", []string{"plain", "domain", "enum"}},
@@ -158,7 +158,7 @@ func (c *checkout) flight() bool { return c.is("protocol", "pipeline", "script")
 // hasObstacle says whether a checkout locks the hot row before its commit even though it never reads it. Its answers must still be right.
 func (c *checkout) hasObstacle() bool {
 	// Whatever really runs after the update locks the row first. So does a savepoint.
-	return c.is("trigger", "ledger", "version", "raise") || // it does more than stamp its row
+	return c.is("trigger", "raise", "guarded", "skips") || // an answer could depend on it
 		c.is("role", "policy") ||
 		c.is("trigger", "on-insert") && c.is("order", "stock-first") ||
 		c.is("ids", "currval") || // an insert that asks for an earlier id

@@ -35,6 +35,9 @@ var plants = []struct {
 		sabotage("AFTER INSERT ON @invoice", "UPDATE @invoice SET extra = gen_random_uuid() WHERE id = NEW.id"), []string{stored},
 	},
 	{"a trigger runs as another role", "kind=peek,trigger=ledger,role=clerk", "ALTER FUNCTION @react SECURITY DEFINER", []string{stored}},
+	{"a trigger has its batch's time", "kind=peek,trigger=audit", "ALTER TABLE @ledger ALTER made_at SET DEFAULT clock_timestamp()", []string{stored}},
+	{"a trigger has its batch's settings", "kind=peek,trigger=audit,settings=zone", "ALTER FUNCTION @react SET timezone = UTC", []string{stored}},
+	{"triggers fire out of order", "kind=peek,trigger=audit", "ALTER SEQUENCE @ledger_id_seq INCREMENT -1 RESTART 1000000", []string{stored}},
 	{
 		"a client does not see its own write", "kind=peek,reads=own-purchase,role=clerk",
 		`ALTER TABLE @purchase ENABLE ROW LEVEL SECURITY; CREATE POLICY hide ON @purchase USING (current_query() NOT LIKE 'SELECT *%')`, []string{answers},

@@ -106,7 +106,7 @@ func (c *checkout) inventory() string {
 			` + c.purchaseColumn() + `, warehouse int NOT NULL DEFAULT 1, product int NOT NULL, quantity int NOT NULL,
 			` + c.defaulted() + toStock + `);
 		CREATE INDEX ON @reservation (purchase);
-		CREATE TABLE @ledger (id bigserial PRIMARY KEY, product int, change numeric, who text, tenant text)`
+		CREATE TABLE @ledger (id bigserial PRIMARY KEY, product int, change numeric, who text, tenant text, was numeric, zone text, made_at timestamptz DEFAULT now())`
 }
 
 func (c *checkout) triggers() string {
@@ -120,6 +120,12 @@ func (c *checkout) triggers() string {
 		"raise":   trigger("BEFORE UPDATE ON @stock", "IF NEW.available < 0 THEN RAISE 'sold out'; END IF"),
 		"ledger": trigger("AFTER UPDATE ON @stock", `INSERT INTO @ledger (product, change, who, tenant)
 			VALUES (NEW.product, NEW.reserved - OLD.reserved, current_user, nullif(current_setting('shop.tenant', true), ''))`),
+		"clock": trigger("BEFORE UPDATE ON @stock", "IF TG_OP = 'UPDATE' AND NEW IS DISTINCT FROM OLD THEN NEW.changed_at := clock_timestamp(); END IF"),
+		"audit": trigger("BEFORE UPDATE OF reserved ON @stock", `NEW.changed_at := now(); NEW.version := OLD.version + 1;
+			INSERT INTO @ledger (product, change, was, who, tenant, zone) VALUES (NEW.product, NEW.reserved - OLD.reserved, OLD.reserved,
+				session_user || '/' || current_user, nullif(current_setting('shop.tenant', true), ''), to_char(to_timestamp(0), 'HH24 MI'))`),
+		"guarded":   trigger("BEFORE UPDATE ON @stock", "NEW.available := least(NEW.available, 2000000)"),
+		"skips":     trigger("BEFORE UPDATE ON @stock", "IF NEW.reserved < 0 THEN RETURN NULL; END IF"),
 		"on-insert": trigger("BEFORE INSERT ON @purchase", "NEW.amount := NEW.amount + 7; NEW.state := 'open'"),
 	})
 }

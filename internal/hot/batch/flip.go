@@ -30,7 +30,7 @@ func (s *Service) readyForFlips(c *call) {
 			if err != nil || !at.Want().Valid() {
 				continue
 			}
-			if tables[at] = append(tables[at], spec.Table); spec.Update != nil && !slices.Contains(deciders, at) {
+			if tables[at] = append(tables[at], spec.Tables()...); spec.Update != nil && !slices.Contains(deciders, at) {
 				deciders = append(deciders, at)
 			}
 			if i > 0 {

@@ -146,6 +146,9 @@ func (r *run) commit() {
 		sh.release()
 	}
 	r.report(err)
+	for _, sh := range r.shares {
+		sh.noteFailure()
+	}
 	for _, m := range r.all {
 		switch {
 		case m.fate == refused:
@@ -233,8 +236,10 @@ func (r *run) plan() error {
 	for _, m := range r.members {
 		for _, spec := range m.specs {
 			sh, _ := r.shareOf(spec.Store) // checkPlace has found it
-			if !slices.Contains(sh.targets, spec.Target) {
-				sh.targets, sh.wrote = append(sh.targets, spec.Target), append(sh.wrote, spec.Table)
+			for _, t := range spec.Targets() {
+				if !slices.Contains(sh.targets, t) {
+					sh.targets, sh.wrote = append(sh.targets, t), append(sh.wrote, t.Table)
+				}
 			}
 		}
 		for _, row := range m.Deferred.Inserts {

@@ -93,6 +93,7 @@ type call struct {
 	origin  *origin
 	specs   map[Ref]*shape.Spec
 	rights  []right
+	fired   []string // see firedTables
 	caller  context.Context
 	arrived time.Time
 	done    chan struct{}
@@ -116,7 +117,10 @@ func NewService(c Cluster) *Service {
 	}
 	s.queue.Fits = func(leader, other queue.ID) bool {
 		o, c := s.calls[leader].origin, s.calls[other]
-		return o == c.origin || !slices.ContainsFunc(c.rights, func(r right) bool { return !o.rights[r] })
+		if !slices.Equal(s.calls[leader].fired, c.fired) {
+			return false
+		}
+		return o == c.origin || c.fired == nil && !slices.ContainsFunc(c.rights, func(r right) bool { return !o.rights[r] })
 	}
 	s.queue.TableOf = shape.TableOfRow
 	go s.loop()
@@ -184,8 +188,9 @@ func (s *Service) resolve(c *call) (ok bool) {
 		if decoding.Unmarshal(c.Bodies[c.Origin], &o) != nil {
 			return false
 		}
-		settings := maps.Clone(batchSettings)
+		settings := map[string]string{}
 		maps.Copy(settings, o.Settings)
+		maps.Copy(settings, batchSettings)
 		c.origin = &origin{o.Login, pool.NewSettings(settings), map[right]bool{}}
 		if earlier, known, _ := s.origins.PeekOrAdd(c.Origin, c.origin); known {
 			c.origin = earlier
@@ -214,7 +219,7 @@ func (s *Service) resolve(c *call) (ok bool) {
 		}
 	}
 	if c.Deferred != nil {
-		c.rights = s.rightsOf(c)
+		c.rights, c.fired = s.rightsOf(c), c.firedTables()
 	}
 	return true
 }

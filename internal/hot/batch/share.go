@@ -43,6 +43,7 @@ type share struct {
 	xid        uint32
 	seizedFrom uint32 // the last locker of the row that a careful batch has waited for
 	lockFailed bool
+	failedNote string // of a table whose trigger has failed
 	folds      []*fold
 	wrote      []string
 	err        error // why it could not be prepared
@@ -150,7 +151,7 @@ func (sh *share) checkDigests(r wire.Result) {
 		t := sh.targets[i]
 		columns, _ := strconv.Atoi(string(fields[1]))
 		for _, m := range sh.members {
-			if string(fields[0]) != t.Digest && m.uses(func(spec *shape.Spec) bool { return spec.Target == t }) ||
+			if string(fields[0]) != t.Digest && m.uses(func(spec *shape.Spec) bool { return slices.Contains(spec.Targets(), t) }) ||
 				slices.ContainsFunc(m.Deferred.Steps, func(step Step) bool { return step.Columns != columns && m.specs[step.Spec].Target == t }) {
 				m.refuse(fmt.Sprintf("The definition of %s has changed.", t.Table))
 			}
@@ -168,7 +169,7 @@ func (sh *share) checkDisturbances(r wire.Result) {
 		name, number := string(fields[0]), int64(binary.BigEndian.Uint64(fields[1]))
 		for _, m := range sh.members {
 			if number > sh.seenBy(m).Disturbance && (slices.Contains(m.Rows, name) ||
-				m.uses(func(spec *shape.Spec) bool { return spec.Table == name || slices.Contains(spec.Sequences, name) })) {
+				m.uses(func(spec *shape.Spec) bool { return spec.Uses(name) })) {
 				m.refuse("Another transaction has locked or emptied one of its tables, set one of their sequences, or changed the key of its row.")
 			}
 		}
@@ -270,6 +271,8 @@ func (sh *share) sight(row string, found sighting, steps []foldStep) {
 	}
 }
 
+const turnedOutOtherwise = "An update has turned out otherwise than it was answered."
+
 // updateRows adds the statements that lock and update the rows, and stops the pipeline unless all is as answered.
 func (sh *share) updateRows() {
 	if len(sh.folds) == 0 {
@@ -283,6 +286,9 @@ func (sh *share) updateRows() {
 	}
 	sh.add(checkBatch, nil)
 	for _, f := range sh.folds {
+		if f.specs[0].Firing() != nil {
+			continue
+		}
 		q, steps := f.query()
 		fields := image(f.specs)
 		sh.add(q, func(r wire.Result) {
@@ -291,7 +297,7 @@ func (sh *share) updateRows() {
 				step := steps[binary.BigEndian.Uint32(row[0])-1]
 				result := Result{Matched: shape.IsTrue(row[1])}
 				if matched[step.Step] = result.Matched; shape.IsTrue(row[2]) {
-					step.owner.refuse("An update has turned out otherwise than it was answered.")
+					step.owner.refuse(turnedOutOtherwise)
 				}
 				for _, number := range step.owner.specs[step.Spec].Update.Returns {
 					result.Values = append(result.Values, row[3+slices.IndexFunc(fields, func(f shape.Field) bool { return f.Number == number })])
@@ -305,6 +311,7 @@ func (sh *share) updateRows() {
 			}
 		})
 	}
+	sh.fireSteps()
 	sh.add(checkBatch, nil)
 }
 

@@ -130,7 +130,7 @@ func (s *Statement) RehearseInsert(t *Table, paramOIDs []uint32, together func(*
 	}
 	for _, slot := range r.Slots {
 		if slot.Column < 0 || !t.Columns[slot.Column].Identity {
-			fits = append(fits, fmt.Sprintf("pg_catalog.has_sequence_privilege(%s::pg_catalog.regclass, 'USAGE, UPDATE')", literal.Text(slot.Sequence.Qualified)))
+			fits = append(fits, mayDraw(slot.Sequence))
 		}
 	}
 	list := slices.Concat(w.values(), []string{strings.Join(slices.Compact(fits), " AND "), passes}, uniques, parents, returning)
@@ -190,7 +190,7 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 			continue
 		}
 		_, function := analyze.SplitName(value.GetFuncCall().GetFuncname())
-		fresh[i] = fresh[i] && slices.Contains([]string{"nextval", "gen_random_uuid", "uuid_generate_v4", "uuidv4", "uuidv7"}, function)
+		fresh[i] = fresh[i] && isFresh(value)
 		w.draw = func(sequence *catalog.Relation) string {
 			w.block(len(analyze.Find[*pg.CaseExpr](value))+len(analyze.Find[*pg.CoalesceExpr](value)) > 0, "it may or may not draw an id")
 			w.block(c.Identity && given[i] != nil, "it draws its own id for an identity column")
@@ -207,6 +207,16 @@ func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool
 	}
 	w.draw = nil
 	return row
+}
+
+// isFresh says whether a value is a new id.
+func isFresh(value *pg.Node) bool {
+	_, function := analyze.SplitName(value.GetFuncCall().GetFuncname())
+	return slices.Contains([]string{"nextval", "gen_random_uuid", "uuid_generate_v4", "uuidv4", "uuidv7"}, function)
+}
+
+func mayDraw(sequence *catalog.Relation) string {
+	return fmt.Sprintf("pg_catalog.has_sequence_privilege(%s::pg_catalog.regclass, 'USAGE, UPDATE')", literal.Text(sequence.Qualified))
 }
 
 // drawInto adds a slot, and returns the expression of its value.

@@ -48,6 +48,36 @@ type Change struct {
 	Sets    map[int]string // by column number
 	Passes  string         // of the row as it was: whether it will pass its checks
 	Returns []int          // column numbers
+	Firing  *Firing        // nil if it fires no trigger, or only stamps
+}
+
+// Firing returns nil unless a batch must fire the statement's triggers.
+func (s *Spec) Firing() *Firing {
+	if s.Update == nil {
+		return nil
+	}
+	return s.Update.Firing
+}
+
+// Targets returns the tables that the statement writes.
+func (s *Spec) Targets() []Target {
+	if f := s.Firing(); f != nil {
+		return append([]Target{s.Target}, f.Logs...)
+	}
+	return []Target{s.Target}
+}
+
+// Tables returns their names.
+func (s *Spec) Tables() (names []string) {
+	for _, t := range s.Targets() {
+		names = append(names, t.Table)
+	}
+	return names
+}
+
+// Uses says whether the statement writes a table, or draws from a sequence.
+func (s *Spec) Uses(name string) bool {
+	return slices.Contains(s.Sequences, name) || s.Firing() != nil && slices.Contains(s.Firing().Draws, name) || slices.Contains(s.Tables(), name)
 }
 
 // Field is a column or an input.

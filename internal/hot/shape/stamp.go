@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"iter"
 	"regexp"
 	"slices"
 	"strings"
@@ -13,27 +14,42 @@ import (
 )
 
 // A stamp is a trigger that gives columns of its row the transaction's time, whatever the row, and does nothing else.
-// A batch fires no trigger of the application's, so the rehearsal makes those assignments. Any other trigger is an obstacle.
+// The rehearsal makes those assignments, so that a client can be shown an insert's, and a batch can sum its updates. See journal/triggers.md.
 
 const (
 	errTrigger Obstacle = "a trigger does more than stamp its row with now()"
 	errType    Obstacle = "a value is of a type that cannot be carried"
 )
 
-// stamps returns the columns that an event stamps. Set lists those that an update names.
-func (w *writer) stamps(event catalog.Event, set []int) (columns []int) {
+// firedBy yields the triggers that an event may fire. Set lists the columns that an update names.
+func (w *writer) firedBy(event catalog.Event, set []int) iter.Seq2[Trigger, *pg.CreateTrigStmt] {
 	mayChange := func(n *pg.Node) bool {
 		i := w.table.index(n.GetString_().GetSval())
 		return i < 0 || slices.Contains(set, i) || w.table.Columns[i].Generated
 	}
-	for _, trigger := range w.table.Triggers {
-		tree, err := analyze.Statement{SQL: trigger.Definition}.Tree()
-		w.note(err)
-		def := tree.GetCreateTrigStmt()
-		listed := event == catalog.Update && def.GetColumns() != nil
-		if catalog.Event(def.GetEvents())&event == 0 || listed && !slices.ContainsFunc(def.GetColumns(), mayChange) {
-			continue
+	return func(yield func(Trigger, *pg.CreateTrigStmt) bool) {
+		for _, trigger := range w.table.Triggers {
+			tree, err := analyze.Statement{SQL: trigger.Definition}.Tree()
+			w.note(err)
+			def := tree.GetCreateTrigStmt()
+			unlisted := event == catalog.Update && def.GetColumns() != nil && !slices.ContainsFunc(def.GetColumns(), mayChange)
+			if catalog.Event(def.GetEvents())&event != 0 && !unlisted && !yield(trigger, def) {
+				return
+			}
 		}
+	}
+}
+
+// stamps returns the columns that an event stamps. Any other trigger is an obstacle.
+func (w *writer) stamps(event catalog.Event, set []int) []int {
+	columns, only := w.findStamps(event, set)
+	w.block(!only, errTrigger)
+	return columns
+}
+
+// findStamps returns no columns unless the event fires only stamps.
+func (w *writer) findStamps(event catalog.Event, set []int) (columns []int, only bool) {
+	for trigger, def := range w.firedBy(event, set) {
 		var names []string
 		rounds := trigger.Language == "plpgsql"
 		if rounds {
@@ -42,15 +58,18 @@ func (w *writer) stamps(event catalog.Event, set []int) (columns []int) {
 			names = []string{def.GetArgs()[0].GetString_().GetSval()}
 		}
 		const before = 2
-		w.block(names == nil || def.GetTiming() != before || !def.GetRow() || def.GetWhenClause() != nil || listed, errTrigger)
+		if names == nil || def.GetTiming() != before || !def.GetRow() || def.GetWhenClause() != nil || event == catalog.Update && def.GetColumns() != nil {
+			return nil, false
+		}
 		for _, name := range names {
 			i := w.table.index(name)
-			if w.block(i < 0 || !w.table.Columns[i].takesTime(rounds), errTrigger); w.err == nil {
-				columns = append(columns, i)
+			if i < 0 || !w.table.Columns[i].takesTime(rounds) {
+				return nil, false
 			}
+			columns = append(columns, i)
 		}
 	}
-	return columns
+	return columns, true
 }
 
 // takesTime says whether a cast of the time gives the value that a stamp stores. Rounds says that the stamp heeds the column's precision.

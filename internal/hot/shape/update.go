@@ -27,6 +27,7 @@ type Probe struct {
 	Spec  *Spec
 	Sets  []int // the numbers of the columns that it changes
 	Reads []int // and of those that its condition and checks read
+	Triggered
 
 	picks int // how many rows the key must find; 0 if the text does not tell
 }
@@ -44,6 +45,7 @@ type Step struct {
 	Rekeys  bool // it changes a unique or a foreign key, or makes a large index entry, which only the statement itself can check
 	Taken   bool // another transaction may have the row locked, and is no batch
 	Ample   bool // even after ampleAt times as many
+	Failed  bool // its table's triggers have, in a batch
 }
 
 const ampleAt = 4
@@ -58,13 +60,13 @@ type splitter struct {
 	read    []*Column // by the change's operators
 }
 
-// RehearseUpdate writes the rehearsal. Describe returns the types of a query's columns, by the first store's OIDs.
-func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(sql string, oids []uint32) ([]uint32, error)) (*Probe, error) {
+// RehearseUpdate writes the rehearsal.
+func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) (*Probe, error) {
 	w, u := &splitter{writer: newWriter(s, t, paramOIDs)}, s.tree.GetUpdateStmt()
 	if w.err != nil {
 		return nil, w.err
 	}
-	w.repeats = true
+	w.repeats, w.mayFire = true, true
 	from, resolve := w.sources(u)
 	guard := []string{"true"}
 	for _, term := range analyze.Operands(pg.BoolExprType_AND_EXPR, u.GetWhereClause()) {
@@ -80,6 +82,10 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 		p.Spec.Target = t.Present
 	}
 	w.describeImage(p, row)
+	allowed := mayWrite + " AND " + t.opens("UPDATE") + " AND " + may("SELECT", t.Table)
+	if w.fired != nil && w.err == nil {
+		allowed = w.fire(p, w.fired, source, allowed)
+	}
 
 	var keys, inner, keyTerms []string
 	for _, c := range change.Key {
@@ -103,15 +109,15 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, describe func(s
 	}
 	passes = "(" + passes + " AND " + w.computes(row) + ")"
 	holds := change.Guard + " AND " + passes
-	w.query.SQL = fmt.Sprintf(`SELECT %s, %s IS TRUE, %s AND %s AND %s, CASE WHEN %[2]s THEN %[6]s ELSE true END,
-		CASE WHEN %[2]s THEN %[7]s END, CASE WHEN %[2]s THEN %[8]s END, CASE WHEN %[2]s THEN NOT %[9]s END, cleave_taken, %s, CASE WHEN %[2]s THEN %[11]s END
+	w.query.SQL = fmt.Sprintf(`SELECT %s, %s IS TRUE, %s, CASE WHEN %[2]s THEN %[4]s ELSE true END,
+		CASE WHEN %[2]s THEN %[5]s END, CASE WHEN %[2]s THEN %[6]s END, CASE WHEN %[2]s THEN NOT %[7]s END, cleave_taken, %s, CASE WHEN %[2]s THEN %[9]s END
 		FROM (SELECT %s FROM %s WHERE %s LIMIT %d) cleave_row`,
-		strings.Join(keys, ", "), change.Guard, mayWrite, t.opens("UPDATE"), may("SELECT", t.Table), passes,
+		strings.Join(keys, ", "), change.Guard, allowed, passes,
 		w.of(holds, row), w.of(holds, w.afterRivals(row, 1)), keeps, CountColumns(literal.Text(t.Table)), w.of(holds, w.afterRivals(row, ampleAt)), strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
 	if p.Query = w.query; w.err != nil {
 		return nil, w.err
 	}
-	types, err := describe(p.SQL, p.oids)
+	types, err := source.Describe(p.SQL, p.oids)
 	if err != nil {
 		return nil, err
 	}
@@ -192,7 +198,11 @@ func (w *writer) updated(resolve columns, evaluate func(*pg.Node, columns, *Colu
 		}
 		row[i], set = evaluate(value, resolve, c), append(set, i)
 	}
-	w.stamp(row, w.stamps(catalog.Update, set), evaluate)
+	stamped, only := w.findStamps(catalog.Update, set)
+	if w.stamp(row, stamped, evaluate); !only {
+		w.fired = set
+		w.block(!w.mayFire, errTrigger)
+	}
 	w.generate(row)
 	old := w.table.image()
 	passes = w.of(w.checks(func(i int) bool { return row[i] != old[i] }), row)
@@ -412,7 +422,7 @@ func (p *Probe) Read(result wire.Result) []Step {
 	for i, fields := range result.Rows {
 		key, inputs, flags := fields[:len(change.Key)], fields[len(change.Key):][:len(change.Inputs)], fields[len(change.Key)+len(change.Inputs):]
 		steps[i] = Step{RowName(p.Table.Store, p.Table.Table, key), inputs, int(binary.BigEndian.Uint16(flags[7])),
-			IsTrue(flags[0]), IsTrue(flags[1]), IsTrue(flags[2]), IsTrue(flags[3]), IsTrue(flags[4]), IsTrue(flags[5]), IsTrue(flags[6]), IsTrue(flags[8])}
+			IsTrue(flags[0]), IsTrue(flags[1]), IsTrue(flags[2]), IsTrue(flags[3]), IsTrue(flags[4]), IsTrue(flags[5]), IsTrue(flags[6]), IsTrue(flags[8]), flags[1] == nil}
 		if slices.ContainsFunc(steps[:i], func(other Step) bool { return other.Row == steps[i].Row }) {
 			return nil
 		}

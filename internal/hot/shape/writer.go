@@ -91,6 +91,8 @@ type writer struct {
 	own      int // parameters of the statement itself
 	err      error
 	repeats  bool                                    // what it writes now is evaluated again if the statement must run after all
+	mayFire  bool                                    // a batch can fire its triggers
+	fired    []int                                   // the columns that it names, if a batch must
 	timeUses int                                     // expressions that read the time
 	draw     func(sequence *catalog.Relation) string // nil where nextval is an obstacle
 }
@@ -219,7 +221,7 @@ const errUnknownCode Obstacle = "it calls a function that may give another resul
 // portable are the functions that are not immutable, and yet depend on nothing but the session's settings and the clock.
 var portable = append(strings.Fields(`to_char to_date to_number to_timestamp date_part date_trunc extract timezone make_timestamptz
 	date "time" timestamp timestamptz numeric text length concat concat_ws format quote_literal array_to_string convert_to convert_from
-	to_json to_jsonb json_build_object json_build_array jsonb_build_object jsonb_build_array to_tsvector
+	to_json to_jsonb row_to_json json_build_object json_build_array jsonb_build_object jsonb_build_array to_tsvector
 	current_database current_schema`), volatile...)
 
 // volatile are those of them that give another result each time.

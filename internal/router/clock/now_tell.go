@@ -17,6 +17,7 @@ import (
 	"cleave/internal/router/view"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
 )
 
 // A store's now() and statement_timestamp() give what cleave.set_time has told its transaction.
@@ -59,6 +60,13 @@ func (c *Clock) tellTime(p *txn.Participant, all bool) {
 	}
 	c.GiveBodies(shareClock)
 	c.wants.Of(p).time, c.told.all, c.told.under = true, c.told.all || all, cmp.Or(c.told.under, c.Tx.View)
+}
+
+// ReadyToTell lets a batch tell a store the time.
+func (c *Clock) ReadyToTell(at *store.Store) {
+	if g := at.Last(); g.Valid() {
+		c.GiveBodyIn(at, g.Primary, shareClock)
+	}
 }
 
 // TellAgain follows a statement that has succeeded, since a rollback to a savepoint or RESET ALL takes away what the stores were told.

@@ -188,7 +188,7 @@ func (d *Deferral) obstacle(r *state.Request) shape.Obstacle {
 		return "its session has temporary tables, held cursors or advisory locks"
 	case !d.keeper.HasPlainSettings() || d.mayBeReadOnly() || d.Env.Reported["client_encoding"] != "UTF8":
 		return "its transaction has modes or settings that cannot be carried"
-	case r.Time.Clock && (d.use.Kind == shape.Update || d.ordered()):
+	case r.Time.Clock && d.use.Kind != shape.Update && d.ordered(): // an update's triggers read it in the row's order, and its own text may not
 		return errClock
 	case d.clock.NeedsStatementTime(r):
 		return "its statement_timestamp() is that of several statements"
@@ -309,7 +309,7 @@ func (d *Deferral) sendRehearsal(at *store.Store, sc *script, q wire.Query, drew
 		d.noteSeen(p.seen, drew)
 		return p, "", nil
 	case shape.IsOutdated(p.err):
-		sc.written().Stale.Store(true)
+		sc.outdate()
 		return nil, errRedefined, nil
 	case sqlstate.Of(p.err) == sqlstate.InsufficientPrivilege:
 		sc.denied.Store(d.Env.Role, true)

@@ -31,7 +31,6 @@ import (
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
-	"cleave/internal/store/pool"
 )
 
 // Deferral does all that for one session.
@@ -234,29 +233,6 @@ func (d *Deferral) End(bool) {
 		habit.Leave()
 	}
 	d.postponed = postponed{}
-}
-
-// origin is a session's batch.Origin, for as long as its settings stay the same.
-type origin struct {
-	settings *pool.Settings
-	*batch.Interned
-}
-
-func (d *Deferral) queueOrigin() (*batch.Interned, error) {
-	settings, err := d.keeper.RehearsalSettings()
-	if err != nil {
-		return nil, err
-	}
-	if d.origin.settings != settings {
-		o := batch.Origin{Login: d.Login, Settings: map[string]string{}}
-		for name, value := range settings.Values() {
-			if name == "role" || name == "session_authorization" {
-				o.Settings[name] = value
-			}
-		}
-		d.origin = origin{settings, batch.Intern(&o)}
-	}
-	return d.origin.Interned, nil
 }
 
 // Init readies a session's. Run is for a statement that must run after all.

@@ -88,6 +88,7 @@ func (d *Deferral) rehearseUpdate(r *state.Request, at *store.Store) (answer, er
 	}
 	item.request = state.Request{Statement: r.Statement, Query: r.Query.Clone()}
 	d.announce(item.table.Table)
+	d.expectTriggers(item)
 	if d.putOff(r, item); wait {
 		return answer{tag: HoleTag}, nil
 	}
@@ -156,6 +157,9 @@ func (d *Deferral) probeUpdate(r *state.Request, item *deferred, rivals int) (ea
 	}
 	if item.steps = probe.Read(result); item.steps == nil {
 		return false, answer{obstacle: "its key finds no row, or one twice"}, nil
+	}
+	if item.steps[0].Failed {
+		return false, answer{obstacle: "a trigger of its table has failed at a commit"}, nil
 	}
 	if !item.steps[0].Allowed {
 		return false, answer{obstacle: errDenied}, nil

@@ -71,6 +71,15 @@ func (sc *script) written() *shape.Table {
 	return nil
 }
 
+// outdate has the definitions read again, since one of its tables has other files.
+func (sc *script) outdate() {
+	if sc.written().Stale.Store(true); sc.probe != nil {
+		for _, log := range sc.probe.Logs {
+			log.Stale.Store(true)
+		}
+	}
+}
+
 func isStale(l *lazy.Value[*script]) bool {
 	sc := l.Value.Load()
 	return sc != nil && (*sc).written() != nil && (*sc).written().Stale.Load()
@@ -217,7 +226,8 @@ func (d *Deferral) scriptOfWrite(t *template, at *store.Store) (*script, shape.O
 			}
 			return err
 		}
-		sc.probe, err = t.RehearseUpdate(table, sc.paramOIDs, func(sql string, oids []uint32) (types []uint32, err error) {
+		source := shape.Source{First: at.Index == 0, Define: func(rel *catalog.Relation) (*shape.Table, error) { return d.hot.definition(rel, at) }}
+		source.Describe = func(sql string, oids []uint32) (types []uint32, err error) {
 			told, err := d.describeFor(t, at, sql, oids)
 			if err != nil {
 				return nil, err
@@ -226,8 +236,8 @@ func (d *Deferral) scriptOfWrite(t *template, at *store.Store) (*script, shape.O
 				types = append(types, field.DataTypeOID)
 			}
 			return types, nil
-		})
-		if err != nil {
+		}
+		if sc.probe, err = t.RehearseUpdate(table, sc.paramOIDs, source); err != nil {
 			return err
 		}
 		sc.spec = batch.Intern(sc.probe.Spec)
@@ -238,6 +248,9 @@ func (d *Deferral) scriptOfWrite(t *template, at *store.Store) (*script, shape.O
 // checkFold has a store parse what a batch would run, with nothing but PostgreSQL's own operators in sight.
 func (d *Deferral) checkFold(t *template, at *store.Store, spec *shape.Spec) error {
 	sql := batch.FoldSQL(spec)
+	if spec.Firing() != nil {
+		sql = batch.StepSQL(spec)
+	}
 	_, err := t.ask(sql, func() (*described, error) {
 		return nil, d.hot.consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
 			_, err := conn.Conn().PgConn().Prepare(ctx, "", sql, nil)

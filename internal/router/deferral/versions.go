@@ -10,6 +10,9 @@ import (
 // scriptForBatch is scriptOfWrite for a statement whose rows will share their xmin with those of other transactions.
 func (d *Deferral) scriptForBatch(r *state.Request, at *store.Store) (*script, shape.Obstacle) {
 	sc, obstacle := d.scriptOfWrite(d.use.template, at)
+	if obstacle == "" {
+		obstacle = d.firingObstacle(sc)
+	}
 	if obstacle != "" {
 		return nil, obstacle
 	}

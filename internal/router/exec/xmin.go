@@ -39,13 +39,7 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 	}
 	var elsewhere []*store.Store
 	for _, table := range slices.DeleteFunc(tables, x.Versions.Exempts) {
-		at, err := x.Tx.Locate(table, false)
-		if err == nil && at.Index != 0 && analyze.HoldsIDs(table) {
-			err = unlikeID(table)
-		}
-		if err == nil && (!r.State.HidesXmin || r.Kind == analyze.Do || r.Kind == analyze.DDL) { // a stored view or function may lend its owner's rights
-			err = x.Versions.RequireRight(x.Tx.Context(), at, table, x.Login.User)
-		}
+		at, err := x.locateXmin(r, table)
 		if err == nil && (r.State.RowVersion || hidden) {
 			err = x.claim(at, table, versions.Seen, sharedXmin)
 		}
@@ -67,6 +61,20 @@ func (x *Executor) GuardXmin(r *state.Request) error {
 		return err
 	}
 	return x.RewriteTree(r, func(tree *pg.Node) (bool, error) { return analyze.WrapXmin(tree, "cleave", "other_xmin"), nil })
+}
+
+// locateXmin returns the store of a table whose xmin a statement reads, if that may claim it.
+func (x *Executor) locateXmin(r *state.Request, table *catalog.Relation) (*store.Store, error) {
+	at, err := x.Tx.Locate(table, false)
+	switch {
+	case err != nil:
+		return nil, err
+	case at.Index != 0 && analyze.HoldsIDs(table):
+		return nil, unlikeID(table)
+	case r.State.HidesXmin && r.Kind != analyze.Do && r.Kind != analyze.DDL: // a stored view or function may lend its owner's rights
+		return at, nil
+	}
+	return at, x.Versions.RequireRight(x.Tx.Context(), at, table, x.Login.User)
 }
 
 // passingXmin returns a statement's text and values, if they could give dynamic SQL the column's name. A write's values are data.

@@ -149,6 +149,12 @@ BEGIN
     PERFORM cleave.enter(g) FROM unnest(groups) g;
 END $$;
 
+-- Lets the application's triggers fire until that transaction ends.
+CREATE FUNCTION cleave.let_triggers_fire(token text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token), set_config('session_replication_role', 'origin', true);
+END $$;
+
 -- Locks parents for a role that may not, as a foreign key's own check does. It returns the places of the keys that it
 -- has not locked, and whether each is there. Planning could run the table's code as a superuser, so it must have none.
 CREATE FUNCTION cleave.lock_parents(token text, parent text, quoted_column text, key_type text, keys text[])
