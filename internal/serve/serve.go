@@ -39,6 +39,7 @@ type Process struct {
 	ready   atomic.Pointer[func(context.Context) error]
 	stop    context.CancelFunc
 	running sync.WaitGroup
+	ballast []byte
 }
 
 var processInfo = promauto.NewGaugeVec(prometheus.GaugeOpts{Name: "cleave_process_info", Help: "1, with the process's role."}, []string{"role"})
@@ -54,6 +55,10 @@ func Start(c *config.Cluster, role, name string) (*Process, error) {
 		return nil, err
 	}
 	p := &Process{mux: http.NewServeMux(), guard: newGuard(member.HTTP, c.Secret.HTTPPassword())}
+	if role == config.RoleRouter || role == config.RoleCoordinator {
+		// They keep little, so they would collect garbage many times a second. This counts as heap, and is never touched.
+		p.ballast = make([]byte, 32<<20)
+	}
 	p.server = &http.Server{Handler: p.mux, ReadHeaderTimeout: 10 * time.Second, IdleTimeout: time.Minute}
 	if p.Control, err = control.Open(c); err != nil {
 		return nil, err

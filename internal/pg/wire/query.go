@@ -2,7 +2,9 @@
 package wire
 
 import (
+	"bytes"
 	"context"
+	"slices"
 
 	"github.com/jackc/pgx/v5/pgconn"
 )
@@ -78,4 +80,9 @@ type Execer interface {
 	// before the one that failed. A *pgconn.PgError of severity ERROR is the server's refusal; after any other
 	// error the connection is lost and the outcome is unknown.
 	Exec(ctx context.Context, queries ...Query) ([]Result, error)
+}
+
+// Equal says whether two queries have the same text and parameters.
+func (q *Query) Equal(other Query) bool {
+	return q.SQL == other.SQL && slices.EqualFunc(q.Params, other.Params, bytes.Equal)
 }

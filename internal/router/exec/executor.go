@@ -8,6 +8,7 @@ import (
 
 	"cleave/internal/cross/join"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/carpool"
 	"cleave/internal/router/clock"
 	"cleave/internal/router/ddl"
 	"cleave/internal/router/deferral"
@@ -26,6 +27,7 @@ type Executor struct {
 	client     Client
 	relay      relay
 	joinMemory *join.Memory
+	lanes      []carpool.Lane // by store
 
 	// These last as long as a transaction.
 	conns     state.ByStore[connNotes]
@@ -66,8 +68,8 @@ type connNotes struct {
 }
 
 // Init readies a session's.
-func (x *Executor) Init(s *state.Session, all Parts, client Client, memory *join.Memory) {
-	*x = Executor{Session: s, Parts: all, client: client, relay: relay{x: x}, joinMemory: memory, conns: state.NewByStore[connNotes](s)}
+func (x *Executor) Init(s *state.Session, all Parts, client Client, memory *join.Memory, lanes []carpool.Lane) {
+	*x = Executor{Session: s, Parts: all, client: client, relay: relay{x: x}, joinMemory: memory, lanes: lanes, conns: state.NewByStore[connNotes](s)}
 }
 
 // Sink passes a store's replies on to the client.

@@ -132,7 +132,7 @@ func (x *Executor) runPlainly(p *txn.Participant, r *state.Request, how strategy
 	case strategy.Simple:
 		return x.runSimple(p, r)
 	case strategy.Alone:
-		return x.runAlone(p, r)
+		return x.runPoint(p, r)
 	case strategy.SelfCommitting:
 		tag, err := x.RunSelfCommitting(p, r)
 		if err == nil {

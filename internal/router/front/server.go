@@ -21,6 +21,7 @@ import (
 	"cleave/internal/base/config"
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/cross/join"
+	"cleave/internal/router/carpool"
 	"cleave/internal/router/clock"
 	"cleave/internal/router/deferral"
 	"cleave/internal/router/lazy"
@@ -69,6 +70,7 @@ type common struct {
 	prober    *foreignkey.Prober
 	hot       *deferral.HotRows
 	joins     *join.Memory
+	lanes     []carpool.Lane
 }
 
 // NewServer takes the pools of the router's batches, which count against a role's limit too. Orders carries out the commands of teams.
@@ -82,6 +84,7 @@ func NewServer(router *state.Shared, self config.Router, hot *deferral.HotRows, 
 	r.common = common{
 		settings: settings.NewShared(router), clock: clock.NewShared(), sequences: &sequences.Shared{},
 		prober: foreignkey.NewProber(router.Token, router.Pools), hot: hot, joins: join.NewMemory(),
+		lanes: make([]carpool.Lane, len(router.Stores.All())),
 	}
 	r.index = slices.IndexFunc(router.Cluster.Routers, func(other config.Router) bool { return other.Name == self.Name })
 	r.lastPID.Store(rand.Uint32()) // so that an id from before a restart is unlikely to be in use

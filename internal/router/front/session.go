@@ -63,7 +63,7 @@ func newSession(r *server, conn net.Conn) *session {
 	s.Keys = keys.New(own, r.common.prober, x)
 	s.DDL = ddl.New(own, x, s.Keys, s.Sequences)
 	d.Init(own, r.common.hot, x.Run, s.Keeper, s.Clock, s.Sequences, s.Keys)
-	x.Init(own, s.Parts, s, r.common.joins)
+	x.Init(own, s.Parts, s, r.common.joins, r.common.lanes)
 	s.all = []state.Part{s.Clock, d, s.Sequences, s.Keeper, s.Keys, s.DDL, x}
 	s.lookout.socket, s.lookout.gone = conn, func() { s.Kill(errClientGone) }
 	s.mail.setDeadline, s.Out.To, s.Out.HasHoles = conn.SetReadDeadline, s.lookout.writer(conn), d.HasHoles

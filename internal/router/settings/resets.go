@@ -55,7 +55,7 @@ func mayReset(names []string, setting string) bool {
 
 func (k *Keeper) optionsAmong(names []string) (options []string) {
 	for _, option := range k.Options {
-		if mayStartWith(option) && mayReset(names, option) || option == synchronousCommit && slices.Contains(names, option) { // see RefuseWeakReset
+		if mayReset(names, option) && mayStartWith(option) || option == synchronousCommit && slices.Contains(names, option) { // see RefuseWeakReset
 			options = append(options, option)
 		}
 	}

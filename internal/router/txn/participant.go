@@ -1,7 +1,6 @@
 package txn
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"slices"
@@ -61,9 +60,14 @@ func (p *Participant) Owe(q wire.Query) { p.owed = append(p.owed, q) }
 
 // OweOnce is Owe for a query that need not run twice in a row, as ahead of a pipeline of like statements.
 func (p *Participant) OweOnce(q wire.Query) {
-	if !slices.ContainsFunc(p.owed, func(o wire.Query) bool { return o.SQL == q.SQL && slices.EqualFunc(o.Params, q.Params, bytes.Equal) }) {
+	if !slices.ContainsFunc(p.owed, q.Equal) {
 		p.Owe(q)
 	}
+}
+
+// BarrierCovers says whether any barrier that it has passed counts on a primary.
+func (p *Participant) BarrierCovers(at *store.Primary) bool {
+	return p.passage == nil || p.passage.Covers(at)
 }
 
 // Lost says whether its connection has broken.
@@ -122,7 +126,7 @@ func (tx *Tx) borrow(p *Participant) (err error) {
 		return err
 	}
 	p.stamp = p.conn.Stamp
-	if p.passage != nil && !p.passage.Covers(p.conn.Primary) {
+	if !p.BarrierCovers(p.conn.Primary) {
 		p.passage = nil
 		return tx.PassBarrier(p)
 	}
