@@ -11,14 +11,22 @@ catalog names: the handler of its access method, when the backend first opens it
 | Refuse the direct logins of roles that may read a moved table | Ends direct use of the tables that stayed, which the manual allows. |
 | A handler that refuses only a `COPY` | Misses every connection that has opened the table before, even by a query that was refused. |
 | A handler that refuses every direct open | No hole, and it was the plan. But the manual has operators run DDL on placeholders, and the tests showed `REINDEX`, sizes and `pg_get_expr` there. `information_schema.columns` and a plain `VACUUM` open every table, in every store. |
-| **A handler that refuses all but DDL, upkeep and questions about the catalog** | Chosen. It leaves one hole: a backend asks once, so such a connection's later `COPY TO` passes. |
+| **A handler that refuses all but DDL, upkeep and questions about the catalog** | Chosen. |
 
-**Closing that hole** needs the backend to forget the table after an allowed open. An invalidation that arrives while the entry is built only makes PostgreSQL
-build it again. Untried: the handler's last statement, in an SQL function, could write and remove a `pg_attribute` row, which leaves one pending until the command ends. But a standby, a read-only
-transaction and `VACUUM` cannot write, and would have to be refused, and a command that fails discards its pending invalidations.
+**A backend asks the handler once,** so after an admitted look its `COPY TO` passed. It has to forget the table, and only an invalidation makes it. One that arrives while the entry is
+built only has it built again. So the handler's last statement deletes a *decoy*, a foreign key's row that it has just written. Nothing advances the command counter after an SQL function's last statement,
+so the invalidation waits until the command ends. A row of `pg_attribute` or `pg_index` would do, but two lookers would wait for each other at its unique index.
 
-It was proposed as a limit, since after a move by logical replication every read of the old server is as wrong (`experiments/fence/one_postgres_after_a_cut_over.py`). A model that
-checked that disagreed: those are two servers, and one PostgreSQL gives the rows. So it stays a known issue.
+| What still left the table open | Answer |
+| --- | --- |
+| A command that fails discards its pending invalidations | Every other call also makes one at once, which an abort repeats. The first version left a pending one in that call too, and looped for ever. |
+| Opening the TOAST table used the pending one up | It gets a decoy too. |
+| DDL hears of it with the table open | An event trigger makes another. |
+| So do `ANALYZE`, `REINDEX` and `CLUSTER`, which fire none | They are admitted only as a whole transaction. |
+| A standby and a read-only transaction cannot write | Refused, unless the login role cannot read the table by any of its roles. That spares monitors. |
+
+Two cases were found by reading and stay: such a role is later made a member of one that may read the table, while its connection lasts; and a simple-protocol `COPY` follows at once on a suspended
+portal whose last row opened that table. And version 18's `pg_get_sequence_data`, which `pg_dump` uses, still shows a placeholder's own state: a function that returns a record takes no body.
 
 **The handler is volatile SQL.** It runs wherever a table is opened. Logical decoding has no snapshot there, so a stable SQL function crashed the WAL sender, and PL/pgSQL raises an error.
 But a volatile one advances the command counter, in the middle of whatever command opens the table. To see what that breaks, PostgreSQL's regression tests ran with

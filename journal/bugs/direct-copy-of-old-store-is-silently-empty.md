@@ -5,4 +5,3 @@
 - **Cause:** `COPY` plans nothing and fires no trigger, and `CREATE STATISTICS` refuses a sequence, so neither met a read guard.
 - **Fix:** A placeholder has an access method whose handler refuses a direct client, and a sequence is handed a read guard by its catalog rows. [The decision](../direct-reads.md) has what else was tried.
 - **Test:** `test/finds/moves/direct-copy-of-old-store-is-silently-empty.py`.
-- **What is left:** [A connection that has been allowed to open the placeholder](direct-copy-after-a-look-at-the-placeholder-is-empty.md) is not asked again, and `pg_sequences` shows the end of the range.

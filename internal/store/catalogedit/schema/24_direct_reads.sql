@@ -11,44 +11,108 @@ CREATE VIEW cleave.guard_methods AS SELECT oid AS guard, substr(amname, 14)::oid
 CREATE FUNCTION cleave.add_guard_method(method oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.add_helpers(format($ddl$
-        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_admission() RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_admission() RETURNS tid[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $body$
         BEGIN
-            IF to_regnamespace('cleave') IS NOT NULL THEN
-                PERFORM cleave.admit_direct_open();
+            IF to_regnamespace('cleave') IS NULL THEN
+                RETURN NULL;
             END IF;
-            RETURN true;
+            RETURN cleave.admit_direct_open();
         END $body$;
+        CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_forget(tid[]) RETURNS int LANGUAGE sql STRICT SET search_path = pg_catalog, pg_temp AS $body$
+            WITH gone AS (DELETE FROM pg_constraint WHERE ctid = ANY ($1) RETURNING 1) SELECT 0 / (count(*) = cardinality($1))::int FROM gone $body$;
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_method_%1$s() RETURNS bigint LANGUAGE %2$I AS %3$s;
         CREATE OR REPLACE FUNCTION pg_catalog.cleave_own_handler_%1$s() RETURNS bigint LANGUAGE sql SECURITY DEFINER RETURN CASE
             WHEN current_setting('cleave.pooled', true) IS NOT NULL OR current_setting('application_name') ~ '^(cleave( |$)|pg_dump$)'
                 OR current_query() IS NULL
                 OR current_query() !~* '^\s*copy\s+[^(\s]' AND EXISTS (SELECT FROM pg_get_replication_slots() WHERE active_pid = pg_backend_pid())
             THEN cleave_own_method_%1$s()
-            WHEN cleave_own_admission() THEN cleave_own_method_%1$s() END $ddl$, method, lanname, concat_ws(', ', quote_literal(probin), quote_literal(prosrc))))
+            WHEN coalesce(cleave_own_forget(cleave_own_admission()), 0) = 0 THEN cleave_own_method_%1$s() END $ddl$, method, lanname, concat_ws(', ', quote_literal(probin), quote_literal(prosrc))))
     FROM pg_am a JOIN pg_proc p ON p.oid = amhandler JOIN pg_language l ON l.oid = prolang WHERE a.oid = method;
     INSERT INTO pg_am SELECT coalesce(min(guard)::int, 9994) - 1, 'cleave_guard_' || method, ('cleave_own_handler_' || method)::regproc, 't' FROM cleave.guard_methods;
 END $$;
 
--- A connection asks the handler once, and keeps the answer until the table's definition changes. So whatever would be refused
--- anyway is refused here. That leaves DDL, upkeep and questions about the catalog, which the operator's own tools need.
+-- A backend keeps the handler's answer until the table's definition changes. So this writes a decoy for each table: a foreign key's row
+-- whose removal, by cleave_own_forget, is such a change. Writing it in two steps is none. No other transaction ever sees one.
+CREATE FUNCTION cleave.plant_decoys(tables oid[]) RETURNS tid[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    places tid[];
+BEGIN
+    WITH planted AS (
+        INSERT INTO pg_constraint SELECT decoy.*
+        FROM (SELECT tbl, pg_nextoid('pg_constraint', 'oid', 'pg_constraint_oid_index') AS id FROM unnest(tables) tbl) t, pg_constraint model,
+            jsonb_populate_record(model, jsonb_build_object('oid', id, 'conname', 'cleave_decoy_' || id, 'conrelid', tbl)) decoy
+        WHERE model.conrelid = 'pg_am'::regclass AND model.contype = 'p' RETURNING ctid)
+    SELECT array_agg(ctid) INTO places FROM planted;
+    WITH armed AS (UPDATE pg_constraint SET contype = 'f' WHERE ctid = ANY (places) RETURNING ctid) SELECT array_agg(ctid) INTO places FROM armed;
+    IF cardinality(places) IS DISTINCT FROM cardinality(tables) THEN -- others take a VACUUM for ended, and may strike its rows out
+        RAISE serialization_failure USING MESSAGE = 'could not open a table that another store owns', HINT = 'Run the statement again.';
+    END IF;
+    RETURN places;
+END $$;
+
+-- Returns the decoys that the handler removes last of all, so that the backend forgets the tables when its command ends.
 --
--- The handler is not told the table, but that has just been locked. A new owner's has the method for a moment longer.
-CREATE FUNCTION cleave.admit_direct_open() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+-- A command that fails drops that change unheard, but not an earlier one. So every other call makes one at once, which has PostgreSQL
+-- open the table over again. That can call the handler within itself, for a table that is open: the outer call answers for both.
+CREATE FUNCTION cleave.admit_once(tables oid[]) RETURNS tid[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF cleave.call_stack() ~ '"cleave_own_handler_.*"cleave_own_handler_' THEN
+        RETURN NULL;
+    ELSIF current_setting('cleave.reopening', true) = md5(tables::text) THEN
+        PERFORM set_config('cleave.reopening', 'no', true);
+        RETURN cleave.plant_decoys(tables);
+    END IF;
+    PERFORM cleave_own_forget(cleave.plant_decoys(tables)), set_config('cleave.reopening', md5(tables::text), true);
+    RETURN NULL;
+END $$;
+
+-- The handler is not told its table, but that has just been locked. A new owner's has the method for a moment longer.
+CREATE FUNCTION cleave.locked_placeholders() RETURNS TABLE (relation oid, group_id int, open boolean) LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    SELECT relation, group_id, coalesce(cleave.epoch(group_id) > 0, cleave.is_ungrouped_here(group_id)) FROM cleave.placements_in(ARRAY(
+        SELECT rel FROM unnest(cleave.locked_relations(false)) rel WHERE (SELECT relam FROM pg_class WHERE oid = rel) IN (SELECT guard FROM cleave.guard_methods)))
+$$;
+
+-- Refuses all but DDL, upkeep and questions about the catalog, which the operator's own tools need. It admits those only if the connection
+-- will ask again, or may not read the table anyway. ANALYZE and its like end with the table open and no event trigger, so they must stand alone.
+CREATE FUNCTION cleave.admit_direct_open() RETURNS tid[] LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 DECLARE
     statements text := concat_ws(';', cleave.bare_words(current_query()), (
         SELECT string_agg(cleave.bare_words(regexp_replace(frame, '"\n(PL/pgSQL|SQL) function .*', '')), ';')
         FROM regexp_split_to_table(substring(cleave.call_stack() FROM '"cleave_own_handler_[^\n]*(.*)'), '\nSQL statement "') frame));
-    groups int[];
+    backend record;
+    tables  oid[];
+    grp     int;
 BEGIN
-    IF cleave.is_relay() OR statements !~* '(^|;)\s*copy\M' AND statements
-        ~* '(^|;)\s*(alter|analy[sz]e|cluster|comment|create|drop|grant|reassign|refresh|reindex|revoke|security|vacuum)\M|\m(pg_|information_schema)'
-    THEN
-        RETURN;
+    SELECT usesysid, backend_type INTO backend FROM pg_stat_get_activity(pg_backend_pid());
+    IF cleave.is_relay() THEN
+        RETURN NULL;
     END IF;
-    groups := ARRAY(SELECT group_id FROM cleave.placements_in(ARRAY(
-        SELECT rel FROM unnest(cleave.locked_relations(false)) rel WHERE (SELECT relam FROM pg_class WHERE oid = rel) IN (SELECT guard FROM cleave.guard_methods))));
-    PERFORM cleave.refuse(grp) FROM unnest(groups) grp WHERE NOT coalesce(cleave.epoch(grp) > 0, cleave.is_ungrouped_here(grp));
-    PERFORM cleave.refuse(0) WHERE groups = '{}'; -- the snapshot is older than the guard
+    SELECT array_agg(relation ORDER BY relation), CASE count(*) WHEN 0 THEN 0 ELSE min(group_id) FILTER (WHERE NOT open) END
+    INTO tables, grp FROM cleave.locked_placeholders();
+    IF statements ~* '(^|;)\s*copy\M' OR statements
+        !~* '(^|;)\s*(alter|analy[sz]e|cluster|comment|create|drop|grant|reassign|refresh|reindex|revoke|security|vacuum)\M|\m(pg_|information_schema)'
+        OR tables IS NULL AND current_setting('transaction_isolation') <> 'read committed' -- the snapshot is older than the guard
+    THEN
+        PERFORM cleave.refuse(grp) WHERE grp IS NOT NULL;
+    END IF;
+    IF grp IS NULL OR backend.backend_type = 'parallel worker' OR NOT EXISTS (
+        SELECT FROM unnest(tables) tbl, pg_roles WHERE pg_has_role(backend.usesysid, oid, 'MEMBER') AND has_any_column_privilege(oid, tbl, 'SELECT'))
+    THEN
+        RETURN NULL;
+    ELSIF current_setting('transaction_read_only')::boolean OR statements ~* '(^|;)\s*(analy[sz]e|cluster|reassign|reindex)\M'
+        AND (statement_timestamp() <> transaction_timestamp() OR cleave.bare_words(current_query()) !~* '^\s*(analy[sz]e|cluster|reassign|reindex)\M[^;]*[;\s]*$')
+    THEN
+        PERFORM cleave.refuse(grp);
+    END IF;
+    RETURN cleave.admit_once(tables || ARRAY(SELECT reltoastrelid FROM pg_class WHERE oid = ANY (tables) AND reltoastrelid <> 0 ORDER BY 1));
+END $$;
+
+-- DDL hears of the decoys while it still has the table open, and so keeps it.
+CREATE FUNCTION cleave.forget_after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('cleave.reopening', true) <> '' THEN
+        PERFORM cleave_own_forget(cleave.plant_decoys(array_agg(relation))) FROM cleave.locked_placeholders() HAVING count(*) > 0;
+    END IF;
 END $$;
 
 -- A volatile function shows its transaction what that has changed so far. DETACH PARTITION cannot bear that when it goes on to open the
@@ -72,6 +136,31 @@ LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET enab
             IS DISTINCT FROM CASE WHEN NOT owned THEN format('sequence_%s_%s', relation::oid, group_id) END END
 $$;
 
+-- pg_sequences reads a sequence by a function, which no read guard sees. So that gets a body. Its helper claims to be immutable, so that
+-- a call with a constant, as in the fence, pays only when it is planned. Such a plan ends when its sequence's guard changes.
+CREATE FUNCTION cleave.guard_last_values() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF cleave.claim_built_in('pg_sequence_last_value(regclass)') THEN
+        PERFORM cleave.add_helpers($ddl$CREATE OR REPLACE FUNCTION pg_catalog.cleave_shown(regclass) RETURNS regclass LANGUAGE plpgsql IMMUTABLE STRICT AS $body$
+        BEGIN
+            IF pg_catalog.current_setting('cleave.pooled', true) IS NULL AND pg_catalog.to_regnamespace('cleave') IS NOT NULL
+                AND NOT pg_catalog.starts_with($1::pg_catalog.text, 'cleave.')
+            THEN
+                PERFORM cleave.admit_last_value($1);
+            END IF;
+            RETURN $1;
+        END $body$ $ddl$);
+        PERFORM cleave.give_body('pg_sequence_last_value(regclass)', 'SELECT pg_catalog.pg_sequence_last_value(pg_catalog.cleave_shown($1))'), cleave.replan();
+    END IF;
+END $$;
+
+CREATE FUNCTION cleave.admit_last_value(seq regclass) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('application_name') !~ '^(cleave( |$)|pg_dump$)' AND NOT cleave.is_relay() AND cleave.call_stack() !~ 'function cleave\.' THEN
+        PERFORM cleave.refuse(group_id) FROM cleave.placements_in(ARRAY[seq::oid]) WHERE NOT cleave.owns(group_id);
+    END IF;
+END $$;
+
 -- A sequence's read guard is made on cleave.mould and handed over, as a trigger is. It is the write to pg_attribute that makes every backend see it.
 CREATE FUNCTION cleave.guard_direct_reads(rel regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
@@ -89,6 +178,7 @@ BEGIN
         PERFORM cleave.hush_capture(true);
         PERFORM cleave.retire_seals(ARRAY(SELECT oid FROM pg_statistic_ext WHERE stxrelid = rel));
         IF NOT wanted.owned THEN
+            PERFORM cleave.guard_last_values();
             PERFORM cleave.run_own_ddl(format('CREATE STATISTICS cleave.%I ON (cleave.seal(%s)) FROM cleave.mould', wanted.name, wanted.group_id));
             UPDATE pg_statistic_ext SET stxrelid = rel WHERE (stxname, stxnamespace) = (wanted.name::name, 'cleave'::regnamespace) RETURNING oid INTO seal;
             UPDATE pg_depend SET refobjid = rel WHERE (classid, objid, refclassid) = ('pg_statistic_ext'::regclass, seal, 'pg_class'::regclass);
@@ -98,4 +188,5 @@ BEGIN
     END IF;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.add_guard_method, cleave.admit_direct_open, cleave.misguarded, cleave.guard_direct_reads FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.add_guard_method, cleave.plant_decoys, cleave.admit_once, cleave.locked_placeholders, cleave.admit_direct_open,
+    cleave.guard_last_values, cleave.misguarded, cleave.guard_direct_reads FROM PUBLIC;
