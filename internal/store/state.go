@@ -39,6 +39,7 @@ type State struct {
 	Seeded        bool        `json:"seeded"`
 	Watched       bool        `json:"watched"` // event triggers report its DDL; otherwise coordinators poll for it
 	CanPrepare    bool        `json:"can_prepare"`
+	Release       int         `json:"release"`  // PostgreSQL's, as in server_version_num
 	Defaults      string      `json:"defaults"` // changes with the settings that it has been given from the first store
 	Authority     []Authority `json:"authority"`
 	Marks         Marks       `json:"marks"`

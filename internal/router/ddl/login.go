@@ -4,7 +4,6 @@ import (
 	"regexp"
 	"strconv"
 
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
@@ -28,9 +27,7 @@ func (d *Runner) refuseCountedLogins(r *state.Request) error {
 		}
 		function, _ := strconv.ParseUint(string(row[1]), 10, 32)
 		if d.Tx.Analyzer.CountsPooledLogins(uint32(function), r.Path) {
-			e := sqlstate.Errorf(sqlstate.Unsupported, "login trigger %s writes, and would do so for each of the routers' pooled connections too", row[0])
-			e.Hint = analyze.SparePooled
-			return e
+			return state.ErrCountsLogins(string(row[0]))
 		}
 	}
 	return nil

@@ -16,13 +16,7 @@ func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, er
 	if conn = s.Pinned[at]; conn != nil {
 		err = conn.Use(s.Settings)
 	} else {
-		for {
-			if conn, err = s.Pools.Get(s.Tx.Context(), at, s.Login, s.Settings, claim); err != nil || !s.Shuns(conn) {
-				break
-			}
-			conn.Close()
-			conn.Release()
-		}
+		conn, err = s.Pools.Get(s.Tx.Context(), at, s.Login, s.Settings, claim)
 		if v := s.Tx.View; err == nil && v != nil && v.Catalog != nil {
 			err = conn.UseUnder(v.Catalog.Version, s.Settings)
 		}

@@ -46,7 +46,6 @@ var steps = []step{
 		func(s *session, r *state.Request) error { return s.executor.RefuseHiddenLocks(r) }},
 	{"hidden roles", func(p *analyze.Plan) bool { return p.State.FreeSQL || p.State.QuotesRoles || p.State.MakesUnseen },
 		func(s *session, r *state.Request) error { return s.DDL.RefuseCommittedRoles(r) }},
-	{"lent process id", func(p *analyze.Plan) bool { return p.State.KeysByPID }, (*session).RefuseLentPID},
 	{"unseen temporary", nil, (*session).RefuseUnseenTemporary},
 	{"temporary elsewhere", nil, (*session).RefuseTemporaryElsewhere},
 	{"temporary setters", func(p *analyze.Plan) bool { return p.Kind == analyze.DDL }, (*session).RefuseTemporarySetters},

@@ -13,7 +13,7 @@ func (s *Session) ClaimNotifications(participants ...*txn.Participant) (release 
 			continue
 		}
 		known := s.PID
-		if conn := s.Signalled(); conn != nil {
+		if conn := s.Signalled(); conn != nil && s.pins.askedPID {
 			known = conn.PID
 		}
 		releases = append(releases, s.Hub.Claim(p.Store, p.Conn().PID, known))

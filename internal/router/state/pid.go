@@ -1,7 +1,6 @@
 package state
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 
@@ -15,45 +14,40 @@ import (
 
 // A session's pg_backend_pid() is that of a pinned connection to the first store. Most sessions need none, and go without.
 
-// needsOwnPID says whether a statement's pg_backend_pid() must be the session's for good. One that is only logged need not, as
-// long as nothing is known to look it up.
-func (s *Session) needsOwnPID(r *Request) bool {
-	switch {
-	case !r.BackendPID:
-		return false
-	case len(r.Reads)+len(r.Writes)+len(r.Locks) == 0:
-		return !r.SystemCatalog
-	}
-	_, seen := s.pidUsers.Load(s.Login.User)
-	return r.State.KeysByPID || len(r.Writes) > 0 && (seen || cmp.Or(s.Tx.Analyzer, s.Tx.View.Analyzer).KeysByPID())
+// needsOwnPID says whether a statement may show or store its pg_backend_pid(). One that only finds itself in the views does not.
+func needsOwnPID(r *Request) bool {
+	return r.BackendPID && (len(r.Reads)+len(r.Writes)+len(r.Locks) > 0 || r.Opaque || !r.SystemCatalog)
 }
 
-// RefuseLentPID refuses a search by the process id, if the session may have stored another, or another session this one.
-func (s *Session) RefuseLentPID(r *Request) error {
-	if !r.State.KeysByPID || len(r.Reads)+len(r.Writes) == 0 || !RunsQuery(r) {
-		return nil
-	}
-	s.pidUsers.Store(s.Login.User, true)
+// takePID pins the connection whose id is the session's from now on, whichever store the statement runs in.
+func (s *Session) takePID() error {
 	first := s.Tx.Participant(s.Stores.First())
-	if err := s.Tx.Connect(first); err != nil || !s.pins.lentPID && !first.Conn().StoredPID {
+	connected := first.Conn() != nil
+	if err := s.Tx.Connect(first); err != nil {
 		return err
 	}
-	e := sqlstate.Errorf(sqlstate.Unsupported, "rows may have been stored under a pg_backend_pid() that this session has shared with others")
-	e.Hint = "Connect again: the router now keeps this user's connections. To be sure of that, begin each session with SELECT pg_backend_pid()."
-	return e
-}
-
-// Shuns says whether a pooled connection must be closed and not lent, since its user looks rows up by ids, and some may have its own.
-func (s *Session) Shuns(conn *pool.Conn) bool {
-	if !conn.StoredPID {
-		return false
+	s.pins.toldPID = true
+	if s.pin(first); !connected {
+		s.Tx.Release(first)
 	}
-	_, seen := s.pidUsers.Load(s.Login.User)
-	return seen
+	return nil
 }
 
-// SupplyPID gives the id that the client knows to a statement that may run in another store, and to the stored code there.
+// showPID lets other sessions find this one by its connection's id.
+func (s *Session) showPID(conn *pool.Conn) {
+	if conn == s.Signalled() && !s.pins.shownPID {
+		s.pins.shownPID = true
+		conn.QueueSilent(new(wire.Text(`SELECT cleave.show_session($1, $2)`, RoutersLock, fmt.Sprint(s.PID))))
+	}
+}
+
+// SupplyPID gives the session's id to a statement that may run in another store, and to the stored code there.
 func (s *Session) SupplyPID(r *Request) error {
+	if !s.pins.toldPID && needsOwnPID(r) && RunsQuery(r) && len(r.Reads)+len(r.Writes) > 0 {
+		if err := s.takePID(); err != nil {
+			return err
+		}
+	}
 	conn := s.Signalled()
 	if conn == nil || r.State.KeysByPID || !RunsQuery(r) || r.Kind == analyze.DDL || len(r.Reads)+len(r.Writes) == 0 || len(s.Tx.View.Seeded) < 2 {
 		return nil

@@ -27,8 +27,9 @@ type pinState struct {
 	locked    bool // the connection to the first store may hold an advisory lock
 	forGood   bool // it holds something that the router cannot see the end of
 	functions map[string]TempFunction
-	toldPID   bool // the client knows the process id of its connection to the first store
-	lentPID   bool // it may have stored the id of a pooled one
+	toldPID   bool // the client knows, or has stored, the process id of its connection to the first store
+	askedPID  bool // it knows that id
+	shownPID  bool // see showPID
 }
 
 // pin keeps the participant's connection while it holds something of the session.
@@ -65,13 +66,12 @@ func (s *Session) CheckPinned() error {
 
 // PinFor pins the participant's connection if the statement leaves something of the session there.
 func (s *Session) PinFor(p *txn.Participant, r *Request) {
-	asksPID := p.Store.Index == 0 && s.needsOwnPID(r)
-	if r.BackendPID && len(r.Writes) > 0 && p.Store.Index == 0 && !asksPID && !s.pins.toldPID {
-		s.pins.lentPID, p.Conn().StoredPID = true, true
-	}
-	if asksPID && !s.pins.toldPID {
-		s.pins.toldPID = true
-		p.Conn().QueueSilent(new(wire.Text(`SELECT cleave.show_session($1, $2)`, RoutersLock, strconv.Itoa(int(s.PID)))))
+	if p.Store.Index == 0 && needsOwnPID(r) {
+		s.pins.toldPID, s.pins.askedPID = true, s.pins.askedPID || len(r.Writes) == 0 || r.State.KeysByPID
+		if !s.pins.shownPID {
+			s.pin(p)
+			s.showPID(p.Conn())
+		}
 	}
 	if r.State.Seeds {
 		s.noteSeed(p, r)
@@ -80,7 +80,7 @@ func (s *Session) PinFor(p *txn.Participant, r *Request) {
 	s.useOwnTypes(p)
 	s.UnseenCursors = s.UnseenCursors || r.Opaque || r.State.Cursors
 	s.pins.locked, s.pins.forGood = s.pins.locked || r.SessionLock, s.pins.forGood || r.State.Stays
-	if r.Temp || r.SessionLock || r.Hold || asksPID || r.State.Stays {
+	if r.Temp || r.SessionLock || r.Hold || r.State.Stays {
 		s.pin(p)
 	}
 }
@@ -128,6 +128,7 @@ func (s *Session) ReviewPins() {
 	}
 	s.pins.changed = false
 	for at, conn := range s.Pinned {
+		s.showPID(conn)
 		results, err := conn.Exec(context.Background(), holdingsQuery)
 		if err != nil {
 			continue // CheckPinned notices a connection that is lost

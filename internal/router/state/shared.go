@@ -32,8 +32,7 @@ type Shared struct {
 	Failures     failures.Log
 	Versions     versions.Claims
 
-	pidUsers sync.Map // the users whose statements have looked rows up by pg_backend_pid
-	bodies   sync.Map // givenBody -> the primary on which it has run
+	bodies sync.Map // givenBody -> the primary on which it has run
 }
 
 // NewShared starts to follow the cluster's stores for the router of that name, until life ends.
@@ -53,5 +52,7 @@ func NewShared(life context.Context, c *config.Cluster, name string) (*Shared, e
 
 // NewPools returns a further set of connections to the stores.
 func (r *Shared) NewPools() *pool.Pools {
-	return pool.New(r.Life, pool.Size(r.Cluster), xact.Enlist(r.Stores.RouterID()), r.Token)
+	pools := pool.New(r.Life, pool.Size(r.Cluster), xact.Enlist(r.Stores.RouterID()), r.Token)
+	pools.Vet = r.refuseCountedLogin
+	return pools
 }

@@ -18,11 +18,7 @@ const backendPID = "pg_backend_pid"
 type pidUses struct {
 	givers  map[string]bool // by name, those that make their result of it
 	getters map[string]bool // the STABLE ones, which may look up what they are given
-	keyed   bool            // some stored code looks rows up by it
 }
-
-// KeysByPID says whether any stored code may look rows up by the process id.
-func (c *Cache) KeysByPID() bool { return c.pidUses().keyed }
 
 func (c *Cache) findPIDUses() (u pidUses) {
 	u.givers, u.getters = map[string]bool{backendPID: true}, map[string]bool{}
@@ -35,10 +31,6 @@ func (c *Cache) findPIDUses() (u pidUses) {
 		}
 		u.getters[f.Name] = u.getters[f.Name] || !f.Volatile && !f.Immutable
 	}
-	u.keyed = slices.ContainsFunc(c.catalog.Relations, func(r *catalog.Relation) bool { return u.calls(r.Policies) || u.queries(r.Query) }) ||
-		slices.ContainsFunc(functions, func(f *catalog.Function) bool {
-			return u.queries(f.Uses) || u.inText(f.Source) && u.compares(f.Source, c.body(f).statements)
-		})
 	return u
 }
 

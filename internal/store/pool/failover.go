@@ -28,7 +28,7 @@ func (ps *Pools) openSpares(p *pool, s *store.Store, next *store.Primary) {
 		return
 	}
 	for range min(max(p.count(), int(p.usual.Load())), max(ps.size/32, 2)) {
-		sp, err := logIn(next, *login, ps.defaultsOf(*login, s.Last()), nil)
+		sp, err := ps.logIn(next, *login, ps.defaultsOf(*login, s.Last()), nil)
 		if err != nil {
 			return // whoever needs the store will be told
 		}
@@ -56,9 +56,14 @@ func (p *pool) takeSpare(suits func(*spare) bool) *spare {
 	return sp
 }
 
-func logIn(at *store.Primary, login auth.Login, defaults string, start map[string]string) (*spare, error) {
+func (ps *Pools) logIn(at *store.Primary, login auth.Login, defaults string, start map[string]string) (*spare, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
+	if ps.Vet != nil {
+		if err := ps.Vet(ctx, at); err != nil {
+			return nil, err
+		}
+	}
 	options := map[string]string{"cleave.pooled": "on"} // for login triggers
 	maps.Copy(options, start)
 	conn, err := wire.DialWith(ctx, &at.ConnConfig().Config, login, options)

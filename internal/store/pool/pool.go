@@ -55,7 +55,6 @@ type Conn struct {
 	// CachedSince is when it last forgot its sequences, if it may hold values that one with a CACHE has given it.
 	CachedSince time.Time
 	PlannedFor  uint32 // the session whose values its plans may hold
-	StoredPID   bool   // a session may have stored its process id, which is then no other's to look rows up by
 	PastGuards  bool   // it has waited for the commits that an earlier primary's advisory locks protected
 
 	custom    map[string]bool   // the custom settings that it may have defined; true if that is sure
@@ -73,6 +72,9 @@ type Conn struct {
 
 // Pools holds one pool for each user and store.
 type Pools struct {
+	// Vet may forbid a login. It is set before the first.
+	Vet func(context.Context, *store.Primary) error
+
 	size     int
 	greeting wire.Query
 	token    string
@@ -214,7 +216,7 @@ func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Log
 	sp := p.takeSpare(func(sp *spare) bool { return start == nil && sp.at == at && sp.defaults == defaults })
 	if sp == nil {
 		var err error
-		if sp, err = logIn(at, login, defaults, start); err != nil {
+		if sp, err = ps.logIn(at, login, defaults, start); err != nil {
 			return nil, err
 		}
 	}

@@ -95,6 +95,7 @@ BEGIN
             SELECT json_object_agg(r.store, json_build_object('stamp', r.stamp, 'seeded', r.seeded)) FROM cleave.roll r) END,
         'watched', cleave.is_watched(),
         'can_prepare', current_setting('max_prepared_transactions') <> '0',
+        'release', current_setting('server_version_num')::int,
         'defaults', (SELECT md5(setconfig::text) FROM pg_db_role_setting WHERE (setdatabase, setrole) = (0, 0) AND NOT m.first),
         'authority', CASE WHEN m.version <> known THEN (
             SELECT json_agg(json_build_object('group', group_id, 'epoch', epoch, 'state', state, 'peer', peer,

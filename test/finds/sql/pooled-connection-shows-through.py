@@ -2,12 +2,16 @@
 # Needs the newer PostgreSQL.
 """A listener on any router knows another session's notification by that session's process id. A login trigger that writes is refused, or
 blocks the move, unless it spares pooled connections. RESET ALL inside a statement gives a start-up option's value, or is refused.
-A moved table's code gets the session's pg_backend_pid(), and a signal to no process gives false.
+Code in any store gets the session's pg_backend_pid(), asked for or not, and a signal to no process gives false.
 """
+import contextlib
+
+import psycopg
 from pair import REFUSED, Pair
 from rig import answer, cluster, connect, plain
 
-SCHEMA = """CREATE TABLE logins (who name); CREATE ROLE ann LOGIN PASSWORD 'pw';
+SCHEMA = """CREATE TABLE logins (who name); CREATE ROLE ann LOGIN PASSWORD 'pw'; CREATE ROLE bob LOGIN SUPERUSER PASSWORD 'pw';
+    CREATE TABLE log (pid int DEFAULT pg_backend_pid());
     CREATE TABLE parent (id int PRIMARY KEY); INSERT INTO parent VALUES (1);
     CREATE TABLE a_log (parent int REFERENCES parent ON DELETE SET NULL, pid int, plain int DEFAULT pg_backend_pid());
     CREATE FUNCTION note() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.pid := pg_backend_pid(); PERFORM pg_notify('news', ''); RETURN NEW; END $$;
@@ -32,7 +36,12 @@ with cluster("shared,s1", nodes=1, routers=2) as c, plain() as reference:
     connect(c.primary("shared")["dsn"]).execute(TRIGGER)
     p.judge("blocks the move", True, "pooled connections" in c("check", "ga", "--to", "s1", check=False).stdout)
     p.theirs.execute(TRIGGER)
-    p.both(NOTES.format(SPARES))
+    direct = connect(c.primary("shared")["dsn"])
+    with contextlib.suppress(psycopg.OperationalError):
+        connect(p.dsns[0], user="bob", password="pw").execute("TABLE parent")
+    p.judge("and fires for no pooled connection meanwhile", [(1,)], answer(direct, "SELECT count(*) FROM logins WHERE who = 'bob'"))
+    for conn in direct, p.theirs:
+        conn.execute(NOTES.format(SPARES))
     p.judge("nor can its function change to write", REFUSED, answer(p.ours, NOTES.format("")))
     for step in ("move", "ga", "--to", "s1"), ("flip", "ga"):
         c(*step)
@@ -63,6 +72,15 @@ with cluster("shared,s1", nodes=1, routers=2) as c, plain() as reference:
         conn.execute("DELETE FROM parent")
         return [one == pid for one in got + [answer(conn, "SELECT pid FROM a_log")]]
 
+    def unasked_id(dsns: list[str]) -> object:
+        conns = [connect(dsns[0]) for _ in range(4)]
+        steps = ["INSERT INTO log DEFAULT VALUES RETURNING pid", "INSERT INTO a_log DEFAULT VALUES RETURNING pid", "SELECT DISTINCT pg_backend_pid() FROM a_log",
+                 "SELECT asks()"]
+        conns[1].execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE log")
+        ids = [{conn.execute(sql).fetchone() for sql in steps[i:] + steps[:i]} for i, conn in enumerate(conns)]
+        conns[1].execute("COMMIT")
+        return [found == {conn.execute("SELECT pg_backend_pid()").fetchone()} for conn, found in zip(conns, ids)]
+
     def signals(dsns: list[str]) -> object:
         conn, alive, gone = connect(dsns[0]), connect(dsns[1]), [connect(dsn) for dsn in dsns]
         pids = [5000000, 900000000, alive.info.backend_pid] + [other.info.backend_pid for other in gone]
@@ -82,7 +100,7 @@ with cluster("shared,s1", nodes=1, routers=2) as c, plain() as reference:
         conn.execute("/* one */ CALL says();")
         return answer(conn, "TABLE said")
 
-    for case in knows_the_senders, logins, own_id, signals, sources, said:
+    for case in knows_the_senders, logins, own_id, unasked_id, signals, sources, said:
         p.judge(case.__name__, case([reference] * 2), case(c.routers()))
     p.judge("a computed id of no process", REFUSED, answer(p.ours, "SELECT pg_cancel_backend(5000000 + n) FROM generate_series(1, 1) n"))
     for option, sql, right in [("synchronous_commit=off", "SELECT at_start()", REFUSED), ("array_nulls=off", "SELECT resets()", REFUSED),
