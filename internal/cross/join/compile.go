@@ -44,7 +44,7 @@ type plan struct {
 	listsRows bool              // it has rows that are not fetched, or uses some twice
 	seconds   map[int]statement // the second pass, by store
 	mayRead   *wire.Query       // see writeVoid
-	misses    atomic.Int32      // runs in a row whose optimistic reads have ended in a cut
+	misses    atomic.Int32      // see maxMisses
 	restless  atomic.Int32      // runs that are yet to do without a glance
 	lone      atomic.Pointer[lone]
 }

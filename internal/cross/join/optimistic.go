@@ -38,8 +38,9 @@ var ErrNeedsCut = errors.New("the statement needs a cut")
 
 const (
 	optimisticAttempts = 3
-	// maxMisses is how many runs in a row may end in a cut before the rest of the plan's go straight to one.
-	maxMisses = 16
+	// A run that ends in a cut has cost missWeight times what one saves that holds. At a loss of maxMisses, the rest go straight to a cut.
+	maxMisses  = 16
+	missWeight = 2
 	// restlessRuns is how many runs do without a glance after one that found a store too busy.
 	restlessRuns = 32
 )
@@ -109,16 +110,19 @@ func (r *runner) readOptimistically(ctx context.Context, p *plan) error {
 			return err
 		}
 	}
-	p.misses.Add(1)
+	p.misses.Add(missWeight)
 	return ErrNeedsCut
 }
 
 // count records an outcome, and says whether the passes held.
 func (p *plan) count(result outcome) bool {
-	if optimisticTotal.WithLabelValues(string(result)).Inc(); result == held && p.misses.Load() != 0 {
-		p.misses.Store(0)
+	if optimisticTotal.WithLabelValues(string(result)).Inc(); result != held {
+		return false
 	}
-	return result == held
+	if n := p.misses.Load(); n > 0 && n < maxMisses {
+		p.misses.CompareAndSwap(n, n-1)
+	}
+	return true
 }
 
 func (r *runner) glance(ctx context.Context, p *plan) (outcome, error) {
