@@ -22,6 +22,7 @@ const (
 type Habit struct {
 	precedes atomic.Pointer[[]string] // the tables whose rows they update next; nil until one has got that far, or ended
 	underWay atomic.Int32
+	Lending
 
 	mu    sync.Mutex
 	after [2]Sequel // the most of this period, and of the last

@@ -129,6 +129,7 @@ type Reply struct {
 	Queue    string   // its name
 	Verdict  queue.Verdict
 	Versions []uint32
+	Loans    []queue.Loan
 	Quiet    bool
 	Ahead    int
 	Drawn    []Drawn  // by Draw

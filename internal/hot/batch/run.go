@@ -209,6 +209,7 @@ func (r *run) attempt() error {
 
 // leaveOut drops the members whose fate is settled, and says whether any remain.
 func (r *run) leaveOut() bool {
+	r.spareDependents()
 	r.members = slices.DeleteFunc(slices.Clone(r.members), func(m *member) bool { return m.fate != pending })
 	for _, sh := range r.shares {
 		sh.planFolds()
@@ -435,7 +436,9 @@ func (r *run) report(err error) {
 		case delayed:
 			o.Delayed = append(o.Delayed, m.Txn)
 		case refused:
-			o.Refused = append(o.Refused, m.Txn)
+			if o.Refused = append(o.Refused, m.Txn); m.refusal == turnedOutOtherwise {
+				o.Belied = append(o.Belied, m.Txn)
+			}
 		case pending:
 		}
 	}

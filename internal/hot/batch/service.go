@@ -305,6 +305,7 @@ func (s *Service) perform(action queue.Action) {
 	case queue.Answer:
 		c := s.calls[a.ID]
 		delete(s.calls, a.ID)
+		c.reply.Loans = a.Loans
 		if c.reply.Verdict, c.reply.Versions, c.reply.Quiet, c.reply.Ahead = a.Verdict, a.Versions, a.Quiet, a.Ahead; a.Verdict != queue.Granted || len(c.Draws) == 0 {
 			close(c.done)
 			return

@@ -85,7 +85,7 @@ func (s *Service) awaitWatches(c *call) {
 		}
 	}
 	for _, spec := range c.specs {
-		if spec.Update != nil && feeds != nil {
+		if spec.Update != nil && (feeds != nil || c.Borrows) {
 			s.watchOf(spec.Name()).await(feeds)
 		}
 	}

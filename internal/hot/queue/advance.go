@@ -87,7 +87,7 @@ func (a *advance) serve(t *txn) {
 	if k := t.ticket; k != nil && t.Want == Commit && k.isInterleaved() { // before it can spoil a batch
 		k.passed = true
 	}
-	if k := t.ticket; k != nil && t.Want != Free && t.Want != Claim && !k.holds() {
+	if k := t.ticket; k != nil && t.Want != Free && t.Want != Claim && t.Want != Settle && !k.holds() || t.lost && t.Want == Commit {
 		a.answer(t, Passed)
 		return
 	}
@@ -104,6 +104,8 @@ func (a *advance) serve(t *txn) {
 		a.awaitFree(t)
 	case Ticket:
 		a.issue(t)
+	case Settle:
+		a.awaitAhead(t)
 	case Commit:
 		a.admit(t)
 	case nothing:
@@ -135,7 +137,7 @@ func (a *advance) claim(t *txn) {
 // clear says whether a member could have a row now, and has it scouted if that is all that is missing.
 func (a *advance) clear(t *txn, r *row) bool {
 	joins := t.Want == Commit && r.batch != nil // a new ticket would keep a holder waiting for a further batch, and so on
-	if r.heldByOthers(t) || t.followsHolder(r) && !joins || slices.ContainsFunc(r.batches, func(b *Batch) bool { return b.Careful }) {
+	if r.heldByOthers(t) || t.followsHolder(r) && !joins || r.isCareful() {
 		return false
 	}
 	return t.Want == Commit && t.ticket == nil && r.contested() && r.state != scouting || a.isFree(r)

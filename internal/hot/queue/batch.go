@@ -24,6 +24,7 @@ type Batch struct {
 	Seize   string
 
 	members []*txn
+	after   map[ID][]ID // by member: the last ahead of it in each of its rows' chains
 	rows    []*row
 	lane    *lane
 	stamp   uint64
@@ -55,6 +56,7 @@ type Outcome struct {
 	Doubt    bool              // those are unknown
 	Held     []string          // rows that others had locked
 	Refused  []ID              // members that are done all the same
+	Belied   []ID              // those of them that have found a row otherwise than they were told
 	Delayed  []ID              // members that met some other lock
 	Spared   []ID              // members that it has left out, for no fault of theirs
 	Locked   bool              // it met a lock on a table
@@ -103,17 +105,21 @@ func (a *advance) admit(t *txn) {
 		a.answer(t, Impatient)
 		return
 	}
-	if a.now.Before(t.resume) || !a.allClear(t) {
+	if a.now.Before(t.resume) || t.handed == nil && !a.allClear(t) || t.handed != nil && !a.chainsClear(t) {
 		return
 	}
-	if b := a.batchFor(t); b != nil && !a.followsTicket(t) {
+	if b := a.batchFor(t); b != nil && t.mayJoin(b) && (t.handed != nil || !a.followsTicket(t)) {
 		t.batch, b.members = b, append(b.members, t)
 		a.forming[t.Lane] = b
 		for _, r := range t.rows {
 			if r.isIdle() && a.now.Sub(r.seen) > freshFor { // its table may even have been in another store
 				r.unwatched = a.now
 			}
-			if r.served.members++; r.batch == nil {
+			if t.handed == nil {
+				r.served.members++
+				r.blind++
+			}
+			if r.batch == nil {
 				r.batch, b.rows = b, append(b.rows, r)
 			}
 			if r.contested() && t.ticket == nil && (b.Seize == "" || r.strikes > a.rows[b.Seize].strikes) {
@@ -128,7 +134,7 @@ func (a *advance) admit(t *txn) {
 }
 
 func (a *advance) isBlocked(t *txn) bool {
-	return t.delays > 0 || slices.ContainsFunc(t.rows, func(r *row) bool { return r.state == foreign || r.heldByOthers(t) })
+	return t.delays > 0 || slices.ContainsFunc(t.rows, func(r *row) bool { return r.state == foreign || t.handed == nil && r.heldByOthers(t) })
 }
 
 // batchFor returns the batch that a member can join now, or nil.
@@ -174,6 +180,7 @@ func (a *advance) startBatches() {
 		for _, t := range b.members {
 			b.Members = append(b.Members, t.id)
 		}
+		b.noteChains()
 		for _, r := range b.rows {
 			r.batches, r.batch = append(r.batches, b), nil
 		}
@@ -235,6 +242,7 @@ func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 		b.lane.pace, b.lane.slow = smooth(b.lane.pace, now.Sub(b.turned)), now.Sub(b.turned) > slowStep
 	}
 	for _, t := range b.members {
+		q.settleLoans(now, t, &o)
 		if k := t.ticket; k != nil && !o.commits(t) {
 			k.turned, k.passed = false, k.passed || o.Decided
 			b.lane.draining = b.lane.draining || !o.Decided

@@ -77,6 +77,14 @@ var kinds = map[string]func(*client) bool{
 		return c.update() && c.ask(Request{Want: Hold, Rows: c.rows, Sole: true}, nil).verdict == Granted &&
 			c.pause(c.sim.hop()) && (c.chance(50) && c.hide() || c.show(0, false)) && c.commit()
 	},
+	"borrower": func(c *client) bool {
+		return c.borrowSome() && (!c.granted.IsZero() && c.work() || c.hide() && c.commit())
+	},
+	"teller": func(c *client) bool { // a borrower that is shown ids
+		return c.borrowSome() && (!c.granted.IsZero() && c.work() || c.show(0, false) && c.show(1, false) && c.commit())
+	},
+	"peeker":    func(c *client) bool { return c.borrowSome() && c.lockLoans() && c.work() },
+	"quitter":   func(c *client) bool { return c.borrowSome() && c.quit() },
 	"foreigner": func(c *client) bool { return c.update() && c.lockAll() && c.work() },
 	"restock": func(c *client) bool { // its statement names no row
 		c.update()
@@ -219,7 +227,7 @@ func (c *client) commit() bool {
 	if c.chance(c.sim.otherLane) {
 		lane = "b"
 	}
-	return c.ask(Request{Want: Commit, Rows: c.rows, IDs: c.hidden != nil, Lane: lane, Ticketed: c.ticketed}, nil).verdict == Granted
+	return c.ask(Request{Want: Commit, Rows: c.rows, IDs: c.hidden != nil, Lane: lane, Ticketed: c.ticketed, Values: c.valuesLeft()}, nil).verdict == Granted
 }
 
 func (c *client) lockAll() bool {

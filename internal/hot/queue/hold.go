@@ -11,6 +11,9 @@ func (a *advance) hold(t *txn) {
 		ready = a.mayHold(t, r) && ready
 	}
 	switch {
+	case t.Borrows && a.refusesLoan(t):
+		t.near = true // it keeps its place
+		a.answer(t, Denied)
 	case ready:
 		a.grant(t)
 	case a.isSurplus(t):
@@ -45,7 +48,7 @@ func (a *advance) approach(t *txn) {
 // isSurplus says whether a holder is in a backlog that there is no time to clear. Left to grow, that would take up
 // all of an application's connections.
 func (a *advance) isSurplus(t *txn) bool {
-	return t.held == nil && !t.Further && !t.Sole && t.ticket == nil && (a.trailsSale(t) || a.trailsCrowd(t))
+	return t.held == nil && !t.Further && t.Sole == t.Borrows && t.ticket == nil && (a.trailsSale(t) || a.trailsCrowd(t))
 }
 
 func (a *advance) trailsSale(t *txn) bool {
@@ -83,7 +86,7 @@ func (a *advance) markCrowds() {
 func (a *advance) promote() {
 	var front, back []*txn
 	for _, t := range a.line {
-		if (t.Want == Commit || t.Want == Ticket) && t.batch == nil && a.now.Sub(t.since) > dueAfter &&
+		if (t.Want == Commit || t.Want == Ticket) && t.batch == nil && t.handed == nil && a.now.Sub(t.since) > dueAfter &&
 			slices.ContainsFunc(t.rows, func(r *row) bool { return r.vacated == a.passes }) {
 			front = append(front, t)
 		} else {
@@ -112,7 +115,8 @@ func (a *advance) stalled(t *txn) bool {
 }
 
 func (a *advance) wouldPass(t *txn, r *row) bool {
-	return !slices.Contains(t.held, r) && slices.ContainsFunc(r.ahead(t), a.wouldBePassed)
+	return !slices.Contains(t.held, r) && slices.ContainsFunc(r.ahead(t), a.wouldBePassed) ||
+		len(r.chain) > 0 && a.now.Sub(t.since) < loanPatience+a.tempo.patience(a.now)
 }
 
 func (a *advance) isKeptOut(t *txn) bool {
@@ -122,7 +126,12 @@ func (a *advance) isKeptOut(t *txn) bool {
 }
 
 func (a *advance) mayHold(t *txn, r *row) bool {
-	if slices.Contains(t.held, r) {
+	switch {
+	case t.Borrows:
+		return a.mayBorrow(t, r)
+	case len(r.chain) > 0:
+		return false
+	case slices.Contains(t.held, r):
 		return true
 	}
 	k := t.ticket
@@ -151,13 +160,16 @@ func (r *row) takesFurther(t *txn) bool {
 	return t.Further && !t.Sole && t.ticket == nil && !slices.ContainsFunc(r.holders, func(other *txn) bool { return other.sole || other.ticket != nil })
 }
 
-// grant gives a holder its rows. Only a Last one leaves the later tickets their chance.
+// grant gives a holder its rows. Only a Last one, or a borrower, leaves the later tickets their chance.
 func (a *advance) grant(t *txn) {
 	t.sole = t.Sole && (t.sole || t.held == nil)
 	answer := Answer{ID: t.id, Quiet: a.now.Sub(a.joined) > keptFor}
 	if t.Last && !t.turn() {
 		a.answer(t, Passed)
 		return
+	}
+	if t.borrows = t.Borrows; t.borrows {
+		answer.Loans = a.lend(t)
 	}
 	if t.held == nil {
 		t.heldSince = a.now
@@ -178,7 +190,7 @@ func (a *advance) grant(t *txn) {
 			t.held, r.holders, r.seen = append(t.held, r), append(r.holders, t), a.now
 			r.served.holders++
 		}
-		if !t.Last {
+		if !t.Last && !t.borrows {
 			r.overtake(t)
 		}
 	}

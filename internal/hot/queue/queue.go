@@ -5,6 +5,8 @@
 // others. A holder needs the row's true value, and locks it in the store once the queue has granted it the row. So
 // nobody waits for a hot row inside PostgreSQL, which serves a crowd slowly and not in order, and the two take turns.
 //
+// A borrower is first the one and then the other: see loan.go.
+//
 // A row serves a hundred times as many members as holders. So members pass a backlog of holders, and in a sale the
 // holders that the row cannot serve are refused. So are those of a crowd that is too large for its rows.
 //
@@ -78,7 +80,8 @@ const (
 	Claim         // values of unique keys, until End
 	Commit        // a place in a batch
 	Approach      // an answer once few holders are ahead of it. It keeps its place for a Hold.
-	Roam          // that some tables have no tickets, until End
+	Roam          // that some tables have no tickets and no loans, until End
+	Settle        // an answer once those whose values it was lent are committed
 )
 
 // Request is an event from a transaction.
@@ -89,14 +92,18 @@ type Request struct {
 	// Reader says that it may hold any other lock there, as on a table that it has read, or an advisory one.
 	Reader bool
 
-	Taken bool // of Free: it has just seen one of the rows locked
+	Taken bool // of Free and of a borrower's Hold: it has just seen one of the rows locked
 
 	Kind  uint32        // of Hold and Approach: the same for all who run the same statement
 	Spent time.Duration // of those too: how long its client has waited for answers so far
 
-	Last bool // of Hold: it is about to commit, and has all its ids
+	Last bool // of Hold: it is about to commit, and has all its ids; of Settle: it gives its rows back
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
-	// Further, of Hold, says that it has locked a hot row already. Another holder may be waiting for that in the store.
+	// Borrows, of such a Hold, says that it wants the rows on loan. Its Commit then has the Values that it leaves, by row.
+	Borrows bool
+	Values  []Value
+	Belied  bool // of a borrower's Settle: it has found a row otherwise than it was lent
+	// Further, of Hold, says that it has locked or borrowed a hot row already. Another holder may be waiting for that in the store.
 	Further bool
 
 	IDs    bool // of Ticket and Commit: it draws ids now
@@ -137,6 +144,7 @@ type Answer struct {
 	Verdict  Verdict
 	Ahead    int      // of a Ticket that Counts: the most others at one of its rows that have a ticket or are to commit
 	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show
+	Loans    []Loan   // of a borrower's Hold, by row
 	// Quiet, of Hold, says that no member has come lately. The holder may then lock further rows while it asks for them.
 	// It must still have them granted before it commits.
 	Quiet bool
@@ -169,6 +177,7 @@ type txn struct {
 	grants    uint64        // as in Queue, at that time
 	crowded   bool          // a crowd of its kind has been waiting since
 
+	loan
 	ticket   *ticket
 	batch    *Batch
 	ended    bool      // while it was in a batch
@@ -189,6 +198,7 @@ type Queue struct {
 	line     []*txn // those that want or have anything, in order of arrival
 	rows     map[string]*row
 	lanes    map[string]*lane
+	halts    map[string]halt // by table
 	claims   map[string]ID
 	released [2]map[string]bool // claims that have lately ended: the newer and the older
 	swept    time.Time
@@ -208,7 +218,7 @@ func New() *Queue {
 	return &Queue{
 		Fits: func(ID, ID) bool { return true }, TableOf: func(string) string { return "" },
 		txns: map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
-		claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
+		halts: map[string]halt{}, claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
 	}
 }
 
@@ -227,6 +237,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 			t.rows = append(t.rows, at)
 		}
 	}
+	q.askAsBorrower(now, t)
 	if r.Want == Commit || r.Want == Ticket {
 		q.joined = now
 	} else if len(t.rows) > 0 && t.began.Equal(now) {
@@ -238,7 +249,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 	switch k := t.ticket; {
 	case r.Ticketed && (k == nil || r.Want == Commit && r.IDs && k.first != 0): // hidden ids would have no place in its order
 		q.answer(t, Passed)
-	case !r.Ticketed && !r.Sole && r.Want != Free: // it has locked the ticket's rows, or never heard of it
+	case !r.Ticketed && !r.Sole && r.Want != Free && r.Want != Settle: // it has locked the ticket's rows, or never heard of it
 		q.dropTicket(t)
 	}
 }
@@ -246,7 +257,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 // enter puts a transaction at the end of the line, unless a ticket, a row or an Approach keeps its place.
 func (q *Queue) enter(id ID) *txn {
 	old := q.txns[id]
-	if old != nil && (old.ticket != nil || old.held != nil || old.near) {
+	if old != nil && (old.ticket != nil || old.held != nil || old.near || old.borrows) {
 		return old
 	}
 	t := &txn{id: id}
@@ -273,6 +284,17 @@ func (q *Queue) End(now time.Time, id ID) {
 	delete(q.txns, id)
 	q.dropTicket(t)
 	q.endRoaming(now, t)
+	t.leaveChains(false)
+	q.release(now, t)
+	for _, name := range t.claims {
+		delete(q.claims, name)
+		q.released[0][name] = true
+	}
+	t.ahead = nil
+}
+
+// release takes back the rows that a transaction has been granted.
+func (q *Queue) release(now time.Time, t *txn) {
 	for _, r := range t.held {
 		if r.holders[0] == t {
 			r.slow = (r.slow || len(r.holders) > 1) && now.Sub(r.heldSince()) > briefHold
@@ -286,11 +308,7 @@ func (q *Queue) End(now time.Time, id ID) {
 			r.known, r.strayed = false, now
 		}
 	}
-	for _, name := range t.claims {
-		delete(q.claims, name)
-		q.released[0][name] = true
-	}
-	t.held = nil
+	t.held, t.near = nil, false
 }
 
 func (q *Queue) answer(t *txn, v Verdict) {

@@ -57,7 +57,7 @@ func (a *advance) hasTickets(table string) bool {
 	has, known := a.ticketed[table]
 	if !known {
 		has = slices.ContainsFunc(a.line, func(t *txn) bool {
-			return a.wouldBePassed(t) && slices.ContainsFunc(t.ticket.rows, func(r *row) bool { return r.table == table })
+			return a.hasLoanIn(t, table) || a.wouldBePassed(t) && slices.ContainsFunc(t.ticket.rows, func(r *row) bool { return r.table == table })
 		})
 		if a.ticketed == nil {
 			a.ticketed = map[string]bool{}
@@ -76,7 +76,7 @@ func (a *advance) wouldBePassed(t *txn) bool {
 func (a *advance) followsRoamer(t *txn) bool {
 	return !t.Counts && slices.ContainsFunc(t.rows, func(r *row) bool {
 		at := a.roamingAt(r.table)
-		return at.running || at.roamerAhead && !a.wouldBePassed(t) && t.since.After(r.unwatched)
+		return at.running || at.roamerAhead && !t.borrows && !a.wouldBePassed(t) && t.since.After(r.unwatched)
 	})
 }
 

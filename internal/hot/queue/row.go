@@ -1,6 +1,7 @@
 package queue
 
 import (
+	"maps"
 	"slices"
 	"time"
 )
@@ -44,6 +45,8 @@ type row struct {
 
 	pioneer *txn // the last to have drawn here
 	holders []*txn
+	chain   []link
+	blind   int      // members of its batches that are not in the chain
 	tickets []*txn   // by their places
 	batches []*Batch // that have yet to release it, in order
 
@@ -126,6 +129,10 @@ func (r *row) isIdle() bool { return len(r.batches)+len(r.tickets) == 0 && r.bat
 // isTurned says whether a batch has its turn at the row.
 func (r *row) isTurned() bool { return len(r.batches) > 0 && !r.batches[0].turned.IsZero() }
 
+func (r *row) isCareful() bool {
+	return slices.ContainsFunc(r.batches, func(b *Batch) bool { return b.Careful })
+}
+
 func (r *row) contested() bool { return r.strikes >= contestedAt }
 
 func (r *row) heldByOthers(t *txn) bool {
@@ -180,6 +187,7 @@ func (r *row) overtake(but *txn) {
 // sweep forgets the rows that nobody wants, and the claims that ended long ago.
 func (q *Queue) sweep(now time.Time) {
 	q.swept, q.released = now, [2]map[string]bool{{}, q.released[0]}
+	maps.DeleteFunc(q.halts, func(_ string, h halt) bool { return now.Sub(h.until) > longestHalt })
 	wanted := map[*row]bool{}
 	for _, t := range q.line {
 		for _, r := range t.rows {

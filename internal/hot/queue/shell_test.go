@@ -19,6 +19,7 @@ type sim struct {
 	due, ticks bool // an Advance is scheduled: at once, and in a while
 	results    []result
 	careful    int
+	belied     int // borrowers that a batch has refused for a value
 }
 
 type call struct {
@@ -26,6 +27,7 @@ type call struct {
 	draws    [sequences]int
 	verdict  Verdict
 	versions []uint32
+	loans    []Loan
 	drawn    [sequences][]int
 	answered bool
 
@@ -79,7 +81,7 @@ func (s *sim) answer(a Answer) {
 		return
 	}
 	delete(s.calls, a.ID)
-	c.verdict, c.versions, c.answered, c.at = a.Verdict, a.Versions, true, s.now
+	c.verdict, c.versions, c.loans, c.answered, c.at = a.Verdict, a.Versions, a.Loans, true, s.now
 	for sequence, n := range c.draws {
 		draw := func() {
 			for range n {
@@ -178,7 +180,7 @@ func (r *run) attempt() {
 		r.drawHidden()
 	}
 	r.sleep(s.takes(3 * time.Millisecond))
-	if len(r.members) == 0 || s.chance(s.failures) && r.fail() || !r.batch.Careful && !r.awaitTurn() || !r.lockRows() {
+	if len(r.members) == 0 || s.chance(s.failures) && r.fail() || !r.batch.Careful && !r.awaitTurn() || !r.lockRows() || !r.checkValues() {
 		return
 	}
 	r.sleep(s.takes(time.Millisecond))
@@ -223,7 +225,7 @@ func (r *run) lockRows() bool {
 
 func (r *run) leaveOut(picked func(*client) bool) {
 	r.members = slices.DeleteFunc(r.members, func(c *client) bool {
-		out := picked(c)
+		out := picked(c) || slices.Contains(r.batch.Dependents(r.outcome.Spared), c.id)
 		if out {
 			r.outcome.Spared = append(r.outcome.Spared, c.id)
 		}

@@ -39,7 +39,7 @@ func (s *sim) pick() string { return strconv.Itoa(s.rand.IntN(s.hotRows)) }
 func simulate(seed uint64, sc scenario) *sim {
 	start := time.Unix(1e9, 0)
 	s := &sim{
-		world: &world{rand: rand.New(rand.NewPCG(seed, 0)), now: start, rows: map[string]*storedRow{}}, scenario: sc,
+		world: &world{rand: rand.New(rand.NewPCG(seed, 0)), now: start, rows: map[string]*storedRow{}, existed: map[int]bool{0: true}}, scenario: sc,
 		queue: New(), calls: map[ID]*call{}, runs: map[*Batch]*run{}, owners: map[string]ID{},
 	}
 	for _, kind := range slices.Sorted(maps.Keys(sc.rates)) {
@@ -59,6 +59,7 @@ func simulate(seed uint64, sc scenario) *sim {
 		s.require(len(actions) == 0 && !waiting, "it goes on with %v", actions)
 	}
 	left := []int{len(q.txns), len(q.line), len(q.rows), len(q.claims), len(q.released[0]), len(q.released[1])}
+	s.require(s.belied == 0 || sc.rates["foreigner"] > 0 || s.once != "" || s.waitedLong(), "%d were lent a value that the queue then let another change", s.belied)
 	for _, l := range q.lanes {
 		left = append(left, l.undecided)
 	}
@@ -122,6 +123,7 @@ func TestNarrowRaces(t *testing.T) {
 	for _, names := range []string{
 		"rival locker locker", "basket foreigner foreigner", "last rival foreigner", "turner holder", "greedy shown", "rival shown",
 		"hasty hidden", "hasty rival shown", "hasty last turner", "hasty sole holder",
+		"borrower hidden blind", "borrower quitter foreigner", "borrower peeker holder", "teller shown borrower", "borrower restock locker", "teller peeker turner",
 		"basket hidden foreigner foreigner foreigner foreigner foreigner foreigner",
 	} {
 		t.Run(names, func(t *testing.T) {
@@ -136,6 +138,9 @@ func TestNarrowRaces(t *testing.T) {
 func TestPlantedFaultsAreFound(t *testing.T) {
 	t.Parallel()
 	for planted, c := range map[string]struct{ kinds, fault string }{
+		"a batch checks no value":              {"borrower foreigner", "a false value"},
+		"a holder checks no value":             {"peeker foreigner", "a false value"},
+		"a borrower leaves at once":            {"borrower quitter", "a false value"},
 		"a batch checks no version":            {"shown foreigner", "ids out of order"},
 		"a batch goes without its turn":        {"hidden shown", "ids out of order"},
 		"a sequence is drawn from out of turn": {"shown shown shown", "ids out of order"},
@@ -170,6 +175,9 @@ func TestProgress(t *testing.T) {
 		longest time.Duration
 	}{
 		{"members of every ordinary kind", rates{"blind": 300, "hidden": 300, "shown": 300, "early": 300, "claimer": 100, "timid": 100}, 3, "", 0, 100 * ms},
+		{"borrowers of every kind", rates{"borrower": 500, "teller": 50, "quitter": 50, "peeker": 20}, 8, "", 0, 300 * ms},
+		{"borrowers among members and holders", rates{"borrower": 60, "blind": 300, "hidden": 300, "shown": 100, "holder": 20, "restock": 5}, 4, "", 0, 300 * ms},
+		{"more borrowers than holders could be", rates{"borrower": 450}, 1, "", 0, 300 * ms},
 		{"baskets", rates{"basket": 1000}, 8, "", 1, 100 * ms},
 		{"holders among members", rates{"hidden": 1000, "shown": 1000, "holder": 40, "sole": 10}, 1, "", 0, 300 * ms},
 		{"members among holders", rates{"holder": 600, "hidden": 20, "shown": 20}, 4, "", 0, 300 * ms},

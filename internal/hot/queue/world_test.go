@@ -3,6 +3,7 @@ package queue
 import (
 	"container/heap"
 	"fmt"
+	"hash/crc32"
 	"iter"
 	"math/rand/v2"
 	"slices"
@@ -24,9 +25,10 @@ type world struct {
 	serial int
 	faults []string // broken promises
 
-	rows  map[string]*storedRow
-	drawn [sequences]int
-	xids  uint32
+	rows    map[string]*storedRow
+	existed map[int]bool // the values that have been committed
+	drawn   [sequences]int
+	xids    uint32
 }
 
 type event struct {
@@ -101,6 +103,7 @@ func (a *actor) sleep(d time.Duration) {
 
 type storedRow struct {
 	version uint32
+	value   int // stands for all the updates that it has had, in their order
 	changed time.Time
 	lockers []*actor       // the first has the lock, and the others wait
 	highest [sequences]int // of the ids that were given under it and are visible
@@ -157,6 +160,12 @@ type history struct {
 	name string
 	rows []string // that it has updated or locked, in order
 	ids  []givenID
+	saw  map[string]int // the values in which it has found rows that it has not locked
+}
+
+// next returns the value that the history's update gives a row.
+func (h *history) next(value int) int {
+	return int(crc32.Update(uint32(value), crc32.IEEETable, []byte(h.name)))
 }
 
 type givenID struct {
@@ -178,8 +187,12 @@ func (w *world) commit(h *history, version uint32) {
 				r.highest[id.sequence] = id.value
 			}
 		}
+		if value, shown := h.saw[name]; shown {
+			w.require(value == r.value, "a false value: %s has committed after it was shown one of row %s", h.name, name)
+		}
 		if version != 0 {
-			r.version, r.changed = version, w.now
+			r.version, r.value, r.changed = version, h.next(r.value), w.now
+			w.existed[r.value] = true
 		}
 	}
 }

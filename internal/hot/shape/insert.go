@@ -44,6 +44,29 @@ type Slot struct {
 type uniqueProbe struct {
 	name    string
 	columns []int // those of its terms that are plain
+	spelt   bool  // all are, and equal values have the same bytes
+}
+
+// claim takes the store's hash of the key, which it needs unless the key is spelt.
+func (u uniqueProbe) claim(row [][]byte, hash []byte) Claim {
+	key := [][]byte{hash}
+	if u.spelt {
+		key = nil
+		for _, i := range u.columns {
+			key = append(key, row[i])
+		}
+	}
+	return Claim{RowName("", u.name, key), u.columns}
+}
+
+// Foresee returns those claims that a row may have, and that take no store to name.
+func (r *Insertion) Foresee(row [][]byte) (claims []Claim) {
+	for _, u := range r.uniques {
+		if u.spelt && !slices.ContainsFunc(u.columns, func(i int) bool { return row[i] == nil }) {
+			claims = append(claims, u.claim(row, nil))
+		}
+	}
+	return claims
 }
 
 // Row is an inserted row, as its rehearsal found it.
@@ -258,6 +281,7 @@ func (w *writer) uniqueProbes(r *Insertion, fresh []bool) (list []string) {
 		if u.Predicate != "" {
 			applies, equal = applies+" AND "+w.stored(u.Predicate, w.columnsOf("")), append(equal, "("+u.Predicate+")")
 		}
+		probe.spelt = len(probe.columns) == len(u.Terms) && !u.NullsEqual && !slices.ContainsFunc(probe.columns, func(i int) bool { return family(w.table.Columns[i].BaseOID) == 0 })
 		r.uniques = append(r.uniques, probe)
 		list = append(list,
 			fmt.Sprintf("CASE WHEN %s THEN EXISTS (SELECT FROM %s WHERE %s OFFSET 0) END", applies, w.table.Table, strings.Join(equal, " AND ")),
@@ -322,7 +346,7 @@ func (r *Insertion) Read(result wire.Result) []Row {
 		row.Values, row.Allowed, row.Passes, fields = fields[:width:width], IsTrue(fields[width]), IsTrue(fields[width+1]), fields[width+2:]
 		for _, u := range r.uniques {
 			if row.Duplicate = row.Duplicate || IsTrue(fields[0]); fields[1] != nil {
-				row.Claims = append(row.Claims, Claim{u.name + string(fields[1]), u.columns})
+				row.Claims = append(row.Claims, u.claim(row.Values, fields[1]))
 			}
 			fields = fields[2:]
 		}

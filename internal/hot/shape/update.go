@@ -29,7 +29,8 @@ type Probe struct {
 	Reads []int // and of those that its condition and checks read
 	Triggered
 
-	picks int // how many rows the key must find; 0 if the text does not tell
+	picks   int // how many rows the key must find; 0 if the text does not tell
+	lending lending
 }
 
 // Step is one row of an update, as its rehearsal found it.
@@ -91,16 +92,14 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 	for _, c := range change.Key {
 		keys = append(keys, ColumnName(c.Number))
 	}
-	alias := w.print(pg.MakeColumnRefNode([]*pg.Node{pg.MakeStrNode(aliasOf(u.GetRelation()))}, 0))
+	alias := w.quote(aliasOf(u.GetRelation()))
 	for _, c := range t.Columns {
-		inner = append(inner, fmt.Sprintf("%s.%s AS %s", strings.Trim(alias, "()"), c.Quoted, ColumnName(c.Number)))
+		inner = append(inner, fmt.Sprintf("%s.%s AS %s", alias, c.Quoted, ColumnName(c.Number)))
 	}
 	inner = slices.DeleteFunc(inner, func(item string) bool {
 		return !slices.ContainsFunc(slices.Concat(change.Key, change.Image), func(f Field) bool { return strings.HasSuffix(item, " "+ColumnName(f.Number)) })
 	})
-	// An updater that had locked the row first leaves its own number there.
-	inner = append(inner, fmt.Sprintf("CASE WHEN %s.xmax <> 0 AND %[1]s.xmax <> %[1]s.xmin THEN pg_catalog.pg_try_advisory_xact_lock_shared(%s) END AS cleave_taken",
-		strings.Trim(alias, "()"), BatchLock(strings.Trim(alias, "()")+".xmax")))
+	inner = append(inner, takenSQL(alias))
 	for i, input := range w.inputs {
 		inner, keys = append(inner, input+" AS "+InputName(i)), append(keys, InputName(i))
 	}
@@ -109,6 +108,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 	}
 	passes = "(" + passes + " AND " + w.computes(row) + ")"
 	holds := change.Guard + " AND " + passes
+	p.lending = lending{writer: w.writer, alias: alias, from: from, keyTerms: keyTerms, inputs: w.inputs, allowed: allowed, holds: holds, row: row}
 	w.query.SQL = fmt.Sprintf(`SELECT %s, %s IS TRUE, %s, CASE WHEN %[2]s THEN %[4]s ELSE true END,
 		CASE WHEN %[2]s THEN %[5]s END, CASE WHEN %[2]s THEN %[6]s END, CASE WHEN %[2]s THEN NOT %[7]s END, cleave_taken, %s, CASE WHEN %[2]s THEN %[9]s END
 		FROM (SELECT %s FROM %s WHERE %s LIMIT %d) cleave_row`,
@@ -123,6 +123,11 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 	}
 	w.describeInputs(change, types[len(change.Key):])
 	return p, w.err
+}
+
+// takenSQL returns the column that says whether a row is Taken. An updater that had locked it first leaves its own number there.
+func takenSQL(alias string) string {
+	return fmt.Sprintf("CASE WHEN %s.xmax <> 0 AND %[1]s.xmax <> %[1]s.xmin THEN pg_catalog.pg_try_advisory_xact_lock_shared(%s) END AS cleave_taken", alias, BatchLock(alias+".xmax"))
 }
 
 // BatchLock returns the key of the advisory lock by which a batch shows that a transaction id is its own. It takes an expression for that id.
@@ -341,11 +346,11 @@ func (w *splitter) describeImage(p *Probe, row image) {
 		}
 		if strings.Contains(used, old[i]) {
 			w.block(c.Collation != "", errType)
-			change.Image = append(change.Image, w.field(c))
+			change.Image = append(change.Image, field(c))
 		}
 	}
 	for _, i := range w.table.indexes(RowKey(w.Table)) {
-		change.Key = append(change.Key, w.field(w.table.Columns[i]))
+		change.Key = append(change.Key, field(w.table.Columns[i]))
 		w.block(change.Key[len(change.Key)-1].Carrier == 0, errType)
 	}
 	for _, item := range returned {
@@ -360,7 +365,7 @@ func (w *splitter) describeImage(p *Probe, row image) {
 // firstUserOID is PostgreSQL's FirstNormalObjectId.
 const firstUserOID = 16384
 
-func (w *splitter) field(c *Column) Field {
+func field(c *Column) Field {
 	f := Field{Number: c.Number, Quoted: c.Quoted, Type: c.Base, Derived: c.Generated}
 	if c.Category == "E" {
 		f.Carrier = pgtype.TextOID
@@ -389,9 +394,9 @@ func (w *splitter) describeInputs(change *Change, types []uint32) {
 		f := Field{Type: operandTypes[types[i]], Carrier: types[i]}
 		switch {
 		case target != nil:
-			f = w.field(target)
+			f = field(target)
 		case enum >= 0:
-			f = w.field(w.table.Columns[enum])
+			f = field(w.table.Columns[enum])
 		default:
 			operands = append(operands, types[i])
 		}

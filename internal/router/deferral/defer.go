@@ -28,7 +28,9 @@ type hotUse struct {
 	rows     []string   // that its key picks, if its parameters tell
 	exact    bool       // those are the names that the queue knows
 	rivals   int        // the router's other transactions on them
+	claimed  []string   // while it was rehearsed
 	obstacle shape.Obstacle
+	borrows  bool // it wants them on loan
 	queued   bool // it has asked the queue for them
 }
 
@@ -91,8 +93,8 @@ func (d *Deferral) studyHotUse(r *state.Request) bool {
 	} else {
 		d.studyUpdate(u, r.Alone)
 	}
-	if u.Kind == shape.Lock {
-		return false
+	if u.borrows = u.Kind != shape.Insert && d.wantsLoan(r); u.borrows || u.Kind == shape.Lock {
+		return u.borrows
 	}
 	// The first few of a rush began before there was one. They would hold their rows while all is still cold and slow.
 	rushed := func(habit *hot.Habit) bool { return habit.Rushed(d.hot.crowd) }
@@ -172,6 +174,7 @@ func (st *study) isHot(heat *hot.Heat) bool { return slices.ContainsFunc(st.tabl
 func (d *Deferral) TeachHabits() {
 	if st := &d.study; st.first != nil {
 		st.sequel.Ticketed = d.ticket.taken
+		st.first.Shown(st.shown)
 		st.first.Learn(st.sequel)
 	}
 }
@@ -226,8 +229,10 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 	switch riding := d.isRiding(); {
 	case riding && u.Kind == shape.Insert:
 		return d.tryRiding(r)
-	case riding && d.Any(), u.Kind == shape.Update && d.mayHaveLocked(u.Table):
+	case riding && d.Any(), (u.Kind == shape.Update || u.borrows) && d.mayHaveLocked(u.Table):
 		return answer{obstacle: errHolds}, nil
+	case d.readsBack():
+		return d.rehearseLoan(r, d.Tx.View.Place(u.keyed.Table.Group).Store)
 	case u.Kind == shape.Read:
 		return d.rehearseRead(r)
 	}
@@ -242,10 +247,13 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 	if u.Kind == shape.Insert {
 		return d.rehearseInsert(r, at)
 	}
-	if rows, def := d.ownRows(u.Table.Qualified); rows != nil {
+	if rows, def := d.ownRows(u.Table.Qualified); rows != nil && u.Kind == shape.Update {
 		if i := slices.IndexFunc(rows, func(row *ownRow) bool { return u.Picks(&u.query, def, row.values) }); i >= 0 {
 			return d.rehearseAmendment(r, at, def, rows[i])
 		}
+	}
+	if u.borrows {
+		return d.rehearseLoan(r, at)
 	}
 	return d.rehearseUpdate(r, at)
 }
@@ -335,9 +343,13 @@ func (d *Deferral) rehearseInside(p *txn.Participant, q wire.Query) (*passenger,
 // putOff adds a statement whose description, and nothing else of its answer, is to go to the client.
 func (d *Deferral) putOff(r *state.Request, item *deferred) {
 	d.describeRehearsed(r, item.script)
+	deferredTotal.WithLabelValues(item.table.Table).Inc()
+	d.addItem(item)
+}
+
+func (d *Deferral) addItem(item *deferred) {
 	item.mark = d.Out.Mark()
 	d.items = append(d.items, item)
-	deferredTotal.WithLabelValues(item.table.Table).Inc()
 }
 
 func (d *Deferral) describeRehearsed(r *state.Request, sc *script) {

@@ -6,6 +6,7 @@
 //	ticket.go   keeps the ids that the client is given after a deferred update in the order of the row's queue
 //	undefer.go  runs deferred statements after all, ahead of any other that uses a table
 //	flush.go    is how they then run
+//	loan.go     answers those that need a hot row's value, while the queue lends it the row
 //	hold.go     queues a statement that locks a hot row for itself
 //	unqueued.go queues one that names no row, and has the first ticket wait for any that has not queued
 //	riders.go   answers such a holder's inserts, and sends them with its commit
@@ -58,6 +59,7 @@ type postponed struct {
 	queue  batch.Txn
 	ticket ticket
 	holding
+	borrowing
 	footing    footing
 	committing bool
 	broken     error  // an answer has turned out false, which no rollback to a savepoint can mend
@@ -90,7 +92,8 @@ type deferred struct {
 	request state.Request // of an update
 	steps   []shape.Step
 	tag     string
-	place   int // among the open transactions at a row that runs low, from 1; see keepPlace
+	sightOf *script // of the statement, if this only stands for what that has seen of one row on loan
+	place   int     // among the open transactions at a row that runs low, from 1; see keepPlace
 }
 
 // ownRow is a row whose insert is deferred.
@@ -107,6 +110,7 @@ type study struct {
 	first   *hot.Habit   // of its first update by key
 	tables  []string     // that it has updated by key
 	sequel  hot.Sequel
+	shown   bool // it has needed the value of a row that it locks
 	// It has run an insert that the rest of its kind will defer. If it wasted a ticket, they would all fail.
 	straggles bool
 }

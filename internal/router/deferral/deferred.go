@@ -30,6 +30,9 @@ func (d *Deferral) ReadyDeferred() error {
 		if d.isRiding() && !d.keys.ChecksLate() && len(d.Pinned) == 0 {
 			return d.boardRiders()
 		}
+		if d.hasBareSight() {
+			return d.TurnHolder(errBare)
+		}
 		path, why := strategy.ChooseCommit(strategy.Commit{
 			Deferred: true, Unpreparable: d.unpreparable(), StoredIDs: d.ticket.stored && d.ordered(), SharesStore: d.has(shared),
 			NeedsRows: d.has(func(item *deferred) bool { return shared(item) && (item.isUpdate() || d.HasHoles()) }),
@@ -194,6 +197,7 @@ func (d *Deferral) refusalOf(reply batch.Reply, err error, whole bool) error {
 func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, specs []*batch.Interned) {
 	work := &batch.Deferred{Stores: d.seen}
 	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Ticketed: d.ticket.taken}}
+	r.Values = d.handOn(r.Rows)
 	for item := range d.pending {
 		if !slices.Contains(stores, item.at) {
 			stores = append(stores, item.at)

@@ -23,7 +23,7 @@ import (
 // sequence that is not concurrent with the transaction.
 
 var echoesTotal = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "cleave_hot_echoes_total", Help: "Deferred inserts that were answered from another transaction's rehearsal.",
+	Name: "cleave_hot_echoes_total", Help: "Deferred statements that were answered from another transaction's rehearsal.",
 })
 
 // echoes are the models of one script.
@@ -37,6 +37,7 @@ type modelKey struct{ user, settings string }
 // model is a rehearsal whose rows have passed.
 type model struct {
 	rows    []shape.Row
+	outcome shape.Outcome // of a loan, in their place
 	query   wire.Query
 	seen    batch.Seen
 	began   time.Time
@@ -66,16 +67,17 @@ func (e *echoes) model(key modelKey) *model {
 	return m
 }
 
-// serves says whether a transaction may use the model. It sends one of them for a later one, before it is too old for anyone.
-func (m *model) serves(started time.Time) bool {
-	return !m.began.Before(started) && (time.Since(m.began) <= time.Since(started)/2 || !m.renewed.CompareAndSwap(false, true))
+// mayUse sends one transaction for a later model, before that is too old for anyone. It spares those that have a busy row on loan.
+func (d *Deferral) mayUse(m *model) bool {
+	started := d.Tx.Started
+	return !m.began.Before(started) && (d.lenders != nil || time.Since(m.began) <= time.Since(started)/2 || !m.renewed.CompareAndSwap(false, true))
 }
 
 // echo returns the insert's rows, or nil if it must be rehearsed.
 func (d *Deferral) echo(at *store.Store, sc *script, ids []int64) []shape.Row {
 	key, ok := d.canEcho(at, sc)
 	m := sc.echoes.model(key)
-	if !ok || m == nil || !m.serves(d.Tx.Started) {
+	if !ok || m == nil || !d.mayUse(m) {
 		return nil
 	}
 	rows := sc.echoes.Rows(m.rows, &m.query, &d.use.query, d.clock.Time(), ids)

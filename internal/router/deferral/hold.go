@@ -74,7 +74,11 @@ func (d *Deferral) blocksHolders() bool {
 
 // giveBack leaves the queue, for a transaction that may have no lock on a row that it was granted. Its locks still hold.
 func (d *Deferral) giveBack() {
+	if d.lent != nil && d.ordered() { // it must yet settle or commit
+		return
+	}
 	d.queue.End()
+	d.borrowing = borrowing{}
 	if d.ticket = (ticket{}); !d.Any() {
 		d.held, d.sole = nil, false
 	}
@@ -183,15 +187,9 @@ func (d *Deferral) granted(rows []string, reply batch.Reply, err error) error {
 
 // holdMeanwhile asks for further rows while the statement locks them.
 func (d *Deferral) holdMeanwhile(at *store.Store, rows []string) {
-	ask, answered := d.question(&d.queue, []*store.Store{at}, d.holdRequest(rows, nil)), make(chan struct{})
-	var reply batch.Reply
-	var err error
-	go func() {
-		defer close(answered)
-		reply, err = ask()
-	}()
+	answer := meanwhile(d.question(&d.queue, []*store.Store{at}, d.holdRequest(rows, nil)))
 	d.asking = func() error {
-		<-answered
+		reply, err := answer()
 		return d.granted(rows, reply, err)
 	}
 }

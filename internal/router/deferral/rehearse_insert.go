@@ -1,6 +1,7 @@
 package deferral
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"strconv"
@@ -24,7 +25,7 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 	if d.sequences.StoreMayAsk(r.Sequences) {
 		return answer{obstacle: "stored code may ask for its id with currval or lastval"}, nil
 	}
-	sc, obstacle := d.scriptForBatch(r, at)
+	sc, obstacle := d.scriptForBatch(r, at, d.scriptOfWrite)
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
@@ -56,8 +57,9 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 			rows = d.echo(at, sc, ids)
 		}
 		if began := time.Now(); rows == nil {
+			claiming := d.claimMeanwhile(at, sc, ids)
 			p, obstacle, err := d.sendRehearsal(at, sc, q, len(in.Slots) > 0 && !hides)
-			if obstacle != "" || err != nil {
+			if err = cmp.Or(claiming(), err); obstacle != "" || err != nil {
 				return answer{obstacle: obstacle}, err
 			}
 			rows = in.Read(p.results[0])
@@ -123,7 +125,7 @@ func (d *Deferral) judgeRows(item *deferred, rows []shape.Row, claimed bool) (a 
 			}
 		}
 	}
-	if claims != nil && !claimed {
+	if !claimed && slices.ContainsFunc(claims, func(name string) bool { return !slices.Contains(d.use.claimed, name) }) {
 		if a, again, err = d.claim(item.at, claims); again || a.obstacle != "" || err != nil {
 			return a, again, err
 		}

@@ -54,7 +54,7 @@ func (d *Deferral) rehearseUpdate(r *state.Request, at *store.Store) (answer, er
 	if len(d.held) > 0 && !d.sole && d.Tx.HasWritten(at) {
 		return answer{obstacle: errHolds}, nil
 	}
-	sc, obstacle := d.scriptForBatch(r, at)
+	sc, obstacle := d.scriptForBatch(r, at, d.scriptOfWrite)
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}

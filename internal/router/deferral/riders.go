@@ -126,7 +126,7 @@ func (d *Deferral) foretell(at *store.Store, sc *script, rehearsal wire.Query) (
 		if item == nil {
 			return nil, nil
 		}
-		if m.serves(d.Tx.Started) {
+		if d.mayUse(m) {
 			d.noteSeen(m.seen, false)
 			echoesTotal.Inc()
 			return item, nil

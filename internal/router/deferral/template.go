@@ -34,7 +34,8 @@ type template struct {
 	*shape.Statement
 	declared []uint32 // the parameter types that it came with
 	habit    *hot.Habit
-	reading  *shape.Reading // of a Read
+	reading  *shape.Reading   // of a Read
+	keyed    *shape.Statement // likewise
 
 	described sync.Map // the text of the statement, or of a query made from it -> *lazy[*described]
 	scripts   sync.Map // scriptKey -> *lazy[*script]
@@ -49,15 +50,17 @@ type described struct {
 // script is how a statement is rehearsed. One of its parts is set, or else the obstacle.
 type script struct {
 	*described
-	obstacle  shape.Obstacle
-	spec      *batch.Interned
-	insertion *shape.Insertion
-	echoes    echoes
-	probe     *shape.Probe
-	amendment *shape.Amendment
-	reading   *shape.Query
-	warmed    atomic.Int64 // when a follower last was, in Unix seconds
-	denied    sync.Map     // its keys are the roles that may not read what the rehearsal does
+	obstacle          shape.Obstacle
+	spec              *batch.Interned
+	insertion         *shape.Insertion
+	echoes            echoes
+	probe             *shape.Probe
+	loan              *shape.Loan
+	sight, firedSight *script // of a loan
+	amendment         *shape.Amendment
+	reading           *shape.Query
+	warmed            atomic.Int64 // when a follower last was, in Unix seconds
+	denied            sync.Map     // its keys are the roles that may not read what the rehearsal does
 }
 
 // written returns the table of an insert or of an update of stored rows.
@@ -67,6 +70,8 @@ func (sc *script) written() *shape.Table {
 		return sc.insertion.Table
 	case sc.probe != nil:
 		return sc.probe.Table
+	case sc.loan != nil:
+		return sc.loan.Table
 	}
 	return nil
 }
@@ -119,7 +124,7 @@ func (d *Deferral) recognize(r *state.Request) (*template, wire.Query) {
 			t.habit = earlier
 		}
 		if st.Kind == shape.Read {
-			t.reading = st.Reading()
+			t.reading, t.keyed = st.Reading(), st.Keyed()
 		}
 	} else if known != nil {
 		return nil, q
@@ -226,23 +231,27 @@ func (d *Deferral) scriptOfWrite(t *template, at *store.Store) (*script, shape.O
 			}
 			return err
 		}
-		source := shape.Source{First: at.Index == 0, Define: func(rel *catalog.Relation) (*shape.Table, error) { return d.hot.definition(rel, at) }}
-		source.Describe = func(sql string, oids []uint32) (types []uint32, err error) {
-			told, err := d.describeFor(t, at, sql, oids)
-			if err != nil {
-				return nil, err
-			}
-			for _, field := range told.Fields() {
-				types = append(types, field.DataTypeOID)
-			}
-			return types, nil
-		}
-		if sc.probe, err = t.RehearseUpdate(table, sc.paramOIDs, source); err != nil {
+		if sc.probe, err = t.RehearseUpdate(table, sc.paramOIDs, d.sourceFor(t, at)); err != nil {
 			return err
 		}
 		sc.spec = batch.Intern(sc.probe.Spec)
 		return d.checkFold(t, at, sc.probe.Spec)
 	})
+}
+
+func (d *Deferral) sourceFor(t *template, at *store.Store) shape.Source {
+	source := shape.Source{First: at.Index == 0, Define: func(rel *catalog.Relation) (*shape.Table, error) { return d.hot.definition(rel, at) }}
+	source.Describe = func(sql string, oids []uint32) (types []uint32, err error) {
+		told, err := d.describeFor(t, at, sql, oids)
+		if err != nil {
+			return nil, err
+		}
+		for _, field := range told.Fields() {
+			types = append(types, field.DataTypeOID)
+		}
+		return types, nil
+	}
+	return source
 }
 
 // checkFold has a store parse what a batch would run, with nothing but PostgreSQL's own operators in sight.

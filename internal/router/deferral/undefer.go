@@ -86,7 +86,7 @@ func (d *Deferral) TurnHolder(reason shape.Obstacle) error {
 			break
 		}
 	}
-	return d.runAllDeferred()
+	return d.lockLoans(d.runAllDeferred)
 }
 
 func hidesIDs(item *deferred) bool {

@@ -7,10 +7,10 @@ import (
 	"cleave/internal/store"
 )
 
-// scriptForBatch is scriptOfWrite for a statement whose rows will share their xmin with those of other transactions.
-func (d *Deferral) scriptForBatch(r *state.Request, at *store.Store) (*script, shape.Obstacle) {
-	sc, obstacle := d.scriptOfWrite(d.use.template, at)
-	if obstacle == "" {
+// scriptForBatch returns the script of a statement whose rows will share their xmin with those of other transactions.
+func (d *Deferral) scriptForBatch(r *state.Request, at *store.Store, of func(*template, *store.Store) (*script, shape.Obstacle)) (*script, shape.Obstacle) {
+	sc, obstacle := of(d.use.template, at)
+	if obstacle == "" && r.MayWrite {
 		obstacle = d.firingObstacle(sc)
 	}
 	if obstacle != "" {

@@ -228,7 +228,7 @@ func shiftPosition(err error, by int) error {
 // fail reports an error, which ends an implicit transaction and dooms an explicit one. If the session has been killed,
 // that is all that its client will be told, and fatal is true.
 func (s *session) fail(err error) (fatal bool) {
-	err = cmp.Or(s.Deferral.FillHoles(), err) // a statement that left a hole came earlier
+	err = s.Deferral.Settle(cmp.Or(s.Deferral.FillHoles(), err)) // a statement that left a hole came earlier
 	e := s.Tx.Explain(s.Sequences.ConcealLostIDs(err))
 	s.CountError(err, e)
 	if s.committedEarly {

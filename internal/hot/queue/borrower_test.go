@@ -1,0 +1,97 @@
+package queue
+
+import (
+	"slices"
+	"strconv"
+)
+
+// This file has what the simulation's clients and batches do about loans.
+
+// borrowSome takes one row or two, in an order that cannot deadlock. It turns holder if a loan is denied.
+func (c *client) borrowSome() bool {
+	c.updateSome()
+	rows := slices.Sorted(slices.Values(c.rows))
+	c.saw = map[string]int{}
+	for i, name := range rows {
+		if c.rows = rows[:i+1]; !c.borrow(name) {
+			return false
+		}
+	}
+	return true
+}
+
+func (c *client) borrow(name string) bool {
+	for taken := false; c.granted.IsZero(); taken = true {
+		call := c.ask(Request{Want: Hold, Rows: []string{name}, Sole: true, Borrows: true, Further: len(c.saw) > 0, Taken: taken}, nil)
+		switch {
+		case call.verdict != Granted:
+			return call.verdict == Denied && c.lockLoans()
+		case call.loans[0].Value != nil:
+			c.saw[name], _ = strconv.Atoi(string(call.loans[0].Value[0]))
+			return c.pause(c.sim.hop())
+		}
+		c.sleep(c.sim.hop())
+		if c.saw[name] = c.row(name).value; taken || len(c.row(name).lockers) == 0 {
+			return true
+		}
+	}
+	return c.hold(false)
+}
+
+// lockLoans makes a borrower a holder: first of the rows that it has seen, and then of any other.
+func (c *client) lockLoans() bool {
+	rows := c.rows
+	c.rows = rows[:len(c.saw)]
+	holds := len(c.rows) == 0 || c.hold(false)
+	if c.rows = rows; !holds {
+		return false
+	}
+	for name, value := range c.saw {
+		if value != c.row(name).value && c.sim.planted != "a holder checks no value" {
+			return false
+		}
+	}
+	return len(c.saw) == len(rows) || c.hold(false)
+}
+
+func (c *client) valuesLeft() (values []Value) {
+	for _, name := range c.rows[:len(c.saw)] {
+		values = append(values, Value{0: []byte(strconv.Itoa(c.next(c.saw[name])))})
+	}
+	return values
+}
+
+// quit rolls back, and tells a customer what it has seen.
+func (c *client) quit() bool {
+	if c.granted.IsZero() && c.sim.planted != "a borrower leaves at once" && c.ask(Request{Want: Settle, Last: true}, nil).verdict != Granted {
+		return false
+	}
+	for name, value := range c.saw {
+		c.require(c.existed[value], "a false value: %s has left with one of row %s", c.name, name)
+	}
+	return true
+}
+
+// checkValues refuses the members that would find a row otherwise than they have seen it.
+func (r *run) checkValues() bool {
+	values := map[string]int{}
+	for _, name := range r.rows {
+		values[name] = r.row(name).value
+	}
+	for _, c := range r.members {
+		for _, name := range c.rows {
+			if value, shown := c.saw[name]; shown && value != values[name] && r.sim.planted != "a batch checks no value" {
+				r.outcome.Refused = append(r.outcome.Refused, c.id)
+				r.sim.belied++
+			}
+			values[name] = c.next(values[name])
+		}
+	}
+	r.outcome.Belied = r.outcome.Refused
+	return r.outcome.Refused == nil
+}
+
+// waitedLong says whether anyone may have run out of patience, and gone ahead of a loan.
+func (s *sim) waitedLong() bool {
+	return slices.ContainsFunc(s.results, func(r result) bool { return r.took > holderPatience })
+}

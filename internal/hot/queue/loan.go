@@ -1,0 +1,249 @@
+package queue
+
+import (
+	"slices"
+	"time"
+)
+
+// A borrower is a holder that takes no lock in the store. It has its rows on loan, each with the value that it will have once those
+// ahead are committed. When it asks to commit, it hands the rows on with the values that it leaves, and becomes a member.
+//
+// A row's chain is those who have handed it on and are undecided. They commit in that order, and no other member or holder gets
+// between them. One that does not commit loses the loans of all who follow it. The queue trusts no value: a batch, or a borrower that
+// turns holder, compares under the row's lock all that the client was shown.
+
+const (
+	// Loans in a table cease for a while once a value has turned out false, most likely for a write that passed no router.
+	shortestHalt = 2 * time.Second
+	longestHalt  = time.Minute
+
+	loanPatience = 2 * time.Second // a holder that others may be waiting for waits this long for a chain that does not move
+)
+
+// Value is what is known of a row, by column. The queue only passes it on.
+type Value map[int][]byte
+
+// Loan is what a borrower is told of a row.
+type Loan struct {
+	_     struct{}      `cbor:",toarray"`
+	Value Value         // nil if nobody is ahead, and the store has the row's
+	Idle  time.Duration // for which nobody that the queue has let in can have changed it
+}
+
+// loan is a transaction's standing as a borrower.
+type loan struct {
+	borrows bool
+	handed  []*row // in whose chains it is
+	ahead   []*txn // whose values it was given
+	heirs   []*txn // who were given its own
+	lost    bool   // one of those ahead has not committed, or may not have
+}
+
+type link struct {
+	*txn
+	value Value
+}
+
+// halt is a time in which a table's rows are not lent.
+type halt struct {
+	until time.Time
+	lasts time.Duration
+}
+
+// mayBorrow is mayHold for a borrower.
+func (a *advance) mayBorrow(t *txn, r *row) bool {
+	if slices.Contains(t.held, r) {
+		return !t.Taken || len(r.chain) > 0 || a.isFree(r)
+	}
+	switch at := a.roamingAt(r.table); {
+	case len(r.holders) > 0, r.blind > 0, r.state == foreign && len(r.chain) == 0 && !a.isFree(r):
+		return false
+	case slices.ContainsFunc(r.chain, func(l link) bool { return l.lost || l.ended || l.Want != Commit }):
+		return false
+	case t.held == nil && (t.followsHolder(r) || r.readyAhead):
+		return false
+	case at.running || at.roamerAhead && t.held == nil:
+		at.ticketAhead = true
+		return false
+	}
+	return !slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.handed == nil && a.inForce(other) })
+}
+
+// refusesLoan says whether a borrower had better lock its rows.
+func (a *advance) refusesLoan(t *txn) bool {
+	return t.lost || t.Further && !t.borrows || slices.ContainsFunc(t.rows, func(r *row) bool {
+		return t.held == nil && a.now.Before(a.halts[r.table].until) && !r.heldByOthers(t) && r.holderAhead == nil ||
+			r.occupied && !r.heldByOthers(t) && r.holderAhead == nil && len(r.chain) == 0 && r.seen.Sub(t.since) > briefHold && r.state == foreign
+	})
+}
+
+// lend comes before a borrower is granted its rows.
+func (a *advance) lend(t *txn) (loans []Loan) {
+	for _, name := range t.Rows {
+		r := a.rows[name]
+		l := Loan{Idle: min(a.now.Sub(r.seen), keptFor)}
+		if n := len(r.chain); n > 0 {
+			last := r.chain[n-1]
+			l, t.ahead, last.heirs = Loan{Value: last.value}, append(t.ahead, last.txn), append(last.heirs, t)
+		}
+		loans = append(loans, l)
+	}
+	clear(a.ticketed)
+	return loans
+}
+
+// askAsBorrower is what a request does at once to a transaction's loans.
+func (q *Queue) askAsBorrower(now time.Time, t *txn) {
+	if t.Want != Commit {
+		t.leaveChains(false)
+	}
+	switch {
+	case t.Belied:
+		q.haltLoans(now, t)
+	case !t.borrows:
+	case t.Want == Commit && t.handed == nil:
+		q.handOn(now, t)
+	case t.Want == Settle && t.Last:
+		q.release(now, t)
+	case t.Want == Hold && t.Taken:
+		for _, r := range t.rows {
+			r.doubt()
+		}
+	}
+}
+
+// handOn takes a borrower's Commit. It goes to the end of the line, so that one walk can put a whole chain in a batch.
+func (q *Queue) handOn(now time.Time, t *txn) {
+	if t.lost || len(t.Values) != len(t.rows) || slices.ContainsFunc(t.rows, func(r *row) bool { return !slices.Contains(t.held, r) }) {
+		return
+	}
+	for i, r := range t.rows {
+		r.chain = append(r.chain, link{t, t.Values[i]})
+	}
+	q.release(now, t)
+	t.handed, q.line = t.rows, append(without(q.line, t), t)
+}
+
+// leaveChains follows a member's end, or its change of mind.
+func (t *txn) leaveChains(committed bool) {
+	for _, r := range t.handed {
+		r.chain = slices.DeleteFunc(r.chain, func(l link) bool { return l.txn == t })
+	}
+	if !committed {
+		t.loseHeirs()
+	}
+	t.handed, t.heirs = nil, nil
+}
+
+func (t *txn) loseHeirs() {
+	for _, heir := range t.heirs {
+		if !heir.lost {
+			heir.lost = true
+			heir.loseHeirs()
+		}
+	}
+}
+
+// awaitAhead serves a Settle.
+func (a *advance) awaitAhead(t *txn) {
+	switch {
+	case t.lost || !t.borrows:
+		a.answer(t, Passed)
+	case !slices.ContainsFunc(t.ahead, func(other *txn) bool { return other.handed != nil }):
+		a.answer(t, Granted)
+	case t.mayBlockOthers() && a.now.Sub(t.since) > memberPatience:
+		a.answer(t, Impatient)
+	}
+}
+
+// chainBefore returns the part of the chain that a member must follow.
+func (r *row) chainBefore(t *txn) []link {
+	if i := slices.IndexFunc(r.chain, func(l link) bool { return l.txn == t }); i >= 0 {
+		return r.chain[:i]
+	}
+	return r.chain
+}
+
+// follows says whether any of those whom a member must follow matches.
+func (t *txn) follows(matches func(link) bool) bool {
+	return slices.ContainsFunc(t.rows, func(r *row) bool { return slices.ContainsFunc(r.chainBefore(t), matches) })
+}
+
+// mayJoin says whether a batch would apply a member after those.
+func (t *txn) mayJoin(b *Batch) bool {
+	return !t.follows(func(l link) bool { return l.batch == nil || l.batch == b && l.rank() > t.rank() })
+}
+
+// chainsClear is allClear for one that has handed its rows on. Whoever has or wants them by now comes after it.
+func (a *advance) chainsClear(t *txn) bool {
+	clear := true
+	for _, r := range t.rows {
+		clear = !r.isCareful() && (t.ticket == nil && r.contested() && r.state != scouting || a.isFree(r)) && clear
+	}
+	return clear
+}
+
+// Dependents returns the members that must leave the batch with some that do. Any goroutine may call it.
+func (b *Batch) Dependents(leaving []ID) (more []ID) {
+	if len(leaving) == 0 {
+		return nil
+	}
+	for _, id := range b.Members {
+		if slices.ContainsFunc(b.after[id], func(other ID) bool { return slices.Contains(leaving, other) || slices.Contains(more, other) }) {
+			more = append(more, id)
+		}
+	}
+	return more
+}
+
+// noteChains comes as a batch starts.
+func (b *Batch) noteChains() {
+	for _, t := range b.members {
+		for _, r := range t.rows {
+			if ahead := r.chainBefore(t); len(ahead) > 0 {
+				if b.after == nil {
+					b.after = map[ID][]ID{}
+				}
+				b.after[t.id] = append(b.after[t.id], ahead[len(ahead)-1].id)
+			}
+		}
+	}
+}
+
+// settleLoans takes the outcome of a member's batch.
+func (q *Queue) settleLoans(now time.Time, t *txn, o *Outcome) {
+	switch {
+	case t.handed == nil:
+		for _, r := range t.rows {
+			r.blind--
+		}
+	case slices.Contains(o.Refused, t.id):
+		if slices.Contains(o.Belied, t.id) {
+			q.haltLoans(now, t)
+		}
+	case o.commits(t):
+		t.leaveChains(!o.Doubt)
+	default: // the batches of those who follow it will fail too
+		t.batch.lane.draining = true
+	}
+}
+
+// haltLoans follows a value that has turned out false. A halt doubles if it follows the last one closely.
+func (q *Queue) haltLoans(now time.Time, t *txn) {
+	for _, r := range t.rows {
+		h := q.halts[r.table]
+		if now.Before(h.until) {
+			continue
+		}
+		h.lasts = min(max(2*h.lasts, shortestHalt), longestHalt)
+		h.until = now.Add(h.lasts)
+		q.halts[r.table] = h
+	}
+}
+
+// hasLoanIn says whether a transaction has values of a table's rows that a foreigner could spoil, and is likely to commit them soon.
+func (a *advance) hasLoanIn(t *txn, table string) bool {
+	inTable := func(r *row) bool { return r.table == table }
+	return t.borrows && !t.lost && (slices.ContainsFunc(t.handed, inTable) ||
+		a.now.Sub(t.heldSince) < a.tempo.patience(a.now) && slices.ContainsFunc(t.held, inTable))
+}
