@@ -203,16 +203,16 @@ func (l *Loan) write(w lending, source Source) error {
 
 // overlay returns a column of the row as it is lent.
 func (w lending) overlay(c *Column) string {
-	text := "CASE"
+	var text strings.Builder
 	for n, params := range w.picks {
 		index := n*maxColumns + c.Number
-		text += " WHEN " + w.need(Need{Kind: Lent, Index: index})
+		text.WriteString(" WHEN " + w.need(Need{Kind: Lent, Index: index}))
 		for i := 0; len(w.picks) > 1 && i < len(params); i++ {
-			text += fmt.Sprintf(" AND %s.%s = $%d", w.alias, w.key[i].Quoted, params[i]+1)
+			fmt.Fprintf(&text, " AND %s.%s = $%d", w.alias, w.key[i].Quoted, params[i]+1)
 		}
-		text += fmt.Sprintf(" THEN %s::%s", w.need(Need{Kind: Own, Index: index}), c.Base)
+		fmt.Fprintf(&text, " THEN %s::%s", w.need(Need{Kind: Own, Index: index}), c.Base)
 	}
-	return fmt.Sprintf("%s ELSE %s.%s END", text, w.alias, c.Quoted)
+	return fmt.Sprintf("CASE%s ELSE %s.%s END", text.String(), w.alias, c.Quoted)
 }
 
 // maxColumns is over PostgreSQL's limit.
