@@ -55,3 +55,19 @@ func TestAPanicReachesAllWhoSharedTheRunAndFreesItsPlace(t *testing.T) {
 		q.Do(7, func(items []int) { require.Equal(t, []int{7}, items) })
 	})
 }
+
+func TestAPacedCallerWaitsForCompanyUnlessThatHurries(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, start := combine.Queue[int]{Width: 2}, time.Now()
+		runs := map[time.Duration][]int{}
+		var all sync.WaitGroup
+		for at, gap := range map[int]time.Duration{0: 10, 1: 10, 2: 10, 11: 10, 12: 0} {
+			all.Go(func() {
+				time.Sleep(time.Duration(at))
+				q.DoPaced(at, gap, func(items []int) { runs[time.Since(start)] = items })
+			})
+		}
+		all.Wait()
+		assert.Equal(t, map[time.Duration][]int{0: {0}, 10: {1, 2}, 12: {11, 12}}, runs)
+	})
+}

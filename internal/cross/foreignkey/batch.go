@@ -50,9 +50,9 @@ const peekEvery = 25 * time.Millisecond
 
 // Peek starts to look for a parent, and secures nothing. The function that it returns waits, and says whether it is there.
 // It outwaits a failover, or every order under way would be taken to lack its parent, and would commit by itself.
-func (p *Prober) Peek(ctx context.Context, c Client, owner *store.Store, key *catalog.ForeignKey, values []string) (present func() bool) {
+func (p *Prober) Peek(ctx context.Context, c Client, owner *store.Store, key *catalog.ForeignKey, values []string, hurried bool) (present func() bool) {
 	tokens := []string{tokenOf(values)}
-	shared := p.join(c, owner, key, tokens)
+	shared := p.join(c, owner, key, tokens, hurried)
 	return func() bool {
 		start := time.Now()
 		d, err := shared.await(ctx, tokens)

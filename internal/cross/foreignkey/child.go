@@ -37,7 +37,7 @@ func (e *Enforcer) startProbes(ctx context.Context, keys []*written) {
 		if owner, err := e.tx.Owner(ctx, w.key.Parent); err != nil {
 			return // the key's own check will meet it
 		} else if !e.tx.Wrote(owner) {
-			w.probe = e.prober.join(e.tx.Client(), owner, w.key, w.tokens)
+			w.probe = e.prober.join(e.tx.Client(), owner, w.key, w.tokens, true)
 		}
 	}
 }

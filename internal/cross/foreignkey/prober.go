@@ -19,8 +19,9 @@ import (
 )
 
 const (
-	maxShared    = 256 // keys that one transaction may add to a shared probe
-	probesAtOnce = 2   // for one foreign key, so that a probe need not wait a whole round trip to begin
+	maxShared    = 256              // keys that one transaction may add to a shared probe
+	probesAtOnce = 2                // for one foreign key, so that a probe need not wait a whole round trip to begin
+	peekGap      = time.Millisecond // between probes that nobody is in a hurry for; to start one costs far more than a key does
 	probeTimeout = 2 * time.Second
 )
 
@@ -87,7 +88,7 @@ func NewProber(token string, pools *pool.Pools) *Prober {
 }
 
 func (p *Prober) probe(ctx context.Context, c Client, s *store.Store, key *catalog.ForeignKey, tokens []string) (doubts, error) {
-	return p.join(c, s, key, tokens).await(ctx, tokens)
+	return p.join(c, s, key, tokens, true).await(ctx, tokens)
 }
 
 func (r *round) await(ctx context.Context, tokens []string) (doubts, error) {
@@ -105,13 +106,18 @@ func (r *round) await(ctx context.Context, tokens []string) (doubts, error) {
 	return mine, r.Err
 }
 
-func (p *Prober) join(c Client, s *store.Store, key *catalog.ForeignKey, tokens []string) *round {
-	return &round{p.lane(s, key, c.Login.User).Join(func(shared *sharedProbe) {
+func (p *Prober) join(c Client, s *store.Store, key *catalog.ForeignKey, tokens []string, hurried bool) *round {
+	lane := p.lane(s, key, c.Login.User)
+	joined := lane.Join(func(shared *sharedProbe) {
 		if shared.doubtful == nil {
 			shared.client, shared.doubtful = c, map[string]bool{}
 		}
 		shared.tokens = append(shared.tokens, tokens...)
-	})}
+	})
+	if hurried {
+		lane.Hurry(joined)
+	}
+	return &round{joined}
 }
 
 func (p *Prober) lane(s *store.Store, key *catalog.ForeignKey, user string) *combine.Lane[sharedProbe] {
@@ -121,7 +127,7 @@ func (p *Prober) lane(s *store.Store, key *catalog.ForeignKey, user string) *com
 	if p.lanes[way] == nil {
 		sql := callSQL(key, "probe", 4)
 		p.lanes[way] = &combine.Lane[sharedProbe]{Width: probesAtOnce, Run: func(shared *sharedProbe) (combine.Pace, error) {
-			return combine.Pace{}, p.run(shared, s, sql)
+			return combine.Pace{Unhurried: peekGap}, p.run(shared, s, sql)
 		}}
 	}
 	return p.lanes[way]

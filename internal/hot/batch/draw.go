@@ -119,7 +119,8 @@ func (shared *drawing) query(g *store.Grant, from, to int) error {
 	ctx, cancel := context.WithTimeout(g.Context(), drawTimeout)
 	defer cancel()
 	rows, _ := g.Pool.Query(ctx, `SELECT ARRAY(SELECT nextval(name::regclass) FROM generate_series(1, count))
-		FROM cleave.begin_rehearsals(''), unnest($1::text[], $2::int[], $3::int[]) d (name, grp, count) WHERE cleave.enter(grp) >= 0`,
+		FROM cleave.begin_rehearsals(''), unnest((SELECT $1::text[]), (SELECT $2::int[]), (SELECT $3::int[])) d (name, grp, count)
+		WHERE cleave.enter(grp) >= 0`, // arrays that it could see would have the planner run each time
 		shared.sequences[from:to], shared.groups[from:to], shared.counts[from:to])
 	values, err := pgx.CollectRows(rows, pgx.RowTo[[]int64])
 	copy(shared.values[from:to], values)

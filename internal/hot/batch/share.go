@@ -83,9 +83,9 @@ func (sh *share) send(last ...wire.Query) ([]wire.Result, error) {
 
 // open begins the transaction, takes the locks on tables and keys, and leaves out the members that can no longer commit.
 func (sh *share) open() error {
-	var tables, widths, groups []string
+	var tables, groups []string
 	for _, t := range sh.targets {
-		tables, widths, groups = append(tables, t.Table), append(widths, strconv.Itoa(t.Width)), append(groups, strconv.Itoa(t.Group))
+		tables, groups = append(tables, t.Table), append(groups, strconv.Itoa(t.Group))
 	}
 	for _, k := range sh.keys {
 		if k.owner == sh.at { // or a flip could take a parent from under its lock
@@ -99,13 +99,14 @@ func (sh *share) open() error {
 		func(r wire.Result) {
 			xid, _ := strconv.ParseUint(string(r.Rows[0][0]), 10, 32)
 			sh.xid = uint32(xid)
+			sh.checkRuns()
 		})
 	if len(tables) > 0 {
 		sh.add(wire.Query{SQL: "LOCK " + strings.Join(sorted(tables), ", ") + " IN ROW EXCLUSIVE MODE"}, nil)
 	}
-	digests := wire.Query{SQL: `SELECT cleave.table_digest(name::regclass, width), ` + shape.CountColumns("name") + ` FROM unnest($1::text[], $2::int[]) t (name, width)`,
-		Params: [][]byte{textArray(tables), []byte(literal.Array(widths))}, ParamFormats: []int16{pgtype.BinaryFormatCode, 0}}
-	sh.add(digests, sh.checkDigests)
+	for _, t := range sh.targets {
+		sh.add(digestQuery(t), func(r wire.Result) { sh.checkDigest(t, r) })
+	}
 	disturbed := wire.Text(`SELECT * FROM cleave.disturbed_since($1, $2)`, sh.Token, strconv.FormatInt(sh.oldestSeen(), 10))
 	disturbed.ResultFormats = binaryFormat
 	sh.add(disturbed, sh.checkDisturbances)
@@ -118,13 +119,9 @@ func (sh *share) open() error {
 
 func sorted(list []string) []string { return slices.Compact(slices.Sorted(slices.Values(list))) }
 
-func textArray(values []string) []byte { return arrayOfStrings(pgtype.TextOID, values) }
-
 // ByteArrays returns a parameter of type bytea[] in binary format.
-func ByteArrays(values []string) []byte { return arrayOfStrings(pgtype.ByteaOID, values) }
-
-func arrayOfStrings(itemType uint32, values []string) []byte {
-	a := array{ItemType: itemType}
+func ByteArrays(values []string) []byte {
+	a := array{ItemType: pgtype.ByteaOID}
 	for _, v := range values {
 		a.Add(append([]byte{}, v...))
 	}
@@ -146,17 +143,7 @@ func (sh *share) oldestSeen() int64 {
 	return oldest
 }
 
-func (sh *share) checkDigests(r wire.Result) {
-	for i, fields := range r.Rows {
-		t := sh.targets[i]
-		columns, _ := strconv.Atoi(string(fields[1]))
-		for _, m := range sh.members {
-			if string(fields[0]) != t.Digest && m.uses(func(spec *shape.Spec) bool { return slices.Contains(spec.Targets(), t) }) ||
-				slices.ContainsFunc(m.Deferred.Steps, func(step Step) bool { return step.Columns != columns && m.specs[step.Spec].Target == t }) {
-				m.refuse(fmt.Sprintf("The definition of %s has changed.", t.Table))
-			}
-		}
-	}
+func (sh *share) checkRuns() {
 	for _, m := range sh.members {
 		if run := sh.seenBy(m).Run; run != 0 && run != sh.conn.Primary.Run() {
 			m.refuse(fmt.Sprintf("Store %s has lost the primary that gave the transaction an id.", sh.at.Name))

@@ -30,7 +30,8 @@ type Insertion struct {
 
 	timed   [][2]int // the rows and columns that take the time
 	uniques []uniqueProbe
-	local   []bool // by Reference: whether the rehearsal looks for the parent
+	local   []bool  // by Reference: whether the rehearsal looks for the parent
+	params  [][]int // by row and column: the parameter that it takes as it is, or -1
 }
 
 // Slot is a value that an insert draws from a sequence.
@@ -202,8 +203,10 @@ func (w *writer) givenValues(items []*pg.Node) []*pg.Node {
 func (w *writer) insertedRow(r *Insertion, n int, items []*pg.Node, fresh []bool) image {
 	given := w.givenValues(items)
 	row := make(image, len(given))
+	r.params = append(r.params, make([]int, len(given)))
 	for i, c := range w.table.Columns {
 		value := given[i]
+		r.params[n][i] = parameter(value)
 		if value == nil && c.Default != "" && !c.Generated {
 			value = w.parse(c.Default)
 		}
@@ -363,6 +366,27 @@ func (r *Insertion) Read(result wire.Result) []Row {
 		row.Returning = fields
 	}
 	return rows
+}
+
+// NamedParents returns the parents in other stores that one execution's parameters name. Its rehearsal has the last word on them.
+func (r *Insertion) NamedParents(q *wire.Query) (parents []Parent) {
+	for i, key := range r.Table.Relation.ForeignKeys {
+		for _, params := range r.params {
+			var values []string
+			for _, column := range r.Table.indexes(key.ChildColumns) {
+				if r.local[i] || params[column] < 0 {
+					break
+				}
+				if text, ok := paramText(q, params[column], r.Table.Columns[column].BaseOID); ok {
+					values = append(values, text)
+				}
+			}
+			if len(values) == len(key.ChildColumns) {
+				parents = append(parents, Parent{Reference: i, Values: values})
+			}
+		}
+	}
+	return parents
 }
 
 // SetTime gives the nth row of a Timed insert another time, in binary form.

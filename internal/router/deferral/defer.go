@@ -31,7 +31,10 @@ type hotUse struct {
 	claimed  []string   // while it was rehearsed
 	obstacle shape.Obstacle
 	borrows  bool // it wants them on loan
-	queued   bool // it has asked the queue for them
+	peeks    []peek
+	shows    []string // the sequences whose values its rehearsal draws for the client
+	kept     bool     // those would survive a failover
+	queued   bool     // it has asked the queue for them
 }
 
 // answer is the outcome of an attempt to answer a statement without running it. With no tag it runs after all.

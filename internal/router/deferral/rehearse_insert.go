@@ -51,6 +51,8 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 		return answer{obstacle: obstacle}, err
 	}
 	withResults(&q, r, in.Width, in.Returns)
+	d.peekAhead(in)
+	d.use.shows = d.shownSequences(in)
 	for claimed := false; ; claimed = true {
 		var rows []shape.Row
 		if hides || ids != nil || len(in.Slots) == 0 {
@@ -76,6 +78,14 @@ func (d *Deferral) rehearseInsert(r *state.Request, at *store.Store) (answer, er
 		d.keepInsert(r, item, rows, ids, hides)
 		return answer{tag: "INSERT 0 " + strconv.Itoa(len(rows))}, nil
 	}
+}
+
+// shownSequences returns those whose values an insert's rehearsal draws for a client that could store them in another store.
+func (d *Deferral) shownSequences(in *shape.Insertion) []string {
+	if in.Returns == 0 || d.ordered() || len(d.Tx.View.Seeded) < 2 {
+		return nil
+	}
+	return in.Spec.Sequences
 }
 
 const (
@@ -182,7 +192,7 @@ func (d *Deferral) findParent(child *store.Store, key *catalog.ForeignKey, paren
 		}
 		return true, "", err
 	}
-	*peeks = append(*peeks, d.keys.Peek(at, key, parent.Values))
+	*peeks = append(*peeks, d.peek(at, key, parent.Values))
 	return false, "", nil
 }
 
@@ -205,6 +215,7 @@ func (d *Deferral) keepInsert(r *state.Request, item *deferred, rows []shape.Row
 	in := item.script.insertion
 	d.announce(item.table.Table)
 	d.putOff(r, item)
+	r.DrawsKept = d.use.kept
 	for i, slot := range in.Slots {
 		value := ""
 		switch {

@@ -26,6 +26,8 @@ type shuttleKey struct {
 
 type passenger struct {
 	queries  []wire.Query
+	shows    []string // as in hotUse
+	kept     bool
 	results  []wire.Result
 	seen     batch.Seen
 	defaults *pool.Defaults // of the connection
@@ -47,17 +49,29 @@ func (d *Deferral) ride(at *store.Store, queries ...wire.Query) *passenger {
 		if !ok {
 			found, _ = d.hot.shuttles.LoadOrStore(key, &shuttle{Width: d.hot.pipelines})
 		}
-		sh, me := found.(*shuttle), &passenger{queries: queries} //nolint:forcetypeassert // the map holds nothing else
-		if sh.Do(me, func(aboard []*passenger) { d.sendShuttle(at, settings, aboard) }); sh.Idle() {
+		sh, me := found.(*shuttle), &passenger{queries: queries, shows: d.use.shows} //nolint:forcetypeassert // the map holds nothing else
+		var gap time.Duration
+		if d.canShareTrips() {
+			gap = shuttleGap
+		}
+		if sh.DoPaced(me, gap, func(aboard []*passenger) { d.sendShuttle(at, settings, aboard) }); sh.Idle() {
 			d.hot.shuttles.CompareAndDelete(key, sh)
 		}
-		if me.err == nil && d.keeper.NoteDefaults(me.defaults) {
+		if d.use.kept = me.kept; me.err == nil && d.keeper.NoteDefaults(me.defaults) {
 			continue
 		}
 		if sqlstate.Of(me.err) != sqlstate.LockNotAvailable && !wire.IsStalePlan(me.err) || !d.mayOutwait(start) {
 			return me
 		}
 	}
+}
+
+// shuttleGap is the least time between a crowd's pipelines. Where a round trip is shorter, most would leave with one passenger.
+const shuttleGap = time.Millisecond
+
+// canShareTrips says whether the transaction is in a crowd, and none of that waits for it.
+func (d *Deferral) canShareTrips() bool {
+	return d.held == nil && !d.ticket.taken && !d.holdsLocks() && d.Crowded()
 }
 
 // outwaitLimit is how long a transaction that a schema change may be waiting for waits for that change, unseen by any store.
@@ -79,18 +93,22 @@ func (d *Deferral) sendShuttle(at *store.Store, settings *pool.Settings, aboard 
 	for len(aboard) > 0 {
 		var results []wire.Result
 		var seen batch.Seen
+		var kept bool
 		err := d.Tx.Outside(at, d.Login, settings, func(conn *pool.Conn) (err error) {
 			conn.Queue(&setUp)
+			var shown []string
 			for _, p := range aboard {
-				p.defaults = conn.Defaults
+				p.defaults, shown = conn.Defaults, append(shown, p.shows...)
 				for i := range p.queries {
 					conn.Queue(&p.queries[i])
 				}
 			}
+			areKept := d.Tx.QueueKeeping(at, conn, shown)
 			conn.QueueSync()
 			if results, err = conn.Receive(nil, make([]wire.Result, 0, 1+len(aboard))); len(results) > 0 {
 				seen, results = seenBy(at, conn, results[0]), results[1:]
 			}
+			kept = err == nil && areKept(results)
 			return err
 		})
 		code := sqlstate.Of(err)
@@ -102,6 +120,7 @@ func (d *Deferral) sendShuttle(at *store.Store, settings *pool.Settings, aboard 
 		}
 		for ; len(aboard) > 0 && len(results) >= len(aboard[0].queries); aboard = aboard[1:] { // a rollback takes no draw back
 			p := aboard[0]
+			p.kept = kept && p.shows != nil
 			p.seen, p.results, results = seen, results[:len(p.queries)], results[len(p.queries):]
 		}
 		if len(aboard) == 0 {

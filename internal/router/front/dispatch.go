@@ -261,7 +261,10 @@ func (s *session) dispatchInside(r *state.Request) (string, error) {
 	if s.Tx.State == state.NoTransaction || r.Convoy != nil { // see runWrites and ConvoyFor
 		return tag, err
 	}
-	if s.Sequences.NoteUnkept(r.Plan); err != nil || !sequences.ShowsRows(r.Plan) && !s.Attempt.Told {
+	if !r.DrawsKept {
+		s.Sequences.NoteUnkept(r.Plan)
+	}
+	if err != nil || !sequences.ShowsRows(r.Plan) && !s.Attempt.Told {
 		return tag, err
 	}
 	if err = s.Sequences.KeepDraws(); err == nil {

@@ -66,8 +66,8 @@ func (k *Checker) FiredLate() error {
 }
 
 // Peek starts to look for a parent outside the transaction.
-func (k *Checker) Peek(at *store.Store, key *catalog.ForeignKey, values []string) func() bool {
-	return k.prober.Peek(k.Tx.Context(), keyTx{k}.Client(), at, key, values)
+func (k *Checker) Peek(at *store.Store, key *catalog.ForeignKey, values []string, hurried bool) func() bool {
+	return k.prober.Peek(k.Tx.Context(), keyTx{k}.Client(), at, key, values, hurried)
 }
 
 // keyChecks is a transaction's record of what the stand-ins have asked it to check.

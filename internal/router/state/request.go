@@ -28,6 +28,7 @@ type Request struct {
 
 	// These are set by running it.
 	Probe                 *join.Probe // goes ahead of it
+	DrawsKept             bool        // what it has drawn would survive a failover
 	ProbeHolds            bool
 	ChecksKeys            bool // it has run, and its keys are being checked
 	Join                  JoinTries

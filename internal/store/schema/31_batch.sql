@@ -30,8 +30,10 @@ CREATE FUNCTION cleave.tables_with_row_locks() RETURNS TABLE (schema name, name 
     WHERE pid = pg_backend_pid() AND locktype = 'relation' AND relkind IN ('r', 'p') AND mode IN ('RowShareLock', 'RowExclusiveLock')
 $$;
 
-CREATE FUNCTION cleave.last_disturbance() RETURNS bigint LANGUAGE sql SECURITY DEFINER
-RETURN coalesce(pg_catalog.pg_sequence_last_value('cleave.disturbance'), 0);
+CREATE FUNCTION cleave.last_disturbance() RETURNS bigint LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN -- in SQL it would be planned anew for each transaction
+    RETURN coalesce(pg_catalog.pg_sequence_last_value('cleave.disturbance'), 0);
+END $$;
 
 -- Goes ahead of the rehearsals that share a transaction, and returns the number of the last disturbance. They do not
 -- wait behind DDL, which could be waiting for their own clients. A draw is made durable by the batch that stores it.
@@ -127,6 +129,23 @@ BEGIN
             WHERE tgrelid = ANY (family) AND NOT tgisinternal AND pronamespace <> 'cleave'::regnamespace ORDER BY 1),
         ARRAY(SELECT indexrelid FROM pg_index WHERE indrelid = rel AND num_nonnulls(indexprs, indpred) > 0 AND EXISTS (
             SELECT FROM pg_depend WHERE (classid, objid, refclassid) = ('pg_class'::regclass, indexrelid, 'pg_proc'::regclass)) ORDER BY 1)));
+END $$;
+
+-- Tells whether any of some functions and types has changed.
+CREATE FUNCTION cleave.versions_of(objects oid[]) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN ARRAY(SELECT concat(xmin, ctid) FROM pg_proc WHERE oid = ANY (objects) UNION ALL SELECT concat(xmin, ctid) FROM pg_type WHERE oid = ANY (objects));
+END $$;
+
+-- Gives a table's digest, its number of columns, the functions and types that it uses, and their versions. It is called immutable so that
+-- the planner runs it, and the result lasts until the table changes. No plan hears of a change in a partition, so then there is no digest.
+CREATE FUNCTION cleave.planned_digest(rel regclass, width int) RETURNS text[] LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    objects oid[] := ARRAY(SELECT tgfoid FROM pg_trigger WHERE tgrelid = rel AND NOT tgisinternal
+        UNION SELECT atttypid FROM pg_attribute WHERE attrelid = rel AND atttypid >= 16384);
+BEGIN
+    RETURN (SELECT ARRAY[CASE relkind WHEN 'r' THEN cleave.table_digest(rel, width) END, relnatts::text, objects::text, cleave.versions_of(objects)]
+        FROM pg_class WHERE oid = rel);
 END $$;
 
 -- A default's text, the same under any session's settings, and whether or not a move has given it the shared clock.
