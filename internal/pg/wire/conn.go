@@ -25,6 +25,7 @@ type Conn struct {
 	PID      uint32
 	Params   map[string]string // what the server has reported
 	TxStatus byte              // as of the last pipeline
+	Queued   int               // how many queries it has been given
 
 	// Scope is the part of the session's state that decides what a statement's text means. Statements prepared in
 	// one scope are not used in another.

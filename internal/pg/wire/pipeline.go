@@ -59,6 +59,7 @@ type step struct {
 	fed         bool   // a COPY whose rows have been sent with it
 	undescribed bool   // any description is not for the sink
 	promise     *Promise
+	into        *Result // takes the rows and the tag of a silent step
 }
 
 func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
@@ -80,6 +81,7 @@ func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
 	}
 	c.out.bind(p.Name, c.prepare(q, &s), q)
 	if p.BindOnly {
+		c.Queued++
 		if s.kind = bound; s.promise != nil {
 			c.out.named('D', 'P', p.Name)
 		}
@@ -91,6 +93,7 @@ func (c *Conn) queue(kind stepKind, q *Query, p Portal) {
 
 func (c *Conn) execute(s step, p Portal, binary bool) {
 	s.undescribed, s.tagged = !p.Describe, p.Tagged
+	c.Queued++
 	if p.Describe || s.promise != nil || binary && c.Translator != nil {
 		c.out.named('D', 'P', p.Name)
 	}
@@ -104,12 +107,20 @@ func (c *Conn) Queue(q *Query) { c.queue(collect, q, Portal{}) }
 // QueueSilent adds a query that is run for its effect, and has no Result.
 func (c *Conn) QueueSilent(q *Query) { c.queue(silent, q, Portal{}) }
 
+// QueueInto is QueueSilent for a query whose answer is wanted as soon as it arrives. That has no tag until it is whole.
+func (c *Conn) QueueInto(q *Query, answer *Result) {
+	*answer = Result{}
+	c.QueueSilent(q)
+	c.steps[len(c.steps)-1].into = answer
+}
+
 // QueueRelay adds a query whose rows go to the sink.
 func (c *Conn) QueueRelay(q *Query, p Portal) { c.queue(relay, q, p) }
 
 // QueueSimple makes a whole pipeline of one statement in the simple protocol, whose rows go to the sink.
 func (c *Conn) QueueSimple(sql string) {
 	c.out.Strings('Q', sql)
+	c.Queued++
 	c.steps = append(c.steps, step{kind: relay}, step{kind: sync})
 }
 

@@ -136,7 +136,7 @@ func (r *reception) takeLayout(kind byte, body []byte) {
 
 func (r *reception) data(to stepKind, kind byte, body []byte) error {
 	switch {
-	case to == collect && kind == 'D':
+	case (to == collect || r.todo[0].into != nil) && kind == 'D':
 		f := Fields{Rest: bytes.Clone(body)}
 		r.current.Rows = append(r.current.Rows, convertValues(f.Values(nil), r.todo[0].encoding, toUTF8))
 		return f.Err()
@@ -162,6 +162,9 @@ func (r *reception) complete(kind byte, body []byte) error {
 			r.results = append(r.results, r.current)
 		}
 	case silent:
+		if answer := r.todo[0].into; answer != nil {
+			answer.Rows, answer.Tag = r.current.Rows, string(bytes.TrimSuffix(body, []byte{0}))
+		}
 	}
 	if r.todo[0].tagged && !r.muted {
 		if err := r.sink.Message(kind, body); err != nil {

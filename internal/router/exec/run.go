@@ -180,6 +180,7 @@ func (x *Executor) RunInside(p *txn.Participant, r *state.Request) (string, erro
 		return tag, x.checkSchemaAfter(p, r, err)
 	}
 	x.QueueSchemaCheck(p, r)
+	x.Sequences.QueueCeilings(p, r)
 	p.Conn().QueueSync()
 	return x.relay.receive(p, r)
 }

@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"slices"
 
+	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -64,18 +66,13 @@ func (seq *Tracker) KeepDraws() error {
 		return nil
 	}
 	for at, run := range seq.ShownDraws() {
-		var names []string
-		for _, sequence := range u.sequences {
-			if seq.Tx.View.Place(sequence.Group).Store == at {
-				names = append(names, sequence.Qualified)
-			}
-		}
+		names := seq.unkeptAt(at)
 		if u.unseen || seq.Tx.ChangedSchema {
 			names = nil
 		} else if names == nil {
 			continue
 		}
-		if err := seq.Tx.KeepDrawsOf(at, run, names); err != nil {
+		if err := seq.Tx.KeepDrawsOf(at, run, names, seq.deferral.DrewOn(at) != 0); err != nil {
 			return err
 		}
 	}
@@ -83,6 +80,26 @@ func (seq *Tracker) KeepDraws() error {
 		*u = unkept{}
 	}
 	return nil
+}
+
+func (seq *Tracker) unkeptAt(at *store.Store) (names []string) {
+	for _, sequence := range seq.unkept.sequences {
+		if seq.Tx.View.Place(sequence.Group).Store == at {
+			names = append(names, sequence.Qualified)
+		}
+	}
+	return names
+}
+
+// QueueCeilings ends the pipeline of an insert that KeepDraws is going to follow.
+func (seq *Tracker) QueueCeilings(p *txn.Participant, r *state.Request) {
+	tx := &seq.Tx
+	if r.Kind != analyze.Insert || r.Alone || len(tx.View.Seeded) < 2 || seq.unkept.unseen || tx.ChangedSchema || r.SessionState || tx.KeepsSnapshot() {
+		return
+	}
+	if names := seq.unkeptAt(p.Store); names != nil && ShowsRows(r.Plan) {
+		tx.QueueCeilings(p, names)
+	}
 }
 
 // ShownDraws returns the stores whose ids the client may have seen, and could store in another, each with its server's run.

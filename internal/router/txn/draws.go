@@ -3,6 +3,7 @@ package txn
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"sync"
@@ -10,15 +11,14 @@ import (
 
 	"cleave/internal/base/combine"
 	"cleave/internal/pg/literal"
+	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 )
 
 // A sequence writes to the log for one draw in 32, and that record covers its values up to a ceiling. So a draw survives a
 // failover if its sequence's ceiling is still one that was read before a replicated write, and no setval has come between.
 
-// lastSetvalSQL changes with each setval. In a store that cannot guard those, it changes each time.
-const lastSetvalSQL = `CASE WHEN to_regproc('pg_catalog.cleave_sequence') IS NULL THEN gen_random_uuid()::text
-	ELSE pg_sequence_last_value('cleave.last_setval')::text END`
+const ceilingsSQL = `SELECT name, cleave.draw_ceiling($1, name) FROM pg_catalog.unnest($2::pg_catalog.text[]) name`
 
 const ceilingTimeout = time.Second
 
@@ -31,53 +31,70 @@ type ceilings struct {
 // reading has the sequences that are asked for, and then their ceilings, each with its server's run.
 type reading map[string]string
 
-func newCeilings(at *store.Store) *ceilings {
+func newCeilings(at *store.Store, token string) *ceilings {
 	c := &ceilings{}
 	c.readings.Width = 2
-	c.readings.Run = func(r *reading) (combine.Pace, error) { return combine.Pace{}, r.fill(at.Last()) }
+	c.readings.Run = func(r *reading) (combine.Pace, error) { return combine.Pace{}, r.fill(at.Last(), token) }
 	return c
 }
 
-// fill waits for no lock, which the transaction that asks may hold.
-func (r reading) fill(g *store.Grant) error {
+func (r reading) fill(g *store.Grant, token string) error {
 	ctx, cancel := context.WithTimeout(g.Context(), ceilingTimeout)
 	defer cancel()
-	var selects []string
-	for name := range r {
-		selects = append(selects, fmt.Sprintf(`SELECT %[1]s, concat_ws(' ', pg_relation_filenode(seqrelid), last_value + log_cnt::numeric * seqincrement, %[3]s)
-			FROM %[2]s, pg_sequence WHERE seqrelid = %[1]s::regclass`, literal.Text(name), name, lastSetvalSQL))
+	rows, _ := g.Pool.Query(ctx, ceilingsSQL, token, slices.Collect(maps.Keys(r)))
+	for rows.Next() {
+		r.take(g.Run(), rows.RawValues())
 	}
-	conn, err := g.Pool.Acquire(ctx)
-	if err != nil {
-		return err
+	return rows.Err()
+}
+
+func (r reading) take(run int64, row [][]byte) {
+	if row[1] != nil {
+		r[string(row[0])] = fmt.Sprintf("%d %s", run, row[1])
 	}
-	defer conn.Release()
-	results, err := conn.Conn().PgConn().Exec(ctx, "SET LOCAL lock_timeout = 1; "+strings.Join(selects, " UNION ALL ")).ReadAll()
-	if err != nil {
-		return err
+}
+
+// read returns none if it fails.
+func (c *ceilings) read(sequences []string) reading {
+	round := c.readings.Join(func(r *reading) {
+		if *r == nil {
+			*r = reading{}
+		}
+		for _, name := range sequences {
+			(*r)[name] = ""
+		}
+	})
+	if <-round.Done; round.Err != nil {
+		return nil
 	}
-	for _, row := range results[1].Rows {
-		r[string(row[0])] = fmt.Sprintf("%d %s", g.Run(), row[1])
+	return round.Job
+}
+
+// QueueCeilings ends the pipeline of a statement that draws and shows ids, and so spares KeepDrawsOf a round trip.
+func (tx *Tx) QueueCeilings(p *Participant, sequences []string) {
+	p.conn.QueueInto(new(wire.Text(ceilingsSQL, tx.cluster.token, literal.Array(sequences))), &p.ceilings)
+	p.ceilingsAt = p.conn.Queued
+}
+
+// lastCeilings returns those that a store has given after all the transaction's queries there.
+func (tx *Tx) lastCeilings(at *store.Store) reading {
+	read := reading{}
+	for _, p := range tx.participants {
+		if p.Store == at && p.conn != nil && p.ceilingsAt == p.conn.Queued {
+			for _, row := range p.ceilings.Rows {
+				read.take(p.conn.Primary.Run(), row)
+			}
+		}
 	}
-	return nil
+	return read
 }
 
 // KeepDrawsOf returns once what a run of a store's server has drawn from the sequences survives a failover. With none named, it
-// does so for all.
-func (tx *Tx) KeepDrawsOf(at *store.Store, run int64, sequences []string) error {
-	c, read := tx.cluster.ceilings[at.Index], reading{}
-	if len(sequences) > 0 {
-		round := c.readings.Join(func(r *reading) {
-			if *r == nil {
-				*r = reading{}
-			}
-			for _, name := range sequences {
-				(*r)[name] = ""
-			}
-		})
-		if <-round.Done; round.Err == nil {
-			read = round.Job
-		}
+// does so for all. Elsewhere says that some were drawn outside the transaction's own connection.
+func (tx *Tx) KeepDrawsOf(at *store.Store, run int64, sequences []string, elsewhere bool) error {
+	c, read := tx.cluster.ceilings[at.Index], tx.lastCeilings(at)
+	if slices.ContainsFunc(sequences, func(name string) bool { return elsewhere || read[name] == "" }) {
+		read = c.read(sequences)
 	}
 	isNew := func(name string) bool {
 		kept, _ := c.kept.Load(name)

@@ -41,6 +41,10 @@ type progress struct {
 	version   int64        // of the store's state, at its last pipeline
 	guarded   []int        // the groups for which it calls cleave.enter
 	unguarded []int        // those of them for which the call is still to come
+
+	// These answers count while the connection's count of queries is still the one that goes with each.
+	lastCheck, ceilings   wire.Result
+	checkedAt, ceilingsAt int
 }
 
 // Conn is nil until the participant is connected. Callers queue on it and note what they leave there, and the Tx sends.

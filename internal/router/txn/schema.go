@@ -26,11 +26,18 @@ func (tx *Tx) SchemaStamp() uint64 {
 const (
 	schemaIsLater  = `pg_catalog.pg_sequence_last_value('cleave.schema_clock') OPERATOR(pg_catalog.>) $1::pg_catalog.int8`
 	schemaCheckSQL = `SELECT cleave.note_overtaken($1) WHERE ` + schemaIsLater
+	readerCheckSQL = `SELECT CASE WHEN ` + schemaIsLater + ` THEN cleave.note_overtaken($1) END WHERE ` + hasWritten + ` OR ` + schemaIsLater
 )
 
 // QueueSchemaCheck follows a statement. The store sends a note, sqlstate.Outplanned, if it may have run it under a later catalog.
+// A participant that seems only to have read is asked in the same query whether that is so, which spares FindWriters a round trip.
 func (p *Participant) QueueSchemaCheck(planned int64) {
-	p.conn.QueueSilent(withVersion(schemaCheckSQL, planned))
+	if !p.begun || p.Writer || p.Locker || p.Drew {
+		p.conn.QueueSilent(withVersion(schemaCheckSQL, planned))
+		return
+	}
+	p.conn.QueueInto(withVersion(readerCheckSQL, planned), &p.lastCheck)
+	p.checkedAt = p.conn.Queued
 }
 
 // CheckSchemaAtEnd has that check run as the connection is released, for code of a plan that none has followed.

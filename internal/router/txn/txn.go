@@ -56,7 +56,7 @@ func NewCluster(life context.Context, tracker *view.Tracker, pools *pool.Pools, 
 	}
 	c.cutter = cut.New(stores, c.barrier)
 	for _, at := range stores.All() {
-		c.ceilings = append(c.ceilings, newCeilings(at))
+		c.ceilings = append(c.ceilings, newCeilings(at, token))
 	}
 	return c
 }

@@ -131,7 +131,8 @@ func (tx *Tx) FindWriters() error {
 // askIfWritten needs no lease, since a store that says no has nothing to lose.
 func (tx *Tx) askIfWritten(p *Participant) error {
 	ownID := (p.Locker || p.Drew) && !p.obscure // which a row lock or a draw gives it too
-	if ownID && !p.MustDecide {
+	saidNo := p.checkedAt == p.conn.Queued && p.lastCheck.Tag == "SELECT 0" && !p.obscure
+	if (ownID || saidNo) && !p.MustDecide {
 		return nil
 	}
 	results, err := p.conn.Exec(context.Background(), wire.Text(hasIDOrHoldSQL, strconv.FormatBool(p.declared || !p.conn.Pinned())))
