@@ -69,7 +69,8 @@ type drain struct {
 	wrote   xact.Mask
 }
 
-type participants map[xact.GID]struct{}
+// participants is a drain's job. Afterwards it says of each whether it may have been committed.
+type participants map[xact.GID]bool
 
 // New returns a Barrier that works until stores is closed.
 func New(stores *store.Set) *Barrier { return Ignoring(stores, func(xact.ID) bool { return false }) }
@@ -84,7 +85,7 @@ func Ignoring(stores *store.Set, ignores func(xact.ID) bool) *Barrier {
 		drains := map[string]*combine.Lane[participants]{}
 		for _, decider := range stores.All() {
 			drains[decider.Name] = &combine.Lane[participants]{Width: roundsAtOnce, Run: func(p *participants) (combine.Pace, error) {
-				return combine.Pace{}, b.drain(s, decider, slices.Collect(maps.Keys(*p)))
+				return combine.Pace{}, b.drain(s, decider, *p)
 			}}
 		}
 		b.drains = append(b.drains, drains)
@@ -142,15 +143,34 @@ func (t Passage) wait(ctx context.Context, wanted xact.Mask) error {
 	if err := await(ctx, t.round, t.store.Down(), nil); err != nil {
 		return fmt.Errorf("list the commits under way on store %s: %w", t.store.Name, err)
 	}
-	for _, d := range t.round.Job.drains {
+	return t.round.Job.awaitDrains(ctx, t.store, wanted)
+}
+
+func (l *listing) awaitDrains(ctx context.Context, s *store.Store, wanted xact.Mask) error {
+	for _, d := range l.drains {
 		if d.wrote&wanted == 0 {
 			continue
 		}
-		if err := await(ctx, d.round, t.store.Down(), d.decider.Down()); err != nil {
-			return fmt.Errorf("wait on store %s for commits that store %s decides: %w", t.store.Name, d.decider.Name, err)
+		if err := await(ctx, d.round, s.Down(), d.decider.Down()); err != nil {
+			return fmt.Errorf("wait on store %s for commits that store %s decides: %w", s.Name, d.decider.Name, err)
 		}
 	}
 	return nil
+}
+
+// Missed is the rest of a barrier whose listing went just ahead of a read. It says whether that read may have missed a
+// transaction, which the tables then show.
+func (b *Barrier) Missed(ctx context.Context, s *store.Store, prepared []xact.GID, tables []string) (bool, error) {
+	l := listing{wanted: xact.MaskOf(tables)}
+	if err := b.startDrains(s, &l, prepared); err != nil {
+		return false, err
+	}
+	if err := l.awaitDrains(ctx, s, l.wanted); err != nil {
+		return false, err
+	}
+	return slices.ContainsFunc(l.drains, func(d drain) bool {
+		return slices.ContainsFunc(prepared, func(participant xact.GID) bool { return participant.Wrote&l.wanted != 0 && d.round.Job[participant] })
+	}), nil
 }
 
 // await gives up with errDown once either channel is closed.
@@ -187,6 +207,10 @@ func (b *Barrier) list(s *store.Store, l *listing) (combine.Pace, error) {
 	if err != nil {
 		return combine.Pace{}, err
 	}
+	return paceFor(len(prepared)), b.startDrains(s, l, prepared)
+}
+
+func (b *Barrier) startDrains(s *store.Store, l *listing, prepared []xact.GID) error {
 	byDecider := map[string][]xact.GID{}
 	for _, participant := range prepared {
 		if participant.Wrote&l.wanted != 0 && !b.ignores(participant.ID) {
@@ -196,7 +220,7 @@ func (b *Barrier) list(s *store.Store, l *listing) (combine.Pace, error) {
 	for name, found := range byDecider {
 		decider, err := b.stores.Get(name)
 		if err != nil {
-			return combine.Pace{}, fmt.Errorf("transaction %s is decided by a store that is not in the cluster file", found[0].ID)
+			return fmt.Errorf("transaction %s is decided by a store that is not in the cluster file", found[0].ID)
 		}
 		d := drain{decider: decider}
 		d.round = b.drains[s.Index][name].Join(func(all *participants) {
@@ -204,17 +228,18 @@ func (b *Barrier) list(s *store.Store, l *listing) (combine.Pace, error) {
 				*all = make(participants, len(found))
 			}
 			for _, participant := range found {
-				(*all)[participant] = struct{}{}
+				(*all)[participant] = false
 				d.wrote |= participant.Wrote
 			}
 		})
 		l.drains = append(l.drains, d)
 	}
-	return paceFor(len(prepared)), nil
+	return nil
 }
 
 // drain waits for those of the participants on s that the decider has committed.
-func (b *Barrier) drain(s, decider *store.Store, prepared []xact.GID) error {
+func (b *Barrier) drain(s, decider *store.Store, job participants) error {
+	prepared := slices.Collect(maps.Keys(job))
 	var outcomes []xact.Outcome
 	err := b.ask(decider, func(ctx context.Context, g *store.Grant) (err error) {
 		if err = g.RequireKnows(s); err == nil {
@@ -228,6 +253,7 @@ func (b *Barrier) drain(s, decider *store.Store, prepared []xact.GID) error {
 	var committed []xact.GID
 	var locks []int64
 	for i, participant := range prepared {
+		job[participant] = outcomes[i] == xact.Committed || participant.MayBeForgotten(decider.Last().State)
 		if outcomes[i] == xact.Committed {
 			committed, locks = append(committed, participant), append(locks, participant.Serial)
 		}

@@ -56,6 +56,8 @@ type Participant struct {
 	Store *store.Store
 	Conn  wire.Execer // in the participant's open transaction
 	Wrote []string    // the tables that it may have changed
+	// WasReplica says that it may have had session_replication_role set, even if it has not now.
+	WasReplica bool
 	// Release is called once, from any goroutine, before Commit returns. If the commit has failed, Conn may still be
 	// in a transaction or be broken.
 	Release func()
@@ -115,7 +117,7 @@ func (c *Committer) commit(ctx context.Context, participants []Participant, deci
 		}
 		return notApplied(err)
 	}
-	if err := each(t.participants, func(p *participant) error { return p.prepare(ctx, decider) }); err != nil {
+	if err := each(t.participants, func(p *participant) error { return p.prepare(ctx, decider, c.marker) }); err != nil {
 		t.abandon()
 		return notApplied(err)
 	}
@@ -199,7 +201,7 @@ type participant struct {
 	refused bool   // it is known not to be prepared
 }
 
-func (p *participant) prepare(ctx context.Context, decider *store.Store) error {
+func (p *participant) prepare(ctx context.Context, decider *store.Store, marker *Marker) error {
 	defer p.Release()
 	results, err := p.Conn.Exec(ctx, prepareQueries(p.gid, decider)...)
 	if err = CheckCommit(results, 1, err); err != nil {
@@ -208,6 +210,11 @@ func (p *participant) prepare(ctx context.Context, decider *store.Store) error {
 	}
 	p.xid = string(results[0].Rows[0][0])
 	crashpoint.Hit("commit/preparing")
+	if p.WasReplica || string(results[0].Rows[0][1]) == "replica" {
+		if err := marker.Ensure(ctx, p.Store, []string{Unchecked}, decider.Name, p.gid.DecisionEpoch); err != nil {
+			return fmt.Errorf("mark store %s: %w", p.Store.Name, err)
+		}
+	}
 	return p.confirmNames(ctx)
 }
 

@@ -22,6 +22,12 @@ type ID struct {
 
 func (id ID) String() string { return fmt.Sprintf("%s/%d/%x", id.Decider, id.DecisionEpoch, id.Serial) }
 
+// MayBeForgotten says whether a decider in this state, which is a running lease's, may have dropped the decision. It keeps those of
+// twice as many decision epochs.
+func (id ID) MayBeForgotten(decider *store.State) bool {
+	return decider.DecisionEpoch-id.DecisionEpoch > 30
+}
+
 // Serials lie far above the advisory lock keys that applications commonly use.
 const firstSerial = 1 << 62
 

@@ -30,6 +30,9 @@ type Querier interface {
 	QueryRow(ctx context.Context, sql string, args ...any) pgx.Row
 }
 
+// ListingSQL has a row with the name of each transaction that is prepared on a server. Any role may run it.
+const ListingSQL = `SELECT gid FROM pg_catalog.pg_prepared_xact()`
+
 // Prepared lists the participants that are prepared on a node. A participant that has left the list is visible, if it committed.
 func Prepared(ctx context.Context, db Querier) ([]GID, error) {
 	var names []string

@@ -22,14 +22,14 @@ var (
 	takePattern         = []string{"~~", "~~*", "!~~", "!~~*"}
 )
 
-// isFallible says whether an expression may fail on some values and not on others.
-func isFallible(expr *pg.Node) bool {
+// isFallible says whether an expression may fail on some values and not on others. The trusted functions are taken not to.
+func isFallible(expr *pg.Node, trusted ...string) bool {
 	return contains(func(n *pg.TypeCast) bool {
 		_, name := analyze.SplitName(n.TypeName.Names)
 		return n.Arg.GetAConst() == nil && n.Arg.GetParamRef() == nil && n.Arg.GetAArrayExpr() == nil && name != "text"
 	}, expr) || contains(func(n *pg.FuncCall) bool {
 		_, name := analyze.SplitName(n.Funcname)
-		return !slices.Contains(infallible, name) && (!slices.Contains(takeUnit, name) || len(n.Args) == 0 || n.Args[0].GetAConst() == nil)
+		return !slices.Contains(infallible, name) && !slices.Contains(trusted, name) && (!slices.Contains(takeUnit, name) || len(n.Args) == 0 || n.Args[0].GetAConst() == nil)
 	}, expr) || contains(func(n *pg.A_Expr) bool {
 		_, op := analyze.SplitName(n.Name)
 		switch {
@@ -46,4 +46,11 @@ func isFallible(expr *pg.Node) bool {
 func MayBeNeedless(err error) bool {
 	code := sqlstate.Of(err)
 	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "P0") || code == sqlstate.CheckViolation
+}
+
+// MayFail says whether a query's own text is likely to fail on some rows. Only the saving of an error may rest on it.
+func MayFail(st analyze.Statement) bool {
+	tree, err := st.Tree()
+	return err != nil || st.State.Calls || isFallible(tree, "count", "sum", "min", "max") ||
+		contains(func(n *pg.SubLink) bool { return n.SubLinkType == pg.SubLinkType_EXPR_SUBLINK }, tree)
 }

@@ -25,6 +25,36 @@ type Probe struct {
 // ProbeFor returns the probe for a statement that reads one table, or nil if it has none or they have been of no use.
 // The statement returns one row at most, and no value in that row can make it fail.
 func ProbeFor(ctx context.Context, r Request) (*Probe, error) {
+	p, err := planForOneTable(ctx, &r, "probe", (*compiler).isPointRead, func(c *compiler, s *scan, p *plan) bool {
+		if len(s.values) != len(conjuncts(c.tree.GetSelectStmt().WhereClause)) || s.keyCount(nil) == "" {
+			return false
+		}
+		p.final = c.statement("SELECT " + madeHereSQL("t.xmin") + " OR " + quietSQL("t.xmax") + s.selection(nil))
+		return true
+	})
+	if p == nil {
+		return nil, err
+	}
+	return &Probe{(&runner{Request: &r}).bind(p.final, nil), p.probeHolds}, nil
+}
+
+func (p *plan) probeHolds(result wire.Result) bool {
+	holds := len(result.Rows) == 1 && isTrue(result)
+	p.noteUse(holds)
+	return holds
+}
+
+func (p *plan) noteUse(held bool) {
+	if !held {
+		p.misses.Add(1)
+	} else if p.misses.Load() != 0 {
+		p.misses.Store(0)
+	}
+}
+
+// planForOneTable returns a statement's plan of one kind, or nil if it has none that is of use. Suits judges the statement's
+// form. Write then judges its scan, and fills in the plan.
+func planForOneTable(ctx context.Context, r *Request, kind string, suits func(*compiler) bool, write func(*compiler, *scan, *plan) bool) (*plan, error) {
 	if len(r.Query.Params) < r.Statement.Params {
 		return nil, nil
 	}
@@ -33,41 +63,32 @@ func ProbeFor(ctx context.Context, r Request) (*Probe, error) {
 	if r.generalize(); r.lists != nil {
 		return nil, nil
 	}
-	plans, key := plansOf(r.Statement.Plan), r.key()+"probe"
+	plans, key := plansOf(r.Statement.Plan), r.key()+kind
 	p, ok := plans.Get(key)
 	if !ok || time.Since(p.made) > p.lifetime() {
-		var err error
-		if p, err = compileProbe(ctx, &r, own); err != nil {
+		c := &compiler{Request: r, catalog: r.Cache.Catalog(), path: r.Statement.Path}
+		s, err := c.onlyScan(ctx, own, suits)
+		if err != nil {
 			return nil, err
+		}
+		p = &plan{made: time.Now()}
+		if s == nil || !write(c, s, p) || c.err != nil || p.final.uses[c.number(clockParam)] {
+			p.misses.Store(maxMisses)
 		}
 		plans.Add(key, p)
 	}
 	if p.misses.Load() >= maxMisses {
 		return nil, nil
 	}
-	return &Probe{(&runner{Request: &r}).bind(p.final, nil), p.probeHolds}, nil
+	return p, nil
 }
 
-func (p *plan) probeHolds(result wire.Result) bool {
-	holds := len(result.Rows) == 1 && isTrue(result)
-	if !holds {
-		p.misses.Add(1)
-	} else if p.misses.Load() != 0 {
-		p.misses.Store(0)
+// onlyScan reports a mistake in the statement from the client's own text.
+func (c *compiler) onlyScan(ctx context.Context, own wire.Query, suits func(*compiler) bool) (_ *scan, err error) {
+	if c.tree, err = parseStatement(c.Query.SQL); err != nil || !suits(c) {
+		return nil, err
 	}
-	return holds
-}
-
-// compileProbe reports a mistake in the statement from the client's own text.
-func compileProbe(ctx context.Context, r *Request, own wire.Query) (*plan, error) {
-	p := &plan{made: time.Now()}
-	p.misses.Store(maxMisses)
-	c := &compiler{Request: r, catalog: r.Cache.Catalog(), path: r.Statement.Path}
-	var err error
-	if c.tree, err = parseStatement(r.Query.SQL); err != nil || !c.isPointRead() {
-		return p, err
-	}
-	if _, err := r.Stores.ParamTypes(ctx, r.anyStore(), own); err != nil {
+	if _, err := c.Stores.ParamTypes(ctx, c.anyStore(), own); err != nil {
 		return nil, err
 	}
 	if err := c.loadParamTypes(ctx); err != nil {
@@ -75,31 +96,26 @@ func compileProbe(ctx context.Context, r *Request, own wire.Query) (*plan, error
 	}
 	c.query(&scope{}, c.tree, nil)
 	if c.err != nil || len(c.scans) != 1 || !c.mayBeOptimistic() {
-		return p, nil
+		return nil, nil
 	}
-	s := c.scans[0]
-	if err := c.findAnonymous(ctx, s); err != nil {
-		return nil, err
+	return c.scans[0], c.findAnonymous(ctx, c.scans[0])
+}
+
+// filtersOneTable says whether the statement is a query of those rows of its one table that its WHERE lets through.
+func (c *compiler) filtersOneTable() bool {
+	n := c.tree.GetSelectStmt()
+	if n == nil || len(n.FromClause) != 1 || n.WhereClause == nil || n.WithClause != nil || n.IntoClause != nil || find[*pg.SubLink](c.tree) != nil {
+		return false
 	}
-	if len(s.values) == len(conjuncts(c.tree.GetSelectStmt().WhereClause)) && s.keyCount(nil) != "" {
-		p.final = c.statement("SELECT " + madeHereSQL("t.xmin") + " OR " + quietSQL("t.xmax") + s.selection(nil))
-		if c.err == nil && !p.final.uses[c.number(clockParam)] {
-			p.misses.Store(0)
-		}
-	}
-	return p, nil
+	from := n.FromClause[0].GetRangeVar()
+	return from != nil && c.catalog.Lookup(c.path, from.Schemaname, from.Relname) == c.Statement.Reads[0]
 }
 
 // isPointRead says whether the statement selects plain columns of one table by nothing but equalities.
 func (c *compiler) isPointRead() bool {
 	n := c.tree.GetSelectStmt()
-	if n == nil || len(n.FromClause) != 1 || n.WhereClause == nil || n.WithClause != nil || n.IntoClause != nil ||
-		find[*pg.FuncCall](c.tree) != nil || find[*pg.SubLink](c.tree) != nil || n.HavingClause != nil ||
+	if !c.filtersOneTable() || find[*pg.FuncCall](c.tree) != nil || n.HavingClause != nil ||
 		len(slices.Concat(n.GroupClause, n.DistinctClause, n.LockingClause, n.WindowClause)) > 0 {
-		return false
-	}
-	from := n.FromClause[0].GetRangeVar()
-	if from == nil || c.catalog.Lookup(c.path, from.Schemaname, from.Relname) != c.Statement.Reads[0] {
 		return false
 	}
 	computed := func(node *pg.Node) bool {

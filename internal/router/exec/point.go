@@ -30,7 +30,7 @@ func (x *Executor) pointMemoOf(r *state.Request) *pointMemo {
 // runPoint is runAlone, in one pipeline with other sessions' reads if it can be and the store is busy with those.
 func (x *Executor) runPoint(p *txn.Participant, r *state.Request) (string, error) {
 	memo := x.pointMemoOf(r)
-	if !memo.byKey || r.Rewritten || r.Portal.MaxRows > 0 || len(x.Pinned) > 0 || x.Tx.KeepsSnapshot() {
+	if !memo.byKey || r.Listing != nil || r.Rewritten || r.Portal.MaxRows > 0 || len(x.Pinned) > 0 || x.Tx.KeepsSnapshot() {
 		return x.runAlone(p, r)
 	}
 	if !memo.quick.Load() {

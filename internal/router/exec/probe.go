@@ -12,8 +12,7 @@ import (
 // runProbed tries a read of one row without its barrier. If the store cannot vouch for the row, the client gets nothing
 // of it, and done is false.
 func (x *Executor) runProbed(p *txn.Participant, r *state.Request) (tag string, done bool, err error) {
-	a := &across{x: x, participants: map[int]*txn.Participant{p.Store.Index: p}, owners: map[int]int{r.Reads[0].Group: p.Store.Index}}
-	r.Probe, err = join.ProbeFor(x.Tx.Context(), a.request(cmp.Or(x.Tx.Analyzer, x.Tx.View.Analyzer), r))
+	r.Probe, err = join.ProbeFor(x.Tx.Context(), x.aboutOneTable(p, r))
 	if r.Probe == nil {
 		return "", err != nil, err
 	}
@@ -25,4 +24,9 @@ func (x *Executor) runProbed(p *txn.Participant, r *state.Request) (tag string, 
 		x.Out.Retract(start)
 	}
 	return tag, done, err
+}
+
+func (x *Executor) aboutOneTable(p *txn.Participant, r *state.Request) join.Request {
+	a := &across{x: x, participants: map[int]*txn.Participant{p.Store.Index: p}, owners: map[int]int{r.Reads[0].Group: p.Store.Index}}
+	return a.request(cmp.Or(x.Tx.Analyzer, x.Tx.View.Analyzer), r)
 }

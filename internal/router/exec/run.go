@@ -117,6 +117,12 @@ func (x *Executor) RunAt(p *txn.Participant, r *state.Request) (string, error) {
 			if tag, done, err := x.runProbed(p, r); done {
 				return tag, err
 			}
+		case strategy.Guarded:
+			if tag, done, err := x.runGuarded(p, r); done {
+				return tag, err
+			}
+		case strategy.Listed:
+			return x.runListed(p, r)
 		default:
 			if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
 				return "", err
@@ -216,6 +222,9 @@ func (x *Executor) queueStatement(p *txn.Participant, r *state.Request) {
 func (x *Executor) queueItself(p *txn.Participant, r *state.Request) {
 	if r.Probe != nil {
 		p.Conn().Queue(&r.Probe.Query)
+	}
+	if l := r.Listing; l != nil {
+		p.Conn().QueueInto(&l.Query, &l.Answer)
 	}
 	p.Conn().QueueRelay(&r.Query, r.Portal)
 	x.queueAfterDecoys(p, r)

@@ -30,7 +30,8 @@ type Request struct {
 	Probe                 *join.Probe // goes ahead of it
 	DrawsKept             bool        // what it has drawn would survive a failover
 	ProbeHolds            bool
-	ChecksKeys            bool // it has run, and its keys are being checked
+	Listing               *Listing // goes ahead of it too
+	ChecksKeys            bool     // it has run, and its keys are being checked
 	Join                  JoinTries
 	Convoy                Followers
 	RanAt                 *txn.Participant
@@ -113,4 +114,10 @@ type Followers interface {
 // EndsFailure says whether a statement may run in a transaction that has failed.
 func EndsFailure(k analyze.Kind) bool {
 	return k == analyze.Commit || k == analyze.Rollback || k == analyze.RollbackTo
+}
+
+// Listing asks a store for the prepared participants that a read could miss.
+type Listing struct {
+	Query  wire.Query
+	Answer wire.Result
 }

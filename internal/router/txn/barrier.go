@@ -9,6 +9,7 @@ import (
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/analyze"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -129,6 +130,34 @@ func (tx *Tx) StartBarrier(p *Participant) {
 func (tx *Tx) PassBarrier(p *Participant) error {
 	tx.StartBarrier(p)
 	return p.passage.Wait(tx.ctx)
+}
+
+// Missed finishes a barrier whose listing has gone just ahead of a read. See barrier.Missed.
+func (tx *Tx) Missed(p *Participant, listing wire.Result, tables []string) (bool, error) {
+	var prepared []xact.GID
+	for _, row := range listing.Rows {
+		if gid, ours := xact.ParseGID(string(row[0])); ours {
+			prepared = append(prepared, gid)
+		}
+	}
+	return tx.cluster.barrier.Missed(tx.ctx, p.Store, prepared, tables)
+}
+
+// KeysToOwnRows returns the keys that the store has checked for every row of a read's one table, if the participant has
+// written a parent table of theirs, and any row that it has written is new.
+func (p *Participant) KeysToOwnRows(plan *analyze.Plan) (keys []*catalog.ForeignKey) {
+	if !p.begun || p.changed || p.obscure || len(plan.Reads) != 1 || xact.Crossed(p.Store.Last().State, xact.Unchecked) {
+		return nil
+	}
+	for _, key := range plan.Reads[0].ForeignKeys {
+		if !key.StandIn && key.Validated && !key.Disabled {
+			keys = append(keys, key)
+		}
+	}
+	if !slices.ContainsFunc(keys, func(key *catalog.ForeignKey) bool { return slices.Contains(p.written, key.Parent) }) {
+		return nil
+	}
+	return keys
 }
 
 // BarrierFor begins a barrier for each table. They are no participant's, so nothing retires them.

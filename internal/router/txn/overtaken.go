@@ -102,7 +102,7 @@ func (tx *Tx) Confirm(run Run, outcome error) error {
 
 // ConfirmAnswer is Confirm, and says whether the rows and notices that come ahead of an error may be sent.
 func (tx *Tx) ConfirmAnswer(run Run, outcome error) (fresh bool, _ error) {
-	if outcome != nil && !mayComeOfRows(sqlstate.Of(outcome)) {
+	if outcome != nil && !MayComeOfRows(sqlstate.Of(outcome)) {
 		exposed, _ := tx.exposure(&run)
 		return !exposed || run.At.Last().Valid() && !tx.cluster.tracker.MayHaveHanded(run.At, run.Routed.Version(run.At)), outcome
 	}
@@ -130,8 +130,8 @@ func (tx *Tx) ConfirmSoFar(run *Run, unsent int) (bool, error) {
 	return false, nil
 }
 
-// mayComeOfRows says whether what a statement has read could explain its error.
-func mayComeOfRows(code string) bool {
+// MayComeOfRows says whether what a statement has read could explain its error.
+func MayComeOfRows(code string) bool {
 	return code != "" && code != sqlstate.Canceled && code != sqlstate.OutcomeUnknown && !strings.HasPrefix(code, "40") && !strings.HasPrefix(code, "CL")
 }
 

@@ -81,7 +81,9 @@ func (a *analysis) stateInDefinition(f *catalog.Function) {
 		if name = strings.ToLower(name); strings.Contains(name, ".") && !slices.Contains(l.Defines, name) {
 			l.Defines = append(l.Defines, name)
 		}
-		l.Retimes = l.Retimes || name == "transaction_timeout"
+		if l.Retimes = l.Retimes || name == "transaction_timeout"; name == "session_replication_role" {
+			a.setting(name)
+		}
 	}
 	if relaxesCommit.MatchString(f.Source) { // perhaps in dynamic SQL
 		a.setting("synchronous_commit")

@@ -164,6 +164,7 @@ type ForeignKey struct {
 	MatchFull                   bool
 	Deferrable, Deferred        bool
 	Validated                   bool
+	Disabled                    bool // one of its triggers is
 	StandIn                     bool // routers enforce it, or are about to
 	StandInID                   int  // what its notes call it
 }

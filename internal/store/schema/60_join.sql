@@ -20,16 +20,25 @@ BEGIN
     RAISE USING ERRCODE = code, MESSAGE = message, HINT = hint;
 END $$;
 
--- Says whether a row's xmax is surely no transaction that is under way. It cannot tell for one that may be a multixact.
-CREATE FUNCTION cleave.has_ended(locker xid) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- Says whether a row's xmax had surely ended before the caller's snapshot. It cannot tell for one that may be a multixact.
+-- A snapshot lists no subtransaction, but one ends with its parent, whose id is lower.
+CREATE FUNCTION cleave.has_ended(locker xid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    next xid8 := pg_snapshot_xmax(pg_current_snapshot());
+    seen pg_snapshot := pg_current_snapshot();
+    next xid8 := pg_snapshot_xmax(seen);
     back bigint := age(locker)::bigint - age(next::xid);
+    id   xid8;
 BEGIN
     IF mxid_age(locker) > 0 OR back <= 0 OR back > next::text::bigint - 3 THEN
         RETURN false;
     END IF;
-    RETURN pg_xact_status((next::text::bigint - back)::text::xid8) IS DISTINCT FROM 'in progress';
+    id := (next::text::bigint - back)::text;
+    IF id < pg_snapshot_xmin(seen) THEN
+        RETURN true;
+    ELSIF pg_xact_status(id) = 'in progress' THEN
+        RETURN false;
+    END IF;
+    RETURN NOT EXISTS (SELECT FROM pg_snapshot_xip(seen) running WHERE running <= id AND pg_xact_status(running) <> 'in progress');
 END $$;
 
 -- Makes the checks that PostgreSQL would make on a view, for a statement in which its query has taken its place.

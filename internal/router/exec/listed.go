@@ -1,0 +1,118 @@
+package exec
+
+import (
+	"errors"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cleave/internal/commit/xact"
+	"cleave/internal/cross/join"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/router/strategy"
+	"cleave/internal/router/txn"
+)
+
+// A quick read does not wait for its barrier. The barrier's listing goes ahead of it in its own flight, and its answer stands
+// unless one of the listed participants turns out to be committed. It then runs again. See models/listed.pml.
+
+const (
+	// quickRead bounds what a second run wastes.
+	quickRead = 25 * time.Millisecond
+	// mostReruns in a row make a shape wait for its barrier in its next 2^mostReruns runs.
+	mostReruns = 8
+)
+
+var errMissedCommit = sqlstate.Errorf(sqlstate.Retry, "could not serialize access due to a concurrent commit")
+
+// readRecord says whether that pays for a shape.
+type readRecord struct {
+	mayFail bool // on what it reads, which would end its transaction
+	quick   atomic.Bool
+	reruns  atomic.Int32 // in a row
+	rest    atomic.Int32 // runs that are yet to wait for their barrier
+}
+
+func recordOf(r *state.Request) *readRecord {
+	record, ok := r.BarrierMemo.Load().(*readRecord)
+	if !ok {
+		record = &readRecord{mayFail: join.MayFail(r.Statement)}
+		r.BarrierMemo.Store(record)
+	}
+	return record
+}
+
+func (record *readRecord) pays(r *state.Request) bool {
+	return record.quick.Load() && (r.Alone || !record.mayFail) && (record.rest.Load() <= 0 || record.rest.Add(-1) < 0)
+}
+
+func (x *Executor) runListed(p *txn.Participant, r *state.Request) (tag string, err error) {
+	record, passed := recordOf(r), false
+	run := func() {
+		began := time.Now()
+		tag, err = x.runPlainly(p, r, x.chooseAt(p, r, strategy.Listed))
+		record.quick.Store(time.Since(began) < quickRead)
+	}
+	if shared := r.Alone && x.pointMemoOf(r).byKey; !shared && record.pays(r) {
+		listing := &state.Listing{}
+		if listing.Query, err = x.listingFor(p, r); err != nil {
+			return "", err
+		}
+		verdict := x.unlessMissed(p, r, listing, func() error { run(); return err })
+		if verdict == nil {
+			record.reruns.Store(0)
+			return tag, err
+		}
+		if err != nil && p.Begun() {
+			return "", errMissedCommit
+		}
+		record.rest.Store(1<<min(record.reruns.Add(1), mostReruns) - 2)
+		passed = errors.Is(verdict, errMissedCommit)
+	}
+	if !passed {
+		if err := x.Tx.AwaitBarrier(p, r.Plan); err != nil {
+			return "", err
+		}
+	}
+	run()
+	return tag, err
+}
+
+// unlessMissed runs a read behind a listing. It returns nil if the outcome stands, and otherwise takes the answer back.
+// After errMissedCommit the barrier has been passed.
+func (x *Executor) unlessMissed(p *txn.Participant, r *state.Request, listing *state.Listing, run func() error) (verdict error) {
+	tables := txn.CrossedReads(p.Store.Last().State, r.Plan)
+	judge := sync.OnceFunc(func() {
+		var missed bool
+		if missed, verdict = x.Tx.Missed(p, listing.Answer, tables); missed {
+			verdict = errMissedCommit
+		}
+	})
+	holds := func(int) (bool, error) {
+		if listing.Answer.Tag == "" {
+			return false, nil
+		}
+		judge()
+		return verdict == nil, verdict
+	}
+	_ = x.Out.Provided(holds, func() (bool, error) { // verdict has its outcome
+		r.Listing = listing
+		err := run()
+		if r.Listing = nil; listing.Answer.Tag == "" || err != nil && !txn.MayComeOfRows(sqlstate.Of(err)) {
+			verdict = nil
+			return true, nil
+		}
+		return holds(0)
+	})
+	return verdict
+}
+
+// listingFor returns a query for the prepared participants that could change a read's answer.
+func (x *Executor) listingFor(p *txn.Participant, r *state.Request) (wire.Query, error) {
+	if keys := p.KeysToOwnRows(r.Plan); keys != nil {
+		return join.UnlessOwnChildren(x.Tx.Context(), x.aboutOneTable(p, r), xact.ListingSQL, keys)
+	}
+	return wire.Query{SQL: xact.ListingSQL}, nil
+}
