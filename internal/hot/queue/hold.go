@@ -136,7 +136,7 @@ func (a *advance) mayHold(t *txn, r *row) bool {
 	}
 	k := t.ticket
 	switch {
-	case len(r.holders) > 0 && !r.takesSecond(t) && !r.takesFurther(t), len(r.batches) > 0, r.batch != nil, r.state == scouting:
+	case len(r.holders) > 0 && !r.takesSecond(t, a.now) && !r.takesFurther(t), len(r.batches) > 0, r.batch != nil, r.state == scouting:
 		return false
 	case t.held == nil && !t.Further && (t.followsHolder(r) || r.readyAhead && k == nil):
 		return false
@@ -147,12 +147,13 @@ func (a *advance) mayHold(t *txn, r *row) bool {
 }
 
 // takesSecond lets a second holder wait in the store, unless members are waiting too: the row then changes hands sooner.
-// It could get there first, so neither may rely on a ticket, or have another row that would be idle meanwhile.
-// Among slow holders it would gain too little to risk their order.
-func (r *row) takesSecond(t *txn) bool {
-	first := r.holders[0]
-	return len(r.holders) == 1 && !r.slow && !r.memberAhead && !first.sole && first.ticket == nil && len(first.held) == 1 &&
-		!t.Sole && t.ticket == nil && t.held == nil && len(t.rows) == 1
+// It could get there first, so neither may rely on a ticket. It meets another holder on one row only, so it closes no cycle of waits.
+// Its other rows are idle meanwhile, which pays only while holders relay this one.
+// Among slow holders it waits until the first must have woken, so that they keep their order.
+func (r *row) takesSecond(t *txn, now time.Time) bool {
+	first, woken := r.holders[0], !r.slow || now.Sub(r.heldSince()) > briefHold
+	return len(r.holders) == 1 && woken && !r.memberAhead && !first.sole && first.ticket == nil && !t.Sole && t.ticket == nil && t.held == nil &&
+		!slices.ContainsFunc(t.rows, func(other *row) bool { return other != r && (len(other.holders) > 0 || r.relayed.IsZero()) })
 }
 
 // takesFurther lets a holder of other rows wait in the store, where it is next, and where a deadlock can be seen.
