@@ -19,6 +19,7 @@ import (
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
+	"cleave/internal/store/fence"
 	"cleave/internal/store/pool"
 )
 
@@ -77,7 +78,9 @@ func (d *Runner) enterBothCopies(rel *catalog.Relation) error {
 	}
 	ctx, cancel := context.WithTimeout(d.Tx.Context(), store.HoldLimit)
 	defer cancel()
-	_, err = cutover.Conclude(ctx, d.Stores, old, rel.Group)
+	if _, err = cutover.Conclude(ctx, d.Stores, old, rel.Group); errors.Is(err, fence.ErrUnknown) { // the move has only just begun
+		return nil
+	}
 	return d.explainOutage(old, err)
 }
 
