@@ -21,6 +21,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"cleave/internal/base/combine"
 	"cleave/internal/commit/barrier"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
@@ -36,7 +37,10 @@ const (
 	patience = 10 * time.Second
 )
 
-var errLate = errors.New("the snapshots took too long")
+var (
+	errLate   = errors.New("the snapshots took too long")
+	errSilent = errors.New("a store does not answer")
+)
 
 var cutSeconds = promauto.NewHistogramVec(prometheus.HistogramOpts{
 	Name: "cleave_cut_seconds", Help: "How long cuts held commits back, by whether they were confirmed.",
@@ -49,9 +53,12 @@ type Cutter struct {
 	barrier *barrier.Barrier
 	marker  *xact.Marker
 
+	moments chan struct{} // has room for mostMoments
+
 	mu     sync.Mutex
-	queues map[string][]*reader // by the stores read; a key is present while a goroutine serves it
-	rested []time.Time          // by store: when its next cut may begin
+	lanes  map[string]*combine.Lane[Moment] // by the stores read
+	queues map[string][]*reader             // likewise; a key is present while a goroutine serves it
+	rested []time.Time                      // by store: when its next cut may begin
 }
 
 // A reader is one try of one call of Do.
@@ -68,6 +75,7 @@ type reader struct {
 func New(stores *store.Set, b *barrier.Barrier) *Cutter {
 	return &Cutter{
 		stores: stores, barrier: b, marker: xact.NewMarker(stores),
+		moments: make(chan struct{}, mostMoments), lanes: map[string]*combine.Lane[Moment]{},
 		queues: map[string][]*reader{}, rested: make([]time.Time, len(stores.All())),
 	}
 }
@@ -78,18 +86,27 @@ func New(stores *store.Set, b *barrier.Barrier) *Cutter {
 // snapshots. It runs on the caller's goroutine. If the cut cannot be confirmed it is called again, and must then
 // discard what it took before. It asks for that with xact.ErrUngated. Do returns its other errors as they are, and 40001 if no cut can be had.
 func (c *Cutter) Do(ctx context.Context, tables []xact.Table, snapshot func(context.Context) error) error {
+	return c.do(ctx, tables, func(context.Context) error { return nil }, snapshot)
+}
+
+// do calls prepare before each try.
+func (c *Cutter) do(ctx context.Context, tables []xact.Table, prepare, snapshot func(context.Context) error) error {
 	deadline := time.NewTimer(patience)
 	defer deadline.Stop()
-	failure := errors.New("a store does not answer")
+	failure := errSilent
 	for limit, brake := shortestLimit, false; ; {
 		r := &reader{tables, limit, brake, make(chan struct{}), make(chan struct{}), make(chan error, 1)}
-		c.enqueue(r)
+		if unready := prepare(ctx); unready == nil {
+			c.enqueue(r)
+		} else {
+			time.AfterFunc(time.Millisecond, func() { r.verdict <- unready })
+		}
 		var err error
 		select {
 		case <-r.frozen:
 			err = snapshot(ctx)
 			close(r.taken)
-			if err != nil && !errors.Is(err, xact.ErrUngated) {
+			if err != nil && !errors.Is(err, xact.ErrUngated) && !errors.Is(err, errLate) {
 				return err
 			}
 			failure = cmp.Or(err, <-r.verdict)
@@ -118,12 +135,16 @@ func noCut(cause error) error {
 	return err
 }
 
-func (c *Cutter) enqueue(r *reader) {
+func (c *Cutter) keyOf(tables []xact.Table) string {
 	read := make([]byte, len(c.stores.All()))
-	for _, t := range r.tables {
+	for _, t := range tables {
 		read[t.Store.Index] = 1
 	}
-	key := string(read)
+	return string(read)
+}
+
+func (c *Cutter) enqueue(r *reader) {
+	key := c.keyOf(r.tables)
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	queue, served := c.queues[key]
@@ -233,12 +254,13 @@ func (c *Cutter) rest(gs gates, took time.Duration) {
 }
 
 // restAfter says how long to leave commits alone after a cut. The rest ends on a multiple of a period, a power of two
-// that is two to four times the cut's length, up to half a second. Busy routers therefore close the gates together, and
+// that is four to eight times a short cut's length, and half that for a long one, up to half a second.
+// Busy routers therefore close the gates together, and
 // not in turn. Clocks that disagree cost only that overlap.
 func restAfter(took time.Duration, now time.Time) time.Duration {
 	took = min(took, longestLimit)
 	period := time.Millisecond
-	for period < min(2*took, longestLimit) {
+	for period < min(2*took, longestLimit) || period < min(4*took, 32*time.Millisecond) {
 		period *= 2
 	}
 	earliest := now.Add(took / 2)

@@ -65,6 +65,9 @@ func (x *Executor) runAcross(homes []*store.Store, r *state.Request) (string, er
 	if errors.Is(err, errOutdated) || errors.Is(err, errMoved) {
 		return "", cmp.Or[error](a.awaitNewer(), &AgainError{Cause: err})
 	}
+	if errors.Is(err, txn.ErrMomentGone) {
+		return "", &AgainError{Cause: err, Waits: true}
+	}
 	x.Tx.Revealed(nil)
 	for _, p := range a.participants {
 		if !p.Begun() && !r.Alone && err == nil {
@@ -214,12 +217,11 @@ func (a *across) rewrite(r *state.Request) (home int, query wire.Query, err erro
 	}
 	switch {
 	case tx.Frozen != nil:
+		err = a.hold()
 	case r.Alone && (tx.Isolation == txn.RepeatableRead || !r.MayWrite && !r.Advisory && len(r.Locks) == 0):
 		err = a.takeSnapshots()
 	default:
 		request.Cut, request.Afterwards = a.cut, func(queries []wire.Query) { a.afterwards = queries }
-	}
-	if err == nil {
 		err = a.hold()
 	}
 	if err != nil {
@@ -236,7 +238,10 @@ func (a *across) takeSnapshots() error {
 	for _, p := range a.participants {
 		a.snapshotted = append(a.snapshotted, p)
 	}
-	return a.cut(x.Tx.Context(), func(context.Context) error { return x.Tx.SnapshotAnew(a.snapshotted) })
+	if err := x.Tx.ShareMoment(a.snapshotted, a.tables, a.holdIn); err != nil {
+		return err
+	}
+	return a.confirmOwners()
 }
 
 // dropSnapshots undoes takeSnapshots after an error. The statement may run again, and under one snapshot the second pass

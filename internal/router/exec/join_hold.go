@@ -11,6 +11,7 @@ import (
 
 	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/txn"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
@@ -24,17 +25,20 @@ var errOutdated = errors.New("a table changed while the statement waited for its
 // hold takes the statement's table locks in all its stores.
 func (a *across) hold() error {
 	var all errgroup.Group
-	for at, p := range a.participants {
-		all.Go(func() error {
-			defer a.listener.use(at)()
-			results, err := a.x.Tx.Exec(p, a.holdQuery(at))
-			if err != nil {
-				return err
-			}
-			return a.checkHeld(at, results[0])
-		})
+	for _, p := range a.participants {
+		all.Go(func() error { return a.holdIn(p) })
 	}
 	return all.Wait()
+}
+
+func (a *across) holdIn(p *txn.Participant) error {
+	at := p.Store.Index
+	defer a.listener.use(at)()
+	results, err := a.x.Tx.Exec(p, a.holdQuery(at))
+	if err != nil {
+		return err
+	}
+	return a.checkHeld(at, results[0])
 }
 
 // held returns, as arrays, the statement's tables in a store and their lock modes, and what cleave.traces is to check.

@@ -3,10 +3,13 @@ package txn
 import (
 	"cmp"
 	"context"
+	"errors"
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/commit/cut"
 	"cleave/internal/commit/xact"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
@@ -177,10 +180,10 @@ func (tx *Tx) freeze() error {
 	restartable, taken := len(tx.Begun()) == 0, false
 	err := tx.cluster.cutter.Do(tx.ctx, tables, func(context.Context) error {
 		if taken && !restartable {
-			return sqlstate.Errorf(sqlstate.Retry, "could not take a snapshot of all stores at one moment")
+			return ErrMomentGone
 		}
 		if taken = true; restartable {
-			return tx.SnapshotAnew(participants)
+			return tx.snapshotAnew(participants)
 		}
 		return tx.snapshot(participants)
 	})
@@ -207,8 +210,15 @@ func (tx *Tx) snapshot(participants []*Participant) error {
 	return all.Wait()
 }
 
-// SnapshotAnew is snapshot for participants that hold nothing but, perhaps, the snapshots of a cut that failed.
-func (tx *Tx) SnapshotAnew(participants []*Participant) error {
+// snapshotAnew is snapshot for participants that hold nothing but, perhaps, the snapshots of a cut that failed.
+func (tx *Tx) snapshotAnew(participants []*Participant) error {
+	if err := tx.connectAnew(participants); err != nil {
+		return err
+	}
+	return tx.snapshot(participants)
+}
+
+func (tx *Tx) connectAnew(participants []*Participant) error {
 	for _, p := range participants {
 		if p.begun {
 			tx.Drop(p)
@@ -217,5 +227,49 @@ func (tx *Tx) SnapshotAnew(participants []*Participant) error {
 			return err
 		}
 	}
-	return tx.snapshot(participants)
+	return nil
+}
+
+// ErrMomentGone says that the snapshots of a cut could not be imported.
+var ErrMomentGone = sqlstate.Errorf(sqlstate.Retry, "could not take a snapshot of all stores at one moment")
+
+// ShareMoment begins the participants, which hold nothing, on snapshots of one cut that other sessions use too. Each then runs first,
+// which must send its pipeline.
+func (tx *Tx) ShareMoment(participants []*Participant, tables []xact.Table, first func(*Participant) error) error {
+	if err := tx.connectAnew(participants); err != nil {
+		return err
+	}
+	moment, err := tx.cluster.cutter.Moment(tx.ctx, tables)
+	if err != nil {
+		return err
+	}
+	defer moment.Leave()
+	var all errgroup.Group
+	for _, p := range participants {
+		if slices.ContainsFunc(tables, func(t xact.Table) bool { return t.Store == p.Store }) {
+			all.Go(func() error { return tx.beginAt(moment, p, first) })
+		} else {
+			all.Go(func() error { return first(p) })
+		}
+	}
+	return all.Wait()
+}
+
+func (tx *Tx) beginAt(moment *cut.Moment, p *Participant, first func(*Participant) error) error {
+	sql, on := moment.Import(p.Store)
+	if on != p.conn.Primary {
+		return ErrMomentGone
+	}
+	p.owed = slices.Insert(p.owed, 0, wire.Query{SQL: sql, Once: true})
+	if err := tx.Open(p); err != nil { // or Exec could begin it again, with a snapshot of its own
+		return err
+	}
+	err := first(p)
+	if p.conn.TxStatus == 'I' { // nothing has been sent
+		p.conn.Close()
+	}
+	if e, ok := errors.AsType[*pgconn.PgError](err); ok && e.File == "snapmgr.c" {
+		return ErrMomentGone
+	}
+	return err
 }

@@ -1,14 +1,25 @@
 -- DDL that runs with event triggers off leaves no stray. So a statement between stores looks for its traces in what it uses, and
 -- coordinators look in the whole schema. A trace is noted as a stray with a doubt: it has the stores compared, and blocks nothing by itself.
 
+-- Only cleave.outline calls it. As a part of that query it would be readied for tables that have no use for it.
+CREATE FUNCTION cleave.type_outline(own oid) RETURNS text LANGUAGE plpgsql STABLE AS $$
+DECLARE
+    t record;
+BEGIN
+    SELECT typtype, typelem, typbasetype, typtypmod INTO t FROM pg_type WHERE oid = own;
+    IF t.typtype = 'e' THEN
+        RETURN ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = own ORDER BY enumsortorder);
+    END IF;
+    RETURN CASE WHEN t.typelem = 0 THEN format_type(t.typbasetype, t.typtypmod) ELSE cleave.type_outline(t.typelem) END;
+END $$;
+
 -- How a table's rows are carried and found. It is the same in all stores that agree.
 CREATE FUNCTION cleave.outline(rel oid) RETURNS text LANGUAGE plpgsql STABLE
 SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET quote_all_identifiers = off AS $$
 BEGIN
     RETURN md5(concat(
-        ARRAY(SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), attcollation::regcollation, CASE WHEN atttypid >= 16384 THEN (
-                SELECT concat(format_type(typbasetype, typtypmod), ARRAY(SELECT enumlabel FROM pg_enum WHERE enumtypid = t.oid ORDER BY enumsortorder))
-                FROM pg_type t WHERE t.oid = (SELECT coalesce(nullif(typelem, 0), oid) FROM pg_type WHERE oid = atttypid)) END)
+        ARRAY(SELECT concat_ws(' ', attname, format_type(atttypid, atttypmod), attcollation::regcollation,
+                CASE WHEN atttypid >= 16384 THEN cleave.type_outline(atttypid) END)
             FROM pg_attribute WHERE attrelid = rel AND attnum > 0 AND NOT attisdropped ORDER BY attnum),
         (SELECT count(*) FROM pg_constraint WHERE conrelid = rel AND contype IN ('p', 'u'))));
 END $$;
