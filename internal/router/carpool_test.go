@@ -22,6 +22,11 @@ type pointReader struct {
 	mode pgx.QueryExecMode
 }
 
+func report(t *testing.T, err error) {
+	t.Helper()
+	assert.NoError(t, err)
+}
+
 func (r pointReader) round(t *testing.T, n int) {
 	ctx := t.Context()
 	var hits int
@@ -36,9 +41,9 @@ func (r pointReader) round(t *testing.T, n int) {
 	default:
 		if n%8 == 0 {
 			_, err := r.Exec(ctx, `UPDATE items SET hits = $1 WHERE id = $2`, r.id*1e6+n/8, r.id)
-			assert.NoError(t, err)
+			report(t, err)
 		}
-		assert.NoError(t, r.QueryRow(ctx, `SELECT hits, at::text FROM items WHERE id = $1`, r.mode, r.id).Scan(&hits, &at))
+		report(t, r.QueryRow(ctx, `SELECT hits, at::text FROM items WHERE id = $1`, r.mode, r.id).Scan(&hits, &at))
 		assert.Equal(t, r.id*1e6+n/8, hits)
 		assert.Equal(t, map[bool]string{true: "2020-01-01 09:00:00+09", false: "2020-01-01 00:00:00+00"}[r.id == 3], at)
 	}
@@ -75,7 +80,7 @@ func TestSharedPointReadsKeepTheirOwnAnswers(t *testing.T) {
 	readers.Go(func() {
 		for ; reading.Err() == nil; time.Sleep(time.Until(time.Now().Truncate(20 * time.Millisecond).Add(20 * time.Millisecond))) {
 			_, err := blocked.Exec(t.Context(), `SELECT FROM items_locked WHERE id = $1`, 1)
-			assert.NoError(t, err)
+			report(t, err)
 			passes.Add(1)
 		}
 	})

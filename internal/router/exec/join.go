@@ -213,7 +213,7 @@ func (a *across) rewrite(r *state.Request) (home int, query wire.Query, err erro
 		if a.holdsAsItGoes = false; !errors.Is(err, join.ErrNeedsCut) {
 			return home, query, err
 		}
-		err, a.loose = nil, false
+		a.loose = false
 	}
 	switch {
 	case tx.Frozen != nil:
