@@ -37,6 +37,7 @@ type Habit struct {
 // Sequel is what a transaction does after its first update. It outlasts catalogs, so it has only qualified names.
 type Sequel struct {
 	Draws    map[string]int // by sequence
+	Live     map[string]int // by sequence, its statements that really run and draw from that
 	Writes   []string       // tables
 	More     bool           // it updates a further row after it has drawn
 	Ticketed bool           // it still has its ticket
@@ -65,6 +66,15 @@ func (h *Habit) Precedes(table string) {
 func (h *Habit) Leads(heat *Heat, crowd int) bool {
 	tables := h.precedes.Load()
 	return tables != nil && slices.ContainsFunc(*tables, heat.Hot) || h.Rushed(crowd) && (tables == nil || len(*tables) > 0)
+}
+
+// MayLead is true unless transactions are known to update no hot table after the statement. If none has ended yet, it calls await.
+func (h *Habit) MayLead(heat *Heat, await func() bool) bool {
+	if h.precedes.Load() == nil {
+		await()
+	}
+	tables := h.precedes.Load()
+	return tables == nil || slices.ContainsFunc(*tables, heat.Hot)
 }
 
 // Rushed says whether a crowd of the transactions are under way.
@@ -146,9 +156,9 @@ func (h *Habit) MayWasteTicket() bool {
 func (h *Habit) Expect() Sequel {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	most := Sequel{Draws: maps.Clone(h.after[0].Draws), Writes: slices.Clone(h.after[0].Writes), More: h.after[0].More}
-	most.take(h.after[1])
-	return most
+	all := Sequel{Draws: maps.Clone(h.after[0].Draws), Live: maps.Clone(h.after[0].Live), Writes: slices.Clone(h.after[0].Writes), More: h.after[0].More}
+	all.take(h.after[1])
+	return all
 }
 
 // Write adds a table.
@@ -163,10 +173,15 @@ func (s *Sequel) take(other Sequel) {
 	for _, table := range other.Writes {
 		s.Write(table)
 	}
-	for sequence, n := range other.Draws {
-		if s.Draws == nil {
-			s.Draws = map[string]int{}
+	s.Draws, s.Live = most(s.Draws, other.Draws), most(s.Live, other.Live)
+}
+
+func most(counts, others map[string]int) map[string]int {
+	for sequence, n := range others {
+		if counts == nil {
+			counts = map[string]int{}
 		}
-		s.Draws[sequence] = max(s.Draws[sequence], min(n, maxReserved))
+		counts[sequence] = max(counts[sequence], min(n, maxReserved))
 	}
+	return counts
 }

@@ -20,6 +20,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -63,6 +64,7 @@ type Participant struct {
 	Release func()
 	// Follows, if set, is called after the decision. It returns transactions whose participants in the store must show first.
 	Follows func() []ID
+	Rank    *Rank // if it must show in the order of a hot row's queue
 }
 
 // Committer drives a router's commits.
@@ -158,6 +160,9 @@ func (c *Committer) begin(ctx context.Context, participants []Participant, decid
 	}
 	t := &transaction{life: c.stores.Context(), cutOff: c.stores.CutOff(), decider: decider, began: g, doubts: c.doubts[decider.Index]}
 	t.id = ID{Decider: decider.Name, DecisionEpoch: g.State.DecisionEpoch, Serial: c.serial.Add(1)}
+	if i := slices.IndexFunc(participants, func(p Participant) bool { return p.Rank != nil }); i >= 0 {
+		t.id.Serial = participants[i].Rank.Serial
+	}
 	names := make([]string, 0, len(participants))
 	for _, p := range participants {
 		if g := p.Store.Last(); g != nil {
@@ -208,7 +213,9 @@ func (p *participant) prepare(ctx context.Context, decider *store.Store, marker 
 		_, p.refused = refusal(err)
 		return fmt.Errorf("prepare on store %s: %w", p.Store.Name, err)
 	}
-	p.xid = string(results[0].Rows[0][0])
+	if p.xid = string(results[0].Rows[0][0]); p.Rank != nil {
+		p.Rank.GID = p.gid
+	}
 	crashpoint.Hit("commit/preparing")
 	if p.WasReplica || string(results[0].Rows[0][1]) == "replica" {
 		if err := marker.Ensure(ctx, p.Store, []string{Unchecked}, decider.Name, p.gid.DecisionEpoch); err != nil {
@@ -289,6 +296,10 @@ func (p *participant) rollBack(ctx context.Context) error {
 }
 
 func (p *participant) commit(ctx context.Context, decider *store.Store) error {
+	if p.Rank != nil && p.Rank.Finished {
+		participantsTotal.WithLabelValues(p.gid.Decider, p.Store.Name).Inc()
+		return nil
+	}
 	status := "committed"
 	var follows []ID
 	if p.Follows != nil {
@@ -297,6 +308,11 @@ func (p *participant) commit(ctx context.Context, decider *store.Store) error {
 	err := p.Store.Retry(ctx, func(g *store.Grant) error {
 		if err := g.RequireKnows(decider); err != nil {
 			return err
+		}
+		if p.Rank != nil {
+			if err := FinishEarlier(ctx, g.Primary, decider, p.gid); err != nil {
+				return err
+			}
 		}
 		gone, err := finish(ctx, g.Primary, p.gid, Committed, follows...)
 		if err == nil && gone {

@@ -84,6 +84,9 @@ func Settle(ctx context.Context, p *store.Primary, decider *store.Store, partici
 		return Undecided, err
 	}
 	outcome, err := resolve(ctx, g.Primary, participant.ID)
+	if err == nil && outcome == Committed && participant.isRanked() {
+		err = FinishEarlier(ctx, p, decider, participant)
+	}
 	if err != nil {
 		return Undecided, err
 	}

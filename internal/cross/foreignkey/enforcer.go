@@ -70,6 +70,9 @@ const (
 
 // Enforcer keeps the foreign keys of one transaction. Any error that it returns must fail the transaction.
 type Enforcer struct {
+	// Promised, if set, says whether the transaction's commit will insert a parent that no store has yet.
+	Promised func(key *catalog.ForeignKey, token string) bool
+
 	tx     Tx
 	prober *Prober
 
@@ -155,7 +158,7 @@ func (e *Enforcer) Note(n *pgconn.Notice) {
 		w.overtaken = w.early
 	}
 	switch {
-	case kind == "child" && e.known[parent{id, token}] == 0:
+	case kind == "child" && e.known[parent{id, token}] == 0 && (e.Promised == nil || !e.Promised(key, token)):
 		e.noteChild(key, token, n.Detail, !isDirect(n), calls > 0)
 	case kind == "parent":
 		e.noteParent(key, parent{id, token}, isDirect(n))
@@ -231,6 +234,11 @@ func (w *written) add(token string) bool {
 	}
 	w.tokens = append(w.tokens, token)
 	return true
+}
+
+// Inserted says whether the transaction is known to have inserted the parent with these values.
+func (e *Enforcer) Inserted(key *catalog.ForeignKey, values []string) bool {
+	return key.StandIn && e.known[parent{key.StandInID, tokenOf(values)}] == inserted
 }
 
 func (e *Enforcer) remember(p parent, how provenance) {

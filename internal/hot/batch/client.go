@@ -165,6 +165,13 @@ func (c *Client) watchReach(ctx context.Context, at endpoint, stores []int, stop
 	}
 }
 
+// Drawn ends the transaction's turn at some sequences. It does not wait.
+func (t *Txn) Drawn(turn int, last bool) {
+	if t.at != nil {
+		t.at.Tell(method, encode(&Request{Txn: t.id, Drew: &Drew{Turn: turn, Last: last}}))
+	}
+}
+
 // End gives up all that the transaction has in the queue. It does not wait.
 func (t *Txn) End() { t.end(false) }
 

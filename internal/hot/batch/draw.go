@@ -22,6 +22,7 @@ type drawer struct {
 
 	mu      sync.Mutex
 	next    *drawing
+	present *drawing
 	running bool
 }
 
@@ -57,6 +58,30 @@ func (s *Service) draw(draws []Draw) func() ([]Drawn, error) {
 	}
 }
 
+// afterDraws closes a channel once all that has been asked of some sequences is drawn.
+func (s *Service) afterDraws(sequences []string, done chan struct{}) {
+	var ahead []*drawing
+	for _, d := range s.drawers {
+		d.mu.Lock()
+		for _, shared := range []*drawing{d.present, d.next} {
+			if shared != nil && slices.ContainsFunc(shared.sequences, func(name string) bool { return slices.Contains(sequences, name) }) {
+				ahead = append(ahead, shared)
+			}
+		}
+		d.mu.Unlock()
+	}
+	if ahead == nil {
+		close(done)
+		return
+	}
+	go func() {
+		for _, shared := range ahead {
+			<-shared.done
+		}
+		close(done)
+	}()
+}
+
 func (d *drawer) join(want Draw) func() (Drawn, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
@@ -86,7 +111,7 @@ func (d *drawer) work() {
 	for {
 		d.mu.Lock()
 		shared := d.next
-		d.next, d.running = nil, shared != nil
+		d.next, d.present, d.running = nil, shared, shared != nil
 		d.mu.Unlock()
 		if shared == nil {
 			return

@@ -23,6 +23,7 @@ type Request struct {
 	End      bool     // in place of a request
 	Abandons bool     // of End: its last request may be yet to arrive, and nobody waits for the answer
 	Locked   *Locked  // in place of a request
+	Drew     *Drew    // likewise
 	Notes    []Note   // that it has found under its locks
 	Traces   []Traced // likewise
 	Origin   Ref
@@ -31,6 +32,20 @@ type Request struct {
 	Into     []Feed    // likewise
 	Deferred *Deferred // of a commit
 	Bodies   map[Ref][]byte
+}
+
+// Drew ends a turn at some sequences. See queue.Drawn.
+type Drew struct {
+	_    struct{} `cbor:",toarray"`
+	Turn int
+	Last bool
+}
+
+// Branch is a prepared participant that has ids from its transaction's ticket.
+type Branch struct {
+	_   struct{} `cbor:",toarray"`
+	At  string
+	GID xact.GID
 }
 
 // Traced is a holder's lock on a row.
@@ -61,11 +76,13 @@ type Feed struct {
 
 // Deferred is all that a transaction has deferred.
 type Deferred struct {
-	_       struct{} `cbor:",toarray"`
-	ID      xact.ID
-	Inserts []Insert
-	Steps   []Step
-	Stores  []Seen
+	_        struct{} `cbor:",toarray"`
+	ID       xact.ID
+	Inserts  []Insert
+	Steps    []Step
+	Stores   []Seen
+	Reads    []Read
+	Branches []Branch
 }
 
 // Seen is what a transaction knows of a store that it writes.
@@ -132,6 +149,8 @@ type Reply struct {
 	Loans    []queue.Loan
 	Quiet    bool
 	Ahead    int
+	Serial   int64    // for the transaction of a ticket that has ids, if it comes to have branches
+	Finished []string // the stores in which a commit has finished those
 	Drawn    []Drawn  // by Draw
 	Refusal  string   // why a commit has applied nothing
 	Outcomes []Result // of the steps whose client was told Nothing

@@ -17,6 +17,7 @@ const paceWait = 30 * time.Millisecond
 type order struct {
 	mu     sync.Mutex
 	places []*place
+	last   map[chain]*branch
 }
 
 // place is a batch from the start of its decision until it is finished.
@@ -25,6 +26,10 @@ type place struct {
 	prepared []*store.Store
 	ahead    []*place
 	finished chan struct{}
+
+	branched  []*store.Store // in which its members have branches
+	ranked    map[int64]bool // the serials of those members
+	finishing func() (wait func())
 }
 
 func (o *order) enter(p *place, id xact.ID) {
@@ -44,13 +49,13 @@ func (o *order) leave(p *place) {
 func (o *order) has(id xact.ID) bool {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return slices.ContainsFunc(o.places, func(p *place) bool { return p.id.Serial == id.Serial })
+	return slices.ContainsFunc(o.places, func(p *place) bool { return p.id.Serial == id.Serial || p.ranked[id.Serial] })
 }
 
 // await waits for the batches that may be decided by now, and are still prepared in a store.
 func (o *order) await(ctx context.Context, at *store.Store) error {
 	o.mu.Lock()
-	ahead := preparedIn(o.places, at)
+	ahead := append(preparedIn(o.places, at), branchedIn(o.places, at)...)
 	o.mu.Unlock()
 	for _, p := range ahead {
 		select {
@@ -79,6 +84,7 @@ func (o *order) keepPace(p *place) {
 
 // follows waits for all but the last of the batches ahead in a store. That one is waited for there, which saves a round trip.
 func (o *order) follows(p *place, at *store.Store) []xact.ID {
+	o.awaitBranches(p, at)
 	o.mu.Lock()
 	ahead := preparedIn(p.ahead, at)
 	o.mu.Unlock()

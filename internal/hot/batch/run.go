@@ -188,6 +188,9 @@ func (r *run) attempt() error {
 			barriers = append(barriers, r.others.Start(sh.at, []string{store.AllTables}).Wait)
 		}
 	}
+	for _, at := range r.branchStores() {
+		barriers = append(barriers, r.others.Start(at, []string{store.AllTables}).Wait)
+	}
 	if err := r.eachShare((*share).open); err != nil {
 		return err
 	}
@@ -360,7 +363,7 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 		checks.Go(func() error { return wait(ctx) })
 	}
 	var participants []xact.Participant
-	place := &place{finished: make(chan struct{})}
+	place := r.newPlace()
 	defer r.order.leave(place)
 	checks.Go(func() error { return r.order.await(ctx, r.decider.at) })
 	for _, sh := range r.shares {
@@ -379,12 +382,16 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 		if r.lap("prepare"); r.cause == nil {
 			r.cause = r.awaitTurn()
 		}
+		if r.cause == nil {
+			r.cause = r.confirmReads()
+		}
 		if r.cause != nil {
 			return errSpoilt
 		}
 		r.order.enter(place, id)
 		return r.decide(id, place)
 	})
+	r.endBranches(place, err)
 	for _, sh := range r.shares {
 		r.cause = cmp.Or(r.cause, sh.err)
 	}
@@ -411,6 +418,7 @@ func (r *run) decide(id xact.ID, place *place) error {
 		r.cause, r.outcome.Doubt = err, sqlstate.Of(err) == "" || sqlstate.Of(err) == sqlstate.Canceled // which can follow the commit
 		return err
 	}
+	place.finishing()
 	r.decider.release()
 	// The next batch may go, unless rows of its are locked in a store that is still prepared.
 	if !slices.ContainsFunc(r.shares, func(sh *share) bool { return sh != r.decider && len(sh.folds) > 0 }) {

@@ -25,6 +25,7 @@ import (
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
+	"cleave/internal/pg/wire"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -53,12 +54,15 @@ type Cluster struct {
 	Token     string
 	// Using is told of each use of a store, and must not wait.
 	Using func(*store.Store, auth.Login)
+	// Reread runs clients' queries as their sessions have.
+	Reread func(context.Context, *store.Store, auth.Login, *pool.Settings, []wire.Query) ([]wire.Result, error)
 }
 
 // Service is a queue with all that carries out its actions. One goroutine owns the queue, and runs events.
 type Service struct {
 	Cluster
 	name    string // of this queue, and of no other
+	ranks   int64  // the serial from which its tickets count
 	order   order
 	others  *barrier.Barrier // for all but its own batches
 	prober  *foreignkey.Prober
@@ -106,7 +110,7 @@ func NewService(c Cluster) *Service {
 	s := &Service{
 		Cluster: c, prober: foreignkey.NewProber(c.Token, c.Pools), events: make(chan func(time.Time), 4096), queue: queue.New(),
 		calls: map[queue.ID]*call{}, callers: map[context.Context]map[queue.ID]bool{}, tables: map[string]*scout{},
-		runs: map[*queue.Batch]*run{}, heeded: map[Noted]int64{}, name: rand.Text()[:12],
+		runs: map[*queue.Batch]*run{}, heeded: map[Noted]int64{}, name: rand.Text()[:12], ranks: xact.NewRanks(),
 	}
 	s.others = barrier.Ignoring(c.Stores, s.order.has)
 	s.specs, _ = lru.New[Ref, *shape.Spec](maxKnown)
@@ -165,6 +169,9 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 	case c.End:
 		s.post(func(now time.Time) { s.end(now, c) })
 		return nil, nil
+	case c.Drew != nil:
+		s.post(func(time.Time) { s.queue.Drawn(c.Txn, c.Drew.Turn, c.Drew.Last) })
+		return nil, nil
 	case c.Locked != nil:
 		s.post(func(now time.Time) { s.takeReport(now, c) })
 	case !s.resolve(c):
@@ -220,6 +227,7 @@ func (s *Service) resolve(c *call) (ok bool) {
 	}
 	if c.Deferred != nil {
 		c.rights, c.fired = s.rightsOf(c), c.firedTables()
+		s.noteClashes(c)
 	}
 	return true
 }
@@ -306,6 +314,10 @@ func (s *Service) perform(action queue.Action) {
 		c := s.calls[a.ID]
 		delete(s.calls, a.ID)
 		c.reply.Loans = a.Loans
+		if c.reply.Serial = s.ranks + int64(a.Place); c.Want == queue.Draw && a.Verdict == queue.Granted {
+			s.afterDraws(c.Sequences, c.done)
+			return
+		}
 		if c.reply.Verdict, c.reply.Versions, c.reply.Quiet, c.reply.Ahead = a.Verdict, a.Versions, a.Quiet, a.Ahead; a.Verdict != queue.Granted || len(c.Draws) == 0 {
 			close(c.done)
 			return

@@ -106,6 +106,8 @@ func (a *advance) serve(t *txn) {
 		a.issue(t)
 	case Settle:
 		a.awaitAhead(t)
+	case Draw:
+		a.letDraw(t)
 	case Commit:
 		a.admit(t)
 	case nothing:
@@ -115,7 +117,22 @@ func (a *advance) serve(t *txn) {
 // mayBlockOthers says whether someone could be waiting for the transaction.
 func (t *txn) mayBlockOthers() bool { return t.Late || t.Reader || t.Further || t.held != nil }
 
+func (a *advance) dropClaims(t *txn) {
+	t.claims = slices.DeleteFunc(t.claims, func(name string) bool {
+		if !slices.Contains(t.Rows, name) {
+			return false
+		}
+		delete(a.claims, name)
+		return true
+	})
+	a.answer(t, Granted)
+}
+
 func (a *advance) claim(t *txn) {
+	if t.Drops {
+		a.dropClaims(t)
+		return
+	}
 	if slices.ContainsFunc(t.Rows, func(name string) bool { owner, taken := a.claims[name]; return taken && owner != t.id }) {
 		// To give up costs the key's owner its transaction, and few wait for a reader.
 		waited := a.now.Sub(t.since)

@@ -33,6 +33,8 @@ type Batch struct {
 	ready   bool
 	started time.Time
 	turned  time.Time
+
+	does, shuns []string // of all its members
 }
 
 // Start is the Action that begins a batch. Its ids are to be drawn after those of all earlier actions.
@@ -110,7 +112,7 @@ func (a *advance) admit(t *txn) {
 	}
 	if b := a.batchFor(t); b != nil && t.mayJoin(b) && (t.handed != nil || !a.followsTicket(t)) {
 		t.batch, b.members = b, append(b.members, t)
-		a.forming[t.Lane] = b
+		a.forming[t.Lane], b.does, b.shuns = b, union(b.does, t.Does), union(b.shuns, t.Shuns)
 		for _, r := range t.rows {
 			if r.isIdle() && a.now.Sub(r.seen) > freshFor { // its table may even have been in another store
 				r.unwatched = a.now
@@ -144,7 +146,8 @@ func (a *advance) batchFor(t *txn) *Batch {
 		return nil
 	}
 	if b != nil {
-		if leader := b.members[0]; len(b.members) >= MaxBatch || leader.cell != t.cell || !a.Fits(leader.id, t.id) {
+		if leader := b.members[0]; len(b.members) >= MaxBatch || leader.cell != t.cell || !a.Fits(leader.id, t.id) ||
+			meet(t.Shuns, b.does) || meet(b.shuns, t.Does) {
 			return nil
 		}
 		return b

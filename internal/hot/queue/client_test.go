@@ -299,12 +299,3 @@ func (c *client) confess() bool {
 	c.world.commit(&c.history, 0)
 	return true
 }
-
-func union(a, b []string) []string {
-	for _, s := range b {
-		if !slices.Contains(a, s) {
-			a = append(a, s)
-		}
-	}
-	return a
-}

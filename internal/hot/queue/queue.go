@@ -12,7 +12,7 @@
 //
 // The queue is no lock. A batch still locks its rows in the store and checks every answer, and whoever does not ask
 // the queue, a foreigner, only delays it. But an update is also a mutex, and one that is deferred takes effect later
-// than its client believes. So a member runs no query after it, and an id that it is given is under a ticket:
+// than its client believes. So a batch confirms what a member has read after it, and an id that follows it is under a ticket:
 //
 //   - Ids are drawn in the order of tickets, and members that share a row are decided in that order. Ids that no client
 //     has seen are drawn as their batch starts, which is when it is given its place in that order.
@@ -82,6 +82,7 @@ const (
 	Approach      // an answer once few holders are ahead of it. It keeps its place for a Hold.
 	Roam          // that some tables have no tickets and no loans, until End
 	Settle        // an answer once those whose values it was lent are committed
+	Draw          // a ticket's turn at some sequences, until Drawn
 )
 
 // Request is an event from a transaction.
@@ -93,6 +94,7 @@ type Request struct {
 	Reader bool
 
 	Taken bool // of Free and of a borrower's Hold: it has just seen one of the rows locked
+	Drops bool // of Claim: it gives the values up
 
 	Kind  uint32        // of Hold and Approach: the same for all who run the same statement
 	Spent time.Duration // of those too: how long its client has waited for answers so far
@@ -109,6 +111,8 @@ type Request struct {
 	IDs    bool // of Ticket and Commit: it draws ids now
 	More   bool // of Ticket: it is likely to update further rows
 	Counts bool // of Ticket: it asks how many are ahead
+	// Sequences, of Ticket and Draw, are those that it draws from now. Later has those for which it is likely to ask for a Draw.
+	Sequences, Later []string
 	// Pioneer, of Ticket, says that nobody is to draw after it. It may draw again, and a rival's id in between would
 	// pass it. Or it may turn holder, and would pass the rival.
 	Pioneer bool
@@ -116,6 +120,8 @@ type Request struct {
 	Lane     string // of Commit: its decider
 	Ticketed bool   // of Commit and Hold: it relies on a ticket
 	Again    bool   // of Commit: an earlier attempt may still hold locks
+	// Of Commit: no batch has one member that Does what another Shuns.
+	Does, Shuns []string
 
 	// A holder that has found its rows in the versions that it was told asks for them again, to hear of any foreigner
 	// who has only locked one. Leaves then has, by row, the version that its update will give, or 0.
@@ -142,6 +148,7 @@ type Action any
 type Answer struct {
 	ID       ID
 	Verdict  Verdict
+	Place    uint64   // of a Ticket that has ids: it rises in their order
 	Ahead    int      // of a Ticket that Counts: the most others at one of its rows that have a ticket or are to commit
 	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show
 	Loans    []Loan   // of a borrower's Hold, by row
@@ -229,6 +236,9 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 		t.began, t.spent, t.grants, t.crowded = now, min(r.Spent, mostSpent), q.grants, false
 	}
 	t.Request, t.since, t.rows, t.waited = r, now, nil, false
+	if t.ticket != nil {
+		q.noteRequest(t.ticket, &r)
+	}
 	if r.Want == Claim || r.Want == Roam {
 		return
 	}

@@ -35,8 +35,10 @@ type row struct {
 
 	contestedSince, struck time.Time // the first and the last of a run of those
 
-	drawn   uint64    // the latest stamp whose ids have had their turn here
-	strayed time.Time // until then, someone who had the row may have drawn ids under no stamp
+	drawn   uint64            // the latest stamp whose ids have had their turn here
+	drawing []*ticket         // whose statements have their turn at some sequences
+	drawnAt map[string]uint64 // by sequence, the stamp of the last such turn's end
+	strayed time.Time         // until then, someone who had the row may have drawn ids under no stamp
 
 	served  traffic
 	vacated uint64    // as in Queue

@@ -16,6 +16,7 @@ type ticket struct {
 	drew        time.Time // the oldest ids that its transaction may have in hand; zero if it has none
 	alone       bool      // it is a Pioneer
 	more        bool      // it is likely to name further rows
+	draws
 
 	passed bool
 	turned bool // it has had its turn, so those who have theirs now come after it
@@ -33,7 +34,7 @@ func (q *Queue) worthWaiting(t *txn, now time.Time) bool {
 	stuck := t.Want != nothing && now.Sub(t.since) > agedAfter &&
 		slices.ContainsFunc(t.rows, func(r *row) bool { return r.occupied || r.heldLong(t, now) })
 	patience := q.tempo.patience(now)
-	if t.Want == Commit && t.delays == 0 && !t.stranded { // its client has done its part
+	if t.Want == Draw || t.Want == Commit && t.delays == 0 && !t.stranded { // its client has done its part
 		patience = mostPatience
 	}
 	return t.ticket.holds() && now.Sub(t.ticket.issued) < patience && !stuck
@@ -66,7 +67,8 @@ func (a *advance) issue(t *txn) {
 		}
 		return
 	}
-	if seen := a.seeAnew(t); !a.allClear(t) || !seen || t.IDs && (t.drawsTooSoon() || a.followsPioneer(t)) {
+	if seen := a.seeAnew(t); !a.allClear(t) || !seen || t.IDs && (t.drawsTooSoon() || a.followsPioneer(t)) ||
+		a.followsDrawer(t, t.rows) || k != nil && a.followsDrawer(t, k.rows) {
 		return
 	}
 	if a.stamp++; k == nil {
@@ -87,7 +89,7 @@ func (a *advance) issue(t *txn) {
 		verdict = Passed
 	}
 	t.Want = nothing
-	a.actions = append(a.actions, Answer{ID: t.id, Verdict: verdict, Ahead: a.countAhead(t)})
+	a.actions = append(a.actions, Answer{ID: t.id, Verdict: verdict, Place: k.first, Ahead: a.countAhead(t)})
 }
 
 // seeAnew has a ticket's rows looked at, or a foreigner who was done before the request would pass it. It is false until they have been.
@@ -163,14 +165,14 @@ func (t *txn) cover(r *row) {
 	r.place(t)
 	if k.first != 0 {
 		later := func(b *Batch) bool { return b != nil && b.drawsAfter(k.first, r) }
-		k.passed = k.passed || r.drawn > k.first || later(r.batch) || slices.ContainsFunc(r.batches, later)
+		k.passed = k.passed || r.drawn > k.first || r.isOutdrawn(k) || later(r.batch) || slices.ContainsFunc(r.batches, later)
 	}
 }
 
 func (t *txn) draw(now time.Time, stamp uint64) {
 	k := t.ticket
 	if k.last = stamp; k.first == 0 {
-		k.first = stamp
+		k.first, k.later = stamp, t.Later
 		for _, r := range k.rows {
 			if k.number != stamp {
 				r.tickets = without(r.tickets, t)
@@ -178,7 +180,8 @@ func (t *txn) draw(now time.Time, stamp uint64) {
 			}
 		}
 	}
-	if k.drew.IsZero() {
+	k.handed = union(k.handed, t.Sequences)
+	if t.use(); k.drew.IsZero() {
 		k.drew = now
 	}
 	if k.alone = t.Pioneer; k.alone {
@@ -209,6 +212,7 @@ func (r *row) ahead(t *txn) []*txn {
 
 func (q *Queue) dropTicket(t *txn) {
 	if t.ticket != nil {
+		q.endDraw(t.ticket)
 		for _, r := range t.ticket.rows {
 			r.tickets = without(r.tickets, t)
 		}

@@ -185,11 +185,26 @@ func (r *Reading) place(n *pg.Node) (at place, ok bool) {
 	return at, ok
 }
 
-// Confined says whether one execution can return nothing of any other row than the transaction's own. Owns says
-// whether it has inserted the row with a value in a column.
-func (r *Reading) Confined(q *wire.Query, owns func(*catalog.Relation, *catalog.Column, string) bool) bool {
+// Owner says whether a transaction has inserted the row with a value in a column.
+type Owner func(*catalog.Relation, *catalog.Column, string) bool
+
+// ChangesOwn says whether one execution of an update picks such a row, and its text and its stable triggers can read no other.
+func (s *Statement) ChangesOwn(q *wire.Query, owns Owner) bool {
+	if len(s.picks) != 1 || len(s.key) != 1 || s.tree.GetUpdateStmt().GetFromClause() != nil || len(analyze.Find[*pg.SubLink](s.tree)) > 0 ||
+		s.plan.State.Calls && (len(analyze.Find[*pg.FuncCall](s.tree)) > 0 || slices.ContainsFunc(s.Table.Triggers, func(t *catalog.Trigger) bool { return !t.Function.Volatile })) {
+		return false
+	}
+	text, ok := paramText(q, s.picks[0][0], baseOID(s.key[0]))
+	return ok && owns(s.Table, s.key[0], text)
+}
+
+// Sorts says whether the query has ORDER BY.
+func (r *Reading) Sorts() bool { return r.tree.GetSelectStmt().GetSortClause() != nil }
+
+// Confined says, by table, whether one execution can return nothing of any other row than the transaction's own.
+func (r *Reading) Confined(q *wire.Query, owns Owner) []bool {
 	if r.never || slices.ContainsFunc(r.equal, func(pair [2]int) bool { return unequal(q, pair[0], pair[1]) }) {
-		return true
+		return slices.Repeat([]bool{true}, len(r.Tables))
 	}
 	type binding struct {
 		value    string
@@ -222,7 +237,7 @@ func (r *Reading) Confined(q *wire.Query, owns func(*catalog.Relation, *catalog.
 				return k.Validated && slices.Equal(k.ChildColumns, only) && owns(k.Parent, k.ParentColumns[0], b.value)
 			})
 	}
-	return !slices.Contains(confined, false)
+	return confined
 }
 
 func unequal(q *wire.Query, i, j int) bool {
@@ -234,6 +249,9 @@ func unequal(q *wire.Query, i, j int) bool {
 	b, okB := whole(j)
 	return okA && okB && a != b
 }
+
+// Stored, as a table's count, has a query read the table itself.
+const Stored = -1
 
 // Rehearse writes the query over so many rows of each table. Its Own needs are all their values, one row after another.
 // It fails unless the role may read the tables.
@@ -264,7 +282,10 @@ func (r *Reading) Rehearse(tables []*Table, counts []int, paramOIDs []uint32) (*
 			return nil
 		}
 		t, count := tables[next], counts[next]
-		w.block(t.Obstacle != "", t.Obstacle)
+		if w.block(t.Obstacle != "", t.Obstacle); count == Stored {
+			next++
+			return n
+		}
 		var nulls []string
 		for _, c := range t.Columns {
 			nulls = append(nulls, c.assign("NULL", c.Base)+" AS "+c.Quoted)

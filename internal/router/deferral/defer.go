@@ -62,7 +62,7 @@ func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
 	case a.doomed && len(d.Tx.Savepoints()) > 0: // the client could catch the error, and go on with what it has learnt
 		a.obstacle = "it fails under a savepoint"
 	case a.doomed:
-		return "", d.runDoomed(r)
+		return "", d.unlessOutread(d.runDoomed(r))
 	case a.tag != "":
 		d.Tx.Queried = true
 		d.answering.stop()
@@ -84,7 +84,7 @@ func (d *Deferral) studyHotUse(r *state.Request) bool {
 		return false
 	}
 	if u.Kind == shape.Read {
-		return u.reading != nil && slices.ContainsFunc(u.reading.Tables, d.concerns)
+		return u.reading != nil && (d.ordered() || slices.ContainsFunc(u.reading.Tables, d.concerns))
 	}
 	table := u.Table.Qualified
 	if slices.Contains(d.Cluster.HotRows.Off, u.Table.Name) || slices.Contains(d.Cluster.HotRows.Off, table) {
@@ -144,6 +144,25 @@ func (st *study) inserted(u *hotUse, plan *analyze.Plan) {
 	}
 }
 
+// drewLive notes a statement that takes a turn at its sequences.
+func (st *study) drewLive(plan *analyze.Plan) {
+	if st.sequel.Live == nil {
+		st.sequel.Live = map[string]int{}
+	}
+	for _, sequence := range plan.Sequences {
+		st.sequel.Live[sequence.Qualified]++
+	}
+}
+
+// guesses says whether nothing is known of the transaction's kind, even after a wait for the first of that.
+func (d *Deferral) guesses() bool {
+	st := &d.study
+	if !st.awaited {
+		st.awaited, st.unknown = true, st.first.Await(d.Tx.Context(), d.hot.door.Inside() > d.hot.crowd)
+	}
+	return st.unknown
+}
+
 func (st *study) updated(u *hotUse, alone bool) {
 	if !slices.Contains(st.tables, u.Table.Qualified) {
 		st.tables = append(st.tables, u.Table.Qualified)
@@ -175,7 +194,15 @@ func (st *study) isHot(heat *hot.Heat) bool { return slices.ContainsFunc(st.tabl
 
 // TeachHabits comes before a commit.
 func (d *Deferral) TeachHabits() {
+	for _, p := range d.Tx.Participants() {
+		if p.Wrote != nil {
+			d.hot.writings.note(p.Wrote)
+		}
+	}
 	if st := &d.study; st.first != nil {
+		for _, habit := range st.leading { // ahead of those who wait for the first of its kind
+			habit.Precedes("")
+		}
 		st.sequel.Ticketed = d.ticket.taken
 		st.first.Shown(st.shown)
 		st.first.Learn(st.sequel)
@@ -238,6 +265,8 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 		return d.rehearseLoan(r, d.Tx.View.Place(u.keyed.Table.Group).Store)
 	case u.Kind == shape.Read:
 		return d.rehearseRead(r)
+	case d.drawsLive(r):
+		return answer{obstacle: errDrawsLive}, nil
 	}
 	if !d.enterDoor() {
 		return answer{}, sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
@@ -351,7 +380,7 @@ func (d *Deferral) putOff(r *state.Request, item *deferred) {
 }
 
 func (d *Deferral) addItem(item *deferred) {
-	item.mark = d.Out.Mark()
+	item.mark, item.level = d.Out.Mark(), d.Tx.LastSavepoint
 	d.items = append(d.items, item)
 }
 

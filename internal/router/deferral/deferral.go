@@ -4,7 +4,10 @@
 //
 //	defer.go    chooses the statements, and answers them from rehearsals (rehearse_*.go)
 //	ticket.go   keeps the ids that the client is given after a deferred update in the order of the row's queue
-//	undefer.go  runs deferred statements after all, ahead of any other that uses a table
+//	branch.go   lets a statement that cannot be deferred run while the update stays so
+//	reads.go    lets a query do that, and has its answer confirmed
+//	savepoints.go keeps statements deferred across those
+//	undefer.go  runs deferred statements after all, ahead of any other that needs their rows
 //	flush.go    is how they then run
 //	loan.go     answers those that need a hot row's value, while the queue lends it the row
 //	hold.go     queues a statement that locks a hot row for itself
@@ -58,6 +61,7 @@ type postponed struct {
 	seen   []batch.Seen
 	queue  batch.Txn
 	ticket ticket
+	reads  []batch.Read
 	holding
 	borrowing
 	footing    footing
@@ -80,6 +84,7 @@ type deferred struct {
 	at     *store.Store
 	table  *shape.Table
 	script *script
+	level  int // the number of the last savepoint before it
 
 	mark  reply.Mark // where its results begin in the session's output
 	hole  bool       // the client waits for them
@@ -112,7 +117,8 @@ type study struct {
 	sequel  hot.Sequel
 	shown   bool // it has needed the value of a row that it locks
 	// It has run an insert that the rest of its kind will defer. If it wasted a ticket, they would all fail.
-	straggles bool
+	straggles        bool
+	awaited, unknown bool // see guesses
 }
 
 func (item *deferred) isUpdate() bool { return item.rows == nil }
@@ -127,7 +133,7 @@ func (d *Deferral) doom(err error) error {
 
 // Rereads says whether a pending statement would see a new value of a setting, should it have to run after all.
 func (d *Deferral) Rereads(setting string) bool {
-	return d.has(func(item *deferred) bool {
+	return d.hasBuried() || d.has(func(item *deferred) bool {
 		if item.isUpdate() {
 			return slices.Contains(item.script.probe.Rereads, setting)
 		}
@@ -203,14 +209,6 @@ func (d *Deferral) seenIn(at *store.Store) batch.Seen {
 		return d.seen[i]
 	}
 	return batch.Seen{}
-}
-
-// RollBackDeferred follows a rollback to a savepoint. A savepoint runs all that is pending, so what is pending now is later.
-func (d *Deferral) RollBackDeferred(savepoint int) {
-	d.items = nil
-	d.footing.lost = d.footing.lost || d.footing.locked != nil || d.footing.stored != nil
-	d.bareAgain(savepoint)
-	d.giveBack()
 }
 
 // End gives back all that a transaction has had for the sake of hot rows.

@@ -34,7 +34,7 @@ func (d *Deferral) ReadyDeferred() error {
 			return d.TurnHolder(errBare)
 		}
 		path, why := strategy.ChooseCommit(strategy.Commit{
-			Deferred: true, Unpreparable: d.unpreparable(), StoredIDs: d.ticket.stored && d.ordered(), SharesStore: d.has(shared),
+			Deferred: true, Unpreparable: d.unpreparable(), SharesStore: d.has(shared),
 			NeedsRows: d.has(func(item *deferred) bool { return shared(item) && (item.isUpdate() || d.HasHoles()) }),
 		})
 		switch path { //nolint:exhaustive // the others are for a transaction that has deferred nothing
@@ -115,16 +115,21 @@ func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
 	}
 	decider := d.deciderOfDeferred()
 	r.Lane = decider.Name
+	for _, p := range voters {
+		r.Does = with(r.Does, p.Wrote...)
+	}
+	d.rankBranches()
 	var reply batch.Reply
 	for start := time.Now(); ; r.Again = true {
 		lost := false
 		err = d.Tx.CommitThrough(voters, decider, func(_ context.Context, id xact.ID) (err error) {
-			r.Deferred.ID = id
+			r.Deferred.ID, r.Deferred.Branches = id, branchesOf(voters)
 			if reply, err = d.awaitPlace(voters, stores, r, specs); sqlstate.Of(err) == "" && err != nil {
 				if lost = true; !errors.Is(err, rpc.ErrNotSent) {
 					return err
 				}
 			}
+			noteFinished(voters, reply.Finished)
 			return d.refusalOf(reply, err, len(voters) == 0)
 		})
 		if lost && err == nil {
@@ -195,8 +200,8 @@ func (d *Deferral) refusalOf(reply batch.Reply, err error, whole bool) error {
 
 // commitRequest returns the request for a commit, with the stores and specs that it involves.
 func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, specs []*batch.Interned) {
-	work := &batch.Deferred{Stores: d.seen}
-	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Ticketed: d.ticket.taken}}
+	work := &batch.Deferred{Stores: d.seen, Reads: d.reads}
+	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Ticketed: d.ticket.taken, Does: d.pendingWrites()}}
 	r.Values = d.handOn(r.Rows)
 	for item := range d.pending {
 		if !slices.Contains(stores, item.at) {

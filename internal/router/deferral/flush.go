@@ -24,11 +24,16 @@ func (d *Deferral) runDeferred(items []*deferred) error {
 	}
 	for d.clock.Fix(); len(items) > 0; {
 		n := 1
-		for n < len(items) && items[n].at == items[0].at {
+		for n < len(items) && items[n].at == items[0].at && len(d.burying(items[n])) == len(d.burying(items[0])) {
 			n++
 		}
 		if err := d.runDeferredAt(d.Tx.Participant(items[0].at), items[:n]); err != nil {
 			return d.doom(err)
+		}
+		if d.burying(items[0]) != nil { // before a later failure can have their notes dropped
+			if err := d.keys.CheckKeys(); err != nil {
+				return d.doom(errOtherwise("A statement has failed after it was answered: " + err.Error()))
+			}
 		}
 		items = items[n:]
 	}
@@ -69,7 +74,14 @@ func (d *Deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
 	if err := d.followDraws(p, items); err != nil {
 		return err
 	}
-	results, err := d.Tx.Exec(p, queries...)
+	before, after := d.unbury(items[0])
+	results, err := d.Tx.Exec(p, slices.Concat(before, queries, after)...)
+	if results = results[min(len(before), len(results)):]; err != nil && before != nil {
+		if p.Conn() != nil {
+			p.Conn().Close() // it has lost its savepoints
+		}
+		return errOtherwise("A statement has failed after it was answered: " + err.Error())
+	}
 	for i, result := range results[:min(len(results), len(items))] {
 		if item := items[i]; item.hole {
 			d.fillHole(item, result.Rows, result.Tag)

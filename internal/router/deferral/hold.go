@@ -205,9 +205,11 @@ func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
 			_ = wait() // the statement's own error says more
 		}
 	}
-	if err != nil {
-		d.giveBack()
-		return err
+	if d.Drawn(); err != nil {
+		if !d.ordered() { // or else it may yet roll back to a savepoint, and need its ticket
+			d.giveBack()
+		}
+		return d.unlessOutread(err)
 	}
 	d.noteLocks(r, tag)
 	u := &d.use
@@ -269,6 +271,7 @@ func (d *Deferral) approachTurn() error {
 // TakeTurn comes before a statement that runs, and queues it if it locks rows of a hot table.
 func (d *Deferral) TakeTurn(r *state.Request) (err error) {
 	d.pauseDeferring(r)
+	d.spareReaders(r)
 	defer func() {
 		if err != nil {
 			d.endUnqueued()

@@ -29,6 +29,7 @@ type HotRows struct {
 	heat     *hot.Heat
 	door     hot.Door
 	pause    *hot.Pause
+	writings writings
 	service  *batch.Service // a coordinator's queue, or a router's for when no coordinator answers
 	queue    *batch.Client
 	habits   *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
@@ -52,7 +53,7 @@ func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *H
 	h.heat, h.pause = hot.NewHeat(), hot.NewPause()
 	committer, barrier := h.Transactions.ForBatches()
 	h.service = batch.NewService(batch.Cluster{
-		Stores: h.Stores, Committer: committer, Barrier: barrier, Pools: pools, Token: h.Token,
+		Stores: h.Stores, Committer: committer, Barrier: barrier, Pools: pools, Token: h.Token, Reread: h.reread,
 		Using: func(at *store.Store, login auth.Login) { h.readyForFlips(pools, at, login) },
 		Picture: func() batch.Picture {
 			v := h.Tracker.Latest()

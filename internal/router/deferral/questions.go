@@ -30,7 +30,11 @@ func (d *Deferral) ObstacleOf(r *state.Request) string {
 
 // NoteStatement comes before a statement runs that was not deferred.
 func (d *Deferral) NoteStatement(r *state.Request) {
-	d.enterUnseen(r)
+	if d.enterUnseen(r); d.study.first != nil {
+		for _, table := range r.Writes {
+			d.study.sequel.Write(table.Qualified)
+		}
+	}
 	d.footing.noteStatement(r, r == d.running && d.keepsKeys(r))
 }
 

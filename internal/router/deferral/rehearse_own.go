@@ -12,7 +12,7 @@ import (
 	"cleave/internal/store"
 )
 
-// This file answers the statements that concern only rows whose inserts the transaction has deferred.
+// This file answers the statements that concern rows whose inserts the transaction has deferred. A query may read steady tables too.
 
 const errNotOwn shape.Obstacle = "it may read other rows than its transaction's own"
 
@@ -67,21 +67,32 @@ func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
 	owns := func(table *catalog.Relation, column *catalog.Column, value string) bool {
 		return d.owns(table, []*catalog.Column{column}, []string{value})
 	}
-	// A transaction that has written a store may have left stored rows there that refer to a pending one.
-	if r.Opaque || r.MayWrite || slices.ContainsFunc(r.Reads, func(rel *catalog.Relation) bool { return !slices.Contains(u.reading.Tables, rel) }) ||
-		d.Tx.IsLate() || !u.reading.Confined(&u.query, owns) {
+	// A table that the transaction has written may have stored rows that refer to a pending one.
+	if !d.readsOnly(r) || slices.ContainsFunc(u.reading.Tables, d.hasReallyWritten) {
 		return answer{obstacle: errNotOwn}, nil
 	}
 	var rows []*ownRow
 	var counts []int
-	for _, table := range u.reading.Tables {
+	var stored []*catalog.Relation
+	for i, confined := range u.reading.Confined(&u.query, owns) {
+		table := u.reading.Tables[i]
+		if !confined {
+			stored, counts = append(stored, table), append(counts, shape.Stored)
+			continue
+		}
 		own, def := d.ownRows(table.Qualified)
 		if def != nil && def.Relation != table {
 			return answer{obstacle: "its table is being changed"}, nil
 		}
 		rows, counts = append(rows, own...), append(counts, len(own))
 	}
-	at := d.readerOfOwn(u.reading.Tables[0])
+	if stored != nil && (!d.ordered() || d.HasHoles() || len(d.reads) >= maxDeferred) {
+		return answer{obstacle: errNotOwn}, nil
+	}
+	if slices.ContainsFunc(stored, func(table *catalog.Relation) bool { return !d.isSteady(table) }) {
+		return answer{obstacle: errUnsteady}, nil
+	}
+	at := d.readerOfOwn(slices.Concat(stored, u.reading.Tables)[0])
 	sc, obstacle := d.script(u.template, at, fmt.Sprint(counts), func(sc *script) (err error) { return d.writeReading(u.template, sc, counts) })
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
@@ -101,16 +112,46 @@ func (d *Deferral) rehearseRead(r *state.Request) (answer, error) {
 	}
 	d.clock.Fix()
 	q.ResultFormats = r.Query.ResultFormats
-	p := d.ride(at, wire.Query{SQL: u.reading.MayReadSQL()}, q)
-	if p.err != nil || string(p.results[0].Rows[0][0]) != "t" {
-		logRehearsal(q, p.err)
+	result, ok := d.runReading(at, stored, q)
+	if !ok {
 		return answer{obstacle: errUnrehearsed}, d.Tx.Interruption()
 	}
 	d.describeRehearsed(r, sc)
-	for _, row := range p.results[1].Rows {
+	for _, row := range result.Rows {
 		d.Out.Row(row)
 	}
-	return answer{tag: p.results[1].Tag}, nil
+	return answer{tag: result.Tag}, nil
+}
+
+// readsOnly says whether a query does no more than read the tables that it names.
+func (d *Deferral) readsOnly(r *state.Request) bool {
+	return !r.Opaque && !r.MayWrite && !slices.ContainsFunc(r.Reads, func(rel *catalog.Relation) bool { return !slices.Contains(d.use.reading.Tables, rel) })
+}
+
+// runReading runs the present query, which takes the rows of some tables from the store and has the others as parameters.
+func (d *Deferral) runReading(at *store.Store, stored []*catalog.Relation, q wire.Query) (_ wire.Result, ok bool) {
+	reading, queries := d.use.reading, []wire.Query{q}
+	if len(stored) < len(reading.Tables) {
+		queries = append(queries, wire.Query{SQL: reading.MayReadSQL()})
+	}
+	var results []wire.Result
+	if stored != nil {
+		results = d.readOutside(stored, queries...)
+	} else if p := d.ride(at, queries...); p.err == nil {
+		results = p.results
+	} else {
+		logRehearsal(q, p.err)
+	}
+	if results == nil || len(results) > 1 && string(results[1].Rows[0][0]) != "t" {
+		return wire.Result{}, false
+	}
+	for _, table := range stored {
+		d.announce(reliedOn(table.Qualified))
+	}
+	if stored != nil {
+		d.rely(stored, q, reading.Sorts(), results[0])
+	}
+	return results[0], true
 }
 
 // readerOfOwn is the store that evaluates such a query. Any could.
@@ -127,7 +168,7 @@ func (d *Deferral) writeReading(t *template, sc *script, counts []int) (err erro
 		if defs[i], err = d.hot.definition(table, d.readerOfOwn(table)); err != nil {
 			return err
 		}
-		if slices.ContainsFunc(defs[i].Columns, func(c *shape.Column) bool { return !c.Portable }) {
+		if counts[i] != shape.Stored && slices.ContainsFunc(defs[i].Columns, func(c *shape.Column) bool { return !c.Portable }) {
 			return shape.Obstacle("a value is of a type that cannot be carried")
 		}
 	}

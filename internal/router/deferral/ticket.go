@@ -24,12 +24,18 @@ type ticket struct {
 	taken   bool
 	drew    bool
 	denied  bool // to be extended, for no fault of the transaction's
-	stored  bool // some of its ids are in the transaction's own participants, which no batch could make show in order
 	pioneer bool // as in queue.Request
 	rows    []string
 	into    []batch.Feed
 	ids     map[string][]int64 // that it has yet to use
 	runs    []batch.Seen       // of the servers that drew them
+
+	live     []string       // the sequences that its statements draw from themselves
+	later    map[string]int // by sequence, how many such statements are likely to come
+	drawing  []string       // the sequences of the present one
+	turns    int            // that those have had
+	branches []*store.Store // whose participants have its ids
+	serial   int64          // by which those are ranked
 }
 
 var errPassed = errOtherwise("Another transaction has had a hot row between its update of that row and its commit.")
@@ -40,13 +46,14 @@ func (d *Deferral) extendTicket(draws map[string]int, more bool) (bool, error) {
 	if len(draws) == 0 {
 		draws = nil
 	}
-	if k.taken && draws == nil && !slices.ContainsFunc(rows, func(row string) bool { return !slices.Contains(k.rows, row) }) {
+	opens := !k.drew && k.drawing != nil // its place among the ids
+	if k.taken && draws == nil && !opens && !slices.ContainsFunc(rows, func(row string) bool { return !slices.Contains(k.rows, row) }) {
 		return true, nil
 	}
 	if !k.taken && (d.study.straggles || d.study.first.ShunsTicket()) {
 		return false, nil
 	}
-	r := &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: rows, IDs: draws != nil, More: more, Pioneer: k.pioneer, Ticketed: k.taken}}
+	r := &batch.Request{Request: queue.Request{Want: queue.Ticket, Rows: rows, IDs: draws != nil || opens, More: more, Pioneer: k.pioneer, Ticketed: k.taken}}
 	stores, specs := d.places()
 	sequences := slices.Collect(maps.Keys(draws))
 	for _, sequence := range sequences {
@@ -61,7 +68,10 @@ func (d *Deferral) extendTicket(draws map[string]int, more bool) (bool, error) {
 		r.Draws = append(r.Draws, batch.Draw{Store: at.Name, Sequence: sequence, Group: rel.Group, Count: draws[sequence]})
 		d.feed(rel)
 	}
-	r.Into = k.into
+	for _, sequence := range k.live {
+		d.feed(d.relationNamed(sequence))
+	}
+	r.Into, r.Sequences, r.Later = k.into, sequences, k.live
 	reply, err := d.askQueue(stores, r, specs...)
 	if k.denied = reply.Verdict == queue.Denied; err != nil || k.denied {
 		return false, err
@@ -71,7 +81,7 @@ func (d *Deferral) extendTicket(draws map[string]int, more bool) (bool, error) {
 	} else if reply.Verdict != queue.Granted {
 		return false, d.doom(errPassed)
 	}
-	k.taken, k.drew, k.rows = true, k.drew || draws != nil, rows
+	k.taken, k.drew, k.rows, k.serial = true, k.drew || r.IDs, rows, reply.Serial
 	for i, drawn := range reply.Drawn {
 		if k.ids == nil {
 			k.ids = map[string][]int64{}
@@ -128,7 +138,7 @@ func (d *Deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 	}
 	var draws map[string]int
 	if !k.taken {
-		k.pioneer = d.study.first.Await(d.Tx.Context(), d.hot.door.Inside() > d.hot.crowd) || d.study.first.MayWasteTicket()
+		k.pioneer = d.guesses() || d.study.first.MayWasteTicket()
 	}
 	expected := d.study.first.Expect()
 	if !k.taken {
@@ -137,10 +147,15 @@ func (d *Deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 			d.feed(d.relationNamed(table))
 		}
 	}
-	if rest := missing(); len(rest) > 0 || !k.drew && len(expected.Draws) > 0 && d.commitsAlone() {
+	if !k.drew {
+		k.later = map[string]int{}
+		maps.Copy(k.later, expected.Live)
+	}
+	k.live = with(with(k.live, slices.Collect(maps.Keys(k.later))...), k.drawing...)
+	if rest := missing(); len(rest) > 0 || !k.drew && len(expected.Draws) > 0 && (k.drawing != nil || d.commitsAlone()) {
 		draws = rest
 		for sequence, n := range expected.Draws {
-			if !k.drew && d.enterAhead(sequence) {
+			if !k.drew && !slices.Contains(k.live, sequence) && d.enterAhead(sequence) {
 				draws[sequence] = max(draws[sequence], n)
 			}
 		}
@@ -198,7 +213,7 @@ func (d *Deferral) revealIDs() (bool, error) {
 // commitsAlone says whether the transaction is sure to lock its rows at its commit. It must then come with all its ids,
 // and have drawn them in the order of its ticket.
 func (d *Deferral) commitsAlone() bool {
-	return d.ticket.stored || d.has(func(item *deferred) bool { return item.isUpdate() && d.Tx.HasWritten(item.at) })
+	return d.has(func(item *deferred) bool { return item.isUpdate() && d.Tx.HasWritten(item.at) })
 }
 
 // isLast says whether the transaction will need no other ids than those of its ticket.

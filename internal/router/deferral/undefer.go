@@ -13,28 +13,36 @@ import (
 )
 
 // A transaction defers only while it is blind. All that it has been told of its deferred statements is checked when they
-// are applied, so it is as if they had been sent then. That is not so of a statement that really runs: its answer may rest
-// on any lock that they would have taken. So they run first.
+// are applied, so it is as if they had been sent then. A statement that really runs could rest its answer
+// on any lock that they would have taken. So they run first, unless branch.go finds that it cannot.
 
-const (
-	errClock     shape.Obstacle = "it or a later statement reads the clock, whose values must follow the order of the row's updates"
-	errSavepoint shape.Obstacle = "its transaction goes on to make a savepoint, or to roll back to one"
-)
+const errClock shape.Obstacle = "it or a later statement reads the clock, whose values must follow the order of the row's updates"
 
 // MakeWay comes before a statement that runs, and runs the deferred ones unless it can tell nothing of them.
 func (d *Deferral) MakeWay(r *state.Request) error {
 	if !d.Any() || r.Kind == analyze.Commit {
 		return nil
 	}
-	reason := d.needsTheRows(r)
+	reason, err := d.needsTheRows(r), error(nil)
+	branches := reason == errReadsOn
+	if branches {
+		reason, err = d.branchOut(r)
+	}
 	switch {
+	case err != nil:
+		return err
+	case reason == errUndone && d.Tx.Failed: // nothing can run
+		if d.hasBuried() && d.ordered() {
+			_ = d.doom(errOtherwise("It has rolled back over answers that can no longer be checked."))
+		}
+		return nil
 	case reason == "":
-		if r.Kind == analyze.Release || r.Kind == analyze.Prepare || r.Kind == analyze.Deallocate {
+		if branches || slices.Contains([]analyze.Kind{analyze.Savepoint, analyze.Release, analyze.RollbackTo, analyze.Prepare, analyze.Deallocate}, r.Kind) {
 			d.standByAnswers()
 		}
 		return nil
 	case d.use.obstacle != "" && d.use.obstacle != errNotOwn: // which is the root cause
-		reason = "a later statement cannot be deferred: " + d.use.obstacle
+		reason += ": " + d.use.obstacle
 	}
 	if err := d.approachTurn(); err != nil {
 		return err
@@ -48,20 +56,20 @@ func (d *Deferral) needsTheRows(r *state.Request) shape.Obstacle {
 	switch {
 	case d.HasHoles():
 		return errReturns
-	case r.Kind == analyze.Savepoint || r.Kind == analyze.RollbackTo && !d.Tx.Failed:
-		// If they ran under a later savepoint, a rollback to that would unlock their rows. One to an earlier savepoint would leave
-		// their answers unchecked.
-		return errSavepoint
+	case r.Kind == analyze.Savepoint && !d.mayBury():
+		return "its transaction makes a savepoint after an insert that has a deferrable key to another store"
+	case r.Kind == analyze.RollbackTo && !d.mayUndo(r.Name):
+		return errUndone
 	case d.isBookkeeping(r):
 		return ""
+	case d.hasBuried():
+		return errSavepoint
 	case !strategy.Transparent(r.Plan):
 		return "it is followed by a statement that the router cannot see through"
-	case draws && (d.ordered() || d.isRiding()):
-		return "it is followed by a statement that draws an id and cannot be deferred"
 	case r.Time.Clock && d.ordered():
 		return errClock
-	case len(r.Reads)+len(r.Locks)+len(r.Writes) > 0 && !d.overtakesRiders(r):
-		return "its transaction goes on to read or write a table"
+	case draws && (d.ordered() || d.isRiding()), len(r.Reads)+len(r.Locks)+len(r.Writes) > 0 && !d.overtakesRiders(r):
+		return errReadsOn
 	}
 	return ""
 }
@@ -70,7 +78,7 @@ func (d *Deferral) needsTheRows(r *state.Request) shape.Obstacle {
 func (d *Deferral) isBookkeeping(r *state.Request) bool {
 	matters := func(setting string) bool { return !settings.IsInert(setting) || d.Rereads(setting) }
 	switch r.Kind { //nolint:exhaustive // no other is
-	case analyze.Rollback, analyze.Release, analyze.RollbackTo, analyze.Show, analyze.Deallocate, analyze.Prepare:
+	case analyze.Rollback, analyze.Savepoint, analyze.Release, analyze.RollbackTo, analyze.Show, analyze.Deallocate, analyze.Prepare:
 		return true
 	case analyze.Set:
 		return !matters(r.Name)
@@ -109,9 +117,11 @@ func (d *Deferral) runDeferredInserts(pick func(*deferred) bool) error {
 		}
 	}
 	if first := slices.IndexFunc(d.items, func(item *deferred) bool { return !item.ran && item.isUpdate() }); first >= 0 {
-		d.ticket.stored = d.ticket.stored || slices.ContainsFunc(chosen, func(item *deferred) bool {
-			return len(item.script.insertion.Slots) > 0 && slices.Index(d.items, item) > first
-		})
+		for _, item := range chosen {
+			if len(item.script.insertion.Slots) > 0 && slices.Index(d.items, item) > first {
+				d.ticket.branchIn(item.at)
+			}
+		}
 	}
 	slices.Reverse(chosen)
 	return d.runDeferred(chosen)
@@ -119,6 +129,18 @@ func (d *Deferral) runDeferredInserts(pick func(*deferred) bool) error {
 
 // runAllDeferred makes the transaction an ordinary one. It locks its hot rows as late as it can.
 func (d *Deferral) runAllDeferred() error {
+	err := d.lockAndRun()
+	if err == nil {
+		err = d.doom(d.confirmReads())
+	}
+	if err != nil && (d.hasBuried() || d.reads != nil) { // no rollback to a savepoint would take back those answers
+		_ = d.doom(errOtherwise("A statement could not run after it was answered: " + err.Error()))
+	}
+	d.reads = nil
+	return err
+}
+
+func (d *Deferral) lockAndRun() error {
 	if d.isRiding() {
 		return d.runDeferred(slices.Collect(d.pending))
 	}
@@ -131,7 +153,7 @@ func (d *Deferral) runAllDeferred() error {
 	}
 	var ahead, locked []*deferred
 	for item := range d.pending {
-		if d.HasHoles() || item.isUpdate() || hidesIDs(item) || slices.ContainsFunc(locked, item.follows) {
+		if d.HasHoles() || locked != nil && d.hasBuried() || item.isUpdate() || hidesIDs(item) || slices.ContainsFunc(locked, item.follows) {
 			locked = append(locked, item)
 		} else {
 			ahead = append(ahead, item)

@@ -271,6 +271,7 @@ func (x *Executor) RunSelfCommitting(p *txn.Participant, r *state.Request) (tag 
 
 // AfterStatement does what a statement that has succeeded leaves to the router.
 func (x *Executor) AfterStatement(r *state.Request) error {
+	x.Deferral.Drawn()
 	x.RecordStatement(r, x.Deferral.ObstacleOf(r))
 	x.Tx.NoteLearnt(r.RanAt, r.Plan)
 	if err := x.confirmCopy(r); err != nil {

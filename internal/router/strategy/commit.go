@@ -21,7 +21,6 @@ type Commit struct {
 	Unpreparable bool // it has work that must be the decider's, or that comes only with the commit
 	SharesStore  bool // one of them is for a store where it has a voter,
 	NeedsRows    bool // and is an update, or the client waits for an update's answer
-	StoredIDs    bool // a voter has ids that must show in the order of a deferred update
 }
 
 // ChooseCommit returns a transaction's path. No store may have both a voter and a share of the batch, since one
@@ -36,8 +35,6 @@ func ChooseCommit(c Commit) (Path, Reason) {
 		return RunDeferred, "its transaction has work that cannot be prepared"
 	case c.SharesStore && c.NeedsRows:
 		return RunDeferred, sharedStore
-	case c.StoredIDs:
-		return RunDeferred, "its transaction has itself stored ids that follow the update"
 	case c.SharesStore:
 		return RunInserts, sharedStore
 	}

@@ -22,7 +22,6 @@ func TestChooseCommit(t *testing.T) {
 		"with a notification":          {Commit{Deferred: true, Unpreparable: true, SharesStore: true}, RunDeferred, "cannot be prepared"},
 		"an insert beside a write":     {Commit{Deferred: true, SharesStore: true}, RunInserts, "same store"},
 		"an update beside a write":     {Commit{Deferred: true, SharesStore: true, NeedsRows: true}, RunDeferred, "same store"},
-		"ids that it has stored":       {Commit{Deferred: true, SharesStore: true, StoredIDs: true}, RunDeferred, "stored ids"},
 	} {
 		got, why := ChooseCommit(c.Commit)
 		assert.Equal(t, c.want, got, "%s: %s", name, why)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"cleave/internal/commit/barrier"
+	"cleave/internal/commit/xact"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
@@ -17,6 +18,7 @@ import (
 type Participant struct {
 	Store *store.Store
 	Effects
+	Rank *xact.Rank // if a batch is to finish it, in the order of a hot row
 
 	Outplanned bool  // its connection was released under a later catalog than unchecked
 	unchecked  int64 // see CheckSchemaAtEnd

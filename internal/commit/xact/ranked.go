@@ -1,0 +1,103 @@
+package xact
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"github.com/jackc/pgx/v5"
+
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/store"
+)
+
+// A participant that has ids which were drawn under a hot row must show after those of the row's earlier updates. Its transaction
+// is ranked: its serial comes from the row's queue, and rises in that order. It is decided no sooner than those.
+//
+// The batch that decides it also finishes it, since that knows which others it follows. Anyone else first finishes all that are
+// decided and have a lower serial.
+
+// firstRanked is above all other serials.
+const firstRanked = 7 << 60
+
+// NewRanks returns the serial from which a queue counts.
+func NewRanks() int64 { return firstRanked + rand.Int64N(1<<59) } //nolint:gosec // serials are not secret
+
+func (id ID) isRanked() bool { return id.Serial >= firstRanked }
+
+// Rank is what such a participant has.
+type Rank struct {
+	Serial   int64
+	GID      GID  // set before the decision
+	Finished bool // the decision may set it, if the participant is committed and that is replicated
+}
+
+// CommitLocally commits a decided participant and does not wait for the standbys, so that the next can follow it at once.
+// A failover may leave it prepared again, until a later replicated write on the same primary.
+func CommitLocally(ctx context.Context, p *store.Primary, participant GID) error {
+	conn, err := p.Pool.Acquire(ctx)
+	if err != nil {
+		return err
+	}
+	defer conn.Release()
+	pipeline := conn.Conn().PgConn().StartPipeline(ctx)
+	for _, sql := range []string{"SET synchronous_commit = local", "COMMIT PREPARED " + participant.literal(), "SET synchronous_commit = on"} {
+		pipeline.SendQueryParams(sql, nil, nil, nil, nil)
+		pipeline.SendPipelineSync()
+	}
+	if err = cmp.Or(pipeline.Flush(), pipeline.Close()); err == nil {
+		return nil
+	}
+	if _, unset := conn.Exec(ctx, "SET synchronous_commit = on"); unset != nil {
+		_ = conn.Conn().Close(ctx) // the pool then drops it
+	}
+	if sqlstate.Of(err) == sqlstate.UndefinedObject { // a barrier was quicker
+		return nil
+	}
+	return err
+}
+
+// Replicate returns once all that a primary shows would survive a failover.
+func Replicate(ctx context.Context, p *store.Primary) error {
+	return p.Durably(ctx, func(conn *pgx.Conn) error { return store.Sync(ctx, conn) })
+}
+
+// finishing has a lock for each store, so that a crowd of sessions does not finish the same participants.
+var finishing sync.Map
+
+// FinishEarlier commits, in their order, the decided participants that a ranked one may have to follow.
+func FinishEarlier(ctx context.Context, p *store.Primary, decider *store.Store, participant GID) error {
+	found, _ := finishing.LoadOrStore([2]*store.Store{p.Store, decider}, make(chan struct{}, 1))
+	lock := found.(chan struct{}) //nolint:forcetypeassert // the map holds nothing else
+	select {
+	case lock <- struct{}{}:
+		defer func() { <-lock }()
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	earlier, err := Prepared(ctx, p.Pool)
+	earlier = slices.DeleteFunc(earlier, func(other GID) bool {
+		return !other.isRanked() || other.Decider != decider.Name || other.Serial >= participant.Serial
+	})
+	if len(earlier) == 0 {
+		return err
+	}
+	slices.SortFunc(earlier, func(a, b GID) int { return cmp.Compare(a.Serial, b.Serial) })
+	g, err := decider.Await(ctx)
+	if err != nil {
+		return err
+	}
+	outcomes, err := Outcomes(ctx, g.Primary, IDs(earlier))
+	if err != nil || !slices.Contains(outcomes, Committed) {
+		return err
+	}
+	err = Replicate(ctx, g.Primary)
+	for i := 0; err == nil && i < len(earlier); i++ {
+		if outcomes[i] == Committed {
+			err = CommitLocally(ctx, p, earlier[i])
+		}
+	}
+	return err
+}

@@ -1,0 +1,128 @@
+package queue
+
+import "slices"
+
+// A statement that really runs after a deferred update calls nextval itself, in its own store. Its ids must still follow the
+// order of the tickets. So such statements take turns, by row and by sequence, and only for as long as each one runs.
+//
+// A ticket names the sequences that it is likely to draw from in that way, and later tickets wait for it before they draw from
+// those. That only spares it a failure: it is passed if a later one has drawn from a sequence before it does.
+
+// draws is what a ticket has to do with sequences.
+type draws struct {
+	later  []string // that its statements are likely to draw from
+	now    []string // that one of them is drawing from
+	used   []string // that it has drawn from, in any way
+	handed []string // those of them whose ids came with the ticket
+	turns  int      // how many it has had
+}
+
+func meet(a, b []string) bool {
+	return slices.ContainsFunc(a, func(name string) bool { return slices.Contains(b, name) })
+}
+
+func union(a, b []string) []string {
+	for _, name := range b {
+		if !slices.Contains(a, name) {
+			a = append(a, name)
+		}
+	}
+	return a
+}
+
+// followsDrawer says whether a request would draw ahead of an earlier ticket on these rows that is worth waiting for.
+func (a *advance) followsDrawer(t *txn, rows []*row) bool {
+	for _, r := range rows {
+		for _, other := range slices.Backward(r.drawnBefore(t)) { // the nearest is the likeliest
+			if k := other.ticket; (meet(k.later, t.Sequences) || meet(k.now, t.Sequences)) && a.worthWaiting(other, a.now) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// drawnBefore returns the row's tickets whose ids are to be earlier than the transaction's.
+func (r *row) drawnBefore(t *txn) []*txn {
+	if t.ticket == nil || t.ticket.first == 0 {
+		return r.tickets
+	}
+	return r.before(t.ticket.first)
+}
+
+// letDraw gives a statement its turn at its sequences.
+func (a *advance) letDraw(t *txn) {
+	k := t.ticket
+	if a.more != 0 && a.more < k.first || a.followsDrawer(t, k.rows) {
+		return
+	}
+	if slices.ContainsFunc(k.rows, func(r *row) bool {
+		return slices.ContainsFunc(r.tickets[len(r.before(k.first)):], func(other *txn) bool {
+			return other != t && other.ticket.holds() && meet(other.ticket.used, t.Sequences)
+		})
+	}) {
+		k.passed = true
+		a.answer(t, Passed)
+		return
+	}
+	t.use()
+	k.later, k.now, k.issued = t.Later, t.Sequences, a.now // its wait was not its client's doing
+	k.turns++
+	a.answer(t, Granted)
+}
+
+// use notes that a ticket draws from its request's sequences. That passes any earlier one which is still drawing from those.
+func (t *txn) use() {
+	t.ticket.used = union(t.ticket.used, t.Sequences)
+	for _, r := range t.ticket.rows {
+		for _, other := range r.drawing {
+			other.passed = other.passed || meet(other.now, t.Sequences)
+		}
+		if t.Want == Draw {
+			r.drawing = append(r.drawing, t.ticket)
+		}
+	}
+}
+
+// Drawn ends a transaction's turn with this number, from 1. Last says that it will take no further one. Any request ends its turn too.
+func (q *Queue) Drawn(id ID, turn int, last bool) {
+	t := q.txns[id]
+	if t == nil || t.ticket == nil || t.ticket.turns != turn {
+		return
+	}
+	if q.endDraw(t.ticket); last {
+		t.ticket.later = nil
+	}
+}
+
+func (q *Queue) endDraw(k *ticket) {
+	if k.now == nil {
+		return
+	}
+	q.stamp++
+	for _, r := range k.rows {
+		if r.drawing = without(r.drawing, k); r.drawnAt == nil {
+			r.drawnAt = map[string]uint64{}
+		}
+		for _, sequence := range k.now {
+			r.drawnAt[sequence] = q.stamp
+		}
+	}
+	k.now = nil
+}
+
+// noteRequest tells a ticket of its transaction's next request.
+func (q *Queue) noteRequest(k *ticket, r *Request) {
+	q.endDraw(k)
+	if r.Want == Commit || r.Want == Hold {
+		k.later = nil
+	} else if r.Want == Draw {
+		k.later, k.more = union(slices.Clone(r.Later), r.Sequences), false
+	}
+}
+
+// isOutdrawn says whether a statement may have drawn later ids under the row than those that a ticket brings to it.
+func (r *row) isOutdrawn(k *ticket) bool {
+	return slices.ContainsFunc(k.handed, func(sequence string) bool { return r.drawnAt[sequence] > k.first }) ||
+		slices.ContainsFunc(r.drawing, func(other *ticket) bool { return meet(other.now, k.handed) })
+}

@@ -1,0 +1,200 @@
+package deferral
+
+import (
+	"maps"
+	"slices"
+
+	"cleave/internal/commit/xact"
+	"cleave/internal/cross/foreignkey"
+	"cleave/internal/hot"
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/queue"
+	"cleave/internal/hot/shape"
+	"cleave/internal/router/keys"
+	"cleave/internal/router/state"
+	"cleave/internal/router/strategy"
+	"cleave/internal/router/txn"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store"
+)
+
+// A statement that cannot be deferred may still run while an earlier update is, if it learns nothing of other transactions' rows.
+// That is an insert that reads no table, whatever its defaults, policies and triggers, or a statement that is confined to rows which its
+// transaction has inserted. PostgreSQL's own locks then keep its answer true until the commit. Its participant is a branch: the router
+// prepares that, and the batch decides it.
+//
+// Its ids must follow the order of the row. So it draws them under a ticket and in its turn, and the batch finishes the branch in that order.
+
+const (
+	errReadsOn   shape.Obstacle = "its transaction goes on to read or change rows that are not its own"
+	errSameStore shape.Obstacle = "a later write in the same store cannot be deferred"
+	errRefers    shape.Obstacle = "a later insert that refers to its table cannot be deferred"
+	errBetween   shape.Obstacle = "an insert between its transaction's updates draws an id, and cannot be deferred"
+	errDrawsLive shape.Obstacle = "others of its kind draw from its sequence in statements that cannot be deferred"
+)
+
+// branchOut readies a statement to run while updates stay deferred. If it cannot, it says why.
+func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
+	if r != d.running || !d.ordered() || d.held != nil || r.Notifies || !d.learnsNothing(r) || slices.ContainsFunc(r.Writes, strategy.HasDeferrableTrigger) {
+		return errReadsOn, nil
+	}
+	if len(d.Tx.Savepoints()) > 0 { // its client could go on with what an error or an undone success has told it
+		return errSavepoint, nil
+	}
+	at, err := d.storeOf(slices.Concat(r.Reads, r.Writes, r.Sequences), true)
+	switch {
+	case at == nil || !at.Last().State.CanPrepare || d.unpreparable():
+		return errReadsOn, err
+	case d.has(func(item *deferred) bool { return item.isUpdate() && (item.at == at || d.Tx.HasWritten(item.at)) }):
+		return errSameStore, nil
+	case d.has(func(item *deferred) bool {
+		return item.isUpdate() && refers(r, item, func(*catalog.ForeignKey) bool { return true })
+	}):
+		return errRefers, nil // its key's lock would hold up the row's holders
+	case len(r.Sequences) > 0 && d.habitOf(r).MayLead(d.hot.heat, d.guesses):
+		return errBetween, nil // a further row may have had later ids by then
+	}
+	draws := namesOf(r.Sequences)
+	if draws != nil {
+		// It has its connection first, or it could keep those waiting who have all the others.
+		if err := d.Tx.Connect(d.Tx.Participant(at)); err != nil {
+			return errReadsOn, d.Tx.Interruption()
+		}
+		d.ticket.drawing = draws
+		if ok, err := d.revealIDs(); !ok {
+			return errNoTicket, err
+		}
+	}
+	inexact := func(key *catalog.ForeignKey) bool { return !foreignkey.Exact(key) }
+	if err := d.runDeferredInserts(func(item *deferred) bool { return item.at == at || refers(r, item, inexact) }); err != nil || !d.ordered() {
+		return "", err
+	}
+	d.keys.Enforcer().Promised = d.isPromised
+	return "", d.awaitDraw(r, at, draws)
+}
+
+// refers says whether a statement writes a table that has such a key to a pending statement's table.
+func refers(r *state.Request, item *deferred, such func(*catalog.ForeignKey) bool) bool {
+	var has func(*catalog.Relation) bool
+	has = func(table *catalog.Relation) bool {
+		return slices.ContainsFunc(table.Children, has) || slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool {
+			return key.Parent.Root.Qualified == item.table.Table && (key.Parent != key.Parent.Root || such(key))
+		})
+	}
+	return slices.ContainsFunc(r.Writes, has)
+}
+
+// isPromised says whether a parent is a pending row, which the same decision will commit.
+func (d *Deferral) isPromised(key *catalog.ForeignKey, token string) bool {
+	rows, def := d.ownRows(key.Parent.Qualified)
+	return foreignkey.Exact(key) && slices.ContainsFunc(rows, func(row *ownRow) bool {
+		values := def.Texts(row.values, key.ParentColumns)
+		return values != nil && foreignkey.Token(values) == token
+	})
+}
+
+func (d *Deferral) learnsNothing(r *state.Request) bool {
+	u := &d.use
+	switch {
+	case r.LastValue || r.State.SetsSequences || r.Catches:
+		return false
+	case r.Kind == analyze.Insert:
+		return len(r.Reads)+len(r.Locks)+len(r.Changes) == 0
+	case u.template == nil || len(r.Rereads)+len(r.Steady)+len(r.Locks) > 0:
+		return false
+	case u.Kind == shape.Read:
+		return u.reading != nil && !r.State.Calls && len(r.Sequences) == 0 && d.readsOnly(r) && !slices.Contains(u.reading.Confined(&u.query, d.hasStored), false)
+	}
+	return u.Kind == shape.Update && len(r.Changes) == 1 && !keys.NamesParents(r.Changes[0]) && slices.Equal(r.Reads, []*catalog.Relation{u.Table}) &&
+		u.ChangesOwn(&u.query, d.hasStored)
+}
+
+// hasStored says whether the transaction is known to have really inserted the row with a value in a unique column.
+func (d *Deferral) hasStored(table *catalog.Relation, column *catalog.Column, value string) bool {
+	only, values := []*catalog.Column{column}, []string{value}
+	return slices.ContainsFunc(table.ReferencedBy, func(key *catalog.ForeignKey) bool {
+		return slices.Equal(key.ParentColumns, only) && d.keys.Enforcer().Inserted(key, values)
+	})
+}
+
+// habitOf returns a statement's, which it may be the first to need.
+func (d *Deferral) habitOf(r *state.Request) *hot.Habit {
+	if d.use.template != nil {
+		return d.use.habit
+	}
+	habit := &hot.Habit{}
+	if earlier, found, _ := d.hot.habits.PeekOrAdd(r.Shape, habit); found {
+		habit = earlier
+	}
+	d.study.lead(habit)
+	return habit
+}
+
+// awaitDraw waits until those ahead on the transaction's rows have drawn from a statement's sequences.
+func (d *Deferral) awaitDraw(r *state.Request, at *store.Store, sequences []string) error {
+	if sequences == nil {
+		return nil
+	}
+	k := &d.ticket
+	d.study.drewLive(r.Plan)
+	for _, sequence := range sequences {
+		if k.later[sequence]--; k.later[sequence] <= 0 {
+			delete(k.later, sequence)
+		}
+	}
+	k.branchIn(at)
+	stores, _ := d.places()
+	reply, err := d.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Draw, Ticketed: true, Sequences: sequences, Later: slices.Collect(maps.Keys(k.later))}})
+	if k.turns++; err == nil && reply.Verdict != queue.Granted {
+		return d.doom(errPassed)
+	}
+	return err
+}
+
+func (k *ticket) branchIn(at *store.Store) {
+	if !slices.Contains(k.branches, at) {
+		k.branches = append(k.branches, at)
+	}
+}
+
+// drawsLive says whether an insert needs a sequence for which the ticket has a turn to come, and so no ids.
+func (d *Deferral) drawsLive(r *state.Request) bool {
+	return slices.ContainsFunc(r.Sequences, func(sequence *catalog.Relation) bool { return slices.Contains(d.ticket.live, sequence.Qualified) })
+}
+
+// Drawn follows a statement's answer from its store, and lets the next one draw.
+func (d *Deferral) Drawn() {
+	if k := &d.ticket; k.drawing != nil {
+		k.drawing = nil
+		d.queue.Drawn(k.turns, false)
+	}
+}
+
+// rankBranches comes before the branches are prepared.
+func (d *Deferral) rankBranches() {
+	k := &d.ticket
+	if len(k.later) > 0 {
+		d.queue.Drawn(k.turns, true)
+	}
+	for _, at := range k.branches {
+		d.Tx.Participant(at).Rank = &xact.Rank{Serial: k.serial}
+	}
+}
+
+func branchesOf(voters []*txn.Participant) (branches []batch.Branch) {
+	for _, p := range voters {
+		if p.Rank != nil {
+			branches = append(branches, batch.Branch{At: p.Store.Name, GID: p.Rank.GID})
+		}
+	}
+	return branches
+}
+
+func noteFinished(voters []*txn.Participant, stores []string) {
+	for _, p := range voters {
+		if p.Rank != nil {
+			p.Rank.Finished = slices.Contains(stores, p.Store.Name)
+		}
+	}
+}
