@@ -3,6 +3,7 @@ package queue
 import (
 	"fmt"
 	"slices"
+	"strconv"
 	"time"
 )
 
@@ -17,6 +18,7 @@ type client struct {
 	ticketed bool
 	covered  []string
 	drew     bool
+	turns    int
 	inHand   [sequences][]int
 	hidden   []givenID
 	claims   []string
@@ -43,6 +45,27 @@ var kinds = map[string]func(*client) bool{
 	},
 	"laggard": func(c *client) bool {
 		return c.update() && c.show(0, false) && c.pause(c.about(time.Second)) && c.show(1, false) && c.commit()
+	},
+	"branch": func(c *client) bool { return c.updateSome() && c.reserve("0") && c.drawLive(0) && c.commit() },
+	"branches": func(c *client) bool {
+		return c.updateSome() && c.reserve("0", "1") && c.drawLive(0, "1") && c.drawLive(1) && c.commit()
+	},
+	"mixed": func(c *client) bool { // it is shown an id, updates a further row, and then draws for itself
+		c.update()
+		return c.extend(Request{More: true, Later: []string{"1"}}, &[sequences]int{1, 0}) && c.show(0, true) && c.update() &&
+			c.extend(Request{More: true}, nil) && c.drawLive(1) && c.commit()
+	},
+	"stray": func(c *client) bool {
+		return c.updateSome() && c.reserve() && c.drawLive(c.rand.IntN(sequences)) && c.commit()
+	},
+	"reader": func(c *client) bool { return c.updateSome() && c.query() && c.hide() && c.commit() },
+	"writer": func(c *client) bool {
+		c.writes = true
+		return c.update() && (c.chance(50) || c.query()) && c.commit()
+	},
+	"editor": func(c *client) bool {
+		c.writes = true
+		return c.update() && c.hold(false) && c.finish()
 	},
 	"claimer": func(c *client) bool { return c.claim() && (c.chance(90) || c.claim()) && c.update() && c.commit() },
 	"timid": func(c *client) bool {
@@ -173,6 +196,11 @@ func (c *client) hide() bool {
 
 func (c *client) extend(r Request, draws *[sequences]int) bool {
 	r.Want, r.Rows, r.IDs, r.Ticketed = Ticket, c.rows, draws != nil, c.ticketed
+	for sequence := range sequences {
+		if draws != nil && draws[sequence] > 0 {
+			r.Sequences = append(r.Sequences, strconv.Itoa(sequence))
+		}
+	}
 	call := c.ask(r, draws)
 	if call.verdict == Recheck && c.sim.planted != "old ids are kept" {
 		c.inHand = [sequences][]int{}
@@ -205,6 +233,30 @@ func (c *client) show(sequence int, more bool) bool {
 	return c.pause(c.sim.hop())
 }
 
+// reserve takes a ticket with no ids, for statements that will draw from these sequences themselves.
+func (c *client) reserve(later ...string) bool {
+	return c.extend(Request{Later: later}, new([sequences]int))
+}
+
+func (c *client) drawLive(sequence int, later ...string) bool {
+	s := c.sim
+	if s.planted != "a statement draws without a turn" &&
+		c.ask(Request{Want: Draw, Ticketed: true, Sequences: []string{strconv.Itoa(sequence)}, Later: later}, nil).verdict != Granted {
+		return false
+	}
+	c.sleep(s.hop())
+	c.give(sequence, c.nextval(sequence))
+	c.turns++
+	turn := c.turns
+	s.after(s.hop(), func() { s.post(func() { s.queue.Drawn(c.id, turn, false) }) })
+	return true
+}
+
+func (c *client) query() bool {
+	c.read = append(c.read, c.table)
+	return c.pause(c.sim.hop())
+}
+
 func (c *client) claim() bool {
 	s, key := c.sim, fmt.Sprint("key", c.rand.IntN(20))
 	if v := c.ask(Request{Want: Claim, Rows: []string{key}}, nil).verdict; v != Granted && v != Recheck {
@@ -227,7 +279,14 @@ func (c *client) commit() bool {
 	if c.chance(c.sim.otherLane) {
 		lane = "b"
 	}
-	return c.ask(Request{Want: Commit, Rows: c.rows, IDs: c.hidden != nil, Lane: lane, Ticketed: c.ticketed, Values: c.valuesLeft()}, nil).verdict == Granted
+	r := Request{Want: Commit, Rows: c.rows, IDs: c.hidden != nil, Lane: lane, Ticketed: c.ticketed, Values: c.valuesLeft()}
+	if c.writes {
+		r.Does = []string{"table"}
+	}
+	if c.read != nil && c.sim.planted != "a reader shares a writer's batch" {
+		r.Shuns = []string{"table"}
+	}
+	return c.ask(r, nil).verdict == Granted
 }
 
 func (c *client) lockAll() bool {

@@ -179,8 +179,14 @@ func (r *run) attempt() {
 		r.lockRows()
 		r.drawHidden()
 	}
+	if s.planted == "a read is confirmed before the lock" && !r.confirmReads() {
+		return
+	}
 	r.sleep(s.takes(3 * time.Millisecond))
 	if len(r.members) == 0 || s.chance(s.failures) && r.fail() || !r.batch.Careful && !r.awaitTurn() || !r.lockRows() || !r.checkValues() {
+		return
+	}
+	if s.planted != "a read is confirmed before the lock" && !r.confirmReads() {
 		return
 	}
 	r.sleep(s.takes(time.Millisecond))
@@ -201,6 +207,15 @@ func (r *run) attempt() {
 			}
 		}
 	}
+}
+
+func (r *run) confirmReads() bool {
+	for _, c := range r.members {
+		if slices.ContainsFunc(c.read, func(seen int) bool { return seen != r.table }) {
+			r.outcome.Refused = append(r.outcome.Refused, c.id)
+		}
+	}
+	return r.outcome.Refused == nil
 }
 
 // lockRows takes the rows that it need not wait for, and says whether all is as expected.

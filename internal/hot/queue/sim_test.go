@@ -124,6 +124,7 @@ func TestNarrowRaces(t *testing.T) {
 		"rival locker locker", "basket foreigner foreigner", "last rival foreigner", "turner holder", "greedy shown", "rival shown",
 		"hasty hidden", "hasty rival shown", "hasty last turner", "hasty sole holder",
 		"borrower hidden blind", "borrower quitter foreigner", "borrower peeker holder", "teller shown borrower", "borrower restock locker", "teller peeker turner",
+		"branch shown hidden", "branches basket", "mixed branches", "stray branch shown", "branch holder last", "reader writer editor",
 		"basket hidden foreigner foreigner foreigner foreigner foreigner foreigner",
 	} {
 		t.Run(names, func(t *testing.T) {
@@ -148,6 +149,9 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		"a holder checks no version":           {"turner foreigner", "ids out of order"},
 		"a holder does not ask again":          {"turner locker", "ids out of order"},
 		"a further row is not asked for":       {"hasty rival", "ids out of order"},
+		"a statement draws without a turn":     {"branch branch", "ids out of order"},
+		"a read is confirmed before the lock":  {"reader writer", "a stale read"},
+		"a reader shares a writer's batch":     {"reader writer", "a stale read"},
 		"a locker tells nobody":                {"rival locker", "ids out of order"},
 		"a locker waits for no batch":          {"hidden locker", "ids out of order"},
 	} {
@@ -178,6 +182,8 @@ func TestProgress(t *testing.T) {
 		{"borrowers of every kind", rates{"borrower": 500, "teller": 50, "quitter": 50, "peeker": 20}, 8, "", 0, 300 * ms},
 		{"borrowers among members and holders", rates{"borrower": 60, "blind": 300, "hidden": 300, "shown": 100, "holder": 20, "restock": 5}, 4, "", 0, 300 * ms},
 		{"more borrowers than holders could be", rates{"borrower": 450}, 1, "", 0, 300 * ms},
+		{"branches among members", rates{"branch": 300, "branches": 200, "shown": 200, "hidden": 200, "reader": 200}, 4, "", 0, 100 * ms},
+		{"baskets with branches", rates{"mixed": 600}, 8, "", 1, 100 * ms},
 		{"baskets", rates{"basket": 1000}, 8, "", 1, 100 * ms},
 		{"holders among members", rates{"hidden": 1000, "shown": 1000, "holder": 40, "sole": 10}, 1, "", 0, 300 * ms},
 		{"members among holders", rates{"holder": 600, "hidden": 20, "shown": 20}, 4, "", 0, 300 * ms},

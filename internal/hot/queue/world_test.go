@@ -29,6 +29,7 @@ type world struct {
 	existed map[int]bool // the values that have been committed
 	drawn   [sequences]int
 	xids    uint32
+	table   int // the version of one that is read after updates
 }
 
 type event struct {
@@ -106,6 +107,7 @@ type storedRow struct {
 	value   int // stands for all the updates that it has had, in their order
 	changed time.Time
 	lockers []*actor       // the first has the lock, and the others wait
+	table   int            // the version that its last user has left the table in
 	highest [sequences]int // of the ids that were given under it and are visible
 }
 
@@ -160,7 +162,10 @@ type history struct {
 	name string
 	rows []string // that it has updated or locked, in order
 	ids  []givenID
-	saw  map[string]int // the values in which it has found rows that it has not locked
+
+	read   []int          // the versions in which it has seen the table, under its rows
+	writes bool           // it changes the table
+	saw    map[string]int // the values in which it has found rows that it has not locked
 }
 
 // next returns the value that the history's update gives a row.
@@ -179,8 +184,17 @@ func (h *history) give(sequence, value int) {
 
 // commit makes a history visible. Version is that of its rows, or 0 if it has only locked them.
 func (w *world) commit(h *history, version uint32) {
+	if h.writes {
+		w.table++
+	}
 	for i, name := range h.rows {
 		r := w.row(name)
+		for _, seen := range h.read {
+			w.require(seen >= r.table, "a stale read: %s has missed a write under row %s", h.name, name)
+		}
+		if h.writes {
+			r.table = w.table
+		}
 		for _, id := range h.ids {
 			if id.under > i {
 				w.require(id.value > r.highest[id.sequence], "ids out of order: %s shows %d after %d on row %s", h.name, id.value, r.highest[id.sequence], name)

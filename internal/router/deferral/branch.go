@@ -97,7 +97,7 @@ func (d *Deferral) isPromised(key *catalog.ForeignKey, token string) bool {
 func (d *Deferral) learnsNothing(r *state.Request) bool {
 	u := &d.use
 	switch {
-	case r.LastValue || r.State.SetsSequences || r.Catches:
+	case r.LastValue || r.State.SetsSequences || r.State.Handles:
 		return false
 	case r.Kind == analyze.Insert:
 		return len(r.Reads)+len(r.Locks)+len(r.Changes) == 0

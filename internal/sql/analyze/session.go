@@ -45,6 +45,7 @@ type State struct {
 	Seeks         bool // a function may find out, with no error, that a relation does not exist
 	KeysByPID     bool // it may look rows up by pg_backend_pid
 	Calls         bool // it calls a function that may run statements of its own
+	Handles       bool // one of those may catch an error
 	HidesRowLock  bool // its dynamic SQL may lock a row
 	Lastval       bool // it calls lastval, or may do so in dynamic SQL
 	HidesLack     bool // it may catch the error that currval or lastval raises for a value that is not defined
@@ -84,7 +85,7 @@ type State struct {
 
 // Any says whether the statement has to do with any of it, other than by a call, or a policy's or view's read of a setting.
 func (s State) Any() bool {
-	s.AsksSetting, s.Calls = false, false
+	s.AsksSetting, s.Calls, s.Handles = false, false, false
 	return !reflect.ValueOf(&s).Elem().IsZero()
 }
 
@@ -128,12 +129,15 @@ func (a *analysis) stateInExpression(s scope, m message) {
 	}
 }
 
+var anyHandler = regexp.MustCompile(`(?is)\bexception\s*(when\b|--|/\*)`)
+
 // stateInFunction notes any use of a function, in a stored expression too.
 func (a *analysis) stateInFunction(f *catalog.Function) {
 	l := &a.plan.State
 	a.stateInDefinition(f)
 	l.Stays = l.Stays || keepsState(f)
 	l.HidesLack = l.HidesLack || f.CatchesUndefined()
+	l.Handles = l.Handles || anyHandler.MatchString(f.Source)
 	l.Calls = l.Calls || !f.Builtin && (f.Language == "sql" || f.Language == "plpgsql")
 	switch {
 	case f.Builtin:
