@@ -48,6 +48,8 @@ var traits = []trait{
 	{"sales-in", places},
 	{"inventory-in", []string{"west", "east", "first", "following", "flipped"}},
 	{"billing-in", []string{"first", "east", "west", "following", "flipped"}},
+	// What keeps the last insert from being deferred.
+	{"invoicing", []string{"plain", "function", "policy", "outbox"}},
 }
 
 // checkout is a schema, a transaction and a placement. Its tables' names begin with its own.
@@ -157,22 +159,34 @@ func (c *checkout) flight() bool { return c.is("protocol", "pipeline", "script")
 
 // hasObstacle says whether a checkout locks the hot row before its commit even though it never reads it. Its answers must still be right.
 func (c *checkout) hasObstacle() bool {
-	// Whatever really runs after the update locks the row first. So does a savepoint.
+	// What really runs after the update locks the row first, unless it is an insert that reads nothing, in another store.
 	return c.is("trigger", "raise", "guarded", "skips") || // an answer could depend on it
 		c.is("role", "policy") ||
 		c.is("trigger", "on-insert") && c.is("order", "stock-first") ||
 		c.is("ids", "currval") || // an insert that asks for an earlier id
 		c.is("inserts", "select") && !c.is("order", "stock-last") || // or that is no list of values
-		c.is("reads", "catalogue-after", "join", "absence") ||
-		c.is("reads", "own-purchase", "own-rows", "revise") && c.writesFirst() || // its rows are then stored ones
-		c.is("savepoints", "undone-insert", "caught-error", "retake") ||
-		c.is("savepoints", "released") && c.is("order", "interleaved") ||
+		!c.is("invoicing", "plain") && !c.invoiceBranches() ||
+		c.is("reads", "catalogue-after", "join") && c.is("second-counter", "product") || // which is then no steady table
+		c.is("reads", "own-purchase", "own-rows", "revise", "join") && c.writesFirst() || // its rows are then stored ones
+		c.is("savepoints", "caught-error", "retake") ||
+		c.is("keys", "deferred") && (c.is("savepoints", "undone-insert") || c.is("savepoints", "released") && c.is("order", "interleaved")) ||
 		c.is("settings", "changed") // a time zone that its earlier statements must not see
 }
 
 // writesFirst says whether some of the checkout's inserts really run ahead of its update.
 func (c *checkout) writesFirst() bool {
-	return !c.is("order", "stock-first") && (c.is("trigger", "on-insert") || c.is("savepoints", "released") || c.is("inserts", "select"))
+	return !c.is("order", "stock-first") && (c.is("trigger", "on-insert") || c.is("savepoints", "released") && c.is("keys", "deferred") || c.is("inserts", "select"))
+}
+
+// invoiceBranches says whether an invoice that really runs does so in a store that has none of the checkout's updates, nor they any write.
+func (c *checkout) invoiceBranches() bool {
+	store := func(set string) string {
+		return c.pick(set, c.chosen[set], map[string]string{"following": "first", "flipped": "west"})
+	}
+	updates := func(set string) bool {
+		return store(set) == store("inventory-in") || c.is("second-counter", "product") && store(set) == store("catalogue-in")
+	}
+	return !updates("billing-in") && !c.is("keys", "deferred") && !c.is("inserts", "select") && (!c.writesFirst() || !updates("sales-in"))
 }
 
 // mustNotHold says whether the checkout has round trips, and neither reads the hot row nor uses it as a mutex, nor has an obstacle.

@@ -47,6 +47,7 @@ var plants = []struct {
 		sabotage("BEFORE INSERT ON @invoice", "IF NEW.id % 3 = 0 THEN RAISE serialization_failure; END IF"), []string{retries},
 	},
 	{"an update is no mutex", "kind=mutex-near", "", []string{serial}},
+	{"a read after an update is not confirmed", "kind=blind,reads=absence,invoicing=outbox", "", []string{idOrder, promises}},
 	{"an update is only postponed", "kind=blind", "", []string{answers, idOrder, promises}},
 }
 

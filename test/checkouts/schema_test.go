@@ -25,12 +25,12 @@ var sets = map[string][]string{
 	"catalogue-in": {"@customer", "@product"},
 	"sales-in":     {"@purchase", "@line"},
 	"inventory-in": {"@stock", "@reservation", "@ledger"},
-	"billing-in":   {"@invoice"},
+	"billing-in":   {"@invoice", "@outbox"},
 }
 
 // schema returns the statements that make the checkout's tables and their first rows.
 func (c *checkout) schema() string {
-	return c.own(strings.Join([]string{c.types(), c.sales(), c.inventory(), c.triggers(), c.grants(), c.firstRows()}, ";\n"))
+	return c.own(strings.Join([]string{c.types(), c.sales(), c.inventory(), c.triggers(), c.invoicing(), c.grants(), c.firstRows()}, ";\n"))
 }
 
 func (c *checkout) types() string {
@@ -127,6 +127,17 @@ func (c *checkout) triggers() string {
 		"guarded":   trigger("BEFORE UPDATE ON @stock", "NEW.available := least(NEW.available, 2000000)"),
 		"skips":     trigger("BEFORE UPDATE ON @stock", "IF NEW.reserved < 0 THEN RETURN NULL; END IF"),
 		"on-insert": trigger("BEFORE INSERT ON @purchase", "NEW.amount := NEW.amount + 7; NEW.state := 'open'"),
+	})
+}
+
+func (c *checkout) invoicing() string {
+	return `CREATE TABLE @outbox (id bigint GENERATED ALWAYS AS IDENTITY PRIMARY KEY, invoice bigint NOT NULL);
+		GRANT INSERT ON @outbox TO PUBLIC;` + c.pick("invoicing", "", map[string]string{
+		"function": `CREATE FUNCTION @terms() RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN 'net 30, ' || current_user; END $$;
+			ALTER TABLE @invoice ADD terms text DEFAULT @terms()`,
+		"policy": `ALTER TABLE @invoice ENABLE ROW LEVEL SECURITY; CREATE POLICY billed ON @invoice USING (true) WITH CHECK (amount >= 0)`,
+		"outbox": `CREATE FUNCTION @announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT INTO @outbox (invoice) VALUES (NEW.id); RETURN NULL; END $$;
+			CREATE TRIGGER announce AFTER INSERT ON @invoice FOR EACH ROW EXECUTE FUNCTION @announce()`,
 	})
 }
 
