@@ -166,8 +166,9 @@ func (c *checkout) hasObstacle() bool {
 		c.is("ids", "currval") || // an insert that asks for an earlier id
 		c.is("inserts", "select") && !c.is("order", "stock-last") || // or that is no list of values
 		!c.is("invoicing", "plain") && !c.invoiceBranches() ||
-		c.is("reads", "catalogue-after", "join") && c.is("second-counter", "product") || // which is then no steady table
-		c.is("reads", "own-purchase", "own-rows", "revise", "join") && c.writesFirst() || // its rows are then stored ones
+		c.is("reads", "join") || // whose USING does not show that it is confined to its own rows
+		c.is("reads", "catalogue-after") && c.is("second-counter", "product") || // which is then no steady table
+		c.is("reads", "own-purchase", "own-rows", "revise") && c.writesFirst() || // its rows are then stored ones
 		c.is("savepoints", "caught-error", "retake") ||
 		c.is("keys", "deferred") && (c.is("savepoints", "undone-insert") || c.is("savepoints", "released") && c.is("order", "interleaved")) ||
 		c.is("settings", "changed") // a time zone that its earlier statements must not see
