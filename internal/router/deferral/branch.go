@@ -36,7 +36,7 @@ const (
 
 // branchOut readies a statement to run while updates stay deferred. If it cannot, it says why.
 func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
-	if r != d.running || !d.ordered() || d.held != nil || r.Notifies || !d.learnsNothing(r) || slices.ContainsFunc(r.Writes, strategy.HasDeferrableTrigger) {
+	if r != d.running || !d.ordered() || d.holds() || r.Notifies || !d.learnsNothing(r) || slices.ContainsFunc(r.Writes, strategy.HasDeferrableTrigger) {
 		return errReadsOn, nil
 	}
 	if len(d.Tx.Savepoints()) > 0 { // its client could go on with what an error or an undone success has told it

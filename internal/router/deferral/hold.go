@@ -74,12 +74,12 @@ func (d *Deferral) blocksHolders() bool {
 
 // giveBack leaves the queue, for a transaction that may have no lock on a row that it was granted. Its locks still hold.
 func (d *Deferral) giveBack() {
-	if d.lent != nil && d.ordered() { // it must yet settle or commit
+	if (d.lent != nil || d.ticket.taken) && d.ordered() { // it must yet settle, or may roll back to a savepoint and commit
 		return
 	}
 	d.queue.End()
 	d.borrowing = borrowing{}
-	if d.ticket = (ticket{}); !d.Any() {
+	if d.ticket = (ticket{}); !d.Any() || d.sole && !d.ordered() {
 		d.held, d.sole = nil, false
 	}
 }
@@ -206,9 +206,7 @@ func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
 		}
 	}
 	if d.Drawn(); err != nil {
-		if !d.ordered() { // or else it may yet roll back to a savepoint, and need its ticket
-			d.giveBack()
-		}
+		d.giveBack()
 		return d.unlessOutread(err)
 	}
 	d.noteLocks(r, tag)
