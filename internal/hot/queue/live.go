@@ -116,7 +116,8 @@ func (q *Queue) noteRequest(k *ticket, r *Request) {
 	q.endDraw(k)
 	if r.Want == Commit || r.Want == Hold {
 		k.later = nil
-	} else if r.Want == Draw {
+	}
+	if r.Want == Draw {
 		k.later, k.more = union(slices.Clone(r.Later), r.Sequences), false
 	}
 }

@@ -250,7 +250,7 @@ func unequal(q *wire.Query, i, j int) bool {
 	return okA && okB && a != b
 }
 
-// Stored, as a table's count, has a query read the table itself.
+// Stored is the count of a table that a query is to read itself.
 const Stored = -1
 
 // Rehearse writes the query over so many rows of each table. Its Own needs are all their values, one row after another.

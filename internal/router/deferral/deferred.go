@@ -115,9 +115,6 @@ func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
 	}
 	decider := d.deciderOfDeferred()
 	r.Lane = decider.Name
-	for _, p := range voters {
-		r.Does = with(r.Does, p.Wrote...)
-	}
 	d.rankBranches()
 	var reply batch.Reply
 	for start := time.Now(); ; r.Again = true {
@@ -203,6 +200,9 @@ func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 	work := &batch.Deferred{Stores: d.seen, Reads: d.reads}
 	r = &batch.Request{Deferred: work, Request: queue.Request{Want: queue.Commit, Rows: d.updatedRows(), Ticketed: d.ticket.taken, Does: d.pendingWrites()}}
 	r.Values = d.handOn(r.Rows)
+	for _, p := range d.Tx.Participants() {
+		r.Does = with(r.Does, p.Wrote...)
+	}
 	for item := range d.pending {
 		if !slices.Contains(stores, item.at) {
 			stores = append(stores, item.at)

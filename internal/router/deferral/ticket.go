@@ -136,31 +136,7 @@ func (d *Deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 		maps.DeleteFunc(rest, func(sequence string, n int) bool { return n <= len(k.ids[sequence]) })
 		return rest
 	}
-	var draws map[string]int
-	if !k.taken {
-		k.pioneer = d.guesses() || d.study.first.MayWasteTicket()
-	}
-	expected := d.study.first.Expect()
-	if !k.taken {
-		for _, table := range expected.Writes {
-			d.enterAhead(table)
-			d.feed(d.relationNamed(table))
-		}
-	}
-	if !k.drew {
-		k.later = map[string]int{}
-		maps.Copy(k.later, expected.Live)
-	}
-	k.live = with(with(k.live, slices.Collect(maps.Keys(k.later))...), k.drawing...)
-	if rest := missing(); len(rest) > 0 || !k.drew && len(expected.Draws) > 0 && (k.drawing != nil || d.commitsAlone()) {
-		draws = rest
-		for sequence, n := range expected.Draws {
-			if !k.drew && !slices.Contains(k.live, sequence) && d.enterAhead(sequence) {
-				draws[sequence] = max(draws[sequence], n)
-			}
-		}
-	}
-	if ok, err := d.extendTicket(draws, expected.More); !ok {
+	if ok, err := d.extendTicket(d.planDraws(missing())); !ok {
 		return nil, err
 	}
 	if len(missing()) > 0 { // those that it had reserved are older than the last to have one of its new rows
@@ -185,6 +161,35 @@ func (d *Deferral) takeIDs(slots []shape.Slot) ([]int64, error) {
 		return nil, err
 	}
 	return ids, nil
+}
+
+// planDraws returns the ids to ask for: those that are missing, and at first all that its kind is in the habit of needing.
+func (d *Deferral) planDraws(missing map[string]int) (draws map[string]int, more bool) {
+	k := &d.ticket
+	if !k.taken {
+		k.pioneer = d.guesses() || d.study.first.MayWasteTicket()
+	}
+	expected := d.study.first.Expect()
+	if !k.taken {
+		for _, table := range expected.Writes {
+			d.enterAhead(table)
+			d.feed(d.relationNamed(table))
+		}
+	}
+	if !k.drew {
+		k.later = map[string]int{}
+		maps.Copy(k.later, expected.Live)
+	}
+	k.live = with(with(k.live, slices.Collect(maps.Keys(k.later))...), k.drawing...)
+	if len(missing) > 0 || !k.drew && len(expected.Draws) > 0 && (k.drawing != nil || d.commitsAlone()) {
+		draws = missing
+		for sequence, n := range expected.Draws {
+			if !k.drew && !slices.Contains(k.live, sequence) && d.enterAhead(sequence) {
+				draws[sequence] = max(draws[sequence], n)
+			}
+		}
+	}
+	return draws, expected.More
 }
 
 // giveID puts an id in a row that had left it hidden.
