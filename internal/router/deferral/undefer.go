@@ -66,7 +66,7 @@ func (d *Deferral) needsTheRows(r *state.Request) shape.Obstacle {
 		return errSavepoint
 	case !strategy.Transparent(r.Plan):
 		return "it is followed by a statement that the router cannot see through"
-	case r.Time.Clock && d.ordered():
+	case (r.Time.Clock || r.State.Sorted) && d.ordered():
 		return errClock
 	case draws && (d.ordered() || d.isRiding()), len(r.Reads)+len(r.Locks)+len(r.Writes) > 0 && !d.overtakesRiders(r):
 		return errReadsOn

@@ -46,6 +46,7 @@ type State struct {
 	KeysByPID     bool // it may look rows up by pg_backend_pid
 	Calls         bool // it calls a function that may run statements of its own
 	Handles       bool // one of those may catch an error
+	Sorted        bool // it may make a value that sorts by when it was made, such as a uuidv7
 	HidesRowLock  bool // its dynamic SQL may lock a row
 	Lastval       bool // it calls lastval, or may do so in dynamic SQL
 	HidesLack     bool // it may catch the error that currval or lastval raises for a value that is not defined
@@ -85,7 +86,7 @@ type State struct {
 
 // Any says whether the statement has to do with any of it, other than by a call, or a policy's or view's read of a setting.
 func (s State) Any() bool {
-	s.AsksSetting, s.Calls, s.Handles = false, false, false
+	s.AsksSetting, s.Calls, s.Handles, s.Sorted = false, false, false, false
 	return !reflect.ValueOf(&s).Elem().IsZero()
 }
 
@@ -129,7 +130,11 @@ func (a *analysis) stateInExpression(s scope, m message) {
 	}
 }
 
-var anyHandler = regexp.MustCompile(`(?is)\bexception\s*(when\b|--|/\*)`)
+var (
+	anyHandler = regexp.MustCompile(`(?is)\bexception\s*(when\b|--|/\*)`)
+	sorted     = regexp.MustCompile(`^((clock|statement)_timestamp|timeofday|uuidv7|txid_current|pg_current_(xact_id|wal_\w+))$`)
+	unsorted   = regexp.MustCompile(`^(uuid_generate_v4|gen_random_\w+|gen_salt|pgp_\w+)$`)
+)
 
 // stateInFunction notes any use of a function, in a stored expression too.
 func (a *analysis) stateInFunction(f *catalog.Function) {
@@ -138,6 +143,7 @@ func (a *analysis) stateInFunction(f *catalog.Function) {
 	l.Stays = l.Stays || keepsState(f)
 	l.HidesLack = l.HidesLack || f.CatchesUndefined()
 	l.Handles = l.Handles || anyHandler.MatchString(f.Source)
+	l.Sorted = l.Sorted || f.Builtin && sorted.MatchString(f.Name) || !f.Builtin && f.Volatile && f.Language == "c" && f.Result != "trigger" && !unsorted.MatchString(f.Name)
 	l.Calls = l.Calls || !f.Builtin && (f.Language == "sql" || f.Language == "plpgsql")
 	switch {
 	case f.Builtin:
