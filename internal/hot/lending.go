@@ -2,17 +2,20 @@ package hot
 
 import (
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
 const (
-	borrowAt   = 2    // rivals on one row, at one router
+	borrowAt   = 2    // rivals on one row, and others of the kind, at one router
 	shownShare = 0.25 // a holder costs about as much as four loans
 	wasteShare = 0.5  // a loan that is wasted costs little
 )
 
 // Lending is what a Habit knows of whether its transactions should take their hot rows on loan.
 type Lending struct {
+	open atomic.Int32
+
 	mu      sync.Mutex
 	crowded time.Time
 	shown   float64 // the recent share of them that have needed the value of a row
@@ -20,9 +23,12 @@ type Lending struct {
 	shunned int
 }
 
+// Count adds to the number of the transactions that are open. A rare one gains nothing by a loan, however busy its row is.
+func (l *Lending) Count(n int32) { l.open.Add(n) }
+
 // Meet notes how many of its router's transactions one has found on a row.
 func (l *Lending) Meet(rivals int) {
-	if rivals >= borrowAt {
+	if rivals >= borrowAt && l.open.Load() > borrowAt {
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		l.crowded = time.Now()

@@ -174,6 +174,7 @@ func (st *study) updated(u *hotUse, alone bool) {
 	}
 	if st.sequel.More = st.sequel.Draws != nil; st.first == nil {
 		st.first = u.habit
+		st.first.Count(1)
 	} else {
 		st.sequel.Write(u.Table.Qualified)
 	}

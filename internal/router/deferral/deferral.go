@@ -234,6 +234,9 @@ func (d *Deferral) End(bool) {
 		habit.Precedes("")
 		habit.Leave()
 	}
+	if d.study.first != nil {
+		d.study.first.Count(-1)
+	}
 	d.postponed = postponed{}
 }
 

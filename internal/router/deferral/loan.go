@@ -45,6 +45,9 @@ type borrowing struct {
 	excused bool                   // it turns holder for no fault of its kind's
 }
 
+// lentIn is announced as a table is. No store shows that a row is on loan, so other updates of that table ask the queue.
+func lentIn(table string) string { return "\x00lent " + table }
+
 // wantsLoan says whether an update, or a query that locks, should have its rows on loan.
 func (d *Deferral) wantsLoan(r *state.Request) bool {
 	u, st := &d.use, &d.study
@@ -94,6 +97,7 @@ func (d *Deferral) rehearseLoan(r *state.Request, at *store.Store) (answer, erro
 			return answer{}, err
 		}
 	}
+	d.announce(lentIn(sc.loan.Table.Table))
 	a := &attempt{Deferral: d, request: r, at: at, script: sc, rows: rows}
 	if err := a.borrowAndEvaluate(wanted); err != nil || a.obstacle != "" {
 		d.excused = a.obstacle == errNoLoan || a.obstacle == errAmiss
