@@ -4,14 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"cleave/internal/pg/wire"
+	"cleave/internal/hot/shape"
 	"cleave/internal/store"
-	"cleave/internal/store/pool"
-)
-
-const (
-	warmEvery = time.Second
-	warmConns = 5 // for a lane's batches
 )
 
 // readyForFlips gets what a member's batch would need if one of its groups were flipped: connections whose backends know
@@ -41,15 +35,9 @@ func (s *Service) readyForFlips(c *call) {
 	if len(followers) == 0 {
 		return
 	}
-	go s.markFollowers(c, picture)
+	go s.watchAhead(c, picture)
 	for at, names := range followers {
-		go s.Pools.Warm(s.Stores.Context(), at, c.origin.login, c.origin.settings, warmConns, func(conn *pool.Conn) {
-			conn.Queue(new(wire.Text(`SELECT cleave.begin_batch($1, '', '', '{}')`, s.Token)))
-			for _, table := range names {
-				conn.Queue(new(wire.Text(`SELECT cleave.table_digest($1::regclass, 32767)`, table)))
-			}
-			_, _ = conn.Exec(s.Stores.Context())
-		})
+		go s.warm(at, c.origin, sorted(names))
 	}
 	go func() {
 		for at, names := range tables {
@@ -62,11 +50,31 @@ func (s *Service) readyForFlips(c *call) {
 	}()
 }
 
-// markFollowers spares a member's watches the wait for their marks after a flip.
-func (s *Service) markFollowers(c *call, picture Picture) {
+// watchAhead sets the watches that a member's hot tables would need in their followers.
+func (s *Service) watchAhead(c *call, picture Picture) {
 	for _, spec := range c.specs {
-		if at, err := s.Stores.Get(picture.Follower(spec.Group)); err == nil && spec.Update != nil && (c.IDs || c.Ticketed) && at.Last().Valid() {
-			_ = s.Committer.MarkQueued(s.Stores.Context(), at, at.Last(), spec.Table) // a watch would try again
+		follower := picture.Follower(spec.Group)
+		if follower == "" || spec.Update == nil {
+			continue
+		}
+		relations, inUse := s.watchOf(spec.Name()).fed()
+		feeds := []Feed{}
+		for _, name := range relations {
+			if rel := picture.Catalog.Named(name); rel != nil {
+				if at, _ := picture.Owner(rel.Group); rel.Group == spec.Group || at != nil && at.Name == follower {
+					feeds = append(feeds, Feed{Store: follower, Relation: name})
+				}
+			}
+		}
+		if inUse {
+			s.watchOf(shape.RowName(follower, spec.Table, nil)).await(feeds)
 		}
 	}
+}
+
+// fed returns the relations of all the feeds that a watch has been asked for, and whether it is in use.
+func (w *watch) fed() (relations []string, inUse bool) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return slices.Concat(w.wanted, w.elsewhere), time.Since(w.began) < watchLife
 }

@@ -132,7 +132,10 @@ func NewService(c Cluster) *Service {
 }
 
 // Serve takes the routers' requests.
-func (s *Service) Serve(server *rpc.Server) { server.Handle(method, s.handle) }
+func (s *Service) Serve(server *rpc.Server) {
+	server.Handle(method, s.handle)
+	server.Handle(expectMethod, s.expect)
+}
 
 // HeldUp says whether a commit waits for a lock. No store shows that: a batch leaves such a member out, to try again later.
 func (s *Service) HeldUp(ctx context.Context) bool {

@@ -36,13 +36,14 @@ type watch struct {
 	census
 	store, table string
 
-	mu      sync.Mutex
-	wanted  []string // sequences and tables of its store; only ever appended to
-	set     coverage
-	began   time.Time     // the last attempt to set it
-	setting chan struct{} // closed at that attempt's end; nil from then on
-	lax     bool
-	spell   int64 // differs after it has been lax
+	mu        sync.Mutex
+	wanted    []string // sequences and tables of its store; only ever appended to
+	elsewhere []string // those of other stores
+	set       coverage
+	began     time.Time     // the last attempt to set it
+	setting   chan struct{} // closed at that attempt's end; nil from then on
+	lax       bool
+	spell     int64 // differs after it has been lax
 }
 
 // coverage is what a watch has been set for.
@@ -95,13 +96,15 @@ func (s *Service) awaitWatches(c *call) {
 func (w *watch) await(feeds []Feed) {
 	asked, catalog := time.Now(), int64(0)
 	if c := w.Picture().Catalog; c != nil {
-		catalog = c.Version
+		catalog = c.Schema
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for _, f := range feeds {
 		if f.Store == w.store && !slices.Contains(w.wanted, f.Relation) {
 			w.wanted = append(w.wanted, f.Relation)
+		} else if f.Store != w.store && !slices.Contains(w.elsewhere, f.Relation) {
+			w.elsewhere = append(w.elsewhere, f.Relation)
 		}
 	}
 	for relations := len(w.wanted); ; {

@@ -8,7 +8,6 @@ package shape
 
 import (
 	"bytes"
-	"context"
 	_ "embed"
 	"encoding/json"
 	"fmt"
@@ -83,12 +82,8 @@ type Index struct {
 // Trigger is one of the application's. Language is empty if its function has settings that could matter.
 type Trigger struct{ Name, Definition, Source, Language string }
 
-// LoadTable reads a table's definition from the store that owns it.
-func LoadTable(ctx context.Context, db catalog.Querier, rel *catalog.Relation, store string) (*Table, error) {
-	var text []byte
-	if err := db.QueryRow(ctx, tableSQL, rel.Qualified).Scan(&text); err != nil {
-		return nil, fmt.Errorf("read the definition of %s: %w", rel, err)
-	}
+// decodeTable takes what tableSQL has returned.
+func decodeTable(text []byte, rel *catalog.Relation, store string) (*Table, error) {
 	target := Target{Store: store, Table: rel.Qualified, Group: rel.Group}
 	t := &Table{Target: target, Present: target, Relation: rel}
 	if err := json.Unmarshal(text, t); err != nil {

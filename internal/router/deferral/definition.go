@@ -1,84 +1,74 @@
 package deferral
 
 import (
-	"context"
-	"slices"
-	"time"
-
-	"github.com/jackc/pgx/v5/pgxpool"
+	"fmt"
+	"sync"
 
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/lazy"
+	"cleave/internal/router/state"
+	"cleave/internal/router/view"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
-// This file reads the definitions of the tables whose statements are rehearsed, ahead of their use where it can.
+// This file keeps what the stores say of the tables and statements that are rehearsed. It outlasts a catalog that has only new groups.
 
 type tableKey struct {
 	table *catalog.Relation
 	store *store.Store
+	epoch int64
 }
 
 type definition = lazy.Value[*shape.Table]
 
+// keyOf takes a table's owner, or the store that a flip is handing it to.
+func keyOf(v *view.View, rel *catalog.Relation, at *store.Store) tableKey {
+	place := v.Place(rel.Group)
+	if place.Store != at {
+		place.Epoch++
+	}
+	return tableKey{rel, at, max(place.Epoch, 1)}
+}
+
 func (h *HotRows) definition(rel *catalog.Relation, at *store.Store) (*shape.Table, error) {
-	def := &definition{}
-	if earlier, found, _ := h.tables.PeekOrAdd(tableKey{rel, at}, def); found {
-		if known := earlier.Value.Load(); known != nil && (*known).Stale.Load() {
-			h.tables.Add(tableKey{rel, at}, def)
-		} else {
+	v := h.Tracker.Latest()
+	key, def, anew := keyOf(v, rel, at), &definition{}, false
+	if earlier, found, _ := h.tables.PeekOrAdd(key, def); found {
+		known := earlier.Value.Load()
+		if anew = known != nil && (*known).Stale.Load(); !anew {
 			def = earlier
 		}
 	}
 	return def.Get(func() (*shape.Table, error) {
-		var table *shape.Table
-		err := h.consult(at, func(ctx context.Context, conn *pgxpool.Conn) (err error) {
-			table, err = shape.LoadTable(ctx, conn, rel, at.Name)
-			return err
-		})
+		table, err := h.library.Table(rel, shape.Edition{Store: at.Name, Schema: v.Catalog.Schema, Epoch: key.epoch}, anew)
+		if anew && err == nil {
+			h.tables.Add(key, def)
+		}
 		return table, err
 	})
 }
 
-// consult lends one of cleave's own connections for a query of the catalogs. Such queries take turns if they can, since
-// a backend that is new to them takes ten times as long.
-func (h *HotRows) consult(at *store.Store, query func(context.Context, *pgxpool.Conn) error) error {
-	select {
-	case h.studying[at.Index] <- struct{}{}:
-		defer func() { <-h.studying[at.Index] }()
-	case <-time.After(definitionWait / 8):
-	}
-	ctx, cancel := context.WithTimeout(h.Life, definitionWait)
-	defer cancel()
-	db, err := at.Pool(ctx)
-	if err != nil {
-		return err
-	}
-	return db.AcquireFunc(ctx, func(conn *pgxpool.Conn) error { return query(ctx, conn) })
-}
-
-// foreseeDefinition starts to read a definition that is about to be needed.
-func (h *HotRows) foreseeDefinition(rel *catalog.Relation, at *store.Store) {
-	if !h.tables.Contains(tableKey{rel, at}) {
+// foreseeDefinition starts to read a definition that is about to be needed, and says whether it is the first to.
+func (h *HotRows) foreseeDefinition(rel *catalog.Relation, at *store.Store) bool {
+	known, _ := h.tables.ContainsOrAdd(keyOf(h.Tracker.Latest(), rel, at), &definition{})
+	if !known {
 		go h.definition(rel, at) //nolint:errcheck // its use would try again
 	}
+	return !known
 }
 
-// foreseeFlip reads from a group's follower the definitions that are in use, while a flip holds their statements.
-func (h *HotRows) foreseeFlip(group int) {
-	v := h.Tracker.Latest()
-	place := v.Place(group)
-	if place.Open || place.Peer == "" {
-		return
+type statementKey struct {
+	schema          int64
+	sql, path, oids string
+}
+
+// answersFor returns where a statement's descriptions are kept.
+func (d *Deferral) answersFor(r *state.Request, q *wire.Query) *sync.Map {
+	answers, cat := &sync.Map{}, d.Tx.View.Catalog
+	if earlier, found, _ := d.hot.answers.PeekOrAdd(statementKey{cat.Schema, q.SQL, fmt.Sprintf("%q", r.Path), fmt.Sprint(q.ParamOIDs)}, answers); found {
+		return earlier
 	}
-	follower, err := h.Stores.Get(place.Peer)
-	if err != nil {
-		return
-	}
-	for _, key := range h.tables.Keys() {
-		if key.store == place.Store && key.table.Group == group && slices.Contains(v.Catalog.Relations, key.table) {
-			h.foreseeDefinition(key.table, follower)
-		}
-	}
+	return answers
 }

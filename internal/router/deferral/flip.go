@@ -1,15 +1,12 @@
 package deferral
 
 import (
-	"context"
 	"time"
 
-	"github.com/jackc/pgx/v5/pgxpool"
-
-	"cleave/internal/hot/shape"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
+	"cleave/internal/router/versions"
 	"cleave/internal/router/view"
 	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
@@ -34,7 +31,7 @@ func (h *HotRows) readyForFlips(pools *pool.Pools, owner *store.Store, login aut
 	}
 }
 
-// warmFollower has a moving table's other store parse a rehearsal, every few seconds. It does not wait.
+// warmFollower has a moving table's other store prepare a rehearsal, every few seconds. It does not wait.
 func (d *Deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Query) {
 	const every = 3
 	now, last := time.Now().Unix(), sc.warmed.Load()
@@ -49,10 +46,6 @@ func (d *Deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Quer
 	}
 	login, setUp, schema := d.Login, wire.Text(beginRehearsals, d.Tx.View.Epochs), d.Tx.SchemaStamp()
 	go func() {
-		_ = d.hot.consult(follower, func(ctx context.Context, conn *pgxpool.Conn) error { // it may yet lack indexes, so none is kept
-			_, err := shape.LoadTable(ctx, conn, table, peer)
-			return err
-		})
 		var oids wire.Translator
 		if follower.Index > 0 {
 			if oids, err = d.OIDs.Get(d.Life, follower, schema); err != nil {
@@ -60,11 +53,32 @@ func (d *Deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Quer
 			}
 		}
 		d.Pools.Warm(d.Life, follower, login, settings, d.hot.pipelines+2, func(conn *pool.Conn) {
-			conn.Translator = oids
+			if conn.Translator = oids; conn.Schema != schema {
+				conn.ForgetPrepared()
+				conn.Schema = schema
+			}
 			conn.QueueSilent(&setUp)
-			conn.QueueDescribe(&wire.Query{SQL: q.SQL, ParamOIDs: q.ParamOIDs, Once: true})
+			conn.QueueDescribe(&wire.Query{SQL: q.SQL, ParamOIDs: q.ParamOIDs})
 			conn.QueueSync()
 			_, _ = conn.Receive(&state.Description{}, nil)
 		})
 	}()
+}
+
+// foreseeFlip gets what deferred writes will need of a group's next owner, while a flip holds them.
+func (h *HotRows) foreseeFlip(group int) {
+	v := h.Tracker.Latest()
+	place := v.Place(group)
+	if place.Open || place.Peer == "" {
+		return
+	}
+	follower, err := h.Stores.Get(place.Peer)
+	if err != nil {
+		return
+	}
+	for _, rel := range v.Catalog.Relations {
+		if rel.Group == group && h.heat.HasDeferredWrites(rel.Qualified) && h.foreseeDefinition(rel, follower) && h.Versions.Has(place.Store, rel, versions.Batched) {
+			go h.Versions.Claim(h.Life, follower, rel, versions.Batched) //nolint:errcheck // its use would try again
+		}
+	}
 }

@@ -34,10 +34,11 @@ type HotRows struct {
 	queue    *batch.Client
 	habits   *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
 	tables   *lru.Cache[tableKey, *definition]
-	learning sync.Mutex      // a new template
-	studying []chan struct{} // by store; see consult
-	scarce   sync.Map        // its keys are the rows that a session has stopped yielding on
-	shuttles sync.Map        // shuttleKey -> *shuttle
+	learning sync.Mutex // a new template
+	library  *shape.Library
+	answers  *lru.Cache[statementKey, *sync.Map]
+	scarce   sync.Map // its keys are the rows that a session has stopped yielding on
+	shuttles sync.Map // shuttleKey -> *shuttle
 }
 
 // NewHotRows returns a router's. Batches take their connections from pools.
@@ -45,13 +46,12 @@ func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *H
 	h := &HotRows{Shared: r}
 	h.habits, _ = lru.New[string, *hot.Habit](maxShapes)
 	h.tables, _ = lru.New[tableKey, *definition](maxShapes)
-	for range h.Stores.All() {
-		h.studying = append(h.studying, make(chan struct{}, 1))
-	}
+	h.answers, _ = lru.New[statementKey, *sync.Map](maxShapes)
 	routers := max(len(h.Cluster.Routers), 3)
 	h.crowd, h.pipelines = max(24/routers, 3), max(15/routers, 1)
 	h.heat, h.pause = hot.NewHeat(), hot.NewPause()
 	committer, barrier := h.Transactions.ForBatches()
+	h.library = shape.NewLibrary(h.Stores, barrier, coordinators)
 	h.service = batch.NewService(batch.Cluster{
 		Stores: h.Stores, Committer: committer, Barrier: barrier, Pools: pools, Token: h.Token, Reread: h.reread,
 		Using: func(at *store.Store, login auth.Login) { h.readyForFlips(pools, at, login) },
@@ -70,6 +70,7 @@ func NewHotRows(r *state.Shared, pools *pool.Pools, coordinators *rpc.Client) *H
 // other, so it takes a router, with leases of its own, to run them.
 func (h *HotRows) ServeQueue(server *rpc.Server) {
 	h.service.Serve(server)
+	h.library.Serve(server)
 	h.heat.Serve(server)
 	h.pause.Serve(server)
 }

@@ -26,9 +26,6 @@ import (
 // maxPlanVariants bounds what is kept for the statements of one plan whose texts differ even without their literals.
 const maxPlanVariants = 64
 
-// definitionWait bounds the reading of a table's definition, which queues behind a schema change.
-const definitionWait = 500 * time.Millisecond
-
 // template is a statement that the hot-row path knows.
 type template struct {
 	*shape.Statement
@@ -37,8 +34,8 @@ type template struct {
 	reading  *shape.Reading   // of a Read
 	keyed    *shape.Statement // likewise
 
-	described sync.Map // the text of the statement, or of a query made from it -> *lazy[*described]
-	scripts   sync.Map // scriptKey -> *lazy[*script]
+	described *sync.Map // the text of the statement, or of a query made from it -> *lazy[*described]
+	scripts   sync.Map  // scriptKey -> *lazy[*script]
 }
 
 // described is what a store says of a statement.
@@ -119,7 +116,7 @@ func (d *Deferral) recognize(r *state.Request) (*template, wire.Query) {
 	}
 	var t *template
 	if st := shape.Recognize(q.SQL, r.Plan, d.Tx.View.Catalog); st != nil {
-		t = &template{Statement: st, declared: slices.Clone(q.ParamOIDs), habit: &hot.Habit{}}
+		t = &template{Statement: st, declared: slices.Clone(q.ParamOIDs), habit: &hot.Habit{}, described: d.answersFor(r, &q)}
 		if earlier, found, _ := d.hot.habits.PeekOrAdd(r.Shape, t.habit); found {
 			t.habit = earlier
 		}
@@ -261,7 +258,7 @@ func (d *Deferral) checkFold(t *template, at *store.Store, spec *shape.Spec) err
 		sql = batch.StepSQL(spec)
 	}
 	_, err := t.ask(sql, func() (*described, error) {
-		return nil, d.hot.consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
+		return nil, d.hot.library.Consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {
 			_, err := conn.Conn().PgConn().Prepare(ctx, "", sql, nil)
 			return err
 		})

@@ -241,6 +241,5 @@ func (d *Deferral) enterAhead(name string) bool {
 
 // relationNamed returns nil if a name that a habit has kept is no longer a relation's.
 func (d *Deferral) relationNamed(name string) *catalog.Relation {
-	parts := catalog.SplitName(name)
-	return d.Tx.View.Catalog.Lookup(nil, parts[0], parts[len(parts)-1])
+	return d.Tx.View.Catalog.Named(name)
 }

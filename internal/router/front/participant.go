@@ -18,7 +18,7 @@ func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, er
 	} else {
 		conn, err = s.Pools.Get(s.Tx.Context(), at, s.Login, s.Settings, claim)
 		if v := s.Tx.View; err == nil && v != nil && v.Catalog != nil {
-			err = conn.UseUnder(v.Catalog.Version, s.Settings)
+			err = conn.UseUnder(v.Catalog.Schema, s.Settings)
 		}
 	}
 	if err != nil {

@@ -36,16 +36,16 @@ type sitters struct {
 
 func (a account) isCounted() bool { return !a.superuser && (a.limit >= 0 || a.databaseLimit >= 0) }
 
-// takeSeat counts a session until leave is called, which is due even after an error.
-func (s *session) takeSeat(role account) (leave func(), err error) {
+// takeSeat counts a session until leave is called, which is due even after an error. Here is the role's count on this router.
+func (s *session) takeSeat(role account) (here int, leave func(), err error) {
 	leave = func() {
 		if now := s.countSitters(role.id, -1, nil); now.last.isCounted() {
 			_ = s.showSeats(func(*pgx.Batch) {}) // a connection that fails this is closed, with its seats
 		}
 	}
-	here := s.countSitters(role.id, 1, &role).open
+	here = s.countSitters(role.id, 1, &role).open
 	if !role.isCounted() {
-		return leave, nil
+		return here, leave, nil
 	}
 	var ofRole, ofAll int
 	if s.showSeats(func(then *pgx.Batch) {
@@ -55,11 +55,11 @@ func (s *session) takeSeat(role account) (leave func(), err error) {
 	}
 	switch {
 	case role.limit >= 0 && ofRole > role.limit:
-		return leave, sqlstate.Errorf(sqlstate.TooManyConnections, "too many connections for role %q", s.Login.User)
+		return here, leave, sqlstate.Errorf(sqlstate.TooManyConnections, "too many connections for role %q", s.Login.User)
 	case role.databaseLimit >= 0 && ofAll > role.databaseLimit:
-		return leave, sqlstate.Errorf(sqlstate.TooManyConnections, "too many connections for database %q", s.Cluster.Database)
+		return here, leave, sqlstate.Errorf(sqlstate.TooManyConnections, "too many connections for database %q", s.Cluster.Database)
 	}
-	return leave, nil
+	return here, leave, nil
 }
 
 func (r *server) countSitters(id uint32, more int, seen *account) sitters {

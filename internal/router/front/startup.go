@@ -85,7 +85,8 @@ func (s *session) logIn(leave *func()) error {
 	if format, ok := params[order.Parameter]; ok {
 		return s.serveOrder(user, format)
 	}
-	if *leave, err = s.takeSeat(role); err != nil {
+	var seat int
+	if seat, *leave, err = s.takeSeat(role); err != nil {
 		return err
 	}
 	if s.Startup, err = startupSettings(params); err != nil {
@@ -116,6 +117,9 @@ func (s *session) logIn(leave *func()) error {
 	sessionsOpen.Inc()
 	if s.draining.Load() {
 		return errShutdown
+	}
+	if !role.isCounted() {
+		s.Deferral.Seated(seat)
 	}
 	s.Out.Encode(&pgproto3.BackendKeyData{ProcessID: s.PID, SecretKey: s.cancelKey})
 	return s.ready()

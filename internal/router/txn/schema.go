@@ -20,7 +20,7 @@ import (
 
 // SchemaStamp differs after every schema change that the process knows of.
 func (tx *Tx) SchemaStamp() uint64 {
-	return uint64(tx.View.Catalog.Version) + tx.cluster.schemaChanges.Load()
+	return uint64(tx.View.Catalog.Schema) + tx.cluster.schemaChanges.Load()
 }
 
 const (

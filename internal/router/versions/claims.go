@@ -84,6 +84,16 @@ func (c *Claims) Claim(ctx context.Context, at *store.Store, table *catalog.Rela
 	return granted, err
 }
 
+// Has says whether a claim is known to have been granted.
+func (c *Claims) Has(at *store.Store, table *catalog.Relation, use Use) bool {
+	outcome, known := c.outcomes.Load(claim{at, table.Root.OID, use})
+	if !known {
+		return false
+	}
+	granted := outcome.(*lazy.Value[bool]).Value.Load()
+	return granted != nil && *granted
+}
+
 const mayUseSQL = `SELECT relation IS NULL OR EXISTS (SELECT FROM pg_roles WHERE pg_has_role($2::text::name, oid, 'MEMBER')
 	AND (has_any_column_privilege(oid, relation, 'SELECT, INSERT, UPDATE') OR has_table_privilege(oid, relation, 'DELETE'))) FROM to_regclass($1) relation`
 

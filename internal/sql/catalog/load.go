@@ -48,6 +48,7 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 	c := &Catalog{
 		source:    &d,
 		Version:   d.Grouping.Version,
+		Schema:    d.Grouping.Schema,
 		Groups:    d.Grouping.Groups,
 		relations: make(map[qualified]*Relation, len(d.Relations)),
 		byOID:     make(map[uint32]*Relation, len(d.Relations)),
@@ -73,7 +74,7 @@ func Decode(text []byte, earlier *Catalog) (*Catalog, error) {
 // dump is what load.sql returns.
 type dump struct {
 	Grouping struct {
-		Version           int64
+		Version, Schema   int64
 		Groups            map[int]string
 		Members, StandIns map[uint32]int
 		Drift             []Drift

@@ -34,3 +34,9 @@ func splitNames(s string, separator byte) []string {
 	}
 	return names
 }
+
+// Named returns the relation that has a qualified name, or nil.
+func (c *Catalog) Named(qualified string) *Relation {
+	parts := SplitName(qualified)
+	return c.Lookup(nil, parts[0], parts[len(parts)-1])
+}

@@ -176,7 +176,7 @@ func regroup(ctx context.Context, stores *store.Set, dryRun bool, plan func(cont
 const (
 	nextIDSQL = `SELECT coalesce(max(group_id), 0) + 1 FROM cleave.authority`
 	// turnSQL puts a transaction in order with DDL and with other declarations.
-	turnSQL = `UPDATE cleave.catalog SET version = version + 1`
+	turnSQL = `UPDATE cleave.catalog SET version = version + 1, regroupings = regroupings + 1`
 )
 
 func reserveID(ctx context.Context, tx pgx.Tx, id *int) error {

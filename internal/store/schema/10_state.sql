@@ -27,7 +27,8 @@ CREATE TABLE cleave.roll (
 -- Raised by every transaction that changes what routers load from the first store's catalog.
 CREATE TABLE cleave.catalog (
     version bigint NOT NULL,
-    polled  numeric                      -- the schema's digest at the last poll, if there has been one
+    polled  numeric,                     -- the schema's digest at the last poll, if there has been one
+    regroupings bigint NOT NULL DEFAULT 0 -- the versions that have changed only groups or key triggers
 );
 INSERT INTO cleave.catalog VALUES (1);
 

@@ -268,6 +268,6 @@ BEGIN
     UPDATE cleave.stand_ins s SET since = CASE WHEN listed THEN next END FROM unnest(ids, claims) k (id, claim)
     WHERE s.id = k.id AND listed = (s.since IS NULL) AND (listed OR s.claim = k.claim);
     IF FOUND THEN
-        UPDATE cleave.catalog SET version = next;
+        UPDATE cleave.catalog SET version = next, regroupings = regroupings + 1;
     END IF;
 END $$;

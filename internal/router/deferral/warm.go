@@ -1,0 +1,48 @@
+package deferral
+
+import (
+	"cleave/internal/hot/batch"
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
+	"cleave/internal/store/pool"
+)
+
+// A sale's first order on a cold cluster would wait, one after another, for some ten logins and five definitions, and all who come
+// meanwhile wait with it. But applications fill their pools before they send anything. So that is when a router gets ready.
+
+// Seated follows a login, and takes the number of sessions that its user has on this router. It does not wait.
+func (d *Deferral) Seated(sessions int) {
+	h, v := d.hot, d.Tracker.Latest()
+	if first := d.Stores.First().Last(); sessions != 4*h.crowd || v.Catalog == nil || first == nil || !first.State.Watched {
+		return
+	}
+	origin, err := d.queueOrigin()
+	if err != nil {
+		return
+	}
+	login, settings := d.Login, d.Settings
+	for _, at := range v.Owners {
+		go func() {
+			busiest, _ := h.library.Busiest(shape.Edition{Store: at.Name, Schema: v.Catalog.Schema}) // or the store stays cold
+			var tables []*catalog.Relation
+			var names []string
+			for _, name := range busiest {
+				if rel := v.Catalog.Named(name); rel != nil && v.Place(rel.Group).Store == at {
+					tables, names = append(tables, rel), append(names, name)
+				}
+			}
+			if tables == nil {
+				return
+			}
+			h.queue.Expect(at, origin, names)
+			go h.Pools.Warm(h.Life, at, login, settings, h.pipelines+h.crowd, func(conn *pool.Conn) {
+				_, _ = conn.Exec(h.Life, wire.Text(beginRehearsals, v.Epochs), batch.OpenTables(names))
+			})
+			batch.WarmOwn(at, 2)
+			for _, rel := range tables {
+				_, _ = h.definition(rel, at) // its use would try again
+			}
+		}()
+	}
+}

@@ -1,0 +1,1 @@
+ALTER TABLE cleave.catalog ADD regroupings bigint NOT NULL DEFAULT 0;
