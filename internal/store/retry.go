@@ -32,9 +32,14 @@ func (p *Primary) Durably(ctx context.Context, work func(*pgx.Conn) error) error
 		return err
 	}
 	defer conn.Release()
-	notes := conn.Conn().PgConn().CustomData()
+	return DurablyOn(conn.Conn(), work)
+}
+
+// DurablyOn is Durably on a connection that the caller has from a Primary.
+func DurablyOn(conn *pgx.Conn, work func(*pgx.Conn) error) error {
+	notes := conn.PgConn().CustomData()
 	delete(notes, unreplicatedKey)
-	if err := work(conn.Conn()); err != nil {
+	if err := work(conn); err != nil {
 		return err
 	}
 	if notes[unreplicatedKey] != nil {

@@ -10,8 +10,10 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/store"
@@ -58,6 +60,7 @@ type Plan struct {
 // stores then tell which of them owns the group.
 func Run(ctx context.Context, p Plan) (Flip, error) {
 	r := &run{Plan: p}
+	defer r.hangUp()
 	start := time.Now()
 	f, action := Start(p.MayEvict)
 	f.Dragged = p.Dragged
@@ -82,7 +85,8 @@ func Run(ctx context.Context, p Plan) (Flip, error) {
 // run is what one attempt learns from the stores and passes from step to step.
 type run struct {
 	Plan
-	source    *store.Grant // a stall never outlasts the primary that it began on
+	source    *store.Grant  // a stall never outlasts the primary that it began on
+	from, to  *pgxpool.Conn // for the steps of a stall, which they have rehearsed
 	epoch     int64
 	attempt   int64
 	sequences json.RawMessage
@@ -146,7 +150,7 @@ func (r *run) do(ctx context.Context, a Action) (ev Event) {
 	case Measure:
 		ev = r.measure(ctx)
 	case Hold:
-		ev.Err = r.source.Durably(ctx, func(conn *pgx.Conn) (err error) {
+		ev.Err = store.DurablyOn(r.from.Conn(), func(conn *pgx.Conn) (err error) {
 			r.attempt, err = fence.Hold(ctx, conn, r.Group, r.epoch, r.Target.Name)
 			return err
 		})
@@ -155,17 +159,21 @@ func (r *run) do(ctx context.Context, a Action) (ev Event) {
 	case Evict:
 		ev.Err = r.evict(ctx)
 	case Fence:
-		ev.Err = fence.Raise(ctx, r.source.Pool, r.Group, r.attempt, a.Limit*9/10)
+		ev.Err = fence.Raise(ctx, r.from, r.Group, r.attempt, a.Limit*9/10)
 	case Drain:
-		ev.Err = r.Relay.Drain(ctx)
+		var both errgroup.Group
+		both.Go(func() error { return fence.Rehearse(ctx, r.from, r.Group) })
+		both.Go(func() error { return r.Relay.Drain(ctx) })
+		ev.Err = both.Wait()
 	case HandOver:
-		ev.Err = r.source.Durably(ctx, func(conn *pgx.Conn) (err error) {
+		ev.Err = store.DurablyOn(r.from.Conn(), func(conn *pgx.Conn) (err error) {
 			r.sequences, err = fence.HandOver(ctx, conn, r.Group, r.attempt)
 			return err
 		})
 		r.lostOnce = r.lostOnce || errors.Is(ev.Err, fence.ErrLost)
 	case TakeOver:
-		ev.Err = takeOver(ctx, r.Target, r.Group, r.epoch, r.sequences)
+		ev.Err = store.DurablyOn(r.to.Conn(), func(conn *pgx.Conn) error { return fence.TakeOver(ctx, conn, r.Group, r.epoch, r.sequences) })
+		r.Target.Kick()
 	case Settle:
 		var record fence.Record
 		record, ev.Err = Conclude(ctx, r.Stores, r.Source, r.Group)
@@ -200,7 +208,20 @@ func (r *run) check(ctx context.Context) (err error) {
 	if err != nil {
 		return err
 	}
-	return errors.Join(fence.Rehearse(ctx, r.source.Pool, r.Group), fence.Rehearse(ctx, target, r.Group))
+	r.hangUp()
+	if r.from, err = fence.Ready(ctx, r.source.Pool, r.Group); err == nil {
+		r.to, err = fence.Ready(ctx, target, r.Group)
+	}
+	return err
+}
+
+func (r *run) hangUp() {
+	for _, conn := range []*pgxpool.Conn{r.from, r.to} {
+		if conn != nil {
+			conn.Release()
+		}
+	}
+	r.from, r.to = nil, nil
 }
 
 func (r *run) measure(ctx context.Context) (ev Event) {

@@ -16,7 +16,9 @@ import (
 )
 
 const (
-	batchEvery = 20 * time.Millisecond // the shortest time from one batch's start to the next
+	// The shortest time from one batch's start to that of one which nobody waits for. Most of a small batch's cost is fixed, and a
+	// flip's last drain, which follows a timed one, should not find another under way.
+	batchEvery = 150 * time.Millisecond
 	trimEvery  = 500 * time.Millisecond
 )
 
@@ -26,12 +28,17 @@ func (s *session) relayLoop() {
 	retry := pauses(10*time.Millisecond, time.Second)
 	var trimmed time.Time
 	for s.throttle.awaitResume(s.ctx) == nil {
-		began := time.Now()
-		err := s.inTurn(func() error { return s.relay(nil) })
+		var pause time.Duration
+		err := s.inTurn(func() error {
+			if pause = batchEvery - time.Since(s.batched); pause > 0 && !s.outdated && !s.replaying() {
+				return nil
+			}
+			pause = 0
+			return s.relay(nil)
+		})
 		if err != nil || time.Since(trimmed) > trimEvery {
 			trimmed, err = time.Now(), cmp.Or(err, s.inTurn(s.trim))
 		}
-		pause := batchEvery - time.Since(began)
 		if err == nil {
 			retry.Reset()
 		} else if s.ctx.Err() == nil {
@@ -66,6 +73,7 @@ func (s *session) trim() error {
 // nothing new, and then is called while the target equals it and it can still be imported.
 func (s *session) relay(then func(*batch) error) (err error) {
 	began := s.meter.beginBatch()
+	s.batched = began
 	defer func() {
 		s.rollback(s.from.lead, s.to.lead)
 		if err != nil && !errors.Is(err, ErrCopying) {

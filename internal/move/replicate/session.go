@@ -31,6 +31,7 @@ type session struct {
 	// Whoever holds the turn runs a batch, or changes what batches do. It guards the lead connections and the rest.
 	turn     chan struct{}
 	applied  snapshot
+	batched  time.Time        // when the last batch began
 	loads    map[uint32]*load // by the target's OID; nil when they must be read again
 	outdated bool             // the last batch failed, so the schema must be read again
 }

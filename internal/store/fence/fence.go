@@ -3,6 +3,7 @@
 package fence
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
@@ -68,9 +70,35 @@ func Pair(ctx context.Context, db DB, was Record, peer string) error {
 	return err
 }
 
+// The steps of a stall.
+const (
+	holdSQL     = `SELECT cleave.hold($1, $2, $3)`
+	raiseSQL    = `SELECT cleave.fence($1, $2, $3)`
+	handOverSQL = `SELECT cleave.hand_over($1, $2)`
+	takeOverSQL = `SELECT cleave.take_over($1, $2, $3)`
+)
+
+// Ready returns a connection that has prepared and rehearsed those.
+func Ready(ctx context.Context, db *pgxpool.Pool, group int) (*pgxpool.Conn, error) {
+	conn, err := db.Acquire(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, sql := range []string{holdSQL, raiseSQL, handOverSQL, takeOverSQL} {
+		if _, err = conn.Conn().Prepare(ctx, sql, sql); err != nil {
+			break
+		}
+	}
+	if err = cmp.Or(err, Rehearse(ctx, conn, group)); err != nil {
+		conn.Release()
+		return nil, err
+	}
+	return conn, nil
+}
+
 // Hold asks the routers to hold the group. It returns the attempt, which is the version that they must acknowledge.
 func Hold(ctx context.Context, source DB, group int, epoch int64, target string) (int64, error) {
-	return stepVersion(source.QueryRow(ctx, `SELECT cleave.hold($1, $2, $3)`, group, epoch, target))
+	return stepVersion(source.QueryRow(ctx, holdSQL, group, epoch, target))
 }
 
 // Evict has the routers fail the transactions that are still in the group, and Raise end their backends. It returns the version
@@ -93,7 +121,7 @@ func stepVersion(row pgx.Row) (int64, error) {
 // Raise waits for the group's open and prepared writers, for no longer than wait, and shuts out any more.
 func Raise(ctx context.Context, source DB, group int, attempt int64, wait time.Duration) error {
 	var raised bool
-	err := source.QueryRow(ctx, `SELECT cleave.fence($1, $2, $3)`, group, attempt, wait.Milliseconds()).Scan(&raised)
+	err := source.QueryRow(ctx, raiseSQL, group, attempt, wait.Milliseconds()).Scan(&raised)
 	switch {
 	case sqlstate.Of(err) == sqlstate.LockNotAvailable:
 		return ErrWriters
@@ -103,15 +131,15 @@ func Raise(ctx context.Context, source DB, group int, attempt int64, wait time.D
 	return err
 }
 
-// Rehearse opens the group's sequences, which HandOver and TakeOver would otherwise be the first to do on the connection.
+// Rehearse readies a connection for the steps of a stall. Raise undoes that, since it drops every plan.
 func Rehearse(ctx context.Context, db DB, group int) error {
-	_, err := db.Exec(ctx, `SELECT FROM cleave.sequence_values($1)`, group)
+	_, err := db.Exec(ctx, `SELECT set_config('synchronous_commit', 'off', true), cleave.rehearse_flip($1)`, group)
 	return err
 }
 
 // HandOver passes the point of no return, and returns the values of the group's sequences.
 func HandOver(ctx context.Context, source DB, group int, attempt int64) (sequences json.RawMessage, err error) {
-	err = source.QueryRow(ctx, `SELECT cleave.hand_over($1, $2)`, group, attempt).Scan(&sequences)
+	err = source.QueryRow(ctx, handOverSQL, group, attempt).Scan(&sequences)
 	if err == nil && sequences == nil {
 		err = ErrLost
 	}
@@ -125,7 +153,7 @@ func Reopen(ctx context.Context, source DB, group int) (Record, error) {
 
 // TakeOver opens the target after a durable hand-over at the given epoch. It is safe to repeat at any later time.
 func TakeOver(ctx context.Context, target DB, group int, handedAt int64, sequences json.RawMessage) error {
-	if _, err := target.Exec(ctx, `SELECT cleave.take_over($1, $2, $3)`, group, handedAt+1, sequences); err != nil {
+	if _, err := target.Exec(ctx, takeOverSQL, group, handedAt+1, sequences); err != nil {
 		return fmt.Errorf("open the target: %w", err)
 	}
 	return nil

@@ -63,7 +63,8 @@ $$;
 -- holding -> fenced, once the open and prepared writers and lockers have ended. Raises lock_not_available if they take too long.
 -- Routers treat both states alike, so they are not told. The commit waits for neither disk nor standbys: if it is lost, the
 -- hand-over finds no fence, and a hand-over that is durable comes after it in the same log.
-CREATE FUNCTION cleave.fence(grp int, of_attempt bigint, wait_ms int) RETURNS boolean LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.fence(grp int, of_attempt bigint, wait_ms int) RETURNS boolean LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
     at_epoch bigint;
 BEGIN
@@ -154,7 +155,8 @@ BEGIN
 END $$;
 
 -- fenced -> handed: the point of no return. Returns the values of the group's sequences, or null if it lost.
-CREATE FUNCTION cleave.hand_over(grp int, of_attempt bigint) RETURNS jsonb LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.hand_over(grp int, of_attempt bigint) RETURNS jsonb LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 DECLARE
     a cleave.authority;
 BEGIN
@@ -169,6 +171,17 @@ BEGIN
     WHERE group_id = grp RETURNING sequences INTO a.sequences;
     PERFORM cleave.touch();
     RETURN a.sequences;
+END $$;
+
+-- Has a backend plan what the steps of a stall will ask, and open the group's sequences. That is most of their time. It changes nothing.
+CREATE FUNCTION cleave.rehearse_flip(grp int) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
+BEGIN
+    PERFORM FROM cleave.lockers(grp);
+    PERFORM cleave.is_drawn_from(grp, '{}'), cleave.depart(-1);
+    RAISE SQLSTATE 'CL021';
+EXCEPTION WHEN SQLSTATE 'CL021' THEN
+    NULL;
 END $$;
 
 -- holding or fenced -> owner: the rival of the hand-over. It always writes, so the record that it returns is durable
@@ -199,7 +212,8 @@ END $$;
 
 -- follower -> owner, for whoever has seen the durable hand-over. Only the winner sets the sequences. It always
 -- writes, so the store has durably opened at that epoch, now or before, once the call has returned.
-CREATE FUNCTION cleave.take_over(grp int, new_epoch bigint, sequences jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.take_over(grp int, new_epoch bigint, sequences jsonb) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan SET jit = off AS $$
 BEGIN
     PERFORM pg_logical_emit_message(true, 'cleave', '');
     PERFORM FROM cleave.authority WHERE group_id = grp AND state = 'follower' AND epoch < new_epoch FOR UPDATE;
@@ -243,4 +257,4 @@ BEGIN
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.set_epoch, cleave.enrol, cleave.hold, cleave.evict_writers, cleave.end_holders, cleave.fence, cleave.uncalled_value, cleave.sequence_values(int), cleave.hand_over,
-    cleave.is_drawn_from, cleave.close_sequences, cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy, cleave.drop_plans, cleave.evict_readers FROM PUBLIC;
+    cleave.rehearse_flip, cleave.is_drawn_from, cleave.close_sequences, cleave.reopen, cleave.evict_relay, cleave.take_over, cleave.retire_copy, cleave.drop_plans, cleave.evict_readers FROM PUBLIC;
