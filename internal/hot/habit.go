@@ -80,6 +80,11 @@ func (h *Habit) MayLead(heat *Heat, await func() bool) bool {
 // Rushed says whether a crowd of the transactions are under way.
 func (h *Habit) Rushed(crowd int) bool { return int(h.underWay.Load()) >= crowd }
 
+// Opens says whether a few of the transactions are under way, and none has yet shown what they do.
+func (h *Habit) Opens() bool { return h.precedes.Load() == nil && h.Rushed(openingAt) }
+
+const openingAt = 2
+
 // Enter counts in, until Leave, a transaction that has run the statement and has yet to update a row or to end.
 func (h *Habit) Enter() { h.underWay.Add(1) }
 

@@ -103,7 +103,7 @@ func (d *Deferral) studyHotUse(r *state.Request) bool {
 	rushed := func(habit *hot.Habit) bool { return habit.Rushed(d.hot.crowd) }
 	contended := u.Kind == shape.Update && (d.hot.heat.Hot(table) || d.study.straggles && slices.ContainsFunc(d.study.leading, rushed))
 	rider := u.Kind == shape.Insert && r.EndsPipeline() && d.holds()
-	worth := d.Any() || contended || rider || !r.Alone && !d.study.isHot(d.hot.heat) && u.habit.Leads(d.hot.heat, d.hot.crowd)
+	worth := d.Any() || contended || rider || !r.Alone && !d.study.isHot(d.hot.heat) && d.hot.leads(u.habit)
 	d.study.straggles = d.study.straggles || !worth && u.Kind == shape.Insert && d.study.first == nil
 	return worth
 }

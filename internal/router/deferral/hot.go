@@ -4,6 +4,7 @@ import (
 	"context"
 	"net/http"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -34,7 +35,8 @@ type HotRows struct {
 	queue    *batch.Client
 	habits   *lru.Cache[string, *hot.Habit] // by a statement's shape, so that they outlast a catalog
 	tables   *lru.Cache[tableKey, *definition]
-	learning sync.Mutex // a new template
+	learning sync.Mutex   // a new template
+	seated   atomic.Int64 // see Seated
 	library  *shape.Library
 	answers  *lru.Cache[statementKey, *sync.Map]
 	scarce   sync.Map // its keys are the rows that a session has stopped yielding on

@@ -1,6 +1,7 @@
 package deferral
 
 import (
+	"cleave/internal/hot"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/wire"
@@ -14,6 +15,7 @@ import (
 // Seated follows a login, and takes the number of sessions that its user has on this router. It does not wait.
 func (d *Deferral) Seated(sessions int) {
 	h, v := d.hot, d.Tracker.Latest()
+	h.seated.Store(int64(sessions))
 	if first := d.Stores.First().Last(); sessions != 4*h.crowd || v.Catalog == nil || first == nil || !first.State.Watched {
 		return
 	}
@@ -45,4 +47,10 @@ func (d *Deferral) Seated(sessions int) {
 			}
 		}()
 	}
+}
+
+// leads says whether to defer a statement for the update that may follow. The orders that begin before a rush is noticed take the hot
+// row one at a time, ahead of all others. So a router with very many clients expects one from the first two that meet.
+func (h *HotRows) leads(habit *hot.Habit) bool {
+	return habit.Leads(h.heat, h.crowd) || habit.Opens() && h.seated.Load() >= int64(8*h.crowd)
 }
