@@ -147,12 +147,12 @@ func (a *advance) mayHold(t *txn, r *row) bool {
 }
 
 // takesSecond lets a second holder wait in the store, unless members are waiting too: the row then changes hands sooner.
-// It could get there first, so neither may rely on a ticket. It meets another holder on one row only, so it closes no cycle of waits.
+// It could get there first, so neither may rely on a ticket or on a row's value. It meets another holder on one row only, so it closes no cycle of waits.
 // Its other rows are idle meanwhile, which pays only while holders relay this one.
 // Among slow holders it waits until the first must have woken, so that they keep their order.
 func (r *row) takesSecond(t *txn, now time.Time) bool {
 	first, woken := r.holders[0], !r.slow || now.Sub(r.heldSince()) > briefHold
-	return len(r.holders) == 1 && woken && !r.memberAhead && !first.sole && first.ticket == nil && !t.Sole && t.ticket == nil && t.held == nil &&
+	return len(r.holders) == 1 && woken && !r.memberAhead && !first.shown && first.ticket == nil && !t.Sole && t.ticket == nil && t.held == nil &&
 		!slices.ContainsFunc(t.rows, func(other *row) bool { return other != r && (len(other.holders) > 0 || r.relayed.IsZero()) })
 }
 
@@ -164,6 +164,7 @@ func (r *row) takesFurther(t *txn) bool {
 // grant gives a holder its rows. Only a Last one, or a borrower, leaves the later tickets their chance.
 func (a *advance) grant(t *txn) {
 	t.sole = t.Sole && (t.sole || t.held == nil)
+	t.shown = t.shown || t.sole
 	answer := Answer{ID: t.id, Quiet: a.now.Sub(a.joined) > keptFor}
 	if t.Last && !t.turn() {
 		a.answer(t, Passed)

@@ -174,6 +174,7 @@ type txn struct {
 	held      []*row
 	heldSince time.Time
 	sole      bool
+	shown     bool     // it has been sole, so its client may know values that it has yet to lock
 	roams     []string // tables, since heldSince
 	claims    []string
 	waited    bool          // for a claim
