@@ -13,7 +13,7 @@ build:
 
 # ONLY is a regular expression for the tests' names.
 test:
-	scripts/install-test-tools python3-psycopg python3-yaml iproute2 nftables procps faketime
+	scripts/install-test-tools python3-psycopg python3-yaml iproute2 nftables procps faketime pgbackrest
 	$(WITH_POSTGRES) go run ./test/run $(TESTFLAGS) '$(value ONLY)'
 
 build-tests:

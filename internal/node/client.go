@@ -95,7 +95,7 @@ func (c *client) status(ctx context.Context, sc config.Store, index int) (*peerR
 
 // Status asks a node's supervisor for its report.
 func Status(ctx context.Context, c *config.Cluster, n config.Node) (*Report, error) {
-	sc, index, err := find(c, n.Name)
+	sc, index, err := Find(c, n.Name)
 	if err != nil {
 		return nil, err
 	}

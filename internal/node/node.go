@@ -54,7 +54,7 @@ type supervisor struct {
 
 // Run supervises the named node until ctx ends, and then shuts its PostgreSQL down.
 func Run(ctx context.Context, c *config.Cluster, name string, options Options) error {
-	sc, self, err := find(c, name)
+	sc, self, err := Find(c, name)
 	if err != nil {
 		return err
 	}
@@ -99,7 +99,8 @@ func Run(ctx context.Context, c *config.Cluster, name string, options Options) e
 	return nil
 }
 
-func find(c *config.Cluster, name string) (config.Store, int, error) {
+// Find returns a node's store, and its place there.
+func Find(c *config.Cluster, name string) (config.Store, int, error) {
 	for _, sc := range c.Stores {
 		for i, n := range sc.Nodes {
 			if n.Name == name {

@@ -23,6 +23,7 @@ type Cluster struct {
 	Control      []Control     `yaml:"control"`
 	Pool         Pool          `yaml:"pool,omitempty"`
 	HotRows      HotRows       `yaml:"hot_rows,omitempty"`
+	Archive      Archive       `yaml:"archive,omitempty"`
 	RowVersions  []string      `yaml:"row_versions,omitempty"` // patterns for the tables whose xmin is only a row's version
 }
 
@@ -32,6 +33,7 @@ type Store struct {
 	Nodes        []Node            `yaml:"nodes,omitempty"`
 	External     string            `yaml:"external,omitempty"`      // a connection URL, which may list several hosts
 	PasswordFile string            `yaml:"password_file,omitempty"` // Load adds its content to External
+	Stanza       string            `yaml:"stanza,omitempty"`        // that an external store's own pgBackRest archives to
 	Settings     map[string]string `yaml:"settings,omitempty"`      // PostgreSQL settings for managed nodes
 	Text         `yaml:",inline"`
 }

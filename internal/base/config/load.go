@@ -60,6 +60,7 @@ func (c *Cluster) resolvePaths(root yamlfile.Place, dir string) error {
 		}
 	}
 	resolve(root, "secret_file", &c.SecretFile)
+	resolve(root.Key("archive"), "pgbackrest", &c.Archive.PGBackRest)
 	resolve(root, "pg_bin", &c.PGBin)
 	for i, s := range c.Stores {
 		at := root.Key("stores").Item(i)

@@ -51,6 +51,7 @@ func (c *Cluster) validate(root yamlfile.Place) {
 			at.Key("addr").Errorf("nothing calls a mover, so it takes no addr; remove it")
 		}
 	}
+	v.archive(root, c)
 	odd(root.Key("control"), len(c.Control), "control members")
 	for i, m := range c.Control {
 		at := root.Key("control").Item(i)

@@ -139,8 +139,15 @@ func textOptions(t config.Text) []string {
 
 // single runs the server without connections. It keeps the whole log, which pg_rewind reads.
 func (s *Server) single(ctx context.Context, dir, sql string) error {
-	cmd := s.command(ctx, "postgres", "--single", "-F", "-D", dir, "-c", "exit_on_error=on", "-c", "wal_keep_size=1TB",
-		"-c", "max_prepared_transactions="+s.configured()["max_prepared_transactions"], "template1")
+	return s.singleIn(ctx, dir, "template1", sql)
+}
+
+func (s *Server) singleIn(ctx context.Context, dir, database, sql string, settings ...string) error {
+	args := []string{"--single", "-F", "-D", dir}
+	for _, setting := range append(settings, "exit_on_error=on", "wal_keep_size=1TB", "max_prepared_transactions="+s.configured()["max_prepared_transactions"]) {
+		args = append(args, "-c", setting)
+	}
+	cmd := s.command(ctx, "postgres", append(args, database)...)
 	cmd.Stdin = strings.NewReader(sql)
 	_, err := run(cmd)
 	return err

@@ -10,11 +10,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
+	"slices"
 	"syscall"
 
 	"cleave/internal/base/config"
 	"cleave/internal/node/wal"
+	"cleave/internal/pg/pgbackrest"
 	"cleave/internal/pg/pgbin"
 )
 
@@ -110,11 +111,7 @@ func (s *Server) command(ctx context.Context, program string, args ...string) *e
 	cmd.SysProcAttr.Pdeathsig = syscall.SIGKILL
 	cmd.SysProcAttr.Setsid = true
 	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) }
-	for _, v := range os.Environ() {
-		if !strings.HasPrefix(v, "PG") { // these would redirect the programs' connections
-			cmd.Env = append(cmd.Env, v)
-		}
-	}
+	cmd.Env = slices.DeleteFunc(os.Environ(), pgbackrest.Redirects)
 	// libpq looks for certificates under HOME, and fails if that is root's and closed to PostgreSQL's user.
 	cmd.Env = append(cmd.Env, "LC_ALL=C", "HOME="+s.node.Dir)
 	return cmd

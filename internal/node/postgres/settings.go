@@ -88,6 +88,7 @@ func (s *Server) fixed() map[string]string {
 		fixed["ssl"], fixed["ssl_ca_file"] = "on", s.path("cluster.pem")
 		fixed["ssl_cert_file"], fixed["ssl_key_file"] = s.path("server.pem"), s.path("server.pem")
 	}
+	maps.Copy(fixed, s.archiveSettings())
 	return fixed
 }
 

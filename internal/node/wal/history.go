@@ -56,9 +56,9 @@ func (h History) index(timeline uint32) int {
 	return slices.IndexFunc(h, func(p Position) bool { return p.Timeline == timeline })
 }
 
-// segmentFile names the file that holds a byte of the log. A timeline's first segment starts with a copy of its
+// SegmentFile names the file that holds a byte of the log. A timeline's first segment starts with a copy of its
 // parent's last.
-func (h History) segmentFile(at LSN) string {
+func (h History) SegmentFile(at LSN) string {
 	timeline := h[0].Timeline
 	for _, start := range h {
 		if start.LSN/SegmentSize <= at/SegmentSize {

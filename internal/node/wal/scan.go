@@ -68,7 +68,7 @@ func scan(files Files, h History, known LSN) (LSN, error) {
 	}
 	// A restartpoint removes segments oldest first. If it has taken the first, it may have overtaken the scan.
 	s.close()
-	if err := s.open(h.segmentFile(known - 1)); errors.Is(err, errNoSegment) {
+	if err := s.open(h.SegmentFile(known - 1)); errors.Is(err, errNoSegment) {
 		return 0, nil
 	}
 	return end, nil
@@ -153,7 +153,7 @@ func (s *scanner) load(page LSN) error {
 		return nil
 	}
 	s.loaded = 0
-	if err := s.open(s.history.segmentFile(page)); err != nil {
+	if err := s.open(s.history.SegmentFile(page)); err != nil {
 		return err
 	}
 	_, err := s.file.ReadAt(s.page[:], int64(page%SegmentSize))

@@ -61,7 +61,7 @@ func TestEndStopsAtATornRecord(t *testing.T) {
 	whole := ask(t, conn, `pg_current_wal_flush_lsn()`)
 	torn := write(t, conn, 50_000)
 	last := write(t, conn, 10)
-	segment, err := os.OpenFile(filepath.Join(string(dir), History{{1, 0}}.segmentFile(torn-20_000)), os.O_WRONLY, 0)
+	segment, err := os.OpenFile(filepath.Join(string(dir), History{{1, 0}}.SegmentFile(torn-20_000)), os.O_WRONLY, 0)
 	require.NoError(t, err)
 	defer segment.Close()
 	_, err = segment.WriteAt(make([]byte, 512), int64((torn-20_000)%SegmentSize))
@@ -169,7 +169,7 @@ func TestScanThatIsOvertakenFindsNoEnd(t *testing.T) {
 	end, err := scan(dir, h, known)
 	require.NoError(t, err)
 	require.Greater(t, end, last)
-	end, err = scan(overtaken{dir, h.segmentFile(middle)}, h, known)
+	end, err = scan(overtaken{dir, h.SegmentFile(middle)}, h, known)
 	require.NoError(t, err)
 	require.Zero(t, end, "the start of a removed segment is not the log's end")
 }

@@ -19,7 +19,7 @@ func init() { commands = append(commands, auditCommand) }
 
 // unaudited are the commands that change no cluster, or that run a process. Every other command is an action.
 var unaudited = []string{
-	"audit", "config", "dashboard", "dev", "init", "list", "show", "status", "suggest", "transactions", "version",
+	"audit", "config", "dashboard", "dev", "init", "list", "restore", "show", "status", "suggest", "transactions", "version",
 	"control", "coordinator", "mover", "node", "router", "run",
 }
 
@@ -112,7 +112,7 @@ func (a *app) audited(cmd *cobra.Command, args []string, run func() error) error
 }
 
 func commandLine(cmd *cobra.Command, args []string) string {
-	if cmd.Name() == "psql" {
+	if cmd.Name() == "psql" || cmd.Name() == "pgbackrest" {
 		args = args[:1] // its options can hold passwords
 	}
 	words := slices.Concat(strings.Fields(cmd.CommandPath())[1:], args)

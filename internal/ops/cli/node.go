@@ -9,6 +9,7 @@ import (
 
 	"cleave/internal/base/config"
 	"cleave/internal/node"
+	"cleave/internal/ops/recovery"
 )
 
 func init() { commands = append(commands, nodeCommand, switchoverCommand) }
@@ -17,6 +18,7 @@ func nodeCommand(a *app) *cobra.Command {
 	var options node.Options
 	cmd := a.roleCommand(config.RoleNode, "Run and supervise one PostgreSQL of a store", func(ctx context.Context, r role) error {
 		r.Ready(func(ctx context.Context) error { return node.Ready(ctx, r.cluster, r.name) })
+		go recovery.KeepBackups(ctx, r.cluster, r.name)
 		return node.Run(ctx, r.cluster, r.name, options)
 	})
 	cmd.Flags().BoolVar(&options.TrustDisk, "trust-disk", false, "lead with this node's data although most nodes are empty; writes that only they held are lost")

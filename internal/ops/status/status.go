@@ -107,13 +107,15 @@ func (src Source) Collect(ctx context.Context) *Status {
 	var reports []failures.Report
 	asking.Go(func() { reports = src.failures(ctx) })
 	asking.Go(func() { s.Queues = src.queues(ctx) })
+	var unarchived []string
+	asking.Go(func() { unarchived = src.archiveWarnings(ctx) })
 	groups, err := mover.Groups(ctx, src.Stores, src.Control)
 	asking.Wait()
 	s.Groups = append([]mover.GroupStatus{}, groups...)
 	for i, r := range src.Cluster.Routers {
 		s.Routers[i].DSN = src.dsn(r.Addr)
 	}
-	s.Problems, s.Warnings = s.problems(err), s.warnings()
+	s.Problems, s.Warnings = s.problems(err), append(s.warnings(), unarchived...)
 	s.memberProblems = len(s.Problems)
 	s.Problems = append(s.Problems, s.schemaProblems()...)
 	s.addErrors(reports)

@@ -1,0 +1,128 @@
+package postgres
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"os"
+	"path/filepath"
+	"strconv"
+
+	"cleave/internal/base/config"
+	"cleave/internal/node/wal"
+	"cleave/internal/pg/pgbackrest"
+	"cleave/internal/store"
+)
+
+// archivedNote is a file in a node's directory that names the last segment known to be in the archive.
+const archivedNote = "archived"
+
+// Archiver returns the options with which pgBackRest works on a node of this machine.
+func Archiver(c *config.Cluster, sc config.Store, n config.Node) pgbackrest.Options {
+	dir := n.Dir
+	if resolved, err := filepath.EvalSymlinks(dir); err == nil { // it compares the path with the server's
+		dir = resolved
+	}
+	host, port, _ := net.SplitHostPort(config.Bound(n.Postgres))
+	o := pgbackrest.New(c.Archive.PGBackRest).With("stanza", c.Archive.StanzaOf(sc)).
+		With("pg1-path", filepath.Join(dir, "data")).With("pg1-port", port).With("pg1-user", config.SystemUser).
+		With("lock-path", filepath.Join(dir, "pgbackrest")).With("spool-path", filepath.Join(dir, "pgbackrest")).
+		With("archive-mode-check", "n") // it distrusts "always", since standbys would push too
+	if !store.IsLoopback(n.Postgres) {
+		o = append(o, "PGCHANNELBINDING=require")
+	}
+	return append(o, "PGHOST="+host, "HOME="+dir)
+}
+
+// archiveSettings have the primary push its log. A standby only waits until a file has arrived, so it keeps what a primary
+// that is lost had yet to push, and pushes that if it is promoted. An empty file stands for a term that had no primary.
+func (s *Server) archiveSettings() map[string]string {
+	if s.cluster.Archive.Name == "" {
+		return nil
+	}
+	return map[string]string{
+		"archive_mode": "always",
+		"archive_command": `test -s %p || exit 0; for try in 1 2 3; do test -e standby.signal || exec ` + Archiver(s.cluster, s.store, s.node).Setting() +
+			` archive-push %p; expr x%f '<=' "x$(cat ../` + archivedNote + ` 2>/dev/null)" >/dev/null && exit 0; sleep 1; done; exit 1`,
+	}
+}
+
+// AwaitsArchive says whether a node keeps any log that it does not know to be archived.
+func AwaitsArchive(n config.Node) bool {
+	files, _ := os.ReadDir(filepath.Join(n.Dir, "data", "pg_wal", "archive_status"))
+	for _, f := range files {
+		if filepath.Ext(f.Name()) == ".ready" {
+			return true
+		}
+	}
+	return false
+}
+
+// NoteArchived lets a standby drop its log up to a segment.
+func NoteArchived(n config.Node, segment string) error {
+	return writeFile(filepath.Join(n.Dir, archivedNote), segment)
+}
+
+// Recovery says how a store gets back to a restore point.
+type Recovery struct {
+	Name     string // see Restored
+	From     pgbackrest.Options
+	Backup   string
+	Point    string
+	Timeline uint32
+	Then     string // one line of SQL, for the application's database
+}
+
+const restoredNote = "cleave_restored"
+
+// Restored returns the name of the recovery that a node's data comes from, if any.
+func Restored(n config.Node) string {
+	name, _ := os.ReadFile(filepath.Join(n.Dir, "data", restoredNote))
+	return string(name)
+}
+
+// Restore fills an empty node with a store's data as of a restore point. The node then founds the store.
+func (s *Server) Restore(ctx context.Context, r Recovery) error {
+	return s.build(func(dir string) error {
+		from := r.From.With("pg1-path", dir).With("lock-path", s.path("pgbackrest")).With("spool-path", s.path("pgbackrest"))
+		if _, err := from.Run(ctx, "restore", "--set="+r.Backup); err != nil {
+			return err
+		}
+		restored := &Server{data: dir, log: wal.Dir(filepath.Join(dir, "pg_wal"))}
+		if err := errors.Join(restored.undoAlterSystem(), restored.dropPreparedInBackup(ctx, from)); err != nil {
+			return err
+		}
+		err := s.singleIn(ctx, dir, s.cluster.Database, r.Then+"\n", "restore_command="+from.Setting()+" archive-get %f %p",
+			"recovery_target_name="+r.Point, fmt.Sprint("recovery_target_timeline=", r.Timeline), "recovery_target_action=promote",
+			"hot_standby=off", "default_transaction_read_only=off", "search_path=pg_catalog", "log_min_error_statement=panic", "log_statement=none")
+		if err != nil {
+			return err
+		}
+		return errors.Join(os.RemoveAll(s.path(archivedNote)), writeFile(s.path("founding"), ""), writeFile(filepath.Join(dir, restoredNote), r.Name))
+	})
+}
+
+// dropPreparedInBackup is dropLaterPrepared for data whose log is still in the archive.
+func (s *Server) dropPreparedInBackup(ctx context.Context, from pgbackrest.Options) error {
+	_, checkpoint, err := s.recoveryStart(nil)
+	if err != nil {
+		return err
+	}
+	label, err := os.ReadFile(filepath.Join(s.data, "backup_label"))
+	if err != nil {
+		return err
+	}
+	timeline, err := strconv.ParseUint(labelled(string(label))["START TIMELINE"], 10, 32)
+	if err != nil {
+		return err
+	}
+	const longestCheckpoint = 256 // its record may end in the next segment
+	for _, at := range []wal.LSN{checkpoint, checkpoint + longestCheckpoint} {
+		name := wal.History{{Timeline: uint32(timeline)}}.SegmentFile(at)
+		if _, err := from.Run(ctx, "archive-get", name, filepath.Join(string(s.log), name)); err != nil && at == checkpoint {
+			return err
+		}
+	}
+	return s.dropLaterPrepared(nil, uint32(timeline))
+}

@@ -1,0 +1,32 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"time"
+)
+
+// lateAfter is how many restore points in a row may be missed before that is worth a warning.
+const lateAfter = 3
+
+// archiveWarnings says if the cluster could not be restored to a recent moment.
+func (src Source) archiveWarnings(ctx context.Context) []string {
+	if src.Cluster.Archive.Name == "" {
+		return nil
+	}
+	db, err := src.Stores.First().Pool(ctx)
+	if err != nil {
+		return nil // which is a problem of its own
+	}
+	var made *time.Time
+	var failure string
+	err = db.QueryRow(ctx, `SELECT made, failure FROM cleave.restore_points WHERE coalesce(made < now() - $1::interval, true)`,
+		max(lateAfter*src.Cluster.Archive.PointInterval(), time.Minute)).Scan(&made, &failure)
+	if failure = cmp.Or(failure, "a mover takes them, once it has been started with the archive"); err != nil {
+		return nil
+	}
+	if made == nil {
+		return []string{"there is no restore point yet: " + failure}
+	}
+	return []string{"the last restore point is from " + made.UTC().Format(time.RFC3339) + ": " + failure}
+}
