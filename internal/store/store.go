@@ -73,6 +73,11 @@ func open(c *config.Cluster, router Router, installs bool) (*Set, error) {
 			stop()
 			return nil, fmt.Errorf("store %s: %w", sc.Name, err)
 		}
+		replicas, err := replicaConfigs(c, sc)
+		if err != nil {
+			stop()
+			return nil, fmt.Errorf("store %s: %w", sc.Name, err)
+		}
 		var named []string
 		for _, n := range sc.Nodes {
 			named = append(named, n.Name)
@@ -80,8 +85,9 @@ func open(c *config.Cluster, router Router, installs bool) (*Set, error) {
 		set.stores = append(set.stores, &Store{
 			Name: sc.Name, Index: i, External: sc.External != "",
 			set: set, token: c.Secret.Token(), router: router, routers: len(c.Routers), changed: make(chan struct{}),
-			nodes: nodeList{cluster: c, named: named, configs: nodes},
-			kick:  make(chan struct{}, 1), activity: &set.activity, heirs: map[*pgxpool.Config]*heir{},
+			standbys: standbys{replicas: replicas, watched: map[*pgxpool.Config]*Standby{}},
+			nodes:    nodeList{cluster: c, named: named, configs: nodes},
+			kick:     make(chan struct{}, 1), activity: &set.activity, heirs: map[*pgxpool.Config]*heir{},
 		})
 	}
 	for _, s := range set.stores {
@@ -156,6 +162,7 @@ type Store struct {
 	outage  time.Duration // since the last renewal, as far as this process has run
 
 	heirs     map[*pgxpool.Config]*heir // by node
+	standbys  standbys
 	preparers []func(*Primary)
 
 	activity   *activity

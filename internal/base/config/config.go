@@ -33,6 +33,7 @@ type Store struct {
 	Nodes        []Node            `yaml:"nodes,omitempty"`
 	External     string            `yaml:"external,omitempty"`      // a connection URL, which may list several hosts
 	PasswordFile string            `yaml:"password_file,omitempty"` // Load adds its content to External
+	ReadReplicas []string          `yaml:"read_replicas,omitempty"` // an external store's standbys that are never promoted
 	Stanza       string            `yaml:"stanza,omitempty"`        // that an external store's own pgBackRest archives to
 	Settings     map[string]string `yaml:"settings,omitempty"`      // PostgreSQL settings for managed nodes
 	Text         `yaml:",inline"`

@@ -84,6 +84,12 @@ func (v *validator) store(at yamlfile.Place, s Store) {
 	case s.ICULocale != "" && s.BuiltinLocale != "":
 		at.Key("builtin_locale").Errorf("a store takes either icu_locale or builtin_locale")
 	}
+	for i, addr := range s.ReadReplicas {
+		at := at.Key("read_replicas").Item(i)
+		if v.address(at, addr); s.External == "" {
+			at.Errorf("only an external store takes read_replicas; a managed store's own standbys serve reads")
+		}
+	}
 	odd(at.Key("nodes"), len(s.Nodes), "nodes")
 	for i, n := range s.Nodes {
 		at := at.Key("nodes").Item(i)

@@ -72,6 +72,8 @@ func (m *move) checkStores(ctx context.Context) error {
 			return err
 		}
 		all[s] = f
+		replicas := m.checkReplicas(ctx, f)
+		f.Standbys, f.Lagging = f.Standbys-replicas, f.Lagging-replicas
 		m.checkDurability(f)
 		m.checkPrivileges(f)
 	}
@@ -105,7 +107,8 @@ func (m *move) checkDurability(f *facts) {
 	case !f.Fsync:
 		m.addForStore(BlocksMove, f, "Set fsync = on.", "It runs with fsync off, so a crash can lose commits that other stores have acted on.")
 	case !f.Synchronous && (f.Standbys > 0 || f.Hosts() > 1):
-		m.addForStore(BlocksMove, f, "Set synchronous_standby_names, and let its failover promote only a standby that has every commit.",
+		m.addForStore(BlocksMove, f, "Set synchronous_standby_names, and let its failover promote only a standby that has every commit. "+
+			"List a standby that is never promoted under read_replicas in the cluster file.",
 			"Its commits wait for no standby, so a failover can lose commits that other stores have acted on.")
 	case f.Lagging > 0:
 		m.addForStore(Costs, f, "Make sure that its failover never promotes one of them.",

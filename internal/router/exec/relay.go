@@ -17,6 +17,7 @@ import (
 type relay struct {
 	x       *Executor
 	simple  bool
+	hasRow  bool            // one has come since this was cleared
 	convoy  state.Followers // set while a pipeline has followers
 	copying chan error      // set while a goroutine reads the client's COPY data
 
@@ -49,6 +50,7 @@ func (rl *relay) Message(kind byte, body []byte) error {
 	if kind == 'n' && rl.simple || rl.convoy != nil && !rl.convoy.Admit(kind) {
 		return nil
 	}
+	rl.hasRow = rl.hasRow || kind == 'D'
 	if x.Out.Message(kind, body); rl.drawing != nil {
 		return rl.drawing.FlushIfDue()
 	}

@@ -109,6 +109,10 @@ func (x *Executor) RunAt(p *txn.Participant, r *state.Request) (string, error) {
 		switch how = x.chooseAt(p, r, how); how { //nolint:exhaustive // runPlainly has the rest
 		case strategy.Ahead:
 			return x.runAhead(p, r)
+		case strategy.OnStandby:
+			if tag, done, err := x.runOnStandby(p, r); done {
+				return tag, err
+			}
 		case strategy.PipelinedReads:
 			if c := x.client.ConvoyFor(p, r); c != nil {
 				return x.runConvoy(p, r, c)

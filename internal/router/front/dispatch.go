@@ -84,7 +84,7 @@ func (s *session) dispatchOnce(r *state.Request) (tag string, err error) {
 	if err := s.Tx.Interruption(); err != nil && r.Kind != analyze.Rollback && r.Kind != analyze.Commit {
 		return "", err
 	}
-	if r.Private && (r.Name != settings.BarrierSetting || r.Kind != analyze.Set && r.Kind != analyze.Show) {
+	if r.Private && (!settings.IsOption(r.Name) || r.Kind != analyze.Set && r.Kind != analyze.Show) {
 		return "", state.ErrPrivate
 	}
 	if limit := s.LimitFor(r); limit > 0 {

@@ -93,14 +93,14 @@ type changes struct {
 	spoilt   bool              // the connection has something that no other session may find
 }
 
-// BarrierSetting lets a session or role give up P6 for quicker reads.
-const BarrierSetting = "cleave.barrier"
+// IsOption says whether a setting is one of cleave's that a session or role may choose. See state.Choices.
+func IsOption(name string) bool { return name == "cleave.barrier" || name == "cleave.standby" }
 
 var unsafeEncodings = []string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB"}
 
 // IsPrivateSetting says whether a setting is cleave's own, which no client may use.
 func IsPrivateSetting(name string) bool {
-	return strings.HasPrefix(name, "cleave.") && name != BarrierSetting
+	return strings.HasPrefix(name, "cleave.") && !IsOption(name)
 }
 
 // envQueries take no snapshot, so SET TRANSACTION may still follow them.
@@ -122,22 +122,27 @@ func (k *Keeper) envQueries() []wire.Query {
 	return envQueries
 }
 
-var barrierQuery = wire.Text(`SELECT coalesce(nullif(pg_catalog.current_setting($1, true), '')::bool, true)`, BarrierSetting)
+var optionsQuery = wire.Query{SQL: `SELECT nullif(pg_catalog.current_setting('cleave.barrier', true), '')::bool,
+	nullif(pg_catalog.current_setting('cleave.standby', true), '')::bool`}
+
+func readOptions(r wire.Result) state.Choices {
+	return state.Choices{NoBarrier: string(r.Rows[0][0]) == "f", Standby: state.IsTrue(r.Rows[0][1])}
+}
 
 // readEnv reads the settings of a connection that is in no transaction, after other queries, whose results it returns.
 func (k *Keeper) readEnv(conn *pool.Conn, first ...wire.Query) (*state.Env, []wire.Result, error) {
-	results, err := conn.Exec(context.Background(), slices.Concat(first, []wire.Query{barrierQuery}, k.envQueries())...)
+	results, err := conn.Exec(context.Background(), slices.Concat(first, []wire.Query{optionsQuery}, k.envQueries())...)
 	if err != nil {
 		return nil, nil, err
 	}
 	n := len(first)
-	e, err := makeEnv(conn, results[n+1:], string(results[n].Rows[0][0]) == "f")
+	e, err := makeEnv(conn, results[n+1:], readOptions(results[n]))
 	return e, results[:n], err
 }
 
-func makeEnv(conn *pool.Conn, shown []wire.Result, noBarrier bool) (*state.Env, error) {
+func makeEnv(conn *pool.Conn, shown []wire.Result, options state.Choices) (*state.Env, error) {
 	value := func(i int) string { return string(shown[i].Rows[0][0]) }
-	e := &state.Env{SearchPath: value(0), Isolation: value(2), NoBarrier: noBarrier, Reported: maps.Clone(conn.Params)}
+	e := &state.Env{SearchPath: value(0), Isolation: value(2), Choices: options, Reported: maps.Clone(conn.Params)}
 	if e.Encoding = e.Reported["client_encoding"]; e.Reported["standard_conforming_strings"] != "on" || slices.Contains(unsafeEncodings, e.Encoding) {
 		return nil, sqlstate.Errorf(sqlstate.Unsupported,
 			"a router needs standard_conforming_strings = on, and a client_encoding that a server could use, such as UTF8")
@@ -225,15 +230,15 @@ func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Requ
 		}
 		tx.Record(l, p)
 	}
-	noBarrier := k.Env.NoBarrier && r.Name != ""
-	if r.Name == BarrierSetting {
-		barrier, err := k.Tx.Exec(p, barrierQuery)
+	options := k.Env.Choices
+	if IsOption(r.Name) || r.Name == "" && len(queries) > 1 && options != (state.Choices{}) {
+		shown, err := k.Tx.Exec(p, optionsQuery)
 		if err != nil {
 			return "", err
 		}
-		noBarrier = string(barrier[0].Rows[0][0]) == "f"
+		options = readOptions(shown[0])
 	}
-	e, err := makeEnv(p.Conn(), results[len(queries):], noBarrier)
+	e, err := makeEnv(p.Conn(), results[len(queries):], options)
 	if err != nil {
 		return "", err
 	}
@@ -334,7 +339,7 @@ func (k *Keeper) LearnSettings(r *state.Request, leftovers wire.Query, take func
 
 // takeEnv takes the results of envQueries.
 func (k *Keeper) takeEnv(p *txn.Participant, shown []wire.Result) error {
-	e, err := makeEnv(p.Conn(), shown, k.Env.NoBarrier)
+	e, err := makeEnv(p.Conn(), shown, k.Env.Choices)
 	if err == nil {
 		k.SetEnv(e)
 	}

@@ -7,11 +7,17 @@ type Env struct {
 	Role       string
 	Isolation  string
 	Encoding   string
-	NoBarrier  bool
-	Timeouts   Timeouts
-	Reported   map[string]string // what PostgreSQL tells clients of
-	Scope      string            // see wire.Conn.Scope
-	Reading    TimeReading
+	Choices
+	Timeouts Timeouts
+	Reported map[string]string // what PostgreSQL tells clients of
+	Scope    string            // see wire.Conn.Scope
+	Reading  TimeReading
+}
+
+// Choices are cleave's own settings for a session.
+type Choices struct {
+	NoBarrier bool // it gives up P6 for quicker reads
+	Standby   bool // standbys answer its reads where they can
 }
 
 // TimeReading is the settings that decide what the text of a time means.

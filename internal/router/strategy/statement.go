@@ -22,6 +22,7 @@ const (
 	_ Strategy = iota
 
 	PipelinedWrites // in one pipeline for each store, with the client's next writes
+	OnStandby       // a read, on a standby of its store
 	PipelinedReads  // in one pipeline with the client's next reads
 	Optimistic      // without the barrier, if the store then vouches for its row
 	Guarded         // without the barrier, if nobody else is at its row
@@ -50,7 +51,7 @@ const (
 
 func (s Strategy) String() string {
 	return [...]string{
-		"none", "pipelined writes", "pipelined reads", "optimistic", "guarded", "listed", "refused", "own", "hidden DDL", "setting", "DDL", "maintenance",
+		"none", "pipelined writes", "on a standby", "pipelined reads", "optimistic", "guarded", "listed", "refused", "own", "hidden DDL", "setting", "DDL", "maintenance",
 		"declare", "cursor", "routed", "lock across", "truncate across", "across", "ahead", "simple", "alone", "self-committing", "inside",
 	}[s]
 }
@@ -95,6 +96,7 @@ type Session struct {
 	Pinned        bool // it keeps connections between transactions
 	Timed         bool // it has a statement_timeout
 	NoBarrier     bool
+	Standby       bool // it asks for one, and its transaction has nothing in any store, nor anything to tell one
 }
 
 // Home is the one store of a statement, and its transaction's participant there.
@@ -164,6 +166,8 @@ func (s *Statement) inOneStore() (Strategy, Reason) {
 	switch {
 	case s.mayRunAhead():
 		return Ahead, "it reads only parents, whose table its transaction has written"
+	case s.Declined < OnStandby && s.mayUseStandby():
+		return OnStandby, "it only reads, and its session asks for a standby"
 	case s.Declined < PipelinedReads && s.mayPipeline() && !s.Deferring && !s.RowLimit && !s.Rewritten && PlainRead(s.Plan):
 		return PipelinedReads, "it is a plain read, and the client has sent more"
 	case s.Declined < Optimistic && s.mayBeOptimistic():
@@ -194,6 +198,12 @@ func (s *Statement) inOneStore() (Strategy, Reason) {
 
 func (s *Statement) mayPipeline() bool {
 	return s.Followed && !s.KeepsSnapshot && !s.ChangedSchema && !s.Pinned && !s.Timed
+}
+
+func (s *Statement) mayUseStandby() bool {
+	return s.Standby && s.Kind == analyze.Select && len(s.Reads) > 0 && len(s.Rereads)+len(s.Writes) == 0 && !s.Plan.State.Any() &&
+		(s.Only(pipelinedRead) || s.Alone && s.Only(pipelinedRead|timed)) &&
+		!s.KeepsSnapshot && !s.Deferring && !s.Pinned && !s.Portal && !s.RowLimit
 }
 
 func (s *Statement) mayRunAhead() bool {

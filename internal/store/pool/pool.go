@@ -85,9 +85,10 @@ type Pools struct {
 }
 
 type key struct {
-	store *store.Store
-	user  string
-	id    uint32 // a role can take the name of another
+	store   *store.Store
+	standby string // its address; empty for the primary
+	user    string
+	id      uint32 // a role can take the name of another
 }
 
 type pool struct {
@@ -171,14 +172,20 @@ func (ps *Pools) defaultsOf(login auth.Login, at *store.Grant) string {
 
 // Get lends a connection to the store's primary with the given settings. Waiters are served in order.
 func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, claim Claim) (*Conn, error) {
-	p := ps.pool(key{s, login.User, login.ID})
+	p := ps.pool(key{store: s, user: login.User, id: login.ID})
+	return p.lend(ctx, s, settings, claim, func() (*Conn, error) {
+		return ps.connection(ctx, p, s, login, settings, claim == Aside || claim == Joining) // others may wait for these
+	})
+}
+
+func (p *pool) lend(ctx context.Context, s *store.Store, settings *Settings, claim Claim, find func() (*Conn, error)) (*Conn, error) {
 	slot := &p.slots[claim]
 	if err := slot.take(ctx); errors.Is(err, errBusy) {
 		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s is overloaded: all of this router's connections to it are busy", s.Name)
 	} else if err != nil {
 		return nil, err
 	}
-	c, err := ps.connection(ctx, p, s, login, settings, claim == Aside || claim == Joining) // others may wait for these
+	c, err := find()
 	if err != nil {
 		slot.give()
 		return nil, err
@@ -220,11 +227,21 @@ func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Log
 			return nil, err
 		}
 	}
-	conn := sp.Conn
 	if err := s.Admit(at, sp.opened); err != nil {
-		conn.Close()
+		sp.Close()
 		return nil, &wire.LostError{Cause: err.Error()}
 	}
+	c, err := ps.adopt(p, sp, start)
+	if err == nil {
+		p.user.Store(&login)
+		p.usual.Store(int64(p.count()))
+	}
+	return c, err
+}
+
+// adopt makes a login one of a pool's connections.
+func (ps *Pools) adopt(p *pool, sp *spare, start map[string]string) (*Conn, error) {
+	conn, at, defaults, s := sp.Conn, sp.at, sp.defaults, sp.at.Store
 	ctx, cancel := context.WithTimeout(context.Background(), dialTimeout)
 	defer cancel()
 	c := &Conn{Conn: conn, Primary: at, home: p, defaults: defaults, start: start, custom: map[string]bool{}}
@@ -236,8 +253,6 @@ func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Log
 		c.Mask = masking(ps.token)
 	}
 	c.keepAwake()
-	p.user.Store(&login)
-	p.usual.Store(int64(p.count()))
 	return c, nil
 }
 

@@ -17,12 +17,12 @@ const (
 // Reserve keeps about as many of a user's connections open to a follower as to the owner, so that the work that a flip
 // has held does not wait for new ones as well. It returns at once, and says whether it has begun a round.
 func (ps *Pools) Reserve(owner, follower *store.Store, login auth.Login) bool {
-	p := ps.pool(key{follower, login.User, login.ID})
+	p := ps.pool(key{store: follower, user: login.User, id: login.ID})
 	last, g := p.reserved.Load(), follower.Last()
 	if last != nil && time.Since(*last) < reserveEvery || !g.Valid() || !p.reserved.CompareAndSwap(last, new(time.Now())) {
 		return false
 	}
-	wanted := min(ps.pool(key{owner, login.User, login.ID}).count(), ps.size, maxReserve)
+	wanted := min(ps.pool(key{store: owner, user: login.User, id: login.ID}).count(), ps.size, maxReserve)
 	defaults := ps.defaultsOf(login, g)
 	p.keep(wanted, func(c *Conn) bool { return c.Primary == g.Primary && c.defaults == defaults })
 	go func() {
@@ -39,7 +39,7 @@ func (ps *Pools) Reserve(owner, follower *store.Store, login auth.Login) bool {
 
 // Busy says whether Get would now have to wait for others.
 func (ps *Pools) Busy(s *store.Store, login auth.Login, claim Claim) bool {
-	taken := ps.pool(key{s, login.User, login.ID}).slots[claim].taken
+	taken := ps.pool(key{store: s, user: login.User, id: login.ID}).slots[claim].taken
 	return len(taken) == cap(taken)
 }
 
@@ -74,7 +74,7 @@ func (s *supply) keep(n int, usable func(*Conn) bool) {
 func (ps *Pools) Warm(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, n int, work func(*Conn)) {
 	ctx, cancel := context.WithTimeout(ctx, reserveEvery)
 	defer cancel()
-	p := ps.pool(key{s, login.User, login.ID})
+	p := ps.pool(key{store: s, user: login.User, id: login.ID})
 	if p.warmer.take(ctx) != nil {
 		return
 	}

@@ -12,35 +12,17 @@ import os
 import pathlib
 import shutil
 import subprocess
-import sys
-import tempfile
 import threading
-import time
 
-sys.dont_write_bytecode = True
-sys.path.insert(0, str(pathlib.Path(__file__).resolve().parents[1]))
 import psycopg
-from rig import CLEAVE, answer, cluster, connect, verdict
+from kit import expect, finish, repository, until
+from rig import CLEAVE, answer, cluster, connect
 
 SCHEMA = """CREATE TABLE stock (id int PRIMARY KEY, n int); INSERT INTO stock VALUES (1, 1000000); CREATE TABLE memo (id int);
     CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE orders_memo (id int); CREATE TABLE invoices (id serial PRIMARY KEY, order_id int REFERENCES orders)"""
 WHOLE = """SELECT (SELECT 1000000 - n FROM stock) = (SELECT count(*) FROM orders), (SELECT count(*) FROM memo) = (SELECT count(*) FROM orders_memo),
     ARRAY(SELECT id FROM orders ORDER BY 1) = ARRAY(SELECT order_id FROM invoices ORDER BY 1)"""
-ids, acknowledged, wrong, done = itertools.count(1), [], [], threading.Event()
-
-
-def expect(what, right, got):
-    print(what, "expected", right, "got", got, flush=True)
-    if got != right:
-        wrong.append(what)
-
-
-def until(ready):
-    deadline = time.monotonic() + 240
-    while not ready():
-        if time.monotonic() > deadline:
-            raise TimeoutError
-        time.sleep(0.1)
+ids, acknowledged, done = itertools.count(1), [], threading.Event()
 
 
 def order(conn):
@@ -80,7 +62,7 @@ def stop(*names):
 
 def name_archive(name):
     c("dev", "down", "--dir", c.dir)
-    (c.dir / "cluster.yaml").write_text(f"{original}archive: {{name: {name}, pgbackrest: {repo}/pgbackrest.conf, point_every: 5s}}\n")
+    (c.dir / "cluster.yaml").write_text(f"{original}archive: {{name: {name}, pgbackrest: {conf}, point_every: 5s}}\n")
 
 
 def restore(name, point, before, after):
@@ -103,11 +85,8 @@ def restore(name, point, before, after):
     expect(f"{name}: owners", 2, sum(owners))
 
 
-with tempfile.TemporaryDirectory() as repo:
-    os.chmod(repo, 0o777)
-    os.environ["CLEAVE_CRASHPOINTS"] = repo
-    conf = pathlib.Path(repo, "pgbackrest.conf")
-    conf.write_text(f"[global]\nrepo1-path={repo}/files\nrepo1-bundle=y\nrepo1-retention-full=2\ncompress-type=lz4\nrepo1-cipher-type=aes-256-cbc\nrepo1-cipher-pass=for-a-test\n")
+with repository() as conf:
+    repo = os.environ["CLEAVE_CRASHPOINTS"] = str(conf.parent)
     with cluster("shared,s1", nodes=3, routers=1) as c:
         dsn, original = c.routers()[0], (c.dir / "cluster.yaml").read_text()
         name_archive("live")
@@ -148,10 +127,10 @@ with tempfile.TemporaryDirectory() as repo:
         stop(*[m["name"] for m in status["coordinators"] + status["movers"][1:]])
         pathlib.Path(repo, "commit.prepared").write_text("kill")
         answer(connect(dsn), "BEGIN; INSERT INTO memo VALUES (1); INSERT INTO orders_memo VALUES (1); COMMIT")
-        pathlib.Path(repo, "flip.handed").write_text("kill")
+        pathlib.Path(repo, "flip.hand-over").write_text("kill")
         first, other = (connect(c.primary(s)["dsn"]) for s in ("shared", "s1"))
         with subprocess.Popen([CLEAVE, "reverse", "billing"], env=c.env) as reversing:
-            until(lambda: not pathlib.Path(repo, "flip.handed").exists())
+            until(lambda: not pathlib.Path(repo, "flip.hand-over").exists())
             reversing.kill()
         in_doubt = take_point()
         expect("half a flip", [("handed",)], answer(other, "SELECT state FROM cleave.authority WHERE peer <> ''"))
@@ -159,4 +138,4 @@ with tempfile.TemporaryDirectory() as repo:
 
         restore("in-sale", *in_sale)
         restore("in-doubt", *in_doubt)
-        verdict(not wrong, f"wrong: {wrong}" if wrong else "each restore shows one moment")
+        finish()
