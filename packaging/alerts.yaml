@@ -44,6 +44,12 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "The copy of {{ $labels.group }} is behind, and a flip or a reversal has to wait for it."
+      - alert: CleaveNoRestorePoint
+        expr: time() - max(cleave_restore_point_timestamp_seconds) > 900
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "A restore would lose over 15 minutes."
       - alert: CleaveNoMover
         expr: max(cleave_store_moving_groups) > 0 unless on () cleave_process_info{role="mover"}
         for: 5m

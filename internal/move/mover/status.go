@@ -12,12 +12,14 @@ import (
 
 // GroupStatus is where a group is, and how its move is doing.
 type GroupStatus struct {
-	Name   string   `json:"name"`
-	Owner  string   `json:"owner"` // the team
-	Tables []string `json:"tables"`
-	Store  string   `json:"store"` // empty if the owning store does not answer
-	Peer   string   `json:"peer"`  // the other store of a move
-	Epoch  int64    `json:"epoch"`
+	Name      string   `json:"name"`
+	Owner     string   `json:"owner"` // the team
+	Tables    []string `json:"tables"`
+	Store     string   `json:"store"`                // empty if the owning store does not answer
+	Peer      string   `json:"peer"`                 // the other store of a move
+	LastStore string   `json:"last_store,omitempty"` // where it was last seen, if Store is empty
+	LastPeer  string   `json:"last_peer,omitempty"`
+	Epoch     int64    `json:"epoch"`
 	// Phase is declared, preparing, copying, verifying, following, flipping, flipped, finishing, finished or aborting;
 	// or unknown, if a process that could tell does not answer.
 	Phase       string   `json:"phase"`
@@ -49,6 +51,8 @@ func Groups(ctx context.Context, stores *store.Set, ctl *control.Client) ([]Grou
 	var asking sync.WaitGroup
 	asking.Go(func() { places = group.Places(ctx, stores) })
 	asking.Go(func() { jobs, reports = byKey(ctx, jobTable(ctl)), byKey(ctx, progressTable(ctl)) })
+	var last known
+	asking.Go(func() { last = byKey(ctx, knownTable(ctl))[knownKey] })
 	var groups []group.Group
 	db, err := stores.First().Pool(ctx)
 	if err == nil {
@@ -59,9 +63,15 @@ func Groups(ctx context.Context, stores *store.Set, ctl *control.Client) ([]Grou
 		left, err = group.Leftovers(ctx, db)
 	}
 	asking.Wait()
+	if groups == nil && err != nil {
+		groups = last.Groups
+	}
 	statuses := make([]GroupStatus, len(groups))
 	for i, g := range groups {
 		statuses[i] = describe(g, places[g.ID], jobs[g.Name], reports[g.Name])
+		if statuses[i].Store == "" {
+			statuses[i].LastStore, statuses[i].LastPeer = last.Places[g.ID].Store, last.Places[g.ID].Peer
+		}
 		for _, l := range left {
 			if job := jobs[g.Name]; l.Group == g.ID && (!job.Active() || l.Store != job.From && l.Store != job.To) {
 				statuses[i].Untidy = append(statuses[i].Untidy, l.Store)

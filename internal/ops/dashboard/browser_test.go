@@ -5,6 +5,7 @@ import (
 	"os"
 	"os/exec"
 	"regexp"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -101,4 +102,17 @@ func TestTheDashboardInABrowser(t *testing.T) {
 		return strings.Contains(page, `class="store bad"`)
 	}, clustertest.Timeout, time.Millisecond)
 	require.Contains(t, page, "<li>orders-1: not running</li>")
+	shows := func(all ...string) {
+		t.Helper()
+		require.Eventually(t, func() bool {
+			page = render(t, browser, url)
+			return !slices.ContainsFunc(all, func(want string) bool { return !strings.Contains(page, want) })
+		}, clustertest.Timeout, time.Millisecond, all)
+	}
+	shows("group sales is unavailable", ">sales (unavailable)<")
+	c.Kill("shared-1")
+	shows("as last known", ">sales (unavailable)<")
+	c.Kill("control-2")
+	c.Kill("control-3")
+	shows("Unavailable: the first store does not answer", "Unavailable: most control members are down")
 }

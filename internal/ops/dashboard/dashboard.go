@@ -23,7 +23,7 @@ import (
 var files embed.FS
 
 const (
-	auditLines   = 6
+	auditLines   = 24 // two for each command
 	queryTimeout = time.Second
 )
 
@@ -44,6 +44,8 @@ type state struct {
 	Hot         []traffic.Standing   `json:"hot"`
 	Samples     []sample             `json:"samples"`
 	Audit       []control.AuditEntry `json:"audit"`
+	ControlDown bool                 `json:"control_down"` // so the audit log and the moves' progress are not known
+	Dashboards  []string             `json:"dashboards"`   // every control member's address
 }
 
 // foreignKeys counts the keys from one group to another. The empty name is the tables in no group.
@@ -83,11 +85,19 @@ func (d *Dashboard) serveState(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s := state{Database: d.cluster.Database, Samples: d.history.all()}
+	for _, m := range d.cluster.Control {
+		if m.HTTP != "" {
+			s.Dashboards = append(s.Dashboards, m.HTTP)
+		}
+	}
 	ctx, cancel := context.WithTimeout(r.Context(), queryTimeout)
 	defer cancel()
 	// Where these fail, the status names the store or the control members as the problem.
 	var asking sync.WaitGroup
-	asking.Go(func() { s.Audit, _ = d.control.AuditLog(ctx, auditLines) })
+	asking.Go(func() {
+		entries, err := d.control.AuditLog(ctx, auditLines)
+		s.Audit, s.ControlDown = entries, err != nil
+	})
 	asking.Go(func() { s.ForeignKeys, _ = countForeignKeys(ctx, stores.First()) })
 	asking.Go(func() { s.Hot, _ = traffic.Standings(ctx, stores, keepSamples*sampleEvery) })
 	s.Status = status.Source{Cluster: d.cluster, Stores: stores, Control: d.control}.Collect(r.Context())

@@ -66,7 +66,7 @@ func printGroup(w io.Writer, g mover.GroupStatus) {
 	if g.LagMS != nil {
 		lag = fmt.Sprintf("%.0f ms", *g.LagMS)
 	}
-	fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", g.Name, g.Owner, cmp.Or(g.Store, "?"), cmp.Or(g.Peer, "-"),
+	fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\t%s\n", g.Name, g.Owner, cmp.Or(g.Store, g.LastStore+"?"), cmp.Or(g.Peer, "-"),
 		unlessZero("%d", g.Epoch), phase, lag, unlessZero("%.0f ms", g.LastStallMS), g.Detail)
 }
 

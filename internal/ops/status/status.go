@@ -26,6 +26,9 @@ import (
 
 const timeout = 2 * time.Second
 
+// longLagMS is how far behind a copy may be without a warning.
+const longLagMS = 10_000
+
 // Down is the role of a node that does not answer.
 const Down = "down"
 
@@ -34,6 +37,7 @@ type Status struct {
 	Routers      []Process           `json:"routers"`
 	Stores       []Store             `json:"stores"`
 	Groups       []mover.GroupStatus `json:"groups"`
+	GroupsOld    bool                `json:"groups_old"` // the first store does not answer, so the groups are the last known
 	Coordinators []Process           `json:"coordinators"`
 	Movers       []Process           `json:"movers"`
 	Control      []Process           `json:"control"`
@@ -111,7 +115,7 @@ func (src Source) Collect(ctx context.Context) *Status {
 	asking.Go(func() { unarchived = src.archiveWarnings(ctx) })
 	groups, err := mover.Groups(ctx, src.Stores, src.Control)
 	asking.Wait()
-	s.Groups = append([]mover.GroupStatus{}, groups...)
+	s.Groups, s.GroupsOld = append([]mover.GroupStatus{}, groups...), err != nil
 	for i, r := range src.Cluster.Routers {
 		s.Routers[i].DSN = src.dsn(r.Addr)
 	}
@@ -260,6 +264,9 @@ func (s *Status) problems(groupsErr error) []string {
 		}
 	}
 	for _, g := range s.Groups {
+		if slices.ContainsFunc(s.Stores, func(st Store) bool { return st.Name == g.LastStore && st.Primary == "" }) {
+			problems = append(problems, fmt.Sprintf("group %s is unavailable, because its store %s is", g.Name, g.LastStore))
+		}
 		if g.Fault != "" {
 			problems = append(problems, fmt.Sprintf("the move of group %s has stopped: %s", g.Name, g.Fault))
 		}
@@ -287,7 +294,10 @@ func (s *Status) warnings() []string {
 		for _, name := range g.Untidy {
 			warnings = append(warnings, "the last move of group "+g.Name+" has yet to be tidied up in store "+name+", which waits for open transactions and for stores that are down")
 		}
-		if g.Phase == mover.UnknownPhase {
+		if step := map[string]string{"following": "flip", "flipped": "reversal"}[g.Phase]; step != "" && g.LagMS != nil && *g.LagMS > longLagMS {
+			warnings = append(warnings, fmt.Sprintf("the copy of group %s in store %s is %.0f s behind, and a %s must wait for it", g.Name, g.Peer, *g.LagMS/1000, step))
+		}
+		if g.Phase == mover.UnknownPhase && g.LastStore == "" {
 			warnings = append(warnings, "the phase of group "+g.Name+" is unknown: its store or the control members did not answer in time, or its job is lost")
 		}
 	}

@@ -12,7 +12,6 @@ import (
 	"cleave/internal/router/exec"
 	"cleave/internal/router/keys"
 	"cleave/internal/router/sequences"
-	"cleave/internal/router/settings"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
 	"cleave/internal/router/txn"
@@ -84,7 +83,7 @@ func (s *session) dispatchOnce(r *state.Request) (tag string, err error) {
 	if err := s.Tx.Interruption(); err != nil && r.Kind != analyze.Rollback && r.Kind != analyze.Commit {
 		return "", err
 	}
-	if r.Private && (!settings.IsOption(r.Name) || r.Kind != analyze.Set && r.Kind != analyze.Show) {
+	if r.Private && (!analyze.IsOption(r.Name) || r.Kind != analyze.Set && r.Kind != analyze.Show) {
 		return "", state.ErrPrivate
 	}
 	if limit := s.LimitFor(r); limit > 0 {

@@ -232,6 +232,6 @@ func (k *Keeper) refuseStrays(r *state.Request) error {
 }
 
 func (k *Keeper) follows(name string) bool {
-	return k.Settings.Has(name) || IsPrivateSetting(name) || IsOption(name) || slices.Contains(k.Tx.View.Catalog.Settings, name) ||
+	return k.Settings.Has(name) || IsPrivateSetting(name) || analyze.IsOption(name) || slices.Contains(k.Tx.View.Catalog.Settings, name) ||
 		slices.ContainsFunc(k.Tx.Participants(), func(p *txn.Participant) bool { return slices.Contains(k.changed.Of(p).names, name) })
 }

@@ -93,14 +93,11 @@ type changes struct {
 	spoilt   bool              // the connection has something that no other session may find
 }
 
-// IsOption says whether a setting is one of cleave's that a session or role may choose. See state.Choices.
-func IsOption(name string) bool { return name == "cleave.barrier" || name == "cleave.standby" }
-
 var unsafeEncodings = []string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB"}
 
 // IsPrivateSetting says whether a setting is cleave's own, which no client may use.
 func IsPrivateSetting(name string) bool {
-	return strings.HasPrefix(name, "cleave.") && !IsOption(name)
+	return strings.HasPrefix(name, "cleave.") && !analyze.IsOption(name)
 }
 
 // envQueries take no snapshot, so SET TRANSACTION may still follow them.
@@ -231,7 +228,7 @@ func (k *Keeper) Set(r *state.Request, inside func(*txn.Participant, *state.Requ
 		tx.Record(l, p)
 	}
 	options := k.Env.Choices
-	if IsOption(r.Name) || r.Name == "" && len(queries) > 1 && options != (state.Choices{}) {
+	if analyze.IsOption(r.Name) || r.Name == "" && len(queries) > 1 && options != (state.Choices{}) {
 		shown, err := k.Tx.Exec(p, optionsQuery)
 		if err != nil {
 			return "", err

@@ -125,6 +125,8 @@ func (a *analysis) ownDDL(s scope, tree *pg.Node) {
 			a.qualified(n.Funcname)
 		case *pg.FuncCall:
 			a.qualified(n.Funcname)
+		case *pg.AlterRoleSetStmt:
+			return !IsOption(strings.ToLower(n.Setstmt.Name))
 		case *pg.VariableSetStmt:
 			a.setting(n.Name)
 		}

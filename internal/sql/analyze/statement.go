@@ -320,6 +320,9 @@ func (a *analysis) statement(s scope, tree *pg.Node) {
 	}
 }
 
+// IsOption says whether a setting is one of cleave's that a session or a role may choose.
+func IsOption(name string) bool { return name == "cleave.barrier" || name == "cleave.standby" }
+
 func (a *analysis) setting(name string) {
 	if name = strings.ToLower(name); strings.HasPrefix(name, "cleave.") {
 		a.plan.Private = true

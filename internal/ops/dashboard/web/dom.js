@@ -31,8 +31,26 @@ export function table(headings, rows, whenEmpty) {
   if (rows.length === 0) return html("span", { class: "quiet" }, whenEmpty);
   return html("table", {},
     html("tr", {}, ...headings.map((heading) => html("th", {}, heading))),
-    ...rows.map((row) => html("tr", {}, ...row.map((cell) => html("td", {}, cell)))));
+    ...rows.map((row) => html("tr", {}, ...row.map((cell, i) => html("td", { "data-heading": headings[i] }, cell)))));
 }
 
 /** @type {(n: number) => string} */
 export const number = (n) => n.toLocaleString("en", { maximumFractionDigits: n < 10 ? 1 : 0 });
+
+/** @type {(time: string | number) => string} */
+export const moment = (time) => new Date(time).toLocaleString("sv", { timeZoneName: "short" });
+
+/**
+ * Gives an element these children, and keeps each node that is the same. So a selection outlives a refresh.
+ * @type {(parent: Element, ...children: Child[]) => void}
+ */
+export function fill(parent, ...children) {
+  const had = [...parent.childNodes];
+  children.forEach((child, i) => {
+    const [old, fresh] = [had[i], typeof child === "string" ? new Text(child) : child];
+    if (!old) parent.append(fresh);
+    else if (!old.cloneNode().isEqualNode(fresh.cloneNode())) old.replaceWith(fresh);
+    else if (old instanceof Element) fill(old, ...fresh.childNodes);
+  });
+  for (const old of had.slice(children.length)) old.remove();
+}

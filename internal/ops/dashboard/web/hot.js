@@ -1,6 +1,6 @@
 // @ts-check
 // How each hot statement is served, and what would lift it.
-import { byId, html, number, table } from "./dom.js";
+import { byId, fill, html, moment, number, table } from "./dom.js";
 
 /** @import { Standing } from "./types.js" */
 
@@ -15,7 +15,7 @@ const wayTones = { batched: "good", late: "warn", last: "warn", holder: "bad" };
 export function drawHot(standings) {
   byId("hot-section").hidden = standings.length === 0;
   const rest = standings.length - mostShown;
-  byId("hot").replaceChildren(
+  fill(byId("hot"),
     table(["Statement", "Served", "Has the row", "One row allows", "Why, and what to change"], standings.slice(0, mostShown).map(row), ""),
     rest > 0 ? html("span", { class: "quiet" }, `and ${rest} more; see: cleave check`) : "");
 }
@@ -26,7 +26,7 @@ function row(s) {
   const shared = s.way === "batched" || s.way === "late";
   return [
     html("div", {}, html("code", { title: s.statement }, text),
-      html("div", { class: "quiet" }, `${s.application}, ${number(s.count)} times, last at ${new Date(s.last_seen).toLocaleTimeString("sv")}`)),
+      html("div", { class: "quiet" }, `${s.application}, ${number(s.count)} times, last at ${moment(s.last_seen)}`)),
     html("span", { class: `pill ${wayTones[s.way]}` }, s.way),
     s.held_ms ? `${rough.format(s.held_ms)} ms${shared ? " of a batch" : ""}` : "–",
     s.held_ms ? `${rough.format(s.allows_per_second)}/s${shared ? " or more" : ""}` : "–",

@@ -1,6 +1,6 @@
 // @ts-check
 // Polls the cluster's state and redraws the page.
-import { byId, html, number, table } from "./dom.js";
+import { byId, fill, html, moment, number, table } from "./dom.js";
 import { drawHot } from "./hot.js";
 import { drawPicture } from "./picture.js";
 import { drawPlots } from "./plots.js";
@@ -16,50 +16,83 @@ const phaseTones = { declared: "", finished: "", following: "good", flipped: "go
 /** @type {(tone: string, text: string) => void} */
 function setHealth(tone, text) {
   byId("health").className = `pill ${tone}`;
-  byId("health").textContent = text;
+  fill(byId("health"), text);
+}
+
+/** @type {(count: number, word: string) => string} */
+const plural = (count, word) => `${count} ${word}${count > 1 ? "s" : ""}`;
+
+/** @type {(id: string, items: string[]) => void} */
+function drawList(id, items) {
+  byId(id).hidden = items.length === 0;
+  fill(byId(id), ...items.map((item) => html("li", {}, item)));
 }
 
 /** @type {(status: Status) => void} */
 function drawHealth({ routers, coordinators, movers, control, ...status }) {
-  const problems = [...status.problems, ...status.warnings];
-  const count = problems.length;
-  setHealth(count ? "bad" : "good", count ? `${count} ${count > 1 ? "problems" : "problem"}` : "healthy");
-  byId("problems").hidden = count === 0;
-  byId("problems").replaceChildren(...problems.map((problem) => html("li", {}, problem)));
-  byId("processes").replaceChildren(...[...routers, ...coordinators, ...movers, ...control].map((p) =>
+  const [problems, warnings] = [status.problems.length, status.warnings.length];
+  const counts = [problems && plural(problems, "problem"), warnings && plural(warnings, "warning")];
+  setHealth(problems ? "bad" : warnings ? "warn" : "good", counts.filter(Boolean).join(", ") || "healthy");
+  drawList("problems", status.problems);
+  drawList("warnings", status.warnings);
+  fill(byId("processes"), ...[...routers, ...coordinators, ...movers, ...control].map((p) =>
     html("span", { class: `dot ${p.ready ? "good" : p.pid ? "warn" : "bad"}`, title: p.detail ?? `${p.version}, pid ${p.pid}` }, p.name)));
 }
 
 /** @type {(group: Group) => (Node | string)[]} */
 function groupRow(group) {
-  const moving = group.peer !== "";
+  const peer = group.peer || group.last_peer;
+  const phase = group.store ? group.phase : "unavailable";
+  const copied = html("span", {}, html("progress", { value: group.progress }), `${Math.floor(100 * group.progress)}%`);
   return [
     html("b", { title: (group.tables ?? []).join(", ") }, group.name),
     group.owner,
-    `${group.store || "?"}${moving ? ` → ${group.peer}` : ""}`,
-    html("span", { class: `pill ${phaseTones[group.phase] ?? "warn"}` }, group.paused ? `${group.phase}, paused` : group.phase),
-    moving ? html("span", {}, html("progress", { value: group.progress }), `${Math.floor(100 * group.progress)}%`) : "–",
-    !moving ? "–" : group.lag_ms === null ? "unknown" : `${number(group.lag_ms)} ms`,
+    `${group.store || group.last_store || "?"}${peer ? ` → ${peer}` : ""}`,
+    html("span", { class: `pill ${phaseTones[group.phase] ?? "warn"}` }, group.paused ? `${phase}, paused` : phase),
+    !peer ? "–" : group.phase === "unknown" ? "unknown" : copied,
+    !peer ? "–" : group.lag_ms === null ? "unknown" : `${number(group.lag_ms)} ms`,
     group.last_stall_ms ? `${number(group.last_stall_ms)} ms` : "–",
-    String(group.epoch),
+    String(group.epoch || "–"),
     html("span", { class: "quiet" }, group.detail),
   ];
 }
 
-/** @type {(entry: AuditEntry) => string[]} */
-const auditRow = (entry) => [new Date(entry.time).toLocaleString("sv"), entry.actor, entry.action, entry.outcome];
+/**
+ * Gives a row for each command, the latest first. One that has ended has two entries.
+ * @type {(entries: AuditEntry[]) => string[][]}
+ */
+const auditRows = (entries) => entries
+  .filter((e, i) => e.outcome !== "started" || !entries.slice(i + 1).some((later) => later.actor === e.actor && later.action === e.action))
+  .reverse().map((e) => [moment(e.time), e.actor, e.action, e.outcome]);
+
+/** What the page's own server last said, and when. */
+const last = { time: 0, dashboards: /** @type {string[]} */ ([]) };
+
+/** @type {(error: unknown) => void} */
+function drawLost(error) {
+  const others = last.dashboards.filter((address) => address !== location.host);
+  setHealth("bad", "out of date");
+  fill(byId("lost"),
+    `This page's server, ${location.host}, does not answer (${error instanceof Error ? error.message : error}). The cluster may still be working.`,
+    last.time ? ` All below is as of ${moment(last.time)}.` : "",
+    others.length ? " Try:" : "",
+    ...others.flatMap((address) => [" ", html("a", { href: `${location.protocol}//${address}/` }, address)]));
+}
 
 /** @type {(state: State) => void} */
 function draw(state) {
-  byId("database").textContent = `database ${state.database}`;
+  fill(byId("database"), `database ${state.database}`);
   drawHealth(state.status);
   drawPicture(state);
-  byId("groups").replaceChildren(table(
+  fill(byId("groups"), table(
     ["Group", "Team", "Owner → copy", "Phase", "Copied", "Lag", "Last stall", "Epoch", ""],
-    state.status.groups.map(groupRow), "None to show. Declare one with: cleave group create"));
+    state.status.groups.map(groupRow),
+    state.status.groups_old ? "Unavailable: the first store does not answer." : "None to show. Declare one with: cleave group create"));
+  fill(byId("groups-note"), state.status.groups_old && state.status.groups.length ? "as last known" : "");
   drawPlots(state.samples ?? []);
   drawHot(state.hot ?? []);
-  byId("audit").replaceChildren(table(["Time", "Who", "Action", "Outcome"], (state.audit ?? []).reverse().map(auditRow), "None to show."));
+  fill(byId("audit"), table(["Time", "Who", "Action", "Outcome"], auditRows(state.audit ?? []),
+    state.control_down ? "Unavailable: most control members are down, or slow." : "None to show."));
 }
 
 /** @type {() => Promise<void>} */
@@ -69,10 +102,12 @@ async function refresh() {
     const url = new URL("api/state", location.origin + location.pathname);
     const response = await fetch(url, { signal: AbortSignal.timeout(timeoutMS) });
     if (!response.ok) throw new Error(await response.text());
-    draw(await response.json());
+    const state = await response.json();
+    draw(state);
+    Object.assign(last, { time: Date.now(), dashboards: state.dashboards });
     document.body.classList.remove("stale");
   } catch (error) {
-    setHealth("bad", `out of date: ${error instanceof Error ? error.message : error}`);
+    drawLost(error);
     document.body.classList.add("stale");
   }
   setTimeout(refresh, refreshMS);

@@ -1,6 +1,6 @@
 // @ts-check
 // The stores, their groups and nodes, and the crossings between them.
-import { byId, html, number, svg } from "./dom.js";
+import { byId, fill, html, number, svg } from "./dom.js";
 
 /** @import { State, Store, StoreNode } from "./types.js" */
 /** @typedef {{left: number, right: number, commits: number, keys: number}} Crossing */
@@ -10,8 +10,8 @@ const laneHeight = 22;
 /** @type {(state: State) => void} */
 export function drawPicture(state) {
   const cards = state.status.stores.map((store) => storeCard(state, store));
-  byId("stores").replaceChildren(...cards);
-  drawCrossings(findCrossings(state), cards);
+  fill(byId("stores"), ...cards);
+  drawCrossings(findCrossings(state), [...byId("stores").children]);
 }
 
 /** @type {(state: State, store: Store) => HTMLElement} */
@@ -19,19 +19,22 @@ function storeCard({ status }, store) {
   const chips = status.groups.flatMap((group) => {
     const title = (group.tables ?? []).join(", ");
     if (group.store === store.name) return [html("span", { class: "chip", title }, group.name)];
-    if (group.peer === store.name) return [html("span", { class: "chip copy", title }, `${group.name} (copy)`)];
+    if (group.last_store === store.name) return [html("span", { class: "chip bad", title }, `${group.name} (unavailable)`)];
+    if ((group.peer || group.last_peer) === store.name) return [html("span", { class: "chip copy", title }, `${group.name} (copy)`)];
     return [];
   });
-  if (store === status.stores[0]) chips.unshift(html("span", { class: "chip rest" }, "ungrouped tables"));
+  if (store === status.stores[0]) chips.unshift(html("span", { class: store.primary ? "chip rest" : "chip bad" }, "ungrouped tables"));
   const nodes = store.external
     ? [nodeLine(store.primary || "no primary", store.primary ? "good" : "bad", "external")]
-    : store.nodes.map((node) => nodeLine(node.name, nodeTone(node), nodeState(node)));
+    : store.nodes.map((node) => (node.role === "primary" && !store.primary
+      ? nodeLine(node.name, "bad", "cannot commit")
+      : nodeLine(node.name, nodeTone(node), nodeState(node))));
   return html("div", { class: store.primary ? "store" : "store bad" },
     html("h3", {}, store.name), html("div", { class: "chips" }, ...chips), html("div", {}, ...nodes));
 }
 
 /** @type {(node: StoreNode) => string} */
-const nodeTone = (node) => (node.role === "down" ? "bad" : node.voting ? "good" : "warn");
+const nodeTone = (node) => (node.role === "down" ? "bad" : node.voting && node.role !== "joining" && !node.detail ? "good" : "warn");
 
 /** @type {(node: StoreNode) => string} */
 function nodeState(node) {
@@ -65,7 +68,7 @@ function findCrossings({ status, foreign_keys, samples }) {
 
 /**
  * Draws a bracket over each pair of cards, in the lowest lane that is free. Wider ones start further out.
- * @type {(crossings: Crossing[], cards: HTMLElement[]) => void}
+ * @type {(crossings: Crossing[], cards: Element[]) => void}
  */
 function drawCrossings(crossings, cards) {
   /** @type {number[]} */
@@ -84,7 +87,7 @@ function drawCrossings(crossings, cards) {
     return box.left - origin + box.width * (0.5 + 0.2 / (toward - card));
   };
   const brackets = crossings.map((c, i) => bracket(c, foot(c.left, c.right), foot(c.right, c.left), height - lanes[i] * laneHeight, height));
-  canvas.replaceChildren(...brackets.map((b) => b.line), ...brackets.map((b) => b.label));
+  fill(canvas, ...brackets.map((b) => b.line), ...brackets.map((b) => b.label));
 }
 
 /** @type {(c: Crossing, x1: number, x2: number, top: number, bottom: number) => {line: SVGElement, label: SVGElement}} */

@@ -1,6 +1,6 @@
 // @ts-check
 // The last minutes of traffic.
-import { byId, html, number, svg } from "./dom.js";
+import { byId, fill, html, number, svg } from "./dom.js";
 
 /** @import { Sample } from "./types.js" */
 /** @typedef {{name: string, value: (sample: Sample) => ?number, bars?: boolean}} Series */
@@ -12,7 +12,7 @@ const axisLabel = new Intl.NumberFormat("en", { notation: "compact", maximumSign
 
 /** @type {(samples: Sample[]) => void} */
 export function drawPlots(samples) {
-  byId("plots").replaceChildren(
+  fill(byId("plots"),
     plot("Throughput", "transactions/s", samples, [
       { name: "cross-store", value: (s) => s.transactions.cross_store ?? 0 },
       { name: "one store", value: (s) => s.transactions.single_store ?? 0 },
@@ -23,7 +23,7 @@ export function drawPlots(samples) {
     plot("Flip stalls", "ms", samples, [{ name: "latest", value: (s) => s.stall_ms || null, bars: true }]),
     plot("Hot tables", "batched writes/s", samples, hottest(samples, (s) => s.hot)),
   );
-  byId("keys").replaceChildren(plot("Hot keys", "contended updates/s", samples, hottest(samples, (s) => s.keys)));
+  fill(byId("keys"), plot("Hot keys", "contended updates/s", samples, hottest(samples, (s) => s.keys)));
 }
 
 /**

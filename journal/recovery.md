@@ -1,0 +1,39 @@
+# Recovery to a point in time
+
+## The problem
+
+[One SQL script](backup.md) was the only backup. It holds a snapshot for as long as it takes to read every row, and loses everything since the last run. pgBackRest could archive each store,
+but stores that are restored to one time of day hold halves of transactions, and a failover left a gap in the archive.
+
+## One moment
+
+cleave survives the loss of power in all stores at once. So a restore point need only be a state that this could have left: a position in each log, such that nothing before one follows from anything after another.
+
+| Option | Verdict |
+| --- | --- |
+| A time of day in each store | Clocks differ. Even with one clock, PostgreSQL stops only at commit records, whose times are not in the log's order. |
+| Any positions, and repair afterwards | A prepared participant can be settled, but one that has committed without its decision cannot be taken back, nor a child whose parent is lost. |
+| A named restore point in each store, on a cut | Chosen. The cut stops decisions and the applications' commits. |
+
+The cut is not enough. The relay passes no gate, so a follower's position could be ahead of its restored owner, whose reused transaction ids would then count as applied; or the owner's outbox could be
+trimmed past it. A hand-over that is in the log and not yet visible passes the cut's check of the version. Every write of a mover ends by locking a row of `cleave.authority`, so the point
+locks that table, and `cleave.meta`, for its three round trips. These windows were found by reading; no test has hit one.
+
+## The archive through a failover
+
+| Option | Verdict |
+| --- | --- |
+| `archive_mode = on` | A standby marks its segments as done, so what a lost primary had yet to push is never pushed. |
+| `always`, and every node pushes | Three times the traffic, and three writers of one file. |
+| `always`, and a standby's command only waits until the repository has the file | Chosen. After a promotion the same command pushes. The supervisor asks the repository, at most once a second, so a busy store does not ask once for each 4 MB segment. |
+
+## The restore
+
+A node recovers in single-user mode, before its directory is put in place, so an interrupted restore leaves it empty. It then founds the store, as after `initdb`.
+
+Two mistakes would be ruinous, so neither is left to the manual. A restored store's next timelines have the numbers of the original's later terms, so it must archive under another name.
+And a drill whose file still names the original external store would settle that store's transactions. So a restore changes the stamps of the roll, which already keeps strangers apart.
+
+## Not built
+
+A point between two others: the moments in between are not consistent. Restoring one store alone: the others have acted on what it would forget.
