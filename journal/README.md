@@ -104,6 +104,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [standing](standing.md) | How does a team learn what its checkout costs on a hot row, and what to change? |
 | [operators](operators.md) | What do `status`, `check` and `suggest` tell, and how do they know? |
 | [backup](backup.md) | How are all stores backed up at one moment? |
+| [recovery](recovery.md) | How are all stores restored to one point in time? |
+| [standby-reads](standby-reads.md) | How can a standby answer as the primary would? |
 | [roll](roll.md) | How is a store told from another database of the same name? |
 | [upgrades](upgrades.md) | How does a running cluster get a new store format? |
 | [privileges](privileges.md) | How much privilege does cleave need? |

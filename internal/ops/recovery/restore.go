@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -128,9 +129,7 @@ func (r *Restorer) takeIn(ctx context.Context, sc config.Store, at Place, backup
 		return err
 	}
 	parsed.ConnConfig.ValidateConnect = pgconn.ValidateConnectTargetSessionAttrsPrimary
-	for name, value := range map[string]string{"search_path": "pg_catalog", "log_statement": "none", "log_min_duration_statement": "-1"} {
-		parsed.ConnConfig.RuntimeParams[name] = value
-	}
+	maps.Copy(parsed.ConnConfig.RuntimeParams, map[string]string{"search_path": "pg_catalog", "log_statement": "none", "log_min_duration_statement": "-1"})
 	conn, err := pgx.ConnectConfig(ctx, parsed.ConnConfig)
 	if err != nil {
 		return errors.Join(err, advice)

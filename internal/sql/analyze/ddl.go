@@ -126,7 +126,7 @@ func (a *analysis) ownDDL(s scope, tree *pg.Node) {
 		case *pg.FuncCall:
 			a.qualified(n.Funcname)
 		case *pg.AlterRoleSetStmt:
-			return !IsOption(strings.ToLower(n.Setstmt.Name))
+			return !IsOption(n.Setstmt.Name)
 		case *pg.VariableSetStmt:
 			a.setting(n.Name)
 		}

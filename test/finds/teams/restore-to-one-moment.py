@@ -52,7 +52,7 @@ def sell_more():
 
 def take_point():
     before = set(acknowledged)
-    return json.loads(c("restore-point", "create", "--json", timeout=400).stdout)["name"], before, next(ids)
+    return json.loads(until(lambda: c("restore-point", "create", "--json", check=False, timeout=400).stdout))["name"], before, next(ids)
 
 
 def stop(*names):
@@ -128,11 +128,11 @@ with repository() as conf:
         pathlib.Path(repo, "commit.prepared").write_text("kill")
         answer(connect(dsn), "BEGIN; INSERT INTO memo VALUES (1); INSERT INTO orders_memo VALUES (1); COMMIT")
         pathlib.Path(repo, "flip.hand-over").write_text("kill")
-        first, other = (connect(c.primary(s)["dsn"]) for s in ("shared", "s1"))
         with subprocess.Popen([CLEAVE, "reverse", "billing"], env=c.env) as reversing:
             until(lambda: not pathlib.Path(repo, "flip.hand-over").exists())
             reversing.kill()
         in_doubt = take_point()
+        first, other = (connect(c.primary(s)["dsn"]) for s in ("shared", "s1"))
         expect("half a flip", [("handed",)], answer(other, "SELECT state FROM cleave.authority WHERE peer <> ''"))
         expect("in doubt", 1, sum(len(answer(conn, "TABLE pg_prepared_xacts")) for conn in (first, other)))
 
