@@ -149,6 +149,7 @@ type Reply struct {
 	Loans    []queue.Loan
 	Quiet    bool
 	Ahead    int
+	Batons   []int64
 	Serial   int64    // for the transaction of a ticket that has ids, if it comes to have branches
 	Finished []string // the stores in which a commit has finished those
 	Drawn    []Drawn  // by Draw

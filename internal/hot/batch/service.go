@@ -316,7 +316,7 @@ func (s *Service) perform(action queue.Action) {
 	case queue.Answer:
 		c := s.calls[a.ID]
 		delete(s.calls, a.ID)
-		c.reply.Loans = a.Loans
+		c.reply.Loans, c.reply.Batons = a.Loans, a.Batons
 		if c.reply.Serial = s.ranks + int64(a.Place); c.Want == queue.Draw && a.Verdict == queue.Granted {
 			s.afterDraws(c.Sequences, c.done)
 			return

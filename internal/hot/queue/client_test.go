@@ -240,11 +240,19 @@ func (c *client) reserve(later ...string) bool {
 
 func (c *client) drawLive(sequence int, later ...string) bool {
 	s := c.sim
-	if s.planted != "a statement draws without a turn" &&
-		c.ask(Request{Want: Draw, Ticketed: true, Sequences: []string{strconv.Itoa(sequence)}, Later: later}, nil).verdict != Granted {
+	baton := len(s.batons)
+	s.batons = append(s.batons, true)
+	defer func() { s.batons[baton] = false }()
+	call := c.ask(Request{Want: Draw, Ticketed: true, Sequences: []string{strconv.Itoa(sequence)}, Later: later, Baton: int64(baton)}, nil)
+	if call.verdict != Granted {
 		return false
 	}
-	c.sleep(s.hop())
+	if c.sleep(s.hop()); c.chance(s.failures) { // before it has waited
+		return false
+	}
+	for s.planted != "a statement waits for no baton" && slices.ContainsFunc(call.batons, func(b int64) bool { return s.batons[b] }) {
+		c.sleep(poll)
+	}
 	c.give(sequence, c.nextval(sequence))
 	c.turns++
 	turn := c.turns

@@ -4,9 +4,14 @@ import "slices"
 
 // A statement that really runs after a deferred update calls nextval itself, in its own store. Its ids must still follow the
 // order of the tickets. So such statements take turns, by row and by sequence, and only for as long as each one runs.
+// Each has taken a lock in its store, its baton, which it drops as it ends. Its turn names the batons that it must wait for there,
+// so no round trip lies between two statements.
 //
 // A ticket names the sequences that it is likely to draw from in that way, and later tickets wait for it before they draw from
 // those. That only spares it a failure: it is passed if a later one has drawn from a sequence before it does.
+
+// drawersAt is how many tickets at a row may have such a statement to come. Each takes a connection, and more would only wait.
+const drawersAt = 12
 
 // draws is what a ticket has to do with sequences.
 type draws struct {
@@ -14,6 +19,7 @@ type draws struct {
 	now    []string // that one of them is drawing from
 	used   []string // that it has drawn from, in any way
 	handed []string // those of them whose ids came with the ticket
+	baton  int64    // of the present one
 	turns  int      // how many it has had
 }
 
@@ -34,12 +40,25 @@ func union(a, b []string) []string {
 func (a *advance) followsDrawer(t *txn, rows []*row) bool {
 	for _, r := range rows {
 		for _, other := range slices.Backward(r.drawnBefore(t)) { // the nearest is the likeliest
-			if k := other.ticket; (meet(k.later, t.Sequences) || meet(k.now, t.Sequences)) && a.worthWaiting(other, a.now) {
+			if k := other.ticket; (meet(k.later, t.Sequences) || t.Want != Draw && meet(k.now, t.Sequences)) && a.worthWaiting(other, a.now) {
 				return true
 			}
 		}
 	}
 	return false
+}
+
+// crowdsDrawers says whether a new ticket would be one too many.
+func (a *advance) crowdsDrawers(t *txn) bool {
+	return t.ticket == nil && len(t.Later) > 0 && slices.ContainsFunc(t.rows, func(r *row) bool {
+		n := 0
+		for i := len(r.tickets) - 1; i >= 0 && n < drawersAt; i-- {
+			if other := r.tickets[i]; len(other.ticket.later)+len(other.ticket.now) > 0 && a.now.Sub(other.ticket.issued) < agedAfter {
+				n++ // and not one whose client is slow
+			}
+		}
+		return n == drawersAt
+	})
 }
 
 // drawnBefore returns the row's tickets whose ids are to be earlier than the transaction's.
@@ -65,23 +84,32 @@ func (a *advance) letDraw(t *txn) {
 		a.answer(t, Passed)
 		return
 	}
-	t.use()
-	k.later, k.now, k.issued = t.Later, t.Sequences, a.now // its wait was not its client's doing
+	batons := t.use()
+	k.later, k.now, k.baton, k.issued = t.Later, t.Sequences, t.Baton, a.now // its wait was not its client's doing
 	k.turns++
-	a.answer(t, Granted)
+	t.Want = nothing
+	a.actions = append(a.actions, Answer{ID: t.id, Batons: batons})
 }
 
-// use notes that a ticket draws from its request's sequences. That passes any earlier one which is still drawing from those.
-func (t *txn) use() {
+// use notes that a ticket draws from its request's sequences. A statement follows those that are still drawing from them, and
+// ids that come with a ticket pass those.
+func (t *txn) use() (batons []int64) {
 	t.ticket.used = union(t.ticket.used, t.Sequences)
 	for _, r := range t.ticket.rows {
 		for _, other := range r.drawing {
-			other.passed = other.passed || meet(other.now, t.Sequences)
+			switch {
+			case other.passed || !meet(other.now, t.Sequences) || slices.Contains(batons, other.baton):
+			case t.Want == Draw:
+				batons = append(batons, other.baton)
+			default:
+				other.passed = true
+			}
 		}
 		if t.Want == Draw {
 			r.drawing = append(r.drawing, t.ticket)
 		}
 	}
+	return batons
 }
 
 // Drawn ends a transaction's turn with this number, from 1. Last says that it will take no further one. Any request ends its turn too.

@@ -113,6 +113,7 @@ type Request struct {
 	Counts bool // of Ticket: it asks how many are ahead
 	// Sequences, of Ticket and Draw, are those that it draws from now. Later has those for which it is likely to ask for a Draw.
 	Sequences, Later []string
+	Baton            int64 // of Draw: a lock that it holds in its store until its statement ends
 	// Pioneer, of Ticket, says that nobody is to draw after it. It may draw again, and a rival's id in between would
 	// pass it. Or it may turn holder, and would pass the rival.
 	Pioneer bool
@@ -148,6 +149,7 @@ type Action any
 type Answer struct {
 	ID       ID
 	Verdict  Verdict
+	Batons   []int64  // of Draw: the locks that its statement must first wait for
 	Place    uint64   // of a Ticket that has ids: it rises in their order
 	Ahead    int      // of a Ticket that Counts: the most others at one of its rows that have a ticket or are to commit
 	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show

@@ -19,7 +19,8 @@ type sim struct {
 	due, ticks bool // an Advance is scheduled: at once, and in a while
 	results    []result
 	careful    int
-	belied     int // borrowers that a batch has refused for a value
+	batons     []bool // whether each is held
+	belied     int    // borrowers that a batch has refused for a value
 }
 
 type call struct {
@@ -27,6 +28,7 @@ type call struct {
 	draws    [sequences]int
 	verdict  Verdict
 	versions []uint32
+	batons   []int64
 	loans    []Loan
 	drawn    [sequences][]int
 	answered bool
@@ -81,6 +83,7 @@ func (s *sim) answer(a Answer) {
 		return
 	}
 	delete(s.calls, a.ID)
+	c.batons = a.Batons
 	c.verdict, c.versions, c.loans, c.answered, c.at = a.Verdict, a.Versions, a.Loans, true, s.now
 	for sequence, n := range c.draws {
 		draw := func() {

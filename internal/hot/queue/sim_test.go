@@ -149,7 +149,7 @@ func TestPlantedFaultsAreFound(t *testing.T) {
 		"a holder checks no version":           {"turner foreigner", "ids out of order"},
 		"a holder does not ask again":          {"turner locker", "ids out of order"},
 		"a further row is not asked for":       {"hasty rival", "ids out of order"},
-		"a statement draws without a turn":     {"branch branch", "ids out of order"},
+		"a statement waits for no baton":       {"branch branch", "ids out of order"},
 		"a read is confirmed before the lock":  {"reader writer", "a stale read"},
 		"a reader shares a writer's batch":     {"reader writer", "a stale read"},
 		"a locker tells nobody":                {"rival locker", "ids out of order"},

@@ -68,7 +68,7 @@ func (a *advance) issue(t *txn) {
 		return
 	}
 	if seen := a.seeAnew(t); !a.allClear(t) || !seen || t.IDs && (t.drawsTooSoon() || a.followsPioneer(t)) ||
-		a.followsDrawer(t, t.rows) || k != nil && a.followsDrawer(t, k.rows) {
+		a.crowdsDrawers(t) || a.followsDrawer(t, t.rows) || k != nil && a.followsDrawer(t, k.rows) {
 		return
 	}
 	if a.stamp++; k == nil {

@@ -2,7 +2,9 @@ package deferral
 
 import (
 	"maps"
+	"math/rand/v2"
 	"slices"
+	"strconv"
 
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/foreignkey"
@@ -10,6 +12,8 @@ import (
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/literal"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/keys"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
@@ -57,10 +61,6 @@ func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
 	}
 	draws := namesOf(r.Sequences)
 	if draws != nil {
-		// It has its connection first, or it could keep those waiting who have all the others.
-		if err := d.Tx.Connect(d.Tx.Participant(at)); err != nil {
-			return errReadsOn, d.Tx.Interruption()
-		}
 		d.ticket.drawing = draws
 		if ok, err := d.revealIDs(); !ok {
 			return errNoTicket, err
@@ -131,7 +131,7 @@ func (d *Deferral) habitOf(r *state.Request) *hot.Habit {
 	return habit
 }
 
-// awaitDraw waits until those ahead on the transaction's rows have drawn from a statement's sequences.
+// awaitDraw has a statement wait, in its store, until those ahead on the transaction's rows have drawn from its sequences.
 func (d *Deferral) awaitDraw(r *state.Request, at *store.Store, sequences []string) error {
 	if sequences == nil {
 		return nil
@@ -144,13 +144,29 @@ func (d *Deferral) awaitDraw(r *state.Request, at *store.Store, sequences []stri
 		}
 	}
 	k.branchIn(at)
+	p := d.Tx.Participant(at)
+	k.baton, p.Soiled = -1<<62-rand.Int64N(1<<62), true //nolint:gosec // it need only differ from any other lock
+	if _, err := d.Tx.Exec(p, wire.Text(`SELECT pg_catalog.pg_advisory_lock($1)`, strconv.FormatInt(k.baton, 10))); err != nil {
+		return err
+	}
 	stores, _ := d.places()
-	reply, err := d.askQueue(stores, &batch.Request{Request: queue.Request{Want: queue.Draw, Ticketed: true, Sequences: sequences, Later: slices.Collect(maps.Keys(k.later))}})
+	reply, err := d.askQueue(stores, &batch.Request{Request: queue.Request{
+		Want: queue.Draw, Ticketed: true, Sequences: sequences, Later: slices.Collect(maps.Keys(k.later)), Baton: k.baton,
+	}})
+	if len(reply.Batons) > 0 {
+		batons := make([]string, len(reply.Batons))
+		for i, baton := range reply.Batons {
+			batons[i] = strconv.FormatInt(baton, 10)
+		}
+		p.Owe(wire.Text(awaitBatons, literal.Array(batons)))
+	}
 	if k.turns++; err == nil && reply.Verdict != queue.Granted {
 		return d.doom(errPassed)
 	}
 	return err
 }
+
+const awaitBatons = `SELECT pg_catalog.pg_advisory_lock_shared(b), pg_catalog.pg_advisory_unlock_shared(b) FROM pg_catalog.unnest($1::pg_catalog.int8[]) b`
 
 func (k *ticket) branchIn(at *store.Store) {
 	if !slices.Contains(k.branches, at) {
@@ -163,10 +179,19 @@ func (d *Deferral) drawsLive(r *state.Request) bool {
 	return slices.ContainsFunc(r.Sequences, func(sequence *catalog.Relation) bool { return slices.Contains(d.ticket.live, sequence.Qualified) })
 }
 
-// Drawn follows a statement's answer from its store, and lets the next one draw.
-func (d *Deferral) Drawn() {
+// QueueDrawn follows a statement in its pipeline, and lets the next one draw.
+func (d *Deferral) QueueDrawn(p *txn.Participant) {
+	if p.Soiled {
+		p.Conn().QueueSilent(new(wire.Text(`SELECT pg_catalog.pg_advisory_unlock($1)`, strconv.FormatInt(d.ticket.baton, 10))))
+	}
+}
+
+// Drawn follows a statement. The participant is nil unless that has succeeded there.
+func (d *Deferral) Drawn(p *txn.Participant) {
 	if k := &d.ticket; k.drawing != nil {
-		k.drawing = nil
+		if k.drawing = nil; p != nil {
+			p.Soiled = false
+		}
 		d.queue.Drawn(k.turns, false)
 	}
 }

@@ -245,5 +245,9 @@ func (d *Deferral) Init(s *state.Session, rows *HotRows, run func(*state.Request
 	*d = Deferral{Session: s, hot: rows, run: run, keeper: k, clock: c, sequences: seq, keys: keys}
 }
 
-// Dropped keeps what is deferred, which is on no connection.
-func (*Deferral) Dropped(*txn.Participant) {}
+// Dropped keeps what is deferred, which is on no connection. A statement that has had its turn to draw cannot have another.
+func (d *Deferral) Dropped(p *txn.Participant) {
+	if p.Soiled && p.Writer {
+		_ = d.doom(errPassed)
+	}
+}

@@ -205,7 +205,7 @@ func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
 			_ = wait() // the statement's own error says more
 		}
 	}
-	if d.Drawn(); err != nil {
+	if d.Drawn(nil); err != nil {
 		d.giveBack()
 		return d.unlessOutread(err)
 	}

@@ -33,6 +33,7 @@ type ticket struct {
 	live     []string       // the sequences that its statements draw from themselves
 	later    map[string]int // by sequence, how many such statements are likely to come
 	drawing  []string       // the sequences of the present one
+	baton    int64          // its lock
 	turns    int            // that those have had
 	branches []*store.Store // whose participants have its ids
 	serial   int64          // by which those are ranked

@@ -231,6 +231,7 @@ func (x *Executor) queueItself(p *txn.Participant, r *state.Request) {
 		p.Conn().QueueInto(&l.Query, &l.Answer)
 	}
 	p.Conn().QueueRelay(&r.Query, r.Portal)
+	x.Deferral.QueueDrawn(p)
 	x.queueAfterDecoys(p, r)
 	x.queueAfterUses(p, r)
 	x.QueueReadBacks(p, r)
@@ -275,7 +276,7 @@ func (x *Executor) RunSelfCommitting(p *txn.Participant, r *state.Request) (tag 
 
 // AfterStatement does what a statement that has succeeded leaves to the router.
 func (x *Executor) AfterStatement(r *state.Request) error {
-	x.Deferral.Drawn()
+	x.Deferral.Drawn(r.RanAt)
 	x.RecordStatement(r, x.Deferral.ObstacleOf(r))
 	x.Tx.NoteLearnt(r.RanAt, r.Plan)
 	if err := x.confirmCopy(r); err != nil {

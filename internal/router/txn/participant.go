@@ -18,7 +18,8 @@ import (
 type Participant struct {
 	Store *store.Store
 	Effects
-	Rank *xact.Rank // if a batch is to finish it, in the order of a hot row
+	Soiled bool       // its connection holds a session's lock of the router's own, and so can serve nobody else
+	Rank   *xact.Rank // if a batch is to finish it, in the order of a hot row
 
 	Outplanned bool  // its connection was released under a later catalog than unchecked
 	unchecked  int64 // see CheckSchemaAtEnd
@@ -266,6 +267,9 @@ func (tx *Tx) Drop(p *Participant) {
 func (tx *Tx) Release(p *Participant) {
 	if p.conn == nil {
 		return
+	}
+	if p.Soiled {
+		p.conn.Close()
 	}
 	if tx.ChangedSchema {
 		p.conn.ForgetPrepared()
