@@ -33,18 +33,18 @@ func TestTeamsKeepDeployingWhileTheirTablesMove(t *testing.T) {
 		} {
 			c.exec(conn, sql)
 		}
-		fails(sqlstate.Unsupported, `ALTER TABLE orders ADD token uuid DEFAULT gen_random_uuid()`)
+		c.exec(conn, `ALTER TABLE orders ADD token uuid DEFAULT gen_random_uuid()`)
 		fails(sqlstate.Unsupported, `ALTER TYPE state RENAME VALUE 'new' TO 'open'`)
 		fails("23514", `ALTER TABLE orders ADD CHECK (status = 'new')`)
-		// The owner's rows would pass, but the copy cannot have changes that are not committed.
-		fails(sqlstate.Unsupported, `UPDATE orders SET status = 'new'; ALTER TABLE orders ADD CHECK (status = 'new')`)
+		// The owner's rows pass, though the copy cannot have changes that are not committed.
+		c.exec(conn, `BEGIN; UPDATE orders SET status = 'new'; ALTER TABLE orders ADD CHECK (status = 'new'); ROLLBACK`)
 		c.exec(conn, `ALTER TABLE customers ADD IF NOT EXISTS token uuid DEFAULT gen_random_uuid()`)
 		l.flows()
 		c.Run("verify", "orders")
 		c.Run(turn, "orders")
 		require.Positive(t, c.number(conn, `SELECT count(*) FROM orders WHERE status = 'paid'`))
 		c.exec(conn, `DROP INDEX CONCURRENTLY by_state`)
-		c.exec(conn, `ALTER TABLE orders DROP status; DROP TYPE state`)
+		c.exec(conn, `ALTER TABLE orders DROP status, DROP token; DROP TYPE state`)
 	}
 	c.Run("verify", "orders")
 	require.NoError(t, l.end())

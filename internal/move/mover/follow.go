@@ -43,6 +43,7 @@ func (w *worker) follow(ctx context.Context, job Job, from, to *store.Store) err
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.Go(func() error { return l.relay(ctx) })
 	tasks.Go(func() error { return l.serveVerifications(ctx) })
+	tasks.Go(func() error { return l.recheck(ctx) })
 	tasks.Go(func() error { return l.guardDirectReads(ctx) })
 	tasks.Go(func() error { return l.serveFlips(ctx) })
 	tasks.Go(func() error { return l.reportFaults(ctx, job) })
@@ -127,7 +128,7 @@ func (l *leg) serveVerifications(ctx context.Context) error {
 		}
 		round, stop := l.while(ctx, job.sameRound)
 		l.say("verifying")
-		verdict, err := l.verify(round, job.Repair && job.Verdict == nil)
+		verdict, err := l.verify(round, job)
 		stop()
 		l.mu.Lock()
 		l.verifying.Note(err)
@@ -144,14 +145,15 @@ func (l *leg) serveVerifications(ctx context.Context) error {
 	}
 }
 
-func (l *leg) verify(ctx context.Context, repair bool) (*Verdict, error) {
-	report, err := l.stream.Verify(ctx, repair)
+func (l *leg) verify(ctx context.Context, job Job) (*Verdict, error) {
+	name, repair := fmt.Sprintf("%d/%d/%d", proof, job.Serial, job.Round), job.Repair && job.Verdict == nil
+	report, err := l.stream.Verify(ctx, replicate.Verification{Name: name, Repair: repair, TrustBuilds: job.Round == 0})
 	if err != nil {
 		return nil, err
 	}
 	last := report
 	if repair && report.Differing > 0 {
-		if last, err = l.stream.Verify(ctx, false); err != nil {
+		if last, err = l.stream.Verify(ctx, replicate.Verification{Name: name}); err != nil {
 			return nil, err
 		}
 	}

@@ -44,6 +44,7 @@ type worker struct {
 	job     control.Record[Job]
 	changed chan struct{} // closed and replaced by each new revision of the job
 	detail  string
+	aside   string
 	stream  *replicate.Stream
 	flip    cutover.Flip // of the pending request, as far as this mover made it
 }
@@ -280,6 +281,10 @@ func (w *worker) progress() Progress {
 		p.Detail = "paused; `cleave resume " + w.name + "` goes on"
 	case s.Indexing && !s.Copied:
 		p.Detail = "building indexes"
+	case !s.Copied && !s.MeasuredAt.IsZero() && w.job.Value.Verdict != nil:
+		p.Detail = "copying a table again; a flip or a reversal waits for that"
+	case p.Detail == "":
+		p.Detail = w.aside
 	}
 	return p
 }

@@ -277,7 +277,8 @@ func (s *session) finishTable(t *table, l *load) error {
 		}
 		builds.Go(func() error {
 			defer done(0)
-			return s.check(s.writeYielding(l.Relation, alone+t.open(t.target, "SHARE")+patiently+`SELECT cleave.rebuild_index(`+literal.Text(index)+`); `))
+			return s.check(s.writeYielding(l.Relation, alone+t.open(t.target, "SHARE")+patiently+
+				fmt.Sprintf(`SELECT cleave.rebuild_index(%s); SELECT cleave.note_whole(%[1]s::regclass, NULL); `, literal.Text(index))))
 		})
 	}
 	if err := builds.Wait(); err != nil {

@@ -217,7 +217,7 @@ func processMB() float64 {
 
 // requireVerified has no deadline, unlike verify.
 func (m *move) requireVerified() {
-	report, err := m.stream.Verify(m.t.Context(), false)
+	report, err := m.stream.Verify(m.t.Context(), Verification{TrustBuilds: true})
 	require.NoError(m.t, err)
 	require.Zero(m.t, report.Differing)
 }

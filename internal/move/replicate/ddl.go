@@ -1,7 +1,6 @@
 package replicate
 
 import (
-	"regexp"
 	"slices"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -10,7 +9,7 @@ import (
 )
 
 // AllowsDDL says whether a statement is safe on a table that is moving or reversible, or on a type that one uses. It
-// is if running it in both stores leaves the same rows in both. The error is one for a client.
+// is unless the move could not follow it, even by reading the table again. The error is one for a client.
 func AllowsDDL(statement *pg_query.Node) error {
 	what, instead := unsafeStatement(statement)
 	if what == "" {
@@ -63,14 +62,6 @@ func unsafeStatement(n *pg_query.Node) (what, instead string) {
 
 func unsafeAlteration(cmd *pg_query.AlterTableCmd) (what, instead string) {
 	switch cmd.GetSubtype() {
-	case pg_query.AlterTableType_AT_AddColumn:
-		if !fillsAlike(cmd.GetDef().GetColumnDef()) {
-			return "add a column whose default is not a constant", "Add the column, set its default, and fill it with UPDATE."
-		}
-	case pg_query.AlterTableType_AT_AlterColumnType:
-		if cmd.GetDef().GetColumnDef().GetRawDefault() != nil {
-			return "change a column's type with USING", newColumn
-		}
 	case pg_query.AlterTableType_AT_EnableAlwaysTrig, pg_query.AlterTableType_AT_EnableReplicaTrig,
 		pg_query.AlterTableType_AT_EnableAlwaysRule, pg_query.AlterTableType_AT_EnableReplicaRule:
 		return "make a trigger or rule fire in the replica role", "Use plain ENABLE."
@@ -85,33 +76,3 @@ func unsafeAlteration(cmd *pg_query.AlterTableCmd) (what, instead string) {
 	}
 	return "", ""
 }
-
-// fillsAlike says whether both stores give the existing rows the same value in a new column.
-func fillsAlike(c *pg_query.ColumnDef) bool {
-	if names := c.GetTypeName().GetNames(); len(names) == 1 {
-		switch names[0].GetString_().GetSval() {
-		case "smallserial", "serial", "bigserial", "serial2", "serial4", "serial8":
-			return false
-		}
-	}
-	for _, n := range c.GetConstraints() {
-		kind := n.GetConstraint().GetContype()
-		if kind == pg_query.ConstrType_CONSTR_IDENTITY || kind == pg_query.ConstrType_CONSTR_DEFAULT && !constant(n.GetConstraint().GetRawExpr()) {
-			return false
-		}
-	}
-	return true
-}
-
-func constant(n *pg_query.Node) bool {
-	switch {
-	case n.GetTypeCast() != nil:
-		return constant(n.GetTypeCast().GetArg())
-	case n.GetAArrayExpr() != nil:
-		return !slices.ContainsFunc(n.GetAArrayExpr().GetElements(), func(e *pg_query.Node) bool { return !constant(e) })
-	}
-	return n.GetAConst() != nil && !readsClock.MatchString(n.GetAConst().GetSval().GetSval())
-}
-
-// readsClock matches the literals that a date or time takes from each store's own clock.
-var readsClock = regexp.MustCompile(`(?i)^[\s{"\[(]*(now|today|tomorrow|yesterday)\b`)

@@ -195,13 +195,13 @@ func TestAllowsDDL(t *testing.T) {
 	for _, step := range expandAndContract {
 		require.NoError(t, check(step[0]), step[0])
 	}
-	for _, ddl := range []string{`ADD a int[] DEFAULT ARRAY[-1]::int[]`, `ADD a int GENERATED ALWAYS AS (b + 1) STORED`, `ALTER a SET DEFAULT now()`} {
+	for _, ddl := range []string{
+		`ADD a int[] DEFAULT ARRAY[-1]::int[]`, `ADD a int GENERATED ALWAYS AS (b + 1) STORED`, `ALTER a SET DEFAULT now()`,
+		`ADD a int, ADD b uuid DEFAULT gen_random_uuid()`, `ADD a bigserial`, `ALTER a TYPE int USING random()`,
+	} {
 		require.NoError(t, check(`ALTER TABLE t `+ddl), ddl)
 	}
 	for _, ddl := range []string{
-		`ALTER TABLE t ADD a int, ADD b uuid DEFAULT gen_random_uuid()`, `ALTER TABLE t ADD a timestamptz DEFAULT now()`,
-		`ALTER TABLE t ADD a date DEFAULT CURRENT_DATE`, `ALTER TABLE t ADD a timestamp DEFAULT 'now'`, `ALTER TABLE t ADD a bigserial`,
-		`ALTER TABLE t ADD a int GENERATED ALWAYS AS IDENTITY`, `ALTER TABLE t ALTER a TYPE int USING random()`,
 		`ALTER TABLE t ENABLE ALWAYS TRIGGER x`, `ALTER TABLE t SET UNLOGGED`, `ALTER TABLE t DETACH PARTITION p CONCURRENTLY`,
 		`CREATE TABLE u () INHERITS (t)`, `ALTER TYPE e RENAME VALUE 'a' TO 'b'`,
 		`ALTER TYPE c ADD ATTRIBUTE a int`,

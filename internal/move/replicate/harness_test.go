@@ -283,7 +283,7 @@ func (m *move) verify(repair bool) *Report {
 	m.t.Helper()
 	ctx, cancel := context.WithTimeout(m.t.Context(), patience)
 	defer cancel()
-	report, err := m.stream.Verify(ctx, repair)
+	report, err := m.stream.Verify(ctx, Verification{Repair: repair})
 	require.NoError(m.t, err)
 	return report
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
@@ -16,60 +17,92 @@ import (
 // ErrDoubted refuses a hand-over to a copy that has changed since it was last compared.
 var ErrDoubted = errors.New("a table has been changed or read again since its copies were compared")
 
-// quickProofBytes is how much DrainProved compares by itself, so that a small table that is truncated all the time does
-// not keep its group from flipping.
-const quickProofBytes = 1 << 20
+const (
+	// quickProofBytes is how much DrainProved compares by itself, so that a small table that is truncated all the time does
+	// not keep its group from flipping.
+	quickProofBytes = 1 << 20
+	// briefProofBytes is how much Prove compares whole, however little it is in doubt.
+	briefProofBytes = 8 << 20
+)
 
-// doubt is a table's rows in one store's cleave.doubts.
+// The names of the verifications that settle doubts.
+const (
+	beforeFlip   = "flip"
+	inBackground = "background"
+)
+
+// doubt is a row of cleave.doubts.
 type doubt struct {
+	InTarget bool
 	Relation uint32
-	Stamps   []int64
+	Name     string
+	Stamp    int64
+	Pressing bool
+	OfRows   bool
 	Bytes    int64
 }
 
 // doubts is what either store has noted against a group's copy.
-type doubts struct{ source, target []doubt }
+type doubts []doubt
 
-func (d doubts) none() bool { return len(d.source)+len(d.target) == 0 }
+func (all doubts) all() doubts { return all }
 
-func (d doubts) concern(t *table) bool {
-	has := func(all []doubt, oid uint32) bool {
-		return slices.ContainsFunc(all, func(d doubt) bool { return d.Relation == oid })
-	}
-	return has(d.source, t.source.OID) || has(d.target, t.target.OID)
+func (all doubts) only(kept func(doubt) bool) doubts {
+	return slices.DeleteFunc(slices.Clone(all), func(d doubt) bool { return !kept(d) })
 }
 
-func (d doubts) small() bool {
-	fits := func(all []doubt) bool {
-		var bytes int64
-		for _, d := range all {
-			bytes += d.Bytes
-		}
-		return bytes <= quickProofBytes
+func (all doubts) pressing() doubts { return all.only(func(d doubt) bool { return d.Pressing }) }
+
+// worthAWait is those that a flip settles first.
+func (all doubts) worthAWait() doubts {
+	if all.within(briefProofBytes) {
+		return all
 	}
-	return fits(d.source) && fits(d.target)
+	return all.pressing()
 }
 
-func (s *session) readDoubts() (d doubts, err error) {
+func (all doubts) of(t *table) doubts {
+	return all.only(func(d doubt) bool { return d.InTarget && d.Relation == t.target.OID || !d.InTarget && d.Relation == t.source.OID })
+}
+
+// within says whether their tables have no more than so many bytes.
+func (all doubts) within(bytes int64) bool {
+	sizes := map[string]int64{}
+	for _, d := range all {
+		sizes[d.Name] = max(sizes[d.Name], d.Bytes)
+	}
+	for _, size := range sizes {
+		bytes -= size
+	}
+	return bytes >= 0
+}
+
+func (s *session) readDoubts() (doubts, error) { return s.queryDoubts(true) }
+
+// readPressing measures no table that is only a little in doubt, which a stall has no time for.
+func (s *session) readPressing() (doubts, error) { return s.queryDoubts(false) }
+
+func (s *session) queryDoubts(every bool) (doubts, error) {
+	var found [2]doubts
 	var both errgroup.Group
-	for in, into := range map[*side]*[]doubt{s.from: &d.source, s.to: &d.target} {
+	for i, in := range s.sides() {
 		both.Go(func() (err error) {
-			rows, _ := in.pool.Query(s.ctx, `SELECT relation, array_agg(stamp), coalesce(pg_total_relation_size(relation), 0)
-				FROM cleave.doubts JOIN cleave.captured USING (relation) WHERE group_id = $1 GROUP BY relation`, s.group)
-			*into, err = pgx.CollectRows(rows, pgx.RowToStructByPos[doubt])
+			rows, _ := in.pool.Query(s.ctx, `SELECT $2::bool, relation, layout->>'name', stamp, pressing, of_rows, coalesce(pg_total_relation_size(relation), 0)
+				FROM cleave.doubts JOIN cleave.captured USING (relation) WHERE group_id = $1 AND (pressing OR $3) ORDER BY stamp`, s.group, in == s.to, every)
+			found[i], err = pgx.CollectRows(rows, pgx.RowToStructByPos[doubt])
 			return err
 		})
 	}
-	err = both.Wait()
-	return d, err
+	err := both.Wait()
+	return slices.Concat(found[:]...), err
 }
 
 // dropDoubts comes once the tables have been found equal. It drops only what was noted before that began.
-func (s *session) dropDoubts(d doubts) error {
-	for in, all := range map[*side][]doubt{s.from: d.source, s.to: d.target} {
+func (s *session) dropDoubts(all doubts) error {
+	for _, in := range s.sides() {
 		drops := &pgx.Batch{}
-		for _, d := range all {
-			drops.Queue(`SELECT cleave.drop_doubts($1, $2)`, d.Relation, d.Stamps)
+		for _, d := range all.only(func(d doubt) bool { return d.InTarget == (in == s.to) }) {
+			drops.Queue(`SELECT cleave.drop_doubts($1, $2)`, d.Relation, []int64{d.Stamp})
 		}
 		if err := in.pool.SendBatch(s.ctx, drops).Close(); err != nil {
 			return err
@@ -86,64 +119,98 @@ func (s *session) requireCaptured() error {
 	return cmp.Or(ours, theirs)
 }
 
-// Prove is Verify for the tables that have had a schema change or a reload since their copies were last found equal.
+// Prove is Verify for the tables whose copies may have come to differ since they were last found equal, as by a reload.
 func (st *Stream) Prove(ctx context.Context) (*Report, error) {
 	d, err := duringFor(ctx, st, func(s *session) (doubts, error) {
 		if err := s.requireCaptured(); err != nil {
-			return doubts{}, err
+			return nil, err
 		}
 		return s.readDoubts()
 	})
-	if err != nil || d.none() {
+	if err != nil || len(d.worthAWait()) == 0 {
 		return &Report{}, err
 	}
-	return st.verify(ctx, false, doubts.concern)
+	return st.verify(ctx, Verification{Name: beforeFlip, TrustBuilds: true}, false, doubts.worthAWait)
 }
 
-// DrainProved is Drain for a flip. It fails unless every table's copies have been found equal since its last schema change
-// or reload. No such change can commit in a store that is fenced.
+// Doubted names the tables that Recheck would look at. The state changes with each new doubt.
+func (st *Stream) Doubted(ctx context.Context) (tables []string, state int64, err error) {
+	all, err := duringFor(ctx, st, (*session).readDoubts)
+	for _, d := range all {
+		tables, state = append(tables, strings.ToValidUTF8(d.Name, "?")), state+d.Stamp
+	}
+	slices.Sort(tables)
+	return slices.Compact(tables), state, err
+}
+
+// Recheck is Verify for all that a schema change has touched. It never makes DDL wait.
+func (st *Stream) Recheck(ctx context.Context) (*Report, error) {
+	return st.verify(ctx, Verification{Name: inBackground, TrustBuilds: true}, false, doubts.all)
+}
+
+// DrainProved is Drain for a flip. It fails if a table's copies may have come to differ since they were last found equal.
+// No such change can commit in a store that is fenced.
 func (st *Stream) DrainProved(ctx context.Context) error {
 	if err := st.Drain(ctx); err != nil {
 		return err
 	}
-	d, err := duringFor(ctx, st, (*session).readDoubts)
-	if err != nil || d.none() {
+	d, err := duringFor(ctx, st, (*session).readPressing)
+	if err != nil || len(d) == 0 {
 		return err
 	}
-	if !d.small() {
+	if !d.within(quickProofBytes) {
 		return ErrDoubted
 	}
-	report, err := st.verify(ctx, false, doubts.concern)
+	report, err := st.verify(ctx, Verification{Name: beforeFlip, TrustBuilds: true}, false, doubts.pressing)
 	if err == nil && report.Differing > 0 {
 		err = ErrDoubted
 	}
 	return err
 }
 
+func (v *verifier) checkIndexes(ctx context.Context, relation uint32) (*finding, error) {
+	return paced(ctx, v, func(s *session) (*finding, error) { return s.checkIndexes(relation, v.Verification) })
+}
+
 // checkIndexes looks for each of a table's rows in each of the target's indexes, and in those of the source that could be computed otherwise.
-func (s *session) checkIndexes(relation uint32) (*finding, error) {
+func (s *session) checkIndexes(relation uint32, v Verification) (*finding, error) {
 	f := &finding{readable: s.readable, kinds: map[string]string{}, indexes: true}
-	err := s.inTurn(func() error { // a session that a fault has just begun knows no table until its first batch
-		return s.relay(func(b *batch) error { f.table = b.tables.bySource[relation]; return nil })
+	err := s.withTable(relation, func(t *table) error {
+		f.table = t
+		rows, _ := s.to.pool.Query(s.ctx, `SELECT indexrelid::regclass::text FROM pg_index i WHERE indrelid = $1 AND ($2 OR NOT EXISTS (
+			SELECT FROM cleave.whole_indexes w WHERE w.indexrelid = i.indexrelid AND written = i.xmin AND ($3 OR verification = $4)))`,
+			t.target.OID, t.Confined, v.TrustBuilds, v.Name)
+		indexes, err := pgx.CollectRows(rows, pgx.RowTo[string])
+		if err != nil || len(indexes) == 0 {
+			return err
+		}
+		return s.withPair(func(source, target *pgx.Conn) error { return s.findFlaws(f, indexes, v, source, target) })
 	})
-	if err != nil || f.table == nil {
-		return f, err
-	}
-	rows, _ := s.to.pool.Query(s.ctx, `SELECT indexrelid::regclass::text FROM pg_index WHERE indrelid = $1`, f.table.target.OID)
-	indexes, err := pgx.CollectRows(rows, pgx.RowTo[string])
-	if err == nil {
-		err = s.withPair(func(source, target *pgx.Conn) error { return s.findFlaws(f, indexes, source, target) })
-	}
-	if passing(err) { // the relay learns of the DDL, or that the table is being read again
-		err = cmp.Or(s.inTurn(func() error { return s.relay(s.requireCopied) }), err)
-	}
 	return f, err
 }
 
+// withTable calls f for one of the source's tables, unless that is gone.
+func (s *session) withTable(relation uint32, f func(*table) error) (err error) {
+	tables := s.schema.Load()
+	if tables == nil { // a session that a fault has just begun knows no table until its first batch
+		if tables, err = s.latestSchema(); err != nil {
+			return err
+		}
+	}
+	if t := tables.bySource[relation]; t != nil {
+		err = f(t)
+	}
+	if passing(err) { // the relay learns of the DDL, or that the table is being read again
+		_, learning := s.latestSchema()
+		err = cmp.Or(learning, err)
+	}
+	return err
+}
+
 // findFlaws has one transaction in the target, so that DDL that it insists against does not come between two indexes.
-func (s *session) findFlaws(f *finding, indexes []string, source, target *pgx.Conn) error {
+func (s *session) findFlaws(f *finding, indexes []string, v Verification, source, target *pgx.Conn) error {
 	t := f.table
-	if err := exec(s.ctx, target, `BEGIN; `+s.insisting(t.target.OID)+`SAVEPOINT unlocked; `+t.open(t.target, "ACCESS SHARE")+patiently); err != nil {
+	if err := exec(s.ctx, target, `BEGIN; `+s.insisting(t.target.OID, v.Name != inBackground)+`SAVEPOINT unlocked; `+t.open(t.target, "ACCESS SHARE")+patiently); err != nil {
 		return err
 	}
 	var owner errgroup.Group
@@ -161,6 +228,8 @@ func (s *session) findFlaws(f *finding, indexes []string, source, target *pgx.Co
 				return err
 			} else if flaw[0] != "" {
 				f.kinds[index] = BrokenIndex
+			} else if _, err := s.to.pool.Exec(s.ctx, `SELECT cleave.note_whole(to_regclass($1), $2)`, index, v.Name); err != nil {
+				return err
 			}
 		}
 		return exec(s.ctx, target, `ROLLBACK TO unlocked`) // the owner's check may take longer

@@ -176,3 +176,37 @@ func TestNullsOlderThanTheirConstraintArrive(t *testing.T) {
 	_, err := m.owner.app.Exec(t.Context(), `INSERT INTO t VALUES (NULL, 5)`)
 	require.ErrorContains(t, err, "violates not-null constraint")
 }
+
+func TestAFlipDoesNotWaitForWhatRewritesNoRow(t *testing.T) {
+	m := newMove(t, randomSchema, randomRows)
+	m.follow()
+	require.EqualValues(t, 20000, m.prove().Rows)
+	for _, step := range []struct {
+		ddl     string
+		doubted []string
+		rows    int64
+	}{
+		{`COMMENT ON TABLE t IS ''; ALTER TABLE t ALTER n SET DEFAULT 1, ADD CHECK (n > 0)`, nil, 0},
+		{`CREATE INDEX ON t (n)`, []string{"public.t"}, 0},
+		{`ALTER TABLE t ADD more int DEFAULT 1`, []string{"public.t"}, 20000},
+	} {
+		m.migrate(step.ddl)
+		require.Equal(t, &Report{}, m.prove())
+		require.NoError(t, m.stream.DrainProved(t.Context()))
+		for _, rows := range []int64{step.rows, 0} {
+			doubted, _, err := m.stream.Doubted(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, step.doubted, doubted, step.ddl)
+			report, err := m.stream.Recheck(t.Context())
+			require.NoError(t, err)
+			require.Equal(t, &Report{Rows: rows}, report)
+			step.doubted = nil
+		}
+	}
+	m.exec(m.inside(m.follower), `DELETE FROM t WHERE n = 1`)
+	m.migrate(`ALTER TABLE t DROP more`)
+	report, err := m.stream.Recheck(t.Context())
+	require.NoError(t, err)
+	require.EqualValues(t, 1, report.Differing)
+	require.ErrorIs(t, m.stream.DrainProved(t.Context()), ErrDoubted)
+}

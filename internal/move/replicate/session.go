@@ -45,6 +45,8 @@ type side struct {
 	encoding string
 }
 
+func (s *session) sides() [2]*side { return [2]*side{s.from, s.to} }
+
 // connect starts a new term.
 func (st *Stream) connect(ctx context.Context) (_ *session, err error) {
 	s := &session{Stream: st, turn: make(chan struct{}, 1), wake: make(chan struct{}, 1), outdated: true}

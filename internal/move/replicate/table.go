@@ -167,6 +167,8 @@ func differ(owner, follower layout) string {
 	return only("follower", follower.Columns, owner.Columns)
 }
 
+func (t *table) ends() [2]end { return [2]end{t.source, t.target} }
+
 func (t *table) keyless() bool { return len(t.Key) == 0 }
 
 // exact says that keys are equal only if their texts are.

@@ -144,6 +144,14 @@ func (t *throttle) admit(ctx context.Context) (done func(rows int64), err error)
 	}, err
 }
 
+// admitUnless is admit, but work that is spared waits only while the throttle is paused.
+func (t *throttle) admitUnless(ctx context.Context, spared bool) (done func(rows int64), err error) {
+	if spared {
+		return func(int64) {}, t.awaitResume(ctx)
+	}
+	return t.admit(ctx)
+}
+
 func later(a, b time.Time) time.Time {
 	if a.After(b) {
 		return a

@@ -3,6 +3,7 @@ package replicate
 import (
 	"cmp"
 	"context"
+	"crypto/rand"
 	"fmt"
 	"maps"
 	"slices"
@@ -11,8 +12,8 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
-	"cleave/internal/pg/literal"
 	"cleave/internal/pg/sqlstate"
 )
 
@@ -34,7 +35,7 @@ type Difference struct {
 
 // Report is the result of a verification.
 type Report struct {
-	Rows        int64        `json:"rows"`        // in the source
+	Rows        int64        `json:"rows"`        // in the source; of a large table, a row that moves meanwhile may count twice or not at all
 	Differing   int64        `json:"differing"`   // where very many differ, a changed row may count twice
 	Differences []Difference `json:"differences"` // the first hundred
 	Repaired    bool         `json:"repaired"`    // the differing rows are being read again; verify once more to see
@@ -43,16 +44,16 @@ type Report struct {
 const (
 	reportedKeys  = 100
 	reportedBytes = 500     // of each
-	keptKeys      = 100_000 // of one span; if more differ, repair reloads the table
-	spanChunks    = 2       // a span is this many of the backfill's chunks
+	keptKeys      = 100_000 // of one table; if more differ, repair reloads the table
+	wholeChunks   = 2       // a table of no more than this many of the backfill's chunks is compared at one time
+	sweepsAtOnce  = 2
 )
 
-// span is a part of a table that is compared at one time.
+// span is the rows of a table that are compared at one time.
 type span struct {
-	relation uint32 // the source's
-	from, to *string
-	format   string // the key's columns when the bounds were chosen
-	indexes  bool   // it stands for the table's indexes, and not for rows
+	relation uint32   // the source's
+	keys     []string // nil for all
+	format   string   // the key's columns when those were read
 }
 
 // finding is the result for one span.
@@ -65,17 +66,39 @@ type finding struct {
 	indexes  bool
 }
 
-// Verify compares every row of the two stores, and checks the target's indexes, under live writes. Each span is read in the source at a batch's snapshot
-// and in the target just after that batch, so the two must be equal and there is nothing to wait out or to guess.
-func (st *Stream) Verify(ctx context.Context, repair bool) (*Report, error) {
+// Verification says what Verify is to do.
+type Verification struct {
+	Name        string // one that was cut short goes on from there, if it is given the same name again
+	Repair      bool
+	TrustBuilds bool // leave out the indexes that the mover has built or checked, and that have been kept up since
+}
+
+// Verify compares every row of the two stores, and checks the target's indexes, under live writes. Rows are said to differ only if they do so
+// in the source at a batch's snapshot and in the target just after that batch, so there is nothing to wait out or to guess.
+func (st *Stream) Verify(ctx context.Context, v Verification) (*Report, error) {
 	if err := st.during(ctx, (*session).requireCaptured); err != nil {
 		return nil, err
 	}
-	return st.verify(ctx, repair, func(doubts, *table) bool { return true })
+	v.Name = cmp.Or(v.Name, rand.Text())
+	return st.verify(ctx, v, true, doubts.all)
 }
 
-// verify is Verify for some of the tables, which must include those in doubt.
-func (st *Stream) verify(ctx context.Context, repair bool, chosen func(doubts, *table) bool) (*Report, error) {
+// verifier is one run of a verification.
+type verifier struct {
+	*Stream
+	Verification
+	doubted doubts
+	pace    *throttle
+	sweeps  *semaphore.Weighted
+
+	mu        sync.Mutex
+	found     Report
+	differing []uint32 // the source's tables
+	reloads   []uint32 // last, because a table that is being copied cannot be compared
+}
+
+// verify settles the doubts that it is to heed, and compares the other tables too if it is to do everything.
+func (st *Stream) verify(ctx context.Context, what Verification, everything bool, heeded func(doubts) doubts) (*Report, error) {
 	if err := st.Drain(ctx); err != nil {
 		return nil, err
 	}
@@ -83,50 +106,84 @@ func (st *Stream) verify(ctx context.Context, repair bool, chosen func(doubts, *
 	if err != nil {
 		return nil, err
 	}
-	spans, err := duringFor(ctx, st, func(s *session) ([]span, error) {
-		return s.planSpans(func(t *table) bool { return chosen(doubted, t) })
-	})
+	tables, err := duringFor(ctx, st, (*session).latestSchema)
 	if err != nil {
 		return nil, err
 	}
-	report := &Report{}
-	var reloads []uint32 // last, because a table that is being copied cannot be compared
-	var mu sync.Mutex
+	v := &verifier{Stream: st, Verification: what, doubted: heeded(doubted), pace: newThrottle(), sweeps: semaphore.NewWeighted(sweepsAtOnce)}
+	defer st.govern(ctx, v.pace)()
 	workers, working := errgroup.WithContext(ctx)
-	pace := newThrottle()
-	defer st.govern(ctx, pace)()
-	for _, sp := range spans {
-		done, err := pace.admit(working)
-		workers.Go(func() error {
-			if err != nil {
-				return err
-			}
-			defer done(1)
-			f, err := duringFor(working, st, func(s *session) (*finding, error) { return s.compare(sp) })
-			if err == nil && repair && len(f.kinds) > 0 && f.byKey() {
-				err = st.during(working, func(s *session) error { return s.repairKeys(f) })
-			}
-			if err != nil {
-				return err
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if report.add(f); repair && len(f.kinds) > 0 && !f.byKey() {
-				reloads = append(reloads, sp.relation)
-			}
-			return nil
-		})
+	workers.SetLimit(2 * st.options.Workers)
+	brief := v.doubted.within(briefProofBytes)
+	for oid, t := range tables.bySource {
+		its := v.doubted.of(t)
+		if !everything && len(its) == 0 {
+			continue
+		}
+		if everything || brief || slices.ContainsFunc(its, func(d doubt) bool { return d.OfRows }) {
+			workers.Go(func() error { return v.record(working, oid, v.compareRows) })
+		}
+		workers.Go(func() error { return v.record(working, oid, v.checkIndexes) })
 	}
 	if err := workers.Wait(); err != nil {
 		return nil, fmt.Errorf("verify: %w", err)
 	}
-	if report.Differing == 0 {
-		return report, st.during(ctx, func(s *session) error { return s.dropDoubts(doubted) })
+	v.found.Repaired = v.Repair && v.found.Differing > 0
+	return &v.found, st.during(ctx, v.conclude)
+}
+
+func (s *session) latestSchema() (tables *schema, err error) {
+	err = s.inTurn(func() error {
+		return s.relay(func(b *batch) error { tables = b.tables; return s.requireCopied(b) })
+	})
+	return tables, err
+}
+
+// record adds what a check finds in one of the source's tables to the report, and repairs that if it is to.
+func (v *verifier) record(ctx context.Context, relation uint32, check func(context.Context, uint32) (*finding, error)) error {
+	f, err := check(ctx, relation)
+	if err == nil && v.Repair && len(f.kinds) > 0 && f.byKey() {
+		err = v.during(ctx, func(s *session) error { return s.repairKeys(f) })
 	}
-	if report.Repaired = repair; repair {
-		err = st.during(ctx, func(s *session) error { return cmp.Or(s.reloadTables(reloads), s.catchUp()) })
+	if err != nil {
+		return err
 	}
-	return report, err
+	v.mu.Lock()
+	defer v.mu.Unlock()
+	if v.found.add(f); len(f.kinds) > 0 {
+		if v.differing = append(v.differing, relation); !f.byKey() {
+			v.reloads = append(v.reloads, relation)
+		}
+	}
+	return nil
+}
+
+func (v *verifier) conclude(s *session) error {
+	if _, err := s.to.pool.Exec(s.ctx, `DELETE FROM cleave.sweeps s USING cleave.captured c WHERE s.relation = c.relation AND group_id = $1 AND basis ^@ $2`,
+		s.group, v.Name+" "); err != nil {
+		return err
+	}
+	if v.found.Differing == 0 {
+		return s.dropDoubts(v.doubted)
+	}
+	if _, err := s.from.pool.Exec(s.ctx, `SELECT cleave.doubt(r) FROM unnest($1::oid[]) r`, v.differing); err != nil || !v.Repair {
+		return err
+	}
+	return cmp.Or(s.reloadTables(v.reloads), s.catchUp())
+}
+
+// paced is duringFor for a piece of bulk work.
+func paced[T any](ctx context.Context, v *verifier, f func(*session) (T, error)) (result T, err error) {
+	done, err := v.pace.admit(ctx)
+	if err != nil {
+		return result, err
+	}
+	defer done(1)
+	return duringFor(ctx, v.Stream, f)
+}
+
+func (v *verifier) compareSpan(ctx context.Context, sp span) (*finding, error) {
+	return paced(ctx, v, func(s *session) (*finding, error) { return s.compare(sp, v.Name != inBackground) })
 }
 
 // duringFor is during for a function with a result.
@@ -170,84 +227,12 @@ func (t *table) keyFormat() string {
 	return list(t.Key, ",", func(_ int, c column) string { return fmt.Sprint(c.Num, c.Type) })
 }
 
-// planSpans cuts large tables at sampled keys. A table stays whole if the stores might order its keys differently.
-func (s *session) planSpans(chosen func(*table) bool) ([]span, error) {
-	if err := s.catchUp(); err != nil { // for the latest schema
-		return nil, err
-	}
-	const collation = `SELECT concat_ws(' ', datlocprovider, datcollate, datcollversion, to_jsonb(d)->>'datlocale', to_jsonb(d)->>'daticulocale')
-		FROM pg_database d WHERE datname = current_database()`
-	var ours, theirs string
-	if err := cmp.Or(s.from.pool.QueryRow(s.ctx, collation).Scan(&ours), s.to.pool.QueryRow(s.ctx, collation).Scan(&theirs)); err != nil {
-		return nil, err
-	}
-	var spans []span
-	for oid, t := range s.schema.Load().bySource {
-		if !chosen(t) {
-			continue
-		}
-		last := span{relation: oid, format: t.keyFormat()}
-		unordered := func(c column) bool { return !c.Builtin || c.Collated && ours != theirs }
-		if !t.keyless() && !slices.ContainsFunc(t.Key, unordered) {
-			bounds, err := s.sampleKeys(t)
-			if err != nil {
-				return nil, err
-			}
-			for _, bound := range bounds {
-				last.to = &bound
-				spans = append(spans, last)
-				last.from, last.to = &bound, nil
-			}
-		}
-		spans = append(spans, last, span{relation: oid, indexes: true})
-	}
-	return spans, nil
-}
-
-func (s *session) sampleKeys(t *table) (bounds []string, err error) {
-	var heap, all int64
-	if err := s.from.pool.QueryRow(s.ctx, `SELECT coalesce(pg_relation_size($1::oid), 0), coalesce(pg_table_size($1::oid), 0)`,
-		t.source.OID).Scan(&heap, &all); err != nil {
-		return nil, err
-	}
-	parts := all / (spanChunks * s.options.chunkBytes)
-	if parts < 2 || heap == 0 {
-		return nil, nil
-	}
-	const pagesPerPart = 16
-	percent := min(100*float64(parts*pagesPerPart*8192)/float64(heap), 100)
-	sample := fmt.Sprintf(`TABLESAMPLE SYSTEM (%f)`, percent)
-	if t.relation() != t.Name { // a view has no pages to sample
-		sample = fmt.Sprintf(`WHERE random() * 100 < %f`, percent)
-	}
-	err = s.withPair(func(source, _ *pgx.Conn) error {
-		if err := exec(s.ctx, source, beginReading+t.openSource()); err != nil {
-			return err
-		}
-		cursor := s.cursor(source, t, t.source, fmt.Sprintf(`
-			SELECT key, nth FROM (SELECT %s AS key, row_number() OVER (ORDER BY %s) AS nth, count(*) OVER () AS sampled FROM ONLY %s t %s) s
-			WHERE nth %% (sampled / %d + 1) = 0`, t.source.KeyText, names("t.", t.Key), t.relation(), sample, parts))
-		for ; cursor.more; cursor.next() {
-			bounds = append(bounds, cursor.key)
-		}
-		return cursor.close()
-	})
-	return bounds, err
-}
-
-// within is the condition for a span's rows. If the key has changed since, the first span covers the whole table.
+// within is the condition for a span's rows. A table whose key has changed since is read again, and so is in doubt anew.
 func (t *table) within(sp span) string {
-	if sp.format != t.keyFormat() {
-		return fmt.Sprint(sp.from == nil)
+	if sp.keys == nil || sp.format != t.keyFormat() {
+		return fmt.Sprint(sp.keys == nil)
 	}
-	where := []string{"true"}
-	for operator, bound := range map[string]*string{">=": sp.from, "<": sp.to} {
-		if bound != nil {
-			where = append(where, fmt.Sprintf(`(%s) %s (%s)`, names("t.", t.Key), operator,
-				list(t.Key, ", ", func(i int, _ column) string { return t.keyPart(literal.Text(*bound), i) })))
-		}
-	}
-	return strings.Join(where, " AND ")
+	return t.keyAmong(sp.keys)
 }
 
 // rowHash covers all that is stored, generated or not. A virtual column could fail when it is read, and so could the text of a row
@@ -265,19 +250,20 @@ func (t *table) rowHash() string {
 	}))
 }
 
-func (s *session) compare(sp span) (*finding, error) {
-	if sp.indexes {
-		return s.checkIndexes(sp.relation)
-	}
+func (s *session) compare(sp span, mayInsist bool) (*finding, error) {
 	f := &finding{readable: s.readable}
+	var plan string
+	if sp.keys != nil {
+		plan = byIndex
+	}
 	err := s.withPair(func(source, target *pgx.Conn) error {
 		err := s.inTurn(func() error {
 			return s.relay(func(b *batch) error {
 				if f.table = b.tables.bySource[sp.relation]; f.table == nil {
 					return nil
 				}
-				return cmp.Or(s.requireCopied(b), exec(s.ctx, source, beginAt(b.exported)+f.table.openSource()),
-					exec(s.ctx, target, beginReading+s.insisting(f.table.target.OID)+f.table.open(f.table.target, "ACCESS SHARE")))
+				return cmp.Or(s.requireCopied(b), exec(s.ctx, source, beginAt(b.exported)+plan+f.table.openSource()),
+					exec(s.ctx, target, beginReading+plan+s.insisting(f.table.target.OID, mayInsist)+f.table.open(f.table.target, "ACCESS SHARE")))
 			})
 		})
 		if err != nil || f.table == nil {
@@ -289,8 +275,8 @@ func (s *session) compare(sp span) (*finding, error) {
 		var both errgroup.Group
 		for i, conn := range []*pgx.Conn{source, target} {
 			both.Go(func() error {
-				return s.check(s.yielding([]*side{s.from, s.to}[i], conn, f.table.target.OID, func() error {
-					sums[i] = s.cursor(conn, f.table, []end{f.table.source, f.table.target}[i], `SELECT concat(sum(`+f.table.rowHash()+`)), count(*) `+rows)
+				return s.check(s.yielding(s.sides()[i], conn, f.table.target.OID, func() error {
+					sums[i] = s.cursor(conn, f.table, f.table.ends()[i], `SELECT concat(sum(`+f.table.rowHash()+`)), count(*) `+rows)
 					return sums[i].close()
 				}))
 			})

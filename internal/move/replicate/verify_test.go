@@ -1,6 +1,7 @@
 package replicate
 
 import (
+	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -31,11 +32,12 @@ func TestVerifyNamesAndRepairsPlantedDifferencesUnderLoad(t *testing.T) {
 
 func TestVerifyIsNotAlarmedByChangesAfterItsSnapshots(t *testing.T) {
 	m := newMove(t, stockSchema, stockRows)
+	m.options.chunkBytes = 1 << 20 // so that each table is compared at one time
 	m.follow()
 	reach, resume := m.stallAt("verify/snapshots-taken")
 	reports := make(chan *Report)
 	go func() {
-		report, _ := m.stream.Verify(t.Context(), false)
+		report, _ := m.stream.Verify(t.Context(), Verification{})
 		reports <- report
 	}()
 	reach()
@@ -43,4 +45,42 @@ func TestVerifyIsNotAlarmedByChangesAfterItsSnapshots(t *testing.T) {
 	m.drain()
 	resume()
 	require.Equal(t, &Report{Rows: 10000}, <-reports)
+}
+
+const (
+	randomSchema = `CREATE TABLE t (id uuid PRIMARY KEY, n int, pad text) WITH (autovacuum_enabled = off)`
+	randomRows   = `INSERT INTO t SELECT md5(n::text)::uuid, n, repeat('x', 400) FROM generate_series(1, 20000) n`
+	lastRowsKey  = "d9798cdf-31c0-2d86-b8b8-1cc119d94836"
+)
+
+func TestASweepFindsTheOneDifferenceWhateverMovesMeanwhile(t *testing.T) {
+	m := newMove(t, randomSchema, randomRows)
+	m.follow()
+	m.exec(m.inside(m.follower), `UPDATE t SET pad = '' WHERE n = 20000`)
+	for _, meanwhile := range []func(){
+		func() { m.write(`UPDATE t SET pad = pad || 'y' WHERE n % 3 = 0; DELETE FROM t WHERE n % 7 = 0`) },
+		func() { m.migrate(`ALTER TABLE t ADD more int DEFAULT 1`) },
+		func() { m.exec(m.inside(m.follower), `CLUSTER t USING t_pkey`) },
+	} {
+		m.at("verify/marked", meanwhile)
+		require.Equal(t, []Difference{{"public.t", lastRowsKey, Changed}}, m.verify(false).Differences)
+		require.Empty(t, m.hooks)
+	}
+}
+
+func TestASweepGoesOnFromItsMarkInAnotherMover(t *testing.T) {
+	m := newMove(t, randomSchema, randomRows)
+	m.follow()
+	ctx, cancel := context.WithCancel(t.Context())
+	m.at("verify/marked", cancel)
+	_, err := m.stream.Verify(ctx, Verification{Name: "first"})
+	require.ErrorIs(t, err, context.Canceled)
+	_ = m.stop()
+	m.exec(m.inside(m.follower), `DELETE FROM t WHERE n IN (1, 20000)`) // the first is behind the mark
+	m.run()
+	for _, differing := range []int64{1, 2} { // one that has ended leaves no mark
+		report, err := m.stream.Verify(t.Context(), Verification{Name: "first"})
+		require.NoError(t, err)
+		require.Equal(t, differing, report.Differing)
+	}
 }

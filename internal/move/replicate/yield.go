@@ -42,8 +42,8 @@ const yieldsBeforeInsisting = 2
 const AwaitCopySQL = `SELECT pg_catalog.pg_advisory_xact_lock(1668050484, pg_catalog.to_regclass($1)::pg_catalog.oid::pg_catalog.int4)`
 
 // insisting begins the target's transaction for such statements.
-func (s *session) insisting(table uint32) string {
-	if s.yields.add(table, 0) < yieldsBeforeInsisting {
+func (s *session) insisting(table uint32, may bool) string {
+	if !may || s.yields.add(table, 0) < yieldsBeforeInsisting {
 		return ""
 	}
 	return fmt.Sprintf(`SELECT pg_try_advisory_xact_lock_shared(1668050484, coalesce(pg_partition_root(%d::oid), %[1]d::oid)::int); `, table)
@@ -76,7 +76,7 @@ func (s *session) writeYielding(table uint32, sql string) error {
 	}
 	defer conn.Release()
 	// The commit is not watched: cancelling its wait for the standbys would pass for success.
-	if err := s.yielding(s.to, conn.Conn(), table, func() error { return exec(s.ctx, conn.Conn(), `BEGIN; `+s.insisting(table)+sql) }); err != nil {
+	if err := s.yielding(s.to, conn.Conn(), table, func() error { return exec(s.ctx, conn.Conn(), `BEGIN; `+s.insisting(table, true)+sql) }); err != nil {
 		return err
 	}
 	return exec(s.ctx, conn.Conn(), s.commit())

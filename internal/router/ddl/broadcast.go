@@ -50,11 +50,21 @@ func (b *broadcast) run() (tag string, err error) {
 		}
 		b.before = append(b.before, sequences.DiscardSequences)
 	}
+	filled := b.filledColumns(b.r)
+	if filled != "" {
+		b.before = append(b.before, wire.Text(`SELECT pg_catalog.set_config('cleave.compared_fills', $1, true)`, filled))
+	}
 	first := b.Tx.Participant(b.stores[0])
 	if tag, err = b.changeFirst(first); err != nil {
 		return "", b.explain(first.Store, err)
 	}
-	return tag, b.finish()
+	if err := b.finish(); err != nil {
+		return "", err
+	}
+	if err := b.compareFills(b.stores, filled); err != nil {
+		return "", err
+	}
+	return tag, b.readAgain(b.stores)
 }
 
 // finish does the rest in all stores, at once unless the application's code has a part in it.
@@ -109,13 +119,17 @@ func (b *broadcast) changeFirst(p *txn.Participant) (tag string, err error) {
 	if err := b.Tx.AwaitBarrier(p, anyDDL); err != nil {
 		return "", err
 	}
-	if _, err := b.Tx.Exec(p, b.before...); err != nil {
-		return "", err
-	}
 	routed := b.Tx.View
-	if tag, err = b.executor.RunInside(p, b.r); err == nil && len(b.after) > 0 {
-		_, err = b.Tx.Exec(p, b.after...)
-	}
+	err = b.despiteCopies(p, b.r, func() (err error) {
+		if _, err := b.Tx.Exec(p, b.before...); err != nil {
+			return err
+		}
+		routed = b.Tx.View
+		if tag, err = b.executor.RunInside(p, b.r); err == nil && len(b.after) > 0 {
+			_, err = b.Tx.Exec(p, b.after...)
+		}
+		return err
+	})
 	err = b.confirm(b.Tx.Tx, p, routed, err)
 	if err == nil && len(b.stores) > 1 {
 		b.valued, err = b.withBoundOf(p, b.r)
@@ -162,7 +176,7 @@ func (b *broadcast) changeOther(p *txn.Participant) error {
 	} else if detachOf(tree) != nil && slices.Contains(b.finalized, p.Store) {
 		queries = nil
 	}
-	if err = b.exec(b.Tx.Tx, p, queries...); err != nil {
+	if err = b.despiteCopies(p, b.r, func() error { return b.exec(b.Tx.Tx, p, queries...) }); err != nil {
 		return err
 	}
 	return b.follow(p)

@@ -11,6 +11,7 @@ import (
 	"cleave/internal/cross/foreignkey"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/clock"
 	"cleave/internal/router/keys"
 	"cleave/internal/router/sequences"
 	"cleave/internal/router/state"
@@ -34,6 +35,8 @@ type Runner struct {
 	sequences  *sequences.Tracker
 	roleWrites state.ByStore[string] // what cleave.role_writes gave after the participant's last DDL
 	keys       *keys.Checker
+	clock      *clock.Clock
+	stale      state.ByStore[[]string] // the copies that the statement must have read again
 
 	listed   *foreignkey.SchemaChange // the last to have listed the keys between stores
 	listedIn time.Time                // the start of its transaction
@@ -53,15 +56,18 @@ type Executor interface {
 }
 
 // New returns a session's.
-func New(s *state.Session, x Executor, k *keys.Checker, seq *sequences.Tracker) *Runner {
-	return &Runner{Session: s, executor: x, keys: k, sequences: seq, roleWrites: state.NewByStore[string](s)}
+func New(s *state.Session, x Executor, k *keys.Checker, seq *sequences.Tracker, c *clock.Clock) *Runner {
+	return &Runner{Session: s, executor: x, keys: k, sequences: seq, clock: c, roleWrites: state.NewByStore[string](s), stale: state.NewByStore[[]string](s)}
 }
 
 // Dropped implements state.Part.
 func (d *Runner) Dropped(p *txn.Participant) { d.roleWrites.Forget(p) }
 
 // End implements state.Part.
-func (d *Runner) End(bool) { clear(d.roleWrites) }
+func (d *Runner) End(bool) {
+	clear(d.roleWrites)
+	clear(d.stale)
+}
 
 // ChangeSchema runs a DDL statement.
 func (d *Runner) ChangeSchema(r *state.Request) (string, error) {

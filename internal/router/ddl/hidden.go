@@ -6,6 +6,7 @@ import (
 	pg "github.com/pganalyze/pg_query_go/v6"
 	"golang.org/x/sync/errgroup"
 
+	"cleave/internal/move/replicate"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
@@ -30,10 +31,11 @@ func (d *Runner) RunHiddenDDL(r *state.Request) (string, error) {
 			return "", err
 		}
 	}
+	meetsCopies := slices.ContainsFunc(r.Hidden, replicate.ChecksRows) && d.follows(d.Stores.First()) // which only a broadcast gets past
 	switch {
 	case roles && !onlyDDL:
 		return "", errHiddenRoles()
-	case !onlyDDL, r.Kind == analyze.Do && !roles && !slices.ContainsFunc(r.Hidden, analyze.IsMaintenance):
+	case !onlyDDL, r.Kind == analyze.Do && !roles && !meetsCopies && !slices.ContainsFunc(r.Hidden, analyze.IsMaintenance):
 		return d.executor.Try(r)
 	}
 	stores, err := d.schemaHolders()

@@ -2,13 +2,10 @@ package ddl
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
-	"strings"
 
-	"github.com/jackc/pgx/v5/pgconn"
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/move/cutover"
@@ -150,8 +147,8 @@ func (d *Runner) awaitFollowers(tree *pg.Node, tables map[int][]string) {
 // blameFollower looks into DDL that the rows of a following copy failed. Only the owner's rows can give the client
 // PostgreSQL's own answer.
 func (d *Runner) blameFollower(r *state.Request, at *store.Store, err error) error {
-	failure, ok := errors.AsType[*pgconn.PgError](err)
-	if !ok || !strings.HasPrefix(failure.Code, "22") && !strings.HasPrefix(failure.Code, "23") {
+	failure := failedByRows(err)
+	if failure == nil {
 		return err
 	}
 	for _, rel := range r.Writes {

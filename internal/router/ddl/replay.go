@@ -61,6 +61,9 @@ func (d *Runner) replayHidden(origin *txn.Participant) error {
 			return keys.Explain(err)
 		}
 	}
+	if err := d.readAgain(stores); err != nil {
+		return err
+	}
 	d.Tx.Analyzer = nil
 	return d.finishKeyChange(keys)
 }
@@ -147,7 +150,9 @@ func (d *Runner) replayStatement(from *store.Store, to *txn.Participant, h hidde
 		return err
 	}
 	call := wire.Text(`SELECT cleave.replay_ddl($1, $2, $3)`, d.Token, cmp.Or(valued, r.SQL), h.actor)
-	err = g.exec(d.Tx.Tx, to, call)
+	if err = d.despiteCopies(to, r, func() error { return g.exec(d.Tx.Tx, to, call) }); err == nil {
+		err = d.compareFills([]*store.Store{from, to.Store}, d.filledColumns(r))
+	}
 	if e, ok := errors.AsType[*pgconn.PgError](err); ok && (sqlstate.IsRefusal(err) || e.Code == sqlstate.StaleEpoch) {
 		return h.refuse("store " + to.Store.Name + " says: " + e.Message) // and the function might have caught that
 	}

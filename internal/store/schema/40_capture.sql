@@ -289,7 +289,8 @@ CREATE FUNCTION cleave.reprinted(latest jsonb, prior jsonb) RETURNS boolean LANG
             OR coalesce(was->>'print', '%s') <> coalesce(now->>'print', '%s'))
 $$;
 
--- Says whether the rows got a new column's value from something that differs between stores, such as now().
+-- Says whether the rows got a new column's value from something that differs between stores, such as now(). A router compares
+-- the values of the columns that it names.
 CREATE FUNCTION cleave.filled_locally(rel oid, prior jsonb) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     SELECT EXISTS (
         SELECT FROM pg_attribute a
@@ -297,7 +298,8 @@ CREATE FUNCTION cleave.filled_locally(rel oid, prior jsonb) RETURNS boolean LANG
         LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
         CROSS JOIN regexp_matches(concat(d.adbin, t.typdefaultbin), 'funcid (\d+)|SQLVALUEFUNCTION|COERCEVIAIO', 'g') call
         WHERE a.attrelid = rel AND a.atthasmissing AND NOT prior->'columns' @> jsonb_build_array(jsonb_build_object('num', a.attnum))
-          AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = call[1]::oid AND provolatile = 'i'))
+          AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = call[1]::oid AND provolatile = 'i')
+          AND (a.attname = ANY (string_to_array(current_setting('cleave.compared_fills', true), chr(1))) AND cleave.is_broadcast()) IS NOT TRUE)
 $$;
 
 -- Brings one table's capture up to date with its definition. Until the group has a stream, the caller waits out the table's
@@ -309,6 +311,7 @@ DECLARE
     for_relay text[] := '{confined,shielded,constrained,carried}'; -- and not for the triggers
     armed  boolean := cleave.is_armed(rel, latest);
     rekeyed boolean := cleave.outbox_key(latest, 't') IS DISTINCT FROM cleave.outbox_key(prior, 't');
+    refilled boolean := cleave.filled_locally(rel, prior);
     eager  name := (
         SELECT tgname FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid
         WHERE tgrelid = rel AND tgenabled IN ('A', 'R') AND p.pronamespace <> 'cleave'::regnamespace LIMIT 1);
@@ -357,8 +360,12 @@ BEGIN
     END IF;
     INSERT INTO cleave.captured VALUES (rel, group_id, nextval('cleave.stamps'), latest)
     ON CONFLICT (relation) DO UPDATE SET version = excluded.version, layout = excluded.layout;
-    PERFORM cleave.doubt(rel);
-    IF cleave.outbox_format(latest) IS DISTINCT FROM cleave.outbox_format(prior) OR cleave.reprinted(latest, prior) OR cleave.filled_locally(rel, prior) THEN
+    IF prior IS NULL THEN
+        PERFORM cleave.doubt(rel);
+    ELSIF latest - for_relay <> prior - for_relay THEN
+        PERFORM cleave.doubt_a_little(rel, refilled, true);
+    END IF;
+    IF cleave.outbox_format(latest) IS DISTINCT FROM cleave.outbox_format(prior) OR cleave.reprinted(latest, prior) OR refilled THEN
         PERFORM cleave.note_reload(rel);
     END IF;
     PERFORM cleave.hush_capture(false);
@@ -386,7 +393,7 @@ BEGIN
     UPDATE cleave.last_captured SET at = now();
     PERFORM cleave.remove_triggers(cleave.capture_triggers(rel));
     EXECUTE format('DROP FUNCTION IF EXISTS cleave.capture_%s', rel);
-    PERFORM cleave.forget_load(rel), cleave.drop_doubts(rel, NULL);
+    PERFORM cleave.forget_load(rel), cleave.forget_proofs(rel);
     PERFORM cleave.hush_capture(false);
 END $$;
 
@@ -449,7 +456,7 @@ BEGIN
     PERFORM cleave.release_table(relation) FROM cleave.captured WHERE relation NOT IN (SELECT relation FROM cleave.to_capture);
     PERFORM cleave.capture_table(t.group_id, t.relation) FROM cleave.to_capture t
     WHERE t.relation = ANY (locked) OR NOT narrow AND t.relation IN (SELECT relation FROM cleave.captured);
-    PERFORM cleave.doubt(relation), cleave.suspend_new_indexes(relation) FROM cleave.captured WHERE relation = ANY (locked);
+    PERFORM cleave.doubt_new_indexes(relation) FROM cleave.captured WHERE relation = ANY (locked);
     PERFORM cleave.doubt(relation), cleave.carry_generated(relation) FROM cleave.redefined(tag) relation;
 END $$;
 
@@ -459,7 +466,8 @@ LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit 
 BEGIN
     IF TG_EVENT = 'table_rewrite' THEN
         IF pg_event_trigger_table_rewrite_reason() & 6 <> 0 THEN -- a volatile default or a column's new type
-            PERFORM cleave.note_reload(pg_event_trigger_table_rewrite_oid());
+            PERFORM cleave.spare_rewrite(relation), cleave.doubt(relation), cleave.note_reload(relation)
+            FROM cleave.captured WHERE relation = pg_event_trigger_table_rewrite_oid();
         END IF;
     ELSIF TG_EVENT = 'ddl_command_start' THEN
         IF current_query() ~* 'concurrently' THEN

@@ -216,17 +216,14 @@ CREATE FUNCTION cleave.forget_load(rel oid) RETURNS void LANGUAGE sql AS $$
     SELECT cleave.forget_progress(rel);
 $$;
 
--- Empties a copy that follows no longer, in constant time and log, and frees its disk. TRUNCATE would refuse a table that a foreign
--- key references, and logical subscribers would repeat it.
-CREATE FUNCTION cleave.empty_copy(group_id int, rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- Empties a table in constant time and log, and frees its disk. TRUNCATE would refuse one that a foreign key references, and logical
+-- subscribers would repeat it.
+CREATE FUNCTION cleave.discard_rows(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     heaps oid[];
     i     record;
 BEGIN
-    PERFORM cleave.require_follower(group_id);
-    IF EXISTS (SELECT FROM cleave.streams s WHERE s.group_id = $1) THEN
-        RAISE object_in_use USING MESSAGE = format('this store still follows group %s', group_id);
-    ELSIF coalesce(pg_relation_size(rel), 0) > 0 OR EXISTS (SELECT FROM cleave.suspended_indexes(rel)) THEN
+    IF coalesce(pg_relation_size(rel), 0) > 0 OR EXISTS (SELECT FROM cleave.suspended_indexes(rel)) THEN
         -- This changes nothing, but locks the TOAST table too, which LOCK cannot and autovacuum may be working on.
         EXECUTE format('ALTER TABLE ONLY %s RESET (toast.user_catalog_table)', rel::regclass);
         heaps := (SELECT ARRAY[oid, reltoastrelid] FROM pg_class WHERE oid = rel);
@@ -243,7 +240,16 @@ BEGIN
             END;
         END LOOP;
     END IF;
-    PERFORM cleave.forget_load(rel);
+END $$;
+
+-- Empties a copy that follows no longer.
+CREATE FUNCTION cleave.empty_copy(group_id int, rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_follower(group_id);
+    IF EXISTS (SELECT FROM cleave.streams s WHERE s.group_id = $1) THEN
+        RAISE object_in_use USING MESSAGE = format('this store still follows group %s', group_id);
+    END IF;
+    PERFORM cleave.discard_rows(rel), cleave.forget_load(rel);
 END $$;
 
 -- Cancels a mover's long statement if someone else waits for one of its table locks, and says whether it did. Whoever waits for

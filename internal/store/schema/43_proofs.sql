@@ -1,8 +1,35 @@
--- Says which tables' two copies must be compared before a flip. Both stores keep the list, and the mover reads both.
+-- Says which tables' two copies are to be compared again. Both stores keep the list, and the mover reads both.
 
--- A table gets a doubt when its capture begins, with each schema change and with each reload. A comparison that finds the
--- copies equal removes the doubts that it saw before it began.
-CREATE TABLE cleave.doubts (relation oid, stamp bigint DEFAULT nextval('cleave.stamps'), PRIMARY KEY (relation, stamp));
+-- A flip waits for a pressing doubt: a table gets one when its capture begins, and whenever its rows or index entries may have come to
+-- differ. The mover looks into the others by itself. A comparison that finds the copies equal removes the doubts that it saw before it began.
+CREATE TABLE cleave.doubts (
+    relation oid,
+    stamp    bigint DEFAULT nextval('cleave.stamps'),
+    pressing boolean NOT NULL DEFAULT true,
+    of_rows  boolean NOT NULL DEFAULT true, -- or else only of the indexes
+    PRIMARY KEY (relation, stamp)
+);
+
+-- In the follower: how far a large table has been found equal.
+CREATE TABLE cleave.sweeps (
+    relation oid PRIMARY KEY,
+    basis    text     NOT NULL,           -- names the verification, its doubts and both stores' files
+    pages    bigint[] NOT NULL,           -- the source's and this store's
+    rows     bigint   NOT NULL
+);
+
+-- In the follower: the indexes that the mover has built or checked. One is whole for as long as its row in pg_index stays the same.
+CREATE TABLE cleave.whole_indexes (
+    indexrelid   oid PRIMARY KEY,
+    indrelid     oid NOT NULL,
+    written      xid NOT NULL,
+    verification text
+);
+
+CREATE FUNCTION cleave.note_whole(index oid, verification text) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    INSERT INTO cleave.whole_indexes SELECT indexrelid, indrelid, i.xmin, $2 FROM pg_index i JOIN cleave.captured ON relation = indrelid WHERE indexrelid = index
+    ON CONFLICT (indexrelid) DO UPDATE SET indrelid = excluded.indrelid, written = excluded.written, verification = excluded.verification
+$$;
 
 -- Waits for nobody. A doubt that someone else has locked is about to be replaced.
 CREATE FUNCTION cleave.drop_doubts(rel oid, stamps bigint[]) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
@@ -13,6 +40,29 @@ $$;
 CREATE FUNCTION cleave.doubt(rel oid) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
     SELECT cleave.drop_doubts(rel, NULL) WHERE current_setting('transaction_isolation') = 'read committed';
     INSERT INTO cleave.doubts (relation) VALUES (rel);
+$$;
+
+-- Comes after DDL that has rewritten no row.
+CREATE FUNCTION cleave.doubt_a_little(rel oid, pressing boolean, of_rows boolean) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    IF current_setting('transaction_isolation') = 'read committed' THEN
+        DELETE FROM cleave.doubts WHERE ctid = ANY (ARRAY(
+            SELECT ctid FROM cleave.doubts d WHERE (d.relation, d.pressing, d.of_rows) = ($1, $2, $3) FOR UPDATE SKIP LOCKED));
+    END IF;
+    INSERT INTO cleave.doubts (relation, pressing, of_rows) VALUES ($1, $2, $3);
+END $$;
+
+-- Each store builds a new index from its own rows. Only the application's functions can give it other entries than the owner's.
+CREATE FUNCTION cleave.doubt_new_indexes(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.suspend_new_indexes(rel), cleave.doubt_a_little(rel, bool_or(EXISTS (SELECT FROM cleave.own_functions(concat(indexprs, indpred)))), false)
+    FROM pg_index WHERE indrelid = rel AND cleave.is_recent(xmin) HAVING count(*) > 0;
+END $$;
+
+CREATE FUNCTION cleave.forget_proofs(rel oid) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
+    DELETE FROM cleave.sweeps WHERE relation = rel;
+    DELETE FROM cleave.whole_indexes WHERE indrelid = rel;
+    SELECT cleave.drop_doubts(rel, NULL);
 $$;
 
 -- Fails unless the group's stream has each of its tables, with the columns that it has now. DDL that ran with the event triggers off could have slipped by.
@@ -64,4 +114,5 @@ BEGIN
     END LOOP;
 END $$;
 
-REVOKE ALL ON FUNCTION cleave.drop_doubts, cleave.doubt, cleave.require_stable_indexes, cleave.index_flaw FROM PUBLIC;
+REVOKE ALL ON FUNCTION cleave.drop_doubts, cleave.doubt, cleave.doubt_a_little, cleave.doubt_new_indexes, cleave.forget_proofs, cleave.note_whole,
+    cleave.require_stable_indexes, cleave.index_flaw FROM PUBLIC;

@@ -1,0 +1,60 @@
+-- Lets a migration through whatever state a following copy is in. If the copy's rows fail the change, or would all be rewritten by it, a router
+-- empties the copy in the migration's own transaction, and has it read again. Each function takes tables' names, separated by chr(1).
+
+CREATE VIEW cleave.following AS SELECT relation, group_id FROM cleave.captured JOIN cleave.authority USING (group_id) WHERE state = 'follower' AND peer <> '';
+
+-- Comes before a rewrite, after which the table is read again in any case.
+CREATE FUNCTION cleave.spare_rewrite(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    root record;
+BEGIN
+    IF current_setting('cleave.may_give_up', true) = 'on' AND rel IN (SELECT relation FROM cleave.following) AND pg_relation_size(rel) > 0 THEN
+        SELECT * INTO root FROM pg_identify_object_as_address('pg_class'::regclass, coalesce(pg_partition_root(rel), rel), 0);
+        RAISE SQLSTATE 'CL014' USING MESSAGE = format('the copy of %s would be rewritten', rel::regclass), SCHEMA = root.object_names[1], TABLE = root.object_names[2];
+    END IF;
+END $$;
+
+-- Empties the copies of the first of these tables that exists, and of its heirs. Returns those that had rows.
+CREATE FUNCTION cleave.give_up_copy(token text, names text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER
+SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off AS $$
+DECLARE
+    role    text := current_setting('session_replication_role');
+    copy    record;
+    emptied text;
+BEGIN
+    PERFORM cleave.require_token(token);
+    PERFORM set_config('session_replication_role', 'replica', true), cleave.hush_capture(true); -- see cleave.spare_event_triggers
+    FOR copy IN
+        WITH RECURSIVE family (relation) AS (
+            (SELECT rel::oid FROM string_to_table(names, chr(1)) WITH ORDINALITY t (name, n), to_regclass(name) rel WHERE rel IS NOT NULL ORDER BY n LIMIT 1)
+            UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = relation)
+        SELECT relation, (SELECT group_id FROM cleave.following f WHERE f.relation = family.relation) FROM family
+    LOOP
+        CONTINUE WHEN copy.group_id IS NULL OR pg_relation_size(copy.relation) = 0;
+        PERFORM cleave.enter_for_ddl(ARRAY[copy.relation]);
+        PERFORM cleave.refuse(copy.group_id) WHERE cleave.epoch(copy.group_id) <> 0; -- the snapshot may be older than a flip
+        PERFORM cleave.discard_rows(copy.relation), cleave.restart_load(copy.group_id, copy.relation), cleave.doubt(copy.relation);
+        UPDATE cleave.captured SET version = nextval('cleave.stamps') WHERE relation = copy.relation;
+        emptied := concat_ws(chr(1), emptied, copy.relation::regclass);
+    END LOOP;
+    PERFORM set_config('session_replication_role', role, true), cleave.hush_capture(false);
+    RETURN emptied;
+END $$;
+
+-- Does nothing but in the tables' owner. A batch that was under way may yet undo what the follower has noted for itself.
+CREATE FUNCTION cleave.read_again(token text, names text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    PERFORM cleave.require_token(token);
+    PERFORM cleave.note_reload(to_regclass(name)) FROM string_to_table(names, chr(1)) name;
+END $$;
+
+-- What the rows that exist have got in some new columns, for each captured table that the transaction has altered.
+CREATE FUNCTION cleave.fills(token text, columns text) RETURNS TABLE (name text, fills text) LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    PERFORM cleave.require_token(token), set_config('cleave.compared_fills', '', true);
+    RETURN QUERY SELECT relation::regclass::text, concat(ARRAY(
+        SELECT concat(attmissingval) FROM pg_attribute WHERE attrelid = relation AND attname = ANY (string_to_array(columns, chr(1))) ORDER BY attname))
+    FROM unnest(cleave.locked_relations()) l (relation) JOIN cleave.captured USING (relation);
+END $$;
+
+DO $$ BEGIN EXECUTE 'ALTER FUNCTION cleave.fills ' || cleave.pin_settings('{record}'); END $$;
