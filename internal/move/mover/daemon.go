@@ -27,6 +27,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, jobs *control.Clie
 	running.Go(func() { sweepArrivals(ctx, stores) })
 	running.Go(func() { sweepWitnessed(ctx, stores) })
 	running.Go(func() { keepKnown(ctx, stores, jobs) })
+	running.Go(func() { capOutboxes(ctx, stores) })
 	workers := map[string]*worker{}
 	for records := range jobTable(jobs).Watch(ctx) {
 		for _, r := range records {

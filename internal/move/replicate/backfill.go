@@ -213,7 +213,12 @@ func (s *session) copyChunks(t *table, l *load) error {
 			c := chunk{run.First, min(run.Units, int(max(s.throttle.chunkPages(s.options.chunkBytes, pageBytes)/l.ChunkPages, 1)))}
 			run = chunk{run.First + c.Units, run.Units - c.Units}
 			chunks.Go(func() error {
-				copied, err := s.copyChunk(t, l, c)
+				var copied int64
+				written, err := s.awaitRoom(failed, int64(c.Units)*l.ChunkPages*pageBytes)
+				if err == nil {
+					defer written()
+					copied, err = s.copyChunk(t, l, c)
+				}
 				done(copied)
 				return err
 			})
@@ -236,9 +241,11 @@ func (s *session) copyChunk(t *table, l *load, c chunk) (rows int64, err error) 
 			return exec(s.ctx, target, l.require()) // fails, and so stops the other chunks
 		}
 		s.options.at("backfill/chunk-snapshot")
-		if rows, err = s.pipe(source, t.copyOut(l.pages(c)), target, `BEGIN; `+t.openTarget()+s.inserting(t, t.copyIn())); err != nil {
+		piped, err := s.pipe(source, t.copyOut(l.pages(c)), target, `BEGIN; `+t.openTarget()+s.inserting(t, t.copyIn()))
+		if err != nil {
 			return err
 		}
+		rows = piped[0].rows
 		if err := exec(s.ctx, source, `COMMIT; `+store.SyncSQL); err != nil {
 			return err
 		}
@@ -265,21 +272,10 @@ func (s *session) finishTable(t *table, l *load) error {
 	if err != nil {
 		return err
 	}
-	var alone string
-	if hasClients(s.ctx, s.target.Last()) {
-		alone = `SET LOCAL max_parallel_maintenance_workers = 0; `
-	}
 	var builds errgroup.Group
+	builds.SetLimit(s.options.Workers)
 	for _, index := range indexes {
-		done, err := s.throttle.admit(s.ctx)
-		if err != nil {
-			break
-		}
-		builds.Go(func() error {
-			defer done(0)
-			return s.check(s.writeYielding(l.Relation, alone+t.open(t.target, "SHARE")+patiently+
-				fmt.Sprintf(`SELECT cleave.rebuild_index(%s); SELECT cleave.note_whole(%[1]s::regclass, NULL); `, literal.Text(index))))
-		})
+		builds.Go(func() error { return s.check(s.buildIndex(t, index)) })
 	}
 	if err := builds.Wait(); err != nil {
 		return err
@@ -301,6 +297,35 @@ func (s *session) finishTable(t *table, l *load) error {
 		s.loads = nil
 		return s.write(open + s.inserting(t, t.settle(true)) + handOver)
 	})
+}
+
+// buildIndex takes its turn, and one core, unless the index is large and the target has no clients to disturb.
+func (s *session) buildIndex(t *table, index string) error {
+	var bytes int64
+	if err := s.from.pool.QueryRow(s.ctx, `SELECT coalesce(pg_relation_size(to_regclass($1)), 0)`, index).Scan(&bytes); err != nil {
+		return err
+	}
+	written, err := s.awaitRoom(s.ctx, bytes)
+	if err != nil {
+		return err
+	}
+	defer written()
+	if err := s.builds.Acquire(s.ctx, 1); err != nil {
+		return err
+	}
+	defer s.builds.Release(1)
+	helpers := `SET LOCAL max_parallel_maintenance_workers = 0; `
+	idle := !hasClients(s.ctx, s.target.Last())
+	if idle {
+		helpers = fmt.Sprintf(`SET LOCAL max_parallel_maintenance_workers = %d; `, s.options.Workers/2)
+	}
+	done, err := s.throttle.admitUnless(s.ctx, idle && bytes > s.options.chunkBytes)
+	if err != nil {
+		return err
+	}
+	defer done(0)
+	return s.writeYielding(t.target.OID, helpers+t.open(t.target, "SHARE")+patiently+
+		fmt.Sprintf(`SELECT cleave.rebuild_index(%s); SELECT cleave.note_whole(%[1]s::regclass, NULL); `, literal.Text(index)))
 }
 
 // countRows tells the meter how far the copy is, by the source's statistics.

@@ -120,7 +120,7 @@ func (b *batch) start(work func(source, target *pgx.Conn) error) {
 
 func (b *batch) route(p piece) error {
 	t := p.table
-	b.keys += len(p.keys)
+	b.keys, b.weight = b.keys+len(p.keys), b.weight+p.weight()
 	switch {
 	case b.parking(t):
 		return b.park(p)
@@ -148,7 +148,7 @@ const beginPiece = `BEGIN; SET LOCAL synchronous_commit = off; ` + byIndex
 
 // replace makes the target's rows for a piece's keys equal to the source's. A small piece waits for others.
 func (b *batch) replace(p piece) error {
-	if len(p.keys) < minPieceKeys {
+	if p.weight() < minPieceKeys {
 		b.small = append(b.small, p)
 	} else {
 		b.replaceTogether([]piece{p})
@@ -167,7 +167,12 @@ func (b *batch) replaceTogether(pieces []piece) {
 			out.WriteString(t.openSource() + t.copyOut(among))
 			in.WriteString(t.openTarget() + t.asOwner(t.target, t.delete(among)) + b.inserting(t, t.copyIn()))
 		}
-		_, err := b.pipe(source, beginAt(b.exported)+byIndex+out.String()+`COMMIT`, target, beginPiece+in.String()+b.commit())
+		piped, err := b.pipe(source, beginAt(b.exported)+byIndex+out.String()+`COMMIT`, target, beginPiece+in.String()+b.commit())
+		for i, c := range piped {
+			if c.rows > 0 {
+				pieces[i].table.rowBytes.Store(c.bytes / c.rows)
+			}
+		}
 		return err
 	})
 }

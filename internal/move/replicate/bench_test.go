@@ -36,7 +36,7 @@ func BenchmarkBackfill(b *testing.B) {
 // BenchmarkBackfillUnderWrites copies and verifies while hot rows are updated, deleted and put back.
 func BenchmarkBackfillUnderWrites(b *testing.B) {
 	eachEngine(b, *benchRows, func(b *testing.B, m *move, e engine) {
-		stopLoad := writeLoad{rate: *benchRate, pick: broadlySkewed, churn: true}.start(b, m)
+		stopLoad := writeLoad{rate: *benchRate, pick: broadlySkewed, forms: churning}.start(b, m)
 		defer m.watchMost(b, "longest-snapshot-s", `SELECT coalesce(max(extract(epoch FROM now() - coalesce(xact_start, query_start))), 0)
 			FROM pg_stat_activity WHERE backend_xmin IS NOT NULL AND backend_type IN ('client backend', 'walsender')`)()
 		watch := m.stopwatch()
@@ -46,8 +46,34 @@ func BenchmarkBackfillUnderWrites(b *testing.B) {
 			b.ReportMetric(processMB(), "MB")
 		}
 		stopLoad()
-		watch.mark()()
+		if watch.mark()(); m.running == nil { // native replication can be checked only at rest, and may use every core for it
+			b.ReportMetric(seconds(m.requireSameSum), "s-to-verify")
+		}
 	})
+}
+
+// BenchmarkDrainOfWideRows times the drains that a flip would measure, under updates, deletes and changes of key on rows with a second unique key.
+func BenchmarkDrainOfWideRows(b *testing.B) {
+	m := benchMove(b, *benchRows)
+	for _, p := range []*place{m.owner, m.follower} {
+		m.exec(m.inside(p), `CREATE UNIQUE INDEX ON items (at, id); UPDATE items SET note = (
+			SELECT string_agg(left(md5(i::text), 2), ' ') FROM generate_series(id, id + length(note) / 3) i)`)
+	}
+	engines["cleave"].copy(m, false)
+	stopLoad := writeLoad{rate: *benchRate, pick: uniform, forms: []string{
+		`UPDATE items SET qty = qty + 1 WHERE id IN ($1, -$1::bigint)`, `UPDATE items SET id = -id WHERE id IN ($1, -$1::bigint)`,
+		`WITH gone AS (DELETE FROM items WHERE id IN ($1, -$1::bigint) RETURNING *) INSERT INTO items TABLE gone`,
+	}}.start(b, m)
+	drains := newHistogram()
+	for end := time.Now().Add(*benchTime); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
+		_ = drains.RecordValue(int64(1e6 * seconds(m.drain)))
+	}
+	stopLoad()
+	m.drain()
+	m.requireSameSum()
+	b.ReportMetric(percentileMS(drains, 50), "p50-drain-ms")
+	b.ReportMetric(percentileMS(drains, 100), "most-drain-ms")
+	b.ReportMetric(0, "ns/op")
 }
 
 func BenchmarkCatchUp(b *testing.B) {

@@ -31,6 +31,7 @@ var (
 	benchClients = flag.Int("clients", 16, "connections of the benchmarks' loads")
 	benchNote    = flag.Int("note", 96, "bytes of text in each row, which has 60 more")
 	benchConfine = flag.Bool("confined", false, "give the benchmarks' table a check of the application's own, which confines it")
+	benchScatter = flag.Bool("scattered", false, "store the rows in no order of their key, as with a uuid")
 	benchServers = [2]*string{
 		flag.String("owner", "", "a superuser's URL, with a query, for the benchmarks' source; by default they start a server"),
 		flag.String("follower", "", "likewise, for their target"),
@@ -46,8 +47,12 @@ const (
 )
 
 func insertItems(from, to int) string {
-	return fmt.Sprintf(`INSERT INTO items SELECT i, random() * 100000, 0, clock_timestamp(), rpad('', %d, md5(i::text))
-		FROM generate_series(%d, %d) i;`, *benchNote, from, to)
+	key := "i"
+	if *benchScatter && to <= *benchRows {
+		key = fmt.Sprintf("i * 2654435761 %% %d + 1", *benchRows)
+	}
+	return fmt.Sprintf(`INSERT INTO items SELECT %s, random() * 100000, 0, clock_timestamp(), rpad('', %d, md5(i::text))
+		FROM generate_series(%d, %d) i;`, key, *benchNote, from, to)
 }
 
 // benchDatabase is an empty database on a server that flushes its commits.
@@ -95,17 +100,22 @@ func benchMove(b *testing.B, rows int, sourceSettings ...string) *move {
 type writeLoad struct {
 	rate  int
 	pick  func(n int) int
-	churn bool // every other write deletes its row, or puts it back
+	forms []string // of the writes, if they are not all updates
 }
+
+const updateItem = `UPDATE items SET qty = qty + 1 WHERE id = $1`
+
+// In churning, every other write deletes its row, or puts it back.
+var churning = []string{updateItem, updateItem, `DELETE FROM items WHERE id = $1`, `INSERT INTO items VALUES ($1, 1, 0, now()) ON CONFLICT DO NOTHING`}
 
 func (l writeLoad) transaction() *pgx.Batch {
 	ids := []int{l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows), l.pick(*benchRows)}
 	slices.Sort(ids)
 	var batch pgx.Batch
 	for _, id := range ids {
-		sql := `UPDATE items SET qty = qty + 1 WHERE id = $1`
-		if l.churn {
-			sql = []string{sql, sql, `DELETE FROM items WHERE id = $1`, `INSERT INTO items VALUES ($1, 1, 0, now()) ON CONFLICT DO NOTHING`}[rand.IntN(4)]
+		sql := updateItem
+		if l.forms != nil {
+			sql = l.forms[rand.IntN(len(l.forms))]
 		}
 		batch.Queue(sql, id)
 	}

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"net"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
@@ -13,10 +14,13 @@ import (
 
 const pipeBytes = 60 << 10
 
+type cargo struct{ rows, bytes int64 }
+
 // pipe sends one message to each store, and feeds each COPY in the target's from the matching one in the source's. It
 // waits for no reply in between, so many tables cost one round trip. If the source fails, so does the target, which
-// drops whatever follows an error. It returns the count in the source's last command tag.
-func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string) (rows int64, err error) {
+// drops whatever follows an error. It returns what each COPY has carried.
+func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string) (copies []cargo, err error) {
+	var next cargo
 	from, to := &sender{conn: source.PgConn().Conn()}, &sender{conn: target.PgConn().Conn()}
 	defer context.AfterFunc(s.ctx, func() { _, _ = from.conn.Close(), to.conn.Close() })()
 	var applying errgroup.Group
@@ -26,19 +30,23 @@ func (s *session) pipe(source *pgx.Conn, out string, target *pgx.Conn, in string
 	readErr := receive(source.PgConn(), func(m pgproto3.BackendMessage) {
 		switch m := m.(type) {
 		case *pgproto3.CopyData:
+			next.bytes += int64(len(m.Data))
 			if to.data = append(to.data, m.Data...); len(to.data) >= pipeBytes {
 				to.send()
 			}
 		case *pgproto3.CopyDone:
 			to.send(m)
 		case *pgproto3.CommandComplete:
-			rows = pgconn.NewCommandTag(string(m.CommandTag)).RowsAffected()
+			if tag := string(m.CommandTag); strings.HasPrefix(tag, "COPY") {
+				next.rows = pgconn.NewCommandTag(tag).RowsAffected()
+				copies, next = append(copies, next), cargo{}
+			}
 		}
 	})
 	if readErr != nil {
 		to.send(&pgproto3.CopyFail{Message: "the source failed"})
 	}
-	return rows, cmp.Or(readErr, s.check(applying.Wait()), s.ctx.Err())
+	return copies, cmp.Or(readErr, s.check(applying.Wait()), s.ctx.Err())
 }
 
 // sender writes to a connection that another goroutine may be reading. After a failure it hangs up, which that one sees.

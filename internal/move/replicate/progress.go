@@ -62,6 +62,7 @@ type meter struct {
 	done          float64    // of the one under way
 	took          time.Duration
 	relay, copier Streak
+	cramped       string // why the copy waits for room
 }
 
 func (m *meter) read() Progress {
@@ -69,7 +70,7 @@ func (m *meter) read() Progress {
 	defer m.mu.Unlock()
 	p := Progress{
 		Copied: m.copied, Indexing: m.building > 0, RowsCopied: m.rows, RowsTotal: max(m.rows, m.total),
-		MeasuredAt: m.ended, Problem: cmp.Or(m.relay.Problem(), m.copier.Problem()), Fault: cmp.Or(m.relay.Fault(), m.copier.Fault()),
+		MeasuredAt: m.ended, Problem: cmp.Or(m.relay.Problem(), m.copier.Problem(), m.cramped), Fault: cmp.Or(m.relay.Fault(), m.copier.Fault()),
 	}
 	if m.copied {
 		p.RowsTotal = m.rows
@@ -138,6 +139,12 @@ func (m *meter) noteCopyProblem(group int, err error) {
 	if m.copier.Note(err) {
 		slog.Warn("the copy is held up", "group", group, "error", err)
 	}
+}
+
+func (m *meter) noteCramped(why string) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.cramped = why
 }
 
 func (m *meter) setRows(rows, total int64) {

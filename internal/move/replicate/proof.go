@@ -62,7 +62,9 @@ func (all doubts) worthAWait() doubts {
 }
 
 func (all doubts) of(t *table) doubts {
-	return all.only(func(d doubt) bool { return d.InTarget && d.Relation == t.target.OID || !d.InTarget && d.Relation == t.source.OID })
+	return all.only(func(d doubt) bool {
+		return d.InTarget && d.Relation == t.target.OID || !d.InTarget && d.Relation == t.source.OID
+	})
 }
 
 // within says whether their tables have no more than so many bytes.

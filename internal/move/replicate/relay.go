@@ -84,9 +84,10 @@ func (s *session) relay(then func(*batch) error) (err error) {
 	if err != nil {
 		return err
 	}
-	if b.width = s.options.Workers; then == nil && b.entries < smallBatch && (!s.replaying() || s.throttle.isGentle()) {
+	if b.width = s.options.Workers; then == nil && max(b.entries, int64(s.weight)) < smallBatch && (!s.replaying() || s.throttle.isGentle()) {
 		b.width = min(b.width, smallWorkers)
 	}
+	s.weight = 0
 	if work := changes || s.replaying(); work || then != nil {
 		// A failover could otherwise drop commits that the snapshot shows, and give their ids to others. The outbox is
 		// read meanwhile.

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
+	"golang.org/x/sync/semaphore"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/store"
@@ -27,12 +28,15 @@ type session struct {
 	lenient  atomic.Bool   // a row has failed a check, which may be one that is NOT VALID
 	wake     chan struct{} // tells the backfill that there is a new load
 	yields   yieldCounts
+	room     room
+	builds   *semaphore.Weighted // of indexes
 
 	// Whoever holds the turn runs a batch, or changes what batches do. It guards the lead connections and the rest.
 	turn     chan struct{}
 	applied  snapshot
 	batched  time.Time        // when the last batch began
 	loads    map[uint32]*load // by the target's OID; nil when they must be read again
+	weight   int              // of the last batch's rows, in keys
 	outdated bool             // the last batch failed, so the schema must be read again
 }
 
@@ -50,6 +54,7 @@ func (s *session) sides() [2]*side { return [2]*side{s.from, s.to} }
 // connect starts a new term.
 func (st *Stream) connect(ctx context.Context) (_ *session, err error) {
 	s := &session{Stream: st, turn: make(chan struct{}, 1), wake: make(chan struct{}, 1), outdated: true}
+	s.builds = semaphore.NewWeighted(int64(st.options.Workers))
 	s.ctx, s.fail = context.WithCancelCause(ctx)
 	defer func() {
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync/atomic"
 
 	"github.com/jackc/pgx/v5"
 
@@ -53,6 +54,7 @@ type end struct {
 type table struct {
 	layout
 	source, target end
+	rowBytes       atomic.Int64 // of the rows that the relay last copied
 }
 
 // schema is the group's tables at one version.
@@ -137,7 +139,7 @@ func pairTables(sources, targets []end, s *schema) (*schema, error) {
 			return nil, &SchemaError{from.Layout.Name, reason}
 		}
 		delete(unpaired, from.Layout.Name)
-		t := &table{from.Layout, from, to}
+		t := &table{layout: from.Layout, source: from, target: to}
 		t.Constrained, t.Carried = t.Constrained || to.Layout.Constrained, t.Carried || to.Layout.Carried
 		t.Confined, t.Shielded = t.Confined || to.Layout.Confined, t.Shielded || to.Layout.Shielded
 		s.bySource[from.OID], s.byTarget[to.OID] = t, t

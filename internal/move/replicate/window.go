@@ -9,13 +9,20 @@ import (
 // A batch can be of any size, so its changes are merged a window at a time. A piece of a window is one worker's
 // transaction, and is small enough to give way to DDL soon.
 const (
-	windowBytes  = 32 << 20
-	minPieceKeys = 250
-	tableKeys    = 25 // what it costs to open a table and plan its statements, in keys
-	maxPieceKeys = 10_000
-	earlyKeys    = 32_000 // of one table, handed on before their window is full
-	pieceBytes   = 4 << 20
+	windowBytes   = 32 << 20
+	minPieceKeys  = 250
+	tableKeys     = 25 // what it costs to open a table and plan its statements, in keys
+	maxPieceKeys  = 10_000
+	earlyKeys     = 32_000 // of one table, handed on before their window is full
+	pieceBytes    = 4 << 20
+	keyBytes      = 200  // of a row, which cost as much as one more key
+	collidingKeys = 2000 // that pay for the second pass of a table whose rows collide
 )
+
+// weight is what one of the table's rows costs the relay, in the keys of narrow ones.
+func (t *table) weight() int { return 1 + int(t.rowBytes.Load())/keyBytes }
+
+func (p piece) weight() int { return len(p.keys) * p.table.weight() }
 
 // origin is where a keyless table's row changed. It is kept only while the table is being copied.
 type origin struct {
@@ -44,14 +51,14 @@ type piece struct {
 func bundle(pieces []piece, workers int) [][]piece {
 	total := 0
 	for _, p := range pieces {
-		total += tableKeys + len(p.keys)
+		total += tableKeys + p.weight()
 	}
 	n := min(len(pieces), max(min(total/(4*tableKeys)+1, workers), total/maxPieceKeys+1))
 	bundles, costs := make([][]piece, n), make([]int, n)
-	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(len(b.keys), len(a.keys)) })
+	slices.SortFunc(pieces, func(a, b piece) int { return cmp.Compare(b.weight(), a.weight()) })
 	for _, p := range pieces {
 		i := slices.Index(costs, slices.Min(costs))
-		bundles[i], costs[i] = append(bundles[i], p), costs[i]+tableKeys+len(p.keys)
+		bundles[i], costs[i] = append(bundles[i], p), costs[i]+tableKeys+p.weight()
 	}
 	return bundles
 }
@@ -105,11 +112,11 @@ func (set *keySet) take(t *table, workers int, onlyWindow bool) (pieces []piece)
 	}
 	// This is the numeric order of integers, so that a piece touches few pages.
 	slices.SortFunc(keys, func(a, b string) int { return cmp.Or(cmp.Compare(len(a), len(b)), strings.Compare(a, b)) })
-	size := maxPieceKeys
-	if !t.collides() {
-		size = min(max(len(keys)/workers+1, minPieceKeys), maxPieceKeys)
+	size, weight := maxPieceKeys, t.weight()
+	if !t.collides() || len(keys)*weight > collidingKeys {
+		size = min(max(len(keys)*weight/workers+1, minPieceKeys), maxPieceKeys)
 	}
-	size = min(size, pieceBytes/(len(keys[len(keys)-1])+1)+1)
+	size = min((size-1)/weight+1, pieceBytes/(len(keys[len(keys)-1])+1)+1)
 	for some := range slices.Chunk(keys, size) {
 		pieces = append(pieces, piece{table: t, whole: onlyWindow && len(set.known) <= size, keys: some})
 	}

@@ -18,7 +18,8 @@ TABLES = ["g_t", "g_bare", "g_parted"]
 LIGHT = "ALTER TABLE g_t ADD at# timestamptz NOT NULL DEFAULT now(), ADD day# date DEFAULT CURRENT_DATE; UPDATE g_t SET body = 'x'; ALTER TABLE g_t ADD CHECK (k > 0)"
 MIGRATIONS = [
     *[(f"ALTER TABLE {t} ADD a# int; UPDATE {t} SET a# = k; ALTER TABLE {t} ALTER a# SET NOT NULL", None) for t in TABLES],
-    ("ALTER TABLE g_t ADD b# text DEFAULT 'none'", None), ("ALTER TABLE g_t ADD UNIQUE (b#)", "23505"), ("ALTER TABLE g_t ALTER b# TYPE int USING b#::int", "22P02"),
+    ("ALTER TABLE g_t ADD b# text DEFAULT 'none'; ALTER TABLE g_t ALTER b# DROP DEFAULT", None),
+    ("ALTER TABLE g_t ADD UNIQUE (b#)", "23505"), ("ALTER TABLE g_t ALTER b# TYPE int USING b#::int", "22P02"),
     ("UPDATE g_t SET b# = k; SAVEPOINT s; CREATE UNIQUE INDEX ON g_t (b#); ROLLBACK TO s; ALTER TABLE g_t ALTER b# TYPE int USING b#::int + random() * 9", None),
     ("ALTER TABLE g_parted ADD u# uuid NOT NULL DEFAULT gen_random_uuid()", None),
     ("ALTER TABLE g_bare ADD s# serial, ADD i# int GENERATED ALWAYS AS IDENTITY", None), ("ALTER TABLE g_bare ADD n# int DEFAULT nextval('g_bare_s#_seq')", None),

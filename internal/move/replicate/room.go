@@ -1,0 +1,85 @@
+package replicate
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/jackc/pgx/v5/pgxpool"
+
+	"cleave/internal/base/sleep"
+)
+
+const (
+	roomLasts = time.Second
+	trifle    = 8 << 20 // bytes that a session writes before it first measures
+)
+
+// room is what the backfill may still write before it measures the target's disk again.
+type room struct {
+	mu       sync.Mutex
+	left     int64
+	asked    int64
+	promised int64 // to the work that is under way
+	measured time.Time
+}
+
+// awaitRoom waits until the target can take so many bytes, and as many again for the log or a sort. The caller reports the work's end to done.
+func (s *session) awaitRoom(ctx context.Context, bytes int64) (done func(), err error) {
+	r, need := &s.room, 2*bytes
+	for waited := false; ; waited = true {
+		lack, err := s.claimRoom(need)
+		if err != nil || lack <= 0 {
+			return func() {
+				r.mu.Lock()
+				defer r.mu.Unlock()
+				r.promised -= need
+			}, err
+		}
+		if !waited {
+			defer s.meter.noteCramped("")
+		}
+		s.meter.noteCramped(fmt.Sprintf("the copy has paused, since the disk of store %s lacks %d MB; make room, or abort the move", s.target.Name, lack>>20+1))
+		if !sleep.For(ctx, roomLasts) {
+			return nil, context.Cause(ctx)
+		}
+	}
+}
+
+func (s *session) claimRoom(need int64) (lack int64, err error) {
+	r := &s.room
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.asked += need; r.asked <= trifle {
+		r.left = need
+	} else if time.Since(r.measured) >= roomLasts {
+		if err := s.to.pool.QueryRow(s.ctx, `SELECT coalesce(cleave.room(), 1e18::bigint)`).Scan(&r.left); err != nil {
+			return 0, err
+		}
+		r.left, r.measured = r.left-r.promised, time.Now()
+	}
+	if need > r.left {
+		return need - r.left, nil
+	}
+	r.left, r.promised = r.left-need, r.promised+need
+	return 0, nil
+}
+
+// CapOutboxes returns the groups whose outboxes in a store are overfull and not being read. It empties those among them that
+// the last call returned, and has their tables copied again. A relay that was at work would have trimmed them in between.
+func CapOutboxes(ctx context.Context, db *pgxpool.Pool, last []int32) (overfull []int32, err error) {
+	err = pgx.BeginFunc(ctx, db, func(tx pgx.Tx) error {
+		_, err := tx.Exec(ctx, asRelay)
+		if err == nil {
+			err = tx.QueryRow(ctx, `SELECT ARRAY(SELECT group_id FROM cleave.captures
+				WHERE CASE WHEN cleave.epoch(group_id) > 0 THEN cleave.shed_outbox(group_id, coalesce(group_id = ANY ($1), false)) END)`, last).Scan(&overfull)
+		}
+		if err == nil {
+			_, err = tx.Exec(ctx, discardTemporary)
+		}
+		return err
+	})
+	return overfull, err
+}

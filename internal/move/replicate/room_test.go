@@ -1,0 +1,60 @@
+package replicate
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (m *move) configure(p *place, setting, value string) {
+	conn := m.inside(p)
+	m.exec(conn, `SET `+setting+` = ''`) // ALTER SYSTEM takes only a name that the session knows
+	m.exec(conn, `ALTER SYSTEM SET `+setting+` = '`+value+`'`)
+	m.exec(conn, `SELECT pg_reload_conf()`)
+	m.await("the setting", func() bool {
+		return m.strings(m.system(p), `SELECT concat(current_setting('`+setting+`', true))`)[0] == value
+	})
+}
+
+func TestACopyPausesUntilItsTargetHasRoom(t *testing.T) {
+	m := newMove(t, randomSchema, randomRows)
+	m.configure(m.follower, "cleave.disk_reserve", "1 PB")
+	m.install()
+	m.run()
+	m.await("the pause", func() bool { return strings.Contains(m.stream.Progress().Problem, "the disk of store new lacks") })
+	m.write(`DELETE FROM t WHERE n % 100 = 0`)
+	require.ErrorIs(t, m.stream.Drain(t.Context()), ErrCopying)
+	require.LessOrEqual(t, m.number(m.inside(m.follower), `pg_relation_size('t')`), float64(trifle))
+	require.Empty(t, m.stream.Progress().Fault)
+	m.configure(m.follower, "cleave.disk_reserve", "0")
+	m.requireSame()
+	require.NotContains(t, m.stream.Progress().Problem, "disk")
+}
+
+func TestAnOutboxOverItsCapIsDroppedAndItsTablesAreCopiedAgain(t *testing.T) {
+	m := newMove(t, stockSchema+`; CREATE TABLE quiet (k int)`, stockRows+`; INSERT INTO quiet VALUES (1)`)
+	m.configure(m.owner, "cleave.outbox_cap", "300 kB")
+	m.follow()
+	_ = m.stop()
+	var overfull []int32
+	look := func() []int32 {
+		var err error
+		overfull, err = CapOutboxes(t.Context(), m.system(m.owner), overfull)
+		require.NoError(t, err)
+		return overfull
+	}
+	open, err := m.owner.app.Begin(t.Context())
+	require.NoError(t, err)
+	defer func() { _ = open.Rollback(t.Context()) }()
+	m.exec(open, `INSERT INTO history VALUES (-1)`)
+	require.Empty(t, look())
+	m.write(`UPDATE stock SET qty = qty + 1`, `UPDATE history SET delta = 3`)
+	require.Empty(t, look(), "a writer still has the slot")
+	require.NoError(t, open.Commit(t.Context()))
+	m.await("the outbox to be dropped", func() bool { look(); return m.number(m.owner.app, `SELECT count(*) FROM cleave.outbox_1`) < 100 })
+	require.Equal(t, []string{"history", "stock"}, m.strings(m.owner.app, `SELECT DISTINCT relation::regclass::text FROM cleave.outbox_1 ORDER BY 1`))
+	require.Empty(t, look())
+	m.run()
+	m.requireSame()
+}
