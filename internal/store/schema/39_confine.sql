@@ -7,15 +7,16 @@
 -- There PostgreSQL switches to the owner, forbids what would outlast the statement, and restores the settings.
 
 -- The expressions that reading, writing or analyzing a table's rows may evaluate, but for those of its domains.
-CREATE FUNCTION cleave.trees_of(rel oid) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT concat(
-        (SELECT string_agg(conbin, ' ') FROM pg_constraint WHERE conrelid = rel),
-        (SELECT string_agg(concat(indexprs, indpred), ' ') FROM pg_index WHERE indrelid = rel),
-        (SELECT string_agg(stxexprs, ' ') FROM pg_statistic_ext WHERE stxrelid = rel AND stxnamespace <> 'cleave'::regnamespace),
-        (SELECT string_agg(partexprs, ' ') FROM pg_partitioned_table WHERE partrelid IN (SELECT relid FROM pg_partition_ancestors(rel))),
-        (SELECT string_agg(adbin, ' ') FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
-            WHERE adrelid = rel AND attgenerated <> ''))
-$$;
+CREATE FUNCTION cleave.trees_of(rel oid) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT concat(
+            (SELECT string_agg(conbin, ' ') FROM pg_constraint WHERE conrelid = rel),
+            (SELECT string_agg(concat(indexprs, indpred), ' ') FROM pg_index WHERE indrelid = rel),
+            (SELECT string_agg(stxexprs, ' ') FROM pg_statistic_ext WHERE stxrelid = rel AND stxnamespace <> 'cleave'::regnamespace),
+            (SELECT string_agg(partexprs, ' ') FROM pg_partitioned_table WHERE partrelid IN (SELECT relid FROM pg_partition_ancestors(rel))),
+            (SELECT string_agg(adbin, ' ') FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum)
+                WHERE adrelid = rel AND attgenerated <> '')));
+END $$;
 
 -- Says whether the table may run anything but immutable functions that are built in or written in C.
 CREATE FUNCTION cleave.runs_code(rel oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -37,11 +38,13 @@ BEGIN
 END $$;
 
 -- Says whether the table's owner is kept from some of its rows, by a policy or by a privilege that it gave up.
-CREATE FUNCTION cleave.shielded(rel oid) RETURNS boolean LANGUAGE sql STABLE
-RETURN (
-    SELECT relrowsecurity AND relforcerowsecurity OR NOT has_schema_privilege(relowner, relnamespace, 'USAGE')
-        OR NOT (SELECT bool_and(has_table_privilege(relowner, rel, p)) FROM unnest('{SELECT,INSERT,DELETE}'::text[]) p)
-    FROM pg_class WHERE oid = rel);
+CREATE FUNCTION cleave.shielded(rel oid) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (
+        SELECT relrowsecurity AND relforcerowsecurity OR NOT has_schema_privilege(relowner, relnamespace, 'USAGE')
+            OR NOT (SELECT bool_and(has_table_privilege(relowner, rel, p)) FROM unnest('{SELECT,INSERT,DELETE}'::text[]) p)
+        FROM pg_class WHERE oid = rel);
+END $$;
 
 -- A statement on a table that is not confined holds (1668050483, table) shared, and a write holds (1668050483, 0) too.
 -- DDL that gives the table code takes the first. CREATE INDEX CONCURRENTLY commits its index before any trigger can see

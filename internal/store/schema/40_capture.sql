@@ -1,4 +1,6 @@
 -- Capture: triggers that note each change to a group's tables in an outbox, inside the writer's transaction.
+--
+-- What DDL runs for each of a table's partitions is in PL/pgSQL, which keeps its plans.
 
 CREATE TABLE cleave.captures (
     group_id int PRIMARY KEY,
@@ -81,74 +83,76 @@ CREATE FUNCTION cleave.pin_settings(printed regtype[]) RETURNS text LANGUAGE sql
 $$;
 
 -- The type under any domains.
-CREATE FUNCTION cleave.base_type(given oid) RETURNS oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    WITH RECURSIVE under(oid, base) AS (
-        SELECT oid, typbasetype FROM pg_type WHERE oid = given
-        UNION ALL SELECT t.oid, t.typbasetype FROM pg_type t JOIN under ON t.oid = under.base)
-    SELECT oid FROM under WHERE base = 0
-$$;
+CREATE FUNCTION cleave.base_type(given oid) RETURNS oid LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (WITH RECURSIVE under(oid, base) AS (
+            SELECT oid, typbasetype FROM pg_type WHERE oid = given
+            UNION ALL SELECT t.oid, t.typbasetype FROM pg_type t JOIN under ON t.oid = under.base)
+        SELECT oid FROM under WHERE base = 0);
+END $$;
 
 -- What the relay must know about a table. The prior layout keeps the key stable and remembers added columns' values.
 -- A table stays confined once it is. An enum in a key confines it, because anyone who owns one can give it a cast from text.
 -- A table stays carried too: see cleave.carry_generated. One is from the start if a value may depend on its writer's settings.
-CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE sql STABLE AS $$
-    WITH key_index AS (
-        SELECT i.indexrelid, i.indclass, k.nums
-        FROM pg_index i
-        JOIN pg_class c ON c.oid = i.indexrelid AND c.relam = (SELECT oid FROM pg_am WHERE amname = 'btree')
-        CROSS JOIN LATERAL (SELECT (i.indkey::int2[])[0:i.indnkeyatts - 1] AS nums) k
-        WHERE i.indrelid = rel AND i.indisunique AND i.indisvalid AND i.indpred IS NULL AND i.indexprs IS NULL
-          AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = rel AND attnum = ANY (k.nums) AND NOT attnotnull)
-          AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = rel AND contype = 'n' AND NOT convalidated AND conkey && k.nums)
-        ORDER BY to_jsonb(k.nums) = jsonb_path_query_array(prior, '$.key[*].num') DESC NULLS LAST, i.indisprimary DESC, c.relname
-        LIMIT 1
-    ), columns AS (
-        SELECT a.attnum, a.attname, a.attcollation, t.oid AS base, t.typtype, t.typnamespace, e.typtype = 'e' AS is_enum, jsonb_build_object(
-            'num', a.attnum,
-            'name', quote_ident(a.attname),
-            'declared', format_type(a.atttypid, a.atttypmod),
-            'type', format_type(t.oid, -1),
-            'generated', a.attgenerated <> '',
-            'virtual', a.attgenerated = 'v',
-            'print', cleave.printable(t.oid),
-            'shape', CASE WHEN t.oid >= 10000 THEN cleave.type_shape(t.oid) END,
-            'labels', CASE WHEN t.oid >= 10000 THEN cleave.type_labels(t.oid) END,
-            'binary', t.typtype = 'e' OR (e.oid < 10000 AND e.typname NOT IN ('xml', 'tsquery') AND e.typtype <> 'c' AND e.typsend <> 0 AND e.typreceive <> 0 AND e.typname !~ '^reg'),
-            'fill', coalesce(
-                jsonb_path_query_first(prior, '$.columns[*] ? (@.num == $n).fill', jsonb_build_object('n', a.attnum)),
-                to_jsonb(array_to_string(a.attmissingval, '')))) AS description
-        FROM pg_attribute a
-        JOIN pg_type t ON t.oid = cleave.base_type(a.atttypid)
-        JOIN pg_type e ON e.oid = CASE WHEN t.typcategory = 'A' AND t.typelem <> 0 THEN t.typelem ELSE t.oid END
-        WHERE a.attrelid = rel AND a.attnum > 0 AND NOT a.attisdropped
-    )
-    SELECT jsonb_build_object(
-        'name', rel::regclass::text,
-        'columns', (SELECT jsonb_agg(description ORDER BY attnum) FROM columns),
-        'key', (
-            SELECT jsonb_agg(c.description || jsonb_build_object(
-                'equals', format('OPERATOR(%s.%s)', o.oprnamespace::regnamespace, o.oprname),
-                'builtin', c.typnamespace = 'pg_catalog'::regnamespace,
-                'collated', c.attcollation <> 0,
-                'exact', c.typtype = 'e' OR (
-                    c.base = ANY ('{bool,int2,int4,int8,oid,uuid,bytea,date,timestamp,timestamptz,text,varchar}'::regtype[]::oid[])
-                    AND coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = c.attcollation), true))) ORDER BY k.n)
-            FROM key_index i
-            CROSS JOIN unnest(i.nums) WITH ORDINALITY k (num, n)
-            JOIN columns c ON c.attnum = k.num
-            JOIN pg_opclass oc ON oc.oid = i.indclass[k.n - 1]
-            JOIN pg_amop m ON (m.amopfamily, m.amoplefttype, m.amoprighttype, m.amopstrategy) = (oc.opcfamily, oc.opcintype, oc.opcintype, 3)
-            JOIN pg_operator o ON o.oid = m.amopopr),
-        'confined', coalesce(prior->'confined' = 'true', false) OR cleave.runs_code(rel) OR EXISTS (
-            SELECT FROM columns WHERE is_enum AND coalesce(attnum = ANY ((SELECT nums FROM key_index)::int2[]), true)),
-        'shielded', cleave.shielded(rel),
-        'carried', coalesce(prior->'carried' = 'true', false) OR EXISTS (
-            SELECT FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum), cleave.own_functions(adbin::text)
-            WHERE adrelid = rel AND attgenerated = 's'),
-        'constrained', EXISTS (
-            SELECT FROM pg_index
-            WHERE indrelid = rel AND (indisunique OR indisexclusion) AND indexrelid NOT IN (SELECT indexrelid FROM key_index)))
-$$;
+CREATE FUNCTION cleave.layout(rel oid, prior jsonb) RETURNS jsonb LANGUAGE plpgsql STABLE AS $$
+BEGIN
+    RETURN (WITH key_index AS (
+            SELECT i.indexrelid, i.indclass, k.nums
+            FROM pg_index i
+            JOIN pg_class c ON c.oid = i.indexrelid AND c.relam = (SELECT oid FROM pg_am WHERE amname = 'btree')
+            CROSS JOIN LATERAL (SELECT (i.indkey::int2[])[0:i.indnkeyatts - 1] AS nums) k
+            WHERE i.indrelid = rel AND i.indisunique AND i.indisvalid AND i.indpred IS NULL AND i.indexprs IS NULL
+              AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = rel AND attnum = ANY (k.nums) AND NOT attnotnull)
+              AND NOT EXISTS (SELECT FROM pg_constraint WHERE conrelid = rel AND contype = 'n' AND NOT convalidated AND conkey && k.nums)
+            ORDER BY to_jsonb(k.nums) = jsonb_path_query_array(prior, '$.key[*].num') DESC NULLS LAST, i.indisprimary DESC, c.relname
+            LIMIT 1
+        ), columns AS (
+            SELECT a.attnum, a.attname, a.attcollation, t.oid AS base, t.typtype, t.typnamespace, e.typtype = 'e' AS is_enum, jsonb_build_object(
+                'num', a.attnum,
+                'name', quote_ident(a.attname),
+                'declared', format_type(a.atttypid, a.atttypmod),
+                'type', format_type(t.oid, -1),
+                'generated', a.attgenerated <> '',
+                'virtual', a.attgenerated = 'v',
+                'print', cleave.printable(t.oid),
+                'shape', CASE WHEN t.oid >= 10000 THEN cleave.type_shape(t.oid) END,
+                'labels', CASE WHEN t.oid >= 10000 THEN cleave.type_labels(t.oid) END,
+                'binary', t.typtype = 'e' OR (e.oid < 10000 AND e.typname NOT IN ('xml', 'tsquery') AND e.typtype <> 'c' AND e.typsend <> 0 AND e.typreceive <> 0 AND e.typname !~ '^reg'),
+                'fill', coalesce(
+                    jsonb_path_query_first(prior, '$.columns[*] ? (@.num == $n).fill', jsonb_build_object('n', a.attnum)),
+                    to_jsonb(array_to_string(a.attmissingval, '')))) AS description
+            FROM pg_attribute a
+            JOIN pg_type t ON t.oid = cleave.base_type(a.atttypid)
+            JOIN pg_type e ON e.oid = CASE WHEN t.typcategory = 'A' AND t.typelem <> 0 THEN t.typelem ELSE t.oid END
+            WHERE a.attrelid = rel AND a.attnum > 0 AND NOT a.attisdropped
+        )
+        SELECT jsonb_build_object(
+            'name', rel::regclass::text,
+            'columns', (SELECT jsonb_agg(description ORDER BY attnum) FROM columns),
+            'key', (
+                SELECT jsonb_agg(c.description || jsonb_build_object(
+                    'equals', format('OPERATOR(%s.%s)', o.oprnamespace::regnamespace, o.oprname),
+                    'builtin', c.typnamespace = 'pg_catalog'::regnamespace,
+                    'collated', c.attcollation <> 0,
+                    'exact', c.typtype = 'e' OR (
+                        c.base = ANY ('{bool,int2,int4,int8,oid,uuid,bytea,date,timestamp,timestamptz,text,varchar}'::regtype[]::oid[])
+                        AND coalesce((SELECT collisdeterministic FROM pg_collation WHERE oid = c.attcollation), true))) ORDER BY k.n)
+                FROM key_index i
+                CROSS JOIN unnest(i.nums) WITH ORDINALITY k (num, n)
+                JOIN columns c ON c.attnum = k.num
+                JOIN pg_opclass oc ON oc.oid = i.indclass[k.n - 1]
+                JOIN pg_amop m ON (m.amopfamily, m.amoplefttype, m.amoprighttype, m.amopstrategy) = (oc.opcfamily, oc.opcintype, oc.opcintype, 3)
+                JOIN pg_operator o ON o.oid = m.amopopr),
+            'confined', coalesce(prior->'confined' = 'true', false) OR cleave.runs_code(rel) OR EXISTS (
+                SELECT FROM columns WHERE is_enum AND coalesce(attnum = ANY ((SELECT nums FROM key_index)::int2[]), true)),
+            'shielded', cleave.shielded(rel),
+            'carried', coalesce(prior->'carried' = 'true', false) OR EXISTS (
+                SELECT FROM pg_attrdef JOIN pg_attribute ON (attrelid, attnum) = (adrelid, adnum), cleave.own_functions(adbin::text)
+                WHERE adrelid = rel AND attgenerated = 's'),
+            'constrained', EXISTS (
+                SELECT FROM pg_index
+                WHERE indrelid = rel AND (indisunique OR indisexclusion) AND indexrelid NOT IN (SELECT indexrelid FROM key_index))));
+END $$;
 
 DO $$ BEGIN EXECUTE 'ALTER FUNCTION cleave.layout ' || cleave.pin_settings('{record}'); END $$;
 
@@ -168,6 +172,9 @@ BEGIN
     RETURN NULL;
 END $$;
 REVOKE ALL ON FUNCTION cleave.capture_truncate FROM PUBLIC;
+
+CREATE FUNCTION cleave.printed_columns(layout jsonb) RETURNS jsonb LANGUAGE sql IMMUTABLE
+RETURN coalesce(nullif(layout->'key', 'null'), layout->'columns');
 
 -- The expression for what a column of a row prints. Its name is always quoted, since PL/pgSQL reserves more words than SQL.
 CREATE FUNCTION cleave.printed_field(described jsonb, of_row text) RETURNS text LANGUAGE sql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
@@ -209,8 +216,7 @@ $$;
 CREATE FUNCTION cleave.create_capture(group_id int, rel oid, layout jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     keyless boolean := layout->'key' = 'null';
-    printed regtype[] := ARRAY(
-        SELECT c->>'type' FROM jsonb_array_elements(layout->CASE WHEN keyless THEN 'columns' ELSE 'key' END) c);
+    printed regtype[] := ARRAY(SELECT c->>'type' FROM jsonb_array_elements(cleave.printed_columns(layout)) c);
 BEGIN
     EXECUTE format('CREATE OR REPLACE FUNCTION cleave.capture_%s() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER %s AS %L; '
         'REVOKE ALL ON FUNCTION cleave.capture_%1$s FROM PUBLIC', rel, cleave.pin_settings(printed), format($body$
@@ -259,11 +265,15 @@ CREATE FUNCTION cleave.capture_design(bulk boolean) RETURNS TABLE (name name, st
     ) t (name, state, events, level, condition) WHERE bulk OR events <> 'INSERT'
 $$;
 
-CREATE FUNCTION cleave.is_armed(rel oid, layout jsonb) RETURNS boolean LANGUAGE sql STABLE AS $$
-    SELECT ARRAY(SELECT tgname || tgenabled::text FROM pg_catalog.pg_trigger WHERE oid = ANY (cleave.capture_triggers(rel)) ORDER BY 1)
-        IN (SELECT ARRAY(SELECT name || state::text FROM cleave.capture_design(bulk) ORDER BY 1)
-            FROM unnest(ARRAY[false, cleave.captures_in_bulk(rel, layout)]) bulk)
-$$;
+CREATE FUNCTION cleave.designed_triggers(bulk boolean) RETURNS text[] LANGUAGE sql IMMUTABLE
+RETURN ARRAY(SELECT name || state::text FROM cleave.capture_design(bulk) ORDER BY 1);
+
+CREATE FUNCTION cleave.is_armed(rel oid, layout jsonb) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    present text[] := ARRAY(SELECT tgname || tgenabled::text FROM pg_trigger WHERE tgrelid = rel AND starts_with(tgname, 'cleave_capture') ORDER BY 1);
+BEGIN
+    RETURN present = cleave.designed_triggers(false) OR present = cleave.designed_triggers(true) AND cleave.captures_in_bulk(rel, layout);
+END $$;
 
 CREATE FUNCTION cleave.arm_capture(group_id int, rel oid, layout jsonb) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
@@ -281,36 +291,40 @@ RETURN jsonb_path_query_array(layout, '$.key[*].num') || jsonb_path_query_array(
 
 -- Says whether a column that the outbox prints has stayed, and its text has come to mean something else. A layout from before
 -- an upgrade may lack a field.
-CREATE FUNCTION cleave.reprinted(latest jsonb, prior jsonb) RETURNS boolean LANGUAGE sql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT EXISTS (
-        SELECT FROM jsonb_array_elements(coalesce(nullif(latest->'key', 'null'), latest->'columns')) now
-        JOIN jsonb_array_elements(prior->'columns') was ON was->'num' = now->'num'
-        WHERE was->'type' <> now->'type' OR was->'shape' <> now->'shape' OR NOT now->'labels' @> (was->'labels')
-            OR coalesce(was->>'print', '%s') <> coalesce(now->>'print', '%s'))
-$$;
+CREATE FUNCTION cleave.reprinted(latest jsonb, prior jsonb) RETURNS boolean LANGUAGE plpgsql IMMUTABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT EXISTS (
+            SELECT FROM jsonb_array_elements(cleave.printed_columns(latest)) now
+            JOIN jsonb_array_elements(prior->'columns') was ON was->'num' = now->'num'
+            WHERE was->'type' <> now->'type' OR was->'shape' <> now->'shape' OR NOT now->'labels' @> (was->'labels')
+                OR coalesce(was->>'print', '%s') <> coalesce(now->>'print', '%s')));
+END $$;
 
 -- Says whether the rows got a new column's value from something that differs between stores, such as now(). A router compares
 -- the values of the columns that it names.
-CREATE FUNCTION cleave.filled_locally(rel oid, prior jsonb) RETURNS boolean LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT EXISTS (
-        SELECT FROM pg_attribute a
-        JOIN pg_type t ON t.oid = a.atttypid
-        LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
-        CROSS JOIN regexp_matches(concat(d.adbin, t.typdefaultbin), 'funcid (\d+)|SQLVALUEFUNCTION|COERCEVIAIO', 'g') call
-        WHERE a.attrelid = rel AND a.atthasmissing AND NOT prior->'columns' @> jsonb_build_array(jsonb_build_object('num', a.attnum))
-          AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = call[1]::oid AND provolatile = 'i')
-          AND (a.attname = ANY (string_to_array(current_setting('cleave.compared_fills', true), chr(1))) AND cleave.is_broadcast()) IS NOT TRUE)
-$$;
+CREATE FUNCTION cleave.filled_locally(rel oid, prior jsonb) RETURNS boolean LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT EXISTS (
+            SELECT FROM pg_attribute a
+            JOIN pg_type t ON t.oid = a.atttypid
+            LEFT JOIN pg_attrdef d ON (d.adrelid, d.adnum) = (a.attrelid, a.attnum)
+            CROSS JOIN regexp_matches(concat(d.adbin, t.typdefaultbin), 'funcid (\d+)|SQLVALUEFUNCTION|COERCEVIAIO', 'g') call
+            WHERE a.attrelid = rel AND a.atthasmissing AND NOT prior->'columns' @> jsonb_build_array(jsonb_build_object('num', a.attnum))
+              AND NOT EXISTS (SELECT FROM pg_proc WHERE oid = call[1]::oid AND provolatile = 'i')
+              AND (a.attname = ANY (string_to_array(current_setting('cleave.compared_fills', true), chr(1))) AND cleave.is_broadcast()) IS NOT TRUE));
+END $$;
 
 -- Brings one table's capture up to date with its definition. Until the group has a stream, the caller waits out the table's
 -- writers. After that they are shut out, but only for a change that comes of DDL on this very table.
-CREATE FUNCTION cleave.capture_table(group_id int, rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.capture_table(group_id int, rel oid) RETURNS void LANGUAGE plpgsql
+SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     prior  jsonb := (SELECT c.layout FROM cleave.captured c WHERE c.relation = rel);
     latest jsonb := cleave.layout(rel, prior);
     for_relay text[] := '{confined,shielded,constrained,carried}'; -- and not for the triggers
     armed  boolean := cleave.is_armed(rel, latest);
-    rekeyed boolean := cleave.outbox_key(latest, 't') IS DISTINCT FROM cleave.outbox_key(prior, 't');
+    touched boolean := cleave.printed_columns(latest) IS DISTINCT FROM cleave.printed_columns(prior);
+    rekeyed boolean := touched AND cleave.outbox_key(latest, 't') IS DISTINCT FROM cleave.outbox_key(prior, 't');
     refilled boolean := cleave.filled_locally(rel, prior);
     eager  name := (
         SELECT tgname FROM pg_trigger t JOIN pg_proc p ON p.oid = t.tgfoid
@@ -349,7 +363,7 @@ BEGIN
     IF (rekeyed OR NOT armed) AND (prior IS NOT NULL OR EXISTS (SELECT FROM cleave.streams s WHERE s.group_id = $1)) THEN
         EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', rel::regclass);
     END IF;
-    IF latest - for_relay IS DISTINCT FROM prior - for_relay OR to_regproc('cleave.capture_' || rel) IS NULL THEN
+    IF touched OR to_regproc('cleave.capture_' || rel) IS NULL THEN
         PERFORM cleave.create_capture(group_id, rel, latest);
     END IF;
     PERFORM cleave.arm_capture(group_id, rel, latest) WHERE NOT armed;
@@ -365,7 +379,7 @@ BEGIN
     ELSIF latest - for_relay <> prior - for_relay THEN
         PERFORM cleave.doubt_a_little(rel, refilled, true);
     END IF;
-    IF cleave.outbox_format(latest) IS DISTINCT FROM cleave.outbox_format(prior) OR cleave.reprinted(latest, prior) OR refilled THEN
+    IF cleave.outbox_format(latest) IS DISTINCT FROM cleave.outbox_format(prior) OR touched AND cleave.reprinted(latest, prior) OR refilled THEN
         PERFORM cleave.note_reload(rel);
     END IF;
     PERFORM cleave.hush_capture(false);
@@ -438,7 +452,7 @@ $$;
 
 -- Looks again at the tables that a DDL statement may have changed. One on a table changes only those that it has locked, unless
 -- their row types are in use. It leaves the others to the mover, which may be busy with them.
-CREATE FUNCTION cleave.recapture(tag text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+CREATE FUNCTION cleave.recapture(tag text) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
     locked oid[] := cleave.locked_relations();
     narrow boolean := tag IN ('CREATE TABLE', 'ALTER TABLE', 'DROP TABLE', 'CREATE INDEX', 'CREATE TRIGGER', 'COMMENT')
