@@ -74,7 +74,8 @@ func (s *schema) tableBonds(r *catalog.Relation) (bonds []bond) {
 		tie("inheritance", "from "+r.Qualified, r.Children, "use ALTER TABLE ... NO INHERIT")
 	}
 	if r.Kind == catalog.MaterializedView {
-		tie("materialized view", r.Qualified, s.reach(r.Query), "replace it with a table that INSERT ... SELECT fills; a materialized view stays in the first store")
+		calls := catalog.Dependencies{Functions: r.Query.Functions, Sequences: r.Query.Sequences}
+		tie("materialized view", r.Qualified, s.reach(calls), "name the tables in its query, and not only in a function")
 	}
 	return bonds
 }

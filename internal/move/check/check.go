@@ -18,6 +18,7 @@ import (
 
 // move is the cluster as it would be after a flip.
 type move struct {
+	refills map[*catalog.Relation]analyze.Statement // what a router would run for the REFRESH of a view that spans stores
 	*schema
 	stores         *store.Set
 	group          int
@@ -38,7 +39,7 @@ func Run(ctx context.Context, stores *store.Set, groupName, target string) (*Rep
 	m.checkNumbers()
 	m.checkViews()
 	for _, step := range []func(context.Context) error{
-		m.checkForeignKeys, m.checkTables, m.checkHidden, m.checkDispatchedLocks, m.checkEventTriggers, m.checkStores, m.checkFeeds, m.checkTraffic, m.checkHot,
+		m.checkForeignKeys, m.checkTables, m.checkMaterializedViews, m.checkHidden, m.checkDispatchedLocks, m.checkEventTriggers, m.checkStores, m.checkFeeds, m.checkTraffic, m.checkHot,
 		m.checkDirectClients, m.estimate,
 	} {
 		if err := step(ctx); err != nil {
@@ -69,6 +70,9 @@ func plan(ctx context.Context, stores *store.Set, groupName, target string) (*mo
 	}
 	c, err := loadCatalog(ctx, stores)
 	if err != nil {
+		return nil, err
+	}
+	if err := joinViews(ctx, stores, c, g.ID); err != nil {
 		return nil, err
 	}
 	places := group.Places(ctx, stores)

@@ -93,11 +93,7 @@ const meaningSQL = `
 		'Finish it with REINDEX INDEX CONCURRENTLY, or drop it.'
 	FROM tables t JOIN cleave.failed_indexes ON indrelid = t.oid WHERE enforced AND NOT EXISTS ( -- or it is still being built or dropped
 		SELECT FROM pg_locks JOIN pg_stat_activity USING (pid)
-		WHERE relation = indrelid AND mode = 'ShareUpdateExclusiveLock' AND backend_type = 'client backend' AND datname = current_database())
-	UNION ALL
-	SELECT true, 'materialized view', oid::regclass::text, 'It lives in the group''s store, and its rows cannot be copied.',
-		'Drop it, and create it again after cleave finish.'
-	FROM pg_class JOIN cleave.members ON relation = oid WHERE relkind = 'm' AND group_id = $1`
+		WHERE relation = indrelid AND mode = 'ShareUpdateExclusiveLock' AND backend_type = 'client backend' AND datname = current_database())`
 
 // eventTriggersSQL is for the first store, where alone the application's event triggers fire.
 const eventTriggersSQL = `

@@ -102,7 +102,7 @@ const tablesSQL = `
 	WITH tables AS (
 		SELECT c.*, (pg_identify_object('pg_class'::regclass, c.oid, 0)).identity AS name
 		FROM pg_class c JOIN cleave.members m ON m.relation = coalesce(pg_partition_root(c.oid), c.oid)
-		WHERE m.group_id = $1 AND c.relkind IN ('r', 'p', 'f', 'S'))
+		WHERE m.group_id = $1 AND c.relkind IN ('r', 'p', 'f', 'S', 'm'))
 	SELECT true, 'unlogged ' || CASE relkind WHEN 'S' THEN 'sequence' ELSE 'table' END, name,
 		'A crash or failover empties it unseen, and the two copies would differ.',
 		'Make it logged with ALTER ... SET LOGGED, or leave it out of the group.'

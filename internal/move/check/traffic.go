@@ -76,6 +76,7 @@ func (m *move) judgeStatement(ctx context.Context, ask *planners, seen traffic.S
 	tables := m.named(p.Writes, p.Reads)
 	statement, revived := m.revive(p)
 	if revived {
+		statement = m.asRun(statement)
 		tables = tablesOf(statement.Plan)
 	}
 	if len(m.named(p.Writes, p.Reads)) < len(p.Writes)+len(p.Reads) && (!revived || statement.Unknown) {

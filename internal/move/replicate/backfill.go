@@ -170,7 +170,7 @@ func (s *session) plan(t *table, l *load) error {
 	}
 	unit := pages/math.MaxInt32 + 1
 	return s.write(t.open(t.target, "EXCLUSIVE") +
-		fmt.Sprintf(`SELECT cleave.empty_table(%d), cleave.forget_progress(%[1]d); `, l.Relation) +
+		s.emptying(t) + fmt.Sprintf(`SELECT cleave.forget_progress(%d); `, l.Relation) +
 		l.set(fmt.Sprintf(`phase = '%s', filenode = %d, chunk_pages = %d, chunks = %d, own_filenode = pg_relation_filenode(relation)`,
 			phaseRows, filenode, unit, max(pages/unit, 1))))
 }

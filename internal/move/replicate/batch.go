@@ -209,7 +209,7 @@ func (b *batch) reload(t *table) error {
 	}
 	return b.withPair(func(source, _ *pgx.Conn) error {
 		_, err := b.pipe(source, beginAt(b.exported)+t.openSource()+t.copyOut("true"),
-			b.to.lead, t.openTarget()+fmt.Sprintf(`SELECT cleave.empty_table(%d); `, t.target.OID)+b.inserting(t, t.copyIn()))
+			b.to.lead, t.openTarget()+b.emptying(t)+b.inserting(t, t.copyIn()))
 		return err
 	})
 }

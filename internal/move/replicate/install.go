@@ -90,7 +90,7 @@ func Remove(ctx context.Context, group int, s *store.Store) error {
 const (
 	disarmed = `(SELECT * FROM cleave.captured
 		WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE oid = ANY (cleave.capture_triggers(relation)) AND tgenabled <> 'D')) t`
-	withRows = `(SELECT group_id, relation::oid FROM cleave.placements WHERE kind = 'r') t`
+	withRows = `(SELECT group_id, relation::oid FROM cleave.placements WHERE kind IN ('r', 'm')) t`
 )
 
 // Empty discards a follower's copy of the tables. It refuses a store that is not a follower, or that still has its stream.

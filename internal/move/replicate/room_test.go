@@ -37,6 +37,7 @@ func TestAnOutboxOverItsCapIsDroppedAndItsTablesAreCopiedAgain(t *testing.T) {
 	m.configure(m.owner, "cleave.outbox_cap", "300 kB")
 	m.follow()
 	_ = m.stop()
+	m.write(`TRUNCATE cleave.outbox_1_0`) // what the relay has applied
 	var overfull []int32
 	look := func() []int32 {
 		var err error

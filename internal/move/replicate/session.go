@@ -164,6 +164,9 @@ func (s *session) check(err error) error {
 // inserting wraps a statement that adds rows to the target. Lifting checks makes a table's writers take turns, so it is
 // done only while there is a need. So does carrying generated values.
 func (s *session) inserting(t *table, sql string) string {
+	if t.View {
+		sql = fmt.Sprintf(`SELECT cleave.keep_grants_out(), cleave.open_view(%d); %s SELECT cleave.close_view(%[1]d, %[3]t); `, t.target.OID, sql, !t.Unfilled)
+	}
 	if t.Carried {
 		sql = fmt.Sprintf(`SELECT cleave.generate_columns(%d, false); %s SELECT cleave.generate_columns(%[1]d, true); `, t.target.OID, sql)
 	}
@@ -171,6 +174,15 @@ func (s *session) inserting(t *table, sql string) string {
 		return sql
 	}
 	return fmt.Sprintf(`SELECT cleave.apply_checks(%d, false); %s SELECT cleave.apply_checks(%[1]d, true); `, t.target.OID, sql)
+}
+
+// emptying comes before a table is read again.
+func (s *session) emptying(t *table) string {
+	sql := fmt.Sprintf(`SELECT cleave.empty_table(%d); `, t.target.OID)
+	if t.View {
+		return s.inserting(t, sql)
+	}
+	return sql
 }
 
 func (s *session) inTurn(f func() error) error {

@@ -44,7 +44,16 @@ func (t *table) copyFormat() string {
 	return "(FORMAT binary)"
 }
 
+// readable is a condition for rows that does not fail on a view that has not been filled.
+func (t *table) readable(where string) string {
+	if t.Unfilled {
+		return "false"
+	}
+	return where
+}
+
 func (t *table) copyOut(where string) string {
+	where = t.readable(where)
 	if t.Confined {
 		return t.staging(t.source, fmt.Sprintf(`SELECT concat(%s), NULL FROM ONLY %s t WHERE %s`, t.image(), t.relation(), where)) +
 			`COPY (` + unstage + `) TO STDOUT (FORMAT binary); `

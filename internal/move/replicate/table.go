@@ -39,6 +39,8 @@ type layout struct {
 	Constrained bool // rows with different keys can conflict
 	Confined    bool // it may run the application's code
 	Shielded    bool // its owner is kept from some of its rows
+	View        bool // it is a materialized view
+	Unfilled    bool // one that cannot be read until it is refreshed
 	Carried     bool // the target takes the source's values for its generated columns
 }
 
@@ -78,7 +80,8 @@ func readEnds(ctx context.Context, db querier, group int) (ends []end, stamp str
 		return nil, "", err
 	}
 	rows, _ := db.Query(ctx, `SELECT relation, version,
-			CASE WHEN cleave.runs_code(relation) THEN layout || '{"confined": true}' ELSE layout END::text, cleave.outbox_key(layout, 't')
+			(CASE WHEN cleave.runs_code(relation) THEN layout || '{"confined": true}' ELSE layout END
+				|| jsonb_build_object('unfilled', (SELECT NOT relispopulated FROM pg_class WHERE oid = relation)))::text, cleave.outbox_key(layout, 't')
 		FROM cleave.captured WHERE group_id = $1`, group)
 	ends, err = pgx.CollectRows(rows, pgx.RowToStructByPos[end])
 	return ends, stamp, err

@@ -270,7 +270,7 @@ func (s *session) compare(sp span, mayInsist bool) (*finding, error) {
 			return err
 		}
 		s.options.at("verify/snapshots-taken")
-		rows := fmt.Sprintf(`FROM ONLY %s t WHERE %s`, f.table.relation(), f.table.within(sp))
+		rows := fmt.Sprintf(`FROM ONLY %s t WHERE %s`, f.table.relation(), f.table.readable(f.table.within(sp)))
 		var sums [2]*cursor
 		var both errgroup.Group
 		for i, conn := range []*pgx.Conn{source, target} {

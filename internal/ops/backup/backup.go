@@ -137,7 +137,8 @@ func (m moment) write(ctx context.Context, c *config.Cluster, out *bufio.Writer,
 	}
 	var filled []string
 	for _, src := range m {
-		rows, _ := src.conn.Query(ctx, `SELECT 'REFRESH MATERIALIZED VIEW ' || oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated ORDER BY oid`)
+		rows, _ := src.conn.Query(ctx, `SELECT 'REFRESH MATERIALIZED VIEW ' || oid::regclass FROM pg_class WHERE relkind = 'm' AND relispopulated
+			AND oid NOT IN (SELECT relation FROM cleave.members JOIN cleave.authority USING (group_id) WHERE state = 'follower') ORDER BY oid`)
 		here, err := pgx.CollectRows(rows, pgx.RowTo[string])
 		if err != nil {
 			return err

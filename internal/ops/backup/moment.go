@@ -29,7 +29,7 @@ const relationsSQL = `
 			FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND attgenerated = ''),
 		CASE WHEN EXISTS (SELECT FROM pg_partition_ancestors(relation) JOIN pg_partitioned_table ON partrelid = relid WHERE partstrat = 'h')
 			THEN pg_partition_root(relation) ELSE relation END::text
-	FROM cleave.placements p LEFT JOIN cleave.authority USING (group_id) ORDER BY 2`
+	FROM cleave.placements p LEFT JOIN cleave.authority USING (group_id) WHERE kind <> 'm' ORDER BY 2`
 
 // settingsSQL makes names qualified, and values read back the same under any settings. Not every text of a database can be
 // converted, so a backup has the first store's encoding, $1.

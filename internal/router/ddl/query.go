@@ -1,7 +1,6 @@
 package ddl
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -86,16 +85,10 @@ func (d *Runner) fillNew(r *state.Request, create *pg.CreateTableAsStmt) (rows s
 		query.WithClause, tree.Node = nil, &pg.Node_InsertStmt{InsertStmt: insert} // a WITH that writes must be at the top
 	}
 	filling, err := d.derive(r, tree)
-	if err == nil {
-		err = cmp.Or(d.Replan(filling), d.RefuseShadows(filling))
-	}
-	if err == nil {
-		err = d.executor.TranslateOIDs(filling)
-	}
 	if err != nil {
 		return "", err
 	}
-	tag, err := d.executor.Run(filling)
+	tag, err := d.runDerived(filling)
 	if rows, inserted := strings.CutPrefix(tag, "INSERT 0 "); inserted || err != nil {
 		return rows, err
 	}

@@ -163,6 +163,10 @@ func (s *session) perform(r *state.Request) (string, error) {
 			return "", err
 		}
 	}
+	if s.DDL.RefreshesAcross(r) {
+		s.NoRows(r)
+		return s.DDL.RefreshAcross(r)
+	}
 	for declined := strategy.Strategy(0); ; {
 		switch how, why := s.executor.Choose(r, strategy.Statement{Declined: declined}); how { //nolint:exhaustive // the rest follow Routed
 		case strategy.Refused:

@@ -47,7 +47,9 @@ TABLE by_maker; SHOW session_replication_role; RESET ROLE
 0A000 SELECT run('CREATE SEQUENCE stranded'), run('SELECT nextval(''stranded'')') FROM far WHERE id = 1
 0A000 SELECT run('ALTER TABLE far ADD FOREIGN KEY (n) REFERENCES near')
 0A000 SELECT run('ALTER TABLE near ADD FOREIGN KEY (n) REFERENCES far')
-0A000 SELECT run('ALTER TABLE roaming ADD r float DEFAULT random()')
+SELECT run('ALTER TABLE roaming ADD r float DEFAULT random()')
+SELECT count(DISTINCT r) = count(*) FROM roaming
+ALTER TABLE roaming DROP r
 0A000 SELECT ask('ALTER TABLE far ADD c int; SELECT count(*) FROM far')
 0A000 SELECT run('CREATE TEMP TABLE stranded AS /* all */ TABLE far')
 0A000 DO $$ BEGIN CREATE TABLE stranded (); COMMIT; END $$

@@ -14,7 +14,7 @@ TABLE broken
 CREATE MATERIALIZED VIEW counted AS SELECT v, count(*) FROM here GROUP BY 1
 INSERT INTO here (v) VALUES ('a'); TABLE counted; REFRESH MATERIALIZED VIEW counted; TABLE counted
 SELECT count FROM counted, there WHERE id = 100
-0A000 CREATE MATERIALIZED VIEW apart AS TABLE there
+CREATE MATERIALIZED VIEW apart AS SELECT count(*) FROM there; TABLE apart; DROP MATERIALIZED VIEW apart
 0A000 EXPLAIN ANALYZE CREATE TABLE explained AS SELECT 1
 DROP MATERIALIZED VIEW counted
 
@@ -35,8 +35,8 @@ DO $$ BEGIN CREATE TABLE made AS SELECT found, filled FROM here; END $$; TABLE m
 2D000 DO $$ BEGIN EXECUTE 'DELETE FROM here'; COMMIT; END $$
 SELECT count(*) FROM pg_roles WHERE rolname = 'lost'
 0A000 DO $$ BEGIN ALTER TABLE there ADD FOREIGN KEY (here_id) REFERENCES here; END $$
-0A000 ALTER TABLE there ADD lost float DEFAULT random()
-0A000 ALTER TABLE there ADD lost timestamptz DEFAULT now()
+ALTER TABLE there ADD luck float DEFAULT random(); SELECT count(DISTINCT luck) FROM there; ALTER TABLE there DROP luck
+ALTER TABLE there ADD since timestamptz DEFAULT now(); SELECT DISTINCT since = now() FROM there; ALTER TABLE there DROP since
 DO $$ BEGIN UPDATE here SET v = v; IF false THEN DROP TABLE here; END IF; END $$
 
 -- Statements see their own transaction's DDL.

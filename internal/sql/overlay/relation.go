@@ -118,15 +118,15 @@ func (w *rewriter) settings() string {
 	return `SELECT ` + strings.Join(results, ", ") + ` FROM pg_catalog.pg_settings, LATERAL (SELECT ` + w.Value(startup) + ` -> name) b (began)`
 }
 
-// materializedViews gives pg_matviews. Only a view's owner fills it.
+// materializedViews gives pg_matviews. Only a view's owner knows whether it is filled.
 func (w *rewriter) materializedViews() string {
 	const name = `pg_catalog.format('%I.%I', schemaname, matviewname)`
-	filled := w.gather(w.Owners(`SELECT pg_catalog.jsonb_agg(`+name+`) FROM pg_catalog.pg_matviews WHERE ispopulated AND $1::jsonb ? `+name, nil))
+	filled := w.gather(w.Owners(`SELECT pg_catalog.jsonb_object_agg(`+name+`, ispopulated) FROM pg_catalog.pg_matviews WHERE $1::jsonb ? `+name, nil))
 	if filled == "" {
 		return ""
 	}
-	return `SELECT schemaname, matviewname, matviewowner, tablespace, hasindexes, ispopulated OR ` + filled + ` ? ` + name + ` AS ispopulated, definition
-		FROM pg_catalog.pg_matviews`
+	return `SELECT schemaname, matviewname, matviewowner, tablespace, hasindexes,
+		coalesce((` + filled + ` ->> ` + name + `)::pg_catalog.bool, ispopulated) AS ispopulated, definition FROM pg_catalog.pg_matviews`
 }
 
 // columnStatistics gives pg_stats. No constant can have type anyarray, so those columns are text.

@@ -20,7 +20,8 @@ const holdersSQL = `
 // The kinds of lock, on any of the tables $1 or their partitions. That of a key between stores is in its child's store, and looks like
 // any other advisory lock.
 const (
-	writesSQL  = `l.mode = 'RowExclusiveLock' AND l.relation IN (TABLE tables)`
+	writesSQL = `l.relation IN (TABLE tables) AND (l.mode = 'RowExclusiveLock'
+		OR l.mode IN ('ExclusiveLock', 'AccessExclusiveLock') AND (SELECT relkind FROM pg_class WHERE oid = l.relation) = 'm')`
 	anyLockSQL = `l.relation = ANY ($1) AND l.mode <> 'SIReadLock'`
 	keyLockSQL = `l.locktype = 'advisory' AND l.objsubid = 1 AND l.mode = 'ExclusiveLock' AND l.virtualtransaction NOT LIKE '%/0'
 		AND EXISTS (SELECT FROM cleave.stand_ins WHERE child::oid IN (TABLE tables))`

@@ -25,6 +25,7 @@ type Group struct {
 	Role      string   `json:"role"`   // if set, its members may move the group, and only they and superusers may change its schema
 	Tables    []string `json:"tables"` // qualified and quoted; partitions are left out
 	Sequences []string `json:"sequences"`
+	Views     []string `json:"-"` // the materialized ones that have joined it by themselves
 }
 
 // ErrNotFound reports a name that no group has.
@@ -35,7 +36,8 @@ func List(ctx context.Context, db fence.DB) ([]Group, error) {
 	rows, _ := db.Query(ctx, `
 		SELECT g.id, g.name, g.owner, g.role,
 			coalesce(array_agg(r.name ORDER BY r.name) FILTER (WHERE c.relkind NOT IN ('S', 'm')), '{}'),
-			coalesce(array_agg(r.name ORDER BY r.name) FILTER (WHERE c.relkind = 'S'), '{}')
+			coalesce(array_agg(r.name ORDER BY r.name) FILTER (WHERE c.relkind = 'S'), '{}'),
+			array_agg(r.name ORDER BY r.name) FILTER (WHERE c.relkind = 'm')
 		FROM cleave.groups g
 		LEFT JOIN cleave.members m ON m.group_id = g.id
 		LEFT JOIN pg_class c ON c.oid = m.relation,
@@ -118,7 +120,7 @@ func (g Group) save(ctx context.Context, tx pgx.Tx) error {
 // setMembers leaves the group its materialized views, whose rows are in its store.
 func (g Group) setMembers(ctx context.Context, tx pgx.Tx) error {
 	_, err := tx.Exec(ctx, `SELECT cleave.set_members($1, $2::text[]::regclass[] || ARRAY(
-		SELECT relation FROM cleave.members JOIN pg_class ON oid = relation WHERE group_id = $1 AND relkind = 'm'))`, g.ID, g.members())
+		SELECT relation FROM cleave.members JOIN pg_class ON oid = relation WHERE group_id = $1 AND relkind = 'm'))`, g.ID, slices.Concat(g.members(), g.Views))
 	return err
 }
 

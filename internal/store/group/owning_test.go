@@ -121,7 +121,7 @@ func (c *team) newTablesAreBornThere() {
 		require.ErrorContains(c.t, err, reason)
 	}
 	out, _ := c.Try("check", "billing", "--to", "shared")
-	require.Contains(c.t, out, "materialized view public.takings")
+	require.NotContains(c.t, out, "materialized view public.takings", "it moves with the group")
 	backup := filepath.Join(c.t.TempDir(), "backup.sql")
 	c.Run("backup", backup)
 	script, err := os.ReadFile(backup)

@@ -63,15 +63,16 @@ BEGIN
 END $$;
 
 -- What to print in place of a value of the type, which %s stands for. Null says that nothing would read back the same.
-CREATE FUNCTION cleave.printable(base oid) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    SELECT CASE
-        WHEN base = 'xml'::regtype THEN '%s::pg_catalog.text' -- which keeps its declaration
-        WHEN base = 'xml[]'::regtype THEN '%s::pg_catalog.text[]'
-        WHEN base = 'tsquery'::regtype THEN 'cleave.print_tsquery(%s)'
-        WHEN base < 10000 AND base <> 'tsquery[]'::regtype OR NOT EXISTS (
-            SELECT FROM cleave.type_parts(base) part, LATERAL (SELECT typoutput FROM pg_type WHERE oid = part OFFSET 0) t
-            WHERE (SELECT prosrc FROM pg_proc WHERE oid = typoutput) IN ('xml_out', 'tsqueryout', 'seg_out')) THEN '%s' END
-$$;
+CREATE FUNCTION cleave.printable(base oid) RETURNS text LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN (SELECT CASE
+            WHEN base = 'xml'::regtype THEN '%s::pg_catalog.text' -- which keeps its declaration
+            WHEN base = 'xml[]'::regtype THEN '%s::pg_catalog.text[]'
+            WHEN base = 'tsquery'::regtype THEN 'cleave.print_tsquery(%s)'
+            WHEN base < 10000 AND base <> 'tsquery[]'::regtype OR NOT EXISTS (
+                SELECT FROM cleave.type_parts(base) part, LATERAL (SELECT typoutput FROM pg_type WHERE oid = part OFFSET 0) t
+                WHERE (SELECT prosrc FROM pg_proc WHERE oid = typoutput) IN ('xml_out', 'tsqueryout', 'seg_out')) THEN '%s' END);
+END $$;
 
 -- Goes in the FROM list of a query that prints definitions. Their constants then read back the same in any session, but for
 -- amounts of money and the nulls in arrays, which take cleave.read_constant. It lasts until the transaction's end.

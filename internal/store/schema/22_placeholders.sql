@@ -1,6 +1,6 @@
 -- Keeps each table's two guards in step with the store's standing.
 
--- The application's tables, partitions and sequences. Group 0 stands for every group that the store has no record of.
+-- The application's tables, partitions and sequences, and the groups' materialized views. Group 0 stands for every group that the store has no record of.
 -- A relation is guarded while it is a placeholder or may become one, so a group at rest in its owner pays nothing.
 CREATE VIEW cleave.placements AS
 SELECT c.oid::regclass AS relation, c.relkind AS kind, coalesce(a.group_id, 0) AS group_id,
@@ -10,7 +10,8 @@ JOIN pg_namespace n ON n.oid = c.relnamespace
 LEFT JOIN LATERAL (SELECT group_id FROM cleave.members -- by its index, even if it was empty when it was last analyzed
     WHERE relation = CASE WHEN c.relispartition THEN pg_partition_root(c.oid) ELSE c.oid::regclass END OFFSET 0) m ON true
 LEFT JOIN cleave.authority a ON a.group_id = m.group_id
-WHERE c.relkind IN ('r', 'p', 'S') AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'cleave')
+WHERE (c.relkind IN ('r', 'p', 'S') OR c.relkind = 'm' AND a.group_id IS NOT NULL)
+    AND c.relpersistence <> 't' AND n.nspname NOT IN ('pg_catalog', 'information_schema', 'cleave')
     AND NOT EXISTS (SELECT FROM pg_depend d WHERE d.classid = 'pg_class'::regclass AND d.objid = c.oid AND d.deptype = 'e');
 
 -- Looks each one up, which a join would leave to the planner's guess of their number. Callers that may pass many turn
@@ -107,8 +108,9 @@ END $$;
 -- A temporary table's rows are its session's, in one store, and must show in its parent.
 CREATE FUNCTION cleave.require_no_temporary_heir(of_parents oid[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    parent regclass := (SELECT min(inhparent) FROM pg_inherits JOIN pg_class heir ON heir.oid = inhrelid
-        WHERE inhparent = ANY (of_parents) AND heir.relpersistence = 't' AND (SELECT guarded FROM cleave.placements WHERE relation = inhparent));
+    parent regclass := (SELECT min(tbl) FROM unnest(of_parents) tbl WHERE CASE
+        WHEN EXISTS (SELECT FROM pg_inherits WHERE inhparent = tbl AND (SELECT relpersistence FROM pg_class WHERE oid = inhrelid) = 't' OFFSET 0)
+        THEN (SELECT guarded FROM cleave.placements WHERE relation = tbl) END);
 BEGIN
     IF parent IS NOT NULL THEN
         PERFORM cleave.doom('0A000', format('a temporary table cannot inherit from %s, which is moving or lives in another store', parent),
@@ -149,7 +151,7 @@ BEGIN
         SELECT w.relation, concat(
             CASE
                 WHEN NOT w.guarded AND t.oid IS NOT NULL THEN format('SELECT cleave.remove_triggers(''{%s}'');', t.oid)
-                WHEN w.guarded AND (t.tgenabled = 'A' AND t.tgfoid = to_regproc('cleave.guard_' || w.group_id)) IS NOT TRUE THEN format(
+                WHEN w.guarded AND w.kind <> 'm' AND (t.tgenabled = 'A' AND t.tgfoid = to_regproc('cleave.guard_' || w.group_id)) IS NOT TRUE THEN format(
                     'SELECT cleave.switch_triggers(cleave.add_triggers(%s::oid, ''CREATE TRIGGER cleave_guard BEFORE INSERT OR UPDATE OR DELETE OR TRUNCATE '
                     'ON cleave.mould FOR EACH STATEMENT EXECUTE FUNCTION cleave.guard_%s()''), ''A'');', w.relation::oid, w.group_id)
             END,

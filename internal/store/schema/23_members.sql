@@ -13,10 +13,13 @@ FROM (
 ) u
 JOIN pg_sequence s ON s.seqrelid = u.seq;
 
+-- Finds nextval of a cast.
+CREATE FUNCTION cleave.names_sequence(tree text) RETURNS boolean LANGUAGE sql IMMUTABLE RETURN tree LIKE '%:funcid 1574 %:funcid 1079 %';
+
 -- The sequences that a table's default names as text, as schemas from old dumps do. PostgreSQL records no dependency for those.
 CREATE VIEW cleave.named_sequences AS
 SELECT coalesce(pg_partition_root(t.oid), t.oid::regclass) AS relation, s.oid::regclass AS sequence
-FROM (SELECT adrelid, adbin FROM pg_attrdef WHERE adbin::text LIKE '%:funcid 1574 %:funcid 1079 %' OFFSET 0) d -- nextval of a cast
+FROM (SELECT adrelid, adbin FROM pg_attrdef WHERE cleave.names_sequence(adbin) OFFSET 0) d
 JOIN pg_class t ON t.oid = adrelid,
     regexp_matches(pg_get_expr(adbin, 0), 'nextval\(\(''([^'']+)''::[a-z ]+\)::regclass', 'g') name,
     pg_class s JOIN pg_namespace n ON n.oid = s.relnamespace
@@ -26,6 +29,9 @@ WHERE s.relkind = 'S' AND CASE WHEN name[1] ~ '"' THEN replace(name[1], '"', '')
 -- Gives such a sequence to the group that has all its users, while that has not begun to leave the first store.
 CREATE FUNCTION cleave.join_named_sequences() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
+    IF NOT EXISTS (SELECT FROM pg_attrdef WHERE cleave.names_sequence(adbin)) THEN
+        RETURN;
+    END IF;
     INSERT INTO cleave.members
     SELECT sequence, min(m.group_id)
     FROM (TABLE cleave.named_sequences UNION SELECT * FROM cleave.table_sequences WHERE sequence IN (SELECT sequence FROM cleave.named_sequences)) u
@@ -131,7 +137,7 @@ BEGIN
         EXIT WHEN NOT FOUND;
     END LOOP;
     PERFORM cleave.follow_sequences(scope);
-    PERFORM cleave.join_named_sequences() WHERE NOT cleave.is_broadcast() AND (SELECT first FROM cleave.meta);
+    PERFORM cleave.join_named_sequences(), cleave.regroup_views() WHERE NOT cleave.is_broadcast() AND (SELECT first FROM cleave.meta);
     INSERT INTO cleave.members -- as by cleave.table_sequences; the casts leave the planner only the index that has the sequence
     SELECT seq, group_id FROM (SELECT DISTINCT r FROM unnest(scope) r WHERE (SELECT true FROM pg_sequence WHERE seqrelid = r) OFFSET 0) sequences (seq), LATERAL (
         SELECT min(group_id) AS group_id FROM (
@@ -162,7 +168,7 @@ END $$;
 CREATE FUNCTION cleave.set_members(grp int, relations regclass[]) RETURNS void LANGUAGE sql AS $$
     DELETE FROM cleave.placed WHERE group_id = grp;
     DELETE FROM cleave.members WHERE group_id = grp;
-    INSERT INTO cleave.members SELECT unnest(relations), grp ON CONFLICT (relation) DO UPDATE SET group_id = grp;
+    INSERT INTO cleave.members SELECT DISTINCT unnest(relations), grp ON CONFLICT (relation) DO UPDATE SET group_id = grp;
 $$;
 
 REVOKE ALL ON FUNCTION cleave.regroup_table, cleave.regroup_sequence, cleave.refresh_members, cleave.set_members FROM PUBLIC;

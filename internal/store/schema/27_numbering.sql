@@ -15,7 +15,7 @@ BEGIN
     FOR c IN
         SELECT relation, attname, cleave.numbering_type(atttypid) AS type FROM cleave.placements_in(cleave.ddl_scope()),
             LATERAL (SELECT * FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped AND cleave.is_recent(xmin) OFFSET 0) a
-        WHERE guarded AND (SELECT first FROM cleave.meta)
+        WHERE guarded AND kind <> 'm' AND (SELECT first FROM cleave.meta)
     LOOP
         IF c.type IS NOT NULL THEN
             RAISE feature_not_supported USING

@@ -142,7 +142,7 @@ BEGIN
     PERFORM cleave.require_token(token), cleave.refresh_members();
     SELECT min(p.relation) INTO stranded FROM pg_class c, LATERAL (SELECT * FROM cleave.placements WHERE relation = c.oid OFFSET 0) p
     WHERE cleave.is_recent(c.xmin) AND CASE
-        WHEN cleave.owns(p.group_id) THEN false
+        WHEN cleave.owns(p.group_id) OR p.kind = 'm' THEN false
         WHEN p.kind = 'S' THEN (SELECT pg_sequence_last_value(seqrelid) NOT IN (seqmax, CASE WHEN seqincrement < 0 THEN seqmin ELSE seqmax END)
             FROM pg_sequence WHERE seqrelid = c.oid)
         ELSE pg_relation_size(c.oid) > 0 AND NOT EXISTS (SELECT FROM pg_trigger WHERE tgrelid = c.oid AND tgname = 'cleave_guard') END;

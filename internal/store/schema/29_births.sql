@@ -38,17 +38,18 @@ BEGIN
                 OR EXISTS (SELECT FROM cleave.table_sequences other WHERE other.sequence = s.sequence AND other.relation <> rel) END);
 END $$;
 
--- The one group whose tables a materialized view reads, directly or through views.
-CREATE FUNCTION cleave.group_read_by(rel oid) RETURNS int LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+-- The one group whose tables a materialized view reads, directly or through views, once some others have joined a group.
+CREATE FUNCTION cleave.group_read_by(rel oid, joining oid[] DEFAULT NULL, joined int DEFAULT NULL) RETURNS int LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
     WITH RECURSIVE reads (relation) AS (
         SELECT rel
         UNION
         SELECT d.refobjid FROM reads JOIN pg_class c ON c.oid = relation AND (relkind = 'v' OR relation = rel)
         JOIN pg_rewrite w ON ev_class = relation
         JOIN pg_depend d ON (classid, objid, refclassid) = ('pg_rewrite'::regclass, w.oid, 'pg_class'::regclass))
-    SELECT min(m.group_id) FROM reads r JOIN pg_class c ON c.oid = r.relation AND relkind NOT IN ('v', 'c') AND c.oid <> rel
-    LEFT JOIN cleave.members m ON m.relation = coalesce(pg_partition_root(c.oid), c.oid)
-    HAVING count(DISTINCT coalesce(m.group_id, 0)) = 1
+    SELECT nullif(min(grp), 0) FROM reads r JOIN pg_class c ON c.oid = r.relation AND relkind NOT IN ('v', 'c') AND c.oid <> rel
+    LEFT JOIN cleave.members m ON m.relation = coalesce(pg_partition_root(c.oid), c.oid),
+        coalesce(m.group_id, CASE WHEN c.oid = ANY (joining) THEN joined END, 0) grp
+    HAVING count(DISTINCT grp) = 1
 $$;
 
 CREATE FUNCTION cleave.join_group(rel regclass, grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
@@ -59,7 +60,7 @@ END $$;
 
 -- In the first store, after DDL. Returns the groups of the new tables by name, for cleave.admit_newborns, or null.
 --
--- A materialized view is never copied. It joins a group that rests in another store, because only there can it be filled.
+-- A materialized view joins the group that it reads, unless that rests in the first store, or is moving and could not take it along.
 CREATE FUNCTION cleave.place_newborns(token text) RETURNS json LANGUAGE plpgsql SECURITY DEFINER
 SET search_path = pg_catalog, pg_temp SET jit = off SET plan_cache_mode = force_generic_plan AS $$
 DECLARE
@@ -79,7 +80,7 @@ BEGIN
             AND NOT EXISTS (SELECT FROM pg_inherits WHERE c.oid IN (inhrelid, inhparent))
         ORDER BY c.oid
     LOOP
-        IF (CASE born.relkind WHEN 'm' THEN born.state = 'follower' AND born.peer = ''
+        IF (CASE born.relkind WHEN 'm' THEN CASE born.peer WHEN '' THEN born.state = 'follower' ELSE NOT cleave.is_tied_here(born.relation, born.group_id) END
             ELSE born.state = 'owner' AND born.peer = '' AND NOT EXISTS (SELECT FROM cleave.new_draws WHERE of_table = born.relation AND sequence_guarded)
                 OR NOT cleave.is_tied_here(born.relation, born.group_id) END)
         THEN

@@ -151,7 +151,8 @@ BEGIN
                 WHERE adrelid = rel AND attgenerated = 's'),
             'constrained', EXISTS (
                 SELECT FROM pg_index
-                WHERE indrelid = rel AND (indisunique OR indisexclusion) AND indexrelid NOT IN (SELECT indexrelid FROM key_index))));
+                WHERE indrelid = rel AND (indisunique OR indisexclusion) AND indexrelid NOT IN (SELECT indexrelid FROM key_index)))
+            || CASE (SELECT relkind FROM pg_class WHERE oid = rel) WHEN 'm' THEN jsonb '{"view": true}' ELSE '{}' END);
 END $$;
 
 DO $$ BEGIN EXECUTE 'ALTER FUNCTION cleave.layout ' || cleave.pin_settings('{record}'); END $$;
@@ -322,8 +323,9 @@ DECLARE
     prior  jsonb := (SELECT c.layout FROM cleave.captured c WHERE c.relation = rel);
     latest jsonb := cleave.layout(rel, prior);
     for_relay text[] := '{confined,shielded,constrained,carried}'; -- and not for the triggers
-    armed  boolean := cleave.is_armed(rel, latest);
-    touched boolean := cleave.printed_columns(latest) IS DISTINCT FROM cleave.printed_columns(prior);
+    view   boolean := latest ? 'view'; -- which takes no trigger
+    armed  boolean := view OR cleave.is_armed(rel, latest);
+    touched boolean := NOT view AND cleave.printed_columns(latest) IS DISTINCT FROM cleave.printed_columns(prior);
     rekeyed boolean := touched AND cleave.outbox_key(latest, 't') IS DISTINCT FROM cleave.outbox_key(prior, 't');
     refilled boolean := cleave.filled_locally(rel, prior);
     eager  name := (
@@ -363,7 +365,7 @@ BEGIN
     IF (rekeyed OR NOT armed) AND (prior IS NOT NULL OR EXISTS (SELECT FROM cleave.streams s WHERE s.group_id = $1)) THEN
         EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', rel::regclass);
     END IF;
-    IF touched OR to_regproc('cleave.capture_' || rel) IS NULL THEN
+    IF touched OR NOT view AND to_regproc('cleave.capture_' || rel) IS NULL THEN
         PERFORM cleave.create_capture(group_id, rel, latest);
     END IF;
     PERFORM cleave.arm_capture(group_id, rel, latest) WHERE NOT armed;
@@ -420,7 +422,7 @@ WITH RECURSIVE tree (group_id, relation) AS (
     UNION
     SELECT t.group_id, i.inhrelid FROM tree t JOIN pg_inherits i ON i.inhparent = t.relation
 )
-SELECT t.group_id, t.relation FROM tree t JOIN pg_class c ON c.oid = t.relation AND c.relkind = 'r';
+SELECT t.group_id, t.relation FROM tree t JOIN pg_class c ON c.oid = t.relation AND c.relkind IN ('r', 'm');
 
 -- Keeps a flip from passing DDL on a group's tables or sequences. In the owner that is a write. In the follower it is as the relay's
 -- work, which a take-over ends.
@@ -499,7 +501,11 @@ BEGIN
             AND NOT (SELECT cleave.is_latest('cleave.last_captured', ctid) FROM cleave.last_captured) THEN
             RAISE serialization_failure USING MESSAGE = 'a table has begun or ceased to move since this transaction took its snapshot';
         END IF;
-        PERFORM cleave.recapture(TG_TAG);
+        IF TG_TAG = 'REFRESH MATERIALIZED VIEW' THEN
+            PERFORM cleave.follow_refresh(objid) FROM pg_event_trigger_ddl_commands() WHERE object_type = 'materialized view';
+        ELSE
+            PERFORM cleave.recapture(TG_TAG);
+        END IF;
     END IF;
 END $$;
 

@@ -130,7 +130,11 @@ DECLARE
     safe     boolean;
     ancestor regclass;
 BEGIN
-    IF pg_relation_filenode(rel) IS NOT NULL THEN -- else it has been dropped
+    IF pg_relation_filenode(rel) IS NULL THEN
+        NULL; -- it has been dropped
+    ELSIF (SELECT relkind FROM pg_class WHERE oid = rel) = 'm' THEN
+        PERFORM cleave.lock_view(rel); -- its writers take turns at cleave.open_view
+    ELSE
         -- A partition's row is checked against its ancestors' keys, and DDL locks those first.
         FOR ancestor IN SELECT relid FROM pg_partition_ancestors(rel) WITH ORDINALITY a (relid, n) WHERE n > 1 AND mode <> 'ACCESS SHARE' ORDER BY n DESC LOOP
             EXECUTE format('LOCK ONLY %s IN ACCESS SHARE MODE', ancestor);
@@ -250,6 +254,7 @@ BEGIN
         RAISE object_in_use USING MESSAGE = format('this store still follows group %s', group_id);
     END IF;
     PERFORM cleave.discard_rows(rel), cleave.forget_load(rel);
+    PERFORM cleave.close_view(rel, false) FROM pg_class WHERE oid = rel AND relkind = 'm' AND relispopulated;
 END $$;
 
 -- Cancels a mover's long statement if someone else waits for one of its table locks, and says whether it did. Whoever waits for

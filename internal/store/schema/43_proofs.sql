@@ -70,7 +70,8 @@ CREATE FUNCTION cleave.require_captured(grp int) RETURNS void LANGUAGE plpgsql S
 DECLARE
     left_out regclass := (SELECT min(relation) FROM (
         SELECT relation FROM cleave.to_capture WHERE group_id = grp EXCEPT
-        SELECT relation FROM cleave.captured WHERE group_id = grp AND cleave.capture_triggers(relation) <> '{}' AND jsonb_path_query_array(layout, '$.columns[*].num') = (
+        SELECT relation FROM cleave.captured WHERE group_id = grp AND (layout ? 'view' OR cleave.capture_triggers(relation) <> '{}')
+            AND jsonb_path_query_array(layout, '$.columns[*].num') = (
             SELECT jsonb_agg(attnum ORDER BY attnum) FROM pg_attribute WHERE attrelid = relation AND attnum > 0 AND NOT attisdropped)) t);
 BEGIN
     IF left_out IS NOT NULL THEN

@@ -7,7 +7,7 @@ DECLARE
 BEGIN
     PERFORM cleave.create_guard(group_id) FROM (SELECT 0 UNION SELECT group_id FROM cleave.authority) g (group_id);
     PERFORM cleave.capture_table(group_id, relation) FROM cleave.captured;
-    FOR c IN TABLE cleave.captured LOOP
+    FOR c IN SELECT * FROM cleave.captured WHERE NOT layout ? 'view' LOOP
         EXECUTE format('LOCK ONLY %s IN SHARE ROW EXCLUSIVE MODE', c.relation::regclass); -- no writer may see the triggers change
         PERFORM cleave.create_capture(c.group_id, c.relation, c.layout);
         PERFORM cleave.arm_capture(c.group_id, c.relation, c.layout);

@@ -28,4 +28,5 @@ CREATE FUNCTION try_refund() RETURNS void LANGUAGE plpgsql AS $$
 BEGIN INSERT INTO t_refunds VALUES (1); EXCEPTION WHEN foreign_key_violation THEN NULL; END $$;
 CREATE POLICY own ON t_payments USING (account IN (SELECT id FROM accounts));
 ALTER TABLE t_payments ENABLE ROW LEVEL SECURITY;
-CREATE MATERIALIZED VIEW refund_count AS SELECT count(*) FROM t_refunds;
+CREATE MATERIALIZED VIEW refund_count AS SELECT count(*), paid() FROM t_refunds;
+CREATE MATERIALIZED VIEW movable AS SELECT count(*) FROM t_refunds;

@@ -20,7 +20,11 @@ $$;
 -- Shuts out DDL and vacuum, and no reader or writer.
 CREATE FUNCTION cleave.lock_definition(rel regclass) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', rel);
+    IF (SELECT relkind FROM pg_class WHERE oid = rel) = 'm' THEN -- which LOCK refuses, and which has no such option
+        PERFORM cleave.hush_capture(true), cleave.run_own_ddl(format('ALTER MATERIALIZED VIEW %s RESET (toast.fillfactor)', rel)), cleave.hush_capture(false);
+    ELSE
+        EXECUTE format('LOCK ONLY %s IN SHARE UPDATE EXCLUSIVE MODE', rel);
+    END IF;
 END $$;
 
 -- A trigger is created on this table, so that PostgreSQL writes its rows, and is then handed to its own.

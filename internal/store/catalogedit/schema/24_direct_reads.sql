@@ -119,7 +119,9 @@ END $$;
 -- tables of its foreign keys, so this opens them first. PostgreSQL's regression tests, with the method on every table, find no other such command.
 CREATE FUNCTION cleave.open_before_detach() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    IF current_query() || cleave.call_stack() ~* '\mdetach\s' THEN
+    IF NOT EXISTS (SELECT FROM cleave.guard_methods) THEN
+        RETURN; -- as in seeding, whose query is the whole schema
+    ELSIF current_query() || cleave.call_stack() ~* '\mdetach\s' THEN
         PERFORM pg_relation_size(oid) FROM pg_class WHERE relam IN (SELECT guard FROM cleave.guard_methods) AND oid IN (
             SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint JOIN pg_class p ON p.oid = confrelid WHERE relkind = 'p' OR relispartition);
     END IF;
@@ -130,8 +132,8 @@ CREATE FUNCTION cleave.misguarded(scope oid[]) RETURNS TABLE (relation regclass,
 LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp SET jit = off SET enable_seqscan = off AS $$
     SELECT relation, kind, group_id, owned
     FROM (SELECT *, cleave.owns(group_id) AS owned FROM cleave.placements_in(scope) WHERE kind <> 'p' OFFSET 0) p
-    WHERE CASE kind
-        WHEN 'r' THEN owned = ((SELECT relam FROM pg_class WHERE oid = relation) = ANY (ARRAY(SELECT guard FROM cleave.guard_methods)))
+    WHERE CASE
+        WHEN kind <> 'S' THEN owned = ((SELECT relam FROM pg_class WHERE oid = relation) = ANY (ARRAY(SELECT guard FROM cleave.guard_methods)))
         ELSE (SELECT min(stxname::text) FROM pg_statistic_ext WHERE stxrelid = relation)
             IS DISTINCT FROM CASE WHEN NOT owned THEN format('sequence_%s_%s', relation::oid, group_id) END END
 $$;
@@ -168,10 +170,10 @@ DECLARE
     seal   oid;
 BEGIN
     SELECT *, format('sequence_%s_%s', rel::oid, group_id) AS name INTO wanted FROM cleave.misguarded(ARRAY[rel::oid]);
-    IF wanted.kind = 'r' AND wanted.owned THEN
+    IF wanted.kind <> 'S' AND wanted.owned THEN
         UPDATE pg_class SET relam = original FROM cleave.guard_methods
         WHERE oid = ANY (ARRAY[rel::oid, (SELECT reltoastrelid FROM pg_class WHERE oid = rel)]) AND relam = guard;
-    ELSIF wanted.kind = 'r' THEN
+    ELSIF wanted.kind <> 'S' THEN
         PERFORM cleave.add_guard_method(relam) FROM pg_class WHERE oid = rel AND relam NOT IN (SELECT original FROM cleave.guard_methods);
         UPDATE pg_class SET relam = guard FROM cleave.guard_methods WHERE oid = rel AND relam = original;
     ELSIF wanted.kind = 'S' THEN

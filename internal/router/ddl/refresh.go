@@ -1,0 +1,75 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"cleave/internal/pg/wire"
+	"cleave/internal/router/state"
+	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
+)
+
+const refreshed = "REFRESH MATERIALIZED VIEW"
+
+// RefreshesAcross says whether a statement is the REFRESH of a materialized view that reads another store than its own.
+func (d *Runner) RefreshesAcross(r *state.Request) bool {
+	if r.Kind != analyze.Other || len(r.Writes) != 1 || r.Writes[0].Kind != catalog.MaterializedView {
+		return false
+	}
+	home := d.Tx.View.Place(r.Writes[0].Group).Store
+	tree, err := r.Tree()
+	return err == nil && tree.GetRefreshMatViewStmt() != nil &&
+		slices.ContainsFunc(r.Reads, func(rel *catalog.Relation) bool { return d.Tx.View.Place(rel.Root.Group).Store != home })
+}
+
+// RefreshAcross runs it as an INSERT ... SELECT, while the view is a table for this transaction alone.
+func (d *Runner) RefreshAcross(r *state.Request) (string, error) {
+	tree, _ := r.Tree() // it has been parsed before
+	refresh, view := tree.GetRefreshMatViewStmt(), r.Writes[0]
+	home, err := d.Tx.Locate(view, true)
+	if err != nil {
+		return "", err
+	}
+	p := d.Tx.Participant(home)
+	p.Writer, r.RanAt = true, p
+	p.NoteWrite(view.Qualified)
+	if refresh.SkipData {
+		_, err := d.Tx.Exec(p, r.Query)
+		return refreshed, err
+	}
+	begin := wire.Text(`SELECT cleave.begin_refill($1, $2, current_user, $3)`, d.Token, view.Qualified, strconv.FormatBool(refresh.Concurrent))
+	queries := []wire.Query{{SQL: `REFRESH MATERIALIZED VIEW ` + view.Qualified + ` WITH NO DATA`, Once: true}, begin}
+	if refresh.Concurrent {
+		queries = []wire.Query{begin, {SQL: `DELETE FROM ` + view.Qualified, Once: true}}
+	}
+	results, err := d.Tx.Exec(p, append(queries, wire.Text(`SELECT cleave.query_of($1)`, view.Qualified))...)
+	if err != nil {
+		return "", err
+	}
+	filling := &state.Request{Simple: true}
+	if err := d.Rewrite(filling, wire.Query{SQL: `INSERT INTO ` + view.Qualified + ` ` + string(results[2].Rows[0][0]), Once: true}); err != nil {
+		return "", err
+	}
+	if _, err := d.runDerived(filling); err != nil {
+		return "", err
+	}
+	_, err = d.Tx.Exec(p, wire.Text(`SELECT cleave.end_refill($1, $2)`, d.Token, view.Qualified))
+	return refreshed, err
+}
+
+// runDerived runs a statement that fills a relation.
+func (d *Runner) runDerived(r *state.Request) (string, error) {
+	err := cmp.Or(d.Replan(r), d.RefuseShadows(r))
+	if err == nil {
+		err = d.executor.TranslateOIDs(r)
+	}
+	switch {
+	case err != nil:
+		return "", err
+	case d.RefreshesAcross(r):
+		return d.RefreshAcross(r)
+	}
+	return d.executor.Run(r)
+}

@@ -1,0 +1,1 @@
+DROP FUNCTION IF EXISTS cleave.group_read_by(oid);
