@@ -60,7 +60,7 @@ BEGIN
         RETURN NULL;
     ELSIF current_setting('cleave.reopening', true) = md5(tables::text) THEN
         PERFORM set_config('cleave.reopening', 'no', true);
-        RETURN cleave.plant_decoys(tables);
+        RETURN CASE WHEN cleave.call_stack() !~ 'function cleave\.open_before_detach' THEN cleave.plant_decoys(tables) END;
     END IF;
     PERFORM cleave_own_forget(cleave.plant_decoys(tables)), set_config('cleave.reopening', md5(tables::text), true);
     RETURN NULL;
@@ -107,11 +107,16 @@ BEGIN
     RETURN cleave.admit_once(tables || ARRAY(SELECT reltoastrelid FROM pg_class WHERE oid = ANY (tables) AND reltoastrelid <> 0 ORDER BY 1));
 END $$;
 
+CREATE VIEW cleave.opened_by_detach AS
+SELECT oid FROM pg_class WHERE relam IN (SELECT guard FROM cleave.guard_methods) AND oid IN (
+    SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint JOIN pg_class p ON p.oid = confrelid WHERE relkind = 'p' OR relispartition);
+
 -- DDL hears of the decoys while it still has the table open, and so keeps it.
 CREATE FUNCTION cleave.forget_after_ddl() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF current_setting('cleave.reopening', true) <> '' THEN
-        PERFORM cleave_own_forget(cleave.plant_decoys(array_agg(relation))) FROM cleave.locked_placeholders() HAVING count(*) > 0;
+        PERFORM cleave_own_forget(cleave.plant_decoys(array_agg(relation)))
+        FROM (SELECT relation FROM cleave.locked_placeholders() UNION TABLE cleave.opened_by_detach) t HAVING count(*) > 0;
     END IF;
 END $$;
 
@@ -122,8 +127,7 @@ BEGIN
     IF NOT EXISTS (SELECT FROM cleave.guard_methods) THEN
         RETURN; -- as in seeding, whose query is the whole schema
     ELSIF current_query() || cleave.call_stack() ~* '\mdetach\s' THEN
-        PERFORM pg_relation_size(oid) FROM pg_class WHERE relam IN (SELECT guard FROM cleave.guard_methods) AND oid IN (
-            SELECT unnest(ARRAY[conrelid, confrelid]) FROM pg_constraint JOIN pg_class p ON p.oid = confrelid WHERE relkind = 'p' OR relispartition);
+        PERFORM pg_relation_size(oid) FROM cleave.opened_by_detach;
     END IF;
 END $$;
 
