@@ -69,6 +69,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [queue](queue.md) | How do batches keep their pace through a cold start, a schema change and a flip? |
 | [rush](rush.md) | What makes a sale stall at its start, at a failover and as it sells out? |
 | [blind-deferral](blind-deferral.md) | Why is a write deferred only while its transaction reads nothing? |
+| [branches](branches.md) | How does an update stay deferred across real inserts, reads and savepoints? |
 | [tickets](tickets.md) | Does the queue of hot rows keep an update a mutex? |
 | [outsiders](outsiders.md) | How is a direct client's lock on a hot row told from a foreign key's check? |
 | [no-failed-orders](no-failed-orders.md) | Where can a `40001` come from with no fault, and which of those did a sale meet? |

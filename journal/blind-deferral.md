@@ -3,6 +3,8 @@
 Outside tests found nine wrong answers with one cause. A transaction could read while its earlier writes were pending, and tickets and
 notes had to imitate every lock that those writes should have taken: rows, parents, unique keys and tables.
 
+Reads of steady tables, inserts that read nothing and savepoints [have since been let through](branches.md).
+
 ## The rule
 
 All that a client is told of a deferred statement is checked when the statement is applied. If it learns nothing else, its transaction

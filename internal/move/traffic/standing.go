@@ -24,6 +24,7 @@ const longestCause = 80 // characters
 // Standing is one way in which a hot statement is served, what that allows, and what would lift it.
 type Standing struct {
 	Hot
+	Step        int       `json:"step"`
 	Statement   string    `json:"statement"`
 	Application string    `json:"application"`
 	Writes      []string  `json:"writes"` // the tables that its transactions write
@@ -60,7 +61,7 @@ func standingsOf(seen []Seen) []Standing {
 		all[i].explain()
 	}
 	slices.SortStableFunc(all, func(a, b Standing) int {
-		ways := []Way{Holder, Last, Late, Batched}
+		ways := []Way{Holder, Last, Lent, Late, Batched}
 		return cmp.Or(cmp.Compare(slices.Index(ways, a.Way), slices.Index(ways, b.Way)), cmp.Compare(b.cost(), a.cost()))
 	})
 	return all
@@ -80,7 +81,7 @@ func (s *Standing) cost() time.Duration {
 }
 
 func (s *Standing) explain() {
-	if s.HeldMS > 0 {
+	if s.Step = steps[s.Way]; s.HeldMS > 0 {
 		s.Allows = 1000 / s.HeldMS
 	}
 	s.Why, s.Change = cmp.Or(s.Reason, "nothing in its transaction waits for the row's value"), s.change()

@@ -28,10 +28,10 @@ func (d *Deferral) recordBatched(late bool) {
 	if late {
 		t.Way, t.Reason = traffic.Late, "its transaction has writes in other stores that are not deferred"
 	} else if d.ticket.taken {
-		t.Reason = "its transaction reads or is given ids after it, and so takes a ticket and commits in that order"
+		t.Reason = "its transaction is given ids after it, and so takes a ticket and commits in that order"
 	}
 	if d.lent != nil {
-		t.Reason = "its transaction needs the row's value, and so has the row on loan until it asks to commit"
+		t.Way, t.Reason = traffic.Lent, "its transaction needs the row's value, and so has the row on loan until it asks to commit"
 	}
 	for item := range d.pending {
 		if item.isUpdate() && item.sightOf == nil && d.hot.heat.Hot(item.table.Table) {
