@@ -24,6 +24,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [direct-reads](direct-reads.md) | How is a direct `COPY TO` of a placeholder refused, when it plans nothing? |
 | [xmin](xmin.md) | Which uses of `xmin` can be right, when batches share one and stores count their own? |
 | [owners-code](owners-code.md) | How does the mover run a table's code without lending it a superuser's rights? |
+| [migrations-in-a-move](migrations-in-a-move.md) | How does a migration pass a follower that lacks its rows? |
+| [materialized-views](materialized-views.md) | How does a materialized view move, or read two stores? |
 | [proofs](proofs.md) | How does a flip know that its copy is whole, after DDL or a reload? |
 | [mends](mends.md) | What does `pg_dump` not carry, and how do seeding and backups make up for it? |
 | [meaning](meaning.md) | What besides rows must a move carry, or refuse, for answers to stay the same? |

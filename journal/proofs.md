@@ -20,3 +20,18 @@ The proof first came before the look at the traffic, and any that took over a se
 starved cores, a flip then never found its moment. The proof now comes last, and a flip gives up after 20 long ones.
 
 A comparison holds a lock in the owner, and now runs beside migrations. So it gives way to DDL as an index build does.
+
+## Grades of doubt
+
+That price was too high. After a `COMMENT`, a reversal of 20 million rows took 143 s, and a way back is needed most just after a deploy. All eight bugs had changed
+a layout, an index or a file, so a doubt now says what it is about, and whether a flip waits for it.
+
+| What happened to the table | Doubt |
+| --- | --- |
+| DDL locked it, and its layout and indexes are the same | None |
+| Another layout, with no rewrite | Its rows, in the background |
+| A new index | That index, in the background; pressing if it calls the application's functions, whose entries may depend on settings |
+| A rewrite, a reload, a redefined function, a difference that was found | Pressing |
+
+The mover starts 3 s after the last new doubt, which answers the series of migrations. That check never makes DDL wait, and a flip cancels it.
+What is given up is the net under an unknown bug in a change of layout, for a flip that comes before the check has ended. Up to 8 MB is still compared first, whatever the grade.

@@ -90,13 +90,17 @@ func Remove(ctx context.Context, group int, s *store.Store) error {
 const (
 	disarmed = `(SELECT * FROM cleave.captured
 		WHERE NOT EXISTS (SELECT FROM pg_trigger WHERE oid = ANY (cleave.capture_triggers(relation)) AND tgenabled <> 'D')) t`
-	withRows = `(SELECT group_id, relation::oid FROM cleave.placements WHERE kind IN ('r', 'm')) t`
+	withRows  = `(SELECT group_id, relation::oid FROM cleave.placements WHERE kind IN ('r', 'm')) t`
+	unindexed = `(SELECT group_id, c.oid AS relation FROM cleave.placements JOIN pg_class c ON c.oid = relation
+		WHERE ARRAY[c.oid, reltoastrelid] && ARRAY(SELECT indrelid FROM cleave.suspended)) t`
 )
 
 // Empty discards a follower's copy of the tables. It refuses a store that is not a follower, or that still has its stream.
 func Empty(ctx context.Context, group int, s *store.Store) error {
-	if err := (setup{s, group, false}).runForEach(ctx, withRows, `cleave.empty_copy(group_id, relation)`); err != nil {
-		return fmt.Errorf("empty the copy in store %s: %w", s.Name, named(err))
+	for _, list := range []string{withRows, unindexed} { // the second for a disk that was full
+		if err := (setup{s, group, false}).runForEach(ctx, list, `cleave.empty_copy(group_id, relation)`); err != nil {
+			return fmt.Errorf("empty the copy in store %s: %w", s.Name, named(err))
+		}
 	}
 	return nil
 }

@@ -221,13 +221,14 @@ CREATE FUNCTION cleave.forget_load(rel oid) RETURNS void LANGUAGE sql AS $$
 $$;
 
 -- Empties a table in constant time and log, and frees its disk. TRUNCATE would refuse one that a foreign key references, and logical
--- subscribers would repeat it.
-CREATE FUNCTION cleave.discard_rows(rel oid) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+-- subscribers would repeat it. Even an empty index needs room, so on a full disk it may stop at the rows, and be called again after a commit.
+CREATE FUNCTION cleave.discard_rows(rel oid, may_stop boolean DEFAULT false) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
-    heaps oid[];
-    i     record;
+    heaps  oid[] := (SELECT ARRAY[oid, reltoastrelid] FROM pg_class WHERE oid = rel);
+    filled boolean := pg_relation_size(rel) > 0;
+    i      record;
 BEGIN
-    IF coalesce(pg_relation_size(rel), 0) > 0 OR EXISTS (SELECT FROM cleave.suspended_indexes(rel)) THEN
+    IF filled OR EXISTS (SELECT FROM unnest(heaps) heap, cleave.suspended_indexes(heap)) THEN
         -- This changes nothing, but locks the TOAST table too, which LOCK cannot and autovacuum may be working on.
         EXECUTE format('ALTER TABLE ONLY %s RESET (toast.user_catalog_table)', rel::regclass);
         heaps := (SELECT ARRAY[oid, reltoastrelid] FROM pg_class WHERE oid = rel);
@@ -236,11 +237,14 @@ BEGIN
             BEGIN
                 PERFORM cleave.rebuild_index(i.indexrelid);
                 PERFORM cleave.invalidate_index(i.indexrelid) WHERE i.failed;
-            EXCEPTION WHEN lock_not_available OR deadlock_detected OR insufficient_resources THEN
+            EXCEPTION WHEN lock_not_available OR deadlock_detected THEN
                 RAISE;
-            WHEN OTHERS THEN -- its own code fails even with no row, so it stays suspended until the table is next copied
+            WHEN OTHERS THEN -- if its own code fails even with no row, it stays suspended until the table is next copied
+                IF SQLSTATE ^@ '53' AND NOT (may_stop AND filled) THEN
+                    RAISE;
+                END IF;
                 PERFORM cleave.shelve_index(i.indexrelid);
-                INSERT INTO cleave.suspended SELECT i.indexrelid, rel WHERE NOT i.failed ON CONFLICT DO NOTHING;
+                INSERT INTO cleave.suspended SELECT i.indexrelid, i.indrelid WHERE NOT i.failed ON CONFLICT DO NOTHING;
             END;
         END LOOP;
     END IF;
@@ -253,7 +257,7 @@ BEGIN
     IF EXISTS (SELECT FROM cleave.streams s WHERE s.group_id = $1) THEN
         RAISE object_in_use USING MESSAGE = format('this store still follows group %s', group_id);
     END IF;
-    PERFORM cleave.discard_rows(rel), cleave.forget_load(rel);
+    PERFORM cleave.discard_rows(rel, true), cleave.forget_load(rel);
     PERFORM cleave.close_view(rel, false) FROM pg_class WHERE oid = rel AND relkind = 'm' AND relispopulated;
 END $$;
 

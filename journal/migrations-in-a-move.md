@@ -1,0 +1,32 @@
+# Migrations while a table has two copies
+
+**Problem.** Routers run DDL in both stores of a move, and rows reach the follower only after their commit. So `ADD COLUMN; UPDATE; SET NOT NULL` in one
+transaction failed on the follower's rows, and a volatile default or `USING` would have given them other values. All were refused. One of Medusa's 43
+migrations was such, and left its upgrade half applied.
+
+| Option | Result |
+| --- | --- |
+| Run the `UPDATE` in the follower too | It may read other groups, `random()` or a sequence, and the follower may lag. |
+| Relay the transaction's own outbox entries before its DDL | The router would become a second writer of the copy, with the mover's rights and its rules for keyless and confined tables. It cures no lag. |
+| Add the constraint to the follower unchecked | Works for a check or `NOT NULL`. A unique index or a new type cannot be had that way. |
+| Decide from the statement's text to copy again | Django puts `USING` on every change of type, also where no row is rewritten. Most constraints pass on the copy as it is. |
+| **Try it, and empty the copy only if its rows are in the way** | Chosen. PostgreSQL decides, and no list of statements does. |
+
+The follower runs the statement under a savepoint. If a row fails it, or the `table_rewrite` event fires, the router rolls that back, gives the table
+a new and empty file, and runs it again. That is in the client's transaction, so if the owner's rows fail too, the client gets that error and the copy is as it was.
+Both stores note that the table must be read again. The follower's note stops a verification that begins between the two commits. The owner's outlives a batch that was about to end an earlier copy.
+
+The price is the way back: a reversal waits for that table's copy. A migration that fills a column has written every row, so the relay would have had as much to do.
+One that corrects three rows of a huge table and then adds a check pays in full, unless it commits in between.
+
+**A default that is only stable,** such as `now()`, rewrites no row, and used to have the table read again because each store evaluates it. Routers already give a transaction one time.
+So they now compare the value that each store has recorded for the old rows, and have the table read again only if those differ.
+
+## Many partitions and tables
+
+`pg_stat_user_functions` found each of these at once. None was in the work itself. Single runs on three busy cores.
+
+| | Before | After | Cause |
+| --- | --- | --- | --- |
+| `ADD COLUMN` on 300 moving partitions | 7.4-9.6 s | 1.6-1.9 s | Each partition's trigger function was made anew, though it prints only the key. And functions in SQL are planned at every call, so those on this path are now in PL/pgSQL. |
+| Seeding 2,300 tables | 125 s | SEEDAFTER | An event trigger searched `current_query()` for each `ALTER TABLE`, and that query is the whole schema: 80 s. Two queries grew with the square of the tables. |
