@@ -14,7 +14,10 @@ migrations was such, and left its upgrade half applied.
 
 The follower runs the statement under a savepoint. If a row fails it, or the `table_rewrite` event fires, the router rolls that back, gives the table
 a new and empty file, and runs it again. That is in the client's transaction, so if the owner's rows fail too, the client gets that error and the copy is as it was.
-Both stores note that the table must be read again. The follower's note stops a verification that begins between the two commits. The owner's outlives a batch that was about to end an earlier copy.
+The follower notes in that transaction that the table must be read again, which also stops a verification that begins between the two stores' commits.
+
+DDL in a function that runs in the follower cannot be tried twice, and its handler could swallow an error that the owner's rows would not raise. There an event trigger
+goes by the statement's words, and empties the copy beforehand.
 
 The price is the way back: a reversal waits for that table's copy. A migration that fills a column has written every row, so the relay would have had as much to do.
 One that corrects three rows of a huge table and then adds a check pays in full, unless it commits in between.

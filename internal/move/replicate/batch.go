@@ -235,7 +235,7 @@ func (b *batch) replay() error {
 		}
 		if taken < budget {
 			b.loadsMoved = true
-			fmt.Fprintf(&b.ending, `SELECT cleave.forget_load(%d); `, l.Relation)
+			fmt.Fprintf(&b.ending, `%s SELECT cleave.forget_load(%d); `, l.require(), l.Relation)
 		} else {
 			fmt.Fprintf(&b.ending, `DELETE FROM cleave.missing WHERE relation = %d AND n <= %d; `, l.Relation, l.replayed)
 		}

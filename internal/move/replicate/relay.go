@@ -62,8 +62,12 @@ func (s *session) drain(caller context.Context) error {
 
 // trim drops the outbox entries that the target has. It is also how an idle or failing relay learns that its term is over.
 func (s *session) trim() error {
-	if _, err := s.targetStamp(); err != nil {
+	stamp, err := s.targetStamp()
+	if err != nil {
 		return err
+	}
+	if known := s.schema.Load(); known != nil && known.targetStamp != stamp { // a migration may have emptied a table
+		s.outdated = true
 	}
 	return exec(s.ctx, s.from.lead, fmt.Sprintf(`SET LOCAL synchronous_commit = off; SELECT cleave.trim_outbox(%d, '%s', %d)`,
 		s.group, s.applied, s.options.rotateBytes))

@@ -31,7 +31,8 @@ func (d *Runner) RunHiddenDDL(r *state.Request) (string, error) {
 			return "", err
 		}
 	}
-	meetsCopies := slices.ContainsFunc(r.Hidden, replicate.ChecksRows) && d.follows(d.Stores.First()) // which only a broadcast gets past
+	// A broadcast empties a copy only if its rows fail, and for that it must hear of the failure.
+	meetsCopies := slices.ContainsFunc(r.Hidden, replicate.ChecksRows) && d.follows(d.Stores.First()) && !mayCatchRows.MatchString(r.SQL)
 	switch {
 	case roles && !onlyDDL:
 		return "", errHiddenRoles()

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"errors"
+	"regexp"
 	"slices"
 	"strings"
 
@@ -27,6 +28,8 @@ var (
 	undoTry   = wire.Query{SQL: `ROLLBACK TO cleave_copy`}
 	afterTry  = []wire.Query{{SQL: `SET LOCAL cleave.may_give_up = off`}, {SQL: `RELEASE cleave_copy`}}
 )
+
+var mayCatchRows = regexp.MustCompile(`(?i)others|violation|sqlstate`)
 
 // failedByRows returns the error if a table's rows may be the cause.
 func failedByRows(err error) *pgconn.PgError {

@@ -55,6 +55,14 @@ CREATE FUNCTION cleave.bare_words(statements text) RETURNS text LANGUAGE sql IMM
         $re$\$\w*\$(?:[^$]|\$(?!\w*\$))*\$\w*\$ ?$re$, $$--[^\n\r]*$$, format($$/\*(?:%1$s|/\*(?:%1$s)*\*/)*\*/$$, $$[^*/]|\*(?!/)|/(?!\*)$$)), $$\1 $$, 'g')
 $body$;
 
+-- What a name in a function's statement stands for, given the path that an event trigger has found.
+CREATE FUNCTION cleave.relation_on(path name[], written text) RETURNS oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
+    SELECT c.oid FROM parse_ident(written) name,
+        unnest(CASE cardinality(name) WHEN 1 THEN session_user || array_remove(path, 'cleave') ELSE name[1:1]::name[] END) WITH ORDINALITY s (schema, n),
+        pg_class c
+    WHERE relnamespace = to_regnamespace(quote_ident(schema)) AND relname = name[cardinality(name)]::name ORDER BY relpersistence <> 't', n LIMIT 1
+$$;
+
 CREATE FUNCTION cleave.rewind_for_function(event text, path name[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
 DECLARE
     stack     text := substring(cleave.call_stack() FROM 'function (?:cleave\.)?around_range_change[^\n]*\n(.*)');
@@ -70,11 +78,7 @@ BEGIN
     named := ARRAY(
         SELECT sequence
         FROM regexp_matches(statement, format('\malter\s+(?:table|sequence)\s+(?:if\s+exists\s+)?(?:only\s+)?(%1$s(?:\s*\.\s*%1$s)?)([^;]*)', word), 'gi') m,
-            parse_ident(m[1]) name,
-            LATERAL (SELECT c.oid, relkind
-                FROM unnest(CASE cardinality(name) WHEN 1 THEN session_user || array_remove(path, 'cleave') ELSE name[1:1]::name[] END) WITH ORDINALITY s (schema, n)
-                JOIN pg_class c ON relnamespace = to_regnamespace(quote_ident(schema)) AND relname = name[cardinality(name)]::name
-                ORDER BY relpersistence <> 't', n LIMIT 1) rel,
+            LATERAL (SELECT oid, relkind FROM pg_class WHERE oid = cleave.relation_on(path, m[1])) rel,
             LATERAL (
                 SELECT rel.oid WHERE rel.relkind = 'S' AND m[2] ~* '\m(maxvalue|minvalue|as)\M'
                 UNION ALL

@@ -14,20 +14,17 @@ BEGIN
     END IF;
 END $$;
 
--- Empties the copies of the first of these tables that exists, and of its heirs. Returns those that had rows.
-CREATE FUNCTION cleave.give_up_copy(token text, names text) RETURNS text LANGUAGE plpgsql SECURITY DEFINER
-SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off AS $$
+-- Empties the copies of a table and of its heirs. Returns those that had rows.
+CREATE FUNCTION cleave.give_up(tbl oid) RETURNS text LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET client_min_messages = warning SET jit = off AS $$
 DECLARE
     role    text := current_setting('session_replication_role');
     copy    record;
     emptied text;
 BEGIN
-    PERFORM cleave.require_token(token);
     PERFORM set_config('session_replication_role', 'replica', true), cleave.hush_capture(true); -- see cleave.spare_event_triggers
     FOR copy IN
         WITH RECURSIVE family (relation) AS (
-            (SELECT rel::oid FROM string_to_table(names, chr(1)) WITH ORDINALITY t (name, n), to_regclass(name) rel WHERE rel IS NOT NULL ORDER BY n LIMIT 1)
-            UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = relation)
+            SELECT tbl UNION SELECT inhrelid FROM family JOIN pg_inherits ON inhparent = relation)
         SELECT relation, (SELECT group_id FROM cleave.following f WHERE f.relation = family.relation) FROM family
     LOOP
         CONTINUE WHEN copy.group_id IS NULL OR pg_relation_size(copy.relation) = 0;
@@ -41,7 +38,32 @@ BEGIN
     RETURN emptied;
 END $$;
 
--- Does nothing but in the tables' owner. A batch that was under way may yet undo what the follower has noted for itself.
+-- Does so for the first of these tables that exists.
+CREATE FUNCTION cleave.give_up_copy(token text, names text) RETURNS text LANGUAGE sql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
+    SELECT cleave.require_token(token);
+    SELECT cleave.give_up((SELECT rel FROM string_to_table(names, chr(1)) WITH ORDINALITY t (name, n), to_regclass(name) rel WHERE rel IS NOT NULL ORDER BY n LIMIT 1));
+$$;
+
+-- A function's DDL cannot be tried again, and the function might catch an error that only the copy's rows cause. So the copy gives way beforehand.
+CREATE FUNCTION cleave.before_row_check() RETURNS event_trigger LANGUAGE plpgsql SECURITY DEFINER AS $$
+BEGIN
+    IF EXISTS (SELECT FROM cleave.following) AND NOT cleave.is_hushed() AND NOT cleave.is_broadcast() AND cleave.serves_router() THEN
+        PERFORM cleave.give_up_for_function(pg_catalog.current_schemas(true));
+    END IF;
+END $$;
+
+CREATE FUNCTION cleave.give_up_for_function(path name[]) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    stack      text := substring(cleave.call_stack() FROM 'function (?:cleave\.)?before_row_check[^\n]*\n(.*)');
+    statements text := cleave.bare_words(substring(split_part(stack, E'"\nPL/pgSQL function ', 1) FROM '^SQL statement "(.*)'));
+BEGIN
+    PERFORM cleave.give_up(cleave.relation_on(path, m[2]))
+    FROM regexp_matches(statements, format('\m(alter\s+table|create\s+unique\s+index(?:\s+%1$s){0,4}\s+on)\s+(?:if\s+exists\s+)?(?:only\s+)?(%1$s(?:\s*\.\s*%1$s)?)([^;]*)',
+        '(?:"(?:[^"]|"")+"|[[:alpha:]_][\w$]*)'), 'gi') m
+    WHERE NOT cleave.runs_own_ddl(stack) AND m[1] || m[3] ~* '\m(not\s+null|check|unique|primary|references|exclude|validate|type|nextval)\M';
+END $$;
+
+-- Does nothing but in the tables' owner.
 CREATE FUNCTION cleave.read_again(token text, names text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM cleave.require_token(token);
@@ -58,3 +80,5 @@ BEGIN
 END $$;
 
 DO $$ BEGIN EXECUTE 'ALTER FUNCTION cleave.fills ' || cleave.pin_settings('{record}'); END $$;
+
+REVOKE ALL ON FUNCTION cleave.give_up, cleave.give_up_for_function FROM PUBLIC;

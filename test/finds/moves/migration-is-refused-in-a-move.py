@@ -25,6 +25,9 @@ MIGRATIONS = [
     ("ALTER TABLE g_bare ADD s# serial, ADD i# int GENERATED ALWAYS AS IDENTITY", None), ("ALTER TABLE g_bare ADD n# int DEFAULT nextval('g_bare_s#_seq')", None),
     ("ALTER TABLE g_t ADD c# int; UPDATE g_t SET c# = 1; DO $$ BEGIN ALTER TABLE g_t ALTER c# SET NOT NULL;END $$", None),
     ("ALTER TABLE g_t ADD d# int; DO $$ BEGIN UPDATE g_t SET d# = 1;ALTER TABLE g_t ALTER d# SET NOT NULL;END $$", None),
+    ("""ALTER TABLE g_t ADD e# int DEFAULT 0; UPDATE g_t SET e# = k; DO $$ BEGIN EXECUTE concat('CREATE UNIQUE INDEX e# ON g', '_t (e#)');
+        EXCEPTION WHEN unique_violation THEN NULL;END $$; DROP INDEX e#""", None),
+    ("ALTER TABLE g_t ADD f# int; UPDATE g_t SET f# = 1; DO $$ BEGIN EXECUTE format('ALTER TABLE g%s ALTER f# SET NOT NULL', '_t');END $$", None),
     ("ALTER TABLE g_t ADD port# int DEFAULT inet_server_port()", None),
 ]
 wrong = []
