@@ -16,7 +16,7 @@ func (b borrower) Borrow(at *store.Store, claim pool.Claim) (conn *pool.Conn, er
 	if conn = s.Pinned[at]; conn != nil {
 		err = conn.Use(s.Settings)
 	} else {
-		conn, err = s.Pools.Get(s.Tx.Context(), at, s.Login, s.Settings, claim)
+		conn, err = s.Pools.GetFor(s.Tx.Context(), at, s.Login, s.Settings, claim, s.Tx.GroupUnderWay())
 		if v := s.Tx.View; err == nil && v != nil && v.Catalog != nil {
 			err = conn.UseUnder(v.Catalog.Schema, s.Settings)
 		}

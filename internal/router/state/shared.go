@@ -53,6 +53,7 @@ func NewShared(life context.Context, c *config.Cluster, name string) (*Shared, e
 // NewPools returns a further set of connections to the stores.
 func (r *Shared) NewPools() *pool.Pools {
 	pools := pool.New(r.Life, pool.Size(r.Cluster), xact.Enlist(r.Stores.RouterID()), r.Token)
+	pools.ShareWith(len(r.Cluster.Routers))
 	pools.Vet = r.refuseCountedLogin
 	return pools
 }

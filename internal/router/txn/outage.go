@@ -26,6 +26,20 @@ func (tx *Tx) NoteStatement(plan *analyze.Plan) {
 	tx.underWay = plan
 }
 
+// GroupUnderWay returns the group of that statement's first table, or 0.
+func (tx *Tx) GroupUnderWay() int {
+	tx.mu.Lock()
+	defer tx.mu.Unlock()
+	if plan := tx.underWay; plan != nil {
+		for _, tables := range [][]*catalog.Relation{plan.Writes, plan.Reads} {
+			if len(tables) > 0 {
+				return tables[0].Group
+			}
+		}
+	}
+	return 0
+}
+
 func (c *Cluster) watchOutages() {
 	for c.stores.Tick(c.life, outageCheck) {
 		for _, at := range c.stores.All() {

@@ -64,7 +64,7 @@ type Conn struct {
 	catalog   int64             // its version, for the last transaction
 	home      *pool
 	lentBy    *store.Store // nil while it is free
-	slot      *slots       // nil while it is pinned
+	slot      *line        // nil while it is pinned
 	unpinned  bool
 	defaults  string // the pool's, when it was opened
 	idleSince time.Time
@@ -76,6 +76,8 @@ type Pools struct {
 	Vet func(context.Context, *store.Primary) error
 
 	size     int
+	routers  int
+	budgets  sync.Map // a key with no user -> *budget
 	greeting wire.Query
 	token    string
 	isRead   func(setting string) bool
@@ -92,8 +94,8 @@ type key struct {
 }
 
 type pool struct {
-	slots    [claims]slots              // by Claim
-	warmer   slots                      // whose turn it is to Warm
+	budget   *budget
+	warmer   chan struct{}              // whose turn it is to Warm
 	user     atomic.Pointer[auth.Login] // whoever last opened a connection
 	isRead   func(setting string) bool
 	isOver   func(count int) bool      // see KeepAtMost
@@ -105,7 +107,7 @@ type pool struct {
 
 // New returns pools that close idle connections until ctx ends. Each new connection runs greeting.
 func New(ctx context.Context, size int, greeting wire.Query, token string) *Pools {
-	ps := &Pools{size: size, greeting: greeting, token: token, isRead: func(string) bool { return true }}
+	ps := &Pools{size: size, routers: 1, greeting: greeting, token: token, isRead: func(string) bool { return true }}
 	go func() {
 		for ctx.Err() == nil {
 			select {
@@ -120,21 +122,24 @@ func New(ctx context.Context, size int, greeting wire.Query, token string) *Pool
 	return ps
 }
 
+// ShareWith says among how many routers the stores' connections are divided. It must come before any other call.
+func (ps *Pools) ShareWith(routers int) { ps.routers = max(routers, 1) }
+
 func (ps *Pools) pool(k key) *pool {
 	p, ok := ps.pools.Load(k)
 	if !ok {
-		fresh := &pool{isRead: ps.isRead, warmer: slots{taken: make(chan struct{}, 1)}}
+		server := k
+		server.user, server.id = "", 0
+		b, _ := ps.budgets.LoadOrStore(server, newBudget(ps.size))
+		fresh := &pool{isRead: ps.isRead, warmer: make(chan struct{}, 1), budget: b.(*budget)} //nolint:forcetypeassert // the map holds nothing else
 		fresh.isOver = func(count int) bool {
 			most, _ := ps.most.Load(k.id)
 			n, limited := most.(int)
 			return limited && count > n
 		}
 		fresh.maxDials = min(2+ps.size/16, 8)
-		for claim, size := range [claims]int{ps.size, ps.size, 1 + ps.size/2, 1 + ps.size/4, ps.size, ps.size} {
-			fresh.slots[claim].taken = make(chan struct{}, size)
-			fresh.slots[claim].sheds = Claim(claim) == Starting || Claim(claim) == Alone
-		}
 		if p, ok = ps.pools.LoadOrStore(k, fresh); !ok {
+			fresh.budget.add(fresh)
 			k.store.OnSuccessor(func(next *store.Primary) { go ps.openSpares(fresh, k.store, next) })
 		}
 	}
@@ -172,15 +177,23 @@ func (ps *Pools) defaultsOf(login auth.Login, at *store.Grant) string {
 
 // Get lends a connection to the store's primary with the given settings. Waiters are served in order.
 func (ps *Pools) Get(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, claim Claim) (*Conn, error) {
+	return ps.GetFor(ctx, s, login, settings, claim, 0)
+}
+
+// GetFor is Get for work on one group's tables, which waits in a line of its own.
+func (ps *Pools) GetFor(ctx context.Context, s *store.Store, login auth.Login, settings *Settings, claim Claim, group int) (*Conn, error) {
 	p := ps.pool(key{store: s, user: login.User, id: login.ID})
-	return p.lend(ctx, s, settings, claim, func() (*Conn, error) {
+	return ps.lend(ctx, party{p, group}, s, settings, claim, func() (*Conn, error) {
 		return ps.connection(ctx, p, s, login, settings, claim == Aside || claim == Joining) // others may wait for these
 	})
 }
 
-func (p *pool) lend(ctx context.Context, s *store.Store, settings *Settings, claim Claim, find func() (*Conn, error)) (*Conn, error) {
-	slot := &p.slots[claim]
-	if err := slot.take(ctx); errors.Is(err, errBusy) {
+func (ps *Pools) lend(ctx context.Context, to party, s *store.Store, settings *Settings, claim Claim, find func() (*Conn, error)) (*Conn, error) {
+	if g := s.Last(); g != nil {
+		to.role.budget.follow(g, ps.routers)
+	}
+	slot, err := to.role.budget.slots[claim].take(ctx, to)
+	if errors.Is(err, errBusy) {
 		return nil, sqlstate.Errorf(sqlstate.Retry, "store %s is overloaded: all of this router's connections to it are busy", s.Name)
 	} else if err != nil {
 		return nil, err
@@ -222,6 +235,7 @@ func (ps *Pools) connection(ctx context.Context, p *pool, s *store.Store, login 
 func (ps *Pools) dial(p *pool, s *store.Store, at *store.Primary, login auth.Login, defaults string, start map[string]string) (*Conn, error) {
 	sp := p.takeSpare(func(sp *spare) bool { return start == nil && sp.at == at && sp.defaults == defaults })
 	if sp == nil {
+		p.budget.makeRoom(p)
 		var err error
 		if sp, err = ps.logIn(at, login, defaults, start); err != nil {
 			return nil, err

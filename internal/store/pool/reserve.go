@@ -39,8 +39,9 @@ func (ps *Pools) Reserve(owner, follower *store.Store, login auth.Login) bool {
 
 // Busy says whether Get would now have to wait for others.
 func (ps *Pools) Busy(s *store.Store, login auth.Login, claim Claim) bool {
-	taken := ps.pool(key{store: s, user: login.User, id: login.ID}).slots[claim].taken
-	return len(taken) == cap(taken)
+	p := ps.pool(key{store: s, user: login.User, id: login.ID})
+	_, room := p.budget.slots[claim].lent(p)
+	return !room
 }
 
 // count is how many connections the pool has, lent or free.
@@ -48,8 +49,9 @@ func (p *pool) count() int {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	n := len(p.idle) + p.dials
-	for i := range p.slots {
-		n += len(p.slots[i].taken)
+	for _, s := range p.budget.slots {
+		lent, _ := s.lent(p)
+		n += lent
 	}
 	return n
 }
@@ -75,10 +77,12 @@ func (ps *Pools) Warm(ctx context.Context, s *store.Store, login auth.Login, set
 	ctx, cancel := context.WithTimeout(ctx, reserveEvery)
 	defer cancel()
 	p := ps.pool(key{store: s, user: login.User, id: login.ID})
-	if p.warmer.take(ctx) != nil {
+	select {
+	case p.warmer <- struct{}{}:
+		defer func() { <-p.warmer }()
+	case <-ctx.Done():
 		return
 	}
-	defer p.warmer.give()
 	for range min(n, ps.size) { // one by one, so as not to crowd the store
 		c, err := ps.Get(ctx, s, login, settings, warming)
 		if err != nil {

@@ -3,62 +3,193 @@ package pool
 import (
 	"context"
 	"errors"
-	"sync/atomic"
+	"slices"
+	"sync"
 	"time"
 
 	"cleave/internal/base/timing"
 )
 
-// A queue that has stood for longer than any flip or failover, and has grown long, is an overload. Waiting then only
-// makes every answer late, so the excess is refused quickly until a slot is found free again.
+// A queue that has grown long although it moves is an overload. Waiting then only makes every answer late, so the excess is
+// refused quickly until a slot is found free again. The queue that a stall leaves behind gets longer than any flip or failover to clear.
 const (
 	maxWait      = 10 * time.Second
-	overloadWait = 500 * time.Millisecond
+	overloadWait = 700 * time.Millisecond
 	sheddingWait = 25 * time.Millisecond
+	stallGap     = 200 * time.Millisecond // between two turns
+	shortQueue   = 32
 )
 
 var errBusy = errors.New("no slot came free")
 
-// slots limits how many connections are lent at a time, and serves waiters in order.
+// slots limits how many of a store's connections are lent at a time under one claim, to each role and to all together. A free slot goes to
+// the line that has fewest. So one role's or group's overload is not another's.
 type slots struct {
-	taken    chan struct{}
-	sheds    bool         // its waiters hold nothing yet, so refusing them wastes nothing
-	queuedAt atomic.Int64 // since when every caller has had to wait; 0 if the last did not
-	shedding atomic.Bool
+	perRole int
+	sheds   bool // its waiters hold nothing yet, so refusing them wastes nothing
+
+	mu     sync.Mutex
+	total  int // for all roles; 0 for no limit
+	taken  int
+	byRole map[*pool]int
+	lines  map[party]*line
+	queues []*line // those with waiters
 }
 
-var processStart = time.Now()
+type party struct {
+	role  *pool
+	group int
+}
 
-func (s *slots) take(ctx context.Context) error {
-	select {
-	case s.taken <- struct{}{}:
-		if s.queuedAt.Load() != 0 {
-			s.queuedAt.Store(0)
-			s.shedding.Store(false)
-		}
-		return nil
-	default:
+// line has one party's waiters, in order.
+type line struct {
+	party
+	of       *slots
+	taken    int
+	waiting  []*place
+	moved    time.Time // when the queue last began or had a turn
+	stalled  time.Time // when it last had one after a stall
+	queued   time.Time // since when every caller has had to wait; zero if the last did not
+	shedding bool
+}
+
+type place struct {
+	arrived time.Time
+	ahead   int
+	served  chan bool
+}
+
+func newSlots(perRole int, sheds bool) *slots {
+	return &slots{perRole: perRole, sheds: sheds, byRole: map[*pool]int{}, lines: map[party]*line{}}
+}
+
+// limit sets the total. A role by itself always has all of its own.
+func (s *slots) limit(total int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.total = max(total, s.perRole)
+	s.serve()
+}
+
+// lent returns how many a role has, and whether it can have one more.
+func (s *slots) lent(role *pool) (n int, room bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.byRole[role], s.hasRoom(role)
+}
+
+// hasRoom is true for a role that has very few, since all the others may be waiting for its work.
+func (s *slots) hasRoom(role *pool) bool {
+	n := s.byRole[role]
+	return n <= s.perRole/16 || n < s.perRole && (s.total == 0 || s.taken < s.total)
+}
+
+func (s *slots) take(ctx context.Context, by party) (*line, error) {
+	s.mu.Lock()
+	l := s.lines[by]
+	if l == nil {
+		l = &line{party: by, of: s}
+		s.lines[by] = l
 	}
-	arrived := time.Since(processStart)
-	s.queuedAt.CompareAndSwap(0, int64(arrived))
-	limit := maxWait
-	if s.shedding.Load() {
+	if s.hasRoom(by.role) {
+		l.queued, l.shedding = time.Time{}, false
+		l.count(1)
+		s.mu.Unlock()
+		return l, nil
+	}
+	mine, limit := l.join(), maxWait
+	if l.shedding {
 		limit = sheddingWait
 	}
+	s.mu.Unlock()
 	timeout := time.NewTimer(limit)
 	defer timeout.Stop()
 	select {
-	case s.taken <- struct{}{}:
-		since, now := time.Duration(s.queuedAt.Load()), time.Since(processStart)
-		if s.sheds && since != 0 && now-since > timing.OverloadAfter+overloadWait && now-arrived > overloadWait {
-			s.shedding.Store(true)
+	case served := <-mine.served:
+		if served {
+			return l, nil
 		}
-		return nil
+		return nil, errBusy
 	case <-ctx.Done():
-		return context.Cause(ctx)
+		l.leave(mine)
+		return nil, context.Cause(ctx)
 	case <-timeout.C:
-		return errBusy
+		l.leave(mine)
+		return nil, errBusy
 	}
 }
 
-func (s *slots) give() { <-s.taken }
+func (l *line) count(n int) {
+	l.taken += n
+	l.of.taken += n
+	l.of.byRole[l.role] += n
+}
+
+func (l *line) join() *place {
+	mine := &place{arrived: time.Now(), ahead: len(l.waiting), served: make(chan bool, 1)}
+	if l.queued.IsZero() {
+		l.queued = mine.arrived
+	}
+	if l.waiting = append(l.waiting, mine); mine.ahead == 0 {
+		l.moved, l.of.queues = mine.arrived, append(l.of.queues, l)
+	}
+	return mine
+}
+
+func (l *line) keep(waiting []*place) {
+	if l.waiting = waiting; len(waiting) == 0 {
+		l.of.queues = slices.DeleteFunc(l.of.queues, func(other *line) bool { return other == l })
+	}
+}
+
+func (l *line) leave(mine *place) {
+	l.of.mu.Lock()
+	defer l.of.mu.Unlock()
+	if i := slices.Index(l.waiting, mine); i >= 0 {
+		l.keep(slices.Delete(l.waiting, i, i+1))
+	} else if <-mine.served {
+		l.count(-1)
+		l.of.serve()
+	}
+}
+
+// give returns a slot.
+func (l *line) give() {
+	l.of.mu.Lock()
+	defer l.of.mu.Unlock()
+	l.count(-1)
+	l.of.serve()
+}
+
+func (s *slots) serve() {
+	for {
+		var next *line
+		for _, l := range s.queues {
+			if s.hasRoom(l.role) && (next == nil || l.taken < next.taken || l.taken == next.taken && l.moved.Before(next.moved)) {
+				next = l
+			}
+		}
+		if next == nil {
+			return
+		}
+		next.turn(time.Now())
+	}
+}
+
+func (l *line) turn(now time.Time) {
+	first, rest := l.waiting[0], l.waiting[1:]
+	l.count(1)
+	first.served <- true
+	if now.Sub(l.moved) > stallGap {
+		l.stalled = now
+	}
+	l.moved = now
+	flowing := first.ahead >= max(l.of.perRole, shortQueue) && now.Sub(l.stalled) > timing.OverloadAfter
+	if l.of.sheds && !l.shedding && now.Sub(first.arrived) > overloadWait && (flowing || now.Sub(l.queued) > timing.OverloadAfter+overloadWait) {
+		l.shedding = true
+		for ; len(rest) > shortQueue; rest = rest[:len(rest)-1] {
+			rest[len(rest)-1].served <- false
+		}
+	}
+	l.keep(rest)
+}
