@@ -9,13 +9,18 @@ import (
 	"cleave/internal/store"
 )
 
-// standInEvery is slower than a coordinator's pace, since every router may stand in at once.
-const standInEvery = 250 * time.Millisecond
+// standInEvery is slower than a coordinator's pace, since every router may stand in at once. Each further standInCrowd in the
+// cluster file go at half the pace of those before them.
+const (
+	standInEvery   = 250 * time.Millisecond
+	standInCrowd   = 4
+	standInSlowest = 4 // halvings
+)
 
 // StandIn does the work that cannot wait for a coordinator, whenever absent says that there is none, until ctx ends. It is for
 // routers. They would otherwise pile decisions up, and wait for good for the locks of one that is lost. It leaves alone a store
-// on which the router has no lease. HeldUp is as in Coordinator.
-func StandIn(ctx context.Context, stores *store.Set, absent func() bool, heldUp func(context.Context) bool) {
+// on which the router has no lease. Rank is its place in the cluster file, and heldUp is as in Coordinator.
+func StandIn(ctx context.Context, stores *store.Set, rank int, absent func() bool, heldUp func(context.Context) bool) {
 	c := withRosters(stores)
 	for _, s := range stores.All() {
 		settler := &settler{Coordinator: c, store: s}
@@ -28,7 +33,7 @@ func StandIn(ctx context.Context, stores *store.Set, absent func() bool, heldUp 
 		reaper, clock := &reaper{store: s, roster: c.rosters[s.Name], heldUp: heldUp}, &epochClock{stores: stores, store: s}
 		for _, step := range []func(context.Context, *store.Grant) error{reaper.step, settle, clock.step} {
 			go func() {
-				for sleep.For(ctx, standInEvery) {
+				for sleep.ToBeat(ctx, standInEvery<<min(rank/standInCrowd, standInSlowest)) {
 					if !absent() {
 						continue
 					}

@@ -42,7 +42,8 @@ type Router struct {
 
 // Run serves the router of that name until ctx ends. Orders carries out the commands of teams.
 func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Process, orders order.Handler) error {
-	self := c.Routers[slices.IndexFunc(c.Routers, func(r config.Router) bool { return r.Name == name })]
+	rank := slices.IndexFunc(c.Routers, func(r config.Router) bool { return r.Name == name })
+	self := c.Routers[rank]
 	listener, err := net.Listen("tcp", config.Bound(self.Addr))
 	if err != nil {
 		return err
@@ -58,7 +59,7 @@ func Run(ctx context.Context, c *config.Cluster, name string, process *serve.Pro
 		return err
 	}
 	life, failed := r.shared.Life, &r.shared.Failures
-	coordinator.StandIn(life, r.Stores(), func() bool { return !r.coordinators.Reaches(rpc.AnyStore) }, r.BatchHeldUp)
+	coordinator.StandIn(life, r.Stores(), rank, func() bool { return !r.coordinators.Reaches(rpc.AnyStore) }, r.BatchHeldUp)
 	r.hot.Share(r.coordinators)
 	go failed.Run(life)
 	process.Handle("GET "+serve.HotRowsPage, http.HandlerFunc(r.hot.ShowHotRows))

@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgxpool"
 
 	"cleave/internal/base/sleep"
@@ -35,11 +34,15 @@ var errStandby = errors.New("the node is a standby")
 // follow tries one node whenever the store's lease is getting old, and renews there for as long as that works.
 // Only the true primary can complete a replicated write, so no other source of truth is needed.
 func (s *Store) follow(ctx context.Context, node *pgxpool.Config) {
+	search := &search{Store: s, node: node}
+	defer search.drop()
 	for pause := timing.SearchEvery; ctx.Err() == nil; {
 		if !s.awaitTurn(ctx, node) {
+			search.dropIfOld()
 			continue
 		}
-		err := s.renewOn(ctx, node)
+		err := s.renewOn(ctx, search)
+		s.widenSearch()
 		if errors.Is(err, errResting) {
 			s.rest(ctx)
 			continue
@@ -74,6 +77,7 @@ func (s *Store) awaitTurn(ctx context.Context, node *pgxpool.Config) bool {
 	switch silence := s.silence(); {
 	case g != nil && g.givenUp && asleep:
 		select {
+		case <-time.After(heirLife):
 		case <-ctx.Done():
 		case <-changed:
 		}
@@ -115,11 +119,12 @@ func (s *Store) noteFailure(ctx context.Context, err error) {
 }
 
 // renewOn renews the lease on one node until that fails.
-func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
-	conn, started, err := s.connectIfPrimary(ctx, node)
+func (s *Store) renewOn(ctx context.Context, search *search) error {
+	conn, seen, err := search.connectIfPrimary(ctx)
 	if err != nil {
 		return err
 	}
+	node, started := search.node, seen.started
 	defer hangUp(conn)
 	if s.router != nil {
 		if err := listen(ctx, conn); err != nil {
@@ -134,7 +139,7 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 		return err
 	}
 	for {
-		idle, pause := s.activity.idle(), timing.RenewEvery
+		idle, pause := s.idle(), timing.RenewEvery
 		if last := s.Last(); idle && last != nil && !last.givenUp {
 			if last.node == node {
 				s.giveUpLease(conn, true)
@@ -146,12 +151,12 @@ func (s *Store) renewOn(ctx context.Context, node *pgxpool.Config) error {
 		if err != nil {
 			return err
 		}
-		next.System = system
+		next.System, next.Connections = system, seen.connections
 		if err := s.publish(ctx, node, started, next); err != nil {
 			return err
 		}
 		if idle {
-			if pause = idleEvery; !s.activity.idle() {
+			if pause = idleEvery; !s.idle() {
 				s.endRest()
 				continue
 			}
@@ -237,50 +242,6 @@ func (s *Store) awaitCause(ctx context.Context, conn *pgx.Conn, due time.Time) {
 	<-done
 }
 
-// connectIfPrimary waits on a standby while the store has no primary, since that node may be the next.
-func (s *Store) connectIfPrimary(ctx context.Context, node *pgxpool.Config) (conn *pgx.Conn, started time.Time, err error) {
-	dialing, cancel := context.WithTimeout(ctx, loginTimeout)
-	defer cancel()
-	c := node.ConnConfig.Copy()
-	c.DialFunc = (&net.Dialer{Timeout: connectTimeout, KeepAliveConfig: probeSoon}).DialContext
-	c.OnNotification = func(*pgconn.PgConn, *pgconn.Notification) { s.Kick() }
-	if conn, err = pgx.ConnectConfig(dialing, c); err != nil {
-		return nil, started, err
-	}
-	life := ctx
-	ctx, cancel = context.WithTimeout(ctx, 5*renewTimeout)
-	defer cancel()
-	if s.External {
-		err = CheckGrants(ctx, conn)
-	}
-	for seen := (sighting{standby: true}); seen.standby && err == nil; started = seen.started {
-		var nodes string
-		before := seen.received
-		if err = conn.QueryRow(ctx, sightingSQL, s.External).Scan(&seen.standby, &seen.started, &seen.defaults, &nodes, &seen.received); err != nil {
-			break
-		}
-		if s.learnNodes(nodes); seen.standby && before != "" && before != seen.received {
-			s.flow.note()
-		}
-		if seen.standby && s.silence() < timing.SearchAfter {
-			err = errStandby
-		} else {
-			s.noteHeir(life, node, seen)
-		}
-		if seen.standby && !sleep.For(ctx, s.amongOthers(timing.SearchEvery)) {
-			err = errStandby
-		}
-	}
-	if err == nil {
-		err = s.install(ctx, conn)
-	}
-	if err != nil {
-		hangUp(conn)
-		return nil, started, err
-	}
-	return conn, started, nil
-}
-
 func hangUp(conn *pgx.Conn) {
 	ctx, cancel := context.WithTimeout(context.Background(), 100*time.Millisecond)
 	defer cancel()
@@ -289,7 +250,7 @@ func hangUp(conn *pgx.Conn) {
 
 // renew writes the lease and then reads the state, in one round trip. An idle router asks for none.
 func (s *Store) renew(ctx context.Context, conn *pgx.Conn, node *pgxpool.Config, started time.Time, lease bool) (*State, error) {
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), renewTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), s.amongOthers(renewTimeout))
 	defer cancel()
 	var router *string
 	var seen int64

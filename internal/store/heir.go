@@ -19,16 +19,20 @@ const (
 
 // sighting is what a node says of itself.
 type sighting struct {
-	standby  bool
-	started  time.Time
-	received string // the end of a standby's log
-	defaults string // changes with the roles' default settings, which a connection reads only when it starts
+	standby     bool
+	fed         bool // a primary's log is still reaching it
+	connections int  // that applications may have
+	started     time.Time
+	received    string // the end of a standby's log
+	defaults    string // changes with the roles' default settings, which a connection reads only when it starts
 }
 
 // sightingSQL is told whether the store is external. Its postmaster then outlives a backend's crash, which no other process does.
 const sightingSQL = `SELECT pg_is_in_recovery(),
 	CASE WHEN $1 THEN (SELECT backend_start FROM pg_stat_activity WHERE backend_type = 'checkpointer') ELSE pg_postmaster_start_time() END,
-	(SELECT concat(array_agg(xmin)) FROM pg_db_role_setting), concat(current_setting('` + NodesSetting + `', true)), concat(pg_last_wal_receive_lsn())`
+	(SELECT concat(array_agg(xmin)) FROM pg_db_role_setting), concat(current_setting('` + NodesSetting + `', true)), concat(pg_last_wal_receive_lsn()),
+	EXISTS (SELECT FROM pg_stat_wal_receiver WHERE last_msg_receipt_time > clock_timestamp() - $2::interval),
+	current_setting('max_connections')::int - current_setting('superuser_reserved_connections')::int`
 
 type heir struct {
 	*Primary
@@ -75,7 +79,7 @@ func (s *Store) noteHeir(ctx context.Context, node *pgxpool.Config, seen sightin
 	switch {
 	case h != nil:
 		h.expiry.Reset(heirLife)
-	case seen.standby && s.router != nil && last != nil && !last.givenUp:
+	case seen.standby && !seen.fed && s.router != nil && last != nil && !last.givenUp:
 		if p, err := s.newPrimary(ctx, node, seen.started); err == nil {
 			s.heirs[node] = &heir{p, seen.defaults, time.AfterFunc(heirLife, func() { p.end(ErrDeposed) })}
 			s.prepare(last.Primary, p)

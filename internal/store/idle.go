@@ -18,6 +18,7 @@ const idleAfter, idleEvery = 2 * time.Second, 3 * time.Second
 
 type activity struct {
 	mayIdle atomic.Bool
+	roused  atomic.Bool  // ever
 	used    atomic.Bool  // since the last look
 	lent    atomic.Int64 // connections, any of which may be in a transaction
 	asleep  atomic.Int32 // stores that Rouse must wait for
@@ -41,6 +42,12 @@ func (a *activity) idle() bool {
 	return time.Since(a.lastUsed) > idleAfter
 }
 
+// idle is also true of a new router's other stores than the first, so that many can start at once.
+func (s *Store) idle() bool {
+	unused := s.Index > 0 && !s.activity.roused.Load() && !s.everWanted.Load()
+	return s.activity.idle() || unused && s.activity.mayIdle.Load()
+}
+
 // AllowIdling lets the router give up its leases when it has no work. It must then call Rouse before each statement, and
 // report its connections to Lend.
 func (set *Set) AllowIdling() {
@@ -57,6 +64,9 @@ func (s *Store) Lend(n int64) {
 // Rouse returns once the router has the leases back that it gave up for want of work, or cannot get them. A store that the
 // work may not need gets less time than the first, whose lease covers the catalog, or one that may have been seeded.
 func (set *Set) Rouse(ctx context.Context) {
+	if !set.activity.roused.Load() {
+		set.activity.roused.Store(true)
+	}
 	if set.activity.note(); set.activity.asleep.Load() == 0 {
 		return
 	}

@@ -26,6 +26,7 @@ var errResting = errors.New("the router has given up its lease")
 func (s *Store) Want() *Grant {
 	if !s.wanted.Load() {
 		s.wanted.Store(true)
+		s.everWanted.Store(true)
 	}
 	s.activity.note()
 	g := s.Last()

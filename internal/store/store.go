@@ -93,9 +93,13 @@ func open(c *config.Cluster, router Router, installs bool) (*Set, error) {
 	for _, s := range set.stores {
 		s.endOutage()
 		set.done.Go(func() { s.watchOutages(ctx) })
-		for _, node := range s.nodes.all() {
+		s.searchWidened = make(chan struct{})
+		s.widenSearch = sync.OnceFunc(func() { close(s.searchWidened) })
+		for i, node := range s.nodes.all() {
 			set.done.Go(func() {
-				sleep.For(ctx, s.amongOthers(time.Duration(s.Index/storesAtOnce)*wavePause))
+				if sleep.For(ctx, s.amongOthers(time.Duration(s.Index/storesAtOnce)*wavePause)); i > 0 {
+					s.awaitFirstNode(ctx)
+				}
 				s.follow(ctx, node)
 			})
 		}
@@ -145,16 +149,20 @@ type Store struct {
 	Index    int // its place in the cluster file
 	External bool
 
-	set     *Set
-	token   string
-	router  Router
-	routers int // in the cluster
-	nodes   nodeList
-	kick    chan struct{}
-	grant   atomic.Pointer[Grant]
-	wanted  atomic.Bool // since the last renewal
-	flow    flow
-	down    atomic.Pointer[chan struct{}]
+	set        *Set
+	token      string
+	router     Router
+	routers    int // in the cluster
+	nodes      nodeList
+	kick       chan struct{}
+	grant      atomic.Pointer[Grant]
+	wanted     atomic.Bool // since the last renewal
+	everWanted atomic.Bool
+	flow       flow
+	down       atomic.Pointer[chan struct{}]
+
+	searchWidened chan struct{} // closed by widenSearch, once a node has turned out not to be the primary
+	widenSearch   func()
 
 	mu      sync.Mutex
 	changed chan struct{} // closed and replaced by each renewal
@@ -179,6 +187,8 @@ type Grant struct {
 	Since time.Time
 	// System is PostgreSQL's identifier, which a managed store's nodes share. One that starts without its disks has another.
 	System int64
+	// Connections is how many the server allows to roles that are no superusers.
+	Connections int
 
 	sent    time.Time
 	givenUp bool

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/jackc/pgx/v5"
@@ -28,18 +29,24 @@ const (
 // AwaitReady returns once every store has a primary and all its nodes vote, and every other process is ready.
 // It fails at once if a process is not running.
 func (c *Cluster) AwaitReady(ctx context.Context) error {
-	return c.await(ctx, c.Names(""), c.ready)
+	return c.awaitReady(ctx, c.Names(""))
 }
 
-// ready asks all members at once. In turn they would share one timeout, which a busy machine uses up however often it is tried.
-func (c *Cluster) ready(ctx context.Context) error {
+func (c *Cluster) awaitReady(ctx context.Context, names []string) error {
+	var ready sync.Map
+	return c.await(ctx, names, func(ctx context.Context) error { return c.ready(ctx, names, &ready) })
+}
+
+// ready asks all members at once, but those that it has found ready. In turn they would share one timeout, which a busy machine uses up however often it is tried.
+func (c *Cluster) ready(ctx context.Context, names []string, found *sync.Map) error {
 	var probes errgroup.Group
 	for _, m := range c.Config.Members() {
-		if m.Role != config.RoleNode && m.HTTP != "" {
+		if _, ready := found.Load(m.Name); !ready && slices.Contains(names, m.Name) && m.Role != config.RoleNode && m.HTTP != "" {
 			probes.Go(func() error {
 				if err := serve.CheckReady(ctx, c.Config, m); err != nil {
 					return fmt.Errorf("%s: %w", m.Name, err)
 				}
+				found.Store(m.Name, nil)
 				return nil
 			})
 		}

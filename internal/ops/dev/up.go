@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -109,14 +110,20 @@ func (c *Cluster) bringUp(ctx context.Context) error {
 	if err := c.await(ctx, base, c.storesReady); err != nil {
 		return err
 	}
-	if err := c.startAll(c.Names("")); err != nil { // first, because routers upgrade the stores
-		return err
-	}
 	if err := c.install(ctx); err != nil {
 		return err
 	}
 	if err := c.createUser(ctx); err != nil {
 		return fmt.Errorf("create the user %s: %w", User, err)
+	}
+	names := slices.Concat(c.Names(config.RoleCoordinator), c.Names(config.RoleMover), c.Names(config.RoleRouter))
+	for wave := range slices.Chunk(names, max(8, 2*runtime.GOMAXPROCS(0))) { // more would only take each other's cores, and time out
+		if err := c.startAll(wave); err != nil {
+			return err
+		}
+		if err := c.awaitReady(ctx, wave); err != nil {
+			return err
+		}
 	}
 	return c.AwaitReady(ctx)
 }
@@ -133,6 +140,9 @@ func (c *Cluster) install(ctx context.Context) error {
 	for _, s := range stores.All() {
 		_, err := s.Await(ctx)
 		for isOutdated(err) && ctx.Err() == nil { // until a router has upgraded it
+			if err := c.startAll(c.Names("")); err != nil {
+				return err
+			}
 			_, err = s.Await(ctx)
 		}
 		if err != nil {
