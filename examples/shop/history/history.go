@@ -36,6 +36,7 @@ const (
 	BreakKey       Kind = "break-key" // a foreign key must refuse it
 	Direct         Kind = "direct"    // sent to a store, past the routers
 	Revise         Kind = "revise"    // adds one to a padding row's revision
+	Migrate        Kind = "migrate"   // adds a column to a padding table
 )
 
 // The kinds that only read.
@@ -45,11 +46,12 @@ const (
 	JoinKey    Kind = "join-key"
 	JoinNewest Kind = "join-newest"
 	PointRead  Kind = "point-read"
+	Audit      Kind = "audit" // adds up balances that must come to zero
 )
 
 // Reads reports whether operations of this kind change nothing.
 func (k Kind) Reads() bool {
-	return k == ReadBack || k == Follow || k == JoinKey || k == JoinNewest || k == PointRead
+	return k == ReadBack || k == Follow || k == JoinKey || k == JoinNewest || k == PointRead || k == Audit
 }
 
 // Outcome is what the client was told.
@@ -83,6 +85,7 @@ type Op struct {
 	Row      int64   `json:"row,omitempty"`
 	Label    string  `json:"label,omitempty"`
 	Revision int64   `json:"revision,omitempty"`
+	Balance  int64   `json:"balance,omitempty"`
 	Seen     []Sight `json:"seen,omitempty"`
 }
 

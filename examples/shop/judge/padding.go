@@ -29,6 +29,9 @@ func (j *judge) checkPadding() {
 			j.require(P3, got <= most[row], "%v is at revision %d, after at most %d writes", row, got, most[row])
 		}
 	}
+	for op := range j.ops(history.Audit) {
+		j.require(P3, !op.Answered() || op.Balance == 0, "%s saw part of a transfer: the balances came to %d", described{op}, op.Balance)
+	}
 	for _, r := range j.records {
 		j.checkPointReads(r)
 	}

@@ -15,6 +15,7 @@ CREATE TABLE %[1]s (
     id         bigint PRIMARY KEY,
     label      text NOT NULL,
     revision   bigint NOT NULL DEFAULT 0,
+    balance    bigint NOT NULL DEFAULT 0,
     updated_at timestamptz NOT NULL DEFAULT now()
 );
 INSERT INTO %[1]s (id, label) SELECT n, '%[1]s/' || n FROM generate_series(1, %[2]d) n`

@@ -129,8 +129,8 @@ func (s *session) tidy(err error) {
 	}
 }
 
-func (s *session) exec(sql string, args ...any) error {
-	_, err := s.conn.Exec(context.Background(), sql, args...)
+func (s *session) exec(sql string) error {
+	_, err := s.conn.Exec(context.Background(), sql)
 	return err
 }
 

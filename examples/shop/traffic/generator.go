@@ -137,7 +137,10 @@ func (g *Generator) survey(ctx context.Context) error {
 		if load.Name == "direct" && len(g.config.Stores) == 0 {
 			return errors.New("the direct load needs the stores' DSNs: give --store for each")
 		}
-		if (load.Name == "point-read" || load.Name == "revise") && len(g.padding) == 0 {
+		if (load.Name == "transfer" || load.Name == "audit") && len(g.config.Groups) > 0 {
+			return fmt.Errorf("the %s load spans the groups: leave --groups out", load.Name)
+		}
+		if slices.Contains(paddingLoads, load.Name) && len(g.padding) == 0 {
 			return fmt.Errorf("the %s load needs padding tables: load the shop with --tables", load.Name)
 		}
 	}

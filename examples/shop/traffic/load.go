@@ -32,8 +32,15 @@ var loads = map[string]func(*client){
 	"break-key":   (*client).breakKey,
 	"point-read":  (*client).pointRead,
 	"revise":      (*client).revise,
+	"transfer":    (*client).transfer,
+	"audit":       (*client).audit,
+	"job":         (*client).job,
+	"slow":        (*client).slow,
+	"migrate":     (*client).migrate,
 	"direct":      (*client).direct,
 }
+
+var paddingLoads = []string{"point-read", "revise", "transfer", "audit", "job", "slow", "migrate"}
 
 // CheckoutLoads are the loads that only place orders.
 var CheckoutLoads = []string{"flash", "uniform", "one-product"}

@@ -133,5 +133,9 @@ func (c *client) direct() {
 
 func (c *client) revise() {
 	op := c.paddingOp(history.Revise)
-	c.do(op, oneRow("UPDATE "+op.Table+" SET revision = revision + 1, updated_at = now() WHERE id = $1", op.Row))
+	c.do(op, oneRow(reviseSQL(op.Table), op.Row))
+}
+
+func reviseSQL(table string) string {
+	return "UPDATE " + table + " SET revision = revision + 1, updated_at = now() WHERE id = $1"
 }
