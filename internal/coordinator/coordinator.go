@@ -69,6 +69,7 @@ func (c *Coordinator) Run(ctx context.Context, addr string) error {
 		jobs.Go(func() { repeat(ctx, s, "advance the decision epoch", clock.step) })
 		jobs.Go(func() { repeat(ctx, s, "renew frozen rows", new(renewer).step) })
 		jobs.Go(func() { repeat(ctx, s, "poll for DDL", new(ddlPoller).step) })
+		jobs.Go(func() { repeat(ctx, s, "compact the leases", compactLeases) })
 	}
 	jobs.Go(func() { repeat(ctx, c.stores.First(), "share its settings", (&settingsSharer{stores: c.stores}).step) })
 	jobs.Go(func() {

@@ -27,3 +27,21 @@ BEGIN
 END $$;
 
 REVOKE EXECUTE ON PROCEDURE cleave.renew FROM PUBLIC;
+
+-- While any snapshot is old, no VACUUM can remove the versions that renewals leave, and each renewal has to step over its router's.
+-- No old snapshot reads the leases, so they move to a new file.
+CREATE FUNCTION cleave.compact_leases() RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET lock_timeout = '30ms' AS $$
+DECLARE
+    kept cleave.leases[];
+BEGIN
+    IF pg_relation_size('cleave.leases') > 2 << 20 THEN
+        LOCK cleave.leases;
+        kept := ARRAY(SELECT l FROM cleave.leases l);
+        TRUNCATE cleave.leases;
+        INSERT INTO cleave.leases SELECT * FROM unnest(kept);
+    END IF;
+EXCEPTION WHEN lock_not_available THEN
+    NULL;
+END $$;
+
+REVOKE ALL ON FUNCTION cleave.compact_leases FROM PUBLIC;
