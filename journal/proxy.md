@@ -46,7 +46,7 @@ Prepared reads, thousands a second, with the router's µs of CPU for each. Three
 | Four `epoll` loops of our own | 92, 86, 90 | 104-111 | 80, 76, 84 | 112-117 |
 | Many sessions' reads share four flights | 59, 56, 60 | 113-118 | 108, 103, 112 | 73-77 |
 
-None came near 0.6 times direct, and none is in the product. `experiments/reads` has the last four as patches on d23827e.
+None came near 0.6 times direct, and none went into the product as it was. `experiments/reads` has the last four as patches on d23827e.
 
 - The guess that the scheduler's lock was the whole limit was wrong. Going around it gained a fifth. The whole machine still
   spent 235-277 µs a read, against about 100 direct, and it spends 217-244 with PgBouncer too.
@@ -57,3 +57,31 @@ None came near 0.6 times direct, and none is in the product. `experiments/reads`
 
 A `BEGIN`, a read and a `COMMIT` take two round trips to the store where PostgreSQL's client takes three, and a lone write
 takes one. Neither has a round trip to spare, so we left them.
+
+## Shared pipelines, again
+
+A bare proxy in Go takes 36 µs for a read when saturated, and two `write` calls are 42% of a router's profile. So only fewer calls can get far below that, and only sharing saves any.
+`router/carpool` differs from the patch above in what it does when sharing does not pay.
+
+| Question | Chosen | Rejected |
+| --- | --- | --- |
+| When to share | Only once four reads are under way to the store, so a quiet router adds nothing | Always, which lost with 64 clients |
+| One transaction or many | One. At `READ COMMITTED` each read still has its own snapshot, and one closing check serves all. | A `Sync` for each isolates errors, but the store then writes its socket for each |
+| An error | All run again by themselves, since a read has no effect | Telling whose error it was, which leaves the earlier ones without their check |
+| A slow read | Only lookups by a unique key that were quick when last tried. The store has a `statement_timeout` of 25 ms, and riders leave then. | A lane for each table, in which a lock delays only those who would wait anyway. With 420 tables few reads would meet. |
+| Reads that wait for a lock | Their places are free again after 25 ms | Counting them, which made every other read wait 2 ms |
+
+Prepared reads by primary key, on an idle machine with 32 cores, through one of a dev cluster's routers, which has 8 threads. Three alternated runs of 3 s, in thousands a second.
+
+| | 64 clients | Router's µs | 256 clients | Router's µs |
+| --- | --- | --- | --- | --- |
+| Direct | 213-274 | | 219-286 | |
+| Before, 8c7716b | 54, 62, 66 | 110-120 | 45, 51, 61 | 123-145 |
+| After, ab0a053 | 69, 73, 77 | 69-77 | 140, 147, 158 | 51-56 |
+
+That is 0.27 and 0.55 of direct, against targets of 0.45 and 0.6. The second row also lacks a floor of 32 MB under the heap, whose gain was not timed by itself.
+On three saturated cores of a busy machine, the router's CPU went from 61 µs to 37-47, and that of all processes from about 190 to 94-124.
+
+With 64 clients the limit is latency. Direct, a read takes 0.24 ms, of which most is two wake-ups of idle cores. A router adds two more hops, so even a free one would give about 0.5,
+and a shared read also waits for its place and for the reads ahead of it. A read by itself still costs its store two statements, since
+[the closing check](overtaken-statements.md) is what stops a migration from turning it into an unguarded write.
