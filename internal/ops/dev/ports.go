@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"strconv"
+	"syscall"
 )
 
 // Reserved ports come in blocks, below those that the kernel gives to outgoing connections.
@@ -17,6 +18,8 @@ const (
 const loopbackHost = "127.0.0.1"
 
 func checkPorts(base, count int) error {
+	syscall.ForkLock.RLock() // or a child that another goroutine is starting could keep one bound for a while
+	defer syscall.ForkLock.RUnlock()
 	for port := base; port < base+count; port++ {
 		l, err := net.Listen("tcp", net.JoinHostPort(loopbackHost, strconv.Itoa(port)))
 		if err != nil {
