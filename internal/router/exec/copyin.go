@@ -11,10 +11,8 @@ import (
 func (rl *relay) Feed(response []byte, send func([]byte) error) {
 	x := rl.x
 	x.Out.Message('G', response)
-	safe := x.Out.Safe // nothing has been drawn yet, and the client must be asked
-	x.Out.Safe = nil
-	_ = x.Out.Flush() // the read below fails too
-	if x.Out.Safe = safe; rl.drawing != nil {
+	_ = x.Out.Send() // nothing has been read or drawn yet; if this fails, so does the read below
+	if rl.drawing != nil {
 		rl.drawing.Flushed()
 	}
 	done := make(chan error, 1)

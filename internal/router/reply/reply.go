@@ -90,6 +90,11 @@ func (o *Output) Flush() error {
 	if o.Empty() || o.HasHoles() || o.Stands != nil && !o.Stands() || !o.provisosHold() || o.Safe != nil && !o.Safe() {
 		return nil
 	}
+	return o.Send()
+}
+
+// Send sends it in any case, for a message that the client must answer.
+func (o *Output) Send() error {
 	o.flushes++
 	_, err := o.To.Write(o.Buffer)
 	if o.Buffer = o.Buffer[:0]; cap(o.Buffer) > 2*FlushAt {
