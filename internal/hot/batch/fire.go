@@ -2,10 +2,8 @@ package batch
 
 import (
 	"context"
-	"encoding/binary"
 	"fmt"
 	"log/slog"
-	"maps"
 	"slices"
 	"strings"
 
@@ -58,46 +56,37 @@ func (sh *share) fireSteps() {
 	}
 }
 
-// actAs gives the transaction a step's time and settings, unless it has them already.
+// actAs gives the transaction a step's settings, unless it has them already.
 func (sh *share) actAs(f *shape.Firing, inputs [][]byte, given map[string]string) {
-	changes := func(name string, value []byte) bool {
-		was, known := given[name]
-		given[name] = string(value)
-		return value != nil && (!known || was != string(value))
-	}
-	if f.Time >= 0 && changes("", inputs[f.Time]) {
-		sh.add(wire.Query{SQL: `SELECT cleave.set_time($1, $2)`, Params: [][]byte{[]byte(sh.Token), inputs[f.Time]}, ParamFormats: binaryFormat}, nil)
-	}
-	for _, name := range slices.Sorted(maps.Keys(f.Settings)) {
-		if value := inputs[f.Settings[name]]; changes(name, value) {
-			sh.add(wire.Text(`SELECT pg_catalog.set_config($1, $2, true)`, name, string(value)), nil)
+	for name, input := range f.Settings {
+		if was, known := given[name]; inputs[input] != nil && (!known || was != string(inputs[input])) {
+			given[name] = string(inputs[input])
+			sh.add(wire.Text(`SELECT pg_catalog.set_config($1, $2, true)`, name, given[name]), nil)
 		}
 	}
 }
 
 func (step foldStep) query(spec *shape.Spec) wire.Query {
-	name := "step " + string(step.Spec[:])
+	name := fmt.Sprint("step ", step.Told, string(step.Spec[:]))
 	sql, known := foldTexts.Get(name)
 	if !known {
-		sql = StepSQL(spec)
+		sql = StepSQL(spec, step.Told)
 		foldTexts.Add(name, sql)
 	}
 	_, key := shape.SplitRowName(step.Row)
-	told := [][]byte{binary.BigEndian.AppendUint32(nil, uint32(step.Told))}
-	return wire.Query{SQL: sql, Params: slices.Concat(told, key, step.Inputs), ParamFormats: binaryFormat, ResultFormats: binaryFormat}
+	return wire.Query{SQL: sql, Params: slices.Concat(key, step.Inputs), ParamFormats: binaryFormat, ResultFormats: binaryFormat}
 }
 
-// StepSQL returns the statement that applies one step. It takes what the client was told, the row's key and the inputs. It returns a row if
-// the step is amiss, or its client waits: whether it is amiss, whether it has matched, and what it returns.
-func StepSQL(spec *shape.Spec) string {
-	change, params := spec.Update, 1
+// StepSQL returns the statement that applies one step, and spoils the batch unless that is as its client was told. It takes the row's key and the inputs.
+func StepSQL(spec *shape.Spec, told Told) string {
+	change, params := spec.Update, 0
 	var pairs, found, sets, typed []string
 	param := func(f shape.Field) string {
 		carrier := f.Type
 		if params++; f.Carrier == pgtype.TextOID {
 			carrier = "pg_catalog.text"
 		}
-		typed = append(typed, fmt.Sprintf("$%d::%s", params, carrier)) // an input that no expression uses must still have a type
+		typed = append(typed, fmt.Sprintf("$%d::%s IS NULL", params, carrier)) // an input that no expression uses must still have a type
 		return fmt.Sprintf("($%d::%s::%s)", params, carrier, f.Type)
 	}
 	for _, f := range change.Key {
@@ -117,27 +106,35 @@ func StepSQL(spec *shape.Spec) string {
 		}
 		sets = append(sets, quoted+" = "+value)
 	}
-	returned := []string{"true AS cleave_matched"}
+	returned := []string{"true"}
 	for _, number := range change.Returns {
 		returned = append(returned, spell(shape.ColumnName(number)))
 	}
-	// A row that would fail a check is left as it is, so that one attempt finds all the members that have sold out.
-	return fmt.Sprintf(`WITH unused AS (SELECT %[1]s), u AS (
-			UPDATE %[2]s t SET %[3]s WHERE %[4]s AND CASE WHEN %[5]s THEN $1::pg_catalog.int4 <> %[8]d OR %[6]s END RETURNING %[7]s)
-		SELECT CASE WHEN $1 <> %[9]d THEN cleave.spoil_batch() END, u.* FROM (SELECT) one LEFT JOIN u ON true
-		WHERE $1 = %[9]d OR ($1 = %[8]d) <> (cleave_matched IS TRUE)`,
-		strings.Join(typed, ", "), spec.Table, strings.Join(sets, ", "), strings.Join(found, " AND "), spell(change.Guard), spell(change.Passes),
-		strings.Join(returned, ", "), Matched, Nothing)
+	test, returning := change.Guard, ""
+	switch told {
+	case Matched: // a row that would fail a check is left as it is, so that one attempt finds all the members that have sold out
+		test = fmt.Sprintf("CASE WHEN CASE WHEN %s THEN %s END THEN true ELSE cleave.spoil_batch() IS NULL END", test, change.Passes)
+	case Missed:
+		test = fmt.Sprintf("CASE WHEN %s THEN cleave.spoil_batch() IS NOT NULL END", test)
+	case Nothing:
+		returning = " RETURNING " + strings.Join(returned, ", ")
+	}
+	if at := change.Firing.Time; at >= 0 {
+		test = fmt.Sprintf("CASE WHEN cleave.set_step_time(%s) IS NOT NULL THEN %s END", shape.InputName(at), test)
+	}
+	return fmt.Sprintf("UPDATE %s t SET %s WHERE %s AND (true OR %s) AND %s%s",
+		spec.Table, strings.Join(sets, ", "), strings.Join(found, " AND "), strings.Join(typed, " OR "), spell(test), returning)
 }
 
 func (sh *share) takeFired(step foldStep, r wire.Result) {
-	result := Result{Matched: step.Told == Matched}
+	result := Result{Matched: r.Tag == "UPDATE 1"}
 	for _, row := range r.Rows {
-		if result.Matched = shape.IsTrue(row[1]); row[0] != nil {
-			step.owner.refuse(turnedOutOtherwise)
-		}
-		result.Values = append(result.Values, row[2:]...)
+		result.Values = append(result.Values, row[1:]...)
+	}
+	if step.Told == Nothing {
 		step.owner.keep(step.Step, result)
+	} else if result.Matched != (step.Told == Matched) {
+		step.owner.refuse(turnedOutOtherwise)
 	}
 	if result.Matched {
 		sh.outcome.Left[step.Row] = sh.xid

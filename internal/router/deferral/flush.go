@@ -181,7 +181,7 @@ func (d *Deferral) undisturbed(item *deferred) wire.Query {
 	t, digest := item.table.Target, "$4"
 	names := append(rowsOf(item), t.Table)
 	if item.isUpdate() {
-		t = item.script.probe.Spec.Target
+		t, names = item.script.probe.Spec.Target, append(names, item.script.probe.Spec.Tables()[1:]...)
 		digest = "CASE WHEN " + shape.CountColumns("$2::pg_catalog.text") + " OPERATOR(pg_catalog.=) " + strconv.Itoa(item.steps[0].Columns) + " THEN $4 ELSE '' END"
 	} else {
 		names = append(names, item.script.insertion.Spec.Sequences...)

@@ -255,7 +255,7 @@ func (d *Deferral) sourceFor(t *template, at *store.Store) shape.Source {
 func (d *Deferral) checkFold(t *template, at *store.Store, spec *shape.Spec) error {
 	sql := batch.FoldSQL(spec)
 	if spec.Firing() != nil {
-		sql = batch.StepSQL(spec)
+		sql = batch.StepSQL(spec, batch.Matched)
 	}
 	_, err := t.ask(sql, func() (*described, error) {
 		return nil, d.hot.library.Consult(at, func(ctx context.Context, conn *pgxpool.Conn) error {

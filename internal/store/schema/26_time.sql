@@ -23,8 +23,11 @@ BEGIN
     setting := set_config(setting, coalesce(cleave.time_signature(micros) || micros, ''), true);
 END $$;
 
+-- To sign costs more than a trigger does. So a batch vouches for its times by a role that only a superuser can give a session.
 CREATE FUNCTION cleave.signed_time(setting text) RETURNS timestamptz LANGUAGE sql STABLE PARALLEL SAFE
-RETURN CASE WHEN left(setting, 64) = cleave.time_signature(substr(setting, 65))
+RETURN CASE WHEN starts_with(setting, '+') AND current_setting('session_replication_role') = 'local'
+    THEN timestamptz 'epoch' + setting::bigint * interval '1 microsecond'
+    WHEN left(setting, 64) = cleave.time_signature(substr(setting, 65))
     THEN timestamptz 'epoch' + substr(setting, 65)::bigint * interval '1 microsecond' ELSE CURRENT_TIMESTAMP END;
 
 -- A time type reads 'now' and its like as the store's own time, so this writes another into the text. A router cannot tell the

@@ -168,11 +168,15 @@ BEGIN
     PERFORM cleave.enter(g) FROM unnest(groups) g;
 END $$;
 
--- Lets the application's triggers fire until that transaction ends.
+-- Lets the application's triggers fire until that transaction ends. To PostgreSQL, local is the same as origin.
 CREATE FUNCTION cleave.let_triggers_fire(token text) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
-    PERFORM cleave.require_token(token), set_config('session_replication_role', 'origin', true);
+    PERFORM cleave.require_token(token), set_config('session_replication_role', 'local', true);
 END $$;
+
+-- Gives those triggers their client's time. See cleave.signed_time.
+CREATE FUNCTION cleave.set_step_time(moment timestamptz) RETURNS text LANGUAGE sql
+RETURN pg_catalog.set_config('cleave.now', '+' || (extract(epoch FROM moment) * 1000000)::bigint::text, true);
 
 -- Locks parents for a role that may not, as a foreign key's own check does. It returns the places of the keys that it
 -- has not locked, and whether each is there. Planning could run the table's code as a superuser, so it must have none.
