@@ -181,6 +181,8 @@ func TestOneNowInEveryStore(t *testing.T) {
 		var own bool
 		require.NoError(t, direct.QueryRow(t.Context(), `SELECT now() = CURRENT_TIMESTAMP FROM set_config('cleave.now', $1, true)`, signed).Scan(&own))
 		require.True(t, own)
+		require.NoError(t, direct.QueryRow(t.Context(), `SELECT now() = CURRENT_TIMESTAMP FROM cleave.set_step_time('2001-01-01')`).Scan(&own))
+		require.True(t, own, "only a batch may leave its time unsigned")
 	})
 }
 
