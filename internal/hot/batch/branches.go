@@ -21,6 +21,7 @@ type branch struct {
 	gid   xact.GID
 	owner *member
 	ahead []*branch
+	seen  []*place
 	done  chan struct{}
 	on    *store.Primary // that has committed it, once it is done; nil if none has
 }
@@ -95,7 +96,10 @@ func (r *run) finishBranches(p *place, decided bool) (wait func()) {
 			}
 			continue
 		}
-		shares := r.order.sharesAhead(p, at)
+		shares, branched := r.order.aheadIn(p, at)
+		for _, b := range branches { // as a barrier would have it follow all that its client may have seen
+			b.seen = slices.DeleteFunc(slices.Clone(branched), func(earlier *place) bool { return earlier.entered.After(b.owner.arrived) })
+		}
 		all.Go(func() {
 			for _, earlier := range shares {
 				<-earlier.finished
@@ -114,6 +118,10 @@ func (r *run) finishIn(at *store.Store, branches []*branch) {
 	for _, b := range branches {
 		all.Go(func() {
 			defer close(b.done)
+			for _, earlier := range b.seen {
+				<-earlier.finished
+			}
+			b.seen = nil
 			if err := b.commit(ctx, g, r.decider.at); err != nil {
 				slog.Debug("cannot finish a member's branch", "store", at.Name, "error", err)
 			}
@@ -186,18 +194,16 @@ func (o *order) unlink(branches []*branch, at *store.Store) {
 	}
 }
 
-// sharesAhead returns the earlier batches that are prepared in a store.
-func (o *order) sharesAhead(p *place, at *store.Store) []*place {
+// aheadIn returns the earlier batches that have a share in a store, and those that have branches there.
+func (o *order) aheadIn(p *place, at *store.Store) (shares, branched []*place) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	return preparedIn(p.ahead, at)
+	return preparedIn(p.ahead, at), branchedIn(p.ahead, at)
 }
 
 // awaitBranches waits for the branches that a batch's share of a store must follow.
 func (o *order) awaitBranches(p *place, at *store.Store) {
-	o.mu.Lock()
-	ahead := branchedIn(p.ahead, at)
-	o.mu.Unlock()
+	_, ahead := o.aheadIn(p, at)
 	for _, earlier := range ahead {
 		<-earlier.finished
 	}

@@ -25,6 +25,7 @@ type place struct {
 	id       xact.ID
 	prepared []*store.Store
 	ahead    []*place
+	entered  time.Time
 	finished chan struct{}
 
 	branched  []*store.Store // in which its members have branches
@@ -35,7 +36,7 @@ type place struct {
 func (o *order) enter(p *place, id xact.ID) {
 	o.mu.Lock()
 	defer o.mu.Unlock()
-	p.id, p.ahead = id, slices.Clone(o.places)
+	p.id, p.ahead, p.entered = id, slices.Clone(o.places), time.Now()
 	o.places = append(o.places, p)
 }
 

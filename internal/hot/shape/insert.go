@@ -331,7 +331,8 @@ func (w *writer) parentProbes(r *Insertion, together func(*catalog.Relation) boo
 			equal = append(equal, parent.Quoted+" = "+ColumnName(c.Number))
 		}
 		w.block(key.MatchFull && len(equal) > 1, "a foreign key is MATCH FULL")
-		w.block(key.Parent.RowSecurity || key.Parent.Kind == catalog.Table && key.Parent.Children != nil, "a parent has row security or heirs")
+		// In another store the key's own functions look for it, and no policy applies to those.
+		w.block(key.Parent.RowSecurity && together(key.Parent) || key.Parent.Kind == catalog.Table && key.Parent.Children != nil, "a parent has row security or heirs")
 		r.Spec.References, r.local = append(r.Spec.References, ref), append(r.local, together(key.Parent))
 		if together(key.Parent) {
 			list = append(list, fmt.Sprintf("EXISTS (SELECT FROM %s WHERE %s OFFSET 0)", ref.Parent, strings.Join(equal, " AND ")),

@@ -248,7 +248,7 @@ func (tx *Tx) EndReaders(voters []*Participant) (wait func()) {
 func (tx *Tx) commitWith(prepared []*Participant, decider *Participant, decide func(context.Context, xact.ID) error) error {
 	var waits []*Participant
 	for _, p := range append(prepared, decider) {
-		if tx.WritesCrossed(p) {
+		if tx.WritesCrossed(p) && p.Rank == nil { // or else its batch passes the barrier
 			tx.StartBarrier(p)
 			waits = append(waits, p)
 		}

@@ -20,7 +20,8 @@ SCHEMA = STOCK + """CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE price
     fired("b_caught", "n int", "BEGIN INSERT INTO b_firsts VALUES (1); EXCEPTION WHEN unique_violation THEN NEW.n := 2; END"),
     fired("b_timed", "at timestamptz DEFAULT clock_timestamp()"),
     fired("b_lines", "product int REFERENCES stock"),
-    fired("notes", "cart int REFERENCES b_carts"),
+    "ALTER TABLE b_carts ENABLE ROW LEVEL SECURITY; CREATE TABLE notes (cart int REFERENCES b_carts); INSERT INTO b_carts VALUES (-1, 1);",
+    "CREATE ROLE clerk; GRANT ALL ON stock, orders, notes TO clerk",
 ])
 BILL = "INSERT INTO b_bills (o, n) VALUES (@, 3) RETURNING n"
 # What follows the update, with @ for the order's id, and whether that takes the row.
@@ -30,6 +31,8 @@ CASES = {
     "a missing parent": ([BILL.replace("@", "-@")], False),
     "a failed check": ([BILL.replace("3", "-3")], False),
     "its own stored row": (["INSERT INTO b_carts VALUES (@, 1)", "UPDATE b_carts SET n = n + 1 WHERE id = @", "SELECT n FROM b_carts WHERE id = @"], False),
+    "a parent that a policy hides": (["SET LOCAL ROLE clerk", "INSERT INTO notes VALUES (-1)"], False),
+    "a parent that is missing behind a policy": (["SET LOCAL ROLE clerk", "INSERT INTO notes VALUES (-2)"], False),
     "a steady table": (["SELECT cents, o.id FROM prices, orders o WHERE o.id = @", BILL], False),
     "an undone insert": (["SAVEPOINT s", "INSERT INTO orders VALUES (-@)", "ROLLBACK TO s", "RELEASE s", BILL], False),
     "a child of an undone insert": (["SAVEPOINT s", "INSERT INTO orders VALUES (-@)", "ROLLBACK TO s", "RELEASE s", BILL.replace("@", "-@")], False),
@@ -52,6 +55,7 @@ with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
             order += 1
             heat(c.routers()[0])
             script = [sql.replace("@", str(order)) for sql in ("BEGIN", SELL, "INSERT INTO orders VALUES (@)", *statements)]
+            script.sort(key=lambda sql: not sql.startswith(("BEGIN", "SET")))
             got: list[Any] = [answer(router, sql) for sql in script]
             took = answer(direct, "SELECT count(*) FROM pg_locks WHERE relation = 'stock'::regclass AND mode = 'RowExclusiveLock'") != [(0,)]
             got.append(answer(router, "COMMIT"))
