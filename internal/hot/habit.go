@@ -68,13 +68,13 @@ func (h *Habit) Leads(heat *Heat, crowd int) bool {
 	return tables != nil && slices.ContainsFunc(*tables, heat.Hot) || h.Rushed(crowd) && (tables == nil || len(*tables) > 0)
 }
 
-// MayLead is true unless transactions are known to update no hot table after the statement. If none has ended yet, it calls await.
-func (h *Habit) MayLead(heat *Heat, await func() bool) bool {
+// HasLed says whether transactions have updated a hot table after the statement, if that is known. If none has ended yet, it calls await.
+func (h *Habit) HasLed(heat *Heat, await func() bool) (led, known bool) {
 	if h.precedes.Load() == nil {
 		await()
 	}
 	tables := h.precedes.Load()
-	return tables == nil || slices.ContainsFunc(*tables, heat.Hot)
+	return tables != nil && slices.ContainsFunc(*tables, heat.Hot), tables != nil
 }
 
 // Rushed says whether a crowd of the transactions are under way.

@@ -56,7 +56,7 @@ func (d *Deferral) branchOut(r *state.Request) (shape.Obstacle, error) {
 		return item.isUpdate() && refers(r, item, func(*catalog.ForeignKey) bool { return true })
 	}):
 		return errRefers, nil // its key's lock would hold up the row's holders
-	case len(r.Sequences) > 0 && d.habitOf(r).MayLead(d.hot.heat, d.guesses):
+	case len(r.Sequences) > 0 && d.mayUpdateAfter(r):
 		return errBetween, nil // a further row may have had later ids by then
 	}
 	draws := namesOf(r.Sequences)
@@ -116,6 +116,12 @@ func (d *Deferral) hasStored(table *catalog.Relation, column *catalog.Column, va
 	return slices.ContainsFunc(table.ReferencedBy, func(key *catalog.ForeignKey) bool {
 		return slices.Equal(key.ParentColumns, only) && d.keys.Enforcer().Inserted(key, values)
 	})
+}
+
+// mayUpdateAfter takes that for granted of a new statement, unless to lock the rows now would fail the tickets behind the transaction's.
+func (d *Deferral) mayUpdateAfter(r *state.Request) bool {
+	led, known := d.habitOf(r).HasLed(d.hot.heat, d.guesses)
+	return led || !known && (!d.ticket.drew || d.ticket.pioneer)
 }
 
 // habitOf returns a statement's, which it may be the first to need.
