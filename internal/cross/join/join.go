@@ -12,6 +12,7 @@ import (
 	"hash/maphash"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -90,6 +91,12 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 
 	plans, key := plansOf(r.Statement.Plan), general.key()
 	p, known := plans.Get(key)
+	compiled := func() {}
+	if !known {
+		compiled = plans.awaitTurn(ctx)
+		defer compiled()
+		p, known = plans.Get(key)
+	}
 	if !known && general.lists == nil {
 		// A mistake in the statement is reported from the client's own text, unless that is long.
 		if _, err := r.Stores.ParamTypes(ctx, r.anyStore(), r.Query); err != nil {
@@ -106,7 +113,7 @@ func Rewrite(ctx context.Context, r Request) (home int, q wire.Query, err error)
 			p.follow(last)
 			plans.Add(key, p)
 		}
-		if p.misses.Load() >= maxMisses {
+		if compiled(); p.misses.Load() >= maxMisses {
 			return 0, q, ErrNeedsCut
 		}
 		general.labelLists(p.listTypes)
@@ -166,12 +173,30 @@ func (r *Request) digest() (sum uint64) {
 	return sum
 }
 
-func plansOf(p *analyze.Plan) *lru.Cache[string, *plan] {
+// planCache has the plans of one shape.
+type planCache struct {
+	*lru.Cache[string, *plan]
+	compiling chan struct{}
+}
+
+func plansOf(p *analyze.Plan) *planCache {
 	if p.JoinMemo.Load() == nil {
 		plans, _ := lru.New[string, *plan](plansPerShape)
-		p.JoinMemo.CompareAndSwap(nil, plans)
+		p.JoinMemo.CompareAndSwap(nil, &planCache{plans, make(chan struct{}, 1)})
 	}
-	return p.JoinMemo.Load().(*lru.Cache[string, *plan])
+	return p.JoinMemo.Load().(*planCache)
+}
+
+// awaitTurn spares the stores a crowd that all make the same plan, as after a flip. It does not wait long, since whoever has the
+// turn may be waiting for the caller's locks.
+func (c *planCache) awaitTurn(ctx context.Context) (done func()) {
+	select {
+	case c.compiling <- struct{}{}:
+		return sync.OnceFunc(func() { <-c.compiling })
+	case <-time.After(250 * time.Millisecond):
+	case <-ctx.Done():
+	}
+	return func() {}
 }
 
 // key holds all that a plan depends on, beyond the statement's shape.

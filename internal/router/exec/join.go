@@ -14,7 +14,6 @@ import (
 	"cleave/internal/base/crashpoint"
 	"cleave/internal/commit/xact"
 	"cleave/internal/cross/join"
-	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/strategy"
@@ -279,15 +278,7 @@ func (a *across) Exec(_ context.Context, at int, queries ...wire.Query) ([]wire.
 	if !a.holdsAsItGoes {
 		return a.exec(at, queries)
 	}
-	results, err := a.exec(at, append([]wire.Query{a.holdQuery(at)}, queries...))
-	if len(results) == 0 || len(results[0].Rows) == 0 {
-		return nil, err
-	}
-	outdated := a.checkHeld(at, results[0])
-	if outdated != nil && err != nil && a.participants[at].Begun() { // the old plan has failed the transaction
-		return nil, sqlstate.Errorf(sqlstate.Retry, "%v", outdated)
-	}
-	return results[1:], cmp.Or(outdated, err)
+	return a.execHeld(at, queries)
 }
 
 func (a *across) exec(at int, queries []wire.Query) ([]wire.Result, error) {

@@ -10,6 +10,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/catalog"
@@ -32,13 +33,30 @@ func (a *across) hold() error {
 }
 
 func (a *across) holdIn(p *txn.Participant) error {
-	at := p.Store.Index
-	defer a.listener.use(at)()
-	results, err := a.x.Tx.Exec(p, a.holdQuery(at))
-	if err != nil {
-		return err
+	_, err := a.execHeld(p.Store.Index, nil)
+	return err
+}
+
+// execHeld runs queries in a store, after taking the locks there.
+func (a *across) execHeld(at int, queries []wire.Query) ([]wire.Result, error) {
+	if s := a.stampIn(at); s != nil {
+		return a.execStamped(s, at, queries)
 	}
-	return a.checkHeld(at, results[0])
+	return a.execHolding(at, nil, queries)
+}
+
+// execHolding runs a holdQuery between other queries, and returns their results.
+func (a *across) execHolding(at int, before, after []wire.Query) ([]wire.Result, error) {
+	results, err := a.exec(at, slices.Concat(before, []wire.Query{a.holdQuery(at)}, after))
+	n := len(before)
+	if len(results) <= n || len(results[n].Rows) == 0 {
+		return nil, err
+	}
+	outdated := a.checkHeld(at, results[n])
+	if outdated != nil && err != nil && a.participants[at].Begun() { // the old plan has failed the transaction
+		return nil, sqlstate.Errorf(sqlstate.Retry, "%v", outdated)
+	}
+	return slices.Delete(results, n, n+1), cmp.Or(outdated, err)
 }
 
 // held returns, as arrays, the statement's tables in a store and their lock modes, and what cleave.traces is to check.

@@ -142,7 +142,7 @@ type Plan struct {
 	SeenToWrite Flag // a store has found that it writes, although nothing here shows that
 
 	// Memos let other packages keep work with the plan.
-	Memo, StepMemo, HotMemo, LocalMemo, JoinMemo, PointMemo, BarrierMemo, TimeMemo atomic.Value
+	Memo, StepMemo, HotMemo, LocalMemo, JoinMemo, PointMemo, StampMemo, BarrierMemo, TimeMemo atomic.Value
 
 	Path    []string // the search_path that names were resolved by
 	Version int64    // of the catalog

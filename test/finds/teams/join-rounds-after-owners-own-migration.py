@@ -40,6 +40,8 @@ with pair(SCHEMA, s2="") as p:
     p.compare(JOIN.format("code", "a_rate"), may_refuse=False)
     p.compare(JOIN.format("r::text", "a_rate"))
 
+    for _ in range(3):  # so that the router has seen the tables pass
+        p.compare(JOIN.format("r.*", "a_note"), may_refuse=False)
     migrate("ALTER TABLE a_note ADD body text DEFAULT 'new'; CREATE INDEX ON a_note (body)")
     for columns in ("r.*", "*", "body", "to_jsonb(r)"):
         p.compare(JOIN.format(columns, "a_note"))

@@ -1,0 +1,108 @@
+package exec
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"cleave/internal/pg/literal"
+	"cleave/internal/pg/sqlstate"
+	"cleave/internal/pg/wire"
+	"cleave/internal/sql/catalog"
+)
+
+// The functions of a holdQuery cost a small read more than its rows do, and a new backend many times more. So a read that is a whole
+// transaction first compares a stamp: the versions of its tables' rows in the catalogs. If the query has passed under that stamp, it
+// is left out. Under any other, the read starts over with it.
+
+const stampSQL = `SELECT pg_catalog.concat(
+	ARRAY(SELECT (xmin, pg_catalog.pg_relation_filenode(oid)) FROM pg_catalog.pg_class WHERE oid %[1]s),
+	pg_catalog.hash_array_extended(ARRAY(SELECT xmin FROM pg_catalog.pg_attribute WHERE attrelid %[1]s
+		UNION ALL SELECT xmin FROM pg_catalog.pg_index WHERE indrelid %[1]s
+		UNION ALL SELECT xmin FROM pg_catalog.pg_enum WHERE oid OPERATOR(pg_catalog.>) 0), 0))
+	WHERE pg_catalog.pg_sequence_last_value('cleave.schema_clock') OPERATOR(pg_catalog.<=) %[2]d`
+
+// stampRest follows a lock that has failed, as it always does for a role that may read only some columns.
+const stampRest = time.Second
+
+type stampKey struct {
+	store       int
+	tables      string
+	snapshotted bool
+}
+
+type stamp struct {
+	lock, query wire.Query
+	passed      atomic.Pointer[string]
+	failed      atomic.Pointer[time.Time]
+}
+
+// stampIn returns nil if the statement has no use for one in a store.
+func (a *across) stampIn(at int) *stamp {
+	unusual := func(rel *catalog.Relation) bool {
+		return rel.Kind != catalog.Table || rel.Children != nil || rel.RowSecurity
+	}
+	if !a.mayLoosen || a.snapshotted == nil && (!a.loose || a.participants[at].Begun()) || a.plan.Stored != nil || slices.ContainsFunc(a.plan.Reads, unusual) {
+		return nil
+	}
+	var tables []string
+	for _, rel := range a.plan.Reads {
+		if a.owner(rel) == at {
+			tables = append(tables, rel.Qualified)
+		}
+	}
+	if tables == nil {
+		return nil
+	}
+	if a.plan.StampMemo.Load() == nil {
+		a.plan.StampMemo.CompareAndSwap(nil, new(sync.Map))
+	}
+	stamps, key := a.plan.StampMemo.Load().(*sync.Map), stampKey{at, strings.Join(tables, ", "), a.snapshotted != nil}
+	s, ok := stamps.Load(key)
+	if !ok {
+		s, _ = stamps.LoadOrStore(key, newStamp(key, tables, a.plan.Version))
+	}
+	return s.(*stamp)
+}
+
+func newStamp(key stampKey, tables []string, version int64) *stamp {
+	s := &stamp{lock: wire.Query{SQL: "SELECT FROM " + key.tables + " WHERE false"}}
+	if key.snapshotted { // which would be too old after a wait
+		s.lock.SQL = "LOCK " + key.tables + " IN ACCESS SHARE MODE NOWAIT"
+	}
+	for i, name := range tables {
+		tables[i] = "pg_catalog.to_regclass(" + literal.Text(name) + ")"
+	}
+	s.query.SQL = fmt.Sprintf(stampSQL, "OPERATOR(pg_catalog.=) ANY (ARRAY["+strings.Join(tables, ", ")+"]::pg_catalog.oid[])", version)
+	return s
+}
+
+// execStamped is execHolding for a statement with a stamp.
+func (a *across) execStamped(s *stamp, at int, queries []wire.Query) ([]wire.Result, error) {
+	passed := s.passed.Load()
+	if passed == nil {
+		results, err := a.execHolding(at, []wire.Query{s.query}, queries)
+		if err != nil {
+			return nil, err
+		}
+		if failed := s.failed.Load(); len(results[0].Rows) > 0 && (failed == nil || time.Since(*failed) > stampRest) {
+			s.passed.Store(new(string(results[0].Rows[0][0])))
+		}
+		return results[1:], nil
+	}
+	results, err := a.exec(at, append([]wire.Query{s.lock, s.query}, queries...))
+	if len(results) >= 2 && len(results[1].Rows) > 0 && string(results[1].Rows[0][0]) == *passed {
+		return results[2:], err
+	}
+	if code := sqlstate.Of(err); len(results) < 2 {
+		if !strings.HasPrefix(code, "42") && !strings.HasPrefix(code, "3F") && (code != sqlstate.LockNotAvailable || a.snapshotted == nil) {
+			return nil, err
+		}
+		s.failed.Store(new(time.Now()))
+	}
+	s.passed.CompareAndSwap(passed, nil)
+	return nil, errOutdated
+}
