@@ -23,6 +23,7 @@ type Habit struct {
 	precedes atomic.Pointer[[]string] // the tables whose rows they update next; nil until one has got that far, or ended
 	underWay atomic.Int32
 	Lending
+	Visits
 
 	mu    sync.Mutex
 	after [2]Sequel // the most of this period, and of the last

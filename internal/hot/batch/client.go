@@ -45,6 +45,7 @@ type Txn struct {
 	queue  string   // the name of the one that has last answered
 	notes  []Note   // for its next request
 	traces []Traced // likewise
+	stays  []queue.Stay
 
 	granted time.Time     // when it was first granted rows to hold
 	had     time.Duration // rows, once it has given them up
@@ -97,7 +98,7 @@ func (c *Client) Ask(ctx context.Context, t *Txn, stores []int, r *Request, know
 			}
 			return reply, nil
 		}
-		if t.end(true); tries == 3 || r.Want == queue.Commit && !errors.Is(err, rpc.ErrNotSent) {
+		if t.end(Request{Abandons: true}); tries == 3 || r.Want == queue.Commit && !errors.Is(err, rpc.ErrNotSent) {
 			return reply, err
 		}
 	}
@@ -173,11 +174,11 @@ func (t *Txn) Drawn(turn int, last bool) {
 }
 
 // End gives up all that the transaction has in the queue. It does not wait.
-func (t *Txn) End() { t.end(false) }
+func (t *Txn) End() { t.end(Request{}) }
 
-func (t *Txn) end(abandons bool) {
-	if t.at != nil {
-		t.at.Tell(method, encode(&Request{Txn: t.id, End: true, Abandons: abandons}))
+func (t *Txn) end(r Request) {
+	if r.Txn, r.End = t.id, true; t.at != nil {
+		t.at.Tell(method, encode(&r))
 	}
 	*t = Txn{had: t.Held()}
 }

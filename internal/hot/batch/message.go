@@ -20,12 +20,13 @@ type Request struct {
 	_ struct{} `cbor:",toarray"`
 	queue.Request
 	Txn      queue.ID
-	End      bool     // in place of a request
-	Abandons bool     // of End: its last request may be yet to arrive, and nobody waits for the answer
-	Locked   *Locked  // in place of a request
-	Drew     *Drew    // likewise
-	Notes    []Note   // that it has found under its locks
-	Traces   []Traced // likewise
+	End      bool         // in place of a request
+	Abandons bool         // of End: its last request may be yet to arrive, and nobody waits for the answer
+	Locked   *Locked      // in place of a request
+	Drew     *Drew        // likewise
+	Notes    []Note       // that it has found under its locks
+	Traces   []Traced     // likewise
+	Stays    []queue.Stay // of End
 	Origin   Ref
 	Tables   []Ref     // Specs by which the rows can be looked at
 	Draws    []Draw    // of a ticket
@@ -146,6 +147,7 @@ type Reply struct {
 	Queue    string   // its name
 	Verdict  queue.Verdict
 	Versions []uint32
+	Lockers  []uint32
 	Loans    []queue.Loan
 	Quiet    bool
 	Ahead    int

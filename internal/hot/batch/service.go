@@ -300,6 +300,7 @@ func (s *Service) end(now time.Time, c *call) {
 		s.abandoned.Add(c.Txn, struct{}{})
 	}
 	delete(s.callers[c.caller], c.Txn)
+	s.takeStays(now, c)
 	s.queue.End(now, c.Txn)
 }
 
@@ -316,7 +317,7 @@ func (s *Service) perform(action queue.Action) {
 	case queue.Answer:
 		c := s.calls[a.ID]
 		delete(s.calls, a.ID)
-		c.reply.Loans, c.reply.Batons = a.Loans, a.Batons
+		c.reply.Loans, c.reply.Batons, c.reply.Lockers = a.Loans, a.Batons, a.Lockers
 		if c.reply.Serial = s.ranks + int64(a.Place); c.Want == queue.Draw && a.Verdict == queue.Granted {
 			s.afterDraws(c.Sequences, c.done)
 			return

@@ -57,6 +57,7 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 			}
 		}
 	}
+	a.unpark()
 	a.startBatches()
 	if a.scouts != nil {
 		traces := make([]Trace, len(a.scouts))
@@ -154,7 +155,7 @@ func (a *advance) claim(t *txn) {
 // clear says whether a member could have a row now, and has it scouted if that is all that is missing.
 func (a *advance) clear(t *txn, r *row) bool {
 	joins := t.Want == Commit && r.batch != nil // a new ticket would keep a holder waiting for a further batch, and so on
-	if r.heldByOthers(t) || t.followsHolder(r) && !joins || r.isCareful() {
+	if a.keptFrom(t, r) || t.followsHolder(r) && !joins || r.isCareful() {
 		return false
 	}
 	return t.Want == Commit && t.ticket == nil && r.contested() && r.state != scouting || a.isFree(r)
@@ -162,7 +163,7 @@ func (a *advance) clear(t *txn, r *row) bool {
 
 // isFree says whether no foreigner is known to hold a row. If that is in doubt, it has the row scouted.
 func (a *advance) isFree(r *row) bool {
-	if len(r.batches) == 0 && r.batch == nil && (r.state == unsure || r.state == foreign && a.now.Sub(r.seen) >= rescoutEvery) {
+	if len(r.batches) == 0 && r.batch == nil && !r.hasGuest() && (r.state == unsure || r.state == foreign && a.now.Sub(r.seen) >= rescoutEvery) {
 		r.state, r.doubted, r.scouted, a.scouts = scouting, false, a.now, append(a.scouts, r.name)
 	}
 	return r.state == free

@@ -31,6 +31,7 @@ type Batch struct {
 	stale   bool // a foreigner has had one of its rows since it drew
 	vouches bool // it has its turn, and relies on the versions of rows
 	ready   bool
+	parked  uint64 // the pass in which guests could last go ahead of it; 0 if it has waited for none
 	started time.Time
 	turned  time.Time
 
@@ -213,11 +214,11 @@ func (q *Queue) Ready(now time.Time, b *Batch) {
 }
 
 func (q *Queue) offerTurn(now time.Time, b *Batch) {
-	if !b.ready || slices.ContainsFunc(b.rows, func(r *row) bool { return r.batches[0] != b }) {
+	if !b.ready || slices.ContainsFunc(b.rows, func(r *row) bool { return r.batches[0] != b }) || q.park(now, b) {
 		return
 	}
 	b.ready = false
-	turn := Turn{Batch: b, Go: (b.Careful || !b.stale) && !slices.ContainsFunc(b.members, func(t *txn) bool { return !q.inOrder(t, now) })}
+	turn := Turn{Batch: b, Go: (b.Careful || !b.stale) && !q.isOutstayed(now, b) && !slices.ContainsFunc(b.members, func(t *txn) bool { return !q.inOrder(t, now) })}
 	for i := 0; turn.Go && i < len(b.members); i++ {
 		turn.Go = b.members[i].turn()
 	}
@@ -241,6 +242,7 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 // Done ends a batch. Members that are neither decided nor refused wait for another.
 func (q *Queue) Done(now time.Time, b *Batch, o Outcome) {
 	b.lane.undecided--
+	b.ready = false
 	if o.Decided && !b.turned.IsZero() {
 		b.lane.pace, b.lane.slow = smooth(b.lane.pace, now.Sub(b.turned)), now.Sub(b.turned) > slowStep
 	}

@@ -23,6 +23,7 @@ type client struct {
 	hidden   []givenID
 	claims   []string
 	version  uint32
+	found    []uint32
 
 	asked, granted time.Time // of a holder, by the queue's clock
 }
@@ -106,8 +107,12 @@ var kinds = map[string]func(*client) bool{
 	"teller": func(c *client) bool { // a borrower that is shown ids
 		return c.borrowSome() && (!c.granted.IsZero() && c.work() || c.show(0, false) && c.show(1, false) && c.commit())
 	},
-	"peeker":    func(c *client) bool { return c.borrowSome() && c.lockLoans() && c.work() },
-	"quitter":   func(c *client) bool { return c.borrowSome() && c.quit() },
+	"peeker":  func(c *client) bool { return c.borrowSome() && c.lockLoans() && c.work() },
+	"quitter": func(c *client) bool { return c.borrowSome() && c.quit() },
+	"guest":   func(c *client) bool { return c.updateSome() && c.visit() && c.finish() },
+	"fickle": func(c *client) bool { // a guest that draws after all
+		return c.update() && c.visit() && c.ask(Request{Want: Hold, Rows: c.rows, Guest: true, Sequences: []string{"0", "1"}}, nil).verdict == Granted && c.work()
+	},
 	"foreigner": func(c *client) bool { return c.update() && c.lockAll() && c.work() },
 	"restock": func(c *client) bool { // its statement names no row
 		c.update()
@@ -152,6 +157,15 @@ func (s *sim) begin(kind string) {
 
 func (c *client) end() {
 	c.dropClaims()
+	for i, version := range c.found {
+		if r := c.sim.queue.rows[c.rows[i]]; c.sim.planted == "a guest hides the version that it found" && r != nil {
+			version = r.version
+		}
+		stay := Stay{Row: c.rows[i], Found: version, Trace: Trace{Own: c.xid()}}
+		stay.Changed = c.row(stay.Row).version == c.xid() != c.chance(c.sim.failures)
+		c.sim.queue.Stayed(c.now, c.id, stay)
+	}
+	c.found = nil
 	c.sim.post(func() { c.sim.queue.End(c.now, c.id) })
 }
 
@@ -283,11 +297,15 @@ func (c *client) dropClaims() {
 }
 
 func (c *client) commit() bool {
+	var hidden []string
+	for _, id := range c.hidden {
+		hidden = append(hidden, strconv.Itoa(id.sequence))
+	}
 	lane := "a"
 	if c.chance(c.sim.otherLane) {
 		lane = "b"
 	}
-	r := Request{Want: Commit, Rows: c.rows, IDs: c.hidden != nil, Lane: lane, Ticketed: c.ticketed, Values: c.valuesLeft()}
+	r := Request{Want: Commit, Rows: c.rows, IDs: hidden != nil, Sequences: hidden, Lane: lane, Ticketed: c.ticketed, Values: c.valuesLeft()}
 	if c.writes {
 		r.Does = []string{"table"}
 	}
@@ -319,6 +337,18 @@ func (c *client) hold(last bool) bool {
 		}
 	}
 	return c.sim.planted == "a holder does not ask again" || c.ask(r, nil).verdict == Granted
+}
+
+// visit makes the client a guest. It tells the queue of the rows' versions as it ends.
+func (c *client) visit() bool {
+	call := c.ask(Request{Want: Hold, Rows: c.rows, Guest: true}, nil)
+	if c.granted = call.at; call.verdict != Granted || !c.lockAll() {
+		return false
+	}
+	for _, name := range c.rows {
+		c.found = append(c.found, c.row(name).version)
+	}
+	return true
 }
 
 func (c *client) xid() uint32 {

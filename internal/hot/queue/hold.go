@@ -6,6 +6,9 @@ import (
 )
 
 func (a *advance) hold(t *txn) {
+	if a.host(t) {
+		return
+	}
 	ready := true
 	for _, r := range t.rows {
 		ready = a.mayHold(t, r) && ready
@@ -158,7 +161,7 @@ func (r *row) takesSecond(t *txn, now time.Time) bool {
 
 // takesFurther lets a holder of other rows wait in the store, where it is next, and where a deadlock can be seen.
 func (r *row) takesFurther(t *txn) bool {
-	return t.Further && !t.Sole && t.ticket == nil && !slices.ContainsFunc(r.holders, func(other *txn) bool { return other.sole || other.ticket != nil })
+	return t.Further && !t.Sole && t.ticket == nil && !slices.ContainsFunc(r.holders, func(other *txn) bool { return other.shown || other.ticket != nil })
 }
 
 // grant gives a holder its rows. Only a Last one, or a borrower, leaves the later tickets their chance.
@@ -166,6 +169,7 @@ func (a *advance) grant(t *txn) {
 	t.sole = t.Sole && (t.sole || t.held == nil)
 	t.shown = t.shown || t.sole
 	answer := Answer{ID: t.id, Quiet: a.now.Sub(a.joined) > keptFor}
+	answer.Lockers = a.welcome(t)
 	if t.Last && !t.turn() {
 		a.answer(t, Passed)
 		return
@@ -192,7 +196,7 @@ func (a *advance) grant(t *txn) {
 			t.held, r.holders, r.seen = append(t.held, r), append(r.holders, t), a.now
 			r.served.holders++
 		}
-		if !t.Last && !t.borrows {
+		if !t.Last && !t.borrows && !slices.Contains(t.visits, r) {
 			r.overtake(t)
 		}
 	}

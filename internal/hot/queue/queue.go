@@ -17,7 +17,7 @@
 //   - Ids are drawn in the order of tickets, and members that share a row are decided in that order. Ids that no client
 //     has seen are drawn as their batch starts, which is when it is given its place in that order.
 //   - A ticket is passed, and its transaction refused, if a later id, a holder or a foreigner gets to one of its rows
-//     first. Others wait for it in order to spare it that, within bounds. So do roamers, which cannot name their rows.
+//     first. A guest does not count. Others wait for it in order to spare it that, within bounds. So do roamers, which cannot name their rows.
 //   - A ticket that is extended to a further row keeps the ids that it has reserved only if no holder or foreigner
 //     has had that row since.
 //
@@ -101,7 +101,10 @@ type Request struct {
 
 	Last bool // of Hold: it is about to commit, and has all its ids; of Settle: it gives its rows back
 	Sole bool // of Hold: it takes no lock in the store, so nobody else may be granted the row
-	// Borrows, of such a Hold, says that it wants the rows on loan. Its Commit then has the Values that it leaves, by row.
+	// Guest, of Hold, says that it expects to draw only from its Sequences, and to be done soon. Before any other draw it asks again.
+	Guest      bool
+	Unreported bool // of a guest's: it takes these further rows as any holder does
+	// Borrows, of a Sole one, says that it wants the rows on loan. Its Commit then has the Values that it leaves, by row.
 	Borrows bool
 	Values  []Value
 	Belied  bool // of a borrower's Settle: it has found a row otherwise than it was lent
@@ -154,6 +157,7 @@ type Answer struct {
 	Ahead    int      // of a Ticket that Counts: the most others at one of its rows that have a ticket or are to commit
 	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show
 	Loans    []Loan   // of a borrower's Hold, by row
+	Lockers  []uint32 // of a Hold that is served as a guest's: by row, the last whose lock was no stranger's
 	// Quiet, of Hold, says that no member has come lately. The holder may then lock further rows while it asks for them.
 	// It must still have them granted before it commits.
 	Quiet bool
@@ -188,6 +192,7 @@ type txn struct {
 	crowded   bool          // a crowd of its kind has been waiting since
 
 	loan
+	guest
 	ticket   *ticket
 	batch    *Batch
 	ended    bool      // while it was in a batch
@@ -208,7 +213,10 @@ type Queue struct {
 	line     []*txn // those that want or have anything, in order of arrival
 	rows     map[string]*row
 	lanes    map[string]*lane
-	halts    map[string]halt // by table
+	halts    map[string]halt      // by table
+	tardy    map[uint32]time.Time // by Kind: until when none is a guest
+	series   []string             // all the sequences that members have drawn from
+	parked   []*Batch             // whose turns wait for guests
 	claims   map[string]ID
 	released [2]map[string]bool // claims that have lately ended: the newer and the older
 	swept    time.Time
@@ -228,7 +236,7 @@ func New() *Queue {
 	return &Queue{
 		Fits: func(ID, ID) bool { return true }, TableOf: func(string) string { return "" },
 		txns: map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
-		halts: map[string]halt{}, claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
+		halts: map[string]halt{}, tardy: map[uint32]time.Time{}, claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
 	}
 }
 
@@ -251,6 +259,7 @@ func (q *Queue) Ask(now time.Time, id ID, r Request) {
 		}
 	}
 	q.askAsBorrower(now, t)
+	q.askAsGuest(now, t)
 	if r.Want == Commit || r.Want == Ticket {
 		q.joined = now
 	} else if len(t.rows) > 0 && t.began.Equal(now) {
@@ -316,7 +325,7 @@ func (q *Queue) release(now time.Time, t *txn) {
 			r.relayed = now
 		}
 		r.holders, r.seen, r.vacated, q.vacated = without(r.holders, t), now, q.passes+1, q.passes+1
-		if !t.sole {
+		if !t.sole && !slices.Contains(t.reported, r) {
 			r.doubt()
 			r.known, r.strayed = false, now
 		}

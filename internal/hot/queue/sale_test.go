@@ -18,6 +18,14 @@ var saleKinds = map[string]func(*client) bool{
 		c.rows = []string{strconv.Itoa(1000 + c.rand.IntN(9000))}
 		return c.hide() && c.commit()
 	},
+	"orm": func(c *client) bool {
+		c.rows = c.basket()
+		return c.show(0, false) && c.hops(8) && c.show(1, false) && c.hops(6) && c.commit()
+	},
+	"amendment": func(c *client) bool {
+		c.rows = c.basket()[c.rand.IntN(2):][:1]
+		return c.visit() && c.hops(14) && c.finish()
+	},
 	"shopper": func(c *client) bool {
 		rows := c.basket()
 		c.rows = rows[:1]
@@ -63,5 +71,18 @@ func TestSale(t *testing.T) {
 		refused, longest := s.tally(kind)
 		assert.LessOrEqual(t, refused, c.refused, kind)
 		assert.LessOrEqual(t, longest, c.longest, kind)
+	}
+}
+
+// TestAmendmentsBesideASale would have orders wait for over 100 ms if the amendments were no guests.
+func TestAmendmentsBesideASale(t *testing.T) {
+	t.Parallel()
+	rates := map[string]int{"order": 3250, "orm": 1750, "amendment": 250}
+	s := simulate(*firstSeed, scenario{rates: rates, duration: 2 * time.Second})
+	require.Empty(t, s.faults)
+	for kind := range rates {
+		refused, longest := s.tally(kind)
+		assert.Zero(t, refused, kind)
+		assert.LessOrEqual(t, longest, 70*time.Millisecond, kind)
 	}
 }

@@ -125,6 +125,7 @@ func TestNarrowRaces(t *testing.T) {
 		"hasty hidden", "hasty rival shown", "hasty last turner", "hasty sole holder",
 		"borrower hidden blind", "borrower quitter foreigner", "borrower peeker holder", "teller shown borrower", "borrower restock locker", "teller peeker turner",
 		"branch shown hidden", "branches basket", "mixed branches", "stray branch shown", "branch holder last", "reader writer editor",
+		"guest shown foreigner", "guest fickle basket hidden", "guest holder rival", "guest last borrower",
 		"basket hidden foreigner foreigner foreigner foreigner foreigner foreigner",
 	} {
 		t.Run(names, func(t *testing.T) {
@@ -139,21 +140,22 @@ func TestNarrowRaces(t *testing.T) {
 func TestPlantedFaultsAreFound(t *testing.T) {
 	t.Parallel()
 	for planted, c := range map[string]struct{ kinds, fault string }{
-		"a batch checks no value":              {"borrower foreigner", "a false value"},
-		"a holder checks no value":             {"peeker foreigner", "a false value"},
-		"a borrower leaves at once":            {"borrower quitter", "a false value"},
-		"a batch checks no version":            {"shown foreigner", "ids out of order"},
-		"a batch goes without its turn":        {"hidden shown", "ids out of order"},
-		"a sequence is drawn from out of turn": {"shown shown shown", "ids out of order"},
-		"old ids are kept":                     {"basket holder", "ids out of order"},
-		"a holder checks no version":           {"turner foreigner", "ids out of order"},
-		"a holder does not ask again":          {"turner locker", "ids out of order"},
-		"a further row is not asked for":       {"hasty rival", "ids out of order"},
-		"a statement waits for no baton":       {"branch branch", "ids out of order"},
-		"a read is confirmed before the lock":  {"reader writer", "a stale read"},
-		"a reader shares a writer's batch":     {"reader writer", "a stale read"},
-		"a locker tells nobody":                {"rival locker", "ids out of order"},
-		"a locker waits for no batch":          {"hidden locker", "ids out of order"},
+		"a batch checks no value":                 {"borrower foreigner", "a false value"},
+		"a holder checks no value":                {"peeker foreigner", "a false value"},
+		"a borrower leaves at once":               {"borrower quitter", "a false value"},
+		"a batch checks no version":               {"shown foreigner", "ids out of order"},
+		"a batch goes without its turn":           {"hidden shown", "ids out of order"},
+		"a sequence is drawn from out of turn":    {"shown shown shown", "ids out of order"},
+		"old ids are kept":                        {"basket holder", "ids out of order"},
+		"a holder checks no version":              {"turner foreigner", "ids out of order"},
+		"a holder does not ask again":             {"turner locker", "ids out of order"},
+		"a further row is not asked for":          {"hasty rival", "ids out of order"},
+		"a statement waits for no baton":          {"branch branch", "ids out of order"},
+		"a read is confirmed before the lock":     {"reader writer", "a stale read"},
+		"a reader shares a writer's batch":        {"reader writer", "a stale read"},
+		"a locker tells nobody":                   {"rival locker", "ids out of order"},
+		"a locker waits for no batch":             {"hidden locker", "ids out of order"},
+		"a guest hides the version that it found": {"guest shown foreigner", "ids out of order"},
 	} {
 		sc := crowded(c.kinds)
 		sc.planted = planted

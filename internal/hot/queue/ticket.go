@@ -15,6 +15,7 @@ type ticket struct {
 	first, last uint64    // the stamps of its first and last draw; 0 if it has none
 	drew        time.Time // the oldest ids that its transaction may have in hand; zero if it has none
 	alone       bool      // it is a Pioneer
+	counts      bool      // it keeps a place at a row that runs low
 	more        bool      // it is likely to name further rows
 	draws
 
@@ -85,7 +86,7 @@ func (a *advance) issue(t *txn) {
 	if t.IDs && verdict == Granted {
 		t.draw(a.now, a.stamp)
 	}
-	if k.more = t.More; !k.holds() {
+	if k.more, k.counts = t.More, k.counts || t.Counts; !k.holds() {
 		verdict = Passed
 	}
 	t.Want = nothing

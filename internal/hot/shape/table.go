@@ -127,6 +127,19 @@ func RowKey(rel *catalog.Relation) []*catalog.Column {
 	return found
 }
 
+// Keys returns a probe that only names the table's rows. Its query says whether the role may lock any.
+func (t *Table) Keys() (*Probe, error) {
+	w, change := &writer{}, &Change{}
+	w.block(t.Obstacle != "", t.Obstacle)
+	for _, i := range t.indexes(RowKey(t.Relation)) {
+		if w.err == nil {
+			change.Key = append(change.Key, field(t.Columns[i]))
+			w.block(field(t.Columns[i]).Carrier == 0, errType)
+		}
+	}
+	return &Probe{Query: Query{SQL: "SELECT " + may("UPDATE", t.Table) + " AND " + may("SELECT", t.Table)}, Table: t, Spec: &Spec{Target: t.Target, Update: change}}, w.err
+}
+
 // assign returns a value as an assignment to the column would store it.
 func (c *Column) assign(value, as string) string {
 	switch {

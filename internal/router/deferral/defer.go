@@ -46,6 +46,9 @@ type answer struct {
 
 // TryDefer answers a statement without running it, if it can and that is worthwhile. It returns "" otherwise.
 func (d *Deferral) TryDefer(r *state.Request) (tag string, err error) {
+	if err := d.beforeDraws(r.Plan); err != nil {
+		return "", err
+	}
 	if d.answering.start(); !d.studyHotUse(r) {
 		return "", nil
 	}

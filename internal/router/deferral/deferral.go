@@ -11,6 +11,7 @@
 //	flush.go    is how they then run
 //	loan.go     answers those that need a hot row's value, while the queue lends it the row
 //	hold.go     queues a statement that locks a hot row for itself
+//	guest.go    lets one that draws none of the members' ids have its row between two batches
 //	unqueued.go queues one that names no row, and has the first ticket wait for any that has not queued
 //	riders.go   answers such a holder's inserts, and sends them with its commit
 //	disturb.go  makes deferred statements fail that another has not waited for
@@ -64,6 +65,7 @@ type postponed struct {
 	reads  []batch.Read
 	holding
 	borrowing
+	visit
 	footing    footing
 	committing bool
 	broken     error  // an answer has turned out false, which no rollback to a savepoint can mend
@@ -94,11 +96,12 @@ type deferred struct {
 	rows  []*ownRow // of an insert
 	rides bool      // with its transaction's own commit
 
-	request state.Request // of an update
-	steps   []shape.Step
-	tag     string
-	sightOf *script // of the statement, if this only stands for what that has seen of one row on loan
-	place   int     // among the open transactions at a row that runs low, from 1; see keepPlace
+	request  state.Request // of an update
+	template *template
+	steps    []shape.Step
+	tag      string
+	sightOf  *script // of the statement, if this only stands for what that has seen of one row on loan
+	place    int     // among the open transactions at a row that runs low, from 1; see keepPlace
 }
 
 // ownRow is a row whose insert is deferred.
@@ -212,9 +215,9 @@ func (d *Deferral) seenIn(at *store.Store) batch.Seen {
 }
 
 // End gives back all that a transaction has had for the sake of hot rows.
-func (d *Deferral) End(bool) {
+func (d *Deferral) End(committed bool) {
 	d.cutAtHole()
-	d.queue.End()
+	d.queue.Leave(committed)
 	d.endUnqueued()
 	d.endUnseen()
 	d.leaveDoor()

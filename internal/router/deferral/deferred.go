@@ -212,7 +212,9 @@ func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 		}
 		for _, row := range item.rows {
 			work.Inserts = append(work.Inserts, d.batchRow(item, row))
-			r.IDs = r.IDs || len(row.hidden) > 0
+			for _, slot := range row.hidden {
+				r.IDs, r.Sequences = true, with(r.Sequences, slot.Sequence.Qualified)
+			}
 		}
 		for _, step := range item.steps {
 			told := batch.Missed

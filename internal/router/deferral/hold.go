@@ -74,6 +74,9 @@ func (d *Deferral) blocksHolders() bool {
 
 // giveBack leaves the queue, for a transaction that may have no lock on a row that it was granted. Its locks still hold.
 func (d *Deferral) giveBack() {
+	if d.guest { // it has locked them all
+		return
+	}
 	if (d.lent != nil || d.ticket.taken) && d.ordered() { // it must yet settle, or may roll back to a savepoint and commit
 		return
 	}
@@ -169,6 +172,7 @@ func (d *Deferral) hold(stores []*store.Store, rows []string, leaves ...uint32) 
 func (d *Deferral) holdRequest(rows []string, leaves []uint32) *batch.Request {
 	return &batch.Request{Request: queue.Request{
 		Want: queue.Hold, Rows: rows, Ticketed: d.ticket.taken, Last: d.isLast(), Further: d.blocksHolders(), Leaves: leaves,
+		Guest: d.guest, Unreported: true, Sequences: d.named,
 	}}
 }
 
@@ -212,7 +216,7 @@ func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
 	d.noteLocks(r, tag)
 	u := &d.use
 	found, unknown := strconv.Atoi(tag[strings.LastIndexByte(tag, ' ')+1:])
-	if u.queued && unknown == nil && found < len(u.rows) {
+	if d.noteStay(r, found); u.queued && unknown == nil && found < len(u.rows) {
 		d.giveBack()
 	}
 	if !r.Alone && u.template != nil && u.exact && !u.ChangesKey && found == len(u.rows) && len(d.footing.locked) < maxDeferred {
@@ -304,9 +308,12 @@ func (d *Deferral) holdNamed(r *state.Request) error {
 		return err
 	}
 	d.recordHolder(r.Plan, u.Table.Qualified, cmp.Or(u.obstacle, "it locks or deletes the row"))
-	if u.queued = true; d.quiet && d.holds() && !d.ticket.taken && d.Env.Timeouts.Lock == 0 && r.EndsPipeline() && d.enterUnqueued(u.Table) {
+	if u.queued = true; d.quiet && d.holds() && !d.guest && !d.ticket.taken && d.Env.Timeouts.Lock == 0 && r.EndsPipeline() && d.enterUnqueued(u.Table) {
 		d.holdMeanwhile(at, rows)
 		return nil
+	}
+	if u.exact {
+		return d.holdAsGuest(at, u.template, r.Plan, rows, r.Alone)
 	}
 	_, err = d.hold([]*store.Store{at}, rows)
 	return err

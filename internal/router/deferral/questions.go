@@ -17,7 +17,7 @@ func (d *Deferral) Wants(r *state.Request) bool {
 	present := d.use
 	defer func() { d.use = present }()
 	d.use = hotUse{}
-	return d.studyHotUse(r)
+	return d.guest || d.beforeDraws(r.Plan) != nil || d.studyHotUse(r)
 }
 
 // ObstacleOf says why a statement was not deferred, if that was tried.
@@ -61,8 +61,13 @@ func (d *Deferral) WillDraw() bool {
 // UpdatedTables are those that the transaction has updated by key.
 func (d *Deferral) UpdatedTables() []string { return d.study.tables }
 
-// LeaveQueue hands on the rows that the queue has granted, once the commit is decided.
-func (d *Deferral) LeaveQueue() { d.queue.End() }
+// LeaveQueue hands on the rows that the queue has granted, once the commit is decided. A guest stays until that is finished,
+// since the next batch has passed its barriers already.
+func (d *Deferral) LeaveQueue() {
+	if !d.guest {
+		d.queue.End()
+	}
+}
 
 // HeldFor returns how long the transaction has had hot rows.
 func (d *Deferral) HeldFor() time.Duration { return d.queue.Held() }

@@ -58,7 +58,7 @@ func (d *Deferral) rehearseUpdate(r *state.Request, at *store.Store) (answer, er
 	if obstacle != "" {
 		return answer{obstacle: obstacle}, nil
 	}
-	item := &deferred{at: at, table: sc.probe.Table, script: sc, hole: wait}
+	item := &deferred{at: at, table: sc.probe.Table, script: sc, template: u.template, hole: wait}
 	for waited := false; ; waited = true {
 		if a, err := d.foresee(r, item); a != (answer{}) || err != nil {
 			return a, err
@@ -88,6 +88,7 @@ func (d *Deferral) rehearseUpdate(r *state.Request, at *store.Store) (answer, er
 	}
 	item.request = state.Request{Statement: r.Statement, Query: r.Query.Clone()}
 	d.announce(item.table.Table)
+	d.announce(batchedIn(item.table.Table))
 	d.expectTriggers(item)
 	if d.putOff(r, item); wait {
 		return answer{tag: HoleTag}, nil

@@ -190,6 +190,10 @@ func (d *Deferral) holdDeferred() error {
 	if d.ticket.taken && !d.ticket.denied {
 		d.study.first.Spent(!d.isLast())
 	}
+	if items := slices.Collect(d.pending); len(items) == 1 && items[0].template != nil && d.committing && !d.ticket.taken && !d.hasBeenGranted(rows) {
+		defer d.queue.Changes(rows)
+		return d.holdAsGuest(items[0].at, items[0].template, items[0].request.Plan, rows, true)
+	}
 	vouched, err := d.hold(stores, rows)
 	if err != nil {
 		return err

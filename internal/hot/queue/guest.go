@@ -1,0 +1,196 @@
+package queue
+
+import (
+	"slices"
+	"time"
+)
+
+// A holder waits for all of its row's tickets and batches, whose ids are earlier than its own, and meanwhile no further ones begin.
+// A guest is a holder that draws from none of the members' sequences, and is soon done. It has its row between the turns of two batches. Tickets are issued and
+// batches get ready as if it were not there, and only their turns wait.
+//
+// The queue must still know of any foreigner. So a guest reports how it has found its rows, and how it leaves them.
+
+const (
+	gatherFor = 10 * time.Millisecond // guests wait this long for a gap before a batch makes one, so that several share it
+	leastStay = 40 * time.Millisecond // batches wait for a guest for at least this long
+	stayTrips = 6                     // or as long as so many take to get ready
+	tardyFor  = time.Second           // after one has stayed longer, those of its kind are ordinary holders
+)
+
+// guest is a transaction's standing as one.
+type guest struct {
+	arrived  time.Time
+	visits   []*row   // those of its rows at which it is one
+	reported []*row   // to Stayed
+	draws    []string // its Sequences
+}
+
+// Stay is what a guest has done to a row.
+type Stay struct {
+	_       struct{} `cbor:",toarray"`
+	Row     string
+	Found   uint32 // the version
+	Trace   Trace
+	Changed bool // it has most likely left its own version. A wrong guess fails one batch.
+}
+
+// Stayed takes a guest's report, ahead of its End.
+func (q *Queue) Stayed(now time.Time, id ID, s Stay) {
+	t, r := q.txns[id], q.rows[s.Row]
+	if t == nil || !slices.Contains(t.visits, r) {
+		return
+	}
+	if s.Trace.Outsiders == 0 && s.Trace.Follows(r.trace) {
+		s.Trace.Outsiders = r.trace.Outsiders
+	}
+	r.follow(s.Trace, s.Found, now)
+	r.observe(s.Found, now)
+	if r.heir = s.Trace.Own; s.Changed {
+		r.version, r.heir = r.heir, r.version
+	}
+	t.reported = append(t.reported, r)
+}
+
+// staysLong says whether a guest has had its rows for too long for batches to wait.
+func (q *Queue) staysLong(t *txn, now time.Time) bool {
+	return now.Sub(t.arrived) > min(max(leastStay, stayTrips*q.tempo.recent(now)), longHold)
+}
+
+// hasGuest says whether a row is held only by one.
+func (r *row) hasGuest() bool { return len(r.holders) == 1 && slices.Contains(r.holders[0].visits, r) }
+
+// keptFrom says whether a member must wait for a row's holders.
+func (a *advance) keptFrom(t *txn, r *row) bool {
+	return r.heldByOthers(t) && (!r.hasGuest() || a.staysLong(r.holders[0], a.now))
+}
+
+// mayBeGuest says whether a request is served as a guest's. That gains nothing where no member is about.
+func (q *Queue) mayBeGuest(now time.Time, t *txn) bool {
+	return !meet(t.Sequences, q.series) && (t.visits != nil || !t.sole && t.ticket == nil && now.After(q.tardy[t.Kind]) && now.Sub(q.joined) < keptFor)
+}
+
+// askAsGuest takes any request. A guest that must turn holder fails, unless that costs no ticket.
+func (q *Queue) askAsGuest(now time.Time, t *txn) {
+	if t.Want != Hold {
+		q.noteSeries(t.Sequences)
+		q.noteSeries(t.Later)
+	} else if t.Guest = t.Guest && q.mayBeGuest(now, t); !t.Guest && slices.ContainsFunc(t.visits, func(r *row) bool {
+		return slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.ticket.holds() })
+	}) {
+		q.answer(t, Passed)
+	}
+}
+
+// noteSeries takes sequences that a member draws from.
+func (q *Queue) noteSeries(sequences []string) {
+	known := len(q.series)
+	if q.series = union(q.series, sequences); len(q.series) == known {
+		return
+	}
+	for _, t := range q.line {
+		if t.Guest = t.Guest && !meet(t.Sequences, sequences); meet(t.draws, sequences) {
+			t.turnHolder()
+		}
+	}
+}
+
+// turnHolder has a guest pass all that it had left alone.
+func (t *txn) turnHolder() {
+	for _, r := range t.visits {
+		r.overtake(t)
+	}
+	t.visits = nil
+}
+
+// host is hold for a guest. It is false if that must wait as any holder does.
+func (a *advance) host(t *txn) bool {
+	if !t.Guest || t.Unreported {
+		return false
+	}
+	between, crowded := true, false
+	for _, r := range t.rows {
+		if slices.Contains(t.held, r) {
+			continue
+		}
+		if a.keptFrom(t, r) || t.held == nil && r.holderAhead != nil || len(r.chain) > 0 || r.isCareful() || r.state == foreign ||
+			slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.ticket.counts && a.inForce(other) }) {
+			return false
+		}
+		awaited := t.visits == nil && len(r.batches) > 0 && r.batches[0].ready && r.batches[0].parked < a.passes
+		between, crowded = between && !r.isTurned() && r.state != scouting && !awaited, crowded || len(r.holders) > 0
+	}
+	if between && !crowded {
+		a.grant(t)
+		return true
+	}
+	if a.isSurplus(t) {
+		a.answer(t, Impatient)
+	}
+	return true
+}
+
+// welcome comes before a grant. It returns nil unless that is a guest's.
+func (a *advance) welcome(t *txn) (lockers []uint32) {
+	if t.draws = t.Sequences; !t.Guest {
+		t.turnHolder()
+	}
+	if !t.Guest || t.Unreported || slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldByOthers(t) }) {
+		return nil
+	}
+	if t.visits == nil {
+		t.arrived = a.now
+	}
+	for _, name := range t.Rows {
+		r := a.rows[name]
+		if lockers = append(lockers, r.trace.Own); !slices.Contains(t.held, r) {
+			t.visits = append(t.visits, r)
+		}
+	}
+	return lockers
+}
+
+// awaitsGuests says whether a batch that could have its turn must first let guests have its rows.
+func (q *Queue) awaitsGuests(now time.Time, b *Batch) bool {
+	if slices.ContainsFunc(b.rows, func(r *row) bool { return r.hasGuest() && !q.staysLong(r.holders[0], now) }) {
+		return true
+	}
+	return b.parked == 0 && slices.ContainsFunc(q.line, func(t *txn) bool {
+		return t.Want == Hold && t.Guest && now.Sub(t.since) > gatherFor &&
+			slices.ContainsFunc(t.rows, func(r *row) bool { return len(r.batches) > 0 && r.batches[0] == b })
+	})
+}
+
+// park is false unless the batch must wait for guests. Those that wait by the next Advance may then join them.
+func (q *Queue) park(now time.Time, b *Batch) bool {
+	if !q.awaitsGuests(now, b) {
+		return false
+	}
+	if b.parked == 0 {
+		b.parked = q.passes + 1
+	}
+	if !slices.Contains(q.parked, b) {
+		q.parked = append(q.parked, b)
+	}
+	return true
+}
+
+// isOutstayed says whether a batch must fail because a guest has not left.
+func (q *Queue) isOutstayed(now time.Time, b *Batch) (outstayed bool) {
+	for _, r := range b.rows {
+		if r.hasGuest() {
+			outstayed, q.tardy[r.holders[0].Kind] = true, now.Add(tardyFor)
+		}
+	}
+	return outstayed
+}
+
+// unpark ends an Advance.
+func (a *advance) unpark() {
+	parked := a.parked
+	a.parked = nil
+	for _, b := range parked {
+		a.offerTurn(a.now, b)
+	}
+	a.waiting = a.waiting || a.parked != nil
+}
