@@ -1,6 +1,7 @@
 package batch
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -108,7 +109,7 @@ func StepSQL(spec *shape.Spec, told Told) string {
 	}
 	returned := []string{"true"}
 	for _, number := range change.Returns {
-		returned = append(returned, spell(shape.ColumnName(number)))
+		returned = append(returned, spell(cmp.Or(change.Sums[number], shape.ColumnName(number))))
 	}
 	test, returning := change.Guard, ""
 	switch told {

@@ -172,6 +172,9 @@ func FoldSQL(specs ...*shape.Spec) string {
 	for _, f := range fields {
 		name := shape.ColumnName(f.Number)
 		names, stored, next = append(names, name), append(stored, fmt.Sprintf("t.%s::%s", f.Quoted, f.Type)), append(next, name)
+		if f.Quoted == "" {
+			stored[len(stored)-1] = "NULL::" + f.Type
+		}
 		if slices.ContainsFunc(specs, func(spec *shape.Spec) bool { return spec.Update.Sets[f.Number] != "" }) {
 			value := byKind(func(c *shape.Change) string { return c.Sets[f.Number] }, name)
 			if next[len(next)-1] = fmt.Sprintf("(CASE WHEN g.matched AND g.fits THEN %s ELSE %s END)::%s", value, name, f.Type); !f.Derived {

@@ -48,6 +48,7 @@ type Change struct {
 	Sets    map[int]string // by column number
 	Passes  string         // of the row as it was: whether it will pass its checks
 	Returns []int          // column numbers
+	Sums    map[int]string // those of them that are no column of the table, as expressions of the new row
 	Firing  *Firing        // nil if it fires no trigger, or only stamps
 }
 

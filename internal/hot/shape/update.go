@@ -82,7 +82,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 	if !s.Returns { // a column that was added before its rehearsal is nothing to it, and a Step tells of any later one
 		p.Spec.Target = t.Present
 	}
-	w.describeImage(p, row)
+	sums := w.describeImage(p, row, w.returned(resolve))
 	allowed := mayWrite + " AND " + t.opens("UPDATE") + " AND " + may("SELECT", t.Table)
 	if w.fired != nil && w.err == nil {
 		allowed = w.fire(p, w.fired, source, allowed)
@@ -109,11 +109,15 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 	passes = "(" + passes + " AND " + w.computes(row) + ")"
 	holds := change.Guard + " AND " + passes
 	p.lending = lending{writer: w.writer, alias: alias, from: from, keyTerms: keyTerms, inputs: w.inputs, allowed: allowed, holds: holds, row: row}
+	var tail strings.Builder
+	for _, sum := range sums {
+		fmt.Fprintf(&tail, ", CASE WHEN %s THEN %s END", change.Guard, w.of(sum, row))
+	}
 	w.query.SQL = fmt.Sprintf(`SELECT %s, %s IS TRUE, %s, CASE WHEN %[2]s THEN %[4]s ELSE true END,
-		CASE WHEN %[2]s THEN %[5]s END, CASE WHEN %[2]s THEN %[6]s END, CASE WHEN %[2]s THEN NOT %[7]s END, cleave_taken, %s, CASE WHEN %[2]s THEN %[9]s END
+		CASE WHEN %[2]s THEN %[5]s END, CASE WHEN %[2]s THEN %[6]s END, CASE WHEN %[2]s THEN NOT %[7]s END, cleave_taken, %s, CASE WHEN %[2]s THEN %[9]s END%s
 		FROM (SELECT %s FROM %s WHERE %s LIMIT %d) cleave_row`,
 		strings.Join(keys, ", "), change.Guard, allowed, passes,
-		w.of(holds, row), w.of(holds, w.afterRivals(row, 1)), keeps, CountColumns(literal.Text(t.Table)), w.of(holds, w.afterRivals(row, ampleAt)), strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
+		w.of(holds, row), w.of(holds, w.afterRivals(row, 1)), keeps, CountColumns(literal.Text(t.Table)), w.of(holds, w.afterRivals(row, ampleAt)), tail.String(), strings.Join(inner, ", "), from, strings.Join(keyTerms, " AND "), maxRows+1)
 	if p.Query = w.query; w.err != nil {
 		return nil, w.err
 	}
@@ -122,6 +126,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 		return nil, err
 	}
 	w.describeInputs(change, types[len(change.Key):])
+	w.describeSums(change, row, sums, types[len(types)-len(sums):])
 	return p, w.err
 }
 
@@ -324,17 +329,16 @@ func (w *splitter) afterRivals(row image, times int) image {
 	return after
 }
 
-// describeImage fills in the columns that a change reads, sets and returns.
-func (w *splitter) describeImage(p *Probe, row image) {
+// describeImage fills in the columns that a change reads, sets and returns. It returns those results that are no column.
+func (w *splitter) describeImage(p *Probe, row image, returned []string) (sums []string) {
 	change, old := p.Spec.Update, w.table.image()
-	returned := w.returning(aliasOf(w.tree.GetUpdateStmt().GetRelation()))
 	used := change.Guard + change.Passes + strings.Join(returned, "")
 	for i, c := range w.table.Columns {
 		if row[i] != old[i] {
 			change.Sets[c.Number], p.Sets, used = row[i], append(p.Sets, c.Number), used+row[i]+old[i]
 		}
 	}
-	read := change.Guard + change.Passes + strings.Join(slices.Collect(maps.Values(change.Sets)), "")
+	read := change.Guard + change.Passes + strings.Join(slices.AppendSeq(slices.Clip(returned), maps.Values(change.Sets)), "")
 	for _, check := range w.table.Checks {
 		if check = w.stored(check, w.columnsOf("")); w.of(check, row) == check { // an earlier update has passed it
 			read = strings.Replace(read, check, "", 1)
@@ -355,11 +359,43 @@ func (w *splitter) describeImage(p *Probe, row image) {
 	}
 	for _, item := range returned {
 		i := slices.Index(old, strings.Trim(item, "()"))
-		if w.block(i < 0 || family(w.table.Columns[max(i, 0)].BaseOID) == 0, "it returns more than whole numbers and texts of its row"); i >= 0 {
-			change.Returns = append(change.Returns, w.table.Columns[i].Number)
+		if i < 0 {
+			change.Returns, sums = append(change.Returns, 0), append(sums, item)
+			continue
 		}
+		w.block(family(w.table.Columns[i].BaseOID) == 0, errReturned)
+		change.Returns = append(change.Returns, w.table.Columns[i].Number)
 	}
 	w.block(len(p.Sets) == 0, "it changes nothing")
+	return sums
+}
+
+const errReturned Obstacle = "it returns more than whole numbers and texts of its row"
+
+// returned returns the RETURNING list, with inputs in place of whatever does not read the row.
+func (w *splitter) returned(resolve columns) []string {
+	return w.listResults(aliasOf(w.tree.GetUpdateStmt().GetRelation()), func(n *pg.Node) string {
+		if n.GetColumnRef() != nil && resolve(n.GetColumnRef()) != "" {
+			return resolve(n.GetColumnRef())
+		}
+		return w.split(n, resolve, nil)
+	})
+}
+
+// describeSums gives each such result a column of its own in the image. Those of different types have different numbers.
+func (w *splitter) describeSums(change *Change, row image, sums []string, types []uint32) {
+	for i, sum := range sums {
+		size := slices.Index(integers, types[i])
+		if w.block(size < 0, errReturned); w.err != nil {
+			return
+		}
+		f := Field{Number: (1+size)*maxColumns + i, Type: operandTypes[types[i]], Derived: true}
+		if change.Sums == nil {
+			change.Sums = map[int]string{}
+		}
+		change.Image, change.Sets[f.Number], change.Sums[f.Number] = append(change.Image, f), w.of(sum, row), sum
+		change.Returns[slices.Index(change.Returns, 0)] = f.Number
+	}
 }
 
 // firstUserOID is PostgreSQL's FirstNormalObjectId.

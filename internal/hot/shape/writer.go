@@ -339,11 +339,16 @@ func (w *writer) indexable(row image) string {
 }
 
 // returning returns the expressions of a RETURNING list.
-func (w *writer) returning(alias string) (list []string) {
+func (w *writer) returning(alias string) []string {
+	return w.listResults(alias, func(n *pg.Node) string { return w.now(n, w.columnsOf(alias)) })
+}
+
+// listResults is returning, with another way to write any item but a star.
+func (w *writer) listResults(alias string, write func(*pg.Node) string) (list []string) {
 	for _, item := range analyze.Results(w.tree) {
 		value := item.GetResTarget().GetVal()
 		if fields := value.GetColumnRef().GetFields(); len(fields) == 0 || fields[len(fields)-1].GetAStar() == nil {
-			list = append(list, w.now(value, w.columnsOf(alias)))
+			list = append(list, write(value))
 			continue
 		}
 		qualifier, _ := analyze.SplitName(value.GetColumnRef().GetFields())
