@@ -72,13 +72,19 @@ func (q *Queue) mayBeGuest(now time.Time, t *txn) bool {
 
 // askAsGuest takes any request. A guest that must turn holder fails, unless that costs no ticket.
 func (q *Queue) askAsGuest(now time.Time, t *txn) {
-	if t.Want != Hold {
+	t.Guest = t.Guest && q.mayBeGuest(now, t)
+	hasTicket := func(r *row) bool {
+		return slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.ticket.holds() })
+	}
+	switch {
+	case t.Want != Hold:
 		q.noteSeries(t.Sequences)
 		q.noteSeries(t.Later)
-	} else if t.Guest = t.Guest && q.mayBeGuest(now, t); !t.Guest && slices.ContainsFunc(t.visits, func(r *row) bool {
-		return slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.ticket.holds() })
-	}) {
+	case t.Guest:
+	case slices.ContainsFunc(t.visits, hasTicket):
 		q.answer(t, Passed)
+	default:
+		t.turnHolder()
 	}
 }
 
@@ -89,18 +95,18 @@ func (q *Queue) noteSeries(sequences []string) {
 		return
 	}
 	for _, t := range q.line {
-		if t.Guest = t.Guest && !meet(t.Sequences, sequences); meet(t.draws, sequences) {
+		if t.Guest && meet(t.Sequences, sequences) || meet(t.draws, sequences) {
 			t.turnHolder()
 		}
 	}
 }
 
-// turnHolder has a guest pass all that it had left alone.
+// turnHolder has a guest pass all that it had left alone. It must not come while an Advance forms batches.
 func (t *txn) turnHolder() {
 	for _, r := range t.visits {
 		r.overtake(t)
 	}
-	t.visits = nil
+	t.Guest, t.visits = false, nil
 }
 
 // host is hold for a guest. It is false if that must wait as any holder does.
@@ -132,10 +138,7 @@ func (a *advance) host(t *txn) bool {
 
 // welcome comes before a grant. It returns nil unless that is a guest's.
 func (a *advance) welcome(t *txn) (lockers []uint32) {
-	if t.draws = t.Sequences; !t.Guest {
-		t.turnHolder()
-	}
-	if !t.Guest || t.Unreported || slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldByOthers(t) }) {
+	if t.draws = t.Sequences; !t.Guest || t.Unreported || slices.ContainsFunc(t.rows, func(r *row) bool { return r.heldByOthers(t) }) {
 		return nil
 	}
 	if t.visits == nil {
