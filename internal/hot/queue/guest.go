@@ -101,7 +101,7 @@ func (q *Queue) noteSeries(sequences []string) {
 	}
 }
 
-// turnHolder has a guest pass all that it had left alone. It must not come while an Advance forms batches.
+// turnHolder has a guest pass all that it had left alone.
 func (t *txn) turnHolder() {
 	for _, r := range t.visits {
 		r.overtake(t)

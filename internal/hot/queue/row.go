@@ -181,7 +181,11 @@ func (r *row) overtake(but *txn) {
 	for _, t := range r.tickets {
 		t.ticket.passed = t.ticket.passed || t != but
 	}
-	for _, b := range r.batches {
+	batches := r.batches
+	if r.batch != nil {
+		batches = append(slices.Clip(batches), r.batch)
+	}
+	for _, b := range batches {
 		b.stale = b.stale || slices.ContainsFunc(b.members, func(t *txn) bool { return t.IDs && slices.Contains(t.rows, r) })
 	}
 }
