@@ -25,7 +25,6 @@ type advance struct {
 	tables   map[string]*roaming
 	ticketed map[string]bool // what hasTickets has found since the last ticket
 	scouts   []string
-	counted  bool   // it has run markCrowds
 	more     uint64 // the stamp of the earliest ticket that may yet name further rows
 	waiting  bool
 }
@@ -35,7 +34,7 @@ func (q *Queue) Advance(now time.Time) (actions []Action, waiting bool) {
 	q.passes++
 	a := advance{Queue: q, now: now}
 	q.line = slices.DeleteFunc(q.line, func(t *txn) bool { return t.ended && t.batch == nil })
-	if q.vacated == q.passes {
+	if a.markCrowds(); q.vacated == q.passes {
 		a.promote()
 	}
 	for _, t := range q.line {

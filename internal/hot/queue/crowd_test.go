@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
 )
 
 // serveCrowd has holders, and last a restock, ask for one row at once. Each keeps it for a while. It returns how many are refused,
@@ -95,4 +96,22 @@ func TestAHolderOfTwoRowsGetsToTheStoresDeadlockDetector(t *testing.T) {
 			q.Ask(now, 2000+last, Request{Want: Hold, Rows: []string{"b"}})
 		}))
 	})
+}
+
+func TestALastingOverloadIsRefusedQuickly(t *testing.T) {
+	t.Parallel()
+	s := simulate(*firstSeed, scenario{rates: map[string]int{"holder": 600}, hotRows: 1, slowness: 4, duration: 6 * time.Second})
+	require.Empty(t, s.faults)
+	var early, late int
+	for _, r := range s.results {
+		switch came, served := r.asked.Sub(time.Unix(1e9, 0)), r.granted.Unix()-1e9; {
+		case came > 4*time.Second && r.took > map[bool]time.Duration{true: 550 * time.Millisecond, false: 100 * time.Millisecond}[r.committed]:
+			require.Fail(t, "it has waited too long", "%+v", r)
+		case r.committed && served == 1:
+			early++
+		case r.committed && served == 5:
+			late++
+		}
+	}
+	assert.InEpsilon(t, early, late, 0.1, "the row is as busy as with a long line")
 }

@@ -48,43 +48,6 @@ func (a *advance) approach(t *txn) {
 	}
 }
 
-// isSurplus says whether a holder is in a backlog that there is no time to clear. Left to grow, that would take up
-// all of an application's connections.
-func (a *advance) isSurplus(t *txn) bool {
-	return t.held == nil && !t.Further && t.Sole == t.Borrows && t.ticket == nil && (a.trailsSale(t) || a.trailsCrowd(t))
-}
-
-func (a *advance) trailsSale(t *txn) bool {
-	waited, served := a.now.Sub(t.began), t.rows[0].served
-	return waited >= backlogPatience && served.holders-t.before.holders >= backlogAt && float64(served.members-t.before.members) > saleRate*waited.Seconds()
-}
-
-// trailsCrowd is false behind one slow client, which is no overload. It is also false for a statement that few run, such
-// as a restock: all who are ahead of that are soon served or refused.
-func (a *advance) trailsCrowd(t *txn) bool {
-	if t.spent+a.now.Sub(t.began) < crowdPatience || a.grants-t.grants < 2 || slices.ContainsFunc(t.rows, func(r *row) bool {
-		return r.state == foreign || r.heldByOthers(t) && r.heldSince().Before(t.began)
-	}) {
-		return false
-	}
-	if !a.counted {
-		a.markCrowds()
-	}
-	return t.crowded
-}
-
-func (a *advance) markCrowds() {
-	waiting := slices.DeleteFunc(slices.Clone(a.line), func(t *txn) bool { return t.Want != Hold && t.Want != Approach })
-	kinds := map[uint32]int{}
-	for _, t := range waiting {
-		kinds[t.Kind]++
-	}
-	for _, t := range waiting {
-		t.crowded = t.crowded || kinds[t.Kind] >= crowdAt
-	}
-	a.counted = true
-}
-
 // promote moves to the front of the line the members that have waited long for a row which a holder has just left.
 func (a *advance) promote() {
 	var front, back []*txn

@@ -219,6 +219,7 @@ type Queue struct {
 	parked   []*Batch             // whose turns wait for guests
 	claims   map[string]ID
 	released [2]map[string]bool // claims that have lately ended: the newer and the older
+	counted  time.Time          // the crowds
 	swept    time.Time
 	reported time.Time // when Overtaken was last called
 	stamp    uint64    // orders tickets and draws

@@ -40,10 +40,11 @@ type row struct {
 	drawnAt map[string]uint64 // by sequence, the stamp of the last such turn's end
 	strayed time.Time         // until then, someone who had the row may have drawn ids under no stamp
 
-	served  traffic
-	vacated uint64    // as in Queue
-	relayed time.Time // when a holder last left it to another
-	slow    bool      // since one left it to a second, each holder has kept it for longer than briefHold
+	overload overload
+	served   traffic
+	vacated  uint64    // as in Queue
+	relayed  time.Time // when a holder last left it to another
+	slow     bool      // since one left it to a second, each holder has kept it for longer than briefHold
 
 	pioneer *txn // the last to have drawn here
 	holders []*txn

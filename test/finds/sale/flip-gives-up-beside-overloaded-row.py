@@ -3,7 +3,6 @@
 be refused, but no statement waits for over 2 s (P5), and none that was acknowledged is lost. CONTROL=1 has two clients.
 """
 # Judges time.
-# Expected to fail, by a race.
 import os
 import pathlib
 import sys
