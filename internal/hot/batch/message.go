@@ -148,6 +148,7 @@ type Reply struct {
 	Verdict  queue.Verdict
 	Versions []uint32
 	Lockers  []uint32
+	Awaited  []string
 	Loans    []queue.Loan
 	Quiet    bool
 	Ahead    int

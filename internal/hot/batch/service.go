@@ -317,7 +317,7 @@ func (s *Service) perform(action queue.Action) {
 	case queue.Answer:
 		c := s.calls[a.ID]
 		delete(s.calls, a.ID)
-		c.reply.Loans, c.reply.Batons, c.reply.Lockers = a.Loans, a.Batons, a.Lockers
+		c.reply.Loans, c.reply.Batons, c.reply.Lockers, c.reply.Awaited = a.Loans, a.Batons, a.Lockers, a.Awaited
 		if c.reply.Serial = s.ranks + int64(a.Place); c.Want == queue.Draw && a.Verdict == queue.Granted {
 			s.afterDraws(c.Sequences, c.done)
 			return

@@ -96,6 +96,8 @@ type Request struct {
 	Taken bool // of Free and of a borrower's Hold: it has just seen one of the rows locked
 	Drops bool // of Claim: it gives the values up
 
+	Limit time.Duration // of Roam: after this long it is told the rows that it waits for, unless that is 0
+
 	Kind  uint32        // of Hold and Approach: the same for all who run the same statement
 	Spent time.Duration // of those too: how long its client has waited for answers so far
 
@@ -158,6 +160,7 @@ type Answer struct {
 	Versions []uint32 // of Hold with a ticket: by row, the version that the store must still show
 	Loans    []Loan   // of a borrower's Hold, by row
 	Lockers  []uint32 // of a Hold that is served as a guest's: by row, the last whose lock was no stranger's
+	Awaited  []string // of a Roam that is Impatient
 	// Quiet, of Hold, says that no member has come lately. The holder may then lock further rows while it asks for them.
 	// It must still have them granted before it commits.
 	Quiet bool

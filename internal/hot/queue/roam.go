@@ -50,7 +50,25 @@ func (a *advance) roam(t *txn) {
 	if starts {
 		t.roams, t.heldSince = t.Rows, a.now
 		a.answer(t, Granted)
+	} else if t.Limit > 0 && waited > t.Limit {
+		t.Want, a.actions = nothing, append(a.actions, Answer{ID: t.id, Verdict: Impatient, Awaited: a.hadSince(t)})
 	}
+}
+
+// hadSince returns the rows that other clients have believed to have locked ever since a request came.
+func (a *advance) hadSince(t *txn) (names []string) {
+	for _, other := range a.line {
+		var rows []*row
+		if a.wouldBePassed(other) && other.ticket.issued.Before(t.since) {
+			rows = other.ticket.rows
+		} else if other.borrows && other.heldSince.Before(t.since) {
+			rows = other.held
+		}
+		for _, r := range rows {
+			names = append(names, r.name)
+		}
+	}
+	return names
 }
 
 func (a *advance) hasTickets(table string) bool {

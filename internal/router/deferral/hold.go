@@ -297,7 +297,7 @@ func (d *Deferral) TakeTurn(r *state.Request) (err error) {
 	if err := d.holdNamed(r); err != nil {
 		return err
 	}
-	return d.roam(slices.DeleteFunc(queued, func(table *catalog.Relation) bool { return u.exact && table == u.Table }))
+	return d.roam(r, slices.DeleteFunc(queued, func(table *catalog.Relation) bool { return u.exact && table == u.Table }))
 }
 
 // holdNamed queues a statement for the rows that its key names.

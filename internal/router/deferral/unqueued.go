@@ -3,10 +3,13 @@ package deferral
 import (
 	"slices"
 
+	"github.com/jackc/pgx/v5/pgtype"
+
 	"cleave/internal/commit/xact"
 	"cleave/internal/hot/batch"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
+	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
@@ -87,7 +90,7 @@ func (d *Deferral) enterUnqueued(table *catalog.Relation) bool {
 }
 
 // roam waits until the queue has no tickets in these tables. That only spares those a failure, so the statement goes on if it cannot.
-func (d *Deferral) roam(tables []*catalog.Relation) error {
+func (d *Deferral) roam(statement *state.Request, tables []*catalog.Relation) error {
 	if len(tables) == 0 {
 		return nil
 	}
@@ -100,10 +103,37 @@ func (d *Deferral) roam(tables []*catalog.Relation) error {
 		}
 		r.Rows = append(r.Rows, shape.RowName(stores[i].Name, table.Qualified, nil))
 	}
-	if _, err := d.question(&d.unqueued.roaming, stores, r)(); err != nil {
+	if limit := d.Env.Timeouts.Lock; limit > 0 {
+		r.Limit = max(limit, minLockTimeout)
+	}
+	reply, err := d.question(&d.unqueued.roaming, stores, r)()
+	if r.Limit = 0; err == nil && reply.Verdict == queue.Impatient {
+		if d.takesAny(statement, reply.Awaited) {
+			return errLockTimeout
+		}
+		_, err = d.question(&d.unqueued.roaming, stores, r)()
+	}
+	if err != nil {
 		return d.Tx.Interruption()
 	}
 	return nil
+}
+
+// takesAny says whether a statement is known to lock one of these rows.
+func (d *Deferral) takesAny(r *state.Request, rows []string) bool {
+	table, sql := shape.Range(r.Query.SQL, r.Plan, d.Tx.View.Catalog)
+	if table == nil || rows == nil || d.Tx.View.Place(table.Group).Store == nil {
+		return false
+	}
+	at := d.Tx.View.Place(table.Group).Store
+	told, err := d.describeElsewhere(at, r.Query.SQL, r.Query.ParamOIDs)
+	if err != nil {
+		return false
+	}
+	p := d.ride(at, wire.Query{
+		SQL: sql, Once: true, Params: r.Query.Params, ParamFormats: r.Query.ParamFormats, ParamOIDs: told.paramOIDs, ResultFormats: []int16{pgtype.BinaryFormatCode},
+	})
+	return p.err == nil && slices.ContainsFunc(p.results[0].Rows, func(key [][]byte) bool { return slices.Contains(rows, shape.RowName(at.Name, table.Qualified, key)) })
 }
 
 // queuedTables returns those of a statement's lockable tables for which it must ask the queue.
