@@ -105,7 +105,7 @@ func TestALastingOverloadIsRefusedQuickly(t *testing.T) {
 	var early, late int
 	for _, r := range s.results {
 		switch came, served := r.asked.Sub(time.Unix(1e9, 0)), r.granted.Unix()-1e9; {
-		case came > 4*time.Second && r.took > map[bool]time.Duration{true: 550 * time.Millisecond, false: 100 * time.Millisecond}[r.committed]:
+		case came > 4*time.Second && r.took > map[bool]time.Duration{true: 400 * time.Millisecond, false: 100 * time.Millisecond}[r.committed]:
 			require.Fail(t, "it has waited too long", "%+v", r)
 		case r.committed && served == 1:
 			early++

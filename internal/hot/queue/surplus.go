@@ -10,9 +10,9 @@ import (
 
 const (
 	countEvery   = 20 * time.Millisecond
-	overloadAge  = time.Second
+	overloadAge  = 2 * time.Second
 	overloadGap  = 500 * time.Millisecond // with no refusal, it is over
-	shortLine    = 400 * time.Millisecond // of the row's service
+	shortLine    = 250 * time.Millisecond // of the row's service
 	quickRefusal = 50 * time.Millisecond  // which paces the clients that come straight back
 )
 
