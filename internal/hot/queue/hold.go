@@ -124,7 +124,7 @@ func (r *row) takesSecond(t *txn, now time.Time) bool {
 
 // takesFurther lets a holder of other rows wait in the store, where it is next, and where a deadlock can be seen.
 func (r *row) takesFurther(t *txn) bool {
-	return t.Further && !t.Sole && t.ticket == nil && !slices.ContainsFunc(r.holders, func(other *txn) bool { return other.shown || other.ticket != nil })
+	return t.Further && !t.Sole && t.ticket == nil && !slices.ContainsFunc(r.holders, func(other *txn) bool { return other.sole || other.shown && !r.occupied || other.ticket != nil })
 }
 
 // grant gives a holder its rows. Only a Last one, or a borrower, leaves the later tickets their chance.

@@ -72,8 +72,9 @@ func (a *advance) mayBorrow(t *txn, r *row) bool {
 // refusesLoan says whether a borrower had better lock its rows.
 func (a *advance) refusesLoan(t *txn) bool {
 	return t.lost || t.Further && !t.borrows || slices.ContainsFunc(t.rows, func(r *row) bool {
-		return t.held == nil && a.now.Before(a.halts[r.table].until) && !r.heldByOthers(t) && r.holderAhead == nil ||
-			r.occupied && !r.heldByOthers(t) && r.holderAhead == nil && len(r.chain) == 0 && r.seen.Sub(t.since) > briefHold && r.state == foreign
+		isNext := !r.heldByOthers(t) && (r.holderAhead == nil || t.held != nil)
+		halted := t.held == nil && a.now.Before(a.halts[r.table].until)
+		return isNext && (halted || r.state == foreign && len(r.chain) == 0 && r.seen.Sub(t.since) > briefHold)
 	})
 }
 

@@ -1,6 +1,7 @@
 package shape
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 	"maps"
@@ -39,6 +40,7 @@ type Loan struct {
 	Sight, FiredSight *Probe
 	// LockSQL takes a sight and a row's key. It locks and returns the row if that is so.
 	LockSQL string
+	LookSQL string // takes the key, and returns a sight of the stored row
 
 	key        []Field
 	picks      int
@@ -244,15 +246,20 @@ func (l *Loan) writeSights(w *writer, sight string) {
 	l.Sight = &Probe{Table: l.Table, Spec: &Spec{Target: l.Table.Target, Update: &change}}
 	l.FiredSight = &Probe{Table: l.Table, Spec: &Spec{Target: l.Table.Target, Update: &fired}}
 
-	terms := []string{l.sightOf(func(c *Column) string { return c.Quoted }) + " OPERATOR(pg_catalog.=) $1::pg_catalog.bytea"}
-	for i, f := range l.key {
-		terms = append(terms, fmt.Sprintf("%s OPERATOR(pg_catalog.=) $%d::%s", f.Quoted, i+2, f.Type))
+	stored := l.sightOf(func(c *Column) string { return c.Quoted })
+	byKey := func(first int) string {
+		terms := make([]string, len(l.key))
+		for i, f := range l.key {
+			terms[i] = fmt.Sprintf("%s OPERATOR(pg_catalog.=) $%d::%s", f.Quoted, first+i, f.Type)
+		}
+		return "FROM " + l.Table.Table + " WHERE " + strings.Join(terms, " AND ")
 	}
 	strength := "NO KEY UPDATE"
 	if locks := analyze.Find[*pg.LockingClause](w.tree); len(locks) > 0 && locks[0].GetStrength() == pg.LockClauseStrength_LCS_FORUPDATE {
 		strength = "UPDATE"
 	}
-	l.LockSQL = fmt.Sprintf("SELECT FROM %s WHERE %s FOR %s", l.Table.Table, strings.Join(terms, " AND "), strength)
+	l.LockSQL = fmt.Sprintf("SELECT %s AND %s OPERATOR(pg_catalog.=) $1::pg_catalog.bytea FOR %s", byKey(2), stored, strength)
+	l.LookSQL = fmt.Sprintf("SELECT %s %s", stored, byKey(1))
 }
 
 // Knows is false if the statement reads a column that a trigger may have set.
@@ -301,4 +308,17 @@ func (l *Loan) After(before Value, o Outcome) Value {
 		}
 	}
 	return after
+}
+
+// Agree says whether two sights are the same, but for some columns.
+func (l *Loan) Agree(a, b []byte, but []int) bool {
+	const header = 8 // a column's type and length
+	next := func(sight *[]byte) []byte {
+		size := header + max(int(int32(binary.BigEndian.Uint32((*sight)[4:]))), 0)
+		column := (*sight)[:size]
+		*sight = (*sight)[size:]
+		return column
+	}
+	a, b = a[4:], b[4:]
+	return !slices.ContainsFunc(l.read, func(c *Column) bool { return !bytes.Equal(next(&a), next(&b)) && !slices.Contains(but, c.Number) })
 }

@@ -17,6 +17,7 @@ import (
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 	"cleave/internal/store"
 )
 
@@ -391,15 +392,37 @@ func (d *Deferral) belie(item *deferred) error {
 var errBelied = errOtherwise("A hot row has turned out otherwise than the transaction was shown.")
 
 // Settle comes before a client is told of an error or of its rollback, after which no commit may check what it has been shown.
-// It waits for those whose values it has seen, and returns the error, or another if they have failed.
+// It waits for those whose values it has seen. An error may come of such a value, as a duplicate does, so that must be true even now.
+// It returns the error, or one that asks for a retry.
 func (d *Deferral) Settle(err error) error {
-	if d.lenders == nil || err != nil && !isStatementsOwn(err) {
+	if d.lent == nil || err != nil && !isStatementsOwn(err) {
 		return err
 	}
-	last := err == nil || len(d.Tx.Savepoints()) == 0
-	reply, lost := d.askQueue(d.lenders, &batch.Request{Request: queue.Request{Want: queue.Settle, Last: last}})
-	if d.lenders = nil; lost != nil || reply.Verdict != queue.Granted {
+	if d.lenders != nil {
+		reply, lost := d.askQueue(d.lenders, &batch.Request{Request: queue.Request{Want: queue.Settle, Last: err == nil}})
+		if d.lenders = nil; lost != nil || reply.Verdict != queue.Granted {
+			return d.doom(errBelied)
+		}
+	}
+	if err != nil && !d.sightsHold() {
 		return d.doom(errBelied)
 	}
 	return err
+}
+
+// sightsHold compares them with the stored rows, in the columns that the transaction had not set.
+func (d *Deferral) sightsHold() bool {
+	set := map[string][]int{}
+	return !d.has(func(item *deferred) bool {
+		if item.sightOf == nil {
+			for _, step := range item.steps {
+				set[step.Row] = append(set[step.Row], item.script.probe.Sets...)
+			}
+			return false
+		}
+		loan, step, binary := item.sightOf.loan, item.steps[0], []int16{pgtype.BinaryFormatCode}
+		_, key := shape.SplitRowName(step.Row)
+		found := d.readOutside([]*catalog.Relation{item.table.Relation}, wire.Query{SQL: loan.LookSQL, Params: key, ParamFormats: binary, ResultFormats: binary})
+		return found == nil || len(found[0].Rows) == 0 || !loan.Agree(step.Inputs[0], found[0].Rows[0][0], set[step.Row])
+	})
 }

@@ -28,10 +28,11 @@ with cluster("shared", nodes=1, routers=1) as c:
                 wrong.append((ending, fails, early, committed.result(), ended.result()))
             second("ROLLBACK").result()
 
-    row = next(rows)
-    lend(c, TAKE.format(0))
-    assert [first(sql).result() for sql in ("BEGIN", TAKE.format(row))] == ["BEGIN", [(1,)]]
-    direct.execute(TAKE.format(row))
-    if first("COMMIT").result() != RETRY:
-        wrong.append("a direct client's update")
+    for ending in ("COMMIT", "INSERT INTO sales VALUES (1, {}, 1)"):
+        row = next(rows)
+        lend(c, TAKE.format(0))
+        assert [first(sql).result() for sql in ("BEGIN", TAKE.format(row))] == ["BEGIN", [(1,)]]
+        direct.execute(f"{TAKE.format(row)}; INSERT INTO sales VALUES (1, {row}, 1)")
+        if first(ending.format(row)).result() != RETRY:
+            wrong.append((ending, "a direct client's order"))
     verdict(not wrong, f"a value that never was has stood after {wrong}")
