@@ -42,10 +42,11 @@ I first blamed a grace of 20 ms, in which a free row was granted again. Taking i
 
 A queue inside PostgreSQL, as for a row that no key names or a table in `hot_rows.off`, is not refused. If it takes over 400 ms to drain, the flip still gives up.
 
-## What is left
+## Bursts, and overload that lasts
 
-The refused clients come back together. If no others follow, fewer than 48 are still waiting after 1.3 s, so the queue sheds nobody, and the last waits its full turn.
-With 100 clients that hold the row for 20 ms, 11 of 15 runs had a statement of over 2 s. With orders still arriving, the longest in ten runs was 1.41 s.
+The refused clients come back together. If no others followed, fewer than 48 were still waiting after 1.3 s, so the queue shed nobody, and the last waited its full turn.
+With 100 clients that hold the row for 20 ms, 11 of 15 runs had a statement of over 2 s. I first took the test for wrong, since one PostgreSQL needs as long for that queue.
+A second reader disagreed: the flip makes the burst. A crowd is now marked when it forms. That also refuses the tail of any other burst that takes over 1.3 s to clear.
 
-I first took the test for wrong, since one PostgreSQL needs as long for that queue. A second reader disagreed: the flip makes the burst. So it is an expected failure.
-Marking a crowd when it forms should close it, but would refuse orders in other bursts that clear by themselves, and has not been measured.
+A refusal after 1.3 s ties up a connection of the application's for that long. So a row that has been refusing for 2 s keeps a line of 250 ms, and refuses the rest after 50 ms.
+In the simulation the row stays as busy as before. Starting after 1 s refused 20% of the lockers of a 5 s sale, against 13% with no quick refusals, since a backlog that a short sale leaves would have cleared.

@@ -1,6 +1,8 @@
-# An update that names no row outwaits its lock_timeout (open)
+# An update that names no row outwaited its lock_timeout
 
 - **Found by:** A test of [roaming](order-fails-beside-a-restock.md).
-- **How it shows:** It waits for a checkout that has been shown an id, for up to 1 s, and then succeeds. PostgreSQL gives `55P03`.
-- **Cause:** Nobody knows whether it wants that checkout's row. To raise the error would be false for any other row, and to go ahead would fail the checkout.
-- **Test:** `test/finds/hot/range-update-outwaits-its-lock-timeout.py` is expected to fail.
+- **How it showed:** It waited for a checkout that had been shown an id, for up to 1 s, and then succeeded. PostgreSQL gives `55P03`.
+- **Cause:** Nobody knew whether it wanted that checkout's row. To raise the error would be false for any other row, and to go ahead would fail the checkout.
+- **Fix:** When the time is up, the queue names the rows that it waits for, and the store says which rows the statement's condition finds. A statement whose rows
+  a function, a trigger or a `WITH` picks still waits.
+- **Test:** `test/finds/hot/range-update-outwaits-its-lock-timeout.py`.
