@@ -61,7 +61,7 @@ func (d *Deferral) wantsLoan(r *state.Request) bool {
 		return true
 	}
 	at := d.Tx.View.Place(u.Table.Group).Store
-	return u.exact && d.held == nil && !d.ordered() && !d.ticket.taken && at != nil && !d.Tx.HasWritten(at) && st.first.Borrows(needs)
+	return (u.exact || len(u.rows) == 1) && d.held == nil && !d.ordered() && !d.ticket.taken && at != nil && !d.Tx.HasWritten(at) && st.first.Borrows(needs)
 }
 
 // readsBack says whether a query is of rows that the transaction has on loan. If it has only updated them, the next of its kind will borrow.
@@ -74,9 +74,9 @@ func (d *Deferral) readsBack() bool {
 	if at == nil {
 		return false
 	}
-	rows, exact := u.keyed.Rows(at.Name, &u.query)
-	updated := d.updatedRows()
-	own := exact && !slices.ContainsFunc(rows, func(row string) bool { return !slices.Contains(updated, row) })
+	rows, _ := u.keyed.Rows(at.Name, &u.query)
+	updated := append(d.updatedRows(), d.counted...)
+	own := rows != nil && !slices.ContainsFunc(rows, func(row string) bool { return !slices.Contains(updated, row) })
 	d.study.shown = d.study.shown || own
 	return own && d.lent != nil
 }
@@ -85,8 +85,7 @@ func (d *Deferral) readsBack() bool {
 func (d *Deferral) rehearseLoan(r *state.Request, at *store.Store) (answer, error) {
 	u := &d.use
 	rows, exact := cmp.Or(u.keyed, u.Statement).Rows(at.Name, &u.query)
-	wanted := slices.DeleteFunc(slices.Clone(rows), func(row string) bool { _, has := d.lent[row]; return has })
-	if !exact || d.Tx.HasWritten(at) || len(wanted) > 0 && d.ticket.taken || r.Opaque && u.Kind != shape.Update {
+	if !exact && len(rows) != 1 || d.Tx.HasWritten(at) || r.Opaque && u.Kind != shape.Update {
 		return answer{obstacle: errUnlent}, nil
 	}
 	sc, obstacle := d.scriptForBatch(r, at, d.scriptOfLoan)
@@ -99,8 +98,8 @@ func (d *Deferral) rehearseLoan(r *state.Request, at *store.Store) (answer, erro
 		}
 	}
 	d.announce(lentIn(sc.loan.Table.Table))
-	a := &attempt{Deferral: d, request: r, at: at, script: sc, rows: rows}
-	if err := a.borrowAndEvaluate(wanted); err != nil || a.obstacle != "" {
+	a := &attempt{Deferral: d, request: r, at: at, script: sc, rows: rows, exact: exact}
+	if err := a.underTrueName(a.borrowAndEvaluate); err != nil || a.obstacle != "" {
 		d.excused = a.obstacle == errNoLoan || a.obstacle == errAmiss
 		return answer{obstacle: a.obstacle}, err
 	}
@@ -114,14 +113,43 @@ type attempt struct {
 	at      *store.Store
 	script  *script
 	rows    []string
+	exact   bool // as in hotUse
 
 	outcomes []shape.Outcome
 	obstacle shape.Obstacle
 }
 
-func (a *attempt) borrowAndEvaluate(wanted []string) error {
-	if len(wanted) == 0 {
+// underTrueName first finds the row that another key, or one of a type such as a date, has last picked. Each evaluation checks that.
+func (a *attempt) underTrueName(borrow func() error) error {
+	if a.exact {
+		return borrow()
+	}
+	spelt := a.rows[0]
+	name, known := a.hot.trueNames.Get(spelt)
+	if !known {
+		if err := a.evaluate(); err != nil || a.outcomes == nil {
+			return err
+		}
+		name = a.outcomes[0].Row
+		a.hot.trueNames.Add(spelt, name)
+	}
+	a.rows = []string{name}
+	err := borrow()
+	if a.obstacle != "" {
+		a.hot.trueNames.Remove(spelt)
+		a.giveBack() // as a holder it roams, and would wait for its own loan
+	}
+	return err
+}
+
+func (a *attempt) borrowAndEvaluate() error {
+	wanted := slices.DeleteFunc(slices.Clone(a.rows), func(row string) bool { _, has := a.lent[row]; return has })
+	switch {
+	case len(wanted) == 0:
 		return a.evaluate()
+	case a.ticket.taken || a.use.Kind == shape.Read:
+		a.obstacle = errUnlent
+		return nil
 	}
 	ask, began, early := a.askForLoan(wanted, false), time.Now(), a.use.rivals == 0
 	var failed error
@@ -227,7 +255,7 @@ func (a *attempt) evaluate() error {
 // reckon spares the statement its store, on the terms of an echo.
 func (a *attempt) reckon(key modelKey, q *wire.Query) bool {
 	m := a.script.echoes.model(key)
-	if m == nil || a.lent[a.rows[0]] == nil || !a.mayUse(m) {
+	if m == nil || !a.exact || a.lent[a.rows[0]] == nil || !a.mayUse(m) {
 		return false
 	}
 	outcome, sure := a.script.loan.Reckoning.Outcome(m.outcome, q, a.rows[0], a.lent[a.rows[0]])

@@ -6,7 +6,8 @@ from rig import cluster, connect, plain, verdict
 
 MORE = """; CREATE TYPE mood AS ENUM ('calm', 'wild');
 ALTER TABLE stock ADD price numeric(6, 2) DEFAULT 1.5, ADD note varchar(5), ADD mood mood DEFAULT 'calm', ADD small smallint DEFAULT 32000,
-    ADD gap int, ADD rest int GENERATED ALWAYS AS (most - sold) STORED;
+    ADD code char(3) UNIQUE, ADD gap int, ADD rest int GENERATED ALWAYS AS (most - sold) STORED;
+UPDATE stock SET code = id;
 CREATE TABLE bins (id int PRIMARY KEY, held int DEFAULT 0, version int DEFAULT 0); INSERT INTO bins VALUES (1);
 CREATE FUNCTION bump() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.version := OLD.version + 1; RETURN NEW; END $$;
 CREATE TRIGGER bump BEFORE UPDATE ON bins FOR EACH ROW EXECUTE FUNCTION bump()"""
@@ -23,6 +24,9 @@ CASES = {
     "a miss": ["UPDATE stock SET sold = sold + 1 WHERE id = 2 AND sold < 0 RETURNING sold", TAKE.format(99)],
     "two rows": [TAKE.format(3), "SELECT id, sold FROM stock WHERE id IN (1, 3, 4) ORDER BY id DESC FOR UPDATE", "UPDATE stock SET sold = sold + id WHERE id IN (4, 3)"],
     "an order by a result's name": [TAKE.format(3), "SELECT -id AS id FROM stock WHERE id IN (1, 3) ORDER BY id"],
+    "another key": [sql for n in (1, 7, 7) for sql in (f"UPDATE stock SET sold = sold + 2 WHERE code = '{n}' RETURNING id, sold", f"SELECT sold FROM stock WHERE code = '{n}'")],
+    "that key goes to another row": ["UPDATE stock SET code = 'x' WHERE id = 7", "UPDATE stock SET code = '7' WHERE id = 8"],
+    "and is used again": ["UPDATE stock SET sold = sold + 2 WHERE code = '7' RETURNING id, sold"],
     "a row that is only locked": ["SELECT sold FROM stock WHERE id = 5 FOR UPDATE"],
     "a read of the whole table": ["SELECT sold FROM stock WHERE id = 2 FOR UPDATE", "UPDATE stock SET sold = 40 WHERE id = 2", "SELECT sum(sold) FROM stock WHERE id > 0"],
     "an aggregate": ["SELECT count(*), max(sold) FROM stock WHERE id = 1"],
