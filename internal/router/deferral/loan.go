@@ -151,9 +151,9 @@ func (a *attempt) borrowAndEvaluate() error {
 		a.obstacle = errUnlent
 		return nil
 	}
-	ask, began, early := a.askForLoan(wanted, false), time.Now(), a.use.rivals == 0
+	ask, began, early := a.askForLoan(wanted, false), time.Now(), a.use.rivals == 0 || a.lacksModel()
 	var failed error
-	if early { // most likely nobody is ahead, and the stored rows will do
+	if early { // the stored rows will do if nobody is ahead, and else give a model
 		ask = meanwhile(ask)
 		failed = a.evaluate()
 	}
@@ -252,6 +252,13 @@ func (a *attempt) evaluate() error {
 	return nil
 }
 
+// lacksModel says whether the statement could be reckoned, but for that.
+func (a *attempt) lacksModel() bool {
+	key, _ := a.modelKey() // its evaluation meets any error again
+	m := a.script.echoes.model(key)
+	return a.exact && a.script.loan.Reckoning != nil && (m == nil || m.began.Before(a.Tx.Started))
+}
+
 // reckon spares the statement its store, on the terms of an echo.
 func (a *attempt) reckon(key modelKey, q *wire.Query) bool {
 	m := a.script.echoes.model(key)
@@ -290,6 +297,7 @@ func (a *attempt) keep() string {
 		a.Out.Row(a.outcomes[i].Returning)
 	}
 	a.Tx.Revealed(nil)
+	r.ShowsNoDraws = true
 	return update.tag
 }
 

@@ -267,7 +267,7 @@ func (s *session) dispatchInside(r *state.Request) (string, error) {
 	if !r.DrawsKept {
 		s.Sequences.NoteUnkept(r.Plan)
 	}
-	if err != nil || !sequences.ShowsRows(r.Plan) && !s.Attempt.Told {
+	if err != nil || r.ShowsNoDraws || !sequences.ShowsRows(r.Plan) && !s.Attempt.Told {
 		return tag, err
 	}
 	if err = s.Sequences.KeepDraws(); err == nil {

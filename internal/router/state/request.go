@@ -28,6 +28,7 @@ type Request struct {
 
 	// These are set by running it.
 	Probe                 *join.Probe // goes ahead of it
+	ShowsNoDraws          bool        // its rows can have nothing that its transaction has drawn and its client does not know
 	DrawsKept             bool        // what it has drawn would survive a failover
 	ProbeHolds            bool
 	Listing               *Listing // goes ahead of it too
