@@ -111,7 +111,7 @@ func (t *txn) turnHolder() {
 
 // host is hold for a guest. It is false if that must wait as any holder does.
 func (a *advance) host(t *txn) bool {
-	if !t.Guest || t.Unreported {
+	if !t.Guest || t.Unreported || a.now.Sub(t.since) > holderPatience {
 		return false
 	}
 	between, crowded := true, false
@@ -119,7 +119,7 @@ func (a *advance) host(t *txn) bool {
 		if slices.Contains(t.held, r) {
 			continue
 		}
-		if a.keptFrom(t, r) || t.held == nil && r.holderAhead != nil || len(r.chain) > 0 || r.isCareful() || r.state == foreign ||
+		if r.holderAhead != nil && r.holderAhead.Kind != t.Kind || len(r.chain) > 0 || r.isCareful() || r.state == foreign ||
 			slices.ContainsFunc(r.tickets, func(other *txn) bool { return other.ticket.counts && a.inForce(other) }) {
 			return false
 		}

@@ -155,6 +155,9 @@ func (a *advance) grant(t *txn) {
 		if len(r.holders) == 0 && t.since.After(r.relayed) { // the relay has ended
 			r.relayed = time.Time{}
 		}
+		if len(r.holders) == 0 {
+			r.taken = a.now
+		}
 		if !slices.Contains(t.held, r) {
 			t.held, r.holders, r.seen = append(t.held, r), append(r.holders, t), a.now
 			r.served.holders++

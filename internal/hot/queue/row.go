@@ -43,6 +43,7 @@ type row struct {
 	overload overload
 	served   traffic
 	vacated  uint64    // as in Queue
+	taken    time.Time // when a holder last found it with none
 	relayed  time.Time // when a holder last left it to another
 	slow     bool      // since one left it to a second, each holder has kept it for longer than briefHold
 
@@ -148,7 +149,7 @@ func (r *row) heldLong(t *txn, now time.Time) bool {
 }
 
 // heldSince leaves out the time that the first holder has waited in the store.
-func (r *row) heldSince() time.Time { return later(r.holders[0].heldSince, r.relayed) }
+func (r *row) heldSince() time.Time { return later(r.taken, r.relayed) }
 
 // doubt has the row scouted anew. What is found by a look that is already under way may be from before.
 func (r *row) doubt() {

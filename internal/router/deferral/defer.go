@@ -30,6 +30,7 @@ type hotUse struct {
 	rivals   int        // the router's other transactions on them
 	claimed  []string   // while it was rehearsed
 	obstacle shape.Obstacle
+	awaited  bool // its client waits for its rows before it sends the rest of its transaction
 	borrows  bool // it wants them on loan
 	peeks    []peek
 	shows    []string // the sequences whose values its rehearsal draws for the client
@@ -97,6 +98,7 @@ func (d *Deferral) studyHotUse(r *state.Request) bool {
 	if u.Kind == shape.Insert {
 		d.study.inserted(u, r.Plan)
 	} else {
+		u.awaited = u.Returns && !d.canWait(r)
 		d.studyUpdate(u, r.Alone)
 	}
 	if u.borrows = u.Kind != shape.Insert && d.wantsLoan(r); u.borrows || u.Kind == shape.Lock {
@@ -171,7 +173,7 @@ func (st *study) updated(u *hotUse, alone bool) {
 		st.tables = append(st.tables, u.Table.Qualified)
 	}
 	for _, habit := range st.leading {
-		if habit != u.habit && u.Kind == shape.Update {
+		if habit != u.habit && u.Kind == shape.Update && (!u.awaited || !slices.Contains(st.updates, habit)) { // which would have to run first
 			habit.Precedes(u.Table.Qualified)
 		}
 	}
@@ -181,7 +183,8 @@ func (st *study) updated(u *hotUse, alone bool) {
 	} else {
 		st.sequel.Write(u.Table.Qualified)
 	}
-	if !alone && u.Kind == shape.Update {
+	if !alone && u.Kind == shape.Update && !slices.Contains(st.updates, u.habit) && len(st.updates) < maxDeferred {
+		st.updates = append(st.updates, u.habit)
 		st.lead(u.habit)
 	}
 }

@@ -115,6 +115,7 @@ type ownRow struct {
 // study is what a transaction teaches the habits of its statements.
 type study struct {
 	leading []*hot.Habit // of the statements that may yet be followed by an update
+	updates []*hot.Habit // those of them that are updates themselves
 	first   *hot.Habit   // of its first update by key
 	tables  []string     // that it has updated by key
 	sequel  hot.Sequel

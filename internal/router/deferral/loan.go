@@ -55,7 +55,7 @@ func (d *Deferral) wantsLoan(r *state.Request) bool {
 	if r.Alone || r.Kind == analyze.Delete {
 		return false
 	}
-	needs := u.Kind == shape.Lock || u.Returns && !d.canWait(r)
+	needs := u.Kind == shape.Lock || u.awaited
 	st.shown = st.shown || needs
 	if st.first.Meet(u.rivals); d.lent != nil {
 		return true
