@@ -218,7 +218,7 @@ func (q *Queue) offerTurn(now time.Time, b *Batch) {
 		return
 	}
 	b.ready = false
-	turn := Turn{Batch: b, Go: (b.Careful || !b.stale) && !q.isOutstayed(now, b) && !slices.ContainsFunc(b.members, func(t *txn) bool { return !q.inOrder(t, now) })}
+	turn := Turn{Batch: b, Go: (b.Careful || !b.stale) && !slices.ContainsFunc(b.rows, (*row).hasGuest) && !slices.ContainsFunc(b.members, func(t *txn) bool { return !q.inOrder(t, now) })}
 	for i := 0; turn.Go && i < len(b.members); i++ {
 		turn.Go = b.members[i].turn()
 	}

@@ -15,12 +15,14 @@ const (
 	gatherFor = 10 * time.Millisecond // guests wait this long for a gap before a batch makes one, so that several share it
 	leastStay = 40 * time.Millisecond // batches wait for a guest for at least this long
 	stayTrips = 6                     // or as long as so many take to get ready
-	tardyFor  = time.Second           // after one has stayed longer, those of its kind are ordinary holders
+	tardyAt   = 3                     // after so many of one kind in a row have stayed longer,
+	tardyFor  = 5 * time.Second       // they are ordinary holders for this long
 )
 
 // guest is a transaction's standing as one.
 type guest struct {
 	arrived  time.Time
+	kind     uint32
 	visits   []*row   // those of its rows at which it is one
 	reported []*row   // to Stayed
 	draws    []string // its Sequences
@@ -67,7 +69,8 @@ func (a *advance) keptFrom(t *txn, r *row) bool {
 
 // mayBeGuest says whether a request is served as a guest's. That gains nothing where no member is about.
 func (q *Queue) mayBeGuest(now time.Time, t *txn) bool {
-	return !meet(t.Sequences, q.series) && (t.visits != nil || !t.sole && t.ticket == nil && now.After(q.tardy[t.Kind]) && now.Sub(q.joined) < keptFor)
+	tardy := q.tardy[t.Kind].count >= tardyAt && now.Sub(q.tardy[t.Kind].last) < tardyFor
+	return !meet(t.Sequences, q.series) && (t.visits != nil || !t.sole && t.ticket == nil && !tardy && now.Sub(q.joined) < keptFor)
 }
 
 // askAsGuest takes any request. A guest that must turn holder fails, unless that costs no ticket.
@@ -142,7 +145,7 @@ func (a *advance) welcome(t *txn) (lockers []uint32) {
 		return nil
 	}
 	if t.visits == nil {
-		t.arrived = a.now
+		t.arrived, t.kind = a.now, t.Kind
 	}
 	for _, name := range t.Rows {
 		r := a.rows[name]
@@ -178,14 +181,19 @@ func (q *Queue) park(now time.Time, b *Batch) bool {
 	return true
 }
 
-// isOutstayed says whether a batch must fail because a guest has not left.
-func (q *Queue) isOutstayed(now time.Time, b *Batch) (outstayed bool) {
-	for _, r := range b.rows {
-		if r.hasGuest() {
-			outstayed, q.tardy[r.holders[0].Kind] = true, now.Add(tardyFor)
-		}
+// tardiness is a run of guests of one kind that have stayed long.
+type tardiness struct {
+	count int
+	last  time.Time
+}
+
+// seeOff comes as a transaction ends.
+func (q *Queue) seeOff(now time.Time, t *txn) {
+	if t.visits != nil && q.staysLong(t, now) {
+		q.tardy[t.kind] = tardiness{q.tardy[t.kind].count + 1, now}
+	} else if t.visits != nil {
+		delete(q.tardy, t.kind)
 	}
-	return outstayed
 }
 
 // unpark ends an Advance.

@@ -217,7 +217,7 @@ type Queue struct {
 	rows     map[string]*row
 	lanes    map[string]*lane
 	halts    map[string]halt      // by table
-	tardy    map[uint32]time.Time // by Kind: until when none is a guest
+	tardy    map[uint32]tardiness // by Kind
 	series   []string             // all the sequences that members have drawn from
 	parked   []*Batch             // whose turns wait for guests
 	claims   map[string]ID
@@ -240,7 +240,7 @@ func New() *Queue {
 	return &Queue{
 		Fits: func(ID, ID) bool { return true }, TableOf: func(string) string { return "" },
 		txns: map[ID]*txn{}, rows: map[string]*row{}, lanes: map[string]*lane{},
-		halts: map[string]halt{}, tardy: map[uint32]time.Time{}, claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
+		halts: map[string]halt{}, tardy: map[uint32]tardiness{}, claims: map[string]ID{}, released: [2]map[string]bool{{}, {}},
 	}
 }
 
@@ -311,6 +311,7 @@ func (q *Queue) End(now time.Time, id ID) {
 	q.dropTicket(t)
 	q.endRoaming(now, t)
 	t.leaveChains(false)
+	q.seeOff(now, t)
 	q.release(now, t)
 	for _, name := range t.claims {
 		delete(q.claims, name)

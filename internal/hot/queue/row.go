@@ -196,7 +196,7 @@ func (r *row) overtake(but *txn) {
 func (q *Queue) sweep(now time.Time) {
 	q.swept, q.released = now, [2]map[string]bool{{}, q.released[0]}
 	maps.DeleteFunc(q.halts, func(_ string, h halt) bool { return now.Sub(h.until) > longestHalt })
-	maps.DeleteFunc(q.tardy, func(_ uint32, until time.Time) bool { return now.After(until) })
+	maps.DeleteFunc(q.tardy, func(_ uint32, run tardiness) bool { return now.Sub(run.last) > 10*tardyFor })
 	wanted := map[*row]bool{}
 	for _, t := range q.line {
 		for _, r := range t.rows {
