@@ -2,9 +2,11 @@ package batch
 
 import (
 	"context"
-	"encoding/json"
+	"math"
 	"time"
 
+	"cleave/internal/hot/shape"
+	"cleave/internal/pg/literal"
 	"cleave/internal/pg/wire"
 	"cleave/internal/store"
 	"cleave/internal/store/pool"
@@ -48,20 +50,16 @@ func (s *Service) expect(_ context.Context, request []byte) ([]byte, error) {
 
 // warm opens connections for batches, and has their backends get to know some tables.
 func (s *Service) warm(at *store.Store, o *origin, tables []string) {
-	s.Pools.Warm(s.Stores.Context(), at, o.login, o.settings, warmConns, func(conn *pool.Conn) {
-		digests := forEach(`cleave.table_digest(rel, 32767)`, tables)
-		_, _ = conn.Exec(s.Stores.Context(), wire.Text(`SELECT cleave.begin_batch($1, '', '', '{}')`, s.Token), OpenTables(tables), digests)
-	})
+	queries := []wire.Query{wire.Text(`SELECT cleave.begin_batch($1, '', '', '{}')`, s.Token), OpenTables(tables)}
+	for _, table := range tables {
+		queries = append(queries, digestQuery(shape.Target{Table: table, Width: math.MaxInt16}))
+	}
+	s.Pools.Warm(s.Stores.Context(), at, o.login, o.settings, warmConns, func(conn *pool.Conn) { _, _ = conn.Exec(s.Stores.Context(), queries...) })
 }
 
-// OpenTables returns a query that has a backend load what it keeps of some tables and their indexes. It takes no privilege.
+// OpenTables returns a query that has a backend load what it keeps of some tables and their indexes. It takes no privilege on those.
 func OpenTables(tables []string) wire.Query {
-	return forEach(`pg_catalog.pg_total_relation_size(rel)`, tables)
-}
-
-func forEach(call string, tables []string) wire.Query {
-	names, _ := json.Marshal(tables) // strings cannot fail
-	return wire.Text(`SELECT `+call+` FROM pg_catalog.json_array_elements_text($1) name, pg_catalog.to_regclass(name) rel`, string(names))
+	return wire.Text(`SELECT pg_catalog.pg_total_relation_size(pg_catalog.to_regclass(name)) FROM pg_catalog.unnest($1::pg_catalog.text[]) name`, literal.Array(tables))
 }
 
 // WarmOwn has n of cleave's own connections to a store be open, with PL/pgSQL loaded.
