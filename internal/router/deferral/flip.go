@@ -82,3 +82,16 @@ func (h *HotRows) foreseeFlip(group int) {
 		}
 	}
 }
+
+// enterSequel comes before a transaction gets a hot row to itself. If it went on to meet a flip of another group, the orders that are
+// inside that group would wait for its row, the flip for them, and it for the flip.
+func (d *Deferral) enterSequel() {
+	if d.study.first == nil || !d.Tx.View.AnyMoving() {
+		return
+	}
+	for _, table := range d.study.first.Expect().Writes {
+		if rel := d.relationNamed(table); rel != nil && d.Tx.View.Place(rel.Group).Peer != "" {
+			d.enterAhead(table)
+		}
+	}
+}

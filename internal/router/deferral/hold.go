@@ -115,6 +115,7 @@ func (d *Deferral) question(t *batch.Txn, stores []*store.Store, r *batch.Reques
 	ctx, limit := d.Tx.Context(), d.Env.Timeouts.Lock
 	var moving []int
 	if (r.Want == queue.Hold || r.Want == queue.Approach) && d.held == nil {
+		d.enterSequel()
 		moving = d.Tx.MovingGroups()
 	}
 	return func() (reply batch.Reply, err error) {
