@@ -34,6 +34,7 @@ type Marks map[string][]string
 type State struct {
 	Version       int64       `json:"version"`
 	Catalog       int64       `json:"catalog"`
+	Schema        int64       `json:"schema"` // as in catalog.Catalog
 	DecisionEpoch int64       `json:"era"`
 	Flushed       uint64      `json:"flushed"` // how far the log went
 	Seeded        bool        `json:"seeded"`

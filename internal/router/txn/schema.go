@@ -178,12 +178,12 @@ func (tx *Tx) followSchema(p *Participant) error {
 		return nil
 	}
 	g := p.Store.Last()
-	version := g.State.Catalog
+	version := g.State.Schema
 	changing := func(p *Participant) bool { return p.begun && xact.SchemaCrossed(p.Store.Last().State) }
 	if version <= p.planned && len(tx.participants) > 1 && slices.ContainsFunc(tx.participants, changing) { // so lately that no lease has told of it
 		ctx, cancel := context.WithTimeout(tx.ctx, store.HoldLimit)
 		defer cancel()
-		if err := g.Pool.QueryRow(ctx, `SELECT version FROM cleave.catalog`).Scan(&version); err != nil {
+		if err := g.Pool.QueryRow(ctx, `SELECT version - regroupings FROM cleave.catalog`).Scan(&version); err != nil {
 			return cmp.Or(tx.Interruption(), errUnreached(p.Store, err))
 		}
 	}

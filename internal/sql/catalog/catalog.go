@@ -10,7 +10,7 @@ import (
 // Catalog is the schema at one moment. Nothing in it changes once Load has returned.
 type Catalog struct {
 	Version     int64          // of cleave.catalog
-	Schema      int64          // grows with Version, unless only groups or key triggers have changed
+	Schema      int64          // the last Version that has changed more than groups or key triggers
 	Groups      map[int]string // names by id, without group 0
 	Relations   []*Relation    // by schema and name, without those of PostgreSQL and cleave
 	ForeignKeys []*ForeignKey  // as declared, without the copies on partitions

@@ -28,7 +28,7 @@ CREATE TABLE cleave.roll (
 CREATE TABLE cleave.catalog (
     version bigint NOT NULL,
     polled  numeric,                     -- the schema's digest at the last poll, if there has been one
-    regroupings bigint NOT NULL DEFAULT 0 -- the versions that have changed only groups or key triggers
+    regroupings bigint NOT NULL DEFAULT 0 -- how many of the latest versions have changed only groups or key triggers
 );
 INSERT INTO cleave.catalog VALUES (1);
 
@@ -86,6 +86,7 @@ BEGIN
     RETURN (SELECT json_build_object(
         'version', m.version,
         'catalog', (SELECT version FROM cleave.catalog),
+        'schema', (SELECT version - regroupings FROM cleave.catalog),
         'era', (SELECT last_value FROM cleave.era),
         'flushed', pg_current_wal_flush_lsn() - '0/0',
         'seeded', m.seeded,

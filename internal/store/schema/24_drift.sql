@@ -33,13 +33,13 @@ $$;
 CREATE FUNCTION cleave.version_for(tables text[]) RETURNS bigint LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     IF pg_relation_size('cleave.strays') = 0 THEN
-        RETURN (SELECT version FROM cleave.catalog);
+        RETURN (SELECT version - regroupings FROM cleave.catalog);
     END IF;
     RETURN (SELECT CASE WHEN EXISTS (
         SELECT FROM cleave.strays LEFT JOIN unnest(tables) t ON true
         WHERE NOT surveyed AND (command ~ '^DROP INDEX|^CREATE VIEW$| (FUNCTION|PROCEDURE|ROUTINE|TYPE|DOMAIN)$' OR strpos(object, t) > 0
             OR command = 'ALTER TABLE' AND EXISTS (SELECT FROM pg_inherits WHERE inhrelid = to_regclass(t))))
-        THEN 0 ELSE version END FROM cleave.catalog);
+        THEN 0 ELSE version - regroupings END FROM cleave.catalog);
 END $$;
 
 REVOKE ALL ON FUNCTION cleave.record_drift, cleave.note_surveyed, cleave.version_for FROM PUBLIC;

@@ -10,11 +10,14 @@ GRANT SELECT ON cleave.schema_clock TO PUBLIC;
 CREATE FUNCTION cleave.advance_schema_clock() RETURNS trigger LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     PERFORM setval('cleave.schema_clock', greatest(NEW.version, pg_sequence_last_value('cleave.schema_clock')));
-    RETURN NULL;
+    IF NEW.version <> OLD.version AND NEW.regroupings = OLD.regroupings THEN
+        NEW.regroupings := 0;
+    END IF;
+    RETURN NEW;
 END $$;
 
 DO $$ BEGIN
-    CREATE OR REPLACE TRIGGER advance AFTER UPDATE ON cleave.catalog FOR EACH ROW EXECUTE FUNCTION cleave.advance_schema_clock();
+    CREATE OR REPLACE TRIGGER advance BEFORE UPDATE ON cleave.catalog FOR EACH ROW EXECUTE FUNCTION cleave.advance_schema_clock();
     ALTER TABLE cleave.catalog ENABLE ALWAYS TRIGGER advance;
 END $$;
 
@@ -33,13 +36,13 @@ EXCEPTION WHEN lock_not_available THEN
 END $$;
 REVOKE ALL ON FUNCTION cleave.advance_schema_clock, cleave.run_schema_clock_out, cleave.rewind_schema_clock FROM PUBLIC;
 
--- Tells the router that a later version has committed, or that the transaction's snapshot cannot tell.
+-- Tells the router that a later schema has committed, or that the transaction's snapshot cannot tell.
 CREATE FUNCTION cleave.note_overtaken(planned bigint) RETURNS void
 LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp SET jit = off AS $$
 BEGIN
     IF current_setting('transaction_isolation') IN ('repeatable read', 'serializable') THEN
         RAISE INFO SQLSTATE 'CL040';
-    ELSIF (SELECT version > planned FROM cleave.catalog) OR EXISTS (SELECT FROM cleave.strays WHERE NOT surveyed) THEN
+    ELSIF (SELECT version - regroupings > planned FROM cleave.catalog) OR EXISTS (SELECT FROM cleave.strays WHERE NOT surveyed) THEN
         RAISE INFO SQLSTATE 'CL040';
     END IF;
 END $$;
