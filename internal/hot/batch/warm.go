@@ -59,10 +59,11 @@ func (s *Service) warm(at *store.Store, o *origin, tables []string) {
 
 // OpenTables returns a query that has a backend load what it keeps of some tables and their indexes. It takes no privilege on those.
 func OpenTables(tables []string) wire.Query {
-	return wire.Text(`SELECT pg_catalog.pg_total_relation_size(pg_catalog.to_regclass(name)) FROM pg_catalog.unnest($1::pg_catalog.text[]) name`, literal.Array(tables))
+	return wire.Text(`SELECT pg_catalog.pg_total_relation_size(rel), cleave.table_digest(rel, 32767)
+		FROM pg_catalog.unnest($1::pg_catalog.text[]) name, pg_catalog.to_regclass(name) rel`, literal.Array(tables))
 }
 
-// WarmOwn has n of cleave's own connections to a store be open, with PL/pgSQL loaded.
+// WarmOwn has n of cleave's own connections to a store be open, with the code for draws and watches loaded.
 func WarmOwn(at *store.Store, n int) {
 	ctx, cancel := context.WithTimeout(context.Background(), warmEvery)
 	defer cancel()
@@ -76,6 +77,6 @@ func WarmOwn(at *store.Store, n int) {
 			return
 		}
 		defer conn.Release()
-		_, _ = conn.Exec(ctx, `SELECT cleave.begin_rehearsals('')`)
+		_, _ = conn.Exec(ctx, `SELECT cleave.begin_rehearsals(''), cleave.watch_inserts('{}')`)
 	}
 }

@@ -3,6 +3,7 @@ package deferral
 import (
 	"time"
 
+	"cleave/internal/hot/batch"
 	"cleave/internal/pg/auth"
 	"cleave/internal/pg/wire"
 	"cleave/internal/router/state"
@@ -59,6 +60,7 @@ func (d *Deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Quer
 			}
 			conn.QueueSilent(&setUp)
 			conn.QueueDescribe(&wire.Query{SQL: q.SQL, ParamOIDs: q.ParamOIDs})
+			conn.QueueSilent(new(batch.OpenTables([]string{table.Qualified})))
 			conn.QueueSync()
 			_, _ = conn.Receive(&state.Description{}, nil)
 		})
