@@ -4,9 +4,12 @@ import (
 	"slices"
 	"time"
 
+	"cleave/internal/commit/xact"
 	"cleave/internal/hot/shape"
 	"cleave/internal/store"
 )
+
+const rewarmEvery = 3 // rounds
 
 // readyForFlips gets what a member's batch would need if one of its groups were flipped: connections whose backends know
 // its tables, and marks that every router knows. It does not wait.
@@ -14,9 +17,10 @@ func (s *Service) readyForFlips(c *call) {
 	if time.Since(s.warmed) < warmEvery {
 		return
 	}
-	s.warmed = time.Now()
+	s.warmed, s.rounds = time.Now(), s.rounds+1
 	picture := s.Picture()
 	tables, followers := map[*store.Store][]string{}, map[*store.Store][]string{}
+	inUse := map[*store.Store]bool{}
 	var deciders []*store.Store
 	for _, spec := range c.specs {
 		for i, name := range []string{spec.Store, picture.Follower(spec.Group)} {
@@ -27,7 +31,7 @@ func (s *Service) readyForFlips(c *call) {
 			if tables[at] = append(tables[at], spec.Tables()...); spec.Update != nil && !slices.Contains(deciders, at) {
 				deciders = append(deciders, at)
 			}
-			if i > 0 {
+			if inUse[at] = inUse[at] || i == 0; i > 0 {
 				followers[at] = append(followers[at], spec.Table)
 			}
 		}
@@ -37,13 +41,15 @@ func (s *Service) readyForFlips(c *call) {
 	}
 	go s.watchAhead(c, picture)
 	for at, names := range followers {
-		go s.warm(at, c.origin, sorted(names))
+		if s.rounds%rewarmEvery == 0 && !inUse[at] { // or it would take the connections from under the batches
+			go s.warm(at, c.origin, sorted(names))
+		}
 	}
 	go func() {
 		for at, names := range tables {
 			for _, decider := range deciders {
 				if at != decider {
-					s.Committer.Mark(s.Stores.Context(), at, sorted(names), decider)
+					s.Committer.Mark(s.Stores.Context(), at, append(sorted(names), xact.Unchecked), decider)
 				}
 			}
 		}

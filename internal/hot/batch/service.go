@@ -78,7 +78,8 @@ type Service struct {
 	tables  map[string]*scout                     // by store and table
 	runs    map[*queue.Batch]*run
 	heeded  map[Noted]int64
-	warmed  time.Time
+	warmed  time.Time // by readyForFlips
+	rounds  int       // of that
 
 	// An End can overtake the request that it follows, which would then be granted to nobody, for good.
 	abandoned *lru.Cache[queue.ID, struct{}]

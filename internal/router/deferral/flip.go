@@ -33,9 +33,12 @@ func (h *HotRows) readyForFlips(pools *pool.Pools, owner *store.Store, login aut
 }
 
 // warmFollower has a moving table's other store prepare a rehearsal, every few seconds. It does not wait.
+// A new script is left alone at first, since it may have come with a flip, after which both stores are at their busiest.
 func (d *Deferral) warmFollower(table *catalog.Relation, sc *script, q wire.Query) {
-	const every = 3
-	now, last := time.Now().Unix(), sc.warmed.Load()
+	const first, every = 2, 8
+	now := time.Now().Unix()
+	sc.warmed.CompareAndSwap(0, now+first-every)
+	last := sc.warmed.Load()
 	peer := d.Tx.View.Place(table.Group).Peer
 	if peer == "" || now < last+every || !sc.warmed.CompareAndSwap(last, now) {
 		return
