@@ -65,6 +65,7 @@ func (x *Executor) runAcross(homes []*store.Store, r *state.Request) (string, er
 		return "", cmp.Or[error](a.awaitNewer(), &AgainError{Cause: err})
 	}
 	if errors.Is(err, txn.ErrMomentGone) {
+		r.Join.MissedCut = true
 		return "", &AgainError{Cause: err, Waits: true}
 	}
 	x.Tx.Revealed(nil)
@@ -218,7 +219,7 @@ func (a *across) rewrite(r *state.Request) (home int, query wire.Query, err erro
 	case tx.Frozen != nil:
 		err = a.hold()
 	case r.Alone && (tx.Isolation == txn.RepeatableRead || !r.MayWrite && !r.Advisory && len(r.Locks) == 0):
-		err = a.takeSnapshots()
+		err = a.takeSnapshots(r)
 	default:
 		request.Cut, request.Afterwards = a.cut, func(queries []wire.Query) { a.afterwards = queries }
 		err = a.hold()
@@ -231,13 +232,14 @@ func (a *across) rewrite(r *state.Request) (home int, query wire.Query, err erro
 
 // takeSnapshots makes a statement that is a whole transaction REPEATABLE READ, which it cannot tell from READ
 // COMMITTED. Its home can then read its own tables as of the cut.
-func (a *across) takeSnapshots() error {
+func (a *across) takeSnapshots(r *state.Request) error {
 	x := a.x
 	a.ownBegin, x.Tx.Begin = x.Tx.Begin, "BEGIN ISOLATION LEVEL REPEATABLE READ"
 	for _, p := range a.participants {
 		a.snapshotted = append(a.snapshotted, p)
 	}
-	if err := x.Tx.ShareMoment(a.snapshotted, a.tables, a.holdIn); err != nil {
+	slices.SortFunc(a.snapshotted, func(p, q *txn.Participant) int { return p.Store.Index - q.Store.Index })
+	if err := x.Tx.ShareMoment(a.snapshotted, a.tables, r.Join.MissedCut, a.holdIn); err != nil {
 		return err
 	}
 	return a.confirmOwners()

@@ -212,17 +212,24 @@ func (tx *Tx) snapshot(participants []*Participant) error {
 
 // snapshotAnew is snapshot for participants that hold nothing but, perhaps, the snapshots of a cut that failed.
 func (tx *Tx) snapshotAnew(participants []*Participant) error {
-	if err := tx.connectAnew(participants); err != nil {
+	tx.dropAll(tx.Begun())
+	if err := tx.connectAll(participants); err != nil {
 		return err
 	}
 	return tx.snapshot(participants)
 }
 
-func (tx *Tx) connectAnew(participants []*Participant) error {
+func (tx *Tx) dropAll(participants []*Participant) {
 	for _, p := range participants {
 		if p.begun {
 			tx.Drop(p)
 		}
+		tx.Release(p)
+	}
+}
+
+func (tx *Tx) connectAll(participants []*Participant) error {
+	for _, p := range participants {
 		if err := tx.Connect(p); err != nil {
 			return err
 		}
@@ -234,16 +241,21 @@ func (tx *Tx) connectAnew(participants []*Participant) error {
 var ErrMomentGone = sqlstate.Errorf(sqlstate.Retry, "could not take a snapshot of all stores at one moment")
 
 // ShareMoment begins the participants, which hold nothing, on snapshots of one cut that other sessions use too. Each then runs first,
-// which must send its pipeline.
-func (tx *Tx) ShareMoment(participants []*Participant, tables []xact.Table, first func(*Participant) error) error {
-	if err := tx.connectAnew(participants); err != nil {
-		return err
+// which must send its pipeline. They wait for the cut without connections, unless they have missed one for want of those.
+func (tx *Tx) ShareMoment(participants []*Participant, tables []xact.Table, missed bool, first func(*Participant) error) error {
+	if tx.dropAll(participants); missed {
+		if err := tx.connectAll(participants); err != nil {
+			return err
+		}
 	}
 	moment, err := tx.cluster.cutter.Moment(tx.ctx, tables)
 	if err != nil {
 		return err
 	}
 	defer moment.Leave()
+	if err := tx.connectAll(participants); err != nil {
+		return err
+	}
 	var all errgroup.Group
 	for _, p := range participants {
 		if slices.ContainsFunc(tables, func(t xact.Table) bool { return t.Store == p.Store }) {
