@@ -166,6 +166,11 @@ func (d *Deferral) hold(stores []*store.Store, rows []string, leaves ...uint32) 
 	if !d.ticket.taken && d.hasBeenGranted(rows) {
 		return nil, nil
 	}
+	if d.held == nil && d.rivals > 0 && !d.Tx.Alone { // or its next query would do that while they wait
+		if err := d.sequences.KeepDraws(); err != nil {
+			return nil, err
+		}
+	}
 	reply, err := d.askQueue(stores, d.holdRequest(rows, leaves))
 	return reply.Versions, d.granted(rows, reply, err)
 }
@@ -214,7 +219,9 @@ func (d *Deferral) EndTurn(r *state.Request, tag string, err error) error {
 		d.giveBack()
 		return d.unlessOutread(err)
 	}
-	d.noteLocks(r, tag)
+	if d.noteLocks(r, tag); r.MayWrite && d.holds() && d.rivals > 0 { // it may have been the last
+		d.Tx.StartBarriersToCommit()
+	}
 	u := &d.use
 	found, unknown := strconv.Atoi(tag[strings.LastIndexByte(tag, ' ')+1:])
 	if d.noteStay(r, found); u.queued && unknown == nil && found < len(u.rows) {

@@ -112,6 +112,7 @@ func (d *Deferral) tryRiding(r *state.Request) (answer, error) {
 	}
 	d.putOff(r, item)
 	d.sequences.NoteDraw(nil, r.Plan)
+	d.Tx.StartBarrier(d.Tx.Participant(at)) // for the commit
 	return answer{tag: "INSERT 0 " + strconv.Itoa(len(item.rows))}, nil
 }
 

@@ -204,10 +204,8 @@ func (k *Checker) AfterKeyChecks(err error) error {
 	if sqlstate.Of(err) == sqlstate.StaleEpoch {
 		return sqlstate.Errorf(sqlstate.Retry, "a table moved while its foreign key was being checked")
 	}
-	for _, p := range k.Tx.Participants() {
-		if err == nil && k.Tx.WritesCrossed(p) {
-			k.Tx.StartBarrier(p)
-		}
+	if err == nil {
+		k.Tx.StartBarriersToCommit()
 	}
 	return foreignkey.ExplainDropped(err)
 }

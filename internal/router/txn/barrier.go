@@ -187,6 +187,15 @@ func (tx *Tx) WritesCrossed(p *Participant) bool {
 	return !tx.NoBarrier && slices.ContainsFunc(p.Wrote, func(table string) bool { return xact.Ordered(state, table) })
 }
 
+// StartBarriersToCommit begins those that a commit would need now.
+func (tx *Tx) StartBarriersToCommit() {
+	for _, p := range tx.participants {
+		if tx.WritesCrossed(p) {
+			tx.StartBarrier(p)
+		}
+	}
+}
+
 // AwaitBarrierToCommit comes before the commit of a participant's writes.
 func (tx *Tx) AwaitBarrierToCommit(p *Participant) error {
 	if !tx.WritesCrossed(p) {
