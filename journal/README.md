@@ -40,6 +40,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [transaction](transaction.md) | Where do a router's rules live, so that a new path cannot forget one? |
 | [router-layout](router-layout.md) | How is the router divided, so that several people can change it at once? |
 | [receipts](receipts.md) | How does a router learn the outcome of a commit whose reply was lost? |
+| [general-path](general-path.md) | Which round trips does a transaction make that its client did not? |
 | [barrier](barrier.md) | How is a reader kept from seeing half of a commit? |
 | [cut](cut.md) | How do several stores show one moment? |
 | [joins](joins.md) | How does a statement run whose tables live apart? |

@@ -121,8 +121,8 @@ func (x *Executor) RunAt(p *txn.Participant, r *state.Request) (string, error) {
 			if tag, done, err := x.runProbed(p, r); done {
 				return tag, err
 			}
-		case strategy.Guarded:
-			if tag, done, err := x.runGuarded(p, r); done {
+		case strategy.Conditional:
+			if tag, done, err := x.runConditionally(p, r); done {
 				return tag, err
 			}
 		case strategy.Listed:

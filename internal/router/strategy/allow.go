@@ -21,9 +21,9 @@ const (
 	pipelinedWrite = harmless | timed | writing
 
 	// These may have to run twice, and wait for no barrier the first time.
-	optimistic = harmless | timed | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.SystemCatalog | analyze.BackendPID
-	guarded    = harmless | timed | analyze.MayWrite | analyze.Notes | analyze.Locks | analyze.TimeOwn
-	ahead      = harmless | timed | writing | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.Notifies | analyze.BackendPID
+	optimistic  = harmless | timed | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.SystemCatalog | analyze.BackendPID
+	conditional = harmless | timed | analyze.MayWrite | analyze.Notes | analyze.Locks | analyze.TimeOwn
+	ahead       = harmless | timed | writing | analyze.TimeOwn | analyze.Catches | analyze.Settings | analyze.Notifies | analyze.BackendPID
 
 	// A statement that overtakes deferred ones must show all that it could learn of them, or do to them.
 	transparent = harmless | timed | writing | analyze.TimeOwn | analyze.TimeCascades | analyze.Locks | analyze.Settings | analyze.Catches |

@@ -17,7 +17,7 @@ import (
 // Strategy is a way to run a statement.
 type Strategy int
 
-// The strategies. Those up to Guarded are tries: one can still decline, having changed nothing.
+// The strategies. Those up to Conditional are tries: one can still decline, having changed nothing.
 const (
 	_ Strategy = iota
 
@@ -25,7 +25,7 @@ const (
 	OnStandby       // a read, on a standby of its store
 	PipelinedReads  // in one pipeline with the client's next reads
 	Optimistic      // without the barrier, if the store then vouches for its row
-	Guarded         // without the barrier, if nobody else is at its row
+	Conditional     // without the barrier, if nobody else is at its row
 	Listed          // with the barrier's listing in its own flight
 
 	Refused   // as unsupported; the reason is the error's message
@@ -51,7 +51,7 @@ const (
 
 func (s Strategy) String() string {
 	return [...]string{
-		"none", "pipelined writes", "on a standby", "pipelined reads", "optimistic", "guarded", "listed", "refused", "own", "hidden DDL", "setting", "DDL", "maintenance",
+		"none", "pipelined writes", "on a standby", "pipelined reads", "optimistic", "conditional", "listed", "refused", "own", "hidden DDL", "setting", "DDL", "maintenance",
 		"declare", "cursor", "routed", "lock across", "truncate across", "across", "ahead", "simple", "alone", "self-committing", "inside",
 	}[s]
 }
@@ -172,8 +172,8 @@ func (s *Statement) inOneStore() (Strategy, Reason) {
 		return PipelinedReads, "it is a plain read, and the client has sent more"
 	case s.Declined < Optimistic && s.mayBeOptimistic():
 		return Optimistic, "it reads one crossed table"
-	case s.Declined < Guarded && s.mayBeGuarded():
-		return Guarded, "it changes or locks rows of one crossed table, and reads no other"
+	case s.Declined < Conditional && s.mayBeConditional():
+		return Conditional, "it changes or locks rows of one crossed table, and reads no other"
 	case s.Declined < Listed && s.mayBeListed():
 		return Listed, "it reads crossed tables, and can run twice"
 	case ReturnsRuleRows(s.Plan, s.Simple), s.Simple && s.Temporary && !s.Rewritten && s.Kind >= analyze.Insert && s.Kind <= analyze.Delete:
@@ -234,10 +234,10 @@ func (s *Statement) mayPrecedeBarrier() bool {
 		!s.KeepsSnapshot && !s.NoBarrier && !s.ChangedSchema && !s.Portal && !s.RowLimit && (!s.Simple || s.Params == 0) && !s.State.Any()
 }
 
-func (s *Statement) mayBeGuarded() bool {
+func (s *Statement) mayBeConditional() bool {
 	writes := (s.Kind == analyze.Update || s.Kind == analyze.Delete) && len(s.Writes) == 1 && len(s.Changes) == 1
 	locks := s.Kind == analyze.Select && len(s.Locks) == 1 && !s.MayWrite
-	if !writes && !locks || len(s.Reads) != 1 || len(s.Steady) > 0 || !s.mayPrecedeBarrier() || !s.Only(guarded) ||
+	if !writes && !locks || len(s.Reads) != 1 || len(s.Steady) > 0 || !s.mayPrecedeBarrier() || !s.Only(conditional) ||
 		s.Pinned || s.Rewritten && !s.Time.InText {
 		return false
 	}

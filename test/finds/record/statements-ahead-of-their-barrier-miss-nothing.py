@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""A statement that runs ahead of its barrier, under a guard or behind a listing, shows a transaction that is decided and still prepared (P6).
+"""A statement that runs ahead of its barrier, on a condition or behind a listing, shows a transaction that is decided and still prepared (P6).
 
 The script prepares and decides each by hand, as a router that then died would have. With no coordinator, only a barrier can finish it.
 """
