@@ -12,7 +12,15 @@ import (
 // none if the read is of the children, by one of the keys, of a row that its own transaction has written. If that was an insert,
 // nobody else can have any.
 func UnlessOwnChildren(ctx context.Context, r Request, listing string, keys []*catalog.ForeignKey) (wire.Query, error) {
-	p, err := planForOneTable(ctx, &r, "children", (*compiler).filtersOneTable, func(c *compiler, s *scan, p *plan) bool {
+	suits := func(c *compiler) bool {
+		if !c.filtersOneTable() {
+			return false
+		}
+		n := c.tree.GetSelectStmt()
+		c.tree = selectionOf(n.FromClause[0].GetRangeVar(), n.WhereClause) // or the scan of a total would be of a made-up table
+		return true
+	}
+	p, err := planForOneTable(ctx, &r, "children", suits, func(c *compiler, s *scan, p *plan) bool {
 		for _, key := range keys {
 			var same []string
 			for i, column := range key.ChildColumns {

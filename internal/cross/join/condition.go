@@ -50,8 +50,12 @@ func (c *compiler) keepSelection() bool {
 	if from == nil || where == nil || isFallible(where) || find[*pg.SubLink](c.tree) != nil || find[*pg.WithClause](c.tree) != nil || len(from.GetAlias().GetColnames()) > 0 {
 		return false
 	}
-	c.tree = &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
+	c.tree = selectionOf(from, where)
+	return c.filtersOneTable()
+}
+
+func selectionOf(from *pg.RangeVar, where *pg.Node) *pg.Node {
+	return &pg.Node{Node: &pg.Node_SelectStmt{SelectStmt: &pg.SelectStmt{
 		FromClause: []*pg.Node{{Node: &pg.Node_RangeVar{RangeVar: from}}}, WhereClause: where, Op: pg.SetOperation_SETOP_NONE,
 	}}}
-	return c.filtersOneTable()
 }
