@@ -11,7 +11,7 @@ tpcc() {
     [[ $1 =~ //([^:]+):([^@]+)@([^:]+):([0-9]+)/([a-z]+) ]]
     local part=("${BASH_REMATCH[@]}")
     go-tpc tpcc --driver=postgres --warehouses="${WAREHOUSES:-4}" --threads="${THREADS:-16}" --conn-params=sslmode=disable \
-        --user="${part[1]}" --password="${part[2]}" --host="${part[3]}" --port="${part[4]}" --db="${part[5]}" "${@:2}"
+        --user="${part[1]}" --password="${part[2]}" --host="${part[3]}" --port="${part[4]}" --db="${part[5]}" "${@:2}" 2>&1
 }
 
 measure() {

@@ -20,7 +20,7 @@ TRIES = [
     ("", "INSERT INTO line VALUES (@)", "SELECT 1 / count(*) FROM line WHERE account = @", [(1,)]),
     ("BEGIN", "INSERT INTO line VALUES (@)", "SELECT 1 / count(*) FROM line WHERE account = @", [(1,)]),
     ("BEGIN", "INSERT INTO line VALUES (@)", "SELECT count(*) FROM line JOIN account ON id = account WHERE id = @", [(1,)]),
-    ("", "UPDATE account SET balance = 1 WHERE id = @", "SELECT balance, repeat('x', @) FROM account, generate_series(1, 200) WHERE id = @", None),
+    ("", "UPDATE account SET balance = 1 WHERE id = @", "SELECT balance, repeat('x', 1000) FROM account, generate_series(1, 200) WHERE id = @", [(1, "x" * 1000)] * 200),
     ("BEGIN; UPDATE account SET balance = 5 WHERE id = @", "INSERT INTO line VALUES (@)", LINES, [(1,)]),
     ("BEGIN; INSERT INTO account VALUES (-@)", "INSERT INTO line VALUES (@)", LINES, [(1,)]),
     ("BEGIN", "UPDATE account SET balance = 3 WHERE id = @", "UPDATE account SET balance = balance - 1 WHERE id = @ RETURNING balance", [(2,)]),
@@ -33,19 +33,24 @@ TRIES = [
     (f"BEGIN; {REPLICA} INSERT INTO seen DEFAULT VALUES; NOTIFY decides; INSERT INTO line VALUES (1); COMMIT; BEGIN; INSERT INTO account VALUES (@000)",
      REPLICA + "INSERT INTO line VALUES (@000)", LINES + "000", [(1,)]),
 ]
+# These concern a row that the client's own transaction has inserted, and wait for nobody.
+OWN = [(LINES + "000", [(0,)]), ("UPDATE account SET balance = 1 WHERE id = @000", "UPDATE 1")]
 
 with cluster("shared,s1") as c:
     client = connect(c.routers()[0])
     client.execute("""CREATE TABLE seen (); CREATE TABLE account (id int PRIMARY KEY, balance int DEFAULT 0 CHECK (balance >= 0));
         CREATE TABLE line (account int REFERENCES account, number int UNIQUE);
-        INSERT INTO account SELECT generate_series(1000, 1100); INSERT INTO account VALUES (2, 1000); INSERT INTO line VALUES (2)""")
+        INSERT INTO account SELECT generate_series(1000, 1500); INSERT INTO account VALUES (2, 1000); INSERT INTO line VALUES (2)""")
     c.split("g", "account,line", "s1")
     for name in ("coordinator-1", "coordinator-2"):
         c("dev", "stop", name, "--dir", c.dir)
     decider, owner = (connect(c.primary(store)["dsn"]) for store in ("shared", "s1"))
     client.execute("BEGIN; INSERT INTO seen DEFAULT VALUES; NOTIFY decides; INSERT INTO account VALUES (1); INSERT INTO line VALUES (1); COMMIT")
-    wrong = []
-    for key, (before, write, statement, expected) in zip(itertools.count(1000), TRIES):
+    keys = itertools.count(1000)
+
+    def play(before: str, write: str, statement: str) -> tuple[object, bool]:
+        """Returns the statement's answer, and whether it has waited for the other transaction."""
+        key = next(keys)
         for _ in range(3):  # so that the router knows it for quick
             answer(client, statement.replace("@", "2"))
         for sql in filter(str.strip, before.replace("@", str(key)).split(";")):
@@ -54,8 +59,16 @@ with cluster("shared,s1") as c:
         owner.execute(f"BEGIN; {write}; SELECT pg_advisory_xact_lock({serial}); PREPARE TRANSACTION 'cleave:1:{era:x}:{serial:x}:1:{2**64 - 1:x}:1:shared'".replace("@", str(key)))
         decider.execute("INSERT INTO cleave.decisions VALUES (%s, %s, true, 's1')", (era, serial))
         got = answer(client, statement.replace("@", str(key)))
-        if got != (expected or [(1, "x" * key)] * 200):
-            wrong.append(f"after {write}, {statement} gave {str(got)[:80]}")
+        waited = not owner.execute("TABLE pg_prepared_xacts").fetchall()
         answer(client, "ROLLBACK")
         client.execute("DELETE FROM line WHERE false")  # whose barrier finishes it
+        return got, waited
+
+    wrong = []
+    for statement, expected in OWN:  # on a slow machine a read is not always taken for quick
+        if not any(play("BEGIN; INSERT INTO account VALUES (@000)", "INSERT INTO line VALUES (@)", statement) == (expected, False) for _ in range(200)):
+            wrong.append(f"{statement} always waited")
+    for before, write, statement, expected in TRIES:
+        if (got := play(before, write, statement)[0]) != expected:
+            wrong.append(f"after {write}, {statement} gave {str(got)[:80]}")
     verdict(not wrong, "\n".join(wrong) or "each statement has shown the other transaction")
