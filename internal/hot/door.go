@@ -27,6 +27,7 @@ type Door struct {
 	refusedAt    time.Time
 	notedAt      time.Time
 	entered      [rushCount]time.Time // the latest first
+	flood        flood
 }
 
 // Enter counts a transaction in until Leave, or returns false.
@@ -35,6 +36,9 @@ func (d *Door) Enter() bool {
 	defer d.mu.Unlock()
 	if d.limit > 0 && float64(d.inside) >= d.limit && time.Since(d.notedAt) <= calmFor {
 		d.refusedAt = time.Now()
+		return false
+	}
+	if !d.flood.admits(d.inside, time.Now()) {
 		return false
 	}
 	d.inside++
@@ -62,6 +66,14 @@ func (d *Door) Leave() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.inside--
+	d.flood.leave(time.Now())
+}
+
+// Waiting counts those inside whose client is waiting for an answer, up or down.
+func (d *Door) Waiting(n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.flood.waiting += n
 }
 
 // Note takes whether a commit has had to queue for want of room in the batches.

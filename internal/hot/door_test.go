@@ -71,3 +71,37 @@ func TestATrickleThatPilesUpIsNoCrowd(t *testing.T) {
 		require.False(t, d.Crowded(40))
 	})
 }
+
+// sale offers orders to a door, behind which 2,000 a second are served after a first stall. It returns how many were refused, and the
+// longest wait in its second half.
+func sale(perSecond int, stall time.Duration) (refused int, longest time.Duration) {
+	var d Door
+	var queue []time.Time
+	for start := time.Now(); time.Since(start) < 10*time.Second; time.Sleep(10 * time.Millisecond) {
+		for range perSecond / 100 {
+			if !d.Enter() {
+				refused++
+				continue
+			}
+			d.Waiting(1)
+			queue = append(queue, time.Now())
+		}
+		for n := 0; n < 20 && len(queue) > 0 && time.Since(start) >= stall; n, queue = n+1, queue[1:] {
+			d.Waiting(-1)
+			if d.Leave(); time.Since(start) > 5*time.Second {
+				longest = max(longest, time.Since(queue[0]))
+			}
+		}
+	}
+	return refused, longest
+}
+
+func TestDoorShedsAFloodButNotTheBacklogOfAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		refused, longest := sale(6000, 0)
+		require.InDelta(t, 40_000, refused, 1000)
+		require.Less(t, longest, 500*time.Millisecond)
+		refused, _ = sale(1400, 1500*time.Millisecond)
+		require.Zero(t, refused)
+	})
+}

@@ -278,6 +278,8 @@ func (d *Deferral) rehearse(r *state.Request) (answer, error) {
 	if !d.enterDoor() {
 		return answer{}, sqlstate.Errorf(sqlstate.Retry, "hot rows are overloaded: more transactions want them than can be committed")
 	}
+	d.hot.door.Waiting(1)
+	defer d.hot.door.Waiting(-1)
 	d.hot.foreseeFlip(u.Table.Group)
 	at, err := d.Tx.Locate(u.Table, true)
 	if err != nil {

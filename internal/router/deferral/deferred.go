@@ -104,6 +104,8 @@ func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
 	if limit := d.StatementLimit(); limit > 0 && d.HasHoles() {
 		defer d.InterruptAfter(limit, &err)()
 	}
+	d.hot.door.Waiting(1)
+	defer d.hot.door.Waiting(-1)
 	r, stores, specs := d.commitRequest()
 	if err := d.confirmDraws(stores); err != nil {
 		return err
