@@ -3,6 +3,7 @@ package batch
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"slices"
@@ -14,6 +15,7 @@ import (
 	"cleave/internal/hot/shape"
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/store"
 )
 
 // An update whose triggers must fire cannot be folded with others. Each of its steps is a statement of its own, in the members'
@@ -46,7 +48,7 @@ func (sh *share) fireSteps() {
 			sh.actAs(spec.Firing(), step.Inputs, given)
 			sh.add(step.query(spec), func(r wire.Result) { sh.takeFired(step, r) })
 			sh.calls[len(sh.calls)-1].fail = func(e *pgconn.PgError) {
-				if m.blame(e); m.fate == refused && (e.Where != "" || e.Code == sqlstate.NotNullViolation) {
+				if m.blame(e); m.fate == refused && MayBeTriggers(e) {
 					sh.failedNote = spec.Firing().FailureNote
 				}
 			}
@@ -142,13 +144,19 @@ func (sh *share) takeFired(step foldStep, r wire.Result) {
 	}
 }
 
-// noteFailure has the store tell every router's rehearsals that a table's triggers have failed, before their client can try again.
-func (sh *share) noteFailure() {
-	if g := sh.at.Last(); sh.failedNote != "" && g.Valid() {
+// MayBeTriggers says whether an update's error is any other than that of its table's own check, as in a sell-out.
+func MayBeTriggers(err error) bool {
+	e, ok := errors.AsType[*pgconn.PgError](err)
+	return ok && (e.Where != "" || e.Code != sqlstate.CheckViolation)
+}
+
+// NoteFailure has a store tell every router's rehearsals that a table's triggers have failed. It takes their FailureNote, if any have.
+func NoteFailure(at *store.Store, note string) {
+	if g := at.Last(); note != "" && g.Valid() {
 		ctx, cancel := context.WithTimeout(g.Context(), checkWait)
 		defer cancel()
-		if _, err := g.Pool.Exec(ctx, `SELECT cleave.disturb($1)`, [][]byte{[]byte(sh.failedNote)}); err != nil {
-			slog.Debug("cannot note that a trigger has failed; its next failure will", "store", sh.at.Name, "error", err)
+		if _, err := g.Pool.Exec(ctx, `SELECT cleave.disturb($1)`, [][]byte{[]byte(note)}); err != nil {
+			slog.Debug("cannot note that a trigger has failed; its next failure will", "store", at.Name, "error", err)
 		}
 	}
 }

@@ -147,7 +147,7 @@ func (r *run) commit() {
 	}
 	r.report(err)
 	for _, sh := range r.shares {
-		sh.noteFailure()
+		NoteFailure(sh.at, sh.failedNote)
 	}
 	for _, m := range r.all {
 		switch {

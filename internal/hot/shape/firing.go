@@ -174,8 +174,7 @@ func (ts *triggers) insert(in *pg.InsertStmt) {
 		ts.Logs = append(ts.Logs, log)
 	}
 	ts.block(log.Obstacle != "" || len(log.Checks) > 0 ||
-		slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return t.Events&catalog.Insert != 0 }) ||
-		slices.ContainsFunc(rel.ForeignKeys, func(k *catalog.ForeignKey) bool { return k.Parent != ts.Table }), errLog)
+		slices.ContainsFunc(rel.Triggers, func(t *catalog.Trigger) bool { return t.Events&catalog.Insert != 0 }), errLog)
 	lists := in.GetSelectStmt().GetSelectStmt().GetValuesLists()
 	if lists == nil {
 		lists = []*pg.Node{nil} // DEFAULT VALUES
@@ -188,7 +187,7 @@ func (ts *triggers) insert(in *pg.InsertStmt) {
 	}
 }
 
-// logRow takes one row of such an insert. Each unique key must include a new id.
+// logRow takes one row of such an insert. Each unique key must include a new id, and each parent must be the updated row.
 func (ts *triggers) logRow(log *Table, given []*pg.Node) {
 	var fresh []string
 	for i, c := range log.Columns {
@@ -204,6 +203,12 @@ func (ts *triggers) logRow(log *Table, given []*pg.Node) {
 		}
 		if c.Identity && given[i] == nil {
 			ts.identities = append(ts.identities, ts.Draws[drawn:]...)
+		}
+	}
+	for _, key := range log.Relation.ForeignKeys {
+		for i, at := range log.indexes(key.ChildColumns) {
+			record, field := analyze.SplitName(given[max(at, 0)].GetColumnRef().GetFields())
+			ts.block(key.Parent.OID != ts.Table.OID || record != "new" && record != "old" || field != key.ParentColumns[i].Name, errLog)
 		}
 	}
 	for _, u := range log.Uniques {

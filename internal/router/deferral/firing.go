@@ -62,6 +62,13 @@ func (d *Deferral) expectTriggers(item *deferred) {
 	}
 }
 
+// noteFailure takes the error of a statement that has run after it was answered.
+func (item *deferred) noteFailure(err error) {
+	if f := item.firing(); f != nil && isStatementsOwn(err) && batch.MayBeTriggers(err) {
+		batch.NoteFailure(item.at, f.FailureNote)
+	}
+}
+
 // firedSettings names the settings that the pending updates carry for their triggers. It is empty only if they fire none.
 func (d *Deferral) firedSettings() (names []string) {
 	for item := range d.pending {

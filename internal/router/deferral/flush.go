@@ -76,7 +76,10 @@ func (d *Deferral) runDeferredAt(p *txn.Participant, items []*deferred) error {
 	}
 	before, after := d.unbury(items[0])
 	results, err := d.Tx.Exec(p, slices.Concat(before, queries, after)...)
-	if results = results[min(len(before), len(results)):]; err != nil && before != nil {
+	if results = results[min(len(before), len(results)):]; len(results) < len(items) {
+		items[len(results)].noteFailure(err)
+	}
+	if err != nil && before != nil {
 		if p.Conn() != nil {
 			p.Conn().Close() // it has lost its savepoints
 		}

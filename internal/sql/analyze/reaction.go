@@ -31,9 +31,7 @@ func ReadReaction(f *catalog.Function, before bool) *Reaction {
 			return nil
 		}
 	}
-	if r.Statements = b.statements; !before {
-		r.Sets = nil
-	}
+	r.Statements = b.statements
 	return r
 }
 

@@ -16,6 +16,8 @@ CASES = {
     "undrawn": (LOG + "('')", "REVOKE ALL ON {0}_log_id_seq FROM clerk", "SET ROLE clerk", False),
     "checked": (LOG + "(NEW.id)", "ALTER TABLE {0}_log ADD CHECK (who <> '1')", "", False),
     "taken": (f"IF NEW.id = 1 THEN {LOG} ('a'), ('a'); END IF", "ALTER TABLE {0}_log ADD UNIQUE (who)", "", False),
+    "child": ("INSERT INTO {0}_log (who, parent) VALUES ('', NEW.id)", "ALTER TABLE {0}_log ADD parent int REFERENCES {0} INITIALLY DEFERRED", "", True),
+    "orphan": ("INSERT INTO {0}_log (who, parent) VALUES ('', NEW.qty)", "ALTER TABLE {0}_log ADD parent int REFERENCES {0}", "", False),
     "raises": ("IF NEW.id = 1 THEN RAISE 'no'; END IF", "", "", False),
     "skips": ("IF NEW.id = 1 THEN RETURN NULL; END IF", "", "", False),
     "whole": ("IF NEW.id = 1 THEN NEW := OLD; END IF", "", "", False),
@@ -25,6 +27,8 @@ CASES = {
     "timed": ("IF TG_OP = 'UPDATE' AND NEW IS DISTINCT FROM OLD THEN NEW.at := now(); END IF;" + LOG + "(session_user || to_char(to_timestamp(0), 'HH24'))", "", "", True),
     "notifies": ("NEW.v := length(pg_notify('a', '')::text)", "", "", False),
 }
+# These fail in a batch, and in their own transaction.
+FAILING = {"divides": "", "alone": "DELETE FROM logs_log WHERE id < 0"}
 
 
 def define(dsn: str, name: str, body: str, more: str) -> None:
@@ -35,7 +39,7 @@ def define(dsn: str, name: str, body: str, more: str) -> None:
 
 
 def sell(dsn: str, name: str, before: str = "") -> list[Any]:
-    return run(dsn, [*sorted(filter(None, f"{before};BEGIN".split(";")), key=lambda sql: "LOCAL" in sql), f"UPDATE {name} SET qty = qty - 1 WHERE id = 1", "COMMIT", "RESET ROLE",
+    return run(dsn, [*sorted(filter(None, f"{before};BEGIN".split(";")), key=lambda sql: "LOCAL" in sql or "DELETE" in sql), f"UPDATE {name} SET qty = qty - 1 WHERE id = 1", "COMMIT", "RESET ROLE",
                      f"SELECT id, qty, v FROM {name} WHERE id = 1", f"SELECT who FROM {name}_log"])
 
 
@@ -43,7 +47,8 @@ with cluster("shared", nodes=1) as c, plain() as reference:
     router, other = c.routers()
     for dsn in (router, reference):
         connect(dsn).execute("CREATE ROLE clerk")
-        define(dsn, "divides", "NEW.v := 1 / (NEW.id - 1)", "")
+        for name in FAILING:
+            define(dsn, name, "NEW.v := 1 / (NEW.id - 1)", "")
         for name, (body, more, _, _) in CASES.items():
             define(dsn, name, body, more)
     wrong = {}
@@ -52,8 +57,10 @@ with cluster("shared", nodes=1) as c, plain() as reference:
         earlier, got, expected = deferred(c), sell(router, name, before), sell(reference, name, before)
         if got != expected or defers != (deferred(c) > earlier):
             wrong[name] = (got, expected, deferred(c) - earlier)
-    for dsn, expected in ((router, ["BEGIN", "UPDATE 1", "ERROR 40001", "RESET", [(1, 1000, 0)], []]), (other, sell(reference, "divides"))):
-        heat(dsn, "UPDATE divides SET qty = qty - 1 WHERE id = 0")
-        if (got := sell(dsn, "divides")) != expected:
-            wrong[dsn] = got
+    for name, before in FAILING.items():
+        expected = sell(reference, name, before)
+        for dsn, right in ((router, [*expected[:-5], "UPDATE 1", "ERROR 40001", *expected[-3:]]), (other, expected)):
+            heat(dsn, f"UPDATE {name} SET qty = qty - 1 WHERE id = 0")
+            if (got := sell(dsn, name, before)) != right:
+                wrong[name] = got
     verdict(not wrong, f"differences from one PostgreSQL: {wrong}")
