@@ -8,6 +8,7 @@ import (
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/sql/catalog"
 )
 
 // A fetch tests its filters on rows that PostgreSQL may never come to, as in a subquery under CASE or for another row's key. If one
@@ -48,9 +49,12 @@ func MayBeNeedless(err error) bool {
 	return strings.HasPrefix(code, "22") || strings.HasPrefix(code, "P0") || code == sqlstate.CheckViolation
 }
 
-// MayFail says whether a query's own text is likely to fail on some rows. Only the saving of an error may rest on it.
-func MayFail(st analyze.Statement) bool {
+// IsTame says whether a query names only tables, calls nothing that has an effect, and is most unlikely to fail on any row.
+func IsTame(st analyze.Statement, c *catalog.Catalog) bool {
 	tree, err := st.Tree()
-	return err != nil || st.State.Calls || isFallible(tree, "count", "sum", "min", "max") ||
-		contains(func(n *pg.SubLink) bool { return n.SubLinkType == pg.SubLinkType_EXPR_SUBLINK }, tree)
+	return err == nil && !st.State.Calls && !isFallible(tree, "count", "sum", "min", "max") &&
+		!contains(func(n *pg.SubLink) bool { return n.SubLinkType == pg.SubLinkType_EXPR_SUBLINK }, tree) &&
+		!contains(func(n *pg.RangeVar) bool {
+			return !slices.Contains(st.Reads, c.Lookup(st.Path, n.Schemaname, n.Relname))
+		}, tree)
 }

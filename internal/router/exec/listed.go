@@ -29,33 +29,33 @@ var errMissedCommit = sqlstate.Errorf(sqlstate.Retry, "could not serialize acces
 
 // readRecord says whether that pays for a shape.
 type readRecord struct {
-	mayFail bool // on what it reads, which would end its transaction
-	quick   atomic.Bool
-	reruns  atomic.Int32 // in a row
-	rest    atomic.Int32 // runs that are yet to wait for their barrier
+	tame   bool // a run on old rows does no harm
+	quick  atomic.Bool
+	reruns atomic.Int32 // in a row
+	rest   atomic.Int32 // runs that are yet to wait for their barrier
 }
 
-func recordOf(r *state.Request) *readRecord {
+func (x *Executor) recordOf(r *state.Request) *readRecord {
 	record, ok := r.BarrierMemo.Load().(*readRecord)
 	if !ok {
-		record = &readRecord{mayFail: join.MayFail(r.Statement)}
+		record = &readRecord{tame: join.IsTame(r.Statement, x.Tx.View.Catalog)}
 		r.BarrierMemo.Store(record)
 	}
 	return record
 }
 
-func (record *readRecord) pays(r *state.Request) bool {
-	return record.quick.Load() && (r.Alone || !record.mayFail) && (record.rest.Load() <= 0 || record.rest.Add(-1) < 0)
+func (record *readRecord) pays() bool {
+	return record.quick.Load() && record.tame && (record.rest.Load() <= 0 || record.rest.Add(-1) < 0)
 }
 
 func (x *Executor) runListed(p *txn.Participant, r *state.Request) (tag string, err error) {
-	record, passed := recordOf(r), false
+	record, passed := x.recordOf(r), false
 	run := func() {
 		began := time.Now()
 		tag, err = x.runPlainly(p, r, x.chooseAt(p, r, strategy.Listed))
 		record.quick.Store(time.Since(began) < quickRead)
 	}
-	if shared := r.Alone && x.pointMemoOf(r).byKey; !shared && record.pays(r) {
+	if shared := r.Alone && x.pointMemoOf(r).byKey; !shared && record.pays() {
 		listing := &state.Listing{}
 		if listing.Query, err = x.listingFor(p, r); err != nil {
 			return "", err

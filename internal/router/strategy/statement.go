@@ -248,12 +248,14 @@ func (s *Statement) mayBeConditional() bool {
 // changesOnlyItsRow says whether a change does nothing if it finds no row, and gives none of the store's own keys anything to look up.
 func changesOnlyItsRow(change analyze.Change) bool {
 	table := change.Table
-	if table.HasRules || table.Children != nil || slices.ContainsFunc(table.Triggers, func(t *catalog.Trigger) bool { return !t.Row }) {
+	uncounted := func(t *catalog.Trigger) bool {
+		return t.Events&(catalog.Update|catalog.Delete) != 0 && (t.Before || !t.Row)
+	} // it may skip its row
+	if table.HasRules || table.Children != nil || slices.ContainsFunc(table.Triggers, uncounted) {
 		return false
 	}
-	rewritten := slices.ContainsFunc(table.Triggers, func(t *catalog.Trigger) bool { return t.Before && t.Events&catalog.Update != 0 })
 	sets := func(c *catalog.Column) bool {
-		return !change.Deleted && (rewritten || c.Generated || slices.Contains(change.Columns, c))
+		return !change.Deleted && (c.Generated || slices.Contains(change.Columns, c))
 	}
 	return !slices.ContainsFunc(table.ForeignKeys, func(key *catalog.ForeignKey) bool { return !key.StandIn && slices.ContainsFunc(key.ChildColumns, sets) }) &&
 		!slices.ContainsFunc(table.ReferencedBy, func(key *catalog.ForeignKey) bool {

@@ -20,7 +20,7 @@ TRIES = [
     ("", "INSERT INTO line VALUES (@)", "SELECT 1 / count(*) FROM line WHERE account = @", [(1,)]),
     ("BEGIN", "INSERT INTO line VALUES (@)", "SELECT 1 / count(*) FROM line WHERE account = @", [(1,)]),
     ("BEGIN", "INSERT INTO line VALUES (@)", "SELECT count(*) FROM line JOIN account ON id = account WHERE id = @", [(1,)]),
-    ("", "UPDATE account SET balance = 1 WHERE id = @", "SELECT balance, repeat('x', 1000) FROM account, generate_series(1, 200) WHERE id = @", [(1, "x" * 1000)] * 200),
+    ("", "UPDATE account SET balance = 1 WHERE id = @", f"SELECT a.balance, '{'x' * 1000}' FROM account a, account b WHERE a.id = @ AND b.id BETWEEN 1001 AND 1200", [(1, "x" * 1000)] * 200),
     ("BEGIN; UPDATE account SET balance = 5 WHERE id = @", "INSERT INTO line VALUES (@)", LINES, [(1,)]),
     ("BEGIN; INSERT INTO account VALUES (-@)", "INSERT INTO line VALUES (@)", LINES, [(1,)]),
     ("BEGIN", "UPDATE account SET balance = 3 WHERE id = @", "UPDATE account SET balance = balance - 1 WHERE id = @ RETURNING balance", [(2,)]),
