@@ -1,0 +1,65 @@
+# Which round trips does a transaction make that its client did not?
+
+Most real checkouts lock their stock row and then run five to twenty-five statements. They got 0.2-0.3 of one PostgreSQL's rate. Whoever wants the row waits for
+each of its holder's round trips, so the stores' logs were merged by time, under a delay of 1 or 4 ms, and the trips between two holders counted.
+
+## The roofline
+
+R is a round trip, and the wait for the standbys counts as one. The *long* checkout locks two rows, and then sends nine statements to four stores. The *mutex* updates two, reads
+a third table twice, and inserts into two stores.
+
+| While the row is held, in R | Long, before | Long, now | Mutex, before | Mutex, now |
+| --- | --- | --- | --- | --- |
+| The client's own trips; the mutex's updates are deferred | 10 | 10 | 4 | 4 |
+| Its statements' trips to the stores, and the lock's answer | 8.5 | 8.5 | 3.5 | 3.5 |
+| Prepare, then decide | 3.5 | 3.5 | 3.5 | 3.5 |
+| Handing the row on through the queue | 2 | 0 | 2 | 0 |
+| Two barriers, for a read and an update of its own order | 3.5 | 0 | | |
+| Reading a sequence's ceiling, before an answer that may show an id | 2 | 0 | 1 | 0 |
+| A replicated write when that ceiling is new | 0.5 | 0.5 | 0.3 | 0 |
+| An earlier insert that was still deferred, and its key's probe | | | 2 | 0 |
+| Asking the store that was only read whether it had written | 1 | 0 | | |
+| **All** | **31** | **22.5** | **16.3** | **11** |
+| One PostgreSQL | 11 | 11 | 7 | 7 |
+| Best ratio, split | 0.35 | 0.49 | 0.43 | 0.64 |
+| Best ratio through a router before a split, which prepares nothing | | 0.55 | | 0.78 |
+
+A router doubles each statement's trip. So while a store answers each statement, the long checkout cannot pass 0.5, or reach 0.7 before a split, even if all work took no time.
+
+## Each change
+
+Times are a statement's mean under contention, by `pgbench -r`, with R = 4.4 ms. Two trips make 9.2 ms.
+
+| Change | Gain | Cost |
+| --- | --- | --- |
+| The ceilings are read at the end of the insert's flight. | 1 R for each `INSERT ... RETURNING`, which now takes 10.6 ms | 85 µs of the backend's CPU, no longer shared between sessions |
+| The schema check after a read also says whether the store has given an id. The answer counts only if nothing has been sent since. | 1 R at the commit, also of a block that only reads | None |
+| A write or lock by unique key gets a condition on its row's `xmax`. If it finds no row, it has done nothing, and runs again behind the barrier. | 1-3 R; 9.8 ms | 1 R more for a row that is busy or missing, until 16 in a row end the tries for 10 s |
+| A quick read carries the barrier's listing, and the deciders are asked afterwards. | 1 R, unless a listed transaction is committed; 13.2 ms | Then it runs twice. So a shape must have been seen to take under 25 ms, and backs off. |
+| That listing is empty for the children of the transaction's own new row. | 13.2 to 9.6 ms | A mark, made by any participant that may have had `session_replication_role` set, turns it off in that store. |
+| A basket may wait in the store for one of its rows. | 2 R | Its other rows are idle meanwhile. With only one such row, waits form no cycle. |
+| A holder runs its earlier inserts, and keeps their draws, before it asks for the row. | 3.3 R; the mutex went from 38 to 45-55 orders/s | None |
+| A holder's writes start the commit's barriers. | Up to 1 R, which was lost in the spread | A few wasted listings |
+
+For the write by key, three other designs lost on paper. With no condition, a check fails on the row's old version. A savepoint gives each update a subtransaction, and a multixact after
+`FOR UPDATE`. A `SELECT ... FOR NO KEY UPDATE` ahead of it takes the row before the fence, and shows in errors and in `pg_stat_activity`. The condition needed a stricter
+`cleave.has_ended`: a probe comes before the statement's snapshot, and a condition after it.
+
+## Not built
+
+| Step | Would save | Why not |
+| --- | --- | --- |
+| Acknowledge at the decision | 2 R of latency, and nothing under the lock | Direct clients and sessions with `cleave.barrier = off` pass no barrier, so they could miss an acknowledged write (P3, P4). |
+| Prepare all at once, and take that for the decision | 1 R: 0.51 and 0.70 at best | The row is free only at `COMMIT PREPARED`, which must then skip the standbys. A new primary could serve nobody until it had asked the other stores, so one store's outage would stop another's failover. |
+| A key's probe beside its insert | 1 R for each parent that the transaction has not written; none under these locks | The probe must follow the key's lock. Each way to remove a parent would have to count itself in the child's store. |
+| A lone write in one flight, of two statements | 1 R of 4 | Every write sent to a dead primary would be in doubt, where now it runs again. Marks and the schema can change while it waits for a lock. [It was once so](commit-step.md). |
+| The same in two flights, with `Flush` and `Sync` for `BEGIN` and `COMMIT` | 15 µs of the store's time | Only `COMMIT`'s tag tells a cancel that came too late from one that did not. So a lone write is still six statements. |
+| No schema check after a read in a block | 8 µs | Its answer would reach the client [before a migration is noticed](overtaken-statements.md). |
+| A holder that is far back in line leaves its other rows to others | 4%, in a simulation of the line | Holders would no longer be served in order of arrival. |
+| Deferred updates go in the flight of the query that needs them | 1 R of the mutex's 11 | Nothing is against it. A statement that starts over must then bring them along. |
+
+## Wrong guesses
+
+- That the next holder was already waiting in the store. That held only for a transaction of one row.
+- That the read of its own order's lines needed no listing any more. The join compiler had made the `count(*)` a scan of a made-up table, every answer was right, and only the trace showed it. A test now checks that it does not wait.
+- That an update which counts no row has done nothing. A `BEFORE` trigger can write and then skip its row, so such tables wait for the barrier.
