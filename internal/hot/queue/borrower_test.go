@@ -22,6 +22,7 @@ func (c *client) borrowSome() bool {
 
 func (c *client) borrow(name string) bool {
 	for taken := false; c.granted.IsZero(); taken = true {
+		began, early, locked := c.now, c.row(name).value, len(c.row(name).lockers) > 0
 		call := c.ask(Request{Want: Hold, Rows: []string{name}, Sole: true, Borrows: true, Further: len(c.saw) > 0, Taken: taken}, nil)
 		switch {
 		case call.verdict != Granted:
@@ -29,6 +30,9 @@ func (c *client) borrow(name string) bool {
 		case call.loans[0].Value != nil:
 			c.saw[name], _ = strconv.Atoi(string(call.loans[0].Value[0]))
 			return c.pause(c.sim.hop())
+		case !locked && call.loans[0].Idle > c.now.Sub(began):
+			c.saw[name] = early
+			return true
 		}
 		c.sleep(c.sim.hop())
 		if c.saw[name] = c.row(name).value; taken || len(c.row(name).lockers) == 0 {

@@ -82,7 +82,7 @@ func (a *advance) refusesLoan(t *txn) bool {
 func (a *advance) lend(t *txn) (loans []Loan) {
 	for _, name := range t.Rows {
 		r := a.rows[name]
-		l := Loan{Idle: min(a.now.Sub(r.seen), keptFor)}
+		l := Loan{Idle: min(a.now.Sub(later(r.seen, a.roamed)), keptFor)}
 		if n := len(r.chain); n > 0 {
 			last := r.chain[n-1]
 			l, t.ahead, last.heirs = Loan{Value: last.value}, append(t.ahead, last.txn), append(last.heirs, t)

@@ -223,6 +223,7 @@ type Queue struct {
 	claims   map[string]ID
 	released [2]map[string]bool // claims that have lately ended: the newer and the older
 	counted  time.Time          // the crowds
+	roamed   time.Time          // when the last roamer had its locks
 	swept    time.Time
 	reported time.Time // when Overtaken was last called
 	stamp    uint64    // orders tickets and draws

@@ -115,6 +115,7 @@ func (q *Queue) endRoaming(now time.Time, t *txn) {
 	if t.roams == nil {
 		return
 	}
+	q.roamed = now
 	for _, r := range q.rows {
 		if slices.Contains(t.roams, r.table) {
 			r.unwatched = now
