@@ -4,7 +4,6 @@ package settings
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"maps"
 	"regexp"
 	"slices"
@@ -19,7 +18,6 @@ import (
 	"cleave/internal/router/state"
 	"cleave/internal/router/txn"
 	"cleave/internal/sql/analyze"
-	"cleave/internal/sql/catalog"
 	"cleave/internal/store/pool"
 )
 
@@ -93,86 +91,9 @@ type changes struct {
 	spoilt   bool              // the connection has something that no other session may find
 }
 
-var unsafeEncodings = []string{"SJIS", "SHIFT_JIS_2004", "BIG5", "GBK", "GB18030", "UHC", "JOHAB"}
-
 // IsPrivateSetting says whether a setting is cleave's own, which no client may use.
 func IsPrivateSetting(name string) bool {
 	return strings.HasPrefix(name, "cleave.") && !analyze.IsOption(name)
-}
-
-// envQueries take no snapshot, so SET TRANSACTION may still follow them.
-var envQueries = []wire.Query{
-	{SQL: "SHOW search_path"}, {SQL: "SHOW role"}, {SQL: "SHOW default_transaction_isolation"},
-	{SQL: "SHOW log_parameter_max_length_on_error"}, {SQL: "SHOW debug_print_plan"},
-	{SQL: "SHOW statement_timeout"}, {SQL: "SHOW idle_in_transaction_session_timeout"}, {SQL: "SHOW idle_session_timeout"},
-	{SQL: "SHOW lock_timeout"}, {SQL: "SHOW timezone_abbreviations"},
-	{SQL: "SHOW transform_null_equals"}, {SQL: "SHOW array_nulls"}, {SQL: "SHOW lc_monetary"}, {SQL: "SHOW xmloption"}, // which steer the parser too
-	{SQL: "SHOW client_connection_check_interval"},
-}
-
-// envQueries adds transaction_timeout once the session has named it, or has it by default, since older servers lack it.
-func (k *Keeper) envQueries() []wire.Query {
-	const name = state.TransactionTimeout
-	if value, _ := k.Defaults.Value(name); value != "" && value != "0" || k.Settings.Has(name) || k.Tx.Timed {
-		return append(slices.Clip(envQueries), wire.Query{SQL: "SHOW " + name})
-	}
-	return envQueries
-}
-
-var optionsQuery = wire.Query{SQL: `SELECT nullif(pg_catalog.current_setting('cleave.barrier', true), '')::bool,
-	nullif(pg_catalog.current_setting('cleave.standby', true), '')::bool`}
-
-func readOptions(r wire.Result) state.Choices {
-	return state.Choices{NoBarrier: string(r.Rows[0][0]) == "f", Standby: state.IsTrue(r.Rows[0][1])}
-}
-
-// readEnv reads the settings of a connection that is in no transaction, after other queries, whose results it returns.
-func (k *Keeper) readEnv(conn *pool.Conn, first ...wire.Query) (*state.Env, []wire.Result, error) {
-	results, err := conn.Exec(context.Background(), slices.Concat(first, []wire.Query{optionsQuery}, k.envQueries())...)
-	if err != nil {
-		return nil, nil, err
-	}
-	n := len(first)
-	e, err := makeEnv(conn, results[n+1:], readOptions(results[n]))
-	return e, results[:n], err
-}
-
-func makeEnv(conn *pool.Conn, shown []wire.Result, options state.Choices) (*state.Env, error) {
-	value := func(i int) string { return string(shown[i].Rows[0][0]) }
-	e := &state.Env{SearchPath: value(0), Isolation: value(2), Choices: options, Reported: maps.Clone(conn.Params)}
-	if e.Encoding = e.Reported["client_encoding"]; e.Reported["standard_conforming_strings"] != "on" || slices.Contains(unsafeEncodings, e.Encoding) {
-		return nil, sqlstate.Errorf(sqlstate.Unsupported,
-			"a router needs standard_conforming_strings = on, and a client_encoding that a server could use, such as UTF8")
-	}
-	if value(3) != "0" || value(4) != "off" { // they would print the token, which is a parameter of the router's queries
-		return nil, sqlstate.Errorf(sqlstate.Unsupported, "a router needs log_parameter_max_length_on_error = 0 and debug_print_plan = off")
-	}
-	role := value(1)
-	if role == "none" {
-		role = e.Reported["session_authorization"]
-	}
-	role, badRole := wire.Decode(role, e.Encoding)
-	path, badPath := wire.Decode(value(0), e.Encoding)
-	if err := cmp.Or(badRole, badPath); err != nil {
-		return nil, err
-	}
-	e.Role = role
-	e.Timeouts = state.Timeouts{
-		Statement: state.ParseTimeout(value(5)), IdleInTransaction: state.ParseTimeout(value(6)), Idle: state.ParseTimeout(value(7)),
-		Lock: state.ParseTimeout(value(8)), ClientCheck: state.ParseTimeout(value(14)),
-	}
-	if len(shown) > len(envQueries) {
-		e.Timeouts.Transaction = state.ParseTimeout(value(len(envQueries)))
-	}
-	for _, item := range catalog.SplitPath(path) {
-		if item == "$user" {
-			item = role
-		}
-		e.Path = append(e.Path, item)
-	}
-	e.Reading = state.TimeReading{Zone: e.Reported["TimeZone"], Abbreviations: value(9), DateStyle: e.Reported["DateStyle"], IntervalStyle: e.Reported["IntervalStyle"]}
-	e.Scope = fmt.Sprintf("%q", []any{value(0), role, e.Encoding, e.Reading, value(10), value(11), value(12), value(13)})
-	return e, nil
 }
 
 // SetEnv tells the client of each reported setting that changes.
@@ -306,7 +227,7 @@ func (k *Keeper) LearnSettings(r *state.Request, leftovers wire.Query, take func
 	tx, p := &k.Tx, r.RanAt
 	p.ForgetEpochs()
 	forgetDeallocated(p, r)
-	results, err := k.Tx.Exec(p, append([]wire.Query{k.settingsQuery(p), leftovers, state.ReadOnlyQuery}, k.envQueries()...)...)
+	results, err := k.Tx.Exec(p, k.settingsQuery(p), leftovers, state.ReadOnlyQuery, k.envQuery())
 	if err != nil {
 		return err
 	}
@@ -327,20 +248,11 @@ func (k *Keeper) LearnSettings(r *state.Request, leftovers wire.Query, take func
 		tx.Record(state.Logged{Query: wire.Query{SQL: `SET TRANSACTION READ ONLY`}, Mode: true}, p)
 	}
 	if len(restored) > 0 {
-		if results, err = k.Tx.Exec(p, append(pool.Assignments(restored, true), k.envQueries()...)...); err != nil {
+		if results, err = k.Tx.Exec(p, append(pool.Assignments(restored, true), k.envQuery())...); err != nil {
 			return err
 		}
 	}
-	return k.takeEnv(p, results[len(results)-len(k.envQueries()):])
-}
-
-// takeEnv takes the results of envQueries.
-func (k *Keeper) takeEnv(p *txn.Participant, shown []wire.Result) error {
-	e, err := makeEnv(p.Conn(), shown, k.Env.Choices)
-	if err == nil {
-		k.SetEnv(e)
-	}
-	return err
+	return k.takeEnv(p, results[len(results)-1:])
 }
 
 // settingsQuery reads the settings that the session had, or that the participant may have changed, and whether each was set.
