@@ -54,3 +54,26 @@ lasts until the slowest reader of any router is done.
   No design that holds commits can meet it. One that reads without a cut and then proves that nothing changed might,
   but a row that is inserted and deleted between the two looks leaves no trace to compare.
   [Looks](looks.md) found a way round that for joins by key.
+
+## Joins beside a sale
+
+An order's page joins three stores, with two one-to-many tables, so in a sale it takes a cut. At 4,000 blind orders and 8,000 product pages a second on 32 idle cores,
+800 such pages and 40 lists of the newest orders raised the orders' p99 from 79-135 ms to 705-1,065 (three runs of 5 s, ab0a053). A store's log of a small sale showed why.
+
+| Seen | Change |
+| --- | --- |
+| Most pages tried three glances before their cut: 17 lock queries a page. A glance holds while another reader's cut keeps the stores still, and one that held wiped out all misses. | A miss counts two, and a success takes one off. |
+| Those lock queries were the stores' largest cost. Warm, a call took 146-189 µs for two tables, and after a flip has dropped the plans, 12-17 ms. | A lone read compares the versions of its tables' catalog rows in plain SQL, and calls the functions only if those have changed. |
+| Commits waited until the last reader had its three snapshots. | The cut exports one snapshot for each store, and readers import it once the gates are open. |
+| Readers kept three connections while they waited, so a stall grew the pools to 673 cold backends. | They wait without any. |
+| After a flip 24-32 sessions made the same plan at once, at 20-86 ms each. | One makes it. |
+| The gates were closed for a quarter to a half of the time. | Short cuts rest twice as long, which their readers pay for. |
+
+These were not timed one by one. Three other designs were rejected on paper:
+
+- **Count deletes, so that two open fetches need no cut.** Amendments update the same tables 200 times a second, so the count would have to be by column, triggers included.
+  The list of the newest orders would still take 50 cuts a second.
+- **Let the planner fold the lock query's checks,** and PostgreSQL's invalidation repeat them. A plan made under an old snapshot would keep an old verdict for good, and a changed enum invalidates nothing.
+- **Hold back `COMMIT PREPARED` and not the decision.** With several deciders, each one's snapshot depends on the others'.
+
+A join by key cannot come within twice one PostgreSQL's time while a store evaluates it. It takes the client's round trip, one to fetch and one to evaluate, against one.
