@@ -12,7 +12,7 @@ import (
 )
 
 // Only the log of a group's owner has its changes as they were made. A follower's has the copy, and then merged states of rows:
-// an update as a delete and an insert, and nothing of a row that came and went. So logical replication does not follow a move.
+// an update as a delete and an insert, and nothing of a row that came and went. So logical replication follows a flip only as package feed carries it.
 
 // The kinds of Feed.
 const (
@@ -40,6 +40,7 @@ const feedsSQL = `
 		FROM pg_publication_tables t JOIN pg_publication p USING (pubname)
 		JOIN cleave.placements ON relation = format('%I.%I', schemaname, tablename)::regclass
 		LEFT JOIN pg_publication_rel r ON prpubid = p.oid AND prrelid IN (relation, pg_partition_root(relation))
+		WHERE NOT EXISTS (SELECT FROM cleave.leaving_feeds l WHERE (l.publication, l.relation) = (t.pubname, prrelid))
 		GROUP BY 2, 3
 		UNION
 		SELECT '` + slot + `', slot_name, group_id, false FROM pg_replication_slots, cleave.authority
@@ -59,12 +60,12 @@ func readFeeds(ctx context.Context, at *store.Store, wanted func(Feed) bool) ([]
 	return slices.DeleteFunc(feeds, func(f Feed) bool { return !wanted(f) }), err
 }
 
-const seeManual = ` "Logical replication" in docs/copying.md has the steps.`
+const seeManual = ` docs/feeds.md has the steps.`
 
 // leaving has what a flip does to each kind of feed in the owner, and what to do.
 var leaving = map[string][2]string{
 	publication: {"It publishes tables of the group. Its subscribers would get only merged changes, and then none, with no error.",
-		"Hold the group's writers, take the tables out of the publication once it is read, flip, and publish them in the new owner." + seeManual},
+		"Add --carry-feeds. For that it must list these tables, and not their schema." + seeManual},
 	slot: {"It may decode every table, and would get only merged changes of the group's, and then none, with no error.",
 		"Flip with --force, if its reader has no use for these tables, or will read them from the new owner." + seeManual},
 	subscription: {"It writes to tables of the group in this store, which would refuse it.",

@@ -108,8 +108,15 @@ func (a *app) flipping(reverse bool, use, short string) *cobra.Command {
 	cmd.Flags().BoolVar(&o.Force, "force", false, "flip although some traffic would be refused afterwards, or logical replication be left behind")
 	cmd.Flags().BoolVar(&o.Evict, "evict", false, "roll back slow writers, if the group is never without one")
 	cmd.Flags().BoolVar(&o.Withdraw, "withdraw", false, "take back a flip that is still waiting")
+	carry := cmd.Flags().Bool("carry-feeds", false, "have the group's publications go on in the other store, and wait for their readers")
+	cmd.MarkFlagsMutuallyExclusive("carry-feeds", "withdraw")
 	return a.order(cmd, func(ctx context.Context, c *mover.Client, args []string) (*answer, error) {
 		name := args[0]
+		if *carry {
+			if err := prepareFeeds(ctx, c, name, reverse); err != nil {
+				return nil, err
+			}
+		}
 		f, err := c.Flip(ctx, name, o)
 		switch {
 		case err != nil:
@@ -117,12 +124,18 @@ func (a *app) flipping(reverse bool, use, short string) *cobra.Command {
 		case o.Withdraw:
 			return answerf(map[string]any{"group": name, "withdrawn": true}, "%s stays where it was", name), nil
 		}
-		got := answerf(map[string]any{"group": name, "store": f.To, "epoch": f.Epoch, "stall_ms": f.StallMS, "attempts": f.Attempts},
-			"%s is in %s at epoch %d", name, f.To, f.Epoch)
+		fields := map[string]any{"group": name, "store": f.To, "epoch": f.Epoch, "stall_ms": f.StallMS, "attempts": f.Attempts}
+		got := answerf(fields, "%s is in %s at epoch %d", name, f.To, f.Epoch)
 		if f.Attempts > 0 {
 			got.text += fmt.Sprintf("; writes waited for %.0f ms", f.StallMS)
 		}
-		return got, nil
+		if *carry {
+			var advice string
+			if fields["feeds"], advice, err = a.resumeFeeds(ctx, c, name); err == nil {
+				got.text += "\n" + advice
+			}
+		}
+		return got, err
 	})
 }
 

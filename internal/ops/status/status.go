@@ -16,6 +16,7 @@ import (
 	"cleave/internal/base/config"
 	"cleave/internal/control"
 	"cleave/internal/move/check"
+	"cleave/internal/move/feed"
 	"cleave/internal/move/mover"
 	"cleave/internal/move/seed"
 	"cleave/internal/node"
@@ -74,6 +75,7 @@ type Store struct {
 
 	strays  []string
 	feeds   []check.Feed // of tables that it does not own
+	held    []string     // the groups whose feeds it holds back
 	drift   []string     // found after an upgrade
 	partial error        // the cluster file lacks a store that this one lists
 	demoted bool         // it takes part in a split, and cleave's user is no longer a superuser there
@@ -195,6 +197,7 @@ func (src Source) store(ctx context.Context, index int) Store {
 		s.Primary = grant.Addr
 		s.strays, _ = seed.Strays(ctx, src.Stores.All()[index]) // a flip asks for itself
 		s.feeds, _ = check.StrandedFeeds(ctx, src.Stores.All()[index])
+		s.held, _ = feed.Waiting(ctx, grant.Pool)
 		s.drift, _ = seed.Drift(ctx, grant)
 		s.partial = src.Stores.RequireWhole(grant.State)
 		_ = grant.Pool.QueryRow(ctx, `SELECT EXISTS (SELECT FROM cleave.split) AND NOT cleave.is_superuser()`).Scan(&s.demoted)
@@ -285,6 +288,9 @@ func (s *Status) warnings() []string {
 	for _, st := range s.Stores {
 		if len(st.strays) > 0 {
 			warnings = append(warnings, st.strays[0]+"; flips are refused until `cleave reconcile`")
+		}
+		for _, name := range st.held {
+			warnings = append(warnings, fmt.Sprintf("store %s keeps its log for the feeds of group %s; run `cleave feeds %[2]s` after the flip, or with --forget in its place", st.Name, name))
 		}
 		for _, f := range st.feeds {
 			warnings = append(warnings, fmt.Sprintf("%s reads tables of group %s from store %s, which does not own them, so it misses changes; read them from their owner", f, f.GroupName, st.Name))

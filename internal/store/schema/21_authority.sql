@@ -224,7 +224,7 @@ BEGIN
         PERFORM cleave.evict_relay(grp);
         PERFORM cleave.set_sequence(to_regclass(key), (value ->> 0)::bigint, (value ->> 1)::boolean) FROM jsonb_each(sequences);
         PERFORM cleave.set_sequence('cleave.last_opening', pg_current_xact_id()::text::bigint, true);
-        PERFORM cleave.set_epoch(grp, new_epoch);
+        PERFORM cleave.begin_feeds(grp), cleave.set_epoch(grp, new_epoch);
     END IF;
     UPDATE cleave.authority SET state = 'owner', epoch = new_epoch, sequences = NULL, opened = pg_current_xact_id()::text::bigint WHERE group_id = grp;
     PERFORM cleave.touch();
@@ -235,7 +235,7 @@ CREATE FUNCTION cleave.retire_copy(grp int, at_epoch bigint) RETURNS void LANGUA
 BEGIN
     UPDATE cleave.authority SET state = 'follower', epoch = epoch + 1 WHERE group_id = grp AND state = 'handed' AND epoch = at_epoch;
     IF FOUND THEN
-        PERFORM cleave.set_epoch(grp, 0), cleave.touch();
+        PERFORM cleave.end_feeds(grp), cleave.set_epoch(grp, 0), cleave.touch();
         UPDATE cleave.departures SET version = (SELECT version FROM cleave.meta) WHERE group_id = grp AND version = 9223372036854775807;
         PERFORM pg_terminate_backend(pid) FROM cleave.lockers(grp) WHERE mode = 'RowShareLock'; -- in a statement that will end too late to be refused
         PERFORM cleave.exhaust_sequences();
