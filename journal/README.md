@@ -108,6 +108,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [standing](standing.md) | How does a team learn what its checkout costs on a hot row, and what to change? |
 | [operators](operators.md) | What do `status`, `check` and `suggest` tell, and how do they know? |
 | [backup](backup.md) | How are all stores backed up at one moment? |
+| [feeds](feeds.md) | How does logical replication follow a flip? |
 | [recovery](recovery.md) | How are all stores restored to one point in time? |
 | [standby-reads](standby-reads.md) | How can a standby answer as the primary would? |
 | [roll](roll.md) | How is a store told from another database of the same name? |

@@ -45,6 +45,9 @@ func Foresee(ctx context.Context, r Request, now func(*catalog.Relation) int) (f
 	scans := c.tableScans()
 	future := map[*scan]int{}
 	for _, s := range scans {
+		if s.live {
+			s.filters = slices.DeleteFunc(s.filters, onlyExcludes)
+		}
 		if reads := c.analyze("TABLE " + s.real().Qualified).Reads; reads != nil {
 			future[s], s.store = s.store, now(reads[0])
 		}
@@ -85,6 +88,13 @@ func Foresee(ctx context.Context, r Request, now func(*catalog.Relation) int) (f
 		})
 	}
 	return f, nil
+}
+
+// onlyExcludes says whether a filter keeps all values but a few. Without those, it cannot be counted on to leave few rows.
+func onlyExcludes(filter string) bool {
+	tree, err := analyze.ParseExpression(filter)
+	e := tree.GetAExpr()
+	return err == nil && (e.GetKind() == pg.A_Expr_Kind_AEXPR_DISTINCT || slices.Contains(stringsOf(e.GetName()), "<>"))
 }
 
 // plainQuery returns the statement, if it is a query, with unknown values and no locks.

@@ -109,6 +109,11 @@ func (c *compiler) narrowBy(to, by operand, form string, equality bool) {
 	if !c.isStrict(strings.Fields(form)[1]) {
 		return
 	}
+	for _, target := range to.targets {
+		if by.fixed != nil && equality && target.scan.within == nil && c.exactlyEqual(by.fixed.column, target.column, by.expr, to.expr) {
+			target.scan.filters = append(target.scan.filters, "t."+target.column.Quoted+" = "+by.fixed.value)
+		}
+	}
 	key := &catalog.Column{Name: "listed"}
 	if by.source != nil {
 		key = by.source.column

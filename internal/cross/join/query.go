@@ -26,10 +26,12 @@ func (c *compiler) query(s *scope, node *pg.Node, outside reach) []column {
 		c.expression(s.enter(fromItem(newItem("excluded", unknownColumns))), n.OnConflictClause)
 		c.targetList(s, n.ReturningList)
 	case *pg.UpdateStmt:
-		s = c.modify(c.with(s, n.WithClause, n), n.Relation, n.FromClause, &n.WhereClause, n.ReturningList)
+		s, target := c.modify(c.with(s, n.WithClause, n), n.Relation, n.FromClause, &n.WhereClause, n.ReturningList)
 		c.expressions(s, n.TargetList)
+		return returned(target, n.ReturningList, n.TargetList)
 	case *pg.DeleteStmt:
-		c.modify(c.with(s, n.WithClause, n), n.Relation, n.UsingClause, &n.WhereClause, n.ReturningList)
+		_, target := c.modify(c.with(s, n.WithClause, n), n.Relation, n.UsingClause, &n.WhereClause, n.ReturningList)
+		return returned(target, n.ReturningList, nil)
 	case *pg.MergeStmt:
 		c.merge(c.with(s, n.WithClause, n), n)
 	default:
@@ -121,8 +123,8 @@ func (c *compiler) target(n *pg.RangeVar) *item {
 	return it
 }
 
-// modify reads an UPDATE or DELETE, and returns the scope of its old rows.
-func (c *compiler) modify(s *scope, target *pg.RangeVar, others []*pg.Node, where **pg.Node, returning []*pg.Node) *scope {
+// modify reads an UPDATE or DELETE, and returns the scope of its old rows, and its target.
+func (c *compiler) modify(s *scope, target *pg.RangeVar, others []*pg.Node, where **pg.Node, returning []*pg.Node) (*scope, *item) {
 	it := c.target(target)
 	rest := c.fromList(s, others, from{})
 	all := s.enter(fromItem(it).and(rest))
@@ -132,7 +134,7 @@ func (c *compiler) modify(s *scope, target *pg.RangeVar, others []*pg.Node, wher
 	if it.scan != nil {
 		c.rechecks = append(c.rechecks, recheck{live: []*scan{it.scan}, from: append([]*pg.Node{it.scan.node}, others...), where: where})
 	}
-	return all
+	return all, it
 }
 
 func (c *compiler) merge(s *scope, n *pg.MergeStmt) {

@@ -24,7 +24,8 @@ type column struct {
 
 	// source holds every value that the column can have, other than NULL.
 	source *origin
-	list   string // or else a FROM item, k, whose column "listed" does
+	list   string      // or else a FROM item, k, whose column "listed" does
+	fixed  *fixedValue // or else this is the only one
 	// targets can lose the rows that fail a test that NULL also fails. The column then loses or changes only rows
 	// that fail that test too.
 	targets  []origin

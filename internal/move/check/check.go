@@ -59,13 +59,20 @@ func Flip(ctx context.Context, stores *store.Set, groupName, target string) erro
 	return report.FlipErr()
 }
 
+func unknownStore(stores *store.Set, id int, groupName string) *store.Store {
+	return &store.Store{Name: "of group " + groupName, Index: len(stores.All()) + id}
+}
+
+// plan takes no target for a store that has nothing else.
 func plan(ctx context.Context, stores *store.Set, groupName, target string) (*move, error) {
 	g, err := group.Get(ctx, stores, groupName)
 	if err != nil {
 		return nil, err
 	}
 	m := &move{stores: stores, group: g.ID, owners: map[int]*store.Store{0: stores.First()}}
-	if m.target, err = stores.Get(target); err != nil {
+	if m.target, err = stores.Get(target); target == "" {
+		m.target = unknownStore(stores, g.ID, g.Name)
+	} else if err != nil {
 		return nil, err
 	}
 	c, err := loadCatalog(ctx, stores)
@@ -78,7 +85,7 @@ func plan(ctx context.Context, stores *store.Set, groupName, target string) (*mo
 	places := group.Places(ctx, stores)
 	for id, name := range c.Groups {
 		// A store that is down is neither the first nor the target, and that is all that the findings depend on.
-		m.owners[id] = cmp.Or(places[id].Store, &store.Store{Name: "of group " + name, Index: len(stores.All()) + id})
+		m.owners[id] = cmp.Or(places[id].Store, unknownStore(stores, id, name))
 	}
 	place, ok := places[g.ID]
 	if !ok {

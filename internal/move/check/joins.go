@@ -66,6 +66,7 @@ func (m *move) judgeFetch(ctx context.Context, ask *planners, f *Finding, seen t
 			needless = needless || forecast.PlainRows > 0 && forecast.PlainRows < fetch.Rows
 		}
 	}
+	f.Rows = rows
 	slices.Sort(whole)
 	all := strings.Join(slices.Compact(whole), ", ")
 	const mebibyte = 1 << 20

@@ -32,7 +32,9 @@ type Finding struct {
 
 	Application string  `json:"application,omitempty"`
 	PerSecond   float64 `json:"per_second,omitempty"`
+	Rows        float64 `json:"rows,omitempty"` // that each run would fetch, if its tables are large
 
+	identity string // a Subject that names no store
 	headline string // a shorter Subject
 	uses     int64  // that the routers have counted, which ranks what has no rate yet
 }

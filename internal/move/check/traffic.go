@@ -156,7 +156,7 @@ func (m *move) judgeTransaction(p traffic.Pattern) Finding {
 			mustDecide = append(mustDecide, s)
 		}
 	}
-	f := Finding{Verdict: BlocksFlip, Kind: "transaction", Subject: "on " + m.where(tables)}
+	f := Finding{Verdict: BlocksFlip, Kind: "transaction", Subject: "on " + m.where(tables), identity: onTables(tables)}
 	switch {
 	case p.Serializable:
 		f.Detail = "It is SERIALIZABLE, which is refused across stores."
@@ -166,7 +166,7 @@ func (m *move) judgeTransaction(p traffic.Pattern) Finding {
 		f.Action = "Keep those to one store of the transaction."
 	case len(writers) > 1:
 		f.Verdict, f.Detail = Costs, fmt.Sprintf("It commits in %d stores, all or nothing, which takes three replicated writes in a row instead of one.", len(writers))
-		f.Subject = "on " + m.where(m.named(p.Writes))
+		f.Subject, f.identity = "on "+m.where(m.named(p.Writes)), onTables(m.named(p.Writes))
 	default:
 		f.Verdict, f.Detail = Kept, "It writes one store at most, and commits there alone."
 	}
