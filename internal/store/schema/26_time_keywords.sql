@@ -92,7 +92,8 @@ DECLARE
         '|(?:current_(?:timestamp|date|time)|localtime(?:stamp)?)(?!%1$s)(?:\s*\()?)', '[\w$\x80-\U0010ffff]');
     done   text := '';
     passed text := '';
-    in_views boolean := rest ~* 'pg_(stat|locks|blocking|cancel|terminate)'; -- code that looks its own process up needs the true id
+    views  text := 'pg_(stat|locks|blocking|cancel|terminate)'; -- a statement that looks its own process up needs the true id
+    by_variable boolean := EXISTS (SELECT FROM string_to_table(rest, ';') statement WHERE statement ~* views AND statement !~* 'pg_backend_pid');
     at     int;
     before text;
     bare   text;
@@ -108,7 +109,8 @@ BEGIN
         schema := left(token, coalesce(length((regexp_match(bare, pattern, 'i'))[1]), 0));
         done := done || left(rest, at - 1) || CASE
             WHEN right(before, 2) ~ '(?<!\.)\.$' THEN token -- another schema's function, or a column
-            WHEN bare LIKE '%)' AND CASE WHEN bare ~* 'pg_backend_pid' THEN in_views ELSE NOT ids END THEN token
+            WHEN bare LIKE '%)' AND CASE WHEN bare ~* 'pg_backend_pid'
+                THEN by_variable OR split_part(done || left(rest, at), ';', -1) || split_part(substr(rest, at), ';', 1) ~* views ELSE NOT ids END THEN token
             WHEN bare LIKE '%)' THEN 'cleave.' || CASE WHEN schema = '' THEN '' WHEN schema = 'pg_catalog.' THEN ' '
                 WHEN schema ~* '^"?pg_catalog"?\s*\.\s*$' THEN '/*' || schema || '*/'
                 ELSE '/*x' || encode(convert_to(schema, 'UTF8'), 'hex') || '*/' END || substr(token, length(schema) + 1)
