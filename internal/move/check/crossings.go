@@ -27,7 +27,7 @@ func Crossings(ctx context.Context, stores *store.Set, groupName string) ([]Cros
 	m.checkFunctions()
 	m.checkUnread()
 	m.checkViews()
-	for _, step := range []func(context.Context) error{m.checkForeignKeys, m.checkTraffic} {
+	for _, step := range []func(context.Context) error{m.checkForeignKeys, m.checkMaterializedViews, m.checkTraffic} {
 		if err := step(ctx); err != nil {
 			return nil, fmt.Errorf("list the crossings of group %s: %w", groupName, err)
 		}
