@@ -21,7 +21,7 @@ func (m *move) unlike(p *analyze.Plan) string {
 	if m.target == m.stores.First() {
 		return ""
 	}
-	return p.State.Unlike(m.target.Database() == m.stores.First().Database())
+	return p.State.Unlike(m.targetDatabase() == m.stores.First().Database())
 }
 
 // checkNumbers finds the stored code that uses transaction ids or OIDs beside the group's tables.
@@ -115,4 +115,12 @@ func (m *move) addRows(ctx context.Context, at *store.Store, v Verdict, sql stri
 	rows, _ := db.Query(ctx, sql, args...)
 	_, err = pgx.ForEachRow(rows, []any{&f.Kind, &f.Subject, &f.Detail, &f.Action}, func() error { m.add(f); return nil })
 	return err
+}
+
+// targetDatabase takes a store that does not exist for one like the first.
+func (m *move) targetDatabase() string {
+	if m.target.Hosts() == 0 {
+		return m.stores.First().Database()
+	}
+	return m.target.Database()
 }

@@ -2,13 +2,16 @@ package state
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
 	"cleave/internal/pg/sqlstate"
 	"cleave/internal/pg/wire"
+	"cleave/internal/router/strategy"
 	"cleave/internal/sql/analyze"
+	"cleave/internal/store"
 	"cleave/internal/store/pool"
 )
 
@@ -27,7 +30,9 @@ func (s *Session) takePID() error {
 		return err
 	}
 	s.pins.toldPID = true
-	if s.pin(first); !connected {
+	only := s.Pinned[first.Store] == nil
+	s.pin(first)
+	if s.pins.onlyPID = only; !connected {
 		s.Tx.Release(first)
 	}
 	return nil
@@ -35,7 +40,7 @@ func (s *Session) takePID() error {
 
 // showPID lets other sessions find this one by its connection's id.
 func (s *Session) showPID(conn *pool.Conn) {
-	if conn == s.Signalled() && !s.pins.shownPID {
+	if conn == s.pidConn() && !s.pins.shownPID {
 		s.pins.shownPID = true
 		conn.QueueSilent(new(wire.Text(`SELECT cleave.show_session($1, $2)`, RoutersLock, fmt.Sprint(s.PID))))
 	}
@@ -43,12 +48,16 @@ func (s *Session) showPID(conn *pool.Conn) {
 
 // SupplyPID gives the session's id to a statement that may run in another store, and to the stored code there.
 func (s *Session) SupplyPID(r *Request) error {
+	if s.notePIDSeen(r); s.pins.lostPID && s.pins.seenPID { // it could tell the two apart
+		s.Doomed = ErrSessionLost(s.Stores.First())
+		return s.Doomed
+	}
 	if !s.pins.toldPID && needsOwnPID(r) && RunsQuery(r) && len(r.Reads)+len(r.Writes) > 0 {
 		if err := s.takePID(); err != nil {
 			return err
 		}
 	}
-	conn := s.Signalled()
+	conn := s.pidConn()
 	if conn == nil || r.State.KeysByPID || !RunsQuery(r) || r.Kind == analyze.DDL || len(r.Reads)+len(r.Writes) == 0 || len(s.Tx.View.Seeded) < 2 {
 		return nil
 	}
@@ -77,6 +86,32 @@ var ErrCanceled = sqlstate.Errorf(sqlstate.Canceled, "canceling statement due to
 
 // Signalled returns the connection whose process id the client knows, if it knows one.
 func (s *Session) Signalled() *pool.Conn {
+	if !s.pins.seenPID {
+		return nil
+	}
+	return s.pidConn()
+}
+
+func (s *Session) notePIDSeen(r *Request) {
+	s.pins.seenPID = s.pins.seenPID || needsOwnPID(r) && (r.State.KeysByPID || len(r.Writes) == 0 || !strategy.ReturnsNothing(r.Plan))
+}
+
+// outlivesPID lets a session that has only logged its id go on with another after a failover, as if it had connected again.
+func (s *Session) outlivesPID(at *store.Store, conn *pool.Conn) bool {
+	lost, _ := errors.AsType[*wire.LostError](conn.Lost())
+	terminated := lost != nil && lost.Code == sqlstate.AdminShutdown && conn.Primary.Context().Err() == nil
+	if at.Index != 0 || !s.pins.onlyPID || s.pins.seenPID || terminated {
+		return false
+	}
+	if s.Tx.State == NoTransaction { // an open one fails as any other would
+		s.Tx.GiveBack(conn)
+		delete(s.Pinned, at)
+		s.pins.toldPID, s.pins.shownPID, s.pins.onlyPID, s.pins.lostPID = false, false, false, true
+	}
+	return true
+}
+
+func (s *Session) pidConn() *pool.Conn {
 	if !s.pins.toldPID {
 		return nil
 	}

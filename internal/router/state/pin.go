@@ -29,6 +29,9 @@ type pinState struct {
 	functions map[string]TempFunction
 	toldPID   bool // the client knows, or has stored, the process id of its connection to the first store
 	askedPID  bool // it knows that id
+	seenPID   bool // it may, from a write's RETURNING too
+	onlyPID   bool // that connection holds nothing else
+	lostPID   bool // see outlivesPID
 	shownPID  bool // see showPID
 }
 
@@ -38,7 +41,7 @@ func (s *Session) pin(p *txn.Participant) {
 		s.Pinned = map[*store.Store]*pool.Conn{}
 	}
 	p.Conn().Pin()
-	s.Pinned[p.Store], s.pins.changed = p.Conn(), true
+	s.Pinned[p.Store], s.pins.changed, s.pins.onlyPID = p.Conn(), true, s.pins.onlyPID && p.Store.Index != 0
 }
 
 // UnpinAll returns once the session's locks and temporary tables are gone. A backend that is only closed takes its time.
@@ -57,7 +60,7 @@ func (s *Session) UnpinAll() {
 // PostgreSQL would.
 func (s *Session) CheckPinned() error {
 	for at, conn := range s.Pinned {
-		if s.Doomed == nil && (conn.Lost() != nil || conn.Primary.Context().Err() != nil) {
+		if s.Doomed == nil && (conn.Lost() != nil || conn.Primary.Context().Err() != nil) && !s.outlivesPID(at, conn) {
 			return ErrSessionLost(at)
 		}
 	}
@@ -68,10 +71,11 @@ func (s *Session) CheckPinned() error {
 func (s *Session) PinFor(p *txn.Participant, r *Request) {
 	if p.Store.Index == 0 && needsOwnPID(r) {
 		s.pins.toldPID, s.pins.askedPID = true, s.pins.askedPID || len(r.Writes) == 0 || r.State.KeysByPID
-		if !s.pins.shownPID {
+		s.notePIDSeen(r)
+		if s.Pinned[p.Store] == nil {
 			s.pin(p)
-			s.showPID(p.Conn())
 		}
+		s.showPID(p.Conn())
 	}
 	if r.State.Seeds {
 		s.noteSeed(p, r)
@@ -135,7 +139,7 @@ func (s *Session) ReviewPins() {
 		}
 		row := results[0].Rows[0]
 		if at.Index == 0 {
-			s.pins.locked = IsTrue(row[3])
+			s.pins.locked, s.pins.onlyPID = IsTrue(row[3]), s.pins.toldPID && !IsTrue(row[1]) && !s.pins.forGood && at != s.pins.seed.at
 		} else if names := []string(nil); json.Unmarshal(row[0], &names) == nil {
 			s.pins.noteElsewhere(at, names)
 		}

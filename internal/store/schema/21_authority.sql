@@ -235,7 +235,7 @@ CREATE FUNCTION cleave.retire_copy(grp int, at_epoch bigint) RETURNS void LANGUA
 BEGIN
     UPDATE cleave.authority SET state = 'follower', epoch = epoch + 1 WHERE group_id = grp AND state = 'handed' AND epoch = at_epoch;
     IF FOUND THEN
-        PERFORM cleave.end_feeds(grp), cleave.set_epoch(grp, 0), cleave.touch();
+        PERFORM cleave.set_epoch(grp, 0), cleave.end_feeds(grp), cleave.touch();
         UPDATE cleave.departures SET version = (SELECT version FROM cleave.meta) WHERE group_id = grp AND version = 9223372036854775807;
         PERFORM pg_terminate_backend(pid) FROM cleave.lockers(grp) WHERE mode = 'RowShareLock'; -- in a statement that will end too late to be refused
         PERFORM cleave.exhaust_sequences();

@@ -16,10 +16,17 @@ CREATE FUNCTION cleave.begin_feeds(grp int) RETURNS void LANGUAGE sql SET search
 $$;
 
 -- Comes before the relay's first write to the old copy.
-CREATE FUNCTION cleave.end_feeds(grp int) RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$
-    WITH ended AS (DELETE FROM cleave.leaving_feeds WHERE group_id = grp RETURNING *)
-    SELECT cleave.run_own_ddl(format('ALTER PUBLICATION %I DROP TABLE ONLY %s', pubname, relation))
-    FROM ended JOIN pg_publication p ON pubname = publication JOIN pg_publication_rel ON (prpubid, prrelid) = (p.oid, relation)
-$$;
+CREATE FUNCTION cleave.end_feeds(grp int) RETURNS void LANGUAGE plpgsql SET search_path = pg_catalog, pg_temp AS $$
+DECLARE
+    ddl text;
+BEGIN
+    FOR ddl IN
+        WITH ended AS (DELETE FROM cleave.leaving_feeds WHERE group_id = grp RETURNING *)
+        SELECT format('ALTER PUBLICATION %I DROP TABLE ONLY %s', pubname, relation)
+        FROM ended JOIN pg_publication p ON pubname = publication JOIN pg_publication_rel ON (prpubid, prrelid) = (p.oid, relation)
+    LOOP
+        PERFORM cleave.hush_capture(true), cleave.run_own_ddl(ddl), cleave.hush_capture(false);
+    END LOOP;
+END $$;
 
 REVOKE ALL ON FUNCTION cleave.begin_feeds, cleave.end_feeds FROM PUBLIC;
