@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	pg "github.com/pganalyze/pg_query_go/v6"
 
@@ -99,7 +100,7 @@ func (s *Session) notePIDSeen(r *Request) {
 // outlivesPID lets a session that has only logged its id go on with another after a failover, as if it had connected again.
 func (s *Session) outlivesPID(at *store.Store, conn *pool.Conn) bool {
 	lost, _ := errors.AsType[*wire.LostError](conn.Lost())
-	terminated := lost != nil && lost.Code == sqlstate.AdminShutdown && conn.Primary.Context().Err() == nil
+	terminated := lost != nil && lost.Code == sqlstate.AdminShutdown && !strings.Contains(lost.Cause, "postmaster") && conn.Primary.Context().Err() == nil
 	if at.Index != 0 || !s.pins.onlyPID || s.pins.seenPID || terminated {
 		return false
 	}
