@@ -9,6 +9,8 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"cleave/internal/base/sleep"
 	"cleave/internal/hot/queue"
 	"cleave/internal/hot/shape"
@@ -154,18 +156,20 @@ func (w *watch) establish(relations, fresh []string) error {
 	ctx, cancel := context.WithTimeout(w.Stores.Context(), store.HoldLimit)
 	defer cancel()
 	g, err := at.Await(ctx)
-	if err == nil {
-		err = w.Committer.MarkQueued(ctx, at, g, w.table)
-	}
-	if err == nil {
-		err = watchInserts(ctx, g, relations, fresh)
-	}
 	if err != nil {
 		return err
 	}
-	return g.AwaitRouters(ctx, func(l store.RouterLease) bool {
-		return !slices.Contains(l.Held, at.Unqueued(w.table)) && !slices.Contains(l.Held, at.Unqueued(store.AllTables))
+	var both errgroup.Group
+	both.Go(func() error { return watchInserts(ctx, g, relations, fresh) })
+	both.Go(func() error {
+		if err := w.Committer.MarkQueued(ctx, at, g, w.table); err != nil {
+			return err
+		}
+		return g.AwaitRouters(ctx, func(l store.RouterLease) bool {
+			return !slices.Contains(l.Held, at.Unqueued(w.table)) && !slices.Contains(l.Held, at.Unqueued(store.AllTables))
+		})
 	})
+	return both.Wait()
 }
 
 // watchInserts gives tables their triggers, and waits out the transactions that may be writing them with none.
