@@ -15,6 +15,7 @@ One entry for each design decision: the problem, the options with their numbers,
 | [flip](flip.md) | How does a group change hands quickly, whatever dies? |
 | [unfelt-steps](unfelt-steps.md) | How is a move set up and retired while its tables are never idle? |
 | [departures](departures.md) | Who can still touch an old copy, and how are they caught? |
+| [felt](felt.md) | What does a sale feel of its cold start, of new groups and of a flip? |
 | [crowds](crowds.md) | How does a flip get past a queue that no hold can drain? |
 | [slack](slack.md) | What if a failover falls in a flip? |
 | [catalog-pieces](catalog-pieces.md) | How does a router learn of DDL without reading the whole schema? |

@@ -8,4 +8,4 @@
   runs again in the new owner. Dynamic SQL can be cleared only by its own backend, so its answer gathers until it ends, up to 64 MB. The check that
   a statement's tables were watched throughout had the same gap, and is closed in the same way.
 - **Test:** `test/finds/core/function-streams-old-copy-after-flip.py`
-- **Cost:** None without a flip, since the lease rules one out.
+- **Cost:** No round trip without a flip, since the lease rules one out.
