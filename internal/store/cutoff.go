@@ -65,7 +65,7 @@ func (set *Set) watchReach(ctx context.Context) {
 		}
 		if anyAnswers(ctx, set.stores...) || !set.silent() {
 			set.reach.note(false)
-			sleep.For(ctx, callEvery)
+			sleep.For(ctx, set.First().callPause())
 			continue
 		}
 		set.reach.note(true)
@@ -80,16 +80,28 @@ func (set *Set) watchReach(ctx context.Context) {
 // watchReach does the same for one store. Work that waits for it may hold locks in others, where this router's lease keeps them.
 func (s *Store) watchReach(ctx context.Context) {
 	for s.set.Tick(ctx, silenceStep) {
-		if g := s.Last(); g != nil && s.silence() >= timing.SuspectAfter {
-			standbys := make(chan bool, 1)
-			go func() { standbys <- anyAnswers(ctx, s) }()
-			if !isAnswered(ctx, &g.node.ConnConfig.Config) && (!<-standbys || s.flow.steady()) {
-				s.giveUpOn(g)
-			}
-			sleep.For(ctx, callEvery)
+		g := s.Last()
+		if g == nil || s.silence() < timing.SuspectAfter || s.Hosts() < 2 {
+			continue
 		}
+		if s.isCutOff(ctx, g) {
+			s.giveUpOn(g)
+		}
+		sleep.For(ctx, s.callPause())
 	}
 }
+
+// isCutOff calls the standbys only if the primary does not answer at once, since each call costs a server a process.
+func (s *Store) isCutOff(ctx context.Context, g *Grant) bool {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	standbys := make(chan bool, 1)
+	go func() { standbys <- !sleep.For(ctx, silenceStep) || anyAnswers(ctx, s) }()
+	return !isAnswered(ctx, &g.node.ConnConfig.Config) && (!<-standbys || s.flow.steady())
+}
+
+// callPause follows a round of calls. A busy primary gets about as many from any number of routers.
+func (s *Store) callPause() time.Duration { return callEvery * time.Duration(max(s.routers/4, 1)) }
 
 // flow follows the log that reaches the standbys while the primary is silent. No failover is coming for as long as that goes on,
 // and each leaves a gap of a lease in it.
