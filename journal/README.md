@@ -82,12 +82,14 @@ One entry for each design decision: the problem, the options with their numbers,
 | [small-pools](small-pools.md) | Why did a small sale stall on a stock PostgreSQL? |
 | [written-once](written-once.md) | Which logic was written twice, and why do calls to a coordinator not use gRPC? |
 | [scale](scale.md) | What gave way at scale, and in what order? |
+| [many-routers](many-routers.md) | What does a store pay for each router, and what happens in an overload? |
 
 ## Faults
 
 | Entry | Question |
 | --- | --- |
 | [failover](failover.md) | How does a store replace its primary and lose nothing? |
+| [slow-node](slow-node.md) | When is a slow primary replaced? |
 | [leases](leases.md) | How do routers know the primaries and the owners? |
 | [lost-router](lost-router.md) | What does a lost router cost the others? |
 | [control-restart](control-restart.md) | How does a control member return with an old or empty disk? |
