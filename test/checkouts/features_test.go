@@ -187,7 +187,8 @@ func (c *checkout) invoiceBranches() bool {
 	updates := func(set string) bool {
 		return store(set) == store("inventory-in") || c.is("second-counter", "product") && store(set) == store("catalogue-in")
 	}
-	return !updates("billing-in") && !c.is("keys", "deferred") && !c.is("inserts", "select") && (!c.writesFirst() || !updates("sales-in"))
+	return !updates("billing-in") && !c.is("keys", "deferred") && !c.is("inserts", "select") && !c.is("savepoints", "undone-insert") &&
+		(!c.writesFirst() || !updates("sales-in"))
 }
 
 // mustNotHold says whether the checkout has round trips, and neither reads the hot row nor uses it as a mutex, nor has an obstacle.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"log/slog"
 	"slices"
-	"strings"
 	"sync"
 
 	"cleave/internal/base/crashpoint"
@@ -13,8 +12,8 @@ import (
 	"cleave/internal/store"
 )
 
-// A member's branch is a participant that its router has prepared, with ids that follow its update. The batch finishes it after the
-// branches of its rows' earlier members. A batch's own share of that store has later ids than its branches, and follows them.
+// A batch finishes the branches that routers have prepared for its members with tickets. One that has ids from its ticket follows those
+// of its rows' earlier members. A batch's own share of that store has later ids than its branches, and follows them.
 
 // branch is one of those, from its decision on.
 type branch struct {
@@ -66,8 +65,7 @@ func (r *run) newPlace() *place {
 	p := &place{finished: make(chan struct{}), branched: r.branchStores(), ranked: map[int64]bool{}}
 	p.finishing = sync.OnceValue(func() func() { return r.finishBranches(p, true) })
 	for _, m := range r.members {
-		// One that has other participants too is left to the barrier.
-		if n := len(m.Deferred.Branches); n > 0 && n > strings.Count(m.Deferred.ID.Prepared, ",") {
+		if len(m.Deferred.Branches) > 0 {
 			p.ranked[m.Deferred.ID.Serial] = true
 		}
 	}
@@ -170,13 +168,15 @@ func (o *order) link(members []*member, at *store.Store) (branches []*branch) {
 			continue
 		}
 		b := &branch{gid: m.Deferred.Branches[i].GID, owner: m, done: make(chan struct{})}
+		if branches = append(branches, b); !m.Deferred.Branches[i].IDs {
+			continue
+		}
 		for _, row := range m.Rows {
 			if earlier := o.last[chain{at.Index, row}]; earlier != nil {
 				b.ahead = append(b.ahead, earlier)
 			}
 			o.last[chain{at.Index, row}] = b
 		}
-		branches = append(branches, b)
 	}
 	return branches
 }

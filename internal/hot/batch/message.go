@@ -42,11 +42,12 @@ type Drew struct {
 	Last bool
 }
 
-// Branch is a prepared participant that has ids from its transaction's ticket.
+// Branch is a prepared participant of a transaction that has a ticket.
 type Branch struct {
 	_   struct{} `cbor:",toarray"`
 	At  string
 	GID xact.GID
+	IDs bool // it has some of the ticket's
 }
 
 // Traced is a holder's lock on a row.

@@ -46,7 +46,10 @@ func (a *advance) inForce(t *txn) bool { return t.batch == nil && a.worthWaiting
 
 func (a *advance) issue(t *txn) {
 	k := t.ticket
-	if t.mayBlockOthers() && a.now.Sub(t.since) > latePatience || k != nil && a.now.Sub(t.since) > memberPatience {
+	// Only a client that keeps a row can be waiting for its locks. In a mere backlog it would make that worse, as a holder.
+	isKept := func(r *row) bool { return r.occupied || r.heldLong(t, a.now) }
+	if waited := a.now.Sub(t.since); t.mayBlockOthers() && waited > latePatience && slices.ContainsFunc(t.rows, isKept) ||
+		(k != nil || t.mayBlockOthers()) && waited > memberPatience {
 		a.answer(t, Denied)
 		return
 	}

@@ -202,21 +202,23 @@ func (d *Deferral) Drawn(p *txn.Participant) {
 	}
 }
 
-// rankBranches comes before the branches are prepared.
-func (d *Deferral) rankBranches() {
+// rankBranches leaves a ticket's branches to its batch. If it passed their barriers itself, all later tickets would wait for that.
+func (d *Deferral) rankBranches(voters []*txn.Participant) {
 	k := &d.ticket
 	if len(k.later) > 0 {
 		d.queue.Drawn(k.turns, true)
 	}
-	for _, at := range k.branches {
-		d.Tx.Participant(at).Rank = &xact.Rank{Serial: k.serial}
+	for _, p := range voters {
+		if k.drew {
+			p.Rank = &xact.Rank{Serial: k.serial}
+		}
 	}
 }
 
-func branchesOf(voters []*txn.Participant) (branches []batch.Branch) {
+func (d *Deferral) branchesOf(voters []*txn.Participant) (branches []batch.Branch) {
 	for _, p := range voters {
 		if p.Rank != nil {
-			branches = append(branches, batch.Branch{At: p.Store.Name, GID: p.Rank.GID})
+			branches = append(branches, batch.Branch{At: p.Store.Name, GID: p.Rank.GID, IDs: slices.Contains(d.ticket.branches, p.Store)})
 		}
 	}
 	return branches

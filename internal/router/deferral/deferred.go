@@ -117,12 +117,12 @@ func (d *Deferral) CommitDeferred(voters []*txn.Participant) (err error) {
 	}
 	decider := d.deciderOfDeferred()
 	r.Lane = decider.Name
-	d.rankBranches()
+	d.rankBranches(voters)
 	var reply batch.Reply
 	for start := time.Now(); ; r.Again = true {
 		lost := false
 		err = d.Tx.CommitThrough(voters, decider, func(_ context.Context, id xact.ID) (err error) {
-			r.Deferred.ID, r.Deferred.Branches = id, branchesOf(voters)
+			r.Deferred.ID, r.Deferred.Branches = id, d.branchesOf(voters)
 			if reply, err = d.awaitPlace(voters, stores, r, specs); sqlstate.Of(err) == "" && err != nil {
 				if lost = true; !errors.Is(err, rpc.ErrNotSent) {
 					return err
