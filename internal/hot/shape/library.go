@@ -110,10 +110,14 @@ func (l *Library) text(want enquiry, fetch func(enquiry) ([]byte, error)) ([]byt
 }
 
 func (l *Library) ask(want enquiry) ([]byte, error) {
+	at, err := l.stores.Get(want.Store)
+	if err != nil {
+		return nil, err
+	}
 	ctx, cancel := context.WithTimeout(l.stores.Context(), askWait)
 	defer cancel()
 	request, _ := json.Marshal(want) //nolint:errchkjson // nothing in it can fail
-	if text, err := l.coordinators.Call(ctx, rpc.AnyStore, libraryMethod, request); err == nil {
+	if text, err := l.coordinators.Call(ctx, at.Index, libraryMethod, request); err == nil {
 		return text, nil
 	}
 	return l.read(want)
