@@ -28,6 +28,10 @@ END $$;
 -- event trigger saw made. With no list of names, it looks at all the application's code.
 CREATE FUNCTION cleave.traces(tables text[], outlines text[], names name[]) RETURNS TABLE (command text, object text, doubt text)
 LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp SET jit = off AS $$
+DECLARE
+    seen  xid[];
+    class oid;
+    id    oid;
 BEGIN
     IF pg_sequence_last_value('cleave.schema_clock') <> (SELECT version FROM cleave.catalog) THEN
         RETURN; -- DDL that has been seen is committing, or is later than the snapshot
@@ -40,17 +44,24 @@ BEGIN
         doubt := md5(concat(doubt, outlines[i], ARRAY(SELECT xmin FROM pg_attribute WHERE attrelid = to_regclass(object) ORDER BY attnum)));
         RETURN QUERY SELECT command, object, doubt EXCEPT SELECT s.command, s.object, s.doubt FROM cleave.strays s;
     END LOOP;
-    IF names IS DISTINCT FROM '{}' THEN
-        RETURN QUERY
-        SELECT CASE WHEN o.type = 'rule' THEN 'CREATE VIEW' ELSE 'CREATE ' || upper(o.type) END, o.identity, min(d.writer::text)
-        FROM (SELECT classid, objid FROM cleave.unwitnessed WHERE names IS NULL AND classid NOT IN ('pg_constraint'::regclass, 'pg_type'::regclass)
-            UNION ALL SELECT tableoid, oid FROM pg_proc WHERE proname = ANY (names)
-            UNION ALL SELECT r.tableoid, r.oid FROM pg_class c JOIN pg_rewrite r ON ev_class = c.oid WHERE relname = ANY (names)) used
-            JOIN cleave.definitions d USING (classid, objid), pg_identify_object(classid, objid, 0) o
-        WHERE o.identity !~ 'cleave[._]|\mpg_temp|^"RI_'
-        GROUP BY 1, 2 HAVING bool_and(d.writer NOT IN (SELECT coalesce(writer, xmin) FROM cleave.witnessed))
-        EXCEPT SELECT s.command, s.object, s.doubt FROM cleave.strays s;
+    IF names = '{}' THEN
+        RETURN;
     END IF;
+    seen := ARRAY(SELECT DISTINCT coalesce(writer, xmin) FROM cleave.witnessed);
+    -- A store that has just been seeded has no statistics of its catalogs, so nothing here is a join.
+    FOR class, id IN
+        (SELECT classid, objid FROM cleave.definitions WHERE names IS NULL AND classid NOT IN ('pg_constraint'::regclass, 'pg_type'::regclass)
+            AND writer NOT IN (SELECT unnest(seen)) EXCEPT SELECT tableoid, oid FROM pg_trigger WHERE names IS NULL AND tgisinternal)
+        UNION ALL SELECT tableoid, oid FROM pg_proc WHERE proname = ANY (names)
+        UNION ALL SELECT tableoid, oid FROM pg_rewrite WHERE ev_class = ANY (ARRAY(SELECT oid FROM pg_class WHERE relname = ANY (names)))
+    LOOP
+        SELECT min(writer::text) INTO doubt FROM cleave.definitions WHERE (classid, objid) = (class, id) HAVING NOT bool_or(writer = ANY (seen));
+        CONTINUE WHEN doubt IS NULL;
+        RETURN QUERY
+        SELECT CASE WHEN o.type = 'rule' THEN 'CREATE VIEW' ELSE 'CREATE ' || upper(o.type) END, o.identity, doubt
+        FROM pg_identify_object(class, id, 0) o WHERE o.identity !~ 'cleave[._]|\mpg_temp'
+        EXCEPT SELECT s.command, s.object, s.doubt FROM cleave.strays s;
+    END LOOP;
 END $$;
 
 -- For a statement that has locked its tables.
