@@ -1,17 +1,18 @@
 -- How a value crosses to another store unchanged. Most types print as text that reads back the same. These do not.
 
 -- A type, and all that its values are made of.
-CREATE FUNCTION cleave.type_parts(given oid) RETURNS SETOF oid LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$
-    WITH RECURSIVE parts (part) AS (
-        SELECT given
-        UNION
-        SELECT within FROM parts JOIN pg_type t ON t.oid = part, LATERAL (
-            VALUES (typelem), (typbasetype)
-            UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
-            UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)) w (within)
-        WHERE within <> 0)
-    TABLE parts
-$$;
+CREATE FUNCTION cleave.type_parts(given oid) RETURNS SETOF oid LANGUAGE plpgsql STABLE SET search_path = pg_catalog, pg_temp AS $$
+BEGIN
+    RETURN QUERY WITH RECURSIVE parts (part) AS (
+            SELECT given
+            UNION
+            SELECT within FROM parts JOIN pg_type t ON t.oid = part, LATERAL (
+                VALUES (typelem), (typbasetype)
+                UNION ALL SELECT atttypid FROM pg_attribute WHERE attrelid = typrelid AND attnum > 0
+                UNION ALL SELECT rngsubtype FROM pg_range WHERE part IN (rngtypid, rngmultitypid)) w (within)
+            WHERE within <> 0)
+        TABLE parts;
+END $$;
 
 -- Changes with the fields of any composite type within a type, and so with the meaning of its values' text.
 CREATE FUNCTION cleave.type_shape(given oid) RETURNS text LANGUAGE sql STABLE SET search_path = pg_catalog, pg_temp AS $$

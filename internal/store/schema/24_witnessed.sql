@@ -11,8 +11,8 @@ SELECT classid, objid, xmin AS writer FROM pg_depend
 WHERE objid >= 16384 AND classid = ANY ('{pg_rewrite,pg_proc,pg_attrdef,pg_constraint,pg_trigger,pg_policy,pg_type}'::regclass[]::oid[]);
 
 CREATE VIEW cleave.unwitnessed AS
-SELECT classid, objid FROM cleave.definitions LEFT JOIN (SELECT DISTINCT coalesce(writer, xmin) FROM cleave.witnessed) w (seen) ON seen = writer
-GROUP BY classid, objid HAVING count(seen) = 0;
+SELECT classid, objid FROM cleave.definitions GROUP BY classid, objid -- a join would be a nested loop until the notes have been analyzed
+HAVING NOT bool_or(writer IN (SELECT coalesce(writer, xmin) FROM cleave.witnessed));
 
 -- Is for when the stores are known to agree.
 CREATE FUNCTION cleave.witness_all() RETURNS void LANGUAGE sql SET search_path = pg_catalog, pg_temp AS $$

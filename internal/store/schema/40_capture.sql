@@ -473,7 +473,7 @@ BEGIN
     PERFORM cleave.capture_table(t.group_id, t.relation) FROM cleave.to_capture t
     WHERE t.relation = ANY (locked) OR NOT narrow AND t.relation IN (SELECT relation FROM cleave.captured);
     PERFORM cleave.doubt_new_indexes(relation) FROM cleave.captured WHERE relation = ANY (locked);
-    PERFORM cleave.doubt(relation), cleave.carry_generated(relation) FROM cleave.redefined(tag) relation;
+    PERFORM cleave.doubt(relation), cleave.carry_generated(relation) FROM cleave.redefined(tag) relation WHERE NOT narrow;
 END $$;
 
 -- Keeps capture in step with DDL, whether or not it came through a router.
