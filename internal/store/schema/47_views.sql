@@ -55,7 +55,13 @@ BEGIN
     ELSIF pg_get_userbyid(view.relowner) IS DISTINCT FROM caller THEN
         RAISE feature_not_supported USING MESSAGE = format('materialized view %s reads another store, so only its owner can refresh it', rel),
             HINT = format('Run SET ROLE %s first.', view.relowner::regrole);
-    ELSIF gently AND NOT view.relispopulated THEN
+    ELSIF NOT (has_table_privilege(caller, rel, 'INSERT') AND has_table_privilege(caller, rel, 'DELETE')) THEN
+        RAISE feature_not_supported USING MESSAGE = format('materialized view %s reads another store, so its owner needs INSERT and DELETE on it', rel),
+            HINT = format('Run GRANT ALL ON %s TO %I.', rel, caller);
+    ELSIF gently THEN
+        EXECUTE format('ANALYZE %s', rel); -- the one command that locks out other refreshes, admits readers, and is no schema change
+    END IF;
+    IF gently AND NOT (SELECT relispopulated FROM pg_class WHERE oid = rel) THEN
         RAISE feature_not_supported USING MESSAGE = 'CONCURRENTLY cannot be used when the materialized view is not populated';
     ELSIF gently AND NOT EXISTS (SELECT FROM pg_index WHERE indrelid = rel AND indisunique AND indisvalid AND indpred IS NULL AND indexprs IS NULL) THEN
         RAISE object_not_in_prerequisite_state USING MESSAGE = format('cannot refresh materialized view "%s" concurrently', rel),

@@ -66,6 +66,13 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
             if phase == "flipped":  # in the others, each meets the copy that the last one has begun
                 c("verify", "g")
         before = rows()
+        if phase == "following":  # the follower crashes with a copy that a migration has just emptied
+            c("pause", "g")
+            migrate("ALTER TABLE g_t ADD r float DEFAULT random()")
+            before = rows()
+            c.kill("s1-1")
+            c.start("s1-1")
+            c("resume", "g")
         c("throttle", "g", "0")
         c(command, "g")
         if rows() != before:
