@@ -12,7 +12,7 @@ job that was right before the split is silently wrong after it.
 | --- | --- |
 | A dump or base backup of each store | Each shows another moment. With the cut taken out of `cleave backup`, so that the snapshots were merely taken in parallel, the test's restored ledger was off by two transactions (27,945 against 27,939). |
 | `pg_dump` through a router | The rows are on one cut, since it uses `REPEATABLE READ`. But the schema is the first store's, with cleave's triggers on it, which call functions that the dump must leave out. Only `--data-only` restores as it stands, and it has no roles. |
-| Restore points in each store's WAL, under a cut | It would give point-in-time recovery, but needs WAL archives, also of external stores, and an owner for each group at that point. Not built. |
+| Restore points in each store's WAL, under a cut | It would give point-in-time recovery, but needs WAL archives, also of external stores, and an owner for each group at that point. [Built later](recovery.md). |
 | A snapshot of each store on one cut, written as one script | Chosen. It reuses the cut and the seed's filtered `pg_dump`, and restores without cleave, so it is also a way out. |
 
 ## What it took

@@ -19,11 +19,13 @@ The cut is not enough. The relay passes no gate, so a follower's position could 
 trimmed past it. A hand-over that is in the log and not yet visible passes the cut's check of the version. Every write of a mover ends by locking a row of `cleave.authority`, so the point
 locks that table, and `cleave.meta`, for its three round trips. These windows were found by reading; no test has hit one.
 
+On two cores, beside one client's cross-store commits, twelve points held commits for 11 ms each on average. A point marks every table as read by cuts, so with one a minute all commits pass their gate. Neither cost has been measured in a full sale.
+
 ## The archive through a failover
 
 | Option | Verdict |
 | --- | --- |
-| `archive_mode = on` | A standby marks its segments as done, so what a lost primary had yet to push is never pushed. |
+| `archive_mode = on` | A standby marks its segments as done, so what a lost primary had yet to push is never pushed. With it, `restore-to-one-moment.py` fails: "recovery ended before configured recovery target was reached". |
 | `always`, and every node pushes | Three times the traffic, and three writers of one file. |
 | `always`, and a standby's command only waits until the repository has the file | Chosen. After a promotion the same command pushes. The supervisor asks the repository, at most once a second, so a busy store does not ask once for each 4 MB segment. |
 
