@@ -1,5 +1,6 @@
 #!/usr/bin/python3
-"""Inserts that really run after a deferred update are batched, and their ids show in the row's order, also while a coordinator and a router die."""
+"""Inserts that really run after a deferred update are batched, and their ids show in the row's order, also while their primary, a coordinator and a router die."""
+import contextlib
 import random
 import re
 import threading
@@ -33,7 +34,7 @@ def shop(dsn: str) -> None:
                 with conn.transaction():
                     order = conn.execute("INSERT INTO orders DEFAULT VALUES RETURNING id").fetchall()[0][0]
                     for product in (a, b):
-                        conn.execute("UPDATE stock SET qty = qty - 2 + 1 WHERE id = %s", [product])
+                        conn.execute("UPDATE stock SET qty = qty - 1 WHERE id = %s", [product])
                     conn.execute('INSERT INTO bills ("order", product) VALUES (%s, %s), (%s, %s)', [order, a, order, b])
                 placed.append(order)
             except psycopg.Error as error:
@@ -41,18 +42,20 @@ def shop(dsn: str) -> None:
 
 
 def watch(dsn: str) -> None:
-    with connect(dsn) as conn:
+    with contextlib.suppress(psycopg.OperationalError), connect(dsn) as conn:
         while not stop.wait(0.001):
             glimpses.update(conn.execute(GLIMPSE).fetchall())
 
 
 def await_orders(n: int) -> None:
     goal = len(placed) + n
+    deadline = time.monotonic() + 180
     while len(placed) < goal:
+        assert time.monotonic() < deadline, f"the sale has stopped: {set(errors)}"
         time.sleep(0.01)
 
 
-with cluster("shared,s1", nodes=1) as c, ThreadPoolExecutor(20) as pool:
+with cluster("shared,s1") as c, ThreadPoolExecutor(20) as pool:
     routers = c.routers()
     connect(routers[0]).execute(SCHEMA)
     c.split("g", "bill*", "s1")
@@ -63,6 +66,9 @@ with cluster("shared,s1", nodes=1) as c, ThreadPoolExecutor(20) as pool:
         pages = {k["name"]: urllib.request.urlopen(f"http://{k['http']}/metrics").read().decode() for k in c.status()["coordinators"]}
         batched = {name: float(re.findall(r"^cleave_hot_batch_parts_sum (\S+)", page, re.M)[0]) for name, page in pages.items()}
         print("batched", batched, "errors before any fault", errors)
+        c.kill(c.primary("s1")["name"])
+        await_orders(50)
+        jobs.append(pool.submit(watch, c.primary("s1")["dsn"]))
         for name in (max(batched, key=batched.__getitem__), c.status()["routers"][1]["name"]):
             c.kill(name)
             await_orders(150)
