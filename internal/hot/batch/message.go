@@ -32,6 +32,7 @@ type Request struct {
 	Draws    []Draw    // of a ticket
 	Into     []Feed    // likewise
 	Deferred *Deferred // of a commit
+	Unusual  bool      // likewise: not all its updates are those of a rush
 	Bodies   map[Ref][]byte
 }
 

@@ -64,6 +64,7 @@ type Service struct {
 	name    string // of this queue, and of no other
 	ranks   int64  // the serial from which its tickets count
 	order   order
+	recalls recallLog
 	others  *barrier.Barrier // for all but its own batches
 	prober  *foreignkey.Prober
 	drawers []*drawer // by store
@@ -135,6 +136,7 @@ func NewService(c Cluster) *Service {
 // Serve takes the routers' requests.
 func (s *Service) Serve(server *rpc.Server) {
 	server.Handle(method, s.handle)
+	server.Handle(recallMethod, s.recalls.handle)
 	server.Handle(expectMethod, s.expect)
 }
 
@@ -186,6 +188,9 @@ func (s *Service) handle(ctx context.Context, request []byte) ([]byte, error) {
 	}
 	select {
 	case <-c.done:
+		if c.Want == queue.Hold || c.Want == queue.Roam || c.Counts || c.Unusual {
+			s.recalls.add(c.Rows)
+		}
 		return encode(&c.reply), c.err
 	case <-s.Stores.Context().Done():
 		return nil, errStopped

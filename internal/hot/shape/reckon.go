@@ -65,9 +65,13 @@ type reckoner struct {
 	inputs []term
 }
 
+func newReckoner(w *writer) *reckoner {
+	return &reckoner{writer: &writer{Statement: w.Statement, table: w.table, query: w.query, own: w.own}}
+}
+
 // reckon returns nil if each execution needs a store. Types are those of the rehearsal's columns.
 func (l *Loan) reckon(w lending, kept []string, types []uint32) *Reckoning {
-	r, k := &Reckoning{loan: l}, &reckoner{writer: &writer{Statement: w.Statement, table: w.table, query: w.query, own: w.own}}
+	r, k := &Reckoning{loan: l}, newReckoner(w.writer)
 	values := func(texts []string, oid func(i int) uint32) (terms []term) {
 		for i, text := range texts {
 			terms = append(terms, k.term(k.parse(text)))

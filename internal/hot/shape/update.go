@@ -29,8 +29,10 @@ type Probe struct {
 	Reads []int // and of those that its condition and checks read
 	Triggered
 
-	picks   int // how many rows the key must find; 0 if the text does not tell
-	lending lending
+	picks     int // how many rows the key must find; 0 if the text does not tell
+	lending   lending
+	timed     []int
+	onlyTimed bool
 }
 
 // Step is one row of an update, as its rehearsal found it.
@@ -125,6 +127,7 @@ func (s *Statement) RehearseUpdate(t *Table, paramOIDs []uint32, source Source) 
 	if err != nil {
 		return nil, err
 	}
+	w.findTimed(p)
 	w.describeInputs(change, types[len(change.Key):])
 	w.describeSums(change, row, sums, types[len(types)-len(sums):])
 	return p, w.err
@@ -469,4 +472,41 @@ func (p *Probe) Read(result wire.Result) []Step {
 		}
 	}
 	return steps
+}
+
+// Likeness is the same for two executions of the rehearsal that can differ only in their time and their rivals. It is false if
+// the time goes anywhere but into inputs as it is.
+func (p *Probe) Likeness(q *wire.Query) (string, bool) {
+	own := len(q.Params) - len(p.Needs)
+	var key []byte
+	for i, value := range q.Params {
+		if key = append(key, byte(q.ParamFormat(i))); value == nil {
+			key = append(key, 0)
+		} else if i < own || p.Needs[i-own].Kind != Time && p.Needs[i-own].Kind != Rivals {
+			key = append(binary.AppendUvarint(key, uint64(len(value)+1)), value...)
+		}
+	}
+	return string(key), p.onlyTimed
+}
+
+// Retimed returns another execution's steps, for a transaction that has this time.
+func (p *Probe) Retimed(steps []Step, now []byte) []Step {
+	steps = slices.Clone(steps)
+	for i := range steps {
+		steps[i].Inputs = slices.Clone(steps[i].Inputs)
+		for _, input := range p.timed {
+			steps[i].Inputs[input] = now
+		}
+	}
+	return steps
+}
+
+// findTimed notes the inputs that are the time.
+func (w *splitter) findTimed(p *Probe) {
+	for i, input := range w.inputs {
+		if k := newReckoner(w.writer); k.term(k.parse(input)).oid == pgtype.TimestamptzOID && k.err == nil {
+			p.timed = append(p.timed, i)
+		}
+	}
+	p.onlyTimed = len(p.timed) == w.timeUses
 }

@@ -98,6 +98,7 @@ type deferred struct {
 
 	request  state.Request // of an update
 	template *template
+	usual    bool // it is one of a rush
 	steps    []shape.Step
 	tag      string
 	sightOf  *script // of the statement, if this only stands for what that has seen of one row on loan

@@ -219,6 +219,7 @@ func (d *Deferral) commitRequest() (r *batch.Request, stores []*store.Store, spe
 			}
 		}
 		for _, step := range item.steps {
+			r.Unusual = r.Unusual || !item.usual
 			told := batch.Missed
 			if item.hole {
 				told = batch.Nothing

@@ -152,11 +152,11 @@ func (d *Deferral) probeUpdate(r *state.Request, item *deferred, rivals int) (ea
 	if obstacle != "" || err != nil {
 		return false, answer{obstacle: obstacle}, err
 	}
-	result, obstacle, err := d.rehearseIn(item.at, item.script, q, false)
+	item.steps, obstacle, err = d.stepsOf(item, q, rivals)
 	if obstacle != "" || err != nil {
 		return false, answer{obstacle: obstacle}, err
 	}
-	if item.steps = probe.Read(result); item.steps == nil {
+	if item.steps == nil {
 		return false, answer{obstacle: "its key finds no row, or one twice"}, nil
 	}
 	if item.steps[0].Failed {
