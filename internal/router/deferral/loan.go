@@ -56,12 +56,13 @@ func (d *Deferral) wantsLoan(r *state.Request) bool {
 		return false
 	}
 	needs := u.Kind == shape.Lock || u.awaited
-	st.shown = st.shown || needs
+	at := d.Tx.View.Place(u.Table.Group).Store
+	unwritten := at != nil && !d.Tx.HasWritten(at)
+	st.shown = st.shown || needs && unwritten
 	if st.first.Meet(u.rivals); d.lent != nil {
 		return true
 	}
-	at := d.Tx.View.Place(u.Table.Group).Store
-	return (u.exact || len(u.rows) == 1) && d.held == nil && !d.ordered() && !d.ticket.taken && at != nil && !d.Tx.HasWritten(at) && st.first.Borrows(needs)
+	return (u.exact || len(u.rows) == 1) && d.held == nil && !d.ordered() && !d.ticket.taken && unwritten && st.first.Borrows(needs)
 }
 
 // readsBack says whether a query is of rows that the transaction has on loan. If it has only updated them, the next of its kind will borrow.
