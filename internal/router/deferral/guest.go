@@ -50,7 +50,7 @@ func (d *Deferral) beforeDraws(p *analyze.Plan) error {
 // holdAsGuest is hold for the rows of one statement, of a transaction that has no ticket. Last says that nothing follows but its commit.
 func (d *Deferral) holdAsGuest(at *store.Store, t *template, p *analyze.Plan, rows []string, last bool) error {
 	r, spec := d.holdRequest(rows, nil), (*shape.Spec)(nil)
-	if d.hot.heat.HasDeferredWrites(batchedIn(t.Table.Qualified)) {
+	if table := t.Table.Qualified; d.hot.heat.Hot(table) && d.hot.heat.HasDeferredWrites(batchedIn(table)) {
 		d.of = cmp.Or(d.of, t)
 		d.of.habit.Draws(namesOf(p.Sequences), hidesDraws(p))
 		if expected, known := d.of.habit.Visit(); (known || last) && !hidesDraws(p) && !d.ticket.taken && (last || !d.Any()) {

@@ -58,7 +58,7 @@ func (d *Deferral) wantsLoan(r *state.Request) bool {
 	needs := u.Kind == shape.Lock || u.awaited
 	at := d.Tx.View.Place(u.Table.Group).Store
 	unwritten := at != nil && !d.Tx.HasWritten(at)
-	st.shown = st.shown || needs && unwritten
+	st.shown = st.shown || needs && unwritten && !d.holds()
 	if st.first.Meet(u.rivals); d.lent != nil {
 		return true
 	}
