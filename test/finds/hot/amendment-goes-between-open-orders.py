@@ -24,7 +24,7 @@ def amendment(row: int, *rest: str, by: int = 1) -> list[str]:
 
 
 def play(*rest: str, by: int = 1, direct: str = "") -> dict[str, Any]:
-    """Amends the row of an open order, until that is as a guest: a queue that has seen no order for a second takes none."""
+    """Amends the row of an open order, until that is as a guest, which a slow machine can delay."""
     outcome: dict[str, Any] = {}
 
     def as_guest() -> bool:
@@ -34,11 +34,13 @@ def play(*rest: str, by: int = 1, direct: str = "") -> dict[str, Any]:
             shopper(sql).result()
         if direct:
             outsider(direct.format(row)).result()
-        amended = [clerk(sql).result() for sql in amendment(row, *rest, by=by)]
+        for sql in amendment(row, by=by):
+            clerk(sql).result()
+        amended = [clerk(sql).result() for sql in (rest if guests() > before else ["ROLLBACK"])]
         seen = reader("TABLE events").result()
         placed = shopper("COMMIT").result()
         seen += reader(f"SELECT id FROM events WHERE id > {max(seen, default=[0])[0]}").result()
-        outcome.update(order=placed, amendment=amended[3:], missed=len(reader("TABLE events").result()) - len(seen))
+        outcome.update(order=placed, amendment=amended, missed=len(reader("TABLE events").result()) - len(seen))
         return guests() > before
     until(as_guest, "no amendment was a guest")
     return outcome
