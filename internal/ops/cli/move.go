@@ -14,6 +14,7 @@ import (
 	"golang.org/x/term"
 
 	"cleave/internal/control"
+	"cleave/internal/move/feed"
 	"cleave/internal/move/mover"
 	"cleave/internal/store"
 )
@@ -119,6 +120,8 @@ func (a *app) flipping(reverse bool, use, short string) *cobra.Command {
 		}
 		f, err := c.Flip(ctx, name, o)
 		switch {
+		case *carry && f.Refusal != "": // or a later flip would miss the readers that have come since
+			return nil, errors.Join(err, feed.Forget(ctx, c.Stores, name))
 		case err != nil:
 			return nil, err
 		case o.Withdraw:
