@@ -70,6 +70,8 @@ One entry for each design decision: the problem, the options with their numbers,
 | [hot-rows](hot-rows.md) | How do thousands of orders a second share one stock row? |
 | [batches](batches.md) | Where did a batch's time go on separate machines? |
 | [rehearsals](rehearsals.md) | How can any checkout be answered early, and still get PostgreSQL's answers? |
+| [triggers](triggers.md) | How do a hot table's own triggers fire in a batch? |
+| [order-costs](order-costs.md) | Where do a batched order's round trips and CPU go? |
 | [queue](queue.md) | How do batches keep their pace through a cold start, a schema change and a flip? |
 | [rush](rush.md) | What makes a sale stall at its start, at a failover and as it sells out? |
 | [blind-deferral](blind-deferral.md) | Why is a write deferred only while its transaction reads nothing? |
