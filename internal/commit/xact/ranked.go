@@ -14,10 +14,10 @@ import (
 )
 
 // A participant that has ids which were drawn under a hot row must show after those of the row's earlier updates. Its transaction
-// is ranked: its serial comes from the row's queue, and rises in that order. It is decided no sooner than those.
+// is ranked, which its serial shows, and is decided after those.
 //
-// The batch that decides it also finishes it, since that knows which others it follows. Anyone else first finishes all that are
-// decided and have a lower serial.
+// The batch that decides it also finishes it, since that knows which others it follows. Anyone else first finishes all that were
+// decided before it.
 
 // firstRanked is above all other serials.
 const firstRanked = 7 << 60
@@ -67,7 +67,7 @@ func Replicate(ctx context.Context, p *store.Primary) error {
 // finishing has a lock for each store, so that a crowd of sessions does not finish the same participants.
 var finishing sync.Map
 
-// FinishEarlier commits, in their order, the decided participants that a ranked one may have to follow.
+// FinishEarlier commits, in their order, the participants that were decided before one that is, if any in its store is ranked.
 func FinishEarlier(ctx context.Context, p *store.Primary, decider *store.Store, participant GID) error {
 	found, _ := finishing.LoadOrStore([2]*store.Store{p.Store, decider}, make(chan struct{}, 1))
 	lock := found.(chan struct{}) //nolint:forcetypeassert // the map holds nothing else
@@ -77,27 +77,30 @@ func FinishEarlier(ctx context.Context, p *store.Primary, decider *store.Store, 
 	case <-ctx.Done():
 		return context.Cause(ctx)
 	}
-	earlier, err := Prepared(ctx, p.Pool)
-	earlier = slices.DeleteFunc(earlier, func(other GID) bool {
-		return !other.isRanked() || other.Decider != decider.Name || other.Serial >= participant.Serial
-	})
-	if len(earlier) == 0 {
+	prepared, err := Prepared(ctx, p.Pool)
+	prepared = slices.DeleteFunc(prepared, func(other GID) bool { return other.Decider != decider.Name })
+	if !slices.ContainsFunc(prepared, GID.isRanked) {
 		return err
 	}
-	slices.SortFunc(earlier, func(a, b GID) int { return cmp.Compare(a.Serial, b.Serial) })
 	g, err := decider.Await(ctx)
 	if err != nil {
 		return err
 	}
-	outcomes, err := Outcomes(ctx, g.Primary, IDs(earlier))
-	if err != nil || !slices.Contains(outcomes, Committed) {
-		return err
+	earlier, err := decidedBefore(ctx, g.Primary, participant.ID, IDs(prepared))
+	if len(earlier) > 0 {
+		err = Replicate(ctx, g.Primary)
 	}
-	err = Replicate(ctx, g.Primary)
 	for i := 0; err == nil && i < len(earlier); i++ {
-		if outcomes[i] == Committed {
-			err = CommitLocally(ctx, p, earlier[i])
-		}
+		err = CommitLocally(ctx, p, prepared[earlier[i]])
 	}
 	return err
+}
+
+// decidedBefore returns the indexes of the transactions that were committed before another, in that order.
+func decidedBefore(ctx context.Context, decider *store.Primary, last ID, ids []ID) ([]int, error) {
+	epochs, serials := columnsOf(ids)
+	rows, _ := decider.Pool.Query(ctx, `SELECT n - 1 FROM unnest($1::int8[], $2::int8[]) WITH ORDINALITY i (era, serial, n) JOIN cleave.decisions USING (era, serial)
+		WHERE committed AND place < (SELECT place FROM cleave.decisions WHERE (era, serial) = ($3, $4)) ORDER BY place`,
+		epochs, serials, last.DecisionEpoch, last.Serial)
+	return pgx.CollectRows(rows, pgx.RowTo[int])
 }

@@ -50,12 +50,17 @@ func Prepared(ctx context.Context, db Querier) ([]GID, error) {
 	return participants, nil
 }
 
-// Outcomes reads the decisions that a decider shows now. They may not be replicated yet, so act only through Settle.
-func Outcomes(ctx context.Context, decider *store.Primary, ids []ID) ([]Outcome, error) {
-	epochs, serials := make([]int64, len(ids)), make([]int64, len(ids))
+func columnsOf(ids []ID) (epochs, serials []int64) {
+	epochs, serials = make([]int64, len(ids)), make([]int64, len(ids))
 	for i, id := range ids {
 		epochs[i], serials[i] = id.DecisionEpoch, id.Serial
 	}
+	return epochs, serials
+}
+
+// Outcomes reads the decisions that a decider shows now. They may not be replicated yet, so act only through Settle.
+func Outcomes(ctx context.Context, decider *store.Primary, ids []ID) ([]Outcome, error) {
+	epochs, serials := columnsOf(ids)
 	var decided pgtype.FlatArray[pgtype.Bool]
 	if err := decider.Pool.QueryRow(ctx, `SELECT cleave.decided($1, $2)`, epochs, serials).Scan(&decided); err != nil {
 		return nil, fmt.Errorf("read decisions: %w", err)
@@ -84,7 +89,7 @@ func Settle(ctx context.Context, p *store.Primary, decider *store.Store, partici
 		return Undecided, err
 	}
 	outcome, err := resolve(ctx, g.Primary, participant.ID)
-	if err == nil && outcome == Committed && participant.isRanked() {
+	if err == nil && outcome == Committed {
 		err = FinishEarlier(ctx, p, decider, participant)
 	}
 	if err != nil {

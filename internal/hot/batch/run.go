@@ -405,10 +405,11 @@ func (r *run) prepareAndDecide(barriers []func(context.Context) error) error {
 func (r *run) decide(id xact.ID, place *place) error {
 	crashpoint.Hit("hot/executed")
 	r.lap("turn")
-	ids := []xact.ID{id}
+	var ids []xact.ID
 	for _, m := range r.members {
 		ids = append(ids, m.Deferred.ID)
 	}
+	ids = append(ids, id) // in the order in which their participants are to show
 	r.decider.updateRows()
 	results, err := r.decider.send(wire.Query{SQL: "SET LOCAL lock_timeout = 2000"}, r.Committer.Decide(ids...), wire.Query{SQL: "COMMIT"}) // it may wait for a cut
 	if err = xact.CheckCommit(results, 2, err); err == nil {

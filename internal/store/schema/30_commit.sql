@@ -6,6 +6,7 @@ CREATE TABLE cleave.decisions (
     serial    bigint  NOT NULL,
     committed boolean NOT NULL,
     parts     text    NOT NULL,          -- for a commit, the stores that were prepared, separated by commas
+    place     pg_lsn  DEFAULT pg_current_wal_insert_lsn(), -- orders the decisions of a hot row's members
     PRIMARY KEY (era, serial)
 );
 
