@@ -299,7 +299,7 @@ func (s *session) finishTable(t *table, l *load) error {
 	})
 }
 
-// buildIndex takes its turn, and one core, unless the index is large and the target has no clients to disturb.
+// buildIndex takes its turn, unless the index is large and its machine has no clients to disturb.
 func (s *session) buildIndex(t *table, index string) error {
 	var bytes int64
 	if err := s.from.pool.QueryRow(s.ctx, `SELECT coalesce(pg_relation_size(to_regclass($1)), 0)`, index).Scan(&bytes); err != nil {
@@ -314,12 +314,14 @@ func (s *session) buildIndex(t *table, index string) error {
 		return err
 	}
 	defer s.builds.Release(1)
-	helpers := `SET LOCAL max_parallel_maintenance_workers = 0; `
-	idle := !hasClients(s.ctx, s.target.Last())
-	if idle {
+	var helpers string
+	var spared bool
+	if hasClients(s.ctx, s.target.Last()) {
+		helpers = `SET LOCAL max_parallel_maintenance_workers = 0; `
+	} else if spared = bytes > s.options.chunkBytes && (s.from.host != s.to.host || s.throttle.isWideOpen()); spared {
 		helpers = fmt.Sprintf(`SET LOCAL max_parallel_maintenance_workers = %d; `, s.options.Workers/2)
 	}
-	done, err := s.throttle.admitUnless(s.ctx, idle && bytes > s.options.chunkBytes)
+	done, err := s.throttle.admitUnless(s.ctx, spared)
 	if err != nil {
 		return err
 	}

@@ -56,9 +56,9 @@ func BenchmarkBackfillUnderWrites(b *testing.B) {
 func BenchmarkDrainOfWideRows(b *testing.B) {
 	m := benchMove(b, *benchRows)
 	for _, p := range []*place{m.owner, m.follower} {
-		m.exec(m.inside(p), `CREATE UNIQUE INDEX ON items (at, id); UPDATE items SET note = (
-			SELECT string_agg(left(md5(i::text), 2), ' ') FROM generate_series(id, id + length(note) / 3) i)`)
+		m.exec(m.inside(p), `CREATE UNIQUE INDEX ON items (at, id)`)
 	}
+	m.write(`UPDATE items SET note = (SELECT string_agg(left(md5(i::text), 2), ' ') FROM generate_series(id, id + length(note) / 3) i)`)
 	engines["cleave"].copy(m, false)
 	stopLoad := writeLoad{rate: *benchRate, pick: uniform, forms: []string{
 		`UPDATE items SET qty = qty + 1 WHERE id IN ($1, -$1::bigint)`, `UPDATE items SET id = -id WHERE id IN ($1, -$1::bigint)`,

@@ -46,7 +46,7 @@ type side struct {
 	lead *pgx.Conn
 	pool *pgxpool.Pool
 
-	encoding string
+	encoding, host string
 }
 
 func (s *session) sides() [2]*side { return [2]*side{s.from, s.to} }
@@ -112,7 +112,7 @@ func (s *session) connectTo(at *store.Store) (*side, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := &side{lead: lead, encoding: lead.PgConn().ParameterStatus("server_encoding")}
+	d := &side{lead: lead, encoding: lead.PgConn().ParameterStatus("server_encoding"), host: config.ConnConfig.Host}
 	if err = config.AfterConnect(s.ctx, lead); err == nil {
 		d.pool, err = pgxpool.NewWithConfig(s.ctx, config)
 	}

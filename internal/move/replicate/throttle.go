@@ -66,6 +66,13 @@ func (t *throttle) isGentle() bool {
 	return t.gentle
 }
 
+// isWideOpen says that the governor has found no reason to hold the work back.
+func (t *throttle) isWideOpen() bool {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.share >= mostShare
+}
+
 // chunkPages says how many of a table's pages one chunk may have. A chunk goes at full speed, and no statistic is to be trusted
 // with a limit, so all the chunks that run at once can hold no more than a second's worth of rows.
 func (t *throttle) chunkPages(chunkBytes, pageBytes int64) int64 {
