@@ -81,6 +81,9 @@ One entry for each design decision: the problem, the options with their numbers,
 | [no-failed-orders](no-failed-orders.md) | Where can a `40001` come from with no fault, and which of those did a sale meet? |
 | [lockers](lockers.md) | What can be done for clients that lock the hot row? |
 | [holders](holders.md) | How fast can checkouts be that lock the hot row? |
+| [loans](loans.md) | Can a checkout that needs the hot row's value keep up with one PostgreSQL? |
+| [guests](guests.md) | How do amendments and restocks keep out of a sale's way? |
+| [allotments](allotments.md) | Can a blind update be answered with no trip to the store? |
 | [small-pools](small-pools.md) | Why did a small sale stall on a stock PostgreSQL? |
 | [written-once](written-once.md) | Which logic was written twice, and why do calls to a coordinator not use gRPC? |
 | [scale](scale.md) | What gave way at scale, and in what order? |
