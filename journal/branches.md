@@ -63,4 +63,5 @@ The queue's simulation has branches, readers and writers, and finds three plante
 - That a turn through the coordinator would take about 1 ms with no delay. It took 2.9, with the branch's `BEGIN` and the waking of four processes.
 - That a plan's flag for the clock covered all that sorts by time. It missed `uuidv7()`, whose inserts had been kept right only by taking the row.
 - That recovery could finish branches in the order of their tickets. Once their routers pass no barrier, each must also follow the commits on other rows that its client may have seen. It goes by the decisions' places in the log.
+- That dropping the later statements was all that a rollback to a savepoint needed. An update of an earlier deferred row had changed that row in place, and was stored. It now takes the hot row and really runs.
 - That a handler matters only if it catches a foreign key's error. One that catches a duplicate has read the table.

@@ -29,6 +29,9 @@ func (d *Deferral) rehearseAmendment(r *state.Request, at *store.Store, def *sha
 	if def.Relation != u.Table {
 		return answer{obstacle: "its table is being changed"}, nil
 	}
+	if d.has(func(item *deferred) bool { return slices.Contains(item.rows, row) && d.burying(item) != nil }) { // no rollback would undo it
+		return answer{obstacle: "it changes a row from before that savepoint"}, nil
+	}
 	sc, obstacle := d.script(u.template, at, "amendment", func(sc *script) (err error) {
 		sc.amendment, err = u.RehearseAmendment(def, sc.paramOIDs)
 		return err

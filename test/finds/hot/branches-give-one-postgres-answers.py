@@ -12,7 +12,7 @@ def fired(table: str, columns: str, body: str = "NULL") -> str:
         CREATE TRIGGER fired BEFORE INSERT ON {table} FOR EACH ROW EXECUTE FUNCTION {table}();"""
 
 
-SCHEMA = STOCK + """CREATE TABLE orders (id int PRIMARY KEY); CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO prices VALUES (1, 5);
+SCHEMA = STOCK + """CREATE TABLE orders (id int PRIMARY KEY, n int); CREATE TABLE prices (id int PRIMARY KEY, cents int); INSERT INTO prices VALUES (1, 5);
     CREATE TABLE b_firsts (id int PRIMARY KEY);""" + "".join([
     fired("b_bills", "id serial PRIMARY KEY, o int UNIQUE REFERENCES orders, n int CHECK (n > 0)", "NEW.n := NEW.n * 2"),
     fired("b_carts", "id int PRIMARY KEY, n int"),
@@ -36,6 +36,7 @@ CASES = {
     "a steady table": (["SELECT cents, o.id FROM prices, orders o WHERE o.id = @", BILL], False),
     "an undone insert": (["SAVEPOINT s", "INSERT INTO orders VALUES (-@)", "ROLLBACK TO s", "RELEASE s", BILL], False),
     "a child of an undone insert": (["SAVEPOINT s", "INSERT INTO orders VALUES (-@)", "ROLLBACK TO s", "RELEASE s", BILL.replace("@", "-@")], False),
+    "an undone change of an earlier row": (["SAVEPOINT s", "UPDATE orders SET n = 5 WHERE id = @", "ROLLBACK TO s", "SELECT n FROM orders WHERE id = @"], True),
     "another's row": (["UPDATE b_carts SET n = n + 1 WHERE id = 0"], True),
     "a trigger that reads": (["INSERT INTO b_counted DEFAULT VALUES RETURNING n"], True),
     "a trigger that catches": (["INSERT INTO b_caught DEFAULT VALUES RETURNING n"], True),
