@@ -37,7 +37,8 @@ Nine roles with pools of 20 made a store of 160 connections refuse 11,015 logins
 | A coordinator measures demand, and hands out shares | Not built. It lets one busy router use what the others leave, but adds a loop that can lag or be absent. |
 | **Equal shares, divided among roles inside the router** | Chosen. Nothing is exchanged. A role's own `pool.size` still holds, so a small share changes nothing for one role. |
 
-Each claim keeps a part of its own, or transactions that wait to start could keep those that hold locks from finishing.
+Each claim keeps a part of its own, or transactions that wait to start could keep those that hold locks from finishing. Fixed parts failed 116 of 330 long transactions
+with most of the store unused, so a claim may borrow while under 80% of the share is lent. The others' parts can then take the sum over the share.
 
 ## Overload
 

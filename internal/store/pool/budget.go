@@ -9,7 +9,7 @@ import (
 )
 
 // A store's max_connections is one budget, for all roles and routers. Each router keeps to an equal share of it, so they need not
-// talk to each other, and no login is refused.
+// talk to each other.
 
 // othersNeed is what is left over for cleave's own processes and for direct clients, besides a tenth.
 const othersNeed = 40
@@ -17,6 +17,7 @@ const othersNeed = 40
 // budget is a router's share of one store's connections.
 type budget struct {
 	slots [claims]*slots
+	all   allClaims
 	share atomic.Int64 // 0 until the store has been heard from
 
 	mu    sync.Mutex
@@ -27,6 +28,7 @@ func newBudget(size int) *budget {
 	b := &budget{}
 	for claim, perRole := range [claims]int{size, size, 1 + size/2, 1 + size/4, size, size} {
 		b.slots[claim] = newSlots(perRole, Claim(claim) == Starting || Claim(claim) == Alone)
+		b.slots[claim].all = &b.all
 	}
 	return b
 }
@@ -36,6 +38,7 @@ func (b *budget) follow(g *store.Grant, routers int) {
 	share := max((g.Connections-othersNeed)*9/10/routers, 1)
 	if b.share.Load() != int64(share) {
 		b.share.Store(int64(share))
+		b.all.ample.Store(int64(share * 8 / 10))
 		for claim, tenths := range map[Claim]int{Starting: 4, Joining: 3, Alone: 2, Aside: 1} {
 			b.slots[claim].limit(share * tenths / 10)
 		}

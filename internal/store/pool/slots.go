@@ -5,6 +5,7 @@ import (
 	"errors"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"cleave/internal/base/timing"
@@ -27,6 +28,7 @@ var errBusy = errors.New("no slot came free")
 type slots struct {
 	perRole int
 	sheds   bool // its waiters hold nothing yet, so refusing them wastes nothing
+	all     *allClaims
 
 	mu     sync.Mutex
 	total  int // for all roles; 0 for no limit
@@ -35,6 +37,9 @@ type slots struct {
 	lines  map[party]*line
 	queues []*line // those with waiters
 }
+
+// allClaims lets a claim go over its total while all together have lent less than this much.
+type allClaims struct{ taken, ample atomic.Int64 }
 
 type party struct {
 	role  *pool
@@ -60,7 +65,7 @@ type place struct {
 }
 
 func newSlots(perRole int, sheds bool) *slots {
-	return &slots{perRole: perRole, sheds: sheds, byRole: map[*pool]int{}, lines: map[party]*line{}}
+	return &slots{perRole: perRole, sheds: sheds, all: &allClaims{}, byRole: map[*pool]int{}, lines: map[party]*line{}}
 }
 
 // limit sets the total. A role by itself always has all of its own.
@@ -81,7 +86,7 @@ func (s *slots) lent(role *pool) (n int, room bool) {
 // hasRoom is true for a role that has very few, since all the others may be waiting for its work.
 func (s *slots) hasRoom(role *pool) bool {
 	n := s.byRole[role]
-	return n <= s.perRole/16 || n < s.perRole && (s.total == 0 || s.taken < s.total)
+	return n <= s.perRole/16 || n < s.perRole && (s.total == 0 || s.taken < s.total || s.all.taken.Load() < s.all.ample.Load())
 }
 
 func (s *slots) take(ctx context.Context, by party) (*line, error) {
@@ -91,7 +96,7 @@ func (s *slots) take(ctx context.Context, by party) (*line, error) {
 		l = &line{party: by, of: s}
 		s.lines[by] = l
 	}
-	if s.hasRoom(by.role) {
+	if s.serve(); s.hasRoom(by.role) {
 		l.queued, l.shedding = time.Time{}, false
 		l.count(1)
 		s.mu.Unlock()
@@ -122,6 +127,7 @@ func (s *slots) take(ctx context.Context, by party) (*line, error) {
 func (l *line) count(n int) {
 	l.taken += n
 	l.of.taken += n
+	l.of.all.taken.Add(int64(n))
 	l.of.byRole[l.role] += n
 }
 
