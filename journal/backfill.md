@@ -87,3 +87,16 @@ The mover's connections to a store less than 5 ms away now have socket buffers o
 | 128 kB | 7.9; 7.6 | 14.3; 11.0 | 634,000; 698,000 |
 
 The last run of the first row came between the two of the second. The load shared the mover's machine, so its packets met both of the copy's streams.
+
+## Indexes side by side
+
+Index builds waited for the throttle, which times the source, though they run in the target. With all of them at once, each with helpers, the copy of 4 million rows under 10,000 writes a second
+took 14-18 s in place of 20-28 s. But that was on three cores for both stores, and the writers' p99 rose from 21-41 ms to 173-496. So they go at once only if the target has no clients, and either is
+another machine or has let the throttle open fully.
+
+## Disks
+
+No SQL function gives a disk's free space, and only a managed store has a supervisor that could. `COPY FROM PROGRAM 'df'` serves both kinds, and a move has a superuser anyway.
+On a disk of 400 MB, the copy of a table of 330 MB paused with 51 MB free, and DDL went on. With the rest filled from outside, `abort` freed 160 MB: it may commit the emptying of a table before it has room for the new, empty indexes.
+
+Refusing writes would cap an outbox too, and would take the application down for the sake of a copy. So an outbox that is larger than its tables is dropped, and they are copied again.

@@ -32,4 +32,4 @@ So they now compare the value that each store has recorded for the old rows, and
 | | Before | After | Cause |
 | --- | --- | --- | --- |
 | `ADD COLUMN` on 300 moving partitions | 7.4-9.6 s | 1.6-1.9 s | Each partition's trigger function was made anew, though it prints only the key. And functions in SQL are planned at every call, so those on this path are now in PL/pgSQL. |
-| Seeding 2,300 tables | 125 s | SEEDAFTER | An event trigger searched `current_query()` for each `ALTER TABLE`, and that query is the whole schema: 80 s. Two queries grew with the square of the tables. |
+| Seeding | 125 s for 2,300 tables | 56 s for 4,200 | An event trigger searched `current_query()` for each `ALTER TABLE`, and that query is the whole schema: 80 s. Two queries grew with the square of the tables. |

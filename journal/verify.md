@@ -30,3 +30,33 @@ the copy, with no false alarm.
 
 Repair first reloaded a table as soon as one of its spans asked for that. The other spans then found the group still being
 copied, and the verification failed. Reloads now come last.
+
+## The sweep
+
+Key ranges cost a random read for each row when the key is a uuid, and on a disk that never ends. The index check read the table once more for each index, under one
+snapshot, and a restart lost everything. The roofline is one sequential pass over each heap, at the rate at which PostgreSQL prints and hashes rows.
+
+| Design | Why not |
+| --- | --- |
+| Sum each heap by pages, and correct for what changed meanwhile | It must know whether each old version was counted. `xmin` does not say so for a subtransaction, so the trigger would have to hash rows. |
+| Read the source by pages, and look each key up in the target | A random index probe for each row, and a second pass for the rows that only the target has. |
+| **Read both by pages, and cancel equal hashes in the mover** | Chosen. Only it was built. |
+
+The copy was made in the order of the source's pages, so a row meets its twin within about a hundred megabytes. Each run of 4 MB has its own snapshot, needs no turn of the relay,
+and sends 14 bytes a row. A row that stays unchanged is met exactly once on each side. Whatever is left over is compared by key, at a batch's pair of snapshots as before, so a
+difference is still never a false alarm. The order only decides the cost: after `CLUSTER` in one store, every row is left over and is looked up twice in each.
+Neither a key's collation nor its type matters any longer.
+
+The two sides drift apart, since the source has dead rows. The mover reads one side for as long as it meets rows of the other, and doubles the turns while neither does.
+A pair of page numbers in the follower is all that the next mover needs.
+
+An index that the mover has just built is whole unless its row in `pg_index` has changed since, so the mover's own verifications skip it. `cleave verify` still checks all.
+
+`BenchmarkBackfillUnderWrites`, 4 million rows and three indexes under 10,000 writes a second, with both stores and the load on three cores. Single runs:
+
+| Seconds to verify | Key ranges and `amcheck` | The sweep |
+| --- | --- | --- |
+| Rows in the key's order | 25.5 | 8.6 |
+| In none | 78.5 | 7.9 |
+
+The first row is mostly the skipped index check, and the rest of the second is the sweep. The longest snapshot in the source fell from 1.4 s to 0.15 s, and the mover grew from 26 MB to 50.

@@ -49,7 +49,6 @@ with cluster("shared,s1", nodes=1, routers=1) as c, plain() as reference:
             if (done := c("check", "g", "--to", "s1", "--all", check=False)).returncode:
                 wrong.append(done.stdout)
         elif i == 2:  # the follower crashes with refreshes on their way
-            c.kill("s1-1")
-            c.start("s1-1")
+            c.crash("s1-1")
     c("reconcile")
     verdict(not wrong, "\n".join(wrong[:10]))
