@@ -26,6 +26,26 @@ a third table twice, and inserts into two stores.
 
 A router doubles each statement's trip. So while a store answers each statement, the long checkout cannot pass 0.5, or reach 0.7 before a split, even if all work took no time.
 
+## Figures
+
+Orders/s over those of one unsplit store, each at its best number of clients, from stock pgbench over 300 products. Two clusters ran at a time, each on 16 cores of one machine, and shared its disk.
+The first column is from earlier single runs on all 32 cores.
+
+| | Before | Now, three runs | With R = 1 ms | Before a split, one run; with R = 1 ms |
+| --- | --- | --- | --- | --- |
+| Long | 0.28 | 0.31, 0.33, 0.33 | 0.41, 0.39, 0.42 | 0.56; 0.45 |
+| Mutex | 0.37 | 0.50, 0.53, 0.59 | 0.51, 0.49, 0.48 | 0.57; 0.62 |
+
+**The long checkout misses its aim of 0.5, the mutex is at that line with a delay, and both miss 0.7 before a split.** With no delay the limit is work and wake-ups. For one client on busy cores,
+a statement took 0.15-0.4 ms direct and 0.45-1.05 ms through a router. Of that, the router's further queries are 5-8 µs each, the time 48 µs and a ceiling 85 µs.
+
+| TPC-C by `experiments/tpcc/run.sh`, tpmC in single runs of 8 s | Direct | Through a router | Split |
+| --- | --- | --- | --- |
+| ba62834 | 49,960 | 27,540 | 15,448 |
+| Now | 51,943 | 22,030 | 17,414 |
+
+Those runs were stopped before their check of the data ended. It passed with one warehouse, where at R = 2 ms the split had 0.55 of the direct rate, which is a proxy's floor.
+
 ## Each change
 
 Times are a statement's mean under contention, by `pgbench -r`, with R = 4.4 ms. Two trips make 9.2 ms.
