@@ -10,7 +10,7 @@ It also returns the columns that the statement has read. The batch compares them
 Nothing rests on the queue's memory, and a direct writer or a second queue costs only a `40001`.
 
 A row is handed on at `COMMIT`, and not [at the write](holders.md#handing-the-row-on-at-the-write), where one rollback failed 50 orders. Anything but a plain success makes the borrower a holder, so PostgreSQL
-itself gives each miss and each error. The price is that a borrower sees its predecessors about one batch before other connections do. To close that, every reader's barrier would have to wait for undecided batches.
+itself gives each miss and each error. A borrower sees its predecessors about one batch before other connections do, which is [an open bug](bugs/borrower-sees-an-order-that-others-miss.md).
 
 ## The roofline
 
