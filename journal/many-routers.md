@@ -15,7 +15,7 @@ things make the next one later.
 | A late ping made every router stand in for the coordinators. | Each four routers go at half the pace of those before them. |
 
 With all but the third, the cluster was still not ready after 60 s: 400 leases are 3,300 renewals a second. So a new router leases only the first store until it has work,
-and `dev up` starts routers in waves. It then took 19 s. These changes were not measured apart.
+and `dev up` starts routers in waves. It then took 19 s, and 8 s on 32 idle cores. These changes were not measured apart.
 
 ## Leases still grow with the routers
 
@@ -27,6 +27,9 @@ A renewal costs its store about 1 ms of CPU, mostly in waking four processes, an
 | All routers renew on the store's beat, and share one flush | Not built. A busy store shares its flushes anyway, and a hundred renewals at once would delay its clients. |
 | Renew every 200 ms, in place of 120 | Not built. It saves two fifths, and takes a sixth of the time that a late renewal has. |
 | **Move the leases to a new file when they pass 2 MB** | Built. Under an old snapshot each renewal had to step over all its router's dead versions. A `pg_dump` of schema `cleave` holds a lock that prevents it. |
+
+On 32 idle cores, 30 routers placed 1,968 of 2,000 orders a second from a cold start, with none failed, a p99 of 229 ms against an aim of 150, and a worst of 593 ms. The first store
+had 181 connections of clients and 203 of cleave's own. The split had not ended after 40 s, which is not traced.
 
 ## One budget of connections
 
@@ -57,6 +60,20 @@ At five times capacity, 352 of 6,000 orders a second were placed where 1,150 fit
 With the cluster on three cores and the load on a fourth, 2,400 orders/s were offered where about 450 fit. 446 a second were placed, and 127 of 24,000 timed out.
 A refusal took 0.2-1 s at the median. Two things are missed. The orders that get in during the first 0.7 s take 2-5 s. And other groups on the same cores
 had a p99 of 1-2 s, since what is let in still uses all the CPU. When the load shared the cluster's cores, its own reconnections kept the sale collapsed.
+
+With 12 idle cores for the cluster and 20 for the load, 15,000 orders/s were offered for 10 s. 4,791 a second were placed, and all others refused, none by a timeout. In the first second a refusal took
+up to 0.38 s, and an order 1.5 s. In the fourth they took 0.16 and 0.65. The next load, of 3,000/s, had a p99 of 74 ms. I did not search for that cluster's capacity.
+Another group's updates went from a p99 of 32 ms to 507. Only a limit below saturation would spare them.
+
+## Mixed traffic
+
+`shop peak --rate 15000` ran on 32 idle cores, and was stopped after three of its nine groups, so its answers were not judged. At 300 a second with 44 tables it ran whole, and no answer was wrong, though two writes took over 2 s.
+
+| What waited | Cause |
+| --- | --- |
+| `ADD COLUMN`, for 1.6-7.1 s in each move to a new store | Seeding keeps DDL out while it restores 420 tables. On four cores the stores showed exactly that wait. |
+| Orders, up to 10 s before they were sent | Their 143 connections allow 106 ms an order, and they took longer. None took 2 s once sent. |
+| Transfers, 1 s at the p99, and point reads, 0.4 s | Not traced. One suspect is that each DDL marks whole stores, so that every read passes the barrier. `--without migrate` would show it. |
 
 ## An idle cluster
 
