@@ -22,6 +22,9 @@ It also stays until its commit is finished in every store, since the next batch 
 
 What it will draw is known only from others of its kind. One that surprises the queue gets `40001`, which is better than failing every open order of its row.
 
+On one machine with 32 cores, the whole day's mix reached 1,640-1,790 orders/s with holders, and 1,900-1,980 with the first version of guests, in one run at each of two offered rates. Restocks no longer failed.
+At a round trip of 1 ms it reached 1,140, and 82 orders failed. All these runs were overloaded, so **the day's 5,000 at a p99 of 100 ms was not shown**. The two faults below were found afterwards, and the run was not repeated.
+
 ## Wrong guesses
 
 - That one slow guest should make its kind holders for a second. On busy cores that was nearly always, just when it cost most. It now takes three in a row.

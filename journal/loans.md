@@ -38,6 +38,9 @@ Orders/s on one machine with 32 cores and 24 clients, in single runs.
 | Loans, with each statement evaluated in the store | 634; 215 | 464; 139 |
 | Whole numbers [reckoned](../internal/hot/shape/reckon.go) in the router | 654; 250 | 570; 181 |
 
+Those ratios of 0.53-0.65 are from before two more trips were taken out of the first statement. Afterwards only four busy cores were used, at R = 3 ms, in three runs in turn with one PostgreSQL.
+`RETURNING` gave 0.49-0.53, reading back 0.57-0.65 and `FOR UPDATE` 0.71-0.75. Why `RETURNING` is furthest from its roofline has not been traced.
+
 Reckoning is a second implementation of `+`, `-`, `*` and comparisons, which gives up at a null, an overflow or a false condition. It gains 3-30%. An ORM's `SELECT *` still goes to the store.
 The overlaps of the second row's loan with its read, and of the claim with its probe, each save 1 R by count, and were not timed apart.
 
