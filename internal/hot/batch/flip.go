@@ -36,7 +36,7 @@ func (s *Service) readyForFlips(c *call) {
 			}
 		}
 	}
-	if len(followers) == 0 {
+	if len(followers) == 0 || picture.Catalog == nil { // as when this process has just started
 		return
 	}
 	go s.watchAhead(c, picture)
