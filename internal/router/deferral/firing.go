@@ -57,9 +57,7 @@ func (d *Deferral) expectTriggers(item *deferred) {
 	for _, log := range f.Logs {
 		d.announce(log.Table)
 	}
-	for _, sequence := range item.script.probe.Draws {
-		d.sequences.NoteDeferredDraw(sequence, "")
-	}
+	d.sequences.NoteDraw(nil, item.request.Plan)
 }
 
 // noteFailure takes the error of a statement that has run after it was answered.

@@ -63,4 +63,10 @@ with cluster("shared", nodes=1) as c, plain() as reference:
             heat(dsn, f"UPDATE {name} SET qty = qty - 1 WHERE id = 0")
             if (got := sell(dsn, name, before)) != right:
                 wrong[name] = got
+    # These come last, since a user who has asked is no longer deferred. What only the batch knows is refused.
+    for dsn, asks, right in ((router, ["SELECT currval('reads_log_id_seq')"], [(1,)]), (other, ["COMMIT", "SELECT lastval()"], "ERROR 0A000")):
+        heat(dsn, "UPDATE unset SET qty = qty - 1 WHERE id = 0")
+        if (got := run(dsn, ["BEGIN", "INSERT INTO reads_log (who) SELECT ''" if dsn == router else "SELECT nextval('reads_log_id_seq')",
+                             "UPDATE unset SET qty = qty - 1 WHERE id = 1", *asks, "SELECT max(id) FROM unset_log"]))[-2] not in (right, got[-1]):
+            wrong[asks[-1]] = got
     verdict(not wrong, f"differences from one PostgreSQL: {wrong}")
