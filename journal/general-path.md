@@ -46,6 +46,9 @@ a statement took 0.15-0.4 ms direct and 0.45-1.05 ms through a router. Of that, 
 
 Those runs were stopped before their check of the data ended. It passed with one warehouse, where at R = 2 ms the split had 0.55 of the direct rate, which is a proxy's floor.
 
+**The fall through a router is real, and comes from [loans](loans.md).** With one warehouse on four cores, runs with loans gave 6,100-8,200 tpmC, those without mostly 9,600-12,200, and ba62834 8,700-12,100.
+A payment borrows its customer's cold row too, which marks that table, so all its writers ask the queue. Refusing that one loan still left it 4-24% slower, and one payment then got `40001`. So that was not kept.
+
 ## Each change
 
 Times are a statement's mean under contention, by `pgbench -r`, with R = 4.4 ms. Two trips make 9.2 ms.
