@@ -10,6 +10,15 @@ Each order's time from pgbench's log was set against the times of the commands. 
 and `log_min_duration_statement` the stores' side. Figures are single runs on 32 virtual cores with 768 clients unless they say otherwise. Other work landed between
 the runs, so a change counts here if its wait went from the traces.
 
+| Orders alone, at 1 ms; all in ms | Before | After |
+| --- | --- | --- |
+| `blind-guarded` at 1,000/s: the p99 of a 40 s split | 175 | 164, traced |
+| Its slowest in the cold start | 329 | 235 |
+| Its p99 in the flips; their stalls | 180-258; 107-131 | 173-274; 101-151 |
+| With `blind-orm` at 2,500/s: the p99; the slowest in the cold start | 704; 1,878 | 401; 723, with a cheaper order too |
+
+The day's figures below are from before joins shared the making of their plans.
+
 ## The roofline
 
 | | Floor at 1 ms | Seen at 1,000 orders/s, ms |
@@ -34,7 +43,7 @@ when its 210 joins a second span stores. At 2,500/s it keeps 15 busy before the 
 | --- | --- | --- |
 | Each statement in the first store was told of a new catalog, and waited for it with its connection in hand. The pools grew to 209 cold backends. | The store counts the versions that changed only groups or key triggers. No statement waits for those. | Creating a group beside the day: slowest order 615 ms at 1 ms before, and 56 ms with no delay after, where it is 38 with no command |
 | After each such catalog: five definitions of 10-20 ms each, descriptions, roles, OIDs and prepared statements, all anew | They go by the schema's own version. | No definition is read again. |
-| Each router read each definition, and again from the follower every 3 s for each statement. | A coordinator reads it once for all, and the follower's in the hold. | It was a moving cluster's third dearest query. |
+| Each router read each definition, and again from the follower every 3 s for each statement. | A coordinator reads it once for all, and the follower's in the hold. | Not timed by itself |
 | A cold start's ten logins and five definitions, one after another | They are made when an application fills its pool. | Those waits are gone. |
 | Each router's first seven orders took the hot row by themselves. | A router with many clients expects a rush from the first two that meet. | Not timed by itself |
 | The new owner's watch, whose triggers take 20-50 ms to make, and one more mark | They are set in the follower beforehand. | Those waits are gone. |
