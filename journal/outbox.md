@@ -156,3 +156,15 @@ a semi-join, with which a test of 12,000 keys ran for over half a minute. Each k
 A flip was expected to need a hand-over of the position, made by whoever opens the target. It needs none. Both stores capture
 from the start, the relay's own writes are left out, and each direction's position stays in its follower. A store that has not
 been the owner has nothing new in its outbox, so the old position is still right.
+
+## Wide rows
+
+The relay cut a batch by its number of keys, so 2,000 writes a second to rows of 8 kB went to one or two workers, and a drain hovered near the 300 ms that a flip allows.
+It now weighs a key by the bytes that its table's rows last had. `BenchmarkDrainOfWideRows`, 8 quiet cores, three alternated runs:
+
+| A drain, ms | Median | Longest |
+| --- | --- | --- |
+| By keys | 146; 165; 144 | 383; 264; 228 |
+| By weight | 60; 51; 45 | 152; 117; 162 |
+
+On 32 cores, three runs of 6 s at 55,000 writes a second had a p99 lag of 222-229 ms.

@@ -60,3 +60,14 @@ An index that the mover has just built is whole unless its row in `pg_index` has
 | In none | 78.5 | 7.9 |
 
 The first row is mostly the skipped index check, and the rest of the second is the sweep. The longest snapshot in the source fell from 1.4 s to 0.15 s, and the mover grew from 26 MB to 50.
+
+**That gain did not show on a quiet machine.** With 3 million rows that fit the buffers, on 8 cores, in three alternated runs:
+
+| Seconds | Before: copy | Verify | After: copy | Verify |
+| --- | --- | --- | --- | --- |
+| In the key's order | 17.0; 18.3; 12.5 | 17.4; 6.4; 8.1 | 14.7; 14.9; 13.4 | 20.1; 16.1; 17.1 |
+| In none | 32.3; 14.7; 12.6 | 8.6; 8.6; 8.6 | 22.5; 22.1; 24.9 | 11.2; 17.9; 20.4 |
+
+Logical replication took 14-19 s, and 1.4 s for a check at rest, so the goal of half its time is missed. That build had the target's runs wait for the throttle too, where a span had
+read both sides in one turn. That is the likely cause of the slower verification, and has been undone, but the runs have not been repeated. The slower copy of unordered rows is not explained.
+Unthrottled, verification has done 2.8 million rows a second, so the throttle is what to work on next.

@@ -28,7 +28,6 @@ type sweep struct {
 	heaps    [2]heap
 	basis    string
 	step     int64 // pages in a run
-	apart    bool  // the stores are on two machines
 
 	mu      sync.Mutex
 	finding *finding
@@ -72,8 +71,7 @@ func (v *verifier) planSweep(s *session, relation uint32) (w *sweep, err error) 
 			}
 		}
 		w = &sweep{
-			verifier: v, relation: relation, apart: s.from.host != s.to.host,
-			heaps: heaps, step: max(heaps[0].pages*min(s.options.chunkBytes, gentleBytes)/heaps[0].bytes, 1),
+			verifier: v, relation: relation, heaps: heaps, step: max(heaps[0].pages*min(s.options.chunkBytes, gentleBytes)/heaps[0].bytes, 1),
 			basis: fmt.Sprintf("%s %d %d", v.Name, heaps[0].filenode, heaps[1].filenode), finding: &finding{readable: s.readable, table: t, kinds: map[string]string{}},
 		}
 		for _, d := range v.doubted.of(t) {
@@ -118,15 +116,15 @@ func (w *sweep) readMark(s *session) (m mark, err error) {
 	return m, err
 }
 
-// readAhead starts each run of one side's pages when there is room for its result. A machine that has no clients to disturb needs no pace of its own.
+// readAhead starts each run of one side's pages when there is room for its result. A target that has no clients needs no pace of its own.
 func (w *sweep) readAhead(ctx context.Context, tasks *errgroup.Group, side int, from int64, runs chan<- chan []byte) error {
-	idle := side == 1 && !hasClients(ctx, w.target.Last())
+	spared := side == 1 && !hasClients(ctx, w.target.Last())
 	for page := from; page < w.heaps[side].pages; page += w.step {
 		run := make(chan []byte, 1)
 		if err := send(ctx, runs, run); err != nil {
 			return err
 		}
-		done, err := w.pace.admitUnless(ctx, idle && (w.apart || w.pace.isWideOpen()))
+		done, err := w.pace.admitUnless(ctx, spared)
 		if err != nil {
 			return err
 		}
