@@ -59,3 +59,9 @@ A borrower waits until the blind members ahead are decided, and statements that 
 - That a loan's first statement had only the hand-over's trip. A trace at R = 10 ms showed another: any answer with rows waited for the transaction's unshown ids to be durable.
 - That an error need only wait for the orders ahead. [It can come of a stale value](bugs/borrower-gets-a-duplicate-for-a-stale-value.md).
 - That a row which the queue had granted to nobody could be read before its loan. A statement that names no row can lock it in between, which failed 0.2% of pgbench's own transactions.
+
+## Why loans are off by default
+
+They were on at first, with a note that a lent value is an early answer. But P6 has no such exception, and [a script](bugs/borrower-sees-an-order-that-others-miss.md) shows it broken with no fault.
+They also cost routed TPC-C a fifth of its rate: Payment borrows a cold customer's row, and all writers of those tables then ask the queue.
+So they stay an experiment until barriers wait for the orders whose values have been lent, and only hot rows are lent.

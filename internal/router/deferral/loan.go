@@ -2,6 +2,7 @@ package deferral
 
 import (
 	"cmp"
+	"os"
 	"slices"
 	"strconv"
 	"time"
@@ -49,10 +50,14 @@ type borrowing struct {
 // lentIn is announced as a table is. No store shows that a row is on loan, so other updates of that table ask the queue.
 func lentIn(table string) string { return "\x00lent " + table }
 
+// lends is off by default. Loans about double the rate of a checkout that needs its row's value. But a borrower sees orders that other
+// connections still miss, against P6, and cold rows get lent too. Turn it on once barriers wait for those orders: see journal/loans.md.
+var lends = os.Getenv("CLEAVE_EXPERIMENT_LOANS") == "1"
+
 // wantsLoan says whether an update, or a query that locks, should have its rows on loan.
 func (d *Deferral) wantsLoan(r *state.Request) bool {
 	u, st := &d.use, &d.study
-	if r.Alone || r.Kind == analyze.Delete {
+	if !lends || r.Alone || r.Kind == analyze.Delete {
 		return false
 	}
 	needs := u.Kind == shape.Lock || u.awaited

@@ -1,12 +1,13 @@
 #!/usr/bin/python3
 """A client that was shown the value which another would leave gets 40001 if that one then fails, however it ends its own transaction."""
 from crowd import Client
-from loans import SCHEMA, TAKE, lend, loans
+from loans import SCHEMA, TAKE, lend, loans, turn_on
 from rig import cluster, connect, verdict
 
 RETRY = "ERROR 40001"
 ENDINGS = {"COMMIT": "COMMIT", "ROLLBACK": "ROLLBACK", "SELECT 1 / 0": "ERROR 22012", "SELECT count(*) FROM sales WHERE product = {}": [(1,)]}
 
+turn_on()
 with cluster("shared", nodes=1, routers=1) as c:
     router, wrong, rows = c.routers()[0], [], iter(range(1, 20))
     connect(router).execute(SCHEMA)

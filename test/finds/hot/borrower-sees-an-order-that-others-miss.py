@@ -2,9 +2,10 @@
 # Expected to fail.
 """Once a client has been shown an order's effect on a hot row, a later transaction on another connection sees that order (P6)."""
 from crowd import Client
-from loans import SCHEMA, TAKE, lend
+from loans import SCHEMA, TAKE, lend, turn_on
 from rig import CONTROL, cluster, connect, verdict
 
+turn_on()
 with cluster("shared", nodes=1, routers=1) as c:
     router = c.routers()[0]
     connect(router).execute(SCHEMA)

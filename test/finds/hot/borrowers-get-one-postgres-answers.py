@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """A transaction that has a hot row on loan gets the answers of one PostgreSQL, whatever it goes on to do."""
 from crowd import run
-from loans import SCHEMA, TAKE, lend, loans
+from loans import SCHEMA, TAKE, lend, loans, turn_on
 from rig import cluster, connect, plain, verdict
 
 MORE = """; CREATE TYPE mood AS ENUM ('calm', 'wild');
@@ -39,6 +39,7 @@ CASES = {
     "a trigger's column, returned": ["UPDATE bins SET held = 6 WHERE id = 1 RETURNING version"],
 }
 
+turn_on()
 with cluster("shared", nodes=1, routers=1) as c, plain() as reference:
     router, wrong = c.routers()[0], []
     for dsn in (router, reference):

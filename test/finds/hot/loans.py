@@ -1,4 +1,5 @@
 """What the scripts about loans share: a checkout that is shown its row's value, and a crowd that has the router lend that row."""
+import os
 import re
 import time
 import urllib.request
@@ -13,6 +14,10 @@ INSERT INTO stock SELECT generate_series(0, 20);
 CREATE TABLE buyers (id int PRIMARY KEY); INSERT INTO buyers VALUES (1), (2);
 CREATE TABLE sales (buyer int REFERENCES buyers, product int, turn int, UNIQUE (product, turn))"""
 TAKE = "UPDATE stock SET sold = sold + 1 WHERE id = {} RETURNING sold"
+
+
+def turn_on() -> None:
+    os.environ["CLEAVE_EXPERIMENT_LOANS"] = "1"
 
 
 def loans(c: Cluster, handed_on: str = "") -> int:
