@@ -201,7 +201,8 @@ func (s *Statement) mayPipeline() bool {
 }
 
 func (s *Statement) mayUseStandby() bool {
-	return s.Standby && s.Kind == analyze.Select && len(s.Reads) > 0 && len(s.Rereads)+len(s.Writes) == 0 && !s.State.Any() &&
+	return s.Standby && s.Kind == analyze.Select && len(s.Reads) > 0 && len(s.Rereads)+len(s.Writes) == 0 &&
+		!s.State.Any() && !s.State.AsksServer && !s.State.AsksSetting &&
 		(s.Only(pipelinedRead) || s.Alone && s.Only(pipelinedRead|timed)) &&
 		!s.KeepsSnapshot && !s.Deferring && !s.Pinned && !s.Portal && !s.RowLimit
 }

@@ -22,6 +22,7 @@ type State struct {
 	SetsLocally     bool     // it does nothing but give the Settings plain values until the transaction ends
 	ReadsSettings   []string // the custom settings that it or its functions read by name
 	ComputesRead    bool     // it or a function reads a setting by a computed name
+	AsksServer      bool     // it calls a built-in function that may describe the server
 	AsksSetting     bool     // it reads some setting, perhaps in a view, default or policy
 
 	Statements  []string // how the names begin of the prepared statements that its functions may use
@@ -86,7 +87,7 @@ type State struct {
 
 // Any says whether the statement has to do with any of it, other than by a call, or a policy's or view's read of a setting.
 func (s State) Any() bool {
-	s.AsksSetting, s.Calls, s.Handles, s.Sorted = false, false, false, false
+	s.AsksServer, s.AsksSetting, s.Calls, s.Handles, s.Sorted = false, false, false, false, false
 	return !reflect.ValueOf(&s).Elem().IsZero()
 }
 
@@ -96,6 +97,7 @@ var ClassStatistics = []string{"reltuples", "relpages", "relallvisible", "relall
 var (
 	relationFact = regexp.MustCompile(`^pg_((total_)?relation|table|indexes)_size$|^pg_stat_get_(xact_)?(numscans|lastscan|tuples_\w+|` +
 		`(live|dead)_tuples|blocks_\w+|(mod|ins)_since_\w+|(auto)?(vacuum|analyze)_count|last_(auto)?(vacuum|analyze)_time)$`)
+	ofServer       = regexp.MustCompile(`^(pg_|inet_server_|txid_|version$)`)
 	statisticsView = regexp.MustCompile(`^pg_stat(io|_xact)?_(user|all)_(tables|indexes)$|^pg_stats$`)
 
 	quotedSetting = regexp.MustCompile(`(?i)set_config|\bset\s+((local|session)\s+)?([\w%"]+\.|%|'$)`)
@@ -152,6 +154,7 @@ func (a *analysis) stateInFunction(f *catalog.Function) {
 		l.Lastval, l.SetsSequences = l.Lastval || f.Name == "lastval", l.SetsSequences || f.Name == "setval"
 		l.ListsChannels = l.ListsChannels || f.Name == "pg_listening_channels"
 		l.AsksAddress = l.AsksAddress || f.Name == "inet_client_addr" || f.Name == "inet_client_port"
+		l.AsksServer = l.AsksServer || ofServer.MatchString(f.Name)
 		l.AsksQuery = l.AsksQuery || f.Name == "current_query"
 	case f.Extension == "pg_trgm" && f.Name == "set_limit":
 		a.plan.SessionState = true

@@ -48,6 +48,7 @@ with cluster("shared,s1", nodes=3, routers=1) as c:
     conn.execute("SET cleave.standby = on")
     until(lambda: conn.execute("TABLE a") and answered())
     expect("an unlogged table", [(7,)], answer(conn, "TABLE scratch"))
+    expect("the server's own state", [[(False,)], [("off",)]], [answer(conn, f"SELECT {call} FROM a") for call in ("pg_is_in_recovery()", "current_setting('transaction_read_only')")])
     expect("an error", "ERROR 22012", answer(conn, "SELECT 1 / n FROM a"))
     expect("a long answer", 100000, len(answer(conn, "SELECT g FROM a, generate_series(1, 100000) g")))
     expect("a privilege", "ERROR 42501", answer(connect(dsn, user="reports", password="pw"), "TABLE scratch"))
