@@ -36,7 +36,7 @@ func (s *Service) readyForFlips(c *call) {
 			}
 		}
 	}
-	if len(followers) == 0 || picture.Catalog == nil { // as when this process has just started
+	if len(followers) == 0 {
 		return
 	}
 	go s.watchAhead(c, picture)
@@ -60,7 +60,7 @@ func (s *Service) readyForFlips(c *call) {
 func (s *Service) watchAhead(c *call, picture Picture) {
 	for _, spec := range c.specs {
 		follower := picture.Follower(spec.Group)
-		if follower == "" || spec.Update == nil {
+		if follower == "" || spec.Update == nil || picture.Catalog == nil { // a process that has just started has no catalog
 			continue
 		}
 		relations, inUse := s.watchOf(spec.Name()).fed()
