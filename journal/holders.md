@@ -37,7 +37,7 @@ without the riders' gain. **The aim of 0.65 is missed.** These remain, and none 
 | Change | Before | After |
 | --- | --- | --- |
 | A further row is locked while the queue is asked, if no member has come for a second. The grant must still precede the commit. | Its statement, 3.2 R | 2.3 R |
-| An insert that cannot fail [rides with the commit](../internal/router/riders.go). The shop's checkout has three to five. | Its statement, 2.1 R | 1.3 R; the commit is no longer |
+| An insert that cannot fail [rides with the commit](../internal/router/deferral/riders.go). The shop's checkout has three to five. | Its statement, 2.1 R | 1.3 R; the commit is no longer |
 | A holder that has one hot row waits for the next in the store. | 2-5 orders/s from a cold start, with 12 clients | 25 |
 | In a crowd, a holder runs its earlier inserts only when four wait ahead of it. | A connection for each, up to the whole pool | 16 for 240 clients, at 21-28 orders/s against 27-32 for 12 |
 

@@ -31,8 +31,16 @@ func TestVerifyNamesAndRepairsPlantedDifferencesUnderLoad(t *testing.T) {
 }
 
 func TestVerifyIsNotAlarmedByChangesAfterItsSnapshots(t *testing.T) {
+	t.Run("at one time", func(t *testing.T) { require.Equal(t, &Report{Rows: 10000}, verifyAcrossChanges(t, 1<<20)) })
+	t.Run("in a sweep, whose count is approximate", func(t *testing.T) {
+		report := verifyAcrossChanges(t, 64<<10)
+		require.Equal(t, &Report{Rows: report.Rows}, report)
+	})
+}
+
+func verifyAcrossChanges(t *testing.T, chunkBytes int64) *Report {
 	m := newMove(t, stockSchema, stockRows)
-	m.options.chunkBytes = 1 << 20 // so that each table is compared at one time
+	m.options.chunkBytes = chunkBytes
 	m.follow()
 	reach, resume := m.stallAt("verify/snapshots-taken")
 	reports := make(chan *Report)
@@ -44,7 +52,7 @@ func TestVerifyIsNotAlarmedByChangesAfterItsSnapshots(t *testing.T) {
 	m.write(`UPDATE stock SET qty = 0; UPDATE history SET delta = 0`)
 	m.drain()
 	resume()
-	require.Equal(t, &Report{Rows: 10000}, <-reports)
+	return <-reports
 }
 
 const (

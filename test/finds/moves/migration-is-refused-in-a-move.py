@@ -15,7 +15,7 @@ SCHEMA = """CREATE TABLE g_t (k int PRIMARY KEY, body text); CREATE TABLE g_bare
     CREATE TABLE g_parted (k int PRIMARY KEY) PARTITION BY HASH (k);""" + "".join(
     f"CREATE TABLE part_{n} PARTITION OF g_parted FOR VALUES WITH (MODULUS 3, REMAINDER {n});" for n in range(3))
 TABLES = ["g_t", "g_bare", "g_parted"]
-LIGHT = "ALTER TABLE g_t ADD at# timestamptz NOT NULL DEFAULT now(), ADD day# date DEFAULT CURRENT_DATE; UPDATE g_t SET body = 'x'; ALTER TABLE g_t ADD CHECK (k > 0)"
+LIGHT = "ALTER TABLE g_t ADD at# timestamptz NOT NULL DEFAULT now(), ADD day# date DEFAULT CURRENT_DATE, ADD word# timestamp DEFAULT 'now'; UPDATE g_t SET body = 'x'; ALTER TABLE g_t ADD CHECK (k > 0)"
 MIGRATIONS = [
     *[(f"ALTER TABLE {t} ADD a# int; UPDATE {t} SET a# = k; ALTER TABLE {t} ALTER a# SET NOT NULL", None) for t in TABLES],
     ("ALTER TABLE g_t ADD b# text DEFAULT 'none'; ALTER TABLE g_t ALTER b# DROP DEFAULT", None),
