@@ -122,6 +122,7 @@ type moment struct {
 
 	asked time.Duration // after BEGIN, when the present statement came
 
+	prompt bool               // its client was seen to speak before pauseLimit
 	paused bool               // its client was still silent at pauseLimit
 	spares []*txn.Participant // begun then, in case it needs their time
 }
@@ -194,7 +195,7 @@ func (c *Clock) ShareTime(r *state.Request) error {
 		return c.equateStatementTime(r)
 	}
 	if c.asked = time.Since(c.Tx.Started); c.habit == nil {
-		if c.Tx.Alone || c.Tx.State == state.Implicit && !c.Tx.Connected() { // the delay is the router's own, and there was no BEGIN to be true to
+		if c.delayIsOwn() {
 			c.asked = 0
 		}
 		if err := c.chooseClock(r); err != nil {
@@ -377,7 +378,7 @@ func (c *Clock) End(bool) {
 		c.avoidedFirst = c.habit.deferring.Load() <= 0 && !c.habit.guessesInACrowd()
 		c.usedFirst = !c.avoidedFirst
 	} else if tx.State == state.Explicit && tx.Last != nil && c.habit != nil {
-		c.avoidedFirst = tx.Last.Store.Index != 0 && c.habit.left.Load() <= 0
+		c.avoidedFirst = tx.Last.Store.Index != 0 && c.habit.left.Load() <= 0 && !tx.ChangedSchema
 		c.usedFirst = !c.avoidedFirst
 	}
 	if c.Tx.State == state.Explicit && c.habit != nil {

@@ -20,7 +20,10 @@ func (c *Clock) AwaitFirstQuery(clientSpeaks func(within time.Duration) bool) {
 	if tx.State != state.Explicit || tx.Failed || c.habit != nil || c.paused {
 		return
 	}
-	pauses := func() bool { return !clientSpeaks(max(time.Until(tx.Started.Add(pauseLimit)), clockSlack)) }
+	pauses := func() bool {
+		c.prompt = clientSpeaks(max(time.Until(tx.Started.Add(pauseLimit)), clockSlack))
+		return !c.prompt
+	}
 	if !c.late {
 		if c.late = !clientSpeaks(clockSlack); !c.late {
 			return
@@ -78,6 +81,12 @@ func (c *Clock) chooseSpare(wanted bool) {
 // missed says whether the client's pause has made it too late to take a store's time.
 func (c *Clock) missed(at *store.Store) bool {
 	return c.paused && time.Since(c.Tx.Started) > lateLimit && !c.Tx.BegunAt(at)
+}
+
+// delayIsOwn says, at a transaction's first statement, whether only the router has taken any time since it began.
+func (c *Clock) delayIsOwn() bool {
+	tx := &c.Tx
+	return tx.Alone || !tx.Connected() && (tx.State == state.Implicit || (!c.late || c.prompt) && tx.Last == nil && len(tx.Log) == 0)
 }
 
 // tooLateFor says whether a participant's own time can no longer become the transaction's.

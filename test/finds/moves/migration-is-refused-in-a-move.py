@@ -5,6 +5,7 @@ answers. The next flip shows the same rows. One that rewrites no row has nothing
 import pathlib
 import subprocess
 import sys
+import time
 
 sys.dont_write_bytecode = True
 sys.path.insert(0, str(pathlib.Path(__file__).resolve().parent))
@@ -58,6 +59,9 @@ with cluster("shared,s1", nodes=1, routers=1) as c:
         if phase != "copying":
             before = files()
             migrate(LIGHT)
+            db.execute("BEGIN")
+            time.sleep(0.3)
+            db.execute(f"ALTER TABLE g_t ADD late_{phase} date DEFAULT CURRENT_DATE; COMMIT")
             c("verify", "g")
             if files() != before:
                 wrong.append(f"{phase}: a migration that rewrites no row had the table copied again")
