@@ -120,7 +120,8 @@ type moment struct {
 	loose     bool // only deferred statements have read it, and they can still be given another
 	retimed   bool
 
-	asked time.Duration // after BEGIN, when the present statement came
+	asked  time.Duration // after BEGIN, when the present statement came
+	second time.Time     // when the second came, if the first was in time; any store that has begun by then is in time too
 
 	prompt bool               // its client was seen to speak before pauseLimit
 	paused bool               // its client was still silent at pauseLimit
@@ -193,6 +194,9 @@ func (c *Clock) ShareTime(r *state.Request) error {
 	timed := c.NeedsStatementTime(r)
 	if !timed && r.Alone && r.Time.Cascades == nil && r.Kind != analyze.DDL && !c.spreadsWords(r) {
 		return c.equateStatementTime(r)
+	}
+	if c.habit != nil && c.second.IsZero() && c.asked <= lateLimit {
+		c.second = time.Now()
 	}
 	if c.asked = time.Since(c.Tx.Started); c.habit == nil {
 		if c.delayIsOwn() {

@@ -91,5 +91,5 @@ func (c *Clock) delayIsOwn() bool {
 
 // tooLateFor says whether a participant's own time can no longer become the transaction's.
 func (c *Clock) tooLateFor(p *txn.Participant) bool {
-	return c.from != p && (c.read || c.asked > lateLimit && (!p.Begun() || p.Began().Sub(c.Tx.Started) > lateLimit))
+	return c.from != p && (c.read || c.asked > lateLimit && (!p.Begun() || p.Began().Sub(c.Tx.Started) > lateLimit && p.Began().After(c.second)))
 }
