@@ -202,6 +202,9 @@ func (c *Clock) timeSpeller(r *state.Request) (func(string) string, error) {
 		return nil, err
 	}
 	p := c.Tx.Participant(home)
+	if c.from == nil && r.Time.Needs() >= catalog.KeywordClock && !c.tooLateFor(p) { // its keyword could not be given the router's time
+		c.now = nil
+	}
 	c.fixTime(home)
 	if err := c.readClock(); err != nil {
 		return nil, err
