@@ -8,7 +8,9 @@ CREATE SEQUENCE cleave.last_setval;
 CREATE FUNCTION cleave.admit_setval(seq regclass) RETURNS void LANGUAGE plpgsql SECURITY DEFINER SET search_path = pg_catalog, pg_temp AS $$
 BEGIN
     IF cleave.serves_router() THEN
-        PERFORM cleave.refuse(group_id) FROM (SELECT group_id FROM cleave.placed WHERE relation = seq OFFSET 0) p WHERE cleave.epoch(group_id) < 0;
+        PERFORM cleave.refuse(group_id) FROM (SELECT group_id FROM cleave.placed WHERE relation = seq OFFSET 0) p
+        WHERE cleave.epoch(group_id) < 0 OR cleave.epoch(group_id) = 0 -- cleave.retire_copy sets that before it uses the sequences up
+            AND EXISTS (SELECT FROM cleave.authority a WHERE a.group_id = p.group_id AND state IN ('fenced', 'handed'));
     ELSIF NOT cleave.is_relay() THEN
         PERFORM cleave.enter(group_id) FROM cleave.placements_in(ARRAY[seq::oid]) WHERE kind = 'S' AND (guarded OR NOT cleave.owns(group_id));
     END IF;
