@@ -69,7 +69,8 @@ An order's page joins three stores, with two one-to-many tables, so in a sale it
 | After a flip 24-32 sessions made the same plan at once, at 20-86 ms each. | One makes it. |
 | The gates were closed for a quarter to a half of the time. | Short cuts rest twice as long, which their readers pay for. |
 
-These were not timed one by one. Three other designs were rejected on paper:
+These were not timed one by one. A sale day of 1,000 orders a second through a whole split had a p99 of 633 ms in one run before the stamp, the shared plan and the wait without connections.
+Afterwards, with other changes too, it had 246-277 in three. Three other designs were rejected on paper:
 
 - **Count deletes, so that two open fetches need no cut.** Amendments update the same tables 200 times a second, so the count would have to be by column, triggers included.
   The list of the newest orders would still take 50 cuts a second.
